@@ -1,0 +1,31 @@
+package kv
+
+// Roles that a member can have in a Status.
+const (
+	RoleLeader      = "leader"
+	RoleFollower    = "follower"
+	RoleLearner     = "learner"
+	RoleRecovering  = "recovering"
+	RoleUnreachable = "unreachable"
+)
+
+// Status describes the store, as seen by the member that answered.
+type Status struct {
+	StoreID  string         `json:"store_id"`
+	Version  uint64         `json:"version"`
+	RootHash string         `json:"root_hash"`
+	KeyCount uint64         `json:"key_count"`
+	Members  []MemberStatus `json:"members"`
+	// AwaitedMembers names the members that recovery needs before writes resume.
+	AwaitedMembers []string `json:"awaited_members,omitempty"`
+}
+
+// MemberStatus describes one member of the commit group.
+type MemberStatus struct {
+	Name     string `json:"name"`
+	Role     string `json:"role"`
+	Version  uint64 `json:"version"`
+	RootHash string `json:"root_hash"`
+	// Counters holds totals since the process started, such as "fetched_nodes".
+	Counters map[string]uint64 `json:"counters,omitempty"`
+}

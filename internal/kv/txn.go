@@ -1,0 +1,122 @@
+package kv
+
+import "fmt"
+
+// Txn is an atomic transaction. If every condition holds, the operations apply
+// in order at one new version. Otherwise nothing applies.
+type Txn struct {
+	Conditions []Condition
+	Operations []Operation
+}
+
+// ConditionKind selects what a Condition compares. The values are part of the wire and disk formats.
+type ConditionKind uint8
+
+// The kinds of condition.
+const (
+	ConditionVersionEquals ConditionKind = iota + 1 // the key's modified version is Version; 0 means absent
+	ConditionValueEquals                            // the key is present and its value is Value
+	ConditionAbsent
+)
+
+// Condition is a predicate on one key, evaluated before the transaction's operations.
+type Condition struct {
+	Kind    ConditionKind
+	Key     string
+	Version uint64
+	Value   []byte
+}
+
+// String describes the condition without its value, which may be large.
+func (c Condition) String() string {
+	switch c.Kind {
+	case ConditionVersionEquals:
+		return fmt.Sprintf("version of %q equals %d", c.Key, c.Version)
+	case ConditionValueEquals:
+		return fmt.Sprintf("value of %q equals the given %d bytes", c.Key, len(c.Value))
+	default:
+		return fmt.Sprintf("%q is absent", c.Key)
+	}
+}
+
+// OperationKind selects what an Operation does. The values are part of the wire and disk formats.
+type OperationKind uint8
+
+// The kinds of operation.
+const (
+	OperationPut             OperationKind = iota + 1
+	OperationDelete                        // deleting an absent key succeeds
+	OperationDeletePrefix                  // Key must pass ValidatePrefix
+	OperationDeleteRawPrefix               // Key is any non-empty byte prefix
+	OperationAdd                           // adds Delta to a decimal int64 value; an absent key counts as 0
+	OperationAppend                        // appends Value; an absent key counts as empty
+)
+
+// Operation is one write of a transaction.
+type Operation struct {
+	Kind  OperationKind
+	Key   string
+	Value []byte
+	Delta int64
+}
+
+// Validate checks the transaction's form and limits.
+func (t *Txn) Validate() error {
+	if len(t.Operations) == 0 {
+		return Errorf(CodeInvalidArgument, "transaction has no operations")
+	}
+	count := len(t.Conditions) + len(t.Operations)
+	if err := CheckLimit("count of conditions and operations", count, MaxCommitOperations); err != nil {
+		return err
+	}
+	totalBytes := 0
+	for _, condition := range t.Conditions {
+		if condition.Kind < ConditionVersionEquals || condition.Kind > ConditionAbsent {
+			return Errorf(CodeInvalidArgument, "unknown condition kind %d", condition.Kind)
+		}
+		if err := validatePair(condition.Key, condition.Value); err != nil {
+			return err
+		}
+		totalBytes += len(condition.Key) + len(condition.Value)
+	}
+	for _, operation := range t.Operations {
+		if err := operation.validate(); err != nil {
+			return err
+		}
+		totalBytes += len(operation.Key) + len(operation.Value)
+	}
+	return CheckLimit("commit size in bytes", totalBytes, MaxCommitBytes)
+}
+
+func (o Operation) validate() error {
+	if o.Kind < OperationPut || o.Kind > OperationAppend {
+		return Errorf(CodeInvalidArgument, "unknown operation kind %d", o.Kind)
+	}
+	if o.Kind == OperationDeletePrefix {
+		if err := ValidatePrefix(o.Key); err != nil {
+			return err
+		}
+	}
+	return validatePair(o.Key, o.Value)
+}
+
+func validatePair(key string, value []byte) error {
+	if err := ValidateKey(key); err != nil {
+		return err
+	}
+	return CheckLimit("value size in bytes", len(value), MaxValueBytes)
+}
+
+// ValidateBarrier checks a barrier's name and size, and that rank is below size.
+func ValidateBarrier(name string, rank, size int) error {
+	if name == "" {
+		return Errorf(CodeInvalidArgument, "barrier name is empty")
+	}
+	if rank < 0 || rank >= size {
+		return Errorf(CodeInvalidArgument, "barrier rank %d is not in the range [0, size %d)", rank, size)
+	}
+	if err := CheckLimit("barrier name size in bytes", len(name), MaxKeyBytes); err != nil {
+		return err
+	}
+	return CheckLimit("barrier size", size, MaxBarrierSize)
+}

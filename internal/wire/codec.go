@@ -1,0 +1,165 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"math"
+	"slices"
+	"time"
+)
+
+// ErrMalformed reports bytes that are not the encoding of the expected message.
+var ErrMalformed = errors.New("malformed encoding")
+
+// Layout is a value that can be encoded. Code lists its fields once, for both directions.
+type Layout interface {
+	Code(c *Codec)
+}
+
+// Codec encodes or decodes fields. The zero value is ready for use, and reusing
+// one avoids an allocation for each message. It is not safe for concurrent use.
+//
+// Encoding never writes to the value. Decoding overwrites every field, reuses
+// the capacity of slices, and makes byte slices alias the input.
+type Codec struct {
+	buffer     []byte
+	isDecoding bool
+	hasFailed  bool
+}
+
+// Append appends the encoding of value to buffer.
+func (c *Codec) Append(buffer []byte, value Layout) []byte {
+	*c = Codec{buffer: buffer}
+	value.Code(c)
+	buffer, c.buffer = c.buffer, nil
+	return buffer
+}
+
+// Parse decodes all of input into value, or returns ErrMalformed.
+func (c *Codec) Parse(input []byte, value Layout) error {
+	*c = Codec{buffer: input, isDecoding: true}
+	value.Code(c)
+	isMalformed := c.hasFailed || len(c.buffer) > 0
+	c.buffer = nil
+	if isMalformed {
+		return ErrMalformed
+	}
+	return nil
+}
+
+// fail makes the remaining fields decode as zero.
+func (c *Codec) fail() { c.buffer, c.hasFailed = nil, true }
+
+func (c *Codec) take(size uint64) []byte {
+	if size > uint64(len(c.buffer)) {
+		c.fail()
+		return nil
+	}
+	taken := c.buffer[:size:size]
+	c.buffer = c.buffer[size:]
+	return taken
+}
+
+// Uint64 codes an unsigned varint.
+func (c *Codec) Uint64(value *uint64) {
+	if !c.isDecoding {
+		c.buffer = binary.AppendUvarint(c.buffer, *value)
+		return
+	}
+	decoded, size := binary.Uvarint(c.buffer)
+	if *value = decoded; size <= 0 {
+		c.fail()
+		return
+	}
+	c.buffer = c.buffer[size:]
+}
+
+// Uint codes an unsigned integer of any width as a varint.
+func Uint[T ~uint8 | ~uint32 | ~uint64](c *Codec, value *T) {
+	wide := uint64(*value)
+	c.Uint64(&wide)
+	if c.isDecoding {
+		if *value = T(wide); uint64(*value) != wide {
+			c.fail()
+		}
+	}
+}
+
+// Int64 codes a signed integer as a zigzag varint.
+func (c *Codec) Int64(value *int64) {
+	zigzag := uint64(*value<<1) ^ uint64(*value>>63)
+	c.Uint64(&zigzag)
+	if c.isDecoding {
+		*value = int64(zigzag>>1) ^ -int64(zigzag&1)
+	}
+}
+
+// Duration codes whole milliseconds, rounded up and clamped to the range of a uint32.
+func (c *Codec) Duration(value *time.Duration) {
+	clamped := min(max(*value, 0), math.MaxUint32*time.Millisecond)
+	milliseconds := uint32((clamped + time.Millisecond - 1) / time.Millisecond)
+	Uint(c, &milliseconds)
+	if c.isDecoding {
+		*value = time.Duration(milliseconds) * time.Millisecond
+	}
+}
+
+// Bool codes one byte.
+func (c *Codec) Bool(value *bool) {
+	var number uint8
+	if *value {
+		number = 1
+	}
+	Uint(c, &number)
+	if c.isDecoding {
+		*value = number != 0
+	}
+}
+
+// Array codes exactly len(value) bytes.
+func (c *Codec) Array(value []byte) {
+	if c.isDecoding {
+		copy(value, c.take(uint64(len(value))))
+	} else {
+		c.buffer = append(c.buffer, value...)
+	}
+}
+
+// Bytes codes a length and that many bytes.
+func (c *Codec) Bytes(value *[]byte) {
+	size := uint64(len(*value))
+	c.Uint64(&size)
+	if c.isDecoding {
+		*value = c.take(size)
+	} else {
+		c.buffer = append(c.buffer, *value...)
+	}
+}
+
+// String codes a length and that many bytes. Decoding copies them.
+func (c *Codec) String(value *string) {
+	size := uint64(len(*value))
+	c.Uint64(&size)
+	if c.isDecoding {
+		*value = string(c.take(size))
+	} else {
+		c.buffer = append(c.buffer, *value...)
+	}
+}
+
+// Slice codes a count and that many elements, each at least one byte long.
+// Decoding fails on a count above limit, which bounds what it allocates.
+func Slice[T any](c *Codec, values *[]T, limit int, codeElement func(*Codec, *T)) {
+	count := uint64(len(*values))
+	c.Uint64(&count)
+	if c.isDecoding {
+		if count > uint64(min(limit, len(c.buffer))) {
+			c.fail()
+			count = 0
+		}
+		*values = slices.Grow((*values)[:0], int(count))[:count]
+	}
+	for index := range *values {
+		codeElement(c, &(*values)[index])
+	}
+}

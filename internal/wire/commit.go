@@ -1,0 +1,94 @@
+package wire
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+// Commit is one attempt to apply a transaction. Brokers and members forward an
+// attempt at most once; only the client retries.
+type Commit struct {
+	Timeout time.Duration
+	// Body is an encoded CommitBody. It enters the Raft log unchanged.
+	Body []byte
+}
+
+// Type implements Message.
+func (*Commit) Type() Type { return TypeCommit }
+
+// Code implements Layout.
+func (m *Commit) Code(c *Codec) {
+	c.Duration(&m.Timeout)
+	c.Bytes(&m.Body)
+}
+
+// CommitID identifies a transaction across its attempts.
+type CommitID struct {
+	Client   [16]byte // random
+	Sequence uint64
+}
+
+// CommitBody is a transaction and what deduplicates it. Every attempt sends the same bytes.
+type CommitBody struct {
+	ID CommitID
+	// RecentIndex is a log index that was applied before the first attempt.
+	RecentIndex uint64
+	Txn         kv.Txn
+}
+
+// Code implements Layout.
+func (m *CommitBody) Code(c *Codec) {
+	c.Array(m.ID.Client[:])
+	c.Uint64(&m.ID.Sequence)
+	c.Uint64(&m.RecentIndex)
+	Slice(c, &m.Txn.Conditions, kv.MaxCommitOperations, codeCondition)
+	Slice(c, &m.Txn.Operations, kv.MaxCommitOperations, codeOperation)
+}
+
+func codeCondition(c *Codec, condition *kv.Condition) {
+	Uint(c, &condition.Kind)
+	c.String(&condition.Key)
+	c.Uint64(&condition.Version)
+	c.Bytes(&condition.Value)
+}
+
+func codeOperation(c *Codec, operation *kv.Operation) {
+	Uint(c, &operation.Kind)
+	c.String(&operation.Key)
+	c.Bytes(&operation.Value)
+	c.Int64(&operation.Delta)
+}
+
+// CommitReply is the state machine's outcome of a transaction, which is the same for every attempt.
+//
+// CodeOutcomeUnknown means that the transaction is unrecorded and its RecentIndex
+// is below the eviction horizon. This attempt was not applied, and no later one
+// will be. A client that knows that no earlier attempt reached the log may start
+// again with a new ID and LogIndex.
+type CommitReply struct {
+	// Result is CodeOK or the reason why nothing was applied, which Message explains.
+	Result  kv.Code
+	Message string
+	// Version is the commit's own version, or the version at which it was refused.
+	Version uint64
+	// LogIndex is an applied log index, for the RecentIndex of later commits.
+	LogIndex uint64
+	// FailedCondition is the index of the first false condition, for CodeConditionFailed.
+	FailedCondition uint32
+	// Sums holds the new value of each OperationAdd, in order.
+	Sums []int64
+}
+
+// Type implements Message.
+func (*CommitReply) Type() Type { return TypeCommitReply }
+
+// Code implements Layout.
+func (m *CommitReply) Code(c *Codec) {
+	Uint(c, &m.Result)
+	c.String(&m.Message)
+	c.Uint64(&m.Version)
+	c.Uint64(&m.LogIndex)
+	Uint(c, &m.FailedCondition)
+	Slice(c, &m.Sums, kv.MaxCommitOperations, (*Codec).Int64)
+}

@@ -1,0 +1,196 @@
+// Package wire defines the messages between a client or child broker and its
+// parent, and the codec that all of Rootcast's formats use.
+//
+// A frame is a Type byte, a request ID as a varint, and the message's fields. The
+// dialer sends Hello first and receives Welcome or Error. Each later request has
+// a nonzero ID and receives exactly one reply with that ID, or Error, in any
+// order. An Error with ID 0 precedes the end of the connection.
+//
+// A connection belongs to the store named in Welcome, so later messages carry
+// versions rather than tokens. A server that changes stores closes its connections.
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+// ProtocolVersion is the version of the frames in this package.
+const ProtocolVersion = 1
+
+// Type identifies the message in a frame.
+type Type uint8
+
+// The message types. Their values are part of the wire format.
+const (
+	TypeHello Type = iota + 1
+	TypeWelcome
+	TypeError
+	TypeAnnounce
+	TypeRead
+	TypeReadReply
+	TypeWaitKey
+	TypeList
+	TypeListReply
+	TypeReadValue
+	TypeValueReply
+	TypePin
+	TypePinReply
+	TypeFetch
+	TypeFetchReply
+	TypeCommit
+	TypeCommitReply
+	TypeConfirm
+	TypeConfirmReply
+	TypeArrive
+	TypeArriveReply
+	TypeStatus
+	TypeStatusReply
+)
+
+// Message is the content of a frame.
+type Message interface {
+	Layout
+	Type() Type
+}
+
+// AppendFrame appends the frame of message to buffer.
+func (c *Codec) AppendFrame(buffer []byte, id uint64, message Message) []byte {
+	return c.Append(binary.AppendUvarint(append(buffer, byte(message.Type())), id), message)
+}
+
+// SplitFrame returns a frame's type, its request ID, and the body for Codec.Parse.
+func SplitFrame(frame []byte) (messageType Type, id uint64, body []byte, err error) {
+	if len(frame) == 0 {
+		return 0, 0, nil, ErrMalformed
+	}
+	id, size := binary.Uvarint(frame[1:])
+	if size <= 0 {
+		return 0, 0, nil, ErrMalformed
+	}
+	return Type(frame[0]), id, frame[1+size:], nil
+}
+
+// Hash is the SHA-256 digest of a tree node.
+type Hash = [32]byte
+
+// Root identifies a snapshot and its hash tree.
+type Root struct {
+	Version uint64
+	Hash    Hash
+}
+
+// Code implements Layout.
+func (m *Root) Code(c *Codec) {
+	c.Uint64(&m.Version)
+	c.Array(m.Hash[:])
+}
+
+// Hello opens a connection, with ID 0. Protocol is the first field in every protocol version.
+type Hello struct {
+	Protocol uint32
+	// Subscribe asks for announcements. Only brokers may set it.
+	Subscribe bool
+}
+
+// Type implements Message.
+func (*Hello) Type() Type { return TypeHello }
+
+// Code implements Layout.
+func (m *Hello) Code(c *Codec) {
+	Uint(c, &m.Protocol)
+	c.Bool(&m.Subscribe)
+}
+
+// Welcome accepts a connection. Store is zero while the server has no root; the
+// connection then serves only Status, and is closed when the server gets a root.
+type Welcome struct {
+	Store kv.StoreID
+	Head  Head
+}
+
+// Type implements Message.
+func (*Welcome) Type() Type { return TypeWelcome }
+
+// Code implements Layout.
+func (m *Welcome) Code(c *Codec) {
+	Uint(c, &m.Store)
+	m.Head.Code(c)
+}
+
+// Head is the newest state that a server knows.
+type Head struct {
+	Root Root
+	// LogIndex is an applied Raft index, for CommitBody.RecentIndex.
+	LogIndex uint64
+	// QuorumAge is the time since the member at the top of this branch had contact with a majority.
+	QuorumAge time.Duration
+}
+
+// Code implements Layout.
+func (m *Head) Code(c *Codec) {
+	m.Root.Code(c)
+	c.Uint64(&m.LogIndex)
+	c.Duration(&m.QuorumAge)
+}
+
+// Announce tells a subscriber the server's head, with ID 0. It repeats as a heartbeat.
+type Announce struct {
+	Head Head
+}
+
+// Type implements Message.
+func (*Announce) Type() Type { return TypeAnnounce }
+
+// Code implements Layout.
+func (m *Announce) Code(c *Codec) { m.Head.Code(c) }
+
+// Error is the reply to a request that failed.
+//
+// For a Commit, CodeOutcomeUnknown means that this attempt may be in the log, and
+// the same body may be sent again. Any other code means that this attempt is not.
+type Error struct {
+	Cause kv.Error
+}
+
+// NewError converts err. An error without a code becomes CodeUnavailable.
+func NewError(err error) *Error {
+	if coded, ok := errors.AsType[*kv.Error](err); ok {
+		return &Error{Cause: *coded}
+	}
+	return &Error{Cause: kv.Error{Code: kv.CodeUnavailable, Message: err.Error()}}
+}
+
+// Type implements Message.
+func (*Error) Type() Type { return TypeError }
+
+// Code implements Layout.
+func (m *Error) Code(c *Codec) {
+	Uint(c, &m.Cause.Code)
+	c.String(&m.Cause.Message)
+}
+
+// Status asks for a StatusReply.
+type Status struct {
+	Timeout time.Duration
+}
+
+// Type implements Message.
+func (*Status) Type() Type { return TypeStatus }
+
+// Code implements Layout.
+func (m *Status) Code(c *Codec) { c.Duration(&m.Timeout) }
+
+// StatusReply holds a kv.Status as JSON.
+type StatusReply struct {
+	JSON []byte
+}
+
+// Type implements Message.
+func (*StatusReply) Type() Type { return TypeStatusReply }
+
+// Code implements Layout.
+func (m *StatusReply) Code(c *Codec) { c.Bytes(&m.JSON) }
