@@ -1,0 +1,6 @@
+//go:build !mutation
+
+package mutation
+
+// Enabled reports whether fault is selected, which it never is in this build.
+func Enabled(Fault) bool { return false }

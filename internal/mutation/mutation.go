@@ -1,0 +1,30 @@
+// Package mutation names deliberate faults, which prove that the tests catch real bugs.
+//
+// Without the build tag "mutation", Enabled is constant false and the compiler
+// removes the faulty branches. With the tag, the environment variable
+// ROOTCAST_MUTATION or Set selects one fault.
+package mutation
+
+// EnvironmentVariable selects the fault of a process that was built with the tag.
+const EnvironmentVariable = "ROOTCAST_MUTATION"
+
+// Fault is a deliberate bug. Its value is its name in EnvironmentVariable.
+type Fault string
+
+// The faults.
+const (
+	// None selects correct behavior.
+	None Fault = ""
+	// AcknowledgeBeforeSync acknowledges log entries before they are durable.
+	AcknowledgeBeforeSync Fault = "acknowledge-before-sync"
+	// SkipTokenCheck serves a read without waiting for its minimum version.
+	SkipTokenCheck Fault = "skip-token-check"
+	// SkipDeduplication applies every attempt of a commit.
+	SkipDeduplication Fault = "skip-deduplication"
+	// VoteWithRolledBackDisk starts Raft on a disk that is behind its witness.
+	VoteWithRolledBackDisk Fault = "vote-with-rolled-back-disk"
+	// StaleLeaderLatest serves Latest without confirming leadership with a majority.
+	StaleLeaderLatest Fault = "stale-leader-latest"
+	// DropFingerprint omits a written key from an announcement.
+	DropFingerprint Fault = "drop-fingerprint"
+)
