@@ -1,0 +1,132 @@
+package wire
+
+import (
+	"encoding/binary"
+	"errors"
+	"fmt"
+	"io"
+
+	"holloway.example/rootcast/internal/event"
+)
+
+// LengthBytes is the size of the little-endian length that precedes each frame on a stream.
+const LengthBytes = 4
+
+// ErrFrameLength reports a length prefix of 0 or above event.MaxFrameBytes. The stream is unusable afterwards.
+var ErrFrameLength = errors.New("invalid frame length")
+
+// AppendLength appends the prefix of a frame of frameBytes bytes.
+func AppendLength(buffer []byte, frameBytes int) []byte {
+	return binary.LittleEndian.AppendUint32(buffer, uint32(frameBytes))
+}
+
+// CheckLength returns ErrFrameLength unless a frame may have frameBytes bytes.
+func CheckLength(frameBytes int) error {
+	if frameBytes < 1 || frameBytes > event.MaxFrameBytes {
+		return fmt.Errorf("%w: %d bytes, expected 1 to %d", ErrFrameLength, frameBytes, event.MaxFrameBytes)
+	}
+	return nil
+}
+
+// FrameBuffer splits a byte stream into frames, without I/O. The zero value is ready to use.
+//
+// Its capacity follows the bytes that have arrived, never a length prefix alone:
+// it is at most twice the incomplete frame's bytes so far, or maxReadBytes.
+type FrameBuffer struct {
+	data      []byte // data[start:] is received and not yet returned
+	start     int
+	readBytes int // capacity for small frames; follows the size of recent reads
+}
+
+const (
+	minReadBytes = 2 << 10
+	maxReadBytes = 128 << 10
+)
+
+// NextFrame returns the next complete frame, or nil. A frame is valid until the next call of Reserve.
+func (b *FrameBuffer) NextFrame() ([]byte, error) {
+	pending := b.data[b.start:]
+	if len(pending) < LengthBytes {
+		return nil, nil
+	}
+	frameBytes := int(binary.LittleEndian.Uint32(pending))
+	if err := CheckLength(frameBytes); err != nil {
+		return nil, err
+	}
+	end := LengthBytes + frameBytes
+	if len(pending) < end {
+		return nil, nil
+	}
+	b.start += end
+	return pending[LengthBytes:end:end], nil
+}
+
+// IncompleteBytes returns the received and the total size, prefix included, of the
+// frame for which NextFrame returned nil. The total is 0 until the prefix is complete.
+func (b *FrameBuffer) IncompleteBytes() (received, total int) {
+	pending := b.data[b.start:]
+	if len(pending) < LengthBytes {
+		return len(pending), 0
+	}
+	return len(pending), LengthBytes + int(binary.LittleEndian.Uint32(pending))
+}
+
+// Reserve returns non-empty space for the next read. Call it after NextFrame
+// returned nil and no error, and follow it with Advance.
+func (b *FrameBuffer) Reserve() []byte {
+	received, total := b.IncompleteBytes()
+	capacity := max(b.readBytes, minReadBytes, min(total, 2*received))
+	pending := b.data[b.start:]
+	isFull := received == cap(b.data)
+	isOversized := cap(b.data) > max(2*capacity, total) || cap(b.data) > max(maxReadBytes, total)
+	switch {
+	case isFull || isOversized || cap(b.data) < b.readBytes:
+		b.data = append(make([]byte, 0, capacity), pending...)
+	case b.start > 0:
+		b.data = append(b.data[:0], pending...)
+	}
+	b.start = 0
+	return b.data[len(b.data):cap(b.data)]
+}
+
+// Advance records that a read stored byteCount bytes in the space from Reserve.
+func (b *FrameBuffer) Advance(byteCount int) {
+	b.data = b.data[:len(b.data)+byteCount]
+	if len(b.data) == cap(b.data) {
+		b.readBytes = min(2*cap(b.data), maxReadBytes)
+	} else if byteCount < b.readBytes/4 {
+		b.readBytes -= b.readBytes / 16
+	}
+}
+
+// FrameReader reads frames from a blocking stream. It is not safe for concurrent use.
+type FrameReader struct {
+	source io.Reader
+	buffer FrameBuffer
+	err    error
+}
+
+// NewFrameReader returns a buffered reader of the frames in source.
+func NewFrameReader(source io.Reader) *FrameReader {
+	return &FrameReader{source: source}
+}
+
+// ReadFrame returns the next frame, which is valid until the next call. It returns io.EOF if the
+// stream ends between frames, and io.ErrUnexpectedEOF inside one. After a read timeout it may be called again.
+func (r *FrameReader) ReadFrame() ([]byte, error) {
+	for {
+		if frame, err := r.buffer.NextFrame(); frame != nil || err != nil {
+			return frame, err
+		}
+		if err := r.err; err != nil {
+			r.err = nil
+			if received, _ := r.buffer.IncompleteBytes(); received > 0 && errors.Is(err, io.EOF) {
+				err = io.ErrUnexpectedEOF
+			}
+			return nil, err
+		}
+		var byteCount int
+		byteCount, r.err = r.source.Read(r.buffer.Reserve())
+		r.buffer.Advance(byteCount)
+	}
+}
