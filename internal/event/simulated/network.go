@@ -1,0 +1,154 @@
+package simulated
+
+import (
+	"bytes"
+	"errors"
+	"io"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+)
+
+var errRefused = errors.New("connection refused")
+
+type listenerKey struct {
+	address string
+	service event.Service
+}
+
+type listener struct {
+	loop   *Loop
+	accept event.Acceptor
+}
+
+type direction struct{ from, to string }
+
+// Listen accepts the connections for service at the process's name.
+func (l *Loop) Listen(service event.Service, accept event.Acceptor) {
+	l.process.world.listeners[listenerKey{l.process.peer.Name, service}] = listener{l, accept}
+}
+
+// SetBlocked starts or heals a one-way partition. As in TCP, what was sent meanwhile arrives after it heals.
+func (w *World) SetBlocked(from, to string, isBlocked bool) {
+	key := direction{from, to}
+	held, wasBlocked := w.blocked[key]
+	if isBlocked {
+		w.blocked[key] = held
+	} else if wasBlocked {
+		delete(w.blocked, key)
+		for _, deliver := range held {
+			deliver()
+		}
+	}
+}
+
+// ResetConnections fails both ends of the process's connections to the named peer, losing the frames in flight.
+func (p *Process) ResetConnections(peerName string) {
+	for _, c := range p.conns {
+		if c.remoteName == peerName {
+			c.fail(io.ErrUnexpectedEOF)
+			c.transmit(0, func() { c.remote.fail(io.ErrUnexpectedEOF) })
+		}
+	}
+}
+
+// conn is one end of a connection. Its output counts as queued while it is in flight.
+type conn struct {
+	loop       *Loop // nil until the connection is accepted
+	world      *World
+	handler    event.Handler
+	remote     *conn
+	localName  string
+	remoteName string
+
+	lastArrival time.Duration
+	queuedBytes int
+	isClosed    bool
+}
+
+// Dial implements event.Loop.
+func (l *Loop) Dial(endpoint event.Endpoint, handler event.Handler) event.Conn {
+	w, peer := l.process.world, l.process.peer
+	local := &conn{world: w, handler: handler, localName: peer.Name, remoteName: endpoint.Address}
+	remote := &conn{world: w, remote: local, localName: endpoint.Address, remoteName: peer.Name}
+	local.remote = remote
+	local.attach(l)
+	local.transmit(0, func() {
+		target, isListening := w.listeners[listenerKey{endpoint.Address, endpoint.Service}]
+		if !isListening || target.loop.process.isDead {
+			remote.isClosed = true
+			remote.transmit(0, func() { local.fail(errRefused) })
+			return
+		}
+		remote.attach(target.loop)
+		target.loop.Post(func() { remote.handler = target.accept(remote, peer) })
+	})
+	return local
+}
+
+func (c *conn) attach(l *Loop) {
+	c.loop = l
+	l.process.conns = append(slices.DeleteFunc(l.process.conns, func(other *conn) bool { return other.isClosed }), c)
+}
+
+// transmit runs arrive at the other end, after everything transmitted before.
+func (c *conn) transmit(size int, arrive func()) {
+	w := c.world
+	c.queuedBytes += size
+	c.lastArrival = max(c.lastArrival, w.now+w.NetworkLatency(c.localName, c.remoteName))
+	deliver := func() {
+		c.queuedBytes -= size
+		arrive()
+	}
+	w.Schedule(c.lastArrival-w.now, func() {
+		key := direction{c.localName, c.remoteName}
+		if held, isBlocked := w.blocked[key]; isBlocked {
+			w.blocked[key] = append(held, deliver)
+		} else {
+			deliver()
+		}
+	})
+}
+
+func (c *conn) Send(frame []byte) {
+	if c.isClosed {
+		return
+	}
+	frame = bytes.Clone(frame)
+	remote := c.remote
+	c.transmit(len(frame), func() {
+		if remote.isClosed {
+			remote.transmit(0, func() { c.fail(io.ErrClosedPipe) })
+			return
+		}
+		remote.loop.Post(func() {
+			if !remote.isClosed {
+				remote.handler.HandleFrame(frame)
+				// A handler that keeps the frame then sees garbage, as it would with real buffers.
+				clear(frame)
+			}
+		})
+	})
+}
+
+func (c *conn) QueuedBytes() int { return c.queuedBytes }
+
+func (c *conn) Close() {
+	if !c.isClosed {
+		c.isClosed = true
+		c.transmit(0, func() { c.remote.fail(io.EOF) })
+	}
+}
+
+func (c *conn) fail(err error) {
+	if c.isClosed {
+		return
+	}
+	c.loop.Post(func() {
+		if !c.isClosed {
+			c.isClosed = true
+			c.handler.HandleClose(err)
+		}
+	})
+}
