@@ -1,0 +1,199 @@
+package transport
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"io/fs"
+	"log/slog"
+	"maps"
+	"net"
+	"os"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
+	"golang.org/x/time/rate"
+
+	"holloway.example/rootcast/internal/event"
+)
+
+const (
+	// maxHandshakes bounds concurrent handshakes. Further connections wait in the kernel's backlog.
+	maxHandshakes    = 512
+	handshakeTimeout = 5 * time.Second
+	minAcceptBackoff = 5 * time.Millisecond
+	maxAcceptBackoff = 500 * time.Millisecond
+	maxUnixPathBytes = len(unix.RawSockaddrUnix{}.Path) - 1
+)
+
+// Route is a destination for accepted connections.
+type Route struct {
+	Loop   *Loop
+	Accept event.Acceptor
+}
+
+// routeSet spreads connections over routes in turn.
+type routeSet struct {
+	routes    []Route
+	connCount atomic.Uint64
+}
+
+func (r *routeSet) routeSocket(s *socket, peer event.Peer) error {
+	route := r.routes[r.connCount.Add(1)%uint64(len(r.routes))]
+	return route.Loop.adoptSocket(s, peer, route.Accept)
+}
+
+// Listener accepts and authenticates connections, and hands them to loops.
+type Listener struct {
+	listener   net.Listener
+	cancel     context.CancelFunc
+	goroutines sync.WaitGroup
+	logLimiter rate.Sometimes
+}
+
+// ListenTCP accepts TLS connections on address. The service that a client names (ALPN) selects its routes.
+func ListenTCP(address string, tlsConfig *tls.Config, routes map[event.Service][]Route) (*Listener, error) {
+	routeSets := make(map[event.Service]*routeSet)
+	for service, serviceRoutes := range routes {
+		if len(serviceRoutes) == 0 {
+			return nil, fmt.Errorf("listen on %q: service %q has no routes", address, service)
+		}
+		routeSets[service] = &routeSet{routes: serviceRoutes}
+	}
+	config := cloneTLSConfig(tlsConfig, slices.Sorted(maps.Keys(routes))...)
+	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
+	if err != nil {
+		return nil, err
+	}
+	return startListener(listener, func(ctx context.Context, stream streamConn) error {
+		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
+		defer cancel()
+		s, service, peer, err := newTLSSocket(ctx, stream, tls.Server, config)
+		if err != nil {
+			return err
+		}
+		return routeSets[service].routeSocket(s, peer)
+	}), nil
+}
+
+// ListenUnix accepts connections on a socket that only its owner may use. It replaces
+// a socket at path that nothing listens on, and refuses to replace anything else.
+func ListenUnix(path string, routes []Route) (*Listener, error) {
+	if len(routes) == 0 {
+		return nil, fmt.Errorf("listen on %q: no routes", path)
+	}
+	// A path that starts with "@" or NUL names an abstract socket, which has no permissions.
+	if path == "" || path[0] == '@' || path[0] == 0 || len(path) > maxUnixPathBytes {
+		return nil, fmt.Errorf("invalid socket path %q: expected a file path of 1 to %d bytes", path, maxUnixPathBytes)
+	}
+	if err := removeStaleSocket(path); err != nil {
+		return nil, err
+	}
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		// bind gives the file this mode, so it is never open to others.
+		return controlSocket(raw, func(descriptor int) error { return unix.Fchmod(descriptor, 0o600) })
+	}}
+	listener, err := config.Listen(context.Background(), "unix", path)
+	if err != nil {
+		return nil, err
+	}
+	destinations := &routeSet{routes: routes}
+	return startListener(listener, func(_ context.Context, stream streamConn) error {
+		s, err := newSocket(stream)
+		if err != nil {
+			return err
+		}
+		var user *unix.Ucred
+		if err := controlSocket(s.raw, func(descriptor int) (err error) {
+			user, err = unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
+			return err
+		}); err != nil {
+			return fmt.Errorf("read SO_PEERCRED: %w", err)
+		}
+		return destinations.routeSocket(s, event.Peer{Role: event.RoleLocal, UID: user.Uid})
+	}), nil
+}
+
+func removeStaleSocket(path string) error {
+	info, err := os.Lstat(path)
+	switch {
+	case errors.Is(err, fs.ErrNotExist):
+		return nil
+	case err != nil:
+		return err
+	case info.Mode().Type() != fs.ModeSocket:
+		return fmt.Errorf("socket path %q exists and is not a socket", path)
+	}
+	probe, err := new(net.Dialer).DialContext(context.Background(), "unix", path)
+	switch {
+	case err == nil:
+		_ = probe.Close()
+		return fmt.Errorf("socket path %q is in use by a running process", path)
+	case errors.Is(err, unix.ECONNREFUSED):
+		return os.Remove(path)
+	}
+	return fmt.Errorf("check whether socket path %q is in use: %w", path, err)
+}
+
+// startListener calls admit with each accepted stream, and closes the stream if admit fails.
+func startListener(listener net.Listener, admit func(context.Context, streamConn) error) *Listener {
+	ctx, cancel := context.WithCancel(context.Background())
+	l := &Listener{listener: listener, cancel: cancel, logLimiter: rate.Sometimes{First: 10, Interval: time.Second}}
+	l.goroutines.Go(func() {
+		var handshakes errgroup.Group
+		handshakes.SetLimit(maxHandshakes)
+		for stream := l.acceptStream(ctx); stream != nil; stream = l.acceptStream(ctx) {
+			handshakes.Go(func() error {
+				if err := admit(ctx, stream); err != nil {
+					if ctx.Err() == nil {
+						l.logWarning("refused a connection", "remote", stream.RemoteAddr(), "error", err)
+					}
+					_ = stream.Close()
+				}
+				return nil
+			})
+		}
+		_ = handshakes.Wait()
+	})
+	return l
+}
+
+// acceptStream returns nil once the listener is closed. Other errors, such as EMFILE, are retried with backoff.
+func (l *Listener) acceptStream(ctx context.Context) streamConn {
+	for backoff := minAcceptBackoff; ; backoff = min(2*backoff, maxAcceptBackoff) {
+		stream, err := l.listener.Accept()
+		if err == nil {
+			return stream.(streamConn)
+		}
+		if ctx.Err() != nil {
+			return nil
+		}
+		l.logWarning("cannot accept a connection", "error", err, "backoff", backoff)
+		select {
+		case <-ctx.Done():
+		case <-time.After(backoff):
+		}
+	}
+}
+
+func (l *Listener) logWarning(message string, attributes ...any) {
+	l.logLimiter.Do(func() { slog.With("listener", l.Addr()).Warn(message, attributes...) })
+}
+
+// Addr returns the bound address.
+func (l *Listener) Addr() net.Addr { return l.listener.Addr() }
+
+// Close stops accepting, aborts handshakes and removes a Unix socket's file. Established
+// connections belong to their loops and stay open. Do not call it on a loop.
+func (l *Listener) Close() error {
+	l.cancel()
+	err := l.listener.Close()
+	l.goroutines.Wait()
+	return err
+}

@@ -1,0 +1,52 @@
+package transport
+
+import "sync"
+
+// maxChunkBytes is the unit of encryption and of a write system call.
+const maxChunkBytes = 64 << 10
+
+// chunk is a pooled piece of output, so that an idle connection holds no output buffer.
+type chunk struct {
+	data []byte
+	next *chunk
+}
+
+var chunkPool = sync.Pool{New: func() any { return new(chunk) }}
+
+func allocateChunk() *chunk { return chunkPool.Get().(*chunk) }
+
+func (c *chunk) release() {
+	c.data, c.next = c.data[:0], nil
+	chunkPool.Put(c)
+}
+
+// outputQueue is a FIFO of bytes, without I/O. The zero value is empty.
+type outputQueue struct{ head, tail *chunk }
+
+func (q *outputQueue) isEmpty() bool { return q.head == nil }
+
+// appendBytes copies data to the end of the queue.
+func (q *outputQueue) appendBytes(data []byte) {
+	for len(data) > 0 {
+		if q.head == nil {
+			q.head = allocateChunk()
+			q.tail = q.head
+		} else if len(q.tail.data) >= maxChunkBytes {
+			q.tail.next = allocateChunk()
+			q.tail = q.tail.next
+		}
+		byteCount := min(len(data), maxChunkBytes-len(q.tail.data))
+		q.tail.data = append(q.tail.data, data[:byteCount]...)
+		data = data[byteCount:]
+	}
+}
+
+// popChunk removes the first chunk of a non-empty queue. The caller releases it.
+func (q *outputQueue) popChunk() *chunk {
+	first := q.head
+	q.head, first.next = first.next, nil
+	if q.head == nil {
+		q.tail = nil
+	}
+	return first
+}
