@@ -1,0 +1,207 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// commitTimePerByte extends the attempt timeout of a large commit: 8 s for the largest.
+	commitTimePerByte = 250 * time.Nanosecond
+	// A retry starts only if the context outlasts the previous refusal's duration twice, within these bounds.
+	minRefusalReserve = 100 * time.Millisecond
+	maxRefusalReserve = 2 * time.Second
+	// maxPooledBodyBytes bounds the size of the buffers that commitPool retains.
+	maxPooledBodyBytes = 16 << 10
+)
+
+// CommitResult is the result of an applied transaction.
+type CommitResult struct {
+	// Token names the snapshot that the transaction created.
+	Token Token
+	// Sums holds the new value of each AddOperation, in order.
+	Sums []int64
+}
+
+// ConditionError reports the first false condition of a transaction. It matches ErrConditionFailed.
+type ConditionError struct {
+	// Index is the position of Condition in Txn.Conditions.
+	Index     int
+	Condition Condition
+	// Token names the snapshot in which the condition was false.
+	Token Token
+}
+
+func (e *ConditionError) Error() string {
+	return fmt.Sprintf("condition failed: condition %d (%s) is false at version %d", e.Index, e.Condition, e.Token.Version)
+}
+
+// Unwrap returns ErrConditionFailed.
+func (*ConditionError) Unwrap() error { return ErrConditionFailed }
+
+// Put sets key to value, and returns the commit's token.
+func (s *Session) Put(ctx context.Context, key string, value []byte) (Token, error) {
+	return s.commitOperations(ctx, PutOperation(key, value))
+}
+
+// Delete deletes keys in one commit. Deleting an absent key succeeds.
+func (s *Session) Delete(ctx context.Context, keys ...string) (Token, error) {
+	operations := make([]Operation, len(keys))
+	for index, key := range keys {
+		operations[index] = DeleteOperation(key)
+	}
+	return s.commitOperations(ctx, operations...)
+}
+
+// DeletePrefix deletes every key under prefix, which must end in "/" and have no
+// empty component. It aborts the barriers under prefix.
+func (s *Session) DeletePrefix(ctx context.Context, prefix string) (Token, error) {
+	return s.commitOperations(ctx, DeletePrefixOperation(prefix))
+}
+
+// DeleteRawPrefix deletes every key that starts with prefix: "job/1" also deletes "job/10".
+func (s *Session) DeleteRawPrefix(ctx context.Context, prefix string) (Token, error) {
+	return s.commitOperations(ctx, DeleteRawPrefixOperation(prefix))
+}
+
+func (s *Session) commitOperations(ctx context.Context, operations ...Operation) (Token, error) {
+	result, err := s.Commit(ctx, Txn{Operations: operations})
+	return result.Token, err
+}
+
+// Commit applies txn atomically and at most once, across retries and failovers.
+// Every error but ErrOutcomeUnknown means that nothing was applied.
+func (s *Session) Commit(ctx context.Context, txn Txn) (CommitResult, error) {
+	if err := txn.Validate(); err != nil {
+		return CommitResult{}, err
+	}
+	state, _ := commitPool.Get().(*commit)
+	defer state.release()
+	state.session, state.body.Txn = s, txn
+	retry := retrier{client: s.client}
+	for _, operation := range txn.Operations {
+		retry.extraTimeout += time.Duration(len(operation.Key)+len(operation.Value)) * commitTimePerByte
+	}
+	err := retry.run(ctx, func(connection *connection, timeout time.Duration) error {
+		return state.sendAttempt(ctx, connection, timeout)
+	})
+	switch {
+	case err == nil:
+		return state.convertReply()
+	case state.uncertainty == nil:
+		return CommitResult{}, err
+	}
+	// err is not wrapped: it describes a later attempt, and may match a retryable error.
+	err = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was applied once or not at all: %v; last error: %v", state.uncertainty, err)
+	if ctx.Err() != nil {
+		err = &contextError{error: err, cause: ctx.Err()}
+	}
+	return CommitResult{}, err
+}
+
+// contextError makes an error also match the context's error, without changing its message.
+type contextError struct {
+	error
+	cause error
+}
+
+func (e *contextError) Unwrap() []error { return []error{e.error, e.cause} }
+
+// commit is the state of one transaction across its attempts.
+//
+// Once an attempt may be in the log, request.Body never changes, and only a
+// CommitReply, which is the recorded outcome of all attempts, is conclusive.
+type commit struct {
+	session *Session
+	codec   wire.Codec
+	body    wire.CommitBody
+	request wire.Commit // Body is empty until the next attempt encodes it
+	reply   wire.CommitReply
+	// uncertainty is the error of the first attempt that may be in the log, or nil if none is.
+	uncertainty error
+	// refusalReserve is the time that a further attempt needs to be refused.
+	refusalReserve time.Duration
+}
+
+var commitPool = sync.Pool{New: func() any { return new(commit) }}
+
+func (c *commit) release() {
+	if cap(c.request.Body) <= maxPooledBodyBytes {
+		*c = commit{request: wire.Commit{Body: c.request.Body[:0]}}
+		commitPool.Put(c)
+	}
+}
+
+// sendAttempt returns nil if reply holds the transaction's outcome.
+func (c *commit) sendAttempt(ctx context.Context, connection *connection, timeout time.Duration) error {
+	if err := c.session.checkConnection(connection, Token{}); err != nil {
+		return err
+	}
+	// An attempt that the context interrupts would turn "not applied" into "unknown".
+	startTime := time.Now()
+	if deadline, ok := ctx.Deadline(); ok && c.uncertainty == nil && deadline.Sub(startTime) <= c.refusalReserve {
+		return errTooLittleTime
+	}
+	if len(c.request.Body) == 0 {
+		client := c.session.client
+		c.body.ID = wire.CommitID{Client: client.commitClientID, Sequence: client.commitSequence.Add(1)}
+		c.body.RecentIndex = connection.logIndex.Load()
+		c.request.Body = c.codec.Append(c.request.Body, &c.body)
+	}
+	c.request.Timeout = timeout
+	err := connection.roundTrip(ctx, &c.request, timeout, &c.reply)
+	if err == nil {
+		err = c.checkReply(connection)
+	} else if errors.Is(err, ErrOutcomeUnknown) {
+		// The broker lost track of this attempt. Sending the same body again finds the outcome.
+		err = &noReplyError{path: connection.endpoint.path, cause: err}
+	}
+	if err != nil {
+		if c.uncertainty == nil && isNoReply(err) {
+			c.uncertainty = err
+		}
+		c.refusalReserve = min(minRefusalReserve+2*time.Since(startTime), maxRefusalReserve)
+	}
+	return err
+}
+
+// checkReply validates reply and applies the horizon rule of wire.CommitReply.
+func (c *commit) checkReply(connection *connection) error {
+	reply := &c.reply
+	expectedSumCount := 0
+	for _, operation := range c.body.Txn.Operations {
+		if operation.Kind == kv.OperationAdd {
+			expectedSumCount++
+		}
+	}
+	if reply.Result == kv.CodeOK && len(reply.Sums) != expectedSumCount ||
+		reply.Result == kv.CodeConditionFailed && int(reply.FailedCondition) >= len(c.body.Txn.Conditions) {
+		return connection.rejectReply(fmt.Errorf("%w: commit reply does not match the transaction", wire.ErrMalformed))
+	}
+	raiseTo(&connection.logIndex, reply.LogIndex)
+	if reply.Result == kv.CodeOutcomeUnknown && c.uncertainty == nil {
+		c.request.Body = c.request.Body[:0]
+		return kv.Errorf(kv.CodeUnavailable, "log index %d is below the deduplication horizon", c.body.RecentIndex)
+	}
+	return nil
+}
+
+func (c *commit) convertReply() (CommitResult, error) {
+	reply := &c.reply
+	token := c.session.advance(reply.Version, reply.Result == kv.CodeOK)
+	switch reply.Result {
+	case kv.CodeOK:
+		return CommitResult{Token: token, Sums: reply.Sums}, nil
+	case kv.CodeConditionFailed:
+		index := int(reply.FailedCondition)
+		return CommitResult{}, &ConditionError{Index: index, Condition: c.body.Txn.Conditions[index], Token: token}
+	default:
+		return CommitResult{}, &kv.Error{Code: reply.Result, Message: reply.Message}
+	}
+}

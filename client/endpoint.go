@@ -1,0 +1,152 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"io/fs"
+	"net"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// maxSocketPathBytes is the capacity of sockaddr_un.sun_path on Linux, without the terminator.
+	maxSocketPathBytes = 107
+	handshakeTimeout   = 10 * time.Second
+	// failoverDelay is how long calls wait for a handshake when there is another
+	// endpoint. The handshake continues, so that slow brokers remain reachable.
+	failoverDelay = time.Second
+	// minDialInterval bounds the dial rate, however many calls are retrying.
+	minDialInterval = 5 * time.Millisecond
+)
+
+// endpoint is one broker. At most one connection is open and at most one dial is in progress.
+type endpoint struct {
+	path        string
+	hasFallback bool
+	current     atomic.Pointer[connection]
+
+	mutex    sync.Mutex
+	lastDial *dial
+}
+
+// dial is a connection attempt that concurrent calls share. Its result is set before done is closed.
+type dial struct {
+	startTime  time.Time
+	done       chan struct{}
+	connection *connection
+	err        error
+}
+
+func (e *endpoint) getOpenConnection() *connection {
+	if connection := e.current.Load(); connection != nil && !connection.isClosed.Load() {
+		return connection
+	}
+	return nil
+}
+
+// connect returns the open connection, or the result of a dial. lifetime bounds the connection.
+func (e *endpoint) connect(ctx, lifetime context.Context) (*connection, error) {
+	if connection := e.getOpenConnection(); connection != nil {
+		return connection, nil
+	}
+	if lifetime.Err() != nil {
+		return nil, ErrClosed
+	}
+	attempt := e.joinDial(lifetime)
+	var failover <-chan time.Time
+	if e.hasFallback {
+		failover = time.After(failoverDelay - time.Since(attempt.startTime))
+	}
+	select {
+	case <-attempt.done:
+		return attempt.connection, attempt.err
+	case <-failover:
+	case <-ctx.Done():
+	}
+	return nil, kv.Errorf(kv.CodeUnavailable, "endpoint %q did not answer the handshake in %s",
+		e.path, time.Since(attempt.startTime).Round(time.Millisecond))
+}
+
+func (e *endpoint) joinDial(lifetime context.Context) *dial {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if last := e.lastDial; last != nil {
+		select {
+		case <-last.done:
+			if e.getOpenConnection() != nil || time.Since(last.startTime) < minDialInterval {
+				return last
+			}
+		default:
+			return last
+		}
+	}
+	attempt := &dial{startTime: time.Now(), done: make(chan struct{})}
+	e.lastDial = attempt
+	go func() {
+		attempt.connection, attempt.err = e.openConnection(lifetime)
+		e.current.Store(attempt.connection)
+		close(attempt.done)
+	}()
+	return attempt
+}
+
+func (e *endpoint) openConnection(lifetime context.Context) (*connection, error) {
+	socket, err := net.DialUnix("unix", nil, &net.UnixAddr{Name: e.path, Net: "unix"})
+	if err != nil {
+		return nil, e.describeDialError(err)
+	}
+	stopClosing := context.AfterFunc(lifetime, func() { _ = socket.Close() })
+	connection, err := newConnection(e, socket)
+	if err != nil {
+		stopClosing()
+		_ = socket.Close()
+		return nil, e.describeDialError(err)
+	}
+	go func() {
+		connection.close(connection.readReplies())
+		stopClosing()
+	}()
+	return connection, nil
+}
+
+// describeDialError names the endpoint. The broker's own refusal keeps its code.
+func (e *endpoint) describeDialError(err error) error {
+	code, cause := kv.CodeUnavailable, err.Error()
+	if refusal, ok := errors.AsType[*kv.Error](err); ok {
+		code, cause = refusal.Code, refusal.Message
+	} else if operation, ok := errors.AsType[*net.OpError](err); ok {
+		cause = operation.Err.Error()
+	}
+	if errors.Is(err, fs.ErrPermission) {
+		code = kv.CodePermissionDenied
+	}
+	return kv.Errorf(code, "endpoint %q: %s", e.path, cause)
+}
+
+// exchangeHello performs the handshake on a new socket.
+func exchangeHello(socket *net.UnixConn, reader *wire.FrameReader) (wire.Welcome, error) {
+	var welcome wire.Welcome
+	var codec wire.Codec
+	if err := socket.SetDeadline(time.Now().Add(handshakeTimeout)); err != nil {
+		return welcome, err
+	}
+	// A broker may refuse and close before it reads Hello, so the read reports every failure.
+	_, _ = socket.Write(appendRequest(nil, &codec, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	frame, err := reader.ReadFrame()
+	if err != nil {
+		return welcome, err
+	}
+	messageType, _, body, err := wire.SplitFrame(frame)
+	if err != nil {
+		return welcome, err
+	}
+	if err := decodeReply(&codec, messageType, body, &welcome); err != nil {
+		return welcome, err
+	}
+	return welcome, socket.SetDeadline(time.Time{})
+}

@@ -1,0 +1,143 @@
+package client
+
+import (
+	"bytes"
+	"context"
+	"fmt"
+	"iter"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// maxListPrefetchBytes bounds the chunked values that a listing fetches ahead of its consumer.
+const maxListPrefetchBytes = 8 << 20
+
+// List yields the keys that start with prefix, in order and from one snapshot.
+// The empty prefix lists the whole store. An error is the last element. Each
+// iteration is a new read, and keeps its snapshot pinned until it ends.
+func (s *Session) List(ctx context.Context, prefix string, options ...ReadOption) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		merged, err := mergeOptions(options, freshnessOptions|listingOptions)
+		if err == nil {
+			err = s.listPrefix(ctx, s.buildRequirement(merged), prefix, merged, yield)
+		}
+		if err != nil {
+			yield(Entry{}, err)
+		}
+	}
+}
+
+// listing is the state of one iteration.
+type listing struct {
+	session *Session
+	request wire.List
+	// The current page. items[index] is zero for an entry without a value to return.
+	entries  []Entry
+	items    []kv.Item
+	snapshot Token
+}
+
+// listPrefix returns nil when the listing is complete or yield returned false.
+func (s *Session) listPrefix(
+	ctx context.Context, required requirement, prefix string, options ReadOption, yield func(Entry, error) bool,
+) error {
+	if err := kv.CheckLimit("prefix size in bytes", len(prefix), kv.MaxKeyBytes); err != nil {
+		return err
+	}
+	l := listing{session: s, request: wire.List{
+		Prefix: []byte(prefix), OneLevel: options.hasAny(optionOneLevel), KeysOnly: options.hasAny(optionKeysOnly),
+	}}
+	// The pin precedes the first yield, because only until then can the listing restart.
+	var pinned *Snapshot
+	err := restartOnExpiry(ctx, required, func() (err error) {
+		l.request.Start = nil
+		if err := l.readPage(ctx, required); err != nil {
+			return err
+		}
+		isComplete := len(l.request.Start) == 0 && !slices.ContainsFunc(l.items, kv.Item.IsChunked)
+		if !isComplete && required.freshness.Mode != wire.ModeExact {
+			pinned, err = s.pinSnapshot(ctx, l.snapshot)
+		}
+		return err
+	})
+	if err != nil {
+		return err
+	}
+	if pinned != nil {
+		defer pinned.Close()
+	}
+	laterPages := newExactRequirement(l.snapshot)
+	for {
+		if isStopped, err := l.yieldPage(ctx, yield); isStopped || err != nil || len(l.request.Start) == 0 {
+			return err
+		}
+		if err := l.readPage(ctx, laterPages); err != nil {
+			return err
+		}
+	}
+}
+
+// readPage reads the page at request.Start, and sets request.Start to the next page's.
+func (l *listing) readPage(ctx context.Context, required requirement) (err error) {
+	var reply wire.ListReply
+	l.snapshot, err = l.session.runRead(ctx, required, func(connection *connection, timeout time.Duration) (uint64, error) {
+		l.request.Timeout, l.request.Freshness = timeout, required.freshness
+		if err := connection.roundTrip(ctx, &l.request, timeout, &reply); err != nil {
+			return 0, err
+		}
+		if err := validatePage(&l.request, &reply); err != nil {
+			return 0, connection.rejectReply(err)
+		}
+		return reply.Version, nil
+	})
+	if err != nil {
+		return err
+	}
+	l.request.Start = bytes.Clone(reply.Next)
+	l.entries, l.items = l.entries[:0], l.items[:0]
+	for _, listed := range reply.Entries {
+		entry := newEntry(string(listed.Key), listed.Item, l.snapshot)
+		entry.Found, entry.IsPrefix = true, !listed.Item.Exists()
+		if l.request.KeysOnly {
+			entry.Value, listed.Item = nil, kv.Item{}
+		}
+		l.entries, l.items = append(l.entries, entry), append(l.items, listed.Item)
+	}
+	return nil
+}
+
+func validatePage(request *wire.List, reply *wire.ListReply) error {
+	if len(reply.Next) > 0 && bytes.Compare(reply.Next, request.Start) <= 0 {
+		return fmt.Errorf("%w: next page starts at %.64q, not after %.64q", wire.ErrMalformed, reply.Next, request.Start)
+	}
+	if request.KeysOnly {
+		return nil
+	}
+	for _, listed := range reply.Entries {
+		if err := validateItem(listed.Item); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (l *listing) yieldPage(ctx context.Context, yield func(Entry, error) bool) (isStopped bool, err error) {
+	for start, end := 0, 0; start < len(l.entries); start = end {
+		for valueBytes := 0; end < len(l.entries) && valueBytes < maxListPrefetchBytes; end++ {
+			valueBytes += int(l.items[end].Size)
+		}
+		if err := l.session.fetchChunkedValues(ctx, l.entries[start:end], l.items[start:end]); err != nil {
+			return false, err
+		}
+		for _, entry := range l.entries[start:end] {
+			if !yield(entry, nil) {
+				return true, nil
+			}
+		}
+		clear(l.entries[start:end])
+	}
+	return false, nil
+}
