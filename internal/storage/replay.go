@@ -1,0 +1,140 @@
+package storage
+
+import (
+	"bytes"
+	"encoding/binary"
+	"errors"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+)
+
+// logReplay verifies the log and builds its index, with one segment in memory at a time.
+type logReplay struct {
+	directory directory
+	log       *raftLog
+	content   []byte // of the segment being read
+
+	lastFrame       []byte
+	lastFrameFile   string
+	lastFrameOffset int64
+}
+
+// replayLog returns the log that m describes, synced and open for appends.
+func replayLog(d directory, m *manifest) (*raftLog, error) {
+	log := newRaftLog(m.FirstSegment, m.BaseTerm)
+	replay := logReplay{directory: d, log: log}
+	for isSealed := true; isSealed; {
+		number := log.tail.Number
+		if err := replay.replaySegment(); err != nil {
+			return nil, err
+		}
+		isSealed = log.tail.Number != number
+	}
+	if err := replay.checkTail(); err != nil {
+		return nil, err
+	}
+	if log.state.Position.SyncCount < m.SyncCount || log.baseIndex > m.BaseIndex ||
+		log.state.LastIndex < m.Checkpoint.Info.Index {
+		return nil, log.describeCorruption("the log ends before the position that the manifest records")
+	}
+	if log.state.Position.SyncCount == m.SyncCount {
+		log.previousPosition = m.PreviousPosition
+	}
+	log.dropPrefix(m)
+	if err := replay.rewriteLastFrame(); err != nil {
+		return nil, err
+	}
+	file, err := d.openForWrite(log.tail.getFileName())
+	if err != nil {
+		return nil, err
+	}
+	log.file = file
+	return log, nil
+}
+
+// replaySegment applies the tail's frames, up to its seal or its first invalid frame.
+func (r *logReplay) replaySegment() error {
+	current := r.log.tail
+	name := current.getFileName()
+	file, err := r.directory.openExpected(name, current.Bytes)
+	if err != nil {
+		return err
+	}
+	r.content = slices.Grow(r.content[:0], int(current.Bytes))[:current.Bytes]
+	_, err = file.ReadAt(r.content, 0)
+	if err = errors.Join(err, file.Close()); err != nil {
+		return err
+	}
+	var lastFrame []byte
+	for r.log.tail.Number == current.Number {
+		frame := r.findNextFrame()
+		if frame == nil {
+			break
+		}
+		lastFrame, r.lastFrameFile, r.lastFrameOffset = frame, name, r.log.tailOffset
+		if err := r.log.applyFrame(frame); err != nil {
+			return err
+		}
+	}
+	if lastFrame != nil {
+		r.lastFrame = bytes.Clone(lastFrame)
+	}
+	return nil
+}
+
+// findNextFrame returns the frame that continues the log, or nil.
+func (r *logReplay) findNextFrame() []byte {
+	rest, end := r.content[r.log.tailOffset:], r.log.state.Position
+	header, isValid := parseFrameHeader(rest)
+	if !isValid || header.salt != r.log.tail.getSalt() || header.syncCount != end.SyncCount+1 ||
+		header.previousDigest != end.Digest || header.payloadBytes > uint64(len(rest)-frameHeaderBytes) {
+		return nil
+	}
+	frame := rest[:frameHeaderBytes+header.payloadBytes]
+	if xxh3.Hash(frame[frameHeaderBytes:]) != header.payloadChecksum {
+		return nil
+	}
+	return frame
+}
+
+// checkTail tells a torn write from corruption. A frame is written only after its
+// predecessor is synced, so any later header proves that the invalid frame was synced.
+func (r *logReplay) checkTail() error {
+	isLaterHeader := func(input []byte) bool {
+		header, isValid := parseFrameHeader(input)
+		return isValid && header.syncCount > r.log.state.Position.SyncCount+1
+	}
+	salt := binary.LittleEndian.AppendUint64(nil, r.log.tail.getSalt())
+	for rest := r.content[r.log.tailOffset:]; ; rest = rest[1:] {
+		offset := bytes.Index(rest, salt)
+		if offset < 0 {
+			break
+		}
+		if rest = rest[offset:]; isLaterHeader(rest) {
+			return r.log.describeCorruption("invalid frame before a valid one")
+		}
+	}
+	nextHeader := make([]byte, frameHeaderBytes)
+	err := r.directory.readRange(formatFileName(segmentPrefix, r.log.tail.Number+1), nextHeader, 0)
+	if err != nil && !isMissingData(err) {
+		return err
+	}
+	if isLaterHeader(nextHeader) {
+		return r.log.describeCorruption("invalid frame before a valid segment")
+	}
+	return nil
+}
+
+// rewriteLastFrame makes the last frame durable: it may have been read from the
+// page cache. A sync alone is not enough, because Linux marks pages clean after a failed one.
+func (r *logReplay) rewriteLastFrame() error {
+	if r.lastFrame == nil {
+		return nil
+	}
+	file, err := r.directory.openForWrite(r.lastFrameFile)
+	if err != nil {
+		return err
+	}
+	return errors.Join(writeAndSync(file, r.lastFrame, r.lastFrameOffset), file.Close())
+}
