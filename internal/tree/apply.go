@@ -1,0 +1,289 @@
+package tree
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+)
+
+// write is a buffered put, or a deletion if payload is empty.
+type write struct {
+	key      []byte
+	payload  []byte
+	manifest *node // nil unless the value is chunked
+}
+
+// replacement is the new content of the child at index of an inner node.
+type replacement struct {
+	index  int
+	writes []write // the writes that produce tree, if any do
+	tree   subtree
+}
+
+const (
+	// minTaskWrites is the least number of scattered writes that pays for a goroutine.
+	minTaskWrites = 24
+	// minLeafTaskWrites is the same for writes into one leaf, which cost far less each.
+	minLeafTaskWrites = 1024
+	// tasksPerProcessor evens out tasks of unequal cost.
+	tasksPerProcessor = 2
+)
+
+// computeTaskWrites returns the number of writes that one goroutine takes from a batch.
+func computeTaskWrites(writeCount int) int {
+	if writeCount <= minTaskWrites {
+		return minTaskWrites
+	}
+	return max(minTaskWrites, writeCount/(tasksPerProcessor*runtime.GOMAXPROCS(0)))
+}
+
+// runTasks calls task for each index below taskCount, concurrently, and waits for all.
+func runTasks(taskCount int, task func(index int)) {
+	var tasks sync.WaitGroup
+	for index := 1; index < taskCount; index++ {
+		tasks.Go(func() { task(index) })
+	}
+	task(0)
+	tasks.Wait()
+}
+
+// fork is runTasks with a builder for each task.
+func (b *builder) fork(taskCount int, task func(worker *builder, index int)) {
+	var replacedBytes atomic.Uint64
+	runTasks(taskCount, func(index int) {
+		worker := acquireBuilder(b.seed)
+		task(worker, index)
+		replacedBytes.Add(worker.release())
+	})
+	b.replacedBytes += replacedBytes.Load()
+}
+
+func (n *node) getChild(index int) subtree {
+	return subtree{node: n.links()[index], hash: *n.encoding().childHash(index), shape: n.shapes()[index]}
+}
+
+// applyWrites returns tree with the writes applied. They are sorted, have
+// distinct keys, and are divided among goroutines in runs of about taskWrites.
+func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subtree {
+	if tree.shape.level == 0 {
+		return b.applyToLeaf(tree.node, writes, max(taskWrites, minLeafTaskWrites))
+	}
+	var buffer [4]replacement
+	replacements := partitionWrites(buffer[:0], tree.node.encoding(), writes)
+	if len(replacements) > 1 && len(writes) >= 2*taskWrites {
+		return b.replaceChildren(tree, b.applyInParallel(tree.node, slices.Clone(replacements), taskWrites))
+	}
+	b.applyToChildren(tree.node, replacements, taskWrites)
+	return b.replaceChildren(tree, replacements)
+}
+
+// partitionWrites appends a replacement for each child of inner that has writes.
+func partitionWrites(replacements []replacement, inner encoding, writes []write) []replacement {
+	for len(writes) > 0 {
+		index := inner.findChild(writes[0].key)
+		count := len(writes)
+		if count > 1 && index+1 < inner.count() {
+			prefix, suffix := inner.prefix(), inner.suffix(index+1)
+			count = sort.Search(count, func(i int) bool { return compareSplitKey(prefix, suffix, writes[i].key) <= 0 })
+		}
+		replacements = append(replacements, replacement{index: index, writes: writes[:count]})
+		writes = writes[count:]
+	}
+	return replacements
+}
+
+// compareSplitKey compares the concatenation of prefix and suffix with key.
+func compareSplitKey(prefix, suffix, key []byte) int {
+	if !bytes.HasPrefix(key, prefix) {
+		return bytes.Compare(prefix, key)
+	}
+	return bytes.Compare(suffix, key[len(prefix):])
+}
+
+func (b *builder) applyToChildren(parent *node, replacements []replacement, taskWrites int) {
+	for index := range replacements {
+		next := &replacements[index]
+		next.tree = b.applyWrites(parent.getChild(next.index), next.writes, taskWrites)
+	}
+}
+
+// applyInParallel is applyToChildren on several goroutines. It returns replacements.
+func (b *builder) applyInParallel(parent *node, replacements []replacement, taskWrites int) []replacement {
+	var tasks [][]replacement
+	start, writeCount := 0, 0
+	for index := range replacements {
+		writeCount += len(replacements[index].writes)
+		if writeCount >= taskWrites || index == len(replacements)-1 {
+			tasks = append(tasks, replacements[start:index+1])
+			start, writeCount = index+1, 0
+		}
+	}
+	b.fork(len(tasks), func(worker *builder, index int) { worker.applyToChildren(parent, tasks[index], taskWrites) })
+	return replacements
+}
+
+func (b *builder) applyToLeaf(leaf *node, writes []write, taskWrites int) subtree {
+	b.replacedBytes += uint64(leaf.size())
+	taskCount := len(writes) / taskWrites
+	if taskCount < 2 {
+		return b.mergeWrites(leaf, 0, leaf.count(), writes)
+	}
+	parts := make([]subtree, taskCount)
+	b.fork(taskCount, func(worker *builder, index int) {
+		first, last := index*len(writes)/taskCount, (index+1)*len(writes)/taskCount
+		start, end := 0, leaf.count()
+		if first > 0 {
+			start, _ = leaf.encoding().search(writes[first].key)
+		}
+		if last < len(writes) {
+			end, _ = leaf.encoding().search(writes[last].key)
+		}
+		parts[index] = worker.mergeWrites(leaf, start, end, writes[first:last])
+	})
+	return b.concatenate(parts)
+}
+
+// mergeWrites returns the tree of leaf's entries in [start, end) with the writes applied.
+func (b *builder) mergeWrites(leaf *node, start, end int, writes []write) subtree {
+	for _, next := range writes {
+		if start < end {
+			index, found := leaf.encoding().search(next.key)
+			b.addEntries(leaf, start, index)
+			start = index
+			if found {
+				b.countReplacedValue(leaf, index, next.manifest)
+				start++
+			}
+		}
+		if len(next.payload) > 0 {
+			b.addEntry(record{next.key, next.payload, next.manifest, computeEntryShape(b.seed, next.key, next.payload)})
+		}
+	}
+	b.addEntries(leaf, start, end)
+	return b.finish()
+}
+
+func (b *builder) addEntries(leaf *node, start, end int) {
+	for index := start; index < end; index++ {
+		b.addEntry(b.readRecord(leaf, index))
+	}
+}
+
+// countReplacedValue counts the nodes of an entry's chunked value that newManifest, which may be nil, does not share.
+func (b *builder) countReplacedValue(leaf *node, index int, newManifest *node) {
+	if !leaf.encoding().hasLinks() || leaf.links()[index] == nil {
+		return
+	}
+	manifest := leaf.links()[index]
+	b.replacedBytes += uint64(manifest.size())
+	for chunkIndex, chunk := range manifest.links() {
+		if newManifest == nil || chunkIndex >= newManifest.count() || newManifest.links()[chunkIndex] != chunk {
+			b.replacedBytes += uint64(chunk.size())
+		}
+	}
+}
+
+// replaceChildren returns the canonical tree of parent's children after the replacements, which are in order.
+func (b *builder) replaceChildren(parent subtree, replacements []replacement) subtree {
+	b.replacedBytes += uint64(parent.node.size())
+	var shapeBuffer [maxChildCount]shape
+	shapes := append(shapeBuffer[:0], parent.node.shapes()...)
+	for index := range replacements {
+		shapes[replacements[index].index] = replacements[index].tree.shape
+	}
+	if keepsStructure(parent, replacements, shapes) {
+		return patchChildren(parent, replacements, shapes)
+	}
+	var childBuffer [maxChildCount]subtree
+	children := childBuffer[:len(shapes)]
+	for index := range children {
+		children[index] = parent.node.getChild(index)
+	}
+	for index := range replacements {
+		children[replacements[index].index] = replacements[index].tree
+	}
+	return b.concatenate(children)
+}
+
+// keepsStructure reports whether parent stays canonical, with the same keys, if
+// its children are merely replaced. shapes are the children's new shapes.
+func keepsStructure(parent subtree, replacements []replacement, shapes []shape) bool {
+	e := parent.node.encoding()
+	for replacementIndex := range replacements {
+		index, child := replacements[replacementIndex].index, &replacements[replacementIndex].tree
+		if child.node == nil || child.shape.level >= parent.shape.level ||
+			!child.shape.isIntact(getBoundaryPriority(shapes, index), getBoundaryPriority(shapes, index+1)) ||
+			!keepsBoundary(shapes, index, parent.shape.level) || !keepsBoundary(shapes, index+1, parent.shape.level) {
+			return false
+		}
+		var keyBuffer [128]byte
+		if compareSplitKey(e.prefix(), e.suffix(index), child.node.encoding().appendKey(keyBuffer[:0], 0)) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// patchChildren returns a copy of parent with the replaced children.
+func patchChildren(parent subtree, replacements []replacement, shapes []shape) subtree {
+	inner := copyEncoding(parent.node.encoding())
+	e, links := inner.encoding(), inner.links()
+	copy(links, parent.node.links())
+	copy(inner.shapes(), shapes)
+	sum := e.totals()
+	for replacementIndex := range replacements {
+		index, child := replacements[replacementIndex].index, &replacements[replacementIndex].tree
+		sum = sum.subtract(links[index].encoding().totals()).add(child.node.encoding().totals())
+		links[index], *e.childHash(index) = child.node, child.hash
+	}
+	e.setTotals(sum)
+	return subtree{node: inner, hash: inner.computeHash(), shape: parent.shape}
+}
+
+// deleteRange returns tree without the keys in [start, end). A nil start or end is unbounded.
+// It visits only the nodes on the paths to start and end.
+func (b *builder) deleteRange(tree subtree, start, end []byte) subtree {
+	e := tree.node.encoding()
+	if start == nil && end == nil {
+		b.replacedBytes += e.totals().dataBytes
+		return subtree{}
+	}
+	if tree.shape.level == 0 {
+		return b.deleteFromLeaf(tree.node, start, end)
+	}
+	first, last := e.findChild(start), e.count()-1
+	if end != nil {
+		last = e.findChild(end)
+	}
+	replacements := make([]replacement, 0, last-first+1)
+	for index := first; index <= last; index++ {
+		var childStart, childEnd []byte
+		if index == first {
+			childStart = start
+		}
+		if index == last {
+			childEnd = end
+		}
+		replacements = append(replacements,
+			replacement{index: index, tree: b.deleteRange(tree.node.getChild(index), childStart, childEnd)})
+	}
+	return b.replaceChildren(tree, replacements)
+}
+
+func (b *builder) deleteFromLeaf(leaf *node, start, end []byte) subtree {
+	b.replacedBytes += uint64(leaf.size())
+	startIndex, _ := leaf.encoding().search(start)
+	endIndex := leaf.count()
+	if end != nil {
+		endIndex, _ = leaf.encoding().search(end)
+	}
+	for index := startIndex; index < endIndex; index++ {
+		b.countReplacedValue(leaf, index, nil)
+	}
+	b.addEntries(leaf, 0, startIndex)
+	b.addEntries(leaf, endIndex, leaf.count())
+	return b.finish()
+}

@@ -1,0 +1,207 @@
+package tree
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+const (
+	// maxScannedWrites is the largest buffer that DeletePrefix scans. It flushes a
+	// larger one, so that interleaved puts and prefix deletions take linear time.
+	maxScannedWrites = 512
+	// maxPointDeletions is the most keys that DeletePrefix buffers as single
+	// deletions, which share their paths with the rest of the batch.
+	maxPointDeletions = 32
+	// The bounds on the size of a block of an Editor's arena.
+	minBlockBytes = 1 << 10
+	maxBlockBytes = 256 << 10
+)
+
+// Editor buffers writes over a tree, so that each changed node is built and
+// hashed once for the whole batch. One goroutine owns it.
+//
+// It copies keys and values before a method returns. Keys and values must be
+// within the limits of package kv, and versions must not be zero. The slices that
+// it returns stay valid, and the caller must not modify them.
+type Editor struct {
+	base   Tree
+	writes []write // not yet applied to base, oldest first
+	// lastWrites maps a key to the index of its last write in writes[:indexedCount].
+	// Only reads extend it, so that a batch of blind writes never pays for it.
+	lastWrites    map[string]int
+	indexedCount  int
+	arena         []byte // append-only; backs the keys and payloads of writes
+	addedBytes    uint64 // the sizes of the keys and values of the puts in writes
+	replacedBytes uint64 // since the last Finish
+}
+
+// Edit returns an editor whose initial content is t.
+func (t Tree) Edit() *Editor { return &Editor{base: t} }
+
+// Item returns key's item, buffered writes included.
+func (e *Editor) Item(key string) kv.Item {
+	item, _ := e.findItem(key)
+	return item
+}
+
+// Value returns key's whole value and its item, buffered writes included.
+func (e *Editor) Value(key string) ([]byte, kv.Item) {
+	item, manifest := e.findItem(key)
+	return assembleValue(item, manifest), item
+}
+
+func (e *Editor) findItem(key string) (kv.Item, *node) {
+	if e.lastWrites == nil {
+		e.lastWrites = make(map[string]int, len(e.writes))
+	}
+	for ; e.indexedCount < len(e.writes); e.indexedCount++ {
+		e.lastWrites[borrowString(e.writes[e.indexedCount].key)] = e.indexedCount
+	}
+	if index, found := e.lastWrites[key]; found {
+		return decodePayload(e.writes[index].payload), e.writes[index].manifest
+	}
+	return e.base.root.node.findItem(borrowBytes(key))
+}
+
+// Put sets key's value.
+func (e *Editor) Put(key string, value []byte, version uint64) {
+	if len(value) > kv.MaxInlineBytes {
+		e.putChunked(key, extendManifest(nil, value), version)
+		return
+	}
+	e.addWrite(key, kv.Item{Version: version, Size: uint32(len(value)), Data: value}, nil)
+}
+
+// Append appends suffix to key's value. An absent key counts as empty. Of a
+// chunked value, it copies only the manifest and the last chunk.
+func (e *Editor) Append(key string, suffix []byte, version uint64) {
+	item, manifest := e.findItem(key)
+	if manifest == nil {
+		e.Put(key, slices.Concat(item.Data, suffix), version)
+		return
+	}
+	e.putChunked(key, extendManifest(manifest, suffix), version)
+}
+
+func (e *Editor) putChunked(key string, manifest *node, version uint64) {
+	hash := manifest.computeHash()
+	e.addWrite(key, kv.Item{Version: version, Size: uint32(manifest.encoding().valueSize()), Data: hash[:]}, manifest)
+}
+
+// Delete removes key, if it is present.
+func (e *Editor) Delete(key string) { e.addWrite(key, kv.Item{}, nil) }
+
+// addWrite buffers a put, or a deletion if item is the zero Item.
+func (e *Editor) addWrite(key string, item kv.Item, manifest *node) {
+	if size := len(key) + 2*binary.MaxVarintLen64 + len(item.Data); size > cap(e.arena)-len(e.arena) {
+		e.arena = make([]byte, 0, max(size, minBlockBytes, min(2*cap(e.arena), maxBlockBytes)))
+	}
+	keyStart, keyEnd := len(e.arena), len(e.arena)+len(key)
+	e.arena = append(e.arena, key...)
+	next := write{key: e.arena[keyStart:keyEnd], manifest: manifest}
+	if item.Exists() {
+		e.arena = appendPayload(e.arena, item)
+		next.payload = slices.Clip(e.arena[keyEnd:])
+		e.addedBytes += uint64(len(key)) + uint64(item.Size)
+	}
+	e.writes = append(e.writes, next)
+}
+
+// DeletePrefix removes every key that starts with prefix, in time that does not depend on their number.
+func (e *Editor) DeletePrefix(prefix string) {
+	start := []byte(prefix)
+	if len(e.writes) > maxScannedWrites {
+		e.flush()
+	}
+	for index := range e.writes {
+		if buffered := &e.writes[index]; bytes.HasPrefix(buffered.key, start) {
+			buffered.payload, buffered.manifest = nil, nil
+		}
+	}
+	writeCount := len(e.writes)
+	for key := range e.base.All(start) {
+		if !bytes.HasPrefix(key, start) {
+			return
+		}
+		if len(e.writes) == writeCount+maxPointDeletions {
+			e.writes = e.writes[:writeCount]
+			b := acquireBuilder(e.base.seed)
+			e.setRoot(b.deleteRange(e.base.root, start, kv.PrefixEnd(start)), b)
+			return
+		}
+		e.Delete(string(key))
+	}
+}
+
+// DataBytesBound returns an upper bound on DataBytes in constant time. The bound
+// depends on batching, so a replicated decision may use it only to skip DataBytes.
+func (e *Editor) DataBytesBound() uint64 { return e.base.DataBytes() + e.addedBytes }
+
+// DataBytes returns the exact total size of the keys and values. It applies the
+// buffered writes, which then no longer share work with later ones.
+func (e *Editor) DataBytes() uint64 {
+	e.flush()
+	return e.base.DataBytes()
+}
+
+// KeyCount returns the exact number of keys, at the same cost as DataBytes.
+func (e *Editor) KeyCount() uint64 {
+	e.flush()
+	return e.base.KeyCount()
+}
+
+// Finish returns the tree with every write applied, and an estimate of the
+// memory that only the previous tree still needs. It divides a large batch among
+// goroutines, which end before it returns. The editor continues from the new tree.
+func (e *Editor) Finish() (tree Tree, replacedBytes uint64) {
+	e.flush()
+	replacedBytes, e.replacedBytes = e.replacedBytes, 0
+	return e.base, replacedBytes
+}
+
+func (e *Editor) flush() {
+	if len(e.writes) == 0 {
+		return
+	}
+	writes := sortWrites(e.writes)
+	b := acquireBuilder(e.base.seed)
+	e.setRoot(b.applyWrites(e.base.root, writes, computeTaskWrites(len(writes))), b)
+	e.writes, e.lastWrites, e.indexedCount, e.addedBytes = nil, nil, 0, 0
+}
+
+// setRoot adopts the root that b built, and releases b.
+func (e *Editor) setRoot(root subtree, b *builder) {
+	e.base = newTree(e.base.seed, root)
+	e.replacedBytes += b.release()
+}
+
+// sortWrites returns the last write of each key, in key order.
+func sortWrites(writes []write) []write {
+	isSorted := true
+	for index := 1; isSorted && index < len(writes); index++ {
+		isSorted = bytes.Compare(writes[index-1].key, writes[index].key) < 0
+	}
+	if isSorted {
+		return writes
+	}
+	order := make([]int32, len(writes))
+	for index := range order {
+		order[index] = int32(index)
+	}
+	slices.SortFunc(order, func(left, right int32) int {
+		if keyOrder := bytes.Compare(writes[left].key, writes[right].key); keyOrder != 0 {
+			return keyOrder
+		}
+		return int(right - left)
+	})
+	sorted := make([]write, 0, len(writes))
+	for _, index := range order {
+		if len(sorted) == 0 || !bytes.Equal(sorted[len(sorted)-1].key, writes[index].key) {
+			sorted = append(sorted, writes[index])
+		}
+	}
+	return sorted
+}

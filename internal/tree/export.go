@@ -1,0 +1,207 @@
+package tree
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+	"runtime"
+	"slices"
+
+	"golang.org/x/sync/errgroup"
+)
+
+// Export visits the leaves in key order, until visit returns an error. Before
+// each leaf it visits, for each of its chunked values, the chunks and then the
+// manifest. A node stays valid, and visit must not modify it.
+func (t Tree) Export(visit func(node []byte) error) error {
+	if t.KeyCount() == 0 {
+		return nil
+	}
+	return exportNode(t.root.node, visit)
+}
+
+func exportNode(n *node, visit func(node []byte) error) error {
+	for _, link := range n.links() {
+		if link == nil {
+			continue
+		}
+		if err := exportNode(link, visit); err != nil {
+			return err
+		}
+	}
+	if n.encoding().kind() == kindInner {
+		return nil
+	}
+	return visit(n.encoding())
+}
+
+// segmentBytes is the size of the nodes that one goroutine of an Importer takes.
+const segmentBytes = 1 << 20
+
+// Importer rebuilds a tree from the nodes that Export visited. One goroutine owns
+// it. Its workers end by themselves, so it may be abandoned at any time.
+type Importer struct {
+	seed     uint64
+	pending  []byte     // the concatenated nodes of the next segment
+	segments []*segment // each belongs to a worker until workers.Wait returns
+	workers  errgroup.Group
+	// spareBuffers holds the buffers that workers have finished with.
+	spareBuffers chan []byte
+}
+
+// segment is the result of importing a run of nodes that ends with a leaf.
+type segment struct {
+	tree    subtree
+	lastKey []byte
+	err     error
+}
+
+// NewImporter returns an importer for a tree that was created with seed.
+func NewImporter(seed uint64) *Importer {
+	workerCount := runtime.GOMAXPROCS(0)
+	importer := &Importer{seed: seed, spareBuffers: make(chan []byte, workerCount+1)}
+	importer.workers.SetLimit(workerCount)
+	return importer
+}
+
+// Add copies the next node. It checks only the header: Finish reports any other error.
+func (i *Importer) Add(node []byte) error {
+	if err := checkHeader(node); err != nil {
+		return newMalformedError(node, err)
+	}
+	i.pending = append(i.pending, node...)
+	if len(i.pending) >= segmentBytes && encoding(node).kind() == kindLeaf {
+		i.startSegment()
+	}
+	return nil
+}
+
+func (i *Importer) startSegment() {
+	nodes, result := i.pending, new(segment)
+	i.segments = append(i.segments, result)
+	i.workers.Go(func() error {
+		b := acquireBuilder(i.seed)
+		result.err = result.importNodes(b, nodes)
+		b.release()
+		select {
+		case i.spareBuffers <- nodes[:0]:
+		default:
+		}
+		return result.err
+	})
+	select {
+	case i.pending = <-i.spareBuffers:
+	default:
+		i.pending = make([]byte, 0, segmentBytes+2*maxLeafWeight)
+	}
+}
+
+// Finish returns the tree. The caller should compare its root with the expected one.
+func (i *Importer) Finish() (Tree, error) {
+	if len(i.pending) > 0 {
+		i.startSegment()
+	}
+	_ = i.workers.Wait() // The loop below reports the first error in the order of the input.
+	trees := make([]subtree, 0, len(i.segments))
+	var lastKey []byte
+	for _, next := range i.segments {
+		if next.err != nil {
+			return Tree{}, next.err
+		}
+		if err := checkOrder(lastKey, next.tree.node.encoding()); err != nil {
+			return Tree{}, err
+		}
+		trees, lastKey = append(trees, next.tree), next.lastKey
+	}
+	b := acquireBuilder(i.seed)
+	defer b.release()
+	return newTree(i.seed, b.concatenate(trees)), nil
+}
+
+// checkOrder checks that the first key of e is above lastKey.
+func checkOrder(lastKey []byte, e encoding) error {
+	if compareSplitKey(e.prefix(), e.suffix(0), lastKey) <= 0 {
+		return fmt.Errorf("imported key %q is not above the preceding key %q", e.appendKey(nil, 0), lastKey)
+	}
+	return nil
+}
+
+// importNodes builds the segment from concatenated nodes whose headers have been checked.
+func (s *segment) importNodes(b *builder, nodes []byte) error {
+	var leaves []subtree
+	var unlinked []subtree // chunks and manifests that no later node has referred to yet
+	for len(nodes) > 0 {
+		e := encoding(nodes[:(*node)(nodes).size()])
+		nodes = nodes[len(e):]
+		hash, err := Verify(e)
+		if err != nil {
+			return err
+		}
+		if e.kind() == kindInner || e.kind() == kindLeaf && e.count() == 0 {
+			return fmt.Errorf("imported node %x is an inner node or an empty leaf", hash)
+		}
+		imported := subtree{node: copyEncoding(e), hash: hash}
+		if unlinked, err = resolveLinks(imported, unlinked); err != nil {
+			return err
+		}
+		if e.kind() != kindLeaf {
+			unlinked = append(unlinked, imported)
+			continue
+		}
+		if len(unlinked) > 0 {
+			break
+		}
+		if err := errors.Join(checkOrder(s.lastKey, e), b.computeLeafShape(&imported)); err != nil {
+			return err
+		}
+		s.lastKey = e.appendKey(s.lastKey[:0], e.count()-1)
+		leaves = append(leaves, imported)
+	}
+	if len(unlinked) > 0 {
+		return fmt.Errorf("no imported leaf refers to node %x", unlinked[0].hash)
+	}
+	s.tree = b.concatenate(leaves)
+	return nil
+}
+
+// resolveLinks sets parent's links from the end of unlinked, and returns the rest of unlinked.
+func resolveLinks(parent subtree, unlinked []subtree) ([]subtree, error) {
+	e, links := parent.node.encoding(), parent.node.links()
+	for index := range slices.Backward(links) {
+		var hash []byte
+		expectedKind := kindChunk
+		if e.kind() == kindManifest {
+			hash = e.childHash(index)[:]
+		} else if item := decodePayload(e.payload(index)); item.IsChunked() {
+			hash, expectedKind = item.Data, kindManifest
+		} else {
+			continue
+		}
+		last := len(unlinked) - 1
+		if last < 0 || !bytes.Equal(unlinked[last].hash[:], hash) || unlinked[last].node.encoding().kind() != expectedKind {
+			return nil, fmt.Errorf("imported node %x refers to node %x, which does not precede it", parent.hash, hash)
+		}
+		links[index], unlinked = unlinked[last].node, unlinked[:last]
+	}
+	return unlinked, nil
+}
+
+// computeLeafShape sets the shape of a leaf that is not empty. The builder must be empty.
+func (b *builder) computeLeafShape(leaf *subtree) error {
+	weight := 0
+	for index := range leaf.node.count() {
+		entry := b.readRecord(leaf.node, index).shape
+		if index == 0 {
+			leaf.shape.firstPriority = entry.firstPriority
+		} else {
+			leaf.shape.innerPriority = max(leaf.shape.innerPriority, entry.firstPriority)
+		}
+		weight += int(entry.weight)
+	}
+	b.scratch = b.scratch[:0]
+	if weight > maxLeafWeight && leaf.node.count() > 1 {
+		return fmt.Errorf("imported leaf %x has weight %d, and the limit is %d", leaf.hash, weight, maxLeafWeight)
+	}
+	leaf.shape.weight = uint16(weight)
+	return nil
+}
