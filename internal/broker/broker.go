@@ -1,0 +1,136 @@
+// Package broker implements a caching node of the broadcast tree. It has no
+// durable state: all that it serves comes from a parent.
+package broker
+
+import (
+	"cmp"
+	"log/slog"
+	"math/rand/v2"
+	"time"
+
+	"holloway.example/rootcast/internal/cache"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Default budgets, which keep a leaf broker within 128 MiB and a relay within 1 GiB.
+const (
+	leafCacheBytes   = 24 << 20
+	relayCacheBytes  = 256 << 20
+	leafPendingBytes = event.MaxFrameBytes + 4<<20
+)
+
+// Config configures a Broker.
+type Config struct {
+	// Parents lists the parent and its fallbacks, in order of preference.
+	Parents []event.Endpoint
+	Server  server.Options
+	Random  *rand.Rand
+	// IsRelay selects the larger budgets of a broker that has children.
+	IsRelay bool
+	// CacheBytes bounds the caches. Zero selects the default.
+	CacheBytes int
+	// AnnounceDelay delays unsolicited announcements, and LinkDelay all that
+	// parents send. They are for tests of lag.
+	AnnounceDelay, LinkDelay transport.Delay
+	// OnReady, if set, is called on the loop when the broker gets its first root.
+	OnReady func()
+}
+
+// Broker is a server.Backend that forwards to a parent. Its loop owns all of its state.
+type Broker struct {
+	loop   event.Loop
+	config Config
+	server *server.Server
+
+	upstream upstream
+	nodes    *cache.Nodes
+	fetches  map[tree.Hash]*nodeFetch
+	pins     map[uint64]pinnedRoot
+
+	codec wire.Codec
+	frame []byte // scratch space for encoding
+}
+
+// New returns a broker that serves nothing until Start has reached a parent.
+func New(loop event.Loop, config Config) *Broker {
+	config.Server.Logger = cmp.Or(config.Server.Logger, slog.Default())
+	if config.IsRelay {
+		config.CacheBytes = cmp.Or(config.CacheBytes, relayCacheBytes)
+	} else {
+		config.CacheBytes = cmp.Or(config.CacheBytes, leafCacheBytes)
+		config.Server.PendingBytes = cmp.Or(config.Server.PendingBytes, leafPendingBytes)
+	}
+	b := &Broker{
+		loop: loop, config: config, nodes: cache.NewNodes(config.CacheBytes),
+		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{},
+	}
+	b.server = server.New(loop, b, config.Server)
+	b.upstream.init(b)
+	return b
+}
+
+// Start connects to a parent. It runs on the loop.
+func (b *Broker) Start() { b.upstream.review() }
+
+// Accept implements event.Acceptor.
+func (b *Broker) Accept(conn event.Conn, peer event.Peer) event.Handler {
+	return b.server.Accept(conn, peer)
+}
+
+// adoptWelcome continues from the state of a new parent.
+func (b *Broker) adoptWelcome(welcome *wire.Welcome) {
+	previousStore := b.server.Store()
+	if welcome.Store == previousStore {
+		b.adoptHead(&welcome.Head)
+		return
+	}
+	// Nodes are content-addressed, so the node cache is valid in any store.
+	clear(b.pins)
+	b.server.SetStore(welcome.Store, b.openSnapshot(welcome.Head.Root), welcome.Head.LogIndex)
+	if previousStore == 0 && b.config.OnReady != nil {
+		b.config.OnReady()
+	}
+}
+
+func (b *Broker) adoptHead(head *wire.Head) {
+	b.server.Advance(b.openSnapshot(head.Root), head.LogIndex)
+}
+
+func (b *Broker) openSnapshot(root wire.Root) server.Snapshot {
+	return server.Snapshot{Root: root, View: tree.NewView(root.Hash, b.nodes)}
+}
+
+// QuorumAge implements server.Backend.
+func (b *Broker) QuorumAge() time.Duration { return b.upstream.getQuorumAge() }
+
+// Confirm implements server.Backend.
+func (b *Broker) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
+	call(b, b.upstream.parent, message, done)
+}
+
+// Commit implements server.Backend.
+func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
+	parent := b.upstream.parent
+	if len(message.Body) > maxOrderedRequestBytes {
+		parent = b.upstream.getBulkLink()
+	}
+	call(b, parent, message, done)
+}
+
+// Arrive implements server.Backend.
+func (b *Broker) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error)) {
+	call(b, b.upstream.parent, message, done)
+}
+
+// CollectStatus implements server.Backend. Without a parent it asks one that has
+// no root, since that is when an operator most needs the answer.
+func (b *Broker) CollectStatus(message *wire.Status, done func(*wire.StatusReply, error)) {
+	call(b, cmp.Or(b.upstream.parent, b.upstream.rootless), message, done)
+}
+
+var errNoParent = kv.Errorf(kv.CodeUnavailable, "the broker has no connection to a parent")

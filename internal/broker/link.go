@@ -1,0 +1,217 @@
+package broker
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// maxOrderedRequestBytes is the size past which a request uses the bulk link,
+	// so that it does not delay other clients' requests.
+	maxOrderedRequestBytes = 128 << 10
+	// A link refuses requests past these bounds.
+	maxCallsPerLink = 1 << 17
+	maxBacklogBytes = 8 << 20
+)
+
+// replyHandler receives the body of a reply, or an error.
+type replyHandler func(messageType wire.Type, body []byte, err error)
+
+type pendingCall struct {
+	handle   replyHandler
+	isCommit bool
+}
+
+// link is one connection to a parent. Every call on it is completed exactly once:
+// by the parent, which enforces the request's timeout, or when the link closes.
+type link struct {
+	broker      *Broker
+	parentIndex int // in Config.Parents
+	conn        event.Conn
+	// delayedFrames and delayedHeads inject Config.LinkDelay and Config.AnnounceDelay, or are nil.
+	delayedFrames, delayedHeads *transport.DelayedHandler
+
+	calls  map[uint64]pendingCall
+	lastID uint64
+
+	store      kv.StoreID
+	isWelcomed bool
+	isClosed   bool
+	quorumAge  time.Duration // as last reported
+	lastHeard  time.Duration
+	lastUsed   time.Duration
+}
+
+func (b *Broker) dial(parentIndex int, shouldSubscribe bool) *link {
+	l := &link{broker: b, parentIndex: parentIndex, calls: map[uint64]pendingCall{}}
+	l.lastUsed = b.loop.Now()
+	// An injected delay does not count as silence.
+	l.lastHeard = l.lastUsed + b.config.LinkDelay.Base + b.config.LinkDelay.Jitter
+	var handler event.Handler = l
+	if b.config.LinkDelay != (transport.Delay{}) {
+		l.delayedFrames = transport.NewDelayedHandler(b.loop, b.config.LinkDelay, b.config.Random, l)
+		handler = l.delayedFrames
+	}
+	if b.config.AnnounceDelay != (transport.Delay{}) {
+		l.delayedHeads = transport.NewDelayedHandler(b.loop, b.config.AnnounceDelay, b.config.Random, delayedAnnouncements{l})
+	}
+	l.conn = b.loop.Dial(b.config.Parents[parentIndex], handler)
+	l.send(0, &wire.Hello{Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe})
+	return l
+}
+
+func (l *link) send(id uint64, message wire.Message) {
+	b := l.broker
+	frame := b.codec.AppendFrame(b.frame[:0], id, message)
+	if len(frame) <= maxOrderedRequestBytes {
+		b.frame = frame
+	}
+	l.conn.Send(frame)
+}
+
+// call sends a request on l, which may be nil, and passes its reply to done.
+func call[R any, Reply interface {
+	*R
+	wire.Message
+}](b *Broker, l *link, request wire.Request, done func(Reply, error),
+) {
+	switch {
+	case l == nil || l.isClosed:
+		done(nil, errNoParent)
+		return
+	case len(l.calls) >= maxCallsPerLink || l.conn.QueuedBytes() > maxBacklogBytes:
+		done(nil, kv.Errorf(kv.CodeOverloaded, "the link to the parent has %d open requests and %d unsent bytes",
+			len(l.calls), l.conn.QueuedBytes()))
+		return
+	}
+	isCommit := request.Type() == wire.TypeCommit
+	l.lastID++
+	l.lastUsed = b.loop.Now()
+	l.calls[l.lastID] = pendingCall{isCommit: isCommit, handle: func(messageType wire.Type, body []byte, err error) {
+		reply := Reply(new(R))
+		if err == nil && (messageType != reply.Type() || b.codec.Parse(body, reply) != nil) {
+			err = l.describeLoss(isCommit, wire.ErrMalformed)
+		}
+		done(reply, err)
+	}}
+	l.send(l.lastID, request)
+}
+
+// HandleFrame implements event.Handler.
+func (l *link) HandleFrame(frame []byte) {
+	l.lastHeard = l.broker.loop.Now()
+	messageType, id, body, err := wire.SplitFrame(frame)
+	if err == nil {
+		err = l.dispatch(messageType, id, body)
+	}
+	if err != nil {
+		l.HandleClose(err)
+	}
+}
+
+func (l *link) dispatch(messageType wire.Type, id uint64, body []byte) error {
+	b := l.broker
+	var cause error
+	if messageType == wire.TypeError {
+		var reply wire.Error
+		if err := b.codec.Parse(body, &reply); err != nil {
+			return err
+		}
+		if cause = &reply.Cause; id == 0 {
+			return cause
+		}
+	}
+	switch {
+	case messageType == wire.TypeWelcome && !l.isWelcomed:
+		var welcome wire.Welcome
+		if err := b.codec.Parse(body, &welcome); err != nil {
+			return err
+		}
+		l.isWelcomed, l.store, l.quorumAge = true, welcome.Store, welcome.Head.QuorumAge
+		b.upstream.handleWelcome(l, &welcome)
+	case messageType == wire.TypeAnnounce && l.isWelcomed:
+		return l.handleAnnounce(body)
+	default:
+		pending, isKnown := l.calls[id]
+		if !isKnown {
+			return fmt.Errorf("frame of type %d answers unknown request %d", messageType, id)
+		}
+		delete(l.calls, id)
+		pending.handle(messageType, body, cause)
+	}
+	return nil
+}
+
+func (l *link) handleAnnounce(body []byte) error {
+	b := l.broker
+	var announce wire.Announce
+	if err := b.codec.Parse(body, &announce); err != nil {
+		return err
+	}
+	l.quorumAge = announce.Head.QuorumAge
+	if l != b.upstream.parent {
+		return nil
+	}
+	if l.delayedHeads != nil {
+		l.delayedHeads.HandleFrame(body)
+	} else {
+		b.adoptHead(&announce.Head)
+	}
+	b.upstream.review()
+	return nil
+}
+
+// delayedAnnouncements receives the bodies of valid announcements after Config.AnnounceDelay.
+type delayedAnnouncements struct{ link *link }
+
+func (d delayedAnnouncements) HandleFrame(body []byte) {
+	var announce wire.Announce
+	if d.link.broker.codec.Parse(body, &announce) == nil {
+		d.link.broker.adoptHead(&announce.Head)
+	}
+}
+
+func (delayedAnnouncements) HandleClose(error) {}
+
+// HandleClose implements event.Handler.
+func (l *link) HandleClose(err error) {
+	l.close(err)
+	l.broker.upstream.review()
+}
+
+// close fails the open calls. It does nothing on a nil or closed link.
+func (l *link) close(reason error) {
+	if l == nil || l.isClosed {
+		return
+	}
+	l.isClosed = true
+	l.conn.Close()
+	for _, delayed := range []*transport.DelayedHandler{l.delayedFrames, l.delayedHeads} {
+		if delayed != nil {
+			delayed.Stop()
+		}
+	}
+	l.broker.upstream.forget(l, reason)
+	for _, id := range slices.Sorted(maps.Keys(l.calls)) {
+		l.calls[id].handle(0, nil, l.describeLoss(l.calls[id].isCommit, reason))
+	}
+	l.calls = nil
+}
+
+// describeLoss returns the error of a request that was sent and will get no reply.
+func (l *link) describeLoss(isCommit bool, reason error) error {
+	code := kv.CodeUnavailable
+	if isCommit {
+		code = kv.CodeOutcomeUnknown
+	}
+	return kv.Errorf(code, "lost the connection to parent %s: %v", l.getParentName(), reason)
+}
+
+func (l *link) getParentName() string { return l.broker.config.Parents[l.parentIndex].Name }

@@ -1,0 +1,218 @@
+package broker
+
+import (
+	"errors"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// suspectSilence is the silence after which another parent is tried, and
+	// deadSilence the silence after which a link is closed even without one.
+	suspectSilence = 5 * server.HeartbeatInterval / 2
+	deadSilence    = 5 * time.Second
+	// maxQuorumAge is about two election timeouts.
+	maxQuorumAge = 1500 * time.Millisecond
+	// A probe's timeout grows with each pass over the parents, so that a slow
+	// parent is not flooded with handshakes that are abandoned.
+	probeTimeout  = time.Second
+	maxProbePass  = 5
+	passBackoff   = 60 * time.Millisecond
+	bulkIdleLimit = 30 * time.Second
+	// rebalanceInterval is the mean time between attempts to return to the preferred parent.
+	rebalanceInterval = 5 * time.Second
+)
+
+// linkHealth orders links from best to worst.
+type linkHealth int
+
+const (
+	healthy linkHealth = iota
+	withoutQuorum
+	silent
+	absent
+)
+
+var (
+	errSilent   = errors.New("no heartbeat arrived in time")
+	errReplaced = errors.New("another connection replaced it")
+	errIdle     = errors.New("it was idle")
+)
+
+// upstream chooses the broker's parent.
+//
+// It opens a probe to another parent when the current one is unhealthy or is not
+// the preferred one, and switches only if the probe turns out better. A broker
+// therefore keeps serving eventual reads while no parent has a majority.
+type upstream struct {
+	broker *Broker
+	// parent carries announcements and small requests, and bulk carries nodes and
+	// large commits to the same server. Each may be nil.
+	parent, bulk *link
+	probe        *link
+	// rootless is a link to a server without a root, kept for Status while there is no parent.
+	rootless *link
+
+	// probeCount counts the probes since the parent was last healthy.
+	probeCount int
+	nextProbe  time.Duration
+	// nextRebalance is when to probe the preferred parent, if the parent is another.
+	nextRebalance time.Duration
+	lastHealthy   time.Duration
+	timer         event.Timer
+}
+
+func (u *upstream) init(b *Broker) {
+	u.broker = b
+	u.timer = b.loop.NewTimer(u.review)
+}
+
+func (u *upstream) getHealth(l *link) linkHealth {
+	switch {
+	case l == nil:
+		return absent
+	case u.broker.loop.Now()-l.lastHeard >= suspectSilence+u.broker.config.LinkDelay.Jitter:
+		return silent
+	case l.quorumAge > maxQuorumAge:
+		return withoutQuorum
+	default:
+		return healthy
+	}
+}
+
+func (u *upstream) getQuorumAge() time.Duration {
+	if u.getHealth(u.parent) <= withoutQuorum {
+		return u.parent.quorumAge
+	}
+	return u.broker.loop.Now() - u.lastHealthy
+}
+
+// review closes dead links, starts a probe if one is due, and sets the timer for the next review.
+func (u *upstream) review() {
+	now := u.broker.loop.Now()
+	u.closeDeadLinks(now)
+	parentCount := len(u.broker.config.Parents)
+	delay := suspectSilence
+	switch health := u.getHealth(u.parent); {
+	case health == healthy:
+		u.probeCount, u.nextProbe, u.lastHealthy = 0, 0, u.parent.lastHeard
+		delay += u.broker.config.LinkDelay.Jitter - (now - u.parent.lastHeard)
+		if u.probe == nil && u.parent.parentIndex > 0 && now >= u.nextRebalance {
+			u.nextRebalance = now + u.addJitter(rebalanceInterval)
+			u.probe = u.broker.dial(u.broker.config.Random.IntN(min(u.parent.parentIndex, 2)), true)
+		}
+	case u.probe != nil:
+		delay = server.HeartbeatInterval
+	case now < u.nextProbe:
+		delay = u.nextProbe - now
+	default:
+		// An unhealthy parent is tried last, in case only its connection is at fault.
+		firstIndex := 0
+		if u.parent != nil {
+			firstIndex = u.parent.parentIndex + 1
+		}
+		u.probe = u.broker.dial((firstIndex+u.probeCount)%parentCount, true)
+		if u.probeCount++; u.probeCount%parentCount == 0 {
+			u.nextProbe = now + u.addJitter(time.Duration(u.getPass())*passBackoff*time.Duration(1+absent-health))
+		}
+		delay = server.HeartbeatInterval
+	}
+	u.timer.Reset(delay)
+}
+
+// getPass returns the number of the current pass over the parents, from 1 to maxProbePass.
+func (u *upstream) getPass() int {
+	return min(1+u.probeCount/len(u.broker.config.Parents), maxProbePass)
+}
+
+func (u *upstream) addJitter(mean time.Duration) time.Duration {
+	return mean/2 + time.Duration(u.broker.config.Random.Int64N(int64(mean)))
+}
+
+func (u *upstream) closeDeadLinks(now time.Duration) {
+	if u.probe != nil && now-u.probe.lastHeard >= time.Duration(u.getPass())*probeTimeout {
+		u.probe.close(errSilent)
+	}
+	for _, l := range []*link{u.parent, u.bulk, u.rootless} {
+		if l != nil && now-l.lastHeard >= deadSilence {
+			l.close(errSilent)
+		}
+	}
+	if u.bulk != nil && len(u.bulk.calls) == 0 && now-u.bulk.lastUsed >= bulkIdleLimit {
+		u.bulk.close(errIdle)
+	}
+}
+
+func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
+	b := u.broker
+	if l == u.bulk {
+		if l.store != b.server.Store() {
+			l.close(errors.New("the parent changed stores"))
+		}
+		return
+	}
+	u.probe = nil
+	switch {
+	case l.store == 0 && u.parent == nil && (u.rootless == nil || len(u.rootless.calls) == 0):
+		u.rootless.close(errReplaced)
+		u.rootless = l
+	case u.isBetterParent(l):
+		for _, replaced := range []*link{u.parent, u.rootless} {
+			replaced.close(errReplaced)
+		}
+		u.parent, u.nextRebalance = l, b.loop.Now()+u.addJitter(rebalanceInterval)
+		b.config.Server.Logger.Info("connected to parent", "parent", l.getParentName(), "store", l.store.String(),
+			"version", welcome.Head.Root.Version)
+		b.adoptWelcome(welcome)
+	default:
+		l.close(errReplaced)
+	}
+	u.review()
+}
+
+func (u *upstream) isBetterParent(candidate *link) bool {
+	health, currentHealth := u.getHealth(candidate), u.getHealth(u.parent)
+	switch store := u.broker.server.Store(); {
+	case candidate.store == 0:
+		return false
+	case store != 0 && candidate.store != store:
+		// Only a group that has a majority may replace the store.
+		return health == healthy && currentHealth != healthy
+	case health == healthy && currentHealth == healthy:
+		return candidate.parentIndex < u.parent.parentIndex
+	default:
+		return health < currentHealth
+	}
+}
+
+// forget drops a link that has closed.
+func (u *upstream) forget(l *link, reason error) {
+	logger := u.broker.config.Server.Logger
+	switch l {
+	case u.parent:
+		logger.Warn("disconnected from parent", "parent", l.getParentName(), "error", reason)
+		u.parent = nil
+		u.bulk.close(reason)
+	case u.bulk:
+		u.bulk = nil
+	case u.rootless:
+		u.rootless = nil
+	case u.probe:
+		// Only the first pass is logged, so that a long outage does not fill the log.
+		if u.parent == nil && u.probeCount <= len(u.broker.config.Parents) {
+			logger.Warn("cannot connect to parent", "parent", l.getParentName(), "error", reason)
+		}
+		u.probe = nil
+	}
+}
+
+// getBulkLink returns the link for bulk transfers, or nil without a parent.
+func (u *upstream) getBulkLink() *link {
+	if u.bulk == nil && u.parent != nil {
+		u.bulk = u.broker.dial(u.parent.parentIndex, false)
+	}
+	return u.bulk
+}

@@ -1,0 +1,48 @@
+package server
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Snapshot is a root and the locally held part of its tree.
+type Snapshot struct {
+	Root wire.Root
+	View tree.View
+}
+
+// Miss is a node that a walk needs and the backend does not hold.
+type Miss struct {
+	Hash tree.Hash
+	// Locator starts at the missing node, or at an ancestor for the sake of read-ahead.
+	Locator wire.Locator
+}
+
+// Backend is the source of a Server's state: a member's replica, or a broker's parent.
+//
+// Methods are called on the server's loop. Each calls done exactly once, on that
+// loop and within a bounded time, possibly before it returns. A reply is valid
+// only during done.
+type Backend interface {
+	// QuorumAge returns the time since this branch had contact with a majority.
+	QuorumAge() time.Duration
+	// OpenView returns the subtree at locator in the snapshot at version. It fails
+	// with kv.ErrNotFresh if the server must reach that version first.
+	OpenView(version uint64, locator wire.Locator) (tree.View, error)
+	// FetchNodes obtains at least one of the missing nodes, so the caller walks again.
+	FetchNodes(version uint64, misses []Miss, readAheadBytes uint32, done func(error))
+	// CountFetch records that nodeCount nodes were sent to a child.
+	CountFetch(nodeCount int)
+	// Pin retains the snapshot at a version that the server has reached.
+	Pin(version uint64, done func(Snapshot, error))
+	// Confirm answers with state that reflects every commit acknowledged before the call.
+	Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error))
+	// Commit forwards one attempt. See wire.Error for the meaning of its errors.
+	Commit(message *wire.Commit, done func(*wire.CommitReply, error))
+	// Arrive forwards merged barrier arrivals.
+	Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error))
+	// CollectStatus describes the store. It works before the server has a root.
+	CollectStatus(message *wire.Status, done func(*wire.StatusReply, error))
+}

@@ -1,0 +1,169 @@
+package server
+
+import (
+	"bytes"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// maxScratchBytes is the largest encoding buffer that a server keeps for reuse.
+const maxScratchBytes = 2 << 20
+
+// connection is one client or child broker.
+type connection struct {
+	server *Server
+	conn   event.Conn
+	peer   event.Peer
+	index  int // in server.connections
+
+	isWelcomed   bool
+	isSubscribed bool
+	isClosed     bool
+
+	requests     []*request // unanswered
+	pendingBytes int        // their total cost
+}
+
+// Accept implements event.Acceptor.
+func (s *Server) Accept(conn event.Conn, peer event.Peer) event.Handler {
+	c := &connection{server: s, conn: conn, peer: peer, index: len(s.connections)}
+	s.connections = append(s.connections, c)
+	return c
+}
+
+// HandleFrame implements event.Handler. A protocol violation closes the connection.
+func (c *connection) HandleFrame(frame []byte) {
+	messageType, id, body, err := wire.SplitFrame(frame)
+	if err == nil {
+		err = c.dispatch(messageType, id, body)
+	}
+	if err == nil {
+		return
+	}
+	if kv.CodeOf(err) == kv.CodeOK {
+		err = kv.Errorf(kv.CodeInvalidArgument, "frame of type %d and %d bytes: %v", messageType, len(frame), err)
+	}
+	c.server.options.Logger.Warn("closing connection", "role", c.peer.Role, "name", c.peer.Name, "error", err)
+	c.close(err)
+}
+
+func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) error {
+	s := c.server
+	switch {
+	case !c.isWelcomed && messageType == wire.TypeHello:
+		return c.handleHello(body)
+	case !c.isWelcomed || id == 0:
+		return wire.ErrMalformed
+	case messageType == wire.TypeStatus:
+		return startRequest(c, id, body, s.serveStatus)
+	case s.store == 0:
+		c.send(id, wire.NewError(kv.Errorf(kv.CodeUnavailable, "the server has no root yet")))
+		return nil
+	}
+	switch messageType {
+	case wire.TypeRead:
+		return startRequest(c, id, body, s.serveRead)
+	case wire.TypeWaitKey:
+		return startRequest(c, id, body, s.serveWaitKey)
+	case wire.TypeList:
+		return startRequest(c, id, body, s.serveList)
+	case wire.TypeReadValue:
+		return startRequest(c, id, body, s.serveReadValue)
+	case wire.TypePin:
+		return startRequest(c, id, body, s.servePin)
+	case wire.TypeFetch:
+		return startRequest(c, id, body, s.serveFetch)
+	case wire.TypeCommit:
+		return startRequest(c, id, body, s.serveCommit)
+	case wire.TypeConfirm:
+		return startRequest(c, id, body, s.serveConfirm)
+	case wire.TypeArrive:
+		return startRequest(c, id, body, s.serveArrive)
+	default:
+		return wire.ErrMalformed
+	}
+}
+
+// startRequest decodes a copy of body, so that the message outlives the frame, and serves it.
+func startRequest[M any, P interface {
+	*M
+	wire.Request
+}](c *connection, id uint64, body []byte, serve func(*request, P),
+) error {
+	if err := c.server.requests.checkCapacity(c, len(body)); err != nil {
+		c.send(id, wire.NewError(err))
+		return nil
+	}
+	message := P(new(M))
+	if err := c.server.codec.Parse(bytes.Clone(body), message); err != nil {
+		return err
+	}
+	serve(c.server.requests.add(c, id, message, len(body)), message)
+	return nil
+}
+
+func (c *connection) handleHello(body []byte) error {
+	s := c.server
+	var hello wire.Hello
+	// Protocol is decoded even if the fields after it belong to another version.
+	err := s.codec.Parse(body, &hello)
+	switch {
+	case hello.Protocol != wire.ProtocolVersion:
+		return kv.Errorf(kv.CodeInvalidArgument, "protocol version %d is not supported: the server speaks version %d",
+			hello.Protocol, wire.ProtocolVersion)
+	case err != nil:
+		return err
+	case c.peer.Role == event.RoleLocal && c.peer.UID != 0 && c.peer.UID != s.options.OwnerUID:
+		return kv.Errorf(kv.CodePermissionDenied, "user %d has no access to this broker", c.peer.UID)
+	case hello.Subscribe && !c.isBroker():
+		return kv.Errorf(kv.CodePermissionDenied, "role %q may not subscribe to announcements", c.peer.Role)
+	}
+	c.isWelcomed, c.isSubscribed = true, hello.Subscribe
+	c.send(0, &wire.Welcome{Store: s.store, Head: s.describeHead()})
+	if c.isBroker() {
+		s.announcer.startHeartbeats()
+	}
+	return nil
+}
+
+func (c *connection) isBroker() bool { return c.peer.Role == event.RoleBroker }
+
+func (c *connection) send(id uint64, message wire.Message) {
+	s := c.server
+	frame := s.codec.AppendFrame(s.frame[:0], id, message)
+	if cap(frame) <= maxScratchBytes {
+		s.frame = frame
+	}
+	c.conn.Send(frame)
+}
+
+func (c *connection) close(reason error) {
+	c.send(0, wire.NewError(reason))
+	c.conn.Close()
+	c.HandleClose(reason)
+}
+
+// HandleClose implements event.Handler.
+func (c *connection) HandleClose(error) {
+	if c.isClosed {
+		return
+	}
+	c.isClosed = true
+	for len(c.requests) > 0 {
+		c.requests[0].finish()
+	}
+	s := c.server
+	var moved *connection
+	s.connections, moved = swapRemove(s.connections, c.index)
+	moved.index = c.index
+}
+
+// swapRemove moves the last element to index, and returns the shortened slice and that element.
+func swapRemove[T any](elements []*T, index int) (remaining []*T, moved *T) {
+	last := len(elements) - 1
+	moved = elements[last]
+	elements[index], elements[last] = moved, nil
+	return elements[:last], moved
+}

@@ -1,0 +1,94 @@
+package server
+
+import (
+	"bytes"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// maxPageBytes bounds a page, and so the time for which one listing occupies the loop.
+	maxPageBytes = 128 << 10
+	// A listing's read-ahead starts small, since most listings are, and grows with each miss.
+	minReadAheadBytes = 16 << 10
+	maxReadAheadBytes = 256 << 10
+)
+
+// pageWalk builds one page of a listing from one snapshot.
+type pageWalk struct {
+	server   *Server
+	request  *request
+	message  *wire.List
+	snapshot Snapshot
+	retry    func(error)
+
+	reply     wire.ListReply
+	pageBytes int
+	// cursor is the least key that is not in the page yet.
+	cursor []byte
+	// mustSeek is set when the scan stopped to skip the rest of a component.
+	mustSeek       bool
+	readAheadBytes uint32
+}
+
+func (s *Server) serveList(r *request, message *wire.List) {
+	if !r.proceed(kv.CheckLimit("prefix size in bytes", len(message.Prefix), kv.MaxKeyBytes)) ||
+		!r.proceed(kv.CheckLimit("start key size in bytes", len(message.Start), kv.MaxKeyBytes)) {
+		return
+	}
+	s.openSnapshot(r, message.Freshness, func(snapshot Snapshot, retry func(error)) {
+		walk := &pageWalk{
+			server: s, request: r, message: message, snapshot: snapshot, retry: retry,
+			reply: wire.ListReply{Version: snapshot.Root.Version}, cursor: message.Prefix, readAheadBytes: minReadAheadBytes,
+		}
+		if bytes.Compare(message.Start, message.Prefix) > 0 {
+			walk.cursor, walk.readAheadBytes = message.Start, maxReadAheadBytes
+		}
+		walk.step()
+	})
+}
+
+func (w *pageWalk) step() {
+	for {
+		w.mustSeek = false
+		miss, isComplete := w.snapshot.View.Scan(w.cursor, w.visit)
+		if !isComplete && bytes.Compare(miss.Key, w.cursor) > 0 {
+			w.cursor = bytes.Clone(miss.Key)
+		}
+		if !isComplete && bytes.HasPrefix(w.cursor, w.message.Prefix) {
+			// The locator starts at the root, so that read-ahead can pass the missing node's last key.
+			misses := []Miss{{miss.Hash, wire.Locator{Hash: w.snapshot.Root.Hash, Key: w.cursor}}}
+			readAheadBytes := w.readAheadBytes
+			w.readAheadBytes = min(4*readAheadBytes, maxReadAheadBytes)
+			w.server.fetchNodes(w.request, w.reply.Version, misses, readAheadBytes, w.step, w.retry)
+			return
+		}
+		if !w.mustSeek {
+			w.request.reply(&w.reply)
+			return
+		}
+	}
+}
+
+func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {
+	rest, isInRange := bytes.CutPrefix(key, w.message.Prefix)
+	if !isInRange {
+		return false
+	}
+	key = bytes.Clone(key)
+	if w.pageBytes >= maxPageBytes || len(w.reply.Entries) == wire.MaxPageEntries {
+		w.reply.Next = key
+		return false
+	}
+	if separator := bytes.IndexByte(rest, '/'); w.message.OneLevel && separator >= 0 {
+		key, item = key[:len(w.message.Prefix)+separator+1], kv.Item{}
+		w.cursor, w.mustSeek = kv.PrefixEnd(key), true
+	}
+	if w.message.KeysOnly {
+		item.Data = nil
+	}
+	w.reply.Entries = append(w.reply.Entries, wire.ListEntry{Key: key, Item: item})
+	w.pageBytes += len(key) + len(item.Data)
+	return !w.mustSeek
+}

@@ -1,0 +1,89 @@
+package server
+
+import (
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// maxFetchReplyBytes is the size at which a reply stops taking further locators.
+const maxFetchReplyBytes = 1 << 20
+
+// openView returns the subtree at locator. Otherwise it fails the request, or
+// arranges for resume to be called when the server has reached version.
+func (s *Server) openView(r *request, version uint64, locator wire.Locator, resume func()) (view tree.View, isOpen bool) {
+	view, err := s.backend.OpenView(version, locator)
+	if kv.CodeOf(err) == kv.CodeNotFresh && version > s.Version() {
+		s.waitForVersion(r, version, resume)
+		return view, false
+	}
+	return view, r.proceed(err)
+}
+
+func (s *Server) serveFetch(r *request, message *wire.Fetch) {
+	if !r.connection.isBroker() {
+		r.fail(kv.Errorf(kv.CodePermissionDenied, "role %q may not fetch tree nodes", r.connection.peer.Role))
+		return
+	}
+	resume := func() { s.serveFetch(r, message) }
+	readAheadBytes := min(message.ReadAheadBytes, maxReadAheadBytes)
+	var (
+		reply      wire.FetchReply
+		replyBytes int
+		misses     []Miss
+		isIncluded = map[tree.Hash]bool{}
+	)
+	include := func(hash tree.Hash, node []byte) {
+		if !isIncluded[hash] && len(reply.Nodes) < wire.MaxFetchNodes {
+			isIncluded[hash] = true
+			reply.Nodes = append(reply.Nodes, node)
+			replyBytes += len(node)
+		}
+	}
+	for _, locator := range message.Locators[:min(len(message.Locators), maxMissesPerFetch)] {
+		if replyBytes >= maxFetchReplyBytes {
+			break
+		}
+		view, isOpen := s.openView(r, message.Version, locator, resume)
+		if !isOpen {
+			return
+		}
+		if miss, isComplete := view.Collect(locator.Key, int(readAheadBytes), include); !isComplete {
+			if readAheadBytes == 0 {
+				locator.Hash = miss.Hash
+			}
+			misses = append(misses, Miss{miss.Hash, locator})
+		}
+	}
+	if len(misses) > 0 {
+		s.fetchNodes(r, message.Version, misses, readAheadBytes, resume, r.fail)
+		return
+	}
+	s.backend.CountFetch(len(reply.Nodes))
+	r.reply(&reply)
+}
+
+func (s *Server) serveReadValue(r *request, message *wire.ReadValue) {
+	if !r.proceed(kv.ValidateKey(message.Key)) {
+		return
+	}
+	resume := func() { s.serveReadValue(r, message) }
+	view, isOpen := s.openView(r, message.Version, wire.Locator{Hash: message.Manifest, Key: message.Key}, resume)
+	if !isOpen {
+		return
+	}
+	data, missing, err := view.ReadValue(s.valuePage[:0], int(message.Offset), wire.ValuePageBytes)
+	switch {
+	case err != nil:
+		r.fail(kv.Errorf(kv.CodeInvalidArgument, "value of key %q: %v", message.Key, err))
+	case len(missing) > 0:
+		misses := make([]Miss, len(missing))
+		for index, hash := range missing {
+			misses[index] = Miss{hash, wire.Locator{Hash: hash, Key: message.Key}}
+		}
+		s.fetchNodes(r, message.Version, misses, 0, resume, r.fail)
+	default:
+		s.valuePage = data
+		r.reply(&wire.ValueReply{Data: data})
+	}
+}

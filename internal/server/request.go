@@ -1,0 +1,150 @@
+package server
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// requestOverheadBytes estimates the memory of a request besides its body.
+	requestOverheadBytes = 512
+	// arrivalGrace lets the outcome of a round that times out reach an arrival before its own deadline.
+	arrivalGrace = 2 * time.Second
+)
+
+// request is an admitted request. Once it is finished, reply and fail do nothing,
+// so a backend's late callback is harmless.
+type request struct {
+	connection  *connection
+	id          uint64
+	messageType wire.Type
+	deadline    time.Duration
+	cost        int
+	isFinished  bool
+	// minVersion is the least version that may answer the request, as far as it is known.
+	minVersion uint64
+	// resume is set while the request is in the waiter table.
+	resume func()
+
+	index       int // in connection.requests
+	heapIndexes [heapCount]int
+}
+
+func (r *request) reply(message wire.Message) {
+	if !r.isFinished {
+		r.finish()
+		r.connection.send(r.id, message)
+	}
+}
+
+func (r *request) fail(err error) { r.reply(wire.NewError(err)) }
+
+// proceed reports whether work on the request should go on. A non-nil err fails it.
+func (r *request) proceed(err error) bool {
+	if err != nil {
+		r.fail(err)
+	}
+	return !r.isFinished
+}
+
+// finish releases the request without answering it.
+func (r *request) finish() {
+	r.isFinished = true
+	c, s := r.connection, r.connection.server
+	s.waiters.remove(r)
+	s.requests.deadlines.remove(r)
+	s.requests.totalBytes -= r.cost
+	c.pendingBytes -= r.cost
+	var moved *request
+	c.requests, moved = swapRemove(c.requests, r.index)
+	moved.index = r.index
+}
+
+// forwardReply returns a backend callback that passes the outcome on to the request's sender.
+func forwardReply[Reply wire.Message](r *request) func(Reply, error) {
+	return func(reply Reply, err error) {
+		if r.proceed(err) {
+			r.reply(reply)
+		}
+	}
+}
+
+// requestTable bounds the memory of unanswered requests and enforces their deadlines with one timer.
+type requestTable struct {
+	server     *Server
+	totalBytes int
+	deadlines  requestHeap
+	timer      event.Timer
+	// timerDeadline is when the timer fires, or zero if it is stopped.
+	timerDeadline time.Duration
+}
+
+func (t *requestTable) init(s *Server) {
+	*t = requestTable{server: s, deadlines: requestHeap{slot: deadlineHeap}, timer: s.loop.NewTimer(t.expireRequests)}
+}
+
+// checkCapacity lets a connection hold no more than remains free, so a greedy
+// one always leaves room for the others.
+func (t *requestTable) checkCapacity(c *connection, bodyBytes int) error {
+	limit := t.server.options.PendingBytes
+	if c.pendingBytes+bodyBytes+requestOverheadBytes > limit-t.totalBytes {
+		return kv.Errorf(kv.CodeOverloaded, "unanswered requests take %d of %d bytes, %d of them from this connection",
+			t.totalBytes, limit, c.pendingBytes)
+	}
+	return nil
+}
+
+func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyBytes int) *request {
+	now := t.server.loop.Now()
+	r := &request{
+		connection: c, id: id, messageType: message.Type(), deadline: now + max(message.GetTimeout(), time.Millisecond),
+		cost: bodyBytes + requestOverheadBytes, index: len(c.requests),
+	}
+	if r.messageType == wire.TypeArrive {
+		r.deadline += arrivalGrace
+	}
+	c.requests = append(c.requests, r)
+	c.pendingBytes += r.cost
+	t.totalBytes += r.cost
+	t.deadlines.add(r, uint64(r.deadline))
+	t.armTimer(r.deadline, now)
+	return r
+}
+
+func (t *requestTable) armTimer(deadline, now time.Duration) {
+	if t.timerDeadline == 0 || deadline < t.timerDeadline {
+		t.timerDeadline = deadline
+		t.timer.Reset(deadline - now)
+	}
+}
+
+func (t *requestTable) expireRequests() {
+	now := t.server.loop.Now()
+	t.timerDeadline = 0
+	for r := t.deadlines.peek(); r != nil; r = t.deadlines.peek() {
+		if r.deadline > now {
+			t.armTimer(r.deadline, now)
+			return
+		}
+		r.fail(t.describeTimeout(r))
+	}
+}
+
+func (t *requestTable) describeTimeout(r *request) error {
+	version := t.server.Version()
+	switch r.messageType {
+	case wire.TypeCommit:
+		return kv.Errorf(kv.CodeOutcomeUnknown, "the commit was forwarded, and its outcome did not arrive in time")
+	case wire.TypeArrive, wire.TypeConfirm, wire.TypeStatus:
+		return kv.Errorf(kv.CodeUnavailable, "the commit group did not answer in time")
+	case wire.TypeWaitKey:
+		return kv.Errorf(kv.CodeNotFresh, "timed out waiting for the key: version %d is required, and the broker has version %d",
+			r.minVersion, version)
+	default:
+		return kv.Errorf(kv.CodeNotFresh, "timed out: version %d is required, and the broker has version %d",
+			r.minVersion, version)
+	}
+}

@@ -1,0 +1,108 @@
+// Package server answers clients and child brokers. Members and brokers share
+// it, and differ only in their Backend.
+package server
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	defaultAnnounceInterval = 20 * time.Millisecond
+	defaultPendingBytes     = 256 << 20
+)
+
+// Options configures a Server.
+type Options struct {
+	Logger *slog.Logger
+	// OwnerUID is the Unix user that, besides root, may use a local connection.
+	OwnerUID uint32
+	// AnnounceInterval is the least time between unsolicited announcements. Zero selects the default.
+	AnnounceInterval time.Duration
+	// PendingBytes bounds the memory of unanswered requests. Zero selects the default.
+	PendingBytes int
+}
+
+// Server serves the connections of one loop, which owns all of its state.
+//
+// Invariants:
+//   - Within one store, the head's version never decreases.
+//   - Every connection that is open belongs to the current store. While there is no
+//     store, only Status is served.
+//   - A read is answered from one snapshot whose version is at least the read's minimum.
+//   - Every admitted request is answered exactly once, by its deadline, unless its connection closes.
+type Server struct {
+	loop    event.Loop
+	backend Backend
+	options Options
+
+	store    kv.StoreID
+	head     Snapshot
+	logIndex uint64
+
+	connections   []*connection
+	requests      requestTable
+	waiters       waiterTable
+	announcer     announcer
+	confirmations merger[confirmKey, wire.ConfirmReply]
+	arrivals      merger[arrivalKey, wire.ArriveReply]
+	// lastConfirmed serves ModeMaxStaleness.
+	lastConfirmed confirmedVersion
+
+	codec wire.Codec
+	// frame and valuePage are scratch space.
+	frame, valuePage []byte
+}
+
+// New returns a server without a store.
+func New(loop event.Loop, backend Backend, options Options) *Server {
+	options.Logger = cmp.Or(options.Logger, slog.Default())
+	options.AnnounceInterval = cmp.Or(options.AnnounceInterval, defaultAnnounceInterval)
+	options.PendingBytes = cmp.Or(options.PendingBytes, defaultPendingBytes)
+	s := &Server{loop: loop, backend: backend, options: options}
+	s.requests.init(s)
+	s.waiters.init(options.PendingBytes / 2)
+	s.announcer.init(s)
+	s.confirmations.init(loop, 0, s.forwardConfirm)
+	s.arrivals.init(loop, arrivalInterval, s.forwardArrivals)
+	return s
+}
+
+// Store returns the ID of the store being served, or zero.
+func (s *Server) Store() kv.StoreID { return s.store }
+
+// Version returns the version of the head.
+func (s *Server) Version() uint64 { return s.head.Root.Version }
+
+// SetStore closes every connection and starts to serve another store from head.
+// A zero store stops serving.
+func (s *Server) SetStore(store kv.StoreID, head Snapshot, logIndex uint64) {
+	for _, c := range slices.Clone(s.connections) {
+		c.close(kv.Errorf(kv.CodeUnavailable, "the server changed from store %s to store %s", s.store, store))
+	}
+	s.store, s.head, s.logIndex = store, head, logIndex
+	s.lastConfirmed = confirmedVersion{}
+	s.confirmations.discard()
+	s.arrivals.discard()
+}
+
+// Advance adopts head if it is newer than the current one, and resumes the requests that waited for it.
+func (s *Server) Advance(head Snapshot, logIndex uint64) {
+	s.logIndex = max(s.logIndex, logIndex)
+	if head.Root.Version <= s.Version() {
+		return
+	}
+	s.head = head
+	s.announcer.schedule()
+	s.waiters.resumeUpTo(head.Root.Version)
+}
+
+func (s *Server) describeHead() wire.Head {
+	return wire.Head{Root: s.head.Root, LogIndex: s.logIndex, QuorumAge: s.backend.QuorumAge()}
+}

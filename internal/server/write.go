@@ -1,0 +1,56 @@
+package server
+
+import (
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// arrivalInterval is the least time between forwarded batches of arrivals. It
+// bounds the requests that a large barrier keeps open upstream.
+const arrivalInterval = 2 * time.Millisecond
+
+// arrivalKey is the part of a wire.Arrive that merged requests share.
+type arrivalKey struct {
+	name  string
+	round uint64
+	size  uint32
+}
+
+func (s *Server) serveCommit(r *request, message *wire.Commit) {
+	// The first server refuses an invalid transaction, to keep it out of the log.
+	if r.connection.isBroker() || r.proceed(s.validateCommit(message.Body)) {
+		s.backend.Commit(message, forwardReply[*wire.CommitReply](r))
+	}
+}
+
+func (s *Server) validateCommit(encodedBody []byte) error {
+	var body wire.CommitBody
+	if err := s.codec.Parse(encodedBody, &body); err != nil {
+		return kv.Errorf(kv.CodeInvalidArgument, "commit body of %d bytes: %v", len(encodedBody), err)
+	}
+	return body.Txn.Validate()
+}
+
+func (s *Server) serveArrive(r *request, message *wire.Arrive) {
+	if r.proceed(message.Validate()) {
+		key := arrivalKey{message.Name, message.Round, message.Size}
+		group := s.arrivals.join(key, r.deadline-arrivalGrace, forwardReply[*wire.ArriveReply](r))
+		group.ranks = append(group.ranks, message.Ranks...)
+	}
+}
+
+func (s *Server) forwardArrivals(key arrivalKey, group *mergedGroup[wire.ArriveReply]) {
+	slices.Sort(group.ranks)
+	message := &wire.Arrive{
+		Timeout: group.deadline - s.loop.Now(), Name: key.name, Round: key.round, Size: key.size,
+		Ranks: slices.Compact(group.ranks),
+	}
+	s.backend.Arrive(message, group.complete)
+}
+
+func (s *Server) serveStatus(r *request, message *wire.Status) {
+	s.backend.CollectStatus(message, forwardReply[*wire.StatusReply](r))
+}
