@@ -1,0 +1,225 @@
+package broker_test
+
+import (
+	"log/slog"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const testTimeout = 5 * time.Second
+
+var discardLogger = slog.New(slog.DiscardHandler)
+
+// testWorld runs real servers and brokers over scripted members.
+type testWorld struct {
+	*simulated.World
+	t *testing.T
+}
+
+func newTestWorld(t *testing.T) *testWorld { return &testWorld{simulated.NewWorld(1), t} }
+
+// scriptedMember is a server.Backend whose history the test writes.
+type scriptedMember struct {
+	process *simulated.Process
+	loop    *simulated.Loop
+	server  *server.Server
+
+	// history holds the tree of each version, and oldestVersion the first that has not expired.
+	history       []tree.Tree
+	oldestVersion uint64
+	quorumAge     time.Duration
+
+	fetchedNodeCount, confirmCount int
+	arrivals                       []*wire.Arrive
+}
+
+func (w *testWorld) startMember(name string, store kv.StoreID) *scriptedMember {
+	m := &scriptedMember{history: []tree.Tree{tree.New(1)}}
+	m.process = w.NewProcess(event.Peer{Role: event.RoleMember, Name: name})
+	m.loop = m.process.NewLoop()
+	m.server = server.New(m.loop, m, server.Options{Logger: discardLogger})
+	m.server.SetStore(store, m.getSnapshot(0), 1)
+	m.loop.Listen(event.ServiceStore, m.server.Accept)
+	return m
+}
+
+func (m *scriptedMember) getSnapshot(version uint64) server.Snapshot {
+	content := m.history[version]
+	return server.Snapshot{Root: wire.Root{Version: version, Hash: content.Root()}, View: content.View()}
+}
+
+// write commits alternating keys and values, and returns the version.
+func (m *scriptedMember) write(pairs ...string) uint64 {
+	version := uint64(len(m.history))
+	editor := m.history[version-1].Edit()
+	for index := 0; index < len(pairs); index += 2 {
+		editor.Put(pairs[index], []byte(pairs[index+1]), version)
+	}
+	content, _ := editor.Finish()
+	m.history = append(m.history, content)
+	m.loop.Post(func() { m.server.Advance(m.getSnapshot(version), version) })
+	return version
+}
+
+func (m *scriptedMember) QuorumAge() time.Duration { return m.quorumAge }
+
+func (m *scriptedMember) OpenView(version uint64, locator wire.Locator) (tree.View, error) {
+	if version > m.server.Version() {
+		return tree.View{}, kv.ErrNotFresh
+	}
+	view, isFound := m.history[version].Locate(locator.Hash, locator.Key)
+	if version < m.oldestVersion || !isFound {
+		return view, kv.ErrSnapshotExpired
+	}
+	return view, nil
+}
+
+func (m *scriptedMember) FetchNodes(_ uint64, _ []server.Miss, _ uint32, done func(error)) {
+	done(kv.ErrUnavailable)
+}
+
+func (m *scriptedMember) CountFetch(nodeCount int) { m.fetchedNodeCount += nodeCount }
+
+func (m *scriptedMember) Pin(version uint64, done func(server.Snapshot, error)) {
+	if version < m.oldestVersion {
+		done(server.Snapshot{}, kv.ErrSnapshotExpired)
+		return
+	}
+	done(m.getSnapshot(version), nil)
+}
+
+func (m *scriptedMember) Confirm(_ *wire.Confirm, done func(*wire.ConfirmReply, error)) {
+	m.confirmCount++
+	done(&wire.ConfirmReply{Version: uint64(len(m.history) - 1)}, nil)
+}
+
+// Commit never completes, like a commit whose leader has died.
+func (m *scriptedMember) Commit(*wire.Commit, func(*wire.CommitReply, error)) {}
+
+func (m *scriptedMember) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error)) {
+	m.arrivals = append(m.arrivals, message)
+	done(&wire.ArriveReply{Outcome: wire.BarrierReleased, Size: message.Size}, nil)
+}
+
+func (m *scriptedMember) CollectStatus(_ *wire.Status, done func(*wire.StatusReply, error)) {
+	done(&wire.StatusReply{JSON: []byte("{}")}, nil)
+}
+
+// startBroker returns once the broker has had time to reach a parent.
+func (w *testWorld) startBroker(name string, config broker.Config, parents ...string) *simulated.Process {
+	for _, parent := range parents {
+		config.Parents = append(config.Parents, event.Endpoint{Name: parent, Address: parent, Service: event.ServiceStore})
+	}
+	config.Random, config.Server.Logger = w.Random, discardLogger
+	process := w.NewProcess(event.Peer{Role: event.RoleBroker, Name: name})
+	loop := process.NewLoop()
+	b := broker.New(loop, config)
+	loop.Listen(event.ServiceStore, b.Accept)
+	loop.Post(b.Start)
+	w.Run(10*time.Millisecond + config.LinkDelay.Base)
+	return process
+}
+
+// testClient speaks the wire protocol, without retries.
+type testClient struct {
+	world    *testWorld
+	conn     event.Conn
+	codec    wire.Codec
+	lastID   uint64
+	frames   map[uint64][]byte // the last frame of each ID
+	isClosed bool
+	welcome  wire.Welcome
+}
+
+func (w *testWorld) connect(address string) *testClient {
+	w.t.Helper()
+	c := w.dial(address, event.Peer{Role: event.RoleLocal, Name: "client"})
+	c.conn.Send(c.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	if err := c.receive(0, &c.welcome); err != nil {
+		w.t.Fatalf("connecting to %s: %v", address, err)
+	}
+	return c
+}
+
+func (w *testWorld) dial(address string, peer event.Peer) *testClient {
+	c := &testClient{world: w, frames: map[uint64][]byte{}}
+	c.conn = w.NewProcess(peer).NewLoop().Dial(event.Endpoint{Address: address, Service: event.ServiceStore}, c)
+	return c
+}
+
+func (c *testClient) HandleFrame(frame []byte) {
+	_, id, _, _ := wire.SplitFrame(frame)
+	c.frames[id] = append([]byte(nil), frame...)
+}
+
+func (c *testClient) HandleClose(error) { c.isClosed = true }
+
+func (c *testClient) send(message wire.Message) uint64 {
+	c.lastID++
+	c.conn.Send(c.codec.AppendFrame(nil, c.lastID, message))
+	return c.lastID
+}
+
+func (c *testClient) receive(id uint64, reply wire.Message) error {
+	t := c.world.t
+	t.Helper()
+	if !c.world.RunUntil(time.Minute, func() bool { return c.frames[id] != nil }) {
+		t.Fatalf("request %d got no reply", id)
+	}
+	messageType, _, body, _ := wire.SplitFrame(c.frames[id])
+	delete(c.frames, id)
+	failure := &wire.Error{}
+	if messageType == wire.TypeError {
+		reply = failure
+	}
+	if err := c.codec.Parse(body, reply); err != nil || messageType != reply.Type() {
+		t.Fatalf("request %d got a reply of type %d, expected %d: %v", id, messageType, reply.Type(), err)
+	}
+	if messageType == wire.TypeError {
+		return &failure.Cause
+	}
+	return nil
+}
+
+func (c *testClient) sendRead(freshness wire.Freshness, keys ...string) uint64 {
+	message := &wire.Read{Timeout: testTimeout, Freshness: freshness}
+	for _, key := range keys {
+		message.Keys = append(message.Keys, []byte(key))
+	}
+	return c.send(message)
+}
+
+// expectValues fails the test unless the reply to a read has the expected values, where "" means absent.
+func (c *testClient) expectValues(id uint64, expected ...string) (version uint64) {
+	t := c.world.t
+	t.Helper()
+	var reply wire.ReadReply
+	if err := c.receive(id, &reply); err != nil || len(reply.Items) != len(expected) {
+		t.Fatalf("read returned %d items and error %v, expected %d items", len(reply.Items), err, len(expected))
+	}
+	for index, item := range reply.Items {
+		if string(item.Data) != expected[index] {
+			t.Fatalf("item %d at version %d is %q, expected %q", index, reply.Version, item.Data, expected[index])
+		}
+	}
+	return reply.Version
+}
+
+func (c *testClient) expectError(id uint64, expected kv.Code) error {
+	c.world.t.Helper()
+	err := c.receive(id, &wire.ReadReply{})
+	if kv.CodeOf(err) != expected {
+		c.world.t.Fatalf("request %d returned %v, expected %s", id, err, expected)
+	}
+	return err
+}
+
+func atLeast(version uint64) wire.Freshness { return wire.Freshness{Version: version} }

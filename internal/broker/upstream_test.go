@@ -1,0 +1,206 @@
+package broker_test
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+func TestBrokerWithoutRootRefusesEventualReads(t *testing.T) {
+	w := newTestWorld(t)
+	w.startMember("member", 0)
+	w.startBroker("leaf", broker.Config{}, "member")
+	c := w.connect("leaf")
+	_ = c.expectError(c.sendRead(atLeast(0), "key"), kv.CodeUnavailable)
+	if err := c.receive(c.send(&wire.Status{Timeout: testTimeout}), &wire.StatusReply{}); err != nil || c.welcome.Store != 0 {
+		t.Errorf("status returned %v for store %s, expected an answer without a store", err, c.welcome.Store)
+	}
+}
+
+func TestBrokerLeavesFailedParent(t *testing.T) {
+	faults := map[string]func(*testWorld, *scriptedMember){
+		"killed":      func(_ *testWorld, m *scriptedMember) { m.process.Kill(false) },
+		"powered off": func(_ *testWorld, m *scriptedMember) { m.process.Kill(true) },
+		"paused":      func(_ *testWorld, m *scriptedMember) { m.process.SetPaused(true) },
+		"partitioned": func(w *testWorld, _ *scriptedMember) { w.SetBlocked("first", "leaf", true) },
+		"no majority": func(_ *testWorld, m *scriptedMember) { m.quorumAge = time.Minute },
+	}
+	for name, injectFault := range faults {
+		t.Run(name, func(t *testing.T) {
+			w := newTestWorld(t)
+			first, second := w.startMember("first", 1), w.startMember("second", 1)
+			w.startBroker("leaf", broker.Config{}, "first", "second")
+			c := w.connect("leaf")
+			injectFault(w, first)
+			version := second.write("key", "value")
+			w.Run(time.Second)
+			c.expectValues(c.sendRead(atLeast(version), "key"), "value")
+		})
+	}
+}
+
+func TestBrokerReturnsToPreferredParent(t *testing.T) {
+	w := newTestWorld(t)
+	w.startMember("second", 1)
+	w.startBroker("leaf", broker.Config{}, "first", "second")
+	c := w.connect("leaf")
+	version := w.startMember("first", 1).write("key", "value")
+	w.Run(10 * time.Second)
+	c.expectValues(c.sendRead(atLeast(version), "key"), "value")
+}
+
+func TestBrokerNeverMovesBackward(t *testing.T) {
+	w := newTestWorld(t)
+	ahead, behind := w.startMember("ahead", 1), w.startMember("behind", 1)
+	ahead.write("key", "old")
+	behind.write("key", "old")
+	ahead.write("key", "new")
+	w.startBroker("leaf", broker.Config{}, "ahead", "behind")
+	ahead.process.Kill(false)
+	w.Run(time.Second)
+	c := w.connect("leaf")
+	id := c.sendRead(atLeast(0), "key")
+	w.Run(time.Second)
+	behind.write("key", "new")
+	c.expectValues(id, "new")
+}
+
+func TestEventualReadsContinueWithoutMajority(t *testing.T) {
+	w := newTestWorld(t)
+	for _, name := range []string{"first", "second"} {
+		member := w.startMember(name, 1)
+		member.write(makePairs("key/", 1000)...)
+		member.quorumAge = time.Minute
+	}
+	w.startBroker("leaf", broker.Config{}, "first", "second")
+	c := w.connect("leaf")
+	for pairs := makePairs("key/", 1000); len(pairs) > 0; pairs = pairs[2:] {
+		c.expectValues(c.sendRead(atLeast(0), pairs[0]), pairs[1])
+		w.Run(10 * time.Millisecond)
+	}
+}
+
+func TestNewStoreResetsBrokerTree(t *testing.T) {
+	w := newTestWorld(t)
+	original := w.startMember("member", 1)
+	original.write("key", "first store")
+	version := original.write("other", "value")
+	w.startBroker("relay", broker.Config{}, "member")
+	w.startBroker("leaf", broker.Config{}, "relay")
+	c := w.connect("leaf")
+	c.expectValues(c.sendRead(atLeast(version), "key"), "first store")
+
+	original.process.Kill(false)
+	w.startMember("member", 2).write("key", "second store")
+	w.Run(3 * time.Second)
+	if !c.isClosed {
+		t.Error("a connection to the first store is still open")
+	}
+	if c = w.connect("leaf"); c.welcome.Store != 2 {
+		t.Fatalf("the leaf serves store %s, expected 2", c.welcome.Store)
+	}
+	c.expectValues(c.sendRead(atLeast(0), "key", "other"), "second store", "")
+}
+
+func TestCommitErrorSaysWhetherItWasForwarded(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("leaf", broker.Config{}, "member")
+	c := w.connect("leaf")
+	body := &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "key"}}}}
+	commit := &wire.Commit{Timeout: testTimeout, Body: c.codec.Append(nil, body)}
+
+	_ = c.expectError(c.send(&wire.Commit{Timeout: testTimeout, Body: []byte("garbage")}), kv.CodeInvalidArgument)
+	_ = c.expectError(c.send(commit), kv.CodeOutcomeUnknown)
+	forwarded := c.send(commit)
+	w.Run(10 * time.Millisecond)
+	member.process.Kill(false)
+	_ = c.expectError(forwarded, kv.CodeOutcomeUnknown)
+	_ = c.expectError(c.send(commit), kv.CodeUnavailable)
+}
+
+func TestArrivalsAreMergedAtEachHop(t *testing.T) {
+	const size = 1000
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("relay", broker.Config{}, "member")
+	w.startBroker("leaf", broker.Config{}, "relay")
+	c := w.connect("leaf")
+	for rank := range uint32(size) {
+		c.send(&wire.Arrive{Timeout: testTimeout, Name: "barrier", Size: size, Ranks: []uint32{rank}})
+	}
+	for id := range uint64(size) {
+		if err := c.receive(id+1, &wire.ArriveReply{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	rankCount := 0
+	for _, arrival := range member.arrivals {
+		rankCount += len(arrival.Ranks)
+	}
+	if rankCount != size || len(member.arrivals) > 5 {
+		t.Errorf("the member got %d ranks in %d arrivals, expected %d in a few", rankCount, len(member.arrivals), size)
+	}
+}
+
+func TestProtocolViolationsCloseTheConnection(t *testing.T) {
+	var codec wire.Codec
+	hello := codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion})
+	for name, test := range map[string]struct {
+		uid      uint32
+		frames   [][]byte
+		expected kv.Code
+	}{
+		"no hello":       {0, [][]byte{codec.AppendFrame(nil, 1, &wire.Read{})}, kv.CodeInvalidArgument},
+		"newer protocol": {0, [][]byte{codec.AppendFrame(nil, 0, &wire.Hello{Protocol: 99})}, kv.CodeInvalidArgument},
+		"other user":     {1234, [][]byte{hello}, kv.CodePermissionDenied},
+		"subscription":   {0, [][]byte{codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion, Subscribe: true})}, kv.CodePermissionDenied},
+		"unknown type":   {0, [][]byte{hello, {200, 1}}, kv.CodeInvalidArgument},
+		"truncated body": {0, [][]byte{hello, {byte(wire.TypeRead), 1, 5}}, kv.CodeInvalidArgument},
+	} {
+		t.Run(name, func(t *testing.T) {
+			w := newTestWorld(t)
+			w.startMember("member", 1)
+			w.startBroker("leaf", broker.Config{}, "member")
+			c := w.dial("leaf", event.Peer{Role: event.RoleLocal, UID: test.uid})
+			for _, frame := range test.frames {
+				c.conn.Send(frame)
+			}
+			if !w.RunUntil(time.Second, func() bool { return c.isClosed }) {
+				t.Fatal("the connection is still open")
+			}
+			_ = c.expectError(0, test.expected)
+		})
+	}
+}
+
+// FuzzClientFrame checks that no frame from a client stops a broker or its parent from serving.
+func FuzzClientFrame(f *testing.F) {
+	var codec wire.Codec
+	for _, message := range []wire.Message{
+		&wire.Read{Timeout: time.Second, Keys: [][]byte{[]byte("key")}},
+		&wire.WaitKey{Timeout: time.Second, Key: []byte("key")},
+		&wire.List{Timeout: time.Second, Prefix: []byte("k"), OneLevel: true},
+		&wire.ReadValue{Timeout: time.Second, Key: []byte("key")},
+		&wire.Pin{Timeout: time.Second, Version: 1},
+		&wire.Fetch{Timeout: time.Second, Locators: []wire.Locator{{}}},
+		&wire.Confirm{Timeout: time.Second, Barrier: "barrier"},
+		&wire.Arrive{Timeout: time.Second, Name: "barrier", Size: 2, Ranks: []uint32{1}},
+		&wire.Commit{Timeout: time.Second},
+	} {
+		f.Add(codec.AppendFrame(nil, 1, message))
+	}
+	f.Fuzz(func(t *testing.T, frame []byte) {
+		w := newTestWorld(t)
+		version := w.startMember("member", 1).write("key", "value")
+		w.startBroker("leaf", broker.Config{CacheBytes: 64 << 10}, "member")
+		w.connect("leaf").conn.Send(frame)
+		w.Run(20 * time.Millisecond)
+		c := w.connect("leaf")
+		c.expectValues(c.sendRead(atLeast(version), "key"), "value")
+	})
+}

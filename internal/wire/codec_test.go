@@ -1,0 +1,85 @@
+package wire
+
+import (
+	"bytes"
+	"reflect"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+func makeSamples() []Layout {
+	key, item := []byte("key"), kv.Item{Version: 7, Size: 5, Data: []byte("value")}
+	head := Head{Root: Root{Version: 9, Hash: Hash{1}}, LogIndex: 4, QuorumAge: time.Second}
+	freshness := Freshness{Mode: ModeMaxStaleness, Version: 1 << 60, Staleness: time.Minute}
+	missing := Missing{Count: 2, Ranks: []uint32{1, 300}}
+	return []Layout{
+		&Hello{Protocol: ProtocolVersion, Subscribe: true},
+		&Welcome{Store: 3, Head: head},
+		&Announce{Head: head},
+		&Error{Cause: kv.Error{Code: kv.CodeNotFresh, Message: "message"}},
+		&Read{Timeout: time.Second, Freshness: freshness, Keys: [][]byte{key, key}},
+		&ReadReply{Version: 9, Items: []kv.Item{item}},
+		&WaitKey{Timeout: time.Second, Freshness: freshness, Key: key},
+		&List{Timeout: time.Second, Prefix: key, Start: key, OneLevel: true, KeysOnly: true},
+		&ListReply{Version: 9, Entries: []ListEntry{{key, item}}, Next: key},
+		&ReadValue{Timeout: time.Second, Version: 9, Key: key, Manifest: Hash{2}, Offset: 1 << 20},
+		&ValueReply{Data: key},
+		&Pin{Timeout: time.Second, Version: 9},
+		&PinReply{Root: head.Root},
+		&Fetch{Timeout: time.Second, Version: 9, Locators: []Locator{{Hash{3}, key}}, ReadAheadBytes: 1},
+		&FetchReply{Nodes: [][]byte{key}},
+		&Commit{Timeout: time.Second, Body: key},
+		&CommitBody{ID: CommitID{[16]byte{4}, 5}, RecentIndex: 6, Txn: kv.Txn{
+			Conditions: []kv.Condition{{Kind: kv.ConditionValueEquals, Key: "key", Version: 1, Value: key}},
+			Operations: []kv.Operation{{Kind: kv.OperationAdd, Key: "key", Value: key, Delta: -1 << 63}},
+		}},
+		&CommitReply{Result: kv.CodeConditionFailed, Message: "message", Version: 9, LogIndex: 4, FailedCondition: 1, Sums: []int64{-1}},
+		&Confirm{Timeout: time.Second, Barrier: "barrier", ListMissing: true},
+		&ConfirmReply{Version: 9, Round: 2, Missing: missing},
+		&Arrive{Timeout: time.Second, Name: "barrier", Round: 2, Size: 400, Ranks: missing.Ranks},
+		&ArriveReply{Outcome: BarrierTimedOut, Version: 9, Size: 400, Missing: missing},
+		&Status{Timeout: time.Second},
+		&StatusReply{JSON: key},
+	}
+}
+
+func TestLayoutsRoundTripAndRejectTruncation(t *testing.T) {
+	var codec Codec
+	for index, sample := range makeSamples() {
+		encoded := codec.Append(nil, sample)
+		decoded := makeSamples()[index]
+		reflect.ValueOf(decoded).Elem().SetZero()
+		if err := codec.Parse(encoded, decoded); err != nil || !reflect.DeepEqual(decoded, sample) {
+			t.Errorf("%+v decoded as %+v, %v", sample, decoded, err)
+		}
+		for size := range encoded {
+			if codec.Parse(encoded[:size], decoded) == nil {
+				t.Errorf("%T accepts %d of its %d bytes", sample, size, len(encoded))
+			}
+		}
+		if codec.Parse(append(encoded, 0), decoded) == nil {
+			t.Errorf("%T accepts a trailing byte", sample)
+		}
+	}
+}
+
+func FuzzParse(f *testing.F) {
+	var codec Codec
+	for index, sample := range makeSamples() {
+		f.Add(uint8(index), codec.Append(nil, sample))
+	}
+	f.Fuzz(func(t *testing.T, index uint8, input []byte) {
+		var codec Codec
+		samples := makeSamples()
+		value := samples[int(index)%len(samples)]
+		if codec.Parse(input, value) != nil {
+			return
+		}
+		canonical := codec.Append(nil, value)
+		if err := codec.Parse(canonical, value); err != nil || !bytes.Equal(codec.Append(nil, value), canonical) {
+			t.Fatalf("%x does not survive a round trip as %T: %v", input, value, err)
+		}
+	})
+}
