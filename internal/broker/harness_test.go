@@ -114,18 +114,16 @@ func (m *scriptedMember) CollectStatus(_ *wire.Status, done func(*wire.StatusRep
 }
 
 // startBroker returns once the broker has had time to reach a parent.
-func (w *testWorld) startBroker(name string, config broker.Config, parents ...string) *simulated.Process {
+func (w *testWorld) startBroker(name string, config broker.Config, parents ...string) {
 	for _, parent := range parents {
 		config.Parents = append(config.Parents, event.Endpoint{Name: parent, Address: parent, Service: event.ServiceStore})
 	}
 	config.Random, config.Server.Logger = w.Random, discardLogger
-	process := w.NewProcess(event.Peer{Role: event.RoleBroker, Name: name})
-	loop := process.NewLoop()
+	loop := w.NewProcess(event.Peer{Role: event.RoleBroker, Name: name}).NewLoop()
 	b := broker.New(loop, config)
 	loop.Listen(event.ServiceStore, b.Accept)
 	loop.Post(b.Start)
 	w.Run(10*time.Millisecond + config.LinkDelay.Base)
-	return process
 }
 
 // testClient speaks the wire protocol, without retries.
