@@ -6,6 +6,7 @@ import (
 	"io/fs"
 	"os"
 	"runtime"
+	"slices"
 
 	"golang.org/x/sync/errgroup"
 
@@ -40,16 +41,31 @@ func Initialize(path string, file *File) (*Cluster, error) {
 	return cluster, file.Save(path)
 }
 
-// IssueMissingCredentials writes credentials for the administrator and for each
-// node that has none in directory, signed by the authority in directory.
-func (c *Cluster) IssueMissingCredentials(directory string) error {
+// IssueMissingCredentials writes the credentials that directory lacks, signed by
+// the authority in it. Without names, it covers every node and the administrator.
+func (c *Cluster) IssueMissingCredentials(directory string, names ...string) error {
+	roles := map[string]event.Role{credentials.AdminName: event.RoleAdmin}
+	for _, member := range c.Members {
+		roles[member.Name] = event.RoleMember
+	}
+	for _, broker := range c.Brokers {
+		roles[broker.Name] = event.RoleBroker
+	}
+	for _, name := range names {
+		if roles[name] == "" {
+			return fmt.Errorf("cluster file has no node %q", name)
+		}
+	}
 	authority, err := credentials.LoadAuthority(directory)
 	if err != nil {
 		return err
 	}
 	var group errgroup.Group
 	group.SetLimit(runtime.GOMAXPROCS(0))
-	issueIfMissing := func(name string, role event.Role) {
+	for name, role := range roles {
+		if len(names) > 0 && !slices.Contains(names, name) {
+			continue
+		}
 		group.Go(func() error {
 			if _, err := os.Lstat(credentials.Path(directory, name)); !errors.Is(err, fs.ErrNotExist) {
 				return err
@@ -60,13 +76,6 @@ func (c *Cluster) IssueMissingCredentials(directory string) error {
 			}
 			return issued.Save(directory)
 		})
-	}
-	issueIfMissing(credentials.AdminName, event.RoleAdmin)
-	for _, member := range c.Members {
-		issueIfMissing(member.Name, event.RoleMember)
-	}
-	for _, broker := range c.Brokers {
-		issueIfMissing(broker.Name, event.RoleBroker)
 	}
 	return group.Wait()
 }
