@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"fmt"
 	"net"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -80,6 +81,7 @@ func (c *Cluster) addBrokers(brokerRange BrokerRange) error {
 	if count := len(c.Brokers) + len(names); count > MaxBrokerCount {
 		return fmt.Errorf("broker count is %d, and the limit is %d", count, MaxBrokerCount)
 	}
+	c.Brokers = slices.Grow(c.Brokers, len(names))
 	for index, name := range names {
 		host, port := name, cmp.Or(brokerRange.Port, DefaultBrokerPort)
 		if brokerRange.Host != "" {

@@ -1,0 +1,165 @@
+package devcluster
+
+import (
+	"context"
+	"crypto/tls"
+	"errors"
+	"fmt"
+	"time"
+
+	"golang.org/x/sync/errgroup"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/credentials"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+)
+
+const (
+	// maxConcurrentStarts bounds the nodes that have a process and do not serve yet.
+	maxConcurrentStarts = 256
+	pollInterval        = 20 * time.Millisecond
+	// leaderProbeTimeout limits a status request, so that a paused broker is skipped.
+	leaderProbeTimeout = 5 * time.Second
+	probeKey           = "rootcast-dev/probe"
+	errorLogLineCount  = 10
+)
+
+// startLevels starts the nodes in order of depth, so that each broker finds its preferred parent running.
+func (c *Cluster) startLevels(ctx context.Context) error {
+	// A member that exits during startup is an error, also while the brokers are the ones awaited.
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	for nodes := c.Nodes(); len(nodes) > 0; {
+		group, groupContext := errgroup.WithContext(ctx)
+		group.SetLimit(maxConcurrentStarts)
+		for depth := nodes[0].Depth; len(nodes) > 0 && nodes[0].Depth == depth; nodes = nodes[1:] {
+			node := nodes[0]
+			group.Go(func() error {
+				if groupContext.Err() != nil {
+					return context.Cause(groupContext)
+				}
+				if err := node.Start(); err != nil {
+					return err
+				}
+				go node.cancelOnExit(ctx, cancel)
+				return c.WaitUntilReady(groupContext, node)
+			})
+		}
+		if err := group.Wait(); err != nil {
+			return err
+		}
+	}
+	return pollNode(ctx, c.Brokers[0], func(ctx context.Context) error {
+		return readProbeKey(ctx, c.Brokers[0], client.Latest())
+	})
+}
+
+// WaitUntilReady waits until a broker serves eventual reads, or a member accepts
+// connections. It fails as soon as the node's process exits.
+func (c *Cluster) WaitUntilReady(ctx context.Context, node *Node) error {
+	return pollNode(ctx, node, func(ctx context.Context) error {
+		if node.Endpoint != "" {
+			return readProbeKey(ctx, node, client.Eventual())
+		}
+		return c.connectToMember(ctx, node)
+	})
+}
+
+// pollNode calls probe until it succeeds, ctx ends or node exits.
+func pollNode(ctx context.Context, node *Node, probe func(context.Context) error) error {
+	ctx, cancel := context.WithCancelCause(ctx)
+	defer cancel(nil)
+	go node.cancelOnExit(ctx, cancel)
+	for {
+		err := probe(ctx)
+		if err == nil {
+			return nil
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			if cause := context.Cause(ctx); !errors.Is(cause, ctx.Err()) {
+				return cause
+			}
+			return fmt.Errorf("%s is not ready (see %q): %w: %w", node.Name, node.LogPath, ctx.Err(), err)
+		}
+	}
+}
+
+// cancelOnExit calls cancel if the node's process exits before ctx ends.
+func (n *Node) cancelOnExit(ctx context.Context, cancel context.CancelCauseFunc) {
+	current := n.getProcess()
+	if current == nil {
+		cancel(fmt.Errorf("%s was not started", n.Name))
+		return
+	}
+	select {
+	case <-current.exited:
+		cancel(errors.Join(fmt.Errorf("%s exited; %q ends with:\n%s", n.Name, n.LogPath, n.ReadLogTail(errorLogLineCount)), current.err))
+	case <-ctx.Done():
+	}
+}
+
+func readProbeKey(ctx context.Context, broker *Node, freshness client.ReadOption) error {
+	connection, err := client.Dial(ctx, broker.Endpoint)
+	if err != nil {
+		return err
+	}
+	defer connection.Close()
+	_, err = connection.NewSession().GetMany(ctx, []string{probeKey}, freshness)
+	return err
+}
+
+func (c *Cluster) connectToMember(ctx context.Context, member *Node) error {
+	admin, err := credentials.Load(credentials.Path(config.CredentialsDirectory(c.ClusterFile), credentials.AdminName))
+	if err != nil {
+		return err
+	}
+	dialer := tls.Dialer{Config: admin.TLSConfig()}
+	dialer.Config.ServerName, dialer.Config.NextProtos = member.Name, []string{string(event.ServiceStore)}
+	connection, err := dialer.DialContext(ctx, "tcp", member.Address)
+	if err != nil {
+		return err
+	}
+	return connection.Close()
+}
+
+// Leader waits until a broker's status names a running member as the leader, and returns that member.
+func (c *Cluster) Leader(ctx context.Context) (*Node, error) {
+	err := errors.New("no broker is running")
+	for attempt := 0; ; attempt++ {
+		if broker := c.Brokers[attempt%len(c.Brokers)]; broker.IsRunning() {
+			var leader *Node
+			if leader, err = c.queryLeader(ctx, broker); err == nil {
+				return leader, nil
+			}
+		}
+		select {
+		case <-time.After(pollInterval):
+		case <-ctx.Done():
+			return nil, fmt.Errorf("find the leader: %w: %w", ctx.Err(), err)
+		}
+	}
+}
+
+func (c *Cluster) queryLeader(ctx context.Context, broker *Node) (*Node, error) {
+	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
+	defer cancel()
+	connection, err := client.Dial(ctx, broker.Endpoint)
+	if err != nil {
+		return nil, err
+	}
+	defer connection.Close()
+	status, err := connection.Status(ctx)
+	if err != nil {
+		return nil, err
+	}
+	for _, member := range status.Members {
+		if node := c.FindNode(member.Name); member.Role == kv.RoleLeader && node != nil && node.IsRunning() {
+			return node, nil
+		}
+	}
+	return nil, fmt.Errorf("status from %s names no running leader", broker.Name)
+}
