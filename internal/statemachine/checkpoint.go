@@ -1,0 +1,164 @@
+package statemachine
+
+import (
+	"errors"
+	"fmt"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// checkpointFormat is the version of the exported records.
+const checkpointFormat = 1
+
+// The first byte of an exported record. The values are part of the disk format.
+const (
+	recordHeader byte = iota + 1
+	recordSegment
+	recordOutcome
+	recordRound
+	recordNode
+)
+
+// header is the first record. format is its first field in every version.
+type header struct {
+	format  uint64
+	summary summary
+	digest  Digest
+}
+
+// Code implements wire.Layout.
+func (h *header) Code(c *wire.Codec) {
+	c.Uint64(&h.format)
+	h.summary.Code(c)
+	c.Array(h.digest[:])
+}
+
+// Export calls visit with records that an Importer turns into an equal machine,
+// and stops at its first error. A record is valid only during the call.
+func (s *State) Export(visit func(record []byte) error) error {
+	var (
+		codec  wire.Codec
+		buffer []byte
+		err    error
+	)
+	emitRecord := func(kind byte, value wire.Layout) {
+		if err == nil {
+			buffer = codec.Append(append(buffer[:0], kind), value)
+			err = visit(buffer)
+		}
+	}
+	emitRecord(recordHeader, &header{format: checkpointFormat, summary: s.buildSummary(), digest: s.Digest})
+	for index := range s.commits.sealed {
+		emitRecord(recordSegment, &s.commits.sealed[index])
+	}
+	emitRecord(recordSegment, &s.commits.active)
+	for _, ended := range s.barriers.queue {
+		emitRecord(recordOutcome, ended)
+	}
+	for _, open := range s.barriers.rounds.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
+		emitRecord(recordRound, &open)
+	}
+	if err != nil {
+		return err
+	}
+	return s.Tree.Export(func(node []byte) error {
+		buffer = append(append(buffer[:0], recordNode), node...)
+		return visit(buffer)
+	})
+}
+
+// Importer rebuilds a machine from the records of State.Export. It must not be
+// used after an error or after Finish.
+type Importer struct {
+	codec  wire.Codec
+	header header
+	// machine and nodes are nil until the header is added.
+	machine *Machine
+	nodes   *tree.Importer
+}
+
+// NewImporter returns an Importer that has no records.
+func NewImporter() *Importer { return &Importer{} }
+
+// Add adds the next record. It does not retain record.
+func (i *Importer) Add(record []byte) error {
+	if len(record) == 0 {
+		return errors.New("checkpoint record is empty")
+	}
+	if err := i.addRecord(record[0], record[1:]); err != nil {
+		return fmt.Errorf("checkpoint record of kind %d: %w", record[0], err)
+	}
+	return nil
+}
+
+func (i *Importer) addRecord(kind byte, body []byte) error {
+	if (kind == recordHeader) != (i.machine == nil) {
+		return errors.New("expected exactly one header, as the first record")
+	}
+	switch kind {
+	case recordHeader:
+		return i.addHeader(body)
+	case recordSegment:
+		var decoded segment
+		if err := i.codec.Parse(body, &decoded); err != nil {
+			return err
+		}
+		return i.machine.commits.importSegment(&decoded)
+	case recordOutcome:
+		var decoded outcome
+		if err := i.codec.Parse(body, &decoded); err != nil {
+			return err
+		}
+		i.machine.barriers.recordOutcome(decoded)
+		return nil
+	case recordRound:
+		var decoded round
+		if err := i.codec.Parse(body, &decoded); err != nil {
+			return err
+		}
+		return i.machine.barriers.importRound(decoded)
+	case recordNode:
+		return i.nodes.Add(body)
+	default:
+		return errors.New("unknown kind")
+	}
+}
+
+func (i *Importer) addHeader(body []byte) error {
+	if format, _, _ := splitUvarint(body); format != checkpointFormat {
+		return fmt.Errorf("format is %d, and this build reads format %d", format, checkpointFormat)
+	}
+	if err := i.codec.Parse(body, &i.header); err != nil {
+		return err
+	}
+	scalars := &i.header.summary
+	m := New(scalars.store, scalars.seed, scalars.limits)
+	m.index, m.version, m.logTime = scalars.index, scalars.version, scalars.logTime
+	m.commits.horizon = scalars.commitHorizon
+	m.barriers.horizon, m.barriers.sequence = scalars.roundHorizon, scalars.roundHorizon
+	i.machine, i.nodes = m, tree.NewImporter(scalars.seed)
+	return nil
+}
+
+// Finish returns the machine, after it has checked the root and the other records
+// against the header. The machine's first Update is a reset.
+func (i *Importer) Finish() (*Machine, error) {
+	if i.machine == nil {
+		return nil, errors.New("checkpoint has no records")
+	}
+	rebuilt, err := i.nodes.Finish()
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint tree: %w", err)
+	}
+	if rebuilt.Root() != i.header.summary.root {
+		return nil, fmt.Errorf("checkpoint root is %x, expected %x", rebuilt.Root(), i.header.summary.root)
+	}
+	i.machine.start(rebuilt)
+	if state := i.machine.State(); state.buildSummary() != i.header.summary || state.Digest != i.header.digest {
+		return nil, errors.New("checkpoint records do not match the digest in its header")
+	}
+	return i.machine, nil
+}

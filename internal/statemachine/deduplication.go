@@ -1,0 +1,215 @@
+package statemachine
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"sort"
+
+	"github.com/zeebo/xxh3"
+
+	"holloway.example/rootcast/internal/wire"
+)
+
+// A segment is sealed at these sizes, or at an eighth of the table's limits if that is less.
+const (
+	maxSegmentRecords = 4096
+	maxSegmentBytes   = 256 << 10
+	minSegmentCount   = 8
+)
+
+// indexGrowthFactor is large because growth rebuilds the index on the apply path.
+// With the default limit, the last rebuild covers 65,536 records.
+const (
+	indexGrowthFactor = 32
+	minIndexSize      = 64
+)
+
+type commitRecord struct {
+	id    wire.CommitID
+	reply wire.CommitReply
+}
+
+// Code implements wire.Layout.
+func (r *commitRecord) Code(c *wire.Codec) {
+	c.Array(r.id.Client[:])
+	c.Uint64(&r.id.Sequence)
+	r.reply.Code(c)
+}
+
+// segment holds consecutive records, each preceded by its size. data only grows,
+// so a copy of a segment is immutable.
+type segment struct {
+	data []byte
+	// lastIndex is the log index of the last record.
+	lastIndex uint64
+	// firstNumber is the number of the first record. Numbers are local to a process.
+	firstNumber uint64
+	count       uint64
+	recordsHash uint64
+}
+
+// Code implements wire.Layout, for the fields that cannot be derived.
+func (s *segment) Code(c *wire.Codec) {
+	c.Uint64(&s.lastIndex)
+	c.Bytes(&s.data)
+}
+
+func (s *segment) computeChecksum() uint64 { return hashNumbers(s.recordsHash, s.lastIndex) }
+
+// commitLog is the replicated part of a commitTable. A copy is immutable: sealed
+// is appended to or replaced, and its elements never change.
+type commitLog struct {
+	sealed []segment
+	active segment
+	// horizon is the log index of the last evicted record.
+	horizon uint64
+	// sealedChecksum is the sum of the sealed segments' checksums.
+	sealedChecksum uint64
+}
+
+// commitTable records the outcome of each commit, and evicts whole segments in log order.
+//
+// Invariant: every commit decided at a log index above horizon has a record.
+//
+// The index is a chained hash table whose chains run from newer records to older
+// ones. A lookup stops at the first evicted record, so eviction never touches the
+// index. Neither the records nor the index hold pointers.
+type commitTable struct {
+	commitLog
+	limits     Limits
+	totalBytes uint64
+	// The records numbered in [firstNumber, nextNumber) are present. Number 0 is never used.
+	firstNumber, nextNumber uint64
+
+	seed maphash.Seed
+	// heads maps a hash to the number of its newest record, and links is a ring by
+	// record number. Their common length is a power of two, at least the record count.
+	heads []uint64
+	links []link
+
+	codec   wire.Codec
+	record  commitRecord
+	encoded []byte
+}
+
+type link struct {
+	previousNumber uint64
+	hash           uint32
+	offset         uint32
+}
+
+func newCommitTable(limits Limits) commitTable {
+	return commitTable{
+		commitLog: commitLog{active: segment{firstNumber: 1}},
+		limits:    limits, firstNumber: 1, nextNumber: 1, seed: maphash.MakeSeed(),
+		heads: make([]uint64, minIndexSize), links: make([]link, minIndexSize),
+	}
+}
+
+func (t *commitTable) hashID(id wire.CommitID) uint32 { return uint32(maphash.Comparable(t.seed, id)) }
+
+func (t *commitTable) findReply(id wire.CommitID) (wire.CommitReply, bool) {
+	hash, mask := t.hashID(id), uint64(len(t.heads)-1)
+	for number := t.heads[uint64(hash)&mask]; number >= t.firstNumber; number = t.links[number&mask].previousNumber {
+		if candidate := t.links[number&mask]; candidate.hash == hash {
+			if record := t.readRecord(number, candidate.offset); record.id == id {
+				return record.reply, true
+			}
+		}
+	}
+	return wire.CommitReply{}, false
+}
+
+func (t *commitTable) readRecord(number uint64, offset uint32) *commitRecord {
+	holder := &t.active
+	if number < holder.firstNumber {
+		holder = &t.sealed[sort.Search(len(t.sealed), func(i int) bool { return t.sealed[i].firstNumber > number })-1]
+	}
+	encoded, _, _ := splitSized(holder.data[offset:])
+	record := new(commitRecord)
+	if err := t.codec.Parse(encoded, record); err != nil {
+		panic("statemachine: a deduplication record changed in memory")
+	}
+	return record
+}
+
+// recordReply records the outcome of the commit that was decided at logIndex.
+func (t *commitTable) recordReply(id wire.CommitID, reply wire.CommitReply, logIndex uint64) {
+	if t.active.count > min(maxSegmentRecords-1, t.limits.CommitRecordCount/minSegmentCount) ||
+		uint64(len(t.active.data)) > min(maxSegmentBytes, t.limits.CommitRecordBytes/minSegmentCount) {
+		t.sealSegment()
+	}
+	t.record = commitRecord{id: id, reply: reply}
+	t.encoded = t.codec.Append(t.encoded[:0], &t.record)
+	for len(t.sealed) > 0 && (t.nextNumber-t.firstNumber >= t.limits.CommitRecordCount ||
+		t.totalBytes+uint64(len(t.encoded)) > t.limits.CommitRecordBytes) {
+		t.evictSegment()
+	}
+	t.appendRecord(id, t.encoded)
+	t.active.lastIndex = logIndex
+}
+
+func (t *commitTable) appendRecord(id wire.CommitID, encoded []byte) {
+	if t.nextNumber-t.firstNumber == uint64(len(t.links)) {
+		t.growIndex()
+	}
+	offset := len(t.active.data)
+	t.insertLink(t.nextNumber, link{hash: t.hashID(id), offset: uint32(offset)})
+	t.nextNumber++
+	t.active.data = appendSized(t.active.data, encoded)
+	t.active.count++
+	t.active.recordsHash = xxh3.HashSeed(encoded, t.active.recordsHash)
+	t.totalBytes += uint64(len(t.active.data) - offset)
+}
+
+func (t *commitTable) insertLink(number uint64, inserted link) {
+	mask := uint64(len(t.heads) - 1)
+	head := &t.heads[uint64(inserted.hash)&mask]
+	inserted.previousNumber, *head = *head, number
+	t.links[number&mask] = inserted
+}
+
+func (t *commitTable) growIndex() {
+	old := t.links
+	recordCount := min(uint64(len(old))*indexGrowthFactor, t.limits.CommitRecordCount)
+	size := max(2*len(old), 1<<bits.Len64(recordCount-1))
+	t.heads, t.links = make([]uint64, size), make([]link, size)
+	for number := t.firstNumber; number < t.nextNumber; number++ {
+		t.insertLink(number, old[number&uint64(len(old)-1)])
+	}
+}
+
+func (t *commitTable) sealSegment() {
+	t.sealed = append(t.sealed, t.active)
+	t.sealedChecksum += t.active.computeChecksum()
+	size := min(len(t.active.data), maxSegmentBytes)
+	t.active = segment{firstNumber: t.nextNumber, data: make([]byte, 0, size+size/16)}
+}
+
+func (t *commitTable) evictSegment() {
+	oldest := t.sealed[0]
+	// Reslicing would keep the evicted data reachable.
+	t.sealed = slices.Clone(t.sealed[1:])
+	t.sealedChecksum -= oldest.computeChecksum()
+	t.totalBytes -= uint64(len(oldest.data))
+	t.firstNumber += oldest.count
+	t.horizon = oldest.lastIndex
+}
+
+// importSegment makes an exported segment the active one.
+func (t *commitTable) importSegment(imported *segment) error {
+	if t.active.count > 0 {
+		t.sealSegment()
+	}
+	for rest := imported.data; len(rest) > 0; {
+		var encoded []byte
+		encoded, rest, _ = splitSized(rest)
+		if err := t.codec.Parse(encoded, &t.record); err != nil {
+			return err
+		}
+		t.appendRecord(t.record.id, encoded)
+	}
+	t.active.lastIndex = imported.lastIndex
+	return nil
+}

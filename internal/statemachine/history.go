@@ -1,0 +1,192 @@
+package statemachine
+
+import (
+	"cmp"
+	"slices"
+	"sync"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Estimates of the memory that History's own records take.
+const (
+	windowEntryBytes   = 256
+	appliedCommitBytes = 64
+)
+
+// HistoryLimits bounds the old snapshots of one member. A zero field selects the default.
+type HistoryLimits struct {
+	// Window is how long a snapshot stays after it was superseded. The default is 10 s.
+	Window time.Duration
+	// WindowBytes bounds the memory that only the window retains. Past it, the
+	// oldest snapshots leave early. The default is 1 GiB.
+	WindowBytes uint64
+	// PinBytes bounds the estimated memory that only pins retain. Past it, the
+	// least recently renewed pins end early. The default is 1 GiB.
+	PinBytes uint64
+}
+
+// windowEntry is a published snapshot. The fields about its successor are zero in the newest.
+type windowEntry struct {
+	version uint64
+	tree    tree.Tree
+	// replacedTotal is the sum of the node bytes that updates replaced up to this version.
+	replacedTotal uint64
+
+	supersededAt time.Duration
+	// successorWrites leads from this snapshot to the next, through the unpublished versions.
+	successorWrites []appliedCommit
+	retainedBytes   uint64
+}
+
+// History keeps recent and pinned snapshots. It is safe for concurrent use.
+// Callers pass the time, from one monotonic clock.
+//
+// Invariant: window is in version order, and every version from its first to its
+// last can be computed from it. The last never expires.
+type History struct {
+	limits HistoryLimits
+
+	mutex       sync.RWMutex
+	window      []windowEntry
+	windowBytes uint64
+	pins        pinSet
+	// resetCount tells a Pin that its computed tree belongs to a discarded history.
+	resetCount uint64
+}
+
+// NewHistory returns a History that has no snapshot.
+func NewHistory(limits HistoryLimits) *History {
+	return &History{limits: HistoryLimits{
+		Window:      cmp.Or(limits.Window, 10*time.Second),
+		WindowBytes: cmp.Or(limits.WindowBytes, 1<<30),
+		PinBytes:    cmp.Or(limits.PinBytes, 1<<30),
+	}}
+}
+
+// Add records the next update. A reset, or an update that does not follow the
+// last one, discards every older snapshot and pin, since they share no memory with it.
+func (h *History) Add(update *Update, now time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	added := windowEntry{version: update.Version, tree: update.Tree}
+	switch {
+	case update.IsReset || len(h.window) == 0 || h.window[len(h.window)-1].version != update.PreviousVersion:
+		h.window, h.windowBytes, h.pins = []windowEntry{added}, 0, nil
+		h.resetCount++
+	case update.Version != update.PreviousVersion:
+		previous := &h.window[len(h.window)-1]
+		previous.supersededAt, previous.successorWrites = now, update.writes
+		previous.retainedBytes = windowEntryBytes + update.replacedBytes + update.entryBytes +
+			appliedCommitBytes*uint64(cap(update.writes))
+		h.windowBytes += previous.retainedBytes
+		h.pins.chargeUpdate(previous.tree, update)
+		added.replacedTotal = previous.replacedTotal + update.replacedBytes
+		h.window = append(h.window, added)
+	}
+	h.evictSnapshots(now)
+}
+
+// Expire releases the snapshots and pins whose time has passed. Add does so too,
+// so only an idle store needs it.
+func (h *History) Expire(now time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.evictSnapshots(now)
+}
+
+func (h *History) evictSnapshots(now time.Duration) {
+	for len(h.window) > 1 && (h.windowBytes > h.limits.WindowBytes || now-h.window[0].supersededAt >= h.limits.Window) {
+		h.windowBytes -= h.window[0].retainedBytes
+		h.window[0] = windowEntry{}
+		h.window = h.window[1:]
+	}
+	if len(h.pins) > 0 {
+		h.pins.evictPins(now, h.limits.PinBytes, &h.window[0])
+	}
+}
+
+// Lookup returns the tree at version, if it was published and is in the window, or is pinned.
+func (h *History) Lookup(version uint64) (tree.Tree, bool) {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	if index, ok := h.searchWindow(version); ok {
+		return h.window[index].tree, true
+	}
+	if index, ok := h.pins.searchVersion(version); ok {
+		return h.pins[index].tree, true
+	}
+	return tree.Tree{}, false
+}
+
+func (h *History) searchWindow(version uint64) (int, bool) {
+	return slices.BinarySearchFunc(h.window, version, func(entry windowEntry, version uint64) int {
+		return cmp.Compare(entry.version, version)
+	})
+}
+
+// Pin returns the tree at exactly version, and keeps it for wire.PinDuration,
+// memory permitting. Computing an unpublished version costs at most one update's
+// writes, and holds no lock. The error matches kv.ErrSnapshotExpired, or
+// kv.ErrNotFresh if version is above the newest.
+func (h *History) Pin(version uint64, now time.Duration) (tree.Tree, error) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if index, ok := h.pins.searchVersion(version); ok {
+		h.pins[index].renew(now)
+		return h.pins[index].tree, nil
+	}
+	index, isPublished := h.searchWindow(version)
+	switch {
+	case index == len(h.window):
+		return tree.Tree{}, kv.Errorf(kv.CodeNotFresh, "version %d is above the member's newest snapshot", version)
+	case index == 0 && !isPublished:
+		return tree.Tree{}, kv.Errorf(kv.CodeSnapshotExpired,
+			"version %d has left the history window, which starts at version %d", version, h.window[0].version)
+	case !isPublished:
+		index--
+	}
+	base, resetCount := h.window[index], h.resetCount
+	added := pin{version: version, tree: base.tree, replacedTotal: base.replacedTotal}
+	if !isPublished {
+		h.mutex.Unlock()
+		added.tree, added.ownBytes = replayWrites(base, version)
+		h.mutex.Lock()
+	}
+	if h.resetCount != resetCount {
+		return tree.Tree{}, kv.Errorf(kv.CodeSnapshotExpired, "version %d was discarded when the member replaced its state", version)
+	}
+	// The updates since version were not sampled for this pin, so it is charged for all of them.
+	added.divergedBytes = h.window[len(h.window)-1].replacedTotal - base.replacedTotal
+	added.renew(now)
+	h.pins.insertPin(added)
+	h.evictSnapshots(now)
+	return added.tree, nil
+}
+
+// replayWrites returns the tree at an unpublished version after base, and about how many node bytes are its own.
+func replayWrites(base windowEntry, version uint64) (tree.Tree, uint64) {
+	var (
+		codec     wire.Codec
+		body      wire.CommitBody
+		bodyBytes uint64
+	)
+	editor := base.tree.Edit()
+	for _, write := range base.successorWrites {
+		if write.version > version {
+			break
+		}
+		if err := codec.Parse(write.body, &body); err != nil {
+			panic("statemachine: the data of an applied entry changed in memory")
+		}
+		writeOperations(editor, body.Txn.Operations, write.sums, write.version)
+		bodyBytes += uint64(len(write.body))
+	}
+	computed, replacedBytes := editor.Finish()
+	// Deleted data is replaced, but is no part of the computed tree.
+	deletedBytes := base.tree.DataBytes() - min(base.tree.DataBytes(), computed.DataBytes())
+	return computed, bodyBytes + replacedBytes - min(replacedBytes, deletedBytes)
+}

@@ -1,0 +1,125 @@
+package statemachine
+
+import (
+	"fmt"
+	"strings"
+	"sync"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+func requirePinCode(t *testing.T, history *History, version uint64, now time.Duration, expected kv.Code) {
+	t.Helper()
+	_, err := history.Pin(version, now)
+	requireEqual(t, fmt.Sprintf("code of Pin(%d)", version), kv.CodeOf(err), expected)
+}
+
+func isRetained(history *History, version uint64) bool {
+	_, ok := history.Lookup(version)
+	return ok
+}
+
+func TestSnapshotAgesFromWhenItWasSuperseded(t *testing.T) {
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{})
+	requirePinCode(t, history, 0, 0, kv.CodeNotFresh)
+	history.Add(d.applyOperations(buildPut("a", "1")), 0)
+	history.Expire(time.Hour)
+	history.Add(d.applyOperations(buildPut("a", "2")), time.Hour)
+	history.Expire(time.Hour + 9*time.Second)
+	requireEqual(t, "version 1 is retained inside the window", isRetained(history, 1), true)
+	history.Expire(time.Hour + 10*time.Second)
+	requirePinCode(t, history, 1, 2*time.Hour, kv.CodeSnapshotExpired)
+	requirePinCode(t, history, 2, 2*time.Hour, kv.CodeOK)
+	requirePinCode(t, history, 3, 2*time.Hour, kv.CodeNotFresh)
+}
+
+func TestPinLastsUntilItIsNotRenewed(t *testing.T) {
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{WindowBytes: 1})
+	history.Add(d.applyOperations(buildPut("a", "1")), 0)
+	requirePinCode(t, history, 1, 0, kv.CodeOK)
+	history.Add(d.applyOperations(buildPut("a", "2")), 0)
+	history.Add(d.applyOperations(buildPut("a", "3")), 0)
+	requireEqual(t, "version 2 is retained past WindowBytes", isRetained(history, 2), false)
+	requirePinCode(t, history, 1, time.Second, kv.CodeOK)
+	history.Expire(wire.PinDuration)
+	requireEqual(t, "renewed pin is retained", isRetained(history, 1), true)
+	history.Expire(wire.PinDuration + time.Second)
+	requireEqual(t, "expired pin is retained", isRetained(history, 1), false)
+}
+
+func TestResetDiscardsHistory(t *testing.T) {
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{})
+	history.Add(d.applyOperations(buildPut("a", "1")), 0)
+	requirePinCode(t, history, 1, 0, kv.CodeOK)
+	d.SetStoreID(7)
+	history.Add(d.applyOperations(buildPut("a", "2")), 0)
+	requirePinCode(t, history, 1, 0, kv.CodeSnapshotExpired)
+}
+
+func TestPinIsChargedForWhatItRetains(t *testing.T) {
+	const keyCount = 20_000
+	value := strings.Repeat("v", 150)
+	formatKey := func(index int) string { return fmt.Sprintf("key/%02d/%05d", index/400, index) }
+	tests := map[string]struct {
+		buildOperation func(step int) kv.Operation
+		isRetained     bool
+	}{
+		"hot keys":        {func(step int) kv.Operation { return buildPut(formatKey(step%8*2000), value) }, true},
+		"hot large value": {func(int) kv.Operation { return buildPut("large", strings.Repeat("x", 20_000)) }, true},
+		"new keys":        {func(step int) kv.Operation { return buildPut(fmt.Sprint("new/", step), value) }, true},
+		"all keys":        {func(step int) kv.Operation { return buildPut(formatKey(step*10), value) }, false},
+		"deletions":       {func(step int) kv.Operation { return buildPrefixDeletion(fmt.Sprintf("key/%02d/", step%50)) }, false},
+	}
+	for name, test := range tests {
+		t.Run(name, func(t *testing.T) {
+			d, history := newDriver(Limits{}), NewHistory(HistoryLimits{WindowBytes: 1, PinBytes: 1 << 20})
+			var operations []kv.Operation
+			for index := range keyCount {
+				operations = append(operations, buildPut(formatKey(index), value))
+			}
+			history.Add(d.applyOperations(operations...), 0)
+			requirePinCode(t, history, 1, 0, kv.CodeOK)
+			for step := range 2000 {
+				history.Add(d.applyOperations(test.buildOperation(step)), 0)
+			}
+			requireEqual(t, "pin is retained", isRetained(history, 1), test.isRetained)
+		})
+	}
+}
+
+func TestPinCountIsBounded(t *testing.T) {
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{WindowBytes: 1})
+	for version := uint64(1); version <= maxPinCount+1; version++ {
+		history.Add(d.applyOperations(buildAdd("counter", 1)), time.Duration(version))
+		requirePinCode(t, history, version, time.Duration(version), kv.CodeOK)
+	}
+	requireEqual(t, "versions 1 and 2 are retained", []bool{isRetained(history, 1), isRetained(history, 2)}, []bool{false, true})
+}
+
+func TestExactVersionsDuringAdd(t *testing.T) {
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{})
+	history.Add(d.Publish(), 0)
+	var readers sync.WaitGroup
+	for range 100 {
+		var batch []byte
+		for range 3 {
+			batch = AppendCommit(batch, 1, d.buildBody(buildAdd("counter", 1)))
+		}
+		update := d.applyBatch(0, batch)
+		history.Add(update, 0)
+		for range 2 {
+			readers.Go(func() {
+				pinned, err := history.Pin(update.Version-1, 0)
+				if err != nil {
+					t.Error(err)
+				} else if value, _ := pinned.Value([]byte("counter")); string(value) != fmt.Sprint(update.Version-1) {
+					t.Errorf("counter at version %d is %q", update.Version-1, value)
+				}
+			})
+		}
+	}
+	readers.Wait()
+}

@@ -1,0 +1,50 @@
+package statemachine
+
+import (
+	"cmp"
+
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Limits bounds the replicated state, and is itself replicated. A zero field
+// selects the default.
+type Limits struct {
+	// QuotaBytes bounds the keys and values. Past it, a commit that grows them is refused.
+	QuotaBytes uint64
+	// CommitRecordCount and CommitRecordBytes bound the deduplication records.
+	// Past either, the oldest are evicted.
+	CommitRecordCount, CommitRecordBytes uint64
+	// OpenRoundCount and OpenRoundBytes bound the open barrier rounds. Past either,
+	// an arrival that would open one is refused with a retryable error.
+	OpenRoundCount, OpenRoundBytes uint64
+	// OutcomeCount and OutcomeBytes bound the outcomes of barrier rounds. Past
+	// either, the oldest are evicted.
+	OutcomeCount, OutcomeBytes uint64
+}
+
+// DefaultLimits returns the limits of a new store. At 40,000 commits a second,
+// they deduplicate a commit for 52 seconds.
+func DefaultLimits() Limits { return Limits{}.fillDefaults() }
+
+func (l Limits) fillDefaults() Limits {
+	return Limits{
+		QuotaBytes:        cmp.Or(l.QuotaBytes, 16<<30),
+		CommitRecordCount: cmp.Or(l.CommitRecordCount, 1<<21),
+		CommitRecordBytes: cmp.Or(l.CommitRecordBytes, 128<<20),
+		OpenRoundCount:    cmp.Or(l.OpenRoundCount, 1<<17),
+		OpenRoundBytes:    cmp.Or(l.OpenRoundBytes, 64<<20),
+		OutcomeCount:      cmp.Or(l.OutcomeCount, 1<<18),
+		OutcomeBytes:      cmp.Or(l.OutcomeBytes, 64<<20),
+	}
+}
+
+// Code implements wire.Layout.
+func (l *Limits) Code(c *wire.Codec) {
+	c.Uint64(&l.QuotaBytes)
+	c.Uint64(&l.CommitRecordCount)
+	c.Uint64(&l.CommitRecordBytes)
+	c.Uint64(&l.OpenRoundCount)
+	c.Uint64(&l.OpenRoundBytes)
+	c.Uint64(&l.OutcomeCount)
+	c.Uint64(&l.OutcomeBytes)
+}

@@ -1,0 +1,195 @@
+// Package statemachine turns the Raft log into numbered snapshots: transactions,
+// deduplication and barriers. It performs no I/O and reads no clock.
+//
+// Each successful commit and each completed barrier round takes the next version.
+// Failed commits and duplicates take none.
+package statemachine
+
+import (
+	"math"
+	"sync/atomic"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// maxLogTime is where log time saturates, so that no deadline overflows.
+const maxLogTime = math.MaxInt64 / 2
+
+// Machine is the replicated state machine.
+//
+// Invariant: replies, events and state depend only on the entries applied, never
+// on where Publish was called, because members batch differently.
+//
+// One goroutine at a time owns it. State and DescribeBarrier are safe from any
+// goroutine, because they read only the immutable published State.
+type Machine struct {
+	store    kv.StoreID
+	limits   Limits
+	index    uint64
+	version  uint64
+	logTime  time.Duration
+	keys     keyspace
+	commits  commitTable
+	barriers barrierTable
+
+	pending   *Update
+	published atomic.Pointer[State]
+
+	// Reused for each command.
+	codec  wire.Codec
+	body   wire.CommitBody
+	arrive wire.Arrive
+}
+
+// New returns an empty store at index 0 and version 0. seed selects the tree's node boundaries.
+func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
+	limits = limits.fillDefaults()
+	m := &Machine{store: store, limits: limits, commits: newCommitTable(limits), barriers: newBarrierTable(limits)}
+	m.start(tree.New(seed))
+	return m
+}
+
+func (m *Machine) start(base tree.Tree) {
+	m.keys = keyspace{editor: base.Edit(), quotaBytes: m.limits.QuotaBytes}
+	m.pending = &Update{PreviousVersion: m.version, IsReset: true}
+	m.published.Store(m.captureState(base))
+}
+
+// Apply applies the Raft entry at index. It retains data, which must not change.
+// Empty data only advances the index. Malformed data is skipped from the first
+// command that cannot be delimited.
+func (m *Machine) Apply(index uint64, data []byte) {
+	m.index = index
+	elapsed, batch, ok := splitEntry(data)
+	if !ok {
+		return
+	}
+	m.pending.entryBytes += uint64(len(data))
+	m.logTime += time.Duration(min(elapsed, uint64(maxLogTime-m.logTime)))
+	m.expireRounds()
+	for {
+		var next command
+		if next, batch, ok = splitCommand(batch); !ok {
+			return
+		}
+		switch next.kind {
+		case commandCommit:
+			reply := m.applyCommit(next.body)
+			reply.LogIndex = index
+			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: reply})
+		case commandArrival:
+			if event := m.applyArrival(next.body); next.tag != 0 {
+				event.Tag = next.tag
+				m.pending.Barriers = append(m.pending.Barriers, event)
+			}
+		}
+	}
+}
+
+// applyCommit decides an attempt. The first attempt's outcome is recorded, failures
+// included, so that a later attempt cannot succeed after a client saw a refusal.
+func (m *Machine) applyCommit(body []byte) wire.CommitReply {
+	if err := m.codec.Parse(body, &m.body); err != nil {
+		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument, "commit body of %d bytes: %v", len(body), err))
+	}
+	if reply, ok := m.commits.findReply(m.body.ID); ok && !mutation.Enabled(mutation.SkipDeduplication) {
+		return reply
+	}
+	if m.body.RecentIndex < m.commits.horizon {
+		return m.buildRefusal(kv.Errorf(kv.CodeOutcomeUnknown,
+			"the commit's recent log index %d is below the deduplication horizon %d", m.body.RecentIndex, m.commits.horizon))
+	}
+	reply := m.executeCommit(body)
+	m.commits.recordReply(m.body.ID, reply, m.index)
+	return reply
+}
+
+func (m *Machine) executeCommit(body []byte) wire.CommitReply {
+	txn := &m.body.Txn
+	// The horizon only protects a commit whose record is newer than its RecentIndex.
+	if m.body.RecentIndex >= m.index {
+		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument,
+			"the commit's recent log index %d is not below its own log index %d", m.body.RecentIndex, m.index))
+	}
+	if err := txn.Validate(); err != nil {
+		return m.buildRefusal(err)
+	}
+	for index, condition := range txn.Conditions {
+		if !m.keys.evaluateCondition(condition) {
+			return wire.CommitReply{Result: kv.CodeConditionFailed, Version: m.version, FailedCondition: uint32(index)}
+		}
+	}
+	sums, err := m.keys.applyOperations(txn.Operations, m.version+1)
+	if err != nil {
+		return m.buildRefusal(err)
+	}
+	m.version++
+	m.pending.writes = append(m.pending.writes, appliedCommit{version: m.version, body: body, sums: sums})
+	for _, operation := range txn.Operations {
+		if isPrefixDeletion(operation.Kind) {
+			m.pending.Prefixes = append(m.pending.Prefixes, operation.Key)
+			m.abortRounds(operation.Key)
+		} else {
+			m.pending.Keys = append(m.pending.Keys, operation.Key)
+		}
+	}
+	return wire.CommitReply{Version: m.version, Sums: sums}
+}
+
+func (m *Machine) buildRefusal(err error) wire.CommitReply {
+	cause := wire.NewError(err).Cause
+	return wire.CommitReply{Result: cause.Code, Message: cause.Message, Version: m.version}
+}
+
+// Publish hashes the tree once for all entries since the last call, and returns their effect.
+func (m *Machine) Publish() *Update {
+	update := m.pending
+	var current tree.Tree
+	current, update.replacedBytes = m.keys.editor.Finish()
+	state := m.captureState(current)
+	m.published.Store(state)
+	update.Snapshot = state.Snapshot
+	if key, _, ok := m.barriers.deadlines.Min(); ok {
+		update.NextDeadline, update.HasDeadline = key.deadline-m.logTime, true
+	}
+	// Consecutive batches have similar sizes, so this avoids most regrowth.
+	m.pending = &Update{
+		PreviousVersion: m.version,
+		Keys:            make([]string, 0, len(update.Keys)),
+		Commits:         make([]CommitEvent, 0, len(update.Commits)),
+		writes:          make([]appliedCommit, 0, len(update.writes)),
+	}
+	return update
+}
+
+// State returns all replicated state as of the last Publish, or as of creation.
+func (m *Machine) State() *State { return m.published.Load() }
+
+// SetStoreID starts a new history after a forced recovery or a restore. State
+// has the new ID at once, and the next Update is a reset.
+func (m *Machine) SetStoreID(store kv.StoreID) {
+	if store == m.store {
+		return
+	}
+	m.store, m.pending.IsReset = store, true
+	state := *m.State()
+	state.Store = store
+	state.Digest = state.computeDigest()
+	m.published.Store(&state)
+}
+
+// DescribeBarrier returns the wire.Arrive.Round for a call that starts now and,
+// if listMissing, the ranks that the open round of name lacks.
+func (m *Machine) DescribeBarrier(name string, listMissing bool) (round uint64, missing wire.Missing) {
+	barriers := &m.State().barriers
+	if listMissing {
+		if open, ok := barriers.findRound(name); ok {
+			missing = open.listMissing()
+		}
+	}
+	return barriers.chooseRound(name), missing
+}

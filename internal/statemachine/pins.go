@@ -1,0 +1,123 @@
+package statemachine
+
+import (
+	"cmp"
+	"slices"
+	"sort"
+	"time"
+
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// maxPinCount bounds the work that pins add to each update.
+	maxPinCount = 4096
+	// sampleCount is how many of an update's keys estimate what the pins retain.
+	sampleCount = 4
+	// keyOverheadBytes is an upper estimate of a tree's memory for each key, apart from its data.
+	keyOverheadBytes = 64
+)
+
+type pin struct {
+	version   uint64
+	tree      tree.Tree
+	expiresAt time.Duration
+	// replacedTotal is windowEntry.replacedTotal at version.
+	replacedTotal uint64
+	// ownBytes is the size of the nodes that were built for an unpublished version.
+	ownBytes uint64
+	// divergedBytes estimates the size of its nodes that the newest tree does not share.
+	divergedBytes uint64
+}
+
+func (p *pin) renew(now time.Duration) { p.expiresAt = max(p.expiresAt, now+wire.PinDuration) }
+
+// pinSet holds pins in version order.
+//
+// A pin retains the nodes that the next newer pin, or the window, does not share.
+// That is at most the bytes replaced between the two, at most divergedBytes, and
+// at most its whole tree. The first bound alone is far too high on a busy store,
+// which replaces the same paths again and again.
+type pinSet []pin
+
+func (s *pinSet) searchVersion(version uint64) (int, bool) {
+	index := sort.Search(len(*s), func(i int) bool { return (*s)[i].version >= version })
+	return index, index < len(*s) && (*s)[index].version == version
+}
+
+func (s *pinSet) insertPin(added pin) {
+	if index, ok := s.searchVersion(added.version); !ok {
+		*s = slices.Insert(*s, index, added)
+	}
+}
+
+// chargeUpdate raises divergedBytes by what update replaces of each pin. It
+// samples the written keys, and tests which pins still share their leaves with previous.
+func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
+	pins := *s
+	if len(pins) == 0 {
+		return
+	}
+	// charges[i] applies to pins[i:], because a node that an older pin shares
+	// with previous is in every snapshot between them.
+	charges := make([]uint64, len(pins)+1)
+	keyCount := uint64(len(update.Keys))
+	sampledCount := min(keyCount, sampleCount)
+	for sample := range sampledCount {
+		key := []byte(update.Keys[(hashNumbers(update.Version)%keyCount+sample*keyCount/sampledCount)%keyCount])
+		leaf, pathBytes := findLeaf(previous, key)
+		oldest := sort.Search(len(pins), func(i int) bool {
+			pinnedLeaf, _ := findLeaf(pins[i].tree, key)
+			return pinnedLeaf == leaf
+		})
+		charges[oldest] += pathBytes * keyCount / sampledCount
+		if item, _, _ := previous.View().Get(key); item.IsChunked() {
+			oldest, _ = s.searchVersion(item.Version)
+			charges[oldest] += uint64(item.Size) * keyCount / sampledCount
+		}
+	}
+	if len(update.Prefixes) > 0 {
+		// Prefix deletions are too uneven to sample, so every pin pays for the data that is gone.
+		dataBytesBound := previous.DataBytes() + update.entryBytes
+		charges[0] += dataBytesBound - min(dataBytesBound, update.Tree.DataBytes())
+	}
+	var charge uint64
+	for index := range pins {
+		charge += charges[index]
+		pins[index].divergedBytes += min(charge, update.replacedBytes)
+	}
+}
+
+func findLeaf(searched tree.Tree, key []byte) (leaf tree.Hash, pathBytes uint64) {
+	searched.View().Collect(key, 0, func(hash tree.Hash, node []byte) {
+		leaf = hash
+		pathBytes += uint64(len(node))
+	})
+	return leaf, pathBytes
+}
+
+// evictPins removes the expired pins, and then the least recently renewed ones
+// until the set is within its limits. oldest is the first entry of the window.
+func (s *pinSet) evictPins(now time.Duration, limitBytes uint64, oldest *windowEntry) {
+	*s = slices.DeleteFunc(*s, func(p pin) bool { return p.expiresAt <= now })
+	for len(*s) > maxPinCount || s.estimateBytes(oldest) > limitBytes {
+		victim := slices.MinFunc(*s, func(a, b pin) int { return cmp.Compare(a.expiresAt, b.expiresAt) })
+		index, _ := s.searchVersion(victim.version)
+		*s = slices.Delete(*s, index, index+1)
+	}
+}
+
+func (s *pinSet) estimateBytes(oldest *windowEntry) uint64 {
+	var total uint64
+	newerTotal := oldest.replacedTotal
+	for index := len(*s) - 1; index >= 0; index-- {
+		p := &(*s)[index]
+		total += p.ownBytes
+		if p.replacedTotal < newerTotal {
+			total += min(newerTotal-p.replacedTotal, p.divergedBytes, p.tree.DataBytes()+keyOverheadBytes*p.tree.KeyCount())
+			newerTotal = p.replacedTotal
+		}
+	}
+	return total
+}

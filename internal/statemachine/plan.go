@@ -1,0 +1,113 @@
+package statemachine
+
+import (
+	"slices"
+	"strconv"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree"
+)
+
+// maxIntegerBytes is the length of the longest decimal int64, sign included.
+const maxIntegerBytes = 20
+
+// plan is a dry run of a transaction's operations. It finds every failure before
+// the first write, because an editor cannot roll back.
+type plan struct {
+	sums []int64
+	// growthBytes is the change in the size of the keys and values. It gives no
+	// credit for prefix deletions, whose size is unknown until the tree is rebuilt.
+	growthBytes int64
+	// deletedPrefixes maps a prefix to the 1-based position of its last deletion.
+	deletedPrefixes map[string]int
+	written         map[string]plannedValue
+}
+
+type plannedValue struct {
+	exists bool
+	size   int
+	// data is the value if size is at most maxIntegerBytes.
+	data []byte
+	// position is the 1-based position of the operation that wrote it, or 0.
+	position int
+}
+
+func planOperations(editor *tree.Editor, operations []kv.Operation) (plan, error) {
+	p := plan{written: map[string]plannedValue{}, deletedPrefixes: map[string]int{}}
+	for index, operation := range operations {
+		if isPrefixDeletion(operation.Kind) {
+			p.deletedPrefixes[operation.Key] = index + 1
+			continue
+		}
+		before := p.readValue(editor, operation.Key)
+		after, err := p.computeValue(before, operation)
+		if err != nil {
+			return plan{}, err
+		}
+		p.growthBytes += after.measureBytes(operation.Key) - before.measureBytes(operation.Key)
+		after.position = index + 1
+		p.written[operation.Key] = after
+	}
+	return p, nil
+}
+
+func (p *plan) readValue(editor *tree.Editor, key string) plannedValue {
+	value, isWritten := p.written[key]
+	for size := 1; size <= len(key) && len(p.deletedPrefixes) > 0; size++ {
+		if p.deletedPrefixes[key[:size]] > value.position {
+			return plannedValue{}
+		}
+	}
+	if isWritten {
+		return value
+	}
+	item := editor.Item(key)
+	return plannedValue{exists: item.Exists(), size: int(item.Size), data: item.Data}
+}
+
+func (p *plan) computeValue(before plannedValue, operation kv.Operation) (plannedValue, error) {
+	switch operation.Kind {
+	case kv.OperationPut:
+		return plannedValue{exists: true, size: len(operation.Value), data: operation.Value}, nil
+	case kv.OperationAdd:
+		sum, err := addDelta(before, operation)
+		p.sums = append(p.sums, sum)
+		data := strconv.AppendInt(nil, sum, 10)
+		return plannedValue{exists: true, size: len(data), data: data}, err
+	case kv.OperationAppend:
+		after := plannedValue{exists: true, size: before.size + len(operation.Value)}
+		if after.size <= maxIntegerBytes {
+			after.data = slices.Concat(before.data, operation.Value)
+		}
+		return after, kv.CheckLimit("value size in bytes after the append", after.size, kv.MaxValueBytes)
+	default:
+		return plannedValue{}, nil
+	}
+}
+
+func addDelta(before plannedValue, operation kv.Operation) (int64, error) {
+	if !before.exists {
+		return operation.Delta, nil
+	}
+	if before.size > maxIntegerBytes {
+		return 0, kv.Errorf(kv.CodeInvalidArgument, "add to key %q: its value of %d bytes is not a decimal int64",
+			operation.Key, before.size)
+	}
+	number, err := strconv.ParseInt(string(before.data), 10, 64)
+	if err != nil {
+		return 0, kv.Errorf(kv.CodeInvalidArgument, "add to key %q: its value is not a decimal int64", operation.Key)
+	}
+	sum := number + operation.Delta
+	if (sum > number) != (operation.Delta > 0) {
+		return 0, kv.Errorf(kv.CodeInvalidArgument, "add to key %q: delta %d overflows its int64 value",
+			operation.Key, operation.Delta)
+	}
+	return sum, nil
+}
+
+func (v plannedValue) measureBytes(key string) int64 {
+	if !v.exists {
+		return 0
+	}
+	return int64(len(key) + v.size)
+}

@@ -1,0 +1,87 @@
+package statemachine
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// State is all replicated state after one Raft entry. It is immutable, and shares
+// its memory with the machine.
+type State struct {
+	Snapshot
+	Limits Limits
+
+	logTime  time.Duration
+	commits  commitLog
+	barriers barrierState
+}
+
+func (m *Machine) captureState(current tree.Tree) *State {
+	state := &State{
+		Snapshot: Snapshot{Store: m.store, Index: m.index, Version: m.version, Tree: current},
+		Limits:   m.limits,
+		logTime:  m.logTime,
+		commits:  m.commits.commitLog,
+		barriers: m.barriers.captureState(),
+	}
+	state.Digest = state.computeDigest()
+	return state
+}
+
+// summary holds the scalars of a State, and a hash of each of its collections.
+type summary struct {
+	store                          kv.StoreID
+	seed, index, version           uint64
+	logTime                        time.Duration
+	limits                         Limits
+	root                           tree.Hash
+	commitHorizon, commitsChecksum uint64
+	roundHorizon, barriersChecksum uint64
+}
+
+// Code implements wire.Layout.
+func (s *summary) Code(c *wire.Codec) {
+	wire.Uint(c, &s.store)
+	c.Uint64(&s.seed)
+	c.Uint64(&s.index)
+	c.Uint64(&s.version)
+	c.Int64((*int64)(&s.logTime))
+	s.limits.Code(c)
+	c.Array(s.root[:])
+	c.Uint64(&s.commitHorizon)
+	c.Uint64(&s.commitsChecksum)
+	c.Uint64(&s.roundHorizon)
+	c.Uint64(&s.barriersChecksum)
+}
+
+func (s *State) buildSummary() summary {
+	return summary{
+		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,
+		logTime: s.logTime, limits: s.Limits, root: s.Tree.Root(),
+		commitHorizon:    s.commits.horizon,
+		commitsChecksum:  hashNumbers(s.commits.sealedChecksum, s.commits.active.computeChecksum()),
+		roundHorizon:     s.barriers.horizon,
+		barriersChecksum: s.barriers.checksum,
+	}
+}
+
+func (s *State) computeDigest() Digest {
+	var codec wire.Codec
+	summary := s.buildSummary()
+	return sha256.Sum256(codec.Append(make([]byte, 0, 160), &summary))
+}
+
+func hashNumbers(numbers ...uint64) uint64 {
+	encoded := make([]byte, 0, 32)
+	for _, number := range numbers {
+		encoded = binary.LittleEndian.AppendUint64(encoded, number)
+	}
+	return xxh3.Hash(encoded)
+}

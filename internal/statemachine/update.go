@@ -1,0 +1,73 @@
+package statemachine
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Digest summarizes all replicated state. It detects divergence and corruption, not forgery.
+type Digest = [32]byte
+
+// Snapshot is the store after the Raft entry at Index. Every field is a function
+// of the log up to Index, wherever Publish was called.
+type Snapshot struct {
+	Store   kv.StoreID
+	Index   uint64
+	Version uint64
+	Tree    tree.Tree
+	Digest  Digest
+}
+
+// Update is the effect of the entries between two calls of Publish. It is immutable.
+type Update struct {
+	Snapshot
+	PreviousVersion uint64
+	// Keys and Prefixes were written or deleted since PreviousVersion. They may repeat.
+	Keys     []string
+	Prefixes []string
+	// Commits and Barriers are in log order.
+	Commits  []CommitEvent
+	Barriers []BarrierEvent
+	// NextDeadline is the log time until an open round expires, if HasDeadline.
+	// The leader then proposes an entry, so that log time advances.
+	NextDeadline time.Duration
+	HasDeadline  bool
+	// IsReset marks the first update of a new or imported machine, or of a new
+	// store ID. Events and keys before it may have been skipped.
+	IsReset bool
+
+	writes []appliedCommit
+	// entryBytes is the size of the entries that writes refers to.
+	entryBytes uint64
+	// replacedBytes is the size of the previous tree's nodes that Tree does not share.
+	replacedBytes uint64
+}
+
+// CommitEvent is the result of one attempt of a commit.
+type CommitEvent struct {
+	Tag   uint64
+	Reply wire.CommitReply
+}
+
+// BarrierEvent is the result of the arrival with Tag. If Tag is 0, it is the end
+// of the open round of Name, and Reply answers every arrival that is pending in it.
+type BarrierEvent struct {
+	Tag  uint64
+	Name string
+	// IsPending means that the arrival joined the open round, and has no Reply yet.
+	IsPending bool
+	Reply     wire.ArriveReply
+	// Err means that the arrival did not count, and has no Reply. It matches
+	// kv.ErrOverloaded, kv.ErrInvalidArgument or kv.ErrTooLarge.
+	Err error
+}
+
+// appliedCommit is what History needs to repeat a successful commit.
+type appliedCommit struct {
+	version uint64
+	body    []byte
+	sums    []int64
+}
