@@ -6,6 +6,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/mutation"
 )
 
 // maxRetainedBufferBytes keeps one large append from holding memory indefinitely.
@@ -96,8 +98,13 @@ func (s *Store) rotateSegment(log *raftLog, requiredBytes int64) error {
 // writeFrame syncs frame at the end of log, then publishes it to readers and the witness.
 func (s *Store) writeFrame(log *raftLog, frame []byte) error {
 	fillFrameHeader(frame, log.tail.getSalt(), log.state.Position)
-	if err := writeAndSync(log.file, frame, log.tailOffset); err != nil {
+	if _, err := log.file.WriteAt(frame, log.tailOffset); err != nil {
 		return err
+	}
+	if !mutation.Enabled(mutation.AcknowledgeBeforeSync) {
+		if err := log.file.SyncData(); err != nil {
+			return err
+		}
 	}
 	isCurrent := log == s.log // false while Install builds a log
 	s.mutex.Lock()

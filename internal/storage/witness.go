@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -46,7 +47,8 @@ func (w *witness) verifyLog(log *raftLog) (isMatch bool, err error) {
 		return false, fmt.Errorf("reading the witness: %w", err)
 	}
 	if bytes.Equal(content, encodeWitness(log.state.Position)) ||
-		bytes.Equal(content, encodeWitness(log.previousPosition)) {
+		bytes.Equal(content, encodeWitness(log.previousPosition)) ||
+		mutation.Enabled(mutation.VoteWithRolledBackDisk) {
 		return true, w.createFile(log.state.Position)
 	}
 	return false, w.removeFile()

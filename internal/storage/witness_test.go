@@ -1,0 +1,85 @@
+package storage
+
+import (
+	"testing"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// runMember opens the directory, checks HasWitness, appends texts and closes it.
+func runMember(t *testing.T, dataFS, witnessFS vfs.FS, expectsWitness bool, texts ...string) {
+	t.Helper()
+	s, err := Open(newOptions(dataFS, witnessFS))
+	requireNoError(t, err)
+	if s.HasWitness() != expectsWitness {
+		t.Fatalf("HasWitness is %v, expected %v", s.HasWitness(), expectsWitness)
+	}
+	initialCount := s.SyncCount()
+	for _, text := range texts {
+		requireNoError(t, appendText(s, text))
+	}
+	if s.SyncCount() != initialCount+uint64(len(texts)) {
+		t.Fatalf("SyncCount went from %d to %d in %d appends", initialCount, s.SyncCount(), len(texts))
+	}
+	requireNoError(t, s.Close())
+}
+
+func bootstrapMember(t *testing.T) (dataFS, witnessFS *vfs.MemFS) {
+	dataFS, witnessFS = vfs.NewCrashableMem(), vfs.NewCrashableMem()
+	s, _ := createStore(t, newOptions(dataFS, witnessFS))
+	requireNoError(t, s.Close())
+	return dataFS, witnessFS
+}
+
+func TestWitnessDetectsRollback(t *testing.T) {
+	dataFS, witnessFS := bootstrapMember(t)
+	oldFS := cloneFS(dataFS)
+	runMember(t, dataFS, witnessFS, true, "acknowledged")
+	runMember(t, dataFS, witnessFS, true)
+	runMember(t, oldFS, witnessFS, false, "written during recovery")
+	runMember(t, oldFS, witnessFS, false)
+	// The newer disk lacks what the member wrote during recovery.
+	runMember(t, dataFS, witnessFS, false)
+}
+
+func TestWitnessRejectsDivergedDiskAtAnySyncCount(t *testing.T) {
+	dataFS, witnessFS := bootstrapMember(t)
+	divergedFS := cloneFS(dataFS)
+	runMember(t, dataFS, witnessFS, true, "first", "second")
+	for range 5 {
+		runMember(t, divergedFS, vfs.NewMem(), false, "second")
+		runMember(t, divergedFS, cloneFS(witnessFS), false)
+	}
+}
+
+func TestWitnessMayLagByOneSyncOnly(t *testing.T) {
+	dataFS, witnessFS := bootstrapMember(t)
+	laggingFS := cloneFS(witnessFS)
+	runMember(t, dataFS, witnessFS, true, "first")
+	runMember(t, dataFS, cloneFS(laggingFS), true)
+	runMember(t, dataFS, witnessFS, true, "second")
+	runMember(t, dataFS, laggingFS, false)
+}
+
+func TestAbsentOrDamagedWitness(t *testing.T) {
+	dataFS, witnessFS := bootstrapMember(t)
+	runMember(t, dataFS, vfs.NewMem(), false)
+
+	damaged := directory{cloneFS(witnessFS), newOptions(nil, nil).WitnessDirectory}
+	requireNoError(t, damaged.writeFile(witnessName, []byte("garbage")))
+	runMember(t, dataFS, damaged.fs, false)
+
+	s, err := Open(newOptions(dataFS, witnessFS))
+	requireNoError(t, err)
+	requireNoError(t, s.RemoveWitness())
+	requireNoError(t, appendText(s, "not witnessed"))
+	requireNoError(t, s.Close())
+	runMember(t, dataFS, witnessFS, false)
+}
+
+func TestWipeDeletesWitness(t *testing.T) {
+	dataFS, witnessFS := bootstrapMember(t)
+	restoredFS := cloneFS(dataFS)
+	requireNoError(t, Wipe(newOptions(dataFS, witnessFS)))
+	runMember(t, restoredFS, witnessFS, false)
+}
