@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"strings"
 	"sync/atomic"
@@ -16,6 +17,8 @@ const (
 	maxUnresolvedRounds = 1 << 18
 	// maxArrivalTimeout bounds how long one Arrive keeps a round open. A longer wait arrives again.
 	maxArrivalTimeout = time.Minute
+	// maxQueryMargin bounds how long before its deadline a waiter first asks for the missing ranks.
+	maxQueryMargin = 4 * time.Second
 	// maxPrintedRanks bounds the ranks in the message of a BarrierError.
 	maxPrintedRanks = 32
 )
@@ -87,7 +90,7 @@ func (s *Session) Barrier(ctx context.Context, name string, rank, size int) (Tok
 	if err := kv.ValidateBarrier(name, rank, size); err != nil {
 		return Token{}, err
 	}
-	key, startTime := barrierKey{name: name, rank: rank}, time.Now()
+	key := barrierKey{name: name, rank: rank}
 	round, err := s.findRound(ctx, key)
 	if err != nil {
 		return Token{}, err
@@ -96,10 +99,12 @@ func (s *Session) Barrier(ctx context.Context, name string, rank, size int) (Tok
 		Name: name, Round: round, Size: uint32(size), Ranks: []uint32{uint32(rank)},
 	}}
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		// The query must return before the deadline. findRound measured its round trip, unless the round was kept.
+		queryCtx, cancel := context.WithCancel(ctx)
+		defer cancel()
 		remaining := time.Until(deadline)
-		margin := min(max(3*time.Since(startTime), min(remaining/4, time.Second)), remaining/2)
-		defer time.AfterFunc(remaining-margin, func() { wait.queryMissingRanks(ctx, name) }).Stop()
+		defer time.AfterFunc(remaining-min(remaining/2, maxQueryMargin), func() {
+			wait.queryMissingRanks(queryCtx, name, deadline)
+		}).Stop()
 	}
 	err = s.runAttempts(ctx, func(connection *connection, _ time.Duration) error {
 		return wait.sendArrival(ctx, connection)
@@ -215,9 +220,19 @@ func (w *barrierWait) sendArrival(ctx context.Context, connection *connection) e
 	}
 }
 
-func (w *barrierWait) queryMissingRanks(ctx context.Context, name string) {
-	if reply, err := w.session.confirmBarrier(ctx, wire.Confirm{Barrier: name, ListMissing: true}); err == nil {
-		w.recordMissing(reply.Missing)
+// queryMissingRanks asks twice: now, which also measures the round trip, and as late as that round trip allows.
+func (w *barrierWait) queryMissingRanks(ctx context.Context, name string, deadline time.Time) {
+	query := func() {
+		if reply, err := w.session.confirmBarrier(ctx, wire.Confirm{Barrier: name, ListMissing: true}); err == nil {
+			w.recordMissing(reply.Missing)
+		}
+	}
+	startTime := time.Now()
+	query()
+	select {
+	case <-time.After(time.Until(deadline) - maxReplyMargin - 2*time.Since(startTime)):
+		query()
+	case <-ctx.Done():
 	}
 }
 
@@ -233,7 +248,7 @@ func (w *barrierWait) describeFailure(ctx context.Context, err error) error {
 		return err
 	}
 	reason, missing := "timed out", w.missing.Load()
-	if ctx.Err() == context.Canceled {
+	if errors.Is(ctx.Err(), context.Canceled) {
 		reason = "was canceled"
 	}
 	if missing == nil {

@@ -1,0 +1,83 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"strings"
+
+	"github.com/spf13/cobra"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
+)
+
+// abortedBarrierJSON is the output of an aborted barrier with --json.
+type abortedBarrierJSON struct {
+	MissingCount int   `json:"missing_count"`
+	MissingRanks []int `json:"missing_ranks"`
+}
+
+func newBarrierCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "barrier NAME --rank R --size N",
+		Short: "Wait until all ranks have arrived and print a token",
+		Long: `Wait until ranks 0 to N-1 have all arrived at NAME, and print a token that covers
+every participant's earlier writes. A name can be used again for the next round.
+
+A timeout names the missing ranks and exits with status 2. With a session file,
+running the command again after a timeout or a crash joins the same round.`,
+		Example: `  rootcast put "job/42/1/address/$rank" "$HOSTNAME:5000"
+  token=$(rootcast barrier job/42/1/published --rank "$rank" --size 64)
+  rootcast list job/42/1/address/ --values --token "$token"`,
+		Args: requireArguments(1, 1),
+	}
+	flags := addClientFlags(command, defaultWaitTimeout)
+	// Strings, because the integer flags would read a zero-padded rank such as 010 as octal.
+	rankText := command.Flags().String("rank", "", "this process's `rank`, from 0 to size-1")
+	sizeText := command.Flags().String("size", "", "the `count` of ranks")
+	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		rank, err := parseCountFlag("--rank", *rankText)
+		if err != nil {
+			return err
+		}
+		size, err := parseCountFlag("--size", *sizeText)
+		if err != nil {
+			return err
+		}
+		return flags.runBarrier(arguments[0], rank, size)
+	}
+	return command
+}
+
+func parseCountFlag(name, text string) (int, error) {
+	count, err := strconv.Atoi(strings.TrimSpace(text))
+	if err != nil {
+		return 0, fmt.Errorf("%s is %.64q: expected a decimal integer", name, text)
+	}
+	return count, nil
+}
+
+func (f *clientFlags) runBarrier(name string, rank, size int) error {
+	if err := kv.ValidateBarrier(name, rank, size); err != nil {
+		return err
+	}
+	token, err := queryInSession(f, func(ctx context.Context, current *invocation) (client.Token, error) {
+		if err := current.session.PrepareBarrier(ctx, name, rank, size); err != nil {
+			return client.Token{}, err
+		}
+		if err := current.saveSession(ctx); err != nil {
+			return client.Token{}, err
+		}
+		return current.session.Barrier(ctx, name, rank, size)
+	})
+	if aborted, ok := errors.AsType[*client.BarrierError](err); ok && f.isJSON {
+		result := abortedBarrierJSON{MissingCount: aborted.MissingCount, MissingRanks: append([]int{}, aborted.Missing...)}
+		return errors.Join(err, printJSONLine(f.command.OutOrStdout(), result))
+	}
+	if err != nil {
+		return err
+	}
+	return f.printResult(resultJSON{Token: token})
+}

@@ -1,0 +1,217 @@
+package cli
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"os"
+	"strings"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"holloway.example/rootcast/client"
+)
+
+// The exit statuses of a failed command.
+const (
+	exitNotFound       = 1 // also a failed condition
+	exitFinalError     = 2
+	exitOutcomeUnknown = 3
+	exitRetryable      = 75 // EX_TEMPFAIL
+)
+
+const (
+	endpointVariable = "ROOTCAST_ENDPOINT"
+	tokenVariable    = "ROOTCAST_TOKEN"
+	sessionVariable  = "ROOTCAST_SESSION"
+
+	defaultTimeout = 10 * time.Second
+	// defaultWaitTimeout applies to the commands that wait for other processes.
+	defaultWaitTimeout = 5 * time.Minute
+)
+
+// addClientCommands adds the commands that use a broker, and the demo.
+func addClientCommands(root *cobra.Command) {
+	root.AddCommand(
+		newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand(), newTxnCommand(),
+		newAddCommand(), newAppendCommand(), newBarrierCommand(), newStatusCommand(), newDemoCommand(),
+	)
+}
+
+// getExitStatus returns the process's exit status for a command's result.
+func getExitStatus(err error) int {
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, client.ErrOutcomeUnknown):
+		return exitOutcomeUnknown
+	case client.IsRetryable(err):
+		return exitRetryable
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrConditionFailed):
+		return exitNotFound
+	default:
+		return exitFinalError
+	}
+}
+
+// clientFlags holds the flags that every client command has.
+type clientFlags struct {
+	command     *cobra.Command
+	endpoints   []string
+	token       string
+	sessionPath string
+	timeout     time.Duration
+	isJSON      bool
+}
+
+func addClientFlags(command *cobra.Command, timeout time.Duration) *clientFlags {
+	f := &clientFlags{command: command}
+	flags := command.Flags()
+	flags.StringSliceVar(&f.endpoints, "endpoint", nil,
+		"`path` of a broker's socket; separate fallbacks with commas (default $"+endpointVariable+")")
+	flags.StringVar(&f.token, "token", "", "read snapshots at least as new as this `token` (also $"+tokenVariable+")")
+	flags.StringVar(&f.sessionPath, "session", "", "`file` that keeps the session between invocations (default $"+sessionVariable+")")
+	flags.DurationVar(&f.timeout, "timeout", timeout, "how long to wait and retry")
+	flags.BoolVar(&f.isJSON, "json", false, "print the result as JSON")
+	return f
+}
+
+func (f *clientFlags) resolveEndpoints() ([]string, error) {
+	if f.command.Flags().Changed("endpoint") {
+		return f.endpoints, nil
+	}
+	if value := os.Getenv(endpointVariable); value != "" {
+		return strings.Split(value, ","), nil
+	}
+	return nil, fmt.Errorf("no endpoint: set --endpoint or %s to the path of a broker's socket", endpointVariable)
+}
+
+// resolveToken returns the newer of the flag's and the environment's tokens, or zero.
+func (f *clientFlags) resolveToken() (token client.Token, err error) {
+	if text, isSet := os.LookupEnv(tokenVariable); isSet {
+		if token, err = parseTokenSetting(tokenVariable, text); err != nil {
+			return token, err
+		}
+	}
+	if !f.command.Flags().Changed("token") {
+		return token, nil
+	}
+	flagToken, err := parseTokenSetting("--token", f.token)
+	if err != nil {
+		return token, err
+	}
+	return token.Merge(flagToken)
+}
+
+// parseTokenSetting rejects an empty token, which is what a failed $(rootcast put ...) leaves.
+func parseTokenSetting(name, text string) (client.Token, error) {
+	if text = strings.TrimSpace(text); text == "" {
+		return client.Token{}, fmt.Errorf("%s is set but empty: expected a token", name)
+	}
+	token, err := client.ParseToken(text)
+	if err != nil {
+		return token, fmt.Errorf("%s: %w", name, err)
+	}
+	return token, nil
+}
+
+// openSessionFile returns nil if no session file is set.
+func (f *clientFlags) openSessionFile(ctx context.Context) (*sessionFile, error) {
+	name, path := "--session", f.sessionPath
+	if !f.command.Flags().Changed("session") {
+		var isSet bool
+		if path, isSet = os.LookupEnv(sessionVariable); !isSet {
+			return nil, nil
+		}
+		name = sessionVariable
+	}
+	if path == "" {
+		return nil, fmt.Errorf("%s is set but empty: expected the path of a session file", name)
+	}
+	return loadSessionFile(ctx, path)
+}
+
+// invocation is the connection and the session of one client command.
+type invocation struct {
+	client  *client.Client
+	session *client.Session
+	file    *sessionFile // nil without a session file
+}
+
+// saveSession merges the session into its file, if it has one.
+func (i *invocation) saveSession(ctx context.Context) error {
+	if i.file == nil {
+		return nil
+	}
+	return i.file.save(ctx, i.session.State())
+}
+
+// runInSession connects, runs action under the timeout, and saves the session even if action failed.
+func (f *clientFlags) runInSession(action func(ctx context.Context, current *invocation) error) error {
+	if f.timeout <= 0 {
+		return fmt.Errorf("--timeout is %s: expected a positive duration", f.timeout)
+	}
+	token, err := f.resolveToken()
+	if err != nil {
+		return err
+	}
+	endpoints, err := f.resolveEndpoints()
+	if err != nil {
+		return err
+	}
+	ctx, cancel := context.WithTimeout(f.command.Context(), f.timeout)
+	defer cancel()
+	current := new(invocation)
+	if current.file, err = f.openSessionFile(ctx); err != nil {
+		return err
+	}
+	if current.client, err = client.Dial(ctx, endpoints...); err != nil {
+		return err
+	}
+	defer current.client.Close()
+	current.session = current.client.NewSession()
+	if current.file != nil {
+		if err := current.session.Restore(current.file.state); err != nil {
+			return fmt.Errorf("session file %q: %w", current.file.path, err)
+		}
+	}
+	if !token.IsZero() {
+		if err := current.session.Observe(token); err != nil {
+			return err
+		}
+	}
+	actionErr := action(ctx, current)
+	saveErr := current.saveSession(ctx)
+	if actionErr == nil && saveErr != nil {
+		// Not wrapped: a retryable exit status would make a script repeat an applied write.
+		return fmt.Errorf("the command succeeded at token %s, but the session was not saved: %s", current.session.Token(), saveErr.Error())
+	}
+	return errors.Join(actionErr, saveErr)
+}
+
+// queryInSession is runInSession for an action with a result. Printing the result after it
+// returns ensures that whoever sees the output also finds the session file up to date.
+func queryInSession[Result any](
+	flags *clientFlags, query func(ctx context.Context, current *invocation) (Result, error),
+) (result Result, err error) {
+	err = flags.runInSession(func(ctx context.Context, current *invocation) (err error) {
+		result, err = query(ctx, current)
+		return err
+	})
+	return result, err
+}
+
+// requireArguments accepts minimum to maximum positional arguments, and shows the usage line otherwise.
+func requireArguments(minimum, maximum int) cobra.PositionalArgs {
+	return func(command *cobra.Command, arguments []string) error {
+		if len(arguments) < minimum || len(arguments) > maximum {
+			return newUsageError(command, fmt.Sprintf("wrong number of arguments (%d)", len(arguments)))
+		}
+		return nil
+	}
+}
+
+func newUsageError(command *cobra.Command, problem string) error {
+	return fmt.Errorf("%s; usage: %s", problem, command.UseLine())
+}

@@ -1,0 +1,91 @@
+package cli
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"io"
+	"strconv"
+	"strings"
+	"unicode"
+	"unicode/utf8"
+
+	"holloway.example/rootcast/client"
+)
+
+// entryJSON is an entry in the output of get and list. Bytes that are not UTF-8 use the base64 fields.
+type entryJSON struct {
+	Key         string  `json:"key,omitempty"`
+	KeyBase64   []byte  `json:"key_base64,omitempty"`
+	Found       bool    `json:"found"`
+	IsPrefix    bool    `json:"is_prefix,omitempty"`
+	Value       *string `json:"value,omitempty"`
+	ValueBase64 []byte  `json:"value_base64,omitempty"`
+	Version     uint64  `json:"version"`
+}
+
+func convertEntry(entry client.Entry, includesValue bool) entryJSON {
+	converted := entryJSON{Key: entry.Key, Found: entry.Found, IsPrefix: entry.IsPrefix, Version: entry.ModifiedVersion}
+	if !utf8.ValidString(entry.Key) {
+		converted.Key, converted.KeyBase64 = "", []byte(entry.Key)
+	}
+	switch {
+	case !includesValue || !entry.Found || entry.IsPrefix:
+	case utf8.Valid(entry.Value):
+		converted.Value = new(string(entry.Value))
+	default:
+		converted.ValueBase64 = entry.Value
+	}
+	return converted
+}
+
+// encodeJSON returns one line. It also escapes DEL and the C1 controls, which terminals interpret.
+func encodeJSON[Value any](value Value) ([]byte, error) {
+	encoded, err := json.Marshal(value)
+	if err != nil || !bytes.ContainsFunc(encoded, unicode.IsControl) {
+		return encoded, err
+	}
+	var escaped []byte
+	for _, character := range string(encoded) {
+		if unicode.IsControl(character) {
+			escaped = fmt.Appendf(escaped, `\u%04x`, character)
+		} else {
+			escaped = utf8.AppendRune(escaped, character)
+		}
+	}
+	return escaped, nil
+}
+
+func printJSONLine[Value any](output io.Writer, value Value) error {
+	encoded, err := encodeJSON(value)
+	if err == nil {
+		_, err = output.Write(append(encoded, '\n'))
+	}
+	return err
+}
+
+// quoteIfNeeded returns text unchanged if it is printable, and otherwise as a Go string
+// literal. Text that starts with a quote is quoted too, so the output is unambiguous.
+func quoteIfNeeded(text string) string {
+	isUnprintable := func(character rune) bool { return !strconv.IsPrint(character) }
+	if strings.HasPrefix(text, `"`) || !utf8.ValidString(text) || strings.ContainsFunc(text, isUnprintable) {
+		return strconv.Quote(text)
+	}
+	return text
+}
+
+// resultJSON is the output of the commands that commit, and of barrier.
+type resultJSON struct {
+	Token           client.Token `json:"token"`
+	Sums            []int64      `json:"sums,omitempty"`
+	FailedCondition *int         `json:"failed_condition,omitempty"`
+}
+
+// printResult prints the token, or all of result with --json.
+func (f *clientFlags) printResult(result resultJSON) error {
+	if f.isJSON {
+		return printJSONLine(f.command.OutOrStdout(), result)
+	}
+	_, err := fmt.Fprintln(f.command.OutOrStdout(), result.Token)
+	return err
+}

@@ -1,0 +1,128 @@
+package cli
+
+import (
+	"bytes"
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io/fs"
+	"os"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/gofrs/flock"
+	"github.com/google/renameio/v2"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
+)
+
+const (
+	sessionFileFormat   = 1
+	maxSessionFileBytes = 64 << 20
+	sessionLockTimeout  = 30 * time.Second
+	sessionLockInterval = 5 * time.Millisecond
+)
+
+// sessionFile keeps a session between invocations, and may be shared by concurrent ones.
+//
+// A save locks PATH.lock, merges with the file's current contents and replaces the
+// file atomically, so the token never moves backward and a crash leaves no partial
+// file. The lock is not held while a command waits for the store.
+type sessionFile struct {
+	path string
+	// state is what this process last loaded or saved.
+	state client.SessionState
+}
+
+type sessionRecord struct {
+	Format int `json:"format"`
+	client.SessionState
+}
+
+// loadSessionFile reads the file at path. An absent or empty file, as mktemp creates, is a new session.
+func loadSessionFile(ctx context.Context, path string) (*sessionFile, error) {
+	// Saving replaces the file, which must not be the link itself or a device.
+	if target, err := filepath.EvalSymlinks(path); err == nil {
+		path = target
+	}
+	if info, err := os.Lstat(path); err == nil && (!info.Mode().IsRegular() || info.Size() > maxSessionFileBytes) {
+		return nil, fmt.Errorf("session file %q is not a regular file of at most %d bytes", path, maxSessionFileBytes)
+	}
+	file := &sessionFile{path: path}
+	// Taking the lock also detects an unwritable directory before the command has any effect.
+	return file, file.runLocked(ctx, func(stored client.SessionState) error {
+		file.state = stored
+		return nil
+	})
+}
+
+// runLocked calls action with the file's contents while it holds the lock.
+func (f *sessionFile) runLocked(ctx context.Context, action func(stored client.SessionState) error) (err error) {
+	defer func() {
+		if err != nil {
+			err = fmt.Errorf("session file %q: %w", f.path, err)
+		}
+	}()
+	lock := flock.New(f.path + ".lock")
+	defer lock.Close()
+	if _, err := lock.TryLockContext(ctx, sessionLockInterval); err != nil {
+		if ctx.Err() != nil {
+			return kv.Errorf(kv.CodeUnavailable, "another process holds the lock %q", lock.Path())
+		}
+		return err
+	}
+	contents, err := os.ReadFile(f.path)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return err
+	}
+	record := sessionRecord{Format: sessionFileFormat}
+	if len(contents) > 0 {
+		record.Format = 0
+		if err := json.Unmarshal(contents, &record); err != nil {
+			return fmt.Errorf("corrupt contents (%w); delete the file to start a new session", err)
+		}
+	}
+	if record.Format != sessionFileFormat {
+		return fmt.Errorf("corrupt contents or unknown format %d, expected %d", record.Format, sessionFileFormat)
+	}
+	return action(record.SessionState)
+}
+
+// save merges state into the file. It runs even if ctx has ended.
+func (f *sessionFile) save(ctx context.Context, state client.SessionState) error {
+	joined, resolved := subtractRounds(state.Barriers, f.state.Barriers), subtractRounds(f.state.Barriers, state.Barriers)
+	if state.Token == f.state.Token && state.IsEstablished == f.state.IsEstablished && len(joined)+len(resolved) == 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sessionLockTimeout)
+	defer cancel()
+	return f.runLocked(ctx, func(stored client.SessionState) (err error) {
+		if stored.Token, err = stored.Token.Merge(state.Token); err != nil {
+			return err
+		}
+		stored.IsEstablished = stored.IsEstablished || state.IsEstablished
+		// Other rounds belong to the other processes that share the file.
+		stored.Barriers = append(subtractRounds(stored.Barriers, slices.Concat(resolved, joined)), joined...)
+		contents, err := json.Marshal(sessionRecord{Format: sessionFileFormat, SessionState: stored})
+		if err != nil {
+			return err
+		}
+		if err := renameio.WriteFile(f.path, append(contents, '\n'), 0o600, renameio.WithTempDir(filepath.Dir(f.path))); err != nil {
+			return err
+		}
+		f.state = state
+		return nil
+	})
+}
+
+// subtractRounds returns the elements of rounds that are not in excluded.
+func subtractRounds(rounds, excluded []client.BarrierRound) []client.BarrierRound {
+	return slices.DeleteFunc(slices.Clone(rounds), func(round client.BarrierRound) bool {
+		return slices.ContainsFunc(excluded, func(other client.BarrierRound) bool {
+			return other.Rank == round.Rank && other.Round == round.Round && bytes.Equal(other.Name, round.Name)
+		})
+	})
+}
