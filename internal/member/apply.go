@@ -1,0 +1,163 @@
+package member
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/storage"
+)
+
+// replicatedState is the result of applying the log up to the entry (index, term).
+type replicatedState struct {
+	machine     *statemachine.Machine
+	index, term uint64
+	members     membership
+}
+
+// applier runs the state machine. It belongs to the apply worker, and gives the
+// loop only immutable values.
+type applier struct {
+	replicatedState
+	replica *Replica
+	update  *statemachine.Update // the newest
+	samples digestSamples
+}
+
+// appliedState is the loop's copy of the applier's progress.
+type appliedState struct {
+	snapshot     statemachine.Snapshot
+	term         uint64
+	members      membership
+	samples      digestSamples
+	nextDeadline time.Duration
+	hasDeadline  bool
+}
+
+// capturedState is all replicated state at one index, for a checkpoint or a transfer. It is immutable.
+type capturedState struct {
+	state       *statemachine.State
+	index, term uint64
+	members     membership
+}
+
+func (s capturedState) describeCheckpoint() storage.CheckpointInfo {
+	return storage.CheckpointInfo{
+		Metadata: &raftpb.SnapshotMetadata{Index: new(s.index), Term: new(s.term), ConfState: s.members.buildConfState()},
+		Extra:    s.members.encode(),
+	}
+}
+
+func (a *applier) replace(state replicatedState) {
+	a.replicatedState, a.samples = state, nil
+	a.replica.machine.Store(state.machine)
+}
+
+func (a *applier) capture() capturedState {
+	return capturedState{state: a.machine.State(), index: a.index, term: a.term, members: a.members}
+}
+
+func (a *applier) describeState() appliedState {
+	return appliedState{
+		snapshot: a.update.Snapshot, term: a.term, members: a.members, samples: a.samples,
+		nextDeadline: a.update.NextDeadline, hasDeadline: a.update.HasDeadline,
+	}
+}
+
+func (a *applier) applyEntry(entry *raftpb.Entry) {
+	a.index, a.term = entry.GetIndex(), entry.GetTerm()
+	a.machine.Apply(a.index, entry.GetData())
+}
+
+// applyAndPublish hashes the tree once for all of entries, and once more at each sampled index.
+func (a *applier) applyAndPublish(entries []*raftpb.Entry, now time.Duration) {
+	for position, entry := range entries {
+		a.applyEntry(entry)
+		isSampled := a.index%digestSampleInterval == 0
+		if isSampled || position == len(entries)-1 {
+			a.publish(a.machine.Publish(), now)
+		}
+		if isSampled {
+			a.samples = a.samples.add(indexedDigest{index: a.index, digest: a.update.Digest})
+		}
+	}
+}
+
+// publishReset tells the observers about state whose updates they have not seen.
+func (a *applier) publishReset(now time.Duration) {
+	update := *a.machine.Publish()
+	update.IsReset = true
+	a.publish(&update, now)
+}
+
+func (a *applier) publish(update *statemachine.Update, now time.Duration) {
+	a.update = update
+	a.replica.history.Add(update, now)
+	for _, observer := range a.replica.observers {
+		observer.Applied(update)
+	}
+}
+
+// lagProbe measures how long the state machine takes to reach an index that is known to be committed.
+type lagProbe struct {
+	index     uint64
+	startTime time.Duration
+}
+
+// observeCommit starts a new measurement if the last one has ended.
+func (c *consensus) observeCommit(commitIndex uint64) {
+	if c.replica.applied.snapshot.Index >= c.lagProbe.index {
+		c.lagProbe = lagProbe{index: commitIndex, startTime: c.loop.Now()}
+	}
+}
+
+// measureApplyLag returns a lower bound of the age of the oldest committed entry that is not applied.
+func (c *consensus) measureApplyLag() time.Duration {
+	if c.replica.applied.snapshot.Index >= c.lagProbe.index {
+		return 0
+	}
+	return c.loop.Now() - c.lagProbe.startTime
+}
+
+// runApplier runs work on the apply worker, and then done on the loop unless Raft has stopped.
+func (c *consensus) runApplier(work func(a *applier, now time.Duration), done func()) {
+	r, now := c.replica, c.loop.Now()
+	var applied appliedState
+	c.applyJobCount++
+	r.applyWorker.Do(func() {
+		work(&r.applier, now)
+		applied = r.applier.describeState()
+	}, func() {
+		r.applied = applied
+		if c.isStopped {
+			return
+		}
+		c.applyJobCount--
+		done()
+		c.scheduleFlush()
+	})
+}
+
+// captureState passes the current replicated state to done, unless Raft stops first.
+func (c *consensus) captureState(done func(capturedState)) {
+	var captured capturedState
+	c.runApplier(func(a *applier, _ time.Duration) { captured = a.capture() }, func() { done(captured) })
+}
+
+// startApply hands all queued committed entries to the apply worker as one job.
+func (c *consensus) startApply() {
+	messages := c.applyQueue
+	if len(messages) == 0 {
+		return
+	}
+	c.applyQueue = nil
+	var entries []*raftpb.Entry
+	for _, message := range messages {
+		entries = append(entries, message.GetEntries()...)
+	}
+	c.runApplier(func(a *applier, now time.Duration) { a.applyAndPublish(entries, now) }, func() {
+		c.deliverResponses(messages)
+		c.log.releaseApplied(entries)
+	})
+}

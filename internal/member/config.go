@@ -1,0 +1,115 @@
+// Package member runs one member of the commit group. Replica drives Raft, the
+// disk and the state machine; Shard serves brokers from the applied state.
+package member
+
+import (
+	"cmp"
+	"fmt"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holloway.example/rootcast/internal/storage"
+)
+
+// Defaults of ReplicaConfig.
+const (
+	DefaultTickInterval             = 50 * time.Millisecond
+	DefaultCheckpointLogBytes       = 64 << 20
+	DefaultCheckpointBytesPerSecond = 64 << 20
+)
+
+// Timeouts are counted in ticks, so that a paused process does not blame its peers when it resumes.
+const (
+	// electionTicks is the leader's lease. A follower campaigns after one to two times as long.
+	electionTicks = 8
+	// retryTicks separates attempts to reopen the disk, write a checkpoint or transfer one.
+	retryTicks = 20
+)
+
+// maxMemberCount bounds the voters and learners of a store.
+const maxMemberCount = 64
+
+// Peer is a member in the cluster file.
+type Peer struct {
+	Name    string
+	Address string
+	// IsLearner makes the member replicate and serve without voting.
+	IsLearner bool
+}
+
+// ReplicaConfig configures a Replica.
+type ReplicaConfig struct {
+	Name string
+	// Members lists all members, this one included.
+	Members []Peer
+
+	FS            vfs.FS
+	DataDirectory string
+	// WitnessFS must survive a restart of the process, and must not survive a reboot.
+	WitnessFS        vfs.FS
+	WitnessDirectory string
+
+	// Random belongs to the Replica's loop. It supplies request IDs, so its
+	// sequence must differ between restarts of a member.
+	Random *rand.Rand
+	// Logger defaults to slog.Default().
+	Logger *slog.Logger
+	// OnFatal is called once, on the loop, after the Replica has stopped serving for good.
+	OnFatal func(error)
+
+	// TickInterval is the heartbeat interval. The election timeout is 8 to 16 ticks.
+	TickInterval time.Duration
+	// CheckpointLogBytes is the least log growth that triggers a checkpoint. A larger
+	// store waits for half of its data size. The in-memory log, log files and
+	// transfer chunks scale down with it, so a small value exercises every path.
+	CheckpointLogBytes int64
+	// CheckpointBytesPerSecond paces checkpoints, so that they do not delay log syncs.
+	CheckpointBytesPerSecond int64
+}
+
+// resolve validates the configuration and fills in defaults.
+func (c *ReplicaConfig) resolve() error {
+	if len(c.Members) > maxMemberCount {
+		return fmt.Errorf("member count is %d, and the limit is %d", len(c.Members), maxMemberCount)
+	}
+	c.Members = slices.SortedFunc(slices.Values(c.Members), func(a, b Peer) int { return cmp.Compare(a.Name, b.Name) })
+	for index := 1; index < len(c.Members); index++ {
+		if c.Members[index].Name == c.Members[index-1].Name {
+			return fmt.Errorf("member name %q is listed twice", c.Members[index].Name)
+		}
+	}
+	if !slices.ContainsFunc(c.Members, func(peer Peer) bool { return peer.Name == c.Name }) {
+		return fmt.Errorf("name %q is not in the member list", c.Name)
+	}
+	if !slices.ContainsFunc(c.Members, func(peer Peer) bool { return !peer.IsLearner }) {
+		return fmt.Errorf("all %d members are learners: expected at least one voter", len(c.Members))
+	}
+	c.Logger = cmp.Or(c.Logger, slog.Default())
+	c.TickInterval = cmp.Or(c.TickInterval, DefaultTickInterval)
+	c.CheckpointLogBytes = cmp.Or(c.CheckpointLogBytes, DefaultCheckpointLogBytes)
+	c.CheckpointBytesPerSecond = cmp.Or(c.CheckpointBytesPerSecond, DefaultCheckpointBytesPerSecond)
+	return nil
+}
+
+func (c *ReplicaConfig) storageOptions() storage.Options {
+	options := storage.Options{
+		FS: c.FS, Directory: c.DataDirectory,
+		WitnessFS: c.WitnessFS, WitnessDirectory: c.WitnessDirectory,
+	}
+	if c.CheckpointLogBytes < DefaultCheckpointLogBytes {
+		options.SegmentBytes = max(c.CheckpointLogBytes, 16<<10)
+	}
+	return options
+}
+
+func (c *ReplicaConfig) electionTimeout() time.Duration { return electionTicks * c.TickInterval }
+
+// chunkBytes is the size of one step of writing or transferring a checkpoint.
+func (c *ReplicaConfig) chunkBytes() int { return int(min(c.CheckpointLogBytes/4+1, 1<<20)) }
+
+// tailBytes is the least size of the applied entries that stay in memory.
+func (c *ReplicaConfig) tailBytes() int { return int(min(c.CheckpointLogBytes/4+1, 16<<20)) }

@@ -1,0 +1,180 @@
+package member
+
+import (
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
+)
+
+// maxElectionBackoff bounds the doublings of the election timeout after elections that chose nobody.
+const maxElectionBackoff = 3
+
+// election is the election timer. Only a leader ticks the Raft node, because the
+// library draws its timeouts from a random source that cannot be injected.
+type election struct {
+	// elapsedTicks counts from the last message of the leader, vote or campaign.
+	elapsedTicks int
+	timeoutTicks int
+	// termCount is the number of terms since there was a leader.
+	termCount int
+}
+
+func (c *consensus) resetElectionTimer() {
+	// Votes wait for syncs, so slow disks need a longer timeout to finish an election.
+	ticks := electionTicks << min(max(c.election.termCount-1, 0), maxElectionBackoff)
+	c.election.elapsedTicks, c.election.timeoutTicks = 0, ticks+c.config.Random.IntN(ticks)
+}
+
+// scheduleEarlyCampaign makes the voters other than absentID campaign one after
+// another, without waiting for the election timeout. If a leader is alive, the
+// pre-vote fails and disturbs nothing.
+func (c *consensus) scheduleEarlyCampaign(absentID uint64) {
+	voters := slices.DeleteFunc(c.members.listVoters(), func(raftID uint64) bool { return raftID == absentID })
+	c.election.elapsedTicks, c.election.timeoutTicks = 0, 1+2*max(slices.Index(voters, c.raftID), 0)
+}
+
+// suspectLeader is called when the leader's connection closes, as it does when its process dies.
+func (c *consensus) suspectLeader() {
+	c.scheduleEarlyCampaign(c.leaderID)
+	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+}
+
+func (c *consensus) tickElection() {
+	if c.isLeader() {
+		c.node.Tick()
+		c.observeCommit(c.hardState.GetCommit())
+		c.updateQuorumTime()
+		return
+	}
+	if c.leaderID == raft.None && c.appender.isWriting {
+		return // A vote may be waiting for this write.
+	}
+	e := &c.election
+	if e.elapsedTicks++; e.elapsedTicks >= electionTicks && c.leaderID != raft.None {
+		c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	}
+	if e.elapsedTicks >= e.timeoutTicks {
+		c.resetElectionTimer()
+		if c.members.findID(c.raftID).isVoter {
+			c.step(&raftpb.Message{Type: raftpb.MsgHup.Enum()})
+		}
+	}
+}
+
+// observeState mirrors the changes in a Ready. Either argument may be nil.
+func (c *consensus) observeState(soft *raft.SoftState, hard *raftpb.HardState) {
+	if previous := c.hardState; !raft.IsEmptyHardState(hard) {
+		c.hardState = hard
+		if hard.GetTerm() != previous.GetTerm() {
+			c.replica.lossCount++
+			c.election.termCount++
+			c.abortTransfers()
+		}
+		if hard.GetTerm() != previous.GetTerm() || hard.GetVote() != previous.GetVote() {
+			c.resetElectionTimer()
+		}
+	}
+	if soft != nil {
+		c.observeLeader(soft)
+	}
+	if c.leaderID != raft.None {
+		c.election.termCount = 0
+	}
+}
+
+func (c *consensus) observeLeader(soft *raft.SoftState) {
+	wasLeader, previousID := c.isLeader(), c.leaderID
+	c.state, c.leaderID = soft.RaftState, soft.Lead
+	if c.leaderID == previousID {
+		return
+	}
+	c.logger.Info("leader changed", "leader", c.members.findID(c.leaderID).name, "term", c.hardState.GetTerm())
+	c.confirmer.isRetryDue = true
+	if previousID != raft.None {
+		c.replica.lossCount++
+	}
+	if wasLeader {
+		c.abortTransfers()
+		c.resetElectionTimer()
+	}
+	if c.isLeader() {
+		c.replica.counters.Elections.Add(1)
+		c.proposer.stampTime = c.loop.Now()
+		c.updateQuorumTime()
+	}
+}
+
+// observeContact notes a message that the node has just stepped.
+func (c *consensus) observeContact(peer *peerState, message *raftpb.Message, sender freshness) {
+	status := c.node.BasicStatus()
+	if message.GetTerm() != status.GetTerm() {
+		return
+	}
+	switch kind := message.GetType(); {
+	case message.GetFrom() == status.Lead:
+		c.election.termCount = 0
+		c.resetElectionTimer()
+		c.replica.quorumTime = max(c.replica.quorumTime, c.loop.Now()-sender.quorumAge)
+		c.observeCommit(sender.commitIndex)
+	case kind == raftpb.MsgHeartbeatResp, kind == raftpb.MsgAppResp, kind == raftpb.MsgVoteResp:
+		c.remotes[peer].contactTime = c.loop.Now()
+	}
+}
+
+// updateQuorumTime advances the leader's time of contact with a majority.
+func (c *consensus) updateQuorumTime() {
+	var times []time.Duration
+	for _, raftID := range c.members.listVoters() {
+		if raftID == c.raftID {
+			times = append(times, c.loop.Now())
+		} else if peer := c.findPeer(raftID); peer != nil {
+			times = append(times, c.remotes[peer].contactTime)
+		}
+	}
+	slices.Sort(times)
+	if position := len(times) - c.members.countQuorum(); position >= 0 {
+		c.replica.quorumTime = max(c.replica.quorumTime, times[position])
+	}
+}
+
+// isResponsive reports whether the leader is connected to raftID and has heard from it within the election timeout.
+func (c *consensus) isResponsive(raftID uint64) bool {
+	peer := c.findPeer(raftID)
+	return peer != nil && peer.isConnected() && c.loop.Now()-c.remotes[peer].contactTime <= c.config.electionTimeout()
+}
+
+// hasRecentQuorum reports whether the leader can expect to commit a new entry.
+func (c *consensus) hasRecentQuorum() bool {
+	voterCount, responsiveCount := 0, 0
+	for _, member := range c.members {
+		if member.isVoter {
+			voterCount++
+			if member.raftID == c.raftID || c.isResponsive(member.raftID) {
+				responsiveCount++
+			}
+		}
+	}
+	return responsiveCount > voterCount/2
+}
+
+// transferLeadership starts a handover to the responsive voter with the longest
+// log. It returns false if this member is not the leader or there is no such voter.
+func (c *consensus) transferLeadership() bool {
+	if !c.isLeader() {
+		return false
+	}
+	var bestID, bestMatch uint64
+	c.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		if !progress.IsLearner && progress.Match >= bestMatch && c.isResponsive(raftID) {
+			bestID, bestMatch = raftID, progress.Match
+		}
+	})
+	if bestID != raft.None {
+		c.node.TransferLeader(bestID)
+		c.scheduleFlush()
+	}
+	return bestID != raft.None
+}

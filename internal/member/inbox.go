@@ -1,0 +1,93 @@
+package member
+
+import (
+	"sync"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+// maxConfirmations bounds the callers of Confirm that wait in each queue.
+const maxConfirmations = 1 << 16
+
+var (
+	errStopped  = kv.Errorf(kv.CodeUnavailable, "the member is stopped or recovering")
+	errNoLeader = kv.Errorf(kv.CodeUnavailable, "the commit group has no leader")
+	errNoQuorum = kv.Errorf(kv.CodeUnavailable, "the member has no contact with a majority of the commit group")
+	errBacklog  = kv.Errorf(kv.CodeOverloaded, "the commit backlog has reached its limit of %d bytes", maxBacklogBytes)
+	errConfirms = kv.Errorf(kv.CodeOverloaded, "%d reads are already waiting for the leader", maxConfirmations)
+)
+
+// inbox passes requests from any goroutine to the loop, with one wakeup for all that arrive together.
+type inbox struct {
+	mutex         sync.Mutex
+	proposals     []proposal
+	proposalBytes int
+	confirmations []func(index uint64, err error)
+}
+
+func (i *inbox) isEmpty() bool { return len(i.proposals) == 0 && len(i.confirmations) == 0 }
+
+// Propose submits batch, a concatenation of state machine commands, and takes
+// ownership of it. The batch enters a log at most once, and its results arrive as
+// events of an Update. refused is called, on the Replica's loop, only if it is
+// certain that the batch is in no log. If Health.Term changes before either
+// happens, the outcome is unknown. Propose is safe from any goroutine.
+func (r *Replica) Propose(batch []byte, refused func(error)) {
+	err := kv.CheckLimit("batch size in bytes", len(batch), maxBatchBytes)
+	i := &r.inbox
+	i.mutex.Lock()
+	wasEmpty := i.isEmpty()
+	if err == nil && i.proposalBytes+len(batch) > maxBacklogBytes {
+		err = errBacklog
+	}
+	if err == nil {
+		i.proposals = append(i.proposals, proposal{batch: batch, refused: refused})
+		i.proposalBytes += len(batch)
+	}
+	i.mutex.Unlock()
+	if err != nil {
+		r.loop.Post(func() { refused(err) })
+	} else if wasEmpty {
+		r.loop.Post(r.drainInbox)
+	}
+}
+
+// Confirm calls done, on the Replica's loop, with a log index that covers every
+// commit acknowledged before the call, or with a retryable error after at most two
+// election timeouts. Confirm is safe from any goroutine.
+func (r *Replica) Confirm(done func(index uint64, err error)) {
+	i := &r.inbox
+	i.mutex.Lock()
+	wasEmpty, isFull := i.isEmpty(), len(i.confirmations) >= maxConfirmations
+	if !isFull {
+		i.confirmations = append(i.confirmations, done)
+	}
+	i.mutex.Unlock()
+	if isFull {
+		r.loop.Post(func() { done(0, errConfirms) })
+	} else if wasEmpty {
+		r.loop.Post(r.drainInbox)
+	}
+}
+
+func (r *Replica) drainInbox() {
+	i := &r.inbox
+	i.mutex.Lock()
+	proposals, confirmations := i.proposals, i.confirmations
+	i.proposals, i.proposalBytes, i.confirmations = nil, 0, nil
+	i.mutex.Unlock()
+
+	c := r.consensus
+	if c == nil {
+		refuseAll(proposals, errStopped)
+		for _, done := range confirmations {
+			done(0, errStopped)
+		}
+		return
+	}
+	c.proposer.queue = append(c.proposer.queue, proposals...)
+	for _, done := range confirmations {
+		c.addConfirmation(done)
+	}
+	c.scheduleFlush()
+}

@@ -1,0 +1,101 @@
+package member
+
+import (
+	"errors"
+
+	"holloway.example/rootcast/internal/event"
+)
+
+const (
+	redialTicks = 2
+	pingTicks   = 4
+	// A ping times out after pongTicks, plus one tick for each slowLinkBytesPerTick that were sent before it.
+	pongTicks            = 30
+	slowLinkBytesPerTick = 16 << 10
+)
+
+var errPingTimeout = errors.New("ping timed out")
+
+// link is an outgoing connection to a peer. Pings detect a connection that drops
+// everything silently, which TCP would take minutes to notice or to recover from.
+type link struct {
+	replica *Replica
+	peer    *peerState
+	channel channel
+	// onClose is called when the connection fails. Frames sent on it may be lost.
+	onClose func(err error)
+	// onChunkReply is set on channelTransfer only.
+	onChunkReply func()
+
+	conn event.Conn // nil while disconnected
+	// idleTicks counts from the last dial, failure, ping or pong.
+	idleTicks int
+	// timeoutTicks is nonzero while a ping is unanswered.
+	timeoutTicks   int
+	bytesSincePing int
+}
+
+// dial connects unless the link is connected.
+func (l *link) dial() {
+	if l.conn != nil {
+		return
+	}
+	l.conn = l.replica.loop.Dial(event.Endpoint{Name: l.peer.Name, Address: l.peer.Address, Service: event.ServicePeer}, l)
+	l.idleTicks, l.timeoutTicks, l.bytesSincePing = 0, 0, 0
+	l.send(l.replica.codec.encode(frameHello,
+		&helloMessage{protocol: peerProtocolVersion, channel: l.channel, identity: l.replica.identity}))
+}
+
+// send drops frame if the link is disconnected.
+func (l *link) send(frame []byte) {
+	if l.conn != nil {
+		l.bytesSincePing += len(frame)
+		l.conn.Send(frame)
+	}
+}
+
+// close disconnects without calling onClose.
+func (l *link) close() {
+	if l.conn != nil {
+		l.conn.Close()
+		l.conn, l.idleTicks = nil, 0
+	}
+}
+
+func (l *link) tick() {
+	l.idleTicks++
+	switch {
+	case l.conn == nil:
+		if l.idleTicks >= redialTicks {
+			l.dial()
+		}
+	case l.timeoutTicks > 0:
+		if l.idleTicks >= l.timeoutTicks {
+			l.HandleClose(errPingTimeout)
+		}
+	case l.idleTicks >= pingTicks:
+		l.timeoutTicks = pongTicks + l.bytesSincePing/slowLinkBytesPerTick
+		l.idleTicks, l.bytesSincePing = 0, 0
+		l.conn.Send([]byte{byte(framePing)})
+	}
+}
+
+// HandleFrame implements event.Handler.
+func (l *link) HandleFrame(frame []byte) {
+	switch kind := frameType(frame[0]); {
+	case kind == framePong:
+		l.idleTicks, l.timeoutTicks = 0, 0
+	case kind == frameChunkReply && l.onChunkReply != nil:
+		l.onChunkReply()
+	default:
+		l.HandleClose(newFrameError(kind))
+	}
+}
+
+// HandleClose implements event.Handler.
+func (l *link) HandleClose(err error) {
+	if l.conn != nil {
+		l.close()
+		l.onClose(err)
+	}
+}

@@ -1,0 +1,149 @@
+package member
+
+import (
+	"errors"
+	"fmt"
+
+	"holloway.example/rootcast/internal/event"
+)
+
+// peerState holds the connections with another member. Each side dials its own
+// links and sends only on those, so the two never negotiate who connects.
+type peerState struct {
+	Peer
+	control, bulk link
+	// inbound holds the newest accepted connection of each channel, or nil.
+	inbound [channelCount]*peerConn
+}
+
+func (r *Replica) newPeerState(config Peer) *peerState {
+	peer := &peerState{Peer: config}
+	peer.bulk = link{replica: r, peer: peer, channel: channelBulk, onClose: func(error) {
+		if r.consensus != nil {
+			r.consensus.handleBulkLoss(peer)
+		}
+	}}
+	peer.control = link{replica: r, peer: peer, channel: channelControl, onClose: func(err error) {
+		r.logger.Debug("peer connection closed", "peer", peer.Name, "error", err)
+		// The bulk link has a longer timeout, and most likely the same fault.
+		peer.bulk.HandleClose(err)
+	}}
+	return peer
+}
+
+func (p *peerState) isConnected() bool { return p.inbound[channelControl] != nil }
+
+func (p *peerState) close() {
+	p.control.close()
+	p.bulk.close()
+	for index, inbound := range p.inbound {
+		if inbound != nil {
+			inbound.conn.Close()
+			p.inbound[index] = nil
+		}
+	}
+}
+
+// findPeer returns the peer with name, or nil.
+func (r *Replica) findPeer(name string) *peerState {
+	for _, peer := range r.peers {
+		if peer.Name == name {
+			return peer
+		}
+	}
+	return nil
+}
+
+// AcceptPeer is the event.Acceptor for event.ServicePeer. It closes a connection
+// from anyone but another member of the cluster file.
+func (r *Replica) AcceptPeer(conn event.Conn, remote event.Peer) event.Handler {
+	inbound := &peerConn{replica: r, conn: conn, peer: r.findPeer(remote.Name)}
+	if remote.Role != event.RoleMember || inbound.peer == nil {
+		r.logger.Warn("refused a peer connection: expected another member", "peer", remote.Name, "role", remote.Role)
+		conn.Close()
+	}
+	return inbound
+}
+
+// peerConn is an accepted connection from a peer.
+type peerConn struct {
+	replica *Replica
+	conn    event.Conn
+	peer    *peerState
+	hello   helloMessage // zero until the first frame
+}
+
+func newFrameError(kind frameType) error { return fmt.Errorf("unexpected frame type %d", kind) }
+
+// HandleFrame implements event.Handler.
+func (p *peerConn) HandleFrame(frame []byte) {
+	if p.replica.phase != phaseRunning && p.replica.phase != phaseHandingOver {
+		p.HandleClose(nil)
+	} else if err := p.dispatch(frameType(frame[0]), frame[1:]); err != nil {
+		p.replica.logger.Warn("closed a peer connection", "peer", p.peer.Name, "frame_type", frame[0], "error", err)
+		p.HandleClose(err)
+	}
+}
+
+// HandleClose implements event.Handler.
+func (p *peerConn) HandleClose(error) {
+	p.conn.Close()
+	if p.peer.inbound[p.hello.channel] != p {
+		return
+	}
+	p.peer.inbound[p.hello.channel] = nil
+	if p.replica.consensus != nil {
+		p.replica.consensus.handleInboundLoss(p)
+	}
+}
+
+func (p *peerConn) dispatch(kind frameType, body []byte) error {
+	r := p.replica
+	if isFirst := p.hello.protocol == 0; isFirst != (kind == frameHello) {
+		return errors.New("expected exactly one hello, as the first frame")
+	}
+	switch kind {
+	case frameHello:
+		return p.handleHello(body)
+	case framePing:
+		p.conn.Send([]byte{byte(framePong)})
+		return nil
+	case frameStatus:
+		return r.answerStatus(p.peer, body)
+	case frameStatusReply:
+		return r.handleStatusReply(p.peer, body)
+	}
+	claimed := p.hello.identity
+	if r.consensus != nil && claimed.store == r.identity.store && claimed.epoch == r.identity.epoch {
+		return r.consensus.dispatch(p, kind, body)
+	}
+	if p.hello.channel == channelTransfer {
+		return errors.New("cannot accept a checkpoint: Raft is stopped, or the store or epoch differs")
+	}
+	return nil
+}
+
+func (p *peerConn) handleHello(body []byte) error {
+	r := p.replica
+	if len(body) > 0 && body[0] != peerProtocolVersion {
+		return fmt.Errorf("peer protocol version is %d, expected %d", body[0], peerProtocolVersion)
+	}
+	var hello helloMessage
+	if err := r.codec.Parse(body, &hello); err != nil {
+		return err
+	}
+	if hello.channel >= channelCount {
+		return fmt.Errorf("unknown channel %d", hello.channel)
+	}
+	if hello.channel == channelControl && hello.identity.store != r.identity.store {
+		r.logger.Warn("peer belongs to another store", "peer", p.peer.Name,
+			"peer_store", hello.identity.store, "store", r.identity.store)
+	}
+	if previous := p.peer.inbound[hello.channel]; previous != nil {
+		previous.HandleClose(nil)
+	}
+	p.hello, p.peer.inbound[hello.channel] = hello, p
+	p.peer.control.dial()
+	p.peer.bulk.dial()
+	return nil
+}

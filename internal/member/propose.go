@@ -1,0 +1,204 @@
+package member
+
+import (
+	"bytes"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// maxForwards bounds the forwarded batches that the leader has not answered.
+	maxForwards = 8192
+	// forwardTicks is how long a follower waits for such an answer.
+	forwardTicks = 200
+)
+
+var errHandingOver = kv.Errorf(kv.CodeUnavailable, "the leader is handing over")
+
+// proposal is a batch that is in no log yet.
+type proposal struct {
+	batch   []byte
+	refused func(error)
+	// accepted and term are set if a follower forwarded the batch. Only the leader of term may propose it.
+	accepted func()
+	term     uint64
+}
+
+// forward is a group of proposals that the leader has not answered.
+type forward struct {
+	id        uint64
+	leader    *peerState
+	proposals []proposal
+	byteCount int
+	tick      int
+}
+
+// proposer turns batches into entries. A batch leaves queue exactly once: refused,
+// proposed, or sent to the leader. Nothing is ever sent again.
+type proposer struct {
+	queue []proposal
+	// stampTime is when this leader stamped its last entry, or was elected.
+	stampTime time.Duration
+
+	forwards      []forward // oldest first
+	forwardBytes  int
+	nextForwardID uint64 // starts at random, so that a reply to an earlier process matches nothing
+}
+
+func refuseAll(proposals []proposal, err error) {
+	for _, proposed := range proposals {
+		proposed.refused(err)
+	}
+}
+
+func (c *consensus) refuseProposals(err error) {
+	proposals := c.proposer.queue
+	c.proposer.queue = nil
+	refuseAll(proposals, err)
+}
+
+// flushProposals proposes or forwards the queue, in groups of about maxEntryBytes.
+func (c *consensus) flushProposals() {
+	queue := slices.DeleteFunc(c.proposer.queue, func(proposed proposal) bool {
+		isStale := proposed.accepted != nil && (!c.isLeader() || proposed.term != c.hardState.GetTerm())
+		if isStale {
+			proposed.refused(errNoLeader)
+		}
+		return isStale
+	})
+	c.proposer.queue = nil
+	for len(queue) > 0 {
+		count, byteCount := 1, len(queue[0].batch)
+		for ; count < len(queue) && byteCount+len(queue[count].batch) <= maxEntryBytes; count++ {
+			byteCount += len(queue[count].batch)
+		}
+		group, batch := queue[:count], queue[0].batch
+		if queue = queue[count:]; count > 1 {
+			batch = make([]byte, 0, byteCount)
+			for _, proposed := range group {
+				batch = append(batch, proposed.batch...)
+			}
+		}
+		submit := c.forwardGroup
+		if c.isLeader() {
+			submit = c.proposeGroup
+		}
+		if err := submit(group, batch); err != nil {
+			refuseAll(group, err)
+		}
+	}
+}
+
+// proposeGroup appends one entry, stamped with log time, to the leader's log.
+func (c *consensus) proposeGroup(group []proposal, batch []byte) error {
+	if !c.hasRecentQuorum() {
+		return errNoQuorum
+	}
+	now := c.loop.Now()
+	if c.node.Propose(statemachine.EncodeEntry(now-c.proposer.stampTime, batch)) != nil {
+		if c.node.BasicStatus().LeadTransferee != raft.None {
+			return errHandingOver
+		}
+		return errBacklog
+	}
+	c.proposer.stampTime = now
+	c.replica.counters.ProposedEntries.Add(1)
+	for _, proposed := range group {
+		if proposed.accepted != nil {
+			proposed.accepted()
+		}
+	}
+	return nil
+}
+
+func (c *consensus) forwardGroup(group []proposal, batch []byte) error {
+	p, leader := &c.proposer, c.findPeer(c.leaderID)
+	switch {
+	case leader == nil:
+		return errNoLeader
+	case leader.bulk.conn == nil, c.loop.Now()-c.replica.quorumTime > 2*c.config.electionTimeout():
+		return errNoQuorum
+	case len(p.forwards) >= maxForwards, max(p.forwardBytes, leader.bulk.conn.QueuedBytes())+len(batch) > maxBacklogBytes:
+		return errBacklog
+	}
+	p.nextForwardID++
+	p.forwardBytes += len(batch)
+	p.forwards = append(p.forwards, forward{
+		id: p.nextForwardID, leader: leader, proposals: group, byteCount: len(batch), tick: c.replica.tickCount,
+	})
+	leader.bulk.send(c.replica.codec.encode(frameForward,
+		&forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch}))
+	return nil
+}
+
+func (c *consensus) handleForward(follower *peerState, body []byte) error {
+	var message forwardMessage
+	if err := c.replica.codec.Parse(body, &message); err != nil {
+		return err
+	}
+	if err := kv.CheckLimit("batch size in bytes", len(message.batch), maxBatchBytes); err != nil {
+		return err
+	}
+	reply := forwardReply{id: message.id}
+	// On the bulk link, the reply shares a write with the append of the same batch.
+	sendReply := func() { follower.bulk.send(c.replica.codec.encode(frameForwardReply, &reply)) }
+	c.proposer.queue = append(c.proposer.queue, proposal{
+		batch: bytes.Clone(message.batch), term: message.term, accepted: sendReply,
+		refused: func(err error) {
+			reply.refusal = *wire.NewError(err)
+			sendReply()
+		},
+	})
+	c.scheduleFlush()
+	return nil
+}
+
+func (c *consensus) handleForwardReply(body []byte) error {
+	var reply forwardReply
+	if err := c.replica.codec.Parse(body, &reply); err != nil {
+		return err
+	}
+	p := &c.proposer
+	position := slices.IndexFunc(p.forwards, func(sent forward) bool { return sent.id == reply.id })
+	if position < 0 {
+		return nil
+	}
+	sent := p.forwards[position]
+	p.forwards = slices.Delete(p.forwards, position, position+1)
+	p.forwardBytes -= sent.byteCount
+	if reply.refusal.Cause.Code != kv.CodeOK {
+		refuseAll(sent.proposals, &reply.refusal.Cause)
+	}
+	return nil
+}
+
+// forgetForwards gives up on the matching forwards, whose outcome is then unknown.
+func (c *consensus) forgetForwards(isLost func(forward) bool) {
+	p := &c.proposer
+	previousCount := len(p.forwards)
+	p.forwards = slices.DeleteFunc(p.forwards, func(sent forward) bool {
+		if !isLost(sent) {
+			return false
+		}
+		p.forwardBytes -= sent.byteCount
+		return true
+	})
+	if len(p.forwards) < previousCount {
+		c.replica.lossCount++
+	}
+}
+
+func (c *consensus) tickProposer() {
+	c.forgetForwards(func(sent forward) bool { return c.replica.tickCount-sent.tick > forwardTicks })
+	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier.
+	applied := &c.replica.applied
+	if c.isLeader() && applied.hasDeadline && c.loop.Now()-c.proposer.stampTime >= applied.nextDeadline {
+		c.proposer.queue = append(c.proposer.queue, proposal{refused: func(error) {}})
+	}
+}

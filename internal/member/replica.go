@@ -1,0 +1,254 @@
+package member
+
+import (
+	"fmt"
+	"log/slog"
+	"sync/atomic"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Observer follows a Replica. Its methods are called from the apply worker or
+// the Replica's loop, and must not block.
+type Observer interface {
+	// Applied receives every update, in order, after it was added to the History.
+	Applied(update *statemachine.Update)
+	// HealthChanged is called on each change, and on every tick.
+	HealthChanged(health Health)
+}
+
+// Health is what a Replica can currently do.
+type Health struct {
+	// IsServing means that the Replica has replayed its log, and is not recovering, failed or diverged.
+	IsServing bool
+	IsLeader  bool
+	HasLeader bool
+	// Term increases whenever a proposal may have been lost without being refused.
+	// It is local to the process, and is not the Raft term.
+	Term uint64
+	// QuorumAge is the time since the last contact with a majority, directly or through the leader,
+	// or the time that a committed entry has been waiting to be applied, whichever is longer.
+	QuorumAge time.Duration
+}
+
+// initialQuorumAge is the QuorumAge of a member that has had no contact since it started.
+const initialQuorumAge = time.Hour
+
+type phase uint8
+
+const (
+	phaseOpened      phase = iota
+	phaseRunning           // after Start
+	phaseHandingOver       // after Stop, while leadership moves to a peer
+	phaseClosing           // the workers are draining
+	phaseClosed
+)
+
+// Replica is one member's copy of the store. It lives as long as the process,
+// and owns the peer connections and the state machine. The Raft instance
+// (consensus) is shorter-lived: it is discarded when the disk fails, and rebuilt
+// from what the disk then holds.
+//
+// Unless a method says otherwise, it must be called on the Replica's loop.
+type Replica struct {
+	// Immutable after Start, or safe for concurrent use.
+	config    ReplicaConfig
+	loop      event.Loop
+	logger    *slog.Logger
+	observers []Observer
+	history   *statemachine.History
+	counters  Counters
+	inbox     inbox
+	machine   atomic.Pointer[statemachine.Machine] // for DescribeBarrier
+
+	// Owned by applyWorker.
+	applier applier
+
+	// Owned by the loop.
+	phase            phase
+	diskWorker       event.Worker // log appends
+	applyWorker      event.Worker
+	backgroundWorker event.Worker // checkpoints, transfers and log reads
+	ticker           event.Timer
+	tickCount        int
+	codec            frameCodec
+	peers            []*peerState // in name order
+	identity         identity
+	store            *storage.Store // nil while closed
+	consensus        *consensus     // nil while Raft is stopped
+	isDiskBusy       bool           // the store is being opened or closed
+	reopenTick       int
+	loaded           *loadedState // from OpenReplica until Start
+	applied          appliedState
+	health           Health
+	lossCount        uint64        // Health.Term
+	quorumTime       time.Duration // of the last contact with a majority
+	statusQueries    []*statusQuery
+	handOverTick     int
+	onStopped        []func()
+}
+
+// OpenReplica locks the data directory, loads the checkpoint and replays the
+// committed log. It blocks, and must be called off the loop.
+func OpenReplica(loop event.Loop, config ReplicaConfig) (*Replica, error) {
+	if err := config.resolve(); err != nil {
+		return nil, err
+	}
+	r := &Replica{
+		config: config, loop: loop, logger: config.Logger,
+		history: statemachine.NewHistory(statemachine.HistoryLimits{}),
+	}
+	r.applier.replica = r
+	for _, peer := range config.Members {
+		if peer.Name != config.Name {
+			r.peers = append(r.peers, r.newPeerState(peer))
+		}
+	}
+	loaded, err := r.applier.openStore()
+	if err != nil {
+		return nil, fmt.Errorf("open data directory %q: %w", config.DataDirectory, err)
+	}
+	r.loaded, r.store = loaded, loaded.store
+	return r, nil
+}
+
+// Subscribe adds an observer. It must be called before Start, and may be called off the loop.
+func (r *Replica) Subscribe(observer Observer) { r.observers = append(r.observers, observer) }
+
+// History returns the recent snapshots. It is safe from any goroutine.
+func (r *Replica) History() *statemachine.History { return r.history }
+
+// DescribeBarrier returns a barrier's round, and its missing ranks if listMissing
+// is set, as of the last update or later. It is safe from any goroutine.
+func (r *Replica) DescribeBarrier(name string, listMissing bool) (uint64, wire.Missing) {
+	return r.machine.Load().DescribeBarrier(name, listMissing)
+}
+
+// Start connects to the peers and starts Raft.
+func (r *Replica) Start() {
+	r.createWorkers()
+	r.phase = phaseRunning
+	r.quorumTime = r.loop.Now() - initialQuorumAge
+	r.ticker = r.loop.NewTimer(r.tick)
+	r.ticker.Reset(r.config.TickInterval)
+	r.startConsensus(r.loaded)
+	r.loaded = nil
+	for _, peer := range r.peers {
+		peer.control.dial()
+		peer.bulk.dial()
+	}
+}
+
+func (r *Replica) createWorkers() {
+	r.diskWorker, r.applyWorker, r.backgroundWorker = r.loop.NewWorker(), r.loop.NewWorker(), r.loop.NewWorker()
+}
+
+// Stop hands over leadership, closes the connections and the data directory, and
+// then calls done on the loop.
+func (r *Replica) Stop(done func()) {
+	r.onStopped = append(r.onStopped, done)
+	switch r.phase {
+	case phaseOpened:
+		r.createWorkers()
+		r.shutDown()
+	case phaseRunning:
+		if r.consensus != nil && r.consensus.transferLeadership() {
+			r.phase, r.handOverTick = phaseHandingOver, r.tickCount+electionTicks
+		} else {
+			r.shutDown()
+		}
+	case phaseClosed:
+		r.loop.Post(r.finishShutdown)
+	case phaseHandingOver, phaseClosing:
+	}
+}
+
+func (r *Replica) shutDown() {
+	r.phase = phaseClosing
+	if r.ticker != nil {
+		r.ticker.Stop()
+	}
+	r.stopConsensus()
+	for _, peer := range r.peers {
+		peer.close()
+	}
+	for len(r.statusQueries) > 0 {
+		r.finishStatus(r.statusQueries[0])
+	}
+	if !r.isDiskBusy {
+		r.closeStore()
+	}
+}
+
+func (r *Replica) finishShutdown() {
+	r.phase = phaseClosed
+	callbacks := r.onStopped
+	r.onStopped = nil
+	for _, done := range callbacks {
+		done()
+	}
+}
+
+// halt stops the Replica because it can no longer be trusted.
+func (r *Replica) halt(err error) {
+	if r.phase >= phaseClosing {
+		return
+	}
+	r.logger.Error("member stopped", "error", err)
+	r.shutDown()
+	if r.config.OnFatal != nil {
+		r.config.OnFatal(err)
+	}
+}
+
+func (r *Replica) tick() {
+	r.ticker.Reset(r.config.TickInterval)
+	r.tickCount++
+	if r.phase == phaseHandingOver && (r.tickCount >= r.handOverTick || r.health.HasLeader && !r.health.IsLeader) {
+		r.shutDown()
+		return
+	}
+	for _, peer := range r.peers {
+		peer.control.tick()
+		peer.bulk.tick()
+	}
+	r.expireStatusQueries()
+	r.history.Expire(r.loop.Now())
+	if r.consensus != nil {
+		r.consensus.tick()
+	} else if !r.isDiskBusy && r.tickCount >= r.reopenTick {
+		r.reopenStore()
+	}
+	r.publishHealth(r.computeHealth())
+}
+
+func (r *Replica) computeHealth() Health {
+	health := Health{Term: r.lossCount, QuorumAge: r.loop.Now() - r.quorumTime}
+	if c := r.consensus; c != nil {
+		health.IsServing, health.IsLeader, health.HasLeader = c.isServing, c.isLeader(), c.leaderID != 0
+		health.QuorumAge = max(health.QuorumAge, c.measureApplyLag())
+	}
+	return health
+}
+
+// updateHealth tells the observers about a change, other than the normal drift of QuorumAge.
+func (r *Replica) updateHealth() {
+	health, previous := r.computeHealth(), r.health
+	if previous.QuorumAge-health.QuorumAge < r.config.electionTimeout() {
+		previous.QuorumAge = health.QuorumAge
+	}
+	if health != previous {
+		r.publishHealth(health)
+	}
+}
+
+func (r *Replica) publishHealth(health Health) {
+	r.health = health
+	for _, observer := range r.observers {
+		observer.HealthChanged(health)
+	}
+}

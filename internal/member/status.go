@@ -1,0 +1,152 @@
+package member
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"slices"
+	"sync/atomic"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+const (
+	statusTimeoutTicks = 10
+	// maxStatusQueries bounds the queries in flight. At the limit, the oldest ends with the answers that it has.
+	maxStatusQueries = 256
+)
+
+// Counters holds totals since the process started.
+type Counters struct {
+	// The shards add to these.
+	FetchedNodes, FetchRequests, ReadKeys atomic.Uint64
+
+	// Elections counts the elections that this member won.
+	Elections                                          atomic.Uint64
+	ProposedEntries, LogSyncs                          atomic.Uint64
+	Checkpoints, SentCheckpoints, InstalledCheckpoints atomic.Uint64
+	DiskFailures, DigestMismatches                     atomic.Uint64
+}
+
+func (c *Counters) collect() map[string]uint64 {
+	return map[string]uint64{
+		"fetched_nodes":         c.FetchedNodes.Load(),
+		"fetch_requests":        c.FetchRequests.Load(),
+		"read_keys":             c.ReadKeys.Load(),
+		"elections":             c.Elections.Load(),
+		"proposed_entries":      c.ProposedEntries.Load(),
+		"log_syncs":             c.LogSyncs.Load(),
+		"checkpoints":           c.Checkpoints.Load(),
+		"sent_checkpoints":      c.SentCheckpoints.Load(),
+		"installed_checkpoints": c.InstalledCheckpoints.Load(),
+		"disk_failures":         c.DiskFailures.Load(),
+		"digest_mismatches":     c.DigestMismatches.Load(),
+	}
+}
+
+// Counters returns the member's counters. It is safe from any goroutine.
+func (r *Replica) Counters() *Counters { return &r.counters }
+
+type statusQuery struct {
+	id      uint64
+	tick    int
+	awaited []*peerState
+	answers map[string]kv.MemberStatus
+	done    func(kv.Status)
+}
+
+// CollectStatus asks the peers for their status, and calls done on the Replica's
+// loop within ten ticks. It needs no majority, and is safe from any goroutine.
+func (r *Replica) CollectStatus(done func(kv.Status)) {
+	r.loop.Post(func() {
+		if len(r.statusQueries) >= maxStatusQueries {
+			r.finishStatus(r.statusQueries[0])
+		}
+		query := &statusQuery{id: r.config.Random.Uint64(), tick: r.tickCount, answers: map[string]kv.MemberStatus{}, done: done}
+		r.statusQueries = append(r.statusQueries, query)
+		for _, peer := range r.peers {
+			if peer.isConnected() {
+				query.awaited = append(query.awaited, peer)
+				peer.control.send(r.codec.encode(frameStatus, &statusMessage{id: query.id}))
+			}
+		}
+		if len(query.awaited) == 0 {
+			r.finishStatus(query)
+		}
+	})
+}
+
+func (r *Replica) describeMember() kv.MemberStatus {
+	root := r.applied.snapshot.Tree.Root()
+	status := kv.MemberStatus{
+		Name: r.config.Name, Version: r.applied.snapshot.Version, RootHash: hex.EncodeToString(root[:]),
+		Counters: r.counters.collect(),
+	}
+	switch c := r.consensus; {
+	case c == nil || !c.isServing:
+		status.Role = kv.RoleRecovering
+	case c.isLeader():
+		status.Role = kv.RoleLeader
+	case c.members.findID(c.raftID).isVoter:
+		status.Role = kv.RoleFollower
+	default:
+		status.Role = kv.RoleLearner
+	}
+	return status
+}
+
+func (r *Replica) answerStatus(peer *peerState, body []byte) (err error) {
+	var message statusMessage
+	if err = r.codec.Parse(body, &message); err != nil {
+		return err
+	}
+	if message.json, err = json.Marshal(r.describeMember()); err == nil {
+		peer.control.send(r.codec.encode(frameStatusReply, &message))
+	}
+	return err
+}
+
+func (r *Replica) handleStatusReply(peer *peerState, body []byte) error {
+	var message statusMessage
+	if err := r.codec.Parse(body, &message); err != nil {
+		return err
+	}
+	var answer kv.MemberStatus
+	if err := json.Unmarshal(message.json, &answer); err != nil {
+		return err
+	}
+	position := slices.IndexFunc(r.statusQueries, func(query *statusQuery) bool { return query.id == message.id })
+	if position < 0 {
+		return nil
+	}
+	query := r.statusQueries[position]
+	query.answers[peer.Name] = answer
+	query.awaited = slices.DeleteFunc(query.awaited, func(awaited *peerState) bool { return awaited == peer })
+	if len(query.awaited) == 0 {
+		r.finishStatus(query)
+	}
+	return nil
+}
+
+func (r *Replica) expireStatusQueries() {
+	for len(r.statusQueries) > 0 && r.tickCount-r.statusQueries[0].tick >= statusTimeoutTicks {
+		r.finishStatus(r.statusQueries[0])
+	}
+}
+
+func (r *Replica) finishStatus(query *statusQuery) {
+	r.statusQueries = slices.DeleteFunc(r.statusQueries, func(other *statusQuery) bool { return other == query })
+	own := r.describeMember()
+	query.answers[own.Name] = own
+	status := kv.Status{
+		StoreID: r.identity.store.String(), Version: own.Version, RootHash: own.RootHash,
+		KeyCount: r.applied.snapshot.Tree.KeyCount(),
+	}
+	for _, member := range r.config.Members {
+		answer, hasAnswered := query.answers[member.Name]
+		if !hasAnswered {
+			answer = kv.MemberStatus{Name: member.Name, Role: kv.RoleUnreachable}
+		}
+		status.Members = append(status.Members, answer)
+	}
+	query.done(status)
+}
