@@ -1,0 +1,142 @@
+package member
+
+import (
+	"encoding/json"
+	"math/rand/v2"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Shard serves some of a member's connections from its applied state. Snapshots
+// are immutable, so shards read in parallel without locks. A Shard is a
+// server.Backend, and its loop owns all of its state.
+type Shard struct {
+	loop    event.Loop
+	replica *Replica
+	server  *server.Server
+
+	health Health
+	// applied is the newest snapshot. Its Store is zero before the first update.
+	applied statemachine.Snapshot
+	calls   shardCalls
+}
+
+// NewShard returns a shard that follows replica. Call it before Replica.Start.
+func NewShard(loop event.Loop, replica *Replica, options server.Options, random *rand.Rand) *Shard {
+	s := &Shard{loop: loop, replica: replica}
+	s.server = server.New(loop, s, options)
+	s.calls.init(s, random)
+	replica.Subscribe(s)
+	return s
+}
+
+// Accept implements event.Acceptor for event.ServiceStore.
+func (s *Shard) Accept(conn event.Conn, peer event.Peer) event.Handler {
+	return s.server.Accept(conn, peer)
+}
+
+// Applied implements Observer.
+func (s *Shard) Applied(update *statemachine.Update) {
+	s.loop.Post(func() {
+		s.applied = update.Snapshot
+		// A replica that was reset may replay from an older version, which a server must never serve after a newer one.
+		if update.IsReset && update.Version < s.server.Version() {
+			s.server.SetStore(0, server.Snapshot{}, 0)
+		}
+		s.publishHead()
+		s.calls.handleUpdate(update)
+	})
+}
+
+// HealthChanged implements Observer.
+func (s *Shard) HealthChanged(health Health) {
+	s.loop.Post(func() {
+		previous := s.health
+		s.health = health
+		if health.Term != previous.Term || health.IsServing != previous.IsServing {
+			s.calls.failProposals(noDeadline, "the leader changed")
+			s.publishHead()
+		}
+	})
+}
+
+func (s *Shard) publishHead() {
+	switch {
+	case !s.health.IsServing || s.applied.Store == 0:
+		if s.server.Store() != 0 {
+			s.server.SetStore(0, server.Snapshot{}, 0)
+		}
+	case s.applied.Store != s.server.Store():
+		s.server.SetStore(s.applied.Store, newSnapshot(s.applied.Version, s.applied.Tree), s.applied.Index)
+	default:
+		s.server.Advance(newSnapshot(s.applied.Version, s.applied.Tree), s.applied.Index)
+	}
+}
+
+func newSnapshot(version uint64, content tree.Tree) server.Snapshot {
+	return server.Snapshot{Root: wire.Root{Version: version, Hash: content.Root()}, View: content.View()}
+}
+
+// QuorumAge implements server.Backend.
+func (s *Shard) QuorumAge() time.Duration { return s.health.QuorumAge }
+
+// OpenView implements server.Backend. Most nodes of a recent snapshot are still in the newest tree.
+func (s *Shard) OpenView(version uint64, locator wire.Locator) (tree.View, error) {
+	if view, isFound := s.applied.Tree.Locate(locator.Hash, locator.Key); isFound {
+		return view, nil
+	}
+	if version > s.applied.Version {
+		return tree.View{}, kv.Errorf(kv.CodeNotFresh, "version %d is required, and the member has version %d", version, s.applied.Version)
+	}
+	content, isPublished := s.replica.History().Lookup(version)
+	if !isPublished {
+		// Members batch differently, so a root from another member may lie inside one of this member's updates.
+		var err error
+		if content, err = s.replica.History().Pin(version, s.loop.Now()); err != nil {
+			return tree.View{}, err
+		}
+	}
+	if view, isFound := content.Locate(locator.Hash, locator.Key); isFound {
+		return view, nil
+	}
+	return tree.View{}, kv.Errorf(kv.CodeInvalidArgument, "node %x is not on the path of key %q at version %d",
+		locator.Hash, locator.Key, version)
+}
+
+// FetchNodes implements server.Backend. A member's views have no misses.
+func (s *Shard) FetchNodes(version uint64, misses []server.Miss, _ uint32, done func(error)) {
+	done(kv.Errorf(kv.CodeUnavailable, "the member lacks node %x of version %d", misses[0].Hash, version))
+}
+
+// CountFetch implements server.Backend.
+func (s *Shard) CountFetch(nodeCount int) {
+	counters := s.replica.Counters()
+	counters.FetchRequests.Add(1)
+	counters.FetchedNodes.Add(uint64(nodeCount))
+}
+
+// Pin implements server.Backend.
+func (s *Shard) Pin(version uint64, done func(server.Snapshot, error)) {
+	content, err := s.replica.History().Pin(version, s.loop.Now())
+	if err != nil {
+		done(server.Snapshot{}, err)
+		return
+	}
+	done(newSnapshot(version, content), nil)
+}
+
+// CollectStatus implements server.Backend.
+func (s *Shard) CollectStatus(_ *wire.Status, done func(*wire.StatusReply, error)) {
+	s.replica.CollectStatus(func(status kv.Status) {
+		s.loop.Post(func() {
+			encoded, err := json.Marshal(status)
+			done(&wire.StatusReply{JSON: encoded}, err)
+		})
+	})
+}

@@ -1,0 +1,241 @@
+package member
+
+import (
+	"maps"
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	noDeadline = time.Duration(math.MaxInt64)
+	// callSweepInterval is how often a shard fails the calls that are past their deadlines.
+	callSweepInterval = time.Second
+	// maxShardBatchBytes is the size at which a batch is proposed without waiting for the end of the events.
+	maxShardBatchBytes = 1 << 20
+	// arrivalProposalTimeout bounds the wait for an arrival's entry, since the arrival's own timeout can be hours.
+	arrivalProposalTimeout = 3 * time.Second
+)
+
+// shardProposal is a command that was proposed and is not applied yet. Exactly one callback is set.
+type shardProposal struct {
+	deadline time.Duration
+	onCommit func(*wire.CommitReply, error)
+	arrival  barrierWaiter
+}
+
+// barrierWaiter is an arrival that waits for the end of its round.
+type barrierWaiter struct {
+	deadline time.Duration
+	done     func(*wire.ArriveReply, error)
+}
+
+// indexWaiter is a confirmed read that waits for the shard to apply index.
+type indexWaiter struct {
+	index    uint64
+	deadline time.Duration
+	done     func(error)
+}
+
+// shardCalls holds a shard's calls that wait for the log. Commands are matched to
+// their results by tag; tags start at a random value, so no two shards share one.
+type shardCalls struct {
+	shard *Shard
+	// batch holds the commands with tags above proposedTag, up to lastTag.
+	batch                []byte
+	proposedTag, lastTag uint64
+
+	proposals    map[uint64]shardProposal
+	barriers     map[string][]barrierWaiter
+	indexWaiters []indexWaiter
+
+	sweepTimer       event.Timer
+	isSweepScheduled bool
+}
+
+func (c *shardCalls) init(s *Shard, random *rand.Rand) {
+	firstTag := random.Uint64() >> 1
+	*c = shardCalls{
+		shard: s, proposedTag: firstTag, lastTag: firstTag, sweepTimer: s.loop.NewTimer(c.sweep),
+		proposals: map[uint64]shardProposal{}, barriers: map[string][]barrierWaiter{},
+	}
+}
+
+// Commit implements server.Backend.
+func (s *Shard) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
+	tag := s.calls.addProposal(shardProposal{deadline: s.loop.Now() + message.Timeout, onCommit: done})
+	s.calls.batch = statemachine.AppendCommit(s.calls.batch, tag, message.Body)
+}
+
+// Arrive implements server.Backend.
+func (s *Shard) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error)) {
+	now := s.loop.Now()
+	waiter := barrierWaiter{deadline: now + message.Timeout + arrivalProposalTimeout, done: done}
+	tag := s.calls.addProposal(shardProposal{deadline: now + arrivalProposalTimeout, arrival: waiter})
+	s.calls.batch = statemachine.AppendArrival(s.calls.batch, tag, message)
+}
+
+// Confirm implements server.Backend.
+func (s *Shard) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
+	finish := func(err error) {
+		reply := &wire.ConfirmReply{Version: s.applied.Version}
+		if err == nil && message.Barrier != "" {
+			reply.Round, reply.Missing = s.replica.DescribeBarrier(message.Barrier, message.ListMissing)
+		}
+		done(reply, err)
+	}
+	deadline := s.loop.Now() + message.Timeout
+	s.replica.Confirm(func(index uint64, err error) {
+		s.loop.Post(func() {
+			if err != nil || index <= s.applied.Index {
+				finish(err)
+				return
+			}
+			s.calls.indexWaiters = append(s.calls.indexWaiters, indexWaiter{index, deadline, finish})
+			s.calls.scheduleSweep()
+		})
+	})
+}
+
+// addProposal returns the tag of the command that the caller then appends to the batch.
+func (c *shardCalls) addProposal(proposal shardProposal) uint64 {
+	if len(c.batch) >= maxShardBatchBytes {
+		c.proposeBatch()
+	}
+	if len(c.batch) == 0 {
+		c.shard.loop.Defer(c.proposeBatch)
+	}
+	c.lastTag++
+	c.proposals[c.lastTag] = proposal
+	c.scheduleSweep()
+	return c.lastTag
+}
+
+func (c *shardCalls) proposeBatch() {
+	if len(c.batch) == 0 {
+		return
+	}
+	batch, firstTag, lastTag := c.batch, c.proposedTag+1, c.lastTag
+	c.batch, c.proposedTag = nil, lastTag
+	c.shard.replica.Propose(batch, func(refusal error) {
+		c.shard.loop.Post(func() {
+			for tag := firstTag; tag <= lastTag; tag++ {
+				c.failProposal(tag, refusal, refusal)
+			}
+		})
+	})
+}
+
+func (c *shardCalls) takeProposal(tag uint64) (proposal shardProposal, isKnown bool) {
+	if proposal, isKnown = c.proposals[tag]; isKnown {
+		delete(c.proposals, tag)
+	}
+	return proposal, isKnown
+}
+
+func (c *shardCalls) failProposal(tag uint64, commitErr, arrivalErr error) {
+	switch proposal, isKnown := c.takeProposal(tag); {
+	case !isKnown:
+	case proposal.onCommit != nil:
+		proposal.onCommit(nil, commitErr)
+	default:
+		proposal.arrival.done(nil, arrivalErr)
+	}
+}
+
+// failProposals gives up on the proposals with deadlines up to deadline. They may still be applied.
+func (c *shardCalls) failProposals(deadline time.Duration, reason string) {
+	var tags []uint64
+	for tag, proposal := range c.proposals {
+		if proposal.deadline <= deadline {
+			tags = append(tags, tag)
+		}
+	}
+	slices.Sort(tags)
+	commitErr := kv.Errorf(kv.CodeOutcomeUnknown, "the commit was proposed, and %s", reason)
+	arrivalErr := kv.Errorf(kv.CodeUnavailable, "the arrival was proposed, and %s", reason)
+	for _, tag := range tags {
+		c.failProposal(tag, commitErr, arrivalErr)
+	}
+}
+
+// failCalls fails every call with a deadline up to deadline.
+func (c *shardCalls) failCalls(deadline time.Duration, reason string) {
+	c.failProposals(deadline, reason)
+	err := kv.Errorf(kv.CodeUnavailable, "%s", reason)
+	for _, name := range slices.Sorted(maps.Keys(c.barriers)) {
+		c.barriers[name] = slices.DeleteFunc(c.barriers[name], func(waiter barrierWaiter) bool {
+			if waiter.deadline <= deadline {
+				waiter.done(nil, err)
+			}
+			return waiter.deadline <= deadline
+		})
+		if len(c.barriers[name]) == 0 {
+			delete(c.barriers, name)
+		}
+	}
+	c.finishIndexWaiters(func(waiter indexWaiter) bool { return waiter.deadline <= deadline }, err)
+}
+
+func (c *shardCalls) finishIndexWaiters(isFinished func(indexWaiter) bool, err error) {
+	c.indexWaiters = slices.DeleteFunc(c.indexWaiters, func(waiter indexWaiter) bool {
+		if isFinished(waiter) {
+			waiter.done(err)
+		}
+		return isFinished(waiter)
+	})
+}
+
+func (c *shardCalls) handleUpdate(update *statemachine.Update) {
+	if update.IsReset {
+		c.failCalls(noDeadline, "the member replaced its state")
+	}
+	for index := range update.Commits {
+		if proposal, isKnown := c.takeProposal(update.Commits[index].Tag); isKnown && proposal.onCommit != nil {
+			proposal.onCommit(&update.Commits[index].Reply, nil)
+		}
+	}
+	for index := range update.Barriers {
+		c.handleBarrierEvent(&update.Barriers[index])
+	}
+	c.finishIndexWaiters(func(waiter indexWaiter) bool { return waiter.index <= update.Index }, nil)
+}
+
+func (c *shardCalls) handleBarrierEvent(barrier *statemachine.BarrierEvent) {
+	if barrier.Tag == 0 {
+		waiters := c.barriers[barrier.Name]
+		delete(c.barriers, barrier.Name)
+		for _, waiter := range waiters {
+			waiter.done(&barrier.Reply, nil)
+		}
+		return
+	}
+	switch proposal, _ := c.takeProposal(barrier.Tag); {
+	case proposal.arrival.done == nil:
+	case barrier.IsPending:
+		c.barriers[barrier.Name] = append(c.barriers[barrier.Name], proposal.arrival)
+	default:
+		proposal.arrival.done(&barrier.Reply, barrier.Err)
+	}
+}
+
+func (c *shardCalls) scheduleSweep() {
+	if !c.isSweepScheduled {
+		c.isSweepScheduled = true
+		c.sweepTimer.Reset(callSweepInterval)
+	}
+}
+
+func (c *shardCalls) sweep() {
+	c.isSweepScheduled = false
+	c.failCalls(c.shard.loop.Now(), "the log did not advance in time")
+	if len(c.proposals)+len(c.barriers)+len(c.indexWaiters) > 0 {
+		c.scheduleSweep()
+	}
+}
