@@ -106,7 +106,7 @@ func (r *Replica) startConsensus(loaded *loadedState) {
 	})
 	mustSucceed(err)
 	r.consensus = c
-	c.scheduleEarlyCampaign(raft.None)
+	c.scheduleCampaign(raft.None, 0)
 	c.runApplier((*applier).publishReset, func() { c.isServing = true })
 }
 

@@ -22,24 +22,32 @@ type election struct {
 	termCount int
 }
 
+// resetElectionTimer draws a random timeout, for when the turns of scheduleCampaign have chosen nobody.
 func (c *consensus) resetElectionTimer() {
 	// Votes wait for syncs, so slow disks need a longer timeout to finish an election.
 	ticks := electionTicks << min(max(c.election.termCount-1, 0), maxElectionBackoff)
 	c.election.elapsedTicks, c.election.timeoutTicks = 0, ticks+c.config.Random.IntN(ticks)
 }
 
-// scheduleEarlyCampaign makes the voters other than absentID campaign one after
-// another, without waiting for the election timeout. If a leader is alive, the
-// pre-vote fails and disturbs nothing.
-func (c *consensus) scheduleEarlyCampaign(absentID uint64) {
-	voters := slices.DeleteFunc(c.members.listVoters(), func(raftID uint64) bool { return raftID == absentID })
-	c.election.elapsedTicks, c.election.timeoutTicks = 0, 1+2*max(slices.Index(voters, c.raftID), 0)
+// scheduleCampaign makes the voters other than absentID campaign one after
+// another, starting after delayTicks. Unlike random timeouts, turns two ticks apart
+// do not split the vote. If a leader is alive, the pre-vote fails and disturbs nothing.
+func (c *consensus) scheduleCampaign(absentID uint64, delayTicks int) {
+	c.election.elapsedTicks, c.election.timeoutTicks = 0, delayTicks+1
+	for _, member := range c.members {
+		if member.raftID == c.raftID {
+			break
+		} else if member.isVoter && member.raftID != absentID {
+			c.election.timeoutTicks += 2
+		}
+	}
 }
 
 // suspectLeader is called when the leader's connection closes, as it does when its process dies.
 func (c *consensus) suspectLeader() {
-	c.scheduleEarlyCampaign(c.leaderID)
-	c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+	c.scheduleCampaign(c.leaderID, 0)
+	c.scheduleFlush()
+	mustSucceed(c.node.ForgetLeader())
 }
 
 func (c *consensus) tickElection() {
@@ -54,12 +62,12 @@ func (c *consensus) tickElection() {
 	}
 	e := &c.election
 	if e.elapsedTicks++; e.elapsedTicks >= electionTicks && c.leaderID != raft.None {
-		c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum()})
+		mustSucceed(c.node.ForgetLeader())
 	}
 	if e.elapsedTicks >= e.timeoutTicks {
 		c.resetElectionTimer()
 		if c.members.findID(c.raftID).isVoter {
-			c.step(&raftpb.Message{Type: raftpb.MsgHup.Enum()})
+			mustSucceed(c.node.Campaign())
 		}
 	}
 }
@@ -115,8 +123,7 @@ func (c *consensus) observeContact(peer *peerState, message *raftpb.Message, sen
 	}
 	switch kind := message.GetType(); {
 	case message.GetFrom() == status.Lead:
-		c.election.termCount = 0
-		c.resetElectionTimer()
+		c.scheduleCampaign(status.Lead, electionTicks)
 		c.replica.quorumTime = max(c.replica.quorumTime, c.loop.Now()-sender.quorumAge)
 		c.observeCommit(sender.commitIndex)
 	case kind == raftpb.MsgHeartbeatResp, kind == raftpb.MsgAppResp, kind == raftpb.MsgVoteResp:
