@@ -128,7 +128,7 @@ func (l *Loop) runTurn(callback func()) (hasRun bool) {
 
 func (l *Loop) finishBatch() {
 	l.turnCount = 0
-	for index := 0; index < len(l.deferred); index++ { // a callback may defer another
+	for index := 0; index < len(l.deferred); index++ { //nolint:intrange // a callback may defer another
 		l.deferred[index]()
 	}
 	clear(l.deferred)

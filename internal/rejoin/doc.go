@@ -1,0 +1,44 @@
+// Package rejoin decides when a member whose disk may be old or empty can take
+// part in Raft again. It is a pure state machine: no I/O, clock or randomness.
+//
+// # Protocol
+//
+// A member that lost state may have forgotten votes and acknowledged entries. Epochs
+// replace the votes, and a floor replaces the entries. The epoch of a Raft term is its
+// high 32 bits. A member without an intact witness keeps its Raft ID and its log, stays
+// out of Raft, and polls the voters. Each step needs answers from a quorum: 3 of 3 or 4
+// of 5 voters, itself included, among them a majority that is not known to be damaged.
+//
+//  1. Query: learn the highest reserved epoch, E.
+//  2. Reserve: have the quorum persist E, and then E+1. This does not affect Raft.
+//  3. Fence: have the quorum raise its terms to epoch E+1, which costs one election.
+//     The best log position in that quorum is the floor.
+//  4. Catch up: run Raft, without campaigning and without voting for a log below the floor.
+//  5. Once the member's own log reaches the floor, create the witness.
+//
+// Members that recover at the same time need no agreement: each runs its own steps.
+//
+// # Fault model
+//
+// Any members may crash, lose their witnesses or be cut off, at any time. Messages may be
+// lost, delayed, duplicated and reordered. A disk that was rolled back or emptied is bad
+// until its member completes step 5. No acknowledged entry is lost while at most one disk
+// is bad, or while every bad disk is known to be damaged (empty, corrupt, or behind its
+// witness). Writes resume once a majority of recovered members, or a quorum, is connected.
+// The set of voters is fixed.
+//
+// # Driver contract
+//
+//   - Create a Machine each time storage is opened. Call Tick at once and then every 100 ms
+//     or so, and Receive for each Message, whether or not Raft is running.
+//   - The Disk argument holds only what is durable, read in one piece between two writes.
+//   - Perform the fields of an Output in their order, in the queue of Raft's own writes. Each is
+//     requested once: if a write fails, reopen storage and create a new Machine.
+//   - After an Output with StopRaft, make no call until all of it is durable.
+//   - Exchange Messages with every member, and Raft messages only with members of the same State.Store.
+//   - Drop MsgVote and MsgPreVote unless AllowsVote. Until IsRecovered, do not campaign, drop
+//     MsgTimeoutNow, and serve no reads.
+//   - A leader that steps down because its term's epoch rose should campaign at once.
+//
+// journal/rejoin-protocol.md has the argument for safety and the results of the model checker.
+package rejoin

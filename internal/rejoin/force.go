@@ -1,0 +1,146 @@
+package rejoin
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+// ErrForceRefused is the class of the errors of ForceRecover. The store is unchanged.
+var ErrForceRefused = errors.New("forced recovery refused")
+
+// forcedRecovery is kept by the member that ran ForceRecover.
+type forcedRecovery struct {
+	previousStore kv.StoreID
+	// founders are the answers at that time. Only these Machines are known never to have been in the new store.
+	founders []answer
+	disk     Disk // the first disk of the new store; zero until it is durable
+}
+
+// ForceRecover continues this member's log as the store newStore, without waiting for a quorum.
+// Acknowledged entries that no answering voter holds are lost.
+//
+// A majority of the voters must answer, with empty disks if need be, and none of them may have a
+// better log. They join the new store. Every other member discards its log when it returns.
+func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID) (Output, error) {
+	if err := m.checkForce(disk, newStore); err != nil {
+		return Output{}, fmt.Errorf("%w: %w", ErrForceRefused, err)
+	}
+	forced := &forcedRecovery{previousStore: m.state.Store, founders: slices.Clone(m.answers)}
+	// The new epoch is above every term in the founders' logs, since none of those is better than this one.
+	epoch := max(m.findHighestEpoch(), ExtractEpoch(disk.Term)) + 1
+	var output Output
+	m.changeStore(State{Store: newStore, Generation: m.state.Generation + 1, Epoch: epoch}, &output)
+	m.phase, m.epoch, m.forced = phaseCatchUp, epoch, forced
+	m.applyPoll(Disk{}, m.buildPoll(), &output)
+	return output, nil
+}
+
+func (m *Machine) checkForce(disk Disk, newStore kv.StoreID) error {
+	switch {
+	case newStore == 0 || newStore == m.state.Store:
+		return fmt.Errorf("new store ID %v must differ from 0 and from the current one", newStore)
+	case !slices.Contains(m.config.Voters, m.config.ID):
+		return errors.New("this member is a learner; run it on a voter")
+	case m.hasLeader:
+		return errors.New("the commit group has a leader")
+	case disk.Store == 0 || disk.Last == Position{}:
+		return errors.New("this member has no log; run it on a member that has one")
+	}
+	answerCount := 1
+	for index, voter := range m.config.Voters {
+		a := m.answers[index]
+		if voter == m.config.ID || a.remainingTicks == 0 {
+			continue
+		}
+		answerCount++
+		if a.disk.Generation > disk.Generation || a.disk.Store == disk.Store && a.disk.Last.Compare(disk.Last) > 0 {
+			return &BetterLogError{Voter: voter}
+		}
+	}
+	if answerCount < m.countMajority() {
+		return fmt.Errorf("%d of %d voters answer, and %d are required; start the others, with empty data directories if need be",
+			answerCount, len(m.config.Voters), m.countMajority())
+	}
+	return nil
+}
+
+// BetterLogError names the voter on which to run ForceRecover instead.
+type BetterLogError struct{ Voter uint64 }
+
+func (e *BetterLogError) Error() string {
+	return fmt.Sprintf("the member with Raft ID %d has a more recent log; run it there", e.Voter)
+}
+
+// changeStore restarts the protocol with state.
+func (m *Machine) changeStore(state State, output *Output) {
+	m.config.Verdict = VerdictUnknown
+	*m = Machine{config: m.config, rules: m.rules, state: state, answers: make([]answer, len(m.answers))}
+	output.StopRaft = true
+	m.saveState(output)
+}
+
+// captureForcedDisk fixes the founders' floor. It runs before Raft starts in the new store.
+func (m *Machine) captureForcedDisk(disk Disk) {
+	if m.forced != nil && m.forced.disk.Store == 0 {
+		m.forced = &forcedRecovery{previousStore: m.forced.previousStore, founders: m.forced.founders, disk: disk}
+	}
+}
+
+func (m *Machine) sendForce(output *Output) {
+	if m.forced == nil {
+		return
+	}
+	for index, voter := range m.config.Voters {
+		if founder := m.forced.founders[index]; founder.remainingTicks > 0 && voter != m.config.ID {
+			output.Messages = append(output.Messages, Envelope{To: voter, Message: Message{
+				Kind: KindForce, ReceiverNonce: founder.nonce, Store: m.forced.previousStore, Disk: m.forced.disk,
+			}})
+		}
+	}
+}
+
+// receiveForce joins the new store as a founder. A founder has no votes or acknowledgments
+// to forget there, so it needs no quorum, only the floor.
+func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
+	first := message.Disk
+	keepsLog := m.state.Store == message.Store
+	switch {
+	case first.Generation <= m.state.Generation:
+	case keepsLog && disk.Last.Compare(first.Last) > 0:
+		// The log may hold committed entries that the new store lacks.
+	case keepsLog && m.isRaftRunning:
+		// The log can still grow. The next copy of message finds it final.
+		m.changeStore(m.state, output)
+	default:
+		m.changeStore(State{Store: first.Store, Generation: first.Generation, Epoch: first.Epoch, IsDamaged: true}, output)
+		m.phase, m.epoch, m.floor = phaseCatchUp, first.Epoch, first.Last
+		output.DiscardLog = !keepsLog
+		m.applyPoll(Disk{}, m.buildPoll(), output)
+	}
+}
+
+// adoptSuccessorStore discards the log once a majority of undamaged voters reports one store that
+// succeeds this member's. Any store succeeds an empty disk, and none succeeds an unrelated store.
+func (m *Machine) adoptSuccessorStore(output *Output) bool {
+	for _, a := range m.answers {
+		successor := a.disk.State
+		if successor.Store == 0 || m.state.Store != 0 && successor.Generation <= m.state.Generation {
+			continue
+		}
+		holderCount := 0
+		for _, holder := range m.answers {
+			if holder.disk.Store == successor.Store && !holder.disk.IsDamaged {
+				holderCount++
+			}
+		}
+		if holderCount >= m.countMajority() {
+			m.changeStore(State{Store: successor.Store, Generation: successor.Generation, IsDamaged: true}, output)
+			output.DiscardLog = true
+			return true
+		}
+	}
+	return false
+}

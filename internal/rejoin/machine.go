@@ -1,0 +1,284 @@
+package rejoin
+
+import (
+	"slices"
+)
+
+// answerLifetimeTicks is how long a voter counts as reachable after its answer. Safety does not depend on it.
+const answerLifetimeTicks = 50
+
+// Config is the constant input of a Machine.
+type Config struct {
+	ID      uint64   // the member's Raft ID
+	Voters  []uint64 // the voters' Raft IDs; a learner's ID is not among them
+	Verdict Verdict
+	Nonce   uint64 // random, and different for each Machine
+}
+
+type phase uint8
+
+const (
+	phaseQuery     phase = iota
+	phaseWriteBack       // reserving epoch-1
+	phaseReserve
+	phaseFence
+	phaseCatchUp
+	phaseRecovered
+)
+
+// answer is a voter's latest report to this Machine.
+type answer struct {
+	disk           Disk
+	nonce          uint64
+	remainingTicks int // 0 if there is no answer
+}
+
+// rules are the parts of the protocol that the model checker weakens, to show that it detects their absence.
+type rules struct {
+	spareAnswerCount int // answers beyond a majority
+	skipsWriteBack   bool
+	skipsReserve     bool
+}
+
+// Machine is one member's side of the protocol. It is not safe for concurrent use.
+//
+// Invariants across members, where an epoch is established once every later query finds it or a higher one:
+//   - A term's epoch is established, so a query bounds the terms in which a lost disk took part.
+//   - A reserved epoch is at most one above an established one, so a member that forgets a
+//     reservation reserves at least that epoch again during its own recovery.
+//   - Every entry that was committed with a member's acknowledgment is in any log at or above its floor.
+type Machine struct {
+	config Config
+	rules  rules
+
+	state State  // as last requested from the driver
+	term  uint64 // the highest term requested from the driver
+
+	phase         phase
+	epoch         uint64   // the epoch of this recovery, from phaseWriteBack
+	floor         Position // in phaseCatchUp
+	isRaftRunning bool
+	hasLeader     bool
+	answers       []answer // parallel to config.Voters
+	forced        *forcedRecovery
+}
+
+// New returns the Machine of a member that has just opened its storage. Raft is not running.
+func New(config Config, disk Disk) *Machine {
+	m := &Machine{
+		config:  config,
+		rules:   rules{spareAnswerCount: 1},
+		state:   disk.State,
+		answers: make([]answer, len(config.Voters)),
+	}
+	if config.Verdict == VerdictIntact && disk.Store != 0 && !disk.IsDamaged {
+		m.phase = phaseRecovered
+	}
+	return m
+}
+
+// IsRecovered reports whether the member is a full participant in Raft.
+func (m *Machine) IsRecovered() bool { return m.phase == phaseRecovered }
+
+// AllowsVote reports whether Raft may see a vote request from a candidate whose log ends at candidate.
+func (m *Machine) AllowsVote(candidate Position) bool {
+	return m.phase == phaseRecovered || m.phase == phaseCatchUp && candidate.Compare(m.floor) >= 0
+}
+
+// ListAwaited returns, while the member knows no leader, the voters that do not answer. If a
+// recovery has all the answers and too many disks are damaged, it returns those voters instead.
+func (m *Machine) ListAwaited() []uint64 {
+	if m.hasLeader {
+		return nil
+	}
+	var silent, damaged []uint64
+	for index, voter := range m.config.Voters {
+		if a := m.answers[index]; a.remainingTicks == 0 {
+			silent = append(silent, voter)
+		} else if a.disk.Store != m.state.Store || a.disk.IsDamaged {
+			damaged = append(damaged, voter)
+		}
+	}
+	if len(silent) == 0 && len(m.config.Voters)-len(damaged) < m.countMajority() {
+		return damaged
+	}
+	return silent
+}
+
+// Tick advances the recovery and repeats its polls. hasLeader is whether Raft runs and knows a leader.
+// A recovered member polls only without a leader, to detect a forced recovery that it missed.
+func (m *Machine) Tick(disk Disk, hasLeader bool) Output {
+	m.hasLeader = hasLeader
+	for index := range m.answers {
+		if a := &m.answers[index]; a.remainingTicks > 1 {
+			a.remainingTicks--
+		} else {
+			*a = answer{}
+		}
+	}
+	var output Output
+	m.advancePhase(disk, &output)
+	if !m.IsRecovered() || !hasLeader {
+		m.sendPolls(&output)
+		m.sendForce(&output)
+	}
+	return output
+}
+
+// Receive handles a message from the member with Raft ID from. It ignores invalid messages.
+func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
+	var output Output
+	if max(message.ReserveEpoch, message.FenceEpoch, message.Disk.Epoch) > maxEpoch {
+		return output
+	}
+	voterIndex := slices.Index(m.config.Voters, from)
+	isAddressed := voterIndex >= 0 && message.ReceiverNonce == m.config.Nonce
+	switch {
+	case message.Kind == KindPoll:
+		m.recordRollback(&output)
+		m.applyPoll(disk, message, &output)
+		output.Messages = []Envelope{{To: from, Message: Message{
+			Kind: KindAnswer, SenderNonce: m.config.Nonce, ReceiverNonce: message.SenderNonce, Disk: m.describeDisk(disk),
+		}}}
+	case message.Kind == KindAnswer && isAddressed:
+		m.answers[voterIndex] = answer{disk: message.Disk, nonce: message.SenderNonce, remainingTicks: answerLifetimeTicks}
+		m.advancePhase(disk, &output)
+	case message.Kind == KindForce && isAddressed:
+		m.receiveForce(disk, message, &output)
+	}
+	return output
+}
+
+// describeDisk returns disk as others must see it: damaged from the moment that this is known.
+func (m *Machine) describeDisk(disk Disk) Disk {
+	disk.IsDamaged = disk.IsDamaged || m.state.IsDamaged || disk.Store == 0
+	return disk
+}
+
+// recordRollback persists VerdictRolledBack, which the witness reports only once.
+func (m *Machine) recordRollback(output *Output) {
+	if m.config.Verdict == VerdictRolledBack && m.state.Store != 0 {
+		m.state.IsDamaged = true
+		m.saveState(output)
+	}
+	m.config.Verdict = VerdictUnknown
+}
+
+func (m *Machine) saveState(output *Output) { output.Save = new(m.state) }
+
+func (m *Machine) buildPoll() Message {
+	poll := Message{Kind: KindPoll, SenderNonce: m.config.Nonce, Store: m.state.Store}
+	switch m.phase {
+	case phaseWriteBack:
+		poll.ReserveEpoch = m.epoch - 1
+	case phaseReserve:
+		poll.ReserveEpoch = m.epoch
+	case phaseFence, phaseCatchUp:
+		poll.ReserveEpoch, poll.FenceEpoch = m.epoch, m.epoch
+	case phaseQuery, phaseRecovered:
+	}
+	return poll
+}
+
+func (m *Machine) sendPolls(output *Output) {
+	for _, voter := range m.config.Voters {
+		if voter != m.config.ID {
+			output.Messages = append(output.Messages, Envelope{To: voter, Message: m.buildPoll()})
+		}
+	}
+}
+
+func (m *Machine) applyPoll(disk Disk, poll Message, output *Output) {
+	if m.state.Store == 0 || poll.Store != m.state.Store {
+		return
+	}
+	if poll.ReserveEpoch > m.state.Epoch {
+		m.state.Epoch = poll.ReserveEpoch
+		m.saveState(output)
+	}
+	if term := poll.FenceEpoch << epochShift; term > max(m.term, disk.Term) {
+		m.term, output.Term = term, term
+	}
+}
+
+// advancePhase takes every step that the answers allow.
+func (m *Machine) advancePhase(disk Disk, output *Output) {
+	m.recordRollback(output)
+	if index := slices.Index(m.config.Voters, m.config.ID); index >= 0 {
+		m.answers[index] = answer{disk: m.describeDisk(disk), remainingTicks: answerLifetimeTicks}
+	}
+	if m.adoptSuccessorStore(output) {
+		return
+	}
+	if m.phase == phaseQuery && m.state.Store != 0 && m.hasQuorum(func(Disk) bool { return true }) {
+		m.phase, m.epoch = phaseWriteBack, m.findHighestEpoch()+1
+	}
+	if m.phase == phaseWriteBack && (m.rules.skipsWriteBack || m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch-1 })) {
+		m.phase = phaseReserve
+	}
+	if m.phase == phaseReserve && (m.rules.skipsReserve || m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch })) {
+		m.phase = phaseFence
+	}
+	if m.phase == phaseFence || m.phase == phaseCatchUp {
+		m.lowerFloor(disk)
+	}
+	if m.phase == phaseCatchUp && disk.Last.Compare(m.floor) >= 0 {
+		m.phase, m.epoch, m.floor = phaseRecovered, 0, Position{}
+		if m.state.IsDamaged {
+			m.state.IsDamaged = false
+			m.saveState(output)
+		}
+		output.CreateWitness = true
+	}
+	m.applyPoll(disk, m.buildPoll(), output)
+	if m.phase >= phaseCatchUp && !m.isRaftRunning {
+		m.captureForcedDisk(disk)
+		m.isRaftRunning, output.StartRaft = true, true
+	}
+}
+
+// lowerFloor finds the lowest position that no log of some fenced quorum exceeds. Every such position is a
+// safe floor. Polling goes on during phaseCatchUp, because the only log at the first floor may get lost.
+func (m *Machine) lowerFloor(disk Disk) {
+	if ExtractEpoch(disk.Term) < m.epoch {
+		return
+	}
+	for _, a := range m.answers {
+		floor := a.disk.Last
+		if a.remainingTicks == 0 || m.phase == phaseCatchUp && floor.Compare(m.floor) >= 0 {
+			continue
+		}
+		if m.hasQuorum(func(d Disk) bool { return ExtractEpoch(d.Term) >= m.epoch && d.Last.Compare(floor) <= 0 }) {
+			m.phase, m.floor = phaseCatchUp, floor
+		}
+	}
+}
+
+func (m *Machine) countMajority() int { return len(m.config.Voters)/2 + 1 }
+
+// hasQuorum reports whether the voters of this store whose disks satisfy isMet include
+// a good disk of every majority. A learner has no vote to protect, and needs no spare answer.
+func (m *Machine) hasQuorum(isMet func(Disk) bool) bool {
+	answerCount, undamagedCount := 0, 0
+	for _, a := range m.answers {
+		if a.remainingTicks > 0 && a.disk.Store == m.state.Store && isMet(a.disk) {
+			answerCount++
+			if !a.disk.IsDamaged {
+				undamagedCount++
+			}
+		}
+	}
+	isLearner := !slices.Contains(m.config.Voters, m.config.ID)
+	return undamagedCount >= m.countMajority() &&
+		(isLearner || answerCount >= min(len(m.config.Voters), m.countMajority()+m.rules.spareAnswerCount))
+}
+
+func (m *Machine) findHighestEpoch() uint64 {
+	epoch := m.state.Epoch
+	for _, a := range m.answers {
+		if a.disk.Store == m.state.Store {
+			epoch = max(epoch, a.disk.Epoch)
+		}
+	}
+	return epoch
+}
