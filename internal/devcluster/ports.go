@@ -2,6 +2,7 @@ package devcluster
 
 import (
 	"fmt"
+	"io"
 	"math/rand/v2"
 	"net"
 	"net/netip"
@@ -18,10 +19,19 @@ const (
 	maxPortAttempts  = 1000
 )
 
-// reservePort returns a free TCP port on loopback. Until Stop, the launcher
-// holds the UDP port of the same number. That is a lock between launchers which
-// covers the times when the node is not listening, and which no crash can leak.
+// reservePort returns a port that stays reserved until Stop.
 func (c *Cluster) reservePort() (int, error) {
+	port, lock, err := ReservePort()
+	if err == nil {
+		c.cleanups = append(c.cleanups, lock.Close)
+	}
+	return port, err
+}
+
+// ReservePort returns a free TCP port on loopback, and a lock that keeps other
+// callers from it even while nothing listens. The lock is the UDP port of the
+// same number, so it works between processes and no crash can leak it.
+func ReservePort() (int, io.Closer, error) {
 	var err error
 	for range maxPortAttempts {
 		port := minPort + rand.IntN(maxPort-minPort+1)
@@ -30,12 +40,11 @@ func (c *Cluster) reservePort() (int, error) {
 			continue
 		}
 		if err = probePort(port); err == nil {
-			c.cleanups = append(c.cleanups, lock.Close)
-			return port, nil
+			return port, lock, nil
 		}
 		_ = lock.Close()
 	}
-	return 0, fmt.Errorf("no free loopback port from %d to %d: %w", minPort, maxPort, err)
+	return 0, nil, fmt.Errorf("no free loopback port from %d to %d: %w", minPort, maxPort, err)
 }
 
 // probePort binds a TCP socket to port and closes it. The socket never listens,
