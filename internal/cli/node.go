@@ -1,0 +1,136 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"holloway.example/rootcast/internal/node"
+	"holloway.example/rootcast/internal/transport"
+)
+
+const (
+	defaultClusterFile = "/etc/rootcast/cluster.toml"
+	defaultSocketPath  = "/run/rootcast/broker.sock"
+)
+
+func newMemberCommand() *cobra.Command {
+	return newParentCommand("member", "Run and manage members of the commit group", newMemberBootstrapCommand(), newMemberRunCommand())
+}
+
+func newMemberBootstrapCommand() *cobra.Command {
+	var options node.MemberOptions
+	command := &cobra.Command{
+		Use:   "bootstrap",
+		Short: "Create a member's data directory for a new store",
+		Long: `Create the initial state of a member of a new store. Run it once on each member,
+before the first "member run".
+
+Never run it for a member of an existing store, even one that lost its disk, and
+keep it out of service files: the member would vote without its history.`,
+		Example: "  rootcast member bootstrap --name kv1 --data-dir /var/lib/rootcast",
+		Args:    cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := node.BootstrapMember(options); err != nil {
+				return err
+			}
+			_, err := fmt.Fprintf(command.OutOrStdout(), "Bootstrapped member %s in %s.\n", options.Name, options.DataDirectory)
+			return err
+		},
+	}
+	addMemberFlags(command, &options)
+	return command
+}
+
+func newMemberRunCommand() *cobra.Command {
+	var options node.MemberOptions
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Run a member of the commit group",
+		Long: `Run a member in the foreground. It never creates a store: see "member bootstrap".
+On SIGINT or SIGTERM it hands over leadership and exits.`,
+		Example: "  rootcast member run --name kv1 --data-dir /var/lib/rootcast",
+		Args:    cobra.NoArgs,
+	}
+	addMemberFlags(command, &options)
+	command.Flags().Int64Var(&options.CheckpointBytes, "checkpoint-bytes", 0,
+		"least log size in `BYTES` that triggers a checkpoint (for tests)")
+	configureNodeCommand(command, &options.Options, func(ctx context.Context) error {
+		if options.CheckpointBytes < 0 {
+			return fmt.Errorf("--checkpoint-bytes is %d: expected a positive size", options.CheckpointBytes)
+		}
+		return node.RunMember(ctx, options)
+	})
+	return command
+}
+
+func newBrokerCommand() *cobra.Command {
+	var options node.BrokerOptions
+	command := &cobra.Command{
+		Use:   "broker",
+		Short: "Run a broker",
+		Long: `Run a broker in the foreground. It serves local processes on a Unix socket and,
+if the cluster file makes it a relay, other brokers over TCP. It keeps no durable state.`,
+		Example: `  rootcast broker --name "$(hostname -s)"
+  rootcast broker --name compute0001 --socket /tmp/broker.sock --link-delay 200ms+50ms`,
+		Args: cobra.NoArgs,
+	}
+	addIdentityFlags(command, &options.Options)
+	command.Flags().StringVar(&options.SocketPath, "socket", defaultSocketPath, "`PATH` of the Unix socket for local clients")
+	addDelayFlags(command, &options.AnnounceDelay, &options.LinkDelay)
+	requireFlags(command, "name")
+	configureNodeCommand(command, &options.Options, func(ctx context.Context) error { return node.RunBroker(ctx, options) })
+	return command
+}
+
+func addClusterFlag(command *cobra.Command, path *string) {
+	command.Flags().StringVar(path, "cluster", defaultClusterFile, "cluster `FILE`")
+}
+
+func addIdentityFlags(command *cobra.Command, options *node.Options) {
+	addClusterFlag(command, &options.ClusterFile)
+	command.Flags().StringVar(&options.Name, "name", "", "this node's `NAME` in the cluster file")
+}
+
+func addMemberFlags(command *cobra.Command, options *node.MemberOptions) {
+	addIdentityFlags(command, &options.Options)
+	flags := command.Flags()
+	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` for the log and checkpoints")
+	flags.StringVar(&options.WitnessDirectory, "witness-dir", "",
+		"memory-backed `DIR` that proves the data was not rolled back (default /dev/shm/rootcast-STORE-NAME)")
+	requireFlags(command, "name", "data-dir")
+}
+
+func addDelayFlags(command *cobra.Command, announceDelay, linkDelay *transport.Delay) {
+	command.Flags().Var(announceDelay, "announce-delay", "`DELAY` of unsolicited announcements at each hop, such as 50ms, or 50ms+10ms with jitter")
+	command.Flags().Var(linkDelay, "link-delay", "`DELAY` of all that a broker receives from its parent, in the same syntax")
+}
+
+// configureNodeCommand adds the flags of a running node, and makes command call run until a stop signal.
+func configureNodeCommand(command *cobra.Command, options *node.Options, run func(context.Context) error) {
+	var logLevel slog.Level
+	flags := command.Flags()
+	flags.StringVar(&options.CredentialsFile, "credentials", "", "credentials `FILE` (default credentials/NAME.pem beside the cluster file)")
+	flags.StringVar(&options.ListenAddress, "listen-address", "", "`HOST:PORT` to bind, if not the one in the cluster file")
+	flags.StringToStringVar(&options.PeerAddresses, "peer-address", nil, "dial a node at another address, as `NAME=HOST:PORT`; repeatable")
+	flags.StringVar(&options.PprofAddress, "pprof-address", "", "`HOST:PORT` on which to serve Go profiles, without authentication")
+	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "least `LEVEL` to log: debug, info, warn or error")
+	command.RunE = func(command *cobra.Command, _ []string) error {
+		handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})
+		slog.SetDefault(slog.New(handler).With("node", options.Name))
+		ctx, stop := notifyOnStopSignal(command.Context())
+		defer stop()
+		return run(ctx)
+	}
+}
+
+// notifyOnStopSignal returns a context that SIGINT or SIGTERM cancels. A second signal terminates the process.
+func notifyOnStopSignal(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := signal.NotifyContext(parent, syscall.SIGINT, syscall.SIGTERM)
+	context.AfterFunc(ctx, stop)
+	return ctx, stop
+}

@@ -1,0 +1,85 @@
+// Package cli implements the rootcast command.
+package cli
+
+import (
+	"context"
+	"fmt"
+	"io"
+	"runtime/debug"
+
+	"github.com/spf13/cobra"
+)
+
+// Run executes the command line, without the program's name, and returns the exit status.
+func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := &cobra.Command{
+		Use:   "rootcast",
+		Short: "A replicated key-value store in which every read says how fresh it must be",
+		Example: `  rootcast dev --dir /tmp/rootcast &
+  export ROOTCAST_ENDPOINT=/tmp/rootcast/sockets/broker1.sock
+  token=$(rootcast put job/7/1/address/0 10.0.0.5:9000)
+  rootcast get job/7/1/address/0 --token "$token"`,
+		Version:       formatVersion(),
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
+		return fmt.Errorf("%w (see \"%s --help\")", err, command.CommandPath())
+	})
+	root.AddCommand(newDevCommand(), newInitCommand(), newMemberCommand(), newBrokerCommand(), newCertCommand(), newVersionCommand())
+	addClientCommands(root)
+	// Cobra reads os.Args in place of a nil slice.
+	root.SetArgs(append([]string{}, arguments...))
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(stderr, "rootcast:", err)
+	return getExitStatus(err)
+}
+
+// newParentCommand returns a command that only has subcommands, and fails on an unknown one.
+func newParentCommand(name, summary string, subcommands ...*cobra.Command) *cobra.Command {
+	command := &cobra.Command{
+		Use: name, Short: summary, Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error { return command.Help() },
+	}
+	command.AddCommand(subcommands...)
+	return command
+}
+
+// requireFlags makes command fail unless each named flag has a non-empty value.
+func requireFlags(command *cobra.Command, names ...string) {
+	for _, name := range names {
+		command.Flag(name).Usage += " (required)"
+	}
+	command.PreRunE = func(command *cobra.Command, _ []string) error {
+		for _, name := range names {
+			if flag := command.Flag(name); !flag.Changed || flag.Value.String() == "" {
+				return fmt.Errorf("flag --%s is required, and must not be empty", name)
+			}
+		}
+		return nil
+	}
+}
+
+func newVersionCommand() *cobra.Command {
+	return &cobra.Command{
+		Use:   "version",
+		Short: "Print the version of this program",
+		Args:  cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			_, err := fmt.Fprintln(command.OutOrStdout(), "rootcast version", formatVersion())
+			return err
+		},
+	}
+}
+
+// formatVersion returns the module version that go build derived from the repository, and the Go version.
+func formatVersion() string {
+	buildInfo, _ := debug.ReadBuildInfo()
+	return buildInfo.Main.Version + " " + buildInfo.GoVersion
+}

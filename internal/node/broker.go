@@ -1,0 +1,114 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"log/slog"
+	"os"
+	"runtime"
+	"runtime/debug"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/transport"
+)
+
+// runtimeLimits restricts the Go runtime of a broker, which shares its machine with jobs.
+type runtimeLimits struct {
+	// procCount covers the one loop, plus socket reads and garbage collection.
+	procCount int
+	// memoryBytes leaves room for the executable's pages within 128 MiB, or 1 GiB for a relay.
+	memoryBytes int64
+}
+
+var (
+	leafLimits  = runtimeLimits{procCount: 2, memoryBytes: 100 << 20}
+	relayLimits = runtimeLimits{procCount: 4, memoryBytes: 900 << 20}
+)
+
+// apply sets the limits that the standard environment variables do not.
+func (l runtimeLimits) apply() {
+	if os.Getenv("GOMAXPROCS") == "" {
+		runtime.GOMAXPROCS(min(l.procCount, runtime.GOMAXPROCS(0)))
+	}
+	if os.Getenv("GOMEMLIMIT") == "" {
+		debug.SetMemoryLimit(l.memoryBytes)
+	}
+}
+
+// BrokerOptions configures RunBroker.
+type BrokerOptions struct {
+	Options
+	// SocketPath is the Unix socket for local clients.
+	SocketPath               string
+	AnnounceDelay, LinkDelay transport.Delay
+}
+
+// RunBroker runs a broker until ctx ends. It changes the limits of the process's Go runtime.
+func RunBroker(ctx context.Context, options BrokerOptions) error {
+	// Parsing a large cluster file collects garbage, which starts threads for every allowed CPU.
+	relayLimits.apply()
+	brokerConfig, address, err := options.buildBrokerConfig()
+	if err != nil {
+		return err
+	}
+	identity, err := options.loadCredentials(event.RoleBroker)
+	if err != nil {
+		return err
+	}
+	if !brokerConfig.IsRelay {
+		leafLimits.apply()
+	}
+	// An idle broker would otherwise keep the pages of the expanded cluster file.
+	debug.FreeOSMemory()
+	stopPprofServer, err := options.startPprofServer()
+	if err != nil {
+		return err
+	}
+	defer stopPprofServer()
+
+	loop := transport.NewLoop(identity.TLSConfig())
+	defer loop.Close()
+	instance := broker.New(loop, brokerConfig)
+	loop.Post(instance.Start)
+	routes := []transport.Route{{Loop: loop, Accept: instance.Accept}}
+	if brokerConfig.IsRelay {
+		listener, err := transport.ListenTCP(address, identity.TLSConfig(), map[event.Service][]transport.Route{event.ServiceStore: routes})
+		if err != nil {
+			return err
+		}
+		defer listener.Close()
+	}
+	localListener, err := transport.ListenUnix(options.SocketPath, routes)
+	if err != nil {
+		return err
+	}
+	defer localListener.Close()
+	slog.Info("broker started", "socket", options.SocketPath, "is_relay", brokerConfig.IsRelay)
+	<-ctx.Done()
+	slog.Info("broker is stopping")
+	return nil
+}
+
+// buildBrokerConfig also returns the address that the broker binds if it is a relay.
+func (o *BrokerOptions) buildBrokerConfig() (broker.Config, string, error) {
+	cluster, err := o.loadCluster()
+	if err != nil {
+		return broker.Config{}, "", err
+	}
+	self, err := cluster.FindBroker(o.Name)
+	if err != nil {
+		return broker.Config{}, "", err
+	}
+	parents := cluster.ListParents(self)
+	for index, parent := range parents {
+		parents[index].Address = cmp.Or(o.PeerAddresses[parent.Name], parent.Address)
+	}
+	return broker.Config{
+		Parents: parents, IsRelay: self.IsRelay, Random: newRandom(),
+		Server:        server.Options{Logger: slog.Default(), OwnerUID: uint32(os.Geteuid())},
+		AnnounceDelay: o.AnnounceDelay, LinkDelay: o.LinkDelay,
+		OnReady: func() { slog.Info("broker is serving") },
+	}, o.getListenAddress(self.Address), nil
+}

@@ -1,0 +1,183 @@
+package node
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"os"
+	"path/filepath"
+	"runtime"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/transport"
+)
+
+const (
+	// A member has one serving loop for every cpusPerShard CPUs. Raft, apply and TLS use the rest.
+	cpusPerShard  = 4
+	maxShardCount = 8
+	// stopTimeout bounds a graceful stop, which a stalled disk can block. Exiting without one is safe.
+	stopTimeout = 30 * time.Second
+)
+
+// MemberOptions configures BootstrapMember and RunMember.
+type MemberOptions struct {
+	Options
+	DataDirectory string
+	// WitnessDirectory must be memory-backed, and outside DataDirectory. The default is in /dev/shm.
+	WitnessDirectory string
+	// CheckpointBytes is the least size of the log that triggers a checkpoint. Zero selects the default.
+	CheckpointBytes int64
+}
+
+// BootstrapMember creates the initial state of a member of a new store in an empty data directory.
+func BootstrapMember(options MemberOptions) error {
+	cluster, err := options.loadCluster()
+	if err != nil {
+		return err
+	}
+	replicaConfig, err := options.buildReplicaConfig(cluster)
+	if err != nil {
+		return err
+	}
+	limits := statemachine.DefaultLimits()
+	limits.QuotaBytes = cmp.Or(cluster.QuotaBytes, limits.QuotaBytes)
+	return member.Bootstrap(replicaConfig, cluster.StoreID, limits)
+}
+
+// RunMember runs a member until ctx ends or the member fails. After a failure, the process must exit.
+func RunMember(ctx context.Context, options MemberOptions) error {
+	cluster, err := options.loadCluster()
+	if err != nil {
+		return err
+	}
+	self, err := cluster.FindMember(options.Name)
+	if err != nil {
+		return err
+	}
+	identity, err := options.loadCredentials(event.RoleMember)
+	if err != nil {
+		return err
+	}
+	replicaConfig, err := options.buildReplicaConfig(cluster)
+	if err != nil {
+		return err
+	}
+	stopPprofServer, err := options.startPprofServer()
+	if err != nil {
+		return err
+	}
+	defer stopPprofServer()
+
+	failure, reportFailure := context.WithCancelCause(context.Background())
+	defer reportFailure(nil)
+	replicaConfig.OnFatal = reportFailure
+	raftLoop := transport.NewLoop(identity.TLSConfig())
+	replica, err := member.OpenReplica(raftLoop, replicaConfig)
+	if err != nil {
+		raftLoop.Close()
+		return err
+	}
+	shardRoutes := startShards(replica)
+	for _, route := range shardRoutes {
+		defer route.Loop.Close()
+	}
+	raftLoop.Post(replica.Start)
+	listener, err := transport.ListenTCP(options.getListenAddress(self.Address), identity.TLSConfig(), map[event.Service][]transport.Route{
+		event.ServiceStore: shardRoutes,
+		event.ServicePeer:  {{Loop: raftLoop, Accept: replica.AcceptPeer}},
+	})
+	if err != nil {
+		return errors.Join(err, stopReplica(raftLoop, replica))
+	}
+	defer listener.Close()
+	slog.Info("member started", "address", listener.Addr(), "shard_count", len(shardRoutes))
+	select {
+	case <-ctx.Done():
+		slog.Info("member is stopping")
+		err := stopReplica(raftLoop, replica)
+		return errors.Join(err, context.Cause(failure))
+	case <-failure.Done():
+		return fmt.Errorf("member %s failed: %w", options.Name, context.Cause(failure))
+	}
+}
+
+func startShards(replica *member.Replica) []transport.Route {
+	routes := make([]transport.Route, min(maxShardCount, max(1, runtime.GOMAXPROCS(0)/cpusPerShard)))
+	for index := range routes {
+		loop := transport.NewLoop(nil)
+		shard := member.NewShard(loop, replica, server.Options{Logger: slog.Default()}, newRandom())
+		routes[index] = transport.Route{Loop: loop, Accept: shard.Accept}
+	}
+	return routes
+}
+
+// stopReplica hands over leadership, closes the storage, and then closes loop.
+func stopReplica(loop *transport.Loop, replica *member.Replica) error {
+	stopped := make(chan struct{})
+	loop.Post(func() { replica.Stop(func() { close(stopped) }) })
+	select {
+	case <-stopped:
+		loop.Close()
+		return nil
+	case <-time.After(stopTimeout):
+		return fmt.Errorf("member did not stop within %s", stopTimeout)
+	}
+}
+
+func (o *MemberOptions) buildReplicaConfig(cluster *config.Cluster) (member.ReplicaConfig, error) {
+	if _, err := cluster.FindMember(o.Name); err != nil {
+		return member.ReplicaConfig{}, err
+	}
+	witnessDirectory := cmp.Or(o.WitnessDirectory, fmt.Sprintf("/dev/shm/rootcast-%s-%s", cluster.StoreID, o.Name))
+	if err := createWitnessDirectory(witnessDirectory, o.DataDirectory); err != nil {
+		return member.ReplicaConfig{}, fmt.Errorf("witness directory %q: %w", witnessDirectory, err)
+	}
+	peers := make([]member.Peer, len(cluster.Members))
+	for index, peer := range cluster.Members {
+		peers[index] = member.Peer{Name: peer.Name, Address: cmp.Or(o.PeerAddresses[peer.Name], peer.Address), IsLearner: peer.IsLearner}
+	}
+	return member.ReplicaConfig{
+		Name: o.Name, Members: peers, Random: newRandom(), Logger: slog.Default(),
+		FS: vfs.Default, DataDirectory: o.DataDirectory,
+		WitnessFS: vfs.Default, WitnessDirectory: witnessDirectory,
+		CheckpointLogBytes: o.CheckpointBytes,
+	}, nil
+}
+
+// createWitnessDirectory creates directory if it is absent. It refuses one that would be
+// restored together with dataDirectory, or in which another user could forge a witness.
+func createWitnessDirectory(directory, dataDirectory string) error {
+	absoluteDirectory, directoryErr := filepath.Abs(directory)
+	absoluteDataDirectory, dataErr := filepath.Abs(dataDirectory)
+	if err := errors.Join(directoryErr, dataErr); err != nil {
+		return err
+	}
+	if strings.HasPrefix(absoluteDirectory+"/", absoluteDataDirectory+"/") {
+		return fmt.Errorf("it must be outside the data directory %q", dataDirectory)
+	}
+	if err := os.MkdirAll(directory, 0o700); err != nil {
+		return err
+	}
+	var status syscall.Stat_t
+	if err := syscall.Lstat(absoluteDirectory, &status); err != nil {
+		return err
+	}
+	// A symbolic link has mode 0777, so it is refused too.
+	if int(status.Uid) != os.Geteuid() || status.Mode&0o022 != 0 {
+		return fmt.Errorf("it has owner %d and mode %#o: expected a directory that only its owner, user %d, can write",
+			status.Uid, status.Mode&0o777, os.Geteuid())
+	}
+	return nil
+}

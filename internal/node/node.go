@@ -1,0 +1,107 @@
+// Package node assembles a member or broker process: configuration, credentials, loops and listeners.
+package node
+
+import (
+	"cmp"
+	"errors"
+	"fmt"
+	"log/slog"
+	"maps"
+	"math/rand/v2"
+	"net"
+	"net/http"
+	"net/http/pprof"
+	"net/netip"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/credentials"
+	"holloway.example/rootcast/internal/event"
+)
+
+const pprofHeaderTimeout = 10 * time.Second
+
+// Options holds the settings that members and brokers share.
+type Options struct {
+	ClusterFile string
+	Name        string
+	// CredentialsFile defaults to the node's file in the credentials directory beside ClusterFile.
+	CredentialsFile string
+	// ListenAddress overrides the address that the node binds.
+	ListenAddress string
+	// PeerAddresses overrides, by node name, the addresses that this node dials.
+	PeerAddresses map[string]string
+	// PprofAddress, if set, is where the node serves Go's profiles over HTTP, without authentication.
+	PprofAddress string
+}
+
+// loadCluster reads the cluster file, and checks PeerAddresses against it.
+func (o *Options) loadCluster() (*config.Cluster, error) {
+	cluster, err := config.Load(o.ClusterFile)
+	if err != nil {
+		return nil, err
+	}
+	for _, name := range slices.Sorted(maps.Keys(o.PeerAddresses)) {
+		_, memberErr := cluster.FindMember(name)
+		_, brokerErr := cluster.FindBroker(name)
+		if memberErr != nil && brokerErr != nil {
+			return nil, fmt.Errorf("peer address of %q: the cluster file has no such node", name)
+		}
+		if err := config.ValidateAddress(o.PeerAddresses[name]); err != nil {
+			return nil, fmt.Errorf("peer address of %q: %w", name, err)
+		}
+	}
+	return cluster, nil
+}
+
+// loadCredentials reads the node's credentials, and checks that they were issued for its name and role.
+func (o *Options) loadCredentials(role event.Role) (*credentials.Credentials, error) {
+	path := cmp.Or(o.CredentialsFile, credentials.Path(config.CredentialsDirectory(o.ClusterFile), o.Name))
+	loaded, err := credentials.Load(path)
+	if err != nil {
+		return nil, err
+	}
+	if loaded.Identity != (event.Peer{Role: role, Name: o.Name}) {
+		return nil, fmt.Errorf("credentials %q belong to %s %q, not to %s %q", path, loaded.Identity.Role, loaded.Identity.Name, role, o.Name)
+	}
+	return loaded, nil
+}
+
+// getListenAddress returns what to bind for a valid address from the cluster file.
+// A host name selects all interfaces, since many hosts resolve their own name to loopback.
+func (o *Options) getListenAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if _, err := netip.ParseAddr(host); err != nil && host != "localhost" {
+		address = ":" + port
+	}
+	return cmp.Or(o.ListenAddress, address)
+}
+
+// startPprofServer serves profiles if PprofAddress is set, and returns a function that stops serving.
+func (o *Options) startPprofServer() (stop func(), err error) {
+	if o.PprofAddress == "" {
+		return func() {}, nil
+	}
+	listener, err := net.Listen("tcp", o.PprofAddress)
+	if err != nil {
+		return nil, fmt.Errorf("pprof address %q: %w", o.PprofAddress, err)
+	}
+	handler := http.NewServeMux()
+	handler.HandleFunc("/debug/pprof/", pprof.Index)
+	handler.HandleFunc("/debug/pprof/profile", pprof.Profile)
+	handler.HandleFunc("/debug/pprof/trace", pprof.Trace)
+	server := &http.Server{Handler: handler, ReadHeaderTimeout: pprofHeaderTimeout}
+	go func() {
+		if err := server.Serve(listener); !errors.Is(err, http.ErrServerClosed) {
+			slog.Error("pprof server failed", "error", err)
+		}
+	}()
+	slog.Info("serving profiles", "url", "http://"+listener.Addr().String()+"/debug/pprof/")
+	return func() { _ = server.Close() }, nil
+}
+
+// newRandom returns a generator with a seed that differs in each call and process.
+func newRandom() *rand.Rand {
+	return rand.New(rand.NewPCG(rand.Uint64(), rand.Uint64()))
+}
