@@ -3,6 +3,7 @@ package member
 import (
 	"encoding/binary"
 	"errors"
+	"flag"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -26,6 +27,8 @@ const (
 	testTimeout            = time.Minute // of simulated time
 )
 
+var seedCount = flag.Uint64("seeds", 12, "number of schedules in each randomized test")
+
 var errNoResult = errors.New("the proposal has no result")
 
 // testCluster runs replicas in a simulated world, with disks that forget unsynced writes.
@@ -36,6 +39,8 @@ type testCluster struct {
 	// checkpointLogBytes applies to members started later.
 	checkpointLogBytes int64
 	lastTag            uint64
+	// publishedIndex is the highest index at which any member published a new version.
+	publishedIndex uint64
 	// acknowledged holds the version of each key's last acknowledged write.
 	acknowledged map[string]uint64
 	// digests holds the first digest that any member published at each index.
@@ -206,6 +211,9 @@ func (m *testMember) Applied(update *statemachine.Update) {
 	} else if !m.mayDiverge && update.Digest != expected {
 		c.t.Errorf("%s has digest %x at index %d, expected %x", m.name, update.Digest, update.Index, expected)
 	}
+	if update.Version != update.PreviousVersion {
+		c.publishedIndex = max(c.publishedIndex, update.Index)
+	}
 	m.snapshot = update.Snapshot
 	m.barriers = append(m.barriers, update.Barriers...)
 	for _, commit := range update.Commits {
@@ -219,6 +227,7 @@ func (m *testMember) Applied(update *statemachine.Update) {
 // testProposal is one attempt to write a key.
 type testProposal struct {
 	member  *testMember
+	replies map[uint64]wire.CommitReply // of the process that proposed
 	tag     uint64
 	key     string
 	term    uint64
@@ -237,14 +246,14 @@ func (m *testMember) buildPut(key string, value []byte) (tag uint64, batch []byt
 
 func (m *testMember) propose(key string, value []byte) *testProposal {
 	tag, batch := m.buildPut(key, value)
-	p := &testProposal{member: m, tag: tag, key: key, term: m.health.Term}
+	p := &testProposal{member: m, replies: m.replies, tag: tag, key: key, term: m.health.Term}
 	m.replica.Propose(batch, func(err error) { p.refusal = err })
 	return p
 }
 
 // getResult returns errNoResult until the proposal is applied or refused.
 func (p *testProposal) getResult() (uint64, error) {
-	if reply, isApplied := p.member.replies[p.tag]; isApplied && reply.Result == kv.CodeOK {
+	if reply, isApplied := p.replies[p.tag]; isApplied && reply.Result == kv.CodeOK {
 		acknowledged := p.member.cluster.acknowledged
 		acknowledged[p.key] = max(acknowledged[p.key], reply.Version)
 		return reply.Version, nil

@@ -27,6 +27,8 @@ type Health struct {
 	IsServing bool
 	IsLeader  bool
 	HasLeader bool
+	// LeaderName is empty unless HasLeader.
+	LeaderName string
 	// Term increases whenever a proposal may have been lost without being refused.
 	// It is local to the process, and is not the Raft term.
 	Term uint64
@@ -230,6 +232,7 @@ func (r *Replica) computeHealth() Health {
 	health := Health{Term: r.lossCount, QuorumAge: r.loop.Now() - r.quorumTime}
 	if c := r.consensus; c != nil {
 		health.IsServing, health.IsLeader, health.HasLeader = c.isServing, c.isLeader(), c.leaderID != 0
+		health.LeaderName = c.members.findID(c.leaderID).name
 		health.QuorumAge = max(health.QuorumAge, c.measureApplyLag())
 	}
 	return health
