@@ -45,12 +45,22 @@ func (s *Store) CheckpointBytes() int64 {
 // CheckpointReader reads a checkpoint file, even after a newer one has replaced it.
 type CheckpointReader struct {
 	*StreamReader
+	store    *Store
 	file     vfs.File
 	expected checkpointFile
 }
 
 // OpenCheckpoint opens the current checkpoint, or returns ErrEmpty if there is none.
 func (s *Store) OpenCheckpoint() (*CheckpointReader, error) {
+	s.readerCount.Add(1)
+	reader, err := s.openCurrentCheckpoint()
+	if err != nil {
+		s.readerCount.Add(-1)
+	}
+	return reader, err
+}
+
+func (s *Store) openCurrentCheckpoint() (*CheckpointReader, error) {
 	for {
 		current := s.getCheckpointFile()
 		if current.Number == 0 {
@@ -67,7 +77,7 @@ func (s *Store) OpenCheckpoint() (*CheckpointReader, error) {
 		if err != nil {
 			return nil, errors.Join(err, file.Close())
 		}
-		return &CheckpointReader{stream, file, current}, nil
+		return &CheckpointReader{stream, s, file, current}, nil
 	}
 }
 
@@ -88,7 +98,12 @@ func (r *CheckpointReader) Next() ([]byte, error) {
 }
 
 // Close releases the file.
-func (r *CheckpointReader) Close() error { return r.file.Close() }
+func (r *CheckpointReader) Close() error {
+	if r.file != nil {
+		r.store.readerCount.Add(-1)
+	}
+	return closeOnce(&r.file)
+}
 
 // pacedFile syncs every write, so that unwritten pages never accumulate ahead of a log sync.
 type pacedFile struct {
@@ -178,7 +193,7 @@ func (w *CheckpointWriter) Abort() {
 	if !w.isReleased {
 		w.isReleased = true
 		// The next Open deletes a file that remains after an error here.
-		_ = errors.Join(w.closeFile(), w.directory.remove(w.result.getFileName()))
+		_ = errors.Join(w.closeFile(), w.directory.removeGradually(w.result.getFileName()))
 	}
 }
 
@@ -234,5 +249,11 @@ func (s *Store) planCommit(w *CheckpointWriter, truncateIndex uint64) (*manifest
 
 // releaseFiles disposes of files that the durable manifest no longer references.
 func (s *Store) releaseFiles(checkpoint checkpointFile, segments []segment) error {
-	return errors.Join(s.pool.recycleSegments(segments), s.directory.remove(checkpoint.getFileName()))
+	if err := s.pool.recycleSegments(segments); err != nil || checkpoint.Number == 0 {
+		return err
+	}
+	if s.readerCount.Load() > 0 {
+		return s.directory.remove(checkpoint.getFileName())
+	}
+	return s.directory.removeGradually(checkpoint.getFileName())
 }

@@ -132,6 +132,33 @@ func (d directory) writeFile(name string, content []byte) error {
 // remove deletes name, with any children. An absent name is no error.
 func (d directory) remove(name string) error { return d.fs.RemoveAll(d.join(name)) }
 
+// removeGradually deletes a large file that nobody reads. Freeing all its blocks at
+// once would stall log syncs behind the discard. See journal/storage-engine.md.
+func (d directory) removeGradually(name string) error {
+	file, err := d.openForWrite(name)
+	if err != nil {
+		return err
+	}
+	return errors.Join(shrinkFile(file), file.Close(), d.remove(name))
+}
+
+// shrinkFile empties an operating-system file in synced steps, unless it has another hard link.
+func shrinkFile(file vfs.File) error {
+	const stepBytes = 8 << 20
+	truncater, isOnDisk := file.(interface{ Truncate(size int64) error })
+	if !isOnDisk {
+		return nil
+	}
+	info, err := file.Stat()
+	if err != nil || info.Sys().(*syscall.Stat_t).Nlink > 1 {
+		return err
+	}
+	for size := info.Size() - stepBytes; size > 0 && err == nil; size -= stepBytes {
+		err = errors.Join(truncater.Truncate(size), file.Sync())
+	}
+	return err
+}
+
 // removeDataFiles deletes the data files among names, except those in keptNames.
 func (d directory) removeDataFiles(names []string, keptNames map[string]bool) error {
 	for _, name := range names {

@@ -11,6 +11,7 @@ import (
 	"fmt"
 	"io"
 	"sync"
+	"sync/atomic"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
@@ -83,6 +84,8 @@ type Store struct {
 	directory directory
 	lock      io.Closer
 	pool      segmentPool
+	// readerCount is raised before a reader looks up the current checkpoint.
+	readerCount atomic.Int32
 
 	// Owned by the writer.
 	witness     witness

@@ -78,6 +78,34 @@ func TestDirectoryLifecycleOnDisk(t *testing.T) {
 	}
 }
 
+func TestReplacedCheckpointSurvivesForReaderAndHardLink(t *testing.T) {
+	s, _ := createStore(t, newDiskOptions(t))
+	defer s.Close()
+	expected := [][]byte{bytes.Repeat([]byte("x"), 9<<20)}
+	replaceCheckpoint := func() {
+		requireNoError(t, useCheckpoint(s, newInfo(1, 1), expected, func(w *CheckpointWriter) error {
+			return s.CommitCheckpoint(w, 1)
+		}))
+	}
+	replaceCheckpoint()
+	reader, err := s.OpenCheckpoint()
+	requireNoError(t, err)
+	replaceCheckpoint()
+	fromReader, err := readRecords(reader.Next)
+	requireNoError(t, errors.Join(err, reader.Close()))
+
+	requireNoError(t, vfs.Default.Link(s.directory.join(s.checkpoint.getFileName()), s.directory.join("backup")))
+	replaceCheckpoint()
+	replaceCheckpoint()
+	content, err := s.directory.readFile("backup")
+	requireNoError(t, err)
+	_, fromLink, err := decodeStream(content)
+	requireNoError(t, err)
+	if !slices.EqualFunc(fromReader, expected, bytes.Equal) || !slices.EqualFunc(fromLink, expected, bytes.Equal) {
+		t.Fatal("a replaced checkpoint lost its records")
+	}
+}
+
 func TestInvalidAppendChangesNothing(t *testing.T) {
 	s, expected := createStore(t, newOptions(vfs.NewMem(), vfs.NewMem()))
 	for _, indexes := range [][]uint64{{0}, {1}, {3}, {2, 4}} {

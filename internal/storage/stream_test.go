@@ -47,14 +47,15 @@ func TestStreamRoundTrip(t *testing.T) {
 func TestStreamDetectsMissingOrRepeatedBlock(t *testing.T) {
 	record := make([]byte, syncStepBytes)
 	content := encodeStream(t, newInfo(1, 1), [][]byte{record, record})
-	for start, end := 0, 0; start < len(content); start = end {
-		end = start + blockHeaderBytes + int(binary.LittleEndian.Uint32(content[start:]))
+	for start := 0; start < len(content); {
+		end := start + blockHeaderBytes + int(binary.LittleEndian.Uint32(content[start:]))
 		_, _, err := decodeStream(slices.Concat(content[:start], content[end:]))
 		requireError(t, err, ErrCorrupt)
 		if end < len(content) {
 			_, _, err = decodeStream(slices.Concat(content[:end], content[start:]))
 			requireError(t, err, ErrCorrupt)
 		}
+		start = end
 	}
 }
 
