@@ -14,8 +14,9 @@ import (
 const (
 	// commitTimePerByte extends the attempt timeout of a large commit: 8 s for the largest.
 	commitTimePerByte = 250 * time.Nanosecond
-	// A retry starts only if the context outlasts the previous refusal's duration twice, within these bounds.
-	minRefusalReserve = 100 * time.Millisecond
+	// A retry starts only if the time left is twice the previous attempt's duration, plus a margin
+	// for jitter that grows while refusals persist. These bound the margin and the sum.
+	maxRefusalMargin  = 500 * time.Millisecond
 	maxRefusalReserve = 2 * time.Second
 	// maxPooledBodyBytes bounds the size of the buffers that commitPool retains.
 	maxPooledBodyBytes = 16 << 10
@@ -126,7 +127,8 @@ type commit struct {
 	// uncertainty is the error of the first attempt that may be in the log, or nil if none is.
 	uncertainty error
 	// refusalReserve is the time that a further attempt needs to be refused.
-	refusalReserve time.Duration
+	refusalReserve   time.Duration
+	firstFailureTime time.Time
 }
 
 var commitPool = sync.Pool{New: func() any { return new(commit) }}
@@ -166,7 +168,11 @@ func (c *commit) sendAttempt(ctx context.Context, connection *connection, timeou
 		if c.uncertainty == nil && isNoReply(err) {
 			c.uncertainty = err
 		}
-		c.refusalReserve = min(minRefusalReserve+2*time.Since(startTime), maxRefusalReserve)
+		if c.firstFailureTime.IsZero() {
+			c.firstFailureTime = startTime
+		}
+		margin := min(time.Since(c.firstFailureTime)/2, maxRefusalMargin)
+		c.refusalReserve = min(2*time.Since(startTime)+margin, maxRefusalReserve)
 	}
 	return err
 }
