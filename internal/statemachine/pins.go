@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxPinCount bounds the work that pins add to each update.
-	maxPinCount = 4096
+	maxPinCount = 1024
 	// sampleCount is how many of an update's keys estimate what the pins retain.
 	sampleCount = 4
 	// keyOverheadBytes is an upper estimate of a tree's memory for each key, apart from its data.
