@@ -1,0 +1,140 @@
+package main
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"time"
+
+	"go.etcd.io/etcd/api/v3/mvccpb"
+	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
+	clientv3 "go.etcd.io/etcd/client/v3"
+
+	"holloway.example/rootcast/internal/bench/target"
+	"holloway.example/rootcast/internal/kv"
+)
+
+const maxRetryDelay = 20 * time.Millisecond
+
+// session is both a connection and a session. It needs no token, because every
+// read is linearizable. A version is an etcd revision.
+type session struct{ client *clientv3.Client }
+
+func (s session) NewSession(uint64) (target.Session, error) { return s, nil }
+
+// Close does nothing: the cluster owns the client.
+func (s session) Close() error { return nil }
+
+// execute retries the refusals that apply nothing, as Rootcast's client does. A
+// single operation is not wrapped in a transaction, which would cost etcd more.
+func (s session) execute(ctx context.Context, operations ...clientv3.Op) (clientv3.OpResponse, error) {
+	request := operations[0]
+	if len(operations) > 1 {
+		request = clientv3.OpTxn(nil, operations, nil)
+	}
+	for {
+		response, err := s.client.Do(ctx, request)
+		isRefused := errors.Is(err, rpctypes.ErrTooManyRequests) || errors.Is(err, rpctypes.ErrNoLeader)
+		if err == nil || !isRefused && !operations[0].IsGet() {
+			return response, err
+		}
+		select {
+		case <-time.After(rand.N(maxRetryDelay)):
+		case <-ctx.Done():
+			return response, err
+		}
+	}
+}
+
+func (s session) Commit(ctx context.Context, operations []kv.Operation) (uint64, error) {
+	converted := make([]clientv3.Op, 0, len(operations))
+	for _, operation := range operations {
+		switch operation.Kind {
+		case kv.OperationPut:
+			converted = append(converted, clientv3.OpPut(operation.Key, string(operation.Value)))
+		case kv.OperationDeletePrefix:
+			// The put gives the commit a revision of its own even if the prefix is empty.
+			converted = append(converted, clientv3.OpDelete(operation.Key, clientv3.WithPrefix()), clientv3.OpPut("bench/deleted", ""))
+		default:
+			return 0, fmt.Errorf("operation kind %d is not supported", operation.Kind)
+		}
+	}
+	response, err := s.execute(ctx, converted...)
+	switch {
+	case err != nil:
+		return 0, err
+	case len(converted) == 1:
+		return uint64(response.Put().Header.Revision), nil
+	default:
+		return uint64(response.Txn().Header.Revision), nil
+	}
+}
+
+func (s session) Read(ctx context.Context, keys []string, _ uint64) ([]kv.Entry, error) {
+	operations := make([]clientv3.Op, len(keys))
+	for index, key := range keys {
+		operations[index] = clientv3.OpGet(key)
+	}
+	response, err := s.execute(ctx, operations...)
+	if err != nil {
+		return nil, err
+	}
+	if len(keys) == 1 {
+		return []kv.Entry{convertEntry(keys[0], response.Get().Kvs, response.Get().Header.Revision)}, nil
+	}
+	entries := make([]kv.Entry, len(response.Txn().Responses))
+	for index, part := range response.Txn().Responses {
+		entries[index] = convertEntry(keys[index], part.GetResponseRange().Kvs, response.Txn().Header.Revision)
+	}
+	return entries, nil
+}
+
+// convertEntry converts the zero or one matches of key.
+func convertEntry(key string, matches []*mvccpb.KeyValue, revision int64) kv.Entry {
+	entry := kv.Entry{Key: key, Snapshot: kv.Token{Version: uint64(revision)}}
+	if len(matches) > 0 {
+		entry.Found, entry.Value, entry.ModifiedVersion = true, matches[0].Value, uint64(matches[0].ModRevision)
+	}
+	return entry
+}
+
+func (s session) List(ctx context.Context, prefix string, _ uint64) ([]kv.Entry, error) {
+	response, err := s.execute(ctx, clientv3.OpGet(prefix, clientv3.WithPrefix()))
+	if err != nil {
+		return nil, err
+	}
+	matches := response.Get().Kvs
+	entries := make([]kv.Entry, len(matches))
+	for index, match := range matches {
+		entries[index] = convertEntry(string(match.Key), matches[index:], response.Get().Header.Revision)
+	}
+	return entries, nil
+}
+
+// Barrier counts arrivals in the version of one key, so that an arrival costs one
+// write whatever the size. The last rank writes a second key, which the others watch.
+func (s session) Barrier(ctx context.Context, name string, _, size int) (uint64, error) {
+	arrivalsKey, releaseKey := name+"/arrivals", name+"/released"
+	response, err := s.execute(ctx, clientv3.OpPut(arrivalsKey, "", clientv3.WithPrevKV()))
+	if err != nil {
+		return 0, err
+	}
+	if arrivalCount := response.Put().PrevKv.GetVersion() + 1; arrivalCount%int64(size) == 0 {
+		return s.Commit(ctx, []kv.Operation{{Kind: kv.OperationPut, Key: releaseKey}})
+	}
+	watchContext, cancel := context.WithCancel(ctx)
+	defer cancel()
+	for batch := range s.client.Watch(watchContext, releaseKey, clientv3.WithRev(response.Put().Header.Revision+1)) {
+		if err := batch.Err(); err != nil {
+			return 0, err
+		}
+		for _, change := range batch.Events {
+			if change.Type != clientv3.EventTypePut {
+				return 0, fmt.Errorf("barrier %q was deleted", name)
+			}
+			return uint64(change.Kv.ModRevision), nil
+		}
+	}
+	return 0, fmt.Errorf("watch of barrier %q ended: %w", name, context.Cause(ctx))
+}

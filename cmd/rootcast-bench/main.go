@@ -1,0 +1,50 @@
+// Command rootcast-bench loads a cluster, checks every answer, and reports latency. See docs/benchmarks.md.
+package main
+
+import (
+	"context"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"runtime"
+	"syscall"
+
+	"holloway.example/rootcast/internal/bench"
+	"holloway.example/rootcast/internal/bench/rootcast"
+	"holloway.example/rootcast/internal/cli"
+	"holloway.example/rootcast/internal/devcluster"
+)
+
+const etcdProgramName = "rootcast-bench-etcd"
+
+func main() {
+	ctx, arguments := context.Background(), os.Args[1:]
+	// The benchmark starts its cluster's nodes from this executable.
+	if len(arguments) > 0 && (arguments[0] == "member" || arguments[0] == "broker") {
+		os.Exit(cli.Run(ctx, arguments, os.Stdin, os.Stdout, os.Stderr))
+	}
+	program := bench.Program{
+		TargetName: "rootcast", Open: rootcast.Open,
+		Delegates: map[string]func(context.Context) error{"etcd": executeEtcdProgram},
+		Output:    os.Stdout, ErrorOutput: os.Stderr,
+	}
+	status := program.Run(ctx, arguments)
+	devcluster.RemoveOrphanedWitnesses()
+	os.Exit(status)
+}
+
+// executeEtcdProgram builds the etcd target, which is a module of its own, from
+// the checkout that this program was built from, and replaces this process with it.
+func executeEtcdProgram(ctx context.Context) error {
+	_, sourcePath, _, _ := runtime.Caller(0)
+	moduleDirectory := filepath.Join(filepath.Dir(sourcePath), "..", etcdProgramName)
+	binary := filepath.Join(moduleDirectory, etcdProgramName)
+	fmt.Fprintln(os.Stderr, "building", binary)
+	build := exec.CommandContext(ctx, "go", "build", "-C", moduleDirectory, "-buildvcs=false", "-o", binary)
+	build.Stdout, build.Stderr = os.Stderr, os.Stderr
+	if err := build.Run(); err != nil {
+		return fmt.Errorf("--target etcd needs Go and the source directory %q: %w", moduleDirectory, err)
+	}
+	return syscall.Exec(binary, append([]string{binary}, os.Args[1:]...), os.Environ())
+}

@@ -1,0 +1,84 @@
+package bench
+
+import (
+	"fmt"
+	"slices"
+
+	"holloway.example/rootcast/internal/bench/keyspace"
+	"holloway.example/rootcast/internal/bench/ledger"
+	"holloway.example/rootcast/internal/kv"
+)
+
+// checkEntries returns the first violation in the answer to a read of the request's keys.
+func (r *request) checkEntries(entries []kv.Entry, floor uint64, expected presence) error {
+	if len(entries) != len(r.keys) {
+		return fmt.Errorf("read of %q and %d more keys returned %d entries", r.keys[0], len(r.keys)-1, len(entries))
+	}
+	snapshot := entries[0].Snapshot
+	if snapshot.Version < floor {
+		return fmt.Errorf("read of %q returned snapshot %d, which is older than token %d", r.keys[0], snapshot.Version, floor)
+	}
+	for index, key := range r.keys {
+		entry := &entries[index]
+		switch {
+		case entry.Key != r.names[index]:
+			return fmt.Errorf("read of %q returned key %q", key, entry.Key)
+		case entry.Snapshot != snapshot:
+			return fmt.Errorf("one read returned %q from snapshot %d and %q from snapshot %d",
+				r.keys[0], snapshot.Version, key, entry.Snapshot.Version)
+		case entry.Found != bool(expected):
+			return fmt.Errorf("key %q has found=%t at snapshot %d, expected found=%t", key, entry.Found, snapshot.Version, expected)
+		case entry.Found:
+			if err := r.generator.checkValue(key, entry); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+// checkValue checks that a present entry is the last write of key at or before its snapshot.
+func (g *generator) checkValue(key keyspace.Key, entry *kv.Entry) error {
+	span := ledger.Span{Key: key, From: entry.ModifiedVersion, To: entry.Snapshot.Version}
+	var isValid bool
+	if span.Write, isValid = g.values.Identify(key, entry.Value); !isValid {
+		return fmt.Errorf("key %q has a value of %d bytes at snapshot %d that was never written to it: %.32x",
+			key, len(entry.Value), span.To, entry.Value)
+	}
+	if span.From == 0 || span.From > span.To {
+		return fmt.Errorf("key %q has modified version %d at snapshot %d", key, span.From, span.To)
+	}
+	if span.From > g.result.InitialVersion {
+		return g.ledger.Add(span)
+	}
+	// The value predates the run. With --reuse-keys it may be any write of an earlier run.
+	isLoaded := key.Kind() == keyspace.KindData || key.Kind() == keyspace.KindHot
+	if !isLoaded || span.Write != keyspace.LoadWriteID && !g.config.reusesKeys {
+		return fmt.Errorf("key %q showed %s, but the run began at version %d", key, span, g.result.InitialVersion)
+	}
+	if key.Kind() == keyspace.KindData {
+		if loaded := g.loadVersions[key.Index()/loadBatchKeyCount]; loaded != 0 && loaded != span.From {
+			return fmt.Errorf("key %q showed %s, but it was loaded at version %d", key, span, loaded)
+		}
+		if !g.writesData {
+			return nil // no write can contradict the span, so it need not be stored
+		}
+	}
+	return g.ledger.Add(span)
+}
+
+// checkBarrier checks that each rank's token covers the write that every rank
+// made before it arrived. Both slices hold 0 for a call that failed or was not made.
+func (g *generator) checkBarrier(name string, written, released []uint64) {
+	lastWrite, missingRank := slices.Max(written), slices.Index(written, 0)
+	for rank, version := range released {
+		switch {
+		case version == 0:
+		case missingRank >= 0:
+			g.recordViolation(fmt.Errorf("barrier %q released rank %d, but rank %d never arrived", name, rank, missingRank))
+		case version < lastWrite:
+			g.recordViolation(fmt.Errorf("barrier %q released rank %d at version %d, before a participant's write at version %d",
+				name, rank, version, lastWrite))
+		}
+	}
+}

@@ -1,0 +1,125 @@
+// Package bench is the load generator: it schedules a workload's requests,
+// checks every answer, and measures latency and resource use.
+package bench
+
+import (
+	"context"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"io"
+	"os"
+	"os/signal"
+	"syscall"
+
+	"github.com/spf13/cobra"
+
+	"holloway.example/rootcast/internal/bench/report"
+	"holloway.example/rootcast/internal/bench/target"
+)
+
+// Exit statuses other than 0.
+const (
+	ExitViolation = 1
+	ExitError     = 2
+)
+
+var errViolation = errors.New("the store gave wrong answers")
+
+// Program is a rootcast-bench executable, which links one target.
+type Program struct {
+	TargetName string
+	Open       target.Opener
+	// Delegates maps other targets to functions that run the same command line in their executable.
+	Delegates map[string]func(ctx context.Context) error
+	// Output receives the result, and ErrorOutput the progress and errors.
+	Output, ErrorOutput io.Writer
+}
+
+// Run runs a command line, without the program name, and returns the exit status.
+func (p *Program) Run(ctx context.Context, arguments []string) int {
+	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
+	defer stop()
+	var printsJSON bool
+	root := &cobra.Command{
+		Use:           "rootcast-bench",
+		Short:         "Load a cluster, check every answer, and report latency",
+		SilenceUsage:  true,
+		SilenceErrors: true,
+	}
+	root.PersistentFlags().BoolVar(&printsJSON, "json", false, "print the result as one line of JSON")
+	printResult := func(result *report.Report) error { return p.printSummary(result.Summarize(), printsJSON) }
+	root.AddCommand(p.newRunCommand(printResult), newMergeCommand(printResult))
+	root.SetArgs(arguments)
+	root.SetOut(p.Output)
+	root.SetErr(p.ErrorOutput)
+	err := root.ExecuteContext(ctx)
+	switch {
+	case err == nil:
+		return 0
+	case errors.Is(err, errViolation):
+		// The summary lists the violations, and its JSON must stay the last line.
+		return ExitViolation
+	}
+	fmt.Fprintln(p.ErrorOutput, "rootcast-bench:", err)
+	return ExitError
+}
+
+func (p *Program) newRunCommand(printResult func(*report.Report) error) *cobra.Command {
+	var settings config
+	command := &cobra.Command{
+		Use:   "run",
+		Short: "Run a workload on a new cluster, or on a running one",
+		Example: `  rootcast-bench run --workload jobs --scale small
+  rootcast-bench run --workload saturate --scale local --target etcd --json
+  rootcast-bench run --endpoints '/tmp/cluster/sockets/*.sock' --duration 1m`,
+		Args: cobra.NoArgs,
+		RunE: func(command *cobra.Command, _ []string) error {
+			if err := settings.resolve(command.Flags()); err != nil {
+				return err
+			}
+			if delegate := p.Delegates[settings.Target]; delegate != nil {
+				return delegate(command.Context())
+			}
+			if settings.Target != p.TargetName {
+				return fmt.Errorf("--target is %q, which this program does not support", settings.Target)
+			}
+			result, err := runBenchmark(command.Context(), &settings, p.Open, p.ErrorOutput)
+			if err != nil {
+				return err
+			}
+			return printResult(result)
+		},
+	}
+	command.Flags().SortFlags = false
+	settings.addFlags(command.Flags(), p.TargetName)
+	return command
+}
+
+func newMergeCommand(printResult func(*report.Report) error) *cobra.Command {
+	return &cobra.Command{
+		Use:     "merge FILE...",
+		Short:   "Merge the result files of all generators of a run, and check their reads against each other's writes",
+		Example: "  rootcast-bench merge --json results/*.bin",
+		Args:    cobra.MinimumNArgs(1),
+		RunE: func(_ *cobra.Command, paths []string) error {
+			result, err := report.Merge(paths)
+			if err != nil {
+				return err
+			}
+			return printResult(result)
+		},
+	}
+}
+
+func (p *Program) printSummary(summary *report.Summary, printsJSON bool) (err error) {
+	if printsJSON {
+		err = json.NewEncoder(p.Output).Encode(summary)
+	} else {
+		_, err = fmt.Fprint(p.Output, summary)
+	}
+	if err == nil && summary.ViolationCount > 0 {
+		return errViolation
+	}
+	return err
+}

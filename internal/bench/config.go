@@ -1,0 +1,194 @@
+package bench
+
+import (
+	"errors"
+	"fmt"
+	"maps"
+	"math"
+	"path/filepath"
+	"slices"
+	"time"
+
+	"github.com/spf13/pflag"
+
+	"holloway.example/rootcast/internal/bench/keyspace"
+	"holloway.example/rootcast/internal/bench/report"
+	"holloway.example/rootcast/internal/bench/target"
+)
+
+const (
+	defaultFanout = 64
+	// minSessionCount is the fewest sessions of one generator with which every workload can form its jobs.
+	minSessionCount = 20
+	maxRate         = 1e9
+)
+
+// scaleDefaults maps each scale to the flags that it sets.
+var scaleDefaults = map[string]map[string]string{
+	"small": {
+		"members": "3", "brokers": "8", "sessions": "500", "keys": "100000",
+		"commit-rate": "1000", "read-rate": "20000", "duration": "10s", "warmup": "2s",
+	},
+	"local": {
+		"members": "3", "brokers": "64", "sessions": "4000", "keys": "2000000",
+		"commit-rate": "10000", "read-rate": "100000", "duration": "30s", "warmup": "5s",
+	},
+	"dense": {
+		"members": "3", "brokers": "16", "sessions": "250000", "connections": "4", "keys": "50000000",
+		"commit-rate": "40000", "read-rate": "2000000", "duration": "30s", "warmup": "10s",
+	},
+	"wide": {
+		"members": "5", "brokers": "4000", "sessions": "16000", "connections": "1", "keys": "2000000",
+		"commit-rate": "2000", "read-rate": "20000", "duration": "30s", "warmup": "10s",
+	},
+	"full": {
+		"members": "5", "brokers": "4000", "sessions": "250000", "keys": "50000000",
+		"commit-rate": "40000", "read-rate": "2000000", "duration": "60s", "warmup": "10s",
+	},
+}
+
+// config holds the flags of the run command. Flags keep their names and meanings,
+// so that one command line measures any two builds.
+type config struct {
+	report.Parameters
+	cluster target.Options
+
+	duration, warmup, timeout, hopDelay time.Duration
+	connectionsPerBroker, concurrency   int
+	generatorIndex                      int
+	startTime                           time.Time
+	outputPath, profileDirectory        string
+	reusesKeys                          bool
+}
+
+func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
+	flags.StringVar(&c.Workload, "workload", "jobs", fmt.Sprint("traffic, one of ", slices.Sorted(maps.Keys(workloads))))
+	flags.StringVar(&c.Scale, "scale", "small", fmt.Sprint("sizes and rates, one of ", slices.Sorted(maps.Keys(scaleDefaults))))
+	flags.StringVar(&c.Target, "target", defaultTarget, "store to measure: rootcast or etcd")
+	flags.Uint64Var(&c.Seed, "seed", 1, "seed of the values and the request schedule")
+	flags.IntVar(&c.KeyCount, "keys", 0, "keys to load (default: the scale's)")
+	flags.DurationVar(&c.duration, "duration", 0, "measured time (default: the scale's, or 30m for soak)")
+	flags.DurationVar(&c.warmup, "warmup", 0, "unmeasured time before it (default: the scale's)")
+	flags.DurationVar(&c.timeout, "timeout", 10*time.Second, "time after which a request fails")
+
+	flags.IntVar(&c.MemberCount, "members", 0, "members (default: the scale's)")
+	flags.IntVar(&c.BrokerCount, "brokers", 0, "brokers (default: the scale's)")
+	flags.IntVar(&c.Fanout, "fanout", defaultFanout, "children of a relay; lowered if the workload needs relays and there would be none")
+	flags.IntVar(&c.SessionCount, "sessions", 0, "sessions (default: the scale's)")
+	flags.IntVar(&c.connectionsPerBroker, "connections", 0, "connections to each broker, or 0 for one for each session (default: the scale's)")
+	flags.Float64Var(&c.OfferedCommitRate, "commit-rate", 0, "commits a second (default: the scale's)")
+	flags.Float64Var(&c.OfferedReadRate, "read-rate", 0, "keys read a second (default: the scale's)")
+	flags.IntVar(&c.concurrency, "concurrency", 0, "requests in flight from each generator in saturate (default: its sessions, up to 4096)")
+	flags.DurationVar(&c.hopDelay, "hop-delay", 50*time.Millisecond, "delay that lag and restart inject at each hop")
+
+	flags.StringVar(&c.cluster.Binary, "rootcast-binary", "", "rootcast executable that runs the nodes (default: this program's own build)")
+	flags.StringArrayVar(&c.cluster.MemberArguments, "member-arg", nil, "extra argument of each member; repeatable")
+	flags.StringArrayVar(&c.cluster.BrokerArguments, "broker-arg", nil, "extra argument of each broker; repeatable")
+	flags.StringVar(&c.cluster.Directory, "directory", "", "directory for the nodes' data and logs, which is kept (default: a temporary one)")
+	flags.StringVar(&c.profileDirectory, "profile-directory", "", "write CPU profiles of the nodes and the generator to this directory")
+
+	flags.StringSliceVar(&c.cluster.Endpoints, "endpoints", nil, "drive a running cluster through these sockets; glob patterns are expanded")
+	flags.BoolVar(&c.reusesKeys, "reuse-keys", false, "skip the bulk load: an earlier run with the same --seed loaded at least --keys keys")
+	flags.IntVar(&c.GeneratorCount, "generator-count", 1, "generator processes that share the sessions and the rates")
+	flags.IntVar(&c.generatorIndex, "generator-index", 0, "index of this generator, from 0")
+	flags.TimeVar(&c.startTime, "start-time", time.Time{}, []string{time.RFC3339},
+		"RFC 3339 time at which the warm-up starts (default: when all generators are ready)")
+	flags.StringVar(&c.outputPath, "output", "", "write a result file for the merge command")
+}
+
+// resolve gives the flags that were not set their defaults for the scale and the workload, and validates the result.
+func (c *config) resolve(flags *pflag.FlagSet) error {
+	defaults, selected := maps.Clone(scaleDefaults[c.Scale]), workloads[c.Workload]
+	if defaults == nil {
+		return fmt.Errorf("--scale is %q: expected one of %q", c.Scale, slices.Sorted(maps.Keys(scaleDefaults)))
+	}
+	if selected.run == nil {
+		return fmt.Errorf("--workload is %q: expected one of %q", c.Workload, slices.Sorted(maps.Keys(workloads)))
+	}
+	maps.Copy(defaults, selected.flagDefaults)
+	if err := c.expandEndpoints(); err != nil {
+		return err
+	}
+	if c.isAttached() {
+		defaults["brokers"] = fmt.Sprint(len(c.cluster.Endpoints) * c.GeneratorCount)
+	}
+	for name, value := range defaults {
+		if flag := flags.Lookup(name); !flag.Changed {
+			if err := flag.Value.Set(value); err != nil {
+				return err
+			}
+		}
+	}
+	if selected.needsRelays && !flags.Changed("fanout") && c.BrokerCount <= c.Fanout {
+		c.Fanout = int(math.Ceil(math.Sqrt(float64(c.BrokerCount))))
+	}
+	c.cluster.MemberCount, c.cluster.BrokerCount, c.cluster.Fanout = c.MemberCount, c.BrokerCount, c.Fanout
+	c.cluster.EnablePprof = c.profileDirectory != ""
+	return c.validate(selected)
+}
+
+func (c *config) expandEndpoints() error {
+	var endpoints []string
+	for _, pattern := range c.cluster.Endpoints {
+		matches, err := filepath.Glob(pattern)
+		if err != nil {
+			return fmt.Errorf("--endpoints has %q: %w", pattern, err)
+		}
+		if len(matches) == 0 {
+			matches = []string{pattern}
+		}
+		endpoints = append(endpoints, matches...)
+	}
+	c.cluster.Endpoints = endpoints
+	return nil
+}
+
+func (c *config) isAttached() bool { return len(c.cluster.Endpoints) > 0 }
+
+func (c *config) validate(selected workload) error {
+	err := errors.Join(
+		checkRange("generator-count", c.GeneratorCount, 1, keyspace.GeneratorLimit),
+		checkRange("generator-index", c.generatorIndex, 0, c.GeneratorCount-1),
+		checkRange("keys", c.KeyCount, 1000, keyspace.IndexLimit),
+		checkRange("members", c.MemberCount, 1, math.MaxInt32),
+		checkRange("brokers", c.BrokerCount, 2, math.MaxInt32),
+		checkRange("fanout", c.Fanout, 1, math.MaxInt32),
+		checkRange("sessions", c.SessionCount, minSessionCount*c.GeneratorCount, keyspace.RankLimit),
+		checkRange("connections", c.connectionsPerBroker, 0, keyspace.RankLimit),
+		checkRange("concurrency", c.concurrency, 0, maxInFlightCount),
+		checkRange("commit-rate", c.OfferedCommitRate, 1, maxRate),
+		checkRange("read-rate", c.OfferedReadRate, 0, maxRate),
+		checkRange("duration", c.duration, 100*time.Millisecond, 1000*time.Hour),
+		checkRange("warmup", c.warmup, 0, time.Hour),
+		checkRange("timeout", c.timeout, time.Millisecond, report.MaxLatency),
+		checkRange("hop-delay", c.hopDelay, 0, time.Minute),
+	)
+	switch {
+	case err != nil:
+		return err
+	case len(c.cluster.Endpoints) == 1:
+		return fmt.Errorf("--endpoints has only %q: a handoff needs two brokers", c.cluster.Endpoints[0])
+	case c.isAttached() && selected.controlsProcesses:
+		return fmt.Errorf("--workload %s stops and starts nodes, so it cannot use --endpoints", c.Workload)
+	case !c.isAttached() && c.Scale == "full":
+		return errors.New("--scale full needs --endpoints of a cluster on many machines")
+	case c.GeneratorCount > 1 && (!c.isAttached() || c.outputPath == ""):
+		return fmt.Errorf("--generator-count %d needs --endpoints and --output", c.GeneratorCount)
+	case c.GeneratorCount > 1 && c.Workload == "storm":
+		return fmt.Errorf("--generator-count is %d: --workload storm needs 1, since its writer and readers share a clock", c.GeneratorCount)
+	}
+	return nil
+}
+
+func checkRange[Number int | float64 | time.Duration](flagName string, value, minimum, maximum Number) error {
+	if value >= minimum && value <= maximum {
+		return nil
+	}
+	return fmt.Errorf("--%s is %v: expected %v to %v", flagName, value, minimum, maximum)
+}
+
+// The next three methods return this generator's share.
+
+func (c *config) getSessionShare() int    { return c.SessionCount / c.GeneratorCount }
+func (c *config) getCommitShare() float64 { return c.OfferedCommitRate / float64(c.GeneratorCount) }
+func (c *config) getReadShare() float64   { return c.OfferedReadRate / float64(c.GeneratorCount) }

@@ -1,0 +1,191 @@
+// Package report holds a run's measurements, merges those of several
+// generators, and summarizes them as JSON.
+package report
+
+import (
+	"slices"
+	"time"
+)
+
+// Metric selects one of a phase's latency distributions.
+type Metric int
+
+// The metrics.
+const (
+	MetricHandoff Metric = iota
+	MetricCommit
+	MetricRead
+	MetricBarrier
+	// MetricLateness runs from a request's scheduled start to its actual start.
+	MetricLateness
+	// MetricHandoffLateness is MetricLateness for handoffs, which are not included in it.
+	MetricHandoffLateness
+	metricCount
+)
+
+// Names of the phases from which Summarize derives a workload's own figures.
+const (
+	PhaseCommits     = "commits"
+	PhaseReads       = "reads"
+	PhaseCachedReads = "cached_reads"
+	PhaseOneBroker   = "one_broker"
+	PhaseAllBrokers  = "all_brokers"
+)
+
+// Names of the member counters that have their own figure.
+const (
+	counterFetchedNodes = "fetched_nodes"
+	counterElections    = "elections"
+	counterCheckpoints  = "checkpoints"
+)
+
+// MaxExampleCount bounds the messages that a Findings keeps.
+const MaxExampleCount = 10
+
+// Parameters describes a run. Counts and rates are totals over all generators.
+type Parameters struct {
+	Target            string  `json:"target"`
+	Workload          string  `json:"workload"`
+	Scale             string  `json:"scale"`
+	Seed              uint64  `json:"seed"`
+	MemberCount       int     `json:"members"`
+	BrokerCount       int     `json:"brokers"`
+	Fanout            int     `json:"fanout"`
+	SessionCount      int     `json:"sessions"`
+	KeyCount          int     `json:"keys"`
+	OfferedCommitRate float64 `json:"offered_commits_per_s"`
+	OfferedReadRate   float64 `json:"offered_reads_per_s"`
+	GeneratorCount    int     `json:"generator_count"`
+}
+
+// Report holds everything that one generator, or all of them, measured.
+type Report struct {
+	Parameters     Parameters
+	GeneratorIndex int
+	// InitialVersion is the store's version after the bulk load. All generators of a run agree on it.
+	InitialVersion uint64
+	LoadDuration   time.Duration
+	// TopLevelBrokerCount is the number of brokers whose parent is a member.
+	TopLevelBrokerCount int
+	// Unmeasured counts the requests of the setup, the warm-up and the cleanup.
+	Unmeasured Traffic
+	Phases     []*Phase
+	Exchanges  []Exchange
+	Violations Findings
+	Failures   Findings
+}
+
+// Findings counts events, and keeps the first MaxExampleCount messages.
+type Findings struct {
+	Count    int64
+	Examples []string
+}
+
+// Record adds one event.
+func (f *Findings) Record(err error) {
+	f.Count++
+	if len(f.Examples) < MaxExampleCount {
+		f.Examples = append(f.Examples, err.Error())
+	}
+}
+
+func (f *Findings) add(other Findings) {
+	f.Count += other.Count
+	f.Examples = append(f.Examples, other.Examples...)
+	f.Examples = f.Examples[:min(len(f.Examples), MaxExampleCount)]
+}
+
+// Exchange holds the times from the start of one address exchange until the last rank finished each step.
+type Exchange struct {
+	Published, Released, Read, Deleted time.Duration
+	HasFailed                          bool
+}
+
+// Traffic describes the requests of a phase. Latencies and failures belong to the
+// phase in which a request was scheduled, and the other counts to the one in which it completed.
+type Traffic struct {
+	Latencies                                         [metricCount]Latency
+	CommitCount, ReadCount, CheckedCount, FailedCount int64
+}
+
+// Add adds other's samples and counts.
+func (t *Traffic) Add(other *Traffic) {
+	for metric := range t.Latencies {
+		t.Latencies[metric].Add(&other.Latencies[metric])
+	}
+	t.CommitCount += other.CommitCount
+	t.ReadCount += other.ReadCount
+	t.CheckedCount += other.CheckedCount
+	t.FailedCount += other.FailedCount
+}
+
+// Role classifies a process.
+type Role int
+
+// The roles. RoleBroker excludes relays.
+const (
+	RoleMember Role = iota
+	RoleRelay
+	RoleBroker
+	RoleGenerator
+	roleCount
+)
+
+// Usage describes the resources that the processes used in a phase.
+type Usage struct {
+	CPUSeconds  [roleCount]float64
+	MaxRSSBytes [roleCount]int64
+	// BusiestBrokerCPUSeconds is the greatest CPU time of any one broker or relay.
+	BusiestBrokerCPUSeconds float64
+	// MemberDiskBytes is the size of the largest data directory at the end of the phase.
+	MemberDiskBytes int64
+	// Counters holds the increase of each counter, summed over the members.
+	Counters map[string]uint64
+}
+
+// Phase is a measured interval of a run.
+type Phase struct {
+	Name string
+	// IsHeadline includes the phase in the run's top-level latencies, rates and CPU figures.
+	IsHeadline bool
+	// IsFault includes the phase's longest latency in recovery_s.
+	IsFault  bool
+	Duration time.Duration
+	Traffic  Traffic
+	Usage    Usage
+}
+
+// AddPhase appends phase, or extends an earlier phase of the same name.
+func (r *Report) AddPhase(phase *Phase) {
+	if earlier := r.findPhase(phase.Name); earlier != nil {
+		earlier.add(phase)
+		return
+	}
+	r.Phases = append(r.Phases, phase)
+}
+
+func (r *Report) findPhase(name string) *Phase {
+	index := slices.IndexFunc(r.Phases, func(phase *Phase) bool { return phase.Name == name })
+	if index < 0 {
+		return nil
+	}
+	return r.Phases[index]
+}
+
+// add adds other's duration and measurements.
+func (p *Phase) add(other *Phase) {
+	p.Duration += other.Duration
+	for name, increase := range other.Usage.Counters {
+		if p.Usage.Counters == nil {
+			p.Usage.Counters = map[string]uint64{}
+		}
+		p.Usage.Counters[name] += increase
+	}
+	p.Traffic.Add(&other.Traffic)
+	for role := range roleCount {
+		p.Usage.CPUSeconds[role] += other.Usage.CPUSeconds[role]
+		p.Usage.MaxRSSBytes[role] = max(p.Usage.MaxRSSBytes[role], other.Usage.MaxRSSBytes[role])
+	}
+	p.Usage.BusiestBrokerCPUSeconds += other.Usage.BusiestBrokerCPUSeconds
+	p.Usage.MemberDiskBytes = max(p.Usage.MemberDiskBytes, other.Usage.MemberDiskBytes)
+}

@@ -1,0 +1,232 @@
+package report
+
+import (
+	"math"
+	"slices"
+	"time"
+)
+
+// Figures describes one phase, or the headline phases together. The JSON names are stable.
+type Figures struct {
+	HandoffP50   float64 `json:"handoff_p50_ms"`
+	HandoffP99   float64 `json:"handoff_p99_ms"`
+	HandoffP999  float64 `json:"handoff_p999_ms"`
+	HandoffMax   float64 `json:"handoff_max_ms"`
+	HandoffCount int64   `json:"handoff_count"`
+	CommitRate   float64 `json:"commits_per_s"`
+	ReadRate     float64 `json:"reads_per_s"`
+	FailedCount  int64   `json:"failed_count"`
+	CheckedCount int64   `json:"checked_count"`
+
+	CommitP50  float64 `json:"commit_p50_ms"`
+	CommitP99  float64 `json:"commit_p99_ms"`
+	CommitMax  float64 `json:"commit_max_ms"`
+	ReadP50    float64 `json:"read_p50_ms"`
+	ReadP99    float64 `json:"read_p99_ms"`
+	ReadMax    float64 `json:"read_max_ms"`
+	BarrierP50 float64 `json:"barrier_p50_ms"`
+	BarrierP99 float64 `json:"barrier_p99_ms"`
+
+	LatenessP50        float64 `json:"lateness_p50_ms"`
+	LatenessP99        float64 `json:"lateness_p99_ms"`
+	LatenessMax        float64 `json:"lateness_max_ms"`
+	HandoffLatenessP50 float64 `json:"handoff_lateness_p50_ms"`
+	HandoffLatenessP99 float64 `json:"handoff_lateness_p99_ms"`
+
+	CPUCores          float64 `json:"cpu_cores"`
+	MemberCPUCores    float64 `json:"member_cpu_cores"`
+	BrokerCPUCores    float64 `json:"broker_cpu_cores"`
+	GeneratorCPUCores float64 `json:"generator_cpu_cores"`
+	BrokerRSS         float64 `json:"broker_rss_max_mib"`
+	RelayRSS          float64 `json:"relay_rss_max_mib"`
+	MemberRSS         float64 `json:"member_rss_max_mib"`
+	GeneratorRSS      float64 `json:"generator_rss_max_mib"`
+	MemberDisk        float64 `json:"member_disk_max_mib"`
+
+	MemberFetchCount uint64            `json:"member_fetch_count"`
+	ElectionCount    uint64            `json:"election_count"`
+	CheckpointCount  uint64            `json:"checkpoint_count"`
+	MemberCounters   map[string]uint64 `json:"member_counters,omitempty"`
+	DurationSeconds  float64           `json:"duration_s"`
+}
+
+// PhaseSummary describes one phase.
+type PhaseSummary struct {
+	Name string `json:"name"`
+	Figures
+}
+
+// Summary is the JSON result of a run. The JSON names are stable.
+type Summary struct {
+	Parameters
+	Figures
+	ViolationCount    int64   `json:"violation_count"`
+	WarmupFailedCount int64   `json:"warmup_failed_count"`
+	LoadSeconds       float64 `json:"load_s"`
+
+	ExchangeSeconds        float64 `json:"exchange_s,omitempty"`
+	ExchangeMaxSeconds     float64 `json:"exchange_max_s,omitempty"`
+	ExchangePublishSeconds float64 `json:"exchange_published_s,omitempty"`
+	ExchangeReleaseSeconds float64 `json:"exchange_released_s,omitempty"`
+	ExchangeReadSeconds    float64 `json:"exchange_read_s,omitempty"`
+	ExchangeCount          int     `json:"exchange_count,omitempty"`
+	RecoverySeconds        float64 `json:"recovery_s,omitempty"`
+	MemberFetchRatio       float64 `json:"member_fetch_ratio,omitempty"`
+	CachedReadCPUSeconds   float64 `json:"cached_read_cpu_s_per_million,omitempty"`
+
+	// Phases is omitted if there is only one.
+	Phases            []PhaseSummary `json:"phases,omitempty"`
+	ViolationExamples []string       `json:"violation_examples,omitempty"`
+	FailureExamples   []string       `json:"failure_examples,omitempty"`
+}
+
+// Summarize computes the report's figures.
+func (r *Report) Summarize() *Summary {
+	var headline, all Phase
+	summary := &Summary{
+		Parameters:        r.Parameters,
+		ViolationCount:    r.Violations.Count,
+		WarmupFailedCount: r.Unmeasured.FailedCount,
+		LoadSeconds:       round(r.LoadDuration.Seconds()),
+		ViolationExamples: r.Violations.Examples,
+		FailureExamples:   r.Failures.Examples,
+	}
+	for _, phase := range r.Phases {
+		all.add(phase)
+		if phase.IsHeadline {
+			headline.add(phase)
+		}
+		if len(r.Phases) > 1 {
+			summary.Phases = append(summary.Phases, PhaseSummary{phase.Name, phase.ComputeFigures()})
+		}
+		if phase.IsFault {
+			for _, metric := range []Metric{MetricHandoff, MetricCommit, MetricRead} {
+				longest := phase.Traffic.Latencies[metric].ComputeQuantile(1, time.Second)
+				summary.RecoverySeconds = max(summary.RecoverySeconds, longest)
+			}
+		}
+	}
+	headline.Usage.MaxRSSBytes = all.Usage.MaxRSSBytes
+	summary.Figures = headline.ComputeFigures()
+	summary.FailedCount = all.Traffic.FailedCount
+	summary.CheckedCount = all.Traffic.CheckedCount + r.Unmeasured.CheckedCount
+	r.summarizeExchanges(summary)
+	r.summarizeSaturation(summary)
+	r.summarizeStorm(summary)
+	return summary
+}
+
+// ComputeFigures returns the phase's figures.
+func (p *Phase) ComputeFigures() Figures {
+	quantile := func(metric Metric, quantile float64) float64 {
+		return p.Traffic.Latencies[metric].ComputeQuantile(quantile, time.Millisecond)
+	}
+	perSecond := func(total float64) float64 { return divide(total, p.Duration.Seconds()) }
+	toMiB := func(byteCount int64) float64 { return divide(float64(byteCount), 1<<20) }
+	cpu, rss := p.Usage.CPUSeconds, p.Usage.MaxRSSBytes
+	return Figures{
+		HandoffP50:   quantile(MetricHandoff, 0.5),
+		HandoffP99:   quantile(MetricHandoff, 0.99),
+		HandoffP999:  quantile(MetricHandoff, 0.999),
+		HandoffMax:   quantile(MetricHandoff, 1),
+		HandoffCount: p.Traffic.Latencies[MetricHandoff].Count(),
+		CommitRate:   math.Round(perSecond(float64(p.Traffic.CommitCount))),
+		ReadRate:     math.Round(perSecond(float64(p.Traffic.ReadCount))),
+		FailedCount:  p.Traffic.FailedCount,
+		CheckedCount: p.Traffic.CheckedCount,
+
+		CommitP50:  quantile(MetricCommit, 0.5),
+		CommitP99:  quantile(MetricCommit, 0.99),
+		CommitMax:  quantile(MetricCommit, 1),
+		ReadP50:    quantile(MetricRead, 0.5),
+		ReadP99:    quantile(MetricRead, 0.99),
+		ReadMax:    quantile(MetricRead, 1),
+		BarrierP50: quantile(MetricBarrier, 0.5),
+		BarrierP99: quantile(MetricBarrier, 0.99),
+
+		LatenessP50:        quantile(MetricLateness, 0.5),
+		LatenessP99:        quantile(MetricLateness, 0.99),
+		LatenessMax:        max(quantile(MetricLateness, 1), quantile(MetricHandoffLateness, 1)),
+		HandoffLatenessP50: quantile(MetricHandoffLateness, 0.5),
+		HandoffLatenessP99: quantile(MetricHandoffLateness, 0.99),
+
+		CPUCores:          perSecond(cpu[RoleMember] + cpu[RoleRelay] + cpu[RoleBroker]),
+		MemberCPUCores:    perSecond(cpu[RoleMember]),
+		BrokerCPUCores:    perSecond(cpu[RoleRelay] + cpu[RoleBroker]),
+		GeneratorCPUCores: perSecond(cpu[RoleGenerator]),
+		BrokerRSS:         toMiB(rss[RoleBroker]),
+		RelayRSS:          toMiB(rss[RoleRelay]),
+		MemberRSS:         toMiB(rss[RoleMember]),
+		GeneratorRSS:      toMiB(rss[RoleGenerator]),
+		MemberDisk:        toMiB(p.Usage.MemberDiskBytes),
+
+		MemberFetchCount: p.Usage.Counters[counterFetchedNodes],
+		ElectionCount:    p.Usage.Counters[counterElections],
+		CheckpointCount:  p.Usage.Counters[counterCheckpoints],
+		MemberCounters:   p.Usage.Counters,
+		DurationSeconds:  round(p.Duration.Seconds()),
+	}
+}
+
+// summarizeExchanges reports the median exchange, or the slower of the two middle ones.
+func (r *Report) summarizeExchanges(summary *Summary) {
+	if len(r.Exchanges) == 0 {
+		return
+	}
+	sortSeconds := func(selectStep func(Exchange) time.Duration) []float64 {
+		var seconds []float64
+		for _, exchange := range r.Exchanges {
+			if exchange.HasFailed {
+				seconds = append(seconds, Infinity)
+			} else {
+				seconds = append(seconds, round(selectStep(exchange).Seconds()))
+			}
+		}
+		slices.Sort(seconds)
+		return seconds
+	}
+	middle := len(r.Exchanges) / 2
+	totals := sortSeconds(func(e Exchange) time.Duration { return e.Deleted })
+	summary.ExchangeCount = len(totals)
+	summary.ExchangeSeconds, summary.ExchangeMaxSeconds = totals[middle], slices.Max(totals)
+	summary.ExchangePublishSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Published })[middle]
+	summary.ExchangeReleaseSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Released })[middle]
+	summary.ExchangeReadSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Read })[middle]
+}
+
+// summarizeSaturation takes each rate from the phase that saturates it.
+func (r *Report) summarizeSaturation(summary *Summary) {
+	if phase := r.findPhase(PhaseCommits); phase != nil {
+		summary.CommitRate = phase.ComputeFigures().CommitRate
+	}
+	if phase := r.findPhase(PhaseReads); phase != nil {
+		summary.ReadRate = phase.ComputeFigures().ReadRate
+	}
+	if phase := r.findPhase(PhaseCachedReads); phase != nil {
+		summary.CachedReadCPUSeconds = divide(phase.Usage.BusiestBrokerCPUSeconds, float64(phase.Traffic.ReadCount)/1e6)
+	}
+}
+
+// summarizeStorm compares the nodes that members send in a round that all brokers
+// read with one copy, for each top-level broker, of what a single reader needs.
+func (r *Report) summarizeStorm(summary *Summary) {
+	single, all := r.findPhase(PhaseOneBroker), r.findPhase(PhaseAllBrokers)
+	if single == nil || all == nil {
+		return
+	}
+	countPerRound := func(phase *Phase) float64 {
+		roundCount := phase.Traffic.Latencies[MetricHandoff].Count()
+		return divide(float64(phase.Usage.Counters[counterFetchedNodes]), float64(roundCount))
+	}
+	summary.MemberFetchRatio = divide(countPerRound(all), countPerRound(single)*float64(r.TopLevelBrokerCount))
+}
+
+// divide returns the rounded quotient, or 0 if the divisor is 0.
+func divide(dividend, divisor float64) float64 {
+	if divisor == 0 {
+		return 0
+	}
+	return round(dividend / divisor)
+}
+
+func round(value float64) float64 { return math.Round(value*1000) / 1000 }

@@ -1,0 +1,180 @@
+package bench
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"runtime"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"holloway.example/rootcast/internal/bench/report"
+)
+
+const (
+	// maxInFlightCount bounds the requests of one pacer. A request beyond it fails without being sent.
+	maxInFlightCount = 100_000
+	// maxPacerRate is the rate at which a stream is split over another pacer.
+	maxPacerRate = 100_000
+	// minSleep limits the wakeups of a pacer that does not start handoffs. The
+	// lateness that it causes counts in the latencies.
+	minSleep = 200 * time.Microsecond
+	// maxSleep bounds the time that a pacer takes to notice the end of the traffic.
+	maxSleep = 50 * time.Millisecond
+	// burstChunkSize is the number of a burst's ranks that one goroutine starts.
+	burstChunkSize = 512
+)
+
+var errBacklog = fmt.Errorf("request was not sent: %d requests of its stream are in flight", maxInFlightCount)
+
+// stream is a sequence of requests of one kind.
+type stream struct {
+	metric report.Metric
+	// rate is the cost to start each second. With a cost of 1, arrivals are a Poisson process.
+	rate float64
+	// plan returns the next request and its cost. It runs on the pacer's thread.
+	plan func(random *rand.Rand) (run func(*request), cost int)
+}
+
+func newStream(metric report.Metric, rate float64, run func(*request)) stream {
+	return stream{metric, rate, func(*rand.Rand) (func(*request), int) { return run, 1 }}
+}
+
+// traffic is a set of running request sources.
+type traffic struct {
+	isStopped atomic.Bool
+	sources   sync.WaitGroup
+}
+
+// stop starts no more requests, and waits for those in flight.
+func (t *traffic) stop() {
+	t.isStopped.Store(true)
+	t.sources.Wait()
+}
+
+// startOpenLoop starts each stream's requests on schedule, whether or not earlier ones have completed.
+func (g *generator) startOpenLoop(ctx context.Context, streams ...stream) *traffic {
+	running := &traffic{}
+	for _, whole := range streams {
+		pacerCount := int(math.Ceil(whole.rate / maxPacerRate))
+		for range pacerCount {
+			share := stream{whole.metric, whole.rate / float64(pacerCount), whole.plan}
+			random := rand.New(rand.NewPCG(g.random.Uint64(), g.random.Uint64()))
+			running.sources.Go(func() { g.paceStream(ctx, share, random, &running.isStopped) })
+		}
+	}
+	return running
+}
+
+// paceStream sleeps in the kernel on a thread of its own, because an idle Go runtime rounds timers up to a millisecond.
+func (g *generator) paceStream(ctx context.Context, source stream, random *rand.Rand, isStopped *atomic.Bool) {
+	// The thread exits with the goroutine, so its timer slack affects nothing else.
+	runtime.LockOSThread()
+	// If this fails, the default slack of 50 µs shows in the lateness.
+	_ = unix.Prctl(unix.PR_SET_TIMERSLACK, uintptr(time.Microsecond), 0, 0, 0)
+	latenessMetric, shortestSleep := report.MetricLateness, minSleep
+	if source.metric == report.MetricHandoff {
+		latenessMetric, shortestSleep = report.MetricHandoffLateness, 0
+	}
+	var inFlight sync.WaitGroup
+	var inFlightCount atomic.Int64
+	defer inFlight.Wait()
+	deadlines := deadlineSource{parent: ctx, timeout: g.config.timeout}
+
+	now := time.Now()
+	for scheduled, cost := now, 1; !isStopped.Load(); {
+		scheduled = scheduled.Add(time.Duration((float64(cost-1) + random.ExpFloat64()) / source.rate * float64(time.Second)))
+		for now.Before(scheduled) {
+			if now = time.Now(); isStopped.Load() {
+				return
+			}
+			if remaining := scheduled.Sub(now); remaining > 0 {
+				duration := unix.NsecToTimespec(min(max(remaining, shortestSleep), maxSleep).Nanoseconds())
+				// A signal ends the sleep early, and the loop repeats it.
+				_ = unix.Nanosleep(&duration, nil)
+			}
+		}
+		var run func(*request)
+		run, cost = source.plan(random)
+		if inFlightCount.Load() >= maxInFlightCount {
+			g.recordFailure(g.phase.Load(), source.metric, errBacklog)
+			continue
+		}
+		inFlightCount.Add(1)
+		inFlight.Add(1)
+		requestContext, requestStart, seed := deadlines.getContext(now), scheduled, random.Uint64()
+		go func() {
+			r := g.newRequest(requestContext, requestStart, seed)
+			r.phase.recordLatency(latenessMetric, time.Since(requestStart))
+			run(r)
+			r.release()
+			inFlightCount.Add(-1)
+			inFlight.Done()
+		}()
+	}
+}
+
+// startClosedLoop keeps concurrency requests in flight.
+func (g *generator) startClosedLoop(ctx context.Context, concurrency int, run func(*request)) *traffic {
+	running := &traffic{}
+	for range concurrency {
+		random := rand.NewPCG(g.random.Uint64(), g.random.Uint64())
+		running.sources.Go(func() {
+			deadlines := deadlineSource{parent: ctx, timeout: g.config.timeout}
+			for !running.isStopped.Load() {
+				now := time.Now()
+				r := g.newRequest(deadlines.getContext(now), now, random.Uint64())
+				run(r)
+				r.release()
+			}
+		})
+	}
+	return running
+}
+
+// runBurst starts count requests at once, all due at the parent's next call, and
+// waits for them. It reports whether all of them returned true.
+func (r *request) runBurst(count int, run func(child *request, index int) bool) bool {
+	var group sync.WaitGroup
+	var hasFailed atomic.Bool
+	seed := r.random.Uint64()
+	for first := 0; first < count; first += burstChunkSize {
+		group.Go(func() {
+			for index := first; index < min(first+burstChunkSize, count); index++ {
+				group.Go(func() {
+					child := r.generator.newRequest(r.ctx, r.callStart, seed+uint64(index))
+					child.phase = r.phase
+					if !run(child, index) {
+						hasFailed.Store(true)
+					}
+					child.release()
+				})
+			}
+		})
+	}
+	group.Wait()
+	r.callStart = time.Now()
+	return !hasFailed.Load()
+}
+
+// deadlineSource shares one context among consecutive requests, which saves a
+// timer for each. A request gets between 95% and 100% of the timeout.
+type deadlineSource struct {
+	parent  context.Context
+	timeout time.Duration
+	current context.Context
+	renewAt time.Time
+}
+
+func (d *deadlineSource) getContext(now time.Time) context.Context {
+	if now.After(d.renewAt) {
+		ctx, cancel := context.WithDeadline(d.parent, now.Add(d.timeout))
+		context.AfterFunc(ctx, cancel)
+		d.current, d.renewAt = ctx, now.Add(d.timeout/20)
+	}
+	return d.current
+}

@@ -1,0 +1,61 @@
+// Package target defines what the benchmark needs from a store, so that
+// Rootcast and etcd run the same workload code.
+package target
+
+import (
+	"context"
+
+	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/kv"
+)
+
+// Options describes the cluster to start, or the running cluster to use.
+type Options struct {
+	// Endpoints, if set, selects a running cluster, and the other fields are unused.
+	Endpoints []string
+	// Directory receives the nodes' data and logs.
+	Directory string
+	// Binary is the program that runs a node. If empty, it is the current executable.
+	Binary                           string
+	MemberCount, BrokerCount, Fanout int
+	MemberArguments, BrokerArguments []string
+	EnablePprof                      bool
+}
+
+// Opener starts a cluster, or attaches to a running one.
+type Opener func(ctx context.Context, options Options) (Cluster, error)
+
+// Cluster is a running store. It is safe for concurrent use.
+type Cluster interface {
+	// Members and Brokers return the processes that Close stops. They are empty for an attached cluster.
+	Members() []*devcluster.Node
+	Brokers() []*devcluster.Node
+	// EndpointCount returns the number of endpoints. If there are brokers, endpoint i belongs to broker i.
+	EndpointCount() int
+	Dial(ctx context.Context, endpointIndex int) (Connection, error)
+	// FetchStatus returns the store's version, and the members' roles and counters.
+	FetchStatus(ctx context.Context) (kv.Status, error)
+	Close() error
+}
+
+// Connection carries any number of sessions.
+type Connection interface {
+	// NewSession returns a session that was handed the token of version.
+	NewSession(version uint64) (Session, error)
+	Close() error
+}
+
+// Session is safe for concurrent use. Its methods retry as the store's client
+// does until ctx ends, and retain none of their arguments.
+type Session interface {
+	// Commit applies puts and prefix deletions atomically, and returns their version.
+	// kv.IsRetryable is true of its error only if nothing was applied.
+	Commit(ctx context.Context, operations []kv.Operation) (uint64, error)
+	// Read returns one entry for each key, present or absent.
+	// The snapshot is at least as new as the session and as handedVersion, which may be zero.
+	Read(ctx context.Context, keys []string, handedVersion uint64) ([]kv.Entry, error)
+	// List returns the entries under prefix in key order, with the freshness of Read.
+	List(ctx context.Context, prefix string, handedVersion uint64) ([]kv.Entry, error)
+	// Barrier waits for all ranks, and returns a version that covers their earlier writes.
+	Barrier(ctx context.Context, name string, rank, size int) (uint64, error)
+}
