@@ -65,6 +65,16 @@ func (n *node) getChild(index int) subtree {
 	return subtree{node: n.links()[index], hash: *n.encoding().childHash(index), shape: n.shapes()[index]}
 }
 
+// prefetchChild prefetches about the whole of a child that is to be rewritten, without reading it.
+func (n *node) prefetchChild(index int) {
+	const typicalBytesPerChild = hashBytes + shapeBytes + 16
+	if child, childShape := n.links()[index], n.shapes()[index]; childShape.level == 0 {
+		prefetchRange(child, 0, int(childShape.weight))
+	} else {
+		prefetchRange(child, -int(childShape.weight)*pointerBytes, int(childShape.weight)*(pointerBytes+typicalBytesPerChild))
+	}
+}
+
 // applyWrites returns tree with the writes applied. They are sorted, have
 // distinct keys, and are divided among goroutines in runs of about taskWrites.
 func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subtree {
@@ -104,7 +114,11 @@ func compareSplitKey(prefix, suffix, key []byte) int {
 }
 
 func (b *builder) applyToChildren(parent *node, replacements []replacement, taskWrites int) {
+	parent.prefetchChild(replacements[0].index)
 	for index := range replacements {
+		if index+1 < len(replacements) {
+			parent.prefetchChild(replacements[index+1].index)
+		}
 		next := &replacements[index]
 		next.tree = b.applyWrites(parent.getChild(next.index), next.writes, taskWrites)
 	}

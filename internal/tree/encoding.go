@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"crypto/sha256"
 	"encoding/binary"
+	"math"
+	"math/bits"
 
 	"holloway.example/rootcast/internal/kv"
 )
@@ -46,6 +48,7 @@ const (
 	suffixTableOffset   = dataBytesOffset + 8
 	manifestHeaderBytes = headerBytes + 4
 	offsetBytes         = 2
+	headBytes           = 8
 	hashBytes           = sha256.Size
 )
 
@@ -123,10 +126,49 @@ func (e encoding) search(key []byte) (int, bool) {
 		return e.count(), false
 	}
 	key = key[len(prefix):]
-	low, high := 0, e.count()
+	count := e.count()
+	if count < 2 {
+		return e.searchRange(key, 0, count)
+	}
+	var padded [headBytes]byte
+	copy(padded[:], key)
+	head := binary.BigEndian.Uint64(padded[:])
+	// Bisect on the heads without a data-dependent branch, and compare whole suffixes only on a tie.
+	low := 0
+	for remaining := count; remaining > 1; remaining -= remaining >> 1 {
+		low += remaining >> 1 & maskIfLess(e.readHead(low+remaining>>1), head)
+	}
+	low -= maskIfLess(e.readHead(low), head)
+	if low == count || e.readHead(low) != head {
+		return low, false
+	}
+	if order := bytes.Compare(e.suffix(low), key); order >= 0 {
+		return low, order == 0
+	}
+	return e.searchRange(key, low+1, count)
+}
+
+// maskIfLess returns -1 if left < right, and otherwise 0.
+func maskIfLess(left, right uint64) int {
+	_, borrow := bits.Sub64(left, right, 0)
+	return -int(borrow)
+}
+
+// readHead returns the first headBytes of a suffix, padded with zeros, as a
+// big-endian number. It reads past a short suffix: in a node with at least two
+// keys, at least headBytes follow the last one.
+func (e encoding) readHead(index int) uint64 {
+	offset := suffixTableOffset + index*offsetBytes
+	offsets := binary.LittleEndian.Uint32(e[offset : offset+2*offsetBytes])
+	start := offsets & 0xffff
+	return binary.BigEndian.Uint64(e[start:start+headBytes]) &^ (math.MaxUint64 >> (8 * (offsets>>16 - start)))
+}
+
+// searchRange is search among the suffixes in [low, high).
+func (e encoding) searchRange(suffix []byte, low, high int) (int, bool) {
 	for low < high {
 		middle := (low + high) >> 1
-		switch order := bytes.Compare(e.suffix(middle), key); {
+		switch order := bytes.Compare(e.suffix(middle), suffix); {
 		case order == 0:
 			return middle, true
 		case order < 0:

@@ -34,14 +34,18 @@ type workload struct {
 	maxValueSize int
 }
 
-func drawWorkload(t *rapid.T) *workload {
+func newWorkload(workloadSeed, treeSeed uint64, keySpace, maxValueSize int) *workload {
 	return &workload{
-		random:       rand.New(rand.NewPCG(rapid.Uint64().Draw(t, "workloadSeed"), 0)),
-		editor:       New(rapid.Uint64().Draw(t, "treeSeed")).Edit(),
-		model:        model{},
-		keySpace:     rapid.SampledFrom([]int{5, 100, 1500, 6000}).Draw(t, "keySpace"),
-		maxValueSize: rapid.SampledFrom([]int{4, 300, kv.MaxInlineBytes}).Draw(t, "maxValueSize"),
+		random: rand.New(rand.NewPCG(workloadSeed, 0)), editor: New(treeSeed).Edit(), model: model{},
+		keySpace: keySpace, maxValueSize: maxValueSize,
 	}
+}
+
+func drawWorkload(t *rapid.T) *workload {
+	return newWorkload(
+		rapid.Uint64().Draw(t, "workloadSeed"), rapid.Uint64().Draw(t, "treeSeed"),
+		rapid.SampledFrom([]int{5, 40, 300, 1200}).Draw(t, "keySpace"),
+		rapid.SampledFrom([]int{4, 300, kv.MaxInlineBytes}).Draw(t, "maxValueSize"))
 }
 
 // generateKey returns keys of which some are prefixes of others, end in 0xff or are as long as allowed.
@@ -67,7 +71,7 @@ func (w *workload) generateValue() []byte {
 
 // generateBytes returns size bytes whose period does not divide ChunkBytes.
 func generateBytes(seed uint64, size int) []byte {
-	pattern := fmt.Appendf(nil, "%019d", seed>>1)
+	pattern := fmt.Appendf(nil, "<%021d>", seed)
 	return bytes.Repeat(pattern, size/len(pattern)+1)[:size]
 }
 
@@ -89,12 +93,17 @@ func (w *workload) applyOperations(count, deletePercent int) {
 			w.editor.Append(key, suffix, w.version)
 			w.model[key] = modelEntry{slices.Concat(w.model[key].value, suffix), w.version}
 		default:
-			value := w.generateValue()
-			w.model[key] = modelEntry{slices.Clone(value), w.version}
-			w.editor.Put(key, value, w.version)
-			clear(value) // The editor must have copied it.
+			w.put(key)
 		}
 	}
+}
+
+func (w *workload) put(key string) {
+	w.version++
+	value := w.generateValue()
+	w.model[key] = modelEntry{slices.Clone(value), w.version}
+	w.editor.Put(key, value, w.version)
+	clear(value) // The editor must have copied it.
 }
 
 // drawTree applies one batch and returns the resulting tree.

@@ -7,8 +7,6 @@ import (
 	"reflect"
 	"sync"
 	"unsafe"
-
-	"holloway.example/rootcast/internal/kv"
 )
 
 // node is the header of an encoding in a member's memory. Each node is one allocation:
@@ -102,22 +100,6 @@ func (n *node) links() []*node {
 // shapes returns the shapes of an inner node's children.
 func (n *node) shapes() []shape {
 	return unsafe.Slice((*shape)(unsafe.Add(unsafe.Pointer(n), roundUp(n.size(), shapeAlign))), n.count())
-}
-
-// findItem returns key's item below n, and its manifest if it is chunked.
-func (n *node) findItem(key []byte) (kv.Item, *node) {
-	for n.encoding().kind() == kindInner {
-		n = n.links()[n.encoding().findChild(key)]
-	}
-	index, found := n.encoding().search(key)
-	if !found {
-		return kv.Item{}, nil
-	}
-	item := decodePayload(n.encoding().payload(index))
-	if !item.IsChunked() {
-		return item, nil
-	}
-	return item, n.links()[index]
 }
 
 // borrowBytes returns the bytes of text without a copy. The caller must not modify them.

@@ -1,0 +1,82 @@
+package tree
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+)
+
+// exportNodes finishes editor and returns copies of the nodes of its tree.
+func exportNodes(editor *Editor) (nodes [][]byte) {
+	tree, _ := editor.Finish()
+	_ = tree.Export(func(node []byte) error {
+		nodes = append(nodes, slices.Clone(node))
+		return nil
+	})
+	return nodes
+}
+
+func importNodes(seed uint64, nodes [][]byte) (Tree, error) {
+	importer := NewImporter(seed)
+	for _, node := range nodes {
+		if err := importer.Add(node); err != nil {
+			return Tree{}, err
+		}
+	}
+	return importer.Finish()
+}
+
+func TestImportedTreeEqualsExportedAndIsEditable(t *testing.T) {
+	t.Parallel()
+	rapid.Check(t, func(t *rapid.T) {
+		w := drawWorkload(t)
+		tree := w.drawTree(t)
+		imported, err := importNodes(tree.Seed(), exportNodes(w.editor))
+		if err != nil || imported.Root() != tree.Root() {
+			t.Fatalf("import returned root %x and error %v, expected root %x", imported.Root(), err, tree.Root())
+		}
+		w.editor = imported.Edit()
+		w.model.checkTree(t, w.drawTree(t))
+	})
+}
+
+func TestImportRejectsDamagedInput(t *testing.T) {
+	t.Parallel()
+	tree := loadTree(20_000)
+	editor := tree.Edit()
+	editor.Put("a", generateBytes(1, 2*ChunkBytes), 1)
+	nodes := exportNodes(editor) // two chunks, a manifest, then leaves that fill several segments
+	last := len(nodes) - 1
+	for name, damaged := range map[string][][]byte{
+		"missing chunk":       nodes[1:],
+		"missing manifest":    slices.Concat(nodes[:2], nodes[3:]),
+		"swapped chunks":      slices.Concat(nodes[1:2], nodes[:1], nodes[2:]),
+		"unreferenced chunk":  slices.Concat(nodes[:1], nodes),
+		"trailing chunk":      slices.Concat(nodes, nodes[:1]),
+		"repeated leaf":       slices.Concat(nodes, nodes[last:]),
+		"repeated input":      slices.Concat(nodes, nodes),
+		"truncated leaf":      {nodes[last][:20]},
+		"empty node":          {{}},
+		"empty leaf":          {New(1).root.node.encoding()},
+		"inner node":          {tree.root.node.encoding()},
+		"overwritten offsets": {slices.Concat(nodes[last][:suffixTableOffset], []byte{0, 0}, nodes[last][suffixTableOffset+2:])},
+	} {
+		if _, err := importNodes(1, damaged); err == nil {
+			t.Errorf("%s: import succeeded", name)
+		}
+	}
+}
+
+func TestExportStopsAtError(t *testing.T) {
+	t.Parallel()
+	expected, visitCount := errors.New("disk is full"), 0
+	err := loadTree(1000).Export(func([]byte) error {
+		visitCount++
+		return expected
+	})
+	if !errors.Is(err, expected) || visitCount != 1 {
+		t.Errorf("Export returned error %v after %d visits, expected %v after 1", err, visitCount, expected)
+	}
+}

@@ -1,0 +1,62 @@
+package tree
+
+import "holloway.example/rootcast/internal/kv"
+
+const (
+	// lookupWidth is the number of lookups that GetMany interleaves.
+	lookupWidth = 16
+	// What a search reads before and after a node's address, in most nodes.
+	typicalLinksBytes = 192
+	typicalKeysBytes  = 384
+)
+
+// GetMany sets items[i] to the item of keys[i]. It descends for several keys at
+// once, so that their cache misses overlap. items must be at least as long as keys.
+func (t Tree) GetMany(keys [][]byte, items []kv.Item) {
+	for start := 0; start < len(keys); start += lookupWidth {
+		end := min(start+lookupWidth, len(keys))
+		t.root.node.findItems(keys[start:end], items[start:end])
+	}
+}
+
+// findItems looks up at most lookupWidth keys.
+func (n *node) findItems(keys [][]byte, items []kv.Item) {
+	var nodes [lookupWidth]*node
+	for index := range keys {
+		nodes[index] = n
+	}
+	for hasDescended := true; hasDescended; {
+		hasDescended = false
+		for index, key := range keys {
+			if current := nodes[index]; current.encoding().kind() == kindInner {
+				nodes[index], hasDescended = current.findChild(key), true
+			}
+		}
+	}
+	for index, key := range keys {
+		items[index], _ = nodes[index].findItem(key)
+	}
+}
+
+// findChild returns the child of an inner node that is on the path to key, and prefetches it for a search.
+func (n *node) findChild(key []byte) *node {
+	child := n.links()[n.encoding().findChild(key)]
+	prefetchRange(child, -typicalLinksBytes, typicalLinksBytes+typicalKeysBytes)
+	return child
+}
+
+// findItem returns key's item below n, and its manifest if it is chunked.
+func (n *node) findItem(key []byte) (kv.Item, *node) {
+	for n.encoding().kind() == kindInner {
+		n = n.findChild(key)
+	}
+	index, found := n.encoding().search(key)
+	if !found {
+		return kv.Item{}, nil
+	}
+	item := decodePayload(n.encoding().payload(index))
+	if !item.IsChunked() {
+		return item, nil
+	}
+	return item, n.links()[index]
+}
