@@ -25,7 +25,7 @@ type replacement struct {
 
 const (
 	// minTaskWrites is the least number of scattered writes that pays for a goroutine.
-	minTaskWrites = 24
+	minTaskWrites = 8
 	// minLeafTaskWrites is the same for writes into one leaf, which cost far less each.
 	minLeafTaskWrites = 1024
 	// tasksPerProcessor evens out tasks of unequal cost.
@@ -42,11 +42,16 @@ func computeTaskWrites(writeCount int) int {
 
 // runTasks calls task for each index below taskCount, concurrently, and waits for all.
 func runTasks(taskCount int, task func(index int)) {
+	if taskCount == 1 {
+		task(0)
+		return
+	}
+	// The caller runs no task itself: the goroutine started last would wait in this
+	// processor's runnext slot, which other processors steal from only after a sleep.
 	var tasks sync.WaitGroup
-	for index := 1; index < taskCount; index++ {
+	for index := range taskCount {
 		tasks.Go(func() { task(index) })
 	}
-	task(0)
 	tasks.Wait()
 }
 

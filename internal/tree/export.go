@@ -41,10 +41,14 @@ const segmentBytes = 1 << 20
 // Importer rebuilds a tree from the nodes that Export visited. One goroutine owns
 // it. Its workers end by themselves, so it may be abandoned at any time.
 type Importer struct {
-	seed     uint64
-	pending  []byte     // the concatenated nodes of the next segment
-	segments []*segment // each belongs to a worker until workers.Wait returns
-	workers  errgroup.Group
+	seed uint64
+	// The input of the next segment. A chunk is in its final allocation. Any other
+	// node is in buffer, so that the page faults of allocating it fall on a worker.
+	nodes     []encoding
+	nodeBytes int
+	buffer    []byte
+	segments  []*segment // each belongs to a worker until workers.Wait returns
+	workers   errgroup.Group
 	// spareBuffers holds the buffers that workers have finished with.
 	spareBuffers chan []byte
 }
@@ -69,36 +73,45 @@ func (i *Importer) Add(node []byte) error {
 	if err := checkHeader(node); err != nil {
 		return newMalformedError(node, err)
 	}
-	i.pending = append(i.pending, node...)
-	if len(i.pending) >= segmentBytes && encoding(node).kind() == kindLeaf {
+	nodeKind := encoding(node).kind()
+	if nodeKind == kindChunk {
+		i.nodes = append(i.nodes, bytes.Clone(node))
+	} else {
+		i.buffer = append(i.buffer, node...)
+		i.nodes = append(i.nodes, i.buffer[len(i.buffer)-len(node):])
+	}
+	i.nodeBytes += len(node)
+	if i.nodeBytes >= segmentBytes && nodeKind == kindLeaf {
 		i.startSegment()
 	}
 	return nil
 }
 
+// startSegment hands the input to a worker. It blocks while all are busy.
 func (i *Importer) startSegment() {
-	nodes, result := i.pending, new(segment)
+	nodes, buffer, result := i.nodes, i.buffer, new(segment)
 	i.segments = append(i.segments, result)
 	i.workers.Go(func() error {
 		b := acquireBuilder(i.seed)
 		result.err = result.importNodes(b, nodes)
 		b.release()
 		select {
-		case i.spareBuffers <- nodes[:0]:
+		case i.spareBuffers <- buffer[:0]:
 		default:
 		}
 		return result.err
 	})
+	i.nodes, i.nodeBytes = make([]encoding, 0, len(nodes)), 0
 	select {
-	case i.pending = <-i.spareBuffers:
+	case i.buffer = <-i.spareBuffers:
 	default:
-		i.pending = make([]byte, 0, segmentBytes+2*maxLeafWeight)
+		i.buffer = make([]byte, 0, cap(buffer))
 	}
 }
 
 // Finish returns the tree. The caller should compare its root with the expected one.
 func (i *Importer) Finish() (Tree, error) {
-	if len(i.pending) > 0 {
+	if len(i.nodes) > 0 {
 		i.startSegment()
 	}
 	_ = i.workers.Wait() // The loop below reports the first error in the order of the input.
@@ -126,13 +139,11 @@ func checkOrder(lastKey []byte, e encoding) error {
 	return nil
 }
 
-// importNodes builds the segment from concatenated nodes whose headers have been checked.
-func (s *segment) importNodes(b *builder, nodes []byte) error {
+// importNodes builds the segment from nodes whose headers have been checked.
+func (s *segment) importNodes(b *builder, nodes []encoding) error {
 	var leaves []subtree
 	var unlinked []subtree // chunks and manifests that no later node has referred to yet
-	for len(nodes) > 0 {
-		e := encoding(nodes[:(*node)(nodes).size()])
-		nodes = nodes[len(e):]
+	for _, e := range nodes {
 		hash, err := Verify(e)
 		if err != nil {
 			return err
@@ -140,7 +151,10 @@ func (s *segment) importNodes(b *builder, nodes []byte) error {
 		if e.kind() == kindInner || e.kind() == kindLeaf && e.count() == 0 {
 			return fmt.Errorf("imported node %x is an inner node or an empty leaf", hash)
 		}
-		imported := subtree{node: copyEncoding(e), hash: hash}
+		imported := subtree{node: (*node)(e), hash: hash}
+		if e.kind() != kindChunk {
+			imported.node = copyEncoding(e)
+		}
 		if unlinked, err = resolveLinks(imported, unlinked); err != nil {
 			return err
 		}

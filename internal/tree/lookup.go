@@ -6,8 +6,8 @@ const (
 	// lookupWidth is the number of lookups that GetMany interleaves.
 	lookupWidth = 16
 	// What a search reads before and after a node's address, in most nodes.
-	typicalLinksBytes = 192
-	typicalKeysBytes  = 384
+	typicalLinksBytes = 96
+	typicalKeysBytes  = 192
 )
 
 // GetMany sets items[i] to the item of keys[i]. It descends for several keys at

@@ -19,9 +19,9 @@ import "github.com/zeebo/xxh3"
 // The limits are part of the format: changing one changes every root hash.
 const (
 	// maxLeafWeight bounds the size of a leaf that has more than one entry.
-	maxLeafWeight = 4096
+	maxLeafWeight = 2048
 	// maxChildCount bounds the fan-out of an inner node.
-	maxChildCount = 32
+	maxChildCount = 16
 )
 
 // shape holds what the definition above needs to know about a subtree, so that
