@@ -27,6 +27,9 @@ type HistoryLimits struct {
 	// PinBytes bounds the estimated memory that only pins retain. Past it, the
 	// least recently renewed pins end early. The default is 1 GiB.
 	PinBytes uint64
+	// PinCount bounds the pinned versions in the same way, and so the work that
+	// they add to each update. The default is 4,096.
+	PinCount int
 }
 
 // windowEntry is a published snapshot. The fields about its successor are zero in the newest.
@@ -64,6 +67,7 @@ func NewHistory(limits HistoryLimits) *History {
 		Window:      cmp.Or(limits.Window, 10*time.Second),
 		WindowBytes: cmp.Or(limits.WindowBytes, 1<<30),
 		PinBytes:    cmp.Or(limits.PinBytes, 1<<30),
+		PinCount:    cmp.Or(limits.PinCount, 4096),
 	}}
 }
 
@@ -105,7 +109,7 @@ func (h *History) evictSnapshots(now time.Duration) {
 		h.window = h.window[1:]
 	}
 	if len(h.pins) > 0 {
-		h.pins.evictPins(now, h.limits.PinBytes, &h.window[0])
+		h.pins.evictPins(now, h.limits, &h.window[0])
 	}
 }
 

@@ -91,8 +91,8 @@ func TestPinIsChargedForWhatItRetains(t *testing.T) {
 }
 
 func TestPinCountIsBounded(t *testing.T) {
-	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{WindowBytes: 1})
-	for version := uint64(1); version <= maxPinCount+1; version++ {
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{WindowBytes: 1, PinCount: 8})
+	for version := uint64(1); version <= 9; version++ {
 		history.Add(d.applyOperations(buildAdd("counter", 1)), time.Duration(version))
 		requirePinCode(t, history, version, time.Duration(version), kv.CodeOK)
 	}

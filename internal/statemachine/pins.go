@@ -11,8 +11,6 @@ import (
 )
 
 const (
-	// maxPinCount bounds the work that pins add to each update.
-	maxPinCount = 1024
 	// sampleCount is how many of an update's keys estimate what the pins retain.
 	sampleCount = 4
 	// keyOverheadBytes is an upper estimate of a tree's memory for each key, apart from its data.
@@ -99,9 +97,9 @@ func findLeaf(searched tree.Tree, key []byte) (leaf tree.Hash, pathBytes uint64)
 
 // evictPins removes the expired pins, and then the least recently renewed ones
 // until the set is within its limits. oldest is the first entry of the window.
-func (s *pinSet) evictPins(now time.Duration, limitBytes uint64, oldest *windowEntry) {
+func (s *pinSet) evictPins(now time.Duration, limits HistoryLimits, oldest *windowEntry) {
 	*s = slices.DeleteFunc(*s, func(p pin) bool { return p.expiresAt <= now })
-	for len(*s) > maxPinCount || s.estimateBytes(oldest) > limitBytes {
+	for len(*s) > limits.PinCount || s.estimateBytes(oldest) > limits.PinBytes {
 		victim := slices.MinFunc(*s, func(a, b pin) int { return cmp.Compare(a.expiresAt, b.expiresAt) })
 		index, _ := s.searchVersion(victim.version)
 		*s = slices.Delete(*s, index, index+1)
