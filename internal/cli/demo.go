@@ -33,7 +33,9 @@ barrier, read each other's addresses and delete the job. Every answer is checked
 		Example: "  rootcast demo",
 		Args:    requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {
-			ctx, cancel := context.WithTimeout(command.Context(), demoTimeout)
+			ctx, stop := notifyOnStopSignal(command.Context())
+			defer stop()
+			ctx, cancel := context.WithTimeout(ctx, demoTimeout)
 			defer cancel()
 			return runDemo(ctx, log.New(command.OutOrStdout(), "", 0))
 		},

@@ -1,0 +1,68 @@
+package cli
+
+import (
+	"errors"
+	"os"
+	"path/filepath"
+	"sync"
+	"testing"
+
+	"holloway.example/rootcast/client"
+)
+
+func TestConcurrentSavesMerge(t *testing.T) {
+	const processCount = 16
+	path := filepath.Join(t.TempDir(), "session")
+	var group sync.WaitGroup
+	for rank := range processCount {
+		group.Go(func() {
+			file, err := loadSessionFile(t.Context(), path)
+			if err != nil {
+				t.Error(err)
+				return
+			}
+			// Every rank joins a round, and the odd ones resolve it.
+			state := file.state
+			state.Token, state.IsEstablished = client.Token{Store: 1, Version: uint64(rank)}, rank == 3
+			state.Barriers = append(state.Barriers, client.BarrierRound{Name: []byte("barrier"), Rank: rank, Round: 5})
+			err = file.save(t.Context(), state)
+			if rank%2 == 1 {
+				state.Barriers = state.Barriers[:len(state.Barriers)-1]
+				err = errors.Join(err, file.save(t.Context(), state))
+			}
+			if err != nil {
+				t.Error(err)
+			}
+		})
+	}
+	group.Wait()
+	file, err := loadSessionFile(t.Context(), path)
+	if err != nil {
+		t.Fatal(err)
+	}
+	if state := file.state; state.Token.Version != processCount-1 || !state.IsEstablished || len(state.Barriers) != processCount/2 {
+		t.Errorf("merged state is %+v", state)
+	}
+	err = file.save(t.Context(), client.SessionState{Token: client.Token{Store: 2, Version: 99}})
+	if !errors.Is(err, client.ErrWrongStore) {
+		t.Errorf("saving another store's token: error is %v", err)
+	}
+}
+
+func TestCorruptSessionFileIsRejected(t *testing.T) {
+	directory := t.TempDir()
+	path := filepath.Join(directory, "session")
+	for _, contents := range []string{"garbage", "\x00\x00", "{}", "null", `{"format":2}`, `{"format":1,"token":"1.2"}`, `{"format":1,"tok`} {
+		if err := os.WriteFile(path, []byte(contents), 0o600); err != nil {
+			t.Fatal(err)
+		}
+		if _, err := loadSessionFile(t.Context(), path); getExitStatus(err) != exitFinalError {
+			t.Errorf("contents %q: error is %v", contents, err)
+		}
+	}
+	for _, path := range []string{directory, filepath.Join(directory, "absent", "session")} {
+		if _, err := loadSessionFile(t.Context(), path); getExitStatus(err) != exitFinalError {
+			t.Errorf("path %q: error is %v", path, err)
+		}
+	}
+}
