@@ -16,7 +16,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		Use:   "rootcast",
 		Short: "A replicated key-value store in which every read says how fresh it must be",
 		Example: `  rootcast dev --dir /tmp/rootcast &
-  export ROOTCAST_ENDPOINT=/tmp/rootcast/sockets/broker1.sock
+  export ROOTCAST_ENDPOINT=/tmp/rootcast/broker1.sock
   token=$(rootcast put job/7/1/address/0 10.0.0.5:9000)
   rootcast get job/7/1/address/0 --token "$token"`,
 		Version:       formatVersion(),

@@ -101,6 +101,8 @@ func (c *Cluster) validateNodes() error {
 	validateNode := func(name, address string) error {
 		lowerName, lowerAddress := strings.ToLower(name), strings.ToLower(address)
 		switch {
+		case name == "":
+			return fmt.Errorf("the node at address %q has no name", address)
 		case !isHostName(name):
 			return fmt.Errorf("node name %q: expected a host name (letters, digits, '-', '_' and '.'), not an IP address", name)
 		case lowerName == credentials.AdminName:

@@ -83,6 +83,7 @@ func TestParseErrorNamesTheCause(t *testing.T) {
 		{`name = "kv2"`, `name = "KV1"`, `duplicate node name "KV1"`},
 		{`name = "kv2"`, `name = "compute009"`, `duplicate node name "compute009"`},
 		{`name = "kv2"`, `name = "../kv2"`, `node name "../kv2"`},
+		{`name = "kv2"`, "", `"kv2.example:7400" has no name`},
 		{`name = "kv2"`, `name = "admin"`, "reserved"},
 		{`name = "kv2"`, "name = \"kv2\"\nlearner = true", "voting member count is 2"},
 		{"10.0.0.1:7400", "10.0.0.1", `address "10.0.0.1"`},

@@ -62,9 +62,8 @@ func (c *Cluster) lockDirectory() error {
 
 // createSocketDirectory returns a directory in which every broker's socket path fits in sun_path.
 func (c *Cluster) createSocketDirectory(brokers []config.Broker) (string, error) {
-	directory := filepath.Join(c.Directory, "sockets")
-	if len(getSocketPath(directory, brokers[len(brokers)-1].Name)) <= maxSocketPathBytes {
-		return directory, os.MkdirAll(directory, 0o700)
+	if len(getSocketPath(c.Directory, brokers[len(brokers)-1].Name)) <= maxSocketPathBytes {
+		return c.Directory, nil
 	}
 	// TMPDIR is not used, since it can be too long as well.
 	directory, err := os.MkdirTemp("/tmp", "rootcast-sockets-")

@@ -162,7 +162,9 @@ func (c *Cluster) bootstrapStore(file *config.File, binary string) error {
 	for _, node := range c.Members {
 		group.Go(func() error {
 			arguments := append([]string{"member", "bootstrap"}, formatMemberFlags(node, pendingFile)...)
-			if output, err := exec.Command(binary, arguments...).CombinedOutput(); err != nil {
+			command := exec.Command(binary, arguments...)
+			command.Env = append(os.Environ(), node.Environment...)
+			if output, err := command.CombinedOutput(); err != nil {
 				return fmt.Errorf("bootstrap %s: %w: %s", node.Name, err, bytes.TrimSpace(output))
 			}
 			return nil

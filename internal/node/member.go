@@ -51,6 +51,13 @@ func BootstrapMember(options MemberOptions) error {
 	if err != nil {
 		return err
 	}
+	// A second bootstrap would replace the witness, and let the member vote without its history.
+	if witnesses, err := os.ReadDir(replicaConfig.WitnessDirectory); err != nil {
+		return err
+	} else if len(witnesses) > 0 {
+		return fmt.Errorf("refusing to bootstrap %q: witness directory %q shows that member %s was already bootstrapped",
+			options.DataDirectory, replicaConfig.WitnessDirectory, options.Name)
+	}
 	limits := statemachine.DefaultLimits()
 	limits.QuotaBytes = cmp.Or(cluster.QuotaBytes, limits.QuotaBytes)
 	return member.Bootstrap(replicaConfig, cluster.StoreID, limits)

@@ -188,7 +188,9 @@ func TestBadNodeArgumentsAreFinalErrors(t *testing.T) {
 		}
 		requireContains(t, runNode(member), member.DataDirectory, "in use")
 		requireContains(t, runNode(broker), broker.Endpoint, "in use")
-		requireContains(t, runCommand(t, 2, slices.Concat(member.Argv[:2], []string{"bootstrap"}, member.Argv[3:])...), member.DataDirectory)
+		bootstrap := &devcluster.Node{Argv: slices.Concat(member.Argv[:2], []string{"bootstrap"}, member.Argv[3:])}
+		requireContains(t, runNode(bootstrap, "--witness-dir", t.TempDir()+"/witness"), member.DataDirectory, "in use")
+		requireContains(t, runNode(bootstrap, "--data-dir", t.TempDir()), "already bootstrapped")
 		requireContains(t, runNode(member, "--witness-dir", filepath.Join(member.DataDirectory, "witness")), "outside the data directory")
 		requireContains(t, runNode(member, "--name", "broker1"), `no member "broker1"`)
 		requireContains(t, runNode(broker, "--link-delay", "soon"), `"soon"`)
