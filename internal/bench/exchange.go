@@ -37,8 +37,9 @@ func (g *generator) runExchange(ctx context.Context) error {
 		return err
 	}
 	return g.runTraffic(ctx, jobs.listStreams(), func() error {
-		defer g.startProfiles(ctx, "exchange", g.config.duration/exchangeInterval*exchangeGap)()
-		for sequence := range max(1, uint64(g.config.duration/exchangeInterval)) {
+		count := max(1, uint64(g.config.duration/exchangeInterval))
+		defer g.startProfiles(ctx, "exchange", time.Duration(count)*exchangeGap)()
+		for sequence := range count {
 			g.beginPhase(ctx, report.Phase{Name: "between_exchanges"})
 			if err := sleep(ctx, exchangeGap); err != nil {
 				return err

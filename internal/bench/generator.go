@@ -71,16 +71,14 @@ type generator struct {
 	// These are safe for concurrent use.
 	monitor       *monitor
 	phase         atomic.Pointer[phase]
-	unmeasured    *phase
 	requests      sync.Pool
 	writeSequence atomic.Uint64
 	jobSequence   atomic.Uint64
 
 	// These belong to the controller.
-	random         *rand.Rand
-	connections    []target.Connection
-	measuredPhases []*phase
-	usageSampler   sync.WaitGroup
+	random       *rand.Rand
+	connections  []target.Connection
+	usageSampler sync.WaitGroup
 	// findingsMutex guards the violations and failures of result.
 	findingsMutex sync.Mutex
 	result        report.Report
@@ -92,11 +90,10 @@ func runBenchmark(ctx context.Context, settings *config, open target.Opener, pro
 		logger:     slog.New(slog.NewTextHandler(progress, nil)),
 		values:     keyspace.Values{Seed: settings.Seed},
 		writesData: workloads[settings.Workload].writesData,
-		unmeasured: &phase{},
 		random:     rand.New(rand.NewPCG(settings.Seed, uint64(settings.generatorIndex))),
 		result:     report.Report{Parameters: settings.Parameters, GeneratorIndex: settings.generatorIndex},
 	}
-	g.phase.Store(g.unmeasured)
+	g.phase.Store(newUnmeasuredPhase())
 	defer reduceCollections(settings.getReadShare())()
 
 	// A path that cannot be written is reported before the run, not after it.
@@ -117,11 +114,7 @@ func runBenchmark(ctx context.Context, settings *config, open target.Opener, pro
 		return nil, err
 	}
 
-	g.result.Unmeasured = g.unmeasured.collectTraffic()
-	for _, measured := range g.measuredPhases {
-		measured.Traffic = measured.collectTraffic()
-		g.result.AddPhase(&measured.Phase)
-	}
+	g.collectPhases()
 	if output != nil {
 		if err := errors.Join(report.Write(output, &g.result, g.ledger), output.Close()); err != nil {
 			return nil, fmt.Errorf("--output: %w", err)

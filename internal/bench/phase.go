@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"math/rand/v2"
+	"slices"
 	"sync"
 	"time"
 
@@ -17,10 +18,36 @@ const (
 // phase collects the measurements of one interval. Requests that were scheduled
 // in it keep recording after it ends, so its traffic is collected last.
 type phase struct {
-	// Name, IsHeadline, IsFault and start are immutable. The controller owns the rest of Phase.
+	// Name, IsHeadline, IsFault, isMeasured, start and previous are immutable. The controller owns the rest of Phase.
 	report.Phase
-	start  time.Time
-	shards [phaseShardCount]phaseShard
+	isMeasured bool
+	start      time.Time
+	previous   *phase
+	shards     [phaseShardCount]phaseShard
+}
+
+// findPhase returns the phase of a scheduled time, so that a late generator does not move requests into the next phase.
+func (g *generator) findPhase(scheduled time.Time) *phase {
+	found := g.phase.Load()
+	for scheduled.Before(found.start) {
+		found = found.previous
+	}
+	return found
+}
+
+// collectPhases adds all phases to the result. No request may be in flight.
+func (g *generator) collectPhases() {
+	var phases []*phase
+	for next := g.phase.Load(); next != nil; next = next.previous {
+		phases = append(phases, next)
+	}
+	for _, next := range slices.Backward(phases) {
+		if next.Traffic = next.collectTraffic(); next.isMeasured {
+			g.result.AddPhase(&next.Phase)
+		} else {
+			g.result.Unmeasured.Add(&next.Traffic)
+		}
+	}
 }
 
 type phaseShard struct {
@@ -51,24 +78,26 @@ func (p *phase) collectTraffic() (total report.Traffic) {
 	return total
 }
 
+func newUnmeasuredPhase() *phase { return &phase{Phase: report.Phase{Name: "unmeasured"}} }
+
 // beginPhase ends the current phase, and starts a measured one.
 func (g *generator) beginPhase(ctx context.Context, description report.Phase) {
-	next := &phase{Phase: description, start: time.Now()}
-	g.measuredPhases = append(g.measuredPhases, next)
-	g.switchPhase(ctx, next)
+	g.switchPhase(ctx, &phase{Phase: description, isMeasured: true})
 }
 
 // endPhase ends the current phase. Later requests are not measured.
 func (g *generator) endPhase(ctx context.Context) {
-	g.switchPhase(ctx, g.unmeasured)
+	g.switchPhase(ctx, newUnmeasuredPhase())
 	g.usageSampler.Wait()
 }
 
 // switchPhase takes the previous phase's usage in the background, since a status
 // request to a busy or degraded cluster would delay the events of the next phase.
 func (g *generator) switchPhase(ctx context.Context, next *phase) {
-	previous := g.phase.Swap(next)
-	previous.Duration = time.Since(previous.start)
+	previous := g.phase.Load()
+	next.start, next.previous = time.Now(), previous
+	g.phase.Store(next)
+	previous.Duration = next.start.Sub(previous.start)
 	g.usageSampler.Wait()
 	g.usageSampler.Go(func() { previous.Usage = g.monitor.takeUsage(ctx) })
 }
@@ -80,25 +109,23 @@ func (g *generator) measurePhase(ctx context.Context, description report.Phase, 
 	return sleep(ctx, duration)
 }
 
-// logProgress logs the rates since the previous line, and the latencies of the current phase so far.
+// logProgress logs the rates since the previous line, and the latency of the current phase so far.
 func (g *generator) logProgress(ctx context.Context) {
-	previous := map[*phase]report.Traffic{}
+	var previous *phase
+	var earlier report.Traffic
 	for sleep(ctx, progressInterval) == nil {
 		current := g.phase.Load()
-		traffic := current.collectTraffic()
-		earlier, interval := previous[current], progressInterval
-		if traffic.CheckedCount == earlier.CheckedCount && traffic.FailedCount == earlier.FailedCount && current == g.unmeasured {
-			continue
+		if current != previous {
+			earlier = report.Traffic{}
 		}
-		previous = map[*phase]report.Traffic{g.unmeasured: previous[g.unmeasured], current: traffic}
-		name := "unmeasured"
-		if current != g.unmeasured {
-			name, interval = current.Name, min(interval, time.Since(current.start))
+		traffic, seconds := current.collectTraffic(), min(progressInterval, time.Since(current.start)).Seconds()
+		if current.isMeasured || traffic.CheckedCount+traffic.FailedCount > 0 {
+			g.logger.Info("running", "phase", current.Name,
+				"commits_per_s", int(float64(traffic.CommitCount-earlier.CommitCount)/seconds),
+				"reads_per_s", int(float64(traffic.ReadCount-earlier.ReadCount)/seconds),
+				"handoff_p99_ms", report.FormatFigure(traffic.Latencies[report.MetricHandoff].ComputeQuantile(0.99, time.Millisecond)),
+				"failed_count", traffic.FailedCount)
 		}
-		g.logger.Info("running", "phase", name,
-			"commits_per_s", int(float64(traffic.CommitCount-earlier.CommitCount)/interval.Seconds()),
-			"reads_per_s", int(float64(traffic.ReadCount-earlier.ReadCount)/interval.Seconds()),
-			"handoff_p99_ms", report.FormatFigure(traffic.Latencies[report.MetricHandoff].ComputeQuantile(0.99, time.Millisecond)),
-			"failed_count", traffic.FailedCount)
+		previous, earlier = current, traffic
 	}
 }

@@ -40,7 +40,7 @@ func (g *generator) newRequest(ctx context.Context, scheduled time.Time, seed ui
 		r = &request{generator: g}
 		r.random = rand.New(&r.source)
 	}
-	r.ctx, r.phase, r.scheduled, r.callStart, r.keys = ctx, g.phase.Load(), scheduled, scheduled, r.keys[:0]
+	r.ctx, r.phase, r.scheduled, r.callStart, r.keys = ctx, g.findPhase(scheduled), scheduled, scheduled, r.keys[:0]
 	r.source.Seed(seed, keyspace.Mix(seed))
 	return r
 }

@@ -46,13 +46,19 @@ func newStream(metric report.Metric, rate float64, run func(*request)) stream {
 
 // traffic is a set of running request sources.
 type traffic struct {
-	isStopped atomic.Bool
-	sources   sync.WaitGroup
+	// end is nil until stop.
+	end     atomic.Pointer[time.Time]
+	sources sync.WaitGroup
 }
 
-// stop starts no more requests, and waits for those in flight.
+func (t *traffic) hasEndedBy(moment time.Time) bool {
+	end := t.end.Load()
+	return end != nil && moment.After(*end)
+}
+
+// stop waits for the requests that were scheduled until now, those that a late pacer has yet to start included.
 func (t *traffic) stop() {
-	t.isStopped.Store(true)
+	t.end.Store(new(time.Now()))
 	t.sources.Wait()
 }
 
@@ -64,14 +70,14 @@ func (g *generator) startOpenLoop(ctx context.Context, streams ...stream) *traff
 		for range pacerCount {
 			share := stream{whole.metric, whole.rate / float64(pacerCount), whole.plan}
 			random := rand.New(rand.NewPCG(g.random.Uint64(), g.random.Uint64()))
-			running.sources.Go(func() { g.paceStream(ctx, share, random, &running.isStopped) })
+			running.sources.Go(func() { g.paceStream(ctx, share, random, running) })
 		}
 	}
 	return running
 }
 
 // paceStream sleeps in the kernel on a thread of its own, because an idle Go runtime rounds timers up to a millisecond.
-func (g *generator) paceStream(ctx context.Context, source stream, random *rand.Rand, isStopped *atomic.Bool) {
+func (g *generator) paceStream(ctx context.Context, source stream, random *rand.Rand, running *traffic) {
 	// The thread exits with the goroutine, so its timer slack affects nothing else.
 	runtime.LockOSThread()
 	// If this fails, the default slack of 50 µs shows in the lateness.
@@ -86,22 +92,23 @@ func (g *generator) paceStream(ctx context.Context, source stream, random *rand.
 	deadlines := deadlineSource{parent: ctx, timeout: g.config.timeout}
 
 	now := time.Now()
-	for scheduled, cost := now, 1; !isStopped.Load(); {
+	for scheduled, cost := now, 1; ctx.Err() == nil; {
 		scheduled = scheduled.Add(time.Duration((float64(cost-1) + random.ExpFloat64()) / source.rate * float64(time.Second)))
-		for now.Before(scheduled) {
-			if now = time.Now(); isStopped.Load() {
-				return
-			}
+		for now.Before(scheduled) && !running.hasEndedBy(scheduled) {
+			now = time.Now()
 			if remaining := scheduled.Sub(now); remaining > 0 {
 				duration := unix.NsecToTimespec(min(max(remaining, shortestSleep), maxSleep).Nanoseconds())
 				// A signal ends the sleep early, and the loop repeats it.
 				_ = unix.Nanosleep(&duration, nil)
 			}
 		}
+		if running.hasEndedBy(scheduled) {
+			return
+		}
 		var run func(*request)
 		run, cost = source.plan(random)
 		if inFlightCount.Load() >= maxInFlightCount {
-			g.recordFailure(g.phase.Load(), source.metric, errBacklog)
+			g.recordFailure(g.findPhase(scheduled), source.metric, errBacklog)
 			continue
 		}
 		inFlightCount.Add(1)
@@ -125,8 +132,7 @@ func (g *generator) startClosedLoop(ctx context.Context, concurrency int, run fu
 		random := rand.NewPCG(g.random.Uint64(), g.random.Uint64())
 		running.sources.Go(func() {
 			deadlines := deadlineSource{parent: ctx, timeout: g.config.timeout}
-			for !running.isStopped.Load() {
-				now := time.Now()
+			for now := time.Now(); !running.hasEndedBy(now); now = time.Now() {
 				r := g.newRequest(deadlines.getContext(now), now, random.Uint64())
 				run(r)
 				r.release()

@@ -1,0 +1,125 @@
+package bench_test
+
+import (
+	"context"
+	"slices"
+	"strings"
+	"sync"
+	"sync/atomic"
+	"testing"
+
+	"holloway.example/rootcast/internal/bench"
+	"holloway.example/rootcast/internal/bench/report"
+	"holloway.example/rootcast/internal/bench/rootcast"
+	"holloway.example/rootcast/internal/bench/target"
+	"holloway.example/rootcast/internal/kv"
+)
+
+// fault alters the answers of a correct cluster. Nil fields alter nothing.
+type fault struct {
+	alterEntry   func(entry *kv.Entry)
+	alterBarrier func(version uint64) uint64
+	// alterCommit applies only to commits of one key.
+	alterCommit func(version uint64) (uint64, error)
+}
+
+type faultyCluster struct {
+	target.Cluster
+	fault
+}
+
+type faultyConnection struct {
+	target.Connection
+	fault
+}
+
+type faultySession struct {
+	target.Session
+	fault
+}
+
+func (f fault) open(ctx context.Context, options target.Options) (target.Cluster, error) {
+	cluster, err := rootcast.Open(ctx, options)
+	return faultyCluster{cluster, f}, err
+}
+
+func (c faultyCluster) Dial(ctx context.Context, endpointIndex int) (target.Connection, error) {
+	connection, err := c.Cluster.Dial(ctx, endpointIndex)
+	if err != nil {
+		return nil, err
+	}
+	return faultyConnection{connection, c.fault}, nil
+}
+
+func (c faultyConnection) NewSession(version uint64) (target.Session, error) {
+	session, err := c.Connection.NewSession(version)
+	return faultySession{session, c.fault}, err
+}
+
+func (s faultySession) Read(ctx context.Context, keys []string, handedVersion uint64) ([]kv.Entry, error) {
+	entries, err := s.Session.Read(ctx, keys, handedVersion)
+	if err == nil && s.alterEntry != nil {
+		s.alterEntry(&entries[len(entries)-1])
+	}
+	return entries, err
+}
+
+func (s faultySession) Barrier(ctx context.Context, name string, rank, size int) (uint64, error) {
+	version, err := s.Session.Barrier(ctx, name, rank, size)
+	if err == nil && s.alterBarrier != nil && size > 1 {
+		version = s.alterBarrier(version)
+	}
+	return version, err
+}
+
+func (s faultySession) Commit(ctx context.Context, operations []kv.Operation) (uint64, error) {
+	version, err := s.Session.Commit(ctx, operations)
+	if err == nil && s.alterCommit != nil && len(operations) == 1 && operations[0].Kind == kv.OperationPut {
+		return s.alterCommit(version)
+	}
+	return version, err
+}
+
+// newStaleCache returns each key's first value for ever, with the current snapshot.
+func newStaleCache() func(*kv.Entry) {
+	var firstEntries sync.Map
+	return func(entry *kv.Entry) {
+		stored, _ := firstEntries.LoadOrStore(entry.Key, *entry)
+		if first, ok := stored.(kv.Entry); ok && first.Found && entry.Found && first.ModifiedVersion < entry.ModifiedVersion {
+			entry.Value, entry.ModifiedVersion = first.Value, first.ModifiedVersion
+		}
+	}
+}
+
+func TestCheckerCatchesWrongAnswers(t *testing.T) {
+	common := slices.Concat(lightArguments, []string{startCluster(t), "--sessions=40", "--keys=1000", "--duration=500ms"})
+	for name, test := range map[string]struct {
+		workload, expected string
+		fault              fault
+	}{
+		"stale value":     {"zipf", "showed both", fault{alterEntry: newStaleCache()}},
+		"corrupt value":   {"zipf", "never written", fault{alterEntry: func(entry *kv.Entry) { entry.Value[10]++ }}},
+		"lost key":        {"jobs", "found=false", fault{alterEntry: func(entry *kv.Entry) { entry.Found = false }}},
+		"torn read":       {"zipf", "one read returned", fault{alterEntry: func(entry *kv.Entry) { entry.Snapshot.Store++ }}},
+		"early release":   {"exchange", "before a participant's write", fault{alterBarrier: func(uint64) uint64 { return 1 }}},
+		"applied refusal": {"zipf", "not acknowledged", fault{alterCommit: func(uint64) (uint64, error) { return 0, kv.ErrUnavailable }}},
+	} {
+		t.Run(name, func(t *testing.T) {
+			status, summary := runCommand(t, test.fault.open, append(common, "--workload", test.workload)...)
+			if status != bench.ExitViolation || !strings.Contains(strings.Join(summary.ViolationExamples, "\n"), test.expected) {
+				t.Errorf("exit status is %d, expected a violation with %q in:\n%s", status, test.expected, &summary)
+			}
+		})
+	}
+	t.Run("unknown outcome is a failure and no violation", func(t *testing.T) {
+		var lostCount atomic.Int64
+		lostReplies := fault{alterCommit: func(uint64) (uint64, error) {
+			lostCount.Add(1)
+			return 0, kv.ErrOutcomeUnknown
+		}}
+		status, summary := runCommand(t, lostReplies.open, append(common, "--workload=zipf")...)
+		if status != 0 || summary.HandoffP50 != report.Infinity || summary.FailedCount+summary.WarmupFailedCount != lostCount.Load() {
+			t.Errorf("exit status is %d after %d lost replies, and the summary is:\n%s", status, lostCount.Load(), &summary)
+		}
+	})
+}

@@ -1,0 +1,92 @@
+package ledger
+
+import (
+	"errors"
+	"slices"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"holloway.example/rootcast/internal/bench/keyspace"
+)
+
+func checkSpans(spans []Span, unknownWrites ...keyspace.WriteID) (err error) {
+	checked := New(0)
+	for _, write := range unknownWrites {
+		checked.AddUnknownWrite(write)
+	}
+	for _, span := range spans {
+		err = errors.Join(err, checked.Add(span))
+	}
+	for span := range checked.Spans() {
+		err = errors.Join(err, checked.Verify(span))
+	}
+	return err
+}
+
+// The model is a table of the last write of each key at each version.
+func TestLedgerAgreesWithAModelInAnyOrder(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		const keyCount = 3
+		writtenKeys := rapid.SliceOfN(rapid.IntRange(0, keyCount-1), 1, 20).Draw(t, "writtenKeys")
+		var writes []Span
+		lastWrites := make([][keyCount]Span, len(writtenKeys)+1)
+		for index, key := range writtenKeys {
+			version := uint64(index + 1)
+			write := Span{Key: keyspace.Key(key), Write: keyspace.WriteID(100 + index), From: version, To: version, IsAcknowledged: true}
+			writes, lastWrites[version] = append(writes, write), lastWrites[version-1]
+			lastWrites[version][key] = write
+		}
+		spans, isCorrect := slices.Clone(writes), true
+		for range rapid.IntRange(0, 10).Draw(t, "readCount") {
+			snapshot := rapid.IntRange(1, len(writes)).Draw(t, "snapshot")
+			expected := lastWrites[snapshot][rapid.SampledFrom(writtenKeys[:snapshot]).Draw(t, "key")]
+			read := Span{Key: expected.Key, Write: expected.Write, From: expected.From, To: uint64(snapshot)}
+			if rapid.IntRange(0, 9).Draw(t, "corruption") == 0 {
+				read.Write = rapid.SampledFrom(writes).Draw(t, "write").Write
+				read.From = rapid.SampledFrom(writes[:snapshot]).Draw(t, "from").From
+			}
+			spans, isCorrect = append(spans, read), isCorrect && read.Write == expected.Write && read.From == expected.From
+		}
+		if err := checkSpans(rapid.Permutation(spans).Draw(t, "order")); (err == nil) != isCorrect {
+			t.Fatalf("the history is correct: %t, but the ledger returned: %v", isCorrect, err)
+		}
+	})
+}
+
+func TestUnacknowledgedWriteIsAllowedOnlyIfItsOutcomeIsUnknown(t *testing.T) {
+	read := []Span{{Key: 1, Write: 9, From: 5, To: 7}}
+	if err := checkSpans(read, 9); err != nil {
+		t.Errorf("write of unknown outcome: %v", err)
+	}
+	if checkSpans(read) == nil {
+		t.Error("a write that was not applied was visible, and the ledger returned no error")
+	}
+	if checkSpans(append(read, Span{Key: 1, Write: 9, From: 3, To: 3, IsAcknowledged: true})) == nil {
+		t.Error("a write was applied twice, and the ledger returned no error")
+	}
+}
+
+func TestRemoveVerifiesAndFreesAKey(t *testing.T) {
+	checked := New(0)
+	for round := range uint64(100) {
+		err := errors.Join(
+			checked.Add(Span{Key: 1, Write: 1, From: 1, To: 1, IsAcknowledged: true}),
+			checked.Add(Span{Key: 1, Write: 2, From: 2, To: 2, IsAcknowledged: round%2 == 0}),
+		)
+		if err != nil {
+			t.Fatal(err)
+		}
+		if err := checked.Remove(1); (err == nil) != (round%2 == 0) {
+			t.Fatalf("Remove returned %v in round %d", err, round)
+		}
+	}
+	if remaining := slices.Collect(checked.Spans()); len(remaining) > 0 {
+		t.Errorf("spans remain: %v", remaining)
+	}
+	used := checked.lockShard(1)
+	defer used.mutex.Unlock()
+	if len(used.records) != 3 {
+		t.Errorf("the shard has %d records, expected the unused one and 2 that are reused", len(used.records))
+	}
+}

@@ -1,0 +1,155 @@
+package bench_test
+
+import (
+	"bytes"
+	"encoding/json"
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"holloway.example/rootcast/internal/bench"
+	"holloway.example/rootcast/internal/bench/report"
+	"holloway.example/rootcast/internal/bench/rootcast"
+	"holloway.example/rootcast/internal/bench/target"
+	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/testcluster"
+)
+
+// lightArguments suit two loaded cores under the race detector. No test asserts on speed.
+var lightArguments = []string{
+	"run", "--json", "--scale=small", "--keys=5000", "--commit-rate=200", "--read-rate=1000",
+	"--duration=1s", "--warmup=100ms", "--timeout=2m",
+}
+
+// runCommand returns the exit status and the summary of a command that is expected to print one.
+func runCommand(t *testing.T, open target.Opener, arguments ...string) (int, report.Summary) {
+	t.Helper()
+	var output bytes.Buffer
+	program := bench.Program{TargetName: "rootcast", Open: open, Output: &output, ErrorOutput: t.Output()}
+	status := program.Run(t.Context(), arguments)
+	var summary report.Summary
+	if err := json.Unmarshal(output.Bytes(), &summary); err != nil {
+		t.Errorf("%q exited with status %d and printed %q: %v", arguments, status, output.String(), err)
+	}
+	return status, summary
+}
+
+// runCorrectly runs a light workload, and expects answers, no violation and no failure.
+func runCorrectly(t *testing.T, arguments ...string) report.Summary {
+	t.Helper()
+	status, summary := runCommand(t, rootcast.Open, slices.Concat(lightArguments, arguments)...)
+	expectCorrect(t, status, summary)
+	return summary
+}
+
+func expectCorrect(t *testing.T, status int, summary report.Summary) {
+	t.Helper()
+	if status != 0 || summary.ViolationCount+summary.FailedCount+summary.WarmupFailedCount != 0 || summary.CheckedCount == 0 {
+		t.Errorf("exit status is %d, and the summary is:\n%s", status, &summary)
+	}
+}
+
+// startCluster returns the argument that selects the sockets of a new cluster.
+func startCluster(t *testing.T) string {
+	t.Helper()
+	cluster := testcluster.Start(t, devcluster.Options{BrokerCount: 4, Fanout: 2})
+	return "--endpoints=" + filepath.Join(filepath.Dir(cluster.Brokers[0].Endpoint), "*.sock")
+}
+
+func TestJobsAtSmallHasNoViolationAndNoFailure(t *testing.T) {
+	profileDirectory := t.TempDir()
+	summary := runCorrectly(t, "--workload=jobs", "--duration=3s",
+		"--rootcast-binary", testcluster.BuildBinary(t), "--profile-directory", profileDirectory)
+	if summary.HandoffCount == 0 || summary.MemberFetchCount+summary.MemberCounters["read_keys"] == 0 ||
+		summary.CPUCores == 0 || summary.BrokerRSS == 0 || summary.MemberRSS == 0 {
+		t.Errorf("a figure is missing from the summary:\n%s", &summary)
+	}
+	for _, name := range []string{"generator", "member3", "broker8"} {
+		if content, err := os.ReadFile(filepath.Join(profileDirectory, "jobs-"+name+".pprof")); len(content) == 0 {
+			t.Errorf("the CPU profile of %s is empty: %v", name, err)
+		}
+	}
+}
+
+func TestCheckerCatchesABrokerThatIgnoresTokens(t *testing.T) {
+	binary := testcluster.BuildBinary(t, "mutation")
+	t.Setenv(mutation.EnvironmentVariable, string(mutation.SkipTokenCheck))
+	status, summary := runCommand(t, rootcast.Open, slices.Concat(lightArguments,
+		[]string{"--rootcast-binary", binary, "--brokers=3", "--sessions=50", "--broker-arg=--announce-delay=200ms"})...)
+	if status != bench.ExitViolation || !strings.Contains(strings.Join(summary.ViolationExamples, "\n"), "older than token") {
+		t.Errorf("exit status is %d, and the summary is:\n%s", status, &summary)
+	}
+}
+
+func TestWorkloadsOnARunningCluster(t *testing.T) {
+	common := []string{startCluster(t), "--sessions=60", "--concurrency=8"}
+	for name, test := range map[string]struct {
+		arguments []string
+		getFigure func(report.Summary) float64
+	}{
+		"saturate": {[]string{"--duration=600ms"}, func(s report.Summary) float64 { return float64(len(s.Phases)) }},
+		"soak":     {nil, func(s report.Summary) float64 { return s.HandoffP50 }},
+		"storm":    {[]string{"--duration=500ms"}, func(s report.Summary) float64 { return s.HandoffP50 }},
+	} {
+		t.Run(name, func(t *testing.T) {
+			summary := runCorrectly(t, slices.Concat(common, test.arguments, []string{"--workload", name})...)
+			if test.getFigure(summary) == 0 {
+				t.Errorf("the workload's figure is missing from the summary:\n%s", &summary)
+			}
+		})
+	}
+}
+
+func TestGeneratorsMerge(t *testing.T) {
+	const generatorCount = 2
+	common := []string{startCluster(t), "--sessions=100", fmt.Sprint("--generator-count=", generatorCount)}
+	// The second run reads keys that the first one overwrote.
+	for _, arguments := range [][]string{{"--workload=zipf"}, {"--workload=exchange", "--reuse-keys"}} {
+		var paths [generatorCount]string
+		var summaries [generatorCount]report.Summary
+		var generators sync.WaitGroup
+		for index := range generatorCount {
+			paths[index] = filepath.Join(t.TempDir(), "result.bin")
+			own := []string{fmt.Sprint("--generator-index=", index), "--output", paths[index]}
+			generators.Go(func() { summaries[index] = runCorrectly(t, slices.Concat(common, arguments, own)...) })
+		}
+		generators.Wait()
+		status, merged := runCommand(t, nil, "merge", "--json", paths[0], paths[1])
+		expectCorrect(t, status, merged)
+		if merged.HandoffCount != summaries[0].HandoffCount+summaries[1].HandoffCount ||
+			merged.CheckedCount != summaries[0].CheckedCount+summaries[1].CheckedCount ||
+			merged.ExchangeSeconds != max(summaries[0].ExchangeSeconds, summaries[1].ExchangeSeconds) ||
+			(merged.ExchangeCount == 1) != (merged.Workload == "exchange") {
+			t.Errorf("the merge of\n%s\nand\n%s\nis\n%s", &summaries[0], &summaries[1], &merged)
+		}
+	}
+}
+
+func TestInvalidFlagsAreRejectedBeforeAClusterStarts(t *testing.T) {
+	for arguments, expected := range map[string]string{
+		"--workload=job":      `--workload is "job"`,
+		"--scale=huge":        `--scale is "huge"`,
+		"--target=other":      `--target is "other"`,
+		"--keys=-1":           "--keys is -1",
+		"--commit-rate=NaN":   "--commit-rate is NaN",
+		"--brokers=1":         "--brokers is 1",
+		"--duration=0s":       "--duration is 0s",
+		"--generator-index=1": "--generator-index is 1",
+		"--generator-count=2": "needs --endpoints and --output",
+		"--scale=full":        "needs --endpoints",
+		"--output=" + filepath.Join(t.TempDir(), "missing", "result.bin"): "--output",
+		"--workload=failover --endpoints=first.sock,second.sock":          "cannot use --endpoints",
+	} {
+		var errorOutput bytes.Buffer
+		program := bench.Program{TargetName: "rootcast", Output: t.Output(), ErrorOutput: &errorOutput}
+		status := program.Run(t.Context(), append([]string{"run"}, strings.Fields(arguments)...))
+		if status != bench.ExitError || !strings.Contains(errorOutput.String(), expected) {
+			t.Errorf("%s: exit status is %d with %q, expected an error with %q", arguments, status, errorOutput.String(), expected)
+		}
+	}
+}
