@@ -39,7 +39,7 @@ func buildBarrierRequest(rank int) Request {
 	return Request{Kind: KindBarrier, Barrier: Barrier{Name: "b", Rank: rank, Size: 2}}
 }
 
-// script writes a history by hand. Its calls run one after another, unless a test changes their times.
+// script writes a history call by call. Its calls run one after another, unless a test changes their times.
 type script struct {
 	*Recorder
 	now time.Duration

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"sync"
 	"testing"
@@ -122,4 +123,19 @@ func TestExactVersionsDuringAdd(t *testing.T) {
 		}
 	}
 	readers.Wait()
+}
+
+func TestPinIsChargedForLargeValuesAmongHotKeys(t *testing.T) {
+	const valueCount, valueBytes = 200, 100_000
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{WindowBytes: 1, PinBytes: valueCount * valueBytes / 4})
+	for index := range valueCount {
+		history.Add(d.applyOperations(buildPut(fmt.Sprint("large/", index), strings.Repeat("x", valueBytes))), 0)
+	}
+	requirePinCode(t, history, valueCount, 0, kv.CodeOK)
+	for index := range valueCount {
+		operations := slices.Repeat([]kv.Operation{buildPut("hot", "1")}, 40)
+		operations[0] = buildPut(fmt.Sprint("large/", index), "")
+		history.Add(d.applyOperations(operations...), 0)
+	}
+	requireEqual(t, "pin is retained", isRetained(history, valueCount), false)
 }

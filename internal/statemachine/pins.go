@@ -59,7 +59,7 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 	}
 	// charges[i] applies to pins[i:], because a node that an older pin shares
 	// with previous is in every snapshot between them.
-	charges := make([]uint64, len(pins)+1)
+	charges := make([]struct{ nodeBytes, valueBytes uint64 }, len(pins)+1)
 	keyCount := uint64(len(update.Keys))
 	sampledCount := min(keyCount, sampleCount)
 	for sample := range sampledCount {
@@ -69,21 +69,24 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 			pinnedLeaf, _ := findLeaf(pins[i].tree, key)
 			return pinnedLeaf == leaf
 		})
-		charges[oldest] += pathBytes * keyCount / sampledCount
+		charges[oldest].nodeBytes += pathBytes * keyCount / sampledCount
 		if item, _, _ := previous.View().Get(key); item.IsChunked() {
 			oldest, _ = s.searchVersion(item.Version)
-			charges[oldest] += uint64(item.Size) * keyCount / sampledCount
+			charges[oldest].valueBytes += uint64(item.Size) * keyCount / sampledCount
 		}
 	}
 	if len(update.Prefixes) > 0 {
 		// Prefix deletions are too uneven to sample, so every pin pays for the data that is gone.
 		dataBytesBound := previous.DataBytes() + update.entryBytes
-		charges[0] += dataBytesBound - min(dataBytesBound, update.Tree.DataBytes())
+		charges[0].nodeBytes += dataBytesBound - min(dataBytesBound, update.Tree.DataBytes())
 	}
-	var charge uint64
+	var nodeBytes, valueBytes uint64
 	for index := range pins {
-		charge += charges[index]
-		pins[index].divergedBytes += min(charge, update.replacedBytes)
+		nodeBytes += charges[index].nodeBytes
+		valueBytes += charges[index].valueBytes
+		// Keys share paths, so nodeBytes needs a cap. valueBytes must have none: a
+		// sampled large value also stands for those that other updates' samples missed.
+		pins[index].divergedBytes += min(nodeBytes, update.replacedBytes) + valueBytes
 	}
 }
 
