@@ -1,0 +1,40 @@
+# History checker
+
+## Problem
+Fault runs produce up to a million operations, many with unknown outcomes, from several processes with unrelated clocks.
+The checker must decide every promise exactly, in seconds, and say which one broke.
+
+## Options
+| Option | Verdict |
+|---|---|
+| A linearizability search | Not built. Each unknown commit stays concurrent with all that follows, multi-key transactions prevent splitting by key, and most freshness modes are not linearizable |
+| Trust the versions in replies, and guess the unknown commits from values | Not built. An overwritten or deleted value leaves no evidence, so lost and repeated writes can hide |
+| A marker key in every transaction, and a final listing | Chosen |
+
+The final listing gives each transaction's version, or shows that it never applied. So there is one candidate order, and
+one replay on a model checks every read, condition and sum. Real-time rules need only the highest version that each
+clock and each session knew at each moment.
+
+`BenchmarkCheck` checks 1M operations in 5.1 s (one run, on a shared and loaded 32-core machine).
+
+## Details that were not obvious
+- If every marker were an add, which counts repeats, no transaction would take the members' path for blind writes. Half
+  of the markers are puts. A repeated put shows as a marker with the wrong version, or as a gap.
+- A barrier completion takes a version, and all of its replies can be lost. Such a completion needs a failed call of
+  every rank, which bounds how many gaps a name can explain.
+- A rank's call can return a completion that preceded it, if the rank's previous call timed out. So each completion is
+  matched with one distinct call of each rank, failed calls included.
+- A simulated clock does not advance between a reply and the session's next call. Equal times would make the calls look
+  concurrent and turn the session rules off, so the recorder's times strictly increase.
+- An empty listing has no entry and so no token. It must match some version between its freshness bound and the first
+  commit that began after it ended. Skipping it would miss a broker that answers with success and no data.
+
+## Evidence
+Each rule has a scripted history that violates it, and the test asserts the exact set of violated rules. The
+workload also runs on the real state machine, with lost requests and replies: 800 seeds of 3,000 operations gave no
+false alarm, and four deliberate store bugs are each caught.
+
+## Limits
+- The bound on unobserved completions is a count. A run with many failed barrier calls could hide a gap behind it.
+- Operations of different clocks are related only through tokens, so Latest is checked within each process.
+- A run that changes the store ID, as a forced recovery does, is reported as a violation.
