@@ -70,6 +70,10 @@ type noReplyError struct {
 }
 
 func (e *noReplyError) Error() string {
+	// The retrier reports the end of the context.
+	if errors.Is(e.cause, context.DeadlineExceeded) || errors.Is(e.cause, context.Canceled) {
+		return fmt.Sprintf("unavailable: no reply from endpoint %q", e.path)
+	}
 	return fmt.Sprintf("unavailable: no reply from endpoint %q: %v", e.path, e.cause)
 }
 

@@ -80,10 +80,14 @@ func (r *retrier) run(ctx context.Context, attempt func(connection *connection, 
 			if !IsRetryable(err) {
 				return err
 			}
-			if time.Since(startTime) > attemptTimeout/2 {
+			elapsed := time.Since(startTime)
+			// An attempt that the deadline shortened may time out before an earlier refusal could recur.
+			if r.refusal == nil || elapsed < timeout || timeout >= attemptTimeout || errors.Is(r.refusal, ErrNotFresh) {
+				r.recordError(ctx, err, !isNoReply(err))
+			}
+			if elapsed > attemptTimeout/2 {
 				attemptTimeout, delay = min(2*attemptTimeout, maxAttemptTimeout), backoff{}
 			}
-			r.recordError(ctx, err, !isNoReply(err))
 		case IsRetryable(err):
 			rejectionCount = 0
 			r.recordError(ctx, err, false)

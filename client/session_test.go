@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -139,4 +140,19 @@ func TestReadTimeoutNamesBothVersions(t *testing.T) {
 	_, err = session.Get(newContext(t, time.Second), "key", AtLeast(newToken(50)))
 	expectError(t, err, ErrNotFresh, "scripted refusal")
 	expectEqual(t, "session version after a failed read", session.Token().Version, 0)
+}
+
+func TestShortLastAttemptDoesNotHideTheCause(t *testing.T) {
+	t.Parallel()
+	var attemptCount atomic.Int64
+	broker := startBroker(t, func(request wire.Message) wire.Message {
+		read, _ := request.(*wire.Read)
+		if attemptCount.Add(1) == 1 {
+			return newRefusal(kv.CodeUnavailable)
+		}
+		time.Sleep(read.Timeout)
+		return newRefusal(kv.CodeNotFresh)
+	})
+	_, err := dialSession(t, broker).Get(newContext(t, 1500*time.Millisecond), "key")
+	expectError(t, err, ErrUnavailable, "scripted refusal", "requires the latest version")
 }

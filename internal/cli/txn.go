@@ -81,11 +81,7 @@ func parseTxn(input io.Reader, isForced bool) (client.Txn, error) {
 	scanner.Buffer(nil, maxTxnLineBytes)
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
-		line := strings.TrimSpace(scanner.Text())
-		if line == "" || line[0] == '#' {
-			continue
-		}
-		if err := parser.parseLine(line); err != nil {
+		if err := parser.parseLine(strings.TrimSpace(scanner.Text())); err != nil {
 			return client.Txn{}, fmt.Errorf("transaction line %d: %w", lineNumber, err)
 		}
 	}
@@ -96,6 +92,13 @@ func parseTxn(input io.Reader, isForced bool) (client.Txn, error) {
 }
 
 func (p *txnParser) parseLine(line string) error {
+	// Checked first, because a comment would hide the statements after it.
+	if strings.Contains(line, "\r") {
+		return errors.New("carriage return inside the line: expected LF or CRLF line endings")
+	}
+	if line == "" || line[0] == '#' {
+		return nil
+	}
 	fields, err := splitFields(line)
 	if err != nil {
 		return err

@@ -55,6 +55,7 @@ func TestParseTxnAcceptsFileVariants(t *testing.T) {
 
 func TestParseTxnRejectsAmbiguousLines(t *testing.T) {
 	for line, expected := range map[string]string{
+		"# comment\rif-absent key":  "carriage return",
 		"get key":                   `unknown statement "get"`,
 		"put key two words":         "expected put KEY VALUE, got 3",
 		"put key":                   "expected put KEY VALUE, got 1",
