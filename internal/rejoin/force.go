@@ -31,8 +31,12 @@ func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID) (Output, error) {
 	forced := &forcedRecovery{previousStore: m.state.Store, founders: slices.Clone(m.answers)}
 	// The new epoch is above every term in the founders' logs, since none of those is better than this one.
 	epoch := max(m.findHighestEpoch(), ExtractEpoch(disk.Term)) + 1
+	generation := m.state.Generation
+	for _, a := range m.answers {
+		generation = max(generation, a.disk.Generation)
+	}
 	var output Output
-	m.changeStore(State{Store: newStore, Generation: m.state.Generation + 1, Epoch: epoch}, &output)
+	m.changeStore(State{Store: newStore, Generation: generation + 1, Epoch: epoch}, &output)
 	m.phase, m.epoch, m.forced = phaseCatchUp, epoch, forced
 	m.applyPoll(Disk{}, m.buildPoll(), &output)
 	return output, nil
@@ -46,8 +50,13 @@ func (m *Machine) checkForce(disk Disk, newStore kv.StoreID) error {
 		return errors.New("this member is a learner; run it on a voter")
 	case m.hasLeader:
 		return errors.New("the commit group has a leader")
-	case disk.Store == 0 || disk.Last == Position{}:
+	case disk.Last == Position{}:
 		return errors.New("this member has no log; run it on a member that has one")
+	case m.hasQuorum(func(Disk) bool { return true }):
+		return errors.New("enough members answer for automatic recovery")
+	}
+	if other, isFound := m.findMajorityStore(); isFound && other.Store != disk.Store {
+		return fmt.Errorf("a majority of the voters holds store %v; empty this member's data directory to join it", other.Store)
 	}
 	answerCount := 1
 	for index, voter := range m.config.Voters {
@@ -56,7 +65,8 @@ func (m *Machine) checkForce(disk Disk, newStore kv.StoreID) error {
 			continue
 		}
 		answerCount++
-		if a.disk.Generation > disk.Generation || a.disk.Store == disk.Store && a.disk.Last.Compare(disk.Last) > 0 {
+		if a.disk.Generation > disk.Generation && a.disk.Last != (Position{}) ||
+			a.disk.Store == disk.Store && a.disk.Last.Compare(disk.Last) > 0 {
 			return &BetterLogError{Voter: voter}
 		}
 	}
@@ -77,7 +87,7 @@ func (e *BetterLogError) Error() string {
 // changeStore restarts the protocol with state.
 func (m *Machine) changeStore(state State, output *Output) {
 	m.config.Verdict = VerdictUnknown
-	*m = Machine{config: m.config, rules: m.rules, state: state, answers: make([]answer, len(m.answers))}
+	*m = Machine{config: m.config, state: state, answers: make([]answer, len(m.answers))}
 	output.StopRaft = true
 	m.saveState(output)
 }
@@ -85,7 +95,7 @@ func (m *Machine) changeStore(state State, output *Output) {
 // captureForcedDisk fixes the founders' floor. It runs before Raft starts in the new store.
 func (m *Machine) captureForcedDisk(disk Disk) {
 	if m.forced != nil && m.forced.disk.Store == 0 {
-		m.forced = &forcedRecovery{previousStore: m.forced.previousStore, founders: m.forced.founders, disk: disk}
+		m.forced.disk = disk
 	}
 }
 
@@ -125,22 +135,27 @@ func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 // adoptSuccessorStore discards the log once a majority of undamaged voters reports one store that
 // succeeds this member's. Any store succeeds an empty disk, and none succeeds an unrelated store.
 func (m *Machine) adoptSuccessorStore(output *Output) bool {
+	successor, isFound := m.findMajorityStore()
+	if !isFound || m.state.Store != 0 && successor.Generation <= m.state.Generation {
+		return false
+	}
+	m.changeStore(State{Store: successor.Store, Generation: successor.Generation, IsDamaged: true}, output)
+	output.DiscardLog = true
+	return true
+}
+
+// findMajorityStore returns the State of one of a majority of undamaged voters that hold the same store.
+func (m *Machine) findMajorityStore() (State, bool) {
 	for _, a := range m.answers {
-		successor := a.disk.State
-		if successor.Store == 0 || m.state.Store != 0 && successor.Generation <= m.state.Generation {
-			continue
-		}
 		holderCount := 0
 		for _, holder := range m.answers {
-			if holder.disk.Store == successor.Store && !holder.disk.IsDamaged {
+			if holder.disk.Store == a.disk.Store && !holder.disk.IsDamaged {
 				holderCount++
 			}
 		}
-		if holderCount >= m.countMajority() {
-			m.changeStore(State{Store: successor.Store, Generation: successor.Generation, IsDamaged: true}, output)
-			output.DiscardLog = true
-			return true
+		if a.disk.Store != 0 && holderCount >= m.countMajority() {
+			return a.disk.State, true
 		}
 	}
-	return false
+	return State{}, false
 }

@@ -1,8 +1,6 @@
 package rejoin
 
-import (
-	"slices"
-)
+import "slices"
 
 // answerLifetimeTicks is how long a voter counts as reachable after its answer. Safety does not depend on it.
 const answerLifetimeTicks = 50
@@ -33,13 +31,6 @@ type answer struct {
 	remainingTicks int // 0 if there is no answer
 }
 
-// rules are the parts of the protocol that the model checker weakens, to show that it detects their absence.
-type rules struct {
-	spareAnswerCount int // answers beyond a majority
-	skipsWriteBack   bool
-	skipsReserve     bool
-}
-
 // Machine is one member's side of the protocol. It is not safe for concurrent use.
 //
 // Invariants across members, where an epoch is established once every later query finds it or a higher one:
@@ -49,7 +40,6 @@ type rules struct {
 //   - Every entry that was committed with a member's acknowledgment is in any log at or above its floor.
 type Machine struct {
 	config Config
-	rules  rules
 
 	state State  // as last requested from the driver
 	term  uint64 // the highest term requested from the driver
@@ -65,12 +55,7 @@ type Machine struct {
 
 // New returns the Machine of a member that has just opened its storage. Raft is not running.
 func New(config Config, disk Disk) *Machine {
-	m := &Machine{
-		config:  config,
-		rules:   rules{spareAnswerCount: 1},
-		state:   disk.State,
-		answers: make([]answer, len(config.Voters)),
-	}
+	m := &Machine{config: config, state: disk.State, answers: make([]answer, len(config.Voters))}
 	if config.Verdict == VerdictIntact && disk.Store != 0 && !disk.IsDamaged {
 		m.phase = phaseRecovered
 	}
@@ -213,10 +198,10 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 	if m.phase == phaseQuery && m.state.Store != 0 && m.hasQuorum(func(Disk) bool { return true }) {
 		m.phase, m.epoch = phaseWriteBack, m.findHighestEpoch()+1
 	}
-	if m.phase == phaseWriteBack && (m.rules.skipsWriteBack || m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch-1 })) {
+	if m.phase == phaseWriteBack && m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch-1 }) {
 		m.phase = phaseReserve
 	}
-	if m.phase == phaseReserve && (m.rules.skipsReserve || m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch })) {
+	if m.phase == phaseReserve && m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch }) {
 		m.phase = phaseFence
 	}
 	if m.phase == phaseFence || m.phase == phaseCatchUp {
@@ -270,7 +255,7 @@ func (m *Machine) hasQuorum(isMet func(Disk) bool) bool {
 	}
 	isLearner := !slices.Contains(m.config.Voters, m.config.ID)
 	return undamagedCount >= m.countMajority() &&
-		(isLearner || answerCount >= min(len(m.config.Voters), m.countMajority()+m.rules.spareAnswerCount))
+		(isLearner || answerCount >= min(len(m.config.Voters), m.countMajority()+1))
 }
 
 func (m *Machine) findHighestEpoch() uint64 {

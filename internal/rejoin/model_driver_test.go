@@ -1,0 +1,300 @@
+package rejoin
+
+import (
+	"fmt"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+// defect is a known-bad variant of the protocol or of the fault model, which the checker must detect.
+type defect uint8
+
+const (
+	noDefect           defect = iota
+	trustsAnyDisk             // a missing witness counts as intact
+	ignoresFloor              // logs are compared, but votes do not depend on the result
+	acceptsMajority           // a majority of answers is a quorum
+	skipsReserve              // terms are raised to an epoch that no quorum has reserved
+	skipsWriteBack            // an epoch is reserved before the previous one is established
+	keepsFirstFloor           // the floor is never lowered
+	ignoresDamage             // an empty disk answers like any other
+	rollsBackManyDisks        // more than one undetected bad disk, which is outside the fault model
+)
+
+// scenario bounds a search.
+type scenario struct {
+	memberCount uint8
+	bounds      budget
+	// extraBadCount is the number of disks, beyond one, that may be bad at once. Unless it is 0, all are emptied.
+	extraBadCount int
+	// pollsAtomically makes a poll of a whole quorum one step, instead of one step for each voter.
+	pollsAtomically bool
+	defect          defect
+}
+
+func (s *scenario) String() string {
+	name := fmt.Sprintf("members=%d", s.memberCount)
+	counts := []uint8{s.bounds.reboots, s.bounds.powerLosses, s.bounds.diskLosses, s.bounds.backups,
+		s.bounds.elections, s.bounds.delays, s.bounds.forces, uint8(s.extraBadCount)}
+	for index, label := range []string{"reboots", "powerLosses", "diskLosses", "backups", "elections", "delays", "forces", "extraBad"} {
+		if counts[index] > 0 {
+			name += fmt.Sprintf(",%s=%d", label, counts[index])
+		}
+	}
+	if s.pollsAtomically {
+		name += ",atomic"
+	}
+	return name
+}
+
+var voterIDs = [maxMembers]uint64{1, 2, 3, 4, 5}
+
+// model drives the real Machine in one world. It is reused from step to step by one goroutine.
+type model struct {
+	*scenario
+	world
+	violation string
+	// crashesInOutput reboots the next member that saves its State, before the rest of that Output.
+	crashesInOutput bool
+
+	machine           Machine
+	forced            forcedRecovery
+	scratch, founders [maxMembers]answer
+}
+
+func (m *model) reportViolation(format string, arguments ...any) {
+	if m.violation == "" {
+		m.violation = fmt.Sprintf(format, arguments...)
+	}
+}
+
+func (m *model) countMajority() int { return int(m.memberCount)/2 + 1 }
+
+func (m *model) buildConfig(index uint8, verdict Verdict) Config {
+	return Config{ID: voterIDs[index], Voters: voterIDs[:m.memberCount], Verdict: verdict, Nonce: currentNonce}
+}
+
+func (m *model) readDisk(index uint8) Disk { return m.members[index].disk.unpack() }
+
+// loadMachine unpacks a member's Machine, which is valid until the next call.
+func (m *model) loadMachine(index uint8) *Machine {
+	packed := &m.members[index].machine
+	m.machine = Machine{
+		config: m.buildConfig(index, VerdictUnknown), state: m.readDisk(index).State,
+		phase: packed.phase, epoch: uint64(packed.epoch), floor: packed.floor.unpack(),
+		isRaftRunning: packed.isRaftRunning, answers: m.scratch[:m.memberCount],
+	}
+	for voter := range m.memberCount {
+		m.scratch[voter] = answer{}
+		if held := &m.answers[index][voter]; held.nonce != 0 {
+			m.scratch[voter] = answer{held.disk.unpack(), uint64(held.nonce), answerLifetimeTicks}
+		}
+	}
+	if packed.forcedStore != 0 {
+		for voter, held := range m.answers[index] {
+			m.founders[voter] = answer{nonce: uint64(held.founderNonce), remainingTicks: int(held.founderNonce)}
+		}
+		m.forced = forcedRecovery{kv.StoreID(packed.forcedStore), m.founders[:m.memberCount], packed.forcedDisk.unpack()}
+		m.machine.forced = &m.forced
+	}
+	return &m.machine
+}
+
+func (m *model) storeMachine(index uint8, machine *Machine) {
+	if m.defect == skipsWriteBack && machine.phase == phaseWriteBack {
+		machine.phase = phaseReserve
+	} else if m.defect == skipsReserve && machine.phase == phaseReserve {
+		machine.phase = phaseFence
+	}
+	packed := &m.members[index].machine
+	if m.defect == keepsFirstFloor && packed.phase == phaseCatchUp && machine.phase >= phaseCatchUp &&
+		m.readDisk(index).Last.Compare(packed.floor.unpack()) < 0 {
+		return
+	}
+	*packed = packedMachine{
+		phase: machine.phase, epoch: uint8(machine.epoch), floor: packPosition(machine.floor), isRaftRunning: machine.isRaftRunning,
+	}
+	if machine.forced != nil {
+		packed.forcedStore, packed.forcedDisk = uint8(machine.forced.previousStore), packDisk(machine.forced.disk)
+	}
+	for voter, a := range machine.answers {
+		held := &m.answers[index][voter]
+		*held = packedAnswer{}
+		if voter != int(index) && a.remainingTicks > 0 {
+			*held = m.projectAnswer(machine, a)
+		}
+		if machine.forced != nil {
+			held.founderNonce = uint8(machine.forced.founders[voter].nonce)
+		}
+	}
+}
+
+// projectAnswer drops the parts of an answer that machine can no longer use, which merges equivalent worlds.
+func (m *model) projectAnswer(machine *Machine, a answer) packedAnswer {
+	disk := packDisk(a.disk)
+	disk.term.count = 0
+	if m.bounds.forces > 0 {
+		return packedAnswer{disk: disk, nonce: uint8(a.nonce)}
+	}
+	isFenced := uint64(disk.term.epoch) >= machine.epoch
+	switch machine.phase {
+	case phaseQuery:
+		isFenced = disk.term.epoch > disk.epoch
+	case phaseWriteBack, phaseReserve:
+		disk.epoch = min(disk.epoch, uint8(machine.epoch))
+	case phaseFence, phaseCatchUp:
+		if !isFenced || machine.phase == phaseCatchUp && a.disk.Last.Compare(machine.floor) >= 0 {
+			return packedAnswer{}
+		}
+		disk.epoch, disk.term.epoch = 0, uint8(machine.epoch)
+	case phaseRecovered:
+		return packedAnswer{}
+	}
+	if !isFenced {
+		disk.term, disk.last = packedTerm{}, packedPosition{}
+	}
+	return packedAnswer{disk: disk, nonce: currentNonce}
+}
+
+// applyOutput stores machine and performs output, as the driver contract says. It reports whether anything was written.
+func (m *model) applyOutput(index uint8, machine *Machine, output *Output) bool {
+	m.storeMachine(index, machine)
+	member := &m.members[index]
+	if output.DiscardLog {
+		member.disk, member.hasWitness = dataDirectory{}, false
+	}
+	if output.Save != nil {
+		member.disk.packedDisk = packDisk(Disk{*output.Save, member.disk.term.unpack(), member.disk.last.unpack()})
+		if m.crashesInOutput && (output.Term != 0 || output.CreateWitness) {
+			m.crashesInOutput, output.Messages = false, nil
+			m.rebootMember(index)
+			return false
+		}
+	}
+	member.disk.raiseTerm(packTerm(output.Term))
+	if output.CreateWitness {
+		member.hasWitness, member.isBad = true, false
+	}
+	return output.Save != nil || output.Term != 0
+}
+
+// tickMember ticks until a tick writes nothing, and returns the last tick's messages.
+func (m *model) tickMember(index uint8) []Envelope {
+	for {
+		machine := m.loadMachine(index)
+		output := machine.Tick(m.readDisk(index), false)
+		if !m.applyOutput(index, machine, &output) {
+			return output.Messages
+		}
+	}
+}
+
+// deliverMessage returns the receiver's answer, if any.
+func (m *model) deliverMessage(from, to uint8, message Message) []Envelope {
+	if m.defect == ignoresDamage {
+		message.Disk.IsDamaged = false
+	}
+	machine := m.loadMachine(to)
+	output := machine.Receive(m.readDisk(to), voterIDs[from], message)
+	if m.applyOutput(to, machine, &output) {
+		m.tickMember(to)
+	}
+	return output.Messages
+}
+
+// requestAnswer delivers a message twice, as two ticks do, so that an answer shows the writes that it caused.
+func (m *model) requestAnswer(from, to uint8, message Message) []Envelope {
+	previous := m.members[to].disk
+	answers := m.deliverMessage(from, to, message)
+	if m.members[to].disk != previous && message.Kind == KindPoll {
+		answers = m.deliverMessage(from, to, message)
+	}
+	return answers
+}
+
+// exchangeMessages delivers one tick's messages to the members in receivers, a bit set, and the answers back.
+func (m *model) exchangeMessages(from, receivers uint8) {
+	for _, envelope := range m.tickMember(from) {
+		to := uint8(envelope.To - 1)
+		if receivers&(1<<to) == 0 {
+			continue
+		}
+		rebootBudget := m.budget.reboots
+		for _, reply := range m.requestAnswer(from, to, envelope.Message) {
+			m.deliverMessage(to, from, reply.Message)
+			if m.defect == acceptsMajority { // the same answer also counts for a second voter
+				second := (to + 1) % m.memberCount
+				if second == from {
+					second = (to + 2) % m.memberCount
+				}
+				m.deliverMessage(second, from, reply.Message)
+			}
+		}
+		if m.budget.reboots != rebootBudget {
+			return
+		}
+	}
+}
+
+// countTrue converts a condition to 0 or 1.
+func countTrue(isSet bool) int {
+	if isSet {
+		return 1
+	}
+	return 0
+}
+
+func (m *model) expireAnswers(index uint8) {
+	for voter := range m.answers[index] {
+		m.answers[index][voter] = packedAnswer{founderNonce: m.answers[index][voter].founderNonce}
+	}
+}
+
+func (m *model) rebootMember(index uint8) {
+	m.budget.reboots--
+	m.restartMember(index, VerdictUnknown)
+}
+
+func (m *model) restartMember(index uint8, verdict Verdict) {
+	markStale := func(nonce *uint8) {
+		if *nonce != 0 {
+			*nonce = staleNonce
+		}
+	}
+	if m.bounds.forces > 0 { // nothing else reads the nonce of an answer's sender
+		for holder := range m.answers {
+			markStale(&m.answers[holder][index].nonce)
+			markStale(&m.answers[holder][index].founderNonce)
+		}
+	}
+	for slot := range m.delayed {
+		if message := &m.delayed[slot]; message.from == index {
+			markStale(&message.senderNonce)
+		} else if message.to == index {
+			markStale(&message.receiverNonce)
+		}
+	}
+	if m.defect == trustsAnyDisk {
+		verdict = VerdictIntact
+	}
+	m.members[index].hasWitness, m.members[index].machine = verdict == VerdictIntact, packedMachine{}
+	machine := New(m.buildConfig(index, verdict), m.readDisk(index))
+	output := machine.Tick(m.readDisk(index), false)
+	if m.applyOutput(index, machine, &output) {
+		m.tickMember(index)
+	}
+}
+
+// forceRecovery reports whether the member accepted the command.
+func (m *model) forceRecovery(index uint8) bool {
+	machine := m.loadMachine(index)
+	output, err := machine.ForceRecover(m.readDisk(index), kv.StoreID(m.storeCount+1))
+	if err != nil {
+		return false
+	}
+	m.storeCount++
+	if m.applyOutput(index, machine, &output) {
+		m.tickMember(index)
+	}
+	return true
+}

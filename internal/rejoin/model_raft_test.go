@@ -1,0 +1,206 @@
+package rejoin
+
+// This file is the model's abstract Raft, and its safety and liveness properties.
+
+func (m *model) isRecovered(index uint8) bool {
+	return m.members[index].machine.phase == phaseRecovered
+}
+
+// runsRaftIn reports whether a member exchanges Raft messages with the members of store.
+func (m *model) runsRaftIn(index, store uint8) bool {
+	return m.members[index].machine.isRaftRunning && m.members[index].disk.store == store
+}
+
+// startElection makes a member a candidate in its next term, and returns the entry that it appends if elected.
+func (m *model) startElection(index uint8) uint8 {
+	disk := &m.members[index].disk
+	entry := m.entryCount
+	m.entryCount++
+	m.entries[entry] = modelEntry{
+		store: disk.store, parent: disk.lastEntry,
+		position: packedPosition{packedTerm{disk.term.epoch, disk.term.count + 1}, disk.last.index + 1},
+	}
+	for _, other := range m.entries[:entry] {
+		if other.isCommitted && other.store > disk.store {
+			m.entries[entry].isObsolete = true
+		}
+	}
+	m.requestVote(index, entry)
+	return entry
+}
+
+func (m *model) requestVote(index, entry uint8) {
+	member, candidate := &m.members[index], &m.entries[entry]
+	candidateLast := m.entries[candidate.parent].position.unpack()
+	if !m.runsRaftIn(index, candidate.store) || m.defect != ignoresFloor && !m.loadMachine(index).AllowsVote(candidateLast) {
+		return
+	}
+	member.disk.raiseTerm(candidate.position.term)
+	if member.disk.term != candidate.position.term || member.disk.vote != noEntry || candidateLast.Compare(member.disk.last.unpack()) < 0 {
+		return
+	}
+	member.disk.vote, member.hasVoted[entry] = entry, true
+	voteCount := 0
+	for voter := range m.members {
+		voteCount += countTrue(m.members[voter].hasVoted[entry])
+	}
+	if voteCount >= m.countMajority() {
+		candidate.isElected = true
+		for voter := range m.members {
+			m.members[voter].hasVoted[entry] = false
+		}
+	}
+}
+
+// appendEntries gives a member the log of leader's term up to last, which is leader or one of its ancestors.
+func (m *model) appendEntries(index, leader, last uint8) {
+	member, entry := &m.members[index], &m.entries[leader]
+	if !m.runsRaftIn(index, entry.store) || member.disk.term.unpack() > entry.position.term.unpack() {
+		return
+	}
+	member.disk.raiseTerm(entry.position.term)
+	if !m.containsEntry(member.disk.lastEntry, last) {
+		for lost := member.disk.lastEntry; !m.containsEntry(last, lost); lost = m.entries[lost].parent {
+			if m.entries[lost].isCommitted {
+				m.reportViolation("committed entry %d is overwritten", lost)
+			}
+		}
+		member.disk.lastEntry, member.disk.last = last, m.entries[last].position
+	}
+	if last == leader {
+		member.hasAcknowledged[leader] = true
+		acknowledgmentCount := 0
+		for voter := range m.members {
+			acknowledgmentCount += countTrue(m.members[voter].hasAcknowledged[leader])
+		}
+		entry.isCommitted = acknowledgmentCount >= m.countMajority()
+	}
+	if !m.isRecovered(index) {
+		m.tickMember(index)
+	}
+}
+
+func (m *model) checkSafety() {
+	for leader := uint8(firstWrite); leader < m.entryCount; leader++ {
+		entry := &m.entries[leader]
+		if !entry.isElected {
+			continue
+		}
+		if entry.isCommitted && entry.isObsolete {
+			m.reportViolation("two groups commit: entry %d in store %d, which was replaced", leader, entry.store)
+		}
+		term := entry.position.term.unpack()
+		for otherLeader := uint8(firstWrite); otherLeader < m.entryCount; otherLeader++ {
+			other := &m.entries[otherLeader]
+			switch otherTerm := other.position.term.unpack(); {
+			case otherLeader == leader || !other.isElected || other.store != entry.store:
+			case otherTerm == term:
+				m.reportViolation("two leaders in one term: entries %d and %d", leader, otherLeader)
+			case otherTerm > term && entry.isCommitted && !m.containsEntry(otherLeader, leader):
+				m.reportViolation("acknowledged entry is lost: the leader of entry %d lacks entry %d", otherLeader, leader)
+			}
+		}
+		// A leader trusts its record of a follower's log. etcd's Raft panics in a follower that is behind that record.
+		for index := range m.memberCount {
+			if member := &m.members[index]; m.defect == noDefect && member.hasAcknowledged[leader] && m.runsRaftIn(index, entry.store) &&
+				member.disk.term.unpack() <= term && !m.containsEntry(member.disk.lastEntry, leader) {
+				m.reportViolation("a follower lacks entry %d, which it acknowledged in its current term", leader)
+			}
+		}
+	}
+}
+
+// mustServe reports whether the members in connected, a bit set, are promised to serve on their own.
+func (m *model) mustServe(connected uint8) bool {
+	var connectedCount, undamagedCount, recoveredCount, logCount int
+	for index := range m.memberCount {
+		if disk := &m.members[index].disk; connected&(1<<index) != 0 {
+			connectedCount++
+			undamagedCount += countTrue(disk.store != 0 && !disk.isDamaged)
+			recoveredCount += countTrue(m.isRecovered(index))
+			logCount += countTrue(disk.lastEntry != noEntry)
+		}
+	}
+	if m.bounds.forces > 0 { // with the operator's help, if all are connected
+		return connectedCount == int(m.memberCount) && logCount > 0
+	}
+	return undamagedCount >= m.countMajority() && (connectedCount > m.countMajority() || recoveredCount == connectedCount)
+}
+
+// runWithoutFaults runs a fair schedule among the members in connected. It reports whether all of them
+// recover and a new entry is committed. isKnownLive cuts the run short at a world that was checked before.
+func (m *model) runWithoutFaults(connected uint8, isKnownLive func() bool) bool {
+	const maxAttempts = 5
+	hasCommitted := false
+	for range maxAttempts {
+		for previous := (world{}); previous != m.world; {
+			previous = m.world
+			for index := range m.memberCount {
+				if connected&(1<<index) != 0 && (m.bounds.forces > 0 || !m.isRecovered(index)) {
+					if isKnownLive() {
+						return true
+					}
+					m.exchangeMessages(index, connected)
+				}
+			}
+		}
+		isEveryoneRecovered := true
+		for index := range m.memberCount {
+			isEveryoneRecovered = isEveryoneRecovered && (connected&(1<<index) == 0 || m.isRecovered(index))
+		}
+		if hasCommitted && isEveryoneRecovered && (m.bounds.forces == 0 || !m.wipeOrphans()) {
+			return true
+		}
+		if hasCommitted = m.commitNewEntry(connected); m.bounds.forces > 0 && !m.wipeOrphans() && !hasCommitted {
+			for index := uint8(0); index < m.memberCount && !m.forceRecovery(index); {
+				index++
+			}
+		}
+	}
+	return false
+}
+
+// wipeOrphans empties the members that an interrupted forced recovery left outside the majority's
+// store, as the error of ForceRecover tells the operator to. It reports whether there were any.
+func (m *model) wipeOrphans() (hasWiped bool) {
+	for index := range m.memberCount {
+		majority, isFound := m.loadMachine(index).findMajorityStore()
+		if disk := &m.members[index].disk; isFound && disk.store != uint8(majority.Store) {
+			*disk, hasWiped = dataDirectory{}, true
+			m.restartMember(index, VerdictUnknown)
+		}
+	}
+	return hasWiped
+}
+
+// commitNewEntry lets each recovered member campaign in a term above the others', until one commits an entry.
+func (m *model) commitNewEntry(connected uint8) bool {
+	start := m.world
+	for candidate := range m.memberCount {
+		if connected&(1<<candidate) == 0 || !m.isRecovered(candidate) {
+			continue
+		}
+		disk := &m.members[candidate].disk
+		for index := range m.memberCount {
+			if connected&(1<<index) != 0 && m.runsRaftIn(index, disk.store) {
+				disk.raiseTerm(m.members[index].disk.term)
+			}
+		}
+		entry := m.startElection(candidate)
+		for index := range m.memberCount {
+			if connected&(1<<index) != 0 {
+				m.requestVote(index, entry)
+			}
+		}
+		for index := range m.memberCount {
+			if connected&(1<<index) != 0 && m.entries[entry].isElected {
+				m.appendEntries(index, entry, entry)
+			}
+		}
+		if m.entries[entry].isCommitted {
+			return true
+		}
+		m.world = start
+	}
+	return false
+}

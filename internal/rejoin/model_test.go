@@ -1,0 +1,197 @@
+package rejoin
+
+import (
+	"flag"
+	"slices"
+	"strings"
+	"testing"
+)
+
+var isLarge = flag.Bool("large", false, "model-check larger bounds, which takes about 20 minutes on 16 cores and 30 GB")
+
+var smallScenarios = []scenario{
+	{memberCount: 3, bounds: budget{powerLosses: 1}},
+	{memberCount: 3, bounds: budget{diskLosses: 1, backups: 1, elections: 1}},
+	{memberCount: 3, bounds: budget{diskLosses: 1, delays: 1}},
+	{memberCount: 3, bounds: budget{powerLosses: 1, diskLosses: 1}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{reboots: 2, elections: 1}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{elections: 1, forces: 1}, pollsAtomically: true},
+	{memberCount: 5, bounds: budget{diskLosses: 1}},
+	{memberCount: 5, bounds: budget{reboots: 2}, pollsAtomically: true},
+}
+
+var largeScenarios = []scenario{
+	{memberCount: 3, bounds: budget{reboots: 1, diskLosses: 1, elections: 1}},
+}
+
+func TestModelExhaustively(t *testing.T) {
+	scenarios := smallScenarios
+	if *isLarge {
+		scenarios = slices.Concat(smallScenarios, largeScenarios)
+	}
+	for _, bounded := range scenarios {
+		t.Run(bounded.String(), func(t *testing.T) {
+			s := &search{scenario: &bounded}
+			s.exploreAll()
+			reportSearch(t, s)
+		})
+	}
+}
+
+func TestModelRandomly(t *testing.T) {
+	seedCount := 25
+	if *isLarge {
+		seedCount = 200_000
+	}
+	faults := budget{reboots: 5, powerLosses: 2, diskLosses: 3, backups: 3, elections: 6, delays: 2}
+	forced := budget{reboots: 4, powerLosses: 1, diskLosses: 4, backups: 2, elections: 5, delays: 2, forces: 2}
+	for _, bounded := range []scenario{
+		{memberCount: 3, bounds: faults},
+		{memberCount: 4, bounds: faults},
+		{memberCount: 5, bounds: faults},
+		{memberCount: 5, bounds: faults, extraBadCount: 2},
+		{memberCount: 3, bounds: forced},
+		{memberCount: 3, bounds: forced, extraBadCount: 1},
+		{memberCount: 5, bounds: forced, extraBadCount: 3},
+	} {
+		t.Run(bounded.String(), func(t *testing.T) {
+			s := &search{scenario: &bounded}
+			s.exploreRandomly(seedCount)
+			reportSearch(t, s)
+		})
+	}
+}
+
+func reportSearch(t *testing.T, s *search) {
+	t.Logf("%d states", s.stateCount.Load())
+	if counterexample := s.counterexample.Load(); counterexample != nil {
+		t.Fatal(*counterexample)
+	}
+}
+
+func TestModelDetectsDefects(t *testing.T) {
+	oneLoss, twoLosses := budget{diskLosses: 1, elections: 1}, budget{diskLosses: 2, elections: 1}
+	for name, defective := range map[string]scenario{
+		"voting with any disk":   {memberCount: 3, bounds: oneLoss, defect: trustsAnyDisk},
+		"comparing only":         {memberCount: 3, bounds: oneLoss, defect: ignoresFloor},
+		"2 of 3 answers":         {memberCount: 3, bounds: oneLoss, defect: acceptsMajority},
+		"3 of 5 answers":         {memberCount: 5, bounds: oneLoss, defect: acceptsMajority},
+		"counting empty disks":   {memberCount: 5, bounds: twoLosses, extraBadCount: 1, pollsAtomically: true, defect: ignoresDamage},
+		"two undetected backups": {memberCount: 3, bounds: twoLosses, extraBadCount: 1, pollsAtomically: true, defect: rollsBackManyDisks},
+		"keeping the first floor": {
+			memberCount: 3, bounds: budget{reboots: 1, diskLosses: 1, elections: 1}, pollsAtomically: true, defect: keepsFirstFloor,
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			s := &search{scenario: &defective}
+			s.exploreAll()
+			counterexample := s.counterexample.Load()
+			if counterexample == nil || strings.HasPrefix(*counterexample, "no progress") != (defective.defect == keepsFirstFloor) {
+				t.Fatalf("did not find the expected violation in %d states", s.stateCount.Load())
+			}
+			t.Logf("after %d states: %s", s.stateCount.Load(), *counterexample)
+		})
+	}
+}
+
+// The members of a script.
+const (
+	memberA uint8 = iota
+	memberB
+	memberC
+	memberD
+	memberE
+)
+
+// script runs one schedule that is too deep for exploreAll. It skips the steps that are not enabled.
+type script struct{ *model }
+
+func newScript(variant defect) script {
+	return script{newModel(&scenario{memberCount: 5, bounds: budget{reboots: 3, diskLosses: 3, elections: 5}, defect: variant})}
+}
+
+func (s script) applyIfEnabled(next step) {
+	if slices.Contains(s.listSteps(nil), next) {
+		s.applyStep(next)
+	}
+}
+
+func (s script) pollMembers(from uint8, receivers ...uint8) {
+	for _, to := range receivers {
+		s.applyIfEnabled(step{action: actionExchange, member: from, argument: 1 << to})
+	}
+}
+
+// wipeAndRejoin empties a member, and takes it as far as phaseCatchUp with the answers of peers.
+func (s script) wipeAndRejoin(index uint8, peers ...uint8) {
+	s.applyIfEnabled(step{action: actionWipe, member: index})
+	for range phaseRecovered {
+		s.pollMembers(index, peers...)
+	}
+}
+
+func (s script) campaign(candidate uint8, voters ...uint8) (entry uint8) {
+	entry = s.entryCount
+	s.applyIfEnabled(step{action: actionCampaign, member: candidate})
+	s.requestVotes(entry, voters...)
+	return entry
+}
+
+func (s script) requestVotes(entry uint8, voters ...uint8) {
+	for _, voter := range voters {
+		s.applyIfEnabled(step{action: actionVote, member: voter, argument: entry})
+	}
+}
+
+func (s script) commitEntry(candidate uint8, followers ...uint8) {
+	entry := s.campaign(candidate, followers...)
+	for _, index := range append(followers, candidate) {
+		s.applyIfEnabled(step{action: actionAppend, member: index, argument: entry, last: entry})
+	}
+}
+
+// voteTwice has E fence A, and then A vote, lose its disk and vote again in what it takes for a new epoch.
+func (s script) voteTwice() {
+	s.pollMembers(memberE, memberA)
+	s.campaign(memberA, memberB, memberC)
+	first := s.campaign(memberB, memberA)
+	s.wipeAndRejoin(memberA, memberB, memberC, memberD)
+	s.campaign(memberC, memberA, memberD)
+	for range phaseRecovered {
+		s.pollMembers(memberE, memberA, memberB, memberC)
+	}
+	s.requestVotes(first, memberE)
+}
+
+func TestModelNeedsEstablishedEpochs(t *testing.T) {
+	for variant, prepare := range map[defect]func(s script){
+		skipsReserve: func(s script) {
+			s.applyIfEnabled(step{action: actionReboot, member: memberE})
+			s.pollMembers(memberE, memberA, memberB, memberC)
+		},
+		// E runs three epochs ahead, and two members of its quorum forget its reservation.
+		skipsWriteBack: func(s script) {
+			for range 3 {
+				s.applyIfEnabled(step{action: actionReboot, member: memberE})
+				s.pollMembers(memberE, memberA, memberB, memberC)
+				s.tickMember(memberE)
+			}
+			s.pollMembers(memberE, memberC)
+			s.wipeAndRejoin(memberC, memberA, memberB, memberD)
+			s.commitEntry(memberA, memberB, memberC, memberD)
+			s.pollMembers(memberE, memberD)
+			s.wipeAndRejoin(memberD, memberA, memberB, memberC)
+			s.commitEntry(memberA, memberB, memberC, memberD)
+			s.pollMembers(memberE, memberA)
+		},
+	} {
+		for tested, expected := range map[defect]string{noDefect: "", variant: "two leaders in one term"} {
+			s := newScript(tested)
+			prepare(s)
+			s.voteTwice()
+			if violation, _, _ := strings.Cut(s.violation, ":"); violation != expected {
+				t.Errorf("schedule for defect %d with defect %d: violation is %q, expected %q", variant, tested, s.violation, expected)
+			}
+		}
+	}
+}
