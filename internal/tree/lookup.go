@@ -33,8 +33,16 @@ func (n *node) findItems(keys [][]byte, items []kv.Item) {
 			}
 		}
 	}
+	var payloads [lookupWidth][]byte
 	for index, key := range keys {
-		items[index], _ = nodes[index].findItem(key)
+		leaf := nodes[index].encoding()
+		if entryIndex, found := leaf.search(key); found {
+			payloads[index] = leaf.payload(entryIndex)
+		}
+	}
+	// Decoding is a loop of its own, short enough that the processor overlaps its cache misses.
+	for index := range keys {
+		items[index] = decodePayload(payloads[index])
 	}
 }
 
