@@ -14,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/credentials"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
 )
 
 const (
@@ -22,11 +23,14 @@ const (
 	pollInterval        = 20 * time.Millisecond
 	// leaderProbeTimeout limits a status request, so that a paused broker is skipped.
 	leaderProbeTimeout = 5 * time.Second
-	probeKey           = "rootcast-dev/probe"
-	errorLogLineCount  = 10
+	// maxQuorumAge is below the age at which a broker leaves its parent.
+	maxQuorumAge      = time.Second
+	probeKey          = "rootcast-dev/probe"
+	errorLogLineCount = 10
 )
 
-// startLevels starts the nodes in order of depth, so that each broker finds its preferred parent running.
+// startLevels starts the nodes in order of depth, so that each broker finds its
+// preferred parent healthy, and the tree has its configured shape from the start.
 func (c *Cluster) startLevels(ctx context.Context) error {
 	// A member that exits during startup is an error, also while the brokers are the ones awaited.
 	ctx, cancel := context.WithCancelCause(ctx)
@@ -44,6 +48,9 @@ func (c *Cluster) startLevels(ctx context.Context) error {
 					return err
 				}
 				go node.cancelOnExit(ctx, cancel)
+				if node.Depth == 0 {
+					return c.waitForQuorum(groupContext, node)
+				}
 				return c.WaitUntilReady(groupContext, node)
 			})
 		}
@@ -51,9 +58,7 @@ func (c *Cluster) startLevels(ctx context.Context) error {
 			return err
 		}
 	}
-	return pollNode(ctx, c.Brokers[0], func(ctx context.Context) error {
-		return readProbeKey(ctx, c.Brokers[0], client.Latest())
-	})
+	return nil
 }
 
 // WaitUntilReady waits until a broker serves eventual reads, or a member accepts
@@ -61,9 +66,10 @@ func (c *Cluster) startLevels(ctx context.Context) error {
 func (c *Cluster) WaitUntilReady(ctx context.Context, node *Node) error {
 	return pollNode(ctx, node, func(ctx context.Context) error {
 		if node.Endpoint != "" {
-			return readProbeKey(ctx, node, client.Eventual())
+			return readProbeKey(ctx, node)
 		}
-		return c.connectToMember(ctx, node)
+		_, err := c.fetchWelcome(ctx, node)
+		return err
 	})
 }
 
@@ -102,28 +108,56 @@ func (n *Node) cancelOnExit(ctx context.Context, cancel context.CancelCauseFunc)
 	}
 }
 
-func readProbeKey(ctx context.Context, broker *Node, freshness client.ReadOption) error {
+func readProbeKey(ctx context.Context, broker *Node) error {
 	connection, err := client.Dial(ctx, broker.Endpoint)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	_, err = connection.NewSession().GetMany(ctx, []string{probeKey}, freshness)
+	_, err = connection.NewSession().GetMany(ctx, []string{probeKey}, client.Eventual())
 	return err
 }
 
-func (c *Cluster) connectToMember(ctx context.Context, member *Node) error {
+// waitForQuorum waits until member serves and is in contact with a majority.
+func (c *Cluster) waitForQuorum(ctx context.Context, member *Node) error {
+	return pollNode(ctx, member, func(ctx context.Context) error {
+		welcome, err := c.fetchWelcome(ctx, member)
+		if err == nil && (welcome.Store == 0 || welcome.Head.QuorumAge > maxQuorumAge) {
+			return errors.New("the member is not serving, or has no contact with a majority")
+		}
+		return err
+	})
+}
+
+// fetchWelcome opens a connection to member as the administrator, and returns its first message.
+func (c *Cluster) fetchWelcome(ctx context.Context, member *Node) (welcome wire.Welcome, err error) {
 	admin, err := credentials.Load(credentials.Path(config.CredentialsDirectory(c.ClusterFile), credentials.AdminName))
 	if err != nil {
-		return err
+		return welcome, err
 	}
 	dialer := tls.Dialer{Config: admin.TLSConfig()}
 	dialer.Config.ServerName, dialer.Config.NextProtos = member.Name, []string{string(event.ServiceStore)}
 	connection, err := dialer.DialContext(ctx, "tcp", member.Address)
 	if err != nil {
-		return err
+		return welcome, err
 	}
-	return connection.Close()
+	defer connection.Close()
+	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
+	var codec wire.Codec
+	hello := codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion})
+	if _, err := connection.Write(append(wire.AppendLength(nil, len(hello)), hello...)); err != nil {
+		return welcome, err
+	}
+	frame, err := wire.NewFrameReader(connection).ReadFrame()
+	if err != nil {
+		return welcome, err
+	}
+	messageType, _, body, err := wire.SplitFrame(frame)
+	if err != nil || messageType != wire.TypeWelcome {
+		return welcome, fmt.Errorf("expected a Welcome frame, received %q", frame)
+	}
+	err = codec.Parse(body, &welcome)
+	return welcome, err
 }
 
 // Leader waits until a broker's status names a running member as the leader, and returns that member.
