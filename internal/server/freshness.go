@@ -35,7 +35,9 @@ func (s *Server) resolveFreshness(r *request, freshness wire.Freshness, resume f
 		r.minVersion = max(r.minVersion, confirmed.version)
 		resume()
 	case freshness.Mode == wire.ModeMaxStaleness || freshness.Mode == wire.ModeLatest:
+		r.isConfirming = true
 		s.confirmations.join(confirmKey{}, r.deadline, func(reply *wire.ConfirmReply, err error) {
+			r.isConfirming = false
 			if r.proceed(err) {
 				r.minVersion = max(r.minVersion, reply.Version)
 				resume()

@@ -26,6 +26,8 @@ type request struct {
 	isFinished  bool
 	// minVersion is the least version that may answer the request, as far as it is known.
 	minVersion uint64
+	// isConfirming is set while minVersion awaits the latest version.
+	isConfirming bool
 	// resume is set while the request is in the waiter table.
 	resume func()
 
@@ -135,6 +137,9 @@ func (t *requestTable) expireRequests() {
 
 func (t *requestTable) describeTimeout(r *request) error {
 	version := t.server.Version()
+	if r.isConfirming {
+		return kv.Errorf(kv.CodeNotFresh, "timed out: the latest version is required, the commit group did not confirm it, and the broker has version %d", version)
+	}
 	switch r.messageType {
 	case wire.TypeCommit:
 		return kv.Errorf(kv.CodeOutcomeUnknown, "the commit was forwarded, and its outcome did not arrive in time")
