@@ -47,13 +47,16 @@ type Broker struct {
 	config Config
 	server *server.Server
 
-	upstream upstream
-	nodes    *cache.Nodes
-	fetches  map[tree.Hash]*nodeFetch
-	pins     map[uint64]pinnedRoot
+	upstream      upstream
+	announcements announcementQueue
+	nodes         *cache.Nodes
+	fetches       map[tree.Hash]*nodeFetch
+	pins          map[uint64]pinnedRoot
 
 	codec wire.Codec
-	frame []byte // scratch space for encoding
+	// frame and announce are scratch space.
+	frame    []byte
+	announce wire.Announce
 }
 
 // New returns a broker that serves nothing until Start has reached a parent.
@@ -71,6 +74,7 @@ func New(loop event.Loop, config Config) *Broker {
 	}
 	b.server = server.New(loop, b, config.Server)
 	b.upstream.init(b)
+	b.announcements.init(b)
 	return b
 }
 
@@ -86,7 +90,7 @@ func (b *Broker) Accept(conn event.Conn, peer event.Peer) event.Handler {
 func (b *Broker) adoptWelcome(welcome *wire.Welcome) {
 	previousStore := b.server.Store()
 	if welcome.Store == previousStore {
-		b.adoptHead(&welcome.Head)
+		b.applyAnnouncement(&wire.Announce{Head: welcome.Head})
 		return
 	}
 	// Nodes are content-addressed, so the node cache is valid in any store.
@@ -97,8 +101,8 @@ func (b *Broker) adoptWelcome(welcome *wire.Welcome) {
 	}
 }
 
-func (b *Broker) adoptHead(head *wire.Head) {
-	b.server.Advance(b.openSnapshot(head.Root), head.LogIndex)
+func (b *Broker) applyAnnouncement(announce *wire.Announce) {
+	b.server.Advance(b.openSnapshot(announce.Head.Root), announce.Head.LogIndex)
 }
 
 func (b *Broker) openSnapshot(root wire.Root) server.Snapshot {
@@ -107,6 +111,12 @@ func (b *Broker) openSnapshot(root wire.Root) server.Snapshot {
 
 // QuorumAge implements server.Backend.
 func (b *Broker) QuorumAge() time.Duration { return b.upstream.getQuorumAge() }
+
+// Pull implements server.Fetcher. The announcement that precedes the reply does the work.
+func (b *Broker) Pull(version uint64, done func(error)) {
+	request := &wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: version}}
+	call(b, b.upstream.parent, request, func(_ *wire.ReadReply, err error) { done(err) })
+}
 
 // Confirm implements server.Backend.
 func (b *Broker) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {

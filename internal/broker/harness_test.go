@@ -82,10 +82,6 @@ func (m *scriptedMember) OpenView(version uint64, locator wire.Locator) (tree.Vi
 	return view, nil
 }
 
-func (m *scriptedMember) FetchNodes(_ uint64, _ []server.Miss, _ uint32, done func(error)) {
-	done(kv.ErrUnavailable)
-}
-
 func (m *scriptedMember) CountFetch(nodeCount int) { m.fetchedNodeCount += nodeCount }
 
 func (m *scriptedMember) Pin(version uint64, done func(server.Snapshot, error)) {

@@ -35,8 +35,8 @@ type link struct {
 	broker      *Broker
 	parentIndex int // in Config.Parents
 	conn        event.Conn
-	// delayedFrames and delayedHeads inject Config.LinkDelay and Config.AnnounceDelay, or are nil.
-	delayedFrames, delayedHeads *transport.DelayedHandler
+	// handler injects Config.LinkDelay.
+	handler *transport.DelayedHandler
 
 	calls  map[uint64]pendingCall
 	lastID uint64
@@ -54,15 +54,8 @@ func (b *Broker) dial(parentIndex int, shouldSubscribe bool) *link {
 	l.lastUsed = b.loop.Now()
 	// An injected delay does not count as silence.
 	l.lastHeard = l.lastUsed + b.config.LinkDelay.Base + b.config.LinkDelay.Jitter
-	var handler event.Handler = l
-	if b.config.LinkDelay != (transport.Delay{}) {
-		l.delayedFrames = transport.NewDelayedHandler(b.loop, b.config.LinkDelay, b.config.Random, l)
-		handler = l.delayedFrames
-	}
-	if b.config.AnnounceDelay != (transport.Delay{}) {
-		l.delayedHeads = transport.NewDelayedHandler(b.loop, b.config.AnnounceDelay, b.config.Random, delayedAnnouncements{l})
-	}
-	l.conn = b.loop.Dial(b.config.Parents[parentIndex], handler)
+	l.handler = transport.NewDelayedHandler(b.loop, b.config.LinkDelay, b.config.Random, l)
+	l.conn = b.loop.Dial(b.config.Parents[parentIndex], l.handler)
 	l.send(0, &wire.Hello{Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe})
 	return l
 }
@@ -144,6 +137,9 @@ func (l *link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 			return fmt.Errorf("frame of type %d answers unknown request %d", messageType, id)
 		}
 		delete(l.calls, id)
+		if cause == nil && l == b.upstream.parent {
+			b.announcements.release()
+		}
 		pending.handle(messageType, body, cause)
 	}
 	return nil
@@ -151,34 +147,16 @@ func (l *link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 
 func (l *link) handleAnnounce(body []byte) error {
 	b := l.broker
-	var announce wire.Announce
-	if err := b.codec.Parse(body, &announce); err != nil {
+	if err := b.codec.Parse(body, &b.announce); err != nil {
 		return err
 	}
-	l.quorumAge = announce.Head.QuorumAge
-	if l != b.upstream.parent {
-		return nil
+	l.quorumAge = b.announce.Head.QuorumAge
+	if l == b.upstream.parent {
+		b.announcements.receive(&b.announce)
+		b.upstream.reviewIfUnhealthy()
 	}
-	if l.delayedHeads != nil {
-		l.delayedHeads.HandleFrame(body)
-	} else {
-		b.adoptHead(&announce.Head)
-	}
-	b.upstream.review()
 	return nil
 }
-
-// delayedAnnouncements receives the bodies of valid announcements after Config.AnnounceDelay.
-type delayedAnnouncements struct{ link *link }
-
-func (d delayedAnnouncements) HandleFrame(body []byte) {
-	var announce wire.Announce
-	if d.link.broker.codec.Parse(body, &announce) == nil {
-		d.link.broker.adoptHead(&announce.Head)
-	}
-}
-
-func (delayedAnnouncements) HandleClose(error) {}
 
 // HandleClose implements event.Handler.
 func (l *link) HandleClose(err error) {
@@ -193,11 +171,7 @@ func (l *link) close(reason error) {
 	}
 	l.isClosed = true
 	l.conn.Close()
-	for _, delayed := range []*transport.DelayedHandler{l.delayedFrames, l.delayedHeads} {
-		if delayed != nil {
-			delayed.Stop()
-		}
-	}
+	l.handler.Stop()
 	l.broker.upstream.forget(l, reason)
 	for _, id := range slices.Sorted(maps.Keys(l.calls)) {
 		l.calls[id].handle(0, nil, l.describeLoss(l.calls[id].isCommit, reason))

@@ -36,7 +36,7 @@ func (b *Broker) OpenView(_ uint64, locator wire.Locator) (tree.View, error) {
 // CountFetch implements server.Backend. Only members report fetches.
 func (b *Broker) CountFetch(int) {}
 
-// FetchNodes implements server.Backend. It requests only the nodes that no fetch in flight has asked for.
+// FetchNodes implements server.Fetcher. It requests only the nodes that no fetch in flight has asked for.
 func (b *Broker) FetchNodes(version uint64, misses []server.Miss, readAheadBytes uint32, done func(error)) {
 	fetch := &nodeFetch{}
 	request := &wire.Fetch{Timeout: sharedRequestTimeout, Version: version, ReadAheadBytes: readAheadBytes}

@@ -41,13 +41,15 @@ func TestTokenReadIsFreshBehindDelayedLinks(t *testing.T) {
 func TestFutureTokenTimesOutAndDelaysNobody(t *testing.T) {
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
-	w.startBroker("leaf", broker.Config{}, "member")
+	config := broker.Config{AnnounceDelay: transport.Delay{Base: time.Minute}}
+	w.startBroker("relay", config, "member")
+	w.startBroker("leaf", config, "relay")
 	c := w.connect("leaf")
 	future := c.sendRead(atLeast(1000), "key")
 	w.Run(10 * time.Millisecond)
 	start := w.Now()
 	c.expectValues(c.sendRead(atLeast(member.write("key", "value")), "key"), "value")
-	if elapsed := w.Now() - start; elapsed > 50*time.Millisecond {
+	if elapsed := w.Now() - start; elapsed > 10*time.Millisecond {
 		t.Errorf("the read took %v of simulated time behind a far-future token", elapsed)
 	}
 	err := c.expectError(future, kv.CodeNotFresh)

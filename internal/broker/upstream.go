@@ -123,6 +123,13 @@ func (u *upstream) review() {
 	u.timer.Reset(delay)
 }
 
+// reviewIfUnhealthy reacts to a parent's loss of its majority without waiting for the timer.
+func (u *upstream) reviewIfUnhealthy() {
+	if u.parent != nil && u.parent.quorumAge > maxQuorumAge {
+		u.review()
+	}
+}
+
 // getPass returns the number of the current pass over the parents, from 1 to maxProbePass.
 func (u *upstream) getPass() int {
 	return min(1+u.probeCount/len(u.broker.config.Parents), maxProbePass)
@@ -195,6 +202,7 @@ func (u *upstream) forget(l *link, reason error) {
 	case u.parent:
 		logger.Warn("disconnected from parent", "parent", l.getParentName(), "error", reason)
 		u.parent = nil
+		u.broker.announcements.discard()
 		u.bulk.close(reason)
 	case u.bulk:
 		u.bulk = nil

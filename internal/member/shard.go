@@ -109,11 +109,6 @@ func (s *Shard) OpenView(version uint64, locator wire.Locator) (tree.View, error
 		locator.Hash, locator.Key, version)
 }
 
-// FetchNodes implements server.Backend. A member's views have no misses.
-func (s *Shard) FetchNodes(version uint64, misses []server.Miss, _ uint32, done func(error)) {
-	done(kv.Errorf(kv.CodeUnavailable, "the member lacks node %x of version %d", misses[0].Hash, version))
-}
-
 // CountFetch implements server.Backend.
 func (s *Shard) CountFetch(nodeCount int) {
 	counters := s.replica.Counters()

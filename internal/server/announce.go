@@ -50,15 +50,31 @@ func (a *announcer) schedule() {
 
 // broadcast returns the number of child brokers.
 func (a *announcer) broadcast(isHeartbeat bool) (brokerCount int) {
-	announce := wire.Announce{Head: a.server.describeHead()}
 	for _, c := range a.server.connections {
 		if !c.isWelcomed || !c.isBroker() {
 			continue
 		}
 		brokerCount++
-		if (c.isSubscribed || isHeartbeat) && c.conn.QueuedBytes() <= maxAnnounceBacklogBytes {
-			c.send(0, &announce)
+		switch {
+		case c.conn.QueuedBytes() > maxAnnounceBacklogBytes:
+		case isHeartbeat:
+			c.announce()
+		default:
+			c.announceNewHead()
 		}
 	}
 	return brokerCount
+}
+
+// announceNewHead brings a subscriber up to the head. It precedes every reply, so a
+// child has a version by the time that it reads a reply that names it.
+func (c *connection) announceNewHead() {
+	if c.isSubscribed && c.announcedVersion < c.server.Version() {
+		c.announce()
+	}
+}
+
+func (c *connection) announce() {
+	c.send(0, &wire.Announce{Head: c.server.describeHead()})
+	c.announcedVersion = max(c.announcedVersion, c.server.Version())
 }

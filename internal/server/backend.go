@@ -31,8 +31,6 @@ type Backend interface {
 	// OpenView returns the subtree at locator in the snapshot at version. It fails
 	// with kv.ErrNotFresh if the server must reach that version first.
 	OpenView(version uint64, locator wire.Locator) (tree.View, error)
-	// FetchNodes obtains at least one of the missing nodes, so the caller walks again.
-	FetchNodes(version uint64, misses []Miss, readAheadBytes uint32, done func(error))
 	// CountFetch records that nodeCount nodes were sent to a child.
 	CountFetch(nodeCount int)
 	// Pin retains the snapshot at a version that the server has reached.
@@ -45,4 +43,12 @@ type Backend interface {
 	Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error))
 	// CollectStatus describes the store. It works before the server has a root.
 	CollectStatus(message *wire.Status, done func(*wire.StatusReply, error))
+}
+
+// Fetcher is what a Backend that holds only part of the store also implements, under the same rules.
+type Fetcher interface {
+	// Pull completes when the server has reached version, or with an error.
+	Pull(version uint64, done func(error))
+	// FetchNodes obtains at least one of the missing nodes, so the caller walks again.
+	FetchNodes(version uint64, misses []Miss, readAheadBytes uint32, done func(error))
 }

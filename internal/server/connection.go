@@ -21,6 +21,8 @@ type connection struct {
 	isWelcomed   bool
 	isSubscribed bool
 	isClosed     bool
+	// announcedVersion is the version that a subscriber has once it has read what was sent.
+	announcedVersion uint64
 
 	requests     []*request // unanswered
 	pendingBytes int        // their total cost
@@ -120,7 +122,7 @@ func (c *connection) handleHello(body []byte) error {
 	case hello.Subscribe && !c.isBroker():
 		return kv.Errorf(kv.CodePermissionDenied, "role %q may not subscribe to announcements", c.peer.Role)
 	}
-	c.isWelcomed, c.isSubscribed = true, hello.Subscribe
+	c.isWelcomed, c.isSubscribed, c.announcedVersion = true, hello.Subscribe, s.Version()
 	c.send(0, &wire.Welcome{Store: s.store, Head: s.describeHead()})
 	if c.isBroker() {
 		s.announcer.startHeartbeats()

@@ -38,6 +38,7 @@ type request struct {
 func (r *request) reply(message wire.Message) {
 	if !r.isFinished {
 		r.finish()
+		r.connection.announceNewHead()
 		r.connection.send(r.id, message)
 	}
 }

@@ -40,6 +40,7 @@ type Options struct {
 type Server struct {
 	loop    event.Loop
 	backend Backend
+	fetcher Fetcher // nil if the backend holds the whole store
 	options Options
 
 	store    kv.StoreID
@@ -49,6 +50,7 @@ type Server struct {
 	connections   []*connection
 	requests      requestTable
 	waiters       waiterTable
+	puller        puller
 	announcer     announcer
 	confirmations merger[confirmKey, wire.ConfirmReply]
 	arrivals      merger[arrivalKey, wire.ArriveReply]
@@ -66,8 +68,10 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	options.AnnounceInterval = cmp.Or(options.AnnounceInterval, defaultAnnounceInterval)
 	options.PendingBytes = cmp.Or(options.PendingBytes, defaultPendingBytes)
 	s := &Server{loop: loop, backend: backend, options: options}
+	s.fetcher, _ = backend.(Fetcher)
 	s.requests.init(s)
-	s.waiters.init(options.PendingBytes / 2)
+	s.waiters.init(options.PendingBytes / 4)
+	s.puller.init(s)
 	s.announcer.init(s)
 	s.confirmations.init(loop, 0, s.forwardConfirm)
 	s.arrivals.init(loop, arrivalInterval, s.forwardArrivals)

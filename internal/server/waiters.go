@@ -52,4 +52,5 @@ func (s *Server) waitForVersion(r *request, version uint64, resume func()) {
 		return
 	}
 	s.waiters.add(r, resume)
+	s.puller.schedule()
 }

@@ -137,7 +137,8 @@ func (m *Head) Code(c *Codec) {
 	c.Duration(&m.QuorumAge)
 }
 
-// Announce tells a subscriber the server's head, with ID 0. It repeats as a heartbeat.
+// Announce tells a subscriber the server's head, with ID 0. One precedes any reply
+// if the head has changed, and it repeats as a heartbeat.
 type Announce struct {
 	Head Head
 }

@@ -1,0 +1,67 @@
+package broker
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// announcementQueue injects Config.AnnounceDelay. It holds each announcement for
+// the delay, or until a reply that follows it shows that it was solicited.
+type announcementQueue struct {
+	broker *Broker
+	held   []heldAnnouncement
+	timer  event.Timer
+}
+
+type heldAnnouncement struct {
+	announce *wire.Announce
+	due      time.Duration
+}
+
+func (q *announcementQueue) init(b *Broker) {
+	q.broker = b
+	q.timer = b.loop.NewTimer(func() {
+		for len(q.held) > 0 && q.held[0].due <= b.loop.Now() {
+			q.applyOldest()
+		}
+		q.armTimer()
+	})
+}
+
+// receive does not retain announce.
+func (q *announcementQueue) receive(announce *wire.Announce) {
+	b := q.broker
+	if b.config.AnnounceDelay == (transport.Delay{}) {
+		b.applyAnnouncement(announce)
+		return
+	}
+	clone := *announce
+	q.held = append(q.held, heldAnnouncement{&clone, b.loop.Now() + b.config.AnnounceDelay.Sample(b.config.Random)})
+	if len(q.held) == 1 {
+		q.armTimer()
+	}
+}
+
+func (q *announcementQueue) armTimer() {
+	if len(q.held) > 0 {
+		q.timer.Reset(q.held[0].due - q.broker.loop.Now())
+	}
+}
+
+// release applies every held announcement.
+func (q *announcementQueue) release() {
+	for len(q.held) > 0 {
+		q.applyOldest()
+	}
+}
+
+func (q *announcementQueue) applyOldest() {
+	oldest := q.held[0].announce
+	q.held = q.held[1:]
+	q.broker.applyAnnouncement(oldest)
+}
+
+func (q *announcementQueue) discard() { q.held = nil }
