@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"bytes"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -39,6 +40,7 @@ func (q *announcementQueue) receive(announce *wire.Announce) {
 		return
 	}
 	clone := *announce
+	clone.Changes.Keys, clone.Changes.Directories = bytes.Clone(clone.Changes.Keys), bytes.Clone(clone.Changes.Directories)
 	q.held = append(q.held, heldAnnouncement{&clone, b.loop.Now() + b.config.AnnounceDelay.Sample(b.config.Random)})
 	if len(q.held) == 1 {
 		q.armTimer()

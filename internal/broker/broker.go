@@ -10,6 +10,7 @@ import (
 
 	"holloway.example/rootcast/internal/cache"
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/fingerprint"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/transport"
@@ -19,7 +20,7 @@ import (
 
 // Default budgets, which keep a leaf broker within 128 MiB and a relay within 1 GiB.
 const (
-	leafCacheBytes   = 24 << 20
+	leafCacheBytes   = 32 << 20
 	relayCacheBytes  = 256 << 20
 	leafPendingBytes = event.MaxFrameBytes + 4<<20
 )
@@ -32,7 +33,7 @@ type Config struct {
 	Random  *rand.Rand
 	// IsRelay selects the larger budgets of a broker that has children.
 	IsRelay bool
-	// CacheBytes bounds the caches. Zero selects the default.
+	// CacheBytes bounds the entry cache and the node cache, which get half each. Zero selects the default.
 	CacheBytes int
 	// AnnounceDelay delays unsolicited announcements, and LinkDelay all that
 	// parents send. They are for tests of lag.
@@ -49,14 +50,20 @@ type Broker struct {
 
 	upstream      upstream
 	announcements announcementQueue
-	nodes         *cache.Nodes
-	fetches       map[tree.Hash]*nodeFetch
-	pins          map[uint64]pinnedRoot
+
+	entries *cache.Entries
+	// keyFetches holds, by fingerprint, the newest fetch in flight of each key.
+	keyFetches   map[uint32]*keyFetch
+	lastKeyFetch uint64
+
+	nodes   *cache.Nodes
+	fetches map[tree.Hash]*nodeFetch
+	pins    map[uint64]pinnedRoot
 
 	codec wire.Codec
-	// frame and announce are scratch space.
-	frame    []byte
-	announce wire.Announce
+	// The remaining fields are scratch space.
+	frame, itemBuffer []byte
+	announce          wire.Announce
 }
 
 // New returns a broker that serves nothing until Start has reached a parent.
@@ -69,8 +76,9 @@ func New(loop event.Loop, config Config) *Broker {
 		config.Server.PendingBytes = cmp.Or(config.Server.PendingBytes, leafPendingBytes)
 	}
 	b := &Broker{
-		loop: loop, config: config, nodes: cache.NewNodes(config.CacheBytes),
-		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{},
+		loop: loop, config: config, nodes: cache.NewNodes(config.CacheBytes / 2), entries: cache.NewEntries(config.CacheBytes / 2),
+		keyFetches: map[uint32]*keyFetch{},
+		fetches:    map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{},
 	}
 	b.server = server.New(loop, b, config.Server)
 	b.upstream.init(b)
@@ -90,19 +98,16 @@ func (b *Broker) Accept(conn event.Conn, peer event.Peer) event.Handler {
 func (b *Broker) adoptWelcome(welcome *wire.Welcome) {
 	previousStore := b.server.Store()
 	if welcome.Store == previousStore {
-		b.applyAnnouncement(&wire.Announce{Head: welcome.Head})
+		// The announcement that follows has the changes since this broker's version.
 		return
 	}
 	// Nodes are content-addressed, so the node cache is valid in any store.
 	clear(b.pins)
+	b.entries.Reset(fingerprint.Hasher(welcome.Store))
 	b.server.SetStore(welcome.Store, b.openSnapshot(welcome.Head.Root), welcome.Head.LogIndex)
 	if previousStore == 0 && b.config.OnReady != nil {
 		b.config.OnReady()
 	}
-}
-
-func (b *Broker) applyAnnouncement(announce *wire.Announce) {
-	b.server.Advance(b.openSnapshot(announce.Head.Root), announce.Head.LogIndex)
 }
 
 func (b *Broker) openSnapshot(root wire.Root) server.Snapshot {

@@ -37,8 +37,10 @@ type scriptedMember struct {
 	oldestVersion uint64
 	quorumAge     time.Duration
 
-	fetchedNodeCount, confirmCount int
-	arrivals                       []*wire.Arrive
+	omitsFingerprints bool
+
+	fetchedNodeCount, readKeyCount, confirmCount int
+	arrivals                                     []*wire.Arrive
 }
 
 func (w *testWorld) startMember(name string, store kv.StoreID) *scriptedMember {
@@ -57,16 +59,36 @@ func (m *scriptedMember) getSnapshot(version uint64) server.Snapshot {
 }
 
 // write commits alternating keys and values, and returns the version.
-func (m *scriptedMember) write(pairs ...string) uint64 {
+func (m *scriptedMember) write(pairs ...string) uint64 { return m.commit(nil, pairs) }
+
+// commit deletes prefixes and then writes alternating keys and values.
+func (m *scriptedMember) commit(prefixes, pairs []string) uint64 {
 	version := uint64(len(m.history))
 	editor := m.history[version-1].Edit()
+	for _, prefix := range prefixes {
+		editor.DeletePrefix(prefix)
+	}
+	var keys []string
 	for index := 0; index < len(pairs); index += 2 {
 		editor.Put(pairs[index], []byte(pairs[index+1]), version)
+		keys = append(keys, pairs[index])
 	}
 	content, _ := editor.Finish()
 	m.history = append(m.history, content)
-	m.loop.Post(func() { m.server.Advance(m.getSnapshot(version), version) })
+	var changes wire.Changes
+	if !m.omitsFingerprints {
+		server.DescribeChanges(&changes, m.server.Store(), version-1, version, keys, prefixes)
+	}
+	m.loop.Post(func() { m.server.Advance(m.getSnapshot(version), version, &changes) })
 	return version
+}
+
+func (m *scriptedMember) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int {
+	for index, key := range keys {
+		items[index], _, _ = m.history[m.server.Version()].View().Get(key)
+	}
+	m.readKeyCount += len(keys)
+	return missing
 }
 
 func (m *scriptedMember) QuorumAge() time.Duration { return m.quorumAge }

@@ -56,7 +56,8 @@ func (b *Broker) dial(parentIndex int, shouldSubscribe bool) *link {
 	l.lastHeard = l.lastUsed + b.config.LinkDelay.Base + b.config.LinkDelay.Jitter
 	l.handler = transport.NewDelayedHandler(b.loop, b.config.LinkDelay, b.config.Random, l)
 	l.conn = b.loop.Dial(b.config.Parents[parentIndex], l.handler)
-	l.send(0, &wire.Hello{Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe})
+	since := kv.Token{Store: b.server.Store(), Version: b.server.Version()}
+	l.send(0, &wire.Hello{Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, Since: since})
 	return l
 }
 

@@ -24,6 +24,8 @@ type Shard struct {
 	health Health
 	// applied is the newest snapshot. Its Store is zero before the first update.
 	applied statemachine.Snapshot
+	// changes describes the update that led to applied.
+	changes wire.Changes
 	calls   shardCalls
 }
 
@@ -49,6 +51,11 @@ func (s *Shard) Applied(update *statemachine.Update) {
 		if update.IsReset && update.Version < s.server.Version() {
 			s.server.SetStore(0, server.Snapshot{}, 0)
 		}
+		from := update.PreviousVersion
+		if update.IsReset {
+			from = update.Version
+		}
+		server.DescribeChanges(&s.changes, update.Store, from, update.Version, update.Keys, update.Prefixes)
 		s.publishHead()
 		s.calls.handleUpdate(update)
 	})
@@ -75,7 +82,7 @@ func (s *Shard) publishHead() {
 	case s.applied.Store != s.server.Store():
 		s.server.SetStore(s.applied.Store, newSnapshot(s.applied.Version, s.applied.Tree), s.applied.Index)
 	default:
-		s.server.Advance(newSnapshot(s.applied.Version, s.applied.Tree), s.applied.Index)
+		s.server.Advance(newSnapshot(s.applied.Version, s.applied.Tree), s.applied.Index, &s.changes)
 	}
 }
 
@@ -85,6 +92,13 @@ func newSnapshot(version uint64, content tree.Tree) server.Snapshot {
 
 // QuorumAge implements server.Backend.
 func (s *Shard) QuorumAge() time.Duration { return s.health.QuorumAge }
+
+// LookupKeys implements server.Backend.
+func (s *Shard) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int {
+	s.applied.Tree.GetMany(keys, items)
+	s.replica.Counters().ReadKeys.Add(uint64(len(keys)))
+	return missing
+}
 
 // OpenView implements server.Backend. Most nodes of a recent snapshot are still in the newest tree.
 func (s *Shard) OpenView(version uint64, locator wire.Locator) (tree.View, error) {

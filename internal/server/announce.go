@@ -21,6 +21,8 @@ type announcer struct {
 	throttle       throttle
 	heartbeatTimer event.Timer
 	hasHeartbeats  bool
+	changes        changeLog
+	message        wire.Announce // scratch space
 }
 
 func (a *announcer) init(s *Server) {
@@ -41,11 +43,14 @@ func (a *announcer) startHeartbeats() {
 	}
 }
 
-// schedule arranges an announcement of a new head. A server without child brokers stays asleep.
-func (a *announcer) schedule() {
-	if a.hasHeartbeats {
-		a.throttle.trigger()
+// schedule arranges an announcement of a new head. A server without child brokers keeps no changes and stays asleep.
+func (a *announcer) schedule(previousVersion uint64, changes *wire.Changes) {
+	if !a.hasHeartbeats {
+		a.changes.reset()
+		return
 	}
+	a.changes.add(previousVersion, changes)
+	a.throttle.trigger()
 }
 
 // broadcast returns the number of child brokers.
@@ -75,6 +80,12 @@ func (c *connection) announceNewHead() {
 }
 
 func (c *connection) announce() {
-	c.send(0, &wire.Announce{Head: c.server.describeHead()})
-	c.announcedVersion = max(c.announcedVersion, c.server.Version())
+	s := c.server
+	announce := &s.announcer.message
+	*announce = wire.Announce{Head: s.describeHead(), Changes: wire.Changes{From: s.Version()}}
+	if c.isSubscribed {
+		announce.Changes = s.announcer.changes.getChanges(c.announcedVersion, s.Version())
+		c.announcedVersion = max(c.announcedVersion, s.Version())
+	}
+	c.send(0, announce)
 }

@@ -3,6 +3,7 @@ package server
 import (
 	"time"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/tree"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -28,6 +29,9 @@ type Miss struct {
 type Backend interface {
 	// QuorumAge returns the time since this branch had contact with a majority.
 	QuorumAge() time.Duration
+	// LookupKeys sets items to the keys' state at the server's head, and appends to
+	// missing the indexes of those that it does not hold. The items are valid until the next call.
+	LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int
 	// OpenView returns the subtree at locator in the snapshot at version. It fails
 	// with kv.ErrNotFresh if the server must reach that version first.
 	OpenView(version uint64, locator wire.Locator) (tree.View, error)
@@ -49,6 +53,9 @@ type Backend interface {
 type Fetcher interface {
 	// Pull completes when the server has reached version, or with an error.
 	Pull(version uint64, done func(error))
+	// FetchKeys obtains keys at minVersion or later, so the caller looks them up again.
+	// If mayShare, it may rely on fetches in flight, and then has no reply to pass to done.
+	FetchKeys(keys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error))
 	// FetchNodes obtains at least one of the missing nodes, so the caller walks again.
 	FetchNodes(version uint64, misses []Miss, readAheadBytes uint32, done func(error))
 }

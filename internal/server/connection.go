@@ -66,6 +66,9 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 	}
 	switch messageType {
 	case wire.TypeRead:
+		if s.tryLocalRead(c, id, body) {
+			return nil
+		}
 		return startRequest(c, id, body, s.serveRead)
 	case wire.TypeWaitKey:
 		return startRequest(c, id, body, s.serveWaitKey)
@@ -124,6 +127,10 @@ func (c *connection) handleHello(body []byte) error {
 	}
 	c.isWelcomed, c.isSubscribed, c.announcedVersion = true, hello.Subscribe, s.Version()
 	c.send(0, &wire.Welcome{Store: s.store, Head: s.describeHead()})
+	if hello.Since.Store == s.store {
+		c.announcedVersion = hello.Since.Version
+		c.announceNewHead()
+	}
 	if c.isBroker() {
 		s.announcer.startHeartbeats()
 	}

@@ -1,72 +1,119 @@
 package server
 
 import (
+	"bytes"
+	"fmt"
+	"slices"
+
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
-// maxMissesPerFetch bounds one fetch to about what one reply can hold.
-const maxMissesPerFetch = 256
+// ReadPath selects how a broker answers point reads. It implements pflag.Value.
+type ReadPath string
+
+// The read paths. See journal/read-path.md.
+const (
+	// ReadPathEntries looks keys up in the entry cache, which survives new roots.
+	ReadPathEntries ReadPath = "entries"
+	// ReadPathTree walks the hash tree. It verifies every answer against the root
+	// hash, and is off because each new root makes it fetch the top of every path
+	// again. Select it where reads are few and a parent's memory is not trusted.
+	ReadPathTree ReadPath = "tree"
+	// ReadPathAudit answers like ReadPathEntries, repeats each read like ReadPathTree,
+	// and stops the broker if they differ. It is off because it costs as much as
+	// both. Select it in tests, or to investigate a suspected stale read.
+	ReadPathAudit ReadPath = "audit"
+)
+
+func (p *ReadPath) String() string { return string(*p) }
+
+// Type names the flag's argument.
+func (*ReadPath) Type() string { return "path" }
+
+// Set parses a flag.
+func (p *ReadPath) Set(text string) error {
+	if !slices.Contains([]ReadPath{ReadPathEntries, ReadPathTree, ReadPathAudit}, ReadPath(text)) {
+		return fmt.Errorf("read path %q is not one of %s, %s and %s", text, ReadPathEntries, ReadPathTree, ReadPathAudit)
+	}
+	*p = ReadPath(text)
+	return nil
+}
+
+// tryLocalRead answers a read that needs no waiting and no fetch, without allocating.
+func (s *Server) tryLocalRead(c *connection, id uint64, body []byte) (isAnswered bool) {
+	read := &s.read
+	if s.options.ReadPath != ReadPathEntries || s.codec.Parse(body, read) != nil ||
+		read.Freshness.Mode != wire.ModeAtLeast || read.Freshness.Version > s.Version() ||
+		kv.ValidateKeys(read.Keys) != nil || len(s.lookupKeys(read.Keys)) > 0 {
+		return false
+	}
+	c.announceNewHead()
+	c.send(id, &s.readReply)
+	return true
+}
+
+// lookupKeys fills s.readReply at the head, and returns the indexes of the keys that are not held.
+func (s *Server) lookupKeys(keys [][]byte) []int {
+	reply := &s.readReply
+	reply.Version, reply.Items = s.Version(), slices.Grow(reply.Items[:0], len(keys))[:len(keys)]
+	s.missingIndexes = s.backend.LookupKeys(keys, reply.Items, s.missingIndexes[:0])
+	return s.missingIndexes
+}
 
 func (s *Server) serveRead(r *request, message *wire.Read) {
-	if !r.proceed(kv.ValidateKeys(message.Keys)) {
-		return
+	if r.proceed(kv.ValidateKeys(message.Keys)) {
+		s.readKeys(r, message.Freshness, message.Keys, func(reply *wire.ReadReply) { r.reply(reply) })
 	}
-	s.openSnapshot(r, message.Freshness, s.walkKeys(r, message.Keys, func(reply *wire.ReadReply) { r.reply(reply) }))
 }
 
 func (s *Server) serveWaitKey(r *request, message *wire.WaitKey) {
 	if !r.proceed(kv.ValidateKey(message.Key)) {
 		return
 	}
-	var walk walkFunc
-	walk = s.walkKeys(r, [][]byte{message.Key}, func(reply *wire.ReadReply) {
+	s.readKeys(r, message.Freshness, [][]byte{message.Key}, func(reply *wire.ReadReply) {
 		if reply.Items[0].Exists() {
 			r.reply(reply)
-		} else {
-			s.walkHead(r, reply.Version+1, walk)
+			return
 		}
+		message.Freshness = wire.Freshness{Version: reply.Version + 1}
+		s.serveWaitKey(r, message)
 	})
-	s.openSnapshot(r, message.Freshness, walk)
 }
 
-// walkKeys returns a walk that looks up all keys in one snapshot. Items that were
-// found are kept across fetches, so eviction from the node cache cannot undo progress.
-func (s *Server) walkKeys(r *request, keys [][]byte, done func(*wire.ReadReply)) walkFunc {
-	return func(snapshot Snapshot, retry func(error)) {
-		reply := &wire.ReadReply{Version: snapshot.Root.Version, Items: make([]kv.Item, len(keys))}
-		resolvedCount := 0 // the length of the prefix of keys whose items are final
-		var step func()
-		step = func() {
-			var misses []Miss
-			for index := resolvedCount; index < len(keys) && len(misses) < maxMissesPerFetch; index++ {
-				item, miss, isComplete := snapshot.View.Get(keys[index])
-				if !isComplete {
-					misses = append(misses, Miss{miss.Hash, wire.Locator{Hash: miss.Hash, Key: keys[index]}})
-				} else if len(misses) == 0 {
-					reply.Items[index] = item
-					resolvedCount++
+// readKeys passes the keys' items in one fresh enough snapshot to done, or fails the request.
+func (s *Server) readKeys(r *request, freshness wire.Freshness, keys [][]byte, done func(*wire.ReadReply)) {
+	if freshness.Mode == wire.ModeExact || s.options.ReadPath == ReadPathTree {
+		s.openSnapshot(r, freshness, s.walkKeys(r, keys, done))
+		return
+	}
+	if s.options.ReadPath == ReadPathAudit {
+		done = s.auditReply(r, keys, done)
+	}
+	read := &entryRead{server: s, request: r, keys: keys, done: done}
+	s.resolveFreshness(r, freshness, read.step)
+}
+
+// auditReply returns a callback that compares a reply with the tree before it passes it to done.
+func (s *Server) auditReply(r *request, keys [][]byte, done func(*wire.ReadReply)) func(*wire.ReadReply) {
+	return func(reply *wire.ReadReply) {
+		if reply.Version != s.Version() {
+			// The reply came straight from a parent that walked an older root.
+			done(reply)
+			return
+		}
+		answer := &wire.ReadReply{Version: reply.Version, Items: slices.Clone(reply.Items)}
+		for index := range answer.Items {
+			answer.Items[index].Data = bytes.Clone(answer.Items[index].Data)
+		}
+		s.walkKeys(r, keys, func(expected *wire.ReadReply) {
+			for index, item := range expected.Items {
+				if actual := answer.Items[index]; actual.Version != item.Version || !bytes.Equal(actual.Data, item.Data) {
+					panic(fmt.Sprintf("audit: at version %d, the entry cache has key %q from version %d and the tree from version %d",
+						answer.Version, keys[index], actual.Version, item.Version))
 				}
 			}
-			if len(misses) == 0 {
-				done(reply)
-				return
-			}
-			s.fetchNodes(r, reply.Version, misses, 0, step, retry)
-		}
-		step()
+			done(answer)
+		})(s.head, func(error) { done(answer) })
 	}
-}
-
-// fetchNodes calls resume or onError after a fetch, unless the request has finished meanwhile.
-func (s *Server) fetchNodes(r *request, version uint64, misses []Miss, readAheadBytes uint32, resume func(), onError func(error)) {
-	s.fetcher.FetchNodes(version, misses, readAheadBytes, func(err error) {
-		switch {
-		case r.isFinished:
-		case err != nil:
-			onError(err)
-		default:
-			resume()
-		}
-	})
 }

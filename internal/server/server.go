@@ -27,6 +27,8 @@ type Options struct {
 	AnnounceInterval time.Duration
 	// PendingBytes bounds the memory of unanswered requests. Zero selects the default.
 	PendingBytes int
+	// ReadPath selects how point reads are answered. Empty selects ReadPathEntries.
+	ReadPath ReadPath
 }
 
 // Server serves the connections of one loop, which owns all of its state.
@@ -57,8 +59,14 @@ type Server struct {
 	// lastConfirmed serves ModeMaxStaleness.
 	lastConfirmed confirmedVersion
 
-	codec wire.Codec
-	// frame and valuePage are scratch space.
+	// forwardedBytes is the cost of the reads that were forwarded because the head was too old for them.
+	forwardedBytes int
+
+	// The remaining fields are scratch space.
+	codec            wire.Codec
+	read             wire.Read
+	readReply        wire.ReadReply
+	missingIndexes   []int
 	frame, valuePage []byte
 }
 
@@ -67,6 +75,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.AnnounceInterval = cmp.Or(options.AnnounceInterval, defaultAnnounceInterval)
 	options.PendingBytes = cmp.Or(options.PendingBytes, defaultPendingBytes)
+	options.ReadPath = cmp.Or(options.ReadPath, ReadPathEntries)
 	s := &Server{loop: loop, backend: backend, options: options}
 	s.fetcher, _ = backend.(Fetcher)
 	s.requests.init(s)
@@ -92,18 +101,20 @@ func (s *Server) SetStore(store kv.StoreID, head Snapshot, logIndex uint64) {
 	}
 	s.store, s.head, s.logIndex = store, head, logIndex
 	s.lastConfirmed = confirmedVersion{}
+	s.announcer.changes.reset()
 	s.confirmations.discard()
 	s.arrivals.discard()
 }
 
-// Advance adopts head if it is newer than the current one, and resumes the requests that waited for it.
-func (s *Server) Advance(head Snapshot, logIndex uint64) {
+// Advance adopts head if it is newer than the current one, and resumes the requests
+// that waited for it. Backend.LookupKeys must already answer for head.
+func (s *Server) Advance(head Snapshot, logIndex uint64, changes *wire.Changes) {
 	s.logIndex = max(s.logIndex, logIndex)
 	if head.Root.Version <= s.Version() {
 		return
 	}
+	s.announcer.schedule(s.Version(), changes)
 	s.head = head
-	s.announcer.schedule()
 	s.waiters.resumeUpTo(head.Root.Version)
 }
 

@@ -15,9 +15,9 @@ func makeSamples() []Layout {
 	freshness := Freshness{Mode: ModeMaxStaleness, Version: 1 << 60, Staleness: time.Minute}
 	missing := Missing{Count: 2, Ranks: []uint32{1, 300}}
 	return []Layout{
-		&Hello{Protocol: ProtocolVersion, Subscribe: true},
+		&Hello{Protocol: ProtocolVersion, Subscribe: true, Since: kv.Token{Store: 3, Version: 8}},
 		&Welcome{Store: 3, Head: head},
-		&Announce{Head: head},
+		&Announce{Head: head, Changes: Changes{From: 8, Keys: key, Directories: key}},
 		&Error{Cause: kv.Error{Code: kv.CodeNotFresh, Message: "message"}},
 		&Read{Timeout: time.Second, Freshness: freshness, Keys: [][]byte{key, key}},
 		&ReadReply{Version: 9, Items: []kv.Item{item}},

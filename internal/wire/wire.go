@@ -94,6 +94,8 @@ type Hello struct {
 	Protocol uint32
 	// Subscribe asks for announcements. Only brokers may set it.
 	Subscribe bool
+	// Since is the subscriber's snapshot, from which announcements continue if it is of the server's store.
+	Since kv.Token
 }
 
 // Type implements Message.
@@ -103,6 +105,8 @@ func (*Hello) Type() Type { return TypeHello }
 func (m *Hello) Code(c *Codec) {
 	Uint(c, &m.Protocol)
 	c.Bool(&m.Subscribe)
+	Uint(c, &m.Since.Store)
+	c.Uint64(&m.Since.Version)
 }
 
 // Welcome accepts a connection. Store is zero while the server has no root; the
@@ -140,14 +144,31 @@ func (m *Head) Code(c *Codec) {
 // Announce tells a subscriber the server's head, with ID 0. One precedes any reply
 // if the head has changed, and it repeats as a heartbeat.
 type Announce struct {
-	Head Head
+	Head    Head
+	Changes Changes
 }
 
 // Type implements Message.
 func (*Announce) Type() Type { return TypeAnnounce }
 
 // Code implements Layout.
-func (m *Announce) Code(c *Codec) { m.Head.Code(c) }
+func (m *Announce) Code(c *Codec) {
+	m.Head.Code(c)
+	c.Uint64(&m.Changes.From)
+	c.Bytes(&m.Changes.Keys)
+	c.Bytes(&m.Changes.Directories)
+}
+
+// FingerprintBytes is the size of a little-endian fingerprint in Changes.
+const FingerprintBytes = 4
+
+// Changes covers every write after version From, up to a head. Any superset is
+// safe. A receiver whose version is below From must assume that everything changed.
+type Changes struct {
+	From uint64
+	// Keys and Directories hold the fingerprints of written keys and of deleted directories.
+	Keys, Directories []byte
+}
 
 // Error is the reply to a request that failed.
 //

@@ -1,0 +1,126 @@
+package broker
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"holloway.example/rootcast/internal/fingerprint"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Invariant of the entry cache: every entry equals the tree's at the server's version.
+// applyAnnouncement invalidates before it advances the version, and a reply fills
+// the cache only if it is of exactly that version.
+
+// maxItemBufferBytes is the largest lookup buffer that a broker keeps for reuse.
+const maxItemBufferBytes = 1 << 20
+
+// keyFetch is a read in flight to the parent, with the reads that rely on it.
+type keyFetch struct {
+	sequence   uint64
+	minVersion uint64
+	keys       [][]byte
+	joined     []func(*wire.ReadReply, error)
+}
+
+func (b *Broker) getHasher() fingerprint.Hasher { return fingerprint.Hasher(b.server.Store()) }
+
+func (b *Broker) applyAnnouncement(announce *wire.Announce) {
+	switch changes, version := &announce.Changes, b.server.Version(); {
+	case announce.Head.Root.Version <= version:
+	case changes.From > version:
+		b.entries.Reset(b.getHasher())
+	default:
+		for rest := changes.Keys; len(rest) >= wire.FingerprintBytes; rest = rest[wire.FingerprintBytes:] {
+			b.entries.InvalidateKey(binary.LittleEndian.Uint32(rest))
+		}
+		for rest := changes.Directories; len(rest) >= wire.FingerprintBytes; rest = rest[wire.FingerprintBytes:] {
+			b.entries.InvalidateDirectory(binary.LittleEndian.Uint32(rest))
+		}
+	}
+	b.server.Advance(b.openSnapshot(announce.Head.Root), announce.Head.LogIndex, &announce.Changes)
+}
+
+// LookupKeys implements server.Backend.
+func (b *Broker) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int {
+	buffer := b.itemBuffer[:0]
+	for index, key := range keys {
+		var isCached bool
+		if items[index], isCached = b.entries.Get(key, &buffer); !isCached {
+			missing = append(missing, index)
+		}
+	}
+	if cap(buffer) <= maxItemBufferBytes {
+		b.itemBuffer = buffer
+	}
+	return missing
+}
+
+// FetchKeys implements server.Fetcher. The fetches of one batch of events leave in one write.
+func (b *Broker) FetchKeys(keys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error)) {
+	requested := keys
+	if mayShare {
+		var newestShared *keyFetch
+		if requested, newestShared = b.omitKeysInFlight(keys, minVersion); len(requested) == 0 {
+			newestShared.joined = append(newestShared.joined, done)
+			return
+		}
+	}
+	b.lastKeyFetch++
+	fetch, hasher := &keyFetch{sequence: b.lastKeyFetch, minVersion: minVersion, keys: requested}, b.getHasher()
+	for _, key := range requested {
+		b.keyFetches[hasher.HashKey(key)] = fetch
+	}
+	request := &wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: minVersion}, Keys: requested}
+	call(b, b.upstream.parent, request, func(reply *wire.ReadReply, err error) {
+		for _, key := range fetch.keys {
+			if keyFingerprint := hasher.HashKey(key); b.keyFetches[keyFingerprint] == fetch {
+				delete(b.keyFetches, keyFingerprint)
+			}
+		}
+		if err == nil {
+			err = b.storeEntries(fetch.keys, reply)
+		}
+		if len(fetch.keys) < len(keys) {
+			reply = nil
+		}
+		done(reply, err)
+		for _, resume := range fetch.joined {
+			resume(nil, err)
+		}
+	})
+}
+
+// omitKeysInFlight returns the keys that no suitable fetch has asked for, and the newest suitable fetch.
+// A fetch is suitable if its reply will be new enough and will come no later than one for minVersion.
+func (b *Broker) omitKeysInFlight(keys [][]byte, minVersion uint64) (remaining [][]byte, newest *keyFetch) {
+	hasher, version := b.getHasher(), b.server.Version()
+	isInFlight := func(key []byte) bool {
+		fetch := b.keyFetches[hasher.HashKey(key)]
+		if fetch == nil || max(fetch.minVersion, version) != max(minVersion, version) {
+			return false
+		}
+		if newest == nil || fetch.sequence > newest.sequence {
+			newest = fetch
+		}
+		return true
+	}
+	if !slices.ContainsFunc(keys, isInFlight) {
+		return keys, nil
+	}
+	remaining = slices.DeleteFunc(slices.Clone(keys), isInFlight)
+	return remaining, newest
+}
+
+func (b *Broker) storeEntries(keys [][]byte, reply *wire.ReadReply) error {
+	if len(reply.Items) != len(keys) {
+		return kv.Errorf(kv.CodeUnavailable, "the parent returned %d items for %d keys", len(reply.Items), len(keys))
+	}
+	if reply.Version == b.server.Version() {
+		for index, key := range keys {
+			b.entries.Put(key, reply.Items[index])
+		}
+	}
+	return nil
+}

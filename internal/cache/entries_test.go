@@ -1,0 +1,87 @@
+package cache
+
+import (
+	"bytes"
+	"fmt"
+	"maps"
+	"strings"
+	"testing"
+
+	"pgregory.net/rapid"
+
+	"holloway.example/rootcast/internal/fingerprint"
+	"holloway.example/rootcast/internal/kv"
+)
+
+const testHasher = fingerprint.Hasher(7)
+
+func newTestEntries(limitBytes int) *Entries {
+	entries := NewEntries(limitBytes)
+	entries.Reset(testHasher)
+	return entries
+}
+
+func TestEntriesNeverReturnInvalidatedItems(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		entries, model := newTestEntries(8<<10), map[string]kv.Item{}
+		keys := rapid.StringMatching(`[ab]/([ab]/)?[a-c]`)
+		version := uint64(0)
+		t.Repeat(map[string]func(*rapid.T){
+			"put": func(t *rapid.T) {
+				version++
+				key, size := keys.Draw(t, "key"), rapid.IntRange(0, kv.MaxInlineBytes).Draw(t, "size")
+				model[key] = kv.Item{Version: version, Size: uint32(size), Data: bytes.Repeat([]byte{byte(version)}, size)}
+				entries.Put([]byte(key), model[key])
+				if _, isCached := entries.Get([]byte(key), new([]byte)); !isCached {
+					t.Fatalf("key %q is not cached right after Put", key)
+				}
+			},
+			"invalidate": func(t *rapid.T) {
+				key := keys.Draw(t, "key")
+				delete(model, key)
+				entries.InvalidateKey(testHasher.HashString(key))
+			},
+			"delete prefix": func(t *rapid.T) {
+				prefix := rapid.StringMatching(`[ab]/([ab]/?)?`).Draw(t, "prefix")
+				maps.DeleteFunc(model, func(key string, _ kv.Item) bool { return strings.HasPrefix(key, prefix) })
+				directory, _ := testHasher.HashPrefix(prefix)
+				entries.InvalidateDirectory(directory)
+			},
+			"get": func(t *rapid.T) {
+				key := keys.Draw(t, "key")
+				actual, isCached := entries.Get([]byte(key), new([]byte))
+				if expected := model[key]; isCached && (actual.Version != expected.Version || !bytes.Equal(actual.Data, expected.Data)) {
+					t.Fatalf("key %q has version %d, expected %d", key, actual.Version, expected.Version)
+				}
+			},
+		})
+	})
+}
+
+func TestCollidingKeysNeverShareAnItem(t *testing.T) {
+	seen := map[uint32]string{}
+	for number := 0; ; number++ {
+		key := fmt.Sprint("key/", number)
+		other, isCollision := seen[testHasher.HashString(key)]
+		if seen[testHasher.HashString(key)] = key; !isCollision {
+			continue
+		}
+		entries := newTestEntries(1 << 20)
+		entries.Put([]byte(other), kv.Item{Version: 1})
+		if _, isCached := entries.Get([]byte(key), new([]byte)); isCached {
+			t.Errorf("key %q got the item of %q", key, other)
+		}
+		return
+	}
+}
+
+func TestUsedEntryOutlivesTheRing(t *testing.T) {
+	entries, hot := newTestEntries(1<<20), []byte("hot")
+	entries.Put(hot, kv.Item{Version: 1})
+	for number := range 50_000 {
+		entries.Put(fmt.Append(nil, "cold/", number), kv.Item{Version: 1, Size: 400, Data: make([]byte, 400)})
+		if _, isCached := entries.Get(hot, new([]byte)); !isCached {
+			t.Fatalf("the hot entry was evicted after %d cold ones", number)
+		}
+	}
+}

@@ -1,0 +1,46 @@
+// Package fingerprint computes the 4-byte hashes by which announcements name
+// changed keys and deleted directories. They are part of the wire format.
+package fingerprint
+
+import (
+	"bytes"
+	"iter"
+
+	"github.com/zeebo/xxh3"
+)
+
+// Hasher is the seed of a store's fingerprints: its store ID.
+type Hasher uint64
+
+// HashKey returns the fingerprint of key.
+func (h Hasher) HashKey(key []byte) uint32 { return uint32(xxh3.HashSeed(key, uint64(h))) }
+
+// HashString is HashKey for a string.
+func (h Hasher) HashString(key string) uint32 { return uint32(xxh3.HashStringSeed(key, uint64(h))) }
+
+// HashDirectories yields the fingerprint of each prefix of key that ends in "/",
+// shortest first, in time linear in the size of key.
+func (h Hasher) HashDirectories(key []byte) iter.Seq[uint32] {
+	return func(yield func(uint32) bool) {
+		state, rest := uint64(h), key
+		for {
+			separator := bytes.IndexByte(rest, '/')
+			if separator < 0 {
+				return
+			}
+			state, rest = xxh3.HashSeed(rest[:separator], state), rest[separator+1:]
+			if !yield(uint32(state)) {
+				return
+			}
+		}
+	}
+}
+
+// HashPrefix returns the fingerprint of the deepest directory that holds every key
+// with the given prefix. There is none if prefix has no "/".
+func (h Hasher) HashPrefix(prefix string) (directoryFingerprint uint32, hasDirectory bool) {
+	for deeper := range h.HashDirectories([]byte(prefix)) {
+		directoryFingerprint, hasDirectory = deeper, true
+	}
+	return directoryFingerprint, hasDirectory
+}

@@ -1,0 +1,107 @@
+package server
+
+import (
+	"cmp"
+	"encoding/binary"
+	"slices"
+
+	"holloway.example/rootcast/internal/fingerprint"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// maxChangeBytes bounds the fingerprints that a server keeps, and so the size of
+// an announcement. It is about a second of writes at peak.
+const maxChangeBytes = 512 << 10
+
+// maxChangeRecords bounds the versions at which a changeLog can start an announcement.
+const maxChangeRecords = 16 << 10
+
+// changeLog holds the fingerprints of recent writes, once for all subscribers. Each
+// subscriber has only a version as its cursor, which gives coalescing and replay after a reconnect.
+//
+// Invariant: the records are contiguous, and the last one ends at the server's head.
+type changeLog struct {
+	records           []changeRecord
+	keys, directories fingerprintBuffer
+}
+
+// changeRecord is the start of the writes that follow a version.
+type changeRecord struct {
+	from                       uint64
+	keyOffset, directoryOffset int
+}
+
+// fingerprintBuffer is the retained suffix of a stream of bytes.
+type fingerprintBuffer struct {
+	data        []byte
+	startOffset int
+}
+
+func (b *fingerprintBuffer) getEndOffset() int { return b.startOffset + len(b.data) }
+
+func (b *fingerprintBuffer) getSuffix(offset int) []byte { return b.data[offset-b.startOffset:] }
+
+func (b *fingerprintBuffer) dropBefore(offset int) {
+	b.data, b.startOffset = b.getSuffix(offset), offset
+}
+
+func (l *changeLog) reset() { *l = changeLog{} }
+
+// add records the step from the server's previous head to its new one.
+func (l *changeLog) add(previousVersion uint64, changes *wire.Changes) {
+	if changes.From > previousVersion || len(changes.Keys)+len(changes.Directories) > maxChangeBytes {
+		l.reset()
+		return
+	}
+	l.records = append(l.records, changeRecord{previousVersion, l.keys.getEndOffset(), l.directories.getEndOffset()})
+	l.keys.data = append(l.keys.data, changes.Keys...)
+	l.directories.data = append(l.directories.data, changes.Directories...)
+	for len(l.records) > maxChangeRecords || len(l.keys.data)+len(l.directories.data) > maxChangeBytes {
+		l.records = l.records[1:]
+		l.keys.dropBefore(l.records[0].keyOffset)
+		l.directories.dropBefore(l.records[0].directoryOffset)
+	}
+}
+
+// getChanges returns the writes after version, up to the head. If the log starts
+// later, the result starts at the head, which makes the subscriber drop its entries.
+func (l *changeLog) getChanges(version, headVersion uint64) wire.Changes {
+	index, isExact := slices.BinarySearchFunc(l.records, version, func(record changeRecord, version uint64) int {
+		return cmp.Compare(record.from, version)
+	})
+	if !isExact {
+		index--
+	}
+	if index < 0 || version >= headVersion {
+		return wire.Changes{From: headVersion}
+	}
+	record := l.records[index]
+	return wire.Changes{
+		From: record.from, Keys: l.keys.getSuffix(record.keyOffset), Directories: l.directories.getSuffix(record.directoryOffset),
+	}
+}
+
+// DescribeChanges returns the fingerprints of the keys and prefixes written between
+// two versions. It reuses the memory of changes.
+func DescribeChanges(changes *wire.Changes, store kv.StoreID, from, to uint64, keys, prefixes []string) {
+	*changes = wire.Changes{From: from, Keys: changes.Keys[:0], Directories: changes.Directories[:0]}
+	if (len(keys)+len(prefixes))*wire.FingerprintBytes > maxChangeBytes {
+		changes.From = to
+		return
+	}
+	hasher := fingerprint.Hasher(store)
+	for _, key := range keys {
+		if keyFingerprint := hasher.HashString(key); !mutation.Enabled(mutation.DropFingerprint) || keyFingerprint%4 != 0 {
+			changes.Keys = binary.LittleEndian.AppendUint32(changes.Keys, keyFingerprint)
+		}
+	}
+	for _, prefix := range prefixes {
+		directoryFingerprint, hasDirectory := hasher.HashPrefix(prefix)
+		if !hasDirectory {
+			changes.From = to
+		}
+		changes.Directories = binary.LittleEndian.AppendUint32(changes.Directories, directoryFingerprint)
+	}
+}

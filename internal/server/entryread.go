@@ -1,0 +1,86 @@
+package server
+
+import (
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// volatileVersionCount is the age, in versions, below which a cached key is likely
+// to be written again before a fetch returns.
+const volatileVersionCount = 8192
+
+// entryRead is a point read that could not be answered at once.
+//
+// Its answer is always one lookup at the head, or one reply of the parent, so it
+// cannot mix snapshots. The first fetch asks only for what is missing. If a lookup
+// still misses after it, the second asks for all keys and its reply is the answer,
+// so keys that are written constantly cannot make the read loop.
+type entryRead struct {
+	server  *Server
+	request *request
+	keys    [][]byte
+	done    func(*wire.ReadReply)
+
+	hasFetched bool
+	// Of the fetch in flight: whether it has all keys, and its share of server.forwardedBytes.
+	isFetchComplete bool
+	forwardedBytes  int
+}
+
+func (e *entryRead) step() {
+	s, r := e.server, e.request
+	keys := e.keys
+	switch {
+	case r.minVersion <= s.Version():
+		missing := s.lookupKeys(keys)
+		if len(missing) == 0 {
+			e.done(&s.readReply)
+			return
+		}
+		if !e.hasFetched && len(missing) < len(keys) {
+			keys = selectKeysToFetch(keys, missing, &s.readReply)
+		}
+	case s.fetcher == nil || len(keys) == 0 || s.forwardedBytes+r.cost > s.options.PendingBytes/8:
+		// Reads that pile up share one pull, and the waiter table bounds them.
+		s.waitForVersion(r, r.minVersion, e.step)
+		return
+	default:
+		// One request both pulls the version and fetches the keys.
+		e.forwardedBytes = r.cost
+		s.forwardedBytes += r.cost
+	}
+	mayShare := !e.hasFetched
+	e.hasFetched, e.isFetchComplete = true, len(keys) == len(e.keys)
+	s.fetcher.FetchKeys(keys, max(r.minVersion, s.Version()), mayShare, e.handleFetch)
+}
+
+// selectKeysToFetch returns the missing keys and the volatile ones.
+func selectKeysToFetch(keys [][]byte, missing []int, partial *wire.ReadReply) [][]byte {
+	selected := make([][]byte, 0, len(keys))
+	for index, key := range keys {
+		if len(missing) > 0 && missing[0] == index {
+			missing = missing[1:]
+		} else if item := partial.Items[index]; !item.Exists() || partial.Version-item.Version > volatileVersionCount {
+			continue
+		}
+		selected = append(selected, key)
+	}
+	return selected
+}
+
+func (e *entryRead) handleFetch(reply *wire.ReadReply, err error) {
+	s, r := e.server, e.request
+	s.forwardedBytes -= e.forwardedBytes
+	e.forwardedBytes = 0
+	switch {
+	case r.isFinished:
+	case err != nil && r.minVersion > s.Version():
+		s.waitForVersion(r, r.minVersion, e.step)
+	case err != nil && kv.CodeOf(err) != kv.CodeNotFresh:
+		r.fail(err)
+	case err == nil && reply != nil && e.isFetchComplete && reply.Version >= r.minVersion:
+		e.done(reply)
+	default:
+		e.step()
+	}
+}
