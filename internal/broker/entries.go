@@ -113,6 +113,16 @@ func (b *Broker) omitKeysInFlight(keys [][]byte, minVersion uint64) (remaining [
 	return remaining, newest
 }
 
+// WaitForKey implements server.Backend.
+func (b *Broker) WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error)) {
+	call(b, b.upstream.parent, message, func(reply *wire.ReadReply, err error) {
+		if err == nil {
+			err = b.storeEntries([][]byte{message.Key}, reply)
+		}
+		done(reply, err)
+	})
+}
+
 func (b *Broker) storeEntries(keys [][]byte, reply *wire.ReadReply) error {
 	if len(reply.Items) != len(keys) {
 		return kv.Errorf(kv.CodeUnavailable, "the parent returned %d items for %d keys", len(reply.Items), len(keys))

@@ -39,8 +39,8 @@ type scriptedMember struct {
 
 	omitsFingerprints bool
 
-	fetchedNodeCount, readKeyCount, confirmCount int
-	arrivals                                     []*wire.Arrive
+	fetchedNodeCount, readKeyCount, keyWaitCount, confirmCount int
+	arrivals                                                   []*wire.Arrive
 }
 
 func (w *testWorld) startMember(name string, store kv.StoreID) *scriptedMember {
@@ -89,6 +89,24 @@ func (m *scriptedMember) LookupKeys(keys [][]byte, items []kv.Item, missing []in
 	}
 	m.readKeyCount += len(keys)
 	return missing
+}
+
+// WaitForKey polls, which is enough to test what the hops below it do.
+func (m *scriptedMember) WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error)) {
+	m.keyWaitCount++
+	deadline := m.loop.Now() + message.Timeout
+	var timer event.Timer
+	timer = m.loop.NewTimer(func() {
+		switch item, _, _ := m.history[m.server.Version()].View().Get(message.Key); {
+		case item.Exists():
+			done(&wire.ReadReply{Version: m.server.Version(), Items: []kv.Item{item}}, nil)
+		case m.loop.Now() >= deadline:
+			done(nil, kv.ErrNotFresh)
+		default:
+			timer.Reset(time.Millisecond)
+		}
+	})
+	timer.Reset(0)
 }
 
 func (m *scriptedMember) QuorumAge() time.Duration { return m.quorumAge }

@@ -17,7 +17,7 @@ const (
 	// so that it does not delay other clients' requests.
 	maxOrderedRequestBytes = 128 << 10
 	// A link refuses requests past these bounds.
-	maxCallsPerLink = 1 << 17
+	maxCallsPerLink = 1 << 19
 	maxBacklogBytes = 8 << 20
 )
 

@@ -243,3 +243,29 @@ func TestWaitKeyReturnsOnceTheKeyExists(t *testing.T) {
 	c.expectValues(id, "value")
 	_ = c.expectError(never, kv.CodeNotFresh)
 }
+
+func TestKeyWaitsAreMergedAndPushed(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	config := broker.Config{AnnounceDelay: transport.Delay{Base: time.Minute}}
+	w.startBroker("relay", config, "member")
+	var clients []*testClient
+	for index := range 30 {
+		if index%10 == 0 {
+			w.startBroker(fmt.Sprint("leaf", index/10), config, "relay")
+		}
+		clients = append(clients, w.connect(fmt.Sprint("leaf", index/10)))
+		clients[index].send(&wire.WaitKey{Timeout: testTimeout, Key: []byte("key")})
+	}
+	for range 100 {
+		member.write("other", "value")
+		w.Run(10 * time.Millisecond)
+	}
+	member.write("key", "value")
+	for _, c := range clients {
+		c.expectValues(1, "value")
+	}
+	if member.keyWaitCount != 1 || member.readKeyCount > 2 {
+		t.Errorf("the member served %d waits and %d reads, expected one wait and no read for each write", member.keyWaitCount, member.readKeyCount)
+	}
+}

@@ -43,6 +43,12 @@ type indexWaiter struct {
 	done     func(error)
 }
 
+// keyWaiter is the server's one call that waits for a key.
+type keyWaiter struct {
+	deadline time.Duration
+	done     func(*wire.ReadReply, error)
+}
+
 // shardCalls holds a shard's calls that wait for the log. Commands are matched to
 // their results by tag; tags start at a random value, so no two shards share one.
 type shardCalls struct {
@@ -54,6 +60,7 @@ type shardCalls struct {
 	proposals    map[uint64]shardProposal
 	barriers     map[string][]barrierWaiter
 	indexWaiters []indexWaiter
+	keyWaiters   map[string]keyWaiter
 
 	sweepTimer       event.Timer
 	isSweepScheduled bool
@@ -63,7 +70,7 @@ func (c *shardCalls) init(s *Shard, random *rand.Rand) {
 	firstTag := random.Uint64() >> 1
 	*c = shardCalls{
 		shard: s, proposedTag: firstTag, lastTag: firstTag, sweepTimer: s.loop.NewTimer(c.sweep),
-		proposals: map[uint64]shardProposal{}, barriers: map[string][]barrierWaiter{},
+		proposals: map[uint64]shardProposal{}, barriers: map[string][]barrierWaiter{}, keyWaiters: map[string]keyWaiter{},
 	}
 }
 
@@ -101,6 +108,12 @@ func (s *Shard) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, err
 			s.calls.scheduleSweep()
 		})
 	})
+}
+
+// WaitForKey implements server.Backend.
+func (s *Shard) WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error)) {
+	s.calls.keyWaiters[string(message.Key)] = keyWaiter{s.loop.Now() + message.Timeout, done}
+	s.calls.scheduleSweep()
 }
 
 // addProposal returns the tag of the command that the caller then appends to the batch.
@@ -181,6 +194,22 @@ func (c *shardCalls) failCalls(deadline time.Duration, reason string) {
 		}
 	}
 	c.finishIndexWaiters(func(waiter indexWaiter) bool { return waiter.deadline <= deadline }, err)
+	var expiredKeys []string
+	for key, waiter := range c.keyWaiters {
+		if waiter.deadline <= deadline {
+			expiredKeys = append(expiredKeys, key)
+		}
+	}
+	slices.Sort(expiredKeys)
+	for _, key := range expiredKeys {
+		c.finishKeyWaiter(key, nil, kv.ErrNotFresh)
+	}
+}
+
+func (c *shardCalls) finishKeyWaiter(key string, reply *wire.ReadReply, err error) {
+	waiter := c.keyWaiters[key]
+	delete(c.keyWaiters, key)
+	waiter.done(reply, err)
 }
 
 func (c *shardCalls) finishIndexWaiters(isFinished func(indexWaiter) bool, err error) {
@@ -205,6 +234,14 @@ func (c *shardCalls) handleUpdate(update *statemachine.Update) {
 		c.handleBarrierEvent(&update.Barriers[index])
 	}
 	c.finishIndexWaiters(func(waiter indexWaiter) bool { return waiter.index <= update.Index }, nil)
+	for _, key := range update.Keys {
+		if _, isAwaited := c.keyWaiters[key]; !isAwaited {
+			continue
+		}
+		if item, _, _ := update.Tree.View().Get([]byte(key)); item.Exists() {
+			c.finishKeyWaiter(key, &wire.ReadReply{Version: update.Version, Items: []kv.Item{item}}, nil)
+		}
+	}
 }
 
 func (c *shardCalls) handleBarrierEvent(barrier *statemachine.BarrierEvent) {
@@ -235,7 +272,7 @@ func (c *shardCalls) scheduleSweep() {
 func (c *shardCalls) sweep() {
 	c.isSweepScheduled = false
 	c.failCalls(c.shard.loop.Now(), "the log did not advance in time")
-	if len(c.proposals)+len(c.barriers)+len(c.indexWaiters) > 0 {
+	if len(c.proposals)+len(c.barriers)+len(c.indexWaiters)+len(c.keyWaiters) > 0 {
 		c.scheduleSweep()
 	}
 }

@@ -32,6 +32,9 @@ type Backend interface {
 	// LookupKeys sets items to the keys' state at the server's head, and appends to
 	// missing the indexes of those that it does not hold. The items are valid until the next call.
 	LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int
+	// WaitForKey answers with a snapshot in which a key that was just absent is
+	// present. It fails with kv.ErrNotFresh when the timeout has passed.
+	WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error))
 	// OpenView returns the subtree at locator in the snapshot at version. It fails
 	// with kv.ErrNotFresh if the server must reach that version first.
 	OpenView(version uint64, locator wire.Locator) (tree.View, error)

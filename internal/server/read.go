@@ -67,20 +67,6 @@ func (s *Server) serveRead(r *request, message *wire.Read) {
 	}
 }
 
-func (s *Server) serveWaitKey(r *request, message *wire.WaitKey) {
-	if !r.proceed(kv.ValidateKey(message.Key)) {
-		return
-	}
-	s.readKeys(r, message.Freshness, [][]byte{message.Key}, func(reply *wire.ReadReply) {
-		if reply.Items[0].Exists() {
-			r.reply(reply)
-			return
-		}
-		message.Freshness = wire.Freshness{Version: reply.Version + 1}
-		s.serveWaitKey(r, message)
-	})
-}
-
 // readKeys passes the keys' items in one fresh enough snapshot to done, or fails the request.
 func (s *Server) readKeys(r *request, freshness wire.Freshness, keys [][]byte, done func(*wire.ReadReply)) {
 	if freshness.Mode == wire.ModeExact || s.options.ReadPath == ReadPathTree {

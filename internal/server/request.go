@@ -30,6 +30,9 @@ type request struct {
 	isConfirming bool
 	// resume is set while the request is in the waiter table.
 	resume func()
+	// keyWait is set while the request waits for a key, at keyWaitIndex of its requests.
+	keyWait      *keyWait
+	keyWaitIndex int
 
 	index       int // in connection.requests
 	heapIndexes [heapCount]int
@@ -58,6 +61,9 @@ func (r *request) finish() {
 	r.isFinished = true
 	c, s := r.connection, r.connection.server
 	s.waiters.remove(r)
+	if r.keyWait != nil {
+		r.keyWait.remove(r)
+	}
 	s.requests.deadlines.remove(r)
 	s.requests.totalBytes -= r.cost
 	c.pendingBytes -= r.cost

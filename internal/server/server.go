@@ -59,6 +59,9 @@ type Server struct {
 	// lastConfirmed serves ModeMaxStaleness.
 	lastConfirmed confirmedVersion
 
+	// keyWaits holds the awaited keys, and keyWaitBytes their total cost.
+	keyWaits     map[string]*keyWait
+	keyWaitBytes int
 	// forwardedBytes is the cost of the reads that were forwarded because the head was too old for them.
 	forwardedBytes int
 
@@ -76,7 +79,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	options.AnnounceInterval = cmp.Or(options.AnnounceInterval, defaultAnnounceInterval)
 	options.PendingBytes = cmp.Or(options.PendingBytes, defaultPendingBytes)
 	options.ReadPath = cmp.Or(options.ReadPath, ReadPathEntries)
-	s := &Server{loop: loop, backend: backend, options: options}
+	s := &Server{loop: loop, backend: backend, options: options, keyWaits: map[string]*keyWait{}}
 	s.fetcher, _ = backend.(Fetcher)
 	s.requests.init(s)
 	s.waiters.init(options.PendingBytes / 4)

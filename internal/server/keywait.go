@@ -1,0 +1,78 @@
+package server
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// maxKeyWaitTimeout bounds how long the backend waits for a key that nobody wants any more.
+const maxKeyWaitTimeout = 30 * time.Second
+
+// keyWait is the requests that wait for one absent key. They share one call to
+// the backend, so a write wakes only those that wait for its key, at every hop.
+type keyWait struct {
+	requests []*request
+}
+
+func (s *Server) serveWaitKey(r *request, message *wire.WaitKey) {
+	if r.proceed(kv.ValidateKey(message.Key)) {
+		s.readAwaitedKey(r, message.Freshness, message.Key)
+	}
+}
+
+func (s *Server) readAwaitedKey(r *request, freshness wire.Freshness, key []byte) {
+	s.readKeys(r, freshness, [][]byte{key}, func(reply *wire.ReadReply) {
+		if reply.Items[0].Exists() {
+			r.reply(reply)
+		} else if !r.isFinished {
+			s.joinKeyWait(r, key)
+		}
+	})
+}
+
+func (s *Server) joinKeyWait(r *request, key []byte) {
+	if wait := s.keyWaits[string(key)]; wait != nil {
+		wait.add(r)
+		return
+	}
+	cost := requestOverheadBytes + len(key)
+	if s.keyWaitBytes+cost > s.options.PendingBytes/4 {
+		r.fail(kv.Errorf(kv.CodeOverloaded, "%d other keys are awaited", len(s.keyWaits)))
+		return
+	}
+	wait := &keyWait{}
+	wait.add(r)
+	s.keyWaits[string(key)] = wait
+	s.keyWaitBytes += cost
+	timeout := min(r.deadline-s.loop.Now(), maxKeyWaitTimeout)
+	message := &wire.WaitKey{Timeout: timeout, Freshness: wire.Freshness{Version: s.Version()}, Key: key}
+	s.backend.WaitForKey(message, func(reply *wire.ReadReply, err error) {
+		delete(s.keyWaits, string(key))
+		s.keyWaitBytes -= cost
+		for len(wait.requests) > 0 {
+			waiting := wait.requests[0]
+			wait.remove(waiting)
+			switch {
+			case err == nil && reply.Version >= waiting.minVersion:
+				waiting.reply(reply)
+			case err == nil || kv.CodeOf(err) == kv.CodeNotFresh:
+				s.readAwaitedKey(waiting, wire.Freshness{Version: waiting.minVersion}, key)
+			default:
+				waiting.fail(err)
+			}
+		}
+	})
+}
+
+func (w *keyWait) add(r *request) {
+	r.keyWait, r.keyWaitIndex = w, len(w.requests)
+	w.requests = append(w.requests, r)
+}
+
+func (w *keyWait) remove(r *request) {
+	var moved *request
+	w.requests, moved = swapRemove(w.requests, r.keyWaitIndex)
+	moved.keyWaitIndex, r.keyWait = r.keyWaitIndex, nil
+}
