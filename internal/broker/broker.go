@@ -38,6 +38,10 @@ type Config struct {
 	// AnnounceDelay delays unsolicited announcements, and LinkDelay all that
 	// parents send. They are for tests of lag.
 	AnnounceDelay, LinkDelay transport.Delay
+	// CommitsViaParent sends commits to the parent instead of straight to the leader.
+	// It takes the brokers' connections off the leader, and is off because it adds
+	// a round trip to each commit. See journal/commit-route.md.
+	CommitsViaParent bool
 	// OnReady, if set, is called on the loop when the broker gets its first root.
 	OnReady func()
 }
@@ -114,8 +118,9 @@ func (b *Broker) openSnapshot(root wire.Root) server.Snapshot {
 	return server.Snapshot{Root: root, View: tree.NewView(root.Hash, b.nodes)}
 }
 
-// QuorumAge implements server.Backend.
-func (b *Broker) QuorumAge() time.Duration { return b.upstream.getQuorumAge() }
+// DescribeQuorum implements server.Backend. It names no leader, so that only
+// the children of members connect to it.
+func (b *Broker) DescribeQuorum() (time.Duration, string) { return b.upstream.getQuorumAge(), "" }
 
 // Pull implements server.Fetcher. The announcement that precedes the reply does the work.
 func (b *Broker) Pull(version uint64, done func(error)) {
@@ -130,11 +135,14 @@ func (b *Broker) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, er
 
 // Commit implements server.Backend.
 func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
-	parent := b.upstream.parent
-	if len(message.Body) > maxOrderedRequestBytes {
-		parent = b.upstream.getBulkLink()
+	switch {
+	case len(message.Body) > maxOrderedRequestBytes:
+		call(b, b.upstream.getBulkLink(), message, done)
+	case b.config.CommitsViaParent:
+		call(b, b.upstream.parent, message, done)
+	default:
+		call(b, b.upstream.getCommitLink(), message, done)
 	}
-	call(b, parent, message, done)
 }
 
 // Arrive implements server.Backend.

@@ -36,11 +36,12 @@ type scriptedMember struct {
 	history       []tree.Tree
 	oldestVersion uint64
 	quorumAge     time.Duration
+	leaderName    string
 
 	omitsFingerprints bool
 
-	fetchedNodeCount, readKeyCount, keyWaitCount, confirmCount int
-	arrivals                                                   []*wire.Arrive
+	fetchedNodeCount, readKeyCount, keyWaitCount, commitCount, confirmCount int
+	arrivals                                                                []*wire.Arrive
 }
 
 func (w *testWorld) startMember(name string, store kv.StoreID) *scriptedMember {
@@ -109,7 +110,7 @@ func (m *scriptedMember) WaitForKey(message *wire.WaitKey, done func(*wire.ReadR
 	timer.Reset(0)
 }
 
-func (m *scriptedMember) QuorumAge() time.Duration { return m.quorumAge }
+func (m *scriptedMember) DescribeQuorum() (time.Duration, string) { return m.quorumAge, m.leaderName }
 
 func (m *scriptedMember) OpenView(version uint64, locator wire.Locator) (tree.View, error) {
 	if version > m.server.Version() {
@@ -138,7 +139,7 @@ func (m *scriptedMember) Confirm(_ *wire.Confirm, done func(*wire.ConfirmReply, 
 }
 
 // Commit never completes, like a commit whose leader has died.
-func (m *scriptedMember) Commit(*wire.Commit, func(*wire.CommitReply, error)) {}
+func (m *scriptedMember) Commit(*wire.Commit, func(*wire.CommitReply, error)) { m.commitCount++ }
 
 func (m *scriptedMember) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error)) {
 	m.arrivals = append(m.arrivals, message)

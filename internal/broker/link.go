@@ -45,6 +45,7 @@ type link struct {
 	isWelcomed bool
 	isClosed   bool
 	quorumAge  time.Duration // as last reported
+	leaderName string        // as last reported
 	lastHeard  time.Duration
 	lastUsed   time.Duration
 }
@@ -129,6 +130,7 @@ func (l *link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 			return err
 		}
 		l.isWelcomed, l.store, l.quorumAge = true, welcome.Store, welcome.Head.QuorumAge
+		l.leaderName = welcome.Head.Leader
 		b.upstream.handleWelcome(l, &welcome)
 	case messageType == wire.TypeAnnounce && l.isWelcomed:
 		return l.handleAnnounce(body)
@@ -151,7 +153,7 @@ func (l *link) handleAnnounce(body []byte) error {
 	if err := b.codec.Parse(body, &b.announce); err != nil {
 		return err
 	}
-	l.quorumAge = b.announce.Head.QuorumAge
+	l.quorumAge, l.leaderName = b.announce.Head.QuorumAge, b.announce.Head.Leader
 	if l == b.upstream.parent {
 		b.announcements.receive(&b.announce)
 		b.upstream.reviewIfUnhealthy()

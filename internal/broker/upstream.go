@@ -2,6 +2,7 @@ package broker
 
 import (
 	"errors"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -18,10 +19,10 @@ const (
 	maxQuorumAge = 1500 * time.Millisecond
 	// A probe's timeout grows with each pass over the parents, so that a slow
 	// parent is not flooded with handshakes that are abandoned.
-	probeTimeout  = time.Second
-	maxProbePass  = 5
-	passBackoff   = 60 * time.Millisecond
-	bulkIdleLimit = 30 * time.Second
+	probeTimeout    = time.Second
+	maxProbePass    = 5
+	passBackoff     = 60 * time.Millisecond
+	idleLinkTimeout = 30 * time.Second
 	// rebalanceInterval is the mean time between attempts to return to the preferred parent.
 	rebalanceInterval = 5 * time.Second
 )
@@ -53,6 +54,9 @@ type upstream struct {
 	// large commits to the same server. Each may be nil.
 	parent, bulk *link
 	probe        *link
+	// leader carries small commits if the parent is a follower. It is dialed no sooner than nextLeaderDial.
+	leader         *link
+	nextLeaderDial time.Duration
 	// rootless is a link to a server without a root, kept for Status while there is no parent.
 	rootless *link
 
@@ -123,9 +127,9 @@ func (u *upstream) review() {
 	u.timer.Reset(delay)
 }
 
-// reviewIfUnhealthy reacts to a parent's loss of its majority without waiting for the timer.
+// reviewIfUnhealthy reacts to a parent's loss of its majority or its leader without waiting for the timer.
 func (u *upstream) reviewIfUnhealthy() {
-	if u.parent != nil && u.parent.quorumAge > maxQuorumAge {
+	if u.parent != nil && (u.parent.quorumAge > maxQuorumAge || u.leader != nil && u.leader.getParentName() != u.parent.leaderName) {
 		u.review()
 	}
 }
@@ -143,19 +147,24 @@ func (u *upstream) closeDeadLinks(now time.Duration) {
 	if u.probe != nil && now-u.probe.lastHeard >= time.Duration(u.getPass())*probeTimeout {
 		u.probe.close(errSilent)
 	}
-	for _, l := range []*link{u.parent, u.bulk, u.rootless} {
+	for _, l := range []*link{u.parent, u.bulk, u.leader, u.rootless} {
 		if l != nil && now-l.lastHeard >= deadSilence {
 			l.close(errSilent)
 		}
 	}
-	if u.bulk != nil && len(u.bulk.calls) == 0 && now-u.bulk.lastUsed >= bulkIdleLimit {
-		u.bulk.close(errIdle)
+	for _, l := range []*link{u.bulk, u.leader} {
+		if l != nil && len(l.calls) == 0 && now-l.lastUsed >= idleLinkTimeout {
+			l.close(errIdle)
+		}
+	}
+	if u.leader != nil && u.leader.getParentName() != u.parent.leaderName {
+		u.leader.close(errors.New("it is no longer the leader"))
 	}
 }
 
 func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 	b := u.broker
-	if l == u.bulk {
+	if l == u.bulk || l == u.leader {
 		if l.store != b.server.Store() {
 			l.close(errors.New("the parent changed stores"))
 		}
@@ -204,6 +213,9 @@ func (u *upstream) forget(l *link, reason error) {
 		u.parent = nil
 		u.broker.announcements.discard()
 		u.bulk.close(reason)
+		u.leader.close(reason)
+	case u.leader:
+		u.leader = nil
 	case u.bulk:
 		u.bulk = nil
 	case u.rootless:
@@ -223,4 +235,21 @@ func (u *upstream) getBulkLink() *link {
 		u.bulk = u.broker.dial(u.parent.parentIndex, false)
 	}
 	return u.bulk
+}
+
+// getCommitLink returns the link to the leader if it works, and otherwise the parent's.
+func (u *upstream) getCommitLink() *link {
+	b, parent := u.broker, u.parent
+	if u.leader != nil && u.leader.isWelcomed && u.getHealth(u.leader) == healthy {
+		return u.leader
+	}
+	if u.leader == nil && parent != nil && parent.leaderName != "" && parent.leaderName != parent.getParentName() &&
+		b.loop.Now() >= u.nextLeaderDial {
+		u.nextLeaderDial = b.loop.Now() + probeTimeout
+		isLeader := func(endpoint event.Endpoint) bool { return endpoint.Name == parent.leaderName }
+		if index := slices.IndexFunc(b.config.Parents, isLeader); index >= 0 {
+			u.leader = b.dial(index, false)
+		}
+	}
+	return parent
 }

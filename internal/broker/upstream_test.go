@@ -106,13 +106,37 @@ func TestNewStoreResetsBrokerTree(t *testing.T) {
 	c.expectValues(c.sendRead(atLeast(0), "key", "other"), "second store", "")
 }
 
+func makeCommit() *wire.Commit {
+	body := &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "key"}}}}
+	return &wire.Commit{Timeout: testTimeout, Body: new(wire.Codec).Append(nil, body)}
+}
+
+func TestCommitsGoStraightToReachableLeader(t *testing.T) {
+	w := newTestWorld(t)
+	follower, leader := w.startMember("follower", 1), w.startMember("leader", 1)
+	follower.leaderName = "leader"
+	w.startBroker("relay", broker.Config{}, "follower", "leader")
+	c := w.connect("relay")
+	for index := range 4 {
+		if index == 3 {
+			w.SetBlocked("leader", "relay", true)
+			w.Run(time.Second)
+		}
+		c.send(makeCommit())
+		w.Run(10 * time.Millisecond)
+	}
+	// The first commit does not wait for the new connection.
+	if follower.commitCount != 2 || leader.commitCount != 2 {
+		t.Errorf("the follower got %d commits and the leader %d, expected 2 each", follower.commitCount, leader.commitCount)
+	}
+}
+
 func TestCommitErrorSaysWhetherItWasForwarded(t *testing.T) {
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
 	w.startBroker("leaf", broker.Config{}, "member")
 	c := w.connect("leaf")
-	body := &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "key"}}}}
-	commit := &wire.Commit{Timeout: testTimeout, Body: c.codec.Append(nil, body)}
+	commit := makeCommit()
 
 	_ = c.expectError(c.send(&wire.Commit{Timeout: testTimeout, Body: []byte("garbage")}), kv.CodeInvalidArgument)
 	_ = c.expectError(c.send(commit), kv.CodeOutcomeUnknown)

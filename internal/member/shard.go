@@ -90,8 +90,10 @@ func newSnapshot(version uint64, content tree.Tree) server.Snapshot {
 	return server.Snapshot{Root: wire.Root{Version: version, Hash: content.Root()}, View: content.View()}
 }
 
-// QuorumAge implements server.Backend.
-func (s *Shard) QuorumAge() time.Duration { return s.health.QuorumAge }
+// DescribeQuorum implements server.Backend.
+func (s *Shard) DescribeQuorum() (time.Duration, string) {
+	return s.health.QuorumAge, s.health.LeaderName
+}
 
 // LookupKeys implements server.Backend.
 func (s *Shard) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int {

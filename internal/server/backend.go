@@ -27,8 +27,8 @@ type Miss struct {
 // loop and within a bounded time, possibly before it returns. A reply is valid
 // only during done.
 type Backend interface {
-	// QuorumAge returns the time since this branch had contact with a majority.
-	QuorumAge() time.Duration
+	// DescribeQuorum returns the values of wire.Head's QuorumAge and Leader.
+	DescribeQuorum() (age time.Duration, leader string)
 	// LookupKeys sets items to the keys' state at the server's head, and appends to
 	// missing the indexes of those that it does not hold. The items are valid until the next call.
 	LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int

@@ -122,5 +122,6 @@ func (s *Server) Advance(head Snapshot, logIndex uint64, changes *wire.Changes) 
 }
 
 func (s *Server) describeHead() wire.Head {
-	return wire.Head{Root: s.head.Root, LogIndex: s.logIndex, QuorumAge: s.backend.QuorumAge()}
+	quorumAge, leader := s.backend.DescribeQuorum()
+	return wire.Head{Root: s.head.Root, LogIndex: s.logIndex, QuorumAge: quorumAge, Leader: leader}
 }

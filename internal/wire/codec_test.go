@@ -11,7 +11,7 @@ import (
 
 func makeSamples() []Layout {
 	key, item := []byte("key"), kv.Item{Version: 7, Size: 5, Data: []byte("value")}
-	head := Head{Root: Root{Version: 9, Hash: Hash{1}}, LogIndex: 4, QuorumAge: time.Second}
+	head := Head{Root: Root{Version: 9, Hash: Hash{1}}, LogIndex: 4, QuorumAge: time.Second, Leader: "member1"}
 	freshness := Freshness{Mode: ModeMaxStaleness, Version: 1 << 60, Staleness: time.Minute}
 	missing := Missing{Count: 2, Ranks: []uint32{1, 300}}
 	return []Layout{

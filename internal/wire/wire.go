@@ -132,6 +132,8 @@ type Head struct {
 	LogIndex uint64
 	// QuorumAge is the time since the member at the top of this branch had contact with a majority.
 	QuorumAge time.Duration
+	// Leader is the name of the Raft leader, if the server is a member that knows one.
+	Leader string
 }
 
 // Code implements Layout.
@@ -139,6 +141,7 @@ func (m *Head) Code(c *Codec) {
 	m.Root.Code(c)
 	c.Uint64(&m.LogIndex)
 	c.Duration(&m.QuorumAge)
+	c.String(&m.Leader)
 }
 
 // Announce tells a subscriber the server's head, with ID 0. One precedes any reply
