@@ -38,6 +38,9 @@ type Config struct {
 	// AnnounceDelay delays unsolicited announcements, and LinkDelay all that
 	// parents send. They are for tests of lag.
 	AnnounceDelay, LinkDelay transport.Delay
+	// FilterAnnouncements asks the parent to omit the fingerprints of keys that this
+	// broker has not read. A relay ignores it. See journal/fingerprint-filter.md.
+	FilterAnnouncements bool
 	// CommitsViaParent sends commits to the parent instead of straight to the leader.
 	// It takes the brokers' connections off the leader, and is off because it adds
 	// a round trip to each commit. See journal/commit-route.md.
@@ -74,11 +77,13 @@ type Broker struct {
 func New(loop event.Loop, config Config) *Broker {
 	config.Server.Logger = cmp.Or(config.Server.Logger, slog.Default())
 	if config.IsRelay {
+		config.FilterAnnouncements = false
 		config.CacheBytes = cmp.Or(config.CacheBytes, relayCacheBytes)
 	} else {
 		config.CacheBytes = cmp.Or(config.CacheBytes, leafCacheBytes)
 		config.Server.PendingBytes = cmp.Or(config.Server.PendingBytes, leafPendingBytes)
 	}
+	config.Server.HasPartialChanges = config.FilterAnnouncements
 	b := &Broker{
 		loop: loop, config: config, nodes: cache.NewNodes(config.CacheBytes / 2), entries: cache.NewEntries(config.CacheBytes / 2),
 		keyFetches: map[uint32]*keyFetch{},
@@ -101,13 +106,16 @@ func (b *Broker) Accept(conn event.Conn, peer event.Peer) event.Handler {
 // adoptWelcome continues from the state of a new parent.
 func (b *Broker) adoptWelcome(welcome *wire.Welcome) {
 	previousStore := b.server.Store()
+	if welcome.Store != previousStore || b.config.FilterAnnouncements {
+		// A new parent's filter does not cover the entries from the previous one.
+		b.entries.Reset(fingerprint.Hasher(welcome.Store))
+	}
 	if welcome.Store == previousStore {
 		// The announcement that follows has the changes since this broker's version.
 		return
 	}
 	// Nodes are content-addressed, so the node cache is valid in any store.
 	clear(b.pins)
-	b.entries.Reset(fingerprint.Hasher(welcome.Store))
 	b.server.SetStore(welcome.Store, b.openSnapshot(welcome.Head.Root), welcome.Head.LogIndex)
 	if previousStore == 0 && b.config.OnReady != nil {
 		b.config.OnReady()

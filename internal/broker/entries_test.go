@@ -79,17 +79,17 @@ func TestAuditStopsOnStaleEntry(t *testing.T) {
 // of the same few keys, through every combination of read paths, with evictions and lost links.
 func TestRandomReadsEqualTheTree(t *testing.T) {
 	paths := []server.ReadPath{server.ReadPathEntries, server.ReadPathTree, server.ReadPathAudit}
-	for seed := range 27 {
+	for seed := range 54 {
 		relayPath, leafPath := paths[seed%3], paths[seed/3%3]
 		t.Run(fmt.Sprint(seed, "-", relayPath, "-", leafPath), func(t *testing.T) {
 			w := &testWorld{simulated.NewWorld(uint64(seed)), t}
 			member := w.startMember("member", 1)
-			delay := transport.Delay{Jitter: time.Duration(seed/9) * 10 * time.Millisecond}
+			delay := transport.Delay{Jitter: time.Duration(seed/9%3) * 10 * time.Millisecond}
 			config := broker.Config{CacheBytes: 128 << 10, AnnounceDelay: delay, LinkDelay: delay}
 			config.Server.ReadPath = relayPath
 			w.startBroker("relay", config, "member")
 			w.Run(time.Second)
-			config.Server.ReadPath = leafPath
+			config.Server.ReadPath, config.FilterAnnouncements = leafPath, seed >= 27
 			w.startBroker("leaf", config, "relay", "member")
 			w.Run(time.Second)
 			runRandomReads(w, member, w.connect("leaf"))

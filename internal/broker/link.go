@@ -58,7 +58,7 @@ func (b *Broker) dial(parentIndex int, shouldSubscribe bool) *link {
 	l.handler = transport.NewDelayedHandler(b.loop, b.config.LinkDelay, b.config.Random, l)
 	l.conn = b.loop.Dial(b.config.Parents[parentIndex], l.handler)
 	since := kv.Token{Store: b.server.Store(), Version: b.server.Version()}
-	l.send(0, &wire.Hello{Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, Since: since})
+	l.send(0, &wire.Hello{Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, Since: since, Filter: b.config.FilterAnnouncements})
 	return l
 }
 

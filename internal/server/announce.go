@@ -22,7 +22,9 @@ type announcer struct {
 	heartbeatTimer event.Timer
 	hasHeartbeats  bool
 	changes        changeLog
-	message        wire.Announce // scratch space
+	// The remaining fields are scratch space.
+	message      wire.Announce
+	filteredKeys []byte
 }
 
 func (a *announcer) init(s *Server) {
@@ -85,6 +87,9 @@ func (c *connection) announce() {
 	*announce = wire.Announce{Head: s.describeHead(), Changes: wire.Changes{From: s.Version()}}
 	if c.isSubscribed {
 		announce.Changes = s.announcer.changes.getChanges(c.announcedVersion, s.Version())
+		if c.filter != nil && c.announcedVersion < s.Version() {
+			c.filter.apply(&announce.Changes, s.Version(), &s.announcer.filteredKeys)
+		}
 		c.announcedVersion = max(c.announcedVersion, s.Version())
 	}
 	c.send(0, announce)

@@ -23,6 +23,7 @@ type connection struct {
 	isClosed     bool
 	// announcedVersion is the version that a subscriber has once it has read what was sent.
 	announcedVersion uint64
+	filter           *keyFilter // nil unless the subscriber asked for one
 
 	requests     []*request // unanswered
 	pendingBytes int        // their total cost
@@ -124,9 +125,14 @@ func (c *connection) handleHello(body []byte) error {
 		return kv.Errorf(kv.CodePermissionDenied, "user %d has no access to this broker", c.peer.UID)
 	case hello.Subscribe && !c.isBroker():
 		return kv.Errorf(kv.CodePermissionDenied, "role %q may not subscribe to announcements", c.peer.Role)
+	case hello.Subscribe && s.options.HasPartialChanges:
+		return kv.Errorf(kv.CodeUnavailable, "this broker receives filtered announcements, so it cannot be a parent")
 	}
 	c.isWelcomed, c.isSubscribed, c.announcedVersion = true, hello.Subscribe, s.Version()
 	c.send(0, &wire.Welcome{Store: s.store, Head: s.describeHead()})
+	if hello.Subscribe && hello.Filter {
+		c.filter = &keyFilter{}
+	}
 	if hello.Since.Store == s.store {
 		c.announcedVersion = hello.Since.Version
 		c.announceNewHead()

@@ -25,7 +25,7 @@ func (s *Server) serveWaitKey(r *request, message *wire.WaitKey) {
 func (s *Server) readAwaitedKey(r *request, freshness wire.Freshness, key []byte) {
 	s.readKeys(r, freshness, [][]byte{key}, func(reply *wire.ReadReply) {
 		if reply.Items[0].Exists() {
-			r.reply(reply)
+			r.replyWithItems(reply, key)
 		} else if !r.isFinished {
 			s.joinKeyWait(r, key)
 		}
@@ -56,7 +56,7 @@ func (s *Server) joinKeyWait(r *request, key []byte) {
 			wait.remove(waiting)
 			switch {
 			case err == nil && reply.Version >= waiting.minVersion:
-				waiting.reply(reply)
+				waiting.replyWithItems(reply, key)
 			case err == nil || kv.CodeOf(err) == kv.CodeNotFresh:
 				s.readAwaitedKey(waiting, wire.Freshness{Version: waiting.minVersion}, key)
 			default:

@@ -50,6 +50,7 @@ func (s *Server) tryLocalRead(c *connection, id uint64, body []byte) (isAnswered
 	}
 	c.announceNewHead()
 	c.send(id, &s.readReply)
+	c.recordKeys(read.Keys...)
 	return true
 }
 
@@ -63,8 +64,13 @@ func (s *Server) lookupKeys(keys [][]byte) []int {
 
 func (s *Server) serveRead(r *request, message *wire.Read) {
 	if r.proceed(kv.ValidateKeys(message.Keys)) {
-		s.readKeys(r, message.Freshness, message.Keys, func(reply *wire.ReadReply) { r.reply(reply) })
+		s.readKeys(r, message.Freshness, message.Keys, func(reply *wire.ReadReply) { r.replyWithItems(reply, message.Keys...) })
 	}
+}
+
+func (r *request) replyWithItems(reply *wire.ReadReply, keys ...[]byte) {
+	r.reply(reply)
+	r.connection.recordKeys(keys...)
 }
 
 // readKeys passes the keys' items in one fresh enough snapshot to done, or fails the request.

@@ -29,6 +29,8 @@ type Options struct {
 	PendingBytes int
 	// ReadPath selects how point reads are answered. Empty selects ReadPathEntries.
 	ReadPath ReadPath
+	// HasPartialChanges refuses subscribers, because Advance is given filtered changes.
+	HasPartialChanges bool
 }
 
 // Server serves the connections of one loop, which owns all of its state.

@@ -96,6 +96,9 @@ type Hello struct {
 	Subscribe bool
 	// Since is the subscriber's snapshot, from which announcements continue if it is of the server's store.
 	Since kv.Token
+	// Filter lets announcements omit the keys that this connection has not read.
+	// The subscriber must start with no entries, and have no children.
+	Filter bool
 }
 
 // Type implements Message.
@@ -107,6 +110,7 @@ func (m *Hello) Code(c *Codec) {
 	c.Bool(&m.Subscribe)
 	Uint(c, &m.Since.Store)
 	c.Uint64(&m.Since.Version)
+	c.Bool(&m.Filter)
 }
 
 // Welcome accepts a connection. Store is zero while the server has no root; the
