@@ -41,6 +41,9 @@ type Config struct {
 	// FilterAnnouncements asks the parent to omit the fingerprints of keys that this
 	// broker has not read. A relay ignores it. See journal/fingerprint-filter.md.
 	FilterAnnouncements bool
+	// ReadAhead fetches the neighbours of keys whose misses cluster. It excludes
+	// FilterAnnouncements. See journal/read-path.md.
+	ReadAhead bool
 	// CommitsViaParent sends commits to the parent instead of straight to the leader.
 	// It takes the brokers' connections off the leader, and is off because it adds
 	// a round trip to each commit. See journal/commit-route.md.
@@ -62,6 +65,7 @@ type Broker struct {
 	// keyFetches holds, by fingerprint, the newest fetch in flight of each key.
 	keyFetches   map[uint32]*keyFetch
 	lastKeyFetch uint64
+	missRanges   [missRangeCount]missRange
 
 	nodes   *cache.Nodes
 	fetches map[tree.Hash]*nodeFetch
@@ -76,8 +80,8 @@ type Broker struct {
 // New returns a broker that serves nothing until Start has reached a parent.
 func New(loop event.Loop, config Config) *Broker {
 	config.Server.Logger = cmp.Or(config.Server.Logger, slog.Default())
+	config.FilterAnnouncements = config.FilterAnnouncements && !config.IsRelay && !config.ReadAhead
 	if config.IsRelay {
-		config.FilterAnnouncements = false
 		config.CacheBytes = cmp.Or(config.CacheBytes, relayCacheBytes)
 	} else {
 		config.CacheBytes = cmp.Or(config.CacheBytes, leafCacheBytes)

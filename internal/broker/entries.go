@@ -71,6 +71,9 @@ func (b *Broker) FetchKeys(keys [][]byte, minVersion uint64, mayShare bool, done
 	fetch, hasher := &keyFetch{sequence: b.lastKeyFetch, minVersion: minVersion, keys: requested}, b.getHasher()
 	for _, key := range requested {
 		b.keyFetches[hasher.HashKey(key)] = fetch
+		if b.config.ReadAhead {
+			b.observeMiss(key)
+		}
 	}
 	request := &wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: minVersion}, Keys: requested}
 	call(b, b.upstream.parent, request, func(reply *wire.ReadReply, err error) {

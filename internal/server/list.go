@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"cmp"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -77,7 +78,7 @@ func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {
 		return false
 	}
 	key = bytes.Clone(key)
-	if w.pageBytes >= maxPageBytes || len(w.reply.Entries) == wire.MaxPageEntries {
+	if w.pageBytes >= maxPageBytes || len(w.reply.Entries) == min(int(cmp.Or(w.message.MaxEntries, wire.MaxPageEntries)), wire.MaxPageEntries) {
 		w.reply.Next = key
 		return false
 	}

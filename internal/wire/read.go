@@ -108,6 +108,8 @@ type List struct {
 	OneLevel bool
 	// KeysOnly omits Item.Data.
 	KeysOnly bool
+	// MaxEntries, unless it is zero, bounds the page further.
+	MaxEntries uint32
 }
 
 // Type implements Message.
@@ -121,6 +123,7 @@ func (m *List) Code(c *Codec) {
 	c.Bytes(&m.Start)
 	c.Bool(&m.OneLevel)
 	c.Bool(&m.KeysOnly)
+	Uint(c, &m.MaxEntries)
 }
 
 // ListEntry is one key of a page. In a one-level listing, a zero Item marks a component.
