@@ -9,7 +9,9 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/node"
+	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/transport"
 )
 
@@ -81,10 +83,21 @@ if the cluster file makes it a relay, other brokers over TCP. It keeps no durabl
 	}
 	addIdentityFlags(command, &options.Options)
 	command.Flags().StringVar(&options.SocketPath, "socket", defaultSocketPath, "`PATH` of the Unix socket for local clients")
-	addDelayFlags(command, &options.AnnounceDelay, &options.LinkDelay)
+	addDelayFlags(command, &options.Broker.AnnounceDelay, &options.Broker.LinkDelay)
+	addTuningFlags(command, &options.Broker)
 	requireFlags(command, "name")
 	configureNodeCommand(command, &options.Options, func(ctx context.Context) error { return node.RunBroker(ctx, options) })
 	return command
+}
+
+func addTuningFlags(command *cobra.Command, config *broker.Config) {
+	flags := command.Flags()
+	config.Server.ReadPath = server.ReadPathEntries
+	flags.Var(&config.Server.ReadPath, "read-path", "`PATH` of point reads: entries (a cache), tree (verified by hash) or audit (both, compared)")
+	flags.IntVar(&config.CacheBytes, "cache-bytes", 0, "`SIZE` of the caches (default 32 MiB, or 256 MiB for a relay)")
+	flags.BoolVar(&config.CommitsViaParent, "commits-via-parent", false, "send commits through the parent, not straight to the leader")
+	flags.BoolVar(&config.FilterAnnouncements, "filter-announcements", false, "receive the fingerprints only of keys that this broker has read")
+	flags.BoolVar(&config.ReadAhead, "read-ahead", false, "fetch the neighbours of keys whose misses cluster")
 }
 
 func addClusterFlag(command *cobra.Command, path *string) {
@@ -118,6 +131,7 @@ func configureNodeCommand(command *cobra.Command, options *node.Options, run fun
 	flags.StringVar(&options.ListenAddress, "listen-address", "", "`HOST:PORT` to bind, if not the one in the cluster file")
 	flags.StringToStringVar(&options.PeerAddresses, "peer-address", nil, "dial a node at another address, as `NAME=HOST:PORT`; repeatable")
 	flags.StringVar(&options.PprofAddress, "pprof-address", "", "`HOST:PORT` on which to serve Go profiles, without authentication")
+	flags.DurationVar(&options.AnnounceInterval, "announce-interval", 0, "least `TIME` between unsolicited announcements to child brokers (default 20ms)")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "least `LEVEL` to log: debug, info, warn or error")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})

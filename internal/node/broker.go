@@ -10,7 +10,6 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/transport"
 )
 
@@ -41,8 +40,9 @@ func (l runtimeLimits) apply() {
 type BrokerOptions struct {
 	Options
 	// SocketPath is the Unix socket for local clients.
-	SocketPath               string
-	AnnounceDelay, LinkDelay transport.Delay
+	SocketPath string
+	// Broker holds the settings that do not come from the cluster file.
+	Broker broker.Config
 }
 
 // RunBroker runs a broker until ctx ends. It changes the limits of the process's Go runtime.
@@ -105,10 +105,9 @@ func (o *BrokerOptions) buildBrokerConfig() (broker.Config, string, error) {
 	for index, parent := range parents {
 		parents[index].Address = cmp.Or(o.PeerAddresses[parent.Name], parent.Address)
 	}
-	return broker.Config{
-		Parents: parents, IsRelay: self.IsRelay, Random: newRandom(),
-		Server:        server.Options{Logger: slog.Default(), OwnerUID: uint32(os.Geteuid())},
-		AnnounceDelay: o.AnnounceDelay, LinkDelay: o.LinkDelay,
-		OnReady: func() { slog.Info("broker is serving") },
-	}, o.getListenAddress(self.Address), nil
+	config := o.Broker
+	config.Parents, config.IsRelay, config.Random = parents, self.IsRelay, newRandom()
+	config.Server.OwnerUID, config.Server.AnnounceInterval = uint32(os.Geteuid()), o.AnnounceInterval
+	config.OnReady = func() { slog.Info("broker is serving") }
+	return config, o.getListenAddress(self.Address), nil
 }

@@ -96,7 +96,7 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 		raftLoop.Close()
 		return err
 	}
-	shardRoutes := startShards(replica)
+	shardRoutes := startShards(replica, server.Options{AnnounceInterval: options.AnnounceInterval})
 	for _, route := range shardRoutes {
 		defer route.Loop.Close()
 	}
@@ -120,11 +120,11 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 	}
 }
 
-func startShards(replica *member.Replica) []transport.Route {
+func startShards(replica *member.Replica, options server.Options) []transport.Route {
 	routes := make([]transport.Route, min(maxShardCount, max(1, runtime.GOMAXPROCS(0)/cpusPerShard)))
 	for index := range routes {
 		loop := transport.NewLoop(nil)
-		shard := member.NewShard(loop, replica, server.Options{Logger: slog.Default()}, newRandom())
+		shard := member.NewShard(loop, replica, options, newRandom())
 		routes[index] = transport.Route{Loop: loop, Accept: shard.Accept}
 	}
 	return routes

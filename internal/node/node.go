@@ -34,6 +34,8 @@ type Options struct {
 	PeerAddresses map[string]string
 	// PprofAddress, if set, is where the node serves Go's profiles over HTTP, without authentication.
 	PprofAddress string
+	// AnnounceInterval is the value of server.Options.AnnounceInterval.
+	AnnounceInterval time.Duration
 }
 
 // loadCluster reads the cluster file, and checks PeerAddresses against it.
