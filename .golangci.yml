@@ -67,7 +67,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/{kv,event,mutation}/*.go", "!$test"]
+          files: ["**/internal/{kv,event,fingerprint,mutation}/*.go", "!$test"]
           deny: &module
             - pkg: holloway.example/rootcast
               desc: a package may import only the layers below it
@@ -88,6 +88,7 @@ linters:
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv
             - holloway.example/rootcast/internal/mutation
+            - holloway.example/rootcast/internal/fingerprint
             - holloway.example/rootcast/internal/tree
             - holloway.example/rootcast/internal/wire
         network:
@@ -124,6 +125,7 @@ linters:
             - holloway.example/rootcast/internal/mutation
             - holloway.example/rootcast/internal/server
             - holloway.example/rootcast/internal/transport
+            - holloway.example/rootcast/internal/fingerprint
             - holloway.example/rootcast/internal/tree
             - holloway.example/rootcast/internal/wire
         no-io:
