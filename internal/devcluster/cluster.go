@@ -10,7 +10,6 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
-	"runtime/debug"
 	"slices"
 	"sync"
 	"syscall"
@@ -67,8 +66,9 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := options.resolveDefaults(); err != nil {
 		return nil, err
 	}
-	// Each child occupies a thread that waits for it.
-	debug.SetMaxThreads(2 * config.MaxBrokerCount)
+	if err := checkThreadLimit(options.BrokerCount); err != nil {
+		return nil, err
+	}
 	cluster := &Cluster{Directory: options.Directory, ClusterFile: filepath.Join(options.Directory, clusterFileName)}
 	if err := cluster.launchNodes(ctx, &options); err != nil {
 		return nil, errors.Join(err, cluster.Stop())

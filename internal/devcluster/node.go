@@ -5,7 +5,6 @@ import (
 	"fmt"
 	"os"
 	"os/exec"
-	"runtime"
 	"strings"
 	"sync"
 	"syscall"
@@ -36,24 +35,6 @@ type Node struct {
 
 	mutex   sync.Mutex
 	process *process // nil before the first Start
-}
-
-type process struct {
-	handle *os.Process
-	exited chan struct{} // closed once the process is reaped
-	err    error         // the result of Wait; valid after exited is closed
-}
-
-func (p *process) isRunning() bool {
-	if p == nil {
-		return false
-	}
-	select {
-	case <-p.exited:
-		return false
-	default:
-		return true
-	}
 }
 
 func (n *Node) getProcess() *process {
@@ -90,23 +71,11 @@ func (n *Node) Start() error {
 	command.Stdout, command.Stderr = logFile, logFile
 	// Its own process group keeps a terminal's SIGINT from the child, so that Stop decides the order.
 	command.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL, Setpgid: true}
-	started := &process{exited: make(chan struct{})}
-	startResult := make(chan error)
-	go func() {
-		// Linux sends Pdeathsig when the forking thread exits, so that thread stays locked until the child has.
-		runtime.LockOSThread()
-		defer runtime.UnlockOSThread()
-		err := command.Start()
-		startResult <- err
-		if err == nil {
-			started.err = command.Wait()
-			close(started.exited)
-		}
-	}()
-	if err := <-startResult; err != nil {
+	started, err := startProcess(command)
+	if err != nil {
 		return fmt.Errorf("start %s: %w", n.Name, err)
 	}
-	started.handle, n.process = command.Process, started
+	n.process = started
 	return nil
 }
 

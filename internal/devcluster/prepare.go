@@ -134,6 +134,8 @@ func (c *Cluster) describeBrokers(layout *config.Cluster, options *Options) erro
 		node.Depth, node.IsRelay, node.Endpoint = broker.Depth, broker.IsRelay, getSocketPath(socketDirectory, broker.Name)
 		if broker.IsRelay {
 			node.Address = broker.Address
+		} else if len(layout.Brokers) > maxMultithreadedBrokerCount {
+			node.Environment = slices.Insert(node.Environment, 0, "GOMAXPROCS=1")
 		}
 		for _, parent := range layout.ListParents(broker) {
 			node.Parents = append(node.Parents, parent.Name)
