@@ -1,7 +1,7 @@
 package member
 
 import (
-	"fmt"
+	"encoding/binary"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -77,6 +77,12 @@ type freshness struct {
 	commitIndex uint64
 }
 
+// Code implements wire.Layout.
+func (m *freshness) Code(c *wire.Codec) {
+	c.Duration(&m.quorumAge)
+	c.Uint64(&m.commitIndex)
+}
+
 type raftMessage struct {
 	freshness
 	protobuf []byte
@@ -84,8 +90,7 @@ type raftMessage struct {
 
 // Code implements wire.Layout.
 func (m *raftMessage) Code(c *wire.Codec) {
-	c.Duration(&m.quorumAge)
-	c.Uint64(&m.commitIndex)
+	m.freshness.Code(c)
 	c.Bytes(&m.protobuf)
 }
 
@@ -159,36 +164,37 @@ const (
 	maxChunkRecords = 1 << 16
 	// maxBatchBytes leaves room in a frame for the headers around one batch.
 	maxBatchBytes = event.MaxFrameBytes - 4096
-	// maxScratchBytes is the largest encoding buffer that is kept for reuse.
+	// maxScratchBytes is the largest encoding buffer that is kept past a tick.
 	maxScratchBytes = 4 << 20
 )
 
-// frameCodec encodes frames into reused buffers. It belongs to the loop.
+// frameCodec encodes frames into one reused buffer. It is not safe for concurrent use.
 type frameCodec struct {
 	wire.Codec
-	frame    []byte
-	protobuf []byte
+	frame []byte
 }
 
 // encode returns a frame that is valid until the next call.
 func (f *frameCodec) encode(kind frameType, message wire.Layout) []byte {
-	frame := f.Append(append(f.frame[:0], byte(kind)), message)
-	if cap(frame) <= maxScratchBytes {
-		f.frame = frame
-	}
-	return frame
+	f.frame = f.Append(append(f.frame[:0], byte(kind)), message)
+	return f.frame
 }
 
-// encodeRaft is encode for a raftMessage.
+// encodeRaft is encode for a raftMessage. It marshals message in place, because
+// each copy of a large entry delays the loop's heartbeats.
 func (f *frameCodec) encodeRaft(kind frameType, message *raftpb.Message, sender freshness) []byte {
-	protobuf, err := proto.MarshalOptions{}.MarshalAppend(f.protobuf[:0], message)
-	if err != nil {
-		panic(fmt.Errorf("encode %s: %w", message.GetType(), err))
+	header := binary.AppendUvarint(f.encode(kind, &sender), uint64(proto.Size(message)))
+	var err error
+	f.frame, err = proto.MarshalOptions{}.MarshalAppend(header, message)
+	mustSucceed(err)
+	return f.frame
+}
+
+// releaseLargeBuffer frees the memory that a large frame left behind.
+func (f *frameCodec) releaseLargeBuffer() {
+	if cap(f.frame) > maxScratchBytes {
+		f.frame = nil
 	}
-	if cap(protobuf) <= maxScratchBytes {
-		f.protobuf = protobuf
-	}
-	return f.encode(kind, &raftMessage{freshness: sender, protobuf: protobuf})
 }
 
 // decodeRaft returns a message that does not alias body.

@@ -218,6 +218,7 @@ func (r *Replica) tick() {
 		peer.control.tick()
 		peer.bulk.tick()
 	}
+	r.codec.releaseLargeBuffer()
 	r.expireStatusQueries()
 	r.history.Expire(r.loop.Now())
 	if r.consensus != nil {
