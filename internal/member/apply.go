@@ -159,5 +159,6 @@ func (c *consensus) startApply() {
 	c.runApplier(func(a *applier, now time.Duration) { a.applyAndPublish(entries, now) }, func() {
 		c.deliverResponses(messages)
 		c.log.releaseApplied(entries)
+		c.replica.shortenGrace(entries)
 	})
 }

@@ -278,6 +278,8 @@ func (c *consensus) dispatch(inbound *peerConn, kind frameType, body []byte) err
 		return c.handleForward(inbound.peer, body)
 	case frameForwardReply:
 		return c.handleForwardReply(body)
+	case frameGrace:
+		return c.replica.handleGrace(body)
 	case frameReport:
 		return c.handleReport(inbound, body)
 	case frameTransferStart:

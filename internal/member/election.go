@@ -19,7 +19,8 @@ type election struct {
 	elapsedTicks int
 	timeoutTicks int
 	// termCount is the number of terms since there was a leader.
-	termCount int
+	termCount        int
+	leaderChangeTick int
 }
 
 // resetElectionTimer draws a random timeout, for when the turns of scheduleCampaign have chosen nobody.
@@ -51,10 +52,23 @@ func (c *consensus) suspectLeader() {
 }
 
 func (c *consensus) tickElection() {
+	// A leader that returns in the same term has lost nothing, so callers wait a little for that.
+	if c.leaderID == raft.None && c.replica.tickCount-c.election.leaderChangeTick == electionTicks {
+		c.replica.lossCount++
+	}
+	hasGrace := c.replica.graceTicks > 0
 	if c.isLeader() {
-		c.node.Tick()
+		if hasGrace {
+			// This is a tick without the quorum check. Raft accepts it only from a local sender.
+			c.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)})
+		} else {
+			c.node.Tick()
+		}
 		c.observeCommit(c.hardState.GetCommit())
 		c.updateQuorumTime()
+		return
+	}
+	if c.leaderID != raft.None && hasGrace {
 		return
 	}
 	if c.leaderID == raft.None && c.appender.isWriting {
@@ -101,9 +115,7 @@ func (c *consensus) observeLeader(soft *raft.SoftState) {
 	}
 	c.logger.Info("leader changed", "leader", c.members.findID(c.leaderID).name, "term", c.hardState.GetTerm())
 	c.confirmer.isRetryDue = true
-	if previousID != raft.None {
-		c.replica.lossCount++
-	}
+	c.election.leaderChangeTick = c.replica.tickCount
 	if wasLeader {
 		c.abortTransfers()
 		c.resetElectionTimer()
@@ -150,7 +162,12 @@ func (c *consensus) updateQuorumTime() {
 // isResponsive reports whether the leader is connected to raftID and has heard from it within the election timeout.
 func (c *consensus) isResponsive(raftID uint64) bool {
 	peer := c.findPeer(raftID)
-	return peer != nil && peer.isConnected() && c.loop.Now()-c.remotes[peer].contactTime <= c.config.electionTimeout()
+	return peer != nil && peer.isConnected() && c.isRecent(c.remotes[peer].contactTime, c.config.electionTimeout())
+}
+
+// isRecent reports whether contactTime is at most maxAge old, or as old as a grace period can explain.
+func (c *consensus) isRecent(contactTime, maxAge time.Duration) bool {
+	return c.loop.Now()-contactTime <= maxAge+time.Duration(c.replica.graceTicks)*c.config.TickInterval
 }
 
 // hasRecentQuorum reports whether the leader can expect to commit a new entry.

@@ -32,6 +32,7 @@ const (
 	frameTransferStart                      // raftMessage with a MsgSnap
 	frameChunk                              // chunkMessage
 	frameChunkReply                         // no fields
+	frameGrace                              // graceMessage
 )
 
 // channel is the purpose of a connection. Each has its own, so heartbeats never queue behind bulk data.
@@ -135,6 +136,12 @@ func (m *reportMessage) Code(c *wire.Codec) {
 		c.Array(m.digests[index].digest[:])
 	}
 }
+
+// graceMessage announces a large batch.
+type graceMessage struct{ tickCount uint8 }
+
+// Code implements wire.Layout.
+func (m *graceMessage) Code(c *wire.Codec) { wire.Uint(c, &m.tickCount) }
 
 type statusMessage struct {
 	id   uint64

@@ -122,7 +122,7 @@ func (c *consensus) forwardGroup(group []proposal, batch []byte) error {
 	switch {
 	case leader == nil:
 		return errNoLeader
-	case leader.bulk.conn == nil, c.loop.Now()-c.replica.quorumTime > 2*c.config.electionTimeout():
+	case leader.bulk.conn == nil, !c.isRecent(c.replica.quorumTime, 2*c.config.electionTimeout()):
 		return errNoQuorum
 	case len(p.forwards) >= maxForwards, max(p.forwardBytes, leader.bulk.conn.QueuedBytes())+len(batch) > maxBacklogBytes:
 		return errBacklog

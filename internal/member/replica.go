@@ -77,6 +77,7 @@ type Replica struct {
 	backgroundWorker event.Worker // checkpoints, transfers and log reads
 	ticker           event.Timer
 	tickCount        int
+	graceTicks       int // while positive, silence is not taken for a failure
 	codec            frameCodec
 	peers            []*peerState // in name order
 	identity         identity
@@ -210,6 +211,7 @@ func (r *Replica) halt(err error) {
 func (r *Replica) tick() {
 	r.ticker.Reset(r.config.TickInterval)
 	r.tickCount++
+	r.graceTicks = max(r.graceTicks-1, 0)
 	if r.phase == phaseHandingOver && (r.tickCount >= r.handOverTick || r.health.HasLeader && !r.health.IsLeader) {
 		r.shutDown()
 		return
