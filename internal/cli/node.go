@@ -21,7 +21,8 @@ const (
 )
 
 func newMemberCommand() *cobra.Command {
-	return newParentCommand("member", "Run and manage members of the commit group", newMemberBootstrapCommand(), newMemberRunCommand())
+	return newParentCommand("member", "Run and manage members of the commit group",
+		newMemberBootstrapCommand(), newMemberRunCommand(), newForceRecoverCommand())
 }
 
 func newMemberBootstrapCommand() *cobra.Command {
@@ -54,6 +55,7 @@ func newMemberRunCommand() *cobra.Command {
 		Use:   "run",
 		Short: "Run a member of the commit group",
 		Long: `Run a member in the foreground. It never creates a store: see "member bootstrap".
+With an empty, corrupt or outdated data directory, it recovers from its peers.
 On SIGINT or SIGTERM it hands over leadership and exits.`,
 		Example: "  rootcast member run --name kv1 --data-dir /var/lib/rootcast",
 		Args:    cobra.NoArgs,

@@ -51,6 +51,7 @@ type Service string
 const (
 	ServiceStore Service = "rootcast-store" // package wire; for clients and child brokers
 	ServicePeer  Service = "rootcast-peer"  // Raft and recovery; for members only
+	ServiceAdmin Service = "rootcast-admin" // forced recovery; for administrators only
 )
 
 // Endpoint names the remote end of a connection.

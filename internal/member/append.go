@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/storage"
 )
 
@@ -83,8 +84,13 @@ func mergeEntries(entries, next []*raftpb.Entry) []*raftpb.Entry {
 func (c *consensus) writeLog(write func() error, done func()) {
 	a := &c.appender
 	a.isWriting, a.ticks, a.written = true, 0, a.hardState
+	var disk rejoin.Disk
 	var err error
-	c.replica.diskWorker.Do(func() { err = write() }, func() {
+	c.replica.diskWorker.Do(func() {
+		if err = write(); err == nil {
+			disk, err = describeDisk(c.store)
+		}
+	}, func() {
 		if c.isStopped {
 			return
 		}
@@ -92,6 +98,7 @@ func (c *consensus) writeLog(write func() error, done func()) {
 			c.replica.suspend(fmt.Errorf("write log: %w", err))
 			return
 		}
+		c.replica.durable = disk
 		c.replica.counters.LogSyncs.Add(1)
 		a.isWriting, a.ticks = false, 0
 		done()

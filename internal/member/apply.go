@@ -13,7 +13,6 @@ import (
 type replicatedState struct {
 	machine     *statemachine.Machine
 	index, term uint64
-	members     membership
 }
 
 // applier runs the state machine. It belongs to the apply worker, and gives the
@@ -29,7 +28,6 @@ type applier struct {
 type appliedState struct {
 	snapshot     statemachine.Snapshot
 	term         uint64
-	members      membership
 	samples      digestSamples
 	nextDeadline time.Duration
 	hasDeadline  bool
@@ -55,12 +53,12 @@ func (a *applier) replace(state replicatedState) {
 }
 
 func (a *applier) capture() capturedState {
-	return capturedState{state: a.machine.State(), index: a.index, term: a.term, members: a.members}
+	return capturedState{state: a.machine.State(), index: a.index, term: a.term, members: a.replica.members}
 }
 
 func (a *applier) describeState() appliedState {
 	return appliedState{
-		snapshot: a.update.Snapshot, term: a.term, members: a.members, samples: a.samples,
+		snapshot: a.update.Snapshot, term: a.term, samples: a.samples,
 		nextDeadline: a.update.NextDeadline, hasDeadline: a.update.HasDeadline,
 	}
 }

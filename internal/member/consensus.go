@@ -37,10 +37,12 @@ type consensus struct {
 	logger  *slog.Logger
 	store   *storage.Store
 	raftID  uint64
+	members membership
 	node    *raft.RawNode
 	log     raftLog
 
 	isStopped        bool
+	hasPublished     bool // the observers have the state that Raft started from
 	isServing        bool
 	isFlushScheduled bool
 	flushCallback    func()
@@ -49,7 +51,6 @@ type consensus struct {
 	hardState *raftpb.HardState
 	state     raft.StateType
 	leaderID  uint64
-	members   membership
 
 	remotes       map[*peerState]*remote
 	election      election
@@ -75,14 +76,12 @@ type remote struct {
 	checkpointTick int
 }
 
-func (r *Replica) startConsensus(loaded *loadedState) {
-	stored, hardState := loaded.store.Identity(), loaded.store.HardState()
-	r.identity = identity{store: stored.Store, epoch: stored.Epoch, raftID: stored.RaftID}
-	r.applied = loaded.applied
-	appliedIndex := loaded.applied.snapshot.Index
+// startConsensus starts Raft from the applied state and the rest of the log.
+func (r *Replica) startConsensus(unapplied []*raftpb.Entry) {
+	hardState, appliedIndex := r.store.HardState(), r.applied.snapshot.Index
 	c := &consensus{
-		replica: r, config: &r.config, loop: r.loop, logger: r.logger, store: loaded.store, raftID: stored.RaftID,
-		members: loaded.applied.members, remotes: map[*peerState]*remote{},
+		replica: r, config: &r.config, loop: r.loop, logger: r.logger, store: r.store, raftID: r.raftID,
+		members: r.members, remotes: map[*peerState]*remote{},
 		hardState: &raftpb.HardState{Term: hardState.Term, Vote: hardState.Vote, Commit: &appliedIndex},
 	}
 	for _, peer := range r.peers {
@@ -94,8 +93,8 @@ func (r *Replica) startConsensus(loaded *loadedState) {
 	c.confirmer.nextID = r.config.Random.Uint64() >> 1
 	c.confirmer.answeredID = c.confirmer.nextID
 	c.log.consensus = c
-	c.log.reset(appliedIndex, loaded.applied.term)
-	c.log.append(loaded.unapplied)
+	c.log.reset(appliedIndex, r.applied.term)
+	c.log.append(unapplied)
 	var err error
 	c.node, err = raft.NewRawNode(&raft.Config{
 		ID: c.raftID, Storage: &c.log, Applied: appliedIndex, Logger: raftLogger{r.logger},
@@ -107,7 +106,7 @@ func (r *Replica) startConsensus(loaded *loadedState) {
 	mustSucceed(err)
 	r.consensus = c
 	c.scheduleCampaign(raft.None, 0)
-	c.runApplier((*applier).publishReset, func() { c.isServing = true })
+	c.runApplier((*applier).publishReset, func() { c.hasPublished = true })
 }
 
 // stopConsensus discards the Raft instance, if there is one. The store stays open.
@@ -177,6 +176,7 @@ func (c *consensus) flush() {
 		c.startApply()
 	}
 	c.isFlushScheduled = false
+	c.updateServing()
 	c.replica.updateHealth()
 }
 
@@ -221,14 +221,9 @@ func (c *consensus) step(message *raftpb.Message) {
 	c.scheduleFlush()
 }
 
-// findPeer returns the peer that has raftID, or nil.
-func (c *consensus) findPeer(raftID uint64) *peerState {
-	return c.replica.findPeer(c.members.findID(raftID).name)
-}
-
 // send may drop message, as the network may.
 func (c *consensus) send(message *raftpb.Message) {
-	peer := c.findPeer(message.GetTo())
+	peer := c.replica.findPeerByID(message.GetTo())
 	if peer == nil {
 		return
 	}
@@ -269,7 +264,7 @@ func (c *consensus) admitAppend(peer *peerState, message *raftpb.Message) bool {
 	return true
 }
 
-// dispatch handles a frame from a peer of the same store and epoch.
+// dispatch handles a frame from a peer of the same store.
 func (c *consensus) dispatch(inbound *peerConn, kind frameType, body []byte) error {
 	switch kind {
 	case frameRaft:
@@ -301,7 +296,7 @@ func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 		return fmt.Errorf("unexpected %s from Raft ID %d on the connection of Raft ID %d",
 			kind, message.GetFrom(), inbound.hello.identity.raftID)
 	}
-	if message.GetTo() != c.raftID || len(c.appender.queue) >= maxQueuedAppends {
+	if message.GetTo() != c.raftID || len(c.appender.queue) >= maxQueuedAppends || !c.isAdmitted(message) {
 		return nil
 	}
 	if kind == raftpb.MsgReadIndex && !c.canReadIndex() {
@@ -317,7 +312,7 @@ func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 
 // handleBulkLoss is called when batches or entries that were sent to peer may have been lost.
 func (c *consensus) handleBulkLoss(peer *peerState) {
-	if c.findPeer(c.leaderID) == peer {
+	if c.replica.findPeerByID(c.leaderID) == peer {
 		c.replica.lossCount++
 	}
 	c.forgetForwards(func(sent forward) bool { return sent.leader == peer })
@@ -327,7 +322,7 @@ func (c *consensus) handleBulkLoss(peer *peerState) {
 func (c *consensus) handleInboundLoss(inbound *peerConn) {
 	c.drainReady()
 	// Either connection may close last, and a message on it restores the leader's lease.
-	if c.findPeer(c.leaderID) == inbound.peer && !inbound.peer.isConnected() {
+	if c.replica.findPeerByID(c.leaderID) == inbound.peer && !inbound.peer.isConnected() {
 		c.suspectLeader()
 	}
 	switch inbound.hello.channel {

@@ -72,7 +72,7 @@ func (c *consensus) handleReport(inbound *peerConn, body []byte) error {
 	}
 	var names []string
 	for _, raftID := range c.members.listVoters() {
-		if peer := c.findPeer(raftID); peer != nil && c.remotes[peer].comparison.differingIndex != 0 {
+		if peer := c.replica.findPeerByID(raftID); peer != nil && c.remotes[peer].comparison.differingIndex != 0 {
 			names = append(names, peer.Name)
 		}
 	}

@@ -7,8 +7,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/wire"
 )
 
 // Bootstrap creates the data directory of a new store, and refuses one that is
@@ -20,27 +22,42 @@ func Bootstrap(config ReplicaConfig, store kv.StoreID, limits statemachine.Limit
 	if store == 0 {
 		return errors.New("store ID is 0, expected a nonzero value")
 	}
-	// The first checkpoint stands for one committed entry, so a member with an empty log always needs a transfer.
+	// The first checkpoint stands for one committed entry, so a member with an empty log always gets a transfer.
 	machine := statemachine.New(store, uint64(store), limits)
 	machine.Apply(1, nil)
 	machine.Publish()
 	initial := capturedState{state: machine.State(), index: 1, term: 1, members: newMembership(config.Members)}
-	seed := storage.Seed{
-		Identity:   storage.Identity{Name: config.Name, Store: store},
+	created, err := storage.Create(config.storageOptions(), storage.Seed{
+		Identity:   config.buildIdentity(rejoin.State{Store: store}),
 		HardState:  &raftpb.HardState{Term: new(initial.term), Commit: new(initial.index)},
 		Checkpoint: initial.describeCheckpoint(),
 		Export:     initial.state.Export,
-	}
-	for _, member := range initial.members {
-		if member.name == config.Name {
-			seed.Identity.RaftID = member.raftID
-		}
-	}
-	created, err := storage.Create(config.storageOptions(), seed)
+	})
 	if err != nil {
-		return fmt.Errorf("create data directory %q: %w", config.DataDirectory, err)
+		return err
 	}
 	return errors.Join(created.CreateWitness(), created.Close())
+}
+
+func (c *ReplicaConfig) buildIdentity(state rejoin.State) storage.Identity {
+	return storage.Identity{
+		Name: c.Name, Store: state.Store, RaftID: newMembership(c.Members).findName(c.Name).raftID, Epoch: state.Epoch,
+		Extra: new(wire.Codec).Append(nil, &state),
+	}
+}
+
+// describeDisk summarizes what is durable. No write may be running.
+func describeDisk(store *storage.Store) (rejoin.Disk, error) {
+	stored, lastIndex := store.Identity(), store.LastIndex()
+	disk := rejoin.Disk{State: rejoin.State{Store: stored.Store}, Term: store.HardState().GetTerm()}
+	if len(stored.Extra) > 0 {
+		if err := new(wire.Codec).Parse(stored.Extra, &disk.State); err != nil {
+			return disk, fmt.Errorf("%w: recovery state: %w", storage.ErrCorrupt, err)
+		}
+	}
+	lastTerm, err := store.Term(lastIndex)
+	disk.Last = rejoin.Position{Term: lastTerm, Index: lastIndex}
+	return disk, err
 }
 
 // suspend stops Raft after a disk error, so the member acknowledges nothing and
@@ -48,12 +65,17 @@ func Bootstrap(config ReplicaConfig, store kv.StoreID, limits statemachine.Limit
 func (r *Replica) suspend(err error) {
 	r.logger.Error("disk failed; the member is out of service until it recovers", "error", err)
 	r.counters.DiskFailures.Add(1)
-	r.stopConsensus()
-	r.closeStore()
+	r.releaseStore()
 }
 
-// closeStore closes the store, if it is open, once the workers have finished with it. Raft must be stopped.
-func (r *Replica) closeStore() {
+// releaseStore stops Raft and recovery, and closes the store. If the disk is
+// busy, the operation that is running does that when it ends.
+func (r *Replica) releaseStore() {
+	r.recovery = nil
+	r.stopConsensus()
+	if r.isDiskBusy {
+		return
+	}
 	store := r.store
 	r.store, r.isDiskBusy = nil, true
 	closeFiles := func() {
@@ -85,24 +107,19 @@ func (r *Replica) drainWorkers(done func()) {
 }
 
 func (r *Replica) reopenStore() {
-	var loaded *loadedState
+	var opened openedStore
 	var err error
 	r.isDiskBusy = true
-	r.applyWorker.Do(func() { loaded, err = r.applier.openStore() }, func() {
-		r.isDiskBusy, r.reopenTick = false, r.tickCount+retryTicks
-		if err == nil {
-			r.store = loaded.store
-		}
+	r.applyWorker.Do(func() { opened, err = r.applier.openStore() }, func() {
+		r.isDiskBusy, r.reopenTick, r.store = false, r.tickCount+retryTicks, opened.store
 		switch {
 		case r.phase == phaseClosing:
-			r.closeStore()
-		case errors.Is(err, storage.ErrCorrupt), errors.Is(err, storage.ErrEmpty):
-			r.halt(err)
+			r.releaseStore()
 		case err != nil:
 			r.logger.Warn("reopening the data directory failed", "error", err)
 		default:
-			r.logger.Info("disk recovered")
-			r.startConsensus(loaded)
+			r.logger.Info("reopened the data directory")
+			r.startRecovery(opened)
 		}
 	})
 }

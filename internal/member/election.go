@@ -7,6 +7,8 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
+
+	"holloway.example/rootcast/internal/rejoin"
 )
 
 // maxElectionBackoff bounds the doublings of the election timeout after elections that chose nobody.
@@ -80,7 +82,7 @@ func (c *consensus) tickElection() {
 	}
 	if e.elapsedTicks >= e.timeoutTicks {
 		c.resetElectionTimer()
-		if c.members.findID(c.raftID).isVoter {
+		if c.members.findID(c.raftID).isVoter && c.replica.recovery.IsRecovered() {
 			mustSucceed(c.node.Campaign())
 		}
 	}
@@ -88,7 +90,8 @@ func (c *consensus) tickElection() {
 
 // observeState mirrors the changes in a Ready. Either argument may be nil.
 func (c *consensus) observeState(soft *raft.SoftState, hard *raftpb.HardState) {
-	if previous := c.hardState; !raft.IsEmptyHardState(hard) {
+	previous, previousLeaderID := c.hardState, c.leaderID
+	if !raft.IsEmptyHardState(hard) {
 		c.hardState = hard
 		if hard.GetTerm() != previous.GetTerm() {
 			c.replica.lossCount++
@@ -104,6 +107,12 @@ func (c *consensus) observeState(soft *raft.SoftState, hard *raftpb.HardState) {
 	}
 	if c.leaderID != raft.None {
 		c.election.termCount = 0
+	} else if c.hardState.GetVote() == raft.None && rejoin.ExtractEpoch(c.hardState.GetTerm()) > rejoin.ExtractEpoch(previous.GetTerm()) {
+		// A recovering member has ended the term of a leader that is probably alive, and goes first.
+		c.scheduleCampaign(previousLeaderID, 2)
+		if previousLeaderID == c.raftID {
+			c.election.timeoutTicks = 1
+		}
 	}
 }
 
@@ -149,7 +158,7 @@ func (c *consensus) updateQuorumTime() {
 	for _, raftID := range c.members.listVoters() {
 		if raftID == c.raftID {
 			times = append(times, c.loop.Now())
-		} else if peer := c.findPeer(raftID); peer != nil {
+		} else if peer := c.replica.findPeerByID(raftID); peer != nil {
 			times = append(times, c.remotes[peer].contactTime)
 		}
 	}
@@ -161,7 +170,7 @@ func (c *consensus) updateQuorumTime() {
 
 // isResponsive reports whether the leader is connected to raftID and has heard from it within the election timeout.
 func (c *consensus) isResponsive(raftID uint64) bool {
-	peer := c.findPeer(raftID)
+	peer := c.replica.findPeerByID(raftID)
 	return peer != nil && peer.isConnected() && c.isRecent(c.remotes[peer].contactTime, c.config.electionTimeout())
 }
 

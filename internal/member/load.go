@@ -4,9 +4,11 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"math"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 )
@@ -14,45 +16,81 @@ import (
 // readBytes is the size of one read from the log files.
 const readBytes = 8 << 20
 
-// loadedState is what a Raft instance starts from.
-type loadedState struct {
-	store   *storage.Store
+// openedStore is a data directory whose committed entries are applied.
+type openedStore struct {
+	store   *storage.Store // nil if the directory is empty or corrupt
+	disk    rejoin.Disk
+	verdict rejoin.Verdict
+	// doubt says why the disk cannot be trusted, if it cannot.
+	doubt   string
 	applied appliedState
-	// unapplied holds the rest of the log.
-	unapplied []*raftpb.Entry
 }
 
-// openStore opens the data directory and applies all that it knows to be committed.
-func (a *applier) openStore() (*loadedState, error) {
-	config := &a.replica.config
-	store, err := storage.Open(config.storageOptions())
-	if err != nil {
-		return nil, err
-	}
-	var loaded *loadedState
-	if stored := store.Identity(); stored.Name != config.Name {
-		err = fmt.Errorf("it belongs to member %q, expected %q", stored.Name, config.Name)
-	} else if err = store.SetIdentity(stored, nil); err == nil { // proves that the disk accepts writes
-		loaded, err = a.load(store)
-	}
-	if err != nil {
-		return nil, errors.Join(err, store.Close())
-	}
-	return loaded, nil
-}
-
-// load brings the state machine to the store's commit index, without telling the
-// observers. It keeps a machine that the log extends, as after a disk failure.
-func (a *applier) load(store *storage.Store) (*loadedState, error) {
-	if term, err := store.Term(a.index); a.machine == nil || err != nil || term != a.term {
-		if err := a.loadCheckpoint(store); err != nil {
-			return nil, err
+// openStore opens and verifies the data directory. It leaves a corrupt one
+// untouched, since that may be the last copy until the peers have answered.
+func (a *applier) openStore() (openedStore, error) {
+	store, err := storage.Open(a.replica.config.storageOptions())
+	var opened openedStore
+	if err == nil {
+		if opened, err = a.inspectStore(store); err != nil {
+			err = errors.Join(err, store.Close())
 		}
+	}
+	if errors.Is(err, storage.ErrEmpty) || errors.Is(err, storage.ErrCorrupt) {
+		a.clear()
+		return openedStore{doubt: err.Error(), applied: a.describeState()}, nil
+	} else if err != nil {
+		return openedStore{}, err
+	}
+	return opened, nil
+}
+
+func (a *applier) inspectStore(store *storage.Store) (opened openedStore, err error) {
+	config, stored := &a.replica.config, store.Identity()
+	if stored.Name != config.Name {
+		return opened, fmt.Errorf("data directory %q belongs to member %q, expected %q", config.DataDirectory, stored.Name, config.Name)
+	}
+	// This write shows that a disk that was full has space again.
+	if err = store.SetIdentity(stored, nil); err != nil {
+		return opened, err
+	}
+	opened = openedStore{store: store, doubt: "its last recovery did not finish, or a reboot removed its witness"}
+	if store.HasWitness() {
+		opened.verdict = rejoin.VerdictIntact
+	} else if store.WasRolledBack() {
+		opened.verdict, opened.doubt = rejoin.VerdictRolledBack, "its data directory does not match its witness"
+	}
+	if opened.disk, err = describeDisk(store); err == nil {
+		opened.applied, err = a.replayLog(store)
+	}
+	return opened, err
+}
+
+// clear replaces the state by that of an empty log, which is never served.
+func (a *applier) clear() {
+	a.replace(replicatedState{machine: statemachine.New(0, 0, statemachine.DefaultLimits())})
+	a.update = a.machine.Publish()
+}
+
+// replayLog brings the state machine to the store's commit index, without telling
+// the observers. It keeps a machine that the log extends, as after a disk failure.
+func (a *applier) replayLog(store *storage.Store) (appliedState, error) {
+	if term, err := store.Term(a.index); err != nil || term != a.term {
+		a.clear()
+		if store.Checkpoint().Metadata.GetIndex() > 0 {
+			if err := a.loadCheckpoint(store); err != nil {
+				return appliedState{}, err
+			}
+		}
+	}
+	if storeID := store.Identity().Store; storeID != a.machine.State().Store {
+		a.machine.SetStoreID(storeID)
+		a.samples = nil // Digests cover the store ID.
 	}
 	for commitIndex := store.HardState().GetCommit(); a.index < commitIndex; {
 		entries, err := store.Entries(a.index+1, commitIndex+1, readBytes)
 		if err != nil {
-			return nil, fmt.Errorf("read log at index %d: %w", a.index+1, err)
+			return appliedState{}, fmt.Errorf("read log at index %d: %w", a.index+1, err)
 		}
 		for _, entry := range entries {
 			a.applyEntry(entry)
@@ -60,15 +98,15 @@ func (a *applier) load(store *storage.Store) (*loadedState, error) {
 		a.machine.Publish()
 	}
 	a.update = a.machine.Publish()
-	loaded := &loadedState{store: store, applied: a.describeState()}
-	for next := a.index + 1; next <= store.LastIndex(); next = a.index + 1 + uint64(len(loaded.unapplied)) {
-		entries, err := store.Entries(next, store.LastIndex()+1, readBytes)
-		if err != nil {
-			return nil, fmt.Errorf("read log at index %d: %w", next, err)
-		}
-		loaded.unapplied = append(loaded.unapplied, entries...)
+	return a.describeState(), nil
+}
+
+// readLog returns all entries from firstIndex on.
+func readLog(store *storage.Store, firstIndex uint64) ([]*raftpb.Entry, error) {
+	if firstIndex > store.LastIndex() {
+		return nil, nil
 	}
-	return loaded, nil
+	return store.Entries(firstIndex, store.LastIndex()+1, math.MaxUint64)
 }
 
 func (a *applier) loadCheckpoint(store *storage.Store) (err error) {
@@ -77,6 +115,9 @@ func (a *applier) loadCheckpoint(store *storage.Store) (err error) {
 		return err
 	}
 	defer func() { err = errors.Join(err, reader.Close()) }()
+	if err := a.replica.members.checkEncoding(reader.Info.Extra); err != nil {
+		return err
+	}
 	importer := statemachine.NewImporter()
 	for {
 		record, err := reader.Next()
@@ -98,12 +139,6 @@ func (a *applier) loadCheckpoint(store *storage.Store) (err error) {
 }
 
 func finishImport(importer *statemachine.Importer, info storage.CheckpointInfo) (replicatedState, error) {
-	members, err := decodeMembership(info.Extra)
-	if err != nil {
-		return replicatedState{}, err
-	}
 	machine, err := importer.Finish()
-	return replicatedState{
-		machine: machine, index: info.Metadata.GetIndex(), term: info.Metadata.GetTerm(), members: members,
-	}, err
+	return replicatedState{machine: machine, index: info.Metadata.GetIndex(), term: info.Metadata.GetTerm()}, err
 }

@@ -11,29 +11,29 @@ import (
 
 const membershipFormat = 1
 
-// incarnation binds a member's name to a Raft ID. A member that loses its disk gets a new one.
-type incarnation struct {
+type memberInfo struct {
 	name    string
 	raftID  uint64
 	isVoter bool
 }
 
-// membership is the Raft configuration, with one incarnation for each name, in
-// name order. It is replicated state, and is immutable once shared.
-type membership []incarnation
+// membership is the Raft configuration, in name order. It is derived from the
+// cluster file, so that a member with an empty disk knows it. Every checkpoint
+// records it, and one that disagrees with the cluster file is refused.
+type membership []memberInfo
 
-// newMembership returns the configuration of a new store. peers is in name order.
+// newMembership numbers peers, which is in name order.
 func newMembership(peers []Peer) membership {
 	members := make(membership, len(peers))
 	for index, peer := range peers {
-		members[index] = incarnation{name: peer.Name, raftID: uint64(index + 1), isVoter: !peer.IsLearner}
+		members[index] = memberInfo{name: peer.Name, raftID: uint64(index + 1), isVoter: !peer.IsLearner}
 	}
 	return members
 }
 
 // Code implements wire.Layout.
 func (m *membership) Code(c *wire.Codec) {
-	wire.Slice(c, (*[]incarnation)(m), maxMemberCount, func(c *wire.Codec, member *incarnation) {
+	wire.Slice(c, (*[]memberInfo)(m), maxMemberCount, func(c *wire.Codec, member *memberInfo) {
 		c.String(&member.name)
 		c.Uint64(&member.raftID)
 		c.Bool(&member.isVoter)
@@ -44,20 +44,29 @@ func (m membership) encode() []byte {
 	return new(wire.Codec).Append([]byte{membershipFormat}, &m)
 }
 
-func decodeMembership(data []byte) (membership, error) {
-	var members membership
-	if len(data) == 0 || data[0] != membershipFormat || new(wire.Codec).Parse(data[1:], &members) != nil {
-		return nil, fmt.Errorf("membership %.32q is not in format %d: %w", data, membershipFormat, wire.ErrMalformed)
+// checkEncoding returns an error unless data, from a checkpoint, encodes m.
+func (m membership) checkEncoding(data []byte) error {
+	var recorded membership
+	if len(data) == 0 || data[0] != membershipFormat || new(wire.Codec).Parse(data[1:], &recorded) != nil {
+		return fmt.Errorf("the checkpoint's member list %.32q is not in format %d", data, membershipFormat)
 	}
-	return members, nil
+	if !slices.Equal(recorded, m) {
+		return fmt.Errorf("the cluster file has members %+v, but the store was created with %+v", m, recorded)
+	}
+	return nil
 }
 
-// findID returns the incarnation with raftID, or the zero value.
-func (m membership) findID(raftID uint64) incarnation {
-	if index := slices.IndexFunc(m, func(member incarnation) bool { return member.raftID == raftID }); index >= 0 {
-		return m[index]
+// findID returns the member with raftID, or the zero value.
+func (m membership) findID(raftID uint64) memberInfo {
+	if raftID == 0 || raftID > uint64(len(m)) {
+		return memberInfo{}
 	}
-	return incarnation{}
+	return m[raftID-1]
+}
+
+// findName returns the member with name, which must exist.
+func (m membership) findName(name string) memberInfo {
+	return m[slices.IndexFunc(m, func(member memberInfo) bool { return member.name == name })]
 }
 
 func (m membership) listVoters() []uint64 {

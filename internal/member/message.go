@@ -14,7 +14,7 @@ import (
 
 // peerProtocolVersion is the version of the frames between members. A frame is a
 // frameType byte and the message's fields.
-const peerProtocolVersion = 1
+const peerProtocolVersion = 2
 
 type frameType uint8
 
@@ -33,6 +33,7 @@ const (
 	frameChunk                              // chunkMessage
 	frameChunkReply                         // no fields
 	frameGrace                              // graceMessage
+	frameRecovery                           // rejoin.Message
 )
 
 // channel is the purpose of a connection. Each has its own, so heartbeats never queue behind bulk data.
@@ -46,10 +47,9 @@ const (
 )
 
 // identity is what a member claims on its connections. Raft traffic is accepted
-// only from the same store and epoch, and only under the claimed Raft ID.
+// only from the same store. Recovery epochs need no field: they are part of the Raft term.
 type identity struct {
 	store  kv.StoreID
-	epoch  uint64
 	raftID uint64
 }
 
@@ -66,7 +66,6 @@ func (m *helloMessage) Code(c *wire.Codec) {
 	wire.Uint(c, &m.protocol)
 	wire.Uint(c, &m.channel)
 	wire.Uint(c, &m.identity.store)
-	c.Uint64(&m.identity.epoch)
 	c.Uint64(&m.identity.raftID)
 }
 

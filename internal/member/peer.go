@@ -11,13 +11,14 @@ import (
 // links and sends only on those, so the two never negotiate who connects.
 type peerState struct {
 	Peer
+	raftID        uint64
 	control, bulk link
 	// inbound holds the newest accepted connection of each channel, or nil.
 	inbound [channelCount]*peerConn
 }
 
 func (r *Replica) newPeerState(config Peer) *peerState {
-	peer := &peerState{Peer: config}
+	peer := &peerState{Peer: config, raftID: r.members.findName(config.Name).raftID}
 	peer.bulk = link{replica: r, peer: peer, channel: channelBulk, onClose: func(error) {
 		if r.consensus != nil {
 			r.consensus.handleBulkLoss(peer)
@@ -52,6 +53,11 @@ func (r *Replica) findPeer(name string) *peerState {
 		}
 	}
 	return nil
+}
+
+// findPeerByID returns the peer with raftID, or nil.
+func (r *Replica) findPeerByID(raftID uint64) *peerState {
+	return r.findPeer(r.members.findID(raftID).name)
 }
 
 // AcceptPeer is the event.Acceptor for event.ServicePeer. It closes a connection
@@ -112,13 +118,14 @@ func (p *peerConn) dispatch(kind frameType, body []byte) error {
 		return r.answerStatus(p.peer, body)
 	case frameStatusReply:
 		return r.handleStatusReply(p.peer, body)
+	case frameRecovery:
+		return r.handleRecovery(p.peer, body)
 	}
-	claimed := p.hello.identity
-	if r.consensus != nil && claimed.store == r.identity.store && claimed.epoch == r.identity.epoch {
+	if r.consensus != nil && p.hello.identity.store == r.identity.store {
 		return r.consensus.dispatch(p, kind, body)
 	}
 	if p.hello.channel == channelTransfer {
-		return errors.New("cannot accept a checkpoint: Raft is stopped, or the store or epoch differs")
+		return errors.New("cannot accept a checkpoint: Raft is stopped, or the store differs")
 	}
 	return nil
 }
@@ -135,7 +142,10 @@ func (p *peerConn) handleHello(body []byte) error {
 	if hello.channel >= channelCount {
 		return fmt.Errorf("unknown channel %d", hello.channel)
 	}
-	if hello.channel == channelControl && hello.identity.store != r.identity.store {
+	if hello.identity.raftID != p.peer.raftID {
+		return fmt.Errorf("peer has Raft ID %d, expected %d: the cluster files differ", hello.identity.raftID, p.peer.raftID)
+	}
+	if hello.channel == channelControl && hello.identity.store != r.identity.store && min(hello.identity.store, r.identity.store) != 0 {
 		r.logger.Warn("peer belongs to another store", "peer", p.peer.Name,
 			"peer_store", hello.identity.store, "store", r.identity.store)
 	}

@@ -118,7 +118,7 @@ func (c *consensus) proposeGroup(group []proposal, batch []byte) error {
 }
 
 func (c *consensus) forwardGroup(group []proposal, batch []byte) error {
-	p, leader := &c.proposer, c.findPeer(c.leaderID)
+	p, leader := &c.proposer, c.replica.findPeerByID(c.leaderID)
 	switch {
 	case leader == nil:
 		return errNoLeader

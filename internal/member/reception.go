@@ -42,13 +42,16 @@ func (c *consensus) startReception(inbound *peerConn, body []byte) error {
 		message.GetFrom() != inbound.hello.identity.raftID || message.GetTerm() < c.hardState.GetTerm() {
 		return fmt.Errorf("unexpected %s of term %d for Raft ID %d", message.GetType(), message.GetTerm(), message.GetTo())
 	}
+	snapshot := message.GetSnapshot()
+	if err := c.members.checkEncoding(snapshot.GetData()); err != nil {
+		return err
+	}
 	if previous := c.reception; previous != nil {
 		if previous.isAccepted || previous.inbound == inbound {
 			return errors.New("another checkpoint is being installed")
 		}
 		previous.inbound.HandleClose(nil)
 	}
-	snapshot := message.GetSnapshot()
 	c.reception = &reception{
 		inbound: inbound, message: message, importer: statemachine.NewImporter(),
 		info: storage.CheckpointInfo{Metadata: snapshot.GetMetadata(), Extra: snapshot.GetData()},
@@ -125,9 +128,7 @@ func (c *consensus) offerReception(received *reception) {
 	received.isAccepted = slices.ContainsFunc(c.appender.queue, func(message *raftpb.Message) bool {
 		return message.GetSnapshot() != nil
 	})
-	if received.isAccepted {
-		c.members = received.imported.members
-	} else {
+	if !received.isAccepted {
 		received.acknowledgeChunk()
 		c.abortReception(received.inbound)
 	}

@@ -1,12 +1,12 @@
 package member
 
 import (
-	"fmt"
 	"log/slog"
 	"sync/atomic"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/wire"
@@ -61,6 +61,8 @@ type Replica struct {
 	config    ReplicaConfig
 	loop      event.Loop
 	logger    *slog.Logger
+	members   membership
+	raftID    uint64
 	observers []Observer
 	history   *statemachine.History
 	counters  Counters
@@ -81,11 +83,15 @@ type Replica struct {
 	codec            frameCodec
 	peers            []*peerState // in name order
 	identity         identity
-	store            *storage.Store // nil while closed
-	consensus        *consensus     // nil while Raft is stopped
-	isDiskBusy       bool           // the store is being opened or closed
+	store            *storage.Store  // nil while closed, empty or corrupt
+	durable          rejoin.Disk     // what store held after its last write
+	recovery         *rejoin.Machine // nil while the data directory is closed
+	consensus        *consensus      // nil while Raft is stopped; implies recovery
+	isDiskBusy       bool            // one operation that opens, closes, replaces or loads the store is running
+	isCatchingUp     bool            // from the start of a recovery until the member may serve again
 	reopenTick       int
-	loaded           *loadedState // from OpenReplica until Start
+	leaderTick       int         // the last tick with a leader, or that at which recovery started
+	opened           openedStore // from OpenReplica until Start
 	applied          appliedState
 	health           Health
 	lossCount        uint64        // Health.Term
@@ -96,7 +102,8 @@ type Replica struct {
 }
 
 // OpenReplica locks the data directory, loads the checkpoint and replays the
-// committed log. It blocks, and must be called off the loop.
+// committed log. A member whose directory is empty, corrupt or outdated recovers
+// from its peers after Start. OpenReplica blocks, and must be called off the loop.
 func OpenReplica(loop event.Loop, config ReplicaConfig) (*Replica, error) {
 	if err := config.resolve(); err != nil {
 		return nil, err
@@ -105,17 +112,20 @@ func OpenReplica(loop event.Loop, config ReplicaConfig) (*Replica, error) {
 		config: config, loop: loop, logger: config.Logger,
 		history: statemachine.NewHistory(statemachine.HistoryLimits{}),
 	}
+	r.members = newMembership(config.Members)
+	r.raftID = r.members.findName(config.Name).raftID
 	r.applier.replica = r
+	r.applier.clear()
 	for _, peer := range config.Members {
 		if peer.Name != config.Name {
 			r.peers = append(r.peers, r.newPeerState(peer))
 		}
 	}
-	loaded, err := r.applier.openStore()
+	opened, err := r.applier.openStore()
 	if err != nil {
-		return nil, fmt.Errorf("open data directory %q: %w", config.DataDirectory, err)
+		return nil, err
 	}
-	r.loaded, r.store = loaded, loaded.store
+	r.opened, r.store, r.applied = opened, opened.store, opened.applied
 	return r, nil
 }
 
@@ -131,19 +141,15 @@ func (r *Replica) DescribeBarrier(name string, listMissing bool) (uint64, wire.M
 	return r.machine.Load().DescribeBarrier(name, listMissing)
 }
 
-// Start connects to the peers and starts Raft.
+// Start connects to the peers, and starts Raft as soon as the disk can be trusted.
 func (r *Replica) Start() {
 	r.createWorkers()
 	r.phase = phaseRunning
 	r.quorumTime = r.loop.Now() - initialQuorumAge
 	r.ticker = r.loop.NewTimer(r.tick)
 	r.ticker.Reset(r.config.TickInterval)
-	r.startConsensus(r.loaded)
-	r.loaded = nil
-	for _, peer := range r.peers {
-		peer.control.dial()
-		peer.bulk.dial()
-	}
+	r.startRecovery(r.opened)
+	r.opened = openedStore{}
 }
 
 func (r *Replica) createWorkers() {
@@ -175,15 +181,12 @@ func (r *Replica) shutDown() {
 	if r.ticker != nil {
 		r.ticker.Stop()
 	}
-	r.stopConsensus()
+	r.releaseStore()
 	for _, peer := range r.peers {
 		peer.close()
 	}
 	for len(r.statusQueries) > 0 {
 		r.finishStatus(r.statusQueries[0])
-	}
-	if !r.isDiskBusy {
-		r.closeStore()
 	}
 }
 
@@ -223,9 +226,10 @@ func (r *Replica) tick() {
 	r.codec.releaseLargeBuffer()
 	r.expireStatusQueries()
 	r.history.Expire(r.loop.Now())
+	r.tickRecovery()
 	if r.consensus != nil {
 		r.consensus.tick()
-	} else if !r.isDiskBusy && r.tickCount >= r.reopenTick {
+	} else if r.recovery == nil && !r.isDiskBusy && r.tickCount >= r.reopenTick {
 		r.reopenStore()
 	}
 	r.publishHealth(r.computeHealth())

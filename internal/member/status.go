@@ -24,7 +24,7 @@ type Counters struct {
 	Elections                                          atomic.Uint64
 	ProposedEntries, LogSyncs                          atomic.Uint64
 	Checkpoints, SentCheckpoints, InstalledCheckpoints atomic.Uint64
-	DiskFailures, DigestMismatches                     atomic.Uint64
+	DiskFailures, DigestMismatches, Recoveries         atomic.Uint64
 }
 
 func (c *Counters) collect() map[string]uint64 {
@@ -39,6 +39,7 @@ func (c *Counters) collect() map[string]uint64 {
 		"sent_checkpoints":      c.SentCheckpoints.Load(),
 		"installed_checkpoints": c.InstalledCheckpoints.Load(),
 		"disk_failures":         c.DiskFailures.Load(),
+		"recoveries":            c.Recoveries.Load(),
 		"digest_mismatches":     c.DigestMismatches.Load(),
 	}
 }
@@ -139,7 +140,7 @@ func (r *Replica) finishStatus(query *statusQuery) {
 	query.answers[own.Name] = own
 	status := kv.Status{
 		StoreID: r.identity.store.String(), Version: own.Version, RootHash: own.RootHash,
-		KeyCount: r.applied.snapshot.Tree.KeyCount(),
+		KeyCount: r.applied.snapshot.Tree.KeyCount(), AwaitedMembers: r.listAwaited(),
 	}
 	for _, member := range r.config.Members {
 		answer, hasAnswered := query.answers[member.Name]

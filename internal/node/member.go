@@ -104,6 +104,7 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 	listener, err := transport.ListenTCP(options.getListenAddress(self.Address), identity.TLSConfig(), map[event.Service][]transport.Route{
 		event.ServiceStore: shardRoutes,
 		event.ServicePeer:  {{Loop: raftLoop, Accept: replica.AcceptPeer}},
+		event.ServiceAdmin: {{Loop: raftLoop, Accept: replica.AcceptAdmin}},
 	})
 	if err != nil {
 		return errors.Join(err, stopReplica(raftLoop, replica))

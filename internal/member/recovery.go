@@ -1,0 +1,234 @@
+package member
+
+import (
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/storage"
+)
+
+// awaitedLogTicks separates the log messages of a recovery that cannot proceed.
+const awaitedLogTicks = 200
+
+// This file drives rejoin.Machine, which decides when Raft may run on the disk that
+// was opened. Replica.recovery exists from each opening of the data directory until
+// it is released, and is not called while isDiskBusy. Its writes share the disk
+// worker with Raft's, and Replica.durable is refreshed after each of either.
+
+func (r *Replica) startRecovery(opened openedStore) {
+	r.store, r.durable, r.applied = opened.store, opened.disk, opened.applied
+	r.recovery = rejoin.New(rejoin.Config{
+		ID: r.raftID, Voters: r.members.listVoters(), Verdict: opened.verdict, Nonce: r.config.Random.Uint64(),
+	}, r.durable)
+	r.leaderTick = r.tickCount
+	if !r.recovery.IsRecovered() {
+		r.isCatchingUp = true
+		r.counters.Recoveries.Add(1)
+		r.logger.Warn("the member neither votes nor serves until it has recovered from its peers", "reason", opened.doubt)
+	}
+	r.announceStore()
+	r.tickRecovery()
+}
+
+// announceStore reconnects if the store ID has changed, since each connection carries it.
+func (r *Replica) announceStore() {
+	hasChanged := r.identity.store != r.durable.Store
+	r.identity = identity{store: r.durable.Store, raftID: r.raftID}
+	for _, peer := range r.peers {
+		if hasChanged {
+			peer.control.close()
+			peer.bulk.close()
+		}
+		peer.control.dial()
+		peer.bulk.dial()
+	}
+}
+
+func (r *Replica) canCallRecovery() bool { return r.recovery != nil && !r.isDiskBusy }
+
+func (r *Replica) tickRecovery() {
+	if !r.canCallRecovery() {
+		return
+	}
+	hasLeader := r.consensus != nil && r.consensus.leaderID != 0
+	if hasLeader {
+		r.leaderTick = r.tickCount
+	} else if (r.tickCount-r.leaderTick)%awaitedLogTicks == awaitedLogTicks-1 {
+		r.logger.Warn("the commit group has no leader", "awaited_members", r.listAwaited())
+	}
+	r.performOutput(r.recovery.Tick(r.durable, hasLeader), nil)
+}
+
+// listAwaited names the members without which no leader can be elected.
+func (r *Replica) listAwaited() []string {
+	if r.recovery == nil {
+		return nil
+	}
+	var names []string
+	for _, raftID := range r.recovery.ListAwaited() {
+		names = append(names, r.members.findID(raftID).name)
+	}
+	return names
+}
+
+func (r *Replica) handleRecovery(peer *peerState, body []byte) error {
+	var message rejoin.Message
+	if err := r.codec.Parse(body, &message); err != nil {
+		return err
+	}
+	if r.canCallRecovery() {
+		r.performOutput(r.recovery.Receive(r.durable, peer.raftID, message), nil)
+	}
+	return nil
+}
+
+// performOutput does what the recovery asked for. done may be nil; otherwise
+// output must have a write, and done receives its result.
+func (r *Replica) performOutput(output rejoin.Output, done func(error)) {
+	for _, envelope := range output.Messages {
+		if peer := r.findPeerByID(envelope.To); peer != nil {
+			peer.control.send(r.codec.encode(frameRecovery, &envelope.Message))
+		}
+	}
+	if output.StopRaft {
+		r.isCatchingUp = true
+		r.stopConsensus()
+	}
+	if c := r.consensus; c != nil && output.Term != 0 {
+		// The next flush queues the term behind the write below.
+		c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(output.Term)})
+		output.Term = 0
+	}
+	if output.StopRaft || output.StartRaft {
+		r.isDiskBusy = true
+		r.drainWorkers(func() { r.writeOutput(output, done) })
+	} else if output.Save != nil || output.Term != 0 || output.CreateWitness {
+		r.writeOutput(output, done)
+	}
+}
+
+func (r *Replica) writeOutput(output rejoin.Output, done func(error)) {
+	recovery, store := r.recovery, r.store
+	var disk rejoin.Disk
+	var err error
+	r.diskWorker.Do(func() {
+		if recovery == nil {
+			err = errStopped
+		} else if store, err = r.config.persistOutput(store, output); err == nil && store != nil {
+			disk, err = describeDisk(store)
+		}
+	}, func() {
+		if done != nil {
+			done(err)
+		}
+		isExclusive := output.StopRaft || output.StartRaft
+		if isExclusive {
+			r.store, r.isDiskBusy = store, false
+		}
+		switch {
+		case r.recovery != recovery || recovery == nil:
+			if isExclusive {
+				r.releaseStore()
+			}
+		case err != nil:
+			r.suspend(fmt.Errorf("write recovery state: %w", err))
+		default:
+			r.finishOutput(output, disk)
+		}
+	})
+}
+
+// persistOutput performs the writes of output. It returns the open store, which
+// is a new one after DiscardLog. store may be nil if output has no other write.
+func (c *ReplicaConfig) persistOutput(store *storage.Store, output rejoin.Output) (_ *storage.Store, err error) {
+	if output.DiscardLog {
+		if store != nil {
+			// Whatever Close cannot write is about to be discarded.
+			_ = store.Close()
+		}
+		if err = storage.Wipe(c.storageOptions()); err != nil {
+			return nil, err
+		}
+		store, err = storage.Create(c.storageOptions(), storage.Seed{Identity: c.buildIdentity(*output.Save)})
+	} else if output.Save != nil {
+		// A witness vouches for the member's votes in one store only.
+		if store.Identity().Store != output.Save.Store {
+			err = store.RemoveWitness()
+		}
+		if err == nil {
+			err = store.SetIdentity(c.buildIdentity(*output.Save), nil)
+		}
+	}
+	if err == nil && output.Term != 0 {
+		if stored := store.HardState(); output.Term > stored.GetTerm() {
+			err = store.Append(&raftpb.HardState{Term: &output.Term, Commit: stored.Commit}, nil)
+		}
+	}
+	if err == nil && output.CreateWitness {
+		err = store.CreateWitness()
+	}
+	return store, err
+}
+
+func (r *Replica) finishOutput(output rejoin.Output, disk rejoin.Disk) {
+	if disk.Store != r.durable.Store {
+		r.logger.Warn("the member joined a store", "store", disk.Store, "previous_store", r.durable.Store, "kept_log", !output.DiscardLog)
+	}
+	if output.CreateWitness {
+		r.logger.Info("the member has recovered", "term", disk.Last.Term, "index", disk.Last.Index)
+	}
+	r.durable = disk
+	r.announceStore()
+	if output.StartRaft {
+		r.loadConsensus()
+	}
+}
+
+// loadConsensus starts Raft from what the store holds.
+func (r *Replica) loadConsensus() {
+	store := r.store
+	var applied appliedState
+	var unapplied []*raftpb.Entry
+	var err error
+	r.isDiskBusy = true
+	r.applyWorker.Do(func() {
+		if applied, err = r.applier.replayLog(store); err == nil {
+			unapplied, err = readLog(store, applied.snapshot.Index+1)
+		}
+	}, func() {
+		r.isDiskBusy = false
+		switch {
+		case r.recovery == nil:
+			r.releaseStore()
+		case err != nil:
+			r.suspend(err)
+		default:
+			r.applied = applied
+			r.startConsensus(unapplied)
+		}
+	})
+}
+
+// isAdmitted reports whether the state of the recovery lets Raft see message.
+func (c *consensus) isAdmitted(message *raftpb.Message) bool {
+	recovery := c.replica.recovery
+	if slices.Contains([]raftpb.MessageType{raftpb.MsgVote, raftpb.MsgPreVote}, message.GetType()) {
+		return recovery.AllowsVote(rejoin.Position{Term: message.GetLogTerm(), Index: message.GetIndex()})
+	}
+	return message.GetType() != raftpb.MsgTimeoutNow || recovery.IsRecovered()
+}
+
+// updateServing lets the member serve once the observers have its state. After a
+// recovery, that state must also include every commit from before it, as it does
+// when it includes an entry of the current term.
+func (c *consensus) updateServing() {
+	r := c.replica
+	if !c.hasPublished || !r.recovery.IsRecovered() {
+		return
+	}
+	r.isCatchingUp = r.isCatchingUp && r.applied.term != c.hardState.GetTerm()
+	c.isServing = !r.isCatchingUp
+}
