@@ -189,14 +189,23 @@ func (m *testMember) start() {
 	m.replica.Subscribe(m)
 	m.loop.Post(m.replica.Start)
 	m.loop.Listen(event.ServicePeer, m.replica.AcceptPeer)
+	m.loop.Listen(event.ServiceAdmin, m.replica.AcceptAdmin)
 }
 
 // kill stops the process and drops its unsynced writes. The witness survives.
 func (m *testMember) kill(isSilent bool) {
 	m.process.Kill(isSilent)
 	m.process, m.health, m.snapshot = nil, Health{}, statemachine.Snapshot{}
-	m.disk = m.disk.CrashClone(vfs.CrashCloneCfg{})
+	m.disk = m.copyDisk()
 }
+
+// cutPower is kill, and also loses the witness.
+func (m *testMember) cutPower() {
+	m.kill(true)
+	m.witness = vfs.NewMem()
+}
+
+func (m *testMember) copyDisk() *vfs.MemFS { return m.disk.CrashClone(vfs.CrashCloneCfg{}) }
 
 func (m *testMember) HealthChanged(health Health) { m.health = health }
 

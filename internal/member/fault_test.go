@@ -5,12 +5,18 @@ import (
 	"fmt"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
 )
 
 // faultRun writes unique keys through random members while it injects faults.
 type faultRun struct {
 	*testCluster
 	proposals []*testProposal
+	// oldDisks holds an earlier copy of each member's disk.
+	oldDisks map[*testMember]*vfs.MemFS
+	// damaged is the last member to lose data. The fault model allows one at a time.
+	damaged *testMember
 }
 
 func (f *faultRun) chooseMember() *testMember { return f.members[f.world.Random.IntN(len(f.members))] }
@@ -39,13 +45,29 @@ func (f *faultRun) injectFault() (heal func()) {
 	if process == nil {
 		return func() {}
 	}
-	switch f.world.Random.IntN(6) {
+	if f.oldDisks[m] == nil || f.world.Random.IntN(4) == 0 {
+		f.oldDisks[m] = m.copyDisk()
+	}
+	switch f.world.Random.IntN(10) {
 	case 0:
 		m.kill(f.world.Random.IntN(2) == 0)
-		return func() {
-			m.isDiskFull = false
-			m.start()
+		return f.restartMembers
+	case 5:
+		m.cutPower()
+		f.damageDisk(m)
+		return f.restartMembers
+	case 6, 7:
+		m.kill(false)
+		f.damageDisk(m)
+		return f.restartMembers
+	case 8:
+		for _, member := range f.members {
+			if member.process != nil {
+				member.cutPower()
+			}
 		}
+		f.damageDisk(m)
+		return f.restartMembers
 	case 1:
 		process.SetPaused(true)
 		return func() { process.SetPaused(false) }
@@ -61,6 +83,28 @@ func (f *faultRun) injectFault() (heal func()) {
 	default:
 		process.ResetConnections(other.name)
 		return func() {}
+	}
+}
+
+// damageDisk may empty or roll back the disk of a killed member.
+func (f *faultRun) damageDisk(m *testMember) {
+	if f.damaged != nil && !f.damaged.health.IsServing {
+		return
+	}
+	switch f.world.Random.IntN(3) {
+	case 0:
+		f.damaged, m.disk = m, vfs.NewCrashableMem()
+	case 1:
+		f.damaged, m.disk, f.oldDisks[m] = m, f.oldDisks[m], nil
+	}
+}
+
+func (f *faultRun) restartMembers() {
+	for _, m := range f.members {
+		if m.process == nil {
+			m.isDiskFull = false
+			m.start()
+		}
 	}
 }
 
@@ -86,7 +130,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 	for seed := range *seedCount {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
 			t.Parallel()
-			f := &faultRun{testCluster: newTestCluster(t, seed, 3+2*int(seed%2), int(seed/2%2))}
+			f := &faultRun{testCluster: newTestCluster(t, seed, 3+2*int(seed%2), int(seed/2%2)), oldDisks: map[*testMember]*vfs.MemFS{}}
 			maxWorkLatency := []time.Duration{time.Millisecond, 5 * time.Millisecond, 30 * time.Millisecond}[seed%3]
 			f.world.WorkLatency = func(string) time.Duration { return f.world.DrawDuration(0, maxWorkLatency) }
 			f.startAll()
@@ -98,7 +142,7 @@ func TestRandomFaultsLoseNothing(t *testing.T) {
 				healFirst()
 				f.runLoad(f.world.DrawDuration(0, 300*time.Millisecond))
 				healSecond()
-				f.runLoad(f.world.DrawDuration(0, time.Second))
+				f.runLoad(f.world.DrawDuration(0, 3*time.Second))
 			}
 			f.verifyProposals()
 		})

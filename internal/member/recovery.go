@@ -223,12 +223,15 @@ func (c *consensus) isAdmitted(message *raftpb.Message) bool {
 
 // updateServing lets the member serve once the observers have its state. After a
 // recovery, that state must also include every commit from before it, as it does
-// when it includes an entry of the current term.
+// when it includes an entry of the current term. Waiting for the witness too means
+// that a member that serves can restart without another recovery.
 func (c *consensus) updateServing() {
 	r := c.replica
 	if !c.hasPublished || !r.recovery.IsRecovered() {
 		return
 	}
-	r.isCatchingUp = r.isCatchingUp && r.applied.term != c.hardState.GetTerm()
+	if r.isCatchingUp && r.applied.term == c.hardState.GetTerm() && c.store.HasWitness() {
+		r.isCatchingUp = false
+	}
 	c.isServing = !r.isCatchingUp
 }

@@ -143,6 +143,7 @@ func TestSoleVoterConfirmsOnlyAfterReplay(t *testing.T) {
 		expected := m.snapshot.Index
 		m.kill(false)
 		m.start()
+		c.waitUntil("the member serves", func() bool { return m.health.IsServing })
 		if index, err := m.confirm(); err != nil || index < expected {
 			t.Errorf("Confirm returned (%d, %v), expected at least index %d", index, err, expected)
 		}
@@ -291,6 +292,11 @@ func TestDirectoryMisuseIsRefused(t *testing.T) {
 	config.Name = "m2"
 	if _, err := OpenReplica(m.loop, config); err == nil || !strings.Contains(err.Error(), `belongs to member "m1"`) {
 		t.Errorf("opening another member's directory returned %v", err)
+	}
+	config = m.buildConfig()
+	config.Members[2].Name = "renamed"
+	if _, err := OpenReplica(m.loop, config); err == nil || !strings.Contains(err.Error(), "the store was created with") {
+		t.Errorf("opening with another member list returned %v", err)
 	}
 }
 

@@ -20,6 +20,8 @@ const witnessName = "witness"
 type witness struct {
 	directory directory
 	file      vfs.File // nil if there is no witness
+	// wasMismatched is set by Open, and constant afterward.
+	wasMismatched bool
 }
 
 // witnessRecord is a position in fixed-width fields, so that one write replaces the whole file.
@@ -51,6 +53,7 @@ func (w *witness) verifyLog(log *raftLog) (isMatch bool, err error) {
 		mutation.Enabled(mutation.VoteWithRolledBackDisk) {
 		return true, w.createFile(log.state.Position)
 	}
+	w.wasMismatched = true
 	return false, w.removeFile()
 }
 
@@ -92,6 +95,9 @@ func (s *Store) HasWitness() bool {
 	defer s.mutex.Unlock()
 	return s.hasWitness
 }
+
+// WasRolledBack reports whether Open found, and deleted, a witness that the log does not match.
+func (s *Store) WasRolledBack() bool { return s.witness.wasMismatched }
 
 // CreateWitness declares the disk current, and deletes the files that Wipe
 // quarantined. Only bootstrap or a completed recovery may call it.
