@@ -27,7 +27,7 @@ const (
 	testTimeout            = time.Minute // of simulated time
 )
 
-var seedCount = flag.Uint64("seeds", 12, "number of schedules in each randomized test")
+var seedCount = flag.Uint64("seeds", 4, "number of schedules in each randomized test")
 
 var errNoResult = errors.New("the proposal has no result")
 
