@@ -15,6 +15,9 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
+// newStore is the store ID after a forced recovery.
+const newStore = testStore + 1
+
 // diskFaults damage a killed member. oldDisk is an earlier copy of its disk.
 var diskFaults = map[string]func(m *testMember, oldDisk *vfs.MemFS){
 	"wiped":                 func(m *testMember, _ *vfs.MemFS) { m.disk = vfs.NewCrashableMem() },
@@ -144,7 +147,7 @@ func TestEmptyDirectoriesNeverCreateStore(t *testing.T) {
 		m.start()
 	}
 	c.requireNoServiceFor(10*time.Second, c.members[0])
-	if err := c.members[0].requestForce(event.RoleAdmin, testStore+1); err == nil {
+	if err := c.members[0].requestForce(event.RoleAdmin); err == nil {
 		t.Error("a forced recovery without a log succeeded")
 	}
 }
@@ -158,7 +161,7 @@ func (r *replyRecorder) HandleFrame(frame []byte) {
 	mustSucceed(new(wire.Codec).Parse(frame, &r.reply))
 }
 
-func (m *testMember) requestForce(role event.Role, newStore kv.StoreID) error {
+func (m *testMember) requestForce(role event.Role) error {
 	loop := m.cluster.world.NewProcess(event.Peer{Role: role, Name: "operator"}).NewLoop()
 	recorder := &replyRecorder{reply: *wire.NewError(errNoResult)}
 	loop.Post(func() {
@@ -173,12 +176,11 @@ func (m *testMember) requestForce(role event.Role, newStore kv.StoreID) error {
 }
 
 func TestForcedRecoveryChangesStoreID(t *testing.T) {
-	const newStore = testStore + 1
 	for _, isWiped := range []bool{false, true} {
 		c := startTestCluster(t, 1, 3)
 		absent := c.waitForLeader()
 		best, behind := c.listOthers(absent)[0], c.listOthers(absent)[1]
-		if err := best.requestForce(event.RoleAdmin, newStore); err == nil || !strings.Contains(err.Error(), "needs no recovery") {
+		if err := best.requestForce(event.RoleAdmin); err == nil || !strings.Contains(err.Error(), "needs no recovery") {
 			t.Fatalf("forcing a healthy store returned %v", err)
 		}
 		best.putMany("early", 50)
@@ -192,13 +194,13 @@ func TestForcedRecoveryChangesStoreID(t *testing.T) {
 		best.start()
 		behind.start()
 		c.requireNoServiceFor(5*time.Second, best)
-		if err := best.requestForce(event.RoleBroker, newStore); !errors.Is(err, kv.ErrPermissionDenied) {
+		if err := best.requestForce(event.RoleBroker); !errors.Is(err, kv.ErrPermissionDenied) {
 			t.Errorf("forcing as a broker returned %v, expected ErrPermissionDenied", err)
 		}
-		if err := behind.requestForce(event.RoleAdmin, newStore); err == nil {
+		if err := behind.requestForce(event.RoleAdmin); err == nil {
 			t.Fatal("forcing on the member with the shorter log succeeded")
 		}
-		c.requireNoError(best.requestForce(event.RoleAdmin, newStore))
+		c.requireNoError(best.requestForce(event.RoleAdmin))
 		c.requireConvergence()
 		absent.start()
 		c.waitUntil("the absent member serves", func() bool { return absent.health.IsServing })
