@@ -58,7 +58,7 @@ func (c *consensus) tickElection() {
 	if c.leaderID == raft.None && c.replica.tickCount-c.election.leaderChangeTick == electionTicks {
 		c.replica.lossCount++
 	}
-	hasGrace := c.replica.graceTicks > 0
+	hasGrace := c.replica.hasGrace()
 	if c.isLeader() {
 		if hasGrace {
 			// This is a tick without the quorum check. Raft accepts it only from a local sender.
@@ -176,7 +176,7 @@ func (c *consensus) isResponsive(raftID uint64) bool {
 
 // isRecent reports whether contactTime is at most maxAge old, or as old as a grace period can explain.
 func (c *consensus) isRecent(contactTime, maxAge time.Duration) bool {
-	return c.loop.Now()-contactTime <= maxAge+time.Duration(c.replica.graceTicks)*c.config.TickInterval
+	return c.loop.Now()-contactTime <= maxAge+c.replica.measureGrace()
 }
 
 // hasRecentQuorum reports whether the leader can expect to commit a new entry.

@@ -70,7 +70,7 @@ func (l *link) tick() {
 			l.dial()
 		}
 	case l.timeoutTicks > 0:
-		if l.idleTicks >= l.timeoutTicks && l.replica.graceTicks == 0 {
+		if l.idleTicks >= l.timeoutTicks && !l.replica.hasGrace() {
 			l.HandleClose(errPingTimeout)
 		}
 	case l.idleTicks >= pingTicks:

@@ -34,6 +34,7 @@ type Health struct {
 	Term uint64
 	// QuorumAge is the time since the last contact with a majority, directly or through the leader,
 	// or the time that a committed entry has been waiting to be applied, whichever is longer.
+	// It is lowered while a large commit explains the delay, because a broker that moved would send it again.
 	QuorumAge time.Duration
 }
 
@@ -79,7 +80,7 @@ type Replica struct {
 	backgroundWorker event.Worker // checkpoints, transfers and log reads
 	ticker           event.Timer
 	tickCount        int
-	graceTicks       int // while positive, silence is not taken for a failure
+	grace            gracePeriod
 	codec            frameCodec
 	peers            []*peerState // in name order
 	identity         identity
@@ -214,7 +215,7 @@ func (r *Replica) halt(err error) {
 func (r *Replica) tick() {
 	r.ticker.Reset(r.config.TickInterval)
 	r.tickCount++
-	r.graceTicks = max(r.graceTicks-1, 0)
+	r.grace.shorten(1)
 	if r.phase == phaseHandingOver && (r.tickCount >= r.handOverTick || r.health.HasLeader && !r.health.IsLeader) {
 		r.shutDown()
 		return
@@ -242,6 +243,7 @@ func (r *Replica) computeHealth() Health {
 		health.LeaderName = c.members.findID(c.leaderID).name
 		health.QuorumAge = max(health.QuorumAge, c.measureApplyLag())
 	}
+	health.QuorumAge = max(health.QuorumAge-r.measureGrace(), 0)
 	return health
 }
 

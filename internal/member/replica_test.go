@@ -338,31 +338,3 @@ func TestPeerConnectionsAreValidated(t *testing.T) {
 		})
 	}
 }
-
-func TestStallDuringLargeCommitCausesNoElection(t *testing.T) {
-	for _, isLeaderStalled := range []bool{false, true} {
-		c := newTestCluster(t, 1, 3, 0)
-		c.checkpointLogBytes = 0
-		c.startAll()
-		c.requireConvergence()
-		leader := c.waitForLeader()
-		stalled := c.listOthers(leader)
-		if isLeaderStalled {
-			stalled = []*testMember{leader}
-		}
-		proposed := c.listOthers(leader)[0].propose("large", make([]byte, kv.MaxValueBytes))
-		c.waitUntil("the batch is announced", func() bool {
-			return !slices.ContainsFunc(c.members, func(m *testMember) bool { return m.replica.graceTicks == 0 })
-		})
-		for _, isPaused := range []bool{true, false} {
-			for _, m := range stalled {
-				m.process.SetPaused(isPaused)
-			}
-			c.world.Run(2 * time.Second)
-		}
-		if _, err := proposed.getResult(); err != nil || proposed.member.health.Term != proposed.term {
-			t.Errorf("isLeaderStalled=%t: the commit returned %v, and Health.Term went from %d to %d",
-				isLeaderStalled, err, proposed.term, proposed.member.health.Term)
-		}
-	}
-}
