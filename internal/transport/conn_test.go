@@ -16,6 +16,7 @@ func TestEchoOverTLSKeepsOrderAndContent(t *testing.T) {
 	issue := newIssuer(t)
 	limits := defaultLimits
 	limits.inputCheckInterval = 50 * time.Millisecond
+	limits.stalledCheckCount = int(testTimeout / limits.inputCheckInterval)
 	server, client := startLoop(t, nil, limits), startLoop(t, issue("client", event.RoleBroker), limits)
 	endpoint := startTCPListener(t, issue("server", event.RoleMember), event.ServiceStore, Route{server, acceptEcho})
 	data := make([]byte, event.MaxFrameBytes)
@@ -173,6 +174,21 @@ func TestLargeFramesCompleteBeyondInputBudget(t *testing.T) {
 		}
 	}
 	waitUntil(t, loop, "the budget is released", func() bool { return readUsedBytes(loop) == 0 })
+}
+
+func TestIdleReaderReleasesGrownBuffer(t *testing.T) {
+	stream := dialStream(t, "unix", startUnixListener(t, Route{startLoop(t, nil, defaultLimits), acceptEcho}))
+	source := &frameSource{conn: &conn{socket: &socket{stream: stream.(streamConn)}}}
+	for range 4 {
+		space := source.buffer.Reserve()
+		source.buffer.Advance(copy(space, encodeFrame(make([]byte, len(space)-wire.LengthBytes))))
+		source.parseFrame()
+	}
+	grownBytes := len(source.buffer.Reserve())
+	requireNoError(t, source.checkInput())
+	if idleBytes := len(source.buffer.Reserve()); grownBytes <= idleBufferBytes || idleBytes > idleBufferBytes {
+		t.Fatalf("buffer has %d bytes after a burst and %d when idle", grownBytes, idleBytes)
+	}
 }
 
 func readUsedBytes(loop *Loop) int {

@@ -18,9 +18,8 @@ const (
 	// idleBufferBytes is the largest input buffer that an idle connection keeps.
 	idleBufferBytes = 4 << 10
 	// A frame above largeFrameBytes on an accepted connection counts against the input budget,
-	// and must advance by largeFrameBytes within maxStalledChecks input checks.
-	largeFrameBytes  = 128 << 10
-	maxStalledChecks = 10
+	// and must advance by largeFrameBytes within limits.stalledCheckCount input checks.
+	largeFrameBytes = 128 << 10
 )
 
 // ErrInputStalled closes a connection that holds input budget and sends too slowly.
@@ -134,9 +133,10 @@ func (s *frameSource) checkInput() error {
 	case received-s.progressBytes >= largeFrameBytes:
 		s.progressBytes, s.stalledChecks = received, 0
 	default:
-		if s.stalledChecks++; s.stalledChecks >= maxStalledChecks {
+		limits := &s.conn.loop.limits
+		if s.stalledChecks++; s.stalledChecks >= limits.stalledCheckCount {
 			return fmt.Errorf("%w at %d of %d bytes: expected %d more within %v", ErrInputStalled,
-				received, total, largeFrameBytes, maxStalledChecks*s.conn.loop.limits.inputCheckInterval)
+				received, total, largeFrameBytes, time.Duration(limits.stalledCheckCount)*limits.inputCheckInterval)
 		}
 	}
 	return s.conn.socket.stream.SetReadDeadline(time.Time{})

@@ -29,6 +29,7 @@ type limits struct {
 	inputBudgetBytes int // see inputBudget
 	// inputCheckInterval is how often a reader with a grown buffer releases it or checks its progress.
 	inputCheckInterval time.Duration
+	stalledCheckCount  int           // see largeFrameBytes
 	dialTimeout        time.Duration // includes the TLS handshake
 	lingerTimeout      time.Duration // how long a closed connection may take to write its output
 }
@@ -40,6 +41,7 @@ var defaultLimits = limits{
 	connCount:          1 << 16,
 	inputBudgetBytes:   64 << 20,
 	inputCheckInterval: time.Second,
+	stalledCheckCount:  10,
 	dialTimeout:        10 * time.Second,
 	lingerTimeout:      5 * time.Second,
 }
