@@ -24,7 +24,8 @@
 // lost, delayed, duplicated and reordered. A disk that was rolled back or emptied is bad
 // until its member completes step 5. No acknowledged entry is lost while at most one disk
 // is bad, or while every bad disk is known to be damaged (empty, corrupt, or behind its
-// witness). Writes resume once a majority of recovered members, or a quorum, is connected.
+// witness). An undetected rollback together with a second bad disk can lose entries.
+// Writes resume once a majority of recovered members, or a quorum, is connected.
 // The set of voters is fixed.
 //
 // # Driver contract

@@ -29,15 +29,14 @@ func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID) (Output, error) {
 		return Output{}, fmt.Errorf("%w: %w", ErrForceRefused, err)
 	}
 	forced := &forcedRecovery{previousStore: m.state.Store, founders: slices.Clone(m.answers)}
-	// The new epoch is above every term in the founders' logs, since none of those is better than this one.
-	epoch := max(m.findHighestEpoch(), ExtractEpoch(disk.Term)) + 1
-	generation := m.state.Generation
+	// The founders may include no member that reserved the epoch of their terms, so the terms count too.
+	epoch, generation := max(m.findHighestEpoch(), ExtractEpoch(max(m.term, disk.Term))), m.state.Generation
 	for _, a := range m.answers {
-		generation = max(generation, a.disk.Generation)
+		epoch, generation = max(epoch, ExtractEpoch(a.disk.Term)), max(generation, a.disk.Generation)
 	}
 	var output Output
-	m.changeStore(State{Store: newStore, Generation: generation + 1, Epoch: epoch}, &output)
-	m.phase, m.epoch, m.forced = phaseCatchUp, epoch, forced
+	m.changeStore(State{Store: newStore, Generation: generation + 1, Epoch: epoch + 1}, &output)
+	m.phase, m.epoch, m.forced = phaseCatchUp, epoch+1, forced
 	m.applyPoll(Disk{}, m.buildPoll(), &output)
 	return output, nil
 }
@@ -119,8 +118,8 @@ func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 	keepsLog := m.state.Store == message.Store
 	switch {
 	case first.Generation <= m.state.Generation:
-	case keepsLog && disk.Last.Compare(first.Last) > 0:
-		// The log may hold committed entries that the new store lacks.
+	case keepsLog && (disk.Last.Compare(first.Last) > 0 || ExtractEpoch(disk.Term) >= first.Epoch):
+		// The old store has advanced since this member answered.
 	case keepsLog && m.isRaftRunning:
 		// The log can still grow. The next copy of message finds it final.
 		m.changeStore(m.state, output)

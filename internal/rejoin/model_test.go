@@ -7,7 +7,7 @@ import (
 	"testing"
 )
 
-var isLarge = flag.Bool("large", false, "model-check larger bounds, which takes about 20 minutes on 16 cores and 30 GB")
+var isLarge = flag.Bool("large", false, "model-check larger bounds, which takes about two CPU hours and many GB")
 
 var smallScenarios = []scenario{
 	{memberCount: 3, bounds: budget{powerLosses: 1}},
@@ -21,7 +21,23 @@ var smallScenarios = []scenario{
 }
 
 var largeScenarios = []scenario{
-	{memberCount: 3, bounds: budget{reboots: 1, diskLosses: 1, elections: 1}},
+	{memberCount: 3, bounds: budget{powerLosses: 1, diskLosses: 1, elections: 1}},
+	{memberCount: 3, bounds: budget{reboots: 2, diskLosses: 1, elections: 1}},
+	{memberCount: 3, bounds: budget{reboots: 1, diskLosses: 1, delays: 1}},
+	{memberCount: 3, bounds: budget{diskLosses: 1, backups: 1, elections: 2, delays: 1}},
+	{memberCount: 3, bounds: budget{diskLosses: 2, backups: 1, elections: 2}},
+	{memberCount: 3, bounds: budget{powerLosses: 2, diskLosses: 1}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{reboots: 1, diskLosses: 1, elections: 1, forces: 1}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{diskLosses: 2, elections: 1, forces: 1}, extraBadCount: 1, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{reboots: 1, elections: 1, forces: 2}, pollsAtomically: true},
+	{memberCount: 5, bounds: budget{diskLosses: 1, elections: 1}},
+	{memberCount: 5, bounds: budget{reboots: 1, diskLosses: 1}},
+	{memberCount: 5, bounds: budget{diskLosses: 1, backups: 1, elections: 2}, pollsAtomically: true},
+	{memberCount: 5, bounds: budget{reboots: 1, diskLosses: 1, elections: 1}, pollsAtomically: true},
+	{memberCount: 5, bounds: budget{reboots: 2, diskLosses: 1}, pollsAtomically: true},
+	{memberCount: 5, bounds: budget{diskLosses: 2, elections: 1}, extraBadCount: 1, pollsAtomically: true},
+	{memberCount: 5, bounds: budget{powerLosses: 1}, pollsAtomically: true},
+	{memberCount: 5, bounds: budget{diskLosses: 1, forces: 1}, pollsAtomically: true},
 }
 
 func TestModelExhaustively(t *testing.T) {
@@ -41,7 +57,7 @@ func TestModelExhaustively(t *testing.T) {
 func TestModelRandomly(t *testing.T) {
 	seedCount := 25
 	if *isLarge {
-		seedCount = 200_000
+		seedCount = 100_000
 	}
 	faults := budget{reboots: 5, powerLosses: 2, diskLosses: 3, backups: 3, elections: 6, delays: 2}
 	forced := budget{reboots: 4, powerLosses: 1, diskLosses: 4, backups: 2, elections: 5, delays: 2, forces: 2}
