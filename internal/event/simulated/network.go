@@ -24,9 +24,12 @@ type listener struct {
 
 type direction struct{ from, to string }
 
-// Listen accepts the connections for service at the process's name.
+// Listen accepts the connections for service at the process's name. If several
+// loops of the process listen, each connection goes to a random one.
 func (l *Loop) Listen(service event.Service, accept event.Acceptor) {
-	l.process.world.listeners[listenerKey{l.process.peer.Name, service}] = listener{l, accept}
+	w, key := l.process.world, listenerKey{l.process.peer.Name, service}
+	siblings := slices.DeleteFunc(w.listeners[key], func(other listener) bool { return other.loop.process != l.process })
+	w.listeners[key] = slices.Insert(siblings, 0, listener{l, accept})
 }
 
 // SetBlocked starts or heals a one-way partition. As in TCP, what was sent meanwhile arrives after it heals.
@@ -75,11 +78,15 @@ func (l *Loop) Dial(endpoint event.Endpoint, handler event.Handler) event.Conn {
 	local.remote = remote
 	local.attach(l)
 	local.transmit(0, func() {
-		target, isListening := w.listeners[listenerKey{endpoint.Address, endpoint.Service}]
-		if !isListening || target.loop.process.isDead {
+		targets := w.listeners[listenerKey{endpoint.Address, endpoint.Service}]
+		if len(targets) == 0 || targets[0].loop.process.isDead {
 			remote.isClosed = true
 			remote.transmit(0, func() { local.fail(errRefused) })
 			return
+		}
+		target := targets[0]
+		if len(targets) > 1 {
+			target = targets[w.Random.IntN(len(targets))]
 		}
 		remote.attach(target.loop)
 		target.loop.Post(func() { remote.handler = target.accept(remote, peer) })

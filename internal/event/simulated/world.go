@@ -1,4 +1,4 @@
-// Package simulated implements package event over a fake clock and network. One
+// Package simulated implements package event over a fake clock, network and disks. One
 // goroutine runs every event, in an order that depends only on the seed.
 package simulated
 
@@ -20,7 +20,7 @@ type World struct {
 	now          time.Duration
 	queue        eventQueue
 	lastSequence uint64
-	listeners    map[listenerKey]listener
+	listeners    map[listenerKey][]listener
 	// blocked holds, for each direction that is partitioned, the deliveries that wait for it to heal.
 	blocked map[direction][]func()
 }
@@ -29,7 +29,7 @@ type World struct {
 func NewWorld(seed uint64) *World {
 	w := &World{
 		Random: rand.New(rand.NewPCG(seed, seed)), now: time.Hour,
-		listeners: map[listenerKey]listener{}, blocked: map[direction][]func(){},
+		listeners: map[listenerKey][]listener{}, blocked: map[direction][]func(){},
 	}
 	w.NetworkLatency = func(string, string) time.Duration { return w.DrawDuration(100*time.Microsecond, time.Millisecond) }
 	w.WorkLatency = func(string) time.Duration { return w.DrawDuration(50*time.Microsecond, 2*time.Millisecond) }

@@ -1,0 +1,144 @@
+package simulation
+
+import (
+	"fmt"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/event/simulated"
+)
+
+// brokersPerLevel gives every broker another relay to fall back on.
+const brokersPerLevel = 2
+
+// node is the machine of a member or a broker.
+type node struct {
+	name    string
+	process *simulated.Process // nil while the node is down
+	// start does nothing if the node is up, and kill if it is down. After a
+	// power loss, its peers notice only when they next send.
+	start func()
+	kill  func(isPowerLoss bool)
+}
+
+type brokerNode struct {
+	node
+	schedule *schedule
+	parents  []event.Endpoint
+	isRelay  bool
+}
+
+// startCluster bootstraps the members, and starts them and the brokers.
+func (s *schedule) startCluster() {
+	s.network.init(s)
+	var memberNames, relayNames []string
+	for index := range s.settings.VoterCount + s.settings.LearnerCount {
+		m := newMemberNode(s, fmt.Sprintf("member%d", index+1), index >= s.settings.VoterCount)
+		s.members, s.nodes, memberNames = append(s.members, m), append(s.nodes, &m.node), append(memberNames, m.name)
+	}
+	for _, m := range s.members {
+		m.bootstrap()
+	}
+	for depth := 1; depth <= s.settings.TreeDepth; depth++ {
+		var levelNames []string
+		for range brokersPerLevel {
+			b := &brokerNode{
+				schedule: s, parents: append(s.shuffleEndpoints(relayNames), s.shuffleEndpoints(memberNames)...),
+				isRelay: depth < s.settings.TreeDepth,
+			}
+			b.node = node{name: fmt.Sprintf("broker%d", len(s.brokers)+1), start: b.startProcess, kill: b.killProcess}
+			s.brokers, s.nodes, levelNames = append(s.brokers, b), append(s.nodes, &b.node), append(levelNames, b.name)
+		}
+		relayNames = levelNames
+	}
+	for _, n := range s.nodes {
+		n.start()
+	}
+}
+
+func (s *schedule) shuffleEndpoints(names []string) []event.Endpoint {
+	var endpoints []event.Endpoint
+	for _, index := range s.random.Perm(len(names)) {
+		endpoints = append(endpoints, event.Endpoint{Name: names[index], Address: names[index], Service: event.ServiceStore})
+	}
+	return endpoints
+}
+
+func (b *brokerNode) startProcess() {
+	if b.process != nil {
+		return
+	}
+	s := b.schedule
+	config := s.settings.drawBrokerConfig(s.newRandom())
+	config.Parents, config.IsRelay, config.Server.Logger = b.parents, b.isRelay, s.newLogger(b.name)
+	config.Server.Logger.Info("starting", "read_path", config.Server.ReadPath, "cache_bytes", config.CacheBytes,
+		"filter", config.FilterAnnouncements, "read_ahead", config.ReadAhead, "commits_via_parent", config.CommitsViaParent)
+	b.process = s.world.NewProcess(event.Peer{Role: event.RoleBroker, Name: b.name})
+	loop := b.process.NewLoop()
+	instance := broker.New(loop, config)
+	loop.Listen(event.ServiceStore, instance.Accept)
+	loop.Post(instance.Start)
+}
+
+func (b *brokerNode) killProcess(isPowerLoss bool) {
+	if b.process != nil {
+		b.process.Kill(isPowerLoss)
+		b.process = nil
+	}
+}
+
+// direction is one direction of the path between two nodes.
+type direction struct{ from, to string }
+
+// slowdown raises the latency of a direction, or of the workers of its from node if to is empty.
+type slowdown struct {
+	direction
+	maxLatency time.Duration
+}
+
+// network holds the latencies and partitions in effect. Faults may overlap.
+type network struct {
+	world       *simulated.World
+	slowdowns   []*slowdown
+	blockCounts map[direction]int
+}
+
+func (n *network) init(s *schedule) {
+	n.world, n.blockCounts = s.world, map[direction]int{}
+	s.world.NetworkLatency = func(from, to string) time.Duration {
+		return n.drawLatency(direction{from, to}, s.settings.MaxNetworkLatency)
+	}
+	s.world.WorkLatency = func(name string) time.Duration {
+		return n.drawLatency(direction{from: name}, s.settings.MaxWorkLatency)
+	}
+}
+
+func (n *network) drawLatency(path direction, maxLatency time.Duration) time.Duration {
+	for _, slow := range n.slowdowns {
+		if slow.direction == path {
+			maxLatency = max(maxLatency, slow.maxLatency)
+		}
+	}
+	return n.world.DrawDuration(maxLatency/10, maxLatency)
+}
+
+func (n *network) addSlowdown(path direction, maxLatency time.Duration) (heal func()) {
+	added := &slowdown{path, maxLatency}
+	n.slowdowns = append(n.slowdowns, added)
+	return func() {
+		n.slowdowns = slices.DeleteFunc(n.slowdowns, func(slow *slowdown) bool { return slow == added })
+	}
+}
+
+func (n *network) blockDirections(paths []direction) (heal func()) {
+	addCount := func(delta int) {
+		for _, path := range paths {
+			n.blockCounts[path] += delta
+			n.world.SetBlocked(path.from, path.to, n.blockCounts[path] > 0)
+		}
+	}
+	addCount(1)
+	return func() { addCount(-1) }
+}

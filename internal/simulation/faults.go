@@ -1,0 +1,354 @@
+package simulation
+
+import (
+	"slices"
+	"sync"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+)
+
+// faultKind is one kind of fault. inject returns the function that heals it, or nil if it cannot apply now.
+type faultKind struct {
+	name   string
+	inject func(*faultInjector) (heal func())
+}
+
+var faultKinds = []faultKind{
+	{"kill", (*faultInjector).killNode},
+	{"graceful stop", (*faultInjector).stopMember},
+	{"power loss of a minority", (*faultInjector).cutMinorityPower},
+	{"power loss of all members", (*faultInjector).cutAllPower},
+	{"kill of all members", (*faultInjector).killAllMembers},
+	{"crash in a disk operation", (*faultInjector).armDiskCrash},
+	{"pause", (*faultInjector).pauseNode},
+	{"isolation", (*faultInjector).isolateNode},
+	{"partition", (*faultInjector).splitNetwork},
+	{"blocked link", (*faultInjector).blockLink},
+	{"connection reset", (*faultInjector).resetConnections},
+	{"slow link", (*faultInjector).slowLinks},
+	{"slow disk", (*faultInjector).slowDisk},
+	{"failing disk", (*faultInjector).failDisk},
+	{"full disk", (*faultInjector).fillDisk},
+	{"corrupt file", (*faultInjector).corruptFile},
+	{"wiped disk", (*faultInjector).wipeDisk},
+	{"rolled-back disk", (*faultInjector).rollBackDisk},
+	{"clock jump", (*faultInjector).jumpClock},
+}
+
+// faultInjector injects overlapping faults at random times. Each schedule enables a
+// random subset of the kinds, so that some schedules repeat a few kinds many times.
+type faultInjector struct {
+	*schedule
+	kinds     []faultKind
+	heals     []func() // idempotent
+	isStopped bool
+}
+
+func (f *faultInjector) start(s *schedule) {
+	f.schedule = s
+	for _, index := range s.random.Perm(len(faultKinds))[:choose(s.random, 2, 4, 8, len(faultKinds))] {
+		f.kinds = append(f.kinds, faultKinds[index])
+	}
+	f.injectNext()
+}
+
+func (f *faultInjector) injectNext() {
+	if f.isStopped {
+		return
+	}
+	if m := f.chooseMember(); f.drawChance(2) {
+		m.backups = append(m.backups, m.disk.Clone())
+	}
+	kind := choose(f.random, f.kinds...)
+	f.logger.Info("injecting a fault", "kind", kind.name)
+	if heal := kind.inject(f); heal != nil {
+		f.coverage["fault: "+kind.name]++
+		healOnce := sync.OnceFunc(func() {
+			f.logger.Info("healing a fault", "kind", kind.name)
+			heal()
+		})
+		f.heals = append(f.heals, healOnce)
+		f.world.Schedule(f.world.DrawDuration(0, f.settings.MaxOutage), healOnce)
+	}
+	f.world.Schedule(f.world.DrawDuration(0, f.settings.MaxFaultInterval), f.injectNext)
+}
+
+func (f *faultInjector) healAll() {
+	f.isStopped = true
+	for _, heal := range f.heals {
+		heal()
+	}
+}
+
+// chooseMember prefers a leader.
+func (f *faultInjector) chooseMember() *memberNode {
+	m := choose(f.random, f.members...)
+	if index := slices.IndexFunc(f.members, func(m *memberNode) bool { return m.health.IsLeader }); index >= 0 && f.drawChance(3) {
+		m = f.members[index]
+	}
+	f.logger.Debug("chose a member", "name", m.name)
+	return m
+}
+
+func (f *faultInjector) chooseNode() *node {
+	if f.drawChance(3) {
+		b := choose(f.random, f.brokers...)
+		f.logger.Debug("chose a broker", "name", b.name)
+		return &b.node
+	}
+	return &f.chooseMember().node
+}
+
+// drawScale returns a duration between low and low << doublingCount, with a roughly uniform logarithm.
+func (f *faultInjector) drawScale(low time.Duration, doublingCount int) time.Duration {
+	low <<= f.random.IntN(doublingCount)
+	return f.world.DrawDuration(low, 2*low)
+}
+
+func (f *faultInjector) killNode() func() {
+	n := f.chooseNode()
+	n.kill(f.drawChance(4))
+	return n.start
+}
+
+func (f *faultInjector) stopMember() func() {
+	m := f.chooseMember()
+	replica, isHealed := m.replica, false
+	if replica == nil {
+		return nil
+	}
+	m.loop.Post(func() {
+		replica.Stop(func() {
+			if m.kill(false); isHealed {
+				m.start()
+			}
+		})
+	})
+	return func() {
+		isHealed = true
+		m.start()
+	}
+}
+
+// killMembers returns a function that restarts them at slightly different times.
+func (f *faultInjector) killMembers(members []*memberNode, isPowerLoss bool) func() {
+	for _, m := range members {
+		m.kill(isPowerLoss)
+	}
+	return func() {
+		for _, m := range members {
+			f.world.Schedule(f.drawScale(time.Millisecond, 8), m.start)
+		}
+	}
+}
+
+func (f *faultInjector) cutMinorityPower() func() {
+	var minority []*memberNode
+	for range f.settings.VoterCount / 2 {
+		minority = append(minority, f.chooseMember())
+	}
+	return f.killMembers(minority, true)
+}
+
+func (f *faultInjector) cutAllPower() func() {
+	restart := f.killMembers(f.members, true)
+	if f.drawChance(2) {
+		return restart
+	}
+	restartDamaged := choose(f.random, f.corruptFile, f.wipeDisk, f.rollBackDisk)()
+	return func() {
+		if restartDamaged != nil {
+			f.coverage["power loss of all members, one with a bad disk"]++
+			restartDamaged()
+		}
+		restart()
+	}
+}
+
+func (f *faultInjector) killAllMembers() func() { return f.killMembers(f.members, false) }
+
+// armDiskCrash kills a member before one of its next disk operations, which may be during a restart.
+func (f *faultInjector) armDiskCrash() func() {
+	m, isPowerLoss := f.chooseMember(), f.drawChance(2)
+	// Most operations are log appends, so half of the faults start to count at a rarer one.
+	remainingCount, isCounting := f.random.IntN(12), f.drawChance(2)
+	return m.addDiskFault(func(operation errorfs.Op) error {
+		if isCounting = isCounting || operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpRename; !isCounting {
+			return nil
+		}
+		if remainingCount--; remainingCount == -1 {
+			f.logger.Info("crashing in a disk operation", "name", m.name, "operation", operation, "is_power_loss", isPowerLoss)
+			f.coverage["crash in a disk operation"]++
+			m.kill(isPowerLoss)
+			f.world.Schedule(f.drawScale(time.Millisecond, 8), m.start)
+		}
+		return nil
+	})
+}
+
+func (f *faultInjector) pauseNode() func() {
+	process := f.chooseNode().process
+	if process == nil {
+		return nil
+	}
+	process.SetPaused(true)
+	return func() { process.SetPaused(false) }
+}
+
+// separateNodes blocks the traffic from side to the other nodes, the reverse, or both.
+func (f *faultInjector) separateNodes(side []*node) func() {
+	mode := choose(f.random, "both", "both", "outgoing", "incoming")
+	var paths []direction
+	for _, inside := range side {
+		f.logger.Debug("separated a node", "name", inside.name, "directions", mode)
+		for _, outside := range f.nodes {
+			if slices.Contains(side, outside) {
+				continue
+			}
+			if mode != "incoming" {
+				paths = append(paths, direction{inside.name, outside.name})
+			}
+			if mode != "outgoing" {
+				paths = append(paths, direction{outside.name, inside.name})
+			}
+		}
+	}
+	return f.network.blockDirections(paths)
+}
+
+func (f *faultInjector) isolateNode() func() { return f.separateNodes([]*node{f.chooseNode()}) }
+
+// splitNetwork separates up to a minority of the voters, together with some of the brokers.
+func (f *faultInjector) splitNetwork() func() {
+	var side []*node
+	for range f.settings.VoterCount / 2 {
+		side = append(side, &f.chooseMember().node)
+	}
+	for _, b := range f.brokers {
+		if f.drawChance(2) {
+			side = append(side, &b.node)
+		}
+	}
+	return f.separateNodes(side)
+}
+
+func (f *faultInjector) blockLink() func() {
+	from, to := f.chooseNode().name, f.chooseNode().name
+	return f.network.blockDirections([]direction{{from, to}, {to, from}}[:choose(f.random, 1, 2)])
+}
+
+func (f *faultInjector) resetConnections() func() {
+	process := f.chooseNode().process
+	if process == nil {
+		return nil
+	}
+	for _, peer := range f.nodes {
+		if f.drawChance(2) {
+			process.ResetConnections(peer.name)
+		}
+	}
+	return func() {}
+}
+
+func (f *faultInjector) slowLinks() func() {
+	slow, maxLatency := f.chooseNode(), f.drawScale(20*time.Millisecond, 6)
+	var heals []func()
+	for _, peer := range f.nodes {
+		for _, path := range []direction{{slow.name, peer.name}, {peer.name, slow.name}} {
+			if f.drawChance(2) {
+				heals = append(heals, f.network.addSlowdown(path, maxLatency))
+			}
+		}
+	}
+	return func() {
+		for _, heal := range heals {
+			heal()
+		}
+	}
+}
+
+func (f *faultInjector) slowDisk() func() {
+	return f.network.addSlowdown(direction{from: f.chooseMember().name}, f.drawScale(25*time.Millisecond, 7))
+}
+
+func (f *faultInjector) failDisk() func() {
+	oneIn := choose(f.random, 1, 5, 25)
+	return f.chooseMember().addDiskFault(func(errorfs.Op) error {
+		if f.drawChance(oneIn) {
+			return syscall.EIO
+		}
+		return nil
+	})
+}
+
+func (f *faultInjector) fillDisk() func() {
+	return f.chooseMember().addDiskFault(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpCreate {
+			return syscall.ENOSPC
+		}
+		return nil
+	})
+}
+
+// chooseVictim returns a member whose disk the fault model allows to suffer next,
+// or nil. It allows one bad voter's disk, or a minority of emptied ones.
+func (f *faultInjector) chooseVictim(next damage) *memberNode {
+	victim := f.chooseMember()
+	badCount, worst := 1, next
+	for _, m := range f.members {
+		if m != victim && m.damage != damageNone && !m.isLearner {
+			badCount, worst = badCount+1, max(worst, m.damage)
+		}
+	}
+	isAllowed := victim.isLearner || badCount == 1 || worst == damageEmptied && badCount <= f.settings.VoterCount/2
+	if !isAllowed || victim.damage == damageLatent {
+		return nil
+	}
+	victim.damage = next
+	return victim
+}
+
+// corruptFile damages a file under a process that may be running, and later restarts it.
+func (f *faultInjector) corruptFile() func() {
+	m := f.chooseVictim(damageLatent)
+	if m == nil {
+		return nil
+	}
+	f.logger.Info("corrupted a file", "name", m.name, "path", m.disk.CorruptFile(dataDirectory))
+	return func() {
+		m.kill(f.drawChance(2))
+		m.damage = damageHidden
+		m.start()
+	}
+}
+
+func (f *faultInjector) wipeDisk() func() {
+	m := f.chooseVictim(damageEmptied)
+	if m == nil {
+		return nil
+	}
+	m.kill(f.drawChance(2))
+	m.disk.Restore(f.world.NewDisk())
+	return m.start
+}
+
+func (f *faultInjector) rollBackDisk() func() {
+	m := f.chooseVictim(damageHidden)
+	if m == nil {
+		return nil
+	}
+	m.kill(f.drawChance(2))
+	m.disk.Restore(choose(f.random, m.backups...))
+	return m.start
+}
+
+func (f *faultInjector) jumpClock() func() {
+	process := f.chooseNode().process
+	if process == nil {
+		return nil
+	}
+	process.AdvanceClock(f.drawScale(100*time.Millisecond, 16))
+	return func() {}
+}

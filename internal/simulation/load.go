@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/checker"
+	"holloway.example/rootcast/internal/kv"
+)
+
+const (
+	// sessionCount sessions last for the whole schedule, and the first three of them
+	// meet at barriers. One more client runs short sessions.
+	sessionCount = 6
+	// healedCallTimeout is the deadline of a call that must succeed.
+	healedCallTimeout = 20 * time.Second
+	// minHealedCallCount is the number of calls that each client must complete after the faults.
+	minHealedCallCount = 5
+)
+
+// load drives the clients with a checker.Workload, and records their history.
+type load struct {
+	*schedule
+	workload *checker.Workload
+	recorder *checker.Recorder
+	clients  []*client
+
+	lastSession         checker.SessionID
+	isHealed, isStopped bool
+	// healedCallCounts holds, for each client, the calls that began and ended after healing.
+	healedCallCounts []int
+	// hasCommitted and hasReleased are set by a commit and a barrier call among those.
+	hasCommitted, hasReleased bool
+	runningCount              int
+	finalVersion              uint64
+}
+
+func (l *load) start(s *schedule) {
+	l.schedule, l.lastSession = s, sessionCount
+	l.workload = checker.NewWorkload(checker.WorkloadConfig{Seed: s.random.Uint64(), Prefix: "job/", SessionCount: sessionCount})
+	l.recorder = checker.NewRecorder(0, s.world.Now)
+	l.healedCallCounts, l.runningCount = make([]int, sessionCount+1), sessionCount+1
+	for index := range sessionCount + 1 {
+		l.clients = append(l.clients, startClient(s, index, func(c *client) { l.runClient(c, index) }))
+	}
+}
+
+// runClient is the coroutine of one client. The last to end records the final listing.
+func (l *load) runClient(c *client, index int) {
+	current := &session{id: checker.SessionID(index)}
+	for !l.isStopped && !c.isClosed {
+		if index == sessionCount && l.drawChance(3) {
+			current = l.newSession()
+		}
+		if l.drawChance(8) {
+			c.brokerIndex = l.random.IntN(len(l.brokers))
+		}
+		isHealed := l.isHealed
+		operation := l.runCall(c, current, l.workload.Next(current.id))
+		if isHealed {
+			l.healedCallCounts[index]++
+			l.hasCommitted = l.hasCommitted || operation.Kind == checker.KindCommit && operation.Code == kv.CodeOK
+			l.hasReleased = l.hasReleased || operation.Kind == checker.KindBarrier && operation.Code == kv.CodeOK
+		}
+		// Calls come in simultaneous bursts, so that a low rate still causes races.
+		if interval := l.settings.BurstInterval; l.drawChance(3) {
+			c.sleep(interval - l.world.Now()%interval)
+		}
+	}
+	if l.runningCount > 1 {
+		l.runningCount--
+		return
+	}
+	l.finalVersion = l.runCall(c, l.newSession(), l.workload.BuildFinalListing()).Token.Version
+	l.runningCount = 0
+}
+
+func (l *load) newSession() *session {
+	l.lastSession++
+	return &session{id: l.lastSession}
+}
+
+func (l *load) runCall(c *client, caller *session, request checker.Request) *checker.Operation {
+	timeout := healedCallTimeout
+	if !l.isHealed && !request.IsFinal {
+		timeout = choose(l.random, 100*time.Millisecond, 500*time.Millisecond, time.Second, 4*time.Second)
+	}
+	operation := l.recorder.Begin(caller.id, request, timeout)
+	c.session, c.deadline, c.isInBarrier = caller, l.world.Now()+timeout, request.Kind == checker.KindBarrier
+	l.recorder.Finish(operation, c.execute(request))
+	c.isInBarrier = false
+	l.workload.Learn(operation)
+	l.logger.Debug("call returned", "operation", operation)
+	outcome := "succeeded"
+	if operation.Code != kv.CodeOK {
+		outcome = operation.Code.String()
+	}
+	l.coverage["call: "+string(request.Kind)+" "+outcome]++
+	return operation
+}
+
+func (l *load) markHealed() {
+	l.logger.Info("the cluster has recovered")
+	l.isHealed = true
+	l.recorder.MarkHealed(0)
+}
+
+func (l *load) hasProgressed() bool {
+	return l.hasCommitted && l.hasReleased && slices.Min(l.healedCallCounts) >= minHealedCallCount
+}
+
+// stop lets the calls in progress end, and cancels barrier calls, whose other ranks may never come.
+func (l *load) stop() {
+	l.isStopped = true
+	for _, c := range l.clients {
+		if c.isInBarrier {
+			c.deadline = l.world.Now()
+			c.loop.Post(c.resume)
+		}
+	}
+}
+
+func (l *load) isFinished() bool { return l.runningCount == 0 }
+
+// close ends the clients' coroutines.
+func (l *load) close() {
+	for _, c := range l.clients {
+		c.stop()
+	}
+}

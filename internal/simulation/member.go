@@ -1,0 +1,198 @@
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"syscall"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/statemachine"
+)
+
+const (
+	storeID          kv.StoreID = 0x5eed
+	dataDirectory               = "/data"
+	witnessDirectory            = "/witness"
+	// restartDelay is how long a supervisor waits after a member has failed to start.
+	restartDelay = 100 * time.Millisecond
+)
+
+// laterElectionEvent is the coverage event of an election. Its count starts at -1.
+const laterElectionEvent = "election after the first"
+
+// damage says how a disk counts in the fault model of package rejoin.
+type damage uint8
+
+const (
+	damageNone    damage = iota
+	damageEmptied        // the member knows of it
+	damageHidden         // the member may not know of it
+	damageLatent         // as damageHidden, and the running process has not read the files since
+)
+
+// digestTable holds the first digest that any member published at each log index.
+type digestTable map[uint64]statemachine.Digest
+
+// memberNode is a member's machine, and the member.Observer of its process.
+type memberNode struct {
+	node
+	schedule      *schedule
+	isLearner     bool
+	disk, witness *simulated.Disk
+	// backups holds earlier copies of disk.
+	backups []*simulated.Disk
+	damage  damage
+	// diskFaults holds the faults that see each disk operation.
+	diskFaults []*diskFault
+
+	// These belong to the current process.
+	loop     *simulated.Loop
+	replica  *member.Replica
+	health   member.Health
+	snapshot statemachine.Snapshot
+}
+
+type diskFault struct {
+	inject   func(errorfs.Op) error
+	isHealed bool
+}
+
+func newMemberNode(s *schedule, name string, isLearner bool) *memberNode {
+	m := &memberNode{schedule: s, isLearner: isLearner, disk: s.world.NewDisk(), witness: s.world.NewDisk()}
+	m.node = node{name: name, start: m.startProcess, kill: m.killProcess}
+	m.disk.Inject, m.witness.Inject = m.injectDiskFaults, m.injectDiskFaults
+	return m
+}
+
+func (m *memberNode) String() string {
+	return fmt.Sprintf("%s{index %d, version %d, %+v}", m.name, m.snapshot.Index, m.snapshot.Version, m.health)
+}
+
+func (m *memberNode) isHealthy() bool {
+	return m.health.IsServing && m.health.HasLeader && m.health.QuorumAge < 4*member.DefaultTickInterval
+}
+
+func (m *memberNode) addDiskFault(inject func(errorfs.Op) error) (heal func()) {
+	added := &diskFault{inject: inject}
+	m.diskFaults = append(m.diskFaults, added)
+	return func() { added.isHealed = true }
+}
+
+func (m *memberNode) injectDiskFaults(operation errorfs.Op) error {
+	for _, fault := range m.diskFaults {
+		if fault.isHealed {
+			continue
+		}
+		if err := fault.inject(operation); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
+func (m *memberNode) buildConfig(process *simulated.Process) member.ReplicaConfig {
+	s := m.schedule
+	config := member.ReplicaConfig{
+		Name: m.name, Random: s.newRandom(), Logger: s.newLogger(m.name), CheckpointLogBytes: s.settings.CheckpointLogBytes,
+		FS: m.disk.Mount(process), DataDirectory: dataDirectory, WitnessFS: m.witness.Mount(process), WitnessDirectory: witnessDirectory,
+		OnFatal: func(err error) { s.addFailure("%s stopped: %v", m.name, err) },
+	}
+	for _, peer := range s.members {
+		config.Members = append(config.Members, member.Peer{Name: peer.name, Address: peer.name, IsLearner: peer.isLearner})
+	}
+	return config
+}
+
+func (m *memberNode) newProcess() *simulated.Process {
+	return m.schedule.world.NewProcess(event.Peer{Role: event.RoleMember, Name: m.name})
+}
+
+func (m *memberNode) bootstrap() {
+	if err := member.Bootstrap(m.buildConfig(m.newProcess()), storeID, m.schedule.settings.Limits); err != nil {
+		m.schedule.addFailure("%s cannot bootstrap: %v", m.name, err)
+	}
+	m.backups = append(m.backups, m.disk.Clone())
+}
+
+func (m *memberNode) startProcess() {
+	if m.process != nil {
+		return
+	}
+	s, process := m.schedule, m.newProcess()
+	m.process, m.loop = process, process.NewLoop()
+	config := m.buildConfig(process)
+	config.Logger.Info("starting")
+	replica, err := member.OpenReplica(m.loop, config)
+	if m.process != process {
+		return // A fault killed it during a disk operation, and restarts it.
+	}
+	if err != nil {
+		if !errors.Is(err, syscall.EIO) && !errors.Is(err, syscall.ENOSPC) {
+			s.addFailure("%s cannot start: %v", m.name, err)
+		}
+		m.killProcess(false)
+		s.world.Schedule(restartDelay, m.startProcess)
+		return
+	}
+	m.replica = replica
+	replica.Subscribe(m)
+	for range s.settings.ShardCount {
+		loop := process.NewLoop()
+		options := server.Options{Logger: config.Logger, AnnounceInterval: s.settings.AnnounceInterval}
+		loop.Listen(event.ServiceStore, member.NewShard(loop, replica, options, s.newRandom()).Accept)
+	}
+	m.loop.Post(replica.Start)
+	m.loop.Listen(event.ServicePeer, replica.AcceptPeer)
+}
+
+func (m *memberNode) killProcess(isPowerLoss bool) {
+	if m.process != nil {
+		m.collectCounters()
+		m.process.Kill(isPowerLoss)
+		m.process, m.replica, m.health, m.snapshot = nil, nil, member.Health{}, statemachine.Snapshot{}
+	}
+	if isPowerLoss {
+		m.disk.CutPower()
+		m.witness.Restore(m.schedule.world.NewDisk())
+	}
+}
+
+func (m *memberNode) collectCounters() {
+	if m.replica == nil {
+		return
+	}
+	counters, coverage := m.replica.Counters(), m.schedule.coverage
+	coverage[laterElectionEvent] += int(counters.Elections.Load())
+	coverage["checkpoint written"] += int(counters.Checkpoints.Load())
+	coverage["checkpoint installed"] += int(counters.InstalledCheckpoints.Load())
+	coverage["rejoin"] += int(counters.Recoveries.Load())
+	coverage["suspension after a disk error"] += int(counters.DiskFailures.Load())
+}
+
+// HealthChanged implements member.Observer.
+func (m *memberNode) HealthChanged(health member.Health) {
+	if m.health = health; health.IsServing && m.damage != damageLatent {
+		m.damage = damageNone
+	}
+}
+
+// Applied implements member.Observer.
+func (m *memberNode) Applied(update *statemachine.Update) {
+	s := m.schedule
+	if !update.IsReset && update.PreviousVersion != m.snapshot.Version {
+		s.addFailure("%s published an update from version %d after version %d", m.name, update.PreviousVersion, m.snapshot.Version)
+	}
+	if expected, isKnown := s.digests[update.Index]; !isKnown {
+		s.digests[update.Index] = update.Digest
+	} else if update.Digest != expected {
+		s.addFailure("%s has digest %.8x at index %d, and an earlier update had %.8x", m.name, update.Digest, update.Index, expected)
+	}
+	m.snapshot = update.Snapshot
+}

@@ -1,0 +1,130 @@
+package simulation
+
+import (
+	"errors"
+	"time"
+
+	"holloway.example/rootcast/internal/checker"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// session is the state of a client.Session. The workload gives it one barrier name and rank.
+type session struct {
+	id      checker.SessionID
+	version uint64
+	// isEstablished is false while default reads are at Latest.
+	isEstablished bool
+	// round is the barrier round whose outcome is unknown, or nil.
+	round *uint64
+}
+
+func (s *session) advance(version uint64, establishes bool) kv.Token {
+	s.version, s.isEstablished = max(s.version, version), s.isEstablished || establishes
+	return kv.Token{Store: storeID, Version: version}
+}
+
+// execute performs one call of the current session.
+func (c *client) execute(request checker.Request) checker.Response {
+	var response checker.Response
+	var err error
+	switch request.Kind {
+	case checker.KindObserve:
+		c.session.advance(request.Freshness.Token.Version, true)
+	case checker.KindCommit:
+		response, err = c.commit(request.Txn)
+	case checker.KindBarrier:
+		response.Token, err = c.waitAtBarrier(request.Barrier)
+	default:
+		response, err = c.read(&request)
+	}
+	if err != nil {
+		return checker.NewErrorResponse(err)
+	}
+	return response
+}
+
+func (c *client) commit(txn kv.Txn) (checker.Response, error) {
+	var request wire.Commit
+	var reply wire.CommitReply
+	isUncertain := false // an attempt may be in the log, so the body must not change
+	err := c.runAttempts(func(conn *connection, timeout time.Duration) error {
+		if request.Timeout = timeout; request.Body == nil {
+			c.commitID.Sequence++
+			request.Body = c.codec.Append(nil, &wire.CommitBody{ID: c.commitID, RecentIndex: conn.logIndex, Txn: txn})
+		}
+		err := conn.roundTrip(&request, &reply)
+		if errors.Is(err, errNoReply) || errors.Is(err, kv.ErrOutcomeUnknown) {
+			isUncertain = true
+			return errNoReply
+		} else if err != nil {
+			return err
+		}
+		conn.logIndex = max(conn.logIndex, reply.LogIndex)
+		if reply.Result == kv.CodeOutcomeUnknown && !isUncertain {
+			c.schedule.coverage["commit below the deduplication horizon"]++
+			request.Body = nil
+			return kv.Errorf(kv.CodeUnavailable, "the commit is below the deduplication horizon")
+		}
+		return nil
+	})
+	if err != nil && isUncertain {
+		return checker.Response{}, kv.Errorf(kv.CodeOutcomeUnknown, "last error: %v", err)
+	} else if err != nil {
+		return checker.Response{}, err
+	}
+	if isUncertain {
+		c.schedule.coverage["commit resolved by a retry"]++
+	}
+	token := c.session.advance(reply.Version, reply.Result == kv.CodeOK)
+	switch reply.Result {
+	case kv.CodeOK:
+		return checker.Response{Token: token, Sums: reply.Sums}, nil
+	case kv.CodeConditionFailed:
+		response := checker.NewErrorResponse(kv.ErrConditionFailed)
+		response.Token, response.FailedCondition = token, int(reply.FailedCondition)
+		return response, nil
+	default:
+		return checker.Response{}, &kv.Error{Code: reply.Result, Message: reply.Message}
+	}
+}
+
+func (c *client) waitAtBarrier(barrier checker.Barrier) (kv.Token, error) {
+	s := c.session
+	if s.round == nil {
+		var reply wire.ConfirmReply
+		if err := c.runAttempts(func(conn *connection, timeout time.Duration) error {
+			return conn.roundTrip(&wire.Confirm{Timeout: timeout, Barrier: barrier.Name}, &reply)
+		}); err != nil {
+			return kv.Token{}, err
+		}
+		s.advance(reply.Version, true)
+		s.round = &reply.Round
+	}
+	request := wire.Arrive{Name: barrier.Name, Round: *s.round, Size: uint32(barrier.Size), Ranks: []uint32{uint32(barrier.Rank)}}
+	var reply wire.ArriveReply
+	err := c.runAttempts(func(conn *connection, _ time.Duration) error {
+		request.Timeout = max(c.getRemainingTime(), time.Millisecond)
+		if err := conn.roundTrip(&request, &reply); err != nil {
+			return err
+		}
+		if s.advance(reply.Version, reply.Outcome == wire.BarrierReleased); reply.Outcome == wire.BarrierTimedOut {
+			return kv.Errorf(kv.CodeNotFresh, "the round is incomplete at version %d", reply.Version)
+		}
+		return nil
+	})
+	if kv.IsRetryable(err) {
+		return kv.Token{}, kv.Errorf(kv.CodeBarrierAborted, "timed out: %v", err)
+	} else if err != nil {
+		return kv.Token{}, err
+	}
+	s.round = nil
+	switch reply.Outcome {
+	case wire.BarrierReleased:
+		return kv.Token{Store: storeID, Version: reply.Version}, nil
+	case wire.BarrierDeleted, wire.BarrierForgotten:
+		return kv.Token{}, kv.Errorf(kv.CodeBarrierAborted, "the round has outcome %d", reply.Outcome)
+	default:
+		return kv.Token{}, kv.Errorf(kv.CodeInvalidArgument, "the round has outcome %d and size %d", reply.Outcome, reply.Size)
+	}
+}

@@ -1,0 +1,74 @@
+package simulation
+
+import (
+	"math/rand/v2"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/transport"
+)
+
+// settings is the configuration of one schedule.
+type settings struct {
+	VoterCount, LearnerCount, ShardCount int
+	// TreeDepth is the number of levels of brokers.
+	TreeDepth          int
+	CheckpointLogBytes int64
+	Limits             statemachine.Limits
+	AnnounceInterval   time.Duration
+	// ReadPaths holds the read paths from which each broker draws one.
+	ReadPaths                []server.ReadPath
+	AnnounceDelay, LinkDelay transport.Delay
+
+	MaxNetworkLatency, MaxWorkLatency time.Duration
+	// BurstInterval separates the times at which all idle clients start to call.
+	BurstInterval time.Duration
+	// FirstAttemptTimeout is shorter than the real client's in most schedules, which causes more retries.
+	FirstAttemptTimeout time.Duration
+
+	FaultDuration time.Duration
+	// MaxFaultInterval and MaxOutage bound the time between two faults, and the length of one.
+	MaxFaultInterval, MaxOutage time.Duration
+}
+
+func drawSettings(seed uint64, random *rand.Rand) settings {
+	const millisecond = time.Millisecond
+	entries, tree, audit := server.ReadPathEntries, server.ReadPathTree, server.ReadPathAudit
+	return settings{
+		VoterCount: 3 + 2*int(seed%2), LearnerCount: choose(random, 0, 0, 0, 0, 1), ShardCount: choose(random, 1, 2),
+		TreeDepth:          choose(random, 1, 2, 2, 3),
+		CheckpointLogBytes: choose[int64](random, 2<<10, 2<<10, 8<<10, 32<<10, 64<<10),
+		Limits: statemachine.Limits{
+			CommitRecordCount: choose[uint64](random, 0, 0, 32), OutcomeCount: choose[uint64](random, 0, 0, 2),
+		},
+		AnnounceInterval: choose(random, 0, millisecond, 200*millisecond),
+		ReadPaths:        choose(random, [][]server.ReadPath{{entries}, {entries}, {tree}, {audit}, {entries, tree, audit}}...),
+		AnnounceDelay: choose(random, []transport.Delay{
+			{}, {}, {Base: 200 * millisecond}, {Base: 5 * millisecond, Jitter: 100 * millisecond}, {Base: 2 * time.Second},
+		}...),
+		LinkDelay: choose(random, []transport.Delay{
+			{}, {}, {}, {}, {Jitter: 5 * millisecond}, {Base: 20 * millisecond, Jitter: 20 * millisecond},
+		}...),
+		MaxNetworkLatency:   choose(random, millisecond/5, millisecond, 10*millisecond),
+		MaxWorkLatency:      choose(random, millisecond/5, 2*millisecond, 20*millisecond),
+		BurstInterval:       choose(random, 100*millisecond, 200*millisecond, 400*millisecond),
+		FirstAttemptTimeout: choose(random, 50*millisecond, 300*millisecond, 2*time.Second),
+		FaultDuration:       choose(random, 2*time.Second, 4*time.Second, 8*time.Second),
+		MaxFaultInterval:    choose(random, 200*millisecond, 600*millisecond, 1500*millisecond),
+		MaxOutage:           choose(random, 200*millisecond, time.Second, 3*time.Second),
+	}
+}
+
+// drawBrokerConfig returns the options of one run of a broker, so a restart may change them.
+func (s *settings) drawBrokerConfig(random *rand.Rand) broker.Config {
+	return broker.Config{
+		Server:              server.Options{AnnounceInterval: s.AnnounceInterval, ReadPath: choose(random, s.ReadPaths...)},
+		Random:              random,
+		CacheBytes:          choose(random, 32<<10, 128<<10, 512<<10),
+		AnnounceDelay:       choose(random, s.AnnounceDelay, s.AnnounceDelay, transport.Delay{}),
+		LinkDelay:           choose(random, s.LinkDelay, s.LinkDelay, transport.Delay{}),
+		FilterAnnouncements: random.IntN(2) == 0, ReadAhead: random.IntN(3) == 0, CommitsViaParent: random.IntN(3) == 0,
+	}
+}

@@ -1,0 +1,156 @@
+// Package simulation runs the real member and broker logic under seeded faults, on
+// the fake clock, network and disks of package simulated, and checks what clients saw.
+//
+// A schedule is a function of its seed. It draws a configuration, runs a workload
+// while it injects faults, and heals them. It then requires that every call
+// succeeds, that all members converge, and that the history passes package checker.
+package simulation
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"log/slog"
+	"math/rand/v2"
+	"runtime/debug"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/checker"
+	"holloway.example/rootcast/internal/event/simulated"
+)
+
+const (
+	// recoveryTimeout bounds the time from the end of the faults until every member serves under a leader.
+	recoveryTimeout = 20 * time.Second
+	// progressTimeout bounds each later phase.
+	progressTimeout = 2 * time.Minute
+	// deadlineSlack covers the scheduling delay of a client's loop.
+	deadlineSlack = time.Millisecond
+	// maxFailureCount bounds the failures that a Result explains, besides those of its Report.
+	maxFailureCount = 5
+)
+
+// Result is the outcome of one schedule.
+type Result struct {
+	// Err is nil if the schedule broke no promise and no invariant.
+	Err error
+	// History and Report are unset if the schedule panicked.
+	History checker.History
+	Report  *checker.Report
+	// Coverage counts the faults that were injected and the events that they caused, by name.
+	Coverage map[string]int
+}
+
+// schedule is the state of one run. One goroutine at a time uses it.
+type schedule struct {
+	world     *simulated.World
+	random    *rand.Rand
+	logOutput io.Writer
+	logger    *slog.Logger
+	settings  settings
+
+	members []*memberNode
+	brokers []*brokerNode
+	nodes   []*node // of both
+	network network
+	faults  faultInjector
+	load    load
+
+	digests  digestTable
+	failures []error
+	coverage map[string]int
+}
+
+// Run runs the schedule of seed, with 3 voters if seed is even and otherwise with 5.
+// It writes the logs of all nodes to logOutput, unless that is nil.
+func Run(seed uint64, logOutput io.Writer) (result Result) {
+	world := simulated.NewWorld(seed)
+	s := &schedule{world: world, random: world.Random, logOutput: logOutput, digests: digestTable{}, coverage: map[string]int{laterElectionEvent: -1}}
+	s.logger = s.newLogger("simulation")
+	s.settings = drawSettings(seed, s.random)
+	s.logger.Info("drew the settings", "settings", fmt.Sprintf("%+v", s.settings))
+	defer func() {
+		if cause := recover(); cause != nil {
+			s.failures = append(s.failures, fmt.Errorf("panic at %v: %v\n%s", world.Now(), cause, debug.Stack()))
+		}
+		s.load.close()
+		result.Err, result.Coverage = errors.Join(s.failures...), s.coverage
+	}()
+	s.startCluster()
+	s.load.start(s)
+	s.runPhases()
+	result.History = s.load.recorder.History()
+	result.Report = checker.Check(result.History, deadlineSlack)
+	s.failures = append(s.failures, result.Report.Err())
+	s.coverage["unknown outcome, applied"] = result.Report.UnknownAppliedCount
+	s.coverage["unknown outcome, not applied"] = result.Report.UnknownCount - result.Report.UnknownAppliedCount
+	for _, m := range s.members {
+		m.collectCounters()
+	}
+	return result
+}
+
+func (s *schedule) runPhases() {
+	s.world.Run(s.world.DrawDuration(0, 500*time.Millisecond))
+	s.faults.start(s)
+	s.world.Run(s.settings.FaultDuration)
+	s.faults.healAll()
+	if s.waitUntil("every member serves under a leader", recoveryTimeout, s.isRecovered) {
+		s.load.markHealed()
+		s.waitUntil("every client has made progress", progressTimeout, s.load.hasProgressed)
+	}
+	s.load.stop()
+	s.waitUntil("the final listing returns", progressTimeout, s.load.isFinished)
+	s.waitUntil("all members have the same digest", progressTimeout, s.hasConverged)
+}
+
+func (s *schedule) waitUntil(description string, timeout time.Duration, condition func() bool) bool {
+	isMet := s.world.RunUntil(timeout, condition)
+	if !isMet {
+		s.addFailure("timed out after %v waiting until %s; members: %v", timeout, description, s.members)
+	}
+	return isMet
+}
+
+func (s *schedule) isRecovered() bool {
+	return !slices.ContainsFunc(s.members, func(m *memberNode) bool { return !m.isHealthy() })
+}
+
+func (s *schedule) hasConverged() bool {
+	expected := &s.members[0].snapshot
+	return s.load.finalVersion <= expected.Version && !slices.ContainsFunc(s.members, func(m *memberNode) bool {
+		return !m.isHealthy() || m.snapshot.Index != expected.Index || m.snapshot.Digest != expected.Digest
+	})
+}
+
+func (s *schedule) addFailure(format string, arguments ...any) {
+	err := fmt.Errorf("at %v: %s", s.world.Now(), fmt.Sprintf(format, arguments...))
+	s.logger.Error("failure", "error", err)
+	if len(s.failures) < maxFailureCount {
+		s.failures = append(s.failures, err)
+	}
+}
+
+// newLogger returns a logger whose records carry name and the simulated time.
+func (s *schedule) newLogger(name string) *slog.Logger {
+	if s.logOutput == nil {
+		return slog.New(slog.DiscardHandler)
+	}
+	return slog.New(slog.NewTextHandler(s.logOutput, &slog.HandlerOptions{
+		Level: slog.LevelDebug,
+		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
+			if attribute.Key == slog.TimeKey {
+				return slog.Duration(name, s.world.Now().Round(10*time.Microsecond))
+			}
+			return attribute
+		},
+	}))
+}
+
+// newRandom returns an independent source for one process.
+func (s *schedule) newRandom() *rand.Rand { return rand.New(rand.NewPCG(s.random.Uint64(), 0)) }
+
+func (s *schedule) drawChance(oneIn int) bool { return s.random.IntN(oneIn) == 0 }
+
+func choose[T any](random *rand.Rand, options ...T) T { return options[random.IntN(len(options))] }

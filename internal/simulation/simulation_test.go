@@ -1,0 +1,108 @@
+package simulation_test
+
+import (
+	"bytes"
+	"flag"
+	"fmt"
+	"io"
+	"maps"
+	"reflect"
+	"runtime"
+	"slices"
+	"strings"
+	"sync"
+	"testing"
+
+	"golang.org/x/sync/errgroup"
+
+	"holloway.example/rootcast/internal/simulation"
+)
+
+const defaultScheduleCount = 200
+
+var (
+	firstSeed     = flag.Uint64("seed", 0, "seed of the first schedule")
+	scheduleCount = flag.Uint64("schedules", defaultScheduleCount, "number of schedules, with consecutive seeds")
+	shouldLog     = flag.Bool("log", false, "print the logs of all nodes and clients; use it with -schedules=1")
+)
+
+// runSchedules runs count schedules on all processors. It passes each result to
+// visit, one at a time, and starts no more once that has returned false.
+func runSchedules(first, count uint64, logOutput io.Writer, visit func(seed uint64, result simulation.Result) bool) {
+	var group errgroup.Group
+	var mutex sync.Mutex
+	isStopped := false
+	group.SetLimit(runtime.GOMAXPROCS(0))
+	for seed := first; seed < first+count; seed++ {
+		mutex.Lock()
+		shouldStart := !isStopped
+		mutex.Unlock()
+		if !shouldStart {
+			break
+		}
+		group.Go(func() error {
+			result := simulation.Run(seed, logOutput)
+			mutex.Lock()
+			defer mutex.Unlock()
+			isStopped = isStopped || !visit(seed, result)
+			return nil
+		})
+	}
+	_ = group.Wait() // no function returns an error
+}
+
+func TestSchedules(t *testing.T) {
+	var logOutput io.Writer
+	if *shouldLog {
+		logOutput = t.Output()
+	}
+	scheduleCounts, eventCounts := map[string]int{}, map[string]int{}
+	runSchedules(*firstSeed, *scheduleCount, logOutput, func(seed uint64, result simulation.Result) bool {
+		if result.Err != nil {
+			t.Errorf("seed %d failed: %v\nreplay: go test ./internal/simulation -run TestSchedules -schedules=1 -seed=%d -log", seed, result.Err, seed)
+		}
+		for name, count := range result.Coverage {
+			scheduleCounts[name] += min(count, 1)
+			eventCounts[name] += count
+		}
+		return true
+	})
+	var table strings.Builder
+	for _, name := range slices.Sorted(maps.Keys(eventCounts)) {
+		fmt.Fprintf(&table, "\n%-50s %9d %10d", name, scheduleCounts[name], eventCounts[name])
+	}
+	t.Logf("coverage of %d schedules:\n%-50s %9s %10s%s", *scheduleCount, "event", "schedules", "total", &table)
+	if *scheduleCount < defaultScheduleCount {
+		return
+	}
+	for _, name := range []string{
+		"election after the first", "checkpoint installed", "rejoin", "suspension after a disk error", "crash in a disk operation",
+		"unknown outcome, applied", "unknown outcome, not applied", "commit resolved by a retry",
+		"call: barrier succeeded", "call: barrier barrier aborted",
+	} {
+		if minCount := int(*scheduleCount / 20); scheduleCounts[name] < minCount {
+			t.Errorf("%d schedules had the event %q, expected at least %d", scheduleCounts[name], name, minCount)
+		}
+	}
+}
+
+func TestSeedReplaysIdentically(t *testing.T) {
+	for seed := *firstSeed; seed < *firstSeed+max(*scheduleCount/25, 1); seed++ {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			var firstLog, secondLog bytes.Buffer
+			first, second, unlogged := simulation.Run(seed, &firstLog), simulation.Run(seed, &secondLog), simulation.Run(seed, nil)
+			secondLines := strings.Split(secondLog.String(), "\n")
+			for index, line := range strings.Split(firstLog.String(), "\n") {
+				if other := secondLines[min(index, len(secondLines)-1)]; line != other {
+					t.Fatalf("log line %d differs between two runs:\n%s\n%s", index+1, line, other)
+				}
+			}
+			if len(first.History.Operations) == 0 || !reflect.DeepEqual(first.History, second.History) ||
+				!reflect.DeepEqual(first.History, unlogged.History) {
+				t.Errorf("the histories are empty or differ: they have %d, %d and, without a log, %d operations",
+					len(first.History.Operations), len(second.History.Operations), len(unlogged.History.Operations))
+			}
+		})
+	}
+}
