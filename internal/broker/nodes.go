@@ -68,6 +68,7 @@ func (b *Broker) FetchNodes(version uint64, misses []server.Miss, readAheadBytes
 		for _, resume := range fetch.joined {
 			resume(err)
 		}
+		b.nodes.Trim()
 	})
 }
 

@@ -61,7 +61,8 @@ func (c *Nodes) Node(hash tree.Hash) []byte {
 	return node.data
 }
 
-// Add takes ownership of a node that tree.Verify accepted.
+// Add takes ownership of a node that tree.Verify accepted. It evicts nothing, so that
+// the walks that waited for a reply find all its nodes, however small the cache is.
 func (c *Nodes) Add(hash tree.Hash, data []byte) {
 	if c.nodes[hash] != nil {
 		return
@@ -69,6 +70,10 @@ func (c *Nodes) Add(hash tree.Hash, data []byte) {
 	node := &cachedNode{hash: hash, data: data}
 	c.nodes[hash] = node
 	c.probation.push(node)
+}
+
+// Trim evicts nodes until the cache is within its limit.
+func (c *Nodes) Trim() {
 	for c.probation.totalBytes+c.protected.totalBytes > c.limitBytes {
 		queue, requiredUses := &c.protected, 1
 		if c.probation.totalBytes > c.limitBytes/2 {

@@ -22,7 +22,7 @@ func TestScanKeepsHotNodesAndRespectsLimit(t *testing.T) {
 	}
 	for number := hotCount; number < 10_000; number++ {
 		nodes.Add(makeHash(number), make([]byte, nodeBytes))
-		if nodes.Node(makeHash(number)) == nil {
+		if nodes.Trim(); nodes.Node(makeHash(number)) == nil {
 			t.Fatalf("node %d was evicted before its first use", number)
 		}
 	}
