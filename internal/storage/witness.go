@@ -43,7 +43,8 @@ func encodeWitness(current position) []byte {
 // Deleting keeps the member in recovery if the disk that matches is put back later.
 func (w *witness) verifyLog(log *raftLog) (isMatch bool, err error) {
 	content, err := w.directory.readFile(witnessName)
-	if errors.Is(err, fs.ErrNotExist) {
+	// An interrupted CreateWitness leaves an empty file, which is no evidence of a rollback.
+	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 {
 		return false, nil
 	} else if err != nil {
 		return false, fmt.Errorf("reading the witness: %w", err)
