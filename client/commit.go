@@ -18,9 +18,14 @@ const (
 	// for jitter that grows while refusals persist. These bound the margin and the sum.
 	maxRefusalMargin  = 500 * time.Millisecond
 	maxRefusalReserve = 2 * time.Second
+	// maxIndexAge is wire.Commit.MaxIndexAge. At 200 commits an entry, it is a fifth of the default deduplication window.
+	maxIndexAge = 2048
 	// maxPooledBodyBytes bounds the size of the buffers that commitPool retains.
 	maxPooledBodyBytes = 16 << 10
 )
+
+// errOldIndex means that no attempt is in the log, and that the connection now has a recent log index.
+var errOldIndex = fmt.Errorf("%w: the commit's log index is too old for deduplication", ErrUnavailable)
 
 // CommitResult is the result of an applied transaction.
 type CommitResult struct {
@@ -90,7 +95,11 @@ func (s *Session) Commit(ctx context.Context, txn Txn) (CommitResult, error) {
 		retry.extraTimeout += time.Duration(len(operation.Key)+len(operation.Value)) * commitTimePerByte
 	}
 	err := retry.run(ctx, func(connection *connection, timeout time.Duration) error {
-		return state.sendAttempt(ctx, connection, timeout)
+		err := state.sendAttempt(ctx, connection, timeout)
+		if errors.Is(err, errOldIndex) {
+			err = state.sendAttempt(ctx, connection, timeout)
+		}
+		return err
 	})
 	switch {
 	case err == nil:
@@ -156,7 +165,9 @@ func (c *commit) sendAttempt(ctx context.Context, connection *connection, timeou
 		c.body.RecentIndex = connection.logIndex.Load()
 		c.request.Body = c.codec.Append(c.request.Body, &c.body)
 	}
-	c.request.Timeout = timeout
+	if c.request.Timeout, c.request.MaxIndexAge = timeout, 0; c.uncertainty == nil {
+		c.request.MaxIndexAge = maxIndexAge
+	}
 	err := connection.roundTrip(ctx, &c.request, timeout, &c.reply)
 	if err == nil {
 		err = c.checkReply(connection)
@@ -193,7 +204,7 @@ func (c *commit) checkReply(connection *connection) error {
 	raiseTo(&connection.logIndex, reply.LogIndex)
 	if reply.Result == kv.CodeOutcomeUnknown && c.uncertainty == nil {
 		c.request.Body = c.request.Body[:0]
-		return kv.Errorf(kv.CodeUnavailable, "log index %d is below the deduplication horizon", c.body.RecentIndex)
+		return errOldIndex
 	}
 	return nil
 }

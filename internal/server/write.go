@@ -20,18 +20,22 @@ type arrivalKey struct {
 }
 
 func (s *Server) serveCommit(r *request, message *wire.Commit) {
-	// The first server refuses an invalid transaction, to keep it out of the log.
-	if r.connection.isBroker() || r.proceed(s.validateCommit(message.Body)) {
+	if r.connection.isBroker() || s.admitCommit(r, message) {
 		s.backend.Commit(message, forwardReply[*wire.CommitReply](r))
 	}
 }
 
-func (s *Server) validateCommit(encodedBody []byte) error {
+// admitCommit runs at the first server. It answers a commit that is invalid or
+// whose index is too old, which keeps it out of the log.
+func (s *Server) admitCommit(r *request, message *wire.Commit) bool {
 	var body wire.CommitBody
-	if err := s.codec.Parse(encodedBody, &body); err != nil {
-		return kv.Errorf(kv.CodeInvalidArgument, "commit body of %d bytes: %v", len(encodedBody), err)
+	if err := s.codec.Parse(message.Body, &body); err != nil {
+		r.fail(kv.Errorf(kv.CodeInvalidArgument, "commit body of %d bytes: %v", len(message.Body), err))
+	} else if r.proceed(body.Txn.Validate()) && message.MaxIndexAge != 0 &&
+		s.logIndex-min(body.RecentIndex, s.logIndex) > message.MaxIndexAge {
+		r.reply(&wire.CommitReply{Result: kv.CodeOutcomeUnknown, LogIndex: s.logIndex})
 	}
-	return body.Txn.Validate()
+	return !r.isFinished
 }
 
 func (s *Server) serveArrive(r *request, message *wire.Arrive) {

@@ -12,6 +12,10 @@ type Commit struct {
 	Timeout time.Duration
 	// Body is an encoded CommitBody. It enters the Raft log unchanged.
 	Body []byte
+	// MaxIndexAge, unless zero, is how far Body's RecentIndex may be behind the first server's log
+	// index. Past it, that server replies as if the commit were below the horizon. A client sets it
+	// while no attempt can be in the log, so that an idle one starts with the whole deduplication window.
+	MaxIndexAge uint64
 }
 
 // Type implements Message.
@@ -21,6 +25,7 @@ func (*Commit) Type() Type { return TypeCommit }
 func (m *Commit) Code(c *Codec) {
 	c.Duration(&m.Timeout)
 	c.Bytes(&m.Body)
+	c.Uint64(&m.MaxIndexAge)
 }
 
 // CommitID identifies a transaction across its attempts.
