@@ -30,6 +30,7 @@ var errNoReply = fmt.Errorf("no reply: %w", kv.ErrUnavailable)
 // run on a simulated loop. It makes one call at a time, in a coroutine that the
 // events of its loop resume. Every broker is one of its endpoints.
 type client struct {
+	name     string
 	schedule *schedule
 	loop     *simulated.Loop
 	codec    wire.Codec
@@ -44,9 +45,11 @@ type client struct {
 	commitID    wire.CommitID
 
 	// These describe the call in progress.
-	session     *session
-	deadline    time.Duration
-	isInBarrier bool
+	session    *session
+	deadline   time.Duration
+	isArriving bool
+	// cancelsArrivals ends every wait at a barrier, as a canceled context would.
+	cancelsArrivals bool
 }
 
 // connection is a client's connection to one broker. At most one reply is awaited.
@@ -62,9 +65,10 @@ type connection struct {
 }
 
 func startClient(s *schedule, index int, run func(*client)) *client {
-	process := s.world.NewProcess(event.Peer{Role: event.RoleLocal, Name: fmt.Sprintf("client%d", index)})
+	name := fmt.Sprintf("client%d", index)
+	process := s.world.NewProcess(event.Peer{Role: event.RoleLocal, Name: name})
 	c := &client{
-		schedule: s, loop: process.NewLoop(), commitID: wire.CommitID{Client: [16]byte{byte(index)}},
+		name: name, schedule: s, loop: process.NewLoop(), commitID: wire.CommitID{Client: [16]byte{byte(index)}},
 		connections: make([]*connection, len(s.brokers)), brokerIndex: index % len(s.brokers),
 	}
 	next, stop := iter.Pull(func(yield func(struct{}) bool) {
@@ -78,7 +82,7 @@ func startClient(s *schedule, index int, run func(*client)) *client {
 }
 
 func (c *client) getRemainingTime() time.Duration {
-	if c.isClosed {
+	if c.isClosed || c.isArriving && c.cancelsArrivals {
 		return 0
 	}
 	return c.deadline - c.loop.Now()

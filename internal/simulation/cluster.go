@@ -83,10 +83,15 @@ func (b *brokerNode) startProcess() {
 }
 
 func (b *brokerNode) killProcess(isPowerLoss bool) {
-	if b.process != nil {
-		b.process.Kill(isPowerLoss)
-		b.process = nil
+	if b.process == nil {
+		return
 	}
+	// Only a peer on another machine can miss the end of a connection.
+	for _, c := range b.schedule.load.clients {
+		b.process.ResetConnections(c.name)
+	}
+	b.process.Kill(isPowerLoss)
+	b.process = nil
 }
 
 // direction is one direction of the path between two nodes.

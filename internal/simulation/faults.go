@@ -3,10 +3,7 @@ package simulation
 import (
 	"slices"
 	"sync"
-	"syscall"
 	"time"
-
-	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 )
 
 // faultKind is one kind of fault. inject returns the function that heals it, or nil if it cannot apply now.
@@ -35,6 +32,8 @@ var faultKinds = []faultKind{
 	{"wiped disk", (*faultInjector).wipeDisk},
 	{"rolled-back disk", (*faultInjector).rollBackDisk},
 	{"clock jump", (*faultInjector).jumpClock},
+	{"deposed leader", (*faultInjector).deposeLeader},
+	{"bad disk between two majorities", (*faultInjector).switchMajority},
 }
 
 // faultInjector injects overlapping faults at random times. Each schedule enables a
@@ -82,11 +81,19 @@ func (f *faultInjector) healAll() {
 	}
 }
 
+// findLeader returns a member that takes itself for the leader, or nil.
+func (f *faultInjector) findLeader() *memberNode {
+	if index := slices.IndexFunc(f.members, func(m *memberNode) bool { return m.health.IsLeader }); index >= 0 {
+		return f.members[index]
+	}
+	return nil
+}
+
 // chooseMember prefers a leader.
 func (f *faultInjector) chooseMember() *memberNode {
 	m := choose(f.random, f.members...)
-	if index := slices.IndexFunc(f.members, func(m *memberNode) bool { return m.health.IsLeader }); index >= 0 && f.drawChance(3) {
-		m = f.members[index]
+	if leader := f.findLeader(); leader != nil && f.drawChance(3) {
+		m = leader
 	}
 	f.logger.Debug("chose a member", "name", m.name)
 	return m
@@ -169,25 +176,6 @@ func (f *faultInjector) cutAllPower() func() {
 
 func (f *faultInjector) killAllMembers() func() { return f.killMembers(f.members, false) }
 
-// armDiskCrash kills a member before one of its next disk operations, which may be during a restart.
-func (f *faultInjector) armDiskCrash() func() {
-	m, isPowerLoss := f.chooseMember(), f.drawChance(2)
-	// Most operations are log appends, so half of the faults start to count at a rarer one.
-	remainingCount, isCounting := f.random.IntN(12), f.drawChance(2)
-	return m.addDiskFault(func(operation errorfs.Op) error {
-		if isCounting = isCounting || operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpRename; !isCounting {
-			return nil
-		}
-		if remainingCount--; remainingCount == -1 {
-			f.logger.Info("crashing in a disk operation", "name", m.name, "operation", operation, "is_power_loss", isPowerLoss)
-			f.coverage["crash in a disk operation"]++
-			m.kill(isPowerLoss)
-			f.world.Schedule(f.drawScale(time.Millisecond, 8), m.start)
-		}
-		return nil
-	})
-}
-
 func (f *faultInjector) pauseNode() func() {
 	process := f.chooseNode().process
 	if process == nil {
@@ -234,6 +222,21 @@ func (f *faultInjector) splitNetwork() func() {
 	return f.separateNodes(side)
 }
 
+// deposeLeader makes the followers elect a successor at once, while brokers still reach the leader.
+func (f *faultInjector) deposeLeader() func() {
+	leader := f.findLeader()
+	if leader == nil {
+		return nil
+	}
+	var paths []direction
+	for _, m := range f.members {
+		if paths = append(paths, direction{leader.name, m.name}, direction{m.name, leader.name}); m.process != nil {
+			m.process.ResetConnections(leader.name)
+		}
+	}
+	return f.network.blockDirections(paths)
+}
+
 func (f *faultInjector) blockLink() func() {
 	from, to := f.chooseNode().name, f.chooseNode().name
 	return f.network.blockDirections([]direction{{from, to}, {to, from}}[:choose(f.random, 1, 2)])
@@ -267,81 +270,6 @@ func (f *faultInjector) slowLinks() func() {
 			heal()
 		}
 	}
-}
-
-func (f *faultInjector) slowDisk() func() {
-	return f.network.addSlowdown(direction{from: f.chooseMember().name}, f.drawScale(25*time.Millisecond, 7))
-}
-
-func (f *faultInjector) failDisk() func() {
-	oneIn := choose(f.random, 1, 5, 25)
-	return f.chooseMember().addDiskFault(func(errorfs.Op) error {
-		if f.drawChance(oneIn) {
-			return syscall.EIO
-		}
-		return nil
-	})
-}
-
-func (f *faultInjector) fillDisk() func() {
-	return f.chooseMember().addDiskFault(func(operation errorfs.Op) error {
-		if operation.Kind == errorfs.OpFileWrite || operation.Kind == errorfs.OpFileWriteAt || operation.Kind == errorfs.OpCreate {
-			return syscall.ENOSPC
-		}
-		return nil
-	})
-}
-
-// chooseVictim returns a member whose disk the fault model allows to suffer next,
-// or nil. It allows one bad voter's disk, or a minority of emptied ones.
-func (f *faultInjector) chooseVictim(next damage) *memberNode {
-	victim := f.chooseMember()
-	badCount, worst := 1, next
-	for _, m := range f.members {
-		if m != victim && m.damage != damageNone && !m.isLearner {
-			badCount, worst = badCount+1, max(worst, m.damage)
-		}
-	}
-	isAllowed := victim.isLearner || badCount == 1 || worst == damageEmptied && badCount <= f.settings.VoterCount/2
-	if !isAllowed || victim.damage == damageLatent {
-		return nil
-	}
-	victim.damage = next
-	return victim
-}
-
-// corruptFile damages a file under a process that may be running, and later restarts it.
-func (f *faultInjector) corruptFile() func() {
-	m := f.chooseVictim(damageLatent)
-	if m == nil {
-		return nil
-	}
-	f.logger.Info("corrupted a file", "name", m.name, "path", m.disk.CorruptFile(dataDirectory))
-	return func() {
-		m.kill(f.drawChance(2))
-		m.damage = damageHidden
-		m.start()
-	}
-}
-
-func (f *faultInjector) wipeDisk() func() {
-	m := f.chooseVictim(damageEmptied)
-	if m == nil {
-		return nil
-	}
-	m.kill(f.drawChance(2))
-	m.disk.Restore(f.world.NewDisk())
-	return m.start
-}
-
-func (f *faultInjector) rollBackDisk() func() {
-	m := f.chooseVictim(damageHidden)
-	if m == nil {
-		return nil
-	}
-	m.kill(f.drawChance(2))
-	m.disk.Restore(choose(f.random, m.backups...))
-	return m.start
 }
 
 func (f *faultInjector) jumpClock() func() {

@@ -86,16 +86,15 @@ func (l *load) runCall(c *client, caller *session, request checker.Request) *che
 		timeout = choose(l.random, 100*time.Millisecond, 500*time.Millisecond, time.Second, 4*time.Second)
 	}
 	operation := l.recorder.Begin(caller.id, request, timeout)
-	c.session, c.deadline, c.isInBarrier = caller, l.world.Now()+timeout, request.Kind == checker.KindBarrier
+	c.session, c.deadline = caller, l.world.Now()+timeout
 	l.recorder.Finish(operation, c.execute(request))
-	c.isInBarrier = false
 	l.workload.Learn(operation)
 	l.logger.Debug("call returned", "operation", operation)
 	outcome := "succeeded"
 	if operation.Code != kv.CodeOK {
 		outcome = operation.Code.String()
 	}
-	l.coverage["call: "+string(request.Kind)+" "+outcome]++
+	l.coverage["call: "+string(request.Kind)+", "+outcome]++
 	return operation
 }
 
@@ -113,10 +112,8 @@ func (l *load) hasProgressed() bool {
 func (l *load) stop() {
 	l.isStopped = true
 	for _, c := range l.clients {
-		if c.isInBarrier {
-			c.deadline = l.world.Now()
-			c.loop.Post(c.resume)
-		}
+		c.cancelsArrivals = true
+		c.loop.Post(c.resume)
 	}
 }
 

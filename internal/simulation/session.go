@@ -2,12 +2,16 @@ package simulation
 
 import (
 	"errors"
+	"fmt"
 	"time"
 
 	"holloway.example/rootcast/internal/checker"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
+
+// errOldIndex means that no attempt of a commit is in the log, and that the next needs a new body.
+var errOldIndex = fmt.Errorf("the commit's log index is too old: %w", kv.ErrUnavailable)
 
 // session is the state of a client.Session. The workload gives it one barrier name and rank.
 type session struct {
@@ -48,8 +52,11 @@ func (c *client) commit(txn kv.Txn) (checker.Response, error) {
 	var request wire.Commit
 	var reply wire.CommitReply
 	isUncertain := false // an attempt may be in the log, so the body must not change
-	err := c.runAttempts(func(conn *connection, timeout time.Duration) error {
-		if request.Timeout = timeout; request.Body == nil {
+	sendAttempt := func(conn *connection, timeout time.Duration) error {
+		if request.Timeout, request.MaxIndexAge = timeout, 0; !isUncertain {
+			request.MaxIndexAge = c.schedule.settings.MaxIndexAge
+		}
+		if request.Body == nil {
 			c.commitID.Sequence++
 			request.Body = c.codec.Append(nil, &wire.CommitBody{ID: c.commitID, RecentIndex: conn.logIndex, Txn: txn})
 		}
@@ -62,11 +69,18 @@ func (c *client) commit(txn kv.Txn) (checker.Response, error) {
 		}
 		conn.logIndex = max(conn.logIndex, reply.LogIndex)
 		if reply.Result == kv.CodeOutcomeUnknown && !isUncertain {
-			c.schedule.coverage["commit below the deduplication horizon"]++
+			c.schedule.coverage["commit restarted with a newer index"]++
 			request.Body = nil
-			return kv.Errorf(kv.CodeUnavailable, "the commit is below the deduplication horizon")
+			return errOldIndex
 		}
 		return nil
+	}
+	err := c.runAttempts(func(conn *connection, timeout time.Duration) error {
+		err := sendAttempt(conn, timeout)
+		if errors.Is(err, errOldIndex) {
+			err = sendAttempt(conn, timeout)
+		}
+		return err
 	})
 	if err != nil && isUncertain {
 		return checker.Response{}, kv.Errorf(kv.CodeOutcomeUnknown, "last error: %v", err)
@@ -103,6 +117,8 @@ func (c *client) waitAtBarrier(barrier checker.Barrier) (kv.Token, error) {
 	}
 	request := wire.Arrive{Name: barrier.Name, Round: *s.round, Size: uint32(barrier.Size), Ranks: []uint32{uint32(barrier.Rank)}}
 	var reply wire.ArriveReply
+	c.isArriving = true
+	defer func() { c.isArriving = false }()
 	err := c.runAttempts(func(conn *connection, _ time.Duration) error {
 		request.Timeout = max(c.getRemainingTime(), time.Millisecond)
 		if err := conn.roundTrip(&request, &reply); err != nil {

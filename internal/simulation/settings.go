@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"cmp"
 	"math/rand/v2"
 	"time"
 
@@ -27,6 +28,8 @@ type settings struct {
 	BurstInterval time.Duration
 	// FirstAttemptTimeout is shorter than the real client's in most schedules, which causes more retries.
 	FirstAttemptTimeout time.Duration
+	// MaxIndexAge is the clients' wire.Commit.MaxIndexAge.
+	MaxIndexAge uint64
 
 	FaultDuration time.Duration
 	// MaxFaultInterval and MaxOutage bound the time between two faults, and the length of one.
@@ -36,7 +39,7 @@ type settings struct {
 func drawSettings(seed uint64, random *rand.Rand) settings {
 	const millisecond = time.Millisecond
 	entries, tree, audit := server.ReadPathEntries, server.ReadPathTree, server.ReadPathAudit
-	return settings{
+	drawn := settings{
 		VoterCount: 3 + 2*int(seed%2), LearnerCount: choose(random, 0, 0, 0, 0, 1), ShardCount: choose(random, 1, 2),
 		TreeDepth:          choose(random, 1, 2, 2, 3),
 		CheckpointLogBytes: choose[int64](random, 2<<10, 2<<10, 8<<10, 32<<10, 64<<10),
@@ -59,6 +62,8 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 		MaxFaultInterval:    choose(random, 200*millisecond, 600*millisecond, 1500*millisecond),
 		MaxOutage:           choose(random, 200*millisecond, time.Second, 3*time.Second),
 	}
+	drawn.MaxIndexAge = cmp.Or(drawn.Limits.CommitRecordCount/8, 2048)
+	return drawn
 }
 
 // drawBrokerConfig returns the options of one run of a broker, so a restart may change them.

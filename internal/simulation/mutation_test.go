@@ -1,0 +1,46 @@
+//go:build mutation
+
+package simulation_test
+
+import (
+	"testing"
+
+	"holloway.example/rootcast/internal/checker"
+	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/simulation"
+)
+
+// TestSchedulesCatchMutations requires that the default schedules catch each deliberate
+// fault. A panic often does so first, so some schedule must also show it in the clients' history.
+func TestSchedulesCatchMutations(t *testing.T) {
+	for _, test := range []struct {
+		fault mutation.Fault
+		rule  checker.Rule
+	}{
+		{mutation.AcknowledgeBeforeSync, checker.RuleLostWrite},
+		{mutation.SkipTokenCheck, checker.RuleToken},
+		{mutation.SkipDeduplication, checker.RuleAppliedTwice},
+		{mutation.VoteWithRolledBackDisk, checker.RuleLostWrite},
+		{mutation.StaleLeaderLatest, checker.RuleLatest},
+		{mutation.DropFingerprint, checker.RuleSnapshot},
+	} {
+		t.Run(string(test.fault), func(t *testing.T) {
+			defer mutation.Set(test.fault)()
+			isCaught, isInHistory := false, false
+			runSchedules(0, 10*defaultScheduleCount, nil, func(seed uint64, result simulation.Result) bool {
+				isCaught = isCaught || result.Err != nil && seed < defaultScheduleCount
+				if result.Report != nil && result.Report.ViolationCounts[test.rule] > 0 {
+					t.Logf("seed %d violates the rule %q", seed, test.rule)
+					isInHistory = true
+				}
+				return !isInHistory
+			})
+			if !isCaught {
+				t.Errorf("all %d default schedules pass", defaultScheduleCount)
+			}
+			if !isInHistory {
+				t.Errorf("none of %d schedules violates the rule %q", 10*defaultScheduleCount, test.rule)
+			}
+		})
+	}
+}
