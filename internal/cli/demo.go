@@ -109,6 +109,10 @@ func (j demoJob) handOffToken(ctx context.Context) error {
 	j.output.Print("\n1. Hand off a token")
 	const key, value = demoPrefix + "state", "running"
 	writer, reader := j.ranks[0], j.ranks[len(j.ranks)-1]
+	// This read makes the reader's broker cache the key's absence.
+	if _, err := reader.session.GetMany(ctx, []string{key}); err != nil {
+		return err
+	}
 	startTime := time.Now()
 	token, err := writer.session.Put(ctx, key, []byte(value))
 	if err != nil {
