@@ -99,6 +99,7 @@ linters:
             - holloway.example/rootcast/internal/credentials
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/mutation
             - holloway.example/rootcast/internal/wire
         member:
           list-mode: lax

@@ -158,7 +158,7 @@ func (o *MemberOptions) buildReplicaConfig(cluster *config.Cluster) (member.Repl
 	}
 	return member.ReplicaConfig{
 		Name: o.Name, Members: peers, Random: newRandom(), Logger: slog.Default(),
-		FS: vfs.Default, DataDirectory: o.DataDirectory,
+		FS: newDataFS(), DataDirectory: o.DataDirectory,
 		WitnessFS: vfs.Default, WitnessDirectory: witnessDirectory,
 		CheckpointLogBytes: o.CheckpointBytes,
 	}, nil

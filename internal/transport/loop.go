@@ -15,6 +15,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/mutation"
 )
 
 // maxBatchTurns bounds how many turns may leave their deferred callbacks and output to a later one.
@@ -102,7 +103,9 @@ func (l *Loop) Close() {
 }
 
 // Now returns CLOCK_BOOTTIME. It is safe for concurrent use, and all loops share it.
-func (l *Loop) Now() time.Duration { return systemClock.readTime() }
+func (l *Loop) Now() time.Duration {
+	return systemClock.readTime() + mutation.GetInjection().ClockOffset
+}
 
 // Post implements event.Loop.
 func (l *Loop) Post(callback func()) { l.posted.add(callback) }

@@ -1,0 +1,248 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/checker"
+	"holloway.example/rootcast/internal/kv"
+)
+
+const (
+	keyPrefix = "faults/"
+	// sessionCount is the number of sessions that last as long as the load. Each waits for its last call.
+	sessionCount = 12
+	maxThinkTime = 12 * time.Millisecond
+	// moveInterval is the mean number of a session's calls between its moves to another client.
+	moveInterval = 10
+	// Short sessions start at a fixed rate, so that calls keep arriving while others are blocked.
+	shortSessionInterval  = 10 * time.Millisecond
+	shortSessionCallCount = 2
+	maxShortSessionCount  = 256
+
+	// recoveryTimeout bounds each wait of a healed cluster: for its members, and for each call.
+	recoveryTimeout = 30 * time.Second
+	// progressDuration is the least time for which the load continues on a healed cluster.
+	progressDuration = time.Second
+	// deadlineSlack is how late a call may return. It covers the scheduling of this process on a loaded machine.
+	deadlineSlack = 2 * time.Second
+)
+
+// callTimeouts are the timeouts before healing. Short ones leave outcomes unknown, and long ones allow retries.
+var callTimeouts = []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, 200 * time.Millisecond, time.Second, 3 * time.Second}
+
+// Load runs the checker's workload through the public client, and records it.
+type Load struct {
+	seed      uint64
+	startTime time.Time
+	workload  *checker.Workload
+	recorder  *checker.Recorder
+	// directClients has a client for each endpoint. allClients adds those that fail over between endpoints.
+	directClients, allClients []*client.Client
+	monitor                   *monitor
+
+	sessions      sync.WaitGroup
+	lastSessionID atomic.Uint32
+	// lastCommitStart is the highest start time of a successful commit, as a time since startTime.
+	lastCommitStart atomic.Int64
+
+	mutex    sync.Mutex
+	isHealed bool
+	// stopTime is when stopSessions was called. Sessions continue while ranks wait for them at a barrier.
+	stopTime           time.Time
+	isStopped          bool
+	barrierWaiterCount int
+	err                error
+}
+
+// DialLoad connects to the brokers at endpoints. The processes that load one store
+// need different clock IDs. The caller must call Close.
+func DialLoad(ctx context.Context, endpoints []string, seed uint64, clock checker.ClockID) (*Load, error) {
+	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	defer cancel()
+	load := &Load{
+		seed: seed, startTime: time.Now(),
+		workload: checker.NewWorkload(checker.WorkloadConfig{Seed: seed, Prefix: keyPrefix, Clock: clock, SessionCount: sessionCount}),
+	}
+	load.recorder = checker.NewRecorder(clock, load.readTime)
+	load.lastSessionID.Store(sessionCount - 1)
+	for index := range endpoints {
+		rotated := slices.Concat(endpoints[index:], endpoints[:index])
+		for _, paths := range [][]string{rotated, rotated[:1]} {
+			connected, err := client.Dial(ctx, paths...)
+			if err != nil {
+				load.closeClients()
+				return nil, err
+			}
+			load.allClients = append(load.allClients, connected)
+		}
+		load.directClients = append(load.directClients, load.allClients[len(load.allClients)-1])
+	}
+	load.monitor = startMonitor(load.directClients)
+	return load, nil
+}
+
+// Close ends all calls, and waits for the sessions.
+func (l *Load) Close() {
+	l.mutex.Lock()
+	l.isStopped = true
+	l.mutex.Unlock()
+	l.closeClients()
+	l.sessions.Wait()
+	l.monitor.stop()
+}
+
+func (l *Load) closeClients() {
+	for _, connected := range l.allClients {
+		_ = connected.Close()
+	}
+}
+
+func (l *Load) readTime() time.Duration { return time.Since(l.startTime) }
+
+// History returns the calls so far.
+func (l *Load) History() checker.History { return l.recorder.History() }
+
+// Start starts the sessions.
+func (l *Load) Start() {
+	for id := range checker.SessionID(sessionCount) {
+		l.sessions.Go(func() { l.runSession(id, -1) })
+	}
+	l.sessions.Go(func() {
+		slots := make(chan struct{}, maxShortSessionCount)
+		for !l.hasStopped() {
+			slots <- struct{}{}
+			l.sessions.Go(func() {
+				l.runSession(l.allocateSessionID(), shortSessionCallCount)
+				<-slots
+			})
+			time.Sleep(shortSessionInterval)
+		}
+	})
+}
+
+func (l *Load) allocateSessionID() checker.SessionID {
+	return checker.SessionID(l.lastSessionID.Add(1))
+}
+
+// runSession makes callCount calls, or calls until the load stops if callCount is negative.
+func (l *Load) runSession(id checker.SessionID, callCount int) {
+	random := rand.New(rand.NewPCG(l.seed, uint64(id)))
+	session := drawElement(random, l.allClients).NewSession()
+	for ; callCount != 0; callCount-- {
+		operation := l.beginCall(id, l.workload.Next(id), drawElement(random, callTimeouts))
+		if operation == nil {
+			return
+		}
+		l.executeCall(session, operation)
+		if random.IntN(moveInterval) == 0 {
+			state := session.State()
+			session = drawElement(random, l.allClients).NewSession()
+			if err := session.Restore(state); err != nil {
+				l.mutex.Lock()
+				l.err = fmt.Errorf("move session %d to another broker: %w", id, err)
+				l.mutex.Unlock()
+				return
+			}
+		}
+		time.Sleep(drawDuration(random, maxThinkTime))
+	}
+}
+
+func (l *Load) hasStopped() bool {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	return l.isStopped
+}
+
+// beginCall records the start of a call, or returns nil if the load has stopped.
+func (l *Load) beginCall(id checker.SessionID, request checker.Request, timeout time.Duration) *checker.Operation {
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if !l.stopTime.IsZero() && (l.barrierWaiterCount == 0 || time.Since(l.stopTime) > recoveryTimeout) {
+		l.isStopped = true
+	}
+	if l.isStopped {
+		return nil
+	}
+	if l.isHealed {
+		timeout = recoveryTimeout
+	}
+	if request.Kind == checker.KindBarrier {
+		l.barrierWaiterCount++
+	}
+	return l.recorder.Begin(id, request, timeout)
+}
+
+func (l *Load) executeCall(session *client.Session, operation *checker.Operation) {
+	ctx, cancel := context.WithDeadline(context.Background(), l.startTime.Add(operation.Deadline))
+	defer cancel()
+	response := executeRequest(ctx, session, operation.Request)
+	l.recorder.Finish(operation, response)
+	l.workload.Learn(operation)
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
+	if operation.Kind == checker.KindBarrier {
+		l.barrierWaiterCount--
+	}
+	if operation.Kind == checker.KindCommit && response.Error == "" {
+		l.lastCommitStart.Store(max(l.lastCommitStart.Load(), int64(operation.Start)))
+	}
+}
+
+// waitForCommit reports whether a commit starts and succeeds within timeout.
+func (l *Load) waitForCommit(ctx context.Context, timeout time.Duration) bool {
+	now := l.readTime()
+	return waitUntil(ctx, timeout, func() bool { return time.Duration(l.lastCommitStart.Load()) > now })
+}
+
+// Finish ends the load after the last fault. It waits until every member serves,
+// requires all later calls to succeed, and stops the sessions. It returns how long the members took.
+func (l *Load) Finish(ctx context.Context) (recoveryTime time.Duration, err error) {
+	healTime := time.Now()
+	err = l.monitor.waitForStatus(ctx, checkMembersServe)
+	recoveryTime = time.Since(healTime)
+	if err == nil {
+		l.mutex.Lock()
+		l.isHealed = true
+		l.recorder.MarkHealed(0)
+		l.mutex.Unlock()
+		// The checker reports it if one of these calls fails.
+		for _, direct := range l.directClients {
+			read := checker.Request{Kind: checker.KindRead, Keys: []string{keyPrefix + "counter/0"}, Freshness: checker.Freshness{Mode: checker.ModeLatest}}
+			l.sessions.Go(func() {
+				l.executeCall(direct.NewSession(), l.recorder.Begin(l.allocateSessionID(), read, recoveryTimeout))
+			})
+		}
+		l.waitForCommit(ctx, recoveryTimeout)
+		sleepFor(ctx, progressDuration)
+	}
+	l.mutex.Lock()
+	l.stopTime, l.isStopped = time.Now(), err != nil
+	l.mutex.Unlock()
+	l.sessions.Wait()
+	return recoveryTime, errors.Join(err, l.err)
+}
+
+// RecordFinalListing records the listing that ends a history, and waits until all
+// members have the same root. All load on the store must have finished.
+func (l *Load) RecordFinalListing(ctx context.Context) error {
+	operation := l.recorder.Begin(l.allocateSessionID(), l.workload.BuildFinalListing(), recoveryTimeout)
+	l.executeCall(l.allClients[0].NewSession(), operation)
+	if operation.Code != kv.CodeOK {
+		return fmt.Errorf("final listing: %s", operation.Error)
+	}
+	return l.monitor.waitForStatus(ctx, checkMembersAgree)
+}
+
+// CheckHistory checks a history of Loads on a store that nothing else has written.
+func CheckHistory(history checker.History) *checker.Report {
+	return checker.Check(history, deadlineSlack)
+}
