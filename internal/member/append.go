@@ -14,8 +14,8 @@ import (
 const (
 	// commitSyncTicks is how long the disk must be idle before a new commit index gets a sync of its own.
 	commitSyncTicks = 2
-	// stalledDiskTicks is how long one write may take before the leader hands over.
-	stalledDiskTicks = 40
+	// stalledDiskTicks is how long one write may take before the leader hands over to a faster member.
+	stalledDiskTicks = 20
 )
 
 // appender is the state of log writes. One write runs at a time, and all that
@@ -130,7 +130,9 @@ func (c *consensus) tickAppender() {
 	a := &c.appender
 	a.ticks++
 	if a.isWriting {
-		if a.ticks%stalledDiskTicks == 0 {
+		// If every disk is slow, a handover would only add an election.
+		isOutpaced := c.hardState.GetCommit() > c.log.lastIndex
+		if a.ticks%stalledDiskTicks == 0 && isOutpaced && !c.replica.hasGrace() {
 			c.logger.Warn("log write is stalled", "duration", time.Duration(a.ticks)*c.config.TickInterval)
 			c.transferLeadership()
 		}

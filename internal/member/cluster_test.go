@@ -135,6 +135,16 @@ func (c *testCluster) setIsolated(isolated *testMember, isIsolated bool) {
 	}
 }
 
+// stallWorkers makes every write and apply of one member take a minute.
+func (c *testCluster) stallWorkers(stalled *testMember) {
+	c.world.WorkLatency = func(name string) time.Duration {
+		if name == stalled.name {
+			return time.Minute
+		}
+		return time.Millisecond
+	}
+}
+
 // requireConvergence waits until every running member has every acknowledged write.
 func (c *testCluster) requireConvergence() {
 	c.t.Helper()

@@ -208,10 +208,24 @@ func TestFullDiskStopsAcknowledgingAndRecovers(t *testing.T) {
 }
 
 func TestSlowDisksStillElectAndCommit(t *testing.T) {
-	c := newTestCluster(t, 1, 3, 0)
-	c.world.WorkLatency = func(string) time.Duration { return 700 * time.Millisecond }
-	c.startAll()
+	for _, latency := range []time.Duration{700 * time.Millisecond, 2100 * time.Millisecond} {
+		c := newTestCluster(t, 1, 3, 0)
+		c.world.WorkLatency = func(string) time.Duration { return latency }
+		c.startAll()
+		c.requireConvergence()
+	}
+}
+
+func TestLeaderWithStalledDiskHandsOver(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
 	c.requireConvergence()
+	stalled := c.waitForLeader()
+	c.stallWorkers(stalled)
+	c.listOthers(stalled)[0].put("key", nil)
+	c.world.Run(2 * time.Second)
+	if leader := c.waitForLeader(); leader == stalled {
+		t.Errorf("%s still leads with a stalled disk", leader.name)
+	}
 }
 
 func TestApplyLagRaisesQuorumAge(t *testing.T) {
@@ -219,12 +233,7 @@ func TestApplyLagRaisesQuorumAge(t *testing.T) {
 	leader := c.waitForLeader()
 	slow := c.listOthers(leader)[0]
 	c.requireConvergence()
-	c.world.WorkLatency = func(name string) time.Duration {
-		if name == slow.name {
-			return time.Minute
-		}
-		return time.Millisecond
-	}
+	c.stallWorkers(slow)
 	leader.put("key", nil)
 	c.world.Run(3 * time.Second)
 	if !slow.health.HasLeader || slow.health.QuorumAge < 2*time.Second || leader.health.QuorumAge > time.Second {
