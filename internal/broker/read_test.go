@@ -144,6 +144,17 @@ func TestLargestReadPassesThroughSmallCaches(t *testing.T) {
 	c.expectValues(c.sendRead(atLeast(version), keys...), values...)
 }
 
+func TestReplyLargerThanTheCacheIsUsed(t *testing.T) {
+	w := newTestWorld(t)
+	pairs := makePairs("key/", 5000)
+	version := w.startMember("member", 1).write(pairs...)
+	w.startBroker("relay", broker.Config{CacheBytes: 8 << 10}, "member")
+	w.startBroker("leaf", broker.Config{CacheBytes: 8 << 10}, "relay")
+	if keys := w.connect("leaf").listKeys(wire.List{Freshness: atLeast(version), Prefix: []byte("key/")}, func() {}); len(keys) != len(pairs)/2 {
+		t.Errorf("the listing has %d keys, expected %d", len(keys), len(pairs)/2)
+	}
+}
+
 // listKeys pages through a listing, and calls afterPage between pages.
 func (c *testClient) listKeys(message wire.List, afterPage func()) (keys []string) {
 	c.world.t.Helper()

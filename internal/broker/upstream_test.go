@@ -147,6 +147,28 @@ func TestCommitErrorSaysWhetherItWasForwarded(t *testing.T) {
 	_ = c.expectError(c.send(commit), kv.CodeUnavailable)
 }
 
+func TestCommitWithOldIndexIsNotForwarded(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	for range 20 {
+		member.write("key", "value")
+	}
+	w.startBroker("broker", broker.Config{}, "member")
+	c := w.connect("broker")
+	body := c.codec.Append(nil, &wire.CommitBody{RecentIndex: 5, Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "key"}}}})
+	var reply wire.CommitReply
+	err := c.receive(c.send(&wire.Commit{Timeout: testTimeout, Body: body, MaxIndexAge: 14}), &reply)
+	if err != nil || reply.Result != kv.CodeOutcomeUnknown || reply.LogIndex != 20 || member.commitCount != 0 {
+		t.Fatalf("got %+v and error %v after %d forwarded commits, expected a refusal with log index 20", reply, err, member.commitCount)
+	}
+	for _, maxIndexAge := range []uint64{15, 0} {
+		c.send(&wire.Commit{Timeout: testTimeout, Body: body, MaxIndexAge: maxIndexAge})
+	}
+	if w.Run(time.Second); member.commitCount != 2 {
+		t.Errorf("%d commits were forwarded, expected 2", member.commitCount)
+	}
+}
+
 func TestArrivalsAreMergedAtEachHop(t *testing.T) {
 	const size = 1000
 	w := newTestWorld(t)

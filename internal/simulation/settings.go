@@ -62,6 +62,10 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 		MaxFaultInterval:    choose(random, 200*millisecond, 600*millisecond, 1500*millisecond),
 		MaxOutage:           choose(random, 200*millisecond, time.Second, 3*time.Second),
 	}
+	// A few schedules outlast the history window, the pins and the timeouts of silent links.
+	if random.IntN(20) == 0 {
+		drawn.FaultDuration, drawn.MaxFaultInterval, drawn.MaxOutage = 25*time.Second, 4*time.Second, 20*time.Second
+	}
 	drawn.MaxIndexAge = cmp.Or(drawn.Limits.CommitRecordCount/8, 2048)
 	return drawn
 }

@@ -77,6 +77,20 @@ func TestAbsentOrDamagedWitness(t *testing.T) {
 	runMember(t, dataFS, witnessFS, false)
 }
 
+func TestInterruptedWitnessCreationIsNoRollback(t *testing.T) {
+	dataFS, witnessFS := bootstrapMember(t)
+	options := newOptions(dataFS, witnessFS)
+	requireNoError(t, directory{witnessFS, options.WitnessDirectory}.writeFile(witnessName, nil))
+	s, err := Open(options)
+	requireNoError(t, err)
+	if s.HasWitness() || s.WasRolledBack() {
+		t.Errorf("HasWitness is %v and WasRolledBack is %v, expected neither", s.HasWitness(), s.WasRolledBack())
+	}
+	requireNoError(t, s.CreateWitness())
+	requireNoError(t, s.Close())
+	runMember(t, dataFS, witnessFS, true)
+}
+
 func TestWipeDeletesWitness(t *testing.T) {
 	dataFS, witnessFS := bootstrapMember(t)
 	restoredFS := cloneFS(dataFS)
