@@ -15,12 +15,13 @@ import (
 
 // These equal their counterparts in package client.
 const (
-	minBackoff        = 2 * time.Millisecond
-	maxBackoff        = 200 * time.Millisecond
-	maxAttemptTimeout = 16 * time.Second
-	maxReplyMargin    = 100 * time.Millisecond
-	handshakeTimeout  = time.Second
-	replyGrace        = 1600 * time.Millisecond
+	minBackoff          = 2 * time.Millisecond
+	maxBackoff          = 200 * time.Millisecond
+	firstAttemptTimeout = 2 * time.Second
+	maxAttemptTimeout   = 16 * time.Second
+	maxReplyMargin      = 100 * time.Millisecond
+	handshakeTimeout    = time.Second
+	replyGrace          = 1600 * time.Millisecond
 )
 
 // errNoReply means that a request was sent, and that its outcome is unknown.
@@ -118,6 +119,10 @@ func (c *client) backOff(limit *time.Duration) bool {
 // error is final, or the deadline passes.
 func (c *client) runAttempts(attempt func(conn *connection, timeout time.Duration) error) error {
 	attemptTimeout := c.schedule.settings.FirstAttemptTimeout
+	// Past a small deduplication window, a retry's outcome is unknown even in a healthy store.
+	if c.schedule.load.isHealed && c.schedule.settings.Limits.CommitRecordCount != 0 {
+		attemptTimeout = firstAttemptTimeout
+	}
 	var backoff time.Duration
 	for index := c.brokerIndex; ; index = (index + 1) % len(c.connections) {
 		conn, err := c.connect(index)

@@ -33,6 +33,7 @@ var faultKinds = []faultKind{
 	{"rolled-back disk", (*faultInjector).rollBackDisk},
 	{"clock jump", (*faultInjector).jumpClock},
 	{"deposed leader", (*faultInjector).deposeLeader},
+	{"crash of a new leader", (*faultInjector).crashNewLeaders},
 	{"bad disk between two majorities", (*faultInjector).switchMajority},
 }
 
@@ -43,6 +44,8 @@ type faultInjector struct {
 	kinds     []faultKind
 	heals     []func() // idempotent
 	isStopped bool
+	// onElected, unless nil, is called when a member becomes the leader.
+	onElected func(*memberNode)
 }
 
 func (f *faultInjector) start(s *schedule) {
@@ -235,6 +238,47 @@ func (f *faultInjector) deposeLeader() func() {
 		}
 	}
 	return f.network.blockDirections(paths)
+}
+
+// crashNewLeaders causes an election, and restarts the winners soon after they win.
+// One member has a slow disk, so its writes may still be pending then. Its first
+// entries reach only some followers.
+func (f *faultInjector) crashNewLeaders() func() {
+	restart := func(m *memberNode) {
+		for _, peer := range f.members {
+			if m.process != nil {
+				m.process.ResetConnections(peer.name)
+			}
+		}
+		m.kill(false)
+		f.world.Schedule(f.drawScale(time.Millisecond, 4), m.start)
+	}
+	if leader := f.findLeader(); leader != nil {
+		restart(leader)
+	}
+	slow := choose(f.random, f.members[:2]...) // these campaign first
+	healDisk := f.network.addSlowdown(direction{from: slow.name}, 200*time.Millisecond)
+	f.onElected = func(leader *memberNode) {
+		if f.drawChance(2) {
+			f.onElected = nil
+		}
+		var paths []direction
+		for _, m := range f.members {
+			if f.drawChance(2) {
+				paths = append(paths, direction{leader.name, m.name})
+			}
+		}
+		unblock := f.network.blockDirections(paths)
+		f.world.Schedule(f.drawScale(time.Millisecond, 5), func() {
+			healDisk()
+			restart(leader)
+			unblock()
+		})
+	}
+	return func() {
+		f.onElected = nil
+		healDisk()
+	}
 }
 
 func (f *faultInjector) blockLink() func() {

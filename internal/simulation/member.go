@@ -178,6 +178,9 @@ func (m *memberNode) collectCounters() {
 
 // HealthChanged implements member.Observer.
 func (m *memberNode) HealthChanged(health member.Health) {
+	if onElected := m.schedule.faults.onElected; onElected != nil && health.IsLeader && !m.health.IsLeader {
+		onElected(m)
+	}
 	if m.health = health; health.IsServing && m.damage != damageLatent {
 		m.damage = damageNone
 	}

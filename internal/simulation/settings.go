@@ -57,7 +57,7 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 		MaxNetworkLatency:   choose(random, millisecond/5, millisecond, 10*millisecond),
 		MaxWorkLatency:      choose(random, millisecond/5, 2*millisecond, 20*millisecond),
 		BurstInterval:       choose(random, 100*millisecond, 200*millisecond, 400*millisecond),
-		FirstAttemptTimeout: choose(random, 50*millisecond, 300*millisecond, 2*time.Second),
+		FirstAttemptTimeout: choose(random, 50*millisecond, 300*millisecond, firstAttemptTimeout),
 		FaultDuration:       choose(random, 2*time.Second, 4*time.Second, 8*time.Second),
 		MaxFaultInterval:    choose(random, 200*millisecond, 600*millisecond, 1500*millisecond),
 		MaxOutage:           choose(random, 200*millisecond, time.Second, 3*time.Second),

@@ -50,6 +50,7 @@ func (w *World) SetBlocked(from, to string, isBlocked bool) {
 func (p *Process) ResetConnections(peerName string) {
 	for _, c := range p.conns {
 		if c.remoteName == peerName {
+			c.isReset = true
 			c.fail(io.ErrUnexpectedEOF)
 			c.transmit(0, func() { c.remote.fail(io.ErrUnexpectedEOF) })
 		}
@@ -68,6 +69,7 @@ type conn struct {
 	lastArrival time.Duration
 	queuedBytes int
 	isClosed    bool
+	isReset     bool // its frames in flight are lost
 }
 
 // Dial implements event.Loop.
@@ -125,6 +127,9 @@ func (c *conn) Send(frame []byte) {
 	frame = bytes.Clone(frame)
 	remote := c.remote
 	c.transmit(len(frame), func() {
+		if c.isReset {
+			return
+		}
 		if remote.isClosed {
 			remote.transmit(0, func() { c.fail(io.ErrClosedPipe) })
 			return
