@@ -185,15 +185,23 @@ func (c *consensus) drainReady() {
 	for c.node.HasReady() {
 		ready := c.node.Ready()
 		c.observeState(ready.SoftState, ready.HardState)
+		var voteRequests []*raftpb.Message
 		for _, message := range ready.Messages {
-			switch message.GetTo() {
-			case raft.LocalAppendThread:
+			switch {
+			case message.GetTo() == raft.LocalAppendThread:
 				c.appender.queue = append(c.appender.queue, message)
-			case raft.LocalApplyThread:
+			case message.GetTo() == raft.LocalApplyThread:
 				c.applyQueue = append(c.applyQueue, message)
+			case message.GetType() == raftpb.MsgVote:
+				voteRequests = append(voteRequests, message)
 			default:
 				c.send(message)
 			}
+		}
+		// Raft would ask for votes before the new term is durable, and can win without its own vote.
+		// After a crash it could then lead that term a second time. See journal/simulation.md.
+		if len(voteRequests) > 0 {
+			c.appender.queue = append(c.appender.queue, &raftpb.Message{Responses: voteRequests})
 		}
 		for _, state := range ready.ReadStates {
 			c.finishConfirmations(state)
