@@ -64,6 +64,7 @@ func BootstrapMember(options MemberOptions) error {
 }
 
 // RunMember runs a member until ctx ends or the member fails. After a failure, the process must exit.
+// It changes the settings of the process's Go runtime.
 func RunMember(ctx context.Context, options MemberOptions) error {
 	cluster, err := options.loadCluster()
 	if err != nil {
@@ -86,6 +87,7 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 		return err
 	}
 	defer stopPprofServer()
+	go tuneHeap(ctx)
 
 	failure, reportFailure := context.WithCancelCause(context.Background())
 	defer reportFailure(nil)
