@@ -9,6 +9,20 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/tree"
+)
+
+// The checkpoint policy. journal/storage-engine.md has the measurements.
+const (
+	// partDivisor is the ratio of the data size to the size limit of a checkpoint's parts.
+	partDivisor = 64
+	// writeAmplification is the most data that a checkpoint writes for each byte of log that it replaces.
+	writeAmplification = 3
+	// largeLogFactor times CheckpointLogBytes is a log that replays in seconds. A
+	// large store lets it grow so far, however little of the data has changed.
+	largeLogFactor = 16
+	// keptLogFactor times CheckpointLogBytes bounds the log that is kept only for lagging members.
+	keptLogFactor = 32
 )
 
 var errExportStopped = errors.New("export stopped")
@@ -16,17 +30,17 @@ var errExportStopped = errors.New("export stopped")
 // exportCursor reads the records of a State a chunk at a time, so that no worker
 // waits for the pace or for a peer. It belongs to the background worker.
 type exportCursor struct {
-	state *statemachine.State
-	next  func() ([]byte, bool)
-	stop  func()
-	err   error
+	export func(visit func(record []byte) error) error
+	next   func() ([]byte, bool)
+	stop   func()
+	err    error
 }
 
 // visitChunk visits about maxBytes of records, each valid only during its call.
 func (e *exportCursor) visitChunk(maxBytes int, visit func(record []byte) error) (isLast bool, err error) {
 	if e.next == nil {
 		e.next, e.stop = iter.Pull(func(yield func([]byte) bool) {
-			e.err = e.state.Export(func(record []byte) error {
+			e.err = e.export(func(record []byte) error {
 				if !yield(record) {
 					return errExportStopped
 				}
@@ -53,12 +67,15 @@ func (e *exportCursor) close() {
 	}
 }
 
-// checkpointer decides when to write a checkpoint. The log is truncated only up
-// to the previous checkpoint, so a member that was briefly away needs no transfer.
+// checkpointer decides when to write a checkpoint. A checkpoint stores the tree in parts, and
+// writes only those that the previous one lacks. Some log before it is kept, so a
+// member that was briefly away needs no transfer.
 type checkpointer struct {
 	job       *checkpointJob // nil unless one is being written
 	timer     event.Timer    // paces job
 	retryTick int
+	// changedBytes is the data that a checkpoint had to write when the log had measuredLogBytes.
+	changedBytes, measuredLogBytes int64
 }
 
 // checkpointJob belongs to the background worker, once it has its state.
@@ -66,6 +83,22 @@ type checkpointJob struct {
 	info   storage.CheckpointInfo
 	cursor exportCursor
 	writer *storage.CheckpointWriter
+	// state and parts are released as they are written, because they retain every node that later commits replace.
+	state *statemachine.State
+	parts []tree.Tree
+}
+
+func (j *checkpointJob) exportRecords(visit func(record []byte) error) error {
+	err := j.state.ExportHead(visit)
+	j.state = nil
+	for index := 0; index < len(j.parts) && err == nil; index++ {
+		var isStored bool
+		if isStored, err = j.writer.StartPart(j.parts[index].Root()); err == nil && !isStored {
+			err = statemachine.ExportTree(j.parts[index], visit)
+		}
+		j.parts[index] = tree.Tree{}
+	}
+	return err
 }
 
 func (j *checkpointJob) writeChunk(store *storage.Store, maxBytes int) (isLast bool, err error) {
@@ -87,35 +120,59 @@ func (j *checkpointJob) close() {
 	}
 }
 
+func (c *consensus) splitTree(whole tree.Tree) []tree.Tree {
+	return whole.Split(max(uint64(c.config.CheckpointLogBytes), whole.DataBytes()/partDivisor))
+}
+
+// measureChangedBytes updates changedBytes, once for each CheckpointLogBytes of log.
+func (c *consensus) measureChangedBytes(logBytes int64) {
+	k := &c.checkpointer
+	if logBytes >= k.measuredLogBytes && logBytes < k.measuredLogBytes+c.config.CheckpointLogBytes {
+		return
+	}
+	k.changedBytes, k.measuredLogBytes = 0, logBytes
+	for _, part := range c.splitTree(c.replica.applied.snapshot.Tree) {
+		if !c.store.HasPart(part.Root()) {
+			k.changedBytes += int64(part.DataBytes())
+		}
+	}
+}
+
 // computeCheckpointThreshold returns the log size that triggers a checkpoint. It
-// grows with the data, which bounds write amplification, and differs between members.
+// grows with the changed data, which bounds write amplification, and differs between members.
 func (c *consensus) computeCheckpointThreshold() int64 {
-	threshold := max(c.config.CheckpointLogBytes, int64(c.replica.applied.snapshot.Tree.DataBytes()/2))
+	leastBytes, dataBytes := c.config.CheckpointLogBytes, int64(c.replica.applied.snapshot.Tree.DataBytes())
+	threshold := max(leastBytes, min(dataBytes/2, largeLogFactor*leastBytes), c.checkpointer.changedBytes/writeAmplification)
 	position := slices.IndexFunc(c.config.Members, func(peer Peer) bool { return peer.Name == c.config.Name })
 	return threshold + threshold*int64(position)/int64(4*len(c.config.Members))
 }
 
-// isCheckpointOverdue reports whether the log has grown so far that pacing and staggering must yield.
+// isCheckpointOverdue reports whether the log has grown so far that pacing must yield.
 func (c *consensus) isCheckpointOverdue() bool {
-	return c.store.LogBytes() >= 2*c.computeCheckpointThreshold()
+	return c.store.LogBytes() >= 3*c.computeCheckpointThreshold()
 }
 
 func (c *consensus) tickCheckpointer() {
 	r, k := c.replica, &c.checkpointer
-	if k.job != nil || r.tickCount < k.retryTick || c.store.LogBytes() < c.computeCheckpointThreshold() ||
-		r.applied.snapshot.Index <= c.store.Checkpoint().Metadata.GetIndex() {
+	if k.job != nil || r.tickCount < k.retryTick || r.applied.snapshot.Index <= c.store.Checkpoint().Metadata.GetIndex() {
 		return
 	}
+	logBytes := c.store.LogBytes()
+	c.measureChangedBytes(logBytes)
+	threshold := c.computeCheckpointThreshold()
 	// A checkpoint slows a member's syncs, which commits notice only if a majority is slow.
-	isPeerBusy := slices.ContainsFunc(r.peers, func(peer *peerState) bool { return c.remotes[peer].checkpointTick > r.tickCount })
-	if isPeerBusy && !c.isCheckpointOverdue() {
+	if slices.ContainsFunc(r.peers, func(peer *peerState) bool { return c.remotes[peer].checkpointTick > r.tickCount }) {
+		threshold += threshold / 4
+	}
+	if logBytes < threshold {
 		return
 	}
 	job := new(checkpointJob)
 	k.job = job
 	k.timer = c.loop.NewTimer(c.continueCheckpoint)
 	c.captureState(func(captured capturedState) {
-		job.info, job.cursor.state = captured.describeCheckpoint(), captured.state
+		job.info, job.cursor.export = captured.describeCheckpoint(), job.exportRecords
+		job.state, job.parts = captured.state, c.splitTree(captured.state.Tree)
 		c.continueCheckpoint()
 	})
 	c.sendReports()
@@ -141,7 +198,8 @@ func (c *consensus) continueCheckpoint() {
 }
 
 func (c *consensus) commitCheckpoint() {
-	job, truncateIndex := c.checkpointer.job, c.store.Checkpoint().Metadata.GetIndex()
+	job := c.checkpointer.job
+	truncateIndex := max(c.store.Checkpoint().Metadata.GetIndex(), c.store.FindTailStart(keptLogFactor*c.config.CheckpointLogBytes))
 	for _, peer := range c.replica.peers {
 		// The receiver of a transfer needs the entries that follow it.
 		if sending := c.remotes[peer].transfer; sending != nil && !sending.hasFailed {
@@ -155,7 +213,9 @@ func (c *consensus) commitCheckpoint() {
 func (c *consensus) finishCheckpoint(err error) {
 	if err == nil {
 		c.replica.counters.Checkpoints.Add(1)
-		c.logger.Info("wrote a checkpoint", "index", c.checkpointer.job.info.Metadata.GetIndex(), "bytes", c.store.CheckpointBytes())
+		c.logger.Info("wrote a checkpoint", "index", c.checkpointer.job.info.Metadata.GetIndex(), "bytes", c.store.CheckpointBytes(),
+			"changed_bytes", c.checkpointer.changedBytes)
+		c.checkpointer.changedBytes, c.checkpointer.measuredLogBytes = 0, 0
 	} else if !errors.Is(err, storage.ErrStaleCheckpoint) {
 		c.logger.Error("writing a checkpoint failed", "error", err)
 		c.checkpointer.retryTick = c.replica.tickCount + retryTicks
@@ -163,7 +223,7 @@ func (c *consensus) finishCheckpoint(err error) {
 	c.abortCheckpoint()
 }
 
-// abortCheckpoint releases the job, and deletes its file unless that was committed.
+// abortCheckpoint releases the job, and deletes its files unless they were committed.
 func (c *consensus) abortCheckpoint() {
 	if k := &c.checkpointer; k.job != nil {
 		k.timer.Stop()

@@ -64,7 +64,7 @@ type ReplicaConfig struct {
 	// TickInterval is the heartbeat interval. The election timeout is 8 to 16 ticks.
 	TickInterval time.Duration
 	// CheckpointLogBytes is the least log growth that triggers a checkpoint. A larger
-	// store waits for half of its data size. The in-memory log, log files and
+	// store waits longer. The in-memory log, log files, checkpoint parts and
 	// transfer chunks scale down with it, so a small value exercises every path.
 	CheckpointLogBytes int64
 	// CheckpointBytesPerSecond paces checkpoints, so that they do not delay log syncs.

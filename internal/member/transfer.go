@@ -47,7 +47,7 @@ func (c *consensus) startTransfer(peer *peerState, message *raftpb.Message) {
 		}
 		c.logger.Info("sending a checkpoint", "peer", peer.Name, "index", captured.index)
 		info := captured.describeCheckpoint()
-		t.index, t.cursor.state = captured.index, captured.state
+		t.index, t.cursor.export = captured.index, captured.state.Export
 		message.Snapshot = &raftpb.Snapshot{Metadata: info.Metadata, Data: info.Extra}
 		t.link.dial()
 		t.link.send(c.replica.codec.encodeRaft(frameTransferStart, message, freshness{}))

@@ -39,6 +39,14 @@ func (h *header) Code(c *wire.Codec) {
 // Export calls visit with records that an Importer turns into an equal machine,
 // and stops at its first error. A record is valid only during the call.
 func (s *State) Export(visit func(record []byte) error) error {
+	if err := s.ExportHead(visit); err != nil {
+		return err
+	}
+	return ExportTree(s.Tree, visit)
+}
+
+// ExportHead visits the first records of Export: those of all state but the tree.
+func (s *State) ExportHead(visit func(record []byte) error) error {
 	var (
 		codec  wire.Codec
 		buffer []byte
@@ -61,10 +69,13 @@ func (s *State) Export(visit func(record []byte) error) error {
 	for _, open := range s.barriers.rounds.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
 		emitRecord(recordRound, &open)
 	}
-	if err != nil {
-		return err
-	}
-	return s.Tree.Export(func(node []byte) error {
+	return err
+}
+
+// ExportTree visits the records of Export that follow the head, for a State's tree or for one part of its Split.
+func ExportTree(exported tree.Tree, visit func(record []byte) error) error {
+	var buffer []byte
+	return exported.Export(func(node []byte) error {
 		buffer = append(append(buffer[:0], recordNode), node...)
 		return visit(buffer)
 	})

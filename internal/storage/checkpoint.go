@@ -4,18 +4,24 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holloway.example/rootcast/internal/wire"
 )
 
-// checkpointFile is the manifest's reference to a checkpoint. Number is zero if there is none.
+const maxCheckpointFileCount = 1 << 20
+
+// PartID identifies a run of records by its content. The zero PartID identifies none.
+type PartID = [32]byte
+
+// checkpointFile is the manifest's reference to one immutable file of a checkpoint.
 type checkpointFile struct {
 	Number   uint64
 	Bytes    int64
 	Checksum uint64 // of the end block, which covers the whole stream
-	Info     infoRecord
+	ID       PartID
 }
 
 // Code implements wire.Layout.
@@ -23,187 +29,127 @@ func (f *checkpointFile) Code(c *wire.Codec) {
 	c.Uint64(&f.Number)
 	c.Int64(&f.Bytes)
 	c.Uint64(&f.Checksum)
-	f.Info.Code(c)
+	c.Array(f.ID[:])
 }
 
 func (f *checkpointFile) getFileName() string { return formatFileName(checkpointPrefix, f.Number) }
 
+// checkpoint is a sequence of files, whose records concatenate. It may share files
+// with its predecessor. It has none if the store has no checkpoint.
+type checkpoint struct {
+	Files []checkpointFile
+	Info  infoRecord
+}
+
+// Code implements wire.Layout.
+func (k *checkpoint) Code(c *wire.Codec) {
+	wire.Slice(c, &k.Files, maxCheckpointFileCount, func(c *wire.Codec, file *checkpointFile) { file.Code(c) })
+	k.Info.Code(c)
+}
+
+func (k checkpoint) findPart(id PartID) (checkpointFile, bool) {
+	index := slices.IndexFunc(k.Files, func(file checkpointFile) bool { return file.ID == id })
+	if index < 0 || id == (PartID{}) {
+		return checkpointFile{}, false
+	}
+	return k.Files[index], true
+}
+
 // Checkpoint describes the current checkpoint. Its index is zero if there is none.
 func (s *Store) Checkpoint() CheckpointInfo {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.checkpoint.Info.buildInfo()
+	current := s.getCheckpoint()
+	return current.Info.buildInfo()
 }
 
-// CheckpointBytes returns the size of the current checkpoint's file.
-func (s *Store) CheckpointBytes() int64 {
-	s.mutex.Lock()
-	defer s.mutex.Unlock()
-	return s.checkpoint.Bytes
-}
-
-// CheckpointReader reads a checkpoint file, even after a newer one has replaced it.
-type CheckpointReader struct {
-	*StreamReader
-	store    *Store
-	file     vfs.File
-	expected checkpointFile
-}
-
-// OpenCheckpoint opens the current checkpoint, or returns ErrEmpty if there is none.
-func (s *Store) OpenCheckpoint() (*CheckpointReader, error) {
-	s.readerCount.Add(1)
-	reader, err := s.openCurrentCheckpoint()
-	if err != nil {
-		s.readerCount.Add(-1)
+// CheckpointBytes returns the size of the current checkpoint's files.
+func (s *Store) CheckpointBytes() (size int64) {
+	for _, file := range s.getCheckpoint().Files {
+		size += file.Bytes
 	}
-	return reader, err
+	return size
 }
 
-func (s *Store) openCurrentCheckpoint() (*CheckpointReader, error) {
-	for {
-		current := s.getCheckpointFile()
-		if current.Number == 0 {
-			return nil, fmt.Errorf("%w: %q has no checkpoint", ErrEmpty, s.directory.path)
-		}
-		file, err := s.directory.openExpected(current.getFileName(), current.Bytes)
-		if err != nil {
-			if s.getCheckpointFile().Number != current.Number {
-				continue // replaced and deleted meanwhile
-			}
-			return nil, err
-		}
-		stream, err := NewStreamReader(file)
-		if err != nil {
-			return nil, errors.Join(err, file.Close())
-		}
-		return &CheckpointReader{stream, s, file, current}, nil
-	}
+// HasPart reports whether the current checkpoint holds the part with id.
+func (s *Store) HasPart(id PartID) bool {
+	_, isStored := s.getCheckpoint().findPart(id)
+	return isStored
 }
 
-func (s *Store) getCheckpointFile() checkpointFile {
+func (s *Store) getCheckpoint() checkpoint {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.checkpoint
 }
 
-// Next is StreamReader.Next, and also checks that the file is the one that the manifest names.
-func (r *CheckpointReader) Next() ([]byte, error) {
-	record, err := r.StreamReader.Next()
-	if errors.Is(err, io.EOF) && r.checksum != r.expected.Checksum {
-		return nil, newCorruptionError("file %q has checksum %x, but the manifest expects %x",
-			r.expected.getFileName(), r.checksum, r.expected.Checksum)
-	}
-	return record, err
+// CheckpointReader reads a checkpoint, even after a newer one has replaced it.
+type CheckpointReader struct {
+	Info CheckpointInfo
+
+	store  *Store           // nil once closed
+	unread []checkpointFile // file and stream, if they are open, read the first
+	file   vfs.File
+	stream *StreamReader
 }
 
-// Close releases the file.
-func (r *CheckpointReader) Close() error {
-	if r.file != nil {
-		r.store.readerCount.Add(-1)
+// OpenCheckpoint opens the current checkpoint, or returns ErrEmpty if there is none.
+func (s *Store) OpenCheckpoint() (*CheckpointReader, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.checkpoint.Files) == 0 {
+		return nil, fmt.Errorf("%w: %q has no checkpoint", ErrEmpty, s.directory.path)
 	}
+	s.readerCount++
+	return &CheckpointReader{Info: s.checkpoint.Info.buildInfo(), store: s, unread: s.checkpoint.Files}, nil
+}
+
+// Next is StreamReader.Next over all files, and also checks that each is the one that the manifest names.
+func (r *CheckpointReader) Next() ([]byte, error) {
+	for ; len(r.unread) > 0; r.unread, r.stream = r.unread[1:], nil {
+		expected := &r.unread[0]
+		if r.stream == nil {
+			var err error
+			if r.file, r.stream, err = r.store.directory.openStream(expected); err != nil {
+				return nil, err
+			}
+		}
+		if record, err := r.stream.Next(); err == nil {
+			return record, nil
+		} else if !errors.Is(err, io.EOF) {
+			return nil, fmt.Errorf("file %q: %w", expected.getFileName(), err)
+		}
+		if r.stream.checksum != expected.Checksum {
+			return nil, newCorruptionError("file %q has checksum %x, but the manifest expects %x",
+				expected.getFileName(), r.stream.checksum, expected.Checksum)
+		}
+		if err := closeOnce(&r.file); err != nil {
+			return nil, err
+		}
+	}
+	return nil, io.EOF
+}
+
+// Close releases the checkpoint. Next must not be called after it.
+func (r *CheckpointReader) Close() error {
+	if s := r.store; s != nil {
+		s.mutex.Lock()
+		s.readerCount--
+		s.mutex.Unlock()
+	}
+	r.store = nil
 	return closeOnce(&r.file)
 }
 
-// pacedFile syncs every write, so that unwritten pages never accumulate ahead of a log sync.
-type pacedFile struct {
-	file vfs.File
-	size int64
-	pace func(byteCount int) error
-}
-
-// Write implements io.Writer.
-func (f *pacedFile) Write(content []byte) (int, error) {
-	if err := writeAndSync(f.file, content, f.size); err != nil {
-		return 0, err
-	}
-	if f.size += int64(len(content)); f.pace == nil {
-		return len(content), nil
-	}
-	return len(content), f.pace(len(content))
-}
-
-// CheckpointWriter writes a checkpoint file, which has no effect until
-// CommitCheckpoint or Install accepts it. Its errors leave the store usable. It
-// is not safe for concurrent use.
-type CheckpointWriter struct {
-	directory    directory
-	stream       *StreamWriter
-	output       pacedFile // its file is nil once closed
-	result       checkpointFile
-	installCount uint64 // the store's, at creation
-	isFinished   bool
-	isReleased   bool // deleted, or owned by the store
-}
-
-// NewCheckpoint starts a checkpoint. If pace is not nil, it is called after each
-// synced step with the step's size; it may sleep, and its error cancels the checkpoint.
-func (s *Store) NewCheckpoint(info CheckpointInfo, pace func(byteCount int) error) (*CheckpointWriter, error) {
-	s.mutex.Lock()
-	w := &CheckpointWriter{
-		directory:    s.directory,
-		result:       checkpointFile{Number: s.nextCheckpoint, Info: newInfoRecord(info)},
-		installCount: s.installCount,
-	}
-	s.nextCheckpoint++
-	failure := s.failure
-	s.mutex.Unlock()
-	if failure != nil {
-		return nil, failure
-	}
-	file, err := s.directory.openForWrite(w.result.getFileName())
+// openStream opens a checkpoint file, and checks its size and its header.
+func (d directory) openStream(expected *checkpointFile) (vfs.File, *StreamReader, error) {
+	file, err := d.openExpected(expected.getFileName(), expected.Bytes)
 	if err != nil {
-		return nil, err
+		return nil, nil, err
 	}
-	w.output = pacedFile{file: file, pace: pace}
-	if w.stream, err = NewStreamWriter(&w.output, info); err != nil {
-		w.Abort()
-		return nil, err
+	stream, err := NewStreamReader(file)
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("file %q: %w", expected.getFileName(), err), file.Close())
 	}
-	return w, nil
-}
-
-var errWriterClosed = errors.New("checkpoint writer is finished or aborted")
-
-// Add appends a copy of record.
-func (w *CheckpointWriter) Add(record []byte) error {
-	if w.output.file == nil {
-		return errWriterClosed
-	}
-	return w.stream.Add(record)
-}
-
-// Finish makes the file complete and durable.
-func (w *CheckpointWriter) Finish() error {
-	if w.output.file == nil {
-		return errWriterClosed
-	}
-	if err := errors.Join(w.stream.Finish(), w.closeFile()); err != nil {
-		return err
-	}
-	if err := w.directory.sync(); err != nil {
-		return err
-	}
-	w.result.Bytes, w.result.Checksum, w.isFinished = w.output.size, w.stream.checksum, true
-	return nil
-}
-
-// Abort deletes the file, unless the store has accepted it.
-func (w *CheckpointWriter) Abort() {
-	if !w.isReleased {
-		w.isReleased = true
-		// The next Open deletes a file that remains after an error here.
-		_ = errors.Join(w.closeFile(), w.directory.removeGradually(w.result.getFileName()))
-	}
-}
-
-func (w *CheckpointWriter) closeFile() error { return closeOnce(&w.output.file) }
-
-func (w *CheckpointWriter) validateFinished() error {
-	if !w.isFinished || w.isReleased {
-		return fmt.Errorf("checkpoint at index %d is unfinished, aborted or already in use", w.result.Info.Index)
-	}
-	return nil
+	return file, stream, nil
 }
 
 // CommitCheckpoint makes the finished checkpoint of w current, and drops the log
@@ -247,13 +193,24 @@ func (s *Store) planCommit(w *CheckpointWriter, truncateIndex uint64) (*manifest
 	return buildManifest(w.result, s.log, max(s.log.baseIndex, min(truncateIndex, index))), nil
 }
 
-// releaseFiles disposes of files that the durable manifest no longer references.
-func (s *Store) releaseFiles(checkpoint checkpointFile, segments []segment) error {
-	if err := s.pool.recycleSegments(segments); err != nil || checkpoint.Number == 0 {
+// releaseFiles disposes of the files that the durable manifest no longer references. While a
+// reader is open, checkpoint files wait for a later call. The caller holds manifestMutex.
+func (s *Store) releaseFiles(replaced checkpoint, segments []segment) error {
+	s.mutex.Lock()
+	current, hasReader := s.checkpoint, s.readerCount > 0
+	s.mutex.Unlock()
+	for _, file := range replaced.Files {
+		if !slices.Contains(current.Files, file) {
+			s.obsoleteFiles = append(s.obsoleteFiles, file)
+		}
+	}
+	if err := s.pool.recycleSegments(segments); err != nil || hasReader {
 		return err
 	}
-	if s.readerCount.Load() > 0 {
-		return s.directory.remove(checkpoint.getFileName())
+	for ; len(s.obsoleteFiles) > 0; s.obsoleteFiles = s.obsoleteFiles[1:] {
+		if err := s.directory.removeGradually(s.obsoleteFiles[0].getFileName()); err != nil {
+			return err
+		}
 	}
-	return s.directory.removeGradually(checkpoint.getFileName())
+	return nil
 }

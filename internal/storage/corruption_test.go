@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -27,6 +28,9 @@ func newCorruptionFixture(t *testing.T) corruptionFixture {
 	options := newOptions(f.dataFS, f.witnessFS)
 	options.SegmentBytes = 512
 	s, _ := createStore(t, options)
+	for _, texts := range []string{"head shared replaced", "head new shared"} {
+		requireNoError(t, commitParts(s, texts))
+	}
 	for index := range 12 {
 		f.lastFrameOffset = int(s.log.tailOffset)
 		requireNoError(t, appendText(s, fmt.Sprint("value ", index)))
@@ -118,8 +122,12 @@ func TestNewerFormat(t *testing.T) {
 func TestSubstitutedCheckpoint(t *testing.T) {
 	f := newCorruptionFixture(t)
 	content := encodeStream(t, newInfo(1, 1), [][]byte{[]byte("same")})
-	_, _, err := f.openModified(t, formatFileName(checkpointPrefix, 1), content)
-	requireError(t, err, ErrCorrupt)
+	for name := range f.files {
+		if strings.HasPrefix(name, checkpointPrefix) {
+			_, _, err := f.openModified(t, name, content)
+			requireError(t, err, ErrCorrupt)
+		}
+	}
 }
 
 func TestCorruptionAfterOpen(t *testing.T) {

@@ -47,11 +47,11 @@ func (s *Store) Install(installation Installation) error {
 
 // replaceLog builds a log beside the current one, and switches the manifest to it.
 // It uses the identity and the hard state of start.
-func (s *Store) replaceLog(checkpoint checkpointFile, start logState, entries []*raftpb.Entry) error {
+func (s *Store) replaceLog(checkpoint checkpoint, start logState, entries []*raftpb.Entry) error {
 	old := s.log
 	start.LastIndex = checkpoint.Info.Index
 	start.Position = position{start.Identity.RaftID, old.state.Position.SyncCount + 1, old.state.Position.Digest}
-	start.Position.Digest = xxh3.HashSeed(new(wire.Codec).Append(nil, &start), checkpoint.Checksum)
+	start.Position.Digest = xxh3.HashSeed(new(wire.Codec).Append(nil, &start), xxh3.Hash(new(wire.Codec).Append(nil, &checkpoint)))
 
 	// Skipping a number keeps replay from taking an interrupted installation for
 	// the continuation of the old log.

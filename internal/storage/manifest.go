@@ -10,7 +10,7 @@ import (
 // manifest is the root of the directory. Replacing it is the commit point of
 // Create, Install and CommitCheckpoint. Appends never touch it.
 type manifest struct {
-	Checkpoint   checkpointFile
+	Checkpoint   checkpoint
 	FirstSegment segment
 	// The last entry that was dropped from the log.
 	BaseIndex, BaseTerm uint64
@@ -31,7 +31,7 @@ func (m *manifest) Code(c *wire.Codec) {
 }
 
 // buildManifest describes checkpoint and log, without the entries up to baseIndex.
-func buildManifest(checkpoint checkpointFile, log *raftLog, baseIndex uint64) *manifest {
+func buildManifest(checkpoint checkpoint, log *raftLog, baseIndex uint64) *manifest {
 	firstSegment := log.tail
 	if baseIndex < log.state.LastIndex {
 		firstSegment = log.getSegment(log.getLocation(baseIndex + 1).segmentNumber)

@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"crypto/sha256"
 	"errors"
 	"fmt"
 	"io"
@@ -170,13 +171,27 @@ func useCheckpoint(s *Store, info CheckpointInfo, records [][]byte, use func(*Ch
 		return err
 	}
 	defer w.Abort()
-	if err := exportRecords(records)(w.Add); err != nil {
-		return err
-	}
-	if err := w.Finish(); err != nil {
+	if err := writeParts(w, records); err != nil {
 		return err
 	}
 	return use(w)
+}
+
+// writeParts makes each record but the first a part of its own, and finishes w.
+func writeParts(w *CheckpointWriter, records [][]byte) (err error) {
+	for index, record := range records {
+		isStored := false
+		if index > 0 {
+			isStored, err = w.StartPart(sha256.Sum256(record))
+		}
+		if err == nil && !isStored {
+			err = w.Add(record)
+		}
+		if err != nil {
+			return err
+		}
+	}
+	return w.Finish()
 }
 
 // step is one atomic change of a store.
@@ -246,7 +261,10 @@ func (w workload) generateCheckpoint(m model) step {
 	index := w.pickIndex(m.checkpointIndex, m.pendingCommit)
 	truncateIndex := w.pickIndex(m.baseIndex, index)
 	info := newInfo(index, m.getTerm(index))
-	m.checkpointIndex, m.records = index, [][]byte{w.generateBytes(9000), w.generateBytes(10)}
+	// The new checkpoint shares about half of the parts of the previous one.
+	shared := slices.DeleteFunc(slices.Clone(m.records[1:]), func([]byte) bool { return w.random.IntN(2) == 0 })
+	m.checkpointIndex = index
+	m.records = slices.Concat([][]byte{w.generateBytes(9000), w.generateBytes(10)}, shared, [][]byte{w.generateBytes(100)})
 	m.baseIndex, m.baseTerm, m.entries = truncateIndex, m.getTerm(truncateIndex), m.entries[truncateIndex-m.baseIndex:]
 	return step{"checkpoint", m, func(s *Store) error {
 		return useCheckpoint(s, info, m.records, func(writer *CheckpointWriter) error {

@@ -71,11 +71,10 @@ func Wipe(options Options) error {
 func newStore(options Options) *Store {
 	data := directory{options.FS, options.Directory}
 	s := &Store{
-		directory:      data,
-		pool:           segmentPool{directory: data, maxBytes: cmp.Or(options.SegmentBytes, defaultSegmentBytes)},
-		witness:        witness{directory: directory{options.WitnessFS, options.WitnessDirectory}},
-		log:            new(raftLog),
-		nextCheckpoint: 1,
+		directory: data,
+		pool:      segmentPool{directory: data, maxBytes: cmp.Or(options.SegmentBytes, defaultSegmentBytes)},
+		witness:   witness{directory: directory{options.WitnessFS, options.WitnessDirectory}},
+		log:       new(raftLog),
 	}
 	s.pool.noteTailSize(0)
 	return s
@@ -130,13 +129,13 @@ func (s *Store) startEmpty() error {
 	return s.directory.markIncomplete()
 }
 
-func (s *Store) writeSeedCheckpoint(seed Seed) (checkpointFile, error) {
+func (s *Store) writeSeedCheckpoint(seed Seed) (checkpoint, error) {
 	if seed.Export == nil {
-		return checkpointFile{}, nil
+		return checkpoint{}, nil
 	}
 	w, err := s.NewCheckpoint(seed.Checkpoint, nil)
 	if err != nil {
-		return checkpointFile{}, err
+		return checkpoint{}, err
 	}
 	if err = seed.Export(w.Add); err == nil {
 		err = w.Finish()
@@ -164,19 +163,21 @@ func (s *Store) recoverFiles(names []string) error {
 		return err
 	}
 	s.log, s.hardState = log, log.state.HardState
-	s.checkpoint, s.nextCheckpoint = m.Checkpoint, m.Checkpoint.Number+1
+	s.checkpoint = m.Checkpoint
 	s.pool.noteTailSize(log.tail.Bytes)
-	if m.Checkpoint.Number != 0 {
-		reader, err := s.OpenCheckpoint()
+
+	liveNames := map[string]bool{manifestName: true}
+	for _, live := range m.Checkpoint.Files {
+		file, _, err := s.directory.openStream(&live)
+		if err == nil {
+			err = file.Close()
+		}
 		if err != nil {
 			return err
 		}
-		if err := reader.Close(); err != nil {
-			return err
-		}
+		liveNames[live.getFileName()] = true
+		s.lastFileNumber.Store(max(s.lastFileNumber.Load(), live.Number))
 	}
-
-	liveNames := map[string]bool{manifestName: true, m.Checkpoint.getFileName(): true}
 	for _, live := range log.segments {
 		liveNames[live.getFileName()] = true
 	}

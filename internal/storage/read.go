@@ -52,6 +52,17 @@ func (s *Store) LogBytes() int64 {
 	return size
 }
 
+// FindTailStart returns an index after which the log holds at least tailBytes, or all of its entries.
+func (s *Store) FindTailStart(tailBytes int64) uint64 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index := len(s.log.segments) - 1
+	for size := s.log.tailOffset; size < tailBytes && index > 0; size += s.log.segments[index].Bytes {
+		index--
+	}
+	return s.log.segments[index].Start.LastIndex
+}
+
 // Entries implements the method of raft.Storage. It reads a prefix of [low, high)
 // from the files: at least one entry, and more while they fit in maxBytes.
 func (s *Store) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {

@@ -84,8 +84,8 @@ type Store struct {
 	directory directory
 	lock      io.Closer
 	pool      segmentPool
-	// readerCount is raised before a reader looks up the current checkpoint.
-	readerCount atomic.Int32
+	// lastFileNumber is the highest number of any checkpoint file.
+	lastFileNumber atomic.Uint64
 
 	// Owned by the writer.
 	witness     witness
@@ -94,16 +94,17 @@ type Store struct {
 	// manifestMutex serializes changes of the manifest. It is taken before mutex
 	// and held during I/O, so appends never take it.
 	manifestMutex sync.Mutex
+	obsoleteFiles []checkpointFile // replaced while a reader was open
 
 	// mutex is never held during a write or a sync.
-	mutex          sync.Mutex
-	log            *raftLog
-	hardState      hardState // the log's, or that with a higher commit index
-	checkpoint     checkpointFile
-	nextCheckpoint uint64 // number of the next checkpoint file
-	installCount   uint64
-	hasWitness     bool
-	failure        error
+	mutex        sync.Mutex
+	log          *raftLog
+	hardState    hardState // the log's, or that with a higher commit index
+	checkpoint   checkpoint
+	readerCount  int // of open CheckpointReaders
+	installCount uint64
+	hasWitness   bool
+	failure      error
 }
 
 // Identity returns the durable identity.

@@ -94,7 +94,7 @@ func TestReplacedCheckpointSurvivesForReaderAndHardLink(t *testing.T) {
 	fromReader, err := readRecords(reader.Next)
 	requireNoError(t, errors.Join(err, reader.Close()))
 
-	requireNoError(t, vfs.Default.Link(s.directory.join(s.checkpoint.getFileName()), s.directory.join("backup")))
+	requireNoError(t, vfs.Default.Link(s.directory.join(s.checkpoint.Files[0].getFileName()), s.directory.join("backup")))
 	replaceCheckpoint()
 	replaceCheckpoint()
 	content, err := s.directory.readFile("backup")

@@ -20,6 +20,19 @@ func (t Tree) Export(visit func(node []byte) error) error {
 	return exportNode(t.root.node, visit)
 }
 
+// Split returns subtrees whose exports concatenate to that of t. Each is a leaf, or
+// holds at most maxDataBytes. One that a write does not touch usually keeps its root.
+func (t Tree) Split(maxDataBytes uint64) []Tree {
+	if t.DataBytes() <= maxDataBytes || t.root.shape.level == 0 {
+		return []Tree{t}
+	}
+	var parts []Tree
+	for index := range t.root.node.count() {
+		parts = append(parts, Tree{seed: t.seed, root: t.root.node.getChild(index)}.Split(maxDataBytes)...)
+	}
+	return parts
+}
+
 func exportNode(n *node, visit func(node []byte) error) error {
 	for _, link := range n.links() {
 		if link == nil {

@@ -2,6 +2,7 @@ package tree
 
 import (
 	"errors"
+	"fmt"
 	"slices"
 	"testing"
 
@@ -78,5 +79,32 @@ func TestExportStopsAtError(t *testing.T) {
 	})
 	if !errors.Is(err, expected) || visitCount != 1 {
 		t.Errorf("Export returned error %v after %d visits, expected %v after 1", err, visitCount, expected)
+	}
+}
+
+func TestSplitCoversTreeAndIsolatesWrite(t *testing.T) {
+	const maxDataBytes = 20_000
+	editor := New(1).Edit()
+	for index := range 5000 {
+		editor.Put(fmt.Sprintf("key/%05d", index), make([]byte, 100), 1)
+	}
+	before, _ := editor.Finish()
+	editor.Put("key/02500", make([]byte, 100), 2)
+	after, _ := editor.Finish()
+
+	oldRoots, changedCount, importer := map[Hash]bool{}, 0, NewImporter(1)
+	for _, part := range before.Split(maxDataBytes) {
+		oldRoots[part.Root()] = true
+	}
+	for _, part := range after.Split(maxDataBytes) {
+		if err := part.Export(importer.Add); err != nil || part.DataBytes() > maxDataBytes {
+			t.Fatalf("a part has %d bytes, and its export returned %v", part.DataBytes(), err)
+		}
+		if !oldRoots[part.Root()] {
+			changedCount++
+		}
+	}
+	if imported, err := importer.Finish(); err != nil || imported.Root() != after.Root() || changedCount != 1 {
+		t.Fatalf("import returned %v, and %d parts changed: expected the same root and 1 part", err, changedCount)
 	}
 }
