@@ -49,6 +49,9 @@ func (o *runOptions) runSeeds(ctx context.Context, output *log.Logger) error {
 	if o.parallelCount < 1 || o.seedCount < 1 {
 		return fmt.Errorf("--parallel is %d and --count is %d: expected at least 1 each", o.parallelCount, o.seedCount)
 	}
+	if err := faults.CheckBuildTag(o.binary); err != nil {
+		return err
+	}
 	directory, err := os.MkdirTemp(o.directory, "rootcast-faults-")
 	if err != nil {
 		return err

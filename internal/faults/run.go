@@ -25,7 +25,7 @@ const startTimeout = 2 * time.Minute
 
 // Options describes where a plan runs.
 type Options struct {
-	// Binary is a rootcast executable with the build tag "mutation".
+	// Binary is a rootcast executable with the build tag "mutation". See CheckBuildTag.
 	Binary string
 	// Directory must not exist. It is removed after a run that passes. After a
 	// failure it holds faults.log, history.json.gz, and the nodes' logs and data.
@@ -64,9 +64,6 @@ type runner struct {
 // Run executes plan on a new cluster. It returns an error if the history violates a
 // rule, if the members do not recover or agree, or if a node exits on its own.
 func Run(ctx context.Context, plan Plan, options Options) (Result, error) {
-	if err := checkBuildTag(options.Binary); err != nil {
-		return Result{}, err
-	}
 	if err := os.Mkdir(options.Directory, 0o700); err != nil {
 		return Result{}, err
 	}
@@ -87,8 +84,8 @@ func Run(ctx context.Context, plan Plan, options Options) (Result, error) {
 	return result, os.RemoveAll(options.Directory)
 }
 
-// checkBuildTag refuses an executable that would ignore the disk and clock faults.
-func checkBuildTag(binary string) error {
+// CheckBuildTag refuses an executable that would ignore the disk and clock faults.
+func CheckBuildTag(binary string) error {
 	info, err := buildinfo.ReadFile(binary)
 	if err != nil {
 		return fmt.Errorf("rootcast executable: %w", err)

@@ -1,0 +1,122 @@
+package faults
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"slices"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/checker"
+	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/faults"
+	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/testcluster"
+)
+
+// fixedSeeds have 3 and 5 members. Together they contain every kind of fault.
+var fixedSeeds = []uint64{3, 13, 22, 38}
+
+func TestFixedSeedsCoverEveryKind(t *testing.T) {
+	// listKinds returns the kinds of fault and of damage, the targets and the member counts of seeds.
+	listKinds := func(seeds []uint64) map[string]bool {
+		kinds := map[string]bool{}
+		for _, seed := range seeds {
+			plan := faults.NewPlan(seed)
+			kinds[fmt.Sprint(plan.MemberCount, " members")] = true
+			for _, fault := range slices.Concat(plan.Sequences...) {
+				kinds[string(fault.Kind)], kinds[string(fault.Damage)], kinds[string(fault.Target)] = true, true, true
+			}
+		}
+		return kinds
+	}
+	allSeeds := make([]uint64, 1000)
+	for index := range allSeeds {
+		allSeeds[index] = uint64(index)
+	}
+	covered := listKinds(fixedSeeds)
+	for kind := range listKinds(allSeeds) {
+		if !covered[kind] {
+			t.Errorf("seeds %d do not include %q", fixedSeeds, kind)
+		}
+	}
+}
+
+func TestSeeds(t *testing.T) {
+	for _, seed := range fixedSeeds {
+		t.Run(fmt.Sprint(seed), func(t *testing.T) {
+			t.Parallel()
+			// Unlike t.TempDir, this keeps the files of a failed run.
+			parent, err := os.MkdirTemp("", "rootcast-faults-") //nolint:usetesting // see above
+			if err != nil {
+				t.Fatal(err)
+			}
+			defer os.Remove(parent)
+			options := faults.Options{Binary: testcluster.BuildBinary(t, "mutation"), Directory: filepath.Join(parent, "run")}
+			result, err := faults.Run(t.Context(), faults.NewPlan(seed), options)
+			if err != nil {
+				events, _ := os.ReadFile(filepath.Join(options.Directory, "faults.log"))
+				t.Fatalf("%v\n%s\nfiles: %s\nreplay: go test -race ./test/faults -run 'TestSeeds/^%d$'", err, events, options.Directory, seed)
+			}
+			t.Log(faults.SummarizeReport(result.Report))
+		})
+	}
+}
+
+// TestMutations gives each deliberate bug the faults that expose it. AcknowledgeBeforeSync
+// needs a power loss, so only the simulation and runs on several machines show it.
+func TestMutations(t *testing.T) {
+	delayedAnnouncements := slices.Repeat([][]string{{"--announce-delay=200ms", "--read-path=tree"}}, 3)
+	for _, test := range []struct {
+		mutation        mutation.Fault
+		expectedRule    checker.Rule
+		brokerArguments [][]string
+		fault           faults.Fault
+	}{
+		{
+			mutation.SkipTokenCheck, checker.RuleToken, delayedAnnouncements,
+			faults.Fault{Kind: faults.BlockInput, Target: faults.Leaf, Duration: time.Second},
+		},
+		{
+			mutation.DropFingerprint, checker.RuleSnapshot, nil,
+			faults.Fault{Kind: faults.Pause, Target: faults.Leaf, Delay: time.Second},
+		},
+		{
+			mutation.SkipDeduplication, checker.RuleAppliedTwice, nil,
+			faults.Fault{Kind: faults.ResetConnection, Target: faults.Leaf, Delay: 300 * time.Millisecond, Duration: 300 * time.Millisecond},
+		},
+		// The last two faults continue as soon as a commit succeeds, so Duration is only a timeout.
+		{
+			mutation.StaleLeaderLatest, checker.RuleLatest, nil,
+			faults.Fault{Kind: faults.DeposeLeader, Target: faults.Leader, Delay: 300 * time.Millisecond, Duration: 10 * time.Second},
+		},
+		{
+			mutation.VoteWithRolledBackDisk, checker.RuleLostWrite, nil,
+			faults.Fault{Kind: faults.DamageQuorum, Target: faults.Leader, Damage: faults.RollBack, Duration: 10 * time.Second},
+		},
+	} {
+		t.Run(string(test.mutation), func(t *testing.T) {
+			t.Parallel()
+			t.Cleanup(devcluster.RemoveOrphanedWitnesses)
+			// A fault exposes a bug only if it meets the right calls, so each attempt has more faults.
+			for faultCount := 1; faultCount <= maxMutationAttempts; faultCount++ {
+				plan := faults.Plan{
+					Seed: uint64(faultCount), MemberCount: 3, BrokerCount: 3, Fanout: 3, MemberProcCount: 2,
+					BrokerArguments: test.brokerArguments, Sequences: [][]faults.Fault{slices.Repeat([]faults.Fault{test.fault}, faultCount)},
+				}
+				result, err := faults.Run(t.Context(), plan, faults.Options{
+					Binary: testcluster.BuildBinary(t, "mutation"), Directory: filepath.Join(t.TempDir(), "run"), Mutation: test.mutation,
+				})
+				if err != nil && result.Report != nil && result.Report.ViolationCounts[test.expectedRule] > 0 {
+					t.Logf("attempt %d returned %v", faultCount, err)
+					return
+				}
+				t.Logf("attempt %d returned %v", faultCount, err)
+			}
+			t.Errorf("no run violated the rule %q", test.expectedRule)
+		})
+	}
+}
+
+const maxMutationAttempts = 5
