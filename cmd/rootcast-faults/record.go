@@ -43,7 +43,7 @@ faults before the duration passes, or before you send SIGINT or SIGTERM. The com
 then waits until every member serves, and continues briefly with calls that must succeed.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
-			load, err := faults.DialLoad(command.Context(), endpoints, uint64(id), checker.ClockID(id))
+			load, err := faults.DialLoad(command.Context(), faults.LoadConfig{Endpoints: endpoints, Seed: uint64(id), Clock: checker.ClockID(id)})
 			if err != nil {
 				return err
 			}
@@ -67,7 +67,7 @@ then waits until every member serves, and continues briefly with calls that must
 
 // recordFinalListing also returns the history if the members do not agree.
 func recordFinalListing(ctx context.Context, endpoints []string) (checker.History, error) {
-	load, err := faults.DialLoad(ctx, endpoints, 0, finalClock)
+	load, err := faults.DialLoad(ctx, faults.LoadConfig{Endpoints: endpoints, Clock: finalClock})
 	if err != nil {
 		return checker.History{}, err
 	}

@@ -21,6 +21,7 @@ type runOptions struct {
 	binary, directory, mutation string
 	firstSeed, seedCount        uint64
 	parallelCount               int
+	keepsFiles                  bool
 }
 
 func newRunCommand() *cobra.Command {
@@ -42,6 +43,7 @@ func newRunCommand() *cobra.Command {
 	flags.Uint64Var(&options.firstSeed, "seed", 1, "first `SEED`; even seeds have 3 members, and odd seeds have 5")
 	flags.Uint64Var(&options.seedCount, "count", 1, "`COUNT` of consecutive seeds")
 	flags.IntVar(&options.parallelCount, "parallel", 1, "`COUNT` of concurrent runs")
+	flags.BoolVar(&options.keepsFiles, "keep-files", false, "keep the logs and history of runs that pass, too")
 	return command
 }
 
@@ -56,7 +58,7 @@ func (o *runOptions) runSeeds(ctx context.Context, output *log.Logger) error {
 	if err != nil {
 		return err
 	}
-	// This fails, as intended, if a failed run left its files.
+	// This fails, as intended, if a run left its files.
 	defer os.Remove(directory)
 	var failureCount atomic.Uint64
 	var group errgroup.Group
@@ -82,7 +84,9 @@ func (o *runOptions) runSeeds(ctx context.Context, output *log.Logger) error {
 // runSeed prints the result of one run, and reports whether it passed.
 func (o *runOptions) runSeed(ctx context.Context, seed uint64, parentDirectory string, output *log.Logger) bool {
 	plan, directory, startTime := faults.NewPlan(seed), filepath.Join(parentDirectory, fmt.Sprint(seed)), time.Now()
-	result, err := faults.Run(ctx, plan, faults.Options{Binary: o.binary, Directory: directory, Mutation: mutation.Fault(o.mutation)})
+	result, err := faults.Run(ctx, plan, faults.Options{
+		Binary: o.binary, Directory: directory, Mutation: mutation.Fault(o.mutation), KeepsFiles: o.keepsFiles,
+	})
 	if err != nil {
 		output.Printf("FAIL seed %d: %v\nfiles: %s\nreplay: rootcast-faults run --binary %q --mutation %q --seed %d",
 			seed, err, directory, o.binary, o.mutation, seed)

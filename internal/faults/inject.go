@@ -168,7 +168,7 @@ func (f *activeFault) impairDisk(ctx context.Context) {
 }
 
 func (f *activeFault) waitUntilListening(ctx context.Context, member *node) error {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, f.load.config.RecoveryTimeout)
 	defer cancel()
 	return f.cluster.WaitUntilReady(ctx, member.Node)
 }

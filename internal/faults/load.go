@@ -1,6 +1,7 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -27,8 +28,7 @@ const (
 	shortSessionCallCount = 2
 	maxShortSessionCount  = 256
 
-	// recoveryTimeout bounds each wait of a healed cluster: for its members, and for each call.
-	recoveryTimeout = 30 * time.Second
+	defaultRecoveryTimeout = 30 * time.Second
 	// progressDuration is the least time for which the load continues on a healed cluster.
 	progressDuration = time.Second
 	// deadlineSlack is how late a call may return. It covers the scheduling of this process on a loaded machine.
@@ -38,9 +38,20 @@ const (
 // callTimeouts are the timeouts before healing. Short ones leave outcomes unknown, and long ones allow retries.
 var callTimeouts = []time.Duration{20 * time.Millisecond, 200 * time.Millisecond, 200 * time.Millisecond, time.Second, 3 * time.Second}
 
+// LoadConfig describes a Load.
+type LoadConfig struct {
+	// Endpoints are the sockets of the brokers.
+	Endpoints []string
+	Seed      uint64
+	// Clock must differ between the Loads of one store.
+	Clock checker.ClockID
+	// RecoveryTimeout bounds each wait of a healed cluster: for its members, and for each call. Zero selects 30 s.
+	RecoveryTimeout time.Duration
+}
+
 // Load runs the checker's workload through the public client, and records it.
 type Load struct {
-	seed      uint64
+	config    LoadConfig
 	startTime time.Time
 	workload  *checker.Workload
 	recorder  *checker.Recorder
@@ -62,19 +73,19 @@ type Load struct {
 	err                error
 }
 
-// DialLoad connects to the brokers at endpoints. The processes that load one store
-// need different clock IDs. The caller must call Close.
-func DialLoad(ctx context.Context, endpoints []string, seed uint64, clock checker.ClockID) (*Load, error) {
-	ctx, cancel := context.WithTimeout(ctx, recoveryTimeout)
+// DialLoad connects to the brokers. The caller must call Close.
+func DialLoad(ctx context.Context, config LoadConfig) (*Load, error) {
+	config.RecoveryTimeout = cmp.Or(config.RecoveryTimeout, defaultRecoveryTimeout)
+	ctx, cancel := context.WithTimeout(ctx, config.RecoveryTimeout)
 	defer cancel()
 	load := &Load{
-		seed: seed, startTime: time.Now(),
-		workload: checker.NewWorkload(checker.WorkloadConfig{Seed: seed, Prefix: keyPrefix, Clock: clock, SessionCount: sessionCount}),
+		config: config, startTime: time.Now(),
+		workload: checker.NewWorkload(checker.WorkloadConfig{Seed: config.Seed, Prefix: keyPrefix, Clock: config.Clock, SessionCount: sessionCount}),
 	}
-	load.recorder = checker.NewRecorder(clock, load.readTime)
+	load.recorder = checker.NewRecorder(config.Clock, load.readTime)
 	load.lastSessionID.Store(sessionCount - 1)
-	for index := range endpoints {
-		rotated := slices.Concat(endpoints[index:], endpoints[:index])
+	for index := range config.Endpoints {
+		rotated := slices.Concat(config.Endpoints[index:], config.Endpoints[:index])
 		for _, paths := range [][]string{rotated, rotated[:1]} {
 			connected, err := client.Dial(ctx, paths...)
 			if err != nil {
@@ -85,7 +96,7 @@ func DialLoad(ctx context.Context, endpoints []string, seed uint64, clock checke
 		}
 		load.directClients = append(load.directClients, load.allClients[len(load.allClients)-1])
 	}
-	load.monitor = startMonitor(load.directClients)
+	load.monitor = startMonitor(load.directClients, config.RecoveryTimeout)
 	return load, nil
 }
 
@@ -134,7 +145,7 @@ func (l *Load) allocateSessionID() checker.SessionID {
 
 // runSession makes callCount calls, or calls until the load stops if callCount is negative.
 func (l *Load) runSession(id checker.SessionID, callCount int) {
-	random := rand.New(rand.NewPCG(l.seed, uint64(id)))
+	random := rand.New(rand.NewPCG(l.config.Seed, uint64(id)))
 	session := drawElement(random, l.allClients).NewSession()
 	for ; callCount != 0; callCount-- {
 		operation := l.beginCall(id, l.workload.Next(id), drawElement(random, callTimeouts))
@@ -166,14 +177,14 @@ func (l *Load) hasStopped() bool {
 func (l *Load) beginCall(id checker.SessionID, request checker.Request, timeout time.Duration) *checker.Operation {
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
-	if !l.stopTime.IsZero() && (l.barrierWaiterCount == 0 || time.Since(l.stopTime) > recoveryTimeout) {
+	if !l.stopTime.IsZero() && (l.barrierWaiterCount == 0 || time.Since(l.stopTime) > l.config.RecoveryTimeout) {
 		l.isStopped = true
 	}
 	if l.isStopped {
 		return nil
 	}
 	if l.isHealed {
-		timeout = recoveryTimeout
+		timeout = l.config.RecoveryTimeout
 	}
 	if request.Kind == checker.KindBarrier {
 		l.barrierWaiterCount++
@@ -197,10 +208,10 @@ func (l *Load) executeCall(session *client.Session, operation *checker.Operation
 	}
 }
 
-// waitForCommit reports whether a commit starts and succeeds within timeout.
-func (l *Load) waitForCommit(ctx context.Context, timeout time.Duration) bool {
+// waitForCommit waits up to timeout until a commit has started and succeeded.
+func (l *Load) waitForCommit(ctx context.Context, timeout time.Duration) {
 	now := l.readTime()
-	return waitUntil(ctx, timeout, func() bool { return time.Duration(l.lastCommitStart.Load()) > now })
+	waitUntil(ctx, timeout, func() bool { return time.Duration(l.lastCommitStart.Load()) > now })
 }
 
 // Finish ends the load after the last fault. It waits until every member serves,
@@ -214,14 +225,13 @@ func (l *Load) Finish(ctx context.Context) (recoveryTime time.Duration, err erro
 		l.isHealed = true
 		l.recorder.MarkHealed(0)
 		l.mutex.Unlock()
-		// The checker reports it if one of these calls fails.
+		// Every broker must serve. The checker reports it if one of these calls fails.
+		read := checker.Request{Kind: checker.KindRead, Keys: []string{keyPrefix + "counter/0"}, Freshness: checker.Freshness{Mode: checker.ModeLatest}}
 		for _, direct := range l.directClients {
-			read := checker.Request{Kind: checker.KindRead, Keys: []string{keyPrefix + "counter/0"}, Freshness: checker.Freshness{Mode: checker.ModeLatest}}
-			l.sessions.Go(func() {
-				l.executeCall(direct.NewSession(), l.recorder.Begin(l.allocateSessionID(), read, recoveryTimeout))
-			})
+			operation := l.recorder.Begin(l.allocateSessionID(), read, l.config.RecoveryTimeout)
+			l.sessions.Go(func() { l.executeCall(direct.NewSession(), operation) })
 		}
-		l.waitForCommit(ctx, recoveryTimeout)
+		l.waitForCommit(ctx, l.config.RecoveryTimeout)
 		sleepFor(ctx, progressDuration)
 	}
 	l.mutex.Lock()
@@ -234,7 +244,7 @@ func (l *Load) Finish(ctx context.Context) (recoveryTime time.Duration, err erro
 // RecordFinalListing records the listing that ends a history, and waits until all
 // members have the same root. All load on the store must have finished.
 func (l *Load) RecordFinalListing(ctx context.Context) error {
-	operation := l.recorder.Begin(l.allocateSessionID(), l.workload.BuildFinalListing(), recoveryTimeout)
+	operation := l.recorder.Begin(l.allocateSessionID(), l.workload.BuildFinalListing(), l.config.RecoveryTimeout)
 	l.executeCall(l.allClients[0].NewSession(), operation)
 	if operation.Code != kv.CodeOK {
 		return fmt.Errorf("final listing: %s", operation.Error)

@@ -20,8 +20,9 @@ const (
 
 // monitor polls the store's status through every broker, so that a fault of one broker does not stop it.
 type monitor struct {
-	cancel context.CancelFunc
-	group  sync.WaitGroup
+	waitTimeout time.Duration
+	cancel      context.CancelFunc
+	group       sync.WaitGroup
 
 	mutex sync.Mutex
 	// status is the last answer, and requestTime is when it was requested.
@@ -30,9 +31,9 @@ type monitor struct {
 	leaderName  string
 }
 
-func startMonitor(clients []*client.Client) *monitor {
+func startMonitor(clients []*client.Client, waitTimeout time.Duration) *monitor {
 	ctx, cancel := context.WithCancel(context.Background())
-	m := &monitor{cancel: cancel}
+	m := &monitor{waitTimeout: waitTimeout, cancel: cancel}
 	for index, polled := range clients {
 		m.group.Go(func() {
 			sleepFor(ctx, statusInterval*time.Duration(index)/time.Duration(len(clients)))
@@ -72,10 +73,10 @@ func (m *monitor) getLeaderName() string {
 	return m.leaderName
 }
 
-// waitForStatus waits up to recoveryTimeout until check accepts a status that was requested after the call.
+// waitForStatus waits up to waitTimeout until check accepts a status that was requested after the call.
 func (m *monitor) waitForStatus(ctx context.Context, check func(client.Status) error) error {
 	startTime, err := time.Now(), errors.New("no broker returned a status")
-	waitUntil(ctx, recoveryTimeout, func() bool {
+	waitUntil(ctx, m.waitTimeout, func() bool {
 		m.mutex.Lock()
 		defer m.mutex.Unlock()
 		if m.requestTime.After(startTime) {
@@ -119,14 +120,13 @@ func checkMembersAgree(status client.Status) error {
 	return err
 }
 
-// waitUntil polls condition, and returns false if timeout passes or ctx ends first.
-func waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) bool {
-	for deadline := time.Now().Add(timeout); !condition(); sleepFor(ctx, pollInterval) {
-		if ctx.Err() != nil || time.Now().After(deadline) {
-			return false
-		}
+// waitUntil polls condition until it holds, timeout passes or ctx ends.
+func waitUntil(ctx context.Context, timeout time.Duration, condition func() bool) {
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	for !condition() && ctx.Err() == nil {
+		sleepFor(ctx, pollInterval)
 	}
-	return true
 }
 
 // sleepFor returns after duration, or when ctx ends.

@@ -32,6 +32,10 @@ type Options struct {
 	Directory string
 	// Mutation is the deliberate bug of every node.
 	Mutation mutation.Fault
+	// RecoveryTimeout is that of LoadConfig. A run that is expected to fail ends sooner with a short one.
+	RecoveryTimeout time.Duration
+	// KeepsFiles keeps Directory after a run that passes.
+	KeepsFiles bool
 }
 
 // Result describes a run.
@@ -80,6 +84,9 @@ func Run(ctx context.Context, plan Plan, options Options) (Result, error) {
 		r.events.Print(err)
 		return result, err
 	}
+	if options.KeepsFiles {
+		return result, nil
+	}
 	defer devcluster.RemoveOrphanedWitnesses()
 	return result, os.RemoveAll(options.Directory)
 }
@@ -105,7 +112,8 @@ func (r *runner) runCluster(parent context.Context) (result Result, err error) {
 	if err := r.startCluster(ctx); err != nil {
 		return result, fmt.Errorf("start cluster: %w", err)
 	}
-	if r.load, err = DialLoad(ctx, r.listEndpoints(), r.plan.Seed, 0); err != nil {
+	loadConfig := LoadConfig{Endpoints: r.listEndpoints(), Seed: r.plan.Seed, RecoveryTimeout: r.options.RecoveryTimeout}
+	if r.load, err = DialLoad(ctx, loadConfig); err != nil {
 		r.reportFailure(err)
 		return result, r.stopCluster()
 	}
@@ -114,7 +122,7 @@ func (r *runner) runCluster(parent context.Context) (result Result, err error) {
 	err = errors.Join(parent.Err(), r.stopCluster())
 	history := r.load.History()
 	result.Report = CheckHistory(history)
-	if err = errors.Join(err, result.Report.Err()); err != nil {
+	if err = errors.Join(err, result.Report.Err()); err != nil || r.options.KeepsFiles {
 		err = errors.Join(err, WriteHistory(filepath.Join(r.options.Directory, "history.json.gz"), history))
 	}
 	return result, err

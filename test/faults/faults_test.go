@@ -15,6 +15,8 @@ import (
 	"holloway.example/rootcast/internal/testcluster"
 )
 
+const maxMutationAttempts = 5
+
 // fixedSeeds have 3 and 5 members. Together they contain every kind of fault.
 var fixedSeeds = []uint64{3, 13, 22, 38}
 
@@ -99,24 +101,23 @@ func TestMutations(t *testing.T) {
 		t.Run(string(test.mutation), func(t *testing.T) {
 			t.Parallel()
 			t.Cleanup(devcluster.RemoveOrphanedWitnesses)
-			// A fault exposes a bug only if it meets the right calls, so each attempt has more faults.
-			for faultCount := 1; faultCount <= maxMutationAttempts; faultCount++ {
+			// A fault exposes a bug only if it meets the right calls, so each attempt has more faults and more time.
+			for attempt := 1; attempt <= maxMutationAttempts; attempt++ {
 				plan := faults.Plan{
-					Seed: uint64(faultCount), MemberCount: 3, BrokerCount: 3, Fanout: 3, MemberProcCount: 2,
-					BrokerArguments: test.brokerArguments, Sequences: [][]faults.Fault{slices.Repeat([]faults.Fault{test.fault}, faultCount)},
+					Seed: uint64(attempt), MemberCount: 3, BrokerCount: 3, Fanout: 3, MemberProcCount: 2,
+					BrokerArguments: test.brokerArguments, Sequences: [][]faults.Fault{slices.Repeat([]faults.Fault{test.fault}, attempt)},
 				}
 				result, err := faults.Run(t.Context(), plan, faults.Options{
 					Binary: testcluster.BuildBinary(t, "mutation"), Directory: filepath.Join(t.TempDir(), "run"), Mutation: test.mutation,
+					RecoveryTimeout: time.Duration(attempt) * 3 * time.Second,
 				})
 				if err != nil && result.Report != nil && result.Report.ViolationCounts[test.expectedRule] > 0 {
-					t.Logf("attempt %d returned %v", faultCount, err)
+					t.Logf("attempt %d has the violations %v", attempt, result.Report.ViolationCounts)
 					return
 				}
-				t.Logf("attempt %d returned %v", faultCount, err)
+				t.Logf("attempt %d returned %v", attempt, err)
 			}
 			t.Errorf("no run violated the rule %q", test.expectedRule)
 		})
 	}
 }
-
-const maxMutationAttempts = 5
