@@ -97,7 +97,7 @@ type requirement struct {
 	freshness wire.Freshness
 	// token is the caller's token, if any. Its store must be the connection's.
 	token Token
-	// establishes is true if a reply ends the session's reading at Latest.
+	// establishes is true if the call's success ends the session's reading at Latest.
 	establishes bool
 }
 
@@ -150,13 +150,22 @@ func (s *Session) runRead(
 		return err
 	})
 	if err == nil {
-		return s.advance(version, required.establishes), nil
+		return s.advance(version, false), nil
 	}
 	// A broker's ErrNotFresh already names both versions.
 	if IsRetryable(err) && !errors.Is(err, ErrNotFresh) {
 		err = fmt.Errorf("%w; %s", err, describeVersions(required.freshness, lastConnection))
 	}
 	return Token{}, err
+}
+
+// finishRead takes the result of a whole call, and returns it. A call that fails
+// after its first reply has shown the caller nothing, so its retry reads at Latest again.
+func (s *Session) finishRead(required requirement, err error) error {
+	if err == nil {
+		s.advance(0, required.establishes)
+	}
+	return err
 }
 
 func describeVersions(freshness wire.Freshness, connection *connection) string {

@@ -22,7 +22,8 @@ func (s *Session) List(ctx context.Context, prefix string, options ...ReadOption
 	return func(yield func(Entry, error) bool) {
 		merged, err := mergeOptions(options, freshnessOptions|listingOptions)
 		if err == nil {
-			err = s.listPrefix(ctx, s.buildRequirement(merged), prefix, merged, yield)
+			required := s.buildRequirement(merged)
+			err = s.finishRead(required, s.listPrefix(ctx, required, prefix, merged, yield))
 		}
 		if err != nil {
 			yield(Entry{}, err)

@@ -130,7 +130,7 @@ func (s *Session) fillEntries(
 	ctx context.Context, required requirement, entries []Entry,
 	reply *wire.ReadReply, buildRequest func(timeout time.Duration) wire.Message,
 ) error {
-	return restartOnExpiry(ctx, required, func() error {
+	err := restartOnExpiry(ctx, required, func() error {
 		snapshot, err := s.runRead(ctx, required, func(connection *connection, timeout time.Duration) (uint64, error) {
 			if err := connection.roundTrip(ctx, buildRequest(timeout), timeout, reply); err != nil {
 				return 0, err
@@ -148,6 +148,7 @@ func (s *Session) fillEntries(
 		}
 		return s.fetchChunkedValues(ctx, entries, reply.Items)
 	})
+	return s.finishRead(required, err)
 }
 
 // newEntry converts item. The value of a chunked item is left for fetchChunkedValues.

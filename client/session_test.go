@@ -2,6 +2,7 @@ package client
 
 import (
 	"context"
+	"slices"
 	"sync/atomic"
 	"testing"
 	"time"
@@ -155,4 +156,42 @@ func TestShortLastAttemptDoesNotHideTheCause(t *testing.T) {
 	})
 	_, err := dialSession(t, broker).Get(newContext(t, 1500*time.Millisecond), "key")
 	expectError(t, err, ErrUnavailable, "scripted refusal", "requires the latest version")
+}
+
+func TestFailedFirstReadLeavesSessionAtLatest(t *testing.T) {
+	chunked := kv.Item{Version: 2, Size: kv.MaxInlineBytes + 1, Data: make([]byte, len(wire.Hash{}))}
+	for name, read := range map[string]func(context.Context, *Session) error{
+		"Get": func(ctx context.Context, session *Session) error {
+			_, err := session.Get(ctx, "key")
+			return err
+		},
+		"List": func(ctx context.Context, session *Session) (err error) {
+			for _, err = range session.List(ctx, "") {
+			}
+			return err
+		},
+		"Snapshot": func(ctx context.Context, session *Session) error {
+			_, err := session.Snapshot(ctx)
+			return err
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			ctx, cancel := context.WithCancel(t.Context())
+			defer cancel()
+			// The first request succeeds, and the call ends while it fetches the value or pins the snapshot.
+			session := dialSession(t, startBroker(t, func(request wire.Message) wire.Message {
+				switch request := request.(type) {
+				case *wire.Read:
+					return &wire.ReadReply{Version: 7, Items: slices.Repeat([]kv.Item{chunked}, len(request.Keys))}
+				case *wire.List:
+					return &wire.ListReply{Version: 7, Next: []byte("next")}
+				}
+				cancel()
+				return nil
+			}))
+			expectError(t, read(ctx, session), ErrUnavailable)
+			expectEqual(t, "token", session.Token(), newToken(7))
+			expectEqual(t, "IsEstablished", session.State().IsEstablished, false)
+		})
+	}
 }

@@ -36,7 +36,7 @@ func (s *Session) Snapshot(ctx context.Context, options ...ReadOption) (*Snapsho
 		}
 		return err
 	})
-	return snapshot, err
+	return snapshot, s.finishRead(required, err)
 }
 
 // SnapshotAt pins exactly the version of token, which may be older than the
