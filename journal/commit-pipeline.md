@@ -78,7 +78,8 @@ after each term without a leader. Tests elect and commit with 2.1 s for every wr
 
 Wrong guess: that a separate control connection keeps a 32 MiB commit from causing an election. Heartbeats do not queue
 behind the data, but they need the loop, and the loop copies the entry several times. In a normal build the longest gap
-between ticks was 120 to 190 ms, which is safe. With the race detector on two cores it passed the election timeout, the
+between ticks was 120 to 190 ms at load 25, and up to 630 ms at load 170 (96 commits of 32 MiB, no election with the
+fix below). With the race detector on two cores the gap regularly passed the election timeout, the
 election failed the proposal, the client sent it again, and that caused the next election.
 
 Three 16 MB puts through three brokers, race build, all processes on two cores, machine shared:
