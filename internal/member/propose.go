@@ -63,8 +63,24 @@ func (c *consensus) refuseProposals(err error) {
 	refuseAll(proposals, err)
 }
 
+// shouldHoldProposals reports whether the leader's sync is in progress and has not stalled. An entry
+// proposed now would wait for that sync anyway, and each entry costs every member several wakeups.
+func (c *consensus) shouldHoldProposals() bool {
+	if !c.isLeader() || !c.appender.isWriting || c.appender.ticks > 0 {
+		return false
+	}
+	byteCount := 0
+	for _, proposed := range c.proposer.queue {
+		byteCount += len(proposed.batch)
+	}
+	return byteCount < maxEntryBytes
+}
+
 // flushProposals proposes or forwards the queue, in groups of about maxEntryBytes.
 func (c *consensus) flushProposals() {
+	if c.shouldHoldProposals() {
+		return
+	}
 	queue := slices.DeleteFunc(c.proposer.queue, func(proposed proposal) bool {
 		isStale := proposed.accepted != nil && (!c.isLeader() || proposed.term != c.hardState.GetTerm())
 		if isStale {
