@@ -27,6 +27,7 @@ type Shard struct {
 	// changes describes the update that led to applied.
 	changes wire.Changes
 	calls   shardCalls
+	updates updateQueue
 }
 
 // NewShard returns a shard that follows replica. Call it before Replica.Start.
@@ -34,36 +35,54 @@ func NewShard(loop event.Loop, replica *Replica, options server.Options, random 
 	s := &Shard{loop: loop, replica: replica}
 	s.server = server.New(loop, s, options)
 	s.calls.init(s, random)
+	s.updates.init(s)
 	replica.Subscribe(s)
 	return s
 }
 
 // Accept implements event.Acceptor for event.ServiceStore.
 func (s *Shard) Accept(conn event.Conn, peer event.Peer) event.Handler {
-	return s.server.Accept(conn, peer)
+	return shardConnection{s.server.Accept(conn, peer), &s.updates}
+}
+
+// shardConnection brings the shard up to date before each request.
+type shardConnection struct {
+	event.Handler
+	updates *updateQueue
+}
+
+func (c shardConnection) HandleFrame(frame []byte) {
+	c.updates.drainOncePerBatch()
+	c.Handler.HandleFrame(frame)
 }
 
 // Applied implements Observer.
-func (s *Shard) Applied(update *statemachine.Update) {
-	s.loop.Post(func() {
-		s.applied = update.Snapshot
-		// A replica that was reset may replay from an older version, which a server must never serve after a newer one.
-		if update.IsReset && update.Version < s.server.Version() {
-			s.server.SetStore(0, server.Snapshot{}, 0)
-		}
-		from := update.PreviousVersion
-		if update.IsReset {
-			from = update.Version
-		}
-		server.DescribeChanges(&s.changes, update.Store, from, update.Version, update.Keys, update.Prefixes)
-		s.publishHead()
-		s.calls.handleUpdate(update)
-	})
+func (s *Shard) Applied(update *statemachine.Update) { s.updates.add(update) }
+
+func (s *Shard) handleUpdate(update *statemachine.Update) {
+	s.applied = update.Snapshot
+	// A replica that was reset may replay from an older version, which a server must never serve after a newer one.
+	if update.IsReset && update.Version < s.server.Version() {
+		s.server.SetStore(0, server.Snapshot{}, 0)
+	}
+	from := update.PreviousVersion
+	if update.IsReset {
+		from = update.Version
+	}
+	server.DescribeChanges(&s.changes, update.Store, from, update.Version, update.Keys, update.Prefixes)
+	s.publishHead()
+	s.calls.handleUpdate(update)
+}
+
+// needsEveryUpdate reports whether something waits for an update that its commands' tags do not identify.
+func (s *Shard) needsEveryUpdate() bool {
+	return s.server.HasVersionWaiters() || len(s.calls.indexWaiters) > 0 || len(s.calls.keyWaiters) > 0
 }
 
 // HealthChanged implements Observer.
 func (s *Shard) HealthChanged(health Health) {
 	s.loop.Post(func() {
+		s.updates.drainOncePerBatch()
 		previous := s.health
 		s.health = health
 		if health.Term != previous.Term || health.IsServing != previous.IsServing {

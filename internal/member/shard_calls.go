@@ -52,7 +52,8 @@ type keyWaiter struct {
 // shardCalls holds a shard's calls that wait for the log. Commands are matched to
 // their results by tag; tags start at a random value, so no two shards share one.
 type shardCalls struct {
-	shard *Shard
+	shard    *Shard
+	firstTag uint64 // immutable
 	// batch holds the commands with tags above proposedTag, up to lastTag.
 	batch                []byte
 	proposedTag, lastTag uint64
@@ -69,7 +70,7 @@ type shardCalls struct {
 func (c *shardCalls) init(s *Shard, random *rand.Rand) {
 	firstTag := random.Uint64() >> 1
 	*c = shardCalls{
-		shard: s, proposedTag: firstTag, lastTag: firstTag, sweepTimer: s.loop.NewTimer(c.sweep),
+		shard: s, firstTag: firstTag, proposedTag: firstTag, lastTag: firstTag, sweepTimer: s.loop.NewTimer(c.sweep),
 		proposals: map[uint64]shardProposal{}, barriers: map[string][]barrierWaiter{}, keyWaiters: map[string]keyWaiter{},
 	}
 }
@@ -100,6 +101,7 @@ func (s *Shard) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, err
 	deadline := s.loop.Now() + message.Timeout
 	s.replica.Confirm(func(index uint64, err error) {
 		s.loop.Post(func() {
+			s.updates.drainOncePerBatch()
 			if err != nil || index <= s.applied.Index {
 				finish(err)
 				return
@@ -115,6 +117,9 @@ func (s *Shard) WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, err
 	s.calls.keyWaiters[string(message.Key)] = keyWaiter{s.loop.Now() + message.Timeout, done}
 	s.calls.scheduleSweep()
 }
+
+// isOwnTag reports whether tag is in this shard's range. It is safe from any goroutine.
+func (c *shardCalls) isOwnTag(tag uint64) bool { return tag-c.firstTag < 1<<48 }
 
 // addProposal returns the tag of the command that the caller then appends to the batch.
 func (c *shardCalls) addProposal(proposal shardProposal) uint64 {

@@ -98,6 +98,9 @@ func (s *Server) Store() kv.StoreID { return s.store }
 // Version returns the version of the head.
 func (s *Server) Version() uint64 { return s.head.Root.Version }
 
+// HasVersionWaiters reports whether a request waits for a newer head.
+func (s *Server) HasVersionWaiters() bool { return s.waiters.lowest.peek() != nil }
+
 // SetStore closes every connection and starts to serve another store from head.
 // A zero store stops serving.
 func (s *Server) SetStore(store kv.StoreID, head Snapshot, logIndex uint64) {

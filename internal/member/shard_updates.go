@@ -1,0 +1,91 @@
+package member
+
+import (
+	"sync"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/statemachine"
+)
+
+// maxUpdateDelay bounds how long an update that nothing waits for stays in a shard's queue.
+const maxUpdateDelay = 10 * time.Millisecond
+
+// updateQueue passes updates from the apply worker to a shard. A wakeup costs more
+// than an update, so the shard is woken only for one that it waits for. It takes
+// the others, in order, before its next request or after maxUpdateDelay.
+//
+// Invariant: while isLazy is set, the timer is running and nothing in the shard
+// waits for an update, other than for its own commands and for barriers.
+type updateQueue struct {
+	shard *Shard
+	timer event.Timer
+	// These belong to the shard's loop.
+	isTimerRunning, hasDrained bool
+	finishBatch                func()
+
+	mutex            sync.Mutex
+	updates          []*statemachine.Update
+	isLazy, isWaking bool
+}
+
+func (q *updateQueue) init(s *Shard) {
+	q.shard = s
+	q.timer = s.loop.NewTimer(func() {
+		q.isTimerRunning = false
+		q.drain()
+	})
+	q.finishBatch = func() {
+		q.hasDrained = false
+		q.mutex.Lock()
+		defer q.mutex.Unlock()
+		if q.isLazy = q.isTimerRunning && !s.needsEveryUpdate(); !q.isLazy && len(q.updates) > 0 {
+			q.wakeLocked()
+		}
+	}
+}
+
+// add is called by the apply worker.
+func (q *updateQueue) add(update *statemachine.Update) {
+	isAwaited := update.IsReset || len(update.Barriers) > 0
+	for index := 0; index < len(update.Commits) && !isAwaited; index++ {
+		isAwaited = q.shard.calls.isOwnTag(update.Commits[index].Tag)
+	}
+	q.mutex.Lock()
+	defer q.mutex.Unlock()
+	if q.updates = append(q.updates, update); isAwaited || !q.isLazy {
+		q.wakeLocked()
+	}
+}
+
+func (q *updateQueue) wakeLocked() {
+	if !q.isWaking {
+		q.isWaking = true
+		q.shard.loop.Post(q.drain)
+	}
+}
+
+// drainOncePerBatch must precede anything that may start to wait for an update.
+func (q *updateQueue) drainOncePerBatch() {
+	if !q.hasDrained {
+		q.drain()
+	}
+}
+
+func (q *updateQueue) drain() {
+	if !q.hasDrained {
+		q.hasDrained = true
+		q.shard.loop.Defer(q.finishBatch)
+	}
+	q.mutex.Lock()
+	updates := q.updates
+	q.updates, q.isWaking = nil, false
+	q.mutex.Unlock()
+	for _, update := range updates {
+		q.shard.handleUpdate(update)
+	}
+	if len(updates) > 0 && !q.isTimerRunning {
+		q.isTimerRunning = true
+		q.timer.Reset(maxUpdateDelay)
+	}
+}
