@@ -53,8 +53,8 @@ var workloads = map[string]workload{
 // generator is the state of one run in one process.
 //
 // One goroutine, the controller, runs the workload's function: it connects
-// sessions, starts traffic, switches phases and injects faults. Each request runs
-// on a goroutine of its own, and takes only sharded locks unless it goes wrong.
+// sessions, starts traffic, switches phases and injects faults. Each request in flight
+// has a goroutine of its own, and takes only sharded locks unless it goes wrong.
 type generator struct {
 	// These are immutable once traffic starts.
 	config     *config

@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"fmt"
 	"math"
 	"math/rand/v2"
 	"runtime"
@@ -16,8 +15,6 @@ import (
 )
 
 const (
-	// maxInFlightCount bounds the requests of one pacer. A request beyond it fails without being sent.
-	maxInFlightCount = 100_000
 	// maxPacerRate is the rate at which a stream is split over another pacer.
 	maxPacerRate = 100_000
 	// minSleep limits the wakeups of a pacer that does not start handoffs. The
@@ -28,8 +25,6 @@ const (
 	// burstChunkSize is the number of a burst's ranks that one goroutine starts.
 	burstChunkSize = 512
 )
-
-var errBacklog = fmt.Errorf("request was not sent: %d requests of its stream are in flight", maxInFlightCount)
 
 // stream is a sequence of requests of one kind.
 type stream struct {
@@ -86,9 +81,8 @@ func (g *generator) paceStream(ctx context.Context, source stream, random *rand.
 	if source.metric == report.MetricHandoff {
 		latenessMetric, shortestSleep = report.MetricHandoffLateness, 0
 	}
-	var inFlight sync.WaitGroup
-	var inFlightCount atomic.Int64
-	defer inFlight.Wait()
+	workers := workerPool{generator: g, latenessMetric: latenessMetric}
+	defer workers.close()
 	deadlines := deadlineSource{parent: ctx, timeout: g.config.timeout}
 
 	now := time.Now()
@@ -107,21 +101,9 @@ func (g *generator) paceStream(ctx context.Context, source stream, random *rand.
 		}
 		var run func(*request)
 		run, cost = source.plan(random)
-		if inFlightCount.Load() >= maxInFlightCount {
+		if !workers.dispatch(task{deadlines.getContext(scheduled), scheduled, random.Uint64(), run}) {
 			g.recordFailure(g.findPhase(scheduled), source.metric, errBacklog)
-			continue
 		}
-		inFlightCount.Add(1)
-		inFlight.Add(1)
-		requestContext, requestStart, seed := deadlines.getContext(now), scheduled, random.Uint64()
-		go func() {
-			r := g.newRequest(requestContext, requestStart, seed)
-			r.phase.recordLatency(latenessMetric, time.Since(requestStart))
-			run(r)
-			r.release()
-			inFlightCount.Add(-1)
-			inFlight.Done()
-		}()
 	}
 }
 
@@ -168,7 +150,7 @@ func (r *request) runBurst(count int, run func(child *request, index int) bool) 
 }
 
 // deadlineSource shares one context among consecutive requests, which saves a
-// timer for each. A request gets between 95% and 100% of the timeout.
+// timer for each. A request gets between 95% and 100% of the timeout, from its scheduled start.
 type deadlineSource struct {
 	parent  context.Context
 	timeout time.Duration
@@ -176,11 +158,11 @@ type deadlineSource struct {
 	renewAt time.Time
 }
 
-func (d *deadlineSource) getContext(now time.Time) context.Context {
-	if now.After(d.renewAt) {
-		ctx, cancel := context.WithDeadline(d.parent, now.Add(d.timeout))
+func (d *deadlineSource) getContext(scheduled time.Time) context.Context {
+	if scheduled.After(d.renewAt) {
+		ctx, cancel := context.WithDeadline(d.parent, scheduled.Add(d.timeout))
 		context.AfterFunc(ctx, cancel)
-		d.current, d.renewAt = ctx, now.Add(d.timeout/20)
+		d.current, d.renewAt = ctx, scheduled.Add(d.timeout/20)
 	}
 	return d.current
 }

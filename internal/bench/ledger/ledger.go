@@ -31,105 +31,75 @@ func (s Span) String() string {
 // which are symmetric. Reads and acknowledgements may therefore arrive in any
 // order and from any generator: whichever arrives last detects the conflict.
 // Remove and Verify check 3, once the key has no write in flight.
-//
-// It stores one record for each (key, From), without pointers.
 type Ledger struct {
+	shards [shardCount]shard
 	// initialVersion is the last version before the run. Writes up to it need no acknowledgement.
 	initialVersion uint64
-	shards         [shardCount]shard
 	unknownWrites  sync.Map // keyspace.WriteID -> struct{}
 }
 
 const shardCount = 2048
 
+// shard fills one cache line.
 type shard struct {
 	mutex sync.Mutex
-	// heads maps a key to its record with the greatest From.
-	heads map[keyspace.Key]uint32
-	// records[0] is unused, so that index 0 ends a list.
-	records  []record
-	freeHead uint32
-	_        [16]byte // pads the shard to a cache line
-}
-
-type record struct {
-	write          keyspace.WriteID
-	from, to       uint64
-	older          uint32
-	isAcknowledged bool
-}
-
-func (r *record) toSpan(key keyspace.Key) Span {
-	return Span{Key: key, Write: r.write, From: r.from, To: r.to, IsAcknowledged: r.isAcknowledged}
+	table
 }
 
 // New returns an empty ledger for a run whose writes have versions above initialVersion.
-func New(initialVersion uint64) *Ledger {
-	l := &Ledger{initialVersion: initialVersion}
-	for index := range l.shards {
-		l.shards[index].heads = map[keyspace.Key]uint32{}
-		l.shards[index].records = make([]record, 1)
-	}
-	return l
-}
+func New(initialVersion uint64) *Ledger { return &Ledger{initialVersion: initialVersion} }
 
 func (l *Ledger) lockShard(key keyspace.Key) *shard {
-	s := &l.shards[keyspace.Mix(uint64(key))%shardCount]
+	s := &l.shards[hashKey(key)%shardCount]
 	s.mutex.Lock()
 	return s
 }
 
 // Add records a span. If it contradicts an earlier one, Add returns an error, and
-// records only its acknowledgement, so that one wrong answer is reported once.
+// records it only if it is an acknowledgement, so that one wrong answer is reported once.
 func (l *Ledger) Add(span Span) error {
+	if span.From == 0 || span.From > span.To {
+		return fmt.Errorf("key %q showed %s, which is not a range of versions", span.Key, span)
+	}
 	s := l.lockShard(span.Key)
 	defer s.mutex.Unlock()
-
-	var newer uint32
-	current := s.heads[span.Key]
-	for current != 0 && s.records[current].from > span.From {
-		newer, current = current, s.records[current].older
+	added := record{write: span.Write, from: span.From, to: span.To, isAcknowledged: span.IsAcknowledged}
+	keySlot := s.reserveSlot(span.Key)
+	if keySlot.isEmpty() {
+		keySlot.newest = added
+		return nil
 	}
-	if newer != 0 && s.records[newer].from <= span.To {
-		return newConflictError(span, &s.records[newer])
+	var newer *record
+	existing := &keySlot.newest
+	for existing != nil && existing.from > span.From {
+		newer, existing = existing, s.getRecord(existing.older)
 	}
-	existing := &s.records[current]
-	if current != 0 && existing.from == span.From {
-		if existing.write != span.Write {
-			return newConflictError(span, existing)
-		}
+	var err error
+	switch {
+	case newer != nil && newer.from <= span.To:
+		return newConflictError(span, newer)
+	case existing == nil || existing.to < span.From:
+	case existing.from == span.From && existing.write == span.Write:
 		existing.to = max(existing.to, span.To)
 		existing.isAcknowledged = existing.isAcknowledged || span.IsAcknowledged
 		return nil
-	}
-	var err error
-	if current != 0 && existing.to >= span.From {
-		if err = newConflictError(span, existing); !span.IsAcknowledged {
-			return err
-		}
+	case existing.from == span.From || !span.IsAcknowledged:
+		return newConflictError(span, existing)
+	default:
+		err = newConflictError(span, existing)
 		existing.to = span.From - 1
 	}
-	index := s.allocateRecord()
-	s.records[index] = record{span.Write, span.From, span.To, current, span.IsAcknowledged}
-	if newer == 0 {
-		s.heads[span.Key] = index
-	} else {
-		s.records[newer].older = index
+	if newer == nil {
+		newer = &keySlot.newest
+		added.older = newer.older
+		*newer, added = added, *newer
 	}
+	s.insertAfter(newer, added)
 	return err
 }
 
 func newConflictError(span Span, other *record) error {
 	return fmt.Errorf("key %q showed both %s and %s", span.Key, span, other.toSpan(span.Key))
-}
-
-func (s *shard) allocateRecord() uint32 {
-	if index := s.freeHead; index != 0 {
-		s.freeHead = s.records[index].older
-		return index
-	}
-	s.records = append(s.records, record{})
-	return uint32(len(s.records) - 1)
 }
 
 // AddUnknownWrite records that a write may have been applied without an acknowledgement.
@@ -152,14 +122,18 @@ func (l *Ledger) Verify(span Span) error {
 func (l *Ledger) Remove(key keyspace.Key) (err error) {
 	s := l.lockShard(key)
 	defer s.mutex.Unlock()
-	for index := s.heads[key]; index != 0; {
-		removed := &s.records[index]
-		if spanErr := l.Verify(removed.toSpan(key)); spanErr != nil {
+	if s.keyCount == 0 {
+		return nil
+	}
+	index := s.findIndex(key)
+	for span := range s.listSpans(&s.slots[index]) {
+		if spanErr := l.Verify(span); spanErr != nil {
 			err = spanErr
 		}
-		index, removed.older, s.freeHead = removed.older, s.freeHead, index
 	}
-	delete(s.heads, key)
+	if !s.slots[index].isEmpty() {
+		s.removeSlot(index)
+	}
 	return err
 }
 
@@ -168,9 +142,9 @@ func (l *Ledger) Spans() iter.Seq[Span] {
 	return func(yield func(Span) bool) {
 		for shardIndex := range l.shards {
 			s := &l.shards[shardIndex]
-			for key, index := range s.heads {
-				for ; index != 0; index = s.records[index].older {
-					if !yield(s.records[index].toSpan(key)) {
+			for index := range s.slots {
+				for span := range s.listSpans(&s.slots[index]) {
+					if !yield(span) {
 						return
 					}
 				}

@@ -86,7 +86,28 @@ func TestRemoveVerifiesAndFreesAKey(t *testing.T) {
 	}
 	used := checked.lockShard(1)
 	defer used.mutex.Unlock()
-	if len(used.records) != 3 {
-		t.Errorf("the shard has %d records, expected the unused one and 2 that are reused", len(used.records))
+	if len(used.olderRecords) != 1 {
+		t.Errorf("the shard has %d older records, expected 1 that is reused", len(used.olderRecords))
 	}
+}
+
+func TestTableAgreesWithAMap(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		var actual table
+		expected := map[keyspace.Key]uint64{}
+		for step, key := range rapid.SliceOfN(rapid.Uint64Range(0, 40), 50, 500).Draw(t, "keys") {
+			toggled := keyspace.Key(key)
+			if reserved := actual.reserveSlot(toggled); reserved.newest.from != expected[toggled] {
+				t.Fatalf("key %d has version %d, expected %d", key, reserved.newest.from, expected[toggled])
+			} else if reserved.isEmpty() {
+				reserved.newest.from, expected[toggled] = uint64(step+1), uint64(step+1)
+			} else {
+				actual.removeSlot(actual.findIndex(toggled))
+				delete(expected, toggled)
+			}
+			if int(actual.keyCount) != len(expected) {
+				t.Fatalf("keyCount is %d, expected %d", actual.keyCount, len(expected))
+			}
+		}
+	})
 }
