@@ -8,8 +8,6 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
-	"runtime"
-	"runtime/debug"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -72,6 +70,7 @@ type generator struct {
 	monitor       *monitor
 	phase         atomic.Pointer[phase]
 	requests      sync.Pool
+	_             [64]byte // keeps the counters off the cache lines that every request reads
 	writeSequence atomic.Uint64
 	jobSequence   atomic.Uint64
 
@@ -94,7 +93,7 @@ func runBenchmark(ctx context.Context, settings *config, open target.Opener, pro
 		result:     report.Report{Parameters: settings.Parameters, GeneratorIndex: settings.generatorIndex},
 	}
 	g.phase.Store(newUnmeasuredPhase())
-	defer reduceCollections(settings.getReadShare())()
+	defer prepareHeap(settings.getReadShare())()
 
 	// A path that cannot be written is reported before the run, not after it.
 	if settings.profileDirectory != "" {
@@ -125,19 +124,6 @@ func runBenchmark(ctx context.Context, settings *config, open target.Opener, pro
 		g.result.VerifySpans(g.ledger)
 	}
 	return &g.result, nil
-}
-
-// reduceCollections keeps the generator's garbage collector out of the latencies,
-// until restore is called. The ballast makes the heap target grow with the rate
-// of garbage. It is never written, so it occupies no memory itself.
-func reduceCollections(readRate float64) (restore func()) {
-	const ballastBytesPerRead, minBallastBytes, maxBallastBytes = 1024, 32 << 20, 2 << 30
-	ballast := make([]byte, min(max(int(readRate)*ballastBytesPerRead, minBallastBytes), maxBallastBytes))
-	previous := debug.SetGCPercent(200)
-	return func() {
-		debug.SetGCPercent(previous)
-		runtime.KeepAlive(ballast)
-	}
 }
 
 func (g *generator) runOnCluster(ctx context.Context, open target.Opener) (err error) {
@@ -192,7 +178,7 @@ func (g *generator) recordViolation(err error) {
 }
 
 func (g *generator) recordFailure(scheduledPhase *phase, metric report.Metric, err error) {
-	shard := scheduledPhase.lockShard()
+	shard := scheduledPhase.lockShard(rand.Uint32())
 	shard.traffic.FailedCount++
 	shard.traffic.Latencies[metric].RecordFailure()
 	shard.mutex.Unlock()

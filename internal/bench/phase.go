@@ -2,7 +2,6 @@ package bench
 
 import (
 	"context"
-	"math/rand/v2"
 	"slices"
 	"sync"
 	"time"
@@ -11,7 +10,7 @@ import (
 )
 
 const (
-	phaseShardCount  = 16
+	phaseShardCount  = 32
 	progressInterval = 2 * time.Second
 )
 
@@ -56,16 +55,10 @@ type phaseShard struct {
 	_       [64]byte // keeps shards on separate cache lines
 }
 
-func (p *phase) lockShard() *phaseShard {
-	shard := &p.shards[rand.Uint32()%phaseShardCount]
+func (p *phase) lockShard(hint uint32) *phaseShard {
+	shard := &p.shards[hint%phaseShardCount]
 	shard.mutex.Lock()
 	return shard
-}
-
-func (p *phase) recordLatency(metric report.Metric, latency time.Duration) {
-	shard := p.lockShard()
-	shard.traffic.Latencies[metric].Record(latency)
-	shard.mutex.Unlock()
 }
 
 func (p *phase) collectTraffic() (total report.Traffic) {

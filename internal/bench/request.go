@@ -27,6 +27,8 @@ type request struct {
 	source    rand.PCG
 	keys      []keyspace.Key
 
+	// shardHint selects a shard of each phase. The pool tends to keep a request on one processor, and so the shard too.
+	shardHint uint32
 	// Buffers, which the pool retains.
 	names      []string
 	nameEnds   []int
@@ -37,7 +39,7 @@ type request struct {
 func (g *generator) newRequest(ctx context.Context, scheduled time.Time, seed uint64) *request {
 	r, isReused := g.requests.Get().(*request)
 	if !isReused {
-		r = &request{generator: g}
+		r = &request{generator: g, shardHint: rand.Uint32()}
 		r.random = rand.New(&r.source)
 	}
 	r.ctx, r.phase, r.scheduled, r.callStart, r.keys = ctx, g.findPhase(scheduled), scheduled, scheduled, r.keys[:0]
@@ -46,6 +48,13 @@ func (g *generator) newRequest(ctx context.Context, scheduled time.Time, seed ui
 }
 
 func (r *request) release() { r.generator.requests.Put(r) }
+
+func (r *request) recordLateness(metric report.Metric) {
+	lateness := time.Since(r.scheduled)
+	shard := r.phase.lockShard(r.shardHint)
+	shard.traffic.Latencies[metric].Record(lateness)
+	shard.mutex.Unlock()
+}
 
 // buildNames returns the names of the keys, which share one allocation.
 func (r *request) buildNames() []string {
@@ -82,9 +91,13 @@ func (r *request) finishCall(metric report.Metric, answerCount int, err error) b
 		r.generator.recordFailure(r.phase, metric, err)
 		return false
 	}
-	r.phase.recordLatency(metric, latency)
+	shard := r.phase.lockShard(r.shardHint)
+	shard.traffic.Latencies[metric].Record(latency)
 	// Rates count completions, so a store that falls behind does not report the offered rate.
-	shard := r.generator.phase.Load().lockShard()
+	if current := r.generator.phase.Load(); current != r.phase {
+		shard.mutex.Unlock()
+		shard = current.lockShard(r.shardHint)
+	}
 	shard.traffic.CheckedCount += int64(answerCount)
 	switch metric {
 	case report.MetricCommit:
@@ -192,7 +205,7 @@ func (r *request) handOff(writer, reader *session) {
 
 // finishHandoff records the time from the scheduled start to the end of the last call.
 func (r *request) finishHandoff(hasSucceeded bool) {
-	shard := r.phase.lockShard()
+	shard := r.phase.lockShard(r.shardHint)
 	defer shard.mutex.Unlock()
 	if latency := &shard.traffic.Latencies[report.MetricHandoff]; hasSucceeded {
 		latency.Record(r.callStart.Sub(r.scheduled))

@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync/atomic"
 	"time"
 
@@ -110,6 +111,8 @@ func (g *generator) waitForGenerators(ctx context.Context, name string) (uint64,
 
 // waitForStart returns when all generators are ready, and not before --start-time.
 func (g *generator) waitForStart(ctx context.Context) error {
+	// The setup's garbage is collected now, and the next collection is paced for the heap that the traffic has.
+	runtime.GC()
 	if _, err := g.waitForGenerators(ctx, "ready"); err != nil || g.config.startTime.IsZero() {
 		return err
 	}

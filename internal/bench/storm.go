@@ -57,7 +57,7 @@ func (g *generator) runStormRound(ctx context.Context, scheduled time.Time, time
 	defer cancel()
 	r := g.newRequest(ctx, scheduled, 0)
 	defer r.release()
-	r.phase.recordLatency(report.MetricHandoffLateness, time.Since(scheduled))
+	r.recordLateness(report.MetricHandoffLateness)
 
 	listed, fetched := g.newJob(keyspace.KindStorm), g.newJob(keyspace.KindStorm)
 	listedKeys, pointKeys := listAddressKeys(listed.Job, stormListedKeyCount), listAddressKeys(fetched.Job, maxReadKeyCount)

@@ -66,7 +66,7 @@ func (p *workerPool) startWorker(first task) {
 		tasks := make(chan task, 1)
 		for next, isOpen := first, true; isOpen; next, isOpen = <-tasks {
 			r := p.generator.newRequest(next.ctx, next.scheduled, next.seed)
-			r.phase.recordLatency(p.latenessMetric, time.Since(next.scheduled))
+			r.recordLateness(p.latenessMetric)
 			next.run(r)
 			r.release()
 			if !p.addIdleWorker(tasks) {
