@@ -65,7 +65,7 @@ func TestJobsAtSmallHasNoViolationAndNoFailure(t *testing.T) {
 	profileDirectory := t.TempDir()
 	summary := runCorrectly(t, "--workload=jobs", "--duration=3s",
 		"--rootcast-binary", testcluster.BuildBinary(t), "--profile-directory", profileDirectory)
-	if summary.HandoffCount == 0 || summary.MemberFetchCount+summary.MemberCounters["read_keys"] == 0 ||
+	if summary.HandoffCount == 0 || summary.MemberFetchCount == 0 ||
 		summary.CPUCores == 0 || summary.BrokerRSS == 0 || summary.MemberRSS == 0 {
 		t.Errorf("a figure is missing from the summary:\n%s", &summary)
 	}

@@ -15,7 +15,7 @@ const (
 	// A round starts every stormIntervalPerBroker times the number of brokers, which offers at most 1 GB/s of large values.
 	stormIntervalPerBroker = 4 * time.Millisecond
 	minStormInterval       = 500 * time.Millisecond
-	// calibrationRoundCount rounds have one reader, and show how many nodes a round needs.
+	// calibrationRoundCount rounds have one reader, and show how many fetches a round needs.
 	calibrationRoundCount = 4
 )
 

@@ -35,6 +35,7 @@ const (
 // Names of the member counters that have their own figure.
 const (
 	counterFetchedNodes = "fetched_nodes"
+	counterReadKeys     = "read_keys"
 	counterElections    = "elections"
 	counterCheckpoints  = "checkpoints"
 )

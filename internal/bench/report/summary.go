@@ -160,12 +160,17 @@ func (p *Phase) ComputeFigures() Figures {
 		GeneratorRSS:      toMiB(rss[RoleGenerator]),
 		MemberDisk:        toMiB(p.Usage.MemberDiskBytes),
 
-		MemberFetchCount: p.Usage.Counters[counterFetchedNodes],
+		MemberFetchCount: p.countFetches(),
 		ElectionCount:    p.Usage.Counters[counterElections],
 		CheckpointCount:  p.Usage.Counters[counterCheckpoints],
 		MemberCounters:   p.Usage.Counters,
 		DurationSeconds:  round(p.Duration.Seconds()),
 	}
+}
+
+// countFetches returns the nodes, chunks and entries that members sent.
+func (p *Phase) countFetches() uint64 {
+	return p.Usage.Counters[counterFetchedNodes] + p.Usage.Counters[counterReadKeys]
 }
 
 // summarizeExchanges reports the median exchange, or the slower of the two middle ones.
@@ -207,7 +212,7 @@ func (r *Report) summarizeSaturation(summary *Summary) {
 	}
 }
 
-// summarizeStorm compares the nodes that members send in a round that all brokers
+// summarizeStorm compares what members send in a round that all brokers
 // read with one copy, for each top-level broker, of what a single reader needs.
 func (r *Report) summarizeStorm(summary *Summary) {
 	single, all := r.findPhase(PhaseOneBroker), r.findPhase(PhaseAllBrokers)
@@ -216,7 +221,7 @@ func (r *Report) summarizeStorm(summary *Summary) {
 	}
 	countPerRound := func(phase *Phase) float64 {
 		roundCount := phase.Traffic.Latencies[MetricHandoff].Count()
-		return divide(float64(phase.Usage.Counters[counterFetchedNodes]), float64(roundCount))
+		return divide(float64(phase.countFetches()), float64(roundCount))
 	}
 	summary.MemberFetchRatio = divide(countPerRound(all), countPerRound(single)*float64(r.TopLevelBrokerCount))
 }

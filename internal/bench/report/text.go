@@ -41,7 +41,7 @@ func (s *Summary) String() string {
 	addOptional("cached read", "%s broker CPU seconds per million", s.CachedReadCPUSeconds)
 	addLine("CPU cores", "members %.2f, brokers %.2f, generator %.2f", s.MemberCPUCores, s.BrokerCPUCores, s.GeneratorCPUCores)
 	addLine("max RSS", "member %.0f MiB, relay %.0f MiB, broker %.0f MiB", s.MemberRSS, s.RelayRSS, s.BrokerRSS)
-	addLine("members", "%d fetched nodes, %d elections, %d checkpoints", s.MemberFetchCount, s.ElectionCount, s.CheckpointCount)
+	addLine("members", "%d nodes and entries sent, %d elections, %d checkpoints", s.MemberFetchCount, s.ElectionCount, s.CheckpointCount)
 	for _, phase := range s.Phases {
 		addLine("phase", "%-20s handoff p50 %s ms, p99 %s ms, max %s ms; %.0f commits/s, %.0f reads/s, %d failed",
 			phase.Name, FormatFigure(phase.HandoffP50), FormatFigure(phase.HandoffP99), FormatFigure(phase.HandoffMax),
