@@ -77,6 +77,16 @@ func TestCommitBelowHorizonRestartsWithNewID(t *testing.T) {
 	expectEqual(t, "count of distinct IDs", len(ids), 3)
 }
 
+func TestIndexAgeIsBoundedOnlyWhileNoAttemptIsUncertain(t *testing.T) {
+	broker := startBroker(t, replyInOrder(newRefusal(kv.CodeUnavailable), newRefusal(kv.CodeOutcomeUnknown), &wire.CommitReply{Version: 9}))
+	_, err := dialSession(t, broker).Put(newContext(t, testTimeout), "key", nil)
+	expectError(t, err, nil)
+	attempts := getRequests[*wire.Commit](broker)
+	for index, expected := range []uint64{maxIndexAge, maxIndexAge, 0} {
+		expectEqual(t, "MaxIndexAge", attempts[index].MaxIndexAge, expected)
+	}
+}
+
 func TestUncertainCommitIsUnknownAfterStoreChange(t *testing.T) {
 	broker := startBroker(t, replyInOrder(disconnect))
 	session := dialSession(t, broker)

@@ -122,7 +122,7 @@ func (m *memberNode) bootstrap() {
 }
 
 func (m *memberNode) startProcess() {
-	if m.process != nil {
+	if m.process != nil || m.schedule.isFinished {
 		return
 	}
 	s, process := m.schedule, m.newProcess()
@@ -142,6 +142,11 @@ func (m *memberNode) startProcess() {
 		return
 	}
 	m.replica = replica
+	replicaLoop := m.loop
+	s.cleanups = append(s.cleanups, func() {
+		process.Unwind()
+		replicaLoop.Post(func() { replica.Stop(func() {}) })
+	})
 	replica.Subscribe(m)
 	for range s.settings.ShardCount {
 		loop := process.NewLoop()
@@ -165,7 +170,7 @@ func (m *memberNode) killProcess(isPowerLoss bool) {
 }
 
 func (m *memberNode) collectCounters() {
-	if m.replica == nil {
+	if m.replica == nil || m.schedule.isFinished {
 		return
 	}
 	counters, coverage := m.replica.Counters(), m.schedule.coverage

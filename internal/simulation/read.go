@@ -14,7 +14,7 @@ import (
 // requirement is the snapshot that one read needs.
 type requirement struct {
 	wire.Freshness
-	// establishes is true if a reply ends the session's reading at Latest.
+	// establishes is true if the call's success ends the session's reading at Latest.
 	establishes bool
 }
 
@@ -45,14 +45,17 @@ func (c *client) read(request *checker.Request) (checker.Response, error) {
 			return checker.Response{}, err
 		}
 	}
-	if request.Kind == checker.KindList {
-		return c.listPrefix(request, required)
-	}
 	var response checker.Response
-	err := c.restartOnExpiry(required, func() (err error) {
-		response, err = c.readKeys(request, required)
-		return err
-	})
+	var err error
+	if request.Kind == checker.KindList {
+		response, err = c.listPrefix(request, required)
+	} else {
+		err = c.restartOnExpiry(required, func() (err error) {
+			response, err = c.readKeys(request, required)
+			return err
+		})
+	}
+	c.session.advance(0, required.establishes && err == nil)
 	return response, err
 }
 
@@ -94,7 +97,7 @@ func (c *client) readKeys(request *checker.Request, required requirement) (check
 	if len(reply.Items) != len(keys) {
 		return checker.Response{}, fmt.Errorf("%w: %d items for %d keys", wire.ErrMalformed, len(reply.Items), len(keys))
 	}
-	response := checker.Response{Token: c.session.advance(reply.Version, required.establishes)}
+	response := checker.Response{Token: c.session.advance(reply.Version, false)}
 	for index, item := range reply.Items {
 		value, err := c.readValue(keys[index], item, reply.Version)
 		if err != nil {
@@ -143,7 +146,7 @@ func (c *client) listPrefix(request *checker.Request, required requirement) (che
 		if err := readPage(required.Freshness, nil); err != nil {
 			return err
 		}
-		response.Token = c.session.advance(page.Version, required.establishes)
+		response.Token = c.session.advance(page.Version, false)
 		if len(page.Next) > 0 || slices.ContainsFunc(page.Entries, func(entry wire.ListEntry) bool { return entry.Item.IsChunked() }) {
 			return c.pinVersion(page.Version)
 		}

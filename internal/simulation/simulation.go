@@ -60,6 +60,11 @@ type schedule struct {
 	digests  digestTable
 	failures []error
 	coverage map[string]int
+
+	// cleanups stop every replica that was ever opened. They run once isFinished, when nothing is recorded any more.
+	cleanups   []func()
+	isFinished bool
+	logLevel   slog.LevelVar
 }
 
 // Run runs the schedule of seed, with 3 voters if seed is even and otherwise with 5.
@@ -67,6 +72,7 @@ type schedule struct {
 func Run(seed uint64, logOutput io.Writer) (result Result) {
 	world := simulated.NewWorld(seed)
 	s := &schedule{world: world, random: world.Random, logOutput: logOutput, digests: digestTable{}, coverage: map[string]int{laterElectionEvent: -1}}
+	s.logLevel.Set(slog.LevelDebug)
 	s.logger = s.newLogger("simulation")
 	s.settings = drawSettings(seed, s.random)
 	s.logger.Info("drew the settings", "settings", fmt.Sprintf("%+v", s.settings))
@@ -88,7 +94,20 @@ func Run(seed uint64, logOutput io.Writer) (result Result) {
 	for _, m := range s.members {
 		m.collectCounters()
 	}
+	s.stopReplicas()
 	return result
+}
+
+func (s *schedule) stopReplicas() {
+	s.isFinished = true
+	s.logLevel.Set(slog.LevelError + 1)
+	for _, b := range s.brokers {
+		b.kill(true)
+	}
+	for _, cleanup := range s.cleanups {
+		cleanup()
+	}
+	s.world.Run(recoveryTimeout)
 }
 
 func (s *schedule) runPhases() {
@@ -127,7 +146,7 @@ func (s *schedule) hasConverged() bool {
 func (s *schedule) addFailure(format string, arguments ...any) {
 	err := fmt.Errorf("at %v: %s", s.world.Now(), fmt.Sprintf(format, arguments...))
 	s.logger.Error("failure", "error", err)
-	if len(s.failures) < maxFailureCount {
+	if len(s.failures) < maxFailureCount && !s.isFinished {
 		s.failures = append(s.failures, err)
 	}
 }
@@ -138,7 +157,7 @@ func (s *schedule) newLogger(name string) *slog.Logger {
 		return slog.New(slog.DiscardHandler)
 	}
 	return slog.New(slog.NewTextHandler(s.logOutput, &slog.HandlerOptions{
-		Level: slog.LevelDebug,
+		Level: &s.logLevel,
 		ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 			if attribute.Key == slog.TimeKey {
 				return slog.Duration(name, s.world.Now().Round(10*time.Microsecond))

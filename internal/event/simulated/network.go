@@ -79,6 +79,9 @@ func (l *Loop) Dial(endpoint event.Endpoint, handler event.Handler) event.Conn {
 	remote := &conn{world: w, remote: local, localName: endpoint.Address, remoteName: peer.Name}
 	local.remote = remote
 	local.attach(l)
+	if local.isClosed = l.process.isDead; local.isClosed {
+		return local
+	}
 	local.transmit(0, func() {
 		targets := w.listeners[listenerKey{endpoint.Address, endpoint.Service}]
 		if len(targets) == 0 || targets[0].loop.process.isDead {

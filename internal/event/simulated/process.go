@@ -11,20 +11,22 @@ type Process struct {
 	world *World
 	peer  event.Peer
 
-	loops       []*Loop
-	conns       []*conn
-	isDead      bool
-	isPaused    bool
-	clockOffset time.Duration
+	loops []*Loop
+	conns []*conn
+	// parkedWorkers have a job that became due while the process was paused.
+	parkedWorkers []*worker
+	isDead        bool
+	isPaused      bool
+	clockOffset   time.Duration
 }
 
 // NewProcess starts a process that authenticates as peer. Its name is also its address.
 func (w *World) NewProcess(peer event.Peer) *Process { return &Process{world: w, peer: peer} }
 
-// Kill stops the process for ever. Its peers see their connections close, unless
+// Kill stops the process. Its peers see their connections close, unless
 // isSilent, as after a power loss; then they notice only when they next send.
 func (p *Process) Kill(isSilent bool) {
-	p.isDead = true
+	p.isDead, p.isPaused = true, true
 	for _, c := range p.conns {
 		if isSilent {
 			c.isClosed = true
@@ -36,10 +38,28 @@ func (p *Process) Kill(isSilent bool) {
 
 // SetPaused stops or resumes the process's loops and workers. Its clock keeps running.
 func (p *Process) SetPaused(isPaused bool) {
-	p.isPaused = isPaused
+	if p.isPaused = isPaused || p.isDead; !p.isPaused {
+		p.wake()
+	}
+}
+
+// Unwind kills the process, and then lets its loops and workers run on without
+// network or disks. Its code can then shut down, and end its coroutines, which the
+// garbage collector would otherwise keep together with the whole World.
+func (p *Process) Unwind() {
+	p.Kill(true)
+	p.isPaused = false
+	p.wake()
+}
+
+func (p *Process) wake() {
 	for _, l := range p.loops {
 		l.wake()
 	}
+	for _, w := range p.parkedWorkers {
+		w.scheduleJob()
+	}
+	p.parkedWorkers = nil
 }
 
 // AdvanceClock makes the process's clock jump forward.
@@ -88,7 +108,7 @@ func (l *Loop) runBatch() {
 	l.posted = nil
 	for ; len(batch) > 0; batch, l.deferred = l.deferred, nil {
 		for _, callback := range batch {
-			if !l.process.isDead {
+			if wasKilled := l.process.isDead && l.process.isPaused; !wasKilled {
 				callback()
 			}
 		}
@@ -141,16 +161,15 @@ func (w *worker) Do(work, done func()) {
 func (w *worker) scheduleJob() {
 	p := w.loop.process
 	p.world.Schedule(p.world.WorkLatency(p.peer.Name), func() {
-		if p.isDead {
+		if p.isPaused {
+			p.parkedWorkers = append(p.parkedWorkers, w)
 			return
 		}
-		if !p.isPaused {
-			next := w.jobs[0]
-			next.work()
-			w.jobs = w.jobs[1:]
-			if next.done != nil {
-				w.loop.Post(next.done)
-			}
+		next := w.jobs[0]
+		next.work()
+		w.jobs = w.jobs[1:]
+		if next.done != nil {
+			w.loop.Post(next.done)
 		}
 		if len(w.jobs) > 0 {
 			w.scheduleJob()
