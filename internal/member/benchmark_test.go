@@ -61,7 +61,8 @@ func startBenchmarkMembers(b *testing.B) []*benchmarkMember {
 		m, name := new(benchmarkMember), fmt.Sprintf("m%d", index)
 		issued, err := authority.Issue(name, event.RoleMember)
 		requireNoError(b, err)
-		loop := transport.NewLoop(issued.TLSConfig())
+		loop, err := transport.NewLoop(issued.TLSConfig(), transport.DefaultLimits())
+		requireNoError(b, err)
 		loop.Post(func() {
 			opened.Wait()
 			m.replica.Start()

@@ -68,7 +68,10 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	}
 	defer stopPprofServer()
 
-	loop := transport.NewLoop(identity.TLSConfig())
+	loop, err := transport.NewLoop(identity.TLSConfig(), transport.DefaultLimits())
+	if err != nil {
+		return err
+	}
 	defer loop.Close()
 	instance := broker.New(loop, brokerConfig)
 	loop.Post(instance.Start)

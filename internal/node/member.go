@@ -92,15 +92,21 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 	failure, reportFailure := context.WithCancelCause(context.Background())
 	defer reportFailure(nil)
 	replicaConfig.OnFatal = reportFailure
-	raftLoop := transport.NewLoop(identity.TLSConfig())
+	raftLoop, err := transport.NewLoop(identity.TLSConfig(), transport.DefaultLimits())
+	if err != nil {
+		return err
+	}
 	replica, err := member.OpenReplica(raftLoop, replicaConfig)
 	if err != nil {
 		raftLoop.Close()
 		return err
 	}
-	shardRoutes := startShards(replica, server.Options{AnnounceInterval: options.AnnounceInterval})
+	shardRoutes, err := startShards(replica, server.Options{AnnounceInterval: options.AnnounceInterval})
 	for _, route := range shardRoutes {
 		defer route.Loop.Close()
+	}
+	if err != nil {
+		return errors.Join(err, stopReplica(raftLoop, replica))
 	}
 	raftLoop.Post(replica.Start)
 	listener, err := transport.ListenTCP(options.getListenAddress(self.Address), identity.TLSConfig(), map[event.Service][]transport.Route{
@@ -123,14 +129,18 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 	}
 }
 
-func startShards(replica *member.Replica, options server.Options) []transport.Route {
+// startShards also returns the started shards if it fails.
+func startShards(replica *member.Replica, options server.Options) ([]transport.Route, error) {
 	routes := make([]transport.Route, min(maxShardCount, max(1, runtime.GOMAXPROCS(0)/cpusPerShard)))
 	for index := range routes {
-		loop := transport.NewLoop(nil)
+		loop, err := transport.NewLoop(nil, transport.DefaultLimits())
+		if err != nil {
+			return routes[:index], err
+		}
 		shard := member.NewShard(loop, replica, options, newRandom())
 		routes[index] = transport.Route{Loop: loop, Accept: shard.Accept}
 	}
-	return routes
+	return routes, nil
 }
 
 // stopReplica hands over leadership, closes the storage, and then closes loop.

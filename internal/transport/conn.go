@@ -8,13 +8,14 @@ import (
 	"log/slog"
 	"net"
 
+	"golang.org/x/sys/unix"
+
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/wire"
 )
 
-// maxChunksPerWrite bounds the encryption and copying that one connection does in a flush, and
-// the output that its writer goroutine takes at a time.
-const maxChunksPerWrite = 4
+// maxChunksPerFlush bounds the encryption and copying that one connection does in a batch.
+const maxChunksPerFlush = 4
 
 // ErrOutputOverflow closes a connection whose unwritten output passed a hard bound.
 var ErrOutputOverflow = errors.New("too much unwritten output")
@@ -22,73 +23,95 @@ var ErrOutputOverflow = errors.New("too much unwritten output")
 // conn implements event.Conn. Its fields belong to the loop.
 //
 // A connection is open, then closed (no frames in either direction, queued output
-// drains), then released (the socket is closed and nothing is counted). The socket's
-// write side belongs to the writer goroutine while isWriting, and otherwise to the loop.
+// drains), then released (the socket is closed and nothing is counted).
 type conn struct {
 	loop       *Loop
 	handler    event.Handler
 	socket     *socket // nil while dialing
 	cancelDial context.CancelFunc
-	resume     chan struct{} // wakes a paused reader
-	linger     event.Timer   // releases a closed or unwritable connection
+	linger     event.Timer // releases a closed or unwritable connection
+	input      input
 
 	output      outputQueue
-	outputBytes int // in output, or held by the writer goroutine
+	outputBytes int // plaintext in output, or in the socket's unwritten chunk
 
-	isAccepted, isTouched, isWriting, isPaused bool
-	isInputDone, isOutputDone                  bool
-	isClosed, isReleased                       bool
-	isDetached                                 bool // the handler receives no further call
+	isAccepted, isTouched     bool
+	isFull, isOutputWatched   bool // the last write was short; the poller reports output space
+	isInputDone, isOutputDone bool
+	isClosed, isReleased      bool
+	isDetached                bool // the handler receives no further call
 }
 
-func (l *Loop) newConn() *conn {
-	c := &conn{loop: l, resume: make(chan struct{}, 1)}
-	l.conns[c] = struct{}{}
-	return c
+// attachSocket starts I/O on s. On failure the caller closes s.
+func (c *conn) attachSocket(s *socket) error {
+	l := c.loop
+	if err := l.poller.addDescriptor(s.descriptor); err != nil {
+		return err
+	}
+	if missingCount := s.descriptor + 1 - len(l.connsByFD); missingCount > 0 {
+		l.connsByFD = append(l.connsByFD, make([]*conn, missingCount)...)
+	}
+	c.socket, l.connsByFD[s.descriptor], l.conns[c] = s, c, struct{}{}
+	c.scheduleRead()
+	c.scheduleFlush()
+	return nil
 }
 
-// adoptSocket gives an authenticated socket to accept. Call it off the loop. On failure the caller closes s.
+// adoptSocket consumes an authenticated socket, and gives it to accept. Call it off the loop.
 func (l *Loop) adoptSocket(s *socket, peer event.Peer, accept event.Acceptor) error {
 	err := net.ErrClosed
-	l.runTurn(func() {
+	l.postAndWait(func() {
+		c := &conn{loop: l, isAccepted: true}
 		if len(l.conns) >= l.limits.connCount {
 			err = fmt.Errorf("event loop has its maximum of %d connections", l.limits.connCount)
-			return
+		} else if err = c.attachSocket(s); err == nil {
+			c.handler = accept(c, peer)
 		}
-		err = nil
-		c := l.newConn()
-		c.socket, c.isAccepted = s, true
-		c.handler = accept(c, peer)
-		l.goroutines.Go(c.readFrames)
 	})
+	if err != nil {
+		s.close()
+	}
 	return err
 }
 
 // Dial implements event.Loop, over TCP with TLS.
 func (l *Loop) Dial(endpoint event.Endpoint, handler event.Handler) event.Conn {
-	c := l.newConn()
 	ctx, cancel := context.WithTimeout(l.lifetime, l.limits.dialTimeout)
-	c.handler, c.cancelDial = handler, cancel
+	c := &conn{loop: l, handler: handler, cancelDial: cancel}
+	l.conns[c] = struct{}{}
 	l.goroutines.Go(func() {
 		defer cancel()
 		s, err := dialSocket(ctx, l.dialConfig, endpoint)
-		if err != nil {
-			l.runTurn(func() { c.abort(fmt.Errorf("dial node %q at %q: %w", endpoint.Name, endpoint.Address, err)) })
-			return
-		}
 		isAttached := false
-		l.runTurn(func() {
-			if isAttached = !c.isReleased; isAttached {
-				c.socket = s
-				c.scheduleFlush()
-				l.goroutines.Go(c.readFrames) // a new goroutine, without the handshake's large stack
+		l.postAndWait(func() {
+			if err == nil && !c.isReleased {
+				err = c.attachSocket(s)
+				isAttached = err == nil
+			}
+			if err != nil {
+				c.abort(fmt.Errorf("dial node %q at %q: %w", endpoint.Name, endpoint.Address, err))
 			}
 		})
-		if !isAttached {
-			_ = s.stream.Close()
+		if s != nil && !isAttached {
+			s.close()
 		}
 	})
 	return c
+}
+
+// recordReadiness schedules the work that epoll events allow.
+func (c *conn) recordReadiness(events uint32) {
+	if events&(unix.EPOLLRDHUP|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		c.socket.hasHangup = true
+	}
+	if events&^unix.EPOLLOUT != 0 {
+		c.socket.isReadable, c.socket.mayHaveInput = true, true
+		c.scheduleRead()
+	}
+	if c.isFull && events&(unix.EPOLLOUT|unix.EPOLLHUP|unix.EPOLLERR) != 0 {
+		c.isFull = false
+		c.scheduleFlush()
+	}
 }
 
 func dialSocket(ctx context.Context, base *tls.Config, endpoint event.Endpoint) (*socket, error) {
@@ -101,12 +124,9 @@ func dialSocket(ctx context.Context, base *tls.Config, endpoint event.Endpoint) 
 	if err != nil {
 		return nil, err
 	}
+	defer stream.Close()
 	s, _, _, err := newTLSSocket(ctx, stream.(streamConn), tls.Client, config)
-	if err != nil {
-		_ = stream.Close()
-		return nil, err
-	}
-	return s, nil
+	return s, err
 }
 
 func (c *conn) Send(frame []byte) {
@@ -150,7 +170,8 @@ func (c *conn) Close() {
 	}
 	c.scheduleFlush()
 	c.startLinger(net.ErrClosed)
-	signalChannel(c.resume) // a paused reader goes on to discard input
+	c.dropInput()
+	c.scheduleRead() // to discard input
 }
 
 func (c *conn) abortOverflow(scope string, limit int) {
@@ -178,6 +199,7 @@ func (c *conn) reportClose(err error) {
 
 func (c *conn) release() {
 	c.isClosed, c.isReleased = true, true
+	c.dropInput()
 	c.dropOutput()
 	delete(c.loop.conns, c)
 	if c.linger != nil {
@@ -186,7 +208,8 @@ func (c *conn) release() {
 	if c.socket == nil {
 		c.cancelDial()
 	} else {
-		_ = c.socket.stream.Close()
+		c.loop.connsByFD[c.socket.descriptor] = nil
+		c.socket.close()
 	}
 }
 
@@ -200,36 +223,38 @@ func (c *conn) startLinger(err error) {
 
 func (c *conn) dropOutput() {
 	c.isOutputDone, c.output = true, outputQueue{}
+	if c.socket != nil {
+		c.socket.unwritten = nil
+	}
 	c.addOutputBytes(-c.outputBytes)
 }
 
 func (c *conn) addOutputBytes(byteCount int) {
 	c.outputBytes += byteCount
 	c.loop.outputBytes += byteCount
-	if c.isPaused && c.outputBytes <= c.loop.limits.pauseBytes {
-		c.isPaused = false
-		signalChannel(c.resume)
+	if c.input.isPaused && c.outputBytes <= c.loop.limits.pauseBytes {
+		c.input.isPaused = false
+		c.scheduleRead()
 	}
 }
 
 func (c *conn) scheduleFlush() {
 	if !c.isTouched {
 		c.isTouched = true
-		c.loop.touched = append(c.loop.touched, c)
+		c.loop.touched.conns = append(c.loop.touched.conns, c)
 	}
 }
 
-// flush writes without blocking, and leaves the rest to a writer goroutine.
+// flush writes without blocking, and finishes a close once the output is written.
 func (c *conn) flush() {
+	c.isTouched = false
 	if c.socket == nil || c.isReleased {
 		return
 	}
-	for chunkCount := 0; !c.isWriting && !c.output.isEmpty(); chunkCount++ {
-		if chunkCount == maxChunksPerWrite {
-			c.startWriter(nil, 0)
-		} else if err := c.tryWriteChunk(); err != nil {
-			c.failOutput(err)
-		}
+	if err := c.writeOutput(); err != nil {
+		// The input reports the failure, after the frames that the peer sent before it closed.
+		c.dropOutput()
+		c.startLinger(err)
 	}
 	switch {
 	case !c.isClosed || c.outputBytes > 0:
@@ -237,74 +262,33 @@ func (c *conn) flush() {
 		c.release()
 	case !c.isOutputDone:
 		// Closing a socket with unread input resets it, and the peer may lose our last frames.
-		// The reader discards input until the peer has closed too.
+		// Input is discarded until the peer has closed too.
 		c.isOutputDone = true
-		_ = c.socket.stream.CloseWrite()
+		_ = unix.Shutdown(c.socket.descriptor, unix.SHUT_WR)
 	}
 }
 
-func (c *conn) tryWriteChunk() error {
-	plaintext := c.output.popChunk()
-	byteCount := len(plaintext.data)
-	encrypted, err := c.socket.encryptChunk(plaintext)
-	if err != nil {
-		return err
-	}
-	unwritten, err := c.socket.tryWrite(encrypted.data)
-	if err == nil && len(unwritten) > 0 {
-		c.startWriter(unwritten, byteCount) // encrypted is left to the garbage collector
-		return nil
-	}
-	encrypted.release()
-	c.addOutputBytes(-byteCount)
-	return err
-}
-
-// failOutput leaves the report to the reader, which first delivers the frames that the peer sent before it closed.
-func (c *conn) failOutput(err error) {
-	c.dropOutput()
-	c.startLinger(err)
-}
-
-// startWriter writes unwritten, which stands for byteCount of outputBytes, and then the queue until it is empty.
-func (c *conn) startWriter(unwritten []byte, byteCount int) {
-	c.isWriting = true
-	c.loop.goroutines.Go(func() {
-		var err error
-		if len(unwritten) > 0 {
-			_, err = c.socket.stream.Write(unwritten)
+func (c *conn) writeOutput() error {
+	for chunkCount := 0; c.outputBytes > 0 && !c.isFull; chunkCount++ {
+		if chunkCount == maxChunksPerFlush {
+			c.scheduleFlush()
+			return nil
 		}
-		for {
-			var chunks []*chunk
-			c.loop.runTurn(func() { chunks = c.finishWrite(byteCount, err) })
-			if len(chunks) == 0 {
-				return
-			}
-			byteCount = 0
-			for index := 0; index < len(chunks) && err == nil; index++ {
-				byteCount += len(chunks[index].data)
-				err = c.socket.writeChunk(chunks[index])
+		if c.socket.unwritten == nil {
+			if err := c.socket.stageChunk(c.output.popChunk()); err != nil {
+				return err
 			}
 		}
-	})
-}
-
-// finishWrite records the writer goroutine's result, and returns its next chunks, if any.
-func (c *conn) finishWrite(byteCount int, err error) (chunks []*chunk) {
-	switch {
-	case c.isReleased:
+		plaintextBytes, err := c.socket.writeChunk()
+		if err != nil {
+			return err
+		}
+		c.isFull = plaintextBytes == 0
+		c.addOutputBytes(-plaintextBytes)
+	}
+	if c.isOutputWatched == c.isFull {
 		return nil
-	case err != nil:
-		c.failOutput(err)
-	default:
-		c.addOutputBytes(-byteCount)
 	}
-	for len(chunks) < maxChunksPerWrite && !c.output.isEmpty() {
-		chunks = append(chunks, c.output.popChunk())
-	}
-	if len(chunks) == 0 {
-		c.isWriting = false
-		c.scheduleFlush()
-	}
-	return chunks
+	c.isOutputWatched = c.isFull
+	return c.loop.poller.watchOutput(c.socket.descriptor, c.isFull)
 }

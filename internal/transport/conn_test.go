@@ -3,10 +3,14 @@ package transport
 import (
 	"bytes"
 	"errors"
+	"fmt"
 	"io"
 	"math/rand/v2"
+	"net"
 	"testing"
 	"time"
+
+	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/wire"
@@ -14,18 +18,17 @@ import (
 
 func TestEchoOverTLSKeepsOrderAndContent(t *testing.T) {
 	issue := newIssuer(t)
-	limits := defaultLimits
-	limits.inputCheckInterval = 50 * time.Millisecond
-	limits.stalledCheckCount = int(testTimeout / limits.inputCheckInterval)
+	limits := DefaultLimits()
+	limits.stallTimeout = testTimeout
 	server, client := startLoop(t, nil, limits), startLoop(t, issue("client", event.RoleBroker), limits)
 	endpoint := startTCPListener(t, issue("server", event.RoleMember), event.ServiceStore, Route{server, acceptEcho})
 	data := make([]byte, event.MaxFrameBytes)
 	_, _ = rand.NewChaCha8([32]byte{}).Read(data)
 	replies := newRecorder()
 	var conn event.Conn
-	client.runTurn(func() { conn = client.Dial(endpoint, replies) })
+	client.postAndWait(func() { conn = client.Dial(endpoint, replies) })
 	for _, sizes := range [][]int{{1, 5000, maxChunkBytes, event.MaxFrameBytes, 3, 2 << 20}, {7, 300_000}} {
-		client.runTurn(func() {
+		client.postAndWait(func() {
 			for _, size := range sizes {
 				conn.Send(data[len(data)-size:])
 			}
@@ -35,10 +38,9 @@ func TestEchoOverTLSKeepsOrderAndContent(t *testing.T) {
 				t.Fatalf("reply has %d bytes and differs from the request of %d", len(frame), size)
 			}
 		}
-		time.Sleep(3 * limits.inputCheckInterval) // a read timeout must leave the TLS stream usable
 	}
 	waitUntil(t, client, "nothing is queued", func() bool { return conn.QueuedBytes() == 0 })
-	client.runTurn(conn.Close)
+	client.postAndWait(conn.Close)
 	for _, loop := range []*Loop{client, server} {
 		waitUntil(t, loop, "the connection is released", func() bool { return len(loop.conns) == 0 && loop.outputBytes == 0 })
 	}
@@ -49,7 +51,7 @@ func TestEchoOverTLSKeepsOrderAndContent(t *testing.T) {
 
 func TestCloseWritesQueuedOutputDespiteUnreadInput(t *testing.T) {
 	issue := newIssuer(t)
-	limits := defaultLimits
+	limits := DefaultLimits()
 	limits.lingerTimeout = testTimeout
 	server, client := startLoop(t, nil, limits), startLoop(t, issue("client", event.RoleBroker), limits)
 	lastFrame := make([]byte, 4<<20)
@@ -60,7 +62,7 @@ func TestCloseWritesQueuedOutputDespiteUnreadInput(t *testing.T) {
 			return nil // a closed connection never calls its handler
 		}})
 	replies := newRecorder()
-	client.runTurn(func() { client.Dial(endpoint, replies).Send(lastFrame) })
+	client.postAndWait(func() { client.Dial(endpoint, replies).Send(lastFrame) })
 	if frame := receiveValue(t, replies.frames); len(frame) != len(lastFrame) {
 		t.Fatalf("received %d bytes, expected %d", len(frame), len(lastFrame))
 	}
@@ -71,7 +73,7 @@ func TestCloseWritesQueuedOutputDespiteUnreadInput(t *testing.T) {
 
 func TestInvalidLengthClosesAfterEarlierFrames(t *testing.T) {
 	requests := newRecorder()
-	path := startUnixListener(t, Route{startLoop(t, nil, defaultLimits), requests.acceptConn})
+	path := startUnixListener(t, Route{startLoop(t, nil, DefaultLimits()), requests.acceptConn})
 	for _, length := range []int{0, event.MaxFrameBytes + 1} {
 		stream := dialStream(t, "unix", path)
 		writeBytes(t, stream, wire.AppendLength(encodeFrame([]byte("valid")), length))
@@ -86,7 +88,7 @@ func TestInvalidLengthClosesAfterEarlierFrames(t *testing.T) {
 }
 
 func TestClientThatDoesNotReadIsPaused(t *testing.T) {
-	loop := startLoop(t, nil, defaultLimits)
+	loop := startLoop(t, nil, DefaultLimits())
 	const requestCount = 200
 	reply := make([]byte, 100<<10)
 	var first *conn
@@ -95,7 +97,7 @@ func TestClientThatDoesNotReadIsPaused(t *testing.T) {
 			first = accepted.(*conn)
 		}
 		return responder{newRecorder(), func([]byte) {
-			if queuedBytes := accepted.QueuedBytes(); queuedBytes > defaultLimits.pauseBytes {
+			if queuedBytes := accepted.QueuedBytes(); queuedBytes > DefaultLimits().pauseBytes {
 				t.Errorf("frame delivered with %d bytes queued", queuedBytes)
 			}
 			accepted.Send(reply)
@@ -103,7 +105,7 @@ func TestClientThatDoesNotReadIsPaused(t *testing.T) {
 	}})
 	stalled := dialStream(t, "unix", path)
 	writeBytes(t, stalled, bytes.Repeat(encodeFrame([]byte{1}), requestCount))
-	waitUntil(t, loop, "the connection pauses", func() bool { return first != nil && first.isPaused })
+	waitUntil(t, loop, "the connection pauses", func() bool { return first != nil && first.input.isPaused })
 
 	other := dialStream(t, "unix", path)
 	writeBytes(t, other, encodeFrame([]byte{1}))
@@ -117,7 +119,7 @@ func TestClientThatDoesNotReadIsPaused(t *testing.T) {
 	}
 
 	writeBytes(t, stalled, bytes.Repeat(encodeFrame([]byte{1}), requestCount))
-	waitUntil(t, loop, "the connection pauses again", func() bool { return first.isPaused })
+	waitUntil(t, loop, "the connection pauses again", func() bool { return first.input.isPaused })
 	requireNoError(t, stalled.Close())
 	waitUntil(t, loop, "the paused connection is released", func() bool { return first.isReleased && first.isDetached })
 }
@@ -128,7 +130,7 @@ func TestOutputBoundsCloseTheLargestQueue(t *testing.T) {
 		"loop":       {100 << 20, 7 << 20},
 	} {
 		t.Run(name, func(t *testing.T) {
-			limits := defaultLimits
+			limits := DefaultLimits()
 			limits.connOutputBytes, limits.loopOutputBytes = test.connBytes, test.loopBytes
 			loop, events := startLoop(t, nil, limits), newRecorder()
 			var conns []event.Conn
@@ -139,7 +141,7 @@ func TestOutputBoundsCloseTheLargestQueue(t *testing.T) {
 			dialStream(t, "unix", path)
 			dialStream(t, "unix", path)
 			waitUntil(t, loop, "both are accepted", func() bool { return len(conns) == 2 })
-			loop.runTurn(func() {
+			loop.postAndWait(func() {
 				conns[0].Send(make([]byte, 6<<20))
 				conns[1].Send(make([]byte, 2<<20))
 				if conns[0].QueuedBytes() != 0 || conns[1].QueuedBytes() == 0 || len(events.errors) > 0 {
@@ -155,7 +157,7 @@ func TestOutputBoundsCloseTheLargestQueue(t *testing.T) {
 }
 
 func TestLargeFramesCompleteBeyondInputBudget(t *testing.T) {
-	limits := defaultLimits
+	limits := DefaultLimits()
 	limits.inputBudgetBytes = 1 << 20
 	loop, requests := startLoop(t, nil, limits), newRecorder()
 	path := startUnixListener(t, Route{loop, requests.acceptConn})
@@ -173,43 +175,108 @@ func TestLargeFramesCompleteBeyondInputBudget(t *testing.T) {
 			t.Fatalf("input budget holds %d bytes", usedBytes)
 		}
 	}
-	waitUntil(t, loop, "the budget is released", func() bool { return readUsedBytes(loop) == 0 })
+	waitUntil(t, loop, "the budget is released", func() bool { return loop.inputBudget.usedBytes == 0 })
 }
 
-func TestIdleReaderReleasesGrownBuffer(t *testing.T) {
-	stream := dialStream(t, "unix", startUnixListener(t, Route{startLoop(t, nil, defaultLimits), acceptEcho}))
-	source := &frameSource{conn: &conn{socket: &socket{stream: stream.(streamConn)}}}
-	for range 4 {
-		space := source.buffer.Reserve()
-		source.buffer.Advance(copy(space, encodeFrame(make([]byte, len(space)-wire.LengthBytes))))
-		source.parseFrame()
+func TestFragmentedFramesKeepOrderAndReleaseBuffers(t *testing.T) {
+	limits := DefaultLimits()
+	limits.inputBudgetBytes, limits.pauseBytes, limits.stallTimeout = 100<<10, 50<<10, testTimeout
+	loop := startLoop(t, nil, limits)
+	path := startUnixListener(t, Route{loop, acceptEcho})
+	var clients errgroup.Group
+	for seed := range 8 {
+		source := rand.NewChaCha8([32]byte{byte(seed)})
+		random, stream := rand.New(source), dialStream(t, "unix", path)
+		var requests []byte
+		for range 40 {
+			frame := make([]byte, 1+random.IntN(1<<random.IntN(20)))
+			_, _ = source.Read(frame)
+			requests = append(requests, bytes.Repeat(encodeFrame(frame), 1+1000/len(frame))...)
+		}
+		clients.Go(func() (err error) {
+			for rest := requests; len(rest) > 0 && err == nil; {
+				var byteCount int
+				byteCount, err = stream.Write(rest[:min(len(rest), 1+random.IntN(1<<random.IntN(18)))])
+				rest = rest[byteCount:]
+			}
+			return err
+		})
+		clients.Go(func() error {
+			replies := make([]byte, len(requests))
+			if _, err := io.ReadFull(stream, replies); err != nil || bytes.Equal(replies, requests) {
+				return err
+			}
+			return fmt.Errorf("replies differ from the requests of seed %d", seed)
+		})
 	}
-	grownBytes := len(source.buffer.Reserve())
-	requireNoError(t, source.checkInput())
-	if idleBytes := len(source.buffer.Reserve()); grownBytes <= idleBufferBytes || idleBytes > idleBufferBytes {
-		t.Fatalf("buffer has %d bytes after a burst and %d when idle", grownBytes, idleBytes)
+	requireNoError(t, clients.Wait())
+	loop.postAndWait(func() {
+		for c := range loop.conns {
+			if c.input.pending != nil || loop.inputBudget.usedBytes != 0 {
+				t.Errorf("an idle connection holds %d bytes, and the budget %d", cap(c.input.pending), loop.inputBudget.usedBytes)
+			}
+		}
+	})
+}
+
+func TestSmallFramesPassExhaustedInputBudget(t *testing.T) {
+	limits := DefaultLimits()
+	limits.inputBudgetBytes, limits.stallTimeout = 0, 2*testTimeout
+	loop, requests := startLoop(t, nil, limits), newRecorder()
+	path := startUnixListener(t, Route{loop, requests.acceptConn})
+	large, holder := encodeFrame(make([]byte, 4*unbudgetedBytes)), dialStream(t, "unix", path)
+	writeBytes(t, holder, large[:len(large)-1])
+	waitUntil(t, loop, "the first frame overdraws", func() bool { return loop.inputBudget.overdrawer != nil })
+	writeBytes(t, dialStream(t, "unix", path), large)
+	waitUntil(t, loop, "the second frame waits", func() bool { return len(loop.inputBudget.waiters) == 1 })
+	writeBytes(t, dialStream(t, "unix", path), encodeFrame([]byte("small")))
+	if frame := receiveValue(t, requests.frames); string(frame) != "small" {
+		t.Fatalf("first frame has %d bytes, expected the small frame", len(frame))
+	}
+	requireNoError(t, holder.Close())
+	if frame := receiveValue(t, requests.frames); len(frame) != 4*unbudgetedBytes {
+		t.Fatalf("second frame has %d bytes, expected the waiting frame", len(frame))
 	}
 }
 
-func readUsedBytes(loop *Loop) int {
-	loop.inputBudget.mutex.Lock()
-	defer loop.inputBudget.mutex.Unlock()
-	return loop.inputBudget.usedBytes
+func TestMoreReadyConnectionsThanOnePollReturns(t *testing.T) {
+	loop, requests := startLoop(t, nil, DefaultLimits()), newRecorder()
+	path := startUnixListener(t, Route{loop, requests.acceptConn})
+	streams := make([]net.Conn, maxPollEvents+10)
+	for index := range streams {
+		streams[index] = dialStream(t, "unix", path)
+		waitUntil(t, loop, "the connection is accepted", func() bool { return len(loop.conns) > index })
+	}
+	loop.postAndWait(func() {
+		for _, stream := range streams {
+			if _, err := stream.Write(encodeFrame([]byte{1})); err != nil {
+				t.Error(err)
+			}
+		}
+	})
+	for range streams {
+		receiveValue(t, requests.frames)
+	}
+}
+
+func readUsedBytes(loop *Loop) (usedBytes int) {
+	loop.postAndWait(func() { usedBytes = loop.inputBudget.usedBytes })
+	return usedBytes
 }
 
 func TestStalledLargeFrameIsClosed(t *testing.T) {
-	limits := defaultLimits
-	limits.inputCheckInterval = 5 * time.Millisecond
+	limits := DefaultLimits()
+	limits.stallTimeout = 50 * time.Millisecond
 	loop, requests := startLoop(t, nil, limits), newRecorder()
 	stream := dialStream(t, "unix", startUnixListener(t, Route{loop, requests.acceptConn}))
-	writeBytes(t, stream, append(wire.AppendLength(nil, event.MaxFrameBytes), 1, 2, 3))
+	writeBytes(t, stream, append(wire.AppendLength(nil, event.MaxFrameBytes), make([]byte, unbudgetedBytes)...))
 	if err := receiveValue(t, requests.errors); !errors.Is(err, ErrInputStalled) || readUsedBytes(loop) != 0 {
 		t.Fatalf("close error is %v, and the input budget holds %d bytes", err, readUsedBytes(loop))
 	}
 }
 
 func BenchmarkUnixRoundTrip(b *testing.B) {
-	stream := dialStream(b, "unix", startUnixListener(b, Route{startLoop(b, nil, defaultLimits), acceptEcho}))
+	stream := dialStream(b, "unix", startUnixListener(b, Route{startLoop(b, nil, DefaultLimits()), acceptEcho}))
 	request, reader := encodeFrame(make([]byte, 100)), wire.NewFrameReader(stream)
 	b.ReportAllocs()
 	for b.Loop() {

@@ -37,7 +37,7 @@ func receiveValue[T any](t testing.TB, values <-chan T) (value T) {
 func waitUntil(t *testing.T, loop *Loop, description string, condition func() bool) {
 	t.Helper()
 	for deadline, isMet := time.Now().Add(testTimeout), false; ; time.Sleep(time.Millisecond) {
-		if loop.runTurn(func() { isMet = condition() }); isMet {
+		if loop.postAndWait(func() { isMet = condition() }); isMet {
 			return
 		}
 		if time.Now().After(deadline) {
@@ -46,8 +46,9 @@ func waitUntil(t *testing.T, loop *Loop, description string, condition func() bo
 	}
 }
 
-func startLoop(t testing.TB, dialConfig *tls.Config, limits limits) *Loop {
-	loop := newLoop(dialConfig, limits)
+func startLoop(t testing.TB, dialConfig *tls.Config, limits Limits) *Loop {
+	loop, err := NewLoop(dialConfig, limits)
+	requireNoError(t, err)
 	t.Cleanup(loop.Close)
 	return loop
 }
@@ -59,7 +60,7 @@ type recorder struct {
 }
 
 func newRecorder() *recorder {
-	return &recorder{frames: make(chan []byte, 1<<14), errors: make(chan error, 64)}
+	return &recorder{frames: make(chan []byte, 1<<14), errors: make(chan error, 2*maxPollEvents)}
 }
 
 func (r *recorder) HandleFrame(frame []byte) { r.frames <- bytes.Clone(frame) }

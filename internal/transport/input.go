@@ -1,197 +1,266 @@
 package transport
 
 import (
+	"bytes"
 	"errors"
 	"fmt"
-	"io"
-	"os"
-	"runtime"
-	"sync"
-	"time"
+	"slices"
 
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/wire"
 )
 
 const (
-	// maxFramesPerTurn bounds how long one connection keeps the others from the loop.
+	// readBufferBytes and maxFramesPerTurn bound how long one connection keeps the others from the loop.
+	readBufferBytes  = 64 << 10
 	maxFramesPerTurn = 256
-	// idleBufferBytes is the largest input buffer that an idle connection keeps.
-	idleBufferBytes = 4 << 10
-	// A frame above largeFrameBytes on an accepted connection counts against the input budget,
-	// and must advance by largeFrameBytes within limits.stalledCheckCount input checks.
-	largeFrameBytes = 128 << 10
+	// maxLargeReadBytes replaces readBufferBytes while a frame is larger than that.
+	maxLargeReadBytes = 1 << 20
+	// unbudgetedBytes is the input that a connection may hold outside the input budget.
+	unbudgetedBytes = 2 << 10
+	// bufferGrowth is the ratio between successive buffers of a large frame.
+	bufferGrowth = 4
+	// minProgressBytes must arrive within each stallTimeout while an incomplete frame holds input budget.
+	minProgressBytes = 128 << 10
 )
 
-// ErrInputStalled closes a connection that holds input budget and sends too slowly.
+// ErrInputStalled closes a connection that holds input budget and makes too little progress.
 var ErrInputStalled = errors.New("large frame stalled")
 
-// frameSource is the state of a connection's reader goroutine.
-type frameSource struct {
-	conn   *conn
-	buffer wire.FrameBuffer
-	frame  []byte // the next frame to deliver, or nil
-	err    error  // ends the input once frame is nil
+// input is the receiving state of a conn. Reads go to the loop's buffer, so
+// a connection holds memory only for the bytes that it could not deliver.
+type input struct {
+	pending []byte // received and not delivered
+	err     error  // ends the input once pending holds no complete frame
 
-	isClosed, isPaused bool // of conn, as of the last turn
-	hasDeadline        bool
-	chargedBytes       int // held in the loop's inputBudget
-	progressBytes      int // of the large frame, when stalledChecks was last reset
-	stalledChecks      int
+	chargedBytes  int // held in the loop's inputBudget
+	progressBytes int // len(pending) when stallTimer was last reset
+	stallTimer    event.Timer
+
+	isScheduled bool // in Loop.readable
+	isPaused    bool // until the output falls to pauseBytes
+	isBlocked   bool // in inputBudget.waiters
 }
 
-// readFrames is the reader goroutine.
+func (c *conn) scheduleRead() {
+	if !c.input.isScheduled {
+		c.input.isScheduled = true
+		c.loop.readable.conns = append(c.loop.readable.conns, c)
+	}
+}
+
+// readFrames is a connection's turn: it reads unless a complete frame is pending, and delivers frames.
 func (c *conn) readFrames() {
-	source := &frameSource{conn: c}
-	deliverFrames := source.deliverFrames
-	for !source.isClosed {
-		if source.frame == nil && !source.readFrame() {
-			break
-		}
-		if !c.loop.runTurn(deliverFrames) {
-			break
-		}
-		if source.isPaused {
-			<-c.resume
-		} else if source.frame != nil {
-			runtime.Gosched() // on a single processor, other readers run only if this one yields
-		}
+	in := &c.input
+	in.isScheduled = false
+	if c.socket == nil || c.isInputDone || c.isReleased {
+		return
 	}
-	err := source.err
-	source.releaseBudget()
-	source.buffer, source.frame = wire.FrameBuffer{}, nil
-	if err == nil {
-		_ = c.socket.stream.SetReadDeadline(time.Time{})
-		_, _ = io.Copy(io.Discard, c.socket.stream) // until the peer closes or the linger timer expires
+	if c.isClosed {
+		c.discardInput()
+		return
 	}
-	c.loop.runTurn(func() {
-		c.isInputDone = true
-		c.scheduleFlush()
-		if err != nil && !c.isReleased {
-			c.reportClose(err)
-		}
-	})
-}
-
-// deliverFrames runs on the loop.
-func (s *frameSource) deliverFrames() {
-	c := s.conn
-	c.isPaused = false
-	for range maxFramesPerTurn {
-		if s.frame == nil || c.isClosed {
-			break
-		}
-		if c.isAccepted && c.outputBytes > c.loop.limits.pauseBytes {
-			c.isPaused = true
-			break
-		}
-		c.handler.HandleFrame(s.frame)
-		s.parseFrame()
+	if in.isPaused || in.isBlocked {
+		return
 	}
-	s.isClosed, s.isPaused = c.isClosed, c.isPaused
-}
-
-func (s *frameSource) parseFrame() {
-	var err error
-	if s.frame, err = s.buffer.NextFrame(); err != nil {
-		s.err = err
+	data := in.pending
+	if frame, _, err := wire.CutFrame(data); frame == nil && err == nil && in.err == nil {
+		data = c.receiveBytes()
+	}
+	rest, isStarved, err := c.deliverFrames(data)
+	if c.isClosed {
+		return
+	}
+	c.retainInput(data, rest)
+	if err == nil && isStarved {
+		err = in.err
+	}
+	if err != nil {
+		c.finishInput()
+		c.reportClose(err)
+	} else if !in.isPaused && !in.isBlocked && (!isStarved || c.socket.mayHaveInput) {
+		c.scheduleRead()
 	}
 }
 
-// readFrame blocks until s.frame is set, and returns false if the input ends first.
-func (s *frameSource) readFrame() bool {
-	s.releaseBudget()
-	for s.frame == nil && s.err == nil {
-		received, total := s.buffer.IncompleteBytes()
-		if s.conn.isAccepted && total > largeFrameBytes {
-			s.conn.loop.inputBudget.charge(s, min(total, 2*received))
-		}
-		space := s.buffer.Reserve()
-		if !s.hasDeadline && (s.chargedBytes > 0 || received+len(space) > idleBufferBytes) {
-			s.hasDeadline = true
-			// This fails only on a closed socket, and then the read fails too.
-			_ = s.conn.socket.stream.SetReadDeadline(time.Now().Add(s.conn.loop.limits.inputCheckInterval))
-		}
-		byteCount, err := s.conn.socket.reader.Read(space)
-		s.buffer.Advance(byteCount)
-		if errors.Is(err, os.ErrDeadlineExceeded) {
-			err = s.checkInput()
-		}
-		s.err = err
-		s.parseFrame()
+// receiveBytes returns the incomplete frame in pending, followed by whatever the socket and the budget allow.
+func (c *conn) receiveBytes() []byte {
+	in, shared := &c.input, c.loop.readBuffer
+	if !c.socket.mayHaveInput {
+		return in.pending
 	}
-	return s.frame != nil
-}
-
-// checkInput releases an unused buffer, or checks that a large frame is advancing.
-func (s *frameSource) checkInput() error {
-	s.hasDeadline = false
-	received, total := s.buffer.IncompleteBytes()
+	received, total := len(in.pending), wire.PeekTotalBytes(in.pending)
+	var buffer []byte
 	switch {
-	case received == 0:
-		s.buffer = wire.FrameBuffer{}
-	case s.chargedBytes == 0:
-	case received-s.progressBytes >= largeFrameBytes:
-		s.progressBytes, s.stalledChecks = received, 0
+	case total > len(shared) && received >= len(shared):
+		capacity := total
+		for capacity/bufferGrowth > received { // a length prefix alone reserves nothing
+			capacity = (capacity + bufferGrowth - 1) / bufferGrowth
+		}
+		if cap(in.pending) == received {
+			if !c.reserveInput(capacity) {
+				return in.pending
+			}
+			in.pending = append(make([]byte, 0, capacity), in.pending...)
+		}
+		buffer = in.pending[:min(cap(in.pending), total, received+maxLargeReadBytes)]
+	case !c.isAccepted || c.loop.inputBudget.hasSpace(len(shared)-in.chargedBytes):
+		buffer = shared
+	case total <= unbudgetedBytes:
+		buffer = shared[:unbudgetedBytes]
+	case c.reserveInput(min(total, len(shared))):
+		buffer = shared[:min(total, len(shared))]
 	default:
-		limits := &s.conn.loop.limits
-		if s.stalledChecks++; s.stalledChecks >= limits.stalledCheckCount {
-			return fmt.Errorf("%w at %d of %d bytes: expected %d more within %v", ErrInputStalled,
-				received, total, largeFrameBytes, time.Duration(limits.stalledCheckCount)*limits.inputCheckInterval)
+		return in.pending
+	}
+	if &buffer[0] == &shared[0] {
+		copy(buffer, in.pending)
+	}
+	var byteCount int
+	byteCount, in.err = c.socket.readPlaintext(buffer[received:])
+	return buffer[:received+byteCount]
+}
+
+// deliverFrames returns the undelivered rest of data, and whether that holds no complete frame.
+func (c *conn) deliverFrames(data []byte) (rest []byte, isStarved bool, err error) {
+	for frameCount := 0; !c.isClosed; frameCount++ {
+		frame, next, err := wire.CutFrame(data)
+		if frame == nil {
+			return data, true, err
 		}
+		c.input.isPaused = c.isAccepted && c.outputBytes > c.loop.limits.pauseBytes
+		if c.input.isPaused || frameCount == maxFramesPerTurn {
+			break
+		}
+		c.handler.HandleFrame(frame)
+		data = next
 	}
-	return s.conn.socket.stream.SetReadDeadline(time.Time{})
+	return data, false, nil
 }
 
-func (s *frameSource) releaseBudget() {
-	if s.chargedBytes > 0 {
-		s.conn.loop.inputBudget.release(s)
-		s.progressBytes, s.stalledChecks = 0, 0
+// retainInput keeps rest, the undelivered end of data, and settles the budget.
+func (c *conn) retainInput(data, rest []byte) {
+	in := &c.input
+	hasDelivered := len(rest) < len(data)
+	switch {
+	case len(rest) == 0:
+		c.dropInput()
+		return
+	case &data[0] == &c.loop.readBuffer[0]:
+		in.pending = slices.Clip(bytes.Clone(rest))
+		c.loop.inputBudget.setCharge(c, len(rest)) // receiveBytes has checked that it fits
+	default:
+		in.pending = rest
+	}
+	if hasDelivered {
+		c.loop.inputBudget.finishFrame(c)
+	}
+	// A paused connection is not read, so it is timed only while it keeps others waiting.
+	if in.chargedBytes == 0 || in.isBlocked || in.isPaused && c.loop.inputBudget.overdrawer != c {
+		c.stopStallTimer()
+	} else if hasDelivered || in.stallTimer == nil || len(rest) >= in.progressBytes+minProgressBytes {
+		c.restartStallTimer()
 	}
 }
 
-// inputBudget bounds the buffers of incomplete large frames on a loop's accepted connections.
+func (c *conn) dropInput() {
+	c.input.pending = nil
+	if c.input.chargedBytes > 0 || c.input.isBlocked {
+		c.loop.inputBudget.removeConn(c)
+	}
+	c.stopStallTimer()
+}
+
+func (c *conn) restartStallTimer() {
+	in, timeout := &c.input, c.loop.limits.stallTimeout
+	if in.stallTimer == nil {
+		in.stallTimer = c.loop.NewTimer(func() {
+			c.abort(fmt.Errorf("%w at %d of %d bytes: expected %d more within %v",
+				ErrInputStalled, len(in.pending), wire.PeekTotalBytes(in.pending), minProgressBytes, timeout))
+		})
+	}
+	in.progressBytes = len(in.pending)
+	in.stallTimer.Reset(timeout)
+}
+
+func (c *conn) stopStallTimer() {
+	if c.input.stallTimer != nil {
+		c.input.stallTimer.Stop()
+		c.input.stallTimer = nil
+	}
+}
+
+// discardInput reads a closed connection until the peer closes too, or the linger timer expires.
+func (c *conn) discardInput() {
+	if c.input.err == nil {
+		_, c.input.err = c.socket.readPlaintext(c.loop.readBuffer)
+	}
+	if c.input.err != nil {
+		c.finishInput()
+	} else if c.socket.mayHaveInput {
+		c.scheduleRead()
+	}
+}
+
+func (c *conn) finishInput() {
+	c.isInputDone = true
+	c.scheduleFlush()
+}
+
+// inputBudget bounds the pending input of a loop's accepted connections.
 //
-// Readers are charged as their bytes arrive, so a length prefix alone reserves nothing.
-// They could then all wait with half a frame each, so one at a time may exceed the limit
-// to finish its frame. usedBytes is at most limitBytes plus one frame.
+// Connections are charged as their bytes arrive. They could then all wait with half a frame each,
+// so one at a time may exceed the limit to finish its frame. usedBytes is at most limitBytes plus
+// one frame. Frames of up to unbudgetedBytes never wait.
 type inputBudget struct {
-	limitBytes int
-
-	mutex      sync.Mutex
-	released   *sync.Cond
-	usedBytes  int
-	overdrawer *frameSource
+	limitBytes, usedBytes int
+	overdrawer            *conn
+	waiters               []*conn
 }
 
-func newInputBudget(limitBytes int) *inputBudget {
-	b := &inputBudget{limitBytes: limitBytes}
-	b.released = sync.NewCond(&b.mutex)
-	return b
-}
+func (b *inputBudget) hasSpace(addedBytes int) bool { return b.usedBytes+addedBytes <= b.limitBytes }
 
-// charge raises source.chargedBytes to totalBytes, and blocks while that is not allowed.
-func (b *inputBudget) charge(source *frameSource, totalBytes int) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	addedBytes := totalBytes - source.chargedBytes
-	for b.overdrawer != source && b.usedBytes+addedBytes > b.limitBytes {
-		if b.overdrawer == nil {
-			b.overdrawer = source
-		} else {
-			b.released.Wait()
+// reserveInput charges c for totalBytes. If it returns false, c is blocked until the budget has changed.
+func (c *conn) reserveInput(totalBytes int) bool {
+	b := &c.loop.inputBudget
+	if c.isAccepted && b.overdrawer != c && !b.hasSpace(totalBytes-c.input.chargedBytes) {
+		if b.overdrawer != nil {
+			c.input.isBlocked, b.waiters = true, append(b.waiters, c)
+			return false
 		}
+		b.overdrawer = c
 	}
-	b.usedBytes += addedBytes
-	source.chargedBytes = totalBytes
+	b.setCharge(c, totalBytes)
+	return true
 }
 
-func (b *inputBudget) release(source *frameSource) {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.usedBytes -= source.chargedBytes
-	source.chargedBytes = 0
-	if b.overdrawer == source {
-		b.overdrawer = nil
+func (b *inputBudget) setCharge(c *conn, totalBytes int) {
+	if !c.isAccepted || totalBytes <= unbudgetedBytes && b.overdrawer != c {
+		totalBytes = 0
 	}
-	b.released.Broadcast()
+	b.usedBytes += totalBytes - c.input.chargedBytes
+	c.input.chargedBytes = totalBytes
+}
+
+// finishFrame ends the overdraft of c, if it has one, and lets the waiters try again in order.
+func (b *inputBudget) finishFrame(c *conn) {
+	if b.overdrawer == c {
+		b.overdrawer = nil
+	} else if !b.hasSpace(readBufferBytes) {
+		return
+	}
+	for _, waiter := range b.waiters {
+		waiter.input.isBlocked = false
+		waiter.scheduleRead()
+	}
+	b.waiters = nil
+}
+
+func (b *inputBudget) removeConn(c *conn) {
+	if c.input.isBlocked {
+		c.input.isBlocked = false
+		b.waiters = slices.DeleteFunc(b.waiters, func(waiter *conn) bool { return waiter == c })
+	}
+	b.setCharge(c, 0)
+	b.finishFrame(c)
 }

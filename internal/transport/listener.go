@@ -105,16 +105,16 @@ func ListenUnix(path string, routes []Route) (*Listener, error) {
 	}
 	destinations := &routeSet{routes: routes}
 	return startListener(listener, func(_ context.Context, stream streamConn) error {
-		s, err := newSocket(stream)
-		if err != nil {
-			return err
-		}
 		var user *unix.Ucred
-		if err := controlSocket(s.raw, func(descriptor int) (err error) {
+		if err := controlStream(stream, func(descriptor int) (err error) {
 			user, err = unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
 			return err
 		}); err != nil {
 			return fmt.Errorf("read SO_PEERCRED: %w", err)
+		}
+		s, err := newSocket(stream)
+		if err != nil {
+			return err
 		}
 		return destinations.routeSocket(s, event.Peer{Role: event.RoleLocal, UID: user.Uid})
 	}), nil
@@ -141,7 +141,7 @@ func removeStaleSocket(path string) error {
 	return fmt.Errorf("check whether socket path %q is in use: %w", path, err)
 }
 
-// startListener calls admit with each accepted stream, and closes the stream if admit fails.
+// startListener calls admit with each accepted stream, and then closes the stream.
 func startListener(listener net.Listener, admit func(context.Context, streamConn) error) *Listener {
 	ctx, cancel := context.WithCancel(context.Background())
 	l := &Listener{listener: listener, cancel: cancel, logLimiter: rate.Sometimes{First: 10, Interval: time.Second}}
@@ -150,11 +150,9 @@ func startListener(listener net.Listener, admit func(context.Context, streamConn
 		handshakes.SetLimit(maxHandshakes)
 		for stream := l.acceptStream(ctx); stream != nil; stream = l.acceptStream(ctx) {
 			handshakes.Go(func() error {
-				if err := admit(ctx, stream); err != nil {
-					if ctx.Err() == nil {
-						l.logWarning("refused a connection", "remote", stream.RemoteAddr(), "error", err)
-					}
-					_ = stream.Close()
+				defer stream.Close()
+				if err := admit(ctx, stream); err != nil && ctx.Err() == nil {
+					l.logWarning("refused a connection", "remote", stream.RemoteAddr(), "error", err)
 				}
 				return nil
 			})

@@ -35,14 +35,14 @@ func TestTLSAuthentication(t *testing.T) {
 		"no dialConfig":     {member, nil, "server", event.ServicePeer, false},
 	} {
 		t.Run(name, func(t *testing.T) {
-			loop := startLoop(t, test.client, defaultLimits)
+			loop := startLoop(t, test.client, DefaultLimits())
 			endpoint := startTCPListener(t, test.server, event.ServicePeer, Route{loop, func(conn event.Conn, peer event.Peer) event.Handler {
 				conn.Send([]byte(peer.Name))
 				return newRecorder()
 			}})
 			endpoint.Name, endpoint.Service = test.serverName, test.service
 			replies := newRecorder()
-			loop.runTurn(func() { loop.Dial(endpoint, replies) })
+			loop.postAndWait(func() { loop.Dial(endpoint, replies) })
 			if test.isAccepted {
 				if peerName := receiveValue(t, replies.frames); string(peerName) != "client" {
 					t.Fatalf("peer name is %q", peerName)
@@ -58,10 +58,10 @@ func TestDialTimesOutOnSilentServer(t *testing.T) {
 	silent, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
 	requireNoError(t, err)
 	t.Cleanup(func() { requireNoError(t, silent.Close()) })
-	limits := defaultLimits
+	limits := DefaultLimits()
 	limits.dialTimeout = 20 * time.Millisecond
 	loop, replies := startLoop(t, newIssuer(t)("client", event.RoleBroker), limits), newRecorder()
-	loop.runTurn(func() {
+	loop.postAndWait(func() {
 		endpoint := event.Endpoint{Name: "server", Address: silent.Addr().String(), Service: event.ServiceStore}
 		loop.Dial(endpoint, nil).Close()
 		loop.Dial(endpoint, replies).Send([]byte("queued"))
@@ -74,7 +74,7 @@ func TestDialTimesOutOnSilentServer(t *testing.T) {
 
 func TestListenerClosesSilentClient(t *testing.T) {
 	t.Parallel()
-	route := Route{startLoop(t, nil, defaultLimits), acceptEcho}
+	route := Route{startLoop(t, nil, DefaultLimits()), acceptEcho}
 	endpoint := startTCPListener(t, newIssuer(t)("server", event.RoleMember), event.ServiceStore, route)
 	if _, err := dialStream(t, "tcp", endpoint.Address).Read(make([]byte, 1)); !errors.Is(err, io.EOF) {
 		t.Fatalf("read gave %v, expected EOF after the handshake timeout", err)
@@ -82,7 +82,7 @@ func TestListenerClosesSilentClient(t *testing.T) {
 }
 
 func TestUnixListenerSpreadsConnectionsUpToLimit(t *testing.T) {
-	limits := defaultLimits
+	limits := DefaultLimits()
 	limits.connCount = 1
 	accept := func(conn event.Conn, peer event.Peer) event.Handler {
 		if peer.Role != event.RoleLocal || int(peer.UID) != os.Geteuid() {
@@ -100,7 +100,7 @@ func TestUnixListenerSpreadsConnectionsUpToLimit(t *testing.T) {
 }
 
 func TestListenUnixReplacesOnlyStaleSocket(t *testing.T) {
-	routes := []Route{{startLoop(t, nil, defaultLimits), acceptEcho}}
+	routes := []Route{{startLoop(t, nil, DefaultLimits()), acceptEcho}}
 	path := makeSocketPath(t)
 	requireRefusal := func(path, expected string) {
 		t.Helper()

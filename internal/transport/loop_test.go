@@ -11,7 +11,7 @@ import (
 )
 
 func TestDeferredCallbacksFollowEveryEvent(t *testing.T) {
-	loop := startLoop(t, nil, defaultLimits)
+	loop := startLoop(t, nil, DefaultLimits())
 	const goroutineCount, eventCount = 8, 2000
 	var nextIndexes [goroutineCount]int
 	var goroutines, deferred sync.WaitGroup
@@ -29,7 +29,7 @@ func TestDeferredCallbacksFollowEveryEvent(t *testing.T) {
 				if goroutine%2 == 0 {
 					loop.Post(callback)
 				} else {
-					loop.runTurn(callback)
+					loop.postAndWait(callback)
 				}
 			}
 		})
@@ -39,16 +39,14 @@ func TestDeferredCallbacksFollowEveryEvent(t *testing.T) {
 }
 
 func TestTimerIgnoresEarlierExpiry(t *testing.T) {
-	loop := startLoop(t, nil, defaultLimits)
+	loop := startLoop(t, nil, DefaultLimits())
 	expired := make(chan string, 3)
-	loop.runTurn(func() {
+	loop.postAndWait(func() {
 		stopped := loop.NewTimer(func() { expired <- "stopped" })
 		postponed := loop.NewTimer(func() { expired <- "postponed" })
 		stopped.Reset(0)
 		postponed.Reset(0)
-		for loop.waiterCount.Load() < 2 { // both expiries wait for this turn to end
-			time.Sleep(time.Millisecond)
-		}
+		time.Sleep(time.Millisecond) // both expire during this callback
 		stopped.Stop()
 		postponed.Reset(time.Hour)
 		loop.NewTimer(func() { expired <- "last" }).Reset(20 * time.Millisecond)
@@ -59,10 +57,10 @@ func TestTimerIgnoresEarlierExpiry(t *testing.T) {
 }
 
 func TestWorkerKeepsOrderAndCloseWaitsForIt(t *testing.T) {
-	loop := newLoop(nil, defaultLimits)
+	loop := startLoop(t, nil, DefaultLimits())
 	var worked []int
 	done := make(chan int, 3)
-	loop.runTurn(func() {
+	loop.postAndWait(func() {
 		worker := loop.NewWorker()
 		for index := range 2 {
 			worker.Do(func() { worked = append(worked, index) }, func() { done <- index })
@@ -107,12 +105,12 @@ func TestDelayParsing(t *testing.T) {
 }
 
 func TestDelayedHandlerKeepsOrderAndStops(t *testing.T) {
-	loop := startLoop(t, nil, defaultLimits)
+	loop := startLoop(t, nil, DefaultLimits())
 	delay := Delay{Base: 20 * time.Millisecond, Jitter: 20 * time.Millisecond}
 	random := rand.New(rand.NewPCG(1, 2))
 	received, dropped := newRecorder(), newRecorder()
 	start := loop.Now()
-	loop.runTurn(func() {
+	loop.postAndWait(func() {
 		stopped := NewDelayedHandler(loop, Delay{Base: 1}, random, dropped)
 		stopped.HandleFrame([]byte("dropped"))
 		stopped.Stop()

@@ -23,8 +23,6 @@ func (c *chunk) release() {
 // outputQueue is a FIFO of bytes, without I/O. The zero value is empty.
 type outputQueue struct{ head, tail *chunk }
 
-func (q *outputQueue) isEmpty() bool { return q.head == nil }
-
 // appendBytes copies data to the end of the queue.
 func (q *outputQueue) appendBytes(data []byte) {
 	for len(data) > 0 {

@@ -7,7 +7,7 @@ import (
 	"fmt"
 	"io"
 	"net"
-	"sync"
+	"os"
 	"syscall"
 	"time"
 
@@ -29,52 +29,46 @@ const (
 type streamConn interface {
 	net.Conn
 	syscall.Conn
-	CloseWrite() error
 }
 
-// socket is a stream with optional TLS, on which encryption never blocks.
-// One goroutine may read while one other encrypts and writes.
+// socket is a non-blocking stream with optional TLS. It owns a duplicate of a streamConn's
+// descriptor, so that closing the streamConn removes the stream from Go's network poller.
 type socket struct {
-	stream  streamConn
-	raw     syscall.RawConn
-	reader  io.Reader // of plaintext
-	tls     *tls.Conn // nil on a Unix socket
-	records *recordBuffer
+	descriptor int
+	tls        *tls.Conn // nil on a Unix socket
+	records    *recordStream
 
-	// The state of tryWrite is kept here, so that it allocates no closure.
-	writeOnce  func(descriptor uintptr) bool
-	unwritten  []byte
-	writeError error
+	// A short read has drained the kernel's buffer, and the next input is a new edge, so no
+	// read has to fail with EAGAIN. After a hangup there is no further edge, and reads go on.
+	isReadable, hasHangup bool
+	mayHaveInput          bool // isReadable, or input may be buffered in tls
+
+	unwritten      *chunk // the staged chunk, encrypted
+	writtenBytes   int    // of unwritten
+	plaintextBytes int    // that unwritten stands for
 }
 
+// newSocket returns a socket for stream, which the caller closes in any case.
 func newSocket(stream streamConn) (*socket, error) {
-	raw, err := stream.SyscallConn()
+	s := &socket{isReadable: true, mayHaveInput: true}
+	err := controlStream(stream, func(descriptor int) (err error) {
+		s.descriptor, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+		return err
+	})
 	if err != nil {
-		return nil, err
-	}
-	s := &socket{stream: stream, raw: raw, reader: stream}
-	s.writeOnce = func(descriptor uintptr) bool {
-		byteCount, err := unix.Write(int(descriptor), s.unwritten)
-		if err == nil {
-			s.unwritten = s.unwritten[byteCount:]
-		} else if !errors.Is(err, unix.EAGAIN) && !errors.Is(err, unix.EINTR) {
-			s.writeError = fmt.Errorf("write: %w", err)
-		}
-		return true
+		return nil, fmt.Errorf("duplicate the socket's descriptor: %w", err)
 	}
 	return s, nil
 }
 
+func (s *socket) close() { _ = unix.Close(s.descriptor) }
+
 // newTLSSocket runs the handshake on a TCP stream; wrap is tls.Client or tls.Server. Package
-// net has set TCP_NODELAY and keep-alives. On failure the caller closes stream.
+// net has set TCP_NODELAY and keep-alives. The caller closes stream in any case.
 func newTLSSocket(
 	ctx context.Context, stream streamConn, wrap func(net.Conn, *tls.Config) *tls.Conn, config *tls.Config,
 ) (*socket, event.Service, event.Peer, error) {
-	s, err := newSocket(stream)
-	if err != nil {
-		return nil, "", event.Peer{}, err
-	}
-	err = controlSocket(s.raw, func(descriptor int) error {
+	err := controlStream(stream, func(descriptor int) error {
 		return errors.Join(
 			unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_NOTSENT_LOWAT, maxUnsentBytes),
 			unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_USER_TIMEOUT, int(acknowledgmentTimeout.Milliseconds())))
@@ -82,15 +76,21 @@ func newTLSSocket(
 	if err != nil {
 		return nil, "", event.Peer{}, fmt.Errorf("set TCP options: %w", err)
 	}
-	s.records = &recordBuffer{Conn: stream}
-	s.tls = wrap(s.records, config)
-	s.reader = s.tls
-	if err := s.tls.HandshakeContext(ctx); err != nil {
+	records := &recordStream{Conn: stream}
+	session := wrap(records, config)
+	if err := session.HandshakeContext(ctx); err != nil {
 		return nil, "", event.Peer{}, fmt.Errorf("TLS handshake: %w", err)
 	}
-	s.records.isBuffering = true
-	service, peer, err := authenticatePeer(s.tls.ConnectionState())
-	return s, service, peer, err
+	service, peer, err := authenticatePeer(session.ConnectionState())
+	if err != nil {
+		return nil, "", event.Peer{}, err
+	}
+	s, err := newSocket(stream)
+	if err != nil {
+		return nil, "", event.Peer{}, err
+	}
+	s.tls, s.records, records.socket = session, records, s
+	return s, service, peer, nil
 }
 
 // authenticatePeer applies the rules that hold at both ends of a TLS connection.
@@ -128,68 +128,105 @@ func controlSocket(raw syscall.RawConn, control func(descriptor int) error) erro
 	return errors.Join(err, controlErr)
 }
 
-// encryptChunk consumes plaintext and returns the bytes to write to the stream.
-func (s *socket) encryptChunk(plaintext *chunk) (*chunk, error) {
-	if s.tls == nil {
-		return plaintext, nil
-	}
-	defer plaintext.release()
-	if _, err := s.tls.Write(plaintext.data); err != nil {
-		return nil, err
-	}
-	return s.records.takeRecords(), nil
-}
-
-// tryWrite writes what the kernel accepts without blocking, and returns the rest.
-func (s *socket) tryWrite(data []byte) ([]byte, error) {
-	s.unwritten = data
-	err := s.raw.Write(s.writeOnce)
-	data, s.unwritten = s.unwritten, nil
-	return data, errors.Join(err, s.writeError)
-}
-
-// writeChunk consumes plaintext, and blocks until it is written.
-func (s *socket) writeChunk(plaintext *chunk) error {
-	encrypted, err := s.encryptChunk(plaintext)
+func controlStream(stream streamConn, control func(descriptor int) error) error {
+	raw, err := stream.SyscallConn()
 	if err != nil {
 		return err
 	}
-	defer encrypted.release()
-	_, err = s.stream.Write(encrypted.data)
+	return controlSocket(raw, control)
+}
+
+// errWouldBlock is a temporary net.Error, after which a tls.Conn can be read again.
+var errWouldBlock error = unix.EAGAIN
+
+// readStream reads the kernel's buffer. It returns errWouldBlock instead of 0 bytes.
+func (s *socket) readStream(buffer []byte) (int, error) {
+	if !s.isReadable {
+		return 0, errWouldBlock
+	}
+	byteCount, errno := transferBytes(unix.SYS_RECVFROM, s.descriptor, buffer)
+	s.isReadable = byteCount == len(buffer) || s.hasHangup && byteCount > 0
+	switch {
+	case byteCount > 0:
+		return byteCount, nil
+	case errno == 0:
+		return 0, io.EOF
+	case errno == unix.EAGAIN:
+		return 0, errWouldBlock
+	}
+	return 0, os.NewSyscallError("read", errno)
+}
+
+// readPlaintext reads until buffer is full or mayHaveInput is false. An error may come with bytes.
+func (s *socket) readPlaintext(buffer []byte) (totalBytes int, err error) {
+	for totalBytes < len(buffer) && err == nil {
+		var byteCount int
+		if s.tls == nil {
+			byteCount, err = s.readStream(buffer[totalBytes:])
+		} else {
+			byteCount, err = s.tls.Read(buffer[totalBytes:])
+		}
+		totalBytes += byteCount
+	}
+	if errors.Is(err, errWouldBlock) {
+		s.mayHaveInput, err = false, nil
+	}
+	return totalBytes, err
+}
+
+// stageChunk consumes plaintext, and sets unwritten.
+func (s *socket) stageChunk(plaintext *chunk) error {
+	s.plaintextBytes, s.writtenBytes = len(plaintext.data), 0
+	if s.tls == nil {
+		s.unwritten = plaintext
+		return nil
+	}
+	defer plaintext.release()
+	_, err := s.tls.Write(plaintext.data)
+	s.unwritten, s.records.output = s.records.output, nil
 	return err
 }
 
-// recordBuffer is the connection under a tls.Conn. After the handshake it collects
-// records instead of writing them. The reader also writes records (key updates and
-// alerts), which leave with the next output.
-type recordBuffer struct {
-	net.Conn
-	isBuffering bool
-
-	mutex   sync.Mutex
-	records *chunk
+// writeChunk returns the plaintext size of the staged chunk once it is written, and 0 if the kernel's buffer is full.
+func (s *socket) writeChunk() (int, error) {
+	byteCount, errno := transferBytes(unix.SYS_SENDTO, s.descriptor, s.unwritten.data[s.writtenBytes:])
+	if errno != 0 && errno != unix.EAGAIN {
+		return 0, os.NewSyscallError("write", errno)
+	}
+	if s.writtenBytes += byteCount; s.writtenBytes < len(s.unwritten.data) {
+		return 0, nil
+	}
+	s.unwritten.release()
+	s.unwritten = nil
+	return s.plaintextBytes, nil
 }
 
-func (b *recordBuffer) Write(record []byte) (int, error) {
-	if !b.isBuffering {
-		return b.Conn.Write(record)
+// recordStream is the connection under a tls.Conn. After the handshake it reads the socket
+// without blocking, and collects records instead of writing them. Reading also produces
+// records (key updates and alerts), which leave with the next output.
+type recordStream struct {
+	net.Conn
+	socket *socket // nil during the handshake
+	output *chunk
+}
+
+func (r *recordStream) Read(buffer []byte) (int, error) {
+	if r.socket == nil {
+		return r.Conn.Read(buffer)
 	}
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	if b.records == nil {
-		b.records = allocateChunk()
+	return r.socket.readStream(buffer)
+}
+
+func (r *recordStream) Write(record []byte) (int, error) {
+	if r.socket == nil {
+		return r.Conn.Write(record)
 	}
-	if len(b.records.data) > 2*maxChunkBytes {
+	if r.output == nil {
+		r.output = allocateChunk()
+	}
+	if len(r.output.data) > 2*maxChunkBytes {
 		return 0, fmt.Errorf("peer caused more than %d bytes of unsent TLS key updates", maxChunkBytes)
 	}
-	b.records.data = append(b.records.data, record...)
+	r.output.data = append(r.output.data, record...)
 	return len(record), nil
-}
-
-func (b *recordBuffer) takeRecords() *chunk {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	records := b.records
-	b.records = nil
-	return records
 }

@@ -28,6 +28,26 @@ func CheckLength(frameBytes int) error {
 	return nil
 }
 
+// PeekTotalBytes returns the size, prefix included, of the frame that starts data. It is 0 until the prefix is complete.
+func PeekTotalBytes(data []byte) int {
+	if len(data) < LengthBytes {
+		return 0
+	}
+	return LengthBytes + int(binary.LittleEndian.Uint32(data))
+}
+
+// CutFrame returns the frame that starts data, and the bytes after it. frame is nil if it is incomplete or invalid.
+func CutFrame(data []byte) (frame, rest []byte, err error) {
+	end := PeekTotalBytes(data)
+	if end == 0 {
+		return nil, data, nil
+	}
+	if err := CheckLength(end - LengthBytes); err != nil || len(data) < end {
+		return nil, data, err
+	}
+	return data[LengthBytes:end:end], data[end:], nil
+}
+
 // FrameBuffer splits a byte stream into frames, without I/O. The zero value is ready to use.
 //
 // Its capacity follows the bytes that have arrived, never a length prefix alone:
@@ -45,30 +65,16 @@ const (
 
 // NextFrame returns the next complete frame, or nil. A frame is valid until the next call of Reserve.
 func (b *FrameBuffer) NextFrame() ([]byte, error) {
-	pending := b.data[b.start:]
-	if len(pending) < LengthBytes {
-		return nil, nil
-	}
-	frameBytes := int(binary.LittleEndian.Uint32(pending))
-	if err := CheckLength(frameBytes); err != nil {
-		return nil, err
-	}
-	end := LengthBytes + frameBytes
-	if len(pending) < end {
-		return nil, nil
-	}
-	b.start += end
-	return pending[LengthBytes:end:end], nil
+	frame, rest, err := CutFrame(b.data[b.start:])
+	b.start = len(b.data) - len(rest)
+	return frame, err
 }
 
 // IncompleteBytes returns the received and the total size, prefix included, of the
 // frame for which NextFrame returned nil. The total is 0 until the prefix is complete.
 func (b *FrameBuffer) IncompleteBytes() (received, total int) {
 	pending := b.data[b.start:]
-	if len(pending) < LengthBytes {
-		return len(pending), 0
-	}
-	return len(pending), LengthBytes + int(binary.LittleEndian.Uint32(pending))
+	return len(pending), PeekTotalBytes(pending)
 }
 
 // Reserve returns non-empty space for the next read. Call it after NextFrame
