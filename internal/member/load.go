@@ -13,8 +13,13 @@ import (
 	"holloway.example/rootcast/internal/storage"
 )
 
-// readBytes is the size of one read from the log files.
-const readBytes = 8 << 20
+const (
+	// readBytes is the size of one read from the log files.
+	readBytes = 8 << 20
+	// replayBatchBytes is the size of the entries that a replay applies to the tree at
+	// once. A larger batch shares more of its paths, and needs more memory.
+	replayBatchBytes = 128 << 20
+)
 
 // openedStore is a data directory whose committed entries are applied.
 type openedStore struct {
@@ -87,6 +92,8 @@ func (a *applier) replayLog(store *storage.Store) (appliedState, error) {
 		a.machine.SetStoreID(storeID)
 		a.samples = nil // Digests cover the store ID.
 	}
+	a.replica.logger.Info("replaying the log", "index", a.index, "bytes", store.LogBytes())
+	batchBytes := 0
 	for commitIndex := store.HardState().GetCommit(); a.index < commitIndex; {
 		entries, err := store.Entries(a.index+1, commitIndex+1, readBytes)
 		if err != nil {
@@ -94,8 +101,12 @@ func (a *applier) replayLog(store *storage.Store) (appliedState, error) {
 		}
 		for _, entry := range entries {
 			a.applyEntry(entry)
+			batchBytes += len(entry.GetData())
 		}
-		a.machine.Publish()
+		if batchBytes >= replayBatchBytes || a.index == commitIndex {
+			a.machine.Publish()
+			batchBytes = 0
+		}
 	}
 	a.update = a.machine.Publish()
 	return a.describeState(), nil
@@ -110,6 +121,7 @@ func readLog(store *storage.Store, firstIndex uint64) ([]*raftpb.Entry, error) {
 }
 
 func (a *applier) loadCheckpoint(store *storage.Store) (err error) {
+	a.replica.logger.Info("loading the checkpoint", "bytes", store.CheckpointBytes())
 	reader, err := store.OpenCheckpoint()
 	if err != nil {
 		return err

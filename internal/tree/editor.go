@@ -169,39 +169,15 @@ func (e *Editor) flush() {
 	writes := sortWrites(e.writes)
 	b := acquireBuilder(e.base.seed)
 	e.setRoot(b.applyWrites(e.base.root, writes, computeTaskWrites(len(writes))), b)
-	e.writes, e.lastWrites, e.indexedCount, e.addedBytes = nil, nil, 0, 0
+	// Consecutive batches have similar sizes, so the buffer is kept unless it is far too large.
+	if clear(e.writes); cap(e.writes) > max(4*len(e.writes), maxScannedWrites) {
+		e.writes = nil
+	}
+	e.writes, e.lastWrites, e.indexedCount, e.addedBytes = e.writes[:0], nil, 0, 0
 }
 
 // setRoot adopts the root that b built, and releases b.
 func (e *Editor) setRoot(root subtree, b *builder) {
 	e.base = newTree(e.base.seed, root)
 	e.replacedBytes += b.release()
-}
-
-// sortWrites returns the last write of each key, in key order.
-func sortWrites(writes []write) []write {
-	isSorted := true
-	for index := 1; isSorted && index < len(writes); index++ {
-		isSorted = bytes.Compare(writes[index-1].key, writes[index].key) < 0
-	}
-	if isSorted {
-		return writes
-	}
-	order := make([]int32, len(writes))
-	for index := range order {
-		order[index] = int32(index)
-	}
-	slices.SortFunc(order, func(left, right int32) int {
-		if keyOrder := bytes.Compare(writes[left].key, writes[right].key); keyOrder != 0 {
-			return keyOrder
-		}
-		return int(right - left)
-	})
-	sorted := make([]write, 0, len(writes))
-	for _, index := range order {
-		if len(sorted) == 0 || !bytes.Equal(sorted[len(sorted)-1].key, writes[index].key) {
-			sorted = append(sorted, writes[index])
-		}
-	}
-	return sorted
 }

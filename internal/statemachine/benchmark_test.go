@@ -1,0 +1,80 @@
+package statemachine
+
+import (
+	"flag"
+	"fmt"
+	"math/rand/v2"
+	"runtime"
+	"syscall"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+var benchmarkKeyCount = flag.Int("keys", 2_000_000, "number of keys in the store that BenchmarkBatch uses")
+
+// commitSource encodes commits of 24-byte keys and values of 20 to 280 bytes.
+type commitSource struct {
+	random *rand.Rand
+	codec  wire.Codec
+	body   wire.CommitBody
+	value  [280]byte
+}
+
+func (s *commitSource) appendCommit(batch []byte, recentIndex uint64, keyCount int, drawKey func() int) []byte {
+	s.body.ID.Sequence++
+	s.body.RecentIndex, s.body.Txn.Operations = recentIndex, s.body.Txn.Operations[:0]
+	for range keyCount {
+		number := drawKey()
+		s.body.Txn.Operations = append(s.body.Txn.Operations, kv.Operation{
+			Kind: kv.OperationPut, Key: fmt.Sprintf("bench/data/%05x/key-%03x", number>>12, number&0xfff),
+			Value: s.value[:20+s.random.IntN(261)],
+		})
+	}
+	return AppendCommit(batch, 1, s.codec.Append(nil, &s.body))
+}
+
+func readProcessorTime(b *testing.B) time.Duration {
+	var usage syscall.Rusage
+	if err := syscall.Getrusage(syscall.RUSAGE_SELF, &usage); err != nil {
+		b.Fatal(err)
+	}
+	return time.Duration(usage.Utime.Nano() + usage.Stime.Nano())
+}
+
+// BenchmarkBatch applies and publishes batches of commits that each overwrite two uniformly
+// random keys. It reports the time and the CPU time for each key, without the encoding.
+func BenchmarkBatch(b *testing.B) {
+	machine, source := New(1, 1, Limits{}), commitSource{random: rand.New(rand.NewPCG(1, 1))}
+	index, loadedCount := uint64(0), 0
+	for ; loadedCount < *benchmarkKeyCount; index++ {
+		batch := source.appendCommit(nil, index, 4096, func() int { loadedCount++; return loadedCount })
+		machine.Apply(index+1, EncodeEntry(0, batch))
+		machine.Publish()
+	}
+	for _, batchKeyCount := range []int{1 << 19, 4096, 1024, 256, 100, 30, 6} {
+		b.Run(fmt.Sprint("keys=", batchKeyCount), func(b *testing.B) {
+			entries := make([][]byte, max(1, b.N/batchKeyCount))
+			for offset := range entries {
+				var batch []byte
+				for range batchKeyCount / 2 {
+					batch = source.appendCommit(batch, index+uint64(offset), 2, func() int { return source.random.IntN(loadedCount) })
+				}
+				entries[offset] = EncodeEntry(0, batch)
+			}
+			runtime.GC()
+			b.ResetTimer()
+			startTime := readProcessorTime(b)
+			for _, entry := range entries {
+				index++
+				machine.Apply(index, entry)
+				machine.Publish()
+			}
+			keyCount := float64(len(entries) * batchKeyCount)
+			b.ReportMetric(float64(b.Elapsed())/keyCount, "ns/op")
+			b.ReportMetric(float64(readProcessorTime(b)-startTime)/keyCount, "cpu-ns/op")
+		})
+	}
+}
