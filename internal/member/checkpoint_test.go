@@ -1,0 +1,44 @@
+package member
+
+import (
+	"slices"
+	"strings"
+	"testing"
+)
+
+func (m *testMember) listCheckpointFiles() []string {
+	names, err := m.disk.List("/data")
+	m.cluster.requireNoError(err)
+	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "checkpoint-") })
+}
+
+func TestCheckpointsKeepUnchangedPartsAcrossRestart(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 0)
+	c.checkpointLogBytes = 8 << 10
+	c.startAll()
+	sole := c.waitForLeader()
+	writeCheckpoints := func() {
+		for target := sole.replica.Counters().Checkpoints.Load() + 2; sole.replica.Counters().Checkpoints.Load() < target; {
+			sole.putMany("hot", 5)
+		}
+	}
+	sole.putMany("cold", 500)
+	writeCheckpoints()
+	firstNames := sole.listCheckpointFiles()
+
+	for range 2 {
+		writeCheckpoints()
+		expected := sole.snapshot
+		sole.kill(false)
+		sole.start()
+		c.waitUntil("the member has its state", func() bool { return sole.snapshot.Version == expected.Version })
+		if sole.snapshot.Tree.Root() != expected.Tree.Root() {
+			t.Fatalf("root is %x after a restart, expected %x", sole.snapshot.Tree.Root(), expected.Tree.Root())
+		}
+	}
+	names := sole.listCheckpointFiles()
+	newNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(firstNames, name) })
+	if len(newNames) > 4 || len(names) < 12 || len(names) > len(firstNames)+2 {
+		t.Fatalf("checkpoint files went from %q to %q: expected only the head and the parts with hot keys to change", firstNames, names)
+	}
+}
