@@ -162,6 +162,11 @@ func (b *Broker) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error
 	call(b, b.upstream.parent, message, done)
 }
 
+// Renew implements server.Backend.
+func (b *Broker) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
+	call(b, b.upstream.parent, message, done)
+}
+
 // CollectStatus implements server.Backend. Without a parent it asks one that has
 // no root, since that is when an operator most needs the answer.
 func (b *Broker) CollectStatus(message *wire.Status, done func(*wire.StatusReply, error)) {

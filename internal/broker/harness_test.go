@@ -39,6 +39,7 @@ type scriptedMember struct {
 	leaderName    string
 
 	omitsFingerprints bool
+	renewCount        int
 
 	fetchedNodeCount, readKeyCount, keyWaitCount, commitCount, confirmCount int
 	arrivals                                                                []*wire.Arrive
@@ -258,3 +259,13 @@ func (c *testClient) expectError(id uint64, expected kv.Code) error {
 }
 
 func atLeast(version uint64) wire.Freshness { return wire.Freshness{Version: version} }
+
+// Renew reports every lease with an odd ID as present.
+func (m *scriptedMember) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
+	m.renewCount++
+	reply := &wire.RenewReply{Version: m.server.Version()}
+	for _, id := range message.Leases {
+		reply.TTLs = append(reply.TTLs, time.Duration(id%2*id)*time.Second)
+	}
+	done(reply, nil)
+}

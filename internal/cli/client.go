@@ -15,7 +15,7 @@ import (
 
 // The exit statuses of a failed command.
 const (
-	exitNotFound       = 1 // also a failed condition
+	exitNotFound       = 1 // also a failed condition or an expired lease
 	exitFinalError     = 2
 	exitOutcomeUnknown = 3
 	exitRetryable      = 75 // EX_TEMPFAIL
@@ -36,11 +36,15 @@ func addClientCommands(root *cobra.Command) {
 	root.AddCommand(
 		newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand(), newTxnCommand(),
 		newAddCommand(), newAppendCommand(), newBarrierCommand(), newStatusCommand(), newDemoCommand(),
+		newLeaseCommand(),
 	)
 }
 
 // getExitStatus returns the process's exit status for a command's result.
 func getExitStatus(err error) int {
+	if failure, ok := errors.AsType[*programError](err); ok {
+		return failure.getStatus()
+	}
 	switch {
 	case err == nil:
 		return 0
@@ -48,7 +52,7 @@ func getExitStatus(err error) int {
 		return exitOutcomeUnknown
 	case client.IsRetryable(err):
 		return exitRetryable
-	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrConditionFailed):
+	case errors.Is(err, client.ErrNotFound), errors.Is(err, client.ErrConditionFailed), errors.Is(err, client.ErrLeaseExpired):
 		return exitNotFound
 	default:
 		return exitFinalError
@@ -63,6 +67,8 @@ type clientFlags struct {
 	sessionPath string
 	timeout     time.Duration
 	isJSON      bool
+	// leaseToken is the lease that the command names, if any. The session observes it.
+	leaseToken client.Token
 }
 
 func addClientFlags(command *cobra.Command, timeout time.Duration) *clientFlags {
@@ -154,6 +160,9 @@ func (f *clientFlags) runInSession(action func(ctx context.Context, current *inv
 	}
 	token, err := f.resolveToken()
 	if err != nil {
+		return err
+	}
+	if token, err = token.Merge(f.leaseToken); err != nil {
 		return err
 	}
 	endpoints, err := f.resolveEndpoints()

@@ -38,8 +38,13 @@ broker, sees the commit. Put -- before a key or value that starts with a dash.`,
 	}
 	flags := addClientFlags(command, defaultTimeout)
 	path := command.Flags().String("file", "", fileFlagUsage)
+	resolveLifetime := addLifetimeFlags(flags)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		operations, err := buildValueOperations(command, arguments, *path, client.PutOperation)
+		newOperation, err := resolveLifetime()
+		if err != nil {
+			return err
+		}
+		operations, err := buildValueOperations(command, arguments, *path, newOperation)
 		if err != nil {
 			return err
 		}

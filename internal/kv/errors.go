@@ -24,6 +24,7 @@ const (
 	CodeQuotaExceeded
 	CodePermissionDenied
 	CodeInvalidArgument
+	CodeLeaseExpired
 )
 
 // Sentinel errors, for errors.Is. The first three are retryable.
@@ -54,12 +55,14 @@ var (
 	ErrPermissionDenied error = &Error{Code: CodePermissionDenied}
 	// ErrInvalidArgument means that the input is malformed.
 	ErrInvalidArgument error = &Error{Code: CodeInvalidArgument}
+	// ErrLeaseExpired means that a lease expired or was revoked. A write that named it was not applied.
+	ErrLeaseExpired error = &Error{Code: CodeLeaseExpired}
 )
 
 var codeNames = [...]string{
 	"ok", "not fresh", "unavailable", "overloaded", "not found", "condition failed", "outcome unknown",
 	"wrong store", "snapshot expired", "barrier aborted", "too large", "quota exceeded",
-	"permission denied", "invalid argument",
+	"permission denied", "invalid argument", "lease expired",
 }
 
 // String returns the code's name.

@@ -1,6 +1,9 @@
 package kv
 
-import "fmt"
+import (
+	"fmt"
+	"time"
+)
 
 // Txn is an atomic transaction. If every condition holds, the operations apply
 // in order at one new version. Otherwise nothing applies.
@@ -50,6 +53,8 @@ const (
 	OperationDeleteRawPrefix               // Key is any non-empty byte prefix
 	OperationAdd                           // adds Delta to a decimal int64 value; an absent key counts as 0
 	OperationAppend                        // appends Value; an absent key counts as empty
+	OperationGrantLease                    // creates a lease with TTL, whose ID is the commit's version
+	OperationRevokeLease                   // ends Lease and deletes its keys; revoking an absent lease succeeds
 )
 
 // Operation is one write of a transaction.
@@ -58,6 +63,9 @@ type Operation struct {
 	Key   string
 	Value []byte
 	Delta int64
+	// Lease or TTL, unless it is zero, limits the life of the key of a put.
+	Lease LeaseID
+	TTL   time.Duration
 }
 
 // Validate checks the transaction's form and limits.
@@ -80,7 +88,7 @@ func (t *Txn) Validate() error {
 		totalBytes += len(condition.Key) + len(condition.Value)
 	}
 	for _, operation := range t.Operations {
-		if err := operation.validate(); err != nil {
+		if err := operation.validate(len(t.Operations)); err != nil {
 			return err
 		}
 		totalBytes += len(operation.Key) + len(operation.Value)
@@ -88,7 +96,15 @@ func (t *Txn) Validate() error {
 	return CheckLimit("commit size in bytes", totalBytes, MaxCommitBytes)
 }
 
-func (o Operation) validate() error {
+func (o *Operation) validate(operationCount int) error {
+	if o.Kind.IsLeaseOperation() {
+		return o.validateLeaseOperation(operationCount)
+	}
+	if o.HasLifetime() {
+		if err := o.validateLifetime(); err != nil {
+			return err
+		}
+	}
 	if o.Kind < OperationPut || o.Kind > OperationAppend {
 		return Errorf(CodeInvalidArgument, "unknown operation kind %d", o.Kind)
 	}

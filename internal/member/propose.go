@@ -212,7 +212,7 @@ func (c *consensus) forgetForwards(isLost func(forward) bool) {
 
 func (c *consensus) tickProposer() {
 	c.forgetForwards(func(sent forward) bool { return c.replica.tickCount-sent.tick > forwardTicks })
-	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier.
+	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
 	applied := &c.replica.applied
 	if c.isLeader() && applied.hasDeadline && c.loop.Now()-c.proposer.stampTime >= applied.nextDeadline {
 		c.proposer.queue = append(c.proposer.queue, proposal{refused: func(error) {}})

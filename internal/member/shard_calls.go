@@ -25,9 +25,10 @@ const (
 
 // shardProposal is a command that was proposed and is not applied yet. Exactly one callback is set.
 type shardProposal struct {
-	deadline time.Duration
-	onCommit func(*wire.CommitReply, error)
-	arrival  barrierWaiter
+	deadline  time.Duration
+	onCommit  func(*wire.CommitReply, error)
+	onRenewal func(*wire.RenewReply, error)
+	arrival   barrierWaiter
 }
 
 // barrierWaiter is an arrival that waits for the end of its round.
@@ -87,6 +88,12 @@ func (s *Shard) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error)
 	waiter := barrierWaiter{deadline: now + message.Timeout + arrivalProposalTimeout, done: done}
 	tag := s.calls.addProposal(shardProposal{deadline: now + arrivalProposalTimeout, arrival: waiter})
 	s.calls.batch = statemachine.AppendArrival(s.calls.batch, tag, message)
+}
+
+// Renew implements server.Backend.
+func (s *Shard) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
+	tag := s.calls.addProposal(shardProposal{deadline: s.loop.Now() + message.Timeout, onRenewal: done})
+	s.calls.batch = statemachine.AppendRenewal(s.calls.batch, tag, message)
 }
 
 // Confirm implements server.Backend.
@@ -157,13 +164,15 @@ func (c *shardCalls) takeProposal(tag uint64) (proposal shardProposal, isKnown b
 	return proposal, isKnown
 }
 
-func (c *shardCalls) failProposal(tag uint64, commitErr, arrivalErr error) {
+func (c *shardCalls) failProposal(tag uint64, commitErr, idempotentErr error) {
 	switch proposal, isKnown := c.takeProposal(tag); {
 	case !isKnown:
 	case proposal.onCommit != nil:
 		proposal.onCommit(nil, commitErr)
+	case proposal.onRenewal != nil:
+		proposal.onRenewal(nil, idempotentErr)
 	default:
-		proposal.arrival.done(nil, arrivalErr)
+		proposal.arrival.done(nil, idempotentErr)
 	}
 }
 
@@ -177,9 +186,9 @@ func (c *shardCalls) failProposals(deadline time.Duration, reason string) {
 	}
 	slices.Sort(tags)
 	commitErr := kv.Errorf(kv.CodeOutcomeUnknown, "the commit was proposed, and %s", reason)
-	arrivalErr := kv.Errorf(kv.CodeUnavailable, "the arrival was proposed, and %s", reason)
+	idempotentErr := kv.Errorf(kv.CodeUnavailable, "the request was proposed, and %s", reason)
 	for _, tag := range tags {
-		c.failProposal(tag, commitErr, arrivalErr)
+		c.failProposal(tag, commitErr, idempotentErr)
 	}
 }
 
@@ -233,6 +242,11 @@ func (c *shardCalls) handleUpdate(update *statemachine.Update) {
 	for index := range update.Commits {
 		if proposal, isKnown := c.takeProposal(update.Commits[index].Tag); isKnown && proposal.onCommit != nil {
 			proposal.onCommit(&update.Commits[index].Reply, nil)
+		}
+	}
+	for index := range update.Renewals {
+		if proposal, _ := c.takeProposal(update.Renewals[index].Tag); proposal.onRenewal != nil {
+			proposal.onRenewal(&update.Renewals[index].Reply, nil)
 		}
 	}
 	for index := range update.Barriers {

@@ -48,6 +48,8 @@ type Backend interface {
 	Commit(message *wire.Commit, done func(*wire.CommitReply, error))
 	// Arrive forwards merged barrier arrivals.
 	Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error))
+	// Renew forwards merged lease renewals.
+	Renew(message *wire.Renew, done func(*wire.RenewReply, error))
 	// CollectStatus describes the store. It works before the server has a root.
 	CollectStatus(message *wire.Status, done func(*wire.StatusReply, error))
 }

@@ -85,6 +85,8 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 		return startRequest(c, id, body, s.serveCommit)
 	case wire.TypeConfirm:
 		return startRequest(c, id, body, s.serveConfirm)
+	case wire.TypeRenew:
+		return startRequest(c, id, body, s.serveRenew)
 	case wire.TypeArrive:
 		return startRequest(c, id, body, s.serveArrive)
 	default:

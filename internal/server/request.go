@@ -150,7 +150,7 @@ func (t *requestTable) describeTimeout(r *request) error {
 	switch r.messageType {
 	case wire.TypeCommit:
 		return kv.Errorf(kv.CodeOutcomeUnknown, "the commit was forwarded, and its outcome did not arrive in time")
-	case wire.TypeArrive, wire.TypeConfirm, wire.TypeStatus:
+	case wire.TypeArrive, wire.TypeRenew, wire.TypeConfirm, wire.TypeStatus:
 		return kv.Errorf(kv.CodeUnavailable, "the commit group did not answer in time")
 	case wire.TypeWaitKey:
 		return kv.Errorf(kv.CodeNotFresh, "timed out waiting for the key: version %d is required, and the broker has version %d",

@@ -58,6 +58,7 @@ type Server struct {
 	announcer     announcer
 	confirmations merger[confirmKey, wire.ConfirmReply]
 	arrivals      merger[arrivalKey, wire.ArriveReply]
+	renewals      renewalMerger
 	// lastConfirmed serves ModeMaxStaleness.
 	lastConfirmed confirmedVersion
 
@@ -86,6 +87,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.requests.init(s)
 	s.waiters.init(options.PendingBytes / 4)
 	s.puller.init(s)
+	s.renewals.init(s)
 	s.announcer.init(s)
 	s.confirmations.init(loop, 0, s.forwardConfirm)
 	s.arrivals.init(loop, arrivalInterval, s.forwardArrivals)

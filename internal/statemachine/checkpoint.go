@@ -11,7 +11,7 @@ import (
 )
 
 // checkpointFormat is the version of the exported records.
-const checkpointFormat = 1
+const checkpointFormat = 2
 
 // The first byte of an exported record. The values are part of the disk format.
 const (
@@ -20,6 +20,8 @@ const (
 	recordOutcome
 	recordRound
 	recordNode
+	recordLease
+	recordAttachment
 )
 
 // header is the first record. format is its first field in every version.
@@ -69,6 +71,7 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	for _, open := range s.barriers.rounds.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
 		emitRecord(recordRound, &open)
 	}
+	s.leases.exportRecords(emitRecord)
 	return err
 }
 
@@ -131,6 +134,8 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 			return err
 		}
 		return i.machine.barriers.importRound(decoded)
+	case recordLease, recordAttachment:
+		return i.machine.leases.importRecord(&i.codec, kind, body)
 	case recordNode:
 		return i.nodes.Add(body)
 	default:
@@ -148,6 +153,7 @@ func (i *Importer) addHeader(body []byte) error {
 	scalars := &i.header.summary
 	m := New(scalars.store, scalars.seed, scalars.limits)
 	m.index, m.version, m.logTime = scalars.index, scalars.version, scalars.logTime
+	m.leases.extendedAt = scalars.leasesExtendedAt
 	m.commits.horizon = scalars.commitHorizon
 	m.barriers.horizon, m.barriers.sequence = scalars.roundHorizon, scalars.roundHorizon
 	i.machine, i.nodes = m, tree.NewImporter(scalars.seed)

@@ -17,6 +17,7 @@ type commandKind uint8
 const (
 	commandCommit commandKind = iota + 1
 	commandArrival
+	commandRenewal
 )
 
 type command struct {

@@ -20,6 +20,9 @@ type Limits struct {
 	// OutcomeCount and OutcomeBytes bound the outcomes of barrier rounds. Past
 	// either, the oldest are evicted.
 	OutcomeCount, OutcomeBytes uint64
+	// LeaseCount bounds the leases, and LeasedKeyBytes the records of the keys that have
+	// a lease or a TTL. Past either, a commit that adds one is refused.
+	LeaseCount, LeasedKeyBytes uint64
 }
 
 // DefaultLimits returns the limits of a new store. At 40,000 commits a second,
@@ -35,6 +38,8 @@ func (l Limits) fillDefaults() Limits {
 		OpenRoundBytes:    cmp.Or(l.OpenRoundBytes, 64<<20),
 		OutcomeCount:      cmp.Or(l.OutcomeCount, 1<<18),
 		OutcomeBytes:      cmp.Or(l.OutcomeBytes, 64<<20),
+		LeaseCount:        cmp.Or(l.LeaseCount, 1<<20),
+		LeasedKeyBytes:    cmp.Or(l.LeasedKeyBytes, 512<<20),
 	}
 }
 
@@ -47,4 +52,6 @@ func (l *Limits) Code(c *wire.Codec) {
 	c.Uint64(&l.OpenRoundBytes)
 	c.Uint64(&l.OutcomeCount)
 	c.Uint64(&l.OutcomeBytes)
+	c.Uint64(&l.LeaseCount)
+	c.Uint64(&l.LeasedKeyBytes)
 }

@@ -1,8 +1,8 @@
 // Package statemachine turns the Raft log into numbered snapshots: transactions,
-// deduplication and barriers. It performs no I/O and reads no clock.
+// deduplication, barriers and leases. It performs no I/O and reads no clock.
 //
-// Each successful commit and each completed barrier round takes the next version.
-// Failed commits and duplicates take none.
+// Each successful commit, completed barrier round and expiry takes the next version.
+// Failed commits, duplicates and renewals take none.
 package statemachine
 
 import (
@@ -35,6 +35,7 @@ type Machine struct {
 	keys     keyspace
 	commits  commitTable
 	barriers barrierTable
+	leases   leaseTable
 
 	pending   *Update
 	published atomic.Pointer[State]
@@ -49,6 +50,7 @@ type Machine struct {
 func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
 	limits = limits.fillDefaults()
 	m := &Machine{store: store, limits: limits, commits: newCommitTable(limits), barriers: newBarrierTable(limits)}
+	m.leases = newLeaseTable()
 	m.start(tree.New(seed))
 	return m
 }
@@ -60,10 +62,13 @@ func (m *Machine) start(base tree.Tree) {
 }
 
 // Apply applies the Raft entry at index. It retains data, which must not change.
-// Empty data only advances the index. Malformed data is skipped from the first
-// command that cannot be delimited.
+// Empty data is the first entry of a new leader, and extends every lease. Malformed
+// data is skipped from the first command that cannot be delimited.
 func (m *Machine) Apply(index uint64, data []byte) {
 	m.index = index
+	if len(data) == 0 {
+		m.leases.extendedAt = m.logTime
+	}
 	elapsed, batch, ok := splitEntry(data)
 	if !ok {
 		return
@@ -71,6 +76,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	m.pending.entryBytes += uint64(len(data))
 	m.logTime += time.Duration(min(elapsed, uint64(maxLogTime-m.logTime)))
 	m.expireRounds()
+	m.expireLeases()
 	for {
 		var next command
 		if next, batch, ok = splitCommand(batch); !ok {
@@ -81,6 +87,8 @@ func (m *Machine) Apply(index uint64, data []byte) {
 			reply := m.applyCommit(next.body)
 			reply.LogIndex = index
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: reply})
+		case commandRenewal:
+			m.applyRenewal(next.tag, next.body)
 		case commandArrival:
 			if event := m.applyArrival(next.body); next.tag != 0 {
 				event.Tag = next.tag
@@ -123,6 +131,12 @@ func (m *Machine) executeCommit(body []byte) wire.CommitReply {
 			return wire.CommitReply{Result: kv.CodeConditionFailed, Version: m.version, FailedCondition: uint32(index)}
 		}
 	}
+	if first := &txn.Operations[0]; first.Kind.IsLeaseOperation() {
+		return m.executeLeaseOperation(first)
+	}
+	if err := m.checkAttachments(txn.Operations); err != nil {
+		return m.buildRefusal(err)
+	}
 	sums, err := m.keys.applyOperations(txn.Operations, m.version+1)
 	if err != nil {
 		return m.buildRefusal(err)
@@ -130,6 +144,7 @@ func (m *Machine) executeCommit(body []byte) wire.CommitReply {
 	m.version++
 	m.pending.writes = append(m.pending.writes, appliedCommit{version: m.version, body: body, sums: sums})
 	for _, operation := range txn.Operations {
+		m.updateAttachment(&operation)
 		if isPrefixDeletion(operation.Kind) {
 			m.pending.Prefixes = append(m.pending.Prefixes, operation.Key)
 			m.abortRounds(operation.Key)
@@ -156,6 +171,7 @@ func (m *Machine) Publish() *Update {
 	if key, _, ok := m.barriers.deadlines.Min(); ok {
 		update.NextDeadline, update.HasDeadline = key.deadline-m.logTime, true
 	}
+	m.addLeaseDeadline(update)
 	// Consecutive batches have similar sizes, so this avoids most regrowth.
 	m.pending = &Update{
 		PreviousVersion: m.version,

@@ -21,6 +21,7 @@ type State struct {
 	logTime  time.Duration
 	commits  commitLog
 	barriers barrierState
+	leases   leaseState
 }
 
 func (m *Machine) captureState(current tree.Tree) *State {
@@ -30,6 +31,7 @@ func (m *Machine) captureState(current tree.Tree) *State {
 		logTime:  m.logTime,
 		commits:  m.commits.commitLog,
 		barriers: m.barriers.captureState(),
+		leases:   m.leases.captureState(),
 	}
 	state.Digest = state.computeDigest()
 	return state
@@ -44,6 +46,8 @@ type summary struct {
 	root                           tree.Hash
 	commitHorizon, commitsChecksum uint64
 	roundHorizon, barriersChecksum uint64
+	leasesExtendedAt               time.Duration
+	leasesChecksum                 uint64
 }
 
 // Code implements wire.Layout.
@@ -59,6 +63,8 @@ func (s *summary) Code(c *wire.Codec) {
 	c.Uint64(&s.commitsChecksum)
 	c.Uint64(&s.roundHorizon)
 	c.Uint64(&s.barriersChecksum)
+	c.Int64((*int64)(&s.leasesExtendedAt))
+	c.Uint64(&s.leasesChecksum)
 }
 
 func (s *State) buildSummary() summary {
@@ -69,13 +75,15 @@ func (s *State) buildSummary() summary {
 		commitsChecksum:  hashNumbers(s.commits.sealedChecksum, s.commits.active.computeChecksum()),
 		roundHorizon:     s.barriers.horizon,
 		barriersChecksum: s.barriers.checksum,
+		leasesExtendedAt: s.leases.extendedAt,
+		leasesChecksum:   s.leases.checksum,
 	}
 }
 
 func (s *State) computeDigest() Digest {
 	var codec wire.Codec
 	summary := s.buildSummary()
-	return sha256.Sum256(codec.Append(make([]byte, 0, 160), &summary))
+	return sha256.Sum256(codec.Append(make([]byte, 0, 192), &summary))
 }
 
 func hashNumbers(numbers ...uint64) uint64 {

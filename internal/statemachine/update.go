@@ -28,10 +28,11 @@ type Update struct {
 	// Keys and Prefixes were written or deleted since PreviousVersion. They may repeat.
 	Keys     []string
 	Prefixes []string
-	// Commits and Barriers are in log order.
+	// Commits, Barriers and Renewals are in log order.
 	Commits  []CommitEvent
 	Barriers []BarrierEvent
-	// NextDeadline is the log time until an open round expires, if HasDeadline.
+	Renewals []RenewalEvent
+	// NextDeadline is the log time until a round, lease or key may expire, if HasDeadline.
 	// The leader then proposes an entry, so that log time advances.
 	NextDeadline time.Duration
 	HasDeadline  bool

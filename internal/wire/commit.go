@@ -58,8 +58,21 @@ func codeCondition(c *Codec, condition *kv.Condition) {
 	c.Bytes(&condition.Value)
 }
 
+// lifetimeFlag in an operation's kind means that a lease and a TTL follow the kind.
+const lifetimeFlag = 0x40
+
 func codeOperation(c *Codec, operation *kv.Operation) {
-	Uint(c, &operation.Kind)
+	kind := operation.Kind
+	if operation.HasLifetime() {
+		kind |= lifetimeFlag
+	}
+	if Uint(c, &kind); c.isDecoding {
+		operation.Kind, operation.Lease, operation.TTL = kind&^lifetimeFlag, 0, 0
+	}
+	if kind&lifetimeFlag != 0 {
+		Uint(c, &operation.Lease)
+		c.Duration(&operation.TTL)
+	}
 	c.String(&operation.Key)
 	c.Bytes(&operation.Value)
 	c.Int64(&operation.Delta)

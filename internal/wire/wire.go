@@ -49,6 +49,8 @@ const (
 	TypeArriveReply
 	TypeStatus
 	TypeStatusReply
+	TypeRenew
+	TypeRenewReply
 )
 
 // Message is the content of a frame.

@@ -1,0 +1,184 @@
+package client
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// LeaseID names a lease. It is the version of the grant, so a later lease has a higher ID.
+type LeaseID = kv.LeaseID
+
+// Limits on leases and expiring keys.
+const (
+	MinLeaseTTL  = kv.MinLeaseTTL
+	MaxTTL       = kv.MaxTTL
+	MaxLeaseKeys = kv.MaxLeaseKeys
+)
+
+// renewalsPerTTL leaves two thirds of the TTL for the retries of a renewal.
+const renewalsPerTTL = 3
+
+var (
+	// ErrLeaseExpired means that a lease expired or was revoked. A write that named it was not applied.
+	ErrLeaseExpired = kv.ErrLeaseExpired
+	// ErrLeaseUnconfirmed means that no renewal succeeded for a whole TTL, so the lease may have expired.
+	ErrLeaseUnconfirmed = errors.New("lease may have expired")
+)
+
+// PutWithLeaseOperation sets key to value until the lease ends. If it has ended, the commit fails
+// with ErrLeaseExpired. A later put or deletion detaches the key; an add or append does not.
+func PutWithLeaseOperation(key string, value []byte, lease LeaseID) Operation {
+	operation := PutOperation(key, value)
+	if operation.Lease = lease; lease == 0 {
+		operation.TTL = kv.UnsetLifetime
+	}
+	return operation
+}
+
+// PutWithTTLOperation sets key to value, and has the store delete it no sooner than ttl
+// after the commit. A later put or deletion cancels that; an add or append does not.
+func PutWithTTLOperation(key string, value []byte, ttl time.Duration) Operation {
+	operation := PutOperation(key, value)
+	if operation.TTL = ttl; ttl == 0 {
+		operation.TTL = kv.UnsetLifetime
+	}
+	return operation
+}
+
+// Lease renews a lease in the background until it ends. It is safe for concurrent use.
+type Lease struct {
+	session *Session
+	id      LeaseID
+	ttl     time.Duration
+	// validUntil is the TTL after the last successful renewal was sent. The store expires the lease no sooner.
+	validUntil atomic.Pointer[time.Time]
+	lifetime   context.Context
+	end        context.CancelCauseFunc
+}
+
+// GrantLease creates a lease that ends when it was not renewed for ttl, and starts to renew it.
+// ctx bounds only the grant. The caller must Revoke or Close the lease.
+func (s *Session) GrantLease(ctx context.Context, ttl time.Duration) (*Lease, error) {
+	sentAt := time.Now()
+	token, err := s.commitOperations(ctx, Operation{Kind: kv.OperationGrantLease, TTL: ttl})
+	if err != nil {
+		return nil, err
+	}
+	if time.Since(sentAt) > ttl/renewalsPerTTL {
+		return s.ResumeLease(ctx, LeaseID(token.Version))
+	}
+	return s.startLease(LeaseID(token.Version), ttl, sentAt), nil
+}
+
+// ResumeLease renews an existing lease, and continues to renew it like GrantLease. It
+// fails with ErrLeaseExpired if the lease has ended. Use it after ErrLeaseUnconfirmed,
+// or in another process, whose session must first Observe a token of the lease's store.
+func (s *Session) ResumeLease(ctx context.Context, id LeaseID) (*Lease, error) {
+	ttl, sentAt, err := s.renewLease(ctx, id)
+	if err != nil {
+		return nil, err
+	}
+	return s.startLease(id, ttl, sentAt), nil
+}
+
+// RevokeLease ends a lease and deletes its keys in one commit. Revoking a lease that has ended succeeds.
+func (s *Session) RevokeLease(ctx context.Context, id LeaseID) (Token, error) {
+	return s.commitOperations(ctx, Operation{Kind: kv.OperationRevokeLease, Lease: id})
+}
+
+// renewLease returns the lease's TTL, and when the successful attempt was sent.
+func (s *Session) renewLease(ctx context.Context, id LeaseID) (ttl time.Duration, sentAt time.Time, err error) {
+	var reply wire.RenewReply
+	err = s.runAttempts(ctx, func(connection *connection, timeout time.Duration) error {
+		sentAt = time.Now()
+		err := connection.roundTrip(ctx, &wire.Renew{Timeout: timeout, Leases: []LeaseID{id}}, timeout, &reply)
+		if err == nil && len(reply.TTLs) != 1 {
+			return connection.rejectReply(fmt.Errorf("%w: renewal reply has %d TTLs, expected 1", wire.ErrMalformed, len(reply.TTLs)))
+		}
+		return err
+	})
+	if err != nil {
+		return 0, sentAt, err
+	}
+	if reply.TTLs[0] == 0 {
+		s.advance(reply.Version, false)
+		return 0, sentAt, kv.Errorf(kv.CodeLeaseExpired, "lease %d does not exist at version %d", id, reply.Version)
+	}
+	return reply.TTLs[0], sentAt, nil
+}
+
+func (s *Session) startLease(id LeaseID, ttl time.Duration, sentAt time.Time) *Lease {
+	lease := &Lease{session: s, id: id, ttl: ttl}
+	lease.validUntil.Store(new(sentAt.Add(ttl)))
+	lease.lifetime, lease.end = context.WithCancelCause(s.client.lifetime)
+	go func() { lease.end(lease.renewPeriodically()) }()
+	return lease
+}
+
+// renewPeriodically returns the reason why the lease can no longer be relied on.
+func (l *Lease) renewPeriodically() error {
+	interval := l.ttl / renewalsPerTTL
+	for {
+		validUntil := *l.validUntil.Load()
+		// The jitter spreads the renewals of leases that were granted together.
+		renewalTime := validUntil.Add(interval - l.ttl - rand.N(interval/16))
+		select {
+		case <-l.lifetime.Done():
+			return ErrClosed
+		case <-time.After(time.Until(renewalTime)):
+		}
+		ctx, cancel := context.WithDeadline(l.lifetime, validUntil)
+		_, sentAt, err := l.session.renewLease(ctx, l.id)
+		cancel()
+		if IsRetryable(err) {
+			return fmt.Errorf("%w; last error: %s", l.describeUnconfirmed(), err.Error())
+		}
+		if err != nil {
+			return err
+		}
+		l.validUntil.Store(new(sentAt.Add(l.ttl)))
+	}
+}
+
+func (l *Lease) describeUnconfirmed() error {
+	return fmt.Errorf("%w: lease %d was not renewed within its TTL of %s", ErrLeaseUnconfirmed, l.id, l.ttl)
+}
+
+// ID returns the lease's ID, for PutWithLeaseOperation.
+func (l *Lease) ID() LeaseID { return l.id }
+
+// TTL returns how long the lease lasts without a renewal.
+func (l *Lease) TTL() time.Duration { return l.ttl }
+
+// Done returns a channel that is closed when renewal has stopped: the lease has ended, or may have. Err says why.
+func (l *Lease) Done() <-chan struct{} { return l.lifetime.Done() }
+
+// Err returns nil while the lease cannot have expired. It reads the clock, so it is right even
+// just after the process was paused. Afterwards it matches ErrLeaseExpired, ErrLeaseUnconfirmed,
+// ErrWrongStore, or ErrClosed if the lease or its client was closed.
+func (l *Lease) Err() error {
+	if l.lifetime.Err() == nil && time.Until(*l.validUntil.Load()) <= 0 {
+		l.end(l.describeUnconfirmed())
+	}
+	err := context.Cause(l.lifetime)
+	if errors.Is(err, context.Canceled) {
+		return ErrClosed
+	}
+	return err
+}
+
+// Close stops renewing the lease, which then expires unless another process renews it.
+func (l *Lease) Close() { l.end(nil) }
+
+// Revoke stops renewing the lease, and ends it like Session.RevokeLease.
+func (l *Lease) Revoke(ctx context.Context) (Token, error) {
+	l.Close()
+	return l.session.RevokeLease(ctx, l.id)
+}

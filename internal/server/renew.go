@@ -1,0 +1,70 @@
+package server
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// renewalInterval is the least time between forwarded batches of renewals. It bounds
+// the log entries that renewals take, however many leases there are.
+const renewalInterval = 25 * time.Millisecond
+
+// renewalMerger concatenates the renewals of all connections into one request. A renewal
+// joins only a request that is not yet sent, so it is applied after it arrived.
+type renewalMerger struct {
+	server   *Server
+	pending  []pendingRenewal
+	throttle throttle
+}
+
+type pendingRenewal struct {
+	request *request
+	leases  []kv.LeaseID
+}
+
+func (m *renewalMerger) init(s *Server) {
+	m.server = s
+	m.throttle.init(s.loop, renewalInterval, func() {
+		pending := m.pending
+		m.pending = nil
+		for len(pending) > 0 {
+			pending = m.forwardGroup(pending)
+		}
+	})
+}
+
+func (s *Server) serveRenew(r *request, message *wire.Renew) {
+	s.renewals.pending = append(s.renewals.pending, pendingRenewal{r, message.Leases})
+	s.renewals.throttle.trigger()
+}
+
+// forwardGroup forwards the renewals that fit in one request, and returns the others.
+func (m *renewalMerger) forwardGroup(pending []pendingRenewal) []pendingRenewal {
+	var group []pendingRenewal
+	message, now := &wire.Renew{}, m.server.loop.Now()
+	for ; len(pending) > 0 && len(message.Leases)+len(pending[0].leases) <= wire.MaxRenewLeases; pending = pending[1:] {
+		// A finished request may belong to another store.
+		if next := pending[0]; !next.request.isFinished {
+			group, message.Leases = append(group, next), append(message.Leases, next.leases...)
+			message.Timeout = max(message.Timeout, next.request.deadline-now)
+		}
+	}
+	if len(group) == 0 {
+		return pending
+	}
+	m.server.backend.Renew(message, func(reply *wire.RenewReply, err error) {
+		if err == nil && len(reply.TTLs) != len(message.Leases) {
+			err = kv.Errorf(kv.CodeUnavailable, "the parent returned %d TTLs for %d leases", len(reply.TTLs), len(message.Leases))
+		}
+		offset := 0
+		for _, renewal := range group {
+			if renewal.request.proceed(err) {
+				renewal.request.reply(&wire.RenewReply{Version: reply.Version, TTLs: reply.TTLs[offset:][:len(renewal.leases)]})
+			}
+			offset += len(renewal.leases)
+		}
+	})
+	return pending
+}

@@ -1,0 +1,166 @@
+package statemachine
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// maxExpiryCount bounds the leases and keys after which an entry leaves the rest to later entries,
+	// so that the end of a large job does not stall commits. With one more lease, it is below kv.MaxCommitOperations.
+	maxExpiryCount = 4096
+	// maxUnloggedTime bounds the time between entries while a key has a TTL. An election loses that
+	// time, and the key expires later by as much.
+	maxUnloggedTime = time.Second
+)
+
+// RenewalEvent is the result of the renewal with Tag.
+type RenewalEvent struct {
+	Tag   uint64
+	Reply wire.RenewReply
+}
+
+// AppendRenewal appends a renewal of leases to batch. tag is echoed in the RenewalEvent.
+func AppendRenewal(batch []byte, tag uint64, renew *wire.Renew) []byte {
+	var codec wire.Codec
+	return appendCommand(batch, command{kind: commandRenewal, tag: tag, body: codec.Append(nil, renew)})
+}
+
+func (m *Machine) applyRenewal(tag uint64, body []byte) {
+	var renew wire.Renew
+	if m.codec.Parse(body, &renew) != nil {
+		return
+	}
+	ttls := make([]time.Duration, len(renew.Leases))
+	for index, id := range renew.Leases {
+		if renewed, ok := m.leases.findLease(id); ok {
+			renewed.renewedAt, ttls[index] = m.logTime, renewed.ttl
+			m.leases.storeLease(renewed)
+		}
+	}
+	m.pending.Renewals = append(m.pending.Renewals, RenewalEvent{tag, wire.RenewReply{Version: m.version, TTLs: ttls}})
+}
+
+// executeLeaseOperation commits a valid grant or revocation.
+func (m *Machine) executeLeaseOperation(operation *kv.Operation) wire.CommitReply {
+	switch count := uint64(m.leases.leases.Len()); {
+	case operation.Kind == kv.OperationRevokeLease:
+		m.commitDeletions(m.leases.removeLease(operation.Lease, nil))
+	case count >= m.limits.LeaseCount:
+		return m.buildRefusal(kv.Errorf(kv.CodeQuotaExceeded, "the store has %d leases, and the limit is %d", count, m.limits.LeaseCount))
+	default:
+		m.version++
+		m.leases.storeLease(lease{id: kv.LeaseID(m.version), ttl: operation.TTL, renewedAt: m.logTime})
+	}
+	return wire.CommitReply{Version: m.version}
+}
+
+// checkAttachments returns an error if a put names a lease that has ended, or would pass a limit.
+// It gives no credit for the keys that the transaction detaches.
+func (m *Machine) checkAttachments(operations []kv.Operation) error {
+	var addedCounts map[kv.LeaseID]int
+	totalBytes := m.leases.attachmentBytes
+	for index := range operations {
+		operation := &operations[index]
+		if !operation.HasLifetime() {
+			continue
+		}
+		_, previous, isAttached := m.leases.attachments.Get(operation.Key)
+		if !isAttached {
+			totalBytes += measureAttachment(operation.Key)
+		}
+		if operation.Lease == 0 || operation.Lease == previous.lease {
+			continue
+		}
+		owner, ok := m.leases.findLease(operation.Lease)
+		if !ok {
+			return kv.Errorf(kv.CodeLeaseExpired, "lease %d of key %q does not exist at version %d", operation.Lease, operation.Key, m.version)
+		}
+		if addedCounts == nil {
+			addedCounts = map[kv.LeaseID]int{}
+		}
+		addedCounts[owner.id]++
+		if err := kv.CheckLimit("key count of the lease", owner.keyCount+addedCounts[owner.id], kv.MaxLeaseKeys); err != nil {
+			return err
+		}
+	}
+	if totalBytes > m.limits.LeasedKeyBytes {
+		return kv.Errorf(kv.CodeQuotaExceeded, "keys with a lease or a TTL would take %d bytes, and the limit is %d",
+			totalBytes, m.limits.LeasedKeyBytes)
+	}
+	return nil
+}
+
+// updateAttachment follows an applied operation. An add or an append keeps the key's lease or deadline.
+func (m *Machine) updateAttachment(operation *kv.Operation) {
+	switch {
+	case m.leases.attachmentBytes == 0:
+	case isPrefixDeletion(operation.Kind):
+		m.leases.detachPrefix(operation.Key)
+	case operation.Kind == kv.OperationPut || operation.Kind == kv.OperationDelete:
+		m.leases.detachKey(operation.Key)
+	}
+	switch {
+	case operation.Lease != 0:
+		m.leases.attachKey(attachment{key: operation.Key, lease: operation.Lease})
+	case operation.TTL != 0:
+		m.leases.attachKey(attachment{key: operation.Key, deadline: m.logTime + operation.TTL})
+	}
+}
+
+// expireLeases ends the leases and keys whose deadline has passed, in one commit.
+func (m *Machine) expireLeases() {
+	table := &m.leases
+	var keys []string
+	hasExpiry := false
+	for count := 0; count+len(keys) < maxExpiryCount; count++ {
+		next, _, ok := table.expiries.Min()
+		if !ok || next.deadline > m.logTime {
+			break
+		}
+		switch due, isLease := table.findLease(next.lease); {
+		case !isLease:
+			table.detachKey(next.key)
+			keys, hasExpiry = append(keys, next.key), true
+		case due.renewedAt < table.extendedAt:
+			due.renewedAt = table.extendedAt
+			table.storeLease(due)
+		default:
+			keys, hasExpiry = table.removeLease(due.id, keys), true
+		}
+	}
+	if hasExpiry {
+		m.commitDeletions(keys)
+	}
+}
+
+// commitDeletions deletes keys at the next version, and records that as a transaction for History.
+func (m *Machine) commitDeletions(keys []string) {
+	m.version++
+	var commit wire.CommitBody
+	for _, key := range keys {
+		commit.Txn.Operations = append(commit.Txn.Operations, kv.Operation{Kind: kv.OperationDelete, Key: key})
+	}
+	writeOperations(m.keys.editor, commit.Txn.Operations, nil, m.version)
+	body := m.codec.Append(nil, &commit)
+	m.pending.writes = append(m.pending.writes, appliedCommit{version: m.version, body: body})
+	m.pending.entryBytes += uint64(len(body))
+	m.pending.Keys = append(m.pending.Keys, keys...)
+}
+
+// addLeaseDeadline lowers the update's NextDeadline to that of the leases and expiring keys.
+func (m *Machine) addLeaseDeadline(update *Update) {
+	next, _, ok := m.leases.expiries.Min()
+	if !ok {
+		return
+	}
+	delay := max(next.deadline-m.logTime, 0)
+	if hasExpiringKeys := m.leases.attachments.Len() > m.leases.leasedKeys.Len(); hasExpiringKeys {
+		delay = min(delay, maxUnloggedTime)
+	}
+	if !update.HasDeadline || delay < update.NextDeadline {
+		update.NextDeadline, update.HasDeadline = delay, true
+	}
+}

@@ -1,0 +1,129 @@
+package e2e
+
+import (
+	"errors"
+	"fmt"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/testcluster"
+)
+
+// grantWithKeys grants a lease that holds keys.
+func (f *fixture) grantWithKeys(session *client.Session, ttl time.Duration, keys ...string) *client.Lease {
+	f.t.Helper()
+	lease, err := session.GrantLease(f.ctx, ttl)
+	requireNoError(f.t, err)
+	var txn client.Txn
+	for _, key := range keys {
+		txn.Operations = append(txn.Operations, client.PutWithLeaseOperation(key, []byte("up"), lease.ID()))
+	}
+	_, err = session.Commit(f.ctx, txn)
+	requireNoError(f.t, err)
+	return lease
+}
+
+func (f *fixture) waitForAbsence(session *client.Session, key string) {
+	f.t.Helper()
+	waitUntil(f.ctx, f.t, func() error {
+		if _, err := session.Get(f.ctx, key, client.Latest()); !errors.Is(err, client.ErrNotFound) {
+			return fmt.Errorf("Get(%q) returned error %w, expected ErrNotFound", key, err)
+		}
+		return nil
+	})
+}
+
+func TestLeaseLastsWhileRenewed(t *testing.T) {
+	const ttl = 5 * time.Second
+	f := startFixture(t, smallTree())
+	session := f.openSession(2)
+	kept := f.grantWithKeys(session, ttl, "kept")
+	startTime := time.Now()
+	abandoned := f.grantWithKeys(session, ttl, "abandoned/1", "abandoned/2")
+	abandoned.Close()
+	requireError(t, abandoned.Err(), client.ErrClosed)
+	lastVersion := session.Token().Version
+
+	f.waitForAbsence(session, "abandoned/1")
+	if elapsed := time.Since(startTime); elapsed < ttl {
+		t.Errorf("the lease expired after %s, expected at least %s", elapsed, ttl)
+	}
+	if version := session.Token().Version; version != lastVersion+1 || len(f.listEntries(session, "abandoned/")) > 0 {
+		t.Errorf("the store has version %d, expected one commit after %d that deletes both keys", version, lastVersion)
+	}
+	_, err := session.ResumeLease(f.ctx, abandoned.ID())
+	requireError(t, err, client.ErrLeaseExpired)
+	f.requireValue(session, "kept", "up")
+	requireNoError(t, kept.Err())
+
+	_, err = f.openSession(1).RevokeLease(f.ctx, kept.ID())
+	requireNoError(t, err)
+	<-kept.Done()
+	requireError(t, kept.Err(), client.ErrLeaseExpired)
+	_, err = session.Get(f.ctx, "kept")
+	requireError(t, err, client.ErrNotFound)
+}
+
+func TestLeaseSurvivesOutageLongerThanTTL(t *testing.T) {
+	f := startFixture(t, smallTree())
+	session := f.openSession(2)
+	lease := f.grantWithKeys(session, 5*time.Second, "alive")
+	f.killNodes(f.Members...)
+	<-lease.Done()
+	requireError(t, lease.Err(), client.ErrLeaseUnconfirmed)
+	f.startNodes(f.Members...)
+	lease, err := session.ResumeLease(f.ctx, lease.ID())
+	requireNoError(t, err)
+	f.requireValue(session, "alive", "up", client.Latest())
+	lease.Close()
+	f.killNodes(f.findLeader())
+	f.waitForAbsence(session, "alive")
+}
+
+func TestKeyExpiresUnlessOverwritten(t *testing.T) {
+	const ttl = time.Second
+	f := startFixture(t, smallTree())
+	session := f.openSession(2)
+	startTime := time.Now()
+	_, err := session.Commit(f.ctx, client.Txn{Operations: []client.Operation{
+		client.PutWithTTLOperation("overwritten", nil, ttl), client.PutOperation("overwritten", []byte("permanent")),
+		client.PutWithTTLOperation("appended", nil, ttl), client.AppendOperation("appended", []byte("suffix")),
+	}})
+	requireNoError(t, err)
+	f.waitForAbsence(session, "appended")
+	if elapsed := time.Since(startTime); elapsed < ttl {
+		t.Errorf("the key expired after %s, expected at least %s", elapsed, ttl)
+	}
+	f.requireValue(session, "overwritten", "permanent")
+	for _, invalid := range []client.Operation{client.PutWithTTLOperation("a", nil, 0), client.PutWithLeaseOperation("a", nil, 0)} {
+		_, err = session.Commit(f.ctx, client.Txn{Operations: []client.Operation{invalid}})
+		requireError(t, err, client.ErrInvalidArgument, "of 0")
+	}
+}
+
+func TestLeaseCommands(t *testing.T) {
+	f := startFixture(t, smallTree())
+	endpoint := "--endpoint=" + f.getBroker(2).Endpoint
+	lease := runRootcast(t, 0, "lease", "grant", "--ttl=1h", endpoint)
+	runRootcast(t, 0, "put", "alive", "up", "--lease", lease, endpoint)
+	runRootcast(t, 0, "lease", "renew", lease, endpoint)
+	runRootcast(t, 0, "get", "alive", endpoint)
+	runRootcast(t, 0, "lease", "revoke", lease, endpoint)
+	runRootcast(t, 1, "get", "alive", endpoint)
+	requireContains(t, runRootcast(t, 1, "lease", "keep-alive", lease, endpoint), "lease expired")
+	requireContains(t, runRootcast(t, 1, "put", "alive", "up", "--lease", lease, endpoint), "lease expired")
+	requireContains(t, runRootcast(t, 2, "put", "alive", "up", "--lease=", endpoint), "--lease is set but empty")
+	requireContains(t, runRootcast(t, 2, "lease", "revoke", "0000000000000001.1", endpoint), "wrong store")
+	requireContains(t, runRootcast(t, 2, "lease", "grant", "--ttl=1ms", endpoint), "TTL 1ms")
+
+	runRootcast(t, 0, "put", "expiring", "up", "--ttl=10ms", endpoint)
+	f.waitForAbsence(f.openSession(1), "expiring")
+
+	runScript := func(expectedStatus int, script string) string {
+		return runRootcast(t, expectedStatus, "lease", "run", endpoint, "--", "sh", "-c", script, testcluster.BuildBinary(t), endpoint)
+	}
+	runScript(7, `"$0" put "$1" alive up --lease "$ROOTCAST_LEASE" && exit 7`)
+	runRootcast(t, 1, "get", "alive", endpoint)
+	requireContains(t, runScript(1, `"$0" lease revoke "$1" "$ROOTCAST_LEASE" && exec sleep 600`), "lease expired")
+}
