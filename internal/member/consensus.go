@@ -307,7 +307,8 @@ func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 	if message.GetTo() != c.raftID || len(c.appender.queue) >= maxQueuedAppends || !c.isAdmitted(message) {
 		return nil
 	}
-	if kind == raftpb.MsgReadIndex && !c.canReadIndex() {
+	// A follower would forward the request under its sender's ID, which the leader refuses. The sender retries.
+	if kind == raftpb.MsgReadIndex && (c.node.BasicStatus().RaftState != raft.StateLeader || !c.canReadIndex()) {
 		return nil
 	}
 	if kind == raftpb.MsgApp && c.log.unappliedBytes > 2*maxBacklogBytes && c.applyJobCount > 0 {
