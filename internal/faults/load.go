@@ -238,7 +238,7 @@ func (l *Load) Finish(ctx context.Context) (recoveryTime time.Duration, err erro
 	l.stopTime, l.isStopped = time.Now(), err != nil
 	l.mutex.Unlock()
 	l.sessions.Wait()
-	return recoveryTime, errors.Join(err, l.err)
+	return recoveryTime, errors.Join(err, l.err, l.monitor.checkDivergence())
 }
 
 // RecordFinalListing records the listing that ends a history, and waits until all

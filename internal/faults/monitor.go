@@ -29,6 +29,8 @@ type monitor struct {
 	status      client.Status
 	requestTime time.Time
 	leaderName  string
+	// divergenceErr is kept, because a restart resets the counter that shows it.
+	divergenceErr error
 }
 
 func startMonitor(clients []*client.Client, waitTimeout time.Duration) *monitor {
@@ -61,9 +63,21 @@ func (m *monitor) pollStatus(ctx context.Context, polled *client.Client) {
 	m.mutex.Lock()
 	defer m.mutex.Unlock()
 	m.status, m.requestTime = status, requestTime
-	if index := slices.IndexFunc(status.Members, isLeader); index >= 0 {
-		m.leaderName = status.Members[index].Name
+	for _, member := range status.Members {
+		if isLeader(member) {
+			m.leaderName = member.Name
+		}
+		if member.Counters["digest_mismatches"] > 0 {
+			m.divergenceErr = fmt.Errorf("%s found that its state differs from a peer's", member.Name)
+		}
 	}
+}
+
+// checkDivergence returns an error if any status has shown members with different state at one log index.
+func (m *monitor) checkDivergence() error {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.divergenceErr
 }
 
 // getLeaderName returns the member that was last reported as the leader.
