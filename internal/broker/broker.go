@@ -162,6 +162,15 @@ func (b *Broker) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error
 	call(b, b.upstream.parent, message, done)
 }
 
+// Watch implements server.Backend. The later pages of a large batch do not delay other requests.
+func (b *Broker) Watch(message *wire.Watch, done func(*wire.WatchReply, error)) {
+	if message.Until != 0 {
+		call(b, b.upstream.getBulkLink(), message, done)
+	} else {
+		call(b, b.upstream.parent, message, done)
+	}
+}
+
 // Renew implements server.Backend.
 func (b *Broker) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
 	call(b, b.upstream.parent, message, done)

@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"cmp"
 	"log/slog"
 	"testing"
 	"time"
@@ -38,8 +39,8 @@ type scriptedMember struct {
 	quorumAge     time.Duration
 	leaderName    string
 
-	omitsFingerprints bool
-	renewCount        int
+	omitsFingerprints      bool
+	renewCount, watchCount int
 
 	fetchedNodeCount, readKeyCount, keyWaitCount, commitCount, confirmCount int
 	arrivals                                                                []*wire.Arrive
@@ -81,7 +82,12 @@ func (m *scriptedMember) commit(prefixes, pairs []string) uint64 {
 	if !m.omitsFingerprints {
 		server.DescribeChanges(&changes, m.server.Store(), version-1, version, keys, prefixes)
 	}
-	m.loop.Post(func() { m.server.Advance(m.getSnapshot(version), version, &changes) })
+	m.loop.Post(func() {
+		m.server.Advance(m.getSnapshot(version), version, &changes)
+		m.server.PublishChanges(&server.Transition{
+			From: version - 1, To: version, Before: m.history[version-1], After: content, Keys: keys, Prefixes: prefixes,
+		})
+	})
 	return version
 }
 
@@ -268,4 +274,13 @@ func (m *scriptedMember) Renew(message *wire.Renew, done func(*wire.RenewReply, 
 		reply.TTLs = append(reply.TTLs, time.Duration(id%2*id)*time.Second)
 	}
 	done(reply, nil)
+}
+
+func (m *scriptedMember) Watch(message *wire.Watch, done func(*wire.WatchReply, error)) {
+	if m.watchCount++; message.Since < m.oldestVersion {
+		done(nil, kv.ErrSnapshotExpired)
+		return
+	}
+	version := cmp.Or(message.Until, m.server.Version())
+	done(server.CompareSnapshots(message, m.history[message.Since], m.history[version], version), nil)
 }

@@ -36,7 +36,7 @@ func addClientCommands(root *cobra.Command) {
 	root.AddCommand(
 		newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand(), newTxnCommand(),
 		newAddCommand(), newAppendCommand(), newBarrierCommand(), newStatusCommand(), newDemoCommand(),
-		newLeaseCommand(),
+		newLeaseCommand(), newWatchCommand(),
 	)
 }
 

@@ -21,6 +21,8 @@ type getCommand struct {
 	freshness  *freshnessFlags
 	waits      bool
 	outputPath string
+	offset     int
+	follows    bool
 }
 
 func newGetCommand() *cobra.Command {
@@ -35,7 +37,8 @@ it has every commit that was acknowledged before the read.`,
 		Example: `  rootcast get job/42/1/address/0 --token "$token"
   rootcast get job/42/1/address/0 job/42/1/address/1 --json
   rootcast get job/42/1/ready --wait --timeout 10m
-  rootcast get job/42/1/topology --output topology.bin`,
+  rootcast get job/42/1/topology --output topology.bin
+  rootcast get job/42/1/log --follow`,
 		Args: requireArguments(1, math.MaxInt),
 	}
 	get := &getCommand{clientFlags: addClientFlags(command, defaultTimeout), freshness: addFreshnessFlags(command)}
@@ -43,6 +46,7 @@ it has every commit that was acknowledged before the read.`,
 		fmt.Sprintf("wait until all the keys are present; --timeout then defaults to %s", defaultWaitTimeout))
 	command.Flags().StringVar(&get.outputPath, "output", "",
 		"write one key's value to `path`, byte for byte and without a newline; - is standard output")
+	get.addOffsetFlags()
 	command.RunE = func(_ *cobra.Command, keys []string) error { return get.run(keys) }
 	return command
 }
@@ -62,6 +66,9 @@ func (g *getCommand) run(keys []string) error {
 	}
 	if err := kv.ValidateKeys(keys); err != nil {
 		return err
+	}
+	if g.follows || g.command.Flags().Changed("offset") {
+		return g.printSuffix(keys, choice.options)
 	}
 	entries, err := queryInSession(g.clientFlags, func(ctx context.Context, current *invocation) ([]client.Entry, error) {
 		return g.readEntries(ctx, current.session, choice, keys)

@@ -60,6 +60,7 @@ func (c shardConnection) HandleFrame(frame []byte) {
 func (s *Shard) Applied(update *statemachine.Update) { s.updates.add(update) }
 
 func (s *Shard) handleUpdate(update *statemachine.Update) {
+	previousTree := s.applied.Tree
 	s.applied = update.Snapshot
 	// A replica that was reset may replay from an older version, which a server must never serve after a newer one.
 	if update.IsReset && update.Version < s.server.Version() {
@@ -71,12 +72,15 @@ func (s *Shard) handleUpdate(update *statemachine.Update) {
 	}
 	server.DescribeChanges(&s.changes, update.Store, from, update.Version, update.Keys, update.Prefixes)
 	s.publishHead()
+	s.server.PublishChanges(&server.Transition{
+		From: from, To: update.Version, Before: previousTree, After: update.Tree, Keys: update.Keys, Prefixes: update.Prefixes,
+	})
 	s.calls.handleUpdate(update)
 }
 
 // needsEveryUpdate reports whether something waits for an update that its commands' tags do not identify.
 func (s *Shard) needsEveryUpdate() bool {
-	return s.server.HasVersionWaiters() || len(s.calls.indexWaiters) > 0 || len(s.calls.keyWaiters) > 0
+	return s.server.HasVersionWaiters() || s.server.HasWatches() || len(s.calls.indexWaiters) > 0 || len(s.calls.keyWaiters) > 0
 }
 
 // HealthChanged implements Observer.
@@ -129,13 +133,9 @@ func (s *Shard) OpenView(version uint64, locator wire.Locator) (tree.View, error
 	if version > s.applied.Version {
 		return tree.View{}, kv.Errorf(kv.CodeNotFresh, "version %d is required, and the member has version %d", version, s.applied.Version)
 	}
-	content, isPublished := s.replica.History().Lookup(version)
-	if !isPublished {
-		// Members batch differently, so a root from another member may lie inside one of this member's updates.
-		var err error
-		if content, err = s.replica.History().Pin(version, s.loop.Now()); err != nil {
-			return tree.View{}, err
-		}
+	content, err := s.findTree(version, false)
+	if err != nil {
+		return tree.View{}, err
 	}
 	if view, isFound := content.Locate(locator.Hash, locator.Key); isFound {
 		return view, nil

@@ -48,6 +48,9 @@ type Backend interface {
 	Commit(message *wire.Commit, done func(*wire.CommitReply, error))
 	// Arrive forwards merged barrier arrivals.
 	Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error))
+	// Watch answers with the changes after a version that the server has reached. A member compares
+	// snapshots at once, and reports later changes through Server.PublishChanges. A broker asks its parent.
+	Watch(message *wire.Watch, done func(*wire.WatchReply, error))
 	// Renew forwards merged lease renewals.
 	Renew(message *wire.Renew, done func(*wire.RenewReply, error))
 	// CollectStatus describes the store. It works before the server has a root.

@@ -27,6 +27,7 @@ type connection struct {
 
 	requests     []*request // unanswered
 	pendingBytes int        // their total cost
+	watchBytes   int        // that of the watches, which pendingBytes omits
 }
 
 // Accept implements event.Acceptor.
@@ -85,6 +86,8 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 		return startRequest(c, id, body, s.serveCommit)
 	case wire.TypeConfirm:
 		return startRequest(c, id, body, s.serveConfirm)
+	case wire.TypeWatch:
+		return startRequest(c, id, body, s.serveWatch)
 	case wire.TypeRenew:
 		return startRequest(c, id, body, s.serveRenew)
 	case wire.TypeArrive:

@@ -33,6 +33,8 @@ type request struct {
 	// keyWait is set while the request waits for a key, at keyWaitIndex of its requests.
 	keyWait      *keyWait
 	keyWaitIndex int
+	// watcher is set for a Watch.
+	watcher *watcher
 
 	index       int // in connection.requests
 	heapIndexes [heapCount]int
@@ -63,6 +65,9 @@ func (r *request) finish() {
 	s.waiters.remove(r)
 	if r.keyWait != nil {
 		r.keyWait.remove(r)
+	}
+	if r.watcher != nil {
+		r.watcher.release()
 	}
 	s.requests.deadlines.remove(r)
 	s.requests.totalBytes -= r.cost
@@ -138,7 +143,11 @@ func (t *requestTable) expireRequests() {
 			t.armTimer(r.deadline, now)
 			return
 		}
-		r.fail(t.describeTimeout(r))
+		if r.watcher != nil && r.watcher.feed != nil {
+			r.watcher.reportProgress()
+		} else {
+			r.fail(t.describeTimeout(r))
+		}
 	}
 }
 

@@ -59,6 +59,7 @@ type Server struct {
 	confirmations merger[confirmKey, wire.ConfirmReply]
 	arrivals      merger[arrivalKey, wire.ArriveReply]
 	renewals      renewalMerger
+	watches       watchTable
 	// lastConfirmed serves ModeMaxStaleness.
 	lastConfirmed confirmedVersion
 
@@ -87,6 +88,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.requests.init(s)
 	s.waiters.init(options.PendingBytes / 4)
 	s.puller.init(s)
+	s.watches.init(s)
 	s.renewals.init(s)
 	s.announcer.init(s)
 	s.confirmations.init(loop, 0, s.forwardConfirm)
@@ -114,6 +116,7 @@ func (s *Server) SetStore(store kv.StoreID, head Snapshot, logIndex uint64) {
 	s.announcer.changes.reset()
 	s.confirmations.discard()
 	s.arrivals.discard()
+	s.watches.reset()
 }
 
 // Advance adopts head if it is newer than the current one, and resumes the requests

@@ -7,16 +7,16 @@ import (
 	"holloway.example/rootcast/internal/kv"
 )
 
-// Diff iterates in order over the keys whose items differ between two trees,
+// Diff iterates in order over the keys in [start, end) whose items differ between two trees,
 // with their items in newTree: the zero Item for a deleted key. It skips the
-// subtrees that they share. A key is valid only during its iteration.
-func Diff(oldTree, newTree Tree) iter.Seq2[[]byte, kv.Item] {
+// subtrees that they share. A nil end is unbounded. A key is valid only during its iteration.
+func Diff(oldTree, newTree Tree, start, end []byte) iter.Seq2[[]byte, kv.Item] {
 	return func(yield func([]byte, kv.Item) bool) {
 		if oldTree.Root() == newTree.Root() {
 			return
 		}
-		before, after := newCursor(oldTree), newCursor(newTree)
-		for !before.isDone() || !after.isDone() {
+		before, after := newCursor(oldTree, start), newCursor(newTree, start)
+		for before.isBefore(end) || after.isBefore(end) {
 			order := compareCursors(before, after)
 			switch {
 			case order == 0 && before.level() == after.level() && bytes.Equal(before.content(), after.content()):
@@ -58,10 +58,22 @@ type position struct {
 	index int
 }
 
-func newCursor(t Tree) *cursor {
-	c := &cursor{path: []position{{node: t.root.node, index: -1}}}
+// newCursor returns a cursor at the first entry or child whose keys are not below start.
+func newCursor(t Tree, start []byte) *cursor {
+	c, current := &cursor{}, t.root.node
+	for current.encoding().kind() == kindInner {
+		index := current.encoding().findChild(start)
+		c.path = append(c.path, position{node: current, index: index})
+		current = current.links()[index]
+	}
+	index, _ := current.encoding().search(start)
+	c.path = append(c.path, position{node: current, index: index - 1})
 	c.advance()
 	return c
+}
+
+func (c *cursor) isBefore(end []byte) bool {
+	return !c.isDone() && (end == nil || bytes.Compare(c.key, end) < 0)
 }
 
 // compareCursors orders cursors by key, with the end of a tree last.

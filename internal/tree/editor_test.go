@@ -119,9 +119,13 @@ func TestDiff(t *testing.T) {
 		newTree := w.drawTree(t)
 		union := maps.Clone(oldModel)
 		maps.Copy(union, w.model)
-		expected := slices.DeleteFunc(union.sortKeys(), func(key string) bool { return oldModel[key].version == w.model[key].version })
+		bounds := rapid.SampledFrom(append(union.sortKeys(), ""))
+		start, end := bounds.Draw(t, "start")+rapid.SampledFrom([]string{"", "\x00"}).Draw(t, "suffix"), bounds.Draw(t, "end")
+		expected := slices.DeleteFunc(union.sortKeys(), func(key string) bool {
+			return oldModel[key].version == w.model[key].version || key < start || end != "" && key >= end
+		})
 		var actual []string
-		for key, item := range Diff(oldTree, newTree) {
+		for key, item := range Diff(oldTree, newTree, []byte(start), append([]byte(nil), end...)) {
 			actual = append(actual, string(key))
 			value, _ := newTree.Value(key)
 			w.model.checkValue(t, string(key), value, item)
@@ -129,7 +133,7 @@ func TestDiff(t *testing.T) {
 		if !slices.Equal(actual, expected) {
 			t.Fatalf("Diff = %.20q, expected %.20q", actual, expected)
 		}
-		for range Diff(newTree, oldTree) {
+		for range Diff(newTree, oldTree, nil, nil) {
 			break // The runtime panics if Diff continues.
 		}
 	})

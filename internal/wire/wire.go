@@ -51,6 +51,8 @@ const (
 	TypeStatusReply
 	TypeRenew
 	TypeRenewReply
+	TypeWatch
+	TypeWatchReply
 )
 
 // Message is the content of a frame.

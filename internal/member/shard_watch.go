@@ -1,0 +1,34 @@
+package member
+
+import (
+	"cmp"
+
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Watch implements server.Backend by comparing snapshots of the history.
+func (s *Shard) Watch(message *wire.Watch, done func(*wire.WatchReply, error)) {
+	// Only a comparison of several pages needs its snapshots to stay.
+	mustPin := message.Until != 0
+	before, err := s.findTree(message.Since, mustPin)
+	after := s.applied.Tree
+	if err == nil && mustPin {
+		after, err = s.findTree(message.Until, true)
+	}
+	if err != nil {
+		done(nil, err)
+		return
+	}
+	done(server.CompareSnapshots(message, before, after, cmp.Or(message.Until, s.applied.Version)), nil)
+}
+
+// findTree returns the tree at version. Members batch differently, so a version
+// from another member may lie inside one of this member's updates, and need a pin.
+func (s *Shard) findTree(version uint64, mustPin bool) (tree.Tree, error) {
+	if content, isPublished := s.replica.History().Lookup(version); isPublished && !mustPin {
+		return content, nil
+	}
+	return s.replica.History().Pin(version, s.loop.Now())
+}

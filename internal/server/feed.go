@@ -1,0 +1,123 @@
+package server
+
+import (
+	"bytes"
+	"slices"
+	"sort"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// feed holds the recent changes of one target, and the requests that wait for the next.
+//
+// Invariant: every key of the target that was written or deleted at a version in
+// (start, getVersion()] is in the first step at or above that version, with its item at that step.
+// The feed can therefore answer for any version from start on, not only for those of its steps.
+type feed struct {
+	table          *watchTable
+	target         kv.WatchTarget
+	start, version uint64
+	steps          []step // in version order
+	watchers       []*watcher
+	lingerTimer    event.Timer
+	isClosed       bool
+	// touchedKeys is scratch space for PublishChanges.
+	touchedKeys []string
+}
+
+type step struct {
+	version uint64
+	entries []wire.ListEntry // in key order
+	bytes   int
+}
+
+// getVersion returns the newest version at which the feed knows the target's state.
+func (f *feed) getVersion() uint64 {
+	if f.table.server.fetcher == nil {
+		return max(f.version, f.table.publishedVersion)
+	}
+	return f.version
+}
+
+// restart forgets the changes up to version.
+func (f *feed) restart(version uint64) { f.start, f.version, f.steps = version, version, nil }
+
+// dropStep forgets the oldest step, unless a restart already has.
+func (f *feed) dropStep(version uint64) {
+	if len(f.steps) > 0 && f.steps[0].version == version {
+		f.steps[0] = step{}
+		f.start, f.steps = version, f.steps[1:]
+	}
+}
+
+// collectChanges returns the changes after since, unless the feed starts later or they exceed a reply.
+func (f *feed) collectChanges(since uint64) (reply *wire.WatchReply, isCovered bool) {
+	if since < f.start {
+		return nil, false
+	}
+	steps := f.steps[sort.Search(len(f.steps), func(i int) bool { return f.steps[i].version > since }):]
+	totalBytes := 0
+	for _, later := range steps {
+		if totalBytes += later.bytes; totalBytes > wire.MaxWatchReplyBytes {
+			return nil, false
+		}
+	}
+	var entries []wire.ListEntry
+	for _, later := range slices.Backward(steps) {
+		entries = append(entries, later.entries...)
+	}
+	if len(steps) > 1 {
+		// The newest entry of each key is the first, which compaction keeps.
+		slices.SortStableFunc(entries, func(a, b wire.ListEntry) int { return bytes.Compare(a.Key, b.Key) })
+		entries = slices.CompactFunc(entries, func(a, b wire.ListEntry) bool { return bytes.Equal(a.Key, b.Key) })
+	}
+	entries = slices.DeleteFunc(entries, func(entry wire.ListEntry) bool { return entry.Item.Exists() && entry.Item.Version <= since })
+	return &wire.WatchReply{ListReply: wire.ListReply{Version: max(since, f.getVersion()), Entries: entries}, IsContinuous: true}, true
+}
+
+func (f *feed) extendLife() {
+	if !f.isClosed {
+		f.lingerTimer.Reset(feedLinger)
+	}
+}
+
+func (f *feed) addWatcher(w *watcher) {
+	w.feed, w.index = f, len(f.watchers)
+	f.watchers = append(f.watchers, w)
+}
+
+func (f *feed) removeWatcher(w *watcher) {
+	var moved *watcher
+	f.watchers, moved = swapRemove(f.watchers, w.index)
+	if moved.index, w.feed = w.index, nil; len(f.watchers) == 0 {
+		f.extendLife()
+	}
+}
+
+func (f *feed) takeWatchers() []*watcher {
+	watchers := f.watchers
+	for _, w := range watchers {
+		w.feed = nil
+	}
+	if f.watchers = nil; len(watchers) > 0 {
+		f.extendLife()
+	}
+	return watchers
+}
+
+// reportProgress answers a request that waited until its deadline, and so has no change.
+func (w *watcher) reportProgress() {
+	version := max(w.message.Since, w.feed.getVersion())
+	w.request.reply(&wire.WatchReply{ListReply: wire.ListReply{Version: version}, IsContinuous: true})
+}
+
+func cloneEntries(entries []wire.ListEntry) []wire.ListEntry {
+	cloned := slices.Clone(entries)
+	for index := range cloned {
+		entry := &cloned[index]
+		entry.Key, entry.Item.Data = bytes.Clone(entry.Key), bytes.Clone(entry.Item.Data)
+	}
+	return cloned
+}

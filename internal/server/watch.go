@@ -1,0 +1,262 @@
+package server
+
+import (
+	"slices"
+	"strings"
+	"time"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// feedPollTimeout is how often an idle feed repeats its request to the parent.
+	feedPollTimeout = 30 * time.Second
+	// feedLinger is how long a feed outlives its last watcher, whose next request it then serves.
+	feedLinger = 5 * time.Second
+	// stepBudgetDivisor sets the share of Options.PendingBytes for the feeds' recent changes.
+	stepBudgetDivisor = 16
+	feedIndexDegree   = 16
+)
+
+// watchTable serves Watch requests. All requests for one target share a feed, and a broker's feed has
+// one request to its parent, so a change is sent once on each link, and only where it is watched.
+//
+// A server keeps nothing for a watcher between two requests. Requests and feeds have a budget of
+// their own, so that idle watches cannot crowd out reads and commits.
+type watchTable struct {
+	server *Server
+	feeds  map[kv.WatchTarget]*feed
+	// totalBytes is the cost of the feeds and of the unanswered requests.
+	totalBytes int
+	// retained lists the steps of all feeds, oldest first, and stepBytes is their cost.
+	retained  []retainedStep
+	stepBytes int
+
+	// The remaining fields find a member's affected feeds.
+	orderedFeeds *btreemap.BTreeMap[kv.WatchTarget, *feed]
+	// prefixSizes holds the distinct sizes of the watched prefixes, and prefixCounts the feeds of each.
+	prefixSizes  []int
+	prefixCounts map[int]int
+	// publishedVersion is the version up to which PublishChanges has added steps.
+	publishedVersion uint64
+}
+
+type retainedStep struct {
+	feed    *feed
+	version uint64
+	cost    int
+}
+
+// watcher is an unanswered Watch request.
+type watcher struct {
+	request *request
+	message *wire.Watch
+	cost    int
+	// feed is set while the request waits for a change, at index of its watchers.
+	feed  *feed
+	index int
+}
+
+func compareTargets(a, b kv.WatchTarget) int {
+	switch {
+	case a.Key != b.Key || a.IsPrefix == b.IsPrefix:
+		return strings.Compare(a.Key, b.Key)
+	case a.IsPrefix:
+		return 1
+	default:
+		return -1
+	}
+}
+
+func (t *watchTable) init(s *Server) {
+	*t = watchTable{
+		server: s, feeds: map[kv.WatchTarget]*feed{}, prefixCounts: map[int]int{},
+		orderedFeeds: btreemap.New[kv.WatchTarget, *feed](feedIndexDegree, compareTargets),
+	}
+}
+
+// reset drops the feeds of the previous store, whose requests have all finished.
+func (t *watchTable) reset() {
+	for _, f := range t.listFeeds() {
+		t.closeFeed(f)
+	}
+	t.publishedVersion = t.server.Version()
+}
+
+func (t *watchTable) listFeeds() []*feed {
+	var feeds []*feed
+	for _, f := range t.orderedFeeds.Ascend(btreemap.Min[kv.WatchTarget](), btreemap.Max[kv.WatchTarget]()) {
+		feeds = append(feeds, f)
+	}
+	return feeds
+}
+
+func (s *Server) serveWatch(r *request, message *wire.Watch) {
+	t, c := &s.watches, r.connection
+	if !r.proceed(message.Target.Validate()) || !r.proceed(kv.CheckLimit("start key size in bytes", len(message.Start), kv.MaxKeyBytes)) {
+		return
+	}
+	// As in requestTable, a connection holds no more than remains free.
+	if limit := s.options.PendingBytes; c.watchBytes+r.cost > limit-t.totalBytes {
+		r.fail(kv.Errorf(kv.CodeOverloaded, "watches take %d of %d bytes, %d of them from this connection", t.totalBytes, limit, c.watchBytes))
+		return
+	}
+	w := &watcher{request: r, message: message, cost: r.cost}
+	s.requests.totalBytes -= r.cost
+	c.pendingBytes -= r.cost
+	t.totalBytes += w.cost
+	c.watchBytes += w.cost
+	r.watcher, r.cost = w, 0
+	s.waitForVersion(r, max(message.Since, message.Until), func() { t.dispatch(w) })
+}
+
+// release is called when the request finishes.
+func (w *watcher) release() {
+	c := w.request.connection
+	c.server.watches.totalBytes -= w.cost
+	c.watchBytes -= w.cost
+	if w.feed != nil {
+		w.feed.removeWatcher(w)
+	}
+}
+
+// dispatch answers a request from its feed, makes it wait there, or forwards it.
+func (t *watchTable) dispatch(w *watcher) {
+	if w.message.Until != 0 {
+		t.forward(w)
+		return
+	}
+	f := t.feeds[w.message.Target]
+	isNew := f == nil
+	if isNew {
+		f = t.openFeed(w.message)
+	}
+	switch reply, isCovered := f.collectChanges(w.message.Since); {
+	case !isCovered:
+		f.extendLife()
+		t.forward(w)
+	case len(reply.Entries) > 0:
+		f.extendLife()
+		w.request.reply(reply)
+	default:
+		f.addWatcher(w)
+	}
+	if isNew && t.server.fetcher != nil {
+		t.pollParent(f)
+	}
+}
+
+// forward passes on a request that its feed cannot answer. The reply brings the sender
+// to a version that the feed covers, so it must arrive before the request's deadline.
+func (t *watchTable) forward(w *watcher) {
+	message := *w.message
+	message.Timeout = (w.request.deadline - t.server.loop.Now()) / 2
+	t.server.backend.Watch(&message, forwardReply[*wire.WatchReply](w.request))
+}
+
+// openFeed starts a member's feed at its head, and a broker's at the version of its first request.
+func (t *watchTable) openFeed(message *wire.Watch) *feed {
+	f := &feed{table: t, target: message.Target}
+	if f.restart(message.Since); t.server.fetcher == nil {
+		f.restart(t.server.Version())
+	}
+	f.lingerTimer = t.server.loop.NewTimer(func() {
+		if len(f.watchers) == 0 {
+			t.closeFeed(f)
+		}
+	})
+	t.feeds[f.target] = f
+	t.orderedFeeds.ReplaceOrInsert(f.target, f)
+	t.totalBytes += requestOverheadBytes + len(f.target.Key)
+	if size := len(f.target.Key); f.target.IsPrefix {
+		if t.prefixCounts[size]++; t.prefixCounts[size] == 1 {
+			t.prefixSizes = append(t.prefixSizes, size)
+		}
+	}
+	return f
+}
+
+func (t *watchTable) closeFeed(f *feed) {
+	f.isClosed, f.steps = true, nil
+	f.lingerTimer.Stop()
+	delete(t.feeds, f.target)
+	t.orderedFeeds.Delete(f.target)
+	t.totalBytes -= requestOverheadBytes + len(f.target.Key)
+	if size := len(f.target.Key); f.target.IsPrefix {
+		if t.prefixCounts[size]--; t.prefixCounts[size] == 0 {
+			t.prefixSizes = slices.DeleteFunc(t.prefixSizes, func(other int) bool { return other == size })
+		}
+	}
+}
+
+// pollParent keeps one request open for a broker's feed, until the feed closes.
+func (t *watchTable) pollParent(f *feed) {
+	since := f.version
+	message := &wire.Watch{Timeout: feedPollTimeout, Target: f.target, Since: since}
+	t.server.backend.Watch(message, func(reply *wire.WatchReply, err error) {
+		switch {
+		case f.isClosed:
+			return
+		case err != nil:
+			t.failFeed(f, since, err)
+			return
+		case reply.IsContinuous:
+			t.addStep(f, reply.Version, cloneEntries(reply.Entries))
+		default:
+			// A comparison is valid only for the state that it started from, which is that of the older watchers too.
+			f.restart(reply.Version)
+			for _, w := range f.takeWatchers() {
+				if w.message.Since <= since {
+					w.request.reply(reply)
+				} else {
+					t.dispatch(w)
+				}
+			}
+		}
+		t.pollParent(f)
+	})
+}
+
+// failFeed closes a feed whose request for the changes after since has failed. Clients retry.
+func (t *watchTable) failFeed(f *feed, since uint64, err error) {
+	watchers := f.takeWatchers()
+	t.closeFeed(f)
+	for _, w := range watchers {
+		if kv.CodeOf(err) == kv.CodeSnapshotExpired && w.message.Since > since {
+			t.dispatch(w)
+		} else {
+			w.request.fail(err)
+		}
+	}
+}
+
+// addStep advances a feed to version, answers its watchers if entries is not
+// empty, and then evicts the oldest steps of all feeds past the budget.
+func (t *watchTable) addStep(f *feed, version uint64, entries []wire.ListEntry) {
+	if f.version = version; len(entries) == 0 {
+		return
+	}
+	added := step{version: version, entries: entries}
+	for _, entry := range entries {
+		added.bytes += wire.MeasureChange(entry.Key, entry.Item)
+	}
+	f.steps = append(f.steps, added)
+	t.retained = append(t.retained, retainedStep{f, version, added.bytes + requestOverheadBytes})
+	t.stepBytes += added.bytes + requestOverheadBytes
+	t.dispatchWatchers(f)
+	for t.stepBytes > t.server.options.PendingBytes/stepBudgetDivisor {
+		oldest := t.retained[0]
+		t.retained[0] = retainedStep{}
+		t.retained, t.stepBytes = t.retained[1:], t.stepBytes-oldest.cost
+		oldest.feed.dropStep(oldest.version)
+	}
+}
+
+func (t *watchTable) dispatchWatchers(f *feed) {
+	for _, w := range f.takeWatchers() {
+		t.dispatch(w)
+	}
+}

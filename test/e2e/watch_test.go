@@ -1,0 +1,294 @@
+package e2e
+
+import (
+	"bytes"
+	"context"
+	"crypto/rand"
+	"fmt"
+	"iter"
+	"maps"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"testing"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/testcluster"
+)
+
+// mirror applies a watch's batches to a map. The watch is stalled between calls.
+type mirror struct {
+	f          *fixture
+	next       func() (client.WatchBatch, error, bool)
+	values     map[string]string
+	snapshot   client.Token
+	resetCount int
+}
+
+func (f *fixture) openMirror(batches iter.Seq2[client.WatchBatch, error]) *mirror {
+	next, stop := iter.Pull2(batches)
+	f.t.Cleanup(stop)
+	return &mirror{f: f, next: next, values: map[string]string{}}
+}
+
+func (m *mirror) applyBatch() client.WatchBatch {
+	m.f.t.Helper()
+	batch, err, _ := m.next()
+	requireNoError(m.f.t, err)
+	if !m.snapshot.IsZero() && batch.Snapshot.Version <= m.snapshot.Version {
+		m.f.t.Fatalf("batch %s follows batch %s", batch.Snapshot, m.snapshot)
+	}
+	if m.snapshot = batch.Snapshot; batch.IsReset {
+		m.resetCount++
+		clear(m.values)
+	}
+	for _, entry := range batch.Entries {
+		if m.values[entry.Key] = string(entry.Value); !entry.Found {
+			delete(m.values, entry.Key)
+		}
+	}
+	return batch
+}
+
+// requireState applies batches up to token, and compares the result with expected.
+func (m *mirror) requireState(token client.Token, expected map[string]string) {
+	m.f.t.Helper()
+	for m.snapshot.Version < token.Version {
+		m.applyBatch()
+	}
+	if !maps.Equal(m.values, expected) {
+		m.f.t.Fatalf("the watcher has %d keys at %s, expected %d: %.300v", len(m.values), m.snapshot, len(expected), fmt.Sprint(m.values))
+	}
+}
+
+func (f *fixture) putValues(session *client.Session, values map[string]string) client.Token {
+	f.t.Helper()
+	var txn client.Txn
+	for key, value := range values {
+		txn.Operations = append(txn.Operations, client.PutOperation(key, []byte(value)))
+	}
+	result, err := session.Commit(f.ctx, txn)
+	requireNoError(f.t, err)
+	return result.Token
+}
+
+func TestWatchDeliversStateAndChanges(t *testing.T) {
+	options := smallTree()
+	options.AnnounceDelay = "1h"
+	f := startFixture(t, options)
+	writer, reader := f.openSession(1), f.openSession(2)
+	first := f.putValue(writer, "job/1/a", "1")
+	prefix, key := f.openMirror(reader.Watch(f.ctx, client.WatchPrefix("job/1/"))), f.openMirror(reader.Watch(f.ctx, client.WatchKey("job/1/b")))
+	prefix.requireState(first, map[string]string{"job/1/a": "1"})
+	key.requireState(first, map[string]string{})
+
+	large := strings.Repeat("large", 200_000)
+	second := f.putValues(writer, map[string]string{"job/1/b": large, "job/1/bb": "", "job/10/a": "other"})
+	prefix.requireState(second, map[string]string{"job/1/a": "1", "job/1/b": large, "job/1/bb": ""})
+	key.requireState(second, map[string]string{"job/1/b": large})
+	if reader.Token() != second {
+		t.Errorf("the session has token %s, expected %s", reader.Token(), second)
+	}
+
+	lease := f.grantWithKeys(writer, client.MinLeaseTTL*5, "job/1/alive")
+	prefix.requireState(writer.Token(), map[string]string{"job/1/a": "1", "job/1/b": large, "job/1/bb": "", "job/1/alive": "up"})
+	lease.Close()
+	if batch := prefix.applyBatch(); len(batch.Entries) != 1 || batch.Entries[0].Found {
+		t.Errorf("the lease's expiry has %d entries, expected one deletion", len(batch.Entries))
+	}
+	third, err := writer.DeletePrefix(f.ctx, "job/")
+	requireNoError(t, err)
+	prefix.requireState(third, map[string]string{})
+	key.requireState(third, map[string]string{})
+}
+
+func TestWatchOfHugeCommits(t *testing.T) {
+	f := startFixture(t, smallTree())
+	session := f.openSession(2)
+	start := f.putValue(session, "other", "")
+	live := f.openMirror(session.Watch(f.ctx, client.WatchPrefix("huge/")))
+	live.applyBatch()
+	values := map[string]string{}
+	for index := range 20_000 {
+		values[fmt.Sprint("huge/", index)] = fmt.Sprint(index)
+	}
+	token := f.putValues(session, values)
+	late := f.openMirror(session.WatchAfter(f.ctx, client.WatchPrefix("huge/"), start))
+	for _, m := range []*mirror{live, late, f.openMirror(session.Watch(f.ctx, client.WatchPrefix("huge/")))} {
+		m.applyBatch()
+		m.requireState(token, values)
+	}
+	token, err := session.DeletePrefix(f.ctx, "huge/")
+	requireNoError(t, err)
+	live.applyBatch()
+	live.requireState(token, map[string]string{})
+}
+
+// etcd 15220: a watch that resumes must not lose the changes that it had not received.
+func TestWatchLosesNothingAcrossFailures(t *testing.T) {
+	f := startFixture(t, devcluster.Options{BrokerCount: 4, Fanout: 2, LinkDelay: "20ms+20ms"})
+	writer := f.openSession(2)
+	m := f.openMirror(f.openSession(3).Watch(f.ctx, client.WatchPrefix("job/")))
+	m.applyBatch()
+	leader, expected := f.findLeader(), map[string]string{}
+	for round, injectFault := range []func(){
+		func() { f.killNodes(f.getBroker(3)); f.startNodes(f.getBroker(3)) },
+		func() { requireNoError(t, f.getBroker(1).Pause()) },
+		func() { f.killNodes(leader) },
+		func() { f.killNodes(f.getBroker(1)) },
+	} {
+		for step := range 6 {
+			if step == 3 {
+				injectFault()
+			}
+			key, previous := fmt.Sprintf("job/%d/%d", round, step), fmt.Sprintf("job/%d/%d", round-1, step)
+			_, err := writer.Commit(f.ctx, client.Txn{Operations: []client.Operation{
+				client.PutOperation(key, []byte("1")), client.DeleteOperation(previous), client.PutOperation("job/last", []byte(key)),
+			}})
+			requireNoError(t, err)
+			expected[key], expected["job/last"] = "1", key
+			if delete(expected, previous); step%2 == 1 {
+				m.requireState(writer.Token(), expected)
+			}
+		}
+	}
+}
+
+// etcd 16839: no server keeps anything for a stalled watcher, which resumes even without the history.
+func TestStalledWatcherResumesWithoutHistory(t *testing.T) {
+	f := startFixture(t, smallTree())
+	writer := f.openSession(1)
+	start := f.putValues(writer, map[string]string{"job/kept": "1", "job/changed": "1", "job/deleted": "1"})
+	stalled := f.openMirror(f.openSession(2).Watch(f.ctx, client.WatchPrefix("job/")))
+	stalled.applyBatch()
+	f.putValues(writer, map[string]string{"job/changed": "2", "job/added": "2"})
+	end, err := writer.Delete(f.ctx, "job/deleted")
+	requireNoError(t, err)
+	// A member that restarts has no history.
+	f.waitForConvergence(end)
+	f.killNodes(f.Members...)
+	f.startNodes(f.Members...)
+	f.putValue(writer, "other", "")
+
+	expected := map[string]string{"job/kept": "1", "job/changed": "2", "job/added": "2"}
+	if batch := stalled.applyBatch(); batch.IsReset || len(batch.Entries) != 3 {
+		t.Errorf("the watcher resumed with %+v, expected only the 3 differences", batch)
+	}
+	stalled.requireState(end, expected)
+	late := f.openMirror(f.openSession(2).WatchAfter(f.ctx, client.WatchPrefix("job/"), start))
+	late.values = map[string]string{"job/kept": "1", "job/changed": "1", "job/deleted": "1"}
+	late.requireState(end, expected)
+}
+
+// etcd 16028: a watcher must learn that the store has lost history.
+func TestForcedRecoveryEndsWatchesAndLeases(t *testing.T) {
+	f := startFixture(t, smallTree())
+	session := f.openSession(2)
+	lease := f.grantWithKeys(session, 30*client.MinLeaseTTL, "job/alive")
+	m := f.openMirror(session.Watch(f.ctx, client.WatchPrefix("job/")))
+	m.applyBatch()
+	watchErr := make(chan error, 1)
+	go func() {
+		_, err, _ := m.next()
+		watchErr <- err
+	}()
+	f.waitForConvergence(session.Token())
+	f.killNodes(f.Members[1:]...)
+	requireNoError(t, os.RemoveAll(f.Members[1].DataDirectory))
+	f.startNodes(f.Members[1])
+	waitUntil(f.ctx, t, func() error { return tryRootcast(f.ctx, t, "member", "force-recover", "--cluster", f.ClusterFile) })
+
+	requireError(t, <-watchErr, client.ErrWrongStore)
+	_, err, _ := f.openMirror(f.openSession(2).WatchAfter(f.ctx, client.WatchPrefix("job/"), m.snapshot)).next()
+	requireError(t, err, client.ErrWrongStore)
+	<-lease.Done()
+	_, err = session.ResumeLease(f.ctx, lease.ID())
+	requireError(t, err, client.ErrWrongStore)
+}
+
+// flux-core 2547: an append that is retried across a failure must appear once.
+func TestFollowReadsEachAppendOnce(t *testing.T) {
+	f := startFixture(t, smallTree())
+	writer, reader := f.openSession(1), f.openSession(2)
+	records := make([][]byte, 60)
+	for index := range records {
+		records[index] = make([]byte, 1+index*index*7)
+		_, _ = rand.Read(records[index])
+	}
+	leader, appendErr := f.findLeader(), make(chan error, 1)
+	go func() {
+		var err error
+		for _, record := range records {
+			if err == nil {
+				_, err = writer.Commit(f.ctx, client.Txn{Operations: []client.Operation{client.AppendOperation("log", record)}})
+			}
+		}
+		appendErr <- err
+	}()
+	expected := slices.Concat(records...)
+	var followed []byte
+	for entry, err := range reader.Follow(f.ctx, "log", 0) {
+		if len(followed) == len(expected) {
+			requireError(t, err, client.ErrNotFound)
+			break
+		}
+		requireNoError(t, err)
+		if len(followed) == 0 {
+			f.killNodes(leader)
+		}
+		if followed = append(followed, entry.Value...); !bytes.HasPrefix(expected, followed) {
+			t.Fatalf("the %d followed bytes differ from the appended ones", len(followed))
+		}
+		if len(followed) == len(expected) {
+			requireNoError(t, <-appendErr)
+			f.checkSuffixes(reader, expected)
+			_, err = writer.Delete(f.ctx, "log")
+			requireNoError(t, err)
+		}
+	}
+}
+
+func (f *fixture) checkSuffixes(session *client.Session, value []byte) {
+	f.t.Helper()
+	for _, offset := range []int{0, 1, 32 << 10, len(value) - 1, len(value)} {
+		if entry, err := session.GetFrom(f.ctx, "log", offset); err != nil || !bytes.Equal(entry.Value, value[offset:]) {
+			f.t.Errorf("GetFrom(%d) returned %d bytes and error %v, expected the last %d", offset, len(entry.Value), err, len(value)-offset)
+		}
+	}
+	_, err := session.GetFrom(f.ctx, "log", len(value)+1)
+	requireError(f.t, err, client.ErrInvalidArgument, "offset")
+}
+
+func TestWatchCommands(t *testing.T) {
+	f := startFixture(t, smallTree())
+	endpoint := "--endpoint=" + f.getBroker(2).Endpoint
+	requireOutput := func(expected string, arguments ...string) {
+		t.Helper()
+		if output := runRootcast(t, 0, append(arguments, endpoint)...); output != expected {
+			t.Errorf("%q printed %q, expected %q", arguments, output, expected)
+		}
+	}
+	first := runRootcast(t, 0, "put", "job/a", "x\ny", "log", "abc", endpoint)
+	requireOutput(first+"\treset\n"+first+"\tput\tjob/a\t\"x\\ny\"", "watch", "--prefix", "job/", "--count=1")
+	requireOutput(`{"token":"`+first+`","is_reset":true,"entries":[]}`, "watch", "absent", "--count=1", "--json")
+	second := runRootcast(t, 0, "delete", "job/a", endpoint)
+	requireContains(t, runRootcast(t, 0, "watch", "job/a", "--after", first, "--count=1", endpoint), second+"\t")
+	runRootcast(t, 75, "watch", "job/a", "--after", second, "--timeout=1s", endpoint)
+	requireContains(t, runRootcast(t, 2, "watch", "job/a", "--after=0000000000000001.1", endpoint), "wrong store")
+	requireContains(t, runRootcast(t, 2, "watch", endpoint), "either a key or --prefix")
+
+	requireOutput("bc", "get", "log", "--offset=1")
+	requireContains(t, runRootcast(t, 2, "get", "log", "--offset=4", "--follow", endpoint), "offset 4 is outside the 3 bytes")
+	requireContains(t, runRootcast(t, 1, "get", "absent", "--offset=1", "--follow", endpoint), "not found")
+	requireContains(t, runRootcast(t, 75, "get", "log", "--follow", "--timeout="+refusalTimeout.String(), endpoint), "abc")
+}
+
+func tryRootcast(ctx context.Context, t *testing.T, arguments ...string) error {
+	t.Helper()
+	if output, err := exec.CommandContext(ctx, testcluster.BuildBinary(t), arguments...).CombinedOutput(); err != nil {
+		return fmt.Errorf("%q: %w: %s", arguments, err, output)
+	}
+	return nil
+}
