@@ -1,7 +1,6 @@
 package client
 
 import (
-	"bytes"
 	"context"
 	"errors"
 	"fmt"
@@ -25,13 +24,13 @@ const (
 // connection multiplexes calls on one socket, to the one store named in its Welcome.
 //
 // A call is in pending from when its request is queued until it is completed or
-// abandoned. Whoever removes it from pending owns it: the reader, the watchdog
-// and close then signal call.done exactly once, and the caller does not.
+// abandoned. Whoever removes it from pending sets its result, and signals call.done exactly once.
 type connection struct {
 	endpoint *endpoint
 	socket   *net.UnixConn
-	reader   *wire.FrameReader // owned by readReplies
-	store    kv.StoreID        // zero if the broker has no root
+	// stopClosing cancels the closing of socket at the end of the client's lifetime.
+	stopClosing func() bool
+	store       kv.StoreID // zero if the broker has no root
 
 	// headVersion and logIndex are the highest values that the broker has reported.
 	headVersion atomic.Uint64
@@ -43,6 +42,7 @@ type connection struct {
 	lastID        uint64
 	pending       map[uint64]*call
 	inFlightBytes int
+	input         input
 	output        output
 	watchdog      watchdog
 }
@@ -84,16 +84,24 @@ func isNoReply(err error) bool {
 	return ok
 }
 
-func newConnection(endpoint *endpoint, socket *net.UnixConn) (*connection, error) {
-	c := &connection{endpoint: endpoint, socket: socket, reader: wire.NewFrameReader(socket), pending: map[uint64]*call{}}
-	welcome, err := exchangeHello(socket, c.reader)
+func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() bool) (*connection, error) {
+	rawSocket, err := socket.SyscallConn()
+	if err != nil {
+		return nil, err
+	}
+	c := &connection{endpoint: endpoint, socket: socket, stopClosing: stopClosing, pending: map[uint64]*call{}}
+	c.output.attachSocket(rawSocket)
+	c.input.stream.attachSocket(rawSocket)
+	c.input.frames = wire.NewFrameReader(&c.input.stream)
+	c.input.interrupt = func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) } // fails only on a closed socket
+	welcome, err := exchangeHello(socket, c.input.frames)
 	if err != nil {
 		return nil, err
 	}
 	c.store = welcome.Store
 	c.headVersion.Store(welcome.Head.Root.Version)
 	c.logIndex.Store(welcome.Head.LogIndex)
-	return c, c.output.attachSocket(socket)
+	return c, nil
 }
 
 // roundTrip sends request and decodes its reply. timeout is the request's own Timeout field.
@@ -104,26 +112,37 @@ func (c *connection) roundTrip(ctx context.Context, request wire.Message, timeou
 		call.body, call.err = nil, nil
 		callPool.Put(call)
 	}()
-	if err := c.sendRequest(call, request, timeout); err != nil {
+	isReader, err := c.sendRequest(call, request, timeout)
+	if err != nil {
 		return err
 	}
-	select {
-	case <-call.done:
-	case <-ctx.Done():
-		if c.takeCall(call.id) != nil {
-			call.err = ctx.Err()
-		} else {
-			<-call.done
-		}
+	if isReader {
+		c.readUntilDone(ctx, call)
 	}
+	c.awaitCall(ctx, call)
 	if call.err != nil {
 		return &noReplyError{path: c.endpoint.path, cause: call.err}
 	}
-	err := decodeReply(&call.codec, call.replyType, call.body, reply)
+	err = decodeReply(&call.codec, call.replyType, call.body, reply)
 	if errors.Is(err, wire.ErrMalformed) {
 		return c.rejectReply(err)
 	}
 	return err
+}
+
+// awaitCall returns once call has its result, and abandons it if ctx ends first.
+func (c *connection) awaitCall(ctx context.Context, call *call) {
+	if len(call.done) == 0 { // select would lock the channel of ctx, which many calls may share
+		select {
+		case <-call.done:
+			return
+		case <-ctx.Done():
+		}
+		c.mutex.Lock()
+		c.failCall(call.id, ctx.Err())
+		c.mutex.Unlock()
+	}
+	<-call.done
 }
 
 // decodeReply returns nil, the *kv.Error that the broker sent, or an error that matches wire.ErrMalformed.
@@ -147,15 +166,16 @@ func (c *connection) rejectReply(cause error) error {
 	return &noReplyError{path: c.endpoint.path, cause: cause}
 }
 
-func (c *connection) sendRequest(call *call, request wire.Message, timeout time.Duration) error {
+// sendRequest reports whether the caller has become the reader.
+func (c *connection) sendRequest(call *call, request wire.Message, timeout time.Duration) (isReader bool, err error) {
 	c.mutex.Lock()
 	if c.isClosed.Load() {
 		c.mutex.Unlock()
-		return kv.Errorf(kv.CodeUnavailable, "the connection to endpoint %q was closed", c.endpoint.path)
+		return false, kv.Errorf(kv.CodeUnavailable, "the connection to endpoint %q was closed", c.endpoint.path)
 	}
 	if max(c.inFlightBytes, len(c.output.queue)) >= maxInFlightBytes {
 		c.mutex.Unlock()
-		return kv.Errorf(kv.CodeOverloaded, "requests in flight to endpoint %q reached the limit of %d bytes",
+		return false, kv.Errorf(kv.CodeOverloaded, "requests in flight to endpoint %q reached the limit of %d bytes",
 			c.endpoint.path, maxInFlightBytes)
 	}
 	call.costBytes = c.queueRequest(request) + callOverheadBytes
@@ -163,13 +183,15 @@ func (c *connection) sendRequest(call *call, request wire.Message, timeout time.
 	call.expiryTick = c.watchRequest(timeout)
 	c.pending[call.id] = call
 	c.inFlightBytes += call.costBytes
+	isReader = !c.input.hasReader.Swap(true)
 	c.flushAndUnlock()
-	return nil
+	return isReader, nil
 }
 
 // queueRequest encodes request with the next ID and returns its size. The caller holds mutex.
 func (c *connection) queueRequest(request wire.Message) int {
 	c.lastID++
+	c.input.unansweredCount++
 	start := len(c.output.queue)
 	c.output.queue = appendRequest(c.output.queue, &c.codec, c.lastID, request)
 	return len(c.output.queue) - start
@@ -183,50 +205,21 @@ func appendRequest(buffer []byte, codec *wire.Codec, id uint64, request wire.Mes
 	return buffer
 }
 
-// takeCall removes the call with id from pending, and returns nil if it is not there.
-func (c *connection) takeCall(id uint64) *call {
-	c.mutex.Lock()
-	defer c.mutex.Unlock()
+// removeCall takes ownership of the call with id, and returns nil if it is not pending. The caller holds mutex.
+func (c *connection) removeCall(id uint64) *call {
 	call := c.pending[id]
 	if call != nil {
-		c.removeCall(call)
+		delete(c.pending, id)
+		c.inFlightBytes -= call.costBytes
 	}
 	return call
 }
 
-// removeCall takes ownership of a pending call. The caller holds mutex.
-func (c *connection) removeCall(call *call) {
-	delete(c.pending, call.id)
-	c.inFlightBytes -= call.costBytes
-}
-
-// failCall completes a pending call without a reply. The caller holds mutex.
-func (c *connection) failCall(call *call, cause error) {
-	c.removeCall(call)
-	call.err = cause
-	call.done <- struct{}{}
-}
-
-// readReplies completes calls until the stream fails. Callers decode, in parallel.
-func (c *connection) readReplies() error {
-	for {
-		frame, err := c.reader.ReadFrame()
-		if err != nil {
-			return err
-		}
-		c.watchdog.recordActivity()
-		messageType, id, body, err := wire.SplitFrame(frame)
-		if err != nil {
-			return err
-		}
-		if id == 0 && messageType == wire.TypeError {
-			return decodeReply(new(wire.Codec), messageType, body, new(wire.Welcome))
-		}
-		// Replies to probes and to abandoned calls have no pending call.
-		if call := c.takeCall(id); call != nil {
-			call.replyType, call.body = messageType, bytes.Clone(body)
-			call.done <- struct{}{}
-		}
+// failCall completes the call with id without a reply, if it is pending. The caller holds mutex.
+func (c *connection) failCall(id uint64, cause error) {
+	if call := c.removeCall(id); call != nil {
+		call.err = cause
+		call.done <- struct{}{}
 	}
 }
 
@@ -235,9 +228,10 @@ func (c *connection) close(cause error) {
 	c.mutex.Lock()
 	c.isClosed.Store(true)
 	c.output.queue = nil
-	for _, call := range c.pending {
-		c.failCall(call, cause)
+	for id := range c.pending {
+		c.failCall(id, cause)
 	}
 	c.mutex.Unlock()
+	c.stopClosing()
 	_ = c.socket.Close()
 }

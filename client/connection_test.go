@@ -203,3 +203,46 @@ func FuzzReplies(f *testing.F) {
 		}
 	})
 }
+
+func TestIdleConnectionThatBrokerClosedIsNotUsed(t *testing.T) {
+	broker := startBroker(t, echoKeys)
+	ctx, session := newContext(t, testTimeout), dialSession(t, broker)
+	_, err := session.Get(ctx, "key")
+	expectError(t, err, nil)
+	idle := session.client.getPreferredConnection()
+	expectEqual(t, "hasReader of an idle connection", idle.input.hasReader.Load(), false)
+	expectError(t, idle.socket.CloseWrite(), nil) // the broker closes in response
+	for session.client.getPreferredConnection() != nil && ctx.Err() == nil {
+		time.Sleep(time.Millisecond)
+	}
+	_, err = session.Get(ctx, "key")
+	expectError(t, err, nil)
+}
+
+func TestCanceledReaderPassesOnItsRole(t *testing.T) {
+	received, resume := make(chan struct{}, 64), make(chan struct{})
+	session := dialSession(t, startBroker(t, func(request wire.Message) wire.Message {
+		received <- struct{}{}
+		<-resume
+		return echoKeys(request)
+	}))
+	ctx := newContext(t, testTimeout)
+	readerCtx, cancel := context.WithCancel(ctx)
+	results := make(chan error)
+	readKey := func(ctx context.Context) {
+		_, err := session.Get(ctx, "key")
+		results <- err
+	}
+	go readKey(readerCtx)
+	<-received
+	go readKey(ctx)
+	for connection, lastID := session.client.getPreferredConnection(), uint64(0); lastID < 2; time.Sleep(time.Millisecond) {
+		connection.mutex.Lock()
+		lastID = connection.lastID
+		connection.mutex.Unlock()
+	}
+	cancel()
+	expectError(t, <-results, context.Canceled)
+	close(resume)
+	expectError(t, <-results, nil)
+}

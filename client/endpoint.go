@@ -43,7 +43,7 @@ type dial struct {
 }
 
 func (e *endpoint) getOpenConnection() *connection {
-	if connection := e.current.Load(); connection != nil && !connection.isClosed.Load() {
+	if connection := e.current.Load(); connection != nil && connection.checkOpen() {
 		return connection
 	}
 	return nil
@@ -101,16 +101,12 @@ func (e *endpoint) openConnection(lifetime context.Context) (*connection, error)
 		return nil, e.describeDialError(err)
 	}
 	stopClosing := context.AfterFunc(lifetime, func() { _ = socket.Close() })
-	connection, err := newConnection(e, socket)
+	connection, err := newConnection(e, socket, stopClosing)
 	if err != nil {
 		stopClosing()
 		_ = socket.Close()
 		return nil, e.describeDialError(err)
 	}
-	go func() {
-		connection.close(connection.readReplies())
-		stopClosing()
-	}()
 	return connection, nil
 }
 

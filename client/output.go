@@ -1,7 +1,6 @@
 package client
 
 import (
-	"net"
 	"slices"
 	"syscall"
 )
@@ -33,15 +32,13 @@ type output struct {
 	writeOnce    func(descriptor uintptr) bool // allocated once
 }
 
-func (o *output) attachSocket(socket *net.UnixConn) (err error) {
+func (o *output) attachSocket(socket syscall.RawConn) {
+	o.rawSocket = socket
 	o.writeOnce = func(descriptor uintptr) bool {
 		// Any error leaves the batch incomplete, and the blocking write then handles it.
-		byteCount, _ := syscall.Write(int(descriptor), o.batch)
-		o.writtenBytes = max(byteCount, 0)
+		o.writtenBytes, _ = transferBytes(syscall.SYS_WRITE, descriptor, o.batch)
 		return true
 	}
-	o.rawSocket, err = socket.SyscallConn()
-	return err
 }
 
 // takeBatch moves the queue to batch, or gives up the writer role and returns

@@ -59,7 +59,8 @@ func (c *connection) checkLiveness() {
 	w.tick++
 	for _, call := range c.pending {
 		if w.tick > call.expiryTick {
-			c.failCall(call, errReplyOverdue)
+			c.failCall(call.id, errReplyOverdue)
+			c.input.interrupt() // its caller may be the reader
 		}
 	}
 	// Without a fallback there is nothing to gain from a probe or a new connection.
@@ -75,6 +76,9 @@ func (c *connection) checkLiveness() {
 	}
 	if w.silentTicks == 1 && !c.isClosed.Load() {
 		c.queueRequest(&wire.Read{Timeout: watchdogInterval}) // an eventual read of no keys
+		if !c.input.hasReader.Swap(true) {
+			go c.readUntilIdle()
+		}
 	}
 	if w.isRunning = len(c.pending) > 0 || w.silentTicks > 0; w.isRunning {
 		w.timer.Reset(watchdogInterval)
