@@ -24,8 +24,10 @@ type replacement struct {
 }
 
 const (
-	// minTaskWrites is the least number of scattered writes that pays for a goroutine.
-	minTaskWrites = 8
+	// minForkWrites is the smallest batch that finishes sooner on several threads, given the cost of waking them.
+	minForkWrites = 64
+	// minTaskWrites is the least number of scattered writes that pays for one more goroutine.
+	minTaskWrites = 16
 	// minLeafTaskWrites is the same for writes into one leaf, which cost far less each.
 	minLeafTaskWrites = 1024
 	// tasksPerProcessor evens out tasks of unequal cost.
@@ -34,8 +36,8 @@ const (
 
 // computeTaskWrites returns the number of writes that one goroutine takes from a batch.
 func computeTaskWrites(writeCount int) int {
-	if writeCount <= minTaskWrites {
-		return minTaskWrites
+	if writeCount < minForkWrites {
+		return minForkWrites
 	}
 	return max(minTaskWrites, writeCount/(tasksPerProcessor*runtime.GOMAXPROCS(0)))
 }
