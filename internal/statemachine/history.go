@@ -22,7 +22,7 @@ type HistoryLimits struct {
 	// Window is how long a snapshot stays after it was superseded. The default is 10 s.
 	Window time.Duration
 	// WindowBytes bounds the memory that only the window retains. Past it, the
-	// oldest snapshots leave early. The default is 1 GiB.
+	// oldest snapshots leave early. The default is 256 MiB plus a sixteenth of the data.
 	WindowBytes uint64
 	// PinBytes bounds the estimated memory that only pins retain. Past it, the
 	// least recently renewed pins end early. The default is 1 GiB.
@@ -65,7 +65,7 @@ type History struct {
 func NewHistory(limits HistoryLimits) *History {
 	return &History{limits: HistoryLimits{
 		Window:      cmp.Or(limits.Window, 10*time.Second),
-		WindowBytes: cmp.Or(limits.WindowBytes, 1<<30),
+		WindowBytes: limits.WindowBytes,
 		PinBytes:    cmp.Or(limits.PinBytes, 1<<30),
 		PinCount:    cmp.Or(limits.PinCount, 4096),
 	}}
@@ -102,8 +102,14 @@ func (h *History) Expire(now time.Duration) {
 	h.evictSnapshots(now)
 }
 
+// computeWindowLimit returns the bound on windowBytes. The window must not be empty. The default follows the
+// data, because a byte of the window costs the garbage collector about ten times as much as a byte of data.
+func (h *History) computeWindowLimit() uint64 {
+	return cmp.Or(h.limits.WindowBytes, 256<<20+h.window[len(h.window)-1].tree.DataBytes()/16)
+}
+
 func (h *History) evictSnapshots(now time.Duration) {
-	for len(h.window) > 1 && (h.windowBytes > h.limits.WindowBytes || now-h.window[0].supersededAt >= h.limits.Window) {
+	for len(h.window) > 1 && (h.windowBytes > h.computeWindowLimit() || now-h.window[0].supersededAt >= h.limits.Window) {
 		h.windowBytes -= h.window[0].retainedBytes
 		h.window[0] = windowEntry{}
 		h.window = h.window[1:]
