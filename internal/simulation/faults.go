@@ -231,6 +231,7 @@ func (f *faultInjector) deposeLeader() func() {
 	if leader == nil {
 		return nil
 	}
+	f.load.probingEnd = f.world.Now() + 600*time.Millisecond
 	var paths []direction
 	for _, m := range f.members {
 		if paths = append(paths, direction{leader.name, m.name}, direction{m.name, leader.name}); m.process != nil {

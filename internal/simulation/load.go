@@ -27,6 +27,9 @@ type load struct {
 
 	lastSession         checker.SessionID
 	isHealed, isStopped bool
+	// Until probingEnd, calls are frequent, time out early and change brokers, so
+	// that clients see both sides of a short partition instead of blocking on one.
+	probingEnd time.Duration
 	// healedCallCounts holds, for each client, the calls that began and ended after healing.
 	healedCallCounts []int
 	// hasCommitted and hasReleased are set by a commit and a barrier call among those.
@@ -52,7 +55,7 @@ func (l *load) runClient(c *client, index int) {
 		if index == sessionCount && l.drawChance(3) {
 			current = l.newSession()
 		}
-		if l.drawChance(8) {
+		if l.drawChance(8) || l.isProbing() {
 			c.brokerIndex = l.random.IntN(len(l.brokers))
 		}
 		isHealed := l.isHealed
@@ -63,7 +66,7 @@ func (l *load) runClient(c *client, index int) {
 			l.hasReleased = l.hasReleased || operation.Kind == checker.KindBarrier && operation.Code == kv.CodeOK
 		}
 		// Calls come in simultaneous bursts, so that a low rate still causes races.
-		if interval := l.settings.BurstInterval; l.drawChance(3) {
+		if interval := l.settings.BurstInterval; l.drawChance(3) && (!l.isProbing() || l.drawChance(10)) {
 			c.sleep(interval - l.world.Now()%interval)
 		}
 	}
@@ -75,6 +78,8 @@ func (l *load) runClient(c *client, index int) {
 	l.runningCount = 0
 }
 
+func (l *load) isProbing() bool { return l.world.Now() < l.probingEnd }
+
 func (l *load) newSession() *session {
 	l.lastSession++
 	return &session{id: l.lastSession}
@@ -84,6 +89,9 @@ func (l *load) runCall(c *client, caller *session, request checker.Request) *che
 	timeout := healedCallTimeout
 	if !l.isHealed && !request.IsFinal {
 		timeout = choose(l.random, 100*time.Millisecond, 500*time.Millisecond, time.Second, 4*time.Second)
+		if l.isProbing() {
+			timeout = 10*l.settings.MaxNetworkLatency + 3*l.settings.MaxWorkLatency + 10*time.Millisecond
+		}
 	}
 	operation := l.recorder.Begin(caller.id, request, timeout)
 	c.session, c.deadline = caller, l.world.Now()+timeout
