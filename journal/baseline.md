@@ -27,7 +27,10 @@ checked, no violation and no failure.
 - The median is half an announcement interval plus a commit, so a handoff mostly waits for the broadcast.
 - Members sent 1.5 nodes for each key read, and brokers spent 100 µs of CPU on each.
 
-## Known defect at the tag
+## Known defects at the tag
+
+The tag is for comparison only. The simulator later found that a candidate asked for votes before its term was
+durable, which could lose a committed write (simulation.md).
 
 With the race detector on an overloaded machine, one 16 MiB commit made the leader miss heartbeats. Each election made
 the client send the commit again, so it took from 16 s to over 120 s, and `TestValueSizesAcrossBrokers` timed out
