@@ -12,6 +12,10 @@ import "time"
 // MaxFrameBytes is the size of the largest frame: the largest commit and its encoding overhead.
 const MaxFrameBytes = 36 << 20
 
+// MaxCopiedFrameBytes is the size above which a frame is shared and not copied: nobody
+// may modify it after Conn.Send, and it stays valid after Handler.HandleFrame.
+const MaxCopiedFrameBytes = 4 << 20
+
 // Loop runs callbacks one at a time. Only Post may be called from outside a
 // callback of the loop; the same holds for the loop's timers, workers and connections.
 type Loop interface {
@@ -87,7 +91,7 @@ type Peer struct {
 // whose output passes a hard bound is closed.
 type Conn interface {
 	// Send copies frame into the output queue, which is written when the current
-	// batch of events ends. On a closed connection it does nothing.
+	// batch of events ends. On a closed connection it does nothing. See MaxCopiedFrameBytes.
 	Send(frame []byte)
 	// QueuedBytes returns the size of the output that is not yet written.
 	QueuedBytes() int
@@ -99,7 +103,7 @@ type Conn interface {
 // Handler receives the events of one connection, on its loop. No Loop or Conn
 // method calls a Handler before it returns.
 type Handler interface {
-	// HandleFrame receives a frame, which is valid only during the call.
+	// HandleFrame receives a frame, which is valid only during the call unless it exceeds MaxCopiedFrameBytes.
 	HandleFrame(frame []byte)
 	// HandleClose is the last call, when the connection fails or the peer closes it.
 	HandleClose(err error)

@@ -170,8 +170,8 @@ const (
 	maxChunkRecords = 1 << 16
 	// maxBatchBytes leaves room in a frame for the headers around one batch.
 	maxBatchBytes = event.MaxFrameBytes - 4096
-	// maxScratchBytes is the largest encoding buffer that is kept past a tick.
-	maxScratchBytes = 4 << 20
+	// maxScratchBytes is the largest encoding buffer that is reused. A connection may still share a larger one.
+	maxScratchBytes = event.MaxCopiedFrameBytes
 )
 
 // frameCodec encodes frames into one reused buffer. It is not safe for concurrent use.
@@ -182,6 +182,7 @@ type frameCodec struct {
 
 // encode returns a frame that is valid until the next call.
 func (f *frameCodec) encode(kind frameType, message wire.Layout) []byte {
+	f.releaseLargeBuffer()
 	f.frame = f.Append(append(f.frame[:0], byte(kind)), message)
 	return f.frame
 }

@@ -13,26 +13,29 @@ import (
 	"holloway.example/rootcast/internal/transport"
 )
 
-// runtimeLimits restricts the Go runtime of a broker, which shares its machine with jobs.
-type runtimeLimits struct {
-	// procCount covers the one loop, plus socket reads and garbage collection.
+// brokerLimits restricts a broker, which shares its machine with jobs. See journal/wakeups.md.
+type brokerLimits struct {
+	// procCount covers the one loop, and on a relay also handshakes and garbage collection.
 	procCount int
-	// memoryBytes leaves room for the executable's pages within 128 MiB, or 1 GiB for a relay.
-	memoryBytes int64
+	// memoryBytes is the runtime's soft limit. It leaves room, within 128 MiB or 1 GiB for a relay, for
+	// the executable's pages and for a largest frame that is allocated just before a collection.
+	memoryBytes int
+	loop        transport.Limits
 }
 
 var (
-	leafLimits  = runtimeLimits{procCount: 2, memoryBytes: 100 << 20}
-	relayLimits = runtimeLimits{procCount: 4, memoryBytes: 900 << 20}
+	leafLimits  = brokerLimits{procCount: 1, memoryBytes: 68 << 20, loop: transport.LeafLimits()}
+	relayLimits = brokerLimits{procCount: 4, memoryBytes: 900 << 20, loop: transport.DefaultLimits()}
 )
 
-// apply sets the limits that the standard environment variables do not.
-func (l runtimeLimits) apply() {
+// limitRuntime sets the limits that the standard environment variables do not.
+// cacheBytes, a cache size that the operator chose, is added to the memory limit.
+func (l brokerLimits) limitRuntime(cacheBytes int) {
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(l.procCount, runtime.GOMAXPROCS(0)))
+		runtime.GOMAXPROCS(min(l.procCount, runtime.NumCPU()))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(l.memoryBytes)
+		debug.SetMemoryLimit(int64(l.memoryBytes + cacheBytes))
 	}
 }
 
@@ -48,7 +51,7 @@ type BrokerOptions struct {
 // RunBroker runs a broker until ctx ends. It changes the limits of the process's Go runtime.
 func RunBroker(ctx context.Context, options BrokerOptions) error {
 	// Parsing a large cluster file collects garbage, which starts threads for every allowed CPU.
-	relayLimits.apply()
+	leafLimits.limitRuntime(0)
 	brokerConfig, address, err := options.buildBrokerConfig()
 	if err != nil {
 		return err
@@ -57,9 +60,11 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	if err != nil {
 		return err
 	}
-	if !brokerConfig.IsRelay {
-		leafLimits.apply()
+	limits := leafLimits
+	if brokerConfig.IsRelay {
+		limits = relayLimits
 	}
+	limits.limitRuntime(brokerConfig.CacheBytes)
 	// An idle broker would otherwise keep the pages of the expanded cluster file.
 	debug.FreeOSMemory()
 	stopPprofServer, err := options.startPprofServer()
@@ -68,7 +73,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	}
 	defer stopPprofServer()
 
-	loop, err := transport.NewLoop(identity.TLSConfig(), transport.DefaultLimits())
+	loop, err := transport.NewLoop(identity.TLSConfig(), limits.loop)
 	if err != nil {
 		return err
 	}

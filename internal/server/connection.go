@@ -97,7 +97,7 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 	}
 }
 
-// startRequest decodes a copy of body, so that the message outlives the frame, and serves it.
+// startRequest decodes body into a message that outlives the call, and serves it.
 func startRequest[M any, P interface {
 	*M
 	wire.Request
@@ -107,8 +107,11 @@ func startRequest[M any, P interface {
 		c.send(id, wire.NewError(err))
 		return nil
 	}
+	if len(body) <= event.MaxCopiedFrameBytes {
+		body = bytes.Clone(body)
+	}
 	message := P(new(M))
-	if err := c.server.codec.Parse(bytes.Clone(body), message); err != nil {
+	if err := c.server.codec.Parse(body, message); err != nil {
 		return err
 	}
 	serve(c.server.requests.add(c, id, message, len(body)), message)

@@ -11,6 +11,8 @@ import (
 const (
 	// requestOverheadBytes estimates the memory of a request besides its body.
 	requestOverheadBytes = 512
+	// keyOverheadBytes is the slice header of each decoded key, which exceeds the encoding of a short key.
+	keyOverheadBytes = 24
 	// arrivalGrace lets the outcome of a round that times out reach an arrival before its own deadline.
 	arrivalGrace = 2 * time.Second
 )
@@ -116,6 +118,9 @@ func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyB
 	r := &request{
 		connection: c, id: id, messageType: message.Type(), deadline: now + max(message.GetTimeout(), time.Millisecond),
 		cost: bodyBytes + requestOverheadBytes, index: len(c.requests),
+	}
+	if read, isRead := message.(*wire.Read); isRead {
+		r.cost += len(read.Keys) * keyOverheadBytes
 	}
 	if r.messageType == wire.TypeArrive {
 		r.deadline += arrivalGrace

@@ -139,21 +139,36 @@ func (c *conn) Send(frame []byte) {
 	}
 	var prefix [wire.LengthBytes]byte
 	c.output.appendBytes(wire.AppendLength(prefix[:0], len(frame)))
-	c.output.appendBytes(frame)
+	if len(frame) > event.MaxCopiedFrameBytes {
+		c.output.shareBytes(frame)
+	} else {
+		c.output.appendBytes(frame)
+	}
 	c.addOutputBytes(len(prefix) + len(frame))
 	c.scheduleFlush()
 	if limit := c.loop.limits.connOutputBytes; c.outputBytes > limit {
 		c.abortOverflow("connection", limit)
 	}
 	for limit := c.loop.limits.loopOutputBytes; c.loop.outputBytes > limit; {
-		largest := c
-		for other := range c.loop.conns {
-			if other.outputBytes > largest.outputBytes {
-				largest = other
-			}
-		}
-		largest.abortOverflow("event loop", limit)
+		c.loop.selectSlowestConn().abortOverflow("event loop", limit)
 	}
+}
+
+// selectSlowestConn returns the accepted connection with a full socket that has the most output, or
+// else any with the most. Clients that do not read then cannot displace a large request to a parent.
+func (l *Loop) selectSlowestConn() *conn {
+	var slowest *conn
+	highestRank := 0
+	for c := range l.conns {
+		rank := c.outputBytes
+		if c.isAccepted && c.isFull && rank > 0 {
+			rank += l.outputBytes
+		}
+		if rank > highestRank {
+			slowest, highestRank = c, rank
+		}
+	}
+	return slowest
 }
 
 func (c *conn) QueuedBytes() int { return c.outputBytes }

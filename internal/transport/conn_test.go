@@ -156,6 +156,28 @@ func TestOutputBoundsCloseTheLargestQueue(t *testing.T) {
 	}
 }
 
+func TestLoopOutputBoundClosesStalledClientFirst(t *testing.T) {
+	limits := DefaultLimits()
+	limits.loopOutputBytes = 7 << 20
+	loop := startLoop(t, nil, limits)
+	var conns []*conn
+	path := startUnixListener(t, Route{loop, func(accepted event.Conn, _ event.Peer) event.Handler {
+		conns = append(conns, accepted.(*conn))
+		return newRecorder()
+	}})
+	dialStream(t, "unix", path)
+	dialStream(t, "unix", path)
+	waitUntil(t, loop, "both are accepted", func() bool { return len(conns) == 2 })
+	loop.postAndWait(func() { conns[0].Send(make([]byte, 3<<20)) })
+	waitUntil(t, loop, "the first socket is full", func() bool { return conns[0].isFull })
+	loop.postAndWait(func() {
+		conns[1].Send(make([]byte, 6<<20))
+		if !conns[0].isReleased || conns[1].isReleased {
+			t.Errorf("isReleased is %t for the stalled connection and %t for the other", conns[0].isReleased, conns[1].isReleased)
+		}
+	})
+}
+
 func TestLargeFramesCompleteBeyondInputBudget(t *testing.T) {
 	limits := DefaultLimits()
 	limits.inputBudgetBytes = 1 << 20

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"runtime"
 	"slices"
 
 	"holloway.example/rootcast/internal/event"
@@ -100,6 +101,9 @@ func (c *conn) receiveBytes() []byte {
 		if cap(in.pending) == received {
 			if !c.reserveInput(capacity) {
 				return in.pending
+			}
+			if capacity > event.MaxCopiedFrameBytes && c.loop.limits.collectsGarbage {
+				runtime.GC()
 			}
 			in.pending = append(make([]byte, 0, capacity), in.pending...)
 		}

@@ -10,9 +10,13 @@ import (
 type Limits struct {
 	pauseBytes       int // output above which an accepted connection delivers no frames
 	connOutputBytes  int // output above which a connection is closed
-	loopOutputBytes  int // total output above which the connection with the most is closed
+	loopOutputBytes  int // total output above which the slowest connection is closed
 	connCount        int // connections above which accepted ones are refused
 	inputBudgetBytes int // see inputBudget
+	// collectsGarbage runs a collection before each input buffer above event.MaxCopiedFrameBytes is
+	// allocated. The runtime collects only afterwards, so the previous large frame would still be resident.
+	// It takes a few milliseconds on a small heap, and is off for large ones (journal/wakeups.md).
+	collectsGarbage bool
 	// stallTimeout is how long a connection that holds input budget may take for each minProgressBytes.
 	stallTimeout  time.Duration
 	dialTimeout   time.Duration // includes the TLS handshake
@@ -31,4 +35,14 @@ func DefaultLimits() Limits {
 		dialTimeout:      10 * time.Second,
 		lingerTimeout:    5 * time.Second,
 	}
+}
+
+// LeafLimits returns the limits for a broker without children, which leave room for one largest frame in each direction.
+func LeafLimits() Limits {
+	limits := DefaultLimits()
+	limits.pauseBytes = 256 << 10
+	limits.loopOutputBytes = event.MaxFrameBytes + 2<<20
+	limits.connCount = 1 << 14
+	limits.inputBudgetBytes, limits.collectsGarbage = 2<<20, true
+	return limits
 }

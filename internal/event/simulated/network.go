@@ -127,7 +127,10 @@ func (c *conn) Send(frame []byte) {
 	if c.isClosed {
 		return
 	}
-	frame = bytes.Clone(frame)
+	isCopied := len(frame) <= event.MaxCopiedFrameBytes
+	if isCopied {
+		frame = bytes.Clone(frame)
+	}
 	remote := c.remote
 	c.transmit(len(frame), func() {
 		if c.isReset {
@@ -141,7 +144,9 @@ func (c *conn) Send(frame []byte) {
 			if !remote.isClosed {
 				remote.handler.HandleFrame(frame)
 				// A handler that keeps the frame then sees garbage, as it would with real buffers.
-				clear(frame)
+				if isCopied {
+					clear(frame)
+				}
 			}
 		})
 	})
