@@ -78,7 +78,7 @@ of 500, because every client blocked on a commit to it. Clients now use short ti
 
 ## Result
 After the fixes, seeds 0 to 23,999 passed: 12,000 with 3 voters and 12,000 with 5, in 432 s on 12 threads of a shared,
-overloaded machine. This run preceded the change for the deposed leader.
+overloaded machine. This run preceded the change for the deposed leader. After it, seeds 100,000 to 109,999 passed too.
 
 | Event | Schedules | Total |
 |---|---|---|
