@@ -80,7 +80,7 @@ func readRecords(readNext func() ([]byte, error)) ([][]byte, error) {
 		} else if err != nil {
 			return nil, err
 		}
-		records = append(records, record)
+		records = append(records, bytes.Clone(record))
 	}
 }
 

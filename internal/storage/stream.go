@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"fmt"
 	"io"
+	"slices"
 
 	"github.com/zeebo/xxh3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -129,6 +130,7 @@ type StreamReader struct {
 	Info CheckpointInfo
 
 	input      io.Reader
+	block      []byte // reused, so that reading touches no new memory
 	records    []byte // rest of the current block
 	checksum   uint64
 	blockCount int
@@ -143,15 +145,15 @@ func NewStreamReader(input io.Reader) (*StreamReader, error) {
 		return nil, err
 	}
 	var record infoRecord
-	if err := decodeEnvelope(header, checkpointMagic, &record, "the checkpoint header"); err != nil {
+	if err := decodeEnvelope(slices.Clone(header), checkpointMagic, &record, "the checkpoint header"); err != nil {
 		return nil, err
 	}
 	r.Info = record.buildInfo()
 	return r, nil
 }
 
-// Next returns the next verified record, or io.EOF after the last. A record stays
-// valid, but keeps its whole block in memory.
+// Next returns the next verified record, or io.EOF after the last. A record is
+// valid only until the next call.
 func (r *StreamReader) Next() (record []byte, err error) {
 	if r.failure == nil && len(r.records) == 0 {
 		if r.records, r.failure = r.readBlock(); r.failure == nil && len(r.records) == 0 {
@@ -173,7 +175,8 @@ func (r *StreamReader) readBlock() ([]byte, error) {
 	if size > maxBlockBytes {
 		return nil, newCorruptionError("checkpoint block %d has an invalid length of %d bytes", r.blockCount, size)
 	}
-	payload := make([]byte, size)
+	r.block = slices.Grow(r.block[:0], int(size))
+	payload := r.block[:size]
 	if err := r.readFull(payload); err != nil {
 		return nil, err
 	}
