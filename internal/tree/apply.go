@@ -14,6 +14,7 @@ type write struct {
 	key      []byte
 	payload  []byte
 	manifest *node // nil unless the value is chunked
+	index    int   // in the order of buffering
 }
 
 // replacement is the new content of the child at index of an inner node.

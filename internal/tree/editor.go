@@ -9,9 +9,10 @@ import (
 )
 
 const (
-	// maxScannedWrites is the largest buffer that DeletePrefix scans. It flushes a
-	// larger one, so that interleaved puts and prefix deletions take linear time.
-	maxScannedWrites = 512
+	// maxPrefixDeletions bounds the prefix deletions of a batch, which each read of a buffered write scans.
+	maxPrefixDeletions = 512
+	// minKeptWrites is the capacity up to which the buffer of writes is always kept.
+	minKeptWrites = 512
 	// maxPointDeletions is the most keys that DeletePrefix buffers as single
 	// deletions, which share their paths with the rest of the batch.
 	maxPointDeletions = 32
@@ -20,6 +21,12 @@ const (
 	maxBlockBytes = 256 << 10
 )
 
+// prefixDeletion has been applied to an Editor's base, and still cancels its first writeCount writes.
+type prefixDeletion struct {
+	prefix     []byte
+	writeCount int
+}
+
 // Editor buffers writes over a tree, so that each changed node is built and
 // hashed once for the whole batch. One goroutine owns it.
 //
@@ -27,8 +34,9 @@ const (
 // within the limits of package kv, and versions must not be zero. The slices that
 // it returns stay valid, and the caller must not modify them.
 type Editor struct {
-	base   Tree
-	writes []write // not yet applied to base, oldest first
+	base            Tree
+	writes          []write          // not yet applied to base, oldest first
+	prefixDeletions []prefixDeletion // oldest first
 	// lastWrites maps a key to the index of its last write in writes[:indexedCount].
 	// Only reads extend it, so that a batch of blind writes never pays for it.
 	lastWrites    map[string]int
@@ -60,10 +68,18 @@ func (e *Editor) findItem(key string) (kv.Item, *node) {
 	for ; e.indexedCount < len(e.writes); e.indexedCount++ {
 		e.lastWrites[borrowString(e.writes[e.indexedCount].key)] = e.indexedCount
 	}
-	if index, found := e.lastWrites[key]; found {
-		return decodePayload(e.writes[index].payload), e.writes[index].manifest
+	index, isBuffered := e.lastWrites[key]
+	if !isBuffered {
+		return e.base.root.node.findItem(borrowBytes(key))
 	}
-	return e.base.root.node.findItem(borrowBytes(key))
+	for _, deletion := range slices.Backward(e.prefixDeletions) {
+		if deletion.writeCount <= index {
+			break
+		} else if bytes.HasPrefix(e.writes[index].key, deletion.prefix) {
+			return kv.Item{}, nil
+		}
+	}
+	return decodePayload(e.writes[index].payload), e.writes[index].manifest
 }
 
 // Put sets key's value.
@@ -101,7 +117,7 @@ func (e *Editor) addWrite(key string, item kv.Item, manifest *node) {
 	}
 	keyStart, keyEnd := len(e.arena), len(e.arena)+len(key)
 	e.arena = append(e.arena, key...)
-	next := write{key: e.arena[keyStart:keyEnd], manifest: manifest}
+	next := write{key: e.arena[keyStart:keyEnd], manifest: manifest, index: len(e.writes)}
 	if item.Exists() {
 		e.arena = appendPayload(e.arena, item)
 		next.payload = slices.Clip(e.arena[keyEnd:])
@@ -113,15 +129,13 @@ func (e *Editor) addWrite(key string, item kv.Item, manifest *node) {
 // DeletePrefix removes every key that starts with prefix, in time that does not depend on their number.
 func (e *Editor) DeletePrefix(prefix string) {
 	start := []byte(prefix)
-	if len(e.writes) > maxScannedWrites {
+	if len(e.prefixDeletions) == maxPrefixDeletions {
 		e.flush()
 	}
-	for index := range e.writes {
-		if buffered := &e.writes[index]; bytes.HasPrefix(buffered.key, start) {
-			buffered.payload, buffered.manifest = nil, nil
-		}
-	}
 	writeCount := len(e.writes)
+	if writeCount > 0 {
+		e.prefixDeletions = append(e.prefixDeletions, prefixDeletion{start, writeCount})
+	}
 	for key := range e.base.All(start) {
 		if !bytes.HasPrefix(key, start) {
 			return
@@ -167,10 +181,12 @@ func (e *Editor) flush() {
 		return
 	}
 	writes := sortWrites(e.writes)
+	cancelWrites(writes, e.prefixDeletions)
+	e.prefixDeletions = nil
 	b := acquireBuilder(e.base.seed)
 	e.setRoot(b.applyWrites(e.base.root, writes, computeTaskWrites(len(writes))), b)
 	// Consecutive batches have similar sizes, so the buffer is kept unless it is far too large.
-	if clear(e.writes); cap(e.writes) > max(4*len(e.writes), maxScannedWrites) {
+	if clear(e.writes); cap(e.writes) > max(4*len(e.writes), minKeptWrites) {
 		e.writes = nil
 	}
 	e.writes, e.lastWrites, e.indexedCount, e.addedBytes = e.writes[:0], nil, 0, 0
@@ -180,4 +196,16 @@ func (e *Editor) flush() {
 func (e *Editor) setRoot(root subtree, b *builder) {
 	e.base = newTree(e.base.seed, root)
 	e.replacedBytes += b.release()
+}
+
+// cancelWrites turns each of the sorted writes that a later prefix deletion covers into a deletion.
+func cancelWrites(writes []write, deletions []prefixDeletion) {
+	for _, deletion := range deletions {
+		index, _ := slices.BinarySearchFunc(writes, deletion.prefix, func(w write, prefix []byte) int { return bytes.Compare(w.key, prefix) })
+		for ; index < len(writes) && bytes.HasPrefix(writes[index].key, deletion.prefix); index++ {
+			if writes[index].index < deletion.writeCount {
+				writes[index].payload, writes[index].manifest = nil, nil
+			}
+		}
+	}
 }
