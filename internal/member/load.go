@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -16,6 +17,8 @@ import (
 const (
 	// readBytes is the size of one read from the log files.
 	readBytes = 8 << 20
+	// replayQueueLength is the number of reads by which a replay runs ahead.
+	replayQueueLength = 4
 	// replayBatchBytes is the size of the entries that a replay applies to the tree at
 	// once. A larger batch shares more of its paths, and needs more memory.
 	replayBatchBytes = 128 << 20
@@ -92,24 +95,47 @@ func (a *applier) replayLog(store *storage.Store) (appliedState, error) {
 		a.machine.SetStoreID(storeID)
 		a.samples = nil // Digests cover the store ID.
 	}
-	a.replica.logger.Info("replaying the log", "index", a.index, "bytes", store.LogBytes())
-	batchBytes := 0
-	for commitIndex := store.HardState().GetCommit(); a.index < commitIndex; {
-		entries, err := store.Entries(a.index+1, commitIndex+1, readBytes)
-		if err != nil {
-			return appliedState{}, fmt.Errorf("read log at index %d: %w", a.index+1, err)
-		}
-		for _, entry := range entries {
-			a.applyEntry(entry)
-			batchBytes += len(entry.GetData())
-		}
-		if batchBytes >= replayBatchBytes || a.index == commitIndex {
-			a.machine.Publish()
-			batchBytes = 0
-		}
+	if err := a.replayEntries(store); err != nil {
+		return appliedState{}, err
 	}
 	a.update = a.machine.Publish()
 	return a.describeState(), nil
+}
+
+// replayEntries applies and publishes the committed entries after a.index. Reading the log,
+// executing commands and building the tree overlap. All I/O is on the calling goroutine.
+func (a *applier) replayEntries(store *storage.Store) error {
+	nextIndex, commitIndex := a.index+1, store.HardState().GetCommit()
+	if nextIndex <= commitIndex {
+		a.replica.logger.Info("replaying the log", "first_index", nextIndex, "last_index", commitIndex)
+	}
+	runs := make(chan []*raftpb.Entry, replayQueueLength)
+	var executor sync.WaitGroup
+	defer executor.Wait()
+	defer close(runs)
+	executor.Go(func() {
+		batchBytes := 0
+		for entries := range runs {
+			for _, entry := range entries {
+				a.applyEntry(entry)
+				batchBytes += len(entry.GetData())
+			}
+			if batchBytes >= replayBatchBytes {
+				a.machine.SkipPublish()
+				batchBytes = 0
+			}
+		}
+		a.machine.Publish()
+	})
+	for nextIndex <= commitIndex {
+		entries, err := store.Entries(nextIndex, commitIndex+1, readBytes)
+		if err != nil {
+			return fmt.Errorf("read log at index %d: %w", nextIndex, err)
+		}
+		nextIndex += uint64(len(entries))
+		runs <- entries
+	}
+	return nil
 }
 
 // readLog returns all entries from firstIndex on.

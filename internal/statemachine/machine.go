@@ -182,6 +182,24 @@ func (m *Machine) Publish() *Update {
 	return update
 }
 
+// SkipPublish is Publish for a replay, which needs no Update. It builds the tree in the
+// background while further entries are applied, and State advances when that ends.
+// The next Update is a reset. SetStoreID must not be called before the next Publish.
+func (m *Machine) SkipPublish() {
+	// A State that stayed behind would retain every node that the replay replaces.
+	state := m.captureState(tree.New(0))
+	m.keys.editor.StartFlush(func(built tree.Tree) {
+		state.Tree = built
+		state.Digest = state.computeDigest()
+		m.published.Store(state)
+	})
+	skipped := m.pending
+	m.pending = &Update{
+		PreviousVersion: m.version, IsReset: true,
+		Keys: skipped.Keys[:0], Commits: skipped.Commits[:0], writes: skipped.writes[:0],
+	}
+}
+
 // State returns all replicated state as of the last Publish, or as of creation.
 func (m *Machine) State() *State { return m.published.Load() }
 

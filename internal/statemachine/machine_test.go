@@ -143,3 +143,17 @@ func BenchmarkPublishWithoutWrites(b *testing.B) {
 		d.Publish()
 	}
 }
+
+func TestSkipPublishAdvancesState(t *testing.T) {
+	eager, lazy := newDriver(Limits{}), newDriver(Limits{})
+	entry := EncodeEntry(0, AppendCommit(nil, 1, eager.buildBody(buildPut("key", "value"))))
+	eager.Apply(1, entry)
+	lazy.Apply(1, entry)
+	lazy.Publish()
+	lazy.Apply(2, nil)
+	lazy.SkipPublish()
+	lazy.SkipPublish() // It waits for the previous call's tree.
+	eager.Apply(2, nil)
+	requireEqual(t, "digest", lazy.State().Digest, eager.Publish().Digest)
+	requireEqual(t, "IsReset", lazy.Publish().IsReset, true)
+}

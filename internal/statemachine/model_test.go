@@ -321,7 +321,11 @@ func TestBatchingAndCheckpointsChangeNothing(t *testing.T) {
 			states = append(states, eager.State())
 			expected.Commits = append(expected.Commits, update.Commits...)
 			expected.Barriers = append(expected.Barriers, update.Barriers...)
-			if rapid.IntRange(0, 3).Draw(t, "publish") < 3 {
+			if choice := rapid.IntRange(0, 4).Draw(t, "publish"); choice == 3 {
+				lazy.SkipPublish()
+				expected = Update{}
+				continue
+			} else if choice < 3 {
 				continue
 			}
 			actual := lazy.Publish()

@@ -44,6 +44,15 @@ type Editor struct {
 	arena         []byte // append-only; backs the keys and payloads of writes
 	addedBytes    uint64 // the sizes of the keys and values of the puts in writes
 	replacedBytes uint64 // since the last Finish
+	// building delivers the successor of base, from StartFlush until waitForBase. It is
+	// nil otherwise. buildingBytes is the addedBytes of the writes that it applies.
+	building      chan builtTree
+	buildingBytes uint64
+}
+
+type builtTree struct {
+	tree          Tree
+	replacedBytes uint64
 }
 
 // Edit returns an editor whose initial content is t.
@@ -70,6 +79,7 @@ func (e *Editor) findItem(key string) (kv.Item, *node) {
 	}
 	index, isBuffered := e.lastWrites[key]
 	if !isBuffered {
+		e.waitForBase()
 		return e.base.root.node.findItem(borrowBytes(key))
 	}
 	for _, deletion := range slices.Backward(e.prefixDeletions) {
@@ -128,6 +138,7 @@ func (e *Editor) addWrite(key string, item kv.Item, manifest *node) {
 
 // DeletePrefix removes every key that starts with prefix, in time that does not depend on their number.
 func (e *Editor) DeletePrefix(prefix string) {
+	e.waitForBase()
 	start := []byte(prefix)
 	if len(e.prefixDeletions) == maxPrefixDeletions {
 		e.flush()
@@ -143,7 +154,7 @@ func (e *Editor) DeletePrefix(prefix string) {
 		if len(e.writes) == writeCount+maxPointDeletions {
 			e.writes = e.writes[:writeCount]
 			b := acquireBuilder(e.base.seed)
-			e.setRoot(b.deleteRange(e.base.root, start, kv.PrefixEnd(start)), b)
+			e.adoptTree(b.releaseTree(b.deleteRange(e.base.root, start, kv.PrefixEnd(start))))
 			return
 		}
 		e.Delete(string(key))
@@ -152,7 +163,7 @@ func (e *Editor) DeletePrefix(prefix string) {
 
 // DataBytesBound returns an upper bound on DataBytes in constant time. The bound
 // depends on batching, so a replicated decision may use it only to skip DataBytes.
-func (e *Editor) DataBytesBound() uint64 { return e.base.DataBytes() + e.addedBytes }
+func (e *Editor) DataBytesBound() uint64 { return e.base.DataBytes() + e.buildingBytes + e.addedBytes }
 
 // DataBytes returns the exact total size of the keys and values. It applies the
 // buffered writes, which then no longer share work with later ones.
@@ -176,26 +187,62 @@ func (e *Editor) Finish() (tree Tree, replacedBytes uint64) {
 	return e.base, replacedBytes
 }
 
-func (e *Editor) flush() {
-	if len(e.writes) == 0 {
-		return
+// StartFlush starts to apply the buffered writes on other goroutines, which end by
+// themselves, and then calls done on one of them. Further puts and deletions of keys
+// overlap with that. Whatever reads the tree waits until done has returned.
+func (e *Editor) StartFlush(done func(Tree)) {
+	e.waitForBase()
+	base, writes, deletions, building := e.base, e.writes, e.prefixDeletions, make(chan builtTree, 1)
+	go func() {
+		built := applyBatch(base, writes, deletions)
+		done(built.tree)
+		building <- built
+	}()
+	e.building, e.buildingBytes = building, e.addedBytes
+	e.startBatch(make([]write, 0, len(writes)))
+}
+
+func (e *Editor) waitForBase() {
+	if e.building != nil {
+		e.adoptTree(<-e.building)
+		e.building, e.buildingBytes = nil, 0
 	}
-	writes := sortWrites(e.writes)
-	cancelWrites(writes, e.prefixDeletions)
-	e.prefixDeletions = nil
-	b := acquireBuilder(e.base.seed)
-	e.setRoot(b.applyWrites(e.base.root, writes, computeTaskWrites(len(writes))), b)
+}
+
+func (e *Editor) flush() {
+	e.waitForBase()
+	e.adoptTree(applyBatch(e.base, e.writes, e.prefixDeletions))
 	// Consecutive batches have similar sizes, so the buffer is kept unless it is far too large.
 	if clear(e.writes); cap(e.writes) > max(4*len(e.writes), minKeptWrites) {
 		e.writes = nil
 	}
-	e.writes, e.lastWrites, e.indexedCount, e.addedBytes = e.writes[:0], nil, 0, 0
+	e.startBatch(e.writes[:0])
 }
 
-// setRoot adopts the root that b built, and releases b.
-func (e *Editor) setRoot(root subtree, b *builder) {
-	e.base = newTree(e.base.seed, root)
-	e.replacedBytes += b.release()
+func (e *Editor) startBatch(buffer []write) {
+	e.writes, e.prefixDeletions, e.lastWrites, e.indexedCount, e.addedBytes = buffer, nil, nil, 0, 0
+}
+
+func (e *Editor) adoptTree(built builtTree) {
+	e.base = built.tree
+	e.replacedBytes += built.replacedBytes
+}
+
+// releaseTree releases b, and returns the tree with the root that it built.
+func (b *builder) releaseTree(root subtree) builtTree {
+	tree := newTree(b.seed, root)
+	return builtTree{tree, b.release()}
+}
+
+// applyBatch returns base with the writes applied. It may overwrite writes.
+func applyBatch(base Tree, writes []write, deletions []prefixDeletion) builtTree {
+	if len(writes) == 0 {
+		return builtTree{tree: base}
+	}
+	writes = sortWrites(writes)
+	cancelWrites(writes, deletions)
+	b := acquireBuilder(base.seed)
+	return b.releaseTree(b.applyWrites(base.root, writes, computeTaskWrites(len(writes))))
 }
 
 // cancelWrites turns each of the sorted writes that a later prefix deletion covers into a deletion.

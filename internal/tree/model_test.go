@@ -85,6 +85,8 @@ func (w *workload) applyOperations(count, deletePercent int) {
 			prefix := key[:min(len(key), 1+w.random.IntN(5))]
 			w.editor.DeletePrefix(prefix)
 			maps.DeleteFunc(w.model, func(key string, _ modelEntry) bool { return strings.HasPrefix(key, prefix) })
+		case w.random.IntN(count+40) == 0:
+			w.editor.StartFlush(func(Tree) {})
 		case w.random.IntN(100) < deletePercent:
 			w.editor.Delete(key)
 			delete(w.model, key)
