@@ -1,9 +1,14 @@
 package member
 
 import (
+	"errors"
 	"slices"
 	"strings"
 	"testing"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/storage"
 )
 
 func (m *testMember) listCheckpointFiles() []string {
@@ -40,5 +45,23 @@ func TestCheckpointsKeepUnchangedPartsAcrossRestart(t *testing.T) {
 	newNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(firstNames, name) })
 	if len(newNames) > 4 || len(names) < 12 || len(names) > len(firstNames)+2 {
 		t.Fatalf("checkpoint files went from %q to %q: expected only the head and the parts with hot keys to change", firstNames, names)
+	}
+}
+
+func TestNewerCheckpointFormatIsNotCorruption(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 0)
+	sole := c.members[0]
+	config := sole.buildConfig()
+	c.requireNoError(config.resolve())
+	store, err := storage.Open(config.storageOptions())
+	c.requireNoError(err)
+	writer, err := store.NewCheckpoint(store.Checkpoint(), nil)
+	c.requireNoError(err)
+	const headerKind, newerFormat = 1, 100
+	c.requireNoError(errors.Join(writer.Add([]byte{headerKind, newerFormat}), writer.Finish(), store.CommitCheckpoint(writer, 0), store.Close()))
+
+	loop := c.world.NewProcess(event.Peer{Role: event.RoleMember, Name: sole.name}).NewLoop()
+	if _, err := OpenReplica(loop, config); !errors.Is(err, statemachine.ErrNewerFormat) {
+		t.Fatalf("OpenReplica returned %v, expected %v", err, statemachine.ErrNewerFormat)
 	}
 }

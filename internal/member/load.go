@@ -164,7 +164,9 @@ func (a *applier) loadCheckpoint(store *storage.Store) (err error) {
 		} else if err != nil {
 			return fmt.Errorf("read checkpoint: %w", err)
 		}
-		if err := importer.Add(record); err != nil {
+		if err := importer.Add(record); errors.Is(err, statemachine.ErrNewerFormat) {
+			return fmt.Errorf("import checkpoint: %w", err)
+		} else if err != nil {
 			return fmt.Errorf("import checkpoint: %w: %w", storage.ErrCorrupt, err)
 		}
 	}

@@ -13,6 +13,9 @@ import (
 // checkpointFormat is the version of the exported records.
 const checkpointFormat = 2
 
+// ErrNewerFormat reports records that a later build exported.
+var ErrNewerFormat = errors.New("checkpoint has a newer format")
+
 // The first byte of an exported record. The values are part of the disk format.
 const (
 	recordHeader byte = iota + 1
@@ -144,7 +147,9 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 }
 
 func (i *Importer) addHeader(body []byte) error {
-	if format, _, _ := splitUvarint(body); format != checkpointFormat {
+	if format, _, _ := splitUvarint(body); format > checkpointFormat {
+		return fmt.Errorf("%w: it is %d, and this build reads format %d", ErrNewerFormat, format, checkpointFormat)
+	} else if format != checkpointFormat {
 		return fmt.Errorf("format is %d, and this build reads format %d", format, checkpointFormat)
 	}
 	if err := i.codec.Parse(body, &i.header); err != nil {
