@@ -30,6 +30,7 @@ docs/testing.md describes the runner that does.
 | e3e2eec, with that fixed | 201 to 500 | 0 | 1,086,360 | 344,349 | 61,571 |
 | 0446725 | 501 to 700 | 0 | 660,932 | 210,219 | 40,420 |
 | 0446725, `-race` | 1001 to 1048 | 0 | 159,172 | 50,127 | 11,656 |
+| e58e7a9 | 701 to 740 | 0 | 208,665 | 67,453 | 5,169 |
 
 Calls are those of the runs that passed. Commits include failed conditions.
 
