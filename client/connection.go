@@ -9,6 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
+	"golang.org/x/sys/cpu"
+
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -33,18 +35,25 @@ type connection struct {
 	store       kv.StoreID // zero if the broker has no root
 
 	// headVersion and logIndex are the highest values that the broker has reported.
-	headVersion atomic.Uint64
-	logIndex    atomic.Uint64
-	isClosed    atomic.Bool // set under mutex
+	headVersion     atomic.Uint64
+	logIndex        atomic.Uint64
+	isClosed        atomic.Bool // set under mutex
+	hasReader       atomic.Bool // set under mutex; see input
+	interruptReader func()      // makes the reader check its call; allocated once
 
-	mutex         sync.Mutex
-	codec         wire.Codec
-	lastID        uint64
-	pending       map[uint64]*call
-	inFlightBytes int
-	input         input
-	output        output
-	watchdog      watchdog
+	// Every call reads the fields above, and writes the next group. The padding keeps them, and the reader's, on separate cache lines.
+	_               cpu.CacheLinePad
+	mutex           sync.Mutex
+	lastID          uint64
+	pending         map[uint64]*call
+	inFlightBytes   int
+	unansweredCount int // includes probes and abandoned calls
+	codec           wire.Codec
+	output          output
+	watchdog        watchdog
+
+	_     cpu.CacheLinePad
+	input input
 }
 
 // call is one request that awaits its reply.
@@ -93,7 +102,7 @@ func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() 
 	c.output.attachSocket(rawSocket)
 	c.input.stream.attachSocket(rawSocket)
 	c.input.frames = wire.NewFrameReader(&c.input.stream)
-	c.input.interrupt = func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) } // fails only on a closed socket
+	c.interruptReader = func() { _ = socket.SetReadDeadline(time.Unix(1, 0)) } // fails only on a closed socket
 	welcome, err := exchangeHello(socket, c.input.frames)
 	if err != nil {
 		return nil, err
@@ -183,7 +192,7 @@ func (c *connection) sendRequest(call *call, request wire.Message, timeout time.
 	call.expiryTick = c.watchRequest(timeout)
 	c.pending[call.id] = call
 	c.inFlightBytes += call.costBytes
-	isReader = !c.input.hasReader.Swap(true)
+	isReader = c.takeReaderRole()
 	c.flushAndUnlock()
 	return isReader, nil
 }
@@ -191,7 +200,7 @@ func (c *connection) sendRequest(call *call, request wire.Message, timeout time.
 // queueRequest encodes request with the next ID and returns its size. The caller holds mutex.
 func (c *connection) queueRequest(request wire.Message) int {
 	c.lastID++
-	c.input.unansweredCount++
+	c.unansweredCount++
 	start := len(c.output.queue)
 	c.output.queue = appendRequest(c.output.queue, &c.codec, c.lastID, request)
 	return len(c.output.queue) - start

@@ -210,7 +210,7 @@ func TestIdleConnectionThatBrokerClosedIsNotUsed(t *testing.T) {
 	_, err := session.Get(ctx, "key")
 	expectError(t, err, nil)
 	idle := session.client.getPreferredConnection()
-	expectEqual(t, "hasReader of an idle connection", idle.input.hasReader.Load(), false)
+	expectEqual(t, "hasReader of an idle connection", idle.hasReader.Load(), false)
 	expectError(t, idle.socket.CloseWrite(), nil) // the broker closes in response
 	for session.client.getPreferredConnection() != nil && ctx.Err() == nil {
 		time.Sleep(time.Millisecond)

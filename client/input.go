@@ -6,7 +6,7 @@ import (
 	"errors"
 	"io"
 	"os"
-	"sync/atomic"
+	"runtime"
 	"syscall"
 	"time"
 	"unsafe"
@@ -14,21 +14,33 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
+const (
+	// maxReplyBatch bounds the replies that are matched to their calls under one lock.
+	maxReplyBatch = 256
+	// While the reader wakes the callers of at least minCoalescingBatch replies, it
+	// is also the writer, so that their next requests share a write.
+	minCoalescingBatch = 8
+)
+
 var errClosedWhileIdle = errors.New("the broker closed the idle connection")
 
-// input is the receiving state of a connection.
+// input is the receiving state of a connection. The reader owns it, and connection.mutex guards it while there is none.
 //
 // Exactly one goroutine is the reader while any request is unanswered, and otherwise there is none.
 // A caller that finds none becomes it, so the reply to a lone caller wakes one thread and not two.
 // If requests remain unanswered when its call ends, it passes the role to a new goroutine.
 type input struct {
-	hasReader       atomic.Bool // set under connection.mutex
-	unansweredCount int         // guarded by connection.mutex; includes probes and abandoned calls
-	interrupt       func()      // makes the reader check its call; allocated once
+	frames  *wire.FrameReader
+	stream  rawReader
+	replies []replyFrame // scratch space
+}
 
-	// Owned by the reader, or guarded by connection.mutex while there is none.
-	frames *wire.FrameReader
-	stream rawReader
+// replyFrame is a received frame. body aliases the reader's buffer.
+type replyFrame struct {
+	messageType wire.Type
+	id          uint64
+	body        []byte
+	call        *call // nil for a probe or an abandoned call
 }
 
 // transferBytes makes one SYS_READ or SYS_WRITE call on a non-blocking descriptor. data is not empty.
@@ -83,9 +95,9 @@ func (r *rawReader) isSilent() bool {
 // checkOpen reports whether the connection is open. Without a reader it asks the kernel:
 // no reply is due then, so any input is the end of the stream or the error that precedes it.
 func (c *connection) checkOpen() bool {
-	if !c.input.hasReader.Load() {
+	if !c.hasReader.Load() {
 		c.mutex.Lock()
-		hasEnded := !c.input.hasReader.Load() && !c.isClosed.Load() && !c.input.stream.isSilent()
+		hasEnded := !c.hasReader.Load() && !c.isClosed.Load() && !c.input.stream.isSilent()
 		if hasEnded {
 			c.isClosed.Store(true) // before another caller can use the rest of the stream
 		}
@@ -100,10 +112,10 @@ func (c *connection) checkOpen() bool {
 // readUntilDone is the reader until call is completed or ctx ends.
 func (c *connection) readUntilDone(ctx context.Context, call *call) {
 	if ctx.Done() != nil {
-		defer context.AfterFunc(ctx, c.input.interrupt)()
+		defer context.AfterFunc(ctx, c.interruptReader)()
 	}
 	for len(call.done) == 0 && ctx.Err() == nil {
-		c.readReply()
+		c.readReplies()
 	}
 	if c.keepReaderRole() {
 		go c.readUntilIdle()
@@ -113,28 +125,34 @@ func (c *connection) readUntilDone(ctx context.Context, call *call) {
 // readUntilIdle is the reader until no request is unanswered.
 func (c *connection) readUntilIdle() {
 	for {
-		if mayBeIdle := c.readReply(); mayBeIdle && !c.keepReaderRole() {
+		if mayBeIdle := c.readReplies(); mayBeIdle && !c.keepReaderRole() {
 			return
 		}
 	}
+}
+
+// takeReaderRole reports whether there was no reader. The caller holds mutex.
+func (c *connection) takeReaderRole() bool {
+	return !c.hasReader.Load() && !c.hasReader.Swap(true) // a load leaves the cache line shared
 }
 
 // keepReaderRole gives up the role and returns false if there is nothing more to read.
 func (c *connection) keepReaderRole() bool {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
-	isNeeded := (c.input.unansweredCount > 0 || len(c.pending) > 0) && !c.isClosed.Load()
-	c.input.hasReader.Store(isNeeded)
+	isNeeded := (c.unansweredCount > 0 || len(c.pending) > 0) && !c.isClosed.Load()
+	c.hasReader.Store(isNeeded)
 	return isNeeded
 }
 
-// readReply handles one frame, interruption or failure, and reports whether the reader
-// may have nothing more to read. Callers decode their replies, in parallel.
-func (c *connection) readReply() (mayBeIdle bool) {
-	frame, err := c.input.frames.ReadFrame()
-	if err == nil {
-		mayBeIdle, err = c.completeCall(frame)
-	} else if errors.Is(err, os.ErrDeadlineExceeded) {
+// readReplies handles a batch of frames, an interruption or a failure, and reports whether
+// the reader may have nothing more to read. Callers decode their replies, in parallel.
+func (c *connection) readReplies() (mayBeIdle bool) {
+	replies, err := c.input.receiveReplies()
+	if len(replies) > 0 {
+		mayBeIdle = c.completeCalls(replies)
+	}
+	if errors.Is(err, os.ErrDeadlineExceeded) {
 		err = c.socket.SetReadDeadline(time.Time{})
 	}
 	if err != nil {
@@ -143,23 +161,49 @@ func (c *connection) readReply() (mayBeIdle bool) {
 	return mayBeIdle || err != nil
 }
 
-func (c *connection) completeCall(frame []byte) (isLastReply bool, err error) {
-	c.watchdog.recordActivity()
-	messageType, id, body, err := wire.SplitFrame(frame)
-	if err != nil {
-		return false, err
+// receiveReplies waits for one frame, and also returns those buffered behind it. An error follows the replies.
+func (in *input) receiveReplies() ([]replyFrame, error) {
+	in.replies = in.replies[:0]
+	for len(in.replies) == 0 || len(in.replies) < maxReplyBatch && in.frames.HasFrame() {
+		frame, err := in.frames.ReadFrame()
+		if err != nil {
+			return in.replies, err
+		}
+		messageType, id, body, err := wire.SplitFrame(frame)
+		if err == nil && id == 0 && messageType == wire.TypeError {
+			err = decodeReply(new(wire.Codec), messageType, body, new(wire.Welcome))
+		}
+		if err != nil {
+			return in.replies, err
+		}
+		in.replies = append(in.replies, replyFrame{messageType: messageType, id: id, body: body})
 	}
-	if id == 0 && messageType == wire.TypeError {
-		return false, decodeReply(new(wire.Codec), messageType, body, new(wire.Welcome))
-	}
+	return in.replies, nil
+}
+
+// completeCalls reports whether every request is now answered.
+func (c *connection) completeCalls(replies []replyFrame) (isIdle bool) {
 	c.mutex.Lock()
-	c.input.unansweredCount--
-	isLastReply = c.input.unansweredCount <= 0
-	call := c.removeCall(id)
-	c.mutex.Unlock()
-	if call != nil { // nil for a probe or an abandoned call
-		call.replyType, call.body = messageType, bytes.Clone(body)
-		call.done <- struct{}{}
+	c.watchdog.recordActivity()
+	c.unansweredCount -= len(replies)
+	isIdle = c.unansweredCount <= 0
+	for index := range replies {
+		replies[index].call = c.removeCall(replies[index].id)
 	}
-	return isLastReply, nil
+	isWriter := len(replies) >= minCoalescingBatch && !c.output.hasWriter
+	c.output.hasWriter = c.output.hasWriter || isWriter
+	c.mutex.Unlock()
+	for _, reply := range replies {
+		if call := reply.call; call != nil {
+			call.replyType, call.body = reply.messageType, bytes.Clone(reply.body)
+			call.done <- struct{}{}
+		}
+	}
+	clear(replies)
+	if isWriter {
+		runtime.Gosched() // the callers may be queued on this processor
+		c.mutex.Lock()
+		c.writeAndUnlock()
+	}
+	return isIdle
 }

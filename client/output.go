@@ -56,11 +56,16 @@ func (o *output) takeBatch() bool {
 
 // flushAndUnlock ensures that the queue will be written, and releases mutex. It does not block.
 func (c *connection) flushAndUnlock() {
-	output := &c.output
-	if output.hasWriter {
+	if c.output.hasWriter {
 		c.mutex.Unlock()
-		return
+	} else {
+		c.writeAndUnlock()
 	}
+}
+
+// writeAndUnlock is flushAndUnlock for the writer.
+func (c *connection) writeAndUnlock() {
+	output := &c.output
 	for writeCount := 0; output.takeBatch(); writeCount++ {
 		c.mutex.Unlock()
 		if writeCount == maxCallerWrites || output.rawSocket.Write(output.writeOnce) != nil ||

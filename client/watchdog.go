@@ -60,7 +60,7 @@ func (c *connection) checkLiveness() {
 	for _, call := range c.pending {
 		if w.tick > call.expiryTick {
 			c.failCall(call.id, errReplyOverdue)
-			c.input.interrupt() // its caller may be the reader
+			c.interruptReader() // its caller may be the reader
 		}
 	}
 	// Without a fallback there is nothing to gain from a probe or a new connection.
@@ -76,7 +76,7 @@ func (c *connection) checkLiveness() {
 	}
 	if w.silentTicks == 1 && !c.isClosed.Load() {
 		c.queueRequest(&wire.Read{Timeout: watchdogInterval}) // an eventual read of no keys
-		if !c.input.hasReader.Swap(true) {
+		if c.takeReaderRole() {
 			go c.readUntilIdle()
 		}
 	}

@@ -117,6 +117,12 @@ func NewFrameReader(source io.Reader) *FrameReader {
 	return &FrameReader{source: source}
 }
 
+// HasFrame reports whether ReadFrame would return a buffered frame, which leaves earlier frames valid.
+func (r *FrameReader) HasFrame() bool {
+	frame, _, _ := CutFrame(r.buffer.data[r.buffer.start:])
+	return frame != nil
+}
+
 // ReadFrame returns the next frame, which is valid until the next call. It returns io.EOF if the
 // stream ends between frames, and io.ErrUnexpectedEOF inside one. After a read timeout it may be called again.
 func (r *FrameReader) ReadFrame() ([]byte, error) {
