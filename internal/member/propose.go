@@ -45,6 +45,8 @@ type proposer struct {
 	queue []proposal
 	// stampTime is when this leader stamped its last entry, or was elected.
 	stampTime time.Duration
+	// clockTime is the last result of readLogClock.
+	clockTime time.Duration
 
 	forwards      []forward // oldest first
 	forwardBytes  int
@@ -116,7 +118,7 @@ func (c *consensus) proposeGroup(group []proposal, batch []byte) error {
 	if !c.hasRecentQuorum() {
 		return errNoQuorum
 	}
-	now := c.loop.Now()
+	now := c.readLogClock()
 	if c.node.Propose(statemachine.EncodeEntry(now-c.proposer.stampTime, batch)) != nil {
 		if c.node.BasicStatus().LeadTransferee != raft.None {
 			return errHandingOver
@@ -213,8 +215,8 @@ func (c *consensus) forgetForwards(isLost func(forward) bool) {
 func (c *consensus) tickProposer() {
 	c.forgetForwards(func(sent forward) bool { return c.replica.tickCount-sent.tick > forwardTicks })
 	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
-	applied := &c.replica.applied
-	if c.isLeader() && applied.hasDeadline && c.loop.Now()-c.proposer.stampTime >= applied.nextDeadline {
+	applied, now := &c.replica.applied, c.readLogClock()
+	if c.isLeader() && applied.hasDeadline && now-c.proposer.stampTime >= applied.nextDeadline {
 		c.proposer.queue = append(c.proposer.queue, proposal{refused: func(error) {}})
 	}
 }
