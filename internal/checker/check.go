@@ -49,7 +49,7 @@ const (
 	RuleCommitOrder    Rule = "commit-order"    // a commit is ordered after everything that ended before it began
 	RuleCondition      Rule = "condition"       // conditions hold, or first fail, where the response says
 	RuleSum            Rule = "sum"             // adds return the model's sums
-	RuleSnapshot       Rule = "snapshot"        // reads and listings equal the model at their version
+	RuleSnapshot       Rule = "snapshot"        // reads, listings and watches equal the model at their version
 	RuleTornRead       Rule = "torn-read"       // the entries of a read or listing name one snapshot
 	RuleExactVersion   Rule = "exact-version"   // a snapshot handle reads at exactly its version
 	RuleSession        Rule = "session"         // a session never reads older than it wrote, read or observed
@@ -58,6 +58,10 @@ const (
 	RuleMaxStaleness   Rule = "max-staleness"   // MaxStaleness sees everything that ended before its bound
 	RuleBarrierEarly   Rule = "barrier-early"   // a round completes only after every rank has called
 	RuleBarrierToken   Rule = "barrier-token"   // a round's version is above its participants' earlier writes
+	RuleWatchOrder     Rule = "watch-order"     // a watch's batches are in version order
+	RuleLeaseEarly     Rule = "lease-early"     // a lease lasts for its TTL after a renewal was sent, unless it is revoked
+	RuleLeaseAtomic    Rule = "lease-atomic"    // a lease's keys are deleted in one commit
+	RuleLeaseRevived   Rule = "lease-revived"   // a lease that has ended stays ended
 	RuleErrorClass     Rule = "error-class"     // an error has a class that its operation may return
 	RuleDeadline       Rule = "deadline"        // a call returns by its deadline
 	RuleProgress       Rule = "progress"        // calls succeed once the faults have healed
@@ -134,6 +138,8 @@ func Check(history History, deadlineSlack time.Duration) *Report {
 	c.times, c.firstReads = buildTimelines(history.Operations), findFirstReads(history.Operations)
 	c.checkResponses(deadlineSlack)
 	c.checkFreshness()
+	c.checkWatchOrder()
+	c.checkLeases()
 	barriers := groupBarriers(history.Operations)
 	c.checkBarriers(barriers)
 	if isValid {

@@ -109,7 +109,7 @@ func (m *model) applyOperations(operations []kv.Operation, version uint64) (sums
 
 // appendEntries appends the entries that a read or a listing must return, without their Snapshot.
 func (m *model) appendEntries(entries []kv.Entry, request *Request) []kv.Entry {
-	if request.Kind != KindList {
+	if request.Kind != KindList && request.Prefix == "" {
 		for _, key := range request.Keys {
 			item := m.getItem(key)
 			entries = append(entries, kv.Entry{Key: key, Value: item.value, Found: item.version != 0, ModifiedVersion: item.version})

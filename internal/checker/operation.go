@@ -19,6 +19,11 @@ const (
 	KindList    Kind = "list"     // a whole List of Prefix
 	KindBarrier Kind = "barrier"  // Barrier(Barrier.Name, Barrier.Rank, Barrier.Size)
 	KindObserve Kind = "observe"  // Observe(Freshness.Token)
+	KindWatch   Kind = "watch"    // the next batch of a watch of Prefix or Keys[0], after Freshness.Token; see Mirror
+
+	KindLeaseCommit Kind = "lease-commit" // Commit(Txn) of a grant, of puts with Lease, or of its revocation
+	KindRenew       Kind = "renew"        // one renewal of Lease
+	KindLeaseRead   Kind = "lease-read"   // GetMany of the Keys of Lease
 )
 
 // Mode is the freshness mode of a read or a listing.
@@ -51,13 +56,14 @@ type Barrier struct {
 // UTF-8 to survive JSON encoding.
 type Request struct {
 	Kind      Kind
-	Txn       kv.Txn    `json:",omitzero"`
-	Keys      []string  `json:",omitzero"`
-	Prefix    string    `json:",omitzero"`
-	OneLevel  bool      `json:",omitzero"`
-	KeysOnly  bool      `json:",omitzero"`
-	Freshness Freshness `json:",omitzero"`
-	Barrier   Barrier   `json:",omitzero"`
+	Txn       kv.Txn     `json:",omitzero"`
+	Keys      []string   `json:",omitzero"`
+	Prefix    string     `json:",omitzero"`
+	OneLevel  bool       `json:",omitzero"`
+	KeysOnly  bool       `json:",omitzero"`
+	Freshness Freshness  `json:",omitzero"`
+	Barrier   Barrier    `json:",omitzero"`
+	Lease     kv.LeaseID `json:",omitzero"`
 	// IsFinal marks the listing that starts after every other operation has ended.
 	IsFinal bool `json:",omitzero"`
 }
@@ -136,7 +142,9 @@ func (o *Operation) String() string {
 	switch {
 	case o.Kind == KindCommit && len(o.Txn.Operations) > 0:
 		subject += fmt.Sprintf(" %q", o.getMarker())
-	case o.Kind == KindList:
+	case o.Lease != 0:
+		subject += fmt.Sprintf(" of lease %d", o.Lease)
+	case o.Prefix != "":
 		subject += fmt.Sprintf(" %q", o.Prefix)
 	case o.Kind == KindBarrier:
 		subject += fmt.Sprintf(" %q rank %d of %d", o.Barrier.Name, o.Barrier.Rank, o.Barrier.Size)

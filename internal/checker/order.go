@@ -93,7 +93,7 @@ func (c *checker) checkOutcome(next *commit) {
 }
 
 // checkVersions checks that each version has exactly one owner. A version without
-// a known owner may be a barrier completion that no rank heard of.
+// a known owner may be a barrier completion that no rank heard of, or the expiry of a lease.
 func (c *checker) checkVersions(barriers []*barrierGroup) {
 	type claim struct {
 		version uint64
@@ -103,7 +103,10 @@ func (c *checker) checkVersions(barriers []*barrierGroup) {
 	for _, next := range c.applied {
 		claims = append(claims, claim{next.version, next.Operation})
 	}
-	var unobservedCount uint64
+	leaseCommits, unobservedCount := c.listLeaseCommits()
+	for _, next := range leaseCommits {
+		claims = append(claims, claim{next.Token.Version, next})
+	}
 	for _, group := range barriers {
 		unobservedCount += uint64(group.maxUnobservedCount)
 		for _, release := range group.releases {
@@ -132,7 +135,7 @@ func (c *checker) checkVersions(barriers []*barrierGroup) {
 		}
 	}
 	if gapCount > unobservedCount {
-		c.addViolation(RuleVersionGap, nil, "%d versions belong to no commit, the first being %d, and unobserved barrier completions explain at most %d",
+		c.addViolation(RuleVersionGap, nil, "%d versions belong to no commit, the first being %d, and unobserved barrier completions and leases explain at most %d",
 			gapCount, firstGap, unobservedCount)
 	}
 }

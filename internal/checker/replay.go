@@ -48,7 +48,7 @@ func (c *checker) replayCommits() {
 func (c *checker) listObservations() []observation {
 	var observations []observation
 	for _, operation := range c.history.Operations {
-		isRead := operation.isRead() && operation.hasSucceeded()
+		isRead := (operation.isRead() || operation.Kind == KindWatch) && operation.hasSucceeded()
 		if !isRead && (operation.Kind != KindCommit || operation.Code != kv.CodeConditionFailed) {
 			continue
 		}

@@ -47,7 +47,7 @@ func (c *checker) checkResponseForm(operation *Operation) {
 	isConditionFailure := operation.Code == kv.CodeConditionFailed
 	if operation.hasSucceeded() || isConditionFailure {
 		c.report.SuccessCounts[operation.Kind]++
-		mayLackToken := operation.Kind == KindObserve || operation.Kind == KindList && len(operation.Entries) == 0
+		mayLackToken := operation.Kind == KindObserve || operation.Kind == KindRenew || operation.Kind == KindList && len(operation.Entries) == 0
 		if operation.Token.IsZero() && !mayLackToken {
 			c.addViolation(RuleInvalidHistory, operation, "the response has no token")
 		}
@@ -70,7 +70,9 @@ func isAllowedError(operation *Operation) bool {
 	case kv.CodeNotFresh, kv.CodeUnavailable, kv.CodeOverloaded:
 		return operation.Kind != KindObserve
 	case kv.CodeConditionFailed, kv.CodeOutcomeUnknown:
-		return operation.Kind == KindCommit
+		return operation.Kind == KindCommit || operation.Kind == KindLeaseCommit
+	case kv.CodeLeaseExpired:
+		return operation.Kind == KindRenew || operation.isLeaseOperation(kv.OperationPut)
 	case kv.CodeSnapshotExpired:
 		// The later pages of a listing need a pin, which a failover can lose.
 		return operation.Kind == KindList || operation.Freshness.Mode == ModeExact
@@ -88,7 +90,7 @@ func (c *checker) isAfterHealing(operation *Operation) bool {
 
 func (c *checker) checkProgress(operation *Operation) {
 	// A healthy store also gives these answers. checkBarriers finds the rounds that should have completed.
-	isAnswer := operation.Code == kv.CodeConditionFailed || operation.Code == kv.CodeBarrierAborted ||
+	isAnswer := operation.Code == kv.CodeConditionFailed || operation.Code == kv.CodeBarrierAborted || operation.Code == kv.CodeLeaseExpired ||
 		operation.Code == kv.CodeSnapshotExpired && operation.Freshness.Mode == ModeExact
 	if operation.hasFailed() && !isAnswer && c.isAfterHealing(operation) {
 		c.addViolation(RuleProgress, operation, "the call began after the faults healed at %v, and failed", c.history.HealedAt[operation.Clock])

@@ -14,7 +14,9 @@ func executeRequest(ctx context.Context, session *client.Session, request checke
 	var response checker.Response
 	var err error
 	switch request.Kind {
-	case checker.KindCommit:
+	case checker.KindRenew:
+		err = renewLease(ctx, session, request.Lease)
+	case checker.KindCommit, checker.KindLeaseCommit:
 		var result client.CommitResult
 		result, err = session.Commit(ctx, request.Txn)
 		response = checker.Response{Token: result.Token, Sums: result.Sums}

@@ -60,6 +60,7 @@ type Load struct {
 	monitor                   *monitor
 
 	sessions      sync.WaitGroup
+	watchers      watchers
 	lastSessionID atomic.Uint32
 	// lastCommitStart is the highest start time of a successful commit, as a time since startTime.
 	lastCommitStart atomic.Int64
@@ -107,6 +108,7 @@ func (l *Load) Close() {
 	l.mutex.Unlock()
 	l.closeClients()
 	l.sessions.Wait()
+	l.watchers.running.Wait()
 	l.monitor.stop()
 }
 
@@ -123,6 +125,7 @@ func (l *Load) History() checker.History { return l.recorder.History() }
 
 // Start starts the sessions.
 func (l *Load) Start() {
+	l.startWatchersAndLeases()
 	for id := range checker.SessionID(sessionCount) {
 		l.sessions.Go(func() { l.runSession(id, -1) })
 	}
@@ -157,9 +160,7 @@ func (l *Load) runSession(id checker.SessionID, callCount int) {
 			state := session.State()
 			session = drawElement(random, l.allClients).NewSession()
 			if err := session.Restore(state); err != nil {
-				l.mutex.Lock()
-				l.err = fmt.Errorf("move session %d to another broker: %w", id, err)
-				l.mutex.Unlock()
+				l.reportError(fmt.Errorf("move session %d to another broker: %w", id, err))
 				return
 			}
 		}
@@ -238,6 +239,11 @@ func (l *Load) Finish(ctx context.Context) (recoveryTime time.Duration, err erro
 	l.stopTime, l.isStopped = time.Now(), err != nil
 	l.mutex.Unlock()
 	l.sessions.Wait()
+	if err == nil {
+		err = l.finishWatchers(ctx)
+	}
+	l.mutex.Lock()
+	defer l.mutex.Unlock()
 	return recoveryTime, errors.Join(err, l.err, l.monitor.checkDivergence())
 }
 

@@ -46,9 +46,10 @@ func (l *load) start(s *schedule) {
 	for index := range sessionCount + 1 {
 		l.clients = append(l.clients, startClient(s, index, func(c *client) { l.runClient(c, index) }))
 	}
+	l.startWatchersAndLeases()
 }
 
-// runClient is the coroutine of one client. The last to end records the final listing.
+// runClient is the coroutine of one client.
 func (l *load) runClient(c *client, index int) {
 	current := &session{id: checker.SessionID(index)}
 	for !l.isStopped && !c.isClosed {
@@ -70,6 +71,11 @@ func (l *load) runClient(c *client, index int) {
 			c.sleep(interval - l.world.Now()%interval)
 		}
 	}
+	l.finishClient(c)
+}
+
+// finishClient records the final listing if c is the last client to end.
+func (l *load) finishClient(c *client) {
 	if l.runningCount > 1 {
 		l.runningCount--
 		return

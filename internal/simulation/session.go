@@ -21,6 +21,8 @@ type session struct {
 	isEstablished bool
 	// round is the barrier round whose outcome is unknown, or nil.
 	round *uint64
+	// mirror is set if the session watches.
+	mirror *checker.Mirror
 }
 
 func (s *session) advance(version uint64, establishes bool) kv.Token {
@@ -35,7 +37,11 @@ func (c *client) execute(request checker.Request) checker.Response {
 	switch request.Kind {
 	case checker.KindObserve:
 		c.session.advance(request.Freshness.Token.Version, true)
-	case checker.KindCommit:
+	case checker.KindWatch:
+		response, err = c.readBatch(&request)
+	case checker.KindRenew:
+		err = c.renewLease(request.Lease)
+	case checker.KindCommit, checker.KindLeaseCommit:
 		response, err = c.commit(request.Txn)
 	case checker.KindBarrier:
 		response.Token, err = c.waitAtBarrier(request.Barrier)

@@ -79,6 +79,7 @@ func TestSchedules(t *testing.T) {
 		"election after the first", "checkpoint installed", "rejoin", "suspension after a disk error", "crash in a disk operation",
 		"unknown outcome, applied", "unknown outcome, not applied", "commit resolved by a retry",
 		"call: barrier, succeeded", "call: barrier, barrier aborted",
+		"watch compared snapshots", "watch resumed from the whole state", "call: renew, succeeded", "call: renew, unavailable",
 	} {
 		if minCount := int(*scheduleCount / 20); scheduleCounts[name] < minCount {
 			t.Errorf("%d schedules had the event %q, expected at least %d", scheduleCounts[name], name, minCount)
