@@ -56,6 +56,8 @@ type config struct {
 	duration, warmup, timeout, hopDelay time.Duration
 	connectionsPerBroker, concurrency   int
 	generatorIndex                      int
+	watchCount, leaseCount              int
+	leaseTTL                            time.Duration
 	startTime                           time.Time
 	outputPath, profileDirectory        string
 	reusesKeys                          bool
@@ -80,6 +82,9 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.Float64Var(&c.OfferedReadRate, "read-rate", 0, "keys read a second (default: the scale's)")
 	flags.IntVar(&c.concurrency, "concurrency", 0, "requests in flight from each generator in saturate (default: its sessions, up to 4096)")
 	flags.DurationVar(&c.hopDelay, "hop-delay", 50*time.Millisecond, "delay that lag and restart inject at each hop")
+	flags.IntVar(&c.watchCount, "watches", 100_000, "idle watches in the second half of watch")
+	flags.IntVar(&c.leaseCount, "leases", 250_000, "live leases in the second half of lease")
+	flags.DurationVar(&c.leaseTTL, "lease-ttl", 10*time.Second, "TTL of those leases")
 
 	flags.StringVar(&c.cluster.Binary, "rootcast-binary", "", "rootcast executable that runs the nodes (default: this program's own build)")
 	flags.StringArrayVar(&c.cluster.MemberArguments, "member-arg", nil, "extra argument of each member; repeatable")
@@ -161,6 +166,8 @@ func (c *config) validate(selected workload) error {
 		checkRange("duration", c.duration, 100*time.Millisecond, 1000*time.Hour),
 		checkRange("warmup", c.warmup, 0, time.Hour),
 		checkRange("timeout", c.timeout, time.Millisecond, report.MaxLatency),
+		checkRange("watches", c.watchCount, 0, keyspace.IndexLimit),
+		checkRange("leases", c.leaseCount, 0, keyspace.IndexLimit),
 		checkRange("hop-delay", c.hopDelay, 0, time.Minute),
 	)
 	switch {

@@ -39,6 +39,8 @@ var workloads = map[string]workload{
 	"exchange": {run: (*generator).runExchange},
 	"saturate": {run: (*generator).runSaturate, writesData: true},
 	"soak":     {run: (*generator).runSoak, flagDefaults: map[string]string{"duration": "30m"}},
+	"watch":    {run: (*generator).runWatch},
+	"lease":    {run: (*generator).runLease},
 	"storm":    {run: (*generator).runStorm, needsRelays: true},
 	"lag":      {run: (*generator).runLag, needsRelays: true, controlsProcesses: true},
 	"failover": {run: (*generator).runFailover, needsRelays: true, controlsProcesses: true},

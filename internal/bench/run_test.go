@@ -94,6 +94,8 @@ func TestWorkloadsOnARunningCluster(t *testing.T) {
 	}{
 		"saturate": {[]string{"--duration=600ms"}, func(s report.Summary) float64 { return float64(len(s.Phases)) }},
 		"soak":     {nil, func(s report.Summary) float64 { return s.HandoffP50 }},
+		"watch":    {[]string{"--watches=200"}, func(s report.Summary) float64 { return s.WatchP50 }},
+		"lease":    {[]string{"--leases=200", "--lease-ttl=2m"}, func(s report.Summary) float64 { return s.HandoffP50 }},
 		"storm":    {[]string{"--duration=500ms"}, func(s report.Summary) float64 { return s.HandoffP50 }},
 	} {
 		t.Run(name, func(t *testing.T) {

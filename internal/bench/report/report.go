@@ -20,6 +20,10 @@ const (
 	MetricLateness
 	// MetricHandoffLateness is MetricLateness for handoffs, which are not included in it.
 	MetricHandoffLateness
+	// MetricWatch runs from the scheduled start of a commit until a watcher on another broker has its value.
+	MetricWatch
+	// MetricRenewal has only failures: the leases that may have been lost.
+	MetricRenewal
 	metricCount
 )
 

@@ -26,6 +26,8 @@ type Figures struct {
 	ReadMax    float64 `json:"read_max_ms"`
 	BarrierP50 float64 `json:"barrier_p50_ms"`
 	BarrierP99 float64 `json:"barrier_p99_ms"`
+	WatchP50   float64 `json:"watch_p50_ms,omitempty"`
+	WatchP99   float64 `json:"watch_p99_ms,omitempty"`
 
 	LatenessP50        float64 `json:"lateness_p50_ms"`
 	LatenessP99        float64 `json:"lateness_p99_ms"`
@@ -143,6 +145,8 @@ func (p *Phase) ComputeFigures() Figures {
 		ReadMax:    quantile(MetricRead, 1),
 		BarrierP50: quantile(MetricBarrier, 0.5),
 		BarrierP99: quantile(MetricBarrier, 0.99),
+		WatchP50:   quantile(MetricWatch, 0.5),
+		WatchP99:   quantile(MetricWatch, 0.99),
 
 		LatenessP50:        quantile(MetricLateness, 0.5),
 		LatenessP99:        quantile(MetricLateness, 0.99),

@@ -35,6 +35,7 @@ func (s *Summary) String() string {
 	addLatency("read", s.ReadP50, s.ReadP99, s.ReadMax)
 	addLatency("lateness", s.LatenessP50, s.LatenessP99, s.LatenessMax)
 	addLine("throughput", "%.0f commits/s, %.0f reads/s", s.CommitRate, s.ReadRate)
+	addOptional("watch", "p99 %s ms", s.WatchP99)
 	addOptional("exchange", "%s s", s.ExchangeSeconds)
 	addOptional("recovery", "%s s", s.RecoverySeconds)
 	addOptional("fetch ratio", "%s copies for each top-level broker", s.MemberFetchRatio)

@@ -4,6 +4,8 @@ package target
 
 import (
 	"context"
+	"iter"
+	"time"
 
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/kv"
@@ -58,4 +60,18 @@ type Session interface {
 	List(ctx context.Context, prefix string, handedVersion uint64) ([]kv.Entry, error)
 	// Barrier waits for all ranks, and returns a version that covers their earlier writes.
 	Barrier(ctx context.Context, name string, rank, size int) (uint64, error)
+}
+
+// Coordinator is what a Session implements if its target supports the watch and lease workloads.
+type Coordinator interface {
+	// Watch yields the state of watched, and then each batch of its changes.
+	Watch(ctx context.Context, watched kv.WatchTarget) iter.Seq2[[]kv.Entry, error]
+	// HoldLease grants a lease, puts key with it, and renews it in the background.
+	HoldLease(ctx context.Context, ttl time.Duration, key string) (Lease, error)
+}
+
+// Lease is renewed until Close. Err is nil unless it may be lost.
+type Lease interface {
+	Err() error
+	Close()
 }
