@@ -81,7 +81,7 @@ func (g *generator) paceStream(ctx context.Context, source stream, random *rand.
 	if source.metric == report.MetricHandoff {
 		latenessMetric, shortestSleep = report.MetricHandoffLateness, 0
 	}
-	workers := workerPool{generator: g, latenessMetric: latenessMetric}
+	workers := workerPool{generator: g, latenessMetric: latenessMetric, workerLimit: computeWorkerLimit(source.rate)}
 	defer workers.close()
 	deadlines := deadlineSource{parent: ctx, timeout: g.config.timeout}
 
