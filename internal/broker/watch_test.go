@@ -40,6 +40,7 @@ func (c *testClient) expectChanges(id uint64, expected string) (version uint64) 
 	return reply.Version
 }
 
+// consul 4984: a change must not wake the other watchers, however many there are.
 func TestWatchWakesOnlyAffectedWatchers(t *testing.T) {
 	const jobCount = 5000
 	w := newTestWorld(t)

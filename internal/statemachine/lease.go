@@ -35,10 +35,7 @@ func (m *Machine) applyRenewal(tag uint64, body []byte) {
 	}
 	ttls := make([]time.Duration, len(renew.Leases))
 	for index, id := range renew.Leases {
-		if renewed, ok := m.leases.findLease(id); ok {
-			renewed.renewedAt, ttls[index] = m.logTime, renewed.ttl
-			m.leases.storeLease(renewed)
-		}
+		ttls[index] = m.leases.renewLease(id, m.logTime)
 	}
 	m.pending.Renewals = append(m.pending.Renewals, RenewalEvent{tag, wire.RenewReply{Version: m.version, TTLs: ttls}})
 }
@@ -52,7 +49,7 @@ func (m *Machine) executeLeaseOperation(operation *kv.Operation) wire.CommitRepl
 		return m.buildRefusal(kv.Errorf(kv.CodeQuotaExceeded, "the store has %d leases, and the limit is %d", count, m.limits.LeaseCount))
 	default:
 		m.version++
-		m.leases.storeLease(lease{id: kv.LeaseID(m.version), ttl: operation.TTL, renewedAt: m.logTime})
+		m.leases.addLease(leaseRecord{id: kv.LeaseID(m.version), ttl: operation.TTL, renewedAt: m.logTime})
 	}
 	return wire.CommitReply{Version: m.version}
 }
@@ -74,15 +71,15 @@ func (m *Machine) checkAttachments(operations []kv.Operation) error {
 		if operation.Lease == 0 || operation.Lease == previous.lease {
 			continue
 		}
-		owner, ok := m.leases.findLease(operation.Lease)
+		owner, ok := m.leases.live[operation.Lease]
 		if !ok {
 			return kv.Errorf(kv.CodeLeaseExpired, "lease %d of key %q does not exist at version %d", operation.Lease, operation.Key, m.version)
 		}
 		if addedCounts == nil {
 			addedCounts = map[kv.LeaseID]int{}
 		}
-		addedCounts[owner.id]++
-		if err := kv.CheckLimit("key count of the lease", owner.keyCount+addedCounts[owner.id], kv.MaxLeaseKeys); err != nil {
+		addedCounts[operation.Lease]++
+		if err := kv.CheckLimit("key count of the lease", owner.keyCount+addedCounts[operation.Lease], kv.MaxLeaseKeys); err != nil {
 			return err
 		}
 	}
@@ -112,26 +109,19 @@ func (m *Machine) updateAttachment(operation *kv.Operation) {
 
 // expireLeases ends the leases and keys whose deadline has passed, in one commit.
 func (m *Machine) expireLeases() {
-	table := &m.leases
 	var keys []string
-	hasExpiry := false
-	for count := 0; count+len(keys) < maxExpiryCount; count++ {
-		next, _, ok := table.expiries.Min()
-		if !ok || next.deadline > m.logTime {
+	count := 0
+	for ; count+len(keys) < maxExpiryCount; count++ {
+		due, isFound := m.leases.findDue(m.logTime)
+		if !isFound {
 			break
 		}
-		switch due, isLease := table.findLease(next.lease); {
-		case !isLease:
-			table.detachKey(next.key)
-			keys, hasExpiry = append(keys, next.key), true
-		case due.renewedAt < table.extendedAt:
-			due.renewedAt = table.extendedAt
-			table.storeLease(due)
-		default:
-			keys, hasExpiry = table.removeLease(due.id, keys), true
+		if keys = m.leases.removeLease(due.lease, keys); due.lease == 0 {
+			m.leases.detachKey(due.key)
+			keys = append(keys, due.key)
 		}
 	}
-	if hasExpiry {
+	if count > 0 {
 		m.commitDeletions(keys)
 	}
 }
@@ -150,7 +140,7 @@ func (m *Machine) commitDeletions(keys []string) {
 	m.pending.Keys = append(m.pending.Keys, keys...)
 }
 
-// addLeaseDeadline lowers the update's NextDeadline to that of the leases and expiring keys.
+// addLeaseDeadline lowers the update's NextDeadline to a lower bound on that of the leases and expiring keys.
 func (m *Machine) addLeaseDeadline(update *Update) {
 	next, _, ok := m.leases.expiries.Min()
 	if !ok {

@@ -15,25 +15,36 @@ import (
 // attachmentOverheadBytes estimates the memory of an attachment besides its key.
 const attachmentOverheadBytes = 128
 
-type lease struct {
+// leaseRecord is the replicated state of a lease.
+type leaseRecord struct {
 	id             kv.LeaseID
 	ttl, renewedAt time.Duration
-	// keyCount is derived from the attachments.
-	keyCount int
 }
 
 // Code implements wire.Layout.
-func (l *lease) Code(c *wire.Codec) {
-	wire.Uint(c, &l.id)
-	c.Duration(&l.ttl)
-	c.Int64((*int64)(&l.renewedAt))
+func (r *leaseRecord) Code(c *wire.Codec) {
+	wire.Uint(c, &r.id)
+	c.Duration(&r.ttl)
+	c.Int64((*int64)(&r.renewedAt))
 }
 
-func (l *lease) computeChecksum() uint64 {
-	return hashNumbers(uint64(l.id), uint64(l.ttl), uint64(l.renewedAt))
+// lease is the part of a lease that never changes. slot locates its renewal time, and is local to a process.
+type lease struct {
+	ttl  time.Duration
+	slot int
 }
 
-func (l *lease) buildExpiry() expiry { return expiry{deadline: l.renewedAt + l.ttl, lease: l.id} }
+func (l lease) computeChecksum(id kv.LeaseID, renewedAt time.Duration) uint64 {
+	return hashNumbers(uint64(id), uint64(l.ttl), uint64(renewedAt))
+}
+
+// liveLease is a lease with the fields that only the machine needs.
+type liveLease struct {
+	lease
+	keyCount int
+	// indexedDeadline is the lease's key in leaseTable.expiries.
+	indexedDeadline time.Duration
+}
 
 // attachment ends a key's life with a lease, or at a deadline if lease is zero.
 type attachment struct {
@@ -87,6 +98,8 @@ func compareLeasedKeys(a, b leasedKey) int {
 type leaseState struct {
 	leases      *btreemap.BTreeMap[kv.LeaseID, lease]
 	attachments *btreemap.BTreeMap[string, attachment]
+	// renewals is set only in a captured state.
+	renewals renewalPages
 	// extendedAt is the log time of the last election, which counts as a renewal of every lease.
 	extendedAt time.Duration
 	// checksum is the sum of the checksums of the leases and the attachments.
@@ -94,8 +107,8 @@ type leaseState struct {
 }
 
 func (s *leaseState) exportRecords(emitRecord func(kind byte, value wire.Layout)) {
-	for _, granted := range s.leases.Ascend(btreemap.Min[kv.LeaseID](), btreemap.Max[kv.LeaseID]()) {
-		emitRecord(recordLease, &granted)
+	for id, granted := range s.leases.Ascend(btreemap.Min[kv.LeaseID](), btreemap.Max[kv.LeaseID]()) {
+		emitRecord(recordLease, &leaseRecord{id, granted.ttl, s.renewals.getTime(granted.slot)})
 	}
 	for _, attached := range s.attachments.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
 		emitRecord(recordAttachment, &attached)
@@ -103,14 +116,19 @@ func (s *leaseState) exportRecords(emitRecord func(kind byte, value wire.Layout)
 }
 
 // leaseTable holds the leases and the keys whose life is limited.
+//
+// Renewals are by far the most frequent change, so one touches no tree. A lease's key in
+// expiries is therefore only a lower bound, which is corrected when log time reaches it.
 type leaseTable struct {
 	leaseState
+	live  map[kv.LeaseID]liveLease
+	slots renewalSlots
 	// expiries has one key for each lease, and for each attachment without a lease.
 	expiries *btreemap.BTreeMap[expiry, struct{}]
 	// leasedKeys has one key for each attachment with a lease.
 	leasedKeys      *btreemap.BTreeMap[leasedKey, struct{}]
 	attachmentBytes uint64
-	// captured is the result of the last captureState, and isChanged is set by a later change of the maps.
+	// captured is the result of the last captureState, and isChanged is set by a later change of its trees.
 	captured  leaseState
 	isChanged bool
 }
@@ -123,6 +141,7 @@ func newLeaseTable() leaseTable {
 		},
 		expiries:   btreemap.New[expiry, struct{}](btreeDegree, compareExpiries),
 		leasedKeys: btreemap.New[leasedKey, struct{}](btreeDegree, compareLeasedKeys),
+		live:       map[kv.LeaseID]liveLease{},
 		isChanged:  true,
 	}
 }
@@ -132,33 +151,58 @@ func (t *leaseTable) captureState() leaseState {
 	if t.isChanged {
 		t.captured.leases, t.captured.attachments, t.isChanged = t.leases.Clone(), t.attachments.Clone(), false
 	}
+	t.captured.renewals = t.slots.capturePages()
 	t.captured.extendedAt, t.captured.checksum = t.extendedAt, t.checksum
 	return t.captured
 }
 
-func (t *leaseTable) findLease(id kv.LeaseID) (lease, bool) {
-	_, found, ok := t.leases.Get(id)
-	return found, ok
+func (t *leaseTable) addLease(record leaseRecord) {
+	added := liveLease{lease: lease{ttl: record.ttl, slot: t.slots.allocateSlot()}, indexedDeadline: record.renewedAt + record.ttl}
+	t.slots.setTime(added.slot, record.renewedAt)
+	t.live[record.id] = added
+	t.leases.ReplaceOrInsert(record.id, added.lease)
+	t.expiries.ReplaceOrInsert(expiry{deadline: added.indexedDeadline, lease: record.id}, struct{}{})
+	t.checksum += added.computeChecksum(record.id, record.renewedAt)
+	t.isChanged = true
 }
 
-func (t *leaseTable) storeLease(stored lease) {
-	if _, old, isReplaced := t.leases.ReplaceOrInsert(stored.id, stored); isReplaced {
-		t.expiries.Delete(old.buildExpiry())
-		t.checksum -= old.computeChecksum()
+// renewLease returns the lease's TTL, or zero if it does not exist.
+func (t *leaseTable) renewLease(id kv.LeaseID, now time.Duration) time.Duration {
+	renewed, ok := t.live[id]
+	if ok {
+		t.checksum += renewed.computeChecksum(id, now) - renewed.computeChecksum(id, t.slots.pages.getTime(renewed.slot))
+		t.slots.setTime(renewed.slot, now)
 	}
-	t.expiries.ReplaceOrInsert(stored.buildExpiry(), struct{}{})
-	t.checksum += stored.computeChecksum()
-	t.isChanged = true
+	return renewed.ttl
+}
+
+// findDue returns the lease or key with the earliest deadline, if that has passed.
+func (t *leaseTable) findDue(now time.Duration) (due expiry, isFound bool) {
+	for {
+		if due, _, isFound = t.expiries.Min(); !isFound || due.deadline > now || due.lease == 0 {
+			return due, isFound && due.deadline <= now
+		}
+		indexed := t.live[due.lease]
+		if indexed.indexedDeadline = max(t.slots.pages.getTime(indexed.slot), t.extendedAt) + indexed.ttl; indexed.indexedDeadline == due.deadline {
+			return due, true
+		}
+		t.live[due.lease] = indexed
+		t.expiries.DeleteMin()
+		t.expiries.ReplaceOrInsert(expiry{deadline: indexed.indexedDeadline, lease: due.lease}, struct{}{})
+	}
 }
 
 // removeLease removes a lease if it exists, and appends its keys to keys.
 func (t *leaseTable) removeLease(id kv.LeaseID, keys []string) []string {
-	_, old, ok := t.leases.Delete(id)
+	old, ok := t.live[id]
 	if !ok {
 		return keys
 	}
-	t.expiries.Delete(old.buildExpiry())
-	t.checksum -= old.computeChecksum()
+	delete(t.live, id)
+	t.leases.Delete(id)
+	t.expiries.Delete(expiry{deadline: old.indexedDeadline, lease: id})
+	t.checksum -= old.computeChecksum(id, t.slots.pages.getTime(old.slot))
+	t.slots.free = append(t.slots.free, old.slot)
 	t.isChanged = true
 	start := len(keys)
 	for leased := range t.leasedKeys.Ascend(btreemap.GE(leasedKey{lease: id}), btreemap.LT(leasedKey{lease: id + 1})) {
@@ -215,18 +259,18 @@ func (t *leaseTable) detachPrefix(prefix string) {
 }
 
 func (t *leaseTable) adjustKeyCount(id kv.LeaseID, delta int) {
-	if owner, ok := t.findLease(id); ok {
+	if owner, ok := t.live[id]; ok {
 		owner.keyCount += delta
-		t.leases.ReplaceOrInsert(id, owner)
+		t.live[id] = owner
 	}
 }
 
 // importRecord adds a record of exportRecords. The header's checksum detects a missing or repeated one.
 func (t *leaseTable) importRecord(codec *wire.Codec, kind byte, body []byte) error {
 	if kind == recordLease {
-		var decoded lease
+		var decoded leaseRecord
 		err := codec.Parse(body, &decoded)
-		t.storeLease(decoded)
+		t.addLease(decoded)
 		return err
 	}
 	var decoded attachment

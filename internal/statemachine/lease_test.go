@@ -38,8 +38,9 @@ func TestLeaseExpiresInOneCommit(t *testing.T) {
 	d.commitOperations(buildLeasedPut("a", id, 0), buildLeasedPut("b", id, 0), buildPut("c", "1"))
 	update := d.applyBatch(9*time.Second, AppendRenewal(nil, 7, &wire.Renew{Leases: []kv.LeaseID{id, id + 5}}))
 	requireEqual(t, "renewals", update.Renewals, []RenewalEvent{{7, wire.RenewReply{Version: 2, TTLs: []time.Duration{10 * time.Second, 0}}}})
-	requireEqual(t, "next deadline", update.NextDeadline, 10*time.Second)
-	requireEqual(t, "version before the deadline", d.applyBatch(10*time.Second-1, nil).Version, 2)
+	update = d.applyBatch(10*time.Second-1, nil)
+	requireEqual(t, "version before the deadline", update.Version, 2)
+	requireEqual(t, "next deadline", update.NextDeadline, 1)
 	update = d.applyBatch(1, nil)
 	requireEqual(t, "version at the deadline", update.Version, 3)
 	requireEqual(t, "changed keys", update.Keys, []string{"a", "b"})
@@ -198,13 +199,13 @@ func TestLeasesMatchModel(t *testing.T) {
 	})
 }
 
-// BenchmarkRenewal renews 250,000 leases in random order, 500 in each entry.
+// BenchmarkRenewal renews 250,000 leases in random order, 500 in each entry and three times a TTL.
 func BenchmarkRenewal(b *testing.B) {
 	const leaseCount, batchSize = 250_000, 500
 	d := newDriver(Limits{})
 	var ids []kv.LeaseID
 	for range leaseCount {
-		ids = append(ids, d.grantLease(time.Hour))
+		ids = append(ids, d.grantLease(3*leaseCount/batchSize*time.Millisecond))
 	}
 	rand.Shuffle(leaseCount, func(i, j int) { ids[i], ids[j] = ids[j], ids[i] })
 	for offset := 0; b.Loop(); offset = (offset + batchSize) % leaseCount {

@@ -250,6 +250,32 @@ func TestFollowReadsEachAppendOnce(t *testing.T) {
 	}
 }
 
+// flux-core 7649: following a large log must not transfer what the follower already has.
+func TestFollowFetchesOnlyTheLastChunks(t *testing.T) {
+	const logBytes, appendCount = 4 << 20, 5
+	f := startFixture(t, smallTree())
+	session := f.openSession(2)
+	f.putValue(session, "log", strings.Repeat("1234567", logBytes)[:logBytes])
+	next, stop := iter.Pull2(session.Follow(f.ctx, "log", logBytes))
+	defer stop()
+	for index := range appendCount {
+		record := fmt.Append(nil, index)
+		_, err := session.Commit(f.ctx, client.Txn{Operations: []client.Operation{client.AppendOperation("log", record)}})
+		requireNoError(t, err)
+		if entry, err, _ := next(); err != nil || !bytes.Equal(entry.Value, record) {
+			t.Fatalf("Follow returned %.64q and error %v, expected %q", entry.Value, err, record)
+		}
+	}
+	var fetchedCount uint64
+	for _, member := range f.waitForConvergence(session.Token()).Members {
+		fetchedCount += member.Counters["fetched_nodes"]
+	}
+	// Each append needs a manifest and a chunk, and a failover may repeat them.
+	if fetchedCount == 0 || fetchedCount > 4*appendCount {
+		t.Errorf("the members sent %d nodes, expected 1 to %d", fetchedCount, 4*appendCount)
+	}
+}
+
 func (f *fixture) checkSuffixes(session *client.Session, value []byte) {
 	f.t.Helper()
 	for _, offset := range []int{0, 1, 32 << 10, len(value) - 1, len(value)} {
