@@ -17,7 +17,9 @@ const (
 	// partDivisor is the ratio of the data size to the size limit of a checkpoint's parts.
 	partDivisor = 64
 	// writeAmplification is the most data that a checkpoint writes for each byte of log that it replaces.
-	writeAmplification = 3
+	writeAmplification = 4
+	// maxCheckpointSeconds raises the pace of a large checkpoint, which bounds the log that accumulates meanwhile.
+	maxCheckpointSeconds = 64
 	// largeLogFactor times CheckpointLogBytes is a log that replays in seconds. A
 	// large store lets it grow so far, however little of the data has changed.
 	largeLogFactor = 16
@@ -191,7 +193,8 @@ func (c *consensus) continueCheckpoint() {
 		case c.isCheckpointOverdue():
 			c.continueCheckpoint()
 		default:
-			interval := time.Duration(chunkBytes) * time.Second / time.Duration(c.config.CheckpointBytesPerSecond)
+			bytesPerSecond := max(c.config.CheckpointBytesPerSecond, c.checkpointer.changedBytes/maxCheckpointSeconds)
+			interval := time.Duration(chunkBytes) * time.Second / time.Duration(bytesPerSecond)
 			c.checkpointer.timer.Reset(max(startTime+interval-c.loop.Now(), 0))
 		}
 	})

@@ -67,7 +67,8 @@ type ReplicaConfig struct {
 	// store waits longer. The in-memory log, log files, checkpoint parts and
 	// transfer chunks scale down with it, so a small value exercises every path.
 	CheckpointLogBytes int64
-	// CheckpointBytesPerSecond paces checkpoints, so that they do not delay log syncs.
+	// CheckpointBytesPerSecond paces checkpoints, so that they do not delay log syncs. One that
+	// would take more than about a minute is written faster.
 	CheckpointBytesPerSecond int64
 }
 
