@@ -65,9 +65,31 @@ Commit time is nearly flat: smaller nodes hash less and miss the cache more ofte
 | Branch-free bisection on 8-byte heads | Get within noise; GetMany 1.9 to 1.8 µs a key. The guess that mispredictions matter was wrong for a cold tree | yes |
 | Decode GetMany's payloads in a loop of their own | 2.5 to 2.2 µs a key (means of four runs, overlapping ranges) | yes |
 | Prefetch 448 B in place of 288 B | no change | no |
-| Least writes for a goroutine: 24, 8, 4, 2 | 100 keys: 863, 611, 642, 672 µs. 10 keys: 184, 150, 227, 222 µs | 8 |
+| Least writes for a goroutine: 24, 8, 4, 2 | 100 keys: 863, 611, 642, 672 µs. 10 keys: 184, 150, 227, 222 µs | 8 at first; see below |
 | The forking goroutine runs no task itself | Best of three noisy runs: 30 keys 378 to 264 µs, 100 keys 657 to 589 µs. Worst: 594 and 531 µs, 1,323 and 1,116 µs | yes |
-| `madvise(MADV_HUGEPAGE)` on the heap | Get 2.85 to 2.1 µs; 100 keys 1,277 to 910 µs | not here: it is a setting of the process or the host |
+| `madvise(MADV_HUGEPAGE)` on the heap | Get 2.85 to 2.1 µs; 100 keys 1,277 to 910 µs | no: see [member-memory.md](member-memory.md) |
+
+## When to fork
+The first threshold was chosen by elapsed time in a busy loop, where threads are already awake. This comparison applies commits
+of two uniformly random keys to 5M keys, sleeps 300 µs between batches, and alternates the variants batch by batch. The load
+average was about 150, which penalizes forking. Cells are the median elapsed time and CPU time, in µs.
+
+| Keys in the batch | One thread | Tasks of 8 | One thread, interleaved prefetch | Tasks of 16, interleaved prefetch | Tasks of 64, interleaved prefetch |
+|---|---|---|---|---|---|
+| 30 | 622, 710 | 776, 1,426 | 684, 769 | not forked | not forked |
+| 100 | 1,873, 1,928 | 1,509, 3,046 | 2,152, 2,182 | 1,559, 3,148 | not forked |
+| 300 | 4,618, 4,530 | 2,699, 6,779 | 5,528, 5,445 | 2,956, 6,881 | 3,581, 6,577 |
+| 1,000 | 16,325, 14,878 | 6,826, 18,178 | 17,281, 16,927 | 7,607, 20,908 | 9,590, 19,557 |
+
+A batch now forks from 64 writes, in tasks of at least 16. That halves the CPU time of a batch of 30.
+
+**A wrong guess:** that a first pass, which descends for 32 writes at once and prefetches their whole paths, would hide the cache
+misses. It was 6% to 20% slower, and was dropped. The profile of a batch of 30 is flat: allocation 23%, SHA-256 19%, prefetch
+instructions 12%, other reads of cold nodes 8%, copying 6%, and executing the commits 5%.
+
+Large batches are sorted in parallel, on 16 bytes after the keys' common prefix. That was not timed by itself.
+
+    go test ./internal/statemachine -run '^$' -bench Batch -keys 10000000
 
 ## Result at 50M keys
 Measured before the change to GetMany's decoding.

@@ -1,9 +1,8 @@
 # Storage engine: plain files or Pebble
 
-**Choice: plain files.** The log is a chain of fixed-size, recycled segments, and a checkpoint is one sequential file
+**Choice: plain files.** The log is a chain of fixed-size, recycled segments, and a checkpoint is a list of sequential files
 ([formats](../docs/formats.md)). Files had a lower median append latency at a third of the CPU, wrote about as many bytes,
-and survive a full disk. **Open problem:** with full checkpoints, 50M keys under sustained peak writes will not restart in
-60 s (last section).
+and survive a full disk. The last section covers incremental checkpoints and the restart time at 50M keys.
 
 ## Problem
 
@@ -108,29 +107,43 @@ fell from 46 ms to 12 ms, and its p99.9 from 35 ms to 8.7 ms. Its p99 was worse 
 - **The tests were tested.** Each of ten safeguards (syncs, the rewrite, the later-header checks, the skipped segment
   number, the witness position of an installation) was removed in turn, and the suite failed each time.
 
-## Incremental checkpoints: needed at full scale, not built
+## Incremental checkpoints and restart time
 
-An estimate for 50M keys (9.5 GB) at a sustained 80,000 uniformly random writes/s, from these rates: cold reads at 330 to
-510 MB/s (above), and the tree's benchmarks at 10M keys (import 0.12 µs a key; 2.9 µs a write in batches of 10,000).
+With one file for each checkpoint, started when the log reached half the data, the estimate for a restart at 50M keys under
+peak writes was 150 to 170 s, of which 107 s was replay. Each checkpoint also rewrote all 9 GB, however little had changed,
+and kept its whole tree in memory for over two minutes.
 
-| Restart step | Full checkpoints, started when the log is half the data, at 64 MiB/s |
+| Option | Verdict |
 |---|---|
-| Read and import the checkpoint | 19 to 29 s |
-| Verify the log: up to 7 GB, plus 4.75 GB kept for lagging followers | 23 to 36 s |
-| Replay up to 37M writes | 107 s |
+| A base file plus sorted deltas from `tree.Diff` | Not built. It keeps the previous checkpoint's tree in memory (up to 3 GB), needs a merge on load, and under uniform writes a delta is as large as the log |
+| One file for each subtree, named by its hash | Chosen. The tree already says what changed, so nothing old stays in memory and loading is unchanged. Scattered writes touch every part, so it needs a fast replay too |
+| Faster replay | Built, below |
 
-Replay dominates. Fitting in 60 s needs a log under about 1.6 GB, and so full checkpoints back to back at 180 MB/s: nearly
-the whole disk. Pebble avoids this, and it is its one real advantage.
+At 50M keys a checkpoint has 224 parts and 8.4 GB, for 8.7 GB of keys and values. A part is released as soon as it is written.
+The price of keeping files is that damage to an old part is found only at the next restart.
 
-The recommendation is a **base file plus sorted delta files**:
+### Replay
 
-1. After each 256 MB of log, write `tree.Diff` from the previous checkpoint's tree, and the state outside the tree, in the
-   same stream format. Keys that a job created and deleted in between cost nothing.
-2. The manifest lists the base and its deltas. A restart merges them in key order into the importer, so a changed key
-   costs an import and not a tree update. It then replays about 256 MB of log (4 s).
-3. Write a new base from memory when the deltas reach a quarter of its size. That needs no compaction code, keeps the disk
-   under 2.5 times the data, and writes at most about 6 bytes per user byte.
+One member with 50M keys and a log of 6.3 GB: 12M commits of 1 to 4 uniformly random keys, which is five minutes of peak
+writes. The directory was written through the storage and state machine packages by a program that is not kept. Each run
+starts `rootcast member run` with the files evicted from the guest's page cache; the host may have cached them. Single runs,
+on a machine that other tests were using.
 
-The estimated restart is 30 to 45 s from a cold disk. The costs: the previous checkpoint's tree stays in memory (up to
-3 GB of replaced nodes), deltas must continue while a base is written, and the importer must accept entries as well as
-whole leaves. Build it when a restart at 50M keys has been measured to miss the goal.
+| Version | Load average | Verify the log | Checkpoint | Replay | Total | CPU | Peak RSS |
+|---|---|---|---|---|---|---|---|
+| Batches of 128 MiB in place of 8 MiB, parallel sort | 36 to 39 | 5 s | 21 s | 52 s | 79 s | 587 s | 17.8 GB |
+| Reused block buffer; reading, executing and hashing overlap (first attempt) | 225 to 151 | 7 s | 47 s | 78 s | 132 s | 500 s | 31.7 GB |
+| The same, with `State` advancing | 99 to 71 | 4 s | 15 s | 43 s | 62 s | 584 s | 19.2 GB |
+
+- The reused buffer accounts for the checkpoint column: the reading goroutine's CPU time fell from 17 to 10 s.
+- **A mistake.** The first overlapped replay never published, so the machine's `State` kept the checkpoint's whole tree
+  alive: 19 GB live against 11 GB.
+- A prefix deletion used to flush the batch, which would have made a replay of job traffic run in batches of about a
+  thousand writes. It is now recorded, and cancels buffered writes after the sort. Its gain was not measured.
+- Executing commands is still serial, and takes about 70% of the replay's elapsed time; a quarter of that is cache misses in
+  the deduplication index. Reading the checkpoint is serial too. Those are the next steps.
+
+62 s is too slow, so the policy now keeps the log shorter than this test's. A checkpoint starts when the log reaches a quarter
+of the changed parts, and is paced to end in about 64 s. With staggering the log then peaks at about 4.5 GB, for which the last
+row scales to about 50 s; that figure is calculated, not measured. Under uniform writes the disk then takes up to four bytes of
+checkpoint for each byte of log. Where little changes, a large store checkpoints after 1 GiB of log.
