@@ -46,7 +46,7 @@ Three members, about 8.9 GB of keys and values, 40,000 commits/s.
 |---|---|
 | Bulk load | 47 s |
 | Live heap | 10.2 to 10.5 GiB |
-| Peak RSS | 16.1 GiB, or 1.94 times the data, window included. It rose 4% to 12% in the 70 s, mostly at the start |
+| Peak RSS | 16.1 GiB, or 1.94 times the data, window included. It rose 8% to 13% in the 70 s, mostly at the start |
 | Disk | 10.7 to 15.3 GiB for each member |
 | Collections | One every 13 s. Marking takes 0.4 to 0.7 s and 10 to 16 s of thread time, two thirds of it in idle workers |
 | Mark assists | 9 to 290 ms a collection, over all goroutines |
