@@ -60,6 +60,20 @@ func describeDisk(store *storage.Store) (rejoin.Disk, error) {
 	return disk, err
 }
 
+// recordRollback moves the evidence of a rollback from the witness to the disk. It precedes
+// the long load of the checkpoint, so that neither a crash nor a reboot during it loses the evidence.
+func (c *ReplicaConfig) recordRollback(store *storage.Store) error {
+	disk, err := describeDisk(store)
+	if err != nil {
+		return err
+	}
+	disk.IsDamaged = true
+	if err := store.SetIdentity(c.buildIdentity(disk.State), nil); err != nil {
+		return err
+	}
+	return store.RemoveWitness()
+}
+
 // suspend stops Raft after a disk error, so the member acknowledges nothing and
 // gives up leadership. Ticks then reopen the directory until that succeeds.
 func (r *Replica) suspend(err error) {

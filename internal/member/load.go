@@ -58,8 +58,13 @@ func (a *applier) inspectStore(store *storage.Store) (opened openedStore, err er
 	if stored.Name != config.Name {
 		return opened, fmt.Errorf("data directory %q belongs to member %q, expected %q", config.DataDirectory, stored.Name, config.Name)
 	}
-	// This write shows that a disk that was full has space again.
-	if err = store.SetIdentity(stored, nil); err != nil {
+	if store.WasRolledBack() {
+		err = config.recordRollback(store)
+	} else {
+		// This write shows that a disk that was full has space again.
+		err = store.SetIdentity(stored, nil)
+	}
+	if err != nil {
 		return opened, err
 	}
 	opened = openedStore{store: store, doubt: "its last recovery did not finish, or a reboot removed its witness"}

@@ -12,6 +12,7 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -105,6 +106,41 @@ func TestDamagedMemberRejoinsAndVotes(t *testing.T) {
 			damaged.kill(false)
 			damaged.start()
 			c.requireConvergence()
+		})
+	}
+}
+
+// Two rolled-back disks must not count as the good majority of a recovery, even if each member's first start was cut short.
+func TestDetectedRollbackSurvivesInterruptedStart(t *testing.T) {
+	for name, interrupt := range map[string]func(m *testMember){
+		"power loss during the load": func(m *testMember) {
+			m.start()
+			m.cutPower()
+		},
+		"crash right after the detection": func(m *testMember) {
+			config := m.buildConfig()
+			store, err := storage.Open(config.storageOptions())
+			m.cluster.requireNoError(err)
+			m.cluster.requireNoError(store.Close())
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 1, 3)
+			c.requireConvergence()
+			leader := c.waitForLeader()
+			follower, lagging := c.listOthers(leader)[0], c.listOthers(leader)[1]
+			oldDisks := []*vfs.MemFS{leader.copyDisk(), follower.copyDisk()}
+			lagging.kill(false)
+			leader.putMany("late", 5)
+			for index, m := range []*testMember{leader, follower} {
+				m.kill(false)
+				m.disk = oldDisks[index]
+				interrupt(m)
+			}
+			for _, m := range c.members {
+				m.start()
+			}
+			c.requireNoServiceFor(10*time.Second, leader)
 		})
 	}
 }

@@ -38,9 +38,10 @@ func encodeWitness(current position) []byte {
 	return encodeEnvelope(witnessMagic, &record)
 }
 
-// verifyLog resumes a witness that matches log, and deletes any other. The log may
-// be one sync ahead: the process can stop between a sync and the witness update.
-// Deleting keeps the member in recovery if the disk that matches is put back later.
+// verifyLog resumes a witness that matches log. The log may be one sync ahead: the
+// process can stop between a sync and the witness update. Any other witness gets the zero
+// position, which no log has. That keeps the evidence of the rollback until RemoveWitness,
+// and keeps the member in recovery if the disk that matched is put back later.
 func (w *witness) verifyLog(log *raftLog) (isMatch bool, err error) {
 	content, err := w.directory.readFile(witnessName)
 	// An interrupted CreateWitness leaves an empty file, which is no evidence of a rollback.
@@ -55,7 +56,7 @@ func (w *witness) verifyLog(log *raftLog) (isMatch bool, err error) {
 		return true, w.createFile(log.state.Position)
 	}
 	w.wasMismatched = true
-	return false, w.removeFile()
+	return false, errors.Join(w.createFile(position{}), w.closeFile())
 }
 
 func (w *witness) createFile(current position) error {
@@ -97,7 +98,8 @@ func (s *Store) HasWitness() bool {
 	return s.hasWitness
 }
 
-// WasRolledBack reports whether Open found, and deleted, a witness that the log does not match.
+// WasRolledBack reports whether Open found a witness that the log does not match. Every later Open
+// reports it too, until the caller, having recorded it durably, calls RemoveWitness.
 func (s *Store) WasRolledBack() bool { return s.witness.wasMismatched }
 
 // CreateWitness declares the disk current, and deletes the files that Wipe
