@@ -1,0 +1,128 @@
+package client
+
+import (
+	"context"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Batch is a reusable read of many keys from one snapshot. Unlike GetMany, it
+// allocates nothing for each key, and transfers a value above 2 KiB only when
+// Value asks for it. It is not safe for concurrent use.
+//
+// Its results are valid from a successful read until the next read or Reset.
+type Batch struct {
+	session  *Session
+	buffers  readBuffers
+	snapshot Token
+}
+
+// NewBatch returns an empty batch that reads in the session.
+func (s *Session) NewBatch() *Batch { return &Batch{session: s} }
+
+// Reset removes the keys and the results.
+func (b *Batch) Reset() {
+	clear(b.buffers.reply.Items)
+	b.buffers.setKeys(nil)
+}
+
+// AddKey adds a copy of key, unless it is invalid or the batch has MaxReadKeys keys.
+func (b *Batch) AddKey(key []byte) error {
+	if err := kv.ValidateKey(key); err != nil {
+		return err
+	}
+	if err := kv.CheckLimit("key count of the read", b.Len()+1, MaxReadKeys); err != nil {
+		return err
+	}
+	buffers := &b.buffers
+	start := len(buffers.keyBytes)
+	buffers.keyBytes = append(buffers.keyBytes, key...)
+	buffers.request.Keys = append(buffers.request.Keys, buffers.keyBytes[start:])
+	return nil
+}
+
+// Len returns the number of keys.
+func (b *Batch) Len() int { return len(b.buffers.request.Keys) }
+
+// Key returns the key at index, until Reset.
+func (b *Batch) Key(index int) []byte { return b.buffers.request.Keys[index] }
+
+// Read reads the keys from a snapshot that is as fresh as options require.
+func (b *Batch) Read(ctx context.Context, options ...ReadOption) error {
+	required, err := b.session.parseRequirement(options)
+	if err != nil {
+		return err
+	}
+	return b.readKeys(ctx, required)
+}
+
+// ReadAt reads the keys at exactly the version of token, or fails with ErrSnapshotExpired.
+func (b *Batch) ReadAt(ctx context.Context, token Token) error {
+	if err := validateToken(token); err != nil {
+		return err
+	}
+	return b.readKeys(ctx, newExactRequirement(token))
+}
+
+// WaitForKey makes key the only key, and reads it like Session.WaitForKey.
+func (b *Batch) WaitForKey(ctx context.Context, key []byte, options ...ReadOption) error {
+	required, err := b.session.parseRequirement(options)
+	if err != nil {
+		return err
+	}
+	b.Reset()
+	if err := b.AddKey(key); err != nil {
+		return err
+	}
+	return b.readItems(ctx, required, func(timeout time.Duration) wire.Message {
+		return &wire.WaitKey{Timeout: timeout, Freshness: required.freshness, Key: key}
+	})
+}
+
+func (b *Batch) readKeys(ctx context.Context, required requirement) error {
+	return b.readItems(ctx, required, func(timeout time.Duration) wire.Message {
+		b.buffers.request.Timeout, b.buffers.request.Freshness = timeout, required.freshness
+		return &b.buffers.request
+	})
+}
+
+func (b *Batch) readItems(ctx context.Context, required requirement, buildRequest func(time.Duration) wire.Message) error {
+	reply := &b.buffers.reply
+	return b.session.finishRead(required, restartOnExpiry(ctx, required, func() (err error) {
+		b.snapshot, err = b.session.runRead(ctx, required, func(connection *connection, timeout time.Duration) (uint64, error) {
+			if err := connection.roundTrip(ctx, buildRequest(timeout), timeout, reply); err != nil {
+				return 0, err
+			}
+			if err := validateItems(reply.Items, b.Len()); err != nil {
+				return 0, connection.rejectReply(err)
+			}
+			return reply.Version, nil
+		})
+		return err
+	}))
+}
+
+// Snapshot names the snapshot that was read.
+func (b *Batch) Snapshot() Token { return b.snapshot }
+
+// ModifiedVersion returns the version of the last write of the key at index, or 0 if the key is absent.
+func (b *Batch) ModifiedVersion(index int) uint64 { return b.buffers.reply.Items[index].Version }
+
+// Size returns the size in bytes of the value at index.
+func (b *Batch) Size(index int) int { return int(b.buffers.reply.Items[index].Size) }
+
+// Value returns the value at index. A value above 2 KiB is transferred on each call, which
+// fails with ErrSnapshotExpired if the snapshot is no longer available: read the batch again.
+func (b *Batch) Value(ctx context.Context, index int) ([]byte, error) {
+	items := b.buffers.reply.Items[index : index+1]
+	if !items[0].IsChunked() {
+		return items[0].Data, nil
+	}
+	entries := []Entry{newEntry(string(b.Key(index)), items[0], b.snapshot)}
+	if err := b.session.fetchChunkedValues(ctx, entries, items); err != nil {
+		return nil, err
+	}
+	return entries[0].Value, nil
+}
