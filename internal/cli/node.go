@@ -10,6 +10,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/gateway/resp"
 	"holloway.example/rootcast/internal/node"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/transport"
@@ -85,6 +86,8 @@ if the cluster file makes it a relay, other brokers over TCP. It keeps no durabl
 	}
 	addIdentityFlags(command, &options.Options)
 	command.Flags().StringVar(&options.SocketPath, "socket", defaultSocketPath, "`PATH` of the Unix socket for local clients")
+	command.Flags().StringVar(&options.Gateway.SocketPath, "resp-socket", "", "`PATH` of the Unix socket for Redis clients (default: --socket, ending in .resp.sock)")
+	command.Flags().DurationVar(&options.Gateway.Timeout, "resp-timeout", resp.DefaultTimeout, "`TIME` for which a Redis command waits and retries")
 	addDelayFlags(command, &options.Broker.AnnounceDelay, &options.Broker.LinkDelay)
 	addTuningFlags(command, &options.Broker)
 	requireFlags(command, "name")

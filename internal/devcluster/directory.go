@@ -13,6 +13,7 @@ import (
 	"github.com/google/renameio/v2"
 
 	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/gateway/resp"
 )
 
 const (
@@ -41,6 +42,7 @@ type ManifestNode struct {
 	DataDirectory    string   `json:"data_dir,omitempty"`
 	WitnessDirectory string   `json:"witness_dir,omitempty"`
 	Endpoint         string   `json:"endpoint,omitempty"`
+	RESPSocket       string   `json:"resp_socket,omitempty"`
 }
 
 // lockDirectory creates the cluster's directory, and holds its lock until Stop.
@@ -62,7 +64,7 @@ func (c *Cluster) lockDirectory() error {
 
 // createSocketDirectory returns a directory in which every broker's socket path fits in sun_path.
 func (c *Cluster) createSocketDirectory(brokers []config.Broker) (string, error) {
-	if len(getSocketPath(c.Directory, brokers[len(brokers)-1].Name)) <= maxSocketPathBytes {
+	if len(resp.DeriveSocketPath(getSocketPath(c.Directory, brokers[len(brokers)-1].Name))) <= maxSocketPathBytes {
 		return c.Directory, nil
 	}
 	// TMPDIR is not used, since it can be too long as well.
@@ -118,7 +120,8 @@ func (c *Cluster) writeManifest() error {
 		for index, node := range nodes {
 			described[index] = ManifestNode{
 				Name: node.Name, PID: node.PID(), Argv: node.Argv,
-				DataDirectory: node.DataDirectory, WitnessDirectory: node.WitnessDirectory, Endpoint: node.Endpoint,
+				DataDirectory: node.DataDirectory, WitnessDirectory: node.WitnessDirectory,
+				Endpoint: node.Endpoint, RESPSocket: node.RESPSocket,
 			}
 		}
 		return described

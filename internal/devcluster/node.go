@@ -18,8 +18,9 @@ type Node struct {
 	Address string
 	// PprofAddress serves Go profiles, if Options.EnablePprof is set.
 	PprofAddress string
-	// Endpoint is the Unix socket of a broker.
+	// Endpoint is the Unix socket of a broker, and RESPSocket is that of its Redis gateway.
 	Endpoint         string
+	RESPSocket       string
 	DataDirectory    string
 	WitnessDirectory string
 	// LogPath receives the output of all the node's processes.

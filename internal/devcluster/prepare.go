@@ -14,6 +14,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/gateway/resp"
 )
 
 // prepareDirectory writes the cluster file and the credentials, describes the
@@ -132,6 +133,7 @@ func (c *Cluster) describeBrokers(layout *config.Cluster, options *Options) erro
 		broker := &layout.Brokers[index]
 		node := c.newNode(broker.Name, options)
 		node.Depth, node.IsRelay, node.Endpoint = broker.Depth, broker.IsRelay, getSocketPath(socketDirectory, broker.Name)
+		node.RESPSocket = resp.DeriveSocketPath(node.Endpoint)
 		if broker.IsRelay {
 			node.Address = broker.Address
 		} else if len(layout.Brokers) > maxMultithreadedBrokerCount {

@@ -10,6 +10,7 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/gateway/resp"
 	"holloway.example/rootcast/internal/transport"
 )
 
@@ -44,6 +45,7 @@ type BrokerOptions struct {
 	Options
 	// SocketPath is the Unix socket for local clients.
 	SocketPath string
+	Gateway    resp.Options
 	// Broker holds the settings that do not come from the cluster file.
 	Broker broker.Config
 }
@@ -88,6 +90,11 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 		}
 		defer listener.Close()
 	}
+	gateway, err := resp.Listen(options.SocketPath, options.Gateway)
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
 	localListener, err := transport.ListenUnix(options.SocketPath, routes)
 	if err != nil {
 		return err

@@ -1,0 +1,101 @@
+package resp
+
+import (
+	"fmt"
+	"strings"
+)
+
+// command describes one supported command. It has either parse or run.
+type command struct {
+	// minArguments and maxArguments do not count the name.
+	minArguments, maxArguments int
+	parse                      stepParser
+	// run appends a reply unless it returns an error.
+	run func(c *connection, arguments [][]byte) error
+	// endsTransaction lets run be called after MULTI.
+	endsTransaction bool
+}
+
+const unlimited = maxArgumentCount
+
+var commands = map[string]command{
+	"GET":    {minArguments: 1, maxArguments: 1, parse: newKeyParser(stepGet)},
+	"MGET":   {minArguments: 1, maxArguments: unlimited, parse: newKeyParser(stepGetMany)},
+	"EXISTS": {minArguments: 1, maxArguments: unlimited, parse: newKeyParser(stepExists)},
+	"STRLEN": {minArguments: 1, maxArguments: 1, parse: newKeyParser(stepLength)},
+	"SET":    {minArguments: 2, maxArguments: unlimited, parse: parseSet},
+	"SETNX":  {minArguments: 2, maxArguments: 2, parse: newPairParser(stepSetIfAbsent, setIfAbsent)},
+	"SETEX":  {minArguments: 3, maxArguments: 3, parse: newExpiringSetParser("EX")},
+	"PSETEX": {minArguments: 3, maxArguments: 3, parse: newExpiringSetParser("PX")},
+	"MSET":   {minArguments: 2, maxArguments: unlimited, parse: newPairParser(stepSet, setAlways)},
+	"APPEND": {minArguments: 2, maxArguments: 2, parse: newPairParser(stepAppend, setAlways)},
+	"DEL":    {minArguments: 1, maxArguments: unlimited, parse: newKeyParser(stepDelete)},
+	"UNLINK": {minArguments: 1, maxArguments: unlimited, parse: newKeyParser(stepDelete)},
+	"INCR":   {minArguments: 1, maxArguments: 1, parse: newAddParser(1)},
+	"DECR":   {minArguments: 1, maxArguments: 1, parse: newAddParser(-1)},
+	"INCRBY": {minArguments: 2, maxArguments: 2, parse: newAddParser(1)},
+	"DECRBY": {minArguments: 2, maxArguments: 2, parse: newAddParser(-1)},
+	"SCAN":   {minArguments: 1, maxArguments: unlimited, run: (*connection).runScan},
+
+	"MULTI":   {run: (*connection).runMulti},
+	"EXEC":    {run: (*connection).runExec, endsTransaction: true},
+	"DISCARD": {run: (*connection).runDiscard, endsTransaction: true},
+	"WATCH":   {minArguments: 1, maxArguments: unlimited, run: (*connection).runWatch},
+	"UNWATCH": {run: (*connection).runUnwatch},
+
+	"HELLO":  {maxArguments: unlimited, run: (*connection).runHello},
+	"CLIENT": {minArguments: 1, maxArguments: unlimited, run: (*connection).runClient},
+	"SELECT": {minArguments: 1, maxArguments: 1, run: (*connection).runSelect},
+	"PING":   {maxArguments: 1, run: (*connection).runPing},
+	"ECHO":   {minArguments: 1, maxArguments: 1, run: (*connection).runPing},
+	"QUIT":   {run: (*connection).runQuit, endsTransaction: true},
+
+	"ROOTCAST.TOKEN":     {parse: newKeyParser(stepToken)},
+	"ROOTCAST.DELPREFIX": {minArguments: 1, maxArguments: 1, parse: parseDeletePrefix},
+	"ROOTCAST.OBSERVE":   {minArguments: 1, maxArguments: 1, run: (*connection).runObserve},
+	"ROOTCAST.SYNC":      {run: (*connection).runSync},
+	"ROOTCAST.READ":      {minArguments: 2, maxArguments: unlimited, run: (*connection).runRead},
+	"ROOTCAST.WAITKEY":   {minArguments: 2, maxArguments: 2, run: (*connection).runWaitKey},
+	"ROOTCAST.BARRIER":   {minArguments: 4, maxArguments: 4, run: (*connection).runBarrier},
+}
+
+// runCommand appends the command's reply, defers the command, or queues it in the transaction.
+func (c *connection) runCommand(arguments [][]byte) {
+	if c.tryDeferGet(arguments) {
+		return
+	}
+	if err := c.dispatchCommand(arguments[0], arguments[1:]); err != nil {
+		c.finishPending()
+		if t := &c.transaction; t.isOpen && t.refusal == nil {
+			t.refusal = err
+		}
+		c.replyWithError(err)
+	}
+}
+
+func (c *connection) dispatchCommand(rawName []byte, arguments [][]byte) error {
+	name := parseKeyword(rawName)
+	definition, isSupported := commands[name]
+	switch {
+	case !isSupported:
+		return fmt.Errorf("unknown command %.64q: the gateway does not support it", rawName)
+	case len(arguments) < definition.minArguments || len(arguments) > definition.maxArguments:
+		return fmt.Errorf("wrong number of arguments for '%s' command", strings.ToLower(name))
+	case definition.run != nil && c.transaction.isOpen && !definition.endsTransaction:
+		return fmt.Errorf("%s is not supported inside MULTI", name)
+	case definition.run != nil:
+		c.finishPending()
+		return definition.run(c, arguments)
+	}
+	s, err := definition.parse(arguments)
+	switch {
+	case err != nil:
+		return err
+	case c.transaction.isOpen:
+		return c.queueStep(s)
+	case !c.tryDeferSet(s):
+		c.finishPending()
+		c.runStep(s)
+	}
+	return nil
+}

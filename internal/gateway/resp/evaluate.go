@@ -1,0 +1,154 @@
+package resp
+
+import (
+	"maps"
+	"slices"
+	"strconv"
+	"strings"
+
+	"holloway.example/rootcast/client"
+)
+
+// keyState is a key's state before or during a transaction. value is complete only if a step needs it.
+type keyState struct {
+	exists bool
+	size   int
+	value  []byte
+}
+
+// evaluation runs steps on a model of the keys that they depend on. It yields their
+// operations and their replies. Only the replies depend on result, so an evaluation before
+// the commit finds the operations, and a second one after it gives the replies.
+type evaluation struct {
+	states map[string]keyState
+	// result is the commit's. Before the commit, it has only the token of the states.
+	result client.CommitResult
+	// reply is nil if the evaluation only has to find the operations.
+	reply *reply
+
+	operations []client.Operation
+	// valueBytes is the total size of the values in the replies.
+	valueBytes int
+}
+
+// evaluateSteps leaves states unchanged.
+func evaluateSteps(steps []*step, states map[string]keyState, result client.CommitResult, output *reply) *evaluation {
+	e := &evaluation{states: maps.Clone(states), result: result, reply: output}
+	for _, s := range steps {
+		if s.isWrite() {
+			e.applyWrite(s)
+		} else {
+			e.applyRead(s)
+		}
+	}
+	return e
+}
+
+// encode appends to the reply, if there is one.
+func (e *evaluation) encode(appendTo func(*reply)) {
+	if e.reply != nil {
+		appendTo(e.reply)
+	}
+}
+
+func (e *evaluation) encodeInteger(number int64) {
+	e.encode(func(r *reply) { r.appendInteger(number) })
+}
+
+func (e *evaluation) encodeValue(state keyState) {
+	e.valueBytes += state.size
+	e.encode(func(r *reply) { r.appendValue(state.value, state.exists) })
+}
+
+// setState ignores a key that no step depends on.
+func (e *evaluation) setState(key string, state keyState) {
+	if _, isNeeded := e.states[key]; isNeeded {
+		e.states[key] = state
+	}
+}
+
+func (e *evaluation) applyRead(s *step) {
+	switch s.kind {
+	case stepToken:
+		e.encode(func(r *reply) { r.appendString(e.result.Token.String()) })
+	case stepGet:
+		e.encodeValue(e.states[s.keys[0]])
+	case stepGetMany:
+		e.encode(func(r *reply) { r.appendArrayHeader(len(s.keys)) })
+		for _, key := range s.keys {
+			e.encodeValue(e.states[key])
+		}
+	case stepLength:
+		e.encodeInteger(int64(e.states[s.keys[0]].size))
+	default:
+		var count int64
+		for _, key := range s.keys {
+			if e.states[key].exists {
+				count++
+			}
+		}
+		e.encodeInteger(count)
+	}
+}
+
+func (e *evaluation) applyWrite(s *step) {
+	key := s.keys[0]
+	switch s.kind {
+	case stepDelete:
+		var count int64
+		for _, key := range s.keys {
+			if e.states[key].exists {
+				count++
+			}
+			e.setState(key, keyState{})
+			e.operations = append(e.operations, client.DeleteOperation(key))
+		}
+		e.encodeInteger(count)
+	case stepDeletePrefix:
+		for candidate := range e.states {
+			if strings.HasPrefix(candidate, key) {
+				e.states[candidate] = keyState{}
+			}
+		}
+		e.operations = append(e.operations, client.DeletePrefixOperation(key))
+		e.encode(func(r *reply) { r.appendStatus("OK") })
+	case stepAdd:
+		var sum int64
+		if len(e.result.Sums) > 0 {
+			sum, e.result.Sums = e.result.Sums[0], e.result.Sums[1:]
+		}
+		value := strconv.AppendInt(nil, sum, 10)
+		e.setState(key, keyState{exists: true, size: len(value), value: value})
+		e.operations = append(e.operations, client.AddOperation(key, s.delta))
+		e.encodeInteger(sum)
+	case stepAppend:
+		state := e.states[key]
+		state = keyState{exists: true, size: state.size + len(s.values[0]), value: append(state.value, s.values[0]...)}
+		e.setState(key, state)
+		e.operations = append(e.operations, client.AppendOperation(key, s.values[0]))
+		e.encodeInteger(int64(state.size))
+	default:
+		e.applySet(s)
+	}
+}
+
+func (e *evaluation) applySet(s *step) {
+	old := e.states[s.keys[0]]
+	isApplied := s.condition == setAlways || old.exists == (s.condition == setIfPresent)
+	for index := 0; isApplied && index < len(s.keys); index++ {
+		e.setState(s.keys[index], keyState{exists: true, size: len(s.values[index]), value: slices.Clip(s.values[index])})
+		e.operations = append(e.operations, s.buildPut(index))
+	}
+	switch {
+	case s.returnsOldValue:
+		e.encodeValue(old)
+	case s.kind == stepSetIfAbsent && isApplied:
+		e.encodeInteger(1)
+	case s.kind == stepSetIfAbsent:
+		e.encodeInteger(0)
+	case isApplied:
+		e.encode(func(r *reply) { r.appendStatus("OK") })
+	default:
+		e.encode(func(r *reply) { r.appendNull('$') })
+	}
+}

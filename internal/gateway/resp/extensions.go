@@ -1,0 +1,160 @@
+package resp
+
+import (
+	"context"
+	"errors"
+	"time"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
+)
+
+// maxWait bounds a timeout or staleness argument.
+const maxWait = 24 * time.Hour
+
+func parseToken(text []byte) (client.Token, error) {
+	return client.ParseToken(string(text[:min(len(text), 128)]))
+}
+
+// runObserve waits for the token before it raises the session, so that a token
+// that the store never issued cannot block the user's other connections.
+func (c *connection) runObserve(arguments [][]byte) error {
+	token, err := parseToken(arguments[0])
+	if err != nil {
+		return err
+	}
+	if err := c.user.session.WaitForVersion(c.getContext(), token); err != nil {
+		return err
+	}
+	c.output.appendStatus("OK")
+	return nil
+}
+
+func (c *connection) runSync([][]byte) error {
+	if err := c.readBatch(c.getContext(), true); err != nil {
+		return err
+	}
+	c.output.appendString(c.batch.Snapshot().String())
+	return nil
+}
+
+// parseFreshness returns the function that reads the batch in the mode that arguments start with, and the keys.
+func (c *connection) parseFreshness(arguments [][]byte) (read func(context.Context) error, keys [][]byte, err error) {
+	var token client.Token
+	var option client.ReadOption
+	switch mode := parseKeyword(arguments[0]); mode {
+	case "SESSION", "LATEST":
+		return func(ctx context.Context) error { return c.readBatch(ctx, mode == "LATEST") }, arguments[1:], nil
+	case "EVENTUAL":
+		return func(ctx context.Context) error { return c.batch.Read(ctx, client.Eventual()) }, arguments[1:], nil
+	case "AT":
+		token, err = parseToken(arguments[1])
+		return func(ctx context.Context) error { return c.batch.ReadAt(ctx, token) }, arguments[2:], err
+	case "ATLEAST":
+		token, err = parseToken(arguments[1])
+		option = client.AtLeast(token)
+	case "MAXSTALENESS":
+		var milliseconds int64
+		milliseconds, err = parseInteger("the staleness", arguments[1], 0, maxWait.Milliseconds())
+		option = client.MaxStaleness(time.Duration(milliseconds) * time.Millisecond)
+	default:
+		err = newOptionError(arguments[0], "SESSION, LATEST, EVENTUAL, MAXSTALENESS milliseconds, ATLEAST token or AT token")
+	}
+	return func(ctx context.Context) error {
+		// These modes include the session, which may have lost its token in a restart of the broker.
+		if !c.isEstablished {
+			if err := c.readBatch(ctx, true); err != nil {
+				return err
+			}
+		}
+		return c.batch.Read(ctx, option)
+	}, arguments[2:], err
+}
+
+// readValues calls read and returns every value of the batch. Unless isExact is set, it starts again if the snapshot expires.
+func (c *connection) readValues(ctx context.Context, read func(context.Context) error, isExact bool) ([][]byte, error) {
+	for {
+		if err := read(ctx); err != nil {
+			return nil, err
+		}
+		indexes := make([]int, c.batch.Len())
+		for index := range indexes {
+			indexes[index] = index
+			c.transaction.noteVersion(string(c.batch.Key(index)), c.batch.ModifiedVersion(index))
+		}
+		if values, err := c.fetchValues(indexes); isExact || !errors.Is(err, client.ErrSnapshotExpired) {
+			return values, err
+		}
+	}
+}
+
+func (c *connection) runRead(arguments [][]byte) error {
+	defer c.resetBatch()
+	read, keys, err := c.parseFreshness(arguments)
+	if err != nil {
+		return err
+	}
+	if err := kv.ValidateKeys(keys); err != nil {
+		return err
+	}
+	for _, key := range keys {
+		if err := c.batch.AddKey(key); err != nil {
+			return err
+		}
+	}
+	values, err := c.readValues(c.getContext(), read, parseKeyword(arguments[0]) == "AT")
+	if err != nil {
+		return err
+	}
+	c.output.appendArrayHeader(3)
+	c.output.appendString(c.batch.Snapshot().String())
+	c.output.appendArrayHeader(len(values))
+	for index, value := range values {
+		c.output.appendValue(value, c.batch.ModifiedVersion(index) != 0)
+	}
+	c.output.appendArrayHeader(len(values))
+	for index := range values {
+		c.output.appendInteger(int64(c.batch.ModifiedVersion(index)))
+	}
+	return nil
+}
+
+func (c *connection) runWaitKey(arguments [][]byte) error {
+	defer c.resetBatch()
+	timeout, err := parseDuration("the timeout in milliseconds", arguments[1], time.Millisecond, maxWait)
+	if err != nil {
+		return err
+	}
+	return c.runBlocking(timeout, func(ctx context.Context) error {
+		values, err := c.readValues(ctx, func(ctx context.Context) error {
+			return c.batch.WaitForKey(ctx, arguments[0], c.listReadOptions()...)
+		}, false)
+		if err == nil {
+			c.isEstablished = true
+			c.output.appendBulk(values[0])
+		}
+		return err
+	})
+}
+
+func (c *connection) runBarrier(arguments [][]byte) error {
+	rank, err := parseInteger("the rank", arguments[1], 0, client.MaxBarrierSize-1)
+	if err != nil {
+		return err
+	}
+	size, err := parseInteger("the size", arguments[2], 1, client.MaxBarrierSize)
+	if err != nil {
+		return err
+	}
+	timeout, err := parseDuration("the timeout in milliseconds", arguments[3], time.Millisecond, maxWait)
+	if err != nil {
+		return err
+	}
+	return c.runBlocking(timeout, func(ctx context.Context) error {
+		token, err := c.user.session.Barrier(ctx, string(arguments[0]), int(rank), int(size))
+		if err == nil {
+			c.output.appendString(token.String())
+		}
+		return err
+	})
+}

@@ -1,0 +1,196 @@
+// Package resp serves the Redis protocol, RESP2 and RESP3, on a Unix socket.
+//
+// It is a user of the public client, connected to its broker's own socket, so
+// sessions, retries and limits are the client's. See docs/redis.md.
+package resp
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"net"
+	"os"
+	"strings"
+	"sync"
+	"time"
+
+	"golang.org/x/sync/semaphore"
+	"golang.org/x/time/rate"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/transport"
+)
+
+const (
+	// DefaultTimeout is below the 5 s after which go-redis resends a command.
+	DefaultTimeout = 4 * time.Second
+
+	maxConnectionCount = 4096
+	// maxReservedBytes bounds, over all connections, the memory beyond their standard buffers.
+	maxReservedBytes = 256 << 20
+	acceptBackoff    = 100 * time.Millisecond
+)
+
+// Options configures a Gateway.
+type Options struct {
+	// SocketPath defaults to the result of DeriveSocketPath.
+	SocketPath string
+	// Timeout bounds each command that has no timeout argument.
+	Timeout time.Duration
+}
+
+// Gateway accepts Redis clients. Until the first one connects, it has one goroutine and no buffers.
+type Gateway struct {
+	endpoint        string
+	options         Options
+	listener        *net.UnixListener
+	lifetime        context.Context
+	cancel          context.CancelFunc
+	goroutines      sync.WaitGroup
+	connectionSlots *semaphore.Weighted
+	memory          *semaphore.Weighted
+
+	mutex  sync.Mutex
+	client *client.Client   // nil until the first connection
+	users  map[uint32]*user // of authorized users only, so at most two
+}
+
+// user is the state that the connections of one Unix user share.
+type user struct {
+	session *client.Session
+	cursors cursorTable
+}
+
+// DeriveSocketPath returns the default socket of the gateway of the broker at endpoint.
+func DeriveSocketPath(endpoint string) string {
+	return strings.TrimSuffix(endpoint, ".sock") + ".resp.sock"
+}
+
+// Listen starts a gateway to the broker at endpoint.
+func Listen(endpoint string, options Options) (*Gateway, error) {
+	if options.Timeout <= 0 {
+		return nil, fmt.Errorf("the Redis gateway's timeout is %s: expected a positive duration", options.Timeout)
+	}
+	listener, err := transport.OpenUnixSocket(cmp.Or(options.SocketPath, DeriveSocketPath(endpoint)))
+	if err != nil {
+		return nil, fmt.Errorf("open the Redis gateway: %w", err)
+	}
+	g := &Gateway{
+		endpoint: endpoint, options: options, listener: listener, users: map[uint32]*user{},
+		connectionSlots: semaphore.NewWeighted(maxConnectionCount), memory: semaphore.NewWeighted(maxReservedBytes),
+	}
+	g.lifetime, g.cancel = context.WithCancel(context.Background())
+	g.goroutines.Go(g.acceptConnections)
+	return g, nil
+}
+
+// Close removes the socket, closes the connections and waits for them.
+func (g *Gateway) Close() error {
+	g.cancel()
+	err := g.listener.Close()
+	g.goroutines.Wait()
+	if g.client != nil {
+		err = errors.Join(err, g.client.Close())
+	}
+	return err
+}
+
+func (g *Gateway) acceptConnections() {
+	logLimiter := rate.Sometimes{Interval: time.Second}
+	for id := int64(1); g.lifetime.Err() == nil; id++ {
+		socket, err := g.listener.AcceptUnix()
+		if err == nil {
+			g.goroutines.Go(func() { g.serveSocket(socket, id) })
+		} else if g.lifetime.Err() == nil {
+			logLimiter.Do(func() { slog.Warn("cannot accept a Redis connection", "error", err) })
+			time.Sleep(acceptBackoff)
+		}
+	}
+}
+
+func (g *Gateway) serveSocket(socket *net.UnixConn, id int64) {
+	defer socket.Close()
+	defer context.AfterFunc(g.lifetime, func() { _ = socket.Close() })()
+	if !g.connectionSlots.TryAcquire(1) {
+		refuseSocket(socket, kv.Errorf(kv.CodeOverloaded, "the gateway has its limit of %d connections", maxConnectionCount))
+		return
+	}
+	defer g.connectionSlots.Release(1)
+	c, err := g.newConnection(socket, id)
+	if err != nil {
+		refuseSocket(socket, err)
+		return
+	}
+	c.serve()
+}
+
+func refuseSocket(socket *net.UnixConn, reason error) {
+	var refusal reply
+	refusal.appendError(reason)
+	_, _ = socket.Write(refusal.buffer)
+}
+
+// authorizeUser admits only users with full access, because the broker sees the gateway's own user.
+func authorizeUser(uid uint32) error {
+	if uid != 0 && uid != uint32(os.Geteuid()) {
+		return kv.Errorf(kv.CodePermissionDenied, "user %d has no access to this broker", uid)
+	}
+	return nil
+}
+
+func (g *Gateway) getUser(uid uint32) (*user, error) {
+	if err := authorizeUser(uid); err != nil {
+		return nil, err
+	}
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	if g.client == nil {
+		ctx, cancel := context.WithTimeout(g.lifetime, g.options.Timeout)
+		defer cancel()
+		connected, err := client.Dial(ctx, g.endpoint)
+		if err != nil {
+			return nil, err
+		}
+		g.client = connected
+	}
+	if g.users[uid] == nil {
+		g.users[uid] = &user{session: g.client.NewSession()}
+	}
+	return g.users[uid], nil
+}
+
+// forgetUser gives later connections a new session in place of obsolete's.
+func (g *Gateway) forgetUser(obsolete *user) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	for uid, candidate := range g.users {
+		if candidate == obsolete {
+			delete(g.users, uid)
+		}
+	}
+}
+
+// reservation is one holder's share of maxReservedBytes. It is not safe for concurrent use.
+type reservation struct {
+	memory    *semaphore.Weighted
+	byteCount int
+}
+
+// grow waits until byteCount more bytes are available.
+func (r *reservation) grow(ctx context.Context, byteCount int) error {
+	if !r.memory.TryAcquire(int64(byteCount)) && r.memory.Acquire(ctx, int64(byteCount)) != nil {
+		return kv.Errorf(kv.CodeOverloaded, "no room for %d bytes within the gateway's memory limit of %d bytes", byteCount, maxReservedBytes)
+	}
+	r.byteCount += byteCount
+	return nil
+}
+
+func (r *reservation) release() {
+	if r.byteCount > 0 {
+		r.memory.Release(int64(r.byteCount))
+		r.byteCount = 0
+	}
+}

@@ -1,0 +1,123 @@
+package resp
+
+import (
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
+)
+
+const (
+	// maxPendingCommands and maxPendingSetBytes bound the commands that become one read or one commit.
+	maxPendingCommands = 512
+	maxPendingSetBytes = standardBufferBytes
+)
+
+// tryDeferGet adds a GET to the pending read, and reports false for any other or invalid command.
+func (c *connection) tryDeferGet(arguments [][]byte) bool {
+	name := arguments[0]
+	isGet := len(arguments) == 2 && len(name) == 3 && name[0]|0x20 == 'g' && name[1]|0x20 == 'e' && name[2]|0x20 == 't'
+	if !isGet || c.transaction.isOpen || len(c.transaction.watchedVersions) > 0 {
+		return false
+	}
+	if len(c.pendingSets) > 0 || c.pendingGetCount == maxPendingCommands {
+		c.finishPending()
+	}
+	if c.batch.AddKey(arguments[1]) != nil {
+		return false
+	}
+	c.pendingGetCount++
+	return true
+}
+
+// tryDeferSet adds a valid step to the pending commit, unless it is more than one unconditional put.
+func (c *connection) tryDeferSet(s *step) bool {
+	if s.kind != stepSet || len(s.keys) != 1 || s.condition != setAlways || s.returnsOldValue {
+		return false
+	}
+	if c.pendingGetCount > 0 || len(c.pendingSets) == maxPendingCommands || c.pendingSetBytes+s.measureBytes() > maxPendingSetBytes {
+		c.finishPending()
+	}
+	c.pendingSets = append(c.pendingSets, s.buildPut(0))
+	c.pendingSetBytes += s.measureBytes()
+	return true
+}
+
+// finishPending runs the deferred commands and appends their replies.
+func (c *connection) finishPending() {
+	switch {
+	case c.pendingGetCount > 0:
+		c.finishGets()
+	case len(c.pendingSets) > 0:
+		_, err := c.commit(client.Txn{Operations: c.pendingSets}, c.pendingSetBytes)
+		for range c.pendingSets {
+			if err == nil {
+				c.output.appendStatus("OK")
+			} else {
+				c.replyWithError(err)
+			}
+		}
+		c.pendingSets, c.pendingSetBytes = nil, 0
+	}
+}
+
+func (c *connection) finishGets() {
+	ctx, batch := c.getContext(), c.batch
+	err := c.readBatch(ctx, false)
+	var remainingKeys []string
+	for index := range c.pendingGetCount {
+		switch {
+		case err != nil:
+			c.replyWithError(err)
+		case remainingKeys != nil || batch.Size(index) > kv.MaxInlineBytes && !c.tryAppendLargeValue(index):
+			// Reading this key again may give a newer snapshot, so the later ones must follow it.
+			remainingKeys = append(remainingKeys, string(batch.Key(index)))
+		case batch.Size(index) <= kv.MaxInlineBytes:
+			value, _ := batch.Value(ctx, index) // an inline value needs no request
+			c.output.appendValue(value, batch.ModifiedVersion(index) != 0)
+		}
+		c.flushIfFull()
+	}
+	c.pendingGetCount = 0
+	batch.Reset()
+	for _, key := range remainingKeys {
+		c.runStep(&step{kind: stepGet, keys: []string{key}})
+		c.flushIfFull()
+	}
+}
+
+func (c *connection) tryAppendLargeValue(index int) bool {
+	values, err := c.fetchValues([]int{index})
+	if err == nil {
+		c.output.appendBulk(values[0])
+	}
+	return err == nil
+}
+
+// fetchValues returns the values at indexes of batch, and reserves their memory until the next flush.
+func (c *connection) fetchValues(indexes []int) ([][]byte, error) {
+	totalBytes := 0
+	for _, index := range indexes {
+		totalBytes += c.batch.Size(index)
+	}
+	ctx, cancel := c.newTransferContext(totalBytes)
+	defer cancel()
+	if err := c.reserveValues(ctx, totalBytes); err != nil {
+		return nil, err
+	}
+	values := make([][]byte, len(indexes))
+	for position, index := range indexes {
+		var err error
+		if values[position], err = c.batch.Value(ctx, index); err != nil {
+			return nil, err
+		}
+	}
+	return values, nil
+}
+
+// commit applies txn, whose keys and values have byteCount bytes.
+func (c *connection) commit(txn client.Txn, byteCount int) (client.CommitResult, error) {
+	ctx, cancel := c.newTransferContext(byteCount)
+	defer cancel()
+	result, err := c.user.session.Commit(ctx, txn)
+	c.isEstablished = c.isEstablished || err == nil
+	return result, err
+}

@@ -1,0 +1,155 @@
+package resp
+
+import (
+	"bytes"
+	"context"
+	"errors"
+	"io"
+	"os"
+	"path"
+	"slices"
+	"strings"
+	"testing"
+
+	"golang.org/x/sync/semaphore"
+	"pgregory.net/rapid"
+
+	"holloway.example/rootcast/client"
+)
+
+// parseStream parses chunks that arrive in separate reads, within a memory limit of memoryBytes.
+func parseStream(memoryBytes int64, chunks ...[]byte) (commands [][]string, err error) {
+	in := input{reservation: reservation{memory: semaphore.NewWeighted(memoryBytes)}}
+	var readers []io.Reader
+	for _, chunk := range chunks {
+		readers = append(readers, bytes.NewReader(chunk))
+	}
+	ended, cancel := context.WithCancel(context.Background())
+	cancel()
+	for source := io.MultiReader(readers...); err == nil; {
+		var arguments [][]byte
+		if arguments, err = in.parseCommand(); arguments != nil {
+			commands = append(commands, nil)
+			for _, argument := range arguments {
+				commands[len(commands)-1] = append(commands[len(commands)-1], string(argument))
+			}
+		} else if err == nil {
+			if err = in.makeRoom(func() context.Context { return ended }); err == nil {
+				err = in.readFrom(source)
+			}
+		}
+	}
+	return commands, err
+}
+
+func encodeCommands(commands ...[]string) []byte {
+	var stream reply
+	for _, arguments := range commands {
+		stream.appendArrayHeader(len(arguments))
+		for _, argument := range arguments {
+			stream.appendString(argument)
+		}
+	}
+	return stream.buffer
+}
+
+func TestParserIsIndependentOfReadBoundaries(t *testing.T) {
+	argument := rapid.OneOf(rapid.StringOf(rapid.SampledFrom([]rune("*$\r\n1a"))), rapid.Just(strings.Repeat("x", 70_000)))
+	rapid.Check(t, func(t *rapid.T) {
+		expected := rapid.SliceOfN(rapid.SliceOfN(argument, 1, 4), 1, 4).Draw(t, "commands")
+		stream := encodeCommands(expected...)
+		chunkBytes := rapid.IntRange(1+len(stream)/500, len(stream)).Draw(t, "chunkBytes")
+		commands, err := parseStream(maxReservedBytes, slices.Collect(slices.Chunk(stream, chunkBytes))...)
+		if !errors.Is(err, io.EOF) || !slices.EqualFunc(commands, expected, slices.Equal) {
+			t.Fatalf("parsed %.64q, %v", commands, err)
+		}
+	})
+}
+
+func TestParserRejectsMalformedInput(t *testing.T) {
+	for stream, expected := range map[string]string{
+		"PING\r\n":                "expected '*'",
+		"*0\r\n":                  "argument count is 0",
+		"*-1\r\n":                 "expected '*'",
+		"*200002\r\n":             "argument count is 200002",
+		"*99999999999999999999":   "expected '*'",
+		"*1\n$1\na\n":             "expected '*'",
+		"*1\r\n:1\r\n":            "expected '$'",
+		"*1\r\n$\r\n\r\n":         "expected '$'",
+		"*1\r\n$-1\r\n":           "expected '$'",
+		"*1\r\n$9999999999\r\n":   "the limit is",
+		"*1\r\n$1\r\nab\r\n":      "expected CRLF",
+		"*1\r\n*1\r\n$1\r\na\r\n": "expected '$'",
+	} {
+		if commands, err := parseStream(0, []byte(stream)); len(commands) > 0 || !strings.Contains(err.Error(), expected) {
+			t.Errorf("%q gave %q, %v; expected %q", stream, commands, err, expected)
+		}
+	}
+}
+
+func TestLargeInputNeedsReservation(t *testing.T) {
+	command := encodeCommands([]string{strings.Repeat("x", 100_000)})
+	if _, err := parseStream(100_000, command); !errors.Is(err, client.ErrOverloaded) {
+		t.Errorf("error = %v, expected ErrOverloaded", err)
+	}
+	// The memory suffices only if each command releases it.
+	if commands, err := parseStream(2*standardBufferBytes, command, command, command); len(commands) != 3 {
+		t.Errorf("parsed %d of 3 commands: %v", len(commands), err)
+	}
+}
+
+func TestErrorIsOneLine(t *testing.T) {
+	var output reply
+	output.appendError(errors.New("key\r\n+OK"))
+	if string(output.buffer) != "-ERR key  +OK\r\n" {
+		t.Errorf("reply = %q", output.buffer)
+	}
+}
+
+func TestOnlyOwnerAndRootAreAuthorized(t *testing.T) {
+	owner := uint32(os.Geteuid())
+	if authorizeUser(0) != nil || authorizeUser(owner) != nil || !errors.Is(authorizeUser(owner+1), client.ErrPermissionDenied) {
+		t.Error("expected access for exactly root and the owner")
+	}
+}
+
+// Without "/", the standard library's patterns have the same meaning.
+func TestGlobAgreesWithPathMatch(t *testing.T) {
+	element := rapid.SampledFrom([]string{"a", "b", "*", "?", `\*`, "[a-b]", "[^a]", "[ac]"})
+	rapid.Check(t, func(t *rapid.T) {
+		pattern := strings.Join(rapid.SliceOfN(element, 0, 5).Draw(t, "pattern"), "")
+		parsed, err := parseGlob([]byte(pattern))
+		if err != nil {
+			t.Fatal(err)
+		}
+		for _, key := range rapid.SliceOfN(rapid.StringOfN(rapid.SampledFrom([]rune("abc*")), 0, 5, -1), 30, 30).Draw(t, "keys") {
+			expected, _ := path.Match(pattern, key)
+			if parsed.matchKey(key) != expected || expected && !strings.HasPrefix(key, parsed.extractPrefix()) {
+				t.Fatalf("pattern %q with prefix %q, key %q: expected %t", pattern, parsed.extractPrefix(), key, expected)
+			}
+		}
+	})
+}
+
+func TestCursorSurvivesResendAndOtherScans(t *testing.T) {
+	var table cursorTable
+	pausedID := table.addCursor(0, "paused")
+	id := table.addCursor(0, "key")
+	for range 2 * maxCursorCount {
+		_, firstErr := table.findStartKey(id)
+		nextID := table.addCursor(id, "key")
+		if _, resendErr := table.findStartKey(id); firstErr != nil || resendErr != nil {
+			t.Fatal(firstErr, resendErr)
+		}
+		id = nextID
+	}
+	if key, err := table.findStartKey(pausedID); key != "paused" {
+		t.Fatalf("one long scan evicted another's cursor: %v", err)
+	}
+	for range maxCursorCount {
+		table.addCursor(0, "abandoned")
+	}
+	if _, err := table.findStartKey(pausedID); err == nil || len(table.cursors) != maxCursorCount {
+		t.Fatalf("the table has %d cursors, and the oldest gave error %v", len(table.cursors), err)
+	}
+}

@@ -1,0 +1,131 @@
+package resp
+
+import (
+	"errors"
+	"fmt"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
+)
+
+// maxQueuedStepBytes fits the steps of a transaction at the limits of a commit.
+const maxQueuedStepBytes = client.MaxCommitBytes + 2*stepOverheadBytes*client.MaxCommitOperations
+
+// transaction is a connection's state from WATCH or MULTI to EXEC.
+type transaction struct {
+	isOpen bool
+	steps  []*step
+	// refusal is the error of the first command that could not be queued.
+	refusal     error
+	queuedBytes int
+	reservation reservation // for steps and watched keys
+
+	watchedVersions map[string]uint64
+	// hasSeenChange is set if the connection read another version of a watched key. The key
+	// may be absent again at EXEC, which its version could not tell from never having changed.
+	hasSeenChange bool
+}
+
+func (t *transaction) reset() {
+	t.reservation.release()
+	*t = transaction{reservation: t.reservation}
+}
+
+func (t *transaction) noteVersion(key string, version uint64) {
+	if watchedVersion, isWatched := t.watchedVersions[key]; isWatched && watchedVersion != version {
+		t.hasSeenChange = true
+	}
+}
+
+func (c *connection) queueStep(s *step) error {
+	t := &c.transaction
+	if t.refusal == nil {
+		t.queuedBytes += s.measureBytes()
+		if err := kv.CheckLimit("size in bytes of the queued commands", t.queuedBytes, maxQueuedStepBytes); err != nil {
+			return err
+		}
+		if err := t.reservation.grow(c.getContext(), s.measureBytes()); err != nil {
+			return err
+		}
+		t.steps = append(t.steps, s)
+	}
+	c.output.appendStatus("QUEUED")
+	return nil
+}
+
+func (c *connection) runMulti([][]byte) error {
+	c.transaction.isOpen = true
+	c.output.appendStatus("OK")
+	return nil
+}
+
+func (c *connection) runDiscard([][]byte) error {
+	if !c.transaction.isOpen {
+		return errors.New("DISCARD without MULTI")
+	}
+	return c.runUnwatch(nil)
+}
+
+func (c *connection) runUnwatch([][]byte) error {
+	c.transaction.reset()
+	c.output.appendStatus("OK")
+	return nil
+}
+
+func (c *connection) runExec([][]byte) error {
+	t := &c.transaction
+	if !t.isOpen {
+		return errors.New("EXEC without MULTI")
+	}
+	defer t.reset()
+	if t.refusal != nil {
+		return &redisError{"EXECABORT", fmt.Sprint("Transaction discarded because of previous errors: ", t.refusal)}
+	}
+	if t.hasSeenChange {
+		c.output.appendNull('*')
+		return nil
+	}
+	e, err := c.executeSteps(t.steps, t.watchedVersions)
+	switch {
+	case errors.Is(err, errWatchConflict):
+		c.output.appendNull('*')
+	case err != nil:
+		return err
+	default:
+		c.output.appendArrayHeader(len(t.steps))
+		evaluateSteps(t.steps, e.states, e.result, &c.output.reply)
+	}
+	return nil
+}
+
+func (c *connection) runWatch(arguments [][]byte) error {
+	t := &c.transaction
+	defer c.resetBatch()
+	s, err := newKeyParser(stepExists)(arguments)
+	if err != nil {
+		return err
+	}
+	if err := kv.CheckLimit("count of watched keys", len(t.watchedVersions)+len(s.keys), client.MaxReadKeys); err != nil {
+		return err
+	}
+	if err := c.addKeys(s.keys); err != nil {
+		return err
+	}
+	// At Latest, so that only a later write aborts the transaction.
+	if err := c.readBatch(c.getContext(), true); err != nil {
+		return err
+	}
+	if t.watchedVersions == nil {
+		t.watchedVersions = map[string]uint64{}
+	}
+	for index, key := range s.keys {
+		if _, isWatched := t.watchedVersions[key]; !isWatched {
+			if err := t.reservation.grow(c.getContext(), len(key)+stepOverheadBytes); err != nil {
+				return err
+			}
+			t.watchedVersions[key] = c.batch.ModifiedVersion(index)
+		}
+	}
+	c.output.appendStatus("OK")
+	return nil
+}

@@ -1,0 +1,43 @@
+package transport
+
+import (
+	"context"
+	"fmt"
+	"net"
+	"syscall"
+
+	"golang.org/x/sys/unix"
+)
+
+// OpenUnixSocket creates a socket that only its owner may use. It replaces a
+// socket at path that nothing listens on, and refuses to replace anything else.
+func OpenUnixSocket(path string) (*net.UnixListener, error) {
+	// A path that starts with "@" or NUL names an abstract socket, which has no permissions.
+	if path == "" || path[0] == '@' || path[0] == 0 || len(path) > maxUnixPathBytes {
+		return nil, fmt.Errorf("invalid socket path %q: expected a file path of 1 to %d bytes", path, maxUnixPathBytes)
+	}
+	if err := removeStaleSocket(path); err != nil {
+		return nil, err
+	}
+	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
+		// bind gives the file this mode, so it is never open to others.
+		return controlSocket(raw, func(descriptor int) error { return unix.Fchmod(descriptor, 0o600) })
+	}}
+	listener, err := config.Listen(context.Background(), "unix", path)
+	if err != nil {
+		return nil, err
+	}
+	return listener.(*net.UnixListener), nil
+}
+
+// ReadPeerUID returns the user of the process that connected a Unix socket.
+func ReadPeerUID(stream streamConn) (uint32, error) {
+	var user *unix.Ucred
+	if err := controlStream(stream, func(descriptor int) (err error) {
+		user, err = unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
+		return err
+	}); err != nil {
+		return 0, fmt.Errorf("read SO_PEERCRED: %w", err)
+	}
+	return user.Uid, nil
+}
