@@ -11,6 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/gateway/pmi"
 )
 
 // The exit statuses of a failed command.
@@ -36,6 +37,7 @@ func addClientCommands(root *cobra.Command) {
 	root.AddCommand(
 		newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand(), newTxnCommand(),
 		newAddCommand(), newAppendCommand(), newBarrierCommand(), newStatusCommand(), newDemoCommand(),
+		newExecCommand(),
 		newLeaseCommand(), newWatchCommand(),
 	)
 }
@@ -44,6 +46,9 @@ func addClientCommands(root *cobra.Command) {
 func getExitStatus(err error) int {
 	if failure, ok := errors.AsType[*programError](err); ok {
 		return failure.getStatus()
+	}
+	if failure, ok := errors.AsType[*pmi.JobError](err); ok {
+		return failure.Status
 	}
 	switch {
 	case err == nil:

@@ -1,0 +1,97 @@
+package cli
+
+import (
+	"context"
+	"crypto/rand"
+	"errors"
+	"math"
+	"os"
+	"os/signal"
+	"strconv"
+	"strings"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+
+	"holloway.example/rootcast/internal/gateway/pmi"
+)
+
+// defaultLauncherTTL is longer than a lease's usual TTL, because its expiry ends the whole job.
+const defaultLauncherTTL = 30 * time.Second
+
+// layoutFlags are strings, because the integer flags would read a zero-padded number as octal.
+type layoutFlags struct{ size, nodeIndex, ranksPerNode string }
+
+func newExecCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "exec -n SIZE [--prefix P --node-index I --ranks-per-node LIST] -- PROGRAM [ARGUMENT ...]",
+		Short: "Start the ranks of an MPI job on this node, and serve them PMI-1",
+		Long: `Start this node's ranks of a job, and serve PMI-1 to them through the store. Run one
+launcher on each node, with the same flags except for --node-index. With only -n,
+all ranks run on this node.
+
+Every launcher exits once all ranks of the job have. An abort, a failed rank, a dead
+launcher or a start-up --timeout ends every launcher with a nonzero status.`,
+		Example: `  rootcast exec -n 4 -- ./allreduce
+  rootcast exec -n 64 --prefix job/42/1/ --node-index 3 --ranks-per-node 8 -- ./allreduce`,
+		Args:                  requireArguments(1, math.MaxInt),
+		DisableFlagsInUseLine: true,
+	}
+	var options pmi.Options
+	var layout layoutFlags
+	common, flags := addClientFlags(command, defaultWaitTimeout), command.Flags()
+	flags.SetInterspersed(false)
+	flags.StringVarP(&layout.size, "size", "n", "", "the `count` of the job's ranks, on all nodes")
+	flags.StringVar(&options.Prefix, "prefix", "", "key `prefix` of this attempt of the job, such as job/42/1/")
+	flags.StringVar(&layout.nodeIndex, "node-index", "0", "this node's `index`, from 0")
+	flags.StringVar(&layout.ranksPerNode, "ranks-per-node", "", "`list` of each node's rank count: 8,8,4 or 8(x2),4, or one count for all nodes")
+	flags.DurationVar(&options.LeaseTTL, "ttl", defaultLauncherTTL, "`time` after which the job fails if a launcher has died")
+	requireFlags(command, "size")
+	command.RunE = func(_ *cobra.Command, argv []string) error {
+		if err := layout.resolve(command, &options); err != nil {
+			return err
+		}
+		options.Argv = argv
+		return runLauncher(common, options)
+	}
+	return command
+}
+
+func (f *layoutFlags) resolve(command *cobra.Command, options *pmi.Options) error {
+	isSet := command.Flags().Changed
+	size, err := parseCountFlag("-n", f.size)
+	if err != nil {
+		return err
+	}
+	if isSet("node-index") != isSet("ranks-per-node") || isSet("node-index") && !isSet("prefix") {
+		return errors.New("a job on several nodes needs all of --prefix, --node-index and --ranks-per-node")
+	}
+	if !isSet("prefix") {
+		options.Prefix = "exec/" + rand.Text() + "/"
+	}
+	if !isSet("ranks-per-node") {
+		f.ranksPerNode = strconv.Itoa(size)
+	}
+	if options.NodeIndex, err = parseCountFlag("--node-index", f.nodeIndex); err != nil {
+		return err
+	}
+	options.Layout, err = pmi.ParseLayout(size, f.ranksPerNode)
+	return err
+}
+
+func runLauncher(flags *clientFlags, options pmi.Options) error {
+	endpoints, err := flags.resolveEndpoints()
+	if err != nil {
+		return err
+	}
+	command := flags.command
+	options.Environment = append(os.Environ(), endpointVariable+"="+strings.Join(endpoints, ","))
+	options.Stdin, options.Stdout, options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
+	options.Timeout = flags.timeout
+	return flags.runInSession(func(_ context.Context, current *invocation) error {
+		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+		defer stop()
+		return pmi.Run(ctx, current.session, options)
+	})
+}

@@ -1,0 +1,170 @@
+package pmi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strconv"
+	"sync"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
+)
+
+// maxPendingPuts keeps one commit below the limit on its size, at the longest keys and values.
+const maxPendingPuts = client.MaxCommitBytes/(client.MaxKeyBytes+maxValueBytes) - 1
+
+// exchange is the state that a node's ranks share.
+type exchange struct {
+	// events has room for one arrival and one exit of each rank, so a send never blocks.
+	events chan rankEvent
+
+	mutex sync.Mutex
+	// pendingPuts holds the puts since the last barrier, by PMI key.
+	pendingPuts map[string]string
+}
+
+// rankEvent is a rank's arrival at a barrier, or its successful exit if release is nil.
+type rankEvent struct {
+	rank    int
+	release chan struct{}
+}
+
+func (l *launcher) putValue(key, value string) error {
+	e := &l.exchange
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if err := kv.CheckLimit("count of a node's puts between barriers", len(e.pendingPuts)+1, maxPendingPuts); err != nil {
+		return err
+	}
+	if e.pendingPuts == nil {
+		e.pendingPuts = map[string]string{}
+	}
+	e.pendingPuts[key] = value
+	return nil
+}
+
+// getValue does not wait for an absent key. The session's token covers every put before the last barrier.
+func (l *launcher) getValue(key string) (value string, isFound bool, err error) {
+	if key == "PMI_process_mapping" {
+		// The empty string means that the mapping is unknown.
+		if value = l.Layout.formatMapping(); len(value) >= maxValueBytes {
+			value = ""
+		}
+		return value, true, nil
+	}
+	l.exchange.mutex.Lock()
+	value, isFound = l.exchange.pendingPuts[key]
+	l.exchange.mutex.Unlock()
+	if isFound {
+		return value, true, nil
+	}
+	return l.readKey(l.formatName("kvs/" + key))
+}
+
+func (l *launcher) readKey(key string) (value string, isFound bool, err error) {
+	ctx, cancel := l.newRequestContext()
+	defer cancel()
+	entries, err := l.session.GetMany(ctx, []string{key})
+	if err != nil {
+		return "", false, fmt.Errorf("read key %q: %w", key, err)
+	}
+	return string(entries[0].Value), entries[0].Found, nil
+}
+
+// enterBarrier returns once all ranks of the job have entered.
+func (l *launcher) enterBarrier(rank int) error {
+	release := make(chan struct{})
+	l.exchange.events <- rankEvent{rank: rank, release: release}
+	select {
+	case <-release:
+		return nil
+	case <-l.job.Done():
+		return context.Cause(l.job)
+	}
+}
+
+// serveBarriers returns nil once every rank of the job has exited successfully.
+func (l *launcher) serveBarriers() error {
+	for round := 0; ; round++ {
+		first, err := l.receiveEvent(l.job)
+		if err != nil {
+			return err
+		}
+		if err := l.completeRound(round, first); err != nil || first.release == nil {
+			return err
+		}
+	}
+}
+
+func (l *launcher) receiveEvent(ctx context.Context) (rankEvent, error) {
+	select {
+	case event := <-l.exchange.events:
+		return event, nil
+	case <-ctx.Done():
+		return rankEvent{}, ctx.Err()
+	}
+}
+
+// completeRound waits until every rank of the job has done the same as first. A node whose ranks have exited
+// arrives at the same barrier as one whose ranks wait, so that this mismatch is a failure and not a deadlock.
+func (l *launcher) completeRound(round int, first rankEvent) error {
+	ctx, isExit := l.job, first.release == nil
+	if round == 0 && !isExit {
+		var cancel context.CancelFunc
+		ctx, cancel = l.newRequestContext()
+		defer cancel()
+	}
+	events := []rankEvent{first}
+	for len(events) < l.rankCount {
+		event, err := l.receiveEvent(ctx)
+		if err != nil {
+			return fmt.Errorf("start-up: only %d of the node's %d ranks entered the first barrier within %s", len(events), l.rankCount, l.Timeout)
+		}
+		if isExit != (event.release == nil) {
+			return fmt.Errorf("of ranks %d and %d, one has exited while the other waits in a barrier", first.rank, event.rank)
+		}
+		events = append(events, event)
+	}
+	if err := l.commitPuts(round, isExit); err != nil {
+		return fmt.Errorf("commit the node's puts: %w", err)
+	}
+	if err := l.waitForNodes(ctx, "exchange"); err != nil || isExit {
+		return err
+	}
+	exitRound, _, err := l.readKey(l.formatName("exit"))
+	if err != nil {
+		return err
+	}
+	if exitRound == strconv.Itoa(round) {
+		return errors.New("the ranks of another node have exited while this node's wait in a barrier")
+	}
+	for _, event := range events {
+		close(event.release)
+	}
+	return nil
+}
+
+// commitPuts makes the node's one commit of a round, unless there is nothing to write.
+func (l *launcher) commitPuts(round int, isExit bool) error {
+	var txn client.Txn
+	addPut := func(name, value string) {
+		txn.Operations = append(txn.Operations, client.PutWithLeaseOperation(l.formatName(name), []byte(value), l.leaseID))
+	}
+	l.exchange.mutex.Lock()
+	for key, value := range l.exchange.pendingPuts {
+		addPut("kvs/"+key, value)
+	}
+	clear(l.exchange.pendingPuts)
+	l.exchange.mutex.Unlock()
+	if isExit {
+		addPut("exit", strconv.Itoa(round))
+	}
+	if len(txn.Operations) == 0 {
+		return nil
+	}
+	ctx, cancel := l.newRequestContext()
+	defer cancel()
+	_, err := l.session.Commit(ctx, txn)
+	return err
+}
