@@ -129,6 +129,14 @@ linters:
             - holloway.example/rootcast/internal/fingerprint
             - holloway.example/rootcast/internal/tree
             - holloway.example/rootcast/internal/wire
+        gateway:
+          list-mode: lax
+          files: ["**/internal/gateway/*/*.go", "!$test"]
+          deny: *module
+          allow:
+            - holloway.example/rootcast/client
+            - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/transport
         no-io:
           list-mode: lax
           files: ["**/internal/{kv,tree,statemachine,rejoin,cache,server,broker,member}/*.go", "!$test"]

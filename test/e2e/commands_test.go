@@ -26,6 +26,7 @@ type manifestNode struct {
 	Argv          []string `json:"argv"`
 	DataDirectory string   `json:"data_dir"`
 	Endpoint      string   `json:"endpoint"`
+	RESPSocket    string   `json:"resp_socket"`
 }
 
 type devProcess struct {
@@ -82,6 +83,8 @@ func TestDevKeepsDataAndStopsItsChildren(t *testing.T) {
 	directory := filepath.Join(testcluster.CreateDirectory(t), strings.Repeat("long name ", 12))
 	dev := startDev(t, directory, "--brokers", "1")
 	token := runRootcast(t, 0, "put", "--endpoint", dev.Brokers[0].Endpoint, "--timeout=2m", "key", "value")
+	_, err := os.Stat(dev.Brokers[0].RESPSocket)
+	requireNoError(t, err)
 	requireContains(t, runRootcast(t, 2, "dev", "--dir", directory), "in use")
 	requireNoError(t, dev.command.Process.Signal(syscall.SIGINT))
 	requireNoError(t, dev.command.Wait())

@@ -1,0 +1,65 @@
+package e2e
+
+import (
+	"path/filepath"
+	"syscall"
+	"testing"
+
+	"holloway.example/rootcast/internal/devcluster"
+)
+
+func TestExamples(t *testing.T) {
+	shared := startFixture(t, devcluster.Options{BrokerCount: 2, AnnounceDelay: "200ms"})
+	first, second := shared.Brokers[0], shared.Brokers[1]
+	t.Run("shell", func(t *testing.T) {
+		f := shared.forSubtest(t)
+		f.startProgram(1, "../../examples/shell/job.sh", "42", first.Endpoint, second.Endpoint).requireExit(0,
+			"1 ranks failed in attempt 1; requeued", "attempt 2: rank 0 connects to node1:5002",
+			"attempt 2: rank 1 connects to node0:5002", "succeeded in attempt 2")
+		f.requireNoKeys("job/42/")
+	})
+	t.Run("python", func(t *testing.T) {
+		requireRedisPy(t)
+		f := shared.forSubtest(t)
+		f.startProgram(1, debianPython, "../../examples/python/rendezvous.py", first.RESPSocket, second.RESPSocket).requireExit(0,
+			"rank 0 sees worker0:29500 worker1:29500", "rank 1 sees worker0:29500 worker1:29500")
+		f.requireNoKeys("rendezvous/")
+	})
+	t.Run("mpi", func(t *testing.T) {
+		requireMPICH(t)
+		f := shared.forSubtest(t)
+		f.startProgram(1, "../../examples/mpi/run.sh", "job/43/1/", "2", first.Endpoint, second.Endpoint).requireExit(0,
+			"rank=0 size=4 node_size=2 sum=6", "rank=3 size=4 node_size=2 sum=6")
+		f.requireNoKeys("job/43/")
+	})
+	t.Run("scheduler", func(t *testing.T) { runSchedulerExample(shared.forSubtest(t)) })
+}
+
+func runSchedulerExample(f *fixture) {
+	scheduler := filepath.Join(f.t.TempDir(), "scheduler")
+	runCommand(f.t, 0, "go", "build", "-buildvcs=false", "-o", scheduler, "../../examples/scheduler")
+	deposed := f.startProgram(1, scheduler, "first")
+	deposed.waitForOutput("elected")
+	successor := f.startProgram(2, scheduler, "second")
+	successor.waitForOutput(`standing by for "first"`)
+
+	// The first scheduler is replaced without knowing it, and is the only one that sees the rank die.
+	session := f.openSession(1)
+	f.putValue(session, "job/7/attempt", "1")
+	_, err := session.Delete(f.ctx, "scheduler/leader")
+	requireNoError(f.t, err)
+	successor.waitForOutput("elected")
+	successor.sendSignal(syscall.SIGSTOP)
+	rank := f.startProgram(2, "rootcast", "lease", "run", "--ttl", "3s", "--",
+		"../../examples/scheduler/rank.sh", "job/7/1/", "0", "sleep", "600")
+	_, err = session.WaitForKey(f.ctx, "job/7/1/state/0")
+	requireNoError(f.t, err)
+	rank.sendSignal(syscall.SIGKILL)
+	deposed.requireExit(1, "deposed")
+	f.requireValue(f.openSession(1), "job/7/attempt", "1")
+
+	successor.sendSignal(syscall.SIGCONT)
+	successor.waitForOutput(`rank "0" of job "7" died: requeued as attempt 2`)
+	f.requireValue(f.openSession(1), "job/7/attempt", "2")
+	f.requireNoKeys("job/7/1/")
+}

@@ -1,0 +1,131 @@
+package e2e
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"os/exec"
+	"path/filepath"
+	"strings"
+	"sync"
+	"syscall"
+	"testing"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/testcluster"
+)
+
+// debianPython is the interpreter for which Debian installs modules.
+const debianPython = "/usr/bin/python3"
+
+// requirePackage skips the test unless probe succeeds. With ROOTCAST_REQUIRE_PACKAGES set, it fails instead.
+func requirePackage(t *testing.T, debianPackage string, probe ...string) {
+	t.Helper()
+	err := exec.CommandContext(t.Context(), probe[0], probe[1:]...).Run()
+	switch {
+	case err == nil:
+	case os.Getenv("ROOTCAST_REQUIRE_PACKAGES") != "":
+		t.Fatalf("this test needs Debian's %s, and ROOTCAST_REQUIRE_PACKAGES is set: %q: %v", debianPackage, probe, err)
+	default:
+		t.Skipf("this test needs Debian's %s: %q: %v", debianPackage, probe, err)
+	}
+}
+
+func requireMPICH(t *testing.T) {
+	t.Helper()
+	requirePackage(t, "mpich and libmpich-dev", "mpicc.mpich", "-fsyntax-only", "../../examples/mpi/allreduce.c")
+}
+
+func requireRedisPy(t *testing.T) {
+	t.Helper()
+	requirePackage(t, "python3-redis", debianPython, "-c", "import redis")
+}
+
+// program is a running process, with stdout and stderr interleaved in output.
+type program struct {
+	fixture *fixture
+	command *exec.Cmd
+	stdin   *os.File
+
+	mutex  sync.Mutex
+	output bytes.Buffer
+}
+
+func (p *program) Write(data []byte) (int, error) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.output.Write(data)
+}
+
+func (p *program) getOutput() string {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	return p.output.String()
+}
+
+// startProgram starts argv in its own process group, with rootcast in its PATH and a broker as its endpoint.
+func (f *fixture) startProgram(brokerNumber int, argv ...string) *program {
+	f.t.Helper()
+	directory := f.t.TempDir()
+	requireNoError(f.t, os.Symlink(testcluster.BuildBinary(f.t), filepath.Join(directory, "rootcast")))
+	if argv[0] == "rootcast" {
+		argv = append([]string{testcluster.BuildBinary(f.t)}, argv[1:]...)
+	}
+	p := &program{fixture: f, command: exec.CommandContext(f.ctx, argv[0], argv[1:]...)}
+	p.command.Env = append(p.command.Environ(), "GORACE=halt_on_error=1 atexit_sleep_ms=0",
+		"PATH="+directory+":"+os.Getenv("PATH"), "ROOTCAST_ENDPOINT="+f.getBroker(brokerNumber).Endpoint)
+	reader, writer, err := os.Pipe()
+	requireNoError(f.t, err)
+	defer reader.Close()
+	p.stdin, p.command.Stdin, p.command.Stdout, p.command.Stderr = writer, reader, p, p
+	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	p.command.Cancel = func() error { return syscall.Kill(-p.command.Process.Pid, syscall.SIGKILL) }
+	p.command.WaitDelay = refusalTimeout
+	requireNoError(f.t, p.command.Start())
+	f.t.Cleanup(func() { _, _ = writer.Close(), p.command.Wait() })
+	return p
+}
+
+func (p *program) sendLine(line string) {
+	p.fixture.t.Helper()
+	_, err := fmt.Fprintln(p.stdin, line)
+	requireNoError(p.fixture.t, err)
+}
+
+func (p *program) sendSignal(signal syscall.Signal) {
+	p.fixture.t.Helper()
+	requireNoError(p.fixture.t, syscall.Kill(-p.command.Process.Pid, signal))
+}
+
+func (p *program) waitForOutput(fragment string) {
+	p.fixture.t.Helper()
+	waitUntil(p.fixture.ctx, p.fixture.t, func() error {
+		if output := p.getOutput(); !strings.Contains(output, fragment) {
+			return fmt.Errorf("%.200q has not printed %q; output:\n%s", p.command.Args, fragment, output)
+		}
+		return nil
+	})
+}
+
+// requireExit closes stdin, and waits for expectedStatus. The output must contain each fragment.
+func (p *program) requireExit(expectedStatus int, fragments ...string) {
+	t := p.fixture.t
+	t.Helper()
+	_ = p.stdin.Close()
+	if err := p.command.Wait(); p.command.ProcessState.ExitCode() != expectedStatus {
+		t.Fatalf("%.200q: %v, expected exit status %d; output:\n%s", p.command.Args, err, expectedStatus, p.getOutput())
+	}
+	requireContains(t, p.getOutput(), fragments...)
+}
+
+func (f *fixture) requireNoKeys(prefix string) {
+	f.t.Helper()
+	if entries := f.listEntries(f.openSession(1), prefix, client.KeysOnly()); len(entries) > 0 {
+		f.t.Fatalf("%d keys remain under %q, such as %q", len(entries), prefix, entries[0].Key)
+	}
+}
+
+// forSubtest returns the fixture of a subtest that shares f's cluster.
+func (f *fixture) forSubtest(t *testing.T) *fixture {
+	return &fixture{Cluster: f.Cluster, t: t, ctx: newContext(t, testTimeout)}
+}

@@ -1,0 +1,104 @@
+package e2e
+
+import (
+	"errors"
+	"os"
+	"slices"
+	"strings"
+	"testing"
+
+	"holloway.example/rootcast/internal/devcluster"
+)
+
+// redisPyScript writes its key, and reads it after a line on stdin.
+const redisPyScript = `
+import sys, redis
+store = redis.Redis(unix_socket_path=sys.argv[1])
+assert store.pipeline().set("redis-py", "new").incrby("counter", 2).mget("counter", "absent").execute() == [True, 2, [b"2", None]]
+print("written", flush=True)
+sys.stdin.readline()
+print("read", store.get("redis-py"))
+`
+
+// TestRedisClientsReadOwnWritesAcrossRestart restarts the clients' broker below a relay that has not heard of their writes.
+func TestRedisClientsReadOwnWritesAcrossRestart(t *testing.T) {
+	f := startFixture(t, withLongRESPTimeout(devcluster.Options{
+		BrokerCount: 3, Fanout: 2, LinkDelay: "50ms",
+		BeforeStart: func(cluster *devcluster.Cluster) error {
+			cluster.Brokers[0].Argv = append(cluster.Brokers[0].Argv, "--announce-delay", "10m")
+			return nil
+		},
+	}))
+	broker, leaf := f.getBroker(2), f.getBroker(3)
+	belowMember, belowRelay := broker.Argv, slices.Concat(leaf.Argv, []string{"--socket", broker.Endpoint})
+	f.killNodes(leaf)
+	// Each writes "new" to the key of its name, and returns the function that reads it.
+	for name, write := range map[string]func(*fixture) (read func()){
+		"redis-cli": func(f *fixture) func() {
+			requirePackage(f.t, "redis-tools", "redis-cli", "--version")
+			f.startProgram(2, "redis-cli", "-s", broker.RESPSocket, "SET", "redis-cli", "new").requireExit(0, "OK")
+			return func() {
+				f.startProgram(2, "redis-cli", "-s", broker.RESPSocket, "GET", "redis-cli").requireExit(0, "new")
+			}
+		},
+		"redis-py": func(f *fixture) func() {
+			requireRedisPy(f.t)
+			python := f.startProgram(2, debianPython, "-c", redisPyScript, broker.RESPSocket)
+			python.waitForOutput("written")
+			return func() { python.requireExit(0, "read b'new'") }
+		},
+		"go-redis": func(f *fixture) func() {
+			store := f.openGoRedis(2)
+			requireNoError(f.t, store.Set(f.ctx, "go-redis", "new", 0).Err())
+			return func() { requireContains(f.t, store.Get(f.ctx, "go-redis").String(), "get go-redis: new") }
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := f.forSubtest(t)
+			restartBroker := func(argv []string) {
+				f.killNodes(broker)
+				broker.Argv = argv
+				f.startNodes(broker)
+				requireNoError(t, f.WaitUntilReady(f.ctx, broker))
+			}
+			restartBroker(belowMember)
+			f.dialRESP(1).runScript("SET "+name+" old => +OK", "GET "+name+` => "old"`)
+			read := write(f)
+			restartBroker(belowRelay)
+			// On a slow machine the relay or the broker may have changed parents, and so have caught up.
+			t.Logf("an eventual read gives %s", f.dialRESP(2).runCommand("ROOTCAST.READ EVENTUAL "+name))
+			read()
+		})
+	}
+}
+
+func TestRedisErrorsWithoutMajorityAndAfterForcedRecovery(t *testing.T) {
+	f := startFixture(t, devcluster.Options{BrokerCount: 1})
+	waitForReply := func(getConnection func() *respConnection, command, expected string) {
+		waitUntil(f.ctx, t, func() error {
+			if reply := getConnection().runCommand(command); !strings.HasPrefix(reply, expected) {
+				return errors.New(reply)
+			}
+			return nil
+		})
+	}
+	established := f.dialRESP(1)
+	getEstablished, dialNew := func() *respConnection { return established }, func() *respConnection { return f.dialRESP(1) }
+	token := f.putValue(f.openSession(1), "key", "value")
+	waitForReply(getEstablished, "GET key", `"value"`)
+	f.waitForConvergence(token)
+	f.killNodes(f.Members[1:]...)
+
+	// A new connection cannot know what its client has seen.
+	reader := dialNew()
+	reader.sendCommands("GET key")
+	waitForReply(getEstablished, "SET other value", "-TRYAGAIN")
+	requireContains(t, reader.readReply(), "-TRYAGAIN")
+
+	requireNoError(t, os.RemoveAll(f.Members[1].DataDirectory))
+	f.startNodes(f.Members[1])
+	waitUntil(f.ctx, t, func() error { return tryRootcast(f.ctx, t, "member", "force-recover", "--cluster", f.ClusterFile) })
+	waitForReply(getEstablished, "ROOTCAST.SYNC", "-WRONGSTORE")
+	established.requireClosed()
+	waitForReply(dialNew, "GET key", `"value"`)
+}
