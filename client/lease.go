@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -61,6 +62,8 @@ type Lease struct {
 	validUntil atomic.Pointer[time.Time]
 	lifetime   context.Context
 	end        context.CancelCauseFunc
+	// timer starts the next renewal. A parked goroutine for each lease would make every garbage collection scan its stack.
+	timer *time.Timer
 }
 
 // GrantLease creates a lease that ends when it was not renewed for ttl, and starts to renew it.
@@ -116,34 +119,32 @@ func (s *Session) renewLease(ctx context.Context, id LeaseID) (ttl time.Duration
 
 func (s *Session) startLease(id LeaseID, ttl time.Duration, sentAt time.Time) *Lease {
 	lease := &Lease{session: s, id: id, ttl: ttl}
-	lease.validUntil.Store(new(sentAt.Add(ttl)))
 	lease.lifetime, lease.end = context.WithCancelCause(s.client.lifetime)
-	go func() { lease.end(lease.renewPeriodically()) }()
+	lease.timer = time.AfterFunc(math.MaxInt64, lease.renewOnce)
+	lease.scheduleRenewal(sentAt)
+	context.AfterFunc(lease.lifetime, func() { lease.timer.Stop() })
 	return lease
 }
 
-// renewPeriodically returns the reason why the lease can no longer be relied on.
-func (l *Lease) renewPeriodically() error {
+// scheduleRenewal follows a grant or renewal that was sent at sentAt.
+func (l *Lease) scheduleRenewal(sentAt time.Time) {
+	l.validUntil.Store(new(sentAt.Add(l.ttl)))
+	// The jitter spreads the renewals of leases that were granted together.
 	interval := l.ttl / renewalsPerTTL
-	for {
-		validUntil := *l.validUntil.Load()
-		// The jitter spreads the renewals of leases that were granted together.
-		renewalTime := validUntil.Add(interval - l.ttl - rand.N(interval/16))
-		select {
-		case <-l.lifetime.Done():
-			return ErrClosed
-		case <-time.After(time.Until(renewalTime)):
-		}
-		ctx, cancel := context.WithDeadline(l.lifetime, validUntil)
-		_, sentAt, err := l.session.renewLease(ctx, l.id)
-		cancel()
-		if IsRetryable(err) {
-			return fmt.Errorf("%w; last error: %s", l.describeUnconfirmed(), err.Error())
-		}
-		if err != nil {
-			return err
-		}
-		l.validUntil.Store(new(sentAt.Add(l.ttl)))
+	l.timer.Reset(time.Until(sentAt.Add(interval - rand.N(interval/16))))
+}
+
+// renewOnce retries until a renewal succeeds or the lease may have expired.
+func (l *Lease) renewOnce() {
+	ctx, cancel := context.WithDeadline(l.lifetime, *l.validUntil.Load())
+	defer cancel()
+	switch _, sentAt, err := l.session.renewLease(ctx, l.id); {
+	case err == nil:
+		l.scheduleRenewal(sentAt)
+	case IsRetryable(err):
+		l.end(fmt.Errorf("%w; last error: %s", l.describeUnconfirmed(), err.Error()))
+	default:
+		l.end(err)
 	}
 }
 
