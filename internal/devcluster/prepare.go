@@ -8,6 +8,7 @@ import (
 	"os"
 	"os/exec"
 	"path/filepath"
+	"runtime"
 	"slices"
 	"strconv"
 
@@ -109,6 +110,9 @@ func (c *Cluster) newNode(name string, options *Options) *Node {
 func (c *Cluster) describeMembers(layout *config.Cluster, witnessRoot string, options *Options) {
 	for _, member := range layout.Members {
 		node := c.newNode(member.Name, options)
+		// A member's collector otherwise takes every core from the other nodes of this machine.
+		procCount := max(2, runtime.GOMAXPROCS(0)/(len(layout.Members)+1))
+		node.Environment = slices.Insert(node.Environment, 0, fmt.Sprint("GOMAXPROCS=", procCount))
 		node.Address = member.Address
 		node.DataDirectory = filepath.Join(c.Directory, "data", member.Name)
 		node.WitnessDirectory = filepath.Join(witnessRoot, layout.StoreID.String()+"-"+member.Name)
