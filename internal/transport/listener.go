@@ -13,7 +13,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"syscall"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -82,41 +81,26 @@ func ListenTCP(address string, tlsConfig *tls.Config, routes map[event.Service][
 	}), nil
 }
 
-// ListenUnix accepts connections on a socket that only its owner may use. It replaces
-// a socket at path that nothing listens on, and refuses to replace anything else.
+// ListenUnix accepts connections on a socket that OpenUnixSocket creates at path.
 func ListenUnix(path string, routes []Route) (*Listener, error) {
 	if len(routes) == 0 {
 		return nil, fmt.Errorf("listen on %q: no routes", path)
 	}
-	// A path that starts with "@" or NUL names an abstract socket, which has no permissions.
-	if path == "" || path[0] == '@' || path[0] == 0 || len(path) > maxUnixPathBytes {
-		return nil, fmt.Errorf("invalid socket path %q: expected a file path of 1 to %d bytes", path, maxUnixPathBytes)
-	}
-	if err := removeStaleSocket(path); err != nil {
-		return nil, err
-	}
-	config := net.ListenConfig{Control: func(_, _ string, raw syscall.RawConn) error {
-		// bind gives the file this mode, so it is never open to others.
-		return controlSocket(raw, func(descriptor int) error { return unix.Fchmod(descriptor, 0o600) })
-	}}
-	listener, err := config.Listen(context.Background(), "unix", path)
+	listener, err := OpenUnixSocket(path)
 	if err != nil {
 		return nil, err
 	}
 	destinations := &routeSet{routes: routes}
 	return startListener(listener, func(_ context.Context, stream streamConn) error {
-		var user *unix.Ucred
-		if err := controlStream(stream, func(descriptor int) (err error) {
-			user, err = unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED)
+		uid, err := ReadPeerUID(stream)
+		if err != nil {
 			return err
-		}); err != nil {
-			return fmt.Errorf("read SO_PEERCRED: %w", err)
 		}
 		s, err := newSocket(stream)
 		if err != nil {
 			return err
 		}
-		return destinations.routeSocket(s, event.Peer{Role: event.RoleLocal, UID: user.Uid})
+		return destinations.routeSocket(s, event.Peer{Role: event.RoleLocal, UID: uid})
 	}), nil
 }
 
