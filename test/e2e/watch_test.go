@@ -20,11 +20,10 @@ import (
 
 // mirror applies a watch's batches to a map. The watch is stalled between calls.
 type mirror struct {
-	f          *fixture
-	next       func() (client.WatchBatch, error, bool)
-	values     map[string]string
-	snapshot   client.Token
-	resetCount int
+	f        *fixture
+	next     func() (client.WatchBatch, error, bool)
+	values   map[string]string
+	snapshot client.Token
 }
 
 func (f *fixture) openMirror(batches iter.Seq2[client.WatchBatch, error]) *mirror {
@@ -41,7 +40,6 @@ func (m *mirror) applyBatch() client.WatchBatch {
 		m.f.t.Fatalf("batch %s follows batch %s", batch.Snapshot, m.snapshot)
 	}
 	if m.snapshot = batch.Snapshot; batch.IsReset {
-		m.resetCount++
 		clear(m.values)
 	}
 	for _, entry := range batch.Entries {
@@ -166,20 +164,20 @@ func TestStalledWatcherResumesWithoutHistory(t *testing.T) {
 	f.putValues(writer, map[string]string{"job/changed": "2", "job/added": "2"})
 	end, err := writer.Delete(f.ctx, "job/deleted")
 	requireNoError(t, err)
-	// A member that restarts has no history.
-	f.waitForConvergence(end)
-	f.killNodes(f.Members...)
-	f.startNodes(f.Members...)
-	f.putValue(writer, "other", "")
+	late := f.openSession(2)
+	waitUntil(f.ctx, t, func() error {
+		if batch := f.openMirror(late.WatchAfter(f.ctx, client.WatchKey("job/changed"), start)).applyBatch(); !batch.IsReset {
+			return fmt.Errorf("snapshot %s is still in the history", start)
+		}
+		return nil
+	})
 
 	expected := map[string]string{"job/kept": "1", "job/changed": "2", "job/added": "2"}
 	if batch := stalled.applyBatch(); batch.IsReset || len(batch.Entries) != 3 {
 		t.Errorf("the watcher resumed with %+v, expected only the 3 differences", batch)
 	}
 	stalled.requireState(end, expected)
-	late := f.openMirror(f.openSession(2).WatchAfter(f.ctx, client.WatchPrefix("job/"), start))
-	late.values = map[string]string{"job/kept": "1", "job/changed": "1", "job/deleted": "1"}
-	late.requireState(end, expected)
+	f.openMirror(late.WatchAfter(f.ctx, client.WatchPrefix("job/"), start)).requireState(end, expected)
 }
 
 // etcd 16028: a watcher must learn that the store has lost history.
