@@ -12,8 +12,13 @@ import (
 const (
 	// minGCPercent keeps a large member under twice its data, since the tree takes about 1.2 times that.
 	minGCPercent = 50
-	// minHeadroomBytes is the least allocation between two collections, so that a small store collects rarely.
-	minHeadroomBytes = 256 << 20
+	// The headroom is the allocation between two collections. Within these bounds it covers
+	// collectionInterval at the recent peak rate, so that a small, busy store collects rarely.
+	minHeadroomBytes   = 256 << 20
+	maxHeadroomBytes   = 2 << 30
+	collectionInterval = 2 * time.Second
+	// peakDecay halves the peak rate in about 17 s, so that the heap does not shrink between bursts.
+	peakDecay = 0.99
 	// gcPercentStep rounds the GC percent, because each change stops the world.
 	gcPercentStep = 25
 	// minLiveBytes stands in for a smaller live heap, and bounds the GC percent.
@@ -22,23 +27,32 @@ const (
 	heapTuneInterval = 250 * time.Millisecond
 )
 
-// computeGCPercent returns the GOGC value for a live heap of liveBytes.
-func computeGCPercent(liveBytes uint64) int {
-	percent := int(100 * minHeadroomBytes / max(liveBytes, minLiveBytes))
+// computeGCPercent returns the GOGC value for a live heap of liveBytes and an allocation rate of bytesPerSecond.
+func computeGCPercent(liveBytes uint64, bytesPerSecond float64) int {
+	headroomBytes := uint64(minHeadroomBytes)
+	for headroomBytes < maxHeadroomBytes && float64(headroomBytes) < bytesPerSecond*collectionInterval.Seconds() {
+		headroomBytes *= 2
+	}
+	percent := int(100 * headroomBytes / max(liveBytes, minLiveBytes))
 	return max(minGCPercent, percent-percent%gcPercentStep)
 }
 
-// tuneHeap adapts the GC percent to the live heap until ctx ends, unless GOGC is set.
+// tuneHeap adapts the GC percent to the live heap and the allocation rate until ctx ends, unless GOGC is set.
 func tuneHeap(ctx context.Context) {
 	if os.Getenv("GOGC") != "" {
 		return
 	}
 	ticker := time.NewTicker(heapTuneInterval)
 	defer ticker.Stop()
-	liveBytes := []metrics.Sample{{Name: "/gc/heap/live:bytes"}}
+	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"}}
+	var previousTotal uint64
+	var peakRate float64
 	for gcPercent := 0; ctx.Err() == nil; <-ticker.C {
-		metrics.Read(liveBytes)
-		if next := computeGCPercent(liveBytes[0].Value.Uint64()); next != gcPercent {
+		metrics.Read(samples)
+		liveBytes, allocatedTotal := samples[0].Value.Uint64(), samples[1].Value.Uint64()
+		peakRate = max(peakRate*peakDecay, float64(allocatedTotal-previousTotal)/heapTuneInterval.Seconds())
+		previousTotal = allocatedTotal
+		if next := computeGCPercent(liveBytes, peakRate); next != gcPercent {
 			gcPercent = next
 			debug.SetGCPercent(gcPercent)
 		}
