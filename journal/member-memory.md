@@ -12,6 +12,7 @@ runs. Byte counts can be trusted, CPU times roughly, and latencies not at all.
 | Change | Effect by itself |
 |---|---|
 | `GOGC` is 50, raised as needed to allow 256 MiB between collections | The heap peaks at 1.5 times the live bytes in place of 2. A large member collects twice as often |
+| That headroom covers 2 s of allocation at the recent peak rate, up to 2 GiB | In `saturate` at `local`, marking fell from 41% to 47% of a member's CPU time to 12% to 18%, and RSS rose from 1.4 to 2.7 GiB. Commits/s fell from 117,000 to 82,000, but the load average was 97 against 31, so that says nothing. A busy store of under about 3 GB now exceeds twice its data |
 | The window is 256 MiB plus a sixteenth of the data, in place of 1 GiB | At 2M keys, 750 MiB less is live. It lasts about 2 s at the benchmarks' rates (calculated) |
 | A checkpoint releases each part once it is written | It used to retain every node that commits replaced during the whole write. Not measured by itself |
 
