@@ -107,8 +107,9 @@ func (t *barrierTable) captureState() barrierState {
 	return state
 }
 
+// checkCapacity lets a round take at most a quarter of the free bytes, so large rounds always leave room for smaller ones.
 func (t *barrierTable) checkCapacity(opened roundIdentity) error {
-	if uint64(t.rounds.Len()) < t.limits.OpenRoundCount && t.roundBytes+opened.measureOpenBytes() <= t.limits.OpenRoundBytes {
+	if uint64(t.rounds.Len()) < t.limits.OpenRoundCount && t.roundBytes+4*opened.measureOpenBytes() <= t.limits.OpenRoundBytes {
 		return nil
 	}
 	return kv.Errorf(kv.CodeOverloaded, "cannot open barrier %q: %d rounds of %d bytes are open, and the limits are %d and %d",

@@ -109,6 +109,16 @@ func TestArrivalIsRefused(t *testing.T) {
 	requireEqual(t, "new round after a release is pending", d.sendArrival("c", 0, 2, 0).IsPending, true)
 }
 
+func TestLargeRoundsLeaveRoomForSmallerOnes(t *testing.T) {
+	const largeSize = 80_000
+	d := newDriver(Limits{OpenRoundBytes: 8 * (barrierOverheadBytes + 1 + largeSize/8)})
+	for _, name := range "abcdefgh" {
+		d.sendArrival(string(name), 0, largeSize, 0)
+	}
+	requireEqual(t, "another large round", kv.CodeOf(d.sendArrival("i", 0, largeSize, 0).Err), kv.CodeOverloaded)
+	requireEqual(t, "a smaller round is pending", d.sendArrival("i", 0, largeSize/2, 0).IsPending, true)
+}
+
 func TestPublishedStateIsReadableDuringApply(t *testing.T) {
 	d := newDriver(Limits{CommitRecordCount: 64, OutcomeCount: 16})
 	var writer sync.WaitGroup
