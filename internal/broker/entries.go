@@ -13,7 +13,8 @@ import (
 // applyAnnouncement invalidates before it advances the version, and a reply fills
 // the cache only if it is of exactly that version.
 
-// maxItemBufferBytes is the largest lookup buffer that a broker keeps for reuse.
+// maxItemBufferBytes bounds a lookup buffer. A lookup that fills one continues in another, because
+// growing it would copy the values that earlier items keep alive.
 const maxItemBufferBytes = 1 << 20
 
 // keyFetch is a read in flight to the parent, with the reads that rely on it.
@@ -46,14 +47,17 @@ func (b *Broker) applyAnnouncement(announce *wire.Announce) {
 func (b *Broker) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int {
 	buffer := b.itemBuffer[:0]
 	for index, key := range keys {
+		if len(missing) > 0 {
+			buffer = buffer[:0]
+		} else if cap(buffer)-len(buffer) < kv.MaxInlineBytes {
+			buffer = make([]byte, 0, min(2*cap(buffer)+kv.MaxInlineBytes, maxItemBufferBytes))
+		}
 		var isCached bool
 		if items[index], isCached = b.entries.Get(key, &buffer); !isCached {
 			missing = append(missing, index)
 		}
 	}
-	if cap(buffer) <= maxItemBufferBytes {
-		b.itemBuffer = buffer
-	}
+	b.itemBuffer = buffer
 	return missing
 }
 

@@ -30,7 +30,8 @@ type Backend interface {
 	// DescribeQuorum returns the values of wire.Head's QuorumAge and Leader.
 	DescribeQuorum() (age time.Duration, leader string)
 	// LookupKeys sets items to the keys' state at the server's head, and appends to
-	// missing the indexes of those that it does not hold. The items are valid until the next call.
+	// missing the indexes of those that it does not hold. The items are valid until the next call,
+	// and their Data only if no key is missing.
 	LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int
 	// WaitForKey answers with a snapshot in which a key that was just absent is
 	// present. It fails with kv.ErrNotFresh when the timeout has passed.

@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"slices"
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
@@ -28,6 +29,8 @@ type connection struct {
 	requests     []*request // unanswered
 	pendingBytes int        // their total cost
 	watchBytes   int        // that of the watches, which pendingBytes omits
+	// wideReadPosition is the priority of the connection's last read in the wideReadQueue.
+	wideReadPosition uint64
 }
 
 // Accept implements event.Acceptor.
@@ -133,6 +136,9 @@ func (c *connection) handleHello(body []byte) error {
 		return kv.Errorf(kv.CodePermissionDenied, "user %d has no access to this broker", c.peer.UID)
 	case hello.Subscribe && !c.isBroker():
 		return kv.Errorf(kv.CodePermissionDenied, "role %q may not subscribe to announcements", c.peer.Role)
+	case !hello.Subscribe && hello.Since.Store != 0 && hello.Since.Store != s.store:
+		// A broker sends on a second link before it has the Welcome, and those requests belong to its store.
+		return kv.Errorf(kv.CodeUnavailable, "the connection is for store %s, and the server has store %s", hello.Since.Store, s.store)
 	case hello.Subscribe && s.options.HasPartialChanges:
 		return kv.Errorf(kv.CodeUnavailable, "this broker receives filtered announcements, so it cannot be a parent")
 	}
@@ -155,7 +161,11 @@ func (c *connection) isBroker() bool { return c.peer.Role == event.RoleBroker }
 
 func (c *connection) send(id uint64, message wire.Message) {
 	s := c.server
-	frame := s.codec.AppendFrame(s.frame[:0], id, message)
+	frame := s.frame[:0]
+	if reply, isRead := message.(*wire.ReadReply); isRead && len(reply.Items) > maxNarrowReadKeys {
+		frame = slices.Grow(frame, measureReadReply(reply))
+	}
+	frame = s.codec.AppendFrame(frame, id, message)
 	if cap(frame) <= maxScratchBytes {
 		s.frame = frame
 	}

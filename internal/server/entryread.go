@@ -22,14 +22,15 @@ type entryRead struct {
 	done    func(*wire.ReadReply)
 
 	hasFetched bool
-	// Of the fetch in flight: whether it has all keys, and its share of server.forwardedBytes.
+	// Of the fetch in flight: whether it has all keys, and its shares of server.forwardedBytes and server.wideReads.
 	isFetchComplete bool
 	forwardedBytes  int
+	wideKeyCount    int
 }
 
 func (e *entryRead) step() {
 	s, r := e.server, e.request
-	keys := e.keys
+	keys, isWide := e.keys, len(e.keys) > maxNarrowReadKeys
 	switch {
 	case r.minVersion <= s.Version():
 		missing := s.lookupKeys(keys)
@@ -40,7 +41,10 @@ func (e *entryRead) step() {
 		if !e.hasFetched && len(missing) < len(keys) {
 			keys = selectKeysToFetch(keys, missing, &s.readReply)
 		}
-	case s.fetcher == nil || len(keys) == 0 || s.forwardedBytes+r.cost > s.options.PendingBytes/8:
+		if isWide && !s.wideReads.admitFetch(e, len(keys)) {
+			return
+		}
+	case s.fetcher == nil || len(keys) == 0 || isWide || s.forwardedBytes+r.cost > s.options.PendingBytes/8:
 		// Reads that pile up share one pull, and the waiter table bounds them.
 		s.waitForVersion(r, r.minVersion, e.step)
 		return
@@ -71,7 +75,9 @@ func selectKeysToFetch(keys [][]byte, missing []int, partial *wire.ReadReply) []
 func (e *entryRead) handleFetch(reply *wire.ReadReply, err error) {
 	s, r := e.server, e.request
 	s.forwardedBytes -= e.forwardedBytes
-	e.forwardedBytes = 0
+	s.wideReads.fetchingCount -= e.wideKeyCount
+	e.forwardedBytes, e.wideKeyCount = 0, 0
+	defer s.wideReads.resumeReads()
 	switch {
 	case r.isFinished:
 	case err != nil && r.minVersion > s.Version():

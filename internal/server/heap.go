@@ -7,6 +7,7 @@ const (
 	deadlineHeap = iota
 	lowestVersionHeap
 	highestVersionHeap
+	wideReadHeap
 	heapCount
 )
 

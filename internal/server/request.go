@@ -35,6 +35,8 @@ type request struct {
 	// keyWait is set while the request waits for a key, at keyWaitIndex of its requests.
 	keyWait      *keyWait
 	keyWaitIndex int
+	// queuedRead is set while the request is in the wideReadQueue.
+	queuedRead *entryRead
 	// watcher is set for a Watch.
 	watcher *watcher
 
@@ -65,6 +67,7 @@ func (r *request) finish() {
 	r.isFinished = true
 	c, s := r.connection, r.connection.server
 	s.waiters.remove(r)
+	s.wideReads.remove(r)
 	if r.keyWait != nil {
 		r.keyWait.remove(r)
 	}

@@ -54,6 +54,7 @@ type Server struct {
 	connections   []*connection
 	requests      requestTable
 	waiters       waiterTable
+	wideReads     wideReadQueue
 	puller        puller
 	announcer     announcer
 	confirmations merger[confirmKey, wire.ConfirmReply]
@@ -87,6 +88,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.fetcher, _ = backend.(Fetcher)
 	s.requests.init(s)
 	s.waiters.init(options.PendingBytes / 4)
+	s.wideReads.init(options.PendingBytes)
 	s.puller.init(s)
 	s.watches.init(s)
 	s.renewals.init(s)

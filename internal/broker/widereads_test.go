@@ -1,0 +1,53 @@
+package broker_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/wire"
+)
+
+func TestWideReadsAreFetchedInTurn(t *testing.T) {
+	const greedyCount = 10
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("leaf", broker.Config{LinkDelay: transport.Delay{Base: 100 * time.Millisecond}}, "member")
+	sendRead := func(c *testClient, freshness wire.Freshness, keyCount int) uint64 {
+		keys := make([]string, keyCount)
+		for index := range keys {
+			keys[index] = fmt.Sprint(w.Random.Uint64())
+		}
+		return c.sendRead(freshness, keys...)
+	}
+	greedy, other := w.connect("leaf"), w.connect("leaf")
+	sendRead(greedy, atLeast(1000), kv.MaxReadKeys)
+	var greedyIDs []uint64
+	for range greedyCount {
+		greedyIDs = append(greedyIDs, sendRead(greedy, atLeast(0), kv.MaxReadKeys))
+	}
+	w.Run(10 * time.Millisecond)
+	other.expectValues(sendRead(other, atLeast(0), 100), make([]string, 100)...)
+	if limit := 3*kv.MaxReadKeys + 100; member.readKeyCount > limit {
+		t.Errorf("the member read %d keys before the other connection had its reply, expected at most %d", member.readKeyCount, limit)
+	}
+	for _, id := range greedyIDs {
+		greedy.expectValues(id, make([]string, kv.MaxReadKeys)...)
+	}
+}
+
+// A broker sends a large commit on a new link without waiting for the Welcome.
+func TestCommitOnLinkToAnotherStoreIsNotProposed(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 2)
+	c := w.dial("member", event.Peer{Role: event.RoleBroker, Name: "leaf"})
+	c.conn.Send(c.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion, Since: kv.Token{Store: 1}}))
+	c.send(makeCommit())
+	if w.Run(time.Second); member.commitCount != 0 || !c.isClosed {
+		t.Errorf("commitCount is %d and isClosed is %t, expected 0 and true", member.commitCount, c.isClosed)
+	}
+}
