@@ -126,6 +126,9 @@ func (l *Load) History() checker.History { return l.recorder.History() }
 // Start starts the sessions.
 func (l *Load) Start() {
 	l.startWatchersAndLeases()
+	for range gatewaySessionCount {
+		l.sessions.Go(func() { l.runGatewaySession(l.allocateSessionID()) })
+	}
 	for id := range checker.SessionID(sessionCount) {
 		l.sessions.Go(func() { l.runSession(id, -1) })
 	}
