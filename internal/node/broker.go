@@ -90,16 +90,16 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 		}
 		defer listener.Close()
 	}
-	gateway, err := resp.Listen(options.SocketPath, options.Gateway)
-	if err != nil {
-		return err
-	}
-	defer gateway.Close()
 	localListener, err := transport.ListenUnix(options.SocketPath, routes)
 	if err != nil {
 		return err
 	}
 	defer localListener.Close()
+	gateway, err := resp.Listen(options.SocketPath, options.Gateway)
+	if err != nil {
+		return err
+	}
+	defer gateway.Close()
 	slog.Info("broker started", "socket", options.SocketPath, "is_relay", brokerConfig.IsRelay)
 	<-ctx.Done()
 	slog.Info("broker is stopping")
