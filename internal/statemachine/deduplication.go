@@ -18,11 +18,11 @@ const (
 	minSegmentCount   = 8
 )
 
-// indexGrowthFactor is large because growth rebuilds the index on the apply path.
-// With the default limit, the last rebuild covers 65,536 records.
+// Growth rebuilds the index on the apply path, at a page fault for each record. So the
+// index takes its final size after maxRebuiltRecords, and only a small store has a small one.
 const (
-	indexGrowthFactor = 32
 	minIndexSize      = 64
+	maxRebuiltRecords = 2048
 )
 
 type commitRecord struct {
@@ -172,7 +172,10 @@ func (t *commitTable) insertLink(number uint64, inserted link) {
 
 func (t *commitTable) growIndex() {
 	old := t.links
-	recordCount := min(uint64(len(old))*indexGrowthFactor, t.limits.CommitRecordCount)
+	recordCount := t.limits.CommitRecordCount
+	if len(old) < maxRebuiltRecords {
+		recordCount = min(recordCount, maxRebuiltRecords)
+	}
 	size := max(2*len(old), 1<<bits.Len64(recordCount-1))
 	t.heads, t.links = make([]uint64, size), make([]link, size)
 	for number := t.firstNumber; number < t.nextNumber; number++ {
