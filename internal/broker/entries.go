@@ -136,7 +136,11 @@ func (b *Broker) storeEntries(keys [][]byte, reply *wire.ReadReply) error {
 	}
 	if reply.Version == b.server.Version() {
 		for index, key := range keys {
-			b.entries.Put(key, reply.Items[index])
+			// A second copy of a cached entry would only evict others.
+			buffer := b.itemBuffer[:0]
+			if _, isCached := b.entries.Get(key, &buffer); !isCached {
+				b.entries.Put(key, reply.Items[index])
+			}
 		}
 	}
 	return nil

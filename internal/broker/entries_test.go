@@ -159,3 +159,17 @@ func TestClusteredMissesTriggerReadAhead(t *testing.T) {
 	}
 	c.expectValues(c.sendRead(atLeast(member.write("rank/000999", "new")), "rank/000999"), "new")
 }
+
+func TestOneMissFetchesOneKeyOfAQuietStore(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	version := member.write("first", "1", "second", "2", "third", "3")
+	w.startBroker("leaf", broker.Config{}, "member")
+	c := w.connect("leaf")
+	c.expectValues(c.sendRead(atLeast(version), "first", "second"), "1", "2")
+	w.Run(time.Second)
+	c.expectValues(c.sendRead(atLeast(version), "first", "second", "third"), "1", "2", "3")
+	if member.readKeyCount != 3 {
+		t.Errorf("the member was asked for %d keys, expected each of 3 once", member.readKeyCount)
+	}
+}

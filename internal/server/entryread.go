@@ -1,13 +1,31 @@
 package server
 
 import (
+	"time"
+
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
-// volatileVersionCount is the age, in versions, below which a cached key is likely
-// to be written again before a fetch returns.
-const volatileVersionCount = 8192
+// volatileInterval is the age, within a factor of two, below which a cached key is
+// likely to be written again before a fetch returns.
+const volatileInterval = 150 * time.Millisecond
+
+// versionMarks samples the head's version once in each volatileInterval.
+type versionMarks struct {
+	previous, current uint64
+	currentTime       time.Duration
+}
+
+// getSettledVersion returns a version above which writes are recent.
+func (m *versionMarks) getSettledVersion(now time.Duration, headVersion uint64) uint64 {
+	if age := now - m.currentTime; age >= 2*volatileInterval {
+		*m = versionMarks{headVersion, headVersion, now}
+	} else if age >= volatileInterval {
+		*m = versionMarks{m.current, headVersion, now}
+	}
+	return m.previous
+}
 
 // entryRead is a point read that could not be answered at once.
 //
@@ -39,7 +57,7 @@ func (e *entryRead) step() {
 			return
 		}
 		if !e.hasFetched && len(missing) < len(keys) {
-			keys = selectKeysToFetch(keys, missing, &s.readReply)
+			keys = selectKeysToFetch(keys, missing, s.readReply.Items, s.marks.getSettledVersion(s.loop.Now(), s.Version()))
 		}
 		if isWide && !s.wideReads.admitFetch(e, len(keys)) {
 			return
@@ -58,13 +76,13 @@ func (e *entryRead) step() {
 	s.fetcher.FetchKeys(keys, max(r.minVersion, s.Version()), mayShare, e.handleFetch)
 }
 
-// selectKeysToFetch returns the missing keys and the volatile ones.
-func selectKeysToFetch(keys [][]byte, missing []int, partial *wire.ReadReply) [][]byte {
+// selectKeysToFetch returns the missing keys and those that were written after settledVersion.
+func selectKeysToFetch(keys [][]byte, missing []int, items []kv.Item, settledVersion uint64) [][]byte {
 	selected := make([][]byte, 0, len(keys))
 	for index, key := range keys {
 		if len(missing) > 0 && missing[0] == index {
 			missing = missing[1:]
-		} else if item := partial.Items[index]; !item.Exists() || partial.Version-item.Version > volatileVersionCount {
+		} else if items[index].Version <= settledVersion {
 			continue
 		}
 		selected = append(selected, key)

@@ -69,6 +69,7 @@ type Server struct {
 	keyWaitBytes int
 	// forwardedBytes is the cost of the reads that were forwarded because the head was too old for them.
 	forwardedBytes int
+	marks          versionMarks
 
 	// The remaining fields are scratch space.
 	codec            wire.Codec
