@@ -72,7 +72,7 @@ func (p *Program) newRunCommand(printResult func(*report.Report) error) *cobra.C
 		Short: "Run a workload on a new cluster, or on a running one",
 		Example: `  rootcast-bench run --workload jobs --scale small
   rootcast-bench run --workload saturate --scale local --target etcd --json
-  rootcast-bench run --endpoints '/tmp/cluster/sockets/*.sock' --duration 1m`,
+  rootcast-bench run --endpoints '/tmp/cluster/sockets/*[0-9].sock' --duration 1m`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
 			if err := settings.resolve(command.Flags()); err != nil {

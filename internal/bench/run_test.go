@@ -58,7 +58,7 @@ func expectCorrect(t *testing.T, status int, summary report.Summary) {
 func startCluster(t *testing.T) string {
 	t.Helper()
 	cluster := testcluster.Start(t, devcluster.Options{BrokerCount: 4, Fanout: 2})
-	return "--endpoints=" + filepath.Join(filepath.Dir(cluster.Brokers[0].Endpoint), "*.sock")
+	return "--endpoints=" + filepath.Join(filepath.Dir(cluster.Brokers[0].Endpoint), "broker?.sock")
 }
 
 func TestJobsAtSmallHasNoViolationAndNoFailure(t *testing.T) {
