@@ -39,6 +39,8 @@ type listing struct {
 	entries  []Entry
 	items    []kv.Item
 	snapshot Token
+	// loadedCount is the number of the page's entries whose values were fetched.
+	loadedCount int
 }
 
 // listPrefix returns nil when the listing is complete or yield returned false.
@@ -51,24 +53,30 @@ func (s *Session) listPrefix(
 	l := listing{session: s, request: wire.List{
 		Prefix: []byte(prefix), OneLevel: options.hasAny(optionOneLevel), KeysOnly: options.hasAny(optionKeysOnly),
 	}}
-	// The pin precedes the first yield, because only until then can the listing restart.
 	var pinned *Snapshot
+	releasePin := func() {
+		if pinned != nil {
+			pinned.Close()
+		}
+	}
+	defer releasePin()
+	// The listing can restart until its first yield.
 	err := restartOnExpiry(ctx, required, func() (err error) {
+		releasePin()
 		l.request.Start = nil
 		if err := l.readPage(ctx, required); err != nil {
 			return err
 		}
 		isComplete := len(l.request.Start) == 0 && !slices.ContainsFunc(l.items, kv.Item.IsChunked)
 		if !isComplete && required.freshness.Mode != wire.ModeExact {
-			pinned, err = s.pinSnapshot(ctx, l.snapshot)
+			if pinned, err = s.pinSnapshot(ctx, l.snapshot); err != nil {
+				return err
+			}
 		}
-		return err
+		return l.loadValues(ctx)
 	})
 	if err != nil {
 		return err
-	}
-	if pinned != nil {
-		defer pinned.Close()
 	}
 	laterPages := newExactRequirement(l.snapshot)
 	for {
@@ -98,7 +106,7 @@ func (l *listing) readPage(ctx context.Context, required requirement) (err error
 		return err
 	}
 	l.request.Start = bytes.Clone(reply.Next)
-	l.entries, l.items = l.entries[:0], l.items[:0]
+	l.entries, l.items, l.loadedCount = l.entries[:0], l.items[:0], 0
 	for _, listed := range reply.Entries {
 		entry := newEntry(string(listed.Key), listed.Item, l.snapshot)
 		entry.Found, entry.IsPrefix = true, !listed.Item.Exists()
@@ -125,20 +133,26 @@ func validatePage(request *wire.List, reply *wire.ListReply) error {
 	return nil
 }
 
+// loadValues fetches the page's next values, up to about maxListPrefetchBytes.
+func (l *listing) loadValues(ctx context.Context) error {
+	start := l.loadedCount
+	for valueBytes := 0; l.loadedCount < len(l.entries) && valueBytes < maxListPrefetchBytes; l.loadedCount++ {
+		valueBytes += int(l.items[l.loadedCount].Size)
+	}
+	return l.session.fetchChunkedValues(ctx, l.entries[start:l.loadedCount], l.items[start:l.loadedCount])
+}
+
 func (l *listing) yieldPage(ctx context.Context, yield func(Entry, error) bool) (isStopped bool, err error) {
-	for start, end := 0, 0; start < len(l.entries); start = end {
-		for valueBytes := 0; end < len(l.entries) && valueBytes < maxListPrefetchBytes; end++ {
-			valueBytes += int(l.items[end].Size)
-		}
-		if err := l.session.fetchChunkedValues(ctx, l.entries[start:end], l.items[start:end]); err != nil {
-			return false, err
-		}
-		for _, entry := range l.entries[start:end] {
-			if !yield(entry, nil) {
-				return true, nil
+	for index := range l.entries {
+		if index == l.loadedCount {
+			if err := l.loadValues(ctx); err != nil {
+				return false, err
 			}
 		}
-		clear(l.entries[start:end])
+		if !yield(l.entries[index], nil) {
+			return true, nil
+		}
+		l.entries[index] = Entry{}
 	}
 	return false, nil
 }

@@ -72,6 +72,21 @@ func TestListPagesComeFromOneSnapshot(t *testing.T) {
 	}
 }
 
+func TestListRestartsIfItsFirstValueExpires(t *testing.T) {
+	value := make([]byte, kv.MaxInlineBytes+1)
+	buildPage := func(version uint64) *wire.ListReply {
+		return &wire.ListReply{Version: version, Entries: []wire.ListEntry{{Key: []byte("large"), Item: newChunkedItem(len(value))}}}
+	}
+	broker := startBroker(t, replyInOrder(
+		buildPage(6), &wire.PinReply{}, newRefusal(kv.CodeSnapshotExpired), buildPage(7), &wire.PinReply{}, &wire.ValueReply{Data: value}))
+	var snapshots []Token
+	for entry, err := range dialSession(t, broker).List(newContext(t, testTimeout), "") {
+		expectError(t, err, nil)
+		snapshots = append(snapshots, entry.Snapshot)
+	}
+	expectEqual(t, "snapshots", fmt.Sprint(snapshots), fmt.Sprint([]Token{newToken(7)}))
+}
+
 func TestSlowConsumerKeepsThePin(t *testing.T) {
 	t.Parallel()
 	pins := make(chan uint64, 8)
