@@ -1,0 +1,134 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"maps"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holloway.example/rootcast/client"
+)
+
+// runBarrierRounds reuses one name. In each round every rank commits, and then calls Barrier until it is released.
+func (w *worker) runBarrierRounds(load context.Context, name string) {
+	const size = 4
+	for load.Err() == nil {
+		var arrivedCount atomic.Int32
+		var written, released [size]uint64
+		var ranks sync.WaitGroup
+		for rank := range size {
+			participant := w.newWorker(w.random.Uint64())
+			ranks.Go(func() {
+				time.Sleep(time.Duration(participant.random.IntN(150)) * time.Millisecond)
+				participant.sendCommit(participant.generateCommit())
+				written[rank] = participant.minVersion
+				arrivedCount.Add(1)
+				if released[rank] = participant.passBarrier(name, rank, size); arrivedCount.Load() < size {
+					w.t.Errorf("barrier %q released rank %d after %d of %d arrivals", name, rank, arrivedCount.Load(), size)
+				}
+				participant.sendRead()
+			})
+		}
+		ranks.Wait()
+		for rank := range size {
+			if released[rank] != released[0] || released[rank] <= written[rank] {
+				w.t.Errorf("barrier %q returned the versions %v after writes at %v", name, released, written)
+			}
+		}
+		w.updateLocked(func() { w.otherVersions = append(w.otherVersions, released[0]) })
+		w.countCall("Barrier rounds")
+	}
+}
+
+func (w *worker) passBarrier(name string, rank, size int) uint64 {
+	for w.ctx.Err() == nil {
+		_, ctx, cancel := w.startCall("Barrier")
+		token, err := w.session.Barrier(ctx, name, rank, size)
+		if cancel(); err == nil {
+			w.minVersion, w.isEstablished = max(w.minVersion, token.Version), true
+			return token.Version
+		}
+		if !client.IsRetryable(err) && !errors.Is(err, context.DeadlineExceeded) {
+			w.reportError("Barrier", err)
+			break
+		}
+		w.countCall("Barrier: timed out")
+	}
+	return 0
+}
+
+// runWatch records the watcher's whole state after each batch, until a batch has finalKey.
+func (w *worker) runWatch(prefix, finalKey string, maxDelay time.Duration) {
+	state, previous := map[string]keyState{}, uint64(0)
+	coveredTime := time.Now()
+	for batch, err := range w.session.Watch(w.ctx, client.WatchPrefix(prefix)) {
+		if w.reportError("Watch", err) {
+			return
+		}
+		if batch.IsReset != (previous == 0) {
+			w.t.Errorf("the batch after version %d has IsReset %t", previous, batch.IsReset)
+		}
+		for _, entry := range batch.Entries {
+			if state[entry.Key] = describeValue(entry.ModifiedVersion, entry.Value); !entry.Found {
+				delete(state, entry.Key)
+			}
+		}
+		w.addRead(&readRecord{
+			call:        call{label: "Watch", version: batch.Snapshot.Version, minVersion: previous + 1},
+			coveredTime: coveredTime, prefix: prefix, keys: maps.Clone(state),
+		})
+		if _, isFinal := state[finalKey]; isFinal {
+			return
+		}
+		previous = batch.Snapshot.Version
+		time.Sleep(time.Duration(w.random.Int64N(int64(maxDelay))))
+	}
+}
+
+// runFollow records the concatenation of what Follow yields, until load has ended.
+func (w *worker) runFollow(load context.Context) {
+	var value []byte
+	for entry, err := range w.session.Follow(load, eventsKey, 0) {
+		if load.Err() != nil || w.reportError("Follow", err) {
+			return
+		}
+		value = append(value, entry.Value...)
+		w.addRead(&readRecord{
+			call: call{label: "Follow", version: entry.Snapshot.Version},
+			keys: map[string]keyState{eventsKey: describeValue(entry.ModifiedVersion, value)},
+		})
+	}
+}
+
+// runLeases requires that a key is present while its lease or TTL is valid, and is deleted afterwards.
+func (w *worker) runLeases(load context.Context) {
+	for sleepFor(load, 50*time.Millisecond) {
+		id := w.lastCommitID.Add(1)
+		leasedKey, expiringKey := fmt.Sprint("leased/", id), fmt.Sprint("expiring/", id)
+		// The grant, the commit and two expiries each take at most one version.
+		w.updateLocked(func() { w.maxUnseenVersions += 4 })
+		lease, err := w.session.GrantLease(load, 2*time.Second)
+		if err != nil {
+			continue
+		}
+		const ttl = 1500 * time.Millisecond
+		earliestExpiry := time.Now().Add(ttl)
+		_, err = w.session.Commit(load, client.Txn{Operations: []client.Operation{
+			client.PutWithLeaseOperation(leasedKey, nil, lease.ID()), client.PutWithTTLOperation(expiringKey, nil, ttl),
+		}})
+		for stop := time.Now().Add(4 * time.Second); err == nil && time.Now().Before(stop) && sleepFor(load, 20*time.Millisecond); {
+			var entries []client.Entry
+			if entries, err = w.session.GetMany(load, []string{leasedKey, expiringKey}, client.Latest()); err != nil {
+				break
+			}
+			if !entries[0].Found && lease.Err() == nil || !entries[1].Found && time.Now().Before(earliestExpiry) {
+				w.t.Errorf("a key expired early, %s before the TTL's end: %+v", time.Until(earliestExpiry), entries)
+			}
+			w.countCall("Lease reads")
+		}
+		lease.Close()
+	}
+}

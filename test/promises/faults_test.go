@@ -1,0 +1,141 @@
+package promises
+
+import (
+	"io"
+	"math/rand/v2"
+	"net"
+	"os"
+	"path/filepath"
+	"slices"
+	"sync/atomic"
+	"syscall"
+	"time"
+
+	"holloway.example/rootcast/internal/devcluster"
+)
+
+// partition forwards the links between members, and holds the data on those of one member.
+// That member's brokers still reach it, so a deposed leader keeps getting requests.
+type partition struct {
+	isolated atomic.Pointer[devcluster.Node]
+}
+
+type gatedWriter struct {
+	io.Writer
+	isBlocked func() bool
+}
+
+func (w gatedWriter) Write(data []byte) (int, error) {
+	for w.isBlocked() {
+		time.Sleep(5 * time.Millisecond)
+	}
+	return w.Writer.Write(data)
+}
+
+// interposeLink makes source dial target through the returned listener.
+func (p *partition) interposeLink(source, target *devcluster.Node) (net.Listener, error) {
+	listener, err := net.Listen("tcp", "127.0.0.1:0")
+	if err != nil {
+		return nil, err
+	}
+	source.Argv = append(source.Argv, "--peer-address", target.Name+"="+listener.Addr().String())
+	copyStream := func(destination, origin net.Conn) {
+		defer destination.Close()
+		// An error is the end of the connection, which Close passes on.
+		_, _ = io.Copy(gatedWriter{destination, func() bool { return p.isolated.Load() == source || p.isolated.Load() == target }}, origin)
+	}
+	go func() {
+		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+			if dialed, err := net.Dial("tcp", target.Address); err != nil {
+				_ = accepted.Close()
+			} else {
+				go copyStream(dialed, accepted)
+				go copyStream(accepted, dialed)
+			}
+		}
+	}()
+	return listener, nil
+}
+
+func (f *fixture) killNodes(nodes ...*devcluster.Node) {
+	f.t.Helper()
+	for _, node := range nodes {
+		f.requireNoError(node.Kill())
+	}
+}
+
+func (f *fixture) startNodes(nodes ...*devcluster.Node) {
+	f.t.Helper()
+	for _, node := range nodes {
+		f.requireNoError(node.Start())
+	}
+}
+
+// interruptNode kills or pauses node for duration.
+func (a *audit) interruptNode(node *devcluster.Node, shouldPause bool, duration time.Duration) error {
+	interrupt, resume := node.Kill, node.Start
+	if shouldPause {
+		interrupt, resume = node.Pause, node.Resume
+	}
+	if err := interrupt(); err != nil {
+		return err
+	}
+	time.Sleep(duration)
+	return resume()
+}
+
+// injectMemberFault returns once the fault has ended and every member has recovered from it.
+func (a *audit) injectMemberFault(random *rand.Rand) {
+	leader, err := a.Leader(a.ctx)
+	a.requireNoError(err)
+	target := pickElement(random, []*devcluster.Node{leader, leader, pickElement(random, a.Members)})
+	duration := time.Duration(100+random.IntN(2500)) * time.Millisecond
+	kind := pickElement(random, []string{"kill", "pause", "isolate", "isolate", "terminate", "kill-majority", "reboot-all", "wipe", "roll-back"})
+	a.t.Logf("%s: %s %s for %s", time.Now().Format(time.StampMicro), kind, target.Name, duration)
+	stopped := []*devcluster.Node{target}
+	switch kind {
+	case "kill", "pause":
+		a.requireNoError(a.interruptNode(target, kind == "pause", duration))
+		return
+	case "isolate":
+		a.partition.isolated.Store(target)
+		time.Sleep(duration + time.Second)
+		a.partition.isolated.Store(nil)
+		return
+	case "terminate":
+		a.requireNoError(target.Signal(syscall.SIGTERM))
+		a.requireNoError(target.Wait())
+	case "kill-majority":
+		stopped = slices.DeleteFunc(slices.Clone(a.Members), func(member *devcluster.Node) bool { return member == target })
+		a.killNodes(stopped...)
+	case "reboot-all":
+		stopped = a.Members
+		a.killNodes(stopped...)
+		for _, member := range stopped {
+			a.requireNoError(os.RemoveAll(member.WitnessDirectory))
+		}
+	case "wipe":
+		a.killNodes(target)
+		a.requireNoError(os.RemoveAll(target.DataDirectory))
+	default:
+		a.rollBackDisk(target, random.IntN(2) == 0)
+	}
+	time.Sleep(duration)
+	a.startNodes(stopped...)
+	a.waitUntilMembersVote()
+}
+
+// rollBackDisk leaves member stopped, with a copy of its data directory that is about a second old.
+func (a *audit) rollBackDisk(member *devcluster.Node, shouldRemoveWitness bool) {
+	backup := filepath.Join(a.t.TempDir(), "backup")
+	a.killNodes(member)
+	a.requireNoError(os.CopyFS(backup, os.DirFS(member.DataDirectory)))
+	a.startNodes(member)
+	time.Sleep(time.Second)
+	a.killNodes(member)
+	a.requireNoError(os.RemoveAll(member.DataDirectory))
+	a.requireNoError(os.Rename(backup, member.DataDirectory))
+	if shouldRemoveWitness {
+		a.requireNoError(os.RemoveAll(member.WitnessDirectory))
+	}
+}

@@ -1,0 +1,116 @@
+package promises
+
+import (
+	"fmt"
+	"hash/crc32"
+	"slices"
+	"sync"
+	"time"
+
+	"holloway.example/rootcast/client"
+)
+
+// keyState is a key as a client saw it, or as the model has it. The zero value is an absent key.
+type keyState struct {
+	modifiedVersion uint64
+	size            int
+	checksum        uint32
+}
+
+func describeValue(modifiedVersion uint64, value []byte) keyState {
+	return keyState{modifiedVersion, len(value), crc32.ChecksumIEEE(value)}
+}
+
+type writeKind int
+
+const (
+	putKind writeKind = iota
+	appendKind
+	addKind
+	deleteKind
+	deletePrefixKind
+)
+
+// write is one operation. An addition adds 1, and the value of a put or an append is derived from the commit's ID.
+type write struct {
+	kind writeKind
+	key  string
+	size int
+}
+
+func generateValue(commitID int64, size int) []byte {
+	pattern := fmt.Appendf(nil, "<%d>", commitID)
+	return slices.Repeat(pattern, size/len(pattern)+1)[:size]
+}
+
+// call is what every record has.
+type call struct {
+	label            string
+	start, end, stop time.Time // stop is the deadline
+	err              error
+	// version is that of the reply, and minVersion the newest that the caller had written, read or been handed.
+	version, minVersion uint64
+}
+
+// commitRecord is one transaction. Each also appends one byte to the key markerPrefix+id, so that the
+// final listing shows whether, how often and at which version it was applied.
+type commitRecord struct {
+	call
+	id     int64
+	writes []write
+	// conditionKey, unless empty, must have conditionVersion: 0 for an absent key.
+	conditionKey     string
+	conditionVersion uint64
+	sums             []int64
+}
+
+// readRecord is one point read, listing or state of a watcher.
+type readRecord struct {
+	call
+	// coveredTime, unless zero, is the time before which every acknowledged commit must be visible.
+	coveredTime time.Time
+	isExact     bool // version must equal minVersion
+	// prefix, unless empty, says that keys holds every present key under it.
+	prefix string
+	keys   map[string]keyState
+}
+
+func (r *readRecord) addEntries(entries ...client.Entry) {
+	for _, entry := range entries {
+		if len(r.keys) > 0 && entry.Snapshot.Version != r.version {
+			r.err = fmt.Errorf("one reply has the snapshots %d and %d", r.version, entry.Snapshot.Version)
+		}
+		r.version, r.keys[entry.Key] = entry.Snapshot.Version, describeValue(entry.ModifiedVersion, entry.Value)
+	}
+}
+
+// history is everything that the clients sent and got back.
+type history struct {
+	mutex   sync.Mutex
+	commits []*commitRecord
+	reads   []*readRecord
+	// otherVersions holds the versions of barrier rounds and lease grants.
+	otherVersions []uint64
+	// maxUnseenVersions bounds the versions that no client can observe: expiries and unacknowledged grants.
+	maxUnseenVersions int
+	// counts holds the number of calls by label and result.
+	counts map[string]int
+}
+
+func (h *history) updateLocked(update func()) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	update()
+}
+
+func (h *history) countCall(label string) { h.updateLocked(func() { h.counts[label]++ }) }
+
+func (h *history) addCommit(record *commitRecord) {
+	record.end = time.Now()
+	h.updateLocked(func() { h.commits = append(h.commits, record) })
+}
+
+func (h *history) addRead(record *readRecord) {
+	record.end = time.Now()
+	h.updateLocked(func() { h.reads = append(h.reads, record) })
+}

@@ -1,0 +1,96 @@
+package promises
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"strings"
+	"sync"
+	"time"
+
+	"github.com/redis/go-redis/v9"
+	"github.com/redis/go-redis/v9/logging"
+
+	"holloway.example/rootcast/client"
+)
+
+// The library would log each failed dial to a killed broker.
+var disableRedisLog = sync.OnceFunc(logging.Disable)
+
+// runRedisSession is one Redis client, which reconnects to random brokers and passes no token.
+func (w *worker) runRedisSession(load context.Context) {
+	disableRedisLog()
+	for load.Err() == nil {
+		connection := redis.NewClient(&redis.Options{
+			Network: "unix", Addr: pickElement(w.random, w.Brokers).RESPSocket, PoolSize: 1, MaxRetries: -1, ReadTimeout: 10 * time.Second,
+		})
+		for index := 0; index < 10 && sleepFor(load, 10*time.Millisecond); index++ {
+			if w.random.IntN(3) == 0 {
+				w.sendRedisCommit(connection)
+			} else {
+				w.sendRedisRead(connection, index == 0)
+			}
+		}
+		w.reportError("close the Redis client", connection.Close())
+	}
+}
+
+// convertRedisError returns the client's error for a reply, and lossErr if there was no reply.
+func convertRedisError(err, lossErr error) error {
+	_, isReply := errors.AsType[redis.Error](err)
+	switch {
+	case err == nil:
+		return nil
+	case !isReply:
+		return errors.Join(lossErr, err)
+	case strings.HasPrefix(err.Error(), "TRYAGAIN"):
+		return errors.Join(client.ErrUnavailable, err)
+	case strings.HasPrefix(err.Error(), "OUTCOMEUNKNOWN"):
+		return errors.Join(client.ErrOutcomeUnknown, err)
+	}
+	return err
+}
+
+// finishRedisCall sets the version of a successful call from the token in its reply.
+func (w *worker) finishRedisCall(finished *call, reply any) {
+	if finished.err == nil {
+		var token client.Token
+		token, finished.err = client.ParseToken(fmt.Sprint(reply))
+		finished.version, w.minVersion = token.Version, max(w.minVersion, token.Version)
+	}
+}
+
+func (w *worker) sendRedisCommit(connection *redis.Client) {
+	record := &commitRecord{
+		call: call{label: "Redis EXEC", start: time.Now(), minVersion: w.minVersion}, id: w.lastCommitID.Add(1),
+		writes: []write{{putKind, w.pickKey(), 3000}, {appendKind, eventsKey, 24}},
+	}
+	commands := connection.TxPipeline()
+	commands.Set(w.ctx, record.writes[0].key, generateValue(record.id, 3000), 0)
+	commands.Append(w.ctx, eventsKey, string(generateValue(record.id, 24)))
+	commands.Append(w.ctx, fmt.Sprint(markerPrefix, record.id), ".")
+	token := commands.Do(w.ctx, "ROOTCAST.TOKEN")
+	record.err = convertRedisError(dropResult(commands.Exec(w.ctx)), client.ErrOutcomeUnknown)
+	w.finishRedisCall(&record.call, token.Val())
+	w.addCommit(record)
+}
+
+func (w *worker) sendRedisRead(connection *redis.Client, isFirstCommand bool) {
+	record := &readRecord{call: call{label: "Redis READ", start: time.Now(), minVersion: w.minVersion}, keys: map[string]keyState{}}
+	if isFirstCommand {
+		record.coveredTime = record.start
+	}
+	keys := []string{w.pickKey(), w.pickKey()}
+	reply, err := connection.Do(w.ctx, "ROOTCAST.READ", "SESSION", keys[0], keys[1]).Slice()
+	if record.err = convertRedisError(err, client.ErrUnavailable); err == nil {
+		w.finishRedisCall(&record.call, reply[0])
+		values, _ := reply[1].([]any)
+		versions, _ := reply[2].([]any)
+		for index, key := range keys {
+			value, _ := values[index].(string) // nil for an absent key
+			version, _ := versions[index].(int64)
+			record.keys[key] = describeValue(uint64(version), []byte(value))
+		}
+	}
+	w.addRead(record)
+}
