@@ -82,13 +82,14 @@ func (f *fixture) commitOperations(session *client.Session, operations ...client
 	return result.Token
 }
 
-// waitForVoters returns the status once every member votes and has the same root, at version or newer.
-func (f *fixture) waitForVoters(version uint64) (status client.Status) {
+// waitForVoters returns once every member votes and has the same root, at version or newer.
+func (f *fixture) waitForVoters(version uint64) {
 	f.t.Helper()
 	connection := testcluster.Dial(f.t, f.Brokers...)
 	defer connection.Close()
-	f.waitUntil(func() (err error) {
-		if status, err = connection.Status(f.ctx); err != nil {
+	f.waitUntil(func() error {
+		status, err := connection.Status(f.ctx)
+		if err != nil {
 			return err
 		}
 		for _, member := range status.Members {
@@ -98,7 +99,6 @@ func (f *fixture) waitForVoters(version uint64) (status client.Status) {
 		}
 		return nil
 	})
-	return status
 }
 
 // buildPuts returns count operations that put value under prefix.
