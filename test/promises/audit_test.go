@@ -51,7 +51,7 @@ func startAudit(t *testing.T, seed uint64) *audit {
 	a := &audit{history: &history{counts: map[string]int{}}, seed: seed, partition: &partition{}}
 	random := rand.New(rand.NewPCG(seed, 0))
 	a.fixture = startFixture(t, devcluster.Options{
-		MemberCount: 3 + 2*int(seed%2), BrokerCount: 7, Fanout: 2, Environment: []string{"GOMAXPROCS=2"},
+		MemberCount: 3 + 2*int(seed%2), BrokerCount: 7, Fanout: 2,
 		AnnounceDelay:        pickElement(random, []string{"", "300ms+200ms"}),
 		LinkDelay:            pickElement(random, []string{"", "", "5ms+20ms"}),
 		ExtraMemberArguments: pickElement(random, [][]string{nil, {"--checkpoint-bytes=262144"}}),

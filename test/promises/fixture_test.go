@@ -4,6 +4,7 @@ import (
 	"context"
 	"flag"
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
@@ -29,6 +30,17 @@ type fixture struct {
 
 func startFixture(t *testing.T, options devcluster.Options) *fixture {
 	t.Helper()
+	// Members would use every CPU of the machine. Brokers keep their defaults.
+	beforeStart := options.BeforeStart
+	options.BeforeStart = func(cluster *devcluster.Cluster) error {
+		for _, member := range cluster.Members {
+			member.Environment = append(slices.Clip(member.Environment), "GOMAXPROCS=2")
+		}
+		if beforeStart == nil {
+			return nil
+		}
+		return beforeStart(cluster)
+	}
 	cluster := testcluster.Start(t, options)
 	ctx, cancel := context.WithTimeout(t.Context(), testTimeout)
 	t.Cleanup(cancel)

@@ -116,7 +116,7 @@ func TestGreedyClientDoesNotStarveAnother(t *testing.T) {
 	for _, loads := range []map[string]greedyLoad{listCommitLoads(), listReadLoads()} {
 		for name, load := range loads {
 			t.Run(name, func(t *testing.T) {
-				f := startFixture(t, devcluster.Options{BrokerCount: 2, Fanout: 1, Environment: []string{"GOMAXPROCS=2"}})
+				f := startFixture(t, devcluster.Options{BrokerCount: 2, Fanout: 1})
 				f.runGreedyLoad(load)
 			})
 		}
