@@ -1,0 +1,123 @@
+# Independent check of the promises
+
+The check was done by a model that wrote none of the product, its checker or its fault runner. `test/promises` shares no
+code with `internal/checker` or `internal/faults`. Repeat it with:
+
+```sh
+go test ./test/promises -audit -parallel 3 -timeout 30m
+```
+
+All timings here come from a shared 32-core machine with a load average of 20 to 170.
+
+## Method
+
+Each transaction also appends one byte to a marker key of its own. The final listing of the markers tells whether, how
+often and at which version each was applied, whatever its caller was told. Replaying the applied commits gives the state
+of every key at every version, and each reply is compared with that. Sessions track their own lower bound, and do not
+trust `Session.Token`.
+
+A run has 3 or 5 members, 7 brokers three levels deep, and 25 s of faults: kill, SIGTERM, pause, isolation of a member
+from its peers but not from its brokers, loss of the majority, reboot of all members, and a wiped or rolled-back disk with
+and without the witness. Brokers are killed and paused meanwhile. Timeouts range from 3 ms to 4 s.
+
+| Promise | Check |
+|---|---|
+| An acknowledged write survives, at the version of its token | `lost-write` |
+| At most once across retries; not at all after any error but `ErrOutcomeUnknown` | `applied-twice`, `applied-after-refusal` |
+| Commits are linearizable; versions are gap-free and totally ordered | `commit-order`, `version-gap`. The second is exact only in the half of the runs without leases |
+| Transactions are atomic; conditions and sums are right | `ignored-condition`, `false-condition`, `sum`, `snapshot` |
+| A read, multi-key read or listing is one snapshot; absent differs from empty; `ModifiedVersion` is right | `snapshot` |
+| Sessions never go back, across brokers, `Restore`, session files and Redis reconnects; handed tokens; exact versions | `token` |
+| Latest, a new session's first read, MaxStaleness | `real-time` |
+| Errors and exit statuses have their documented class, and come on time | `error-kind`, `deadline` |
+| A barrier releases nobody early, covers earlier writes, and keeps its round across timeouts | `runBarrierRounds` |
+| Watch batches are ordered, each is one snapshot, and the last change arrives, even after a 12 s stall | `runWatch`, with `token` and `snapshot` |
+| `Follow` has no gap or repetition | `runFollow`, with `snapshot` |
+| Leases and TTLs never end early, and do end | `runLeases`, `waitForLeaseExpiry` |
+| Faults only delay an `exec` job, and its keys are deleted | `runJobs` |
+| Members recover by themselves and agree; every broker serves afterwards | `checkFinalState` |
+| A greedy client starves nobody; service is normal 2 s after overload | `TestGreedyClientDoesNotStarveAnother` |
+
+The audit caught each of the four deliberate bugs that it was run with: `skip-token-check`, `drop-fingerprint`,
+`skip-deduplication` and `stale-leader-latest`.
+
+Only the other suites check these: size limits and the quota, TLS roles, permissions, forced recovery, one-way
+partitions, loss of unsynced writes, clock jumps, `WatchAfter`, and the Redis commands other than a transaction of `SET`
+and `APPEND` and `ROOTCAST.READ`. Nothing checks the documented capacities, such as 35,000 watches a broker.
+
+## Findings
+
+No run showed a wrong answer. The last 12 seeds, after the fixes, passed.
+
+| Finding | Cause | Fix and test |
+|---|---|---|
+| A leader without acknowledged commits was elected after two detected rollbacks, if each member's first start was interrupted | `storage.Open` deleted the witness, and the damage was recorded only after the checkpoint had loaded | Open overwrites the witness with a position that matches nothing. The member marks its disk, and then deletes it. Marking earlier alone would leave a window. `TestDetectedRollbackSurvivesInterruptedStart` |
+| A listing that had yielded nothing failed with the final `ErrSnapshotExpired` when a member restarted | It could restart only until its pin, not during the transfer of its first large values. `internal/checker` allows expiry for every listing | `TestListRestartsIfItsFirstValueExpires`. After the first entry, expiry remains possible, and the documentation now says so |
+| 32 concurrent reads of 10,000 values of 2 KB took a leaf off the tree for 20 s, and failed all its clients' calls | Requests were charged for their own size, not their replies'. Each lookup grew one buffer to 14 MB, while its items kept every smaller copy alive | Wide reads queue for a budget of keys, lookups use blocks, and the reply is allocated once. `TestWideReadsAreFetchedInTurn` |
+| One commit of 100,000 appends to a key stalled every commit for 2.5 s | Each append copied and hashed a chunk | A commit's appends are merged by key: 0.1 s. `TestMergedAppendsWriteTheSameTree` |
+| 130 barriers of the largest size made the store refuse every other barrier | One byte limit, first come, first served | A round may take a quarter of the free bytes. `TestLargeRoundsLeaveRoomForSmallerOnes` |
+| A large commit could be applied in the store that had just replaced its own (found by reading, and shown on the wire protocol) | A broker sends on its second link before the Welcome | The server refuses a second link that names another store. `TestCommitOnLinkToAnotherStoreIsNotProposed` |
+
+The first guess about the wide reads was wrong. The queue alone changed nothing: the other client's calls still failed, and
+recovery took 17 s. A profile showed the leaf's loop in `growslice`, under its memory limit. The buffer changes were
+measured only together with the queue: the other client's slowest call then took 0.6 s.
+
+Four sentences of `docs/consistency.md` promised too much: that only a slow consumer loses a pin, that the wall clock is
+never read (TLS reads it), that every corrupt disk is detected (the end of the log, after a reboot, is not), and that
+damaged members always recover by themselves (a majority of them needs `force-recover`).
+
+Still open:
+
+- The tables of awaited keys, open barrier rounds and pins have no share for each client. By the code, about 19,000 waits
+  from one connection reduce another client's `WaitForKey` to polling, and 131,072 open rounds would refuse every barrier.
+- Prefix deletions between the appends of one commit prevent their merging, and appends to distinct large values each copy a chunk.
+- A wide reply shares the link with other clients' replies, and delays them by its transfer.
+
+## Failures that other stores have had
+
+Tests without a package are in `test/promises`, and were written for this check.
+
+| Scenario | Tests |
+|---|---|
+| A commit through a deep broker returns an older version than its own | e2e `TestHandedTokenIsHonoredOnEveryBroker`; the audit |
+| A restarted, isolated node answers stale reads with no data | e2e `TestIsolatedEmptyBrokerRefusesEventualReads` |
+| A member answers while it replays its log | `TestRestartedMemberServesNothingBeforeItsReplay`; member `TestSoleVoterConfirmsOnlyAfterReplay` |
+| A restarted client reads a lagging cache | e2e `TestFreshnessModesWithoutAToken`; the audit |
+| History is replaced, and watchers keep old data | e2e `TestForcedRecoveryEndsWatchesAndLeases`. There is no restore yet |
+| A kill separates the applied index from the data | e2e `TestWritesSurviveCrashOfAllMembersUnderLoad`; storage `TestCrashAtEveryOperation`; member `TestDivergedMemberStops` |
+| A progress notice overtakes events | e2e `TestWatchLosesNothingAcrossFailures`; the audit |
+| Stalled watchers exhaust memory | e2e `TestStalledWatcherResumesWithoutHistory`; broker `TestWatchesHaveTheirOwnBudget` |
+| Every change wakes every watcher | broker `TestWatchWakesOnlyAffectedWatchers`, on the wire protocol, since a client cannot see wakeups |
+| An oversized listing is retried forever | e2e `TestPagedListingComesFromOneSnapshot`, `TestOversizedInputIsAFinalError` |
+| A commit falls between reading the root and subscribing | `TestJobPatterns/commit_during_a_subscription` |
+| A replayed transaction appends twice | faults `TestSeeds`, `TestMutations`; the audit |
+| One huge transaction stalls the store | `TestJobPatterns/calls_beside_a_huge_operation`; `TestGreedyClientDoesNotStarveAnother` |
+| Each write rewrites a large directory | `TestJobPatterns/write_to_a_large_directory`; e2e `TestLaggingMemberCatchesUpFromCheckpoint` bounds the disk |
+| A checkpoint refers to missing data | `TestMemberWithMissingDataIsRepairedBeforeItVotes/missing_checkpoint_part` |
+| A full disk fails silently, or leaves two leaders | `TestFullDiskCostsLeadershipAndNoWrite` |
+| Restarted ranks read the previous attempt's addresses | `TestJobPatterns/restarted_job` |
+| Start-up fails past 1,500 ranks | `TestJobPatterns/connection_storm`, with 2,000 connections |
+| A member with a hole in its log becomes leader | `TestMemberWithMissingDataIsRepairedBeforeItVotes/hole_in_the_log` |
+
+## Review of changed tests
+
+The commits that modified a test, the checker or a harness were reviewed. These change a limit, a timing or an assertion:
+
+| Change | As strict? |
+|---|---|
+| e2e checkpoint catch-up: data and size bound doubled, before its first commit | Yes for catch-up: the bound is still a third of the data, and the log must report an installed checkpoint. The absolute bound on the disk is twice as loose |
+| member `TestSoleVoterConfirmsOnlyAfterReplay` waits until the member serves (f116766) | Yes: it still fails without the guard in `canReadIndex` |
+| member random faults: up to 3 s between faults instead of 1 s (f116766), and 4 seeds instead of 12 (c4e1a64) | No, but it hides nothing: 24 seeds pass with the old interval. It gained disk faults |
+| tree model: at most 1,200 keys instead of 6,000 (fc0ea4a) | No, but the package passes with the old sizes |
+| transport `TestStalledLargeFrameIsClosed` sends 2 KiB instead of 3 bytes (423df7b) | It follows a changed rule: a connection that holds less than 2 KiB is no longer timed. The count of connections bounds those |
+| cache test calls `Trim` (ee6eacc); pin count 8 (f9ae871); lease deadline read one entry later (ae31faf) | Yes |
+| simulation: the real 2 s attempt timeout after healing, with a 32-record deduplication window (3f6e696) | Weaker for progress in those schedules, and right: the old timeout demanded what the horizon rule does not promise. No safety rule changed |
+| simulation: the end cancels only arrivals; a broker's power loss closes its local connections (9c4702e) | Yes. A Unix socket cannot outlive its peer silently, and pauses still cover silence |
+| simulation and client: a failed first read leaves the session at Latest (1e1ace3, d46fbac) | Yes: the product was fixed, and no rule changed. The audit's own rule agrees |
+| a follower drops ReadIndex requests (66b55c5) | A product fix with a new test. Dropping is safe, since the sender retries |
+| faults `TestMutations`: up to five attempts, with a shorter recovery timeout (b7cc049) | Yes. It requires a violation of one named rule, so a retry cannot hide a product bug. It shows that a bug can be caught, not how often |
+| checker: watches and leases (e92ba62) | Yes, except that `version-gap` now allows one unobserved version for each lease that may have expired, which no client can avoid |
+
+Two tests of this check were corrected after their own failures. The checkpoint test removed the files of an unfinished
+checkpoint, which is no damage; it now waits for a finished one. The audit's worker crashed on an eventual listing of
+version 0, which is rightly empty.
