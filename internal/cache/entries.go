@@ -10,9 +10,10 @@ import (
 )
 
 const (
-	bucketSlots = 5 // what fits in one cache line
+	// bucketSlots fill two cache lines. With half as many, a few keys in 1,000 overflow their bucket.
+	bucketSlots = 10
 	// bytesPerBucket sizes the index for records of about 160 bytes at 60% occupancy.
-	bytesPerBucket = 512
+	bytesPerBucket = 1024
 	// A record is its item's version, size and data length, its key's length, the key and the data.
 	headerBytes = 16
 	// minRingBytes holds several of the largest records.
@@ -42,7 +43,7 @@ type Entries struct {
 
 type bucket struct {
 	fingerprints [bucketSlots]uint32
-	_            uint32
+	_            uint64
 	positions    [bucketSlots]uint64
 }
 
