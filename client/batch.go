@@ -46,8 +46,8 @@ func (b *Batch) AddKey(key []byte) error {
 // Len returns the number of keys.
 func (b *Batch) Len() int { return len(b.buffers.request.Keys) }
 
-// Key returns the key at index, until Reset.
-func (b *Batch) Key(index int) []byte { return b.buffers.request.Keys[index] }
+// Keys returns the keys, which the caller must not change. They are valid until Reset.
+func (b *Batch) Keys() [][]byte { return b.buffers.request.Keys }
 
 // Read reads the keys from a snapshot that is as fresh as options require.
 func (b *Batch) Read(ctx context.Context, options ...ReadOption) error {
@@ -120,7 +120,7 @@ func (b *Batch) Value(ctx context.Context, index int) ([]byte, error) {
 	if !items[0].IsChunked() {
 		return items[0].Data, nil
 	}
-	entries := []Entry{newEntry(string(b.Key(index)), items[0], b.snapshot)}
+	entries := []Entry{newEntry(string(b.Keys()[index]), items[0], b.snapshot)}
 	if err := b.session.fetchChunkedValues(ctx, entries, items); err != nil {
 		return nil, err
 	}

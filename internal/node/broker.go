@@ -95,7 +95,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 		return err
 	}
 	defer localListener.Close()
-	gateway, err := resp.Listen(options.SocketPath, options.Gateway)
+	gateway, err := resp.Listen(resp.Broker{Endpoint: options.SocketPath, Cache: instance, Post: loop.Post}, options.Gateway)
 	if err != nil {
 		return err
 	}

@@ -42,6 +42,7 @@ type connection struct {
 
 	batch           *client.Batch
 	pendingGetCount int
+	cachedRead      cachedRead
 	pendingSets     []client.Operation
 	pendingSetBytes int
 	transaction     transaction
@@ -66,6 +67,7 @@ func (g *Gateway) newConnection(socket *net.UnixConn, id int64) (*connection, er
 	}
 	c := &connection{gateway: g, user: user, socket: socket, id: id, batch: user.session.NewBatch(), cancelContext: func() {}}
 	c.input.reservation.memory, c.valueReservation.memory, c.transaction.reservation.memory = g.memory, g.memory, g.memory
+	c.prepareCachedRead()
 	return c, c.output.attachSocket(socket, g.memory)
 }
 

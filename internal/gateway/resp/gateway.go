@@ -42,9 +42,18 @@ type Options struct {
 	Timeout time.Duration
 }
 
+// Broker is the broker of the gateway's process.
+type Broker struct {
+	// Endpoint is its Unix socket.
+	Endpoint string
+	Cache    Cache
+	// Post runs a callback on its loop, which must outlive the gateway.
+	Post func(callback func())
+}
+
 // Gateway accepts Redis clients. Until the first one connects, it has one goroutine and no buffers.
 type Gateway struct {
-	endpoint        string
+	broker          Broker
 	options         Options
 	listener        *net.UnixListener
 	lifetime        context.Context
@@ -69,17 +78,17 @@ func DeriveSocketPath(endpoint string) string {
 	return strings.TrimSuffix(endpoint, ".sock") + ".resp.sock"
 }
 
-// Listen starts a gateway to the broker at endpoint.
-func Listen(endpoint string, options Options) (*Gateway, error) {
+// Listen starts a gateway to broker.
+func Listen(broker Broker, options Options) (*Gateway, error) {
 	if options.Timeout <= 0 {
 		return nil, fmt.Errorf("the Redis gateway's timeout is %s: expected a positive duration", options.Timeout)
 	}
-	listener, err := transport.OpenUnixSocket(cmp.Or(options.SocketPath, DeriveSocketPath(endpoint)))
+	listener, err := transport.OpenUnixSocket(cmp.Or(options.SocketPath, DeriveSocketPath(broker.Endpoint)))
 	if err != nil {
 		return nil, fmt.Errorf("open the Redis gateway: %w", err)
 	}
 	g := &Gateway{
-		endpoint: endpoint, options: options, listener: listener, users: map[uint32]*user{},
+		broker: broker, options: options, listener: listener, users: map[uint32]*user{},
 		connectionSlots: semaphore.NewWeighted(maxConnectionCount), memory: semaphore.NewWeighted(maxReservedBytes),
 	}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
@@ -150,7 +159,7 @@ func (g *Gateway) getUser(uid uint32) (*user, error) {
 	if g.client == nil {
 		ctx, cancel := context.WithTimeout(g.lifetime, g.options.Timeout)
 		defer cancel()
-		connected, err := client.Dial(ctx, g.endpoint)
+		connected, err := client.Dial(ctx, g.broker.Endpoint)
 		if err != nil {
 			return nil, err
 		}

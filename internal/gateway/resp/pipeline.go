@@ -44,6 +44,9 @@ func (c *connection) tryDeferSet(s *step) bool {
 // finishPending runs the deferred commands and appends their replies.
 func (c *connection) finishPending() {
 	switch {
+	case c.pendingGetCount > 0 && c.tryCachedRead():
+		c.pendingGetCount = 0
+		c.batch.Reset()
 	case c.pendingGetCount > 0:
 		c.finishGets()
 	case len(c.pendingSets) > 0:
@@ -69,7 +72,7 @@ func (c *connection) finishGets() {
 			c.replyWithError(err)
 		case remainingKeys != nil || batch.Size(index) > kv.MaxInlineBytes && !c.tryAppendLargeValue(index):
 			// Reading this key again may give a newer snapshot, so the later ones must follow it.
-			remainingKeys = append(remainingKeys, string(batch.Key(index)))
+			remainingKeys = append(remainingKeys, string(batch.Keys()[index]))
 		case batch.Size(index) <= kv.MaxInlineBytes:
 			value, _ := batch.Value(ctx, index) // an inline value needs no request
 			c.output.appendValue(value, batch.ModifiedVersion(index) != 0)

@@ -1,0 +1,8 @@
+package broker
+
+import "holloway.example/rootcast/internal/kv"
+
+// ReadCached is server.Server.ReadCached. Call it on the loop.
+func (b *Broker) ReadCached(minimum kv.Token, keys [][]byte) (snapshot kv.Token, items []kv.Item, isAnswered bool) {
+	return b.server.ReadCached(minimum, keys)
+}
