@@ -2,7 +2,7 @@ package broker
 
 import "holloway.example/rootcast/internal/kv"
 
-// ReadCached is server.Server.ReadCached. Call it on the loop.
+// ReadCached is server.Server.ReadCached. Call it while no callback of the loop runs.
 func (b *Broker) ReadCached(minimum kv.Token, keys [][]byte) (snapshot kv.Token, items []kv.Item, isAnswered bool) {
 	return b.server.ReadCached(minimum, keys)
 }

@@ -95,7 +95,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 		return err
 	}
 	defer localListener.Close()
-	gateway, err := resp.Listen(resp.Broker{Endpoint: options.SocketPath, Cache: instance, Post: loop.Post}, options.Gateway)
+	gateway, err := resp.Listen(resp.Broker{Endpoint: options.SocketPath, Cache: instance, RunExclusively: loop.RunBetweenBatches}, options.Gateway)
 	if err != nil {
 		return err
 	}

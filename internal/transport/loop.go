@@ -33,6 +33,9 @@ type Loop struct {
 	isAwake bool // a batch will see posted without another wakeup
 	isDone  bool // Post drops its callback
 
+	// batchMutex is held during each batch, and by RunBetweenBatches.
+	batchMutex sync.Mutex
+
 	// The remaining fields, and those of the timers and connections, belong to the loop's goroutine.
 	isClosing      bool
 	spareCallbacks []func()
@@ -137,11 +140,21 @@ func (l *Loop) postAndWait(callback func()) {
 	}
 }
 
+// RunBetweenBatches runs callback on the caller's goroutine, while no callback of the loop runs.
+// callback may use the state of the loop's handlers, but must not block or use the loop, its timers or its connections.
+func (l *Loop) RunBetweenBatches(callback func()) {
+	l.batchMutex.Lock()
+	defer l.batchMutex.Unlock()
+	callback()
+}
+
 // Defer implements event.Loop.
 func (l *Loop) Defer(callback func()) { l.deferred = append(l.deferred, callback) }
 
 // runBatch returns false once the loop is closed.
 func (l *Loop) runBatch(events []unix.EpollEvent) bool {
+	l.batchMutex.Lock()
+	defer l.batchMutex.Unlock()
 	// No callback has run yet, so no descriptor of these events has been reused.
 	for _, ready := range events {
 		if int(ready.Fd) < len(l.connsByFD) && l.connsByFD[ready.Fd] != nil {

@@ -67,7 +67,7 @@ func (g *Gateway) newConnection(socket *net.UnixConn, id int64) (*connection, er
 	}
 	c := &connection{gateway: g, user: user, socket: socket, id: id, batch: user.session.NewBatch(), cancelContext: func() {}}
 	c.input.reservation.memory, c.valueReservation.memory, c.transaction.reservation.memory = g.memory, g.memory, g.memory
-	c.prepareCachedRead()
+	c.cachedRead.run = c.appendCachedValues
 	return c, c.output.attachSocket(socket, g.memory)
 }
 

@@ -47,8 +47,8 @@ type Broker struct {
 	// Endpoint is its Unix socket.
 	Endpoint string
 	Cache    Cache
-	// Post runs a callback on its loop, which must outlive the gateway.
-	Post func(callback func())
+	// RunExclusively calls callback while the broker's loop does not run.
+	RunExclusively func(callback func())
 }
 
 // Gateway accepts Redis clients. Until the first one connects, it has one goroutine and no buffers.
