@@ -30,6 +30,7 @@ type connection struct {
 	gateway *Gateway
 	user    *user
 	socket  *net.UnixConn
+	reader  *socketReader
 	input   input
 	output  output
 	// valueReservation covers the large values in output.buffer.
@@ -68,7 +69,9 @@ func (g *Gateway) newConnection(socket *net.UnixConn, id int64) (*connection, er
 	c := &connection{gateway: g, user: user, socket: socket, id: id, batch: user.session.NewBatch(), cancelContext: func() {}}
 	c.input.reservation.memory, c.valueReservation.memory, c.transaction.reservation.memory = g.memory, g.memory, g.memory
 	c.cachedRead.run = c.appendCachedValues
-	return c, c.output.attachSocket(socket, g.memory)
+	err = c.output.attachSocket(socket, g.memory)
+	c.reader = newSocketReader(c.output.rawSocket)
+	return c, err
 }
 
 func (c *connection) serve() {
@@ -102,7 +105,7 @@ func (c *connection) waitForInput() {
 	c.flush()
 	if err := c.input.makeRoom(c.getContext); err != nil {
 		c.closeWithError(err)
-	} else if c.isClosing || c.input.readFrom(c.socket) != nil {
+	} else if c.isClosing || c.input.readFrom(c.reader) != nil {
 		c.isClosing = true
 	}
 }

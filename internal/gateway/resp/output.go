@@ -40,8 +40,7 @@ func (o *output) attachSocket(socket *net.UnixConn, memory *semaphore.Weighted) 
 	o.socket, o.memory = socket, memory
 	o.writeOnce = func(descriptor uintptr) {
 		// Any error leaves bytes unwritten, and the blocking write then reports it.
-		byteCount, _ := syscall.Write(int(descriptor), o.buffer)
-		o.writtenBytes = max(byteCount, 0)
+		o.writtenBytes, _ = transferBytes(syscall.SYS_WRITE, descriptor, o.buffer)
 	}
 	o.rawSocket, err = socket.SyscallConn()
 	return err

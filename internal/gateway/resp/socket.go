@@ -1,0 +1,44 @@
+package resp
+
+import (
+	"io"
+	"syscall"
+	"unsafe"
+)
+
+// transferBytes makes one SYS_READ or SYS_WRITE call on a non-blocking descriptor. data is not empty.
+// The call is raw, because an ordinary one wakes the runtime's monitor thread (journal/wakeups.md).
+func transferBytes(systemCall, descriptor uintptr, data []byte) (int, syscall.Errno) {
+	byteCount, _, errno := syscall.RawSyscall(systemCall, descriptor, uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)))
+	if errno != 0 {
+		return 0, errno
+	}
+	return int(byteCount), 0
+}
+
+// socketReader is an io.Reader that makes raw system calls. Its state is kept in fields, so that it allocates nothing.
+type socketReader struct {
+	socket    syscall.RawConn
+	readOnce  func(descriptor uintptr) (isDone bool)
+	buffer    []byte
+	byteCount int
+}
+
+func newSocketReader(socket syscall.RawConn) *socketReader {
+	r := &socketReader{socket: socket}
+	r.readOnce = func(descriptor uintptr) bool {
+		var errno syscall.Errno
+		r.byteCount, errno = transferBytes(syscall.SYS_READ, descriptor, r.buffer)
+		return errno != syscall.EAGAIN
+	}
+	return r
+}
+
+// Read reports every failure as the end of the stream.
+func (r *socketReader) Read(buffer []byte) (int, error) {
+	r.buffer = buffer
+	if r.socket.Read(r.readOnce) != nil || r.byteCount == 0 {
+		return 0, io.EOF
+	}
+	return r.byteCount, nil
+}
