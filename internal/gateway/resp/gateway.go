@@ -30,7 +30,7 @@ const (
 
 	maxConnectionCount = 4096
 	// maxReservedBytes bounds, over all connections, the memory beyond their standard buffers.
-	maxReservedBytes = 256 << 20
+	maxReservedBytes = 96 << 20
 	acceptBackoff    = 100 * time.Millisecond
 )
 

@@ -12,7 +12,7 @@ import (
 
 const (
 	// maxQueuedBytes bounds the replies that a connection's client has not read.
-	maxQueuedBytes = 64 << 20
+	maxQueuedBytes = 32 << 20
 	// writeTimeout closes a connection whose client reads less than standardBufferBytes in that time.
 	writeTimeout = time.Minute
 )
