@@ -192,6 +192,9 @@ func checkRedisWatch(f *fixture) {
 
 func checkRedisTokens(f *fixture) {
 	writer, reader, pooled := f.dialRESP(1), f.dialRESP(2), f.dialRESP(2)
+	// The broker has this key cached, and hears of the write only after its reply.
+	writer.runScript("GET k/own => $-1")
+	writer.runScript("GET k/own => $-1", "SET k/own 1 => +OK", `GET k/own => "1"`)
 	reader.runScript("GET k/a => $-1")
 	pooled.runScript("GET k/a => $-1")
 	writer.runScript("SET k/a 1 => +OK")

@@ -1,10 +1,14 @@
 package resp
 
 import (
+	"errors"
 	"io"
 	"syscall"
 	"unsafe"
 )
+
+// maxRawReadCount bounds the consecutive raw reads of a connection that never has to wait.
+const maxRawReadCount = 8
 
 // transferBytes makes one SYS_READ or SYS_WRITE call on a non-blocking descriptor. data is not empty.
 // The call is raw, because an ordinary one wakes the runtime's monitor thread (journal/wakeups.md).
@@ -22,14 +26,26 @@ type socketReader struct {
 	readOnce  func(descriptor uintptr) (isDone bool)
 	buffer    []byte
 	byteCount int
+	// readCount counts the reads since the goroutine last waited.
+	readCount int
 }
 
 func newSocketReader(socket syscall.RawConn) *socketReader {
 	r := &socketReader{socket: socket}
 	r.readOnce = func(descriptor uintptr) bool {
-		var errno syscall.Errno
-		r.byteCount, errno = transferBytes(syscall.SYS_READ, descriptor, r.buffer)
-		return errno != syscall.EAGAIN
+		var isBlocked bool
+		if r.readCount++; r.readCount <= maxRawReadCount {
+			byteCount, errno := transferBytes(syscall.SYS_READ, descriptor, r.buffer)
+			r.byteCount, isBlocked = byteCount, errno == syscall.EAGAIN
+		} else {
+			// A leaf has one processor. Only the monitor thread can preempt this goroutine for the broker's loop.
+			byteCount, err := syscall.Read(int(descriptor), r.buffer)
+			r.byteCount, isBlocked = max(byteCount, 0), errors.Is(err, syscall.EAGAIN)
+		}
+		if isBlocked {
+			r.readCount = 0
+		}
+		return !isBlocked
 	}
 	return r
 }
