@@ -158,7 +158,7 @@ func (m *scriptedMember) CollectStatus(_ *wire.Status, done func(*wire.StatusRep
 }
 
 // startBroker returns once the broker has had time to reach a parent.
-func (w *testWorld) startBroker(name string, config broker.Config, parents ...string) {
+func (w *testWorld) startBroker(name string, config broker.Config, parents ...string) *broker.Broker {
 	for _, parent := range parents {
 		config.Parents = append(config.Parents, event.Endpoint{Name: parent, Address: parent, Service: event.ServiceStore})
 	}
@@ -168,6 +168,7 @@ func (w *testWorld) startBroker(name string, config broker.Config, parents ...st
 	loop.Listen(event.ServiceStore, b.Accept)
 	loop.Post(b.Start)
 	w.Run(10*time.Millisecond + config.LinkDelay.Base)
+	return b
 }
 
 // testClient speaks the wire protocol, without retries.

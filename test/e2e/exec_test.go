@@ -11,6 +11,7 @@ import (
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/testcluster"
 )
 
 // pmiShell defines the shell function "pmi REQUEST", which prints the response.
@@ -30,11 +31,13 @@ func (f *fixture) startLaunchers(launcherCount int, prefix string, arguments ...
 
 func TestMPICHAllreduceAcrossLeaderFailure(t *testing.T) {
 	requireMPICH(t)
-	f := startFixture(t, devcluster.Options{BrokerCount: 8, Fanout: 3, LinkDelay: "20ms+10ms"})
+	// It is not parallel, because 64 polling ranks would starve the package's other tests.
+	cluster := testcluster.Start(t, devcluster.Options{BrokerCount: 8, Fanout: 3, LinkDelay: "20ms+10ms"})
+	f := &fixture{Cluster: cluster, t: t, ctx: newContext(t, testTimeout)}
 	binary := filepath.Join(t.TempDir(), "allreduce")
 	runCommand(t, 0, "mpicc.mpich", "-o", binary, "../../examples/mpi/allreduce.c")
 	leader, session := f.findLeader(), f.openSession(1)
-	// Rank 0 keeps the job's keys until a line on stdin. MPICH polls while it waits, so nice protects the other tests.
+	// Rank 0 keeps the job's keys until a line on stdin. MPICH polls while it waits, so nice protects the cluster.
 	launchers := f.startLaunchers(8, "job/1/1/", "-n", "64", "--ranks-per-node", "8,8,8,8,8,8,8,8", "--",
 		"sh", "-c", `nice -n 10 "$0" && { [ "$PMI_RANK" != 0 ] || read -r line; }`, binary)
 	// The leader fails at the first commit of the address exchange, while the ranks are in MPI_Init.

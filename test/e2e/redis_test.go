@@ -121,7 +121,7 @@ func TestRedisGateway(t *testing.T) {
 	for name, test := range map[string]func(*fixture){
 		"commands": checkRedisCommands, "refusals": checkRedisRefusals, "transactions": checkRedisTransactions,
 		"watch": checkRedisWatch, "tokens": checkRedisTokens, "waits": checkRedisWaits, "contention": checkRedisContention,
-		"large pipeline": checkRedisLargePipeline, "go-redis": checkGoRedisFeatures,
+		"large pipeline": checkRedisLargePipeline, "go-redis": checkGoRedisFeatures, "connection storm": checkRedisConnectionStorm,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.forSubtest(t)) })
 	}
@@ -268,6 +268,19 @@ func checkRedisLargePipeline(f *fixture) {
 	connection.runScript(slices.Concat(gets, []string{`GET p/large => "` + large + `"`}, gets, []string{
 		"MGET" + strings.Repeat(" p/large", 60) + " => -ERR too large: size in bytes of the reply's values...", "STRLEN p/large => :614400",
 	})...)
+}
+
+// pytorch 76913: start-up failed with connection resets past about 1,500 ranks.
+func checkRedisConnectionStorm(f *fixture) {
+	connections := make([]*respConnection, 1600)
+	for index := range connections {
+		connections[index] = f.dialRESP(1)
+		connections[index].sendCommands("ROOTCAST.WAITKEY storm/start 120000")
+	}
+	f.dialRESP(2).runScript("SET storm/start go => +OK")
+	for _, connection := range connections {
+		requireContains(f.t, connection.readReply(), `"go"`)
+	}
 }
 
 func checkGoRedisFeatures(f *fixture) {

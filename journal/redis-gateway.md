@@ -1,0 +1,51 @@
+# The Redis gateway
+
+**Problem.** Redis clients hold no token, pool connections and reconnect silently, and must still never read older data. The
+goal for pipelined GET was twice Valkey's rate. **It was missed: the gateway has about 0.6 to 0.65 of it** (docs/redis.md).
+
+## Semantics
+
+- The gateway is a user of the public client on the broker's own socket, so retries and sessions exist once. The broker then sees
+  the gateway's user, so the gateway checks `SO_PEERCRED` itself. Grants for other users must change that check too.
+- Freshness is an argument of `ROOTCAST.READ`, and not a mode of the connection, which a silent reconnect would drop.
+- `ROOTCAST.OBSERVE` waits for the version before it raises the shared session. Otherwise one mistyped token would block
+  every connection of the user.
+- `DEL`, `APPEND` and `SET NX` reply with the earlier state, which a commit does not return. The gateway reads at Latest and commits on
+  the condition that nothing changed. With n writers to one event log that alone costs about n²/2 commits. So after one conflict it
+  commits unconditionally, and reads the version before its own. Not tried: an operation that returns a key's size, which would
+  make these commands one round trip.
+- `GetMany` fetches all values at once, so 512 pipelined GETs of a 16 MiB key would take 8 GiB. Hence `client.Batch`.
+- redis-py writes a whole pipeline before it reads, so a blocking write of replies would deadlock. Unread replies are queued.
+- Removing the Latest read of a new connection fails the restart test for all three clients. Removing the token check of the cached
+  path failed no end-to-end test, apparently because a commit's reply advances the broker, so it has a unit test.
+
+## Speed
+
+Server CPU for each GET in ns, with 50 connections and 100,000 keys, on one processor. The variants took turns in one run on a
+shared machine (load average 23), so differences under about 20% are noise. Each row adds to the one above. All but the last two had a
+trial cache index of 10 slots a bucket, because conflict misses had hidden every difference in an earlier run.
+
+| Design | Depth 16, 3 runs | Depth 128, 3 runs |
+|---|---|---|
+| One multi-key read for each pipeline, over the broker's socket | 1550, 1900, 2225 | 1600, 1680, 1130 |
+| Post the lookup to the loop, and wait on a channel (commit "answer cached GETs on the broker's loop") | 1387, 1825, 2200 | 1490, 1530, 1270 |
+| Look up on the connection's goroutine, between the loop's batches | 1237, 1587, 1750 | 1520, 1530, 2080 |
+| Raw system calls | 1175, 1500, 1225 | 1250, 2480, 1810 |
+| Prefetch buckets and records, 16 keys at a time | 987, 1150, 1000 | 880, 1230, 950 |
+| **The same, with the product's index of 5 slots** | 1237, 1925, 1537 | 1010, 1400, 1260 |
+| Valkey | 1112, 1287, 1162 | 860, 980 |
+
+- Wrong guess: that the socket to the broker was the main cost. Removing it gained little. The first profile showed that 100,000
+  cached keys caused 3.6 million fetches in 10 s: on a quiet store every key counted as volatile, so one miss fetched a whole read again,
+  and the copies evicted other keys. The server now judges volatility by time.
+- What remains is index conflicts. By a Poisson estimate 0.35% of these keys do not fit their bucket, which is 5% of the pipelines
+  at depth 16 and a third at 128. Each then takes the slow path for all its keys, and a round trip to the parent. With 10 slots
+  the gateway is level with Valkey.
+- At depth 16, the client socket's read and write were 38% of the profile. Valkey makes the same calls, so one processor
+  cannot reach twice its rate at that depth. Deeper pipelines are bound by memory latency in the cache. Not tried: two processors
+  for a leaf, and prefetching the 128 keys of a read in step with their lookups.
+- Merging the reads of different connections was rejected without a trial: one miss would delay every connection.
+- Raw system calls leave the runtime's monitor thread asleep, so a client that streams requests could hold a leaf's only processor.
+  After 8 reads without a wait, the gateway uses ordinary calls.
+
+Idle leaf, four processes each: 16.6 to 17.0 MB resident and 6 to 8 threads with the gateway, and 16.8 to 17.2 MB and 7 to 8 without.
