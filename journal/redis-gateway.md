@@ -1,7 +1,8 @@
 # The Redis gateway
 
 **Problem.** Redis clients hold no token, pool connections and reconnect silently, and must still never read older data. The
-goal for pipelined GET was twice Valkey's rate. **It was missed: the gateway has about 0.6 to 0.65 of it** (docs/redis.md).
+goal for pipelined GET was twice Valkey's rate. **It was missed: the gateway is level with Valkey at pipeline depth 16, and has about
+0.75 of its rate at depth 128** (docs/redis.md). The first version, on two processors, had 0.4 and 0.6.
 
 ## Semantics
 
@@ -22,27 +23,27 @@ goal for pipelined GET was twice Valkey's rate. **It was missed: the gateway has
 ## Speed
 
 Server CPU for each GET in ns, with 50 connections and 100,000 keys, on one processor. The variants took turns in one run on a
-shared machine (load average 23), so differences under about 20% are noise. Each row adds to the one above. All but the last two had a
-trial cache index of 10 slots a bucket, because conflict misses had hidden every difference in an earlier run.
+shared machine (load average 23), so differences under about 20% are noise. Each row adds to the one above. The cache index has 10 slots a
+bucket. An earlier run with 5 showed no difference between the designs, because conflict misses dominated.
 
 | Design | Depth 16, 3 runs | Depth 128, 3 runs |
 |---|---|---|
 | One multi-key read for each pipeline, over the broker's socket | 1550, 1900, 2225 | 1600, 1680, 1130 |
-| Post the lookup to the loop, and wait on a channel (commit "answer cached GETs on the broker's loop") | 1387, 1825, 2200 | 1490, 1530, 1270 |
+| Post the lookup to the loop, and wait on a channel (commit f337d11) | 1387, 1825, 2200 | 1490, 1530, 1270 |
 | Look up on the connection's goroutine, between the loop's batches | 1237, 1587, 1750 | 1520, 1530, 2080 |
 | Raw system calls | 1175, 1500, 1225 | 1250, 2480, 1810 |
-| Prefetch buckets and records, 16 keys at a time | 987, 1150, 1000 | 880, 1230, 950 |
-| **The same, with the product's index of 5 slots** | 1237, 1925, 1537 | 1010, 1400, 1260 |
+| **Prefetch buckets and records, 16 keys at a time (chosen)** | 987, 1150, 1000 | 880, 1230, 950 |
+| The same, with 5 slots a bucket | 1237, 1925, 1537 | 1010, 1400, 1260 |
 | Valkey | 1112, 1287, 1162 | 860, 980 |
 
 - Wrong guess: that the socket to the broker was the main cost. Removing it gained little. The first profile showed that 100,000
   cached keys caused 3.6 million fetches in 10 s: on a quiet store every key counted as volatile, so one miss fetched a whole read again,
   and the copies evicted other keys. The server now judges volatility by time.
-- What remains is index conflicts. By a Poisson estimate 0.35% of these keys do not fit their bucket, which is 5% of the pipelines
-  at depth 16 and a third at 128. Each then takes the slow path for all its keys, and a round trip to the parent. With 10 slots
-  the gateway is level with Valkey.
-- At depth 16, the client socket's read and write were 38% of the profile. Valkey makes the same calls, so one processor
-  cannot reach twice its rate at that depth. Deeper pipelines are bound by memory latency in the cache. Not tried: two processors
+- Next came index conflicts. By a Poisson estimate 0.35% of these keys did not fit a bucket of 5 slots, which is 5% of the pipelines
+  at depth 16 and a third at 128. Each then takes the slow path for all its keys, and a round trip to the parent. Buckets now
+  have 10 slots, which took the comparison script from 0.65 of Valkey's rate to 0.96 at depth 16, and from 0.6 to 0.75 at depth 128.
+- At depth 16, the client socket's read and write were 38% of the profile, about half of Valkey's whole cost. Valkey makes the
+  same calls, so one processor is unlikely to reach twice its rate at that depth. Deeper pipelines are bound by memory latency in the cache. Not tried: two processors
   for a leaf, and prefetching the 128 keys of a read in step with their lookups.
 - Merging the reads of different connections was rejected without a trial: one miss would delay every connection.
 - Raw system calls leave the runtime's monitor thread asleep, so a client that streams requests could hold a leaf's only processor.
