@@ -54,6 +54,7 @@ No run showed a wrong answer. The last 12 seeds, after the fixes, passed.
 | A leader without acknowledged commits was elected after two detected rollbacks, if each member's first start was interrupted | `storage.Open` deleted the witness, and the damage was recorded only after the checkpoint had loaded | Open overwrites the witness with a position that matches nothing. The member marks its disk, and then deletes it. Marking earlier alone would leave a window. `TestDetectedRollbackSurvivesInterruptedStart` |
 | A listing that had yielded nothing failed with the final `ErrSnapshotExpired` when a member restarted | It could restart only until its pin, not during the transfer of its first large values. `internal/checker` allows expiry for every listing | `TestListRestartsIfItsFirstValueExpires`. After the first entry, expiry remains possible, and the documentation now says so |
 | 32 concurrent reads of 10,000 values of 2 KB took a leaf off the tree for 20 s, and failed all its clients' calls | Requests were charged for their own size, not their replies'. Each lookup grew one buffer to 14 MB, while its items kept every smaller copy alive | Wide reads queue for a budget of keys, lookups use blocks, and the reply is allocated once. `TestWideReadsAreFetchedInTurn` |
+| When 32 ranks of one node each read 10 MB, more than half had no answer after 30 s | All replies were queued at once. The transport closed connections to bound its output, and their retries did the same | Wide reads also wait for unwritten replies: 2.5 s for all. `TestWideReadsWaitForUnwrittenReplies`, `TestRanksOfOneNodeCompleteLargeReads` |
 | One commit of 100,000 appends to a key stalled every commit for 2.5 s | Each append copied and hashed a chunk | A commit's appends are merged by key: 0.1 s. `TestMergedAppendsWriteTheSameTree` |
 | 130 barriers of the largest size made the store refuse every other barrier | One byte limit, first come, first served | A round may take a quarter of the free bytes. `TestLargeRoundsLeaveRoomForSmallerOnes` |
 | A large commit could be applied in the store that had just replaced its own (found by reading, and shown on the wire protocol) | A broker sends on its second link before the Welcome | The server refuses a second link that names another store. `TestCommitOnLinkToAnotherStoreIsNotProposed` |
@@ -71,7 +72,8 @@ Still open:
 - The tables of awaited keys, open barrier rounds and pins have no share for each client. By the code, about 19,000 waits
   from one connection reduce another client's `WaitForKey` to polling, and 131,072 open rounds would refuse every barrier.
 - Prefix deletions between the appends of one commit prevent their merging, and appends to distinct large values each copy a chunk.
-- A wide reply shares the link with other clients' replies, and delays them by its transfer.
+- A wide reply shares the link with other clients' replies, and delays them by its transfer. Wide reads of an exact
+  version, or with `--read-path tree`, do not queue.
 
 ## Failures that other stores have had
 
@@ -111,6 +113,7 @@ The commits that modified a test, the checker or a harness were reviewed. These 
 | tree model: at most 1,200 keys instead of 6,000 (fc0ea4a) | No, but the package passes with the old sizes |
 | transport `TestStalledLargeFrameIsClosed` sends 2 KiB instead of 3 bytes (423df7b) | It follows a changed rule: a connection that holds less than 2 KiB is no longer timed. The count of connections bounds those |
 | cache test calls `Trim` (ee6eacc); pin count 8 (f9ae871); lease deadline read one entry later (ae31faf) | Yes |
+| e2e `TestStalledWatcherResumesWithoutHistory` waits for the history to expire instead of restarting the members (d488198) | Yes, and stricter: it now proves that the version is gone |
 | simulation: the real 2 s attempt timeout after healing, with a 32-record deduplication window (3f6e696) | Weaker for progress in those schedules, and right: the old timeout demanded what the horizon rule does not promise. No safety rule changed |
 | simulation: the end cancels only arrivals; a broker's power loss closes its local connections (9c4702e) | Yes. A Unix socket cannot outlive its peer silently, and pauses still cover silence |
 | simulation and client: a failed first read leaves the session at Latest (1e1ace3, d46fbac) | Yes: the product was fixed, and no rule changed. The audit's own rule agrees |

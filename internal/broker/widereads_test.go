@@ -2,12 +2,15 @@ package broker_test
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/transport"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -37,6 +40,34 @@ func TestWideReadsAreFetchedInTurn(t *testing.T) {
 	}
 	for _, id := range greedyIDs {
 		greedy.expectValues(id, make([]string, kv.MaxReadKeys)...)
+	}
+}
+
+func TestWideReadsWaitForUnwrittenReplies(t *testing.T) {
+	const clientCount, keyCount = 40, 100
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	keys, values := make([]string, keyCount), slices.Repeat([]string{strings.Repeat("v", 2000)}, keyCount)
+	for index := range keys {
+		keys[index] = fmt.Sprint(index)
+		member.write(keys[index], values[index])
+	}
+	// The budget is below the size of one reply.
+	w.startBroker("leaf", broker.Config{Server: server.Options{PendingBytes: 512 << 10}}, "member")
+	clients := make([]*testClient, clientCount)
+	for index := range clients {
+		clients[index] = w.connect("leaf")
+	}
+	clients[0].expectValues(clients[0].sendRead(atLeast(keyCount), keys...), values...)
+	startTime := w.Now()
+	for _, c := range clients {
+		c.sendRead(atLeast(keyCount), keys...)
+	}
+	for _, c := range clients {
+		c.expectValues(c.lastID, values...)
+	}
+	if elapsed := w.Now() - startTime; elapsed < (clientCount-1)*time.Millisecond {
+		t.Errorf("%d cached replies took %v of simulated time, expected each to wait for the previous one", clientCount, elapsed)
 	}
 }
 

@@ -162,14 +162,18 @@ func (c *connection) isBroker() bool { return c.peer.Role == event.RoleBroker }
 func (c *connection) send(id uint64, message wire.Message) {
 	s := c.server
 	frame := s.frame[:0]
-	if reply, isRead := message.(*wire.ReadReply); isRead && len(reply.Items) > maxNarrowReadKeys {
+	reply, isRead := message.(*wire.ReadReply)
+	isWide := isRead && len(reply.Items) > maxNarrowReadKeys
+	if isWide {
 		frame = slices.Grow(frame, measureReadReply(reply))
 	}
 	frame = s.codec.AppendFrame(frame, id, message)
 	if cap(frame) <= maxScratchBytes {
 		s.frame = frame
 	}
-	c.conn.Send(frame)
+	if c.conn.Send(frame); isWide && len(frame) > maxNarrowReplyBytes {
+		s.wideReads.addReceiver(c)
+	}
 }
 
 func (c *connection) close(reason error) {

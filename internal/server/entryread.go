@@ -50,6 +50,9 @@ func (e *entryRead) step() {
 	s, r := e.server, e.request
 	keys, isWide := e.keys, len(e.keys) > maxNarrowReadKeys
 	switch {
+	case isWide && r.minVersion <= s.Version() && !s.wideReads.hasOutputSpace():
+		s.wideReads.add(e)
+		return
 	case r.minVersion <= s.Version():
 		missing := s.lookupKeys(keys)
 		if len(missing) == 0 {
@@ -59,8 +62,13 @@ func (e *entryRead) step() {
 		if !e.hasFetched && len(missing) < len(keys) {
 			keys = selectKeysToFetch(keys, missing, s.readReply.Items, s.marks.getSettledVersion(s.loop.Now(), s.Version()))
 		}
-		if isWide && !s.wideReads.admitFetch(e, len(keys)) {
-			return
+		if isWide {
+			if !s.wideReads.hasFetchSpace() {
+				s.wideReads.add(e)
+				return
+			}
+			e.wideKeyCount = len(keys)
+			s.wideReads.fetchingCount += len(keys)
 		}
 	case s.fetcher == nil || len(keys) == 0 || isWide || s.forwardedBytes+r.cost > s.options.PendingBytes/8:
 		// Reads that pile up share one pull, and the waiter table bounds them.

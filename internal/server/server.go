@@ -89,7 +89,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.fetcher, _ = backend.(Fetcher)
 	s.requests.init(s)
 	s.waiters.init(options.PendingBytes / 4)
-	s.wideReads.init(options.PendingBytes)
+	s.wideReads.init(loop, options.PendingBytes)
 	s.puller.init(s)
 	s.watches.init(s)
 	s.renewals.init(s)

@@ -2,16 +2,23 @@ package server
 
 import (
 	"encoding/binary"
+	"slices"
+	"time"
 
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
 const (
-	// maxNarrowReadKeys is the most keys of a read that is fetched at once. Its reply has at most 128 KiB of values.
-	maxNarrowReadKeys = 64
+	// maxNarrowReadKeys is the most keys of a read that is served without queuing.
+	maxNarrowReadKeys   = 64
+	maxNarrowReplyBytes = maxNarrowReadKeys * kv.MaxInlineBytes
 	// wideReadBudgetDivisor sets the share of Options.PendingBytes for the replies to wide reads.
 	wideReadBudgetDivisor = 4
+	// outputPollInterval is needed because a connection does not report that its output was written.
+	outputPollInterval   = time.Millisecond
+	receiverStallTimeout = 500 * time.Millisecond
 )
 
 // measureReadReply returns an upper bound on the size of reply's frame. Growing a buffer to it step by step allocates five times as much.
@@ -23,33 +30,80 @@ func measureReadReply(reply *wire.ReadReply) int {
 	return totalBytes
 }
 
-// wideReadQueue bounds the keys that reads of more than maxNarrowReadKeys are fetching. A reply
-// can be a hundred times larger than its request, and shares the link with every other client's.
+// wideReadQueue bounds the memory of reads of more than maxNarrowReadKeys: the keys that they are fetching,
+// and their unwritten replies. A reply can be a hundred times larger than its request. It shares the
+// parent's link with every other client's, and too much output makes the transport close connections.
 //
 // A fetch counts until the parent answers, even if its request has finished. Queued reads are
 // ordered by the keys that their connection has queued before, so connections share the budget evenly.
 type wideReadQueue struct {
-	queue                   requestHeap
-	fetchingCount, keyLimit int
+	loop  event.Loop
+	queue requestHeap
 	// position is the priority of the last read that left the queue.
 	position uint64
+	// limitBytes bounds the largest possible replies to fetchingCount keys, and also the output of receivers.
+	limitBytes    int
+	fetchingCount int
+	receivers     []receiver
+	// isOutputFull is cleared only by pollTimer, so that new reads do not pass the queued ones.
+	isOutputFull bool
+	pollTimer    event.Timer
 }
 
-func (q *wideReadQueue) init(pendingBytes int) {
-	q.queue.slot, q.keyLimit = wideReadHeap, max(pendingBytes/wideReadBudgetDivisor/kv.MaxInlineBytes, 1)
+// receiver is a connection that was sent a large reply, and the last change of its unwritten output.
+type receiver struct {
+	connection  *connection
+	queuedBytes int
+	changedAt   time.Duration
 }
 
-// admitFetch counts keyCount keys for read, or else queues read, whose step then runs again.
-func (q *wideReadQueue) admitFetch(read *entryRead, keyCount int) (isAdmitted bool) {
-	if q.fetchingCount < q.keyLimit {
-		q.fetchingCount, read.wideKeyCount = q.fetchingCount+keyCount, keyCount
-		return true
+func (q *wideReadQueue) init(loop event.Loop, pendingBytes int) {
+	q.loop, q.queue.slot, q.limitBytes = loop, wideReadHeap, pendingBytes/wideReadBudgetDivisor
+	q.pollTimer = loop.NewTimer(func() {
+		q.isOutputFull = false
+		q.resumeReads()
+	})
+}
+
+func (q *wideReadQueue) hasFetchSpace() bool {
+	return q.fetchingCount*kv.MaxInlineBytes <= q.limitBytes
+}
+
+// hasOutputSpace ignores stalled receivers, which the transport closes if it needs their memory.
+func (q *wideReadQueue) hasOutputSpace() bool {
+	if q.isOutputFull || len(q.receivers) == 0 {
+		return !q.isOutputFull
 	}
+	now, totalBytes := q.loop.Now(), 0
+	for index := range q.receivers {
+		if r := &q.receivers[index]; r.queuedBytes != r.connection.conn.QueuedBytes() {
+			r.queuedBytes, r.changedAt = r.connection.conn.QueuedBytes(), now
+		}
+	}
+	q.receivers = slices.DeleteFunc(q.receivers, func(r receiver) bool {
+		return r.connection.isClosed || r.queuedBytes <= maxNarrowReplyBytes || now-r.changedAt > receiverStallTimeout
+	})
+	for _, r := range q.receivers {
+		totalBytes += r.queuedBytes
+	}
+	if q.isOutputFull = totalBytes > q.limitBytes; q.isOutputFull {
+		q.pollTimer.Reset(outputPollInterval)
+	}
+	return !q.isOutputFull
+}
+
+// addReceiver counts the output of c until it is written.
+func (q *wideReadQueue) addReceiver(c *connection) {
+	q.receivers = slices.DeleteFunc(q.receivers, func(r receiver) bool { return r.connection == c || r.connection.isClosed })
+	q.receivers = append(q.receivers, receiver{c, c.conn.QueuedBytes(), q.loop.Now()})
+}
+
+// add queues read, whose step then runs again.
+func (q *wideReadQueue) add(read *entryRead) {
 	r, c := read.request, read.request.connection
-	c.wideReadPosition = max(c.wideReadPosition, q.position) + uint64(keyCount)
+	c.wideReadPosition = max(c.wideReadPosition, q.position) + uint64(len(read.keys))
 	r.queuedRead = read
 	q.queue.add(r, c.wideReadPosition)
-	return false
 }
 
 func (q *wideReadQueue) remove(r *request) {
@@ -59,9 +113,9 @@ func (q *wideReadQueue) remove(r *request) {
 	}
 }
 
-// resumeReads steps queued reads while the budget has space.
+// resumeReads steps queued reads while both budgets have space.
 func (q *wideReadQueue) resumeReads() {
-	for r := q.queue.peek(); r != nil && q.fetchingCount < q.keyLimit; r = q.queue.peek() {
+	for r := q.queue.peek(); r != nil && q.hasFetchSpace() && q.hasOutputSpace(); r = q.queue.peek() {
 		read := r.queuedRead
 		q.position = q.queue.entries[0].priority
 		q.remove(r)

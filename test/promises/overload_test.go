@@ -9,6 +9,8 @@ import (
 	"testing"
 	"time"
 
+	"golang.org/x/sync/errgroup"
+
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/devcluster"
 )
@@ -121,6 +123,25 @@ func TestGreedyClientDoesNotStarveAnother(t *testing.T) {
 			})
 		}
 	}
+}
+
+// The replies total eight times the output that a leaf may queue.
+func TestRanksOfOneNodeCompleteLargeReads(t *testing.T) {
+	requireAuditFlag(t)
+	const rankCount, readTimeout = 32, 30 * time.Second
+	f := startFixture(t, devcluster.Options{BrokerCount: 2, Fanout: 1})
+	operations, keys := buildPuts("wide/", 10_000, make([]byte, 1000))
+	f.commitOperations(f.openSession(), operations...)
+	ctx, cancel := context.WithTimeout(f.ctx, readTimeout)
+	defer cancel()
+	var ranks errgroup.Group
+	startTime := time.Now()
+	for range rankCount {
+		session := f.openSession()
+		ranks.Go(func() error { return dropResult(session.GetMany(ctx, keys)) })
+	}
+	f.requireNoError(ranks.Wait())
+	t.Logf("the reads took %s", time.Since(startTime))
 }
 
 func (f *fixture) runGreedyLoad(load greedyLoad) {
