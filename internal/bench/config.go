@@ -181,8 +181,6 @@ func (c *config) validate(selected workload) error {
 		return errors.New("--scale full needs --endpoints of a cluster on many machines")
 	case c.GeneratorCount > 1 && (!c.isAttached() || c.outputPath == ""):
 		return fmt.Errorf("--generator-count %d needs --endpoints and --output", c.GeneratorCount)
-	case c.GeneratorCount > 1 && c.Workload == "storm":
-		return fmt.Errorf("--generator-count is %d: --workload storm needs 1, since its writer and readers share a clock", c.GeneratorCount)
 	}
 	return nil
 }

@@ -111,7 +111,7 @@ func TestGeneratorsMerge(t *testing.T) {
 	const generatorCount = 2
 	common := []string{startCluster(t), "--sessions=100", fmt.Sprint("--generator-count=", generatorCount)}
 	// The second run reads keys that the first one overwrote.
-	for _, arguments := range [][]string{{"--workload=zipf"}, {"--workload=exchange", "--reuse-keys"}} {
+	for _, arguments := range [][]string{{"--workload=zipf"}, {"--workload=exchange", "--reuse-keys"}, {"--workload=storm"}} {
 		var paths [generatorCount]string
 		var summaries [generatorCount]report.Summary
 		var generators sync.WaitGroup

@@ -46,6 +46,9 @@ func (g *generator) prepareStore(ctx context.Context) error {
 		return err
 	}
 	g.ledger = ledger.New(g.result.InitialVersion)
+	if g.config.isAttached() {
+		g.result.TopLevelBrokerCount = min(g.config.Fanout, g.config.BrokerCount)
+	}
 	for _, broker := range g.cluster.Brokers() {
 		if broker.Depth == 1 {
 			g.result.TopLevelBrokerCount++

@@ -19,7 +19,8 @@ const (
 	calibrationRoundCount = 4
 )
 
-// runStorm has every broker read the same new data right after its commit. A round is one handoff, to the last reader.
+// runStorm has every broker read the same new data right after its commit. A round is one
+// handoff of each generator, to its last reader. Generator 0 writes.
 func (g *generator) runStorm(ctx context.Context) error {
 	readers, err := g.connectSessions(ctx, g.listEndpoints(noEndpoint), g.cluster.EndpointCount())
 	if err != nil {
@@ -28,52 +29,87 @@ func (g *generator) runStorm(ctx context.Context) error {
 	if err := g.waitForStart(ctx); err != nil {
 		return err
 	}
-	interval := max(minStormInterval, time.Duration(len(readers))*stormIntervalPerBroker)
-	runRounds := func(count int, interval time.Duration, readers []*session) {
+	// All generators must compute the same round counts, whatever their endpoint counts.
+	interval := max(minStormInterval, time.Duration(g.config.BrokerCount/g.config.GeneratorCount)*stormIntervalPerBroker)
+	runRounds := func(count int, interval time.Duration, readers []*session) error {
 		start := time.Now()
 		for round := range count {
 			scheduled := start.Add(time.Duration(round) * interval)
-			if sleep(ctx, time.Until(scheduled)) == nil {
-				g.runStormRound(ctx, scheduled, interval+g.config.timeout, readers)
+			if err := sleep(ctx, time.Until(scheduled)); err != nil {
+				return err
+			}
+			if err := g.runStormRound(ctx, scheduled, interval+g.config.timeout, readers); err != nil {
+				return err
 			}
 		}
+		return nil
 	}
 	// The members' counters must be sampled between rounds for the counts of the phases to be exact.
-	measureRounds := func(description report.Phase, count int, interval time.Duration, readers []*session) {
+	measureRounds := func(description report.Phase, count int, interval time.Duration, readers []*session) error {
 		g.beginPhase(ctx, description)
 		g.usageSampler.Wait()
 		defer g.endPhase(ctx)
 		defer g.startProfiles(ctx, description.Name, time.Duration(count)*interval)()
-		runRounds(count, interval, readers)
+		return runRounds(count, interval, readers)
 	}
-	runRounds(max(1, int(g.config.warmup/interval)), interval, readers)
-	measureRounds(report.Phase{Name: report.PhaseOneBroker}, calibrationRoundCount, minStormInterval, readers[len(readers)-1:])
-	measureRounds(report.Phase{Name: report.PhaseAllBrokers, IsHeadline: true}, max(1, int(g.config.duration/interval)), interval, readers)
-	return nil
+	if err := runRounds(max(1, int(g.config.warmup/interval)), interval, readers); err != nil {
+		return err
+	}
+	var calibrationReaders []*session
+	if g.config.generatorIndex == 0 {
+		calibrationReaders = readers[len(readers)-1:]
+	}
+	if err := measureRounds(report.Phase{Name: report.PhaseOneBroker}, calibrationRoundCount, minStormInterval, calibrationReaders); err != nil {
+		return err
+	}
+	return measureRounds(report.Phase{Name: report.PhaseAllBrokers, IsHeadline: true}, max(1, int(g.config.duration/interval)), interval, readers)
 }
 
-func (g *generator) runStormRound(ctx context.Context, scheduled time.Time, timeout time.Duration, readers []*session) {
-	ctx, cancel := context.WithTimeout(ctx, timeout)
+// runStormRound passes the token to other generators through a barrier, which is then part of the handoff.
+func (g *generator) runStormRound(ctx context.Context, scheduled time.Time, timeout time.Duration, readers []*session) (err error) {
+	roundContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
-	r := g.newRequest(ctx, scheduled, 0)
+	r := g.newRequest(roundContext, scheduled, 0)
 	defer r.release()
 	r.recordLateness(report.MetricHandoffLateness)
 
-	listed, fetched := g.newJob(keyspace.KindStorm), g.newJob(keyspace.KindStorm)
-	listedKeys, pointKeys := listAddressKeys(listed.Job, stormListedKeyCount), listAddressKeys(fetched.Job, maxReadKeyCount)
+	listed := keyspace.NewJob(keyspace.KindStorm, 0, g.jobSequence.Add(1))
+	fetched := keyspace.NewJob(keyspace.KindStorm, 0, g.jobSequence.Add(1))
+	listedKeys, pointKeys := listAddressKeys(listed, stormListedKeyCount), listAddressKeys(fetched, maxReadKeyCount)
 	slices.SortFunc(listedKeys, func(left, right keyspace.Key) int { return strings.Compare(left.String(), right.String()) })
 	largeKeys := []keyspace.Key{fetched.Key(0, keyspace.SlotLarge)}
-	r.keys = slices.Concat(listedKeys, pointKeys, largeKeys)
-	version := r.writeKeys(g.control)
-	r.finishHandoff(version != 0 && r.runBurst(3*len(readers), func(child *request, index int) bool {
-		reader := readers[index/3]
-		child.keys = append(child.keys, [...][]keyspace.Key{listedKeys, pointKeys, largeKeys}[index%3]...)
-		if index%3 == 0 {
-			return child.listKeys(reader, version, listed.Prefix())
+	isWriter, isDistributed := g.config.generatorIndex == 0, g.config.GeneratorCount > 1
+	var version uint64
+	if isWriter {
+		r.keys = slices.Concat(listedKeys, pointKeys, largeKeys)
+		if version = r.writeKeys(g.control); version == 0 {
+			return g.describeFailure("write the keys of a round")
 		}
-		return child.readKeys(reader, version, expectPresent)
-	}))
-	r.deletePrefix(g.control, keyspace.GeneratorPrefix(g.config.generatorIndex))
+	}
+	if isDistributed {
+		if version, err = g.waitForGenerators(ctx, "storm-written"); err != nil {
+			return err
+		}
+	}
+	if len(readers) > 0 {
+		r.finishHandoff(r.runBurst(3*len(readers), func(child *request, index int) bool {
+			reader := readers[index/3]
+			child.keys = append(child.keys, [...][]keyspace.Key{listedKeys, pointKeys, largeKeys}[index%3]...)
+			if index%3 == 0 {
+				return child.listKeys(reader, version, listed.Prefix())
+			}
+			return child.readKeys(reader, version, expectPresent)
+		}))
+	}
+	if isDistributed {
+		if _, err := g.waitForGenerators(ctx, "storm-read"); err != nil {
+			return err
+		}
+	}
+	if isWriter {
+		r.deletePrefix(g.control, keyspace.GeneratorPrefix(0))
+	}
+	return nil
 }
 
 func listAddressKeys(job keyspace.Job, count int) []keyspace.Key {

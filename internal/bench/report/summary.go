@@ -223,11 +223,12 @@ func (r *Report) summarizeStorm(summary *Summary) {
 	if single == nil || all == nil {
 		return
 	}
-	countPerRound := func(phase *Phase) float64 {
-		roundCount := phase.Traffic.Latencies[MetricHandoff].Count()
-		return divide(float64(phase.countFetches()), float64(roundCount))
+	// Each generator that has readers records one handoff for each round.
+	countPerRound := func(phase *Phase, generatorCount int) float64 {
+		handoffCount := phase.Traffic.Latencies[MetricHandoff].Count()
+		return divide(float64(phase.countFetches())*float64(generatorCount), float64(handoffCount))
 	}
-	summary.MemberFetchRatio = divide(countPerRound(all), countPerRound(single)*float64(r.TopLevelBrokerCount))
+	summary.MemberFetchRatio = divide(countPerRound(all, r.Parameters.GeneratorCount), countPerRound(single, 1)*float64(r.TopLevelBrokerCount))
 }
 
 // divide returns the rounded quotient, or 0 if the divisor is 0.
