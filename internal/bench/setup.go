@@ -3,6 +3,7 @@ package bench
 import (
 	"context"
 	"fmt"
+	"math/rand/v2"
 	"runtime"
 	"sync/atomic"
 	"time"
@@ -46,6 +47,10 @@ func (g *generator) prepareStore(ctx context.Context) error {
 		return err
 	}
 	g.ledger = ledger.New(g.result.InitialVersion)
+	if g.config.reusesKeys {
+		// The schedule of the earlier run would find its cold keys in the brokers' caches.
+		g.random = rand.New(rand.NewPCG(g.random.Uint64(), g.result.InitialVersion))
+	}
 	if g.config.isAttached() {
 		g.result.TopLevelBrokerCount = min(g.config.Fanout, g.config.BrokerCount)
 	}
