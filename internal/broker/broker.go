@@ -33,6 +33,9 @@ type Config struct {
 	Random  *rand.Rand
 	// IsRelay selects the larger budgets of a broker that has children.
 	IsRelay bool
+	// AvoidLeader makes the leader the least preferred parent, so that it spends its
+	// cores and bandwidth on commits. See journal/scale.md.
+	AvoidLeader bool
 	// CacheBytes bounds the entry cache and the node cache, which get half each. Zero selects the default.
 	CacheBytes int
 	// AnnounceDelay delays unsolicited announcements, and LinkDelay all that

@@ -104,9 +104,8 @@ func (u *upstream) review() {
 	case health == healthy:
 		u.probeCount, u.nextProbe, u.lastHealthy = 0, 0, u.parent.lastHeard
 		delay += u.broker.config.LinkDelay.Jitter - (now - u.parent.lastHeard)
-		if u.probe == nil && u.parent.parentIndex > 0 && now >= u.nextRebalance {
-			u.nextRebalance = now + u.addJitter(rebalanceInterval)
-			u.probe = u.broker.dial(u.broker.config.Random.IntN(min(u.parent.parentIndex, 2)), true)
+		if u.probe == nil && now >= u.nextRebalance {
+			u.probePreferredParent(now)
 		}
 	case u.probe != nil:
 		delay = server.HeartbeatInterval
@@ -125,6 +124,29 @@ func (u *upstream) review() {
 		delay = server.HeartbeatInterval
 	}
 	u.timer.Reset(delay)
+}
+
+// getRank orders the parents by preference, from 0. The current parent, which must exist, names the leader.
+func (u *upstream) getRank(parentIndex int) int {
+	config := &u.broker.config
+	if config.AvoidLeader && config.Parents[parentIndex].Name == u.parent.leaderName {
+		return len(config.Parents)
+	}
+	return parentIndex
+}
+
+// probePreferredParent probes one of the two best parents that rank before the current one, if there is any.
+func (u *upstream) probePreferredParent(now time.Duration) {
+	candidates := make([]int, 0, 2)
+	for index := 0; index < len(u.broker.config.Parents) && len(candidates) < cap(candidates); index++ {
+		if u.getRank(index) < u.getRank(u.parent.parentIndex) {
+			candidates = append(candidates, index)
+		}
+	}
+	if len(candidates) > 0 {
+		u.nextRebalance = now + u.addJitter(rebalanceInterval)
+		u.probe = u.broker.dial(candidates[u.broker.config.Random.IntN(len(candidates))], true)
+	}
 }
 
 // reviewIfUnhealthy reacts to a parent's loss of its majority or its leader without waiting for the timer.
@@ -198,7 +220,7 @@ func (u *upstream) isBetterParent(candidate *link) bool {
 		// Only a group that has a majority may replace the store.
 		return health == healthy && currentHealth != healthy
 	case health == healthy && currentHealth == healthy:
-		return candidate.parentIndex < u.parent.parentIndex
+		return u.getRank(candidate.parentIndex) < u.getRank(u.parent.parentIndex)
 	default:
 		return health < currentHealth
 	}

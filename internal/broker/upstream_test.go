@@ -53,6 +53,25 @@ func TestBrokerReturnsToPreferredParent(t *testing.T) {
 	c.expectValues(c.sendRead(atLeast(version), "key"), "value")
 }
 
+func TestRelayReadsFromAFollowerAfterEachElection(t *testing.T) {
+	w := newTestWorld(t)
+	first, second := w.startMember("first", 1), w.startMember("second", 1)
+	w.startBroker("relay", broker.Config{AvoidLeader: true}, "first", "second")
+	c := w.connect("relay")
+	for _, term := range []struct {
+		leaderName       string
+		leader, follower *scriptedMember
+	}{{"first", first, second}, {"second", second, first}} {
+		first.leaderName, second.leaderName, term.leader.readKeyCount = term.leaderName, term.leaderName, 0
+		w.Run(10 * time.Second)
+		term.leader.write("key", term.leaderName)
+		c.expectValues(c.sendRead(atLeast(term.follower.write("key", term.leaderName)), "key"), term.leaderName)
+		if term.leader.readKeyCount != 0 {
+			t.Errorf("leader %q served %d keys, expected 0", term.leaderName, term.leader.readKeyCount)
+		}
+	}
+}
+
 func TestBrokerNeverMovesBackward(t *testing.T) {
 	w := newTestWorld(t)
 	ahead, behind := w.startMember("ahead", 1), w.startMember("behind", 1)
