@@ -154,7 +154,7 @@ func drawBrokerArguments(random *rand.Rand) []string {
 	var arguments []string
 	for _, choices := range [][]string{
 		{"--read-path=audit", "--read-path=tree"},
-		{"--filter-announcements"},
+		{"--filter-announcements=false"},
 		{"--read-ahead"},
 		{"--commits-via-parent"},
 		{"--cache-bytes=65536", "--cache-bytes=1048576"},

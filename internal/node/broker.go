@@ -124,6 +124,8 @@ func (o *BrokerOptions) buildBrokerConfig() (broker.Config, string, error) {
 	config.Parents, config.IsRelay, config.Random = parents, self.IsRelay, newRandom()
 	// Without relays the members have few children, and a read from the leader is fresh soonest.
 	config.AvoidLeader = self.IsRelay && self.Depth == 1
+	// Filtering moves work to the parent, which a member has no cores for.
+	config.FilterAnnouncements = config.FilterAnnouncements && self.Depth > 1
 	config.Server.OwnerUID, config.Server.AnnounceInterval = uint32(os.Geteuid()), o.AnnounceInterval
 	config.OnReady = func() { slog.Info("broker is serving") }
 	return config, o.getListenAddress(self.Address), nil
