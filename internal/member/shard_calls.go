@@ -148,6 +148,10 @@ func (c *shardCalls) proposeBatch() {
 	}
 	batch, firstTag, lastTag := c.batch, c.proposedTag+1, c.lastTag
 	c.batch, c.proposedTag = nil, lastTag
+	if cap(batch) <= maxShardBatchBytes {
+		// Growing a new buffer for each batch allocates three times its size.
+		batch, c.batch = slices.Clone(batch), batch[:0]
+	}
 	c.shard.replica.Propose(batch, func(refusal error) {
 		c.shard.loop.Post(func() {
 			for tag := firstTag; tag <= lastTag; tag++ {
