@@ -66,7 +66,7 @@ Measured against a throwaway in-process store (a sharded map, about 3 of the cor
   1M reads/s, with all 32 of its Ps busy and only 3.4 cores of CPU time, while the kernel had 125 to 184 runnable
   threads. In quieter runs it got no more than 3.7 cores while half of the machine was idle. That kernel boots with
   `sched_vcpu_pack=15`, which may pack waking threads onto few CPUs; this was not confirmed. Repeat it on an idle
-  machine, and read the lateness before believing any latency.
+  machine, and read the lateness before believing any latency. handoff-latency.md has that repetition.
 
 ## etcd
 
