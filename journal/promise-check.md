@@ -47,7 +47,9 @@ and `APPEND` and `ROOTCAST.READ`. Nothing checks the documented capacities, such
 
 ## Findings
 
-No run showed a wrong answer. The last 12 seeds, after the fixes, passed.
+No fault run showed a wrong value, a stale read or a lost write. After the fixes, at c2af6b7, seeds 1 to 20 passed with
+124,597 commits, 323,648 reads and 140 member faults. So did all 15 greedy loads: the other client's slowest call took
+1.3 s, and the longest recovery 0.5 s. Those loads are closed loops of up to 30,000 callers, not a measured multiple of capacity.
 
 | Finding | Cause | Fix and test |
 |---|---|---|
