@@ -8,6 +8,8 @@ import (
 	"math/rand/v2"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"holloway.example/rootcast/internal/cache"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/fingerprint"
@@ -74,6 +76,9 @@ type Broker struct {
 	fetches map[tree.Hash]*nodeFetch
 	pins    map[uint64]pinnedRoot
 
+	// commits holds the open commit calls by the hash of their bodies. The links' limits bound it.
+	commits map[xxh3.Uint128]*forwardedCommit
+
 	codec wire.Codec
 	// The remaining fields are scratch space.
 	frame, itemBuffer []byte
@@ -93,8 +98,8 @@ func New(loop event.Loop, config Config) *Broker {
 	config.Server.HasPartialChanges = config.FilterAnnouncements
 	b := &Broker{
 		loop: loop, config: config, nodes: cache.NewNodes(config.CacheBytes / 2), entries: cache.NewEntries(config.CacheBytes / 2),
-		keyFetches: map[uint32]*keyFetch{},
-		fetches:    map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{},
+		keyFetches: map[uint32]*keyFetch{}, commits: map[xxh3.Uint128]*forwardedCommit{},
+		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{},
 	}
 	b.server = server.New(loop, b, config.Server)
 	b.upstream.init(b)
@@ -146,18 +151,6 @@ func (b *Broker) Pull(version uint64, done func(error)) {
 // Confirm implements server.Backend.
 func (b *Broker) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
 	call(b, b.upstream.parent, message, done)
-}
-
-// Commit implements server.Backend.
-func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
-	switch {
-	case len(message.Body) > maxOrderedRequestBytes:
-		call(b, b.upstream.getBulkLink(), message, done)
-	case b.config.CommitsViaParent:
-		call(b, b.upstream.parent, message, done)
-	default:
-		call(b, b.upstream.getCommitLink(), message, done)
-	}
 }
 
 // Arrive implements server.Backend.

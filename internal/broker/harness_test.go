@@ -39,6 +39,9 @@ type scriptedMember struct {
 	quorumAge     time.Duration
 	leaderName    string
 
+	// finishCommit answers the last commit.
+	finishCommit func(*wire.CommitReply, error)
+
 	omitsFingerprints      bool
 	renewCount, watchCount int
 
@@ -146,7 +149,10 @@ func (m *scriptedMember) Confirm(_ *wire.Confirm, done func(*wire.ConfirmReply, 
 }
 
 // Commit never completes, like a commit whose leader has died.
-func (m *scriptedMember) Commit(*wire.Commit, func(*wire.CommitReply, error)) { m.commitCount++ }
+func (m *scriptedMember) Commit(_ *wire.Commit, done func(*wire.CommitReply, error)) {
+	m.commitCount++
+	m.finishCommit = done
+}
 
 func (m *scriptedMember) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error)) {
 	m.arrivals = append(m.arrivals, message)

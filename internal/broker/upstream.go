@@ -15,6 +15,8 @@ const (
 	// deadSilence the silence after which a link is closed even without one.
 	suspectSilence = 5 * server.HeartbeatInterval / 2
 	deadSilence    = 5 * time.Second
+	// deadLeaderSilence is shorter, since the retries of commits on that link wait for it to close.
+	deadLeaderSilence = 2 * time.Second
 	// maxQuorumAge is about two election timeouts.
 	maxQuorumAge = 1500 * time.Millisecond
 	// A probe's timeout grows with each pass over the parents, so that a slow
@@ -169,7 +171,10 @@ func (u *upstream) closeDeadLinks(now time.Duration) {
 	if u.probe != nil && now-u.probe.lastHeard >= time.Duration(u.getPass())*probeTimeout {
 		u.probe.close(errSilent)
 	}
-	for _, l := range []*link{u.parent, u.bulk, u.leader, u.rootless} {
+	if u.leader != nil && now-u.leader.lastHeard >= deadLeaderSilence {
+		u.leader.close(errSilent)
+	}
+	for _, l := range []*link{u.parent, u.bulk, u.rootless} {
 		if l != nil && now-l.lastHeard >= deadSilence {
 			l.close(errSilent)
 		}

@@ -125,8 +125,8 @@ func TestNewStoreResetsBrokerTree(t *testing.T) {
 	c.expectValues(c.sendRead(atLeast(0), "key", "other"), "second store", "")
 }
 
-func makeCommit() *wire.Commit {
-	body := &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "key"}}}}
+func makeCommit(sequence int) *wire.Commit {
+	body := &wire.CommitBody{ID: wire.CommitID{Sequence: uint64(sequence)}, Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "key"}}}}
 	return &wire.Commit{Timeout: testTimeout, Body: new(wire.Codec).Append(nil, body)}
 }
 
@@ -141,7 +141,7 @@ func TestCommitsGoStraightToReachableLeader(t *testing.T) {
 			w.SetBlocked("leader", "relay", true)
 			w.Run(time.Second)
 		}
-		c.send(makeCommit())
+		c.send(makeCommit(index))
 		w.Run(10 * time.Millisecond)
 	}
 	// The first commit does not wait for the new connection.
@@ -155,7 +155,7 @@ func TestCommitErrorSaysWhetherItWasForwarded(t *testing.T) {
 	member := w.startMember("member", 1)
 	w.startBroker("leaf", broker.Config{}, "member")
 	c := w.connect("leaf")
-	commit := makeCommit()
+	commit := makeCommit(1)
 
 	_ = c.expectError(c.send(&wire.Commit{Timeout: testTimeout, Body: []byte("garbage")}), kv.CodeInvalidArgument)
 	_ = c.expectError(c.send(commit), kv.CodeOutcomeUnknown)
@@ -164,6 +164,26 @@ func TestCommitErrorSaysWhetherItWasForwarded(t *testing.T) {
 	member.process.Kill(false)
 	_ = c.expectError(forwarded, kv.CodeOutcomeUnknown)
 	_ = c.expectError(c.send(commit), kv.CodeUnavailable)
+}
+
+func TestRetryOfAnOpenCommitIsNotForwarded(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("relay", broker.Config{}, "member")
+	w.startBroker("leaf", broker.Config{}, "relay")
+	c := w.connect("leaf")
+	_ = c.expectError(c.send(makeCommit(1)), kv.CodeOutcomeUnknown)
+	retry := c.send(makeCommit(1))
+	w.Run(time.Second)
+	member.loop.Post(func() { member.finishCommit(&wire.CommitReply{Version: 7}, nil) })
+	var reply wire.CommitReply
+	if err := c.receive(retry, &reply); err != nil || reply.Version != 7 || member.commitCount != 1 {
+		t.Fatalf("got %+v and error %v after %d forwarded commits, expected version 7 after 1", reply, err, member.commitCount)
+	}
+	c.send(makeCommit(1))
+	if w.Run(time.Second); member.commitCount != 2 {
+		t.Errorf("%d commits were forwarded, expected 2: the first call has ended", member.commitCount)
+	}
 }
 
 func TestCommitWithOldIndexIsNotForwarded(t *testing.T) {
@@ -180,9 +200,8 @@ func TestCommitWithOldIndexIsNotForwarded(t *testing.T) {
 	if err != nil || reply.Result != kv.CodeOutcomeUnknown || reply.LogIndex != 20 || member.commitCount != 0 {
 		t.Fatalf("got %+v and error %v after %d forwarded commits, expected a refusal with log index 20", reply, err, member.commitCount)
 	}
-	for _, maxIndexAge := range []uint64{15, 0} {
-		c.send(&wire.Commit{Timeout: testTimeout, Body: body, MaxIndexAge: maxIndexAge})
-	}
+	c.send(&wire.Commit{Timeout: testTimeout, Body: body, MaxIndexAge: 15})
+	c.send(makeCommit(1)) // older still, but without MaxIndexAge
 	if w.Run(time.Second); member.commitCount != 2 {
 		t.Errorf("%d commits were forwarded, expected 2", member.commitCount)
 	}

@@ -1,0 +1,58 @@
+package broker
+
+import (
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// minCommitTimeout is the least timeout of a forwarded commit. It covers a client's first three attempts.
+const minCommitTimeout = 15 * time.Second
+
+var errRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
+
+// forwardedCommit is a commit whose upstream call is open. done belongs to its newest attempt.
+type forwardedCommit struct {
+	link *link
+	done func(*wire.CommitReply, error)
+}
+
+// Commit implements server.Backend.
+//
+// A retry takes over the open call of an earlier attempt. Members deduplicate only at apply, so forwarding
+// it would multiply the load of a leader that is already behind (journal/scale.md). Whatever
+// can lose the earlier attempt, such as a closed link or a new leader, also fails that call.
+func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
+	// The body contains the commit's random ID, and is the same in every attempt.
+	bodyHash, selected := xxh3.Hash128(message.Body), b.selectCommitLink(len(message.Body))
+	if open := b.commits[bodyHash]; open != nil && open.link == selected {
+		superseded := open.done
+		open.done = done
+		superseded(nil, errRetried)
+		return
+	}
+	forwarded := &forwardedCommit{link: selected, done: done}
+	b.commits[bodyHash] = forwarded
+	request := &wire.Commit{Timeout: max(message.Timeout, minCommitTimeout), Body: message.Body}
+	call(b, selected, request, func(reply *wire.CommitReply, err error) {
+		if b.commits[bodyHash] == forwarded {
+			delete(b.commits, bodyHash)
+		}
+		forwarded.done(reply, err)
+	})
+}
+
+// selectCommitLink returns nil without a parent.
+func (b *Broker) selectCommitLink(bodyBytes int) *link {
+	switch {
+	case bodyBytes > maxOrderedRequestBytes:
+		return b.upstream.getBulkLink()
+	case b.config.CommitsViaParent:
+		return b.upstream.parent
+	default:
+		return b.upstream.getCommitLink()
+	}
+}
