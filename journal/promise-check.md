@@ -69,10 +69,13 @@ Four sentences of `docs/consistency.md` promised too much: that only a slow cons
 never read (TLS reads it), that every corrupt disk is detected (the end of the log, after a reboot, is not), and that
 damaged members always recover by themselves (a majority of them needs `force-recover`).
 
-Still open:
+Fixed after the check: about 19,000 key waits from one connection reduced another client's `WaitForKey` to polling, and
+one connection could open all 131,072 barrier rounds. Each now has a share (`TestGreedyKeyWaitsLeaveRoomForOthers`,
+`TestOneClientCannotOpenEveryBarrierRound`).
 
-- The tables of awaited keys, open barrier rounds and pins have no share for each client. By the code, about 19,000 waits
-  from one connection reduce another client's `WaitForKey` to polling, and 131,072 open rounds would refuse every barrier.
+Still open. None gives a wrong answer or breaks a documented promise:
+
+- Pins have no share for each client.
 - Prefix deletions between the appends of one commit prevent their merging, and appends to distinct large values each copy a chunk.
 - A wide reply shares the link with other clients' replies, and delays them by its transfer. Wide reads of an exact
   version, or with `--read-path tree`, do not queue.

@@ -280,3 +280,20 @@ func TestKeyWaitsAreMergedAndPushed(t *testing.T) {
 		t.Errorf("the member served %d waits and %d reads, expected one wait and no read for each write", member.keyWaitCount, member.readKeyCount)
 	}
 }
+
+func TestGreedyKeyWaitsLeaveRoomForOthers(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("leaf", broker.Config{Server: server.Options{PendingBytes: 64 << 10}}, "member")
+	greedy, other := w.connect("leaf"), w.connect("leaf")
+	var lastID uint64
+	for index := range 200 {
+		lastID = greedy.send(&wire.WaitKey{Timeout: time.Minute, Key: fmt.Append(nil, "never/", index)})
+		w.Run(3 * time.Millisecond)
+	}
+	_ = greedy.expectError(lastID, kv.CodeOverloaded)
+	id := other.send(&wire.WaitKey{Timeout: time.Minute, Key: []byte("key/000000")})
+	w.Run(10 * time.Millisecond)
+	member.write("key/000000", "value")
+	other.expectValues(id, "value")
+}

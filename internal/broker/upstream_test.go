@@ -1,6 +1,8 @@
 package broker_test
 
 import (
+	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -228,6 +230,28 @@ func TestArrivalsAreMergedAtEachHop(t *testing.T) {
 	}
 	if rankCount != size || len(member.arrivals) > 5 {
 		t.Errorf("the member got %d ranks in %d arrivals, expected %d in a few", rankCount, len(member.arrivals), size)
+	}
+}
+
+func TestOneClientCannotOpenEveryBarrierRound(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("leaf", broker.Config{}, "member")
+	greedy, other := w.connect("leaf"), w.connect("leaf")
+	member.process.SetPaused(true)
+	makeArrival := func(index int) *wire.Arrive {
+		return &wire.Arrive{Timeout: time.Minute, Name: fmt.Sprint("barrier/", index), Size: 2, Ranks: []uint32{0}}
+	}
+	var lastID uint64
+	for index := range 17_000 {
+		lastID = greedy.send(makeArrival(index))
+	}
+	_ = greedy.expectError(lastID, kv.CodeOverloaded)
+	repeatedID, otherID := greedy.send(makeArrival(0)), other.send(makeArrival(-1))
+	w.Run(10 * time.Millisecond)
+	member.process.SetPaused(false)
+	if err := errors.Join(greedy.receive(repeatedID, &wire.ArriveReply{}), other.receive(otherID, &wire.ArriveReply{})); err != nil {
+		t.Error(err)
 	}
 }
 

@@ -29,6 +29,9 @@ type connection struct {
 	requests     []*request // unanswered
 	pendingBytes int        // their total cost
 	watchBytes   int        // that of the watches, which pendingBytes omits
+	keyWaitBytes int        // that of the backend calls that its key waits opened
+	// arrivalCounts holds, by barrier name, the arrivals that the backend has not answered.
+	arrivalCounts map[string]int
 	// wideReadPosition is the priority of the connection's last read in the wideReadQueue.
 	wideReadPosition uint64
 }

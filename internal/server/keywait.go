@@ -37,20 +37,22 @@ func (s *Server) joinKeyWait(r *request, key []byte) {
 		wait.add(r)
 		return
 	}
-	cost := requestOverheadBytes + len(key)
-	if s.keyWaitBytes+cost > s.options.PendingBytes/4 {
-		r.fail(kv.Errorf(kv.CodeOverloaded, "%d other keys are awaited", len(s.keyWaits)))
+	c, cost := r.connection, requestOverheadBytes+len(key)
+	if !isWithinShare(c.keyWaitBytes+cost, s.keyWaitBytes, s.options.PendingBytes/2) {
+		r.fail(kv.Errorf(kv.CodeOverloaded, "awaited keys take %d bytes, %d of them from this connection", s.keyWaitBytes, c.keyWaitBytes))
 		return
 	}
 	wait := &keyWait{}
 	wait.add(r)
 	s.keyWaits[string(key)] = wait
 	s.keyWaitBytes += cost
+	c.keyWaitBytes += cost
 	timeout := min(r.deadline-s.loop.Now(), maxKeyWaitTimeout)
 	message := &wire.WaitKey{Timeout: timeout, Freshness: wire.Freshness{Version: s.Version()}, Key: key}
 	s.backend.WaitForKey(message, func(reply *wire.ReadReply, err error) {
 		delete(s.keyWaits, string(key))
 		s.keyWaitBytes -= cost
+		c.keyWaitBytes -= cost
 		for len(wait.requests) > 0 {
 			waiting := wait.requests[0]
 			wait.remove(waiting)

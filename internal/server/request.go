@@ -105,11 +105,15 @@ func (t *requestTable) init(s *Server) {
 	*t = requestTable{server: s, deadlines: requestHeap{slot: deadlineHeap}, timer: s.loop.NewTimer(t.expireRequests)}
 }
 
-// checkCapacity lets a connection hold no more than remains free, so a greedy
-// one always leaves room for the others.
+// isWithinShare lets a connection hold no more of a budget than remains free, so
+// a greedy one always leaves room for the others.
+func isWithinShare(connectionBytes, totalBytes, limitBytes int) bool {
+	return connectionBytes <= limitBytes-totalBytes
+}
+
 func (t *requestTable) checkCapacity(c *connection, bodyBytes int) error {
 	limit := t.server.options.PendingBytes
-	if c.pendingBytes+bodyBytes+requestOverheadBytes > limit-t.totalBytes {
+	if !isWithinShare(c.pendingBytes+bodyBytes+requestOverheadBytes, t.totalBytes, limit) {
 		return kv.Errorf(kv.CodeOverloaded, "unanswered requests take %d of %d bytes, %d of them from this connection",
 			t.totalBytes, limit, c.pendingBytes)
 	}

@@ -99,8 +99,7 @@ func (s *Server) serveWatch(r *request, message *wire.Watch) {
 	if !r.proceed(message.Target.Validate()) || !r.proceed(kv.CheckLimit("start key size in bytes", len(message.Start), kv.MaxKeyBytes)) {
 		return
 	}
-	// As in requestTable, a connection holds no more than remains free.
-	if limit := s.options.PendingBytes; c.watchBytes+r.cost > limit-t.totalBytes {
+	if limit := s.options.PendingBytes; !isWithinShare(c.watchBytes+r.cost, t.totalBytes, limit) {
 		r.fail(kv.Errorf(kv.CodeOverloaded, "watches take %d of %d bytes, %d of them from this connection", t.totalBytes, limit, c.watchBytes))
 		return
 	}

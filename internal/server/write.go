@@ -12,6 +12,9 @@ import (
 // bounds the requests that a large barrier keeps open upstream.
 const arrivalInterval = 2 * time.Millisecond
 
+// maxClientBarriers keeps one client to an eighth of the store's open rounds.
+const maxClientBarriers = 1 << 14
+
 // arrivalKey is the part of a wire.Arrive that merged requests share.
 type arrivalKey struct {
 	name  string
@@ -39,11 +42,26 @@ func (s *Server) admitCommit(r *request, message *wire.Commit) bool {
 }
 
 func (s *Server) serveArrive(r *request, message *wire.Arrive) {
-	if r.proceed(message.Validate()) {
-		key := arrivalKey{message.Name, message.Round, message.Size}
-		group := s.arrivals.join(key, r.deadline-arrivalGrace, forwardReply[*wire.ArriveReply](r))
-		group.ranks = append(group.ranks, message.Ranks...)
+	c := r.connection
+	if !r.proceed(message.Validate()) {
+		return
 	}
+	if !c.isBroker() && c.arrivalCounts[message.Name] == 0 && len(c.arrivalCounts) >= maxClientBarriers {
+		r.fail(kv.Errorf(kv.CodeOverloaded, "this connection already waits at %d barriers", maxClientBarriers))
+		return
+	}
+	if c.arrivalCounts == nil {
+		c.arrivalCounts = map[string]int{}
+	}
+	c.arrivalCounts[message.Name]++
+	key := arrivalKey{message.Name, message.Round, message.Size}
+	group := s.arrivals.join(key, r.deadline-arrivalGrace, func(reply *wire.ArriveReply, err error) {
+		if c.arrivalCounts[key.name]--; c.arrivalCounts[key.name] == 0 {
+			delete(c.arrivalCounts, key.name)
+		}
+		forwardReply[*wire.ArriveReply](r)(reply, err)
+	})
+	group.ranks = append(group.ranks, message.Ranks...)
 }
 
 func (s *Server) forwardArrivals(key arrivalKey, group *mergedGroup[wire.ArriveReply]) {
