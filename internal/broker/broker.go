@@ -46,8 +46,10 @@ type Config struct {
 	// FilterAnnouncements asks the parent to omit the fingerprints of keys that this
 	// broker has not read. A relay ignores it. See journal/fingerprint-filter.md.
 	FilterAnnouncements bool
-	// ReadAhead fetches the neighbours of keys whose misses cluster. It excludes
-	// FilterAnnouncements. See journal/read-path.md.
+	// ReadAhead fetches the neighbours of keys whose misses cluster, which saves 12% of
+	// the key fetches in the jobs workload. It is off because that gained no latency or CPU
+	// time, and it excludes FilterAnnouncements. Turn it on if clients read consecutive keys
+	// one request at a time over a slow link. See journal/read-path.md.
 	ReadAhead bool
 	// CommitsViaParent sends commits to the parent instead of straight to the leader.
 	// It takes the brokers' connections off the leader, and is off because it adds
