@@ -44,7 +44,8 @@ type Config struct {
 	// parents send. They are for tests of lag.
 	AnnounceDelay, LinkDelay transport.Delay
 	// FilterAnnouncements asks the parent to omit the fingerprints of keys that this
-	// broker has not read. A relay ignores it. See journal/fingerprint-filter.md.
+	// broker has not read. At peak that saves a leaf over a quarter of its CPU time, and it costs the
+	// cache on each change of parents. A relay ignores it. See journal/fingerprint-filter.md.
 	FilterAnnouncements bool
 	// ReadAhead fetches the neighbours of keys whose misses cluster, which saves 12% of
 	// the key fetches in the jobs workload. It is off because that gained no latency or CPU
@@ -52,8 +53,9 @@ type Config struct {
 	// one request at a time over a slow link. See journal/read-path.md.
 	ReadAhead bool
 	// CommitsViaParent sends commits to the parent instead of straight to the leader.
-	// It takes the brokers' connections off the leader, and is off because it adds
-	// a round trip to each commit. See journal/commit-route.md.
+	// It takes a third of the received packets off the leader, and is off because it adds a round
+	// trip to each commit. Turn it on if the leader's network or serving loops are
+	// saturated. See journal/commit-route.md.
 	CommitsViaParent bool
 	// OnReady, if set, is called on the loop when the broker gets its first root.
 	OnReady func()

@@ -136,7 +136,7 @@ func configureNodeCommand(command *cobra.Command, options *node.Options, run fun
 	flags.StringVar(&options.ListenAddress, "listen-address", "", "`HOST:PORT` to bind, if not the one in the cluster file")
 	flags.StringToStringVar(&options.PeerAddresses, "peer-address", nil, "dial a node at another address, as `NAME=HOST:PORT`; repeatable")
 	flags.StringVar(&options.PprofAddress, "pprof-address", "", "`HOST:PORT` on which to serve Go profiles, without authentication")
-	flags.DurationVar(&options.AnnounceInterval, "announce-interval", 0, "least `TIME` between unsolicited announcements to child brokers (default 20ms)")
+	flags.DurationVar(&options.AnnounceInterval, "announce-interval", 0, "least `TIME` between unsolicited announcements to child brokers (default 100ms)")
 	flags.TextVar(&logLevel, "log-level", slog.LevelInfo, "least `LEVEL` to log: debug, info, warn or error")
 	command.RunE = func(command *cobra.Command, _ []string) error {
 		handler := slog.NewTextHandler(command.ErrOrStderr(), &slog.HandlerOptions{Level: logLevel})

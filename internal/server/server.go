@@ -14,7 +14,9 @@ import (
 )
 
 const (
-	defaultAnnounceInterval = 20 * time.Millisecond
+	// defaultAnnounceInterval bounds the wakeups of an idle child. Replies carry the root, so no token read
+	// waits for it. See journal/fingerprint-filter.md.
+	defaultAnnounceInterval = 100 * time.Millisecond
 	defaultPendingBytes     = 256 << 20
 )
 
