@@ -167,18 +167,17 @@ func (l *launcher) waitForNodes(ctx context.Context, name string) error {
 }
 
 func (l *launcher) runJob() error {
+	// A launcher that was slow to arrive can miss both the abort key and the deletion of the barrier, but not that of its own key.
+	stopWatch := l.startNodeWatch(l.NodeIndex)
 	startCtx, cancel := l.newRequestContext()
 	defer cancel()
-	if err := l.waitForNodes(startCtx, "start"); err != nil {
+	err := l.waitForNodes(startCtx, "start")
+	if stopWatch(); err != nil {
 		return fmt.Errorf("start-up: %w", err)
 	}
-	watchCtx, stopWatch := context.WithCancel(l.job)
+	// The ring of watches covers every launcher with one watch each.
+	stopWatch = l.startNodeWatch((l.NodeIndex + 1) % l.Layout.nodeCount)
 	defer stopWatch()
-	l.monitors.Go(func() {
-		if err := l.watchNextNode(watchCtx); watchCtx.Err() == nil {
-			l.fail(err)
-		}
-	})
 	l.exchange.events = make(chan rankEvent, 2*l.rankCount)
 	for rank := l.firstRank; rank < l.firstRank+l.rankCount; rank++ {
 		l.ranks.Go(func() {
@@ -232,19 +231,28 @@ func (l *launcher) watchAbort() error {
 	return failure
 }
 
-// watchNextNode returns once the next launcher is gone. The ring of watches covers every launcher with one watch each.
-func (l *launcher) watchNextNode(ctx context.Context) error {
-	nextIndex, mapping := (l.NodeIndex+1)%l.Layout.nodeCount, l.Layout.formatMapping()
-	key := l.formatNodeKey(nextIndex)
+// startNodeWatch fails the job if a launcher's key is gone before stop is called.
+func (l *launcher) startNodeWatch(nodeIndex int) (stop context.CancelFunc) {
+	ctx, stop := context.WithCancel(l.job)
+	l.monitors.Go(func() {
+		if err := l.watchNode(ctx, nodeIndex); ctx.Err() == nil {
+			l.fail(err)
+		}
+	})
+	return stop
+}
+
+func (l *launcher) watchNode(ctx context.Context, nodeIndex int) error {
+	key, mapping := l.formatNodeKey(nodeIndex), l.Layout.formatMapping()
 	for batch, err := range l.session.Watch(ctx, client.WatchKey(key)) {
 		switch {
 		case err != nil:
 			return err
 		case len(batch.Entries) == 0 && !batch.IsReset:
 		case len(batch.Entries) == 0 || !batch.Entries[0].Found:
-			return fmt.Errorf("key %q was deleted: the launcher of node %d has ended, or the job was canceled", key, nextIndex)
+			return fmt.Errorf("key %q was deleted: the launcher of node %d has ended, or the job was canceled", key, nodeIndex)
 		case string(batch.Entries[0].Value) != mapping:
-			return fmt.Errorf("node %d has the layout %.128q: expected %.128q", nextIndex, batch.Entries[0].Value, mapping)
+			return fmt.Errorf("node %d has the layout %.128q: expected %.128q", nodeIndex, batch.Entries[0].Value, mapping)
 		}
 	}
 	return ctx.Err()
