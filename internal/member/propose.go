@@ -19,7 +19,10 @@ const (
 	forwardTicks = 200
 )
 
-var errHandingOver = kv.Errorf(kv.CodeUnavailable, "the leader is handing over")
+var (
+	errHandingOver = kv.Errorf(kv.CodeUnavailable, "the leader is handing over")
+	errCatchingUp  = kv.Errorf(kv.CodeUnavailable, "the member is receiving a checkpoint")
+)
 
 // proposal is a batch that is in no log yet.
 type proposal struct {
@@ -140,6 +143,9 @@ func (c *consensus) forwardGroup(group []proposal, batch []byte) error {
 	switch {
 	case leader == nil:
 		return errNoLeader
+	case c.reception != nil:
+		// The checkpoint could skip the entry, and so turn a known outcome into an unknown one.
+		return errCatchingUp
 	case leader.bulk.conn == nil, !c.isRecent(c.replica.quorumTime, 2*c.config.electionTimeout()):
 		return errNoQuorum
 	case len(p.forwards) >= maxForwards, max(p.forwardBytes, leader.bulk.conn.QueuedBytes())+len(batch) > maxBacklogBytes:
