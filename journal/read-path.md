@@ -46,7 +46,8 @@ every other change since the baseline, so its CPU gain is mostly [the event loop
 - **Pulls** remove the wait for an announcement: the handoff's p50 exceeds the commit's by 1.1 ms in place of 11 ms.
 - **The entry cache is the default.** It cuts fetches by a factor of 3.5 on `jobs` and 5 on `zipf`, and the brokers' CPU time by about a
   third. On `zipf` 97% of the keys read still come from a member, so there the gain is a cheaper miss, not more hits.
-- **Read-ahead is off.** On `jobs` it saves 12% of the fetches, and no latency or CPU time beyond the ranges: most requests with several
+- **Read-ahead is off.** On `jobs` it saves 12% of the keys fetched on a miss (the count omits the entries that it lists), and
+  no latency or CPU time beyond the ranges: most requests with several
   keys still miss one, and one miss costs the whole round trip. That explanation was not tested. It also turns off the announcement
   filter, because the parent does not know the keys that were read ahead. It should pay where ranks read consecutive keys one
   request at a time over a slow link, which was not measured.

@@ -48,7 +48,7 @@ type Config struct {
 	// cache on each change of parents. A relay ignores it. See journal/fingerprint-filter.md.
 	FilterAnnouncements bool
 	// ReadAhead fetches the neighbours of keys whose misses cluster, which saves 12% of
-	// the key fetches in the jobs workload. It is off because that gained no latency or CPU
+	// the missed keys in the jobs workload. It is off because that gained no latency or CPU
 	// time, and it excludes FilterAnnouncements. Turn it on if clients read consecutive keys
 	// one request at a time over a slow link. See journal/read-path.md.
 	ReadAhead bool
