@@ -70,6 +70,9 @@ The last two used the default checkpoint threshold. After a power loss of all me
 Commit 2522fae could lose a committed write when a new leader crashed before its term was durable (member-bugs.md). It
 passed 200 runs, and the simulation found the bug. A few hundred runs of 11 s do not hit so narrow a window.
 
+At 8150230, with watches, leases, the Redis gateway, filtered announcements and the epoll loop, another 200 runs
+passed, half with 3 members and half with 5.
+
 ## Deliberate bugs
 
 - The first plan for `skip-token-check` gave only 2 violations. The handed-off keys include a new marker, which misses the

@@ -87,6 +87,15 @@ func TestSchedules(t *testing.T) {
 	}
 }
 
+// In these schedules, a client commits through a follower that is receiving a checkpoint.
+func TestCommitThroughCatchingUpFollowerHasKnownOutcome(t *testing.T) {
+	for _, seed := range []uint64{3686, 9252} {
+		if result := simulation.Run(seed, nil); result.Err != nil {
+			t.Errorf("seed %d failed: %v", seed, result.Err)
+		}
+	}
+}
+
 func TestSeedReplaysIdentically(t *testing.T) {
 	for seed := *firstSeed; seed < *firstSeed+max(*scheduleCount/25, 1); seed++ {
 		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
