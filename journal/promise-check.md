@@ -129,3 +129,39 @@ The commits that modified a test, the checker or a harness were reviewed. These 
 Two tests of this check were corrected after their own failures. The checkpoint test removed the files of an unfinished
 checkpoint, which is no damage; it now waits for a finished one. The audit's worker crashed on an eventual listing of
 version 0, which is rightly empty.
+
+## Second check
+
+Another model, which wrote none of the product or of this check, repeated it on the last commits. No test was rerun after a failure, since none failed.
+
+| Commit | Run | Result |
+|---|---|---|
+| df22df4 | Fault audit, seeds 1 to 20 | Passed: 119,898 commits, 311,285 reads, 138 member faults |
+| df22df4 | 15 greedy loads, at a load average of about 25 | Passed: the other client's slowest call took 0.58 s, and the longest recovery 0.29 s |
+| df22df4 | The package's other tests | Passed. The 32 reads of 10 MB took 2.0 s |
+| 78f32df, which adds c7f468e | Fault audit, seeds 1 to 8 | Passed: 57,438 commits, 150,655 reads, 57 member faults |
+
+It also read the last product changes for wrong answers, lost data, deadlocks and unbounded tables, and found none.
+
+| Change | Verdict |
+|---|---|
+| Shares for key waits and barriers (5e4afae) | Correct: every counter is released when the backend answers. Shares belong to connections, so eight connections can still open every round |
+| A retry takes over an open commit (e31dee9) | Correct: the earlier attempt has already made the client uncertain, so a refusal cannot be reported as "not applied". An abandoned commit now keeps its call for up to 15 s, outside the broker's request budget. The link's 524,288 calls and the parent's budget bound that |
+| Announcement filter by default (1673e86) | Correct: under the filter only reads and key waits fill the entry cache, and both record their keys after the announcement that precedes the reply. Watches fill nothing, and read-ahead turns the filter off |
+| Relays avoid the leader (804f2e0), volatility by time (5bf32a9), batch buffer reuse (8272005), announcement interval (2680b70) | Correct |
+| Wide reads (73cbfc4, c2af6b7) | No deadlock: a queued read always has a fetch in flight or the poll timer to resume it |
+| A launcher watches its own key during start-up (d918e10) | Correct. It added no regression test |
+| A follower refuses to forward while a checkpoint arrives (c7f468e) | Safe: it refuses before it sends. See the open case below |
+
+The filter lacked tests. The broker package passed without the recording of awaited keys, without the cache reset on filter
+overflow, and without the reset on a new parent, though each removal gives stale reads. Each now fails a test in `internal/broker/filter_test.go`.
+
+Open, found by reading and not reproduced: a checkpoint reception has no timeout. If its sender is paused during the transfer, and the
+next leader catches the follower up from its log, that follower refuses to forward until the sender resumes or its connection closes.
+Barriers, lease renewals and large commits through it then get `ErrUnavailable`. Refusing only for a reception that is accepted, or comes from the current leader, would fix it.
+
+| Test change | As strict? |
+|---|---|
+| e2e MPI test: eight ranks for each core, up to 64 (8150230) | Yes on 8 cores or more. No on fewer: the assertions are the same, but the workload was reduced after a failure, to 16 ranks on 2 cores. The old test passed 5 of 5 runs alone on 2 cores with `-race`, so the failure was not reproduced, and starvation as its cause is unconfirmed |
+| The checkpoint test waits for a finished checkpoint | Yes: it still requires the report of corruption, no commit without a sound majority, and every key |
+| The audit accepts an empty eventual listing | Yes: it is checked as version 0, so an empty listing that violates a token or real time is still reported |
