@@ -71,11 +71,11 @@ damaged members always recover by themselves (a majority of them needs `force-re
 
 Fixed after the check: about 19,000 key waits from one connection reduced another client's `WaitForKey` to polling, and
 one connection could open all 131,072 barrier rounds. Each now has a share (`TestGreedyKeyWaitsLeaveRoomForOthers`,
-`TestOneClientCannotOpenEveryBarrierRound`).
+`TestOneClientCannotOpenEveryBarrierRound`). So do pins (`TestOneClientCannotTakeEveryPin`).
 
 Still open. None gives a wrong answer or breaks a documented promise:
 
-- Pins have no share for each client.
+- Shares are for each connection, so several connections together can still fill a table.
 - Prefix deletions between the appends of one commit prevent their merging, and appends to distinct large values each copy a chunk.
 - A wide reply shares the link with other clients' replies, and delays them by its transfer. Wide reads of an exact
   version, or with `--read-path tree`, do not queue.

@@ -297,3 +297,20 @@ func TestGreedyKeyWaitsLeaveRoomForOthers(t *testing.T) {
 	member.write("key/000000", "value")
 	other.expectValues(id, "value")
 }
+
+func TestOneClientCannotTakeEveryPin(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("leaf", broker.Config{}, "member")
+	greedy, other := w.connect("leaf"), w.connect("leaf")
+	var lastID, lastVersion uint64
+	for range 2100 {
+		lastVersion = member.write("key", "value")
+		lastID = greedy.send(&wire.Pin{Timeout: testTimeout, Version: lastVersion})
+	}
+	_ = greedy.expectError(lastID, kv.CodeOverloaded)
+	greedy.expectValues(greedy.sendRead(wire.Freshness{Mode: wire.ModeExact, Version: 1}, "key"), "value")
+	other.expectValues(other.sendRead(wire.Freshness{Mode: wire.ModeExact, Version: lastVersion}, "key"), "value")
+	w.Run(wire.PinDuration)
+	greedy.expectValues(greedy.sendRead(wire.Freshness{Mode: wire.ModeExact, Version: lastVersion}, "key"), "value")
+}

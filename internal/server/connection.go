@@ -3,6 +3,7 @@ package server
 import (
 	"bytes"
 	"slices"
+	"time"
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
@@ -32,6 +33,8 @@ type connection struct {
 	keyWaitBytes int        // that of the backend calls that its key waits opened
 	// arrivalCounts holds, by barrier name, the arrivals that the backend has not answered.
 	arrivalCounts map[string]int
+	// pinExpiries holds, by version, when each of a client's pins expires.
+	pinExpiries map[uint64]time.Duration
 	// wideReadPosition is the priority of the connection's last read in the wideReadQueue.
 	wideReadPosition uint64
 }

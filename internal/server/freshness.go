@@ -1,12 +1,16 @@
 package server
 
 import (
+	"maps"
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/wire"
 )
+
+// maxClientPins keeps one client to half of a member's pins, so that it cannot evict the others'.
+const maxClientPins = 2048
 
 // confirmKey is the part of a wire.Confirm that merged requests share.
 type confirmKey struct {
@@ -59,6 +63,9 @@ func (s *Server) openSnapshot(r *request, freshness wire.Freshness, walk walkFun
 			s.walkHead(r, r.minVersion, walk)
 			return
 		}
+		if !r.proceed(r.connection.reservePin(freshness.Version)) {
+			return
+		}
 		s.waitForVersion(r, freshness.Version, func() {
 			s.backend.Pin(freshness.Version, func(snapshot Snapshot, err error) {
 				if r.proceed(err) {
@@ -67,6 +74,25 @@ func (s *Server) openSnapshot(r *request, freshness wire.Freshness, walk walkFun
 			})
 		})
 	})
+}
+
+// reservePin counts version against a client's share of the pins, until the pin would expire.
+func (c *connection) reservePin(version uint64) error {
+	if c.isBroker() {
+		return nil
+	}
+	now := c.server.loop.Now()
+	if c.pinExpiries == nil {
+		c.pinExpiries = map[uint64]time.Duration{}
+	}
+	if _, isPinned := c.pinExpiries[version]; !isPinned && len(c.pinExpiries) >= maxClientPins {
+		maps.DeleteFunc(c.pinExpiries, func(_ uint64, expiry time.Duration) bool { return expiry <= now })
+		if len(c.pinExpiries) >= maxClientPins {
+			return kv.Errorf(kv.CodeOverloaded, "this connection has pinned %d versions within %s", maxClientPins, wire.PinDuration)
+		}
+	}
+	c.pinExpiries[version] = now + wire.PinDuration
+	return nil
 }
 
 func (s *Server) walkHead(r *request, minVersion uint64, walk walkFunc) {
