@@ -3,7 +3,6 @@ package e2e
 import (
 	"fmt"
 	"path/filepath"
-	"runtime"
 	"slices"
 	"strconv"
 	"strings"
@@ -32,18 +31,14 @@ func (f *fixture) startLaunchers(launcherCount int, prefix string, arguments ...
 
 func TestMPICHAllreduceAcrossLeaderFailure(t *testing.T) {
 	requireMPICH(t)
-	// It is not parallel, because polling ranks would starve the package's other tests.
+	// It is not parallel, because 64 polling ranks would starve the package's other tests.
 	cluster := testcluster.Start(t, devcluster.Options{BrokerCount: 8, Fanout: 3, LinkDelay: "20ms+10ms"})
 	f := &fixture{Cluster: cluster, t: t, ctx: newContext(t, testTimeout)}
 	binary := filepath.Join(t.TempDir(), "allreduce")
 	runCommand(t, 0, "mpicc.mpich", "-o", binary, "../../examples/mpi/allreduce.c")
 	leader, session := f.findLeader(), f.openSession(1)
-	// With more than eight polling ranks for each core, the members get too little time to renew the launchers' leases.
-	nodeSize := min(8, runtime.NumCPU())
-	size := 8 * nodeSize
 	// Rank 0 keeps the job's keys until a line on stdin. MPICH polls while it waits, so nice protects the cluster.
-	launchers := f.startLaunchers(8, "job/1/1/", "-n", fmt.Sprint(size),
-		"--ranks-per-node", strings.Repeat(fmt.Sprint(nodeSize, ","), 7)+fmt.Sprint(nodeSize), "--",
+	launchers := f.startLaunchers(8, "job/1/1/", "-n", "64", "--ranks-per-node", "8,8,8,8,8,8,8,8", "--",
 		"sh", "-c", `nice -n 10 "$0" && { [ "$PMI_RANK" != 0 ] || read -r line; }`, binary)
 	// The leader fails at the first commit of the address exchange, while the ranks are in MPI_Init.
 	for batch, err := range session.Watch(f.ctx, client.WatchPrefix("job/1/1/pmi/kvs/")) {
@@ -59,8 +54,8 @@ func TestMPICHAllreduceAcrossLeaderFailure(t *testing.T) {
 	launchers[0].sendLine("")
 	for index, launcher := range launchers {
 		var lines []string
-		for rank := nodeSize * index; rank < nodeSize*(index+1); rank++ {
-			lines = append(lines, fmt.Sprintf("rank=%d size=%d node_size=%d sum=%d\n", rank, size, nodeSize, size*(size-1)/2))
+		for rank := 8 * index; rank < 8*index+8; rank++ {
+			lines = append(lines, fmt.Sprintf("rank=%d size=64 node_size=8 sum=2016\n", rank))
 		}
 		launcher.requireExit(0, lines...)
 	}
