@@ -143,8 +143,9 @@ func (c *consensus) forwardGroup(group []proposal, batch []byte) error {
 	switch {
 	case leader == nil:
 		return errNoLeader
-	case c.reception != nil:
+	case c.reception != nil && (c.reception.isAccepted || c.reception.inbound.peer == leader):
 		// The checkpoint could skip the entry, and so turn a known outcome into an unknown one.
+		// A transfer from a former leader may have stalled for good, so it does not count.
 		return errCatchingUp
 	case leader.bulk.conn == nil, !c.isRecent(c.replica.quorumTime, 2*c.config.electionTimeout()):
 		return errNoQuorum
