@@ -140,6 +140,7 @@ Another model, which wrote none of the product or of this check, repeated it on 
 | df22df4 | 15 greedy loads, at a load average of about 25 | Passed: the other client's slowest call took 0.58 s, and the longest recovery 0.29 s |
 | df22df4 | The package's other tests | Passed. The 32 reads of 10 MB took 2.0 s |
 | 78f32df, which adds c7f468e | Fault audit, seeds 1 to 8 | Passed: 57,438 commits, 150,655 reads, 57 member faults |
+| c6f4c0c | Fault audit, seeds 1 to 8, the greedy loads and the other tests | Passed |
 
 It also read the last product changes for wrong answers, lost data, deadlocks and unbounded tables, and found none.
 
@@ -156,12 +157,15 @@ It also read the last product changes for wrong answers, lost data, deadlocks an
 The filter lacked tests. The broker package passed without the recording of awaited keys, without the cache reset on filter
 overflow, and without the reset on a new parent, though each removal gives stale reads. Each now fails a test in `internal/broker/filter_test.go`.
 
-Open, found by reading and not reproduced: a checkpoint reception has no timeout. If its sender is paused during the transfer, and the
+Found by reading and not reproduced: a checkpoint reception has no timeout. If its sender is paused during the transfer, and the
 next leader catches the follower up from its log, that follower refuses to forward until the sender resumes or its connection closes.
-Barriers, lease renewals and large commits through it then get `ErrUnavailable`. Refusing only for a reception that is accepted, or comes from the current leader, would fix it.
+Barriers, lease renewals and large commits through it then got `ErrUnavailable`. Since c6f4c0c it refuses only for a reception that is accepted, or comes from the current leader. That has no test of its own.
 
 | Test change | As strict? |
 |---|---|
 | e2e MPI test: eight ranks for each core, up to 64 (8150230) | Yes on 8 cores or more. No on fewer: the assertions are the same, but the workload was reduced after a failure, to 16 ranks on 2 cores. The old test passed 5 of 5 runs alone on 2 cores with `-race`, so the failure was not reproduced, and starvation as its cause is unconfirmed |
 | The checkpoint test waits for a finished checkpoint | Yes: it still requires the report of corruption, no commit without a sound majority, and every key |
 | The audit accepts an empty eventual listing | Yes: it is checked as version 0, so an empty listing that violates a token or real time is still reported |
+
+The change to the MPI test was reverted. On 2 cores, `test/e2e` with 64 polling ranks then did not finish within 280 s
+beside `test/faults`. With 16 ranks, the MPI test had taken 10 s there.

@@ -95,3 +95,5 @@ overloaded machine. This run preceded the change for the deposed leader. After i
 | Unknown outcome, applied | 17,339 | 81,212 |
 | Unknown outcome, not applied | 18,912 | 110,226 |
 | Barrier call released | 24,000 | 81,711 |
+
+After the fix of bug 6, seeds 0 to 9,999 passed at c7f468e and again at c6f4c0c.
