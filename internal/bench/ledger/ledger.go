@@ -72,7 +72,17 @@ func (l *Ledger) Prefetch(key keyspace.Key) {
 
 // Add records a span. If it contradicts an earlier one, Add returns an error, and
 // records it only if it is an acknowledgement, so that one wrong answer is reported once.
-func (l *Ledger) Add(span Span) error {
+func (l *Ledger) Add(span Span) error { return l.AddAt(&Cursor{}, span) }
+
+// Cursor is a position in the list of one key's spans. The zero value is valid. Remove invalidates it.
+type Cursor struct {
+	key keyspace.Key
+	id  recordID
+}
+
+// AddAt is Add, whose search starts at cursor if span is older, and moves cursor.
+// Spans in the order of another ledger's Spans thus take one pass over each key's list.
+func (l *Ledger) AddAt(cursor *Cursor, span Span) error {
 	if span.From == 0 || span.From > span.To {
 		return fmt.Errorf("key %q showed %s, which is not a range of versions", span.Key, span)
 	}
@@ -89,9 +99,13 @@ func (l *Ledger) Add(span Span) error {
 		return nil
 	}
 	var newer *record
-	existing := &keySlot.newest
+	existing, existingID := &keySlot.newest, recordID(0)
+	if cursor.key == span.Key && cursor.id != 0 && s.getRecord(cursor.id).from > span.From {
+		existing, existingID = s.getRecord(cursor.id), cursor.id
+	}
 	for existing != nil && existing.from > span.From {
-		newer, existing = existing, s.getRecord(existing.older)
+		*cursor = Cursor{span.Key, existingID}
+		newer, existing, existingID = existing, s.getRecord(existing.older), existing.older
 	}
 	var err error
 	switch {

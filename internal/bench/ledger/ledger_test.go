@@ -54,6 +54,25 @@ func TestLedgerAgreesWithAModelInAnyOrder(t *testing.T) {
 	})
 }
 
+func TestCursorDoesNotChangeTheResult(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		expected, actual, cursor := New(0), New(0), &Cursor{}
+		for range 60 {
+			from := rapid.Uint64Range(1, 40).Draw(t, "from")
+			span := Span{
+				Key: keyspace.Key(rapid.IntRange(0, 1).Draw(t, "key")), Write: keyspace.WriteID(rapid.IntRange(1, 2).Draw(t, "write")),
+				From: from, To: from + rapid.Uint64Range(0, 2).Draw(t, "length"), IsAcknowledged: rapid.Bool().Draw(t, "isAcknowledged"),
+			}
+			if actualErr, expectedErr := actual.AddAt(cursor, span), expected.Add(span); (actualErr == nil) != (expectedErr == nil) {
+				t.Fatalf("AddAt returned %v for %s, expected %v", actualErr, span, expectedErr)
+			}
+		}
+		if actualSpans, expectedSpans := slices.Collect(actual.Spans()), slices.Collect(expected.Spans()); !slices.Equal(actualSpans, expectedSpans) {
+			t.Fatalf("the spans are %v, expected %v", actualSpans, expectedSpans)
+		}
+	})
+}
+
 func TestUnacknowledgedWriteIsAllowedOnlyIfItsOutcomeIsUnknown(t *testing.T) {
 	read := []Span{{Key: 1, Write: 9, From: 5, To: 7}}
 	if err := checkSpans(read, 9); err != nil {

@@ -137,6 +137,7 @@ func (m *merger) addFile(path string) error {
 	for _, write := range header.UnknownWrites {
 		m.spans.AddUnknownWrite(write)
 	}
+	var cursor ledger.Cursor
 	for {
 		var batch []ledger.Span
 		if err := decoder.Decode(&batch); err != nil {
@@ -146,7 +147,7 @@ func (m *merger) addFile(path string) error {
 			return nil
 		}
 		for _, span := range batch {
-			if err := m.spans.Add(span); err != nil {
+			if err := m.spans.AddAt(&cursor, span); err != nil {
 				m.report.Violations.Record(err)
 			}
 		}
