@@ -122,6 +122,28 @@ func TestEntriesNeverReturnInvalidatedItems(t *testing.T) {
 	})
 }
 
+func TestDeletionOfACollidingDirectoryKeepsEntries(t *testing.T) {
+	entries := newTestEntries(1 << 20)
+	directory, _ := testHasher.HashPrefix("job/")
+	for _, step := range []struct {
+		deleted           []uint32
+		expectedMissCount int
+	}{
+		{nil, 1},
+		{[]uint32{directory ^ 1<<31, directory ^ 1<<31}, 0},
+		{[]uint32{directory, directory ^ 1<<31, directory ^ 1<<31}, 1},
+		{[]uint32{directory ^ 1<<30}, 0},
+		{[]uint32{directory}, 1},
+	} {
+		for _, deleted := range step.deleted {
+			entries.InvalidateDirectory(deleted)
+		}
+		if missCount := readThrough(entries, "job/", 1, 0); missCount != step.expectedMissCount {
+			t.Fatalf("%d keys of directory %x missed after the deletion of %x, expected %d", missCount, directory, step.deleted, step.expectedMissCount)
+		}
+	}
+}
+
 func TestCollidingKeysNeverShareAnItem(t *testing.T) {
 	seen := map[uint32]string{}
 	for number := 0; ; number++ {

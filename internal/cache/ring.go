@@ -36,9 +36,8 @@ const (
 type entryRing struct {
 	records []byte
 	buckets []bucket
-	// deletedAt holds, by directory fingerprint, the value of end at the last
-	// deletion. Directories that collide only invalidate more than they must.
-	deletedAt     []uint64
+	// deletions is indexed by the low bits of a directory's fingerprint.
+	deletions     []deletionSlot
 	lastDeletedAt uint64
 	// validFrom and end bound the positions of valid records. Position 0 is never valid.
 	validFrom, end uint64
@@ -46,6 +45,13 @@ type entryRing struct {
 
 // bucket holds the slots of the fingerprints with the same low bits. An empty slot is 0.
 type bucket [bucketSlots]uint64
+
+// deletionSlot holds the values of entryRing.end at deletions of the directories that share it. One deletion
+// invalidates only its own directory. Two invalidate the older records of all, which is more than they must.
+type deletionSlot struct {
+	// newest is the tag and the position of the last deletion, and otherPosition that of the last one with another tag.
+	newest, otherPosition uint64
+}
 
 // getTag returns the slot of a fingerprint at position 0. Fingerprints that
 // share a bucket and a tag count as equal, which only invalidates more than it must.
@@ -55,8 +61,8 @@ func getTag(keyFingerprint uint32) uint64 { return uint64(keyFingerprint) << 32 
 func newEntryRing(recordBytes, indexedBytes int) entryRing {
 	bucketCount := 1 << (bits.Len(uint(indexedBytes/bytesPerBucket)|1) - 1)
 	return entryRing{
-		records: make([]byte, max(recordBytes, minRingBytes)), buckets: make([]bucket, bucketCount), deletedAt: make([]uint64, bucketCount),
-		validFrom: 1, end: 1,
+		records: make([]byte, max(recordBytes, minRingBytes)), buckets: make([]bucket, bucketCount),
+		deletions: make([]deletionSlot, bucketCount), validFrom: 1, end: 1,
 	}
 }
 
@@ -79,8 +85,15 @@ func (r *entryRing) invalidateKey(keyFingerprint uint32) {
 
 // invalidateDirectory drops, in constant time, the entries under any directory with the given fingerprint.
 func (r *entryRing) invalidateDirectory(directoryFingerprint uint32) {
-	r.deletedAt[int(directoryFingerprint)&(len(r.deletedAt)-1)] = r.end
-	r.lastDeletedAt = r.end
+	slot, tag := r.getDeletionSlot(directoryFingerprint), getTag(directoryFingerprint)
+	if slot.newest^tag > positionMask {
+		slot.otherPosition = slot.newest & positionMask
+	}
+	slot.newest, r.lastDeletedAt = tag|r.end, r.end
+}
+
+func (r *entryRing) getDeletionSlot(directoryFingerprint uint32) *deletionSlot {
+	return &r.deletions[int(directoryFingerprint)&(len(r.deletions)-1)]
 }
 
 // findPosition returns the position that the index has for a fingerprint, or 0.
@@ -115,7 +128,8 @@ func (r *entryRing) isDeleted(hasher fingerprint.Hasher, key []byte, position ui
 		return false
 	}
 	for directoryFingerprint := range hasher.HashDirectories(key) {
-		if position < r.deletedAt[int(directoryFingerprint)&(len(r.deletedAt)-1)] {
+		slot := r.getDeletionSlot(directoryFingerprint)
+		if deletedAt := slot.newest ^ getTag(directoryFingerprint); position < slot.otherPosition || deletedAt <= positionMask && position < deletedAt {
 			return true
 		}
 	}
@@ -153,7 +167,7 @@ func (r *entryRing) allocate(size int) (position uint64, record []byte) {
 	ringBytes := uint64(len(r.records))
 	if r.end+2*uint64(size) > positionMask { // after 16 TiB of records
 		clear(r.buckets)
-		clear(r.deletedAt)
+		clear(r.deletions)
 		r.lastDeletedAt, r.validFrom, r.end = 0, 1, 1
 	}
 	offset := r.end % ringBytes
