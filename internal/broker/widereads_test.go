@@ -71,6 +71,56 @@ func TestWideReadsWaitForUnwrittenReplies(t *testing.T) {
 	}
 }
 
+func TestWideReadRefetchesOnlyTheKeysThatChanged(t *testing.T) {
+	const keyCount = 1000
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	keys := make([]string, keyCount)
+	for index := range keys {
+		keys[index] = fmt.Sprint("key/", index)
+	}
+	w.startBroker("relay", broker.Config{LinkDelay: transport.Delay{Base: 10 * time.Millisecond}}, "member")
+	c, values := w.connect("relay"), make([]string, keyCount)
+	c.expectValues(c.sendRead(atLeast(0), keys[1:]...), values[1:]...)
+	// The announcement of this write precedes the reply to the fetch of the first key.
+	values[1] = "new"
+	member.write(keys[1], values[1])
+	c.expectValues(c.sendRead(atLeast(0), keys...), values...)
+	if expected := keyCount + 1; member.readKeyCount != expected {
+		t.Errorf("the member served %d keys, expected %d", member.readKeyCount, expected)
+	}
+}
+
+// Each write is to another key, so that no fetch of some keys can anticipate it.
+func TestWideReadEndsWhileItsKeysAreWritten(t *testing.T) {
+	const keyCount, linkDelay = 1000, 10 * time.Millisecond
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	keys := make([]string, keyCount)
+	for index := range keys {
+		keys[index] = fmt.Sprint("key/", index)
+	}
+	w.startBroker("relay", broker.Config{LinkDelay: transport.Delay{Base: linkDelay}}, "member")
+	c, values := w.connect("relay"), make([]string, keyCount)
+	c.expectValues(c.sendRead(atLeast(0), keys[1:]...), values[1:]...)
+	id := c.sendRead(atLeast(0), keys...)
+	for startTime := w.Now(); c.frames[id] == nil; w.Run(time.Millisecond) {
+		if w.Now()-startTime > 5*linkDelay {
+			t.Fatal("the read took more than 4 round trips")
+		}
+		member.write(keys[len(member.history)], "new")
+	}
+	var reply wire.ReadReply
+	if err := c.receive(id, &reply); err != nil {
+		t.Fatal(err)
+	}
+	for index, item := range reply.Items {
+		if expected := index > 0 && uint64(index) <= reply.Version; item.Exists() != expected {
+			t.Fatalf("key %d exists at version %d: %t, expected %t", index, reply.Version, item.Exists(), expected)
+		}
+	}
+}
+
 // A broker sends a large commit on a new link without waiting for the Welcome.
 func TestCommitOnLinkToAnotherStoreIsNotProposed(t *testing.T) {
 	w := newTestWorld(t)

@@ -11,6 +11,9 @@ import (
 // likely to be written again before a fetch returns.
 const volatileInterval = 150 * time.Millisecond
 
+// maxPartialFetches bounds the fetches of a wide read that ask for only some of its keys.
+const maxPartialFetches = 3
+
 // versionMarks samples the head's version once in each volatileInterval.
 type versionMarks struct {
 	previous, current uint64
@@ -32,14 +35,15 @@ func (m *versionMarks) getSettledVersion(now time.Duration, headVersion uint64) 
 // Its answer is always one lookup at the head, or one reply of the parent, so it
 // cannot mix snapshots. The first fetch asks only for what is missing. If a lookup
 // still misses after it, the second asks for all keys and its reply is the answer,
-// so keys that are written constantly cannot make the read loop.
+// so keys that are written constantly cannot make the read loop. Among thousands of
+// keys one is often lost meanwhile, so a wide read may first repeat a small fetch. See journal/exchange.md.
 type entryRead struct {
 	server  *Server
 	request *request
 	keys    [][]byte
 	done    func(*wire.ReadReply)
 
-	hasFetched bool
+	fetchCount int
 	// Of the fetch in flight: whether it has all keys, and its shares of server.forwardedBytes and server.wideReads.
 	isFetchComplete              bool
 	forwardedBytes               int
@@ -67,11 +71,11 @@ func (e *entryRead) step() {
 			return
 		}
 		// A fetch for a newer version is not paced, because a far-future token would hold the window.
-		if s.options.HasSendWindows && !e.hasFetched && s.fetchWindow.isFull() {
+		if s.options.HasSendWindows && e.fetchCount == 0 && s.fetchWindow.isFull() {
 			s.fetchWindow.enqueue(r, keys[missing[0]], e.step)
 			return
 		}
-		if !e.hasFetched && len(missing) < len(keys) {
+		if e.mayFetchPartially(len(missing)) {
 			keys = selectKeysToFetch(keys, missing, s.readReply.Items, s.marks.getSettledVersion(s.loop.Now(), s.Version()))
 		}
 		if isWide {
@@ -99,13 +103,21 @@ func (e *entryRead) step() {
 		e.forwardedBytes = r.cost
 		s.forwardedBytes += r.cost
 	}
-	mayShare := !e.hasFetched
+	mayShare := e.fetchCount == 0
 	if mayShare {
 		s.counters.MissedReads++
 	}
-	e.hasFetched, e.isFetchComplete = true, len(keys) == len(e.keys)
+	e.fetchCount, e.isFetchComplete = e.fetchCount+1, len(keys) == len(e.keys)
 	r.retain()
 	s.fetcher.FetchKeys(keys, max(r.minVersion, s.Version()), mayShare, e.handleFetch)
+}
+
+func (e *entryRead) mayFetchPartially(missingCount int) bool {
+	if e.fetchCount == 0 {
+		return missingCount < len(e.keys)
+	}
+	// If most keys miss again, the cache cannot hold them.
+	return len(e.keys) > maxNarrowReadKeys && e.fetchCount < maxPartialFetches && missingCount <= len(e.keys)/2
 }
 
 // selectKeysToFetch returns the missing keys and those that were written after settledVersion.
