@@ -112,13 +112,3 @@ func requireSuccess(name string, errno syscall.Errno) {
 		panic(os.NewSyscallError(name, errno))
 	}
 }
-
-// transferBytes makes one non-blocking SYS_RECVFROM or SYS_SENDTO call. data is not empty.
-func transferBytes(systemCall uintptr, descriptor int, data []byte) (int, syscall.Errno) {
-	byteCount, _, errno := unix.RawSyscall6(systemCall, uintptr(descriptor),
-		uintptr(unsafe.Pointer(&data[0])), uintptr(len(data)), unix.MSG_DONTWAIT|unix.MSG_NOSIGNAL, 0, 0)
-	if errno != 0 {
-		return 0, errno
-	}
-	return int(byteCount), 0
-}

@@ -12,6 +12,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"holloway.example/rootcast/internal/rawio"
 )
 
 const (
@@ -113,7 +115,7 @@ func (s *socket) readStream(buffer []byte) (int, error) {
 	if !s.isReadable {
 		return 0, errWouldBlock
 	}
-	byteCount, errno := transferBytes(unix.SYS_RECVFROM, s.descriptor, buffer)
+	byteCount, errno := rawio.Receive(uintptr(s.descriptor), buffer)
 	s.isReadable = byteCount == len(buffer) || s.hasHangup && byteCount > 0
 	switch {
 	case byteCount > 0:
@@ -158,7 +160,7 @@ func (s *socket) stageChunk(plaintext *chunk) error {
 
 // writeChunk returns the plaintext size of the staged chunk once it is written, and 0 if the kernel's buffer is full.
 func (s *socket) writeChunk() (int, error) {
-	byteCount, errno := transferBytes(unix.SYS_SENDTO, s.descriptor, s.unwritten.data[s.writtenBytes:])
+	byteCount, errno := rawio.Send(uintptr(s.descriptor), s.unwritten.data[s.writtenBytes:])
 	if errno != 0 && errno != unix.EAGAIN {
 		return 0, os.NewSyscallError("write", errno)
 	}
