@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"net"
 	"slices"
 	"strconv"
 	"strings"
@@ -18,6 +19,9 @@ import (
 // depthProtocolPrefix starts an ALPN entry that states the dialer's depth. No server selects it, and
 // one that does not know it ignores it.
 const depthProtocolPrefix = "rootcast-depth-"
+
+// alertBadCertificate is bad_certificate of RFC 8446. A received alert has an unexported type with the same text.
+const alertBadCertificate tls.AlertError = 42
 
 // Authenticator decides which TCP connections a node may have. It is safe for concurrent use.
 //
@@ -46,8 +50,10 @@ type session struct {
 	requiredRole event.Role
 	// statedDepth is the depth that the dialer stated, or 0.
 	statedDepth int
-	service     event.Service
-	peer        event.Peer
+	// dialedName is the node that the dialer of an accepted connection expected.
+	dialedName string
+	service    event.Service
+	peer       event.Peer
 }
 
 // NewAuthenticator returns the authenticator of a node at depth in the broker tree. A member's depth is 0.
@@ -138,6 +144,7 @@ func (a *Authenticator) newClientSession(endpoint event.Endpoint) (*tls.Config, 
 func (a *Authenticator) newServerSession(services []event.Service) (*tls.Config, *session) {
 	config, accepted := newTLSConfig(a.Credentials(), services...), &session{authenticator: a}
 	config.GetConfigForClient = func(hello *tls.ClientHelloInfo) (_ *tls.Config, err error) {
+		accepted.dialedName = hello.ServerName
 		for _, protocol := range hello.SupportedProtos {
 			if text, isDepth := strings.CutPrefix(protocol, depthProtocolPrefix); isDepth {
 				accepted.statedDepth, err = strconv.Atoi(text)
@@ -146,6 +153,18 @@ func (a *Authenticator) newServerSession(services []event.Service) (*tls.Config,
 		return nil, err
 	}
 	return config, accepted
+}
+
+// explainFailure adds the cause to the error of an accepted connection's handshake, if the dialer refused
+// this node's certificate. The TLS alert is "bad certificate" for every cause, and does not say whose.
+func (s *session) explainFailure(err error) error {
+	own := s.authenticator.Credentials().Identity.Name
+	if alert, ok := errors.AsType[*net.OpError](err); !ok || alert.Err.Error() != alertBadCertificate.Error() {
+		return err
+	} else if s.dialedName != "" && !strings.EqualFold(s.dialedName, own) {
+		return fmt.Errorf("the dialer expected node %q at this address, and this node is %q: %w", s.dialedName, own, err)
+	}
+	return fmt.Errorf("the dialer refused the certificate of this node, %q, as denied, expired or of another CA: %w", own, err)
 }
 
 // complete records the outcome of the handshake.

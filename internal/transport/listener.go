@@ -76,7 +76,7 @@ func ListenTCP(address string, authenticator *Authenticator, routes map[event.Se
 		config, outcome := authenticator.newServerSession(services)
 		s, err := newTLSSocket(ctx, stream, tls.Server, config, outcome)
 		if err != nil {
-			return err
+			return outcome.explainFailure(err)
 		}
 		return routeSets[outcome.service].routeSocket(s, outcome.peer)
 	}), nil

@@ -2,6 +2,7 @@ package transport
 
 import (
 	"context"
+	"crypto/tls"
 	"errors"
 	"io"
 	"net"
@@ -50,6 +51,31 @@ func TestTLSAuthentication(t *testing.T) {
 				t.Fatalf("a frame arrived before error %v", err)
 			}
 		})
+	}
+}
+
+func TestRefusalByDialerNamesItsCause(t *testing.T) {
+	issue := newIssuer(t)
+	for expected, test := range map[string]struct {
+		client     *Authenticator
+		serverName string
+	}{
+		`expected node "other" at this address, and this node is "server"`: {issue("client", event.RoleMember), "other"},
+		`refused the certificate of this node, "server"`:                   {newIssuer(t)("client", event.RoleMember), "server"},
+	} {
+		listener, err := new(net.ListenConfig).Listen(t.Context(), "tcp", "127.0.0.1:0")
+		requireNoError(t, err)
+		clientConfig, _ := test.client.newClientSession(event.Endpoint{Name: test.serverName, Service: event.ServicePeer})
+		dialer := tls.Client(dialStream(t, "tcp", listener.Addr().String()), clientConfig)
+		go func() { _ = dialer.HandshakeContext(t.Context()) }()
+		stream, err := listener.Accept()
+		requireNoError(t, errors.Join(err, listener.Close()))
+		serverConfig, outcome := issue("server", event.RoleMember).newServerSession([]event.Service{event.ServicePeer})
+		err = outcome.explainFailure(tls.Server(stream, serverConfig).HandshakeContext(t.Context()))
+		if err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "bad certificate") {
+			t.Errorf("the handshake's error is %v, expected %q and the alert", err, expected)
+		}
+		requireNoError(t, stream.Close())
 	}
 }
 
