@@ -23,9 +23,6 @@ const (
 	maxPooledBodyBytes = 16 << 10
 )
 
-// errOldIndex means that no attempt is in the log, and that the connection now has a recent log index.
-var errOldIndex = fmt.Errorf("%w: the commit's log index is too old for deduplication", ErrUnavailable)
-
 // CommitResult is the result of an applied transaction.
 type CommitResult struct {
 	// Token names the snapshot that the transaction created.
@@ -109,21 +106,12 @@ func (s *Session) newCommit(txn Txn) *commit {
 // runAttempts sends attempts until the outcome is known or ctx ends.
 func (c *commit) runAttempts(ctx context.Context) (CommitResult, error) {
 	err := c.retry.run(ctx, func(connection *connection, timeout time.Duration) error {
-		err := c.sendAttempt(ctx, connection, timeout)
-		if errors.Is(err, errOldIndex) {
-			err = c.sendAttempt(ctx, connection, timeout)
-		}
-		return err
+		return retry.RepeatAfterOldIndex(func() error { return c.sendAttempt(ctx, connection, timeout) })
 	})
-	switch {
-	case err == nil:
+	if err == nil {
 		return c.convertReply()
-	case c.uncertainty == nil:
-		return CommitResult{}, err
 	}
-	// err is not wrapped: it describes a later attempt, and may match a retryable error.
-	err = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was applied once or not at all: %v; last error: %v", c.uncertainty, err)
-	if ctx.Err() != nil {
+	if err = c.rules.DescribeFailure(err); c.rules.IsUncertain() && ctx.Err() != nil {
 		err = &contextError{error: err, cause: ctx.Err()}
 	}
 	return CommitResult{}, err
@@ -138,19 +126,15 @@ type contextError struct {
 func (e *contextError) Unwrap() []error { return []error{e.error, e.cause} }
 
 // commit is the state of one transaction across its attempts.
-//
-// Once an attempt may be in the log, body never changes, and only a
-// CommitReply, which is the recorded outcome of all attempts, is conclusive.
 type commit struct {
 	session    *Session
 	retry      retrier
+	rules      retry.Commit
 	codec      wire.Codec
-	body       wire.CommitBody // ID is zero until the next attempt assigns it
-	request    wire.Commit     // Body is the encoding of body, unless isStreamed is set
+	body       wire.CommitBody
+	request    wire.Commit // Body is the encoding of body, unless isStreamed is set
 	reply      wire.CommitReply
 	isStreamed bool
-	// uncertainty is the error of the first attempt that may be in the log, or nil if none is.
-	uncertainty error
 	// refusalReserve is the time that a further attempt needs to be refused.
 	refusalReserve   time.Duration
 	firstFailureTime time.Time
@@ -184,10 +168,11 @@ func (c *commit) prepareAttempt(ctx context.Context, connection *connection, tim
 	}
 	// An attempt that the context interrupts would turn "not applied" into "unknown".
 	c.attemptStartTime = time.Now()
-	if deadline, ok := ctx.Deadline(); ok && c.uncertainty == nil && deadline.Sub(c.attemptStartTime) <= c.refusalReserve {
+	if deadline, ok := ctx.Deadline(); ok && !c.rules.IsUncertain() && deadline.Sub(c.attemptStartTime) <= c.refusalReserve {
 		return errTooLittleTime
 	}
-	if c.body.ID.Sequence == 0 {
+	needsBody, err := c.rules.StartAttempt(connection.store)
+	if needsBody {
 		client := c.session.client
 		c.body.ID = wire.CommitID{Client: client.commitClientID, Sequence: client.commitSequence.Add(1)}
 		c.body.RecentIndex = connection.logIndex.Load()
@@ -195,10 +180,8 @@ func (c *commit) prepareAttempt(ctx context.Context, connection *connection, tim
 			c.request.Body = c.codec.Append(c.request.Body[:0], &c.body)
 		}
 	}
-	if c.request.Timeout, c.request.MaxIndexAge = timeout, 0; c.uncertainty == nil {
-		c.request.MaxIndexAge = retry.MaxIndexAge
-	}
-	return nil
+	c.request.Timeout, c.request.MaxIndexAge = timeout, c.rules.SelectMaxIndexAge(retry.MaxIndexAge)
+	return err
 }
 
 // finishAttempt takes the result of the round trip of request, and returns nil if reply holds the transaction's outcome.
@@ -210,8 +193,8 @@ func (c *commit) finishAttempt(connection *connection, err error) error {
 		err = &noReplyError{path: connection.endpoint.path, cause: err}
 	}
 	if err != nil {
-		if c.uncertainty == nil && isNoReply(err) {
-			c.uncertainty = err
+		if isNoReply(err) {
+			c.rules.RecordUncertainty(err)
 		}
 		if c.firstFailureTime.IsZero() {
 			c.firstFailureTime = c.attemptStartTime
@@ -222,7 +205,7 @@ func (c *commit) finishAttempt(connection *connection, err error) error {
 	return err
 }
 
-// checkReply validates reply and applies the horizon rule of wire.CommitReply.
+// checkReply returns nil if reply is valid, and is the transaction's outcome in the session's store.
 func (c *commit) checkReply(connection *connection) error {
 	reply := &c.reply
 	expectedSumCount := 0
@@ -236,11 +219,14 @@ func (c *commit) checkReply(connection *connection) error {
 		return connection.rejectReply(fmt.Errorf("%w: commit reply does not match the transaction", wire.ErrMalformed))
 	}
 	raiseTo(&connection.logIndex, reply.LogIndex)
-	if reply.Result == kv.CodeOutcomeUnknown && c.uncertainty == nil {
-		c.body.ID = wire.CommitID{}
-		return errOldIndex
+	if err := c.rules.CheckResult(reply.Result); err != nil {
+		return err
 	}
-	return nil
+	err := c.session.bindConnection(connection)
+	if err != nil {
+		c.rules.RecordUncertainty(err) // ErrWrongStore would say that nothing was applied.
+	}
+	return err
 }
 
 func (c *commit) convertReply() (CommitResult, error) {

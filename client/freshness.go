@@ -145,10 +145,11 @@ func (s *Session) runRead(
 			return err
 		}
 		lastConnection = connection
-		if version, err = attempt(connection, timeout); err == nil {
-			raiseTo(&connection.headVersion, version)
+		if version, err = attempt(connection, timeout); err != nil {
+			return err
 		}
-		return err
+		raiseTo(&connection.headVersion, version)
+		return s.bindConnection(connection)
 	})
 	if err == nil {
 		return s.advance(version, false), nil

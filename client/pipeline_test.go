@@ -272,3 +272,20 @@ func TestPipelinedBarrierFailures(t *testing.T) {
 	expectError(t, err, ErrBarrierAborted, "was canceled")
 	expectEqual(t, "unresolved round", session.State().Barriers[0].Round, 2)
 }
+
+func TestPipelineReplacesIdleLinkOfAnotherStore(t *testing.T) {
+	broker := startBroker(t, echoKeys)
+	broker.setStore(0)
+	session, ctx := dialSession(t, broker), newContext(t, testTimeout)
+	pipeline := openPipeline(t, session)
+	// A broker closes its connections when it gets a store.
+	broker.setStore(testStore)
+	session.client.getPreferredConnection().close(ErrClosed)
+	expectError(t, unix.Shutdown(int(pipeline.getLink(session.client).descriptor), unix.SHUT_RDWR), nil)
+	pollUntil(t, pipeline, func() bool {
+		_, err := readPipelined(t, ctx, pipeline, session, "key")
+		expectError(t, err, nil)
+		link := pipeline.getLink(session.client)
+		return link != nil && link.connection.store == testStore
+	})
+}

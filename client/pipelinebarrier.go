@@ -37,8 +37,8 @@ func (p *Pipeline) Barrier(ctx context.Context, session *Session, name string, r
 
 func (p *Pipeline) sendBarrierRequest(call *pipelinedCall) {
 	barrier := call.barrier
-	link := p.getLink(barrier.session.client)
-	if link == nil || call.ctx.Err() != nil || barrier.session.checkConnection(link.connection, Token{}) != nil {
+	link := p.getSessionLink(barrier.session, Token{})
+	if link == nil || call.ctx.Err() != nil {
 		p.continueBarrier(call)
 		return
 	}
@@ -56,7 +56,7 @@ func (p *Pipeline) sendBarrierRequest(call *pipelinedCall) {
 
 func (p *Pipeline) finishBarrierAttempt(call *pipelinedCall, connection *connection, err error) {
 	switch barrier := call.barrier; {
-	case err != nil:
+	case err != nil || barrier.session.bindConnection(connection) != nil:
 	case barrier.wait == nil:
 		barrier.session.advance(barrier.confirmation.Version, true)
 		if round, err := barrier.session.keepRound(barrier.key, barrier.confirmation.Round); err == nil {

@@ -64,8 +64,8 @@ func (p *Pipeline) GetMany(ctx context.Context, session *Session, keys []string,
 		p.runInBackground(func() func() { return func() { p.completeRead(call, nil, err) } })
 		return
 	}
-	link := p.getLink(session.client)
-	if link == nil || ctx.Err() != nil || kv.ValidateKeys(keys) != nil || session.checkConnection(link.connection, call.required.token) != nil {
+	link := p.getSessionLink(session, call.required.token)
+	if link == nil || ctx.Err() != nil || kv.ValidateKeys(keys) != nil {
 		p.continueRead(call)
 		return
 	}
@@ -85,7 +85,7 @@ func (p *Pipeline) Commit(ctx context.Context, session *Session, txn Txn, done f
 		return
 	}
 	call.commit = session.newCommit(txn)
-	link, now := p.getLink(session.client), time.Now()
+	link, now := p.getSessionLink(session, Token{}), time.Now()
 	timeout := limitTimeout(ctx, now, retry.FirstAttemptTimeout+call.commit.retry.extraTimeout)
 	if link == nil || ctx.Err() != nil || call.commit.prepareAttempt(ctx, link.connection, timeout) != nil {
 		p.continueCommit(call)
@@ -122,12 +122,13 @@ func (p *Pipeline) finishAttempt(call *pipelinedCall, connection *connection, er
 			state.retry.recordError(call.ctx, err, !isNoReply(err))
 			p.continueCommit(call)
 		default:
-			p.completeCommit(call, CommitResult{}, err)
+			p.completeCommit(call, CommitResult{}, state.rules.DescribeFailure(err))
 		}
 		return
 	}
 	reply := &p.buffers.reply
-	if err != nil || validateItems(reply.Items, len(call.keys)) != nil || slices.ContainsFunc(reply.Items, kv.Item.IsChunked) {
+	if err != nil || validateItems(reply.Items, len(call.keys)) != nil || slices.ContainsFunc(reply.Items, kv.Item.IsChunked) ||
+		call.session.bindConnection(connection) != nil {
 		p.continueRead(call)
 		return
 	}

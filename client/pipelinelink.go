@@ -67,6 +67,17 @@ func (p *Pipeline) getLink(client *Client) *link {
 	return nil
 }
 
+// getSessionLink is getLink for a call of session with token, which may be zero.
+func (p *Pipeline) getSessionLink(session *Session, token Token) *link {
+	found := p.getLink(session.client)
+	if found != nil && session.checkConnection(found.connection, token) != nil {
+		// A broker closes its connections when its store changes. Poll notices that only on an active link.
+		p.activateLink(found)
+		return nil
+	}
+	return found
+}
+
 // dialLink drops a dial's error. The blocking calls, which serve meanwhile, report their own.
 func (p *Pipeline) dialLink(l *link) {
 	ctx, cancel := context.WithCancel(l.client.lifetime)

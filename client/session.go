@@ -18,7 +18,7 @@ import (
 // isEstablished. Loading them in the opposite order needs no lock.
 type Session struct {
 	client *Client
-	// store is set once, by the first token or before the first request is sent.
+	// store is set once, by the first token or reply. Until then, a call can be retried in a store that replaced the broker's.
 	store   atomic.Uint64
 	version atomic.Uint64
 	// isEstablished is set once the session has committed, was handed a token, or has read at Latest.
@@ -30,7 +30,7 @@ type Session struct {
 
 // SessionState is everything that a session knows, for resuming it in another process.
 type SessionState struct {
-	// Token is zero if the session has not contacted a store and was handed no token.
+	// Token is zero if the session has had no reply and was handed no token.
 	Token Token `json:"token,omitzero"`
 	// IsEstablished is false while the session's default reads are at Latest.
 	IsEstablished bool `json:"is_established"`
@@ -125,6 +125,12 @@ func (s *Session) checkConnection(connection *connection, token Token) error {
 	if err := checkStore(token, connection); err != nil {
 		return err
 	}
+	return checkStore(s.Token(), connection)
+}
+
+// bindConnection must succeed before a reply from connection advances the session.
+// It fails if a concurrent call has bound the session to another store since checkConnection.
+func (s *Session) bindConnection(connection *connection) error {
 	if s.bindStore(connection.store) {
 		return nil
 	}
@@ -146,6 +152,9 @@ func (s *Session) runAttempts(ctx context.Context, attempt func(*connection, tim
 		if err := s.checkConnection(connection, Token{}); err != nil {
 			return err
 		}
-		return attempt(connection, timeout)
+		if err := attempt(connection, timeout); err != nil {
+			return err
+		}
+		return s.bindConnection(connection)
 	})
 }

@@ -1,6 +1,7 @@
 package client
 
 import (
+	"bytes"
 	"context"
 	"slices"
 	"sync/atomic"
@@ -124,6 +125,72 @@ func TestStoreChangeFailsOldSessionsOnly(t *testing.T) {
 	token, err := session.client.NewSession().Put(ctx, "key", nil)
 	expectError(t, err, nil)
 	expectEqual(t, "token", token, Token{Store: otherStore, Version: 1})
+}
+
+// startReplacedBroker returns a session whose connection has testStore. Later connections have otherStore.
+func startReplacedBroker(t *testing.T, script replyScript) (*fakeBroker, *Session) {
+	broker := startBroker(t, script)
+	session := dialSession(t, broker)
+	broker.setStore(otherStore)
+	return broker, session
+}
+
+func TestNewSessionFollowsStoreChange(t *testing.T) {
+	ctx := newContext(t, testTimeout)
+	_, session := startReplacedBroker(t, replyInOrder(disconnect, &wire.ReadReply{Version: 7}))
+	_, err := session.GetMany(ctx, nil)
+	expectError(t, err, nil)
+	expectEqual(t, "session token after a read", session.Token(), Token{Store: otherStore, Version: 7})
+
+	// The first attempt is refused, and the connection closes before the second.
+	broker, session := startReplacedBroker(t, replyInOrder(newRefusal(kv.CodeUnavailable), &wire.CommitReply{Version: 8}))
+	state := session.newCommit(Txn{Operations: []Operation{PutOperation("key", nil)}})
+	connection := session.client.getPreferredConnection()
+	expectError(t, state.sendAttempt(ctx, connection, testTimeout), ErrUnavailable)
+	connection.close(ErrClosed)
+	result, err := state.runAttempts(ctx)
+	expectError(t, err, nil)
+	expectEqual(t, "commit token", result.Token, Token{Store: otherStore, Version: 8})
+	if commits := getRequests[*wire.Commit](broker); bytes.Equal(commits[0].Body, commits[1].Body) {
+		t.Error("the second store received the body with the first store's log index")
+	}
+}
+
+func TestUncertainCommitIsNotSentToAnotherStore(t *testing.T) {
+	broker, session := startReplacedBroker(t, replyInOrder(disconnect, &wire.CommitReply{Version: 8}))
+	ctx := newContext(t, testTimeout)
+	_, err := session.Put(ctx, "key", nil)
+	expectError(t, err, ErrOutcomeUnknown, testStore.String(), otherStore.String())
+	expectEqual(t, "commit count", len(getRequests[*wire.Commit](broker)), 1)
+	token, err := session.Put(ctx, "key", nil)
+	expectError(t, err, nil)
+	expectEqual(t, "token of the next commit", token, Token{Store: otherStore, Version: 8})
+}
+
+func TestReplyFromAnotherStoreDoesNotAdvanceSession(t *testing.T) {
+	var session atomic.Pointer[Session]
+	broker := startBroker(t, func(request wire.Message) wire.Message {
+		session.Load().bindStore(otherStore) // as a concurrent call on another endpoint would
+		if request.Type() == wire.TypeCommit {
+			return &wire.CommitReply{Version: 8}
+		}
+		return echoKeys(request)
+	})
+	connection, ctx := dialSession(t, broker).client, newContext(t, testTimeout)
+	pipeline := openPipeline(t, connection.NewSession())
+	for _, test := range []struct {
+		call     func(*Session) error
+		expected error
+	}{
+		{func(s *Session) error { _, err := s.Get(ctx, "key"); return err }, ErrWrongStore},
+		{func(s *Session) error { _, err := readPipelined(t, ctx, pipeline, s, "key"); return err }, ErrWrongStore},
+		{func(s *Session) error { _, err := s.Put(ctx, "key", nil); return err }, ErrOutcomeUnknown},
+		{func(s *Session) error { _, err := commitPipelined(t, ctx, pipeline, s, nil); return err }, ErrOutcomeUnknown},
+	} {
+		session.Store(connection.NewSession())
+		expectError(t, test.call(session.Load()), test.expected)
+		expectEqual(t, "session token", session.Load().Token(), Token{Store: otherStore})
+	}
 }
 
 func TestReadTimeoutNamesBothVersions(t *testing.T) {

@@ -176,7 +176,7 @@ func (w *watch) pollChanges(ctx context.Context) (*changeSet, error) {
 			if err := validateChanges(&request, &reply); err != nil {
 				return connection.rejectReply(err)
 			}
-			return nil
+			return w.session.bindConnection(connection)
 		})
 		if err != nil {
 			return nil, err

@@ -1,4 +1,4 @@
-// Package retry holds the timing rules of a client's retries. It has no clock and no
+// Package retry holds the rules of a client's retries. It has no clock and no
 // randomness, so the Go client and the simulator's client both use it.
 package retry
 

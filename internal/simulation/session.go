@@ -2,16 +2,13 @@ package simulation
 
 import (
 	"errors"
-	"fmt"
 	"time"
 
 	"holloway.example/rootcast/internal/checker"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/retry"
 	"holloway.example/rootcast/internal/wire"
 )
-
-// errOldIndex means that no attempt of a commit is in the log, and that the next needs a new body.
-var errOldIndex = fmt.Errorf("the commit's log index is too old: %w", kv.ErrUnavailable)
 
 // session is the state of a client.Session. The workload gives it one barrier name and rank.
 type session struct {
@@ -57,43 +54,34 @@ func (c *client) execute(request checker.Request) checker.Response {
 func (c *client) commit(txn kv.Txn) (checker.Response, error) {
 	var request wire.Commit
 	var reply wire.CommitReply
-	isUncertain := false // an attempt may be in the log, so the body must not change
+	var rules retry.Commit
 	sendAttempt := func(conn *connection, timeout time.Duration) error {
-		if request.Timeout, request.MaxIndexAge = timeout, 0; !isUncertain {
-			request.MaxIndexAge = c.schedule.settings.MaxIndexAge
-		}
-		if request.Body == nil {
+		if needsBody, err := rules.StartAttempt(conn.welcome.Store); err != nil {
+			return err
+		} else if needsBody {
 			c.commitID.Sequence++
 			request.Body = c.codec.Append(nil, &wire.CommitBody{ID: c.commitID, RecentIndex: conn.logIndex, Txn: txn})
 		}
+		request.Timeout, request.MaxIndexAge = timeout, rules.SelectMaxIndexAge(c.schedule.settings.MaxIndexAge)
 		err := conn.roundTrip(&request, &reply)
 		if errors.Is(err, errNoReply) || errors.Is(err, kv.ErrOutcomeUnknown) {
-			isUncertain = true
+			rules.RecordUncertainty(err)
 			return errNoReply
 		} else if err != nil {
 			return err
 		}
 		conn.logIndex = max(conn.logIndex, reply.LogIndex)
-		if reply.Result == kv.CodeOutcomeUnknown && !isUncertain {
+		if err = rules.CheckResult(reply.Result); err != nil {
 			c.schedule.coverage["commit restarted with a newer index"]++
-			request.Body = nil
-			return errOldIndex
-		}
-		return nil
-	}
-	err := c.runAttempts(func(conn *connection, timeout time.Duration) error {
-		err := sendAttempt(conn, timeout)
-		if errors.Is(err, errOldIndex) {
-			err = sendAttempt(conn, timeout)
 		}
 		return err
-	})
-	if err != nil && isUncertain {
-		return checker.Response{}, kv.Errorf(kv.CodeOutcomeUnknown, "last error: %v", err)
-	} else if err != nil {
-		return checker.Response{}, err
 	}
-	if isUncertain {
+	if err := c.runAttempts(func(conn *connection, timeout time.Duration) error {
+		return retry.RepeatAfterOldIndex(func() error { return sendAttempt(conn, timeout) })
+	}); err != nil {
+		return checker.Response{}, rules.DescribeFailure(err)
+	}
+	if rules.IsUncertain() {
 		c.schedule.coverage["commit resolved by a retry"]++
 	}
 	token := c.session.advance(reply.Version, reply.Result == kv.CodeOK)
