@@ -25,7 +25,7 @@ const (
 	// largeLogFactor times CheckpointLogBytes is a log that replays in seconds. A
 	// large store lets it grow so far, however little of the data has changed.
 	largeLogFactor = 16
-	// keptLogFactor times CheckpointLogBytes bounds the log that is kept only for lagging members.
+	// keptLogFactor times CheckpointLogBytes bounds the log that is kept only for absent members.
 	keptLogFactor = 32
 )
 
@@ -211,13 +211,7 @@ func (c *consensus) commitCheckpoint() {
 		c.checkpointer.timer.Reset(c.config.TickInterval)
 		return
 	}
-	truncateIndex := max(c.store.Checkpoint().Metadata.GetIndex(), c.store.FindTailStart(keptLogFactor*c.config.CheckpointLogBytes))
-	for _, peer := range c.replica.peers {
-		// The receiver of a transfer needs the entries that follow it.
-		if sending := c.remotes[peer].transfer; sending != nil && !sending.hasFailed {
-			truncateIndex = min(truncateIndex, sending.index)
-		}
-	}
+	truncateIndex := c.findTruncateIndex()
 	var err error
 	c.runBackground(func() { err = c.store.CommitCheckpoint(job.writer, truncateIndex) }, func() { c.finishCheckpoint(err) })
 }

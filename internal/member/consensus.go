@@ -63,6 +63,8 @@ type consensus struct {
 	changer       changer
 	confirmer     confirmer
 	checkpointer  checkpointer
+	catchUpPacer  catchUpPacer
+	deferred      deferredAppends
 	reception     *reception // nil unless a checkpoint is arriving
 }
 
@@ -72,12 +74,17 @@ type remote struct {
 	contactTime time.Duration
 	// lastAppend identifies the last append with entries on the bulk link.
 	lastAppend struct{ term, index uint64 }
+	// emptyAppendTick is the tick of the last empty append below the log's tail.
+	emptyAppendTick int
 	// lastAcknowledgment identifies the last successful MsgAppResp to the peer.
 	lastAcknowledgment acknowledgment
 	transfer           *transfer // nil unless a checkpoint is being sent
 	comparison         comparison
 	// checkpointTick is the tick until which the peer is taken to be writing a checkpoint.
 	checkpointTick int
+	// appliedIndex is the highest that the peer has reported, or was sent in a checkpoint.
+	appliedIndex uint64
+	reportTick   int // of the last report
 }
 
 // startConsensus starts Raft from the applied state and the rest of the log.
@@ -154,6 +161,7 @@ func (c *consensus) tick() {
 	c.tickProposer()
 	c.tickConfirmer()
 	c.tickCheckpointer()
+	c.catchUpPacer.tick(c.config.TickInterval)
 	c.tickTransfers()
 	c.tickLevel()
 	c.tickChanger()
@@ -174,6 +182,7 @@ func (c *consensus) flush() {
 	if c.isStopped {
 		return
 	}
+	c.resumeAppends()
 	c.drainReady() // Proposals must see the current leader.
 	c.replica.drainInbox()
 	c.flushProposals()
@@ -272,6 +281,12 @@ func (c *consensus) admitAppend(peer *peerState, message *raftpb.Message) bool {
 		return false
 	}
 	if len(message.GetEntries()) == 0 {
+		// Each commit causes an empty append to a follower whose entries are being read or paced. One in a tick suffices.
+		if receiver := c.remotes[peer]; message.GetIndex()+1 < c.log.tailStart {
+			previousTick := receiver.emptyAppendTick
+			receiver.emptyAppendTick = c.replica.tickCount
+			return previousTick != receiver.emptyAppendTick
+		}
 		return true
 	}
 	// While it probes, Raft repeats an append after every heartbeat, however large it is.
@@ -326,8 +341,8 @@ func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 	if kind == raftpb.MsgReadIndex && (c.node.BasicStatus().RaftState != raft.StateLeader || !c.canReadIndex()) {
 		return nil
 	}
-	if kind == raftpb.MsgApp && c.log.unappliedBytes > 2*maxBacklogBytes && c.applyJobCount > 0 {
-		message.Entries = nil // The state machine is behind. The leader sends them again.
+	if c.deferAppend(message) {
+		return nil
 	}
 	message.Entries = c.dropOwnRemoval(message.Entries)
 	c.step(message)

@@ -60,6 +60,7 @@ func (c *consensus) handleReport(inbound *peerConn, body []byte) error {
 	if sender.checkpointTick = 0; report.isCheckpointing {
 		sender.checkpointTick = r.tickCount + 2*reportTicks
 	}
+	sender.appliedIndex, sender.reportTick = max(sender.appliedIndex, report.digests[1].index), r.tickCount
 	wasDiffering := sender.comparison.differingIndex != 0
 	sender.comparison.update(&r.applied, report.digests)
 	index := sender.comparison.differingIndex

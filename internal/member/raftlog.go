@@ -13,7 +13,7 @@ const (
 	// entryOverheadBytes approximates the memory of an entry apart from its data.
 	entryOverheadBytes = 128
 	// maxCachedRuns bounds the runs of old entries that are held for lagging followers.
-	maxCachedRuns = 4
+	maxCachedRuns = 8
 )
 
 // raftLog is the raft.Storage of the loop. It never blocks: it serves the durable
@@ -78,6 +78,7 @@ func (l *raftLog) releaseApplied(entries []*raftpb.Entry) {
 	if appliedIndex < l.tailStart {
 		return // A checkpoint has replaced these entries.
 	}
+	l.consensus.catchUpPacer.appliedBytes += byteCount
 	if l.unappliedBytes -= byteCount; appliedIndex == l.lastIndex {
 		l.unappliedBytes = 0
 	}
@@ -117,28 +118,43 @@ func (l *raftLog) Term(index uint64) (uint64, error) {
 	return l.tail.Term(index)
 }
 
-// Entries implements raft.Storage. For entries that must first be read from disk
-// it returns none. The leader then sends an empty append, and asks again after
-// the follower's next heartbeat response.
+// Entries implements raft.Storage. For entries that must first be read from disk, or that
+// exceed the pace, it returns none. The leader asks again with its next append or heartbeat.
 func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low >= l.tailStart {
 		return l.tail.Entries(low, high, maxBytes)
 	}
-	l.readTick = l.consensus.replica.tickCount
-	for _, run := range l.runs {
-		if offset := low - run[0].GetIndex(); offset < uint64(len(run)) {
-			run = run[offset:]
-			count, byteCount := 1, measureEntries(run[:1])
-			for ; count < len(run) && run[count].GetIndex() < high; count++ {
-				if byteCount += measureEntries(run[count : count+1]); uint64(byteCount) > maxBytes {
-					break
-				}
-			}
-			return slices.Clip(run[:count]), nil
+	c := l.consensus
+	l.readTick = c.replica.tickCount
+	run := l.findRun(low)
+	if run == nil {
+		l.startRead(low)
+		return nil, nil
+	}
+	if next := low + uint64(len(run)); next < l.tailStart && l.findRun(next) == nil {
+		l.startRead(next)
+	}
+	if c.catchUpPacer.measureDelay(c.loop.Now()) > 0 {
+		return nil, nil
+	}
+	count, byteCount := 1, measureEntries(run[:1])
+	for ; count < len(run) && run[count].GetIndex() < high; count++ {
+		if byteCount += measureEntries(run[count : count+1]); uint64(byteCount) > maxBytes {
+			break
 		}
 	}
-	l.startRead(low)
-	return nil, nil
+	c.catchUpPacer.addSentBytes(measureEntries(run[:count]), c.loop.Now(), c.config.TickInterval)
+	return slices.Clip(run[:count]), nil
+}
+
+// findRun returns the cached entries from index on, or nil.
+func (l *raftLog) findRun(index uint64) []*raftpb.Entry {
+	for _, run := range l.runs {
+		if offset := index - run[0].GetIndex(); offset < uint64(len(run)) {
+			return run[offset:]
+		}
+	}
+	return nil
 }
 
 func (l *raftLog) startRead(low uint64) {

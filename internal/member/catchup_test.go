@@ -1,0 +1,124 @@
+package member
+
+import (
+	"fmt"
+	"testing"
+	"time"
+)
+
+const catchUpValueBytes = 2000
+
+// putValues writes count values to keyCount keys, in entries of valuesPerEntry.
+func (m *testMember) putValues(count, keyCount, valuesPerEntry int) {
+	for index := range count {
+		key, value := fmt.Sprint("key/", index%keyCount), make([]byte, catchUpValueBytes)
+		if (index+1)%valuesPerEntry != 0 {
+			m.propose(key, value)
+		} else {
+			m.put(key, value)
+			m.cluster.world.Run(2 * time.Millisecond)
+		}
+	}
+}
+
+// stallApply gives an idle member the backlog of an apply job that does not end.
+func (c *consensus) stallApply() {
+	c.log.unappliedBytes += 2 * maxUnappliedBytes
+	c.applyJobCount++
+}
+
+func TestLogIsKeptForConnectedFollowerWhileSmallerThanCheckpoint(t *testing.T) {
+	const keyCount = 4000
+	for _, test := range []struct {
+		name          string
+		writeCount    int
+		isConnected   bool
+		transferCount uint64
+	}{
+		{"connected", keyCount / 2, true, 0},
+		{"log is larger", 2 * keyCount, true, 1},
+		{"disconnected", keyCount / 2, false, 1},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			c := startTestCluster(t, 1, 3)
+			leader := c.waitForLeader()
+			follower := c.listOthers(leader)[0]
+			leader.putValues(keyCount, keyCount, 100)
+			c.requireConvergence()
+			c.world.Run(10 * time.Second)
+			previousCount, followerIndex := leader.replica.Counters().SentCheckpoints.Load(), follower.snapshot.Index
+
+			follower.replica.consensus.stallApply()
+			c.setIsolated(follower, !test.isConnected)
+			for range 3 {
+				leader.putValues(test.writeCount/3, 10, 10)
+				c.world.Run(time.Second)
+			}
+			if index := leader.replica.store.Checkpoint().Metadata.GetIndex(); index <= followerIndex {
+				t.Fatalf("the leader's checkpoint has index %d, expected more than %d", index, followerIndex)
+			}
+			follower.kill(false)
+			c.setIsolated(follower, false)
+			follower.start()
+			c.requireConvergence()
+			if count := leader.replica.Counters().SentCheckpoints.Load() - previousCount; count != test.transferCount {
+				t.Errorf("the leader sent %d checkpoints, expected %d", count, test.transferCount)
+			}
+		})
+	}
+}
+
+func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
+	const entryCount = 20
+	c := startTestCluster(t, 1, 3)
+	c.world.Run(time.Second)
+	leader := c.waitForLeader()
+	follower := c.listOthers(leader)[0].replica.consensus
+	follower.stallApply()
+	leader.putMany("key", entryCount)
+	if c.world.Run(time.Second); len(follower.deferred.messages) != entryCount {
+		t.Fatalf("the follower holds %d appends, expected %d", len(follower.deferred.messages), entryCount)
+	}
+	follower.applyJobCount--
+	c.setIsolated(leader, true)
+	c.world.Run(2 * DefaultTickInterval)
+	if expected := leader.replica.consensus.log.lastIndex; follower.log.lastIndex != expected {
+		t.Fatalf("the follower's log ends at index %d, expected %d", follower.log.lastIndex, expected)
+	}
+	c.setIsolated(leader, false)
+	c.requireConvergence()
+}
+
+func TestCatchUpIsPacedOnlyWhileLeaderCommits(t *testing.T) {
+	const valueCount = 16_000
+	// Entries in the leader's memory, and those of the first tick, are not paced.
+	const pacedDuration = valueCount * catchUpValueBytes * time.Second / minCatchUpBytesPerSecond / 2
+	for name, checkpointLogBytes := range map[string]int64{"log": 8 << 20, "checkpoint": 2 << 20} {
+		t.Run(name, func(t *testing.T) {
+			measureCatchUp := func(isCommitting bool) time.Duration {
+				c := newTestCluster(t, 1, 3, 0)
+				c.checkpointLogBytes = checkpointLogBytes
+				c.startAll()
+				leader := c.waitForLeader()
+				follower := c.listOthers(leader)[0]
+				if name == "log" {
+					leader.replica.consensus.checkpointer.retryTick = 1 << 30
+				}
+				follower.kill(false)
+				leader.putValues(valueCount, valueCount, 100)
+				c.world.Run(time.Second)
+				follower.start()
+				startTime, version := c.world.Now(), leader.snapshot.Version
+				for follower.snapshot.Version < version && c.world.Now() < startTime+testTimeout {
+					if c.world.Run(5 * time.Millisecond); isCommitting {
+						leader.propose("small", nil)
+					}
+				}
+				return c.world.Now() - startTime
+			}
+			if idle, busy := measureCatchUp(false), measureCatchUp(true); busy < pacedDuration || idle >= busy || busy >= testTimeout {
+				t.Errorf("catching up took %v without commits and %v with them, expected less, and at least %v", idle, busy, pacedDuration)
+			}
+		})
+	}
+}
