@@ -56,6 +56,8 @@ type link struct {
 	sampledFetch   *keyFetch
 	sampledAt      time.Duration
 	receivesPolicy bool
+	// dialVersion is this broker's version when it dialed.
+	dialVersion uint64
 }
 
 // linkKind says what a link carries.
@@ -84,6 +86,7 @@ func (b *Broker) dial(parentIndex int, kind linkKind) *link {
 	l.conn = b.loop.Dial(endpoint, l.handler)
 	l.receivesPolicy = shouldSubscribe || b.needsLeaderPolicy()
 	since := kv.Token{Store: b.server.Store(), Version: b.server.Version()}
+	l.dialVersion = since.Version
 	l.send(0, &wire.Hello{
 		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: l.receivesPolicy, AnswersProbes: shouldSubscribe,
 		Since: since, Filter: b.config.FilterAnnouncements,
@@ -194,14 +197,16 @@ func (l *link) handleAnnounce(body []byte) error {
 	if err := b.codec.Parse(body, &b.announce); err != nil {
 		return err
 	}
-	isNewLeader := b.announce.Head.Leader != l.leaderName && b.announce.Head.Leader == l.getParentName()
+	hasLeaderChanged := b.announce.Head.Leader != l.leaderName
 	l.quorumAge, l.leaderName = b.announce.Head.QuorumAge, b.announce.Head.Leader
 	if l == b.upstream.parent {
-		if isNewLeader {
+		if hasLeaderChanged && l.leaderName == l.getParentName() {
 			b.upstream.leaveNewLeader()
 		}
 		b.announcements.receive(&b.announce, l.policy)
-		b.upstream.reviewIfUnhealthy()
+		if hasLeaderChanged || b.upstream.getHealth(l) != healthy {
+			b.upstream.review()
+		}
 	}
 	return nil
 }

@@ -79,6 +79,7 @@ type upstream struct {
 	nextRebalance time.Duration
 	lastHealthy   time.Duration
 	timer         event.Timer
+	electionPause electionPause
 }
 
 func (u *upstream) init(b *Broker) {
@@ -118,6 +119,10 @@ func (u *upstream) getQuorumAge() time.Duration {
 // review closes dead links, starts a probe if one is due, and sets the timer for the next review.
 func (u *upstream) review() {
 	now := u.broker.loop.Now()
+	pause := u.electionPause.measureRemaining(u.parent, now)
+	if pause > 0 {
+		u.broker.server.PauseCommits()
+	}
 	u.closeDeadLinks(now)
 	delay := suspectSilence
 	health := u.getHealth(u.parent)
@@ -143,6 +148,11 @@ func (u *upstream) review() {
 		delay = u.nextProbe - now
 	default:
 		delay = u.probeNextParent(health)
+	}
+	if pause > 0 {
+		delay = min(delay, pause)
+	} else {
+		u.broker.server.ResumeCommits()
 	}
 	u.timer.Reset(delay)
 }
@@ -201,14 +211,6 @@ func (u *upstream) probePreferredParent(now time.Duration) {
 func (u *upstream) leaveNewLeader() {
 	if u.broker.config.AvoidLeader {
 		u.nextRebalance = 0
-		u.timer.Reset(0)
-	}
-}
-
-// reviewIfUnhealthy reacts to a parent's loss of its majority or its leader without waiting for the timer.
-func (u *upstream) reviewIfUnhealthy() {
-	if u.parent != nil && (u.getHealth(u.parent) != healthy || u.leader != nil && u.leader.getParentName() != u.parent.leaderName) {
-		u.review()
 	}
 }
 
@@ -259,7 +261,7 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 	case l.store == 0 && u.parent == nil && (u.rootless == nil || len(u.rootless.calls) == 0):
 		u.rootless.close(errReplaced)
 		u.rootless = l
-	case u.isBetterParent(l):
+	case u.isBetterParent(l, welcome.Head.Root.Version):
 		// The commits in flight to the leader do not depend on the parent.
 		var leader *link
 		if l.store == b.server.Store() {
@@ -278,7 +280,7 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 	u.review()
 }
 
-func (u *upstream) isBetterParent(candidate *link) bool {
+func (u *upstream) isBetterParent(candidate *link, version uint64) bool {
 	health, currentHealth := u.getHealth(candidate), u.getHealth(u.parent)
 	switch store := u.broker.server.Store(); {
 	case candidate.store == 0:
@@ -286,6 +288,9 @@ func (u *upstream) isBetterParent(candidate *link) bool {
 	case store != 0 && candidate.store != store:
 		// Only a group that has a majority may replace the store.
 		return health <= lagging && currentHealth > lagging
+	case currentHealth <= lagging && version < candidate.dialVersion:
+		// It could answer no fetch. A member that catches up reports no lag just after each of its probes starts.
+		return false
 	case currentHealth == lagging:
 		// The margin keeps a relay from alternating between followers that lag alike.
 		return candidate.quorumAge < laggingQuorumAge/2

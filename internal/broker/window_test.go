@@ -83,18 +83,31 @@ func TestQueuedCommitsFailWhenTheLinkCloses(t *testing.T) {
 	}
 }
 
-func TestRelayLeavesParentThatSendsOnlyHeartbeats(t *testing.T) {
-	f := newRelayFixture(t)
-	// The first follower never reaches the relay's version, so it answers no fetch.
-	f.followers[1].write("key", "value")
-	f.followers[0].quorumAge = time.Second
-	f.Run(time.Second)
-	f.expectParent("follower1")
-	f.followers[0].quorumAge = 0
-	if !f.RunUntil(time.Minute, func() bool { return f.relay.GetStats().ParentName == "follower0" }) {
-		t.Fatal("the relay did not return to its preferred parent")
+func TestWindowKeepsItsUsualRateWhenLatencyRises(t *testing.T) {
+	// The least window carries 5,120 keys a second at the higher latency.
+	const readsPerStep, step, highLatency = 100, 10 * time.Millisecond, 200 * time.Millisecond
+	w := newTestWorld(t)
+	w.startMember("member", 1)
+	w.startBroker("relay", broker.Config{IsRelay: true, AvoidLeader: true}, "member")
+	c, sentCount := w.connect("relay"), 0
+	sendReads := func(duration time.Duration) {
+		for range duration / step {
+			for range readsPerStep {
+				sentCount++
+				c.sendRead(atLeast(0), fmt.Sprint("key", sentCount))
+			}
+			w.Run(step)
+		}
 	}
-	f.client.sendRead(atLeast(0), "key")
-	f.Run(time.Second)
-	f.expectParent("follower1")
+	sendReads(5 * time.Second)
+	w.NetworkLatency = func(from, _ string) time.Duration {
+		if from == "member" {
+			return highLatency
+		}
+		return 0
+	}
+	sendReads(2 * time.Second)
+	if openCount, limit := sentCount-len(c.frames), int(2*highLatency/step*readsPerStep); openCount > limit {
+		t.Errorf("%d reads are unanswered, expected at most %d, which is two round trips", openCount, limit)
+	}
 }

@@ -2,6 +2,7 @@ package server
 
 import (
 	"math"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/wire"
@@ -18,29 +19,43 @@ const (
 	queuingAllowance = 15 * time.Millisecond
 	// baseLatencyInterval is how long the least latency is remembered, within a factor of two.
 	baseLatencyInterval = 5 * time.Second
+	// Whatever the latency, a window grows until it carries usualRateFactor times its recent rate outside bursts.
+	usualRateFactor = 2
 )
 
 // sendWindow bounds the cost of the requests that a relay has in flight to a member. A burst then waits in the
 // relay, where other jobs' requests can pass it, and not in the member's socket buffers, where it also delays Raft.
 //
 // The limit doubles in each round trip while more than half of it is used and the latency is near the least recent one,
-// and otherwise halves. So it does not bound throughput, whatever the round trip is. See journal/send-windows.md.
+// and otherwise halves. So it does not bound throughput, whatever the round trip is. It also doubles while it carries less
+// than the usual traffic needs, because other traffic may be what raises the latency. See journal/send-windows.md.
 //
-// Invariant: outside resumeRequests, the queue is empty unless the window is full.
+// Invariant: outside resumeRequests, the queue is empty unless the window is full or paused.
 type sendWindow struct {
 	minLimit, limit, inFlight int
 	queue                     fairQueue
-	isResuming                bool
+	isResuming, isPaused      bool
 	// leastLatencies holds the least latency of the previous interval and of the one that started at intervalStart.
 	leastLatencies [2]time.Duration
 	intervalStart  time.Duration
+	// unqueuedCosts holds, for the last two complete intervals and the current one, the cost that finished while the queue was empty.
+	unqueuedCosts [3]int
 }
 
 func newSendWindow(minLimit int) sendWindow {
 	return sendWindow{minLimit: minLimit, limit: minLimit, leastLatencies: [2]time.Duration{math.MaxInt64, math.MaxInt64}}
 }
 
-func (w *sendWindow) isFull() bool { return w.inFlight >= w.limit }
+func (w *sendWindow) isFull() bool { return w.inFlight >= w.limit || w.isPaused }
+
+// PauseCommits makes the commits that the send window applies to wait in its queue until ResumeCommits.
+func (s *Server) PauseCommits() { s.commitWindow.isPaused = true }
+
+// ResumeCommits ends the pause, if there is one.
+func (s *Server) ResumeCommits() {
+	s.commitWindow.isPaused = false
+	s.commitWindow.resumeRequests()
+}
 
 // enqueue calls resume when the window has space, unless r has finished. r's memory stays counted until then.
 func (w *sendWindow) enqueue(r *request, key []byte, resume func()) {
@@ -66,9 +81,14 @@ func (w *sendWindow) adaptLimit(cost int, latency, now time.Duration) {
 	least := &w.leastLatencies
 	if now-w.intervalStart >= baseLatencyInterval {
 		w.intervalStart, *least = now, [2]time.Duration{least[1], latency}
+		w.unqueuedCosts = [3]int{w.unqueuedCosts[1], w.unqueuedCosts[2]}
 	}
 	least[1] = min(least[1], latency)
-	if 2*w.inFlight > w.limit && latency <= 2*min(least[0], least[1])+queuingAllowance {
+	if w.queue.isEmpty() {
+		w.unqueuedCosts[2] += cost
+	}
+	isBelowUsualRate := time.Duration(w.limit)*baseLatencyInterval < usualRateFactor*time.Duration(slices.Max(w.unqueuedCosts[:]))*latency
+	if 2*w.inFlight > w.limit && (latency <= 2*min(least[0], least[1])+queuingAllowance || isBelowUsualRate) {
 		w.limit += cost
 	} else {
 		w.limit = max(w.minLimit, w.limit-(cost+1)/2)
