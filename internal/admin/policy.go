@@ -1,6 +1,11 @@
 package admin
 
-import "holloway.example/rootcast/internal/kv"
+import (
+	"cmp"
+	"unicode/utf8"
+
+	"holloway.example/rootcast/internal/kv"
+)
 
 // ChangePolicyRequest makes the leader apply Changes together, and answer with the kv.Token of the change.
 type ChangePolicyRequest struct{ Changes []kv.PolicyChange }
@@ -14,18 +19,46 @@ type ReadPolicyRequest struct{}
 // Kind implements Request.
 func (ReadPolicyRequest) Kind() string { return "read-policy" }
 
-// PolicyReport is the policy and the use of each quota.
+// PolicyReport is the grants, and the use of each quota.
 type PolicyReport struct {
-	Policy *kv.Policy
-	// Usages starts with the store's quota, whose prefix is empty, and continues with Policy.Quotas.
+	Policy struct {
+		Grants []Grant `json:"grants"`
+	}
+	// Usages starts with the store's quota, whose prefix is empty.
 	Usages []QuotaUsage
+}
+
+// Grant is a kv.Grant in JSON.
+type Grant struct {
+	User uint32 `json:"user"`
+	Prefix
+	IsWritable bool `json:"writable"`
 }
 
 // QuotaUsage is a quota and the size of what it bounds.
 type QuotaUsage struct {
-	kv.Quota
+	Prefix
+	Bytes     uint64 `json:"bytes"`
 	UsedBytes uint64 `json:"used_bytes"`
 }
+
+// Prefix carries any bytes through JSON, which replaces those that are not UTF-8 in a string.
+type Prefix struct {
+	Text string `json:"prefix"`
+	// Exact is set only if the prefix is not UTF-8. Release 0.2.0 never sets it.
+	Exact []byte `json:"prefix_base64,omitempty"`
+}
+
+// NewPrefix returns the JSON form of prefix.
+func NewPrefix(prefix string) Prefix {
+	if utf8.ValidString(prefix) {
+		return Prefix{Text: prefix}
+	}
+	return Prefix{Text: prefix, Exact: []byte(prefix)}
+}
+
+// GetPrefix returns the argument of NewPrefix.
+func (p Prefix) GetPrefix() string { return cmp.Or(string(p.Exact), p.Text) }
 
 // DeleteEverythingRequest makes the leader of StoreID delete all keys, and answer with the kv.Token of the commit.
 type DeleteEverythingRequest struct{ StoreID string }

@@ -8,6 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/adminclient"
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/kv"
@@ -88,13 +89,13 @@ The exit status is 1 if there is no such grant.`,
 func newGrantsCommand() *cobra.Command {
 	command := &cobra.Command{Use: "grants", Short: "List the grants", Args: requireArguments(0, 0)}
 	isJSON := command.Flags().Bool("json", false, "print JSON")
-	configureAdminCommand(command, defaultAdminTimeout, func(ctx context.Context, admin *adminclient.Client, _ []string) error {
-		report, err := admin.ReadPolicy(ctx)
+	configureAdminCommand(command, defaultAdminTimeout, func(ctx context.Context, members *adminclient.Client, _ []string) error {
+		report, err := members.ReadPolicy(ctx)
 		if err != nil {
 			return err
 		}
 		if *isJSON {
-			return printJSONLine(command.OutOrStdout(), append([]kv.Grant{}, report.Policy.Grants...))
+			return printJSONLine(command.OutOrStdout(), append([]admin.Grant{}, report.Policy.Grants...))
 		}
 		text := []byte("USER\tACCESS\tPREFIX\n")
 		for _, grant := range report.Policy.Grants {
@@ -102,7 +103,7 @@ func newGrantsCommand() *cobra.Command {
 			if grant.IsWritable {
 				access = "read-write"
 			}
-			text = fmt.Appendf(text, "%d\t%s\t%s\n", grant.User, access, quoteIfNeeded(grant.Prefix))
+			text = fmt.Appendf(text, "%d\t%s\t%s\n", grant.User, access, quoteIfNeeded(grant.GetPrefix()))
 		}
 		return printColumns(command.OutOrStdout(), string(text))
 	})

@@ -74,8 +74,8 @@ func newQuotaListCommand() *cobra.Command {
 		text := []byte("USED\tQUOTA\tPREFIX\n")
 		for _, usage := range report.Usages {
 			name := "(store)"
-			if usage.Prefix != "" {
-				name = quoteIfNeeded(usage.Prefix)
+			if usage.GetPrefix() != "" {
+				name = quoteIfNeeded(usage.GetPrefix())
 			}
 			text = fmt.Appendf(text, "%s\t%s\t%s\n", humanize.IBytes(usage.UsedBytes), humanize.IBytes(usage.Bytes), name)
 		}

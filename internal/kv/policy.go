@@ -11,24 +11,24 @@ import (
 // keys, and every server holds the grants of its newest snapshot. It is immutable.
 type Policy struct {
 	// Version is the store's version at the last change.
-	Version uint64 `json:"version"`
+	Version uint64
 	// Grants is in order of user and then prefix, with at most one for each pair.
-	Grants []Grant `json:"grants"`
+	Grants []Grant
 	// Quotas is in prefix order, with at most one for each prefix. Only members have them.
-	Quotas []Quota `json:"quotas"`
+	Quotas []Quota
 }
 
 // Grant lets a Unix user read the keys that start with Prefix, and write them if IsWritable.
 type Grant struct {
-	User       uint32 `json:"user"`
-	Prefix     string `json:"prefix"`
-	IsWritable bool   `json:"writable"`
+	User       uint32
+	Prefix     string
+	IsWritable bool
 }
 
 // Quota bounds the size of the keys that start with Prefix and of their values, whoever writes them.
 type Quota struct {
-	Prefix string `json:"prefix"`
-	Bytes  uint64 `json:"bytes"`
+	Prefix string
+	Bytes  uint64
 }
 
 // GetPrefix implements Prefixed.

@@ -30,12 +30,15 @@ func (r *Replica) serveReadPolicy(call *adminCall, _ admin.ReadPolicyRequest) {
 
 func (r *Replica) reportPolicy(call *adminCall) {
 	state := r.machine.Load().State()
-	report := admin.PolicyReport{Policy: state.Policy, Usages: []admin.QuotaUsage{
-		{Quota: kv.Quota{Bytes: state.Limits.QuotaBytes}, UsedBytes: state.Tree.DataBytes()},
-	}}
+	report := admin.PolicyReport{Usages: []admin.QuotaUsage{{Bytes: state.Limits.QuotaBytes, UsedBytes: state.Tree.DataBytes()}}}
 	r.backgroundWorker.Do(func() {
+		for _, grant := range state.Policy.Grants {
+			report.Policy.Grants = append(report.Policy.Grants,
+				admin.Grant{User: grant.User, Prefix: admin.NewPrefix(grant.Prefix), IsWritable: grant.IsWritable})
+		}
 		for _, quota := range state.Policy.Quotas {
-			report.Usages = append(report.Usages, admin.QuotaUsage{Quota: quota, UsedBytes: state.Tree.MeasurePrefix(quota.Prefix)})
+			report.Usages = append(report.Usages,
+				admin.QuotaUsage{Prefix: admin.NewPrefix(quota.Prefix), Bytes: quota.Bytes, UsedBytes: state.Tree.MeasurePrefix(quota.Prefix)})
 		}
 	}, func() { finishWithResult(call, report) })
 }
