@@ -34,6 +34,23 @@ END
   git ls-files -z README.md CHANGELOG.md docs examples | xargs -0 cp --parents -t "$root/usr/share/doc/rootcast"
 }
 
+# Copies the licence files of Go and of each module that the executable links.
+install_third_party_notices() {
+  local architecture=$1 modules module source_directory paths path
+  modules=$(GOARCH=$architecture go list -deps -f '{{with .Module}}{{if not .Main}}{{.Path}} {{.Dir}}{{end}}{{end}}' ./cmd/rootcast | sort -u)
+  while read -r module source_directory; do
+    paths=$(find -H "$source_directory" \( -name cmd -o -name testdata \) -prune -o -type f -regextype posix-extended \
+      -iregex '.*/(licen[cs]e|notice|copying|patents)(\.txt|\.md)?' -printf '%P\n')
+    if [[ -z $paths ]]; then
+      echo "module $module has no licence file in $source_directory" >&2
+      exit 1
+    fi
+    while read -r path; do
+      install -D -m 644 "$source_directory/$path" "$staging/$architecture/usr/share/doc/rootcast/third-party/$module/$path"
+    done <<<"$paths"
+  done <<<"go $(go env GOROOT)"$'\n'"$modules"
+}
+
 write_archive() {
   local architecture=$1 name="rootcast-$version-linux-$1"
   tar --create --gzip --file "$staging/output/$name.tar.gz" --directory "$staging/$architecture" --transform "s,^usr,$name," \
@@ -58,6 +75,7 @@ mkdir -p "$staging/output" "$output_directory"
 for architecture in amd64 arm64; do
   build_binary "$architecture"
   install_shared_files "$staging/$architecture"
+  install_third_party_notices "$architecture"
   write_archive "$architecture"
   write_debian_package "$architecture"
 done
