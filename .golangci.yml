@@ -189,6 +189,7 @@ linters:
           files: ["**/internal/node/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/backup
             - holloway.example/rootcast/internal/broker
             - holloway.example/rootcast/internal/config
             - holloway.example/rootcast/internal/credentials

@@ -15,6 +15,8 @@ import (
 
 	"holloway.example/rootcast/internal/adminclient"
 	"holloway.example/rootcast/internal/backup"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/node"
 )
 
 const (
@@ -29,6 +31,9 @@ func newBackupCommand() *cobra.Command {
 		Long: `Write one snapshot, with every commit that was acknowledged before the command began,
 to FILE, and print its token. A follower sends it, if there is one. FILE must not exist,
 and appears only once it is complete and synced. It has mode 0600, and is not encrypted.
+
+With --data-dir, read a stopped member's data directory instead of the cluster. That backup
+lacks the commits that the member had not received. Use it when the store cannot recover.
 
 With --verify, check an existing FILE instead: rebuild the store in memory and compare
 its root hash. That needs no cluster and no credentials.`,
@@ -50,9 +55,13 @@ its root hash. That needs no cluster and no credentials.`,
 		return printToken(command, description.Token)
 	})
 	isVerifying := command.Flags().Bool("verify", false, "check an existing FILE, and do not contact the cluster")
+	dataDirectory := command.Flags().String("data-dir", "", "read the data directory `DIR` of a stopped member, and do not contact the cluster")
+	command.MarkFlagsMutuallyExclusive("verify", "data-dir")
 	writeBackup := command.RunE
 	command.RunE = func(command *cobra.Command, arguments []string) error {
-		if !*isVerifying {
+		if command.Flags().Changed("data-dir") {
+			return backUpDataDirectory(command, *dataDirectory, arguments[0])
+		} else if !*isVerifying {
 			return writeBackup(command, arguments)
 		}
 		return readBackupFile(arguments[0], "Verifying", command.ErrOrStderr(), func(reader *backup.Reader) error {
@@ -63,6 +72,18 @@ its root hash. That needs no cluster and no credentials.`,
 		})
 	}
 	return command
+}
+
+func backUpDataDirectory(command *cobra.Command, dataDirectory, path string) error {
+	var token kv.Token
+	err := createFileAtomically(path, func(output io.Writer) (err error) {
+		token, err = node.BackUpDataDirectory(dataDirectory, output)
+		return err
+	})
+	if err != nil {
+		return fmt.Errorf("backup %q: %w", path, err)
+	}
+	return printToken(command, token)
 }
 
 // readBackupFile calls read with the backup at path, and reports the progress of activity.

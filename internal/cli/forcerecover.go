@@ -17,8 +17,9 @@ func newForceRecoverCommand() *cobra.Command {
 		Long: `Resume writes without the members that "status" lists as awaited. The running voter
 with the most recent log continues it under a new store ID, which is printed.
 
-Commits that only absent members or learners hold are lost, and all tokens become invalid.
-An absent member discards its data when it returns.
+Commits that only absent members hold are lost, and all tokens become invalid.
+An absent member discards its data when it returns. The command refuses if a running
+learner has a more recent log: see "backup --data-dir".
 
 A majority of the voters must be running, with empty data directories if need be.
 The command changes nothing if the store has a leader.`,

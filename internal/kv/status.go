@@ -35,8 +35,17 @@ type MemberStatus struct {
 	IsVoter bool   `json:"voter"`
 	// SupportedFeatureLevel is the highest level of the member's release. The first release reports none.
 	SupportedFeatureLevel uint32 `json:"supported_feature_level,omitempty"`
+	// LogEnd is zero for a member that is unreachable, has no log, or runs a release before 0.3.0.
+	LogEnd LogEnd `json:"log_end,omitzero"`
 	// Credentials is nil for an unreachable member.
 	Credentials *Expiry `json:"credentials,omitempty"`
 	// Counters holds totals since the process started, such as "fetched_nodes".
 	Counters map[string]uint64 `json:"counters,omitempty"`
+}
+
+// LogEnd identifies the last entry on a member's disk.
+type LogEnd struct {
+	StoreID string `json:"store_id"`
+	Term    uint64 `json:"term"`
+	Index   uint64 `json:"index"`
 }

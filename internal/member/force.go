@@ -54,5 +54,24 @@ func (r *Replica) checkForce(status kv.Status) error {
 	case r.tickCount-r.leaderTick < minLeaderlessTicks || len(status.AwaitedMembers) == 0:
 		return errors.New("an election or an automatic recovery may still succeed; try again in a few seconds")
 	}
+	for _, member := range status.Members {
+		if !member.IsVoter && member.Name != r.config.Name && r.isBehind(member.LogEnd) {
+			return &learnerAheadError{name: member.Name}
+		}
+	}
 	return nil
+}
+
+// isBehind reports whether a log that ends at end has entries of this member's store, if any, that its disk lacks.
+func (r *Replica) isBehind(end kv.LogEnd) bool {
+	return (r.durable.Store == 0 || end.StoreID == r.durable.Store.String()) &&
+		rejoin.Position{Term: end.Term, Index: end.Index}.Compare(r.durable.Last) > 0
+}
+
+// learnerAheadError refuses a forced recovery that would make a learner discard the most recent log. A learner cannot lead.
+type learnerAheadError struct{ name string }
+
+func (e *learnerAheadError) Error() string {
+	return fmt.Sprintf(`learner %q has a more recent log: stop it, and either restore from "rootcast backup --data-dir" `+
+		"on its machine, or repeat this command and lose the commits that only it holds", e.name)
 }

@@ -12,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/rejoin"
 )
 
 // maxForceRounds bounds how often an operator tries a forced recovery on every member.
@@ -35,15 +36,28 @@ func (f *faultRun) hasLeader() bool {
 	return slices.ContainsFunc(f.members, func(m *testMember) bool { return m.health.IsLeader && m.health.IsServing })
 }
 
+// forceRecover stops each learner that m names as being ahead, as the refusal says, and restarts it afterwards.
+func (f *faultRun) forceRecover(m *testMember) error {
+	result := errNoResult
+	m.replica.forceRecover(kv.StoreID(f.world.Random.Uint64()), func(err error) { result = err })
+	f.waitUntil("forceRecover returns", func() bool { return !errors.Is(result, errNoResult) })
+	refusal, isLearnerAhead := errors.AsType[*learnerAheadError](result)
+	if !isLearnerAhead {
+		return result
+	}
+	learner := f.members[slices.IndexFunc(f.members, func(other *testMember) bool { return other.name == refusal.name })]
+	learner.kill(false)
+	defer learner.start()
+	return f.forceRecover(m)
+}
+
 // tryForcedRecovery asks each running member in turn, until one accepts or there is a leader.
 func (f *faultRun) tryForcedRecovery() {
 	for _, m := range f.members {
 		if m.process == nil || f.world.RunUntil(time.Second, f.hasLeader) {
 			continue
 		}
-		result := errNoResult
-		m.replica.forceRecover(kv.StoreID(f.world.Random.Uint64()), func(err error) { result = err })
-		f.waitUntil("forceRecover returns", func() bool { return !errors.Is(result, errNoResult) })
+		result := f.forceRecover(m)
 		if f.t.Logf("forcing on %s returned %v", m.name, result); result == nil {
 			f.world.RunUntil(5*time.Second, f.hasLeader)
 			return
@@ -67,7 +81,7 @@ func TestForcedRecoveryDuringMembershipChangesConverges(t *testing.T) {
 				return time.Millisecond
 			}
 			f.changeMembersUnderLoad()
-			// A spare machine may not know of its promotion, and a learner's log cannot be forced.
+			// A spare machine may not know of its promotion, and a learner cannot continue its log.
 			known := f.waitForLeader().replica.known
 			voters := slices.DeleteFunc(slices.Clone(f.members[:3]), func(m *testMember) bool { return !known.findName(m.name).isVoter })
 			survivor := voters[f.world.Random.IntN(len(voters))]
@@ -105,6 +119,31 @@ func (f *faultRun) requireConvergenceOfCurrentMembers() {
 		clear(f.acknowledged)
 		f.requireConvergence()
 	}
+}
+
+func TestReadDataDirectoryHasEveryAcknowledgedCommit(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	leader.putMany("early", 300)
+	c.requireConvergence()
+	version := leader.put("last", nil)
+	c.world.Run(time.Second)
+	expectedRoot := leader.snapshot.Tree.Root()
+	for _, m := range c.members {
+		m.kill(true) // No disk has the commit index of the last entry.
+	}
+	for _, m := range c.members {
+		state, err := ReadDataDirectory(m.disk, "/data", m.buildConfig().Logger)
+		c.requireNoError(err)
+		if state.Store != testStore || state.Version != version || state.Tree.Root() != expectedRoot {
+			t.Errorf("%s has store %s at version %d, expected store %s at version %d with the leader's root", m.name, state.Store, state.Version, testStore, version)
+		}
+		m.start()
+		if m.replica.opened.verdict != rejoin.VerdictIntact {
+			t.Errorf("the witness of %s has verdict %d after the read, expected %d", m.name, m.replica.opened.verdict, rejoin.VerdictIntact)
+		}
+	}
+	c.requireConvergence()
 }
 
 // The learner has the old store's ID and no log, and its cluster file's voters have no majority in the new store.

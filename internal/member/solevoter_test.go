@@ -2,6 +2,7 @@ package member
 
 import (
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -76,7 +77,12 @@ func TestOldDiskOfSoleVoterDoesNotRecoverBehindItsLearner(t *testing.T) {
 	c.requireNoServiceFor(10*time.Second, voter)
 	requireAwaitedMembers(t, voter, learner.name)
 
+	if err := voter.requestForce(event.RoleAdmin); err == nil || !strings.Contains(err.Error(), `learner "m2" has a more recent log`) {
+		t.Fatalf("forcing behind a running learner returned %v, expected a refusal that names it", err)
+	}
+	learner.kill(false)
 	c.requireNoError(voter.requestForce(event.RoleAdmin))
+	learner.start()
 	c.waitUntil("the learner joins the new store", func() bool { return learner.snapshot.Store == newStore })
 	clear(c.acknowledged)
 	c.requireConvergence()

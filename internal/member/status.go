@@ -87,6 +87,9 @@ func (r *Replica) describeMember() kv.MemberStatus {
 		Name: r.config.Name, Version: r.applied.snapshot.Version, RootHash: hex.EncodeToString(root[:]),
 		Counters: r.counters.collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel),
 	}
+	if last := r.durable.Last; last.Index > 0 {
+		status.LogEnd = kv.LogEnd{StoreID: r.durable.Store.String(), Term: last.Term, Index: last.Index}
+	}
 	if r.config.GetExpiry != nil {
 		status.Credentials = new(r.config.GetExpiry())
 	}

@@ -1,0 +1,38 @@
+package member
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/storage"
+)
+
+// ReadDataDirectory returns the state at the end of the log of a stopped member. As in a forced recovery, that
+// includes the entries that the member did not know to be committed, because clients may have had replies to them.
+// The member's witness stays valid.
+func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *statemachine.State, err error) {
+	store, err := storage.Open(storage.Options{FS: fs, Directory: directory, WitnessFS: vfs.NewMem()})
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	a := applier{replica: &Replica{logger: logger}}
+	a.clear()
+	if _, err := a.replayLog(store); err != nil {
+		return nil, err
+	}
+	uncommitted, err := readLog(store, a.index+1)
+	if err != nil {
+		return nil, err
+	}
+	for _, entry := range uncommitted {
+		a.applyEntry(entry)
+	}
+	if a.update = a.machine.Publish(); a.index == 0 {
+		return nil, errors.New("the member has no log: it had not caught up from its peers")
+	}
+	return a.machine.State(), a.describeState().err
+}

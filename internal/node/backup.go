@@ -1,0 +1,26 @@
+package node
+
+import (
+	"io"
+	"log/slog"
+
+	"holloway.example/rootcast/internal/backup"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member"
+)
+
+// BackUpDataDirectory writes a backup of a stopped member's data directory, and returns its token.
+func BackUpDataDirectory(directory string, output io.Writer) (kv.Token, error) {
+	state, err := member.ReadDataDirectory(newDataFS(), directory, slog.Default())
+	if err != nil {
+		return kv.Token{}, err
+	}
+	writer, err := backup.NewWriter(output, state)
+	if err == nil {
+		err = state.Export(writer.Add)
+	}
+	if err == nil {
+		err = writer.Finish()
+	}
+	return kv.Token{Store: state.Store, Version: state.Version}, err
+}
