@@ -20,8 +20,10 @@ import (
 
 // Default budgets, which keep a leaf broker within 128 MiB and a relay within 1 GiB.
 const (
-	leafCacheBytes    = 32 << 20
-	relayCacheBytes   = 256 << 20
+	leafCacheBytes  = 32 << 20
+	relayCacheBytes = 256 << 20
+	// leafSpareBytes is what a leaf's entry cache takes besides, while requests and buffers do not need it.
+	leafSpareBytes    = 36 << 20
 	leafPendingBytes  = event.MaxFrameBytes + 4<<20
 	leafRetainedBytes = 20 << 20
 )
@@ -78,11 +80,13 @@ type Broker struct {
 	hedger        hedger
 
 	entries *cache.Entries
-	// demandBytes is the last argument of yieldMemory. restoreTimer is set while entries is shrunk.
-	demandBytes  int
-	restoreTimer event.Timer
+	// demandBytes is the last argument of yieldMemory, and bufferBytes of SetBufferBytes.
+	// restoreTimer is set while entries is shrunk.
+	demandBytes, bufferBytes int
+	restoreTimer             event.Timer
 	// keyFetches holds, by fingerprint, the newest fetch in flight of each key.
-	keyFetches   map[uint32]*keyFetch
+	keyFetches   fetchIndex
+	freeFetches  []*keyFetch
 	lastKeyFetch uint64
 	contended    contendedKeys
 	missRanges   [missRangeCount]missRange
@@ -100,10 +104,10 @@ type Broker struct {
 
 	codec wire.Codec
 	// The remaining fields are scratch space.
-	frame, itemBuffer []byte
-	announce          wire.Announce
-	read              wire.Read
-	readReply         wire.ReadReply
+	frame     []byte
+	announce  wire.Announce
+	read      wire.Read
+	readReply wire.ReadReply
 }
 
 // New returns a broker that serves nothing until Start has reached a parent.
@@ -112,7 +116,7 @@ func New(loop event.Loop, config Config) *Broker {
 	nodes, entries := config.newCaches()
 	b := &Broker{
 		loop: loop, config: config, nodes: nodes, entries: entries,
-		keyFetches: map[uint32]*keyFetch{}, commits: map[xxh3.Uint128]*forwardedCommit{},
+		commits: map[xxh3.Uint128]*forwardedCommit{},
 		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{},
 	}
 	config.Server.OnRetain = b.yieldMemory

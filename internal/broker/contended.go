@@ -34,7 +34,7 @@ func (c *contendedKeys) expire(now time.Duration) {
 // markContendedKeys is called with the keys of a read that still misses after a fetch.
 func (b *Broker) markContendedKeys(keys [][]byte) {
 	for _, key := range keys {
-		if !b.isCached(key) {
+		if !b.entries.Contains(key) {
 			b.contended.add(b.getHasher().HashKey(key))
 		}
 	}

@@ -13,23 +13,56 @@ import (
 // applyAnnouncement invalidates before it advances the version, and a reply fills
 // the cache only if it is of exactly that version.
 
-// maxItemBufferBytes bounds a lookup buffer. A lookup that fills a smaller one continues in another, because growing it
-// would copy the values that earlier items keep alive. Once the largest is full, the remaining items alias the cache.
-const maxItemBufferBytes = 1 << 20
+// A broker keeps up to maxFreeFetchCount fetches for reuse, of those with at most maxFreeFetchKeyCount keys.
+const (
+	maxFreeFetchCount    = 512
+	maxFreeFetchKeyCount = 32
+)
 
 // keyFetch is a read in flight to the parent, with the reads that rely on it.
 type keyFetch struct {
 	broker     *Broker
 	parent     *link // may be nil
-	hasher     fingerprint.Hasher
 	sequence   uint64
 	minVersion uint64
-	keys       [][]byte
+	// keys belongs to the read that started the fetch, unless copyKeys was called. fingerprints has one for each.
+	keys         [][]byte
+	fingerprints []uint32
 	// isPartial is set if keys omits some that other fetches had asked for.
 	isPartial bool
+	// isHedgeCandidate prevents reuse, because the hedger may still refer to the fetch.
+	isHedgeCandidate bool
 	// done belongs to the read that started the fetch, and is nil once it was called.
 	done   func(*wire.ReadReply, error)
 	joined []func(*wire.ReadReply, error)
+	// onReply is handleReply.
+	onReply replyHandler
+}
+
+func (b *Broker) takeKeyFetch() *keyFetch {
+	if last := len(b.freeFetches) - 1; last >= 0 {
+		fetch := b.freeFetches[last]
+		b.freeFetches[last], b.freeFetches = nil, b.freeFetches[:last]
+		return fetch
+	}
+	fetch := &keyFetch{broker: b}
+	fetch.onReply = fetch.handleReply
+	return fetch
+}
+
+func (f *keyFetch) recycle() {
+	if b := f.broker; !f.isHedgeCandidate && len(b.freeFetches) < maxFreeFetchCount && cap(f.fingerprints) <= maxFreeFetchKeyCount {
+		*f = keyFetch{broker: b, fingerprints: f.fingerprints[:0], onReply: f.onReply}
+		b.freeFetches = append(b.freeFetches, f)
+	}
+}
+
+// copyKeys must precede a finishRead that does not end the fetch.
+func (f *keyFetch) copyKeys() {
+	f.keys = slices.Clone(f.keys)
+	for index, key := range f.keys {
+		f.keys[index] = slices.Clone(key)
+	}
 }
 
 func (f *keyFetch) finishRead(reply *wire.ReadReply, err error) {
@@ -63,63 +96,44 @@ func (b *Broker) applyAnnouncement(announce *wire.Announce, policy *kv.Policy) {
 
 // LookupKeys implements server.Backend.
 func (b *Broker) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int {
-	b.entries.Prefetch(keys)
-	buffer := b.itemBuffer[:0]
-	destination := &buffer
-	for index, key := range keys {
-		switch {
-		case len(missing) > 0:
-			buffer = buffer[:0]
-		case cap(buffer)-len(buffer) >= kv.MaxInlineBytes:
-		case cap(buffer) < maxItemBufferBytes:
-			buffer = make([]byte, 0, min(2*cap(buffer)+kv.MaxInlineBytes, maxItemBufferBytes))
-		default:
-			destination = nil
-		}
-		var isCached bool
-		if items[index], isCached = b.entries.Get(key, destination); !isCached {
-			missing = append(missing, index)
-		}
-	}
-	b.itemBuffer = buffer
-	return missing
+	return b.entries.Lookup(keys, items, missing)
 }
 
 // FetchKeys implements server.Fetcher. The fetches of one batch of events leave in one write.
 func (b *Broker) FetchKeys(keys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error)) {
-	requested := keys
+	fetch, hasher := b.takeKeyFetch(), b.getHasher()
+	fetch.keys, fetch.minVersion, fetch.fingerprints = keys, minVersion, slices.Grow(fetch.fingerprints, len(keys))
+	for _, key := range keys {
+		fetch.fingerprints = append(fetch.fingerprints, hasher.HashKey(key))
+	}
 	if mayShare {
-		var newestShared *keyFetch
-		requested, newestShared = b.omitKeysInFlight(keys, minVersion)
-		if b.counters.CoalescedKeys += uint64(len(keys) - len(requested)); len(requested) == 0 {
+		newestShared := fetch.omitKeysInFlight()
+		if b.counters.CoalescedKeys += uint64(len(keys) - len(fetch.keys)); len(fetch.keys) == 0 {
 			newestShared.joined = append(newestShared.joined, done)
+			fetch.recycle()
 			return
 		}
 	} else {
 		b.markContendedKeys(keys)
 	}
-	b.counters.FetchedKeys += uint64(len(requested))
+	b.counters.FetchedKeys += uint64(len(fetch.keys))
 	b.lastKeyFetch++
-	parent, hasher := b.upstream.parent, b.getHasher()
-	fetch := &keyFetch{
-		broker: b, parent: parent, hasher: hasher, sequence: b.lastKeyFetch, minVersion: minVersion,
-		keys: requested, isPartial: len(requested) < len(keys), done: done,
-	}
-	for _, key := range requested {
-		b.keyFetches[hasher.HashKey(key)] = fetch
+	parent := b.upstream.parent
+	fetch.parent, fetch.sequence, fetch.isPartial, fetch.done = parent, b.lastKeyFetch, len(fetch.keys) < len(keys), done
+	for index, keyFingerprint := range fetch.fingerprints {
+		b.keyFetches.set(keyFingerprint, fetch)
 		if b.config.ReadAhead {
-			b.observeMiss(key)
+			b.observeMiss(fetch.keys[index])
 		}
 	}
 	if b.config.AvoidLeader && parent != nil && parent.sampledFetch == nil && minVersion <= b.server.Version() {
 		parent.sampledFetch, parent.sampledAt = fetch, b.loop.Now()
 	}
-	b.read = wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: minVersion}, Keys: requested}
-	err := parent.startCall(&b.read, fetch.handleReply)
+	b.read = wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: minVersion}, Keys: fetch.keys}
+	err := parent.startCall(&b.read, fetch.onReply)
 	if b.read.Keys = nil; err != nil {
 		fetch.finish(nil, err)
-	}
-	if minVersion > b.server.Version() {
+	} else if minVersion > b.server.Version() {
 		b.hedger.addCandidate(fetch, keys)
 	}
 }
@@ -145,10 +159,8 @@ func (f *keyFetch) finish(reply *wire.ReadReply, err error) {
 	if f.parent != nil && f.parent.sampledFetch == f {
 		f.parent.sampledFetch = nil
 	}
-	for _, key := range f.keys {
-		if keyFingerprint := f.hasher.HashKey(key); b.keyFetches[keyFingerprint] == f {
-			delete(b.keyFetches, keyFingerprint)
-		}
+	for _, keyFingerprint := range f.fingerprints {
+		b.keyFetches.remove(keyFingerprint, f)
 	}
 	if err == nil {
 		err = b.storeEntries(f.keys, reply)
@@ -161,32 +173,35 @@ func (f *keyFetch) finish(reply *wire.ReadReply, err error) {
 	for _, resume := range f.joined {
 		resume(nil, err)
 	}
+	f.recycle()
 }
 
-// omitKeysInFlight returns the keys that no suitable fetch has asked for, and the newest suitable fetch.
-// A fetch is suitable if its reply will be new enough and will come no later than one for minVersion.
-func (b *Broker) omitKeysInFlight(keys [][]byte, minVersion uint64) (remaining [][]byte, newest *keyFetch) {
-	hasher, version := b.getHasher(), b.server.Version()
-	isInFlight := func(key []byte) bool {
-		keyFingerprint := hasher.HashKey(key)
-		fetch := b.keyFetches[keyFingerprint]
-		if fetch == nil || max(fetch.minVersion, version) != max(minVersion, version) {
-			return false
-		}
-		if len(keys) > 1 && b.contended.contains(keyFingerprint) {
+// omitKeysInFlight removes the keys that a suitable fetch has asked for, and returns the newest such fetch.
+// A fetch is suitable if its reply will be new enough and will come no later than one for f.minVersion.
+func (f *keyFetch) omitKeysInFlight() (newest *keyFetch) {
+	b, keys, keptCount := f.broker, f.keys, 0
+	version := b.server.Version()
+	for index, keyFingerprint := range f.fingerprints {
+		other := b.keyFetches.get(keyFingerprint)
+		isShared := other != nil && max(other.minVersion, version) == max(f.minVersion, version)
+		if isShared && len(keys) > 1 && b.contended.contains(keyFingerprint) {
 			b.contended.expire(b.loop.Now())
-			return false
+			isShared = false
 		}
-		if newest == nil || fetch.sequence > newest.sequence {
-			newest = fetch
+		switch {
+		case !isShared && newest == nil:
+			keptCount++
+		case !isShared:
+			f.keys[keptCount], f.fingerprints[keptCount] = keys[index], keyFingerprint
+			keptCount++
+		case newest == nil:
+			newest, f.keys = other, slices.Clone(keys)
+		case other.sequence > newest.sequence:
+			newest = other
 		}
-		return true
 	}
-	if !slices.ContainsFunc(keys, isInFlight) {
-		return keys, nil
-	}
-	remaining = slices.DeleteFunc(slices.Clone(keys), isInFlight)
-	return remaining, newest
+	f.keys, f.fingerprints = f.keys[:keptCount], f.fingerprints[:keptCount]
+	return newest
 }
 
 // WaitForKey implements server.Backend.
@@ -207,12 +222,6 @@ func (b *Broker) storeEntries(keys [][]byte, reply *wire.ReadReply) error {
 		b.entries.PutMissing(keys, reply.Items)
 	}
 	return nil
-}
-
-func (b *Broker) isCached(key []byte) bool {
-	buffer := b.itemBuffer[:0]
-	_, isCached := b.entries.Get(key, &buffer)
-	return isCached
 }
 
 func (b *Broker) hasPolicyOfParent() bool {

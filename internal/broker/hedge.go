@@ -58,6 +58,7 @@ func (h *hedger) observeCommit(latency time.Duration) {
 // addCandidate is called for a fetch whose version this broker has not reached.
 func (h *hedger) addCandidate(fetch *keyFetch, keys [][]byte) {
 	if b := h.broker; b.config.AvoidLeader && b.upstream.getLeaderLink() != nil && len(h.candidates) < maxHedgeCandidates {
+		fetch.isHedgeCandidate = true
 		h.candidates = append(h.candidates, hedgeCandidate{fetch, keys, b.loop.Now()})
 		h.sendDueHedges()
 	}
@@ -85,6 +86,7 @@ func (h *hedger) sendHedge(candidate hedgeCandidate) {
 	if leader == nil {
 		return
 	}
+	fetch.copyKeys()
 	h.inFlightCount++
 	b.counters.HedgedReads++
 	request := &wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: fetch.minVersion}, Keys: candidate.keys}

@@ -8,6 +8,9 @@ import (
 )
 
 const (
+	// Above usualDemandBytes, the entry cache gives up spareYieldFactor times the demand. The factor covers the demand's garbage.
+	usualDemandBytes = 4 << 20
+	spareYieldFactor = 3
 	// maxYieldedBytes is about what a leaf's node cache and buffers can yield. Above it the entry cache shrinks too.
 	maxYieldedBytes = 25 << 20
 	// shrunkEntryCacheBytes is the entry cache's size until the demand has been lower for entryCacheRestoreDelay.
@@ -23,9 +26,20 @@ func (b *Broker) SetGatewayBytes(byteCount int) (retainedBytes int) {
 	return b.demandBytes - byteCount
 }
 
+// SetBufferBytes records the memory of the loop's input and output, to which the entry cache yields. It runs on the loop.
+func (b *Broker) SetBufferBytes(byteCount int) {
+	b.bufferBytes = byteCount
+	b.yieldSpareEntries()
+}
+
+func (b *Broker) yieldSpareEntries() {
+	b.entries.Yield(spareYieldFactor * max(b.demandBytes+b.bufferBytes-usualDemandBytes, 0))
+}
+
 // yieldMemory shrinks what can be evicted, given that demandBytes cannot.
 func (b *Broker) yieldMemory(demandBytes int) {
 	b.demandBytes = demandBytes
+	b.yieldSpareEntries()
 	if b.nodes.Yield(demandBytes); b.config.YieldBuffers != nil {
 		b.config.YieldBuffers(demandBytes)
 	}
@@ -35,7 +49,7 @@ func (b *Broker) yieldMemory(demandBytes int) {
 	}
 	if b.restoreTimer == nil {
 		b.restoreTimer = b.loop.NewTimer(b.restoreEntryCache)
-		b.replaceEntryCache(cache.NewEntries(shrunkEntryCacheBytes))
+		b.replaceEntryCache(cache.NewEntries(shrunkEntryCacheBytes, 0))
 	}
 	b.restoreTimer.Reset(entryCacheRestoreDelay)
 }

@@ -71,9 +71,12 @@ func (u *upstream) closeLinksExcept(endpoints []event.Endpoint) {
 // entries, that share falls toward a quarter above minNodeCacheBytes (journal/read-path.md).
 func (c *Config) newCaches() (*cache.Nodes, *cache.Entries) {
 	const minNodeCacheBytes = 8 << 20
-	nodeBytes := c.CacheBytes / 2
+	nodeBytes, spareBytes := c.CacheBytes/2, 0
 	if c.Server.ReadPath != server.ReadPathTree && c.Server.ReadPath != server.ReadPathAudit {
 		nodeBytes = min(nodeBytes, max(c.CacheBytes/4, minNodeCacheBytes))
+		if c.CacheBytes == leafCacheBytes {
+			spareBytes = leafSpareBytes
+		}
 	}
-	return cache.NewNodes(nodeBytes), cache.NewEntries(c.CacheBytes - nodeBytes)
+	return cache.NewNodes(nodeBytes), cache.NewEntries(c.CacheBytes-nodeBytes, spareBytes)
 }

@@ -23,12 +23,27 @@ type Entries struct {
 	main, probation entryRing
 	// newKeyCount counts the keys that had no slot while the main ring was full.
 	newKeyCount uint64
+	// spareBytes is the part of the main ring that Yield can take.
+	spareBytes int
 }
 
-// NewEntries returns an empty cache. Its memory becomes resident as it fills.
-func NewEntries(limitBytes int) *Entries {
+// NewEntries returns an empty cache of limitBytes plus spareBytes. Its memory becomes resident as it fills.
+func NewEntries(limitBytes, spareBytes int) *Entries {
 	probationBytes := limitBytes / probationDivisor
-	return &Entries{main: newEntryRing(limitBytes*7/8-probationBytes, limitBytes), probation: newEntryRing(probationBytes, probationBytes)}
+	return &Entries{
+		main:       newEntryRing(newRecordLog(limitBytes*7/8-probationBytes, spareBytes*7/8), limitBytes+spareBytes),
+		probation:  newEntryRing(newRecordLog(probationBytes, 0), probationBytes),
+		spareBytes: spareBytes * 7 / 8,
+	}
+}
+
+// Yield shrinks the cache by byteCount until the next call, but by no more than its spare bytes. Items' Data stays valid.
+func (c *Entries) Yield(byteCount int) { c.main.yield(min(byteCount, c.spareBytes)) }
+
+// preventOverflow precedes the probes of a call that puts items.
+func (c *Entries) preventOverflow() {
+	c.main.preventOverflow()
+	c.probation.preventOverflow()
 }
 
 // Reset drops every entry in constant time, and selects the hasher for later ones.
@@ -48,58 +63,81 @@ func (c *Entries) InvalidateDirectory(directoryFingerprint uint32) {
 	c.probation.invalidateDirectory(directoryFingerprint)
 }
 
-// Get returns the cached item of key. Its data is a copy, which is appended to *buffer. With a nil buffer the entry's
-// life is not renewed, and the data aliases the cache until the next Put or the next Get with a buffer.
-func (c *Entries) Get(key []byte, buffer *[]byte) (item kv.Item, isCached bool) {
+// Lookup sets items to those of the cached keys, and appends the indexes of the others to missing.
+// The items' Data aliases the cache, and is valid until the next Lookup, Put or PutMissing.
+func (c *Entries) Lookup(keys [][]byte, items []kv.Item, missing []int) []int {
+	// An entry that is used in the last quarter of its life starts a new one. So the records
+	// that this call has returned before a renewal are not in that quarter, and renewals overwrite nothing else.
+	lifeBytes := c.main.getCapacity()
+	renewBelow, renewUntil := max(c.main.end, lifeBytes/4*3)-lifeBytes/4*3, min(c.main.end+lifeBytes/4, positionMask)
+	var group probeGroup
+	for start := 0; start < len(keys); start += probeGroupSize {
+		groupKeys := keys[start:min(start+probeGroupSize, len(keys))]
+		c.probeKeys(&group, groupKeys)
+		for index, key := range groupKeys {
+			item, probe := &items[start+index], &group[index]
+			switch {
+			case c.main.readItem(c.hasher, key, probe.position, item):
+				if probe.position < renewBelow && c.main.end+2*maxRecordBytes <= renewUntil {
+					item.Data = c.main.renewRecord(probe.fingerprint, probe.position)
+				}
+			case !c.probation.readItem(c.hasher, key, c.probation.findPosition(probe.fingerprint), item):
+				missing = append(missing, start+index)
+			}
+		}
+	}
+	return missing
+}
+
+// Contains reports whether key is cached. It does not renew the entry.
+func (c *Entries) Contains(key []byte) bool {
 	keyFingerprint := c.hasher.HashKey(key)
-	item, position := c.main.findItem(c.hasher, key, keyFingerprint)
-	// An entry that is used in the last quarter of its life starts a new one.
-	shouldRenew := position != 0 && c.main.end-position > uint64(len(c.main.records))/4*3
-	if position == 0 {
-		item, position = c.probation.findItem(c.hasher, key, keyFingerprint)
-	}
-	if position == 0 || buffer == nil {
-		return item, position != 0
-	}
-	start := len(*buffer)
-	*buffer = append(*buffer, item.Data...)
-	item.Data = (*buffer)[start:]
-	if shouldRenew {
-		c.main.putItem(key, keyFingerprint, item)
-	}
-	return item, true
+	return c.hasEntry(key, probe{keyFingerprint, c.main.findPosition(keyFingerprint)})
+}
+
+func (c *Entries) hasEntry(key []byte, p probe) bool {
+	var item kv.Item
+	return c.main.readItem(c.hasher, key, p.position, &item) || c.probation.readItem(c.hasher, key, c.probation.findPosition(p.fingerprint), &item)
 }
 
 // Put caches a copy of item, replacing the entry of any key with the same fingerprint.
-func (c *Entries) Put(key []byte, item kv.Item) { c.putItem(key, item, true) }
+func (c *Entries) Put(key []byte, item kv.Item) {
+	c.preventOverflow()
+	keyFingerprint := c.hasher.HashKey(key)
+	c.putItem(key, &item, probe{keyFingerprint, c.main.findPosition(keyFingerprint)}, true)
+}
 
 // PutMissing caches the items of the keys that have no entry. A second copy of an entry would only evict others.
 // Items that could fill half of the probation ring bypass it, because their read looks them all up again.
 func (c *Entries) PutMissing(keys [][]byte, items []kv.Item) {
+	c.preventOverflow()
 	totalBytes := 0
 	for index, key := range keys {
 		totalBytes += headerBytes + len(key) + len(items[index].Data)
 	}
-	c.Prefetch(keys)
-	for index, key := range keys {
-		if _, isCached := c.Get(key, nil); !isCached {
-			c.putItem(key, items[index], totalBytes < len(c.probation.records)/2)
+	var group probeGroup
+	for start := 0; start < len(keys); start += probeGroupSize {
+		groupKeys := keys[start:min(start+probeGroupSize, len(keys))]
+		c.probeKeys(&group, groupKeys)
+		for index, key := range groupKeys {
+			if !c.hasEntry(key, group[index]) {
+				c.putItem(key, &items[start+index], group[index], uint64(totalBytes) < c.probation.getCapacity()/2)
+			}
 		}
 	}
 }
 
-func (c *Entries) putItem(key []byte, item kv.Item, mayUseProbation bool) {
+func (c *Entries) putItem(key []byte, item *kv.Item, p probe, mayUseProbation bool) {
 	if len(key) > kv.MaxKeyBytes || len(item.Data) > kv.MaxInlineBytes {
 		return
 	}
-	keyFingerprint := c.hasher.HashKey(key)
-	if mayUseProbation && c.main.isFull() && c.main.findPosition(keyFingerprint) == 0 {
+	if mayUseProbation && c.main.isFull() && p.position == 0 {
 		if c.newKeyCount++; c.newKeyCount%admissionPeriod != 0 {
-			c.main.setPosition(keyFingerprint, c.main.validFrom-1)
-			c.probation.putItem(key, keyFingerprint, item)
+			c.main.setPosition(p.fingerprint, c.main.validFrom-1)
+			c.probation.putItem(key, p.fingerprint, item)
 			return
 		}
 	}
-	c.probation.invalidateKey(keyFingerprint)
-	c.main.putItem(key, keyFingerprint, item)
+	c.probation.invalidateKey(p.fingerprint)
+	c.main.putItem(key, p.fingerprint, item)
 }

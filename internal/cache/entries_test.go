@@ -16,9 +16,15 @@ import (
 const testHasher = fingerprint.Hasher(7)
 
 func newTestEntries(limitBytes int) *Entries {
-	entries := NewEntries(limitBytes)
+	entries := NewEntries(limitBytes, 0)
 	entries.Reset(testHasher)
 	return entries
+}
+
+func lookupKey(entries *Entries, key []byte) (item kv.Item, isCached bool) {
+	items := make([]kv.Item, 1)
+	missing := entries.Lookup([][]byte{key}, items, nil)
+	return items[0], len(missing) == 0
 }
 
 // fillMainRing puts keys that no test reads.
@@ -30,11 +36,10 @@ func fillMainRing(entries *Entries) {
 
 // readThrough gets keyCount keys, puts those that miss, and returns their number.
 func readThrough(entries *Entries, prefix string, keyCount, valueBytes int) (missCount int) {
-	item, buffer := kv.Item{Version: 1, Size: uint32(valueBytes), Data: make([]byte, valueBytes)}, []byte{}
+	item := kv.Item{Version: 1, Size: uint32(valueBytes), Data: make([]byte, valueBytes)}
 	for number := range keyCount {
 		key := fmt.Append(nil, prefix, number)
-		buffer = buffer[:0]
-		if _, isCached := entries.Get(key, &buffer); !isCached {
+		if _, isCached := lookupKey(entries, key); !isCached {
 			entries.Put(key, item)
 			missCount++
 		}
@@ -96,7 +101,7 @@ func TestEntriesNeverReturnInvalidatedItems(t *testing.T) {
 				key, size := keys.Draw(t, "key"), rapid.IntRange(0, kv.MaxInlineBytes).Draw(t, "size")
 				model[key] = kv.Item{Version: version, Size: uint32(size), Data: bytes.Repeat([]byte{byte(version)}, size)}
 				entries.Put([]byte(key), model[key])
-				if _, isCached := entries.Get([]byte(key), new([]byte)); !isCached {
+				if _, isCached := lookupKey(entries, []byte(key)); !isCached {
 					t.Fatalf("key %q is not cached right after Put", key)
 				}
 			},
@@ -113,7 +118,7 @@ func TestEntriesNeverReturnInvalidatedItems(t *testing.T) {
 			},
 			"get": func(t *rapid.T) {
 				key := keys.Draw(t, "key")
-				actual, isCached := entries.Get([]byte(key), new([]byte))
+				actual, isCached := lookupKey(entries, []byte(key))
 				if expected := model[key]; isCached && (actual.Version != expected.Version || !bytes.Equal(actual.Data, expected.Data)) {
 					t.Fatalf("key %q has version %d, expected %d", key, actual.Version, expected.Version)
 				}
@@ -154,7 +159,7 @@ func TestCollidingKeysNeverShareAnItem(t *testing.T) {
 		}
 		entries := newTestEntries(1 << 20)
 		entries.Put([]byte(other), kv.Item{Version: 1})
-		if _, isCached := entries.Get([]byte(key), new([]byte)); isCached {
+		if _, isCached := lookupKey(entries, []byte(key)); isCached {
 			t.Errorf("key %q got the item of %q", key, other)
 		}
 		return
@@ -166,7 +171,7 @@ func TestUsedEntryOutlivesTheRing(t *testing.T) {
 	entries.Put(hot, kv.Item{Version: 1})
 	for number := range 50_000 {
 		entries.Put(fmt.Append(nil, "cold/", number), kv.Item{Version: 1, Size: 400, Data: make([]byte, 400)})
-		if _, isCached := entries.Get(hot, new([]byte)); !isCached {
+		if _, isCached := lookupKey(entries, hot); !isCached {
 			t.Fatalf("the hot entry was evicted after %d cold ones", number)
 		}
 	}
@@ -179,7 +184,7 @@ func TestIndexHoldsTheSmallEntriesThatFitTheRing(t *testing.T) {
 		entries.Put(fmt.Append(nil, "key/", number), kv.Item{Version: 1, Size: 64, Data: make([]byte, 64)})
 	}
 	for number := range keyCount {
-		if _, isCached := entries.Get(fmt.Append(nil, "key/", number), new([]byte)); !isCached {
+		if _, isCached := lookupKey(entries, fmt.Append(nil, "key/", number)); !isCached {
 			missCount++
 		}
 	}
@@ -192,18 +197,18 @@ func TestPositionOverflowEmptiesTheCache(t *testing.T) {
 	const keyCount = 100
 	entries := newTestEntries(1 << 20)
 	entries.Put([]byte("first"), kv.Item{Version: 1})
-	entries.main.validFrom, entries.main.end = positionMask-1000, positionMask-1000
+	entries.main.validFrom, entries.main.end = positionMask-maxBatchBytes-1000, positionMask-maxBatchBytes-1000
 	directory, _ := testHasher.HashPrefix("key/")
 	entries.InvalidateDirectory(directory)
 	for number := range keyCount {
 		key := fmt.Append(nil, "key/", number)
 		entries.Put(key, kv.Item{Version: uint64(number + 1)})
-		if item, isCached := entries.Get(key, new([]byte)); !isCached || item.Version != uint64(number+1) {
+		if item, isCached := lookupKey(entries, key); !isCached || item.Version != uint64(number+1) {
 			t.Fatalf("key %q has isCached=%t and version %d right after Put", key, isCached, item.Version)
 		}
 	}
 	for _, key := range []string{"first", "key/0"} {
-		if _, isCached := entries.Get([]byte(key), new([]byte)); isCached {
+		if _, isCached := lookupKey(entries, []byte(key)); isCached {
 			t.Errorf("key %q is cached after the overflow", key)
 		}
 	}

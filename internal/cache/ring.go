@@ -19,9 +19,10 @@ const (
 	positionBits = 44
 	positionMask = 1<<positionBits - 1
 	// A record is its item's version, size and data length, its key's length, the key and the data.
-	headerBytes = 16
-	// minRingBytes holds several of the largest records.
-	minRingBytes = 16 << 10
+	headerBytes    = 16
+	maxRecordBytes = headerBytes + kv.MaxKeyBytes + kv.MaxInlineBytes
+	// maxBatchBytes bounds the positions that one call of Entries uses, with the padding of segments.
+	maxBatchBytes = 2 * maxRecordBytes * kv.MaxReadKeys
 )
 
 // entryRing is a first-in, first-out cache of items by key.
@@ -34,13 +35,11 @@ const (
 // A record is valid if the index has it, its position is at least validFrom, and
 // no directory of its key was deleted after it was appended.
 type entryRing struct {
-	records []byte
+	recordLog
 	buckets []bucket
 	// deletions is indexed by the low bits of a directory's fingerprint.
 	deletions     []deletionSlot
 	lastDeletedAt uint64
-	// validFrom and end bound the positions of valid records. Position 0 is never valid.
-	validFrom, end uint64
 }
 
 // bucket holds the slots of the fingerprints with the same low bits. An empty slot is 0.
@@ -58,16 +57,10 @@ type deletionSlot struct {
 func getTag(keyFingerprint uint32) uint64 { return uint64(keyFingerprint) << 32 &^ positionMask }
 
 // newEntryRing returns an empty ring, whose index suits a cache of indexedBytes.
-func newEntryRing(recordBytes, indexedBytes int) entryRing {
+func newEntryRing(records recordLog, indexedBytes int) entryRing {
 	bucketCount := 1 << (bits.Len(uint(indexedBytes/bytesPerBucket)|1) - 1)
-	return entryRing{
-		records: make([]byte, max(recordBytes, minRingBytes)), buckets: make([]bucket, bucketCount),
-		deletions: make([]deletionSlot, bucketCount), validFrom: 1, end: 1,
-	}
+	return entryRing{recordLog: records, buckets: make([]bucket, bucketCount), deletions: make([]deletionSlot, bucketCount)}
 }
-
-// isFull reports whether the next record overwrites a valid position.
-func (r *entryRing) isFull() bool { return r.end-r.validFrom >= uint64(len(r.records)) }
 
 func (r *entryRing) getBucket(keyFingerprint uint32) *bucket {
 	return &r.buckets[int(keyFingerprint)&(len(r.buckets)-1)]
@@ -107,20 +100,34 @@ func (r *entryRing) findPosition(keyFingerprint uint32) uint64 {
 	return (least + 1) & positionMask
 }
 
-// findItem returns the item of key, whose data aliases the ring, and its position. That is 0 if the key has no valid record.
-func (r *entryRing) findItem(hasher fingerprint.Hasher, key []byte, keyFingerprint uint32) (item kv.Item, position uint64) {
-	if position = r.findPosition(keyFingerprint); position < r.validFrom {
-		return kv.Item{}, 0
+// readItem reports whether a valid record of key is at position, which the index had. It then sets item, whose data aliases the ring.
+func (r *entryRing) readItem(hasher fingerprint.Hasher, key []byte, position uint64, item *kv.Item) bool {
+	if position < r.validFrom {
+		return false
 	}
-	record := r.records[position%uint64(len(r.records)):]
-	item.Version, item.Size = binary.LittleEndian.Uint64(record), binary.LittleEndian.Uint32(record[8:])
-	dataBytes, keyBytes := int(binary.LittleEndian.Uint16(record[12:])), int(binary.LittleEndian.Uint16(record[14:]))
-	record = record[headerBytes:]
-	if !bytes.Equal(record[:keyBytes], key) || (item.Exists() && r.isDeleted(hasher, key, position)) {
-		return kv.Item{}, 0
+	record := r.getBytes(position)
+	dataOffset, size := measureRecord(record)
+	version := binary.LittleEndian.Uint64(record)
+	if !bytes.Equal(record[headerBytes:dataOffset], key) || (version != 0 && r.isDeleted(hasher, key, position)) {
+		return false
 	}
-	item.Data = record[keyBytes : keyBytes+dataBytes]
-	return item, position
+	item.Version, item.Size, item.Data = version, binary.LittleEndian.Uint32(record[8:]), record[dataOffset:size]
+	return true
+}
+
+func measureRecord(record []byte) (dataOffset, size int) {
+	dataOffset = headerBytes + int(binary.LittleEndian.Uint16(record[14:]))
+	return dataOffset, dataOffset + int(binary.LittleEndian.Uint16(record[12:]))
+}
+
+// renewRecord appends a copy of the valid record at position, and returns the copy's data.
+func (r *entryRing) renewRecord(keyFingerprint uint32, position uint64) []byte {
+	source := r.getBytes(position)
+	dataOffset, size := measureRecord(source)
+	position, record := r.append(size)
+	copy(record, source)
+	r.setPosition(keyFingerprint, position)
+	return record[dataOffset:]
 }
 
 func (r *entryRing) isDeleted(hasher fingerprint.Hasher, key []byte, position uint64) bool {
@@ -137,8 +144,8 @@ func (r *entryRing) isDeleted(hasher fingerprint.Hasher, key []byte, position ui
 }
 
 // putItem appends a copy of item, which replaces the entry of any key with the same fingerprint.
-func (r *entryRing) putItem(key []byte, keyFingerprint uint32, item kv.Item) {
-	position, record := r.allocate(headerBytes + len(key) + len(item.Data))
+func (r *entryRing) putItem(key []byte, keyFingerprint uint32, item *kv.Item) {
+	position, record := r.append(headerBytes + len(key) + len(item.Data))
 	binary.LittleEndian.PutUint64(record, item.Version)
 	binary.LittleEndian.PutUint32(record[8:], item.Size)
 	binary.LittleEndian.PutUint16(record[12:], uint16(len(item.Data)))
@@ -162,22 +169,12 @@ func (r *entryRing) setPosition(keyFingerprint uint32, position uint64) {
 	b[leastRank%bucketSlots] = tag | position
 }
 
-// allocate returns contiguous space, and invalidates the records that it overwrites.
-func (r *entryRing) allocate(size int) (position uint64, record []byte) {
-	ringBytes := uint64(len(r.records))
-	if r.end+2*uint64(size) > positionMask { // after 16 TiB of records
+// preventOverflow empties the ring, after 16 TiB of records, unless it has the positions for a whole batch.
+func (r *entryRing) preventOverflow() {
+	if r.end+maxBatchBytes > positionMask {
 		clear(r.buckets)
 		clear(r.deletions)
-		r.lastDeletedAt, r.validFrom, r.end = 0, 1, 1
+		r.lastDeletedAt = 0
+		r.restart()
 	}
-	offset := r.end % ringBytes
-	if offset+uint64(size) > ringBytes {
-		r.end += ringBytes - offset
-		offset = 0
-	}
-	position = r.end
-	if r.end += uint64(size); r.end > ringBytes {
-		r.validFrom = max(r.validFrom, r.end-ringBytes)
-	}
-	return position, r.records[offset : offset+uint64(size)]
 }

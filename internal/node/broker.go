@@ -80,7 +80,10 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	defer p.loop.Close()
 	settings.config.YieldBuffers = p.loop.YieldBuffers
 	p.instance = broker.New(p.loop, settings.config)
-	p.loop.Post(p.instance.Start)
+	p.loop.Post(func() {
+		p.loop.ReportBuffers(p.instance.SetBufferBytes)
+		p.instance.Start()
+	})
 	if err := p.moveListener(settings.listenAddress); err != nil {
 		return err
 	}

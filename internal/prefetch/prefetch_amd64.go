@@ -7,3 +7,6 @@ func prefetchShared(base unsafe.Pointer, offset, size int)
 
 //go:noescape
 func prefetchExclusive(address unsafe.Pointer, size int)
+
+//go:noescape
+func prefetchEach(addresses []Address, lineCount int)

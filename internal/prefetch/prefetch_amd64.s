@@ -28,3 +28,28 @@ loop:
 	CMPQ AX, BX
 	JB   loop
 	RET
+
+// func prefetchEach(addresses []Address, lineCount int)
+TEXT ·prefetchEach(SB), NOSPLIT, $0-32
+	MOVQ  addresses_base+0(FP), SI
+	MOVQ  addresses_len+8(FP), CX
+	MOVQ  lineCount+24(FP), DX
+	XORQ  DI, DI                   // the offset of the line
+	TESTQ CX, CX
+	JZ    done
+
+line:
+	XORQ BX, BX
+
+address:
+	MOVQ       (SI)(BX*8), AX
+	PREFETCHT0 (AX)(DI*1)
+	INCQ       BX
+	CMPQ       BX, CX
+	JB         address
+	ADDQ       $64, DI
+	DECQ       DX
+	JG         line
+
+done:
+	RET

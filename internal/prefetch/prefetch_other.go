@@ -7,3 +7,5 @@ import "unsafe"
 func prefetchShared(unsafe.Pointer, int, int) {}
 
 func prefetchExclusive(unsafe.Pointer, int) {}
+
+func prefetchEach([]Address, int) {}

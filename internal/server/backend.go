@@ -30,8 +30,7 @@ type Backend interface {
 	// DescribeQuorum returns the values of wire.Head's QuorumAge and Leader.
 	DescribeQuorum() (age time.Duration, leader string)
 	// LookupKeys sets items to the keys' state at the server's head, and appends to
-	// missing the indexes of those that it does not hold. The items are valid until the next call,
-	// and their Data only if no key is missing.
+	// missing the indexes of those that it does not hold. The items' Data is valid until the backend's next call.
 	LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int
 	// WaitForKey answers with a snapshot in which a key that was just absent is
 	// present. It fails with kv.ErrNotFresh when the timeout has passed.
@@ -63,7 +62,7 @@ type Fetcher interface {
 	// Pull completes when the server has reached version, or with an error.
 	Pull(version uint64, done func(error))
 	// FetchKeys obtains keys at minVersion or later, so the caller looks them up again.
-	// If mayShare, it may rely on fetches in flight, and then has no reply to pass to done.
+	// If mayShare, it may rely on fetches in flight, and then has no reply to pass to done. keys is valid until done is called.
 	FetchKeys(keys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error))
 	// FetchNodes obtains at least one of the missing nodes, so the caller walks again.
 	FetchNodes(version uint64, misses []Miss, readAheadBytes uint32, done func(error))

@@ -88,9 +88,7 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 		if s.tryLocalRead(c, id, body) {
 			return nil
 		}
-		err := startRequest(c, id, body, s.serveRead)
-		s.hasCurrentLookup = false
-		return err
+		return startRequest(c, id, body, s.serveRead)
 	case wire.TypeWaitKey:
 		return startRequest(c, id, body, s.serveWaitKey)
 	case wire.TypeList:

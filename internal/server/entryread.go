@@ -1,6 +1,7 @@
 package server
 
 import (
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
@@ -42,6 +43,9 @@ type entryRead struct {
 	request *request
 	keys    [][]byte
 	done    func(*wire.ReadReply)
+	// onFetch is handleFetch, and selectedKeys backs the keys of a partial fetch.
+	onFetch      func(*wire.ReadReply, error)
+	selectedKeys [][]byte
 
 	fetchCount int
 	// Of the fetch in flight: whether it has all keys, and its shares of server.forwardedBytes and server.wideReads.
@@ -53,18 +57,25 @@ type entryRead struct {
 	fetchTime      time.Duration
 }
 
-func (e *entryRead) step() {
+func (e *entryRead) init(s *Server, r *request, keys [][]byte, done func(*wire.ReadReply)) {
+	*e = entryRead{server: s, request: r, keys: keys, done: done, onFetch: e.handleFetch}
+}
+
+func (e *entryRead) step() { e.continueFrom(lookup{}) }
+
+// continueFrom is step with a lookup at the head that has missed, or else the zero lookup.
+func (e *entryRead) continueFrom(result lookup) {
 	s, r := e.server, e.request
-	keys, isWide, hasLookup := e.keys, s.wideReads.isWide(len(e.keys)), s.hasCurrentLookup
-	s.hasCurrentLookup = false
+	keys, isWide := e.keys, s.wideReads.isWide(len(e.keys))
 	switch {
 	case isWide && r.minVersion <= s.Version() && !s.wideReads.hasOutputSpace():
 		s.wideReads.add(e)
 		return
 	case r.minVersion <= s.Version():
-		missing := s.missingIndexes
-		if !hasLookup {
+		missing, items := result.missingIndexes, result.items
+		if len(missing) == 0 {
 			missing = s.lookupKeys(keys)
+			items = s.readReply.Items
 		}
 		if len(missing) == 0 {
 			e.done(&s.readReply)
@@ -76,7 +87,7 @@ func (e *entryRead) step() {
 			return
 		}
 		if e.mayFetchPartially(len(missing)) {
-			keys = selectKeysToFetch(keys, missing, s.readReply.Items, s.marks.getSettledVersion(s.loop.Now(), s.Version()))
+			keys = e.selectKeysToFetch(missing, items, s.marks.getSettledVersion(s.loop.Now(), s.Version()))
 		}
 		if isWide {
 			if !s.wideReads.hasFetchSpace() {
@@ -109,7 +120,7 @@ func (e *entryRead) step() {
 	}
 	e.fetchCount, e.isFetchComplete = e.fetchCount+1, len(keys) == len(e.keys)
 	r.retain()
-	s.fetcher.FetchKeys(keys, max(r.minVersion, s.Version()), mayShare, e.handleFetch)
+	s.fetcher.FetchKeys(keys, max(r.minVersion, s.Version()), mayShare, e.onFetch)
 }
 
 func (e *entryRead) mayFetchPartially(missingCount int) bool {
@@ -121,9 +132,9 @@ func (e *entryRead) mayFetchPartially(missingCount int) bool {
 }
 
 // selectKeysToFetch returns the missing keys and those that were written after settledVersion.
-func selectKeysToFetch(keys [][]byte, missing []int, items []kv.Item, settledVersion uint64) [][]byte {
-	selected := make([][]byte, 0, len(keys))
-	for index, key := range keys {
+func (e *entryRead) selectKeysToFetch(missing []int, items []kv.Item, settledVersion uint64) [][]byte {
+	selected := slices.Grow(e.selectedKeys[:0], len(e.keys))
+	for index, key := range e.keys {
 		if len(missing) > 0 && missing[0] == index {
 			missing = missing[1:]
 		} else if items[index].Version <= settledVersion {
@@ -131,6 +142,7 @@ func selectKeysToFetch(keys [][]byte, missing []int, items []kv.Item, settledVer
 		}
 		selected = append(selected, key)
 	}
+	e.selectedKeys = selected
 	return selected
 }
 

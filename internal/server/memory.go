@@ -42,7 +42,7 @@ func (s *Server) SetExternalBytes(byteCount int) {
 }
 
 // DropReadScratch releases the items of the last lookup.
-func (s *Server) DropReadScratch() { s.readReply.Items, s.hasCurrentLookup = nil, false }
+func (s *Server) DropReadScratch() { s.readReply.Items = nil }
 
 // raiseCost charges the request for addedBytes more, or fails it. It reports whether the request goes on.
 func (r *request) raiseCost(addedBytes int) bool {
@@ -65,5 +65,8 @@ func (r *request) release() {
 		requests.totalBytes -= r.cost
 		requests.commitBodyBytes -= r.commitBodyBytes
 		r.connection.pendingBytes -= r.cost
+		if r.owner != nil {
+			r.owner.recycle()
+		}
 	}
 }

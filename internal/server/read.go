@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"slices"
 
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -40,8 +41,8 @@ func (p *ReadPath) Set(text string) error {
 	return nil
 }
 
-// tryLocalRead answers a read that needs no waiting and no fetch, without allocating.
-func (s *Server) tryLocalRead(c *connection, id uint64, body []byte) (isAnswered bool) {
+// tryLocalRead takes most reads that the head satisfies, without allocating.
+func (s *Server) tryLocalRead(c *connection, id uint64, body []byte) (isTaken bool) {
 	read := &s.read
 	if s.options.ReadPath != ReadPathEntries || s.codec.Parse(body, read) != nil ||
 		read.Freshness.Mode != wire.ModeAtLeast || read.Freshness.Version > s.Version() ||
@@ -49,15 +50,27 @@ func (s *Server) tryLocalRead(c *connection, id uint64, body []byte) (isAnswered
 		kv.ValidateKeys(read.Keys) != nil || c.account != nil && c.account.access.CheckReads(read.Keys...) != nil {
 		return false
 	}
-	if len(s.lookupKeys(read.Keys)) > 0 {
-		// A restricted user's read may start later.
-		s.hasCurrentLookup = c.account == nil
+	// A restricted user's grants could change before the batch is answered.
+	if c.account == nil && len(read.Keys) <= maxNarrowReadKeys && len(body) <= readBatchBytes {
+		s.readBatch.add(c, id, read, len(body))
+		return true
+	}
+	if len(s.lookupKeys(read.Keys)) == 0 {
+		c.sendItems(id, &s.readReply, read.Keys)
+		return true
+	}
+	// The caller does not copy the keys of a shared frame.
+	if c.account != nil || len(body) > event.MaxCopiedFrameBytes {
 		return false
 	}
-	c.announceNewHead()
-	c.send(id, &s.readReply)
-	c.recordKeys(read.Keys...)
+	c.startMissedRead(id, read, lookup{s.readReply.Items, s.missingIndexes})
 	return true
+}
+
+func (c *connection) sendItems(id uint64, reply *wire.ReadReply, keys [][]byte) {
+	c.announceNewHead()
+	c.send(id, reply)
+	c.recordKeys(keys...)
 }
 
 // lookupKeys fills s.readReply at the head, and returns the indexes of the keys that are not held.
@@ -90,7 +103,8 @@ func (s *Server) readKeys(r *request, freshness wire.Freshness, keys [][]byte, d
 	if s.options.ReadPath == ReadPathAudit {
 		done = s.auditReply(r, keys, done)
 	}
-	read := &entryRead{server: s, request: r, keys: keys, done: done}
+	read := new(entryRead)
+	read.init(s, r, keys, done)
 	s.resolveFreshness(r, freshness, read.step)
 }
 

@@ -48,6 +48,8 @@ type request struct {
 	watcher *watcher
 	// check is set once a restricted user's request was authorized, and is repeated when the policy changes.
 	check accessCheck
+	// owner is set if the request is part of a missedRead.
+	owner *missedRead
 
 	index       int // in connection.requests
 	heapIndexes [heapCount]int
@@ -135,18 +137,23 @@ func (t *requestTable) checkCapacity(c *connection, messageType wire.Type, bodyB
 }
 
 func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyBytes int) *request {
-	now := t.server.loop.Now()
-	r := &request{
-		connection: c, id: id, messageType: message.Type(), deadline: now + max(message.GetTimeout(), time.Millisecond),
-		cost: bodyBytes + requestOverheadBytes, index: len(c.requests), referenceCount: 1,
-	}
-	if r.messageType == wire.TypeCommit {
+	r := &request{cost: bodyBytes}
+	if message.Type() == wire.TypeCommit {
 		r.commitBodyBytes = bodyBytes
 		t.commitBodyBytes += bodyBytes
 	}
 	if read, isRead := message.(*wire.Read); isRead {
 		r.cost += len(read.Keys) * keyOverheadBytes
 	}
+	t.insert(r, c, id, message)
+	return r
+}
+
+// insert admits r, whose cost is that of its message so far.
+func (t *requestTable) insert(r *request, c *connection, id uint64, message wire.Request) {
+	now := t.server.loop.Now()
+	r.connection, r.id, r.messageType, r.deadline = c, id, message.Type(), now+max(message.GetTimeout(), time.Millisecond)
+	r.cost, r.index, r.referenceCount = r.cost+requestOverheadBytes, len(c.requests), 1
 	if r.messageType == wire.TypeArrive {
 		r.deadline += arrivalGrace
 	}
@@ -155,7 +162,6 @@ func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyB
 	t.totalBytes += r.cost
 	t.deadlines.add(r, uint64(r.deadline))
 	t.armTimer(r.deadline, now)
-	return r
 }
 
 func (t *requestTable) armTimer(deadline, now time.Duration) {

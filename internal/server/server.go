@@ -91,8 +91,8 @@ type Server struct {
 	// forwardedBytes is the cost of the reads that were forwarded because the head was too old for them.
 	forwardedBytes int
 	marks          versionMarks
-	// hasCurrentLookup is set while readReply and missingIndexes hold tryLocalRead's lookup for the frame that is being dispatched.
-	hasCurrentLookup bool
+	readBatch      readBatch
+	freeReads      []*missedRead
 
 	// The remaining fields are scratch space.
 	codec            wire.Codec
@@ -117,6 +117,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.fetcher, _ = backend.(Fetcher)
 	options.Group.servers = append(options.Group.servers, s)
 	s.requests.init(s)
+	s.readBatch.init(s)
 	s.waiters.init(options.PendingBytes / 4)
 	s.wideReads.init(loop, options.PendingBytes)
 	s.commitWindow, s.fetchWindow = newSendWindow(options.MinCommitWindow), newSendWindow(options.MinCommitWindow*fetchWindowRatio)

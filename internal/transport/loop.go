@@ -52,6 +52,8 @@ type Loop struct {
 	heldBytes            int // sum of input.heldBytes and spentBytes over conns
 	yieldedBytes         int // see YieldBuffers
 	exemptBytes          int // see MakeRoom
+	reportedBufferBytes  int // see ReportBuffers
+	reportBuffers        func(bufferBytes int)
 	logLimiter           rate.Sometimes
 	restrictedConnCounts map[uint32]int // see admitPeer
 }

@@ -17,6 +17,8 @@ const (
 	// minOverloadBytes is the counted memory from which a loop watches the heap, and minGarbageBytes what makes a collection worth its pause.
 	minOverloadBytes = 12 << 20
 	minGarbageBytes  = 4 << 20
+	// reportStepBytes is the change of the buffers that ReportBuffers ignores.
+	reportStepBytes = 1 << 20
 )
 
 // ErrBufferOverflow closes the accepted connection that buffers the most when a loop's input and output together pass their bound.
@@ -55,9 +57,17 @@ func (l *Loop) YieldBuffers(retainedBytes int) {
 	l.yieldedBytes = min(retainedBytes, l.limits.bufferBytes-l.limits.forwardBytes+excessBytes)
 }
 
+// ReportBuffers makes the loop call report with the memory of its input and output, as that changes and before a large
+// buffer is allocated. report runs within methods of connections, and must not use one. Call it on the loop.
+func (l *Loop) ReportBuffers(report func(bufferBytes int)) { l.reportBuffers = report }
+
 // enforceBufferLimit closes accepted connections, slow readers first, until the loop is within Limits.bufferBytes.
 // It spares dialed connections, which carry every client's requests. See journal/broker-memory.md.
 func (l *Loop) enforceBufferLimit() {
+	if totalBytes := l.outputBytes + l.heldBytes; l.reportBuffers != nil && max(totalBytes-l.reportedBufferBytes, l.reportedBufferBytes-totalBytes) > reportStepBytes {
+		l.reportedBufferBytes = totalBytes
+		l.reportBuffers(totalBytes)
+	}
 	for limit := l.limits.bufferBytes - l.yieldedBytes; l.outputBytes+l.heldBytes > limit; {
 		victim := l.selectLargestConn(func(c *conn) int {
 			if !c.isAccepted {
