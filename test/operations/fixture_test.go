@@ -21,8 +21,14 @@ import (
 )
 
 // A fixture is a ZIP archive of the data directories and witnesses that a release's three members
-// left after SIGKILL, and of this file, which holds its fixtureContents.
-const fixtureContentsName = "expected.json"
+// left after SIGKILL, and of these files.
+const (
+	fixtureContentsName = "expected.json" // a fixtureContents
+	fixtureBackupName   = "backup"        // a backup of the final state; release 0.1.0 has none
+)
+
+// fixtureQuotaBytes is the quota of each phase's "granted/" prefix.
+const fixtureQuotaBytes = 1024
 
 // fixtureContents is what the release that wrote a fixture reported.
 type fixtureContents struct {
@@ -42,6 +48,9 @@ type fixturePhase struct {
 	// BarrierSession has the unresolved round that was released with BarrierToken.
 	BarrierSession client.SessionState
 	BarrierToken   client.Token
+	// User can write under "granted/", can read under "keys/", and owns UserLease. It is 0 for release 0.1.0.
+	User      uint32
+	UserLease client.LeaseID
 }
 
 type listedEntry struct {
@@ -51,21 +60,24 @@ type listedEntry struct {
 
 func TestReleasedDataDirectoriesOpen(t *testing.T) {
 	t.Parallel()
-	archives, err := filepath.Glob("testdata/release-*.zip")
-	if err != nil || len(archives) == 0 {
-		t.Fatalf("found no fixture in testdata: %v", err)
-	}
-	for _, archive := range archives {
+	for _, archive := range listFixtures(t) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
-			d, expected := startFromFixture(t, archive)
+			files, expected := openFixture(t, archive)
+			d := startFromFixture(t, files)
 			status := d.waitForEqualRoots()
 			if old := expected.Status; status.StoreID != old.StoreID || status.Version != old.Version ||
 				status.RootHash != old.RootHash || status.KeyCount != old.KeyCount {
 				t.Fatalf("status is %+v, expected %+v", status, old)
 			}
+			for index, old := range expected.Status.Members {
+				if member := status.Members[index]; member.Name != old.Name || member.Address != old.Address || member.IsVoter != old.IsVoter {
+					t.Errorf("member %d is %+v, expected %+v", index, member, old)
+				}
+			}
 			requireEqualEntries(t, d.listStore(d.openSession(d.Brokers[0])), expected.Entries)
 			for _, phase := range expected.Phases {
 				d.checkFixturePhase(phase)
+				d.checkFixturePolicy(phase)
 			}
 			// A member that could not read its own files would have copied a peer's state.
 			for _, member := range d.waitForEqualRoots().Members {
@@ -77,13 +89,51 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 	}
 }
 
-func startFromFixture(t *testing.T, archivePath string) (*deployment, fixtureContents) {
+func TestReleasedBackupsRestore(t *testing.T) {
+	t.Parallel()
+	for _, archive := range listFixtures(t) {
+		files, expected := openFixture(t, archive)
+		contents, err := fs.ReadFile(files, fixtureBackupName)
+		if expected.Status.FeatureLevel == 0 {
+			continue // release 0.1.0
+		}
+		requireNoError(t, err)
+		t.Run(filepath.Base(archive), func(t *testing.T) {
+			d := initDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+			backupPath := filepath.Join(d.Directory, fixtureBackupName)
+			d.writeFile(backupPath, string(contents))
+			d.StartNodes(d.Nodes()...)
+			d.runAdminCommand(0, "restore", backupPath)
+			if status, old := d.waitForEqualRoots(), expected.Status; status.Version != old.Version || status.RootHash != old.RootHash {
+				t.Fatalf("status is %+v, expected the version and root hash of %+v", status, old)
+			}
+			requireEqualEntries(t, d.listStore(d.openSession(d.Brokers[0])), expected.Entries)
+			for _, phase := range expected.Phases {
+				d.checkFixturePolicy(phase)
+			}
+		})
+	}
+}
+
+func listFixtures(t *testing.T) []string {
+	archives, err := filepath.Glob("testdata/release-*.zip")
+	if err != nil || len(archives) == 0 {
+		t.Fatalf("found no fixture in testdata: %v", err)
+	}
+	return archives
+}
+
+func openFixture(t *testing.T, archivePath string) (fs.FS, fixtureContents) {
 	archive, err := zip.OpenReader(archivePath)
 	requireNoError(t, err)
-	defer archive.Close()
+	t.Cleanup(func() { _ = archive.Close() })
 	var expected fixtureContents
 	contents, err := fs.ReadFile(archive, fixtureContentsName)
 	requireNoError(t, errors.Join(err, json.Unmarshal(contents, &expected)))
+	return archive, expected
+}
+
+func startFromFixture(t *testing.T, archive fs.FS) *deployment {
 	replaceDirectory := func(directory, source string) error {
 		files, err := fs.Sub(archive, source)
 		return errors.Join(err, os.RemoveAll(directory), os.Mkdir(directory, 0o700), os.CopyFS(directory, files))
@@ -92,9 +142,41 @@ func startFromFixture(t *testing.T, archivePath string) (*deployment, fixtureCon
 		for _, node := range cluster.Members {
 			err = errors.Join(err, replaceDirectory(node.DataDirectory, path.Join("data", node.Name)),
 				replaceDirectory(node.WitnessDirectory, path.Join("witness", node.Name)))
+			// A member list of format 2 has the ports of the run that wrote it, which this test has not reserved.
+			for _, peer := range cluster.Members {
+				if peer != node {
+					node.Argv = append(node.Argv, "--peer-address", peer.Name+"="+peer.Address)
+				}
+			}
 		}
 		return err
-	}}), expected
+	}})
+}
+
+// checkFixturePolicy checks the grants, the quota and the lease of phase.User.
+func (d *deployment) checkFixturePolicy(phase fixturePhase) {
+	if phase.User == 0 {
+		return
+	}
+	session := d.openUserSession(phase.User)
+	_, readErr := session.Get(d.Ctx, phase.Prefix+"keys/0/000")
+	_, revokeErr := session.RevokeLease(d.Ctx, phase.UserLease)
+	requireNoError(d.T, errors.Join(readErr, revokeErr))
+	d.WaitForAbsence(session, phase.Prefix+"granted/leased")
+	for key, expected := range map[string]error{"granted/large": client.ErrQuotaExceeded, "keys/new": client.ErrPermissionDenied} {
+		if _, err := session.Put(d.Ctx, phase.Prefix+key, make([]byte, fixtureQuotaBytes)); !errors.Is(err, expected) {
+			d.T.Errorf("Put of %q as user %d returned %v, expected %v", phase.Prefix+key, phase.User, err, expected)
+		}
+	}
+}
+
+// openUserSession returns a session on the first broker that has only the grants of uid.
+func (d *deployment) openUserSession(uid uint32) *client.Session {
+	d.T.Helper()
+	connection, err := client.DialAsUser(d.Ctx, uid, d.Brokers[0].Endpoint)
+	requireNoError(d.T, err)
+	d.T.Cleanup(func() { _ = connection.Close() })
+	return connection.NewSession()
 }
 
 func (d *deployment) checkFixturePhase(phase fixturePhase) {

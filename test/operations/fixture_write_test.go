@@ -28,23 +28,27 @@ func TestWriteFixture(t *testing.T) {
 		t.Skip("needs -write-fixture and -previous-binary")
 	}
 	var expected fixtureContents
-	options := devcluster.Options{Binary: *previousBinary, OmitMetricsFlag: true, Directory: testcluster.CreateDirectory(t), BrokerCount: 1}
+	options := devcluster.Options{Binary: *previousBinary, Directory: testcluster.CreateDirectory(t), BrokerCount: 1}
 	options.ExtraMemberArguments = []string{"--checkpoint-bytes", "16384"}
 	d := startDevDeployment(t, options)
-	expected.Phases = append(expected.Phases, d.writeFixturePhase("checkpoint/"))
+	expected.Phases = append(expected.Phases, d.writeFixturePhase("checkpoint/", 54321))
+	d.addAndRemoveLearner()
 	d.waitForCheckpoints()
-	requireNoError(t, d.Stop())
+	d.stopNodes(d.Members...)
 
 	// The default threshold leaves the second phase in the log.
-	options.ExtraMemberArguments = nil
-	d = startDevDeployment(t, options)
-	expected.Phases = append(expected.Phases, d.writeFixturePhase("log/"))
+	for _, node := range d.Members {
+		node.Argv = slices.Concat(node.Argv[:slices.Index(node.Argv, "--checkpoint-bytes")], []string{devcluster.MetricsOffArgument})
+	}
+	d.StartNodes(d.Members...)
+	expected.Phases = append(expected.Phases, d.writeFixturePhase("log/", 54322))
+	d.addAndRemoveLearner()
 	session := d.openSession(d.Brokers[0])
 	d.CommitOperations(session, client.DeletePrefixOperation("checkpoint/keys/1/"), client.AppendOperation("checkpoint/chunked", []byte("tail")))
 	expected.Entries = d.listStore(session)
 	expected.Status = d.waitForEqualRoots()
-	expected.Status.Members = nil
 	staging := t.TempDir()
+	d.runPreviousAdminCommand(0, "backup", filepath.Join(staging, fixtureBackupName))
 	for _, node := range d.Members {
 		requireNoError(t, node.Kill())
 	}
@@ -60,10 +64,38 @@ func TestWriteFixture(t *testing.T) {
 	requireNoError(t, os.WriteFile(*fixtureOutput, archive.Bytes(), 0o644))
 }
 
+func (d *deployment) runPreviousAdminCommand(expectedStatus int, arguments ...string) string {
+	d.T.Helper()
+	return testcluster.RunCommand(d.T, expectedStatus, slices.Concat([]string{*previousBinary}, arguments, []string{"--cluster", d.ClusterFile})...)
+}
+
+// addAndRemoveLearner commits two membership changes. The learner never starts.
+func (d *deployment) addAndRemoveLearner() {
+	original := d.readFile(d.ClusterFile)
+	d.writeFile(d.ClusterFile, original+fmt.Sprintf("\n[[members]]\nname = \"learner\"\naddress = %q\nlearner = true\n", d.reserveAddress()))
+	d.waitForVoters(d.Members...)
+	requireContains(d.T, d.runPreviousAdminCommand(retryableStatus, "member", "add", "learner", "--timeout", "3s"), "Waiting for the learner")
+	d.runPreviousAdminCommand(0, "member", "remove", "learner")
+	d.writeFile(d.ClusterFile, original)
+}
+
+// writeFixturePolicy gives phase.User its grants, its quota and a lease with one key.
+func (d *deployment) writeFixturePolicy(phase *fixturePhase) {
+	user := fmt.Sprint(phase.User)
+	d.runPreviousAdminCommand(0, "grant", user, phase.Prefix+"granted/", "--quota", fmt.Sprint(fixtureQuotaBytes))
+	d.runPreviousAdminCommand(0, "grant", user, phase.Prefix+"keys/", "--read-only")
+	session := d.openUserSession(phase.User)
+	lease, err := session.GrantLease(d.Ctx, time.Hour)
+	requireNoError(d.T, err)
+	lease.Close()
+	phase.UserLease = lease.ID()
+	d.CommitOperations(session, client.PutWithLeaseOperation(phase.Prefix+"granted/leased", nil, lease.ID()))
+}
+
 // writeFixturePhase creates every kind of replicated state under prefix.
-func (d *deployment) writeFixturePhase(prefix string) fixturePhase {
+func (d *deployment) writeFixturePhase(prefix string, uid uint32) fixturePhase {
 	t, session := d.T, d.openSession(d.Brokers[0])
-	phase := fixturePhase{Prefix: prefix}
+	phase := fixturePhase{Prefix: prefix, User: uid}
 	var puts []client.Operation
 	for index := range 200 {
 		puts = append(puts, client.PutOperation(fmt.Sprintf("%skeys/%d/%03d", prefix, index%4, index), bytes.Repeat([]byte("v"), index)))
@@ -102,6 +134,7 @@ func (d *deployment) writeFixturePhase(prefix string) fixturePhase {
 	phase.BarrierToken, err = session.Barrier(d.Ctx, prefix+"released", 0, 1)
 	requireNoError(t, err)
 	d.openBarrierRound(prefix + "open")
+	d.writeFixturePolicy(&phase)
 	return phase
 }
 
