@@ -69,6 +69,9 @@ func TestPackagesRunAJob(t *testing.T) {
 			cd usr; ls lib/systemd/system/rootcast-member.service lib/systemd/system/rootcast-broker.service lib/sysusers.d/rootcast.conf \
 				lib/tmpfiles.d/rootcast.conf share/rootcast/alerts.yml share/doc/rootcast/docs/operations.md >/dev/null
 			bash -n share/bash-completion/completions/rootcast; grep -q __start_rootcast share/bash-completion/completions/rootcast
+			for module in go $(go version -m bin/rootcast | awk '$1 == "dep" { print $2 }'); do
+				cat share/doc/rootcast/third-party/"$module"/[LC]* | grep -qi 'copyright\|licen[cs]e'
+			done
 			dpkg-deb --field "$1"/rootcast_*_"$2".deb Version`, output, architecture)
 		binary := filepath.Join(root, "usr/bin/rootcast")
 		requireStaticExecutable(t, binary, machine)

@@ -107,6 +107,12 @@ func TestGrantsAndQuotasThroughCommandLine(t *testing.T) {
 	requireDenied("get job/10/secret", "list job/", "put config/a 3", "delete --prefix job/1 --raw", "exec -n 1 --prefix job/10/mpi/ -- true", "status --brokers")
 	requireContains(t, d.runAdminCommand(0, "grants"), secondUser+"  read-only   config/", secondUser+"  read-write  job/1/")
 
+	d.runAdminCommand(0, "grant", "4321", "job/\xff/", "--quota", "1KiB")
+	for _, command := range [][]string{{"grants"}, {"quota", "list"}} {
+		requireContains(t, d.runAdminCommand(0, command...), `"job/\xff/"`)
+		requireContains(t, d.runAdminCommand(0, append(command, "--json")...), `"prefix_base64":"am9iL/8v"`)
+	}
+
 	largePut := "put job/1/large " + strings.Repeat("x", 1024)
 	requireContains(t, runAsUser(2, largePut), `quota exceeded`, `prefix "job/1/"`)
 	d.runAdminCommand(0, "quota", "set", "job/1/", "1MiB")
