@@ -82,7 +82,7 @@ func BenchmarkGet(b *testing.B) {
 
 func BenchmarkGetMany(b *testing.B) {
 	tree, random := getBenchmarkTree(), rand.New(rand.NewPCG(4, 4))
-	keys, items := make([][]byte, 16), make([]kv.Item, 16)
+	keys, items := make([][]byte, 96), make([]kv.Item, 96)
 	var buffer []byte
 	for b.Loop() {
 		for index := range keys {

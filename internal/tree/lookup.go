@@ -3,7 +3,6 @@ package tree
 import (
 	"bytes"
 	"runtime"
-	"slices"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/prefetch"
@@ -11,10 +10,12 @@ import (
 
 const (
 	// lookupWidth is the number of lookups that GetMany interleaves.
-	lookupWidth = 16
-	// What a search reads before and after a node's address, in most nodes.
+	lookupWidth = 32
+	// typicalLinksBytes is what a descent reads before the address of most inner nodes.
 	typicalLinksBytes = 96
-	typicalKeysBytes  = 192
+	// The cache lines that most searches read from there on, and those of most payloads.
+	typicalSearchLines  = 5
+	typicalPayloadLines = 3
 )
 
 // GetMany sets items[i] to the item of keys[i]. It descends for several keys at
@@ -37,63 +38,83 @@ func (t Tree) GetMany(keys [][]byte, items []kv.Item, buffer []byte) []byte {
 
 // findItems looks up at most lookupWidth keys.
 func (n *node) findItems(keys [][]byte, items []kv.Item) {
-	n = n.findCommonAncestor(keys)
 	var nodes [lookupWidth]*node
+	var descending [lookupWidth]uint8 // indexes of the keys that may not have reached their leaves
 	for index := range keys {
-		nodes[index] = n
+		nodes[index], descending[index] = n, uint8(index)
 	}
-	for hasDescended := true; hasDescended; {
-		hasDescended = false
-		for index, key := range keys {
-			if current := nodes[index]; current.encoding().kind() == kindInner {
-				nodes[index], hasDescended = current.findChild(key), true
+	var children, payloads [lookupWidth]prefetch.Address
+	payloadCount := 0
+	for remaining := descending[:len(keys)]; len(remaining) > 0; {
+		next := remaining[:0]
+		for _, index := range remaining {
+			if current := nodes[index]; kind(current[0]) == kindInner {
+				nodes[index] = current.findChild(keys[index])
+				children[len(next)], next = prefetch.Locate(nodes[index], -typicalLinksBytes), append(next, index)
+			} else if entryIndex, found := current.findEntry(keys[index]); found {
+				items[index].Data = current.encoding().payload(entryIndex)
+				payloads[payloadCount] = prefetch.Locate(&items[index].Data[0], 0)
+				payloadCount++
+			} else {
+				items[index].Data = nil
 			}
 		}
+		prefetch.Each(children[:len(next)], typicalSearchLines)
+		remaining = next
 	}
-	var payloads [lookupWidth][]byte
-	for index, key := range keys {
-		leaf := nodes[index].encoding()
-		if entryIndex, found := leaf.search(key); found {
-			payloads[index] = leaf.payload(entryIndex)
-			prefetch.Range(&payloads[index][0], 0, len(payloads[index]))
-		}
-	}
-	// Decoding is a loop of its own, so that the prefetches overlap.
-	for index := range keys {
-		items[index] = decodePayload(payloads[index])
+	prefetch.Each(payloads[:payloadCount], typicalPayloadLines)
+	for index := range items {
+		items[index] = decodePayload(items[index].Data)
 	}
 }
 
-// findCommonAncestor returns a node at or below n that is on the paths to all keys. The keys of one read
-// often share a long prefix, and the paths to the least and the greatest enclose those to the others.
-func (n *node) findCommonAncestor(keys [][]byte) *node {
-	if len(keys) < 3 {
-		return n
+// findEntry returns the index of key in a leaf, if it has key.
+func (n *node) findEntry(key []byte) (index int, found bool) {
+	index, prefixBytes, result := n.searchHeads(key)
+	switch result {
+	case headDiffers:
+		return 0, false
+	case headEquals:
+		return n.encoding().searchUpTo(key[prefixBytes:], index)
+	default:
+		return n.encoding().search(key)
 	}
-	least, greatest := slices.MinFunc(keys, bytes.Compare), slices.MaxFunc(keys, bytes.Compare)
-	for n.encoding().kind() == kindInner {
-		child := n.findChild(least)
-		if child != n.findChild(greatest) {
-			break
-		}
-		n = child
-	}
-	return n
 }
 
-// findChild returns the child of an inner node that is on the path to key, and prefetches it for a search.
+// findChild returns the child of an inner node that is on the path to key.
 func (n *node) findChild(key []byte) *node {
-	child := n.links()[n.encoding().findChild(key)]
-	prefetch.Range(child, -typicalLinksBytes, typicalLinksBytes+typicalKeysBytes)
-	return child
+	index, prefixBytes, result := n.searchHeads(key)
+	switch result {
+	case headDiffers:
+	case headEquals:
+		var found bool
+		if index, found = n.encoding().searchUpTo(key[prefixBytes:], index); !found {
+			index = max(index-1, 0)
+		}
+	default:
+		index = n.encoding().findChild(key)
+	}
+	return n.links()[index]
+}
+
+// searchUpTo is searchRange for the suffixes up to last, which is the likeliest.
+func (e encoding) searchUpTo(suffix []byte, last int) (int, bool) {
+	switch order := bytes.Compare(e.suffix(last), suffix); {
+	case order == 0:
+		return last, true
+	case order < 0:
+		return last + 1, false
+	}
+	return e.searchRange(suffix, 0, last)
 }
 
 // findItem returns key's item below n, and its manifest if it is chunked.
 func (n *node) findItem(key []byte) (kv.Item, *node) {
 	for n.encoding().kind() == kindInner {
 		n = n.findChild(key)
+		prefetch.Range(n, -typicalLinksBytes, typicalSearchLines*prefetch.LineBytes)
 	}
-	index, found := n.encoding().search(key)
+	index, found := n.findEntry(key)
 	if !found {
 		return kv.Item{}, nil
 	}

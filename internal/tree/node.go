@@ -20,7 +20,7 @@ import (
 // level of a lookup.
 //
 // A node is immutable once it is hashed, and valid while a handle of a tree that contains it is
-// reachable (see generation.go). All pointer arithmetic is in this file.
+// reachable (see generation.go). All pointer arithmetic is in this file and heads.go.
 type node [headerBytes]byte
 
 // allocation is what freeing a node needs to know.
