@@ -57,7 +57,7 @@ func (m *Read) Code(c *Codec) {
 	c.Duration(&m.Timeout)
 	m.Freshness.Code(c)
 	reserveElements(c, m.Keys, func(key *[]byte) int { return len(*key) + elementOverheadBytes })
-	Slice(c, &m.Keys, kv.MaxReadKeys, (*Codec).Bytes)
+	codeKeys(c, &m.Keys)
 }
 
 // ReadReply holds one item for each requested key, from the snapshot at Version.
@@ -86,7 +86,7 @@ func (m *ReadReply) Code(c *Codec) {
 		return
 	}
 	c.Uint64(&m.Version)
-	Slice(c, &m.Items, kv.MaxReadKeys, codeItem)
+	codeItems(c, &m.Items)
 }
 
 func codeItem(c *Codec, item *kv.Item) {
