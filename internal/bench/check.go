@@ -7,6 +7,7 @@ import (
 	"holloway.example/rootcast/internal/bench/keyspace"
 	"holloway.example/rootcast/internal/bench/ledger"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/prefetch"
 )
 
 // checkEntries returns the first violation in the answer to a read of the request's keys.
@@ -75,11 +76,13 @@ func (g *generator) storesSpans(key keyspace.Key) bool {
 
 // prefetchLedger skips the hot keys, whose cache lines it would take from other cores.
 func (r *request) prefetchLedger() {
+	addresses := make([]prefetch.Address, 0, 3*maxReadKeyCount)
 	for _, key := range r.keys {
 		if key.Kind() != keyspace.KindHot && r.generator.storesSpans(key) {
-			r.generator.ledger.Prefetch(key)
+			addresses = r.generator.ledger.AppendAddresses(addresses, key)
 		}
 	}
+	prefetch.EachForWrite(addresses)
 }
 
 // addSpan adds the span of a read to the ledger, unless a span that hotSpans remembers contains it.

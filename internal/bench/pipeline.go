@@ -44,6 +44,8 @@ func (g *generator) usesPipelines() bool {
 type pipelineDriver struct {
 	generator *generator
 	pipeline  target.Pipeline
+	// source backs random. As an allocation of its own, it would share a cache line with those of other drivers.
+	source    rand.PCG
 	random    *rand.Rand
 	deadlines deadlineSource
 	// The driver has each endpoint whose index is congruent to index modulo count.
@@ -87,11 +89,12 @@ func (g *generator) openDrivers(ctx context.Context, count int) ([]*pipelineDriv
 			}
 			return nil, err
 		}
-		drivers = append(drivers, &pipelineDriver{
+		added := &pipelineDriver{
 			generator: g, pipeline: pipeline, index: index, count: count,
-			random:    rand.New(rand.NewPCG(g.random.Uint64(), g.random.Uint64())),
 			deadlines: deadlineSource{parent: ctx, timeout: g.config.timeout},
-		})
+		}
+		added.source.Seed(g.random.Uint64(), g.random.Uint64())
+		added.random, drivers = rand.New(&added.source), append(drivers, added)
 	}
 	return drivers, nil
 }
@@ -107,10 +110,12 @@ func (d *pipelineDriver) selectShare(calls callSource) callShare {
 func (d *pipelineDriver) drawSession(share *callShare) *session {
 	if share.drawnCount == 0 {
 		share.drawnCount = len(share.drawn)
+		var addresses [len(share.drawn)]prefetch.Address
 		for index := range share.drawn {
 			share.drawn[index] = share.sessions[d.random.IntN(len(share.sessions))]
-			prefetch.Value(share.drawn[index])
+			addresses[index] = prefetch.Locate(share.drawn[index], 0)
 		}
+		prefetch.Each(addresses[:], 1)
 		for _, drawn := range share.drawn {
 			d.pipeline.PrefetchSession(drawn.Session)
 			prefetch.Value(drawn.allocation)

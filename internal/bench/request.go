@@ -91,9 +91,10 @@ func (r *request) recordLateness(metric report.Metric) {
 // buildNames returns the names of the keys. They alias a buffer, and are valid until the next buildNames.
 func (r *request) buildNames() []string {
 	r.nameBytes, r.names = r.nameBytes[:0], r.names[:0]
+	var namer keyspace.Namer
 	for _, key := range r.keys {
 		start := len(r.nameBytes)
-		r.nameBytes = key.AppendName(r.nameBytes)
+		r.nameBytes = namer.AppendName(r.nameBytes, key)
 		r.names = append(r.names, unsafe.String(&r.nameBytes[start], len(r.nameBytes)-start))
 	}
 	return r.names

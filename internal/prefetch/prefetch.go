@@ -31,3 +31,6 @@ func Locate[T any](base *T, offset int) Address {
 // A prefetch that misses the TLB does not retire until its page walk has ended. Walks therefore overlap only if
 // few instructions separate their prefetches, which separate calls of Range do not achieve. See journal/read-cost.md.
 func Each(addresses []Address, lineCount int) { prefetchEach(addresses, lineCount) }
+
+// EachForWrite is Each for one line of memory that another core may hold, and that this one will write.
+func EachForWrite(addresses []Address) { prefetchEachExclusive(addresses) }

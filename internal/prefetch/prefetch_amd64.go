@@ -10,3 +10,6 @@ func prefetchExclusive(address unsafe.Pointer, size int)
 
 //go:noescape
 func prefetchEach(addresses []Address, lineCount int)
+
+//go:noescape
+func prefetchEachExclusive(addresses []Address)

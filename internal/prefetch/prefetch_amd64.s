@@ -53,3 +53,19 @@ address:
 
 done:
 	RET
+
+// func prefetchEachExclusive(addresses []Address)
+TEXT ·prefetchEachExclusive(SB), NOSPLIT, $0-24
+	MOVQ addresses_base+0(FP), SI
+	MOVQ addresses_len+8(FP), CX
+	JMP  test
+
+address:
+	MOVQ (SI), AX
+	BYTE $0x0f; BYTE $0x0d; BYTE $0x08 // PREFETCHW (AX)
+	ADDQ $8, SI
+
+test:
+	DECQ CX
+	JGE  address
+	RET

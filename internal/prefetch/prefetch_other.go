@@ -9,3 +9,5 @@ func prefetchShared(unsafe.Pointer, int, int) {}
 func prefetchExclusive(unsafe.Pointer, int) {}
 
 func prefetchEach([]Address, int) {}
+
+func prefetchEachExclusive([]Address) {}

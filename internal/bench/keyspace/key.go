@@ -82,10 +82,36 @@ func (k Key) AppendName(buffer []byte) []byte {
 	case KindHot:
 		return strconv.AppendInt(append(buffer, "bench/config/"...), int64(k.Index()), 10)
 	default:
-		buffer = Job(k >> jobShift << jobShift).appendPrefix(buffer)
-		buffer = strconv.AppendUint(buffer, uint64(k>>slotBits)%RankLimit, 10)
-		return append(append(buffer, '/'), slotNames[k.slot()]...)
+		return k.appendRankAndSlot(k.getJob().appendPrefix(buffer))
 	}
+}
+
+func (k Key) getJob() Job { return Job(k >> jobShift << jobShift) }
+
+func (k Key) appendRankAndSlot(buffer []byte) []byte {
+	buffer = strconv.AppendUint(buffer, uint64(k>>slotBits)%RankLimit, 10)
+	return append(append(buffer, '/'), slotNames[k.slot()]...)
+}
+
+// Namer formats a job's prefix once for consecutive keys of that job. The zero value is ready for use.
+type Namer struct {
+	job Job
+	// prefix aliases an earlier result.
+	prefix []byte
+}
+
+// AppendName is key.AppendName. The caller must not modify the names that it has appended.
+func (n *Namer) AppendName(buffer []byte, key Key) []byte {
+	switch start := len(buffer); {
+	case key.Kind() < KindJob:
+		return key.AppendName(buffer)
+	case key.getJob() == n.job:
+		buffer = append(buffer, n.prefix...)
+	default:
+		buffer = key.getJob().appendPrefix(buffer)
+		n.job, n.prefix = key.getJob(), buffer[start:]
+	}
+	return key.appendRankAndSlot(buffer)
 }
 
 // String returns the key's name.

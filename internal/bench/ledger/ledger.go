@@ -35,7 +35,7 @@ func (s Span) String() string {
 // Remove and Verify check 3, once the key has no write in flight.
 type Ledger struct {
 	shards [shardCount]shard
-	// slotViews holds each shard's slots for Prefetch, which takes no lock.
+	// slotViews holds each shard's slots for AppendAddresses, which takes no lock.
 	slotViews [shardCount]atomic.Pointer[[]slot]
 	// initialVersion is the last version before the run. Writes up to it need no acknowledgement.
 	initialVersion uint64
@@ -59,15 +59,15 @@ func (l *Ledger) lockShard(key keyspace.Key) *shard {
 	return s
 }
 
-// Prefetch lets the cache misses of the next calls of Add overlap, if it is first called for each of their keys.
-func (l *Ledger) Prefetch(key keyspace.Key) {
+// AppendAddresses appends the locations that Add writes for key, so that the caller can prefetch those of several keys.
+func (l *Ledger) AppendAddresses(addresses []prefetch.Address, key keyspace.Key) []prefetch.Address {
 	shardIndex := hashKey(key) % shardCount
-	prefetch.ValueForWrite(&l.shards[shardIndex])
-	if slots := l.slotViews[shardIndex].Load(); slots != nil {
-		index := computeHomeIndex(key, len(*slots))
-		prefetch.ValueForWrite(&(*slots)[index])
-		prefetch.ValueForWrite(&(*slots)[(index+1)&(len(*slots)-1)])
+	addresses = append(addresses, prefetch.Locate(&l.shards[shardIndex], 0))
+	if view := l.slotViews[shardIndex].Load(); view != nil {
+		home := &(*view)[computeHomeIndex(key, len(*view))]
+		addresses = append(addresses, prefetch.Locate(home, 0), prefetch.Locate(home, prefetch.LineBytes))
 	}
+	return addresses
 }
 
 // Add records a span. If it contradicts an earlier one, Add returns an error, and
