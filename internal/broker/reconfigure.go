@@ -28,8 +28,9 @@ func (c *Config) resolveDefaults() {
 }
 
 // Reconfigure moves the broker to another position in the tree, and keeps its clients and its version.
-// config may differ from the previous one only in what the cluster file determines. It runs on the loop.
+// config may differ from the previous one only in what the cluster file determines, and its YieldBuffers is ignored. It runs on the loop.
 func (b *Broker) Reconfigure(config Config) {
+	config.YieldBuffers = b.config.YieldBuffers
 	config.resolveDefaults()
 	hasNewRole := config.IsRelay != b.config.IsRelay || config.AvoidLeader != b.config.AvoidLeader ||
 		config.FilterAnnouncements != b.config.FilterAnnouncements

@@ -58,3 +58,14 @@ func TestReconfigureKeepsOnlyListedParent(t *testing.T) {
 		}
 	}
 }
+
+func TestBuffersStillYieldAfterReconfigure(t *testing.T) {
+	w := newTestWorld(t)
+	w.startMember("member", 1)
+	yieldedBytes := 0
+	b := w.startBroker("leaf", broker.Config{YieldBuffers: func(totalBytes int) { yieldedBytes = totalBytes }}, "member")
+	w.reconfigureBroker(b, broker.Config{}, "member")
+	if b.SetGatewayBytes(17 << 20); yieldedBytes != 17<<20 {
+		t.Errorf("the buffers yielded %d bytes, expected %d", yieldedBytes, 17<<20)
+	}
+}

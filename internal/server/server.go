@@ -142,8 +142,12 @@ func (s *Server) HasVersionWaiters() bool { return s.waiters.lowest.peek() != ni
 // SetStore closes every connection and starts to serve another store from head.
 // A zero store stops serving.
 func (s *Server) SetStore(store kv.StoreID, head Snapshot, logIndex uint64) {
+	reason := kv.Errorf(kv.CodeUnavailable, "the server now has store %s", store)
+	if store == 0 {
+		reason = kv.Errorf(kv.CodeUnavailable, "the server stopped serving store %s", s.store)
+	}
 	for _, c := range slices.Clone(s.connections) {
-		c.close(kv.Errorf(kv.CodeUnavailable, "the server changed from store %s to store %s", s.store, store))
+		c.close(reason)
 	}
 	s.store, s.head, s.logIndex = store, head, logIndex
 	s.lastConfirmed = confirmedVersion{}
