@@ -61,3 +61,20 @@ into reused buffers gave 5.2 to 7.2 s, and 1.9 to 2.0 s of CPU.
 tools; it was not tried. Two builds of one commit had equal checksums. The package restarts nothing, against Debian's
 convention, because configuration management upgrades all members at once. The release number is a constant in the source,
 since Go's module version is `(devel)` wherever `-buildvcs` is off or there is no repository.
+
+The packages copy the licence files of Go and of each linked module with `go list` and `find`. go-licenses classifies licences, which
+nothing here needs, and would be another tool to pin.
+
+## Recovering from a learner
+
+A forced recovery made a learner discard its log, even if that was the only copy of acknowledged commits.
+
+| Option | Verdict |
+|---|---|
+| Force a promotion, as etcd's `--force-new-cluster` forces a configuration | It leaves four voters, and adds a kind of membership change that the rejoin model does not cover |
+| Let the learner send its log to a voter | A second replication path, outside Raft, that almost never runs |
+| Read the stopped learner's directory into a backup, and restore that (chosen) | About 60 lines on code that every restart and restore runs. It also recovers from one voter of five. It costs a restart of every member |
+
+None of the others was built. The backup includes the uncommitted end of the log, as a forced recovery does, since a follower
+writes the commit index late. `force-recover` now refuses while a running learner is ahead, and stopping that learner overrides it.
+Two member tests forced a recovery in that state, and their operator now stops the learner first.

@@ -66,3 +66,11 @@ With members built with the race detector, one 17 MB commit took between 20 and 
 logs showed elections during each put. An election fails the proposal, the client resends the whole body, and that can
 cause the next election. The result was correct each time. Without the race detector, a 16 MiB put took 2.2 s over links with
 600 ms round trips. The client is unchanged, because a later resend costs the leader as much as an early one.
+
+## Binding a session to a store
+
+A session took its store ID before its first request. If its broker adopted a restored store during that request, the retry failed
+with `ErrWrongStore`, although the session had seen nothing: 7 of 16 runs of the audit's restore. I had assumed that a fix needs a lock
+on the token, so that the store can be replaced. Binding at the first *reply* needs none, because the ID is still set once. A reply that
+loses the race against another store's is discarded, and for a commit that is `ErrOutcomeUnknown`. A commit that may be in the old
+store's log is never sent to the new one, whose backup may or may not include it.

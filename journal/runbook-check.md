@@ -69,3 +69,16 @@ No acknowledged write was lost.
 - If the old data directory is of a store that had a forced recovery, the other members' `force-recover` says that it "has a more
   recent log". Only that member's own refusal says to empty it.
 - `cert issue` cannot tell that a rotation step was not pushed before the next.
+
+## Under systemd, and on arm64
+
+At a50aca7 the package ran in a Debian 12 guest with systemd 252 (debootstrap, and QEMU without KVM), with one member, one broker and real `ssh`.
+Nothing failed in: installation, `push`, bootstrap, a reload with a valid and an invalid file, a restart without a recovery, SIGKILL,
+reinstallation without a restart, a second user through both sockets, backup, `backup --data-dir`, restore, a reboot, removal, and
+installation from the archive. `promtool` 2.42 accepts the alert rules. No test repeats this.
+
+Under qemu-user, two arm64 members and an arm64 broker opened the fixture of 0.2.0, ran a job, and ended with the root of an amd64 member.
+
+An earlier manual run had logged two "bad certificate" warnings, whose log was not kept. That alert means that the *dialer* refused the
+node. It is the same for a denial, another CA and another name, so a node of another cluster that dials a reused port causes it too. Which of these
+happened is unknown. The warning now names the node that the dialer expected: `TestRefusalByDialerNamesItsCause`.
