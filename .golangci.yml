@@ -222,6 +222,7 @@ linters:
           files: ["**/internal/cli/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/admin$
             - holloway.example/rootcast/client
             - holloway.example/rootcast/internal/adminclient
             - holloway.example/rootcast/internal/backup

@@ -20,8 +20,8 @@ import (
 // one that does not know it ignores it.
 const depthProtocolPrefix = "rootcast-depth-"
 
-// alertBadCertificate is bad_certificate of RFC 8446. A received alert has an unexported type with the same text.
-const alertBadCertificate tls.AlertError = 42
+// errBadCertificate is the alert bad_certificate of RFC 8446. A received alert has an unexported type with the same text.
+const errBadCertificate tls.AlertError = 42
 
 // Authenticator decides which TCP connections a node may have. It is safe for concurrent use.
 //
@@ -159,7 +159,7 @@ func (a *Authenticator) newServerSession(services []event.Service) (*tls.Config,
 // this node's certificate. The TLS alert is "bad certificate" for every cause, and does not say whose.
 func (s *session) explainFailure(err error) error {
 	own := s.authenticator.Credentials().Identity.Name
-	if alert, ok := errors.AsType[*net.OpError](err); !ok || alert.Err.Error() != alertBadCertificate.Error() {
+	if alert, ok := errors.AsType[*net.OpError](err); !ok || alert.Err.Error() != errBadCertificate.Error() {
 		return err
 	} else if s.dialedName != "" && !strings.EqualFold(s.dialedName, own) {
 		return fmt.Errorf("the dialer expected node %q at this address, and this node is %q: %w", s.dialedName, own, err)
