@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"fmt"
 	"maps"
+	"slices"
+	"strconv"
 	"strings"
 	"testing"
 
@@ -211,5 +213,68 @@ func TestPositionOverflowEmptiesTheCache(t *testing.T) {
 		if _, isCached := lookupKey(entries, []byte(key)); isCached {
 			t.Errorf("key %q is cached after the overflow", key)
 		}
+	}
+}
+
+func makeNumberedItem(number, valueBytes int) kv.Item {
+	return kv.Item{Version: uint64(number + 1), Size: uint32(valueBytes), Data: bytes.Repeat([]byte{byte(number)}, valueBytes)}
+}
+
+// A lookup returns slices of the ring, and its own renewals write to that ring.
+func TestLookupOfTheWholeRingReturnsIntactItems(t *testing.T) {
+	rapid.Check(t, func(t *rapid.T) {
+		entries := NewEntries(rapid.IntRange(8<<10, 256<<10).Draw(t, "limitBytes"), 128<<10)
+		entries.Reset(testHasher)
+		keys, expected := make([][]byte, 400), make([]kv.Item, 400)
+		for number := range keys {
+			keys[number] = fmt.Append(nil, "key/", number)
+			expected[number] = makeNumberedItem(number, rapid.IntRange(0, kv.MaxInlineBytes).Draw(t, "valueBytes"))
+		}
+		for range 5 {
+			entries.PutMissing(keys, expected)
+			entries.Yield(rapid.IntRange(0, 256<<10).Draw(t, "yieldedBytes"))
+			shuffled, items := rapid.Permutation(keys).Draw(t, "keys"), make([]kv.Item, len(keys))
+			missing := entries.Lookup(shuffled, items, nil)
+			if len(missing) == len(keys) {
+				t.Fatal("no key is cached after PutMissing")
+			}
+			for index, key := range shuffled {
+				number, _ := strconv.Atoi(string(key[len("key/"):]))
+				if item := items[index]; !slices.Contains(missing, index) && (item.Version != expected[number].Version || !bytes.Equal(item.Data, expected[number].Data)) {
+					t.Fatalf("key %q has version %d and data %.8x, expected version %d", key, item.Version, item.Data, expected[number].Version)
+				}
+			}
+		}
+	})
+}
+
+func TestYieldDropsOnlyTheOldestEntries(t *testing.T) {
+	const limitBytes, spareBytes, keyCount, valueBytes = 1 << 20, 3 << 20, 1000, 1500
+	entries := NewEntries(limitBytes, spareBytes)
+	entries.Reset(testHasher)
+	countMisses := func(prefix string, keyCount int) (missCount int) {
+		for number := range keyCount {
+			if !entries.Contains(fmt.Append(nil, prefix, number)) {
+				missCount++
+			}
+		}
+		return missCount
+	}
+	readThrough(entries, "old/", keyCount, valueBytes)
+	readThrough(entries, "new/", keyCount/2, valueBytes)
+	if missCount := countMisses("old/", keyCount); missCount > 0 {
+		t.Errorf("%d entries were evicted although the spare bytes hold them", missCount)
+	}
+	entries.Yield(2 * spareBytes)
+	if heldBytes := len(slices.Concat(entries.main.segments...)); heldBytes > limitBytes {
+		t.Errorf("the segments have %d bytes after Yield, expected at most %d", heldBytes, limitBytes)
+	}
+	if missCount := countMisses("new/", keyCount/2); missCount > 0 {
+		t.Errorf("Yield dropped %d of the newest entries, expected none", missCount)
+	}
+	entries.Yield(0)
+	readThrough(entries, "later/", keyCount, valueBytes)
+	if missCount := countMisses("new/", keyCount/2) + countMisses("later/", keyCount); missCount > 0 {
+		t.Errorf("%d entries were evicted after the spare bytes were returned, expected none", missCount)
 	}
 }

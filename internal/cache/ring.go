@@ -3,7 +3,6 @@ package cache
 import (
 	"bytes"
 	"encoding/binary"
-	"math"
 	"math/bits"
 
 	"holloway.example/rootcast/internal/fingerprint"
@@ -11,11 +10,9 @@ import (
 )
 
 const (
-	// bucketSlots fill two cache lines. With 10, 1.5% of 100,000 small entries overflow their bucket on a leaf.
-	bucketSlots = 16
 	// bytesPerBucket sizes the index for records of about 96 bytes at 60% occupancy.
 	bytesPerBucket = 1024
-	// A slot holds the high bits of a fingerprint, its tag, above a position of positionBits bits.
+	// A deletionSlot holds the high bits of a fingerprint, its tag, above a position of positionBits bits.
 	positionBits = 44
 	positionMask = 1<<positionBits - 1
 	// A record is its item's version, size and data length, its key's length, the key and the data.
@@ -42,9 +39,6 @@ type entryRing struct {
 	lastDeletedAt uint64
 }
 
-// bucket holds the slots of the fingerprints with the same low bits. An empty slot is 0.
-type bucket [bucketSlots]uint64
-
 // deletionSlot holds the values of entryRing.end at deletions of the directories that share it. One deletion
 // invalidates only its own directory. Two invalidate the older records of all, which is more than they must.
 type deletionSlot struct {
@@ -52,9 +46,10 @@ type deletionSlot struct {
 	newest, otherPosition uint64
 }
 
-// getTag returns the slot of a fingerprint at position 0. Fingerprints that
-// share a bucket and a tag count as equal, which only invalidates more than it must.
-func getTag(keyFingerprint uint32) uint64 { return uint64(keyFingerprint) << 32 &^ positionMask }
+// getTag returns deletionSlot.newest for position 0.
+func getTag(directoryFingerprint uint32) uint64 {
+	return uint64(directoryFingerprint) << 32 &^ positionMask
+}
 
 // newEntryRing returns an empty ring, whose index suits a cache of indexedBytes.
 func newEntryRing(records recordLog, indexedBytes int) entryRing {
@@ -68,11 +63,9 @@ func (r *entryRing) getBucket(keyFingerprint uint32) *bucket {
 
 // invalidateKey drops the entry of any key with the given fingerprint. Its slot stays, with an invalid position.
 func (r *entryRing) invalidateKey(keyFingerprint uint32) {
-	b, tag := r.getBucket(keyFingerprint), getTag(keyFingerprint)
-	for index, slot := range b {
-		if slot^tag <= positionMask && slot != 0 {
-			b[index] = tag | (r.validFrom - 1)
-		}
+	b := r.getBucket(keyFingerprint)
+	if index := b.findSlot(keyFingerprint); index < bucketSlots {
+		b.setSlot(index, keyFingerprint, r.validFrom-1)
 	}
 }
 
@@ -91,13 +84,11 @@ func (r *entryRing) getDeletionSlot(directoryFingerprint uint32) *deletionSlot {
 
 // findPosition returns the position that the index has for a fingerprint, or 0.
 func (r *entryRing) findPosition(keyFingerprint uint32) uint64 {
-	// The compiler turns these nested minima into conditional moves, and a plain running minimum into
-	// unpredictable branches. For another tag or an empty slot, a term is at least positionMask.
-	b, tag, least := r.getBucket(keyFingerprint), getTag(keyFingerprint), uint64(positionMask)
-	for index := 0; index < bucketSlots-3; index += 4 {
-		least = min(least, min(min((b[index]^tag)-1, (b[index+1]^tag)-1), min((b[index+2]^tag)-1, (b[index+3]^tag)-1)))
+	b := r.getBucket(keyFingerprint)
+	if index := b.findSlot(keyFingerprint); index < bucketSlots {
+		return b.getPosition(index)
 	}
-	return (least + 1) & positionMask
+	return 0
 }
 
 // readItem reports whether a valid record of key is at position, which the index had. It then sets item, whose data aliases the ring.
@@ -156,17 +147,12 @@ func (r *entryRing) putItem(key []byte, keyFingerprint uint32, item *kv.Item) {
 
 // setPosition writes the fingerprint's slot, or else the one with the lowest position in its bucket.
 func (r *entryRing) setPosition(keyFingerprint uint32, position uint64) {
-	b, tag := r.getBucket(keyFingerprint), getTag(keyFingerprint)
-	// A rank holds the slot's position above its index, so the minimum needs no unpredictable branch.
-	leastRank := uint64(math.MaxUint64)
-	for index, slot := range b {
-		if slot^tag <= positionMask && slot != 0 {
-			b[index] = tag | position
-			return
-		}
-		leastRank = min(leastRank, (slot&positionMask)*bucketSlots+uint64(index))
+	b := r.getBucket(keyFingerprint)
+	index := b.findSlot(keyFingerprint)
+	if index == bucketSlots {
+		index = b.findOldestSlot()
 	}
-	b[leastRank%bucketSlots] = tag | position
+	b.setSlot(index, keyFingerprint, position)
 }
 
 // preventOverflow empties the ring, after 16 TiB of records, unless it has the positions for a whole batch.
