@@ -48,6 +48,7 @@ type entryRead struct {
 	selectedKeys [][]byte
 
 	fetchCount int
+	segment    segmentState
 	// Of the fetch in flight: whether it has all keys, and its shares of server.forwardedBytes and server.wideReads.
 	isFetchComplete              bool
 	forwardedBytes               int
@@ -66,7 +67,7 @@ func (e *entryRead) step() { e.continueFrom(lookup{}) }
 // continueFrom is step with a lookup at the head that has missed, or else the zero lookup.
 func (e *entryRead) continueFrom(result lookup) {
 	s, r := e.server, e.request
-	keys, isWide := e.keys, s.wideReads.isWide(len(e.keys))
+	keys, isWide := e.keys, e.segment == 0 && s.wideReads.isWide(len(e.keys))
 	switch {
 	case isWide && r.minVersion <= s.Version() && !s.wideReads.hasOutputSpace():
 		s.wideReads.add(e)
@@ -82,12 +83,17 @@ func (e *entryRead) continueFrom(result lookup) {
 			return
 		}
 		// A fetch for a newer version is not paced, because a far-future token would hold the window.
-		if s.options.HasSendWindows && e.fetchCount == 0 && s.fetchWindow.isFull() {
+		isPaced := s.options.HasSendWindows && e.fetchCount == 0 && e.segment == 0 && s.fetchWindow.isFull()
+		if isPaced && len(keys) <= maxNarrowReadKeys {
 			s.fetchWindow.enqueue(r, keys[missing[0]], e.step)
 			return
 		}
 		if e.mayFetchPartially(len(missing)) {
 			keys = e.selectKeysToFetch(missing, items, s.marks.getSettledVersion(s.loop.Now(), s.Version()))
+		}
+		if isPaced {
+			s.segments.fetchSegments(e, keys)
+			return
 		}
 		if isWide {
 			if !s.wideReads.hasFetchSpace() {
@@ -100,9 +106,13 @@ func (e *entryRead) continueFrom(result lookup) {
 			e.narrowKeyCount = len(keys)
 			s.wideReads.narrowCount += len(keys)
 		}
-		if s.options.HasSendWindows {
-			// A wide read has a budget of its own, and must not close the window by itself.
-			e.windowKeyCount, e.fetchTime = min(len(keys), maxNarrowReadKeys), s.loop.Now()
+		if e.segment == segmentUnpaced {
+			s.segments.unpacedCount++
+		} else if s.options.HasSendWindows {
+			if e.windowKeyCount, e.fetchTime = len(keys), s.loop.Now(); isWide {
+				// A wide read has a budget of its own, and must not close the window by itself.
+				e.windowKeyCount = min(len(keys), maxNarrowReadKeys)
+			}
 			s.fetchWindow.inFlight += e.windowKeyCount
 		}
 	case s.fetcher == nil || len(keys) == 0 || isWide || s.forwardedBytes+r.cost > s.options.PendingBytes/8:
@@ -154,6 +164,10 @@ func (e *entryRead) handleFetch(reply *wire.ReadReply, err error) {
 	s.wideReads.narrowCount -= e.narrowKeyCount
 	e.forwardedBytes, e.wideKeyCount, e.narrowKeyCount = 0, 0, 0
 	defer s.wideReads.resumeReads()
+	if e.segment == segmentUnpaced {
+		s.segments.unpacedCount--
+		defer s.segments.startUnpacedSegments()
+	}
 	if keyCount := e.windowKeyCount; keyCount > 0 {
 		e.windowKeyCount = 0
 		defer s.fetchWindow.finishRequest(keyCount, e.fetchTime, s.loop.Now(), err)

@@ -71,6 +71,7 @@ type Server struct {
 	requests      requestTable
 	waiters       waiterTable
 	wideReads     wideReadQueue
+	segments      segmentQueue
 	commitWindow  sendWindow
 	fetchWindow   sendWindow
 	puller        puller
