@@ -74,7 +74,8 @@ func (b *Broker) SurveyBrokers(message *wire.Survey, done func(*wire.StatusReply
 	b.survey = s
 	var topology Topology
 	var err error
-	b.surveyWorker.Do(func() { topology, err = b.config.LoadTopology() }, func() {
+	loadTopology := b.config.LoadTopology // A reload replaces b.config on the loop.
+	b.surveyWorker.Do(func() { topology, err = loadTopology() }, func() {
 		if err != nil {
 			s.deliverReply(nil, kv.Errorf(kv.CodeInvalidArgument, "the broker cannot list the brokers: %v", err))
 		} else {
