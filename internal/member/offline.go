@@ -14,7 +14,12 @@ import (
 // includes the entries that the member did not know to be committed, because clients may have had replies to them.
 // The member's witness stays valid.
 func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *statemachine.State, err error) {
-	store, err := storage.Open(storage.Options{FS: fs, Directory: directory, WitnessFS: vfs.NewMem()})
+	options := storage.Options{FS: fs, Directory: directory, WitnessFS: vfs.NewMem()}
+	// A lock file of another user would keep a member from using an empty directory.
+	if err := storage.CheckHasData(options); err != nil {
+		return nil, err
+	}
+	store, err := storage.Open(options)
 	if err != nil {
 		return nil, err
 	}

@@ -20,6 +20,15 @@ func CheckEmpty(options Options) error {
 	return nil
 }
 
+// CheckHasData returns an error that matches ErrEmpty if the directory has no data file. Unlike Open, it creates no lock file.
+func CheckHasData(options Options) error {
+	names, err := options.FS.List(options.Directory)
+	if errors.Is(err, fs.ErrNotExist) || err == nil && !slices.ContainsFunc(names, isDataFile) {
+		return fmt.Errorf("%w: %q has no log or checkpoint", ErrEmpty, options.Directory)
+	}
+	return err
+}
+
 func checkEmptyNames(names []string) error {
 	if slices.Contains(names, incompleteName) {
 		return nil

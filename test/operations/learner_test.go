@@ -49,7 +49,9 @@ func TestStoreIsRecoveredFromLearner(t *testing.T) {
 
 	path := filepath.Join(d.Directory, "backup")
 	requireContains(t, runRootcast(t, 2, "backup", path, "--data-dir", learner.DataDirectory), "in use")
-	requireContains(t, runRootcast(t, 2, "backup", path, "--data-dir", oldDisk), "empty")
+	emptyDirectory := t.TempDir()
+	requireContains(t, runRootcast(t, 2, "backup", path, "--data-dir", emptyDirectory), "has no log")
+	requireNoError(t, os.Remove(emptyDirectory)) // fails if the command created a file
 	d.KillNodes(learner)
 	if saved := parseLastToken(t, runRootcast(t, 0, "backup", path, "--data-dir", learner.DataDirectory)); saved != last {
 		t.Fatalf("the backup has token %s, expected %s", saved, last)
