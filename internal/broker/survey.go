@@ -52,8 +52,8 @@ type survey struct {
 	callbacks []func(*wire.StatusReply, error)
 	timer     event.Timer
 	conns     []event.Conn
-	findings  surveyFindings
-	// silentCount is the number of findings.results with wire.ProbeSent.
+	results   surveyResults
+	// silentCount is the number of results.brokers with wire.ProbeSent.
 	silentCount int
 }
 
@@ -86,11 +86,11 @@ func (b *Broker) SurveyBrokers(message *wire.Survey, done func(*wire.StatusReply
 
 func (s *survey) start(topology Topology, duration time.Duration) {
 	b := s.broker
-	s.findings = surveyFindings{topology: topology, results: map[string]wire.ProbeResult{}, memberErrors: map[string]error{}}
+	s.results = surveyResults{topology: topology, brokers: map[string]wire.ProbeResult{}, memberErrors: map[string]error{}}
 	s.timer = b.loop.NewTimer(s.finish)
 	s.timer.Reset(duration)
 	for _, member := range topology.Members {
-		s.findings.memberErrors[member.Name] = errMemberSilent
+		s.results.memberErrors[member.Name] = errMemberSilent
 		conn := b.loop.Dial(member, surveyHandler{s, member.Name})
 		conn.Send(b.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
 		conn.Send(b.codec.AppendFrame(nil, 1, &wire.Probe{}))
@@ -100,12 +100,12 @@ func (s *survey) start(topology Topology, duration time.Duration) {
 
 // addResult keeps the best result of each broker, which has two parents while it changes them.
 func (s *survey) addResult(result wire.ProbeResult) {
-	results := s.findings.results
-	previous, isKnown := results[result.Name]
-	if isKnown && previous.State >= result.State || !isKnown && len(results) >= len(s.findings.topology.PreferredParents)+maxUnlistedBrokers {
+	brokers := s.results.brokers
+	previous, isKnown := brokers[result.Name]
+	if isKnown && previous.State >= result.State || !isKnown && len(brokers) >= len(s.results.topology.PreferredParents)+maxUnlistedBrokers {
 		return
 	}
-	if results[result.Name] = result; isKnown && previous.State == wire.ProbeSent {
+	if brokers[result.Name] = result; isKnown && previous.State == wire.ProbeSent {
 		s.silentCount--
 	} else if result.State == wire.ProbeSent {
 		s.silentCount++
@@ -114,9 +114,9 @@ func (s *survey) addResult(result wire.ProbeResult) {
 
 func (s *survey) finishIfComplete() {
 	isAwaited := func(member event.Endpoint) bool {
-		return errors.Is(s.findings.memberErrors[member.Name], errMemberSilent)
+		return errors.Is(s.results.memberErrors[member.Name], errMemberSilent)
 	}
-	if s.silentCount == 0 && !slices.ContainsFunc(s.findings.topology.Members, isAwaited) {
+	if s.silentCount == 0 && !slices.ContainsFunc(s.results.topology.Members, isAwaited) {
 		s.finish()
 	}
 }
@@ -128,7 +128,7 @@ func (s *survey) finish() {
 	}
 	var reply wire.StatusReply
 	var err error
-	s.broker.surveyWorker.Do(func() { reply.JSON, err = json.Marshal(s.findings.summarize()) }, func() { s.deliverReply(&reply, err) })
+	s.broker.surveyWorker.Do(func() { reply.JSON, err = json.Marshal(s.results.summarize()) }, func() { s.deliverReply(&reply, err) })
 }
 
 func (s *survey) deliverReply(reply *wire.StatusReply, err error) {
@@ -153,7 +153,7 @@ func (h surveyHandler) HandleFrame(frame []byte) {
 	case messageType == wire.TypeProbeReport && codec.Parse(body, &report) == nil:
 		own := report.NameSender(h.memberName)
 		if own != nil {
-			delete(s.findings.memberErrors, h.memberName)
+			delete(s.results.memberErrors, h.memberName)
 		}
 		for index := range report.Results {
 			if &report.Results[index] != own {
@@ -170,7 +170,7 @@ func (h surveyHandler) HandleFrame(frame []byte) {
 }
 
 func (h surveyHandler) HandleClose(err error) {
-	if memberErrors := h.survey.findings.memberErrors; errors.Is(memberErrors[h.memberName], errMemberSilent) {
+	if memberErrors := h.survey.results.memberErrors; errors.Is(memberErrors[h.memberName], errMemberSilent) {
 		memberErrors[h.memberName] = err
 		h.survey.finishIfComplete()
 	}

@@ -248,7 +248,7 @@ func TestSmallFramesPassExhaustedInputBudget(t *testing.T) {
 	path := startUnixListener(t, Route{loop, requests.acceptConn})
 	large, holder := encodeFrame(make([]byte, 4*unbudgetedBytes)), dialStream(t, "unix", path)
 	writeBytes(t, holder, large[:len(large)-1])
-	waitUntil(t, loop, "the first frame overdraws", func() bool { return loop.inputBudget.overdrawer != nil })
+	waitUntil(t, loop, "the first frame exceeds the limit", func() bool { return loop.inputBudget.overLimitConn != nil })
 	writeBytes(t, dialStream(t, "unix", path), large)
 	waitUntil(t, loop, "the second frame waits", func() bool { return len(loop.inputBudget.waiters) == 1 })
 	writeBytes(t, dialStream(t, "unix", path), encodeFrame([]byte("small")))

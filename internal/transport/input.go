@@ -171,7 +171,7 @@ func (c *conn) retainInput(data, rest []byte) {
 		c.loop.inputBudget.finishFrame(c)
 	}
 	// A paused connection is not read, so it is timed only while it keeps others waiting.
-	if in.chargedBytes == 0 || in.isBlocked || in.isPaused && c.loop.inputBudget.overdrawer != c {
+	if in.chargedBytes == 0 || in.isBlocked || in.isPaused && c.loop.inputBudget.overLimitConn != c {
 		c.stopStallTimer()
 	} else if hasDelivered || in.stallTimer == nil || len(rest) >= in.progressBytes+minProgressBytes {
 		c.restartStallTimer()
@@ -232,7 +232,7 @@ func (c *conn) finishInput() {
 // one frame. Frames of up to unbudgetedBytes never wait.
 type inputBudget struct {
 	limitBytes, usedBytes int
-	overdrawer            *conn
+	overLimitConn         *conn
 	waiters               []*conn
 }
 
@@ -241,29 +241,29 @@ func (b *inputBudget) hasSpace(addedBytes int) bool { return b.usedBytes+addedBy
 // reserveInput charges c for totalBytes. If it returns false, c is blocked until the budget has changed.
 func (c *conn) reserveInput(totalBytes int) bool {
 	b := &c.loop.inputBudget
-	if c.isAccepted && b.overdrawer != c && !b.hasSpace(totalBytes-c.input.chargedBytes) {
-		if b.overdrawer != nil {
+	if c.isAccepted && b.overLimitConn != c && !b.hasSpace(totalBytes-c.input.chargedBytes) {
+		if b.overLimitConn != nil {
 			c.input.isBlocked, b.waiters = true, append(b.waiters, c)
 			return false
 		}
-		b.overdrawer = c
+		b.overLimitConn = c
 	}
 	b.setCharge(c, totalBytes)
 	return true
 }
 
 func (b *inputBudget) setCharge(c *conn, totalBytes int) {
-	if !c.isAccepted || totalBytes <= unbudgetedBytes && b.overdrawer != c {
+	if !c.isAccepted || totalBytes <= unbudgetedBytes && b.overLimitConn != c {
 		totalBytes = 0
 	}
 	b.usedBytes += totalBytes - c.input.chargedBytes
 	c.input.chargedBytes = totalBytes
 }
 
-// finishFrame ends the overdraft of c, if it has one, and lets the waiters try again in order.
+// finishFrame ends the exemption of c from the limit, if it has one, and lets the waiters try again in order.
 func (b *inputBudget) finishFrame(c *conn) {
-	if b.overdrawer == c {
-		b.overdrawer = nil
+	if b.overLimitConn == c {
+		b.overLimitConn = nil
 	} else if !b.hasSpace(readBufferBytes) {
 		return
 	}

@@ -13,7 +13,7 @@ import (
 )
 
 const (
-	// poolBytes bounds the reservations of all accounts but the overdrawer. See selectPoolLimit.
+	// poolBytes bounds the reservations of all accounts but the overLimitAccount. See selectPoolLimit.
 	poolBytes            = 8 << 20
 	maxSmallAccountBytes = 128 << 10
 	maxPooledReadBytes   = 2 << 20
@@ -36,8 +36,8 @@ const (
 // memoryBudget bounds the gateway's memory, and reports it to the broker. See journal/broker-memory.md.
 //
 // Accounts grow in steps, so they could all wait with half a command each. Therefore one at a time, the
-// overdrawer, is outside the pool, and is bounded only by the limits of one connection. It never waits for
-// another account, so there is no deadlock. While there are waiters there is an overdrawer.
+// overLimitAccount, is outside the pool, and is bounded only by the limits of one connection. It never waits for
+// another account, so there is no deadlock. While there are waiters there is an overLimitAccount.
 type memoryBudget struct {
 	// fixedBytes estimates the memory that needs no reservation: connections and workspaces.
 	fixedBytes atomic.Int64
@@ -46,7 +46,7 @@ type memoryBudget struct {
 
 	mutex            sync.Mutex
 	accounts         map[*account]struct{}
-	overdrawer       *account
+	overLimitAccount *account
 	waiters          []*account
 	isCheckScheduled bool
 
@@ -133,20 +133,20 @@ func selectPoolLimit(accountBytes int, isTransient bool) int {
 }
 
 func (b *memoryBudget) countPooledBytes() int {
-	if b.overdrawer == nil {
+	if b.overLimitAccount == nil {
 		return int(b.reservedBytes.Load())
 	}
-	return int(b.reservedBytes.Load()) - b.overdrawer.byteCount
+	return int(b.reservedBytes.Load()) - b.overLimitAccount.byteCount
 }
 
-// tryCharge makes a the overdrawer if that is necessary and possible. The caller holds mutex.
+// tryCharge makes a the overLimitAccount if that is necessary and possible. The caller holds mutex.
 func (b *memoryBudget) tryCharge(a *account, request memoryRequest) bool {
 	limit := selectPoolLimit(a.byteCount+request.byteCount, request.isTransient)
-	if b.overdrawer != a && b.countPooledBytes()+request.byteCount > limit {
-		if b.overdrawer != nil {
+	if b.overLimitAccount != a && b.countPooledBytes()+request.byteCount > limit {
+		if b.overLimitAccount != nil {
 			return false
 		}
-		b.overdrawer = a
+		b.overLimitAccount = a
 	}
 	a.byteCount += request.byteCount
 	b.reservedBytes.Add(int64(request.byteCount))
@@ -164,11 +164,11 @@ func (a *account) checkTotal(byteCount int) error {
 	return nil
 }
 
-// tryAcquire is for memory that the connection can do without. It does not prolong an overdraft that others wait for.
+// tryAcquire is for memory that the connection can do without. It does not prolong an exemption from the limit that others wait for.
 func (a *account) tryAcquire(byteCount int) bool {
 	b := a.budget
 	b.mutex.Lock()
-	isGranted := (b.overdrawer != a || len(b.waiters) == 0) && a.checkTotal(byteCount) == nil && b.tryCharge(a, memoryRequest{byteCount: byteCount})
+	isGranted := (b.overLimitAccount != a || len(b.waiters) == 0) && a.checkTotal(byteCount) == nil && b.tryCharge(a, memoryRequest{byteCount: byteCount})
 	b.mutex.Unlock()
 	b.reportTotal(0)
 	return isGranted
@@ -234,8 +234,8 @@ func (a *account) release(byteCount int) {
 	b.mutex.Lock()
 	a.byteCount -= byteCount
 	totalBytes := int(b.reservedBytes.Add(-int64(byteCount)))
-	if last := b.overdrawer; last != nil && (last.byteCount == 0 || totalBytes <= selectPoolLimit(last.byteCount, false)) {
-		b.overdrawer = nil
+	if last := b.overLimitAccount; last != nil && (last.byteCount == 0 || totalBytes <= selectPoolLimit(last.byteCount, false)) {
+		b.overLimitAccount = nil
 		// Users take turns, however many connections each has.
 		b.grantWaiters(func(waiter *account) bool { return waiter.uid != last.uid })
 	}
@@ -256,7 +256,7 @@ func (b *memoryBudget) grantWaiters(isSelected func(*account) bool) {
 }
 
 // evictStalledAccounts runs periodically while there are waiters. It closes the connection of a stalled
-// overdrawer, and those of the largest stalled accounts in the pool if a waiter would fit there.
+// overLimitAccount, and those of the largest stalled accounts in the pool if a waiter would fit there.
 func (b *memoryBudget) evictStalledAccounts() {
 	b.mutex.Lock()
 	defer b.mutex.Unlock()
@@ -270,14 +270,14 @@ func (b *memoryBudget) evictStalledAccounts() {
 	if slices.ContainsFunc(b.waiters, func(a *account) bool { return a.byteCount+a.request.byteCount <= maxPooledReadBytes }) {
 		excessBytes = -maxStalledPoolBytes
 		for _, a := range stalled {
-			if a != b.overdrawer {
+			if a != b.overLimitAccount {
 				excessBytes += a.byteCount
 			}
 		}
 	}
 	slices.SortFunc(stalled, func(first, second *account) int { return cmp.Compare(second.byteCount, first.byteCount) })
 	for _, a := range stalled {
-		if a != b.overdrawer {
+		if a != b.overLimitAccount {
 			if excessBytes <= 0 {
 				continue
 			}

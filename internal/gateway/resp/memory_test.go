@@ -58,19 +58,19 @@ func TestGrowingAccountsDoNotDeadlockAndStayBounded(t *testing.T) {
 	if err := accounts.Wait(); err != nil || peakBytes < largeReservationBytes-reportStepBytes || peakBytes > largeReservationBytes+poolBytes {
 		t.Errorf("the reported peak is %d bytes, error %v; expected one account's %d and at most the pool", peakBytes, err, largeReservationBytes)
 	}
-	if totalBytes := budget.reservedBytes.Load() + budget.fixedBytes.Load(); totalBytes != 0 || budget.overdrawer != nil {
+	if totalBytes := budget.reservedBytes.Load() + budget.fixedBytes.Load(); totalBytes != 0 || budget.overLimitAccount != nil {
 		t.Errorf("%d bytes remain after every account closed", totalBytes)
 	}
 }
 
-func TestOnlyStalledOverdrawerIsEvicted(t *testing.T) {
+func TestOnlyStalledAccountOverLimitIsEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget := newTestBudget()
 		idle, isIdleEvicted := holdBytes(t, budget, 100)
 		idle.account.clientWaitCount.Add(1)
 		large, isLargeEvicted := holdBytes(t, budget, largeReservationBytes)
 		waiter := reservation{account: openTestAccount(budget, 0)}
-		// The overdrawer waits for the broker, and not for its client.
+		// The overLimitAccount waits for the broker, and not for its client.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		if err := waiter.growTo(ctx, largeReservationBytes); !errors.Is(err, client.ErrOverloaded) || isLargeEvicted.Load() {
@@ -80,7 +80,7 @@ func TestOnlyStalledOverdrawerIsEvicted(t *testing.T) {
 		startTime := time.Now()
 		err := waiter.growTo(t.Context(), largeReservationBytes)
 		if err != nil || !isLargeEvicted.Load() || isIdleEvicted.Load() || time.Since(startTime) > maxStalledChecks*stallCheckInterval {
-			t.Errorf("error = %v after %s; expected the eviction of only the overdrawer", err, time.Since(startTime))
+			t.Errorf("error = %v after %s; expected the eviction of only the overLimitAccount", err, time.Since(startTime))
 		}
 	})
 }
@@ -141,7 +141,7 @@ func TestLargestCommandIsRefusedOnlyUnderOverload(t *testing.T) {
 	}
 }
 
-func TestUsersTakeTurnsAsOverdrawer(t *testing.T) {
+func TestUsersTakeTurnsOverLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget, grantedUIDs := newTestBudget(), make(chan uint32, 3)
 		first, _ := holdBytes(t, budget, largeReservationBytes)

@@ -12,31 +12,31 @@ import (
 // maxUnlistedBrokers bounds the results of brokers that only a newer revision of the cluster file has.
 const maxUnlistedBrokers = 1 << 14
 
-// surveyFindings is what a survey has collected.
-type surveyFindings struct {
+// surveyResults is what a survey has collected.
+type surveyResults struct {
 	topology Topology
-	// results holds the brokers that any parent reported, by name.
-	results map[string]wire.ProbeResult
+	// brokers holds the brokers that any parent reported, by name.
+	brokers map[string]wire.ProbeResult
 	// memberErrors holds the members that have not reported all their children, by name.
 	memberErrors map[string]error
 }
 
-func (f *surveyFindings) summarize() kv.BrokerSurvey {
+func (r *surveyResults) summarize() kv.BrokerSurvey {
 	survey := kv.BrokerSurvey{UnsurveyedMembers: map[string]string{}}
 	hasOlderMember := false
-	for name, err := range f.memberErrors {
+	for name, err := range r.memberErrors {
 		survey.UnsurveyedMembers[name] = err.Error()
 		hasOlderMember = hasOlderMember || errors.Is(err, errOlderMember)
 	}
-	for _, result := range f.results {
-		survey.Brokers = append(survey.Brokers, f.describeResult(result))
+	for _, result := range r.brokers {
+		survey.Brokers = append(survey.Brokers, r.describeResult(result))
 	}
-	for name, parent := range f.topology.PreferredParents {
-		if _, isReported := f.results[name]; isReported {
+	for name, parent := range r.topology.PreferredParents {
+		if _, isReported := r.brokers[name]; isReported {
 			continue
 		}
 		status := kv.BrokerStatus{Name: name, Parent: parent, State: kv.BrokerMissing}
-		if hasOlderMember || f.isBelowOlderRelay(name) {
+		if hasOlderMember || r.isBelowOlderRelay(name) {
 			status.State = kv.BrokerUnknown
 		}
 		survey.Brokers = append(survey.Brokers, status)
@@ -49,7 +49,7 @@ func (f *surveyFindings) summarize() kv.BrokerSurvey {
 	return survey
 }
 
-func (f *surveyFindings) describeResult(result wire.ProbeResult) kv.BrokerStatus {
+func (r *surveyResults) describeResult(result wire.ProbeResult) kv.BrokerStatus {
 	status := kv.BrokerStatus{Name: result.Name, Parent: result.Parent, State: kv.BrokerUnknown}
 	switch result.State {
 	case wire.ProbeSent:
@@ -58,7 +58,7 @@ func (f *surveyFindings) describeResult(result wire.ProbeResult) kv.BrokerStatus
 		status.State, status.Version, status.PendingRequestCount = kv.BrokerOK, result.Version, result.PendingRequestCount
 		var microseconds uint64
 		// The count ends a cycle, which only false reports can form.
-		for hop, count := result, 0; hop.State == wire.ProbeAnswered && count < len(f.results); hop, count = f.results[hop.Parent], count+1 {
+		for hop, count := result, 0; hop.State == wire.ProbeAnswered && count < len(r.brokers); hop, count = r.brokers[hop.Parent], count+1 {
 			microseconds += hop.RoundTripMicroseconds
 			status.VersionLag += hop.VersionLag
 		}
@@ -68,9 +68,9 @@ func (f *surveyFindings) describeResult(result wire.ProbeResult) kv.BrokerStatus
 }
 
 // isBelowOlderRelay reports whether the nearest reported ancestor of a broker cannot forward probes.
-func (f *surveyFindings) isBelowOlderRelay(name string) bool {
-	for ; name != ""; name = f.topology.PreferredParents[name] {
-		if result, isReported := f.results[name]; isReported {
+func (r *surveyResults) isBelowOlderRelay(name string) bool {
+	for ; name != ""; name = r.topology.PreferredParents[name] {
+		if result, isReported := r.brokers[name]; isReported {
 			return result.State == wire.ProbeUnsupported
 		}
 	}

@@ -9,11 +9,11 @@ import (
 )
 
 func TestSurveySumsHopsAndListsTheWorstFirst(t *testing.T) {
-	s := &survey{findings: surveyFindings{
+	s := &survey{results: surveyResults{
 		topology: Topology{PreferredParents: map[string]string{
 			"relay": "kv1", "leaf": "relay", "paused": "relay", "killed": "relay", "old": "kv1", "hidden": "old", "deep": "hidden",
 		}},
-		results: map[string]wire.ProbeResult{},
+		brokers: map[string]wire.ProbeResult{},
 	}}
 	for _, result := range []wire.ProbeResult{
 		{Name: "relay", Parent: "kv1", State: wire.ProbeSent},
@@ -37,7 +37,7 @@ func TestSurveySumsHopsAndListsTheWorstFirst(t *testing.T) {
 		{Name: "relay", Parent: "kv1", State: kv.BrokerOK, Version: 8, VersionLag: 2, RoundTripSeconds: 0.25},
 		{Name: "unlisted", Parent: "kv1", State: kv.BrokerOK, Version: 10},
 	}
-	if actual := s.findings.summarize().Brokers; !slices.Equal(actual, expected) || s.silentCount != 1 {
+	if actual := s.results.summarize().Brokers; !slices.Equal(actual, expected) || s.silentCount != 1 {
 		t.Errorf("the survey awaits %d brokers and lists %+v, expected 1 and %+v", s.silentCount, actual, expected)
 	}
 }
