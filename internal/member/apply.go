@@ -19,11 +19,13 @@ type replicatedState struct {
 	membersErr error
 }
 
-// applier runs the state machine. It belongs to the apply worker, and gives the
-// loop only immutable values.
+// applier runs the state machine for an applyPipeline, and gives the loop only immutable values.
 type applier struct {
-	replicatedState
 	replica *Replica
+	// These belong to the execution.
+	replicatedState
+	reportedCount int // of the machine's pending commits
+	// These belong to the build.
 	update  *statemachine.Update // the newest
 	samples digestSamples
 }
@@ -64,12 +66,17 @@ func (a *applier) capture() capturedState {
 	return capturedState{state: a.machine.State(), index: a.index, term: a.term, members: a.members}
 }
 
-func (a *applier) describeState() appliedState {
-	return appliedState{
-		snapshot: a.update.Snapshot, term: a.term, members: a.members, samples: a.samples,
-		nextDeadline: a.update.NextDeadline, hasDeadline: a.update.HasDeadline, expiredCount: a.update.ExpiredCount,
-		err: cmp.Or(a.membersErr, a.machine.Err()),
-	}
+func (a *applier) describeState() appliedState { return a.describeBuild(a.describeExecution()) }
+
+func (a *applier) describeExecution() appliedState {
+	return appliedState{term: a.term, members: a.members, err: cmp.Or(a.membersErr, a.machine.Err())}
+}
+
+// describeBuild completes a result of describeExecution.
+func (a *applier) describeBuild(state appliedState) appliedState {
+	state.snapshot, state.samples = a.update.Snapshot, a.samples
+	state.nextDeadline, state.hasDeadline, state.expiredCount = a.update.NextDeadline, a.update.HasDeadline, a.update.ExpiredCount
+	return state
 }
 
 func (a *applier) applyEntry(entry *raftpb.Entry) {
@@ -86,29 +93,35 @@ func (a *applier) applyEntry(entry *raftpb.Entry) {
 	a.machine.Apply(a.index, statemachine.EncodeEntry(0, nil)) // No data would stand for a new leader.
 }
 
-// applyAndPublish hashes the tree once for all of entries, and once more at each sampled index.
-func (a *applier) applyAndPublish(entries []*raftpb.Entry, now time.Duration) {
-	for position, entry := range entries {
+// executeEntries decides the commands of entries, and reports the results of their commits.
+func (a *applier) executeEntries(entries []*raftpb.Entry) {
+	for _, entry := range entries {
 		a.applyEntry(entry)
-		isSampled := a.index%digestSampleInterval == 0
-		if isSampled || position == len(entries)-1 {
-			a.reportResults()
-			a.publish(a.machine.Publish(), now)
-		}
-		if isSampled {
-			a.samples = a.samples.add(indexedDigest{index: a.index, digest: a.update.Digest})
-		}
 	}
-}
-
-func (a *applier) reportResults() {
-	commits := a.machine.GetPendingCommits()
+	commits := a.machine.GetPendingCommits()[a.reportedCount:]
+	a.reportedCount += len(commits)
 	for _, observer := range a.replica.observers {
 		if receiver, isReceiver := observer.(ResultObserver); isReceiver {
 			receiver.ReportResults(commits)
 		}
 	}
 }
+
+// startBuild takes constant time. build publishes the entries that were executed before it, and may overlap executeEntries.
+func (a *applier) startBuild(now time.Duration) (build func() appliedState) {
+	executed, finishPublish := a.describeExecution(), a.machine.StartPublish()
+	a.reportedCount = 0
+	return func() appliedState {
+		update := finishPublish()
+		a.publish(update, now)
+		if isDigestSampled(update.Index) {
+			a.samples = a.samples.add(indexedDigest{index: update.Index, digest: update.Digest})
+		}
+		return a.describeBuild(executed)
+	}
+}
+
+func isDigestSampled(index uint64) bool { return index%digestSampleInterval == 0 }
 
 // publishReset tells the observers about state whose updates they have not seen.
 func (a *applier) publishReset(now time.Duration) {
@@ -146,24 +159,35 @@ func (c *consensus) measureApplyLag() time.Duration {
 	return c.loop.Now() - c.lagProbe.startTime
 }
 
-// runApplier runs work on the apply worker, and then done on the loop unless Raft has stopped.
-func (c *consensus) runApplier(work func(a *applier, now time.Duration), done func()) {
-	r, now := c.replica, c.loop.Now()
-	var applied appliedState
+// adoptApplied takes the result of a job of the applyPipeline.
+func (r *Replica) adoptApplied(applied appliedState) {
+	if r.applied = applied; applied.err != nil {
+		r.halt(applied.err)
+	}
+}
+
+// trackApplyJob counts a job until its result is called, which then calls done unless Raft has stopped.
+func (c *consensus) trackApplyJob(done func()) (finishJob func()) {
 	c.applyJobCount++
+	return func() {
+		if !c.isStopped {
+			c.applyJobCount--
+			done()
+			c.scheduleFlush()
+		}
+	}
+}
+
+// runApplier runs work once all earlier entries are published, and then done on the loop unless Raft has stopped.
+func (c *consensus) runApplier(work func(a *applier, now time.Duration), done func()) {
+	r, now, finishJob := c.replica, c.loop.Now(), c.trackApplyJob(done)
+	var applied appliedState
 	r.applyWorker.Do(func() {
 		work(&r.applier, now)
 		applied = r.applier.describeState()
 	}, func() {
-		if r.applied = applied; applied.err != nil {
-			r.halt(applied.err)
-		}
-		if c.isStopped {
-			return
-		}
-		c.applyJobCount--
-		done()
-		c.scheduleFlush()
+		r.adoptApplied(applied)
+		finishJob()
 	})
 }
 
@@ -173,7 +197,7 @@ func (c *consensus) captureState(done func(capturedState)) {
 	c.runApplier(func(a *applier, _ time.Duration) { captured = a.capture() }, func() { done(captured) })
 }
 
-// startApply hands all committed entries that the apply worker lacks to it as one job.
+// startApply hands all committed entries that the applyPipeline lacks to it.
 func (c *consensus) startApply() {
 	messages := c.applyQueue
 	c.applyQueue = nil
@@ -190,9 +214,7 @@ func (c *consensus) startApply() {
 		}
 	}
 	entries := c.unapplied.takeEntries(durable, c.hardState.GetCommit(), c.replica.applied.term)
-	if len(entries) == 0 {
-		finish()
-		return
+	if len(entries)+len(durable) > 0 {
+		c.replica.applyWorker.applyEntries(entries, c.trackApplyJob(finish))
 	}
-	c.runApplier(func(a *applier, now time.Duration) { a.applyAndPublish(entries, now) }, finish)
 }

@@ -190,7 +190,7 @@ func (c *consensus) flush() {
 	for isFirst := true; isFirst || c.node.HasReady(); isFirst = false {
 		c.drainReady()
 		c.startAppend()
-		if c.applyJobCount == 0 {
+		if c.replica.applyWorker.canExecute() {
 			c.startApply()
 		}
 	}

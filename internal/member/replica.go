@@ -27,7 +27,7 @@ type Observer interface {
 // with that version waits for it, as it does on any other member that is behind.
 type ResultObserver interface {
 	Observer
-	// ReportResults receives the Commits of the next Update, on the apply worker.
+	// ReportResults receives Commits of later Updates, in order. It may run concurrently with Applied.
 	ReportResults(commits []statemachine.CommitEvent)
 }
 
@@ -85,7 +85,7 @@ type Replica struct {
 	// Owned by the loop.
 	phase            phase
 	diskWorker       event.Worker // log appends
-	applyWorker      event.Worker
+	applyWorker      *applyPipeline
 	backgroundWorker event.Worker // checkpoints, transfers and log reads
 	ticker           event.Timer
 	tickCount        int
@@ -162,7 +162,7 @@ func (r *Replica) Start() {
 }
 
 func (r *Replica) createWorkers() {
-	r.diskWorker, r.applyWorker, r.backgroundWorker = r.loop.NewWorker(), r.loop.NewWorker(), r.loop.NewWorker()
+	r.diskWorker, r.applyWorker, r.backgroundWorker = r.loop.NewWorker(), newApplyPipeline(r), r.loop.NewWorker()
 }
 
 // Stop hands over leadership, closes the connections and the data directory, and

@@ -68,7 +68,7 @@ func (m *Machine) start(base tree.Tree) {
 	m.keys = keyspace{editor: base.Edit(), quotaBytes: m.limits.QuotaBytes}
 	m.keys.ledger.setQuotas(m.policy.Quotas)
 	m.pending = &Update{PreviousVersion: m.version, IsReset: true}
-	m.published.Store(m.captureState(base))
+	m.publishState(m.captureState(), base)
 }
 
 // Apply applies the Raft entry at index. It retains data, which must not change.
@@ -187,17 +187,16 @@ func (m *Machine) buildRefusal(err error) wire.CommitReply {
 }
 
 // GetPendingCommits returns the Commits of the next Update so far. They are final and immutable: Publish
-// cannot fail, and changes no outcome. The slice is invalid after SkipPublish.
+// cannot fail, and changes no outcome.
 func (m *Machine) GetPendingCommits() []CommitEvent { return slices.Clip(m.pending.Commits) }
 
 // Publish hashes the tree once for all entries since the last call, and returns their effect.
-func (m *Machine) Publish() *Update {
-	update := m.pending
-	var current tree.Tree
-	current, update.replacedBytes = m.keys.editor.Finish()
-	state := m.captureState(current)
-	m.published.Store(state)
-	update.Snapshot = state.Snapshot
+func (m *Machine) Publish() *Update { return m.StartPublish()() }
+
+// StartPublish is the part of Publish that needs the machine. It takes constant time if the previous
+// finish has returned. finish builds the tree, and may run on any goroutine while further entries are applied.
+func (m *Machine) StartPublish() (finish func() *Update) {
+	update, state := m.pending, m.captureState()
 	if key, _, ok := m.barriers.deadlines.Min(); ok {
 		update.NextDeadline, update.HasDeadline = key.deadline-m.logTime, true
 	}
@@ -209,7 +208,14 @@ func (m *Machine) Publish() *Update {
 		Commits:         make([]CommitEvent, 0, len(update.Commits)),
 		writes:          make([]appliedCommit, 0, len(update.writes)),
 	}
-	return update
+	build := m.keys.editor.Seal(func(built tree.Tree, replacedBytes uint64) {
+		m.publishState(state, built)
+		update.Snapshot, update.replacedBytes = state.Snapshot, replacedBytes
+	})
+	return func() *Update {
+		build()
+		return update
+	}
 }
 
 // SkipPublish is Publish for a replay, which needs no Update. It builds the tree in the
@@ -217,17 +223,8 @@ func (m *Machine) Publish() *Update {
 // The next Update is a reset. SetStoreID must not be called before the next Publish.
 func (m *Machine) SkipPublish() {
 	// A State that stayed behind would retain every node that the replay replaces.
-	state := m.captureState(tree.New(0))
-	m.keys.editor.StartFlush(func(built tree.Tree) {
-		state.Tree = built
-		state.Digest = state.computeDigest()
-		m.published.Store(state)
-	})
-	skipped := m.pending
-	m.pending = &Update{
-		PreviousVersion: m.version, IsReset: true,
-		Keys: skipped.Keys[:0], Commits: skipped.Commits[:0], writes: skipped.writes[:0],
-	}
+	go m.StartPublish()()
+	m.pending.IsReset = true
 }
 
 // State returns all replicated state as of the last Publish, or as of creation.
@@ -242,8 +239,7 @@ func (m *Machine) SetStoreID(store kv.StoreID) {
 	m.store, m.pending.IsReset = store, true
 	state := *m.State()
 	state.Store = store
-	state.Digest = state.computeDigest()
-	m.published.Store(&state)
+	m.publishState(&state, state.Tree)
 }
 
 // DescribeBarrier returns the wire.Arrive.Round for a call that starts now and,

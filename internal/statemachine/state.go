@@ -27,9 +27,10 @@ type State struct {
 	policyChecksum uint64
 }
 
-func (m *Machine) captureState(current tree.Tree) *State {
-	state := &State{
-		Snapshot:       Snapshot{Store: m.store, Index: m.index, Version: m.version, Tree: current, Level: m.level, Policy: m.policy},
+// captureState returns a State that lacks its tree. publishState completes it.
+func (m *Machine) captureState() *State {
+	return &State{
+		Snapshot:       Snapshot{Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.policy},
 		policyChecksum: m.policyChecksum,
 		Limits:         m.limits,
 		LevelIndex:     m.levelIndex,
@@ -38,8 +39,12 @@ func (m *Machine) captureState(current tree.Tree) *State {
 		barriers:       m.barriers.captureState(),
 		leases:         m.leases.captureState(),
 	}
+}
+
+func (m *Machine) publishState(state *State, content tree.Tree) {
+	state.Tree = content
 	state.Digest = state.computeDigest()
-	return state
+	m.published.Store(state)
 }
 
 // summary holds the scalars of a State, and a hash of each of its collections.

@@ -5,6 +5,7 @@ import (
 	"encoding/binary"
 	"runtime"
 	"slices"
+	"sync"
 
 	"holloway.example/rootcast/internal/kv"
 )
@@ -34,13 +35,16 @@ type Editor struct {
 	// Only reads extend it, so that a batch of blind writes never pays for it.
 	lastWrites    map[string]int
 	indexedCount  int
-	arena         []byte // backs the keys and payloads of writes; its last block is reused after a flush
+	arena         []byte // backs the keys and payloads of writes
 	addedBytes    uint64 // the sizes of the keys and values of the puts in writes
-	replacedBytes uint64 // since the last Finish
-	// building delivers the successor of base, from StartFlush until waitForBase. It is
-	// nil otherwise. buildingBytes is the addedBytes of the writes that it applies.
-	building      chan builtTree
-	buildingBytes uint64
+	replacedBytes uint64 // by flushes since the last Seal
+
+	// From Seal until waitForBase, base is zero, buildBase returns it, and sealedBytes bounds its DataBytes.
+	buildBase   func() Tree
+	sealedBytes uint64
+	// The buffers of the last sealed batch, which the one after the current batch reuses.
+	spareWrites []write
+	spareArena  []byte
 }
 
 type builtTree struct {
@@ -158,7 +162,7 @@ func (e *Editor) DeletePrefix(prefix string) { e.deletedPrefixes.Add(prefix, len
 
 // DataBytesBound returns an upper bound on DataBytes in constant time. The bound
 // depends on batching, so a replicated decision may use it only to skip DataBytes.
-func (e *Editor) DataBytesBound() uint64 { return e.base.DataBytes() + e.buildingBytes + e.addedBytes }
+func (e *Editor) DataBytesBound() uint64 { return e.base.DataBytes() + e.sealedBytes + e.addedBytes }
 
 // DataBytes returns the exact total size of the keys and values. It applies the
 // buffered writes, which then no longer share work with later ones.
@@ -176,46 +180,38 @@ func (e *Editor) Finish() (tree Tree, replacedBytes uint64) {
 	return e.base, replacedBytes
 }
 
-// StartFlush starts to apply the buffered writes on other goroutines, which end by
-// themselves, and then calls done on one of them. Further puts and deletions
-// overlap with that. Whatever reads the tree waits until done has returned.
-func (e *Editor) StartFlush(done func(Tree)) {
+// Seal ends a batch in constant time, once the previous one is built. build is Finish for that batch, and passes
+// the results to done. It runs once, on any goroutine. Further puts and deletions overlap with
+// it. A method that reads the tree calls build itself, and so waits until done has returned.
+func (e *Editor) Seal(done func(tree Tree, replacedBytes uint64)) (build func() Tree) {
 	e.waitForBase()
-	base, writes, deletions, building := e.base, e.writes, e.deletedPrefixes, make(chan builtTree, 1)
-	go func() {
+	base, writes, deletions, flushedBytes := e.base, e.writes, e.deletedPrefixes, e.replacedBytes
+	e.buildBase = sync.OnceValue(func() Tree {
 		built := applyBatch(base, writes, &deletions)
-		done(built.tree)
-		building <- built
-	}()
-	e.building, e.buildingBytes, e.arena = building, e.addedBytes, nil
-	e.startBatch(make([]write, 0, len(writes)))
+		clear(writes)
+		done(built.tree, flushedBytes+built.replacedBytes)
+		return built.tree
+	})
+	e.base, e.sealedBytes = Tree{}, e.DataBytesBound()
+	e.writes, e.spareWrites = e.spareWrites, writes[:0]
+	e.arena, e.spareArena = e.spareArena, e.arena[:0]
+	// Consecutive batches have similar sizes, so a buffer is kept unless it is far too large.
+	if cap(writes) > max(4*len(writes), minKeptWrites) {
+		e.spareWrites = nil
+	}
+	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.addedBytes, e.replacedBytes = kv.PrefixSet{}, nil, 0, 0, 0
+	return e.buildBase
 }
 
 func (e *Editor) waitForBase() {
-	if e.building != nil {
-		e.adoptTree(<-e.building)
-		e.building, e.buildingBytes = nil, 0
+	if e.buildBase != nil {
+		e.base, e.buildBase, e.sealedBytes = e.buildBase(), nil, 0
 	}
 }
 
 func (e *Editor) flush() {
+	e.Seal(func(_ Tree, replacedBytes uint64) { e.replacedBytes = replacedBytes })
 	e.waitForBase()
-	e.adoptTree(applyBatch(e.base, e.writes, &e.deletedPrefixes))
-	// Consecutive batches have similar sizes, so the buffer is kept unless it is far too large.
-	if clear(e.writes); cap(e.writes) > max(4*len(e.writes), minKeptWrites) {
-		e.writes = nil
-	}
-	e.arena = e.arena[:0]
-	e.startBatch(e.writes[:0])
-}
-
-func (e *Editor) startBatch(buffer []write) {
-	e.writes, e.deletedPrefixes, e.lastWrites, e.indexedCount, e.addedBytes = buffer, kv.PrefixSet{}, nil, 0, 0
-}
-
-func (e *Editor) adoptTree(built builtTree) {
-	e.base = built.tree
-	e.replacedBytes += built.replacedBytes
 }
 
 // applyBatch returns base with the prefix deletions and the writes applied. It may overwrite writes.

@@ -1,0 +1,118 @@
+package member
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/event"
+)
+
+// applyPipeline applies entries in two stages, which overlap: it executes the next entries, and answers their
+// commits, while it builds the tree of the previous ones. See journal/member-commit-path.md.
+//
+// It belongs to the loop. Jobs run, and their done callbacks are called, in the order of submission.
+type applyPipeline struct {
+	replica *Replica
+	// A build runs on the worker that last executed, which is awake. The workers then change roles.
+	executor, builder       event.Worker
+	isExecuting, isBuilding bool
+	jobs                    []applyJob // not started
+	// executed and building hold the done callbacks of the jobs that wait for the next build and for the running one.
+	executed, building []func()
+	hasUnbuiltEntries  bool
+}
+
+// applyJob has entries, or work, or neither.
+type applyJob struct {
+	entries    []*raftpb.Entry
+	work, done func()
+}
+
+func newApplyPipeline(r *Replica) *applyPipeline {
+	return &applyPipeline{replica: r, executor: r.loop.NewWorker(), builder: r.loop.NewWorker()}
+}
+
+// canExecute reports whether no job waits for execution or is in it. Entries that are held back until then share a job.
+func (p *applyPipeline) canExecute() bool { return !p.isExecuting && len(p.jobs) == 0 }
+
+// Do implements event.Worker. work owns the whole applier, and all earlier entries are published.
+func (p *applyPipeline) Do(work, done func()) {
+	p.jobs = append(p.jobs, applyJob{work: work, done: done})
+	p.startJobs()
+}
+
+// applyEntries calls done once entries and all earlier ones are published, which may be before it returns.
+func (p *applyPipeline) applyEntries(entries []*raftpb.Entry, done func()) {
+	start := 0
+	for position, entry := range entries[:max(len(entries)-1, 0)] {
+		if isDigestSampled(entry.GetIndex()) {
+			p.jobs, start = append(p.jobs, applyJob{entries: entries[start : position+1], done: func() {}}), position+1
+		}
+	}
+	p.jobs = append(p.jobs, applyJob{entries: entries[start:], done: done})
+	p.startJobs()
+}
+
+func (p *applyPipeline) startJobs() {
+	for !p.isExecuting {
+		if p.hasUnbuiltEntries && !p.isBuilding {
+			p.startBuild()
+		}
+		if len(p.jobs) == 0 || p.mustWaitForBuild(&p.jobs[0]) {
+			return
+		}
+		job := p.jobs[0]
+		p.jobs = slices.Delete(p.jobs, 0, 1)
+		p.startJob(job)
+	}
+}
+
+// mustWaitForBuild also ends a build at each sampled index, so that all members have a digest there.
+func (p *applyPipeline) mustWaitForBuild(job *applyJob) bool {
+	return p.isBuilding && (job.work != nil || p.hasUnbuiltEntries && isDigestSampled(p.replica.applier.index))
+}
+
+func (p *applyPipeline) startJob(job applyJob) {
+	switch {
+	case job.work != nil:
+		p.runOnExecutor(job.work, job.done)
+	case len(job.entries) > 0:
+		p.executed, p.hasUnbuiltEntries = append(p.executed, job.done), true
+		p.runOnExecutor(func() { p.replica.applier.executeEntries(job.entries) }, func() {})
+	case p.hasUnbuiltEntries:
+		p.executed = append(p.executed, job.done)
+	case p.isBuilding:
+		p.building = append(p.building, job.done)
+	default:
+		job.done()
+	}
+}
+
+func (p *applyPipeline) runOnExecutor(work, done func()) {
+	p.isExecuting = true
+	p.executor.Do(work, func() {
+		done()
+		p.isExecuting = false
+		p.startJobs()
+		if c := p.replica.consensus; c != nil {
+			c.scheduleFlush()
+		}
+	})
+}
+
+func (p *applyPipeline) startBuild() {
+	r := p.replica
+	p.executor, p.builder = p.builder, p.executor
+	p.isBuilding, p.hasUnbuiltEntries, p.building, p.executed = true, false, p.executed, nil
+	build := r.applier.startBuild(r.loop.Now())
+	var applied appliedState
+	p.builder.Do(func() { applied = build() }, func() {
+		r.adoptApplied(applied)
+		for index := 0; index < len(p.building); index++ { //nolint:intrange // a callback may add another
+			p.building[index]()
+		}
+		p.isBuilding, p.building = false, nil
+		p.startJobs()
+	})
+}
