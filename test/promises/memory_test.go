@@ -211,13 +211,18 @@ func TestBrokerSurvivesCombinedOverloads(t *testing.T) {
 
 func (f *fixture) runOverload(broker *devcluster.Node, starters []func(*overload)) {
 	o, other := &overload{fixture: f, broker: broker}, testcluster.Dial(f.T, broker).NewSession()
-	operations, keys := buildPuts("wide/", 10_000, make([]byte, 2000))
-	f.CommitOperations(other, operations...)
-	for _, key := range keys {
-		o.keys = append(o.keys, []byte(key))
+	// These reads and the listing fill both caches of a leaf. The reads are small, so that the entry cache does not yield.
+	for _, prefix := range []string{"first/", "second/", "wide/"} {
+		operations, keys := buildPuts(prefix, 10_000, make([]byte, 2000))
+		f.CommitOperations(testcluster.Dial(f.T, f.Brokers[0]).NewSession(), operations...)
+		o.keys = nil
+		for chunk := range slices.Chunk(keys, 500) {
+			requireNoError(f.T, dropResult(other.GetMany(f.Ctx, chunk, client.Latest())))
+		}
+		for _, key := range keys {
+			o.keys = append(o.keys, []byte(key))
+		}
 	}
-	// These fill both caches of a leaf.
-	requireNoError(f.T, dropResult(other.GetMany(f.Ctx, keys)))
 	requireNoError(f.T, dropResult(collectEntries(other.List(f.Ctx, "wide/"))))
 	ctx, cancel := context.WithTimeout(f.Ctx, overloadDuration)
 	defer cancel()
