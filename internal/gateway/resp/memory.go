@@ -105,12 +105,19 @@ func (a *account) close() {
 
 // reportTotal waits until the broker has made room for the total, of which allocationBytes are about to be allocated.
 func (b *memoryBudget) reportTotal(allocationBytes int) {
-	change := b.fixedBytes.Load() + b.reservedBytes.Load() - b.reportedBytes.Load()
-	if max(change, -change, int64(allocationBytes)) < reportStepBytes {
+	isDue := func() bool {
+		change := b.fixedBytes.Load() + b.reservedBytes.Load() - b.reportedBytes.Load()
+		return max(change, -change, int64(allocationBytes)) >= reportStepBytes
+	}
+	if !isDue() {
 		return
 	}
 	b.reportMutex.Lock()
 	defer b.reportMutex.Unlock()
+	// One report serves all callers that waited for the mutex. Thousands would otherwise wait, each for a batch of the broker's loop.
+	if !isDue() {
+		return
+	}
 	b.mutex.Lock()
 	reservedBytes := int(b.reservedBytes.Load())
 	report := MemoryReport{
