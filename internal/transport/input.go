@@ -64,7 +64,7 @@ func (c *conn) readFrames() {
 	if in.isPaused || in.isBlocked {
 		return
 	}
-	c.loop.limitGarbage()
+	c.loop.limitGarbage(0)
 	data := in.pending
 	if frame, _, err := wire.CutFrame(data); frame == nil && err == nil && in.err == nil {
 		data = c.receiveBytes()

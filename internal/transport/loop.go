@@ -6,6 +6,7 @@ package transport
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
@@ -51,6 +52,7 @@ type Loop struct {
 	dialedOutputBytes    int // sum of outputBytes and spentBytes over dialed conns
 	heldBytes            int // sum of input.heldBytes and spentBytes over conns
 	yieldedBytes         int // see YieldBuffers
+	measuredLimitBytes   int // see limitGarbage
 	exemptBytes          int // see MakeRoom
 	reportedBufferBytes  int // see ReportBuffers
 	reportBuffers        func(bufferBytes int)
@@ -78,15 +80,16 @@ func NewLoop(authenticator *Authenticator, limits Limits) (*Loop, error) {
 	}
 	lifetime, cancel := context.WithCancel(context.Background())
 	l := &Loop{
-		limits:        limits,
-		authenticator: authenticator,
-		poller:        p,
-		logLimiter:    rate.Sometimes{First: 10, Interval: time.Second},
-		lifetime:      lifetime,
-		timers:        timerQueue{start: time.Now(), armedDeadline: noDeadline},
-		conns:         make(map[*conn]struct{}),
-		readBuffer:    make([]byte, readBufferBytes),
-		inputBudget:   inputBudget{limitBytes: limits.inputBudgetBytes},
+		limits:             limits,
+		measuredLimitBytes: math.MaxInt,
+		authenticator:      authenticator,
+		poller:             p,
+		logLimiter:         rate.Sometimes{First: 10, Interval: time.Second},
+		lifetime:           lifetime,
+		timers:             timerQueue{start: time.Now(), armedDeadline: noDeadline},
+		conns:              make(map[*conn]struct{}),
+		readBuffer:         make([]byte, readBufferBytes),
+		inputBudget:        inputBudget{limitBytes: limits.inputBudgetBytes},
 	}
 	l.goroutines.Go(func() {
 		defer cancel()

@@ -4,8 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
+	"math"
 	"runtime"
-	"runtime/metrics"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -14,9 +14,10 @@ import (
 const (
 	// largeInputPollInterval is how often a large frame that waits for the previous one checks again.
 	largeInputPollInterval = 2 * time.Millisecond
-	// minOverloadBytes is the counted memory from which a loop watches the heap, and minGarbageBytes what makes a collection worth its pause.
+	// minOverloadBytes is the counted memory from which a loop watches the heap.
 	minOverloadBytes = 12 << 20
-	minGarbageBytes  = 4 << 20
+	// minBufferBytes of input and output remain however short memory is.
+	minBufferBytes = 4 << 20
 	// reportStepBytes is the change of the buffers that ReportBuffers ignores.
 	reportStepBytes = 1 << 20
 )
@@ -68,7 +69,7 @@ func (l *Loop) enforceBufferLimit() {
 		l.reportedBufferBytes = totalBytes
 		l.reportBuffers(totalBytes)
 	}
-	for limit := l.limits.bufferBytes - l.yieldedBytes; l.outputBytes+l.heldBytes > limit; {
+	for limit := min(l.limits.bufferBytes-l.yieldedBytes, l.measuredLimitBytes); l.outputBytes+l.heldBytes > limit; {
 		victim := l.selectLargestConn(func(c *conn) int {
 			if !c.isAccepted {
 				return 0
@@ -119,7 +120,7 @@ func (l *Loop) MakeRoom(byteCount, exemptBytes int, yield func()) {
 		l.exemptBytes = exemptBytes
 		yield()
 		l.prepareAllocation(byteCount)
-		l.limitGarbage()
+		l.limitGarbage(0)
 	})
 }
 
@@ -127,19 +128,19 @@ func (l *Loop) MakeRoom(byteCount, exemptBytes int, yield func()) {
 func (l *Loop) prepareAllocation(byteCount int) {
 	if l.enforceBufferLimit(); byteCount > event.MaxCopiedFrameBytes && l.limits.collectsGarbage {
 		runtime.GC()
+		l.limitGarbage(byteCount)
+		l.enforceBufferLimit()
 	}
 }
 
-// limitGarbage stops an overloaded loop for a collection once the heap has passed the runtime's soft limit.
-// The runtime itself gives that limit up when collecting takes half of the CPU time.
-func (l *Loop) limitGarbage() {
-	if !l.limits.collectsGarbage || l.outputBytes+l.heldBytes+l.yieldedBytes < minOverloadBytes {
-		return
-	}
-	samples := []metrics.Sample{{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/gomemlimit:bytes"}, {Name: "/gc/heap/live:bytes"}}
-	metrics.Read(samples)
-	if samples[0].Value.Uint64() > max(samples[1].Value.Uint64(), samples[2].Value.Uint64()+minGarbageBytes) {
-		runtime.GC()
+// limitGarbage measures the memory of an overloaded loop's process, which is about to allocate allocationBytes. The estimates
+// that the bounds rest on omit stacks and fragmentation, so what is still too much after a collection comes off the buffers.
+func (l *Loop) limitGarbage(allocationBytes int) {
+	l.measuredLimitBytes = math.MaxInt
+	if bufferBytes := l.outputBytes + l.heldBytes; l.limits.collectsGarbage && bufferBytes+l.yieldedBytes >= minOverloadBytes {
+		if excessBytes := measureExcessMemory() + allocationBytes; excessBytes > 0 {
+			l.measuredLimitBytes = max(bufferBytes-excessBytes, minBufferBytes)
+		}
 	}
 }
 

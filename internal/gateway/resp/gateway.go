@@ -99,7 +99,7 @@ func Listen(broker Broker, options Options) (*Gateway, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	g := &Gateway{
-		notifier: notifier, scheduler: newScheduler(),
+		notifier: notifier, scheduler: newScheduler(transport.WaitForMemory),
 		broker: broker, options: options, listener: listener, users: map[uint32]*user{},
 		connectionCounts: map[uint32]int{}, memory: newMemoryBudget(broker.ReportMemory),
 	}
@@ -124,6 +124,9 @@ func (g *Gateway) Close() error {
 func (g *Gateway) acceptConnections() {
 	logLimiter := rate.Sometimes{Interval: time.Second}
 	for id := int64(1); g.lifetime.Err() == nil; id++ {
+		if g.countConnections() >= unconditionalWorkers && !transport.WaitForMemory() {
+			continue // Connections wait in the kernel's backlog.
+		}
 		socket, err := g.listener.AcceptUnix()
 		if err == nil {
 			g.goroutines.Go(func() { g.startConnection(socket, id) })
@@ -134,7 +137,13 @@ func (g *Gateway) acceptConnections() {
 	}
 }
 
-// startConnection consumes accepted, and serves it until it is first idle.
+func (g *Gateway) countConnections() int {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	return g.connectionCount
+}
+
+// startConnection consumes accepted.
 func (g *Gateway) startConnection(accepted *net.UnixConn, id int64) {
 	c, err := g.admitConnection(accepted, id)
 	if err != nil {
@@ -148,7 +157,7 @@ func (g *Gateway) startConnection(accepted *net.UnixConn, id int64) {
 		c.close()
 		return
 	}
-	c.serve()
+	g.scheduler.scheduleConnection(c)
 }
 
 func (g *Gateway) admitConnection(accepted *net.UnixConn, id int64) (c *connection, err error) {

@@ -5,26 +5,33 @@ import (
 	"sync"
 )
 
-// maxIdleWorkers bounds the goroutines that are kept, with their grown stacks, for later commands.
-const maxIdleWorkers = 64
+const (
+	// maxIdleWorkers bounds the goroutines that are kept, with their grown stacks, for later commands.
+	maxIdleWorkers = 64
+	// unconditionalWorkers start however short memory is.
+	unconditionalWorkers = 256
+)
 
 // scheduler runs the connections that have input on a pool of goroutines, so that an idle connection has no stack.
 //
 // While ready is not empty, some worker is about to look at it. So a command that blocks delays no
 // other connection, and on one processor a single worker serves all that do not (journal/redis-gateway.md).
+// A further worker first waits for memory, because each one that blocks holds a stack and a workspace (journal/broker-memory.md).
 type scheduler struct {
 	mutex  sync.Mutex
 	wakeup sync.Cond
 	// ready[head:] is the queue. A connection is in it at most once.
-	ready     []*connection
-	head      int
-	idleCount int
+	ready                  []*connection
+	head                   int
+	idleCount, workerCount int
+	// waitForMemory returns true at once unless memory is short, and otherwise false after a short time.
+	waitForMemory func() (isAvailable bool)
 	// isWorkerWaking is set from wakeWorker until that worker runs.
 	isWorkerWaking, isClosed bool
 }
 
-func newScheduler() *scheduler {
-	s := new(scheduler)
+func newScheduler(waitForMemory func() bool) *scheduler {
+	s := &scheduler{waitForMemory: waitForMemory}
 	s.wakeup.L = &s.mutex
 	return s
 }
@@ -55,6 +62,13 @@ func (s *scheduler) wakeWorker() {
 func (s *scheduler) runWorker() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
+	for isAvailable := false; !isAvailable && s.workerCount >= unconditionalWorkers && s.idleCount == 0; {
+		s.mutex.Unlock()
+		isAvailable = s.waitForMemory()
+		s.mutex.Lock()
+	}
+	s.workerCount++
+	defer func() { s.workerCount-- }()
 	for {
 		for s.isWorkerWaking = false; s.head < len(s.ready); {
 			c := s.ready[s.head]

@@ -17,7 +17,7 @@ const (
 	// minBufferBytes if maxStandardWorkspaces are in use. That only makes batches smaller.
 	standardBufferBytes   = 64 << 10
 	minBufferBytes        = 2 << 10
-	maxStandardWorkspaces = 64
+	maxStandardWorkspaces = 32
 	// workspaceBufferCount estimates a workspace's memory, with its batch and arguments, in buffers.
 	workspaceBufferCount = 3
 )

@@ -1,0 +1,54 @@
+package transport
+
+import (
+	"math"
+	"runtime"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// minGarbageBytes is what makes a collection worth its pause.
+	minGarbageBytes = 4 << 20
+	// toleratedBytes is by how much live memory may pass the runtime's soft limit before load is shed.
+	// A limit below minShedLimitBytes counts as that, because the largest frames need it.
+	toleratedBytes    = 6 << 20
+	minShedLimitBytes = 96 << 20
+	// memoryPollInterval is the delay of WaitForMemory.
+	memoryPollInterval = 100 * time.Millisecond
+)
+
+// measureExcessMemory returns by how much the memory that no collection can free exceeds what is tolerated.
+// It collects if the process is past the runtime's soft limit, which the runtime itself gives up when collecting takes
+// half of the CPU time. It is safe for concurrent use.
+func measureExcessMemory() int {
+	usedBytes, garbageBytes, limitBytes := readHeap()
+	if usedBytes > limitBytes && garbageBytes > minGarbageBytes {
+		runtime.GC()
+		usedBytes, garbageBytes, limitBytes = readHeap()
+	}
+	return usedBytes - garbageBytes - max(limitBytes, minShedLimitBytes) - toleratedBytes
+}
+
+// readHeap returns the runtime's memory in use, how much of it was allocated since the last collection, and its soft limit.
+func readHeap() (usedBytes, garbageBytes, limitBytes int) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
+	metrics.Read(samples)
+	get := func(index int) int { return int(samples[index].Value.Uint64()) }
+	// Without a limit, the runtime reports the largest integer.
+	return get(0) - get(1) - get(2), max(get(4)-get(5), 0), min(get(3), math.MaxInt/2)
+}
+
+// WaitForMemory reports at once whether the process has memory for more work. If it has none, it
+// returns false after a delay and a collection, which finds what was released meanwhile.
+func WaitForMemory() (isAvailable bool) {
+	if measureExcessMemory() <= 0 {
+		return true
+	}
+	time.Sleep(memoryPollInterval)
+	runtime.GC()
+	return false
+}
