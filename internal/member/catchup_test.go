@@ -91,7 +91,7 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 
 func TestCatchUpIsPacedOnlyWhileLeaderCommits(t *testing.T) {
 	const valueCount = 16_000
-	// Entries in the leader's memory, and those of the first tick, are not paced.
+	// Entries in the leader's memory are not paced.
 	const pacedDuration = valueCount * catchUpValueBytes * time.Second / minCatchUpBytesPerSecond / 2
 	for name, checkpointLogBytes := range map[string]int64{"log": 8 << 20, "checkpoint": 2 << 20} {
 		t.Run(name, func(t *testing.T) {
@@ -106,13 +106,19 @@ func TestCatchUpIsPacedOnlyWhileLeaderCommits(t *testing.T) {
 				}
 				follower.kill(false)
 				leader.putValues(valueCount, valueCount, 100)
-				c.world.Run(time.Second)
-				follower.start()
-				startTime, version := c.world.Now(), leader.snapshot.Version
-				for follower.snapshot.Version < version && c.world.Now() < startTime+testTimeout {
+				runStep := func() {
 					if c.world.Run(5 * time.Millisecond); isCommitting {
 						leader.propose("small", nil)
 					}
+				}
+				// Pacing starts with the tick after the first commit, so the commits start before the follower.
+				for range 200 {
+					runStep()
+				}
+				follower.start()
+				startTime, version := c.world.Now(), leader.snapshot.Version
+				for follower.snapshot.Version < version && c.world.Now() < startTime+testTimeout {
+					runStep()
 				}
 				return c.world.Now() - startTime
 			}

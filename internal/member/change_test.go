@@ -330,6 +330,11 @@ func TestForcedRecoveryKeepsChangedMembership(t *testing.T) {
 	requireMemberNames(t, absent, "m2", "m3", "m4")
 }
 
+// discardingConn drops the frames that it is given.
+type discardingConn struct{ event.Conn }
+
+func (discardingConn) Send([]byte) {}
+
 func TestFollowerForwardsCommitsDespiteFormerLeadersTransfer(t *testing.T) {
 	c := startTestCluster(t, 1, 5)
 	former := c.waitForLeader()
@@ -341,7 +346,10 @@ func TestFollowerForwardsCommitsDespiteFormerLeadersTransfer(t *testing.T) {
 	stalled := follower.replica.consensus.reception
 	former.process.SetPaused(true)
 	former.health = Health{}
-	// The successor cannot replace the transfer by one of its own, because it cannot capture its state.
+	// The successor gets no rejected append, so it starts no transfer of its own, which would refuse the commit too.
+	for _, peer := range follower.replica.peers {
+		peer.control.conn = discardingConn{peer.control.conn}
+	}
 	successor := c.waitForLeader()
 	c.stallWorkers(successor)
 	c.waitUntil("the follower knows the successor", func() bool { return follower.health.LeaderName == successor.name })
