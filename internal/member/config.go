@@ -131,5 +131,8 @@ func (c *ReplicaConfig) getElectionTimeout() time.Duration { return electionTick
 // getChunkBytes is the size of one step of writing or transferring a checkpoint.
 func (c *ReplicaConfig) getChunkBytes() int { return int(min(c.CheckpointLogBytes/4+1, 1<<20)) }
 
+// getMinCopyBytes is the size from which a forwarded batch is copied to the other followers.
+func (c *ReplicaConfig) getMinCopyBytes() int { return int(min(c.CheckpointLogBytes/32, 4<<10)) }
+
 // getTailBytes is the least size of the applied entries that stay in memory.
 func (c *ReplicaConfig) getTailBytes() int { return int(min(c.CheckpointLogBytes/4+1, 16<<20)) }

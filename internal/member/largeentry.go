@@ -20,7 +20,7 @@ const entriesField, dataField protowire.Number = 7, 4
 func (l *link) sendRaft(codec *frameCodec, message *raftpb.Message, sender freshness) {
 	entries := message.GetEntries()
 	if len(entries) != 1 || len(entries[0].GetData()) <= event.MaxCopiedFrameBytes {
-		l.send(codec.encodeRaft(frameRaft, message, sender))
+		l.send(l.replica.consensus.abridgeAppend(l.peer, codec.encodeRaft(frameRaft, message, sender), entries))
 		return
 	}
 	head, data := codec.encodeRaftHead(message, sender), entries[0].GetData()

@@ -34,6 +34,10 @@ const (
 	frameChunkReply                         // no fields
 	frameGrace                              // graceMessage
 	frameRecovery                           // rejoin.Message
+	// Only a peer that has called announceCopySupport is sent the following ones.
+	frameCopy          // copyMessage
+	frameCopiedForward // copiedForwardMessage
+	frameAbridged      // abridgedMessage
 )
 
 // channel is the purpose of a connection. Each has its own, so heartbeats never queue behind bulk data.

@@ -109,11 +109,13 @@ func (r *Replica) AcceptPeer(conn event.Conn, remote event.Peer) event.Handler {
 
 // peerConn is an accepted connection from a peer.
 type peerConn struct {
-	replica *Replica
-	conn    event.Conn
-	name    string
-	peer    *peerState   // nil until the hello matches a member
-	hello   helloMessage // zero until the first frame
+	replica        *Replica
+	conn           event.Conn
+	name           string
+	peer           *peerState   // nil until the hello matches a member
+	hello          helloMessage // zero until the first frame
+	supportsCopies bool         // on channelControl
+	copyReceiver                // on channelBulk
 }
 
 func newFrameError(kind frameType) error { return fmt.Errorf("unexpected frame type %d", kind) }
@@ -123,9 +125,13 @@ func (p *peerConn) HandleFrame(frame []byte) {
 	if p.replica.phase != phaseRunning && p.replica.phase != phaseHandingOver {
 		p.HandleClose(nil)
 	} else if err := p.dispatch(frameType(frame[0]), frame[1:]); err != nil {
-		p.replica.logger.Warn("closed a peer connection", "peer", p.name, "frame_type", frame[0], "error", err)
-		p.HandleClose(err)
+		p.closeWithError(frameType(frame[0]), err)
 	}
+}
+
+func (p *peerConn) closeWithError(kind frameType, err error) {
+	p.replica.logger.Warn("closed a peer connection", "peer", p.name, "frame_type", uint8(kind), "error", err)
+	p.HandleClose(err)
 }
 
 // HandleClose implements event.Handler.
@@ -162,7 +168,7 @@ func (p *peerConn) dispatch(kind frameType, body []byte) error {
 		return r.handleRecovery(p.peer, body)
 	}
 	if r.consensus != nil && p.hello.identity.store == r.identity.store {
-		return r.consensus.dispatch(p, kind, body)
+		return r.consensus.dispatchWithCopies(p, kind, body)
 	}
 	if p.hello.channel == channelTransfer {
 		return errors.New("cannot accept a checkpoint: Raft is stopped, or the store differs")

@@ -37,6 +37,8 @@ type proposal struct {
 	// accepted and term are set if a follower forwarded the batch. Only the leader of term may propose it.
 	accepted func()
 	term     uint64
+	// copied is nil unless followers hold the batch.
+	copied *copiedBatch
 }
 
 var batchPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -84,6 +86,10 @@ type proposer struct {
 	forwards      []forward // oldest first
 	forwardBytes  int
 	nextForwardID uint64 // starts at random, so that a reply to an earlier process matches nothing
+
+	copiedBatches []*copiedBatch // by index and offset
+	abridgedCodec frameCodec
+	copyStore     copyStore
 }
 
 func refuseAll(proposals []proposal, err error) {
@@ -149,13 +155,21 @@ func (c *consensus) proposeGroup(group []proposal) error {
 	} else if c.mustPauseProposals() {
 		return errChangingVoters
 	}
+	hasCopies := slices.ContainsFunc(group, func(proposed proposal) bool { return proposed.copied != nil })
+	if hasCopies {
+		c.drainReady() // The new entry then follows the last one of c.unapplied.
+	}
 	now := c.readLogClock()
+	header := statemachine.EncodeEntry(now-c.proposer.stampTime, nil)
 	// Raft clones the entry, which is the only copy that the leader allocates.
-	if c.node.Propose(c.proposer.joinBatches(statemachine.EncodeEntry(now-c.proposer.stampTime, nil), group)) != nil {
+	if c.node.Propose(c.proposer.joinBatches(header, group)) != nil {
 		if c.node.BasicStatus().LeadTransferee != raft.None {
 			return errHandingOver
 		}
 		return errBacklog
+	}
+	if hasCopies {
+		c.recordCopiedBatches(group, c.unapplied.getLastIndex()+1, len(header))
 	}
 	c.proposer.stampTime = now
 	c.paceEntries(group)
@@ -191,8 +205,7 @@ func (c *consensus) forwardGroup(group []proposal) error {
 	p.forwards = append(p.forwards, forward{
 		id: p.nextForwardID, leader: leader, proposals: group, byteCount: len(batch), tick: c.replica.tickCount,
 	})
-	leader.bulk.send(c.replica.codec.encode(frameForward,
-		&forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch}))
+	c.sendForward(leader, forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch})
 	return nil
 }
 
@@ -201,6 +214,11 @@ func (c *consensus) handleForward(follower *peerState, body []byte) error {
 	if err := c.replica.codec.Parse(body, &message); err != nil {
 		return err
 	}
+	return c.queueForward(follower, message, len(body), nil)
+}
+
+// queueForward handles a message that was decoded from a body of bodyBytes. copied may be nil.
+func (c *consensus) queueForward(follower *peerState, message forwardMessage, bodyBytes int, copied *copiedBatch) error {
 	if err := kv.CheckLimit("batch size in bytes", len(message.batch), maxBatchBytes); err != nil {
 		return err
 	}
@@ -216,11 +234,11 @@ func (c *consensus) handleForward(follower *peerState, body []byte) error {
 		refuse(errCatchingUp)
 		return nil
 	}
-	if len(message.batch) > MaxCopiedBatchBytes && len(body) <= event.MaxCopiedFrameBytes {
+	if len(message.batch) > MaxCopiedBatchBytes && bodyBytes <= event.MaxCopiedFrameBytes {
 		message.batch = bytes.Clone(message.batch)
 	}
 	proposed := newProposal(message.batch, refuse)
-	proposed.term, proposed.accepted = message.term, sendReply
+	proposed.term, proposed.accepted, proposed.copied = message.term, sendReply, copied
 	c.proposer.queue = append(c.proposer.queue, proposed)
 	c.scheduleFlush()
 	return nil
@@ -262,6 +280,7 @@ func (c *consensus) forgetForwards(isLost func(forward) bool) {
 }
 
 func (c *consensus) tickProposer() {
+	c.tickCopies()
 	c.forgetForwards(func(sent forward) bool { return c.replica.tickCount-sent.tick > forwardTicks })
 	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
 	applied, now := &c.replica.applied, c.readLogClock()

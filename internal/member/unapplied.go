@@ -28,6 +28,14 @@ func (u *unappliedLog) observeReady(ready *raft.Ready) {
 	u.entries = mergeEntries(u.entries, ready.Entries)
 }
 
+// getLastIndex returns the last index of the node's log.
+func (u *unappliedLog) getLastIndex() uint64 {
+	if len(u.entries) == 0 {
+		return u.takenIndex
+	}
+	return u.entries[len(u.entries)-1].GetIndex()
+}
+
 // hasUncommitted reports whether the log has an entry above commitIndex.
 func (u *unappliedLog) hasUncommitted(commitIndex uint64) bool {
 	return len(u.entries) > 0 && u.entries[len(u.entries)-1].GetIndex() > commitIndex
