@@ -10,8 +10,16 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// minCommitTimeout is the least timeout of a forwarded commit. It covers a client's first three attempts.
-const minCommitTimeout = 15 * time.Second
+const (
+	// minCommitTimeout is the least timeout of a forwarded commit. It covers a client's first three attempts.
+	minCommitTimeout = 15 * time.Second
+	// With burstCommitCount commits open, which is most of the least send window, a relay sends further ones through
+	// its follower. That copies them to the other followers, which spares the leader's network (journal/batch-copies.md).
+	burstCommitCount = 96
+	// A relay writes to the leader about writesPerCommitLatency times in each commit latency. The
+	// packet rate at the leader therefore falls when its network starts to queue (journal/packet-rate.md).
+	writesPerCommitLatency = 2.5
+)
 
 var errRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
 
@@ -33,7 +41,7 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 	if len(message.BodySuffix) > 0 {
 		bodyHash.Lo ^= xxh3.Hash(message.BodySuffix)
 	}
-	if open := b.commits[bodyHash]; open != nil && open.link == selected {
+	if open := b.commits[bodyHash]; open != nil && (open.link == selected || b.isBurstRoute(open.link)) {
 		superseded := open.done
 		open.done = done
 		superseded(nil, errRetried)
@@ -48,6 +56,7 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 		}
 		if err == nil && forwarded.link == b.upstream.leader {
 			b.hedger.observeCommit(b.loop.Now() - forwarded.sentAt)
+			forwarded.link.conn.LimitWriteInterval(time.Duration(float64(b.hedger.commitLatency) / writesPerCommitLatency))
 		}
 		forwarded.done(reply, err)
 	})
@@ -58,9 +67,15 @@ func (b *Broker) selectCommitLink(bodyBytes int) *link {
 	switch {
 	case bodyBytes > maxOrderedRequestBytes:
 		return b.upstream.getBulkLink()
-	case b.config.CommitsViaParent:
+	case b.config.CommitsViaParent, len(b.commits) >= burstCommitCount && b.isBurstRoute(b.upstream.parent):
 		return b.upstream.parent
 	default:
 		return cmp.Or(b.upstream.getLeaderLink(), b.upstream.parent)
 	}
+}
+
+// isBurstRoute reports whether l, which may be nil, is one of the two healthy links that a relay's commits alternate between.
+func (b *Broker) isBurstRoute(l *link) bool {
+	u := &b.upstream
+	return b.config.AvoidLeader && (l == u.parent || l == u.leader) && u.getHealth(l) == healthy
 }

@@ -71,7 +71,7 @@ const (
 
 // writeIntervals holds a relay's event.Endpoint.WriteIntervalRoundTrips. Packets, not bytes, saturate a member's network
 // first, and every relay writes to the leader. See journal/packet-rate.md.
-var writeIntervals = [...]int{parentLink: 1, bulkLink: 0, leaderLink: 4}
+var writeIntervals = [...]int{parentLink: 1, bulkLink: 0, leaderLink: 8}
 
 func (b *Broker) dial(parentIndex int, kind linkKind) *link {
 	endpoint, shouldSubscribe := b.config.Parents[parentIndex], kind == parentLink

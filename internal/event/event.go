@@ -104,6 +104,8 @@ type Conn interface {
 	PrepareSend(frameBytes int)
 	// QueuedBytes returns the size of the output that is not yet written.
 	QueuedBytes() int
+	// LimitWriteInterval bounds the interval that Endpoint.WriteIntervalRoundTrips selects.
+	LimitWriteInterval(limit time.Duration)
 	// Close tries to write the queued output, and closes the connection. The
 	// handler receives no further call, not even HandleClose.
 	Close()

@@ -1,6 +1,7 @@
 package transport
 
 import (
+	"cmp"
 	"time"
 
 	"golang.org/x/sys/unix"
@@ -11,7 +12,7 @@ import (
 const (
 	// A shorter write interval than minWriteInterval saves less than its timer costs.
 	minWriteInterval = 200 * time.Microsecond
-	maxWriteInterval = 5 * time.Millisecond
+	maxWriteInterval = 12 * time.Millisecond
 	// maxCoalescedBytes is the output that is written without delay.
 	maxCoalescedBytes = 32 << 10
 	// roundTripInterval is how often a connection that writes reads its round trip from the kernel.
@@ -23,11 +24,14 @@ const (
 type writeCoalescer struct {
 	roundTripCount  int
 	interval        time.Duration
+	intervalLimit   time.Duration // zero if there is none
 	nextMeasurement time.Duration
 	nextWrite       time.Duration
 	timer           event.Timer
 	isTimerSet      bool
 }
+
+func (c *conn) LimitWriteInterval(limit time.Duration) { c.coalescer.intervalLimit = limit }
 
 // postponeWrite reports whether the output must wait for the timer. Otherwise the caller writes it.
 func (c *conn) postponeWrite() bool {
@@ -42,8 +46,8 @@ func (c *conn) postponeWrite() bool {
 			w.interval = min(time.Duration(w.roundTripCount)*time.Duration(info.Min_rtt)*time.Microsecond, maxWriteInterval)
 		}
 	}
-	if now >= w.nextWrite || w.interval < minWriteInterval {
-		w.nextWrite = now + w.interval
+	if interval := min(w.interval, cmp.Or(w.intervalLimit, w.interval)); now >= w.nextWrite || interval < minWriteInterval {
+		w.nextWrite = now + interval
 		return false
 	}
 	if w.timer == nil {

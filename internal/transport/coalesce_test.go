@@ -38,4 +38,8 @@ func TestCoalescedOutputLeavesWhenDueOrLarge(t *testing.T) {
 	sendFrame(4)
 	client.PostAndWait(func() { c.coalescer.timer.Reset(0) })
 	expectReplies(4)
+
+	client.PostAndWait(func() { c.LimitWriteInterval(time.Nanosecond) })
+	sendFrame(5)
+	expectReplies(5)
 }

@@ -157,6 +157,9 @@ func (c *conn) SendParts(head, shared, tail []byte) { c.Send(slices.Concat(head,
 // PrepareSend has nothing to free, because a simulated process has no memory limit.
 func (*conn) PrepareSend(int) {}
 
+// LimitWriteInterval has no effect, because simulated writes are not coalesced.
+func (*conn) LimitWriteInterval(time.Duration) {}
+
 func (c *conn) QueuedBytes() int { return c.queuedBytes }
 
 func (c *conn) Close() {
