@@ -70,7 +70,7 @@ func TestWideCachedReadReturnsEachValue(t *testing.T) {
 		pairs = append(pairs, keys[index], values[index])
 	}
 	c, freshness := w.connect("leaf"), atLeast(member.write(pairs...))
-	// The first reply passes through, and the second is larger than the lookup buffer.
+	// The first reply passes through, and the second comes from the cache.
 	for range 2 {
 		c.expectValues(c.sendRead(freshness, keys...), values...)
 	}

@@ -108,3 +108,15 @@ func TestZipfMatchesItsDistribution(t *testing.T) {
 		t.Errorf("DrawIndex returned %d distinct indexes, expected all of [0, %d)", len(indexes), count)
 	}
 }
+
+func TestNamerAppendsEachKeysName(t *testing.T) {
+	first, second := NewJob(KindJob, 0, 7), NewJob(KindExchange, 1, 7)
+	var namer Namer
+	var actual, expected []byte
+	for _, key := range []Key{first.Key(1, 0), first.Key(20, 2), NewKey(KindHot, 3), first.Key(3, 1), second.Key(3, 1), first.Key(0, 0)} {
+		actual, expected = namer.AppendName(actual, key), key.AppendName(expected)
+	}
+	if string(actual) != string(expected) {
+		t.Errorf("the names are %q, expected %q", actual, expected)
+	}
+}

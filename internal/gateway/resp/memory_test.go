@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -160,4 +161,25 @@ func TestUsersTakeTurnsOverLimit(t *testing.T) {
 			t.Errorf("the users were granted in the order %v, expected user 1 first", order)
 		}
 	})
+}
+
+func TestWaitingCallersShareAReport(t *testing.T) {
+	var reportCount int
+	budget := newMemoryBudget(func(MemoryReport) int {
+		reportCount++
+		time.Sleep(10 * time.Millisecond)
+		return 0
+	})
+	budget.reportMutex.Lock()
+	budget.fixedBytes.Add(reportStepBytes)
+	var callers sync.WaitGroup
+	for range 100 {
+		callers.Go(func() { budget.reportTotal(0) })
+	}
+	// The sleep only makes the callers likely to wait together.
+	time.Sleep(10 * time.Millisecond)
+	budget.reportMutex.Unlock()
+	if callers.Wait(); reportCount != 1 {
+		t.Errorf("one change caused %d reports, expected 1", reportCount)
+	}
 }
