@@ -1,51 +1,11 @@
 package member
 
-import (
-	"time"
-
-	"go.etcd.io/raft/v3/raftpb"
-)
+import "go.etcd.io/raft/v3/raftpb"
 
 // This file bounds what a member that is far behind costs the others. See journal/catch-up.md.
 
-const (
-	// While the leader commits, it sends old entries and checkpoints at up to catchUpFactor times the rate
-	// at which its log grows, or minCatchUpBytesPerSecond if that is more.
-	catchUpFactor            = 4
-	minCatchUpBytesPerSecond = 64 << 20
-	// maxUnappliedBytes is the apply backlog at which a follower stops taking entries.
-	maxUnappliedBytes = 2 * maxBacklogBytes
-)
-
-// catchUpPacer is a token bucket that all lagging members share. Unpaced, they fill the leader's network
-// queue, which every commit crosses twice. Without commits in the last tick it sets no limit, because the
-// store is then idle, or waits for a lagging member.
-type catchUpPacer struct {
-	isActive bool
-	// The bucket is empty until readyTime.
-	readyTime      time.Duration
-	bytesPerSecond int
-	// appliedBytes counts from the last tick.
-	appliedBytes int
-}
-
-func (p *catchUpPacer) tick(interval time.Duration) {
-	commitBytesPerSecond := int(float64(p.appliedBytes) / interval.Seconds())
-	p.bytesPerSecond = max(catchUpFactor*commitBytesPerSecond, minCatchUpBytesPerSecond)
-	p.isActive, p.appliedBytes = p.appliedBytes > 0, 0
-}
-
-// measureDelay returns the time until more may be sent.
-func (p *catchUpPacer) measureDelay(now time.Duration) time.Duration {
-	return max(p.readyTime-now, 0)
-}
-
-// addSentBytes keeps the credit of at most one interval, for a sender that is woken only once a tick.
-func (p *catchUpPacer) addSentBytes(byteCount int, now, interval time.Duration) {
-	if p.isActive {
-		p.readyTime = max(p.readyTime, now-interval) + time.Duration(byteCount)*time.Second/time.Duration(p.bytesPerSecond)
-	}
-}
+// maxUnappliedBytes is the apply backlog at which a follower stops taking entries.
+const maxUnappliedBytes = 2 * maxBacklogBytes
 
 // deferredAppends holds the appends that arrive while the state machine is too far behind. Unacknowledged, they
 // fill the leader's window. If they were dropped, the leader would send them again as fast as its link allows.
@@ -83,6 +43,11 @@ func (c *consensus) resumeAppends() {
 	}
 }
 
+// isLive reports whether peer has sent a report lately.
+func (c *consensus) isLive(peer *remote) bool {
+	return c.replica.tickCount-peer.reportTick <= retryTicks
+}
+
 // findTruncateIndex returns the index up to which a new checkpoint lets the log be dropped.
 //
 // The log after the previous checkpoint stays, up to a bound. So does the log that a peer has not applied, while it is
@@ -94,11 +59,10 @@ func (c *consensus) findTruncateIndex() uint64 {
 	cheaperIndex := c.store.FindTailStart(c.store.CheckpointBytes())
 	for _, peer := range c.replica.peers {
 		receiver := c.remotes[peer]
-		isLive := c.replica.tickCount-receiver.reportTick <= retryTicks
 		if sending := receiver.transfer; sending != nil && !sending.hasFailed {
 			// The receiver of a transfer needs the entries that follow it.
 			truncateIndex = min(truncateIndex, sending.index)
-		} else if index := receiver.appliedIndex; index >= max(cheaperIndex, c.store.FirstIndex()-1) && (isLive || index >= boundIndex) {
+		} else if index := receiver.appliedIndex; index >= max(cheaperIndex, c.store.FirstIndex()-1) && (c.isLive(receiver) || index >= boundIndex) {
 			truncateIndex = min(truncateIndex, index)
 		}
 	}

@@ -92,7 +92,7 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 func TestCatchUpIsPacedOnlyWhileLeaderCommits(t *testing.T) {
 	const valueCount = 16_000
 	// Entries in the leader's memory are not paced.
-	const pacedDuration = valueCount * catchUpValueBytes * time.Second / minCatchUpBytesPerSecond / 2
+	const pacedDuration = valueCount * catchUpValueBytes * time.Second / initialCatchUpBytesPerSecond / 2
 	for name, checkpointLogBytes := range map[string]int64{"log": 8 << 20, "checkpoint": 2 << 20} {
 		t.Run(name, func(t *testing.T) {
 			measureCatchUp := func(isCommitting bool) time.Duration {

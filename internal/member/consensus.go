@@ -161,7 +161,7 @@ func (c *consensus) tick() {
 	c.tickProposer()
 	c.tickConfirmer()
 	c.tickCheckpointer()
-	c.catchUpPacer.tick(c.config.TickInterval)
+	c.tickCatchUpPacer()
 	c.tickTransfers()
 	c.tickLevel()
 	c.tickChanger()
@@ -195,6 +195,7 @@ func (c *consensus) flush() {
 		}
 	}
 	c.isFlushScheduled = false
+	c.sampleCommitLatency()
 	c.replica.setInboxPolled(c.isBatching())
 	c.updateServing()
 	c.replica.updateHealth()
