@@ -78,3 +78,30 @@ func TestRelayLeavesParentThatSendsOnlyHeartbeats(t *testing.T) {
 	f.Run(time.Second)
 	f.expectParent("follower2")
 }
+
+func TestRelayLeavesSilentParentThatOwesAFetch(t *testing.T) {
+	f := newRelayFixture(t)
+	f.announceLeader("leader")
+	f.followers[0].process.Kill(true)
+	f.leader.process.Kill(true)
+	f.client.sendRead(atLeast(0), "key")
+	f.Run(450 * time.Millisecond)
+	f.expectParent("follower1")
+}
+
+func TestRelayPrefersFollowerAfterParentCloses(t *testing.T) {
+	f := newRelayFixture(t)
+	f.followers[0].process.Kill(false)
+	f.Run(50 * time.Millisecond)
+	f.expectParent("follower1")
+}
+
+func TestRelayLeavesNewLeaderWhilePreferredParentsAreSilent(t *testing.T) {
+	f := newRelayFixture(t)
+	f.followers[0].process.Kill(true)
+	f.leader.process.Kill(true)
+	f.followers[1].leaderName, f.followers[2].leaderName = "follower1", "follower1"
+	if !f.RunUntil(time.Minute, func() bool { return f.relay.GetStats().ParentName == "follower2" }) {
+		t.Fatalf("the relay's parent is %q, expected the remaining follower", f.relay.GetStats().ParentName)
+	}
+}

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"errors"
 	"slices"
 	"time"
@@ -25,6 +26,8 @@ const (
 	overtakenSilence = 150 * time.Millisecond
 	// overdueFetchAge detects a connection that carries heartbeats and little else. The send window keeps a working one far below it.
 	overdueFetchAge = 600 * time.Millisecond
+	// A parent that owes such a relay a fetch counts as silent after busySilence. The election of a new leader starts no sooner.
+	busySilence = 400 * time.Millisecond
 	// A second probe starts after probeStagger, since the fault that hit the parent may have hit the first one's server.
 	probeStagger  = 100 * time.Millisecond
 	maxOpenProbes = 2
@@ -36,6 +39,8 @@ const (
 	idleLinkTimeout = 30 * time.Second
 	// rebalanceInterval is the mean time between attempts to return to the preferred parent.
 	rebalanceInterval = 5 * time.Second
+	// leaderRebalanceInterval is the same for a relay that reads from the leader.
+	leaderRebalanceInterval = time.Second
 )
 
 // linkHealth orders links from best to worst.
@@ -78,8 +83,10 @@ type upstream struct {
 	// nextRebalance is when to probe the preferred parent, if the parent is another.
 	nextRebalance time.Duration
 	lastHealthy   time.Duration
-	timer         event.Timer
-	electionPause electionPause
+	// lastLeaderName is the last leader that a parent named.
+	lastLeaderName string
+	timer          event.Timer
+	electionPause  electionPause
 }
 
 func (u *upstream) init(b *Broker) {
@@ -88,10 +95,11 @@ func (u *upstream) init(b *Broker) {
 }
 
 func (u *upstream) getHealth(l *link) linkHealth {
-	switch {
-	case l == nil:
+	if l == nil {
 		return absent
-	case u.broker.loop.Now()-l.lastHeard >= suspectSilence+u.broker.config.LinkDelay.Jitter:
+	}
+	switch silence := u.measureSilence(l); {
+	case silence >= suspectSilence, silence >= busySilence && l.sampledFetch != nil:
 		return silent
 	case l.quorumAge > MaxQuorumAge:
 		return withoutQuorum
@@ -100,6 +108,10 @@ func (u *upstream) getHealth(l *link) linkHealth {
 	default:
 		return healthy
 	}
+}
+
+func (u *upstream) measureSilence(l *link) time.Duration {
+	return u.broker.loop.Now() - l.lastHeard - u.broker.config.LinkDelay.Jitter
 }
 
 func (u *upstream) isLagging(l *link) bool {
@@ -127,19 +139,23 @@ func (u *upstream) review() {
 	delay := suspectSilence
 	health := u.getHealth(u.parent)
 	if health <= lagging {
-		u.lastHealthy = u.parent.lastHeard
+		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
 	}
 	switch {
 	case health == healthy:
 		u.probeCount, u.nextProbe = 0, 0
-		delay += u.broker.config.LinkDelay.Jitter - (now - u.parent.lastHeard)
+		silence := u.measureSilence(u.parent)
+		if u.broker.config.AvoidLeader && silence < busySilence {
+			delay = busySilence
+		}
+		delay -= silence
 		if u.parent.overtakenAt > u.parent.lastHeard {
 			delay = min(delay, overtakenSilence)
 		}
 		if len(u.probes) == 0 && now >= u.nextRebalance {
 			u.probePreferredParent(now)
 		}
-	case len(u.probes) == maxOpenProbes, len(u.probes) > 0 && (u.parent == nil || u.getPass() > 1):
+	case len(u.probes) == maxOpenProbes, len(u.probes) > 0 && (u.parent == nil || u.getPass() > 2):
 		// Overlapping probes would add to a storm of handshakes at start-up, or in a long outage.
 		delay = server.HeartbeatInterval
 	case len(u.probes) > 0 && now < u.probes[0].lastHeard+probeStagger:
@@ -165,11 +181,12 @@ func (u *upstream) probeNextParent(health linkHealth) (reviewDelay time.Duration
 	}
 	parentCount := len(b.config.Parents)
 	index %= parentCount
+	isFirstPass, isLeader := u.getPass() == 1, b.config.AvoidLeader && b.config.Parents[index].Name == u.lastLeaderName
 	if u.probeCount++; u.probeCount%parentCount == 0 {
 		u.nextProbe = b.loop.Now() + u.addJitter(time.Duration(u.getPass())*passBackoff*time.Duration(1+absent-health))
 	}
-	// When every follower lags, the leader can least afford their reads.
-	if health == lagging && u.getRank(index) == parentCount {
+	// When every follower lags, the leader can least afford their reads. A silent parent may share the leader's fault.
+	if isLeader && (health == lagging || isFirstPass) {
 		return 0
 	}
 	u.probes = append(u.probes, b.dial(index, parentLink))
@@ -194,17 +211,30 @@ func (u *upstream) getRank(parentIndex int) int {
 }
 
 // probePreferredParent probes one of the two best parents that rank before the current one, if there is any.
+// A relay leaves the leader for any other member, because the two best may be the minority that caused the election.
 func (u *upstream) probePreferredParent(now time.Duration) {
-	candidates := make([]int, 0, 2)
-	for index := 0; index < len(u.broker.config.Parents) && len(candidates) < cap(candidates); index++ {
+	var candidates []int
+	for index := 0; index < len(u.broker.config.Parents) && (len(candidates) < 2 || u.isReadingFromLeader()); index++ {
 		if u.getRank(index) < u.getRank(u.parent.parentIndex) {
 			candidates = append(candidates, index)
 		}
 	}
 	if len(candidates) > 0 {
-		u.nextRebalance = now + u.addJitter(rebalanceInterval)
+		u.scheduleRebalance()
 		u.probes = append(u.probes, u.broker.dial(candidates[u.broker.config.Random.IntN(len(candidates))], parentLink))
 	}
+}
+
+func (u *upstream) isReadingFromLeader() bool {
+	return u.getRank(u.parent.parentIndex) == len(u.broker.config.Parents)
+}
+
+func (u *upstream) scheduleRebalance() {
+	interval := rebalanceInterval
+	if u.isReadingFromLeader() {
+		interval = leaderRebalanceInterval
+	}
+	u.nextRebalance = u.broker.loop.Now() + u.addJitter(interval)
 }
 
 // leaveNewLeader rebalances at once, since the parent now needs its network for the election's backlog.
@@ -270,7 +300,8 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 		for _, replaced := range append([]*link{u.parent, u.rootless}, u.probes...) {
 			replaced.close(errReplaced)
 		}
-		u.parent, u.leader, u.nextRebalance = l, leader, b.loop.Now()+u.addJitter(rebalanceInterval)
+		u.parent, u.leader = l, leader
+		u.scheduleRebalance()
 		b.config.Server.Logger.Info("connected to parent", "parent", l.getParentName(), "store", l.store.String(),
 			"version", welcome.Head.Root.Version)
 		b.adoptWelcome(welcome)
