@@ -43,6 +43,13 @@ func (c *consensus) resumeAppends() {
 	}
 }
 
+// isReplyToEarlierTerm detects the MsgAppResp without an index by which a follower tells a deposed leader its term.
+// If that leader has since won this term, Raft takes it to mean that the follower's log is empty, and sends it a checkpoint.
+func (c *consensus) isReplyToEarlierTerm(message *raftpb.Message) bool {
+	return message.GetType() == raftpb.MsgAppResp && message.GetIndex() == 0 && !message.GetReject() &&
+		message.GetTerm() == c.node.BasicStatus().GetTerm()
+}
+
 // isLive reports whether peer has sent a report lately.
 func (c *consensus) isLive(peer *remote) bool {
 	return c.replica.tickCount-peer.reportTick <= retryTicks

@@ -128,3 +128,33 @@ func TestCatchUpIsPacedOnlyWhileLeaderCommits(t *testing.T) {
 		})
 	}
 }
+
+// The recovery ends the leader's term, and it wins the next one while appends of the old term are still in flight.
+func TestRecoveryOfOneMemberSendsNoCheckpointToOthers(t *testing.T) {
+	for seed := range 4 * *seedCount {
+		c := newTestCluster(t, seed, 5, 0)
+		c.checkpointLogBytes = DefaultCheckpointLogBytes
+		c.startAll()
+		leader := c.waitForLeader()
+		c.requireConvergence()
+		followers := c.listOthers(leader)
+		c.world.NetworkLatency = func(_, to string) time.Duration {
+			if to == followers[1].name {
+				return c.world.DrawDuration(time.Millisecond, 100*time.Millisecond)
+			}
+			return time.Millisecond
+		}
+		followers[0].cutPower()
+		followers[0].start()
+		for range 500 {
+			leader.propose("key", nil)
+			c.world.Run(2 * time.Millisecond)
+		}
+		c.requireConvergence()
+		for _, m := range c.members {
+			if count := m.replica.Counters().SentCheckpoints.Load(); count != 0 {
+				t.Fatalf("seed %d: %s sent %d checkpoints, expected 0", seed, m.name, count)
+			}
+		}
+	}
+}

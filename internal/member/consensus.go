@@ -342,7 +342,7 @@ func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 	if kind == raftpb.MsgReadIndex && (c.node.BasicStatus().RaftState != raft.StateLeader || !c.canReadIndex()) {
 		return nil
 	}
-	if c.deferAppend(message) {
+	if c.isReplyToEarlierTerm(message) || c.deferAppend(message) {
 		return nil
 	}
 	message.Entries = c.dropOwnRemoval(message.Entries)
