@@ -40,8 +40,8 @@ type scriptedMember struct {
 	leaderName    string
 
 	// finishCommit answers the last commit.
-	finishCommit   func(*wire.CommitReply, error)
-	lastCommitBody string
+	finishCommit func(*wire.CommitReply, error)
+	commitBodies []string
 
 	omitsFingerprints      bool
 	renewCount, watchCount int
@@ -152,7 +152,7 @@ func (m *scriptedMember) Confirm(_ *wire.Confirm, done func(*wire.ConfirmReply, 
 // Commit never completes, like a commit whose leader has died.
 func (m *scriptedMember) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
 	m.commitCount++
-	m.finishCommit, m.lastCommitBody = done, string(message.Body)
+	m.finishCommit, m.commitBodies = done, append(m.commitBodies, string(message.Body))
 }
 
 func (m *scriptedMember) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error)) {

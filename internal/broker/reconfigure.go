@@ -33,7 +33,7 @@ func (b *Broker) Reconfigure(config Config) {
 	config.YieldBuffers = b.config.YieldBuffers
 	config.resolveDefaults()
 	hasNewRole := config.IsRelay != b.config.IsRelay || config.AvoidLeader != b.config.AvoidLeader ||
-		config.FilterAnnouncements != b.config.FilterAnnouncements
+		config.FilterAnnouncements != b.config.FilterAnnouncements || config.Server.HasLeafWindow != b.config.Server.HasLeafWindow
 	if hasNewRole {
 		// A subscription's filter is fixed by its Hello.
 		b.upstream.closeLinksExcept(nil)

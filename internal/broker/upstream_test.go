@@ -127,8 +127,10 @@ func TestNewStoreResetsBrokerTree(t *testing.T) {
 	c.expectValues(c.sendRead(atLeast(0), "key", "other"), "second store", "")
 }
 
-func makeCommit(sequence int) *wire.Commit {
-	body := &wire.CommitBody{ID: wire.CommitID{Sequence: uint64(sequence)}, Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "key"}}}}
+func makeCommit(sequence int) *wire.Commit { return makeKeyCommit(sequence, "key") }
+
+func makeKeyCommit(sequence int, key string) *wire.Commit {
+	body := &wire.CommitBody{ID: wire.CommitID{Sequence: uint64(sequence)}, Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: key}}}}
 	return &wire.Commit{Timeout: testTimeout, Body: new(wire.Codec).Append(nil, body)}
 }
 

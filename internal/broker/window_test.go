@@ -2,11 +2,13 @@ package broker_test
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/transport"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -39,6 +41,26 @@ func TestReadPassesAnotherJobsBurst(t *testing.T) {
 	}
 }
 
+func TestCommitPassesAnotherJobsBurstAtLeaf(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("leaf", broker.Config{Server: server.Options{HasLeafWindow: true}}, "member")
+	c := w.connect("leaf")
+	for index := range 200 {
+		c.send(makeKeyCommit(index, fmt.Sprintf("jobs/large/%d/address", index)))
+	}
+	other := makeKeyCommit(200, "jobs/small/0/address")
+	c.send(other)
+	if w.Run(windowTestDelay); member.commitCount != 32 {
+		t.Fatalf("%d commits were in flight, expected the least window of 32", member.commitCount)
+	}
+	// The reply frees one slot, and adds one.
+	member.loop.Post(func() { member.finishCommit(&wire.CommitReply{Version: 1}, nil) })
+	if w.Run(windowTestDelay); member.commitCount != 34 || !slices.Contains(member.commitBodies, string(other.Body)) {
+		t.Errorf("%d commits were forwarded, expected 34 with that of the other job", member.commitCount)
+	}
+}
+
 func TestFutureTokensDoNotHoldTheFetchWindow(t *testing.T) {
 	w, _, c := startPacedRelay(t)
 	for index := range 2000 {
@@ -57,8 +79,8 @@ func TestQueuedCommitKeepsItsBody(t *testing.T) {
 	}
 	w.Run(time.Second)
 	member.loop.Post(func() { member.finishCommit(&wire.CommitReply{Version: 1}, nil) })
-	if w.Run(time.Second); member.commitCount < 129 || member.lastCommitBody != string(makeCommit(member.commitCount-1).Body) {
-		t.Errorf("commit %d arrived with the body %q", member.commitCount-1, member.lastCommitBody)
+	if w.Run(time.Second); member.commitCount < 129 || member.commitBodies[128] != string(makeCommit(128).Body) {
+		t.Errorf("the commits after the first 128 arrived with the bodies %q", member.commitBodies[128:])
 	}
 }
 

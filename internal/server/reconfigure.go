@@ -7,7 +7,7 @@ import (
 	"holloway.example/rootcast/internal/kv"
 )
 
-// Reconfigure adopts the budgets, HasPartialChanges and HasSendWindows of options, for a broker that becomes or ceases
+// Reconfigure adopts the budgets, HasPartialChanges and the windows of options, for a broker that becomes or ceases
 // to be a relay. It closes the connections of child brokers, and keeps those of clients.
 func (s *Server) Reconfigure(options Options) {
 	for _, c := range slices.Clone(s.connections) {
@@ -18,7 +18,8 @@ func (s *Server) Reconfigure(options Options) {
 	s.announcer.changes.reset()
 	s.options.HasPartialChanges, s.options.PendingBytes = options.HasPartialChanges, cmp.Or(options.PendingBytes, defaultPendingBytes)
 	s.options.RetainedBytes = cmp.Or(options.RetainedBytes, defaultPendingBytes)
-	s.options.HasSendWindows = options.HasSendWindows
+	s.options.HasSendWindows, s.options.HasLeafWindow = options.HasSendWindows, options.HasLeafWindow
+	s.configureWindows()
 	s.waiters.init(s.options.PendingBytes / 4)
 	s.wideReads.limitBytes = s.options.PendingBytes / wideReadBudgetDivisor
 }

@@ -39,6 +39,8 @@ type Options struct {
 	HasPartialChanges bool
 	// HasSendWindows paces commits and fetches. See sendWindow.
 	HasSendWindows bool
+	// HasLeafWindow paces only commits, with a window that suits a leaf whose parent is a member. HasSendWindows overrides it.
+	HasLeafWindow bool
 	// MinCommitWindow scales the least limits of both windows. Zero selects the default, and a small value exercises their queues.
 	MinCommitWindow int
 	// Group receives the new server. Nil selects a group of its own.
@@ -109,7 +111,6 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	options.AnnounceInterval = cmp.Or(options.AnnounceInterval, defaultAnnounceInterval)
 	options.PendingBytes = cmp.Or(options.PendingBytes, defaultPendingBytes)
 	options.RetainedBytes = cmp.Or(options.RetainedBytes, defaultPendingBytes)
-	options.MinCommitWindow = cmp.Or(options.MinCommitWindow, defaultMinCommitWindow)
 	options.ReadPath = cmp.Or(options.ReadPath, ReadPathEntries)
 	options.Group = cmp.Or(options.Group, new(Group))
 	s := &Server{loop: loop, backend: backend, options: options, keyWaits: map[string]*keyWait{}}
@@ -121,7 +122,8 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.readBatch.init(s)
 	s.waiters.init(options.PendingBytes / 4)
 	s.wideReads.init(loop, options.PendingBytes)
-	s.commitWindow, s.fetchWindow = newSendWindow(options.MinCommitWindow), newSendWindow(options.MinCommitWindow*fetchWindowRatio)
+	s.commitWindow, s.fetchWindow = newSendWindow(), newSendWindow()
+	s.configureWindows()
 	s.puller.init(s)
 	s.watches.init(s)
 	s.renewals.init(s)

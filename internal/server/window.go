@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"math"
 	"slices"
 	"time"
@@ -17,14 +18,17 @@ const (
 	maxPacedCommitBytes = 32 << 10
 	// queuingAllowance, plus the base latency, is the queuing delay upstream above which a window shrinks.
 	queuingAllowance = 15 * time.Millisecond
+	// The same two for Options.HasLeafWindow. The least windows of 16 brokers are about 3 ms of a member's work.
+	leafMinCommitWindow  = 32
+	leafQueuingAllowance = 2 * time.Millisecond
 	// baseLatencyInterval is how long the least latency is remembered, within a factor of two.
 	baseLatencyInterval = 5 * time.Second
 	// Whatever the latency, a window grows until it carries usualRateFactor times its recent rate outside bursts.
 	usualRateFactor = 2
 )
 
-// sendWindow bounds the cost of the requests that a relay has in flight to a member. A burst then waits in the
-// relay, where other jobs' requests can pass it, and not in the member's socket buffers, where it also delays Raft.
+// sendWindow bounds the cost of the requests that a broker has in flight to a member. A burst then waits in the
+// broker, where other jobs' requests can pass it, and not in the member's socket buffers, where it also delays Raft.
 //
 // The limit doubles in each round trip while more than half of it is used and the latency is near the least recent one,
 // and otherwise halves. So it does not bound throughput, whatever the round trip is. It also doubles while it carries less
@@ -33,6 +37,7 @@ const (
 // Invariant: outside resumeRequests, the queue is empty unless the window is full or paused.
 type sendWindow struct {
 	minLimit, limit, inFlight int
+	allowance                 time.Duration // see queuingAllowance
 	queue                     fairQueue
 	isResuming, isPaused      bool
 	// leastLatencies holds the least latency of the previous interval and of the one that started at intervalStart.
@@ -42,8 +47,23 @@ type sendWindow struct {
 	unqueuedCosts [3]int
 }
 
-func newSendWindow(minLimit int) sendWindow {
-	return sendWindow{minLimit: minLimit, limit: minLimit, leastLatencies: [2]time.Duration{math.MaxInt64, math.MaxInt64}}
+func newSendWindow() sendWindow {
+	return sendWindow{leastLatencies: [2]time.Duration{math.MaxInt64, math.MaxInt64}}
+}
+
+// configureWindows applies s.options. Requests in flight and queued ones stay.
+func (s *Server) configureWindows() {
+	minLimit, allowance := defaultMinCommitWindow, queuingAllowance
+	if !s.options.HasSendWindows {
+		minLimit, allowance = leafMinCommitWindow, leafQueuingAllowance
+	}
+	minLimit = cmp.Or(s.options.MinCommitWindow, minLimit)
+	s.commitWindow.configure(minLimit, allowance)
+	s.fetchWindow.configure(minLimit*fetchWindowRatio, allowance)
+}
+
+func (w *sendWindow) configure(minLimit int, allowance time.Duration) {
+	w.minLimit, w.limit, w.allowance = minLimit, max(w.limit, minLimit), allowance
 }
 
 func (w *sendWindow) isFull() bool { return w.inFlight >= w.limit || w.isPaused }
@@ -88,7 +108,7 @@ func (w *sendWindow) adaptLimit(cost int, latency, now time.Duration) {
 		w.unqueuedCosts[2] += cost
 	}
 	isBelowUsualRate := time.Duration(w.limit)*baseLatencyInterval < usualRateFactor*time.Duration(slices.Max(w.unqueuedCosts[:]))*latency
-	if 2*w.inFlight > w.limit && (latency <= 2*min(least[0], least[1])+queuingAllowance || isBelowUsualRate) {
+	if 2*w.inFlight > w.limit && (latency <= 2*min(least[0], least[1])+w.allowance || isBelowUsualRate) {
 		w.limit += cost
 	} else {
 		w.limit = max(w.minLimit, w.limit-(cost+1)/2)
@@ -109,7 +129,7 @@ func (w *sendWindow) resumeRequests() {
 
 // measureCommitCost returns zero for a commit that no window applies to.
 func (s *Server) measureCommitCost(message *wire.Commit) int {
-	if !s.options.HasSendWindows || len(message.Body) > maxPacedCommitBytes {
+	if !s.options.HasSendWindows && !s.options.HasLeafWindow || len(message.Body) > maxPacedCommitBytes {
 		return 0
 	}
 	return 1 + len(message.Body)/commitUnitBytes

@@ -73,7 +73,7 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 
 // drawBrokerConfig returns the options of one run of a broker, so a restart may change them.
 func (s *settings) drawBrokerConfig(random *rand.Rand) broker.Config {
-	return broker.Config{
+	config := broker.Config{
 		Server:              server.Options{AnnounceInterval: s.AnnounceInterval, ReadPath: choose(random, s.ReadPaths...), MinCommitWindow: choose(random, 1, 4, 0)},
 		Random:              random,
 		CacheBytes:          choose(random, 32<<10, 128<<10, 512<<10),
@@ -82,4 +82,6 @@ func (s *settings) drawBrokerConfig(random *rand.Rand) broker.Config {
 		FilterAnnouncements: random.IntN(2) == 0, ReadAhead: random.IntN(3) == 0, CommitsViaParent: random.IntN(3) == 0,
 		AvoidLeader: random.IntN(2) == 0,
 	}
+	config.Server.HasLeafWindow = config.Server.MinCommitWindow != 0
+	return config
 }
