@@ -208,7 +208,6 @@ func (c *consensus) drainReady() {
 		c.observeState(ready.SoftState, ready.HardState)
 		c.unapplied.observeReady(&ready)
 		var voteRequests []*raftpb.Message
-		ready.Messages = c.chainAppends(ready.Messages)
 		for _, message := range ready.Messages {
 			switch {
 			case message.GetTo() == raft.LocalAppendThread:
@@ -332,11 +331,6 @@ func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 		return err
 	}
 	kind := message.GetType()
-	if isChained && kind == raftpb.MsgApp {
-		if inbound = c.forwardChainedAppend(message, sender); inbound == nil {
-			return nil
-		}
-	}
 	if message.GetFrom() != inbound.hello.identity.raftID || raft.IsLocalMsg(kind) || kind == raftpb.MsgProp || kind == raftpb.MsgSnap {
 		return fmt.Errorf("unexpected %s from Raft ID %d on the connection of Raft ID %d",
 			kind, message.GetFrom(), inbound.hello.identity.raftID)
