@@ -25,7 +25,7 @@ type keyFetch struct {
 	parent     *link // may be nil
 	sequence   uint64
 	minVersion uint64
-	// keys belongs to the read that started the fetch, unless copyKeys was called. fingerprints has one for each.
+	// keys belongs to the read that started the fetch. fingerprints has one for each.
 	keys         [][]byte
 	fingerprints []uint32
 	// isPartial is set if keys omits some that other fetches had asked for.
@@ -54,14 +54,6 @@ func (f *keyFetch) recycle() {
 	if b := f.broker; !f.isHedgeCandidate && len(b.freeFetches) < maxFreeFetchCount && cap(f.fingerprints) <= maxFreeFetchKeyCount {
 		*f = keyFetch{broker: b, fingerprints: f.fingerprints[:0], onReply: f.onReply}
 		b.freeFetches = append(b.freeFetches, f)
-	}
-}
-
-// copyKeys must precede a finishRead that does not end the fetch.
-func (f *keyFetch) copyKeys() {
-	f.keys = slices.Clone(f.keys)
-	for index, key := range f.keys {
-		f.keys[index] = slices.Clone(key)
 	}
 }
 

@@ -86,7 +86,6 @@ func (h *hedger) sendHedge(candidate hedgeCandidate) {
 	if leader == nil {
 		return
 	}
-	fetch.copyKeys()
 	h.inFlightCount++
 	b.counters.HedgedReads++
 	request := &wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: fetch.minVersion}, Keys: candidate.keys}
