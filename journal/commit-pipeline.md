@@ -31,7 +31,7 @@ No stage has a batching timer: a stage takes whatever arrived while it was busy,
   entries and starts a background read; the leader sends an empty append and asks again after the next heartbeat.
   The alternative, a transfer for any lag beyond the tail, would copy the whole store after a restart of a few seconds.
 - **Transfers come from memory.** State is immutable, so the leader streams its newest state, not its last checkpoint.
-  The log is truncated only up to the previous checkpoint, and not past a running transfer.
+  [catch-up.md](catch-up.md) says how far the log is truncated.
 - **Digests.** Members publish at different indexes, so all of them also publish at each multiple of 256. A member stops
   when a majority of the voters differs from it. A difference from one peer is only logged and counted.
 - **A disk error discards the Raft instance.** That is the only way to make the library step down at once, and the
