@@ -11,6 +11,11 @@ const (
 	// admissionPeriod is the number of new keys of which the full main ring admits one. Its
 	// unused entries thus expire even if the index has too few free slots to remember a key.
 	admissionPeriod = 32
+	// A read of thousands of keys needs them all at once, and the probation ring would evict some during each of its fetches.
+	// So a reply of more than maxProbationPutKeys bypasses that ring, and a lookup of more than maxProbationLookupKeys
+	// copies its entries to the main ring. See journal/exchange.md.
+	maxProbationPutKeys    = 64
+	maxProbationLookupKeys = 512
 )
 
 // Entries is a byte-bounded cache of items, absent ones included, by key.
@@ -83,6 +88,8 @@ func (c *Entries) Lookup(keys [][]byte, items []kv.Item, missing []int) []int {
 				}
 			case !c.probation.readItem(c.hasher, key, c.probation.findPosition(probe.fingerprint), item):
 				missing = append(missing, start+index)
+			case len(keys) > maxProbationLookupKeys && c.main.end+2*maxRecordBytes <= renewUntil:
+				c.main.putItem(key, probe.fingerprint, item)
 			}
 		}
 	}
@@ -115,13 +122,14 @@ func (c *Entries) PutMissing(keys [][]byte, items []kv.Item) {
 	for index, key := range keys {
 		totalBytes += headerBytes + len(key) + len(items[index].Data)
 	}
+	mayUseProbation := len(keys) <= maxProbationPutKeys && uint64(totalBytes) < c.probation.getCapacity()/2
 	var group probeGroup
 	for start := 0; start < len(keys); start += probeGroupSize {
 		groupKeys := keys[start:min(start+probeGroupSize, len(keys))]
 		c.probeKeys(&group, groupKeys)
 		for index, key := range groupKeys {
 			if !c.hasEntry(key, group[index]) {
-				c.putItem(key, &items[start+index], group[index], uint64(totalBytes) < c.probation.getCapacity()/2)
+				c.putItem(key, &items[start+index], group[index], mayUseProbation)
 			}
 		}
 	}

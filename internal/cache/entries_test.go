@@ -77,6 +77,31 @@ func TestLargeReplyStaysCachedInAFullCache(t *testing.T) {
 	}
 }
 
+func TestKeysOfAWideReadOutliveTheProbationRing(t *testing.T) {
+	const keyCount = maxProbationLookupKeys + 1
+	keys, items := make([][]byte, keyCount), make([]kv.Item, keyCount)
+	for number := range keyCount {
+		keys[number] = fmt.Append(nil, "wide/", number)
+	}
+	for name, readKeys := range map[string]func(*Entries){
+		"fetched together": func(entries *Entries) { entries.PutMissing(keys, items) },
+		"looked up together": func(entries *Entries) {
+			readThrough(entries, "wide/", keyCount, 0)
+			if missing := entries.Lookup(slices.Repeat(keys, 2), make([]kv.Item, 2*keyCount), nil); len(missing) > 0 {
+				t.Fatalf("the keys at the indexes %v are missing", missing)
+			}
+		},
+	} {
+		entries := newTestEntries(4 << 20)
+		readThrough(entries, "old/", 5000, 1000)
+		readKeys(entries)
+		readThrough(entries, "other/", 500, 1000) // four times the probation ring
+		if missCount := readThrough(entries, "wide/", keyCount, 0); missCount > 0 {
+			t.Errorf("%d of %d keys that were %s were evicted, expected none", missCount, keyCount, name)
+		}
+	}
+}
+
 func TestFullIndexAdmitsNewKeys(t *testing.T) {
 	const keyCount = 8000
 	entries, missCount := newTestEntries(1<<20), 0
@@ -117,6 +142,10 @@ func TestEntriesNeverReturnInvalidatedItems(t *testing.T) {
 				maps.DeleteFunc(model, func(key string, _ kv.Item) bool { return strings.HasPrefix(key, prefix) })
 				directory, _ := testHasher.HashPrefix(prefix)
 				entries.InvalidateDirectory(directory)
+			},
+			"look up widely": func(t *rapid.T) {
+				key := []byte(keys.Draw(t, "key"))
+				entries.Lookup(slices.Repeat([][]byte{key}, maxProbationLookupKeys+1), make([]kv.Item, maxProbationLookupKeys+1), nil)
 			},
 			"get": func(t *rapid.T) {
 				key := keys.Draw(t, "key")
