@@ -153,7 +153,7 @@ func (u *upstream) review() {
 			delay = min(delay, overtakenSilence)
 		}
 		if len(u.probes) == 0 && now >= u.nextRebalance {
-			u.probePreferredParent(now)
+			u.probePreferredParent()
 		}
 	case len(u.probes) == maxOpenProbes, len(u.probes) > 0 && (u.parent == nil || u.getPass() > 2):
 		// Overlapping probes would add to a storm of handshakes at start-up, or in a long outage.
@@ -212,7 +212,7 @@ func (u *upstream) getRank(parentIndex int) int {
 
 // probePreferredParent probes one of the two best parents that rank before the current one, if there is any.
 // A relay leaves the leader for any other member, because the two best may be the minority that caused the election.
-func (u *upstream) probePreferredParent(now time.Duration) {
+func (u *upstream) probePreferredParent() {
 	var candidates []int
 	for index := 0; index < len(u.broker.config.Parents) && (len(candidates) < 2 || u.isReadingFromLeader()); index++ {
 		if u.getRank(index) < u.getRank(u.parent.parentIndex) {

@@ -53,7 +53,7 @@ func (c *consensus) sampleCommitLatency() {
 func (c *consensus) tickCatchUpPacer() {
 	laggingCount := 0
 	for _, peer := range c.remotes {
-		if c.isLive(peer) && peer.appliedIndex+1 < c.log.tailStart {
+		if peer.transfer != nil || c.isLive(peer) && peer.appliedIndex+1 < c.log.tailStart {
 			laggingCount++
 		}
 	}
