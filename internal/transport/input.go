@@ -14,6 +14,9 @@ const (
 	// readBufferBytes and maxFramesPerTurn bound how long one connection keeps the others from the loop.
 	readBufferBytes  = 64 << 10
 	maxFramesPerTurn = 256
+	// maxDialedTurns is the turns of a dialed connection in one batch. It carries the replies for all accepted
+	// ones, so with a single turn it falls behind whenever they make the batches long. See journal/exchange.md.
+	maxDialedTurns = 16
 	// maxLargeReadBytes replaces readBufferBytes while a frame is larger than that.
 	maxLargeReadBytes = 1 << 20
 	// unbudgetedBytes is the input that a connection may hold outside the input budget.
@@ -50,19 +53,29 @@ func (c *conn) scheduleRead() {
 	}
 }
 
+// readInput runs the connection's turns of one batch.
+func (c *conn) readInput() {
+	c.input.isScheduled = false
+	for turnCount := 1; c.readFrames(); turnCount++ {
+		if c.isAccepted || turnCount == maxDialedTurns {
+			c.scheduleRead()
+			return
+		}
+	}
+}
+
 // readFrames is a connection's turn: it reads unless a complete frame is pending, and delivers frames.
-func (c *conn) readFrames() {
+func (c *conn) readFrames() (needsTurn bool) {
 	in := &c.input
-	in.isScheduled = false
 	if c.socket == nil || c.isInputDone || c.isReleased {
-		return
+		return false
 	}
 	if c.isClosed {
 		c.discardInput()
-		return
+		return false
 	}
 	if in.isPaused || in.isBlocked {
-		return
+		return false
 	}
 	c.loop.limitGarbage(0)
 	data := in.pending
@@ -73,10 +86,10 @@ func (c *conn) readFrames() {
 	c.setHeldInput(0)
 	rest, isStarved, err := c.deliverFrames(data)
 	if c.isClosed {
-		return
+		return false
 	}
 	if c.retainInput(data, rest); c.isClosed {
-		return
+		return false
 	}
 	if err == nil && isStarved {
 		err = in.err
@@ -84,9 +97,9 @@ func (c *conn) readFrames() {
 	if err != nil {
 		c.finishInput()
 		c.reportClose(err)
-	} else if !in.isPaused && !in.isBlocked && (!isStarved || c.socket.mayHaveInput) {
-		c.scheduleRead()
+		return false
 	}
+	return !in.isPaused && !in.isBlocked && (!isStarved || c.socket.mayHaveInput)
 }
 
 // receiveBytes returns the incomplete frame in pending, followed by whatever the socket and the budget allow.

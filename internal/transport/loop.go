@@ -198,7 +198,7 @@ func (l *Loop) runBatch() bool {
 		}
 	}
 	l.runPosted()
-	l.readable.drain((*conn).readFrames)
+	l.readable.drain((*conn).readInput)
 	l.timers.runExpired()                              // after input, so that a paused process sees replies before their timeouts
 	for index := 0; index < len(l.deferred); index++ { //nolint:intrange // a callback may defer another
 		l.deferred[index]()
