@@ -100,10 +100,15 @@ func (q *wideReadQueue) hasOutputSpace() bool {
 	return !q.isOutputFull
 }
 
-// addReceiver counts the output of c until it is written.
+// addReceiver counts the output of c until it is written. A large reply takes milliseconds of
+// the loop, so the next wide read waits until the loop has served the other connections.
 func (q *wideReadQueue) addReceiver(c *connection) {
 	q.receivers = slices.DeleteFunc(q.receivers, func(r receiver) bool { return r.connection == c || r.connection.isClosed })
 	q.receivers = append(q.receivers, receiver{c, c.conn.QueuedBytes(), q.loop.Now()})
+	if !q.isOutputFull {
+		q.isOutputFull = true
+		q.pollTimer.Reset(0)
+	}
 }
 
 // add queues read, whose step then runs again.
