@@ -45,6 +45,37 @@ func TestFilteredBrokerDropsEntriesOnNewParent(t *testing.T) {
 	expectValueAfterAnnouncement(c, member.write("key", "new"), "key", "new")
 }
 
+// The leaves need two banks of filters, and those that reconnect reuse bits.
+func TestFiltersOfManyLeavesCoverTheirKeys(t *testing.T) {
+	const leafCount = 70
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	clients := make([]*testClient, leafCount)
+	for index := range clients {
+		name := fmt.Sprint("leaf", index)
+		w.startBroker(name, broker.Config{FilterAnnouncements: true, CacheBytes: 1 << 20}, "member")
+		clients[index] = w.connect(name)
+		member.write(name, "0")
+	}
+	for round := range 6 {
+		for index, c := range clients {
+			c.expectValues(c.sendRead(atLeast(member.write("unrelated", "value")), fmt.Sprint("leaf", index)), fmt.Sprint(round))
+		}
+		var version uint64
+		for index := range clients {
+			version = member.write(fmt.Sprint("leaf", index), fmt.Sprint(round+1))
+			w.Run(w.DrawDuration(0, 5*time.Millisecond))
+		}
+		for index, c := range clients {
+			expectValueAfterAnnouncement(c, version, fmt.Sprint("leaf", index), fmt.Sprint(round+1))
+		}
+		for range 20 {
+			member.process.ResetConnections(fmt.Sprint("leaf", w.Random.IntN(leafCount)))
+		}
+		w.Run(2 * time.Second)
+	}
+}
+
 // overflowFilter reads more keys than a filter holds, and then causes the announcement that restarts it.
 func overflowFilter(c *testClient, member *scriptedMember) {
 	const readCount, keysPerRead = 16, 10_000

@@ -22,9 +22,8 @@ type announcer struct {
 	heartbeatTimer event.Timer
 	hasHeartbeats  bool
 	changes        changeLog
-	// The remaining fields are scratch space.
-	message      wire.Announce
-	filteredKeys []byte
+	filters        filterTable
+	message        wire.Announce // scratch space
 }
 
 func (a *announcer) init(s *Server) {
@@ -52,6 +51,7 @@ func (a *announcer) schedule(previousVersion uint64, changes *wire.Changes) {
 		return
 	}
 	a.changes.add(previousVersion, changes)
+	a.filters.matchKeys(changes.Keys, len(a.changes.keys.data))
 	a.throttle.trigger()
 }
 
@@ -93,7 +93,7 @@ func (c *connection) announce() {
 	if c.isSubscribed {
 		announce.Changes = s.announcer.changes.getChanges(c.announcedVersion, s.Version())
 		if c.filter != nil && c.announcedVersion < s.Version() {
-			c.filter.apply(&announce.Changes, s.Version(), &s.announcer.filteredKeys)
+			s.announcer.filters.filterChanges(c, &announce.Changes)
 		}
 		c.announcedVersion = max(c.announcedVersion, s.Version())
 	}

@@ -169,7 +169,7 @@ func (c *connection) sendWelcome(hello *wire.Hello) {
 	c.sendNewPolicy()
 	c.send(0, &wire.Welcome{Store: s.store, Head: s.describeHead()})
 	if hello.Subscribe && hello.Filter {
-		c.filter = &keyFilter{}
+		c.filter = s.announcer.filters.allocateFilter()
 	}
 	if hello.Since.Store == s.store {
 		c.announcedVersion = hello.Since.Version
@@ -219,6 +219,8 @@ func (c *connection) HandleClose(error) {
 		c.requests[0].finish()
 	}
 	s := c.server
+	s.announcer.filters.releaseFilter(c.filter)
+	c.filter = nil
 	var moved *connection
 	s.connections, moved = swapRemove(s.connections, c.index)
 	moved.index = c.index
