@@ -51,13 +51,13 @@ func TestCommitPassesAnotherJobsBurstAtLeaf(t *testing.T) {
 	}
 	other := makeKeyCommit(200, "jobs/small/0/address")
 	c.send(other)
-	if w.Run(windowTestDelay); member.commitCount != 32 {
-		t.Fatalf("%d commits were in flight, expected the least window of 32", member.commitCount)
+	if w.Run(windowTestDelay); member.commitCount != 24 {
+		t.Fatalf("%d commits were in flight, expected the least window of 24", member.commitCount)
 	}
 	// The reply frees one slot, and adds one.
 	member.loop.Post(func() { member.finishCommit(&wire.CommitReply{Version: 1}, nil) })
-	if w.Run(windowTestDelay); member.commitCount != 34 || !slices.Contains(member.commitBodies, string(other.Body)) {
-		t.Errorf("%d commits were forwarded, expected 34 with that of the other job", member.commitCount)
+	if w.Run(windowTestDelay); member.commitCount != 26 || !slices.Contains(member.commitBodies, string(other.Body)) {
+		t.Errorf("%d commits were forwarded, expected 26 with that of the other job", member.commitCount)
 	}
 }
 

@@ -16,15 +16,23 @@ const (
 	// A commit costs one more unit of its window for each commitUnitBytes. Larger commits than maxPacedCommitBytes are not paced.
 	commitUnitBytes     = 1 << 10
 	maxPacedCommitBytes = 32 << 10
-	// queuingAllowance, plus the base latency, is the queuing delay upstream above which a window shrinks.
-	queuingAllowance = 15 * time.Millisecond
-	// The same two for Options.HasLeafWindow. The least windows of 16 brokers are about 3 ms of a member's work.
-	leafMinCommitWindow  = 32
-	leafQueuingAllowance = 2 * time.Millisecond
-	// baseLatencyInterval is how long the least latency is remembered, within a factor of two.
-	baseLatencyInterval = 5 * time.Second
 	// Whatever the latency, a window grows until it carries usualRateFactor times its recent rate outside bursts.
 	usualRateFactor = 2
+)
+
+// windowPolicy holds the parameters of a sendWindow.
+type windowPolicy struct {
+	minLimit int
+	// queuingAllowance, plus the base latency, is the queuing delay upstream above which a window shrinks.
+	queuingAllowance time.Duration
+	// interval is how long the least latency is remembered, within a factor of two. A longer burst counts as usual traffic.
+	interval time.Duration
+}
+
+var (
+	relayWindowPolicy = windowPolicy{minLimit: defaultMinCommitWindow, queuingAllowance: 15 * time.Millisecond, interval: 5 * time.Second}
+	// The least windows of 16 leaves together are about 2 ms of a member's work.
+	leafWindowPolicy = windowPolicy{minLimit: 24, queuingAllowance: 500 * time.Microsecond, interval: 100 * time.Millisecond}
 )
 
 // sendWindow bounds the cost of the requests that a broker has in flight to a member. A burst then waits in the
@@ -36,10 +44,10 @@ const (
 //
 // Invariant: outside resumeRequests, the queue is empty unless the window is full or paused.
 type sendWindow struct {
-	minLimit, limit, inFlight int
-	allowance                 time.Duration // see queuingAllowance
-	queue                     fairQueue
-	isResuming, isPaused      bool
+	windowPolicy
+	limit, inFlight      int
+	queue                fairQueue
+	isResuming, isPaused bool
 	// leastLatencies holds the least latency of the previous interval and of the one that started at intervalStart.
 	leastLatencies [2]time.Duration
 	intervalStart  time.Duration
@@ -53,17 +61,18 @@ func newSendWindow() sendWindow {
 
 // configureWindows applies s.options. Requests in flight and queued ones stay.
 func (s *Server) configureWindows() {
-	minLimit, allowance := defaultMinCommitWindow, queuingAllowance
-	if !s.options.HasSendWindows {
-		minLimit, allowance = leafMinCommitWindow, leafQueuingAllowance
+	policy := leafWindowPolicy
+	if s.options.HasSendWindows {
+		policy = relayWindowPolicy
 	}
-	minLimit = cmp.Or(s.options.MinCommitWindow, minLimit)
-	s.commitWindow.configure(minLimit, allowance)
-	s.fetchWindow.configure(minLimit*fetchWindowRatio, allowance)
+	policy.minLimit = cmp.Or(s.options.MinCommitWindow, policy.minLimit)
+	s.commitWindow.setPolicy(policy)
+	policy.minLimit *= fetchWindowRatio
+	s.fetchWindow.setPolicy(policy)
 }
 
-func (w *sendWindow) configure(minLimit int, allowance time.Duration) {
-	w.minLimit, w.limit, w.allowance = minLimit, max(w.limit, minLimit), allowance
+func (w *sendWindow) setPolicy(policy windowPolicy) {
+	w.windowPolicy, w.limit = policy, max(w.limit, policy.minLimit)
 }
 
 func (w *sendWindow) isFull() bool { return w.inFlight >= w.limit || w.isPaused }
@@ -99,7 +108,7 @@ func (w *sendWindow) finishRequest(cost int, startTime, now time.Duration, err e
 
 func (w *sendWindow) adaptLimit(cost int, latency, now time.Duration) {
 	least := &w.leastLatencies
-	if now-w.intervalStart >= baseLatencyInterval {
+	if now-w.intervalStart >= w.interval {
 		w.intervalStart, *least = now, [2]time.Duration{least[1], latency}
 		w.unqueuedCosts = [3]int{w.unqueuedCosts[1], w.unqueuedCosts[2]}
 	}
@@ -107,8 +116,8 @@ func (w *sendWindow) adaptLimit(cost int, latency, now time.Duration) {
 	if w.queue.isEmpty() {
 		w.unqueuedCosts[2] += cost
 	}
-	isBelowUsualRate := time.Duration(w.limit)*baseLatencyInterval < usualRateFactor*time.Duration(slices.Max(w.unqueuedCosts[:]))*latency
-	if 2*w.inFlight > w.limit && (latency <= 2*min(least[0], least[1])+w.allowance || isBelowUsualRate) {
+	isBelowUsualRate := time.Duration(w.limit)*w.interval < usualRateFactor*time.Duration(slices.Max(w.unqueuedCosts[:]))*latency
+	if 2*w.inFlight > w.limit && (latency <= 2*min(least[0], least[1])+w.queuingAllowance || isBelowUsualRate) {
 		w.limit += cost
 	} else {
 		w.limit = max(w.minLimit, w.limit-(cost+1)/2)
