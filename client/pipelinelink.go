@@ -8,6 +8,7 @@ import (
 	"slices"
 	"syscall"
 	"time"
+	"unsafe"
 
 	"golang.org/x/sys/unix"
 
@@ -20,6 +21,8 @@ import (
 const (
 	// maxLinkOutputBytes bounds the unwritten requests of a link. One request may pass it.
 	maxLinkOutputBytes = 4 << 20
+	// replyGroupSize is the number of replies whose cache misses overlap.
+	replyGroupSize = 16
 	// linkDialInterval is the least time between the dials of one link.
 	linkDialInterval = 100 * time.Millisecond
 )
@@ -177,40 +180,71 @@ func (p *Pipeline) receiveReplies(l *link) error {
 	}
 }
 
+// handleFrames handles the replies in groups, because calls in flight and their sessions rarely stay in the CPU cache.
 func (p *Pipeline) handleFrames(l *link) error {
+	var group [replyGroupSize]replyFrame
 	for {
-		frame, err := l.input.NextFrame()
-		if frame == nil {
-			return err
+		replies, endErr := l.takeReplies(group[:0])
+		l.prefetchCalls(replies)
+		for index := range replies {
+			reply := &replies[index]
+			call := l.findCall(reply.id)
+			if call == nil {
+				continue // abandoned
+			}
+			err := decodeReply(&p.codec, reply.messageType, reply.body, p.getReplyBuffer(call))
+			if errors.Is(err, wire.ErrMalformed) {
+				return err
+			}
+			l.pending[reply.id-l.lastRetiredID-1] = nil
+			p.finishAttempt(call, l.connection, err)
 		}
-		reply, err := splitReply(frame)
-		if err != nil {
-			return err
+		if endErr != nil || len(replies) < len(group) {
+			return endErr
 		}
-		index := reply.id - l.lastRetiredID - 1 // wraps around for a retired ID
-		if index >= uint64(len(l.pending)) || l.pending[index] == nil {
-			continue // abandoned
-		}
-		call := l.pending[index]
-		prefetchCalls(l.pending[index+1:])
-		if err = decodeReply(&p.codec, reply.messageType, reply.body, p.getReplyBuffer(call)); errors.Is(err, wire.ErrMalformed) {
-			return err
-		}
-		l.pending[index] = nil
-		p.finishAttempt(call, l.connection, err)
 	}
 }
 
-// prefetchCalls prepares for the replies to the first two of calls, which are likely to be next.
-// Calls in flight and their sessions rarely stay in the CPU cache.
-func prefetchCalls(calls []*pipelinedCall) {
-	if len(calls) > 0 && calls[0] != nil && len(calls[0].keys) > 0 {
-		prefetch.ValueForWrite(calls[0].session)
-		prefetch.Value(&calls[0].keys[0])
+// takeReplies fills the capacity of replies with buffered frames. An error follows them.
+func (l *link) takeReplies(replies []replyFrame) ([]replyFrame, error) {
+	for len(replies) < cap(replies) {
+		frame, err := l.input.NextFrame()
+		if frame == nil {
+			return replies, err
+		}
+		reply, err := splitReply(frame)
+		if err != nil {
+			return replies, err
+		}
+		replies = append(replies, reply)
 	}
-	if len(calls) > 1 && calls[1] != nil {
-		prefetch.ValueForWrite(calls[1])
+	return replies, nil
+}
+
+// findCall returns nil unless the attempt with id is pending.
+func (l *link) findCall(id uint64) *pipelinedCall {
+	// The index wraps around for a retired ID.
+	if index := id - l.lastRetiredID - 1; index < uint64(len(l.pending)) {
+		return l.pending[index]
 	}
+	return nil
+}
+
+func (l *link) prefetchCalls(replies []replyFrame) {
+	addresses := make([]prefetch.Address, 0, 2*replyGroupSize)
+	for index := range replies {
+		if call := l.findCall(replies[index].id); call != nil {
+			addresses = append(addresses, prefetch.Locate(call, 0))
+		}
+	}
+	prefetch.Each(addresses, int(unsafe.Sizeof(pipelinedCall{}))/prefetch.LineBytes+1)
+	addresses = addresses[:0]
+	for index := range replies {
+		if call := l.findCall(replies[index].id); call != nil && len(call.keys) > 0 {
+			addresses = append(addresses, prefetch.Locate(call.session, 0), prefetch.Locate(&call.keys[0], 0))
+		}
+	}
+	prefetch.EachForWrite(addresses)
 }
 
 // sweepLinks abandons the attempts that are overdue or whose context has ended, and forgets closed clients.

@@ -10,6 +10,7 @@ import (
 	"sync"
 	"time"
 
+	"holloway.example/rootcast/internal/bench/keyspace"
 	"holloway.example/rootcast/internal/bench/ledger"
 	"holloway.example/rootcast/internal/bench/report"
 	"holloway.example/rootcast/internal/bench/target"
@@ -65,6 +66,9 @@ type pipelinedRequest struct {
 	request
 	onWritten func(uint64, error)
 	onRead    func([]kv.Entry, error)
+	// These back keys and names, unless a call has more. One prefetch then covers all that a callback reads.
+	keyArray  [maxReadKeyCount]keyspace.Key
+	nameArray [maxReadKeyCount]string
 }
 
 // callShare is the part of a callSource that one driver starts.
@@ -134,7 +138,7 @@ func (d *pipelineDriver) newRequest(ctx context.Context, scheduled time.Time) *p
 	if len(d.free) == 0 {
 		r := &pipelinedRequest{}
 		r.initialize(d.generator, uint32(d.index))
-		r.hotSpans = &d.hotSpans
+		r.hotSpans, r.keys, r.names = &d.hotSpans, r.keyArray[:0], r.nameArray[:0]
 		r.onWritten = func(version uint64, err error) {
 			version = r.finishWrite(version, err)
 			if written := r.call; written.receiver != nil && version != 0 {
@@ -143,7 +147,10 @@ func (d *pipelineDriver) newRequest(ctx context.Context, scheduled time.Time) *p
 				d.finishRequest(r, version != 0)
 			}
 		}
-		r.onRead = func(entries []kv.Entry, err error) { d.finishRequest(r, r.finishRead(entries, err)) }
+		r.onRead = func(entries []kv.Entry, err error) {
+			prefetch.Value(r)
+			d.finishRequest(r, r.finishRead(entries, err))
+		}
 		d.free = append(d.free, r)
 	}
 	r := d.free[len(d.free)-1]
