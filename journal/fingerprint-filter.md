@@ -30,3 +30,9 @@ work would move to the members, which are the bottleneck. That case was not meas
 **The interval is 100 ms.** A busy leaf gets the root with each reply, so the interval changes nothing at peak. It halves the
 CPU time of lightly used brokers. 250 ms saves little more, and would use most of the fingerprint log (512 KiB) at five times the
 peak write rate. The cost is that an eventual read of a cached key can be 100 ms older for each hop.
+
+## One word for all children
+
+Each child had a bitmap of its own, so a relay with 62 children had 62 cache misses for each written key. Now 64 filters share one table, a bit of each word for each. The relay reads the word once, when it
+logs the key, and an announcement scans those words in order. On loopback, with 30,000 commits/s and `exchange`, filtering fell from 18% of the relay's profile to 4%, and the relay's CPU time from 11.1 to 9.1 s, in one run each.
+The table takes 8 MiB even for one child.

@@ -1,0 +1,70 @@
+# The address exchange of one very large job
+
+## Problem
+
+At 0.2.0, `exchange` at `full` took 5.5 s grouped and 9.7 s spread, against a goal of 3 s. Reads took 3.0 and 6.3 s of that, but 0.7 s with 8 brokers under each relay.
+Other jobs' handoff p99 was 545 and 664 ms, against 100 ms.
+
+## Roofline
+
+For 200,000 ranks, 64 relays and 4 followers, at 200 MB/s a machine.
+
+| Step | Work | Least time |
+|---|---|---|
+| Publish | 66 MB of commits. If the leader sends all four copies, 264 MB beside 76 MB/s of other jobs | 2.1 s, as measured at 0.2.0 |
+| Barrier | A confirmation and an arrival, each merged at every hop | Under 0.1 s |
+| Fetch | Each relay needs 44,000 distinct peers and 4,000 keys of the wide read: 12.8 MB, and 820 MB for all | 1.0 s |
+| A relay's output | 13 MB to narrow reads, and 66 MB to 62 wide reads | 0.4 s, spread only |
+| A relay's loop | About 0.3 s of CPU time, beside 0.4 cores for other jobs | 0.5 s |
+
+The last three can overlap. So reads need about 1 s, and the goal also needs fewer copies out of the leader.
+
+## Three test beds
+
+- **Model.** The simulated loop of `internal/broker`'s tests, with one relay, 62 leaves and their share of the reads. The follower's link has 13 MB/s and 6 ms. When spread, the relay's
+  has 200 MB/s and 4 ms. Other jobs add 2,000 misses, 500 token reads and 150 deleted directories a second. It has no CPU time and no noise.
+- **Loopback.** The same as real processes, behind a proxy that limits the rate, on a busy machine.
+- **One follower's share.** 3 members and 16 machines of 8 vCPUs, with 1,000 brokers under 16 relays that all read from one follower, and 40,000 commits/s.
+
+The last two used a modified generator, which writes the absent ranks' keys beforehand, so that each relay reads what it would at `full`. None of the three is in the repository.
+
+## Wide reads fetched too much, and too late
+
+A read of 4,000 keys needs them all in the cache at once. If one was lost during its first fetch, it fetched all of them again, and shared that fetch with nobody.
+
+The model, spread, over four seeds. Each row adds to the previous one. p99 is that of other jobs' token reads.
+
+| Change | Read, s | From the follower, MB | From the relay, MB | p99, ms | With a full cache: read, s | MB | p99, ms |
+|---|---|---|---|---|---|---|---|
+| 0.2.0 | 1.3 to 1.7 | 13 to 22 | 87 to 99 | 320 to 730 | 1.5 to 2.0 | 15 to 26 | 390 to 730 |
+| A deletion compares directories' fingerprints (`8e35459`) | 1.1 to 1.3 | 13 | 84 to 120 | 140 to 400 | 1.5 to 2.1 | 15 to 27 | 370 to 750 |
+| Up to three partial fetches (`0a69c01`) | 1.1 to 1.3 | 13 | 79 | 140 to 400 | 1.5 to 2.7 | 15 to 35 | 310 to 730 |
+| Segments (`9b09fee`) | 1.0 | 13 | 79 | 84 to 113 | 1.7 to 2.5 | 21 to 32 | 290 to 740 |
+| Wide reads bypass probation (`b2043da`) | 1.0 | 13 | 79 | 70 to 115 | 1.1 | 14 | 89 to 159 |
+
+- **Deleted directories** shared slots by their low bits, and each rank has a directory. So a relay lost one of the 4,000 entries about five times a second.
+- **Partial fetches** end the refetches of leaves, whose own narrow reads had some of the keys in flight. A relay answers out of order, so those came back after the wide fetch.
+- **Segments** of 256 keys replace a reply of 1 MB, which held a relay's share of its follower for 80 ms. Two of them may pass the window's queue. The wide reads then end during the burst, each
+  soon after its rank's first read, and not all together after it.
+- **The probation ring** of a full cache holds 0.4 s of the burst. It evicted the wide read's keys one after another, so that every fetch left some missing.
+
+A first version put the segments in the root directory of the window's fair queue. It did as well in the model, but there a segment takes as many turns as all other jobs together.
+
+## The relay's loop starved its parent's link
+
+On real machines the follower started at 300 to 400 MB/s, and then fell to a quarter of that for a second or more. A window of 4,096 keys did not help. In that run `ss` showed 1 MB unread in a relay's socket for 0.7 s.
+Every connection had one turn of 64 KiB in a batch, the parent's too, and a batch could build 62 wide replies and write 16 MB.
+
+Loopback with 60 MB/s from the follower, so that the relay's CPU is the limit. One run of three exchanges each.
+
+| Change | Read, s | Other jobs' handoff p99, ms |
+|---|---|---|
+| 0.2.0 | 0.59 to 0.85 | 277 |
+| The changes above | 0.43 to 0.52 | 140 |
+| And one large reply in each batch | 0.44 to 0.56 | 78 |
+| Or 16 turns for a dialed connection | 0.40 to 0.62 | 272, with a late generator |
+| Both | 0.44 to 0.56 | 96 |
+
+This shows no gain from the turns by themselves. They stay because of the unread megabyte, which loopback did not reproduce.
+
+The largest cost of the loop after system calls was [filtering announcements](fingerprint-filter.md#one-word-for-all-children).
