@@ -114,9 +114,8 @@ func (r *request) buildPuts(write keyspace.WriteID) []kv.Operation {
 // finishCall records a call's latency or failure, and reports whether it succeeded.
 // answerCount is the number of keys of a read, and 1 otherwise.
 func (r *request) finishCall(metric report.Metric, answerCount int, err error) bool {
-	now := time.Now()
-	latency := now.Sub(r.callStart)
-	r.callStart = now
+	latency := time.Since(r.callStart)
+	r.callStart = r.callStart.Add(latency)
 	if err != nil {
 		r.generator.recordFailure(r.phase, metric, err)
 		return false

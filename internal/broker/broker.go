@@ -23,7 +23,7 @@ const (
 	leafCacheBytes  = 32 << 20
 	relayCacheBytes = 256 << 20
 	// leafSpareBytes is what a leaf's entry cache takes besides, while requests and buffers do not need it.
-	leafSpareBytes    = 36 << 20
+	leafSpareBytes    = 44 << 20
 	leafPendingBytes  = event.MaxFrameBytes + 4<<20
 	leafRetainedBytes = 20 << 20
 )

@@ -129,7 +129,6 @@ func (l *link) startCall(request wire.Request, handle replyHandler) error {
 		return kv.Errorf(kv.CodeOverloaded, "the link to the parent has %d open requests and %d unsent bytes", len(l.calls), l.conn.QueuedBytes())
 	}
 	l.lastID++
-	l.lastUsed = l.broker.loop.Now()
 	l.calls[l.lastID] = pendingCall{isCommit: request.Type() == wire.TypeCommit, handle: handle}
 	l.send(l.lastID, request)
 	return nil
@@ -184,6 +183,7 @@ func (l *link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 			return fmt.Errorf("frame of type %d answers unknown request %d", messageType, id)
 		}
 		delete(l.calls, id)
+		l.lastUsed = l.lastHeard
 		if cause == nil && l == b.upstream.parent {
 			b.announcements.release()
 		}

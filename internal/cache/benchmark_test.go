@@ -11,7 +11,7 @@ import (
 // BenchmarkReadThrough looks up batches of which about 40% miss, and stores and looks up those keys again.
 func BenchmarkReadThrough(b *testing.B) {
 	const batchKeyCount, warmKeyCount = 96, 150_000
-	entries, random := NewEntries(24<<20, 36<<20), rand.New(rand.NewPCG(1, 1))
+	entries, random := NewEntries(24<<20, 44<<20), rand.New(rand.NewPCG(1, 1))
 	pool := make([][]byte, warmKeyCount)
 	for number := range pool {
 		pool[number] = fmt.Appendf(nil, "job/%08d/address/0000", number)

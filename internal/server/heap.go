@@ -1,7 +1,5 @@
 package server
 
-import "container/heap"
-
 // The heaps that a request can be in.
 const (
 	deadlineHeap = iota
@@ -12,6 +10,7 @@ const (
 )
 
 // requestHeap is a min-heap that can remove any request, because each request stores its index.
+// Every miss adds and removes one, for which container/heap makes four indirect calls on each level.
 type requestHeap struct {
 	slot    int // which of request.heapIndexes this heap maintains
 	entries []heapEntry
@@ -23,12 +22,18 @@ type heapEntry struct {
 }
 
 func (h *requestHeap) add(r *request, priority uint64) {
-	r.heapIndexes[h.slot] = len(h.entries)
-	h.entries = append(h.entries, heapEntry{priority, r})
-	heap.Fix(h, len(h.entries)-1)
+	h.entries = append(h.entries, heapEntry{})
+	h.fillGap(len(h.entries)-1, heapEntry{priority, r})
 }
 
-func (h *requestHeap) remove(r *request) { heap.Remove(h, r.heapIndexes[h.slot]) }
+func (h *requestHeap) remove(r *request) {
+	gap, last := r.heapIndexes[h.slot], len(h.entries)-1
+	moved := h.entries[last]
+	h.entries[last], h.entries = heapEntry{}, h.entries[:last]
+	if gap < last {
+		h.fillGap(gap, moved)
+	}
+}
 
 // peek returns the request with the lowest priority, or nil.
 func (h *requestHeap) peek() *request {
@@ -38,22 +43,23 @@ func (h *requestHeap) peek() *request {
 	return h.entries[0].request
 }
 
-func (h *requestHeap) Len() int { return len(h.entries) }
-
-func (h *requestHeap) Less(i, j int) bool { return h.entries[i].priority < h.entries[j].priority }
-
-func (h *requestHeap) Swap(i, j int) {
-	h.entries[i], h.entries[j] = h.entries[j], h.entries[i]
-	h.entries[i].request.heapIndexes[h.slot] = i
-	h.entries[j].request.heapIndexes[h.slot] = j
+// fillGap moves the unused index gap up or down to where entry belongs, and stores entry there.
+func (h *requestHeap) fillGap(gap int, entry heapEntry) {
+	for parent := (gap - 1) / 2; gap > 0 && entry.priority < h.entries[parent].priority; gap, parent = parent, (parent-1)/2 {
+		h.setEntry(gap, h.entries[parent])
+	}
+	for child := 2*gap + 1; child < len(h.entries); gap, child = child, 2*child+1 {
+		if child+1 < len(h.entries) && h.entries[child+1].priority < h.entries[child].priority {
+			child++
+		}
+		if entry.priority <= h.entries[child].priority {
+			break
+		}
+		h.setEntry(gap, h.entries[child])
+	}
+	h.setEntry(gap, entry)
 }
 
-// Push completes heap.Interface. The add method avoids it, and so an allocation.
-func (h *requestHeap) Push(any) { panic("requestHeap.Push is not used") }
-
-func (h *requestHeap) Pop() any {
-	last := len(h.entries) - 1
-	h.entries[last] = heapEntry{}
-	h.entries = h.entries[:last]
-	return nil
+func (h *requestHeap) setEntry(index int, entry heapEntry) {
+	h.entries[index], entry.request.heapIndexes[h.slot] = entry, index
 }

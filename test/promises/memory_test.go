@@ -212,7 +212,7 @@ func TestBrokerSurvivesCombinedOverloads(t *testing.T) {
 func (f *fixture) runOverload(broker *devcluster.Node, starters []func(*overload)) {
 	o, other := &overload{fixture: f, broker: broker}, testcluster.Dial(f.T, broker).NewSession()
 	// These reads and the listing fill both caches of a leaf. The reads are small, so that the entry cache does not yield.
-	for _, prefix := range []string{"first/", "second/", "wide/"} {
+	for _, prefix := range []string{"first/", "second/", "third/", "wide/"} {
 		operations, keys := buildPuts(prefix, 10_000, make([]byte, 2000))
 		f.CommitOperations(testcluster.Dial(f.T, f.Brokers[0]).NewSession(), operations...)
 		o.keys = nil
