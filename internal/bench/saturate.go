@@ -14,6 +14,8 @@ const (
 	probeHandoffRate = 100
 	// pipelineDepth is the number of cached reads in flight on one connection.
 	pipelineDepth = 1024
+	// maxReservedDataKeys is about the number of data keys that a short run writes or reads.
+	maxReservedDataKeys = 4_000_000
 )
 
 // runSaturate measures the most commits, the most token reads, and the cost of a cached read.
@@ -22,6 +24,7 @@ func (g *generator) runSaturate(ctx context.Context) error {
 	if err != nil {
 		return err
 	}
+	g.ledger.Reserve(len(jobs.sessions)*keyspace.RankSlotCount + min(g.config.KeyCount, maxReservedDataKeys))
 	concurrency := cmp.Or(g.config.concurrency, min(len(jobs.sessions), maxDefaultConcurrency))
 	probes := []stream{newStream(report.MetricHandoff, probeHandoffRate/float64(g.config.GeneratorCount), callSource{jobs.sessions, jobs.planHandoff}.runBlocking)}
 	stages := []struct {

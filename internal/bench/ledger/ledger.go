@@ -59,6 +59,17 @@ func (l *Ledger) lockShard(key keyspace.Key) *shard {
 	return s
 }
 
+// Reserve makes room for about keyCount keys, which keeps the growth of the tables out of a measurement.
+func (l *Ledger) Reserve(keyCount int) {
+	for shardIndex := range l.shards {
+		s := &l.shards[shardIndex]
+		s.mutex.Lock()
+		s.growSlots(shardIndex, keyCount/shardCount)
+		l.slotViews[shardIndex].Store(new(s.slots))
+		s.mutex.Unlock()
+	}
+}
+
 // AppendAddresses appends the locations that Add writes for key, so that the caller can prefetch those of several keys.
 func (l *Ledger) AppendAddresses(addresses []prefetch.Address, key keyspace.Key) []prefetch.Address {
 	shardIndex := hashKey(key) % shardCount

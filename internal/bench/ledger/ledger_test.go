@@ -130,3 +130,17 @@ func TestTableAgreesWithAMap(t *testing.T) {
 		}
 	})
 }
+
+func TestReserveKeepsTheSpans(t *testing.T) {
+	const keyCount = 1000
+	l := New(0)
+	for _, reservedCount := range []int{0, 100 * keyCount} {
+		l.Reserve(reservedCount)
+		for index := range keyCount {
+			err := l.Add(Span{Key: keyspace.NewKey(keyspace.KindData, index), Write: keyspace.WriteID(reservedCount), From: 1, To: 2})
+			if isConflict := reservedCount > 0; (err != nil) != isConflict {
+				t.Fatalf("Add of key %d returned %v, expected a conflict: %t", index, err, isConflict)
+			}
+		}
+	}
+}

@@ -56,9 +56,19 @@ func (t *table) findIndex(key keyspace.Key) int {
 	return index
 }
 
-func (t *table) growSlots() {
-	previous := t.slots
-	t.slots = make([]slot, max(minSlotCount, 2*len(previous)))
+// growSlots doubles the slots until the shard has room for one more than keyCount keys.
+func (t *table) growSlots(shardIndex, keyCount int) {
+	previous, slotCount := t.slots, len(t.slots)
+	// Shards grow at different loads, from 3/8 to 5/8, so that they do not all grow at once.
+	for keyCount >= slotCount*(3*shardCount+2*shardIndex)/(8*shardCount) {
+		slotCount = max(minSlotCount, 2*slotCount)
+	}
+	if slotCount == len(previous) {
+		return
+	}
+	t.slots = make([]slot, slotCount)
+	// A page that is first read and then written faults twice.
+	clear(t.slots)
 	for index := range previous {
 		if !previous[index].isEmpty() {
 			t.slots[t.findIndex(previous[index].key)] = previous[index]
@@ -68,10 +78,7 @@ func (t *table) growSlots() {
 
 // reserveSlot returns the slot of key. If it is empty, the caller must fill it.
 func (t *table) reserveSlot(key keyspace.Key) *slot {
-	// Shards grow at different loads, from 3/8 to 5/8, so that they do not all grow at once.
-	if shardIndex := int(hashKey(key) % shardCount); int(t.keyCount) >= len(t.slots)*(3*shardCount+2*shardIndex)/(8*shardCount) {
-		t.growSlots()
-	}
+	t.growSlots(int(hashKey(key)%shardCount), int(t.keyCount))
 	reserved := &t.slots[t.findIndex(key)]
 	if reserved.isEmpty() {
 		reserved.key = key
