@@ -66,14 +66,14 @@ func (v Values) Identify(key Key, value []byte) (WriteID, bool) {
 		return 0, false
 	}
 	var difference uint64
+	lastWord := binary.LittleEndian.Uint64(value[len(value)-8:])
 	for value = value[8:]; len(value) >= 8; value = value[8:] {
 		state += streamIncrement
 		difference |= binary.LittleEndian.Uint64(value) ^ Mix(state)
 	}
-	lastWord := Mix(state + streamIncrement)
-	for index, actual := range value {
-		difference |= uint64(actual ^ byte(lastWord>>(8*index)))
-	}
+	// The remaining bytes are the high ones of lastWord, and the low ones of the stream's next word.
+	unusedBits := 64 - 8*uint(len(value))
+	difference |= lastWord>>unusedBits ^ Mix(state+streamIncrement)<<unusedBits>>unusedBits
 	return write, difference == 0
 }
 
