@@ -42,6 +42,8 @@ type Config struct {
 	AvoidLeader bool
 	// CacheBytes bounds the entry cache and the node cache together. Zero selects the default.
 	CacheBytes int
+	// isCacheElastic is set for the default of a leaf, which grows and shrinks within the process's bound.
+	isCacheElastic bool
 	// AnnounceDelay delays unsolicited announcements, and LinkDelay all that
 	// parents send. They are for tests of lag.
 	AnnounceDelay, LinkDelay transport.Delay

@@ -43,8 +43,7 @@ func (b *Broker) yieldMemory(demandBytes int) {
 	if b.nodes.Yield(demandBytes); b.config.YieldBuffers != nil {
 		b.config.YieldBuffers(demandBytes)
 	}
-	// Only the default size of a leaf has a bound to keep.
-	if demandBytes <= maxYieldedBytes || b.config.CacheBytes != leafCacheBytes {
+	if demandBytes <= maxYieldedBytes || !b.config.isCacheElastic {
 		return
 	}
 	if b.restoreTimer == nil {

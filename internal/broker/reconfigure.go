@@ -20,7 +20,7 @@ func (c *Config) resolveDefaults() {
 	if c.IsRelay {
 		c.CacheBytes = cmp.Or(c.CacheBytes, relayCacheBytes)
 	} else {
-		c.CacheBytes = cmp.Or(c.CacheBytes, leafCacheBytes)
+		c.isCacheElastic, c.CacheBytes = c.CacheBytes == 0, cmp.Or(c.CacheBytes, leafCacheBytes)
 		c.Server.PendingBytes = cmp.Or(c.Server.PendingBytes, leafPendingBytes)
 		c.Server.RetainedBytes = cmp.Or(c.Server.RetainedBytes, leafRetainedBytes)
 	}
@@ -75,7 +75,7 @@ func (c *Config) newCaches() (*cache.Nodes, *cache.Entries) {
 	nodeBytes, spareBytes := c.CacheBytes/2, 0
 	if c.Server.ReadPath != server.ReadPathTree && c.Server.ReadPath != server.ReadPathAudit {
 		nodeBytes = min(nodeBytes, max(c.CacheBytes/4, minNodeCacheBytes))
-		if c.CacheBytes == leafCacheBytes {
+		if c.isCacheElastic {
 			spareBytes = leafSpareBytes
 		}
 	}
