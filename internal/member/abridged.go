@@ -13,8 +13,9 @@ import (
 
 const (
 	// An append waits for a copy until its origin has sent none for copySilenceTicks, and for referenceTicks at most.
-	copySilenceTicks = 3
-	maxAbridgedParts = 1 << 16
+	copySilenceTicks  = 3
+	maxAbridgedParts  = 1 << 16
+	maxCopyStoreBytes = 2 * maxBacklogBytes
 )
 
 // abridgedPart stands for literal, followed by the batch with copyID.
@@ -47,7 +48,7 @@ type batchCopy struct {
 	tick  int
 }
 
-// copyStore holds the copies that no append has used yet, oldest first, up to maxBacklogBytes.
+// copyStore holds the copies that no append has used yet, oldest first, up to maxCopyStoreBytes.
 type copyStore struct {
 	copies    []batchCopy
 	byteCount int
@@ -107,7 +108,7 @@ func (c *consensus) dispatchWithCopies(inbound *peerConn, kind frameType, body [
 func (c *consensus) storeCopy(id copyID, batch []byte) {
 	s := &c.proposer.copyStore
 	s.copies = append(s.copies, batchCopy{copyID: id, batch: bytes.Clone(batch), tick: c.replica.tickCount})
-	for s.byteCount += len(batch); s.byteCount > maxBacklogBytes; {
+	for s.byteCount += len(batch); s.byteCount > maxCopyStoreBytes; {
 		s.removeCopy(0)
 	}
 }

@@ -78,7 +78,9 @@ func (p *peerState) supportsCopies() bool {
 // sendForward sends message to the leader, and copies of a large batch to the other followers.
 func (c *consensus) sendForward(leader *peerState, message forwardMessage) {
 	codec := &c.replica.codec
-	if size := len(message.batch); size < c.config.getMinCopyBytes() || size >= largeBatchBytes || !leader.supportsCopies() {
+	// All followers hold about the same copies. Past the leader's backlog, they are of batches that it has refused.
+	isOverloaded := c.proposer.copyStore.byteCount > maxBacklogBytes
+	if size := len(message.batch); size < c.config.getMinCopyBytes() || size >= largeBatchBytes || isOverloaded || !leader.supportsCopies() {
 		leader.bulk.send(codec.encode(frameForward, &message))
 		return
 	}

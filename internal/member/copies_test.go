@@ -102,6 +102,15 @@ func TestUnusedCopiesExpire(t *testing.T) {
 	c.waitUntil("the copies expire", func() bool { return store.byteCount == 0 && len(store.copies) == 0 })
 }
 
+func TestFollowerWithManyUnusedCopiesSendsNone(t *testing.T) {
+	c, leader, followers := startCopyingCluster(t)
+	followers[0].replica.consensus.storeCopy(copyID{}, make([]byte, maxBacklogBytes+1))
+	c.requireResults(c.proposeLargeBatches(followers[:1], 1))
+	if omittedBytes := leader.replica.Counters().OmittedAppendBytes.Load(); omittedBytes != 0 {
+		t.Errorf("the leader omitted %d bytes, expected 0", omittedBytes)
+	}
+}
+
 func TestPeerWithoutSupportGetsNoCopy(t *testing.T) {
 	c, leader, followers := startCopyingCluster(t)
 	followers[0].replica.findPeer(followers[1].name).inbound[channelControl].supportsCopies = false
