@@ -18,7 +18,7 @@ const (
 	burstCommitCount = 96
 	// A relay writes to the leader about writesPerCommitLatency times in each commit latency. The
 	// packet rate at the leader therefore falls when its network starts to queue (journal/packet-rate.md).
-	writesPerCommitLatency = 2.5
+	writesPerCommitLatency = 2
 )
 
 var errRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
@@ -56,7 +56,7 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 		}
 		if err == nil && forwarded.link == b.upstream.leader {
 			b.hedger.observeCommit(b.loop.Now() - forwarded.sentAt)
-			forwarded.link.conn.LimitWriteInterval(time.Duration(float64(b.hedger.commitLatency) / writesPerCommitLatency))
+			forwarded.link.conn.LimitWriteInterval(b.hedger.commitLatency / writesPerCommitLatency)
 		}
 		forwarded.done(reply, err)
 	})
