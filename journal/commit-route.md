@@ -31,3 +31,5 @@ leader route for the slower of two. A reader under another member waits for two 
 
 Straight to the leader, which has the faster commit in all seven runs. `--commits-via-parent` remains for a leader that is short of
 network capacity.
+
+Bursts now take the parent route by default: see [batch-copies.md](batch-copies.md). [packet-rate.md](packet-rate.md#the-second-comparison) compares the routes again.
