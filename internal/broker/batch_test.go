@@ -2,6 +2,7 @@ package broker_test
 
 import (
 	"fmt"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -37,7 +38,7 @@ func TestBatchedReadsGetTheirOwnValues(t *testing.T) {
 				expected[index] = append(expected[index], values[keys[position]])
 			}
 			c.sendRead(freshness, keys...)
-			closed.sendRead(freshness, append(keys, "absent")...)
+			closed.sendRead(freshness, slices.Concat(keys, []string{"absent"})...)
 		}
 		closed.conn.Close()
 		for index := range expected {

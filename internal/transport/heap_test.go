@@ -25,7 +25,8 @@ func TestLiveMemoryPastTheLimitShedsLoad(t *testing.T) {
 		t.Errorf("the stalled connection closed with %v, expected %v", err, ErrBufferOverflow)
 	}
 	runtime.KeepAlive(live)
-	if !WaitForMemory() && !WaitForMemory() {
+	// The first call may only collect.
+	if WaitForMemory(); !WaitForMemory() {
 		t.Error("WaitForMemory returned false twice after the memory was released")
 	}
 }
