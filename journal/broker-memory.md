@@ -91,8 +91,31 @@ A relay under the last column's load peaked at 760 MiB.
 
 It costs concurrency: large commands run one at a time, 46 to 81 operations on 16 MiB values in 10 s. The rate before was not recorded.
 
+## Every load at once
+
+Step 6 left 2 of 9 runs above 128 MiB, and blamed the stacks of waiting commands. A goroutine profile at the peak showed what they waited for:
+2,100 to 3,300 were queued on the mutex of the gateway's memory report. Each then made a report of its own, which takes a batch of the broker's loop.
+Their stacks were not counted. The collection past the soft limit also compared only heap objects with that limit, and so ignored 35 MiB
+of stacks, fragmentation and runtime structures.
+
+These runs have the larger entry cache ([read-cost.md](read-cost.md)), filled before the load. The cluster and the clients shared three cores.
+
+| All Redis and native loads, each step on top of the previous | Peak RSS of the leaf, MiB |
+|---|---|
+| Before | 122, 124, 127, 140 |
+| 1. The collection counts all memory in use. Above 102 MiB of live memory, buffers shrink and further gateway workers wait. 32 large workspaces, not 64 | 107 to 132 in 10 runs, two above 128 |
+| 2. Callers that waited for the mutex share a report. A large buffer is checked against the measurement before it is allocated. At most 512 connections are being admitted | 108 to 122 in 8 runs |
+| 3. Admission waits for memory, in place of that count. The cache's spare is 44 MiB, not 36 | 109 to 120 in 12 runs |
+
+With a spare of 36 MiB, the other 20 cases peaked at 101 to 119 MiB, in one run each. The lighter ones are higher than before, because the cache now uses what they leave.
+Recovery after every load at once took 0.05 to 1.5 s in 11 of the last 12 runs, and 3.6 s in one.
+
+- Shedding on the measured heap was rejected above. It is now only a backstop: its threshold is above what a largest commit beside a largest reply needs, and the estimates still choose whom to close.
+- Wrong guess: that the backstop would suffice. It cannot shed goroutines that wait for a mutex.
+- The fixed count of step 2 was removed, because a user without a grant could fill it while there is no leader.
+
 ## Not solved
 
-- With every load at once the margin is gone, because each of thousands of waiting commands has a stack.
+- The margin is 8 MiB, from measurements and not from a proof. Nothing sheds the 16,384 native connections that a leaf accepts.
 - Under all native overloads, large Redis commands are almost never served: the broker does not read a streamed commit within its timeout.
 - One connection can still hold a largest command beside a largest reply (docs/redis.md). That was not measured.

@@ -39,7 +39,7 @@ The workload's own plans for one of 16 brokers, replayed against the real cache 
 - The price is a second miss for each key of a new working set, once the cache is full. A large reply bypasses probation, because its read
   would find its first keys evicted and fetch everything again.
 - No gain: renewing entries in the last half of their life, not the last quarter (1 point worse); a probation ring of twice the size (0.3 worse).
-- Not done: a larger default. A leaf under overload is already within 2 MiB of its bound ([broker-memory.md](broker-memory.md)).
+- Not done in this round: a larger default. A leaf under overload was within 2 MiB of its bound ([broker-memory.md](broker-memory.md)).
 
 ## Other changes, each by itself
 
@@ -82,3 +82,73 @@ batches a second, with 13,000 writes and 9,000 reads, and almost never sets its 
 
 So the cost probably belongs to each wakeup, with its cold caches, and not to each call. The loop was left as it is. The handoff's tail could
 not be measured on this machine. Untested: by calculation, the large bursts occupy the commit path for about 1% of the time, which would set the p99.
+
+## Second round: batches, reuse and a larger cache
+
+### Roofline
+
+A closed loop of 4,096 calls keeps about 25 of the 32 cores busy, so 11M keys/s needs 2.3 µs a key. Release 0.2.0 took 3.2 to 3.3.
+The kernel's part is a quarter of each process, about 0.55 µs a key: two socket calls for each hop and batch, the copies, and the wakeups. With a
+cache of 400 MB, only first reads miss (31% of the keys in so short a run), and a key took 1.65 µs where the default took 1.91. That is the floor of this
+design on that machine, about 14M keys/s.
+
+### Each change by itself
+
+Each row compares all changes with all but that one. The two ran at the same time, twice, at load averages of 15 to 45:
+`saturate --scale dense --keys 2000000 --brokers 2 --sessions 150000 --concurrency 512`, without checkpoints. Two runs of one binary differ by up to 5%.
+
+| Change | µs a key without it, then with it | Kept |
+|---|---|---|
+| 36 MiB more for entries while memory is free | Fetches from 63% to 49% of the keys. Sum 1.77 to 1.57, 2.00 to 1.79 | Yes |
+| One lookup for the reads that arrive together, up to 96 keys | Members 0.62 to 0.50, 0.76 to 0.63. Broker 0.79 to 0.70, 0.97 to 0.92 | Yes |
+| The tree prefetches a level in one burst, and searches without bounds checks | Members 0.84 to 0.61, 0.68 to 0.53 | Yes |
+| A miss reuses its request and its fetch | Broker 0.70 to 0.62, 1.01 to 0.95 | Yes |
+| Linear probing in place of a Go map for the fetches in flight | Broker 0.96 to 0.91, 1.02 to 0.98 | Yes |
+| Keys and items coded without a call for each field | Sum 1 to 2%. `BenchmarkReadRoundTrip` 394 to 218 ns, the best of three | Yes |
+| A bucket compares eight tags at a time | Not visible. `BenchmarkReadThrough` 2 to 7% less in four pairs | Yes |
+| Generator: no shared cache line of random sources, one job prefix a request, burst prefetch of the ledger | Not visible with two pipelines (0.88 to 0.94, 0.96 to 0.90) | Yes |
+
+Later changes, with other loads:
+
+| Change | Effect | Kept |
+|---|---|---|
+| 44 MiB in place of 36 | Fetches from 39.4% to 37.6%, in a replay of one of 16 brokers | Yes |
+| A pipeline prefetches the calls of 16 buffered replies; the generator's keys are inside its request | Generator from 0.92 of the broker's time to 0.87, in four pairs | Yes |
+| The generator sizes its ledger before `saturate` measures | Generator from 1.04 of the broker's time to 0.89, in one run each. Page faults had been 11% | Yes |
+| A typed deadline heap, fewer clock reads, no loop for a value's last bytes, no copy of a hit's data | Not measured alone. Each was 1 to 3% of a profile | Yes |
+| Flushing all connections after 48 frames of a batch | 0.15 more cores of 4 were busy, the broker took 7% more, and throughput did not rise | No |
+| The same for the parent's link only | Within the noise | No |
+
+The same pairs on `jobs` and `zipf` at the `dense` rates of two brokers: the brokers took 9 to 12% less CPU time, and fetched 32% and 16% fewer keys.
+
+### Prefetches block
+
+A profile gave the prefetch instructions themselves 23% of a member and 10% of the generator. The likely cause is that a prefetch that misses the TLB does not
+retire before its page walk, which is long under nested paging. Prefetches that are a search apart then hardly overlap. The machine has no hardware counters to confirm that.
+
+| `BenchmarkGetMany -keys 3250000`, CPU ns a key, in separate series | Before | After |
+|---|---|---|
+| A search without branches, and no common ancestor | 956, 1,112 | 1,117, 1,177 |
+| And one burst of prefetches for 32 keys | 956, 1,112 | 870, 919 |
+| The same for 96 keys | 870, 919 | 1,227, 1,284 |
+| Four unrolled steps, and masks from a table | 807, 807 | 604, 729 |
+| A tie of heads compares one suffix first | 706, 810 | 589, 591 |
+
+Wrong guess: that mispredicted branches were the cost of a search. Removing them alone made it slower, at about 180 instructions a level.
+Not built: an array of heads beside each inner node. It would halve those instructions, and add to every commit and to the members' memory.
+
+### Admission
+
+The replay again, with 60 MiB. The first figure covers the part of the run that `saturate` measures.
+
+| Policy | Keys that miss | In a long run |
+|---|---|---|
+| **Unchanged** | 39.4% | 34.5% |
+| Admit at once if the read had a hit | 38.8% | 36.3% |
+| Admit small values at once | 39.0% | 37.1% |
+| Admit values above 300 bytes later | 40.3% | 34.0% |
+| Renew in the last half of an entry's life | 40.1% | 36.2% |
+| No bound | 32.5% | 16.9% |
+
+No policy gains in both, so only the size changed. The ring is now a log of 256 KiB segments. Above 4 MiB of requests and buffers, it drops its oldest segments
+at three times that rate, down to its old size. The price is that a busy leaf holds about 100 MiB in place of 70.

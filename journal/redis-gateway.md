@@ -77,3 +77,7 @@ the noise. Server CPU for each GET in ns, in turns at a load average of 40:
 
 At depth 16 the kernel's read, write and wakeup of the client are spread over most of the profile, the cache takes 20%, and parsing
 and encoding about 10%. So twice Valkey's rate at that depth would need fewer system calls than one read and one write for each pipeline.
+
+A later profile, with the cache's burst prefetch, had 57% in the kernel: about 420 of 740 ns, where Valkey took 900 to 1,170 in all. Half of Valkey's
+cost would leave at most 160 ns for the cache, the protocol and the runtime, which take 320. Most of the kernel's time allocates, copies and frees socket buffers, which
+batching the calls would not save, so that was not tried.
