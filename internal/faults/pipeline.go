@@ -16,8 +16,10 @@ const (
 	pipelinedSessionCount = 6
 	// A burst of commits through one broker is larger than the least send window of a relay.
 	burstCommitCount = 160
-	burstInterval    = time.Second
-	pollTimeout      = 2 * time.Millisecond
+	// The wide reads that follow it, through one broker, fill a relay's fetch window.
+	burstReadCount = 48
+	burstInterval  = time.Second
+	pollTimeout    = 2 * time.Millisecond
 )
 
 // pipelineLoad runs the workload's commits, point reads and barriers on one client.Pipeline. One goroutine owns it.
@@ -60,6 +62,10 @@ func (l *Load) runPipeline() {
 			for range burstCommitCount {
 				p.startCall(newPipelinedSession(l.allocateSessionID(), target), checker.KindCommit)
 			}
+			target = drawElement(p.random, l.allClients)
+			for range burstReadCount {
+				p.startRequest(newPipelinedSession(l.allocateSessionID(), target), l.workload.DrawWideRead())
+			}
 		}
 	}
 }
@@ -74,6 +80,10 @@ func (p *pipelineLoad) startCall(s *pipelinedSession, kinds ...checker.Kind) {
 	for !slices.Contains(kinds, request.Kind) || request.Freshness.Mode == checker.ModeExact {
 		request = p.workload.Next(s.id)
 	}
+	p.startRequest(s, request)
+}
+
+func (p *pipelineLoad) startRequest(s *pipelinedSession, request checker.Request) {
 	operation := p.beginCall(s.id, request, drawElement(p.random, callTimeouts))
 	if operation == nil {
 		return

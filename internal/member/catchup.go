@@ -4,9 +4,6 @@ import "go.etcd.io/raft/v3/raftpb"
 
 // This file bounds what a member that is far behind costs the others. See journal/catch-up.md.
 
-// maxUnappliedBytes is the apply backlog at which a follower stops taking entries.
-const maxUnappliedBytes = 2 * maxBacklogBytes
-
 // deferredAppends holds the appends that arrive while the state machine is too far behind. Unacknowledged, they
 // fill the leader's window. If they were dropped, the leader would send them again as fast as its link allows.
 type deferredAppends struct {
@@ -15,7 +12,7 @@ type deferredAppends struct {
 }
 
 func (c *consensus) isApplyBehind() bool {
-	return c.log.unappliedBytes > maxUnappliedBytes && c.applyJobCount > 0
+	return c.log.unappliedBytes > c.config.getMaxUnappliedBytes() && c.applyJobCount > 0
 }
 
 // deferAppend reports whether it has taken message. It drops an empty one, which the next heartbeat repeats.

@@ -23,7 +23,7 @@ func (m *testMember) putValues(count, keyCount, valuesPerEntry int) {
 
 // stallApply gives an idle member the backlog of an apply job that does not end.
 func (c *consensus) stallApply() {
-	c.log.unappliedBytes += 2 * maxUnappliedBytes
+	c.log.unappliedBytes += 2 * c.config.getMaxUnappliedBytes()
 	c.applyJobCount++
 }
 

@@ -134,5 +134,10 @@ func (c *ReplicaConfig) getChunkBytes() int { return int(min(c.CheckpointLogByte
 // getMinCopyBytes is the size from which a forwarded batch is copied to the other followers.
 func (c *ReplicaConfig) getMinCopyBytes() int { return int(min(c.CheckpointLogBytes/32, 4<<10)) }
 
+// getMaxUnappliedBytes is the apply backlog at which a follower stops taking entries.
+func (c *ReplicaConfig) getMaxUnappliedBytes() int {
+	return 2 * int(min(c.CheckpointLogBytes, maxBacklogBytes))
+}
+
 // getTailBytes is the least size of the applied entries that stay in memory.
 func (c *ReplicaConfig) getTailBytes() int { return int(min(c.CheckpointLogBytes/4+1, 16<<20)) }

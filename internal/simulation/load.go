@@ -49,6 +49,15 @@ func (l *load) start(s *schedule) {
 	l.startWatchersAndLeases()
 }
 
+// addClient starts a client that need not make progress after the faults, though its calls must then succeed.
+func (l *load) addClient(run func(*client)) {
+	l.runningCount++
+	l.clients = append(l.clients, startClient(l.schedule, len(l.clients), func(c *client) {
+		run(c)
+		l.finishClient(c)
+	}))
+}
+
 // runClient is the coroutine of one client.
 func (l *load) runClient(c *client, index int) {
 	current := &session{id: checker.SessionID(index)}
@@ -104,6 +113,9 @@ func (l *load) runCall(c *client, caller *session, request checker.Request) *che
 	l.recorder.Finish(operation, c.execute(request))
 	l.workload.Learn(operation)
 	l.logger.Debug("call returned", "operation", operation)
+	if len(request.Keys) > 64 && operation.Code == kv.CodeOK {
+		l.coverage["wide read"]++
+	}
 	outcome := "succeeded"
 	if operation.Code != kv.CodeOK {
 		outcome = operation.Code.String()

@@ -71,20 +71,27 @@ type schedule struct {
 
 // Run runs the schedule of seed, with 3 voters if seed is even and otherwise with 5.
 // It writes the logs of all nodes to logOutput, unless that is nil.
-func Run(seed uint64, logOutput io.Writer) Result { return runSchedule(seed, logOutput, false) }
+func Run(seed uint64, logOutput io.Writer) Result { return runSchedule(seed, logOutput, variant{}) }
 
 // RunWithMembershipChanges is Run, with an operator that changes the members during the faults.
 func RunWithMembershipChanges(seed uint64, logOutput io.Writer) Result {
-	return runSchedule(seed, logOutput, true)
+	return runSchedule(seed, logOutput, variant{changesMembers: true})
 }
 
-func runSchedule(seed uint64, logOutput io.Writer, changesMembers bool) (result Result) {
+// RunWithBursts is Run, with further clients that send bursts of commits and of wide reads.
+func RunWithBursts(seed uint64, logOutput io.Writer) Result {
+	return runSchedule(seed, logOutput, variant{hasBursts: true})
+}
+
+type variant struct{ changesMembers, hasBursts bool }
+
+func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Result) {
 	world := simulated.NewWorld(seed)
 	s := &schedule{world: world, random: world.Random, logOutput: logOutput, digests: digestTable{}, coverage: map[string]int{laterElectionEvent: -1}}
 	s.logLevel.Set(slog.LevelDebug)
 	s.logger = s.newLogger("simulation")
 	s.settings = drawSettings(seed, s.random)
-	if changesMembers {
+	if selected.changesMembers {
 		s.operator = &operator{schedule: s, minVoterCount: choose(s.random, 1, 2, 3, 3, 3, 3)}
 		s.settings.LearnerCount = 0
 		// A change takes several round trips under one leader.
@@ -100,6 +107,9 @@ func runSchedule(seed uint64, logOutput io.Writer, changesMembers bool) (result 
 	}()
 	s.startCluster()
 	s.load.start(s)
+	if selected.hasBursts {
+		s.load.startBursts()
+	}
 	s.runPhases()
 	result.History = s.load.recorder.History()
 	result.Report = checker.Check(result.History, deadlineSlack)

@@ -63,7 +63,11 @@ func TestSchedules(t *testing.T) {
 		"unknown outcome, applied", "unknown outcome, not applied", "commit resolved by a retry",
 		"call: barrier, succeeded", "call: barrier, barrier aborted",
 		"watch compared snapshots", "watch resumed from the whole state", "call: renew, succeeded", "call: renew, unavailable",
-		"hedged read", "request queued in a send window")
+		"hedged read", "request queued in a send window", "append byte omitted")
+}
+
+func TestSchedulesWithBursts(t *testing.T) {
+	checkSchedules(t, simulation.RunWithBursts, (*scheduleCount+49)/50, "wide read", "append byte omitted", "request queued in a send window")
 }
 
 func TestMembershipChanges(t *testing.T) {
@@ -71,7 +75,7 @@ func TestMembershipChanges(t *testing.T) {
 		"member added", "member removed", "leadership transferred", "change refused", "fault: rolled-back disk", "fault: wiped disk")
 }
 
-// checkSchedules runs count schedules, and requires each of expectedEvents in a twentieth of them.
+// checkSchedules runs count schedules, and requires each of expectedEvents in a twentieth of them, and in one at least.
 func checkSchedules(t *testing.T, run scheduleRunner, count uint64, expectedEvents ...string) {
 	var logOutput io.Writer
 	if *shouldLog {
@@ -97,7 +101,7 @@ func checkSchedules(t *testing.T, run scheduleRunner, count uint64, expectedEven
 		return
 	}
 	for _, name := range expectedEvents {
-		if minCount := int(count / 20); scheduleCounts[name] < minCount {
+		if minCount := max(int(count/20), 1); scheduleCounts[name] < minCount {
 			t.Errorf("%d schedules had the event %q, expected at least %d", scheduleCounts[name], name, minCount)
 		}
 	}

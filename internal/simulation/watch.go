@@ -14,21 +14,14 @@ const watcherCount = 3
 
 // startWatchersAndLeases adds the clients that do not follow the workload.
 func (l *load) startWatchersAndLeases() {
-	addClient := func(run func(*client)) {
-		l.runningCount++
-		l.clients = append(l.clients, startClient(l.schedule, len(l.clients), func(c *client) {
-			run(c)
-			l.finishClient(c)
-		}))
-	}
 	for index := range watcherCount {
 		mirrors := l.workload.NewMirrors()
 		if index == watcherCount-1 {
 			mirrors[0] = choose(l.random, mirrors...)
 		}
-		addClient(func(c *client) { l.runWatcher(c, mirrors[0], index == 0) })
+		l.addClient(func(c *client) { l.runWatcher(c, mirrors[0], index == 0) })
 	}
-	addClient(l.runLeases)
+	l.addClient(l.runLeases)
 }
 
 func (l *load) runWatcher(c *client, mirror *checker.Mirror, sendsProbe bool) {

@@ -1,0 +1,39 @@
+package simulation
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/checker"
+)
+
+const (
+	// burstWriterCount exceeds both the commits from which a relay uses its follower, and its least send window.
+	burstWriterCount = 140
+	wideReaderCount  = 6
+	// Bursts start at multiples of these, and all the clients of one use the same broker.
+	commitBurstInterval = 2 * time.Second
+	wideReadInterval    = 250 * time.Millisecond
+)
+
+// startBursts adds the clients that send bursts of commits and of wide reads.
+func (l *load) startBursts() {
+	// One burst overruns a small deduplication window, so its retries may end as unknown even in a healthy store.
+	stopsAtHealing := l.settings.Limits.CommitRecordCount != 0
+	for range burstWriterCount {
+		l.addClient(func(c *client) { l.runBursts(c, commitBurstInterval, stopsAtHealing, l.workload.DrawCommit) })
+	}
+	for range wideReaderCount {
+		l.addClient(func(c *client) { l.runBursts(c, wideReadInterval, false, l.workload.DrawWideRead) })
+	}
+}
+
+func (l *load) runBursts(c *client, interval time.Duration, stopsAtHealing bool, drawRequest func() checker.Request) {
+	current := l.newSession()
+	for {
+		if c.sleep(interval - l.world.Now()%interval); l.isStopped || c.isClosed || stopsAtHealing && l.faults.isStopped {
+			return
+		}
+		c.brokerIndex = int(l.world.Now()/interval) % len(l.brokers)
+		l.runCall(c, current, drawRequest())
+	}
+}
