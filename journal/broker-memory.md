@@ -94,7 +94,7 @@ It costs concurrency: large commands run one at a time, 46 to 81 operations on 1
 ## Every load at once
 
 Step 6 left 2 of 9 runs above 128 MiB, and blamed the stacks of waiting commands. A goroutine profile at the peak showed what they waited for:
-2,100 to 3,300 were queued on the mutex of the gateway's memory report. Each then made a report of its own, which takes a batch of the broker's loop.
+2,400 to 3,300 were queued on the mutex of the gateway's memory report. Each then made a report of its own, which takes a batch of the broker's loop.
 Their stacks were not counted. The collection past the soft limit also compared only heap objects with that limit, and so ignored 35 MiB
 of stacks, fragmentation and runtime structures.
 
@@ -107,7 +107,7 @@ These runs have the larger entry cache ([read-cost.md](read-cost.md)), filled be
 | 2. Callers that waited for the mutex share a report. A large buffer is checked against the measurement before it is allocated. At most 512 connections are being admitted | 108 to 122 in 8 runs |
 | 3. Admission waits for memory, in place of that count. The cache's spare is 44 MiB, not 36 | 109 to 120 in 12 runs |
 
-With a spare of 36 MiB, the other 20 cases peaked at 101 to 119 MiB, in one run each. The lighter ones are higher than before, because the cache now uses what they leave.
+After step 3, the other 20 cases peaked at 103 to 118 MiB, in one run each. The lighter ones are higher than before, because the cache now uses what they leave.
 Recovery after every load at once took 0.05 to 1.5 s in 11 of the last 12 runs, and 3.6 s in one.
 
 - Shedding on the measured heap was rejected above. It is now only a backstop: its threshold is above what a largest commit beside a largest reply needs, and the estimates still choose whom to close.
