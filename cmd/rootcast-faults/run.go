@@ -1,6 +1,7 @@
 package main
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -18,10 +19,11 @@ import (
 )
 
 type runOptions struct {
-	binary, directory, mutation string
-	firstSeed, seedCount        uint64
-	parallelCount               int
-	keepsFiles                  bool
+	binary, previousBinary string
+	directory, mutation    string
+	firstSeed, seedCount   uint64
+	parallelCount          int
+	keepsFiles             bool
 }
 
 func newRunCommand() *cobra.Command {
@@ -38,6 +40,7 @@ func newRunCommand() *cobra.Command {
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.binary, "binary", "bin/rootcast-mutation", "`PATH` of a rootcast executable built with -tags mutation")
+	flags.StringVar(&options.previousBinary, "previous-binary", "", "`PATH` of such an executable of an earlier release, for a third of the processes")
 	flags.StringVar(&options.directory, "directory", os.TempDir(), "`DIR` below which the clusters run, and failed runs stay")
 	flags.StringVar(&options.mutation, "mutation", "", "`NAME` of a deliberate bug to enable, such as skip-token-check")
 	flags.Uint64Var(&options.firstSeed, "seed", 1, "first `SEED`; even seeds have 3 members, and odd seeds have 5")
@@ -51,8 +54,10 @@ func (o *runOptions) runSeeds(ctx context.Context, output *log.Logger) error {
 	if o.parallelCount < 1 || o.seedCount < 1 {
 		return fmt.Errorf("--parallel is %d and --count is %d: expected at least 1 each", o.parallelCount, o.seedCount)
 	}
-	if err := faults.CheckBuildTag(o.binary); err != nil {
-		return err
+	for _, binary := range []string{o.binary, cmp.Or(o.previousBinary, o.binary)} {
+		if err := faults.CheckBuildTag(binary); err != nil {
+			return err
+		}
 	}
 	directory, err := os.MkdirTemp(o.directory, "rootcast-faults-")
 	if err != nil {
@@ -85,11 +90,11 @@ func (o *runOptions) runSeeds(ctx context.Context, output *log.Logger) error {
 func (o *runOptions) runSeed(ctx context.Context, seed uint64, parentDirectory string, output *log.Logger) bool {
 	plan, directory, startTime := faults.NewPlan(seed), filepath.Join(parentDirectory, fmt.Sprint(seed)), time.Now()
 	result, err := faults.Run(ctx, plan, faults.Options{
-		Binary: o.binary, Directory: directory, Mutation: mutation.Fault(o.mutation), KeepsFiles: o.keepsFiles,
+		Binary: o.binary, PreviousBinary: o.previousBinary, Directory: directory, Mutation: mutation.Fault(o.mutation), KeepsFiles: o.keepsFiles,
 	})
 	if err != nil {
-		output.Printf("FAIL seed %d: %v\nfiles: %s\nreplay: rootcast-faults run --binary %q --mutation %q --seed %d",
-			seed, err, directory, o.binary, o.mutation, seed)
+		output.Printf("FAIL seed %d: %v\nfiles: %s\nreplay: rootcast-faults run --binary %q --previous-binary %q --mutation %q --seed %d",
+			seed, err, directory, o.binary, o.previousBinary, o.mutation, seed)
 		return false
 	}
 	output.Printf("ok   seed %d: %d members, %.1f s, recovery %.1f s, %s",

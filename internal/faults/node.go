@@ -24,6 +24,8 @@ type node struct {
 	*devcluster.Node
 	reportFailure func(error)
 	injectionPath string
+	// drawBinary returns the executable of the next process.
+	drawBinary func() string
 
 	// owner is held by the one fault that may change the process, its files and the fields below.
 	owner     sync.Mutex
@@ -44,6 +46,7 @@ func (n *node) watchProcess() {
 }
 
 func (n *node) startProcess() {
+	n.Argv[0] = n.drawBinary()
 	n.reportFailure(n.Start())
 	n.watchProcess()
 }

@@ -3,11 +3,13 @@
 package faults
 
 import (
+	"cmp"
 	"context"
 	"debug/buildinfo"
 	"errors"
 	"fmt"
 	"log"
+	"math/rand/v2"
 	"os"
 	"path/filepath"
 	"runtime/debug"
@@ -27,6 +29,8 @@ const startTimeout = 2 * time.Minute
 type Options struct {
 	// Binary is a rootcast executable with the build tag "mutation". See CheckBuildTag.
 	Binary string
+	// PreviousBinary, if set, is such an executable of an earlier release. A third of the nodes' processes run it.
+	PreviousBinary string
 	// Directory must not exist. It is removed after a run that passes. After a
 	// failure it holds faults.log, history.json.gz, and the nodes' logs and data.
 	Directory string
@@ -157,8 +161,12 @@ func (r *runner) configureNodes(cluster *devcluster.Cluster) error {
 	for _, member := range cluster.Members {
 		member.Environment = append(member.Environment, fmt.Sprint("GOMAXPROCS=", r.plan.MemberProcCount))
 	}
-	for _, dialer := range cluster.Nodes() {
+	binaries := []string{r.options.Binary, r.options.Binary, cmp.Or(r.options.PreviousBinary, r.options.Binary)}
+	for index, dialer := range cluster.Nodes() {
 		added := &node{Node: dialer, reportFailure: r.reportFailure, injectionPath: filepath.Join(cluster.Directory, dialer.Name+".injection")}
+		random := rand.New(rand.NewPCG(r.plan.Seed, ^uint64(index)))
+		added.drawBinary = func() string { return drawElement(random, binaries) }
+		dialer.Argv[0] = added.drawBinary()
 		added.saveInjection()
 		dialer.Environment = append(dialer.Environment, mutation.InjectionVariable+"="+added.injectionPath)
 		r.nodes = append(r.nodes, added)
