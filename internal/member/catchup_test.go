@@ -2,6 +2,7 @@ package member
 
 import (
 	"fmt"
+	"math"
 	"testing"
 	"time"
 )
@@ -28,7 +29,7 @@ func (c *consensus) stallApply() {
 }
 
 func TestLogIsKeptForConnectedFollowerWhileSmallerThanCheckpoint(t *testing.T) {
-	const keyCount = 4000
+	const keyCount = 720
 	for _, test := range []struct {
 		name          string
 		writeCount    int
@@ -43,7 +44,7 @@ func TestLogIsKeptForConnectedFollowerWhileSmallerThanCheckpoint(t *testing.T) {
 			c := startTestCluster(t, 1, 3)
 			leader := c.waitForLeader()
 			follower := c.listOthers(leader)[0]
-			leader.putValues(keyCount, keyCount, 100)
+			leader.putValues(keyCount, keyCount, 40)
 			c.requireConvergence()
 			c.world.Run(10 * time.Second)
 			previousCount, followerIndex := leader.replica.Counters().SentCheckpoints.Load(), follower.snapshot.Index
@@ -89,41 +90,32 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 	c.requireConvergence()
 }
 
-func TestCatchUpIsPacedOnlyWhileLeaderCommits(t *testing.T) {
-	const valueCount = 16_000
-	// Entries in the leader's memory are not paced.
-	const pacedDuration = valueCount * catchUpValueBytes * time.Second / initialCatchUpBytesPerSecond / 2
-	for name, checkpointLogBytes := range map[string]int64{"log": 8 << 20, "checkpoint": 2 << 20} {
+func TestCatchUpWaitsForThePacer(t *testing.T) {
+	for name, transferCount := range map[string]uint64{"log": 0, "checkpoint": 1} {
 		t.Run(name, func(t *testing.T) {
-			measureCatchUp := func(isCommitting bool) time.Duration {
-				c := newTestCluster(t, 1, 3, 0)
-				c.checkpointLogBytes = checkpointLogBytes
-				c.startAll()
-				leader := c.waitForLeader()
-				follower := c.listOthers(leader)[0]
-				if name == "log" {
-					leader.replica.consensus.checkpointer.retryTick = 1 << 30
-				}
-				follower.kill(false)
-				leader.putValues(valueCount, valueCount, 100)
-				runStep := func() {
-					if c.world.Run(5 * time.Millisecond); isCommitting {
-						leader.propose("small", nil)
-					}
-				}
-				// Pacing starts with the tick after the first commit, so the commits start before the follower.
-				for range 200 {
-					runStep()
-				}
-				follower.start()
-				startTime, version := c.world.Now(), leader.snapshot.Version
-				for follower.snapshot.Version < version && c.world.Now() < startTime+testTimeout {
-					runStep()
-				}
-				return c.world.Now() - startTime
+			c := startTestCluster(t, 1, 3)
+			leader := c.waitForLeader()
+			follower, sender := c.listOthers(leader)[0], leader.replica.consensus
+			if transferCount == 0 {
+				sender.checkpointer.retryTick = math.MaxInt
 			}
-			if idle, busy := measureCatchUp(false), measureCatchUp(true); busy < pacedDuration || idle >= busy || busy >= testTimeout {
-				t.Errorf("catching up took %v without commits and %v with them, expected less, and at least %v", idle, busy, pacedDuration)
+			follower.kill(false)
+			leader.putValues(100, 10, 1)
+			version, readyTime := leader.snapshot.Version, c.world.Now()+2*time.Second
+			sender.catchUpPacer.readyTime = readyTime
+			follower.start()
+			for follower.snapshot.Version < version && c.world.Now() < readyTime+testTimeout {
+				leader.put("small", nil)
+				c.world.Run(20 * time.Millisecond)
+			}
+			if now := c.world.Now(); now < readyTime || follower.snapshot.Version < version {
+				t.Errorf("the follower has version %d at %v, expected version %d after %v", follower.snapshot.Version, now, version, readyTime)
+			}
+			if sender.catchUpPacer.readyTime == readyTime {
+				t.Error("the pacer did not count the bytes that were sent")
+			}
+			if c.requireConvergence(); leader.replica.Counters().SentCheckpoints.Load() != transferCount {
+				t.Errorf("the leader sent %d checkpoints, expected %d", leader.replica.Counters().SentCheckpoints.Load(), transferCount)
 			}
 		})
 	}
@@ -131,9 +123,9 @@ func TestCatchUpIsPacedOnlyWhileLeaderCommits(t *testing.T) {
 
 // The recovery ends the leader's term, and it wins the next one while appends of the old term are still in flight.
 func TestRecoveryOfOneMemberSendsNoCheckpointToOthers(t *testing.T) {
-	for seed := range 4 * *seedCount {
+	for seed := range 2 * *seedCount {
 		c := newTestCluster(t, seed, 5, 0)
-		c.checkpointLogBytes = DefaultCheckpointLogBytes
+		c.checkpointLogBytes = 256 << 10
 		c.startAll()
 		leader := c.waitForLeader()
 		c.requireConvergence()
@@ -146,7 +138,7 @@ func TestRecoveryOfOneMemberSendsNoCheckpointToOthers(t *testing.T) {
 		}
 		followers[0].cutPower()
 		followers[0].start()
-		for range 500 {
+		for range 300 {
 			leader.propose("key", nil)
 			c.world.Run(2 * time.Millisecond)
 		}

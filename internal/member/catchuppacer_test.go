@@ -37,3 +37,14 @@ func TestCatchUpRateFollowsSpareBandwidth(t *testing.T) {
 		})
 	}
 }
+
+func TestCatchUpIsPacedOnlyWhileLeaderCommits(t *testing.T) {
+	for appliedBytes, expected := range []time.Duration{0, time.Second - DefaultTickInterval} {
+		pacer := catchUpPacer{appliedBytes: appliedBytes}
+		pacer.adaptRate(1, DefaultTickInterval)
+		pacer.addSentBytes(initialCatchUpBytesPerSecond, time.Hour, DefaultTickInterval)
+		if delay := pacer.measureDelay(time.Hour); delay != expected {
+			t.Errorf("the delay is %v after %d applied bytes, expected %v", delay, appliedBytes, expected)
+		}
+	}
+}
