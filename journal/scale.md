@@ -79,10 +79,8 @@ The faults were scheduled by member, not by role, so they hit a follower. No tim
 
 ## Open, in order of expected gain
 
-1. Measure a change of leader at peak with and without send windows. If they are the cause, let a window grow when a larger one raises the throughput, whatever the latency.
-2. `exchange` spends 3 s on reads when grouped and 6 s when spread, and 0.7 s with 8 brokers a relay. The difference is probably the read of 4,000 keys on each broker, 70 MB from each relay. It was not profiled, and no socket had a lasting backlog.
-3. The leader sends each entry four times, which bounds the publishing of `exchange` and the bulk load. Followers could forward entries to each other.
-4. A follower that falls behind a checkpoint is sent the whole store, and holds two trees while it installs it.
-5. Merging the results of `zipf` takes more than 40 s, probably because a hot key's spans are a linked list.
-6. Run load on 250 machines, and a power loss of the leader that drops unsynced writes.
-7. Measure how long a restarted follower takes to catch up at peak, and why commits slow down meanwhile.
+1. `exchange` spends 3 s on reads when grouped and 6 s when spread, and 0.7 s with 8 brokers a relay. The difference is probably the read of 4,000 keys on each broker, 70 MB from each relay. It was not profiled, and no socket had a lasting backlog.
+2. The leader sends each entry four times, which bounds the publishing of `exchange` and the bulk load. Followers could forward entries to each other.
+3. A member holds two trees while it installs a checkpoint.
+4. Merging the results of `zipf` takes more than 40 s, probably because a hot key's spans are a linked list.
+5. Run load on 250 machines, and a power loss of the leader that drops unsynced writes.

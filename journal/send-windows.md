@@ -36,7 +36,7 @@ Five members, and 64 relays with 7 children each on 32 machines. 3M keys, one ru
 
 In `jobs`, handoff p50 was 39 ms without them, and 40 and 30 ms with them. One broker's machine ran out of CPU in that last run, and its requests failed.
 
-At full scale the windows may slow the recovery after a change of leader: see [scale.md](scale.md#the-second-series).
+These windows could not grow while something else kept the latency high. [leader-change.md](leader-change.md#changes) has the cost of that, and the fix.
 
 ## A mistake
 
