@@ -5,10 +5,6 @@ import "holloway.example/rootcast/internal/fingerprint"
 // maxFairDepth bounds the directory levels that a fairQueue distinguishes, and so its memory for each item.
 const maxFairDepth = 6
 
-// dominantTurnPeriod is the number of turns of which a directory with over half of its parent's callbacks takes one.
-// With equal turns, jobs that share a directory queue up as soon as they need half of the throughput. See journal/exchange.md.
-const dominantTurnPeriod = 8
-
 // fairQueue holds callbacks by the directories of their keys. At each level, the subdirectories and the
 // directory's own keys take turns, so a job's burst does not delay other jobs, wherever their prefixes diverge.
 // The zero value is empty.
@@ -31,8 +27,6 @@ type queuedDirectory struct {
 	// The children form a circular list through next, in which the successor of lastChild has the next turn.
 	next, lastChild *queuedDirectory
 	callbacks       []func()
-	// callbackCount includes the subdirectories. dominantTurnCount counts the turns at which it was over half of the parent's.
-	callbackCount, dominantTurnCount int
 }
 
 func (q *fairQueue) isEmpty() bool { return q.root.lastChild == nil }
@@ -42,7 +36,6 @@ func (q *fairQueue) push(key []byte, callback func()) {
 		q.directories = map[directoryKey]*queuedDirectory{}
 	}
 	directory, depth := &q.root, 0
-	directory.callbackCount++
 	for directoryFingerprint := range fingerprint.Hasher(0).HashDirectories(key) {
 		directory = q.openChild(directory, directoryFingerprint|1)
 		if depth++; depth == maxFairDepth {
@@ -63,7 +56,6 @@ func (q *fairQueue) openChild(parent *queuedDirectory, childFingerprint uint32) 
 		}
 		parent.lastChild, q.directories[key] = child, child
 	}
-	child.callbackCount++
 	return child
 }
 
@@ -77,21 +69,14 @@ func (q *fairQueue) pop() func() {
 }
 
 func (q *fairQueue) popBelow(directory *queuedDirectory) (callback func()) {
-	totalCount := directory.callbackCount
-	directory.callbackCount--
 	if directory.lastChild == nil {
 		callback, directory.callbacks[0] = directory.callbacks[0], nil
 		directory.callbacks = directory.callbacks[1:]
 		return callback
 	}
 	child := directory.lastChild.next
-	if 2*child.callbackCount > totalCount && child.callbackCount < totalCount {
-		if child.dominantTurnCount++; child.dominantTurnCount%dominantTurnPeriod != 0 {
-			directory.lastChild, child = child, child.next
-		}
-	}
 	callback = q.popBelow(child)
-	if child.callbackCount > 0 {
+	if child.lastChild != nil || len(child.callbacks) > 0 {
 		directory.lastChild = child
 		return callback
 	}

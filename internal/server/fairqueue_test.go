@@ -17,7 +17,7 @@ func TestFairQueueAlternatesAtEachLevel(t *testing.T) {
 		for !queue.isEmpty() {
 			queue.pop()()
 		}
-		expected := strings.Fields("b/1 top 1/2/3/4/5/6/7/8 1/2/3/4/5/6/9/0 a/x/1 a/y/1 a/1 a/2 a/x/2 a/x/3")
+		expected := strings.Fields("a/x/1 b/1 top 1/2/3/4/5/6/7/8 a/y/1 1/2/3/4/5/6/9/0 a/1 a/x/2 a/2 a/x/3")
 		if !slices.Equal(order, expected) {
 			t.Fatalf("the order is %q, expected %q", order, expected)
 		}
