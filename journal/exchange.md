@@ -17,9 +17,9 @@ For 200,000 ranks, 64 relays and 4 followers, at 200 MB/s a machine.
 | A relay's output | 13 MB to narrow reads, and 66 MB to 62 wide reads | 0.4 s, spread only |
 | A relay's loop | About 0.3 s of CPU time, beside 0.4 cores for other jobs | 0.5 s |
 
-The last three can overlap. So reads need about 1 s, and the goal also needs fewer copies out of the leader.
+The last three can overlap. So reads need about 1 s, and the goal also needs [fewer copies out of the leader](batch-copies.md).
 
-## Three test beds
+## Test beds
 
 - **Model.** The simulated loop of `internal/broker`'s tests, with one relay, 62 leaves and their share of the reads. The follower's link has 13 MB/s and 6 ms. When spread, the relay's
   has 200 MB/s and 4 ms. Other jobs add 2,000 misses, 500 token reads and 150 deleted directories a second. It has no CPU time and no noise.
@@ -42,7 +42,7 @@ The model, spread, over four seeds. Each row adds to the previous one. p99 is th
 | Segments (`9b09fee`) | 1.0 | 13 | 79 | 84 to 113 | 1.7 to 2.5 | 21 to 32 | 290 to 740 |
 | Wide reads bypass probation (`b2043da`) | 1.0 | 13 | 79 | 70 to 115 | 1.1 | 14 | 89 to 159 |
 
-- **Deleted directories** shared slots by their low bits, and each rank has a directory. So a relay lost one of the 4,000 entries about five times a second.
+- **Deleted directories** shared slots by their low bits, and each rank has a directory. So a relay lost one of the 4,000 entries about five times a second, by calculation.
 - **Partial fetches** end the refetches of leaves, whose own narrow reads had some of the keys in flight. A relay answers out of order, so those came back after the wide fetch.
 - **Segments** of 256 keys replace a reply of 1 MB, which held a relay's share of its follower for 80 ms. Two of them may pass the window's queue. The wide reads then end during the burst, each
   soon after its rank's first read, and not all together after it.
@@ -52,7 +52,9 @@ A first version put the segments in the root directory of the window's fair queu
 
 ## The relay's loop starved its parent's link
 
-On real machines the follower started at 300 to 400 MB/s, and then fell to a quarter of that for a second or more. A window of 4,096 keys did not help. In that run `ss` showed 1 MB unread in a relay's socket for 0.7 s.
+With one follower's share, the changes above cut the reads of two exchanges from 3.4 and 2.0 s to 2.1 and 1.7 s grouped, and from 5.0 and 8.1 s to 2.6 and 2.2 s spread.
+The follower still started at 300 to 400 MB/s, and then fell to a quarter of that for a second or more. A window of 4,096 keys did not help.
+In that run `ss` showed 1 MB unread in a relay's socket for 0.7 s.
 Every connection had one turn of 64 KiB in a batch, the parent's too, and a batch could build 62 wide replies and write 16 MB.
 
 Loopback with 60 MB/s from the follower, so that the relay's CPU is the limit. One run of three exchanges each.
@@ -68,3 +70,41 @@ Loopback with 60 MB/s from the follower, so that the relay's CPU is the limit. O
 This shows no gain from the turns by themselves. They stay because of the unread megabyte, which loopback did not reproduce.
 
 The largest cost of the loop after system calls was [filtering announcements](fingerprint-filter.md#one-word-for-all-children).
+
+## Result
+
+5 members and 32 machines of 8 vCPUs, so each has two relays' share of the 4,000 brokers and 200,000 ranks. 2M keys, 40,000 commits/s, and 0.5M reads/s in place of 2M. The brokers were restarted before
+each run. The rows are in the order of the runs, and give every exchange. The newer build is `e54f67e`, which includes the followers' copies. No run had a failure or a violation.
+
+| Build | Topology | Published, s | Read, s | Other jobs' handoff p50, ms | p99, ms | Generator lateness p99, ms |
+|---|---|---|---|---|---|---|
+| Newer, first on these machines | Grouped | 1.7, 1.1, 2.5 | 6.9, 4.0, 6.6 | 40 | 2,007 | 803 |
+| Newer, with `551c1ca` | Grouped | 1.5, 1.4, 1.2 | 4.2, 4.0, 3.5 | 82 | 1,196 | 422 |
+| Newer | Spread | 1.8, 2.0, 1.8 | 6.0, 5.4, 5.0 | 164 | 1,573 | 459 |
+| Newer, a twentieth of the other jobs' load | Grouped | 1.1, 0.9, 0.8 | 2.7, 3.2, 2.4 | 64 | 942 | 283 |
+| Newer | Grouped | 1.4, 1.6, 1.4 | 4.1, 3.9, 3.8 | 67 | 942 | 270 |
+| 0.2.0 | Grouped | 1.8, 2.0, 2.4 | 5.5, 6.3, 6.0 | 82 | 1,368 | 295 |
+| 0.2.0 | Spread | 2.6, 2.2 | 7.1, 9.2 | 113 | 1,622 | 180 |
+
+**Both goals are still missed here, and the other jobs' p99 shows no clear gain.** When grouped, a follower now sends nearly all of its share within a second. The brokers' machines are then out of CPU time, and so the generators are late.
+[docs/scale.md](../docs/scale.md) has the runs on 64 machines.
+
+In one `perf` sample, which also covered the end of the run, page faults were a third of a machine's busy time. During the reads the leaves' system time was up to three times their user time. Each leaf touches about 4 MB of new memory for its wide read: the cache, the input frame, the reply and its
+output chunks. A first touch seems to be slow in these virtual machines, which would also explain the first row. One broker on each machine would pay this once, not 125 times.
+
+## Failures and wrong guesses
+
+- **Refetches from the followers would explain the whole gap.** The model reached only 2 s. It has no CPU time, and so could not show the relay's loop or the page faults.
+- **Segments were landed after tests with an empty cache.** With a full one they were worse than 0.2.0 until the next row of that table. The real machines' relays were never tested with full caches.
+- **Fewer turns for a directory with most of the queue** (`551c1ca`, reverted) cut the other jobs' commit p99 from 143 to 133 ms in a model of the commit window, and did nothing on real machines.
+- **The first runs with one follower's share had a fanout of 16,** and so a third level of brokers. They were discarded.
+
+## The generator
+
+The workload and its timing are unchanged. `rootcast-bench merge` searched a key's spans from the newest for each span, which is quadratic for the hot keys of `zipf`. It now continues from the previous span.
+3.2M synthetic spans of 64 generators take 0.7 s in place of 12.3 s.
+
+## Open
+
+1. Forward a complete reply of about 1 MB without two copies. Only frames above 4 MiB are shared today, and a leaf's fetch would have to include the few keys that it holds.
+2. During the burst of commits, other jobs wait at the leader for the windows' sum: 64 least windows are 55 ms at 150,000 commits/s. A p99 of 100 ms leaves little room beside that.

@@ -79,8 +79,7 @@ The faults were scheduled by member, not by role, so they hit a follower. No tim
 
 ## Open, in order of expected gain
 
-1. `exchange` spends 3 s on reads when grouped and 6 s when spread, and 0.7 s with 8 brokers a relay. The difference is probably the read of 4,000 keys on each broker, 70 MB from each relay. It was not profiled, and no socket had a lasting backlog.
+1. `exchange` still misses its goals: see [exchange.md](exchange.md#open).
 2. The leader sends each entry four times, which bounds the publishing of `exchange` and the bulk load. Followers could forward entries to each other.
 3. A member holds two trees while it installs a checkpoint.
-4. Merging the results of `zipf` takes more than 40 s, probably because a hot key's spans are a linked list.
-5. Run load on 250 machines, and a power loss of the leader that drops unsynced writes.
+4. Run load on 250 machines, and a power loss of the leader that drops unsynced writes.

@@ -71,6 +71,26 @@ func TestWideReadsWaitForUnwrittenReplies(t *testing.T) {
 	}
 }
 
+func TestNarrowReadPassesCachedWideReads(t *testing.T) {
+	const wideCount, keyCount = 10, 100
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	value := strings.Repeat("v", 2000)
+	version := member.write("key", value)
+	w.startBroker("leaf", broker.Config{}, "member")
+	c, keys := w.connect("leaf"), slices.Repeat([]string{"key"}, keyCount)
+	c.expectValues(c.sendRead(atLeast(version), "key"), value)
+	w.NetworkLatency = func(string, string) time.Duration { return time.Millisecond }
+	for range wideCount {
+		c.sendRead(atLeast(version), keys...)
+	}
+	lastWideID := c.lastID
+	if c.expectValues(c.sendRead(atLeast(version), "key"), value); c.frames[lastWideID] != nil {
+		t.Errorf("the narrow read was answered after all %d wide reads", wideCount)
+	}
+	c.expectValues(lastWideID, slices.Repeat([]string{value}, keyCount)...)
+}
+
 func TestWideReadRefetchesOnlyTheKeysThatChanged(t *testing.T) {
 	const keyCount = 1000
 	w := newTestWorld(t)
