@@ -16,7 +16,7 @@ const (
 	// A commit costs one more unit of its window for each commitUnitBytes. Larger commits than maxPacedCommitBytes are not paced.
 	commitUnitBytes     = 1 << 10
 	maxPacedCommitBytes = 32 << 10
-	// Whatever the latency, a window grows until it carries usualRateFactor times its recent rate outside bursts.
+	// Whatever the latency, a window grows until it carries usualRateFactor times its usual rate.
 	usualRateFactor = 2
 )
 
@@ -25,22 +25,26 @@ type windowPolicy struct {
 	minLimit int
 	// queuingAllowance, plus the base latency, is the queuing delay upstream above which a window shrinks.
 	queuingAllowance time.Duration
-	// interval is how long the least latency is remembered, within a factor of two. A longer burst counts as usual traffic.
+	// interval is how long the least latency is remembered, within a factor of two, and the period of the usual rate.
 	interval time.Duration
+	// countsBursts includes queued requests in the usual rate, so that a burst is held back only for a few intervals.
+	countsBursts bool
 }
 
 var (
 	relayWindowPolicy = windowPolicy{minLimit: defaultMinCommitWindow, queuingAllowance: 15 * time.Millisecond, interval: 5 * time.Second}
 	// The least windows of 16 leaves together are about 2 ms of a member's work.
-	leafWindowPolicy = windowPolicy{minLimit: 24, queuingAllowance: 500 * time.Microsecond, interval: 100 * time.Millisecond}
+	leafWindowPolicy = windowPolicy{
+		minLimit: 24, queuingAllowance: 500 * time.Microsecond, interval: 100 * time.Millisecond, countsBursts: true,
+	}
 )
 
 // sendWindow bounds the cost of the requests that a broker has in flight to a member. A burst then waits in the
 // broker, where other jobs' requests can pass it, and not in the member's socket buffers, where it also delays Raft.
 //
 // The limit doubles in each round trip while more than half of it is used and the latency is near the least recent one,
-// and otherwise halves. So it does not bound throughput, whatever the round trip is. It also doubles while it carries less
-// than the usual traffic needs, because other traffic may be what raises the latency. See journal/send-windows.md.
+// and otherwise halves. So it does not bound throughput, whatever the round trip is. While it carries less than the usual
+// traffic needs, it ignores the latency, which other traffic may raise, and does not shrink. See journal/send-windows.md.
 //
 // Invariant: outside resumeRequests, the queue is empty unless the window is full or paused.
 type sendWindow struct {
@@ -51,8 +55,10 @@ type sendWindow struct {
 	// leastLatencies holds the least latency of the previous interval and of the one that started at intervalStart.
 	leastLatencies [2]time.Duration
 	intervalStart  time.Duration
-	// unqueuedCosts holds, for the last two complete intervals and the current one, the cost that finished while the queue was empty.
-	unqueuedCosts [3]int
+	// usualCosts holds, for the last two complete intervals and the current one, the finished cost that counts toward the usual rate.
+	usualCosts [3]int
+	// burstCost finished in the current interval while requests were queued. It counts once that interval ends.
+	burstCost int
 }
 
 func newSendWindow() sendWindow {
@@ -110,16 +116,18 @@ func (w *sendWindow) adaptLimit(cost int, latency, now time.Duration) {
 	least := &w.leastLatencies
 	if now-w.intervalStart >= w.interval {
 		w.intervalStart, *least = now, [2]time.Duration{least[1], latency}
-		w.unqueuedCosts = [3]int{w.unqueuedCosts[1], w.unqueuedCosts[2]}
+		w.usualCosts, w.burstCost = [3]int{w.usualCosts[1], w.usualCosts[2] + w.burstCost}, 0
 	}
 	least[1] = min(least[1], latency)
 	if w.queue.isEmpty() {
-		w.unqueuedCosts[2] += cost
+		w.usualCosts[2] += cost
+	} else if w.countsBursts {
+		w.burstCost += cost
 	}
-	isBelowUsualRate := time.Duration(w.limit)*w.interval < usualRateFactor*time.Duration(slices.Max(w.unqueuedCosts[:]))*latency
+	isBelowUsualRate := time.Duration(w.limit)*w.interval < usualRateFactor*time.Duration(slices.Max(w.usualCosts[:]))*latency
 	if 2*w.inFlight > w.limit && (latency <= 2*min(least[0], least[1])+w.queuingAllowance || isBelowUsualRate) {
 		w.limit += cost
-	} else {
+	} else if !isBelowUsualRate {
 		w.limit = max(w.minLimit, w.limit-(cost+1)/2)
 	}
 }

@@ -1,0 +1,45 @@
+package server
+
+import (
+	"testing"
+	"time"
+)
+
+// A member answers in batches, and takes longer for a larger one. Each reply makes its caller commit again.
+func TestLeafWindowStopsQueuingSustainedLoad(t *testing.T) {
+	const callerCount = 256
+	window := newSendWindow()
+	window.setPolicy(leafWindowPolicy)
+	var now time.Duration
+	queuedCount := 0
+	send := func() { window.inFlight++ }
+	submit := func(count int) {
+		for range count {
+			if window.isFull() {
+				queuedCount++
+				window.queue.push(nil, send)
+			} else {
+				send()
+			}
+		}
+	}
+	runUntil := func(end time.Duration) {
+		for now < end {
+			start, batchSize := now, window.inFlight
+			now += time.Millisecond + time.Duration(batchSize)*40*time.Microsecond
+			for range batchSize {
+				window.finishRequest(1, start, now, nil)
+			}
+			submit(batchSize)
+		}
+	}
+	submit(callerCount)
+	if runUntil(leafWindowPolicy.interval / 2); window.inFlight > callerCount/2 {
+		t.Fatalf("%d commits of a burst of %d are in flight, expected at most half", window.inFlight, callerCount)
+	}
+	runUntil(time.Second)
+	queuedCount = 0
+	if runUntil(2 * time.Second); queuedCount > 0 {
+		t.Errorf("%d commits were queued after a second of constant load, with a limit of %d", queuedCount, window.limit)
+	}
+}
