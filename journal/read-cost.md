@@ -121,6 +121,20 @@ Later changes, with other loads:
 
 The same pairs on `jobs` and `zipf` at the `dense` rates of two brokers: the brokers took 9 to 12% less CPU time, and fetched 32% and 16% fewer keys.
 
+### All changes together
+
+`saturate --scale dense --keys 2000000 --warmup 1s --duration 6s`, alternating with release 0.2.0. No run had a failure or a violation.
+
+| Series | M keys/s, 0.2.0 | M keys/s, changed | µs a key, 0.2.0 | µs a key, changed |
+|---|---|---|---|---|
+| eabda3c, before the later changes. Idle machine; the last run waited 25 s for the host's cores | 6.80, 7.93, 7.89 | 9.45, 10.24, 8.14 | 3.54, 3.15, 3.18 | 2.60, 2.45, 2.68 |
+| b61c7e8, with all changes, beside other work | 7.11, 5.36, 7.13 | 10.41, 8.34, 6.42 | 3.33, 3.31, 3.32 | 2.22, 2.30, 2.30 |
+| e54f67e, on a busy host | 4.44, 4.17, 5.17 | 8.21, 5.18, 7.74 | 4.36, 4.32, 4.44 | 2.87, 3.27, 2.84 |
+| 9c1efb8, on an overloaded host: 49 to 560 s of waiting for its cores in each run | 1.64, 1.80, 2.60, 3.19 | 1.20, 2.90, 3.31, 4.82 | 5.5 to 7.6 | 3.9 to 7.5 |
+
+A key costs 31% less. **No run of the default configuration reached 11M keys/s**: 2.27 µs on 25 cores would, but the final code was not timed on an idle machine.
+In the last series etcd followed each run of the changed code, with 72,000, 85,000, 123,000 and 103,000 keys/s. Those ratios of 17 to 47 mostly show the host.
+
 ### Prefetches block
 
 A profile gave the prefetch instructions themselves 23% of a member and 10% of the generator. The likely cause is that a prefetch that misses the TLB does not
