@@ -6,7 +6,6 @@ import (
 	"slices"
 	"sync"
 	"sync/atomic"
-	"unsafe"
 
 	"golang.org/x/sys/unix"
 )
@@ -17,6 +16,7 @@ const (
 	// slabsPerRegion makes a region, which is one mapping, a whole number of huge pages.
 	slabsPerRegion = 512
 	regionBytes    = slabsPerRegion * slabBytes
+	hugePageBytes  = 2 << 20
 	// maxEarlySlabs bounds the slabs that are mapped before they are needed: about two seconds of growth at peak.
 	maxEarlySlabs = 4 * slabsPerRegion
 	// minKeptSlabs, or a sixteenth of all slabs, may be empty and resident. That covers what one
@@ -113,14 +113,11 @@ func (p *slabPool) addRegion() {
 }
 
 // populateRegion backs memory with huge pages before commits need it: on a virtual machine, the
-// first touch of a page can take milliseconds.
-//
-// MADV_POPULATE_WRITE would hold the lock of the address space that long, and a waiting mmap(2) of
-// the runtime stalls every goroutine that allocates. A page fault does not (journal/dense-tail.md).
+// first touch of a page can take milliseconds. Both calls are advice, which a kernel may refuse.
 func populateRegion(memory []byte) {
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE) // Advice may be refused.
-	for offset := 0; offset < len(memory); offset += os.Getpagesize() {
-		// The page may be in use already, and an atomic addition of zero loses no concurrent write.
-		atomic.AddUint32((*uint32)(unsafe.Pointer(&memory[offset])), 0)
+	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
+	// Each call holds the lock of the address space, so it covers only one huge page.
+	for offset := 0; offset < len(memory); offset += hugePageBytes {
+		_ = unix.Madvise(memory[offset:][:hugePageBytes], unix.MADV_POPULATE_WRITE)
 	}
 }
