@@ -104,7 +104,9 @@ That is the longest log that the checkpoint policy is calculated to allow, of un
 with 8 Ps, a new process took 48 s: 3 s to verify the log, 19 s for the checkpoint and 26 s for the replay, in 240 s of CPU time. At load 41 the checkpoint
 alone took 29 s, and that run was cut off. The checkpoint is bound by its one reading goroutine, mostly in system calls.
 
-## What remains
+## What remained
+
+[dense-tail.md](dense-tail.md) continues from here, and refutes the guesses about collections and send windows.
 
 - **The tail is the start of a large job**, 4,000 commits of five keys at once. Executing them takes 7 ms and building their tree 12 ms
   (`go test ./internal/statemachine -run '^$' -bench Jobs -cpu 8`). Smaller sort and leaf tasks gained under a tenth, within the noise.

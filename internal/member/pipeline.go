@@ -9,7 +9,7 @@ import (
 )
 
 // applyPipeline applies entries in two stages, which overlap: it executes the next entries, and answers their
-// commits, while it builds the tree of the previous ones. See journal/member-commit-path.md.
+// commits, while it builds the tree of the previous ones. See journal/dense-tail.md.
 //
 // It belongs to the loop. Jobs run, and their done callbacks are called, in the order of submission.
 type applyPipeline struct {

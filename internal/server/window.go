@@ -33,7 +33,7 @@ type windowPolicy struct {
 
 var (
 	relayWindowPolicy = windowPolicy{minLimit: defaultMinCommitWindow, queuingAllowance: 15 * time.Millisecond, interval: 5 * time.Second}
-	// The least windows of 16 leaves together are about 2 ms of a member's work.
+	// The least windows of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md.
 	leafWindowPolicy = windowPolicy{
 		minLimit: 24, queuingAllowance: 500 * time.Microsecond, interval: 100 * time.Millisecond, countsBursts: true,
 	}
