@@ -2,6 +2,7 @@ package member
 
 import (
 	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
@@ -213,7 +214,13 @@ func (c *consensus) commitCheckpoint() {
 	}
 	truncateIndex := c.findTruncateIndex()
 	var err error
-	c.runBackground(func() { err = c.store.CommitCheckpoint(job.writer, truncateIndex) }, func() { c.finishCheckpoint(err) })
+	c.runBackground(func() { err = c.store.CommitCheckpoint(job.writer, truncateIndex) }, func() {
+		c.finishCheckpoint(err)
+		// The next append would fail too, but a follower that needs a checkpoint makes none.
+		if failure := c.store.GetFailure(); failure != nil {
+			c.replica.suspend(fmt.Errorf("commit checkpoint: %w", failure))
+		}
+	})
 }
 
 func (c *consensus) finishCheckpoint(err error) {

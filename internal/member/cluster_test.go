@@ -54,6 +54,7 @@ type testMember struct {
 	isLearner     bool
 	disk, witness *vfs.MemFS
 	isDiskFull    bool
+	failsRenames  bool
 	mayDiverge    bool
 
 	process  *simulated.Process // nil while killed
@@ -164,7 +165,7 @@ func (c *testCluster) requireConvergence() {
 func (m *testMember) buildConfig() ReplicaConfig {
 	c := m.cluster
 	failWrites := errorfs.InjectorFunc(func(operation errorfs.Op) error {
-		if m.isDiskFull && operation.Kind == errorfs.OpFileWriteAt {
+		if m.isDiskFull && operation.Kind == errorfs.OpFileWriteAt || m.failsRenames && operation.Kind == errorfs.OpRename {
 			return syscall.ENOSPC
 		}
 		return nil

@@ -38,7 +38,7 @@ func (s *Store) Append(update *raftpb.HardState, entries []*raftpb.Entry) error 
 // Sync makes a pending commit index durable.
 func (s *Store) Sync() error {
 	if s.hardState == s.log.state.HardState {
-		return s.getFailure()
+		return s.GetFailure()
 	}
 	return s.appendToCurrentLog(frameState{HardState: s.hardState}, nil)
 }
@@ -62,7 +62,7 @@ func validateEntries(entries []*raftpb.Entry, checkpointIndex, lastIndex uint64)
 }
 
 func (s *Store) appendToCurrentLog(state frameState, entries []*raftpb.Entry) error {
-	if err := s.getFailure(); err != nil {
+	if err := s.GetFailure(); err != nil {
 		return err
 	}
 	return s.recordFailure(s.appendFrame(s.log, state, entries))

@@ -22,7 +22,7 @@ type Installation struct {
 func (s *Store) Install(installation Installation) error {
 	s.manifestMutex.Lock()
 	defer s.manifestMutex.Unlock()
-	if err := s.getFailure(); err != nil {
+	if err := s.GetFailure(); err != nil {
 		return err
 	}
 	w := installation.Checkpoint

@@ -120,7 +120,7 @@ func (s *Store) NeedsSegment() bool {
 // makes its syncs faster. It is optional, runs concurrently with appends, and
 // leaves the store usable after an error.
 func (s *Store) PrepareSegment() error {
-	if err := s.getFailure(); err != nil {
+	if err := s.GetFailure(); err != nil {
 		return err
 	}
 	p, tailProgress := &s.pool, s.measureTailProgress()

@@ -128,7 +128,7 @@ func (s *Store) HardState() *raftpb.HardState {
 // Close syncs a pending commit index and releases the directory, even after an
 // error. Checkpoint writers and PrepareSegment must have returned.
 func (s *Store) Close() error {
-	failure := s.getFailure()
+	failure := s.GetFailure()
 	if errors.Is(failure, errClosed) {
 		return nil
 	}
@@ -142,7 +142,8 @@ func (s *Store) Close() error {
 	return errors.Join(syncError, s.log.closeFile(), s.witness.closeFile(), s.lock.Close())
 }
 
-func (s *Store) getFailure() error {
+// GetFailure returns the error with which every write fails until the directory is opened again, or nil.
+func (s *Store) GetFailure() error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	return s.failure

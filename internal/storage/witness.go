@@ -117,7 +117,7 @@ func (s *Store) CreateWitness() error {
 func (s *Store) RemoveWitness() error { return s.changeWitness(false, s.witness.removeFile) }
 
 func (s *Store) changeWitness(hasWitness bool, change func() error) error {
-	if err := s.getFailure(); err != nil {
+	if err := s.GetFailure(); err != nil {
 		return err
 	}
 	if err := change(); err != nil {

@@ -1,0 +1,34 @@
+package member
+
+import (
+	"math"
+	"testing"
+	"time"
+)
+
+// The failed write of the manifest makes the store refuse all writes. A follower
+// that needs a checkpoint gets no entries, so no failed append would reopen it.
+func TestFollowerCatchesUpAfterFailedCheckpointCommit(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	follower := c.listOthers(leader)[0]
+	follower.replica.consensus.checkpointer.retryTick = math.MaxInt
+	leader.putMany("early", 300)
+	c.requireConvergence()
+	c.world.Run(time.Second)
+	follower.kill(false)
+	leader.putMany("late", 2000)
+
+	// The follower's own checkpoint fails before the leader's arrives.
+	leader.replica.consensus.catchUpPacer.readyTime = c.world.Now() + 2*time.Second
+	follower.start()
+	c.waitUntil("Raft starts", func() bool { return follower.replica.consensus != nil })
+	store := follower.replica.store
+	follower.failsRenames = true
+	c.waitUntil("the checkpoint fails", func() bool { return store.GetFailure() != nil })
+	follower.failsRenames = false
+	c.requireConvergence()
+	if count := follower.replica.Counters().InstalledCheckpoints.Load(); count == 0 {
+		t.Error("the follower caught up from the log, expected a checkpoint")
+	}
+}
