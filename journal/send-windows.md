@@ -10,7 +10,7 @@ Worse, single connections collapsed. In one exchange the members were idle for 2
 carried about 0.6 MB/s for 150 s, until the load ended. Heartbeats still arrived, so the relay stayed, its open calls filled 850 MiB, and 820,000 reads failed.
 
 The cause of that collapse was not found. The guess was a receive window below the tunnels' segment size of 60,000 bytes. A test on loopback, whose segments are as large, did not reproduce it,
-and it did not recur in the later runs that sampled the sockets.
+and it did not recur in the next runs that sampled the sockets. [segment-size.md](segment-size.md) later confirmed that mechanism.
 
 ## Options
 

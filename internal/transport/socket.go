@@ -22,6 +22,9 @@ const (
 	// acknowledgmentTimeout closes a TCP connection whose peer takes no data. Without it, retransmission
 	// backoff keeps a connection stalled for up to two minutes after a partition has healed.
 	acknowledgmentTimeout = 20 * time.Second
+	// maxSegmentBytes keeps a TCP segment far below the least receive window. Linux does not send into a window that is
+	// smaller than one segment until a timer expires, and the peer's own traffic restarts that timer. See journal/segment-size.md.
+	maxSegmentBytes = 16 << 10
 )
 
 // streamConn is what *net.TCPConn and *net.UnixConn have in common.
@@ -90,6 +93,13 @@ func newTLSSocket(
 	}
 	s.tls, s.session, s.records, records.socket = tlsConn, outcome, records, s
 	return s, nil
+}
+
+// limitSegmentSize is a net.Dialer.Control. The TCP handshake applies the limit to both directions.
+func limitSegmentSize(_, _ string, raw syscall.RawConn) error {
+	return controlSocket(raw, func(descriptor int) error {
+		return os.NewSyscallError("setsockopt TCP_MAXSEG", unix.SetsockoptInt(descriptor, unix.IPPROTO_TCP, unix.TCP_MAXSEG, maxSegmentBytes))
+	})
 }
 
 // controlSocket calls control with the file descriptor of raw.
