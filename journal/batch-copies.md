@@ -36,3 +36,8 @@ The leader's bytes were taken for a cause of its round trip at peak. They are no
 
 The first version kept 56 MiB of copies. In a bulk load from 250 generators, which had 185 MB in flight, each follower dropped 133 to 255 appends. The
 likely cause is eviction by copies of batches that the leader had refused; it did not occur on loopback. A follower now keeps 112 MiB, and sends no copies while it holds over half of that.
+
+## Result
+
+At full scale, 64 generators loaded 50M keys into five voters and two learners in 102 s. The leader omitted 38 GB, and no member dropped more than 44 appends.
+`exchange` published in 1.4 s in place of 2.1 s. Both runs also had other changes.

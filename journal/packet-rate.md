@@ -53,7 +53,7 @@ At full scale that choice left a commit at 33 ms. So a synthetic client loaded o
 | 64 | 18,000 | 1,000, 4,000 | 72 | 8.5 | 16 |
 | 64 | 18,000 | 1,000, 64 | 1.2 | 6.7 | 16 |
 
-Bytes cost nearly nothing, and neither do packets to a few peers, which the tunnel probably batches. **Exchanges with distinct peers cost, from about 13,000 a second.** 64 relays
+On a host without steal time, bytes cost nearly nothing, and neither do packets to a few peers, which the tunnel probably batches. **Exchanges with distinct peers cost, from about 13,000 a second.** 64 relays
 at 5 ms make 12,800, and pure TCP acknowledgments add a fifth. Raft's own messages go to four peers, so having fewer of them cannot help.
 
 ## The second comparison
