@@ -75,6 +75,21 @@ both relays also lost power, and with 5, a second member.
 The last row has one of two recordings: a second SIGTERM killed the other recorder while it was finishing. Its final listing needed a restart of
 the brokers, which were ahead of the members. The machines used about 3.2 core-hours.
 
+### Release 0.3.0
+
+Commit c0f8e13, with 5 members, on the machines and tree of 0.2.0. The load now has bursts of wide reads. The run had 86 s of faults: two full
+partitions and a one-way one, each around the leader; a partition between two pairs of followers, which both still reached the leader; pauses of the
+leader and a relay; power loss of the leader and a follower, and of both relays; and three power losses of all members, the last with their disks
+capped at 100 operations a second. Witnesses were always removed. After the first of those three, a member was added and the leader was removed.
+
+| Members | Successful calls | Of them commits | Unknown outcomes (applied) | Result |
+|---|---|---|---|---|
+| 5 | 502,177 | 148,351 | 10,736 (8,129) | No violation, equal roots, no exit |
+| 5, `acknowledge-before-sync`, one power loss of all, one recorder | 11,798 | 4,226 | 80 (30) | Caught: 5,551 `lost-write`, 1,156 `version-reused` and more |
+
+Copies spared the leaders at least 25 MB of appends. In the partition between followers, 32 appends were dropped for lack of their copy.
+The machines used about 2.3 core-hours.
+
 ## Bugs found
 
 | Symptom | Cause | Fix and test |

@@ -267,3 +267,96 @@ average was 30 to 70. The [runs on separate machines](fault-runs.md#release-020)
 | Audit during operations, seeds 1 to 8 | 86,685 commits, 167,074 reads, 27 member replacements, 216 revocations, 54 backups | 80,211, 154,650, 26, 220 and 52 |
 | Overloads, greedy clients and the package's other tests | Passed | Passed. Beside a greedy client, another's slowest call took 0.34 s. The combined overloads, which assert neither, peaked at 127 MiB on a leaf, and took up to 2.8 s to recover |
 | Rolling upgrade from abd532d, its data directories, and the runbook | Passed | Passed |
+
+## Check of release 0.3.0
+
+Another model, which wrote none of the product, read the changes since a23e018 against the promises. The reading found no bug.
+
+| New code | Promise at risk | Why it holds |
+|---|---|---|
+| Followers copy batches, and the leader refers to them | Members agree; acknowledged writes survive; upgrades | Raft gets an append only if its checksum matches. Anything else is a lost message |
+| Execution overlaps the tree build | Gap-free versions; equal digests; a reply's version is readable | A batch's buffers are reused only after its build. Other jobs wait for both stages |
+| Deferred appends, paced catch-up, kept log | Members recover by themselves | To Raft these are delays |
+| Batched reads, reused reads and fetches, lookups that alias the cache, filter banks | Every read is of one fresh enough snapshot | An object is reused only after its last callback, and a hedged fetch never |
+| Segments of a wide read | A multi-key read is one snapshot | Segments only fill the cache. The answer is one lookup or one reply |
+| Two routes for commits, send windows, the pause during an election | At most once; not at all after any error but an unknown outcome | Members deduplicate at apply, and a queued commit that times out is unknown |
+| A session binds at its first reply | A token never crosses stores | Each path binds before it advances. Only tests without other faults replace a store |
+| `backup --data-dir`; `force-recover` refuses behind a learner; return to 0.2.0 | The runbook and the changelog | test/operations, and for the last the mixed fault runs |
+
+### Reach
+
+Neither the simulation nor the fault runner had a read of more than 8 keys, or the 112 MiB of backlog that defers appends. So:
+
+- `TestSchedulesWithBursts` and the runner's pipeline add bursts of wide reads, and the former also of commits.
+- The backlog's bound scales down with the checkpoint threshold. Its default is unchanged.
+- `rootcast-faults run --previous-binary` mixes 0.2.0 into a run. The 48 mixed runs that were counted had at least 2,203 abridged appends.
+
+These counts are from coverage counters. A process that is killed loses its own, so the last column is a lower bound.
+
+| Path | 200 schedules | 200 with bursts | 24 fault runs |
+|---|---|---|---|
+| Abridged append | 15,534 | 25,727 | 2,068 |
+| It waits for a copy; it is dropped without one | 1,002; 18 | 1,546; 25 | 226; 3 |
+| Execution during a build | 32,099 | 50,967 | 1,283 |
+| Deferred append | 765 | 6,294 | 90 |
+| A peer's index bounds the truncation of the log | 17,333 | 24,345 | 2,606 |
+| Batch of several reads; reused read | 1,315; 18,585 | 7,186; 19,361 | 15,564; 46,175 |
+| Renewed cache record | 0 | 146,126 | 1,401 |
+| Segmented read | 0 | 1,653 | 658 |
+| Commit sent through the follower in a burst | 0 | 1,736 | 5,479 |
+| A retry takes over a call on the other link | 3 | 24 | 61 |
+| Wait in a send window | 9,947 | 188,647 | 26,107 |
+| Catch-up waits for the pacer | 0 | 0 | 0 |
+
+These runs also miss a filter's overflow, the reuse of a bank's bits, and the eviction of copies. The pacer and the filters have tests in their packages.
+
+Temporary bugs showed that the checks see these paths. All six permanent ones, `drop-fingerprint` included, are still caught.
+
+| Temporary bug | Failed schedules |
+|---|---|
+| A follower uses the wrong copy | 4 of 204 without the checksum, and none with it |
+| The editor reuses the arena of the batch that is being built | 181 of 204 |
+| A read is reused while its fetch is open | 11 of 204 |
+| A filter's matches are misaligned | 81 of 204 |
+| The probation ring is not invalidated | 30 of 204 |
+| A segmented read names the version at which it started | 77 of 200 with bursts, but none of the default 204 |
+
+### Findings
+
+| Finding | Cause | Change |
+|---|---|---|
+| A follower never caught up after its disk had been full for a moment (simulation seed 7269 at 259ecaf). No data was lost. That code is the same in 0.2.0 | A failed `CommitCheckpoint` makes the store refuse all writes, and only a failed append reopened it. A follower that needs a checkpoint makes no append | The member now suspends and reopens at once. `TestFollowerCatchesUpAfterFailedCheckpointCommit` fails without that. Its first two versions did not, because the follower made another write |
+| 3 of the first 200 schedules with bursts broke the progress rule | The new test was wrong. All three had 32 commit records, which one burst of 140 overruns, so a retry is rightly unknown | In such schedules, bursts of commits end with the faults. The safety rules apply throughout |
+| A leaf peaked at 129 MiB, against a design bound of 128, under the longest Redis commits and all native overloads at once | Not investigated. The second run peaked at 120 MiB | None |
+
+### Changed tests
+
+No existing fault, simulation or promise test had a limit, timeout or seed relaxed. "Fails without" was checked by removing the guard.
+
+| Changed test | Verdict |
+|---|---|
+| The simulated client shares `retry.Commit` with the real one | Stricter: the same rules, and now the product's code. Some brokers also get a leaf's window |
+| `TestBrokerSurvivesCombinedOverloads` first fills the larger cache | Stricter. The overloads are unchanged |
+| `TestOldDiskOfSoleVoterDoesNotRecoverBehindItsLearner` stops the learner before it forces | Stricter. It follows the new refusal, asserts it, and keeps its other assertions |
+| The operator of `TestForcedRecoveryDuringMembershipChangesConverges` stops a learner that a refusal names | As strict. It follows the runbook and restarts the learner. The seeds and the assertions are the same |
+| `TestRelayLeavesParentThatSendsOnlyHeartbeats` has a new setup | As strict. A relay no longer returns to a parent that is behind, which the old setup needed. The last step and its 1 s are the same, and it fails without the rule for overdue fetches |
+| `TestFollowerForwardsCommitsDespiteFormerLeadersTransfer` drops the follower's replies | The test was wrong: the successor's own transfer rightly refuses the commit. It still fails without its guard |
+| The new catch-up tests were made smaller, and one sets the pacer in place of timing it | Each fails without its guard. Only the pacer's own test now checks that an idle leader does not pace |
+| `TestQueuedCommitKeepsItsBody` checks the first queued commit in place of the last forwarded one; the cache's overflow test starts earlier; the tree model calls `Seal`; renames | Equivalent |
+| The tests of released data directories | Stricter: they add members, grants, quotas and backups |
+
+### Runs
+
+The whole check ran twice. A limit on TCP segments (c0f8e13) followed, which the simulation does not execute, so the fault runs on real processes were
+repeated again. The load average was up to 84. The [run on separate machines](fault-runs.md#release-030) has c0f8e13.
+
+| Run | 259ecaf | fb68a75, with the fix | c0f8e13 |
+|---|---|---|---|
+| 10,000 schedules, 1,000 with membership changes, 200 with bursts | Seed 7269 failed | Passed | |
+| Fault runner, seeds 1 to 200: successful calls, and commits among them | 2,156,290 and 677,133 | 2,332,507 and 716,578 | 2,709,792 and 829,525 |
+| The same mixed with 0.2.0, seeds 1 to 48 | 650,177 and 198,705 | 586,608 and 178,766 | |
+| Audit under faults: commits and reads | 39,545 and 98,648 | 43,506 and 109,037 | 53,422 and 137,110 |
+| Audit during operations | 97,525 and 193,932 | 92,321 and 182,531 | 60,499 and 113,036 |
+| Overloads and greedy clients: the longest recovery, and another client's slowest call | 2.5 s and 0.52 s | 2.0 s and 0.31 s | |
+| Deliberate bugs | Caught | Caught | |
+| Rolling upgrades from 0.1.0 and 0.2.0, and their data directories | Passed | Passed | Passed |
