@@ -81,3 +81,10 @@ The price is the large job's own start, which takes 15% to 70% longer. Handoffs 
 The first version halved `saturate`, from 390,000 to 190,000 commits/s, because a closed loop looks like an endless burst. A larger allowance after 100 ms of queuing oscillated: the window grew until its queue was empty,
 and then collapsed. Remembering the least latency for only 100 ms still cost up to a tenth, and a model with batched replies showed that oscillation keeps that minimum low. A leaf's window now also follows the rate of
 the last intervals, queued commits included.
+
+## Result
+
+At c0f8e13, directly after the bulk load, p99 was 247, 32 and 31 ms in `jobs` (39 to 88 before), and 26, 42 and 17 ms in `zipf` (41 to 65 before). `saturate` made 343,000 commits/s with the window on.
+
+The run with 247 ms is worse than any before, and was not traced. Its bulk load took 63 s in place of 40, its median commit was normal, and its generator was on time. A follower that was still behind would
+fit that, as it does the first five-minute run [at full scale](scale.md). The new [pacing of catch-up](catch-up.md) is therefore the next thing to examine.
