@@ -77,3 +77,11 @@ Huge pages were a wrong guess: touching 128 MiB took 2.9 to 4.1 ms for each MiB 
 - An append rewrites its value's last chunk. One commit that appends to many large values therefore costs up to 32 KiB for each, not its own size.
 - A Redis command of 30 MiB is in a leaf's memory four times, which is above its soft limit, so the leaf collects garbage throughout.
 - A read with 10 MiB of keys shares the ordered link with other reads.
+
+## Release 0.3.0
+
+The suite ran once on c0f8e13, except that a time limit cut off some read cases, and the last eight ran without the `user` driver. No cost grew faster than its input. It found two things, and neither is fixed.
+
+- **`get-long-keys` and `get-deep-keys` fail through Redis at 10,000 keys,** the first also in 0.2.0. The command's own memory in the gateway lowers the broker's budget for requests to 4 MiB, which the
+  read then exceeds on every attempt. Admitting a lone request would fix that, and needs a new check of the 128 MiB bound.
+- **A read of 16 MiB takes half as long again as in 0.2.0.** The candidates are the [smaller TCP segments](segment-size.md), and a loop that [sends one large reply in each batch](exchange.md).
