@@ -360,3 +360,9 @@ repeated again. The load average was up to 84. The [run on separate machines](fa
 | Overloads and greedy clients: the longest recovery, and another client's slowest call | 2.5 s and 0.52 s | 2.0 s and 0.31 s | |
 | Deliberate bugs | Caught | Caught | |
 | Rolling upgrades from 0.1.0 and 0.2.0, and their data directories | Passed | Passed | Passed |
+
+### Deadlines in an overloaded test run
+
+Two uncached runs of the whole suite on 32 cores, with 32 packages at once, failed: the fault runner's `deadline` rule in all four seeds, and tests with timeouts in the client or the command line.
+No answer was wrong. In the second, the load average reached 106, and an unrelated shell loop stalled for up to 2.7 s. With three packages at once the load average stayed below 35, nothing stalled, and the suite passed.
+`.ci/run` now sets that limit. No test changed. Why that load stalls a process for seconds is not known.
