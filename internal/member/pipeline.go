@@ -20,7 +20,6 @@ type applyPipeline struct {
 	jobs                    []applyJob // not started
 	// executed and building hold the done callbacks of the jobs that wait for the next build and for the running one.
 	executed, building []func()
-	hasUnbuiltEntries  bool
 }
 
 // applyJob has entries, or work, or neither.
@@ -35,6 +34,8 @@ func newApplyPipeline(r *Replica) *applyPipeline {
 
 // canExecute reports whether no job waits for execution or is in it. Entries that are held back until then share a job.
 func (p *applyPipeline) canExecute() bool { return !p.isExecuting && len(p.jobs) == 0 }
+
+func (p *applyPipeline) hasUnbuiltEntries() bool { return len(p.executed) > 0 }
 
 // Do implements event.Worker. work owns the whole applier, and all earlier entries are published.
 func (p *applyPipeline) Do(work, done func()) {
@@ -56,7 +57,7 @@ func (p *applyPipeline) applyEntries(entries []*raftpb.Entry, done func()) {
 
 func (p *applyPipeline) startJobs() {
 	for !p.isExecuting {
-		if p.hasUnbuiltEntries && !p.isBuilding {
+		if p.hasUnbuiltEntries() && !p.isBuilding {
 			p.startBuild()
 		}
 		if len(p.jobs) == 0 || p.mustWaitForBuild(&p.jobs[0]) {
@@ -70,7 +71,7 @@ func (p *applyPipeline) startJobs() {
 
 // mustWaitForBuild also ends a build at each sampled index, so that all members have a digest there.
 func (p *applyPipeline) mustWaitForBuild(job *applyJob) bool {
-	return p.isBuilding && (job.work != nil || p.hasUnbuiltEntries && isDigestSampled(p.replica.applier.index))
+	return p.isBuilding && (job.work != nil || p.hasUnbuiltEntries() && isDigestSampled(p.replica.applier.index))
 }
 
 func (p *applyPipeline) startJob(job applyJob) {
@@ -78,9 +79,9 @@ func (p *applyPipeline) startJob(job applyJob) {
 	case job.work != nil:
 		p.runOnExecutor(job.work, job.done)
 	case len(job.entries) > 0:
-		p.executed, p.hasUnbuiltEntries = append(p.executed, job.done), true
+		p.executed = append(p.executed, job.done)
 		p.runOnExecutor(func() { p.replica.applier.executeEntries(job.entries) }, func() {})
-	case p.hasUnbuiltEntries:
+	case p.hasUnbuiltEntries():
 		p.executed = append(p.executed, job.done)
 	case p.isBuilding:
 		p.building = append(p.building, job.done)
@@ -104,7 +105,7 @@ func (p *applyPipeline) runOnExecutor(work, done func()) {
 func (p *applyPipeline) startBuild() {
 	r := p.replica
 	p.executor, p.builder = p.builder, p.executor
-	p.isBuilding, p.hasUnbuiltEntries, p.building, p.executed = true, false, p.executed, nil
+	p.isBuilding, p.building, p.executed = true, p.executed, nil
 	build := r.applier.startBuild(r.loop.Now())
 	var applied appliedState
 	p.builder.Do(func() { applied = build() }, func() {
