@@ -59,7 +59,7 @@ Two attempts on the stall of a growing member failed, both on a busy machine. A 
 ### The overlapped apply
 
 A commit's reply no longer waits for the previous tree, but the reader of a handoff still waits for its own, so latency did not change. In `saturate`, with the leaf window off,
-it made 273,000 commits/s, against 194,000 and 218,000 without.
+it made 273,000 commits/s, against 194,000 and 218,000 without. Three earlier runs, beside other tests, had 253,000 and 240,000 against 165,000.
 
 The loop schedules both stages, so there is no lock, and the simulation interleaves them. The worker that executed a batch also builds it, which saves a wakeup. A command that reads the tree,
 such as a condition, waits for the build.
@@ -75,6 +75,8 @@ An earlier attempt on a busy machine had found no gain. Large rounds, as p90 / p
 | 24, fixed | | 10 / 16 | |
 | **24** | **0.5 ms** | | 10 / 14 |
 | 16 | None | | 12 / 21 |
+
+In run 1, the p99 of all handoffs was 14.7 ms without a window, and 10.9 and 10.6 ms with one.
 
 The price is the large job's own start, which takes 15% to 70% longer. Handoffs are the main job, so the window is on.
 
