@@ -121,3 +121,9 @@ func IfValue(key string, value []byte) Condition {
 func IfAbsent(key string) Condition {
 	return Condition{Kind: kv.ConditionAbsent, Key: key}
 }
+
+// IfUnchangedSince holds unless key was written or deleted after version, even if it was absent before and after.
+// It can also fail for an absent key that a later deletion covered, or after 65,536 deletions of other keys.
+func IfUnchangedSince(key string, version uint64) Condition {
+	return Condition{Kind: kv.ConditionUnchangedSince, Key: key, Version: version}
+}

@@ -44,6 +44,7 @@ type link struct {
 	// policy is that of the parent's last reported head.
 	policy     *kv.Policy
 	store      kv.StoreID
+	revision   uint32 // the parent's wire.Revision, and zero before its Welcome
 	isWelcomed bool
 	isClosed   bool
 	quorumAge  time.Duration // as last reported
@@ -89,7 +90,7 @@ func (b *Broker) dial(parentIndex int, kind linkKind) *link {
 	l.dialVersion = since.Version
 	l.send(0, &wire.Hello{
 		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: l.receivesPolicy, AnswersProbes: shouldSubscribe,
-		Since: since, Filter: b.config.FilterAnnouncements,
+		HasRevision: true, Since: since, Filter: b.config.FilterAnnouncements,
 	})
 	return l
 }
@@ -165,7 +166,7 @@ func (l *link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 			return err
 		}
 		l.isWelcomed, l.store, l.quorumAge = true, welcome.Store, welcome.Head.QuorumAge
-		l.leaderName = welcome.Head.Leader
+		l.leaderName, l.revision = welcome.Head.Leader, welcome.Revision
 		b.upstream.handleWelcome(l, &welcome)
 	case messageType == wire.TypeProbe:
 		l.answerProbe(id)

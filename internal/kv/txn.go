@@ -20,6 +20,9 @@ const (
 	ConditionVersionEquals ConditionKind = iota + 1 // the key's modified version is Version; 0 means absent
 	ConditionValueEquals                            // the key is present and its value is Value
 	ConditionAbsent
+	// ConditionUnchangedSince is false if the key was written or deleted after Version. For an absent key it is also
+	// false if a deletion after Version named it or its directory, or if the store no longer records the deletions since then.
+	ConditionUnchangedSince
 )
 
 // Condition is a predicate on one key, evaluated before the transaction's operations.
@@ -37,6 +40,8 @@ func (c Condition) String() string {
 		return fmt.Sprintf("version of %q equals %d", c.Key, c.Version)
 	case ConditionValueEquals:
 		return fmt.Sprintf("value of %q equals the given %d bytes", c.Key, len(c.Value))
+	case ConditionUnchangedSince:
+		return fmt.Sprintf("%q is unchanged since version %d", c.Key, c.Version)
 	default:
 		return fmt.Sprintf("%q is absent", c.Key)
 	}
@@ -79,7 +84,7 @@ func (t *Txn) Validate() error {
 	}
 	totalBytes := 0
 	for _, condition := range t.Conditions {
-		if condition.Kind < ConditionVersionEquals || condition.Kind > ConditionAbsent {
+		if condition.Kind < ConditionVersionEquals || condition.Kind > ConditionUnchangedSince {
 			return Errorf(CodeInvalidArgument, "unknown condition kind %d", condition.Kind)
 		}
 		if err := validatePair(condition.Key, condition.Value); err != nil {

@@ -23,6 +23,8 @@ type connection struct {
 	isWelcomed   bool
 	isSubscribed bool
 	isClosed     bool
+	// revision is the wire.Revision that both ends have.
+	revision uint32
 	// announcedVersion is the version that a subscriber has once it has read what was sent.
 	announcedVersion      uint64
 	filter                *keyFilter // nil unless the subscriber asked for one
@@ -166,8 +168,11 @@ func (c *connection) sendWelcome(hello *wire.Hello) {
 	s := c.server
 	c.isWelcomed, c.isSubscribed, c.announcedVersion = true, hello.Subscribe, s.Version()
 	c.hasPolicySubscription, c.answersProbes = c.isBroker() && hello.WithPolicy, hello.Subscribe && hello.AnswersProbes
+	if hello.HasRevision {
+		c.revision = wire.Revision
+	}
 	c.sendNewPolicy()
-	c.send(0, &wire.Welcome{Store: s.store, Head: s.describeHead()})
+	c.send(0, &wire.Welcome{Store: s.store, Head: s.describeHead(), Revision: c.revision})
 	if hello.Subscribe && hello.Filter {
 		c.filter = s.announcer.filters.allocateFilter()
 	}

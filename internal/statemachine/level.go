@@ -15,9 +15,11 @@ const (
 	LevelInitial FeatureLevel = iota + 1
 	// LevelAdministration adds grants, quotas and membership changes.
 	LevelAdministration
+	// LevelIsolation keeps jobs apart: arrivals end with their callers, and access ends with its grant.
+	LevelIsolation
 
 	// NewestLevel is the highest level that this build applies.
-	NewestLevel = LevelAdministration
+	NewestLevel = LevelIsolation
 )
 
 // AppendLevel appends a command that raises the feature level to batch. Every member must support level.

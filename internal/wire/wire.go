@@ -21,6 +21,10 @@ import (
 // ProtocolVersion is the version of the frames in this package.
 const ProtocolVersion = 1
 
+// Revision counts the additions to ProtocolVersion. A message or field of a revision is sent only to a peer that has it.
+// Release 0.3.0 has revision 0.
+const Revision = 1
+
 // Type identifies the message in a frame.
 type Type uint8
 
@@ -110,6 +114,8 @@ type Hello struct {
 	WithPolicy bool
 	// AnswersProbes lets the server send Probe messages to a subscriber.
 	AnswersProbes bool
+	// HasRevision means that the dialer has at least revision 1, and asks for Welcome.Revision.
+	HasRevision bool
 	// Since is the subscriber's snapshot, from which announcements continue if it is of the server's store.
 	Since kv.Token
 	// Filter lets announcements omit the keys that this connection has not read.
@@ -125,8 +131,7 @@ func (*Hello) Type() Type { return TypeHello }
 // Code implements Layout.
 func (m *Hello) Code(c *Codec) {
 	Uint(c, &m.Protocol)
-	// The first release reads any nonzero byte as Subscribe, so only a later one may get other flags without it.
-	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersProbes)
+	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersProbes, &m.HasRevision)
 	Uint(c, &m.Since.Store)
 	c.Uint64(&m.Since.Version)
 	c.Bool(&m.Filter)
@@ -138,6 +143,8 @@ func (m *Hello) Code(c *Codec) {
 type Welcome struct {
 	Store kv.StoreID
 	Head  Head
+	// Revision is the server's, or zero unless Hello.HasRevision is set.
+	Revision uint32
 }
 
 // Type implements Message.
@@ -147,6 +154,7 @@ func (*Welcome) Type() Type { return TypeWelcome }
 func (m *Welcome) Code(c *Codec) {
 	Uint(c, &m.Store)
 	m.Head.Code(c)
+	c.OptionalUint32(&m.Revision)
 }
 
 // Head is the newest state that a server knows.
