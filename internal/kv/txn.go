@@ -74,7 +74,10 @@ type Operation struct {
 }
 
 // Validate checks the transaction's form and limits.
-func (t *Txn) Validate() error {
+func (t *Txn) Validate() error { return t.ValidateUpTo(ConditionUnchangedSince) }
+
+// ValidateUpTo is Validate for a store that knows no kind of condition above newestKind.
+func (t *Txn) ValidateUpTo(newestKind ConditionKind) error {
 	if len(t.Operations) == 0 {
 		return Errorf(CodeInvalidArgument, "transaction has no operations")
 	}
@@ -84,7 +87,7 @@ func (t *Txn) Validate() error {
 	}
 	totalBytes := 0
 	for _, condition := range t.Conditions {
-		if condition.Kind < ConditionVersionEquals || condition.Kind > ConditionUnchangedSince {
+		if condition.Kind < ConditionVersionEquals || condition.Kind > newestKind {
 			return Errorf(CodeInvalidArgument, "unknown condition kind %d", condition.Kind)
 		}
 		if err := validatePair(condition.Key, condition.Value); err != nil {

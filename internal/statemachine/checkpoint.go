@@ -29,6 +29,7 @@ const (
 	recordLease
 	recordAttachment
 	recordPolicy
+	recordDeletions
 )
 
 // header is the first record. format is its first field in every version.
@@ -45,6 +46,9 @@ func (h *header) Code(c *wire.Codec) {
 	c.Array(h.digest[:])
 	if h.format > oldestFormat {
 		h.summary.extension.Code(c)
+	}
+	if h.format > uint64(LevelIsolation) {
+		c.Uint64(&h.summary.deletionsChecksum)
 	}
 }
 
@@ -73,6 +77,9 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	emitRecord(recordHeader, &header{format: uint64(s.Level) + 1, summary: s.buildSummary(), digest: s.Digest})
 	if s.Level >= LevelAdministration {
 		emitRecord(recordPolicy, &wire.Policy{Policy: *s.Policy})
+	}
+	if s.Level >= LevelIsolation {
+		emitRecord(recordDeletions, &s.deletions)
 	}
 	for index := range s.commits.sealed {
 		emitRecord(recordSegment, &s.commits.sealed[index])
@@ -154,6 +161,8 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 		err := i.codec.Parse(body, &decoded)
 		i.machine.setPolicy(&decoded.Policy)
 		return err
+	case recordDeletions:
+		return i.machine.deletions.importLog(&i.codec, body)
 	case recordNode:
 		return i.nodes.Add(body)
 	default:

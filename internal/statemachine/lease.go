@@ -141,6 +141,7 @@ func (m *Machine) commitDeletions(keys []string) {
 		commit.Txn.Operations = append(commit.Txn.Operations, kv.Operation{Kind: kv.OperationDelete, Key: key})
 	}
 	writeOperations(m.keys.editor, commit.Txn.Operations, nil, m.version)
+	m.recordDeletions(commit.Txn.Operations)
 	m.keys.ledger.epoch++
 	body := m.codec.Append(nil, &commit)
 	m.pending.writes = append(m.pending.writes, appliedCommit{version: m.version, body: body})

@@ -39,6 +39,8 @@ type Machine struct {
 	barriers barrierTable
 	leases   leaseTable
 
+	deletions deletionTable
+
 	level          FeatureLevel
 	levelIndex     uint64
 	policy         *kv.Policy
@@ -145,16 +147,14 @@ func (m *Machine) executeCommit(body []byte) wire.CommitReply {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument,
 			"the commit's recent log index %d is not below its own log index %d", m.body.RecentIndex, m.index))
 	}
-	if err := txn.Validate(); err != nil {
+	if err := m.validateTxn(txn); err != nil {
 		return m.buildRefusal(err)
 	}
 	if err := m.authorizeTxn(m.body.User, txn); err != nil {
 		return m.buildRefusal(err)
 	}
-	for index, condition := range txn.Conditions {
-		if !m.keys.evaluateCondition(condition) {
-			return wire.CommitReply{Result: kv.CodeConditionFailed, Version: m.version, FailedCondition: uint32(index)}
-		}
+	if reply, areMet := m.checkConditions(txn.Conditions); !areMet {
+		return reply
 	}
 	if first := &txn.Operations[0]; first.Kind.IsLeaseOperation() {
 		return m.executeLeaseOperation(first)
@@ -167,6 +167,7 @@ func (m *Machine) executeCommit(body []byte) wire.CommitReply {
 		return m.buildRefusal(err)
 	}
 	m.version++
+	m.recordDeletions(txn.Operations)
 	m.pending.writes = append(m.pending.writes, appliedCommit{version: m.version, body: body, sums: sums})
 	for _, operation := range txn.Operations {
 		m.updateAttachment(&operation)

@@ -24,6 +24,7 @@ type State struct {
 	commits        commitLog
 	barriers       barrierState
 	leases         leaseState
+	deletions      deletionLog
 	policyChecksum uint64
 }
 
@@ -38,6 +39,7 @@ func (m *Machine) captureState() *State {
 		commits:        m.commits.commitLog,
 		barriers:       m.barriers.captureState(),
 		leases:         m.leases.captureState(),
+		deletions:      m.deletions.deletionLog,
 	}
 }
 
@@ -58,6 +60,8 @@ type summary struct {
 	roundHorizon, barriersChecksum uint64
 	leasesExtendedAt               time.Duration
 	leasesChecksum                 uint64
+	// deletionsChecksum follows extension from LevelIsolation on.
+	deletionsChecksum uint64
 	// extension is not part of Code, because LevelInitial has none.
 	extension levelSummary
 }
@@ -80,6 +84,10 @@ func (s *summary) Code(c *wire.Codec) {
 }
 
 func (s *State) buildSummary() summary {
+	var deletionsChecksum uint64
+	if s.Level >= LevelIsolation {
+		deletionsChecksum = hashNumbers(s.deletions.horizon, s.deletions.checksum)
+	}
 	return summary{
 		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,
 		logTime: s.logTime, limits: s.Limits, root: s.Tree.Root(),
@@ -89,7 +97,7 @@ func (s *State) buildSummary() summary {
 		barriersChecksum: s.barriers.checksum,
 		leasesExtendedAt: s.leases.extendedAt,
 		leasesChecksum:   s.leases.checksum,
-		extension:        s.buildLevelSummary(),
+		extension:        s.buildLevelSummary(), deletionsChecksum: deletionsChecksum,
 	}
 }
 
@@ -99,6 +107,9 @@ func (s *State) computeDigest() Digest {
 	encoded := codec.Append(make([]byte, 0, 208), &summary)
 	if s.Level > LevelInitial {
 		encoded = codec.Append(encoded, &summary.extension)
+	}
+	if s.Level >= LevelIsolation {
+		encoded = binary.AppendUvarint(encoded, summary.deletionsChecksum)
 	}
 	return sha256.Sum256(encoded)
 }

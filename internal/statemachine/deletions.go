@@ -1,0 +1,119 @@
+package statemachine
+
+import (
+	"strings"
+
+	"github.com/zeebo/xxh3"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// maxDeletionCount bounds the deletions that kv.ConditionUnchangedSince can see.
+const maxDeletionCount = 1 << 16
+
+// The seeds keep the hash of a key apart from that of a directory with the same name.
+const keySeed, directorySeed = 0, 1
+
+// deletion records that the key or directory with hash was deleted at version.
+type deletion struct{ hash, version uint64 }
+
+// deletionLog is the replicated part of a deletionTable. Its records never change, so a copy shares them.
+type deletionLog struct {
+	records []deletion // oldest first
+	// horizon is the version after which every deletion has a record.
+	horizon  uint64
+	checksum uint64 // of records
+}
+
+// Code implements wire.Layout.
+func (l *deletionLog) Code(c *wire.Codec) {
+	c.Uint64(&l.horizon)
+	wire.Slice(c, &l.records, maxDeletionCount, func(c *wire.Codec, record *deletion) {
+		c.Uint64(&record.hash)
+		c.Uint64(&record.version)
+	})
+}
+
+// deletionTable tells whether an absent key may have existed after a version, which the tree cannot.
+type deletionTable struct {
+	deletionLog
+	newestVersions map[uint64]uint64 // by the hashes in records
+}
+
+func (t *deletionTable) addRecord(record deletion) {
+	if t.newestVersions == nil {
+		t.newestVersions = map[uint64]uint64{}
+	}
+	if len(t.records) == maxDeletionCount {
+		oldest := t.records[0]
+		t.records, t.horizon = t.records[1:], oldest.version
+		t.checksum -= hashNumbers(oldest.hash, oldest.version)
+		if t.newestVersions[oldest.hash] == oldest.version {
+			delete(t.newestVersions, oldest.hash)
+		}
+	}
+	t.records = append(t.records, record)
+	t.checksum += hashNumbers(record.hash, record.version)
+	t.newestVersions[record.hash] = record.version
+}
+
+func (t *deletionTable) importLog(codec *wire.Codec, body []byte) error {
+	var decoded deletionLog
+	err := codec.Parse(body, &decoded)
+	t.horizon = decoded.horizon
+	for _, record := range decoded.records {
+		t.addRecord(record)
+	}
+	return err
+}
+
+func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64) bool {
+	newestVersion := max(t.horizon, t.newestVersions[xxh3.HashStringSeed(key, keySeed)])
+	for end := range len(key) + 1 {
+		if end == 0 || key[end-1] == '/' {
+			newestVersion = max(newestVersion, t.newestVersions[xxh3.HashStringSeed(key[:end], directorySeed)])
+		}
+	}
+	return newestVersion > afterVersion
+}
+
+// recordDeletions is called with the operations of the commit at m.version. A raw prefix counts as its directory.
+func (m *Machine) recordDeletions(operations []kv.Operation) {
+	if m.level < LevelIsolation {
+		return
+	}
+	for index := range operations {
+		if key, kind := operations[index].Key, operations[index].Kind; kind == kv.OperationDelete {
+			m.deletions.addRecord(deletion{xxh3.HashStringSeed(key, keySeed), m.version})
+		} else if isPrefixDeletion(kind) {
+			m.deletions.addRecord(deletion{xxh3.HashStringSeed(key[:strings.LastIndexByte(key, '/')+1], directorySeed), m.version})
+		}
+	}
+}
+
+// checkConditions returns the reply to a transaction whose conditions do not all hold.
+func (m *Machine) checkConditions(conditions []kv.Condition) (reply wire.CommitReply, areMet bool) {
+	for index, condition := range conditions {
+		isMet := false
+		if condition.Kind != kv.ConditionUnchangedSince {
+			isMet = m.keys.evaluateCondition(condition)
+		} else if item := m.keys.editor.Item(condition.Key); item.Exists() {
+			isMet = item.Version <= condition.Version
+		} else {
+			isMet = !m.deletions.mayHaveDeleted(condition.Key, condition.Version)
+		}
+		if !isMet {
+			return wire.CommitReply{Result: kv.CodeConditionFailed, Version: m.version, FailedCondition: uint32(index)}, false
+		}
+	}
+	return wire.CommitReply{}, true
+}
+
+// validateTxn refuses a condition that the feature level lacks exactly as a release without that level does.
+func (m *Machine) validateTxn(txn *kv.Txn) error {
+	if m.level < LevelIsolation {
+		return txn.ValidateUpTo(kv.ConditionAbsent)
+	}
+	return txn.Validate()
+}
