@@ -134,7 +134,7 @@ func (c *consensus) tickAppender() {
 	if a.isWriting {
 		// If every disk is slow, a handover would only add an election.
 		isOutpaced := c.hardState.GetCommit() > c.log.lastIndex
-		if a.ticks%stalledDiskTicks == 0 && isOutpaced && !c.replica.hasGrace() {
+		if a.ticks%stalledDiskTicks == 0 && isOutpaced {
 			c.logger.Warn("log write is stalled", "duration", time.Duration(a.ticks)*c.config.TickInterval)
 			c.transferLeadership()
 		}

@@ -210,7 +210,6 @@ func (c *consensus) startApply() {
 			c.applyConfChanges(durable)
 			c.deliverResponses(messages)
 			c.log.releaseApplied(durable)
-			c.replica.shortenGrace(durable)
 		}
 	}
 	entries := c.unapplied.takeEntries(durable, c.hardState.GetCommit(), c.replica.applied.term)

@@ -60,6 +60,7 @@ type consensus struct {
 	applyJobCount int
 	lagProbe      lagProbe
 	proposer      proposer
+	stager        stager
 	changer       changer
 	confirmer     confirmer
 	checkpointer  checkpointer
@@ -132,6 +133,7 @@ func (r *Replica) stopConsensus() {
 	r.lossCount++
 	r.setInboxPolled(false)
 	c.refuseProposals(errStopped)
+	c.refuseStaged(errStopped)
 	c.failConfirmations(len(c.confirmer.waiters), errStopped)
 	c.abortCheckpoint()
 	c.abortTransfers()
@@ -185,7 +187,11 @@ func (c *consensus) flush() {
 	c.resumeAppends()
 	c.drainReady() // Proposals must see the current leader.
 	c.replica.drainInbox()
+	if !c.isLeader() || c.stager.term != c.hardState.GetTerm() {
+		c.refuseStaged(errNoLeader)
+	}
 	c.flushProposals()
+	c.flushStaged()
 	c.flushConfirmations()
 	for isFirst := true; isFirst || c.node.HasReady(); isFirst = false {
 		c.drainReady()
@@ -271,7 +277,7 @@ func (c *consensus) send(message *raftpb.Message) {
 	}
 	if outbound.conn != nil {
 		sender := freshness{quorumAge: c.loop.Now() - c.replica.quorumTime, commitIndex: c.hardState.GetCommit()}
-		outbound.sendRaft(&c.replica.codec, message, sender)
+		outbound.send(c.abridgeAppend(peer, c.replica.codec.encodeRaft(frameRaft, message, sender), message.GetEntries()))
 	}
 }
 
@@ -313,7 +319,7 @@ func (c *consensus) dispatch(inbound *peerConn, kind frameType, body []byte) err
 	case frameForwardReply:
 		return c.handleForwardReply(body)
 	case frameGrace:
-		return c.replica.handleGrace(body)
+		return nil
 	case frameReport:
 		return c.handleReport(inbound, body)
 	case frameTransferStart:

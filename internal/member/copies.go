@@ -80,8 +80,8 @@ func (c *consensus) sendForward(leader *peerState, message forwardMessage) {
 	codec := &c.replica.codec
 	// All followers hold about the same copies. Past the leader's backlog, they are of batches that it has refused.
 	isOverloaded := c.proposer.copyStore.byteCount > maxBacklogBytes
-	if size := len(message.batch); size < c.config.getMinCopyBytes() || size >= largeBatchBytes || isOverloaded || !leader.supportsCopies() {
-		leader.bulk.send(codec.encode(frameForward, &message))
+	if size := len(message.batch); size < c.config.getMinCopyBytes() || size >= LargeCommandBytes || isOverloaded || !leader.supportsCopies() {
+		leader.bulk.sendForward(&message)
 		return
 	}
 	c.storeCopy(copyID{c.raftID, message.id}, message.batch)

@@ -58,19 +58,10 @@ func (c *consensus) tickElection() {
 	if c.leaderID == raft.None && c.replica.tickCount-c.election.leaderChangeTick == electionTicks {
 		c.replica.lossCount++
 	}
-	hasGrace := c.replica.hasGrace()
 	if c.isLeader() {
-		if hasGrace {
-			// This is a tick without the quorum check. Raft accepts it only from a local sender.
-			c.step(&raftpb.Message{Type: raftpb.MsgBeat.Enum(), From: new(raft.LocalApplyThread)})
-		} else {
-			c.node.Tick()
-		}
+		c.node.Tick()
 		c.observeCommit(c.hardState.GetCommit())
 		c.updateQuorumTime()
-		return
-	}
-	if c.leaderID != raft.None && hasGrace {
 		return
 	}
 	if c.leaderID == raft.None && c.appender.isWriting {
@@ -174,9 +165,9 @@ func (c *consensus) isResponsive(raftID uint64) bool {
 	return peer != nil && peer.isConnected() && c.isRecent(c.remotes[peer].contactTime, c.config.getElectionTimeout())
 }
 
-// isRecent reports whether contactTime is at most maxAge old, or as old as a grace period can explain.
+// isRecent reports whether contactTime is at most maxAge old.
 func (c *consensus) isRecent(contactTime, maxAge time.Duration) bool {
-	return c.loop.Now()-contactTime <= maxAge+c.replica.measureGrace()
+	return c.loop.Now()-contactTime <= maxAge
 }
 
 // hasRecentQuorum reports whether the leader can expect to commit a new entry.

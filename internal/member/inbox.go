@@ -94,15 +94,6 @@ func (r *Replica) drainInbox() {
 	i.proposals, i.proposalBytes, i.confirmations, i.isDrainPosted = nil, 0, nil, false
 	i.mutex.Unlock()
 
-	if r.announceLargeBatches(proposals) {
-		// The notice is written when this batch of events ends.
-		r.loop.Defer(func() { r.loop.Post(func() { r.submitRequests(proposals, confirmations) }) })
-	} else {
-		r.submitRequests(proposals, confirmations)
-	}
-}
-
-func (r *Replica) submitRequests(proposals []proposal, confirmations []func(index uint64, err error)) {
 	c := r.consensus
 	if c == nil {
 		refuseAll(proposals, errStopped)

@@ -2,6 +2,7 @@ package member
 
 import (
 	"cmp"
+	"encoding/binary"
 	"errors"
 
 	"holloway.example/rootcast/internal/event"
@@ -74,7 +75,7 @@ func (l *link) tick() {
 			l.dial()
 		}
 	case l.timeoutTicks > 0:
-		if l.idleTicks >= l.timeoutTicks && !l.replica.hasGrace() {
+		if l.idleTicks >= l.timeoutTicks {
 			l.HandleClose(errPingTimeout)
 		}
 	case l.idleTicks >= pingTicks:
@@ -107,4 +108,16 @@ func (l *link) HandleClose(err error) {
 		l.close()
 		l.onClose(err)
 	}
+}
+
+// sendForward sends message on a connected link. It shares a large batch, whose copy would delay the loop's heartbeats.
+func (l *link) sendForward(message *forwardMessage) {
+	if len(message.batch) <= event.MaxCopiedFrameBytes {
+		l.send(l.replica.codec.encode(frameForward, message))
+		return
+	}
+	// The last byte of head is the length of an empty batch.
+	head := l.replica.codec.encode(frameForward, &forwardMessage{id: message.id, term: message.term})
+	l.bytesSincePing += len(message.batch)
+	l.conn.SendParts(binary.AppendUvarint(head[:len(head)-1], uint64(len(message.batch))), message.batch, nil)
 }

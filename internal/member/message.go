@@ -32,7 +32,7 @@ const (
 	frameTransferStart                      // raftMessage with a MsgSnap
 	frameChunk                              // chunkMessage
 	frameChunkReply                         // no fields
-	frameGrace                              // graceMessage
+	frameGrace                              // ignored; only release 0.3.0 sends it
 	frameRecovery                           // rejoin.Message
 	// Only a peer that has called announceCopySupport is sent the following ones.
 	frameCopy          // copyMessage
@@ -140,12 +140,6 @@ func (m *reportMessage) Code(c *wire.Codec) {
 	}
 }
 
-// graceMessage announces a large batch.
-type graceMessage struct{ tickCount uint8 }
-
-// Code implements wire.Layout.
-func (m *graceMessage) Code(c *wire.Codec) { wire.Uint(c, &m.tickCount) }
-
 type statusMessage struct {
 	id   uint64
 	json []byte // a kv.MemberStatus
@@ -208,15 +202,12 @@ func (f *frameCodec) releaseLargeBuffer() {
 	}
 }
 
-// decodeRaft returns a message that does not alias body, unless that exceeds event.MaxCopiedFrameBytes.
+// decodeRaft returns a message that does not alias body.
 func (f *frameCodec) decodeRaft(body []byte) (*raftpb.Message, freshness, error) {
 	var envelope raftMessage
 	if err := f.Parse(body, &envelope); err != nil {
 		return nil, freshness{}, err
 	}
 	message := new(raftpb.Message)
-	if len(envelope.protobuf) > event.MaxCopiedFrameBytes {
-		return message, envelope.freshness, unmarshalShared(envelope.protobuf, message)
-	}
 	return message, envelope.freshness, proto.Unmarshal(envelope.protobuf, message)
 }

@@ -114,7 +114,7 @@ func (c *consensus) flushProposals() {
 		if isStale {
 			proposed.refused(errNoLeader)
 		}
-		return isStale
+		return isStale || c.stageProposal(proposed)
 	})
 	c.proposer.queue = nil
 	for len(queue) > 0 {

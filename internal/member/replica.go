@@ -44,7 +44,6 @@ type Health struct {
 	Term uint64
 	// QuorumAge is the time since the last contact with a majority, directly or through the leader,
 	// or the time that a committed entry has been waiting to be applied, whichever is longer.
-	// It is lowered while a large commit explains the delay, because a broker that moved would send it again.
 	QuorumAge time.Duration
 }
 
@@ -89,7 +88,6 @@ type Replica struct {
 	backgroundWorker event.Worker // checkpoints, transfers and log reads
 	ticker           event.Timer
 	tickCount        int
-	grace            gracePeriod
 	codec            frameCodec
 	peers            []*peerState // in name order
 	identity         identity
@@ -224,7 +222,6 @@ func (r *Replica) halt(err error) {
 func (r *Replica) tick() {
 	r.ticker.Reset(r.config.TickInterval)
 	r.tickCount++
-	r.grace.shorten(1)
 	if r.phase == phaseHandingOver && (r.tickCount >= r.handOverTick || r.health.HasLeader && !r.health.IsLeader) {
 		r.shutDown()
 		return
@@ -254,7 +251,6 @@ func (r *Replica) computeHealth() Health {
 		health.LeaderName = r.known.findID(c.leaderID).name
 		health.QuorumAge = max(health.QuorumAge, c.measureApplyLag())
 	}
-	health.QuorumAge = max(health.QuorumAge-r.measureGrace(), 0)
 	return health
 }
 

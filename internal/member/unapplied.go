@@ -64,3 +64,9 @@ func (u *unappliedLog) takeEntries(durable []*raftpb.Entry, commitIndex, applied
 	u.entries = slices.Delete(u.entries, 0, count)
 	return taken
 }
+
+// measureUncommitted returns the size of the entries above commitIndex.
+func (u *unappliedLog) measureUncommitted(commitIndex uint64) int {
+	uncommittedCount := min(u.getLastIndex()-min(commitIndex, u.getLastIndex()), uint64(len(u.entries)))
+	return measureEntries(u.entries[len(u.entries)-int(uncommittedCount):])
+}

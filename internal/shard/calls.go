@@ -79,6 +79,10 @@ func (c *callTable) init(s *Shard, random *rand.Rand) {
 
 // Commit implements server.Backend.
 func (s *Shard) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
+	if len(message.Body) > member.LargeCommandBytes {
+		s.calls.proposeBatch()
+		defer s.calls.proposeBatch()
+	}
 	tag := s.calls.addProposal(pendingProposal{deadline: s.loop.Now() + message.Timeout, onCommit: done})
 	s.calls.batch = statemachine.AppendCommit(s.calls.batch, tag, message.Body)
 }

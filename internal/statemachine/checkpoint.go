@@ -30,6 +30,7 @@ const (
 	recordAttachment
 	recordPolicy
 	recordDeletions
+	recordStaged
 )
 
 // header is the first record. format is its first field in every version.
@@ -48,7 +49,7 @@ func (h *header) Code(c *wire.Codec) {
 		h.summary.extension.Code(c)
 	}
 	if h.format > uint64(LevelIsolation) {
-		c.Uint64(&h.summary.deletionsChecksum)
+		c.Uint64(&h.summary.isolationChecksum)
 	}
 }
 
@@ -80,6 +81,7 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	}
 	if s.Level >= LevelIsolation {
 		emitRecord(recordDeletions, &s.deletions)
+		emitRecord(recordStaged, &s.staged)
 	}
 	for index := range s.commits.sealed {
 		emitRecord(recordSegment, &s.commits.sealed[index])
@@ -163,6 +165,8 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 		return err
 	case recordDeletions:
 		return i.machine.deletions.importLog(&i.codec, body)
+	case recordStaged:
+		return i.machine.staged.importRecord(&i.codec, body)
 	case recordNode:
 		return i.nodes.Add(body)
 	default:

@@ -20,6 +20,7 @@ const (
 	commandRenewal
 	commandLevel
 	commandPolicy
+	commandFragment
 )
 
 type command struct {

@@ -40,6 +40,7 @@ type Machine struct {
 	leases   leaseTable
 
 	deletions deletionTable
+	staged    stagedBatch
 
 	level          FeatureLevel
 	levelIndex     uint64
@@ -83,6 +84,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	m.index = index
 	if len(data) == 0 {
 		m.leases.extendedAt = m.logTime
+		m.staged = stagedBatch{}
 	}
 	if len(data) > 0 && data[0] > entryFormat {
 		m.err = fmt.Errorf("%w: log entry %d has format %d, and this build reads format %d", ErrNewerFormat, index, data[0], entryFormat)
@@ -96,17 +98,24 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	m.expireRounds()
 	m.expireLeases()
 	m.leases.sweepDetached(sweptKeysPerEntry)
+	m.applyCommands(batch)
+}
+
+func (m *Machine) applyCommands(batch []byte) {
 	m.commits.prefetchChains(batch)
 	for m.err == nil {
-		var next command
-		if next, batch, ok = splitCommand(batch); !ok {
+		next, rest, ok := splitCommand(batch)
+		if !ok {
 			return
 		}
+		batch = rest
 		switch next.kind {
 		case commandCommit:
 			reply := m.applyCommit(next.body)
-			reply.LogIndex = index
+			reply.LogIndex = m.index
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: reply})
+		case commandFragment:
+			m.applyFragment(next.body)
 		case commandLevel:
 			m.applyLevel(next.body)
 		case commandPolicy:

@@ -25,6 +25,7 @@ type State struct {
 	barriers       barrierState
 	leases         leaseState
 	deletions      deletionLog
+	staged         stagedBatch
 	policyChecksum uint64
 }
 
@@ -40,6 +41,7 @@ func (m *Machine) captureState() *State {
 		barriers:       m.barriers.captureState(),
 		leases:         m.leases.captureState(),
 		deletions:      m.deletions.deletionLog,
+		staged:         m.staged,
 	}
 }
 
@@ -60,8 +62,8 @@ type summary struct {
 	roundHorizon, barriersChecksum uint64
 	leasesExtendedAt               time.Duration
 	leasesChecksum                 uint64
-	// deletionsChecksum follows extension from LevelIsolation on.
-	deletionsChecksum uint64
+	// isolationChecksum covers the deletions and the staged batch. It follows extension from LevelIsolation on.
+	isolationChecksum uint64
 	// extension is not part of Code, because LevelInitial has none.
 	extension levelSummary
 }
@@ -84,9 +86,9 @@ func (s *summary) Code(c *wire.Codec) {
 }
 
 func (s *State) buildSummary() summary {
-	var deletionsChecksum uint64
+	var isolationChecksum uint64
 	if s.Level >= LevelIsolation {
-		deletionsChecksum = hashNumbers(s.deletions.horizon, s.deletions.checksum)
+		isolationChecksum = hashNumbers(s.deletions.horizon, s.deletions.checksum, s.staged.checksum)
 	}
 	return summary{
 		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,
@@ -97,7 +99,7 @@ func (s *State) buildSummary() summary {
 		barriersChecksum: s.barriers.checksum,
 		leasesExtendedAt: s.leases.extendedAt,
 		leasesChecksum:   s.leases.checksum,
-		extension:        s.buildLevelSummary(), deletionsChecksum: deletionsChecksum,
+		extension:        s.buildLevelSummary(), isolationChecksum: isolationChecksum,
 	}
 }
 
@@ -109,7 +111,7 @@ func (s *State) computeDigest() Digest {
 		encoded = codec.Append(encoded, &summary.extension)
 	}
 	if s.Level >= LevelIsolation {
-		encoded = binary.AppendUvarint(encoded, summary.deletionsChecksum)
+		encoded = binary.AppendUvarint(encoded, summary.isolationChecksum)
 	}
 	return sha256.Sum256(encoded)
 }

@@ -1,0 +1,68 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"slices"
+
+	"github.com/zeebo/xxh3"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// stagedBatch is a large batch that enters the log in fragments, between other commands. Its commands
+// apply at the last fragment. A first fragment or a new leader discards an incomplete batch.
+//
+// data is only appended to, so a copy of a stagedBatch is immutable.
+type stagedBatch struct {
+	data []byte
+	// checksum chains the hashes of the fragments.
+	checksum uint64
+}
+
+// Code implements wire.Layout.
+func (s *stagedBatch) Code(c *wire.Codec) {
+	c.Bytes(&s.data)
+	c.Uint64(&s.checksum)
+}
+
+// AppendFragment appends a command that carries staged[start:end] to batch. It needs LevelIsolation.
+func AppendFragment(batch, staged []byte, start, end int) []byte {
+	head := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(start)), uint64(len(staged)))
+	batch = binary.AppendUvarint(append(batch, byte(commandFragment), 0), uint64(len(head)+end-start))
+	return append(append(batch, head...), staged[start:end]...)
+}
+
+// MeasureFirstCommand returns the size of the body of the first command in batch, or 0 if there is none.
+func MeasureFirstCommand(batch []byte) int {
+	first, _, _ := splitCommand(batch)
+	return len(first.body)
+}
+
+func (m *Machine) applyFragment(body []byte) {
+	start, body, hasStart := splitUvarint(body)
+	totalBytes, fragment, hasTotal := splitUvarint(body)
+	if m.level < LevelIsolation || !hasStart || !hasTotal || totalBytes > event.MaxFrameBytes {
+		return
+	}
+	if start == 0 {
+		m.staged = stagedBatch{data: make([]byte, 0, totalBytes)}
+	}
+	if start != uint64(len(m.staged.data)) || start+uint64(len(fragment)) > totalBytes {
+		m.staged = stagedBatch{}
+		return
+	}
+	m.staged = stagedBatch{data: append(m.staged.data, fragment...), checksum: xxh3.HashSeed(fragment, m.staged.checksum)}
+	if batch := m.staged.data; uint64(len(batch)) == totalBytes {
+		m.staged = stagedBatch{}
+		// The update retains batch, and not the entries of its earlier fragments.
+		m.pending.entryBytes += start
+		m.applyCommands(batch)
+	} else {
+		m.pending.entryBytes -= uint64(len(fragment))
+	}
+}
+
+func (s *stagedBatch) importRecord(codec *wire.Codec, body []byte) error {
+	return codec.Parse(slices.Clone(body), s)
+}
