@@ -85,6 +85,7 @@ func (e *entryRead) continueFrom(result lookup) {
 		// A fetch for a newer version is not paced, because a far-future token would hold the window.
 		isPaced := s.options.HasSendWindows && e.fetchCount == 0 && e.segment == 0 && s.fetchWindow.isFull()
 		if isPaced && len(keys) <= maxNarrowReadKeys {
+			r.enterStage(stageQueue)
 			s.fetchWindow.enqueue(r, keys[missing[0]], e.step)
 			return
 		}
@@ -129,6 +130,7 @@ func (e *entryRead) continueFrom(result lookup) {
 		s.counters.MissedReads++
 	}
 	e.fetchCount, e.isFetchComplete = e.fetchCount+1, len(keys) == len(e.keys)
+	r.enterStage(stageFetch)
 	r.retain()
 	s.fetcher.FetchKeys(keys, max(r.minVersion, s.Version()), mayShare, e.onFetch)
 }

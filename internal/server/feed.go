@@ -85,6 +85,7 @@ func (f *feed) extendLife() {
 }
 
 func (f *feed) addWatcher(w *watcher) {
+	w.request.enterStage(stageWrite)
 	w.feed, w.index = f, len(f.watchers)
 	f.watchers = append(f.watchers, w)
 }

@@ -39,10 +39,9 @@ func (s *Server) resolveFreshness(r *request, freshness wire.Freshness, resume f
 		r.minVersion = max(r.minVersion, confirmed.version)
 		resume()
 	case freshness.Mode == wire.ModeMaxStaleness || freshness.Mode == wire.ModeLatest:
-		r.isConfirming = true
+		r.enterStage(stageConfirmation)
 		r.retain()
 		s.confirmations.join(confirmKey{}, r.deadline, func(reply *wire.ConfirmReply, err error) {
-			r.isConfirming = false
 			r.release()
 			if r.proceed(err) {
 				r.minVersion = max(r.minVersion, reply.Version)
@@ -69,6 +68,7 @@ func (s *Server) openSnapshot(r *request, freshness wire.Freshness, walk walkFun
 			return
 		}
 		s.waitForVersion(r, freshness.Version, func() {
+			r.enterStage(stagePin)
 			r.retain()
 			s.backend.Pin(freshness.Version, func(snapshot Snapshot, err error) {
 				if r.release(); r.proceed(err) {

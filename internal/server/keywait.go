@@ -69,6 +69,7 @@ func (s *Server) joinKeyWait(r *request, key []byte) {
 }
 
 func (w *keyWait) add(r *request) {
+	r.enterStage(stageWrite)
 	r.keyWait, r.keyWaitIndex = w, len(w.requests)
 	w.requests = append(w.requests, r)
 }

@@ -31,7 +31,9 @@ type request struct {
 	commitBodyBytes, referenceCount int
 	// minVersion is the least version that may answer the request, as far as it is known.
 	minVersion uint64
-	// isConfirming is set while minVersion awaits the latest version.
+	// stage is set by enterStage.
+	stage stage
+	// isConfirming is set while authorize awaits the latest policy.
 	isConfirming bool
 	// resume is set while the request is in the waiter table.
 	resume func()
@@ -182,26 +184,23 @@ func (t *requestTable) expireRequests() {
 		if r.watcher != nil && r.watcher.feed != nil {
 			r.watcher.reportProgress()
 		} else {
-			r.fail(t.describeTimeout(r))
+			r.fail(r.describeTimeout())
 		}
 	}
 }
 
-func (t *requestTable) describeTimeout(r *request) error {
-	version := t.server.Version()
+func (r *request) describeTimeout() error {
 	if r.isConfirming {
-		return kv.Errorf(kv.CodeNotFresh, "timed out: the latest version is required, the commit group did not confirm it, and the broker has version %d", version)
+		// Nothing was forwarded yet, so the error is retryable for a commit too.
+		r.enterStage(stageConfirmation)
+		return r.describeReadTimeout()
 	}
 	switch r.messageType {
 	case wire.TypeCommit:
 		return kv.Errorf(kv.CodeOutcomeUnknown, "the commit was forwarded, and its outcome did not arrive in time")
 	case wire.TypeArrive, wire.TypeRenew, wire.TypeConfirm, wire.TypeStatus:
 		return kv.Errorf(kv.CodeUnavailable, "the commit group did not answer in time")
-	case wire.TypeWaitKey:
-		return kv.Errorf(kv.CodeNotFresh, "timed out waiting for the key: version %d is required, and the broker has version %d",
-			r.minVersion, version)
 	default:
-		return kv.Errorf(kv.CodeNotFresh, "timed out: version %d is required, and the broker has version %d",
-			r.minVersion, version)
+		return r.describeReadTimeout()
 	}
 }

@@ -41,6 +41,7 @@ func (q *segmentQueue) fetchSegments(read *entryRead, keys [][]byte) {
 			read.step()
 		}
 	}
+	read.request.enterStage(stageQueue)
 	read.fetchCount++
 	for part := range slices.Chunk(keys, segmentKeys) {
 		segment := new(entryRead)

@@ -38,6 +38,7 @@ func (s *Server) walkKeys(r *request, keys [][]byte, done func(*wire.ReadReply))
 
 // fetchNodes calls resume or onError after a fetch, unless the request has finished meanwhile.
 func (s *Server) fetchNodes(r *request, version uint64, misses []Miss, readAheadBytes uint32, resume func(), onError func(error)) {
+	r.enterStage(stageNodes)
 	r.retain()
 	s.fetcher.FetchNodes(version, misses, readAheadBytes, func(err error) {
 		switch r.release(); {

@@ -16,6 +16,7 @@ func (t *waiterTable) init(limitBytes int) {
 }
 
 func (t *waiterTable) add(r *request, resume func()) {
+	r.enterStage(stageVersion)
 	r.resume = resume
 	t.lowest.add(r, r.minVersion)
 	t.highest.add(r, ^r.minVersion)

@@ -153,6 +153,7 @@ func (t *watchTable) dispatch(w *watcher) {
 func (t *watchTable) forward(w *watcher) {
 	message := *w.message
 	message.Timeout = (w.request.deadline - t.server.loop.Now()) / 2
+	w.request.enterStage(stageBackend)
 	t.server.backend.Watch(&message, forwardReply[*wire.WatchReply](w.request))
 }
 

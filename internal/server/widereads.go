@@ -117,6 +117,7 @@ func (q *wideReadQueue) add(read *entryRead) { q.addStep(read.request, len(read.
 func (q *wideReadQueue) addStep(r *request, keyCount int, step func()) {
 	c := r.connection
 	c.wideReadPosition = max(c.wideReadPosition, q.position) + uint64(keyCount)
+	r.enterStage(stageQueue)
 	r.queuedStep = step
 	q.queue.add(r, c.wideReadPosition)
 }
