@@ -106,6 +106,7 @@ linters:
             - holloway.example/rootcast/internal/prefetch
             - holloway.example/rootcast/internal/rawio
             - holloway.example/rootcast/internal/retry
+            - holloway.example/rootcast/internal/tree
             - holloway.example/rootcast/internal/wire
         member:
           list-mode: lax

@@ -2,11 +2,14 @@ package client
 
 import (
 	"context"
+	"errors"
+	"fmt"
 	"iter"
 	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -34,38 +37,92 @@ func (s *Session) GetFrom(ctx context.Context, key string, offset int, options .
 	return requireFound(entry)
 }
 
-// Follow yields the bytes of an appended value from offset on, and then those of later appends:
-// each Entry.Value continues the previous one. With offset 0 it waits for an absent key.
+// ErrValueReplaced means that a followed value no longer starts with the bytes that were already followed.
+// It also matches ErrInvalidArgument.
+var ErrValueReplaced = fmt.Errorf("%w: the followed value was replaced", ErrInvalidArgument)
+
+// Follow yields the bytes of an appended value from offset on, and then those of later appends. After each
+// entry, the yielded bytes together are the key's value in Entry.Snapshot, from offset on. The offset refers to the
+// value in the first snapshot. With offset 0, Follow waits for an absent key.
 //
-// It ends with ErrNotFound when the key is deleted, and with ErrInvalidArgument when the value is
-// shorter than the bytes already read. It does not notice a put of a value that is at least as long.
+// It ends with ErrNotFound when the key is deleted, and with ErrValueReplaced when any earlier byte changes.
 func (s *Session) Follow(ctx context.Context, key string, offset int, options ...ReadOption) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
-		offset := offset
-		loadSuffix := func(ctx context.Context, changes *changeSet) (entry Entry, hasContent bool, err error) {
-			switch {
-			case len(changes.Entries) > 0:
-				entry = changes.Entries[0]
-			case !changes.IsReset || offset == 0:
-				return entry, false, nil
-			default:
-				entry = Entry{Key: key, Snapshot: changes.Snapshot}
-			}
-			if _, err := requireFound(entry); err != nil {
-				return entry, false, err
-			}
-			entry.Value, err = s.fetchSuffix(ctx, entry, changes.items[0], offset)
-			offset += len(entry.Value)
-			return entry, len(entry.Value) > 0, err
-		}
 		required, err := s.parseRequirement(options)
 		if err == nil {
-			err = yieldChanges(ctx, &watch{session: s, target: WatchKey(key), required: required}, loadSuffix, yield)
+			f := follower{session: s, key: key, offset: offset}
+			err = yieldChanges(ctx, &watch{session: s, target: WatchKey(key), required: required}, f.loadSuffix, yield)
 		}
 		if err != nil {
 			yield(Entry{}, err)
 		}
 	}
+}
+
+// follower is the state of one iteration of Follow.
+//
+// A watch may skip the put or the deletion that replaced a value. So each new item's
+// hash is compared with that of the previous value followed by the new suffix.
+type follower struct {
+	session *Session
+	key     string
+	// offset is that of the next byte to yield. After the first snapshot, followed holds all bytes before it.
+	offset   int
+	followed tree.ValueHasher
+}
+
+func (f *follower) loadSuffix(ctx context.Context, changes *changeSet) (entry Entry, hasContent bool, err error) {
+	switch {
+	case len(changes.Entries) > 0:
+		entry = changes.Entries[0]
+	case !changes.IsReset || f.offset == 0:
+		return entry, false, nil
+	default:
+		entry = Entry{Key: f.key, Snapshot: changes.Snapshot}
+	}
+	if _, err := requireFound(entry); err != nil {
+		return entry, false, err
+	}
+	item := changes.items[0]
+	if !changes.IsReset && int(item.Size) < f.offset {
+		return entry, false, f.newReplacedError(entry)
+	}
+	entry.Value, err = f.session.fetchSuffix(ctx, entry, item, f.offset)
+	if err == nil && changes.IsReset && f.offset > 0 {
+		f.followed, err = f.session.hashPrefix(ctx, entry, item, f.offset)
+	}
+	if err != nil {
+		return entry, false, err
+	}
+	f.followed.Append(entry.Value)
+	if !f.followed.Matches(item) {
+		return entry, false, f.newReplacedError(entry)
+	}
+	f.offset = int(item.Size)
+	return entry, len(entry.Value) > 0, nil
+}
+
+func (f *follower) newReplacedError(entry Entry) error {
+	return fmt.Errorf("%w: key %q at version %d does not start with its previous %d bytes",
+		ErrValueReplaced, f.key, entry.ModifiedVersion, f.offset)
+}
+
+// hashPrefix returns a hasher of the first size bytes of item. It takes the hashes of full chunks from the manifest.
+func (s *Session) hashPrefix(ctx context.Context, entry Entry, item kv.Item, size int) (hasher tree.ValueHasher, err error) {
+	if size >= tree.ChunkBytes {
+		request := newValueRequest(entry, item, wire.ManifestOffset)
+		manifest := make([]byte, tree.ComputeManifestBytes(int(item.Size)))
+		if err = s.fetchPage(ctx, &request, manifest); err == nil {
+			hasher, err = tree.NewValueHasher(manifest, size)
+		}
+		// A broker of revision 0 refuses the request, so the whole prefix is transferred.
+		if err != nil && !errors.Is(err, ErrInvalidArgument) {
+			return hasher, err
+		}
+	}
+	rest, err := s.fetchRange(ctx, entry, item, hasher.Size(), size)
+	hasher.Append(rest)
+	return hasher, err
 }
 
 // readItem reads one key without fetching a chunked value.
@@ -93,16 +150,23 @@ func (s *Session) fetchSuffix(ctx context.Context, entry Entry, item kv.Item, of
 		return nil, kv.Errorf(kv.CodeInvalidArgument, "offset %d is outside the %d bytes of key %q at version %d",
 			offset, item.Size, entry.Key, entry.Snapshot.Version)
 	}
+	return s.fetchRange(ctx, entry, item, offset, int(item.Size))
+}
+
+// fetchRange returns the bytes of item from start to end, which must be within its size.
+func (s *Session) fetchRange(ctx context.Context, entry Entry, item kv.Item, start, end int) ([]byte, error) {
 	if !item.IsChunked() {
-		return item.Data[offset:], nil
+		return item.Data[start:end], nil
 	}
-	suffix := make([]byte, int(item.Size)-offset)
-	request := wire.ReadValue{Version: entry.Snapshot.Version, Key: []byte(entry.Key), Manifest: wire.Hash(item.Data), Offset: uint32(offset)}
-	for page := range slices.Chunk(suffix, wire.ValuePageBytes) {
+	// A broker sends whole pages, so the last one may pass end.
+	pageCount := (end - start + wire.ValuePageBytes - 1) / wire.ValuePageBytes
+	data := make([]byte, min(pageCount*wire.ValuePageBytes, int(item.Size)-start))
+	request := newValueRequest(entry, item, uint32(start))
+	for page := range slices.Chunk(data, wire.ValuePageBytes) {
 		if err := s.fetchPage(ctx, &request, page); err != nil {
 			return nil, err
 		}
 		request.Offset += wire.ValuePageBytes
 	}
-	return suffix, nil
+	return data[:end-start], nil
 }

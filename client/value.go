@@ -28,7 +28,7 @@ func (s *Session) fetchChunkedValues(ctx context.Context, entries []Entry, items
 		}
 		entry := &entries[index]
 		entry.Value = make([]byte, item.Size)
-		request := wire.ReadValue{Version: entry.Snapshot.Version, Key: []byte(entry.Key), Manifest: wire.Hash(item.Data)}
+		request := newValueRequest(*entry, item, 0)
 		for page := range slices.Chunk(entry.Value, wire.ValuePageBytes) {
 			pageRequest := request
 			group.Go(func() error { return s.fetchPage(groupCtx, &pageRequest, page) })
@@ -43,6 +43,10 @@ func (s *Session) fetchChunkedValues(ctx context.Context, entries []Entry, items
 		}
 	}
 	return group.Wait()
+}
+
+func newValueRequest(entry Entry, item kv.Item, offset uint32) wire.ReadValue {
+	return wire.ReadValue{Version: entry.Snapshot.Version, Key: []byte(entry.Key), Manifest: wire.Hash(item.Data), Offset: offset}
 }
 
 func (s *Session) fetchPage(ctx context.Context, request *wire.ReadValue, page []byte) error {

@@ -93,7 +93,7 @@ func (s *Server) serveReadValue(r *request, message *wire.ReadValue) {
 	if !isOpen {
 		return
 	}
-	data, missing, err := view.ReadValue(s.valuePage[:0], int(message.Offset), wire.ValuePageBytes)
+	data, missing, err := readValuePage(view, s.valuePage[:0], message.Offset)
 	switch {
 	case err != nil:
 		r.fail(kv.Errorf(kv.CodeInvalidArgument, "value of key %q: %v", message.Key, err))
@@ -107,4 +107,11 @@ func (s *Server) serveReadValue(r *request, message *wire.ReadValue) {
 		s.valuePage = data
 		r.reply(&wire.ValueReply{Data: data})
 	}
+}
+
+func readValuePage(view tree.View, buffer []byte, offset uint32) ([]byte, []tree.Hash, error) {
+	if offset == wire.ManifestOffset {
+		return view.ReadManifest(buffer)
+	}
+	return view.ReadValue(buffer, int(offset), wire.ValuePageBytes)
 }

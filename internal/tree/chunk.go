@@ -55,7 +55,7 @@ func (b *builder) encodeValue(oldManifest *node, value *pendingValue) (payload [
 func (b *builder) buildManifest(oldManifest *node, value *pendingValue) *node {
 	size := value.keptBytes + len(value.tail)
 	keptCount, count := value.keptBytes/ChunkBytes, computeChunkCount(size)
-	manifest := b.newNode(kindManifest, count, manifestHeaderBytes+count*hashBytes, true)
+	manifest := b.newNode(kindManifest, count, ComputeManifestBytes(size), true)
 	e, chunks := manifest.encoding(), manifest.links()
 	binary.LittleEndian.PutUint32(e[headerBytes:], uint32(size))
 	var oldChunks []*node

@@ -187,24 +187,39 @@ func (c *collector) readAhead(v View, e encoding, index int) {
 	}
 }
 
+// ReadManifest appends to buffer the manifest that is the view's root. If that is not held, it returns its hash.
+func (v View) ReadManifest(buffer []byte) ([]byte, []Hash, error) {
+	defer runtime.KeepAlive(v.handle)
+	manifest, missing, err := v.loadManifest()
+	return append(buffer, manifest...), missing, err
+}
+
+// loadManifest returns exactly one of the view's root, its hash if it is not held, and an error.
+func (v *View) loadManifest() (encoding, []Hash, error) {
+	manifest := v.load()
+	if manifest == nil {
+		return nil, []Hash{v.root}, nil
+	}
+	if manifest.kind() != kindManifest {
+		return nil, nil, kv.Errorf(kv.CodeInvalidArgument, "node %x is not a manifest", v.root)
+	}
+	return manifest, nil, nil
+}
+
 // ReadValue appends to buffer up to size bytes, from offset on, of the value whose
 // manifest is the view's root. If the manifest or chunks in that range are not
 // held, it appends nothing and returns their hashes.
 func (v View) ReadValue(buffer []byte, offset, size int) ([]byte, []Hash, error) {
 	defer runtime.KeepAlive(v.handle)
-	manifest := v.load()
+	manifest, missing, err := v.loadManifest()
 	if manifest == nil {
-		return buffer, []Hash{v.root}, nil
-	}
-	if manifest.kind() != kindManifest {
-		return buffer, nil, kv.Errorf(kv.CodeInvalidArgument, "node %x is not a manifest", v.root)
+		return buffer, missing, err
 	}
 	valueSize := manifest.valueSize()
 	if offset < 0 || offset > valueSize || size < 0 {
 		return buffer, nil, kv.Errorf(kv.CodeInvalidArgument,
 			"offset %d and size %d are invalid for a value of %d bytes", offset, size, valueSize)
 	}
-	var missing []Hash
 	result := buffer
 	for end := offset + min(size, valueSize-offset); offset < end; offset = (offset/ChunkBytes + 1) * ChunkBytes {
 		index, child := offset/ChunkBytes, v

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"math"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -189,6 +190,10 @@ func (m *ReadValue) Code(c *Codec) {
 	c.Array(m.Manifest[:])
 	Uint(c, &m.Offset)
 }
+
+// ManifestOffset is the ReadValue.Offset that asks for the encoded manifest in place of the value's bytes.
+// A server of revision 0 answers CodeInvalidArgument, as for any offset past the end.
+const ManifestOffset = math.MaxUint32
 
 // ValuePageBytes is the size of a ValueReply, unless the value ends sooner.
 const ValuePageBytes = 512 << 10
