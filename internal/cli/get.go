@@ -158,7 +158,7 @@ func describeAbsentKeys(entries []client.Entry) error {
 // addOffsetFlags adds the flags of get that read an appended value.
 func (g *getCommand) addOffsetFlags() {
 	g.command.Flags().IntVar(&g.offset, "offset", 0, "print one key's value from this byte `offset` on, without a newline")
-	g.command.Flags().BoolVar(&g.follows, "follow", false, "like --offset, and then print what is appended, until the key is deleted")
+	g.command.Flags().BoolVar(&g.follows, "follow", false, "like --offset, and then print what is appended, until the key is deleted or its value is replaced")
 	for _, name := range []string{"wait", "output", "at"} {
 		g.command.MarkFlagsMutuallyExclusive("offset", name)
 		g.command.MarkFlagsMutuallyExclusive("follow", name)

@@ -5,6 +5,7 @@ import (
 	"context"
 	"crypto/rand"
 	"fmt"
+	"io"
 	"iter"
 	"maps"
 	"os"
@@ -16,6 +17,7 @@ import (
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/tree"
 )
 
 // mirror applies a watch's batches to a map. The watch is stalled between calls.
@@ -272,6 +274,71 @@ func TestFollowFetchesOnlyTheLastChunks(t *testing.T) {
 	if fetchedCount == 0 || fetchedCount > 4*appendCount {
 		t.Errorf("the members sent %d nodes, expected 1 to %d", fetchedCount, 4*appendCount)
 	}
+}
+
+func TestFollowNeverJoinsTwoValues(t *testing.T) {
+	f := startFixture(t, describeSmallTree())
+	session := f.openSession(2)
+	replacements := map[string]func(key string, value []byte) []client.Operation{
+		"put": func(key string, value []byte) []client.Operation {
+			return []client.Operation{client.PutOperation(key, value)}
+		},
+		"delete and append": func(key string, value []byte) []client.Operation {
+			return []client.Operation{client.DeleteOperation(key), client.AppendOperation(key, value)}
+		},
+	}
+	for name, buildOperations := range replacements {
+		for _, size := range []int{3, 2047, 2048, tree.ChunkBytes - 1, tree.ChunkBytes + 1, 20 * tree.ChunkBytes} {
+			for _, offset := range []int{0, size / 8, size - 1} {
+				for _, growth := range []int{-1, 0, 5} {
+					key := fmt.Sprintf("%s, size %d, offset %d, growth %d", name, size, offset, growth)
+					value := make([]byte, size+6)
+					_, _ = rand.Read(value)
+					next, stop := iter.Pull2(session.Follow(f.Ctx, key, offset))
+					requireBytes := func(expected []byte) {
+						if entry, err, _ := next(); err != nil || !bytes.Equal(entry.Value, expected) {
+							t.Fatalf("%s: Follow returned %.16q and error %v, expected %.16q", key, entry.Value, err, expected)
+						}
+					}
+					f.CommitOperations(session, client.PutOperation(key, value[:size]))
+					requireBytes(value[offset:size])
+					f.CommitOperations(session, client.AppendOperation(key, value[size:size+1]))
+					requireBytes(value[size : size+1])
+
+					value[0]++
+					f.CommitOperations(session, buildOperations(key, value[:size+1+growth])...)
+					_, err, _ := next()
+					requireError(t, err, client.ErrValueReplaced, key)
+					requireError(t, err, client.ErrInvalidArgument)
+					stop()
+				}
+			}
+		}
+	}
+}
+
+func TestFollowCommandFailsAtAPut(t *testing.T) {
+	f := startFixture(t, describeSmallTree())
+	session := f.openSession(1)
+	f.putValue(session, "log", "first")
+	command := exec.CommandContext(f.Ctx, testcluster.BuildBinary(t), "get", "log", "--follow", "--endpoint", f.getBroker(2).Endpoint)
+	var diagnostics strings.Builder
+	command.Stderr = &diagnostics
+	output, err := command.StdoutPipe()
+	requireNoError(t, err)
+	requireNoError(t, command.Start())
+	buffer := make([]byte, len("first"))
+	_, err = io.ReadFull(output, buffer)
+	requireNoError(t, err)
+
+	f.putValue(session, "log", "second value")
+	if count, _ := output.Read(buffer); count > 0 {
+		t.Fatalf("get --follow printed %q after the put, expected nothing", buffer[:count])
+	}
+	if err := command.Wait(); command.ProcessState.ExitCode() != 2 {
+		t.Errorf("get --follow ended with %v, expected exit status 2", err)
+	}
+	requireContains(t, diagnostics.String(), "was replaced")
 }
 
 func (f *fixture) checkSuffixes(session *client.Session, value []byte) {
