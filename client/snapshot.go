@@ -80,7 +80,7 @@ func (s *Session) sendPin(ctx context.Context, token Token) error {
 	return err
 }
 
-// renewPin runs until ctx ends or the pin is lost, which the next read reports.
+// renewPin runs until ctx ends.
 func (s *Session) renewPin(ctx context.Context, token Token) {
 	for {
 		select {
@@ -88,9 +88,8 @@ func (s *Session) renewPin(ctx context.Context, token Token) {
 			return
 		case <-time.After(pinRenewalInterval):
 		}
-		if s.sendPin(ctx, token) != nil {
-			return
-		}
+		// Reads report a lost pin. A refusal does not end the renewals, because the broker's next parent may have the version.
+		_ = s.sendPin(ctx, token)
 	}
 }
 

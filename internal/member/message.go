@@ -38,6 +38,10 @@ const (
 	frameCopy          // copyMessage
 	frameCopiedForward // copiedForwardMessage
 	frameAbridged      // abridgedMessage
+	// The following ones are sent from statemachine.LevelIsolation on.
+	framePins          // pinReport
+	frameSnapshotFetch // snapshotFetch
+	frameSnapshotReply // snapshotReply
 )
 
 // channel is the purpose of a connection. Each has its own, so heartbeats never queue behind bulk data.

@@ -15,6 +15,7 @@ type peerState struct {
 	control, bulk link
 	// inbound holds the newest accepted connection of each channel, or nil.
 	inbound [channelCount]*peerConn
+	pins    peerPins
 }
 
 // updatePeers makes the peers equal to the other members of the known membership, and dials them.
@@ -166,6 +167,12 @@ func (p *peerConn) dispatch(kind frameType, body []byte) error {
 		return r.handleStatusReply(p.peer, body)
 	case frameRecovery:
 		return r.handleRecovery(p.peer, body)
+	case framePins:
+		return p.handlePinReport(body)
+	case frameSnapshotFetch:
+		return p.handleSnapshotFetch(body)
+	case frameSnapshotReply:
+		return p.handleSnapshotReply(body)
 	}
 	if r.consensus != nil && p.hello.identity.store == r.identity.store {
 		return r.consensus.dispatchWithCopies(p, kind, body)
@@ -207,6 +214,7 @@ func (p *peerConn) handlePing(body []byte) error {
 	if !wasAttached && !p.attachToPeer() {
 		return p.newUnknownMemberError()
 	}
+	p.reportPins()
 	return nil
 }
 

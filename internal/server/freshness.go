@@ -71,7 +71,11 @@ func (s *Server) openSnapshot(r *request, freshness wire.Freshness, walk walkFun
 			r.enterStage(stagePin)
 			r.retain()
 			s.backend.Pin(freshness.Version, func(snapshot Snapshot, err error) {
-				if r.release(); r.proceed(err) {
+				switch r.release(); {
+				case r.isFinished:
+				case err != nil:
+					s.forwardOrFail(r, &wire.Fetch{Version: freshness.Version}, err)
+				default:
 					walk(snapshot, r.fail)
 				}
 			})

@@ -27,18 +27,18 @@ func (s *Server) fetchViewNodes(r *request, version uint64, misses []Miss, readA
 	s.fetchNodes(r, version, misses, readAheadBytes, resume, r.fail)
 }
 
-// openView returns the subtree at locator. Otherwise it fails the request, or
-// arranges for resume to be called when the server has reached version.
-func (s *Server) openView(r *request, version uint64, locator wire.Locator, resume func()) (view tree.View, isOpen bool) {
+// openView returns the subtree at locator, which reads through the request's retention if it has one.
+func (s *Server) openView(r *request, version uint64, locator wire.Locator) (tree.View, error) {
 	view, err := s.backend.OpenView(version, locator)
-	if kv.CodeOf(err) == kv.CodeNotFresh && version > s.Version() {
-		s.waitForVersion(r, version, resume)
-		return view, false
-	}
-	if r.retention != nil {
+	if err == nil && r.retention != nil {
 		view = r.retention.Wrap(view)
 	}
-	return view, r.proceed(err)
+	return view, err
+}
+
+// isBehind reports whether err, from openView, ends once the server has reached version.
+func (s *Server) isBehind(version uint64, err error) bool {
+	return kv.CodeOf(err) == kv.CodeNotFresh && version > s.Version()
 }
 
 func (s *Server) serveFetch(r *request, message *wire.Fetch) {
@@ -47,13 +47,26 @@ func (s *Server) serveFetch(r *request, message *wire.Fetch) {
 		return
 	}
 	resume := func() { s.serveFetch(r, message) }
+	reply, misses, err := collectNodes(message, func(locator wire.Locator) (tree.View, error) {
+		return s.openView(r, message.Version, locator)
+	})
+	switch {
+	case s.isBehind(message.Version, err):
+		s.waitForVersion(r, message.Version, resume)
+	case err != nil:
+		s.forwardOrFail(r, message, err)
+	case len(misses) > 0:
+		s.fetchViewNodes(r, message.Version, misses, message.ReadAheadBytes, resume)
+	default:
+		s.backend.CountFetch(len(reply.Nodes))
+		r.reply(&reply)
+	}
+}
+
+// collectNodes returns the reply to message, which is complete unless there are misses.
+func collectNodes(message *wire.Fetch, openView func(wire.Locator) (tree.View, error)) (reply wire.FetchReply, misses []Miss, err error) {
 	readAheadBytes := min(message.ReadAheadBytes, maxReadAheadBytes)
-	var (
-		reply      wire.FetchReply
-		replyBytes int
-		misses     []Miss
-		isIncluded = map[tree.Hash]bool{}
-	)
+	replyBytes, isIncluded := 0, map[tree.Hash]bool{}
 	include := func(hash tree.Hash, node []byte) {
 		if !isIncluded[hash] && len(reply.Nodes) < wire.MaxFetchNodes {
 			isIncluded[hash] = true
@@ -65,9 +78,9 @@ func (s *Server) serveFetch(r *request, message *wire.Fetch) {
 		if replyBytes >= maxFetchReplyBytes {
 			break
 		}
-		view, isOpen := s.openView(r, message.Version, locator, resume)
-		if !isOpen {
-			return
+		view, err := openView(locator)
+		if err != nil {
+			return wire.FetchReply{}, nil, err
 		}
 		if miss, isComplete := view.Collect(locator.Key, int(readAheadBytes), include); !isComplete {
 			if readAheadBytes == 0 {
@@ -76,12 +89,7 @@ func (s *Server) serveFetch(r *request, message *wire.Fetch) {
 			misses = append(misses, Miss{miss.Hash, locator})
 		}
 	}
-	if len(misses) > 0 {
-		s.fetchViewNodes(r, message.Version, misses, readAheadBytes, resume)
-		return
-	}
-	s.backend.CountFetch(len(reply.Nodes))
-	r.reply(&reply)
+	return reply, misses, nil
 }
 
 func (s *Server) serveReadValue(r *request, message *wire.ReadValue) {
@@ -89,8 +97,12 @@ func (s *Server) serveReadValue(r *request, message *wire.ReadValue) {
 		return
 	}
 	resume := func() { s.serveReadValue(r, message) }
-	view, isOpen := s.openView(r, message.Version, wire.Locator{Hash: message.Manifest, Key: message.Key}, resume)
-	if !isOpen {
+	view, err := s.openView(r, message.Version, wire.Locator{Hash: message.Manifest, Key: message.Key})
+	if s.isBehind(message.Version, err) {
+		s.waitForVersion(r, message.Version, resume)
+		return
+	}
+	if !r.proceed(err) {
 		return
 	}
 	data, missing, err := readValuePage(view, s.valuePage[:0], message.Offset)

@@ -37,7 +37,10 @@ type Shard struct {
 	itemData []byte
 }
 
-var _ member.ResultObserver = (*Shard)(nil)
+var (
+	_ member.ResultObserver = (*Shard)(nil)
+	_ server.FetchForwarder = (*Shard)(nil)
+)
 
 // New returns a shard that follows replica. Call it before Replica.Start.
 func New(loop event.Loop, replica *member.Replica, options server.Options, random *rand.Rand) *Shard {
@@ -153,11 +156,14 @@ func (s *Shard) OpenView(version uint64, locator wire.Locator) (tree.View, error
 	if err != nil {
 		return tree.View{}, err
 	}
-	if view, isFound := content.Locate(locator.Hash, locator.Key); isFound {
-		return view, nil
-	}
-	return tree.View{}, kv.Errorf(kv.CodeInvalidArgument, "node %x is not on the path of key %q at version %d",
-		locator.Hash, locator.Key, version)
+	return server.LocateNode(content, version, locator)
+}
+
+// ForwardFetch implements server.FetchForwarder.
+func (s *Shard) ForwardFetch(message *wire.Fetch, cause error, done func(*server.ForwardedReply, error)) {
+	s.replica.ForwardFetch(message, cause, func(reply *server.ForwardedReply, err error) {
+		s.loop.Post(func() { done(reply, err) })
+	})
 }
 
 // CountFetch implements server.Backend.

@@ -30,5 +30,5 @@ func (s *Shard) findTree(version uint64, mustPin bool) (tree.Tree, error) {
 	if content, isPublished := s.replica.History().Lookup(version); isPublished && !mustPin {
 		return content, nil
 	}
-	return s.replica.History().Pin(version, s.loop.Now())
+	return s.replica.History().PinLocally(version, s.loop.Now())
 }

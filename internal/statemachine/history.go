@@ -142,10 +142,19 @@ func (h *History) searchWindow(version uint64) (int, bool) {
 // writes, and holds no lock. The error matches kv.ErrSnapshotExpired, or
 // kv.ErrNotFresh if version is above the newest.
 func (h *History) Pin(version uint64, now time.Duration) (tree.Tree, error) {
+	return h.pinUntil(version, pinExpiry{expiresAt: now + wire.PinDuration, requestedUntil: now + wire.PinDuration}, now)
+}
+
+// PinLocally is Pin for a read that can restart at a newer version. Other members do not adopt the pin.
+func (h *History) PinLocally(version uint64, now time.Duration) (tree.Tree, error) {
+	return h.pinUntil(version, pinExpiry{expiresAt: now + wire.PinDuration}, now)
+}
+
+func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) (tree.Tree, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	if index, ok := h.pins.searchVersion(version); ok {
-		h.pins[index].renew(now)
+		h.pins[index].extend(expiry)
 		return h.pins[index].tree, nil
 	}
 	index, isPublished := h.searchWindow(version)
@@ -159,7 +168,7 @@ func (h *History) Pin(version uint64, now time.Duration) (tree.Tree, error) {
 		index--
 	}
 	base, resetCount := h.window[index], h.resetCount
-	added := pin{version: version, tree: base.tree, replacedTotal: base.replacedTotal}
+	added := pin{version: version, tree: base.tree, pinExpiry: expiry, replacedTotal: base.replacedTotal}
 	if !isPublished {
 		h.mutex.Unlock()
 		added.tree, added.ownBytes = replayWrites(base, version)
@@ -170,7 +179,6 @@ func (h *History) Pin(version uint64, now time.Duration) (tree.Tree, error) {
 	}
 	// The updates since version were not sampled for this pin, so it is charged for all of them.
 	added.divergedBytes = h.window[len(h.window)-1].replacedTotal - base.replacedTotal
-	added.renew(now)
 	h.pins.insertPin(added)
 	h.evictSnapshots(now)
 	return added.tree, nil

@@ -51,6 +51,18 @@ func TestPinLastsUntilItIsNotRenewed(t *testing.T) {
 	requireEqual(t, "expired pin is retained", isRetained(history, 1), false)
 }
 
+func TestAdoptedPinNeverDisplacesARequestedOne(t *testing.T) {
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{PinCount: 2})
+	for range 4 {
+		history.Add(d.applyOperations(buildPut("a", "1")), 0)
+	}
+	requirePinCode(t, history, 1, 0, kv.CodeOK)
+	history.AdoptPins(history.ExtendPins([]PinStatus{{Version: 2, RequestedFor: wire.PinDuration}}, time.Second), time.Second)
+	requireEqual(t, "pins after the adoption", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s} {2 0s}]")
+	requirePinCode(t, history, 3, time.Second, kv.CodeOK)
+	requireEqual(t, "pins past PinCount", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s} {3 15s}]")
+}
+
 func TestResetDiscardsHistory(t *testing.T) {
 	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{})
 	history.Add(d.applyOperations(buildPut("a", "1")), 0)

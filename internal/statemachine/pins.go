@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
 )
 
 const (
@@ -18,9 +17,9 @@ const (
 )
 
 type pin struct {
-	version   uint64
-	tree      tree.Tree
-	expiresAt time.Duration
+	version uint64
+	tree    tree.Tree
+	pinExpiry
 	// replacedTotal is windowEntry.replacedTotal at version.
 	replacedTotal uint64
 	// ownBytes is the size of the nodes that were built for an unpublished version.
@@ -29,7 +28,58 @@ type pin struct {
 	divergedBytes uint64
 }
 
-func (p *pin) renew(now time.Duration) { p.expiresAt = max(p.expiresAt, now+wire.PinDuration) }
+type pinExpiry struct {
+	expiresAt time.Duration
+	// requestedUntil is the expiry that History.Pin alone would give. Only it is reported to
+	// other members, so that they cannot renew each other's pins without a reader.
+	requestedUntil time.Duration
+}
+
+func (e *pinExpiry) extend(other pinExpiry) {
+	e.expiresAt, e.requestedUntil = max(e.expiresAt, other.expiresAt), max(e.requestedUntil, other.requestedUntil)
+}
+
+// PinStatus describes a pin to other members.
+type PinStatus struct {
+	Version uint64
+	// RequestedFor is how much longer this member's readers need the version. It is zero if the member only holds it.
+	RequestedFor time.Duration
+}
+
+// ListPins returns the pins in version order.
+func (h *History) ListPins(now time.Duration) []PinStatus {
+	h.mutex.RLock()
+	defer h.mutex.RUnlock()
+	listed := make([]PinStatus, len(h.pins))
+	for index, p := range h.pins {
+		listed[index] = PinStatus{p.version, max(p.requestedUntil-now, 0)}
+	}
+	return listed
+}
+
+// ExtendPins renews the pins that another member's readers need, and returns those that this member could add.
+func (h *History) ExtendPins(reported []PinStatus, now time.Duration) (missing []PinStatus) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	for _, status := range reported {
+		switch index, isPinned := h.pins.searchVersion(status.Version); {
+		case status.RequestedFor == 0:
+		case isPinned:
+			h.pins[index].extend(pinExpiry{expiresAt: now + status.RequestedFor})
+		case len(h.window) > 0 && status.Version >= h.window[0].version && len(h.pins)+len(missing) < h.limits.PinCount:
+			missing = append(missing, status)
+		}
+	}
+	return missing
+}
+
+// AdoptPins adds the pins that ExtendPins returned. Each costs as much as a Pin.
+func (h *History) AdoptPins(missing []PinStatus, now time.Duration) {
+	for _, status := range missing {
+		// The next report repeats a version that is not applied yet, and requests for an expired one are forwarded.
+		_, _ = h.pinUntil(status.Version, pinExpiry{expiresAt: now + status.RequestedFor}, now)
+	}
+}
 
 // pinSet holds pins in version order.
 //
@@ -45,7 +95,9 @@ func (s *pinSet) searchVersion(version uint64) (int, bool) {
 }
 
 func (s *pinSet) insertPin(added pin) {
-	if index, ok := s.searchVersion(added.version); !ok {
+	if index, ok := s.searchVersion(added.version); ok {
+		(*s)[index].extend(added.pinExpiry)
+	} else {
 		*s = slices.Insert(*s, index, added)
 	}
 }
@@ -98,12 +150,14 @@ func findLeaf(searched tree.Tree, key []byte) (leaf tree.Hash, pathBytes uint64)
 	return leaf, pathBytes
 }
 
-// evictPins removes the expired pins, and then the least recently renewed ones
-// until the set is within its limits. oldest is the first entry of the window.
+// evictPins removes the expired pins, and then the least recently requested or renewed ones until the set is within
+// its limits. So a pin that was adopted never displaces one of this member's readers. oldest is the first entry of the window.
 func (s *pinSet) evictPins(now time.Duration, limits HistoryLimits, oldest *windowEntry) {
 	*s = slices.DeleteFunc(*s, func(p pin) bool { return p.expiresAt <= now })
 	for len(*s) > limits.PinCount || s.estimateBytes(oldest) > limits.PinBytes {
-		victim := slices.MinFunc(*s, func(a, b pin) int { return cmp.Compare(a.expiresAt, b.expiresAt) })
+		victim := slices.MinFunc(*s, func(a, b pin) int {
+			return cmp.Or(cmp.Compare(max(a.requestedUntil, now), max(b.requestedUntil, now)), cmp.Compare(a.expiresAt, b.expiresAt))
+		})
 		index, _ := s.searchVersion(victim.version)
 		*s = slices.Delete(*s, index, index+1)
 	}

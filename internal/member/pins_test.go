@@ -1,0 +1,81 @@
+package member
+
+import (
+	"errors"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// renewPin keeps version pinned for duration, as a client would.
+func (m *testMember) renewPin(version uint64, duration time.Duration) {
+	m.cluster.t.Helper()
+	for range duration / time.Second {
+		_, err := m.replica.History().Pin(version, m.loop.Now())
+		m.cluster.requireNoError(err)
+		m.cluster.world.Run(time.Second)
+	}
+}
+
+func (m *testMember) forwardFetch(message *wire.Fetch) (reply *server.ForwardedReply, err error) {
+	m.replica.ForwardFetch(message, kv.ErrSnapshotExpired, func(result *server.ForwardedReply, cause error) { reply, err = result, cause })
+	m.cluster.waitUntil("the fetch ends", func() bool { return reply != nil || err != nil })
+	return reply, err
+}
+
+func TestPinOutlivesItsMemberAndEndsWithItsRenewals(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	first := c.waitForLeader()
+	others := c.listOthers(first)
+	version := first.put("key", []byte("old"))
+	first.put("key", []byte("new"))
+	first.renewPin(version, 2*wire.PinDuration)
+	first.cutPower()
+	c.world.Run(wire.PinDuration / 2)
+	for _, m := range others {
+		m.renewPin(version, 2*wire.PinDuration)
+	}
+	c.world.Run(wire.PinDuration)
+	for _, m := range others {
+		if _, isRetained := m.replica.History().Lookup(version); isRetained {
+			t.Errorf("%s retains version %d for %s after the last renewal, expected its expiry", m.name, version, wire.PinDuration)
+		}
+	}
+}
+
+func TestRestartedMemberForwardsToAHolder(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	restarted := c.listOthers(leader)[0]
+	version := leader.put("key", []byte("old"))
+	content, err := leader.replica.History().Pin(version, leader.loop.Now())
+	c.requireNoError(err)
+	unpinnedVersion := leader.put("key", []byte("new"))
+	restarted.kill(false)
+	restarted.start()
+	c.waitUntil("the member serves", func() bool { return restarted.health.IsServing })
+
+	fetch := &wire.Fetch{Version: version, Locators: []wire.Locator{{Hash: content.Root(), Key: []byte("key")}}}
+	reply, err := restarted.forwardFetch(fetch)
+	c.requireNoError(err)
+	if reply.Pin.Root.Hash != content.Root() || len(reply.Fetch.Nodes) != 1 {
+		t.Errorf("the reply has root %x and %d nodes, expected root %x and 1 node", reply.Pin.Root.Hash, len(reply.Fetch.Nodes), content.Root())
+	}
+	requireFailure := func(message *wire.Fetch, expected error) {
+		t.Helper()
+		if _, err := restarted.forwardFetch(message); !errors.Is(err, expected) {
+			t.Errorf("the fetch returned %v, expected %v", err, expected)
+		}
+	}
+	requireFailure(&wire.Fetch{Version: unpinnedVersion}, kv.ErrSnapshotExpired)
+	requireFailure(&wire.Fetch{Version: version, Locators: []wire.Locator{{Key: []byte("key")}}}, kv.ErrInvalidArgument)
+	c.setIsolated(restarted, true)
+	requireFailure(fetch, kv.ErrUnavailable)
+	c.world.Run(wire.PinDuration / 2)
+	requireFailure(fetch, kv.ErrUnavailable)
+	c.world.Run(wire.PinDuration)
+	requireFailure(fetch, kv.ErrSnapshotExpired)
+}
