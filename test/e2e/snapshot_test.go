@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"iter"
+	"slices"
 	"testing"
 	"time"
 
@@ -15,6 +16,8 @@ func TestPinSurvivesChangesOfLeaderAndParent(t *testing.T) {
 	const keyCount, stepKeyCount, historyWindow = 6000, 1000, 10 * time.Second
 	// Each member is the preferred parent of one broker, and broker4 is below a relay.
 	f := startFixture(t, devcluster.Options{BrokerCount: 4, Fanout: 3})
+	// The relay stays with its preferred parent, so that no other member receives a request for the pins.
+	f.transferLeader(f.Members[2], func(parent string) bool { return parent == f.Members[0].Name })
 	session := f.openSession(4)
 	operations := make([]client.Operation, keyCount)
 	for index := range operations {
@@ -53,9 +56,7 @@ func TestPinSurvivesChangesOfLeaderAndParent(t *testing.T) {
 	time.Sleep(historyWindow + time.Second) // Polling for the expiry of a version would pin it.
 
 	for _, member := range f.Members {
-		waitUntil(f.Ctx, t, func() error {
-			return tryRootcast(f.Ctx, t, "member", "transfer-leader", member.Name, "--cluster", f.ClusterFile)
-		})
+		f.transferLeader(member, func(parent string) bool { return parent != member.Name })
 		continueReads()
 	}
 	// A restarted member has no old snapshot, so in the end only the last member has these.
@@ -80,4 +81,22 @@ func TestPinSurvivesChangesOfLeaderAndParent(t *testing.T) {
 			t.Errorf("broker%d listed %d keys, expected %d", number, entryCount, keyCount)
 		}
 	}
+}
+
+// transferLeader makes member the leader, and waits until isExpected accepts the parent of broker1.
+func (f *fixture) transferLeader(member *devcluster.Node, isExpected func(parent string) bool) {
+	f.T.Helper()
+	connection := f.dialBrokers(1)
+	waitUntil(f.Ctx, f.T, func() error {
+		if err := tryRootcast(f.Ctx, f.T, "member", "transfer-leader", member.Name, "--cluster", f.ClusterFile); err != nil {
+			return err
+		}
+		survey, err := connection.SurveyBrokers(f.Ctx)
+		if err == nil && !slices.ContainsFunc(survey.Brokers, func(broker client.BrokerStatus) bool {
+			return broker.Name == f.getBroker(1).Name && isExpected(broker.Parent)
+		}) {
+			err = fmt.Errorf("broker1 does not have the expected parent: %+v", survey.Brokers)
+		}
+		return err
+	})
 }

@@ -290,7 +290,7 @@ func TestFollowNeverJoinsTwoValues(t *testing.T) {
 	for name, buildOperations := range replacements {
 		for _, size := range []int{3, 2047, 2048, tree.ChunkBytes - 1, tree.ChunkBytes + 1, 20 * tree.ChunkBytes} {
 			for _, offset := range []int{0, size / 8, size - 1} {
-				for _, growth := range []int{-1, 0, 5} {
+				for _, growth := range []int{5, 0, -1} {
 					key := fmt.Sprintf("%s, size %d, offset %d, growth %d", name, size, offset, growth)
 					value := make([]byte, size+6)
 					_, _ = rand.Read(value)
