@@ -67,7 +67,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/{kv,event,fingerprint,mutation,poll,prefetch,rawio,release,slab}/*.go", "!$test"]
+          files: ["**/internal/{kv,event,fingerprint,logqueue,mutation,poll,prefetch,proctree,rawio,release,slab}/*.go", "!$test"]
           deny: &module
             - pkg: holloway.example/rootcast
               desc: a package may import only the layers below it
@@ -157,6 +157,7 @@ linters:
           allow:
             - holloway.example/rootcast/client
             - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/proctree
             - holloway.example/rootcast/internal/rawio
             - holloway.example/rootcast/internal/transport
         adminclient:
@@ -180,6 +181,7 @@ linters:
             - holloway.example/rootcast/internal/broker
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/logqueue
             - holloway.example/rootcast/internal/member
             - holloway.example/rootcast/internal/release
             - holloway.example/rootcast/internal/server
@@ -233,6 +235,8 @@ linters:
             - holloway.example/rootcast/internal/devcluster
             - holloway.example/rootcast/internal/gateway/
             - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/logqueue
+            - holloway.example/rootcast/internal/proctree
             - holloway.example/rootcast/internal/node
             - holloway.example/rootcast/internal/release
             - holloway.example/rootcast/internal/server

@@ -57,6 +57,7 @@ func runDevCluster(command *cobra.Command, options devcluster.Options) (err erro
 	if options.Binary, err = os.Executable(); err != nil {
 		return err
 	}
+	queueOutput(command.Root())
 	ctx, stop := notifyOnStopSignal(command.Context())
 	defer stop()
 	cluster, err := devcluster.Start(ctx, options)

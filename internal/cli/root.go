@@ -26,6 +26,11 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		Version:       formatVersion(),
 		SilenceUsage:  true,
 		SilenceErrors: true,
+		PersistentPreRun: func(command *cobra.Command, _ []string) {
+			if isNode := command.Flags().Lookup("log-format") != nil; isNode {
+				queueOutput(command.Root())
+			}
+		},
 	}
 	root.SetFlagErrorFunc(func(command *cobra.Command, err error) error {
 		if unknown, ok := errors.AsType[*pflag.NotExistError](err); ok && unknown.GetSpecifiedShortnames() != "" {
@@ -47,11 +52,12 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	root.SetIn(stdin)
 	root.SetOut(stdout)
 	root.SetErr(stderr)
+	defer flushOutput(root)
 	err := root.ExecuteContext(ctx)
 	if err == nil {
 		return 0
 	}
-	fmt.Fprintln(stderr, "rootcast:", err)
+	fmt.Fprintln(root.ErrOrStderr(), "rootcast:", err)
 	return getExitStatus(err)
 }
 

@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/logqueue"
 	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/release"
 	"holloway.example/rootcast/internal/server"
@@ -44,6 +45,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	for reason, count := range map[string]uint64{"refused": refusedCount, "slow": slowCount} {
 		output.addMetric("dropped_connections_total", "Connections that were refused, or closed to free their buffers.", float64(count), prometheus.Labels{"reason": reason})
 	}
+	output.addValue("dropped_log_records_total", "Log records that were dropped because standard error blocked or failed.", float64(logqueue.CountDroppedRecords()))
 	output.addServerMetrics(stats.servers)
 	lag, isMeasured := c.node.measureLag()
 	output.addFlag("leader_reachable", "Whether the leader confirmed the latest version during this scrape.", isMeasured)
