@@ -7,8 +7,5 @@ shift 2
 # In this order, "running" without "alive" can only mean that the rank has ended without success.
 rootcast put "${prefix}alive/$rank" '' --lease "$ROOTCAST_LEASE" >/dev/null
 rootcast put "${prefix}state/$rank" running >/dev/null
-# "lease run" signals only this script, and the program must not outlive the lease.
-"$@" &
-trap 'kill $!' TERM
-wait $!
+"$@"
 rootcast put "${prefix}state/$rank" finished >/dev/null

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"math"
 	"os"
-	"os/signal"
 	"strconv"
 	"strings"
-	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -17,8 +15,11 @@ import (
 	"holloway.example/rootcast/internal/gateway/pmi"
 )
 
-// defaultLauncherTTL is longer than a lease's usual TTL, because its expiry ends the whole job.
-const defaultLauncherTTL = 30 * time.Second
+const (
+	// defaultLauncherTTL is longer than a lease's usual TTL, because its expiry ends the whole job.
+	defaultLauncherTTL     = 30 * time.Second
+	defaultFinalizeTimeout = 30 * time.Second
+)
 
 // layoutFlags are strings, because the integer flags would read a zero-padded number as octal.
 type layoutFlags struct{ size, nodeIndex, ranksPerNode string }
@@ -32,7 +33,10 @@ launcher on each node, with the same flags except for --node-index. With only -n
 all ranks run on this node.
 
 Every launcher exits once all ranks of the job have. An abort, a failed rank, a dead
-launcher or a start-up --timeout ends every launcher with a nonzero status.`,
+launcher or a start-up --timeout ends every launcher with a nonzero status.
+
+SIGUSR1 and SIGUSR2 go to this node's ranks. SIGTERM goes to the ranks of all nodes,
+which then have --grace-period to write a checkpoint. Open MPI is not supported.`,
 		Example: `  rootcast exec -n 4 -- ./allreduce
   rootcast exec -n 64 --prefix job/42/1/ --node-index 3 --ranks-per-node 8 -- ./allreduce`,
 		Args:                  requireArguments(1, math.MaxInt),
@@ -47,6 +51,9 @@ launcher or a start-up --timeout ends every launcher with a nonzero status.`,
 	flags.StringVar(&layout.nodeIndex, "node-index", "0", "this node's `index`, from 0")
 	flags.StringVar(&layout.ranksPerNode, "ranks-per-node", "", "`list` of each node's rank count: 8,8,4 or 8(x2),4, or one count for all nodes")
 	flags.DurationVar(&options.LeaseTTL, "ttl", defaultLauncherTTL, "`time` after which the job fails if a launcher has died")
+	flags.DurationVar(&options.FinalizeTimeout, "finalize-timeout", defaultFinalizeTimeout,
+		"`time` that the job has to end after the exit of a rank that may not have called MPI_Finalize")
+	addGracePeriodFlag(command, &options.GracePeriod)
 	requireFlags(command, "size")
 	command.RunE = func(_ *cobra.Command, argv []string) error {
 		if err := layout.resolve(command, &options); err != nil {
@@ -90,8 +97,9 @@ func runLauncher(flags *clientFlags, options pmi.Options) error {
 	options.Stdin, options.Stdout, options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	options.Timeout = flags.timeout
 	return flags.runInSession(func(_ context.Context, current *invocation) error {
-		ctx, stop := signal.NotifyContext(command.Context(), syscall.SIGINT, syscall.SIGTERM, syscall.SIGHUP)
+		signals, stop := catchJobSignals()
 		defer stop()
-		return pmi.Run(ctx, current.session, options)
+		options.Signals = signals
+		return pmi.Run(command.Context(), current.session, options)
 	})
 }

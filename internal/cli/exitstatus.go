@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/gateway/pmi"
+	"holloway.example/rootcast/internal/proctree"
 )
 
 // The exit statuses of a failed command.
@@ -17,9 +18,6 @@ const (
 	exitOutcomeUnknown = 3
 	exitRetryable      = 75 // EX_TEMPFAIL
 )
-
-// signalStatusBase plus a signal's number is a shell's status for a program that the signal killed.
-const signalStatusBase = 128
 
 // getExitStatus returns the process's exit status for a command's result.
 func getExitStatus(err error) int {
@@ -52,8 +50,6 @@ type programError struct {
 func (e *programError) Error() string { return fmt.Sprintf("program %q: %v", e.name, e.ExitError) }
 
 func (e *programError) getStatus() int {
-	if status, ok := e.Sys().(syscall.WaitStatus); ok && status.Signaled() {
-		return signalStatusBase + int(status.Signal())
-	}
-	return e.ExitCode()
+	status, _ := e.Sys().(syscall.WaitStatus)
+	return proctree.Exit{WaitStatus: status}.GetStatus()
 }

@@ -17,7 +17,7 @@ const (
 
 func newLeaseCommand() *cobra.Command {
 	command := newParentCommand("lease", "Manage leases, whose keys are deleted when their owner stops renewing them",
-		newLeaseGrantCommand(), newLeaseRunCommand(),
+		newLeaseGrantCommand(), newLeaseRunCommand(), newSuperviseCommand(),
 		newLeaseActionCommand("renew", "Restart a lease's TTL once", renewLease),
 		newLeaseActionCommand("keep-alive", "Renew a lease until interrupted; fail when it may be lost", keepLeaseAlive),
 		newLeaseActionCommand("revoke", "End a lease, delete its keys in one commit and print its token", revokeLease),

@@ -1,13 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
 	"math"
 	"os"
 	"os/exec"
-	"os/signal"
-	"runtime"
 	"syscall"
 	"time"
 
@@ -16,11 +16,7 @@ import (
 	"holloway.example/rootcast/client"
 )
 
-const (
-	leaseVariable = "ROOTCAST_LEASE"
-	// terminationTimeout is how long lease run waits for its program between SIGTERM and SIGKILL.
-	terminationTimeout = 5 * time.Second
-)
+const leaseVariable = "ROOTCAST_LEASE"
 
 func newLeaseRunCommand() *cobra.Command {
 	command := &cobra.Command{
@@ -28,20 +24,23 @@ func newLeaseRunCommand() *cobra.Command {
 		Short: "Hold a new lease while a program runs",
 		Long: `Grant a lease, pass it to PROGRAM in ` + leaseVariable + `, renew it while PROGRAM
 runs, and then revoke it. The exit status is PROGRAM's. If the lease may be lost,
-PROGRAM gets SIGTERM and the command fails.`,
+PROGRAM and all its descendants are terminated, and the command fails. Descendants
+that outlive PROGRAM are terminated before the lease is revoked.`,
 		Example: `  rootcast lease run -- sh -c 'rootcast put job/42/1/alive/0 up --lease "$` + leaseVariable + `" && exec ./rank'`,
 		Args:    requireArguments(1, math.MaxInt),
 	}
 	command.Flags().SetInterspersed(false)
 	flags := addClientFlags(command, defaultTimeout)
 	ttl := command.Flags().Duration("ttl", defaultLeaseTTL, ttlFlagUsage)
+	var gracePeriod time.Duration
+	addGracePeriodFlag(command, &gracePeriod)
 	command.RunE = func(_ *cobra.Command, argv []string) error {
 		return flags.runInSession(func(ctx context.Context, current *invocation) error {
 			lease, err := current.session.GrantLease(ctx, *ttl)
 			if err != nil {
 				return err
 			}
-			runErr := runWithLease(command, argv, lease, formatLease(current.session, lease))
+			runErr := runWithLease(command, argv, lease, formatLease(current.session, lease), gracePeriod)
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), flags.timeout)
 			defer cancel()
 			if _, err := lease.Revoke(ctx); err != nil {
@@ -54,31 +53,45 @@ PROGRAM gets SIGTERM and the command fails.`,
 	return command
 }
 
-// runWithLease runs a program, and stops it if the lease may be lost or the command is interrupted.
-func runWithLease(command *cobra.Command, argv []string, lease *client.Lease, leaseToken client.Token) error {
-	ctx, stop := signal.NotifyContext(command.Context(), os.Interrupt, syscall.SIGTERM)
+// runWithLease returns once a program and its descendants have ended. It stops them if the lease may be lost or the command is interrupted.
+func runWithLease(command *cobra.Command, argv []string, lease *client.Lease, leaseToken client.Token, gracePeriod time.Duration) error {
+	signals, stop := catchJobSignals()
 	defer stop()
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
+	supervisor, control, err := startSupervisor(command, argv, append(os.Environ(), leaseVariable+"="+leaseToken.String()))
+	if err != nil {
+		return err
+	}
+	ctx, abort := context.WithCancel(command.Context())
+	defer abort()
 	go func() {
-		<-lease.Done()
-		cancel()
+		select {
+		case <-lease.Done():
+		case <-ctx.Done():
+		}
+		_ = control.Close()
 	}()
-	program := exec.CommandContext(ctx, argv[0], argv[1:]...)
-	program.Stdin, program.Stdout, program.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
-	program.Env = append(os.Environ(), leaseVariable+"="+leaseToken.String())
-	program.Cancel = func() error { return program.Process.Signal(syscall.SIGTERM) }
-	program.WaitDelay = terminationTimeout
-	// The program must not outlive the renewals. The signal is tied to the thread that starts it.
-	program.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGTERM}
-	runtime.LockOSThread()
-	defer runtime.UnlockOSThread()
-	err := program.Run()
-	if leaseErr := lease.Err(); leaseErr != nil && err != nil {
-		return leaseErr
+	exited := make(chan error, 1)
+	go func() { exited <- supervisor.Wait() }()
+	var signalErr error
+	for {
+		select {
+		case received := <-signals:
+			switch number, _ := received.(syscall.Signal); number {
+			case syscall.SIGUSR1, syscall.SIGUSR2:
+				_, _ = control.Write([]byte{byte(number)})
+				continue
+			case syscall.SIGTERM:
+				_, _ = control.Write([]byte{byte(number)})
+				time.AfterFunc(gracePeriod-terminationTimeout, abort)
+			default:
+				abort()
+			}
+			signalErr = fmt.Errorf("program %q was stopped: %s signal received", argv[0], received)
+		case err := <-exited:
+			if exit, ok := errors.AsType[*exec.ExitError](err); ok {
+				err = &programError{ExitError: exit, name: argv[0]}
+			}
+			return cmp.Or(lease.Err(), err, signalErr, ctx.Err())
+		}
 	}
-	if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-		return &programError{ExitError: exit, name: argv[0]}
-	}
-	return err
 }

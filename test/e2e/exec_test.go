@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -74,6 +75,40 @@ func TestExec(t *testing.T) {
 		"invalid invocation": checkInvalidExec,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t)) })
+	}
+}
+
+func TestExecEndsOnAFullStore(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 2, Quota: "1MiB"})
+	session := f.openSession(1)
+	for _, test := range []struct {
+		// Ranks 0 and 1 run these once the store is full.
+		firstScript, secondScript string
+		status                    int
+		reason                    string
+	}{
+		{"true", "true", 0, ""},
+		{"exit 7", "sleep 600", 7, "rank 0 ended with exit status 7"},
+		{"true", "init; pmi cmd=barrier_in", 2, "the ranks of another node have exited"},
+	} {
+		markerPath := filepath.Join(t.TempDir(), "full")
+		script := fmt.Sprintf(`%s echo started; until [ -e "$0" ]; do sleep 0.1; done
+			if [ "$PMI_RANK" = 0 ]; then %s; else %s; fi`, pmiShell, test.firstScript, test.secondScript)
+		launchers := f.startLaunchers(2, fmt.Sprintf("job/%d/", test.status), "-n", "2", "--ranks-per-node", "1", "sh", "-c", script, markerPath)
+		launchers[0].waitForOutput("started")
+		for byteCount := 1 << 20; byteCount > 0; byteCount /= 2 {
+			_, err := session.Commit(f.Ctx, client.Txn{Operations: []client.Operation{client.AppendOperation("other", make([]byte, byteCount))}})
+			if err != nil {
+				requireError(t, err, client.ErrQuotaExceeded)
+			}
+		}
+		_, err := session.Put(f.Ctx, "k", nil)
+		requireError(t, err, client.ErrQuotaExceeded)
+		requireNoError(t, os.WriteFile(markerPath, nil, 0o600))
+		for _, launcher := range launchers {
+			launcher.requireExit(test.status, test.reason)
+		}
+		f.requireNoKeys("job/")
 	}
 }
 

@@ -1,10 +1,12 @@
 package e2e
 
 import (
+	"regexp"
 	"testing"
 	"time"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/testcluster"
 )
 
@@ -114,4 +116,34 @@ func TestLeaseCommands(t *testing.T) {
 	runScript(7, `"$0" put "$1" alive up --lease "$ROOTCAST_LEASE" && exit 7`)
 	runRootcast(t, 1, "get", "alive", endpoint)
 	requireContains(t, runScript(1, `"$0" lease revoke "$1" "$ROOTCAST_LEASE" && exec sleep 600`), "lease expired")
+}
+
+func TestLeaseRunEndsAllDescendants(t *testing.T) {
+	startHolder := func(f *fixture) (*program, []manifestNode) {
+		// Descriptor 3 is inherited from the caller.
+		holder := f.startProgram(1, "sh", "-c", `exec rootcast lease run sh -c "$0" 3>&1`,
+			descendantsShell+`echo "lease $ROOTCAST_LEASE held" >&3; read -r line; exit 7`)
+		holder.waitForOutput("held")
+		return holder, holder.readDescendants()
+	}
+	startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1}).runParallelSubtests(map[string]func(*fixture){
+		"lease lost": func(f *fixture) {
+			holder, descendants := startHolder(f)
+			lease := regexp.MustCompile(`lease (\S+) held`).FindStringSubmatch(holder.getOutput())[1]
+			f.startProgram(1, "rootcast", "lease", "revoke", lease).requireExit(0)
+			holder.waitForOutput("lease expired")
+			requireReaped(f.T, descendants)
+			holder.requireExit(1)
+		},
+		"program exited": func(f *fixture) {
+			holder, descendants := startHolder(f)
+			holder.requireExit(7)
+			requireReaped(f.T, descendants)
+		},
+		"command killed": func(f *fixture) {
+			holder, descendants := startHolder(f)
+			requireNoError(f.T, holder.command.Process.Kill())
+			waitForExit(f.T, descendants...)
+		},
+	})
 }

@@ -108,13 +108,18 @@ func (p *program) waitForOutput(fragment string) {
 	})
 }
 
+// waitForExit closes stdin, and returns the exit status.
+func (p *program) waitForExit() int {
+	_, _ = p.stdin.Close(), p.command.Wait()
+	return p.command.ProcessState.ExitCode()
+}
+
 // requireExit closes stdin, and waits for expectedStatus. The output must contain each fragment.
 func (p *program) requireExit(expectedStatus int, fragments ...string) {
 	t := p.fixture.T
 	t.Helper()
-	_ = p.stdin.Close()
-	if err := p.command.Wait(); p.command.ProcessState.ExitCode() != expectedStatus {
-		t.Fatalf("%.200q: %v, expected exit status %d; output:\n%s", p.command.Args, err, expectedStatus, p.getOutput())
+	if p.waitForExit() != expectedStatus {
+		t.Fatalf("%.200q: %v, expected exit status %d; output:\n%s", p.command.Args, p.command.ProcessState, expectedStatus, p.getOutput())
 	}
 	requireContains(t, p.getOutput(), fragments...)
 }
@@ -129,4 +134,14 @@ func (f *fixture) requireNoKeys(prefix string) {
 // newSubtestFixture returns the fixture of a subtest that shares f's cluster.
 func (f *fixture) newSubtestFixture(t *testing.T) *fixture {
 	return &fixture{testcluster.NewFixture(t, f.Cluster)}
+}
+
+// runParallelSubtests runs each test, under its name, on f's cluster.
+func (f *fixture) runParallelSubtests(tests map[string]func(*fixture)) {
+	for name, test := range tests {
+		f.T.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(f.newSubtestFixture(t))
+		})
+	}
 }

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"sync"
+	"sync/atomic"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
@@ -22,13 +23,19 @@ const maxMappingBytes = 1024 - maxNameBytes - maxKeyBytes - 30 - 1
 type exchange struct {
 	// events has room for one arrival and one exit of each rank, so a send never blocks.
 	events chan rankEvent
+	// allExited is closed once the ranks of all nodes have exited.
+	allExited chan struct{}
+	// initializedCount is the number of the node's ranks that have sent init.
+	initializedCount atomic.Int64
+	// isAfterEmptyBarrier is set if the node had no puts for its latest barrier, as in MPI_Finalize and unlike at the end of MPI_Init.
+	isAfterEmptyBarrier atomic.Bool
 
 	mutex sync.Mutex
 	// pendingPuts holds the puts since the last barrier, by PMI key.
 	pendingPuts map[string]string
 }
 
-// rankEvent is a rank's arrival at a barrier, or its successful exit if release is nil.
+// rankEvent is a rank's arrival at a barrier, or its exit if release is nil.
 type rankEvent struct {
 	rank    int
 	release chan struct{}
@@ -87,7 +94,7 @@ func (l *launcher) enterBarrier(rank int) error {
 	}
 }
 
-// serveBarriers returns nil once every rank of the job has exited successfully.
+// serveBarriers returns nil once every rank of the job has exited without failing it.
 func (l *launcher) serveBarriers() error {
 	for round := 0; ; round++ {
 		first, err := l.receiveEvent(l.job)
@@ -113,7 +120,9 @@ func (l *launcher) receiveEvent(ctx context.Context) (rankEvent, error) {
 // arrives at the same barrier as one whose ranks wait, so that this mismatch is a failure and not a deadlock.
 func (l *launcher) completeRound(round int, first rankEvent) error {
 	ctx, isExit := l.job, first.release == nil
-	if round == 0 && !isExit {
+	// On a single node, MPI_Init of MPICH 5 has no barrier. The first is that of MPI_Finalize, which ranks may reach hours apart.
+	hasStarted := l.Layout.nodeCount == 1 && l.exchange.initializedCount.Load() >= int64(l.rankCount)
+	if round == 0 && !isExit && !hasStarted {
 		var cancel context.CancelFunc
 		ctx, cancel = l.newRequestContext()
 		defer cancel()
@@ -162,6 +171,8 @@ func (l *launcher) commitPuts(round int, isExit bool) error {
 	l.exchange.mutex.Unlock()
 	if isExit {
 		addPut("exit", strconv.Itoa(round))
+	} else {
+		l.exchange.isAfterEmptyBarrier.Store(len(txn.Operations) == 0)
 	}
 	if len(txn.Operations) == 0 {
 		return nil

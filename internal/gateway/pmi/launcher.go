@@ -7,25 +7,32 @@
 //	pmi/kvs/KEY       the ranks' puts
 //	pmi/exit          the round of pmi/exchange at which a node had no ranks left
 //	pmi/abort         the first failure; every launcher watches it
+//	pmi/reserve       padding, which the commit of pmi/abort deletes
 //	pmi/start         barrier: every launcher has registered
 //	pmi/exchange      barrier: each PMI barrier, and then the exit of all ranks
 //	pmi/done          barrier: no launcher watches another any more
 //	pmi/aborted       barrier: every launcher has seen the failure
+//
+// Node 0 creates pmi/exit and pmi/reserve when it registers. So the end of a job adds no bytes, and a full quota cannot refuse it.
 package pmi
 
 import (
+	"bytes"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
 	"log/slog"
+	"os"
 	"strconv"
 	"sync"
+	"sync/atomic"
 	"time"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/proctree"
 )
 
 const (
@@ -34,6 +41,9 @@ const (
 	// abortBarrierTimeout is how long the reason of a failure is kept for launchers that may be dead.
 	abortBarrierTimeout = 3 * time.Second
 	cleanupTimeout      = 15 * time.Second
+	// maxRoundBytes and maxFailureBytes bound the values of pmi/exit and pmi/abort.
+	maxRoundBytes   = 19
+	maxFailureBytes = 1024
 )
 
 // Options describes one launcher of a job.
@@ -44,13 +54,19 @@ type Options struct {
 	Prefix      string
 	Argv        []string
 	Environment []string
-	// Stdin goes to rank 0. Stdout and Stderr must be safe for concurrent use.
+	// Stdin goes to rank 0. All three should be files, which the ranks inherit.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
 	// Timeout bounds the wait for the other launchers, the first PMI barrier, and each request to the store.
 	Timeout time.Duration
 	// LeaseTTL is how long after its death a launcher is missed.
 	LeaseTTL time.Duration
+	// GracePeriod is the time from SIGTERM to SIGKILL in a preempted job.
+	GracePeriod time.Duration
+	// FinalizeTimeout bounds the rest of the job after the exit of a rank that may not have called MPI_Finalize.
+	FinalizeTimeout time.Duration
+	// Signals has the launcher's signals. SIGUSR1 and SIGUSR2 go to the node's ranks, SIGTERM preempts the job, and any other fails it.
+	Signals <-chan os.Signal
 }
 
 // JobError is the failure of a job, on any node.
@@ -59,28 +75,38 @@ type JobError struct {
 	Status    int    `json:"status"`
 	NodeIndex int    `json:"node_index"`
 	Reason    string `json:"reason"`
+	// IsPreemption means that a launcher got SIGTERM, and that all ranks get the grace period.
+	IsPreemption bool `json:"is_preemption,omitempty"`
 }
 
 func (e *JobError) Error() string {
 	return fmt.Sprintf("the job failed on node %d: %s", e.NodeIndex, e.Reason)
 }
 
-// launcher is the state of Run. Its fields are constant once ranks run, except for those of exchange.
+// launcher is the state of Run. Its fields are constant once ranks run, except for exchange and isPreempted.
 type launcher struct {
 	Options
 	session              *client.Session
 	firstRank, rankCount int
 	leaseID              client.LeaseID
 	exchange             exchange
+	processes            *proctree.Tree
+	// guards has room for one guard of each rank.
+	guards chan groupGuard
 
 	// job ends at the first failure, which is its cause.
-	job             context.Context
-	fail            context.CancelCauseFunc
+	job  context.Context
+	fail context.CancelCauseFunc
+	// running ends with job, or earlier at a preemption. The node's processes then get SIGTERM.
+	running         context.Context
+	stopRunning     context.CancelCauseFunc
+	isPreempted     atomic.Bool
 	monitors, ranks sync.WaitGroup
 }
 
 // Run returns once the ranks of all nodes have exited, or with a *JobError once the job has
 // failed and this node's ranks have ended. Any other error means that it did not join the job.
+// Run reaps all children of the calling process, which may call it only once.
 func Run(ctx context.Context, session *client.Session, options Options) error {
 	if err := kv.ValidatePrefix(options.Prefix); err != nil {
 		return err
@@ -93,8 +119,15 @@ func Run(ctx context.Context, session *client.Session, options Options) error {
 	if l.firstRank, l.rankCount, err = options.Layout.findRanks(options.NodeIndex); err != nil {
 		return err
 	}
+	l.processes, err = proctree.New()
+	if err != nil {
+		return err
+	}
+	l.guards = make(chan groupGuard, l.rankCount)
 	l.job, l.fail = context.WithCancelCause(ctx)
+	l.running, l.stopRunning = context.WithCancelCause(l.job)
 	defer l.fail(nil)
+	l.ranks.Go(l.superviseProcesses)
 	lease, err := l.register()
 	if lease != nil {
 		defer l.revokeLease(lease)
@@ -103,14 +136,25 @@ func Run(ctx context.Context, session *client.Session, options Options) error {
 		return err
 	}
 	l.monitors.Go(func() { l.fail(l.keepLease(lease)) })
-	l.monitors.Go(func() { l.fail(l.watchAbort()) })
+	l.monitors.Go(l.watchAbort)
+	l.monitors.Go(l.publishPreemption)
 	defer l.monitors.Wait()
-	if err = l.runJob(); err == nil {
-		l.fail(nil)
+	defer l.waitForProcesses()
+	err = l.runJob()
+	hasSucceeded := err == nil && !l.isPreempted.Load()
+	l.fail(err)
+	if hasSucceeded {
 		return nil
 	}
-	l.fail(err)
 	return l.abortJob()
+}
+
+func (l *launcher) waitForProcesses() {
+	l.ranks.Wait()
+	close(l.guards)
+	for guard := range l.guards {
+		guard.close()
+	}
 }
 
 func (l *launcher) formatName(name string) string { return l.Prefix + "pmi/" + name }
@@ -125,7 +169,7 @@ func (l *launcher) newRequestContext() (context.Context, context.CancelFunc) {
 
 // register returns the lease, if it was granted, even with an error.
 func (l *launcher) register() (*client.Lease, error) {
-	ctx, cancel := l.newRequestContext()
+	ctx, cancel := context.WithTimeout(l.running, l.Timeout)
 	defer cancel()
 	lease, err := l.session.GrantLease(ctx, l.LeaseTTL)
 	if err != nil {
@@ -133,17 +177,25 @@ func (l *launcher) register() (*client.Lease, error) {
 	}
 	l.leaseID = lease.ID()
 	key := l.formatNodeKey(l.NodeIndex)
-	err = l.putIfAbsent(ctx, key, []byte(l.Layout.formatMapping()))
+	var reservations []client.Operation
+	if l.NodeIndex == 0 {
+		reservations = []client.Operation{l.reserveBytes("exit", maxRoundBytes), l.reserveBytes("reserve", maxFailureBytes)}
+	}
+	err = l.putIfAbsent(ctx, key, []byte(l.Layout.formatMapping()), reservations...)
 	if errors.Is(err, client.ErrConditionFailed) {
 		err = fmt.Errorf("key %q exists: another launcher has node index %d, or an earlier attempt had this prefix", key, l.NodeIndex)
 	}
 	return lease, err
 }
 
-func (l *launcher) putIfAbsent(ctx context.Context, key string, value []byte) error {
+func (l *launcher) reserveBytes(name string, byteCount int) client.Operation {
+	return client.PutWithLeaseOperation(l.formatName(name), bytes.Repeat([]byte{'-'}, byteCount), l.leaseID)
+}
+
+func (l *launcher) putIfAbsent(ctx context.Context, key string, value []byte, otherOperations ...client.Operation) error {
 	_, err := l.session.Commit(ctx, client.Txn{
 		Conditions: []client.Condition{client.IfAbsent(key)},
-		Operations: []client.Operation{client.PutWithLeaseOperation(key, value, l.leaseID)},
+		Operations: append(otherOperations, client.PutWithLeaseOperation(key, value, l.leaseID)),
 	})
 	return err
 }
@@ -169,7 +221,7 @@ func (l *launcher) waitForNodes(ctx context.Context, name string) error {
 func (l *launcher) runJob() error {
 	// A launcher that was slow to arrive can miss both the abort key and the deletion of the barrier, but not that of its own key.
 	stopWatch := l.startNodeWatch(l.NodeIndex)
-	startCtx, cancel := l.newRequestContext()
+	startCtx, cancel := context.WithTimeout(l.running, l.Timeout)
 	defer cancel()
 	err := l.waitForNodes(startCtx, "start")
 	if stopWatch(); err != nil {
@@ -179,9 +231,11 @@ func (l *launcher) runJob() error {
 	stopWatch = l.startNodeWatch((l.NodeIndex + 1) % l.Layout.nodeCount)
 	defer stopWatch()
 	l.exchange.events = make(chan rankEvent, 2*l.rankCount)
+	l.exchange.allExited = make(chan struct{})
 	for rank := l.firstRank; rank < l.firstRank+l.rankCount; rank++ {
 		l.ranks.Go(func() {
-			if err := l.runRank(rank); err != nil {
+			// After a preemption any exit is expected, and the other ranks still need PMI.
+			if err := l.runRank(rank); err != nil && !l.isPreempted.Load() {
 				l.fail(err)
 			} else {
 				l.exchange.events <- rankEvent{rank: rank}
@@ -191,6 +245,7 @@ func (l *launcher) runJob() error {
 	if err := l.serveBarriers(); err != nil {
 		return err
 	}
+	close(l.exchange.allExited)
 	// After the next barrier, launchers delete their keys.
 	stopWatch()
 	doneCtx, cancel := l.newRequestContext()
@@ -218,17 +273,19 @@ func (l *launcher) keepLease(lease *client.Lease) error {
 	}
 }
 
-// watchAbort returns the failure that a launcher published.
-func (l *launcher) watchAbort() error {
-	entry, err := l.session.WaitForKey(l.job, l.formatName("abort"))
-	if err != nil {
-		return err
-	}
+// watchAbort applies the failure that a launcher published.
+func (l *launcher) watchAbort() {
 	failure := new(JobError)
-	if json.Unmarshal(entry.Value, failure) != nil || failure.Status < 1 || failure.Status > 255 {
-		return fmt.Errorf("key %q was set to %.256q", entry.Key, entry.Value)
+	switch entry, err := l.session.WaitForKey(l.job, l.formatName("abort")); {
+	case err != nil:
+		l.fail(err)
+	case json.Unmarshal(entry.Value, failure) != nil || failure.Status < 1 || failure.Status > 255:
+		l.fail(fmt.Errorf("key %q was set to %.256q", entry.Key, entry.Value))
+	case failure.IsPreemption:
+		l.preemptJob(failure)
+	default:
+		l.fail(failure)
 	}
-	return failure
 }
 
 // startNodeWatch fails the job if a launcher's key is gone before stop is called.
@@ -258,22 +315,36 @@ func (l *launcher) watchNode(ctx context.Context, nodeIndex int) error {
 	return ctx.Err()
 }
 
-// abortJob tells the other launchers of the failure, waits for this node's ranks, and deletes the job's
-// keys. A launcher that misses the abort key finds that the next node's key is gone.
-func (l *launcher) abortJob() *JobError {
-	cause := context.Cause(l.job)
+// publishFailure returns why the job stopped running, and tells the other launchers if the cause is on this node.
+// Errors are dropped: if the store does not get the commit, the lease expires, which also fails the job.
+func (l *launcher) publishFailure(ctx context.Context) *JobError {
+	cause := context.Cause(l.running)
 	failure, ok := errors.AsType[*JobError](cause)
 	if !ok {
 		failure = &JobError{Status: failureStatus, NodeIndex: l.NodeIndex, Reason: cause.Error()}
 	}
-	defer l.ranks.Wait()
+	if failure.NodeIndex == l.NodeIndex {
+		_ = l.putIfAbsent(ctx, l.formatName("abort"), encodeFailure(*failure), client.DeleteOperation(l.formatName("reserve")))
+	}
+	return failure
+}
+
+// encodeFailure truncates the reason until the result fits maxFailureBytes.
+func encodeFailure(failure JobError) []byte {
+	for {
+		if encoded, _ := json.Marshal(failure); len(encoded) <= maxFailureBytes {
+			return encoded
+		}
+		failure.Reason = failure.Reason[:len(failure.Reason)*3/4]
+	}
+}
+
+// abortJob tells the other launchers of the failure, and deletes the job's keys.
+// A launcher that misses the abort key finds that the next node's key is gone.
+func (l *launcher) abortJob() *JobError {
 	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
 	defer cancel()
-	// Errors are dropped: if the store does not get these requests, the lease expires, which has the same effect.
-	if failure.NodeIndex == l.NodeIndex {
-		description, _ := json.Marshal(failure)
-		_ = l.putIfAbsent(ctx, l.formatName("abort"), description)
-	}
+	failure := l.publishFailure(ctx)
 	barrierCtx, cancel := context.WithTimeout(ctx, abortBarrierTimeout)
 	defer cancel()
 	_ = l.waitForNodes(barrierCtx, "aborted")

@@ -26,6 +26,8 @@ type rankConnection struct {
 	rank int
 	// isActive is set from init until finalize, and before their replies are sent.
 	isActive atomic.Bool
+	// defersFinalize is set once the rank has read a key that only those releases of MPICH read that send finalize from an atexit handler.
+	defersFinalize atomic.Bool
 }
 
 // parseRequest returns the fields of a line. "value" extends to the end of the line.
@@ -67,7 +69,9 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 	case command == "init" && request["pmi_version"] != "1":
 		return "cmd=response_to_init rc=-1 pmi_version=1 pmi_subversion=1", nil
 	case command == "init":
-		c.isActive.Store(true)
+		if !c.isActive.Swap(true) {
+			c.exchange.initializedCount.Add(1)
+		}
 		return "cmd=response_to_init rc=0 pmi_version=1 pmi_subversion=1", nil
 	case command == "abort":
 		return "", c.describeAbort(request["exitcode"])
@@ -142,6 +146,9 @@ func (c *rankConnection) handlePut(request map[string]string) string {
 func (c *rankConnection) handleGet(request map[string]string) (string, error) {
 	if refusal := c.checkKey(request); refusal != "" {
 		return refusal, nil
+	}
+	if key := request["key"]; key == "PMI_hwloc_xmlfile" || key == "PMI_mpi_memory_alloc_kinds" {
+		c.defersFinalize.Store(true)
 	}
 	switch value, isFound, err := c.getValue(request["key"]); {
 	case err != nil:

@@ -1,7 +1,6 @@
 package pmi
 
 import (
-	"errors"
 	"fmt"
 	"os"
 	"os/exec"
@@ -12,15 +11,15 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"holloway.example/rootcast/internal/proctree"
 )
 
-const (
-	// terminationTimeout is the time from SIGTERM to SIGKILL.
-	terminationTimeout = 3 * time.Second
-	signalStatusBase   = 128
-)
+// openMPIRefusal makes MPI_Init of Open MPI fail and print this component name. Without PMIx, each rank would run as a job
+// of size 1. A variable also reaches programs behind scripts and interpreters. Sites do not set "bml", which has one component.
+const openMPIRefusal = "OMPI_MCA_bml=rootcast_exec_does_not_support_Open_MPI__use_MPICH_or_mpirun"
 
-// runRank returns once the rank's process has been reaped. It ends the process when the job fails.
+// runRank returns once the rank's process has been reaped.
 func (l *launcher) runRank(rank int) error {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err == nil {
@@ -35,27 +34,28 @@ func (l *launcher) runRank(rank int) error {
 	// Pdeathsig covers the time until the guard exists. It is sent when the thread that started the process ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	err = command.Start()
+	pid, exited, err := l.processes.Start(command)
 	_ = rankSocket.Close()
 	if err != nil {
 		return fmt.Errorf("start rank %d: %w", rank, err)
 	}
-	if guard, err := newGroupGuard(command.Process.Pid); err != nil {
+	if guard, err := newGroupGuard(pid); err != nil {
 		l.fail(fmt.Errorf("guard the process group of rank %d: %w", rank, err))
 	} else {
-		defer guard.close()
+		// The guard outlasts the rank, which may be a script that SIGTERM ends while its child writes a checkpoint.
+		l.guards <- guard
 	}
 	connection := &rankConnection{launcher: l, rank: rank}
 	l.ranks.Go(func() {
 		if err := connection.serve(socket); err != nil {
 			l.fail(err)
 		}
+		if l.isPreempted.Load() {
+			// A rank must not spend the grace period waiting for a response that will not come.
+			_ = socket.Close()
+		}
 	})
-	l.superviseProcess(command.Process.Pid)
-	if err := command.Wait(); command.ProcessState == nil {
-		return fmt.Errorf("wait for rank %d: %w", rank, err)
-	}
-	return l.checkExit(rank, command.ProcessState, connection.isActive.Load())
+	return connection.checkExit(<-exited)
 }
 
 func (l *launcher) buildCommand(rank int, socket *os.File) *exec.Cmd {
@@ -67,46 +67,38 @@ func (l *launcher) buildCommand(rank int, socket *os.File) *exec.Cmd {
 	command.Env = append(slices.Clone(l.Environment),
 		"PMI_FD=3", "PMI_RANK="+strconv.Itoa(rank), "PMI_SIZE="+strconv.Itoa(l.Layout.size),
 		"MPI_LOCALRANKID="+strconv.Itoa(rank-l.firstRank), "MPI_LOCALNRANKS="+strconv.Itoa(l.rankCount))
+	if l.Layout.size > 1 {
+		command.Env = append(command.Env, openMPIRefusal)
+	}
 	// A new session gives the rank a process group, and lets it read a terminal without SIGTTIN.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
-	command.WaitDelay = terminationTimeout
 	return command
 }
 
-// superviseProcess waits until the process has exited, and kills the rest of its group.
-// It does not reap the process, so the group's ID cannot be reused while it sends signals.
-func (l *launcher) superviseProcess(pid int) {
-	exited, stopped := make(chan struct{}), make(chan struct{})
-	go func() {
-		defer close(stopped)
-		select {
-		case <-exited:
-		case <-l.job.Done():
-			_ = unix.Kill(-pid, unix.SIGTERM)
+// checkExit returns an error if the rank's exit fails the job.
+//
+// The peers of a rank that exits before MPI_Finalize may wait for it forever, outside PMI. But MPICH 5 sends "finalize"
+// from an atexit handler, which _exit skips, so its absence proves nothing. See journal/process-supervision.md.
+func (c *rankConnection) checkExit(exit proctree.Exit) error {
+	if status := exit.GetStatus(); status != 0 {
+		return &JobError{Status: status, NodeIndex: c.NodeIndex, Reason: fmt.Sprintf("rank %d ended with %s", c.rank, exit)}
+	}
+	unfinalizedErr := fmt.Errorf("rank %d exited without finalizing PMI", c.rank)
+	switch defersFinalize, isAfterEmptyBarrier := c.defersFinalize.Load(), c.exchange.isAfterEmptyBarrier.Load(); {
+	case !c.isActive.Load(), defersFinalize && isAfterEmptyBarrier:
+		return nil
+	case defersFinalize || isAfterEmptyBarrier:
+		// Either sign alone is ambiguous. If the other ranks end, none has waited for this one.
+		c.ranks.Go(func() {
 			select {
-			case <-exited:
-			case <-time.After(terminationTimeout):
+			case <-c.running.Done():
+			case <-c.exchange.allExited:
+			case <-time.After(c.FinalizeTimeout):
+				c.fail(fmt.Errorf("%w, and the other ranks did not exit within --finalize-timeout %s", unfinalizedErr, c.FinalizeTimeout))
 			}
-		}
-		_ = unix.Kill(-pid, unix.SIGKILL)
-	}()
-	for err := error(unix.EINTR); errors.Is(err, unix.EINTR); {
-		err = unix.Waitid(unix.P_PID, pid, new(unix.Siginfo), unix.WEXITED|unix.WNOWAIT, nil)
+		})
+		return nil
+	default:
+		return unfinalizedErr
 	}
-	close(exited)
-	<-stopped
-}
-
-func (l *launcher) checkExit(rank int, state *os.ProcessState, isActive bool) error {
-	failure := &JobError{Status: state.ExitCode(), NodeIndex: l.NodeIndex, Reason: fmt.Sprintf("rank %d ended with %s", rank, state)}
-	if status, ok := state.Sys().(syscall.WaitStatus); ok && status.Signaled() {
-		failure.Status = signalStatusBase + int(status.Signal())
-	}
-	switch {
-	case failure.Status != 0:
-		return failure
-	case isActive:
-		return fmt.Errorf("rank %d exited without finalizing PMI", rank)
-	}
-	return nil
 }

@@ -1,0 +1,29 @@
+package cli
+
+import (
+	"os"
+	"os/signal"
+	"syscall"
+	"time"
+
+	"github.com/spf13/cobra"
+)
+
+// defaultGracePeriod is above the time that schedulers allow by default, so that their own SIGKILL sets the limit.
+const defaultGracePeriod = 5 * time.Minute
+
+func addGracePeriodFlag(command *cobra.Command, gracePeriod *time.Duration) {
+	command.Flags().DurationVar(gracePeriod, "grace-period", defaultGracePeriod, "`time` that the program has to exit after this command gets SIGTERM")
+}
+
+// catchJobSignals catches the signals that a scheduler or a terminal sends to a job, and extraSignals, until stop is called.
+func catchJobSignals(extraSignals ...os.Signal) (received <-chan os.Signal, stop func()) {
+	caught := append([]os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}, extraSignals...)
+	// Catching SIGHUP would undo nohup, for child processes too.
+	if !signal.Ignored(syscall.SIGHUP) {
+		caught = append(caught, syscall.SIGHUP)
+	}
+	signals := make(chan os.Signal, len(caught))
+	signal.Notify(signals, caught...)
+	return signals, func() { signal.Stop(signals) }
+}

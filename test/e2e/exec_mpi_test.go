@@ -1,0 +1,81 @@
+package e2e
+
+import (
+	"os"
+	"path/filepath"
+	"strings"
+	"testing"
+
+	"holloway.example/rootcast/internal/devcluster"
+)
+
+// compileMPIProgram skips the test unless the environment variable prefixVariable names the directory of an MPI installation.
+func compileMPIProgram(t *testing.T, prefixVariable, sourcePath string) string {
+	t.Helper()
+	prefix := os.Getenv(prefixVariable)
+	if prefix == "" {
+		t.Skipf("%s is not set: see .ci/run", prefixVariable)
+	}
+	binary := filepath.Join(t.TempDir(), "program")
+	runCommand(t, 0, "cc", "-o", binary, sourcePath, "-I"+prefix+"/include", "-L"+prefix+"/lib", "-Wl,-rpath,"+prefix+"/lib", "-lmpi")
+	return binary
+}
+
+func TestExecWithMPILibraries(t *testing.T) {
+	shared := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 2})
+	for name, test := range map[string]func(*fixture){
+		"Open MPI":          checkOpenMPIFails,
+		"MPICH 5":           checkMPICH5Exits,
+		"deferred finalize": checkDeferredFinalize,
+		"late barrier":      checkLateFirstBarrier,
+	} {
+		t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t)) })
+	}
+}
+
+func checkOpenMPIFails(f *fixture) {
+	binary := compileMPIProgram(f.T, "ROOTCAST_OPENMPI_PREFIX", "../../examples/mpi/allreduce.c")
+	launcher := f.startProgram(1, "rootcast", "exec", "-n", "4", "sh", "-c", `OMPI_MCA_pml=ob1 "$0"`, binary)
+	if status, output := launcher.waitForExit(), launcher.getOutput(); status == 0 || strings.Contains(output, "size=1") {
+		f.T.Fatalf("the ranks ran as separate jobs:\n%s", output)
+	}
+	requireContains(f.T, launcher.getOutput(), "rootcast_exec_does_not_support_Open_MPI")
+}
+
+func checkMPICH5Exits(f *fixture) {
+	binary := compileMPIProgram(f.T, "ROOTCAST_MPICH5_PREFIX", "testdata/immediate_exit.c")
+	f.startProgram(1, "rootcast", "exec", "-n", "2", binary).requireExit(0)
+	for _, launcher := range f.startLaunchers(2, "mpich/1/", "-n", "3", "--ranks-per-node", "2", binary) {
+		launcher.requireExit(0)
+	}
+	for _, launcher := range f.startLaunchers(2, "mpich/2/", "-n", "3", "--ranks-per-node", "2", "--finalize-timeout", "100ms", binary, "early") {
+		launcher.requireExit(2, "rank 1 exited without finalizing")
+	}
+}
+
+// mpich5Shell sends the requests of MPI_Init in MPICH 5 on a single node.
+const mpich5Shell = pmiShell + `init; pmi "cmd=get kvsname=$name key=PMI_mpi_memory_alloc_kinds"` + "\n"
+
+func checkDeferredFinalize(f *fixture) {
+	for _, test := range []struct {
+		finalizeTimeout, script string
+		status                  int
+		fragment                string
+	}{
+		{"1ms", "pmi cmd=barrier_in; sleep $PMI_RANK; echo finished$PMI_RANK", 0, "finished1"},
+		{"1h", "sleep $PMI_RANK; echo finished$PMI_RANK", 0, "finished1"},
+		{"1ms", "sleep $((600 * PMI_RANK))", 2, "rank 0 exited without finalizing"},
+		{"1h", `[ "$PMI_RANK" = 0 ] || pmi cmd=barrier_in`, 2, "one has exited while the other waits"},
+	} {
+		f.startProgram(1, "rootcast", "exec", "-n", "2", "--finalize-timeout", test.finalizeTimeout,
+			"sh", "-c", mpich5Shell+test.script).requireExit(test.status, test.fragment)
+	}
+}
+
+// checkLateFirstBarrier has two ranks enter their first barrier, that of MPI_Finalize, more than --timeout apart.
+func checkLateFirstBarrier(f *fixture) {
+	f.startProgram(1, "rootcast", "exec", "-n", "2", "--timeout", refusalTimeout.String(), "sh", "-c", mpich5Shell+`
+		if [ "$PMI_RANK" = 0 ]; then touch "$0"; sleep 5; fi
+		until [ -e "$0" ]; do sleep 0.1; done
+		pmi cmd=barrier_in; pmi cmd=finalize`, filepath.Join(f.T.TempDir(), "initialized")).requireExit(0, "cmd=barrier_out rc=0")
+}
