@@ -40,7 +40,7 @@ func handleChange[Request admin.Request](advance func(*changeStep, Request) (wai
 			if c != nil {
 				c.drainReady()
 			}
-			if c == nil || !c.isLeader() || c.replica.applied.term != c.hardState.GetTerm() {
+			if c == nil || !c.isLeader() || c.changer.appliedTerm != c.hardState.GetTerm() {
 				call.finish(errNoLeader)
 				return
 			}

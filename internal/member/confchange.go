@@ -8,6 +8,7 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/rejoin"
 )
 
@@ -22,6 +23,8 @@ type changer struct {
 	// The last change that this member proposed created version, for the member subject, in term.
 	term, version uint64
 	subject       string
+	// appliedTerm is that of the last entry that Raft was told is applied. Replica.applied can be ahead of it.
+	appliedTerm uint64
 	// commitSamples holds the commit index at the last two multiples of electionTicks, oldest first.
 	commitSamples [2]uint64
 }
@@ -42,7 +45,7 @@ func decodeConfChange(entry *raftpb.Entry) (*raftpb.ConfChange, membership, erro
 // hasPendingChange reports whether the leader's log may hold a change that it has not applied.
 func (c *consensus) hasPendingChange() bool {
 	term := c.hardState.GetTerm()
-	return c.replica.applied.term != term || c.changer.term == term && c.changer.version > c.members.version
+	return c.changer.appliedTerm != term || c.changer.term == term && c.changer.version > c.members.version
 }
 
 // proposeChange appends the entry that creates next. The caller must have checked hasPendingChange:
@@ -57,6 +60,7 @@ func (c *consensus) proposeChange(kind raftpb.ConfChangeType, subject memberInfo
 		return errChangingVoters
 	}
 	c.changer.term, c.changer.version, c.changer.subject = c.hardState.GetTerm(), next.version, subject.name
+	c.replica.counters.ProposedChanges.Add(1)
 	c.logger.Info("proposed a membership change", "type", kind, "member", subject.name, "version", next.version)
 	c.scheduleFlush()
 	return nil
@@ -84,6 +88,7 @@ func (c *consensus) dropOwnRemoval(entries []*raftpb.Entry) []*raftpb.Entry {
 
 // applyConfChanges tells Raft about the changes among entries, which the state machine has just applied.
 func (c *consensus) applyConfChanges(entries []*raftpb.Entry) {
+	c.changer.appliedTerm = entries[len(entries)-1].GetTerm()
 	if c.replica.applied.members.version <= c.members.version {
 		return
 	}
@@ -105,15 +110,28 @@ func (c *consensus) tickChanger() {
 		c.changer.commitSamples = [2]uint64{c.changer.commitSamples[1], c.hardState.GetCommit()}
 	}
 	c.replica.learnMembership(c.members) // It may come from a checkpoint of a leader that announces none.
-	// Without a leader, only an announcement says that a change in the log is committed. Until
-	// it is applied, an election would need the votes of members that have left.
-	known := &c.replica.known
-	if known.version <= c.members.version || known.position.Index > c.log.lastIndex {
+	c.commitAnnouncedChange()
+}
+
+// commitAnnouncedChange commits the entry of the known membership, if the log has it. Without a leader, only an
+// announcement says that it is committed. Until it is applied, an election would need the votes of members that have left.
+func (c *consensus) commitAnnouncedChange() {
+	position := c.replica.known.position
+	if c.replica.known.version <= c.members.version || position.Index > c.log.lastIndex {
 		return
 	}
-	if status := c.node.BasicStatus(); status.Lead == raft.None && known.position.Index > status.GetCommit() {
-		if term, err := c.log.Term(known.position.Index); err == nil && term == known.position.Term {
-			c.step(&raftpb.Message{Type: raftpb.MsgHeartbeat.Enum(), Term: new(status.GetTerm()), Commit: new(known.position.Index)})
-		}
+	status := c.node.BasicStatus()
+	if status.Lead != raft.None || position.Index <= status.GetCommit() {
+		return
 	}
+	if term, err := c.log.Term(position.Index); err != nil || term != position.Term {
+		return
+	}
+	// c.log is only the durable log, whose entry an unsynced one may have replaced.
+	// An empty append makes Raft compare position with its own log before it commits.
+	kind := raftpb.MsgApp
+	if mutation.Enabled(mutation.CommitAnnouncedIndex) {
+		kind = raftpb.MsgHeartbeat
+	}
+	c.step(&raftpb.Message{Type: &kind, Term: new(status.GetTerm()), Index: &position.Index, LogTerm: &position.Term, Commit: &position.Index})
 }

@@ -24,7 +24,7 @@ type Counters struct {
 
 	// Elections counts the elections that this member won.
 	Elections                                          atomic.Uint64
-	ProposedEntries, LogSyncs                          atomic.Uint64
+	ProposedEntries, ProposedChanges, LogSyncs         atomic.Uint64
 	Checkpoints, SentCheckpoints, InstalledCheckpoints atomic.Uint64
 	DiskFailures, DigestMismatches, Recoveries         atomic.Uint64
 	// OmittedAppendBytes is what copies of batches spared the leader. IncompleteAppends were dropped for lack of a copy.
@@ -41,6 +41,7 @@ func (c *Counters) collect() map[string]uint64 {
 		"read_keys":             c.ReadKeys.Load(),
 		"elections":             c.Elections.Load(),
 		"proposed_entries":      c.ProposedEntries.Load(),
+		"proposed_changes":      c.ProposedChanges.Load(),
 		"log_syncs":             c.LogSyncs.Load(),
 		"checkpoints":           c.Checkpoints.Load(),
 		"sent_checkpoints":      c.SentCheckpoints.Load(),

@@ -27,4 +27,6 @@ const (
 	StaleLeaderLatest Fault = "stale-leader-latest"
 	// DropFingerprint omits a written key from an announcement.
 	DropFingerprint Fault = "drop-fingerprint"
+	// CommitAnnouncedIndex commits the index of an announced membership, even if an unsynced entry has replaced that change.
+	CommitAnnouncedIndex Fault = "commit-announced-index"
 )
