@@ -348,6 +348,7 @@ func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 	if kind == raftpb.MsgReadIndex && (c.node.BasicStatus().RaftState != raft.StateLeader || !c.canReadIndex()) {
 		return nil
 	}
+	c.checkAppliedEntry(inbound.peer, message)
 	if c.isReplyToEarlierTerm(message) || c.deferAppend(message) {
 		return nil
 	}

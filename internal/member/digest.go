@@ -79,8 +79,7 @@ func (c *consensus) handleReport(inbound *peerConn, body []byte) error {
 		}
 	}
 	if len(names) >= r.known.countQuorum() {
-		r.halt(fmt.Errorf("state at log index %d differs from that of members %q; "+
-			"move data directory %q away and restart to copy theirs", index, names, c.config.DataDirectory))
+		r.halt(c.config.newDivergenceError(fmt.Sprintf("state at log index %d differs from that of members %q", index, names)))
 	}
 	return nil
 }

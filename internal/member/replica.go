@@ -119,6 +119,9 @@ func OpenReplica(loop event.Loop, config ReplicaConfig) (*Replica, error) {
 	if err := config.resolve(); err != nil {
 		return nil, err
 	}
+	if err := config.checkDivergenceMarker(); err != nil {
+		return nil, err
+	}
 	r := &Replica{
 		config: config, loop: loop, logger: config.Logger,
 		history: statemachine.NewHistory(statemachine.HistoryLimits{}),

@@ -250,6 +250,7 @@ func TestDivergedMemberStops(t *testing.T) {
 	diverged.replica.applier.machine.Apply(diverged.snapshot.Index+1, statemachine.EncodeEntry(0, batch))
 	c.listOthers(diverged)[0].put("key", nil)
 	c.waitUntil("the diverged member stops", func() bool { return diverged.fatalErr != nil })
+	requireBackupAdvice(t, diverged.fatalErr)
 	c.listOthers(diverged)[0].putMany("after", 300)
 	for _, m := range c.members {
 		if m.health.IsServing == (m == diverged) {
