@@ -21,7 +21,7 @@ func newMemberAddCommand() *cobra.Command {
 		Use:   "add NAME",
 		Short: "Add a member to the commit group",
 		Long: `Add the member that the cluster file lists as NAME. Start it, before or during this command,
-with "member run" and an empty data directory. Never bootstrap it.
+with "member run" and an empty data directory.
 
 It joins as a learner, and becomes a voter once it has caught up, unless the cluster file
 makes it a learner. The command waits for that, and is safe to interrupt and to repeat.`,

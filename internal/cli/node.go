@@ -34,10 +34,10 @@ func newMemberBootstrapCommand() *cobra.Command {
 		Use:   "bootstrap",
 		Short: "Create a member's data directory for a new store",
 		Long: `Create the initial state of a member of a new store. Run it once on each member,
-before the first "member run".
+before the first "member run". The store starts once every member runs.
 
-Never run it for a member of an existing store, even one that lost its disk, and
-keep it out of service files: the member would vote without its history.`,
+A member whose peers already have a history discards this state, and recovers
+from them as it does with an empty data directory.`,
 		Example: "  rootcast member bootstrap --name kv1 --data-dir /var/lib/rootcast",
 		Args:    requireArguments(0, 0),
 		RunE: func(command *cobra.Command, _ []string) error {

@@ -89,9 +89,10 @@ func (r *Replica) handleAnnouncement(body []byte) (message announcement, err err
 }
 
 // acceptsHint reports whether the member has only a guess of its peers, which the sender of message can improve:
-// its disk is empty, or its log is and a forced recovery has replaced its store.
+// its disk is empty or provisional, or its log is empty and a forced recovery has replaced its store.
 func (r *Replica) acceptsHint(message announcement) bool {
-	return !r.isDiskBusy && (r.identity.store == 0 || !r.known.isConfirmed && message.generation > r.durable.Generation)
+	return !r.isDiskBusy && (r.identity.store == 0 ||
+		!r.known.isConfirmed && (r.durable.IsProvisional() || message.generation > r.durable.Generation))
 }
 
 func (r *Replica) learnEpoch(epoch uint64) {
@@ -116,7 +117,11 @@ func (r *Replica) learnMembership(members membership) {
 	r.known.membership, r.known.isConfirmed = members, true
 	r.logger.Info("using a membership", "version", members.version,
 		"voters", members.listNames(members.listVoters()), "learners", members.listNames(members.listLearners()))
-	r.updatePeers()
+	if r.durable.IsProvisional() && !r.isDiskBusy {
+		r.updateIdentity()
+	} else {
+		r.updatePeers()
+	}
 	r.updateRecoveryMembers()
 	r.broadcastAnnouncement()
 }
@@ -127,14 +132,14 @@ func (r *Replica) updateRecoveryMembers() {
 	}
 }
 
-// updateIdentity follows a change of the store or of the Raft ID. An empty disk takes its ID from the
-// known membership. Each connection carries both values, so a change closes them all.
+// updateIdentity follows a change of the store or of the Raft ID. An empty or provisional disk takes its ID
+// from the known membership. Each connection carries both values, so a change closes them all.
 func (r *Replica) updateIdentity() {
 	next := identity{store: r.durable.Store, raftID: r.identity.raftID}
 	if next.store != r.identity.store {
 		r.known = knownMembership{membership: r.known.membership}
 	}
-	if next.store == 0 {
+	if next.store == 0 || r.durable.IsProvisional() {
 		self := r.known.findName(r.config.Name)
 		// A machine that was replaced under the same name must not take its successor's ID.
 		if next.raftID = self.raftID; self.address != "" && self.address != r.config.findPeer(r.config.Name).Address {

@@ -15,6 +15,7 @@ import (
 
 // Bootstrap creates the data directory of a new store, and refuses one that is
 // not empty. Every member must be given the same store, limits and member list.
+// The directory is provisional: package rejoin discards it if the store already has a history.
 func Bootstrap(config ReplicaConfig, store kv.StoreID, limits statemachine.Limits) error {
 	if err := config.resolve(); err != nil {
 		return err
@@ -26,17 +27,22 @@ func Bootstrap(config ReplicaConfig, store kv.StoreID, limits statemachine.Limit
 	machine := statemachine.New(store, uint64(store), limits)
 	machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.NewestLevel)))
 	machine.Publish()
-	_, err := config.createStore(machine)
+	_, err := config.createStore(machine, true)
 	return err
 }
 
-// createStore writes machine as the first checkpoint of a store in which no member has voted, and creates the witness.
-func (c *ReplicaConfig) createStore(machine *statemachine.Machine) (replicatedState, error) {
+// createStore writes machine as the first checkpoint of a store. Unless isProvisional,
+// it creates the witness, so the store ID must be one under which no member has voted.
+func (c *ReplicaConfig) createStore(machine *statemachine.Machine, isProvisional bool) (replicatedState, error) {
 	state := machine.State()
-	initial := capturedState{state: state, index: state.Index, term: 1, members: newMembership(c.Members)}
+	initial := capturedState{state: state, index: state.Index, term: rejoin.InitialTerm, members: newMembership(c.Members)}
+	hardState := &raftpb.HardState{Commit: new(initial.index)}
+	if !isProvisional {
+		hardState.Term = new(initial.term)
+	}
 	created, err := storage.Create(c.buildStorageOptions(), storage.Seed{
 		Identity:   c.buildIdentity(rejoin.State{Store: state.Store}, initial.members.findName(c.Name).raftID),
-		HardState:  &raftpb.HardState{Term: new(initial.term), Commit: new(initial.index)},
+		HardState:  hardState,
 		Checkpoint: initial.describeCheckpoint(),
 		Export:     state.Export,
 	})
@@ -44,7 +50,10 @@ func (c *ReplicaConfig) createStore(machine *statemachine.Machine) (replicatedSt
 		return replicatedState{}, err
 	}
 	restored := replicatedState{machine: machine, index: initial.index, term: initial.term, members: initial.members}
-	return restored, errors.Join(created.CreateWitness(), created.Close())
+	if !isProvisional {
+		err = created.CreateWitness()
+	}
+	return restored, errors.Join(err, created.Close())
 }
 
 func (c *ReplicaConfig) buildIdentity(state rejoin.State, raftID uint64) storage.Identity {

@@ -20,7 +20,7 @@ func TestLevelRisesOnlyOnceEveryMemberHasReported(t *testing.T) {
 		machine.Apply(1, nil)
 		machine.Publish()
 		c.requireNoError(config.resolve())
-		_, err := config.createStore(machine)
+		_, err := config.createStore(machine, false)
 		c.requireNoError(err)
 	}
 	learner := c.members[3]

@@ -21,14 +21,22 @@ const awaitedLogTicks = 200
 func (r *Replica) startRecovery(opened openedStore) {
 	r.store, r.durable, r.applied = opened.store, opened.disk, opened.applied
 	r.updateIdentity()
-	r.learnMembership(r.applied.members)
+	if !r.durable.IsProvisional() {
+		r.learnMembership(r.applied.members)
+	} else if !r.known.isConfirmed {
+		// A second bootstrap may have listed other members than the first, so these only say whom to ask.
+		r.known.membership = r.applied.members
+		r.updateIdentity()
+	}
 	r.recovery = rejoin.New(rejoin.Config{
 		ID: r.identity.raftID, Voters: r.known.listVoters(), Learners: r.known.listLearners(),
 		Verdict: opened.verdict, Nonce: r.config.Random.Uint64(),
 	}, r.durable)
 	r.leaderTick = r.tickCount
 	r.soleVoter.isAhead, r.soleVoter.isForced = map[string]bool{}, false
-	if !r.recovery.IsRecovered() {
+	if r.durable.IsProvisional() {
+		r.logger.Info("the member neither votes nor serves until every member has confirmed that the store is new")
+	} else if !r.recovery.IsRecovered() {
 		r.isCatchingUp = true
 		r.counters.Recoveries.Add(1)
 		r.logger.Warn("the member neither votes nor serves until it has recovered from its peers", "reason", opened.recoveryReason)
@@ -171,7 +179,11 @@ func (r *Replica) finishOutput(output rejoin.Output, disk rejoin.Disk) {
 	if disk.Store != r.durable.Store {
 		r.logger.Warn("the member joined a store", "store", disk.Store, "previous_store", r.durable.Store, "kept_log", !output.DiscardLog)
 	}
-	if output.CreateWitness {
+	if r.durable.IsProvisional() && output.DiscardLog {
+		r.counters.Recoveries.Add(1)
+		r.logger.Warn("the store already has a history, so the member discarded its bootstrap and recovers from its peers")
+	}
+	if output.CreateWitness && !r.durable.IsProvisional() {
 		r.logger.Info("the member has recovered", "term", disk.Last.Term, "index", disk.Last.Index)
 	}
 	r.durable = disk

@@ -54,7 +54,7 @@ func (s *restartSource) writeCheckpoint(config *ReplicaConfig) error {
 		}
 	}
 	machine.Publish()
-	_, err := config.createStore(machine)
+	_, err := config.createStore(machine, false)
 	return err
 }
 

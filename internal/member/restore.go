@@ -112,7 +112,7 @@ func (s *restoration) executeStep(step admin.RestoreStep) (err error) {
 		}
 	case admin.RestoreCommit:
 		var created replicatedState
-		if created, err = s.replica.config.createStore(s.machine); err == nil {
+		if created, err = s.replica.config.createStore(s.machine, false); err == nil {
 			// Reopening the directory keeps a machine that its log extends.
 			s.replica.applier.replace(created)
 		}

@@ -54,11 +54,11 @@ func BootstrapMember(options MemberOptions) error {
 	if err != nil {
 		return err
 	}
-	// A second bootstrap would replace the witness, and let the member vote without its history.
 	if witnesses, err := os.ReadDir(replicaConfig.WitnessDirectory); err != nil {
 		return err
 	} else if len(witnesses) > 0 {
-		return fmt.Errorf("refusing to bootstrap %q: witness directory %q shows that member %s was already bootstrapped",
+		return fmt.Errorf("refusing to bootstrap %q: witness directory %q shows that member %s was already bootstrapped; "+
+			`start it with "member run", which recovers from its peers`,
 			options.DataDirectory, replicaConfig.WitnessDirectory, options.Name)
 	}
 	limits := statemachine.DefaultLimits()

@@ -18,12 +18,19 @@
 //
 // Members that recover at the same time need no agreement: each runs its own steps.
 //
+// # Bootstrap
+//
+// A bootstrap cannot know whether it is the member's first, so it leaves a provisional disk and no witness.
+// The member starts Raft on that disk only once every member has reported a disk that has seen no
+// election. If one has seen an election, the member discards its disk and recovers as an empty one does.
+// Only if no member retains any trace of an election does a repeated bootstrap start the store again.
+//
 // # Fault model
 //
 // Any members may crash, lose their witnesses or be cut off, at any time. Messages may be
 // lost, delayed, duplicated and reordered. A disk that was rolled back or emptied is bad
 // until its member completes step 5. No acknowledged entry is lost while at most one disk
-// is bad, or while every bad disk is known to be damaged (empty, corrupt, or behind its
+// is bad, or while every bad disk is known to be damaged (empty, provisional, corrupt, or behind its
 // witness). An undetected rollback together with a second bad disk can lose entries.
 // Writes resume once a majority of recovered members, or a quorum, is connected.
 //

@@ -87,7 +87,8 @@ func (e *BetterLogError) Error() string {
 // changeStore restarts the protocol with state.
 func (m *Machine) changeStore(state State, output *Output) {
 	m.config.Verdict = VerdictUnknown
-	*m = Machine{config: m.config, state: state, polled: m.polled, answers: make([]answer, len(m.answers))}
+	*m = Machine{config: m.config, state: state}
+	m.SetMembers(m.config.ID, m.config.Voters, m.config.Learners)
 	output.StopRaft = true
 	m.saveState(output)
 }
@@ -116,7 +117,7 @@ func (m *Machine) sendForce(output *Output) {
 // to forget there, so it needs no quorum, only the floor.
 func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 	first := message.Disk
-	keepsLog := m.state.Store == message.Store
+	keepsLog := m.state.Store == message.Store && !m.isProvisional
 	switch {
 	case first.Generation <= m.state.Generation:
 	case keepsLog && (disk.Last.Compare(first.Last) > 0 || ExtractEpoch(disk.Term) >= first.Epoch):
@@ -133,10 +134,10 @@ func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 }
 
 // adoptSuccessorStore discards the log once a majority of undamaged voters reports one store that
-// succeeds this member's. Any store succeeds an empty disk, and none succeeds an unrelated store.
+// succeeds this member's. Any store succeeds an empty or provisional disk, and none succeeds an unrelated store.
 func (m *Machine) adoptSuccessorStore(output *Output) bool {
 	successor, isFound := m.findMajorityStore()
-	if !isFound || m.state.Store != 0 && successor.Generation <= m.state.Generation {
+	if !isFound || m.state.Store != 0 && !m.isProvisional && successor.Generation <= m.state.Generation {
 		return false
 	}
 	m.changeStore(State{Store: successor.Store, Generation: successor.Generation, IsDamaged: true}, output)

@@ -16,8 +16,9 @@ type Config struct {
 
 // listPolled returns the members whose answers count: the voters, and then the learners if there are
 // two voters. A majority of three shares only one member with those two, and its disk may be the bad one.
-func (c *Config) listPolled() []uint64 {
-	if len(c.Voters) == 2 && slices.Contains(c.Voters, c.ID) {
+// A provisional voter also polls the learners, which may hold the only copy of the store.
+func (c *Config) listPolled(isProvisional bool) []uint64 {
+	if (len(c.Voters) == 2 || isProvisional) && slices.Contains(c.Voters, c.ID) {
 		return slices.Concat(c.Voters, c.Learners)
 	}
 	return c.Voters
@@ -62,23 +63,30 @@ type Machine struct {
 	polled        []uint64 // config.listPolled
 	answers       []answer // parallel to polled
 	forced        *forcedRecovery
+
+	isProvisional bool     // Disk.IsProvisional, as last requested from the driver
+	bootstrapIDs  []uint64 // the members that a provisional Machine polled first
+	initialIDs    []uint64 // the members that have answered a provisional Machine before their first election
 }
 
 // New returns the Machine of a member that has just opened its storage. Raft is not running.
 func New(config Config, disk Disk) *Machine {
-	m := &Machine{config: config, state: disk.State}
+	m := &Machine{config: config, state: disk.State, isProvisional: disk.IsProvisional()}
 	m.SetMembers(config.ID, config.Voters, config.Learners)
-	if config.Verdict == VerdictIntact && disk.Store != 0 && !disk.IsDamaged {
+	if m.isProvisional {
+		m.bootstrapIDs = m.polled
+	}
+	if config.Verdict == VerdictIntact && !m.describeDisk(disk).IsDamaged {
 		m.phase = phaseRecovered
 	}
 	return m
 }
 
 // SetMembers replaces the membership. Completed steps stay valid, and the current one starts again.
-// id may change only while the disk is empty.
+// id may change only while the disk is empty or provisional.
 func (m *Machine) SetMembers(id uint64, voters, learners []uint64) {
 	m.config.ID, m.config.Voters, m.config.Learners = id, voters, learners
-	m.polled = m.config.listPolled()
+	m.polled = m.config.listPolled(m.isProvisional)
 	m.answers = make([]answer, len(m.polled))
 }
 
@@ -108,7 +116,7 @@ func (m *Machine) ListAwaited() []uint64 {
 	}
 	var silent, damaged []uint64
 	for index, member := range m.polled {
-		if a := m.answers[index]; a.remainingTicks == 0 || m.holdsOtherStore(a.disk) {
+		if a := m.answers[index]; a.remainingTicks == 0 || m.holdsOtherStore(a.disk) || a.disk.Store == 0 && m.needsInitialAnswer(member) {
 			silent = append(silent, member)
 		} else if index < len(m.config.Voters) && !m.isUndamaged(a.disk) {
 			damaged = append(damaged, member)
@@ -149,16 +157,21 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 	senderIndex := slices.Index(m.polled, from)
 	isAddressed := senderIndex >= 0 && message.ReceiverNonce == m.config.Nonce
 	switch {
-	case message.Kind == KindPoll && !m.IsRecovered() && !slices.Contains(m.config.Voters, from):
-		// A learner's quorum has no spare answer, so it must have no bad disk.
+	case message.Kind == KindPoll && !m.IsRecovered() && !m.isProvisional && !slices.Contains(m.config.Voters, from):
+		// A learner's quorum has no spare answer, so it must have no bad disk. It never counts a provisional one.
 	case message.Kind == KindPoll:
 		m.recordRollback(&output)
 		m.applyPoll(disk, message, &output)
-		output.Messages = []Envelope{{To: from, Message: Message{
+		if m.needsInitialAnswer(from) && senderIndex >= 0 && m.answers[senderIndex].remainingTicks == 0 {
+			// The answer may let the sender start an election, so this poll precedes it.
+			output.Messages = []Envelope{{To: from, Message: m.buildPoll()}}
+		}
+		output.Messages = append(output.Messages, Envelope{To: from, Message: Message{
 			Kind: KindAnswer, SenderNonce: m.config.Nonce, ReceiverNonce: message.SenderNonce, Disk: m.describeDisk(disk),
-		}}}
+		}})
 	case message.Kind == KindAnswer && isAddressed:
 		m.answers[senderIndex] = answer{disk: message.Disk, nonce: message.SenderNonce, remainingTicks: answerLifetimeTicks}
+		m.recordInitialAnswer(from, message.Disk)
 		m.advancePhase(disk, &output)
 	case message.Kind == KindForce && isAddressed:
 		m.receiveForce(disk, message, &output)
@@ -168,7 +181,7 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 
 // describeDisk returns disk as others must see it: damaged from the moment that this is known.
 func (m *Machine) describeDisk(disk Disk) Disk {
-	disk.IsDamaged = disk.IsDamaged || m.state.IsDamaged || disk.Store == 0
+	disk.IsDamaged = disk.IsDamaged || m.state.IsDamaged || disk.Store == 0 || disk.IsProvisional()
 	return disk
 }
 
@@ -206,7 +219,7 @@ func (m *Machine) sendPolls(output *Output) {
 }
 
 func (m *Machine) applyPoll(disk Disk, poll Message, output *Output) {
-	if m.state.Store == 0 || poll.Store != m.state.Store {
+	if m.state.Store == 0 || m.isProvisional || poll.Store != m.state.Store {
 		return
 	}
 	if poll.ReserveEpoch > m.state.Epoch {
@@ -224,7 +237,7 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 	if index := slices.Index(m.config.Voters, m.config.ID); index >= 0 {
 		m.answers[index] = answer{disk: m.describeDisk(disk), remainingTicks: answerLifetimeTicks}
 	}
-	if m.adoptSuccessorStore(output) {
+	if m.isProvisional && !m.resolveBootstrap(output) || m.adoptSuccessorStore(output) {
 		return
 	}
 	if m.phase == phaseQuery && m.state.Store != 0 && m.hasQuorum(func(Disk) bool { return true }) {

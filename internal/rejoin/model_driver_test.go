@@ -95,7 +95,7 @@ func (m *model) loadMachine(index uint8) *Machine {
 		phase: packed.phase, epoch: uint64(packed.epoch), floor: packed.floor.unpack(),
 		isRaftRunning: packed.isRaftRunning,
 	}
-	m.machine.polled = m.machine.config.listPolled()
+	m.machine.polled = m.machine.config.listPolled(false)
 	m.machine.answers = m.scratch[:len(m.machine.polled)]
 	for position, id := range m.machine.polled {
 		m.scratch[position] = answer{}

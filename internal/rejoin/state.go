@@ -43,7 +43,7 @@ func (s *State) Code(c *wire.Codec) {
 // Disk summarizes a member's durable state. The zero value is an empty or corrupt data directory.
 type Disk struct {
 	State
-	Term uint64 // of the Raft hard state
+	Term uint64 // of the Raft hard state; 0 after a bootstrap
 	Last Position
 }
 

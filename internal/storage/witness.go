@@ -103,7 +103,7 @@ func (s *Store) HasWitness() bool {
 func (s *Store) WasRolledBack() bool { return s.witness.wasMismatched }
 
 // CreateWitness declares the disk current, and deletes the files that Wipe
-// quarantined. Only bootstrap or a completed recovery may call it.
+// quarantined. Only a restore or a completed recovery may call it.
 func (s *Store) CreateWitness() error {
 	return s.changeWitness(true, func() error {
 		if err := s.directory.remove(quarantineName); err != nil {
