@@ -51,7 +51,10 @@ func (s *schedule) startCluster() {
 		s.members, s.nodes, memberNames = append(s.members, m), append(s.nodes, &m.node), append(memberNames, m.name)
 	}
 	for _, m := range s.members {
-		m.bootstrap()
+		if m.installationCount == 0 {
+			m.bootstrap()
+		}
+		m.backups = append(m.backups, m.disk.Clone())
 	}
 	for depth := 1; depth <= s.settings.TreeDepth; depth++ {
 		var levelNames []string
@@ -130,12 +133,14 @@ type network struct {
 	world       *simulated.World
 	slowdowns   []*slowdown
 	blockCounts map[direction]int
+	// stallEnds holds the time before which no new job of a node's workers ends.
+	stallEnds map[string]time.Duration
 	// drainTime is when the last frame that a slowdown has delayed arrives, which can be long after that was healed.
 	drainTime time.Duration
 }
 
 func (n *network) init(s *schedule) {
-	n.world, n.blockCounts = s.world, map[direction]int{}
+	n.world, n.blockCounts, n.stallEnds = s.world, map[direction]int{}, map[string]time.Duration{}
 	s.world.NetworkLatency = func(from, to string) time.Duration {
 		latency := n.drawLatency(direction{from, to}, s.settings.MaxNetworkLatency)
 		if latency > s.settings.MaxNetworkLatency {
@@ -144,7 +149,7 @@ func (n *network) init(s *schedule) {
 		return latency
 	}
 	s.world.WorkLatency = func(name string) time.Duration {
-		return n.drawLatency(direction{from: name}, s.settings.MaxWorkLatency)
+		return max(n.drawLatency(direction{from: name}, s.settings.MaxWorkLatency), n.stallEnds[name]-s.world.Now())
 	}
 }
 

@@ -90,8 +90,20 @@ func (f *faultInjector) wipeDisk() func() {
 		return nil
 	}
 	m.kill(f.drawChance(2))
-	m.disk.Restore(f.world.NewDisk())
+	f.emptyDisk(m)
 	return m.start
+}
+
+// emptyDisk replaces the disk of a stopped member. Half of the time it then bootstraps it again, as configuration management would.
+func (f *faultInjector) emptyDisk(m *memberNode) {
+	m.disk.Restore(f.world.NewDisk())
+	if f.drawChance(2) {
+		f.coverage["second bootstrap"]++
+		diskFaults := m.diskFaults
+		m.diskFaults = nil
+		m.bootstrap()
+		m.diskFaults = diskFaults
+	}
 }
 
 func (f *faultInjector) rollBackDisk() func() {
@@ -120,7 +132,11 @@ func (f *faultInjector) switchMajority() func() {
 		}
 		f.logger.Info("switched the majority", "victim", victim.name)
 		victim.kill(f.drawChance(3))
-		victim.disk.Restore(choose(f.random, backup, backup, f.world.NewDisk()))
+		if f.drawChance(3) {
+			f.emptyDisk(victim)
+		} else {
+			victim.disk.Restore(backup)
+		}
 		victim.start()
 		f.world.Schedule(f.world.DrawDuration(0, 2*time.Second), f.killMembers(voters[middle+1:], false))
 	}

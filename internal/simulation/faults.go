@@ -54,12 +54,11 @@ type faultInjector struct {
 	onElected func(*memberNode)
 }
 
-func (f *faultInjector) start(s *schedule) {
-	f.schedule = s
-	for _, index := range s.random.Perm(len(faultKinds))[:choose(s.random, 2, 4, 8, len(faultKinds))] {
+func (f *faultInjector) start() {
+	for _, index := range f.random.Perm(len(faultKinds))[:choose(f.random, 2, 4, 8, len(faultKinds))] {
 		f.kinds = append(f.kinds, faultKinds[index])
 	}
-	if s.operator != nil {
+	if f.operator != nil {
 		// Only a bad disk can make a member forget a membership change.
 		f.kinds = append(f.kinds, wipedDisk, rolledBackDisk)
 	}

@@ -50,8 +50,9 @@ type memberNode struct {
 	installationCount int
 	disk, witness     *simulated.Disk
 	// backups holds earlier copies of disk.
-	backups []*simulated.Disk
-	damage  damage
+	backups   []*simulated.Disk
+	damage    damage
+	hasServed bool
 	// diskFaults holds the faults that see each disk operation.
 	diskFaults []*diskFault
 
@@ -120,13 +121,12 @@ func (m *memberNode) newProcess() *simulated.Process {
 	return m.schedule.world.NewProcess(event.Peer{Role: event.RoleMember, Name: m.name})
 }
 
+// bootstrap leaves a provisional disk, which counts as an empty one until the member serves.
 func (m *memberNode) bootstrap() {
-	if m.installationCount == 0 {
-		if err := member.Bootstrap(m.buildConfig(m.newProcess()), storeID, m.schedule.settings.Limits); err != nil {
-			m.schedule.addFailure("%s cannot bootstrap: %v", m.name, err)
-		}
+	m.damage = damageEmptied
+	if err := member.Bootstrap(m.buildConfig(m.newProcess()), storeID, m.schedule.settings.Limits); err != nil {
+		m.schedule.addFailure("%s cannot bootstrap: %v", m.name, err)
 	}
-	m.backups = append(m.backups, m.disk.Clone())
 }
 
 func (m *memberNode) startProcess() {
@@ -197,7 +197,12 @@ func (m *memberNode) HealthChanged(health member.Health) {
 	if onElected := m.schedule.faults.onElected; onElected != nil && health.IsLeader && !m.health.IsLeader {
 		onElected(m)
 	}
-	if m.health = health; health.IsServing && m.damage != damageLatent {
+	m.health = health
+	if health.IsServing && !m.hasServed && m.installationCount == 0 {
+		// A rollback to the provisional disk would not be hidden from the member.
+		m.hasServed, m.backups[0] = true, m.disk.Clone()
+	}
+	if health.IsServing && m.damage != damageLatent {
 		m.damage = damageNone
 	}
 }

@@ -44,3 +44,18 @@ func TestSchedulesCatchMutations(t *testing.T) {
 		})
 	}
 }
+
+func TestInterruptedChangesCatchMutation(t *testing.T) {
+	defer mutation.Set(mutation.CommitAnnouncedIndex)()
+	isCaught := false
+	runSchedules(simulation.RunWithInterruptedChanges, 0, defaultScheduleCount, nil, func(seed uint64, result simulation.Result) bool {
+		if result.Err != nil {
+			t.Logf("seed %d fails: %.200v", seed, result.Err)
+			isCaught = true
+		}
+		return !isCaught
+	})
+	if !isCaught {
+		t.Errorf("all %d schedules pass", defaultScheduleCount)
+	}
+}

@@ -83,7 +83,12 @@ func RunWithBursts(seed uint64, logOutput io.Writer) Result {
 	return runSchedule(seed, logOutput, variant{hasBursts: true})
 }
 
-type variant struct{ changesMembers, hasBursts bool }
+// RunWithInterruptedChanges is RunWithMembershipChanges, with the faults of a leaderChurn in place of random ones.
+func RunWithInterruptedChanges(seed uint64, logOutput io.Writer) Result {
+	return runSchedule(seed, logOutput, variant{changesMembers: true, hasLeaderChurn: true})
+}
+
+type variant struct{ changesMembers, hasBursts, hasLeaderChurn bool }
 
 func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Result) {
 	world := simulated.NewWorld(seed)
@@ -110,7 +115,7 @@ func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Res
 	if selected.hasBursts {
 		s.load.startBursts()
 	}
-	s.runPhases()
+	s.runPhases(selected)
 	result.History = s.load.recorder.History()
 	result.Report = checker.Check(result.History, deadlineSlack)
 	s.failures = append(s.failures, result.Report.Err())
@@ -135,13 +140,18 @@ func (s *schedule) stopReplicas() {
 	s.world.Run(recoveryTimeout)
 }
 
-func (s *schedule) runPhases() {
+func (s *schedule) runPhases(selected variant) {
 	s.world.Run(s.world.DrawDuration(0, 500*time.Millisecond))
-	s.faults.start(s)
+	s.faults.schedule = s
 	if s.operator != nil {
 		s.operator.start()
 	}
-	s.world.Run(s.settings.FaultDuration)
+	if selected.hasLeaderChurn {
+		newLeaderChurn(s).injectFaults(s.settings.FaultDuration)
+	} else {
+		s.faults.start()
+		s.world.Run(s.settings.FaultDuration)
+	}
 	s.faults.healAll()
 	if s.settings.Limits.CommitRecordCount != 0 {
 		// A stalled link still loses commits, and past a small deduplication window their retries end as unknown.

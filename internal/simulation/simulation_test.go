@@ -59,7 +59,7 @@ func runSchedules(run scheduleRunner, first, count uint64, logOutput io.Writer, 
 
 func TestSchedules(t *testing.T) {
 	checkSchedules(t, simulation.Run, *scheduleCount,
-		"election after the first", "checkpoint installed", "rejoin", "suspension after a disk error", "crash in a disk operation",
+		"election after the first", "checkpoint installed", "rejoin", "second bootstrap", "suspension after a disk error", "crash in a disk operation",
 		"unknown outcome, applied", "unknown outcome, not applied", "commit resolved by a retry",
 		"call: barrier, succeeded", "call: barrier, barrier aborted",
 		"watch compared snapshots", "watch resumed from the whole state", "call: renew, succeeded", "call: renew, unavailable",
@@ -73,6 +73,10 @@ func TestSchedulesWithBursts(t *testing.T) {
 func TestMembershipChanges(t *testing.T) {
 	checkSchedules(t, simulation.RunWithMembershipChanges, (*scheduleCount+9)/10,
 		"member added", "member removed", "leadership transferred", "change refused", "fault: rolled-back disk", "fault: wiped disk")
+}
+
+func TestInterruptedChanges(t *testing.T) {
+	checkSchedules(t, simulation.RunWithInterruptedChanges, (*scheduleCount+9)/10, "member added", "member removed", "sync stalled during an interrupted change")
 }
 
 // checkSchedules runs count schedules, and requires each of expectedEvents in a twentieth of them, and in one at least.

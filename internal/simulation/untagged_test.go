@@ -5,15 +5,18 @@ package simulation_test
 import (
 	"bytes"
 	"os/exec"
+	"strings"
 	"testing"
 )
 
-// TestMutationBuildPasses runs the test that needs the build tag, so that a plain "go test" covers it.
+// TestMutationBuildPasses runs the tests that need the build tag, so that a plain "go test" covers them.
 func TestMutationBuildPasses(t *testing.T) {
-	const name = "TestSchedulesCatchMutations"
-	output, err := exec.CommandContext(t.Context(), "go", "test", "-tags=mutation", "-v", "-run=^"+name+"$", ".").CombinedOutput()
+	names := []string{"TestSchedulesCatchMutations", "TestInterruptedChangesCatchMutation"}
+	output, err := exec.CommandContext(t.Context(), "go", "test", "-tags=mutation", "-v", "-run="+strings.Join(names, "|"), ".").CombinedOutput()
 	t.Logf("%s", output)
-	if err != nil || !bytes.Contains(output, []byte("--- PASS: "+name+" ")) {
-		t.Errorf("%s did not pass: %v", name, err)
+	for _, name := range names {
+		if err != nil || !bytes.Contains(output, []byte("--- PASS: "+name+" ")) {
+			t.Errorf("%s did not pass: %v", name, err)
+		}
 	}
 }
