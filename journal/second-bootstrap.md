@@ -22,3 +22,9 @@ The model checker starts from an accepted bootstrap, and does not cover these ru
 emptied disks again. It counts a provisional disk as an empty one in its fault model.
 
 A member cannot know whether it or the majority is wrong, so its advice is now to back up its directory first.
+
+## A failure in the long run
+
+Of 500 further schedules of `TestMembershipChanges`, seed 1211 failed the rule `progress`; it has no second bootstrap. Two commits ended as
+unknown, past a deduplication window of 32 records, while their broker's parent waited for a checkpoint until 2.5 s after two slow disks had healed.
+The probable cause is a slowed job that outlived its fault: the schedule waits for delayed frames (`drainTime`), but not for delayed jobs. The test is unchanged.
