@@ -1,8 +1,15 @@
 package kv
 
-import "slices"
+import (
+	"cmp"
+	"math"
+	"slices"
+)
 
-// Access is the grants of one user. Its checks return nil or an error that matches ErrPermissionDenied.
+// UnmappedUser stands for every Unix user that has no ID in the broker's user namespace. It is (uid_t)-1, which no process has.
+const UnmappedUser uint32 = math.MaxUint32
+
+// Access is the grants of one user. A check that finds no grant returns an error that matches ErrPermissionDenied.
 //
 // A check of a key also decides a prefix: every key that starts with it is
 // within a grant exactly if the prefix itself is.
@@ -51,20 +58,78 @@ func checkRead[Key string | []byte](a Access, key Key) error {
 	return nil
 }
 
-// CheckWrite checks a write of a key, prefix or barrier.
-func (a Access) CheckWrite(key string) error {
-	for index := range FindEnclosing(a.grants, key) {
-		if a.grants[index].IsWritable {
-			return nil
+// CheckReadsAt checks a read of keys in the snapshot at version. A user's history starts with
+// its grant, so the error for an earlier version matches ErrSnapshotExpired.
+func (a Access) CheckReadsAt(version uint64, keys ...[]byte) error {
+	if err := cmp.Or(a.CheckReads(keys...), a.CheckAnyRead()); err != nil {
+		return err
+	}
+	if startVersion := a.FindStartVersion(keys...); version < startVersion {
+		return Errorf(CodeSnapshotExpired, "version %d precedes the grant of user %d, which starts at version %d", version, a.user, startVersion)
+	}
+	return nil
+}
+
+// FindStartVersion returns the oldest version at which the user may read all of keys, or
+// anything if there are none. It is math.MaxUint64 if there is no such version.
+func (a Access) FindStartVersion(keys ...[]byte) (startVersion uint64) {
+	if len(keys) == 0 {
+		startVersion = math.MaxUint64
+		for _, grant := range a.grants {
+			startVersion = min(startVersion, grant.StartVersion)
 		}
 	}
-	return Errorf(CodePermissionDenied, "user %d has no read-write grant for %.128q", a.user, key)
+	for _, key := range keys {
+		startVersion = max(startVersion, findKeyStartVersion(a, key))
+	}
+	return startVersion
+}
+
+// FindTxnStartVersion is FindStartVersion for the keys that a valid transaction writes.
+func (a Access) FindTxnStartVersion(txn *Txn) (startVersion uint64) {
+	if txn.Operations[0].Kind.IsLeaseOperation() {
+		return a.FindStartVersion()
+	}
+	for index := range txn.Operations {
+		startVersion = max(startVersion, findKeyStartVersion(a, txn.Operations[index].Key))
+	}
+	return startVersion
+}
+
+func findKeyStartVersion[Key string | []byte](a Access, key Key) uint64 {
+	startVersion := uint64(math.MaxUint64)
+	for index := findLongestPrefix(a.grants, key); index >= 0; index = findLongestPrefix(a.grants[:index], key) {
+		startVersion = min(startVersion, a.grants[index].StartVersion)
+	}
+	return startVersion
+}
+
+// CheckWrite checks a write of a key, prefix or barrier.
+func (a Access) CheckWrite(key string) error {
+	if _, isFound := a.FindWritablePrefix(key); !isFound {
+		return Errorf(CodePermissionDenied, "user %d has no read-write grant for %.128q", a.user, key)
+	}
+	return nil
+}
+
+// FindWritablePrefix returns the prefix of a read-write grant that covers key.
+func (a Access) FindWritablePrefix(key string) (prefix string, isFound bool) {
+	for index := range FindEnclosing(a.grants, key) {
+		if a.grants[index].IsWritable {
+			return a.grants[index].Prefix, true
+		}
+	}
+	return "", false
 }
 
 // CheckTxn checks the conditions and operations of a transaction, but not who owns its leases.
 func (a Access) CheckTxn(txn *Txn) (err error) {
 	for index := 0; index < len(txn.Conditions) && err == nil; index++ {
-		err = a.CheckRead(txn.Conditions[index].Key)
+		if condition := &txn.Conditions[index]; condition.Kind == ConditionUnchangedSince {
+			err = a.CheckReadsAt(condition.Version, []byte(condition.Key))
+		} else {
+			err = a.CheckRead(condition.Key)
+		}
 	}
 	for index := 0; index < len(txn.Operations) && err == nil; index++ {
 		if operation := &txn.Operations[index]; operation.Kind.IsLeaseOperation() {

@@ -6,7 +6,7 @@ import "slices"
 type GrantDelta struct {
 	// Version is that of the second policy.
 	Version uint64
-	// A grant whose IsWritable changes is in both lists.
+	// A grant whose IsWritable or StartVersion changes is in both lists.
 	Removed, Added []Grant
 }
 
@@ -39,4 +39,13 @@ func subtractGrants(grants, excluded []Grant) (remaining []Grant) {
 		}
 	}
 	return remaining
+}
+
+// ClearStartVersions makes d the delta between the same grants without their StartVersion.
+func (d *GrantDelta) ClearStartVersions() {
+	for _, grants := range [][]Grant{d.Removed, d.Added} {
+		for index := range grants {
+			grants[index].StartVersion = 0
+		}
+	}
 }

@@ -23,12 +23,17 @@ type Grant struct {
 	User       uint32
 	Prefix     string
 	IsWritable bool
+	// StartVersion is the oldest snapshot that the grant covers: User has been able to read Prefix since then.
+	// It is zero for a grant that was made without lifetimes. See ApplyChanges.
+	StartVersion uint64
 }
 
 // Quota bounds the size of the keys that start with Prefix and of their values, whoever writes them.
 type Quota struct {
 	Prefix string
 	Bytes  uint64
+	// EndsWithGrants marks a quota that was created with a grant. It is removed with the last grant within Prefix.
+	EndsWithGrants bool
 }
 
 // GetPrefix implements Prefixed.
@@ -40,6 +45,8 @@ func (q Quota) GetPrefix() string { return q.Prefix }
 func compareGrants(a, b Grant) int {
 	return cmp.Or(cmp.Compare(a.User, b.User), strings.Compare(a.Prefix, b.Prefix))
 }
+
+func compareQuotas(a, b Quota) int { return strings.Compare(a.Prefix, b.Prefix) }
 
 // Prefixed is a rule for the keys that start with a prefix.
 type Prefixed interface{ GetPrefix() string }

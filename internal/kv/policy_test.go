@@ -23,9 +23,9 @@ func TestAccessAgreesWithScanOfGrants(t *testing.T) {
 				return grant.User == change.User && (change.Kind == ChangeRevokeUser || grant.Prefix == string(change.Prefix))
 			})
 			if change.Kind <= ChangeGrantWrite {
-				model = append(model, Grant{change.User, string(change.Prefix), change.Kind == ChangeGrantWrite})
+				model = append(model, Grant{User: change.User, Prefix: string(change.Prefix), IsWritable: change.Kind == ChangeGrantWrite})
 			}
-			next, err := policy.ApplyChanges([]PolicyChange{change}, 1)
+			next, err := policy.ApplyChanges([]PolicyChange{change}, policy.Version+1, true)
 			if isAbsent := change.Kind > ChangeGrantWrite && len(model) == previousCount; isAbsent != errors.Is(err, ErrNotFound) {
 				t.Fatalf("%s returned %v with grants %v", change, err, policy.Grants)
 			} else if err == nil {
@@ -65,7 +65,7 @@ func TestInvalidPolicyChangesApplyNothing(t *testing.T) {
 		"too large":    {tooMany, ErrTooLarge},
 	} {
 		policy := &Policy{}
-		if _, err := policy.ApplyChanges(test.changes, 1); !errors.Is(err, test.expected) || len(policy.Grants) > 0 {
+		if _, err := policy.ApplyChanges(test.changes, 1, true); !errors.Is(err, test.expected) || len(policy.Grants) > 0 {
 			t.Errorf("%s returned %v and left %d grants, expected %v and none", name, err, len(policy.Grants), test.expected)
 		}
 	}

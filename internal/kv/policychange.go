@@ -3,7 +3,6 @@ package kv
 import (
 	"fmt"
 	"slices"
-	"strings"
 )
 
 // Limits on a Policy. Every broker holds all grants, and copies their list for each change.
@@ -11,7 +10,7 @@ const (
 	MaxPolicyBytes = 512 << 10
 	// MaxPolicyChanges bounds the changes that apply together.
 	MaxPolicyChanges = 1024
-	// policyRuleBytes bounds the encoding of a grant or quota besides its prefix.
+	// policyRuleBytes is what a grant or quota counts besides its prefix. It is a rule of the log.
 	policyRuleBytes = 12
 )
 
@@ -67,7 +66,8 @@ func (c PolicyChange) Validate() error {
 }
 
 // ApplyChanges returns the policy after all of changes, at version, or an error.
-func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64) (*Policy, error) {
+// Grant.StartVersion and Quota.EndsWithGrants are set only if hasLifetimes.
+func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, hasLifetimes bool) (*Policy, error) {
 	if len(changes) == 0 {
 		return nil, Errorf(CodeInvalidArgument, "the list of policy changes is empty")
 	}
@@ -80,6 +80,10 @@ func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64) (*Policy, 
 			return nil, err
 		}
 	}
+	if hasLifetimes {
+		next.startLifetimes(p, changes)
+		next.removeEndedQuotas(p, changes)
+	}
 	if err := CheckLimit("size in bytes of the grants and quotas", next.measureBytes(), MaxPolicyBytes); err != nil {
 		return nil, err
 	}
@@ -88,8 +92,8 @@ func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64) (*Policy, 
 
 func (p *Policy) applyChange(change PolicyChange) error {
 	name := string(change.Prefix)
-	grant, quota := Grant{change.User, name, change.Kind == ChangeGrantWrite}, Quota{name, change.Bytes}
-	compareQuotas := func(a, b Quota) int { return strings.Compare(a.Prefix, b.Prefix) }
+	grant := Grant{User: change.User, Prefix: name, IsWritable: change.Kind == ChangeGrantWrite}
+	quota := Quota{Prefix: name, Bytes: change.Bytes}
 	switch change.Kind {
 	case ChangeGrantRead, ChangeGrantWrite:
 		putSorted(&p.Grants, grant, compareGrants)

@@ -1,6 +1,7 @@
 package server
 
 import (
+	"cmp"
 	"encoding/binary"
 	"slices"
 	"time"
@@ -14,7 +15,8 @@ import (
 //
 // Invariants:
 //   - No reply to a restricted user has data of a version after the revocation of its grant: the policy is never older
-//     than the head, and each change of it checks the unanswered requests again. A grant also covers retained snapshots.
+//     than the head, and each change of it checks the unanswered requests again.
+//   - No reply has data of a version before the grant's StartVersion.
 //   - A refusal rests on the latest policy, so a grant is usable as soon as it is committed.
 //   - A welcomed connection has at least one grant.
 
@@ -44,7 +46,7 @@ type account struct {
 	access kv.Access
 }
 
-// accessCheck returns nil or an error that matches kv.ErrPermissionDenied.
+// accessCheck returns nil or the reason for a refusal.
 type accessCheck func(kv.Access) error
 
 func (s *Server) isRestricted(user uint32) bool { return user != 0 && user != s.options.OwnerUID }
@@ -105,6 +107,8 @@ func (c *connection) admitUser(hello *wire.Hello) error {
 	switch {
 	case !s.isRestricted(user):
 		c.sendWelcome(hello)
+	case user == kv.UnmappedUser:
+		return kv.Errorf(kv.CodePermissionDenied, "the client's user has no ID in the broker's user namespace")
 	case s.policy.GetAccess(user).HasGrants():
 		admit(nil)
 	default:
@@ -158,30 +162,55 @@ func (r *request) authorize(check accessCheck, resume func()) {
 	})
 }
 
+// authorizeSnapshot is authorize for a read of keys, or of prefixes, that may return data of version or later.
+func (r *request) authorizeSnapshot(version uint64, resume func(), keys ...[]byte) {
+	r.authorizeRead(&wire.Freshness{Mode: wire.ModeExact, Version: version}, resume, keys...)
+}
+
+// authorizeRead is authorize for a read of keys, or of prefixes. Unless freshness is exact, it raises it
+// to the start of the grants, because the read may share the reply to an older request.
+func (r *request) authorizeRead(freshness *wire.Freshness, resume func(), keys ...[]byte) {
+	r.authorize(func(access kv.Access) error { return access.CheckReads(keys...) }, func() {
+		current, isExact := r.connection.account.access, freshness.Mode == wire.ModeExact
+		if !isExact {
+			freshness.Version = max(freshness.Version, current.FindStartVersion(keys...))
+		}
+		r.check = func(access kv.Access) error { return access.CheckReadsAt(freshness.Version, keys...) }
+		if !isExact || r.proceed(r.check(current)) {
+			resume()
+		}
+	})
+}
+
 // serveRestricted calls serve if the user may send message. A message type without a rule is refused.
 func (s *Server) serveRestricted(r *request, message wire.Request, serve func()) {
-	requireRead := func(key string) accessCheck { return func(access kv.Access) error { return access.CheckRead(key) } }
 	switch message := message.(type) {
-	case *wire.Status, *wire.Pin:
+	case *wire.Status:
 		serve()
+	case *wire.Pin:
+		r.authorizeSnapshot(message.Version, serve)
 	case *wire.Read:
-		r.authorize(func(access kv.Access) error { return access.CheckReads(message.Keys...) }, serve)
+		r.authorizeRead(&message.Freshness, serve, message.Keys...)
 	case *wire.WaitKey:
-		r.authorize(requireRead(string(message.Key)), serve)
+		r.authorizeRead(&message.Freshness, serve, message.Key)
 	case *wire.List:
-		r.authorize(requireRead(string(message.Prefix)), serve)
+		r.authorizeRead(&message.Freshness, serve, message.Prefix)
 	case *wire.Watch:
-		r.authorize(requireRead(message.Target.Key), serve)
+		// A comparison returns the items at Until, even if that is below Since.
+		r.authorizeSnapshot(min(message.Since, cmp.Or(message.Until, message.Since)), serve, []byte(message.Target.Key))
 	case *wire.ReadValue:
-		r.authorize(requireRead(string(message.Key)), func() { s.verifyManifest(r, message, wire.ModeAtLeast, serve) })
+		r.authorizeSnapshot(message.Version, func() { s.verifyManifest(r, message, wire.ModeAtLeast, serve) }, message.Key)
 	case *wire.Confirm:
 		if message.Barrier == "" {
 			serve()
 		} else {
-			r.authorize(requireRead(message.Barrier), serve)
+			r.authorize(func(access kv.Access) error { return access.CheckRead(message.Barrier) }, serve)
 		}
 	case *wire.Arrive:
-		r.authorize(func(access kv.Access) error { return access.CheckWrite(message.Name) }, serve)
+		// An arrival carries no user into the log, so the latest policy must pass it here.
+		r.authorize(func(access kv.Access) error { return access.CheckWrite(message.Name) }, func() {
+			s.resolveFreshness(r, wire.Freshness{Mode: wire.ModeLatest}, serve)
+		})
 	case *wire.Renew:
 		r.authorize(kv.Access.CheckAnyWrite, serve)
 	case *wire.Commit:
@@ -218,10 +247,19 @@ func (s *Server) serveRestrictedCommit(r *request, message *wire.Commit) {
 	}
 	r.authorize(func(access kv.Access) error { return access.CheckTxn(&body.Txn) }, func() {
 		r.check, message.BodySuffix = nil, binary.AppendUvarint(nil, uint64(r.connection.account.user))
+		r.minVersion = r.connection.account.access.FindTxnStartVersion(&body.Txn)
 		if s.fetcher == nil {
 			// A member proposes Body without encoding the message again.
 			message.Body = append(message.Body, message.BodySuffix...)
 		}
 		s.forwardCommit(r, message)
 	})
+}
+
+// checkCommitReply withholds an outcome that was recorded for the commit's ID before the grants of a restricted user started.
+func (r *request) checkCommitReply(reply *wire.CommitReply) error {
+	if reply.Version >= r.minVersion || reply.Result == kv.CodeOutcomeUnknown {
+		return nil
+	}
+	return kv.Errorf(kv.CodeOutcomeUnknown, "the commit's ID has an outcome from before the user's grant, which starts at version %d", r.minVersion)
 }

@@ -22,7 +22,11 @@ func (s *Server) Policy() *kv.Policy { return s.policy }
 // sendNewPolicy precedes each Welcome and Announce, and each reply on a connection without announcements.
 func (c *connection) sendNewPolicy() {
 	if policy := c.server.policy; c.hasPolicySubscription && c.sentPolicy != policy {
-		c.send(0, &wire.PolicyDelta{GrantDelta: cmp.Or(c.sentPolicy, &kv.Policy{}).DiffGrants(policy)})
+		delta := cmp.Or(c.sentPolicy, &kv.Policy{}).DiffGrants(policy)
+		if c.revision == 0 {
+			delta.ClearStartVersions()
+		}
+		c.send(0, &wire.PolicyDelta{GrantDelta: delta})
 		c.sentPolicy = policy
 	}
 }

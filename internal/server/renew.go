@@ -78,7 +78,8 @@ func (m *renewalMerger) forwardGroup(pending []pendingRenewal) []pendingRenewal 
 
 func (p pendingRenewal) answer(reply *wire.RenewReply) {
 	if user, index := p.request.connection.account, slices.Index(reply.TTLs, wire.DeniedTTL); user != nil && index >= 0 {
-		p.request.fail(kv.Errorf(kv.CodePermissionDenied, "user %d may not renew lease %d", user.user, p.Leases[index]))
+		p.request.fail(kv.Errorf(kv.CodePermissionDenied,
+			"user %d may not renew lease %d: it belongs to another user, or holds a key outside the user's read-write grants", user.user, p.Leases[index]))
 	} else {
 		p.request.reply(reply)
 	}

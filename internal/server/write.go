@@ -31,7 +31,7 @@ func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 		if r.release(); err == nil {
 			s.counters.CommitDurations.Observe(now - startTime)
 		}
-		if r.proceed(err) {
+		if r.proceed(err) && r.proceed(r.checkCommitReply(reply)) {
 			r.reply(reply)
 		}
 		if cost > 0 {

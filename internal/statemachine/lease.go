@@ -95,21 +95,22 @@ func (m *Machine) checkAttachments(operations []kv.Operation) error {
 	return nil
 }
 
-// updateAttachment follows an applied operation. An add or an append keeps the key's lease or deadline.
+// updateAttachment follows an applied operation. An add or an append keeps the key's
+// lease or deadline, unless the user who set that has lost its grant.
 func (m *Machine) updateAttachment(operation *kv.Operation) {
 	switch {
 	case m.leases.attachments.root == nil:
 	case isPrefixDeletion(operation.Kind):
 		m.leases.detachPrefix(operation.Key)
-	case operation.Kind == kv.OperationPut || operation.Kind == kv.OperationDelete:
+	case operation.Kind == kv.OperationPut || operation.Kind == kv.OperationDelete || m.hasRevokedLifetime(operation.Key):
 		m.leases.detachKey(operation.Key)
 	}
 	// operation.Key aliases the log entry, which an attachment must not retain.
 	switch {
 	case operation.Lease != 0:
-		m.leases.attachKey(attachment{key: strings.Clone(operation.Key), lease: operation.Lease})
+		m.leases.attachKey(attachment{key: strings.Clone(operation.Key), lease: operation.Lease, writer: m.encodeWriter(operation.Lease)})
 	case operation.TTL != 0:
-		m.leases.attachKey(attachment{key: strings.Clone(operation.Key), deadline: m.logTime + operation.TTL})
+		m.leases.attachKey(attachment{key: strings.Clone(operation.Key), deadline: m.logTime + operation.TTL, writer: m.encodeWriter(0)})
 	}
 }
 

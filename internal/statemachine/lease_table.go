@@ -59,6 +59,8 @@ type attachment struct {
 	key      string
 	lease    kv.LeaseID
 	deadline time.Duration
+	// writer identifies the user of the put. See encodeWriter.
+	writer uint32
 }
 
 // Code implements wire.Layout.
@@ -66,10 +68,11 @@ func (a *attachment) Code(c *wire.Codec) {
 	c.String(&a.key)
 	wire.Uint(c, &a.lease)
 	c.Int64((*int64)(&a.deadline))
+	c.OptionalUint32(&a.writer)
 }
 
 func (a *attachment) computeChecksum() uint64 {
-	return hashNumbers(xxh3.HashString(a.key), uint64(a.lease), uint64(a.deadline), 0)
+	return hashNumbers(xxh3.HashString(a.key), uint64(a.lease), uint64(a.deadline), uint64(a.writer))
 }
 
 func measureAttachment(key string) uint64 { return uint64(attachmentOverheadBytes + len(key)) }
@@ -118,7 +121,7 @@ func (s *leaseState) exportRecords(emitRecord func(kind byte, value wire.Layout)
 
 // leaseTable holds the leases and the keys whose life is limited.
 //
-// Renewals are by far the most frequent change, so one touches no tree. A lease's key in
+// Renewals are by far the most frequent change, so one modifies no tree. A lease's key in
 // expiries is therefore only a lower bound, which is corrected when log time reaches it.
 type leaseTable struct {
 	leaseState

@@ -3,7 +3,6 @@ package statemachine
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/tree"
@@ -42,12 +41,13 @@ type quotaUsage struct {
 // setQuotas keeps what is known about the prefixes that already had a quota.
 func (l *quotaLedger) setQuotas(quotas []kv.Quota) {
 	usages := make([]quotaUsage, len(quotas))
+	previousIndex := 0
 	for index, quota := range quotas {
 		usages[index].boundBytes = unmeasuredBytes
-		if previous, isKnown := slices.BinarySearchFunc(l.quotas, quota.Prefix, func(other kv.Quota, prefix string) int {
-			return strings.Compare(other.Prefix, prefix)
-		}); isKnown {
-			usages[index] = l.usages[previous]
+		for ; previousIndex < len(l.quotas) && l.quotas[previousIndex].Prefix <= quota.Prefix; previousIndex++ {
+			if l.quotas[previousIndex].Prefix == quota.Prefix {
+				usages[index] = l.usages[previousIndex]
+			}
 		}
 	}
 	l.quotas, l.usages = quotas, usages

@@ -18,6 +18,7 @@ func (m *Machine) parseCommit(body []byte) error {
 }
 
 // authorizeTxn checks user's grants, and that it granted every existing lease that txn names.
+// A revocation deletes the lease's keys, so it needs a grant for each.
 func (m *Machine) authorizeTxn(user uint32, txn *kv.Txn) error {
 	if user == 0 {
 		return nil
@@ -30,11 +31,14 @@ func (m *Machine) authorizeTxn(user uint32, txn *kv.Txn) error {
 			return kv.Errorf(kv.CodePermissionDenied, "lease %d does not belong to user %d", id, user)
 		}
 	}
+	if first := &txn.Operations[0]; first.Kind == kv.OperationRevokeLease {
+		return m.authorizeLeasedKeys(user, first.Lease)
+	}
 	return nil
 }
 
 func (m *Machine) mayRenew(user uint32, id kv.LeaseID) bool {
-	return user == 0 || !m.leases.isForeign(id, user) && m.policy.GetAccess(user).CheckAnyWrite() == nil
+	return user == 0 || !m.leases.isForeign(id, user) && m.policy.GetAccess(user).CheckAnyWrite() == nil && m.authorizeLeasedKeys(user, id) == nil
 }
 
 func (t *leaseTable) isForeign(id kv.LeaseID, user uint32) bool {

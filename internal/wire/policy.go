@@ -1,9 +1,14 @@
 package wire
 
-import "holloway.example/rootcast/internal/kv"
+import (
+	"slices"
+
+	"holloway.example/rootcast/internal/kv"
+)
 
 // PolicyDelta has ID 0, and goes to a broker that set Hello.WithPolicy. A connection starts with no grants.
 // The result holds for the head of each later Welcome or Announce, until the next PolicyDelta.
+// A nonzero StartVersion needs revision 1.
 type PolicyDelta struct{ kv.GrantDelta }
 
 // Type implements Message.
@@ -14,15 +19,32 @@ func (m *PolicyDelta) Code(c *Codec) {
 	c.Uint64(&m.Version)
 	Slice(c, &m.Removed, kv.MaxPolicyBytes, codeGrant)
 	Slice(c, &m.Added, kv.MaxPolicyBytes, codeGrant)
+	if c.isDecoding && len(c.buffer) > 0 || hasStartVersions(m.Removed) || hasStartVersions(m.Added) {
+		codeStartVersions(c, m.Removed)
+		codeStartVersions(c, m.Added)
+	}
+}
+
+func hasStartVersions(grants []kv.Grant) bool {
+	return slices.ContainsFunc(grants, func(grant kv.Grant) bool { return grant.StartVersion != 0 })
+}
+
+func codeStartVersions(c *Codec, grants []kv.Grant) {
+	for index := range grants {
+		c.Uint64(&grants[index].StartVersion)
+	}
 }
 
 func codeGrant(c *Codec, grant *kv.Grant) {
+	if c.isDecoding {
+		grant.StartVersion = 0
+	}
 	Uint(c, &grant.User)
 	c.String(&grant.Prefix)
 	c.Bool(&grant.IsWritable)
 }
 
-// Policy is a whole policy, as a checkpoint holds it.
+// Policy is a whole policy, as a checkpoint holds it. The lifetimes come last, and are omitted if no rule has one.
 type Policy struct{ kv.Policy }
 
 // Code implements Layout.
@@ -32,7 +54,17 @@ func (m *Policy) Code(c *Codec) {
 	Slice(c, &m.Quotas, kv.MaxPolicyBytes, func(c *Codec, quota *kv.Quota) {
 		c.String(&quota.Prefix)
 		c.Uint64(&quota.Bytes)
+		if c.isDecoding {
+			quota.EndsWithGrants = false
+		}
 	})
+	endsWithGrants := func(quota kv.Quota) bool { return quota.EndsWithGrants }
+	if c.isDecoding && len(c.buffer) > 0 || hasStartVersions(m.Grants) || slices.ContainsFunc(m.Quotas, endsWithGrants) {
+		codeStartVersions(c, m.Grants)
+		for index := range m.Quotas {
+			c.Bool(&m.Quotas[index].EndsWithGrants)
+		}
+	}
 }
 
 // PolicyChanges is the body of the log command that changes the policy.

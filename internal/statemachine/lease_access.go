@@ -1,0 +1,73 @@
+package statemachine
+
+import (
+	"cmp"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+// From LevelIsolation on, a user who has lost the grant for a key has no control over the lease or TTL that it gave the key:
+//   - It cannot renew or revoke the lease, so the key expires at the deadline that it had.
+//   - Any later write removes the lifetime, so the expiry deletes no data of another user.
+//
+// Both rules are evaluated on use, so a policy change visits no key. See journal/grant-lifetimes.md.
+
+// fullAccessWriter is the attachment.writer of a key that a user with full access attached to a restricted user's lease.
+const fullAccessWriter = kv.UnmappedUser
+
+// encodeWriter returns the attachment.writer of a put by the current commit. Zero stands
+// for the user of the lease, or for full access if id is zero.
+func (m *Machine) encodeWriter(id kv.LeaseID) uint32 {
+	if m.level < LevelIsolation || m.body.User == m.leases.live[id].user {
+		return 0
+	}
+	return cmp.Or(m.body.User, fullAccessWriter)
+}
+
+// hasRevokedLifetime reports whether key has a lease or a TTL from a user who may no longer write it.
+func (m *Machine) hasRevokedLifetime(key string) bool {
+	attached, isAttached := m.leases.attachments.findAttachment(key)
+	if m.level < LevelIsolation || !isAttached || attached.writer == fullAccessWriter {
+		return false
+	}
+	user := cmp.Or(attached.writer, m.leases.live[attached.lease].user)
+	_, isWritable := m.policy.GetAccess(user).FindWritablePrefix(key)
+	return user != 0 && !isWritable
+}
+
+// authorizeLeasedKeys checks that user may still write every key that it attached to its
+// lease. It takes one seek for each grant that holds such keys, however many they are.
+func (m *Machine) authorizeLeasedKeys(user uint32, id kv.LeaseID) error {
+	if m.level < LevelIsolation || m.leases.live[id].keyCount == 0 {
+		return nil
+	}
+	access := m.policy.GetAccess(user)
+	for start := ""; ; {
+		leased, isFound := m.leases.findLeasedKey(id, start)
+		if !isFound {
+			return nil
+		}
+		start = leased.key + "\x00"
+		switch prefix, isWritable := access.FindWritablePrefix(leased.key); {
+		case isWritable:
+			start = string(kv.PrefixEnd([]byte(prefix)))
+			if start == "" {
+				return nil
+			}
+		case !m.leases.isAttached(leased):
+			m.leases.removeLeasedKey(leased)
+		case m.hasRevokedLifetime(leased.key):
+			return kv.Errorf(kv.CodePermissionDenied, "lease %d holds key %.128q, for which user %d has no read-write grant", id, leased.key, user)
+		}
+	}
+}
+
+// findLeasedKey returns the lease's least element of leasedKeys whose key is not below start. It may be stale.
+func (t *leaseTable) findLeasedKey(id kv.LeaseID, start string) (leased leasedKey, isFound bool) {
+	for leased := range t.leasedKeys.Ascend(btreemap.GE(leasedKey{id, start}), btreemap.LT(leasedKey{lease: id + 1})) {
+		return leased, true
+	}
+	return leasedKey{}, false
+}

@@ -1,0 +1,81 @@
+package statemachine
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+func buildChange(kind kv.PolicyChangeKind, user uint32, prefix string) kv.PolicyChange {
+	return kv.PolicyChange{Kind: kind, User: user, Prefix: []byte(prefix)}
+}
+
+func newDriverAtLevel(level FeatureLevel) *driver {
+	d := newDriver(Limits{})
+	d.applyBatch(0, AppendLevel(nil, level))
+	return d
+}
+
+// startLeaseOfUser grants "a/" and "b/" to user 1, who attaches a key under each to a lease of one minute.
+func startLeaseOfUser(level FeatureLevel) (*driver, kv.LeaseID) {
+	d := newDriverAtLevel(level)
+	d.changePolicy(buildGrant(1), buildChange(kv.ChangeGrantWrite, 1, "b/"))
+	id := kv.LeaseID(d.commitAs(1, kv.Operation{Kind: kv.OperationGrantLease, TTL: time.Minute}).Version)
+	for _, key := range []string{"a/leased", "b/leased"} {
+		d.commitAs(1, kv.Operation{Kind: kv.OperationPut, Key: key, Value: []byte("1"), Lease: id})
+	}
+	return d, id
+}
+
+func TestUserLosesControlOfLeaseWithItsGrant(t *testing.T) {
+	for _, kind := range []kv.PolicyChangeKind{kv.ChangeRevoke, kv.ChangeGrantRead} {
+		d, id := startLeaseOfUser(LevelAdministration)
+		d.changePolicy(buildChange(kind, 1, "b/"))
+		requireEqual(t, "renewal at the earlier level", d.renewAs(1, id), time.Minute)
+		d.applyBatch(0, AppendLevel(nil, LevelIsolation))
+		revocation := kv.Operation{Kind: kv.OperationRevokeLease, Lease: id}
+		requireEqual(t, "revocation", d.commitAs(1, revocation).Result, kv.CodePermissionDenied)
+		d.applyBatch(59*time.Second, nil)
+		requireEqual(t, "renewal", d.renewAs(1, id), wire.DeniedTTL)
+		requireEqual(t, "value before the deadline", d.readValue("b/leased"), "1")
+		d.applyBatch(time.Second, nil)
+		requireEqual(t, "value at the deadline", d.readValue("b/leased"), "")
+	}
+}
+
+// The renewal shares an entry with the deletion, so the lease's index still has the deleted key.
+func TestLeaseIsRenewableOnceItsRevokedKeysAreDeleted(t *testing.T) {
+	d, id := startLeaseOfUser(LevelIsolation)
+	d.changePolicy(buildChange(kv.ChangeRevoke, 1, "b/"))
+	batch := AppendCommit(nil, 1, d.buildBody(buildPrefixDeletion("b/")))
+	update := d.applyBatch(0, AppendRenewal(batch, 2, &wire.Renew{Leases: []kv.LeaseID{id}, Users: []uint32{1}}))
+	requireEqual(t, "renewal", update.Renewals[0].Reply.TTLs, []time.Duration{time.Minute})
+}
+
+func TestKeyAttachedWithFullAccessNeedsNoGrant(t *testing.T) {
+	d, id := startLeaseOfUser(LevelIsolation)
+	d.commitAs(0, kv.Operation{Kind: kv.OperationPut, Key: "node/1", Value: []byte("1"), Lease: id}, buildAdd("node/1", 1))
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "renewal", d.renewAs(1, id), time.Minute)
+	requireEqual(t, "value", d.readValue("node/1"), "2")
+	d.commitAs(1, kv.Operation{Kind: kv.OperationRevokeLease, Lease: id})
+	requireEqual(t, "value after the lease", d.readValue("node/1"), "")
+}
+
+func TestLifetimeOfRevokedUserDeletesNoLaterWrite(t *testing.T) {
+	for level, expected := range map[FeatureLevel]string{LevelAdministration: "", LevelIsolation: "2"} {
+		d, _ := startLeaseOfUser(level)
+		for _, key := range []string{"a/timed", "b/timed"} {
+			d.commitAs(1, kv.Operation{Kind: kv.OperationPut, Key: key, Value: []byte("1"), TTL: time.Minute})
+		}
+		d.changePolicy(buildChange(kv.ChangeRevoke, 1, "b/"), buildGrant(2), buildChange(kv.ChangeGrantWrite, 2, "b/"))
+		d.Machine = restoreState(t, d.State())
+		reply := d.commitAs(2, buildAdd("a/leased", 1), buildAdd("a/timed", 1), buildAdd("b/leased", 1), buildAdd("b/timed", 1))
+		requireEqual(t, "sums", reply.Sums, []int64{2, 2, 2, 2})
+		d.applyBatch(time.Minute, nil)
+		requireEqual(t, "values within the first user's grant", d.readValue("a/leased")+d.readValue("a/timed"), "")
+		requireEqual(t, "values outside it", []string{d.readValue("b/leased"), d.readValue("b/timed")}, []string{expected, expected})
+	}
+}
