@@ -32,6 +32,8 @@ type step struct {
 	version uint64
 	entries []wire.ListEntry // in key order
 	bytes   int
+	// grantBoundary is the least version for whose watchers the step is unusable. See findGrantBoundary.
+	grantBoundary uint64
 }
 
 // getVersion returns the newest version at which the feed knows the target's state.
@@ -61,7 +63,7 @@ func (f *feed) collectChanges(since uint64) (reply *wire.WatchReply, isCovered b
 	steps := f.steps[sort.Search(len(f.steps), func(i int) bool { return f.steps[i].version > since }):]
 	totalBytes := 0
 	for _, later := range steps {
-		if totalBytes += later.bytes; totalBytes > wire.MaxWatchReplyBytes {
+		if totalBytes += later.bytes; totalBytes > wire.MaxWatchReplyBytes || since >= later.grantBoundary {
 			return nil, false
 		}
 	}

@@ -243,10 +243,11 @@ func (t *watchTable) failFeed(f *feed, since uint64, err error) {
 // addStep advances a feed to version, answers its watchers if entries is not
 // empty, and then evicts the oldest steps of all feeds past the budget.
 func (t *watchTable) addStep(f *feed, version uint64, entries []wire.ListEntry) {
-	if f.version = version; len(entries) == 0 {
+	added := step{version: version, entries: entries, grantBoundary: t.server.findGrantBoundary(f.target, f.version, entries)}
+	f.version = version
+	if len(entries) == 0 {
 		return
 	}
-	added := step{version: version, entries: entries}
 	for _, entry := range entries {
 		added.bytes += wire.MeasureChange(entry.Key, entry.Item)
 	}

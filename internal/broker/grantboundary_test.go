@@ -1,0 +1,29 @@
+package broker_test
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// The owner's watch keeps a feed at each hop, in which one step spans the deletion and the grant.
+func TestWatchNamesNoKeyThatWasDeletedBeforeItsGrant(t *testing.T) {
+	w, member, _ := startGrantedChain(t, broker.Config{})
+	member.setGrants(writableGrant)
+	owner, c, target := w.connect("leaf"), w.connectUser(), kv.WatchTarget{Key: "shared/", IsPrefix: true}
+	owner.send(&wire.Watch{Timeout: testTimeout, Target: target, Since: 2})
+	w.Run(50 * time.Millisecond)
+	member.write("shared/secret", "1")
+	member.commit([]string{"shared/"}, nil)
+	start := member.startReadOnlyGrant()
+	member.write("shared/new", "2")
+	w.Run(50 * time.Millisecond)
+	var reply wire.WatchReply
+	err := c.receive(c.send(&wire.Watch{Timeout: testTimeout, Target: target, Since: start}), &reply)
+	if err != nil || len(reply.Entries) != 1 || string(reply.Entries[0].Key) != "shared/new" {
+		t.Errorf("the watch returned %d entries and %v, expected only shared/new", len(reply.Entries), err)
+	}
+}
