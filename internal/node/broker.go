@@ -50,6 +50,9 @@ type brokerProcess struct {
 
 // RunBroker runs a broker until ctx ends. It changes the limits of the process's Go runtime.
 func RunBroker(ctx context.Context, options BrokerOptions) error {
+	if err := transport.CheckOwnUID(); err != nil {
+		return err
+	}
 	// Parsing a large cluster file collects garbage, which starts threads for every allowed CPU.
 	leafLimits.limitRuntime(0)
 	options.Broker.Random, options.Broker.Server.Group = newRandom(), new(server.Group)

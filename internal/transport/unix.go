@@ -8,6 +8,8 @@ import (
 	"os"
 
 	"golang.org/x/sys/unix"
+
+	"holloway.example/rootcast/internal/kv"
 )
 
 // OpenUnixSocket creates a socket that every user may connect to: the server checks ReadPeerUID.
@@ -30,7 +32,7 @@ func OpenUnixSocket(path string) (*net.UnixListener, error) {
 	return listener.(*net.UnixListener), nil
 }
 
-// ReadPeerUID returns the user of the process that connected a Unix socket.
+// ReadPeerUID returns the user of the process that connected a Unix socket, or kv.UnmappedUser if its ID is ambiguous.
 func ReadPeerUID(stream streamConn) (uint32, error) {
 	var user *unix.Ucred
 	if err := controlStream(stream, func(descriptor int) (err error) {
@@ -38,6 +40,9 @@ func ReadPeerUID(stream streamConn) (uint32, error) {
 		return err
 	}); err != nil {
 		return 0, fmt.Errorf("read SO_PEERCRED: %w", err)
+	}
+	if isAmbiguousUID(user.Uid) {
+		return kv.UnmappedUser, nil
 	}
 	return user.Uid, nil
 }
