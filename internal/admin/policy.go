@@ -1,7 +1,6 @@
 package admin
 
 import (
-	"cmp"
 	"unicode/utf8"
 
 	"holloway.example/rootcast/internal/kv"
@@ -44,21 +43,26 @@ type QuotaUsage struct {
 
 // Prefix carries any bytes through JSON, which replaces those that are not UTF-8 in a string.
 type Prefix struct {
-	Text string `json:"prefix"`
-	// Exact is set only if the prefix is not UTF-8. Release 0.2.0 never sets it.
+	Text *string `json:"prefix,omitempty"`
+	// Exact replaces Text if the prefix is not UTF-8.
 	Exact []byte `json:"prefix_base64,omitempty"`
 }
 
 // NewPrefix returns the JSON form of prefix.
 func NewPrefix(prefix string) Prefix {
 	if utf8.ValidString(prefix) {
-		return Prefix{Text: prefix}
+		return Prefix{Text: &prefix}
 	}
-	return Prefix{Text: prefix, Exact: []byte(prefix)}
+	return Prefix{Exact: []byte(prefix)}
 }
 
 // GetPrefix returns the argument of NewPrefix.
-func (p Prefix) GetPrefix() string { return cmp.Or(string(p.Exact), p.Text) }
+func (p Prefix) GetPrefix() string {
+	if len(p.Exact) > 0 || p.Text == nil {
+		return string(p.Exact)
+	}
+	return *p.Text
+}
 
 // DeleteEverythingRequest makes the leader of StoreID delete all keys, and answer with the kv.Token of the commit.
 type DeleteEverythingRequest struct{ StoreID string }

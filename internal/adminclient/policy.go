@@ -21,6 +21,13 @@ func (c *Client) ChangePolicy(ctx context.Context, changes ...kv.PolicyChange) (
 // ReadPolicy returns the grants and the quotas, with every acknowledged change.
 func (c *Client) ReadPolicy(ctx context.Context) (report admin.PolicyReport, err error) {
 	err = c.callLeader(ctx, admin.ReadPolicyRequest{}, decodeResult(&report))
+	// A member of release 0.3.0 sends a lossy Text beside Exact.
+	for index, grant := range report.Policy.Grants {
+		report.Policy.Grants[index].Prefix = admin.NewPrefix(grant.GetPrefix())
+	}
+	for index, usage := range report.Usages {
+		report.Usages[index].Prefix = admin.NewPrefix(usage.GetPrefix())
+	}
 	return report, err
 }
 

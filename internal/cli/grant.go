@@ -20,15 +20,18 @@ func newGrantCommand() *cobra.Command {
 		Short: "Let a Unix user read and write the keys under a prefix",
 		Long: `Let a Unix user read and write the keys under PREFIX, on every broker, and print
 the token of the change. It replaces the user's grant of the same prefix.
+The user cannot read snapshots from before the grant. A prefix of one component
+needs --force, because that is what job/$UNSET becomes.
 
 USER is a numeric ID, or a name in this machine's /etc/passwd. For a user from a
 directory service, pass "$(id -u NAME)". Root and a broker's own user need no grant.`,
 		Example: `  rootcast grant alice job/42/ --quota 1GiB
-  rootcast grant 1001 config/ --read-only`,
+  rootcast grant 1001 config/ --read-only --force`,
 		Args: requireArguments(2, 2),
 	}
 	isReadOnly := command.Flags().Bool("read-only", false, "allow reads, listings, waits and watches only")
-	quota := command.Flags().String("quota", "", "also set the quota of PREFIX to `SIZE`, such as 1GiB")
+	quota := command.Flags().String("quota", "", "also set the quota of PREFIX to `SIZE`, such as 1GiB; a new quota ends with the last grant within PREFIX")
+	isForced := command.Flags().Bool("force", false, forceFlagUsage)
 	validatePrefix := addRawFlag(command)
 	configureAdminCommand(command, defaultAdminTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
 		uid, err := resolveUser(arguments[0])
@@ -36,6 +39,9 @@ directory service, pass "$(id -u NAME)". Root and a broker's own user need no gr
 			return err
 		}
 		if err := validatePrefix(arguments[1]); err != nil {
+			return err
+		}
+		if err := checkPrefixDepth(arguments[1], "grant", *isForced); err != nil {
 			return err
 		}
 		changes := []kv.PolicyChange{{Kind: kv.ChangeGrantWrite, User: uid, Prefix: []byte(arguments[1])}}
@@ -59,7 +65,9 @@ func newRevokeCommand() *cobra.Command {
 		Use:   "revoke USER PREFIX | USER --all",
 		Short: "Remove a Unix user's grant",
 		Long: `Remove the user's grant of exactly PREFIX, and print the token of the change.
-Waits and watches that no other grant covers fail. Keys and quotas stay.
+Waits and watches that no other grant covers fail. The user can no longer renew
+or revoke a lease that holds one of its keys under PREFIX. Other keys stay.
+A quota from "grant --quota" is removed with the last grant within its prefix.
 The exit status is 1 if there is no such grant.`,
 		Example: `  rootcast revoke alice job/42/
   rootcast revoke alice --all`,

@@ -22,7 +22,10 @@ func newQuotaSetCommand() *cobra.Command {
 		Use:   "set PREFIX SIZE | --store SIZE",
 		Short: "Set a quota and print the token of the change",
 		Long: `Limit the total size of the keys and values under PREFIX, or in the store, whoever
-writes them. Past a quota, commits that add to it fail. Deletions always succeed.`,
+writes them. Past a quota, commits that add to it fail. Deletions always succeed.
+
+A new quota stays until "quota remove". One from "grant --quota" only changes its
+size, and still ends with its grants.`,
 		Example: `  rootcast quota set job/42/ 1GiB
   rootcast quota set --store 32GiB`,
 		Args: requireArguments(1, 2),

@@ -23,6 +23,8 @@ const standardStreamPath = "-"
 
 const fileFlagUsage = "read the value from `path`, byte for byte; - is standard input"
 
+const forceFlagUsage = "allow a prefix of one component, such as job/"
+
 var negativeIntegerPattern = regexp.MustCompile(`^-[0-9]+$`)
 
 func newPutCommand() *cobra.Command {
@@ -158,7 +160,7 @@ needs --force, because that is what job/$UNSET becomes.`,
 	flags := addClientFlags(command, defaultTimeout)
 	prefixes := command.Flags().StringArray("prefix", nil, "delete every key under `prefix`")
 	isRaw := command.Flags().Bool("raw", false, "accept any bytes as the prefix: job/1 then also deletes job/10")
-	isForced := command.Flags().Bool("force", false, "allow a prefix of one component, such as job/")
+	isForced := command.Flags().Bool("force", false, forceFlagUsage)
 	command.RunE = func(_ *cobra.Command, keys []string) error {
 		if (len(keys) == 0) == (len(*prefixes) == 0) {
 			return newUsageError(command, "expected either keys or --prefix")
@@ -193,10 +195,15 @@ func buildPrefixDeletion(prefix string, isRaw, isForced bool) (client.Operation,
 			return operation, err
 		}
 	}
+	return operation, checkPrefixDepth(prefix, "delete", isForced)
+}
+
+// checkPrefixDepth refuses to apply action to a prefix of one component, which is what job/$UNSET becomes, unless isForced.
+func checkPrefixDepth(prefix, action string, isForced bool) error {
 	if !isForced && !strings.Contains(strings.TrimSuffix(prefix, "/"), "/") {
-		return operation, kv.Errorf(kv.CodeInvalidArgument, "prefix %q has only one component: add --force to delete it", prefix)
+		return kv.Errorf(kv.CodeInvalidArgument, "prefix %q has only one component: add --force to %s it", prefix, action)
 	}
-	return operation, nil
+	return nil
 }
 
 func newAddCommand() *cobra.Command {

@@ -79,7 +79,7 @@ func startFixture(tb testing.TB) *fixture {
 	cluster := testcluster.Start(tb, devcluster.Options{BrokerCount: 4, Fanout: 2})
 	leaves := cluster.Brokers[len(cluster.Brokers)-2:]
 	leaf, binary, user := leaves[1], testcluster.BuildBinary(tb), os.Getuid()+1
-	grant := exec.CommandContext(tb.Context(), binary, "grant", strconv.Itoa(user), grantedPrefix, "--quota", "8GiB", "--cluster", cluster.ClusterFile)
+	grant := exec.CommandContext(tb.Context(), binary, "grant", strconv.Itoa(user), grantedPrefix, "--force", "--quota", "8GiB", "--cluster", cluster.ClusterFile)
 	if output, err := grant.CombinedOutput(); err != nil {
 		tb.Fatalf("rootcast grant: %v: %s", err, output)
 	}

@@ -87,7 +87,7 @@ func (r *runbook) addBroker() {
 
 func (r *runbook) manageUsers() {
 	r.runAdminCommand(0, "grant", secondUser, "job/42/", "--quota", "1KiB")
-	r.runAdminCommand(0, "grant", secondUser, "config/", "--read-only")
+	r.runAdminCommand(0, "grant", secondUser, "config/", "--read-only", "--force")
 	r.runAsSecondUser(0, "", "put", "job/42/a", "1")
 	r.runAsSecondUser(2, "permission denied", "put", "config/a", "1")
 	r.runAsSecondUser(2, "permission denied", "get", r.background.key)

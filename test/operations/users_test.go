@@ -94,13 +94,16 @@ func TestGrantsAndQuotasThroughCommandLine(t *testing.T) {
 		}
 	}
 	d.runClientCommand(user.broker, 0, "put", "job/10/secret", "1", "config/a", "2")
-	requireDenied("get config/a", "status", "grant "+secondUser+" job/ --cluster "+d.ClusterFile)
+	requireDenied("get config/a", "status", "grant "+secondUser+" job/1/ --cluster "+d.ClusterFile)
 
 	requireContains(t, d.runAdminCommand(2, "grant", secondUser, "job/1"), `does not end in "/"`)
 	requireContains(t, d.runAdminCommand(2, "grant", secondUser, "job/1/", "--credentials", filepath.Join(d.Directory, "credentials", "compute1.pem")), "compute1")
+	for _, arguments := range [][]string{{"job/"}, {"job/", "--read-only"}, {"job", "--raw"}} {
+		requireContains(t, d.runAdminCommand(2, append([]string{"grant", secondUser}, arguments...)...), "add --force to grant it")
+	}
 	d.runAdminCommand(0, "grant", secondUser, "job/1/", "--quota", "1KiB")
 	runAsUser(0, "put job/1/a 1")
-	d.runAdminCommand(0, "grant", secondUser, "config/", "--read-only")
+	d.runAdminCommand(0, "grant", secondUser, "config/", "--read-only", "--force")
 	requireContains(t, runAsUser(0, "get config/a job/1/a"), "2\n1\n")
 	requireContains(t, runAsUser(0, "status"), "feature level  3")
 	runAsUser(0, "exec -n 2 --prefix job/1/mpi/ -- true")
@@ -110,7 +113,11 @@ func TestGrantsAndQuotasThroughCommandLine(t *testing.T) {
 	d.runAdminCommand(0, "grant", "4321", "job/\xff/", "--quota", "1KiB")
 	for _, command := range [][]string{{"grants"}, {"quota", "list"}} {
 		requireContains(t, d.runAdminCommand(0, command...), `"job/\xff/"`)
-		requireContains(t, d.runAdminCommand(0, append(command, "--json")...), `"prefix_base64":"am9iL/8v"`)
+		output := d.runAdminCommand(0, append(command, "--json")...)
+		requireContains(t, output, `"prefix_base64":"am9iL/8v"`)
+		if strings.Contains(output, `\ufffd`) || strings.Contains(output, "\ufffd") {
+			t.Errorf("%q printed %s, expected no replacement character", command, output)
+		}
 	}
 
 	largePut := "put job/1/large " + strings.Repeat("x", 1024)
@@ -158,8 +165,8 @@ func TestGrantsThroughGoAndRedis(t *testing.T) {
 	d.runClientCommand(user.broker, 0, "put", "secret/a", "1", "shared/lease", fmt.Sprint(lease.ID()))
 	_, err = owner.Get(d.Ctx, "secret/a", client.Latest()) // fills the broker's cache
 	requireNoError(t, err)
-	d.runAdminCommand(0, "grant", secondUser, "own/")
-	d.runAdminCommand(0, "grant", secondUser, "shared/", "--read-only")
+	d.runAdminCommand(0, "grant", secondUser, "own/", "--force")
+	d.runAdminCommand(0, "grant", secondUser, "shared/", "--read-only", "--force")
 
 	wait := user.start(program, "-test.run=^"+t.Name()+"$")
 	ctx, cancel := context.WithCancel(d.Ctx)

@@ -26,7 +26,7 @@ const largePrefix = "large/"
 // The audit's load and faults run beside membership changes, grants, a quota, backups and entries above 4 MiB.
 func TestPromisesHoldDuringOperations(t *testing.T) {
 	runAudits(t, func(a *audit) {
-		a.changePolicy("grant", fmt.Sprint(auditUser), markerPrefix)
+		a.changePolicy("grant", fmt.Sprint(auditUser), markerPrefix, "--force")
 		a.changePolicy("quota", "set", quotaPrefix, fmt.Sprint(quotaBytes))
 		backups := &backupSeries{directory: a.T.TempDir()}
 		a.runLoadAndFaults(a.injectFaultOrReplaceMember, (*worker).runGrants, (*worker).runQuotaWrites, (*worker).runQuotaWrites,
