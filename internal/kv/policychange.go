@@ -71,7 +71,7 @@ func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, hasLifetim
 	if len(changes) == 0 {
 		return nil, Errorf(CodeInvalidArgument, "the list of policy changes is empty")
 	}
-	next := &Policy{version, slices.Clone(p.Grants), slices.Clone(p.Quotas)}
+	next := &Policy{version, cloneWithRoom(p.Grants, len(changes)), cloneWithRoom(p.Quotas, len(changes))}
 	for _, change := range changes {
 		if err := change.Validate(); err != nil {
 			return nil, err
@@ -125,6 +125,11 @@ func (p *Policy) measureBytes() int {
 		totalBytes += len(quota.Prefix)
 	}
 	return totalBytes
+}
+
+// cloneWithRoom returns a copy that addedCount insertions do not copy again.
+func cloneWithRoom[T any](elements []T, addedCount int) []T {
+	return append(make([]T, 0, len(elements)+addedCount), elements...)
 }
 
 // putSorted inserts element, or replaces the one that compares equal.

@@ -2,13 +2,18 @@ package statemachine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 
 	"holloway.example/rootcast/internal/kv"
 )
 
+func buildJobStart(user uint32, prefix string) []kv.PolicyChange {
+	return []kv.PolicyChange{buildChange(kv.ChangeGrantWrite, user, prefix), buildQuota(prefix, 1<<30)}
+}
+
 func (d *driver) startJob(user uint32, prefix string) kv.Code {
-	return d.changePolicy(buildChange(kv.ChangeGrantWrite, user, prefix), buildQuota(prefix, 1<<30)).Result
+	return d.changePolicy(buildJobStart(user, prefix)...).Result
 }
 
 func TestEndedJobsLeaveNoPolicy(t *testing.T) {
@@ -60,8 +65,12 @@ func BenchmarkJobTurnover(b *testing.B) {
 		b.Run(fmt.Sprintf("running=%d", runningCount), func(b *testing.B) {
 			d := newDriverAtLevel(NewestLevel)
 			describeJob := func(job int) (user uint32, prefix string) { return uint32(1 + job%100), fmt.Sprintf("job/%d/", job) }
+			var changes []kv.PolicyChange
 			for job := range runningCount {
-				d.startJob(describeJob(job))
+				changes = append(changes, buildJobStart(describeJob(job))...)
+			}
+			for batch := range slices.Chunk(changes, kv.MaxPolicyChanges) {
+				d.changePolicy(batch...)
 			}
 			for job := 0; b.Loop(); job++ {
 				requireEqual(b, "grant", d.startJob(describeJob(job+runningCount)), kv.CodeOK)

@@ -50,7 +50,9 @@ type Policy struct{ kv.Policy }
 // Code implements Layout.
 func (m *Policy) Code(c *Codec) {
 	c.Uint64(&m.Version)
+	reserveElements(c, m.Grants, func(grant *kv.Grant) int { return len(grant.Prefix) + elementOverheadBytes })
 	Slice(c, &m.Grants, kv.MaxPolicyBytes, codeGrant)
+	reserveElements(c, m.Quotas, func(quota *kv.Quota) int { return len(quota.Prefix) + elementOverheadBytes })
 	Slice(c, &m.Quotas, kv.MaxPolicyBytes, func(c *Codec, quota *kv.Quota) {
 		c.String(&quota.Prefix)
 		c.Uint64(&quota.Bytes)
