@@ -56,7 +56,7 @@ var commands = map[string]command{
 	"ROOTCAST.SYNC":      {run: (*connection).runSync},
 	"ROOTCAST.READ":      {minArguments: 2, maxArguments: unlimited, run: (*connection).runRead},
 	"ROOTCAST.WAITKEY":   {minArguments: 2, maxArguments: 2, run: (*connection).runWaitKey},
-	"ROOTCAST.BARRIER":   {minArguments: 4, maxArguments: 4, run: (*connection).runBarrier},
+	"ROOTCAST.BARRIER":   {minArguments: 4, maxArguments: unlimited, run: (*connection).runBarrier},
 }
 
 // runCommand appends the command's reply, defers the command, or queues it in the transaction.
