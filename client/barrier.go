@@ -1,9 +1,13 @@
 package client
 
 import (
+	"cmp"
 	"context"
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"strings"
 	"sync/atomic"
 	"time"
@@ -16,17 +20,28 @@ import (
 const (
 	// maxUnresolvedRounds bounds a session's table of rounds. Evicting one could count a retry in the wrong round.
 	maxUnresolvedRounds = 1 << 18
-	// maxArrivalTimeout bounds how long one Arrive keeps a round open. A longer wait arrives again.
-	maxArrivalTimeout = time.Minute
+	// maxArrivalTimeout bounds the timeout of one Arrive. A longer wait arrives again.
+	maxArrivalTimeout = 30 * 24 * time.Hour
+	// maxIrrevocableArrivalTimeout replaces it for a broker of revision 0, which cannot withdraw an arrival.
+	maxIrrevocableArrivalTimeout = time.Minute
+	// maxTicket keeps a ticket within the bits of a wire.Caller, and exact in any JSON parser.
+	maxTicket = 1<<40 - 1
 	// maxQueryMargin bounds how long before its deadline a waiter first asks for the missing ranks.
 	maxQueryMargin = 4 * time.Second
 	// maxPrintedRanks bounds the ranks in the message of a BarrierError.
 	maxPrintedRanks = 32
+
+	forgottenReason = "has no record of the round any more"
 )
 
 type barrierKey struct {
 	name string
 	rank int
+}
+
+// joinedRound holds the Round and Ticket of a call's wire.Arrive.
+type joinedRound struct {
+	position, ticket uint64
 }
 
 // BarrierRound is the round that a rank joined and whose outcome it has not learned.
@@ -35,6 +50,8 @@ type BarrierRound struct {
 	Name  []byte `json:"name_base64"`
 	Rank  int    `json:"rank"`
 	Round uint64 `json:"round"`
+	// Ticket tells the call from others of its rank. It is zero in the state of release 0.3.0.
+	Ticket uint64 `json:"ticket,omitempty"`
 }
 
 // BarrierError reports a barrier that did not release the caller. It matches ErrBarrierAborted.
@@ -83,25 +100,49 @@ func (e *BarrierError) Unwrap() []error {
 // Barrier returns once ranks 0 to size-1 have all arrived at name. The token,
 // which the session then holds, covers every participant's earlier writes.
 //
-// If ctx ends after the arrival was sent, the error is a *BarrierError and the
-// round stays unresolved: the session's next call for name and rank joins the
-// same round, or learns that it completed. After any other outcome, the next
-// call joins the next round.
+// The arrival counts only while the call waits. If ctx ends after it was sent, the
+// error is a *BarrierError and the round stays unresolved: if the round ended while the
+// arrival counted, the session's next call for name and rank gets that outcome. Any other
+// call joins the current round.
 func (s *Session) Barrier(ctx context.Context, name string, rank, size int) (Token, error) {
-	if err := kv.ValidateBarrier(name, rank, size); err != nil {
-		return Token{}, err
-	}
 	key := barrierKey{name: name, rank: rank}
-	round, err := s.findRound(ctx, key)
+	round, err := s.findRound(ctx, key, size)
 	if err != nil {
 		return Token{}, err
 	}
 	return s.newBarrierWait(key, round, size).waitForOutcome(ctx)
 }
 
-func (s *Session) newBarrierWait(key barrierKey, round uint64, size int) *barrierWait {
-	return &barrierWait{session: s, key: key, request: wire.Arrive{
-		Name: key.name, Round: round, Size: uint32(size), Ranks: []uint32{uint32(key.rank)},
+// BarrierWithID is Barrier for a proxy whose callers resend their requests. The session keeps
+// no unresolved round. Instead callID, which must be unique to the call, identifies it in any session
+// and process: a repeated call gets the outcome of the round in which the first one counted.
+//
+// A call with an empty callID cannot be recognized. Its round completes only after its broker has
+// confirmed that it still waits, so that a call that is repeated after the broker's death finds the round open.
+func (s *Session) BarrierWithID(ctx context.Context, name string, rank, size int, callID string) (Token, error) {
+	if err := kv.ValidateBarrier(name, rank, size); err != nil {
+		return Token{}, err
+	}
+	request, ticket := wire.Confirm{Barrier: name}, drawTicket()
+	if callID != "" {
+		digest := sha256.Sum256([]byte(callID))
+		ticket = binary.LittleEndian.Uint64(digest[:])%maxTicket + 1
+		request.Resumption = wire.Resumption{Kind: wire.ResumeRecent, Rank: uint32(rank), Ticket: ticket}
+	}
+	reply, err := s.confirmBarrier(ctx, request)
+	if err != nil {
+		return Token{}, err
+	}
+	wait := s.newBarrierWait(barrierKey{name: name, rank: rank}, joinedRound{reply.Round, ticket}, size)
+	wait.isProvisional = callID == ""
+	return wait.waitForOutcome(ctx)
+}
+
+func drawTicket() uint64 { return rand.Uint64N(maxTicket) + 1 }
+
+func (s *Session) newBarrierWait(key barrierKey, round joinedRound, size int) *barrierWait {
+	return &barrierWait{session: s, key: key, round: round, request: wire.Arrive{
+		Name: key.name, Round: round.position, Size: uint32(size), Ranks: []uint32{uint32(key.rank)},
 	}}
 }
 
@@ -124,30 +165,36 @@ func (w *barrierWait) waitForOutcome(ctx context.Context) (Token, error) {
 	return w.resolveRound()
 }
 
-// PrepareBarrier fixes the round that the next Barrier call for name and rank
-// joins, without arriving. A process that persists State calls it first, so that
-// a crash during Barrier cannot make its successor arrive in a later round.
+// PrepareBarrier fixes the identity of the next Barrier call for name and rank,
+// without arriving. A process that persists State calls it first, so that after
+// a crash during Barrier its successor learns whether the arrival counted.
 func (s *Session) PrepareBarrier(ctx context.Context, name string, rank, size int) error {
-	if err := kv.ValidateBarrier(name, rank, size); err != nil {
-		return err
-	}
-	_, err := s.findRound(ctx, barrierKey{name: name, rank: rank})
+	_, err := s.findRound(ctx, barrierKey{name: name, rank: rank}, size)
 	return err
 }
 
-// findRound returns the unresolved round of key, or reads and keeps the current one.
-func (s *Session) findRound(ctx context.Context, key barrierKey) (uint64, error) {
-	if round, isUnresolved := s.getRound(key); isUnresolved {
-		return round, nil
+// findRound reads and keeps the round that a call for key joins.
+func (s *Session) findRound(ctx context.Context, key barrierKey, size int) (joinedRound, error) {
+	if err := kv.ValidateBarrier(key.name, key.rank, size); err != nil {
+		return joinedRound{}, err
 	}
-	reply, err := s.confirmBarrier(ctx, wire.Confirm{Barrier: key.name})
+	request := wire.Confirm{Barrier: key.name}
+	unresolved, isUnresolved := s.getRound(key)
+	if isUnresolved {
+		request.Resumption = wire.Resumption{Kind: wire.ResumeRound, Round: unresolved.position, Rank: uint32(key.rank), Ticket: unresolved.ticket}
+	}
+	reply, err := s.confirmBarrier(ctx, request)
 	if err != nil {
-		return 0, err
+		return joinedRound{}, err
 	}
-	return s.keepRound(key, reply.Round)
+	if reply.Outcome == wire.BarrierForgotten {
+		s.forgetRound(key, unresolved)
+		return joinedRound{}, newBarrierError(key.name, forgottenReason, &reply.Missing)
+	}
+	return s.keepRound(key, unresolved, joinedRound{reply.Round, cmp.Or(unresolved.ticket, drawTicket())})
 }
 
-func (s *Session) getRound(key barrierKey) (round uint64, isUnresolved bool) {
+func (s *Session) getRound(key barrierKey) (round joinedRound, isUnresolved bool) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	round, isUnresolved = s.rounds[key]
@@ -157,8 +204,13 @@ func (s *Session) getRound(key barrierKey) (round uint64, isUnresolved bool) {
 func (s *Session) confirmBarrier(ctx context.Context, request wire.Confirm) (*wire.ConfirmReply, error) {
 	reply := new(wire.ConfirmReply)
 	err := s.runAttempts(ctx, func(connection *connection, timeout time.Duration) error {
-		request.Timeout = timeout
-		return connection.roundTrip(ctx, &request, timeout, reply)
+		attempt := request
+		attempt.Timeout = timeout
+		if connection.revision == 0 {
+			attempt.Resumption = wire.Resumption{}
+			defer reply.KeepRound(request.Resumption)
+		}
+		return connection.roundTrip(ctx, &attempt, timeout, reply)
 	})
 	if err != nil {
 		return nil, err
@@ -167,27 +219,28 @@ func (s *Session) confirmBarrier(ctx context.Context, request wire.Confirm) (*wi
 	return reply, nil
 }
 
-// keepRound records round unless key has an unresolved round, and returns the one that applies.
-func (s *Session) keepRound(key barrierKey, round uint64) (uint64, error) {
+// keepRound records round unless key has an unresolved round other than replaced, and returns the one that applies.
+func (s *Session) keepRound(key barrierKey, replaced, round joinedRound) (joinedRound, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if kept, isUnresolved := s.rounds[key]; isUnresolved {
+	kept, isUnresolved := s.rounds[key]
+	if isUnresolved && kept != replaced {
 		return kept, nil
 	}
-	if err := kv.CheckLimit("count of the session's unresolved barrier rounds", len(s.rounds)+1, maxUnresolvedRounds); err != nil {
-		return 0, err
+	if err := kv.CheckLimit("count of the session's unresolved barrier rounds", len(s.rounds)+1, maxUnresolvedRounds); err != nil && !isUnresolved {
+		return joinedRound{}, err
 	}
 	if s.rounds == nil {
-		s.rounds = map[barrierKey]uint64{}
+		s.rounds = map[barrierKey]joinedRound{}
 	}
 	s.rounds[key] = round
 	return round, nil
 }
 
-func (s *Session) forgetRound(key barrierKey, round uint64) {
+func (s *Session) forgetRound(key barrierKey, round joinedRound) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.rounds[key] == round {
+	if s.rounds[key].ticket == round.ticket {
 		delete(s.rounds, key)
 	}
 	if len(s.rounds) == 0 {
@@ -197,20 +250,25 @@ func (s *Session) forgetRound(key barrierKey, round uint64) {
 
 // barrierWait is one rank's wait for one round. Only missing is shared, with queryMissingRanks.
 type barrierWait struct {
-	session *Session
-	key     barrierKey
-	request wire.Arrive
-	reply   wire.ArriveReply
-	wasSent bool
-	missing atomic.Pointer[wire.Missing]
+	session       *Session
+	key           barrierKey
+	round         joinedRound
+	isProvisional bool
+	request       wire.Arrive
+	reply         wire.ArriveReply
+	wasSent       bool
+	missing       atomic.Pointer[wire.Missing]
 }
 
-// prepareArrival sets request, which the caller then sends.
-func (w *barrierWait) prepareArrival(ctx context.Context) {
-	// The round stays open until the deadline itself, so that queryMissingRanks finds it.
-	w.request.Timeout = maxArrivalTimeout
+// prepareArrival sets request, which the caller then sends on connection.
+func (w *barrierWait) prepareArrival(ctx context.Context, connection *connection) {
+	w.request.Timeout, w.request.Ticket, w.request.IsProvisional = maxArrivalTimeout, w.round.ticket, w.isProvisional
+	if connection.revision == 0 {
+		w.request.Timeout, w.request.Ticket = maxIrrevocableArrivalTimeout, 0
+	}
+	// The arrival counts until the deadline itself, so that queryMissingRanks does not list it.
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		w.request.Timeout = min(max(time.Until(deadline), time.Millisecond), maxArrivalTimeout)
+		w.request.Timeout = min(max(time.Until(deadline), time.Millisecond), w.request.Timeout)
 	}
 	w.wasSent, w.reply = true, wire.ArriveReply{}
 }
@@ -230,7 +288,7 @@ func (w *barrierWait) applyReply(connection *connection) (isFinal bool, err erro
 // sendArrival returns nil if reply holds the round's final outcome.
 func (w *barrierWait) sendArrival(ctx context.Context, connection *connection) error {
 	for {
-		w.prepareArrival(ctx)
+		w.prepareArrival(ctx, connection)
 		startTime := time.Now()
 		if err := connection.roundTrip(ctx, &w.request, w.request.Timeout, &w.reply); err != nil {
 			return err
@@ -239,7 +297,7 @@ func (w *barrierWait) sendArrival(ctx context.Context, connection *connection) e
 			return err
 		}
 		// After a full wait the broker is healthy: arrive again without a failover or a backoff.
-		if time.Since(startTime) < maxArrivalTimeout/2 {
+		if time.Since(startTime) < maxIrrevocableArrivalTimeout/2 || ctx.Err() != nil {
 			return kv.Errorf(kv.CodeNotFresh, "the round is incomplete at version %d", w.reply.Version)
 		}
 	}
@@ -286,7 +344,7 @@ func (w *barrierWait) describeFailure(ctx context.Context, err error) error {
 
 // resolveRound forgets the round, whose final outcome is in reply, and returns that outcome.
 func (w *barrierWait) resolveRound() (Token, error) {
-	w.session.forgetRound(w.key, w.request.Round)
+	w.session.forgetRound(w.key, w.round)
 	name := w.request.Name
 	switch w.reply.Outcome {
 	case wire.BarrierReleased:
@@ -297,6 +355,6 @@ func (w *barrierWait) resolveRound() (Token, error) {
 	case wire.BarrierDeleted:
 		return Token{}, newBarrierError(name, "was deleted", &w.reply.Missing)
 	default:
-		return Token{}, newBarrierError(name, "has no record of the round any more", &w.reply.Missing)
+		return Token{}, newBarrierError(name, forgottenReason, &w.reply.Missing)
 	}
 }

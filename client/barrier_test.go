@@ -74,7 +74,7 @@ func TestBarrierTimeoutNamesMissingRanksAndKeepsTheRound(t *testing.T) {
 		_, err = successor.Barrier(newContext(t, testTimeout), name, rank, 4)
 		expectError(t, err, nil)
 	}
-	expectEqual(t, "rounds", formatArrivalRounds(broker), "[1 2 1 3]")
+	expectEqual(t, "rounds", formatArrivalRounds(broker), "[1 2 1 4]") // the resumed call reads round 3, and keeps its own
 }
 
 func TestBarrierFinalOutcomesResolveTheRound(t *testing.T) {

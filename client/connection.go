@@ -33,6 +33,7 @@ type connection struct {
 	// stopClosing cancels the closing of socket at the end of the client's lifetime.
 	stopClosing func() bool
 	store       kv.StoreID // zero if the broker has no root
+	revision    uint32     // the broker's wire.Revision
 
 	// headVersion and logIndex are the highest values that the broker has reported.
 	headVersion     atomic.Uint64
@@ -107,7 +108,7 @@ func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() 
 	if err != nil {
 		return nil, err
 	}
-	c.store = welcome.Store
+	c.store, c.revision = welcome.Store, welcome.Revision
 	c.headVersion.Store(welcome.Head.Root.Version)
 	c.logIndex.Store(welcome.Head.LogIndex)
 	return c, nil
@@ -130,9 +131,22 @@ func (c *connection) roundTrip(ctx context.Context, request wire.Message, timeou
 	}
 	c.awaitCall(ctx, call)
 	if call.err != nil {
+		if request.Type() == wire.TypeArrive {
+			c.withdrawArrival(call.id)
+		}
 		return &noReplyError{path: c.endpoint.path, cause: call.err}
 	}
 	return c.parseReply(&call.codec, call.replyType, call.body, reply)
+}
+
+// withdrawArrival ends the abandoned Arrive with id. Its reply is still due, so there is a reader.
+func (c *connection) withdrawArrival(id uint64) {
+	if c.revision == 0 || c.isClosed.Load() {
+		return
+	}
+	c.mutex.Lock()
+	c.output.queue = appendRequest(c.output.queue, &c.codec, id, &wire.Withdraw{})
+	c.flushAndUnlock()
 }
 
 // parseReply is decodeReply, and closes the connection if the reply is malformed.

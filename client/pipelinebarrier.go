@@ -9,7 +9,7 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// pipelinedBarrier reads its round, unless the session has it, and then arrives.
+// pipelinedBarrier reads its round, and then arrives. An unresolved round is resumed by a blocking call.
 type pipelinedBarrier struct {
 	session      *Session
 	key          barrierKey
@@ -18,6 +18,10 @@ type pipelinedBarrier struct {
 	confirmation wire.ConfirmReply
 	// wait is nil until the round is known.
 	wait *barrierWait
+	// link carried the arrival with arrivalID while it had connection. It is nil if the first attempt sent none.
+	link       *link
+	connection *connection
+	arrivalID  uint64
 }
 
 // Barrier starts session.Barrier, and passes its result to done.
@@ -25,12 +29,9 @@ func (p *Pipeline) Barrier(ctx context.Context, session *Session, name string, r
 	call := p.newCall(ctx)
 	barrier := &pipelinedBarrier{session: session, key: barrierKey{name: name, rank: rank}, size: size, done: done}
 	call.barrier = barrier
-	if kv.ValidateBarrier(name, rank, size) != nil {
+	if _, isUnresolved := session.getRound(barrier.key); isUnresolved || kv.ValidateBarrier(name, rank, size) != nil {
 		p.continueBarrier(call)
 		return
-	}
-	if round, isUnresolved := session.getRound(barrier.key); isUnresolved {
-		barrier.wait = session.newBarrierWait(barrier.key, round, size)
 	}
 	p.sendBarrierRequest(call)
 }
@@ -48,8 +49,9 @@ func (p *Pipeline) sendBarrierRequest(call *pipelinedCall) {
 		p.queueCall(link, call, &wire.Confirm{Timeout: timeout, Barrier: barrier.key.name}, now)
 		return
 	}
-	barrier.wait.prepareArrival(call.ctx)
+	barrier.wait.prepareArrival(call.ctx, link.connection)
 	p.queueCall(link, call, &barrier.wait.request, now)
+	barrier.link, barrier.connection, barrier.arrivalID = link, link.connection, link.getLastID()
 	// A longer wait arrives again as a blocking call, which notices a paused broker and reads the missing ranks.
 	call.overdueTime = now.Add(timeout)
 }
@@ -59,7 +61,8 @@ func (p *Pipeline) finishBarrierAttempt(call *pipelinedCall, connection *connect
 	case err != nil || barrier.session.bindConnection(connection) != nil:
 	case barrier.wait == nil:
 		barrier.session.advance(barrier.confirmation.Version, true)
-		if round, err := barrier.session.keepRound(barrier.key, barrier.confirmation.Round); err == nil {
+		current := joinedRound{barrier.confirmation.Round, drawTicket()}
+		if round, err := barrier.session.keepRound(barrier.key, joinedRound{}, current); err == nil {
 			barrier.wait = barrier.session.newBarrierWait(barrier.key, round, barrier.size)
 			p.sendBarrierRequest(call)
 			return
@@ -75,6 +78,14 @@ func (p *Pipeline) finishBarrierAttempt(call *pipelinedCall, connection *connect
 	p.continueBarrier(call)
 }
 
+// withdrawArrival ends the first attempt's arrival. It counts until the blocking call has ended, so that the rank is never absent in between.
+func (p *Pipeline) withdrawArrival(barrier *pipelinedBarrier) {
+	if l := barrier.link; l != nil && l.connection == barrier.connection && l.connection.revision > 0 {
+		p.activateLink(l)
+		l.output = appendRequest(l.output, &p.codec, barrier.arrivalID, &wire.Withdraw{})
+	}
+}
+
 func (p *Pipeline) continueBarrier(call *pipelinedCall) {
 	barrier := call.barrier
 	p.runInBackground(func() func() {
@@ -86,6 +97,9 @@ func (p *Pipeline) continueBarrier(call *pipelinedCall) {
 			token, err = barrier.wait.waitForOutcome(call.ctx)
 		}
 		return func() {
+			if err != nil {
+				p.withdrawArrival(barrier)
+			}
 			p.releaseCall(call)
 			barrier.done(token, err)
 		}

@@ -25,7 +25,7 @@ type Session struct {
 	isEstablished atomic.Bool
 
 	mutex  sync.Mutex
-	rounds map[barrierKey]uint64 // unresolved barrier rounds; nil when there are none
+	rounds map[barrierKey]joinedRound // unresolved barrier rounds; nil when there are none
 }
 
 // SessionState is everything that a session knows, for resuming it in another process.
@@ -59,7 +59,7 @@ func (s *Session) State() SessionState {
 	state := SessionState{IsEstablished: s.isEstablished.Load()}
 	state.Token = s.Token()
 	for key, round := range s.rounds {
-		state.Barriers = append(state.Barriers, BarrierRound{Name: []byte(key.name), Rank: key.rank, Round: round})
+		state.Barriers = append(state.Barriers, BarrierRound{Name: []byte(key.name), Rank: key.rank, Round: round.position, Ticket: round.ticket})
 	}
 	slices.SortFunc(state.Barriers, func(left, right BarrierRound) int {
 		return cmp.Or(slices.Compare(left.Name, right.Name), cmp.Compare(left.Rank, right.Rank))
@@ -85,7 +85,8 @@ func (s *Session) Restore(state SessionState) error {
 	}
 	s.advance(state.Token.Version, state.IsEstablished)
 	for _, barrier := range state.Barriers {
-		if _, err := s.keepRound(barrierKey{name: string(barrier.Name), rank: barrier.Rank}, barrier.Round); err != nil {
+		key := barrierKey{name: string(barrier.Name), rank: barrier.Rank}
+		if _, err := s.keepRound(key, joinedRound{}, joinedRound{barrier.Round, barrier.Ticket}); err != nil {
 			return err
 		}
 	}

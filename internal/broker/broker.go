@@ -121,7 +121,7 @@ func New(loop event.Loop, config Config) *Broker {
 		commits: map[xxh3.Uint128]*forwardedCommit{},
 		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{},
 	}
-	config.Server.OnRetain = b.yieldMemory
+	config.Server.OnRetain, config.Server.Random = b.yieldMemory, config.Random
 	b.server = server.New(loop, b, config.Server)
 	b.upstream.init(b)
 	b.announcements.init(b)
@@ -172,14 +172,32 @@ func (b *Broker) Pull(version uint64, done func(error)) {
 	call(b, b.upstream.parent, request, func(_ *wire.ReadReply, err error) { done(err) })
 }
 
+// hasOldParent reports whether the parent has wire.Revision 0.
+func (b *Broker) hasOldParent() bool {
+	return b.upstream.parent != nil && b.upstream.parent.revision == 0
+}
+
 // Confirm implements server.Backend.
 func (b *Broker) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
-	call(b, b.upstream.parent, message, done)
+	if message.Resumption.Kind == 0 || !b.hasOldParent() {
+		call(b, b.upstream.parent, message, done)
+		return
+	}
+	b.Confirm(&wire.Confirm{Timeout: message.Timeout, Barrier: message.Barrier}, func(reply *wire.ConfirmReply, err error) {
+		if err == nil {
+			reply.KeepRound(message.Resumption)
+		}
+		done(reply, err)
+	})
 }
 
 // Arrive implements server.Backend.
-func (b *Broker) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error)) {
-	call(b, b.upstream.parent, message, done)
+func (b *Broker) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
+	if b.hasOldParent() {
+		message.SendAsArrive(func(arrive *wire.Arrive) { call(b, b.upstream.parent, arrive, done) }, done)
+	} else {
+		call(b, b.upstream.parent, message, done)
+	}
 }
 
 // Watch implements server.Backend. The later pages of a large batch do not delay other requests.

@@ -47,7 +47,9 @@ type scriptedMember struct {
 	renewCount, watchCount int
 
 	fetchedNodeCount, readKeyCount, keyWaitCount, commitCount, confirmCount int
-	arrivals                                                                []*wire.Arrive
+	arrivals                                                                []*wire.Holds
+	// onArrival, if set, answers arrivals in place of an immediate release.
+	onArrival func(*wire.Holds, func(*wire.ArriveReply, error))
 }
 
 func (w *testWorld) startMember(name string, store kv.StoreID) *scriptedMember {
@@ -155,8 +157,12 @@ func (m *scriptedMember) Commit(message *wire.Commit, done func(*wire.CommitRepl
 	m.finishCommit, m.commitBodies = done, append(m.commitBodies, string(message.Body))
 }
 
-func (m *scriptedMember) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error)) {
+func (m *scriptedMember) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
 	m.arrivals = append(m.arrivals, message)
+	if m.onArrival != nil {
+		m.onArrival(message, done)
+		return
+	}
 	done(&wire.ArriveReply{Outcome: wire.BarrierReleased, Size: message.Size}, nil)
 }
 

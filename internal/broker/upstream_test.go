@@ -228,7 +228,9 @@ func TestArrivalsAreMergedAtEachHop(t *testing.T) {
 	}
 	rankCount := 0
 	for _, arrival := range member.arrivals {
-		rankCount += len(arrival.Ranks)
+		for _, hold := range arrival.Holds {
+			rankCount += len(hold.Callers)
+		}
 	}
 	if rankCount != size || len(member.arrivals) > 5 {
 		t.Errorf("the member got %d ranks in %d arrivals, expected %d in a few", rankCount, len(member.arrivals), size)

@@ -10,7 +10,7 @@ import (
 // barrierGroup holds the calls of one barrier name.
 //
 // A call counts in at most one completed round. A call that failed may have
-// counted in any later one: its arrival stays while others keep the round open,
+// counted in any later one: a fault can delay both its arrival and its withdrawal,
 // and the rank's next call may then learn of that completion.
 type barrierGroup struct {
 	size int

@@ -23,8 +23,9 @@ func newBarrierCommand() *cobra.Command {
 		Long: `Wait until ranks 0 to N-1 have all arrived at NAME, and print a token that covers
 every participant's earlier writes. A name can be used again for the next round.
 
-A timeout names the missing ranks and exits with status 2. With a session file,
-running the command again after a timeout or a crash joins the same round.`,
+A rank counts only while its command waits. A timeout names the missing ranks and
+exits with status 2. With a session file, running the command again after a timeout
+or a crash prints the token of a round that completed with the first command.`,
 		Example: `  rootcast put "job/42/1/address/$rank" "$HOSTNAME:5000"
   token=$(rootcast barrier job/42/1/published --rank "$rank" --size 64)
   rootcast list job/42/1/address/ --values --token "$token"`,

@@ -122,7 +122,7 @@ func (f *sessionFile) save(ctx context.Context, state client.SessionState) error
 func subtractRounds(rounds, excluded []client.BarrierRound) []client.BarrierRound {
 	return slices.DeleteFunc(slices.Clone(rounds), func(round client.BarrierRound) bool {
 		return slices.ContainsFunc(excluded, func(other client.BarrierRound) bool {
-			return other.Rank == round.Rank && other.Round == round.Round && bytes.Equal(other.Name, round.Name)
+			return other.Rank == round.Rank && other.Round == round.Round && other.Ticket == round.Ticket && bytes.Equal(other.Name, round.Name)
 		})
 	})
 }

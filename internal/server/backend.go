@@ -46,8 +46,8 @@ type Backend interface {
 	Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error))
 	// Commit forwards one attempt, and must not retain message. See wire.Error for the meaning of its errors.
 	Commit(message *wire.Commit, done func(*wire.CommitReply, error))
-	// Arrive forwards merged barrier arrivals.
-	Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error))
+	// Arrive forwards merged barrier arrivals, renewals and withdrawals.
+	Arrive(message *wire.Holds, done func(*wire.ArriveReply, error))
 	// Watch answers with the changes after a version that the server has reached. A member compares
 	// snapshots at once, and reports later changes through Server.PublishChanges. A broker asks its parent.
 	Watch(message *wire.Watch, done func(*wire.WatchReply, error))

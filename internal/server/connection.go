@@ -2,6 +2,7 @@ package server
 
 import (
 	"bytes"
+	"maps"
 	"slices"
 
 	"holloway.example/rootcast/internal/event"
@@ -32,7 +33,8 @@ type connection struct {
 	answersProbes         bool
 	sentPolicy            *kv.Policy
 
-	requests []*request // unanswered
+	requests []*request          // unanswered
+	arrivals map[uint64]*arrival // by request ID
 	*share
 	// account is nil unless the user is restricted. helloTimer then runs until the Welcome.
 	account    *account
@@ -104,13 +106,21 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 	case wire.TypeCommit:
 		return startRequest(c, id, body, s.serveCommit)
 	case wire.TypeConfirm:
-		return startRequest(c, id, body, s.serveConfirm)
+		return startRequest(c, id, body, s.routeConfirm)
 	case wire.TypeWatch:
 		return startRequest(c, id, body, s.serveWatch)
 	case wire.TypeRenew:
 		return startRequest(c, id, body, s.serveRenew)
 	case wire.TypeArrive:
 		return startRequest(c, id, body, s.serveArrive)
+	case wire.TypeHolds:
+		if !c.isBroker() {
+			return wire.ErrMalformed
+		}
+		return startRequest(c, id, body, s.serveHolds)
+	case wire.TypeWithdraw:
+		c.handleWithdraw(id)
+		return nil
 	default:
 		return wire.ErrMalformed
 	}
@@ -222,6 +232,9 @@ func (c *connection) HandleClose(error) {
 	c.stopHelloTimer()
 	for len(c.requests) > 0 {
 		c.requests[0].finish()
+	}
+	for _, id := range slices.Sorted(maps.Keys(c.arrivals)) {
+		c.arrivals[id].hold.scheduleRenewal()
 	}
 	s := c.server
 	s.announcer.filters.releaseFilter(c.filter)

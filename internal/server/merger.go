@@ -5,6 +5,7 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
 )
 
 // mergedGroup is the requests that share one call to the backend.
@@ -12,7 +13,7 @@ type mergedGroup[Reply any] struct {
 	callbacks []func(*Reply, error)
 	// deadline is the latest of the requests' deadlines.
 	deadline time.Duration
-	ranks    []uint32 // for arrivals
+	holds    []wire.Hold // for arrivals
 }
 
 func (g *mergedGroup[Reply]) complete(reply *Reply, err error) {

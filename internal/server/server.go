@@ -5,6 +5,7 @@ package server
 import (
 	"cmp"
 	"log/slog"
+	"math/rand/v2"
 	"slices"
 	"time"
 
@@ -45,6 +46,8 @@ type Options struct {
 	MinCommitWindow int
 	// Group receives the new server. Nil selects a group of its own.
 	Group *Group
+	// Random is used only by New. Nil selects the global source.
+	Random *rand.Rand
 }
 
 // Server serves the connections of one loop, which owns all of its state.
@@ -80,6 +83,8 @@ type Server struct {
 	announcer     announcer
 	confirmations merger[confirmKey, wire.ConfirmReply]
 	arrivals      merger[arrivalKey, wire.ArriveReply]
+	resumptions   merger[resumptionKey, wire.ConfirmReply]
+	holds         holdTable
 	renewals      renewalMerger
 	watches       watchTable
 	probes        probeTable
@@ -129,7 +134,9 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.renewals.init(s)
 	s.announcer.init(s)
 	s.confirmations.init(loop, 0, s.forwardConfirm)
-	s.arrivals.init(loop, arrivalInterval, s.forwardArrivals)
+	s.arrivals.init(loop, arrivalInterval, s.forwardHolds)
+	s.resumptions.init(loop, 0, s.forwardResumption)
+	s.holds.init(s)
 	return s
 }
 
@@ -158,6 +165,8 @@ func (s *Server) SetStore(store kv.StoreID, head Snapshot, logIndex uint64) {
 	s.confirmations.discard()
 	s.policyRefreshes.discard()
 	s.arrivals.discard()
+	s.resumptions.discard()
+	s.holds.reset()
 	s.watches.reset()
 }
 

@@ -20,7 +20,7 @@ const (
 	callSweepInterval = time.Second
 	// maxBatchBytes is the size at which a batch is proposed without waiting for the end of the events.
 	maxBatchBytes = 1 << 20
-	// arrivalProposalTimeout bounds the wait for an arrival's entry, since the arrival's own timeout can be hours.
+	// arrivalProposalTimeout bounds the wait for an arrival's entry.
 	arrivalProposalTimeout = 3 * time.Second
 )
 
@@ -88,11 +88,19 @@ func (s *Shard) Commit(message *wire.Commit, done func(*wire.CommitReply, error)
 }
 
 // Arrive implements server.Backend.
-func (s *Shard) Arrive(message *wire.Arrive, done func(*wire.ArriveReply, error)) {
+func (s *Shard) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
 	now := s.loop.Now()
-	waiter := barrierWaiter{deadline: now + message.Timeout + arrivalProposalTimeout, done: done}
-	tag := s.calls.addProposal(pendingProposal{deadline: now + arrivalProposalTimeout, arrival: waiter})
-	s.calls.batch = statemachine.AppendArrival(s.calls.batch, tag, message)
+	waiter := barrierWaiter{deadline: now + message.Timeout - wire.HoldsReplyMargin, done: done}
+	proposal := pendingProposal{deadline: now + arrivalProposalTimeout, arrival: waiter}
+	if s.applied.Level >= statemachine.LevelIsolation {
+		tag := s.calls.addProposal(proposal)
+		s.calls.batch = statemachine.AppendHolds(s.calls.batch, tag, message)
+		return
+	}
+	message.SendAsArrive(func(arrive *wire.Arrive) {
+		tag := s.calls.addProposal(proposal)
+		s.calls.batch = statemachine.AppendArrival(s.calls.batch, tag, arrive)
+	}, done)
 }
 
 // Renew implements server.Backend.
@@ -105,7 +113,11 @@ func (s *Shard) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
 func (s *Shard) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
 	finish := func(err error) {
 		reply := &wire.ConfirmReply{Version: s.applied.Version}
-		if err == nil && message.Barrier != "" {
+		switch {
+		case err != nil || message.Barrier == "":
+		case message.Resumption.Kind != 0:
+			reply.Round, reply.Outcome = s.replica.ResumeBarrier(message.Barrier, message.Resumption)
+		default:
 			reply.Round, reply.Missing = s.replica.DescribeBarrier(message.Barrier, message.ListMissing)
 		}
 		done(reply, err)
@@ -205,8 +217,11 @@ func (c *callTable) failWaiters(deadline time.Duration, reason string) {
 	err := kv.Errorf(kv.CodeUnavailable, "%s", reason)
 	for _, name := range slices.Sorted(maps.Keys(c.barriers)) {
 		c.barriers[name] = slices.DeleteFunc(c.barriers[name], func(waiter barrierWaiter) bool {
-			if waiter.deadline <= deadline {
+			if deadline == noDeadline {
 				waiter.done(nil, err)
+			} else if waiter.deadline <= deadline {
+				// A long wait is no error, and its broker has sent a renewal.
+				waiter.done(&wire.ArriveReply{Outcome: wire.BarrierTimedOut}, nil)
 			}
 			return waiter.deadline <= deadline
 		})

@@ -141,7 +141,7 @@ func (c *client) connect(index int) (*connection, error) {
 	if conn == nil || conn.isClosed {
 		conn = &connection{client: c}
 		conn.conn = c.loop.Dial(event.Endpoint{Name: name, Address: name, Service: event.ServiceStore}, conn)
-		conn.conn.Send(c.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+		conn.conn.Send(c.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion, HasRevision: true}))
 		c.connections[index] = conn
 	}
 	if !c.waitUntil(handshakeTimeout, func() bool { return conn.welcome != nil || conn.isClosed }) {
@@ -165,6 +165,9 @@ func (n *connection) roundTrip(request wire.Request, reply wire.Message) error {
 		n.close() // The broker is silent.
 	}
 	if n.reply == nil {
+		if request.Type() == wire.TypeArrive && !n.isClosed {
+			n.conn.Send(c.codec.AppendFrame(nil, n.lastID, &wire.Withdraw{}))
+		}
 		return errNoReply
 	}
 	messageType, _, body, _ := wire.SplitFrame(n.reply)

@@ -10,14 +10,18 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
+// provisionalInterval is the number of a session's barrier calls for each provisional one.
+const provisionalInterval = 3
+
 // session is the state of a client.Session. The workload gives it one barrier name and rank.
 type session struct {
 	id      checker.SessionID
 	version uint64
 	// isEstablished is false while default reads are at Latest.
 	isEstablished bool
-	// round is the barrier round whose outcome is unknown, or nil.
-	round *uint64
+	// call is the barrier call whose outcome is unknown, or zero.
+	call       wire.Resumption
+	lastTicket uint64
 	// mirror is set if the session watches.
 	mirror *checker.Mirror
 }
@@ -97,19 +101,36 @@ func (c *client) commit(txn kv.Txn) (checker.Response, error) {
 	}
 }
 
+// findRound sets the session's call to a new one, or resumes it.
+func (c *client) findRound(barrier checker.Barrier) error {
+	s := c.session
+	var reply wire.ConfirmReply
+	if err := c.runAttempts(func(conn *connection, timeout time.Duration) error {
+		return conn.roundTrip(&wire.Confirm{Timeout: timeout, Barrier: barrier.Name, Resumption: s.call}, &reply)
+	}); err != nil {
+		return err
+	}
+	s.advance(reply.Version, true)
+	if reply.Outcome == wire.BarrierForgotten {
+		s.call = wire.Resumption{}
+		return kv.Errorf(kv.CodeBarrierAborted, "the resumed round has outcome %d", reply.Outcome)
+	}
+	if s.call.Kind == 0 {
+		s.lastTicket++
+	}
+	s.call = wire.Resumption{Kind: wire.ResumeRound, Round: reply.Round, Rank: uint32(barrier.Rank), Ticket: s.lastTicket}
+	return nil
+}
+
 func (c *client) waitAtBarrier(barrier checker.Barrier) (kv.Token, error) {
 	s := c.session
-	if s.round == nil {
-		var reply wire.ConfirmReply
-		if err := c.runAttempts(func(conn *connection, timeout time.Duration) error {
-			return conn.roundTrip(&wire.Confirm{Timeout: timeout, Barrier: barrier.Name}, &reply)
-		}); err != nil {
-			return kv.Token{}, err
-		}
-		s.advance(reply.Version, true)
-		s.round = &reply.Round
+	if err := c.findRound(barrier); err != nil {
+		return kv.Token{}, err
 	}
-	request := wire.Arrive{Name: barrier.Name, Round: *s.round, Size: uint32(barrier.Size), Ranks: []uint32{uint32(barrier.Rank)}}
+	request := wire.Arrive{
+		Name: barrier.Name, Round: s.call.Round, Size: uint32(barrier.Size), Ranks: []uint32{s.call.Rank},
+		Ticket: s.call.Ticket, IsProvisional: s.call.Ticket%provisionalInterval == 0,
+	}
 	var reply wire.ArriveReply
 	c.isArriving = true
 	defer func() { c.isArriving = false }()
@@ -128,7 +149,7 @@ func (c *client) waitAtBarrier(barrier checker.Barrier) (kv.Token, error) {
 	} else if err != nil {
 		return kv.Token{}, err
 	}
-	s.round = nil
+	s.call = wire.Resumption{}
 	switch reply.Outcome {
 	case wire.BarrierReleased:
 		return kv.Token{Store: storeID, Version: reply.Version}, nil

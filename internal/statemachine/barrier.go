@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"slices"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
@@ -9,62 +10,100 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// applyArrival returns the arrival's own event, without its tag.
-func (m *Machine) applyArrival(body []byte) BarrierEvent {
-	arrive := &m.arrive
-	if err := m.codec.Parse(body, arrive); err != nil {
-		return BarrierEvent{Err: kv.Errorf(kv.CodeInvalidArgument, "barrier arrival of %d bytes: %v", len(body), err)}
+// applyArrival applies a commandArrival or a commandHolds, and returns its own event, without its tag.
+func (m *Machine) applyArrival(next command) BarrierEvent {
+	arrival, err := m.parseArrival(next)
+	if arrival == nil {
+		return BarrierEvent{Err: kv.Errorf(kv.CodeInvalidArgument, "barrier arrival of %d bytes: %v", len(next.body), err)}
 	}
-	event := BarrierEvent{Name: arrive.Name, Err: arrive.Validate()}
+	event := BarrierEvent{Name: arrival.Name, Err: err}
 	switch {
 	case event.Err != nil:
-	case arrive.Round > m.barriers.sequence:
+	case arrival.Round > m.barriers.sequence:
 		event.Err = kv.Errorf(kv.CodeInvalidArgument, "round %d of barrier %q is above the store's newest round %d",
-			arrive.Round, arrive.Name, m.barriers.sequence)
+			arrival.Round, arrival.Name, m.barriers.sequence)
 	default:
-		event.Reply, event.Err = m.resolveArrival(arrive)
+		event.Reply, event.Err = m.resolveArrival(next.kind, arrival)
 		event.IsPending = event.Err == nil && event.Reply.Outcome == 0
 	}
 	return event
 }
 
+// parseArrival returns nil for a malformed command, and otherwise the error of its validation.
+// It returns a commandArrival, which stays in m.arrive, as the hold with ID 0.
+func (m *Machine) parseArrival(next command) (*wire.Holds, error) {
+	if next.kind == commandHolds {
+		if m.level < LevelIsolation || m.codec.Parse(next.body, &m.holds) != nil {
+			return nil, wire.ErrMalformed
+		}
+		return &m.holds, m.holds.Validate()
+	}
+	arrive := &m.arrive
+	if err := m.codec.Parse(next.body, arrive); err != nil {
+		return nil, err
+	}
+	holds := []wire.Hold{{TTL: arrive.Timeout, Callers: convertRanks(arrive.Ranks)}}
+	return &wire.Holds{Name: arrive.Name, Round: arrive.Round, Size: arrive.Size, Holds: holds}, arrive.Validate()
+}
+
 // resolveArrival returns the zero reply if the arrival joined a round that stays open.
-func (m *Machine) resolveArrival(arrive *wire.Arrive) (wire.ArriveReply, error) {
+func (m *Machine) resolveArrival(kind commandKind, arrival *wire.Holds) (wire.ArriveReply, error) {
 	table := &m.barriers
-	if ended, ok := table.findOutcome(arrive.Name, arrive.Round); ok {
-		if reply, isRejected := m.checkArrival(arrive, ended.roundIdentity); isRejected {
+	if ended, ok := table.findOutcome(arrival.Name, arrival.Round); ok {
+		if reply, isRejected := m.checkArrival(arrival, ended.roundIdentity); isRejected {
 			return reply, nil
 		}
 		return ended.buildReply(), nil
 	}
-	open, isOpen := table.findRound(arrive.Name)
+	open, isOpen := table.findRound(arrival.Name)
 	if !isOpen {
-		open.roundIdentity = roundIdentity{name: arrive.Name, size: arrive.Size, floor: table.findFloor(arrive.Name)}
+		open.roundIdentity = roundIdentity{name: arrival.Name, floor: table.findFloor(arrival.Name)}
 	}
-	if reply, isRejected := m.checkArrival(arrive, open.roundIdentity); isRejected {
+	if open.arrivedCount == 0 && open.size != arrival.Size {
+		open.size, open.bitset = arrival.Size, nil
+	}
+	if reply, isRejected := m.checkArrival(arrival, open.roundIdentity); isRejected {
 		return reply, nil
 	}
-	if !isOpen {
-		if err := table.checkCapacity(open.roundIdentity); err != nil {
-			return wire.ArriveReply{}, err
+	if err := table.reserveCapacity(open, arrival.Holds); err != nil {
+		return wire.ArriveReply{}, err
+	}
+	open.prepareWrite(table.generation)
+	if kind == commandArrival && !open.hasHolds() {
+		open.addRanks(m.arrive.Ranks)
+		open.deadline = max(open.deadline, m.logTime+m.arrive.Timeout)
+	} else {
+		open.enableHolds()
+		for index := range arrival.Holds {
+			open.mergeHold(&arrival.Holds[index], m.logTime)
 		}
 	}
-	open.addRanks(arrive.Ranks, table.generation)
-	open.deadline = max(open.deadline, m.logTime+arrive.Timeout)
-	if open.arrivedCount == open.size {
+	return m.settleRound(open, arrival.Holds), nil
+}
+
+// settleRound ends or stores a round to which holds were applied, and returns their reply.
+func (m *Machine) settleRound(open round, holds []wire.Hold) (reply wire.ArriveReply) {
+	isComplete := open.arrivedCount == open.size
+	switch {
+	case isComplete && open.hasHolds() && open.challengeHolds(m.logTime):
+		reply = wire.ArriveReply{Outcome: wire.BarrierChallenged, Version: m.version, Size: open.size}
+		m.pending.Barriers = append(m.pending.Barriers, BarrierEvent{Name: open.name, Reply: reply})
+	case isComplete:
 		m.version++
-		return m.endRound(open, wire.BarrierReleased), nil
+		return m.endRound(open, wire.BarrierReleased)
+	case !slices.ContainsFunc(holds, func(applied wire.Hold) bool { return len(applied.Callers) > 0 }):
+		reply = wire.ArriveReply{Outcome: wire.BarrierTimedOut, Version: m.version, Size: open.size}
 	}
-	table.storeRound(open)
-	return wire.ArriveReply{}, nil
+	m.barriers.storeRound(open)
+	return reply
 }
 
 // checkArrival rejects an arrival that may belong to an earlier round, or that has another size.
-func (m *Machine) checkArrival(arrive *wire.Arrive, target roundIdentity) (reply wire.ArriveReply, isRejected bool) {
+func (m *Machine) checkArrival(arrival *wire.Holds, target roundIdentity) (reply wire.ArriveReply, isRejected bool) {
 	switch {
-	case arrive.Round < target.floor:
-		return wire.ArriveReply{Outcome: wire.BarrierForgotten, Version: m.version, Size: arrive.Size}, true
-	case arrive.Size != target.size:
+	case arrival.Round < target.floor:
+		return wire.ArriveReply{Outcome: wire.BarrierForgotten, Version: m.version, Size: arrival.Size}, true
+	case arrival.Size != target.size:
 		return wire.ArriveReply{Outcome: wire.BarrierSizeMismatch, Version: m.version, Size: target.size}, true
 	}
 	return wire.ArriveReply{}, false
@@ -81,6 +120,10 @@ func (m *Machine) endRound(open round, kind wire.BarrierOutcome) wire.ArriveRepl
 		reply.Missing = open.listMissing()
 	} else {
 		m.barriers.recordOutcome(ended)
+		if open.hasHolds() {
+			m.barriers.recordCallers(callerRecord{sequence: m.barriers.sequence, callers: open.listCallers()})
+			m.barriers.evictCallers()
+		}
 	}
 	m.pending.Barriers = append(m.pending.Barriers, BarrierEvent{Name: open.name, Reply: reply})
 	return reply
@@ -93,7 +136,12 @@ func (m *Machine) expireRounds() {
 			return
 		}
 		open, _ := m.barriers.findRound(key.name)
-		m.endRound(open, wire.BarrierTimedOut)
+		open.prepareWrite(m.barriers.generation)
+		if open.hasHolds() && open.expireHolds(m.logTime) {
+			m.barriers.storeRound(open)
+		} else {
+			m.endRound(open, wire.BarrierTimedOut)
+		}
 	}
 }
 

@@ -3,6 +3,7 @@ package statemachine
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -45,8 +46,9 @@ type barrierState struct {
 	rounds            *btreemap.BTreeMap[string, round]
 	outcomes          *btreemap.BTreeMap[outcomeKey, *outcome]
 	queue             []*outcome
+	callers           *btreemap.BTreeMap[uint64, callerRecord] // by sequence number
 	horizon, sequence uint64
-	// checksum is the sum of the checksums of the rounds and the outcomes.
+	// checksum is the sum of the checksums of the rounds, the outcomes and the caller records.
 	checksum uint64
 }
 
@@ -81,9 +83,9 @@ func (s *barrierState) chooseRound(name string) uint64 {
 type barrierTable struct {
 	barrierState
 	limits Limits
-	// deadlines has one key for each open round.
-	deadlines                *btreemap.BTreeMap[deadlineKey, struct{}]
-	roundBytes, outcomeBytes uint64
+	// deadlines has one key for each open round, and emptyRounds for each of those without ranks.
+	deadlines, emptyRounds                      *btreemap.BTreeMap[deadlineKey, struct{}]
+	roundBytes, outcomeBytes, callerRecordBytes uint64
 	// generation counts the calls of captureState.
 	generation uint64
 }
@@ -93,9 +95,11 @@ func newBarrierTable(limits Limits) barrierTable {
 		barrierState: barrierState{
 			rounds:   btreemap.New[string, round](btreeDegree, strings.Compare),
 			outcomes: btreemap.New[outcomeKey, *outcome](btreeDegree, compareOutcomeKeys),
+			callers:  btreemap.New[uint64, callerRecord](btreeDegree, cmp.Compare[uint64]),
 		},
-		limits:    limits,
-		deadlines: btreemap.New[deadlineKey, struct{}](btreeDegree, compareDeadlineKeys),
+		limits:      limits,
+		deadlines:   btreemap.New[deadlineKey, struct{}](btreeDegree, compareDeadlineKeys),
+		emptyRounds: btreemap.New[deadlineKey, struct{}](btreeDegree, compareDeadlineKeys),
 	}
 }
 
@@ -103,17 +107,40 @@ func newBarrierTable(limits Limits) barrierTable {
 func (t *barrierTable) captureState() barrierState {
 	t.generation++
 	state := t.barrierState
-	state.rounds, state.outcomes = t.rounds.Clone(), t.outcomes.Clone()
+	state.rounds, state.outcomes, state.callers = t.rounds.Clone(), t.outcomes.Clone(), t.callers.Clone()
 	return state
 }
 
-// checkCapacity lets a round take at most a quarter of the free bytes, so large rounds always leave room for smaller ones.
-func (t *barrierTable) checkCapacity(opened roundIdentity) error {
-	if uint64(t.rounds.Len()) < t.limits.OpenRoundCount && t.roundBytes+4*opened.measureOpenBytes() <= t.limits.OpenRoundBytes {
-		return nil
+// reserveCapacity makes room to apply holds to target, by evicting other rounds that have no ranks.
+func (t *barrierTable) reserveCapacity(target round, holds []wire.Hold) error {
+	for !t.hasCapacity(target, holds) {
+		oldest, _, isFound := t.emptyRounds.Min()
+		if oldest.name == target.name {
+			oldest, _, isFound = t.emptyRounds.Max()
+		}
+		if !isFound || oldest.name == target.name {
+			return kv.Errorf(kv.CodeOverloaded, "cannot open barrier %q: %d rounds of %d bytes are open, and the limits are %d and %d",
+				target.name, t.rounds.Len(), t.roundBytes, t.limits.OpenRoundCount, t.limits.OpenRoundBytes)
+		}
+		t.removeRound(oldest.name)
 	}
-	return kv.Errorf(kv.CodeOverloaded, "cannot open barrier %q: %d rounds of %d bytes are open, and the limits are %d and %d",
-		opened.name, t.rounds.Len(), t.roundBytes, t.limits.OpenRoundCount, t.limits.OpenRoundBytes)
+	return nil
+}
+
+// hasCapacity lets a round start with at most a quarter of the free bytes, so large rounds always leave room for smaller
+// ones. Rounds that have started may grow to twice Limits.OpenRoundBytes. Past that, holds are only renewed or withdrawn.
+func (t *barrierTable) hasCapacity(target round, holds []wire.Hold) bool {
+	if target.arrivedCount == 0 {
+		hasSlot := target.hasHolds() || uint64(t.rounds.Len()) < t.limits.OpenRoundCount
+		return hasSlot && t.roundBytes+4*(target.measureOpenBytes()-target.holds.byteCount) <= t.limits.OpenRoundBytes
+	}
+	return t.roundBytes/2 <= t.limits.OpenRoundBytes || !target.hasHolds() || !slices.ContainsFunc(holds, func(received wire.Hold) bool {
+		_, stored, isStored := target.holds.byID.Get(received.ID)
+		return !isStored || slices.ContainsFunc(received.Callers, func(caller wire.Caller) bool {
+			_, isHeld := slices.BinarySearch(stored.callers, caller)
+			return !isHeld
+		})
+	})
 }
 
 func (t *barrierTable) storeRound(open round) {
@@ -121,6 +148,9 @@ func (t *barrierTable) storeRound(open round) {
 		t.unindexRound(old)
 	}
 	t.deadlines.ReplaceOrInsert(deadlineKey{open.deadline, open.name}, struct{}{})
+	if open.arrivedCount == 0 {
+		t.emptyRounds.ReplaceOrInsert(deadlineKey{open.deadline, open.name}, struct{}{})
+	}
 	t.roundBytes += open.measureOpenBytes()
 	t.checksum += open.computeChecksum()
 }
@@ -133,6 +163,7 @@ func (t *barrierTable) removeRound(name string) {
 
 func (t *barrierTable) unindexRound(old round) {
 	t.deadlines.Delete(deadlineKey{old.deadline, old.name})
+	t.emptyRounds.Delete(deadlineKey{old.deadline, old.name})
 	t.roundBytes -= old.measureOpenBytes()
 	t.checksum -= old.computeChecksum()
 }
@@ -154,19 +185,58 @@ func (t *barrierTable) recordOutcome(ended outcome) {
 	}
 }
 
+func (s *barrierState) exportRecords(emitRecord func(kind byte, value wire.Layout)) {
+	for _, ended := range s.queue {
+		emitRecord(recordOutcome, ended)
+	}
+	for _, record := range s.callers.Ascend(btreemap.Min[uint64](), btreemap.Max[uint64]()) {
+		emitRecord(recordCallers, &record)
+	}
+	for _, open := range s.rounds.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
+		if !open.hasHolds() {
+			emitRecord(recordRound, &open)
+			continue
+		}
+		for _, stored := range open.listHolds() {
+			emitRecord(recordHold, &holdRecord{open.roundIdentity, stored})
+		}
+	}
+}
+
+func (t *barrierTable) importRecord(codec *wire.Codec, kind byte, body []byte) (err error) {
+	switch kind {
+	case recordOutcome:
+		var decoded outcome
+		if err = codec.Parse(body, &decoded); err == nil {
+			t.recordOutcome(decoded)
+		}
+	case recordCallers:
+		var decoded callerRecord
+		if err = codec.Parse(body, &decoded); err == nil {
+			t.recordCallers(decoded)
+		}
+	case recordHold:
+		var decoded holdRecord
+		if err = codec.Parse(body, &decoded); err == nil {
+			err = t.importHold(decoded)
+		}
+	default:
+		var decoded round
+		if err = codec.Parse(body, &decoded); err == nil {
+			err = t.importRound(decoded)
+		}
+	}
+	return err
+}
+
 // importRound adds a decoded round, whose bitset aliases its record.
 func (t *barrierTable) importRound(decoded round) error {
 	if decoded.size > kv.MaxBarrierSize || len(decoded.bitset) != decoded.measureBitset() {
 		return wire.ErrMalformed
 	}
-	var ranks []uint32
-	for rank := range decoded.size {
-		if decoded.hasRank(rank) {
-			ranks = append(ranks, rank)
-		}
-	}
 	open := round{roundIdentity: decoded.roundIdentity, deadline: decoded.deadline}
-	open.addRanks(ranks, t.generation)
+	open.prepareWrite(t.generation)
+	open.addRanks(decoded.listRanks())
 	t.storeRound(open)
 	return nil
 }

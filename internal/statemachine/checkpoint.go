@@ -4,8 +4,6 @@ import (
 	"errors"
 	"fmt"
 
-	"github.com/RaduBerinde/btreemap"
-
 	"holloway.example/rootcast/internal/tree"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -31,6 +29,8 @@ const (
 	recordPolicy
 	recordDeletions
 	recordStaged
+	recordHold
+	recordCallers
 )
 
 // header is the first record. format is its first field in every version.
@@ -87,12 +87,7 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 		emitRecord(recordSegment, &s.commits.sealed[index])
 	}
 	emitRecord(recordSegment, &s.commits.active)
-	for _, ended := range s.barriers.queue {
-		emitRecord(recordOutcome, ended)
-	}
-	for _, open := range s.barriers.rounds.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
-		emitRecord(recordRound, &open)
-	}
+	s.barriers.exportRecords(emitRecord)
 	s.leases.exportRecords(emitRecord)
 	return err
 }
@@ -143,19 +138,8 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 			return err
 		}
 		return i.machine.commits.importSegment(&decoded)
-	case recordOutcome:
-		var decoded outcome
-		if err := i.codec.Parse(body, &decoded); err != nil {
-			return err
-		}
-		i.machine.barriers.recordOutcome(decoded)
-		return nil
-	case recordRound:
-		var decoded round
-		if err := i.codec.Parse(body, &decoded); err != nil {
-			return err
-		}
-		return i.machine.barriers.importRound(decoded)
+	case recordOutcome, recordRound, recordHold, recordCallers:
+		return i.machine.barriers.importRecord(&i.codec, kind, body)
 	case recordLease, recordAttachment:
 		return i.machine.leases.importRecord(&i.codec, kind, body)
 	case recordPolicy:

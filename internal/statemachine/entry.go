@@ -21,6 +21,7 @@ const (
 	commandLevel
 	commandPolicy
 	commandFragment
+	commandHolds
 )
 
 type command struct {
@@ -35,11 +36,17 @@ func AppendCommit(batch []byte, tag uint64, body []byte) []byte {
 	return appendCommand(batch, command{kind: commandCommit, tag: tag, body: body})
 }
 
-// AppendArrival appends a barrier arrival to batch. tag is echoed in the
+// AppendArrival appends a barrier arrival to batch, for a store below LevelIsolation. tag is echoed in the
 // BarrierEvent; an arrival with tag 0 counts, but gets no event of its own.
 func AppendArrival(batch []byte, tag uint64, arrive *wire.Arrive) []byte {
 	var codec wire.Codec
 	return appendCommand(batch, command{kind: commandArrival, tag: tag, body: codec.Append(nil, arrive)})
+}
+
+// AppendHolds is AppendArrival for a store that has reached LevelIsolation.
+func AppendHolds(batch []byte, tag uint64, holds *wire.Holds) []byte {
+	var codec wire.Codec
+	return appendCommand(batch, command{kind: commandHolds, tag: tag, body: codec.Append(nil, holds)})
 }
 
 func appendCommand(batch []byte, c command) []byte {

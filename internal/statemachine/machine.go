@@ -55,6 +55,7 @@ type Machine struct {
 	codec  wire.Codec
 	body   wire.CommitBody
 	arrive wire.Arrive
+	holds  wire.Holds
 }
 
 // New returns an empty store at index 0, version 0 and LevelInitial. seed selects the tree's node boundaries.
@@ -122,8 +123,8 @@ func (m *Machine) applyCommands(batch []byte) {
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyPolicyChanges(next.body)})
 		case commandRenewal:
 			m.applyRenewal(next.tag, next.body)
-		case commandArrival:
-			if event := m.applyArrival(next.body); next.tag != 0 {
+		case commandArrival, commandHolds:
+			if event := m.applyArrival(next); next.tag != 0 {
 				event.Tag = next.tag
 				m.pending.Barriers = append(m.pending.Barriers, event)
 			}

@@ -35,21 +35,18 @@ func (r *roundIdentity) computeChecksum() uint64 {
 
 func (r *roundIdentity) measureBitset() int { return (int(r.size) + 7) / 8 }
 
-func (r *roundIdentity) measureOpenBytes() uint64 {
-	return uint64(barrierOverheadBytes + len(r.name) + r.measureBitset())
-}
-
 // round is an open round. Published states share its bitset, which is therefore
 // copied before the first write of each generation.
 type round struct {
 	roundIdentity
-	// deadline is the latest deadline of its arrivals, in log time.
+	// deadline is the earliest deadline of its holds or, without holds, the latest of its arrivals, in log time.
 	deadline     time.Duration
 	bitset       []byte
 	arrivedCount uint32
-	// ranksChecksum is the sum of the arrived ranks' hashes.
+	// ranksChecksum is the sum of the arrived ranks' hashes, in a round without holds.
 	ranksChecksum uint64
 	generation    uint64
+	holds         holdSet
 }
 
 // Code implements wire.Layout, for the fields that cannot be derived.
@@ -60,22 +57,44 @@ func (r *round) Code(c *wire.Codec) {
 }
 
 func (r *round) computeChecksum() uint64 {
-	return hashNumbers(r.roundIdentity.computeChecksum(), uint64(r.deadline), r.ranksChecksum)
+	return hashNumbers(r.roundIdentity.computeChecksum(), uint64(r.deadline), r.ranksChecksum+r.holds.checksum)
+}
+
+func (r *round) measureOpenBytes() uint64 {
+	return uint64(barrierOverheadBytes+len(r.name)+r.measureBitset()) + r.holds.byteCount
 }
 
 func (r *round) hasRank(rank uint32) bool { return r.bitset[rank/8]&(1<<(rank%8)) != 0 }
 
-func (r *round) addRanks(ranks []uint32, generation uint64) {
-	switch {
-	case r.bitset == nil:
-		r.bitset = make([]byte, r.measureBitset())
-	case r.generation != generation:
-		r.bitset = slices.Clone(r.bitset)
+func (r *round) toggleRank(rank uint32) { r.bitset[rank/8] ^= 1 << (rank % 8) }
+
+func (r *round) listRanks() (ranks []uint32) {
+	for rank := range r.size {
+		if r.hasRank(rank) {
+			ranks = append(ranks, rank)
+		}
 	}
-	r.generation = generation
+	return ranks
+}
+
+// prepareWrite must precede any change of the ranks or the holds.
+func (r *round) prepareWrite(generation uint64) {
+	if r.generation != generation {
+		r.generation, r.bitset = generation, slices.Clone(r.bitset)
+		if r.hasHolds() {
+			r.holds.byID = r.holds.byID.Clone()
+		}
+	}
+	if r.bitset == nil {
+		r.bitset = make([]byte, r.measureBitset())
+	}
+}
+
+// addRanks is for a round without holds.
+func (r *round) addRanks(ranks []uint32) {
 	for _, rank := range ranks {
 		if !r.hasRank(rank) {
-			r.bitset[rank/8] |= 1 << (rank % 8)
+			r.toggleRank(rank)
 			r.arrivedCount++
 			r.ranksChecksum += hashNumbers(uint64(rank))
 		}

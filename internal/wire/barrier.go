@@ -7,6 +7,16 @@ import (
 	"holloway.example/rootcast/internal/kv"
 )
 
+// A client passes a barrier as follows. It sends no heartbeat: its broker keeps the arrival alive (see Hold).
+//
+//  1. Draw a random, nonzero ticket. Send Confirm with Barrier, and keep the reply's Round.
+//  2. Send Arrive with that Round, the ticket, one rank, and all of the caller's remaining time.
+//  3. After a retryable Error, a lost connection or BarrierTimedOut, repeat step 2 on any broker. Any other outcome is final.
+//  4. To stop waiting, send Withdraw or close the connection. The round may have completed meanwhile, so keep
+//     Round and the ticket. The next call for that name and rank keeps the ticket, and adds a Resumption to step 1.
+//
+// A broker of revision 0 knows no ticket, Resumption or Withdraw.
+
 // MaxMissingRanks bounds the ranks that a Missing lists.
 const MaxMissingRanks = 1024
 
@@ -23,6 +33,41 @@ func (m *Missing) Code(c *Codec) {
 	Slice(c, &m.Ranks, MaxMissingRanks, Uint)
 }
 
+// ResumptionKind says which rounds an earlier call may have waited in. The values are part of the wire format.
+type ResumptionKind uint32
+
+// The kinds of Resumption.
+const (
+	// ResumeRound means the round of Resumption.Round.
+	ResumeRound ResumptionKind = iota + 1
+	// ResumeRecent means the barrier's last two rounds, for a caller that has kept only its ticket.
+	ResumeRecent
+)
+
+// Resumption identifies an earlier call whose outcome the caller has not learned. If that call waited
+// when its round ended, ConfirmReply.Round selects that round, and otherwise the current one.
+type Resumption struct {
+	// Kind is zero, and nothing is encoded, if there is no such call.
+	Kind  ResumptionKind
+	Round uint64
+	Rank  uint32
+	// Ticket is zero to match any call of Round.
+	Ticket uint64
+}
+
+// Code implements Layout.
+func (m *Resumption) Code(c *Codec) {
+	if c.isDecoding {
+		*m = Resumption{}
+	}
+	c.OptionalUint32((*uint32)(&m.Kind))
+	if m.Kind != 0 {
+		c.Uint64(&m.Round)
+		Uint(c, &m.Rank)
+		c.Uint64(&m.Ticket)
+	}
+}
+
 // Confirm asks for state that reflects every commit acknowledged before the request arrived.
 type Confirm struct {
 	Timeout time.Duration
@@ -30,6 +75,7 @@ type Confirm struct {
 	Barrier string
 	// ListMissing asks for ConfirmReply.Missing.
 	ListMissing bool
+	Resumption  Resumption
 }
 
 // Type implements Message.
@@ -40,6 +86,7 @@ func (m *Confirm) Code(c *Codec) {
 	c.Duration(&m.Timeout)
 	c.String(&m.Barrier)
 	c.Bool(&m.ListMissing)
+	m.Resumption.Code(c)
 }
 
 // ConfirmReply answers Confirm.
@@ -49,6 +96,9 @@ type ConfirmReply struct {
 	Round uint64
 	// Missing is zero if the barrier has no open round.
 	Missing Missing
+	// Outcome is that of the call in Confirm.Resumption. It is zero, and not encoded, if that call
+	// has none. BarrierForgotten is final: the caller must not arrive.
+	Outcome BarrierOutcome
 }
 
 // Type implements Message.
@@ -59,21 +109,34 @@ func (m *ConfirmReply) Code(c *Codec) {
 	c.Uint64(&m.Version)
 	c.Uint64(&m.Round)
 	m.Missing.Code(c)
+	c.OptionalUint32((*uint32)(&m.Outcome))
+}
+
+// KeepRound completes the reply of a peer of revision 0, to which call could not be sent.
+func (m *ConfirmReply) KeepRound(call Resumption) {
+	if call.Kind == ResumeRound {
+		m.Round = call.Round
+	}
 }
 
 // Arrive adds ranks to a barrier, and is answered when the round ends. It is
-// idempotent: after a retryable Error or a reconnect, send it again with the same Round.
+// idempotent. The ranks count until it is answered or its connection closes.
 //
 // The store numbers the ends of all barriers' rounds in one sequence, and Round
 // is a position in it. The arrival's outcome is the first completion or deletion
 // of Name after that position, so a retry cannot count in a later round.
 type Arrive struct {
-	// Timeout is how long the arrival keeps the round open.
+	// Timeout is how long the caller waits.
 	Timeout time.Duration
 	Name    string
 	Round   uint64
 	Size    uint32
 	Ranks   []uint32
+	// Ticket tells this call from others of its rank. If it is zero, neither it nor IsProvisional is encoded.
+	Ticket uint64
+	// IsProvisional is for a caller that loses Round and Ticket if the broker dies. The
+	// round then completes only after the broker has answered a challenge, which costs one more log entry.
+	IsProvisional bool
 }
 
 // Type implements Message.
@@ -86,6 +149,16 @@ func (m *Arrive) Code(c *Codec) {
 	c.Uint64(&m.Round)
 	Uint(c, &m.Size)
 	Slice(c, &m.Ranks, kv.MaxBarrierSize, Uint)
+	if c.isDecoding {
+		m.Ticket, m.IsProvisional = 0, false
+	}
+	if c.isDecoding && len(c.buffer) > 0 || m.Ticket != 0 {
+		c.Uint64(&m.Ticket)
+		c.Bool(&m.IsProvisional)
+		if m.Ticket == 0 {
+			c.fail()
+		}
+	}
 }
 
 // Validate checks the name, the size and the ranks.
@@ -96,15 +169,24 @@ func (m *Arrive) Validate() error {
 	return kv.ValidateBarrier(m.Name, int(slices.Max(m.Ranks)), int(m.Size))
 }
 
+// Withdraw has the request ID of an Arrive, and no reply of its own. If that Arrive is unanswered, it gets BarrierTimedOut.
+type Withdraw struct{}
+
+// Type implements Message.
+func (*Withdraw) Type() Type { return TypeWithdraw }
+
+// Code implements Layout.
+func (*Withdraw) Code(*Codec) {}
+
 // BarrierOutcome says how a round ended for an arrival. The values are part of the wire and disk formats.
-type BarrierOutcome uint8
+type BarrierOutcome uint32
 
 // The outcomes.
 const (
 	// BarrierReleased means that every rank arrived.
 	BarrierReleased BarrierOutcome = iota + 1
-	// BarrierTimedOut means that every arrival's timeout passed and nobody was
-	// released. A caller with time left may arrive again with the same Round.
+	// BarrierTimedOut means that the arrival ended before its round did.
+	// A caller with time left may arrive again with the same Round.
 	BarrierTimedOut
 	// BarrierDeleted means that a prefix of the name was deleted.
 	BarrierDeleted
@@ -112,6 +194,9 @@ const (
 	BarrierForgotten
 	// BarrierSizeMismatch means that the round has another size, and the arrival did not count.
 	BarrierSizeMismatch
+	// BarrierChallenged answers only Holds. Every rank had arrived, and the provisional
+	// callers were dropped: each broker sends its callers again, with Hold.IsConfirmed.
+	BarrierChallenged
 )
 
 // ArriveReply answers Arrive.

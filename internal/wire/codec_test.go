@@ -39,6 +39,9 @@ func makeSamples() []Layout {
 		&Confirm{Timeout: time.Second, Barrier: "barrier", ListMissing: true},
 		&ConfirmReply{Version: 9, Round: 2, Missing: missing},
 		&Arrive{Timeout: time.Second, Name: "barrier", Round: 2, Size: 400, Ranks: missing.Ranks},
+		&Holds{Timeout: time.Second, Name: "barrier", Round: 2, Size: 400, Holds: []Hold{
+			{ID: 1 << 60, Epoch: 3, TTL: time.Second, IsProvisional: true, IsConfirmed: true, Callers: []Caller{NewCaller(399, 7)}},
+		}},
 		&ArriveReply{Outcome: BarrierTimedOut, Version: 9, Size: 400, Missing: missing},
 		&PolicyDelta{kv.GrantDelta{Version: 9, Removed: []kv.Grant{{User: 1, Prefix: "a/"}}, Added: []kv.Grant{{User: 2, Prefix: "b/", IsWritable: true}}}},
 		&PolicyChanges{{Kind: kv.ChangeSetQuota, User: 1, Prefix: key, Bytes: 1 << 40}},

@@ -61,6 +61,8 @@ const (
 	TypeSurvey
 	TypeProbe
 	TypeProbeReport
+	TypeHolds
+	TypeWithdraw
 )
 
 // Message is the content of a frame.

@@ -1,11 +1,16 @@
 package resp
 
 import (
+	"bytes"
 	"context"
 	"time"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
 )
+
+// minBarrierIDBytes refuses a bare step number as a call ID. A restarted job would repeat it, and get the earlier job's token.
+const minBarrierIDBytes = 16
 
 func (c *connection) runBarrier(arguments [][]byte) error {
 	rank, err := parseInteger("the rank", arguments[1], 0, client.MaxBarrierSize-1)
@@ -20,12 +25,35 @@ func (c *connection) runBarrier(arguments [][]byte) error {
 	if err != nil {
 		return err
 	}
+	callID, err := parseBarrierID(arguments[4:])
+	if err != nil {
+		return err
+	}
 	name := string(arguments[0])
 	return c.runBlocking(timeout, func(ctx context.Context) error {
-		token, err := c.user.session.Barrier(ctx, name, int(rank), int(size))
+		// All of a user's jobs share the session, so it must not keep an unresolved round.
+		token, err := c.user.session.BarrierWithID(ctx, name, int(rank), int(size), callID)
 		if err == nil {
 			c.output.appendString(token.String())
+		} else if c.gateway.lifetime.Err() != nil {
+			// The broker is stopping. A client resends after a closed connection, and gives up after an error.
+			c.isClosing = true
+			return nil
 		}
 		return err
 	})
+}
+
+// parseBarrierID returns the value of the option ID, or "" without options.
+func parseBarrierID(options [][]byte) (string, error) {
+	switch {
+	case len(options) == 0:
+		return "", nil
+	case len(options) != 2 || !bytes.EqualFold(options[0], []byte("ID")):
+		return "", kv.Errorf(kv.CodeInvalidArgument, "expected ROOTCAST.BARRIER name rank size timeout_ms [ID call_id]")
+	case len(options[1]) < minBarrierIDBytes:
+		return "", kv.Errorf(kv.CodeInvalidArgument, "the call ID %q has %d bytes: expected at least %d that no other job uses, such as a UUID",
+			options[1], len(options[1]), minBarrierIDBytes)
+	}
+	return string(options[1]), nil
 }

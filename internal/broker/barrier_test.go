@@ -1,0 +1,134 @@
+package broker_test
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const barrierOutcomeCount = 4
+
+// barrierStore applies the arrivals of scripted members to one state machine.
+type barrierStore struct {
+	world       *testWorld
+	members     []*scriptedMember
+	machine     *statemachine.Machine
+	index       uint64
+	appliedTime time.Duration
+	waiters     []func(*wire.ArriveReply, error) // of the barrier "b"
+}
+
+// startBarrierStore starts two members, and a leaf whose parent is the first.
+func startBarrierStore(t *testing.T) *barrierStore {
+	w := newTestWorld(t)
+	s := &barrierStore{world: w, machine: statemachine.New(1, 1, statemachine.Limits{OutcomeCount: barrierOutcomeCount})}
+	s.members = []*scriptedMember{w.startMember("first", 1), w.startMember("second", 1)}
+	for _, member := range s.members {
+		member.onArrival = func(message *wire.Holds, done func(*wire.ArriveReply, error)) {
+			s.applyBatch(statemachine.AppendHolds(nil, 1, message), done)
+		}
+	}
+	s.applyBatch(statemachine.AppendLevel(nil, statemachine.LevelIsolation), nil)
+	w.startBroker("leaf", broker.Config{}, "first", "second")
+	return s
+}
+
+func (s *barrierStore) applyBatch(batch []byte, done func(*wire.ArriveReply, error)) {
+	now := s.members[1].loop.Now()
+	s.index++
+	s.machine.Apply(s.index, statemachine.EncodeEntry(now-s.appliedTime, batch))
+	s.appliedTime = now
+	for _, barrier := range s.machine.Publish().Barriers {
+		switch {
+		case barrier.IsPending:
+			s.waiters = append(s.waiters, done)
+		case barrier.Tag != 0:
+			done(&barrier.Reply, barrier.Err)
+		case barrier.Name == "b":
+			for _, waiter := range s.waiters {
+				waiter(&barrier.Reply, nil)
+			}
+			s.waiters = nil
+		}
+	}
+}
+
+func (s *barrierStore) expectMissing(expected string) {
+	s.world.t.Helper()
+	s.applyBatch(nil, nil)
+	if _, missing := s.machine.DescribeBarrier("b", true); fmt.Sprint(missing.Ranks) != expected {
+		s.world.t.Fatalf("missing ranks are %v, expected %s", missing.Ranks, expected)
+	}
+}
+
+func (c *testClient) sendArrival(rank uint32) uint64 {
+	return c.send(&wire.Arrive{Timeout: time.Hour, Name: "b", Size: 3, Ranks: []uint32{rank}, Ticket: 1})
+}
+
+func (c *testClient) expectOutcome(id uint64, expected wire.BarrierOutcome) {
+	c.world.t.Helper()
+	var reply wire.ArriveReply
+	if err := c.receive(id, &reply); err != nil || reply.Outcome != expected {
+		c.world.t.Fatalf("arrival %d got outcome %d and error %v, expected outcome %d", id, reply.Outcome, err, expected)
+	}
+}
+
+func TestArrivalLasts30MinutesOnBusyStore(t *testing.T) {
+	s := startBarrierStore(t)
+	c := s.world.connect("leaf")
+	ids := []uint64{c.sendArrival(0), c.sendArrival(1)}
+	for index := range 30 * 2 * barrierOutcomeCount {
+		s.world.Run(time.Minute / (2 * barrierOutcomeCount))
+		other := wire.Arrive{Name: fmt.Sprint("other/", index), Size: 1, Ranks: []uint32{0}}
+		other.Round, _ = s.machine.DescribeBarrier(other.Name, false)
+		s.applyBatch(statemachine.AppendArrival(nil, 0, &other), nil)
+		s.expectMissing("[2]")
+	}
+	for _, id := range append(ids, c.sendArrival(2)) {
+		c.expectOutcome(id, wire.BarrierReleased)
+	}
+	if count := len(s.members[0].arrivals); count > 610 {
+		t.Errorf("the member got %d requests, expected one every 3 s for both ranks", count)
+	}
+}
+
+func TestArrivalDependsOnItsCallerAndNotOnThePath(t *testing.T) {
+	s := startBarrierStore(t)
+	closing, withdrawing := s.world.connect("leaf"), s.world.connect("leaf")
+	closing.sendArrival(0)
+	id := withdrawing.sendArrival(1)
+	s.world.Run(time.Second)
+	s.members[0].process.SetPaused(true)
+	for range 200 {
+		s.world.Run(wire.MaxHoldTTL / 100)
+		s.expectMissing("[2]")
+	}
+	closing.conn.Close()
+	s.world.Run(10 * time.Millisecond)
+	s.expectMissing("[0 2]")
+	withdrawing.conn.Send(withdrawing.codec.AppendFrame(nil, id, &wire.Withdraw{}))
+	withdrawing.expectOutcome(id, wire.BarrierTimedOut)
+	s.world.Run(10 * time.Millisecond)
+	s.expectMissing("[0 1 2]")
+	s.applyBatch(statemachine.AppendHolds(nil, 0, s.members[0].arrivals[0]), nil) // delayed on the old path
+	s.expectMissing("[0 1 2]")
+}
+
+func TestSplitWaitOfRevision0CountsWithoutGap(t *testing.T) {
+	s := startBarrierStore(t)
+	c := s.world.connect("leaf")
+	for range 2 {
+		id := c.send(&wire.Arrive{Timeout: time.Minute, Name: "b", Size: 2, Ranks: []uint32{0}})
+		s.world.Run(30 * time.Second)
+		s.expectMissing("[1]")
+		c.expectOutcome(id, wire.BarrierTimedOut)
+		s.world.Run(500 * time.Millisecond)
+		s.expectMissing("[1]")
+	}
+	s.world.Run(time.Second)
+	s.expectMissing("[0 1]")
+}

@@ -1,0 +1,278 @@
+package server
+
+import (
+	"math"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// holdRenewalInterval lets two renewals in a row be lost within wire.MaxHoldTTL.
+	holdRenewalInterval = 3 * time.Second
+	// holdCallTimeout keeps a call open, to receive the round's outcome, until the next renewal has replaced it.
+	holdCallTimeout = holdRenewalInterval + time.Second + wire.HoldsReplyMargin
+	// A failed call is repeated after the duration of the failures so far, within these bounds.
+	minHoldRetryDelay, maxHoldRetryDelay = 5 * time.Millisecond, 200 * time.Millisecond
+	// Arrivals get a retryable error, so that their clients can fail over, once calls have
+	// failed for maxHoldFailureDuration or none was answered for maxHoldSilence.
+	maxHoldFailureDuration, maxHoldSilence = time.Second, 15 * time.Second
+
+	// A client of revision 0 splits a long wait into arrivals of one minute. Such an arrival counts for
+	// splitWaitGrace after its timeout, or some rank of a large barrier would always be between two of them.
+	minSplitWaitTimeout, splitWaitGrace = 59 * time.Second, time.Second
+)
+
+// arrival is a wire.Arrive that this server holds.
+type arrival struct {
+	request *request
+	message *wire.Arrive
+	hold    *hold
+	// firstCall is the number of the hold's first call that lists the arrival.
+	firstCall uint64
+	// deadline is when the arrival times out or, if isInGrace, when it stops counting.
+	deadline  time.Duration
+	isInGrace bool
+}
+
+// holdTable turns the arrivals that this server receives into wire.Holds.
+type holdTable struct {
+	server *Server
+	// baseID is random, so that no two processes share a wire.Hold.ID.
+	baseID    uint64
+	lastEpoch uint64
+	byKey     map[arrivalKey]*hold
+	scheduled []*hold
+	throttle  throttle
+}
+
+// hold keeps the store's callers of one wire.Hold.ID equal to the arrivals of one key whose callers still wait.
+//
+// Invariant: when an arrival is removed, the epoch rises and the next call lists all other arrivals.
+type hold struct {
+	table    *holdTable
+	key      arrivalKey
+	epoch    uint64
+	arrivals []*arrival
+	// firstRequest is retained for the life of the hold, so that its connection is charged for it.
+	firstRequest *request
+	// sentCount is the number of arrivals that the next call omits, unless needsRenewal is set.
+	sentCount                            int
+	isScheduled, needsRenewal, isRemoved bool
+	// isProvisional is set if any arrival was. isChallenged is set until the next call.
+	isProvisional, isChallenged bool
+	// These bound the deadlines of arrivals.
+	earliestDeadline, latestDeadline time.Duration
+
+	// Calls are numbered from 1. lastRenewalCall listed every arrival, so the failure of an earlier call loses nothing.
+	lastCall, lastRenewalCall uint64
+	timer                     event.Timer
+	nextRenewalTime           time.Duration
+	// lastListingTime is when a call last listed a caller, and lastAnswerTime when any call last ended.
+	lastListingTime, lastAnswerTime time.Duration
+	// These delimit the latest series of failed calls.
+	firstFailureTime, lastFailureTime time.Duration
+}
+
+func (t *holdTable) init(s *Server) {
+	t.server, t.byKey, t.baseID = s, map[arrivalKey]*hold{}, rand.Uint64()
+	if s.options.Random != nil {
+		t.baseID = s.options.Random.Uint64()
+	}
+	t.throttle.init(s.loop, arrivalInterval, func() {
+		scheduled := t.scheduled
+		t.scheduled = nil
+		for _, h := range scheduled {
+			h.isScheduled = false
+			if !h.isRemoved {
+				h.sendCall()
+			}
+		}
+	})
+}
+
+func (t *holdTable) reset() {
+	for _, h := range t.byKey {
+		h.remove()
+	}
+}
+
+func (t *holdTable) addArrival(r *request, message *wire.Arrive) {
+	key, c := arrivalKey{message.Name, message.Round, message.Size}, r.connection
+	h := t.byKey[key]
+	if h == nil {
+		h = &hold{table: t, key: key, firstRequest: r, needsRenewal: true, lastAnswerTime: t.server.loop.Now(), lastFailureTime: math.MinInt64}
+		h.timer = t.server.loop.NewTimer(h.scheduleRenewal)
+		h.raiseEpoch()
+		r.retain()
+		t.byKey[key] = h
+	}
+	added := &arrival{request: r, message: message, hold: h, firstCall: h.lastCall + 1, deadline: r.deadline - arrivalGrace}
+	if c.arrivals == nil {
+		c.arrivals = map[uint64]*arrival{}
+	}
+	if c.arrivalCounts == nil {
+		c.arrivalCounts = map[string]int{}
+	}
+	r.retain()
+	c.arrivals[r.id] = added
+	c.arrivalCounts[key.name]++
+	if check := r.check; check != nil {
+		r.check = func(access kv.Access) error {
+			h.scheduleRenewal() // withdraws the arrival if check fails it
+			return check(access)
+		}
+	}
+	h.arrivals = append(h.arrivals, added)
+	h.isProvisional = h.isProvisional || message.IsProvisional
+	h.scheduleCall()
+}
+
+func (a *arrival) release() {
+	c, name := a.request.connection, a.hold.key.name
+	delete(c.arrivals, a.request.id)
+	if c.arrivalCounts[name]--; c.arrivalCounts[name] == 0 {
+		delete(c.arrivalCounts, name)
+	}
+	a.request.release()
+}
+
+// enforceDeadline answers the arrival if its timeout has passed, and reports whether it still counts.
+func (a *arrival) enforceDeadline(now time.Duration) bool {
+	r := a.request
+	if a.deadline <= now {
+		a.isInGrace = !r.isFinished && a.message.Ticket == 0 && a.message.Timeout >= minSplitWaitTimeout
+		a.deadline = now + splitWaitGrace
+		r.reply(&wire.ArriveReply{Outcome: wire.BarrierTimedOut, Version: r.connection.server.Version(), Size: a.message.Size})
+	}
+	return !r.isFinished || a.isInGrace && !r.connection.isClosed
+}
+
+func (h *hold) raiseEpoch() {
+	h.table.lastEpoch++
+	h.epoch = h.table.lastEpoch
+}
+
+func (h *hold) scheduleCall() {
+	if !h.isScheduled {
+		h.isScheduled = true
+		h.table.scheduled = append(h.table.scheduled, h)
+		h.table.throttle.trigger()
+	}
+}
+
+// scheduleRenewal makes the next call withdraw the arrivals that have ended, and list all others.
+func (h *hold) scheduleRenewal() {
+	h.needsRenewal = true
+	h.scheduleCall()
+}
+
+// remove forgets the hold, whose requests are all finished, without withdrawing anything.
+func (h *hold) remove() {
+	for _, ended := range h.arrivals {
+		ended.release()
+	}
+	h.arrivals, h.isRemoved = nil, true
+	h.firstRequest.release()
+	h.timer.Stop()
+	delete(h.table.byKey, h.key)
+}
+
+func (h *hold) failArrivals(err error) {
+	for _, waiting := range h.arrivals {
+		waiting.request.fail(err)
+	}
+}
+
+func (h *hold) prepareRenewal(now time.Duration) {
+	if now-h.lastAnswerTime > maxHoldSilence {
+		h.lastAnswerTime = now
+		h.failArrivals(kv.Errorf(kv.CodeUnavailable, "the commit group did not answer within %s", maxHoldSilence))
+	}
+	h.arrivals = slices.DeleteFunc(h.arrivals, func(a *arrival) bool {
+		if a.enforceDeadline(now) {
+			return false
+		}
+		a.release()
+		h.raiseEpoch()
+		return true
+	})
+	h.needsRenewal, h.sentCount = false, 0
+	h.earliestDeadline, h.latestDeadline = math.MaxInt64, now
+	h.lastRenewalCall, h.nextRenewalTime = h.lastCall, now+holdRenewalInterval
+}
+
+func (h *hold) sendCall() {
+	s := h.table.server
+	h.lastCall++
+	now, call := s.loop.Now(), h.lastCall
+	if h.needsRenewal {
+		h.prepareRenewal(now)
+	}
+	// Keys that differ in round or size can meet in one round of the store. A size has at most 23 bits.
+	message := wire.Hold{ID: h.table.baseID + h.key.round<<23 + uint64(h.key.size), Epoch: h.epoch}
+	for _, unsent := range h.arrivals[h.sentCount:] {
+		h.earliestDeadline, h.latestDeadline = min(h.earliestDeadline, unsent.deadline), max(h.latestDeadline, unsent.deadline)
+		h.lastListingTime = now
+		for _, rank := range unsent.message.Ranks {
+			message.Callers = append(message.Callers, wire.NewCaller(rank, unsent.message.Ticket))
+		}
+	}
+	message.TTL, message.IsProvisional, message.IsConfirmed = min(h.latestDeadline-now, wire.MaxHoldTTL), h.isProvisional, h.isChallenged
+	h.sentCount, h.isChallenged = len(h.arrivals), false
+	h.timer.Reset(max(min(h.nextRenewalTime, h.earliestDeadline)-now, 0))
+	s.backend.Arrive(h.key.buildMessage(holdCallTimeout, message), func(reply *wire.ArriveReply, err error) {
+		h.lastAnswerTime = s.loop.Now()
+		switch {
+		case h.isRemoved:
+		case err == nil:
+			h.handleReply(call, reply)
+		case call >= h.lastRenewalCall:
+			h.handleFailure(err)
+		}
+	})
+	if !h.isRemoved && len(h.arrivals) == 0 && now-h.lastListingTime > wire.MaxHoldTTL {
+		h.remove() // The callers have expired in the store.
+	}
+}
+
+func (h *hold) handleReply(call uint64, reply *wire.ArriveReply) {
+	switch {
+	case reply.Outcome == wire.BarrierReleased || reply.Outcome == wire.BarrierDeleted:
+		// The outcome depends only on the key, so it also answers the arrivals that call did not list.
+		for _, waiting := range h.arrivals {
+			waiting.request.reply(reply)
+		}
+		h.remove()
+	case len(h.arrivals) == 0:
+		if call == h.lastCall {
+			h.remove() // The withdrawal was applied.
+		}
+	case reply.Outcome == wire.BarrierChallenged:
+		h.isChallenged = true
+		h.scheduleRenewal()
+	case reply.Outcome != wire.BarrierTimedOut:
+		for _, waiting := range h.arrivals {
+			if waiting.firstCall <= call {
+				waiting.request.reply(reply)
+			}
+		}
+		h.scheduleRenewal()
+	}
+}
+
+func (h *hold) handleFailure(err error) {
+	now := h.lastAnswerTime
+	if h.lastFailureTime < now-maxHoldFailureDuration {
+		h.firstFailureTime = now
+	}
+	h.lastFailureTime, h.needsRenewal = now, true
+	if now-h.firstFailureTime >= maxHoldFailureDuration || !kv.IsRetryable(err) {
+		h.failArrivals(err)
+	}
+	h.timer.Reset(min(max(now-h.firstFailureTime, minHoldRetryDelay), maxHoldRetryDelay))
+}

@@ -1,0 +1,132 @@
+package statemachine
+
+import (
+	"maps"
+	"slices"
+	"testing"
+	"time"
+
+	"pgregory.net/rapid"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+func newHoldDriver(limits Limits) *driver {
+	d := newDriver(limits)
+	d.applyBatch(0, AppendLevel(nil, LevelIsolation))
+	return d
+}
+
+// buildHold returns a hold whose callers have id as their ticket.
+func buildHold(id, epoch uint64, ranks ...uint32) wire.Hold {
+	built := wire.Hold{ID: id, Epoch: epoch, TTL: wire.MaxHoldTTL}
+	for _, rank := range ranks {
+		built.Callers = append(built.Callers, wire.NewCaller(rank, id))
+	}
+	return built
+}
+
+// sendHold applies sent to the current round of name, and returns its own event.
+func (d *driver) sendHold(name string, size uint32, sent wire.Hold) BarrierEvent {
+	message := wire.Holds{Name: name, Round: d.readRound(name), Size: size, Holds: []wire.Hold{sent}}
+	events := d.applyBatch(0, AppendHolds(nil, 1, &message)).Barriers
+	return events[len(events)-1]
+}
+
+func TestHoldsMatchModel(t *testing.T) {
+	const size = 5
+	type modelHold struct {
+		epoch    uint64
+		deadline time.Duration
+		ranks    []uint32
+	}
+	rapid.Check(t, func(t *rapid.T) {
+		d, model := newHoldDriver(Limits{OutcomeCount: 2}), map[uint64]modelHold{}
+		for range 60 {
+			previous := d.State()
+			d.applyBatch(time.Duration(rapid.IntRange(0, 4).Draw(t, "seconds"))*time.Second, nil)
+			id, epoch := rapid.Uint64Range(1, 3).Draw(t, "id"), rapid.Uint64Range(1, 4).Draw(t, "epoch")
+			ranks := rapid.SliceOfN(rapid.Uint32Range(0, size-1), 0, 3).Draw(t, "ranks")
+			if stored := model[id]; epoch >= stored.epoch {
+				if epoch > stored.epoch || stored.deadline <= d.logTime {
+					stored.ranks = nil
+				}
+				model[id] = modelHold{epoch, d.logTime + wire.MaxHoldTTL, append(stored.ranks, ranks...)}
+			}
+			missing := []uint32{0, 1, 2, 3, 4}
+			for stored := range maps.Values(model) {
+				missing = slices.DeleteFunc(missing, func(rank uint32) bool { return stored.deadline > d.logTime && slices.Contains(stored.ranks, rank) })
+			}
+			event := d.sendHold("b", size, buildHold(id, epoch, ranks...))
+			requireEqual(t, "release", event.Reply.Outcome == wire.BarrierReleased, len(missing) == 0)
+			if _, actual := d.DescribeBarrier("b", true); len(missing) > 0 {
+				requireEqual(t, "missing ranks", actual.Ranks, missing)
+			} else {
+				clear(model)
+			}
+			restoreState(t, previous) // fails if a published state has changed
+			if rapid.Bool().Draw(t, "restore") {
+				d.Machine = restoreState(t, d.State())
+			}
+		}
+		d.applyBatch(wire.MaxHoldTTL, nil)
+		requireEqual(t, "HasDeadline", d.applyBatch(emptyHoldTTL, nil).HasDeadline, false)
+		requireEqual(t, "bytes of open rounds", d.barriers.roundBytes, 0)
+	})
+}
+
+func TestHoldsJoinRoundOfLowerLevel(t *testing.T) {
+	d := newDriver(Limits{})
+	d.sendArrival("b", 0, 3, 0)
+	requireEqual(t, "hold below LevelIsolation", kv.CodeOf(d.sendHold("b", 3, buildHold(1, 1, 1)).Err), kv.CodeInvalidArgument)
+	d.applyBatch(0, AppendLevel(nil, LevelIsolation))
+	d.sendHold("b", 3, buildHold(1, 1, 1))
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "outcome", d.sendArrival("b", 0, 3, 2).Reply.Outcome, wire.BarrierReleased)
+}
+
+func TestRoundWithoutRanksRefusesNobody(t *testing.T) {
+	d := newHoldDriver(Limits{OpenRoundCount: 1})
+	d.sendHold("a", 2, buildHold(1, 1, 0))
+	requireEqual(t, "past the count limit", kv.CodeOf(d.sendHold("b", 2, buildHold(1, 1, 0)).Err), kv.CodeOverloaded)
+	d.sendHold("a", 2, buildHold(1, 2))
+	requireEqual(t, "another size is pending", d.sendHold("a", 100, buildHold(2, 1, 99)).IsPending, true)
+	d.sendHold("a", 100, buildHold(2, 2))
+	requireEqual(t, "another name is pending", d.sendHold("b", 2, buildHold(1, 3, 0)).IsPending, true)
+}
+
+func TestResumedCallGetsOnlyItsOwnOutcome(t *testing.T) {
+	const size = 100
+	d := newHoldDriver(Limits{OutcomeBytes: 1000})
+	resumeCall := func(ticket uint64) wire.BarrierOutcome {
+		_, kind := d.ResumeBarrier("b", wire.Resumption{Kind: wire.ResumeRound, Ticket: ticket})
+		return kind
+	}
+	var ranks []uint32
+	for rank := range uint32(size) {
+		ranks = append(ranks, rank)
+	}
+	d.sendHold("b", size, buildHold(1, 1, ranks...))
+	requireEqual(t, "call that counted", resumeCall(1), wire.BarrierReleased)
+	requireEqual(t, "other call", resumeCall(2), 0)
+	d.sendHold("other", size, buildHold(1, 1, ranks...))
+	requireEqual(t, "other call after eviction", resumeCall(2), wire.BarrierForgotten)
+}
+
+// BenchmarkLargeBarrier applies one round of 200,000 ranks on 4,000 brokers, in 40 entries.
+func BenchmarkLargeBarrier(b *testing.B) {
+	const brokerCount, ranksPerBroker, brokersPerEntry = 4000, 50, 100
+	d, holds := newHoldDriver(Limits{}), make([]wire.Hold, brokerCount)
+	for rank := range uint32(brokerCount * ranksPerBroker) {
+		next := &holds[rank/ranksPerBroker]
+		next.ID, next.TTL = hashNumbers(uint64(rank)), wire.MaxHoldTTL
+		next.Callers = append(next.Callers, wire.NewCaller(rank, next.ID))
+	}
+	for b.Loop() {
+		for chunk := range slices.Chunk(holds, brokersPerEntry) {
+			d.applyBatch(0, AppendHolds(nil, 1, &wire.Holds{Name: "b", Round: d.readRound("b"), Size: brokerCount * ranksPerBroker, Holds: chunk}))
+		}
+	}
+	requireEqual(b, "completed round count", d.version, uint64(b.N))
+}

@@ -1,0 +1,104 @@
+package wire
+
+import (
+	"math"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+// MaxHoldTTL bounds how long the arrivals of a broker count after its last Hold was applied.
+const MaxHoldTTL = 10 * time.Second
+
+// HoldsReplyMargin is how long before its timeout a Holds request of an open round may get BarrierTimedOut.
+const HoldsReplyMargin = 2 * time.Second
+
+const ticketBits = 40
+
+// Caller is a rank above the low 40 bits of a ticket, so callers sort by rank.
+type Caller uint64
+
+// NewCaller returns the caller with a valid rank and Arrive.Ticket.
+func NewCaller(rank uint32, ticket uint64) Caller {
+	return Caller(uint64(rank)<<ticketBits | ticket%(1<<ticketBits))
+}
+
+// Rank returns the caller's rank.
+func (c Caller) Rank() uint32 { return uint32(c >> ticketBits) }
+
+// Hold lists callers that wait at one broker. The store unites the callers of one ID and Epoch, replaces
+// them at a higher Epoch, and ignores a lower one. Holds may therefore be repeated, reordered and sent on any path.
+type Hold struct {
+	ID, Epoch uint64
+	// TTL is how long all callers of ID count without another Hold.
+	TTL time.Duration
+	// IsProvisional makes the store answer BarrierChallenged where these callers would complete the
+	// round, unless IsConfirmed is set: this Hold then answers such a challenge.
+	IsProvisional, IsConfirmed bool
+	Callers                    []Caller
+}
+
+// Code implements Layout.
+func (h *Hold) Code(c *Codec) {
+	c.Uint64(&h.ID)
+	c.Uint64(&h.Epoch)
+	c.Duration(&h.TTL)
+	c.Flags(&h.IsProvisional, &h.IsConfirmed)
+	Slice(c, &h.Callers, math.MaxInt32, Uint)
+}
+
+// Holds is the form in which brokers forward, renew and withdraw arrivals, from revision 1. Each hop
+// concatenates those of one Name, Round and Size. The reply is an ArriveReply. The end of the request withdraws nothing.
+type Holds struct {
+	Timeout time.Duration
+	Name    string
+	Round   uint64
+	Size    uint32
+	Holds   []Hold
+}
+
+// Type implements Message.
+func (*Holds) Type() Type { return TypeHolds }
+
+// GetTimeout implements Request.
+func (m *Holds) GetTimeout() time.Duration { return m.Timeout }
+
+// Code implements Layout.
+func (m *Holds) Code(c *Codec) {
+	c.Duration(&m.Timeout)
+	c.String(&m.Name)
+	c.Uint64(&m.Round)
+	Uint(c, &m.Size)
+	Slice(c, &m.Holds, kv.MaxBarrierSize, func(c *Codec, hold *Hold) { hold.Code(c) })
+}
+
+// Validate checks the name, the size and the ranks.
+func (m *Holds) Validate() error {
+	if len(m.Holds) == 0 {
+		return kv.Errorf(kv.CodeInvalidArgument, "barrier arrival has no holds")
+	}
+	var highest Caller
+	for _, hold := range m.Holds {
+		if len(hold.Callers) > 0 {
+			highest = max(highest, slices.Max(hold.Callers))
+		}
+	}
+	return kv.ValidateBarrier(m.Name, int(highest.Rank()), int(m.Size))
+}
+
+// SendAsArrive passes the callers to a peer or a log that knows only Arrive, and cannot withdraw any.
+func (m *Holds) SendAsArrive(send func(*Arrive), done func(*ArriveReply, error)) {
+	arrive := &Arrive{Name: m.Name, Round: m.Round, Size: m.Size}
+	for _, hold := range m.Holds {
+		arrive.Timeout = max(arrive.Timeout, hold.TTL)
+		for _, caller := range hold.Callers {
+			arrive.Ranks = append(arrive.Ranks, caller.Rank())
+		}
+	}
+	if len(arrive.Ranks) == 0 {
+		done(&ArriveReply{Outcome: BarrierTimedOut, Size: m.Size}, nil)
+	} else {
+		send(arrive)
+	}
+}
