@@ -25,8 +25,8 @@ def run_worker(socket_path, prefix, token):
 
     rank = store.incr(prefix + "rank_count") - 1
     store.set(f"{prefix}address/{rank}", f"worker{rank}:29500")
-    # The barrier raises the session's token past every worker's SET.
-    store.execute_command("ROOTCAST.BARRIER", prefix + "published", rank, size, BARRIER_TIMEOUT_MS)
+    # The barrier raises the session's token past every worker's SET. The ID identifies a command that redis-py resends.
+    store.execute_command("ROOTCAST.BARRIER", prefix + "published", rank, size, BARRIER_TIMEOUT_MS, "ID", uuid.uuid4().hex)
     return rank, store.mget(f"{prefix}address/{peer}" for peer in range(size))
 
 
