@@ -15,8 +15,8 @@ const (
 	// emptyHoldTTL is how long a hold without callers is kept. It rejects delayed holds of lower epochs,
 	// and keeps its round's floor for callers that return after an outage.
 	emptyHoldTTL = 30 * time.Minute
-	// These estimate the memory of a holdSet, of a hold and of a caller.
-	holdSetBytes, holdBytes, callerBytes = 256, 96, 8
+	// These estimate the memory of a hold and of a caller.
+	holdBytes, callerBytes = 96, 8
 )
 
 // hold is the merged state of the wire.Hold messages of one ID.
@@ -85,7 +85,7 @@ func (r *round) enableHolds() {
 	r.holds = holdSet{
 		byID:            btreemap.NewWithFreeList(btreeDegree, cmp.Compare[uint64], holdFreeList),
 		deadlines:       btreemap.NewWithFreeList(btreeDegree, compareHoldDeadlines, holdDeadlineFreeList),
-		duplicateCounts: map[uint32]int{}, byteCount: holdSetBytes,
+		duplicateCounts: map[uint32]int{},
 	}
 	if r.arrivedCount > 0 {
 		callers := convertRanks(r.listRanks())

@@ -60,8 +60,10 @@ func (r *round) computeChecksum() uint64 {
 	return hashNumbers(r.roundIdentity.computeChecksum(), uint64(r.deadline), r.ranksChecksum+r.holds.checksum)
 }
 
+// measureOpenBytes omits the first hold and caller, whose memory Limits.OpenRoundCount bounds.
 func (r *round) measureOpenBytes() uint64 {
-	return uint64(barrierOverheadBytes+len(r.name)+r.measureBitset()) + r.holds.byteCount
+	addedBytes := r.holds.byteCount - min(r.holds.byteCount, holdBytes+callerBytes)
+	return uint64(barrierOverheadBytes+len(r.name)+r.measureBitset()) + addedBytes
 }
 
 func (r *round) hasRank(rank uint32) bool { return r.bitset[rank/8]&(1<<(rank%8)) != 0 }
