@@ -29,7 +29,7 @@ const startTimeout = 2 * time.Minute
 type Options struct {
 	// Binary is a rootcast executable with the build tag "mutation". See CheckBuildTag.
 	Binary string
-	// PreviousBinary, if set, is such an executable of an earlier release. A third of the nodes' processes run it.
+	// PreviousBinary, if set, is such an executable of an earlier release. See listBinaries.
 	PreviousBinary string
 	// Directory must not exist. It is removed after a run that passes. After a
 	// failure it holds faults.log, history.json.gz, and the nodes' logs and data.
@@ -136,7 +136,7 @@ func (r *runner) startCluster(ctx context.Context) (err error) {
 	ctx, cancel := context.WithTimeout(ctx, startTimeout)
 	defer cancel()
 	r.cluster, err = devcluster.Start(ctx, devcluster.Options{
-		Binary: r.options.Binary, Directory: r.options.Directory,
+		Binary: r.listBinaries(0, 1)[0], Directory: r.options.Directory,
 		MemberCount: r.plan.MemberCount, BrokerCount: r.plan.BrokerCount, Fanout: r.plan.Fanout,
 		ExtraMemberArguments: r.plan.MemberArguments,
 		Environment: []string{
@@ -161,11 +161,10 @@ func (r *runner) configureNodes(cluster *devcluster.Cluster) error {
 	for _, member := range cluster.Members {
 		member.Environment = append(member.Environment, fmt.Sprint("GOMAXPROCS=", r.plan.MemberProcCount))
 	}
-	binaries := []string{r.options.Binary, r.options.Binary, cmp.Or(r.options.PreviousBinary, r.options.Binary)}
 	for index, dialer := range cluster.Nodes() {
 		added := &node{Node: dialer, reportFailure: r.reportFailure, injectionPath: filepath.Join(cluster.Directory, dialer.Name+".injection")}
 		random := rand.New(rand.NewPCG(r.plan.Seed, ^uint64(index)))
-		added.drawBinary = func() string { return drawElement(random, binaries) }
+		added.drawBinary = func() string { return drawElement(random, r.listBinaries(index, len(cluster.Members))) }
 		dialer.Argv[0] = added.drawBinary()
 		added.saveInjection()
 		dialer.Environment = append(dialer.Environment, mutation.InjectionVariable+"="+added.injectionPath)
@@ -238,4 +237,18 @@ func (r *runner) reportFailure(err error) {
 // logEvent writes a line with the wall time of the nodes' logs, and the time of the history.
 func (r *runner) logEvent(format string, arguments ...any) {
 	r.events.Printf("%.3fs %s", r.load.readTime().Seconds(), fmt.Sprintf(format, arguments...))
+}
+
+// listBinaries returns the executables from which each start of the node at index draws. A member cannot run
+// a release below the store's feature level. With an odd seed, the first member therefore bootstraps the store
+// with the previous release and keeps it, which holds the level down. With an even seed, only brokers run that release.
+func (r *runner) listBinaries(index, memberCount int) []string {
+	current, previous := r.options.Binary, cmp.Or(r.options.PreviousBinary, r.options.Binary)
+	switch isOdd := r.plan.Seed%2 == 1; {
+	case isOdd && index == 0:
+		return []string{previous}
+	case !isOdd && index < memberCount:
+		return []string{current}
+	}
+	return []string{current, current, previous}
 }
