@@ -27,7 +27,7 @@ const (
 type CommitResult struct {
 	// Token names the snapshot that the transaction created.
 	Token Token
-	// Sums holds the new value of each AddOperation, in order.
+	// Sums holds the new value of each AddOperation and each size of Operation.ReportsSize, in order.
 	Sums []int64
 }
 
@@ -210,7 +210,7 @@ func (c *commit) checkReply(connection *connection) error {
 	reply := &c.reply
 	expectedSumCount := 0
 	for _, operation := range c.body.Txn.Operations {
-		if operation.Kind == kv.OperationAdd {
+		if operation.HasResult() {
 			expectedSumCount++
 		}
 	}

@@ -62,16 +62,28 @@ const (
 	OperationRevokeLease                   // ends Lease and deletes its keys; revoking an absent lease succeeds
 )
 
+const (
+	// ReportsSizeFlag is added to the encoded kind of an operation with ReportsSize.
+	ReportsSizeFlag OperationKind = 0x20
+	// AbsentSize is the size that is reported for an absent key.
+	AbsentSize = -1
+)
+
 // Operation is one write of a transaction.
 type Operation struct {
-	Kind  OperationKind
-	Key   string
-	Value []byte
-	Delta int64
+	Kind OperationKind
+	// ReportsSize gives a delete or an append a result among the commit's sums: the value's size before it, or AbsentSize.
+	ReportsSize bool
+	Key         string
+	Value       []byte
+	Delta       int64
 	// Lease or TTL, unless it is zero, limits the life of the key of a put.
 	Lease LeaseID
 	TTL   time.Duration
 }
+
+// HasResult reports whether the operation has an element in its commit's sums.
+func (o *Operation) HasResult() bool { return o.Kind == OperationAdd || o.ReportsSize }
 
 // Validate checks the transaction's form and limits.
 func (t *Txn) Validate() error { return t.ValidateUpTo(ConditionUnchangedSince) }
@@ -105,6 +117,9 @@ func (t *Txn) ValidateUpTo(newestKind ConditionKind) error {
 }
 
 func (o *Operation) validate(operationCount int) error {
+	if o.ReportsSize && o.Kind != OperationDelete && o.Kind != OperationAppend {
+		return Errorf(CodeInvalidArgument, "operation of kind %d has ReportsSize: only a delete or an append takes it", o.Kind)
+	}
 	if o.Kind.IsLeaseOperation() {
 		return o.validateLeaseOperation(operationCount)
 	}

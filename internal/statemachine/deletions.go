@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -113,7 +114,7 @@ func (m *Machine) checkConditions(conditions []kv.Condition) (reply wire.CommitR
 // validateTxn refuses a condition that the feature level lacks exactly as a release without that level does.
 func (m *Machine) validateTxn(txn *kv.Txn) error {
 	if m.level < LevelIsolation {
-		return txn.ValidateUpTo(kv.ConditionAbsent)
+		return cmp.Or(txn.ValidateUpTo(kv.ConditionAbsent), refuseSizeReports(txn.Operations))
 	}
 	return txn.Validate()
 }

@@ -59,10 +59,10 @@ func (k *keyspace) applyOperations(operations []kv.Operation, version uint64) ([
 // and whether they can be applied without reading a key.
 func measureBlindWrites(operations []kv.Operation) (putBytes uint64, isBlind bool) {
 	for _, operation := range operations {
-		switch operation.Kind {
-		case kv.OperationAdd, kv.OperationAppend:
+		switch {
+		case operation.HasResult() || operation.Kind == kv.OperationAppend:
 			return 0, false
-		case kv.OperationPut:
+		case operation.Kind == kv.OperationPut:
 			putBytes += uint64(len(operation.Key) + len(operation.Value))
 		}
 	}
@@ -81,7 +81,7 @@ func (k *keyspace) checkQuota(growthBytes uint64) error {
 		growthBytes, k.editor.DataBytes(), k.quotaBytes)
 }
 
-// writeOperations applies operations that cannot fail. sums holds the result of each add.
+// writeOperations applies operations that cannot fail. sums holds their results.
 func writeOperations(editor *tree.Editor, operations []kv.Operation, sums []int64, version uint64) {
 	for _, operation := range operations {
 		switch operation.Kind {
@@ -93,9 +93,11 @@ func writeOperations(editor *tree.Editor, operations []kv.Operation, sums []int6
 			editor.DeletePrefix(operation.Key)
 		case kv.OperationAdd:
 			editor.Put(operation.Key, strconv.AppendInt(nil, sums[0], 10), version)
-			sums = sums[1:]
 		case kv.OperationAppend:
 			editor.Append(operation.Key, operation.Value, version)
+		}
+		if operation.HasResult() {
+			sums = sums[1:]
 		}
 	}
 }

@@ -177,7 +177,7 @@ func (m *Machine) executeCommit(body []byte) wire.CommitReply {
 		return m.buildRefusal(err)
 	}
 	m.version++
-	m.recordDeletions(txn.Operations)
+	m.recordDeletions(omitAbsentDeletions(txn.Operations, sums))
 	m.pending.writes = append(m.pending.writes, appliedCommit{version: m.version, body: body, sums: sums})
 	for _, operation := range txn.Operations {
 		m.updateAttachment(&operation)

@@ -41,6 +41,9 @@ func planOperations(editor *tree.Editor, ledger *quotaLedger, operations []kv.Op
 			continue
 		}
 		before := p.readValue(editor, operation.Key)
+		if operation.ReportsSize {
+			p.sums = append(p.sums, before.reportSize())
+		}
 		after, err := p.computeValue(before, operation)
 		if err != nil {
 			return plan{}, err

@@ -80,8 +80,12 @@ func codeOperation(c *Codec, operation *kv.Operation) {
 	if operation.HasLifetime() {
 		kind |= lifetimeFlag
 	}
+	if operation.ReportsSize {
+		kind |= kv.ReportsSizeFlag
+	}
 	if Uint(c, &kind); c.isDecoding {
-		operation.Kind, operation.Lease, operation.TTL = kind&^lifetimeFlag, 0, 0
+		operation.Kind, operation.Lease, operation.TTL = kind&^(lifetimeFlag|kv.ReportsSizeFlag), 0, 0
+		operation.ReportsSize = kind&kv.ReportsSizeFlag != 0
 	}
 	if kind&lifetimeFlag != 0 {
 		Uint(c, &operation.Lease)
@@ -108,7 +112,7 @@ type CommitReply struct {
 	LogIndex uint64
 	// FailedCondition is the index of the first false condition, for CodeConditionFailed.
 	FailedCondition uint32
-	// Sums holds the new value of each OperationAdd, in order.
+	// Sums holds the new value of each OperationAdd and each size of Operation.ReportsSize, in order.
 	Sums []int64
 }
 
