@@ -8,6 +8,9 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
+// maxRequestKeyBytes bounds the keys in one request of a Batch. A leaf that is short of memory admits 4 MiB of requests.
+const maxRequestKeyBytes = 2 << 20
+
 // Batch is a reusable read of many keys from one snapshot. Unlike GetMany, it
 // allocates nothing for each key, and transfers a value above 2 KiB only when
 // Value asks for it. It is not safe for concurrent use.
@@ -16,6 +19,7 @@ import (
 type Batch struct {
 	session  *Session
 	buffers  readBuffers
+	request  wire.Read // in flight; its keys are some of those in buffers
 	snapshot Token
 }
 
@@ -73,32 +77,53 @@ func (b *Batch) WaitForKey(ctx context.Context, key []byte, options ...ReadOptio
 	if err := b.AddKey(key); err != nil {
 		return err
 	}
-	return b.readItems(ctx, required, func(timeout time.Duration) wire.Message {
-		return &wire.WaitKey{Timeout: timeout, Freshness: required.freshness, Key: key}
-	})
-}
-
-func (b *Batch) readKeys(ctx context.Context, required requirement) error {
-	return b.readItems(ctx, required, func(timeout time.Duration) wire.Message {
-		b.buffers.request.Timeout, b.buffers.request.Freshness = timeout, required.freshness
-		return &b.buffers.request
-	})
-}
-
-func (b *Batch) readItems(ctx context.Context, required requirement, buildRequest func(time.Duration) wire.Message) error {
-	reply := &b.buffers.reply
-	return b.session.finishRead(required, restartOnExpiry(ctx, required, func() (err error) {
-		b.snapshot, err = b.session.runRead(ctx, required, func(connection *connection, timeout time.Duration) (uint64, error) {
-			if err := connection.roundTrip(ctx, buildRequest(timeout), timeout, reply); err != nil {
-				return 0, err
-			}
-			if err := validateItems(reply.Items, b.Len()); err != nil {
-				return 0, connection.rejectReply(err)
-			}
-			return reply.Version, nil
+	return b.session.finishRead(required, restartOnExpiry(ctx, required, func() error {
+		return b.readItems(ctx, required, &b.buffers.reply, 1, func(timeout time.Duration) wire.Message {
+			return &wire.WaitKey{Timeout: timeout, Freshness: required.freshness, Key: key}
 		})
+	}))
+}
+
+// readKeys reads the keys that do not fit the first request at exactly the version of its reply.
+func (b *Batch) readKeys(ctx context.Context, required requirement) error {
+	keys, reply := b.Keys(), &b.buffers.reply
+	return b.session.finishRead(required, restartOnExpiry(ctx, required, func() error {
+		err := b.readSegment(ctx, required, keys, reply)
+		for err == nil && len(reply.Items) < len(keys) {
+			var segment wire.ReadReply
+			err = b.readSegment(ctx, newExactRequirement(b.snapshot), keys[len(reply.Items):], &segment)
+			reply.Items = append(reply.Items, segment.Items...)
+		}
 		return err
 	}))
+}
+
+// readSegment reads as many of the first keys as fit one request.
+func (b *Batch) readSegment(ctx context.Context, required requirement, keys [][]byte, reply *wire.ReadReply) error {
+	keyCount := 0
+	for keyBytes := 0; keyCount < len(keys) && keyBytes < maxRequestKeyBytes; keyCount++ {
+		keyBytes += len(keys[keyCount])
+	}
+	return b.readItems(ctx, required, reply, keyCount, func(timeout time.Duration) wire.Message {
+		b.request = wire.Read{Timeout: timeout, Freshness: required.freshness, Keys: keys[:keyCount]}
+		return &b.request
+	})
+}
+
+// readItems fills reply with itemCount items, and sets snapshot.
+func (b *Batch) readItems(
+	ctx context.Context, required requirement, reply *wire.ReadReply, itemCount int, buildRequest func(time.Duration) wire.Message,
+) (err error) {
+	b.snapshot, err = b.session.runRead(ctx, required, func(connection *connection, timeout time.Duration) (uint64, error) {
+		if err := connection.roundTrip(ctx, buildRequest(timeout), timeout, reply); err != nil {
+			return 0, err
+		}
+		if err := validateItems(reply.Items, itemCount); err != nil {
+			return 0, connection.rejectReply(err)
+		}
+		return reply.Version, nil
+	})
+	return err
 }
 
 // Snapshot names the snapshot that was read.
