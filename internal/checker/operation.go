@@ -21,7 +21,7 @@ const (
 	KindObserve Kind = "observe"  // Observe(Freshness.Token)
 	KindWatch   Kind = "watch"    // the next batch of a watch of Prefix or Keys[0], after Freshness.Token; see Mirror
 
-	// KindPlainRead is a pipeline of Redis GETs of Keys, in ModeSession. Its response has neither a token nor versions.
+	// KindPlainRead is a pipeline of Redis GETs of Keys, in ModeSession or ModeLatest. Its response has neither a token nor versions.
 	KindPlainRead Kind = "plain-read"
 
 	KindLeaseCommit Kind = "lease-commit" // Commit(Txn) of a grant, of puts with Lease, or of its revocation

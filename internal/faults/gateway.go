@@ -21,10 +21,20 @@ import (
 )
 
 const (
-	// gatewaySessionCount sessions use only ROOTCAST.READ, and as many more also use GET.
+	// gatewaySessionCount sessions have each gatewayReadKind.
 	gatewaySessionCount = 3
 	// reconnectDelay paces a session whose broker is down or has refused a command.
 	reconnectDelay = 20 * time.Millisecond
+)
+
+// gatewayReadKind says which GETs a session uses besides ROOTCAST.READ.
+type gatewayReadKind int
+
+const (
+	noGets gatewayReadKind = iota
+	sessionGets
+	latestGets // the gateway's default
+	gatewayReadKindCount
 )
 
 var gatewayErrorCodes = map[string]kv.Code{
@@ -36,12 +46,13 @@ var gatewayErrorCodes = map[string]kv.Code{
 type gatewaySession struct {
 	random    *rand.Rand
 	endpoints []string
+	readKind  gatewayReadKind
 	store     *redis.Client // nil while disconnected; has one connection
 }
 
 // runGatewaySession runs the workload's commits and point reads through Redis gateways until the load stops.
-func (l *Load) runGatewaySession(id checker.SessionID, usesPlainReads bool) {
-	session := &gatewaySession{random: rand.New(rand.NewPCG(l.config.Seed, uint64(id))), endpoints: l.config.Endpoints}
+func (l *Load) runGatewaySession(id checker.SessionID, readKind gatewayReadKind) {
+	session := &gatewaySession{random: rand.New(rand.NewPCG(l.config.Seed, uint64(id))), endpoints: l.config.Endpoints, readKind: readKind}
 	defer session.disconnect()
 	var lastKeys []string
 	for {
@@ -50,8 +61,11 @@ func (l *Load) runGatewaySession(id checker.SessionID, usesPlainReads bool) {
 			continue
 		}
 		// A plain GET of a key that the session has just used is likely to find it in the broker's entry cache, and outdated.
-		if usesPlainReads && len(lastKeys) > 0 && session.random.IntN(2) == 0 {
+		if readKind != noGets && len(lastKeys) > 0 && session.random.IntN(2) == 0 {
 			request = checker.Request{Kind: checker.KindPlainRead, Keys: lastKeys[session.random.IntN(len(lastKeys)):]}
+			if readKind == latestGets {
+				request.Freshness.Mode = checker.ModeLatest
+			}
 		}
 		lastKeys = slices.Clone(request.Keys)
 		for _, operation := range request.Txn.Operations {
@@ -101,6 +115,9 @@ func (s *gatewaySession) connect(ctx context.Context) error {
 		// A command that the client resends would be a new command.
 		MaxRetries: -1, PoolSize: 1, Protocol: 2, ContextTimeoutEnabled: true, ReadTimeout: -1,
 	})
+	if s.readKind == sessionGets {
+		return s.store.Do(ctx, "ROOTCAST.READMODE", "SESSION").Err()
+	}
 	return s.store.Ping(ctx).Err()
 }
 
@@ -147,7 +164,7 @@ func (s *gatewaySession) commit(ctx context.Context, txn kv.Txn) (response check
 		case kv.OperationDelete:
 			pipeline.Del(ctx, operation.Key)
 		default:
-			pipeline.Do(ctx, "ROOTCAST.DELPREFIX", operation.Key)
+			pipeline.Do(ctx, "ROOTCAST.DELPREFIX", operation.Key, "FORCE")
 		}
 	}
 	token := pipeline.Do(ctx, "ROOTCAST.TOKEN")

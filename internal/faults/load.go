@@ -130,8 +130,8 @@ func (l *Load) History() checker.History { return l.recorder.History() }
 // Start starts the sessions.
 func (l *Load) Start() {
 	l.startWatchersAndLeases()
-	for index := range 2 * gatewaySessionCount {
-		l.sessions.Go(func() { l.runGatewaySession(l.allocateSessionID(), index >= gatewaySessionCount) })
+	for index := range gatewayReadKindCount * gatewaySessionCount {
+		l.sessions.Go(func() { l.runGatewaySession(l.allocateSessionID(), index/gatewaySessionCount) })
 	}
 	l.sessions.Go(l.runPipeline)
 	for id := range checker.SessionID(sessionCount) {

@@ -203,7 +203,7 @@ func (d redisDriver) commit(ctx context.Context, txn client.Txn) error {
 			readKeys[operation.Key] = true
 			pipeline.Del(ctx, operation.Key)
 		default:
-			pipeline.Do(ctx, "ROOTCAST.DELPREFIX", operation.Key)
+			pipeline.Do(ctx, "ROOTCAST.DELPREFIX", operation.Key, "FORCE")
 		}
 	}
 	// The gateway adds a condition for each key that it reads.

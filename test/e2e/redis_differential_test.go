@@ -53,6 +53,7 @@ func TestGatewayAgreesWithRedis(t *testing.T) {
 			pair.compareArguments()
 			pair.compareRandomCommands()
 			pair.comparePatterns()
+			pair.compareLongPipelines()
 		})
 	}
 }
@@ -119,6 +120,17 @@ func (p *serverPair) compareRandomCommands() {
 			if p.random.IntN(2) == 0 {
 				commands = slices.Insert(commands, 0, "WATCH a c", p.drawCommand())
 			}
+		}
+		p.compareCommands(commands...)
+	}
+}
+
+// compareLongPipelines has enough commands for reads and writes to share a commit.
+func (p *serverPair) compareLongPipelines() {
+	for round := 0; round < 30 && !p.gateway.t.Failed(); round++ {
+		commands := make([]string, 100)
+		for index := range commands {
+			commands[index] = p.drawCommand()
 		}
 		p.compareCommands(commands...)
 	}

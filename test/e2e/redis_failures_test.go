@@ -86,6 +86,7 @@ func TestRedisErrorsWithoutMajorityAndAfterForcedRecovery(t *testing.T) {
 	getEstablished, dialNew := func() *respConnection { return established }, func() *respConnection { return f.dialRESP(1) }
 	token := f.putValue(f.openSession(1), "key", "value")
 	waitForReply(getEstablished, "GET key", `"value"`)
+	established.runScript("ROOTCAST.READMODE SESSION => +OK")
 	f.waitForConvergence(token)
 	f.KillNodes(f.Members[1:]...)
 
@@ -94,6 +95,7 @@ func TestRedisErrorsWithoutMajorityAndAfterForcedRecovery(t *testing.T) {
 	reader.sendCommands("GET key")
 	waitForReply(getEstablished, "SET other value", "-TRYAGAIN")
 	requireContains(t, reader.readReply(), "-TRYAGAIN")
+	waitForReply(getEstablished, "GET key", `"value"`) // a session read needs no majority
 
 	requireNoError(t, os.RemoveAll(f.Members[1].DataDirectory))
 	f.StartNodes(f.Members[1])

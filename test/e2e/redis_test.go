@@ -139,7 +139,7 @@ func checkRedisCommands(f *fixture) {
 		"SET c/a 3 NX => $-1", "SET c/b 3 XX => $-1", "SET c/b 3 nx => +OK", `SET c/b 4 XX GET => "3"`, "SETNX c/b 5 => :0", "SETNX c/c  => :1",
 		`MGET c/a c/b c/c c/d => ["2" "4" "" $-1]`, "EXISTS c/a c/a c/c c/d => :3", "MSET c/d 5 c/\r\n \r\n+OK => +OK", "GET c/\r\n => \"\r\n+OK\"",
 		"INCRBY c/d 10 => :15", "DECR c/d => :14", "INCR c/new => :1", "APPEND c/d x => :3", "STRLEN c/d => :3", "INCR c/d => -ERR invalid argument...",
-		`SCAN 0 MATCH c/[a-c] => ["0" ["c/a" "c/b" "c/c"]]`, "DEL c/a c/a c/b c/absent => :2", "ROOTCAST.DELPREFIX c/ => +OK",
+		`SCAN 0 MATCH c/[a-c] => ["0" ["c/a" "c/b" "c/c"]]`, "DEL c/a c/a c/b c/absent => :2", "ROOTCAST.DELPREFIX c/ FORCE => +OK",
 		`SCAN 0 MATCH c/* => ["0" []]`, "SET c/kept v EX 1000 => +OK", "SET c/expiring v PX 1 => +OK", "PSETEX c/expiring2 1 v => +OK",
 		`HELLO 3 => ["server" "rootcast" "version" "7.0.0" "proto" :3 ...`, "GET c/a => _", "MGET c/a => [_]",
 	)
@@ -197,6 +197,9 @@ func checkRedisWatch(f *fixture) {
 
 func checkRedisTokens(f *fixture) {
 	writer, reader, pooled := f.dialRESP(1), f.dialRESP(2), f.dialRESP(2)
+	for _, connection := range []*respConnection{writer, reader, pooled} {
+		connection.runScript("ROOTCAST.READMODE SESSION => +OK")
+	}
 	// The broker has this key cached, and hears of the write only after its reply.
 	writer.runScript("GET k/own => $-1")
 	writer.runScript("GET k/own => $-1", "SET k/own 1 => +OK", `GET k/own => "1"`)

@@ -50,7 +50,7 @@ func (c *connection) appendCachedValues() {
 
 // tryCachedRead appends the replies to the pending GETs and raises the session's token, unless any GET needs the client.
 func (c *connection) tryCachedRead() bool {
-	if !c.isEstablished {
+	if c.needsLatest() {
 		return false
 	}
 	replyStart := len(c.output.buffer)

@@ -45,14 +45,16 @@ var commands = map[string]command{
 
 	"HELLO":  {maxArguments: unlimited, run: (*connection).runHello},
 	"CLIENT": {minArguments: 1, maxArguments: unlimited, run: (*connection).runClient},
+	"INFO":   {maxArguments: unlimited, run: (*connection).runInfo},
 	"SELECT": {minArguments: 1, maxArguments: 1, run: (*connection).runSelect},
 	"PING":   {maxArguments: 1, run: (*connection).runPing, parse: parsePing},
 	"ECHO":   {minArguments: 1, maxArguments: 1, run: (*connection).runPing, parse: parsePing},
 	"QUIT":   {run: (*connection).runQuit, endsTransaction: true},
 
 	"ROOTCAST.TOKEN":     {parse: newKeyParser(stepToken)},
-	"ROOTCAST.DELPREFIX": {minArguments: 1, maxArguments: 1, parse: parseDeletePrefix},
+	"ROOTCAST.DELPREFIX": {minArguments: 1, maxArguments: 2, parse: parseDeletePrefix},
 	"ROOTCAST.OBSERVE":   {minArguments: 1, maxArguments: 1, run: (*connection).runObserve},
+	"ROOTCAST.READMODE":  {minArguments: 1, maxArguments: 1, run: (*connection).runReadMode},
 	"ROOTCAST.SYNC":      {run: (*connection).runSync},
 	"ROOTCAST.READ":      {minArguments: 2, maxArguments: unlimited, run: (*connection).runRead},
 	"ROOTCAST.WAITKEY":   {minArguments: 2, maxArguments: 2, run: (*connection).runWaitKey},
@@ -93,9 +95,8 @@ func (c *connection) dispatchCommand(rawName []byte, arguments [][]byte) error {
 		return err
 	case c.transaction.isOpen:
 		return c.queueStep(s)
-	case !c.tryDeferSet(s):
-		c.finishPending()
-		c.runStep(s)
+	default:
+		c.deferStep(s)
 	}
 	return nil
 }

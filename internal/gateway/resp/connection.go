@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"errors"
+	"sync/atomic"
 	"time"
 
 	"holloway.example/rootcast/client"
@@ -20,10 +21,12 @@ const (
 	timeoutPerByte = 250 * time.Nanosecond
 )
 
+var errBehindFailure = &redisError{"TRYAGAIN", "the write was not applied, because an earlier command of its pipeline did not complete"}
+
 // connection is one Redis client. The goroutine in serve owns every field, and runs its commands in order.
 //
-// Consecutive GETs are collected in batch, and consecutive unconditional SETs in
-// pendingSets. At most one of the two is not empty, and finishPending runs it before
+// Consecutive GETs are collected in batch, and other consecutive commands on keys in
+// pendingSteps. At most one of the two is not empty, and finishPending runs it before
 // any other command and before the connection waits for input.
 type connection struct {
 	gateway *Gateway
@@ -39,17 +42,26 @@ type connection struct {
 	input          input
 	output         output
 	isClosing      bool
+	// isCancelled discards the commands that have not run. Any goroutine may set it.
+	isCancelled atomic.Bool
+	// Writes are refused until writeRefusalEnd or the end of the pipeline, whichever is first. See replyWithError.
+	writeRefusalEnd time.Time
 
 	// isEstablished is set once the connection has read at Latest or committed. The
 	// user's session then covers what an earlier connection saw, even on another broker.
 	isEstablished bool
+	// isCurrent is set if that happened after the last input and the last blocking command. The session then covers
+	// every commit acknowledged before the pending commands were sent, so a session read is as fresh as Latest.
+	isCurrent bool
+	// usesSessionReads is set by ROOTCAST.READMODE.
+	usesSessionReads bool
 
-	batch           *client.Batch
-	pendingGetCount int
-	cachedRead      cachedRead
-	pendingSets     []client.Operation
-	pendingSetBytes int
-	transaction     transaction
+	batch            *client.Batch
+	pendingGetCount  int
+	cachedRead       cachedRead
+	pendingSteps     []*step
+	pendingStepBytes int
+	transaction      transaction
 
 	id                                int64
 	startTime                         time.Time
@@ -62,9 +74,9 @@ type connection struct {
 }
 
 func (g *Gateway) newConnection(socket *socket, user *user, id int64) *connection {
-	account := g.memory.openAccount(user.uid, socket.abort)
-	c := &connection{gateway: g, user: user, socket: socket, id: id, startTime: time.Now(), account: account, cancelContext: func() {}}
-	c.input.reservation.account, c.transaction.reservation.account = account, account
+	c := &connection{gateway: g, user: user, socket: socket, id: id, startTime: time.Now(), cancelContext: func() {}}
+	account := g.memory.openAccount(user.uid, c.cancelCommands)
+	c.account, c.input.reservation.account, c.transaction.reservation.account = account, account, account
 	c.output.socket, c.output.reservation = socket, reservation{account: account, isTransient: true}
 	c.cachedRead.run, socket.resume = c.appendCachedValues, func() { g.scheduler.scheduleConnection(c) }
 	account.clientWaitCount.Store(1)
@@ -83,6 +95,9 @@ func (c *connection) serve() {
 			c.close()
 			return
 		}
+		if len(c.input.buffer) == 0 && !c.input.isSpilled {
+			c.writeRefusalEnd = time.Time{}
+		}
 		c.releaseWorkspace()
 		c.account.clientWaitCount.Add(1)
 	}
@@ -94,6 +109,7 @@ func (c *connection) serveInput() {
 	byteCount, hasEnded := c.socket.read(in.getFreeSpace())
 	in.buffer, c.isClosing = in.buffer[:len(in.buffer)+byteCount], hasEnded
 	c.account.transferredBytes.Add(int64(byteCount))
+	c.isCurrent = false
 	for !c.isClosing {
 		arguments, err := in.parseCommand()
 		if arguments != nil {
@@ -132,11 +148,18 @@ func (c *connection) close() {
 func (c *connection) finishCommand() {
 	if in := &c.input; in.isSpilled {
 		if in.isLastSpilledCommand() {
-			c.finishPending() // the pending SETs alias the blocks
+			c.finishPending() // the pending steps alias the blocks
 		}
 		in.releaseBlocks()
 	}
 	c.output.flushIfFull()
+	c.isClosing = c.isClosing || c.isCancelled.Load()
+}
+
+// cancelCommands closes the connection without a further reply or commit. It is safe for concurrent use.
+func (c *connection) cancelCommands() {
+	c.isCancelled.Store(true)
+	c.socket.abort()
 }
 
 // reserveInput waits longer than a command does, because a refusal must close the connection.
@@ -163,7 +186,7 @@ func (c *connection) newTransferContext(byteCount int) (context.Context, context
 }
 
 // runBlocking sends the earlier replies, and calls wait with a context that also ends if the client disconnects.
-// It invalidates the command's arguments.
+// That discards the later commands. It invalidates the command's arguments.
 func (c *connection) runBlocking(timeout time.Duration, wait func(context.Context) error) error {
 	c.output.flush()
 	c.shrinkWorkspace()
@@ -177,35 +200,55 @@ func (c *connection) runBlocking(timeout time.Duration, wait func(context.Contex
 	defer cancel()
 	c.socket.setHangupCallback(cancel)
 	defer c.socket.setHangupCallback(nil)
-	return wait(ctx)
+	err := wait(ctx)
+	c.isCurrent = false
+	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+		c.cancelCommands()
+	}
+	return err
 }
 
-// listReadOptions returns the freshness of a session read.
+// markCurrent follows a successful commit or read at Latest.
+func (c *connection) markCurrent() { c.isEstablished, c.isCurrent = true, true }
+
+// needsLatest reports whether a read in the connection's mode must ask for the latest version.
+func (c *connection) needsLatest() bool {
+	return !c.isEstablished || !c.isCurrent && !c.usesSessionReads
+}
+
+// listReadOptions returns the freshness of a read in the connection's mode.
 func (c *connection) listReadOptions() []client.ReadOption {
-	if c.isEstablished {
+	if !c.needsLatest() {
 		return nil
 	}
 	return []client.ReadOption{client.Latest()}
 }
 
-// readBatch reads batch in the session, or at Latest if isLatest is set.
-func (c *connection) readBatch(ctx context.Context, isLatest bool) (err error) {
+// readBatch reads batch in the connection's mode, or at Latest if isLatest is set.
+func (c *connection) readBatch(ctx context.Context, isLatest bool) error {
 	if err := c.reserveRead(ctx); err != nil {
 		return err
 	}
-	if isLatest || !c.isEstablished {
-		err = c.batch.Read(ctx, client.Latest())
-	} else {
-		err = c.batch.Read(ctx)
+	if !isLatest && !c.needsLatest() {
+		return c.batch.Read(ctx)
 	}
-	c.isEstablished = c.isEstablished || err == nil
+	err := c.batch.Read(ctx, client.Latest())
+	if err == nil {
+		c.markCurrent()
+	}
 	return err
 }
 
-// replyWithError also ends a session whose store was replaced. Only the client can
+// replyWithError refuses the writes behind a command that did not complete. They may depend on it,
+// and go-redis resends a whole pipeline whose first reply is TRYAGAIN or late.
+//
+// It also ends a session whose store was replaced. Only the client can
 // tell whether its earlier reads still matter, so it gets the error and must reconnect.
 func (c *connection) replyWithError(err error) {
 	c.output.appendError(err)
+	if client.IsRetryable(err) || errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, client.ErrBarrierAborted) {
+		c.writeRefusalEnd = time.Now().Add(c.gateway.options.Timeout)
+	}
 	if !errors.Is(err, client.ErrWrongStore) || c.isClosing {
 		return
 	}

@@ -69,6 +69,27 @@ func (e *evaluation) addOperation(operation client.Operation) {
 	}
 }
 
+// takeResult returns the next of the commit's sums, or 0 before the commit.
+func (e *evaluation) takeResult() (result int64) {
+	if len(e.result.Sums) > 0 {
+		result, e.result.Sums = e.result.Sums[0], e.result.Sums[1:]
+	}
+	return result
+}
+
+// addMeasuredOperation adds an operation of s, and returns the size of its key's value before it, or kv.AbsentSize.
+func (e *evaluation) addMeasuredOperation(s *step, operation client.Operation) int64 {
+	operation.ReportsSize = s.reportsSize
+	e.addOperation(operation)
+	if s.reportsSize {
+		return e.takeResult()
+	}
+	if state := e.getState(operation.Key); state.exists {
+		return int64(state.size)
+	}
+	return kv.AbsentSize
+}
+
 // encode appends to the reply, if there is one.
 func (e *evaluation) encode(appendTo func(*reply)) {
 	if e.reply != nil {
@@ -138,11 +159,10 @@ func (e *evaluation) applyWrite(s *step) {
 	case stepDelete:
 		var count int64
 		for _, key := range s.keys {
-			if e.getState(key).exists {
+			if e.addMeasuredOperation(s, client.DeleteOperation(key)) != kv.AbsentSize {
 				count++
 			}
 			e.setState(key, keyState{})
-			e.addOperation(client.DeleteOperation(key))
 		}
 		e.encodeInteger(count)
 	case stepDeletePrefix:
@@ -151,23 +171,20 @@ func (e *evaluation) applyWrite(s *step) {
 		e.addOperation(client.DeletePrefixOperation(key))
 		e.encode(func(r *reply) { r.appendStatus("OK") })
 	case stepAdd:
-		var sum int64
-		if len(e.result.Sums) > 0 {
-			sum, e.result.Sums = e.result.Sums[0], e.result.Sums[1:]
-		}
+		sum := e.takeResult()
 		value := strconv.AppendInt(nil, sum, 10)
 		e.setState(key, keyState{exists: true, size: len(value), value: value})
 		e.addOperation(client.AddOperation(key, s.delta))
 		e.encodeInteger(sum)
 	case stepAppend:
+		previousSize := e.addMeasuredOperation(s, client.AppendOperation(key, s.values[0]))
 		state := e.getState(key)
 		state.exists, state.size = true, state.size+len(s.values[0])
 		if e.reply != nil && e.neededValueKeys[key] {
 			state.value = append(state.value, s.values[0]...)
 		}
 		e.setState(key, state)
-		e.addOperation(client.AppendOperation(key, s.values[0]))
-		e.encodeInteger(int64(state.size))
+		e.encodeInteger(max(previousSize, 0) + int64(len(s.values[0])))
 	default:
 		e.applySet(s)
 	}

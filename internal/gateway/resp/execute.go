@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"strings"
+	"time"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
@@ -15,17 +17,23 @@ const minKeyCostBytes = standardBufferBytes / maxPendingCommands
 // errWatchConflict means that a watched key has changed, and that nothing was applied.
 var errWatchConflict = errors.New("a watched key has changed")
 
+// errUnmergeable means that merged commands must run in smaller groups, and that nothing was applied.
+var errUnmergeable = errors.New("the commands cannot share a commit")
+
 // execution runs steps atomically, with at most one commit.
 //
-// A commit returns only sums, but Redis replies also depend on the earlier state of
-// keys. So it reads those keys, and commits on the condition that they are unchanged.
-// After a conflict, steps whose effect does not depend on the state commit without that
-// condition, and read the version before their own. Contention then cannot starve them.
+// A commit returns sums and sizes, but some replies also depend on other earlier state of keys.
+// So it reads those keys, and commits on the condition that they are unchanged. After a conflict,
+// steps whose effect does not depend on the state commit without that condition, and read the
+// version before their own. That pins the version, so past user.pinBudget they start again instead.
 type execution struct {
 	connection *connection
 	steps      []*step
-	// watches has the version that each watched key must have.
-	watches map[string]uint64
+	watches    map[string]watchedKey
+	// isMerged is set if steps are separate commands, which can also run in smaller groups.
+	isMerged bool
+	// isStoreUpgrading is set once the store has refused a feature that its level lacks.
+	isStoreUpgrading bool
 
 	hasWrite, hasCondition bool
 	byteCount              int
@@ -36,43 +44,70 @@ type execution struct {
 	result       client.CommitResult
 }
 
-// runStep runs one command and appends its reply.
-func (c *connection) runStep(s *step) {
-	steps := []*step{s}
-	if e, err := c.executeSteps(steps, nil); err != nil {
-		c.replyWithError(err)
-	} else {
-		evaluateSteps(steps, e.states, e.result, &c.output.reply)
+// executeSteps sets states and result, which determine the replies.
+func (e *execution) executeSteps() error {
+	for _, s := range e.steps {
+		e.hasWrite, e.hasCondition = e.hasWrite || s.isWrite(), e.hasCondition || s.condition != setAlways
+		e.byteCount += s.measureBytes()
 	}
+	if e.hasWrite && time.Now().Before(e.connection.writeRefusalEnd) {
+		return errBehindFailure
+	}
+	err := e.runAttempts()
+	if isFeatureRefusal(err) {
+		e.isStoreUpgrading = true
+		err = e.runAttempts()
+	}
+	return err
 }
 
-// executeSteps returns an execution whose states and result determine the replies.
-func (c *connection) executeSteps(steps []*step, watches map[string]uint64) (*execution, error) {
+func (e *execution) appendReplies() {
+	evaluateSteps(e.steps, e.states, e.result, &e.connection.output.reply)
+}
+
+// isFeatureRefusal recognizes a store below feature level 3. The messages are replicated state, so they cannot change.
+func isFeatureRefusal(err error) bool {
+	return errors.Is(err, client.ErrInvalidArgument) &&
+		(strings.Contains(err.Error(), "unknown condition kind") || strings.Contains(err.Error(), "unknown operation kind"))
+}
+
+func (e *execution) runAttempts() error {
+	c := e.connection
 	defer c.resetBatch()
-	e := &execution{connection: c, steps: steps, watches: watches, states: map[string]keyState{}}
 	if err := e.collectKeys(); err != nil {
-		return nil, err
+		return err
 	}
 	ctx, cancel := c.newTransferContext(0)
 	defer cancel()
-	for hasConflicted := false; ; hasConflicted = true {
-		var err error
-		if hasConflicted && e.hasWrite && !e.hasCondition {
+	err := e.readThenCommit(ctx)
+	for errors.Is(err, client.ErrConditionFailed) || errors.Is(err, client.ErrSnapshotExpired) {
+		switch {
+		case ctx.Err() != nil:
+			return kv.Errorf(kv.CodeOverloaded, "the command conflicted with other writes until its timeout: %v", err)
+		case e.hasWrite && !e.hasCondition && c.user.pinBudget.Allow():
 			err = e.commitThenRead()
-		} else {
+		case e.isMerged:
+			return errUnmergeable
+		default:
 			err = e.readThenCommit(ctx)
 		}
-		if !errors.Is(err, client.ErrConditionFailed) && !errors.Is(err, client.ErrSnapshotExpired) {
-			return e, err
-		}
-		if ctx.Err() != nil {
-			return nil, kv.Errorf(kv.CodeOverloaded, "the command conflicted with other writes until its timeout: %v", err)
-		}
 	}
+	return err
 }
 
+// collectKeys selects the keys to read. A key that a step overwrites before any depends on it only gets an entry in states.
 func (e *execution) collectKeys() error {
-	indexes := map[string]int{}
+	e.keys, e.valueIndexes, e.states = nil, nil, map[string]keyState{}
+	for _, s := range e.steps {
+		s.reportsSize = !e.isStoreUpgrading && (s.kind == stepAppend || s.kind == stepDelete)
+		for position := 0; s.needsState() && position < len(s.keys); position++ {
+			e.states[s.keys[position]] = keyState{}
+			if err := kv.CheckLimit("key count of the read", len(e.states), client.MaxReadKeys); err != nil {
+				return err
+			}
+		}
+	}
+	indexes, isOverwritten := map[string]int{}, map[string]bool{}
 	addKey := func(key string) int {
 		index, isAdded := indexes[key]
 		if !isAdded {
@@ -82,11 +117,17 @@ func (e *execution) collectKeys() error {
 		return index
 	}
 	for _, s := range e.steps {
-		e.hasWrite, e.hasCondition = e.hasWrite || s.isWrite(), e.hasCondition || s.condition != setAlways
-		e.byteCount += s.measureBytes()
-		for position := 0; s.needsState() && position < len(s.keys); position++ {
-			if index := addKey(s.keys[position]); s.needsValues() {
-				e.valueIndexes = append(e.valueIndexes, index)
+		for _, key := range s.keys {
+			if _, isNeeded := e.states[key]; !isNeeded || isOverwritten[key] {
+				continue
+			}
+			if s.needsValues() {
+				e.valueIndexes = append(e.valueIndexes, addKey(key))
+			} else if s.needsState() {
+				addKey(key)
+			}
+			if s.overwritesState() {
+				isOverwritten[key] = true
 			}
 		}
 	}
@@ -127,18 +168,25 @@ func (e *execution) readThenCommit(ctx context.Context) error {
 		}
 		e.result.Token = c.batch.Snapshot()
 	}
+	// Large values are held in memory for one command at a time.
+	if e.isMerged && slices.ContainsFunc(e.valueIndexes, func(index int) bool { return c.batch.Size(index) > kv.MaxInlineBytes }) {
+		return errUnmergeable
+	}
 	var conditions []client.Condition
 	for index, key := range e.keys {
 		version := c.batch.ModifiedVersion(index)
 		c.transaction.noteVersion(key, version)
-		if watchedVersion, isWatched := e.watches[key]; isWatched && watchedVersion != version {
+		if watched, isWatched := e.watches[key]; isWatched && watched.modifiedVersion != version {
 			return errWatchConflict
 		}
 		conditions = append(conditions, client.IfVersion(key, version))
 	}
 	operations, err := e.loadStates()
-	if err != nil || len(operations) == 0 {
+	if err != nil {
 		return err
+	}
+	if len(operations) == 0 {
+		return e.verifyAbsentWatches()
 	}
 	return e.commit(conditions, operations)
 }
@@ -163,15 +211,17 @@ func (e *execution) commitThenRead() error {
 // commit adds the conditions of the watched keys.
 func (e *execution) commit(conditions []client.Condition, operations []client.Operation) error {
 	txn := client.Txn{Operations: operations}
-	for key, version := range e.watches {
-		txn.Conditions = append(txn.Conditions, client.IfVersion(key, version))
+	for key, watched := range e.watches {
+		txn.Conditions = append(txn.Conditions, watched.buildCondition(key, e.isStoreUpgrading))
 	}
 	txn.Conditions = append(txn.Conditions, conditions...)
 	result, err := e.connection.commit(txn, e.byteCount)
 	if failure, ok := errors.AsType[*client.ConditionError](err); ok && failure.Index < len(e.watches) {
 		return errWatchConflict
 	}
-	e.result = result
+	if err == nil {
+		e.result = result
+	}
 	return err
 }
 

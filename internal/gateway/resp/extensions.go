@@ -39,13 +39,24 @@ func (c *connection) runSync([][]byte) error {
 	return nil
 }
 
+func (c *connection) runReadMode(arguments [][]byte) error {
+	mode := parseKeyword(arguments[0])
+	if mode != "LATEST" && mode != "SESSION" {
+		return newOptionError(arguments[0], "LATEST or SESSION")
+	}
+	c.usesSessionReads = mode == "SESSION"
+	c.output.appendStatus("OK")
+	return nil
+}
+
 // parseFreshness returns the function that reads the batch in the mode that arguments start with, and the keys.
 func (c *connection) parseFreshness(arguments [][]byte) (read func(context.Context) error, keys [][]byte, err error) {
 	var token client.Token
-	var option client.ReadOption
-	switch mode := parseKeyword(arguments[0]); mode {
-	case "SESSION", "LATEST":
-		return func(ctx context.Context) error { return c.readBatch(ctx, mode == "LATEST") }, arguments[1:], nil
+	var options []client.ReadOption
+	switch parseKeyword(arguments[0]) {
+	case "SESSION":
+	case "LATEST":
+		return func(ctx context.Context) error { return c.readBatch(ctx, true) }, arguments[1:], nil
 	case "EVENTUAL":
 		return func(ctx context.Context) error { return c.batch.Read(ctx, client.Eventual()) }, arguments[1:], nil
 	case "AT":
@@ -53,11 +64,11 @@ func (c *connection) parseFreshness(arguments [][]byte) (read func(context.Conte
 		return func(ctx context.Context) error { return c.batch.ReadAt(ctx, token) }, arguments[2:], err
 	case "ATLEAST":
 		token, err = parseToken(arguments[1])
-		option = client.AtLeast(token)
+		options = append(options, client.AtLeast(token))
 	case "MAXSTALENESS":
 		var milliseconds int64
 		milliseconds, err = parseInteger("the staleness", arguments[1], 0, maxWait.Milliseconds())
-		option = client.MaxStaleness(time.Duration(milliseconds) * time.Millisecond)
+		options = append(options, client.MaxStaleness(time.Duration(milliseconds)*time.Millisecond))
 	default:
 		err = newOptionError(arguments[0], "SESSION, LATEST, EVENTUAL, MAXSTALENESS milliseconds, ATLEAST token or AT token")
 	}
@@ -68,7 +79,7 @@ func (c *connection) parseFreshness(arguments [][]byte) (read func(context.Conte
 				return err
 			}
 		}
-		return c.batch.Read(ctx, option)
+		return c.batch.Read(ctx, options...)
 	}, arguments[2:], err
 }
 

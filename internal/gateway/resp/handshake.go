@@ -3,6 +3,8 @@ package resp
 import (
 	"bytes"
 	"fmt"
+	"slices"
+	"strings"
 	"time"
 )
 
@@ -83,6 +85,27 @@ func (c *connection) runHello(arguments [][]byte) error {
 		output.appendString(text)
 	}
 	output.appendArrayHeader(0)
+	return nil
+}
+
+// runInfo reports the fields that client libraries check. Like Redis, it ignores an unknown section.
+func (c *connection) runInfo(arguments [][]byte) error {
+	var sections []string
+	for _, section := range []struct{ name, fields string }{
+		{"Server", "redis_version:" + redisVersion + "\r\nserver_name:rootcast\r\nredis_mode:standalone"},
+		{"Clients", fmt.Sprintf("connected_clients:%d\r\nmaxclients:%d", c.gateway.countConnections(), maxConnectionCount)},
+		{"Persistence", "loading:0"},
+		{"Replication", "role:master"},
+		{"Cluster", "cluster_enabled:0"},
+	} {
+		selectsSection := func(argument []byte) bool {
+			return slices.Contains([]string{strings.ToUpper(section.name), "DEFAULT", "ALL", "EVERYTHING"}, parseKeyword(argument))
+		}
+		if len(arguments) == 0 || slices.ContainsFunc(arguments, selectsSection) {
+			sections = append(sections, "# "+section.name+"\r\n"+section.fields+"\r\n")
+		}
+	}
+	c.output.appendString(strings.Join(sections, "\r\n"))
 	return nil
 }
 

@@ -24,7 +24,7 @@ const (
 	maxSharedBlockBytes = 128 << 10
 )
 
-// input parses commands, which are arrays of bulk strings. Parsing resumes where
+// input parses commands, which are arrays of bulk strings or inline. Parsing resumes where
 // it stopped, so its cost is linear however the stream is split.
 //
 // A command that does not fit base is spilled to a series of reserved blocks. They
@@ -66,6 +66,13 @@ func parseHeader(data []byte, marker byte) (number, size int, err error) {
 // it is incomplete. After an error the stream cannot be resynchronized.
 func (in *input) parseCommand() ([][]byte, error) {
 	if in.argumentCount == 0 {
+		// redis-cli --pipe sends an empty line between commands.
+		for in.start < len(in.buffer) && isSpace(in.buffer[in.start]) {
+			in.start++
+		}
+		if in.start < len(in.buffer) && in.buffer[in.start] != '*' {
+			return in.parseInlineCommand()
+		}
 		if err := in.parseArgumentCount(); err != nil || in.argumentCount == 0 {
 			return nil, err
 		}
@@ -94,10 +101,6 @@ func (in *input) parseCommand() ([][]byte, error) {
 }
 
 func (in *input) parseArgumentCount() error {
-	// redis-cli --pipe sends an empty line between commands.
-	for in.start < len(in.buffer) && (in.buffer[in.start] == '\r' || in.buffer[in.start] == '\n') {
-		in.start++
-	}
 	count, size, err := parseHeader(in.buffer[in.start:], '*')
 	if size > 0 && (count == 0 || count > maxArgumentCount) {
 		return fmt.Errorf("protocol error: argument count is %d: expected 1 to %d", count, maxArgumentCount)

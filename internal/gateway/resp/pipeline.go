@@ -1,16 +1,14 @@
 package resp
 
 import (
-	"errors"
-
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
 )
 
 const (
-	// maxPendingCommands and maxPendingSetBytes bound the commands that become one read or one commit.
-	maxPendingCommands = 512
-	maxPendingSetBytes = standardBufferBytes
+	// maxPendingCommands and maxPendingStepBytes end a group of commands that become one read or one commit.
+	maxPendingCommands  = 512
+	maxPendingStepBytes = standardBufferBytes
 	// minStreamedCommitBytes is the size from which two copies of a commit cost more than a connection to the broker.
 	minStreamedCommitBytes = 256 << 10
 )
@@ -19,29 +17,16 @@ const (
 func (c *connection) tryDeferGet(arguments [][]byte) bool {
 	name := arguments[0]
 	isGet := len(arguments) == 2 && len(name) == 3 && name[0]|0x20 == 'g' && name[1]|0x20 == 'e' && name[2]|0x20 == 't'
-	if !isGet || c.transaction.isOpen || len(c.transaction.watchedVersions) > 0 {
+	if !isGet || len(c.pendingSteps) > 0 || c.transaction.isOpen || len(c.transaction.watches) > 0 {
 		return false
 	}
-	if len(c.pendingSets) > 0 || c.pendingGetCount == maxPendingCommands {
+	if c.pendingGetCount == maxPendingCommands {
 		c.finishPending()
 	}
 	if c.batch.AddKey(arguments[1]) != nil {
 		return false
 	}
 	c.pendingGetCount++
-	return true
-}
-
-// tryDeferSet adds a valid step to the pending commit, unless it is more than one small unconditional put.
-func (c *connection) tryDeferSet(s *step) bool {
-	if s.kind != stepSet || len(s.keys) != 1 || s.condition != setAlways || s.returnsOldValue || s.measureBytes() > maxPendingSetBytes {
-		return false
-	}
-	if c.pendingGetCount > 0 || len(c.pendingSets) == maxPendingCommands || c.pendingSetBytes+s.measureBytes() > maxPendingSetBytes {
-		c.finishPending()
-	}
-	c.pendingSets = append(c.pendingSets, s.buildPut(0))
-	c.pendingSetBytes += s.measureBytes()
 	return true
 }
 
@@ -54,29 +39,8 @@ func (c *connection) finishPending() {
 		c.output.flushIfFull()
 	case c.pendingGetCount > 0:
 		c.finishGets()
-	case len(c.pendingSets) > 0:
-		c.finishSets(c.pendingSets)
-		c.pendingSets, c.pendingSetBytes = nil, 0
-	}
-}
-
-// isSpecificToKey reports whether err, which refused a group of commands, may not apply to all of them.
-func isSpecificToKey(err error) bool {
-	return errors.Is(err, client.ErrPermissionDenied) || errors.Is(err, client.ErrQuotaExceeded)
-}
-
-func (c *connection) finishSets(puts []client.Operation) {
-	_, err := c.commit(client.Txn{Operations: puts}, c.pendingSetBytes)
-	for index := range puts {
-		switch {
-		case err == nil:
-			c.output.appendStatus("OK")
-		case len(puts) > 1 && isSpecificToKey(err):
-			c.finishSets(puts[index : index+1])
-		default:
-			c.replyWithError(err)
-		}
-		c.output.flushIfFull()
+	case len(c.pendingSteps) > 0:
+		c.finishSteps()
 	}
 }
 
@@ -88,7 +52,7 @@ func (c *connection) finishGets() {
 	var remainingKeys []string
 	for index := range c.pendingGetCount {
 		switch {
-		case err != nil && (c.pendingGetCount == 1 || !isSpecificToKey(err)):
+		case err != nil && (c.pendingGetCount == 1 || !isSpecificToCommand(err)):
 			c.replyWithError(err)
 		case err != nil || remainingKeys != nil || batch.Size(index) > kv.MaxInlineBytes && !c.tryAppendLargeValue(index):
 			// Reading this key again may give a newer snapshot, so the later ones must follow it.
@@ -102,8 +66,7 @@ func (c *connection) finishGets() {
 	c.pendingGetCount = 0
 	c.resetBatch()
 	for _, key := range remainingKeys {
-		c.runStep(&step{kind: stepGet, keys: []string{key}})
-		c.output.flushIfFull()
+		c.runGroups([]*step{{kind: stepGet, keys: []string{key}}})
 	}
 }
 
@@ -150,7 +113,12 @@ func (c *connection) commit(txn client.Txn, byteCount int) (client.CommitResult,
 	if err := buffers.growTo(ctx, callBytes+bufferBytes); err != nil {
 		return client.CommitResult{}, err
 	}
+	if c.isCancelled.Load() {
+		return client.CommitResult{}, client.ErrClosed
+	}
 	result, err := commit(ctx, txn)
-	c.isEstablished = c.isEstablished || err == nil
+	if err == nil {
+		c.markCurrent()
+	}
 	return result, err
 }

@@ -80,7 +80,8 @@ func TestParserIsIndependentOfReadBoundaries(t *testing.T) {
 
 func TestParserRejectsMalformedInput(t *testing.T) {
 	for stream, expected := range map[string]string{
-		"PING\r\n":                "expected '*'",
+		"GET \"a\r\n":             "unbalanced quotes",
+		"GET 'a'b\r\n":            "unbalanced quotes",
 		"*0\r\n":                  "argument count is 0",
 		"*-1\r\n":                 "expected '*'",
 		"*200002\r\n":             "argument count is 200002",
@@ -96,6 +97,21 @@ func TestParserRejectsMalformedInput(t *testing.T) {
 		if commands, err := parseStream(0, []byte(stream)); len(commands) > 0 || !strings.Contains(err.Error(), expected) {
 			t.Errorf("%q gave %q, %v; expected %q", stream, commands, err, expected)
 		}
+	}
+}
+
+func TestInlineCommands(t *testing.T) {
+	long := strings.Repeat("v", 5*minBufferBytes)
+	stream := "PING\r\n \r\n\tSET  a " + long + "\n*1\r\n$4\r\nPING\r\n" + `MSET "a b" "" k"\x00\xz\n\"" 'it\'s\n'` + "\r\n"
+	expected := [][]string{{"PING"}, {"SET", "a", long}, {"PING"}, {"MSET", "a b", "", "k\x00xz\n\"", `it's\n`}}
+	for _, chunkBytes := range []int{1, 7, minBufferBytes, len(stream)} {
+		commands, err := parseStream(maxCommandBytes, slices.Collect(slices.Chunk([]byte(stream), chunkBytes))...)
+		if !errors.Is(err, io.EOF) || !slices.EqualFunc(commands, expected, slices.Equal) {
+			t.Errorf("chunks of %d bytes gave %.64q, %v", chunkBytes, commands, err)
+		}
+	}
+	if _, err := parseStream(maxCommandBytes, bytes.Repeat([]byte("x"), maxInlineCommandBytes+1)); !strings.Contains(err.Error(), "the limit is 65536") {
+		t.Errorf("a line above the limit gave %v", err)
 	}
 }
 

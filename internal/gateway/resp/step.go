@@ -49,6 +49,8 @@ type step struct {
 	keys   []string
 	values [][]byte
 	delta  int64
+	// reportsSize is set if the commit returns the sizes that the reply needs, so that the keys are not read.
+	reportsSize bool
 
 	// Options of SET.
 	condition       setCondition
@@ -68,7 +70,12 @@ func (s *step) needsState() bool {
 	if s.kind == stepSet {
 		return s.condition != setAlways || s.returnsOldValue
 	}
-	return s.kind != stepToken && s.kind != stepAdd && s.kind != stepDeletePrefix
+	return s.kind != stepToken && s.kind != stepAdd && s.kind != stepDeletePrefix && !s.reportsSize
+}
+
+// overwritesState reports whether the step and the commit's result alone determine the later state of its keys.
+func (s *step) overwritesState() bool {
+	return s.kind == stepSet && s.condition == setAlways || s.kind == stepDelete || s.kind == stepAdd
 }
 
 func (s *step) measureBytes() int {
@@ -235,5 +242,16 @@ func parsePing(arguments [][]byte) (*step, error) {
 
 func parseDeletePrefix(arguments [][]byte) (*step, error) {
 	prefix := string(arguments[0])
-	return &step{kind: stepDeletePrefix, keys: []string{prefix}}, kv.ValidatePrefix(prefix)
+	if err := kv.ValidatePrefix(prefix); err != nil {
+		return nil, err
+	}
+	isForced := len(arguments) > 1
+	if isForced && parseKeyword(arguments[1]) != "FORCE" {
+		return nil, newOptionError(arguments[1], "[FORCE]")
+	}
+	// One component is what job/$UNSET becomes.
+	if !isForced && strings.Count(prefix, "/") == 1 {
+		return nil, kv.Errorf(kv.CodeInvalidArgument, "prefix %q has only one component: add FORCE to delete it", prefix)
+	}
+	return &step{kind: stepDeletePrefix, keys: []string{prefix}}, nil
 }

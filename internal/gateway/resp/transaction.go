@@ -3,7 +3,6 @@ package resp
 import (
 	"errors"
 	"fmt"
-	"strings"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
@@ -28,9 +27,9 @@ type transaction struct {
 	queuedBytes int
 	reservation reservation // for steps and watched keys
 
-	watchedVersions map[string]uint64
+	watches map[string]watchedKey
 	// hasSeenChange is set if the connection read another version of a watched key. The key
-	// may be absent again at EXEC, which its version could not tell from never having changed.
+	// may be absent again at EXEC, which a store that is upgrading could not tell from never having changed.
 	hasSeenChange bool
 }
 
@@ -40,7 +39,7 @@ func (t *transaction) reset() {
 }
 
 func (t *transaction) noteVersion(key string, version uint64) {
-	if watchedVersion, isWatched := t.watchedVersions[key]; isWatched && watchedVersion != version {
+	if watched, isWatched := t.watches[key]; isWatched && watched.modifiedVersion != version {
 		t.hasSeenChange = true
 	}
 }
@@ -97,8 +96,9 @@ func (c *connection) runExec([][]byte) error {
 		c.output.appendNull('*')
 		return nil
 	}
-	e, err := c.executeSteps(t.steps, t.watchedVersions)
-	switch {
+	c.output.flush()
+	e := &execution{connection: c, steps: t.steps, watches: t.watches}
+	switch err := e.executeSteps(); {
 	case errors.Is(err, errWatchConflict):
 		c.output.appendNull('*')
 	case err != nil:
@@ -107,39 +107,7 @@ func (c *connection) runExec([][]byte) error {
 		// The replies can refer to the steps' values, and have an element for each step.
 		c.output.reservation.byteCount += t.reservation.takeBytes()
 		c.output.appendArrayHeader(len(t.steps))
-		evaluateSteps(t.steps, e.states, e.result, &c.output.reply)
+		e.appendReplies()
 	}
-	return nil
-}
-
-func (c *connection) runWatch(arguments [][]byte) error {
-	t := &c.transaction
-	defer c.resetBatch()
-	s, err := newKeyParser(stepExists)(arguments)
-	if err != nil {
-		return err
-	}
-	if err := kv.CheckLimit("count of watched keys", len(t.watchedVersions)+len(s.keys), client.MaxReadKeys); err != nil {
-		return err
-	}
-	if err := c.addKeys(s.keys); err != nil {
-		return err
-	}
-	// At Latest, so that only a later write aborts the transaction.
-	if err := c.readBatch(c.getContext(), true); err != nil {
-		return err
-	}
-	if t.watchedVersions == nil {
-		t.watchedVersions = map[string]uint64{}
-	}
-	for index, key := range s.keys {
-		if _, isWatched := t.watchedVersions[key]; !isWatched {
-			if err := t.reservation.growTo(c.getContext(), t.reservation.byteCount+len(key)+stepOverheadBytes); err != nil {
-				return err
-			}
-			t.watchedVersions[strings.Clone(key)] = c.batch.ModifiedVersion(index)
-		}
-	}
-	c.output.appendStatus("OK")
 	return nil
 }

@@ -3,10 +3,19 @@ package resp
 import (
 	"context"
 	"strconv"
+	"time"
+
+	"golang.org/x/time/rate"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/transport"
+)
+
+// The pins for replies stay below 1,536 in any minute. A broker allows a client 2,048, and a pin lasts a minute.
+const (
+	maxPinBurst = 1024
+	pinInterval = time.Minute / 512
 )
 
 // user is the state that the connections of one Unix user share.
@@ -14,6 +23,8 @@ type user struct {
 	uid     uint32
 	session *client.Session
 	cursors cursorTable
+	// pinBudget limits execution.commitThenRead, whose read must not be refused after its commit.
+	pinBudget *rate.Limiter
 }
 
 // reserveConnection takes a connection slot. A restricted user holds no more slots than remain free.
@@ -56,7 +67,7 @@ func (g *Gateway) getUser(uid uint32) (*user, error) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.users[uid] == nil {
-		g.users[uid] = &user{uid: uid, session: connected.NewSession()}
+		g.users[uid] = &user{uid: uid, session: connected.NewSession(), pinBudget: rate.NewLimiter(rate.Every(pinInterval), maxPinBurst)}
 	}
 	return g.users[uid], nil
 }

@@ -1,0 +1,73 @@
+package resp
+
+import (
+	"errors"
+	"math"
+	"strings"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
+)
+
+// watchedKey is what WATCH read of a key. modifiedVersion is 0 if the key was absent.
+type watchedKey struct{ modifiedVersion, snapshotVersion uint64 }
+
+// buildCondition returns the condition that key has not changed. A store that is upgrading keeps no
+// record of deletions, so there it also holds for a key that was created and deleted.
+func (w watchedKey) buildCondition(key string, isStoreUpgrading bool) client.Condition {
+	if w.modifiedVersion != 0 || isStoreUpgrading {
+		return client.IfVersion(key, w.modifiedVersion)
+	}
+	return client.IfUnchangedSince(key, w.snapshotVersion)
+}
+
+func (c *connection) runWatch(arguments [][]byte) error {
+	t := &c.transaction
+	defer c.resetBatch()
+	s, err := newKeyParser(stepExists)(arguments)
+	if err != nil {
+		return err
+	}
+	if err := kv.CheckLimit("count of watched keys", len(t.watches)+len(s.keys), client.MaxReadKeys); err != nil {
+		return err
+	}
+	if err := c.addKeys(s.keys); err != nil {
+		return err
+	}
+	// At Latest, so that only a later write aborts the transaction.
+	if err := c.readBatch(c.getContext(), true); err != nil {
+		return err
+	}
+	if t.watches == nil {
+		t.watches = map[string]watchedKey{}
+	}
+	for index, key := range s.keys {
+		if _, isWatched := t.watches[key]; !isWatched {
+			if err := t.reservation.growTo(c.getContext(), t.reservation.byteCount+len(key)+stepOverheadBytes); err != nil {
+				return err
+			}
+			t.watches[strings.Clone(key)] = watchedKey{c.batch.ModifiedVersion(index), c.batch.Snapshot().Version}
+		}
+	}
+	c.output.appendStatus("OK")
+	return nil
+}
+
+// verifyAbsentWatches follows the read of a transaction that writes nothing. Only the members know whether
+// an absent key has existed meanwhile, so it asks them with a commit whose last condition is always false.
+func (e *execution) verifyAbsentWatches() error {
+	for key, watched := range e.watches {
+		if watched.modifiedVersion != 0 || watched.snapshotVersion == e.result.Token.Version || e.isStoreUpgrading {
+			continue
+		}
+		// A grant needs no write access to key.
+		grant := client.Operation{Kind: kv.OperationGrantLease, TTL: kv.MinLeaseTTL}
+		err := e.commit([]client.Condition{client.IfVersion(key, math.MaxUint64)}, []client.Operation{grant})
+		// For a user who may write nothing, the read alone decides.
+		if errors.Is(err, client.ErrConditionFailed) || errors.Is(err, client.ErrPermissionDenied) {
+			return nil
+		}
+		return err
+	}
+	return nil
+}
