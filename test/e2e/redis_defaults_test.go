@@ -125,6 +125,7 @@ func checkRedisAbsentWatch(f *fixture) {
 }
 
 // requireDistinctReplies calls runCommand with each index below callCount, from 8 connections.
+// callCount must exceed the 2,048 versions that a client may pin.
 func requireDistinctReplies(f *fixture, callCount int, runCommand func(store *redis.Client, index int) *redis.Cmd) {
 	store, replies := f.openGoRedis(1).WithTimeout(testTimeout), make([]int64, callCount)
 	group, ctx := errgroup.WithContext(f.Ctx)
@@ -142,16 +143,14 @@ func requireDistinctReplies(f *fixture, callCount int, runCommand func(store *re
 	}
 }
 
-// There are more appends than a client may pin versions.
 func checkRedisContendedAppend(f *fixture) {
 	requireDistinctReplies(f, 4000, func(store *redis.Client, _ int) *redis.Cmd { return store.Do(f.Ctx, "APPEND", "n/log", "x") })
 	f.dialRESP(2).runScript("STRLEN n/log => :4000")
 }
 
-// There are more swaps than the gateway's budget has pins.
 func checkRedisContendedSwap(f *fixture) {
 	f.dialRESP(2).runScript("SET n/owner -1 => +OK")
-	requireDistinctReplies(f, 1500, func(store *redis.Client, index int) *redis.Cmd {
+	requireDistinctReplies(f, 2500, func(store *redis.Client, index int) *redis.Cmd {
 		return store.Do(f.Ctx, "SET", "n/owner", index, "GET")
 	})
 }

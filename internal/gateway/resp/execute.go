@@ -79,20 +79,31 @@ func (e *execution) runAttempts() error {
 	}
 	ctx, cancel := c.newTransferContext(0)
 	defer cancel()
-	err := e.readThenCommit(ctx)
-	for errors.Is(err, client.ErrConditionFailed) || errors.Is(err, client.ErrSnapshotExpired) {
-		switch {
-		case ctx.Err() != nil:
-			return kv.Errorf(kv.CodeOverloaded, "the command conflicted with other writes until its timeout: %v", err)
+	// SET NX ends with a read once the key exists, so its retries need no order.
+	mayLock := !e.isMerged && e.hasWrite && len(e.keys) > 0 && !slices.ContainsFunc(e.steps, func(s *step) bool { return s.condition == setIfAbsent })
+	if !mayLock || !c.user.retryLocks.isLocked(e.keys[0]) {
+		switch err := e.readThenCommit(ctx); {
+		case !isConflict(err):
+			return err
 		case e.hasWrite && !e.hasCondition && c.user.pinBudget.Allow():
-			err = e.commitThenRead()
+			return e.commitThenRead()
 		case e.isMerged:
 			return errUnmergeable
-		default:
-			err = e.readThenCommit(ctx)
 		}
 	}
-	return err
+	if mayLock {
+		defer c.user.retryLocks.lockKey(ctx, e.keys[0])()
+	}
+	for ctx.Err() == nil {
+		if err := e.readThenCommit(ctx); !isConflict(err) {
+			return err
+		}
+	}
+	return kv.Errorf(kv.CodeOverloaded, "the command conflicted with other writes until its timeout of %s", c.gateway.options.Timeout)
+}
+
+func isConflict(err error) bool {
+	return errors.Is(err, client.ErrConditionFailed) || errors.Is(err, client.ErrSnapshotExpired)
 }
 
 // collectKeys selects the keys to read. A key that a step overwrites before any depends on it only gets an entry in states.

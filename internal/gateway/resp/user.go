@@ -12,7 +12,7 @@ import (
 	"holloway.example/rootcast/internal/transport"
 )
 
-// The pins for replies stay below 1,536 in any minute. A broker allows a client 2,048, and a pin lasts a minute.
+// The pins for replies number at most 1,536 in any minute. A broker allows a client 2,048 within wire.PinDuration.
 const (
 	maxPinBurst = 1024
 	pinInterval = time.Minute / 512
@@ -24,7 +24,8 @@ type user struct {
 	session *client.Session
 	cursors cursorTable
 	// pinBudget limits execution.commitThenRead, whose read must not be refused after its commit.
-	pinBudget *rate.Limiter
+	pinBudget  *rate.Limiter
+	retryLocks keyLocks
 }
 
 // reserveConnection takes a connection slot. A restricted user holds no more slots than remain free.
