@@ -211,6 +211,19 @@ func (c *connection) runBlocking(timeout time.Duration, wait func(context.Contex
 // markCurrent follows a successful commit or read at Latest.
 func (c *connection) markCurrent() { c.isEstablished, c.isCurrent = true, true }
 
+// confirmLatest raises the session and the broker to the latest version.
+func (c *connection) confirmLatest() error {
+	ctx := c.getContext()
+	if err := c.output.reservation.growTo(ctx, callBytes); err != nil {
+		return err
+	}
+	_, err := c.user.session.GetMany(ctx, nil, client.Latest())
+	if err == nil {
+		c.markCurrent()
+	}
+	return err
+}
+
 // needsLatest reports whether a read in the connection's mode must ask for the latest version.
 func (c *connection) needsLatest() bool {
 	return !c.isEstablished || !c.isCurrent && !c.usesSessionReads

@@ -9,6 +9,9 @@ const (
 	// maxPendingCommands and maxPendingStepBytes end a group of commands that become one read or one commit.
 	maxPendingCommands  = 512
 	maxPendingStepBytes = standardBufferBytes
+	// From minConfirmedGets on, GETs at Latest first raise the session and then use the cache. Fewer go through the
+	// client, where a broker that is behind pulls the version and fetches the keys in one request.
+	minConfirmedGets = 8
 	// minStreamedCommitBytes is the size from which two copies of a commit cost more than a connection to the broker.
 	minStreamedCommitBytes = 256 << 10
 )
@@ -33,10 +36,6 @@ func (c *connection) tryDeferGet(arguments [][]byte) bool {
 // finishPending runs the deferred commands and appends their replies.
 func (c *connection) finishPending() {
 	switch {
-	case c.pendingGetCount > 0 && c.tryCachedRead():
-		c.pendingGetCount = 0
-		c.resetBatch()
-		c.output.flushIfFull()
 	case c.pendingGetCount > 0:
 		c.finishGets()
 	case len(c.pendingSteps) > 0:
@@ -45,8 +44,20 @@ func (c *connection) finishPending() {
 }
 
 func (c *connection) finishGets() {
+	var err error
+	if c.needsLatest() && c.pendingGetCount >= minConfirmedGets {
+		err = c.confirmLatest()
+	}
+	if err == nil && c.tryCachedRead() {
+		c.pendingGetCount = 0
+		c.resetBatch()
+		c.output.flushIfFull()
+		return
+	}
 	ctx, batch := c.getContext(), c.batch
-	err := c.readBatch(ctx, false)
+	if err == nil {
+		err = c.readBatch(ctx, false)
+	}
 	// The results outlive the flushes below.
 	defer c.account.release(c.output.reservation.takeBytes())
 	var remainingKeys []string
