@@ -19,7 +19,8 @@ def connect_to_broker(socket_path):
 
 def run_worker(socket_path, prefix, token):
     store = connect_to_broker(socket_path)
-    # This broker may not have heard of the coordinator's write. The token makes every later read include it.
+    # Session reads are faster than the default. The token makes them include the coordinator's write.
+    store.execute_command("ROOTCAST.READMODE", "SESSION")
     store.execute_command("ROOTCAST.OBSERVE", token)
     size = json.loads(store.get(prefix + "config"))["size"]
 

@@ -47,6 +47,7 @@ func checkRedisLatestReads(f *fixture) {
 	reader.runScript("ROOTCAST.READMODE SESSION => +OK", "ROOTCAST.READMODE EVENTUAL => -ERR option...", "ROOTCAST.READMODE latest => +OK")
 	writer.runScript("SET l/a 5 => +OK")
 	reader.runScript(`GET l/a => "5"`)
+	requireContains(f.T, reader.runCommand("ROOTCAST.READ SESSION l/a l/b"), `["5" "1"]`)
 }
 
 func checkRedisMergedWrites(f *fixture) {

@@ -53,15 +53,17 @@ func (c *connection) runReadMode(arguments [][]byte) error {
 func (c *connection) parseFreshness(arguments [][]byte) (read func(context.Context) error, keys [][]byte, err error) {
 	var token client.Token
 	var options []client.ReadOption
+	keys = arguments[2:]
 	switch parseKeyword(arguments[0]) {
 	case "SESSION":
+		keys = arguments[1:]
 	case "LATEST":
 		return func(ctx context.Context) error { return c.readBatch(ctx, true) }, arguments[1:], nil
 	case "EVENTUAL":
 		return func(ctx context.Context) error { return c.batch.Read(ctx, client.Eventual()) }, arguments[1:], nil
 	case "AT":
 		token, err = parseToken(arguments[1])
-		return func(ctx context.Context) error { return c.batch.ReadAt(ctx, token) }, arguments[2:], err
+		return func(ctx context.Context) error { return c.batch.ReadAt(ctx, token) }, keys, err
 	case "ATLEAST":
 		token, err = parseToken(arguments[1])
 		options = append(options, client.AtLeast(token))
@@ -80,7 +82,7 @@ func (c *connection) parseFreshness(arguments [][]byte) (read func(context.Conte
 			}
 		}
 		return c.batch.Read(ctx, options...)
-	}, arguments[2:], err
+	}, keys, err
 }
 
 // readValues calls read and returns every value of the batch. Unless isExact is set, it starts again if the snapshot expires.
