@@ -59,3 +59,9 @@ Redis does not count a DEL of an absent key as a change, so a deletion that repo
 
 The gateway's reservation of 53 MB lowered the broker's budget for requests to 4 MiB, and the request had 10 MB. `client.Batch` now
 sends 2 MiB of keys at a time, and reads the later ones at the version of the first, which costs one pin.
+
+## Cost under overload
+
+`TestBrokerSurvivesCombinedOverloads/leaf/redis_all`, three runs each: the leaf peaked at 107 to 108 MiB, against 107 to 123 in release 0.3.0.
+But the go-redis clients within the flood completed 61, 1,237 and 1,036 calls, against 328, 6,061 and 11,458. The cause was not isolated.
+A guess: the 500 flooding GET pipelines now read at Latest, and so queue for the gateway's memory, which cached reads did not.
