@@ -151,11 +151,12 @@ func (r *request) authorize(check accessCheck, resume func()) {
 		resume()
 		return
 	}
-	r.isConfirming = true
+	r.enterStage(stageConfirmation)
 	r.retain()
 	r.connection.server.refreshPolicy(r.deadline, func(err error) {
 		r.release()
-		if r.isConfirming = false; r.proceed(err) && r.proceed(check(user.access)) {
+		r.enterStage(stageBackend)
+		if r.proceed(err) && r.proceed(check(user.access)) {
 			r.check = check
 			resume()
 		}

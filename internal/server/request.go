@@ -33,8 +33,6 @@ type request struct {
 	minVersion uint64
 	// stage is set by enterStage.
 	stage stage
-	// isConfirming is set while authorize awaits the latest policy.
-	isConfirming bool
 	// resume is set while the request is in the waiter table.
 	resume func()
 	// keyWait is set while the request waits for a key, at keyWaitIndex of its requests.
@@ -190,9 +188,8 @@ func (t *requestTable) expireRequests() {
 }
 
 func (r *request) describeTimeout() error {
-	if r.isConfirming {
+	if r.stage == stageConfirmation {
 		// Nothing was forwarded yet, so the error is retryable for a commit too.
-		r.enterStage(stageConfirmation)
 		return r.describeReadTimeout()
 	}
 	switch r.messageType {

@@ -96,7 +96,7 @@ func (m *Machine) recordDeletions(operations []kv.Operation) {
 // checkConditions returns the reply to a transaction whose conditions do not all hold.
 func (m *Machine) checkConditions(conditions []kv.Condition) (reply wire.CommitReply, areMet bool) {
 	for index, condition := range conditions {
-		isMet := false
+		var isMet bool
 		if condition.Kind != kv.ConditionUnchangedSince {
 			isMet = m.keys.evaluateCondition(condition)
 		} else if item := m.keys.editor.Item(condition.Key); item.Exists() {
