@@ -170,7 +170,7 @@ func (o *BrokerOptions) loadSettings() (*brokerSettings, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := &brokerSettings{config: o.buildBrokerConfig(cluster, self), depth: self.Depth, limits: leafLimits}
+	settings := &brokerSettings{config: o.BuildBrokerConfig(cluster, self), depth: self.Depth, limits: leafLimits}
 	if self.IsRelay {
 		settings.limits, settings.listenAddress = relayLimits, o.getListenAddress(self.Address)
 	}
@@ -178,7 +178,8 @@ func (o *BrokerOptions) loadSettings() (*brokerSettings, error) {
 	return settings, err
 }
 
-func (o *BrokerOptions) buildBrokerConfig(cluster *config.Cluster, self *config.Broker) broker.Config {
+// BuildBrokerConfig completes o.Broker with the position of self in the tree.
+func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.Broker) broker.Config {
 	parents := cluster.ListParents(self)
 	for index, parent := range parents {
 		parents[index].Address = cmp.Or(o.PeerAddresses[parent.Name], parent.Address)

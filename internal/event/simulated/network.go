@@ -65,6 +65,7 @@ type conn struct {
 	remote     *conn
 	localName  string
 	remoteName string
+	socket     *socket // nil unless both ends have a Machine
 
 	lastArrival time.Duration
 	queuedBytes int
@@ -78,6 +79,10 @@ func (l *Loop) Dial(endpoint event.Endpoint, handler event.Handler) event.Conn {
 	local := &conn{world: w, handler: handler, localName: peer.Name, remoteName: endpoint.Address}
 	remote := &conn{world: w, remote: local, localName: endpoint.Address, remoteName: peer.Name}
 	local.remote = remote
+	if from, to := l.process.machine, w.Machines[endpoint.Address]; from != nil && to != nil {
+		writeInterval := min(time.Duration(endpoint.WriteIntervalRoundTrips)*from.LeastRoundTrip, maxWriteInterval)
+		local.socket, remote.socket = &socket{local: from, remote: to, writeInterval: writeInterval}, &socket{local: to, remote: from}
+	}
 	local.attach(l)
 	if local.isClosed = l.process.isDead; local.isClosed {
 		return local
@@ -106,9 +111,19 @@ func (c *conn) attach(l *Loop) {
 
 // transmit runs arrive at the other end, after everything transmitted before.
 func (c *conn) transmit(size int, arrive func()) {
-	w := c.world
 	c.queuedBytes += size
-	c.lastArrival = max(c.lastArrival, w.now+w.NetworkLatency(c.localName, c.remoteName))
+	if c.socket == nil {
+		c.propagate(size, 0, arrive)
+		return
+	}
+	c.socket.unwritten = append(c.socket.unwritten, transmission{size, arrive})
+	c.scheduleWrite()
+}
+
+// propagate runs arrive after the network's latency and delay, and then no longer counts size as queued.
+func (c *conn) propagate(size int, delay time.Duration, arrive func()) {
+	w := c.world
+	c.lastArrival = max(c.lastArrival, w.now+delay+w.NetworkLatency(c.localName, c.remoteName))
 	deliver := func() {
 		c.queuedBytes -= size
 		arrive()
@@ -132,6 +147,7 @@ func (c *conn) Send(frame []byte) {
 		frame = bytes.Clone(frame)
 	}
 	remote := c.remote
+	c.loop.chargeFrame(len(frame))
 	c.transmit(len(frame), func() {
 		if c.isReset {
 			return
@@ -142,6 +158,7 @@ func (c *conn) Send(frame []byte) {
 		}
 		remote.loop.Post(func() {
 			if !remote.isClosed {
+				remote.loop.chargeFrame(len(frame))
 				remote.handler.HandleFrame(frame)
 				// A handler that keeps the frame then sees garbage, as it would with real buffers.
 				if isCopied {
@@ -157,8 +174,11 @@ func (c *conn) SendParts(head, shared, tail []byte) { c.Send(slices.Concat(head,
 // PrepareSend has nothing to free, because a simulated process has no memory limit.
 func (*conn) PrepareSend(int) {}
 
-// LimitWriteInterval has no effect, because simulated writes are not coalesced.
-func (*conn) LimitWriteInterval(time.Duration) {}
+func (c *conn) LimitWriteInterval(limit time.Duration) {
+	if c.socket != nil {
+		c.socket.writeIntervalLimit = limit
+	}
+}
 
 func (c *conn) QueuedBytes() int { return c.queuedBytes }
 

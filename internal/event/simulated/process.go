@@ -8,8 +8,9 @@ import (
 
 // Process is one run of a node. A restart is a new Process with the same name.
 type Process struct {
-	world *World
-	peer  event.Peer
+	world   *World
+	peer    event.Peer
+	machine *Machine // may be nil
 
 	loops []*Loop
 	conns []*conn
@@ -21,7 +22,9 @@ type Process struct {
 }
 
 // NewProcess starts a process that authenticates as peer. Its name is also its address.
-func (w *World) NewProcess(peer event.Peer) *Process { return &Process{world: w, peer: peer} }
+func (w *World) NewProcess(peer event.Peer) *Process {
+	return &Process{world: w, peer: peer, machine: w.Machines[peer.Name]}
+}
 
 // Kill stops the process. Its peers see their connections close, unless
 // isSilent, as after a power loss; then they notice only when they next send.
@@ -70,6 +73,8 @@ type Loop struct {
 	process          *Process
 	posted, deferred []func()
 	isAwake          bool
+	// busyEndTime is when the CPU time of the batches so far ends.
+	busyEndTime time.Duration
 }
 
 // NewLoop adds a loop to the process.
@@ -84,6 +89,10 @@ func (l *Loop) Now() time.Duration { return l.process.world.now + l.process.cloc
 
 // Post implements event.Loop.
 func (l *Loop) Post(callback func()) {
+	if w := l.process.world; w.workTime > 0 {
+		w.Schedule(w.workTime, func() { l.Post(callback) })
+		return
+	}
 	l.posted = append(l.posted, callback)
 	l.wake()
 }
@@ -100,6 +109,13 @@ func (l *Loop) wake() {
 }
 
 func (l *Loop) runBatch() {
+	if w, m := l.process.world, l.process.machine; m != nil {
+		if delay := max(l.busyEndTime-w.now, m.measureStall(w.now)); delay > 0 {
+			w.Schedule(delay, l.runBatch)
+			return
+		}
+		l.busyEndTime = w.now + m.BatchTime
+	}
 	l.isAwake = false
 	if l.process.isPaused {
 		return
@@ -144,6 +160,8 @@ func (t *timer) Reset(delay time.Duration) {
 type worker struct {
 	loop *Loop
 	jobs []job
+	// busyEndTime is when the last job ends, with its World.AddWorkTime.
+	busyEndTime time.Duration
 }
 
 type job struct{ work, done func() }
@@ -160,17 +178,21 @@ func (w *worker) Do(work, done func()) {
 // scheduleJob runs the first job's work atomically, at the end of its simulated duration.
 func (w *worker) scheduleJob() {
 	p := w.loop.process
-	p.world.Schedule(p.world.WorkLatency(p.peer.Name), func() {
+	delay := max(w.busyEndTime-p.world.now, 0) + p.world.WorkLatency(p.peer.Name)
+	p.world.Schedule(delay+p.machine.measureStall(p.world.now+delay), func() {
 		if p.isPaused {
 			p.parkedWorkers = append(p.parkedWorkers, w)
 			return
 		}
 		next := w.jobs[0]
+		p.world.isInWorker = true
 		next.work()
 		w.jobs = w.jobs[1:]
 		if next.done != nil {
 			w.loop.Post(next.done)
 		}
+		w.busyEndTime = p.world.now + p.world.workTime
+		p.world.isInWorker, p.world.workTime = false, 0
 		if len(w.jobs) > 0 {
 			w.scheduleJob()
 		}

@@ -4,6 +4,7 @@ package simulated
 
 import (
 	"container/heap"
+	"log/slog"
 	"math/rand/v2"
 	"time"
 )
@@ -16,6 +17,12 @@ type World struct {
 	// transfer and of a worker's next function. Tests may replace them.
 	NetworkLatency func(from, to string) time.Duration
 	WorkLatency    func(process string) time.Duration
+	// Machines holds the resources of the processes that are started later, by name.
+	Machines map[string]*Machine
+
+	// workTime is the sum of AddWorkTime while isInWorker.
+	workTime   time.Duration
+	isInWorker bool
 
 	now          time.Duration
 	queue        eventQueue
@@ -28,7 +35,7 @@ type World struct {
 // NewWorld returns an empty world.
 func NewWorld(seed uint64) *World {
 	w := &World{
-		Random: rand.New(rand.NewPCG(seed, seed)), now: time.Hour,
+		Random: rand.New(rand.NewPCG(seed, seed)), now: time.Hour, Machines: map[string]*Machine{},
 		listeners: map[listenerKey][]listener{}, blocked: map[direction][]func(){},
 	}
 	w.NetworkLatency = func(string, string) time.Duration { return w.DrawDuration(100*time.Microsecond, time.Millisecond) }
@@ -43,6 +50,14 @@ func (w *World) DrawDuration(low, high time.Duration) time.Duration {
 
 // Now returns the world's time.
 func (w *World) Now() time.Duration { return w.now }
+
+// ReplaceLogTime is a slog.HandlerOptions.ReplaceAttr that gives records the world's time.
+func (w *World) ReplaceLogTime(_ []string, attribute slog.Attr) slog.Attr {
+	if attribute.Key == slog.TimeKey {
+		return slog.Duration(slog.TimeKey, w.now.Round(time.Millisecond))
+	}
+	return attribute
+}
 
 // Schedule runs action after delay, outside any process.
 func (w *World) Schedule(delay time.Duration, action func()) {

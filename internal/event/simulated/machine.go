@@ -1,0 +1,154 @@
+package simulated
+
+import "time"
+
+const (
+	packetBytes = 16 << 10
+	// maxLinkQueueBytes is what one connection may have in its machine's queue, as under TCP's congestion control.
+	maxLinkQueueBytes = 256 << 10
+	// A lost packet is sent again after retransmitRoundTrips, and one in timeoutRatio only after retransmitTimeout.
+	retransmitRoundTrips = 3
+	timeoutRatio         = 50
+	retransmitTimeout    = 200 * time.Millisecond
+	maxWriteInterval     = 12 * time.Millisecond
+)
+
+// Machine holds the finite resources of the process with its name. A process without one has no limits, and
+// neither has a connection to such a process. The exported fields may change at any time.
+type Machine struct {
+	// All output shares one first-in, first-out link of BytesPerSecond. PacketTime is added for each packet, in each direction.
+	BytesPerSecond float64
+	PacketTime     time.Duration
+	// LeastRoundTrip is the unit of event.Endpoint.WriteIntervalRoundTrips.
+	LeastRoundTrip time.Duration
+	// SendDelay and LossRate apply to each packet that the machine sends.
+	SendDelay time.Duration
+	LossRate  float64
+
+	// Each loop has a core, on which a batch takes BatchTime, plus FrameTime and KibibyteTime for its input and output.
+	BatchTime, FrameTime, KibibyteTime time.Duration
+	// Unless RunPeriod is zero, the process runs only during the first RunTime of each RunPeriod.
+	RunTime, RunPeriod time.Duration
+
+	// SentBytes and SentPacketCount are totals.
+	SentBytes, SentPacketCount int
+
+	sendEndTime, receiveEndTime time.Duration
+}
+
+// measureStall returns the time until the process may run. m may be nil.
+func (m *Machine) measureStall(now time.Duration) time.Duration {
+	if m == nil || m.RunPeriod == 0 || now%m.RunPeriod < m.RunTime {
+		return 0
+	}
+	return m.RunPeriod - now%m.RunPeriod
+}
+
+// AddWorkTime lengthens the worker's function that is running, if one is. That delays what it posts from then on.
+func (w *World) AddWorkTime(duration time.Duration) {
+	if w.isInWorker {
+		w.workTime += duration
+	}
+}
+
+// chargeFrame adds the CPU time of one frame to the running batch.
+func (l *Loop) chargeFrame(size int) {
+	if m := l.process.machine; m != nil {
+		l.busyEndTime = max(l.busyEndTime, l.process.world.now) + m.FrameTime + m.KibibyteTime*time.Duration(size)/1024
+	}
+}
+
+// socket is the output of a connection between two machines.
+type socket struct {
+	local, remote *Machine
+	unwritten     []transmission
+	// linkQueueBytes is in the queue of the local machine's link.
+	linkQueueBytes int
+
+	writeInterval, writeIntervalLimit time.Duration
+	nextWriteTime                     time.Duration
+	isWriteScheduled                  bool
+}
+
+type transmission struct {
+	remainingBytes int
+	arrive         func()
+}
+
+// scheduleWrite writes the output once the running batch has ended, and the write interval has passed.
+func (c *conn) scheduleWrite() {
+	s, w := c.socket, c.world
+	if s.isWriteScheduled {
+		return
+	}
+	s.isWriteScheduled = true
+	var write func()
+	hasWaitedForBatch := false
+	write = func() {
+		if c.loop != nil && !hasWaitedForBatch {
+			hasWaitedForBatch = true
+			w.Schedule(c.loop.busyEndTime-w.now, write)
+			return
+		}
+		interval := s.writeInterval
+		if s.writeIntervalLimit > 0 {
+			interval = min(interval, s.writeIntervalLimit)
+		}
+		s.isWriteScheduled, s.nextWriteTime = false, w.now+interval
+		c.writePackets()
+	}
+	w.Schedule(s.nextWriteTime-w.now, write)
+}
+
+func (c *conn) writePackets() {
+	s, w := c.socket, c.world
+	for len(s.unwritten) > 0 && s.linkQueueBytes < maxLinkQueueBytes {
+		size, count := 0, 0
+		for ; count < len(s.unwritten); count++ {
+			takenBytes := min(s.unwritten[count].remainingBytes, packetBytes-size)
+			size += takenBytes
+			s.unwritten[count].remainingBytes -= takenBytes
+			if s.unwritten[count].remainingBytes > 0 {
+				break
+			}
+		}
+		completed := s.unwritten[:count]
+		s.unwritten = s.unwritten[count:]
+		s.linkQueueBytes += size
+		m := s.local
+		m.SentBytes, m.SentPacketCount = m.SentBytes+size, m.SentPacketCount+1
+		m.sendEndTime = max(m.sendEndTime, w.now) + max(m.PacketTime, time.Duration(float64(size)/m.BytesPerSecond*float64(time.Second)))
+		w.Schedule(m.sendEndTime-w.now, func() {
+			wasFull := s.linkQueueBytes >= maxLinkQueueBytes
+			s.linkQueueBytes -= size
+			c.queuedBytes -= size
+			c.propagate(0, c.drawPacketDelay(), func() { c.receivePacket(completed) })
+			if wasFull {
+				c.writePackets()
+			}
+		})
+	}
+}
+
+func (c *conn) drawPacketDelay() time.Duration {
+	m, w := c.socket.local, c.world
+	switch {
+	case m.LossRate == 0 || w.Random.Float64() >= m.LossRate:
+		return m.SendDelay
+	case w.Random.IntN(timeoutRatio) == 0:
+		return m.SendDelay + retransmitTimeout
+	default:
+		return m.SendDelay + 2*retransmitRoundTrips*w.NetworkLatency(c.localName, c.remoteName)
+	}
+}
+
+func (c *conn) receivePacket(completed []transmission) {
+	m, w := c.socket.remote, c.world
+	m.receiveEndTime = max(m.receiveEndTime, w.now) + m.PacketTime
+	w.Schedule(m.receiveEndTime-w.now, func() {
+		for _, received := range completed {
+			received.arrive()
+		}
+		clear(completed)
+	})
+}

@@ -1,0 +1,131 @@
+package loadsim
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+// Each test here has a trigger after which controllers that react to each other could hold the store in a slow state.
+
+func TestShortLeaderLinkAndPausedFollowers(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	LimitLink(0.97)(r.Cluster, r.FindLeader())
+	r.pauseNodes(3*time.Second, r.listMinority()...)
+	r.expectCatchUp(recoveryTime)
+	r.Run(time.Second)
+	r.expectLatency("recovered", 1.5)
+}
+
+func TestStallOfLeaderBesideLaggingFollower(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	leader := r.FindLeader()
+	r.PathDelays[[2]string{leader.Name, r.ListFollowers()[0].Name}] = 250 * time.Millisecond
+	r.Run(2 * time.Second)
+	r.pauseNodes(300*time.Millisecond, leader)
+	r.Run(reactionTime)
+	r.expectLatency("recovered", 1.5)
+}
+
+func TestFollowersCatchUpWithSpareBandwidth(t *testing.T) {
+	const pause, minUtilization = 2 * time.Second, 0.8
+	for _, factor := range []float64{1.2, 2} {
+		t.Run(fmt.Sprint(factor), func(t *testing.T) {
+			r := startRun(t, *firstSeed)
+			leader := r.FindLeader()
+			LimitLink(factor)(r.Cluster, leader)
+			for _, n := range r.Members {
+				n.Machine.BytesPerSecond = leader.Machine.BytesPerSecond
+			}
+			r.healthy = r.measurePeriod("limited", measuredTime)
+			r.pauseNodes(pause, r.listMinority()...)
+			// The paused followers lack half of the leader's output.
+			r.expectCatchUp(time.Duration(float64(pause/2) / (factor - 1) / minUtilization))
+			r.Run(time.Second)
+			r.expectLatency("recovered", 1.5)
+		})
+	}
+}
+
+func TestSlowLinksBetweenFollowersDelayNothing(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	followers := r.ListFollowers()
+	for _, n := range followers[1:] {
+		r.PathDelays[[2]string{followers[0].Name, n.Name}] = 100 * time.Millisecond
+	}
+	r.pauseNodes(300*time.Millisecond, r.FindLeader())
+	r.Run(time.Second)
+	r.expectLatency("degraded", 1.5)
+}
+
+// startHeavyUser commits operations in a closed loop on each connection, and returns the number of commits so far.
+func (r *run) startHeavyUser(connectionCount int, operations []kv.Operation) (commitCount *int) {
+	commitCount = new(int)
+	for index := range connectionCount {
+		var repeatCommit func()
+		repeatCommit = func() {
+			r.Commit(index%len(r.Leaves), operations, func() {
+				*commitCount++
+				repeatCommit()
+			})
+		}
+		repeatCommit()
+	}
+	return commitCount
+}
+
+// scaleToLink returns the share of count that takes as long on this cluster's links as count does at Peak.
+func (r *run) scaleToLink(count int) int {
+	return int(float64(count) * r.scale.BytesPerSecond / Peak.BytesPerSecond)
+}
+
+func TestLargeValuesDelayOtherJobsLittle(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	// The heavy user's own rack has faster links, so that only the store is shared.
+	for _, n := range append(r.Leaves[:3:3], r.Relays[0]) {
+		n.Machine.BytesPerSecond = 10 * Peak.BytesPerSecond
+	}
+	valueBytes := r.scaleToLink(kv.MaxValueBytes)
+	commitCount := r.startHeavyUser(3, []kv.Operation{{Kind: kv.OperationPut, Key: "heavy/value", Value: make([]byte, valueBytes)}})
+	r.expectLatency("noisy", 3)
+	// Alone, the user would get the leader's link, divided among the followers.
+	aloneCount := r.scale.BytesPerSecond * measuredTime.Seconds() / float64(valueBytes*(len(r.Members)-1))
+	if t.Logf("the heavy user has %d commits, and %.0f alone", *commitCount, aloneCount); float64(*commitCount) < aloneCount/3 {
+		t.Error("expected a third of them, which is half of what the other jobs leave")
+	}
+}
+
+func TestLargestCommitsDelayFewOtherCommits(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	var operations []kv.Operation
+	for index := range r.scaleToLink(kv.MaxCommitOperations) {
+		operations = append(operations, kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint("heavy/", index)})
+	}
+	commitCount := r.startHeavyUser(r.scaleToLink(200), operations)
+	r.Run(time.Second)
+	if measured := r.measurePeriod("noisy", measuredTime); measured.handoffP50 > 2*r.healthy.handoffP50 || *commitCount == 0 {
+		t.Errorf("handoff p50 is %v beside %d large commits, expected at most twice %v", measured.handoffP50, *commitCount, r.healthy.handoffP50)
+	}
+}
+
+func TestOtherJobsPassABurstOfSmallCommits(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	startTime, remainingCount := r.Now(), r.scaleToLink(200_000)
+	for rank := range remainingCount {
+		put := kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint("job/large/", rank), Value: make([]byte, 256)}
+		r.Commit(rank%len(r.Leaves), []kv.Operation{put}, func() { remainingCount-- })
+	}
+	if !r.RunUntil(3*time.Second, func() bool { return remainingCount == 0 }) {
+		t.Errorf("%d commits of the burst remain after 3s", remainingCount)
+	}
+	endTime := r.Now()
+	r.Run(time.Second)
+	t.Logf("burst     %v, handoff %v / %v", endTime-startTime,
+		r.Handoffs().MeasureQuantile(0.5, startTime, endTime), r.Handoffs().MeasureQuantile(0.99, startTime, endTime))
+	r.expectLatency("recovered", 1.5)
+	if totals := r.SumCounters(); totals.Elections != r.totals.Elections {
+		t.Errorf("the burst caused %d elections", totals.Elections-r.totals.Elections)
+	}
+}
