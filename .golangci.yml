@@ -84,9 +84,10 @@ linters:
             - holloway.example/rootcast/internal/wire
         state:
           list-mode: lax
-          files: ["**/internal/{statemachine,cache,server}/*.go", "!$test"]
+          files: ["**/internal/{statemachine,cache,flow,server}/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/flow
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv
             - holloway.example/rootcast/internal/mutation
@@ -113,6 +114,7 @@ linters:
           files: ["**/internal/{member,backup}/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/flow
             - holloway.example/rootcast/internal/admin$
             - holloway.example/rootcast/internal/backup
             - holloway.example/rootcast/internal/event$
@@ -141,6 +143,7 @@ linters:
           files: ["**/internal/broker/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/flow
             - holloway.example/rootcast/internal/cache
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv

@@ -37,9 +37,10 @@ type Config struct {
 	// IsRelay selects the larger budgets of a broker that has children.
 	IsRelay bool
 	// AvoidLeader makes the leader the least preferred parent, so that it spends its
-	// cores and bandwidth on commits. The leader then answers only the token reads for which
-	// the parent lags. See journal/scale.md and journal/lagging-members.md.
+	// cores and bandwidth on commits. See journal/scale.md.
 	AvoidLeader bool
+	// MemberChildCount is the number of brokers that send commits to the leader, and so share its packet rate.
+	MemberChildCount int
 	// CacheBytes bounds the entry cache and the node cache together. Zero selects the default.
 	CacheBytes int
 	// isCacheElastic is set for the default of a leaf, which grows and shrinks within the process's bound.
@@ -79,7 +80,9 @@ type Broker struct {
 
 	upstream      upstream
 	announcements announcementQueue
-	hedger        hedger
+	standbys      standbySet
+	// A fetch for a newer version takes longer than another, so each has its own hedger.
+	fetchHedger, pullHedger, commitHedger hedger
 
 	entries *cache.Entries
 	// demandBytes is the last argument of yieldMemory, and bufferBytes of SetBufferBytes.
@@ -125,12 +128,15 @@ func New(loop event.Loop, config Config) *Broker {
 	b.server = server.New(loop, b, config.Server)
 	b.upstream.init(b)
 	b.announcements.init(b)
-	b.hedger.init(b)
+	b.standbys.init(b)
+	b.fetchHedger.init(b)
+	b.pullHedger.init(b)
+	b.commitHedger.init(b)
 	return b
 }
 
 // Start connects to a parent. It runs on the loop.
-func (b *Broker) Start() { b.upstream.review() }
+func (b *Broker) Start() { b.upstream.updateLinks() }
 
 // Accept implements event.Acceptor.
 func (b *Broker) Accept(conn event.Conn, peer event.Peer) event.Handler {
@@ -151,6 +157,7 @@ func (b *Broker) adoptWelcome(welcome *wire.Welcome) {
 	}
 	// Nodes are content-addressed, so the node cache is valid in any store.
 	clear(b.pins)
+	b.standbys.reset(len(b.config.Parents), errStoreChanged)
 	b.server.SetPolicy(b.upstream.parent.policy)
 	b.server.SetStore(welcome.Store, b.openSnapshot(welcome.Head.Root), welcome.Head.LogIndex)
 	if previousStore == 0 && b.config.OnReady != nil {

@@ -2,32 +2,34 @@ package broker
 
 import (
 	"cmp"
+	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/wire"
 )
 
-const (
-	// minCommitTimeout is the least timeout of a forwarded commit. It covers a client's first three attempts.
-	minCommitTimeout = 15 * time.Second
-	// With burstCommitCount commits open, which is most of the least send window, a relay sends further ones through
-	// its follower. That copies them to the other followers, which spares the leader's network (journal/batch-copies.md).
-	burstCommitCount = 96
-	// A relay writes to the leader about writesPerCommitLatency times in each commit latency. The
-	// packet rate at the leader therefore falls when its network starts to queue (journal/packet-rate.md).
-	writesPerCommitLatency = 2
+// minCommitTimeout is the least timeout of a forwarded commit. It covers a client's first three attempts.
+const minCommitTimeout = 15 * time.Second
+
+var (
+	errRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
+	errHedged  = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was sent through two relays, and the first did not report its outcome")
 )
 
-var errRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
-
-// forwardedCommit is a commit whose upstream call is open. done belongs to its newest attempt.
+// forwardedCommit is a commit with an open upstream call, or two if it was hedged.
 type forwardedCommit struct {
-	link   *link
-	sentAt time.Duration
-	done   func(*wire.CommitReply, error)
+	broker   *Broker
+	bodyHash xxh3.Uint128
+	link     *link
+	// body is nil unless the commit may be hedged.
+	body     []byte
+	isHedged bool
+	// done belongs to the newest attempt, and is nil once it was called.
+	done func(*wire.CommitReply, error)
 }
 
 // Commit implements server.Backend.
@@ -41,41 +43,74 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 	if len(message.BodySuffix) > 0 {
 		bodyHash.Lo ^= xxh3.Hash(message.BodySuffix)
 	}
-	if open := b.commits[bodyHash]; open != nil && (open.link == selected || b.isBurstRoute(open.link)) {
+	if open := b.commits[bodyHash]; open != nil && open.link == selected {
 		superseded := open.done
 		open.done = done
 		superseded(nil, errRetried)
 		return
 	}
-	forwarded := &forwardedCommit{link: selected, sentAt: b.loop.Now(), done: done}
+	forwarded := &forwardedCommit{broker: b, bodyHash: bodyHash, link: selected, done: done}
 	b.commits[bodyHash] = forwarded
+	var sendTime time.Duration
+	// Only a relay has an alternative: every path through the members ends at the leader.
+	if selected != nil && selected == b.upstream.parent && b.config.Parents[selected.parentIndex].IsRelay {
+		sendTime, forwarded.body = b.loop.Now(), slices.Concat(message.Body, message.BodySuffix)
+		b.commitHedger.addCandidate(forwarded, 0, sendTime)
+	}
 	request := &wire.Commit{Timeout: max(message.Timeout, minCommitTimeout), Body: message.Body, BodySuffix: message.BodySuffix}
 	call(b, selected, request, func(reply *wire.CommitReply, err error) {
-		if b.commits[bodyHash] == forwarded {
-			delete(b.commits, bodyHash)
+		forwarded.finishCall(reply, err)
+		if err == nil && forwarded.body != nil {
+			b.commitHedger.observeReply(sendTime)
 		}
-		if err == nil && forwarded.link == b.upstream.leader {
-			b.hedger.observeCommit(b.loop.Now() - forwarded.sentAt)
-			forwarded.link.conn.LimitWriteInterval(b.hedger.commitLatency / writesPerCommitLatency)
-		}
-		forwarded.done(reply, err)
 	})
 }
 
 // selectCommitLink returns nil without a parent.
 func (b *Broker) selectCommitLink(bodyBytes int) *link {
 	switch {
-	case bodyBytes > maxOrderedRequestBytes:
+	case bodyBytes > wire.MaxSmallCommitBytes:
 		return b.upstream.getBulkLink()
-	case b.config.CommitsViaParent, len(b.commits) >= burstCommitCount && b.isBurstRoute(b.upstream.parent):
+	case b.config.CommitsViaParent:
 		return b.upstream.parent
 	default:
 		return cmp.Or(b.upstream.getLeaderLink(), b.upstream.parent)
 	}
 }
 
-// isBurstRoute reports whether l, which may be nil, is one of the two healthy links that a relay's commits alternate between.
-func (b *Broker) isBurstRoute(l *link) bool {
-	u := &b.upstream
-	return b.config.AvoidLeader && (l == u.parent || l == u.leader) && u.getHealth(l) == healthy
+func (f *forwardedCommit) isOpen(uint64) bool { return f.done != nil }
+
+func (f *forwardedCommit) sendHedge(standby *link) {
+	f.isHedged = true
+	call(f.broker, standby, &wire.Commit{Timeout: minCommitTimeout, Body: f.body}, func(reply *wire.CommitReply, err error) {
+		if f.done != nil && isRecordedOutcome(reply, err) {
+			f.finishCall(reply, nil)
+			f.broker.observeWonHedge()
+		}
+	})
+}
+
+// isRecordedOutcome is false for an error and for a reply from below the deduplication horizon, which describe only their own attempt.
+func isRecordedOutcome(reply *wire.CommitReply, err error) bool {
+	return err == nil && reply.Result != kv.CodeOutcomeUnknown
+}
+
+// finishCall never reports that a hedged commit is in no log, because its other call may have put it there.
+func (f *forwardedCommit) finishCall(reply *wire.CommitReply, err error) {
+	b := f.broker
+	if f.isHedged && !isRecordedOutcome(reply, err) && !mutation.Enabled(mutation.IgnoreHedgedCommit) {
+		err = errHedged
+	}
+	done := f.done
+	if done == nil {
+		return
+	}
+	f.done = nil
+	if b.commits[f.bodyHash] == f {
+		delete(b.commits, f.bodyHash)
+	}
+	if err == nil {
+		b.standbys.newestVersion = max(b.standbys.newestVersion, reply.Version)
+	}
+	done(reply, err)
 }

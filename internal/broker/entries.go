@@ -3,6 +3,7 @@ package broker
 import (
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"holloway.example/rootcast/internal/fingerprint"
 	"holloway.example/rootcast/internal/kv"
@@ -30,8 +31,10 @@ type keyFetch struct {
 	fingerprints []uint32
 	// isPartial is set if keys omits some that other fetches had asked for.
 	isPartial bool
-	// isHedgeCandidate prevents reuse, because the hedger may still refer to the fetch.
-	isHedgeCandidate bool
+	// hedger is nil unless the fetch may be hedged with readKeys, which are all keys of its read.
+	hedger   *hedger
+	readKeys [][]byte
+	sendTime time.Duration
 	// done belongs to the read that started the fetch, and is nil once it was called.
 	done   func(*wire.ReadReply, error)
 	joined []func(*wire.ReadReply, error)
@@ -51,7 +54,7 @@ func (b *Broker) takeKeyFetch() *keyFetch {
 }
 
 func (f *keyFetch) recycle() {
-	if b := f.broker; !f.isHedgeCandidate && len(b.freeFetches) < maxFreeFetchCount && cap(f.fingerprints) <= maxFreeFetchKeyCount {
+	if b := f.broker; len(b.freeFetches) < maxFreeFetchCount && cap(f.fingerprints) <= maxFreeFetchKeyCount {
 		*f = keyFetch{broker: b, fingerprints: f.fingerprints[:0], onReply: f.onReply}
 		b.freeFetches = append(b.freeFetches, f)
 	}
@@ -92,7 +95,7 @@ func (b *Broker) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int
 }
 
 // FetchKeys implements server.Fetcher. The fetches of one batch of events leave in one write.
-func (b *Broker) FetchKeys(keys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error)) {
+func (b *Broker) FetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error)) {
 	fetch, hasher := b.takeKeyFetch(), b.getHasher()
 	fetch.keys, fetch.minVersion, fetch.fingerprints = keys, minVersion, slices.Grow(fetch.fingerprints, len(keys))
 	for _, key := range keys {
@@ -125,8 +128,12 @@ func (b *Broker) FetchKeys(keys [][]byte, minVersion uint64, mayShare bool, done
 	err := parent.startCall(&b.read, fetch.onReply)
 	if b.read.Keys = nil; err != nil {
 		fetch.finish(nil, err)
-	} else if minVersion > b.server.Version() {
-		b.hedger.addCandidate(fetch, keys)
+	} else if len(readKeys) <= maxHedgedKeys {
+		fetch.hedger, fetch.readKeys, fetch.sendTime = &b.fetchHedger, readKeys, b.loop.Now()
+		if minVersion > b.server.Version() {
+			fetch.hedger = &b.pullHedger
+		}
+		fetch.hedger.addCandidate(fetch, fetch.sequence, fetch.sendTime)
 	}
 }
 
@@ -164,6 +171,9 @@ func (f *keyFetch) finish(reply *wire.ReadReply, err error) {
 	f.finishRead(reply, err)
 	for _, resume := range f.joined {
 		resume(nil, err)
+	}
+	if err == nil && f.hedger != nil {
+		f.hedger.observeReply(f.sendTime)
 	}
 	f.recycle()
 }

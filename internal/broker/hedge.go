@@ -1,117 +1,131 @@
 package broker
 
 import (
+	"bytes"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/wire"
 )
 
-const (
-	// maxHedgesInFlight bounds the read load that one relay adds to the leader.
-	maxHedgesInFlight = 16
-	// maxHedgeCandidates bounds the queue. Later fetches only wait for the parent.
-	maxHedgeCandidates = 4096
-	minHedgeDelay      = time.Millisecond
-	// commitLatencyWeight is the inverse of one sample's weight in the moving average.
-	commitLatencyWeight = 16
-)
+// maxHedgedKeys keeps wide reads on the tree, where the brokers of a job share them.
+const maxHedgedKeys = 64
 
-// hedger repeats a fetch on the link to the leader if it needs a version that the parent, a follower,
-// is slow to deliver. The leader has applied the version of every commit that it has answered.
-//
-// The delay is half of the recent commit latency, which exceeds a round trip and grows with the
-// leader's load. The leader's reply may be newer than this broker, so it fills no cache, and answers only the
-// read that started the fetch. Reads that joined it wait for the parent. See journal/lagging-members.md.
-type hedger struct {
-	broker        *Broker
-	commitLatency time.Duration
-	candidates    []hedgeCandidate // in order of arrival
-	inFlightCount int
-	timer         event.Timer
-	isTimerSet    bool
+// hedgeable is a request to the parent that may be repeated on a standby link. sequence tells the uses of a recycled one apart.
+type hedgeable interface {
+	isOpen(sequence uint64) bool
+	sendHedge(standby *link)
 }
 
 type hedgeCandidate struct {
-	fetch *keyFetch
-	// keys includes those that fetch omits.
-	keys   [][]byte
-	sentAt time.Duration
+	request  hedgeable
+	sequence uint64
+	sendTime time.Duration
+}
+
+// hedger repeats the late requests of one kind. See journal/parent-choice.md.
+//
+// Invariant: the timer is set unless candidates is empty.
+type hedger struct {
+	broker *Broker
+	budget flow.HedgeBudget
+	// candidates[firstIndex:] is in order of sendTime.
+	candidates []hedgeCandidate
+	firstIndex int
+	timer      event.Timer
 }
 
 func (h *hedger) init(b *Broker) {
-	h.broker = b
-	h.timer = b.loop.NewTimer(func() {
-		h.isTimerSet = false
-		h.sendDueHedges()
-	})
+	h.broker, h.timer = b, b.loop.NewTimer(h.sendDueHedges)
 }
 
-// observeCommit records the latency of a commit on the link to the leader.
-func (h *hedger) observeCommit(latency time.Duration) {
-	if h.commitLatency == 0 {
-		h.commitLatency = latency
+func (h *hedger) addCandidate(request hedgeable, sequence uint64, now time.Duration) {
+	if len(h.candidates) == 0 {
+		h.timer.Reset(h.budget.ComputeDelay())
 	}
-	h.commitLatency += (latency - h.commitLatency) / commitLatencyWeight
+	h.candidates = append(h.candidates, hedgeCandidate{request, sequence, now})
+	h.broker.standbys.countRequest(now)
 }
 
-// addCandidate is called for a fetch whose version this broker has not reached.
-func (h *hedger) addCandidate(fetch *keyFetch, keys [][]byte) {
-	if b := h.broker; b.config.AvoidLeader && b.upstream.getLeaderLink() != nil && len(h.candidates) < maxHedgeCandidates {
-		fetch.isHedgeCandidate = true
-		h.candidates = append(h.candidates, hedgeCandidate{fetch, keys, b.loop.Now()})
-		h.sendDueHedges()
+// observeReply is called when the parent has answered a candidate, which is then no longer open.
+func (h *hedger) observeReply(sendTime time.Duration) {
+	now := h.broker.loop.Now()
+	h.budget.ObserveReply(now-sendTime, now)
+	h.dropFinished()
+}
+
+// dropFinished reports whether an open candidate remains, which is then at firstIndex.
+func (h *hedger) dropFinished() bool {
+	for h.firstIndex < len(h.candidates) && !h.candidates[h.firstIndex].request.isOpen(h.candidates[h.firstIndex].sequence) {
+		h.firstIndex++
 	}
+	if 2*h.firstIndex >= len(h.candidates) {
+		h.candidates, h.firstIndex = slices.Delete(h.candidates, 0, h.firstIndex), 0
+	}
+	if len(h.candidates) == 0 {
+		h.timer.Stop()
+	}
+	return len(h.candidates) > 0
 }
 
 func (h *hedger) sendDueHedges() {
-	for len(h.candidates) > 0 && h.inFlightCount < maxHedgesInFlight && !h.isTimerSet {
-		oldest := h.candidates[0]
-		remaining := oldest.sentAt + max(h.commitLatency/2, minHedgeDelay) - h.broker.loop.Now()
-		if oldest.fetch.done != nil && remaining > 0 {
-			h.isTimerSet = true
+	b, now := h.broker, h.broker.loop.Now()
+	for h.dropFinished() {
+		oldest := h.candidates[h.firstIndex]
+		if remaining := oldest.sendTime + h.budget.ComputeDelay() - now; remaining > 0 {
 			h.timer.Reset(remaining)
 			return
 		}
-		h.candidates[0], h.candidates = hedgeCandidate{}, h.candidates[1:]
-		if oldest.fetch.done != nil {
-			h.sendHedge(oldest)
+		h.firstIndex++
+		if standby := b.standbys.selectHedgeLink(); standby != nil && h.budget.TakeHedge() {
+			b.counters.Hedges++
+			oldest.request.sendHedge(standby)
 		}
 	}
 }
 
-func (h *hedger) sendHedge(candidate hedgeCandidate) {
-	b, fetch := h.broker, candidate.fetch
-	leader := b.upstream.getLeaderLink()
-	if leader == nil {
-		return
+// observeWonHedge compares the parents, since an alternative has just been faster.
+func (b *Broker) observeWonHedge() {
+	b.counters.WonHedges++
+	if b.loop.Now()-b.standbys.round.StartTime >= minRoundInterval {
+		b.standbys.startRound()
 	}
-	h.inFlightCount++
-	b.counters.HedgedReads++
-	request := &wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: fetch.minVersion}, Keys: candidate.keys}
-	call(b, leader, request, func(reply *wire.ReadReply, err error) {
-		h.inFlightCount--
-		if err == nil && fetch.done != nil && len(reply.Items) == len(candidate.keys) && b.isAuthorizedAt(leader) {
-			fetch.finishRead(reply, nil)
-			b.upstream.observeOvertaking()
+}
+
+func (f *keyFetch) isOpen(sequence uint64) bool { return f.sequence == sequence && f.done != nil }
+
+// sendHedge asks for all keys of the read. The reply is not of this broker's version, and the parent would not announce
+// changes of its keys. So it fills no cache, and answers only the read that started the fetch.
+func (f *keyFetch) sendHedge(standby *link) {
+	b, sequence := f.broker, f.sequence
+	request := &wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: f.minVersion}, Keys: f.readKeys}
+	if mutation.Enabled(mutation.HedgeWithoutVersion) {
+		request.Freshness.Version = 0
+	}
+	call(b, standby, request, func(reply *wire.ReadReply, err error) {
+		if err != nil || !f.isOpen(sequence) || len(reply.Items) != len(f.readKeys) || !b.isAuthorizedAt(standby) {
+			return
 		}
-		if !h.isTimerSet && len(h.candidates) > 0 {
-			// A closing link must not be given calls from its own callbacks.
-			h.isTimerSet = true
-			h.timer.Reset(0)
+		if mutation.Enabled(mutation.HedgeWithoutVersion) {
+			reply.Version = max(reply.Version, f.minVersion)
 		}
+		// The parent's reply still fills the cache, after the read has released its keys.
+		keys := make([][]byte, len(f.keys))
+		for index, key := range f.keys {
+			keys[index] = bytes.Clone(key)
+		}
+		f.keys = keys
+		f.finishRead(reply, nil)
+		b.observeWonHedge()
 	})
 }
 
 // isAuthorizedAt reports whether the reads that this broker's policy admits may see the snapshot of the
-// leader's last reply. A policy that has never changed has no grant to revoke.
-func (b *Broker) isAuthorizedAt(leader *link) bool {
+// last reply on standby. A policy that has never changed has no grant to revoke.
+func (b *Broker) isAuthorizedAt(standby *link) bool {
 	version := b.server.Policy().Version
-	return version == 0 || version == leader.policy.Version
-}
-
-// needsLeaderPolicy is false until the policy has changed, which proves that every member understands
-// a Hello that asks for the policy without announcements.
-func (b *Broker) needsLeaderPolicy() bool {
-	return b.config.AvoidLeader && b.server.Policy().Version > 0
+	return version == 0 || version == standby.policy.Version
 }

@@ -13,9 +13,10 @@ import (
 )
 
 const (
-	// maxOrderedRequestBytes is the size past which a request uses the bulk link,
-	// so that it does not delay other clients' requests.
-	maxOrderedRequestBytes = 128 << 10
+	// maxScratchBytes is the largest encoding buffer that is reused.
+	maxScratchBytes = 128 << 10
+	// leaderWriteInterval separates the writes of all relays together to the leader, on a network that is slow enough.
+	leaderWriteInterval = 100 * time.Microsecond
 	// A link refuses requests past these bounds.
 	maxCallsPerLink = 1 << 19
 	maxBacklogBytes = 8 << 20
@@ -34,6 +35,7 @@ type pendingCall struct {
 type link struct {
 	broker      *Broker
 	parentIndex int // in Config.Parents
+	kind        linkKind
 	conn        event.Conn
 	// handler injects Config.LinkDelay.
 	handler *transport.DelayedHandler
@@ -51,12 +53,9 @@ type link struct {
 	leaderName string        // as last reported
 	lastHeard  time.Duration
 	lastUsed   time.Duration
-	// overtakenAt is when the leader first answered a read for this parent, if that is after lastHeard.
-	overtakenAt time.Duration
 	// sampledFetch, unless nil, is an open fetch that was sent at sampledAt, for a version that this broker had.
-	sampledFetch   *keyFetch
-	sampledAt      time.Duration
-	receivesPolicy bool
+	sampledFetch *keyFetch
+	sampledAt    time.Duration
 	// dialVersion is this broker's version when it dialed.
 	dialVersion uint64
 }
@@ -68,36 +67,39 @@ const (
 	parentLink linkKind = iota // announcements and small requests
 	bulkLink
 	leaderLink
+	standbyLink
 )
 
 // writeIntervals holds a relay's event.Endpoint.WriteIntervalRoundTrips. Packets, not bytes, saturate a member's network
 // first, and every relay writes to the leader. See journal/packet-rate.md.
-var writeIntervals = [...]int{parentLink: 1, bulkLink: 0, leaderLink: 8}
+var writeIntervals = [...]int{parentLink: 1, bulkLink: 0, leaderLink: 8, standbyLink: 0}
 
 func (b *Broker) dial(parentIndex int, kind linkKind) *link {
 	endpoint, shouldSubscribe := b.config.Parents[parentIndex], kind == parentLink
 	if b.config.AvoidLeader {
 		endpoint.WriteIntervalRoundTrips = writeIntervals[kind]
 	}
-	l := &link{broker: b, parentIndex: parentIndex, calls: map[uint64]pendingCall{}, policy: &kv.Policy{}}
+	l := &link{broker: b, parentIndex: parentIndex, kind: kind, calls: map[uint64]pendingCall{}, policy: &kv.Policy{}}
 	l.lastUsed = b.loop.Now()
 	// An injected delay does not count as silence.
 	l.lastHeard = l.lastUsed + b.config.LinkDelay.Base + b.config.LinkDelay.Jitter
 	l.handler = transport.NewDelayedHandler(b.loop, b.config.LinkDelay, b.config.Random, l)
 	l.conn = b.loop.Dial(endpoint, l.handler)
-	l.receivesPolicy = shouldSubscribe || b.needsLeaderPolicy()
+	if kind == leaderLink {
+		l.conn.LimitWriteInterval(time.Duration(max(b.config.MemberChildCount, 1)) * leaderWriteInterval)
+	}
 	since := kv.Token{Store: b.server.Store(), Version: b.server.Version()}
 	l.dialVersion = since.Version
 	l.send(0, &wire.Hello{
-		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: l.receivesPolicy, AnswersProbes: shouldSubscribe,
-		HasRevision: true, Since: since, Filter: b.config.FilterAnnouncements,
+		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: shouldSubscribe || kind == standbyLink, AnswersProbes: shouldSubscribe,
+		HasRevision: true, IsStandby: kind == standbyLink, Since: since, Filter: b.config.FilterAnnouncements,
 	})
 	return l
 }
 
 func (l *link) send(id uint64, message wire.Message) {
 	b := l.broker
-	if frame, _ := b.codec.SendFrame(l.conn, b.frame, id, message); len(frame) <= maxOrderedRequestBytes {
+	if frame, _ := b.codec.SendFrame(l.conn, b.frame, id, message); len(frame) <= maxScratchBytes {
 		b.frame = frame
 	}
 }
@@ -206,7 +208,7 @@ func (l *link) handleAnnounce(body []byte) error {
 		}
 		b.announcements.receive(&b.announce, l.policy)
 		if hasLeaderChanged || b.upstream.getHealth(l) != healthy {
-			b.upstream.review()
+			b.upstream.updateLinks()
 		}
 	}
 	return nil
@@ -215,7 +217,7 @@ func (l *link) handleAnnounce(body []byte) error {
 // HandleClose implements event.Handler.
 func (l *link) HandleClose(err error) {
 	l.close(err)
-	l.broker.upstream.review()
+	l.broker.upstream.updateLinks()
 }
 
 // close fails the open calls. It does nothing on a nil or closed link.
@@ -226,7 +228,7 @@ func (l *link) close(reason error) {
 	l.isClosed = true
 	l.conn.Close()
 	l.handler.Stop()
-	l.broker.upstream.forget(l, reason)
+	l.broker.upstream.removeLink(l, reason)
 	for _, id := range slices.Sorted(maps.Keys(l.calls)) {
 		l.calls[id].handle(0, nil, l.describeLoss(l.calls[id].isCommit, reason))
 	}
@@ -243,3 +245,9 @@ func (l *link) describeLoss(isCommit bool, reason error) error {
 }
 
 func (l *link) getParentName() string { return l.broker.config.Parents[l.parentIndex].Name }
+
+// hasOverdueFetch detects a connection that carries heartbeats and little else. The send window keeps a working one far from that.
+func (l *link) hasOverdueFetch() bool {
+	delay := &l.broker.config.LinkDelay
+	return l.sampledFetch != nil && l.broker.loop.Now()-l.sampledAt >= suspectSilence+delay.Base+delay.Jitter
+}

@@ -44,16 +44,19 @@ func (b *Broker) Reconfigure(config Config) {
 		b.entries.Reset(fingerprint.Hasher(b.server.Store()))
 	}
 	b.upstream.closeLinksExcept(config.Parents)
+	if !slices.Equal(config.Parents, b.config.Parents) {
+		b.standbys.reset(len(config.Parents), errReconfigured)
+	}
 	for _, l := range b.upstream.listLinks() {
 		l.parentIndex = slices.Index(config.Parents, b.config.Parents[l.parentIndex])
 	}
 	b.config = config
-	b.upstream.probeCount, b.upstream.nextProbe, b.upstream.nextRebalance = 0, 0, 0
-	b.upstream.review()
+	b.upstream.dialCount, b.upstream.nextDialTime, b.upstream.nextRebalance = 0, 0, 0
+	b.upstream.updateLinks()
 }
 
 func (u *upstream) listLinks() []*link {
-	return slices.DeleteFunc(append([]*link{u.parent, u.bulk, u.leader, u.rootless}, u.probes...), func(l *link) bool { return l == nil })
+	return slices.DeleteFunc(append([]*link{u.parent, u.bulk, u.leader, u.rootless}, u.candidates...), func(l *link) bool { return l == nil })
 }
 
 // closeLinksExcept closes the links to other endpoints. The callbacks of their calls can open links, so it repeats.

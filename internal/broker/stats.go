@@ -5,8 +5,10 @@ type Counters struct {
 	// Each missed key or node is either fetched from the parent, or coalesced with a fetch in flight.
 	FetchedKeys, CoalescedKeys   uint64
 	FetchedNodes, CoalescedNodes uint64
-	HedgedReads                  uint64
-	ParentConnections            uint64
+	// Hedges counts the requests that were repeated on a standby link, and WonHedges those that it answered first.
+	Hedges, WonHedges uint64
+	// SlowParentMoves counts the ParentConnections that replaced a slower parent.
+	ParentConnections, SlowParentMoves uint64
 }
 
 // Stats is a copy of a broker's counters and current state.

@@ -20,21 +20,13 @@ const (
 	deadLeaderSilence = 2 * time.Second
 	// MaxQuorumAge is the time without a majority after which a broker looks for another parent: about two election timeouts.
 	MaxQuorumAge = 1500 * time.Millisecond
-	// A relay with Config.AvoidLeader also leaves a follower that reports a quorum age above laggingQuorumAge, or
-	// that stays silent for overtakenSilence after the leader has answered a read for it.
-	laggingQuorumAge = 400 * time.Millisecond
-	overtakenSilence = 150 * time.Millisecond
-	// overdueFetchAge detects a connection that carries heartbeats and little else. The send window keeps a working one far below it.
-	overdueFetchAge = 600 * time.Millisecond
-	// A parent that owes such a relay a fetch counts as silent after busySilence. The election of a new leader starts no sooner.
-	busySilence = 400 * time.Millisecond
-	// A second probe starts after probeStagger, since the fault that hit the parent may have hit the first one's server.
-	probeStagger  = 100 * time.Millisecond
-	maxOpenProbes = 2
-	// A probe's timeout grows with each pass over the parents, so that a slow
+	// A second candidate starts after dialStagger, since the fault that hit the parent may have hit the first one's server.
+	dialStagger       = 100 * time.Millisecond
+	maxCandidateCount = 2
+	// A candidate's timeout grows with each pass over the parents, so that a slow
 	// parent is not flooded with handshakes that are abandoned.
-	probeTimeout    = time.Second
-	maxProbePass    = 5
+	dialTimeout     = time.Second
+	maxDialPass     = 5
 	passBackoff     = 60 * time.Millisecond
 	idleLinkTimeout = 30 * time.Second
 	// rebalanceInterval is the mean time between attempts to return to the preferred parent.
@@ -48,41 +40,46 @@ type linkHealth int
 
 const (
 	healthy linkHealth = iota
-	lagging
 	withoutQuorum
 	silent
 	absent
 )
 
 var (
-	errSilent   = errors.New("no heartbeat arrived in time")
-	errReplaced = errors.New("another connection replaced it")
-	errIdle     = errors.New("it was idle")
+	errSilent       = errors.New("no heartbeat arrived in time")
+	errReplaced     = errors.New("another connection replaced it")
+	errSlow         = errors.New("another parent answers sooner")
+	errStoreChanged = errors.New("the parent changed stores")
+	errIdle         = errors.New("it was idle")
 )
 
 // upstream chooses the broker's parent.
 //
-// It opens a probe to another parent when the current one is unhealthy or is not
-// the preferred one, and switches only if the probe turns out better. A broker
+// It dials a candidate when the parent is unhealthy, is slower than an alternative, or is not
+// the preferred one, and switches only if the candidate turns out better. A broker
 // therefore keeps serving eventual reads while no parent has a majority.
 type upstream struct {
 	broker *Broker
 	// parent carries announcements and small requests, and bulk carries nodes and
 	// large commits to the same server. Each may be nil.
 	parent, bulk *link
-	probes       []*link // oldest first
-	// leader carries small commits and hedged reads if the parent is a follower. It is dialed no sooner than nextLeaderDial.
+	candidates   []*link // oldest first
+	// faster is the last element of candidates that was dialed for its latency.
+	faster *link
+	// leader carries small commits if the parent is a follower. It is dialed no sooner than nextLeaderDial.
 	leader         *link
 	nextLeaderDial time.Duration
 	// rootless is a link to a server without a root, kept for Status while there is no parent.
 	rootless *link
 
-	// probeCount counts the probes since the parent was last healthy.
-	probeCount int
-	nextProbe  time.Duration
-	// nextRebalance is when to probe the preferred parent, if the parent is another.
+	// dialCount counts the candidates since the parent was last healthy.
+	dialCount    int
+	nextDialTime time.Duration
+	// nextRebalance is when to dial the preferred parent, if the parent is another.
 	nextRebalance time.Duration
-	lastHealthy   time.Duration
+	// rebalanceCount counts those dials since the parent changed.
+	rebalanceCount int
+	lastHealthy    time.Duration
 	// lastLeaderName is the last leader that a parent named.
 	lastLeaderName string
 	timer          event.Timer
@@ -91,20 +88,17 @@ type upstream struct {
 
 func (u *upstream) init(b *Broker) {
 	u.broker = b
-	u.timer = b.loop.NewTimer(u.review)
+	u.timer = b.loop.NewTimer(u.updateLinks)
 }
 
 func (u *upstream) getHealth(l *link) linkHealth {
-	if l == nil {
+	switch {
+	case l == nil:
 		return absent
-	}
-	switch silence := u.measureSilence(l); {
-	case silence >= suspectSilence, silence >= busySilence && l.sampledFetch != nil:
+	case u.measureSilence(l) >= suspectSilence:
 		return silent
 	case l.quorumAge > MaxQuorumAge:
 		return withoutQuorum
-	case u.broker.config.AvoidLeader && u.isLagging(l):
-		return lagging
 	default:
 		return healthy
 	}
@@ -114,13 +108,6 @@ func (u *upstream) measureSilence(l *link) time.Duration {
 	return u.broker.loop.Now() - l.lastHeard - u.broker.config.LinkDelay.Jitter
 }
 
-func (u *upstream) isLagging(l *link) bool {
-	delay := &u.broker.config.LinkDelay
-	now := u.broker.loop.Now() - delay.Jitter
-	return l.quorumAge > laggingQuorumAge || l.overtakenAt > l.lastHeard && now-l.overtakenAt >= overtakenSilence ||
-		l.sampledFetch != nil && now-l.sampledAt >= overdueFetchAge+delay.Base
-}
-
 func (u *upstream) getQuorumAge() time.Duration {
 	if u.getHealth(u.parent) <= withoutQuorum {
 		return u.parent.quorumAge
@@ -128,76 +115,67 @@ func (u *upstream) getQuorumAge() time.Duration {
 	return u.broker.loop.Now() - u.lastHealthy
 }
 
-// review closes dead links, starts a probe if one is due, and sets the timer for the next review.
-func (u *upstream) review() {
+// updateLinks closes dead links, dials a candidate if one is due, and sets the timer for its next call.
+func (u *upstream) updateLinks() {
 	now := u.broker.loop.Now()
 	pause := u.electionPause.measureRemaining(u.parent, now)
 	if pause > 0 {
-		u.broker.server.PauseCommits()
+		u.broker.server.SetCommitsPaused(true)
 	}
 	u.closeDeadLinks(now)
 	delay := suspectSilence
 	health := u.getHealth(u.parent)
-	if health <= lagging {
-		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
-	}
 	switch {
 	case health == healthy:
-		u.probeCount, u.nextProbe = 0, 0
-		silence := u.measureSilence(u.parent)
-		if u.broker.config.AvoidLeader && silence < busySilence {
-			delay = busySilence
+		u.dialCount, u.nextDialTime = 0, 0
+		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
+		delay -= u.measureSilence(u.parent)
+		if len(u.candidates) == 0 && now >= u.nextRebalance {
+			u.dialPreferredParent()
 		}
-		delay -= silence
-		if u.parent.overtakenAt > u.parent.lastHeard {
-			delay = min(delay, overtakenSilence)
-		}
-		if len(u.probes) == 0 && now >= u.nextRebalance {
-			u.probePreferredParent()
-		}
-	case len(u.probes) == maxOpenProbes, len(u.probes) > 0 && (u.parent == nil || u.getPass() > 2):
-		// Overlapping probes would add to a storm of handshakes at start-up, or in a long outage.
+	case len(u.candidates) == maxCandidateCount, len(u.candidates) > 0 && (u.parent == nil || u.getPass() > 2):
+		// Overlapping candidates would add to a storm of handshakes at start-up, or in a long outage.
 		delay = server.HeartbeatInterval
-	case len(u.probes) > 0 && now < u.probes[0].lastHeard+probeStagger:
-		delay = u.probes[0].lastHeard + probeStagger - now
-	case now < u.nextProbe:
-		delay = u.nextProbe - now
+	case len(u.candidates) > 0 && now < u.candidates[0].lastHeard+dialStagger:
+		delay = u.candidates[0].lastHeard + dialStagger - now
+	case now < u.nextDialTime:
+		delay = u.nextDialTime - now
 	default:
-		delay = u.probeNextParent(health)
+		delay = u.dialNextParent(health)
 	}
 	if pause > 0 {
 		delay = min(delay, pause)
 	} else {
-		u.broker.server.ResumeCommits()
+		u.broker.server.SetCommitsPaused(false)
 	}
 	u.timer.Reset(delay)
 }
 
-// probeNextParent continues the pass over the parents. An unhealthy parent is tried last, in case only its connection is at fault.
-func (u *upstream) probeNextParent(health linkHealth) (reviewDelay time.Duration) {
-	b, index := u.broker, u.probeCount
+// dialNextParent continues the pass over the parents. An unhealthy parent is tried last, in case only its connection is at fault.
+func (u *upstream) dialNextParent(health linkHealth) (updateDelay time.Duration) {
+	b, index := u.broker, u.dialCount
 	if u.parent != nil {
 		index += u.parent.parentIndex + 1
 	}
 	parentCount := len(b.config.Parents)
 	index %= parentCount
 	isFirstPass, isLeader := u.getPass() == 1, b.config.AvoidLeader && b.config.Parents[index].Name == u.lastLeaderName
-	if u.probeCount++; u.probeCount%parentCount == 0 {
-		u.nextProbe = b.loop.Now() + u.addJitter(time.Duration(u.getPass())*passBackoff*time.Duration(1+absent-health))
+	if u.dialCount++; u.dialCount%parentCount == 0 {
+		u.nextDialTime = b.loop.Now() + u.addJitter(time.Duration(u.getPass())*passBackoff*time.Duration(1+absent-health))
 	}
-	// When every follower lags, the leader can least afford their reads. A silent parent may share the leader's fault.
-	if isLeader && (health == lagging || isFirstPass) {
+	// A silent parent may share the leader's fault.
+	if isLeader && isFirstPass {
 		return 0
 	}
-	u.probes = append(u.probes, b.dial(index, parentLink))
-	return probeStagger
+	u.candidates = append(u.candidates, b.dial(index, parentLink))
+	return dialStagger
 }
 
-// observeOvertaking records that the leader has answered a read before the parent.
-func (u *upstream) observeOvertaking() {
-	if parent := u.parent; parent != nil && parent.overtakenAt <= parent.lastHeard {
-		parent.overtakenAt = u.broker.loop.Now()
-		u.review()
+// dialFasterParent starts a move to the parent with index, unless another is in progress.
+func (u *upstream) dialFasterParent(index int) {
+	if !slices.Contains(u.candidates, u.faster) && len(u.candidates) < maxCandidateCount {
+		u.faster = u.broker.dial(index, parentLink)
+		u.candidates = append(u.candidates, u.faster)
 	}
 }
 
@@ -210,18 +188,19 @@ func (u *upstream) getRank(parentIndex int) int {
 	return parentIndex
 }
 
-// probePreferredParent probes one of the two best parents that rank before the current one, if there is any.
+// dialPreferredParent dials one of the two best parents that rank before the current one, if there is any.
 // A relay leaves the leader for any other member, because the two best may be the minority that caused the election.
-func (u *upstream) probePreferredParent() {
-	var candidates []int
-	for index := 0; index < len(u.broker.config.Parents) && (len(candidates) < 2 || u.isReadingFromLeader()); index++ {
-		if u.getRank(index) < u.getRank(u.parent.parentIndex) {
-			candidates = append(candidates, index)
+func (u *upstream) dialPreferredParent() {
+	var indexes []int
+	for index := 0; index < len(u.broker.config.Parents) && (len(indexes) < 2 || u.isReadingFromLeader()); index++ {
+		if u.getRank(index) < u.getRank(u.parent.parentIndex) && u.broker.standbys.mayReturnTo(index) {
+			indexes = append(indexes, index)
 		}
 	}
-	if len(candidates) > 0 {
+	if len(indexes) > 0 {
 		u.scheduleRebalance()
-		u.probes = append(u.probes, u.broker.dial(candidates[u.broker.config.Random.IntN(len(candidates))], parentLink))
+		u.candidates = append(u.candidates, u.broker.dial(indexes[u.rebalanceCount%len(indexes)], parentLink))
+		u.rebalanceCount++
 	}
 }
 
@@ -244,9 +223,9 @@ func (u *upstream) leaveNewLeader() {
 	}
 }
 
-// getPass returns the number of the current pass over the parents, from 1 to maxProbePass.
+// getPass returns the number of the current pass over the parents, from 1 to maxDialPass.
 func (u *upstream) getPass() int {
-	return min(1+u.probeCount/len(u.broker.config.Parents), maxProbePass)
+	return min(1+u.dialCount/len(u.broker.config.Parents), maxDialPass)
 }
 
 func (u *upstream) addJitter(mean time.Duration) time.Duration {
@@ -254,8 +233,8 @@ func (u *upstream) addJitter(mean time.Duration) time.Duration {
 }
 
 func (u *upstream) closeDeadLinks(now time.Duration) {
-	for len(u.probes) > 0 && now-u.probes[0].lastHeard >= time.Duration(u.getPass())*probeTimeout {
-		u.probes[0].close(errSilent)
+	for len(u.candidates) > 0 && now-u.candidates[0].lastHeard >= time.Duration(u.getPass())*dialTimeout {
+		u.candidates[0].close(errSilent)
 	}
 	if u.leader != nil && now-u.leader.lastHeard >= deadLeaderSilence {
 		u.leader.close(errSilent)
@@ -273,20 +252,18 @@ func (u *upstream) closeDeadLinks(now time.Duration) {
 	if u.leader != nil && u.leader.getParentName() != u.parent.leaderName {
 		u.leader.close(errors.New("it is no longer the leader"))
 	}
-	if u.leader != nil && !u.leader.receivesPolicy && u.broker.needsLeaderPolicy() {
-		u.leader.close(errReplaced)
-	}
+	u.broker.standbys.closeUnusedLinks(now)
 }
 
 func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 	b := u.broker
-	if l == u.bulk || l == u.leader {
+	if l.kind != parentLink {
 		if l.store != b.server.Store() {
-			l.close(errors.New("the parent changed stores"))
+			l.close(errStoreChanged)
 		}
 		return
 	}
-	u.removeProbe(l)
+	u.removeCandidate(l)
 	switch {
 	case l.store == 0 && u.parent == nil && (u.rootless == nil || len(u.rootless.calls) == 0):
 		u.rootless.close(errReplaced)
@@ -297,10 +274,15 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 		if l.store == b.server.Store() {
 			leader, u.leader = u.leader, nil
 		}
-		for _, replaced := range append([]*link{u.parent, u.rootless}, u.probes...) {
+		if l == u.faster && u.parent != nil {
+			b.counters.SlowParentMoves++
+			b.standbys.standbys[u.parent.parentIndex].backoff.RecordMove(b.loop.Now())
+			u.parent.close(errSlow)
+		}
+		for _, replaced := range append([]*link{u.parent, u.rootless}, u.candidates...) {
 			replaced.close(errReplaced)
 		}
-		u.parent, u.leader = l, leader
+		u.parent, u.leader, u.rebalanceCount = l, leader, 0
 		u.scheduleRebalance()
 		b.config.Server.Logger.Info("connected to parent", "parent", l.getParentName(), "store", l.store.String(),
 			"version", welcome.Head.Root.Version)
@@ -308,7 +290,7 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 	default:
 		l.close(errReplaced)
 	}
-	u.review()
+	u.updateLinks()
 }
 
 func (u *upstream) isBetterParent(candidate *link, version uint64) bool {
@@ -318,13 +300,12 @@ func (u *upstream) isBetterParent(candidate *link, version uint64) bool {
 		return false
 	case store != 0 && candidate.store != store:
 		// Only a group that has a majority may replace the store.
-		return health <= lagging && currentHealth > lagging
-	case currentHealth <= lagging && version < candidate.dialVersion:
-		// It could answer no fetch. A member that catches up reports no lag just after each of its probes starts.
+		return health == healthy && currentHealth != healthy
+	case candidate == u.faster:
+		return health <= currentHealth
+	case currentHealth == healthy && version < candidate.dialVersion:
+		// It could answer no fetch. A member that catches up reports no lag just after each of its measurements starts.
 		return false
-	case currentHealth == lagging:
-		// The margin keeps a relay from alternating between followers that lag alike.
-		return candidate.quorumAge < laggingQuorumAge/2
 	case health == healthy && currentHealth == healthy:
 		return u.getRank(candidate.parentIndex) < u.getRank(u.parent.parentIndex)
 	default:
@@ -332,8 +313,8 @@ func (u *upstream) isBetterParent(candidate *link, version uint64) bool {
 	}
 }
 
-// forget drops a link that has closed.
-func (u *upstream) forget(l *link, reason error) {
+// removeLink drops a link that has closed.
+func (u *upstream) removeLink(l *link, reason error) {
 	logger := u.broker.config.Server.Logger
 	switch l {
 	case u.parent:
@@ -346,20 +327,22 @@ func (u *upstream) forget(l *link, reason error) {
 		u.leader = nil
 	case u.bulk:
 		u.bulk = nil
+	case u.broker.standbys.standbys[l.parentIndex].link:
+		u.broker.standbys.standbys[l.parentIndex].link = nil
 	case u.rootless:
 		u.rootless = nil
 	default:
 		// Only the first pass is logged, so that a long outage does not fill the log.
-		if u.removeProbe(l) && u.parent == nil && !errors.Is(reason, errReplaced) && u.probeCount <= len(u.broker.config.Parents) {
+		if u.removeCandidate(l) && u.parent == nil && !errors.Is(reason, errReplaced) && u.dialCount <= len(u.broker.config.Parents) {
 			logger.Warn("cannot connect to parent", "parent", l.getParentName(), "error", reason)
 		}
 	}
 }
 
-func (u *upstream) removeProbe(l *link) (wasProbe bool) {
-	index := slices.Index(u.probes, l)
+func (u *upstream) removeCandidate(l *link) (wasCandidate bool) {
+	index := slices.Index(u.candidates, l)
 	if index >= 0 {
-		u.probes = slices.Delete(u.probes, index, index+1)
+		u.candidates = slices.Delete(u.candidates, index, index+1)
 	}
 	return index >= 0
 }
@@ -375,12 +358,12 @@ func (u *upstream) getBulkLink() *link {
 // getLeaderLink returns the link to the leader if it works. Otherwise it returns nil, and may dial.
 func (u *upstream) getLeaderLink() *link {
 	b, parent := u.broker, u.parent
-	if u.leader != nil && u.leader.isWelcomed && u.getHealth(u.leader) <= lagging {
+	if u.leader != nil && u.leader.isWelcomed && u.getHealth(u.leader) == healthy {
 		return u.leader
 	}
 	if u.leader == nil && parent != nil && parent.leaderName != "" && parent.leaderName != parent.getParentName() &&
 		b.loop.Now() >= u.nextLeaderDial {
-		u.nextLeaderDial = b.loop.Now() + probeTimeout
+		u.nextLeaderDial = b.loop.Now() + dialTimeout
 		isLeader := func(endpoint event.Endpoint) bool { return endpoint.Name == parent.leaderName }
 		if index := slices.IndexFunc(b.config.Parents, isLeader); index >= 0 {
 			u.leader = b.dial(index, leaderLink)

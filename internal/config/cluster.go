@@ -22,8 +22,9 @@ type Cluster struct {
 	Members    []Member
 	Brokers    []Broker // in file order
 
-	relaysByDepth [][]*Broker
-	denials       credentials.Denials
+	relaysByDepth    [][]*Broker
+	memberChildCount int
+	denials          credentials.Denials
 }
 
 // Broker is one broker and its position in the tree.

@@ -21,6 +21,7 @@ func (c *Cluster) buildTree(fanout int) {
 		}
 	}
 	firstLevel := topBrokers[:min(fanout, len(topBrokers))]
+	c.memberChildCount = len(firstLevel)
 	for index, broker := range firstLevel {
 		broker.Depth, broker.siblingIndex = 1, index
 	}
@@ -91,3 +92,6 @@ func orderCandidates(count, preferred, rotation, limit int) []int {
 	}
 	return indexes
 }
+
+// CountMemberChildren returns the number of brokers at depth 1.
+func (c *Cluster) CountMemberChildren() int { return c.memberChildCount }

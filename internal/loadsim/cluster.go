@@ -26,6 +26,7 @@ import (
 
 // These costs are those of the virtual machines of docs/scale.md. See journal/load-simulation.md.
 const (
+	bytesPerSecond = 200e6
 	leastRoundTrip = 1200 * time.Microsecond
 	// A packet takes half of leastRoundTrip, plus an exponential delay. One in outlierRatio has the larger mean.
 	meanHopDelay, meanOutlierDelay = 300 * time.Microsecond, 3 * time.Millisecond
@@ -44,14 +45,13 @@ type Scale struct {
 	MemberCount, RelayCount, LeavesPerRelay int
 	// A quarter of the commits are handoffs. Each of the other reads is for one key, and misses in the leaf.
 	CommitsPerSecond, ReadsPerSecond float64
-	BytesPerSecond                   float64 // of each machine's link
 }
 
 var (
 	// Peak has the members, relays and commit rate of a cluster of 4,000 brokers.
-	Peak = Scale{MemberCount: 5, RelayCount: 64, LeavesPerRelay: 8, CommitsPerSecond: 40_000, ReadsPerSecond: 20_000, BytesPerSecond: 200e6}
-	// Small uses the same share of the leader's link as Peak.
-	Small = Scale{MemberCount: 5, RelayCount: 8, LeavesPerRelay: 3, CommitsPerSecond: 2000, ReadsPerSecond: 1000, BytesPerSecond: 10e6}
+	Peak = Scale{MemberCount: 5, RelayCount: 64, LeavesPerRelay: 8, CommitsPerSecond: 40_000, ReadsPerSecond: 20_000}
+	// Small runs in about real time.
+	Small = Scale{MemberCount: 5, RelayCount: 8, LeavesPerRelay: 3, CommitsPerSecond: 2000, ReadsPerSecond: 1000}
 )
 
 // Node is one machine and its process.
@@ -140,7 +140,7 @@ func (c *Cluster) drawNetworkLatency(from, to string) time.Duration {
 
 func (c *Cluster) newNode(role event.Role, name string) *Node {
 	c.Machines[name] = &simulated.Machine{
-		BytesPerSecond: c.scale.BytesPerSecond, PacketTime: 40 * time.Microsecond, LeastRoundTrip: leastRoundTrip,
+		BytesPerSecond: bytesPerSecond, PacketTime: 40 * time.Microsecond, LeastRoundTrip: leastRoundTrip,
 		BatchTime: 20 * time.Microsecond, FrameTime: time.Microsecond, KibibyteTime: time.Microsecond,
 	}
 	return &Node{Name: name, Machine: c.Machines[name], Process: c.NewProcess(event.Peer{Role: role, Name: name}), world: c.World}
@@ -242,7 +242,7 @@ func (c *Cluster) SumCounters() Totals {
 	for _, n := range slices.Concat(c.Relays, c.Leaves) {
 		stats := n.Broker.GetStats()
 		totals.ParentConnections += int(stats.ParentConnections)
-		totals.Hedges += int(stats.HedgedReads)
+		totals.Hedges += int(stats.Hedges)
 	}
 	return totals
 }

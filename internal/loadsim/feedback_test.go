@@ -76,22 +76,13 @@ func (r *run) startHeavyUser(connectionCount int, operations []kv.Operation) (co
 	return commitCount
 }
 
-// scaleToLink returns the share of count that takes as long on this cluster's links as count does at Peak.
-func (r *run) scaleToLink(count int) int {
-	return int(float64(count) * r.scale.BytesPerSecond / Peak.BytesPerSecond)
-}
-
 func TestLargeValuesDelayOtherJobsLittle(t *testing.T) {
 	r := startRun(t, *firstSeed)
-	// The heavy user's own rack has faster links, so that only the store is shared.
-	for _, n := range append(r.Leaves[:3:3], r.Relays[0]) {
-		n.Machine.BytesPerSecond = 10 * Peak.BytesPerSecond
-	}
-	valueBytes := r.scaleToLink(kv.MaxValueBytes)
-	commitCount := r.startHeavyUser(3, []kv.Operation{{Kind: kv.OperationPut, Key: "heavy/value", Value: make([]byte, valueBytes)}})
+	const valueBytes = kv.MaxValueBytes
+	commitCount := r.startHeavyUser(4, []kv.Operation{{Kind: kv.OperationPut, Key: "heavy/value", Value: make([]byte, valueBytes)}})
 	r.expectLatency("noisy", 3)
 	// Alone, the user would get the leader's link, divided among the followers.
-	aloneCount := r.scale.BytesPerSecond * measuredTime.Seconds() / float64(valueBytes*(len(r.Members)-1))
+	aloneCount := bytesPerSecond * measuredTime.Seconds() / float64(valueBytes*(len(r.Members)-1))
 	if t.Logf("the heavy user has %d commits, and %.0f alone", *commitCount, aloneCount); float64(*commitCount) < aloneCount/3 {
 		t.Error("expected a third of them, which is half of what the other jobs leave")
 	}
@@ -100,10 +91,10 @@ func TestLargeValuesDelayOtherJobsLittle(t *testing.T) {
 func TestLargestCommitsDelayFewOtherCommits(t *testing.T) {
 	r := startRun(t, *firstSeed)
 	var operations []kv.Operation
-	for index := range r.scaleToLink(kv.MaxCommitOperations) {
+	for index := range kv.MaxCommitOperations {
 		operations = append(operations, kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint("heavy/", index)})
 	}
-	commitCount := r.startHeavyUser(r.scaleToLink(200), operations)
+	commitCount := r.startHeavyUser(len(r.Relays)*3, operations)
 	r.Run(time.Second)
 	if measured := r.measurePeriod("noisy", measuredTime); measured.handoffP50 > 2*r.healthy.handoffP50 || *commitCount == 0 {
 		t.Errorf("handoff p50 is %v beside %d large commits, expected at most twice %v", measured.handoffP50, *commitCount, r.healthy.handoffP50)
@@ -112,7 +103,7 @@ func TestLargestCommitsDelayFewOtherCommits(t *testing.T) {
 
 func TestOtherJobsPassABurstOfSmallCommits(t *testing.T) {
 	r := startRun(t, *firstSeed)
-	startTime, remainingCount := r.Now(), r.scaleToLink(200_000)
+	startTime, remainingCount := r.Now(), 5*int(r.scale.CommitsPerSecond)
 	for rank := range remainingCount {
 		put := kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint("job/large/", rank), Value: make([]byte, 256)}
 		r.Commit(rank%len(r.Leaves), []kv.Operation{put}, func() { remainingCount-- })

@@ -131,9 +131,6 @@ func (c *ReplicaConfig) getElectionTimeout() time.Duration { return electionTick
 // getChunkBytes is the size of one step of writing or transferring a checkpoint.
 func (c *ReplicaConfig) getChunkBytes() int { return int(min(c.CheckpointLogBytes/4+1, 1<<20)) }
 
-// getMinCopyBytes is the size from which a forwarded batch is copied to the other followers.
-func (c *ReplicaConfig) getMinCopyBytes() int { return int(min(c.CheckpointLogBytes/32, 4<<10)) }
-
 // getMaxUnappliedBytes is the apply backlog at which a follower stops taking entries.
 func (c *ReplicaConfig) getMaxUnappliedBytes() int {
 	return 2 * int(min(c.CheckpointLogBytes, maxBacklogBytes))

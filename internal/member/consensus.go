@@ -13,8 +13,10 @@ import (
 )
 
 const (
-	// maxEntryBytes bounds an entry made of several batches, and an append made of several entries.
+	// maxEntryBytes bounds an entry made of several batches.
 	maxEntryBytes = 1 << 20
+	// maxAppendBytes bounds an append made of several entries, which is the unit of a lagging follower's credit.
+	maxAppendBytes = 16 << 10
 	// maxBacklogBytes bounds each queue of batches or entries. It admits the largest commit beside normal load.
 	maxBacklogBytes = 56 << 20
 	// maxInflightBytes and maxInflightAppends bound what a follower has not acknowledged.
@@ -64,7 +66,8 @@ type consensus struct {
 	changer       changer
 	confirmer     confirmer
 	checkpointer  checkpointer
-	catchUpPacer  catchUpPacer
+	credit        creditMeter
+	leaderMonitor leaderMonitor
 	deferred      deferredAppends
 	reception     *reception // nil unless a checkpoint is arriving
 }
@@ -81,6 +84,8 @@ type remote struct {
 	lastAcknowledgment acknowledgment
 	transfer           *transfer // nil unless a checkpoint is being sent
 	comparison         comparison
+	appends            appendStream
+	echo               echoState
 	// checkpointTick is the tick until which the peer is taken to be writing a checkpoint.
 	checkpointTick int
 	// appliedIndex is the highest that the peer has reported, or was sent in a checkpoint.
@@ -114,7 +119,7 @@ func (r *Replica) startConsensus(unapplied []*raftpb.Entry) {
 		ID: c.raftID, Storage: &c.log, Applied: appliedIndex, Logger: raftLogger{r.logger},
 		ElectionTick: electionTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
-		MaxSizePerMsg: maxEntryBytes, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
+		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
 		MaxCommittedSizePerReady: maxBacklogBytes, MaxUncommittedEntriesSize: maxBacklogBytes,
 	})
 	mustSucceed(err)
@@ -133,7 +138,7 @@ func (r *Replica) stopConsensus() {
 	r.lossCount++
 	r.setInboxPolled(false)
 	c.refuseProposals(errStopped)
-	c.refuseStaged(errStopped)
+	c.stager.refuseCommits(errStopped)
 	c.failConfirmations(len(c.confirmer.waiters), errStopped)
 	c.abortCheckpoint()
 	c.abortTransfers()
@@ -163,7 +168,8 @@ func (c *consensus) tick() {
 	c.tickProposer()
 	c.tickConfirmer()
 	c.tickCheckpointer()
-	c.tickCatchUpPacer()
+	c.tickAppendStreams()
+	c.tickLeaderMonitor()
 	c.tickTransfers()
 	c.tickLevel()
 	c.tickChanger()
@@ -188,10 +194,13 @@ func (c *consensus) flush() {
 	c.drainReady() // Proposals must see the current leader.
 	c.replica.drainInbox()
 	if !c.isLeader() || c.stager.term != c.hardState.GetTerm() {
-		c.refuseStaged(errNoLeader)
+		c.stager.term = c.hardState.GetTerm()
+		c.stager.refuseCommits(errNoLeader)
 	}
+	now := c.loop.Now()
+	c.credit.observeCommitIndex(c.hardState.GetCommit(), now)
 	c.flushProposals()
-	c.flushStaged()
+	c.flushStaged(now)
 	c.flushConfirmations()
 	for isFirst := true; isFirst || c.node.HasReady(); isFirst = false {
 		c.drainReady()
@@ -200,8 +209,8 @@ func (c *consensus) flush() {
 			c.startApply()
 		}
 	}
+	c.releaseAppends()
 	c.isFlushScheduled = false
-	c.sampleCommitLatency()
 	c.replica.setInboxPolled(c.isBatching())
 	c.updateServing()
 	c.replica.updateHealth()
@@ -260,9 +269,13 @@ func (c *consensus) step(message *raftpb.Message) {
 // send may drop message, as the network may.
 func (c *consensus) send(message *raftpb.Message) {
 	peer := c.replica.findPeerByID(message.GetTo())
-	if peer == nil {
-		return
+	if peer != nil && (message.GetType() != raftpb.MsgApp || !c.remotes[peer].appends.holdAppend(message, c.credit.lagIndex)) {
+		c.transmit(peer, message)
 	}
+}
+
+// transmit is send without the credit.
+func (c *consensus) transmit(peer *peerState, message *raftpb.Message) {
 	outbound := &peer.control
 	switch kind := message.GetType(); {
 	case kind == raftpb.MsgSnap:
@@ -272,12 +285,13 @@ func (c *consensus) send(message *raftpb.Message) {
 		if outbound = &peer.bulk; !c.admitAppend(peer, message) {
 			return
 		}
+		c.remotes[peer].appends.recordSent(message)
 	case kind == raftpb.MsgAppResp && !c.admitAcknowledgment(peer, message):
 		return
 	}
 	if outbound.conn != nil {
 		sender := freshness{quorumAge: c.loop.Now() - c.replica.quorumTime, commitIndex: c.hardState.GetCommit()}
-		outbound.send(c.abridgeAppend(peer, c.replica.codec.encodeRaft(frameRaft, message, sender), message.GetEntries()))
+		outbound.send(c.replica.codec.encodeRaft(frameRaft, message, sender))
 	}
 }
 
@@ -320,6 +334,10 @@ func (c *consensus) dispatch(inbound *peerConn, kind frameType, body []byte) err
 		return c.handleForwardReply(body)
 	case frameGrace:
 		return nil
+	case frameEcho:
+		return c.handleEcho(inbound.peer, body)
+	case frameEchoReply:
+		return c.handleEchoReply(inbound.peer, body)
 	case frameReport:
 		return c.handleReport(inbound, body)
 	case frameTransferStart:
@@ -363,6 +381,7 @@ func (c *consensus) handleBulkLoss(peer *peerState) {
 	if c.replica.findPeerByID(c.leaderID) == peer {
 		c.replica.lossCount++
 	}
+	c.remotes[peer].appends = appendStream{}
 	c.forgetForwards(func(sent forward) bool { return sent.leader == peer })
 	c.scheduleFlush()
 }

@@ -48,7 +48,6 @@ func (c *consensus) sendReports() {
 	for _, peer := range c.replica.peers {
 		peer.control.send(frame)
 	}
-	c.announceCopySupport()
 }
 
 // handleReport stops this member if a majority of the voters has other state at an equal index.

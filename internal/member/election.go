@@ -116,6 +116,13 @@ func (c *consensus) observeLeader(soft *raft.SoftState) {
 	c.logger.Info("leader changed", "leader", c.replica.known.findID(c.leaderID).name, "term", c.hardState.GetTerm())
 	c.confirmer.isRetryDue = true
 	c.election.leaderChangeTick = c.replica.tickCount
+	for _, peer := range c.remotes {
+		peer.appends = appendStream{}
+	}
+	if c.leaderMonitor.hasSeenLeader {
+		c.leaderMonitor.RecordMove(c.loop.Now())
+	}
+	c.leaderMonitor.hasSeenLeader = true
 	if wasLeader {
 		c.abortTransfers()
 		c.resetElectionTimer()
@@ -140,6 +147,9 @@ func (c *consensus) observeContact(peer *peerState, message *raftpb.Message, sen
 		c.observeCommit(sender.commitIndex)
 	case kind == raftpb.MsgHeartbeatResp, kind == raftpb.MsgAppResp, kind == raftpb.MsgVoteResp:
 		c.remotes[peer].contactTime = c.loop.Now()
+		if kind == raftpb.MsgAppResp {
+			c.remotes[peer].appends.recordResponse(message)
+		}
 	}
 }
 

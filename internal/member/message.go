@@ -34,14 +34,16 @@ const (
 	frameChunkReply                         // no fields
 	frameGrace                              // ignored; only release 0.3.0 sends it
 	frameRecovery                           // rejoin.Message
-	// Only a peer that has called announceCopySupport is sent the following ones.
-	frameCopy          // copyMessage
-	frameCopiedForward // copiedForwardMessage
-	frameAbridged      // abridgedMessage
+	// Release 0.3.0 has three more types, which it sends only to a peer that asks for them.
+	_
+	_
+	_
 	// The following ones are sent from statemachine.LevelIsolation on.
 	framePins          // pinReport
 	frameSnapshotFetch // snapshotFetch
 	frameSnapshotReply // snapshotReply
+	frameEcho          // echoMessage
+	frameEchoReply     // echoMessage
 )
 
 // channel is the purpose of a connection. Each has its own, so heartbeats never queue behind bulk data.

@@ -110,13 +110,11 @@ func (r *Replica) AcceptPeer(conn event.Conn, remote event.Peer) event.Handler {
 
 // peerConn is an accepted connection from a peer.
 type peerConn struct {
-	replica        *Replica
-	conn           event.Conn
-	name           string
-	peer           *peerState   // nil until the hello matches a member
-	hello          helloMessage // zero until the first frame
-	supportsCopies bool         // on channelControl
-	copyReceiver                // on channelBulk
+	replica *Replica
+	conn    event.Conn
+	name    string
+	peer    *peerState   // nil until the hello matches a member
+	hello   helloMessage // zero until the first frame
 }
 
 func newFrameError(kind frameType) error { return fmt.Errorf("unexpected frame type %d", kind) }
@@ -175,7 +173,7 @@ func (p *peerConn) dispatch(kind frameType, body []byte) error {
 		return p.handleSnapshotReply(body)
 	}
 	if r.consensus != nil && p.hello.identity.store == r.identity.store {
-		return r.consensus.dispatchWithCopies(p, kind, body)
+		return r.consensus.dispatch(p, kind, body)
 	}
 	if p.hello.channel == channelTransfer {
 		return errors.New("cannot accept a checkpoint: Raft is stopped, or the store differs")

@@ -37,8 +37,6 @@ type proposal struct {
 	// accepted and term are set if a follower forwarded the batch. Only the leader of term may propose it.
 	accepted func()
 	term     uint64
-	// copied is nil unless followers hold the batch.
-	copied *copiedBatch
 }
 
 var batchPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -87,9 +85,6 @@ type proposer struct {
 	forwardBytes  int
 	nextForwardID uint64 // starts at random, so that a reply to an earlier process matches nothing
 
-	copiedBatches []*copiedBatch // by index and offset
-	abridgedCodec frameCodec
-	copyStore     copyStore
 }
 
 func refuseAll(proposals []proposal, err error) {
@@ -120,6 +115,9 @@ func (c *consensus) flushProposals() {
 	for len(queue) > 0 {
 		count, byteCount := 1, len(queue[0].batch)
 		for ; count < len(queue) && byteCount+len(queue[count].batch) <= maxEntryBytes; count++ {
+			if queue[0].isLarge() || queue[count].isLarge() {
+				break // The leader stages a batch that starts with a large commit.
+			}
 			byteCount += len(queue[count].batch)
 		}
 		group, submit := queue[:count], c.forwardGroup
@@ -128,6 +126,9 @@ func (c *consensus) flushProposals() {
 		}
 		if err := submit(group); err != nil {
 			refuseAll(group, err)
+		} else if c.isLeader() {
+			c.drainReady()
+			c.credit.startSample(c.unapplied.getLastIndex(), c.proposer.stampTime)
 		}
 		for index := range group {
 			group[index].releaseBatch()
@@ -155,10 +156,6 @@ func (c *consensus) proposeGroup(group []proposal) error {
 	} else if c.mustPauseProposals() {
 		return errChangingVoters
 	}
-	hasCopies := slices.ContainsFunc(group, func(proposed proposal) bool { return proposed.copied != nil })
-	if hasCopies {
-		c.drainReady() // The new entry then follows the last one of c.unapplied.
-	}
 	now := c.readLogClock()
 	header := statemachine.EncodeEntry(now-c.proposer.stampTime, nil)
 	// Raft clones the entry, which is the only copy that the leader allocates.
@@ -168,8 +165,10 @@ func (c *consensus) proposeGroup(group []proposal) error {
 		}
 		return errBacklog
 	}
-	if hasCopies {
-		c.recordCopiedBatches(group, c.unapplied.getLastIndex()+1, len(header))
+	for _, peer := range c.replica.peers {
+		if s := &c.remotes[peer].appends; len(s.held) > 0 && c.isResponsive(peer.raftID) {
+			s.observeLogGrowth(measureProposals(group) + entryOverheadBytes)
+		}
 	}
 	c.proposer.stampTime = now
 	c.paceEntries(group)
@@ -188,6 +187,10 @@ func (c *consensus) forwardGroup(group []proposal) error {
 		batch = c.proposer.joinBatches(nil, group)
 	}
 	p, leader := &c.proposer, c.replica.findPeerByID(c.leaderID)
+	limitBytes := maxBacklogBytes
+	if group[0].isLarge() {
+		limitBytes -= limitBytes / 8 // reserved for small commits, arrivals and renewals
+	}
 	switch {
 	case leader == nil:
 		return errNoLeader
@@ -197,7 +200,7 @@ func (c *consensus) forwardGroup(group []proposal) error {
 		return errCatchingUp
 	case leader.bulk.conn == nil, !c.isRecent(c.replica.quorumTime, 2*c.config.getElectionTimeout()):
 		return errNoQuorum
-	case len(p.forwards) >= maxForwards, max(p.forwardBytes, leader.bulk.conn.QueuedBytes())+len(batch) > maxBacklogBytes:
+	case len(p.forwards) >= maxForwards, max(p.forwardBytes, leader.bulk.conn.QueuedBytes())+len(batch) > limitBytes:
 		return errBacklog
 	}
 	p.nextForwardID++
@@ -205,7 +208,7 @@ func (c *consensus) forwardGroup(group []proposal) error {
 	p.forwards = append(p.forwards, forward{
 		id: p.nextForwardID, leader: leader, proposals: group, byteCount: len(batch), tick: c.replica.tickCount,
 	})
-	c.sendForward(leader, forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch})
+	leader.bulk.sendForward(&forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch})
 	return nil
 }
 
@@ -214,11 +217,6 @@ func (c *consensus) handleForward(follower *peerState, body []byte) error {
 	if err := c.replica.codec.Parse(body, &message); err != nil {
 		return err
 	}
-	return c.queueForward(follower, message, len(body), nil)
-}
-
-// queueForward handles a message that was decoded from a body of bodyBytes. copied may be nil.
-func (c *consensus) queueForward(follower *peerState, message forwardMessage, bodyBytes int, copied *copiedBatch) error {
 	if err := kv.CheckLimit("batch size in bytes", len(message.batch), maxBatchBytes); err != nil {
 		return err
 	}
@@ -234,11 +232,11 @@ func (c *consensus) queueForward(follower *peerState, message forwardMessage, bo
 		refuse(errCatchingUp)
 		return nil
 	}
-	if len(message.batch) > MaxCopiedBatchBytes && bodyBytes <= event.MaxCopiedFrameBytes {
+	if len(message.batch) > MaxCopiedBatchBytes && len(body) <= event.MaxCopiedFrameBytes {
 		message.batch = bytes.Clone(message.batch)
 	}
 	proposed := newProposal(message.batch, refuse)
-	proposed.term, proposed.accepted, proposed.copied = message.term, sendReply, copied
+	proposed.term, proposed.accepted = message.term, sendReply
 	c.proposer.queue = append(c.proposer.queue, proposed)
 	c.scheduleFlush()
 	return nil
@@ -280,7 +278,6 @@ func (c *consensus) forgetForwards(isLost func(forward) bool) {
 }
 
 func (c *consensus) tickProposer() {
-	c.tickCopies()
 	c.forgetForwards(func(sent forward) bool { return c.replica.tickCount-sent.tick > forwardTicks })
 	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
 	applied, now := &c.replica.applied, c.readLogClock()

@@ -78,7 +78,7 @@ func (l *raftLog) releaseApplied(entries []*raftpb.Entry) {
 	if appliedIndex < l.tailStart {
 		return // A checkpoint has replaced these entries.
 	}
-	l.consensus.catchUpPacer.appliedBytes += byteCount
+	l.consensus.leaderMonitor.appliedBytes += byteCount
 	if l.unappliedBytes -= byteCount; appliedIndex == l.lastIndex {
 		l.unappliedBytes = 0
 	}
@@ -118,8 +118,8 @@ func (l *raftLog) Term(index uint64) (uint64, error) {
 	return l.tail.Term(index)
 }
 
-// Entries implements raft.Storage. For entries that must first be read from disk, or that
-// exceed the pace, it returns none. The leader asks again with its next append or heartbeat.
+// Entries implements raft.Storage. For entries that must first be read from disk,
+// it returns none. The leader asks again with its next append or heartbeat.
 func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if low >= l.tailStart {
 		return l.tail.Entries(low, high, maxBytes)
@@ -134,16 +134,12 @@ func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if next := low + uint64(len(run)); next < l.tailStart && l.findRun(next) == nil {
 		l.startRead(next)
 	}
-	if c.catchUpPacer.measureDelay(c.loop.Now()) > 0 {
-		return nil, nil
-	}
 	count, byteCount := 1, measureEntries(run[:1])
 	for ; count < len(run) && run[count].GetIndex() < high; count++ {
 		if byteCount += measureEntries(run[count : count+1]); uint64(byteCount) > maxBytes {
 			break
 		}
 	}
-	c.catchUpPacer.addSentBytes(measureEntries(run[:count]), c.loop.Now(), c.config.TickInterval)
 	return slices.Clip(run[:count]), nil
 }
 

@@ -1,64 +1,151 @@
 package member
 
-import "holloway.example/rootcast/internal/statemachine"
+import (
+	"time"
 
-// LargeCommandBytes is the size above which a command needs a batch of its own, which the leader stages.
-const LargeCommandBytes = maxEntryBytes
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
+)
 
-// stager holds the leader's large batches, and proposes one at a time in fragments. No step of the Raft loop then
-// handles much more than maxEntryBytes, so heartbeats and small commits pass a large one. See journal/staging.md.
+// maxStagedBytes leaves room for the largest commit beside one user's half.
+const maxStagedBytes = 2 * maxBacklogBytes
+
+// stager holds the leader's large commits, and proposes one at a time, in fragments within the credit. No step of the Raft
+// loop then handles much more than maxEntryBytes, and small commits pass a large one. See journal/staging.md.
 type stager struct {
-	queue     []proposal
-	byteCount int
-	// proposedBytes of the first batch are in the log of term.
+	term      uint64
+	queue     flow.FairQueue[*stagedCommit]
+	userBytes map[uint32]int
+	byteCount int // of queue and current
+	// current has left the queue, and is nil unless a part of it is still to be proposed.
+	current *stagedCommit
+	// unapplied lists the proposed entries, and unappliedCost is the sum of their costs.
+	unapplied     []stagedEntry
+	unappliedCost int
+}
+
+type stagedCommit struct {
+	proposal
+	user          uint32
 	proposedBytes int
-	term          uint64
+}
+
+// stagedEntry costs its own size, or that of the whole commit if it completes one.
+type stagedEntry struct {
+	index      uint64
+	cost       int
+	isLast     bool
+	commitTime time.Duration // zero while it is uncommitted
 }
 
 func (p *proposal) isLarge() bool {
-	return statemachine.MeasureFirstCommand(p.batch) > LargeCommandBytes
+	return len(statemachine.FindFirstCommit(p.batch)) > wire.MaxSmallCommitBytes
+}
+
+// addCommit lets a user hold no more than remains free.
+func (s *stager) addCommit(proposed proposal) error {
+	size := len(proposed.batch)
+	user, key := wire.ScanCommit(statemachine.FindFirstCommit(proposed.batch))
+	if s.userBytes[user]+size > maxStagedBytes-s.byteCount {
+		return kv.Errorf(kv.CodeOverloaded, "large commits that wait for the log take %d of %d bytes, %d of them from this user",
+			s.byteCount, maxStagedBytes, s.userBytes[user])
+	}
+	if s.userBytes == nil {
+		s.userBytes = map[uint32]int{}
+	}
+	s.userBytes[user] += size
+	s.byteCount += size
+	s.queue.Push(user, key, size/wire.MaxSmallCommitBytes, &stagedCommit{proposal: proposed, user: user})
+	return nil
+}
+
+// selectCommit returns the commit to propose next, or nil.
+func (s *stager) selectCommit() *stagedCommit {
+	if s.current == nil && !s.queue.IsEmpty() {
+		s.current = s.queue.Pop()
+	}
+	return s.current
+}
+
+func (s *stager) removeCurrent() {
+	user, size := s.current.user, len(s.current.batch)
+	s.current, s.byteCount = nil, s.byteCount-size
+	s.userBytes[user] -= size
+	if s.userBytes[user] == 0 {
+		delete(s.userBytes, user)
+	}
+}
+
+// refuseCommits is correct for one with fragments in the log, because only the last fragment applies it.
+func (s *stager) refuseCommits(err error) {
+	for s.selectCommit() != nil {
+		s.current.refused(err)
+		s.removeCurrent()
+	}
+	s.unapplied, s.unappliedCost = nil, 0
+}
+
+func (s *stager) observeProgress(commitIndex, appliedIndex uint64, credit *flow.Credit, now time.Duration) {
+	for index := range s.unapplied {
+		if entry := &s.unapplied[index]; entry.commitTime == 0 && entry.index <= commitIndex {
+			entry.commitTime = now
+		}
+	}
+	for len(s.unapplied) > 0 && s.unapplied[0].index <= appliedIndex {
+		entry := s.unapplied[0]
+		s.unapplied, s.unappliedCost = s.unapplied[1:], s.unappliedCost-entry.cost
+		if entry.isLast {
+			credit.ObserveLargeApply(now-entry.commitTime, now)
+		}
+	}
 }
 
 // stageProposal reports whether it has taken proposed.
 func (c *consensus) stageProposal(proposed proposal) bool {
-	s := &c.stager
 	if !c.isLeader() || !proposed.isLarge() || c.replica.applied.snapshot.Level < statemachine.LevelIsolation {
 		return false
 	}
-	if s.byteCount+len(proposed.batch) > maxBacklogBytes {
-		proposed.refused(errBacklog)
-	} else {
-		s.queue, s.byteCount = append(s.queue, proposed), s.byteCount+len(proposed.batch)
+	if err := c.stager.addCommit(proposed); err != nil {
+		proposed.refused(err)
 	}
 	return true
 }
 
-// refuseStaged is correct for a batch with fragments in the log, because only the last fragment applies it.
-func (c *consensus) refuseStaged(err error) {
-	queue := c.stager.queue
-	c.stager = stager{term: c.hardState.GetTerm()}
-	refuseAll(queue, err)
-}
-
-// flushStaged proposes fragments while less than two entries' worth is uncommitted.
-func (c *consensus) flushStaged() {
-	s := &c.stager
-	for len(s.queue) > 0 && c.unapplied.measureUncommitted(c.hardState.GetCommit()) < 2*maxEntryBytes {
-		staged := s.queue[0]
-		end := min(s.proposedBytes+maxEntryBytes, len(staged.batch))
-		fragment := proposal{batch: statemachine.AppendFragment(nil, staged.batch, s.proposedBytes, end)}
-		if end == len(staged.batch) {
-			fragment.accepted = staged.accepted
+// flushStaged proposes what the credit allows. It keeps at most two full entries uncommitted, which bounds its own time.
+func (c *consensus) flushStaged(now time.Duration) {
+	s, commitIndex := &c.stager, c.hardState.GetCommit()
+	s.observeProgress(commitIndex, c.replica.applied.snapshot.Index, &c.credit.Credit, now)
+	for s.selectCommit() != nil && c.unapplied.measureUncommitted(commitIndex) < 2*maxEntryBytes {
+		staged := s.current
+		if c.credit.RequestBytes(s.unappliedCost, now) == 0 {
+			return
 		}
-		err := c.proposeGroup([]proposal{fragment})
-		if err != nil {
+		// Two fragments in flight keep the network busy while one is synced.
+		end := min(staged.proposedBytes+min(c.credit.GetLimit(now)/2, maxEntryBytes), len(staged.batch))
+		entry := stagedEntry{cost: end - staged.proposedBytes, isLast: end == len(staged.batch)}
+		if entry.isLast && !c.credit.MayApplyLarge(now) {
+			return
+		}
+		part := proposal{batch: staged.batch}
+		if entry.cost < len(staged.batch) {
+			part.batch = statemachine.AppendFragment(nil, staged.batch, staged.proposedBytes, end)
+		}
+		if entry.isLast {
+			part.accepted, entry.cost = staged.accepted, len(staged.batch)
+		}
+		if err := c.proposeGroup([]proposal{part}); err != nil {
 			staged.refused(err)
-		}
-		s.proposedBytes = end
-		if err != nil || end == len(staged.batch) {
-			s.queue[0] = proposal{}
-			s.queue, s.byteCount, s.proposedBytes = s.queue[1:], s.byteCount-len(staged.batch), 0
+			s.removeCurrent()
+			continue
 		}
 		c.drainReady()
+		c.credit.RecordSent(len(part.batch))
+		staged.proposedBytes, entry.index = end, c.unapplied.getLastIndex()
+		s.unapplied, s.unappliedCost = append(s.unapplied, entry), s.unappliedCost+entry.cost
+		if entry.isLast {
+			s.removeCurrent()
+		}
 	}
 }

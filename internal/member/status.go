@@ -27,8 +27,8 @@ type Counters struct {
 	ProposedEntries, ProposedChanges, LogSyncs         atomic.Uint64
 	Checkpoints, SentCheckpoints, InstalledCheckpoints atomic.Uint64
 	DiskFailures, DigestMismatches, Recoveries         atomic.Uint64
-	// OmittedAppendBytes is what copies of batches spared the leader. IncompleteAppends were dropped for lack of a copy.
-	OmittedAppendBytes, IncompleteAppends atomic.Uint64
+	// SlowLeaderHandovers counts the handovers that this member started because it was slow.
+	SlowLeaderHandovers atomic.Uint64
 
 	// logSyncDurations belongs to the Replica's loop.
 	logSyncDurations server.Histogram
@@ -49,8 +49,7 @@ func (c *Counters) collect() map[string]uint64 {
 		"disk_failures":         c.DiskFailures.Load(),
 		"recoveries":            c.Recoveries.Load(),
 		"digest_mismatches":     c.DigestMismatches.Load(),
-		"omitted_append_bytes":  c.OmittedAppendBytes.Load(),
-		"incomplete_appends":    c.IncompleteAppends.Load(),
+		"slow_leader_handovers": c.SlowLeaderHandovers.Load(),
 	}
 }
 

@@ -5,8 +5,6 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-
-	"holloway.example/rootcast/internal/event"
 )
 
 // transferWindow bounds the chunks of a transfer that are being built, sent or written.
@@ -19,7 +17,6 @@ type transfer struct {
 	raftID uint64
 	index  uint64 // a lower bound until the state is captured
 	cursor exportCursor
-	timer  event.Timer // paces the chunks
 
 	unansweredCount int
 	isExporting     bool
@@ -43,7 +40,6 @@ func (c *consensus) startTransfer(peer *peerState, message *raftpb.Message) {
 			c.continueTransfer(t)
 		},
 	}
-	t.timer = c.loop.NewTimer(func() { c.continueTransfer(t) })
 	receiver := c.remotes[peer]
 	receiver.transfer = t
 	c.captureState(func(captured capturedState) {
@@ -71,8 +67,7 @@ func (c *consensus) continueTransfer(t *transfer) {
 	if t.isExporting || t.hasSentLast || t.unansweredCount >= transferWindow {
 		return
 	}
-	if delay := c.catchUpPacer.measureDelay(c.loop.Now()); delay > 0 {
-		t.timer.Reset(delay)
+	if c.credit.RequestBytes(t.unansweredCount*c.config.getChunkBytes(), c.loop.Now()) == 0 {
 		return
 	}
 	t.isExporting = true
@@ -95,7 +90,7 @@ func (c *consensus) continueTransfer(t *transfer) {
 		t.isExporting, t.hasSentLast = false, chunk.isLast
 		t.unansweredCount++
 		t.link.send(frame)
-		c.catchUpPacer.addSentBytes(len(frame), c.loop.Now(), c.config.TickInterval)
+		c.credit.RecordSent(len(frame))
 		c.continueTransfer(t)
 	})
 }
@@ -116,7 +111,6 @@ func (c *consensus) tickTransfers() {
 func (c *consensus) endTransfer(peer *peerState) {
 	if t := c.remotes[peer].transfer; t != nil {
 		c.remotes[peer].transfer = nil
-		t.timer.Stop()
 		t.link.close()
 		c.replica.backgroundWorker.Do(t.cursor.close, nil)
 	}

@@ -21,7 +21,7 @@ func Enabled(fault Fault) bool { return *selected.Load() == fault }
 func Set(fault Fault) (restore func()) {
 	switch fault {
 	case None, AcknowledgeBeforeSync, SkipTokenCheck, SkipDeduplication,
-		VoteWithRolledBackDisk, StaleLeaderLatest, DropFingerprint, CommitAnnouncedIndex:
+		VoteWithRolledBackDisk, StaleLeaderLatest, DropFingerprint, CommitAnnouncedIndex, HedgeWithoutVersion, IgnoreHedgedCommit:
 	default:
 		panic(fmt.Sprintf("mutation: unknown fault %q", fault))
 	}

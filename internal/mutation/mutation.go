@@ -29,4 +29,8 @@ const (
 	DropFingerprint Fault = "drop-fingerprint"
 	// CommitAnnouncedIndex commits the index of an announced membership, even if an unsynced entry has replaced that change.
 	CommitAnnouncedIndex Fault = "commit-announced-index"
+	// HedgeWithoutVersion answers a hedged read from whatever version the standby has.
+	HedgeWithoutVersion Fault = "hedge-without-version"
+	// IgnoreHedgedCommit reports that a commit was not applied, although its hedge may have been.
+	IgnoreHedgedCommit Fault = "ignore-hedged-commit"
 )

@@ -188,6 +188,7 @@ func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.
 	config.Parents, config.IsRelay = parents, self.IsRelay
 	// Without relays the members have few children, and a read from the leader is fresh soonest.
 	config.AvoidLeader = self.IsRelay && self.Depth == 1
+	config.MemberChildCount = cluster.CountMemberChildren()
 	config.Server.HasLeafWindow = !self.IsRelay && self.Depth == 1
 	// Filtering moves work to the parent, which a member has no cores for.
 	config.FilterAnnouncements = config.FilterAnnouncements && self.Depth > 1

@@ -63,7 +63,7 @@ func (a *announcer) broadcast(isHeartbeat bool) (brokerCount int) {
 		}
 		brokerCount++
 		switch {
-		case c.conn.QueuedBytes() > maxAnnounceBacklogBytes:
+		case c.isStandby, c.conn.QueuedBytes() > maxAnnounceBacklogBytes:
 		case isHeartbeat:
 			c.announce()
 		default:

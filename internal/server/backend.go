@@ -63,8 +63,8 @@ type Fetcher interface {
 	Pull(version uint64, done func(error))
 	// FetchKeys obtains keys at minVersion or later, so the caller looks them up again.
 	// If mayShare, it may rely on fetches in flight, and then has no reply to pass to done.
-	// Unless minVersion is above the head, keys is valid only until done is called.
-	FetchKeys(keys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error))
+	// A reply is for keys, or for readKeys, of which keys is a subsequence. Both are valid only until done is called.
+	FetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error))
 	// FetchNodes obtains at least one of the missing nodes, so the caller walks again.
 	FetchNodes(version uint64, misses []Miss, readAheadBytes uint32, done func(error))
 }

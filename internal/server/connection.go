@@ -31,6 +31,7 @@ type connection struct {
 	filter                *keyFilter // nil unless the subscriber asked for one
 	hasPolicySubscription bool
 	answersProbes         bool
+	isStandby             bool
 	sentPolicy            *kv.Policy
 
 	requests []*request          // unanswered
@@ -178,6 +179,7 @@ func (c *connection) sendWelcome(hello *wire.Hello) {
 	s := c.server
 	c.isWelcomed, c.isSubscribed, c.announcedVersion = true, hello.Subscribe, s.Version()
 	c.hasPolicySubscription, c.answersProbes = c.isBroker() && hello.WithPolicy, hello.Subscribe && hello.AnswersProbes
+	c.isStandby = hello.IsStandby
 	if hello.HasRevision {
 		c.revision = wire.Revision
 	}

@@ -49,8 +49,7 @@ type entryRead struct {
 
 	fetchCount int
 	segment    segmentState
-	// Of the fetch in flight: whether it has all keys, and its shares of server.forwardedBytes and server.wideReads.
-	isFetchComplete              bool
+	// Of the fetch in flight: its shares of server.forwardedBytes and server.wideReads.
 	forwardedBytes               int
 	wideKeyCount, narrowKeyCount int
 	// windowKeyCount is its share of server.fetchWindow, since fetchTime.
@@ -83,10 +82,9 @@ func (e *entryRead) continueFrom(result lookup) {
 			return
 		}
 		// A fetch for a newer version is not paced, because a far-future token would hold the window.
-		isPaced := s.options.HasSendWindows && e.fetchCount == 0 && e.segment == 0 && s.fetchWindow.isFull()
+		isPaced := s.options.HasSendWindows && e.fetchCount == 0 && e.segment == 0 && s.fetchWindow.IsFull()
 		if isPaced && len(keys) <= maxNarrowReadKeys {
-			r.enterStage(stageQueue)
-			s.fetchWindow.enqueue(r, keys[missing[0]], e.step)
+			r.waitForWindow(&s.fetchWindow, 0, keys[missing[0]], len(missing), e.step)
 			return
 		}
 		if e.mayFetchPartially(len(missing)) {
@@ -114,7 +112,7 @@ func (e *entryRead) continueFrom(result lookup) {
 				// A wide read has a budget of its own, and must not close the window by itself.
 				e.windowKeyCount = min(len(keys), maxNarrowReadKeys)
 			}
-			s.fetchWindow.inFlight += e.windowKeyCount
+			s.fetchWindow.StartRequest(e.windowKeyCount)
 		}
 	case s.fetcher == nil || len(keys) == 0 || isWide || s.forwardedBytes+r.cost > s.options.PendingBytes/8:
 		// Reads that pile up share one pull, and the waiter table bounds them.
@@ -129,10 +127,10 @@ func (e *entryRead) continueFrom(result lookup) {
 	if mayShare {
 		s.counters.MissedReads++
 	}
-	e.fetchCount, e.isFetchComplete = e.fetchCount+1, len(keys) == len(e.keys)
+	e.fetchCount++
 	r.enterStage(stageFetch)
 	r.retain()
-	s.fetcher.FetchKeys(keys, max(r.minVersion, s.Version()), mayShare, e.onFetch)
+	s.fetcher.FetchKeys(keys, e.keys, max(r.minVersion, s.Version()), mayShare, e.onFetch)
 }
 
 func (e *entryRead) mayFetchPartially(missingCount int) bool {
@@ -172,7 +170,7 @@ func (e *entryRead) handleFetch(reply *wire.ReadReply, err error) {
 	}
 	if keyCount := e.windowKeyCount; keyCount > 0 {
 		e.windowKeyCount = 0
-		defer s.fetchWindow.finishRequest(keyCount, e.fetchTime, s.loop.Now(), err)
+		defer s.fetchWindow.FinishRequest(keyCount, e.fetchTime, s.loop.Now(), err)
 	}
 	switch {
 	case r.isFinished:
@@ -180,7 +178,7 @@ func (e *entryRead) handleFetch(reply *wire.ReadReply, err error) {
 		s.waitForVersion(r, r.minVersion, e.step)
 	case err != nil && kv.CodeOf(err) != kv.CodeNotFresh:
 		r.fail(err)
-	case err == nil && reply != nil && e.isFetchComplete && reply.Version >= r.minVersion:
+	case err == nil && reply != nil && len(reply.Items) == len(e.keys) && reply.Version >= r.minVersion:
 		e.done(reply)
 	default:
 		e.step()

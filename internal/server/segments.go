@@ -41,14 +41,13 @@ func (q *segmentQueue) fetchSegments(read *entryRead, keys [][]byte) {
 			read.step()
 		}
 	}
-	read.request.enterStage(stageQueue)
 	read.fetchCount++
 	for part := range slices.Chunk(keys, segmentKeys) {
 		segment := new(entryRead)
 		segment.init(s, read.request, part, finishSegment)
 		segment.segment = segmentWaiting
 		q.waiting = append(q.waiting, segment)
-		s.fetchWindow.enqueue(read.request, part[0], func() { segment.startSegment(segmentPaced) })
+		read.request.waitForWindow(&s.fetchWindow, 0, part[0], maxNarrowReadKeys, func() { segment.startSegment(segmentPaced) })
 	}
 	q.startUnpacedSegments()
 }

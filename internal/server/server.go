@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -38,7 +39,7 @@ type Options struct {
 	ReadPath ReadPath
 	// HasPartialChanges refuses subscribers, because Advance is given filtered changes.
 	HasPartialChanges bool
-	// HasSendWindows paces commits and fetches. See sendWindow.
+	// HasSendWindows paces commits and fetches. See flow.Window.
 	HasSendWindows bool
 	// HasLeafWindow paces only commits, with a window that suits a leaf whose parent is a member. HasSendWindows overrides it.
 	HasLeafWindow bool
@@ -77,8 +78,8 @@ type Server struct {
 	waiters       waiterTable
 	wideReads     wideReadQueue
 	segments      segmentQueue
-	commitWindow  sendWindow
-	fetchWindow   sendWindow
+	commitWindow  flow.Window
+	fetchWindow   flow.Window
 	puller        puller
 	announcer     announcer
 	confirmations merger[confirmKey, wire.ConfirmReply]
@@ -127,7 +128,6 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.readBatch.init(s)
 	s.waiters.init(options.PendingBytes / 4)
 	s.wideReads.init(loop, options.PendingBytes)
-	s.commitWindow, s.fetchWindow = newSendWindow(), newSendWindow()
 	s.configureWindows()
 	s.puller.init(s)
 	s.watches.init(s)

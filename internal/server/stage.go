@@ -9,7 +9,7 @@ const (
 	stageBackend      stage = iota // the backend's answer to a forwarded request; every request starts here
 	stageConfirmation              // the commit group's confirmation of the latest version
 	stageVersion                   // a newer head
-	stageQueue                     // its turn in the wideReadQueue or in a sendWindow
+	stageQueue                     // its turn in the wideReadQueue or in a flow.Window
 	stageFetch                     // keys from the parent
 	stageNodes                     // tree nodes from the parent
 	stagePin                       // the root of an exact version

@@ -15,16 +15,21 @@ func (s *Server) serveCommit(r *request, message *wire.Commit) {
 
 func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 	cost := s.measureCommitCost(message)
-	if cost > 0 && s.commitWindow.isFull() {
+	if cost > 0 && s.commitWindow.IsFull() {
 		// The body aliases the connection's read buffer. Its copy counts as retained memory.
 		message.Body = bytes.Clone(message.Body)
 		s.requests.commitBodyBytes -= r.commitBodyBytes
 		r.commitBodyBytes = 0
-		s.commitWindow.enqueue(r, s.findCommitKey(message), func() { s.forwardCommit(r, message) })
+		user, key := wire.ScanCommit(message.Body)
+		if account := r.connection.account; account != nil {
+			user = account.user
+		}
+		r.waitForWindow(&s.commitWindow, user, key, cost, func() { s.forwardCommit(r, message) })
 		return
 	}
-	s.commitWindow.inFlight += cost
+	s.commitWindow.StartRequest(cost)
 	startTime := s.loop.Now()
+	r.enterStage(stageBackend)
 	r.retain()
 	s.backend.Commit(message, func(reply *wire.CommitReply, err error) {
 		now := s.loop.Now()
@@ -35,7 +40,7 @@ func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 			r.reply(reply)
 		}
 		if cost > 0 {
-			s.commitWindow.finishRequest(cost, startTime, now, err)
+			s.commitWindow.FinishRequest(cost, startTime, now, err)
 		}
 	})
 }

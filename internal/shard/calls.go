@@ -79,7 +79,7 @@ func (c *callTable) init(s *Shard, random *rand.Rand) {
 
 // Commit implements server.Backend.
 func (s *Shard) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
-	if len(message.Body) > member.LargeCommandBytes {
+	if len(message.Body) > wire.MaxSmallCommitBytes {
 		s.calls.proposeBatch()
 		defer s.calls.proposeBatch()
 	}

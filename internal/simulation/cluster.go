@@ -102,7 +102,8 @@ func (b *brokerNode) startProcess() {
 // collectCounters adds the counters of the current process to the coverage.
 func (b *brokerNode) collectCounters() {
 	b.servers.VisitServers(func(visited *server.Server) {
-		b.schedule.coverage["hedged read"] += int(b.instance.GetStats().HedgedReads)
+		b.schedule.coverage["hedge that won"] += int(b.instance.GetStats().WonHedges)
+		b.schedule.coverage["move from a slow parent"] += int(b.instance.GetStats().SlowParentMoves)
 		b.schedule.coverage["request queued in a send window"] += int(visited.GetStats().PacedRequests)
 	})
 }

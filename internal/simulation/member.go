@@ -186,8 +186,7 @@ func (m *memberNode) collectCounters() {
 	coverage[laterElectionEvent] += int(counters.Elections.Load())
 	coverage["checkpoint written"] += int(counters.Checkpoints.Load())
 	coverage["checkpoint installed"] += int(counters.InstalledCheckpoints.Load())
-	coverage["append byte omitted"] += int(counters.OmittedAppendBytes.Load())
-	coverage["append without its copy"] += int(counters.IncompleteAppends.Load())
+	coverage["handover by a slow leader"] += int(counters.SlowLeaderHandovers.Load())
 	coverage["rejoin"] += int(counters.Recoveries.Load())
 	coverage["suspension after a disk error"] += int(counters.DiskFailures.Load())
 }

@@ -33,10 +33,12 @@ func AppendFragment(batch, staged []byte, start, end int) []byte {
 	return append(append(batch, head...), staged[start:end]...)
 }
 
-// MeasureFirstCommand returns the size of the body of the first command in batch, or 0 if there is none.
-func MeasureFirstCommand(batch []byte) int {
-	first, _, _ := splitCommand(batch)
-	return len(first.body)
+// FindFirstCommit returns the body of the first command in batch if that is a commit, and otherwise nil.
+func FindFirstCommit(batch []byte) []byte {
+	if first, _, _ := splitCommand(batch); first.kind == commandCommit {
+		return first.body
+	}
+	return nil
 }
 
 func (m *Machine) applyFragment(body []byte) {

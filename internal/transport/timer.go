@@ -13,12 +13,14 @@ const noDeadline = time.Duration(math.MaxInt64)
 // timerQueue is a heap of a loop's active timers, by deadline. It uses no runtime timers,
 // because setting one wakes another thread. Deadlines are monotonic times since start.
 //
-// The timerfd is only ever moved earlier, so postponing a timer costs no system call.
+// Postponing a timer costs no system call. Stopping the next one does, which is cheaper than a needless wakeup.
 // Invariant between batches: armedDeadline is at most the earliest deadline.
 type timerQueue struct {
 	start         time.Time
 	timers        []*timer
 	armedDeadline time.Duration
+	// isArmedInVain is set once the timer of armedDeadline was stopped.
+	isArmedInVain bool
 }
 
 // timer implements event.Timer.
@@ -47,6 +49,7 @@ func (t *timer) Reset(delay time.Duration) {
 func (t *timer) Stop() {
 	if t.index >= 0 {
 		heap.Remove(t.queue, t.index)
+		t.queue.isArmedInVain = t.queue.isArmedInVain || t.deadline == t.queue.armedDeadline
 	}
 }
 
@@ -65,8 +68,8 @@ func (q *timerQueue) runExpired() {
 
 // armWakeup restores the invariant.
 func (q *timerQueue) armWakeup(p *poller) {
-	if len(q.timers) > 0 && q.timers[0].deadline < q.armedDeadline {
-		q.armedDeadline = q.timers[0].deadline
+	if len(q.timers) > 0 && (q.timers[0].deadline < q.armedDeadline || q.isArmedInVain) {
+		q.armedDeadline, q.isArmedInVain = q.timers[0].deadline, false
 		p.wakeAfter(q.armedDeadline - time.Since(q.start))
 	}
 }

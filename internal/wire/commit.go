@@ -53,11 +53,15 @@ type CommitBody struct {
 	User uint32
 }
 
-// Code implements Layout.
-func (m *CommitBody) Code(c *Codec) {
+func (m *CommitBody) codeHead(c *Codec) {
 	c.Array(m.ID.Client[:])
 	c.Uint64(&m.ID.Sequence)
 	c.Uint64(&m.RecentIndex)
+}
+
+// Code implements Layout.
+func (m *CommitBody) Code(c *Codec) {
+	m.codeHead(c)
 	reserveElements(c, m.Txn.Conditions, func(value *kv.Condition) int { return len(value.Key) + len(value.Value) + elementOverheadBytes })
 	Slice(c, &m.Txn.Conditions, kv.MaxCommitOperations, codeCondition)
 	reserveElements(c, m.Txn.Operations, func(value *kv.Operation) int { return len(value.Key) + len(value.Value) + elementOverheadBytes })
@@ -127,4 +131,27 @@ func (m *CommitReply) Code(c *Codec) {
 	c.Uint64(&m.LogIndex)
 	Uint(c, &m.FailedCondition)
 	Slice(c, &m.Sums, kv.MaxCommitOperations, (*Codec).Int64)
+}
+
+// MaxSmallCommitBytes is the size of a CommitBody above which it is background traffic: it takes the bulk links, and the leader stages it.
+const MaxSmallCommitBytes = 32 << 10
+
+// ScanCommit returns the User of an encoded CommitBody and the key of its first operation, in constant memory.
+// The results are arbitrary if body is malformed.
+func ScanCommit(body []byte) (user uint32, firstKey []byte) {
+	c := &Codec{buffer: body, isDecoding: true, isImmutable: true}
+	new(CommitBody).codeHead(c)
+	var condition kv.Condition
+	for count := c.takeUvarint(); count > 0 && !c.hasFailed; count-- {
+		codeCondition(c, &condition)
+	}
+	var operation kv.Operation
+	for count := c.takeUvarint(); count > 0 && !c.hasFailed; count-- {
+		codeOperation(c, &operation)
+		if firstKey == nil {
+			firstKey = []byte(operation.Key)
+		}
+	}
+	c.OptionalUint32(&user)
+	return user, firstKey
 }

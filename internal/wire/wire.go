@@ -118,6 +118,8 @@ type Hello struct {
 	AnswersProbes bool
 	// HasRevision means that the dialer has at least revision 1, and asks for Welcome.Revision.
 	HasRevision bool
+	// IsStandby declines heartbeats.
+	IsStandby bool
 	// Since is the subscriber's snapshot, from which announcements continue if it is of the server's store.
 	Since kv.Token
 	// Filter lets announcements omit the keys that this connection has not read.
@@ -133,7 +135,7 @@ func (*Hello) Type() Type { return TypeHello }
 // Code implements Layout.
 func (m *Hello) Code(c *Codec) {
 	Uint(c, &m.Protocol)
-	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersProbes, &m.HasRevision)
+	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersProbes, &m.HasRevision, &m.IsStandby)
 	Uint(c, &m.Since.Store)
 	c.Uint64(&m.Since.Version)
 	c.Bool(&m.Filter)

@@ -33,7 +33,7 @@ type Machine struct {
 	// SentBytes and SentPacketCount are totals.
 	SentBytes, SentPacketCount int
 
-	sendEndTime, receiveEndTime time.Duration
+	packetEndTime, sendEndTime, receiveEndTime time.Duration
 }
 
 // measureStall returns the time until the process may run. m may be nil.
@@ -51,10 +51,10 @@ func (w *World) AddWorkTime(duration time.Duration) {
 	}
 }
 
-// chargeFrame adds the CPU time of one frame to the running batch.
+// chargeFrame adds the CPU time of one frame to the running batch. A real loop handles at most 1 MiB of a frame at once.
 func (l *Loop) chargeFrame(size int) {
 	if m := l.process.machine; m != nil {
-		l.busyEndTime = max(l.busyEndTime, l.process.world.now) + m.FrameTime + m.KibibyteTime*time.Duration(size)/1024
+		l.busyEndTime = max(l.busyEndTime, l.process.world.now) + m.FrameTime + m.KibibyteTime*time.Duration(min(size, 1<<20))/1024
 	}
 }
 
@@ -117,7 +117,8 @@ func (c *conn) writePackets() {
 		s.linkQueueBytes += size
 		m := s.local
 		m.SentBytes, m.SentPacketCount = m.SentBytes+size, m.SentPacketCount+1
-		m.sendEndTime = max(m.sendEndTime, w.now) + max(m.PacketTime, time.Duration(float64(size)/m.BytesPerSecond*float64(time.Second)))
+		m.packetEndTime = max(m.packetEndTime, w.now) + m.PacketTime
+		m.sendEndTime = max(m.sendEndTime, m.packetEndTime) + time.Duration(float64(size)/m.BytesPerSecond*float64(time.Second))
 		w.Schedule(m.sendEndTime-w.now, func() {
 			wasFull := s.linkQueueBytes >= maxLinkQueueBytes
 			s.linkQueueBytes -= size

@@ -1,4 +1,4 @@
-package server
+package flow
 
 import (
 	"testing"
@@ -8,16 +8,17 @@ import (
 // A member answers in batches, and takes longer for a larger one. Each reply makes its caller commit again.
 func TestLeafWindowStopsQueuingSustainedLoad(t *testing.T) {
 	const callerCount = 256
-	window := newSendWindow()
-	window.setPolicy(leafWindowPolicy)
+	policy := WindowPolicy{MinLimit: 24, QueuingAllowance: 500 * time.Microsecond, Interval: 100 * time.Millisecond, CountsBursts: true}
+	var window Window
+	window.SetPolicy(policy)
 	var now time.Duration
 	queuedCount := 0
 	send := func() { window.inFlight++ }
 	submit := func(count int) {
 		for range count {
-			if window.isFull() {
+			if window.IsFull() {
 				queuedCount++
-				window.queue.push(nil, send)
+				window.Queue.Push(0, nil, 1, send)
 			} else {
 				send()
 			}
@@ -28,13 +29,13 @@ func TestLeafWindowStopsQueuingSustainedLoad(t *testing.T) {
 			start, batchSize := now, window.inFlight
 			now += time.Millisecond + time.Duration(batchSize)*40*time.Microsecond
 			for range batchSize {
-				window.finishRequest(1, start, now, nil)
+				window.FinishRequest(1, start, now, nil)
 			}
 			submit(batchSize)
 		}
 	}
 	submit(callerCount)
-	if runUntil(leafWindowPolicy.interval / 2); window.inFlight > callerCount/2 {
+	if runUntil(policy.Interval / 2); window.inFlight > callerCount/2 {
 		t.Fatalf("%d commits of a burst of %d are in flight, expected at most half", window.inFlight, callerCount)
 	}
 	runUntil(time.Second)

@@ -1,0 +1,156 @@
+package broker
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// Requests start a round of probes: every requestsPerRound, or every minRoundRequests if that takes maxRoundInterval.
+	// So an idle broker has no standby link.
+	requestsPerRound, minRoundRequests = 256, 8
+	minRoundInterval, maxRoundInterval = 250 * time.Millisecond, 2 * time.Second
+	// suspectRoundInterval is the mean time between rounds while the parent loses some.
+	suspectRoundInterval = 20 * time.Millisecond
+)
+
+// standby is the state of one element of Config.Parents.
+type standby struct {
+	link         *link // may be nil
+	nextDialTime time.Duration
+	score        flow.Score
+	// backoff delays the return to a parent that was left for its latency.
+	backoff flow.Backoff
+}
+
+// standbySet compares the parent with its alternatives, which are the other relays or the other followers. It has a link
+// to each, which takes no announcements, and carries probes and hedges. The parent has one too, so
+// that no probe waits behind this broker's own requests. See journal/parent-choice.md.
+type standbySet struct {
+	broker   *Broker
+	standbys []standby // by parent index
+	// newestVersion is the highest that a commit has returned.
+	newestVersion uint64
+
+	round        *flow.Round // the newest
+	isRoundOpen  bool
+	requestCount int // since the start of round
+	timer        event.Timer
+}
+
+func (s *standbySet) init(b *Broker) {
+	*s = standbySet{broker: b, standbys: make([]standby, len(b.config.Parents)), round: new(flow.Round), timer: b.loop.NewTimer(s.finishRound)}
+}
+
+// isCompared excludes the leader, whose network commits need, and members for a broker that prefers a relay. The parent must exist.
+func (s *standbySet) isCompared(index int) bool {
+	parents, parent := s.broker.config.Parents, s.broker.upstream.parent
+	return parents[index].IsRelay == parents[0].IsRelay && parents[index].IsRelay == parents[parent.parentIndex].IsRelay &&
+		(index == parent.parentIndex || parents[index].Name != parent.leaderName)
+}
+
+func (s *standbySet) countRequest(now time.Duration) {
+	s.requestCount++
+	age := now - s.round.StartTime
+	if s.requestCount >= requestsPerRound && age >= minRoundInterval || s.requestCount >= minRoundRequests && age >= maxRoundInterval {
+		s.startRound()
+	}
+}
+
+// startRound does nothing while a round is open. A member's probe asks for the newest version, so it measures lag too.
+func (s *standbySet) startRound() {
+	b, parent := s.broker, s.broker.upstream.parent
+	if s.isRoundOpen || parent == nil || len(s.standbys) < 2 {
+		return
+	}
+	round := &flow.Round{StartTime: b.loop.Now()}
+	s.round, s.isRoundOpen, s.requestCount = round, true, 0
+	s.timer.Reset(b.upstream.addJitter(suspectRoundInterval))
+	probe := &wire.Read{Timeout: sharedRequestTimeout}
+	if !b.config.Parents[0].IsRelay {
+		probe.Freshness.Version = max(s.newestVersion, b.server.Version())
+	}
+	for index := range s.standbys {
+		candidate := &s.standbys[index]
+		if !s.isCompared(index) {
+			continue
+		}
+		if candidate.link == nil && round.StartTime >= candidate.nextDialTime {
+			candidate.link, candidate.nextDialTime = b.dial(index, standbyLink), round.StartTime+dialTimeout
+		}
+		candidate.score.StartRound()
+		call(b, candidate.link, probe, func(_ *wire.ReadReply, err error) {
+			isStalled := index == parent.parentIndex && parent.hasOverdueFetch()
+			if err == nil && round == s.round && !isStalled && round.RecordAnswer(b.loop.Now()) {
+				candidate.score.MarkTimely()
+			}
+		})
+	}
+}
+
+// finishRound moves to the most preferred alternative that is decisively better, or repeats the round if one may be.
+func (s *standbySet) finishRound() {
+	u, now := &s.broker.upstream, s.broker.loop.Now()
+	if !s.round.IsDecided(now) && now-s.round.StartTime < dialTimeout {
+		s.timer.Reset(suspectRoundInterval)
+		return
+	}
+	s.isRoundOpen = false
+	if u.parent == nil {
+		return
+	}
+	current, isSuspect := s.standbys[u.parent.parentIndex].score, false
+	for index, candidate := range s.standbys {
+		if !s.isCompared(index) || !current.HasRecentLoss(candidate.score) {
+			continue
+		}
+		isSuspect = true
+		if candidate.score.IsDecisivelyBetter(current) {
+			u.dialFasterParent(index)
+			return
+		}
+	}
+	if isSuspect {
+		s.startRound()
+	}
+}
+
+// mayReturnTo reports whether the latency of the parent with index allows a move to it. The current parent must exist.
+func (s *standbySet) mayReturnTo(index int) bool {
+	candidate, u := &s.standbys[index], &s.broker.upstream
+	return u.isReadingFromLeader() || candidate.backoff.HasEnded(s.broker.loop.Now()) &&
+		(candidate.link == nil || !s.isCompared(index) || candidate.score.IsNoWorse(s.standbys[u.parent.parentIndex].score))
+}
+
+// selectHedgeLink returns the link to the alternative with the best score, or nil.
+func (s *standbySet) selectHedgeLink() *link {
+	parent := s.broker.upstream.parent
+	var best standby
+	for index, candidate := range s.standbys {
+		if parent != nil && index != parent.parentIndex && s.isCompared(index) && candidate.link != nil && candidate.link.isWelcomed &&
+			(best.link == nil || candidate.score.CountLateRounds() < best.score.CountLateRounds()) {
+			best = candidate
+		}
+	}
+	return best.link
+}
+
+// closeUnusedLinks also closes the link to a dead node, since a standby link has no heartbeats.
+func (s *standbySet) closeUnusedLinks(now time.Duration) {
+	for _, candidate := range s.standbys {
+		if l := candidate.link; l != nil && now-l.lastUsed >= idleLinkTimeout {
+			l.close(errIdle)
+		}
+	}
+}
+
+// reset closes the links and drops the scores, when the store or the list of parents changes.
+func (s *standbySet) reset(parentCount int, reason error) {
+	for _, candidate := range s.standbys {
+		candidate.link.close(reason)
+	}
+	s.standbys, s.newestVersion = make([]standby, parentCount), 0
+}

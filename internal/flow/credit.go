@@ -1,0 +1,77 @@
+package flow
+
+import "time"
+
+const (
+	minCreditBytes = 16 << 10
+	// MaxCreditBytes is the credit while there is no commit to protect.
+	MaxCreditBytes = 16 << 20
+	// foregroundTimeout is the time without a small commit after which the store counts as idle.
+	foregroundTimeout = 100 * time.Millisecond
+	// applyPauseFactor leaves large commits a third of the time of the state machine, while there are small ones.
+	applyPauseFactor = 2
+)
+
+// Credit is what the leader lets each background stream have in flight: the log for a lagging follower, a checkpoint, or the
+// fragments of large commits. It grows until small commits are clearly slower than they are without such streams.
+// The zero value is ready for use.
+type Credit struct {
+	extraBytes int // above minCreditBytes
+	// usualLatency is of the commits without a background stream.
+	usualLatency Median
+	// isUsed, isExhausted and sentBytes describe the time since the last sample.
+	isUsed, isExhausted bool
+	sentBytes           int
+	idleTime            time.Duration
+	applyResumeTime     time.Duration
+}
+
+// ObserveProposal records that a small commit has entered the log.
+func (c *Credit) ObserveProposal(now time.Duration) { c.idleTime = now + foregroundTimeout }
+
+// ObserveCommit takes the time that a majority needed for one entry. Samples must not overlap.
+func (c *Credit) ObserveCommit(latency, now time.Duration) {
+	switch step := (minCreditBytes + c.extraBytes) / 4; {
+	case !c.isUsed:
+		c.usualLatency.Observe(latency, now)
+	case latency <= AddMargin(c.usualLatency.value):
+		// A stream that is stalled does not show that the network has room.
+		if c.isExhausted && c.sentBytes >= step/2 {
+			c.extraBytes = min(c.extraBytes+step/2, MaxCreditBytes-minCreditBytes)
+		}
+	case c.extraBytes > 0:
+		c.extraBytes = max(c.extraBytes-step, 0)
+	default:
+		// The least credit is not the cause.
+		c.usualLatency.Observe(latency, now)
+	}
+	c.isUsed, c.isExhausted, c.sentBytes = false, false, 0
+}
+
+// GetLimit returns the current credit in bytes.
+func (c *Credit) GetLimit(now time.Duration) int {
+	if now >= c.idleTime {
+		return MaxCreditBytes
+	}
+	return minCreditBytes + c.extraBytes
+}
+
+// RequestBytes returns how much more a stream with inFlightBytes may send.
+func (c *Credit) RequestBytes(inFlightBytes int, now time.Duration) int {
+	availableBytes := max(c.GetLimit(now)-inFlightBytes, 0)
+	c.isUsed, c.isExhausted = true, c.isExhausted || availableBytes == 0
+	return availableBytes
+}
+
+// RecordSent counts bytes that a stream has sent.
+func (c *Credit) RecordSent(byteCount int) { c.sentBytes += byteCount }
+
+// ObserveLargeApply takes the time for which a large commit has just held the state machine.
+func (c *Credit) ObserveLargeApply(duration, now time.Duration) {
+	c.applyResumeTime = max(c.applyResumeTime, now+applyPauseFactor*(duration-schedulingNoise))
+}
+
+// MayApplyLarge reports whether the last fragment of a large commit may enter the log.
+func (c *Credit) MayApplyLarge(now time.Duration) bool {
+	return now >= min(c.applyResumeTime, c.idleTime)
+}

@@ -1,0 +1,47 @@
+package flow
+
+import "time"
+
+const (
+	// hedgeShare bounds the hedges, as a share of the requests.
+	hedgeShare = 0.04
+	// hedgeHalfLife is how long unused budget lasts, and so the size of a burst.
+	hedgeHalfLife = 8 * time.Second
+	// maxDelayFactor bounds how much a used budget lengthens the delay.
+	maxDelayFactor = 8
+)
+
+// HedgeBudget decides when one kind of request is repeated on a second link. The delay rises as the budget is
+// used, so hedges go to the latest requests whatever the distribution of latencies. The zero value is ready for use.
+type HedgeBudget struct {
+	latency                  Median
+	requestCount, hedgeCount float64
+	nextHalvingTime          time.Duration
+}
+
+// ObserveReply counts a request that its first link has answered.
+func (b *HedgeBudget) ObserveReply(latency, now time.Duration) {
+	b.latency.Observe(latency, now)
+	if now >= b.nextHalvingTime {
+		b.requestCount, b.hedgeCount, b.nextHalvingTime = b.requestCount/2, b.hedgeCount/2, now+hedgeHalfLife
+	}
+	b.requestCount++
+}
+
+func (b *HedgeBudget) computeUnusedShare() float64 {
+	return 1 - b.hedgeCount/(1+hedgeShare*b.requestCount)
+}
+
+// ComputeDelay returns the age at which an unanswered request is late.
+func (b *HedgeBudget) ComputeDelay() time.Duration {
+	return time.Duration(float64(AddMargin(b.latency.value)) / max(b.computeUnusedShare(), 1.0/maxDelayFactor))
+}
+
+// TakeHedge reports whether a late request may be hedged, and then counts it.
+func (b *HedgeBudget) TakeHedge() bool {
+	if b.requestCount == 0 || b.computeUnusedShare() <= 0 {
+		return false
+	}
+	b.hedgeCount++
+	return true
+}

@@ -1,0 +1,137 @@
+package member
+
+import (
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/flow"
+)
+
+// appendStream holds the leader's appends for a lagging follower, and releases them within the credit. To Raft,
+// that is a delay in the network. A current follower's appends pass it. See journal/replication-credit.md.
+type appendStream struct {
+	held []*raftpb.Message
+	// sent lists the appends with entries that the follower has not acknowledged, and sentBytes is their size.
+	sent      []sentAppend
+	sentBytes int
+	// guaranteedBytes may be released whatever the credit. It grows faster than the log, so the follower catches up.
+	guaranteedBytes int
+	// stalledTicks counts from the last acknowledgment.
+	stalledTicks int
+}
+
+type sentAppend struct {
+	lastIndex uint64
+	byteCount int
+}
+
+func getLastIndex(message *raftpb.Message) uint64 {
+	return message.GetIndex() + uint64(len(message.GetEntries()))
+}
+
+// holdAppend reports whether it has taken message. A follower lags if it lacks the entry at lagIndex.
+func (s *appendStream) holdAppend(message *raftpb.Message, lagIndex uint64) bool {
+	hasEntries := len(message.GetEntries()) > 0
+	isLagging := hasEntries && message.GetIndex() < lagIndex || len(s.sent) > 0 && s.sent[0].lastIndex <= lagIndex
+	if len(s.held) == 0 && !isLagging {
+		return false
+	}
+	// A later append replaces an empty one. While Raft probes, it also repeats one after every heartbeat.
+	for len(s.held) > 0 && (s.held[len(s.held)-1].GetIndex() >= message.GetIndex()) {
+		s.held = s.held[:len(s.held)-1]
+	}
+	s.held = append(s.held, message)
+	return true
+}
+
+func (s *appendStream) recordSent(message *raftpb.Message) {
+	byteCount := measureEntries(message.GetEntries())
+	if byteCount > 0 && (len(s.sent) == 0 || s.sent[len(s.sent)-1].lastIndex < getLastIndex(message)) {
+		s.sent, s.sentBytes = append(s.sent, sentAppend{getLastIndex(message), byteCount}), s.sentBytes+byteCount
+	}
+}
+
+// recordResponse takes a MsgAppResp. After a rejection, Raft sends everything from the rejected index again.
+func (s *appendStream) recordResponse(response *raftpb.Message) {
+	if response.GetReject() {
+		s.sent, s.sentBytes = nil, 0
+	}
+	for len(s.sent) > 0 && s.sent[0].lastIndex <= response.GetIndex() {
+		s.sent, s.sentBytes, s.stalledTicks = s.sent[1:], s.sentBytes-s.sent[0].byteCount, 0
+	}
+}
+
+func (s *appendStream) observeLogGrowth(byteCount int) {
+	s.guaranteedBytes = min(s.guaranteedBytes, measureEntries(s.held[0].GetEntries())) + byteCount + byteCount/4
+}
+
+func (s *appendStream) mayRelease(credit *flow.Credit, now time.Duration) bool {
+	return credit.RequestBytes(s.sentBytes, now) > 0 || s.guaranteedBytes >= measureEntries(s.held[0].GetEntries())
+}
+
+func (s *appendStream) popAppend() *raftpb.Message {
+	message := s.held[0]
+	s.held[0], s.held = nil, s.held[1:]
+	s.guaranteedBytes = max(s.guaranteedBytes-measureEntries(message.GetEntries()), 0)
+	return message
+}
+
+// creditMeter feeds the leader's flow.Credit.
+type creditMeter struct {
+	flow.Credit
+	// sampleIndex, unless it is zero, is an entry of small commits that was proposed at sampleTime.
+	sampleIndex uint64
+	sampleTime  time.Duration
+	// lagIndex and tickCommitIndex are the commit indexes at the last two ticks.
+	lagIndex, tickCommitIndex uint64
+}
+
+func (m *creditMeter) startSample(index uint64, now time.Duration) {
+	m.ObserveProposal(now)
+	if m.sampleIndex == 0 {
+		m.sampleIndex, m.sampleTime = index, now
+	}
+}
+
+func (m *creditMeter) observeCommitIndex(commitIndex uint64, now time.Duration) {
+	if m.sampleIndex != 0 && m.sampleIndex <= commitIndex {
+		m.sampleIndex = 0
+		m.ObserveCommit(now-m.sampleTime, now)
+	}
+}
+
+// releaseAppends sends the held appends that the credit allows, or all if commits wait for a lagging voter.
+func (c *consensus) releaseAppends() {
+	for _, peer := range c.replica.peers {
+		for s := &c.remotes[peer].appends; len(s.held) > 0; {
+			if !s.mayRelease(&c.credit.Credit, c.loop.Now()) && (peer.IsLearner || c.hasCurrentQuorum()) {
+				break
+			}
+			c.credit.RecordSent(measureEntries(s.held[0].GetEntries()))
+			c.transmit(peer, s.popAppend())
+		}
+	}
+}
+
+func (c *consensus) hasCurrentQuorum() bool {
+	currentCount := 1
+	for _, peer := range c.replica.peers {
+		if !peer.IsLearner && len(c.remotes[peer].appends.held) == 0 && c.isResponsive(peer.raftID) {
+			currentCount++
+		}
+	}
+	return currentCount >= c.members.countQuorum()
+}
+
+func (c *consensus) tickAppendStreams() {
+	c.credit.lagIndex, c.credit.tickCommitIndex = c.credit.tickCommitIndex, c.hardState.GetCommit()
+	for _, peer := range c.replica.peers {
+		s := &c.remotes[peer].appends
+		s.stalledTicks++
+		if len(s.held) > 0 && s.stalledTicks%electionTicks == 0 && c.isResponsive(peer.raftID) {
+			// If the follower has dropped the appends in flight, only a further one makes it say so.
+			c.transmit(peer, s.popAppend())
+		}
+	}
+}

@@ -1,0 +1,134 @@
+package member
+
+import (
+	"slices"
+
+	"go.etcd.io/raft/v3"
+
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Leadership leaves a slow machine. The followers judge it, because a process does not notice the time in which it does
+// not run. Each sends an echo to all other voters at once, and tells the leader which of them answer decisively sooner.
+// See journal/slow-leader.md.
+
+// echoMessage asks for a frameEchoReply with the same round, which takes the bulk link and so waits behind appends.
+type echoMessage struct {
+	round uint64
+	// fasterIDs has the voters that the sender finds decisively better than the leader of term.
+	term      uint64
+	fasterIDs []uint64
+}
+
+// Code implements wire.Layout.
+func (m *echoMessage) Code(c *wire.Codec) {
+	c.Uint64(&m.round)
+	c.Uint64(&m.term)
+	wire.Slice(c, &m.fasterIDs, maxMemberCount, (*wire.Codec).Uint64)
+}
+
+// leaderMonitor is a member's own part of the comparison.
+type leaderMonitor struct {
+	flow.Leadership
+	round         flow.Round
+	roundTick     int
+	hasSeenLeader bool
+	// appliedBytes counts from the last tick.
+	appliedBytes int
+}
+
+// echoState is what a member knows about one peer.
+type echoState struct {
+	score flow.Score
+	// received is the peer's last echo, of receiveTick.
+	received    echoMessage
+	receiveTick int
+}
+
+func (c *consensus) tickLeaderMonitor() {
+	m := &c.leaderMonitor
+	m.ObserveLoad(m.appliedBytes)
+	m.appliedBytes = 0
+	switch {
+	case c.isLeader():
+		c.handOverIfSlow()
+	case c.replica.applied.snapshot.Level < statemachine.LevelIsolation || !c.members.findID(c.raftID).isVoter:
+	case m.round.IsDecided(c.loop.Now()) || c.replica.tickCount-m.roundTick >= electionTicks:
+		c.sendEchoes()
+	}
+}
+
+func (c *consensus) sendEchoes() {
+	leader := c.replica.findPeerByID(c.leaderID)
+	if leader == nil {
+		return
+	}
+	m := &c.leaderMonitor
+	m.round, m.roundTick = flow.Round{StartTime: c.loop.Now()}, c.replica.tickCount
+	message := echoMessage{round: uint64(m.roundTick), term: c.hardState.GetTerm()}
+	for _, peer := range c.replica.peers {
+		if !peer.IsLearner && c.remotes[peer].echo.score.IsDecisivelyBetter(c.remotes[leader].echo.score) {
+			message.fasterIDs = append(message.fasterIDs, peer.raftID)
+		}
+	}
+	for _, peer := range c.replica.peers {
+		c.remotes[peer].echo.score.StartRound()
+		peer.control.send(c.replica.codec.encode(frameEcho, &message))
+	}
+}
+
+func (c *consensus) handleEcho(peer *peerState, body []byte) error {
+	state := &c.remotes[peer].echo
+	if err := c.replica.codec.Parse(body, &state.received); err != nil {
+		return err
+	}
+	state.receiveTick = c.replica.tickCount
+	peer.bulk.send(c.replica.codec.encode(frameEchoReply, &echoMessage{round: state.received.round}))
+	return nil
+}
+
+func (c *consensus) handleEchoReply(peer *peerState, body []byte) error {
+	var reply echoMessage
+	err := c.replica.codec.Parse(body, &reply)
+	if m := &c.leaderMonitor; err == nil && reply.round == uint64(m.roundTick) {
+		if m.round.RecordAnswer(c.loop.Now()) || peer.raftID == c.leaderID && m.round.IsTimelyForLeader(c.loop.Now()) {
+			c.remotes[peer].echo.score.MarkTimely()
+		}
+	}
+	return err
+}
+
+// handOverIfSlow chooses the current voter that the most followers name.
+func (c *consensus) handOverIfSlow() {
+	var complaints [][]uint64
+	for _, peer := range c.replica.peers {
+		state := &c.remotes[peer].echo
+		if len(state.received.fasterIDs) > 0 && state.received.term == c.hardState.GetTerm() && c.replica.tickCount-state.receiveTick <= electionTicks {
+			complaints = append(complaints, state.received.fasterIDs)
+		}
+	}
+	if len(complaints) == 0 || !c.leaderMonitor.ShouldHandOver(len(complaints), len(c.members.listVoters()), c.loop.Now()) {
+		return
+	}
+	var best *peerState
+	bestCount := 0
+	for _, peer := range c.replica.peers {
+		count := 0
+		for _, fasterIDs := range complaints {
+			if slices.Contains(fasterIDs, peer.raftID) {
+				count++
+			}
+		}
+		if count > bestCount && c.isResponsive(peer.raftID) && len(c.remotes[peer].appends.held) == 0 && c.remotes[peer].transfer == nil {
+			best, bestCount = peer, count
+		}
+	}
+	if best != nil && c.node.BasicStatus().LeadTransferee == raft.None {
+		c.logger.Warn("handing over leadership", "reason", "another member answers sooner", "successor", best.Name, "complaint_count", len(complaints))
+		c.replica.counters.SlowLeaderHandovers.Add(1)
+		c.leaderMonitor.RecordMove(c.loop.Now())
+		c.node.TransferLeader(best.raftID)
+	}
+}
