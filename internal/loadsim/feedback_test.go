@@ -66,7 +66,7 @@ func (r *run) startHeavyUser(connectionCount int, operations []kv.Operation) (co
 	for index := range connectionCount {
 		var repeatCommit func()
 		repeatCommit = func() {
-			r.Commit(index%len(r.Leaves), operations, func() {
+			r.Commit(index*len(r.Leaves)/connectionCount, operations, func() {
 				*commitCount++
 				repeatCommit()
 			})

@@ -193,10 +193,7 @@ func (c *consensus) flush() {
 	c.resumeAppends()
 	c.drainReady() // Proposals must see the current leader.
 	c.replica.drainInbox()
-	if !c.isLeader() || c.stager.term != c.hardState.GetTerm() {
-		c.stager.term = c.hardState.GetTerm()
-		c.stager.refuseCommits(errNoLeader)
-	}
+	c.stager.setRole(c.hardState.GetTerm(), c.isLeader())
 	now := c.loop.Now()
 	c.credit.observeCommitIndex(c.hardState.GetCommit(), now)
 	c.flushProposals()

@@ -115,9 +115,6 @@ func (c *consensus) flushProposals() {
 	for len(queue) > 0 {
 		count, byteCount := 1, len(queue[0].batch)
 		for ; count < len(queue) && byteCount+len(queue[count].batch) <= maxEntryBytes; count++ {
-			if queue[0].isLarge() || queue[count].isLarge() {
-				break // The leader stages a batch that starts with a large commit.
-			}
 			byteCount += len(queue[count].batch)
 		}
 		group, submit := queue[:count], c.forwardGroup
@@ -187,10 +184,6 @@ func (c *consensus) forwardGroup(group []proposal) error {
 		batch = c.proposer.joinBatches(nil, group)
 	}
 	p, leader := &c.proposer, c.replica.findPeerByID(c.leaderID)
-	limitBytes := maxBacklogBytes
-	if group[0].isLarge() {
-		limitBytes -= limitBytes / 8 // reserved for small commits, arrivals and renewals
-	}
 	switch {
 	case leader == nil:
 		return errNoLeader
@@ -200,7 +193,7 @@ func (c *consensus) forwardGroup(group []proposal) error {
 		return errCatchingUp
 	case leader.bulk.conn == nil, !c.isRecent(c.replica.quorumTime, 2*c.config.getElectionTimeout()):
 		return errNoQuorum
-	case len(p.forwards) >= maxForwards, max(p.forwardBytes, leader.bulk.conn.QueuedBytes())+len(batch) > limitBytes:
+	case len(p.forwards) >= maxForwards, max(p.forwardBytes, leader.bulk.conn.QueuedBytes())+len(batch) > maxBacklogBytes:
 		return errBacklog
 	}
 	p.nextForwardID++

@@ -9,13 +9,19 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// maxStagedBytes leaves room for the largest commit beside one user's half.
-const maxStagedBytes = 2 * maxBacklogBytes
+const (
+	// maxStagedBytes leaves room for the largest commit beside one user's half.
+	maxStagedBytes  = 2 * maxBacklogBytes
+	maxRefusalDelay = 5 * time.Second
+)
 
 // stager holds the leader's large commits, and proposes one at a time, in fragments within the credit. No step of the Raft
-// loop then handles much more than maxEntryBytes, and small commits pass a large one. See journal/staging.md.
+// loop then handles much more than maxEntryBytes, and small commits pass a large one.
+// A follower's stager forwards further commits only as the leader takes the earlier ones. See journal/staging.md.
 type stager struct {
+	// The commits were added in term, while this member was the leader if isLeader.
 	term      uint64
+	isLeader  bool
 	queue     flow.FairQueue[*stagedCommit]
 	userBytes map[uint32]int
 	byteCount int // of queue and current
@@ -24,6 +30,14 @@ type stager struct {
 	// unapplied lists the proposed entries, and unappliedCost is the sum of their costs.
 	unapplied     []stagedEntry
 	unappliedCost int
+	// refusals holds, oldest first, the errors of commits that did not fit. Each is sent when a commit leaves, or
+	// after maxRefusalDelay, because the retry that it causes transfers the whole commit again.
+	refusals []delayedRefusal
+}
+
+type delayedRefusal struct {
+	send    func()
+	dueTime time.Duration
 }
 
 type stagedCommit struct {
@@ -76,6 +90,15 @@ func (s *stager) removeCurrent() {
 	if s.userBytes[user] == 0 {
 		delete(s.userBytes, user)
 	}
+	if len(s.refusals) > 0 {
+		s.sendRefusal()
+	}
+}
+
+func (s *stager) sendRefusal() {
+	oldest := s.refusals[0]
+	s.refusals[0], s.refusals = delayedRefusal{}, s.refusals[1:]
+	oldest.send()
 }
 
 // refuseCommits is correct for one with fragments in the log, because only the last fragment applies it.
@@ -104,17 +127,44 @@ func (s *stager) observeProgress(commitIndex, appliedIndex uint64, credit *flow.
 
 // stageProposal reports whether it has taken proposed.
 func (c *consensus) stageProposal(proposed proposal) bool {
-	if !c.isLeader() || !proposed.isLarge() || c.replica.applied.snapshot.Level < statemachine.LevelIsolation {
+	if !proposed.isLarge() || c.replica.applied.snapshot.Level < statemachine.LevelIsolation {
 		return false
 	}
 	if err := c.stager.addCommit(proposed); err != nil {
-		proposed.refused(err)
+		refused := proposed.refused // The closure must not retain the batch.
+		c.stager.refusals = append(c.stager.refusals, delayedRefusal{func() { refused(err) }, c.loop.Now() + maxRefusalDelay})
 	}
 	return true
 }
 
-// flushStaged proposes what the credit allows. It keeps at most two full entries uncommitted, which bounds its own time.
+// setRole refuses the commits of an earlier term or role.
+func (s *stager) setRole(term uint64, isLeader bool) {
+	if s.term != term || s.isLeader != isLeader {
+		s.term, s.isLeader = term, isLeader
+		s.refuseCommits(errNoLeader)
+	}
+}
+
 func (c *consensus) flushStaged(now time.Duration) {
+	s := &c.stager
+	if c.isLeader() {
+		c.proposeStaged(now)
+	}
+	for !c.isLeader() && c.proposer.forwardBytes < 2*maxEntryBytes && s.selectCommit() != nil {
+		group := []proposal{s.current.proposal}
+		if err := c.forwardGroup(group); err != nil {
+			refuseAll(group, err)
+		}
+		s.removeCurrent()
+		group[0].releaseBatch()
+	}
+	for len(s.refusals) > 0 && (s.byteCount == 0 || s.refusals[0].dueTime <= now) {
+		s.sendRefusal()
+	}
+}
+
+// proposeStaged proposes what the credit allows. It keeps at most two full entries uncommitted, which bounds its own time.
+func (c *consensus) proposeStaged(now time.Duration) {
 	s, commitIndex := &c.stager, c.hardState.GetCommit()
 	s.observeProgress(commitIndex, c.replica.applied.snapshot.Index, &c.credit.Credit, now)
 	for s.selectCommit() != nil && c.unapplied.measureUncommitted(commitIndex) < 2*maxEntryBytes {
