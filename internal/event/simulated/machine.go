@@ -4,7 +4,7 @@ import "time"
 
 const (
 	packetBytes = 16 << 10
-	// maxLinkQueueBytes is what one connection may have in its machine's queue, as under TCP's congestion control.
+	// maxLinkQueueBytes is what one connection may have in the queues of both machines, as under TCP's congestion control.
 	maxLinkQueueBytes = 256 << 10
 	// A lost packet is sent again after retransmitRoundTrips, and one in timeoutRatio only after retransmitTimeout.
 	retransmitRoundTrips = 3
@@ -62,7 +62,7 @@ func (l *Loop) chargeFrame(size int) {
 type socket struct {
 	local, remote *Machine
 	unwritten     []transmission
-	// linkQueueBytes is in the queue of the local machine's link.
+	// linkQueueBytes is in the queues of the machines' links.
 	linkQueueBytes int
 
 	writeInterval, writeIntervalLimit time.Duration
@@ -120,14 +120,22 @@ func (c *conn) writePackets() {
 		m.packetEndTime = max(m.packetEndTime, w.now) + m.PacketTime
 		m.sendEndTime = max(m.sendEndTime, m.packetEndTime) + time.Duration(float64(size)/m.BytesPerSecond*float64(time.Second))
 		w.Schedule(m.sendEndTime-w.now, func() {
-			wasFull := s.linkQueueBytes >= maxLinkQueueBytes
-			s.linkQueueBytes -= size
 			c.queuedBytes -= size
 			c.propagate(0, c.drawPacketDelay(), func() { c.receivePacket(completed) })
-			if wasFull {
-				c.writePackets()
+			if backlog := s.remote.receiveEndTime - w.now; backlog > 0 && size == packetBytes {
+				w.Schedule(backlog, func() { c.releaseLinkQueue(size) })
+			} else {
+				c.releaseLinkQueue(size)
 			}
 		})
+	}
+}
+
+func (c *conn) releaseLinkQueue(size int) {
+	wasFull := c.socket.linkQueueBytes >= maxLinkQueueBytes
+	c.socket.linkQueueBytes -= size
+	if wasFull {
+		c.writePackets()
 	}
 }
 
