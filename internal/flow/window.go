@@ -1,8 +1,6 @@
 package flow
 
 import (
-	"cmp"
-	"math"
 	"slices"
 	"time"
 )
@@ -13,9 +11,7 @@ const usualRateFactor = 2
 // WindowPolicy holds the parameters of a Window.
 type WindowPolicy struct {
 	MinLimit int
-	// QueuingAllowance, plus the base latency, is the queuing delay upstream above which a window shrinks.
-	QueuingAllowance time.Duration
-	// Interval is how long the least latency is remembered, within a factor of two, and the period of the usual rate.
+	// Interval is the period of the usual rate.
 	Interval time.Duration
 	// CountsBursts includes queued requests in the usual rate, so that a burst is held back only for a few intervals.
 	CountsBursts bool
@@ -24,7 +20,7 @@ type WindowPolicy struct {
 // Window bounds the cost of the requests that a broker has in flight to a member. A burst then waits in the
 // broker, where other jobs' requests can pass it, and not in the member's socket buffers, where it also delays Raft.
 //
-// The limit doubles in each round trip while more than half of it is used and the latency is near the least recent one,
+// The limit doubles in each round trip while more than half of it is used and the latency is near the usual one,
 // and otherwise halves. So it does not bound throughput, whatever the round trip is. While it carries less than the usual
 // traffic needs, it ignores the latency, which other traffic may raise, and does not shrink. See journal/send-windows.md.
 //
@@ -35,9 +31,9 @@ type Window struct {
 	policy               WindowPolicy
 	limit, inFlight      int
 	isResuming, isPaused bool
-	// leastLatencies holds the least latency of the previous interval and of the one that started at intervalStart.
-	leastLatencies [2]time.Duration
-	intervalStart  time.Duration
+	// usualLatency is of the requests that finish while none is queued.
+	usualLatency  Median
+	intervalStart time.Duration
 	// usualCosts holds, for the last two complete intervals and the current one, the finished cost that counts toward the usual rate.
 	usualCosts [3]int
 	// burstCost finished in the current interval while requests were queued. It counts once that interval ends.
@@ -71,19 +67,20 @@ func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error
 }
 
 func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
-	least := &w.leastLatencies
-	if now-w.intervalStart >= w.policy.Interval || w.intervalStart == 0 {
-		w.intervalStart, *least = now, [2]time.Duration{cmp.Or(least[1], math.MaxInt64), latency}
+	if now-w.intervalStart >= w.policy.Interval {
+		w.intervalStart = now
 		w.usualCosts, w.burstCost = [3]int{w.usualCosts[1], w.usualCosts[2] + w.burstCost}, 0
 	}
-	least[1] = min(least[1], latency)
+	if w.Queue.IsEmpty() || w.usualLatency.value == 0 {
+		w.usualLatency.Observe(latency, now)
+	}
 	if w.Queue.IsEmpty() {
 		w.usualCosts[2] += cost
 	} else if w.policy.CountsBursts {
 		w.burstCost += cost
 	}
 	isBelowUsualRate := time.Duration(w.limit)*w.policy.Interval < usualRateFactor*time.Duration(slices.Max(w.usualCosts[:]))*latency
-	if 2*w.inFlight > w.limit && (latency <= 2*min(least[0], least[1])+w.policy.QueuingAllowance || isBelowUsualRate) {
+	if 2*w.inFlight > w.limit && (latency <= w.usualLatency.value*5/4 || isBelowUsualRate) {
 		w.limit += cost
 	} else if !isBelowUsualRate {
 		w.limit = max(w.policy.MinLimit, w.limit-(cost+1)/2)

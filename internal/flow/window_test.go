@@ -8,7 +8,7 @@ import (
 // A member answers in batches, and takes longer for a larger one. Each reply makes its caller commit again.
 func TestLeafWindowStopsQueuingSustainedLoad(t *testing.T) {
 	const callerCount = 256
-	policy := WindowPolicy{MinLimit: 24, QueuingAllowance: 500 * time.Microsecond, Interval: 100 * time.Millisecond, CountsBursts: true}
+	policy := WindowPolicy{MinLimit: 24, Interval: 100 * time.Millisecond, CountsBursts: true}
 	var window Window
 	window.SetPolicy(policy)
 	var now time.Duration

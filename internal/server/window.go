@@ -9,19 +9,17 @@ import (
 )
 
 const (
-	// The least windows of 64 relays together are about 50 ms of the members' output at 200 MB/s each.
-	defaultMinCommitWindow = 128
-	fetchWindowRatio       = 8 // keys for each commit
+	// The least windows of 64 relays together are about 15 ms of the leader's output at 200 MB/s.
+	defaultMinCommitWindow = 32
+	fetchWindowRatio       = 32 // keys for each commit
 	// A commit costs one more unit of its window for each commitUnitBytes.
 	commitUnitBytes = 1 << 10
 )
 
 var (
-	relayWindowPolicy = flow.WindowPolicy{MinLimit: defaultMinCommitWindow, QueuingAllowance: 15 * time.Millisecond, Interval: 5 * time.Second}
+	relayWindowPolicy = flow.WindowPolicy{MinLimit: defaultMinCommitWindow, Interval: 5 * time.Second}
 	// The least windows of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md.
-	leafWindowPolicy = flow.WindowPolicy{
-		MinLimit: 24, QueuingAllowance: 500 * time.Microsecond, Interval: 100 * time.Millisecond, CountsBursts: true,
-	}
+	leafWindowPolicy = flow.WindowPolicy{MinLimit: 24, Interval: 100 * time.Millisecond, CountsBursts: true}
 )
 
 // configureWindows applies s.options. Requests in flight and queued ones stay.
