@@ -16,6 +16,9 @@ const MaxFrameBytes = 36 << 20
 // may modify it after Conn.Send, and it stays valid after Handler.HandleFrame.
 const MaxCopiedFrameBytes = 4 << 20
 
+// MaxLossRate is the share of lost packets at which retransmissions set the 99th percentile of latency.
+const MaxLossRate = 0.01
+
 // Loop runs callbacks one at a time. Only Post may be called from outside a
 // callback of the loop; the same holds for the loop's timers, workers and connections.
 type Loop interface {
@@ -34,6 +37,8 @@ type Loop interface {
 	// Dial returns at once. Frames sent before the connection is established are
 	// queued, and a failure is reported to handler.HandleClose.
 	Dial(endpoint Endpoint, handler Handler) Conn
+	// IsLosingPackets reports whether the loop's connections have lately lost MaxLossRate of the packets that they sent.
+	IsLosingPackets() bool
 }
 
 // Timer runs its callback on the loop. After Reset or Stop, an earlier expiry does not run it.

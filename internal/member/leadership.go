@@ -85,7 +85,10 @@ func (c *consensus) handleEcho(peer *peerState, body []byte) error {
 		return err
 	}
 	state.receiveTick = c.replica.tickCount
-	peer.bulk.send(c.replica.codec.encode(frameEchoReply, &echoMessage{round: state.received.round}))
+	// Packet loss delays too few replies to show in their latency.
+	if !c.loop.IsLosingPackets() {
+		peer.bulk.send(c.replica.codec.encode(frameEchoReply, &echoMessage{round: state.received.round}))
+	}
 	return nil
 }
 

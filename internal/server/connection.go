@@ -90,7 +90,7 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 	}
 	switch messageType {
 	case wire.TypeRead:
-		if s.tryLocalRead(c, id, body) {
+		if c.isStandby && c.refuseProbe(id, body) || s.tryLocalRead(c, id, body) {
 			return nil
 		}
 		return startRequest(c, id, body, s.serveRead)

@@ -41,6 +41,16 @@ func (p *ReadPath) Set(text string) error {
 	return nil
 }
 
+// refuseProbe fails a read without keys while this machine loses packets, which delays too few probes to show in their latency.
+func (c *connection) refuseProbe(id uint64, body []byte) (isRefused bool) {
+	s := c.server
+	if !s.loop.IsLosingPackets() || s.codec.Parse(body, &s.read) != nil || len(s.read.Keys) > 0 {
+		return false
+	}
+	c.send(id, wire.NewError(kv.Errorf(kv.CodeUnavailable, "the server's machine is losing packets")))
+	return true
+}
+
 // tryLocalRead takes most reads that the head satisfies, without allocating.
 func (s *Server) tryLocalRead(c *connection, id uint64, body []byte) (isTaken bool) {
 	read := &s.read

@@ -36,6 +36,7 @@ type conn struct {
 	linger     event.Timer // releases a closed or unwritable connection
 	input      input
 	coalescer  writeCoalescer
+	segments   segmentCounts // at the last Loop.IsLosingPackets
 
 	output      outputQueue
 	spentBytes  int // the written part of a shared frame that output still refers to

@@ -56,6 +56,7 @@ type Loop struct {
 	exemptBytes          int // see MakeRoom
 	reportedBufferBytes  int // see ReportBuffers
 	reportBuffers        func(bufferBytes int)
+	loss                 lossMeter
 	logLimiter           rate.Sometimes
 	restrictedConnCounts map[uint32]int // see admitPeer
 }

@@ -1,6 +1,10 @@
 package simulated
 
-import "time"
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+)
 
 const (
 	packetBytes = 16 << 10
@@ -160,4 +164,9 @@ func (c *conn) receivePacket(completed []transmission) {
 		}
 		clear(completed)
 	})
+}
+
+// IsLosingPackets implements event.Loop.
+func (l *Loop) IsLosingPackets() bool {
+	return l.process.machine != nil && l.process.machine.LossRate >= event.MaxLossRate
 }
