@@ -2,8 +2,8 @@ package flow
 
 import "time"
 
-// The inverses of one tick's weight in the recent and in the usual load.
-const recentLoadTicks, usualLoadTicks = 10, 400
+// The inverses of one tick's weight in the recent load, and in the usual load without and with a complaint.
+const recentLoadTicks, usualLoadTicks, complaintLoadTicks = 10, 40, 400
 
 // burstFactor times the usual load is a burst.
 const burstFactor = 1.25
@@ -13,14 +13,16 @@ type Leadership struct {
 	// Backoff counts every change of leader.
 	Backoff
 	recentLoad, usualLoad float64
-	tickCount             int
 }
 
-// ObserveLoad takes the bytes by which the log grew in one tick.
-func (l *Leadership) ObserveLoad(byteCount int) {
-	l.tickCount++
-	l.recentLoad += (float64(byteCount) - l.recentLoad) / float64(min(l.tickCount, recentLoadTicks))
-	l.usualLoad += (float64(byteCount) - l.usualLoad) / float64(min(l.tickCount, usualLoadTicks))
+// ObserveLoad takes the bytes by which the log grew in one tick. A load under which the leader is slow becomes the usual one only slowly.
+func (l *Leadership) ObserveLoad(byteCount int, hasComplaint bool) {
+	l.recentLoad += (float64(byteCount) - l.recentLoad) / recentLoadTicks
+	if hasComplaint {
+		l.usualLoad += (float64(byteCount) - l.usualLoad) / complaintLoadTicks
+	} else {
+		l.usualLoad += (float64(byteCount) - l.usualLoad) / usualLoadTicks
+	}
 }
 
 // ShouldHandOver takes the number of voters that find another voter decisively better than the leader. The leader stays

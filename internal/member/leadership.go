@@ -49,11 +49,12 @@ type echoState struct {
 
 func (c *consensus) tickLeaderMonitor() {
 	m := &c.leaderMonitor
-	m.ObserveLoad(m.appliedBytes)
+	complaints := c.listComplaints()
+	m.ObserveLoad(m.appliedBytes, len(complaints) > 0)
 	m.appliedBytes = 0
 	switch {
 	case c.isLeader():
-		c.handOverIfSlow()
+		c.handOverIfSlow(complaints)
 	case c.replica.applied.snapshot.Level < statemachine.LevelIsolation || !c.members.findID(c.raftID).isVoter:
 	case m.round.IsDecided(c.loop.Now()) || c.replica.tickCount-m.roundTick >= electionTicks:
 		c.sendEchoes()
@@ -103,16 +104,22 @@ func (c *consensus) handleEchoReply(peer *peerState, body []byte) error {
 	return err
 }
 
-// handOverIfSlow chooses the current voter that the most followers name.
-func (c *consensus) handOverIfSlow() {
-	var complaints [][]uint64
+// listComplaints returns the fasterIDs of each follower that has lately sent some.
+func (c *consensus) listComplaints() (complaints [][]uint64) {
 	for _, peer := range c.replica.peers {
 		state := &c.remotes[peer].echo
 		if len(state.received.fasterIDs) > 0 && state.received.term == c.hardState.GetTerm() && c.replica.tickCount-state.receiveTick <= electionTicks {
 			complaints = append(complaints, state.received.fasterIDs)
 		}
 	}
-	if len(complaints) == 0 || !c.leaderMonitor.ShouldHandOver(len(complaints), len(c.members.listVoters()), c.loop.Now()) {
+	return complaints
+}
+
+// handOverIfSlow chooses the current voter that the most followers name.
+func (c *consensus) handOverIfSlow(complaints [][]uint64) {
+	// Large commits fill the link of any leader, if no small ones limit their credit.
+	isBulkLoading := c.stager.byteCount > 0 && c.credit.GetLimit(c.loop.Now()) == flow.MaxCreditBytes
+	if len(complaints) == 0 || isBulkLoading || !c.leaderMonitor.ShouldHandOver(len(complaints), len(c.members.listVoters()), c.loop.Now()) {
 		return
 	}
 	var best *peerState
