@@ -87,6 +87,7 @@ linters:
           files: ["**/internal/{statemachine,cache,flow,server}/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/histogram
             - holloway.example/rootcast/internal/flow
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv
@@ -114,6 +115,7 @@ linters:
           files: ["**/internal/{member,backup}/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/histogram
             - holloway.example/rootcast/internal/flow
             - holloway.example/rootcast/internal/admin$
             - holloway.example/rootcast/internal/backup
@@ -181,6 +183,7 @@ linters:
           files: ["**/internal/monitor/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/histogram
             - holloway.example/rootcast/internal/broker
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv

@@ -9,6 +9,8 @@ type Counters struct {
 	Hedges, WonHedges uint64
 	// SlowParentMoves counts the ParentConnections that replaced a slower parent.
 	ParentConnections, SlowParentMoves uint64
+	// ParentChanges divides ParentConnections by ParentChangeReason.
+	ParentChanges [parentChangeReasonCount]uint64
 }
 
 // Stats is a copy of a broker's counters and current state.

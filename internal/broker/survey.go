@@ -17,6 +17,9 @@ const (
 	maxSurveyDuration = 3 * time.Second
 	// maxSurveyRequests bounds the requests that share one survey.
 	maxSurveyRequests = 64
+	// A survey sends surveyProbeCount probes and keeps each hop's least round trip, so that one delay makes no broker slow.
+	surveyProbeCount    = 3
+	surveyProbeInterval = 50 * time.Millisecond
 )
 
 var (
@@ -55,6 +58,9 @@ type survey struct {
 	results   surveyResults
 	// silentCount is the number of results.brokers with wire.ProbeSent.
 	silentCount int
+	// probeTimer ends each surveyProbeInterval, and intervalCount is the number that have ended.
+	probeTimer    event.Timer
+	intervalCount uint64
 }
 
 // SurveyBrokers implements server.Surveyor. Concurrent requests share one survey.
@@ -93,8 +99,25 @@ func (s *survey) start(topology Topology, duration time.Duration) {
 		s.results.memberErrors[member.Name] = errMemberSilent
 		conn := b.loop.Dial(member, surveyHandler{s, member.Name})
 		conn.Send(b.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
-		conn.Send(b.codec.AppendFrame(nil, 1, &wire.Probe{}))
 		s.conns = append(s.conns, conn)
+	}
+	s.probeTimer = b.loop.NewTimer(s.finishInterval)
+	s.sendProbes()
+}
+
+func (s *survey) sendProbes() {
+	for _, conn := range s.conns {
+		conn.Send(s.broker.codec.AppendFrame(nil, s.intervalCount+1, &wire.Probe{}))
+	}
+	s.probeTimer.Reset(surveyProbeInterval)
+}
+
+func (s *survey) finishInterval() {
+	s.intervalCount++
+	if s.intervalCount < surveyProbeCount {
+		s.sendProbes()
+	} else {
+		s.finishIfComplete()
 	}
 }
 
@@ -102,7 +125,8 @@ func (s *survey) start(topology Topology, duration time.Duration) {
 func (s *survey) addResult(result wire.ProbeResult) {
 	brokers := s.results.brokers
 	previous, isKnown := brokers[result.Name]
-	if isKnown && previous.State >= result.State || !isKnown && len(brokers) >= len(s.results.topology.PreferredParents)+maxUnlistedBrokers {
+	isBetter := result.State > previous.State || result.State == previous.State && result.RoundTripMicroseconds < previous.RoundTripMicroseconds
+	if isKnown && !isBetter || !isKnown && len(brokers) >= len(s.results.topology.PreferredParents)+maxUnlistedBrokers {
 		return
 	}
 	if brokers[result.Name] = result; isKnown && previous.State == wire.ProbeSent {
@@ -116,13 +140,14 @@ func (s *survey) finishIfComplete() {
 	isAwaited := func(member event.Endpoint) bool {
 		return errors.Is(s.results.memberErrors[member.Name], errMemberSilent)
 	}
-	if s.silentCount == 0 && !slices.ContainsFunc(s.results.topology.Members, isAwaited) {
+	if s.intervalCount == surveyProbeCount && s.silentCount == 0 && !slices.ContainsFunc(s.results.topology.Members, isAwaited) {
 		s.finish()
 	}
 }
 
 func (s *survey) finish() {
 	s.timer.Stop()
+	s.probeTimer.Stop()
 	for _, conn := range s.conns {
 		conn.Close()
 	}

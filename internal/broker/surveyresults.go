@@ -4,7 +4,9 @@ import (
 	"cmp"
 	"errors"
 	"slices"
+	"time"
 
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -28,8 +30,9 @@ func (r *surveyResults) summarize() kv.BrokerSurvey {
 		survey.UnsurveyedMembers[name] = err.Error()
 		hasOlderMember = hasOlderMember || errors.Is(err, errOlderMember)
 	}
+	medians := r.computeSiblingMedians()
 	for _, result := range r.brokers {
-		survey.Brokers = append(survey.Brokers, r.describeResult(result))
+		survey.Brokers = append(survey.Brokers, r.describeResult(result, medians[result.Parent]))
 	}
 	for name, parent := range r.topology.PreferredParents {
 		if _, isReported := r.brokers[name]; isReported {
@@ -49,7 +52,37 @@ func (r *surveyResults) summarize() kv.BrokerSurvey {
 	return survey
 }
 
-func (r *surveyResults) describeResult(result wire.ProbeResult) kv.BrokerStatus {
+func getHopRoundTrip(result wire.ProbeResult) time.Duration {
+	return time.Duration(result.RoundTripMicroseconds) * time.Microsecond
+}
+
+// computeSiblingMedians returns the lower median of the hops to each parent's children, by the parent's name.
+// A slow parent delays all of those alike. For a member with one child, it is over the children of all members.
+func (r *surveyResults) computeSiblingMedians() map[string]time.Duration {
+	hopsByParent := map[string][]time.Duration{}
+	var memberHops []time.Duration
+	isMember := func(name string) bool { return r.brokers[name].Name == "" }
+	for _, result := range r.brokers {
+		if result.State != wire.ProbeAnswered {
+			continue
+		}
+		hopsByParent[result.Parent] = append(hopsByParent[result.Parent], getHopRoundTrip(result))
+		if isMember(result.Parent) {
+			memberHops = append(memberHops, getHopRoundTrip(result))
+		}
+	}
+	medians := map[string]time.Duration{}
+	for parent, hops := range hopsByParent {
+		if len(hops) == 1 && isMember(parent) {
+			hops = memberHops
+		}
+		slices.Sort(hops)
+		medians[parent] = hops[(len(hops)-1)/2]
+	}
+	return medians
+}
+
+func (r *surveyResults) describeResult(result wire.ProbeResult, siblingMedian time.Duration) kv.BrokerStatus {
 	status := kv.BrokerStatus{Name: result.Name, Parent: result.Parent, State: kv.BrokerUnknown}
 	switch result.State {
 	case wire.ProbeSent:
@@ -63,6 +96,8 @@ func (r *surveyResults) describeResult(result wire.ProbeResult) kv.BrokerStatus 
 			status.VersionLag += hop.VersionLag
 		}
 		status.RoundTripSeconds = float64(microseconds) / 1e6
+		status.HopSeconds, status.SiblingHopSeconds = getHopRoundTrip(result).Seconds(), siblingMedian.Seconds()
+		status.IsSlow = getHopRoundTrip(result) > flow.AddMargin(siblingMedian)
 	}
 	return status
 }

@@ -33,11 +33,38 @@ func TestSurveySumsHopsAndListsTheWorstFirst(t *testing.T) {
 		{Name: "deep", Parent: "hidden", State: kv.BrokerUnknown},
 		{Name: "hidden", Parent: "old", State: kv.BrokerUnknown},
 		{Name: "old", Parent: "kv1", State: kv.BrokerUnknown},
-		{Name: "leaf", Parent: "relay", State: kv.BrokerOK, Version: 5, VersionLag: 5, RoundTripSeconds: 0.75},
-		{Name: "relay", Parent: "kv1", State: kv.BrokerOK, Version: 8, VersionLag: 2, RoundTripSeconds: 0.25},
+		{Name: "leaf", Parent: "relay", State: kv.BrokerOK, Version: 5, VersionLag: 5, RoundTripSeconds: 0.75, HopSeconds: 0.5, SiblingHopSeconds: 0.5},
+		{Name: "relay", Parent: "kv1", State: kv.BrokerOK, Version: 8, VersionLag: 2, RoundTripSeconds: 0.25, HopSeconds: 0.25, IsSlow: true},
 		{Name: "unlisted", Parent: "kv1", State: kv.BrokerOK, Version: 10},
 	}
 	if actual := s.results.summarize().Brokers; !slices.Equal(actual, expected) || s.silentCount != 1 {
 		t.Errorf("the survey awaits %d brokers and lists %+v, expected 1 and %+v", s.silentCount, actual, expected)
+	}
+}
+
+func TestSurveyComparesTheLeastRoundTripWithSiblings(t *testing.T) {
+	s := &survey{results: surveyResults{brokers: map[string]wire.ProbeResult{}}}
+	addAnswers := func(name, parent string, milliseconds ...uint64) {
+		for _, roundTrip := range milliseconds {
+			s.addResult(wire.ProbeResult{Name: name, Parent: parent, State: wire.ProbeSent})
+			s.addResult(wire.ProbeResult{Name: name, Parent: parent, State: wire.ProbeAnswered, RoundTripMicroseconds: 1000 * roundTrip})
+		}
+	}
+	addAnswers("relay", "kv1", 1)
+	addAnswers("leaf", "relay", 1)
+	addAnswers("outlier", "relay", 40, 1, 40)
+	addAnswers("within-margin", "relay", 3)
+	addAnswers("slow-leaf", "relay", 9, 8, 9)
+	addAnswers("slow-relay", "kv2", 20)
+	addAnswers("child1", "slow-relay", 20)
+	addAnswers("child2", "slow-relay", 22)
+	var names []string
+	for _, status := range s.results.summarize().Brokers {
+		if status.IsSlow {
+			names = append(names, status.Name)
+		}
+	}
+	if expected := []string{"slow-relay", "slow-leaf"}; !slices.Equal(names, expected) || s.silentCount != 0 {
+		t.Errorf("the slow brokers are %q and %d are silent, expected %q and 0", names, s.silentCount, expected)
 	}
 }

@@ -84,6 +84,7 @@ type upstream struct {
 	lastLeaderName string
 	timer          event.Timer
 	electionPause  electionPause
+	lossReason     ParentChangeReason // of the last parent
 }
 
 func (u *upstream) init(b *Broker) {
@@ -269,6 +270,7 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 		u.rootless.close(errReplaced)
 		u.rootless = l
 	case u.isBetterParent(l, welcome.Head.Root.Version):
+		reason := u.countParentChange(l)
 		// The commits in flight to the leader do not depend on the parent.
 		var leader *link
 		if l.store == b.server.Store() {
@@ -285,7 +287,7 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 		u.parent, u.leader, u.rebalanceCount = l, leader, 0
 		u.scheduleRebalance()
 		b.config.Server.Logger.Info("connected to parent", "parent", l.getParentName(), "store", l.store.String(),
-			"version", welcome.Head.Root.Version)
+			"version", welcome.Head.Root.Version, "reason", reason.String())
 		b.adoptWelcome(welcome)
 	default:
 		l.close(errReplaced)
@@ -320,6 +322,7 @@ func (u *upstream) removeLink(l *link, reason error) {
 	case u.parent:
 		logger.Warn("disconnected from parent", "parent", l.getParentName(), "error", reason)
 		u.parent = nil
+		u.lossReason = classifyParentLoss(reason)
 		u.broker.announcements.discard()
 		u.bulk.close(reason)
 		u.leader.close(reason)

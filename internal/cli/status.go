@@ -17,20 +17,23 @@ import (
 // statusOutput is what the status command prints.
 type statusOutput struct {
 	client.Status
-	*client.BrokerSurvey // nil without --brokers
+	HasMajority          bool `json:"has_majority"`
+	*client.BrokerSurvey      // nil without --brokers
 }
 
 func newStatusCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "status",
 		Short: "Show the store's version and the state of its members",
-		Long: `Show the store's version and the state of its members. It works without a majority.
+		Long: `Show the store's version and the state of its members, and name the slow ones.
+Without a majority, it prints what it knows and exits with status 75.
 
 --brokers also probes every broker through the tree, and lists the worst first:
   silent   connected to its parent, and did not answer within 3 s
   missing  in the cluster file, and connected to no node that answered
   unknown  it or a node above it runs a release that cannot answer
-  ok       ordered by the round trip from its member`,
+  ok       ordered by the round trip from its member
+It names the brokers that answer clearly later than their siblings.`,
 		Example: `  rootcast status
   rootcast status --brokers
   rootcast status --json | jq -r '.members[] | select(.role == "leader") | .name'`,
@@ -49,12 +52,58 @@ func newStatusCommand() *cobra.Command {
 		if err != nil {
 			return err
 		}
+		majorityErr := checkMajority(status.Members)
+		status.HasMajority = majorityErr == nil
 		if flags.isJSON {
-			return printJSONLine(command.OutOrStdout(), status)
+			return cmp.Or(printJSONLine(command.OutOrStdout(), status), majorityErr)
 		}
-		return printStatusTable(command.OutOrStdout(), status)
+		return cmp.Or(printStatusTable(command.OutOrStdout(), status), majorityErr)
 	}
 	return command
+}
+
+// checkMajority returns a retryable error unless most voters answered as the leader or as followers.
+func checkMajority(members []kv.MemberStatus) error {
+	voterCount, servingCount := 0, 0
+	for _, member := range members {
+		isServing := member.Role == kv.RoleLeader || member.Role == kv.RoleFollower
+		if isServing {
+			servingCount++
+		}
+		if isServing || member.IsVoter {
+			voterCount++
+		}
+	}
+	if servingCount <= voterCount/2 {
+		return kv.Errorf(kv.CodeUnavailable, "no majority: %d of %d voters are reachable and serving", servingCount, voterCount)
+	}
+	return nil
+}
+
+// formatSlowMembers returns a tab-separated line for each slow member.
+func formatSlowMembers(members []kv.MemberStatus) string {
+	followers := map[string]kv.FollowerStatus{}
+	for _, member := range members {
+		for _, follower := range member.Followers {
+			followers[follower.Name] = follower
+		}
+	}
+	var lines strings.Builder
+	for _, member := range members {
+		description := member.SlowReason
+		switch follower := followers[member.Name]; member.SlowReason {
+		case "":
+			continue
+		case kv.SlowEchoes:
+			description = "it answers the followers' echoes later than another member"
+		case kv.SlowLag:
+			description = fmt.Sprintf("its log is %s and %d entries behind", formatSeconds(follower.LagSeconds), follower.LagEntryCount)
+		case kv.SlowAcknowledgments:
+			description = "it acknowledges entries after a median of " + formatSeconds(follower.AcknowledgmentSeconds)
+		}
+		fmt.Fprintf(&lines, "slow member\t%s: %s\n", member.Name, description)
+	}
+	return lines.String()
 }
 
 func printStatusTable(output io.Writer, status statusOutput) error {
@@ -63,6 +112,7 @@ func printStatusTable(output io.Writer, status statusOutput) error {
 	if len(status.AwaitedMembers) > 0 {
 		text += "recovery awaits\t" + strings.Join(status.AwaitedMembers, ", ") + "\n"
 	}
+	text += formatSlowMembers(status.Members)
 	text += "\nMEMBER\tROLE\tVERSION\tROOT HASH\tVOTER\tADDRESS\n"
 	for _, member := range status.Members {
 		if member.RootHash == "" {

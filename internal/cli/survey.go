@@ -41,6 +41,7 @@ func formatBrokerSurvey(survey client.BrokerSurvey) string {
 			text += fmt.Sprintf("version lag\tlargest %d (%s)\n", last.VersionLag, last.Name)
 		}
 	}
+	text += formatSlowBrokers(answered)
 	for _, name := range slices.Sorted(maps.Keys(survey.UnsurveyedMembers)) {
 		text += fmt.Sprintf("not surveyed\tmember %s: %s\n", name, survey.UnsurveyedMembers[name])
 	}
@@ -51,6 +52,24 @@ func formatBrokerSurvey(survey client.BrokerSurvey) string {
 	return text
 }
 
+// formatSlowBrokers returns a tab-separated line for each of the first maxRowsPerState slow brokers.
+func formatSlowBrokers(brokers []client.BrokerStatus) string {
+	slowBrokers := slices.DeleteFunc(slices.Clone(brokers), func(broker client.BrokerStatus) bool { return !broker.IsSlow })
+	var lines strings.Builder
+	for _, broker := range slowBrokers[:min(len(slowBrokers), maxRowsPerState)] {
+		fmt.Fprintf(&lines, "slow broker\t%s: %s from %s, and its siblings' median is %s\n",
+			broker.Name, formatSeconds(broker.HopSeconds), broker.Parent, formatSeconds(broker.SiblingHopSeconds))
+	}
+	if len(slowBrokers) > maxRowsPerState {
+		fmt.Fprintf(&lines, "slow brokers\t%d more; --json lists all\n", len(slowBrokers)-maxRowsPerState)
+	}
+	return lines.String()
+}
+
 func formatRoundTrip(broker client.BrokerStatus) string {
-	return time.Duration(broker.RoundTripSeconds * float64(time.Second)).Round(10 * time.Microsecond).String()
+	return formatSeconds(broker.RoundTripSeconds)
+}
+
+func formatSeconds(seconds float64) string {
+	return time.Duration(seconds * float64(time.Second)).Round(10 * time.Microsecond).String()
 }

@@ -22,7 +22,7 @@ const MaxLossRate = 0.01
 // Loop runs callbacks one at a time. Only Post may be called from outside a
 // callback of the loop; the same holds for the loop's timers, workers and connections.
 type Loop interface {
-	// Now returns a monotonic time that also advances while the machine is suspended.
+	// Now returns a monotonic time that also advances while the machine is suspended. It is safe from any goroutine.
 	Now() time.Duration
 	// Post schedules callback. It never blocks and never runs callback itself.
 	// Callbacks posted by one goroutine or loop run in order.

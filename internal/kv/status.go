@@ -9,6 +9,15 @@ const (
 	RoleUnreachable = "unreachable"
 )
 
+// Values of MemberStatus.SlowReason.
+const (
+	// SlowEchoes means that most other followers list the member in SlowPeers.
+	SlowEchoes = "echoes"
+	// SlowLag and SlowAcknowledgments mean that this field of its FollowerStatus is clearly above the best follower's.
+	SlowLag             = "lag"
+	SlowAcknowledgments = "acknowledgments"
+)
+
 // Status describes the store, as seen by the member that answered.
 type Status struct {
 	StoreID  string         `json:"store_id"`
@@ -41,6 +50,23 @@ type MemberStatus struct {
 	Credentials *Expiry `json:"credentials,omitempty"`
 	// Counters holds totals since the process started, such as "fetched_nodes".
 	Counters map[string]uint64 `json:"counters,omitempty"`
+	// SlowReason is empty unless the member is clearly slower than the others.
+	SlowReason string `json:"slow_reason,omitempty"`
+	// SlowPeers names the members that answer this follower's echoes decisively later than another does.
+	SlowPeers []string `json:"slow_peers,omitempty"`
+	// Followers is set for the leader.
+	Followers []FollowerStatus `json:"followers,omitempty"`
+}
+
+// FollowerStatus describes the leader's replication to one other member.
+type FollowerStatus struct {
+	Name string `json:"name"`
+	// LagEntryCount is the number of committed entries that the member has not acknowledged.
+	LagEntryCount uint64 `json:"lag_entries"`
+	// LagSeconds is the age of this leader's oldest entry that the member has not acknowledged.
+	LagSeconds float64 `json:"lag_seconds"`
+	// AcknowledgmentSeconds is the median time from a proposal to its acknowledgment, or zero with too few recent ones.
+	AcknowledgmentSeconds float64 `json:"acknowledgment_seconds"`
 }
 
 // LogEnd identifies the last entry on a member's disk.

@@ -30,4 +30,8 @@ type BrokerStatus struct {
 	VersionLag          uint64  `json:"version_lag"`
 	RoundTripSeconds    float64 `json:"round_trip_seconds"`
 	PendingRequestCount uint64  `json:"pending_requests"`
+	// HopSeconds is the round trip from Parent. IsSlow is set if it is clearly above SiblingHopSeconds, the median of Parent's children.
+	HopSeconds        float64 `json:"hop_seconds"`
+	SiblingHopSeconds float64 `json:"sibling_hop_seconds"`
+	IsSlow            bool    `json:"slow"`
 }

@@ -136,7 +136,7 @@ func (c *consensus) tickAppender() {
 		isOutpaced := c.hardState.GetCommit() > c.log.lastIndex
 		if a.ticks%stalledDiskTicks == 0 && isOutpaced {
 			c.logger.Warn("log write is stalled", "duration", time.Duration(a.ticks)*c.config.TickInterval)
-			c.transferLeadership()
+			c.transferLeadership(reasonStalledDisk)
 		}
 		return
 	}

@@ -204,6 +204,7 @@ func (s *changeStep) transferLeader(request admin.TransferRequest) (string, erro
 	}
 	// Another target would restart the timeout of the handover, during which commits are refused.
 	if s.node.BasicStatus().LeadTransferee == raft.None {
+		s.expectLeaderChange(reasonAdministrator)
 		s.node.TransferLeader(target.raftID)
 		s.scheduleFlush()
 	}

@@ -68,6 +68,8 @@ type consensus struct {
 	checkpointer  checkpointer
 	credit        creditMeter
 	leaderMonitor leaderMonitor
+	leaderChange  leaderChange
+	stageTimers   stageTimers
 	deferred      deferredAppends
 	reception     *reception // nil unless a checkpoint is arriving
 }
@@ -86,6 +88,7 @@ type remote struct {
 	comparison         comparison
 	appends            appendStream
 	echo               echoState
+	timer              followerTimer
 	// checkpointTick is the tick until which the peer is taken to be writing a checkpoint.
 	checkpointTick int
 	// appliedIndex is the highest that the peer has reported, or was sent in a checkpoint.
@@ -198,6 +201,7 @@ func (c *consensus) flush() {
 	c.credit.observeCommitIndex(c.hardState.GetCommit(), now)
 	c.flushProposals()
 	c.flushStaged(now)
+	c.timeStages(now)
 	c.flushConfirmations()
 	for isFirst := true; isFirst || c.node.HasReady(); isFirst = false {
 		c.drainReady()
@@ -368,6 +372,7 @@ func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 		return nil
 	}
 	message.Entries = c.dropOwnRemoval(message.Entries)
+	c.detectHandover(message)
 	c.step(message)
 	c.observeContact(inbound.peer, message, sender)
 	return nil

@@ -48,6 +48,7 @@ func (c *consensus) scheduleCampaign(absentID uint64, delayTicks int) {
 
 // suspectLeader is called when the leader's connection closes, as it does when its process dies.
 func (c *consensus) suspectLeader() {
+	c.expectLeaderChange(reasonDisconnected)
 	c.scheduleCampaign(c.leaderID, 0)
 	c.scheduleFlush()
 	mustSucceed(c.node.ForgetLeader())
@@ -69,6 +70,7 @@ func (c *consensus) tickElection() {
 	}
 	e := &c.election
 	if e.elapsedTicks++; e.elapsedTicks >= electionTicks && c.leaderID != raft.None {
+		c.expectLeaderChange(reasonSilent)
 		mustSucceed(c.node.ForgetLeader())
 	}
 	if e.elapsedTicks >= e.timeoutTicks {
@@ -113,7 +115,7 @@ func (c *consensus) observeLeader(soft *raft.SoftState) {
 	if c.leaderID == previousID {
 		return
 	}
-	c.logger.Info("leader changed", "leader", c.replica.known.findID(c.leaderID).name, "term", c.hardState.GetTerm())
+	c.recordLeaderChange(previousID)
 	c.confirmer.isRetryDue = true
 	c.election.leaderChangeTick = c.replica.tickCount
 	for _, peer := range c.remotes {
@@ -149,6 +151,7 @@ func (c *consensus) observeContact(peer *peerState, message *raftpb.Message, sen
 		c.remotes[peer].contactTime = c.loop.Now()
 		if kind == raftpb.MsgAppResp {
 			c.remotes[peer].appends.recordResponse(message)
+			c.remotes[peer].timer.recordResponse(message, c.remotes[peer].contactTime)
 		}
 	}
 }
@@ -196,7 +199,7 @@ func (c *consensus) hasRecentQuorum() bool {
 
 // transferLeadership starts a handover to the responsive voter with the longest
 // log. It returns false if this member is not the leader or there is no such voter.
-func (c *consensus) transferLeadership() bool {
+func (c *consensus) transferLeadership(reason LeaderChangeReason) bool {
 	if !c.isLeader() {
 		return false
 	}
@@ -207,6 +210,7 @@ func (c *consensus) transferLeadership() bool {
 		}
 	})
 	if bestID != raft.None {
+		c.expectLeaderChange(reason)
 		c.node.TransferLeader(bestID)
 		c.scheduleFlush()
 	}

@@ -2,6 +2,7 @@ package member
 
 import (
 	"sync"
+	"time"
 
 	"holloway.example/rootcast/internal/kv"
 )
@@ -24,6 +25,7 @@ type inbox struct {
 	mutex         sync.Mutex
 	proposals     []proposal
 	proposalBytes int
+	arrivalTime   time.Duration // of the first proposal
 	confirmations []func(index uint64, err error)
 	isDrainPosted bool
 	// isPolled is set while the leader would hold new proposals, and will drain the inbox when that ends.
@@ -44,6 +46,9 @@ func (r *Replica) Propose(batch []byte, refused func(error)) {
 		err = errBacklog
 	}
 	if err == nil {
+		if len(i.proposals) == 0 {
+			i.arrivalTime = r.loop.Now()
+		}
 		i.proposals = append(i.proposals, proposed)
 		i.proposalBytes += len(batch)
 	}
@@ -90,7 +95,7 @@ func (r *Replica) setInboxPolled(isPolled bool) {
 func (r *Replica) drainInbox() {
 	i := &r.inbox
 	i.mutex.Lock()
-	proposals, confirmations := i.proposals, i.confirmations
+	proposals, confirmations, arrivalTime := i.proposals, i.confirmations, i.arrivalTime
 	i.proposals, i.proposalBytes, i.confirmations, i.isDrainPosted = nil, 0, nil, false
 	i.mutex.Unlock()
 
@@ -101,6 +106,9 @@ func (r *Replica) drainInbox() {
 			done(0, errStopped)
 		}
 		return
+	}
+	if len(proposals) > 0 {
+		c.stageTimers.recordArrival(arrivalTime)
 	}
 	c.proposer.queue = append(c.proposer.queue, proposals...)
 	for _, done := range confirmations {

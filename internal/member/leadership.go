@@ -132,6 +132,7 @@ func (c *consensus) handOverIfSlow() {
 		c.logger.Warn("handing over leadership", "reason", "another member answers sooner", "successor", best.Name, "complaint_count", len(complaints))
 		c.replica.counters.SlowLeaderHandovers.Add(1)
 		c.leaderMonitor.RecordMove(c.loop.Now())
+		c.expectLeaderChange(reasonSlow)
 		c.node.TransferLeader(best.raftID)
 	}
 }

@@ -231,6 +231,7 @@ func (c *consensus) handleForward(follower *peerState, body []byte) error {
 	proposed := newProposal(message.batch, refuse)
 	proposed.term, proposed.accepted = message.term, sendReply
 	c.proposer.queue = append(c.proposer.queue, proposed)
+	c.stageTimers.recordArrival(c.loop.Now())
 	c.scheduleFlush()
 	return nil
 }

@@ -175,7 +175,7 @@ func (r *Replica) Stop(done func()) {
 		r.createWorkers()
 		r.shutDown()
 	case phaseRunning:
-		if r.consensus != nil && r.consensus.transferLeadership() {
+		if r.consensus != nil && r.consensus.transferLeadership(reasonShutdown) {
 			r.phase, r.handOverTick = phaseHandingOver, r.tickCount+electionTicks
 		} else {
 			r.shutDown()

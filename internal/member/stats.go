@@ -3,7 +3,12 @@ package member
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/server"
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/histogram"
+	"holloway.example/rootcast/internal/kv"
 )
 
 // Stats is a copy of a Replica's counters and current state.
@@ -11,7 +16,10 @@ type Stats struct {
 	Health Health
 	// Counters has the names of kv.MemberStatus.Counters.
 	Counters         map[string]uint64
-	LogSyncDurations server.Histogram
+	LogSyncDurations histogram.Histogram
+	StageDurations   StageDurations
+	// LeaderChanges is indexed by LeaderChangeReason.
+	LeaderChanges [leaderChangeReasonCount]uint64
 
 	KeyCount, DataBytes, QuotaBytes uint64
 	PeerCount, ConnectedPeerCount   int
@@ -19,6 +27,20 @@ type Stats struct {
 	RaftTerm, CommitIndex, AppliedIndex uint64
 	ApplyLag                            time.Duration
 	LogBytes, CheckpointBytes           int64
+	// The bytes that wait for an entry, for the credit, for a majority, and for the leader's answer.
+	ProposalBytes, StagedBytes, UncommittedBytes, ForwardedBytes int
+	// CreditBytes and Followers are set on the leader, and EchoScores, by member name, on a follower.
+	CreditBytes int
+	Followers   []FollowerStats
+	EchoScores  map[string]flow.Score
+}
+
+// FollowerStats describes the leader's replication to one other member.
+type FollowerStats struct {
+	kv.FollowerStatus
+	// HeldBytes wait for the credit, and InFlightBytes for an acknowledgment.
+	HeldBytes, InFlightBytes int
+	AcknowledgmentDurations  histogram.Histogram
 }
 
 // GetStats runs on the Replica's loop.
@@ -27,7 +49,7 @@ func (r *Replica) GetStats() Stats {
 	stats := Stats{
 		Health: r.health, Counters: r.counters.collect(), LogSyncDurations: r.counters.logSyncDurations,
 		KeyCount: snapshot.Tree.KeyCount(), DataBytes: snapshot.Tree.DataBytes(), QuotaBytes: r.machine.Load().State().Limits.QuotaBytes,
-		PeerCount: len(r.peers),
+		PeerCount: len(r.peers), StageDurations: r.counters.stageDurations, LeaderChanges: r.counters.leaderChanges,
 	}
 	for _, peer := range r.peers {
 		if peer.isConnected() {
@@ -37,6 +59,49 @@ func (r *Replica) GetStats() Stats {
 	if c := r.consensus; c != nil {
 		stats.RaftTerm, stats.CommitIndex, stats.AppliedIndex = c.hardState.GetTerm(), c.hardState.GetCommit(), snapshot.Index
 		stats.ApplyLag, stats.LogBytes, stats.CheckpointBytes = c.measureApplyLag(), c.store.LogBytes(), c.store.CheckpointBytes()
+		stats.ProposalBytes, stats.StagedBytes = measureProposals(c.proposer.queue), c.stager.byteCount
+		stats.UncommittedBytes, stats.ForwardedBytes = c.unapplied.measureUncommitted(stats.CommitIndex), c.proposer.forwardBytes
+		stats.Followers, stats.EchoScores = c.collectFollowerStats(), c.collectEchoScores()
+		if c.isLeader() {
+			stats.CreditBytes = c.credit.GetLimit(c.loop.Now())
+		}
 	}
 	return stats
+}
+
+// collectFollowerStats returns nil unless this member is the leader.
+func (c *consensus) collectFollowerStats() (followers []FollowerStats) {
+	if !c.isLeader() || c.stageTimers.leaderTerm != c.hardState.GetTerm() {
+		return nil
+	}
+	now, commitIndex := c.loop.Now(), c.hardState.GetCommit()
+	c.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		peer := c.replica.findPeerByID(raftID)
+		if peer == nil {
+			return
+		}
+		state := c.remotes[peer]
+		follower := FollowerStats{InFlightBytes: state.appends.sentBytes, AcknowledgmentDurations: state.timer.durations}
+		follower.FollowerStatus = kv.FollowerStatus{
+			Name: peer.Name, LagEntryCount: commitIndex - min(progress.Match, commitIndex),
+			LagSeconds: state.timer.measureOldestAge(now).Seconds(), AcknowledgmentSeconds: state.timer.computeMedian(now).Seconds(),
+		}
+		for _, message := range state.appends.held {
+			follower.HeldBytes += measureEntries(message.GetEntries())
+		}
+		followers = append(followers, follower)
+	})
+	return followers
+}
+
+// collectEchoScores returns nil unless this member is a follower with a leader, since no other sends echoes.
+func (c *consensus) collectEchoScores() map[string]flow.Score {
+	if c.isLeader() || c.leaderID == raft.None || !c.members.findID(c.raftID).isVoter {
+		return nil
+	}
+	scores := map[string]flow.Score{}
+	for _, peer := range c.replica.peers {
+		scores[peer.Name] = c.remotes[peer].echo.score
+	}
+	return scores
 }

@@ -6,8 +6,8 @@ import (
 	"slices"
 	"sync/atomic"
 
+	"holloway.example/rootcast/internal/histogram"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -30,8 +30,10 @@ type Counters struct {
 	// SlowLeaderHandovers counts the handovers that this member started because it was slow.
 	SlowLeaderHandovers atomic.Uint64
 
-	// logSyncDurations belongs to the Replica's loop.
-	logSyncDurations server.Histogram
+	// The remaining fields belong to the Replica's loop.
+	logSyncDurations histogram.Histogram
+	stageDurations   StageDurations
+	leaderChanges    [leaderChangeReasonCount]uint64
 }
 
 func (c *Counters) collect() map[string]uint64 {
@@ -96,6 +98,9 @@ func (r *Replica) describeMember() kv.MemberStatus {
 	}
 	if r.config.GetExpiry != nil {
 		status.Credentials = new(r.config.GetExpiry())
+	}
+	if r.consensus != nil {
+		r.consensus.describePeers(&status)
 	}
 	switch c := r.consensus; {
 	case c == nil || !c.isServing:
@@ -165,5 +170,6 @@ func (r *Replica) finishStatus(query *statusQuery) {
 		answer.Address, answer.IsVoter = r.config.findAddress(member), member.isVoter
 		status.Members = append(status.Members, answer)
 	}
+	markSlowMembers(status.Members)
 	query.done(status)
 }

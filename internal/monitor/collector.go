@@ -8,6 +8,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/histogram"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/logqueue"
 	"holloway.example/rootcast/internal/member"
@@ -98,14 +99,14 @@ func (w metricWriter) addFlag(name, help string, isSet bool) {
 	w.addValue(name, help, value)
 }
 
-func (w metricWriter) addHistogram(name, help string, histogram *server.Histogram) {
+func (w metricWriter) addHistogram(name, help string, durations *histogram.Histogram, labels prometheus.Labels) {
 	buckets, totalCount := map[float64]uint64{}, uint64(0)
-	for index, count := range histogram.Counts {
-		if totalCount += count; index < server.HistogramBucketCount {
-			buckets[(server.FirstBucketLimit << index).Seconds()] = totalCount
+	for index, count := range durations.Counts {
+		if totalCount += count; index < histogram.BucketCount {
+			buckets[(histogram.FirstBucketLimit << index).Seconds()] = totalCount
 		}
 	}
-	w <- prometheus.MustNewConstHistogram(prometheus.NewDesc("rootcast_"+name, help, nil, nil), totalCount, histogram.SumSeconds, buckets)
+	w <- prometheus.MustNewConstHistogram(prometheus.NewDesc("rootcast_"+name, help, nil, labels), totalCount, durations.SumSeconds, buckets)
 }
 
 // serverSums are the metrics that are summed over a node's servers.
@@ -138,14 +139,19 @@ func (w metricWriter) addServerMetrics(servers []server.Stats) {
 	for index := range servers {
 		stats := &servers[index]
 		total.Version, total.QuorumAge = max(total.Version, stats.Version), max(total.QuorumAge, stats.QuorumAge)
-		total.CommitDurations.Merge(&stats.CommitDurations)
+		for kind := range total.Requests {
+			total.Requests[kind].Merge(&stats.Requests[kind])
+		}
 		for code, count := range stats.Refusals {
 			total.Refusals[code] += count
 		}
 	}
 	w.addValue("version", "The version that the node serves.", float64(total.Version))
 	w.addValue("quorum_age_seconds", "Time since the node's branch had contact with a majority.", total.QuorumAge.Seconds())
-	w.addHistogram("commit_duration_seconds", "Time from the arrival of a commit to its outcome.", &total.CommitDurations)
+	for kind := range total.Requests {
+		w.addRequestDurations(server.RequestKind(kind).String(), &total.Requests[kind])
+	}
+	w.addUsageMetrics(servers)
 	for index, count := range total.Refusals {
 		// The reasons that alerts use start at zero, so that rate() sees their first increase.
 		code := kv.Code(index)
@@ -163,7 +169,10 @@ func (w metricWriter) addBrokerMetrics(stats *broker.Stats) {
 	w.addValue("broker_coalesced_nodes_total", "Missed tree nodes that shared a request in flight.", float64(stats.CoalescedNodes))
 	w.addValue("broker_hedges_total", "Late requests that were repeated on a standby link.", float64(stats.Hedges))
 	w.addValue("broker_won_hedges_total", "Hedges that were answered before the parent's reply.", float64(stats.WonHedges))
-	w.addValue("broker_slow_parent_moves_total", "Moves to a parent that answers sooner.", float64(stats.SlowParentMoves))
+	for reason, count := range stats.ParentChanges {
+		w.addMetric("broker_parent_changes_total", "Times that the broker adopted a parent, by reason.", float64(count),
+			prometheus.Labels{"reason": broker.ParentChangeReason(reason).String()})
+	}
 	w.addValue("broker_parent_connections_total", "Times that the broker adopted a parent.", float64(stats.ParentConnections))
 	if stats.ParentName != "" {
 		w.addMetric("broker_parent_info", "The current parent.", 1, prometheus.Labels{"parent": stats.ParentName})
@@ -179,7 +188,8 @@ func (w metricWriter) addMemberMetrics(stats *member.Stats) {
 	w.addValue("member_commit_index", "The last log index that is known to be committed.", float64(stats.CommitIndex))
 	w.addValue("member_applied_index", "The last log index that was applied.", float64(stats.AppliedIndex))
 	w.addValue("member_apply_lag_seconds", "Age of the oldest committed entry that is not applied.", stats.ApplyLag.Seconds())
-	w.addHistogram("member_log_sync_duration_seconds", "Time to write and fsync the log.", &stats.LogSyncDurations)
+	w.addHistogram("member_log_sync_duration_seconds", "Time to write and fsync the log.", &stats.LogSyncDurations, nil)
+	w.addReplicationMetrics(stats)
 	w.addValue("member_log_bytes", "Size of the log after the checkpoint.", float64(stats.LogBytes))
 	w.addValue("member_checkpoint_bytes", "Size of the checkpoint.", float64(stats.CheckpointBytes))
 	w.addValue("member_keys", "Keys in the store.", float64(stats.KeyCount))

@@ -42,6 +42,7 @@ type connection struct {
 	helloTimer event.Timer
 	// wideReadPosition is the priority of the connection's last read in the wideReadQueue.
 	wideReadPosition uint64
+	usage            *userUsage
 }
 
 // Accept implements event.Acceptor.
@@ -56,6 +57,7 @@ func (s *Server) Accept(conn event.Conn, peer event.Peer) event.Handler {
 func (c *connection) HandleFrame(frame []byte) {
 	messageType, id, body, err := wire.SplitFrame(frame)
 	if err == nil {
+		c.usage.countRequest(messageType, len(frame))
 		err = c.dispatch(messageType, id, body)
 	}
 	if err == nil {
@@ -183,6 +185,7 @@ func (c *connection) sendWelcome(hello *wire.Hello) {
 	if hello.HasRevision {
 		c.revision = wire.Revision
 	}
+	c.trackUsage(hello)
 	c.sendNewPolicy()
 	c.send(0, &wire.Welcome{Store: s.store, Head: s.describeHead(), Revision: c.revision})
 	if hello.Subscribe && hello.Filter {
@@ -211,6 +214,7 @@ func (c *connection) send(id uint64, message wire.Message) {
 		frame = slices.Grow(frame, replyBytes)
 	}
 	frame, frameBytes := s.codec.SendFrame(c.conn, frame, id, message)
+	c.usage.countReply(frameBytes)
 	if cap(frame) <= maxScratchBytes {
 		s.frame = frame
 	}
@@ -231,6 +235,7 @@ func (c *connection) HandleClose(error) {
 		return
 	}
 	c.isClosed = true
+	c.usage.removeConnection()
 	c.stopHelloTimer()
 	for len(c.requests) > 0 {
 		c.requests[0].finish()

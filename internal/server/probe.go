@@ -10,7 +10,7 @@ import (
 
 const (
 	// maxOpenProbes bounds the probes whose reports are forwarded. A new one replaces the oldest.
-	maxOpenProbes = 16
+	maxOpenProbes = 48
 	// MaxProbeBacklogBytes is the unwritten output past which a report is dropped. Its brokers then appear silent.
 	MaxProbeBacklogBytes = 8 << 20
 )

@@ -32,7 +32,8 @@ type request struct {
 	// minVersion is the least version that may answer the request, as far as it is known.
 	minVersion uint64
 	// stage is set by enterStage.
-	stage stage
+	stage  stage
+	timing requestTiming
 	// resume is set while the request is in the waiter table.
 	resume func()
 	// keyWait is set while the request waits for a key, at keyWaitIndex of its requests.
@@ -63,7 +64,11 @@ func (r *request) reply(message wire.Message) {
 	}
 }
 
-func (r *request) fail(err error) { r.reply(wire.NewError(err)) }
+func (r *request) fail(err error) {
+	refusal := wire.NewError(err)
+	r.timing.errorCode = refusal.Cause.Code
+	r.reply(refusal)
+}
 
 // proceed reports whether work on the request should go on. A non-nil err fails it.
 func (r *request) proceed(err error) bool {
@@ -76,6 +81,7 @@ func (r *request) proceed(err error) bool {
 // finish releases the request without answering it.
 func (r *request) finish() {
 	r.isFinished = true
+	r.recordDurations()
 	c, s := r.connection, r.connection.server
 	s.waiters.remove(r)
 	s.wideReads.remove(r)
@@ -111,7 +117,8 @@ type requestTable struct {
 	deadlines       requestHeap
 	timer           event.Timer
 	// timerDeadline is when the timer fires, or zero if it is stopped.
-	timerDeadline time.Duration
+	timerDeadline   time.Duration
+	slowLogLimiters [kindUntimed]slowLogLimiter
 }
 
 func (t *requestTable) init(s *Server) {
@@ -154,6 +161,7 @@ func (t *requestTable) insert(r *request, c *connection, id uint64, message wire
 	now := t.server.loop.Now()
 	r.connection, r.id, r.messageType, r.deadline = c, id, message.Type(), now+max(message.GetTimeout(), time.Millisecond)
 	r.cost, r.index, r.referenceCount = r.cost+requestOverheadBytes, len(c.requests), 1
+	r.timing.kind, r.timing.stageStartTime = classifyRequest(message), now
 	if r.messageType == wire.TypeArrive {
 		r.deadline += arrivalGrace
 	}

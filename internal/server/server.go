@@ -90,6 +90,7 @@ type Server struct {
 	watches       watchTable
 	probes        probeTable
 	counters      Counters
+	usage         usageTable
 	// lastConfirmed serves ModeMaxStaleness.
 	lastConfirmed confirmedVersion
 

@@ -29,7 +29,12 @@ var stageDescriptions = [stageCount]string{
 }
 
 // enterStage records that the request starts to wait for next. Nothing else assigns r.stage.
-func (r *request) enterStage(next stage) { r.stage = next }
+func (r *request) enterStage(next stage) {
+	if r.timing.hasEnteredStage && r.timing.kind != kindUntimed && timedStages[next] != timedStages[r.stage] {
+		r.endTimedStage()
+	}
+	r.stage, r.timing.hasEnteredStage = next, true
+}
 
 // describeReadTimeout names what the read waits for, the required version and the server's.
 func (r *request) describeReadTimeout() error {

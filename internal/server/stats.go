@@ -19,8 +19,8 @@ type Counters struct {
 	PacedRequests uint64
 	// Refusals counts the errors that were sent, by kv.Code.
 	Refusals [maxCountedCode + 1]uint64
-	// CommitDurations runs from the forwarding of a commit to its outcome.
-	CommitDurations Histogram
+	// Requests is indexed by RequestKind. It omits the reads that the cache answered at once.
+	Requests [kindUntimed]RequestDurations
 }
 
 // countMessage counts a message that is being sent.
@@ -39,9 +39,10 @@ func (c *Counters) countMessage(message wire.Message) {
 // Stats is a copy of a server's counters and current state.
 type Stats struct {
 	Counters
-	HasStore  bool
-	Version   uint64
-	QuorumAge time.Duration
+	HasStore    bool
+	Version     uint64
+	QuorumAge   time.Duration
+	UsageByUser map[string]Usage
 
 	ClientCount, ChildCount                         int
 	PendingRequestCount, PendingBytes               int
@@ -51,7 +52,7 @@ type Stats struct {
 // GetStats takes time in proportion to the number of connections.
 func (s *Server) GetStats() Stats {
 	stats := Stats{
-		Counters: s.counters, HasStore: s.store != 0, Version: s.Version(),
+		Counters: s.counters, HasStore: s.store != 0, Version: s.Version(), UsageByUser: s.usage.copyTotals(),
 		PendingRequestCount: s.countPendingRequests(), PendingBytes: s.requests.totalBytes,
 		VersionWaiterCount: len(s.waiters.lowest.entries), AwaitedKeyCount: len(s.keyWaits), WatchCount: len(s.watches.feeds),
 	}

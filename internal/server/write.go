@@ -32,15 +32,12 @@ func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 	r.enterStage(stageBackend)
 	r.retain()
 	s.backend.Commit(message, func(reply *wire.CommitReply, err error) {
-		now := s.loop.Now()
-		if r.release(); err == nil {
-			s.counters.CommitDurations.Observe(now - startTime)
-		}
+		r.release()
 		if r.proceed(err) && r.proceed(r.checkCommitReply(reply)) {
 			r.reply(reply)
 		}
 		if cost > 0 {
-			s.commitWindow.FinishRequest(cost, startTime, now, err)
+			s.commitWindow.FinishRequest(cost, startTime, s.loop.Now(), err)
 		}
 	})
 }

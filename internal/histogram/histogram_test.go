@@ -1,4 +1,4 @@
-package server
+package histogram
 
 import (
 	"testing"
@@ -6,10 +6,10 @@ import (
 )
 
 func TestHistogramBucketsIncludeTheirLimit(t *testing.T) {
-	lastLimit := FirstBucketLimit << (HistogramBucketCount - 1)
+	lastLimit := FirstBucketLimit << (BucketCount - 1)
 	for duration, expectedIndex := range map[time.Duration]int{
 		0: 0, FirstBucketLimit: 0, FirstBucketLimit + 1: 1, 4 * FirstBucketLimit: 2, 4*FirstBucketLimit + 1: 3,
-		lastLimit: HistogramBucketCount - 1, lastLimit + 1: HistogramBucketCount, time.Hour: HistogramBucketCount,
+		lastLimit: BucketCount - 1, lastLimit + 1: BucketCount, time.Hour: BucketCount,
 	} {
 		var histogram Histogram
 		if histogram.Observe(duration); histogram.Counts[expectedIndex] != 1 {

@@ -1,4 +1,5 @@
-package server
+// Package histogram counts durations in buckets that double, without locks or allocation.
+package histogram
 
 import (
 	"math/bits"
@@ -6,8 +7,8 @@ import (
 )
 
 const (
-	// HistogramBucketCount buckets end at FirstBucketLimit and its doublings, up to 16 s.
-	HistogramBucketCount = 18
+	// BucketCount buckets end at FirstBucketLimit and its doublings, up to 16 s.
+	BucketCount = 18
 	// FirstBucketLimit is the largest duration in the first bucket of a Histogram.
 	FirstBucketLimit = 125 * time.Microsecond
 )
@@ -15,14 +16,14 @@ const (
 // Histogram counts durations. It has no lock, so one loop owns it and others get copies.
 type Histogram struct {
 	// Counts is not cumulative. Its last element counts the durations above every bucket.
-	Counts [HistogramBucketCount + 1]uint64
+	Counts [BucketCount + 1]uint64
 	// SumSeconds is not a Duration, which the latencies of a busy store would overflow within months.
 	SumSeconds float64
 }
 
 // Observe counts duration.
 func (h *Histogram) Observe(duration time.Duration) {
-	h.Counts[min(bits.Len64(uint64(max(duration-1, 0)/FirstBucketLimit)), HistogramBucketCount)]++
+	h.Counts[min(bits.Len64(uint64(max(duration-1, 0)/FirstBucketLimit)), BucketCount)]++
 	h.SumSeconds += duration.Seconds()
 }
 
