@@ -67,7 +67,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/{kv,event,fingerprint,logqueue,mutation,poll,prefetch,proctree,rawio,release,slab}/*.go", "!$test"]
+          files: ["**/internal/{kv,event,fingerprint,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release,slab}/*.go", "!$test"]
           deny: &module
             - pkg: holloway.example/rootcast
               desc: a package may import only the layers below it

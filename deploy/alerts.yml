@@ -45,6 +45,23 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: "{{ $labels.instance }} applies its log {{ $value | humanizeDuration }} late."
+      - alert: RootcastFollowerLagging
+        expr: rootcast_member_follower_lag_seconds > 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: The log of {{ $labels.follower }} is {{ $value | humanizeDuration }} behind the leader's.
+      - alert: RootcastSlowMember
+        expr: quantile by (peer) (0.5, rootcast_member_late_echoes) >= 16
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} answers later than the other members. Check its CPU and network."
+      - alert: RootcastSlowLeaderReplaced
+        expr: increase(rootcast_member_leader_changes_total{reason=~"slow|stalled_disk"}[15m]) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} handed over leadership, with the reason {{ $labels.reason }}."
       - alert: RootcastCheckpointOverdue
         expr: rootcast_member_log_bytes > 2 ^ 32 + rootcast_member_data_bytes
         for: 10m
@@ -78,6 +95,17 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: '{{ $value }} nodes need over 250 ms to learn the latest version. Run "rootcast status --brokers".'
+      - alert: RootcastFrequentParentChanges
+        expr: count(sum by (instance) (increase(rootcast_broker_parent_changes_total{reason=~"slow|silent"}[15m])) > 5) > 0
+        labels: {severity: warning}
+        annotations:
+          summary: '{{ $value }} brokers left a slow or silent parent over 5 times in 15 minutes. Run "rootcast status --brokers".'
+      - alert: RootcastSlowRequests
+        expr: count(sum by (instance) (rate(rootcast_slow_requests_total[5m])) > 1) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: On {{ $value }} nodes, over one request a second takes 100 ms. Search their logs for "slow request".
       - alert: RootcastVersionWaitersPileUp
         expr: count(rootcast_version_waiters > 1000) > 0
         for: 2m

@@ -47,8 +47,10 @@ func (c *consensus) expectLeaderChange(reason LeaderChangeReason) {
 	c.leaderChange.expectedReason, c.leaderChange.expiryTick = reason, c.replica.tickCount+electionTicks+1
 }
 
+// detectHandover does nothing on the leader, which knows a more exact reason.
 func (c *consensus) detectHandover(message *raftpb.Message) {
-	if kind := message.GetType(); kind == raftpb.MsgTimeoutNow || kind == raftpb.MsgVote && string(message.GetContext()) == transferVoteContext {
+	isTransferVote := message.GetType() == raftpb.MsgVote && string(message.GetContext()) == transferVoteContext
+	if !c.isLeader() && (isTransferVote || message.GetType() == raftpb.MsgTimeoutNow) {
 		c.expectLeaderChange(reasonHandover)
 	}
 }

@@ -5,7 +5,6 @@ import (
 	"slices"
 	"strconv"
 
-	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -56,14 +55,10 @@ type usageTable struct {
 	overflow userUsage
 }
 
-// trackUsage names the user of a client by its Unix ID, or else by its certificate. hello must have been admitted.
+// trackUsage starts to count a client's usage under its Unix user. hello must have been admitted.
 func (c *connection) trackUsage(hello *wire.Hello) {
-	switch {
-	case c.isBroker():
-	case hello.User != 0 || c.peer.Role == event.RoleLocal:
+	if !c.isBroker() {
 		c.usage = c.server.usage.addConnection(strconv.FormatUint(uint64(cmp.Or(hello.User, c.peer.UID)), 10))
-	default:
-		c.usage = c.server.usage.addConnection("certificate:" + c.peer.Name)
 	}
 }
 

@@ -81,17 +81,22 @@ func TestMetricsAndReadinessFollowTheCluster(t *testing.T) {
 		"rootcast_version": float64(token.Version), "rootcast_reads_total": 3, "rootcast_read_misses_total": 1,
 		"rootcast_broker_fetched_keys_total": 1, "rootcast_commit_duration_seconds_count": 1, "rootcast_client_connections": 1,
 		"rootcast_version_waiters": 1, `rootcast_refusals_total{reason="not_fresh"}`: 1, "rootcast_leader_reachable": 1,
+		`rootcast_stage_duration_seconds_count{request="commit",stage="upstream"}`: 1, "rootcast_read_duration_seconds_count": 1,
+		`rootcast_slow_requests_total{request="read"}`: 1, `rootcast_broker_parent_changes_total{reason="start"}`: 1,
+		fmt.Sprintf(`rootcast_user_commits_total{user="%d"}`, os.Getuid()): 1,
 	} {
 		d.waitForMetric(leaf, series, minimum)
 	}
 	d.waitForMetric(relay, "rootcast_child_brokers", 1)
 	for series, minimum := range map[string]float64{
 		"rootcast_member_data_bytes": float64(2 * len(secret)), "rootcast_member_log_sync_duration_seconds_count": 1, "rootcast_member_elections_total": 1,
+		`rootcast_member_stage_duration_seconds_count{stage="queue"}`: 1, `rootcast_member_stage_duration_seconds_count{stage="replication"}`: 1,
+		`rootcast_member_stage_duration_seconds_count{stage="apply"}`: 1, `rootcast_member_leader_changes_total{reason="start"}`: 1,
 	} {
 		d.waitForMetric(leader, series, minimum)
 	}
 	pages := ""
-	for _, node := range []*devcluster.Node{leaf, leader} {
+	for _, node := range append([]*devcluster.Node{leaf}, d.Members...) {
 		d.waitForPage(node, "/readyz", http.StatusOK, node.Name+": ok")
 		d.waitForPage(node, "/debug/pprof/", http.StatusNotFound, "")
 		pages += d.waitForPage(node, "/metrics", http.StatusOK, "\nrootcast_version_lag 0\n")
@@ -110,6 +115,8 @@ func TestMetricsAndReadinessFollowTheCluster(t *testing.T) {
 		d.waitForPage(node, "/healthz", http.StatusOK, node.Name+": ok")
 	}
 	d.waitForPage(leaf, "/metrics", http.StatusOK, "\nrootcast_leader_reachable 0\n")
+	requireContains(t, d.runClientCommand(leaf, 75, "status"), "unreachable", "no majority: 1 of 3 voters")
+	requireContains(t, d.runClientCommand(leaf, 75, "status", "--json"), `"has_majority":false`)
 	d.StartNodes(d.Members[1])
 	d.waitForPage(leaf, "/readyz", http.StatusOK, "ok")
 }
@@ -161,6 +168,7 @@ func TestStatusFindsSlowAndMissingBrokers(t *testing.T) {
 		})
 	}
 	waitForStates(`^broker3=ok( \w+=ok){5}$`)
+	requireContains(t, d.runClientCommand(local, 0, "status", "--brokers"), "slow broker  broker3: ")
 	requireNoError(t, d.Brokers[3].Kill())
 	// The children of the paused relay move to the other.
 	requireNoError(t, d.Brokers[0].Pause())

@@ -1,0 +1,42 @@
+package broker_test
+
+import (
+	"maps"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+)
+
+func TestParentChangesAreCountedByReason(t *testing.T) {
+	w := newTestWorld(t)
+	preferred := w.startMember("preferred", 1)
+	w.startMember("fallback", 1)
+	leaf := w.startBroker("leaf", broker.Config{}, "preferred", "fallback")
+	expected := map[string]uint64{}
+	expectChange := func(reason string) {
+		t.Helper()
+		w.Run(20 * time.Second)
+		expected[reason]++
+		actual := map[string]uint64{}
+		for index, count := range leaf.GetStats().ParentChanges {
+			if count > 0 {
+				actual[broker.ParentChangeReason(index).String()] = count
+			}
+		}
+		if !maps.Equal(actual, expected) {
+			t.Fatalf("the changes of parent are %v, expected %v", actual, expected)
+		}
+	}
+	expectChange("start")
+	preferred.quorumAge = time.Minute
+	expectChange("no_quorum")
+	preferred.quorumAge = 0
+	expectChange("preferred")
+	preferred.process.SetPaused(true)
+	expectChange("silent")
+	preferred.process.SetPaused(false)
+	expectChange("preferred")
+	preferred.process.Kill(false)
+	expectChange("disconnected")
+}
