@@ -32,6 +32,8 @@ That costs one reading for each drained group and each forwarded batch.
 - Echoes do not touch the disk, and a disk that adds 20 ms causes little lag. So the leader also compares the followers' median
   acknowledgments. It keeps 15 samples, because `flow.Median` needs about 100 to move from 1 ms to 20 ms.
 - A survey had one sample of each hop, and the margin is only 2 ms. It now keeps the least of three, and so takes at least 150 ms.
+- A test found a delayed leaf `silent`: its relay had left the leader during the survey, and sent the leaf's report to the
+  closed link. An incomplete survey now probes again each second.
 - Brokers are compared hop by hop, with their siblings. Whole paths would name every child of a slow relay.
 
 ## Reasons for a new leader

@@ -20,6 +20,8 @@ const (
 	// A survey sends surveyProbeCount probes and keeps each hop's least round trip, so that one delay makes no broker slow.
 	surveyProbeCount    = 3
 	surveyProbeInterval = 50 * time.Millisecond
+	// An incomplete survey probes again after surveyRetryInterval, because a relay that changes its parent loses the reports in flight.
+	surveyRetryInterval = time.Second
 )
 
 var (
@@ -58,7 +60,7 @@ type survey struct {
 	results   surveyResults
 	// silentCount is the number of results.brokers with wire.ProbeSent.
 	silentCount int
-	// probeTimer ends each surveyProbeInterval, and intervalCount is the number that have ended.
+	// probeTimer ends each interval between probes, and intervalCount is the number that have ended.
 	probeTimer    event.Timer
 	intervalCount uint64
 }
@@ -114,9 +116,11 @@ func (s *survey) sendProbes() {
 
 func (s *survey) finishInterval() {
 	s.intervalCount++
-	if s.intervalCount < surveyProbeCount {
+	if s.intervalCount != surveyProbeCount {
 		s.sendProbes()
-	} else {
+	}
+	if s.intervalCount >= surveyProbeCount {
+		s.probeTimer.Reset(surveyRetryInterval)
 		s.finishIfComplete()
 	}
 }
@@ -140,7 +144,7 @@ func (s *survey) finishIfComplete() {
 	isAwaited := func(member event.Endpoint) bool {
 		return errors.Is(s.results.memberErrors[member.Name], errMemberSilent)
 	}
-	if s.intervalCount == surveyProbeCount && s.silentCount == 0 && !slices.ContainsFunc(s.results.topology.Members, isAwaited) {
+	if s.intervalCount >= surveyProbeCount && s.silentCount == 0 && !slices.ContainsFunc(s.results.topology.Members, isAwaited) {
 		s.finish()
 	}
 }
