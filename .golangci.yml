@@ -67,7 +67,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/{kv,event,fingerprint,logqueue,mutation,poll,prefetch,proctree,rawio,release,slab}/*.go", "!$test"]
+          files: ["**/internal/{kv,event,fingerprint,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release,slab}/*.go", "!$test"]
           deny: &module
             - pkg: holloway.example/rootcast
               desc: a package may import only the layers below it
@@ -87,6 +87,7 @@ linters:
           files: ["**/internal/{statemachine,cache,flow,server}/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/histogram
             - holloway.example/rootcast/internal/flow
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv
@@ -114,6 +115,7 @@ linters:
           files: ["**/internal/{member,backup}/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/histogram
             - holloway.example/rootcast/internal/flow
             - holloway.example/rootcast/internal/admin$
             - holloway.example/rootcast/internal/backup
@@ -181,6 +183,7 @@ linters:
           files: ["**/internal/monitor/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/histogram
             - holloway.example/rootcast/internal/broker
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv
