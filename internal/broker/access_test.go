@@ -233,7 +233,7 @@ func TestHedgeOfOutdatedRelayDoesNotBypassARevocation(t *testing.T) {
 	w.Run(10 * time.Millisecond)
 	leader.setGrants()
 	id := c.sendRead(atLeast(leader.write("shared/a", "secret")), "shared/a")
-	if err := c.receive(id, &wire.ReadReply{}); err == nil || relay.GetStats().HedgedReads == 0 {
-		t.Errorf("the read returned %v after %d hedges, expected an error after at least one", err, relay.GetStats().HedgedReads)
+	if err := c.receive(id, &wire.ReadReply{}); err == nil || relay.GetStats().Hedges == 0 {
+		t.Errorf("the read returned %v after %d hedges, expected an error after at least one", err, relay.GetStats().Hedges)
 	}
 }

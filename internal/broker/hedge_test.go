@@ -67,7 +67,7 @@ func TestHedgesInFlightAreBounded(t *testing.T) {
 		f.client.sendRead(atLeast(1), fmt.Sprint("key", index))
 	}
 	f.Run(100 * time.Millisecond)
-	if count := f.relay.GetStats().HedgedReads; count != 16 {
+	if count := f.relay.GetStats().Hedges; count != 16 {
 		t.Errorf("%d reads were hedged, expected 16", count)
 	}
 }

@@ -90,7 +90,9 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 	c.requireConvergence()
 }
 
-func TestCatchUpWaitsForThePacer(t *testing.T) {
+// The follower's acknowledgments take roundTrip, so the least credit needs several round trips for its backlog.
+func TestCatchUpStaysWithinTheCredit(t *testing.T) {
+	const roundTrip = 200 * time.Millisecond
 	for name, transferCount := range map[string]uint64{"log": 0, "checkpoint": 1} {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, 1, 3)
@@ -99,20 +101,33 @@ func TestCatchUpWaitsForThePacer(t *testing.T) {
 			if transferCount == 0 {
 				sender.checkpointer.retryTick = math.MaxInt
 			}
+			receiver := sender.remotes[leader.replica.findPeerByID(follower.replica.identity.raftID)]
 			follower.kill(false)
-			leader.putValues(100, 10, 1)
-			version, readyTime := leader.snapshot.Version, c.world.Now()+2*time.Second
-			sender.catchUpPacer.readyTime = readyTime
+			leader.putValues(400, 400, 1)
+			c.world.NetworkLatency = func(from, _ string) time.Duration {
+				if from == follower.name {
+					return roundTrip
+				}
+				return 100 * time.Microsecond
+			}
+			version, deadline, peakBytes := leader.snapshot.Version, c.world.Now()+testTimeout, 0
 			follower.start()
-			for follower.snapshot.Version < version && c.world.Now() < readyTime+testTimeout {
+			for follower.snapshot.Version < version && c.world.Now() < deadline {
 				leader.put("small", nil)
 				c.world.Run(20 * time.Millisecond)
+				inFlightBytes, unitBytes := receiver.appends.sentBytes, maxAppendBytes
+				if receiver.transfer != nil {
+					unitBytes = sender.config.getChunkBytes()
+					inFlightBytes = receiver.transfer.unansweredCount * unitBytes
+				}
+				if limit := sender.credit.GetLimit(c.world.Now()) + 2*unitBytes; inFlightBytes > limit {
+					t.Fatalf("%d bytes are in flight, expected at most %d", inFlightBytes, limit)
+				}
+				peakBytes = max(peakBytes, inFlightBytes)
 			}
-			if now := c.world.Now(); now < readyTime || follower.snapshot.Version < version {
-				t.Errorf("the follower has version %d at %v, expected version %d after %v", follower.snapshot.Version, now, version, readyTime)
-			}
-			if sender.catchUpPacer.readyTime == readyTime {
-				t.Error("the pacer did not count the bytes that were sent")
+			if follower.snapshot.Version < version || peakBytes == 0 || peakBytes > 200*catchUpValueBytes {
+				t.Errorf("the follower has version %d after a peak of %d bytes in flight, expected version %d and at most half of its backlog",
+					follower.snapshot.Version, peakBytes, version)
 			}
 			if c.requireConvergence(); leader.replica.Counters().SentCheckpoints.Load() != transferCount {
 				t.Errorf("the leader sent %d checkpoints, expected %d", leader.replica.Counters().SentCheckpoints.Load(), transferCount)

@@ -16,11 +16,13 @@ func TestFollowerCatchesUpAfterFailedCheckpointCommit(t *testing.T) {
 	leader.putMany("early", 300)
 	c.requireConvergence()
 	c.world.Run(time.Second)
+	receiver := leader.replica.consensus.remotes[leader.replica.findPeerByID(follower.replica.identity.raftID)]
 	follower.kill(false)
 	leader.putMany("late", 2000)
 
 	// The follower's own checkpoint fails before the leader's arrives.
-	leader.replica.consensus.catchUpPacer.readyTime = c.world.Now() + 2*time.Second
+	c.waitUntil("a transfer fails", func() bool { return receiver.transfer != nil && receiver.transfer.hasFailed })
+	receiver.transfer.reportTick += int(2 * time.Second / DefaultTickInterval)
 	follower.start()
 	c.waitUntil("Raft starts", func() bool { return follower.replica.consensus != nil })
 	store := follower.replica.store
