@@ -12,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/fingerprint"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/transport"
 	"holloway.example/rootcast/internal/tree"
@@ -147,7 +148,8 @@ func (b *Broker) Accept(conn event.Conn, peer event.Peer) event.Handler {
 func (b *Broker) adoptWelcome(welcome *wire.Welcome) {
 	b.counters.ParentConnections++
 	previousStore := b.server.Store()
-	if welcome.Store != previousStore || b.config.FilterAnnouncements {
+	keepsEntries := mutation.Enabled(mutation.KeepFilteredCache) && b.upstream.parent == b.upstream.faster
+	if welcome.Store != previousStore || b.config.FilterAnnouncements && !keepsEntries {
 		// A new parent's filter does not cover the entries from the previous one.
 		b.entries.Reset(fingerprint.Hasher(welcome.Store))
 	}

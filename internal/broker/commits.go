@@ -85,6 +85,7 @@ func (f *forwardedCommit) sendHedge(standby *link) {
 	call(f.broker, standby, &wire.Commit{Timeout: minCommitTimeout, Body: f.body}, func(reply *wire.CommitReply, err error) {
 		if f.done != nil && isRecordedOutcome(reply, err) {
 			f.finishCall(reply, nil)
+			f.broker.counters.WonCommitHedges++
 			f.broker.observeWonHedge()
 		}
 	})

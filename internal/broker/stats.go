@@ -7,6 +7,8 @@ type Counters struct {
 	FetchedNodes, CoalescedNodes uint64
 	// Hedges counts the requests that were repeated on a standby link, and WonHedges those that it answered first.
 	Hedges, WonHedges uint64
+	// WonCommitHedges counts the WonHedges of commits.
+	WonCommitHedges uint64
 	// SlowParentMoves counts the ParentConnections that replaced a slower parent.
 	ParentConnections, SlowParentMoves uint64
 }

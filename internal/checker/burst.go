@@ -1,5 +1,14 @@
 package checker
 
+import (
+	"bytes"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+// minLargeValueBytes exceeds wire.MaxSmallCommitBytes.
+const minLargeValueBytes = 36 << 10
+
 // A broker queues and segments reads of more than 64 keys, and caches those of more than 512 differently.
 var wideReadKeyCounts = []int{65, 65, 100, 100, 300, 600}
 
@@ -8,6 +17,20 @@ func (w *Workload) DrawCommit() Request {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	return Request{Kind: KindCommit, Txn: w.drawTxn()}
+}
+
+// DrawLargeCommit returns a commit that the leader stages. Most overwrite their large value, which keeps the store small.
+func (w *Workload) DrawLargeCommit() Request {
+	w.mutex.Lock()
+	defer w.mutex.Unlock()
+	txn, key := w.drawTxn(), w.drawDataKey()
+	unit := []byte(w.formatMarker(w.commitCount))
+	value := bytes.Repeat(unit, (minLargeValueBytes+w.random.IntN(2*minLargeValueBytes))/len(unit))
+	txn.Operations = append(txn.Operations, kv.Operation{Kind: kv.OperationPut, Key: key, Value: value})
+	if !w.drawChance(8) {
+		txn.Operations = append(txn.Operations, kv.Operation{Kind: kv.OperationPut, Key: key, Value: w.drawValue()})
+	}
+	return Request{Kind: KindCommit, Txn: txn}
 }
 
 // DrawWideRead returns a read of more than 64 keys, in any mode but ModeExact. It mixes keys that are written

@@ -106,6 +106,7 @@ func (c *consensus) releaseAppends() {
 	for _, peer := range c.replica.peers {
 		for s := &c.remotes[peer].appends; len(s.held) > 0; {
 			if !s.mayRelease(&c.credit.Credit, c.loop.Now()) && (peer.IsLearner || c.hasCurrentQuorum()) {
+				c.replica.counters.AppendWaits.Add(1)
 				break
 			}
 			c.credit.RecordSent(measureEntries(s.held[0].GetEntries()))

@@ -29,6 +29,8 @@ type Counters struct {
 	DiskFailures, DigestMismatches, Recoveries         atomic.Uint64
 	// SlowLeaderHandovers counts the handovers that this member started because it was slow.
 	SlowLeaderHandovers atomic.Uint64
+	// AppendWaits counts the times at which a lagging follower's next append had no credit.
+	AppendWaits atomic.Uint64
 
 	// logSyncDurations belongs to the Replica's loop.
 	logSyncDurations server.Histogram
@@ -49,6 +51,7 @@ func (c *Counters) collect() map[string]uint64 {
 		"disk_failures":         c.DiskFailures.Load(),
 		"recoveries":            c.Recoveries.Load(),
 		"digest_mismatches":     c.DigestMismatches.Load(),
+		"append_waits":          c.AppendWaits.Load(),
 		"slow_leader_handovers": c.SlowLeaderHandovers.Load(),
 	}
 }

@@ -21,7 +21,8 @@ func Enabled(fault Fault) bool { return *selected.Load() == fault }
 func Set(fault Fault) (restore func()) {
 	switch fault {
 	case None, AcknowledgeBeforeSync, SkipTokenCheck, SkipDeduplication,
-		VoteWithRolledBackDisk, StaleLeaderLatest, DropFingerprint, CommitAnnouncedIndex, HedgeWithoutVersion, IgnoreHedgedCommit:
+		VoteWithRolledBackDisk, StaleLeaderLatest, DropFingerprint, CommitAnnouncedIndex,
+		HedgeWithoutVersion, IgnoreHedgedCommit, KeepFilteredCache, DropStagedFragments:
 	default:
 		panic(fmt.Sprintf("mutation: unknown fault %q", fault))
 	}

@@ -33,4 +33,8 @@ const (
 	HedgeWithoutVersion Fault = "hedge-without-version"
 	// IgnoreHedgedCommit reports that a commit was not applied, although its hedge may have been.
 	IgnoreHedgedCommit Fault = "ignore-hedged-commit"
+	// KeepFilteredCache keeps a leaf's entries when it moves to a faster parent, whose filter does not cover them.
+	KeepFilteredCache Fault = "keep-filtered-cache"
+	// DropStagedFragments loads a checkpoint without the fragments of its incomplete batch.
+	DropStagedFragments Fault = "drop-staged-fragments"
 )

@@ -7,11 +7,13 @@ import (
 )
 
 const (
-	// burstWriterCount exceeds both the commits from which a relay uses its follower, and its least send window.
+	// burstWriterCount exceeds a relay's least send window.
 	burstWriterCount = 140
 	wideReaderCount  = 6
+	largeWriterCount = 2
 	// Bursts start at multiples of these, and all the clients of one use the same broker.
 	commitBurstInterval = 2 * time.Second
+	largeCommitInterval = 200 * time.Millisecond
 	wideReadInterval    = 250 * time.Millisecond
 )
 
@@ -24,6 +26,13 @@ func (l *load) startBursts() {
 	}
 	for range wideReaderCount {
 		l.addClient(func(c *client) { l.runBursts(c, wideReadInterval, false, l.workload.DrawWideRead) })
+	}
+}
+
+// startLargeCommits adds the clients whose commits are staged.
+func (l *load) startLargeCommits() {
+	for range largeWriterCount {
+		l.addClient(func(c *client) { l.runBursts(c, largeCommitInterval, false, l.workload.DrawLargeCommit) })
 	}
 }
 

@@ -129,7 +129,8 @@ func (c *client) runAttempts(attempt func(conn *connection, timeout time.Duratio
 			attempts.RecordFailure(c.loop.Now() - startTime)
 		}
 		c.schedule.logger.Debug("attempt failed", "session", c.session.id, "broker", c.schedule.brokers[index].name, "error", err)
-		if !kv.IsRetryable(err) || !c.backOff(&attempts.Backoff) {
+		isCanceled := c.schedule.settings.CancelsRetries && !c.schedule.faults.isStopped && c.schedule.drawChance(2)
+		if isCanceled || !kv.IsRetryable(err) || !c.backOff(&attempts.Backoff) {
 			return err
 		}
 	}

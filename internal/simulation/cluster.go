@@ -60,7 +60,7 @@ func (s *schedule) startCluster() {
 		var levelNames []string
 		for range brokersPerLevel {
 			b := &brokerNode{
-				schedule: s, parents: append(s.shuffleEndpoints(relayNames), s.shuffleEndpoints(memberNames)...),
+				schedule: s, parents: append(s.shuffleEndpoints(relayNames, true), s.shuffleEndpoints(memberNames, false)...),
 				isRelay: depth < s.settings.TreeDepth,
 			}
 			b.node = node{name: fmt.Sprintf("broker%d", len(s.brokers)+1), start: b.startProcess, kill: b.killProcess}
@@ -73,10 +73,10 @@ func (s *schedule) startCluster() {
 	}
 }
 
-func (s *schedule) shuffleEndpoints(names []string) []event.Endpoint {
+func (s *schedule) shuffleEndpoints(names []string, isRelay bool) []event.Endpoint {
 	var endpoints []event.Endpoint
 	for _, index := range s.random.Perm(len(names)) {
-		endpoints = append(endpoints, event.Endpoint{Name: names[index], Address: names[index], Service: event.ServiceStore})
+		endpoints = append(endpoints, event.Endpoint{Name: names[index], Address: names[index], Service: event.ServiceStore, IsRelay: isRelay})
 	}
 	return endpoints
 }
@@ -102,8 +102,10 @@ func (b *brokerNode) startProcess() {
 // collectCounters adds the counters of the current process to the coverage.
 func (b *brokerNode) collectCounters() {
 	b.servers.VisitServers(func(visited *server.Server) {
-		b.schedule.coverage["hedge that won"] += int(b.instance.GetStats().WonHedges)
-		b.schedule.coverage["move from a slow parent"] += int(b.instance.GetStats().SlowParentMoves)
+		stats := b.instance.GetStats()
+		b.schedule.coverage["hedged read that won"] += int(stats.WonHedges - stats.WonCommitHedges)
+		b.schedule.coverage["hedged commit that won"] += int(stats.WonCommitHedges)
+		b.schedule.coverage["move from a slow parent"] += int(stats.SlowParentMoves)
 		b.schedule.coverage["request queued in a send window"] += int(visited.GetStats().PacedRequests)
 	})
 }

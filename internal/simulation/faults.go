@@ -52,13 +52,17 @@ type faultInjector struct {
 	stopTime  time.Duration
 	// onElected, unless nil, is called when a member becomes the leader.
 	onElected func(*memberNode)
+	// onStaged, unless nil, is called when a member has applied a part of a staged commit.
+	onStaged func(*memberNode)
 }
 
-func (f *faultInjector) start() {
+func (f *faultInjector) start(hasSlowMachines bool) {
 	for _, index := range f.random.Perm(len(faultKinds))[:choose(f.random, 2, 4, 8, len(faultKinds))] {
 		f.kinds = append(f.kinds, faultKinds[index])
 	}
-	if f.operator != nil {
+	if hasSlowMachines {
+		f.kinds = append(f.kinds[:2], slowFaultKinds...)
+	} else if f.operator != nil {
 		// Only a bad disk can make a member forget a membership change.
 		f.kinds = append(f.kinds, wipedDisk, rolledBackDisk)
 	}
@@ -319,11 +323,7 @@ func (f *faultInjector) delayLinks() func() {
 			}
 		}
 	}
-	return func() {
-		for _, heal := range heals {
-			heal()
-		}
-	}
+	return joinHeals(heals...)
 }
 
 func (f *faultInjector) jumpClock() func() {

@@ -187,6 +187,7 @@ func (m *memberNode) collectCounters() {
 	coverage["checkpoint written"] += int(counters.Checkpoints.Load())
 	coverage["checkpoint installed"] += int(counters.InstalledCheckpoints.Load())
 	coverage["handover by a slow leader"] += int(counters.SlowLeaderHandovers.Load())
+	coverage["append held without credit"] += int(counters.AppendWaits.Load())
 	coverage["rejoin"] += int(counters.Recoveries.Load())
 	coverage["suspension after a disk error"] += int(counters.DiskFailures.Load())
 }
@@ -195,6 +196,9 @@ func (m *memberNode) collectCounters() {
 func (m *memberNode) HealthChanged(health member.Health) {
 	if onElected := m.schedule.faults.onElected; onElected != nil && health.IsLeader && !m.health.IsLeader {
 		onElected(m)
+	}
+	if health.Term > m.health.Term && m.health.IsServing && m.snapshot.StagedBytes > 0 {
+		m.schedule.coverage["election during a staged commit"]++
 	}
 	m.health = health
 	if health.IsServing && !m.hasServed && m.installationCount == 0 {
@@ -218,4 +222,14 @@ func (m *memberNode) Applied(update *statemachine.Update) {
 		s.addFailure("%s has digest %.8x at index %d, and an earlier update had %.8x", m.name, update.Digest, update.Index, expected)
 	}
 	m.snapshot = update.Snapshot
+	if update.StagedBytes == 0 {
+		return
+	}
+	s.coverage["fragment of a staged commit"]++
+	if update.IsReset {
+		s.coverage["staged commit loaded from a checkpoint or log"]++
+	}
+	if s.faults.onStaged != nil {
+		s.faults.onStaged(m)
+	}
 }

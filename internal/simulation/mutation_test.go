@@ -3,6 +3,8 @@
 package simulation_test
 
 import (
+	"fmt"
+	"strings"
 	"testing"
 
 	"holloway.example/rootcast/internal/checker"
@@ -57,5 +59,34 @@ func TestInterruptedChangesCatchMutation(t *testing.T) {
 	})
 	if !isCaught {
 		t.Errorf("all %d schedules pass", defaultScheduleCount)
+	}
+}
+
+func TestSlowMachinesCatchMutations(t *testing.T) {
+	matchRule := func(rule checker.Rule) func(simulation.Result) bool {
+		return func(result simulation.Result) bool {
+			return result.Report != nil && result.Report.ViolationCounts[rule] > 0
+		}
+	}
+	for fault, isExpectedFailure := range map[mutation.Fault]func(simulation.Result) bool{
+		mutation.HedgeWithoutVersion: matchRule(checker.RuleSnapshot),
+		mutation.IgnoreHedgedCommit:  matchRule(checker.RuleRefusedWrite),
+		mutation.KeepFilteredCache:   matchRule(checker.RuleSnapshot),
+		mutation.DropStagedFragments: func(result simulation.Result) bool { return strings.Contains(fmt.Sprint(result.Err), "has digest") },
+	} {
+		t.Run(string(fault), func(t *testing.T) {
+			defer mutation.Set(fault)()
+			isCaught := false
+			runSchedules(simulation.RunWithSlowMachines, 0, defaultScheduleCount, nil, func(seed uint64, result simulation.Result) bool {
+				if isExpectedFailure(result) {
+					t.Logf("seed %d fails: %.200v", seed, result.Err)
+					isCaught = true
+				}
+				return !isCaught
+			})
+			if !isCaught {
+				t.Errorf("none of %d schedules has the expected failure", defaultScheduleCount)
+			}
+		})
 	}
 }

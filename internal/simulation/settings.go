@@ -31,6 +31,8 @@ type settings struct {
 	FirstAttemptTimeout time.Duration
 	// MaxIndexAge is the clients' wire.Commit.MaxIndexAge.
 	MaxIndexAge uint64
+	// CancelsRetries ends half of the calls after a failed attempt during the faults, so that the checker sees its error.
+	CancelsRetries bool
 
 	FaultDuration time.Duration
 	// MaxFaultInterval and MaxOutage bound the time between two faults, and the length of one.

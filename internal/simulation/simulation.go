@@ -88,7 +88,12 @@ func RunWithInterruptedChanges(seed uint64, logOutput io.Writer) Result {
 	return runSchedule(seed, logOutput, variant{changesMembers: true, hasLeaderChurn: true})
 }
 
-type variant struct{ changesMembers, hasBursts, hasLeaderChurn bool }
+// RunWithSlowMachines is Run, with large commits and with slowFaultKinds. A quarter of the schedules also change the members.
+func RunWithSlowMachines(seed uint64, logOutput io.Writer) Result {
+	return runSchedule(seed, logOutput, variant{hasSlowMachines: true, changesMembers: seed%8 >= 6})
+}
+
+type variant struct{ changesMembers, hasBursts, hasLeaderChurn, hasSlowMachines bool }
 
 func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Result) {
 	world := simulated.NewWorld(seed)
@@ -102,6 +107,9 @@ func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Res
 		// A change takes several round trips under one leader.
 		s.settings.FaultDuration, s.settings.MaxFaultInterval = max(s.settings.FaultDuration, 8*time.Second), 2*s.settings.MaxFaultInterval
 	}
+	if selected.hasSlowMachines {
+		s.settings.adaptToSlowMachines()
+	}
 	s.logger.Info("drew the settings", "settings", fmt.Sprintf("%+v", s.settings))
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -114,6 +122,9 @@ func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Res
 	s.load.start(s)
 	if selected.hasBursts {
 		s.load.startBursts()
+	}
+	if selected.hasSlowMachines {
+		s.load.startLargeCommits()
 	}
 	s.runPhases(selected)
 	result.History = s.load.recorder.History()
@@ -149,7 +160,7 @@ func (s *schedule) runPhases(selected variant) {
 	if selected.hasLeaderChurn {
 		newLeaderChurn(s).injectFaults(s.settings.FaultDuration)
 	} else {
-		s.faults.start()
+		s.faults.start(selected.hasSlowMachines)
 		s.world.Run(s.settings.FaultDuration)
 	}
 	s.faults.healAll()

@@ -63,11 +63,17 @@ func TestSchedules(t *testing.T) {
 		"unknown outcome, applied", "unknown outcome, not applied", "commit resolved by a retry",
 		"call: barrier, succeeded", "call: barrier, barrier aborted",
 		"watch compared snapshots", "watch resumed from the whole state", "call: renew, succeeded", "call: renew, unavailable",
-		"hedged read", "request queued in a send window", "append byte omitted")
+		"hedged read that won", "hedged commit that won", "request queued in a send window")
 }
 
 func TestSchedulesWithBursts(t *testing.T) {
-	checkSchedules(t, simulation.RunWithBursts, (*scheduleCount+49)/50, "wide read", "append byte omitted", "request queued in a send window")
+	checkSchedules(t, simulation.RunWithBursts, (*scheduleCount+49)/50, "wide read", "request queued in a send window")
+}
+
+func TestSchedulesWithSlowMachines(t *testing.T) {
+	checkSchedules(t, simulation.RunWithSlowMachines, (*scheduleCount+4)/5,
+		"hedged read that won", "hedged commit that won", "move from a slow parent", "handover by a slow leader", "append held without credit",
+		"fragment of a staged commit", "election during a staged commit", "staged commit loaded from a checkpoint or log", "member added")
 }
 
 func TestMembershipChanges(t *testing.T) {

@@ -11,7 +11,7 @@ import (
 
 // TestMutationBuildPasses runs the tests that need the build tag, so that a plain "go test" covers them.
 func TestMutationBuildPasses(t *testing.T) {
-	names := []string{"TestSchedulesCatchMutations", "TestInterruptedChangesCatchMutation"}
+	names := []string{"TestSchedulesCatchMutations", "TestInterruptedChangesCatchMutation", "TestSlowMachinesCatchMutations"}
 	output, err := exec.CommandContext(t.Context(), "go", "test", "-tags=mutation", "-v", "-run="+strings.Join(names, "|"), ".").CombinedOutput()
 	t.Logf("%s", output)
 	for _, name := range names {

@@ -7,6 +7,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -66,5 +67,9 @@ func (m *Machine) applyFragment(body []byte) {
 }
 
 func (s *stagedBatch) importRecord(codec *wire.Codec, body []byte) error {
-	return codec.Parse(slices.Clone(body), s)
+	err := codec.Parse(slices.Clone(body), s)
+	if mutation.Enabled(mutation.DropStagedFragments) {
+		s.data = nil
+	}
+	return err
 }

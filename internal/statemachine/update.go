@@ -21,6 +21,8 @@ type Snapshot struct {
 	Digest  Digest
 	Level   FeatureLevel
 	Policy  *kv.Policy
+	// StagedBytes is the size of the applied fragments of an incomplete batch.
+	StagedBytes int
 }
 
 // Update is the effect of the entries between two calls of Publish. It is immutable.
