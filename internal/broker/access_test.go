@@ -220,20 +220,18 @@ func TestConnectionsOfOneUserHaveOneShare(t *testing.T) {
 // The relay has never seen a grant, so it hedges. The leaf has one from its earlier parent.
 func TestHedgeOfOutdatedRelayDoesNotBypassARevocation(t *testing.T) {
 	w := newTestWorld(t)
-	earlier, follower, leader := w.startMember("earlier", 1), w.startMember("follower", 1), w.startMember("leader", 1)
-	follower.leaderName, leader.leaderName = "leader", "leader"
+	earlier, follower, standby := w.startMember("earlier", 1), w.startMember("follower", 1), w.startMember("standby", 1)
+	relay := w.startBroker("relay", broker.Config{AvoidLeader: true}, "follower", "standby")
+	w.openStandbyLinks(w.connect("relay"), follower, earlier, follower, standby)
 	earlier.setGrants(readOnlyGrant)
-	leader.setGrants(readOnlyGrant)
-	relay := w.startBroker("relay", broker.Config{AvoidLeader: true}, "follower", "leader")
+	standby.setGrants(readOnlyGrant)
 	w.startBroker("leaf", broker.Config{}, "earlier", "relay")
 	c := w.connectUser()
 	earlier.process.Kill(false)
 	w.Run(time.Second)
-	w.connect("leaf").send(makeCommit(0)) // opens the relay's link to the leader
-	w.Run(10 * time.Millisecond)
-	leader.setGrants()
-	id := c.sendRead(atLeast(leader.write("shared/a", "secret")), "shared/a")
-	if err := c.receive(id, &wire.ReadReply{}); err == nil || relay.GetStats().Hedges == 0 {
-		t.Errorf("the read returned %v after %d hedges, expected an error after at least one", err, relay.GetStats().Hedges)
+	standby.setGrants()
+	id := c.sendRead(atLeast(standby.write("shared/a", "secret")), "shared/a")
+	if err := c.receive(id, &wire.ReadReply{}); err == nil || relay.GetStats().WonHedges == 0 {
+		t.Errorf("the read returned %v after %d won hedges, expected an error after at least one", err, relay.GetStats().WonHedges)
 	}
 }

@@ -45,63 +45,98 @@ func (f *relayFixture) expectParent(expected string) {
 	}
 }
 
-func TestLeaderAnswersTokenReadForLaggingFollower(t *testing.T) {
-	f := newRelayFixture(t)
-	c := f.client
-	f.leader.write("key", "old")
-	c.expectValues(c.sendRead(atLeast(f.followers[0].write("key", "old")), "key"), "old")
-	if f.leader.readKeyCount != 0 {
-		t.Fatalf("the leader served %d keys while the follower was current, expected 0", f.leader.readKeyCount)
-	}
-	c.expectValues(c.sendRead(atLeast(f.leader.write("key", "new")), "key", "absent"), "new", "")
-	f.expectParent("follower0")
-	// The leader's reply is newer than the brokers, so their caches must not have it.
-	if version := c.expectValues(c.sendRead(atLeast(0), "key"), "old"); version != 1 {
-		t.Errorf("an eventual read has version %d, expected 1", version)
+// sendMisses reads a new key in each millisecond of duration.
+func (c *testClient) sendMisses(freshness wire.Freshness, duration time.Duration) {
+	for range duration.Milliseconds() {
+		c.sendRead(freshness, fmt.Sprint("miss/", c.lastID))
+		c.world.Run(time.Millisecond)
 	}
 }
 
-func TestHedgesInFlightAreBounded(t *testing.T) {
-	f := newRelayFixture(t)
-	for index := range 100 {
-		f.client.sendRead(atLeast(1), fmt.Sprint("key", index))
+func (w *testWorld) answerCommit(member *scriptedMember, reply *wire.CommitReply, err error) {
+	member.loop.Post(func() { member.finishCommit(reply, err) })
+	w.Run(5 * time.Millisecond)
+}
+
+// openStandbyLinks sends 300 fetches, a pull of version 1 and a commit through c. A broker hedges each kind only after a reply to one.
+func (w *testWorld) openStandbyLinks(c *testClient, committer *scriptedMember, members ...*scriptedMember) {
+	c.sendMisses(atLeast(0), 300*time.Millisecond)
+	id := c.sendRead(atLeast(1), "pulled")
+	c.send(makeCommit(1000))
+	w.Run(3 * time.Millisecond)
+	for _, member := range members {
+		member.write()
 	}
-	f.Run(100 * time.Millisecond)
-	if count := f.relay.GetStats().Hedges; count != 16 {
-		t.Errorf("%d reads were hedged, expected 16", count)
+	w.answerCommit(committer, &wire.CommitReply{Version: 1}, nil)
+	c.expectValues(id, "")
+}
+
+func newBusyRelayFixture(t *testing.T) *relayFixture {
+	f := newRelayFixture(t)
+	f.openStandbyLinks(f.client, f.leader, append(f.followers, f.leader)...)
+	return f
+}
+
+// writeToOthers writes to all members but followers[0].
+func (f *relayFixture) writeToOthers(pairs ...string) uint64 {
+	f.followers[1].write(pairs...)
+	f.followers[2].write(pairs...)
+	return f.leader.write(pairs...)
+}
+
+func TestOtherFollowerAnswersTokenReadForLaggingFollower(t *testing.T) {
+	f := newBusyRelayFixture(t)
+	c := f.client
+	f.writeToOthers("key", "old")
+	oldVersion := c.expectValues(c.sendRead(atLeast(f.followers[0].write("key", "old")), "key"), "old")
+	if count := f.relay.GetStats().WonHedges; count != 0 {
+		t.Fatalf("%d hedges won while the follower was current, expected 0", count)
+	}
+	c.expectValues(c.sendRead(atLeast(f.writeToOthers("key", "new")), "key", "absent"), "new", "")
+	f.expectParent("follower0")
+	// The hedge's reply is newer than the brokers, so their caches must not have it.
+	if version := c.expectValues(c.sendRead(atLeast(0), "key"), "old"); version != oldVersion || f.leader.readKeyCount != 0 {
+		t.Errorf("an eventual read has version %d and the leader served %d keys, expected %d and 0", version, f.leader.readKeyCount, oldVersion)
+	}
+}
+
+func TestHedgesAreBoundedByAnsweredRequests(t *testing.T) {
+	f := newBusyRelayFixture(t)
+	for _, follower := range f.followers {
+		follower.process.SetPaused(true)
+	}
+	f.client.sendMisses(atLeast(0), 200*time.Millisecond)
+	if count := f.relay.GetStats().Hedges; count == 0 || count > 15 {
+		t.Errorf("%d reads were hedged after 300 replies, expected 1 to 15", count)
 	}
 }
 
 func TestHedgeDoesNotBypassARevocation(t *testing.T) {
-	f := newRelayFixture(t)
-	c, follower := f.client, f.followers[0]
-	granted := &kv.Policy{Version: 1, Grants: []kv.Grant{{User: 1000, Prefix: "key"}}}
-	for _, member := range []*scriptedMember{f.leader, follower} {
-		member.server.SetPolicy(granted)
-		member.write("key", "public")
-	}
-	f.Run(2 * time.Second)
-	c.send(makeCommit(1))
-	f.Run(10 * time.Millisecond)
-	c.expectValues(c.sendRead(atLeast(f.leader.write("key", "still public")), "key"), "still public")
-	follower.write("key", "still public")
+	f := newLeafFixture(t)
+	f.parent.setGrants(readOnlyGrant)
+	f.standby.setGrants(readOnlyGrant)
+	c := f.connectUser()
+	c.expectValues(c.sendRead(atLeast(f.standby.write("shared/a", "public")), "shared/a"), "public")
+	f.parent.write("shared/a", "public")
 
-	f.leader.server.SetPolicy(&kv.Policy{Version: 3})
-	id := c.sendRead(atLeast(f.leader.write("key", "secret")), "key")
-	if f.Run(100 * time.Millisecond); c.frames[id] != nil {
-		t.Fatal("the read was answered from a snapshot with a newer policy than the relay's")
+	f.standby.setGrants(writableGrant)
+	hedgeCount := f.leaf.GetStats().Hedges
+	id := c.sendRead(atLeast(f.standby.write("shared/a", "secret")), "shared/a")
+	if f.Run(200 * time.Millisecond); c.frames[id] != nil || f.leaf.GetStats().Hedges == hedgeCount {
+		t.Fatal("the read was not hedged, or was answered from a snapshot with a newer policy than the leaf's")
 	}
-	follower.write("key", "secret")
-	c.expectValues(id, "secret")
+	f.parent.setGrants(writableGrant)
+	_ = c.expectError(id, kv.CodePermissionDenied)
 }
 
 func TestRelayLeavesStalledFollowerAndKeepsItsCommits(t *testing.T) {
-	f := newRelayFixture(t)
+	f := newBusyRelayFixture(t)
+	f.Run(time.Second)
 	c := f.client
 	commitID := c.send(makeCommit(1))
 	f.followers[0].process.SetPaused(true)
-	c.expectValues(c.sendRead(atLeast(f.leader.write("key", "value")), "key"), "value")
-	f.Run(200 * time.Millisecond)
+	c.expectValues(c.sendRead(atLeast(f.writeToOthers("key", "value")), "key"), "value")
+	f.Run(500 * time.Millisecond)
 	f.expectParent("follower1")
 	f.leader.loop.Post(func() { f.leader.finishCommit(&wire.CommitReply{Version: 2}, nil) })
 	if err := c.receive(commitID, &wire.CommitReply{}); err != nil {
@@ -110,12 +145,14 @@ func TestRelayLeavesStalledFollowerAndKeepsItsCommits(t *testing.T) {
 }
 
 func TestRelayLeavesLaggingFollowerOnlyForACurrentOne(t *testing.T) {
-	f := newRelayFixture(t)
-	f.followers[0].quorumAge, f.followers[1].quorumAge, f.followers[2].quorumAge = time.Second, time.Second, 300*time.Millisecond
-	f.Run(3 * time.Second)
+	f := newBusyRelayFixture(t)
+	f.client.send(makeCommit(1))
+	f.Run(5 * time.Millisecond)
+	f.answerCommit(f.leader, &wire.CommitReply{Version: f.leader.write()}, nil)
+	f.client.sendMisses(atLeast(0), 3*time.Second)
 	f.expectParent("follower0")
-	f.followers[2].quorumAge = 0
-	f.Run(2 * time.Second)
+	f.followers[2].write()
+	f.client.sendMisses(atLeast(0), 2*time.Second)
 	f.expectParent("follower2")
 }
 

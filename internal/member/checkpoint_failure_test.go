@@ -21,13 +21,16 @@ func TestFollowerCatchesUpAfterFailedCheckpointCommit(t *testing.T) {
 	leader.putMany("late", 2000)
 
 	// The follower's own checkpoint fails before the leader's arrives.
-	c.waitUntil("a transfer fails", func() bool { return receiver.transfer != nil && receiver.transfer.hasFailed })
-	receiver.transfer.reportTick += int(2 * time.Second / DefaultTickInterval)
 	follower.start()
 	c.waitUntil("Raft starts", func() bool { return follower.replica.consensus != nil })
 	store := follower.replica.store
 	follower.failsRenames = true
-	c.waitUntil("the checkpoint fails", func() bool { return store.GetFailure() != nil })
+	c.waitUntil("the checkpoint fails", func() bool {
+		if sending := receiver.transfer; sending != nil && sending.link.conn != nil {
+			sending.link.HandleClose(errStopped)
+		}
+		return store.GetFailure() != nil
+	})
 	follower.failsRenames = false
 	c.requireConvergence()
 	if count := follower.replica.Counters().InstalledCheckpoints.Load(); count == 0 {

@@ -1,0 +1,167 @@
+package flow_test
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/flow"
+)
+
+const millisecond = time.Millisecond
+
+func TestRoundJudgesAnswersAgainstTheFirst(t *testing.T) {
+	for _, first := range []time.Duration{10 * millisecond, time.Second} {
+		round := flow.Round{StartTime: time.Hour}
+		if round.IsDecided(2*time.Hour) || !round.RecordAnswer(time.Hour+first) || !round.RecordAnswer(time.Hour+first*5/4) {
+			t.Errorf("the round was decided without an answer, or an answer near %v was late", first)
+		}
+		late := time.Hour + flow.AddMargin(first) + 1
+		if round.RecordAnswer(late) || !round.IsDecided(late) || !round.IsTimelyForLeader(late) || round.IsTimelyForLeader(time.Hour+10*first) {
+			t.Errorf("after a first answer at %v, only the leader may exceed the margin, and not tenfold", first)
+		}
+	}
+}
+
+// buildScore returns the score of 32 rounds.
+func buildScore(isTimely func(round int) bool) (score flow.Score) {
+	for round := range 32 {
+		score.StartRound()
+		if isTimely(round) {
+			score.MarkTimely()
+		}
+	}
+	return score
+}
+
+func TestOnlyALastingAndCurrentLeadIsDecisive(t *testing.T) {
+	timely := buildScore(func(int) bool { return true })
+	for name, test := range map[string]struct {
+		isTimely            func(round int) bool
+		isBeaten, isNoWorse bool
+	}{
+		"always late": {func(int) bool { return false }, true, false},
+		"late once":   {func(round int) bool { return round != 31 }, false, true},
+		"noisy":       {func(round int) bool { return round%4 != 3 }, false, false},
+		"recovered":   {func(round int) bool { return round >= 16 }, false, true},
+	} {
+		score := buildScore(test.isTimely)
+		if timely.IsDecisivelyBetter(score) != test.isBeaten || score.IsNoWorse(timely) != test.isNoWorse || score.IsDecisivelyBetter(score) {
+			t.Errorf("%s: score %032b, expected isBeaten %t and isNoWorse %t", name, score, test.isBeaten, test.isNoWorse)
+		}
+	}
+}
+
+func TestBackoffGrowsWithRepeatedMovesAndResets(t *testing.T) {
+	var backoff flow.Backoff
+	now := time.Hour
+	measureDelay := func() time.Duration {
+		startTime := now
+		for backoff.RecordMove(now); !backoff.HasEnded(now); now += time.Second {
+			backoff.RecordMove(now)
+		}
+		return now - startTime
+	}
+	first, second := measureDelay(), measureDelay()
+	now += time.Hour
+	if third := measureDelay(); first == 0 || second < 2*first || third != first {
+		t.Errorf("the delays are %v, %v and, an hour later, %v", first, second, third)
+	}
+}
+
+func TestHedgesStayWithinTheirShare(t *testing.T) {
+	var budget flow.HedgeBudget
+	const requestCount = 100_000
+	hedgeCount := 0
+	for index := range time.Duration(requestCount) {
+		budget.ObserveReply(millisecond, index*millisecond)
+		for budget.TakeHedge() {
+			hedgeCount++
+		}
+	}
+	if delay := budget.ComputeDelay(); hedgeCount < requestCount/100 || hedgeCount > requestCount/20 || delay < 2*flow.AddMargin(millisecond) {
+		t.Errorf("%d of %d requests were hedged and the delay is %v, expected 1%% to 5%% and a raised delay", hedgeCount, requestCount, delay)
+	}
+}
+
+func TestMedianIgnoresAStallAndFollowsALastingChange(t *testing.T) {
+	var budget flow.HedgeBudget
+	now := time.Hour
+	for _, phase := range []struct{ latency, duration, expected time.Duration }{
+		{10 * millisecond, time.Second, 10 * millisecond}, {time.Minute, 50 * millisecond, 10 * millisecond},
+		{80 * millisecond, 3 * time.Second, 80 * millisecond}, {millisecond, 3 * time.Second, millisecond},
+	} {
+		for endTime := now + phase.duration; now < endTime; now += millisecond {
+			budget.ObserveReply(phase.latency, now)
+		}
+		if delay, expected := budget.ComputeDelay(), flow.AddMargin(phase.expected); (delay - expected).Abs() > expected/4 {
+			t.Errorf("after %+v the delay is %v, expected about %v", phase, delay, expected)
+		}
+	}
+}
+
+func TestCreditFollowsTheLatencyOfSmallCommits(t *testing.T) {
+	var credit flow.Credit
+	now := time.Hour
+	// runStream sends sentBytes for each commit, and makes commits slow while the credit exceeds capacityBytes.
+	runStream := func(sentBytes, capacityBytes int) int {
+		for range 200 {
+			now += 10 * millisecond
+			credit.ObserveProposal(now)
+			credit.RequestBytes(flow.MaxCreditBytes, now)
+			credit.RecordSent(sentBytes)
+			latency := millisecond
+			if credit.GetLimit(now) > capacityBytes {
+				latency *= 20
+			}
+			credit.ObserveCommit(latency, now)
+		}
+		return credit.GetLimit(now)
+	}
+	credit.ObserveProposal(now)
+	credit.ObserveCommit(millisecond, now)
+	if initial := credit.GetLimit(now); initial == 0 || runStream(0, flow.MaxCreditBytes) != initial {
+		t.Errorf("a stalled stream changed the credit from %d to %d bytes", initial, credit.GetLimit(now))
+	}
+	for _, capacityBytes := range []int{2 << 20, 256 << 10} {
+		if limit := runStream(capacityBytes, capacityBytes); limit < capacityBytes/2 || limit > capacityBytes*3/2 {
+			t.Errorf("the credit is %d bytes, expected about %d", limit, capacityBytes)
+		}
+	}
+	if limit := credit.GetLimit(now + time.Second); limit != flow.MaxCreditBytes {
+		t.Errorf("an idle store has a credit of %d bytes, expected %d", limit, flow.MaxCreditBytes)
+	}
+}
+
+func TestLargeCommitsPauseOnlyForSmallOnes(t *testing.T) {
+	var credit flow.Credit
+	credit.ObserveLargeApply(30*millisecond, time.Hour)
+	if !credit.MayApplyLarge(time.Hour) {
+		t.Error("an idle store pauses large commits")
+	}
+	credit.ObserveProposal(time.Hour)
+	if credit.MayApplyLarge(time.Hour + 10*millisecond) {
+		t.Error("a busy store does not pause large commits")
+	}
+	credit.ObserveProposal(time.Hour + time.Second)
+	if !credit.MayApplyLarge(time.Hour + time.Second) {
+		t.Error("small commits extend the pause")
+	}
+}
+
+func TestLeaderHandsOverOnlyWithoutAMajorityABurstOrARecentMove(t *testing.T) {
+	var leadership flow.Leadership
+	for range 1000 {
+		leadership.ObserveLoad(100)
+	}
+	for voterCount, complaintCount := range map[int]int{3: 2, 4: 2, 5: 3} {
+		if leadership.ShouldHandOver(complaintCount-1, voterCount, 0) || !leadership.ShouldHandOver(complaintCount, voterCount, 0) {
+			t.Errorf("with %d voters, expected a handover from exactly %d complaints", voterCount, complaintCount)
+		}
+	}
+	inBurst, afterMove := leadership, leadership
+	inBurst.ObserveLoad(10_000)
+	afterMove.RecordMove(0)
+	if inBurst.ShouldHandOver(2, 3, 0) || afterMove.ShouldHandOver(2, 3, time.Second) || !afterMove.ShouldHandOver(2, 3, time.Hour) {
+		t.Error("expected no handover in a burst or 1 s after a move, and one an hour after it")
+	}
+}
