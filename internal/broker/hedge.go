@@ -90,9 +90,7 @@ func (h *hedger) sendDueHedges() {
 // observeWonHedge compares the parents, since an alternative has just been faster.
 func (b *Broker) observeWonHedge() {
 	b.counters.WonHedges++
-	if b.loop.Now()-b.standbys.round.StartTime >= minRoundInterval {
-		b.standbys.startRound()
-	}
+	b.standbys.startDueRound()
 }
 
 func (f *keyFetch) isOpen(sequence uint64) bool { return f.sequence == sequence && f.done != nil }

@@ -207,6 +207,7 @@ func (l *link) handleAnnounce(body []byte) error {
 			b.upstream.leaveNewLeader()
 		}
 		b.announcements.receive(&b.announce, l.policy)
+		b.standbys.checkSampledFetch(l)
 		if hasLeaderChanged || b.upstream.getHealth(l) != healthy {
 			b.upstream.updateLinks()
 		}

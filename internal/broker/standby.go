@@ -60,6 +60,20 @@ func (s *standbySet) countRequest(now time.Duration) {
 	}
 }
 
+func (s *standbySet) startDueRound() {
+	if s.broker.loop.Now()-s.round.StartTime >= minRoundInterval {
+		s.startRound()
+	}
+}
+
+// checkSampledFetch starts a round for a parent that answers no fetch. Further reads then wait for the
+// send window or join an open fetch, so countRequest does not see them.
+func (s *standbySet) checkSampledFetch(parent *link) {
+	if parent.sampledFetch != nil && parent.lastHeard-parent.sampledAt >= minRoundInterval {
+		s.startDueRound()
+	}
+}
+
 // startRound does nothing while a round is open. A member's probe asks for the newest version, so it measures lag too.
 func (s *standbySet) startRound() {
 	b, parent := s.broker, s.broker.upstream.parent
