@@ -116,6 +116,10 @@ func (c *consensus) releaseAppends() {
 }
 
 func (c *consensus) hasCurrentQuorum() bool {
+	// A voter answers heartbeats while its disk is stalled or it receives a checkpoint. Only a late commit shows that.
+	if c.credit.sampleIndex != 0 && !c.isRecent(c.credit.sampleTime, c.config.getElectionTimeout()/2) {
+		return false
+	}
 	currentCount := 1
 	for _, peer := range c.replica.peers {
 		if !peer.IsLearner && len(c.remotes[peer].appends.held) == 0 && c.isResponsive(peer.raftID) {

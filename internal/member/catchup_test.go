@@ -165,3 +165,34 @@ func TestRecoveryOfOneMemberSendsNoCheckpointToOthers(t *testing.T) {
 		}
 	}
 }
+
+// The least credit would need 50 round trips for the backlog.
+func TestCreditDoesNotDelayAFollowerThatCommitsNeed(t *testing.T) {
+	for name, disable := range map[string]func(other *testMember){
+		"killed":       func(other *testMember) { other.kill(false) },
+		"stalled disk": func(other *testMember) { other.cluster.stallWorkers(other) },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c, leader := startStagingCluster(t)
+			lagging, other := c.listOthers(leader)[0], c.listOthers(leader)[1]
+			lagging.kill(false)
+			leader.putValues(400, 400, 1)
+			c.world.NetworkLatency = func(_, _ string) time.Duration { return 20 * time.Millisecond }
+			lagging.start()
+			// commitUntil keeps the store busy.
+			commitUntil := func(condition func() bool) time.Duration {
+				startTime := c.world.Now()
+				for ; !condition() && c.world.Now() < startTime+testTimeout; c.world.Run(10 * time.Millisecond) {
+					leader.propose("small", nil)
+				}
+				return c.world.Now() - startTime
+			}
+			commitUntil(func() bool { return leader.replica.Counters().AppendWaits.Load() > 0 })
+			disable(other)
+			index := leader.replica.consensus.log.lastIndex
+			if elapsed := commitUntil(func() bool { return leader.snapshot.Index > index }); elapsed > 700*time.Millisecond {
+				t.Errorf("commits resumed after %v of simulated time, expected at most 700ms", elapsed)
+			}
+		})
+	}
+}
