@@ -103,6 +103,8 @@ type Broker struct {
 
 	// commits holds the open commit calls by the hash of their bodies. The links' limits bound it.
 	commits map[xxh3.Uint128]*forwardedCommit
+	// hedgeableBytes is the total size of their copied bodies.
+	hedgeableBytes int
 
 	counters     Counters
 	survey       *survey      // nil unless one is running

@@ -15,6 +15,9 @@ import (
 // minCommitTimeout is the least timeout of a forwarded commit. It covers a client's first three attempts.
 const minCommitTimeout = 15 * time.Second
 
+// maxHedgeableBytes bounds the copies of bodies that are kept for hedges, which the server's memory budget omits.
+const maxHedgeableBytes = 1 << 20
+
 var (
 	errRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
 	errHedged  = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was sent through two relays, and the first did not report its outcome")
@@ -53,8 +56,10 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 	b.commits[bodyHash] = forwarded
 	var sendTime time.Duration
 	// Only a relay has an alternative: every path through the members ends at the leader.
-	if selected != nil && selected == b.upstream.parent && b.config.Parents[selected.parentIndex].IsRelay {
+	hasAlternative := selected != nil && selected == b.upstream.parent && b.config.Parents[selected.parentIndex].IsRelay
+	if hasAlternative && b.hedgeableBytes+len(message.Body) <= maxHedgeableBytes {
 		sendTime, forwarded.body = b.loop.Now(), slices.Concat(message.Body, message.BodySuffix)
+		b.hedgeableBytes += len(forwarded.body)
 		b.commitHedger.addCandidate(forwarded, 0, sendTime)
 	}
 	request := &wire.Commit{Timeout: max(message.Timeout, minCommitTimeout), Body: message.Body, BodySuffix: message.BodySuffix}
@@ -63,6 +68,8 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 		if err == nil && forwarded.body != nil {
 			b.commitHedger.observeReply(sendTime)
 		}
+		b.hedgeableBytes -= len(forwarded.body)
+		forwarded.body = nil
 	})
 }
 

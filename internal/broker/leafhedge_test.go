@@ -11,7 +11,7 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// leafFixture is a leaf with a standby link, whose two relays are scripted.
+// leafFixture is a leaf whose two relays are scripted.
 type leafFixture struct {
 	*testWorld
 	parent, standby *scriptedMember
@@ -19,11 +19,16 @@ type leafFixture struct {
 	client          *testClient
 }
 
-func newLeafFixture(t *testing.T) *leafFixture {
+func newIdleLeafFixture(t *testing.T) *leafFixture {
 	f := &leafFixture{testWorld: newTestWorld(t)}
 	f.parent, f.standby = f.startMember("parent", 1), f.startMember("standby", 1)
 	f.leaf = f.startBroker("leaf", buildLeafConfig("parent", "standby"))
 	f.client = f.connect("leaf")
+	return f
+}
+
+func newLeafFixture(t *testing.T) *leafFixture {
+	f := newIdleLeafFixture(t)
 	f.openStandbyLinks(f.client, f.parent, f.parent, f.standby)
 	return f
 }
@@ -81,6 +86,20 @@ func TestHedgedCommitReportsOnlyARecordedOutcome(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestCopiesOfCommitsAreBounded(t *testing.T) {
+	f := newIdleLeafFixture(t)
+	sendCommit := func() {
+		operation := kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint(f.client.lastID), Value: make([]byte, 30_000)}
+		f.client.send(buildCommit(wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{operation}}}))
+	}
+	for range 40 {
+		sendCommit()
+	}
+	f.openStandbyLinks(f.client, f.parent, f.parent, f.standby)
+	sendCommit()
+	f.sendHedgedCommit(f.client, makeCommit(1))
 }
 
 func TestHedgedCommitCarriesItsUser(t *testing.T) {
