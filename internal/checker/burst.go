@@ -1,7 +1,9 @@
 package checker
 
 import (
-	"bytes"
+	"fmt"
+	"slices"
+	"sync"
 
 	"holloway.example/rootcast/internal/kv"
 )
@@ -19,15 +21,26 @@ func (w *Workload) DrawCommit() Request {
 	return Request{Kind: KindCommit, Txn: w.drawTxn()}
 }
 
-// DrawLargeCommit returns a commit that the leader stages. Most overwrite their large value, which keeps the store small.
-func (w *Workload) DrawLargeCommit() Request {
+// MaxLargeValueBytes bounds the argument of DrawLargeCommit.
+const MaxLargeValueBytes = 3 << 20
+
+// getLargeValue returns the bytes that all large values share, which keeps a history small.
+var getLargeValue = sync.OnceValue(func() (value []byte) {
+	for len(value) < MaxLargeValueBytes {
+		value = fmt.Appendf(value, "%d;", len(value))
+	}
+	return value
+})
+
+// DrawLargeCommit returns a commit that the leader stages, with a value below maxValueBytes.
+// Most overwrite that value, which keeps the store small.
+func (w *Workload) DrawLargeCommit(maxValueBytes int) Request {
 	w.mutex.Lock()
 	defer w.mutex.Unlock()
 	txn, key := w.drawTxn(), w.drawDataKey()
-	unit := []byte(w.formatMarker(w.commitCount))
-	value := bytes.Repeat(unit, (minLargeValueBytes+w.random.IntN(2*minLargeValueBytes))/len(unit))
+	value := slices.Clip(getLargeValue()[:minLargeValueBytes+w.random.IntN(maxValueBytes-minLargeValueBytes)])
 	txn.Operations = append(txn.Operations, kv.Operation{Kind: kv.OperationPut, Key: key, Value: value})
-	if !w.drawChance(8) {
+	if len(value) > 3*minLargeValueBytes || !w.drawChance(8) {
 		txn.Operations = append(txn.Operations, kv.Operation{Kind: kv.OperationPut, Key: key, Value: w.drawValue()})
 	}
 	return Request{Kind: KindCommit, Txn: txn}

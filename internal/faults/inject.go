@@ -32,6 +32,9 @@ func (r *runner) runSequence(ctx context.Context, sequenceIndex int, faults []Fa
 		r.logEvent("begin %v: %s", fault, active.target.Name)
 		active.injectFault(ctx)
 		r.logEvent("end %s: %s", fault.Kind, active.target.Name)
+		if fault.Inspect != nil {
+			fault.Inspect(r.load.monitor.getStatus())
+		}
 	}
 }
 
@@ -64,6 +67,13 @@ func (f *activeFault) injectFault(ctx context.Context) {
 		f.reportFailure(f.target.Resume())
 	case Isolate, BlockOutput, BlockInput, Split, BlockLink, SlowLinks, ResetConnection:
 		f.impairNetwork(ctx)
+	case SlowOutput:
+		defer f.network.addRule(&rule{matches: f.isFromTarget, latency: slowOutputLatency})()
+		poll.Sleep(ctx, f.Duration)
+	case DisconnectSlowRelay:
+		f.disconnectSlowRelay(ctx)
+	case LargeCommits:
+		f.sendLargeCommits(ctx)
 	case JumpClock:
 		defer lockNodes(f.target)()
 		f.target.injection.ClockOffset += drawDuration(f.random, drawElement(f.random, []time.Duration{time.Second, time.Minute, 24 * time.Hour}))
@@ -108,7 +118,7 @@ func (f *activeFault) impairNetwork(ctx context.Context) {
 	added := &rule{matches: matchBoundary(name), isBlocked: true}
 	switch f.Kind {
 	case BlockOutput:
-		added.matches = func(sender, _ string) bool { return sender == name }
+		added.matches = f.isFromTarget
 	case BlockInput, ResetConnection:
 		added.matches = func(_, receiver string) bool { return receiver == name }
 	case Split:

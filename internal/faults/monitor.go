@@ -81,6 +81,12 @@ func (m *monitor) checkDivergence() error {
 	return m.divergenceErr
 }
 
+func (m *monitor) getStatus() client.Status {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	return m.status
+}
+
 // getLeaderName returns the member that was last reported as the leader.
 func (m *monitor) getLeaderName() string {
 	m.mutex.Lock()

@@ -5,6 +5,8 @@ import (
 	"math/rand/v2"
 	"strings"
 	"time"
+
+	"holloway.example/rootcast/internal/kv"
 )
 
 // Kind names a fault.
@@ -45,6 +47,14 @@ const (
 	WipeMinority Kind = "wipe-minority"
 )
 
+// The kinds that only NewSlowPlan uses.
+const (
+	SlowOutput Kind = "slow-output" // all that the target sends is delayed
+	// DisconnectSlowRelay repeatedly stalls the output of a relay that reaches no parent, while its children's other links are slower still.
+	DisconnectSlowRelay Kind = "disconnect-slow-relay"
+	LargeCommits        Kind = "large-commits" // no fault: the load also sends commits that the leader stages
+)
+
 // Target is the role of the node that a fault hits. It is resolved when the fault starts.
 type Target string
 
@@ -77,6 +87,8 @@ type Fault struct {
 	// Damage and RemovesWitness apply to DamageDisk and DamageQuorum.
 	Damage         Damage
 	RemovesWitness bool
+	// Inspect, unless nil, is called after the fault with the last status of the store.
+	Inspect func(kv.Status)
 }
 
 // String describes the fault in one line.
@@ -148,6 +160,25 @@ func NewPlan(seed uint64) Plan {
 		drawSequence(random, nodeKinds, []Target{Relay, Leaf}),
 	}
 	return plan
+}
+
+// NewSlowPlan returns a plan that causes hedges, moves, a handover and held appends, while commits are staged.
+// Each slowdown lasts for duration.
+func NewSlowPlan(seed uint64, duration time.Duration) Plan {
+	const delay = time.Second
+	return Plan{
+		Seed: seed, MemberCount: 3 + 2*int(seed%2), BrokerCount: 4, Fanout: 2, MemberProcCount: 2,
+		Sequences: [][]Fault{
+			{
+				{Kind: SlowOutput, Target: Relay, Delay: delay, Duration: duration},
+				{Kind: SlowOutput, Target: Leader, Duration: duration},
+				{Kind: Pause, Target: Follower, Duration: delay},
+				{Kind: DisconnectSlowRelay, Target: Relay, Duration: delay},
+				{Kind: Kill, Target: Leader, Duration: delay},
+			},
+			{{Kind: LargeCommits, Target: Leader, Duration: 2*duration + 4*delay}},
+		},
+	}
 }
 
 func drawBrokerArguments(random *rand.Rand) []string {

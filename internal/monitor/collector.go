@@ -163,6 +163,7 @@ func (w metricWriter) addBrokerMetrics(stats *broker.Stats) {
 	w.addValue("broker_coalesced_nodes_total", "Missed tree nodes that shared a request in flight.", float64(stats.CoalescedNodes))
 	w.addValue("broker_hedges_total", "Late requests that were repeated on a standby link.", float64(stats.Hedges))
 	w.addValue("broker_won_hedges_total", "Hedges that were answered before the parent's reply.", float64(stats.WonHedges))
+	w.addValue("broker_won_commit_hedges_total", "Those of the won hedges that were commits.", float64(stats.WonCommitHedges))
 	w.addValue("broker_slow_parent_moves_total", "Moves to a parent that answers sooner.", float64(stats.SlowParentMoves))
 	w.addValue("broker_parent_connections_total", "Times that the broker adopted a parent.", float64(stats.ParentConnections))
 	if stats.ParentName != "" {

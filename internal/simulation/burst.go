@@ -11,6 +11,8 @@ const (
 	burstWriterCount = 140
 	wideReaderCount  = 6
 	largeWriterCount = 2
+	// maxLargeValueBytes takes a dozen fragments at the least credit.
+	maxLargeValueBytes = 108 << 10
 	// Bursts start at multiples of these, and all the clients of one use the same broker.
 	commitBurstInterval = 2 * time.Second
 	largeCommitInterval = 200 * time.Millisecond
@@ -31,8 +33,9 @@ func (l *load) startBursts() {
 
 // startLargeCommits adds the clients whose commits are staged.
 func (l *load) startLargeCommits() {
+	drawCommit := func() checker.Request { return l.workload.DrawLargeCommit(maxLargeValueBytes) }
 	for range largeWriterCount {
-		l.addClient(func(c *client) { l.runBursts(c, largeCommitInterval, false, l.workload.DrawLargeCommit) })
+		l.addClient(func(c *client) { l.runBursts(c, largeCommitInterval, false, drawCommit) })
 	}
 }
 

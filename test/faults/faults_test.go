@@ -5,6 +5,7 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -49,21 +50,26 @@ func TestSeeds(t *testing.T) {
 	for _, seed := range fixedSeeds {
 		t.Run(fmt.Sprint(seed), func(t *testing.T) {
 			t.Parallel()
-			// Unlike t.TempDir, this keeps the files of a failed run.
-			parent, err := os.MkdirTemp("", "rootcast-faults-") //nolint:usetesting // see above
-			if err != nil {
-				t.Fatal(err)
-			}
-			defer os.Remove(parent)
-			options := faults.Options{Binary: testcluster.BuildBinary(t, "mutation"), Directory: filepath.Join(parent, "run")}
-			result, err := faults.Run(t.Context(), faults.NewPlan(seed), options)
-			if err != nil {
-				events, _ := os.ReadFile(filepath.Join(options.Directory, "faults.log"))
-				t.Fatalf("%v\n%s\nfiles: %s\nreplay: go test -race ./test/faults -run 'TestSeeds/^%d$'", err, events, options.Directory, seed)
-			}
-			t.Log(faults.SummarizeReport(result.Report))
+			runPlan(t, faults.NewPlan(seed))
 		})
 	}
+}
+
+func runPlan(t *testing.T, plan faults.Plan) {
+	// Unlike t.TempDir, this keeps the files of a failed run.
+	parent, err := os.MkdirTemp("", "rootcast-faults-") //nolint:usetesting // see above
+	if err != nil {
+		t.Fatal(err)
+	}
+	defer os.Remove(parent)
+	options := faults.Options{Binary: testcluster.BuildBinary(t, "mutation"), Directory: filepath.Join(parent, "run")}
+	result, err := faults.Run(t.Context(), plan, options)
+	if err != nil {
+		events, _ := os.ReadFile(filepath.Join(options.Directory, "faults.log"))
+		t.Fatalf("%v\n%s\nfiles: %s\nreplay: go test -race ./test/faults -run '^%s$'", err, events, options.Directory,
+			strings.ReplaceAll(t.Name(), "/", "$/^"))
+	}
+	t.Log(faults.SummarizeReport(result.Report))
 }
 
 // TestMutations gives each deliberate bug the faults that expose it. AcknowledgeBeforeSync
@@ -100,24 +106,37 @@ func TestMutations(t *testing.T) {
 	} {
 		t.Run(string(test.mutation), func(t *testing.T) {
 			t.Parallel()
-			t.Cleanup(devcluster.RemoveOrphanedWitnesses)
-			// A fault exposes a bug only if it meets the right calls, so each attempt has more faults and more time.
-			for attempt := 1; attempt <= maxMutationAttempts; attempt++ {
-				plan := faults.Plan{
+			requireFailure(t, test.mutation, matchRule(test.expectedRule), func(attempt int) faults.Plan {
+				return faults.Plan{
 					Seed: uint64(attempt), MemberCount: 3, BrokerCount: 3, Fanout: 3, MemberProcCount: 2,
 					BrokerArguments: test.brokerArguments, Sequences: [][]faults.Fault{slices.Repeat([]faults.Fault{test.fault}, attempt)},
 				}
-				result, err := faults.Run(t.Context(), plan, faults.Options{
-					Binary: testcluster.BuildBinary(t, "mutation"), Directory: filepath.Join(t.TempDir(), "run"), Mutation: test.mutation,
-					RecoveryTimeout: time.Duration(attempt) * 3 * time.Second,
-				})
-				if err != nil && result.Report != nil && result.Report.ViolationCounts[test.expectedRule] > 0 {
-					t.Logf("attempt %d has the violations %v", attempt, result.Report.ViolationCounts)
-					return
-				}
-				t.Logf("attempt %d returned %v", attempt, err)
-			}
-			t.Errorf("no run violated the rule %q", test.expectedRule)
+			})
 		})
 	}
+}
+
+// failureMatcher takes the report and the error of a failed run.
+type failureMatcher func(*checker.Report, error) bool
+
+func matchRule(rule checker.Rule) failureMatcher {
+	return func(report *checker.Report, _ error) bool { return report.ViolationCounts[rule] > 0 }
+}
+
+// requireFailure runs plans with bug until one fails as expected.
+func requireFailure(t *testing.T, bug mutation.Fault, isExpected failureMatcher, buildPlan func(attempt int) faults.Plan) {
+	t.Cleanup(devcluster.RemoveOrphanedWitnesses)
+	// A fault exposes a bug only if it meets the right calls, so each attempt has more faults and more time.
+	for attempt := 1; attempt <= maxMutationAttempts; attempt++ {
+		result, err := faults.Run(t.Context(), buildPlan(attempt), faults.Options{
+			Binary: testcluster.BuildBinary(t, "mutation"), Directory: filepath.Join(t.TempDir(), "run"), Mutation: bug,
+			RecoveryTimeout: time.Duration(attempt) * 3 * time.Second,
+		})
+		if err != nil && result.Report != nil && isExpected(result.Report, err) {
+			t.Logf("attempt %d has the violations %v: %.200v", attempt, result.Report.ViolationCounts, err)
+			return
+		}
+		t.Logf("attempt %d returned %v", attempt, err)
+	}
+	t.Errorf("none of %d runs has the expected failure", maxMutationAttempts)
 }
