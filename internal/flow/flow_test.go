@@ -72,8 +72,8 @@ func TestHedgesStayWithinTheirShare(t *testing.T) {
 	var budget flow.HedgeBudget
 	const requestCount = 100_000
 	hedgeCount := 0
-	for index := range time.Duration(requestCount) {
-		budget.ObserveReply(millisecond, index*millisecond)
+	for index := range requestCount {
+		budget.ObserveReply(millisecond, time.Duration(index)*millisecond)
 		for budget.TakeHedge() {
 			hedgeCount++
 		}
