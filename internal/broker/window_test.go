@@ -13,7 +13,10 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-const windowTestDelay = 50 * time.Millisecond
+const (
+	windowTestDelay = 50 * time.Millisecond
+	minCommitWindow = 32
+)
 
 func startPacedRelay(t *testing.T) (*testWorld, *scriptedMember, *testClient) {
 	w := newTestWorld(t)
@@ -79,8 +82,9 @@ func TestQueuedCommitKeepsItsBody(t *testing.T) {
 	}
 	w.Run(time.Second)
 	member.loop.Post(func() { member.finishCommit(&wire.CommitReply{Version: 1}, nil) })
-	if w.Run(time.Second); member.commitCount < 129 || member.commitBodies[128] != string(makeCommit(128).Body) {
-		t.Errorf("the commits after the first 128 arrived with the bodies %q", member.commitBodies[128:])
+	w.Run(time.Second)
+	if member.commitCount <= minCommitWindow || member.commitBodies[minCommitWindow] != string(makeCommit(minCommitWindow).Body) {
+		t.Errorf("the commits after the first %d arrived with the bodies %q", minCommitWindow, member.commitBodies[minCommitWindow:])
 	}
 }
 
@@ -90,13 +94,13 @@ func TestQueuedCommitsFailWhenTheLinkCloses(t *testing.T) {
 	for index := range commitCount {
 		c.send(makeCommit(index))
 	}
-	if w.Run(time.Second); member.commitCount != 128 {
-		t.Fatalf("%d commits were forwarded, expected the least window of 128", member.commitCount)
+	if w.Run(time.Second); member.commitCount != minCommitWindow {
+		t.Fatalf("%d commits were forwarded, expected the least window of %d", member.commitCount, minCommitWindow)
 	}
 	member.process.Kill(false)
 	for id := range uint64(commitCount) {
 		expected := kv.CodeUnavailable
-		if id < 128 {
+		if id < minCommitWindow {
 			expected = kv.CodeOutcomeUnknown
 		}
 		if err := c.receive(id+1, &wire.CommitReply{}); kv.CodeOf(err) != expected {
