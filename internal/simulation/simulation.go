@@ -168,7 +168,10 @@ func (s *schedule) runPhases(selected variant) {
 		// A stalled link still loses commits, and past a small deduplication window their retries end as unknown.
 		s.world.Run(max(s.network.drainTime-s.world.Now(), 0))
 	}
+	// A schedule that has already failed gets only the time that a majority needs for the final listing.
+	timeout := recoveryTimeout / 4
 	if s.waitUntil("every member serves under a leader", recoveryTimeout, s.isRecovered) {
+		timeout = progressTimeout
 		s.load.markHealed()
 		s.waitUntil("every client has made progress", progressTimeout, s.load.hasProgressed)
 	}
@@ -176,8 +179,8 @@ func (s *schedule) runPhases(selected variant) {
 	for _, b := range s.brokers {
 		b.collectCounters()
 	}
-	s.waitUntil("the final listing returns", progressTimeout, s.load.isFinished)
-	s.waitUntil("all members have the same digest", progressTimeout, s.hasConverged)
+	s.waitUntil("the final listing returns", timeout, s.load.isFinished)
+	s.waitUntil("all members have the same digest", timeout, s.hasConverged)
 }
 
 func (s *schedule) waitUntil(description string, timeout time.Duration, condition func() bool) bool {
