@@ -169,6 +169,7 @@ func (w metricWriter) addBrokerMetrics(stats *broker.Stats) {
 	w.addValue("broker_coalesced_nodes_total", "Missed tree nodes that shared a request in flight.", float64(stats.CoalescedNodes))
 	w.addValue("broker_hedges_total", "Late requests that were repeated on a standby link.", float64(stats.Hedges))
 	w.addValue("broker_won_hedges_total", "Hedges that were answered before the parent's reply.", float64(stats.WonHedges))
+	w.addValue("broker_won_commit_hedges_total", "Those of the won hedges that were commits.", float64(stats.WonCommitHedges))
 	for reason, count := range stats.ParentChanges {
 		w.addMetric("broker_parent_changes_total", "Times that the broker adopted a parent, by reason.", float64(count),
 			prometheus.Labels{"reason": broker.ParentChangeReason(reason).String()})

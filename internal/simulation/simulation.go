@@ -88,7 +88,12 @@ func RunWithInterruptedChanges(seed uint64, logOutput io.Writer) Result {
 	return runSchedule(seed, logOutput, variant{changesMembers: true, hasLeaderChurn: true})
 }
 
-type variant struct{ changesMembers, hasBursts, hasLeaderChurn bool }
+// RunWithSlowMachines is Run, with large commits and with slowFaultKinds. A quarter of the schedules also change the members.
+func RunWithSlowMachines(seed uint64, logOutput io.Writer) Result {
+	return runSchedule(seed, logOutput, variant{hasSlowMachines: true, changesMembers: seed%8 >= 6})
+}
+
+type variant struct{ changesMembers, hasBursts, hasLeaderChurn, hasSlowMachines bool }
 
 func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Result) {
 	world := simulated.NewWorld(seed)
@@ -102,6 +107,9 @@ func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Res
 		// A change takes several round trips under one leader.
 		s.settings.FaultDuration, s.settings.MaxFaultInterval = max(s.settings.FaultDuration, 8*time.Second), 2*s.settings.MaxFaultInterval
 	}
+	if selected.hasSlowMachines {
+		s.settings.adaptToSlowMachines()
+	}
 	s.logger.Info("drew the settings", "settings", fmt.Sprintf("%+v", s.settings))
 	defer func() {
 		if cause := recover(); cause != nil {
@@ -114,6 +122,9 @@ func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Res
 	s.load.start(s)
 	if selected.hasBursts {
 		s.load.startBursts()
+	}
+	if selected.hasSlowMachines {
+		s.load.startLargeCommits()
 	}
 	s.runPhases(selected)
 	result.History = s.load.recorder.History()
@@ -149,7 +160,7 @@ func (s *schedule) runPhases(selected variant) {
 	if selected.hasLeaderChurn {
 		newLeaderChurn(s).injectFaults(s.settings.FaultDuration)
 	} else {
-		s.faults.start()
+		s.faults.start(selected.hasSlowMachines)
 		s.world.Run(s.settings.FaultDuration)
 	}
 	s.faults.healAll()
@@ -157,7 +168,10 @@ func (s *schedule) runPhases(selected variant) {
 		// A stalled link still loses commits, and past a small deduplication window their retries end as unknown.
 		s.world.Run(max(s.network.drainTime-s.world.Now(), 0))
 	}
+	// A schedule that has already failed gets only the time that a majority needs for the final listing.
+	timeout := recoveryTimeout / 4
 	if s.waitUntil("every member serves under a leader", recoveryTimeout, s.isRecovered) {
+		timeout = progressTimeout
 		s.load.markHealed()
 		s.waitUntil("every client has made progress", progressTimeout, s.load.hasProgressed)
 	}
@@ -165,8 +179,8 @@ func (s *schedule) runPhases(selected variant) {
 	for _, b := range s.brokers {
 		b.collectCounters()
 	}
-	s.waitUntil("the final listing returns", progressTimeout, s.load.isFinished)
-	s.waitUntil("all members have the same digest", progressTimeout, s.hasConverged)
+	s.waitUntil("the final listing returns", timeout, s.load.isFinished)
+	s.waitUntil("all members have the same digest", timeout, s.hasConverged)
 }
 
 func (s *schedule) waitUntil(description string, timeout time.Duration, condition func() bool) bool {
