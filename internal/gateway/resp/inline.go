@@ -20,6 +20,10 @@ func (in *input) parseInlineCommand() ([][]byte, error) {
 	if len(line) > maxInlineCommandBytes {
 		return nil, fmt.Errorf("protocol error: inline command size in bytes is at least %d, and the limit is %d", len(line), maxInlineCommandBytes)
 	}
+	// The native protocol's first frame has a zero byte and no newline, so its client would wait for its whole timeout.
+	if bytes.IndexByte(line, 0) >= 0 {
+		return nil, fmt.Errorf("protocol error: inline command %.64q has a zero byte", line)
+	}
 	if !isComplete {
 		in.awaitedBytes = 2 * len(line)
 		return nil, nil
