@@ -159,7 +159,7 @@ func (c *cluster) Brokers() []*devcluster.Node { return nil }
 func (c *cluster) EndpointCount() int          { return c.endpointCount }
 
 func (c *cluster) Dial(context.Context, int) (target.Connection, error) {
-	return session{c.clients[c.dialCount.Add(1)%clientCount]}, nil
+	return session{client: c.clients[c.dialCount.Add(1)%clientCount]}, nil
 }
 
 func (c *cluster) FetchStatus(ctx context.Context) (kv.Status, error) {

@@ -20,7 +20,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestWorkloadsHaveNoViolation(t *testing.T) {
-	for _, workload := range []string{"jobs", "exchange", "storm"} {
+	for _, workload := range []string{"jobs", "exchange", "storm", "saturate"} {
 		t.Run(workload, func(t *testing.T) {
 			var output bytes.Buffer
 			program := bench.Program{TargetName: "etcd", Open: openCluster, Output: &output, ErrorOutput: t.Output()}

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"sync/atomic"
 	"time"
 
 	"go.etcd.io/etcd/api/v3/mvccpb"
@@ -17,11 +18,27 @@ import (
 
 const maxRetryDelay = 20 * time.Millisecond
 
-// session is both a connection and a session. It needs no token, because every
-// read is linearizable. A version is an etcd revision.
-type session struct{ client *clientv3.Client }
+// session is both a connection and a session. A version is an etcd revision.
+type session struct {
+	client *clientv3.Client
+	// token is the newest revision that the session has seen. A connection has none.
+	token *atomic.Uint64
+}
 
-func (s session) NewSession(uint64) (target.Session, error) { return s, nil }
+func (s session) NewSession(version uint64) (target.Session, error) {
+	s.token = new(atomic.Uint64)
+	s.token.Store(version)
+	return s, nil
+}
+
+// observeRevision raises the token to revision, and returns revision as a version.
+func (s session) observeRevision(revision int64) uint64 {
+	version := uint64(revision)
+	for token := s.token.Load(); token < version && !s.token.CompareAndSwap(token, version); {
+		token = s.token.Load()
+	}
+	return version
+}
 
 // Close does nothing: the cluster owns the client.
 func (s session) Close() error { return nil }
@@ -65,34 +82,48 @@ func (s session) Commit(ctx context.Context, operations []kv.Operation) (uint64,
 	case err != nil:
 		return 0, err
 	case len(converted) == 1:
-		return uint64(response.Put().Header.Revision), nil
+		return s.observeRevision(response.Put().Header.Revision), nil
 	default:
-		return uint64(response.Txn().Header.Revision), nil
+		return s.observeRevision(response.Txn().Header.Revision), nil
 	}
 }
 
-func (s session) Read(ctx context.Context, keys []string, _ uint64) ([]kv.Entry, error) {
+// Read is linearizable for target.Latest. Otherwise it repeats a serializable read until its revision is new enough.
+func (s session) Read(ctx context.Context, keys []string, handedVersion uint64) ([]kv.Entry, error) {
+	if handedVersion == target.Latest {
+		return s.readOnce(ctx, keys)
+	}
+	minVersion := max(handedVersion, s.token.Load())
+	for {
+		entries, err := s.readOnce(ctx, keys, clientv3.WithSerializable())
+		if err != nil || entries[0].Snapshot.Version >= minVersion {
+			return entries, err
+		}
+	}
+}
+
+func (s session) readOnce(ctx context.Context, keys []string, options ...clientv3.OpOption) ([]kv.Entry, error) {
 	operations := make([]clientv3.Op, len(keys))
 	for index, key := range keys {
-		operations[index] = clientv3.OpGet(key)
+		operations[index] = clientv3.OpGet(key, options...)
 	}
 	response, err := s.execute(ctx, operations...)
 	if err != nil {
 		return nil, err
 	}
 	if len(keys) == 1 {
-		return []kv.Entry{convertEntry(keys[0], response.Get().Kvs, response.Get().Header.Revision)}, nil
+		return []kv.Entry{s.convertEntry(keys[0], response.Get().Kvs, response.Get().Header.Revision)}, nil
 	}
 	entries := make([]kv.Entry, len(response.Txn().Responses))
 	for index, part := range response.Txn().Responses {
-		entries[index] = convertEntry(keys[index], part.GetResponseRange().Kvs, response.Txn().Header.Revision)
+		entries[index] = s.convertEntry(keys[index], part.GetResponseRange().Kvs, response.Txn().Header.Revision)
 	}
 	return entries, nil
 }
 
-// convertEntry converts the zero or one matches of key.
-func convertEntry(key string, matches []*mvccpb.KeyValue, revision int64) kv.Entry {
-	entry := kv.Entry{Key: key, Snapshot: kv.Token{Version: uint64(revision)}}
+// convertEntry converts the zero or one matches of key, and observes revision.
+func (s session) convertEntry(key string, matches []*mvccpb.KeyValue, revision int64) kv.Entry {
+	entry := kv.Entry{Key: key, Snapshot: kv.Token{Version: s.observeRevision(revision)}}
 	if len(matches) > 0 {
 		entry.Found, entry.Value, entry.ModifiedVersion = true, matches[0].Value, uint64(matches[0].ModRevision)
 	}
@@ -107,7 +138,7 @@ func (s session) List(ctx context.Context, prefix string, _ uint64) ([]kv.Entry,
 	matches := response.Get().Kvs
 	entries := make([]kv.Entry, len(matches))
 	for index, match := range matches {
-		entries[index] = convertEntry(string(match.Key), matches[index:], response.Get().Header.Revision)
+		entries[index] = s.convertEntry(string(match.Key), matches[index:], response.Get().Header.Revision)
 	}
 	return entries, nil
 }
@@ -133,7 +164,7 @@ func (s session) Barrier(ctx context.Context, name string, _, size int) (uint64,
 			if change.Type != clientv3.EventTypePut {
 				return 0, fmt.Errorf("barrier %q was deleted", name)
 			}
-			return uint64(change.Kv.ModRevision), nil
+			return s.observeRevision(change.Kv.ModRevision), nil
 		}
 	}
 	return 0, fmt.Errorf("watch of barrier %q ended: %w", name, context.Cause(ctx))

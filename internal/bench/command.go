@@ -3,6 +3,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
@@ -11,6 +12,7 @@ import (
 	"os"
 	"os/signal"
 	"syscall"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -40,7 +42,8 @@ type Program struct {
 func (p *Program) Run(ctx context.Context, arguments []string) int {
 	ctx, stop := signal.NotifyContext(ctx, os.Interrupt, syscall.SIGTERM)
 	defer stop()
-	var printsJSON bool
+	var printsJSON, includesNodes bool
+	var timelineInterval time.Duration
 	root := &cobra.Command{
 		Use:           "rootcast-bench",
 		Short:         "Load a cluster, check every answer, and report latency",
@@ -48,7 +51,22 @@ func (p *Program) Run(ctx context.Context, arguments []string) int {
 		SilenceErrors: true,
 	}
 	root.PersistentFlags().BoolVar(&printsJSON, "json", false, "print the result as one line of JSON")
-	printResult := func(result *report.Report) error { return p.printSummary(result.Summarize(), printsJSON) }
+	root.PersistentFlags().DurationVar(&timelineInterval, "timeline-interval", 0, "whole seconds in each row of the timeline (default: 10s, or 1s with --json)")
+	root.PersistentFlags().BoolVar(&includesNodes, "timeline-nodes", false, "with --json, add all metrics of each scraped node to each row of the timeline")
+	root.PersistentPreRunE = func(*cobra.Command, []string) error {
+		if timelineInterval < 0 || timelineInterval%time.Second != 0 {
+			return fmt.Errorf("--timeline-interval is %s: expected a positive number of whole seconds", timelineInterval)
+		}
+		return nil
+	}
+	printResult := func(result *report.Report) error {
+		summary, defaultInterval := result.Summarize(), 10*time.Second
+		if printsJSON {
+			defaultInterval = time.Second
+		}
+		summary.Timeline = result.SummarizeTimeline(int(cmp.Or(timelineInterval, defaultInterval)/time.Second), includesNodes)
+		return p.printSummary(summary, printsJSON)
+	}
 	root.AddCommand(p.newRunCommand(printResult), newMergeCommand(printResult))
 	root.SetArgs(arguments)
 	root.SetOut(p.Output)

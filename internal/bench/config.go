@@ -7,6 +7,7 @@ import (
 	"math"
 	"path/filepath"
 	"slices"
+	"strings"
 	"time"
 
 	"github.com/spf13/pflag"
@@ -43,7 +44,7 @@ var scaleDefaults = map[string]map[string]string{
 	},
 	"full": {
 		"members": "5", "brokers": "4000", "sessions": "250000", "keys": "50000000",
-		"commit-rate": "40000", "read-rate": "2000000", "duration": "60s", "warmup": "10s",
+		"commit-rate": "40000", "read-rate": "2000000", "duration": "60s", "warmup": "10s", "metrics-interval": "10s",
 	},
 }
 
@@ -60,6 +61,10 @@ type config struct {
 	leaseTTL                            time.Duration
 	startTime                           time.Time
 	outputPath, profileDirectory        string
+	summaryPath                         string
+	phases, metricsEndpoints            []string
+	metricsInterval                     time.Duration
+	heavyConnectionCount                int
 	reusesKeys                          bool
 }
 
@@ -69,7 +74,8 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.StringVar(&c.Target, "target", defaultTarget, "store to measure: rootcast or etcd")
 	flags.Uint64Var(&c.Seed, "seed", 1, "seed of the values and the request schedule")
 	flags.IntVar(&c.KeyCount, "keys", 0, "keys to load (default: the scale's)")
-	flags.DurationVar(&c.duration, "duration", 0, "measured time (default: the scale's, or 30m for soak)")
+	flags.DurationVar(&c.duration, "duration", 0, "measured time, or that of each slowdown of degraded and each activity of noisy (default: the workload's or the scale's)")
+	flags.StringSliceVar(&c.phases, "phases", nil, "slowdowns of degraded or activities of noisy, by name or by one word of it, such as leader_delay,relay,cpu (default: all)")
 	flags.DurationVar(&c.warmup, "warmup", 0, "unmeasured time before it (default: the scale's)")
 	flags.DurationVar(&c.timeout, "timeout", 10*time.Second, "time after which a request fails")
 
@@ -81,6 +87,7 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.Float64Var(&c.OfferedCommitRate, "commit-rate", 0, "commits a second (default: the scale's)")
 	flags.Float64Var(&c.OfferedReadRate, "read-rate", 0, "keys read a second (default: the scale's)")
 	flags.IntVar(&c.concurrency, "concurrency", 0, "requests in flight from each generator in saturate (default: its sessions, up to 4096)")
+	flags.IntVar(&c.heavyConnectionCount, "heavy-connections", 200, "connections that send the largest commits in noisy")
 	flags.DurationVar(&c.hopDelay, "hop-delay", 50*time.Millisecond, "delay that lag and restart inject at each hop")
 	flags.IntVar(&c.watchCount, "watches", 100_000, "idle watches in the second half of watch")
 	flags.IntVar(&c.leaseCount, "leases", 250_000, "live leases in the second half of lease")
@@ -99,6 +106,9 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.TimeVar(&c.startTime, "start-time", time.Time{}, []string{time.RFC3339},
 		"RFC 3339 time at which the warm-up starts (default: when all generators are ready)")
 	flags.StringVar(&c.outputPath, "output", "", "write a result file for the merge command")
+	flags.StringVar(&c.summaryPath, "output-summary", "", "write a small result file, with which merge cannot check reads against other generators' writes")
+	flags.StringSliceVar(&c.metricsEndpoints, "metrics-endpoints", nil, "HOST:PORT of each node whose metrics this generator adds to the timeline (default: the members and relays that it starts)")
+	flags.DurationVar(&c.metricsInterval, "metrics-interval", time.Second, "time between scrapes of a node's metrics; 10s at full")
 }
 
 // resolve gives the flags that were not set their defaults for the scale and the workload, and validates the result.
@@ -168,6 +178,9 @@ func (c *config) validate(selected workload) error {
 		checkRange("timeout", c.timeout, time.Millisecond, report.MaxLatency),
 		checkRange("watches", c.watchCount, 0, keyspace.IndexLimit),
 		checkRange("leases", c.leaseCount, 0, keyspace.IndexLimit),
+		checkRange("heavy-connections", c.heavyConnectionCount, 1, maxInFlightCount),
+		checkRange("metrics-interval", c.metricsInterval, time.Second, time.Hour),
+		c.checkPhases(selected.phaseNames),
 		checkRange("hop-delay", c.hopDelay, 0, time.Minute),
 	)
 	switch {
@@ -179,10 +192,32 @@ func (c *config) validate(selected workload) error {
 		return fmt.Errorf("--workload %s stops and starts nodes, so it cannot use --endpoints", c.Workload)
 	case !c.isAttached() && c.Scale == "full":
 		return errors.New("--scale full needs --endpoints of a cluster on many machines")
-	case c.GeneratorCount > 1 && (!c.isAttached() || c.outputPath == ""):
-		return fmt.Errorf("--generator-count %d needs --endpoints and --output", c.GeneratorCount)
+	case c.GeneratorCount > 1 && (!c.isAttached() || c.outputPath+c.summaryPath == ""):
+		return fmt.Errorf("--generator-count %d needs --endpoints and --output or --output-summary", c.GeneratorCount)
+	case c.outputPath != "" && c.outputPath == c.summaryPath:
+		return fmt.Errorf("--output and --output-summary are both %q", c.outputPath)
 	}
 	return nil
+}
+
+func matchPhase(selector, name string) bool {
+	return selector == name || slices.Contains(strings.Split(name, "_"), selector)
+}
+
+func (c *config) checkPhases(names []string) error {
+	for _, selector := range c.phases {
+		if !slices.ContainsFunc(names, func(name string) bool { return matchPhase(selector, name) }) {
+			return fmt.Errorf("--phases has %q: --workload %s selects from %q", selector, c.Workload, names)
+		}
+	}
+	return nil
+}
+
+// selectPhases returns those of names that --phases selects.
+func (c *config) selectPhases(names []string) []string {
+	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
+		return len(c.phases) > 0 && !slices.ContainsFunc(c.phases, func(selector string) bool { return matchPhase(selector, name) })
+	})
 }
 
 func checkRange[Number int | float64 | time.Duration](flagName string, value, minimum, maximum Number) error {

@@ -18,6 +18,7 @@ import (
 	"holloway.example/rootcast/internal/bench/ledger"
 	"holloway.example/rootcast/internal/bench/report"
 	"holloway.example/rootcast/internal/bench/target"
+	"holloway.example/rootcast/internal/devcluster"
 )
 
 // setupTimeout limits each step of the setup, the wait for other generators included.
@@ -31,19 +32,29 @@ type workload struct {
 	writesData        bool
 	needsRelays       bool
 	controlsProcesses bool
+	// slowsNodes is true if the workload needs a proxy on each link.
+	slowsNodes bool
+	// phaseNames holds the names that --phases selects from.
+	phaseNames []string
 }
 
 var workloads = map[string]workload{
 	"jobs":     {run: (*generator).runJobs},
 	"zipf":     {run: (*generator).runZipf, writesData: true},
 	"exchange": {run: (*generator).runExchange},
-	"saturate": {run: (*generator).runSaturate, writesData: true},
+	"saturate": {run: (*generator).runSaturate, writesData: true, flagDefaults: map[string]string{"duration": "40s"}},
 	"soak":     {run: (*generator).runSoak, flagDefaults: map[string]string{"duration": "30m"}},
 	"watch":    {run: (*generator).runWatch},
 	"lease":    {run: (*generator).runLease},
 	"storm":    {run: (*generator).runStorm, needsRelays: true},
 	"lag":      {run: (*generator).runLag, needsRelays: true, controlsProcesses: true},
 	"failover": {run: (*generator).runFailover, needsRelays: true, controlsProcesses: true},
+	"cold":     {run: (*generator).runCold, needsRelays: true, flagDefaults: map[string]string{"warmup": "0s", "duration": "30s"}},
+	"noisy":    {run: (*generator).runNoisy, needsRelays: true, phaseNames: heavyActivityNames, flagDefaults: map[string]string{"duration": "15s"}},
+	"degraded": {
+		run: (*generator).runDegraded, needsRelays: true, controlsProcesses: true, slowsNodes: true,
+		phaseNames: slowdownNames, flagDefaults: map[string]string{"duration": "15s"},
+	},
 	"restart": {
 		run: (*generator).runRestart, needsRelays: true, controlsProcesses: true,
 		flagDefaults: map[string]string{"sessions": "10000", "connections": "4"},
@@ -67,6 +78,8 @@ type generator struct {
 	loadVersions []uint64
 	// control is the controller's session, on endpoint 0.
 	control *session
+	// network is nil unless the workload slows nodes.
+	network *devcluster.Network
 
 	// roundDrivers is empty, or runs the jobs' rounds. It changes only while no open loop runs.
 	roundDrivers []*pipelineDriver
@@ -74,6 +87,7 @@ type generator struct {
 	// These are safe for concurrent use.
 	monitor       *monitor
 	phase         atomic.Pointer[phase]
+	timelineStart atomic.Pointer[time.Time]
 	requests      sync.Pool
 	_             [64]byte // keeps the counters off the cache lines that every request reads
 	writeSequence atomic.Uint64
@@ -83,6 +97,10 @@ type generator struct {
 	random       *rand.Rand
 	connections  []target.Connection
 	usageSampler sync.WaitGroup
+	// stopTimeline completes the timeline of result.
+	stopTimeline func()
+	// stormRoundCount is equal in all generators.
+	stormRoundCount uint64
 	// findingsMutex guards the violations and failures of result.
 	findingsMutex sync.Mutex
 	result        report.Report
@@ -90,12 +108,13 @@ type generator struct {
 
 func runBenchmark(ctx context.Context, settings *config, open target.Opener, progress io.Writer) (*report.Report, error) {
 	g := &generator{
-		config:     settings,
-		logger:     slog.New(slog.NewTextHandler(progress, nil)),
-		values:     keyspace.Values{Seed: settings.Seed},
-		writesData: workloads[settings.Workload].writesData,
-		random:     rand.New(rand.NewPCG(settings.Seed, uint64(settings.generatorIndex))),
-		result:     report.Report{Parameters: settings.Parameters, GeneratorIndex: settings.generatorIndex},
+		config:       settings,
+		stopTimeline: func() {},
+		logger:       slog.New(slog.NewTextHandler(progress, nil)),
+		values:       keyspace.Values{Seed: settings.Seed},
+		writesData:   workloads[settings.Workload].writesData,
+		random:       rand.New(rand.NewPCG(settings.Seed, uint64(settings.generatorIndex))),
+		result:       report.Report{Parameters: settings.Parameters, GeneratorIndex: settings.generatorIndex},
 	}
 	g.phase.Store(newUnmeasuredPhase())
 	defer prepareHeap(settings.getReadShare())()
@@ -106,22 +125,30 @@ func runBenchmark(ctx context.Context, settings *config, open target.Opener, pro
 			return nil, fmt.Errorf("--profile-directory: %w", err)
 		}
 	}
-	var output *os.File
-	if settings.outputPath != "" {
-		var err error
-		if output, err = os.Create(settings.outputPath); err != nil {
-			return nil, fmt.Errorf("--output: %w", err)
+	outputs := map[string]*os.File{}
+	for flag, path := range map[string]string{"--output": settings.outputPath, "--output-summary": settings.summaryPath} {
+		if path == "" {
+			continue
+		}
+		output, err := os.Create(path)
+		if err != nil {
+			return nil, fmt.Errorf("%s: %w", flag, err)
 		}
 		defer output.Close()
+		outputs[flag] = output
 	}
 	if err := g.runOnCluster(ctx, open); err != nil {
 		return nil, err
 	}
 
 	g.collectPhases()
-	if output != nil {
-		if err := errors.Join(report.Write(output, &g.result, g.ledger), output.Close()); err != nil {
-			return nil, fmt.Errorf("--output: %w", err)
+	for flag, output := range outputs {
+		var spans *ledger.Ledger
+		if flag == "--output" {
+			spans = g.ledger
+		}
+		if err := errors.Join(report.Write(output, &g.result, spans), output.Close()); err != nil {
+			return nil, fmt.Errorf("%s: %w", flag, err)
 		}
 	}
 	// With several generators, only Merge knows all writes.
@@ -141,6 +168,11 @@ func (g *generator) runOnCluster(ctx context.Context, open target.Opener) (err e
 			defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
 		}
 		g.logger.Info("starting the cluster", "members", options.MemberCount, "brokers", options.BrokerCount, "directory", options.Directory)
+	}
+	if workloads[g.config.Workload].slowsNodes {
+		g.network = devcluster.NewNetwork()
+		defer g.network.Close()
+		options.BeforeStart = g.prepareSlowdowns
 	}
 	openContext, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
@@ -165,6 +197,7 @@ func (g *generator) runOnCluster(ctx context.Context, open target.Opener) (err e
 	defer stop()
 	background.Go(func() { g.monitor.samplePeriodically(ctx) })
 	background.Go(func() { g.logProgress(ctx) })
+	defer func() { g.stopTimeline() }()
 	if err := g.prepareStore(ctx); err != nil {
 		return err
 	}
@@ -172,6 +205,12 @@ func (g *generator) runOnCluster(ctx context.Context, open target.Opener) (err e
 		return err
 	}
 	return errors.Join(context.Cause(ctx), g.deleteJobs(ctx))
+}
+
+// addNote reports a way in which the run departs from its definition.
+func (g *generator) addNote(note string) {
+	g.logger.Warn(note)
+	g.result.Notes = append(g.result.Notes, note)
 }
 
 func (g *generator) recordViolation(err error) {
@@ -182,10 +221,12 @@ func (g *generator) recordViolation(err error) {
 	}
 }
 
-func (g *generator) recordFailure(scheduledPhase *phase, metric report.Metric, err error) {
+func (g *generator) recordFailure(scheduledPhase *phase, scheduled time.Time, metric report.Metric, err error) {
+	second := g.findSecond(scheduled)
 	shard := scheduledPhase.lockShard(rand.Uint32())
 	shard.traffic.FailedCount++
-	shard.traffic.Latencies[metric].RecordFailure()
+	shard.timeline.GetSecond(second).FailedCount++
+	shard.recordInfiniteLatency(second, metric)
 	shard.mutex.Unlock()
 
 	g.findingsMutex.Lock()

@@ -1,6 +1,7 @@
 package bench
 
 import (
+	"cmp"
 	"context"
 	"math/rand/v2"
 	"time"
@@ -59,6 +60,30 @@ func (g *generator) runSoak(ctx context.Context) error {
 			}
 		}
 		return nil
+	})
+}
+
+// runCold runs jobs on brokers that have just restarted. With --endpoints, the caller has restarted them.
+func (g *generator) runCold(ctx context.Context) error {
+	if !g.config.isAttached() {
+		if len(g.cluster.Brokers()) == 0 {
+			return g.newNoRelayError()
+		}
+		if err := g.restartBrokers(ctx, nil); err != nil {
+			return err
+		}
+	}
+	jobs, err := g.connectJobs(ctx, noEndpoint)
+	if err != nil {
+		return err
+	}
+	startDuration := min(5*time.Second, g.config.duration/6)
+	return g.runTraffic(ctx, jobs.listStreams(), func() error {
+		return cmp.Or(
+			g.measurePhase(ctx, report.Phase{Name: "start", IsHeadline: true}, startDuration),
+			g.measurePhase(ctx, report.Phase{Name: "after_start", IsHeadline: true}, 2*startDuration),
+			g.measurePhase(ctx, report.Phase{Name: "steady", IsHeadline: true, IsBaseline: true}, g.config.duration-3*startDuration),
+		)
 	})
 }
 

@@ -22,7 +22,20 @@ type phase struct {
 	isMeasured bool
 	start      time.Time
 	previous   *phase
-	shards     [phaseShardCount]phaseShard
+	// slowed, unless it is nil, takes the requests of the sessions on slowedEndpoint. Both are immutable.
+	slowed         *phase
+	slowedEndpoint int
+	// isHeavyUser marks a phase that is never current, and whose requests are in no figure of the other jobs.
+	isHeavyUser bool
+	shards      [phaseShardCount]phaseShard
+}
+
+// selectForSession returns the phase of a request in which participant, which may be nil, makes a call.
+func (p *phase) selectForSession(participant *session) *phase {
+	if p.slowed != nil && participant != nil && participant.endpointIndex == p.slowedEndpoint {
+		return p.slowed
+	}
+	return p
 }
 
 // findPhase returns the phase of a scheduled time, so that a late generator does not move requests into the next phase.
@@ -41,6 +54,9 @@ func (g *generator) collectPhases() {
 		phases = append(phases, next)
 	}
 	for _, next := range slices.Backward(phases) {
+		if next.slowed != nil {
+			next.SlowedTraffic = new(next.slowed.collectTraffic())
+		}
 		if next.Traffic = next.collectTraffic(); next.isMeasured {
 			g.result.AddPhase(&next.Phase)
 		} else {
@@ -52,7 +68,19 @@ func (g *generator) collectPhases() {
 type phaseShard struct {
 	mutex   sync.Mutex
 	traffic report.Traffic
-	_       [64]byte // keeps shards on separate cache lines
+	// timeline holds the samples since the last collectTimeline.
+	timeline report.Timeline
+	_        [64]byte // keeps shards on separate cache lines
+}
+
+func (s *phaseShard) recordLatency(second int, metric report.Metric, latency time.Duration) {
+	s.traffic.Latencies[metric].Record(latency)
+	s.timeline.GetSecond(second).Latencies[metric].Record(latency)
+}
+
+func (s *phaseShard) recordInfiniteLatency(second int, metric report.Metric) {
+	s.traffic.Latencies[metric].RecordFailure()
+	s.timeline.GetSecond(second).Latencies[metric].FailedCount++
 }
 
 func (p *phase) lockShard(hint uint32) *phaseShard {

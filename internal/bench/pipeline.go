@@ -178,7 +178,7 @@ func (d *pipelineDriver) startCall(r *pipelinedRequest, share *callShare) {
 
 func (d *pipelineDriver) startRead(r *pipelinedRequest, next call) {
 	r.beginCall(next)
-	d.pipeline.StartRead(r.ctx, next.session.Session, r.buildNames(), next.handedVersion, r.onRead)
+	d.pipeline.StartRead(r.ctx, next.session.Session, r.buildNames(), next.getSentVersion(), r.onRead)
 }
 
 // callSchedule is one driver's share of a stream.
@@ -253,7 +253,7 @@ func (d *pipelineDriver) startDueCalls(schedule *callSchedule, now time.Time, ru
 			r.recordLateness(selectLatenessMetric(schedule.metric))
 			d.startCall(r, &schedule.callShare)
 		case float64(inFlightCount)+now.Sub(schedule.next).Seconds()*schedule.rate > maxInFlightCount:
-			d.generator.recordFailure(d.generator.findPhase(schedule.next), schedule.metric, errBacklog)
+			d.generator.recordFailure(d.generator.findPhase(schedule.next), schedule.next, schedule.metric, errBacklog)
 		default:
 			return
 		}

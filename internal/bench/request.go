@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"time"
@@ -10,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/bench/keyspace"
 	"holloway.example/rootcast/internal/bench/ledger"
 	"holloway.example/rootcast/internal/bench/report"
+	"holloway.example/rootcast/internal/bench/target"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/prefetch"
 )
@@ -49,7 +51,9 @@ type call struct {
 	isWrite bool
 	// A read passes the token of handedVersion, unless it is 0.
 	handedVersion uint64
-	expected      presence
+	// isLatest makes a read linearizable. It must then reach handedVersion without being passed it.
+	isLatest bool
+	expected presence
 	// receiver, unless it is nil, makes a write a handoff: it reads the keys with the write's token.
 	receiver *session
 	// job, unless it is nil, is released after the call.
@@ -84,7 +88,7 @@ func (r *request) release() { r.generator.requests.Put(r) }
 func (r *request) recordLateness(metric report.Metric) {
 	lateness := time.Since(r.scheduled)
 	shard := r.phase.lockShard(r.shardHint)
-	shard.traffic.Latencies[metric].Record(lateness)
+	shard.recordLatency(r.generator.findSecond(r.scheduled), metric, lateness)
 	shard.mutex.Unlock()
 }
 
@@ -114,16 +118,19 @@ func (r *request) buildPuts(write keyspace.WriteID) []kv.Operation {
 // finishCall records a call's latency or failure, and reports whether it succeeded.
 // answerCount is the number of keys of a read, and 1 otherwise.
 func (r *request) finishCall(metric report.Metric, answerCount int, err error) bool {
-	latency := time.Since(r.callStart)
+	latency, second := time.Since(r.callStart), r.generator.findSecond(r.callStart)
 	r.callStart = r.callStart.Add(latency)
 	if err != nil {
-		r.generator.recordFailure(r.phase, metric, err)
+		// The end of its phase cancels the calls of a heavy user.
+		if !r.phase.isHeavyUser || !errors.Is(r.ctx.Err(), context.Canceled) {
+			r.generator.recordFailure(r.phase, r.scheduled, metric, err)
+		}
 		return false
 	}
 	shard := r.phase.lockShard(r.shardHint)
-	shard.traffic.Latencies[metric].Record(latency)
+	shard.recordLatency(second, metric, latency)
 	// Rates count completions, so a store that falls behind does not report the offered rate.
-	if current := r.generator.phase.Load(); current != r.phase {
+	if current := r.generator.phase.Load(); current != r.phase && !r.phase.isHeavyUser {
 		shard.mutex.Unlock()
 		shard = current.lockShard(r.shardHint)
 	}
@@ -157,6 +164,7 @@ func (r *request) finishCommit(firstKey string, version uint64, err error) uint6
 func (r *request) beginCall(next call) {
 	r.call = next
 	r.call.floor = max(next.session.floor.Load(), next.handedVersion)
+	r.phase = r.phase.selectForSession(next.session).selectForSession(next.receiver)
 }
 
 // beginWrite sets r.call, and returns the operations that give the keys new values.
@@ -212,9 +220,16 @@ func (r *request) runCall(next call) {
 	case next.isWrite:
 		r.writeKeys(next.session)
 	default:
-		r.readKeys(next.session, next.handedVersion, next.expected)
+		r.runRead(next)
 	}
 	next.releaseJob()
+}
+
+func (c *call) getSentVersion() uint64 {
+	if c.isLatest {
+		return target.Latest
+	}
+	return c.handedVersion
 }
 
 func (c *call) releaseJob() {
@@ -234,8 +249,12 @@ const (
 
 // readKeys reads the keys, with the token of handedVersion unless it is 0, and reports whether the call succeeded.
 func (r *request) readKeys(reader *session, handedVersion uint64, expected presence) bool {
-	r.beginCall(call{session: reader, handedVersion: handedVersion, expected: expected})
-	return r.finishRead(reader.Read(r.ctx, r.buildNames(), handedVersion))
+	return r.runRead(call{session: reader, handedVersion: handedVersion, expected: expected})
+}
+
+func (r *request) runRead(next call) bool {
+	r.beginCall(next)
+	return r.finishRead(next.session.Read(r.ctx, r.buildNames(), next.getSentVersion()))
 }
 
 // listKeys is readKeys for a prefix that holds exactly the keys, which must be in name order.
@@ -279,9 +298,9 @@ func (r *request) finishBarrier(version uint64, err error) uint64 {
 func (r *request) finishHandoff(hasSucceeded bool) {
 	shard := r.phase.lockShard(r.shardHint)
 	defer shard.mutex.Unlock()
-	if latency := &shard.traffic.Latencies[report.MetricHandoff]; hasSucceeded {
-		latency.Record(r.callStart.Sub(r.scheduled))
+	if second := r.generator.findSecond(r.scheduled); hasSucceeded {
+		shard.recordLatency(second, report.MetricHandoff, r.callStart.Sub(r.scheduled))
 	} else {
-		latency.RecordFailure()
+		shard.recordInfiniteLatency(second, report.MetricHandoff)
 	}
 }

@@ -31,6 +31,7 @@ func (g *generator) runRestart(ctx context.Context) error {
 	if err := g.restartBrokers(ctx, sessions, "--link-delay", g.config.hopDelay.String()); err != nil {
 		return err
 	}
+	g.startTimeline(ctx)
 	outages := []brokerOutage{
 		{"restarted", (*devcluster.Node).Kill, (*devcluster.Node).Start},
 		{"resumed", (*devcluster.Node).Pause, (*devcluster.Node).Resume},

@@ -26,11 +26,6 @@ var lightArguments = []string{
 	"--duration=1s", "--warmup=100ms", "--timeout=2m",
 }
 
-// formatBinaryArguments returns the arguments that start a cluster from binary.
-func formatBinaryArguments(binary string) []string {
-	return []string{"--rootcast-binary", binary, "--member-arg=" + devcluster.MetricsOffArgument, "--broker-arg=" + devcluster.MetricsOffArgument}
-}
-
 // runCommand returns the exit status and the summary of a command that is expected to print one.
 func runCommand(t *testing.T, open target.Opener, arguments ...string) (int, report.Summary) {
 	t.Helper()
@@ -68,8 +63,8 @@ func startCluster(t *testing.T) string {
 
 func TestJobsAtSmallHasNoViolationAndNoFailure(t *testing.T) {
 	profileDirectory := t.TempDir()
-	summary := runCorrectly(t, append(formatBinaryArguments(testcluster.BuildBinary(t)),
-		"--workload=jobs", "--duration=3s", "--profile-directory", profileDirectory)...)
+	summary := runCorrectly(t, "--rootcast-binary", testcluster.BuildBinary(t),
+		"--workload=jobs", "--duration=3s", "--profile-directory", profileDirectory)
 	if summary.HandoffCount == 0 || summary.MemberFetchCount == 0 ||
 		summary.CPUCores == 0 || summary.BrokerRSS == 0 || summary.MemberRSS == 0 {
 		t.Errorf("a figure is missing from the summary:\n%s", &summary)
@@ -84,8 +79,8 @@ func TestJobsAtSmallHasNoViolationAndNoFailure(t *testing.T) {
 func TestCheckerCatchesABrokerThatIgnoresTokens(t *testing.T) {
 	binary := testcluster.BuildBinary(t, "mutation")
 	t.Setenv(mutation.EnvironmentVariable, string(mutation.SkipTokenCheck))
-	status, summary := runCommand(t, rootcast.Open, slices.Concat(lightArguments, formatBinaryArguments(binary),
-		[]string{"--brokers=3", "--sessions=50", "--broker-arg=--announce-delay=200ms"})...)
+	status, summary := runCommand(t, rootcast.Open, slices.Concat(lightArguments,
+		[]string{"--rootcast-binary", binary, "--brokers=3", "--sessions=50", "--broker-arg=--announce-delay=200ms"})...)
 	if status != bench.ExitViolation || !strings.Contains(strings.Join(summary.ViolationExamples, "\n"), "older than token") {
 		t.Errorf("exit status is %d, and the summary is:\n%s", status, &summary)
 	}
@@ -144,16 +139,19 @@ func TestGeneratorsMerge(t *testing.T) {
 
 func TestInvalidFlagsAreRejectedBeforeAClusterStarts(t *testing.T) {
 	for arguments, expected := range map[string]string{
-		"--workload=job":      `--workload is "job"`,
-		"--scale=huge":        `--scale is "huge"`,
-		"--target=other":      `--target is "other"`,
-		"--keys=-1":           "--keys is -1",
-		"--commit-rate=NaN":   "--commit-rate is NaN",
-		"--brokers=1":         "--brokers is 1",
-		"--duration=0s":       "--duration is 0s",
-		"--generator-index=1": "--generator-index is 1",
-		"--generator-count=2": "needs --endpoints and --output",
-		"--scale=full":        "needs --endpoints",
+		"--workload=job":                    `--workload is "job"`,
+		"--scale=huge":                      `--scale is "huge"`,
+		"--target=other":                    `--target is "other"`,
+		"--workload=degraded --phases=disk": `--phases has "disk"`,
+		"--phases=leader":                   `--phases has "leader"`,
+		"--timeline-interval=1500ms":        "--timeline-interval is 1.5s",
+		"--keys=-1":                         "--keys is -1",
+		"--commit-rate=NaN":                 "--commit-rate is NaN",
+		"--brokers=1":                       "--brokers is 1",
+		"--duration=0s":                     "--duration is 0s",
+		"--generator-index=1":               "--generator-index is 1",
+		"--generator-count=2":               "needs --endpoints and --output",
+		"--scale=full":                      "needs --endpoints",
 		"--output=" + filepath.Join(t.TempDir(), "missing", "result.bin"): "--output",
 		"--workload=failover --endpoints=first.sock,second.sock":          "cannot use --endpoints",
 	} {

@@ -155,7 +155,7 @@ func (g *generator) paceStream(ctx context.Context, source stream, random *rand.
 		var run func(*request)
 		run, cost = source.plan(random)
 		if !workers.dispatch(task{deadlines.getContext(scheduled), scheduled, random.Uint64(), run}) {
-			g.recordFailure(g.findPhase(scheduled), source.metric, errBacklog)
+			g.recordFailure(g.findPhase(scheduled), scheduled, source.metric, errBacklog)
 		}
 	}
 }

@@ -64,9 +64,12 @@ func (g *generator) prepareStore(ctx context.Context) error {
 
 // deleteJobs deletes all jobs of this generator, those of an interrupted run included.
 func (g *generator) deleteJobs(ctx context.Context) error {
+	return g.deleteKeys(ctx, keyspace.GeneratorPrefix(g.config.generatorIndex))
+}
+
+func (g *generator) deleteKeys(ctx context.Context, prefix string) error {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	prefix := keyspace.GeneratorPrefix(g.config.generatorIndex)
 	if _, err := g.control.Commit(ctx, []kv.Operation{{Kind: kv.OperationDeletePrefix, Key: prefix}}); err != nil {
 		return fmt.Errorf("delete prefix %q: %w", prefix, err)
 	}
@@ -117,10 +120,11 @@ func (g *generator) waitForGenerators(ctx context.Context, name string) (uint64,
 	return version, nil
 }
 
-// waitForStart returns when all generators are ready, and not before --start-time.
+// waitForStart returns when all generators are ready, and not before --start-time. It starts the timeline.
 func (g *generator) waitForStart(ctx context.Context) error {
 	// The setup's garbage is collected now, and the next collection is paced for the heap that the traffic has.
 	runtime.GC()
+	defer g.startTimeline(ctx)
 	if _, err := g.waitForGenerators(ctx, "ready"); err != nil || g.config.startTime.IsZero() {
 		return err
 	}
@@ -167,12 +171,17 @@ const noEndpoint = -1
 // connectSessions returns count sessions that hold the token of the bulk load.
 // Session i uses endpointIndexes[i % len(endpointIndexes)].
 func (g *generator) connectSessions(ctx context.Context, endpointIndexes []int, count int) ([]*session, error) {
+	if g.config.connectionsPerBroker > 0 {
+		return g.dialSessions(ctx, endpointIndexes, count, min(count, g.config.connectionsPerBroker*len(endpointIndexes)))
+	}
+	return g.dialSessions(ctx, endpointIndexes, count, count)
+}
+
+// dialSessions is connectSessions on connectionCount new connections.
+func (g *generator) dialSessions(ctx context.Context, endpointIndexes []int, count, connectionCount int) ([]*session, error) {
 	ctx, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	connections := make([]target.Connection, count)
-	if g.config.connectionsPerBroker > 0 {
-		connections = connections[:min(count, g.config.connectionsPerBroker*len(endpointIndexes))]
-	}
+	connections := make([]target.Connection, connectionCount)
 	group, ctx := errgroup.WithContext(ctx)
 	group.SetLimit(dialConcurrency)
 	for index := range connections {

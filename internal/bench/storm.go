@@ -29,30 +29,16 @@ func (g *generator) runStorm(ctx context.Context) error {
 	if err := g.waitForStart(ctx); err != nil {
 		return err
 	}
-	// All generators must compute the same round counts, whatever their endpoint counts.
-	interval := max(minStormInterval, time.Duration(g.config.BrokerCount/g.config.GeneratorCount)*stormIntervalPerBroker)
-	runRounds := func(count int, interval time.Duration, readers []*session) error {
-		start := time.Now()
-		for round := range count {
-			scheduled := start.Add(time.Duration(round) * interval)
-			if err := sleep(ctx, time.Until(scheduled)); err != nil {
-				return err
-			}
-			if err := g.runStormRound(ctx, scheduled, interval+g.config.timeout, readers); err != nil {
-				return err
-			}
-		}
-		return nil
-	}
+	interval := g.computeStormInterval()
 	// The members' counters must be sampled between rounds for the counts of the phases to be exact.
 	measureRounds := func(description report.Phase, count int, interval time.Duration, readers []*session) error {
 		g.beginPhase(ctx, description)
 		g.usageSampler.Wait()
 		defer g.endPhase(ctx)
 		defer g.startProfiles(ctx, description.Name, time.Duration(count)*interval)()
-		return runRounds(count, interval, readers)
+		return g.runStormRounds(ctx, g.phase.Load(), count, interval, readers)
 	}
-	if err := runRounds(max(1, int(g.config.warmup/interval)), interval, readers); err != nil {
+	if err := g.runStormRounds(ctx, g.phase.Load(), max(1, int(g.config.warmup/interval)), interval, readers); err != nil {
 		return err
 	}
 	var calibrationReaders []*session
@@ -65,16 +51,38 @@ func (g *generator) runStorm(ctx context.Context) error {
 	return measureRounds(report.Phase{Name: report.PhaseAllBrokers, IsHeadline: true}, max(1, int(g.config.duration/interval)), interval, readers)
 }
 
+// computeStormInterval has the same result in all generators, whatever their endpoint counts.
+func (g *generator) computeStormInterval() time.Duration {
+	return max(minStormInterval, time.Duration(g.config.BrokerCount/g.config.GeneratorCount)*stormIntervalPerBroker)
+}
+
+// runStormRounds runs count rounds, whose requests belong to recorded.
+func (g *generator) runStormRounds(ctx context.Context, recorded *phase, count int, interval time.Duration, readers []*session) error {
+	start := time.Now()
+	for round := range count {
+		scheduled := start.Add(time.Duration(round) * interval)
+		if err := sleep(ctx, time.Until(scheduled)); err != nil {
+			return err
+		}
+		if err := g.runStormRound(ctx, recorded, scheduled, interval+g.config.timeout, readers); err != nil {
+			return err
+		}
+	}
+	return nil
+}
+
 // runStormRound passes the token to other generators through a barrier, which is then part of the handoff.
-func (g *generator) runStormRound(ctx context.Context, scheduled time.Time, timeout time.Duration, readers []*session) (err error) {
+func (g *generator) runStormRound(ctx context.Context, recorded *phase, scheduled time.Time, timeout time.Duration, readers []*session) (err error) {
 	roundContext, cancel := context.WithTimeout(ctx, timeout)
 	defer cancel()
 	r := g.newRequest(roundContext, scheduled, 0)
 	defer r.release()
+	r.phase = recorded
 	r.recordLateness(report.MetricHandoffLateness)
 
-	listed := keyspace.NewJob(keyspace.KindStorm, 0, g.jobSequence.Add(1))
-	fetched := keyspace.NewJob(keyspace.KindStorm, 0, g.jobSequence.Add(1))
+	g.stormRoundCount++
+	listed := keyspace.NewJob(keyspace.KindStorm, 0, 2*g.stormRoundCount-1)
+	fetched := keyspace.NewJob(keyspace.KindStorm, 0, 2*g.stormRoundCount)
 	listedKeys, pointKeys := listAddressKeys(listed, stormListedKeyCount), listAddressKeys(fetched, maxReadKeyCount)
 	slices.SortFunc(listedKeys, func(left, right keyspace.Key) int { return strings.Compare(left.String(), right.String()) })
 	largeKeys := []keyspace.Key{fetched.Key(0, keyspace.SlotLarge)}
@@ -107,7 +115,7 @@ func (g *generator) runStormRound(ctx context.Context, scheduled time.Time, time
 		}
 	}
 	if isWriter {
-		r.deletePrefix(g.control, keyspace.GeneratorPrefix(0))
+		r.deletePrefix(g.control, keyspace.GeneratorPrefix(0)+keyspace.StormInfix)
 	}
 	return nil
 }

@@ -182,7 +182,7 @@ func (g *generator) runLease(ctx context.Context) error {
 	for _, lease := range leases {
 		if err := lease.Err(); err != nil {
 			lostCount++
-			g.recordFailure(g.phase.Load().previous, report.MetricRenewal, err)
+			g.recordFailure(g.phase.Load().previous, time.Now(), report.MetricRenewal, err)
 		}
 		lease.Close()
 	}

@@ -44,9 +44,8 @@ type Options struct {
 	ExtraBrokerArguments, ExtraMemberArguments []string
 	// EnablePprof gives every node a PprofAddress, and EnableMetrics a MetricsAddress.
 	EnablePprof, EnableMetrics bool
-	// OmitMetricsFlag is for a Binary that may not have --metrics-address. Otherwise a node
-	// without a MetricsAddress gets MetricsOffArgument.
-	OmitMetricsFlag bool
+	// EnableParentMetrics gives only the members and relays a MetricsAddress. A node without one gets MetricsOffArgument.
+	EnableParentMetrics bool
 	// Environment is the initial Node.Environment of every node.
 	Environment []string
 	// BeforeStart runs once all nodes are described and bootstrapped, and before

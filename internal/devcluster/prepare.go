@@ -92,9 +92,9 @@ func (c *Cluster) assignHTTPAddresses(options *Options) (err error) {
 		if err == nil && options.EnablePprof {
 			node.PprofAddress, err = c.addAddressFlag(node, "--pprof-address")
 		}
-		if err == nil && options.EnableMetrics {
+		if err == nil && (options.EnableMetrics || options.EnableParentMetrics && node.Address != "") {
 			node.MetricsAddress, err = c.addAddressFlag(node, "--metrics-address")
-		} else if !options.OmitMetricsFlag {
+		} else {
 			node.Argv = append(node.Argv, MetricsOffArgument)
 		}
 	}

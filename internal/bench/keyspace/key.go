@@ -124,6 +124,9 @@ func appendHex(buffer []byte, value uint64, digitCount int) []byte {
 	return buffer
 }
 
+// StormInfix follows GeneratorPrefix in the names of all keys of KindStorm.
+const StormInfix = "storm/"
+
 // Job identifies the keys under one prefix, which are deleted together.
 type Job uint64
 
@@ -144,7 +147,7 @@ func (j Job) appendPrefix(buffer []byte) []byte {
 	case KindExchange:
 		buffer = append(buffer, "exchange-"...)
 	case KindStorm:
-		buffer = append(buffer, "storm-"...)
+		buffer = append(buffer, StormInfix...)
 	default:
 	}
 	return append(strconv.AppendUint(buffer, uint64(j>>jobShift)%(1<<jobBits), 10), '/')

@@ -55,8 +55,7 @@ func (l *Latency) Count() int64 {
 // ComputeQuantile returns a quantile in (0, 1] as a multiple of unit, or
 // Infinity if it falls on a failure, or 0 if there are no samples.
 func (l *Latency) ComputeQuantile(quantile float64, unit time.Duration) float64 {
-	// The tolerance keeps a product such as 0.99 * 100 from rounding up to the next rank.
-	rank := int64(math.Ceil(quantile*float64(l.Count()) - 1e-6))
+	rank := computeRank(quantile, l.Count())
 	successCount := l.Count() - l.failedCount
 	switch {
 	case rank > successCount:
@@ -66,4 +65,10 @@ func (l *Latency) ComputeQuantile(quantile float64, unit time.Duration) float64 
 	}
 	value := l.microseconds.ValueAtPercentile(100 * float64(rank) / float64(successCount))
 	return float64(value) / float64(unit.Microseconds())
+}
+
+// computeRank returns the rank, from 1, of a quantile of count samples.
+func computeRank(quantile float64, count int64) int64 {
+	// The tolerance keeps a product such as 0.99 * 100 from rounding up to the next rank.
+	return int64(math.Ceil(quantile*float64(count) - 1e-6))
 }

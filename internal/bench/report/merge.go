@@ -1,12 +1,13 @@
 package report
 
 import (
-	"bufio"
 	"bytes"
+	"compress/gzip"
 	"encoding/gob"
 	"errors"
 	"fmt"
 	"io"
+	"maps"
 	"os"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
@@ -15,16 +16,20 @@ import (
 	"holloway.example/rootcast/internal/bench/ledger"
 )
 
-// A result file is a gob stream: fileFormat, a fileHeader, then batches of spans, of which only the last is empty.
+// A result file is a gzipped gob stream: fileFormat, a fileHeader, then batches of spans, of which only the last is empty.
 const (
-	fileFormat     = "rootcast-bench result 1"
+	fileFormat     = "rootcast-bench result 2"
 	spansPerRecord = 1 << 16
 )
 
 type fileHeader struct {
 	Report        *Report
 	UnknownWrites []keyspace.WriteID
+	OmitsSpans    bool
 }
+
+// NotCrossCheckedNote is the note of a merge of files of which any has no spans.
+const NotCrossCheckedNote = "not cross-checked: a result file has no ledger, so reads were not checked against the writes of all generators"
 
 type encodedLatency struct {
 	Histogram   *hdrhistogram.Snapshot
@@ -54,11 +59,15 @@ func (l *Latency) GobDecode(data []byte) error {
 	return nil
 }
 
-// Write writes the content of a result file: a generator's report, and the spans that Merge checks.
+// Write writes the content of a result file: a generator's report, and the spans that Merge checks, which may be nil.
 func Write(output io.Writer, report *Report, spans *ledger.Ledger) error {
-	writer := bufio.NewWriter(output)
+	omitsSpans := spans == nil
+	if omitsSpans {
+		spans = ledger.New(0)
+	}
+	writer := gzip.NewWriter(output)
 	encoder := gob.NewEncoder(writer)
-	err := errors.Join(encoder.Encode(fileFormat), encoder.Encode(fileHeader{report, spans.UnknownWrites()}))
+	err := errors.Join(encoder.Encode(fileFormat), encoder.Encode(fileHeader{report, spans.UnknownWrites(), omitsSpans}))
 	if err != nil {
 		return err
 	}
@@ -74,7 +83,7 @@ func Write(output io.Writer, report *Report, spans *ledger.Ledger) error {
 	if len(batch) > 0 {
 		err = encoder.Encode(batch)
 	}
-	return errors.Join(err, encoder.Encode(batch[:0]), writer.Flush())
+	return errors.Join(err, encoder.Encode(batch[:0]), writer.Close())
 }
 
 // merger accumulates the result files of one run.
@@ -82,7 +91,8 @@ type merger struct {
 	report *Report
 	spans  *ledger.Ledger
 	// paths maps a generator's index to its file.
-	paths map[int]string
+	paths      map[int]string
+	omitsSpans bool
 }
 
 // Merge combines the result files of all generators of one run, and checks each
@@ -102,7 +112,11 @@ func Merge(paths []string) (*Report, error) {
 			return nil, fmt.Errorf("the result file of generator %d of %d is missing", index, m.report.Parameters.GeneratorCount)
 		}
 	}
-	m.report.VerifySpans(m.spans)
+	if m.omitsSpans {
+		m.report.Notes = append(m.report.Notes, NotCrossCheckedNote)
+	} else {
+		m.report.VerifySpans(m.spans)
+	}
 	return m.report, nil
 }
 
@@ -122,25 +136,35 @@ func (m *merger) addFile(path string) error {
 		return err
 	}
 	defer file.Close()
-	decoder := gob.NewDecoder(file)
+	content, err := gzip.NewReader(file)
+	if err != nil {
+		return fmt.Errorf("format is not %q: %w", fileFormat, err)
+	}
+	decoder := gob.NewDecoder(content)
 	var format string
 	if err := decoder.Decode(&format); err != nil || format != fileFormat {
 		return fmt.Errorf("format is %.64q, expected %q", format, fileFormat)
 	}
-	header := fileHeader{Report: &Report{}}
+	header := fileHeader{Report: &Report{Timelines: map[int]Timeline{}}}
 	if err := decoder.Decode(&header); err != nil {
 		return fmt.Errorf("reading the report: %w", err)
 	}
 	if err := m.addReport(header.Report, path); err != nil {
 		return err
 	}
+	m.omitsSpans = m.omitsSpans || header.OmitsSpans
 	for _, write := range header.UnknownWrites {
 		m.spans.AddUnknownWrite(write)
 	}
 	var cursor ledger.Cursor
 	for {
 		var batch []ledger.Span
-		if err := decoder.Decode(&batch); err != nil {
+		err := decoder.Decode(&batch)
+		if err == nil && len(batch) == 0 {
+			// The end of the stream has the checksum.
+			_, err = io.ReadAll(content)
+		}
+		if err != nil {
 			return fmt.Errorf("reading spans: %w", err)
 		}
 		if len(batch) == 0 {
@@ -170,6 +194,8 @@ func (m *merger) addReport(other *Report, path string) error {
 			other.Parameters, other.InitialVersion, r.Parameters, r.InitialVersion)
 	}
 	r.LoadDuration = max(r.LoadDuration, other.LoadDuration)
+	maps.Copy(r.Timelines, other.Timelines)
+	r.NodeSamples = append(r.NodeSamples, other.NodeSamples...)
 	r.Unmeasured.Add(&other.Unmeasured)
 	r.Violations.add(other.Violations)
 	r.Failures.add(other.Failures)

@@ -3,6 +3,7 @@
 package report
 
 import (
+	"cmp"
 	"slices"
 	"time"
 )
@@ -31,9 +32,12 @@ const (
 const (
 	PhaseCommits     = "commits"
 	PhaseReads       = "reads"
+	PhaseLatestReads = "latest_reads"
 	PhaseCachedReads = "cached_reads"
 	PhaseOneBroker   = "one_broker"
 	PhaseAllBrokers  = "all_brokers"
+	// AloneSuffix ends the name of the phase in which a heavy user repeats an activity without other jobs.
+	AloneSuffix = "_alone"
 )
 
 // Names of the member counters that have their own figure.
@@ -78,6 +82,11 @@ type Report struct {
 	Exchanges  []Exchange
 	Violations Findings
 	Failures   Findings
+	// Notes lists the ways in which the run departs from its definition.
+	Notes []string
+	// Timelines is keyed by the generator's index.
+	Timelines   map[int]Timeline
+	NodeSamples []NodeSample
 }
 
 // Findings counts events, and keeps the first MaxExampleCount messages.
@@ -158,6 +167,21 @@ type Phase struct {
 	Duration time.Duration
 	Traffic  Traffic
 	Usage    Usage
+	// IsBaseline marks the phase with whose latencies the others are compared.
+	IsBaseline bool
+	// Note describes what the phase did, such as the node that it slowed.
+	Note string
+	// SlowedTraffic, unless it is nil, has the requests of the sessions on a slowed node. Traffic has only their completion counts.
+	SlowedTraffic *Traffic
+	HeavyUser     HeavyUser
+}
+
+// HeavyUser describes the work of the heavy user in a phase of the noisy workload.
+type HeavyUser struct {
+	Rate         float64 `json:"per_s"`
+	Unit         string  `json:"unit"`
+	CheckedCount int64   `json:"checked_count"`
+	FailedCount  int64   `json:"failed_count"`
 }
 
 // AddPhase appends phase, or extends an earlier phase of the same name.
@@ -180,6 +204,10 @@ func (r *Report) findPhase(name string) *Phase {
 // add adds other's duration and measurements.
 func (p *Phase) add(other *Phase) {
 	p.Duration += other.Duration
+	p.HeavyUser.Rate += other.HeavyUser.Rate
+	p.HeavyUser.Unit = cmp.Or(p.HeavyUser.Unit, other.HeavyUser.Unit)
+	p.HeavyUser.CheckedCount += other.HeavyUser.CheckedCount
+	p.HeavyUser.FailedCount += other.HeavyUser.FailedCount
 	for name, increase := range other.Usage.Counters {
 		if p.Usage.Counters == nil {
 			p.Usage.Counters = map[string]uint64{}

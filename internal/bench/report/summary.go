@@ -56,10 +56,28 @@ type Figures struct {
 type PhaseSummary struct {
 	Name string `json:"name"`
 	Figures
+	Note string `json:"note,omitempty"`
+	// The ratios are to the baseline phase, if the workload has one.
+	HandoffP50Ratio float64         `json:"handoff_p50_ratio,omitempty"`
+	HandoffP99Ratio float64         `json:"handoff_p99_ratio,omitempty"`
+	ReadP99Ratio    float64         `json:"read_p99_ratio,omitempty"`
+	SlowedSessions  *SlowedSessions `json:"slowed_sessions,omitempty"`
+	HeavyUser       HeavyUser       `json:"heavy_user,omitzero"`
+	// HeavyRateRatio is the heavy user's rate over its rate alone.
+	HeavyRateRatio float64 `json:"heavy_rate_ratio,omitempty"`
+}
+
+// SlowedSessions describes the requests in which a session on a slowed node took part.
+type SlowedSessions struct {
+	HandoffP99  float64 `json:"handoff_p99_ms"`
+	ReadP99     float64 `json:"read_p99_ms"`
+	FailedCount int64   `json:"failed_count"`
 }
 
 // Summary is the JSON result of a run. The JSON names are stable.
 type Summary struct {
+	// Timeline is first, so that the end of the JSON has the figures of the whole run.
+	Timeline []Interval `json:"timeline,omitempty"`
 	Parameters
 	Figures
 	ViolationCount    int64   `json:"violation_count"`
@@ -74,10 +92,12 @@ type Summary struct {
 	ExchangeCount          int     `json:"exchange_count,omitempty"`
 	RecoverySeconds        float64 `json:"recovery_s,omitempty"`
 	MemberFetchRatio       float64 `json:"member_fetch_ratio,omitempty"`
+	LatestReadRate         float64 `json:"latest_reads_per_s,omitempty"`
 	CachedReadCPUSeconds   float64 `json:"cached_read_cpu_s_per_million,omitempty"`
 
 	// Phases is omitted if there is only one.
 	Phases            []PhaseSummary `json:"phases,omitempty"`
+	Notes             []string       `json:"notes,omitempty"`
 	ViolationExamples []string       `json:"violation_examples,omitempty"`
 	FailureExamples   []string       `json:"failure_examples,omitempty"`
 }
@@ -99,7 +119,10 @@ func (r *Report) Summarize() *Summary {
 			headline.add(phase)
 		}
 		if len(r.Phases) > 1 {
-			summary.Phases = append(summary.Phases, PhaseSummary{phase.Name, phase.ComputeFigures()})
+			summary.Phases = append(summary.Phases, r.summarizePhase(phase))
+		}
+		if phase.SlowedTraffic != nil {
+			all.Traffic.Add(phase.SlowedTraffic)
 		}
 		if phase.IsFault {
 			for _, metric := range []Metric{MetricHandoff, MetricCommit, MetricRead} {
@@ -110,11 +133,29 @@ func (r *Report) Summarize() *Summary {
 	}
 	headline.Usage.MaxRSSBytes = all.Usage.MaxRSSBytes
 	summary.Figures = headline.ComputeFigures()
-	summary.FailedCount = all.Traffic.FailedCount
-	summary.CheckedCount = all.Traffic.CheckedCount + r.Unmeasured.CheckedCount
+	summary.FailedCount = all.Traffic.FailedCount + r.Unmeasured.FailedCount
+	summary.CheckedCount = all.Traffic.CheckedCount + r.Unmeasured.CheckedCount + all.HeavyUser.CheckedCount
 	r.summarizeExchanges(summary)
 	r.summarizeSaturation(summary)
 	r.summarizeStorm(summary)
+	return summary
+}
+
+func (r *Report) summarizePhase(phase *Phase) PhaseSummary {
+	summary := PhaseSummary{Name: phase.Name, Figures: phase.ComputeFigures(), Note: phase.Note, HeavyUser: phase.HeavyUser}
+	if index := slices.IndexFunc(r.Phases, func(other *Phase) bool { return other.IsBaseline }); index >= 0 {
+		baseline := r.Phases[index].ComputeFigures()
+		summary.HandoffP50Ratio = divide(summary.HandoffP50, baseline.HandoffP50)
+		summary.HandoffP99Ratio = divide(summary.HandoffP99, baseline.HandoffP99)
+		summary.ReadP99Ratio = divide(summary.ReadP99, baseline.ReadP99)
+	}
+	if phase.SlowedTraffic != nil {
+		slowed := (&Phase{Traffic: *phase.SlowedTraffic}).ComputeFigures()
+		summary.SlowedSessions = &SlowedSessions{slowed.HandoffP99, slowed.ReadP99, slowed.FailedCount}
+	}
+	if alone := r.findPhase(phase.Name + AloneSuffix); alone != nil {
+		summary.HeavyRateRatio = divide(phase.HeavyUser.Rate, alone.HeavyUser.Rate)
+	}
 	return summary
 }
 
@@ -211,6 +252,9 @@ func (r *Report) summarizeSaturation(summary *Summary) {
 	if phase := r.findPhase(PhaseReads); phase != nil {
 		summary.ReadRate = phase.ComputeFigures().ReadRate
 	}
+	if phase := r.findPhase(PhaseLatestReads); phase != nil {
+		summary.LatestReadRate = phase.ComputeFigures().ReadRate
+	}
 	if phase := r.findPhase(PhaseCachedReads); phase != nil {
 		summary.CachedReadCPUSeconds = divide(phase.Usage.BusiestBrokerCPUSeconds, float64(phase.Traffic.ReadCount)/1e6)
 	}
@@ -231,10 +275,13 @@ func (r *Report) summarizeStorm(summary *Summary) {
 	summary.MemberFetchRatio = divide(countPerRound(all, r.Parameters.GeneratorCount), countPerRound(single, 1)*float64(r.TopLevelBrokerCount))
 }
 
-// divide returns the rounded quotient, or 0 if the divisor is 0.
+// divide returns the rounded quotient, or 0 if the divisor is 0. Infinity stays Infinity.
 func divide(dividend, divisor float64) float64 {
 	if divisor == 0 {
 		return 0
+	}
+	if dividend == Infinity {
+		return Infinity
 	}
 	return round(dividend / divisor)
 }

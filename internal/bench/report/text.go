@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"text/tabwriter"
 )
 
 // FormatFigure formats a latency or a duration that may be Infinity.
@@ -28,6 +29,7 @@ func (s *Summary) String() string {
 			addLine(label, format, FormatFigure(value))
 		}
 	}
+	writeTable(&text, intervalHeader, s.Timeline)
 	addLine("run", "%s at %s on %s, %.1f s", s.Workload, s.Scale, s.Target, s.DurationSeconds)
 	addLine("handoff", "p50 %s ms, p99 %s ms, p99.9 %s ms (%d handoffs)",
 		FormatFigure(s.HandoffP50), FormatFigure(s.HandoffP99), FormatFigure(s.HandoffP999), s.HandoffCount)
@@ -35,6 +37,7 @@ func (s *Summary) String() string {
 	addLatency("read", s.ReadP50, s.ReadP99, s.ReadMax)
 	addLatency("lateness", s.LatenessP50, s.LatenessP99, s.LatenessMax)
 	addLine("throughput", "%.0f commits/s, %.0f reads/s", s.CommitRate, s.ReadRate)
+	addOptional("Latest", "%s reads/s", s.LatestReadRate)
 	addOptional("watch", "p99 %s ms", s.WatchP99)
 	addOptional("exchange", "%s s", s.ExchangeSeconds)
 	addOptional("recovery", "%s s", s.RecoverySeconds)
@@ -43,10 +46,9 @@ func (s *Summary) String() string {
 	addLine("CPU cores", "members %.2f, brokers %.2f, generator %.2f", s.MemberCPUCores, s.BrokerCPUCores, s.GeneratorCPUCores)
 	addLine("max RSS", "member %.0f MiB, relay %.0f MiB, broker %.0f MiB", s.MemberRSS, s.RelayRSS, s.BrokerRSS)
 	addLine("members", "%d nodes and entries sent, %d elections, %d checkpoints", s.MemberFetchCount, s.ElectionCount, s.CheckpointCount)
-	for _, phase := range s.Phases {
-		addLine("phase", "%-20s handoff p50 %s ms, p99 %s ms, max %s ms; %.0f commits/s, %.0f reads/s, %d failed",
-			phase.Name, FormatFigure(phase.HandoffP50), FormatFigure(phase.HandoffP99), FormatFigure(phase.HandoffMax),
-			phase.CommitRate, phase.ReadRate, phase.FailedCount)
+	writeTable(&text, phaseHeader, s.Phases)
+	for _, note := range s.Notes {
+		addLine("NOTE", "%s", note)
 	}
 	for _, example := range s.FailureExamples {
 		addLine("failure", "%s", example)
@@ -54,7 +56,75 @@ func (s *Summary) String() string {
 	for _, example := range s.ViolationExamples {
 		addLine("VIOLATION", "%s", example)
 	}
-	addLine("answers", "%d checked, %d violations, %d failed (and %d in the warm-up)",
+	addLine("answers", "%d checked, %d violations, %d failed (%d of them in the warm-up)",
 		s.CheckedCount, s.ViolationCount, s.FailedCount, s.WarmupFailedCount)
 	return text.String()
+}
+
+// Latencies are in milliseconds.
+const (
+	phaseHeader    = "phase\thandoff p50\tp99\tmax\tread p99\tcommits/s\treads/s\tfailed\t"
+	intervalHeader = "second\tphase\thandoff p50/p99\tcommit\tread\tlate p99\tfailed\tsteal\tleader\t"
+)
+
+// writeTable aligns the tab-separated cells of rows, if there are any.
+func writeTable[Row interface{ formatRow() string }](text *strings.Builder, header string, rows []Row) {
+	if len(rows) == 0 {
+		return
+	}
+	table := tabwriter.NewWriter(text, 0, 0, 2, ' ', 0)
+	fmt.Fprintln(table, header)
+	for _, row := range rows {
+		fmt.Fprintln(table, row.formatRow())
+	}
+	// A strings.Builder does not fail.
+	_ = table.Flush()
+}
+
+func formatWithRatio(value, ratio float64) string {
+	if ratio == 0 || value == Infinity {
+		return FormatFigure(value)
+	}
+	return fmt.Sprintf("%s (%.1fx)", FormatFigure(value), ratio)
+}
+
+func (p PhaseSummary) formatRow() string {
+	var details []string
+	if p.Note != "" {
+		details = append(details, p.Note)
+	}
+	if slowed := p.SlowedSessions; slowed != nil {
+		details = append(details, fmt.Sprintf("its sessions: handoff p99 %s, read p99 %s, %d failed",
+			FormatFigure(slowed.HandoffP99), FormatFigure(slowed.ReadP99), slowed.FailedCount))
+	}
+	if heavy := p.HeavyUser; heavy.Unit != "" {
+		details = append(details, fmt.Sprintf("heavy user: %.1f %s/s, %d failed", heavy.Rate, heavy.Unit, heavy.FailedCount))
+	}
+	if p.HeavyRateRatio != 0 {
+		details = append(details, fmt.Sprintf("%.0f%% of its rate alone", 100*p.HeavyRateRatio))
+	}
+	return fmt.Sprintf("%s\t%s\t%s\t%s\t%s\t%.0f\t%.0f\t%d\t%s", p.Name,
+		formatWithRatio(p.HandoffP50, p.HandoffP50Ratio), formatWithRatio(p.HandoffP99, p.HandoffP99Ratio), FormatFigure(p.HandoffMax),
+		formatWithRatio(p.ReadP99, p.ReadP99Ratio), p.CommitRate, p.ReadRate, p.FailedCount, strings.Join(details, "; "))
+}
+
+func (i Interval) formatRow() string {
+	const maxPrintedChangeCount = 4
+	var details []string
+	if worst := i.WorstGenerator; worst != nil {
+		details = append(details, fmt.Sprintf("generator %d p99 %s late %s steal %.0f%%",
+			worst.Index, FormatFigure(worst.HandoffP99), FormatFigure(worst.LatenessP99), worst.StealPercent))
+	}
+	details = append(details, i.Changes[:min(len(i.Changes), maxPrintedChangeCount)]...)
+	if len(i.Changes) > maxPrintedChangeCount {
+		details = append(details, fmt.Sprint(len(i.Changes)-maxPrintedChangeCount, " more changes"))
+	}
+	shortener := strings.NewReplacer("_duration_seconds", "", "_seconds", "")
+	for _, worst := range i.WorstHistograms {
+		details = append(details, fmt.Sprintf("%s %s p99 %s", worst.Node, shortener.Replace(worst.Series), FormatFigure(worst.P99)))
+	}
+	formatPair := func(p50, p99 float64) string { return FormatFigure(p50) + "/" + FormatFigure(p99) }
+	return fmt.Sprintf("%d\t%s\t%s\t%s\t%s\t%s\t%d\t%.0f%%\t%s\t%s", i.StartSecond, i.Phase,
+		formatPair(i.HandoffP50, i.HandoffP99), formatPair(i.CommitP50, i.CommitP99), formatPair(i.ReadP50, i.ReadP99),
+		FormatFigure(i.LatenessP99), i.FailedCount, i.StealPercent, i.Leader, strings.Join(details, "; "))
 }

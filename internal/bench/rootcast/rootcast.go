@@ -44,8 +44,7 @@ func Open(ctx context.Context, options target.Options) (target.Cluster, error) {
 }
 
 func (c *cluster) launch(ctx context.Context, options target.Options) (err error) {
-	isOtherBuild := options.Binary != ""
-	if !isOtherBuild {
+	if options.Binary == "" {
 		if options.Binary, err = os.Executable(); err != nil {
 			return err
 		}
@@ -54,7 +53,7 @@ func (c *cluster) launch(ctx context.Context, options target.Options) (err error
 		Binary: options.Binary, Directory: options.Directory,
 		MemberCount: options.MemberCount, BrokerCount: options.BrokerCount, Fanout: options.Fanout,
 		ExtraMemberArguments: options.MemberArguments, ExtraBrokerArguments: options.BrokerArguments,
-		EnablePprof: options.EnablePprof, OmitMetricsFlag: isOtherBuild,
+		EnablePprof: options.EnablePprof, EnableParentMetrics: true, BeforeStart: options.BeforeStart,
 	})
 	if err != nil {
 		return err
@@ -108,6 +107,9 @@ type session struct{ inner *client.Session }
 
 // requireVersion returns the option that hands the session a version of its store.
 func (s session) requireVersion(version uint64) client.ReadOption {
+	if version == target.Latest {
+		return client.Latest()
+	}
 	return client.AtLeast(client.Token{Store: s.inner.Token().Store, Version: version})
 }
 

@@ -5,6 +5,7 @@ package target
 import (
 	"context"
 	"iter"
+	"math"
 	"time"
 
 	"holloway.example/rootcast/internal/devcluster"
@@ -22,7 +23,12 @@ type Options struct {
 	MemberCount, BrokerCount, Fanout int
 	MemberArguments, BrokerArguments []string
 	EnablePprof                      bool
+	// BeforeStart is that of devcluster.Options. A target without brokers ignores it.
+	BeforeStart func(*devcluster.Cluster) error
 }
+
+// Latest, as the handedVersion of a read, makes it linearizable.
+const Latest uint64 = math.MaxUint64
 
 // Opener starts a cluster, or attaches to a running one.
 type Opener func(ctx context.Context, options Options) (Cluster, error)
@@ -54,7 +60,7 @@ type Session interface {
 	// kv.IsRetryable is true of its error only if nothing was applied.
 	Commit(ctx context.Context, operations []kv.Operation) (uint64, error)
 	// Read returns one entry for each key, present or absent.
-	// The snapshot is at least as new as the session and as handedVersion, which may be zero.
+	// The snapshot is at least as new as the session and as handedVersion, which may be zero or Latest.
 	Read(ctx context.Context, keys []string, handedVersion uint64) ([]kv.Entry, error)
 	// List returns the entries under prefix in key order, with the freshness of Read.
 	List(ctx context.Context, prefix string, handedVersion uint64) ([]kv.Entry, error)
