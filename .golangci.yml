@@ -293,6 +293,8 @@ linters:
             - holloway.example/rootcast/internal/bench/
             - holloway.example/rootcast/internal/devcluster
             - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/mutation
+            - holloway.example/rootcast/internal/poll
             - holloway.example/rootcast/internal/prefetch
         no-io:
           list-mode: lax

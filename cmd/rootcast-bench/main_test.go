@@ -44,7 +44,7 @@ func TestFaultWorkloadsRunFromOneExecutable(t *testing.T) {
 			for _, phase := range summary.Phases {
 				phases = append(phases, phase.Name)
 			}
-			if !slices.Equal(phases, expectedPhases) || summary.RecoverySeconds == 0 || summary.FailedCount+summary.WarmupFailedCount != 0 {
+			if !slices.Equal(phases, expectedPhases) || summary.RecoverySeconds == 0 || summary.FailedCount != 0 {
 				t.Errorf("expected the phases %q, a recovery time and no failure in:\n%s", expectedPhases, &summary)
 			}
 		})

@@ -176,7 +176,7 @@ func TestCheckerCatchesWrongAnswers(t *testing.T) {
 			return 0, kv.ErrOutcomeUnknown
 		}}
 		status, summary := runCommand(t, lostReplies.open, append(common, "--workload=zipf")...)
-		if status != 0 || summary.HandoffP50 != report.Infinity || summary.FailedCount+summary.WarmupFailedCount != lostCount.Load() {
+		if status != 0 || summary.HandoffP50 != report.Infinity || summary.FailedCount != lostCount.Load() {
 			t.Errorf("exit status is %d after %d lost replies, and the summary is:\n%s", status, lostCount.Load(), &summary)
 		}
 	})

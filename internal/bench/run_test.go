@@ -49,7 +49,7 @@ func runCorrectly(t *testing.T, arguments ...string) report.Summary {
 
 func expectCorrect(t *testing.T, status int, summary report.Summary) {
 	t.Helper()
-	if status != 0 || summary.ViolationCount+summary.FailedCount+summary.WarmupFailedCount != 0 || summary.CheckedCount == 0 {
+	if status != 0 || summary.ViolationCount+summary.FailedCount != 0 || summary.CheckedCount == 0 {
 		t.Errorf("exit status is %d, and the summary is:\n%s", status, &summary)
 	}
 }

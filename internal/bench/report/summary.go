@@ -110,6 +110,7 @@ func (r *Report) Summarize() *Summary {
 		ViolationCount:    r.Violations.Count,
 		WarmupFailedCount: r.Unmeasured.FailedCount,
 		LoadSeconds:       round(r.LoadDuration.Seconds()),
+		Notes:             r.Notes,
 		ViolationExamples: r.Violations.Examples,
 		FailureExamples:   r.Failures.Examples,
 	}

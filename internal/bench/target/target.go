@@ -27,7 +27,7 @@ type Options struct {
 	BeforeStart func(*devcluster.Cluster) error
 }
 
-// Latest, as the handedVersion of a read, makes it linearizable.
+// Latest is the handedVersion of a linearizable read.
 const Latest uint64 = math.MaxUint64
 
 // Opener starts a cluster, or attaches to a running one.
