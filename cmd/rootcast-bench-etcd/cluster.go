@@ -94,7 +94,7 @@ func (c *cluster) start(ctx context.Context, options target.Options) error {
 			return err
 		}
 		c.clients = append(c.clients, client)
-		if _, err := (session{client}).Read(ctx, []string{"bench/probe"}, 0); err != nil {
+		if _, err := (session{client: client}).execute(ctx, clientv3.OpGet("bench/probe")); err != nil {
 			return fmt.Errorf("wait for etcd: %w", errors.Join(err, context.Cause(ctx)))
 		}
 	}
@@ -159,7 +159,7 @@ func (c *cluster) Brokers() []*devcluster.Node { return nil }
 func (c *cluster) EndpointCount() int          { return c.endpointCount }
 
 func (c *cluster) Dial(context.Context, int) (target.Connection, error) {
-	return session{c.clients[c.dialCount.Add(1)%clientCount]}, nil
+	return session{client: c.clients[c.dialCount.Add(1)%clientCount]}, nil
 }
 
 func (c *cluster) FetchStatus(ctx context.Context) (kv.Status, error) {
