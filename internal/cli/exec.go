@@ -4,8 +4,10 @@ import (
 	"context"
 	"crypto/rand"
 	"errors"
+	"fmt"
 	"math"
 	"os"
+	"os/exec"
 	"strconv"
 	"strings"
 	"time"
@@ -27,7 +29,7 @@ type layoutFlags struct{ size, nodeIndex, ranksPerNode string }
 func newExecCommand() *cobra.Command {
 	command := &cobra.Command{
 		Use:   "exec -n SIZE [--prefix P --node-index I --ranks-per-node LIST] -- PROGRAM [ARGUMENT ...]",
-		Short: "Start the ranks of an MPI job on this node, and serve them PMI-1",
+		Short: "Start the ranks of an MPI job on this node, and serve them PMI-1 and PMIx",
 		Long: `Start this node's ranks of a job, and serve PMI-1 to them through the store. Run one
 launcher on each node, with the same flags except for --node-index. With only -n,
 all ranks run on this node.
@@ -36,7 +38,9 @@ Every launcher exits once all ranks of the job have. An abort, a failed rank, a 
 launcher or a start-up --timeout ends every launcher with a nonzero status.
 
 SIGUSR1 and SIGUSR2 go to this node's ranks. SIGTERM goes to the ranks of all nodes,
-which then have --grace-period to write a checkpoint. Open MPI is not supported.`,
+which then have --grace-period to write a checkpoint.
+
+Open MPI needs PMIx, which is also served if rootcast-pmix is installed.`,
 		Example: `  rootcast exec -n 4 -- ./allreduce
   rootcast exec -n 64 --prefix job/42/1/ --node-index 3 --ranks-per-node 8 -- ./allreduce`,
 		Args:                  requireArguments(1, math.MaxInt),
@@ -53,11 +57,18 @@ which then have --grace-period to write a checkpoint. Open MPI is not supported.
 	flags.DurationVar(&options.LeaseTTL, "ttl", defaultLauncherTTL, "`time` after which the job fails if a launcher has died")
 	flags.DurationVar(&options.FinalizeTimeout, "finalize-timeout", defaultFinalizeTimeout,
 		"`time` that the job has to end after the exit of a rank that may not have called MPI_Finalize")
+	flags.StringVar(&options.PMIxHelper, "pmix-helper", "",
+		"`path` of rootcast-pmix, or \"\" to serve only PMI-1 (default: search this executable's directory, then PATH)")
 	addGracePeriodFlag(command, &options.GracePeriod)
 	requireFlags(command, "size")
 	command.RunE = func(_ *cobra.Command, argv []string) error {
 		if err := layout.resolve(command, &options); err != nil {
 			return err
+		}
+		if !flags.Changed("pmix-helper") {
+			options.PMIxHelper = pmi.FindPMIxHelper()
+		} else if _, err := exec.LookPath(options.PMIxHelper); err != nil && options.PMIxHelper != "" {
+			return fmt.Errorf("--pmix-helper: %w", err)
 		}
 		options.Argv = argv
 		return runLauncher(common, options)

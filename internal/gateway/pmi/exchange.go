@@ -35,10 +35,12 @@ type exchange struct {
 	pendingPuts map[string]string
 }
 
-// rankEvent is a rank's arrival at a barrier, or its exit if release is nil.
+// rankEvent is the arrival at a barrier of rankCount ranks, starting at rank, or their exit if release is nil.
 type rankEvent struct {
-	rank    int
-	release chan struct{}
+	rank, rankCount int
+	release         chan struct{}
+	// mayBeLate marks a PMIx fence without data. Open MPI can skip the fences of MPI_Init, and the first is then that of MPI_Finalize.
+	mayBeLate bool
 }
 
 func (l *launcher) putValue(key, value string) error {
@@ -83,11 +85,11 @@ func (l *launcher) readKey(key string) (value string, isFound bool, err error) {
 }
 
 // enterBarrier returns once all ranks of the job have entered.
-func (l *launcher) enterBarrier(rank int) error {
-	release := make(chan struct{})
-	l.exchange.events <- rankEvent{rank: rank, release: release}
+func (l *launcher) enterBarrier(arrival rankEvent) error {
+	arrival.release = make(chan struct{})
+	l.exchange.events <- arrival
 	select {
-	case <-release:
+	case <-arrival.release:
 		return nil
 	case <-l.job.Done():
 		return context.Cause(l.job)
@@ -122,21 +124,21 @@ func (l *launcher) completeRound(round int, first rankEvent) error {
 	ctx, isExit := l.job, first.release == nil
 	// On a single node, MPI_Init of MPICH 5 has no barrier. The first is that of MPI_Finalize, which ranks may reach hours apart.
 	hasStarted := l.Layout.nodeCount == 1 && l.exchange.initializedCount.Load() >= int64(l.rankCount)
-	if round == 0 && !isExit && !hasStarted {
+	if round == 0 && !isExit && !hasStarted && !first.mayBeLate {
 		var cancel context.CancelFunc
 		ctx, cancel = l.newRequestContext()
 		defer cancel()
 	}
 	events := []rankEvent{first}
-	for len(events) < l.rankCount {
+	for arrivedCount := first.rankCount; arrivedCount < l.rankCount; {
 		event, err := l.receiveEvent(ctx)
 		if err != nil {
-			return fmt.Errorf("start-up: only %d of the node's %d ranks entered the first barrier within %s", len(events), l.rankCount, l.Timeout)
+			return fmt.Errorf("start-up: only %d of the node's %d ranks entered the first barrier within %s", arrivedCount, l.rankCount, l.Timeout)
 		}
 		if isExit != (event.release == nil) {
 			return fmt.Errorf("of ranks %d and %d, one has exited while the other waits in a barrier", first.rank, event.rank)
 		}
-		events = append(events, event)
+		events, arrivedCount = append(events, event), arrivedCount+event.rankCount
 	}
 	if err := l.commitPuts(round, isExit); err != nil {
 		return fmt.Errorf("commit the node's puts: %w", err)
@@ -159,26 +161,31 @@ func (l *launcher) completeRound(round int, first rankEvent) error {
 
 // commitPuts makes the node's one commit of a round, unless there is nothing to write.
 func (l *launcher) commitPuts(round int, isExit bool) error {
-	var txn client.Txn
-	addPut := func(name, value string) {
-		txn.Operations = append(txn.Operations, client.PutWithLeaseOperation(l.formatName(name), []byte(value), l.leaseID))
-	}
+	var puts []client.Operation
 	l.exchange.mutex.Lock()
 	for key, value := range l.exchange.pendingPuts {
-		addPut("kvs/"+key, value)
+		puts = append(puts, l.newPutOperation("kvs/"+key, []byte(value)))
 	}
 	clear(l.exchange.pendingPuts)
 	l.exchange.mutex.Unlock()
 	if isExit {
-		addPut("exit", strconv.Itoa(round))
+		puts = append(puts, l.newPutOperation("exit", []byte(strconv.Itoa(round))))
 	} else {
-		l.exchange.isAfterEmptyBarrier.Store(len(txn.Operations) == 0)
+		l.exchange.isAfterEmptyBarrier.Store(len(puts) == 0)
 	}
-	if len(txn.Operations) == 0 {
+	if len(puts) == 0 {
 		return nil
 	}
+	return l.commitOperations(puts...)
+}
+
+func (l *launcher) newPutOperation(name string, value []byte) client.Operation {
+	return client.PutWithLeaseOperation(l.formatName(name), value, l.leaseID)
+}
+
+func (l *launcher) commitOperations(operations ...client.Operation) error {
 	ctx, cancel := l.newRequestContext()
 	defer cancel()
-	_, err := l.session.Commit(ctx, txn)
+	_, err := l.session.Commit(ctx, client.Txn{Operations: operations})
 	return err
 }

@@ -1,15 +1,20 @@
-// Package pmi starts one node's ranks of a job and serves them PMI-1, through the public client.
+// Package pmi starts one node's ranks of a job and serves them PMI-1 and PMIx, through the public client.
+// The wire protocol of PMIx is served by an optional helper process, cmd/rootcast-pmix.
 //
 // The launchers of a job share these names under the job's prefix. Every key belongs to
 // the lease of the launcher that wrote it, so none outlives the job even if all are killed.
 //
 //	pmi/node/INDEX    the launcher's layout; each launcher watches the next one's
 //	pmi/kvs/KEY       the ranks' puts
+//	pmi/fence/G/S/N   the PMIx data of node N, for fence number S of the group of ranks G
+//	pmi/rank/E/R      the PMIx data of rank R, published on request after E fences of the whole job
+//	pmi/request/N/K   asks node N to publish pmi/K
 //	pmi/exit          the round of pmi/exchange at which a node had no ranks left
 //	pmi/abort         the first failure; every launcher watches it
 //	pmi/reserve       padding, which the commit of pmi/abort deletes
 //	pmi/start         barrier: every launcher has registered
-//	pmi/exchange      barrier: each PMI barrier, and then the exit of all ranks
+//	pmi/exchange      barrier: each PMI barrier or PMIx fence of the whole job, and then the exit of all ranks
+//	pmi/fence/G       barrier: each PMIx fence of a list of ranks
 //	pmi/done          barrier: no launcher watches another any more
 //	pmi/aborted       barrier: every launcher has seen the failure
 //
@@ -54,6 +59,8 @@ type Options struct {
 	Prefix      string
 	Argv        []string
 	Environment []string
+	// PMIxHelper is the path of rootcast-pmix. If it is empty, only PMI-1 is served.
+	PMIxHelper string
 	// Stdin goes to rank 0. All three should be files, which the ranks inherit.
 	Stdin          io.Reader
 	Stdout, Stderr io.Writer
@@ -91,6 +98,8 @@ type launcher struct {
 	leaseID              client.LeaseID
 	exchange             exchange
 	processes            *proctree.Tree
+	// pmix is nil if PMIx is not served.
+	pmix *pmixServer
 	// guards has room for one guard of each rank.
 	guards chan groupGuard
 
@@ -118,6 +127,15 @@ func Run(ctx context.Context, session *client.Session, options Options) error {
 	var err error
 	if l.firstRank, l.rankCount, err = options.Layout.findRanks(options.NodeIndex); err != nil {
 		return err
+	}
+	// The helper starts first, which keeps it out of the process tree: it must outlast every descendant of the ranks.
+	if l.PMIxHelper != "" {
+		if helper, err := l.startHelper(); err != nil {
+			l.disablePMIx(err)
+		} else {
+			defer helper.close()
+			l.pmix = l.newPMIxServer(helper)
+		}
 	}
 	l.processes, err = proctree.New()
 	if err != nil {
@@ -189,7 +207,7 @@ func (l *launcher) register() (*client.Lease, error) {
 }
 
 func (l *launcher) reserveBytes(name string, byteCount int) client.Operation {
-	return client.PutWithLeaseOperation(l.formatName(name), bytes.Repeat([]byte{'-'}, byteCount), l.leaseID)
+	return l.newPutOperation(name, bytes.Repeat([]byte{'-'}, byteCount))
 }
 
 func (l *launcher) putIfAbsent(ctx context.Context, key string, value []byte, otherOperations ...client.Operation) error {
@@ -232,13 +250,18 @@ func (l *launcher) runJob() error {
 	defer stopWatch()
 	l.exchange.events = make(chan rankEvent, 2*l.rankCount)
 	l.exchange.allExited = make(chan struct{})
+	if l.pmix != nil {
+		if err := l.pmix.startServing(); err != nil {
+			return err
+		}
+	}
 	for rank := l.firstRank; rank < l.firstRank+l.rankCount; rank++ {
 		l.ranks.Go(func() {
 			// After a preemption any exit is expected, and the other ranks still need PMI.
 			if err := l.runRank(rank); err != nil && !l.isPreempted.Load() {
 				l.fail(err)
 			} else {
-				l.exchange.events <- rankEvent{rank: rank}
+				l.exchange.events <- rankEvent{rank: rank, rankCount: 1}
 			}
 		})
 	}

@@ -87,3 +87,34 @@ func (l *Layout) formatMapping() string {
 	}
 	return string(mapping) + ")"
 }
+
+// findNode returns the index of a rank's node.
+func (l *Layout) findNode(rank int) (nodeIndex int, isFound bool) {
+	for _, b := range l.blocks {
+		if 0 <= rank && rank < b.nodeCount*b.ranksPerNode {
+			return nodeIndex + rank/b.ranksPerNode, true
+		}
+		nodeIndex, rank = nodeIndex+b.nodeCount, rank-b.nodeCount*b.ranksPerNode
+	}
+	return 0, false
+}
+
+// formatPMIxMaps returns the inputs of PMIx_generate_regex and PMIx_generate_ppn, such as "a,b" and "0,1;2".
+// The other nodes are named by index: ranks connect to the addresses that they exchange, and launchers may share a host.
+func (l *Layout) formatPMIxMaps(ownNodeIndex int, hostName string) (nodeMap, processMap string) {
+	var nodeNames, rankLists []string
+	rank := 0
+	for _, b := range l.blocks {
+		for range b.nodeCount {
+			ranks := make([]string, b.ranksPerNode)
+			for index := range ranks {
+				ranks[index] = strconv.Itoa(rank)
+				rank++
+			}
+			nodeNames = append(nodeNames, "rootcast-node-"+strconv.Itoa(len(nodeNames)))
+			rankLists = append(rankLists, strings.Join(ranks, ","))
+		}
+	}
+	nodeNames[ownNodeIndex] = hostName
+	return strings.Join(nodeNames, ","), strings.Join(rankLists, ";")
+}

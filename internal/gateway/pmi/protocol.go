@@ -74,7 +74,7 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 		}
 		return "cmd=response_to_init rc=0 pmi_version=1 pmi_subversion=1", nil
 	case command == "abort":
-		return "", c.describeAbort(request["exitcode"])
+		return "", c.describeAbort(c.rank, request["exitcode"])
 	case !c.isActive.Load():
 		return "", fmt.Errorf("rank %d sent the PMI request %.128q before init or after finalize", c.rank, line)
 	}
@@ -93,7 +93,7 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 		result, err := c.handleGet(request)
 		return "cmd=get_result " + result, err
 	case "barrier_in":
-		return "cmd=barrier_out rc=0", c.enterBarrier(c.rank)
+		return "cmd=barrier_out rc=0", c.enterBarrier(rankEvent{rank: c.rank, rankCount: 1})
 	case "finalize":
 		c.isActive.Store(false)
 		return "cmd=finalize_ack rc=0", nil
@@ -104,14 +104,14 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 	}
 }
 
-func (c *rankConnection) describeAbort(exitCode string) error {
+func (l *launcher) describeAbort(rank int, exitCode string) error {
 	status, _ := strconv.Atoi(exitCode)
-	return &JobError{Status: max(status&0xff, 1), NodeIndex: c.NodeIndex, Reason: fmt.Sprintf("rank %d aborted with exit code %.32q", c.rank, exitCode)}
+	return &JobError{Status: max(status&0xff, 1), NodeIndex: l.NodeIndex, Reason: fmt.Sprintf("rank %d aborted with exit code %.32q", rank, exitCode)}
 }
 
 // formatKeySpaceName returns a name that differs between jobs, and fits maxNameBytes whatever the prefix.
-func (c *rankConnection) formatKeySpaceName() string {
-	return fmt.Sprintf("rootcast_%016x", xxh3.HashString(c.Prefix))
+func (l *launcher) formatKeySpaceName() string {
+	return fmt.Sprintf("rootcast_%016x", xxh3.HashString(l.Prefix))
 }
 
 // checkKey returns the fields of a refusal, or "" if the request names a valid key.

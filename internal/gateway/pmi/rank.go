@@ -15,20 +15,24 @@ import (
 	"holloway.example/rootcast/internal/proctree"
 )
 
-// openMPIRefusal makes MPI_Init of Open MPI fail and print this component name. Without PMIx, each rank would run as a job
-// of size 1. A variable also reaches programs behind scripts and interpreters. Sites do not set "bml", which has one component.
-const openMPIRefusal = "OMPI_MCA_bml=rootcast_exec_does_not_support_Open_MPI__use_MPICH_or_mpirun"
-
-// runRank returns once the rank's process has been reaped.
-func (l *launcher) runRank(rank int) error {
+// createSocketPair returns the launcher's end, whose Close interrupts a Read, and a blocking end for a child.
+func createSocketPair() (socket, childSocket *os.File, err error) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err == nil {
 		err = unix.SetNonblock(descriptors[0], true)
 	}
 	if err != nil {
+		return nil, nil, err
+	}
+	return os.NewFile(uintptr(descriptors[0]), "pmi"), os.NewFile(uintptr(descriptors[1]), "pmi"), nil
+}
+
+// runRank returns once the rank's process has been reaped.
+func (l *launcher) runRank(rank int) error {
+	socket, rankSocket, err := createSocketPair()
+	if err != nil {
 		return fmt.Errorf("create the PMI socket of rank %d: %w", rank, err)
 	}
-	socket, rankSocket := os.NewFile(uintptr(descriptors[0]), "pmi"), os.NewFile(uintptr(descriptors[1]), "pmi")
 	defer socket.Close()
 	command := l.buildCommand(rank, rankSocket)
 	// Pdeathsig covers the time until the guard exists. It is sent when the thread that started the process ends.
@@ -64,12 +68,15 @@ func (l *launcher) buildCommand(rank int, socket *os.File) *exec.Cmd {
 	if rank == 0 {
 		command.Stdin = l.Stdin
 	}
-	command.Env = append(slices.Clone(l.Environment),
-		"PMI_FD=3", "PMI_RANK="+strconv.Itoa(rank), "PMI_SIZE="+strconv.Itoa(l.Layout.size),
-		"MPI_LOCALRANKID="+strconv.Itoa(rank-l.firstRank), "MPI_LOCALNRANKS="+strconv.Itoa(l.rankCount))
-	if l.Layout.size > 1 {
+	command.Env = slices.Clone(l.Environment)
+	if l.pmix != nil {
+		command.Env = l.pmix.buildEnvironment(rank)
+	} else if l.Layout.size > 1 {
 		command.Env = append(command.Env, openMPIRefusal)
 	}
+	command.Env = append(command.Env,
+		"PMI_FD=3", "PMI_RANK="+strconv.Itoa(rank), "PMI_SIZE="+strconv.Itoa(l.Layout.size),
+		"MPI_LOCALRANKID="+strconv.Itoa(rank-l.firstRank), "MPI_LOCALNRANKS="+strconv.Itoa(l.rankCount))
 	// A new session gives the rank a process group, and lets it read a terminal without SIGTTIN.
 	command.SysProcAttr = &syscall.SysProcAttr{Setsid: true, Pdeathsig: syscall.SIGKILL}
 	return command
@@ -82,6 +89,11 @@ func (l *launcher) buildCommand(rank int, socket *os.File) *exec.Cmd {
 func (c *rankConnection) checkExit(exit proctree.Exit) error {
 	if status := exit.GetStatus(); status != 0 {
 		return &JobError{Status: status, NodeIndex: c.NodeIndex, Reason: fmt.Sprintf("rank %d ended with %s", c.rank, exit)}
+	}
+	if c.pmix != nil {
+		if err := c.pmix.checkExit(c.rank); err != nil {
+			return err
+		}
 	}
 	unfinalizedErr := fmt.Errorf("rank %d exited without finalizing PMI", c.rank)
 	switch defersFinalize, isAfterEmptyBarrier := c.defersFinalize.Load(), c.exchange.isAfterEmptyBarrier.Load(); {

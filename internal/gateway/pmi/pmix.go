@@ -1,0 +1,202 @@
+package pmi
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"log/slog"
+	"slices"
+	"strconv"
+	"strings"
+	"sync/atomic"
+	"time"
+)
+
+// openMPIRefusal makes MPI_Init of Open MPI fail and print this component name. Without PMIx, each rank would run as a job
+// of size 1. A variable also reaches programs behind scripts and interpreters. Sites do not set "bml", which has one component.
+const openMPIRefusal = "OMPI_MCA_bml=install_rootcast-pmix_to_run_Open_MPI_under_rootcast_exec"
+
+// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts.
+type pmixServer struct {
+	*launcher
+	helper *helperProcess
+	// localRanks is indexed by rank minus firstRank.
+	localRanks []pmixRank
+	// started gets the result of the helper's start-up.
+	started chan error
+	// firstConnection is closed once connectedCount, the number of ranks that have ever connected, is 1.
+	firstConnection chan struct{}
+	connectedCount  atomic.Int64
+	// fenceCounts has the number of fences that were started, by fence.groupName.
+	fenceCounts map[string]uint64
+	// epoch is the number of completed fences of the whole job.
+	epoch atomic.Uint64
+}
+
+type pmixRank struct {
+	// variables is constant once the helper has started.
+	variables              []string
+	hasConnected, isActive atomic.Bool
+}
+
+func (l *launcher) newPMIxServer(helper *helperProcess) *pmixServer {
+	return &pmixServer{
+		launcher: l, helper: helper, localRanks: make([]pmixRank, l.rankCount),
+		started: make(chan error, 1), firstConnection: make(chan struct{}), fenceCounts: map[string]uint64{},
+	}
+}
+
+// disablePMIx lets a job that does not use PMIx run although the helper cannot start.
+func (l *launcher) disablePMIx(cause error) {
+	slog.Warn("PMIx is not served, so an Open MPI program will fail", "helper", l.PMIxHelper, "error", cause)
+	l.pmix = nil
+}
+
+// startServing returns once ranks may be started.
+func (s *pmixServer) startServing() error {
+	ctx, cancel := context.WithTimeout(s.running, s.Timeout)
+	defer cancel()
+	go s.serveHelper()
+	select {
+	case err := <-s.started:
+		if err != nil {
+			s.disablePMIx(err)
+		}
+		return nil
+	case <-ctx.Done():
+		return fmt.Errorf("start-up: %s was not ready within %s", s.PMIxHelper, s.Timeout)
+	}
+}
+
+// serveHelper never waits for the store or for the helper to read, so the helper's writes cannot deadlock.
+func (s *pmixServer) serveHelper() {
+	nodeMap, processMap := s.Layout.formatPMIxMaps(s.NodeIndex, s.helper.hostName)
+	s.helper.sendMessage(messageHeader{Kind: messageLayout}, []byte(nodeMap))
+	s.helper.sendMessage(messageHeader{Kind: messageLayout}, []byte(processMap))
+	err := s.receiveVariables()
+	if s.started <- err; err != nil {
+		return
+	}
+	for err == nil {
+		err = s.handleNextMessage()
+	}
+	s.fail(err)
+}
+
+func (s *pmixServer) receiveVariables() error {
+	for {
+		header, payload, err := s.helper.receiveMessage()
+		if err != nil || header.Kind == messageReady {
+			return err
+		}
+		rank := s.findLocalRank(int(header.Rank))
+		if header.Kind != messageVariable || rank == nil {
+			return describeUnexpectedMessage(header)
+		}
+		rank.variables = append(rank.variables, string(payload))
+	}
+}
+
+func describeUnexpectedMessage(header messageHeader) error {
+	return fmt.Errorf("%s sent the unexpected message %+v", helperName, header)
+}
+
+// findLocalRank returns nil for a rank of another node.
+func (s *pmixServer) findLocalRank(rank int) *pmixRank {
+	if index := rank - s.firstRank; 0 <= index && index < s.rankCount {
+		return &s.localRanks[index]
+	}
+	return nil
+}
+
+func (s *pmixServer) handleNextMessage() error {
+	header, payload, err := s.helper.receiveMessage()
+	if err != nil {
+		return err
+	}
+	switch rank := s.findLocalRank(int(header.Rank)); {
+	case header.Kind == messageFence:
+		return s.startFence(header, payload)
+	case header.Kind == messageFetch:
+		go func() {
+			data, err := s.fetchRankData(string(payload), int(header.Rank))
+			s.sendReply(header, data, err)
+		}()
+	case rank == nil:
+		return describeUnexpectedMessage(header)
+	case header.Kind == messageExport:
+		go s.publishRankData(header, payload)
+	case header.Kind == messageConnect:
+		s.recordConnection(rank)
+	case header.Kind == messageFinalize:
+		rank.isActive.Store(false)
+		go s.sendReply(header, nil, nil)
+	case header.Kind == messageAbort:
+		s.fail(s.describeAbort(int(header.Rank), strconv.Itoa(int(header.Argument))))
+		go s.sendReply(header, nil, nil)
+	default:
+		return describeUnexpectedMessage(header)
+	}
+	return nil
+}
+
+// sendReply fails the job if err is from the store: the rank would take a refusal for absent data.
+func (s *pmixServer) sendReply(request messageHeader, data []byte, err error) {
+	reply := messageHeader{Kind: messageReply, ID: request.ID}
+	if err != nil {
+		reply.Argument = 1
+	}
+	if err != nil && !errors.Is(err, errRankNotFound) {
+		// The rank gets SIGTERM. Only during a grace period would it go on waiting for the reply.
+		if s.fail(err); !s.isPreempted.Load() {
+			return
+		}
+	}
+	s.helper.sendMessage(reply, data)
+}
+
+func (s *pmixServer) recordConnection(rank *pmixRank) {
+	rank.isActive.Store(true)
+	if rank.hasConnected.Swap(true) || s.connectedCount.Add(1) > 1 {
+		return
+	}
+	close(s.firstConnection)
+	go func() { s.fail(s.watchDataRequests()) }()
+	// The helper reports a fence only once all of the node's ranks are in it, so the first barrier's timeout does not cover them.
+	time.AfterFunc(s.Timeout, func() {
+		if count := s.connectedCount.Load(); count < int64(s.rankCount) {
+			s.fail(fmt.Errorf("start-up: only %d of the node's %d ranks initialized PMIx within %s", count, s.rankCount, s.Timeout))
+		}
+	})
+}
+
+// checkExit returns an error if a rank's exit with status 0 fails the job.
+func (s *pmixServer) checkExit(rank int) error {
+	state := s.findLocalRank(rank)
+	if state.isActive.Load() {
+		return fmt.Errorf("rank %d exited without finalizing PMIx", rank)
+	}
+	if !state.hasConnected.Load() {
+		s.ranks.Go(func() {
+			select {
+			case <-s.running.Done():
+			case <-s.firstConnection:
+				s.fail(fmt.Errorf("rank %d exited without initializing PMIx, which other ranks of the node use", rank))
+			}
+		})
+	}
+	return nil
+}
+
+// buildEnvironment returns the launcher's environment with the variables that a rank needs for PMIx. The last value of a name applies.
+func (s *pmixServer) buildEnvironment(rank int) []string {
+	// Open MPI 4 uses PMIx only under the launchers that it detects, so these turn the detection off.
+	defaults := []string{"OMPI_MCA_schizo=ompi", "OMPI_MCA_ess=pmi", "OMPI_MCA_pmix=^s1,s2,cray,flux,isolated"}
+	// In /dev/shm itself, these files would outlast a killed rank, and collide between two launchers on one host.
+	for _, component := range []string{"btl_sm", "btl_vader", "osc_sm", "osc_rdma", "osc_ucx"} {
+		defaults = append(defaults, "OMPI_MCA_"+component+"_backing_directory="+s.helper.directory)
+	}
+	// A client prefers the address of the newest protocol, which may be that of the scheduler's own PMIx server.
+	inherited := slices.DeleteFunc(slices.Clone(s.Environment), func(variable string) bool { return strings.HasPrefix(variable, "PMIX_SERVER_URI") })
+	return slices.Concat(defaults, inherited, s.findLocalRank(rank).variables)
+}
