@@ -1,6 +1,6 @@
 # Needs OpenPMIx 4 or later: libpmix-dev on Debian, pmix-devel on RHEL.
 PREFIX ?= /usr/local
-BUILD_DIRECTORY ?= ../../bin
+BUILD_DIRECTORY ?= build
 CFLAGS ?= -O2 -Wall -Wextra
 sources = main.c channel.c requests.c
 

@@ -16,6 +16,7 @@ enum message_kind {
     MESSAGE_ABORT,
     MESSAGE_FENCE,
     MESSAGE_FETCH,
+    MESSAGE_LOG,
     MESSAGE_EXPORT,
     MESSAGE_REPLY,
 };

@@ -2,6 +2,7 @@
 
 #include <err.h>
 #include <pmix.h>
+#include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
 
@@ -9,7 +10,7 @@
 
 #define UNUSED __attribute__((unused))
 
-/* A request has one of the two callbacks. Its address is its ID, and the launcher replies at most once. */
+/* A request has at most one of the two callbacks. Its address is its ID, and the launcher replies at most once. */
 struct request {
     pmix_op_cbfunc_t status_callback;
     pmix_modex_cbfunc_t data_callback;
@@ -29,7 +30,8 @@ static void complete_request(struct message_header reply, char *payload) {
     if (request->data_callback != NULL) {
         request->data_callback(status, reply.payload_size > 0 ? payload : NULL, reply.payload_size, request->context, free, payload);
     } else {
-        request->status_callback(status, request->context);
+        if (request->status_callback != NULL)
+            request->status_callback(status, request->context);
         free(payload);
     }
     free(request);
@@ -83,6 +85,14 @@ static pmix_status_t forward_fetch(const pmix_proc_t *process, UNUSED const pmix
     return send_request(header, process->nspace, (struct request){.data_callback = callback, .context = context});
 }
 
+/* Open MPI 5 sends each error message as one entry. The library deadlocks if callback is called before this function returns. */
+static void forward_log(UNUSED const pmix_proc_t *process, const pmix_info_t entries[], size_t entry_count,
+                        UNUSED const pmix_info_t directives[], UNUSED size_t directive_count, pmix_op_cbfunc_t callback, void *context) {
+    const char *text = entry_count > 0 && entries[0].value.type == PMIX_STRING ? entries[0].value.data.string : NULL;
+    struct message_header header = {.kind = MESSAGE_LOG, .payload_size = text != NULL ? strlen(text) : 0};
+    send_request(header, text, (struct request){.status_callback = callback, .context = context});
+}
+
 pmix_server_module_t *get_server_module(void) {
     /* A newer library of the same soname copies a longer module, and must find NULL in the additional callbacks. */
     static union {
@@ -94,6 +104,7 @@ pmix_server_module_t *get_server_module(void) {
     storage.module.abort = forward_abort;
     storage.module.fence_nb = forward_fence;
     storage.module.direct_modex = forward_fetch;
+    storage.module.log = forward_log;
     return &storage.module;
 }
 

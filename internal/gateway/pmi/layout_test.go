@@ -39,3 +39,22 @@ func TestLayouts(t *testing.T) {
 		}
 	}
 }
+
+func TestPMIxLayout(t *testing.T) {
+	layout, err := ParseLayout(8, "2(x2),1,3")
+	if err != nil {
+		t.Fatal(err)
+	}
+	nodeMap, processMap := layout.formatPMIxMaps(2, "host")
+	if nodeMap != "rootcast-node-0,rootcast-node-1,host,rootcast-node-3" || processMap != "0,1;2,3;4;5,6,7" {
+		t.Errorf("formatPMIxMaps returned %q and %q", nodeMap, processMap)
+	}
+	for rank, expected := range []int{0, 0, 1, 1, 2, 3, 3, 3} {
+		if nodeIndex, isFound := layout.findNode(rank); !isFound || nodeIndex != expected {
+			t.Errorf("findNode(%d) = %d, %t, expected %d", rank, nodeIndex, isFound, expected)
+		}
+	}
+	if _, isFound := layout.findNode(8); isFound {
+		t.Error("findNode found rank 8 in a job of 8 ranks")
+	}
+}

@@ -122,6 +122,9 @@ func (s *pmixServer) handleNextMessage() error {
 			data, err := s.fetchRankData(string(payload), int(header.Rank))
 			s.sendReply(header, data, err)
 		}()
+	case header.Kind == messageLog:
+		_, _ = s.Stderr.Write(payload)
+		go s.sendReply(header, nil, nil)
 	case rank == nil:
 		return describeUnexpectedMessage(header)
 	case header.Kind == messageExport:

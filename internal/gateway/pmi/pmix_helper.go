@@ -25,7 +25,7 @@ const (
 // messageKind and messageHeader match cmd/rootcast-pmix/channel.h, in the machine's byte order.
 type messageKind uint64
 
-// The helper sends these, unless noted. Finalize, abort, fence and fetch each get one reply with the same ID.
+// The helper sends these, unless noted. Finalize, abort, fence, fetch and log each get one reply with the same ID.
 const (
 	messageLayout   messageKind = iota + 1 // to the helper, twice: the results of formatPMIxMaps
 	messageVariable                        // the payload is NAME=VALUE, for the environment of Rank
@@ -35,6 +35,7 @@ const (
 	messageAbort                           // Rank aborts the job with the exit code in Argument
 	messageFence                           // the payload is Argument ranks (none for the whole job), then the node's data, if it is collected
 	messageFetch                           // asks for the data of the remote Rank; the payload is its namespace
+	messageLog                             // the payload is text for standard error
 	messageExport                          // to the helper: asks for the data of the local Rank; from it: that data, with the same ID
 	messageReply                           // to the helper: Argument is nonzero if a rank or its data was not found
 )
