@@ -3,7 +3,6 @@ package e2e
 import (
 	"os"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"holloway.example/rootcast/internal/devcluster"
@@ -24,22 +23,12 @@ func compileMPIProgram(t *testing.T, prefixVariable, sourcePath string) string {
 func TestExecWithMPILibraries(t *testing.T) {
 	shared := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 2})
 	for name, test := range map[string]func(*fixture){
-		"Open MPI":          checkOpenMPIFails,
 		"MPICH 5":           checkMPICH5Exits,
 		"deferred finalize": checkDeferredFinalize,
 		"late barrier":      checkLateFirstBarrier,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t)) })
 	}
-}
-
-func checkOpenMPIFails(f *fixture) {
-	binary := compileMPIProgram(f.T, "ROOTCAST_OPENMPI_PREFIX", "../../examples/mpi/allreduce.c")
-	launcher := f.startProgram(1, "rootcast", "exec", "-n", "4", "sh", "-c", `OMPI_MCA_pml=ob1 "$0"`, binary)
-	if status, output := launcher.waitForExit(), launcher.getOutput(); status == 0 || strings.Contains(output, "size=1") {
-		f.T.Fatalf("the ranks ran as separate jobs:\n%s", output)
-	}
-	requireContains(f.T, launcher.getOutput(), "rootcast_exec_does_not_support_Open_MPI")
 }
 
 func checkMPICH5Exits(f *fixture) {

@@ -1,0 +1,153 @@
+package e2e
+
+import (
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"strings"
+	"syscall"
+	"testing"
+
+	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/testcluster"
+)
+
+// openMPIEnvironment selects shared memory within a launcher and loopback TCP between launchers, and makes idle ranks yield the CPU.
+var openMPIEnvironment = []string{
+	"env", "OMPI_MCA_pml=ob1", "OMPI_MCA_osc=sm", "OMPI_MCA_btl=self,vader,tcp", "OMPI_MCA_btl_tcp_if_include=lo", "OMPI_MCA_mpi_yield_when_idle=1",
+}
+
+func TestExecWithPMIx(t *testing.T) {
+	requirePackage(t, "libpmix-dev", "pkg-config", "--exists", "pmix")
+	prefix := t.TempDir()
+	runCommand(t, 0, "make", "-C", "../../cmd/rootcast-pmix", "install", "PREFIX="+prefix, "BUILD_DIRECTORY="+t.TempDir())
+	t.Setenv("PATH", prefix+"/bin:"+os.Getenv("PATH"))
+	shared := &fixture{testcluster.NewFixture(t, testcluster.Start(t, devcluster.Options{MemberCount: 1, BrokerCount: 3}))}
+	for name, prefixVariable := range map[string]string{"Open MPI 5": "ROOTCAST_OPENMPI_PREFIX", "Open MPI 4": "ROOTCAST_OPENMPI4_PREFIX"} {
+		t.Run(name, func(t *testing.T) {
+			binary := compileMPIProgram(t, prefixVariable, "testdata/communicate.c")
+			for name, test := range map[string]func(*fixture, string){
+				"communication":   checkOpenMPICommunication,
+				"direct modex":    checkDirectModex,
+				"rank failures":   checkOpenMPIRankFailures,
+				"preemption":      checkOpenMPIPreemption,
+				"killed launcher": checkPMIxCleanup,
+				"no helper":       checkOpenMPIWithoutHelper,
+			} {
+				t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t), binary) })
+			}
+		})
+	}
+	t.Run("MPICH 5", func(t *testing.T) { checkMPICH5Exits(shared.newSubtestFixture(t)) })
+	t.Run("helper failures", func(t *testing.T) { checkHelperFailures(shared.newSubtestFixture(t)) })
+}
+
+// startOpenMPIJob starts 5 ranks on 3 launchers.
+func (f *fixture) startOpenMPIJob(prefix string, argv ...string) []*program {
+	return f.startLaunchers(3, prefix, slices.Concat([]string{"-n", "5", "--ranks-per-node", "2"}, openMPIEnvironment, argv)...)
+}
+
+func requireOpenMPIResults(launchers []*program, expectedStatus int) {
+	for rank := range 5 {
+		launchers[rank/2].requireExit(expectedStatus,
+			fmt.Sprintf("rank=%d size=5 first_rank=%d\n", rank, rank/2*2), fmt.Sprintf("rank %d finalized", rank))
+	}
+}
+
+func checkOpenMPICommunication(f *fixture, binary string) {
+	requireOpenMPIResults(f.startOpenMPIJob("communication/1/", binary), 0)
+	f.requireNoKeys("communication/")
+}
+
+// checkDirectModex has one rank a node, so that every address comes from the store.
+func checkDirectModex(f *fixture, binary string) {
+	launchers := f.startLaunchers(3, "direct/1/", slices.Concat([]string{"-n", "3", "--ranks-per-node", "1"}, openMPIEnvironment,
+		[]string{"OMPI_MCA_pmix_base_async_modex=1", "OMPI_MCA_pmix_base_collect_data=0", "sh", "-c", `"$0" && cat`, binary})...)
+	launchers[0].waitForOutput("rank 0 finalized")
+	if len(f.ListEntries(f.openSession(1), "direct/1/pmi/rank/")) == 0 {
+		f.T.Error("no rank's data was published on request")
+	}
+	for rank, launcher := range launchers {
+		launcher.requireExit(0, fmt.Sprintf("rank=%d size=3", rank))
+	}
+	f.requireNoKeys("direct/")
+}
+
+func checkOpenMPIRankFailures(f *fixture, binary string) {
+	for index, test := range []struct {
+		script string
+		status int
+		// Every launcher prints reason, and that of rank 4 also prints Open MPI's message.
+		reason, message string
+	}{
+		{`exec "$0" abort`, 7, `rank 4 aborted with exit code "7"`, "MPI_ABORT was invoked on rank 4"},
+		{`exec "$0" kill`, 137, "rank 4 ended with signal: killed", ""},
+		{`exec "$0" exit`, 2, "rank 4 exited without finalizing PMIx", ""},
+		{`[ "$PMI_RANK" = 1 ] || exec "$0"`, 2, "rank 1 exited without initializing PMIx", ""},
+	} {
+		launchers := f.startOpenMPIJob(fmt.Sprintf("failure/%d/", index), "sh", "-c", test.script, binary)
+		for _, launcher := range launchers {
+			launcher.requireExit(test.status, test.reason)
+		}
+		requireContains(f.T, launchers[2].getOutput(), test.message)
+		f.requireNoKeys("failure/")
+	}
+}
+
+// checkOpenMPIPreemption has the programs communicate and finalize after SIGTERM.
+func checkOpenMPIPreemption(f *fixture, binary string) {
+	launchers := f.startOpenMPIJob("preempted/1/", binary, "checkpoint")
+	launchers[0].waitForOutput("rank=0")
+	launchers[0].sendSignal(syscall.SIGTERM)
+	requireOpenMPIResults(launchers, 2)
+}
+
+func checkPMIxCleanup(f *fixture, binary string) {
+	launcher := f.startProgram(1, slices.Concat([]string{"rootcast", "exec", "-n", "2"}, openMPIEnvironment,
+		[]string{"sh", "-c", `echo "directory=$PMIX_SERVER_TMPDIR"; exec "$0" checkpoint`, binary})...)
+	launcher.waitForOutput("rank=0")
+	directory := regexp.MustCompile(`directory=(\S+)`).FindStringSubmatch(launcher.getOutput())[1]
+	if segments, _ := filepath.Glob(directory + "/*_segment.*"); len(segments) != 2 {
+		f.T.Errorf("%s has the shared memory segments %q, expected 2", directory, segments)
+	}
+	launcher.sendSignal(syscall.SIGKILL)
+	waitUntil(f.Ctx, f.T, func() error { return checkRemoved(directory) })
+}
+
+func checkRemoved(path string) error {
+	if _, err := os.Stat(path); !os.IsNotExist(err) {
+		return fmt.Errorf("%s has not been removed", path)
+	}
+	return nil
+}
+
+func checkOpenMPIWithoutHelper(f *fixture, binary string) {
+	launcher := f.startProgram(1, slices.Concat([]string{"rootcast", "exec", "-n", "2", "--pmix-helper="}, openMPIEnvironment, []string{binary})...)
+	if status, output := launcher.waitForExit(), launcher.getOutput(); status == 0 || strings.Contains(output, "size=1") {
+		f.T.Fatalf("the ranks ran as separate jobs:\n%s", output)
+	}
+	requireContains(f.T, launcher.getOutput(), "install_rootcast-pmix")
+}
+
+func checkHelperFailures(f *fixture) {
+	startJob := func(helper, script string) *program {
+		return f.startProgram(1, "rootcast", "exec", "-n", "2", "--pmix-helper", helper, "sh", "-c", script)
+	}
+	startJob("/absent", "true").requireExit(2, "--pmix-helper", "/absent")
+	startJob("false", pmiShell+"init; pmi cmd=barrier_in; pmi cmd=finalize; echo $OMPI_MCA_bml").
+		requireExit(0, "PMIx is not served", "cmd=barrier_out rc=0", "install_rootcast-pmix")
+
+	wrapper := filepath.Join(f.T.TempDir(), "wrapper")
+	requireNoError(f.T, os.WriteFile(wrapper, []byte("#!/bin/sh\necho $$ $3; exec rootcast-pmix \"$@\""), 0o700))
+	launcher := startJob(wrapper, "echo started; sleep 600")
+	launcher.waitForOutput("started")
+	var pid int
+	var directory string
+	_, err := fmt.Sscan(launcher.getOutput(), &pid, &directory)
+	requireNoError(f.T, err)
+	requireNoError(f.T, syscall.Kill(pid, syscall.SIGKILL))
+	launcher.requireExit(2, "rootcast-pmix has exited")
+	requireNoError(f.T, checkRemoved(directory))
+}
