@@ -22,7 +22,8 @@ flux-pmix (LGPL) was read for what a host must provide; no code was taken.
   printed and completed at once, and deadlocked: OpenPMIx 4.2 holds the lock that the completion takes. Logs now go through the launcher like other requests.
 - With the default data store (`ds21`), a second Open MPI 4 program in one rank's script fails in `MPI_Init`. Forcing `hash` fixed that, and broke
   Open MPI 4.1.6, with its bundled PMIx 3, in direct modex with several ranks a node. The likely cause is that such a client does not name the key in a get, so the
-  server does not wait for the local peer's commit. The library's default stays. OpenPMIx 5 has no `ds21`, and that combination fails in `MPI_Init` there too.
+  server does not wait for the local peer's commit. The library's default stays. OpenPMIx 5 has no `ds21`, and there direct modex fails for that client even with one rank a node.
+- MPICH 5 aborted in `MPI_Init` once the helper was installed, because it found both `PMI_SIZE` and `PMIX_NAMESPACE`. Ranks now get `MPIR_CVAR_PMI_VERSION=1`.
 
 ## Measurements
 

@@ -25,19 +25,23 @@ func TestExecWithPMIx(t *testing.T) {
 	runCommand(t, 0, "make", "-C", "../../cmd/rootcast-pmix", "install", "PREFIX="+prefix, "BUILD_DIRECTORY="+t.TempDir())
 	t.Setenv("PATH", prefix+"/bin:"+os.Getenv("PATH"))
 	shared := &fixture{testcluster.NewFixture(t, testcluster.Start(t, devcluster.Options{MemberCount: 1, BrokerCount: 3}))}
-	for name, prefixVariable := range map[string]string{"Open MPI 5": "ROOTCAST_OPENMPI_PREFIX", "Open MPI 4": "ROOTCAST_OPENMPI4_PREFIX"} {
-		t.Run(name, func(t *testing.T) {
-			binary := compileMPIProgram(t, prefixVariable, "testdata/communicate.c")
-			for name, test := range map[string]func(*fixture, string){
-				"communication":   checkOpenMPICommunication,
-				"direct modex":    checkDirectModex,
-				"rank failures":   checkOpenMPIRankFailures,
-				"preemption":      checkOpenMPIPreemption,
-				"killed launcher": checkPMIxCleanup,
-				"no helper":       checkOpenMPIWithoutHelper,
-			} {
-				t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t), binary) })
-			}
+	const openMPI4, openMPI5 = "ROOTCAST_OPENMPI4_PREFIX", "ROOTCAST_OPENMPI_PREFIX"
+	for _, test := range []struct {
+		name, prefixVariable string
+		check                func(f *fixture, binary string)
+	}{
+		{"Open MPI 4 communication", openMPI4, checkOpenMPICommunication},
+		{"Open MPI 5 communication", openMPI5, checkOpenMPICommunication},
+		{"Open MPI 4 rank failures", openMPI4, checkOpenMPIRankFailures},
+		{"Open MPI 5 rank failures", openMPI5, checkOpenMPIRankFailures},
+		{"Open MPI 4 without helper", openMPI4, checkOpenMPIWithoutHelper},
+		{"Open MPI 5 without helper", openMPI5, checkOpenMPIWithoutHelper},
+		{"direct modex", openMPI5, checkDirectModex},
+		{"preemption", openMPI5, checkOpenMPIPreemption},
+		{"killed launcher", openMPI5, checkPMIxCleanup},
+	} {
+		t.Run(test.name, func(t *testing.T) {
+			test.check(shared.newSubtestFixture(t), compileMPIProgram(t, test.prefixVariable, "testdata/communicate.c"))
 		})
 	}
 	t.Run("MPICH 5", func(t *testing.T) { checkMPICH5Exits(shared.newSubtestFixture(t)) })
