@@ -173,6 +173,14 @@ linters:
             - holloway.example/rootcast/internal/kv
             - holloway.example/rootcast/internal/poll
             - holloway.example/rootcast/internal/wire
+        scheduler:
+          list-mode: lax
+          files: ["${config-path}/scheduler/*.go", "!$test"]
+          deny: *module
+          allow:
+            - holloway.example/rootcast/client
+            - holloway.example/rootcast/internal/adminclient
+            - holloway.example/rootcast/internal/kv
         monitor:
           list-mode: lax
           files: ["**/internal/monitor/*.go", "!$test"]

@@ -30,6 +30,7 @@ END
   install -D -m 644 deploy/rootcast.sysusers "$root/usr/lib/sysusers.d/rootcast.conf"
   install -D -m 644 deploy/rootcast.tmpfiles "$root/usr/lib/tmpfiles.d/rootcast.conf"
   install -D -m 644 deploy/alerts.yml "$root/usr/share/rootcast/alerts.yml"
+  install -D -m 755 -t "$root/usr/share/rootcast/slurm" deploy/slurm/*
   mkdir -p "$root/usr/share/doc/rootcast"
   git ls-files -z README.md CHANGELOG.md docs examples | xargs -0 cp --parents -t "$root/usr/share/doc/rootcast"
 }

@@ -7,7 +7,9 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strings"
+	"sync/atomic"
 	"time"
 
 	"holloway.example/rootcast/internal/admin"
@@ -25,14 +27,14 @@ const (
 	startTimeout = 20 * time.Second
 )
 
-// Client opens one connection for each attempt of a request. It is not safe for concurrent use.
+// Client opens one connection for each attempt of a request. Only requests about the policy may run concurrently.
 type Client struct {
 	cluster   *config.Cluster
 	tlsConfig *tls.Config
 	// replyTimeout, unless zero, bounds the wait for each frame of a reply. Set it only for requests that are safe to repeat.
 	replyTimeout time.Duration
-	// memberIndex is the member that callLeader asks first. It advances past each one that fails.
-	memberIndex int
+	// memberIndex is the member that callLeader asks first. It follows redirects, and advances past each one that fails.
+	memberIndex *atomic.Int32
 }
 
 // New returns a client of the members in cluster.
@@ -42,7 +44,20 @@ func New(cluster *config.Cluster, administrator *credentials.Credentials) *Clien
 		_, err := administrator.VerifyPeer(state, event.RoleMember)
 		return err
 	}
-	return &Client{cluster: cluster, tlsConfig: tlsConfig}
+	return &Client{cluster: cluster, tlsConfig: tlsConfig, memberIndex: new(atomic.Int32)}
+}
+
+// Load is New for a cluster file and a credentials file.
+func Load(clusterFile, credentialsFile string) (*Client, error) {
+	cluster, err := config.Load(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := cluster.LoadCredentials(credentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	return New(cluster, loaded), nil
 }
 
 // dataReceiver receives the payload of each data frame, which is valid only during the call.
@@ -81,7 +96,7 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 	failures := make([]string, len(c.cluster.Members))
 	incompatibleIndexes := map[int]bool{}
 	for attempt := 1; ; attempt++ {
-		index := c.memberIndex
+		index := int(c.memberIndex.Load())
 		target := c.cluster.Members[index]
 		err := c.callMember(ctx, target, request, recordData)
 		if redirect, ok := errors.AsType[*redirectError](err); ok {
@@ -90,7 +105,9 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 		}
 		_, isRedirected := errors.AsType[*redirectError](err)
 		if err != nil {
-			c.memberIndex = (index + 1) % len(failures)
+			c.memberIndex.CompareAndSwap(int32(index), int32((index+1)%len(failures)))
+		} else if leaderIndex := slices.IndexFunc(c.cluster.Members, func(member config.Member) bool { return member.Name == target.Name }); leaderIndex >= 0 {
+			c.memberIndex.Store(int32(leaderIndex))
 		}
 		if isIncompatible(err) {
 			if incompatibleIndexes[index] = true; attempt >= len(failures) && len(incompatibleIndexes) > len(failures)/2 {

@@ -10,6 +10,7 @@ import (
 	"io"
 	"net"
 	"strings"
+	"syscall"
 	"time"
 
 	"holloway.example/rootcast/internal/admin"
@@ -50,7 +51,7 @@ func (c *Client) openStream(ctx context.Context, target config.Member, request a
 }
 
 func (c *Client) dialMember(ctx context.Context, target config.Member) (*callStream, error) {
-	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: c.tlsConfig.Clone()}
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout, Control: disableLinger}, Config: c.tlsConfig.Clone()}
 	dialer.Config.ServerName, dialer.Config.NextProtos = target.Name, []string{string(event.ServiceAdmin)}
 	conn, err := dialer.DialContext(ctx, "tcp", target.Address)
 	if _, isUntrusted := errors.AsType[*tls.CertificateVerificationError](err); isUntrusted {
@@ -62,6 +63,16 @@ func (c *Client) dialMember(ctx context.Context, target config.Member) (*callStr
 		disconnectCode: kv.CodeOutcomeUnknown, ctx: ctx, target: target, conn: conn, reader: wire.NewFrameReader(conn),
 		stopWatcher: context.AfterFunc(ctx, func() { conn.Close() }),
 	}, nil
+}
+
+// disableLinger makes a close discard unsent data. Otherwise the kernel could deliver an abandoned
+// request after a partition has healed, and start a job again that has ended since.
+func disableLinger(_, _ string, socket syscall.RawConn) error {
+	var optionErr error
+	err := socket.Control(func(descriptor uintptr) {
+		optionErr = syscall.SetsockoptLinger(int(descriptor), syscall.SOL_SOCKET, syscall.SO_LINGER, &syscall.Linger{Onoff: 1})
+	})
+	return cmp.Or(err, optionErr)
 }
 
 func (s *callStream) close() {

@@ -25,7 +25,7 @@ var (
 
 // setGrants commits a policy with grants, which are in order.
 func (m *scriptedMember) setGrants(grants ...kv.Grant) {
-	policy := &kv.Policy{Version: uint64(len(m.history)), Grants: grants}
+	policy := kv.NewPolicy(uint64(len(m.history)), grants, nil)
 	m.loop.Post(func() { m.server.SetPolicy(policy) })
 	m.write()
 }

@@ -91,7 +91,7 @@ func (h *hedger) sendHedge(candidate hedgeCandidate) {
 	request := &wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: fetch.minVersion}, Keys: candidate.keys}
 	call(b, leader, request, func(reply *wire.ReadReply, err error) {
 		h.inFlightCount--
-		if err == nil && fetch.done != nil && len(reply.Items) == len(candidate.keys) && b.isAuthorizedAt(leader) {
+		if err == nil && fetch.done != nil && len(reply.Items) == len(candidate.keys) && b.isAuthorizedAt(leader, candidate.keys) {
 			fetch.finishRead(reply, nil)
 			b.upstream.observeOvertaking()
 		}
@@ -103,11 +103,11 @@ func (h *hedger) sendHedge(candidate hedgeCandidate) {
 	})
 }
 
-// isAuthorizedAt reports whether the reads that this broker's policy admits may see the snapshot of the
+// isAuthorizedAt reports whether the reads of keys that this broker's policy admits may see the snapshot of the
 // leader's last reply. A policy that has never changed has no grant to revoke.
-func (b *Broker) isAuthorizedAt(leader *link) bool {
-	version := b.server.Policy().Version
-	return version == 0 || version == leader.policy.Version
+func (b *Broker) isAuthorizedAt(leader *link, keys [][]byte) bool {
+	policy := b.server.Policy()
+	return policy.Version == 0 || policy.IsUnrevokedAt(leader.policy, keys)
 }
 
 // needsLeaderPolicy is false until the policy has changed, which proves that every member understands

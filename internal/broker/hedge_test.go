@@ -75,7 +75,7 @@ func TestHedgesInFlightAreBounded(t *testing.T) {
 func TestHedgeDoesNotBypassARevocation(t *testing.T) {
 	f := newRelayFixture(t)
 	c, follower := f.client, f.followers[0]
-	granted := &kv.Policy{Version: 1, Grants: []kv.Grant{{User: 1000, Prefix: "key"}}}
+	granted := kv.NewPolicy(1, []kv.Grant{{User: 1000, Prefix: "key"}}, nil)
 	for _, member := range []*scriptedMember{f.leader, follower} {
 		member.server.SetPolicy(granted)
 		member.write("key", "public")
@@ -86,7 +86,11 @@ func TestHedgeDoesNotBypassARevocation(t *testing.T) {
 	c.expectValues(c.sendRead(atLeast(f.leader.write("key", "still public")), "key"), "still public")
 	follower.write("key", "still public")
 
-	f.leader.server.SetPolicy(&kv.Policy{Version: 3})
+	f.leader.server.SetPolicy(granted.ApplyDelta(kv.GrantDelta{Version: 3, Added: []kv.Grant{{User: 1001, Prefix: "other"}}}))
+	c.expectValues(c.sendRead(atLeast(f.leader.write("key", "after another grant")), "key"), "after another grant")
+	follower.write("key", "after another grant")
+
+	f.leader.server.SetPolicy(&kv.Policy{Version: 4})
 	id := c.sendRead(atLeast(f.leader.write("key", "secret")), "key")
 	if f.Run(100 * time.Millisecond); c.frames[id] != nil {
 		t.Fatal("the read was answered from a snapshot with a newer policy than the relay's")

@@ -3,6 +3,7 @@ package cli
 import (
 	"cmp"
 	"context"
+	"os"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -19,23 +20,29 @@ func configureAdminCommand(command *cobra.Command, timeout time.Duration, run fu
 	var clusterFile, credentialsFile string
 	addClusterFlag(command, &clusterFile)
 	command.Flags().StringVar(&credentialsFile, "credentials", "",
-		"an administrator's credentials `FILE` (default credentials/admin.pem beside the cluster file)")
+		"credentials `FILE` (default credentials/admin.pem beside the cluster file, or else scheduler.pem)")
 	command.Flags().DurationVar(&timeout, "timeout", timeout, "`TIME` after which the command fails")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
 		if err := validateTimeout(timeout); err != nil {
 			return err
 		}
-		cluster, err := config.Load(clusterFile)
-		if err != nil {
-			return err
-		}
-		administrator, err := cluster.LoadCredentials(
-			cmp.Or(credentialsFile, credentials.Path(config.CredentialsDirectory(clusterFile), credentials.AdminName)))
+		members, err := adminclient.Load(clusterFile, cmp.Or(credentialsFile, findDefaultCredentials(clusterFile)))
 		if err != nil {
 			return err
 		}
 		ctx, cancel := context.WithTimeout(command.Context(), timeout)
 		defer cancel()
-		return run(ctx, adminclient.New(cluster, administrator), arguments)
+		return run(ctx, members, arguments)
 	}
+}
+
+// findDefaultCredentials returns the path of the administrator's credentials, unless only a scheduler's exist.
+func findDefaultCredentials(clusterFile string) string {
+	directory := config.CredentialsDirectory(clusterFile)
+	for _, name := range []string{credentials.AdminName, credentials.SchedulerName} {
+		if _, err := os.Stat(credentials.Path(directory, name)); err == nil {
+			return credentials.Path(directory, name)
+		}
+	}
+	return credentials.Path(directory, credentials.AdminName)
 }

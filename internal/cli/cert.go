@@ -23,26 +23,35 @@ A step can be repeated.`
 }
 
 func newCertIssueCommand() *cobra.Command {
-	var clusterFile string
+	var clusterFile, schedulerPrefix string
 	var shouldRenew bool
 	command := &cobra.Command{
 		Use:   "issue [NAME...]",
-		Short: "Issue credentials for nodes of the cluster file",
-		Long: `Issue credentials for the named nodes, or for all nodes and the administrator.
+		Short: "Issue credentials for nodes of the cluster file, or for a scheduler",
+		Long: `Issue credentials for the named nodes, or for all nodes, schedulers and the administrator.
 They are signed by credentials/ca.key beside the cluster file, and written to
 the same directory. Without --renew, a valid certificate is kept. A denied one
 is replaced only if it is named.`,
 		Example: `  rootcast cert issue compute4001
+  rootcast cert issue scheduler --scheduler-prefix job/
   rootcast cert issue --renew`,
 		RunE: func(command *cobra.Command, names []string) error {
 			cluster, err := config.Load(clusterFile)
 			if err != nil {
 				return err
 			}
-			return issueCredentials(command, cluster, clusterFile, config.IssueOptions{Names: names, ShouldRenew: shouldRenew})
+			options := config.IssueOptions{Names: names, ShouldRenew: shouldRenew}
+			if command.Flags().Changed("scheduler-prefix") {
+				if len(names) == 0 {
+					return newUsageError(command, "--scheduler-prefix needs the scheduler's NAME")
+				}
+				options.SchedulerPrefix = &schedulerPrefix
+			}
+			return issueCredentials(command, cluster, clusterFile, options)
 		},
 	}
 	addClusterFlag(command, &clusterFile)
+	command.Flags().StringVar(&schedulerPrefix, "scheduler-prefix", "", "make NAME a scheduler, which can only start and end the jobs below `PREFIX`")
 	command.Flags().BoolVar(&shouldRenew, "renew", false, "also replace valid certificates, which stay accepted unless denied")
 	return command
 }
@@ -51,7 +60,7 @@ func newCertDenyCommand() *cobra.Command {
 	var clusterFile string
 	command := &cobra.Command{
 		Use:   "deny NAME...",
-		Short: "Deny all certificates that were issued for a node or the administrator",
+		Short: "Deny all certificates that were issued for a node, a scheduler or the administrator",
 		Long: `Append a denial to the cluster file. A node that loads the file refuses all
 certificates issued for NAME so far, and closes their connections. A later
 "cert issue NAME" makes one that is accepted.`,

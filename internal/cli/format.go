@@ -29,10 +29,8 @@ type entryJSON struct {
 }
 
 func convertEntry(entry client.Entry, includesValue bool) entryJSON {
-	converted := entryJSON{Key: entry.Key, Found: entry.Found, IsPrefix: entry.IsPrefix, Version: entry.ModifiedVersion}
-	if !utf8.ValidString(entry.Key) {
-		converted.Key, converted.KeyBase64 = "", []byte(entry.Key)
-	}
+	converted := entryJSON{Found: entry.Found, IsPrefix: entry.IsPrefix, Version: entry.ModifiedVersion}
+	converted.Key, converted.KeyBase64 = splitByEncoding(entry.Key)
 	switch {
 	case !includesValue || !entry.Found || entry.IsPrefix:
 	case utf8.Valid(entry.Value):

@@ -1,11 +1,13 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"log/slog"
 	"os"
 	"os/signal"
+	"strings"
 	"syscall"
 
 	"github.com/spf13/cobra"
@@ -84,7 +86,7 @@ func newBrokerCommand() *cobra.Command {
 		Long: `Run a broker in the foreground. It serves local processes on a Unix socket and,
 if the cluster file makes it a relay, other brokers over TCP. It keeps no durable state.
 On SIGHUP it reloads the cluster file and its credentials.`,
-		Example: `  rootcast broker --name "$(hostname -s)"
+		Example: `  rootcast broker
   rootcast broker --name compute0001 --socket /tmp/broker.sock --link-delay 200ms+50ms`,
 		Args: requireArguments(0, 0),
 	}
@@ -94,7 +96,6 @@ On SIGHUP it reloads the cluster file and its credentials.`,
 	command.Flags().DurationVar(&options.Gateway.Timeout, "resp-timeout", resp.DefaultTimeout, "`TIME` for which a Redis command waits and retries")
 	addDelayFlags(command, &options.Broker.AnnounceDelay, &options.Broker.LinkDelay)
 	addTuningFlags(command, &options.Broker)
-	requireFlags(command, "name")
 	configureNodeCommand(command, &options.Options, func(ctx context.Context) error { return node.RunBroker(ctx, options) })
 	return command
 }
@@ -115,7 +116,13 @@ func addClusterFlag(command *cobra.Command, path *string) {
 
 func addIdentityFlags(command *cobra.Command, options *node.Options) {
 	addClusterFlag(command, &options.ClusterFile)
-	command.Flags().StringVar(&options.Name, "name", "", "this node's `NAME` in the cluster file")
+	command.Flags().StringVar(&options.Name, "name", findDefaultNodeName(), "this node's `NAME` in the cluster file; $ROOTCAST_NAME or else the short host name sets the default")
+}
+
+func findDefaultNodeName() string {
+	hostName, _ := os.Hostname() // An empty name fails the lookup in the cluster file.
+	shortName, _, _ := strings.Cut(hostName, ".")
+	return cmp.Or(os.Getenv("ROOTCAST_NAME"), shortName)
 }
 
 func addMemberFlags(command *cobra.Command, options *node.MemberOptions) {
@@ -124,7 +131,7 @@ func addMemberFlags(command *cobra.Command, options *node.MemberOptions) {
 	flags.StringVar(&options.DataDirectory, "data-dir", "", "`DIR` for the log and checkpoints")
 	flags.StringVar(&options.WitnessDirectory, "witness-dir", "",
 		"memory-backed `DIR` that proves the data was not rolled back (default /dev/shm/rootcast-STORE-NAME)")
-	requireFlags(command, "name", "data-dir")
+	requireFlags(command, "data-dir")
 }
 
 func addDelayFlags(command *cobra.Command, announceDelay, linkDelay *transport.Delay) {

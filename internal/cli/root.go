@@ -46,6 +46,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 	addCommandGroup(root, "Commands that use an administrator's certificate:",
 		newGrantCommand(), newRevokeCommand(), newGrantsCommand(), newQuotaCommand(), newDeleteEverythingCommand(),
 		newBackupCommand(), newRestoreCommand())
+	addCommandGroup(root, "Commands for a scheduler and its jobs:", newJobCommand())
 	root.AddCommand(newVersionCommand())
 	// Cobra reads os.Args if the slice is nil.
 	root.SetArgs(append([]string{}, arguments...))

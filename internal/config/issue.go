@@ -17,25 +17,32 @@ import (
 
 // IssueOptions selects the work of IssueCredentials.
 type IssueOptions struct {
-	// Names defaults to every node and the administrator, except those whose certificate is denied,
+	// Names defaults to every node, scheduler and the administrator, except those whose certificate is denied,
 	// so that copying all files to their nodes gives a compromised machine no valid key.
 	Names []string
 	// ShouldRenew also replaces valid certificates.
 	ShouldRenew bool
+	// SchedulerPrefix, unless nil, makes each of Names a scheduler of the jobs below it.
+	SchedulerPrefix *string
 }
 
 // IssueCredentials brings the credentials in directory up to date with its authority, and returns
 // the number of files that it wrote. A certificate that is missing, denied, or of another issuer or
 // role is replaced. Any other is kept, and its file gets the current list of trusted authorities.
-func (c *Cluster) IssueCredentials(directory string, options IssueOptions) (int, error) {
-	roles, names := c.listRoles(), options.Names
+func (c *Cluster) IssueCredentials(directory string, options IssueOptions) (_ int, err error) {
+	identities, names := c.listIdentities(directory), options.Names
 	for _, name := range names {
-		if roles[name] == "" {
-			return 0, fmt.Errorf("cluster file has no node %q", name)
+		if options.SchedulerPrefix != nil {
+			identities[name], err = c.describeScheduler(name, *options.SchedulerPrefix)
+		} else if identities[name].Role == "" {
+			err = fmt.Errorf("cluster file has no node %q", name)
+		}
+		if err != nil {
+			return 0, err
 		}
 	}
 	if len(names) == 0 {
-		names = slices.Collect(maps.Keys(roles))
+		names = slices.Collect(maps.Keys(identities))
 	}
 	authority, err := credentials.LoadAuthority(directory)
 	if err != nil {
@@ -52,7 +59,7 @@ func (c *Cluster) IssueCredentials(directory string, options IssueOptions) (int,
 	group.SetLimit(runtime.GOMAXPROCS(0))
 	for _, name := range slices.Compact(slices.Sorted(slices.Values(names))) {
 		group.Go(func() error {
-			updated, err := c.updateCredentials(authority, directory, event.Peer{Role: roles[name], Name: name}, options)
+			updated, err := c.updateCredentials(authority, directory, identities[name], options)
 			if updated == nil {
 				return err
 			}
@@ -83,12 +90,12 @@ func (c *Cluster) updateCredentials(
 	case current.Identity == identity && authority.HasIssued(current):
 		return authority.UpdateTrust(current)
 	}
-	return authority.Issue(identity.Name, identity.Role, max(generation, minGeneration))
+	return authority.IssueIdentity(identity, max(generation, minGeneration))
 }
 
 // ListDeniedNames returns, in order, the names that have a denial and no accepted credentials in directory.
 func (c *Cluster) ListDeniedNames(directory string) (names []string) {
-	for name := range c.listRoles() {
+	for name := range c.listIdentities(directory) {
 		if c.denials.GetMinGeneration(name) == 0 {
 			continue
 		}

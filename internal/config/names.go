@@ -17,19 +17,26 @@ const (
 	maxPort          = 65535
 )
 
-var rangePattern = regexp.MustCompile(`^([^\[\]]*)\[(\d+(?:-\d+)?(?:,\d+(?:-\d+)?)*)\]([^\[\]]*)$`)
+var rangePattern = regexp.MustCompile(`^([^\[\]]*)\[(\d+(?:-\d+)?(?:,\d+(?:-\d+)?)*)\](.*)$`)
 
 // expandNames expands "compute[01-03,7]" to compute01, compute02, compute03 and
 // compute7. The width of a range's first number is the minimum width of the others.
+// With several lists, the last varies fastest.
 func expandNames(pattern string) ([]string, error) {
 	if !strings.ContainsAny(pattern, "[]") {
 		return []string{pattern}, nil
 	}
+	if count := strings.Count(pattern, "["); count > maxHostNameBytes {
+		return nil, fmt.Errorf("%d lists in brackets exceed the limit of %d bytes in a name", count, maxHostNameBytes)
+	}
 	match := rangePattern.FindStringSubmatch(pattern)
 	if match == nil {
-		return nil, fmt.Errorf("malformed range: expected one list in brackets, such as %q", "compute[001-100,120]")
+		return nil, fmt.Errorf("malformed range: expected lists in brackets, such as %q", "rack[1-2]n[01-40,64]")
 	}
-	prefix, suffix := match[1], match[3]
+	suffixes, err := expandNames(match[3])
+	if err != nil {
+		return nil, err
+	}
 	var names []string
 	for interval := range strings.SplitSeq(match[2], ",") {
 		firstText, lastText, hasLast := strings.Cut(interval, "-")
@@ -41,12 +48,15 @@ func expandNames(pattern string) ([]string, error) {
 		if firstErr != nil || lastErr != nil || first > last {
 			return nil, fmt.Errorf("range %q: expected ascending numbers below 2^32", interval)
 		}
-		if uint64(len(names))+last-first >= MaxBrokerCount {
+		if uint64(len(names))+(last-first+1)*uint64(len(suffixes)) > MaxBrokerCount {
 			return nil, fmt.Errorf("range %q exceeds the limit of %d brokers", interval, MaxBrokerCount)
 		}
 		for number := first; number <= last; number++ {
 			digits := strconv.FormatUint(number, 10)
-			names = append(names, prefix+strings.Repeat("0", max(0, len(firstText)-len(digits)))+digits+suffix)
+			prefix := match[1] + strings.Repeat("0", max(0, len(firstText)-len(digits))) + digits
+			for _, suffix := range suffixes {
+				names = append(names, prefix+suffix)
+			}
 		}
 	}
 	return names, nil

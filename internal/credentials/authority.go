@@ -22,6 +22,8 @@ import (
 const (
 	// AdminName is the name in the administrator's certificate. No node may use it.
 	AdminName = "admin"
+	// SchedulerName is the name of the credentials that commands use on a machine without the administrator's.
+	SchedulerName = "scheduler"
 
 	authorityFileName = "ca.key"
 	validity          = 20 * 365 * 24 * time.Hour
@@ -120,11 +122,20 @@ func (a *Authority) attachTrust(key ed25519.PrivateKey, certificate *x509.Certif
 
 // Issue generates a key and a certificate for name, which must be a valid host name.
 func (a *Authority) Issue(name string, role event.Role, generation uint32) (*Credentials, error) {
+	return a.IssueIdentity(event.Peer{Name: name, Role: role}, generation)
+}
+
+// IssueIdentity is Issue for an identity that may have a prefix.
+func (a *Authority) IssueIdentity(identity event.Peer, generation uint32) (*Credentials, error) {
+	name := identity.Name
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	if err != nil {
 		return nil, fmt.Errorf("generate key for %q: %w", name, err)
 	}
-	template := newTemplate(pkix.Name{CommonName: name, OrganizationalUnit: []string{string(role)}})
+	template := newTemplate(pkix.Name{CommonName: name, OrganizationalUnit: []string{string(identity.Role)}})
+	if identity.Prefix != "" {
+		template.Subject.Organization = []string{identity.Prefix}
+	}
 	if generation > 0 {
 		template.Subject.SerialNumber = strconv.FormatUint(uint64(generation), 10)
 	}

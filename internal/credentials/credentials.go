@@ -137,10 +137,11 @@ func (c *Credentials) VerifyPeer(state tls.ConnectionState, role event.Role) (ev
 }
 
 // parseIdentity reads the subject. Its serial number is the generation, and is absent in generation 0.
+// The organization of a scheduler is its prefix.
 func parseIdentity(certificate *x509.Certificate) (identity event.Peer, generation uint32, err error) {
 	subject := &certificate.Subject
 	name, units := subject.CommonName, subject.OrganizationalUnit
-	roles := []event.Role{event.RoleMember, event.RoleBroker, event.RoleAdmin}
+	roles := []event.Role{event.RoleMember, event.RoleBroker, event.RoleAdmin, event.RoleScheduler}
 	if len(units) != 1 || !slices.Contains(roles, event.Role(units[0])) {
 		return identity, 0, fmt.Errorf("certificate of %q has roles %q, expected one of %q", name, units, roles)
 	}
@@ -148,5 +149,12 @@ func parseIdentity(certificate *x509.Certificate) (identity event.Peer, generati
 	if err != nil {
 		return identity, 0, fmt.Errorf("certificate of %q has generation %q, expected a 32-bit number", name, subject.SerialNumber)
 	}
-	return event.Peer{Role: event.Role(units[0]), Name: name}, uint32(number), nil
+	identity = event.Peer{Role: event.Role(units[0]), Name: name}
+	if identity.Role == event.RoleScheduler {
+		if len(subject.Organization) != 1 || kv.ValidatePrefix(subject.Organization[0]) != nil {
+			return identity, 0, fmt.Errorf("certificate of scheduler %q has prefixes %q, expected one valid prefix", name, subject.Organization)
+		}
+		identity.Prefix = subject.Organization[0]
+	}
+	return identity, uint32(number), nil
 }

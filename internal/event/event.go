@@ -55,7 +55,7 @@ type Service string
 const (
 	ServiceStore Service = "rootcast-store" // package wire; for clients and child brokers
 	ServicePeer  Service = "rootcast-peer"  // Raft and recovery; for members only
-	ServiceAdmin Service = "rootcast-admin" // forced recovery; for administrators only
+	ServiceAdmin Service = "rootcast-admin" // package admin; for administrators and schedulers only
 )
 
 // Endpoint names the remote end of a connection.
@@ -79,7 +79,9 @@ const (
 	RoleMember Role = "member"
 	RoleBroker Role = "broker"
 	RoleAdmin  Role = "admin"
-	RoleLocal  Role = "local" // a process on a Unix socket
+	// RoleScheduler starts and ends the jobs below Peer.Prefix, and can use only ServiceAdmin.
+	RoleScheduler Role = "scheduler"
+	RoleLocal     Role = "local" // a process on a Unix socket
 )
 
 // Peer is the authenticated identity of an accepted connection.
@@ -87,6 +89,8 @@ type Peer struct {
 	Role Role
 	Name string // the certificate's node name
 	UID  uint32 // the Unix user, for RoleLocal
+	// Prefix is set only for RoleScheduler.
+	Prefix string
 }
 
 // Conn is an ordered, reliable stream of non-empty frames.

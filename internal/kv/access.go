@@ -2,8 +2,8 @@ package kv
 
 import (
 	"cmp"
+	"iter"
 	"math"
-	"slices"
 )
 
 // UnmappedUser stands for every Unix user that has no ID in the broker's user namespace. It is (uid_t)-1, which no process has.
@@ -15,14 +15,14 @@ const UnmappedUser uint32 = math.MaxUint32
 // within a grant exactly if the prefix itself is.
 type Access struct {
 	user   uint32
-	grants []Grant // in prefix order
+	grants *ruleTree[Grant] // the subtree of Policy.grantsByUser that has the user's group
 }
 
 // HasGrants reports whether the user may read anything.
-func (a Access) HasGrants() bool { return len(a.grants) > 0 }
+func (a Access) HasGrants() bool { return a.grants != nil }
 
-// Equal reports whether other has the same grants.
-func (a Access) Equal(other Access) bool { return slices.Equal(a.grants, other.grants) }
+// FindGrants yields the user's grants in prefix order.
+func (a Access) FindGrants() iter.Seq[Grant] { return a.grants.findWithin(a.user, "") }
 
 // CheckAnyRead checks a request that names no key.
 func (a Access) CheckAnyRead() error {
@@ -34,10 +34,12 @@ func (a Access) CheckAnyRead() error {
 
 // CheckAnyWrite checks a write that names no key.
 func (a Access) CheckAnyWrite() error {
-	if !slices.ContainsFunc(a.grants, func(grant Grant) bool { return grant.IsWritable }) {
-		return Errorf(CodePermissionDenied, "user %d has no read-write grant", a.user)
+	for grant := range a.FindGrants() {
+		if grant.IsWritable {
+			return nil
+		}
 	}
-	return nil
+	return Errorf(CodePermissionDenied, "user %d has no read-write grant", a.user)
 }
 
 // CheckRead checks a read of a key or prefix.
@@ -52,7 +54,7 @@ func (a Access) CheckReads(keys ...[]byte) (err error) {
 }
 
 func checkRead[Key string | []byte](a Access, key Key) error {
-	if findLongestPrefix(a.grants, key) < 0 {
+	if findLongestPrefix(a.grants, a.user, key, 0) == nil {
 		return Errorf(CodePermissionDenied, "user %d has no grant for %.128q", a.user, key)
 	}
 	return nil
@@ -75,7 +77,7 @@ func (a Access) CheckReadsAt(version uint64, keys ...[]byte) error {
 func (a Access) FindStartVersion(keys ...[]byte) (startVersion uint64) {
 	if len(keys) == 0 {
 		startVersion = math.MaxUint64
-		for _, grant := range a.grants {
+		for grant := range a.FindGrants() {
 			startVersion = min(startVersion, grant.StartVersion)
 		}
 	}
@@ -98,8 +100,8 @@ func (a Access) FindTxnStartVersion(txn *Txn) (startVersion uint64) {
 
 func findKeyStartVersion[Key string | []byte](a Access, key Key) uint64 {
 	startVersion := uint64(math.MaxUint64)
-	for index := findLongestPrefix(a.grants, key); index >= 0; index = findLongestPrefix(a.grants[:index], key) {
-		startVersion = min(startVersion, a.grants[index].StartVersion)
+	for grant := range findEnclosing(a.grants, a.user, key) {
+		startVersion = min(startVersion, grant.StartVersion)
 	}
 	return startVersion
 }
@@ -114,9 +116,9 @@ func (a Access) CheckWrite(key string) error {
 
 // FindWritablePrefix returns the prefix of a read-write grant that covers key.
 func (a Access) FindWritablePrefix(key string) (prefix string, isFound bool) {
-	for index := range FindEnclosing(a.grants, key) {
-		if a.grants[index].IsWritable {
-			return a.grants[index].Prefix, true
+	for grant := range findEnclosing(a.grants, a.user, key) {
+		if grant.IsWritable {
+			return grant.Prefix, true
 		}
 	}
 	return "", false

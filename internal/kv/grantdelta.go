@@ -1,8 +1,6 @@
 package kv
 
-import "slices"
-
-// GrantDelta leads from the grants of one Policy to those of another. Both lists are in a Policy's order.
+// GrantDelta leads from the grants of one Policy to those of another. Both lists are in order of user and then prefix.
 type GrantDelta struct {
 	// Version is that of the second policy.
 	Version uint64
@@ -10,35 +8,48 @@ type GrantDelta struct {
 	Removed, Added []Grant
 }
 
-// DiffGrants returns the delta from p to next.
+// DiffGrants returns the delta from p to next. If one derives from the other, it takes logarithmic time for each changed grant.
 func (p *Policy) DiffGrants(next *Policy) GrantDelta {
-	return GrantDelta{next.Version, subtractGrants(p.Grants, next.Grants), subtractGrants(next.Grants, p.Grants)}
+	delta := GrantDelta{Version: next.Version}
+	p.grantsByUser.diff(next.grantsByUser, &delta.Removed, &delta.Added)
+	return delta
 }
 
-// ApplyDelta returns the policy that delta leads to from p, without quotas.
+// DiffQuotas is DiffGrants for quotas.
+func (p *Policy) DiffQuotas(next *Policy) (removed, added []Quota) {
+	p.quotas.diff(next.quotas, &removed, &added)
+	return removed, added
+}
+
+// ApplyDelta returns the policy that delta leads to from p, which has no quotas.
 func (p *Policy) ApplyDelta(delta GrantDelta) *Policy {
-	kept := subtractGrants(p.Grants, delta.Removed)
-	merged := make([]Grant, 0, len(kept)+len(delta.Added))
-	for _, grant := range delta.Added {
-		count, _ := slices.BinarySearchFunc(kept, grant, compareGrants)
-		merged, kept = append(append(merged, kept[:count]...), grant), kept[count:]
+	if p.grantsByUser == nil {
+		return NewPolicy(delta.Version, delta.Added, nil)
 	}
-	return &Policy{Version: delta.Version, Grants: append(merged, kept...)}
+	next := new(*p)
+	next.Version = delta.Version
+	for _, grant := range delta.Removed {
+		next.removeGrant(grant)
+	}
+	for _, grant := range delta.Added {
+		next.putGrant(grant)
+	}
+	return next
 }
 
-// subtractGrants returns the elements of grants that are not in excluded, in linear time.
-func subtractGrants(grants, excluded []Grant) (remaining []Grant) {
-	for _, grant := range grants {
-		for len(excluded) > 0 && excluded[0] != grant && compareGrants(excluded[0], grant) < 0 {
-			excluded = excluded[1:]
-		}
-		if len(excluded) > 0 && excluded[0] == grant {
-			excluded = excluded[1:]
-		} else {
-			remaining = append(remaining, grant)
+// IsUnrevokedAt reports whether next is at least as new as p, and still has every grant of p that covers one of keys.
+func (p *Policy) IsUnrevokedAt(next *Policy, keys [][]byte) bool {
+	if next.Version <= p.Version {
+		return next.Version == p.Version
+	}
+	for _, key := range keys {
+		for grant := range findEnclosing(p.grantsByPrefix, 0, key) {
+			if kept, _ := next.grantsByUser.find(grant.getUserKey()); kept != grant {
+				return false
+			}
 		}
 	}
-	return remaining
+	return true
 }
 
 // ClearStartVersions makes d the delta between the same grants without their StartVersion.

@@ -1,21 +1,21 @@
 package kv
 
 import (
-	"cmp"
 	"iter"
-	"sort"
-	"strings"
+	"slices"
 )
 
-// Policy is what administrators have decided for a store. It is replicated with the
-// keys, and every server holds the grants of its newest snapshot. It is immutable.
+// Policy is what administrators have decided for a store. It is replicated with the keys, and every server
+// holds the grants of its newest snapshot. It is immutable, and shares its unchanged rules with its predecessor.
 type Policy struct {
 	// Version is the store's version at the last change.
 	Version uint64
-	// Grants is in order of user and then prefix, with at most one for each pair.
-	Grants []Grant
-	// Quotas is in prefix order, with at most one for each prefix. Only members have them.
-	Quotas []Quota
+	// Both trees have the same grants, at most one for each user and prefix.
+	grantsByUser, grantsByPrefix *ruleTree[Grant]
+	// quotas has at most one for each prefix. Only members have them.
+	quotas *ruleTree[Quota]
+	// ruleBytes is what the rules count towards MaxPolicyBytes.
+	ruleBytes int
 }
 
 // Grant lets a Unix user read the keys that start with Prefix, and write them if IsWritable.
@@ -36,53 +36,84 @@ type Quota struct {
 	EndsWithGrants bool
 }
 
-// GetPrefix implements Prefixed.
-func (g Grant) GetPrefix() string { return g.Prefix }
+func (g Grant) getUserKey() ruleKey   { return ruleKey{group: g.User, prefix: g.Prefix} }
+func (g Grant) getPrefixKey() ruleKey { return ruleKey{prefix: g.Prefix, user: g.User} }
+func (q Quota) getKey() ruleKey       { return ruleKey{prefix: q.Prefix} }
 
-// GetPrefix implements Prefixed.
-func (q Quota) GetPrefix() string { return q.Prefix }
-
-func compareGrants(a, b Grant) int {
-	return cmp.Or(cmp.Compare(a.User, b.User), strings.Compare(a.Prefix, b.Prefix))
-}
-
-func compareQuotas(a, b Quota) int { return strings.Compare(a.Prefix, b.Prefix) }
-
-// Prefixed is a rule for the keys that start with a prefix.
-type Prefixed interface{ GetPrefix() string }
-
-// FindEnclosing yields the index of each rule whose prefix starts key, longest first.
-// rules is in prefix order. It takes a binary search for each result and for each near miss.
-func FindEnclosing[Rule Prefixed](rules []Rule, key string) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		for index := findLongestPrefix(rules, key); index >= 0 && yield(index); {
-			index = findLongestPrefix(rules[:index], key)
-		}
+// NewPolicy returns the policy of grants, in order of user and then prefix, and of quotas, in prefix order.
+func NewPolicy(version uint64, grants []Grant, quotas []Quota) *Policy {
+	p := &Policy{Version: version, grantsByUser: buildRuleTree(grants, Grant.getUserKey), quotas: buildRuleTree(quotas, Quota.getKey)}
+	grants = slices.Clone(grants)
+	slices.SortFunc(grants, func(a, b Grant) int { return a.getPrefixKey().compare(b.getPrefixKey()) })
+	p.grantsByPrefix = buildRuleTree(grants, Grant.getPrefixKey)
+	for _, grant := range grants {
+		p.ruleBytes += measureRule(grant.Prefix)
 	}
+	for _, quota := range quotas {
+		p.ruleBytes += measureRule(quota.Prefix)
+	}
+	return p
 }
 
-// findLongestPrefix returns the index of the rule with the longest prefix of key, or -1.
-func findLongestPrefix[Rule Prefixed, Key string | []byte](rules []Rule, key Key) int {
-	for {
-		index := sort.Search(len(rules), func(index int) bool { return rules[index].GetPrefix() > string(key) }) - 1
-		if index < 0 {
-			return -1
-		}
-		prefix, commonSize := rules[index].GetPrefix(), 0
-		for commonSize < min(len(prefix), len(key)) && prefix[commonSize] == key[commonSize] {
-			commonSize++
-		}
-		if commonSize == len(prefix) {
-			return index
-		}
-		// A prefix of key that sorts before this rule's is also a prefix of what the two share.
-		rules, key = rules[:index], key[:commonSize]
-	}
-}
+func measureRule(prefix string) int { return policyRuleBytes + len(prefix) }
 
 // GetAccess returns what user may do, unless it is root or the broker's own user.
 func (p *Policy) GetAccess(user uint32) Access {
-	start := sort.Search(len(p.Grants), func(index int) bool { return p.Grants[index].User >= user })
-	end := sort.Search(len(p.Grants), func(index int) bool { return p.Grants[index].User > user })
-	return Access{user: user, grants: p.Grants[start:end]}
+	return Access{user: user, grants: p.grantsByUser.findGroup(user)}
+}
+
+// FindEnclosingGrants yields all users' grants that cover key.
+func (p *Policy) FindEnclosingGrants(key string) iter.Seq[Grant] {
+	return findEnclosing(p.grantsByPrefix, 0, key)
+}
+
+// FindEnclosingQuotas yields the quotas that cover key, longest prefix first.
+func (p *Policy) FindEnclosingQuotas(key string) iter.Seq[Quota] {
+	return findEnclosing(p.quotas, 0, key)
+}
+
+// FindGrantsWithin yields the grants whose prefix starts with prefix, in order of prefix and then user.
+func (p *Policy) FindGrantsWithin(prefix string) iter.Seq[Grant] {
+	return p.grantsByPrefix.findWithin(0, prefix)
+}
+
+// FindQuotasWithin yields in order the quotas whose prefix starts with prefix.
+func (p *Policy) FindQuotasWithin(prefix string) iter.Seq[Quota] {
+	return p.quotas.findWithin(0, prefix)
+}
+
+// HasQuotas reports whether any prefix has a quota.
+func (p *Policy) HasQuotas() bool { return p.quotas != nil }
+
+// The methods below build a policy that is not yet shared.
+
+func (p *Policy) putGrant(grant Grant) {
+	if _, isReplaced := p.grantsByUser.find(grant.getUserKey()); !isReplaced {
+		p.ruleBytes += measureRule(grant.Prefix)
+	}
+	p.grantsByUser, p.grantsByPrefix = p.grantsByUser.put(grant.getUserKey(), grant), p.grantsByPrefix.put(grant.getPrefixKey(), grant)
+}
+
+func (p *Policy) removeGrant(grant Grant) bool {
+	_, isFound := p.grantsByUser.find(grant.getUserKey())
+	if isFound {
+		p.ruleBytes -= measureRule(grant.Prefix)
+		p.grantsByUser, p.grantsByPrefix = p.grantsByUser.remove(grant.getUserKey()), p.grantsByPrefix.remove(grant.getPrefixKey())
+	}
+	return isFound
+}
+
+func (p *Policy) putQuota(quota Quota) {
+	p.removeQuota(quota)
+	p.ruleBytes += measureRule(quota.Prefix)
+	p.quotas = p.quotas.put(quota.getKey(), quota)
+}
+
+func (p *Policy) removeQuota(quota Quota) bool {
+	_, isFound := p.quotas.find(quota.getKey())
+	if isFound {
+		p.ruleBytes -= measureRule(quota.Prefix)
+		p.quotas = p.quotas.remove(quota.getKey())
+	}
+	return isFound
 }

@@ -1,13 +1,12 @@
 package kv
 
-import (
-	"fmt"
-	"slices"
-)
+import "fmt"
 
-// Limits on a Policy. Every broker holds all grants, and copies their list for each change.
+// Limits on a Policy. Every broker holds all grants.
 const (
-	MaxPolicyBytes = 512 << 10
+	MaxPolicyBytes = 1 << 20
+	// maxEarlierPolicyBytes applies to a store whose rules have no lifetimes yet.
+	maxEarlierPolicyBytes = 512 << 10
 	// MaxPolicyChanges bounds the changes that apply together.
 	MaxPolicyChanges = 1024
 	// policyRuleBytes is what a grant or quota counts besides its prefix. It is a rule of the log.
@@ -18,6 +17,7 @@ const (
 type PolicyChangeKind uint8
 
 // The kinds of change. Removing what does not exist fails with ErrNotFound.
+// The changes of a job are idempotent. They apply alone, and need lifetimes.
 const (
 	ChangeGrantRead     PolicyChangeKind = iota + 1 // replaces User's grant of Prefix
 	ChangeGrantWrite                                // the same, read-write
@@ -26,6 +26,8 @@ const (
 	ChangeSetQuota                                  // sets the quota of Prefix to Bytes
 	ChangeRemoveQuota                               // removes the quota of Prefix
 	ChangeSetStoreQuota                             // sets the store's quota, which is not a field of Policy, to Bytes
+	ChangeStartJob                                  // grants Prefix to User, unless that is root, and sets its quota to Bytes, unless that is zero
+	ChangeEndJob                                    // removes all grants and quotas within Prefix, and its keys, barriers and leases
 )
 
 // PolicyChange is one step from a Policy to the next.
@@ -38,7 +40,7 @@ type PolicyChange struct {
 }
 
 var changeNames = [...]string{
-	"none", "grant-read", "grant-write", "revoke", "revoke-user", "set-quota", "remove-quota", "set-store-quota",
+	"none", "grant-read", "grant-write", "revoke", "revoke-user", "set-quota", "remove-quota", "set-store-quota", "start-job", "end-job",
 }
 
 // String describes the change for a log.
@@ -53,6 +55,10 @@ func (c PolicyChange) String() string {
 // Validate checks the fields that the kind uses.
 func (c PolicyChange) Validate() error {
 	switch {
+	case c.Kind == ChangeStartJob && c.User == UnmappedUser:
+		return Errorf(CodeInvalidArgument, "no process has user ID %d", c.User)
+	case c.Kind.IsJobChange():
+		return ValidatePrefix(string(c.Prefix))
 	case c.Kind < ChangeGrantRead || c.Kind > ChangeSetStoreQuota:
 		return Errorf(CodeInvalidArgument, "unknown policy change kind %d", c.Kind)
 	case c.Kind <= ChangeRevokeUser && c.User == 0:
@@ -71,80 +77,61 @@ func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, hasLifetim
 	if len(changes) == 0 {
 		return nil, Errorf(CodeInvalidArgument, "the list of policy changes is empty")
 	}
-	next := &Policy{version, cloneWithRoom(p.Grants, len(changes)), cloneWithRoom(p.Quotas, len(changes))}
+	next := new(*p)
+	next.Version = version
 	for _, change := range changes {
+		if change.Kind.IsJobChange() && !hasLifetimes {
+			return nil, Errorf(CodeInvalidArgument, "the store's feature level has no jobs: upgrade every member first")
+		} else if change.Kind.IsJobChange() && len(changes) > 1 {
+			return nil, Errorf(CodeInvalidArgument, "%s is one of %d changes, expected it to be the only one", change, len(changes))
+		}
 		if err := change.Validate(); err != nil {
 			return nil, err
 		}
-		if err := next.applyChange(change); err != nil {
+		if err := next.applyChange(p, change); err != nil {
 			return nil, err
 		}
 	}
+	limitBytes := maxEarlierPolicyBytes
 	if hasLifetimes {
+		limitBytes = MaxPolicyBytes
 		next.startLifetimes(p, changes)
 		next.removeEndedQuotas(p, changes)
 	}
-	if err := CheckLimit("size in bytes of the grants and quotas", next.measureBytes(), MaxPolicyBytes); err != nil {
+	if err := CheckLimit("size in bytes of the grants and quotas", next.ruleBytes, limitBytes); err != nil {
 		return nil, err
 	}
 	return next, nil
 }
 
-func (p *Policy) applyChange(change PolicyChange) error {
+func (p *Policy) applyChange(previous *Policy, change PolicyChange) error {
 	name := string(change.Prefix)
 	grant := Grant{User: change.User, Prefix: name, IsWritable: change.Kind == ChangeGrantWrite}
 	quota := Quota{Prefix: name, Bytes: change.Bytes}
 	switch change.Kind {
 	case ChangeGrantRead, ChangeGrantWrite:
-		putSorted(&p.Grants, grant, compareGrants)
+		p.putGrant(grant)
 	case ChangeRevoke:
-		if !deleteSorted(&p.Grants, grant, compareGrants) {
+		if !p.removeGrant(grant) {
 			return Errorf(CodeNotFound, "user %d has no grant of exactly the prefix %q", change.User, name)
 		}
 	case ChangeRevokeUser:
 		if !p.GetAccess(change.User).HasGrants() {
 			return Errorf(CodeNotFound, "user %d has no grant", change.User)
 		}
-		p.Grants = slices.DeleteFunc(p.Grants, func(other Grant) bool { return other.User == change.User })
+		for revoked := range p.GetAccess(change.User).FindGrants() {
+			p.removeGrant(revoked)
+		}
 	case ChangeSetQuota:
-		putSorted(&p.Quotas, quota, compareQuotas)
+		p.putQuota(quota)
 	case ChangeRemoveQuota:
-		if !deleteSorted(&p.Quotas, quota, compareQuotas) {
+		if !p.removeQuota(quota) {
 			return Errorf(CodeNotFound, "prefix %q has no quota", name)
 		}
+	case ChangeStartJob:
+		return p.startJob(previous, change)
+	case ChangeEndJob:
+		p.endJob(name)
 	}
 	return nil
-}
-
-func (p *Policy) measureBytes() int {
-	totalBytes := policyRuleBytes * (len(p.Grants) + len(p.Quotas))
-	for _, grant := range p.Grants {
-		totalBytes += len(grant.Prefix)
-	}
-	for _, quota := range p.Quotas {
-		totalBytes += len(quota.Prefix)
-	}
-	return totalBytes
-}
-
-// cloneWithRoom returns a copy that addedCount insertions do not copy again.
-func cloneWithRoom[T any](elements []T, addedCount int) []T {
-	return append(make([]T, 0, len(elements)+addedCount), elements...)
-}
-
-// putSorted inserts element, or replaces the one that compares equal.
-func putSorted[T any](elements *[]T, element T, compare func(a, b T) int) {
-	if index, isFound := slices.BinarySearchFunc(*elements, element, compare); isFound {
-		(*elements)[index] = element
-	} else {
-		*elements = slices.Insert(*elements, index, element)
-	}
-}
-
-func deleteSorted[T any](elements *[]T, element T, compare func(a, b T) int) (isFound bool) {
-	index, isFound := slices.BinarySearchFunc(*elements, element, compare)
-	if isFound {
-		*elements = slices.Delete(*elements, index, index+1)
-	}
-	return isFound
 }

@@ -7,52 +7,47 @@ import "slices"
 func (p *Policy) startLifetimes(previous *Policy, changes []PolicyChange) {
 	isGranted := map[string]bool{}
 	for _, change := range changes {
-		prefix := string(change.Prefix)
-		switch change.Kind {
-		case ChangeGrantRead, ChangeGrantWrite:
-			if index, isFound := slices.BinarySearchFunc(p.Grants, Grant{User: change.User, Prefix: prefix}, compareGrants); isFound {
-				p.Grants[index].StartVersion = min(p.Version, previous.GetAccess(change.User).FindStartVersion(change.Prefix))
-				isGranted[prefix] = true
-			}
+		grant, isFound := p.grantsByUser.find(Grant{User: change.User, Prefix: string(change.Prefix)}.getUserKey())
+		if isFound && (change.Kind == ChangeGrantRead || change.Kind == ChangeGrantWrite) {
+			p.startGrant(previous, grant)
+			isGranted[grant.Prefix] = true
 		}
 	}
 	for _, change := range changes {
-		quota := Quota{Prefix: string(change.Prefix)}
-		index, isFound := slices.BinarySearchFunc(p.Quotas, quota, compareQuotas)
+		quota, isFound := p.quotas.find(ruleKey{prefix: string(change.Prefix)})
 		if change.Kind != ChangeSetQuota || !isFound {
 			continue
 		}
-		p.Quotas[index].EndsWithGrants = isGranted[quota.Prefix]
-		if previousIndex, isReplaced := slices.BinarySearchFunc(previous.Quotas, quota, compareQuotas); isReplaced {
-			p.Quotas[index].EndsWithGrants = previous.Quotas[previousIndex].EndsWithGrants
+		quota.EndsWithGrants = isGranted[quota.Prefix]
+		if replaced, isReplaced := previous.quotas.find(quota.getKey()); isReplaced {
+			quota.EndsWithGrants = replaced.EndsWithGrants
 		}
+		p.putQuota(quota)
 	}
+}
+
+// startGrant puts grant with its StartVersion into p, the successor of previous.
+func (p *Policy) startGrant(previous *Policy, grant Grant) {
+	grant.StartVersion = min(p.Version, findKeyStartVersion(previous.GetAccess(grant.User), grant.Prefix))
+	p.putGrant(grant)
 }
 
 // removeEndedQuotas removes the quotas with EndsWithGrants whose last grant in previous was revoked by changes.
 func (p *Policy) removeEndedQuotas(previous *Policy, changes []PolicyChange) {
-	var candidates []Quota
 	for _, revoked := range previous.listRevokedGrants(changes) {
-		for index := range FindEnclosing(p.Quotas, revoked.Prefix) {
-			if p.Quotas[index].EndsWithGrants {
-				putSorted(&candidates, p.Quotas[index], compareQuotas)
+		for quota := range p.FindEnclosingQuotas(revoked.Prefix) {
+			if quota.EndsWithGrants && !p.hasGrantWithin(quota.Prefix) {
+				p.removeQuota(quota)
 			}
 		}
 	}
-	if len(candidates) == 0 {
-		return
+}
+
+func (p *Policy) hasGrantWithin(prefix string) bool {
+	for range p.FindGrantsWithin(prefix) {
+		return true
 	}
-	hasGrant := make([]bool, len(candidates))
-	for _, grant := range p.Grants {
-		for index := range FindEnclosing(candidates, grant.Prefix) {
-			hasGrant[index] = true
-		}
-	}
-	for index, candidate := range slices.Backward(candidates) {
-		if !hasGrant[index] {
-			deleteSorted(&p.Quotas, candidate, compareQuotas)
-		}
-	}
+	return false
 }
 
 func (p *Policy) listRevokedGrants(changes []PolicyChange) (revoked []Grant) {
@@ -61,7 +56,9 @@ func (p *Policy) listRevokedGrants(changes []PolicyChange) (revoked []Grant) {
 		case ChangeRevoke:
 			revoked = append(revoked, Grant{User: change.User, Prefix: string(change.Prefix)})
 		case ChangeRevokeUser:
-			revoked = append(revoked, p.GetAccess(change.User).grants...)
+			revoked = slices.AppendSeq(revoked, p.GetAccess(change.User).FindGrants())
+		case ChangeEndJob:
+			revoked = slices.AppendSeq(revoked, p.FindGrantsWithin(string(change.Prefix)))
 		}
 	}
 	return revoked

@@ -3,6 +3,7 @@ package member
 import (
 	"bytes"
 	"encoding/json"
+	"slices"
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
@@ -13,20 +14,27 @@ import (
 // adminHandler executes one kind of admin.Request.
 type adminHandler struct {
 	kind string
+	// servesSchedulers is set if serve confines a scheduler to its prefix.
+	servesSchedulers bool
 	// serve runs on the Replica's loop, and must end call exactly once, now or later.
 	serve func(r *Replica, call *adminCall, body []byte)
 }
 
 var adminHandlers = []adminHandler{
 	handleOnAnyMember((*Replica).serveAdminStatus),
-	handleOnLeader((*Replica).serveChangePolicy),
-	handleOnLeader((*Replica).serveReadPolicy),
+	handleOnLeader((*Replica).serveChangePolicy).allowSchedulers(),
+	handleOnLeader((*Replica).serveReadPolicy).allowSchedulers(),
 	handleOnLeader((*Replica).serveDeleteEverything),
 	handleOnAnyMember((*Replica).serveBackup),
 	handleOnAnyMember((*Replica).serveRestore),
 	handleChange((*changeStep).addMember),
 	handleChange((*changeStep).removeMember),
 	handleChange((*changeStep).transferLeader),
+}
+
+func (h adminHandler) allowSchedulers() adminHandler {
+	h.servesSchedulers = true
+	return h
 }
 
 // handleOnAnyMember returns a handler that decodes the request's body for serve.
@@ -90,25 +98,32 @@ func (a *adminCall) HandleFrame(frame []byte) {
 	var force admin.ForceFrame
 	var request admin.RequestFrame
 	switch {
+	case frame[0] == admin.ProtocolVersion && r.codec.Parse(frame, &request) == nil:
+		a.dispatchRequest(request)
 	case a.peer.Role != event.RoleAdmin:
-		a.finish(kv.Errorf(kv.CodePermissionDenied, "certificate %q has role %q, expected %q", a.peer.Name, a.peer.Role, event.RoleAdmin))
+		a.refuseRole()
 	case frame[0] == admin.ForceProtocolVersion && r.codec.Parse(frame, &force) == nil:
 		r.forceRecover(force.NewStore, a.finish)
-	case frame[0] != admin.ProtocolVersion || r.codec.Parse(frame, &request) != nil:
-		a.finish(kv.Errorf(kv.CodeInvalidArgument, "request %.32q is not in protocol version %d", frame, admin.ProtocolVersion))
 	default:
-		a.dispatchRequest(request)
+		a.finish(kv.Errorf(kv.CodeInvalidArgument, "request %.32q is not in protocol version %d", frame, admin.ProtocolVersion))
 	}
 }
 
+func (a *adminCall) refuseRole() {
+	a.finish(kv.Errorf(kv.CodePermissionDenied, "certificate %q has role %q, expected %q", a.peer.Name, a.peer.Role, event.RoleAdmin))
+}
+
 func (a *adminCall) dispatchRequest(request admin.RequestFrame) {
-	for _, handler := range adminHandlers {
-		if handler.kind == request.Kind {
-			handler.serve(a.replica, a, request.Body)
-			return
-		}
+	index := slices.IndexFunc(adminHandlers, func(handler adminHandler) bool { return handler.kind == request.Kind })
+	isSchedulerRequest := a.peer.Role == event.RoleScheduler && index >= 0 && adminHandlers[index].servesSchedulers
+	switch {
+	case a.peer.Role != event.RoleAdmin && !isSchedulerRequest:
+		a.refuseRole()
+	case index < 0:
+		a.finish(kv.Errorf(kv.CodeInvalidArgument, "member %q does not know request %.32q, and may run an older release", a.replica.config.Name, request.Kind))
+	default:
+		adminHandlers[index].serve(a.replica, a, request.Body)
 	}
-	a.finish(kv.Errorf(kv.CodeInvalidArgument, "member %q does not know request %.32q, and may run an older release", a.replica.config.Name, request.Kind))
 }
 
 // HandleClose implements event.Handler.

@@ -4,14 +4,32 @@ import (
 	"cmp"
 	"encoding/binary"
 	"fmt"
+	"slices"
+	"strings"
 
 	"holloway.example/rootcast/internal/admin"
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
 
+// GetState returns the state as of the last update or later. It is safe from any goroutine.
+func (r *Replica) GetState() *statemachine.State { return r.machine.Load().State() }
+
+// isInScope reports whether prefix is below the caller's. A scheduler cannot remove the rules of its own prefix, which bound all its jobs.
+func (a *adminCall) isInScope(prefix string) bool {
+	return prefix != a.peer.Prefix && strings.HasPrefix(prefix, a.peer.Prefix)
+}
+
 func (r *Replica) serveChangePolicy(call *adminCall, request admin.ChangePolicyRequest) {
+	for _, change := range request.Changes {
+		if call.peer.Role != event.RoleAdmin && (!change.Kind.IsJobChange() || !call.isInScope(string(change.Prefix))) {
+			call.finish(kv.Errorf(kv.CodePermissionDenied, "scheduler %q may only start and end jobs below prefix %q, and requested %s",
+				call.peer.Name, call.peer.Prefix, change))
+			return
+		}
+	}
 	r.logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
 	r.adminCommands.propose(call, func(tag uint64) []byte { return statemachine.AppendPolicyChanges(nil, tag, request.Changes) })
 }
@@ -29,16 +47,21 @@ func (r *Replica) serveReadPolicy(call *adminCall, _ admin.ReadPolicyRequest) {
 }
 
 func (r *Replica) reportPolicy(call *adminCall) {
-	state := r.machine.Load().State()
+	state := r.GetState()
 	report := admin.PolicyReport{Usages: []admin.QuotaUsage{{Bytes: state.Limits.QuotaBytes, UsedBytes: state.Tree.DataBytes()}}}
 	r.backgroundWorker.Do(func() {
-		for _, grant := range state.Policy.Grants {
+		for grant := range state.Policy.FindGrantsWithin(call.peer.Prefix) {
 			report.Policy.Grants = append(report.Policy.Grants,
 				admin.Grant{User: grant.User, Prefix: admin.NewPrefix(grant.Prefix), IsWritable: grant.IsWritable})
 		}
-		for _, quota := range state.Policy.Quotas {
+		slices.SortStableFunc(report.Policy.Grants, func(a, b admin.Grant) int { return cmp.Compare(a.User, b.User) })
+		for quota := range state.Policy.FindQuotasWithin(call.peer.Prefix) {
 			report.Usages = append(report.Usages,
 				admin.QuotaUsage{Prefix: admin.NewPrefix(quota.Prefix), Bytes: quota.Bytes, UsedBytes: state.Tree.MeasurePrefix(quota.Prefix)})
+		}
+		if call.peer.Role != event.RoleAdmin {
+			report.Policy.Grants = slices.DeleteFunc(report.Policy.Grants, func(grant admin.Grant) bool { return !call.isInScope(grant.GetPrefix()) })
+			report.Usages = slices.DeleteFunc(report.Usages, func(usage admin.QuotaUsage) bool { return !call.isInScope(usage.GetPrefix()) })
 		}
 	}, func() { finishWithResult(call, report) })
 }

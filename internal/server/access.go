@@ -117,13 +117,16 @@ func (c *connection) admitUser(hello *wire.Hello) error {
 	return nil
 }
 
-// enforcePolicy applies a new policy to the connections and unanswered requests of the users whose grants have changed.
-func (s *Server) enforcePolicy() {
+// enforcePolicy applies a new policy to the connections and unanswered requests of the users whose grants were removed or replaced.
+func (s *Server) enforcePolicy(removed []kv.Grant) {
 	isChanged := map[*account]bool{}
-	for user, changed := range s.accounts {
-		if access := s.policy.GetAccess(user); !access.Equal(changed.access) {
-			changed.access, isChanged[changed] = access, true
+	for _, grant := range removed {
+		if changed := s.accounts[grant.User]; changed != nil {
+			isChanged[changed] = true
 		}
+	}
+	for user, changed := range s.accounts {
+		changed.access = s.policy.GetAccess(user)
 		if !changed.access.HasGrants() {
 			delete(s.accounts, user)
 		}
@@ -186,8 +189,10 @@ func (r *request) authorizeRead(freshness *wire.Freshness, resume func(), keys .
 // serveRestricted calls serve if the user may send message. A message type without a rule is refused.
 func (s *Server) serveRestricted(r *request, message wire.Request, serve func()) {
 	switch message := message.(type) {
-	case *wire.Status:
+	case *wire.Status, *wire.ListGrants:
 		serve()
+	case *wire.Inspect:
+		r.authorize(func(access kv.Access) error { return access.CheckRead(message.Prefix) }, serve)
 	case *wire.Pin:
 		r.authorizeSnapshot(message.Version, serve)
 	case *wire.Read:

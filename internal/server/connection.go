@@ -109,6 +109,10 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 		return startRequest(c, id, body, s.routeConfirm)
 	case wire.TypeWatch:
 		return startRequest(c, id, body, s.serveWatch)
+	case wire.TypeInspect:
+		return startRequest(c, id, body, s.serveInspect)
+	case wire.TypeListGrants:
+		return startRequest(c, id, body, s.serveListGrants)
 	case wire.TypeRenew:
 		return startRequest(c, id, body, s.serveRenew)
 	case wire.TypeArrive:

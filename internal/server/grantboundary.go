@@ -3,7 +3,6 @@ package server
 import (
 	"math"
 	"slices"
-	"strings"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -17,8 +16,8 @@ func (s *Server) findGrantBoundary(target kv.WatchTarget, since uint64, entries 
 	if s.policy.Version <= since || !slices.ContainsFunc(entries, func(entry wire.ListEntry) bool { return !entry.Item.Exists() }) {
 		return boundary
 	}
-	for _, grant := range s.policy.Grants {
-		if grant.StartVersion > since && strings.HasPrefix(target.Key, grant.Prefix) {
+	for grant := range s.policy.FindEnclosingGrants(target.Key) {
+		if grant.StartVersion > since {
 			boundary = min(boundary, grant.StartVersion)
 		}
 	}

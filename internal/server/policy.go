@@ -12,8 +12,11 @@ func (s *Server) SetPolicy(policy *kv.Policy) {
 	if policy == s.policy {
 		return
 	}
+	previous := s.policy
 	s.policy = policy
-	s.enforcePolicy()
+	if len(s.accounts) > 0 {
+		s.enforcePolicy(previous.DiffGrants(policy).Removed)
+	}
 }
 
 // Policy returns the policy of the head.

@@ -35,6 +35,8 @@ type Shard struct {
 	updates updateQueue
 	// itemData backs the items of the last LookupKeys.
 	itemData []byte
+
+	inspections inspectionQueue
 }
 
 var (

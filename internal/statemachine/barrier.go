@@ -145,21 +145,24 @@ func (m *Machine) expireRounds() {
 	}
 }
 
-// abortRounds ends the open rounds whose name, or name followed by "/", starts with prefix.
 func (m *Machine) abortRounds(prefix string) {
-	var aborted []round
+	for _, open := range m.barriers.listRoundsWithin(prefix) {
+		m.endRound(open, wire.BarrierDeleted)
+	}
+}
+
+// listRoundsWithin returns in order the open rounds whose name, or name followed by "/", starts with prefix.
+func (s *barrierState) listRoundsWithin(prefix string) (rounds []round) {
 	if name, isDirectory := strings.CutSuffix(prefix, "/"); isDirectory {
-		if open, ok := m.barriers.findRound(name); ok {
-			aborted = append(aborted, open)
+		if open, ok := s.findRound(name); ok {
+			rounds = append(rounds, open)
 		}
 	}
-	for name, open := range m.barriers.rounds.Ascend(btreemap.GE(prefix), btreemap.Max[string]()) {
+	for name, open := range s.rounds.Ascend(btreemap.GE(prefix), btreemap.Max[string]()) {
 		if !strings.HasPrefix(name, prefix) {
 			break
 		}
-		aborted = append(aborted, open)
+		rounds = append(rounds, open)
 	}
-	for _, open := range aborted {
-		m.endRound(open, wire.BarrierDeleted)
-	}
+	return rounds
 }

@@ -4,6 +4,7 @@ import (
 	"errors"
 	"fmt"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/tree"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -77,7 +78,7 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	}
 	emitRecord(recordHeader, &header{format: uint64(s.Level) + 1, summary: s.buildSummary(), digest: s.Digest})
 	if s.Level >= LevelAdministration {
-		emitRecord(recordPolicy, &wire.Policy{Policy: *s.Policy})
+		emitRecord(recordPolicy, wire.NewPolicy(s.Policy))
 	}
 	if s.Level >= LevelIsolation {
 		emitRecord(recordDeletions, &s.deletions)
@@ -145,7 +146,7 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 	case recordPolicy:
 		var decoded wire.Policy
 		err := i.codec.Parse(body, &decoded)
-		i.machine.setPolicy(&decoded.Policy)
+		i.machine.setPolicy(kv.NewPolicy(decoded.Version, decoded.Grants, decoded.Quotas))
 		return err
 	case recordDeletions:
 		return i.machine.deletions.importLog(&i.codec, body)

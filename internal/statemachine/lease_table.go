@@ -205,12 +205,9 @@ func (t *leaseTable) findDue(now time.Duration) (id kv.LeaseID, key string, isFo
 	}
 }
 
-// removeLease removes a lease if it exists, and appends its keys to keys.
-func (t *leaseTable) removeLease(id kv.LeaseID, keys []string) []string {
-	old, ok := t.live[id]
-	if !ok {
-		return keys
-	}
+// removeLeaseRecord removes an existing lease. The caller detaches its keys.
+func (t *leaseTable) removeLeaseRecord(id kv.LeaseID) {
+	old := t.live[id]
 	delete(t.live, id)
 	t.adjustUserCount(old.user, -1)
 	t.leases.Delete(id)
@@ -218,6 +215,14 @@ func (t *leaseTable) removeLease(id kv.LeaseID, keys []string) []string {
 	t.checksum -= old.computeChecksum(id, t.slots.pages.getTime(old.slot))
 	t.slots.free = append(t.slots.free, old.slot)
 	t.isChanged = true
+}
+
+// removeLease removes a lease if it exists, and appends its keys to keys.
+func (t *leaseTable) removeLease(id kv.LeaseID, keys []string) []string {
+	if _, exists := t.live[id]; !exists {
+		return keys
+	}
+	t.removeLeaseRecord(id)
 	for _, leased := range t.listLeasedKeys(id) {
 		if t.removeLeasedKey(leased); t.isAttached(leased) {
 			t.attachments.remove(leased.key)

@@ -42,6 +42,7 @@ func (m *Machine) applyLevel(body []byte) {
 			m.deletions.horizon = m.version
 		}
 		m.level, m.levelIndex = FeatureLevel(level), m.index
+		m.setPolicy(m.policy) // Its checksum depends on the level.
 	}
 }
 

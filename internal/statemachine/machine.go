@@ -46,6 +46,7 @@ type Machine struct {
 	levelIndex     uint64
 	policy         *kv.Policy
 	policyChecksum uint64
+	rulesChecksum  uint64 // the sum over the grants and quotas of policy
 	err            error
 
 	pending   *Update
@@ -62,15 +63,15 @@ type Machine struct {
 func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
 	limits = limits.fillDefaults()
 	m := &Machine{store: store, limits: limits, commits: newCommitTable(limits), barriers: newBarrierTable(limits)}
-	m.leases, m.level = newLeaseTable(), LevelInitial
-	m.setPolicy(&kv.Policy{})
+	m.leases, m.level, m.policy = newLeaseTable(), LevelInitial, &kv.Policy{}
+	m.setPolicy(m.policy)
 	m.start(tree.New(seed))
 	return m
 }
 
 func (m *Machine) start(base tree.Tree) {
 	m.keys = keyspace{editor: base.Edit(), quotaBytes: m.limits.QuotaBytes}
-	m.keys.ledger.setQuotas(m.policy.Quotas)
+	m.keys.ledger = quotaLedger{policy: m.policy, usages: map[string]*quotaUsage{}}
 	m.pending = &Update{PreviousVersion: m.version, IsReset: true}
 	m.publishState(m.captureState(), base)
 }

@@ -32,14 +32,42 @@ func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
 			m.limits.QuotaBytes, m.keys.quotaBytes = change.Bytes, change.Bytes
 		}
 	}
-	m.version++
 	m.setPolicy(policy)
-	m.keys.ledger.setQuotas(policy.Quotas)
+	if changes[0].Kind == kv.ChangeEndJob {
+		return m.deleteJob(string(changes[0].Prefix))
+	}
+	m.version++
 	return wire.CommitReply{Version: m.version}
 }
 
+// setPolicy takes time in proportion to the changed rules, from LevelIsolation on.
 func (m *Machine) setPolicy(policy *kv.Policy) {
-	m.policy, m.policyChecksum = policy, xxh3.Hash(m.codec.Append(nil, &wire.Policy{Policy: *policy}))
+	grants := m.policy.DiffGrants(policy)
+	removedQuotas, addedQuotas := m.policy.DiffQuotas(policy)
+	m.rulesChecksum += sumRuleChecksums(grants.Added, addedQuotas) - sumRuleChecksums(grants.Removed, removedQuotas)
+	m.policy = policy
+	m.keys.ledger.setPolicy(policy, removedQuotas)
+	if m.level >= LevelIsolation {
+		m.policyChecksum = hashNumbers(policy.Version, m.rulesChecksum)
+	} else {
+		m.policyChecksum = xxh3.Hash(m.codec.Append(nil, wire.NewPolicy(policy)))
+	}
+}
+
+func sumRuleChecksums(grants []kv.Grant, quotas []kv.Quota) (sum uint64) {
+	hashPrefix := func(prefix string, isFlagSet bool) uint64 {
+		if isFlagSet {
+			return ^xxh3.HashString(prefix)
+		}
+		return xxh3.HashString(prefix)
+	}
+	for _, grant := range grants {
+		sum += hashNumbers(hashPrefix(grant.Prefix, grant.IsWritable), uint64(grant.User), grant.StartVersion)
+	}
+	for _, quota := range quotas {
+		sum += hashNumbers(hashPrefix(quota.Prefix, quota.EndsWithGrants), quota.Bytes)
+	}
+	return sum
 }
 
 // levelSummary extends the summary from LevelAdministration on.

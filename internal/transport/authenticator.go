@@ -176,6 +176,9 @@ func (s *session) complete(state tls.ConnectionState) (err error) {
 		s.requiredRole = event.RoleMember
 	}
 	s.peer, err = s.authenticator.Credentials().VerifyPeer(state, s.requiredRole)
+	if err == nil && s.peer.Role == event.RoleScheduler && s.service != event.ServiceAdmin {
+		return fmt.Errorf("scheduler %q may not use service %q", s.peer.Name, s.service)
+	}
 	return err
 }
 

@@ -45,7 +45,16 @@ func codeGrant(c *Codec, grant *kv.Grant) {
 }
 
 // Policy is a whole policy, as a checkpoint holds it. The lifetimes come last, and are omitted if no rule has one.
-type Policy struct{ kv.Policy }
+type Policy struct {
+	Version uint64
+	Grants  []kv.Grant
+	Quotas  []kv.Quota
+}
+
+// NewPolicy lists the rules of policy in the order that kv.NewPolicy takes.
+func NewPolicy(policy *kv.Policy) *Policy {
+	return &Policy{policy.Version, new(kv.Policy).DiffGrants(policy).Added, slices.Collect(policy.FindQuotasWithin(""))}
+}
 
 // Code implements Layout.
 func (m *Policy) Code(c *Codec) {

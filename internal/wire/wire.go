@@ -63,6 +63,10 @@ const (
 	TypeProbeReport
 	TypeHolds
 	TypeWithdraw
+	TypeInspect
+	TypeInspectReply
+	TypeListGrants
+	TypeGrantsReply
 )
 
 // Message is the content of a frame.

@@ -68,6 +68,7 @@ func TestPackagesRunAJob(t *testing.T) {
 			tar -xf "$1"/rootcast-*-linux-"$2".tar.gz; diff -r rootcast-*-linux-"$2" usr
 			cd usr; ls lib/systemd/system/rootcast-member.service lib/systemd/system/rootcast-broker.service lib/sysusers.d/rootcast.conf \
 				lib/tmpfiles.d/rootcast.conf share/rootcast/alerts.yml share/doc/rootcast/docs/operations.md >/dev/null
+			test -x share/rootcast/slurm/prolog
 			bash -n share/bash-completion/completions/rootcast; grep -q __start_rootcast share/bash-completion/completions/rootcast
 			for module in go $(go version -m bin/rootcast | awk '$1 == "dep" { print $2 }'); do
 				cat share/doc/rootcast/third-party/"$module"/[LC]* | grep -qi 'copyright\|licen[cs]e'

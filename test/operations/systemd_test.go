@@ -9,6 +9,7 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/testcluster"
 )
 
 // listenForNotifications sets NOTIFY_SOCKET for node, and returns a function that checks the next datagram.
@@ -35,8 +36,8 @@ func (d *deployment) readUnitCommand(unit, key string, node *devcluster.Node) []
 	_, command, _ := strings.Cut(d.readFile(filepath.Join("../../deploy", unit)), "\n"+key+"=")
 	command, _, _ = strings.Cut(command, "\n")
 	_, flags, _ := strings.Cut(strings.Join(node.Argv, " "), " --")
-	return strings.Fields(strings.NewReplacer(
-		"/usr/bin/rootcast", node.Argv[0], "${ROOTCAST_NAME}", node.Name, "$ROOTCAST_FLAGS", "--"+flags).Replace(command))
+	flags = strings.Replace(flags, "--name "+node.Name, "", 1)
+	return strings.Fields(strings.NewReplacer("/usr/bin/rootcast", node.Argv[0], "$ROOTCAST_FLAGS", "--"+flags).Replace(command))
 }
 
 func TestUnitCommandsNotifyWithoutMajority(t *testing.T) {
@@ -44,7 +45,11 @@ func TestUnitCommandsNotifyWithoutMajority(t *testing.T) {
 	d.bootstrapMembers()
 	for unit, node := range map[string]*devcluster.Node{"rootcast-member.service": d.Members[0], "rootcast-broker.service": d.Brokers[0]} {
 		requireNotification := d.listenForNotifications(node)
-		checkArguments := d.readUnitCommand(unit, "ExecReload", node)[1:]
+		if strings.Contains(d.readFile(filepath.Join("../../deploy", unit)), "%l") {
+			t.Errorf("%s has the specifier %%l, which systemd 239 lacks", unit)
+		}
+		node.Environment = append(node.Environment, "ROOTCAST_NAME="+node.Name)
+		checkArgv := append([]string{"env", "ROOTCAST_NAME=" + node.Name}, d.readUnitCommand(unit, "ExecReload", node)...)
 		node.Argv = d.readUnitCommand(unit, "ExecStart", node)
 		d.StartNodes(node)
 		requireNotification("READY=1\nSTATUS=")
@@ -58,7 +63,7 @@ func TestUnitCommandsNotifyWithoutMajority(t *testing.T) {
 			checkStatus      int
 		}{{"format = 9", "reload failed: .*format is 9.*", 2}, {valid, "", 0}} {
 			d.writeFile(d.ClusterFile, test.contents)
-			runRootcast(t, test.checkStatus, checkArguments...)
+			testcluster.RunCommand(t, test.checkStatus, checkArgv...)
 			requireNoError(t, node.Signal(syscall.SIGHUP))
 			requireNotification(`RELOADING=1\nMONOTONIC_USEC=\d+`)
 			requireNotification("READY=1\nSTATUS=" + test.status)

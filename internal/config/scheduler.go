@@ -1,0 +1,45 @@
+package config
+
+import (
+	"fmt"
+	"os"
+	"strings"
+	"unicode/utf8"
+
+	"holloway.example/rootcast/internal/credentials"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+)
+
+// listIdentities returns by name the identity of every node, of the administrator, and of each scheduler that
+// has credentials in directory. The cluster file does not list schedulers.
+func (c *Cluster) listIdentities(directory string) map[string]event.Peer {
+	identities := map[string]event.Peer{}
+	for name, role := range c.listRoles() {
+		identities[name] = event.Peer{Role: role, Name: name}
+	}
+	files, _ := os.ReadDir(directory) // An unreadable directory fails when its authority is loaded.
+	for _, file := range files {
+		name, isCredentials := strings.CutSuffix(file.Name(), ".pem")
+		if _, isKnown := identities[name]; isKnown || !isCredentials {
+			continue
+		}
+		if loaded, err := credentials.Load(credentials.Path(directory, name)); err == nil && loaded.Identity.Role == event.RoleScheduler && loaded.Identity.Name == name {
+			identities[name] = loaded.Identity
+		}
+	}
+	return identities
+}
+
+// describeScheduler returns the identity of a scheduler that manages the jobs below prefix.
+func (c *Cluster) describeScheduler(name, prefix string) (event.Peer, error) {
+	for other, role := range c.listRoles() {
+		if strings.EqualFold(other, name) {
+			return event.Peer{}, fmt.Errorf("scheduler name %q is taken by %s %q", name, role, other)
+		}
+	}
+	if !isHostName(name) || !utf8.ValidString(prefix) {
+		return event.Peer{}, fmt.Errorf("scheduler name is %q and prefix is %q: expected a host name and UTF-8", name, prefix)
+	}
+	return event.Peer{Role: event.RoleScheduler, Name: name, Prefix: prefix}, kv.ValidatePrefix(prefix)
+}
