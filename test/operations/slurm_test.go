@@ -1,6 +1,7 @@
 package operations
 
 import (
+	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
@@ -45,8 +46,11 @@ echo "$ROOTCAST_JOB_PREFIX starts with $(rootcast list "$ROOTCAST_JOB_PREFIX" | 
 rootcast put "${ROOTCAST_JOB_PREFIX}leftover" '' --lease "$(rootcast lease grant --ttl 1h)"
 rootcast put job/other/key '' || true
 srun --ntasks-per-node 1 sh -c 'exec rootcast exec -n 4 --ranks-per-node 2 --node-index "$SLURM_NODEID" \
-  --prefix "${ROOTCAST_JOB_PREFIX}step/$SLURM_STEP_ID/" -- sh -c "echo rank \$PMI_RANK of $ROOTCAST_JOB_PREFIX on $SLURMD_NODENAME"'
+  --prefix "${ROOTCAST_JOB_PREFIX}step/$SLURM_STEP_ID/" -- sh rank.sh'
 if [ "${SLURM_RESTART_COUNT:-0}" = 0 ]; then scontrol requeue "$SLURM_JOB_ID" && sleep 60; fi
+`,
+	"rank.sh": `rootcast barrier "${ROOTCAST_JOB_PREFIX}ready" --rank "$PMI_RANK" --size "$PMI_SIZE" &&
+echo "rank $PMI_RANK of $ROOTCAST_JOB_PREFIX on $SLURMD_NODENAME"
 `,
 }
 
@@ -91,10 +95,14 @@ func TestSlurmRunsPrologAndEpilog(t *testing.T) {
 	for _, line := range []string{"slurmctld -D", "slurmd -D -N compute1", "slurmd -D -N compute2"} {
 		d.startDaemon(buildArgv(line)...)
 	}
-	output, status := testcluster.TryCommand(t, buildArgv("runuser -u daemon -- sbatch --wait --requeue --nodes 2 --open-mode append --output job.out job.sh")...)
-	if output += d.readFile(d.Directory + "/job.out"); status != 0 {
-		t.Fatalf("sbatch exited with status %d:\n%s", status, output)
-	}
+	testcluster.RunCommand(t, 0, buildArgv("runuser -u daemon -- sbatch --requeue --nodes 2 --open-mode append --output job.out job.sh")...)
+	waitUntil(d.Ctx, t, func() error {
+		if queue := testcluster.RunCommand(t, 0, buildArgv("squeue --noheader")...); queue != "" {
+			return fmt.Errorf("the job has not ended: %s", queue)
+		}
+		return nil
+	})
+	output := d.readFile(d.Directory + "/job.out")
 	requireContains(t, output, "rank 1 of job/1/0/ on compute1", "rank 3 of job/1/0/ on compute2", "permission denied",
 		"job/1/1/ starts with 0 keys", "rank 3 of job/1/1/ on compute2")
 	d.waitForNoJobs(jobs)
