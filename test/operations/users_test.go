@@ -101,7 +101,7 @@ func TestGrantsAndQuotasThroughCommandLine(t *testing.T) {
 	for _, arguments := range [][]string{{"job/"}, {"job/", "--read-only"}, {"job", "--raw"}} {
 		requireContains(t, d.runAdminCommand(2, append([]string{"grant", secondUser}, arguments...)...), "add --force to grant it")
 	}
-	d.runAdminCommand(0, "grant", secondUser, "job/1/", "--quota", "1KiB")
+	d.runAdminCommand(0, "grant", secondUser, "job/1/", "--quota", "2KiB")
 	runAsUser(0, "put job/1/a 1")
 	d.runAdminCommand(0, "grant", secondUser, "config/", "--read-only", "--force")
 	requireContains(t, runAsUser(0, "get config/a job/1/a"), "2\n1\n")
@@ -120,7 +120,7 @@ func TestGrantsAndQuotasThroughCommandLine(t *testing.T) {
 		}
 	}
 
-	largePut := "put job/1/large " + strings.Repeat("x", 1024)
+	largePut := "put job/1/large " + strings.Repeat("x", 2048)
 	requireContains(t, runAsUser(2, largePut), `quota exceeded`, `prefix "job/1/"`)
 	d.runAdminCommand(0, "quota", "set", "job/1/", "1MiB")
 	runAsUser(0, largePut)
