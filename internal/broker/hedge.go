@@ -104,7 +104,7 @@ func (f *keyFetch) sendHedge(standby *link) {
 		request.Freshness.Version = 0
 	}
 	call(b, standby, request, func(reply *wire.ReadReply, err error) {
-		if err != nil || !f.isOpen(sequence) || len(reply.Items) != len(f.readKeys) || !b.isAuthorizedAt(standby) {
+		if err != nil || !f.isOpen(sequence) || len(reply.Items) != len(f.readKeys) || !b.isAuthorizedAt(standby, f.readKeys) {
 			return
 		}
 		if mutation.Enabled(mutation.HedgeWithoutVersion) {
@@ -121,9 +121,9 @@ func (f *keyFetch) sendHedge(standby *link) {
 	})
 }
 
-// isAuthorizedAt reports whether the reads that this broker's policy admits may see the snapshot of the
+// isAuthorizedAt reports whether the reads of keys that this broker's policy admits may see the snapshot of the
 // last reply on standby. A policy that has never changed has no grant to revoke.
-func (b *Broker) isAuthorizedAt(standby *link) bool {
-	version := b.server.Policy().Version
-	return version == 0 || version == standby.policy.Version
+func (b *Broker) isAuthorizedAt(standby *link, keys [][]byte) bool {
+	policy := b.server.Policy()
+	return policy.Version == 0 || policy.IsUnrevokedAt(standby.policy, keys)
 }

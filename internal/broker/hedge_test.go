@@ -119,6 +119,10 @@ func TestHedgeDoesNotBypassARevocation(t *testing.T) {
 	c.expectValues(c.sendRead(atLeast(f.standby.write("shared/a", "public")), "shared/a"), "public")
 	f.parent.write("shared/a", "public")
 
+	f.standby.setGrants(writableGrant, readOnlyGrant)
+	c.expectValues(c.sendRead(atLeast(f.standby.write("shared/a", "after another grant")), "shared/a"), "after another grant")
+	f.parent.write("shared/a", "after another grant")
+
 	f.standby.setGrants(writableGrant)
 	hedgeCount := f.leaf.GetStats().Hedges
 	id := c.sendRead(atLeast(f.standby.write("shared/a", "secret")), "shared/a")
