@@ -85,9 +85,6 @@ func (f *layoutFlags) resolve(command *cobra.Command, options *pmi.Options) erro
 	if isSet("node-index") != isSet("ranks-per-node") || isSet("node-index") && !isSet("prefix") {
 		return errors.New("a job on several nodes needs all of --prefix, --node-index and --ranks-per-node")
 	}
-	if !isSet("prefix") {
-		options.Prefix = "exec/" + rand.Text() + "/"
-	}
 	if !isSet("ranks-per-node") {
 		f.ranksPerNode = strconv.Itoa(size)
 	}
@@ -107,7 +104,14 @@ func runLauncher(flags *clientFlags, options pmi.Options) error {
 	options.Environment = append(os.Environ(), endpointVariable+"="+strings.Join(endpoints, ","))
 	options.Stdin, options.Stdout, options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	options.Timeout = flags.timeout
-	return flags.runInSession(func(_ context.Context, current *invocation) error {
+	return flags.runInSession(func(ctx context.Context, current *invocation) error {
+		if !command.Flags().Changed("prefix") {
+			jobPrefix, err := findJobPrefix(ctx, current.client)
+			if err != nil {
+				return err
+			}
+			options.Prefix = jobPrefix + "exec/" + rand.Text() + "/"
+		}
 		signals, stop := catchJobSignals()
 		defer stop()
 		options.Signals = signals

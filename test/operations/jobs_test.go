@@ -56,7 +56,7 @@ func TestJobFromStartToEnd(t *testing.T) {
 	requireContains(t, d.runAdminCommand(1, "job", "start", "job/1/0/", "--user", "7"), "end that job first")
 	requireContains(t, d.runAdminCommand(0, "quota", "list"), "4.0 KiB  job/1/0/")
 	user.start("sh", "-ec", `"$0" put job/1/0/alive/0 node7 --lease "$("$0" lease grant --ttl 1h)"`, binary)(0)
-	user.start(binary, "exec", "-n", "2", "--prefix", "job/1/0/step/", "--", binary, "get", "job/1/0/alive/0")(0)
+	user.start(binary, "exec", "-n", "2", "--", binary, "get", "job/1/0/alive/0")(0)
 	waitForBarrier := user.start(binary, "barrier", "job/1/0/ready", "--rank", "1", "--size", "6")
 	connection := testcluster.Dial(t, d.Brokers[0])
 	waitUntil(d.Ctx, t, func() error {

@@ -19,6 +19,9 @@ func newGroupGuard(groupID int) (guard groupGuard, err error) {
 	}
 	for _, descriptor := range guard {
 		_, ownerErr := unix.FcntlInt(uintptr(descriptor), unix.F_SETOWN, -groupID)
+		if errors.Is(ownerErr, unix.ESRCH) {
+			return guard, nil // The group has already ended.
+		}
 		_, signalErr := unix.FcntlInt(uintptr(descriptor), unix.F_SETSIG, int(unix.SIGKILL))
 		_, flagsErr := unix.FcntlInt(uintptr(descriptor), unix.F_SETFL, unix.O_ASYNC)
 		if err := errors.Join(ownerErr, signalErr, flagsErr); err != nil {
