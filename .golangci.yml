@@ -76,6 +76,7 @@ linters:
           files: ["**/internal/{tree,wire,admin,storage,credentials,rejoin,retry}/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/tree/valuehash
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv
             - holloway.example/rootcast/internal/mutation
@@ -108,7 +109,7 @@ linters:
             - holloway.example/rootcast/internal/prefetch
             - holloway.example/rootcast/internal/rawio
             - holloway.example/rootcast/internal/retry
-            - holloway.example/rootcast/internal/tree
+            - holloway.example/rootcast/internal/tree/valuehash
             - holloway.example/rootcast/internal/wire
         member:
           list-mode: lax

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/tree/valuehash"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -68,7 +68,7 @@ type follower struct {
 	key     string
 	// offset is that of the next byte to yield. After the first snapshot, followed holds all bytes before it.
 	offset   int
-	followed tree.ValueHasher
+	followed valuehash.Hasher
 }
 
 func (f *follower) loadSuffix(ctx context.Context, changes *changeSet) (entry Entry, hasContent bool, err error) {
@@ -108,12 +108,12 @@ func (f *follower) newReplacedError(entry Entry) error {
 }
 
 // hashPrefix returns a hasher of the first size bytes of item. It takes the hashes of full chunks from the manifest.
-func (s *Session) hashPrefix(ctx context.Context, entry Entry, item kv.Item, size int) (hasher tree.ValueHasher, err error) {
-	if size >= tree.ChunkBytes {
+func (s *Session) hashPrefix(ctx context.Context, entry Entry, item kv.Item, size int) (hasher valuehash.Hasher, err error) {
+	if size >= valuehash.ChunkBytes {
 		request := newValueRequest(entry, item, wire.ManifestOffset)
-		manifest := make([]byte, tree.ComputeManifestBytes(int(item.Size)))
+		manifest := make([]byte, valuehash.ComputeManifestBytes(int(item.Size)))
 		if err = s.fetchPage(ctx, &request, manifest); err == nil {
-			hasher, err = tree.NewValueHasher(manifest, size)
+			hasher = valuehash.New(manifest, size)
 		}
 		// A broker of revision 0 refuses the request, so the whole prefix is transferred.
 		if err != nil && !errors.Is(err, ErrInvalidArgument) {

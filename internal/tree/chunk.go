@@ -5,15 +5,14 @@ import (
 	"encoding/binary"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree/valuehash"
 )
 
-// ChunkBytes is the size of the data in each chunk of a value but the last. The whole node is then 32 KiB.
-const ChunkBytes = 32<<10 - headerBytes
+// ChunkBytes is the size of the data in each chunk of a value but the last.
+const ChunkBytes = valuehash.ChunkBytes
 
 // chunksPerTask is the number of chunks that one goroutine copies and hashes.
 const chunksPerTask = 16
-
-func computeChunkCount(valueSize int) int { return (valueSize + ChunkBytes - 1) / ChunkBytes }
 
 // computeChunkBytes returns the size of the data in one chunk of a value.
 func computeChunkBytes(valueSize, index int) int { return min(ChunkBytes, valueSize-index*ChunkBytes) }
@@ -54,8 +53,8 @@ func (b *builder) encodeValue(oldManifest *node, value *pendingValue) (payload [
 // buildManifest shares the chunks of oldManifest that are unchanged.
 func (b *builder) buildManifest(oldManifest *node, value *pendingValue) *node {
 	size := value.keptBytes + len(value.tail)
-	keptCount, count := value.keptBytes/ChunkBytes, computeChunkCount(size)
-	manifest := b.newNode(kindManifest, count, ComputeManifestBytes(size), true)
+	keptCount, count := value.keptBytes/ChunkBytes, valuehash.ComputeChunkCount(size)
+	manifest := b.newNode(kindManifest, count, valuehash.ComputeManifestBytes(size), true)
 	e, chunks := manifest.encoding(), manifest.links()
 	binary.LittleEndian.PutUint32(e[headerBytes:], uint32(size))
 	var oldChunks []*node

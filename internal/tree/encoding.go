@@ -8,6 +8,7 @@ import (
 	"math/bits"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree/valuehash"
 )
 
 // encoding is a well-formed node as it is hashed, sent and stored. Integers are
@@ -33,8 +34,8 @@ type kind byte
 const (
 	kindLeaf kind = 0x10 + iota
 	kindInner
-	kindManifest
-	kindChunk
+	kindManifest kind = valuehash.KindManifest
+	kindChunk    kind = valuehash.KindChunk
 )
 
 // Offsets and sizes of the fields of an encoding.
@@ -42,11 +43,11 @@ const (
 	hasLinksOffset      = 1
 	countOffset         = 2
 	sizeOffset          = 4
-	headerBytes         = 8
+	headerBytes         = valuehash.HeaderBytes
 	keyCountOffset      = headerBytes
 	dataBytesOffset     = keyCountOffset + 8
 	suffixTableOffset   = dataBytesOffset + 8
-	manifestHeaderBytes = headerBytes + 4
+	manifestHeaderBytes = valuehash.ManifestHeaderBytes
 	offsetBytes         = 2
 	headBytes           = 8
 	hashBytes           = sha256.Size
@@ -68,15 +69,6 @@ func (e encoding) hasLinks() bool { return e[hasLinksOffset] != 0 }
 func (e encoding) hasKeys() bool  { return e.kind() == kindLeaf || e.kind() == kindInner }
 func (e encoding) count() int     { return e.readUint16(countOffset) }
 func (e encoding) valueSize() int { return int(binary.LittleEndian.Uint32(e[headerBytes:])) }
-
-func writeHeader(e encoding, nodeKind kind, count, size int, hasLinks bool) {
-	e[0], e[hasLinksOffset] = byte(nodeKind), 0
-	if hasLinks {
-		e[hasLinksOffset] = 1
-	}
-	e.writeUint16(countOffset, count)
-	binary.LittleEndian.PutUint32(e[sizeOffset:], uint32(size))
-}
 
 func (e encoding) readUint16(offset int) int {
 	return int(binary.LittleEndian.Uint16(e[offset : offset+offsetBytes]))

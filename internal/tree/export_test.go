@@ -10,6 +10,7 @@ import (
 	"pgregory.net/rapid"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree/valuehash"
 )
 
 // exportNodes finishes editor and returns copies of the nodes of its tree.
@@ -42,7 +43,7 @@ func encodeOversizedLeaf() []byte {
 		e.writeUint16(size+index*offsetBytes, len(e)+index*len(payload))
 	}
 	e = slices.Concat(e, slices.Repeat(payload, count))
-	writeHeader(e, kindLeaf, count, len(e), false)
+	valuehash.WriteHeader(e, byte(kindLeaf), count, len(e), false)
 	e.setTotals(totals{count, count * (1 + kv.MaxInlineBytes)})
 	return e
 }

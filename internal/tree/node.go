@@ -6,6 +6,7 @@ import (
 	"unsafe"
 
 	"holloway.example/rootcast/internal/slab"
+	"holloway.example/rootcast/internal/tree/valuehash"
 )
 
 // node is the header of an encoding in a member's memory. Each node is one block outside the Go heap:
@@ -52,7 +53,7 @@ func (b *builder) newNode(nodeKind kind, count, size int, hasLinks bool) *node {
 	clear(memory[:linksBytes])
 	result := (*node)(memory[linksBytes+allocationBytes:])
 	*result.allocation() = allocation{birth: b.build.number, block: block}
-	writeHeader(result[:], nodeKind, count, size, hasLinks)
+	valuehash.WriteHeader(result[:], byte(nodeKind), count, size, hasLinks)
 	return result
 }
 

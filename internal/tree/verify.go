@@ -8,6 +8,7 @@ import (
 	"fmt"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree/valuehash"
 )
 
 // Verify checks the structure of an encoded node and returns its hash. No method
@@ -141,7 +142,7 @@ func checkManifest(e encoding) error {
 	if !e.hasLinks() || len(e) != manifestHeaderBytes+e.count()*hashBytes {
 		return fmt.Errorf("manifest has %d chunks and hasLinks %t", e.count(), e.hasLinks())
 	}
-	if size := e.valueSize(); size <= kv.MaxInlineBytes || size > kv.MaxValueBytes || computeChunkCount(size) != e.count() {
+	if size := e.valueSize(); size <= kv.MaxInlineBytes || size > kv.MaxValueBytes || valuehash.ComputeChunkCount(size) != e.count() {
 		return fmt.Errorf("manifest has %d chunks for a value of %d bytes", e.count(), size)
 	}
 	return nil
