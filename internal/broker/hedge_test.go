@@ -116,12 +116,10 @@ func TestHedgeDoesNotBypassARevocation(t *testing.T) {
 	f.parent.setGrants(readOnlyGrant)
 	f.standby.setGrants(readOnlyGrant)
 	c := f.connectUser()
-	c.expectValues(c.sendRead(atLeast(f.standby.write("shared/a", "public")), "shared/a"), "public")
-	f.parent.write("shared/a", "public")
-
 	f.standby.setGrants(writableGrant, readOnlyGrant)
-	c.expectValues(c.sendRead(atLeast(f.standby.write("shared/a", "after another grant")), "shared/a"), "after another grant")
-	f.parent.write("shared/a", "after another grant")
+	c.expectValues(c.sendRead(atLeast(f.standby.write("shared/a", "public")), "shared/a"), "public")
+	f.parent.setGrants(writableGrant, readOnlyGrant)
+	f.parent.write("shared/a", "public")
 
 	f.standby.setGrants(writableGrant)
 	hedgeCount := f.leaf.GetStats().Hedges
@@ -140,7 +138,7 @@ func TestRelayLeavesStalledFollowerAndKeepsItsCommits(t *testing.T) {
 	commitID := c.send(makeCommit(1))
 	f.followers[0].process.SetPaused(true)
 	c.expectValues(c.sendRead(atLeast(f.writeToOthers("key", "value")), "key"), "value")
-	f.Run(500 * time.Millisecond)
+	f.Run(200 * time.Millisecond)
 	f.expectParent("follower1")
 	f.leader.loop.Post(func() { f.leader.finishCommit(&wire.CommitReply{Version: 2}, nil) })
 	if err := c.receive(commitID, &wire.CommitReply{}); err != nil {

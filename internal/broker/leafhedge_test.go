@@ -51,7 +51,7 @@ func (f *leafFixture) sendHedgedCommit(c *testClient, commit *wire.Commit) uint6
 	id := c.send(commit)
 	f.Run(50 * time.Millisecond)
 	if sent := f.parent.commitBodies; len(f.standby.commitBodies) != 1 || f.standby.commitBodies[0] != sent[len(sent)-1] {
-		f.t.Fatalf("the standby got the commits %q, expected the last of %q", f.standby.commitBodies, sent)
+		f.t.Fatalf("the standby got the commits %.64q, expected the last of %.64q", f.standby.commitBodies, sent)
 	}
 	return id
 }

@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -10,11 +11,13 @@ import (
 
 const (
 	// Requests start a round of probes: every requestsPerRound, or every minRoundRequests if that takes maxRoundInterval.
-	// So an idle broker has no standby link.
+	// So an idle broker has no standby link. For a relay below the members, of which there are few, one request is enough.
 	requestsPerRound, minRoundRequests = 256, 8
 	minRoundInterval, maxRoundInterval = 250 * time.Millisecond, 2 * time.Second
 	// suspectRoundInterval is the mean time between rounds while the parent loses some.
 	suspectRoundInterval = 20 * time.Millisecond
+	// A relay needs no further rounds to leave a follower that has lost them and sent nothing for stallTimeout.
+	stallTimeout = 150 * time.Millisecond
 )
 
 // standby is the state of one element of Config.Parents.
@@ -38,7 +41,9 @@ type standbySet struct {
 	round        *flow.Round // the newest
 	isRoundOpen  bool
 	requestCount int // since the start of round
-	timer        event.Timer
+	// suspectTime is the start of the first of the consecutive rounds, or zero if the parent has lost no recent one.
+	suspectTime time.Duration
+	timer       event.Timer
 }
 
 func (s *standbySet) init(b *Broker) {
@@ -48,14 +53,16 @@ func (s *standbySet) init(b *Broker) {
 // isCompared excludes the leader, whose network commits need, and members for a broker that prefers a relay. The parent must exist.
 func (s *standbySet) isCompared(index int) bool {
 	parents, parent := s.broker.config.Parents, s.broker.upstream.parent
-	return parents[index].IsRelay == parents[0].IsRelay && parents[index].IsRelay == parents[parent.parentIndex].IsRelay &&
+	prefersRelay := parents[0].IsRelay
+	return parents[index].IsRelay == prefersRelay && parents[parent.parentIndex].IsRelay == prefersRelay &&
 		(index == parent.parentIndex || parents[index].Name != parent.leaderName)
 }
 
 func (s *standbySet) countRequest(now time.Duration) {
 	s.requestCount++
 	age := now - s.round.StartTime
-	if s.requestCount >= requestsPerRound && age >= minRoundInterval || s.requestCount >= minRoundRequests && age >= maxRoundInterval {
+	isActive := s.requestCount >= minRoundRequests || s.broker.config.AvoidLeader
+	if s.requestCount >= requestsPerRound && age >= minRoundInterval || isActive && age >= maxRoundInterval {
 		s.startRound()
 	}
 }
@@ -117,17 +124,21 @@ func (s *standbySet) finishRound() {
 		return
 	}
 	current, isSuspect := s.standbys[u.parent.parentIndex].score, false
+	suspectTime := cmp.Or(s.suspectTime, s.round.StartTime)
+	s.suspectTime = 0
+	isStalled := s.broker.config.AvoidLeader && min(now-suspectTime, u.measureSilence(u.parent)) >= stallTimeout
 	for index, candidate := range s.standbys {
 		if !s.isCompared(index) || !current.HasRecentLoss(candidate.score) {
 			continue
 		}
 		isSuspect = true
-		if candidate.score.IsDecisivelyBetter(current) {
+		if isStalled || candidate.score.IsDecisivelyBetter(current) {
 			u.dialFasterParent(index)
 			return
 		}
 	}
 	if isSuspect {
+		s.suspectTime = suspectTime
 		s.startRound()
 	}
 }

@@ -151,7 +151,7 @@ func TestLargeCommitsPauseOnlyForSmallOnes(t *testing.T) {
 func TestLeaderHandsOverOnlyWithoutAMajorityABurstOrARecentMove(t *testing.T) {
 	var leadership flow.Leadership
 	for range 1000 {
-		leadership.ObserveLoad(100)
+		leadership.ObserveLoad(100, false)
 	}
 	for voterCount, complaintCount := range map[int]int{3: 2, 4: 2, 5: 3} {
 		if leadership.ShouldHandOver(complaintCount-1, voterCount, 0) || !leadership.ShouldHandOver(complaintCount, voterCount, 0) {
@@ -159,7 +159,7 @@ func TestLeaderHandsOverOnlyWithoutAMajorityABurstOrARecentMove(t *testing.T) {
 		}
 	}
 	inBurst, afterMove := leadership, leadership
-	inBurst.ObserveLoad(10_000)
+	inBurst.ObserveLoad(10_000, false)
 	afterMove.RecordMove(0)
 	if inBurst.ShouldHandOver(2, 3, 0) || afterMove.ShouldHandOver(2, 3, time.Second) || !afterMove.ShouldHandOver(2, 3, time.Hour) {
 		t.Error("expected no handover in a burst or 1 s after a move, and one an hour after it")
