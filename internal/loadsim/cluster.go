@@ -3,6 +3,7 @@
 package loadsim
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -45,6 +46,8 @@ type Scale struct {
 	MemberCount, RelayCount, LeavesPerRelay int
 	// A quarter of the commits are handoffs. Each of the other reads is for one key, and misses in the leaf.
 	CommitsPerSecond, ReadsPerSecond float64
+	// A cache has 1 MiB if its size is zero.
+	RelayCacheBytes, LeafCacheBytes int
 }
 
 var (
@@ -189,7 +192,11 @@ func (c *Cluster) startBrokers(topology *config.Cluster) {
 	for index := range topology.Brokers {
 		listed := &topology.Brokers[index]
 		n := c.newNode(event.RoleBroker, listed.Name)
-		options := node.BrokerOptions{Broker: broker.Config{Random: c.newRandom(), CacheBytes: 1 << 20}}
+		cacheBytes := c.scale.LeafCacheBytes
+		if listed.IsRelay {
+			cacheBytes = c.scale.RelayCacheBytes
+		}
+		options := node.BrokerOptions{Broker: broker.Config{Random: c.newRandom(), CacheBytes: cmp.Or(cacheBytes, 1<<20)}}
 		brokerConfig := options.BuildBrokerConfig(topology, listed)
 		brokerConfig.Server.Logger, brokerConfig.OnReady = c.logger.With("node", n.Name), nil
 		for index, parent := range brokerConfig.Parents {
