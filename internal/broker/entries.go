@@ -113,20 +113,14 @@ func (b *Broker) FetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare 
 	}
 	b.counters.FetchedKeys += uint64(len(fetch.keys))
 	b.lastKeyFetch++
-	parent := b.upstream.parent
-	fetch.parent, fetch.sequence, fetch.isPartial, fetch.done = parent, b.lastKeyFetch, len(fetch.keys) < len(keys), done
+	fetch.sequence, fetch.isPartial, fetch.done = b.lastKeyFetch, len(fetch.keys) < len(keys), done
 	for index, keyFingerprint := range fetch.fingerprints {
 		b.keyFetches.set(keyFingerprint, fetch)
 		if b.config.ReadAhead {
 			b.observeMiss(fetch.keys[index])
 		}
 	}
-	if b.config.AvoidLeader && parent != nil && parent.sampledFetch == nil && minVersion <= b.server.Version() {
-		parent.sampledFetch, parent.sampledAt = fetch, b.loop.Now()
-	}
-	b.read = wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: minVersion}, Keys: fetch.keys}
-	err := parent.startCall(&b.read, fetch.onReply)
-	if b.read.Keys = nil; err != nil {
+	if err := fetch.sendRequest(); err != nil {
 		fetch.finish(nil, err)
 	} else if len(readKeys) <= maxHedgedKeys {
 		fetch.hedger, fetch.readKeys, fetch.sendTime = &b.fetchHedger, readKeys, b.loop.Now()
@@ -137,8 +131,37 @@ func (b *Broker) FetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare 
 	}
 }
 
+func (f *keyFetch) sendRequest() error {
+	b, parent := f.broker, f.broker.upstream.parent
+	f.parent = parent
+	if b.config.AvoidLeader && parent != nil && parent.sampledFetch == nil && f.minVersion <= b.server.Version() {
+		parent.sampledFetch, parent.sampledAt = f, b.loop.Now()
+	}
+	b.read = wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: f.minVersion}, Keys: f.keys}
+	err := parent.startCall(&b.read, f.onReply)
+	b.read.Keys = nil
+	return err
+}
+
+// resendRequest continues a fetch whose link has closed with cause, if a parent of the same store has replaced that link.
+// A failure would also open the send window while there is no parent, and so fail every queued read.
+func (f *keyFetch) resendRequest(cause error) {
+	if parent := f.broker.upstream.parent; parent != nil && parent.store == f.parent.store {
+		f.minVersion = max(f.minVersion, f.broker.server.Version())
+		cause = f.sendRequest()
+	}
+	if cause != nil {
+		f.finish(nil, cause)
+	}
+}
+
 // handleReply is a replyHandler. It decodes into scratch space, since replies are not handled recursively.
 func (f *keyFetch) handleReply(messageType wire.Type, body []byte, err error) {
+	if err != nil && f.parent.isClosed {
+		cause := err // Capturing err would allocate it for every reply.
+		f.broker.loop.Defer(func() { f.resendRequest(cause) })
+		return
+	}
 	if err != nil {
 		f.finish(nil, err)
 		return

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/server"
 )
 
 func TestParentChangesAreCountedByReason(t *testing.T) {
@@ -39,4 +40,18 @@ func TestParentChangesAreCountedByReason(t *testing.T) {
 	expectChange("preferred")
 	preferred.process.Kill(false)
 	expectChange("disconnected")
+}
+
+func TestOpenFetchesContinueOnTheNewParent(t *testing.T) {
+	w := newTestWorld(t)
+	preferred, fallback := w.startMember("preferred", 1), w.startMember("fallback", 1)
+	w.startBroker("relay", broker.Config{IsRelay: true, Server: server.Options{HasSendWindows: true}}, "preferred", "fallback")
+	writeWideKeys(w, fallback, 1000)
+	keys, c := writeWideKeys(w, preferred, 1000), w.connect("relay")
+	preferred.process.SetPaused(true)
+	lastID := fillFetchWindow(c)
+	c.expectValues(c.sendRead(atLeast(0), keys...), keys...)
+	for id := range lastID {
+		c.expectValues(id+1, "")
+	}
 }
