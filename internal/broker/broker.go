@@ -84,6 +84,7 @@ type Broker struct {
 	standbys      standbySet
 	// A fetch for a newer version takes longer than another, so each has its own hedger.
 	fetchHedger, pullHedger, commitHedger hedger
+	burst                                 burstDetector
 
 	entries *cache.Entries
 	// demandBytes is the last argument of yieldMemory, and bufferBytes of SetBufferBytes.

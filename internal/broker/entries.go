@@ -112,6 +112,7 @@ func (b *Broker) FetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare 
 		b.markContendedKeys(keys)
 	}
 	b.counters.FetchedKeys += uint64(len(fetch.keys))
+	b.burst.countKeys(len(fetch.keys), b.loop.Now())
 	b.lastKeyFetch++
 	fetch.sequence, fetch.isPartial, fetch.done = b.lastKeyFetch, len(fetch.keys) < len(keys), done
 	for index, keyFingerprint := range fetch.fingerprints {

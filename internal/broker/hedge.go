@@ -80,6 +80,9 @@ func (h *hedger) sendDueHedges() {
 			return
 		}
 		h.firstIndex++
+		if h == &b.fetchHedger && b.burst.isActive(oldest.sendTime) {
+			continue
+		}
 		if standby := b.standbys.selectHedgeLink(); standby != nil && h.budget.TakeHedge() {
 			b.counters.Hedges++
 			oldest.request.sendHedge(standby)

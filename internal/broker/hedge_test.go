@@ -183,3 +183,16 @@ func TestRelayLeavesANewLeaderAtOnce(t *testing.T) {
 		t.Error("the relay still reads from the new leader")
 	}
 }
+
+func TestBurstOfFetchesIsNotHedged(t *testing.T) {
+	f := newBusyRelayFixture(t)
+	f.followers[0].process.SetPaused(true)
+	for index := range 1000 {
+		f.client.sendRead(atLeast(0), fmt.Sprint("burst/", index))
+	}
+	if f.Run(100 * time.Millisecond); f.relay.GetStats().Hedges != 0 {
+		t.Errorf("%d fetches of the burst were hedged, expected 0", f.relay.GetStats().Hedges)
+	}
+	// The relay still leaves the stalled follower.
+	f.client.expectValues(f.client.lastID, "")
+}
