@@ -107,7 +107,7 @@ type Conn interface {
 	// Send copies frame into the output queue, which is written when the current
 	// batch of events ends. On a closed connection it does nothing. See MaxCopiedFrameBytes.
 	Send(frame []byte)
-	// SendParts sends one frame that consists of its arguments. Nobody may modify shared afterwards.
+	// SendParts sends one frame that consists of its arguments. Nobody may modify shared until QueuedBytes is zero.
 	SendParts(head, shared, tail []byte)
 	// PrepareSend frees memory for a frame of frameBytes that the caller is about to build. It may close any slow connection.
 	PrepareSend(frameBytes int)

@@ -209,22 +209,27 @@ func (c *connection) isBroker() bool { return c.peer.Role == event.RoleBroker }
 func (c *connection) send(id uint64, message wire.Message) {
 	s := c.server
 	s.counters.countMessage(message)
-	frame := s.frame[:0]
+	var frameBytes int
 	reply, isRead := message.(*wire.ReadReply)
 	isWide := isRead && len(reply.Items) > maxNarrowReadKeys
 	if isWide && !reply.IsShared() {
-		replyBytes := measureReadReply(reply)
-		c.conn.PrepareSend(replyBytes)
-		frame = slices.Grow(frame, replyBytes)
+		frameBytes = c.sendWideReply(id, reply)
+	} else {
+		frameBytes = c.sendFrame(s.frame, id, message)
 	}
-	frame, frameBytes := s.codec.SendFrame(c.conn, frame, id, message)
 	c.usage.countReply(frameBytes)
-	if cap(frame) <= maxScratchBytes {
-		s.frame = frame
-	}
 	if isWide && frameBytes > maxNarrowReplyBytes {
 		s.wideReads.addReceiver(c)
 	}
+}
+
+// sendFrame encodes message into buffer, which becomes the server's scratch space unless it is too large.
+func (c *connection) sendFrame(buffer []byte, id uint64, message wire.Message) (frameBytes int) {
+	frame, frameBytes := c.server.codec.SendFrame(c.conn, buffer, id, message)
+	if cap(frame) <= maxScratchBytes {
+		c.server.frame = frame
+	}
+	return frameBytes
 }
 
 func (c *connection) close(reason error) {

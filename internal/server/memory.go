@@ -41,8 +41,8 @@ func (s *Server) SetExternalBytes(byteCount int) {
 	s.options.OnRetain(s.countRetainedBytes() + byteCount)
 }
 
-// DropReadScratch releases the items of the last lookup.
-func (s *Server) DropReadScratch() { s.readReply.Items = nil }
+// DropReadScratch releases the items of the last lookup and of the last large reply.
+func (s *Server) DropReadScratch() { s.readReply.Items, s.sharedItems = nil, sharedItems{} }
 
 // raiseCost charges the request for addedBytes more, or fails it. It reports whether the request goes on.
 func (r *request) raiseCost(addedBytes int) bool {

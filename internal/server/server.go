@@ -108,6 +108,7 @@ type Server struct {
 	codec            wire.Codec
 	read             wire.Read
 	readReply        wire.ReadReply
+	sharedItems      sharedItems
 	missingIndexes   []int
 	frame, valuePage []byte
 }

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"bytes"
 	"encoding/binary"
 	"math"
 	"slices"
@@ -53,14 +54,44 @@ func codeItems(c *Codec, items *[]kv.Item) {
 		}
 		c.buffer = rest
 	} else {
-		buffer := binary.AppendUvarint(c.buffer, uint64(len(*items)))
-		for index := range *items {
-			item := &(*items)[index]
-			buffer = appendSize(binary.AppendUvarint(buffer, item.Version), uint64(item.Size))
-			buffer = append(appendSize(buffer, uint64(len(item.Data))), item.Data...)
-		}
-		c.buffer = buffer
+		c.buffer = AppendItems(c.buffer, *items)
 	}
+}
+
+// AppendReplyHead appends the part of reply's frame that precedes the result of AppendItems.
+func AppendReplyHead(buffer []byte, id uint64, reply *ReadReply) []byte {
+	return binary.AppendUvarint(appendFrameHeader(buffer, id, reply), reply.Version)
+}
+
+// AppendItems appends the encoding of ReadReply.Items.
+func AppendItems(buffer []byte, items []kv.Item) []byte {
+	buffer = binary.AppendUvarint(buffer, uint64(len(items)))
+	for index := range items {
+		item := &items[index]
+		buffer = appendSize(binary.AppendUvarint(buffer, item.Version), uint64(item.Size))
+		buffer = append(appendSize(buffer, uint64(len(item.Data))), item.Data...)
+	}
+	return buffer
+}
+
+// IsEncodingOf reports whether encoded, a result of AppendItems or empty, holds exactly items.
+func IsEncodingOf(encoded []byte, items []kv.Item) bool {
+	skipNumber := func(expected uint64) bool {
+		actual, byteCount := binary.Uvarint(encoded)
+		encoded = encoded[byteCount:]
+		return byteCount > 0 && actual == expected
+	}
+	if !skipNumber(uint64(len(items))) {
+		return false
+	}
+	for index := range items {
+		item := &items[index]
+		if !skipNumber(item.Version) || !skipNumber(uint64(item.Size)) || !skipNumber(uint64(len(item.Data))) || !bytes.HasPrefix(encoded, item.Data) {
+			return false
+		}
+		encoded = encoded[len(item.Data):]
+	}
+	return true
 }
 
 // takeElements decodes a count of at most kv.MaxReadKeys, and resizes *values to it.
