@@ -104,7 +104,69 @@ output chunks. A first touch seems to be slow in these virtual machines, which w
 The workload and its timing are unchanged. `rootcast-bench merge` searched a key's spans from the newest for each span, which is quadratic for the hot keys of `zipf`. It now continues from the previous span.
 3.2M synthetic spans of 64 generators take 0.7 s in place of 12.3 s.
 
+## The reads, for 0.4.0
+
+At `full`, spread, 0.3.0 took 2.9 s from the release to the last read. Nothing in this section was measured on many machines.
+
+| Resource | Work | Least time |
+|---|---|---|
+| Four followers' links | 794 MB, at 200 MB/s each less 30 MB/s for other jobs | **1.2 s** |
+| A broker machine's link | 82 MB from its relay, and 13 MB from its leaves | 0.5 s |
+| A relay's loop | 0.5 s of CPU time, beside 0.3 cores for other jobs | 0.7 s |
+| A machine's 8 cores | 0.5 s in the relay, 1.5 s in the leaves and 1.7 s in the generator, with publishing and the barrier | 0.5 s |
+
+With a release at 2.1 s, even this roofline misses the goal of 3 s. Two learners would lower the first row to 0.8 s, by calculation.
+
+There were two test beds:
+
+- **Simulation:** `go test ./internal/loadsim -run '^$' -bench Exchange -benchtime 1x`. The scale `leaves` has 4 relays of 62 leaves, and followers with those relays' share of the bandwidth.
+  `relays` has 64 relays of 4 leaves. Other jobs add only 1,000 commits/s, so its roofline is 1.0 s. Each figure is of seed 1.
+- **Loopback:** one relay, 62 leaves and the modified generator, on a busy machine. It gave the CPU times above, and is not in the repository.
+
+### Hedges added a fifth to the followers' bytes
+
+Leaves now hedge too. In the burst every fetch is late, so each leaf spent its whole budget, and each hedge made a second relay fetch the same keys.
+
+| Scale `leaves` | Read, s | From the followers, MB | Other jobs' handoff p99, ms |
+|---|---|---|---|
+| Before | 1.29 | 61.7 | 176 |
+| Leaves never hedge | 1.11 | 53.3 | 139 |
+| Nobody hedges | 1.06 | 50.9 | 126 |
+| **Chosen:** no hedged fetches while a broker fetches over three times its usual keys | 1.10 | 51.9 | 128 |
+
+At the scale `relays` it gave 1.07 s in place of 1.09 s. Commits, and reads that pull a newer version, are still hedged in a burst.
+A full send window cannot be the signal, because a slow parent fills it too.
+
+### A move failed every queued read
+
+A relay closed the old link before it adopted the new one. Its fetches failed, which opened the send window, and then the whole queue failed for lack of a parent.
+Open fetches now continue on the new link. At the scale `relays`, with one follower at half of its bandwidth, 33 or 34 relays moved. The leaves' fetches fell from 4.83M keys to the necessary 4.22M.
+The reads took 1.34 s in place of 1.35 s, since retries cost the simulation almost no CPU time.
+
+Moves stay enabled in a burst: without them that follower would need 2.1 s, by calculation. With equal followers, none of the 64 relays moved.
+With only 8 relays on 4 followers, 10 to 13 moves unbalanced them, and the reads took 1.9 to 2.0 s before both changes. That scale was not repeated.
+
+### One buffer for equal replies
+
+A large reply is encoded into one buffer, which connections write without a copy. The next reply shares it if its items are equal, and otherwise reuses it once it is written.
+The keys are still looked up for each reply, so nothing needs invalidation. Loopback, three alternating runs of three exchanges:
+
+| | Relay's page faults, MiB: first exchange | Later | All leaves', first exchange | Relay's CPU, ms | Leaves' CPU in later exchanges, ms |
+|---|---|---|---|---|---|
+| Before | 33 to 40 | 15 to 38 | 1,324 to 1,334 | 438 to 665 | 1,210 to 1,828 |
+| After | 22 | 14 | 1,274 to 1,281 | 408 to 649 | 1,123 to 1,701 |
+
+The gain in CPU time is within the noise. Loopback writes each reply at once. On a slow link a relay would have queued up to 64 MiB of copies.
+
+### What gained too little
+
+- **Pacing a relay's wide replies** to 1 MiB of unwritten output changed nothing at 200 MB/s. At 100 MB/s it gave 1.14 s in place of 1.20 s. It was not kept.
+- **Barrier holds** take 40 ms to apply for 200,000 ranks, in 40 entries. Arrivals are spread over the publishing, so only the last entries, of 1 ms each, should delay the release. They are unchanged.
+- **A leaf's garbage** was a wrong guess. After its first exchange a leaf touches 2 to 5 MiB in each. In one profile the cache had 77% of that, and the input frame 19%.
+  Not caching wide reads would save most of it, but jobs in which several ranks of a node read all addresses would fetch them repeatedly.
+
 ## Open
 
-1. Forward a complete reply of about 1 MB without two copies. Only frames above 4 MiB are shared today, and a leaf's fetch would have to include the few keys that it holds.
+1. Neither test bed reproduces 2.9 s. Both lack the tunnels' CPU time and steal time, and have little of the other jobs' load.
+   A new leaf has 20 MiB of page faults in its first exchange. The likely cause is the cache's index of 8 MiB, whose pages are first read and then written.
 2. During the burst of commits, other jobs wait at the leader for the windows' sum: 64 least windows are 55 ms at 150,000 commits/s. A p99 of 100 ms leaves little room beside that.
