@@ -44,8 +44,10 @@ func (s *Score) MarkTimely() { *s &^= 1 }
 func (s Score) CountLateRounds() int { return bits.OnesCount32(uint32(s)) }
 
 // IsDecisivelyBetter reports whether traffic should move from the node with score other to this one.
-func (s Score) IsDecisivelyBetter(other Score) bool {
-	return other.CountLateRounds()-s.CountLateRounds() >= decisiveLead && other.HasRecentLoss(s)
+func (s Score) IsDecisivelyBetter(other Score) bool { return s.hasLead(other, decisiveLead) }
+
+func (s Score) hasLead(other Score, roundCount int) bool {
+	return other.CountLateRounds()-s.CountLateRounds() >= roundCount && other.HasRecentLoss(s)
 }
 
 // IsNoWorse reports whether traffic may return to this node from the one with score other.

@@ -35,3 +35,6 @@ func (l *Leadership) ShouldHandOver(complaintCount, voterCount int, now time.Dur
 func (r *Round) IsTimelyForLeader(now time.Duration) bool {
 	return now-r.StartTime <= AddMargin(r.deadline-r.StartTime)
 }
+
+// IsBetterThanLeader is IsDecisivelyBetter with a smaller lead, because the wider margin hides the leader's shorter stalls.
+func (s Score) IsBetterThanLeader(leader Score) bool { return s.hasLead(leader, decisiveLead*3/4) }

@@ -70,7 +70,7 @@ func (c *consensus) sendEchoes() {
 	m.round, m.roundTick = flow.Round{StartTime: c.loop.Now()}, c.replica.tickCount
 	message := echoMessage{round: uint64(m.roundTick), term: c.hardState.GetTerm()}
 	for _, peer := range c.replica.peers {
-		if !peer.IsLearner && c.remotes[peer].echo.score.IsDecisivelyBetter(c.remotes[leader].echo.score) {
+		if !peer.IsLearner && c.remotes[peer].echo.score.IsBetterThanLeader(c.remotes[leader].echo.score) {
 			message.fasterIDs = append(message.fasterIDs, peer.raftID)
 		}
 	}
