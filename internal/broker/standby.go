@@ -1,7 +1,6 @@
 package broker
 
 import (
-	"cmp"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -41,9 +40,10 @@ type standbySet struct {
 	round        *flow.Round // the newest
 	isRoundOpen  bool
 	requestCount int // since the start of round
-	// suspectTime is the start of the first of the consecutive rounds, or zero if the parent has lost no recent one.
-	suspectTime time.Duration
-	timer       event.Timer
+	// The last suspectRoundCount rounds were consecutive, and the first started at suspectTime.
+	suspectRoundCount int
+	suspectTime       time.Duration
+	timer             event.Timer
 }
 
 func (s *standbySet) init(b *Broker) {
@@ -124,11 +124,14 @@ func (s *standbySet) finishRound() {
 		return
 	}
 	current, isSuspect := s.standbys[u.parent.parentIndex].score, false
-	suspectTime := cmp.Or(s.suspectTime, s.round.StartTime)
-	s.suspectTime = 0
-	isStalled := s.broker.config.AvoidLeader && min(now-suspectTime, u.measureSilence(u.parent)) >= stallTimeout
+	roundCount := s.suspectRoundCount + 1
+	s.suspectRoundCount = 0
+	if roundCount == 1 {
+		s.suspectTime = s.round.StartTime
+	}
+	isStalled := s.broker.config.AvoidLeader && min(now-s.suspectTime, u.measureSilence(u.parent)) >= stallTimeout
 	for index, candidate := range s.standbys {
-		if !s.isCompared(index) || !current.HasRecentLoss(candidate.score) {
+		if !s.isCompared(index) || !candidate.score.MayBecomeBetter(current, roundCount) {
 			continue
 		}
 		isSuspect = true
@@ -138,7 +141,7 @@ func (s *standbySet) finishRound() {
 		}
 	}
 	if isSuspect {
-		s.suspectTime = suspectTime
+		s.suspectRoundCount = roundCount
 		s.startRound()
 	}
 }

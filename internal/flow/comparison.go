@@ -50,6 +50,13 @@ func (s Score) hasLead(other Score, roundCount int) bool {
 	return other.CountLateRounds()-s.CountLateRounds() >= roundCount && other.HasRecentLoss(s)
 }
 
+// MayBecomeBetter reports whether this node leads in a third of the last roundCount rounds, so that further ones may be decisive.
+func (s Score) MayBecomeBetter(other Score, roundCount int) bool {
+	roundCount = min(roundCount, 32)
+	mask := ^Score(0) >> (32 - roundCount)
+	return 3*((other&mask).CountLateRounds()-(s&mask).CountLateRounds()) >= roundCount
+}
+
 // IsNoWorse reports whether traffic may return to this node from the one with score other.
 func (s Score) IsNoWorse(other Score) bool {
 	return (s << decisiveLead).CountLateRounds() <= (other<<decisiveLead).CountLateRounds()+1

@@ -15,13 +15,13 @@ type Leadership struct {
 	recentLoad, usualLoad float64
 }
 
-// ObserveLoad takes the bytes by which the log grew in one tick. A load under which the leader is slow becomes the usual one only slowly.
-func (l *Leadership) ObserveLoad(byteCount int, hasComplaint bool) {
-	l.recentLoad += (float64(byteCount) - l.recentLoad) / recentLoadTicks
+// ObserveLoad takes the rate at which the log grew in the last tick. A load under which the leader is slow becomes the usual one only slowly.
+func (l *Leadership) ObserveLoad(bytesPerSecond float64, hasComplaint bool) {
+	l.recentLoad += (bytesPerSecond - l.recentLoad) / recentLoadTicks
 	if hasComplaint {
-		l.usualLoad += (float64(byteCount) - l.usualLoad) / complaintLoadTicks
+		l.usualLoad += (bytesPerSecond - l.usualLoad) / complaintLoadTicks
 	} else {
-		l.usualLoad += (float64(byteCount) - l.usualLoad) / usualLoadTicks
+		l.usualLoad += (bytesPerSecond - l.usualLoad) / usualLoadTicks
 	}
 }
 

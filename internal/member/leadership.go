@@ -2,6 +2,7 @@ package member
 
 import (
 	"slices"
+	"time"
 
 	"go.etcd.io/raft/v3"
 
@@ -35,8 +36,9 @@ type leaderMonitor struct {
 	round         flow.Round
 	roundTick     int
 	hasSeenLeader bool
-	// appliedBytes counts from the last tick.
+	// appliedBytes counts from tickTime.
 	appliedBytes int
+	tickTime     time.Duration
 }
 
 // echoState is what a member knows about one peer.
@@ -50,8 +52,10 @@ type echoState struct {
 func (c *consensus) tickLeaderMonitor() {
 	m := &c.leaderMonitor
 	complaints := c.listComplaints()
-	m.ObserveLoad(m.appliedBytes, len(complaints) > 0)
-	m.appliedBytes = 0
+	// The ticks of a process that is short of CPU time are longer.
+	now := c.loop.Now()
+	m.ObserveLoad(float64(m.appliedBytes)/max(now-m.tickTime, c.config.TickInterval).Seconds(), len(complaints) > 0)
+	m.appliedBytes, m.tickTime = 0, now
 	switch {
 	case c.isLeader():
 		c.handOverIfSlow(complaints)
