@@ -138,25 +138,42 @@ func (a *applier) publish(update *statemachine.Update, now time.Duration) {
 	}
 }
 
-// lagProbe measures how long the state machine takes to reach an index that is known to be committed.
-type lagProbe struct {
-	index     uint64
-	startTime time.Duration
+// maxLagSamples bounds a lagProbe, which takes at most one sample a tick.
+const maxLagSamples = 1024
+
+// lagProbe holds the indexes that are known to be committed and were not yet applied, in increasing order.
+type lagProbe []lagSample
+
+type lagSample struct {
+	index        uint64
+	observedTime time.Duration
 }
 
-// observeCommit starts a new measurement if the last one has ended.
-func (c *consensus) observeCommit(commitIndex uint64) {
-	if c.replica.applied.snapshot.Index >= c.lagProbe.index {
-		c.lagProbe = lagProbe{index: commitIndex, startTime: c.loop.Now()}
+// dropApplied returns the samples above appliedIndex.
+func (p lagProbe) dropApplied(appliedIndex uint64) lagProbe {
+	for len(p) > 0 && p[0].index <= appliedIndex {
+		p = p[1:]
 	}
+	return p
+}
+
+// observeCommit keeps sampling while earlier samples are pending, so that a member which is far behind reports that after a small advance too.
+func (c *consensus) observeCommit(commitIndex uint64) {
+	samples, now := c.lagProbe.dropApplied(c.replica.applied.snapshot.Index), c.loop.Now()
+	last := len(samples) - 1
+	if last < 0 || len(samples) < maxLagSamples && commitIndex > samples[last].index && now-samples[last].observedTime >= c.replica.config.TickInterval {
+		samples = append(samples, lagSample{index: commitIndex, observedTime: now})
+	}
+	c.lagProbe = samples
 }
 
 // measureApplyLag returns a lower bound of the age of the oldest committed entry that is not applied.
 func (c *consensus) measureApplyLag() time.Duration {
-	if c.replica.applied.snapshot.Index >= c.lagProbe.index {
+	samples := c.lagProbe.dropApplied(c.replica.applied.snapshot.Index)
+	if len(samples) == 0 {
 		return 0
 	}
-	return c.loop.Now() - c.lagProbe.startTime
+	return c.loop.Now() - samples[0].observedTime
 }
 
 // adoptApplied takes the result of a job of the applyPipeline.

@@ -1,0 +1,33 @@
+package member
+
+import (
+	"testing"
+	"time"
+)
+
+func TestPartialProgressDoesNotResetApplyLag(t *testing.T) {
+	const jobDuration, tolerance = time.Second, 4 * DefaultTickInterval
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	c.requireConvergence()
+	slow := c.listOthers(leader)[0]
+	c.world.WorkLatency = func(name string) time.Duration {
+		if name == slow.name {
+			return jobDuration
+		}
+		return time.Millisecond
+	}
+	commitTimes := map[uint64]time.Duration{}
+	for range 300 {
+		version := leader.put("key", nil)
+		commitTimes[version] = c.world.Now()
+		c.world.Run(20 * time.Millisecond)
+		expected := c.world.Now() - commitTimes[slow.replica.applied.snapshot.Version+1]
+		if lag := slow.replica.consensus.measureApplyLag(); (lag - expected).Abs() > tolerance {
+			t.Fatalf("the member reports a lag of %s at version %d of %d, expected %s", lag, slow.snapshot.Version, version, expected)
+		}
+	}
+	if slow.snapshot.Version == 0 {
+		t.Error("the slow member applied no commit")
+	}
+}
