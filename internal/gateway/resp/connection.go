@@ -213,8 +213,10 @@ func (c *connection) markCurrent() { c.isEstablished, c.isCurrent = true, true }
 
 // confirmLatest raises the session and the broker to the latest version.
 func (c *connection) confirmLatest() error {
-	ctx := c.getContext()
-	if err := c.output.reservation.growTo(ctx, callBytes); err != nil {
+	// The reservation ends with the call. Connections that kept it while they wait for their read's memory would fill the pool.
+	ctx, call := c.getContext(), reservation{account: c.account, isTransient: true}
+	defer call.release()
+	if err := call.growTo(ctx, callBytes); err != nil {
 		return err
 	}
 	_, err := c.user.session.GetMany(ctx, nil, client.Latest())
