@@ -366,3 +366,83 @@ repeated again. The load average was up to 84. The [run on separate machines](fa
 Two uncached runs of the whole suite on 32 cores, with 32 packages at once, failed: the fault runner's `deadline` rule in all four seeds, and tests with timeouts in the client or the command line.
 No answer was wrong. In the second, the load average reached 106, and an unrelated shell loop stalled for up to 2.7 s. With three packages at once the load average stayed below 35, nothing stalled, and the suite passed.
 `.ci/run` now sets that limit. No test changed. Why that load stalls a process for seconds is not known.
+
+## Check of the 23 corrections of release 0.4.0
+
+A model that wrote none of them checked f536c72 against release 0.3.0 (2220273). Later changes are not covered.
+
+### A test for each case
+
+Each of these passes on f536c72, and fails on 0.3.0 with the case's symptom. Tests with real processes were given that release's executable.
+Those of cases 1, 2, 6, 20 and 23 were copied into its source.
+
+| Case | Test |
+|---|---|
+| 1. An uncommitted entry is served | `TestAnnouncementDoesNotCommitOverwritingEntry` |
+| 2. A second bootstrap votes | `TestSecondBootstrapDoesNotVote` |
+| 3, 4. A dead arrival counts; another job's token | `TestAbandonedArrivalAffectsNoLaterJob`, `TestArrivalExpiresWithItsBrokerAndReturnsWithIt`. On 0.3.0 the first stops at case 3 |
+| 5. A resent Redis barrier | `TestRedisBarrierIsResentAfterBrokerRestart` |
+| 6. A long wait is aborted | `TestBarrierWaitOutlastsTheRecordOfOutcomes`, with `-long-barrier`. It fails only with the old client too. The short form is simulated |
+| 7 to 10, 13. Redis defaults | `TestRedisDefaults`; for `grant`, `TestGrantsAndQuotasThroughCommandLine`, which on f536c72 failed later, because `exec`'s new reservation exceeded its quota |
+| 11. `Follow` joins values | `TestFollowCommandFailsAtAPut` |
+| 12, 22. Open MPI, signals, MPICH 5 | `TestExecWithMPILibraries`, `TestExecSignals`. The first skips a library that is not installed |
+| 14. Children of `lease run` | `TestLeaseRunEndsAllDescendants` |
+| 15, 19. Old snapshots, leases and quotas | `TestPrefixPassesToAnotherUser` |
+| 16. The overflow UID | `TestBrokerRefusesToRunAsOverflowUser`, `TestGrantOfOverflowUserCoversNoUnmappedUser` |
+| 17. The log's destination | `TestNodesServeWithFaultyLogDestination` |
+| 18. A full quota | `TestExecEndsOnAFullStore` |
+| 20. Failover during a large commit | New: `TestLeaseSurvivesLeaderPauseDuringLargeCommit`. 0.3.0 lost the lease in 5 runs of 5. It passed 8 of 8, three of them with `-race` on 2 cores |
+| 21. Pins | `TestPinSurvivesChangesOfLeaderAndParent` |
+| 23. The text of a timeout | `TestTimeoutNamesWhatTheReadWaitedFor` |
+
+### Changed tests
+
+| Changed test | Verdict |
+|---|---|
+| `TestStallDuringLargeCommitCausesNoElection` is replaced by two tests in `staging_test.go` | Accepted. It required that a leader paused for 2 s stays the leader, which is case 20. Its purpose, no election from a large commit, is now asserted through the term and the size of entries. Nothing covers that purpose below feature level 3, where the protection is gone too |
+| `TestRetriedLargeCommitDoesNotPreventFailover` moved | Equivalent: the same 2 MiB and 2 s |
+| `largeentry_test.go` is deleted | Accepted: its code is deleted |
+| The simulation counts a provisional disk as empty, and takes the oldest rollback image once the member serves | Accepted. Such a disk has no vote or acknowledged entry, and its member knows that, so it is not a hidden rollback. Second bootstraps cover a return to it. The cost is less disk damage before a store first serves, and half of the wipes now end in a bootstrap |
+| The checker's barrier and plain-read rules | Only comments changed. GETs at Latest get the existing `latest` bound. A gap remains: a failed call may count in any later round, so neither the simulation nor the fault runner would notice a missing withdrawal. Only the tests of case 3 and `TestHoldsMatchModel` do |
+| The simulated client withdraws, resumes and sends provisional arrivals | As strict. It no longer sends the arrivals of a 0.3.0 client |
+| The client's barrier test expects round 4 in place of 3; the broker's counts callers in holds | Equivalent: a resumed call reads once more, and the bound of 5 requests is the same |
+| The fault runner has three more Redis sessions, at Latest | Stricter. The earlier three keep session reads |
+| With `--previous-binary`, members mix releases only on odd seeds | Necessary: a member cannot run below the store's level. No such run raises the level under faults |
+| `FORCE`, `--force`, and `PING` as an inline command | They follow the new interfaces, and the refusals have tests |
+
+### Seed 1211
+
+`TestMembershipChanges` broke the `progress` rule with it before the corrections were merged. Afterwards the seed draws another schedule.
+
+A slow disk's job on one member outlasted its fault by 2.5 s. That alone is allowed for: the schedule waits until every member reports little lag.
+But the member measured its lag with one sample, and restarted from zero on reaching that index, though it was still 1.2 s behind.
+So the schedule declared recovery, and a broker stayed on that member for 2.7 s against the documented 1.5. **The system was at fault.**
+
+The member now takes a sample each tick, and reports the oldest that is not applied. With that switched on from 26 s of the same schedule, the broker left at 26.62 s in place
+of 27.84, recovery was declared at 27.84 s in place of 26.36, and the seed passed. `TestPartialProgressDoesNotResetApplyLag` fails without it. No test changed.
+
+### Redis clients under `redis_all`
+
+Nearly all counted calls come from four clients that alternate a small SET and a GET. With the new defaults they completed none in the first 5 s, in every run.
+
+- Wrong guess: the round trip of Latest reads. With session reads as the default the median was 295 calls, against 1,062 at Latest and 3,104 for 0.3.0 (7 runs each).
+- Cause: a pipeline of GETs kept the 8 KiB of its confirmation while it waited for its read's memory. A thousand such waiters filled the pool, so even a SET waited for its timeout.
+
+The confirmation now releases its memory. In 10 concurrent runs each, at a load average of 20 to 100, the median went from 158 calls (28 to 3,127) to 4,657 (81 to 13,627).
+Alternating with 0.3.0, 7 runs each, it was 5,080 against 12,923. The rest is probably the round trip of each GET, which was not isolated.
+Every version has runs below 200 calls, probably because the overload has more connections than the gateway accepts.
+The leaf peaked at 105 to 110 MiB in 16 runs with the fix, and at **130 MiB** in one, which was not investigated. Without it, it peaked at 104 to 121.
+
+### Handoff p99
+
+`rootcast-bench run --workload jobs --scale local --duration 20s`, alternately on a virtual machine with 32 cores that ran nothing else. No request failed, and no answer was wrong.
+Each cell has the p99 in ms, and in parentheses the seconds that the virtual CPUs waited for their host.
+
+| Series | 0.3.0 | f536c72 |
+|---|---|---|
+| 1 | 104 (233), 38.7 (225), 6.21 (0.3), 6.18 (0.4) | 659 (361), 43.5 (239), 6.21 (0.3), 6.40 (0.4) |
+| 2 | 10.0 (65), 10.0 (82), 10.4 (89), 12.8 (152) | 13.2 (137), 12.9 (91), 14.5 (152), 11.3 (57) |
+| 3, in the other order | 6.75 (11), 6.18 (0.8), 6.40 (1.9), 6.11 (0.3) | 6.66 (4.5), 6.40 (1.3), 6.02 (0.8), 6.14 (0.6) |
+
+The series was repeated because the host was contended. In the six pairs on a quiet host the medians are 6.19 and 6.30 ms, which is within either's range.
+In series 2 the new code was 1.3 to 2.5 ms worse at a similar wait. Four pairs cannot tell whether that is real.

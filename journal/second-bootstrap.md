@@ -28,3 +28,4 @@ A member cannot know whether it or the majority is wrong, so its advice is now t
 Of 500 further schedules of `TestMembershipChanges`, seed 1211 failed the rule `progress`; it has no second bootstrap. Two commits ended as
 unknown, past a deduplication window of 32 records, while their broker's parent waited for a checkpoint until 2.5 s after two slow disks had healed.
 The probable cause is a slowed job that outlived its fault: the schedule waits for delayed frames (`drainTime`), but not for delayed jobs. The test is unchanged.
+That was half of it: the member also [reported a wrong lag](promise-check.md#seed-1211).
