@@ -15,13 +15,13 @@ type Leadership struct {
 	recentLoad, usualLoad float64
 }
 
-// ObserveLoad takes the bytes by which the log grew in one tick. A load under which the leader is slow becomes the usual one only slowly.
-func (l *Leadership) ObserveLoad(byteCount int, hasComplaint bool) {
-	l.recentLoad += (float64(byteCount) - l.recentLoad) / recentLoadTicks
+// ObserveLoad takes the rate at which the log grew in the last tick. A load under which the leader is slow becomes the usual one only slowly.
+func (l *Leadership) ObserveLoad(bytesPerSecond float64, hasComplaint bool) {
+	l.recentLoad += (bytesPerSecond - l.recentLoad) / recentLoadTicks
 	if hasComplaint {
-		l.usualLoad += (float64(byteCount) - l.usualLoad) / complaintLoadTicks
+		l.usualLoad += (bytesPerSecond - l.usualLoad) / complaintLoadTicks
 	} else {
-		l.usualLoad += (float64(byteCount) - l.usualLoad) / usualLoadTicks
+		l.usualLoad += (bytesPerSecond - l.usualLoad) / usualLoadTicks
 	}
 }
 
@@ -35,3 +35,6 @@ func (l *Leadership) ShouldHandOver(complaintCount, voterCount int, now time.Dur
 func (r *Round) IsTimelyForLeader(now time.Duration) bool {
 	return now-r.StartTime <= AddMargin(r.deadline-r.StartTime)
 }
+
+// IsBetterThanLeader is IsDecisivelyBetter with a smaller lead, because the wider margin hides the leader's shorter stalls.
+func (s Score) IsBetterThanLeader(leader Score) bool { return s.hasLead(leader, decisiveLead*3/4) }
