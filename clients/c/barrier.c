@@ -1,0 +1,205 @@
+// Barriers, by the steps of internal/wire/barrier.go.
+#include "internal.h"
+
+#define MAX_TICKET ((INT64_C(1) << 40) - 1)
+// A longer wait arrives again.
+#define MAX_ARRIVAL_TIMEOUT (30 * 24 * 3600 * SECOND)
+// A waiter asks for the missing ranks twice, at most these times before its deadline.
+#define FIRST_QUERY_MARGIN (4 * SECOND)
+#define LAST_QUERY_MARGIN (100 * MILLISECOND)
+
+// Evicting an unresolved round could count a retry in the wrong round, so a further one is refused.
+enum { MAX_UNRESOLVED_ROUNDS = 1 << 18, MAX_PRINTED_RANKS = 32, RESUME_ROUND = 1 };
+
+// The values of wire.BarrierOutcome.
+enum { RELEASED = 1, TIMED_OUT, DELETED, FORGOTTEN, SIZE_MISMATCH };
+
+// One rank's wait for one round.
+struct barrier {
+  struct call *call;
+  rootcast_bytes name;
+  int rank, size;
+  uint64_t position, ticket;
+  uint64_t outcome, round_size;
+  int query_count;
+  int64_t query_time;
+  uint32_t missing_count, listed_count, missing_ranks[ROOTCAST_MAX_MISSING_RANKS];
+};
+
+// Returns the link to the barrier's unresolved round, or the list's last link. A forked
+// child does not resume its parent's calls. The caller holds state_mutex.
+static struct round **find_round(const struct barrier *barrier, size_t *index) {
+  pid_t process = getpid();
+  struct round **link = &barrier->call->session->rounds;
+  for (*index = 0; *link; link = &(*link)->next, ++*index) {
+    const struct round *round = *link;
+    if (round->rank == barrier->rank && round->process == process &&
+        compare_bytes((rootcast_bytes){round->name, round->name_size}, barrier->name) == 0)
+      break;
+  }
+  return link;
+}
+
+static void load_round(struct barrier *barrier) {
+  size_t index;
+  pthread_mutex_lock(&state_mutex);
+  const struct round *round = *find_round(barrier, &index);
+  if (round) {
+    barrier->position = round->position;
+    barrier->ticket = round->ticket;
+  }
+  pthread_mutex_unlock(&state_mutex);
+}
+
+// Joins the round at position, unless a concurrent call of the same rank has joined another since load_round.
+static rootcast_status keep_round(struct barrier *barrier, uint64_t position) {
+  size_t index;
+  uint64_t ticket = barrier->ticket != 0 ? barrier->ticket : (uint64_t)draw_below(MAX_TICKET) + 1;
+  pthread_mutex_lock(&state_mutex);
+  struct round **link = find_round(barrier, &index);
+  if (!*link && index < MAX_UNRESOLVED_ROUNDS) {
+    *link = allocate_zeroed(sizeof **link + barrier->name.size);
+    **link = (struct round){
+        .process = getpid(), .rank = barrier->rank, .position = position, .ticket = ticket, .name_size = barrier->name.size};
+    memcpy((*link)->name, barrier->name.data, barrier->name.size);
+  }
+  struct round *round = *link;
+  if (round) {
+    if (round->position == barrier->position && round->ticket == barrier->ticket) round->position = position;
+    barrier->position = round->position;
+    barrier->ticket = round->ticket;
+  }
+  pthread_mutex_unlock(&state_mutex);
+  return check_limit("count of the session's unresolved barrier rounds", index + 1, MAX_UNRESOLVED_ROUNDS);
+}
+
+static void forget_round(const struct barrier *barrier) {
+  size_t index;
+  pthread_mutex_lock(&state_mutex);
+  struct round **link = find_round(barrier, &index), *round = *link;
+  if (round && round->ticket == barrier->ticket) {
+    *link = round->next;
+    free(round);
+  }
+  pthread_mutex_unlock(&state_mutex);
+}
+
+static void take_missing_ranks(struct decoder *reply, struct barrier *barrier) {
+  uint64_t missing_count = take_uint(reply), listed_count = take_uint(reply);
+  require_valid(reply, listed_count <= MIN(missing_count, ROOTCAST_MAX_MISSING_RANKS));
+  if (reply->has_failed || missing_count == 0) return;
+  barrier->missing_count = missing_count;
+  barrier->listed_count = listed_count;
+  for (size_t index = 0; index < listed_count; index++) barrier->missing_ranks[index] = take_uint(reply);
+}
+
+// Sends a Confirm, which lists the missing ranks if position is NULL. Otherwise it finds the round to join.
+static rootcast_status confirm_barrier(struct barrier *barrier, uint64_t *position) {
+  struct request request = {.call = barrier->call};
+  while (start_attempt(&request)) {
+    struct buffer *frame = begin_frame(&request, TYPE_CONFIRM, TYPE_CONFIRM_REPLY);
+    append_bytes(frame, barrier->name);
+    append_uint(frame, position == NULL);
+    if (position && barrier->ticket != 0) {
+      append_uint(frame, RESUME_ROUND);
+      append_uint(frame, barrier->position);
+      append_uint(frame, barrier->rank);
+      append_uint(frame, barrier->ticket);
+    }
+    if (!exchange_frames(&request)) continue;
+    uint64_t version = take_uint(&request.reply), round = take_uint(&request.reply);
+    take_missing_ranks(&request.reply, barrier);
+    uint64_t outcome = request.reply.rest.size > 0 ? take_uint(&request.reply) : 0;
+    if (accept_reply(&request, version) && position) {
+      *position = round;
+      barrier->outcome = outcome;
+    }
+  }
+  return request.status;
+}
+
+// Runs while the arrival still counts. The first query also measures how late the second can start.
+static void query_missing_ranks(struct barrier *barrier) {
+  int64_t start_time = read_clock();
+  confirm_barrier(barrier, NULL);
+  barrier->query_time =
+      ++barrier->query_count > 1 ? NEVER : barrier->call->deadline - LAST_QUERY_MARGIN - 2 * (read_clock() - start_time);
+}
+
+static void send_arrival(struct request *request, struct barrier *barrier) {
+  request->timeout = MIN(MAX(barrier->call->deadline - request->start_time, MILLISECOND), MAX_ARRIVAL_TIMEOUT);
+  struct buffer *frame = begin_frame(request, TYPE_ARRIVE, TYPE_ARRIVE_REPLY);
+  append_bytes(frame, barrier->name);
+  append_uint(frame, barrier->position);
+  append_uint(frame, barrier->size);
+  append_uint(frame, 1); // the count of ranks
+  append_uint(frame, barrier->rank);
+  append_uint(frame, barrier->ticket);
+  append_uint(frame, false); // IsProvisional
+  if (!send_frame(request)) return;
+  while (!await_reply(request, barrier->query_time)) query_missing_ranks(barrier);
+  if (request->status != ROOTCAST_OK) return;
+  struct decoder *reply = &request->reply;
+  barrier->outcome = take_uint(reply);
+  uint64_t version = take_uint(reply);
+  barrier->round_size = take_uint(reply);
+  take_missing_ranks(reply, barrier);
+  require_valid(reply, barrier->outcome >= RELEASED && barrier->outcome <= SIZE_MISMATCH);
+  if (accept_reply(request, version) && barrier->outcome == TIMED_OUT)
+    request->status = set_error(ROOTCAST_NOT_FRESH, "the round is incomplete");
+}
+
+static rootcast_status abort_barrier(const struct barrier *barrier, const char *reason) {
+  last_error.missing_count = barrier->missing_count;
+  last_error.listed_count = barrier->listed_count;
+  memcpy(last_error.missing_ranks, barrier->missing_ranks, sizeof barrier->missing_ranks);
+  set_error(ROOTCAST_BARRIER_ABORTED, "barrier %s %s", quote_bytes(barrier->name).text, reason);
+  uint32_t printed_count = MIN(barrier->listed_count, MAX_PRINTED_RANKS);
+  for (size_t index = 0; index < printed_count; index++)
+    extend_error("%s %" PRIu32, index == 0 ? "; missing ranks:" : ",", barrier->missing_ranks[index]);
+  if (barrier->missing_count > printed_count) extend_error(", and %" PRIu32 " more", barrier->missing_count - printed_count);
+  return ROOTCAST_BARRIER_ABORTED;
+}
+
+static rootcast_status resolve_round(const struct barrier *barrier) {
+  forget_round(barrier);
+  switch (barrier->outcome) {
+  case RELEASED: return ROOTCAST_OK;
+  case DELETED: return abort_barrier(barrier, "was deleted");
+  case SIZE_MISMATCH:
+    return set_error(ROOTCAST_INVALID_ARGUMENT, "barrier %s has size %" PRIu64 ", and rank %d arrived with size %d",
+                     quote_bytes(barrier->name).text, barrier->round_size, barrier->rank, barrier->size);
+  default: return abort_barrier(barrier, "has no record of the round any more");
+  }
+}
+
+rootcast_status rootcast_barrier(rootcast_session *session, rootcast_bytes name, int rank, int size,
+                                 const rootcast_options *options, rootcast_token *token) {
+  struct call call;
+  RETURN_IF_ERROR(start_call(&call, session, options));
+  RETURN_IF_ERROR(check_key("barrier name", name));
+  if (rank < 0 || rank >= size)
+    return set_error(ROOTCAST_INVALID_ARGUMENT, "barrier rank %d is not in the range [0, size %d)", rank, size);
+  RETURN_IF_ERROR(check_limit("barrier size", size, MAX_BARRIER_SIZE));
+
+  struct barrier barrier = {.call = &call, .name = name, .rank = rank, .size = size};
+  uint64_t position = 0;
+  load_round(&barrier);
+  RETURN_IF_ERROR(confirm_barrier(&barrier, &position));
+  session->is_established = true;
+  if (barrier.outcome == FORGOTTEN) return resolve_round(&barrier);
+  RETURN_IF_ERROR(keep_round(&barrier, position));
+
+  int64_t remaining = call.deadline - read_clock();
+  barrier.query_time = call.deadline - MIN(remaining / 2, FIRST_QUERY_MARGIN);
+  struct request request = {.call = &call};
+  while (start_attempt(&request)) send_arrival(&request, &barrier);
+  if (rootcast_is_retryable(request.status)) {
+    request.status = abort_barrier(&barrier, "timed out");
+    if (barrier.missing_count == 0) extend_error(", and the missing ranks are unknown: %s", call.last_message);
+  }
+  RETURN_IF_ERROR(request.status);
+  RETURN_IF_ERROR(resolve_round(&barrier));
+  if (token) *token = request.token;
+  return ROOTCAST_OK;
+}

@@ -1,0 +1,138 @@
+// Deadlines, retries and failover, by the rules of internal/retry.
+#include "internal.h"
+
+#include <poll.h>
+
+#define MIN_BACKOFF (2 * MILLISECOND)
+#define MAX_BACKOFF (200 * MILLISECOND)
+#define FIRST_ATTEMPT_TIMEOUT (2 * SECOND)
+#define MAX_ATTEMPT_TIMEOUT (16 * SECOND)
+#define HANDSHAKE_TIMEOUT (10 * SECOND)
+// Bounds how long before a call's deadline a broker is asked to give up.
+#define MAX_REPLY_MARGIN (100 * MILLISECOND)
+
+rootcast_status start_call(struct call *call, rootcast_session *session, const rootcast_options *options) {
+  *call = (struct call){.session = session};
+  REQUIRE_POINTER(session);
+  if (options) call->options = *options;
+  int64_t timeout_ms = call->options.timeout_ms != 0 ? call->options.timeout_ms : ROOTCAST_DEFAULT_TIMEOUT_MS;
+  if (timeout_ms < 0) return set_error(ROOTCAST_INVALID_ARGUMENT, "timeout of %" PRId64 " ms is negative", timeout_ms);
+  call->deadline = timeout_ms < NEVER / MILLISECOND ? read_clock() + timeout_ms * MILLISECOND : NEVER;
+  return check_freshness(&call->options);
+}
+
+bool has_call_ended(const struct call *call) {
+  return call->is_canceled || call->session->client->is_closed || read_clock() >= call->deadline;
+}
+
+static void check_cancellation(struct call *call) {
+  if (!call->is_canceled && call->options.should_cancel) call->is_canceled = call->options.should_cancel(call->options.context);
+}
+
+void wait_for_events(struct call *call, int socket, short events, int64_t until) {
+  int64_t duration = MIN(until, call->deadline) - read_clock();
+  struct timespec timeout = convert_to_timespec(MAX(duration, 0));
+  if (ppoll(&(struct pollfd){.fd = socket, .events = events}, 1, &timeout, NULL) <= 0) check_cancellation(call);
+}
+
+void record_failure(struct call *call, rootcast_status status) {
+  // An attempt that the end of the call interrupted says less than any earlier one.
+  if (call->last_status != ROOTCAST_OK && has_call_ended(call)) return;
+  call->last_status = status;
+  strcpy(call->last_message, last_error.message);
+}
+
+static rootcast_status describe_call_end(const struct call *call) {
+  if (call->session->client->is_closed) return set_error(ROOTCAST_CLOSED, "the client was closed");
+  if (call->is_canceled) return set_error(ROOTCAST_CANCELED, "should_cancel returned true");
+  if (call->last_status == ROOTCAST_OK) return set_error(ROOTCAST_UNAVAILABLE, "the timeout passed before a request was sent");
+  strcpy(last_error.message, call->last_message);
+  extend_error(" (the call's timeout passed)");
+  return call->last_status;
+}
+
+void sleep_before_retry(struct call *call, int64_t *backoff) {
+  *backoff = MIN(MAX(2 * *backoff, MIN_BACKOFF), MAX_BACKOFF);
+  if (!has_call_ended(call)) wait_for_events(call, -1, 0, read_clock() + *backoff - draw_below(*backoff / 2));
+}
+
+// Each failure moves this request, and no other, to the next endpoint.
+static size_t get_endpoint_index(const struct request *request) {
+  return (request->first_index + request->failure_count) % request->call->session->client->endpoint_count;
+}
+
+// Releases the connection. Unless is_final, it then prepares the next attempt and returns true.
+static bool finish_attempt(struct request *request, bool is_final) {
+  if (request->connection) release_connection(request->connection);
+  request->connection = NULL;
+  if (request->status == ROOTCAST_OK && request->failure_count > 0)
+    request->call->session->client->preferred_index = get_endpoint_index(request);
+  if (is_final) return false;
+  record_failure(request->call, request->status);
+  // A slow link makes progress only with a longer timeout.
+  if (read_clock() - request->start_time > request->base_timeout / 2) {
+    request->base_timeout = MIN(2 * request->base_timeout, MAX_ATTEMPT_TIMEOUT);
+    request->backoff = 0;
+  }
+  request->failure_count++;
+  sleep_before_retry(request->call, &request->backoff);
+  return true;
+}
+
+static bool acquire_connection(struct request *request) {
+  struct endpoint *endpoint = &request->call->session->client->endpoints[get_endpoint_index(request)];
+  request->connection = take_idle_connection(endpoint);
+  if (request->connection) return true;
+  request->start_time = read_clock();
+  request->timeout = HANDSHAKE_TIMEOUT;
+  return dial_endpoint(request, endpoint);
+}
+
+// Reports whether the connection serves the store of the call's tokens. Only then may versions be sent on it.
+static bool prepare_attempt(struct request *request) {
+  struct call *call = request->call;
+  const struct connection *connection = request->connection;
+  call->broker_version = connection->version;
+  request->rejection_count = 0;
+  request->start_time = read_clock();
+  int64_t remaining = call->deadline - request->start_time;
+  remaining -= MIN(remaining / 5, MAX_REPLY_MARGIN);
+  request->timeout = MAX(MIN(request->base_timeout + request->extra_timeout, remaining), MILLISECOND);
+  request->status = check_store(call->options.token, connection->store);
+  if (request->status == ROOTCAST_OK) request->status = check_store(rootcast_get_token(call->session), connection->store);
+  if (request->status != ROOTCAST_OK && !is_connection_open(connection))
+    abandon_attempt(request, "the broker closed the connection");
+  return request->status == ROOTCAST_OK;
+}
+
+bool start_attempt(struct request *request) {
+  const rootcast_client *client = request->call->session->client;
+  if (!request->connection) {
+    request->first_index = client->preferred_index;
+    request->base_timeout = FIRST_ATTEMPT_TIMEOUT;
+  } else if (!finish_attempt(request, !rootcast_is_retryable(request->status))) {
+    return false;
+  }
+  while (!has_call_ended(request->call)) {
+    bool is_connected = acquire_connection(request);
+    if (is_connected && prepare_attempt(request)) return true;
+    bool is_final = !rootcast_is_retryable(request->status);
+    // A handshake's final error ends the request only once every endpoint has given one.
+    request->rejection_count = is_final ? request->rejection_count + 1 : 0;
+    if (!finish_attempt(request, is_connected ? is_final : request->rejection_count == client->endpoint_count)) return false;
+  }
+  request->status = describe_call_end(request->call);
+  return false;
+}
+
+bool accept_reply(struct request *request, uint64_t version) {
+  struct connection *connection = request->connection;
+  if (request->reply.has_failed) {
+    abandon_attempt(request, "the reply is malformed");
+    return false;
+  }
+  connection->version = MAX(connection->version, version);
+  request->token = (rootcast_token){connection->store, version};
+  request->status = advance_session(request->call->session, request->token);
+  return request->status == ROOTCAST_OK;
+}

@@ -1,0 +1,203 @@
+// Transactions, applied at most once by the rules of internal/retry/commit.go.
+#include "internal.h"
+
+#define MAX_TTL_MS (INT64_C(49) * 24 * 3600 * 1000)
+#define MAX_REFUSAL_MARGIN (500 * MILLISECOND)
+#define MAX_REFUSAL_RESERVE (2 * SECOND)
+
+enum { MAX_INDEX_AGE = 2048, LIFETIME_FLAG = 0x40, NANOSECONDS_PER_BYTE = 250 };
+
+// Once an attempt may be in the log, body never changes, it is sent to no other store,
+// and only a CommitReply, which is the recorded outcome of all attempts, is conclusive.
+struct commit {
+  rootcast_txn txn;
+  int64_t *sums;
+  struct buffer body;
+  uint64_t body_store; // zero if the next attempt needs a new body
+  bool is_uncertain, has_outcome;
+  rootcast_status outcome;
+};
+
+rootcast_status check_ttl(int64_t ttl_ms, int64_t min_ttl_ms) {
+  if (ttl_ms >= min_ttl_ms && ttl_ms <= MAX_TTL_MS) return ROOTCAST_OK;
+  return set_error(ROOTCAST_INVALID_ARGUMENT, "TTL of %" PRId64 " ms is not in the range [%" PRId64 ", %" PRId64 "]", ttl_ms,
+                   min_ttl_ms, MAX_TTL_MS);
+}
+
+static size_t measure_txn(rootcast_txn txn) {
+  size_t size = 0;
+  for (size_t index = 0; index < txn.condition_count; index++)
+    size += txn.conditions[index].key.size + txn.conditions[index].value.size;
+  for (size_t index = 0; index < txn.operation_count; index++)
+    size += txn.operations[index].key.size + txn.operations[index].value.size;
+  return size;
+}
+
+static rootcast_status check_element(const char *name, int kind, int max_kind, rootcast_bytes key, rootcast_bytes value) {
+  if (kind < 1 || kind > max_kind) return set_error(ROOTCAST_INVALID_ARGUMENT, "unknown %s kind %d", name, kind);
+  RETURN_IF_ERROR(check_key("key", key));
+  return check_bytes("value", value, MAX_VALUE_BYTES);
+}
+
+static rootcast_status check_txn(rootcast_txn txn) {
+  if (txn.condition_count > 0) REQUIRE_POINTER(txn.conditions);
+  if (txn.operation_count > 0) REQUIRE_POINTER(txn.operations);
+  RETURN_IF_ERROR(
+      check_limit("count of conditions and operations", txn.condition_count + txn.operation_count, MAX_COMMIT_OPERATIONS));
+  for (size_t index = 0; index < txn.condition_count; index++) {
+    const rootcast_condition *condition = &txn.conditions[index];
+    RETURN_IF_ERROR(check_element("condition", condition->kind, ROOTCAST_UNCHANGED_SINCE, condition->key, condition->value));
+  }
+  for (size_t index = 0; index < txn.operation_count; index++) {
+    const rootcast_operation *operation = &txn.operations[index];
+    RETURN_IF_ERROR(check_element("operation", operation->kind, ROOTCAST_APPEND, operation->key, operation->value));
+    if (operation->ttl_ms != 0) RETURN_IF_ERROR(check_ttl(operation->ttl_ms, 1));
+  }
+  return check_limit("commit size in bytes", measure_txn(txn), MAX_COMMIT_BYTES);
+}
+
+// Encodes a wire.CommitBody with a new, random ID.
+static void encode_body(struct buffer *body, rootcast_txn txn, uint64_t log_index) {
+  char id[16];
+  fill_random(id, sizeof id);
+  body->size = 0;
+  append_raw(body, id, sizeof id);
+  append_uint(body, 1); // ID.Sequence
+  append_uint(body, log_index);
+  append_uint(body, txn.condition_count);
+  for (size_t index = 0; index < txn.condition_count; index++) {
+    const rootcast_condition *condition = &txn.conditions[index];
+    append_uint(body, condition->kind);
+    append_bytes(body, condition->key);
+    append_uint(body, condition->version);
+    append_bytes(body, condition->value);
+  }
+  append_uint(body, txn.operation_count);
+  for (size_t index = 0; index < txn.operation_count; index++) {
+    const rootcast_operation *operation = &txn.operations[index];
+    bool has_lifetime = operation->lease_id != 0 || operation->ttl_ms != 0;
+    append_uint(body, operation->kind | (has_lifetime ? LIFETIME_FLAG : 0));
+    if (has_lifetime) {
+      append_uint(body, operation->lease_id);
+      append_uint(body, operation->ttl_ms);
+    }
+    append_bytes(body, operation->key);
+    append_bytes(body, operation->value);
+    append_int(body, operation->delta);
+  }
+}
+
+static void take_sums(struct decoder *reply, const struct commit *commit) {
+  uint64_t sum_count = take_uint(reply), expected_count = 0;
+  for (size_t index = 0; index < commit->txn.operation_count; index++) {
+    if (commit->txn.operations[index].kind != ROOTCAST_ADD) continue;
+    int64_t sum = take_int(reply);
+    if (commit->sums) commit->sums[expected_count] = sum;
+    expected_count++;
+  }
+  require_valid(reply, sum_count == expected_count);
+}
+
+static void handle_commit_reply(struct request *request, struct commit *commit) {
+  struct decoder *reply = &request->reply;
+  rootcast_status outcome = (rootcast_status)take_uint(reply);
+  rootcast_bytes message = take_bytes(reply);
+  uint64_t version = take_uint(reply), log_index = take_uint(reply), failed_condition = take_uint(reply);
+  if (outcome == ROOTCAST_OK) take_sums(reply, commit);
+  require_valid(reply, outcome != ROOTCAST_CONDITION_FAILED || failed_condition < commit->txn.condition_count);
+  if (!accept_reply(request, version)) return;
+  request->connection->log_index = MAX(request->connection->log_index, log_index);
+  if (outcome == ROOTCAST_OUTCOME_UNKNOWN && !commit->is_uncertain) {
+    commit->body_store = 0;
+    request->was_refused = true;
+    request->status = set_error(ROOTCAST_UNAVAILABLE, "the commit's log index is too old for deduplication");
+    return;
+  }
+  commit->has_outcome = true;
+  commit->outcome = outcome;
+  if (outcome == ROOTCAST_OK) {
+    request->call->session->is_established = true;
+  } else if (outcome == ROOTCAST_CONDITION_FAILED) {
+    last_error.failed_condition = failed_condition;
+    last_error.token = request->token;
+    set_error(outcome, "condition %" PRIu64 " on key %s is false at version %" PRIu64, failed_condition,
+              quote_bytes(commit->txn.conditions[failed_condition].key).text, version);
+  } else {
+    set_error(outcome, "%.*s", (int)message.size, message.data);
+  }
+}
+
+static void send_commit(struct request *request, struct commit *commit) {
+  const struct connection *connection = request->connection;
+  if (connection->store != commit->body_store) {
+    if (commit->is_uncertain) {
+      request->status = set_error(ROOTCAST_WRONG_STORE,
+                                  "the commit was sent to store %016" PRIx64 ", and the broker now serves store %016" PRIx64,
+                                  commit->body_store, connection->store);
+      return;
+    }
+    encode_body(&commit->body, commit->txn, connection->log_index);
+    commit->body_store = connection->store;
+  }
+  struct buffer *frame = begin_frame(request, TYPE_COMMIT, TYPE_COMMIT_REPLY);
+  append_bytes(frame, (rootcast_bytes){commit->body.data, commit->body.size});
+  append_uint(frame, commit->is_uncertain ? 0 : MAX_INDEX_AGE);
+  if (exchange_frames(request)) handle_commit_reply(request, commit);
+  if (request->status == ROOTCAST_OUTCOME_UNKNOWN) {
+    // The broker lost track of this attempt. Sending the same body again finds the outcome.
+    request->status = ROOTCAST_UNAVAILABLE;
+    request->was_refused = false;
+  }
+  if (request->was_sent && !request->was_refused) commit->is_uncertain = true;
+}
+
+rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums) {
+  struct commit commit = {.txn = txn, .sums = sums};
+  struct request request = {.call = call, .extra_timeout = (int64_t)measure_txn(txn) * NANOSECONDS_PER_BYTE};
+  int64_t start_time = read_clock(), deadline = call->deadline;
+  while (start_attempt(&request)) {
+    call->deadline = deadline;
+    send_commit(&request, &commit);
+    if (commit.body_store == 0) send_commit(&request, &commit); // the connection now has a recent log index
+    if (!commit.is_uncertain) {
+      // An attempt that the deadline interrupts turns "not applied" into "unknown". So the next one needs time to be refused.
+      int64_t now = read_clock(), margin = MIN((now - start_time) / 2, MAX_REFUSAL_MARGIN);
+      call->deadline -= MIN(2 * (now - request.start_time) + margin, MAX_REFUSAL_RESERVE);
+    }
+  }
+  free(commit.body.data);
+  if (commit.has_outcome) {
+    if (token && commit.outcome == ROOTCAST_OK) *token = request.token;
+    return commit.outcome;
+  }
+  if (!commit.is_uncertain) return request.status;
+  return set_error(ROOTCAST_OUTCOME_UNKNOWN, "the commit was applied once or not at all; last error: %s", last_error.message);
+}
+
+rootcast_status rootcast_commit(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
+                                rootcast_token *token, int64_t *sums) {
+  struct call call;
+  RETURN_IF_ERROR(start_call(&call, session, options));
+  RETURN_IF_ERROR(check_txn(txn));
+  return run_commit(&call, txn, token, sums);
+}
+
+rootcast_status rootcast_put(rootcast_session *session, rootcast_bytes key, rootcast_bytes value, const rootcast_options *options,
+                             rootcast_token *token) {
+  return rootcast_commit(session, SINGLE_OPERATION(ROOTCAST_PUT, .key = key, .value = value), options, token, NULL);
+}
+
+rootcast_status rootcast_delete(rootcast_session *session, rootcast_bytes key, const rootcast_options *options,
+                                rootcast_token *token) {
+  return rootcast_commit(session, SINGLE_OPERATION(ROOTCAST_DELETE, .key = key), options, token, NULL);
+}
+
+rootcast_status rootcast_delete_prefix(rootcast_session *session, rootcast_bytes prefix, const rootcast_options *options,
+                                       rootcast_token *token) {
+  return rootcast_commit(session, SINGLE_OPERATION(ROOTCAST_DELETE_PREFIX, .key = prefix), options, token, NULL);
+}
+
+rootcast_status rootcast_add(rootcast_session *session, rootcast_bytes key, int64_t delta, const rootcast_options *options,
+                             int64_t *sum) {
+  return rootcast_commit(session, SINGLE_OPERATION(ROOTCAST_ADD, .key = key, .delta = delta), options, NULL, sum);
+}

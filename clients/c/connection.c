@@ -1,0 +1,221 @@
+// The exchange of frames on one connection.
+#include "internal.h"
+
+#include <endian.h>
+#include <errno.h>
+#include <poll.h>
+#include <sys/socket.h>
+#include <sys/stat.h>
+
+#define TICK_INTERVAL (400 * MILLISECOND)
+// How long after a request's Timeout its reply is awaited.
+#define REPLY_GRACE (4 * TICK_INTERVAL)
+
+enum {
+  PROTOCOL_VERSION = 1,
+  HELLO_HAS_REVISION = 1 << 3,
+  LENGTH_BYTES = 4,
+  MIN_READ_BYTES = 4096,
+  // A connection has one request in flight, so its IDs are fixed.
+  REQUEST_ID = 1,
+  PROBE_ID = 2,
+  // This many silent ticks end an attempt that has a fallback. A probe is sent after the first.
+  MAX_SILENT_TICKS = 3,
+};
+
+static void fail_attempt(struct request *request, rootcast_status status, const char *reason) {
+  request->connection->is_reusable = false;
+  request->status = set_error(status, "endpoint \"%s\": %s", request->connection->endpoint->address.sun_path, reason);
+}
+
+void abandon_attempt(struct request *request, const char *reason) { fail_attempt(request, ROOTCAST_UNAVAILABLE, reason); }
+
+static void record_activity(struct request *request) {
+  request->silent_tick_count = 0;
+  request->next_tick_time = read_clock() + TICK_INTERVAL;
+}
+
+// Counts ticks and not time, so that a pause of this process does not look like a silent broker.
+static bool check_liveness(struct request *request, int64_t now) {
+  if (now < request->next_tick_time) return true;
+  request->next_tick_time = now + TICK_INTERVAL;
+  size_t endpoint_count = request->call->session->client->endpoint_count;
+  if (endpoint_count == 1) return true;
+  request->silent_tick_count++;
+  // Each pass over the endpoints allows a longer handshake, so that slow brokers remain reachable.
+  if (request->reply_type == TYPE_WELCOME)
+    return (size_t)request->silent_tick_count < MAX_SILENT_TICKS * (1 + request->failure_count / endpoint_count);
+  if (request->silent_tick_count > 1 || !request->was_sent) return request->silent_tick_count < MAX_SILENT_TICKS;
+  // An eventual read of no keys, with a timeout of 127 ms.
+  static const char probe[] = {6, 0, 0, 0, TYPE_READ, PROBE_ID, 127, MODE_AT_LEAST, 0, 0};
+  return send(request->connection->socket, probe, sizeof probe, MSG_NOSIGNAL) == sizeof probe;
+}
+
+// Returns false if the attempt has failed. Timeouts are checked before the wait, so that I/O is tried after a pause of this
+// process.
+static bool wait_for_socket(struct request *request, short events, int64_t until) {
+  int64_t now = read_clock();
+  if (has_call_ended(request->call) || now > request->start_time + request->timeout + REPLY_GRACE) {
+    abandon_attempt(request, "no reply within the timeout");
+  } else if (!check_liveness(request, now)) {
+    abandon_attempt(request, "the broker is silent");
+  } else {
+    wait_for_events(request->call, request->connection->socket, events, MIN(until, request->next_tick_time));
+    if (!request->call->is_canceled) return true;
+    abandon_attempt(request, "the call was canceled");
+  }
+  return false;
+}
+
+static struct buffer *begin_header(struct request *request, message_type type, uint64_t id, message_type reply_type) {
+  struct buffer *output = &request->connection->output;
+  output->size = LENGTH_BYTES;
+  append_uint(output, type);
+  append_uint(output, id);
+  request->reply_type = reply_type;
+  request->was_sent = request->was_refused = false;
+  return output;
+}
+
+struct buffer *begin_frame(struct request *request, message_type type, message_type reply_type) {
+  struct buffer *output = begin_header(request, type, REQUEST_ID, reply_type);
+  append_uint(output, (request->timeout + MILLISECOND - 1) / MILLISECOND);
+  return output;
+}
+
+bool send_frame(struct request *request) {
+  struct connection *connection = request->connection;
+  struct buffer *output = &connection->output;
+  uint32_t length = htole32(output->size - LENGTH_BYTES);
+  memcpy(output->data, &length, LENGTH_BYTES);
+  record_activity(request);
+  for (size_t offset = 0; offset < output->size;) {
+    ssize_t size = send(connection->socket, output->data + offset, output->size - offset, MSG_NOSIGNAL);
+    if (size >= 0) {
+      offset += size;
+      record_activity(request);
+    } else if (errno != EAGAIN) {
+      abandon_attempt(request, strerror(errno));
+      return false;
+    } else if (!wait_for_socket(request, POLLOUT, NEVER)) {
+      return false;
+    }
+  }
+  request->was_sent = true;
+  return true;
+}
+
+// Returns the size, prefix included, of the next frame, or LENGTH_BYTES until its prefix is complete.
+static uint64_t peek_frame_size(const struct connection *connection) {
+  uint32_t length = 0;
+  if (connection->input.size - connection->input_offset >= LENGTH_BYTES)
+    memcpy(&length, connection->input.data + connection->input_offset, LENGTH_BYTES);
+  return (uint64_t)le32toh(length) + LENGTH_BYTES;
+}
+
+// Reports whether frame ends the attempt.
+static bool handle_frame(struct request *request, struct decoder frame) {
+  uint64_t type = take_uint(&frame), id = take_uint(&frame);
+  if (id == PROBE_ID) return false;
+  request->status = ROOTCAST_OK;
+  if (type == TYPE_ERROR) {
+    uint64_t code = take_uint(&frame);
+    rootcast_bytes message = take_bytes(&frame);
+    require_valid(&frame, code != ROOTCAST_OK && code <= UINT8_MAX);
+    request->status = set_error((rootcast_status)code, "%.*s", (int)message.size, message.data);
+    // Except in the handshake, an Error with ID 0 closes the connection and does not answer the request.
+    request->was_refused = !frame.has_failed && (id == REQUEST_ID || request->reply_type == TYPE_WELCOME);
+    if (!request->was_refused) abandon_attempt(request, last_error.message);
+  } else if (type != request->reply_type) {
+    abandon_attempt(request, "the reply has an unexpected type");
+  }
+  request->reply = frame;
+  return true;
+}
+
+static bool receive_input(struct request *request, size_t frame_size) {
+  struct connection *connection = request->connection;
+  struct buffer *input = &connection->input;
+  reserve_capacity(input, MAX(frame_size, MIN_READ_BYTES));
+  input->size -= connection->input_offset;
+  if (connection->input_offset > 0) memmove(input->data, input->data + connection->input_offset, input->size);
+  connection->input_offset = 0;
+  ssize_t size = recv(connection->socket, input->data + input->size, input->capacity - input->size, 0);
+  if (size > 0) {
+    input->size += size;
+    record_activity(request);
+  } else if (size == 0 || errno != EAGAIN) {
+    abandon_attempt(request, size == 0 ? "the broker closed the connection" : strerror(errno));
+    return false;
+  }
+  return true;
+}
+
+bool await_reply(struct request *request, int64_t until) {
+  struct connection *connection = request->connection;
+  for (;;) {
+    uint64_t size = peek_frame_size(connection);
+    if (size > LENGTH_BYTES + MAX_FRAME_BYTES) {
+      fail_attempt(request, request->reply_type == TYPE_WELCOME ? ROOTCAST_INVALID_ARGUMENT : ROOTCAST_UNAVAILABLE,
+                   "the server speaks another protocol: expected a broker's --socket, not its --resp-socket");
+      return true;
+    }
+    if (size <= connection->input.size - connection->input_offset) {
+      rootcast_bytes frame = {connection->input.data + connection->input_offset + LENGTH_BYTES, size - LENGTH_BYTES};
+      connection->input_offset += size;
+      if (handle_frame(request, (struct decoder){.rest = frame})) return true;
+    } else if (read_clock() >= until) {
+      return false;
+    } else if (!wait_for_socket(request, POLLIN, until) || !receive_input(request, size)) {
+      return true;
+    }
+  }
+}
+
+bool exchange_frames(struct request *request) {
+  return send_frame(request) && await_reply(request, NEVER) && request->status == ROOTCAST_OK;
+}
+
+static bool exchange_hello(struct request *request) {
+  static const char hello[] = {PROTOCOL_VERSION, HELLO_HAS_REVISION, 0, 0, 0}; // no Since and no Filter
+  append_raw(begin_header(request, TYPE_HELLO, 0, TYPE_WELCOME), hello, sizeof hello);
+  // A broker may refuse and close before it reads Hello, so the read reports every failure.
+  send_frame(request);
+  await_reply(request, NEVER);
+  if (request->status != ROOTCAST_OK) return false;
+  struct connection *connection = request->connection;
+  struct decoder *reply = &request->reply;
+  connection->store = take_uint(reply);
+  connection->version = take_uint(reply);
+  take_raw(reply, 32); // Root.Hash
+  connection->log_index = take_uint(reply);
+  take_uint(reply);  // QuorumAge
+  take_bytes(reply); // Leader
+  if (take_uint(reply) == 0) {
+    fail_attempt(request, ROOTCAST_INVALID_ARGUMENT, "the broker has protocol revision 0: expected release 0.4.0 or later");
+  } else if (connection->store == 0) {
+    abandon_attempt(request, "the broker has no root from a member yet");
+  } else {
+    connection->is_reusable = true;
+  }
+  return connection->is_reusable;
+}
+
+bool dial_endpoint(struct request *request, struct endpoint *endpoint) {
+  request->connection = create_connection(endpoint);
+  if (!request->connection) {
+    request->status = set_error(ROOTCAST_UNAVAILABLE, "create a socket: %s", strerror(errno));
+    return false;
+  }
+  if (connect(request->connection->socket, (struct sockaddr *)&endpoint->address, sizeof endpoint->address) == 0)
+    return exchange_hello(request);
+  int cause = errno;
+  struct stat file;
+  // An absent socket may belong to a broker that is starting. Another kind of file cannot.
+  if (stat(endpoint->address.sun_path, &file) == 0 && !S_ISSOCK(file.st_mode)) {
+    fail_attempt(request, ROOTCAST_INVALID_ARGUMENT, "not a socket: expected the path of a broker's Unix socket");
+  } else {
+    fail_attempt(request, cause == EACCES || cause == EPERM ? ROOTCAST_PERMISSION_DENIED : ROOTCAST_UNAVAILABLE, strerror(cause));
+  }
+  return false;
+}

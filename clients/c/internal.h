@@ -1,0 +1,324 @@
+// Declarations that the library's files share. Times and durations are nanoseconds of CLOCK_MONOTONIC.
+#ifndef ROOTCAST_INTERNAL_H
+#define ROOTCAST_INTERNAL_H
+
+#define _GNU_SOURCE
+#include "rootcast.h"
+
+#include <inttypes.h>
+#include <pthread.h>
+#include <stdatomic.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/param.h>
+#include <sys/queue.h>
+#include <sys/un.h>
+#include <unistd.h>
+
+#define MILLISECOND INT64_C(1000000)
+#define SECOND (1000 * MILLISECOND)
+// Adding a time to NEVER does not overflow.
+#define NEVER (INT64_MAX / 2)
+
+#define RETURN_IF_ERROR(expression) \
+  do { \
+    rootcast_status returned_status = (expression); \
+    if (returned_status != ROOTCAST_OK) return returned_status; \
+  } while (0)
+#define REQUIRE_POINTER(pointer) \
+  do { \
+    if (!(pointer)) return set_error(ROOTCAST_INVALID_ARGUMENT, #pointer " is NULL"); \
+  } while (0)
+
+// The limits of internal/kv and internal/wire. The broker validates everything else.
+enum {
+  MAX_KEY_BYTES = 1 << 10,
+  MAX_INLINE_BYTES = 2 << 10,
+  MAX_VALUE_BYTES = 16 << 20,
+  MAX_COMMIT_BYTES = 32 << 20,
+  MAX_FRAME_BYTES = 36 << 20,
+  MAX_COMMIT_OPERATIONS = 100000,
+  MAX_READ_KEYS = 10000,
+  MAX_BARRIER_SIZE = 1 << 22,
+};
+
+// The values of wire.Type.
+typedef enum {
+  TYPE_HELLO = 1,
+  TYPE_WELCOME,
+  TYPE_ERROR,
+  TYPE_READ = 5,
+  TYPE_READ_REPLY,
+  TYPE_WAIT_KEY,
+  TYPE_LIST,
+  TYPE_LIST_REPLY,
+  TYPE_READ_VALUE,
+  TYPE_VALUE_REPLY,
+  TYPE_PIN,
+  TYPE_PIN_REPLY,
+  TYPE_COMMIT = 16,
+  TYPE_COMMIT_REPLY,
+  TYPE_CONFIRM,
+  TYPE_CONFIRM_REPLY,
+  TYPE_ARRIVE,
+  TYPE_ARRIVE_REPLY,
+  TYPE_RENEW = 24,
+  TYPE_RENEW_REPLY,
+  TYPE_WATCH,
+  TYPE_WATCH_REPLY,
+} message_type;
+
+// system.c
+
+// These abort the process if memory is exhausted.
+void *allocate_zeroed(size_t size);
+void *resize_memory(void *memory, size_t size);
+rootcast_bytes copy_bytes(rootcast_bytes bytes);
+void fill_random(void *memory, size_t size);
+// Returns a random number in [0, limit).
+int64_t draw_below(int64_t limit);
+int64_t read_clock(void);
+struct timespec convert_to_timespec(int64_t time);
+
+// error.c
+
+extern _Thread_local rootcast_error last_error;
+
+struct quoted {
+  char text[264];
+};
+
+// Sets last_error.message, which may be among the arguments, and returns status.
+__attribute__((format(printf, 2, 3))) rootcast_status set_error(rootcast_status status, const char *format, ...);
+__attribute__((format(printf, 1, 2))) void extend_error(const char *format, ...);
+struct quoted quote_bytes(rootcast_bytes bytes);
+rootcast_status check_limit(const char *quantity, size_t actual, size_t limit);
+rootcast_status check_bytes(const char *name, rootcast_bytes bytes, size_t limit);
+rootcast_status check_key(const char *name, rootcast_bytes key);
+
+// codec.c
+
+struct buffer {
+  char *data;
+  size_t size, capacity;
+};
+
+// After a failure, every field decodes as zero.
+struct decoder {
+  rootcast_bytes rest;
+  bool has_failed;
+};
+
+void reserve_capacity(struct buffer *buffer, size_t capacity);
+void append_raw(struct buffer *buffer, const void *data, size_t size);
+void append_uint(struct buffer *buffer, uint64_t value);
+void append_int(struct buffer *buffer, int64_t value);
+void append_bytes(struct buffer *buffer, rootcast_bytes bytes);
+// Makes the decoder fail unless is_valid.
+void require_valid(struct decoder *decoder, bool is_valid);
+rootcast_bytes take_raw(struct decoder *decoder, uint64_t size);
+uint64_t take_uint(struct decoder *decoder);
+int64_t take_int(struct decoder *decoder);
+rootcast_bytes take_bytes(struct decoder *decoder);
+int compare_bytes(rootcast_bytes left, rootcast_bytes right);
+
+// pool.c
+
+// Guards all state that threads share, so that one fork handler covers it. It is never held during a wait.
+extern pthread_mutex_t state_mutex;
+
+// A connection is idle, or belongs to one attempt. Closing it is how a request is abandoned.
+struct connection {
+  LIST_ENTRY(connection) process_link;
+  struct connection *next_idle;
+  struct endpoint *endpoint;
+  int socket; // -1 in a forked child
+  bool is_reusable;
+  // store is zero if the broker has no root. The others are the highest that it has reported.
+  uint64_t store, version, log_index;
+  struct buffer output, input;
+  size_t input_offset; // of the first frame that was not returned
+};
+
+struct endpoint {
+  struct sockaddr_un address;
+  struct connection *idle;
+  size_t idle_count;
+};
+
+// Returns an unconnected socket, or NULL with errno.
+struct connection *create_connection(struct endpoint *endpoint);
+struct connection *take_idle_connection(struct endpoint *endpoint);
+void release_connection(struct connection *connection);
+bool is_connection_open(const struct connection *connection);
+void close_idle_connections(struct endpoint *endpoint);
+void interrupt_connections(const struct endpoint *endpoint);
+
+// client.c
+
+struct rootcast_client {
+  atomic_bool is_closed;
+  atomic_size_t preferred_index; // the last endpoint on which a failover succeeded
+  size_t endpoint_count;
+  struct endpoint endpoints[];
+};
+
+// session.c
+
+// A barrier round that a rank joined, and whose outcome it has not learned.
+struct round {
+  struct round *next;
+  pid_t process;
+  int rank;
+  uint64_t position, ticket;
+  size_t name_size;
+  char name[];
+};
+
+struct rootcast_session {
+  rootcast_client *client;
+  rootcast_token token; // store is set once, and version only grows
+  // Set once the session has committed, observed a token, or read at Latest. It is set after token and read before it.
+  atomic_bool is_established;
+  struct round *rounds;
+};
+
+rootcast_status check_token(rootcast_token token);
+// Succeeds if token is zero or belongs to store.
+rootcast_status check_store(rootcast_token token, uint64_t store);
+rootcast_status advance_session(rootcast_session *session, rootcast_token token);
+
+// call.c
+
+// One call of the public API, which makes one request after another.
+struct call {
+  rootcast_session *session;
+  rootcast_options options;
+  int64_t deadline, restart_backoff;
+  bool is_canceled;
+  uint64_t broker_version;
+  // The error that a timeout reports.
+  rootcast_status last_status;
+  char last_message[ROOTCAST_MESSAGE_BYTES];
+};
+
+// One request across its attempts. Its user sets call, and then runs this loop to its end:
+//
+//   while (start_attempt(&request)) {
+//     append_uint(begin_frame(&request, TYPE_X, TYPE_X_REPLY), field);
+//     if (exchange_frames(&request)) accept_reply(&request, take_uint(&request.reply));
+//   }
+//   return request.status;
+struct request {
+  struct call *call;
+  int64_t extra_timeout; // added to each attempt's
+  rootcast_status status;
+  rootcast_token token; // of the accepted reply
+
+  // The current attempt.
+  struct connection *connection;
+  int64_t start_time, timeout, next_tick_time;
+  int silent_tick_count;
+  message_type reply_type;
+  bool was_sent, was_refused;
+  struct decoder reply;
+
+  // The schedule of attempts.
+  size_t first_index, failure_count, rejection_count;
+  int64_t base_timeout, backoff;
+};
+
+rootcast_status start_call(struct call *call, rootcast_session *session, const rootcast_options *options);
+bool has_call_ended(const struct call *call);
+// Waits for events on socket, which may be -1, until a time or a signal. Without an event it runs should_cancel.
+void wait_for_events(struct call *call, int socket, short events, int64_t until);
+void sleep_before_retry(struct call *call, int64_t *backoff);
+void record_failure(struct call *call, rootcast_status status);
+// Ends the previous attempt. Returns true with a connection to the session's store if another is due.
+bool start_attempt(struct request *request);
+// Follows the decoding of a reply. Reports whether it was valid, and then raises the session to version.
+bool accept_reply(struct request *request, uint64_t version);
+
+// connection.c. A function that fails sets request->status.
+
+bool dial_endpoint(struct request *request, struct endpoint *endpoint);
+// Encodes a request's header and its Timeout, and returns the buffer for its other fields.
+struct buffer *begin_frame(struct request *request, message_type type, message_type reply_type);
+bool send_frame(struct request *request);
+// Returns true once request->status is the attempt's result, or false at the time until.
+bool await_reply(struct request *request, int64_t until);
+// Sends the frame, and reports whether request->reply holds the expected type of reply.
+bool exchange_frames(struct request *request);
+void abandon_attempt(struct request *request, const char *reason);
+
+// commit.c
+
+#define OPERATION_GRANT_LEASE ((rootcast_operation_kind)7)
+#define OPERATION_REVOKE_LEASE ((rootcast_operation_kind)8)
+#define SINGLE_OPERATION(...) ((rootcast_txn){.operations = &(rootcast_operation){__VA_ARGS__}, .operation_count = 1})
+
+rootcast_status check_ttl(int64_t ttl_ms, int64_t min_ttl_ms);
+rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums);
+
+// freshness.c
+
+// A wire.Freshness.
+struct freshness {
+  enum { MODE_AT_LEAST, MODE_LATEST, MODE_MAX_STALENESS, MODE_EXACT } mode;
+  uint64_t version, staleness_ms;
+};
+
+rootcast_status check_freshness(const rootcast_options *options);
+struct freshness select_freshness(const rootcast_session *session, const rootcast_options *options);
+void append_freshness(struct buffer *buffer, struct freshness freshness);
+
+// result.c
+
+// An entry whose value may not be fetched yet. entry.value is then the hash of its manifest.
+struct item {
+  rootcast_entry entry;
+  size_t size;
+};
+
+// The items of one snapshot.
+struct items {
+  rootcast_token snapshot;
+  struct item *elements;
+  size_t count, capacity;
+};
+
+void push_item(struct items *items, struct item item);
+void free_entry(rootcast_entry entry);
+void truncate_items(struct items *items, size_t count);
+void free_items(struct items *items);
+void take_item(struct decoder *decoder, rootcast_bytes key, bool has_value, struct items *items);
+rootcast_status fetch_chunked_values(struct call *call, struct items *items);
+// start_call for a read. It clears result.
+rootcast_status start_read(struct call *call, rootcast_session *session, const rootcast_options *options,
+                           rootcast_result *result);
+// Reports whether a read that returned status must start again, because a snapshot that the broker chose has expired.
+bool should_restart(struct call *call, rootcast_status status, struct items *items);
+// Ends a read that returned status. It frees items, or moves them to result.
+rootcast_status finish_read(struct call *call, struct freshness freshness, rootcast_status status, struct items *items,
+                            rootcast_result *result);
+
+// read.c
+
+rootcast_status read_items(struct call *call, message_type type, struct freshness freshness, const rootcast_bytes *keys,
+                           size_t key_count, struct items *items);
+
+// list.c
+
+// The first key of a page. It is empty before the first page and after the last.
+struct cursor {
+  char data[MAX_KEY_BYTES + 1];
+  size_t size;
+};
+
+// Decodes and accepts a wire.ListReply, or a wire.WatchReply if watch_base is not NULL. A failure changes no output.
+bool accept_page(struct request *request, bool has_values, struct cursor *cursor, struct items *items, uint64_t *watch_base);
+rootcast_status list_items(struct call *call, struct freshness freshness, rootcast_bytes prefix, unsigned flags,
+                           struct items *items);
+
+#endif

@@ -1,0 +1,164 @@
+// Leases, and the threads that renew them.
+#include "internal.h"
+
+#include <signal.h>
+
+// Two thirds of the TTL remain for the retries of a renewal.
+enum { RENEWALS_PER_TTL = 3 };
+
+// The store expires a lease no sooner than ttl after a successful grant or renewal was sent.
+struct renewal {
+  int64_t send_time, ttl;
+};
+
+struct rootcast_lease {
+  rootcast_session *session;
+  uint64_t id;
+  pid_t process; // the one that has thread
+  pthread_t thread;
+  pthread_cond_t stop_condition;
+  atomic_bool is_stopped;
+  // Guarded by state_mutex. The first failure is permanent.
+  struct renewal renewal;
+  rootcast_status status;
+  char message[ROOTCAST_MESSAGE_BYTES];
+};
+
+static rootcast_status renew_lease(struct call *call, uint64_t id, struct renewal *renewal) {
+  struct request request = {.call = call};
+  while (start_attempt(&request)) {
+    struct buffer *frame = begin_frame(&request, TYPE_RENEW, TYPE_RENEW_REPLY);
+    append_uint(frame, 1); // the count of leases
+    append_uint(frame, id);
+    if (!exchange_frames(&request)) continue;
+    uint64_t version = take_uint(&request.reply), ttl_count = take_uint(&request.reply), ttl_ms = take_uint(&request.reply);
+    require_valid(&request.reply, ttl_count == 1 && ttl_ms <= UINT32_MAX);
+    // Only an expiry raises the session's token: background renewals must not slow its reads.
+    if (!accept_reply(&request, ttl_ms == 0 ? version : 0)) continue;
+    *renewal = (struct renewal){request.start_time, (int64_t)ttl_ms * MILLISECOND};
+    if (ttl_ms == 0)
+      request.status = set_error(ROOTCAST_LEASE_EXPIRED, "lease %" PRIu64 " does not exist at version %" PRIu64, id, version);
+  }
+  return request.status;
+}
+
+// Records status, or that the TTL has passed, unless the lease has already failed. The caller holds state_mutex.
+static void update_status(rootcast_lease *lease, rootcast_status status) {
+  if (lease->status != ROOTCAST_OK) return;
+  bool is_retryable = rootcast_is_retryable(status);
+  if (is_retryable || (status == ROOTCAST_OK && read_clock() >= lease->renewal.send_time + lease->renewal.ttl)) {
+    status =
+        set_error(ROOTCAST_LEASE_UNCONFIRMED, "lease %" PRIu64 " was not renewed within its TTL of %" PRId64 " ms%s%s", lease->id,
+                  lease->renewal.ttl / MILLISECOND, is_retryable ? "; last error: " : "", is_retryable ? last_error.message : "");
+  }
+  lease->status = status;
+  if (status != ROOTCAST_OK) strcpy(lease->message, last_error.message);
+}
+
+static bool is_lease_stopped(void *lease) { return ((rootcast_lease *)lease)->is_stopped; }
+
+static void *run_renewals(void *argument) {
+  rootcast_lease *lease = argument;
+  pthread_mutex_lock(&state_mutex);
+  while (!lease->is_stopped && lease->status == ROOTCAST_OK) {
+    struct renewal renewal = lease->renewal;
+    // The jitter spreads the renewals of leases that were granted together.
+    int64_t interval = renewal.ttl / RENEWALS_PER_TTL;
+    struct timespec due_time = convert_to_timespec(renewal.send_time + interval - draw_below(interval / 16));
+    if (pthread_cond_timedwait(&lease->stop_condition, &state_mutex, &due_time) == 0) continue;
+    pthread_mutex_unlock(&state_mutex);
+    struct call call = {.session = lease->session,
+                        .options = {.should_cancel = is_lease_stopped, .context = lease},
+                        .deadline = renewal.send_time + renewal.ttl};
+    rootcast_status status = renew_lease(&call, lease->id, &renewal);
+    pthread_mutex_lock(&state_mutex);
+    if (status == ROOTCAST_OK) lease->renewal = renewal;
+    update_status(lease, status);
+  }
+  pthread_mutex_unlock(&state_mutex);
+  return NULL;
+}
+
+static rootcast_status start_lease(rootcast_session *session, uint64_t id, struct renewal renewal, rootcast_lease **lease) {
+  rootcast_lease *created = allocate_zeroed(sizeof *created);
+  *created = (rootcast_lease){.session = session, .id = id, .process = getpid(), .renewal = renewal};
+  pthread_condattr_t attributes;
+  pthread_condattr_init(&attributes);
+  pthread_condattr_setclock(&attributes, CLOCK_MONOTONIC);
+  pthread_cond_init(&created->stop_condition, &attributes);
+  pthread_condattr_destroy(&attributes);
+  // The thread inherits a full signal mask, so that it takes none of the program's signals.
+  sigset_t all_signals, previous_signals;
+  sigfillset(&all_signals);
+  pthread_sigmask(SIG_SETMASK, &all_signals, &previous_signals);
+  int cause = pthread_create(&created->thread, NULL, run_renewals, created);
+  pthread_sigmask(SIG_SETMASK, &previous_signals, NULL);
+  if (cause != 0) {
+    free(created);
+    return set_error(ROOTCAST_OVERLOADED, "start the thread that renews lease %" PRIu64 ": %s", id, strerror(cause));
+  }
+  *lease = created;
+  return ROOTCAST_OK;
+}
+
+rootcast_status rootcast_grant_lease(rootcast_session *session, int64_t ttl_ms, const rootcast_options *options,
+                                     rootcast_lease **lease) {
+  REQUIRE_POINTER(lease);
+  *lease = NULL;
+  struct call call;
+  RETURN_IF_ERROR(start_call(&call, session, options));
+  RETURN_IF_ERROR(check_ttl(ttl_ms, SECOND / MILLISECOND));
+  struct renewal renewal = {read_clock(), ttl_ms * MILLISECOND};
+  rootcast_token token;
+  RETURN_IF_ERROR(run_commit(&call, SINGLE_OPERATION(OPERATION_GRANT_LEASE, .ttl_ms = ttl_ms), &token, NULL));
+  if (read_clock() - renewal.send_time > renewal.ttl / RENEWALS_PER_TTL)
+    RETURN_IF_ERROR(renew_lease(&call, token.version, &renewal));
+  return start_lease(session, token.version, renewal, lease);
+}
+
+rootcast_status rootcast_resume_lease(rootcast_session *session, uint64_t lease_id, const rootcast_options *options,
+                                      rootcast_lease **lease) {
+  REQUIRE_POINTER(lease);
+  *lease = NULL;
+  struct call call;
+  struct renewal renewal = {0};
+  RETURN_IF_ERROR(start_call(&call, session, options));
+  RETURN_IF_ERROR(renew_lease(&call, lease_id, &renewal));
+  return start_lease(session, lease_id, renewal, lease);
+}
+
+rootcast_status rootcast_revoke_lease(rootcast_session *session, uint64_t lease_id, const rootcast_options *options,
+                                      rootcast_token *token) {
+  struct call call;
+  RETURN_IF_ERROR(start_call(&call, session, options));
+  return run_commit(&call, SINGLE_OPERATION(OPERATION_REVOKE_LEASE, .lease_id = lease_id), token, NULL);
+}
+
+uint64_t rootcast_get_lease_id(const rootcast_lease *lease) {
+  // No lease has the highest ID, so a put that names a failed grant is refused. With 0, its key would be permanent.
+  return lease ? lease->id : UINT64_MAX;
+}
+
+rootcast_status rootcast_check_lease(rootcast_lease *lease) {
+  REQUIRE_POINTER(lease);
+  if (lease->process != getpid())
+    return set_error(ROOTCAST_CLOSED, "lease %" PRIu64 " is not renewed in a forked child", lease->id);
+  pthread_mutex_lock(&state_mutex);
+  update_status(lease, lease->session->client->is_closed ? set_error(ROOTCAST_CLOSED, "the client was closed") : ROOTCAST_OK);
+  rootcast_status status = lease->status;
+  strcpy(last_error.message, lease->message);
+  pthread_mutex_unlock(&state_mutex);
+  return status;
+}
+
+void rootcast_free_lease(rootcast_lease *lease) {
+  if (lease && lease->process == getpid()) {
+    pthread_mutex_lock(&state_mutex);
+    lease->is_stopped = true;
+    pthread_cond_signal(&lease->stop_condition);
+    pthread_mutex_unlock(&state_mutex);
+    pthread_join(lease->thread, NULL);
+    pthread_cond_destroy(&lease->stop_condition);
+  }
+  free(lease);
+}

@@ -1,0 +1,127 @@
+// The assembly of a read's result from items and their chunked values.
+#include "internal.h"
+
+// A transfer that lasts this long pins its snapshot, which members otherwise keep for a few seconds.
+#define PIN_INTERVAL SECOND
+
+enum { HASH_BYTES = 32, VALUE_PAGE_BYTES = 512 << 10 };
+
+void push_item(struct items *items, struct item item) {
+  if (items->count == items->capacity) {
+    items->capacity = 2 * items->capacity + 1;
+    items->elements = resize_memory(items->elements, items->capacity * sizeof item);
+  }
+  items->elements[items->count++] = item;
+}
+
+void free_entry(rootcast_entry entry) {
+  free((void *)entry.key.data);
+  free((void *)entry.value.data);
+}
+
+void truncate_items(struct items *items, size_t count) {
+  while (items->count > count) free_entry(items->elements[--items->count].entry);
+}
+
+void free_items(struct items *items) {
+  truncate_items(items, 0);
+  free(items->elements);
+  *items = (struct items){0};
+}
+
+void rootcast_free_result(rootcast_result *result) {
+  if (!result) return;
+  for (size_t index = 0; index < result->entry_count; index++) free_entry(result->entries[index]);
+  free(result->entries);
+  *result = (rootcast_result){0};
+}
+
+void take_item(struct decoder *decoder, rootcast_bytes key, bool has_value, struct items *items) {
+  uint64_t version = take_uint(decoder), size = take_uint(decoder);
+  rootcast_bytes data = take_bytes(decoder);
+  if (!has_value) size = data.size = 0;
+  require_valid(decoder, size <= MAX_VALUE_BYTES && data.size == (size > MAX_INLINE_BYTES ? HASH_BYTES : size));
+  push_item(items, (struct item){{copy_bytes(key), copy_bytes(data), version}, size});
+}
+
+static rootcast_status pin_snapshot(struct call *call, uint64_t version) {
+  struct request request = {.call = call};
+  while (start_attempt(&request)) {
+    append_uint(begin_frame(&request, TYPE_PIN, TYPE_PIN_REPLY), version);
+    exchange_frames(&request);
+  }
+  return request.status;
+}
+
+static rootcast_status fetch_value_page(struct call *call, uint64_t version, const struct item *item, struct buffer *value) {
+  struct request request = {.call = call};
+  while (start_attempt(&request)) {
+    struct buffer *frame = begin_frame(&request, TYPE_READ_VALUE, TYPE_VALUE_REPLY);
+    append_uint(frame, version);
+    append_bytes(frame, item->entry.key);
+    append_raw(frame, item->entry.value.data, HASH_BYTES);
+    append_uint(frame, value->size);
+    if (!exchange_frames(&request)) continue;
+    rootcast_bytes page = take_bytes(&request.reply);
+    require_valid(&request.reply, page.size == MIN(item->size - value->size, VALUE_PAGE_BYTES));
+    if (accept_reply(&request, version)) append_raw(value, page.data, page.size);
+  }
+  return request.status;
+}
+
+rootcast_status fetch_chunked_values(struct call *call, struct items *items) {
+  int64_t pin_time = read_clock() + PIN_INTERVAL;
+  rootcast_status status = ROOTCAST_OK;
+  for (size_t index = 0; index < items->count && status == ROOTCAST_OK; index++) {
+    struct item *item = &items->elements[index];
+    if (item->size <= MAX_INLINE_BYTES) continue;
+    struct buffer value = {0};
+    reserve_capacity(&value, item->size + 1);
+    while (value.size < item->size && status == ROOTCAST_OK) {
+      if (read_clock() < pin_time) {
+        status = fetch_value_page(call, items->snapshot.version, item, &value);
+      } else {
+        status = pin_snapshot(call, items->snapshot.version);
+        pin_time = read_clock() + PIN_INTERVAL;
+      }
+    }
+    value.data[value.size] = '\0';
+    free((void *)item->entry.value.data);
+    item->entry.value = (rootcast_bytes){value.data, value.size};
+  }
+  return status;
+}
+
+rootcast_status start_read(struct call *call, rootcast_session *session, const rootcast_options *options,
+                           rootcast_result *result) {
+  if (result) *result = (rootcast_result){0};
+  RETURN_IF_ERROR(start_call(call, session, options));
+  REQUIRE_POINTER(result);
+  return ROOTCAST_OK;
+}
+
+bool should_restart(struct call *call, rootcast_status status, struct items *items) {
+  if (status != ROOTCAST_SNAPSHOT_EXPIRED || call->options.freshness == ROOTCAST_EXACT) return false;
+  free_items(items);
+  record_failure(call, set_error(ROOTCAST_NOT_FRESH, "each snapshot expired during the read: %s", last_error.message));
+  sleep_before_retry(call, &call->restart_backoff);
+  return true;
+}
+
+rootcast_status finish_read(struct call *call, struct freshness freshness, rootcast_status status, struct items *items,
+                            rootcast_result *result) {
+  if (status == ROOTCAST_OK) {
+    if (freshness.mode == MODE_LATEST || (freshness.mode != MODE_EXACT && call->options.token.store != 0))
+      call->session->is_established = true;
+    result->snapshot = items->snapshot;
+    result->entry_count = items->count;
+    result->entries = resize_memory(NULL, items->count * sizeof *result->entries);
+    for (size_t index = 0; index < items->count; index++) result->entries[index] = items->elements[index].entry;
+    items->count = 0;
+  } else if (rootcast_is_retryable(status) && status != ROOTCAST_NOT_FRESH) {
+    extend_error("; the read requires %sversion %" PRIu64 ", and a broker last reported version %" PRIu64,
+                 freshness.mode == MODE_LATEST ? "the latest version, at least " : "", freshness.version, call->broker_version);
+  }
+  free_items(items);
+  return status;
+}

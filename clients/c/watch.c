@@ -1,0 +1,164 @@
+// Watches. A watch advances only when a batch is complete, so a failed call loses no change.
+#include "internal.h"
+
+// About how often an idle watch repeats its request.
+#define POLL_TIMEOUT (30 * SECOND)
+
+struct rootcast_watch {
+  rootcast_session *session;
+  rootcast_bytes key;
+  bool is_prefix;
+  atomic_bool has_reader;
+  rootcast_options start; // selects the first batch's snapshot
+  // Where the consumer is. It is zero before the first batch of a watch that starts with the state.
+  rootcast_token snapshot;
+  // After a reset, the target's keys and versions in snapshot, in order and without values.
+  bool has_reset;
+  struct items known;
+};
+
+static rootcast_status poll_changes(struct call *call, const rootcast_watch *watch, struct items *changes) {
+  struct cursor cursor = {0};
+  uint64_t since = watch->snapshot.version;
+  do {
+    // The jitter spreads the requests of watches that started together.
+    struct request request = {.call = call, .extra_timeout = cursor.size > 0 ? 0 : POLL_TIMEOUT - draw_below(POLL_TIMEOUT / 2)};
+    while (start_attempt(&request)) {
+      struct buffer *frame = begin_frame(&request, TYPE_WATCH, TYPE_WATCH_REPLY);
+      append_bytes(frame, watch->key);
+      append_uint(frame, watch->is_prefix);
+      append_uint(frame, since);
+      append_uint(frame, changes->snapshot.version); // Until
+      append_bytes(frame, (rootcast_bytes){cursor.data, cursor.size});
+      if (exchange_frames(&request)) accept_page(&request, true, &cursor, changes, &since);
+    }
+    RETURN_IF_ERROR(request.status);
+  } while (cursor.size > 0);
+  return ROOTCAST_OK;
+}
+
+static int compare_items(const void *left, const void *right) {
+  return compare_bytes(((const struct item *)left)->entry.key, ((const struct item *)right)->entry.key);
+}
+
+// Returns the modified version of item's key in the sorted items, or zero.
+static uint64_t find_version(const struct items *items, const struct item *item) {
+  const struct item *found = items->count > 0 ? bsearch(item, items->elements, items->count, sizeof *item, compare_items) : NULL;
+  return found ? found->entry.modified_version : 0;
+}
+
+// Reads the target's whole state, and adds a deletion for each known key that it lacks.
+static rootcast_status read_state(struct call *call, const rootcast_watch *watch, struct freshness freshness,
+                                  struct items *state) {
+  if (!watch->is_prefix) return read_items(call, TYPE_READ, freshness, &watch->key, 1, state);
+  RETURN_IF_ERROR(list_items(call, freshness, watch->key, 0, state));
+  size_t present_count = state->count;
+  for (size_t index = 0; index < watch->known.count; index++) {
+    const struct item *known = &watch->known.elements[index];
+    if (find_version(&(struct items){.elements = state->elements, .count = present_count}, known) != 0) continue;
+    push_item(state, (struct item){.entry = {copy_bytes(known->entry.key), copy_bytes((rootcast_bytes){0}), 0}});
+  }
+  if (state->count > present_count) qsort(state->elements, state->count, sizeof *state->elements, compare_items);
+  return ROOTCAST_OK;
+}
+
+static void remove_known_items(const struct items *known, struct items *changes) {
+  size_t kept_count = 0;
+  for (size_t index = 0; index < changes->count; index++) {
+    struct item change = changes->elements[index];
+    if (find_version(known, &change) == change.entry.modified_version) {
+      free_entry(change.entry);
+    } else {
+      changes->elements[kept_count++] = change;
+    }
+  }
+  changes->count = kept_count;
+}
+
+static void merge_changes(struct items *known, const struct items *changes) {
+  struct items merged = {0};
+  size_t known_index = 0;
+  for (size_t index = 0; index < changes->count; index++) {
+    const struct item *change = &changes->elements[index];
+    for (int order; known_index < known->count && (order = compare_items(&known->elements[known_index], change)) <= 0;
+         known_index++) {
+      if (order < 0) push_item(&merged, known->elements[known_index]);
+      if (order == 0) free_entry(known->elements[known_index].entry);
+    }
+    uint64_t version = change->entry.modified_version;
+    if (version != 0)
+      push_item(&merged, (struct item){.entry = {.key = copy_bytes(change->entry.key), .modified_version = version}});
+  }
+  while (known_index < known->count) push_item(&merged, known->elements[known_index++]);
+  free(known->elements);
+  *known = merged;
+}
+
+// Reads the changes after the watch's snapshot, which may be none, and advances the watch past them.
+static rootcast_status advance_watch(struct call *call, rootcast_watch *watch, struct freshness first, struct items *changes,
+                                     bool *is_reset) {
+  bool is_state = watch->snapshot.store == 0;
+  rootcast_status status = is_state ? read_state(call, watch, first, changes) : poll_changes(call, watch, changes);
+  if (status == ROOTCAST_SNAPSHOT_EXPIRED && !is_state) {
+    // The store could not compare with the snapshot, so a newer one exists.
+    is_state = true;
+    free_items(changes);
+    status = read_state(call, watch, (struct freshness){MODE_AT_LEAST, watch->snapshot.version + 1, 0}, changes);
+  }
+  RETURN_IF_ERROR(status);
+  if (is_state || watch->has_reset) remove_known_items(&watch->known, changes);
+  RETURN_IF_ERROR(fetch_chunked_values(call, changes));
+  *is_reset = is_state && !watch->has_reset;
+  watch->has_reset |= is_state;
+  watch->snapshot = changes->snapshot;
+  if (watch->has_reset) merge_changes(&watch->known, changes);
+  return ROOTCAST_OK;
+}
+
+rootcast_status rootcast_read_watch(rootcast_watch *watch, const rootcast_options *options, rootcast_result *result) {
+  if (result) *result = (rootcast_result){0};
+  REQUIRE_POINTER(watch);
+  struct call call;
+  RETURN_IF_ERROR(start_read(&call, watch->session, options, result));
+  if (atomic_exchange(&watch->has_reader, true))
+    return set_error(ROOTCAST_INVALID_ARGUMENT, "another thread is reading the watch of %s", quote_bytes(watch->key).text);
+  struct freshness first = select_freshness(watch->session, &watch->start);
+  call.options.freshness = ROOTCAST_AT_LEAST; // every watch survives an expired snapshot
+  call.options.token = watch->start.token;
+  struct items changes = {0};
+  rootcast_status status;
+  for (;;) {
+    status = advance_watch(&call, watch, first, &changes, &result->is_reset);
+    if (should_restart(&call, status, &changes)) continue;
+    if (status != ROOTCAST_OK || result->is_reset || changes.count > 0) break;
+    free_items(&changes);
+    record_failure(&call, set_error(ROOTCAST_NOT_FRESH, "%s has no change after version %" PRIu64, quote_bytes(watch->key).text,
+                                    watch->snapshot.version));
+  }
+  status = finish_read(&call, first, status, &changes, result);
+  watch->has_reader = false;
+  return status;
+}
+
+rootcast_status rootcast_open_watch(rootcast_session *session, rootcast_bytes key, bool is_prefix,
+                                    const rootcast_options *options, rootcast_watch **watch) {
+  REQUIRE_POINTER(watch);
+  *watch = NULL;
+  struct call call;
+  RETURN_IF_ERROR(start_call(&call, session, options));
+  RETURN_IF_ERROR(is_prefix ? check_bytes("prefix", key, MAX_KEY_BYTES) : check_key("key", key));
+  rootcast_watch *created = *watch = allocate_zeroed(sizeof *created);
+  created->session = session;
+  created->key = copy_bytes(key);
+  created->is_prefix = is_prefix;
+  created->start = call.options;
+  if (call.options.freshness == ROOTCAST_EXACT) created->snapshot = call.options.token;
+  return ROOTCAST_OK;
+}
+
+void rootcast_free_watch(rootcast_watch *watch) {
+  if (!watch) return;
+  free_items(&watch->known);
+  free((void *)watch->key.data);
+  free(watch);
+}
