@@ -1,0 +1,354 @@
+// rootcast._native converts arguments and results, and releases the GIL around each call. _native.pyi has the signatures.
+//
+// Arguments are immutable objects, so the memory that a call borrows from them stays unchanged without the GIL.
+#define PY_SSIZE_T_CLEAN
+#define Py_LIMITED_API 0x030A0000
+#include <Python.h>
+
+#include "librootcast/rootcast.h"
+
+#include <sys/syscall.h>
+
+#define CLIENT "rootcast_client"
+#define SESSION "rootcast_session"
+#define WATCH "rootcast_watch"
+#define LEASE "rootcast_lease"
+
+#define RUN_WITHOUT_GIL(statement) \
+  do { \
+    PyThreadState *thread_state = PyEval_SaveThread(); \
+    statement; \
+    PyEval_RestoreThread(thread_state); \
+  } while (0)
+#define RAISE_IF_ERROR(call) \
+  do { \
+    rootcast_status status; \
+    RUN_WITHOUT_GIL(status = (call)); \
+    if (raise_error(status)) return NULL; \
+  } while (0)
+
+// Errors and signals
+
+// A handler's exception stays set. The call then fails, and raises that exception.
+static bool check_signals(void *Py_UNUSED(context)) {
+  // Only the main thread runs signal handlers. Another could take the GIL while the interpreter exits.
+  if (syscall(SYS_gettid) != getpid()) return false;
+  PyGILState_STATE state = PyGILState_Ensure();
+  bool has_exception = PyErr_CheckSignals() != 0;
+  PyGILState_Release(state);
+  return has_exception;
+}
+
+static bool raise_error(rootcast_status status) {
+  if (status == ROOTCAST_OK) return false;
+  if (PyErr_Occurred()) return true;
+  const rootcast_error *error = rootcast_get_error();
+  // The details are copied before any Python code runs, which could make another call.
+  PyObject *details = Py_BuildValue("(iyn(KK)Iy#)", status, error->message, (Py_ssize_t)error->failed_condition,
+                                    error->token.store, error->token.version, error->missing_count, error->missing_ranks,
+                                    (Py_ssize_t)(error->listed_count * sizeof(uint32_t)));
+  PyObject *module = details ? PyImport_ImportModule("rootcast._errors") : NULL;
+  PyObject *exception = module ? PyObject_CallMethod(module, "build_error", "O", details) : NULL;
+  if (exception) PyErr_SetObject((PyObject *)Py_TYPE(exception), exception);
+  Py_XDECREF(exception);
+  Py_XDECREF(module);
+  Py_XDECREF(details);
+  return true;
+}
+
+// Arguments: converters for "O&"
+
+static int convert_key(PyObject *object, rootcast_bytes *key) {
+  Py_ssize_t size = 0;
+  if (PyUnicode_Check(object)) {
+    key->data = PyUnicode_AsUTF8AndSize(object, &size);
+  } else if (PyBytes_AsStringAndSize(object, (char **)&key->data, &size) != 0) {
+    PyErr_Format(PyExc_TypeError, "key has type %R: expected str or bytes", Py_TYPE(object));
+    return false;
+  }
+  key->size = size;
+  return key->data != NULL;
+}
+
+static int convert_uint64(PyObject *object, uint64_t *number) {
+  *number = PyLong_AsUnsignedLongLong(object);
+  return !PyErr_Occurred();
+}
+
+static int convert_timeout(PyObject *object, rootcast_options *options) {
+  double milliseconds = PyFloat_AsDouble(object) * 1000;
+  if (!(milliseconds > 0)) {
+    PyObject *type = PyErr_Occurred() ? PyExc_TypeError : PyExc_ValueError;
+    PyErr_Clear();
+    PyErr_Format(type, "timeout is %R: expected a positive number of seconds", object);
+    return false;
+  }
+  options->timeout_ms = milliseconds < 1e18 ? (int64_t)milliseconds + (milliseconds < 1) : ROOTCAST_NO_TIMEOUT;
+  options->should_cancel = check_signals;
+  return true;
+}
+
+static int convert_freshness(PyObject *object, rootcast_options *options) {
+  if (!PyTuple_Check(object) || PyTuple_Size(object) != 3) {
+    PyErr_Format(PyExc_TypeError, "freshness is %R: expected a rootcast.Freshness", object);
+    return false;
+  }
+  return PyArg_ParseTuple(object, "i(O&O&)L", &options->freshness, convert_uint64, &options->token.store, convert_uint64,
+                          &options->token.version, &options->max_staleness_ms);
+}
+
+static int convert_session(PyObject *object, rootcast_session **session) {
+  return (*session = PyCapsule_GetPointer(object, SESSION)) != NULL;
+}
+
+static int convert_condition(PyObject *object, rootcast_condition *condition) {
+  return PyArg_ParseTuple(object, "iO&O&O&", &condition->kind, convert_key, &condition->key, convert_key, &condition->value,
+                          convert_uint64, &condition->version);
+}
+
+static int convert_operation(PyObject *object, rootcast_operation *operation) {
+  return PyArg_ParseTuple(object, "iO&O&LO&L", &operation->kind, convert_key, &operation->key, convert_key, &operation->value,
+                          &operation->delta, convert_uint64, &operation->lease_id, &operation->ttl_ms);
+}
+
+// Results
+
+// A handle holds a reference to its owner, so that the owner is freed last.
+static void free_handle(PyObject *handle) {
+  const char *name = PyCapsule_GetName(handle);
+  void *pointer = PyCapsule_GetPointer(handle, name);
+  if (strcmp(name, CLIENT) == 0) rootcast_free_client(pointer);
+  if (strcmp(name, SESSION) == 0) rootcast_free_session(pointer);
+  if (strcmp(name, WATCH) == 0) rootcast_free_watch(pointer);
+  if (strcmp(name, LEASE) == 0) RUN_WITHOUT_GIL(rootcast_free_lease(pointer));
+  Py_XDECREF((PyObject *)PyCapsule_GetContext(handle));
+}
+
+static PyObject *build_handle(void *pointer, const char *name, PyObject *owner) {
+  PyObject *handle = PyCapsule_New(pointer, name, free_handle);
+  if (handle) PyCapsule_SetContext(handle, Py_XNewRef(owner));
+  return handle;
+}
+
+static PyObject *build_token(rootcast_token token) { return Py_BuildValue("KK", token.store, token.version); }
+
+static bool set_item(PyObject *list, size_t index, PyObject *item) { return item && PyList_SetItem(list, index, item) == 0; }
+
+static PyObject *build_bytes(rootcast_bytes bytes) { return PyBytes_FromStringAndSize(bytes.data, bytes.size); }
+
+static PyObject *build_entry(const rootcast_entry *entry) {
+  return Py_BuildValue("NNK", build_bytes(entry->key), build_bytes(entry->value), entry->modified_version);
+}
+
+static PyObject *build_value(const rootcast_entry *entry) {
+  return entry->modified_version != 0 ? build_bytes(entry->value) : Py_NewRef(Py_None);
+}
+
+// Converts and frees result.
+static PyObject *build_result(rootcast_result *result, PyObject *(*build_element)(const rootcast_entry *)) {
+  PyObject *elements = PyList_New(result->entry_count);
+  for (size_t index = 0; elements && index < result->entry_count; index++) {
+    if (!set_item(elements, index, build_element(&result->entries[index]))) Py_CLEAR(elements);
+  }
+  PyObject *converted = elements ? Py_BuildValue("(KK)NO", result->snapshot.store, result->snapshot.version, elements,
+                                                 result->is_reset ? Py_True : Py_False)
+                                 : NULL;
+  rootcast_free_result(result);
+  return converted;
+}
+
+// Functions
+
+#define DEFINE_FUNCTION(name) static PyObject *python_##name(PyObject *Py_UNUSED(module), PyObject *arguments)
+// Declares session and options, and parses them from the first two arguments.
+#define PARSE_CALL(format, ...) \
+  rootcast_session *session; \
+  rootcast_options options = {0}; \
+  if (!PyArg_ParseTuple(arguments, "O&O&" format, convert_session, &session, convert_timeout, &options, __VA_ARGS__)) return NULL
+
+DEFINE_FUNCTION(dial) {
+  const char *endpoints;
+  rootcast_options options = {0};
+  rootcast_client *client;
+  if (!PyArg_ParseTuple(arguments, "zO&", &endpoints, convert_timeout, &options)) return NULL;
+  RAISE_IF_ERROR(rootcast_dial(endpoints, &options, &client));
+  return build_handle(client, CLIENT, NULL);
+}
+
+DEFINE_FUNCTION(close_client) {
+  rootcast_close_client(PyCapsule_GetPointer(PyTuple_GetItem(arguments, 0), CLIENT));
+  return PyErr_Occurred() ? NULL : Py_NewRef(Py_None);
+}
+
+DEFINE_FUNCTION(new_session) {
+  PyObject *owner = PyTuple_GetItem(arguments, 0);
+  rootcast_client *client = PyCapsule_GetPointer(owner, CLIENT);
+  return client ? build_handle(rootcast_new_session(client), SESSION, owner) : NULL;
+}
+
+DEFINE_FUNCTION(get_token) {
+  rootcast_session *session;
+  return PyArg_ParseTuple(arguments, "O&", convert_session, &session) ? build_token(rootcast_get_token(session)) : NULL;
+}
+
+DEFINE_FUNCTION(parse_token) {
+  const char *text;
+  rootcast_token token;
+  if (!PyArg_ParseTuple(arguments, "s;expected a rootcast.Token or its text", &text) ||
+      raise_error(rootcast_parse_token(text, &token)))
+    return NULL;
+  return build_token(token);
+}
+
+DEFINE_FUNCTION(observe) {
+  rootcast_session *session;
+  rootcast_token token;
+  if (!PyArg_ParseTuple(arguments, "O&(O&O&)", convert_session, &session, convert_uint64, &token.store, convert_uint64,
+                        &token.version))
+    return NULL;
+  return raise_error(rootcast_observe(session, token)) ? NULL : Py_NewRef(Py_None);
+}
+
+DEFINE_FUNCTION(commit) {
+  PyObject *condition_tuple, *operation_tuple;
+  PARSE_CALL("O!O!", &PyTuple_Type, &condition_tuple, &PyTuple_Type, &operation_tuple);
+  size_t condition_count = PyTuple_Size(condition_tuple), operation_count = PyTuple_Size(operation_tuple), sum_count = 0;
+  rootcast_condition *conditions = PyMem_Calloc(condition_count, sizeof *conditions);
+  rootcast_operation *operations = PyMem_Calloc(operation_count, sizeof *operations);
+  int64_t *sums = PyMem_Calloc(operation_count, sizeof *sums);
+  bool is_valid = (conditions && operations && sums) || PyErr_NoMemory();
+  for (size_t index = 0; is_valid && index < condition_count; index++)
+    is_valid = convert_condition(PyTuple_GetItem(condition_tuple, index), &conditions[index]);
+  for (size_t index = 0; is_valid && index < operation_count; index++) {
+    is_valid = convert_operation(PyTuple_GetItem(operation_tuple, index), &operations[index]);
+    sum_count += operations[index].kind == ROOTCAST_ADD;
+  }
+  rootcast_txn txn = {conditions, condition_count, operations, operation_count};
+  rootcast_token token = {0};
+  rootcast_status status = ROOTCAST_OK;
+  if (is_valid) RUN_WITHOUT_GIL(status = rootcast_commit(session, txn, &options, &token, sums));
+  PyObject *sum_list = is_valid && !raise_error(status) ? PyList_New(sum_count) : NULL;
+  for (size_t index = 0; sum_list && index < sum_count; index++) {
+    if (!set_item(sum_list, index, PyLong_FromLongLong(sums[index]))) Py_CLEAR(sum_list);
+  }
+  PyMem_Free(conditions);
+  PyMem_Free(operations);
+  PyMem_Free(sums);
+  return sum_list ? Py_BuildValue("(KK)N", token.store, token.version, sum_list) : NULL;
+}
+
+DEFINE_FUNCTION(get) {
+  rootcast_bytes key;
+  int should_wait;
+  rootcast_result result = {0};
+  PARSE_CALL("O&O&p", convert_freshness, &options, convert_key, &key, &should_wait);
+  RAISE_IF_ERROR((should_wait ? rootcast_wait_for_key : rootcast_get)(session, key, &options, &result));
+  return build_result(&result, build_entry);
+}
+
+static PyObject *read_keys(PyObject *arguments, PyObject *(*build_element)(const rootcast_entry *)) {
+  PyObject *key_tuple;
+  PARSE_CALL("O&O!", convert_freshness, &options, &PyTuple_Type, &key_tuple);
+  size_t key_count = PyTuple_Size(key_tuple);
+  rootcast_bytes *keys = PyMem_Calloc(key_count, sizeof *keys);
+  bool is_valid = keys || PyErr_NoMemory();
+  for (size_t index = 0; is_valid && index < key_count; index++)
+    is_valid = convert_key(PyTuple_GetItem(key_tuple, index), &keys[index]);
+  rootcast_result result = {0};
+  rootcast_status status = ROOTCAST_OK;
+  if (is_valid) RUN_WITHOUT_GIL(status = rootcast_get_many(session, keys, key_count, &options, &result));
+  PyMem_Free(keys);
+  return is_valid && !raise_error(status) ? build_result(&result, build_element) : NULL;
+}
+
+DEFINE_FUNCTION(get_many) { return read_keys(arguments, build_entry); }
+
+DEFINE_FUNCTION(get_values) { return read_keys(arguments, build_value); }
+
+DEFINE_FUNCTION(list_prefix) {
+  rootcast_bytes prefix;
+  int is_one_level, is_keys_only;
+  rootcast_result result;
+  PARSE_CALL("O&O&pp", convert_freshness, &options, convert_key, &prefix, &is_one_level, &is_keys_only);
+  RAISE_IF_ERROR(
+      rootcast_list(session, prefix, is_one_level * ROOTCAST_ONE_LEVEL | is_keys_only * ROOTCAST_KEYS_ONLY, &options, &result));
+  return build_result(&result, build_entry);
+}
+
+DEFINE_FUNCTION(barrier) {
+  rootcast_bytes name;
+  int rank, size;
+  rootcast_token token;
+  PARSE_CALL("O&ii", convert_key, &name, &rank, &size);
+  RAISE_IF_ERROR(rootcast_barrier(session, name, rank, size, &options, &token));
+  return build_token(token);
+}
+
+DEFINE_FUNCTION(open_watch) {
+  rootcast_bytes key;
+  int is_prefix;
+  rootcast_watch *watch;
+  PARSE_CALL("O&O&p", convert_freshness, &options, convert_key, &key, &is_prefix);
+  RAISE_IF_ERROR(rootcast_open_watch(session, key, is_prefix, &options, &watch));
+  return build_handle(watch, WATCH, PyTuple_GetItem(arguments, 0));
+}
+
+DEFINE_FUNCTION(read_watch) {
+  PyObject *handle;
+  rootcast_options options = {0};
+  rootcast_result result;
+  if (!PyArg_ParseTuple(arguments, "OO&", &handle, convert_timeout, &options)) return NULL;
+  rootcast_watch *watch = PyCapsule_GetPointer(handle, WATCH);
+  if (!watch) return NULL;
+  RAISE_IF_ERROR(rootcast_read_watch(watch, &options, &result));
+  return build_result(&result, build_entry);
+}
+
+DEFINE_FUNCTION(grant_lease) {
+  long long ttl_ms;
+  rootcast_lease *lease;
+  PARSE_CALL("L", &ttl_ms);
+  RAISE_IF_ERROR(rootcast_grant_lease(session, ttl_ms, &options, &lease));
+  return build_handle(lease, LEASE, PyTuple_GetItem(arguments, 0));
+}
+
+DEFINE_FUNCTION(resume_lease) {
+  uint64_t id;
+  rootcast_lease *lease;
+  PARSE_CALL("O&", convert_uint64, &id);
+  RAISE_IF_ERROR(rootcast_resume_lease(session, id, &options, &lease));
+  return build_handle(lease, LEASE, PyTuple_GetItem(arguments, 0));
+}
+
+DEFINE_FUNCTION(revoke_lease) {
+  uint64_t id;
+  rootcast_token token;
+  PARSE_CALL("O&", convert_uint64, &id);
+  RAISE_IF_ERROR(rootcast_revoke_lease(session, id, &options, &token));
+  return build_token(token);
+}
+
+DEFINE_FUNCTION(get_lease_id) {
+  const rootcast_lease *lease = PyCapsule_GetPointer(PyTuple_GetItem(arguments, 0), LEASE);
+  return lease ? PyLong_FromUnsignedLongLong(rootcast_get_lease_id(lease)) : NULL;
+}
+
+DEFINE_FUNCTION(check_lease) {
+  rootcast_lease *lease = PyCapsule_GetPointer(PyTuple_GetItem(arguments, 0), LEASE);
+  return lease && !raise_error(rootcast_check_lease(lease)) ? Py_NewRef(Py_None) : NULL;
+}
+
+#define LIST_FUNCTION(name) \
+  { #name, python_##name, METH_VARARGS, NULL }
+
+static PyMethodDef functions[] = {
+    LIST_FUNCTION(dial),         LIST_FUNCTION(close_client), LIST_FUNCTION(new_session), LIST_FUNCTION(get_token),
+    LIST_FUNCTION(parse_token),  LIST_FUNCTION(observe),      LIST_FUNCTION(commit),      LIST_FUNCTION(get),
+    LIST_FUNCTION(get_many),     LIST_FUNCTION(get_values),   LIST_FUNCTION(list_prefix), LIST_FUNCTION(barrier),
+    LIST_FUNCTION(open_watch),   LIST_FUNCTION(read_watch),   LIST_FUNCTION(grant_lease), LIST_FUNCTION(resume_lease),
+    LIST_FUNCTION(revoke_lease), LIST_FUNCTION(get_lease_id), LIST_FUNCTION(check_lease), {0}};
+
+PyMODINIT_FUNC PyInit__native(void) {
+  static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "rootcast._native", .m_methods = functions};
+  return PyModuleDef_Init(&definition);
+}

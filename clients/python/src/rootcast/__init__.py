@@ -1,0 +1,74 @@
+"""The Python client of Rootcast. Start with Client().new_session()."""
+
+import importlib
+from types import ModuleType
+from typing import TYPE_CHECKING
+
+from ._errors import (
+    BarrierAbortedError,
+    ClosedError,
+    ConditionFailedError,
+    Error,
+    InvalidArgumentError,
+    LeaseExpiredError,
+    LeaseUnconfirmedError,
+    NotFoundError,
+    NotFreshError,
+    OutcomeUnknownError,
+    OverloadedError,
+    PermissionDeniedError,
+    QuotaExceededError,
+    RetryableError,
+    SnapshotExpiredError,
+    TooLargeError,
+    UnavailableError,
+    WrongStoreError,
+)
+from ._lease import Lease
+from ._session import Client, Session
+from ._token import Token
+from ._types import EVENTUAL, LATEST, SESSION, CommitResult, Condition, Entry, Freshness, Operation
+from ._watch import Watch, WatchBatch
+
+__all__ = [
+    "EVENTUAL",
+    "LATEST",
+    "SESSION",
+    "BarrierAbortedError",
+    "Client",
+    "ClosedError",
+    "CommitResult",
+    "Condition",
+    "ConditionFailedError",
+    "Entry",
+    "Error",
+    "Freshness",
+    "InvalidArgumentError",
+    "Lease",
+    "LeaseExpiredError",
+    "LeaseUnconfirmedError",
+    "NotFoundError",
+    "NotFreshError",
+    "Operation",
+    "OutcomeUnknownError",
+    "OverloadedError",
+    "PermissionDeniedError",
+    "QuotaExceededError",
+    "RetryableError",
+    "Session",
+    "SnapshotExpiredError",
+    "Token",
+    "TooLargeError",
+    "UnavailableError",
+    "Watch",
+    "WatchBatch",
+    "WrongStoreError",
+]
+
+if not TYPE_CHECKING:
+
+    def __getattr__(name: str) -> ModuleType:
+        """Import rootcast.torch on first use, because PyTorch is optional and slow to import."""
+        if name == "torch":
+            return importlib.import_module("rootcast.torch")
+        raise AttributeError(f"module 'rootcast' has no attribute {name!r}")

@@ -1,0 +1,193 @@
+"""Clients and sessions."""
+
+import builtins
+import os
+from collections.abc import Iterable
+from typing import TypeVar
+
+from . import _native
+from ._lease import Lease
+from ._token import Token
+from ._types import (
+    SESSION,
+    CommitResult,
+    Condition,
+    Entry,
+    Freshness,
+    Key,
+    Operation,
+    Value,
+    build_entries,
+    convert_ttl,
+)
+from ._watch import Watch
+
+_Element = TypeVar("_Element")
+
+
+def _convert_elements(elements: Iterable[_Element], expected_type: type[_Element]) -> tuple[_Element, ...]:
+    converted = tuple(elements)
+    for element in converted:
+        if not isinstance(element, expected_type):
+            raise TypeError(f"element has type {type(element)}: expected a list of rootcast.{expected_type.__name__}")
+    return converted
+
+
+def _convert_keys(keys: Iterable[Key]) -> tuple[Key, ...]:
+    if isinstance(keys, Key):
+        raise TypeError(f"keys is {keys!r}: expected a list of keys")
+    return tuple(keys)
+
+
+class Session:
+    """Orders reads after everything that it wrote, read or observed. Threads and forked children may share it.
+
+    Each call retries for timeout seconds, which defaults to the client's and may be math.inf.
+    """
+
+    def __init__(self, handle: "_native.SessionHandle", timeout: float) -> None:
+        self._handle = handle
+        self._timeout = timeout
+
+    def _select_timeout(self, timeout: float | None) -> float:
+        return self._timeout if timeout is None else timeout
+
+    @property
+    def token(self) -> Token:
+        """The newest snapshot that the session wrote, read or observed."""
+        return Token(*_native.get_token(self._handle))
+
+    def observe(self, token: Token | str) -> None:
+        """Make later reads at least as new as token."""
+        _native.observe(self._handle, Token.parse(token))
+
+    def commit(
+        self, operations: Iterable[Operation], conditions: Iterable[Condition] = (), *, timeout: float | None = None
+    ) -> CommitResult:
+        """Apply operations atomically and at most once, or raise ConditionFailedError."""
+        token, sums = _native.commit(
+            self._handle,
+            self._select_timeout(timeout),
+            _convert_elements(conditions, Condition),
+            _convert_elements(operations, Operation),
+        )
+        return CommitResult(Token(*token), sums)
+
+    def put(
+        self,
+        key: Key,
+        value: Value,
+        *,
+        lease_id: int | None = None,
+        ttl: float | None = None,
+        timeout: float | None = None,
+    ) -> Token:
+        """Commit one Operation.put."""
+        return self.commit([Operation.put(key, value, lease_id=lease_id, ttl=ttl)], timeout=timeout).token
+
+    def delete(self, *keys: Key, timeout: float | None = None) -> Token:
+        """Delete keys in one commit. Deleting an absent key succeeds."""
+        return self.commit(map(Operation.delete, keys), timeout=timeout).token
+
+    def delete_prefix(self, prefix: Key, *, raw: bool = False, timeout: float | None = None) -> Token:
+        """Commit one Operation.delete_prefix."""
+        return self.commit([Operation.delete_prefix(prefix, raw=raw)], timeout=timeout).token
+
+    def add(self, key: Key, delta: int, *, timeout: float | None = None) -> int:
+        """Commit one Operation.add, and return the sum."""
+        return self.commit([Operation.add(key, delta)], timeout=timeout).sums[0]
+
+    def append(self, key: Key, value: Value, *, timeout: float | None = None) -> Token:
+        """Commit one Operation.append."""
+        return self.commit([Operation.append(key, value)], timeout=timeout).token
+
+    def get(self, key: Key, freshness: Freshness = SESSION, *, timeout: float | None = None) -> Entry:
+        """Read key, or raise NotFoundError."""
+        return build_entries(_native.get(self._handle, self._select_timeout(timeout), freshness, key, False))[0]
+
+    def get_many(
+        self, keys: Iterable[Key], freshness: Freshness = SESSION, *, timeout: float | None = None
+    ) -> builtins.list[Entry]:
+        """Return an entry for each key, from one snapshot. See Entry.found."""
+        return build_entries(
+            _native.get_many(self._handle, self._select_timeout(timeout), freshness, _convert_keys(keys))
+        )
+
+    def get_values(
+        self, keys: Iterable[Key], freshness: Freshness = SESSION, *, timeout: float | None = None
+    ) -> builtins.list[bytes | None]:
+        """Like get_many, but faster: return only each value, or None for an absent key."""
+        return _native.get_values(self._handle, self._select_timeout(timeout), freshness, _convert_keys(keys))[1]
+
+    def list(
+        self,
+        prefix: Key,
+        freshness: Freshness = SESSION,
+        *,
+        one_level: bool = False,
+        keys_only: bool = False,
+        timeout: float | None = None,
+    ) -> builtins.list[Entry]:
+        """Return the keys that start with prefix, in order and from one snapshot."""
+        timeout = self._select_timeout(timeout)
+        return build_entries(_native.list_prefix(self._handle, timeout, freshness, prefix, one_level, keys_only))
+
+    def wait_for_key(self, key: Key, freshness: Freshness = SESSION, *, timeout: float | None = None) -> Entry:
+        """Read key once it is present."""
+        return build_entries(_native.get(self._handle, self._select_timeout(timeout), freshness, key, True))[0]
+
+    def wait_for_version(self, token: Token | str, *, timeout: float | None = None) -> None:
+        """Wait until the broker has a snapshot at least as new as token."""
+        self.get_values([], Freshness.at_least(token), timeout=timeout)
+
+    def barrier(self, name: Key, rank: int, size: int, *, timeout: float | None = None) -> Token:
+        """Wait for ranks 0 to size-1, or raise BarrierAbortedError. The token covers their earlier writes."""
+        return Token(*_native.barrier(self._handle, self._select_timeout(timeout), name, rank, size))
+
+    def watch(self, key: Key, freshness: Freshness = SESSION) -> Watch:
+        """Yield the state of key, then its changes. With Freshness.exactly(token), yield only changes after token."""
+        return Watch(_native.open_watch(self._handle, self._timeout, freshness, key, False))
+
+    def watch_prefix(self, prefix: Key, freshness: Freshness = SESSION) -> Watch:
+        """Like watch, for the keys that start with prefix."""
+        return Watch(_native.open_watch(self._handle, self._timeout, freshness, prefix, True))
+
+    def grant_lease(self, ttl: float, *, timeout: float | None = None) -> Lease:
+        """Create and renew a lease that ends when it was not renewed for ttl seconds."""
+        return Lease(
+            _native.grant_lease(self._handle, self._select_timeout(timeout), convert_ttl(ttl)), self.revoke_lease
+        )
+
+    def resume_lease(self, lease_id: int, *, timeout: float | None = None) -> Lease:
+        """Start to renew an existing lease, or raise LeaseExpiredError."""
+        return Lease(_native.resume_lease(self._handle, self._select_timeout(timeout), lease_id), self.revoke_lease)
+
+    def revoke_lease(self, lease_id: int, *, timeout: float | None = None) -> Token:
+        """End a lease, and delete its keys in one commit."""
+        return Token(*_native.revoke_lease(self._handle, self._select_timeout(timeout), lease_id))
+
+
+class Client:
+    """Connections to brokers. Threads and forked children may share it."""
+
+    def __init__(self, endpoint: str | os.PathLike[str] | None = None, *, timeout: float = 60) -> None:
+        """Connect to the path of a broker's Unix socket, by default $ROOTCAST_ENDPOINT. Commas separate fallbacks.
+
+        timeout, in seconds, applies to this call and is the default of every session's calls.
+        """
+        self._handle = _native.dial(None if endpoint is None else os.fspath(endpoint), timeout)
+        self._timeout = timeout
+
+    def __enter__(self) -> "Client":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        self.close()
+
+    def new_session(self) -> Session:
+        """Return a session without a token, which reads at LATEST until it has one."""
+        return Session(_native.new_session(self._handle), self._timeout)
+
+    def close(self) -> None:
+        """Make current and later calls raise ClosedError, or OutcomeUnknownError for a commit that was sent."""
+        _native.close_client(self._handle)

@@ -1,0 +1,140 @@
+"""The arguments and results of calls. The numbers of modes and kinds are those of rootcast.h."""
+
+import math
+from typing import NamedTuple, TypeAlias
+
+from . import _native
+from ._errors import InvalidArgumentError
+from ._token import Token
+
+Key: TypeAlias = str | bytes
+Value: TypeAlias = bytes | bytearray | memoryview
+
+
+def convert_value(value: Value) -> bytes:
+    if not isinstance(value, Value):
+        raise TypeError(f"value has type {type(value)}: expected bytes, bytearray or memoryview")
+    return bytes(value)
+
+
+def convert_ttl(ttl: float) -> int:
+    if not 0 < ttl < math.inf:
+        raise InvalidArgumentError(f"ttl is {ttl}: expected a positive number of seconds")
+    return math.ceil(ttl * 1000)
+
+
+class Freshness(NamedTuple):
+    """The requirement on the snapshot of a read: SESSION, LATEST, EVENTUAL, or the result of a method below."""
+
+    mode: int
+    token: Token = Token(0, 0)
+    staleness_ms: int = 0
+
+    @staticmethod
+    def at_least(token: Token | str) -> "Freshness":
+        """At least as new as token and as the session."""
+        return Freshness(1, Token.parse(token))
+
+    @staticmethod
+    def max_staleness(seconds: float) -> "Freshness":
+        """At least as new as the session, and with every commit acknowledged more than seconds ago."""
+        return Freshness(3, staleness_ms=math.floor(seconds * 1000))
+
+    @staticmethod
+    def exactly(token: Token | str) -> "Freshness":
+        """The snapshot that token names, or SnapshotExpiredError."""
+        return Freshness(5, Token.parse(token))
+
+
+SESSION = Freshness(0)
+LATEST = Freshness(2)
+EVENTUAL = Freshness(4)
+
+
+class Condition(NamedTuple):
+    """A predicate on one key, evaluated before a transaction's operations."""
+
+    kind: int
+    key: Key
+    value: bytes = b""
+    version: int = 0
+
+    @staticmethod
+    def version_equals(key: Key, version: int) -> "Condition":
+        """The key's modified version is version, where 0 means absent."""
+        return Condition(1, key, version=version)
+
+    @staticmethod
+    def value_equals(key: Key, value: Value) -> "Condition":
+        return Condition(2, key, convert_value(value))
+
+    @staticmethod
+    def absent(key: Key) -> "Condition":
+        return Condition(3, key)
+
+    @staticmethod
+    def unchanged_since(key: Key, version: int) -> "Condition":
+        """The key was neither written nor deleted after version."""
+        return Condition(4, key, version=version)
+
+
+class Operation(NamedTuple):
+    """One write of a transaction."""
+
+    kind: int
+    key: Key
+    value: bytes = b""
+    delta: int = 0
+    lease_id: int = 0
+    ttl_ms: int = 0
+
+    @staticmethod
+    def put(key: Key, value: Value, *, lease_id: int | None = None, ttl: float | None = None) -> "Operation":
+        """Set key, until the lease ends or ttl seconds pass if either is given."""
+        if lease_id == 0:
+            raise InvalidArgumentError("lease_id is 0: expected the id of a Lease")
+        return Operation(1, key, convert_value(value), 0, lease_id or 0, 0 if ttl is None else convert_ttl(ttl))
+
+    @staticmethod
+    def delete(key: Key) -> "Operation":
+        return Operation(2, key)
+
+    @staticmethod
+    def delete_prefix(prefix: Key, *, raw: bool = False) -> "Operation":
+        """Delete the keys and abort the barriers under prefix, which must end in "/" unless raw is set."""
+        return Operation(4 if raw else 3, prefix)
+
+    @staticmethod
+    def add(key: Key, delta: int) -> "Operation":
+        """Add delta to a decimal value. An absent key counts as 0."""
+        return Operation(5, key, delta=delta)
+
+    @staticmethod
+    def append(key: Key, value: Value) -> "Operation":
+        return Operation(6, key, convert_value(value))
+
+
+class CommitResult(NamedTuple):
+    """A commit's token, and the new value of each Operation.add, in order."""
+
+    token: Token
+    sums: list[int]
+
+
+class Entry(NamedTuple):
+    """A key as it is in snapshot."""
+
+    key: bytes
+    value: bytes
+    modified_version: int
+    snapshot: Token
+
+    @property
+    def found(self) -> bool:
+        """False for an absent or deleted key, and for a deeper component in a one-level listing."""
+        return self.modified_version != 0
+
+
+def build_entries(result: "_native.Result") -> list[Entry]:
+    snapshot = Token(*result[0])
+    return [Entry(key, value, version, snapshot) for key, value, version in result[1]]

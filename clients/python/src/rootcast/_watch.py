@@ -1,0 +1,32 @@
+"""Watches."""
+
+import math
+from collections.abc import Iterator
+from typing import NamedTuple
+
+from . import _native
+from ._token import Token
+from ._types import Entry, build_entries
+
+
+class WatchBatch(NamedTuple):
+    """The changed keys in order, as they are in snapshot. With is_reset, entries is the target's whole state."""
+
+    snapshot: Token
+    entries: list[Entry]
+    is_reset: bool
+
+
+class Watch(Iterator[WatchBatch]):
+    """Yields batches in version order, across reconnects. It may skip intermediate values, but never the last."""
+
+    def __init__(self, handle: "_native.WatchHandle") -> None:
+        self._handle = handle
+
+    def __next__(self) -> WatchBatch:
+        return self.read_batch()
+
+    def read_batch(self, timeout: float = math.inf) -> WatchBatch:
+        """Wait for the next batch. After timeout seconds, raise a RetryableError and lose no change."""
+        result = _native.read_watch(self._handle, timeout)
+        return WatchBatch(Token(*result[0]), build_entries(result), result[2])
