@@ -24,6 +24,7 @@ type runOptions struct {
 	firstSeed, seedCount   uint64
 	parallelCount          int
 	keepsFiles             bool
+	drivers                []string
 }
 
 func newRunCommand() *cobra.Command {
@@ -47,6 +48,7 @@ func newRunCommand() *cobra.Command {
 	flags.Uint64Var(&options.seedCount, "count", 1, "`COUNT` of consecutive seeds")
 	flags.IntVar(&options.parallelCount, "parallel", 1, "`COUNT` of concurrent runs")
 	flags.BoolVar(&options.keepsFiles, "keep-files", false, "keep the logs and history of runs that pass, too")
+	flags.StringArrayVar(&options.drivers, "driver", nil, "`COMMAND` that runs a session of the C or Python client, such as clients/tests/driver.py; repeatable")
 	return command
 }
 
@@ -91,10 +93,15 @@ func (o *runOptions) runSeed(ctx context.Context, seed uint64, parentDirectory s
 	plan, directory, startTime := faults.NewPlan(seed), filepath.Join(parentDirectory, fmt.Sprint(seed)), time.Now()
 	result, err := faults.Run(ctx, plan, faults.Options{
 		Binary: o.binary, PreviousBinary: o.previousBinary, Directory: directory, Mutation: mutation.Fault(o.mutation), KeepsFiles: o.keepsFiles,
+		Drivers: o.drivers,
 	})
 	if err != nil {
-		output.Printf("FAIL seed %d: %v\nfiles: %s\nreplay: rootcast-faults run --binary %q --previous-binary %q --mutation %q --seed %d",
-			seed, err, directory, o.binary, o.previousBinary, o.mutation, seed)
+		var driverFlags []byte
+		for _, driver := range o.drivers {
+			driverFlags = fmt.Appendf(driverFlags, " --driver %q", driver)
+		}
+		output.Printf("FAIL seed %d: %v\nfiles: %s\nreplay: rootcast-faults run --binary %q --previous-binary %q --mutation %q --seed %d%s",
+			seed, err, directory, o.binary, o.previousBinary, o.mutation, seed, driverFlags)
 		return false
 	}
 	output.Printf("ok   seed %d: %d members, %.1f s, recovery %.1f s, %s",

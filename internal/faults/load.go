@@ -48,6 +48,8 @@ type LoadConfig struct {
 	Clock checker.ClockID
 	// RecoveryTimeout bounds each wait of a healed cluster: for its members, and for each call. Zero selects 30 s.
 	RecoveryTimeout time.Duration
+	// Drivers holds a command for each further client implementation. See driver.
+	Drivers []string
 }
 
 // Load runs the checker's workload through the public client, and records it.
@@ -80,15 +82,16 @@ func DialLoad(ctx context.Context, config LoadConfig) (*Load, error) {
 	config.RecoveryTimeout = cmp.Or(config.RecoveryTimeout, defaultRecoveryTimeout)
 	ctx, cancel := context.WithTimeout(ctx, config.RecoveryTimeout)
 	defer cancel()
+	longSessionCount := sessionCount + pipelinedSessionCount + driverSessionCount*len(config.Drivers)
 	load := &Load{
 		config: config, startTime: time.Now(),
 		workload: checker.NewWorkload(checker.WorkloadConfig{
 			Seed: config.Seed, Prefix: keyPrefix, Clock: config.Clock,
-			SessionCount: sessionCount + pipelinedSessionCount,
+			SessionCount: longSessionCount,
 		}),
 	}
 	load.recorder = checker.NewRecorder(config.Clock, load.readTime)
-	load.lastSessionID.Store(sessionCount + pipelinedSessionCount - 1)
+	load.lastSessionID.Store(uint32(longSessionCount - 1))
 	for index := range config.Endpoints {
 		rotated := slices.Concat(config.Endpoints[index:], config.Endpoints[:index])
 		for _, paths := range [][]string{rotated, rotated[:1]} {
@@ -112,6 +115,9 @@ func (l *Load) Close() {
 	l.mutex.Unlock()
 	l.closeClients()
 	l.sessions.Wait()
+	if l.watchers.cancel != nil {
+		l.watchers.cancel()
+	}
 	l.watchers.running.Wait()
 	l.monitor.stop()
 }

@@ -40,6 +40,8 @@ type Options struct {
 	RecoveryTimeout time.Duration
 	// KeepsFiles keeps Directory after a run that passes.
 	KeepsFiles bool
+	// Drivers is that of LoadConfig.
+	Drivers []string
 }
 
 // Result describes a run.
@@ -116,7 +118,7 @@ func (r *runner) runCluster(parent context.Context) (result Result, err error) {
 	if err := r.startCluster(ctx); err != nil {
 		return result, fmt.Errorf("start cluster: %w", err)
 	}
-	loadConfig := LoadConfig{Endpoints: r.listEndpoints(), Seed: r.plan.Seed, RecoveryTimeout: r.options.RecoveryTimeout}
+	loadConfig := LoadConfig{Endpoints: r.listEndpoints(), Seed: r.plan.Seed, RecoveryTimeout: r.options.RecoveryTimeout, Drivers: r.options.Drivers}
 	if r.load, err = DialLoad(ctx, loadConfig); err != nil {
 		r.reportFailure(err)
 		return result, r.stopCluster()

@@ -38,16 +38,23 @@ func (l *Load) startWatchersAndLeases() {
 	l.sessions.Go(func() { l.runStreams(ctx) })
 	for range 2 {
 		for index, mirror := range l.workload.NewMirrors() {
-			id, version := l.allocateSessionID(), new(atomic.Uint64)
-			if index == 0 {
-				l.watchers.probeVersions = append(l.watchers.probeVersions, version)
-			}
+			id, version := l.allocateSessionID(), l.watchers.allocateVersion(index)
 			l.watchers.running.Go(func() { l.runWatcher(ctx, id, mirror, version) })
 		}
 	}
 	for range leaseSessionCount {
 		l.sessions.Go(func() { l.runLeases(l.allocateSessionID()) })
 	}
+	l.startDrivers(ctx)
+}
+
+// allocateVersion returns where the watcher of the mirror at mirrorIndex stores its version.
+func (w *watchers) allocateVersion(mirrorIndex int) *atomic.Uint64 {
+	version := new(atomic.Uint64)
+	if mirrorIndex == 0 {
+		w.probeVersions = append(w.probeVersions, version)
+	}
+	return version
 }
 
 // runWatcher runs one watch through all faults. Its last operation never returns.
@@ -94,12 +101,17 @@ func (l *Load) finishWatchers(ctx context.Context) error {
 	return nil
 }
 
-// runLeases runs a checker.LeaseScript until the load has stopped and the last lease has ended.
 func (l *Load) runLeases(id checker.SessionID) {
 	random := rand.New(rand.NewPCG(l.config.Seed, uint64(id)))
-	script, session := checker.NewLeaseScript(random), drawElement(random, l.allClients).NewSession()
+	session := drawElement(random, l.allClients).NewSession()
+	l.runLeaseScript(id, random, func(operation *checker.Operation) { l.executeCall(session, operation) })
+}
+
+// runLeaseScript runs a checker.LeaseScript until the load has stopped and the last lease has ended.
+func (l *Load) runLeaseScript(id checker.SessionID, random *rand.Rand, executeCall func(*checker.Operation)) {
+	script := checker.NewLeaseScript(random)
 	runCall := func(operation *checker.Operation) {
-		l.executeCall(session, operation)
+		executeCall(operation)
 		script.Learn(operation)
 		time.Sleep(drawDuration(random, checker.LeaseCallInterval))
 	}
