@@ -1,0 +1,140 @@
+// Tests what only a C caller can reach, and threads and fork under the sanitizers. Usage: api_test KEY
+#define _GNU_SOURCE
+#include <rootcast.h>
+
+#include <pthread.h>
+#include <stdio.h>
+#include <stdlib.h>
+#include <string.h>
+#include <sys/stat.h>
+#include <sys/wait.h>
+#include <unistd.h>
+
+enum { THREAD_COUNT = 8, ADD_COUNT = 20 };
+
+static rootcast_session *session;
+static rootcast_bytes key;
+
+static void check_result(bool is_true, const char *expression, int line) {
+  if (is_true) return;
+  fprintf(stderr, "line %d: %s is false; last error: %s\n", line, expression, rootcast_get_error()->message);
+  _exit(1);
+}
+
+#define EXPECT(expression) check_result(expression, #expression, __LINE__)
+#define EXPECT_OK(call) EXPECT((call) == ROOTCAST_OK)
+#define EXPECT_INVALID(call, text) EXPECT((call) == ROOTCAST_INVALID_ARGUMENT && strstr(rootcast_get_error()->message, text))
+
+static void test_bad_input(void) {
+  rootcast_result result;
+  rootcast_token token;
+  EXPECT_OK(rootcast_put(session, key, (rootcast_bytes){0}, NULL, &token));
+  EXPECT_INVALID(rootcast_dial(NULL, NULL, NULL), "client is NULL");
+  EXPECT_INVALID(rootcast_put(rootcast_new_session(NULL), key, key, NULL, NULL), "session is NULL");
+  EXPECT_INVALID(rootcast_put(session, key, rootcast_wrap_string(NULL), NULL, NULL), "value is NULL");
+  EXPECT_INVALID(rootcast_delete_prefix(session, rootcast_wrap_string(NULL), NULL, NULL), "key is NULL");
+  EXPECT_INVALID(rootcast_delete(session, key, &(rootcast_options){.timeout_ms = -1}, NULL), "negative");
+  EXPECT_INVALID(rootcast_commit(session, (rootcast_txn){.operation_count = 1}, NULL, NULL, NULL), "operations is NULL");
+  rootcast_operation operation = {.key = key};
+  rootcast_txn txn = {.operations = &operation, .operation_count = 1};
+  EXPECT_INVALID(rootcast_commit(session, txn, NULL, NULL, NULL), "unknown operation kind 0");
+  operation = (rootcast_operation){.kind = ROOTCAST_PUT, .key = key, .lease_id = rootcast_get_lease_id(NULL)};
+  EXPECT(rootcast_commit(session, txn, NULL, NULL, NULL) == ROOTCAST_LEASE_EXPIRED);
+  EXPECT(rootcast_put(session, key, (rootcast_bytes){"", SIZE_MAX}, NULL, NULL) == ROOTCAST_TOO_LARGE);
+  EXPECT_INVALID(rootcast_get(session, key, NULL, NULL), "result is NULL");
+  EXPECT_INVALID(rootcast_get(session, key, &(rootcast_options){.freshness = 9}, &result), "unknown freshness 9");
+  EXPECT_INVALID(rootcast_get(session, key, &(rootcast_options){.freshness = ROOTCAST_AT_LEAST}, &result), "names no store");
+  EXPECT_INVALID(rootcast_get(session, key, &(rootcast_options){.token = token}, &result), "token is set");
+  EXPECT_INVALID(rootcast_get_many(session, NULL, 1, NULL, &result), "keys is NULL");
+  EXPECT_INVALID(rootcast_list(session, key, 8, NULL, &result), "flags 0x8");
+  EXPECT_INVALID(rootcast_read_watch(NULL, NULL, &result), "watch is NULL");
+  EXPECT_INVALID(rootcast_check_lease(NULL), "lease is NULL");
+  EXPECT_OK(rootcast_get(session, key, NULL, &result));
+  EXPECT(result.entries[0].modified_version == token.version && strcmp(result.entries[0].value.data, "") == 0);
+  rootcast_free_result(&result);
+  EXPECT_OK(rootcast_delete(session, key, NULL, NULL));
+  EXPECT(rootcast_get(session, key, NULL, &result) == ROOTCAST_NOT_FOUND && result.entries == NULL);
+}
+
+static void test_tokens(void) {
+  char text[ROOTCAST_TOKEN_BYTES];
+  rootcast_token token = {UINT64_MAX, UINT64_MAX};
+  EXPECT_OK(rootcast_parse_token(rootcast_format_token(token, text), &token));
+  EXPECT(token.store == UINT64_MAX && token.version == UINT64_MAX);
+  EXPECT_INVALID(rootcast_parse_token("9f3a6c1e02b4d7a8.-1", &token), "malformed token");
+}
+
+static bool cancel_call(void *call_count) { return ++*(int *)call_count > 0; }
+
+static void test_cancellation(void) {
+  int call_count = 0;
+  rootcast_options options = {.timeout_ms = ROOTCAST_NO_TIMEOUT, .should_cancel = cancel_call, .context = &call_count};
+  rootcast_result result;
+  EXPECT(rootcast_wait_for_key(session, key, &options, &result) == ROOTCAST_CANCELED && call_count == 1);
+}
+
+static void *run_rank(void *rank) {
+  rootcast_lease *lease;
+  EXPECT_OK(rootcast_grant_lease(session, 3000, NULL, &lease));
+  for (int index = 0; index < ADD_COUNT; index++) {
+    EXPECT_OK(rootcast_add(session, key, 1, NULL, NULL));
+    EXPECT_OK(rootcast_barrier(session, key, (int)(intptr_t)rank, THREAD_COUNT, NULL, NULL));
+    EXPECT_OK(rootcast_check_lease(lease));
+    usleep(60000); // the loop outlasts the lease's first renewal
+  }
+  rootcast_free_lease(lease);
+  return NULL;
+}
+
+static void test_threads(void) {
+  pthread_t threads[THREAD_COUNT];
+  for (intptr_t rank = 0; rank < THREAD_COUNT; rank++) EXPECT(pthread_create(&threads[rank], NULL, run_rank, (void *)rank) == 0);
+  rootcast_watch *watch;
+  EXPECT_OK(rootcast_open_watch(session, key, false, NULL, &watch));
+  for (int sum = 0; sum != THREAD_COUNT * ADD_COUNT;) {
+    rootcast_result batch;
+    EXPECT_OK(rootcast_read_watch(watch, NULL, &batch));
+    int previous_sum = sum;
+    if (batch.entry_count > 0) sum = atoi(batch.entries[0].value.data);
+    EXPECT(batch.is_reset || sum > previous_sum);
+    rootcast_free_result(&batch);
+  }
+  rootcast_free_watch(watch);
+  for (int rank = 0; rank < THREAD_COUNT; rank++) pthread_join(threads[rank], NULL);
+}
+
+static int count_sockets(void) {
+  int count = 0;
+  struct stat file;
+  for (int descriptor = 0; descriptor < 1024; descriptor++) count += fstat(descriptor, &file) == 0 && S_ISSOCK(file.st_mode);
+  return count;
+}
+
+static void test_fork(int inherited_socket_count) {
+  pid_t child = fork();
+  EXPECT((count_sockets() == inherited_socket_count) == (child == 0));
+  for (int index = 0; index < ADD_COUNT; index++) EXPECT_OK(rootcast_add(session, key, 1, NULL, NULL));
+  if (child == 0) _exit(0);
+  int exit_status;
+  EXPECT(waitpid(child, &exit_status, 0) == child && exit_status == 0);
+  int64_t sum;
+  EXPECT(rootcast_add(session, key, 0, NULL, &sum) == ROOTCAST_OK && sum == (THREAD_COUNT + 2) * ADD_COUNT);
+}
+
+int main(int argc, char **argv) {
+  EXPECT(argc == 2);
+  key = rootcast_wrap_string(argv[1]);
+  int inherited_socket_count = count_sockets();
+  rootcast_client *client;
+  EXPECT_OK(rootcast_dial(NULL, NULL, &client));
+  session = rootcast_new_session(client);
+  test_bad_input();
+  test_tokens();
+  test_cancellation();
+  test_threads();
+  test_fork(inherited_socket_count);
+  rootcast_free_session(session);
+  rootcast_free_client(client);
+  EXPECT(count_sockets() == inherited_socket_count);
+  return 0;
+}

@@ -1,0 +1,132 @@
+"""Runs one session for the fault runner. internal/faults/driver.go describes the protocol."""
+
+import sys
+from collections.abc import Iterator, Sequence
+from typing import NamedTuple
+
+import rootcast
+from rootcast import Condition, Entry, Freshness, Operation, Token
+
+
+class Response(NamedTuple):
+    token: Token = Token(0, 0)
+    entries: Sequence[Entry] = ()
+    is_reset: bool = False
+    sums: Sequence[int] = ()
+    code: int = 0
+    message: str = ""
+    failed_condition: int = 0
+
+    def print_line(self) -> None:
+        entries = [f"x{entry.key.hex()} x{entry.value.hex()} {entry.modified_version}" for entry in self.entries]
+        numbers = *self.token, self.failed_condition, int(self.is_reset), len(self.sums), len(entries), *self.sums
+        print(self.code, "x" + self.message.encode().hex(), *numbers, *entries, flush=True)
+
+
+def build_freshness(mode: int, token: Token, staleness_ms: int) -> Freshness:
+    return [
+        rootcast.SESSION,
+        Freshness.at_least(token),
+        rootcast.LATEST,
+        Freshness.max_staleness(staleness_ms / 1000),
+        rootcast.EVENTUAL,
+        Freshness.exactly(token),
+    ][mode]
+
+
+class Driver:
+    def __init__(self) -> None:
+        self.session = rootcast.Client().new_session()
+        self.watch: rootcast.Watch | None = None
+        self.words: Iterator[str] = iter(())
+
+    def take_number(self) -> int:
+        return int(next(self.words))
+
+    def take_bytes(self) -> bytes:
+        return bytes.fromhex(next(self.words)[1:])
+
+    def take_condition(self) -> Condition:
+        kind, key, value, version = self.take_number(), self.take_bytes(), self.take_bytes(), self.take_number()
+        return [
+            Condition.version_equals(key, version),
+            Condition.value_equals(key, value),
+            Condition.absent(key),
+        ][kind - 1]
+
+    def take_operation(self) -> Operation:
+        kind, key, value, delta = self.take_number(), self.take_bytes(), self.take_bytes(), self.take_number()
+        return [
+            Operation.put(key, value, lease_id=self.take_number() or None),
+            Operation.delete(key),
+            Operation.delete_prefix(key),
+            Operation.delete_prefix(key, raw=True),
+            Operation.add(key, delta),
+            Operation.append(key, value),
+        ][kind - 1]
+
+    def read_entries(self, kind: str, freshness: Freshness, timeout: float) -> list[Entry]:
+        if kind == "list":
+            prefix, one_level, keys_only = self.take_bytes(), bool(self.take_number()), bool(self.take_number())
+            return self.session.list(prefix, freshness, one_level=one_level, keys_only=keys_only, timeout=timeout)
+        keys = [self.take_bytes() for _ in range(self.take_number())]
+        if len(keys) != 1:
+            return self.session.get_many(keys, freshness, timeout=timeout)
+        read_key = self.session.get if kind == "read" else self.session.wait_for_key
+        try:
+            return [read_key(keys[0], freshness, timeout=timeout)]
+        except rootcast.NotFoundError as error:
+            return [Entry(keys[0], b"", 0, error.token)]
+
+    def run_request(self, line: str) -> Response:
+        self.words = iter(line.split())
+        session, kind, timeout = self.session, next(self.words), self.take_number() / 1000
+        mode, token = self.take_number(), Token(self.take_number(), self.take_number())
+        freshness = build_freshness(mode, token, self.take_number())
+        match kind:
+            case "commit":
+                condition_count, operation_count = self.take_number(), self.take_number()
+                conditions = [self.take_condition() for _ in range(condition_count)]
+                operations = [self.take_operation() for _ in range(operation_count)]
+                token, sums = session.commit(operations, conditions, timeout=timeout)
+                return Response(token, sums=sums)
+            case "observe":
+                session.observe(str(token))
+                return Response()
+            case "barrier":
+                return Response(
+                    session.barrier(self.take_bytes(), self.take_number(), self.take_number(), timeout=timeout)
+                )
+            case "grant":
+                lease = session.grant_lease(self.take_number() / 1000, timeout=timeout)
+                lease.close()  # the runner decides when a lease is renewed
+                return Response(Token(session.token.store, lease.id))
+            case "renew":
+                session.resume_lease(self.take_number(), timeout=timeout).close()
+                return Response()
+            case "revoke":
+                return Response(session.revoke_lease(self.take_number(), timeout=timeout))
+            case "watch":
+                key, open_watch = self.take_bytes(), session.watch_prefix if self.take_number() else session.watch
+                self.watch = self.watch or open_watch(key, freshness)
+                return Response(*self.watch.read_batch(timeout))
+            case _:
+                entries = self.read_entries(kind, freshness, timeout)
+                return Response(entries[0].snapshot, entries) if entries else Response()
+
+
+def serve_requests() -> None:
+    driver = Driver()
+    Response().print_line()
+    for line in sys.stdin:
+        try:
+            response = driver.run_request(line)
+        except rootcast.ConditionFailedError as error:
+            response = Response(error.token, code=error.code, message=str(error), failed_condition=error.index)
+        except rootcast.Error as error:
+            response = Response(code=error.code, message=str(error))
+        response.print_line()
+
+
+if __name__ == "__main__":
+    serve_requests()

@@ -1,0 +1,130 @@
+"""Dead and paused brokers, signals and fork."""
+
+import multiprocessing
+import os
+import signal
+import subprocess
+import sys
+import threading
+import time
+from concurrent.futures import Executor
+from pathlib import Path
+
+import pytest
+
+import rootcast
+from cluster import Cluster, compile_sanitized_program, wait_until
+from rootcast import LATEST, Session
+
+DIRECTORY = Path(__file__).parent
+
+
+def test_history_checker(tmp_path: Path) -> None:
+    """ROOTCAST_FAULT_ARGUMENTS selects a longer run, such as "--count=100 --parallel=2"."""
+    drivers = compile_sanitized_program(DIRECTORY / "driver.c", tmp_path), f"{sys.executable} {DIRECTORY}/driver.py"
+    arguments = [f"--driver={driver}" for driver in drivers] + os.getenv(
+        "ROOTCAST_FAULT_ARGUMENTS", "--seed=22"
+    ).split()
+    subprocess.run(["rootcast-faults", "run", f"--binary={sys.prefix}/bin/rootcast", *arguments], check=True)
+
+
+@pytest.mark.parametrize("broker_indexes", [(0,), (0, 1)], ids=["restart", "failover"])
+def test_exactly_once_through_kill(
+    slow_cluster: Cluster, key: str, executor: Executor, broker_indexes: tuple[int, ...]
+) -> None:
+    session, observer = slow_cluster.new_session(*broker_indexes), slow_cluster.new_session(1)
+    waiter = executor.submit(session.barrier, key, 0, 2)
+    futures = [executor.submit(session.add, key, 1) for _ in range(120)]
+    observer.wait_for_key(key)
+    time.sleep(0.05)  # half of the link delay: further commits are applied, and their replies are in flight
+    with slow_cluster.kill_broker(0):
+        assert not waiter.done()
+    assert sorted(future.result() for future in futures) == list(range(1, 121))
+    assert observer.barrier(key, 1, 2) == waiter.result()
+    assert session.get(key).value == b"120"
+
+
+def test_errors_without_broker(slow_cluster: Cluster, key: str) -> None:
+    session = slow_cluster.new_session(0)
+    token = session.put(key, b"0")
+    with slow_cluster.kill_broker(0):
+        with pytest.raises(rootcast.UnavailableError, match=slow_cluster.endpoints[0]):
+            session.add(key, 1, timeout=0.2)
+        with pytest.raises(rootcast.UnavailableError, match=f"requires version {token.version}"):
+            session.get(key, timeout=0.2)
+    assert session.get(key, LATEST).value == b"0"
+
+
+def test_paused_broker(slow_cluster: Cluster, key: str) -> None:
+    session, fallback_session = slow_cluster.new_session(0), slow_cluster.new_session(0, 1)
+    lease = slow_cluster.new_session(0).grant_lease(2)
+    session.put(key, b"", lease_id=lease.id)
+    with slow_cluster.pause_broker(0):
+        with pytest.raises(rootcast.OutcomeUnknownError):
+            session.add(key + "count", 1, timeout=0.3)
+        wait_until(lambda: fallback_session.get_values([key], LATEST) == [None])
+        with pytest.raises(rootcast.LeaseUnconfirmedError):
+            lease.check()
+
+
+def test_close_ends_calls(cluster: Cluster, key: str, executor: Executor) -> None:
+    with rootcast.Client(cluster.endpoints[0]) as client:
+        session = client.new_session()
+        waiter = executor.submit(session.wait_for_key, key)
+        session.put(key + "other", b"")
+    assert isinstance(waiter.exception(), rootcast.ClosedError)
+    with pytest.raises(rootcast.ClosedError):
+        session.put(key, b"")
+
+
+def is_rank_waiting(session: Session, name: str) -> bool:
+    """Report whether rank 0 of 3 counts at the barrier."""
+    missing_ranks: list[int] = []
+    while not missing_ranks:
+        try:
+            session.barrier(name, 1, 3, timeout=0.3)
+        except rootcast.RetryableError:
+            continue
+        except rootcast.BarrierAbortedError as error:
+            missing_ranks = error.missing_ranks
+    return 0 not in missing_ranks
+
+
+def test_keyboard_interrupt_withdraws_arrival(session: Session, peer: Session, key: str, executor: Executor) -> None:
+    def interrupt_waiter(thread_id: int) -> None:
+        wait_until(lambda: is_rank_waiting(peer, key))
+        signal.pthread_kill(thread_id, signal.SIGUSR1)
+
+    signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    executor.submit(interrupt_waiter, threading.get_ident())
+    with pytest.raises(KeyboardInterrupt):
+        session.barrier(key, 0, 3)
+    wait_until(lambda: not is_rank_waiting(peer, key))
+    assert session.add(key, 1) == 1
+
+
+@pytest.mark.filterwarnings("ignore:.*multi-threaded:DeprecationWarning")
+def test_fork_during_calls(session: Session, prefix: str, key: str, executor: Executor) -> None:
+    lease = session.grant_lease(30)
+
+    def run_rank(rank: int) -> None:
+        for _ in range(25):
+            session.add(key, 1)
+        session.barrier(prefix + "barrier", rank, 8)
+        assert session.get(key).value == b"200"
+
+    def run_child(rank: int) -> None:
+        with lease, pytest.raises(rootcast.ClosedError, match="forked child"):
+            lease.check()
+        lease.close()
+        run_rank(rank)
+
+    results = executor.map(run_rank, range(4))
+    children = [multiprocessing.get_context("fork").Process(target=run_child, args=[rank]) for rank in range(4, 8)]
+    for child in children:
+        child.start()
+    list(results)
+    for child in children:
+        child.join()
+        assert child.exitcode == 0
+    session.put(key, b"", lease_id=lease.id)

@@ -1,0 +1,137 @@
+"""The behaviour that PyTorch requires of a store, with TCPStore as the reference, and real training."""
+
+import gc
+import os
+import re
+import signal
+import sys
+import uuid
+from collections.abc import Callable
+from concurrent.futures import Executor
+from contextlib import ExitStack
+from datetime import timedelta
+from pathlib import Path
+from subprocess import Popen
+
+import pytest
+import torch.distributed as dist
+from torch.distributed.elastic.utils.store import synchronize
+
+import rootcast
+from cluster import Cluster, read_output, start_process
+from rootcast.torch import Store
+
+TRAINING_SCRIPT = Path(__file__).parents[2] / "examples/pytorch/train.py"
+StoreFactory = Callable[[int], Store]
+
+
+@pytest.fixture(autouse=True)
+def select_loopback(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("GLOO_SOCKET_IFNAME", "lo")
+
+
+@pytest.fixture(params=["rootcast", "rootcast through C++", "tcp"])
+def connect_store(request: pytest.FixtureRequest, cluster: Cluster, prefix: str) -> Callable[[int], dist.Store]:
+    """Return a function that connects to one store through the broker at an index."""
+    if request.param == "tcp":
+        server = dist.TCPStore("127.0.0.1", 0, is_master=True, wait_for_workers=False)
+        return lambda _: dist.TCPStore("127.0.0.1", server.port, wait_for_workers=False)
+    if request.param == "rootcast":
+        return lambda index: Store(prefix, cluster.endpoints[index])
+    return lambda index: dist.PrefixStore("group", Store(prefix, cluster.endpoints[index]))
+
+
+def test_set_add_and_delete(connect_store: StoreFactory) -> None:
+    writer, reader = connect_store(0), connect_store(2)
+    gc.collect()
+    assert [writer.add("counter", delta) for delta in (1, 2, -4)] == [1, 3, -1]
+    assert reader.get("counter") == b"-1"
+    for value in ["first", "", "sécond"]:
+        writer.set("-key", value)
+        assert reader.get("-key") == value.encode()
+    assert (reader.num_keys(), reader.check(["counter", "-key"])) == (2, True)
+    assert [writer.delete_key("-key"), writer.delete_key("-key")] == [True, False]
+    assert (reader.check(["counter", "-key"]), reader.num_keys()) == (False, 1)
+
+
+def test_compare_set(connect_store: StoreFactory, executor: Executor) -> None:
+    store = connect_store(0)
+    assert store.compare_set("key", "wrong", "new") == b"wrong"
+    assert not store.check(["key"])
+    assert store.compare_set("key", "", "first") == b"first"
+    assert store.compare_set("key", "", "new") == b"first"
+    assert store.compare_set("key", "wrong", "new") == b"first"
+    assert store.compare_set("key", "first", "") == b""
+    winners = executor.map(lambda index: connect_store(index % 3).compare_set("key", "", str(index)), range(8))
+    assert set(winners) == {store.get("key")} != {b""}
+
+
+def test_extended_api(connect_store: StoreFactory) -> None:
+    store = connect_store(0)
+    assert store.has_extended_api()
+    store.multi_set(["a", "b"], ["po", "tato"])
+    store.append("a", "tato")
+    store.append("c", b"\x00\xff")
+    assert connect_store(1).multi_get(["c", "a", "b"]) == [b"\x00\xff", b"potato", b"tato"]
+
+
+def test_waits_and_timeouts(connect_store: StoreFactory, executor: Executor) -> None:
+    store = connect_store(0)
+    waiter = executor.submit(connect_store(1).multi_get, ["a", "b", "c"])
+    with pytest.raises(dist.DistStoreError, match="timeout"):
+        store.wait(["a"], timedelta(seconds=0.1))
+    for key in "cab":
+        store.clone().set(key, key)
+    store.wait(["a", "b"])
+    assert waiter.result() == [b"a", b"b", b"c"]
+    store.set_timeout(timedelta(seconds=0.1))
+    with pytest.raises(dist.DistStoreError, match="timeout"):
+        store.get("absent")
+
+
+def test_synchronize(connect_store: StoreFactory, executor: Executor) -> None:
+    results = executor.map(lambda rank: synchronize(connect_store(rank % 3), b"%d" % rank, rank, 6, "data"), range(6))
+    assert list(results) == [[b"0", b"1", b"2", b"3", b"4", b"5"]] * 6
+
+
+@pytest.mark.parametrize("connect_store", ["rootcast", "tcp"], indirect=True)
+def test_queues(connect_store: StoreFactory, executor: Executor) -> None:
+    store = connect_store(0)
+    with pytest.raises(dist.QueueEmptyError, match="empty"):
+        store.queue_pop("queue", block=False)
+    waiter = executor.submit(connect_store(1).queue_pop, "queue")
+    for value in ["1", "22", ""]:
+        store.queue_push("queue", value)
+    assert (waiter.result(), store.queue_len("queue"), store.check(["queue"])) == (b"1", 2, True)
+    assert [store.queue_pop("queue"), store.queue_pop("queue", block=False)] == [b"22", b""]
+    assert (store.queue_len("queue"), store.check(["queue"])) == (0, False)
+
+
+@pytest.mark.parametrize("bad_prefix", ["", "/", "job/1", "job//"])
+def test_bad_prefix(cluster: Cluster, bad_prefix: str) -> None:
+    with pytest.raises(rootcast.InvalidArgumentError, match="prefix is"):
+        Store(bad_prefix, cluster.endpoints[0])
+
+
+def start_agents(stack: ExitStack, endpoints: list[str], *arguments: str | Path) -> list[Popen[str]]:
+    command = [sys.executable, "-m", "torch.distributed.run", "--rdzv-backend=rootcast", f"--rdzv-id={uuid.uuid4()}"]
+    command += [f"--nnodes={len(endpoints)}", "--local-addr=127.0.0.1"]
+    return [stack.enter_context(start_process(*command, *arguments, endpoint=endpoint)) for endpoint in endpoints]
+
+
+def test_training_restarts_after_killed_rank(cluster: Cluster, key: str) -> None:
+    with ExitStack() as stack:
+        agents = start_agents(stack, cluster.endpoints[:2], "--max-restarts=3", TRAINING_SCRIPT, key, "0.1")
+        assert agents[0].stdout
+        line = next(line for line in agents[0].stdout if "has PID" in line)
+        os.kill(int(line.split()[-1]), signal.SIGKILL)
+        output = "".join(read_output(agent) for agent in agents)
+    assert sorted(re.findall(r"rank (\d) started at step [1-9]\d*, and has weight 3.000", output)) == ["0", "1"]
+
+
+def test_unmodified_script(cluster: Cluster, tmp_path: Path) -> None:
+    script = tmp_path / "script.py"
+    script.write_text("import torch.distributed as d; d.init_process_group('gloo'); d.barrier(); print('passed')")
+    with ExitStack() as stack:
+        [agent] = start_agents(stack, cluster.endpoints[:1], "--nproc-per-node=2", script)
+        assert read_output(agent).count("passed") == 2
