@@ -90,6 +90,19 @@ def is_rank_waiting(session: Session, name: str) -> bool:
     return 0 not in missing_ranks
 
 
+def test_retry_learns_outcome_of_missed_round(
+    cluster: Cluster, session: Session, peer: Session, key: str, executor: Executor
+) -> None:
+    waiter = executor.submit(session.barrier, key, 0, 3, timeout=6)
+    wait_until(lambda: is_rank_waiting(peer, key))
+    with cluster.pause_broker(0):
+        tokens = set(executor.map(lambda rank: peer.barrier(key, rank, 3), [1, 2]))
+        assert isinstance(waiter.exception(), rootcast.BarrierAbortedError)
+    assert {session.barrier(key, 0, 3)} == tokens
+    with pytest.raises(rootcast.BarrierAbortedError, match="timed out"):
+        session.barrier(key, 0, 3, timeout=1)
+
+
 def test_keyboard_interrupt_withdraws_arrival(session: Session, peer: Session, key: str, executor: Executor) -> None:
     def interrupt_waiter(thread_id: int) -> None:
         wait_until(lambda: is_rank_waiting(peer, key))

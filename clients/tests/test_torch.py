@@ -107,10 +107,33 @@ def test_queues(connect_store: StoreFactory, executor: Executor) -> None:
     assert (store.queue_len("queue"), store.check(["queue"])) == (0, False)
 
 
+def test_pytorch_check_of_python_stores(cluster: Cluster, prefix: str) -> None:
+    store = Store(prefix, cluster.endpoints[0])
+    dist._test_python_store(store)
+    assert store.list_keys() == ["foo", "key", "key0", "key1", "key2", "key3"]
+
+
 @pytest.mark.parametrize("bad_prefix", ["", "/", "job/1", "job//"])
 def test_bad_prefix(cluster: Cluster, bad_prefix: str) -> None:
     with pytest.raises(rootcast.InvalidArgumentError, match="prefix is"):
         Store(bad_prefix, cluster.endpoints[0])
+
+
+def test_process_groups_without_torchrun(cluster: Cluster, prefix: str) -> None:
+    script = """if True:
+        import gc, sys, rootcast, torch, torch.distributed as dist
+        dist.init_process_group("gloo", store=rootcast.torch.Store(sys.argv[1]), rank=int(sys.argv[2]), world_size=2)
+        gc.collect()
+        total = torch.ones(1)
+        dist.all_reduce(total, group=dist.new_group())
+        print(total.item())
+        dist.destroy_process_group()
+    """
+    with (
+        start_process(sys.executable, "-c", script, prefix, "0", endpoint=cluster.endpoints[0]) as first,
+        start_process(sys.executable, "-c", script, prefix, "1", endpoint=cluster.endpoints[1]) as second,
+    ):
+        assert read_output(first) == read_output(second) == "2.0\n"
 
 
 def start_agents(stack: ExitStack, endpoints: list[str], *arguments: str | Path) -> list[Popen[str]]:
