@@ -26,6 +26,9 @@ The alternatives below were reasoned about, not built.
 The fault runner's `--driver` puts 12 processes of each client into the history. Two deliberate bugs in the C library both failed seed 22:
 a new commit ID for each attempt (5 commits applied twice), and reads that ignore the session's token (1 old read).
 
+Of the first 30 seeds, seed 14 found a real bug. With one request in flight, the library gave every request the ID 1. A broker keeps an answered
+arrival's ID until it renews the hold, so a prompt retry failed with "invalid argument". Request IDs now increase.
+
 ## Measurement
 
 The figures are in docs/python.md. The first run showed TCPStore at 10.1 s for a broadcast to 1,024 ranks, against 0.1 s. That was wrong: TCPStore

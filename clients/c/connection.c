@@ -16,9 +16,7 @@ enum {
   HELLO_HAS_REVISION = 1 << 3,
   LENGTH_BYTES = 4,
   MIN_READ_BYTES = 4096,
-  // A connection has one request in flight, so its IDs are fixed.
-  REQUEST_ID = 1,
-  PROBE_ID = 2,
+  PROBE_ID = 1,
   // This many silent ticks end an attempt that has a fallback. A probe is sent after the first.
   MAX_SILENT_TICKS = 3,
 };
@@ -67,18 +65,21 @@ static bool wait_for_socket(struct request *request, short events, int64_t until
   return false;
 }
 
-static struct buffer *begin_header(struct request *request, message_type type, uint64_t id, message_type reply_type) {
+static struct buffer *begin_header(struct request *request, message_type type, message_type reply_type) {
   struct buffer *output = &request->connection->output;
   output->size = LENGTH_BYTES;
   append_uint(output, type);
-  append_uint(output, id);
+  append_uint(output, request->connection->request_id);
   request->reply_type = reply_type;
   request->was_sent = request->was_refused = false;
   return output;
 }
 
 struct buffer *begin_frame(struct request *request, message_type type, message_type reply_type) {
-  struct buffer *output = begin_header(request, type, REQUEST_ID, reply_type);
+  // A broker remembers an arrival's ID for a while after its reply, so no request repeats one.
+  struct connection *connection = request->connection;
+  connection->request_id = MAX(connection->request_id, PROBE_ID) + 1;
+  struct buffer *output = begin_header(request, type, reply_type);
   append_uint(output, (request->timeout + MILLISECOND - 1) / MILLISECOND);
   return output;
 }
@@ -124,10 +125,10 @@ static bool handle_frame(struct request *request, struct decoder frame) {
     require_valid(&frame, code != ROOTCAST_OK && code <= UINT8_MAX);
     request->status = set_error((rootcast_status)code, "%.*s", (int)message.size, message.data);
     // Except in the handshake, an Error with ID 0 closes the connection and does not answer the request.
-    request->was_refused = !frame.has_failed && (id == REQUEST_ID || request->reply_type == TYPE_WELCOME);
+    request->was_refused = !frame.has_failed && id == request->connection->request_id;
     if (!request->was_refused) abandon_attempt(request, last_error.message);
-  } else if (type != request->reply_type) {
-    abandon_attempt(request, "the reply has an unexpected type");
+  } else if (type != request->reply_type || id != request->connection->request_id) {
+    abandon_attempt(request, "the reply has an unexpected type or ID");
   }
   request->reply = frame;
   return true;
@@ -178,7 +179,7 @@ bool exchange_frames(struct request *request) {
 
 static bool exchange_hello(struct request *request) {
   static const char hello[] = {PROTOCOL_VERSION, HELLO_HAS_REVISION, 0, 0, 0}; // no Since and no Filter
-  append_raw(begin_header(request, TYPE_HELLO, 0, TYPE_WELCOME), hello, sizeof hello);
+  append_raw(begin_header(request, TYPE_HELLO, TYPE_WELCOME), hello, sizeof hello);
   // A broker may refuse and close before it reads Hello, so the read reports every failure.
   send_frame(request);
   await_reply(request, NEVER);

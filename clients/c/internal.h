@@ -135,6 +135,7 @@ struct connection {
   struct endpoint *endpoint;
   int socket; // -1 in a forked child
   bool is_reusable;
+  uint64_t request_id; // of the last request, or zero for Hello
   // store is zero if the broker has no root. The others are the highest that it has reported.
   uint64_t store, version, log_index;
   struct buffer output, input;
