@@ -26,8 +26,11 @@ The alternatives below were reasoned about, not built.
 The fault runner's `--driver` puts 12 processes of each client into the history. Two deliberate bugs in the C library both failed seed 22:
 a new commit ID for each attempt (5 commits applied twice), and reads that ignore the session's token (1 old read).
 
-Of the first 30 seeds, seed 14 found a real bug. With one request in flight, the library gave every request the ID 1. A broker keeps an answered
+Of the first 30 seeds, seeds 14 and 30 found a real bug. With one request in flight, the library gave every request the ID 1. A broker keeps an answered
 arrival's ID until it renews the hold, so a prompt retry failed with "invalid argument". Request IDs now increase.
+
+After that fix, 48 of seeds 1 to 50 passed. Seeds 24 and 25 ran at the same time, and broke only the deadline rule, in Go's sessions too. Both
+histories stop for the same 1.4 s of wall time, and their late calls end together, which points to the overloaded machine. They were not rerun.
 
 ## Measurement
 
