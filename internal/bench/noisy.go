@@ -103,6 +103,7 @@ func (g *generator) measureHeavyUser(ctx context.Context, name string, descripti
 	}
 	user := &heavyUser{generator: g, requests: &phase{isHeavyUser: true}}
 	g.beginPhase(ctx, description)
+	defer g.startProfiles(ctx, description.Name, g.config.duration)()
 	elapsed := g.config.duration
 	switch {
 	case name == "storm":
