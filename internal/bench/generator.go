@@ -36,6 +36,8 @@ type workload struct {
 	slowsNodes bool
 	// phaseNames holds the names that --phases selects from.
 	phaseNames []string
+	// garbageFactor, unless it is zero, is the generator's rate of garbage as a multiple of that in jobs.
+	garbageFactor float64
 }
 
 var workloads = map[string]workload{
@@ -50,7 +52,10 @@ var workloads = map[string]workload{
 	"lag":      {run: (*generator).runLag, needsRelays: true, controlsProcesses: true},
 	"failover": {run: (*generator).runFailover, needsRelays: true, controlsProcesses: true},
 	"cold":     {run: (*generator).runCold, needsRelays: true, flagDefaults: map[string]string{"warmup": "0s", "duration": "30s"}},
-	"noisy":    {run: (*generator).runNoisy, needsRelays: true, phaseNames: heavyActivityNames, flagDefaults: map[string]string{"duration": "15s"}},
+	"noisy": {
+		run: (*generator).runNoisy, needsRelays: true, garbageFactor: 32,
+		phaseNames: heavyActivityNames, flagDefaults: map[string]string{"duration": "15s"},
+	},
 	"degraded": {
 		run: (*generator).runDegraded, needsRelays: true, controlsProcesses: true, slowsNodes: true,
 		phaseNames: slowdownNames, flagDefaults: map[string]string{"duration": "15s"},
@@ -117,7 +122,7 @@ func runBenchmark(ctx context.Context, settings *config, open target.Opener, pro
 		result:       report.Report{Parameters: settings.Parameters, GeneratorIndex: settings.generatorIndex},
 	}
 	g.phase.Store(newUnmeasuredPhase())
-	defer prepareHeap(settings.getReadShare())()
+	defer prepareHeap(settings.getReadShare() * max(1, workloads[settings.Workload].garbageFactor))()
 
 	// A path that cannot be written is reported before the run, not after it.
 	if settings.profileDirectory != "" {

@@ -60,7 +60,7 @@ func (g *generator) runNoisy(ctx context.Context) error {
 				return err
 			}
 			g.beginPhase(ctx, report.Phase{Name: name + "_recovery"})
-			if err := cmp.Or(g.deleteHeavyKeys(ctx), sleep(ctx, g.config.duration/3)); err != nil {
+			if err := cmp.Or(g.deleteHeavyKeys(ctx), sleep(ctx, g.config.duration*2/3)); err != nil {
 				return err
 			}
 		}
