@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -278,7 +279,7 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 		}
 		if l == u.faster && u.parent != nil {
 			b.counters.SlowParentMoves++
-			b.standbys.standbys[u.parent.parentIndex].backoff.RecordMove(b.loop.Now())
+			b.standbys.standbys[u.parent.parentIndex].backoff.RecordMove(u.addJitter(flow.MinParentBackoff), b.loop.Now())
 			u.parent.close(errSlow)
 		}
 		for _, replaced := range append([]*link{u.parent, u.rootless}, u.candidates...) {

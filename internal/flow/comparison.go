@@ -57,7 +57,12 @@ func (s Score) IsNoWorse(other Score) bool {
 func (s Score) HasRecentLoss(other Score) bool { return s&^other&recentRounds != 0 }
 
 // The bounds of a Backoff's delay.
-const minBackoff, maxBackoff = 5 * time.Second, 20 * time.Minute
+const (
+	minLeaderBackoff = 5 * time.Second
+	// MinParentBackoff is 100 times the slow period that a wrong return causes, which keeps those periods out of the p99.
+	MinParentBackoff = 40 * time.Second
+	maxBackoff       = 20 * time.Minute
+)
 
 // Backoff spaces the moves that load itself can undo: a node that is slow only under load looks fast without it.
 // The delay grows with each move that follows soon after the last delay. The zero value has no delay.
@@ -65,15 +70,15 @@ type Backoff struct {
 	delay, endTime time.Duration
 }
 
-// RecordMove starts a delay, unless one is running.
-func (b *Backoff) RecordMove(now time.Duration) {
+// RecordMove starts a delay of about minDelay or more, unless one is running.
+func (b *Backoff) RecordMove(minDelay, now time.Duration) {
 	if !b.HasEnded(now) {
 		return
 	}
 	if now < b.endTime+2*b.delay {
 		b.delay = min(4*b.delay, maxBackoff)
 	} else {
-		b.delay = minBackoff
+		b.delay = minDelay
 	}
 	b.endTime = now + b.delay
 }

@@ -56,8 +56,8 @@ func TestBackoffGrowsWithRepeatedMovesAndResets(t *testing.T) {
 	now := time.Hour
 	measureDelay := func() time.Duration {
 		startTime := now
-		for backoff.RecordMove(now); !backoff.HasEnded(now); now += time.Second {
-			backoff.RecordMove(now)
+		for backoff.RecordMove(flow.MinParentBackoff, now); !backoff.HasEnded(now); now += time.Second {
+			backoff.RecordMove(flow.MinParentBackoff, now)
 		}
 		return now - startTime
 	}

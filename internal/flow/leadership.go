@@ -10,10 +10,12 @@ const burstFactor = 1.25
 
 // Leadership decides whether a slow leader hands over. Every member keeps one. The zero value is ready for use.
 type Leadership struct {
-	// Backoff counts every change of leader.
-	Backoff
+	backoff               Backoff
 	recentLoad, usualLoad float64
 }
+
+// RecordMove counts a change of leader, whatever its cause.
+func (l *Leadership) RecordMove(now time.Duration) { l.backoff.RecordMove(minLeaderBackoff, now) }
 
 // ObserveLoad takes the bytes by which the log grew in one tick. A load under which the leader is slow becomes the usual one only slowly.
 func (l *Leadership) ObserveLoad(byteCount int, hasComplaint bool) {
@@ -28,7 +30,7 @@ func (l *Leadership) ObserveLoad(byteCount int, hasComplaint bool) {
 // ShouldHandOver takes the number of voters that find another voter decisively better than the leader. The leader stays
 // while the others form a majority with it, and while a burst of load explains its latency.
 func (l *Leadership) ShouldHandOver(complaintCount, voterCount int, now time.Duration) bool {
-	return voterCount-complaintCount <= voterCount/2 && l.recentLoad <= burstFactor*l.usualLoad && l.HasEnded(now)
+	return voterCount-complaintCount <= voterCount/2 && l.recentLoad <= burstFactor*l.usualLoad && l.backoff.HasEnded(now)
 }
 
 // IsTimelyForLeader applies the margin twice, because any member is somewhat slower while it leads. The round must have an answer.
