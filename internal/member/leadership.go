@@ -118,7 +118,7 @@ func (c *consensus) listComplaints() (complaints [][]uint64) {
 // handOverIfSlow chooses the current voter that the most followers name.
 func (c *consensus) handOverIfSlow(complaints [][]uint64) {
 	// Large commits fill the link of any leader, if no small ones limit their credit.
-	isBulkLoading := c.stager.byteCount > 0 && c.credit.GetLimit(c.loop.Now()) == flow.MaxCreditBytes
+	isBulkLoading := c.isRecent(c.stager.busyTime, c.config.getElectionTimeout()) && c.credit.GetLimit(c.loop.Now()) == flow.MaxCreditBytes
 	if len(complaints) == 0 || isBulkLoading || !c.leaderMonitor.ShouldHandOver(len(complaints), len(c.members.listVoters()), c.loop.Now()) {
 		return
 	}

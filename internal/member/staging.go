@@ -25,6 +25,8 @@ type stager struct {
 	queue     flow.FairQueue[*stagedCommit]
 	userBytes map[uint32]int
 	byteCount int // of queue and current
+	// busyTime is when the stager last held a commit. It is often empty while a follower forwards the next one.
+	busyTime time.Duration
 	// current has left the queue, and is nil unless a part of it is still to be proposed.
 	current *stagedCommit
 	// unapplied lists the proposed entries, and unappliedCost is the sum of their costs.
@@ -147,6 +149,9 @@ func (s *stager) setRole(term uint64, isLeader bool) {
 
 func (c *consensus) flushStaged(now time.Duration) {
 	s := &c.stager
+	if s.byteCount > 0 {
+		s.busyTime = now
+	}
 	if c.isLeader() {
 		c.proposeStaged(now)
 	}
