@@ -85,38 +85,56 @@ type Operation struct {
 // HasResult reports whether the operation has an element in its commit's sums.
 func (o *Operation) HasResult() bool { return o.Kind == OperationAdd || o.ReportsSize }
 
+// NewestConditionKind is the highest kind of condition that this release knows.
+const NewestConditionKind = ConditionUnchangedSince
+
 // Validate checks the transaction's form and limits.
-func (t *Txn) Validate() error { return t.ValidateUpTo(ConditionUnchangedSince) }
+func (t *Txn) Validate() error { return t.ValidateUpTo(NewestConditionKind) }
 
 // ValidateUpTo is Validate for a store that knows no kind of condition above newestKind.
 func (t *Txn) ValidateUpTo(newestKind ConditionKind) error {
-	if len(t.Operations) == 0 {
-		return Errorf(CodeInvalidArgument, "transaction has no operations")
-	}
-	count := len(t.Conditions) + len(t.Operations)
-	if err := CheckLimit("count of conditions and operations", count, MaxCommitOperations); err != nil {
+	if err := CheckTxnCounts(len(t.Conditions), len(t.Operations)); err != nil {
 		return err
 	}
 	totalBytes := 0
 	for _, condition := range t.Conditions {
-		if condition.Kind < ConditionVersionEquals || condition.Kind > newestKind {
-			return Errorf(CodeInvalidArgument, "unknown condition kind %d", condition.Kind)
-		}
-		if err := validatePair(condition.Key, condition.Value); err != nil {
+		if err := ValidateCondition(&condition, newestKind); err != nil {
 			return err
 		}
 		totalBytes += len(condition.Key) + len(condition.Value)
 	}
 	for _, operation := range t.Operations {
-		if err := operation.validate(len(t.Operations)); err != nil {
+		if err := ValidateOperation(&operation, len(t.Operations)); err != nil {
 			return err
 		}
 		totalBytes += len(operation.Key) + len(operation.Value)
 	}
+	return CheckTxnBytes(totalBytes)
+}
+
+// CheckTxnCounts checks the numbers of a transaction's elements.
+func CheckTxnCounts(conditionCount, operationCount int) error {
+	if operationCount == 0 {
+		return Errorf(CodeInvalidArgument, "transaction has no operations")
+	}
+	return CheckLimit("count of conditions and operations", conditionCount+operationCount, MaxCommitOperations)
+}
+
+// CheckTxnBytes checks the total size of a transaction's keys and values.
+func CheckTxnBytes(totalBytes int) error {
 	return CheckLimit("commit size in bytes", totalBytes, MaxCommitBytes)
 }
 
-func (o *Operation) validate(operationCount int) error {
+// ValidateCondition checks one condition, for a store that knows no kind above newestKind.
+func ValidateCondition(condition *Condition, newestKind ConditionKind) error {
+	if condition.Kind < ConditionVersionEquals || condition.Kind > newestKind {
+		return Errorf(CodeInvalidArgument, "unknown condition kind %d", condition.Kind)
+	}
+	return validatePair(condition.Key, condition.Value)
+}
+
+// ValidateOperation checks one operation of a transaction that has operationCount.
+func ValidateOperation(o *Operation, operationCount int) error {
 	if o.ReportsSize && o.Kind != OperationDelete && o.Kind != OperationAppend {
 		return Errorf(CodeInvalidArgument, "operation of kind %d has ReportsSize: only a delete or an append takes it", o.Kind)
 	}

@@ -248,7 +248,8 @@ func (s *Server) verifyManifest(r *request, message *wire.ReadValue, mode wire.M
 // serveRestrictedCommit appends the user to the body. From then on only the state machine may refuse the commit.
 func (s *Server) serveRestrictedCommit(r *request, message *wire.Commit) {
 	var body wire.CommitBody
-	if !s.admitCommit(r, message, &body) {
+	// The keys alias message.Body, which outlives body.
+	if !s.admitCommit(r, message) || !r.proceed(s.codec.ParseImmutable(message.Body, &body)) {
 		return
 	}
 	r.authorize(func(access kv.Access) error { return access.CheckTxn(&body.Txn) }, func() {

@@ -8,7 +8,7 @@ import (
 )
 
 func (s *Server) serveCommit(r *request, message *wire.Commit) {
-	if r.connection.isBroker() || s.admitCommit(r, message, new(wire.CommitBody)) {
+	if r.connection.isBroker() || s.admitCommit(r, message) {
 		s.forwardCommit(r, message)
 	}
 }
@@ -42,16 +42,10 @@ func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 	})
 }
 
-// admitCommit runs at the first server. It decodes body, and answers a commit that is invalid or
-// whose index is too old, which keeps it out of the log.
-func (s *Server) admitCommit(r *request, message *wire.Commit, body *wire.CommitBody) bool {
-	// The keys alias message.Body, which outlives body.
-	if err := s.codec.ParseImmutable(message.Body, body); err != nil {
-		r.fail(kv.Errorf(kv.CodeInvalidArgument, "commit body of %d bytes: %v", len(message.Body), err))
-	} else if body.User != 0 {
-		r.fail(kv.Errorf(kv.CodeInvalidArgument, "commit body names user %d, which only a broker may do", body.User))
-	} else if r.proceed(body.Txn.Validate()) && message.MaxIndexAge != 0 &&
-		s.logIndex-min(body.RecentIndex, s.logIndex) > message.MaxIndexAge {
+// admitCommit runs at the first server. It answers a commit that is invalid or whose index is too old, which keeps it out of the log.
+func (s *Server) admitCommit(r *request, message *wire.Commit) bool {
+	recentIndex, err := wire.ValidateCommit(message.Body)
+	if r.proceed(err) && message.MaxIndexAge != 0 && s.logIndex-min(recentIndex, s.logIndex) > message.MaxIndexAge {
 		r.reply(&wire.CommitReply{Result: kv.CodeOutcomeUnknown, LogIndex: s.logIndex})
 	}
 	return !r.isFinished

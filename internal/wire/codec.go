@@ -59,6 +59,10 @@ func (c *Codec) ParseImmutable(input []byte, value Layout) error {
 
 func (c *Codec) decodeAll(value Layout) error {
 	value.Code(c)
+	return c.finishDecoding()
+}
+
+func (c *Codec) finishDecoding() error {
 	isMalformed := c.hasFailed || len(c.buffer) > 0
 	c.buffer = nil
 	if isMalformed {
@@ -229,17 +233,24 @@ func reserveElements[T any](c *Codec, values []T, measure func(*T) int) {
 	c.buffer = slices.Grow(c.buffer, totalBytes)
 }
 
+// takeCount decodes the number of the elements that follow.
+func (c *Codec) takeCount(limit int) int {
+	count := c.takeUvarint()
+	if count > uint64(min(limit, len(c.buffer))) {
+		c.fail()
+		return 0
+	}
+	return int(count)
+}
+
 // Slice codes a count and that many elements, each at least one byte long.
 // Decoding fails on a count above limit, which bounds what it allocates.
 func Slice[T any](c *Codec, values *[]T, limit int, codeElement func(*Codec, *T)) {
-	count := uint64(len(*values))
-	c.Uint64(&count)
 	if c.isDecoding {
-		if count > uint64(min(limit, len(c.buffer))) {
-			c.fail()
-			count = 0
-		}
-		*values = slices.Grow((*values)[:0], int(count))[:count]
+		count := c.takeCount(limit)
+		*values = slices.Grow((*values)[:0], count)[:count]
+	} else {
+		c.Uint64(new(uint64(len(*values))))
 	}
 	for index := range *values {
 		codeElement(c, &(*values)[index])

@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
@@ -139,19 +140,49 @@ const MaxSmallCommitBytes = 32 << 10
 // ScanCommit returns the User of an encoded CommitBody and the key of its first operation, in constant memory.
 // The results are arbitrary if body is malformed.
 func ScanCommit(body []byte) (user uint32, firstKey []byte) {
-	c := &Codec{buffer: body, isDecoding: true, isImmutable: true}
-	new(CommitBody).codeHead(c)
-	var condition kv.Condition
-	for count := c.takeUvarint(); count > 0 && !c.hasFailed; count-- {
-		codeCondition(c, &condition)
-	}
-	var operation kv.Operation
-	for count := c.takeUvarint(); count > 0 && !c.hasFailed; count-- {
-		codeOperation(c, &operation)
+	head, _ := visitCommit(body, func(kv.Condition) {}, func(operation kv.Operation, _ int) {
 		if firstKey == nil {
 			firstKey = []byte(operation.Key)
 		}
+	})
+	return head.User, firstKey
+}
+
+// ValidateCommit accepts an encoded CommitBody if Parse and Txn.Validate do, in constant memory.
+func ValidateCommit(body []byte) (recentIndex uint64, err error) {
+	var conditionCount, operationCount, totalBytes int
+	head, parseErr := visitCommit(body, func(condition kv.Condition) {
+		conditionCount, totalBytes = conditionCount+1, totalBytes+len(condition.Key)+len(condition.Value)
+		if err == nil {
+			err = kv.ValidateCondition(&condition, kv.NewestConditionKind)
+		}
+	}, func(operation kv.Operation, count int) {
+		operationCount, totalBytes = count, totalBytes+len(operation.Key)+len(operation.Value)
+		if err == nil {
+			err = kv.ValidateOperation(&operation, count)
+		}
+	})
+	if parseErr != nil {
+		return 0, kv.Errorf(kv.CodeInvalidArgument, "commit body of %d bytes: %v", len(body), parseErr)
 	}
-	c.OptionalUint32(&user)
-	return user, firstKey
+	return head.RecentIndex, cmp.Or(kv.CheckTxnCounts(conditionCount, operationCount), err, kv.CheckTxnBytes(totalBytes))
+}
+
+// visitCommit decodes a CommitBody, but for its Txn, whose elements it passes to the visitors.
+func visitCommit(body []byte, visitCondition func(kv.Condition), visitOperation func(operation kv.Operation, count int)) (head CommitBody, err error) {
+	c := &Codec{buffer: body, isDecoding: true, isImmutable: true}
+	head.codeHead(c)
+	var condition kv.Condition
+	for range c.takeCount(kv.MaxCommitOperations) {
+		codeCondition(c, &condition)
+		visitCondition(condition)
+	}
+	var operation kv.Operation
+	operationCount := c.takeCount(kv.MaxCommitOperations)
+	for range operationCount {
+		codeOperation(c, &operation)
+		visitOperation(operation, operationCount)
+	}
+	c.OptionalUint32(&head.User)
+	return head, c.finishDecoding()
 }
