@@ -79,9 +79,7 @@ func (b *Broker) applyAnnouncement(announce *wire.Announce, policy *kv.Policy) {
 	case changes.From > version:
 		b.entries.Reset(b.getHasher())
 	default:
-		for rest := changes.Keys; len(rest) >= wire.FingerprintBytes; rest = rest[wire.FingerprintBytes:] {
-			b.entries.InvalidateKey(binary.LittleEndian.Uint32(rest))
-		}
+		b.entries.InvalidateKeys(changes.Keys)
 		for rest := changes.Directories; len(rest) >= wire.FingerprintBytes; rest = rest[wire.FingerprintBytes:] {
 			b.entries.InvalidateDirectory(binary.LittleEndian.Uint32(rest))
 		}

@@ -1,8 +1,12 @@
 package cache
 
 import (
+	"encoding/binary"
+	"slices"
+
 	"holloway.example/rootcast/internal/fingerprint"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/prefetch"
 )
 
 const (
@@ -60,6 +64,22 @@ func (c *Entries) Reset(hasher fingerprint.Hasher) {
 func (c *Entries) InvalidateKey(keyFingerprint uint32) {
 	c.main.invalidateKey(keyFingerprint)
 	c.probation.invalidateKey(keyFingerprint)
+}
+
+// InvalidateKeys is InvalidateKey for each little-endian fingerprint. The cache misses of a group overlap.
+func (c *Entries) InvalidateKeys(fingerprints []byte) {
+	const fingerprintBytes = 4
+	var addresses [probeGroupSize]prefetch.Address
+	for group := range slices.Chunk(fingerprints, probeGroupSize*fingerprintBytes) {
+		count := len(group) / fingerprintBytes
+		for index := range count {
+			addresses[index] = prefetch.Locate(c.main.getBucket(binary.LittleEndian.Uint32(group[index*fingerprintBytes:])), 0)
+		}
+		prefetch.Each(addresses[:count], 1)
+		for index := range count {
+			c.InvalidateKey(binary.LittleEndian.Uint32(group[index*fingerprintBytes:]))
+		}
+	}
 }
 
 // InvalidateDirectory drops, in constant time, the entries under any directory with the given fingerprint.
