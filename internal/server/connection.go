@@ -49,6 +49,9 @@ type connection struct {
 func (s *Server) Accept(conn event.Conn, peer event.Peer) event.Handler {
 	c := &connection{server: s, conn: conn, peer: peer, index: len(s.connections), share: &share{}}
 	c.startHelloTimer()
+	if paced, isPaced := conn.(event.PacedConn); isPaced {
+		paced.PaceLargeInput(s.background)
+	}
 	s.connections = append(s.connections, c)
 	return c
 }
@@ -92,6 +95,7 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 	}
 	switch messageType {
 	case wire.TypeRead:
+		s.background.CountSmallRequest()
 		if c.isStandby && c.refuseProbe(id, body) || s.tryLocalRead(c, id, body) {
 			return nil
 		}
@@ -107,6 +111,9 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 	case wire.TypeFetch:
 		return startRequest(c, id, body, s.serveFetch)
 	case wire.TypeCommit:
+		if len(body) <= wire.MaxSmallCommitBytes {
+			s.background.CountSmallRequest()
+		}
 		return startRequest(c, id, body, s.serveCommit)
 	case wire.TypeConfirm:
 		return startRequest(c, id, body, s.routeConfirm)

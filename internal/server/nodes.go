@@ -9,6 +9,9 @@ import (
 // maxFetchReplyBytes is the size at which a reply stops taking further locators.
 const maxFetchReplyBytes = 1 << 20
 
+// maxSmallFetchBytes is the size above which a reply is background traffic.
+const maxSmallFetchBytes = 128 << 10
+
 // maxUnretainedFetches is more than a request needs unless the cache evicts its nodes while it fetches others:
 // one for a manifest, one for its chunks, and one if it has joined a fetch of only some of them.
 const maxUnretainedFetches = 4
@@ -46,7 +49,12 @@ func (s *Server) serveFetch(r *request, message *wire.Fetch) {
 		r.fail(kv.Errorf(kv.CodePermissionDenied, "role %q may not fetch tree nodes", r.connection.peer.Role))
 		return
 	}
-	resume := func() { s.serveFetch(r, message) }
+	s.answerFetch(r, message, false)
+}
+
+// answerFetch drops a large reply that must wait, and collects its nodes again in a background task.
+func (s *Server) answerFetch(r *request, message *wire.Fetch, isBackgroundTask bool) {
+	resume := func() { s.answerFetch(r, message, false) }
 	reply, misses, err := collectNodes(message, func(locator wire.Locator) (tree.View, error) {
 		return s.openView(r, message.Version, locator)
 	})
@@ -57,10 +65,20 @@ func (s *Server) serveFetch(r *request, message *wire.Fetch) {
 		s.forwardOrFail(r, message, err)
 	case len(misses) > 0:
 		s.fetchViewNodes(r, message.Version, misses, message.ReadAheadBytes, resume)
+	case !isBackgroundTask && measureNodes(reply.Nodes) > maxSmallFetchBytes && s.background.IsContended():
+		r.enterStage(stageQueue)
+		s.background.Push(r.retainUntil(func() { s.answerFetch(r, message, true) }))
 	default:
 		s.backend.CountFetch(len(reply.Nodes))
 		r.reply(&reply)
 	}
+}
+
+func measureNodes(nodes [][]byte) (byteCount int) {
+	for _, node := range nodes {
+		byteCount += len(node)
+	}
+	return byteCount
 }
 
 // collectNodes returns the reply to message, which is complete unless there are misses.

@@ -77,6 +77,7 @@ type Server struct {
 	requests      requestTable
 	waiters       waiterTable
 	wideReads     wideReadQueue
+	background    *event.BackgroundQueue
 	segments      segmentQueue
 	commitWindow  flow.Window
 	fetchWindow   flow.Window
@@ -130,6 +131,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.waiters.init(options.PendingBytes / 4)
 	s.wideReads.init(loop, options.PendingBytes)
 	s.configureWindows()
+	s.background = event.NewBackgroundQueue(loop)
 	s.puller.init(s)
 	s.watches.init(s)
 	s.renewals.init(s)

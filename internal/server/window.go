@@ -41,13 +41,18 @@ func (s *Server) SetCommitsPaused(isPaused bool) { s.commitWindow.SetPaused(isPa
 // user is zero for a read, because a relay does not know it.
 func (r *request) waitForWindow(window *flow.Window, user uint32, key []byte, cost int, resume func()) {
 	r.enterStage(stageQueue)
-	r.retain()
 	r.connection.server.counters.PacedRequests++
-	window.Queue.Push(user, key, cost, func() {
+	window.Queue.Push(user, key, cost, r.retainUntil(resume))
+}
+
+// retainUntil returns a function that must be called once, and that calls resume unless r has finished.
+func (r *request) retainUntil(resume func()) func() {
+	r.retain()
+	return func() {
 		if r.release(); !r.isFinished {
 			resume()
 		}
-	})
+	}
 }
 
 // measureCommitCost returns zero for a commit that no window applies to. The leader paces large ones.

@@ -18,7 +18,7 @@ const (
 	// ones, so with a single turn it falls behind whenever they make the batches long. See journal/exchange.md.
 	maxDialedTurns = 16
 	// maxLargeReadBytes replaces readBufferBytes while a frame is larger than that.
-	maxLargeReadBytes = 1 << 20
+	maxLargeReadBytes = 512 << 10
 	// unbudgetedBytes is the input that a connection may hold outside the input budget.
 	unbudgetedBytes = 2 << 10
 	// bufferGrowth is the ratio between successive buffers of a large frame.
@@ -41,7 +41,10 @@ type input struct {
 	progressBytes int // len(pending) when stallTimer was last reset
 	stallTimer    event.Timer
 
-	isScheduled bool // in Loop.readable
+	// background is nil unless large frames are paced.
+	background *event.BackgroundQueue
+
+	isScheduled bool // in Loop.readable, or in background
 	isPaused    bool // until the output falls to pauseBytes
 	isBlocked   bool // in inputBudget.waiters, or postponed
 }
@@ -53,11 +56,27 @@ func (c *conn) scheduleRead() {
 	}
 }
 
-// readInput runs the connection's turns of one batch.
+// PaceLargeInput implements event.PacedConn.
+func (c *conn) PaceLargeInput(queue *event.BackgroundQueue) { c.input.background = queue }
+
+func (in *input) hasLargeFrame() bool { return wire.PeekTotalBytes(in.pending) > readBufferBytes }
+
 func (c *conn) readInput() {
+	if in := &c.input; in.background != nil && in.hasLargeFrame() && in.background.IsContended() {
+		in.background.Push(c.runTurns)
+	} else {
+		c.runTurns()
+	}
+}
+
+// runTurns runs the connection's turns of one batch.
+func (c *conn) runTurns() {
 	c.input.isScheduled = false
 	for turnCount := 1; c.readFrames(); turnCount++ {
-		if c.isAccepted || turnCount == maxDialedTurns {
+		if c.input.hasLargeFrame() {
+			turnCount += maxLargeReadBytes / readBufferBytes
+		}
+		if c.isAccepted || turnCount >= maxDialedTurns {
 			c.scheduleRead()
 			return
 		}
