@@ -148,7 +148,7 @@ func ScanCommit(body []byte) (user uint32, firstKey []byte) {
 	return head.User, firstKey
 }
 
-// ValidateCommit accepts an encoded CommitBody if Parse and Txn.Validate do, in constant memory.
+// ValidateCommit accepts a client's CommitBody if Parse and Txn.Validate do and it names no user. It takes constant memory.
 func ValidateCommit(body []byte) (recentIndex uint64, err error) {
 	var conditionCount, operationCount, totalBytes int
 	head, parseErr := visitCommit(body, func(condition kv.Condition) {
@@ -164,6 +164,9 @@ func ValidateCommit(body []byte) (recentIndex uint64, err error) {
 	})
 	if parseErr != nil {
 		return 0, kv.Errorf(kv.CodeInvalidArgument, "commit body of %d bytes: %v", len(body), parseErr)
+	}
+	if head.User != 0 {
+		return 0, kv.Errorf(kv.CodeInvalidArgument, "commit body names user %d, which only a broker may do", head.User)
 	}
 	return head.RecentIndex, cmp.Or(kv.CheckTxnCounts(conditionCount, operationCount), err, kv.CheckTxnBytes(totalBytes))
 }
