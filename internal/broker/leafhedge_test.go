@@ -171,7 +171,10 @@ func TestLeafLeavesSlowRelayAndReturns(t *testing.T) {
 		parentLatency, standbyLatency, duration time.Duration
 		expectedParent                          string
 		expectedMoves                           uint64
-	}{{slow, slow, 2 * time.Second, "parent", 0}, {slow, 0, time.Second, "standby", 1}, {0, 0, 10 * time.Second, "parent", 1}} {
+	}{
+		{slow, slow, 2 * time.Second, "parent", 0}, {slow, 0, time.Second, "standby", 1},
+		{0, 0, flow.MinParentBackoff / 3, "standby", 1}, {0, 0, flow.MinParentBackoff * 3 / 2, "parent", 1},
+	} {
 		latencies["parent"], latencies["standby"] = phase.parentLatency, phase.standbyLatency
 		f.client.sendMisses(atLeast(0), phase.duration)
 		if stats := f.leaf.GetStats(); stats.ParentName != phase.expectedParent || stats.SlowParentMoves != phase.expectedMoves {
