@@ -8,8 +8,9 @@ const (
 	MaxCreditBytes = 16 << 20
 	// foregroundTimeout is the time without a small commit after which the store counts as idle.
 	foregroundTimeout = 100 * time.Millisecond
-	// applyPauseFactor leaves large commits a third of the time of the state machine, while there are small ones.
-	applyPauseFactor = 2
+	// applyPauseFactor leaves large commits a seventh of the time of the leader's state machine, while there are small ones.
+	// Followers and relays then handle the same keys, so handoffs are delayed for about twice that share.
+	applyPauseFactor = 6
 )
 
 // Credit is what the leader lets each background stream have in flight: the log for a lagging follower, a checkpoint, or the
