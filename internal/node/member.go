@@ -25,7 +25,7 @@ import (
 
 const (
 	// A member has one serving loop for every cpusPerShard CPUs. Raft, apply and TLS use the rest.
-	cpusPerShard  = 1
+	cpusPerShard  = 2
 	maxShardCount = 8
 	// stopTimeout bounds a graceful stop, which a stalled disk can block. Exiting without one is safe.
 	stopTimeout = 30 * time.Second
