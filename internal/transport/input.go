@@ -66,6 +66,9 @@ func (c *conn) readInput() {
 		in.background.Push(c.runTurns)
 	} else {
 		c.runTurns()
+		if c.outputBytes >= 4<<10 {
+			c.flush()
+		}
 	}
 }
 
