@@ -66,9 +66,6 @@ func (c *conn) readInput() {
 		in.background.Push(c.runTurns)
 	} else {
 		c.runTurns()
-		if c.outputBytes >= 4<<10 {
-			c.flush()
-		}
 	}
 }
 
