@@ -10,7 +10,7 @@ import "time"
 const (
 	busyEntryBatches  = 4
 	busyEntryBytes    = 8 << 10
-	busyEntryInterval = time.Millisecond / 2
+	busyEntryInterval = time.Millisecond
 )
 
 func measureProposals(proposals []proposal) (byteCount int) {
