@@ -54,6 +54,9 @@ func (h *hedger) addCandidate(request hedgeable, sequence uint64, now time.Durat
 func (h *hedger) observeReply(sendTime time.Duration) {
 	now := h.broker.loop.Now()
 	h.budget.ObserveReply(now-sendTime, now)
+	if h.budget.IsLinkSuspect() && !h.broker.burst.isActive(sendTime) {
+		h.broker.standbys.scheduleRound()
+	}
 	h.dropFinished()
 }
 

@@ -40,14 +40,22 @@ type standbySet struct {
 	round        *flow.Round // the newest
 	isRoundOpen  bool
 	requestCount int // since the start of round
+	// hasRecentLoss is set while the parent has lost a recent round. The next then follows after minRoundInterval.
+	hasRecentLoss bool
 	// The last suspectRoundCount rounds were consecutive, and the first started at suspectTime.
 	suspectRoundCount int
 	suspectTime       time.Duration
-	timer             event.Timer
+	// timer ends round, and startTimer is set while isRoundScheduled.
+	timer, startTimer event.Timer
+	isRoundScheduled  bool
 }
 
 func (s *standbySet) init(b *Broker) {
 	*s = standbySet{broker: b, standbys: make([]standby, len(b.config.Parents)), round: new(flow.Round), timer: b.loop.NewTimer(s.finishRound)}
+	s.startTimer = b.loop.NewTimer(func() {
+		s.isRoundScheduled = false
+		s.startDueRound()
+	})
 }
 
 // isCompared excludes the leader, whose network commits need, and members for a broker that prefers a relay. The parent must exist.
@@ -62,8 +70,16 @@ func (s *standbySet) countRequest(now time.Duration) {
 	s.requestCount++
 	age := now - s.round.StartTime
 	isActive := s.requestCount >= minRoundRequests || s.broker.config.AvoidLeader
-	if s.requestCount >= requestsPerRound && age >= minRoundInterval || isActive && age >= maxRoundInterval {
+	if (s.requestCount >= requestsPerRound || s.hasRecentLoss) && age >= minRoundInterval || isActive && age >= maxRoundInterval {
 		s.startRound()
+	}
+}
+
+// scheduleRound waits a random time. A parent that runs intermittently has just run when its late reply arrives.
+func (s *standbySet) scheduleRound() {
+	if !s.isRoundScheduled && s.broker.loop.Now()-s.round.StartTime >= minRoundInterval {
+		s.isRoundScheduled = true
+		s.startTimer.Reset(s.broker.upstream.addJitter(2 * suspectRoundInterval))
 	}
 }
 
@@ -125,12 +141,13 @@ func (s *standbySet) finishRound() {
 	}
 	current, isSuspect := s.standbys[u.parent.parentIndex].score, false
 	roundCount := s.suspectRoundCount + 1
-	s.suspectRoundCount = 0
+	s.suspectRoundCount, s.hasRecentLoss = 0, false
 	if roundCount == 1 {
 		s.suspectTime = s.round.StartTime
 	}
 	isStalled := s.broker.config.AvoidLeader && min(now-s.suspectTime, u.measureSilence(u.parent)) >= stallTimeout
 	for index, candidate := range s.standbys {
+		s.hasRecentLoss = s.hasRecentLoss || s.isCompared(index) && current.HasRecentLoss(candidate.score)
 		if !s.isCompared(index) || !candidate.score.MayBecomeBetter(current, roundCount) {
 			continue
 		}

@@ -307,7 +307,7 @@ func (u *upstream) isBetterParent(candidate *link, version uint64) bool {
 	case candidate == u.faster:
 		return health <= currentHealth
 	case currentHealth == healthy && version < candidate.dialVersion:
-		// It could answer no fetch. A member that catches up reports no lag just after each of its measurements starts.
+		// It could answer no fetch.
 		return false
 	case health == healthy && currentHealth == healthy:
 		return u.getRank(candidate.parentIndex) < u.getRank(u.parent.parentIndex)

@@ -9,6 +9,8 @@ const (
 	hedgeHalfLife = 8 * time.Second
 	// maxDelayFactor bounds how much a used budget lengthens the delay.
 	maxDelayFactor = 8
+	// suspectReplyCount consecutive late replies are unlikely to be outliers.
+	suspectReplyCount = 4
 )
 
 // HedgeBudget decides when one kind of request is repeated on a second link. The delay rises as the budget is
@@ -16,11 +18,17 @@ const (
 type HedgeBudget struct {
 	latency                  Median
 	requestCount, hedgeCount float64
-	nextHalvingTime          time.Duration
+	// lateReplyCount is the number of the last replies that were all late.
+	lateReplyCount  int
+	nextHalvingTime time.Duration
 }
 
 // ObserveReply counts a request that its first link has answered.
 func (b *HedgeBudget) ObserveReply(latency, now time.Duration) {
+	b.lateReplyCount++
+	if latency <= AddMargin(b.latency.value) {
+		b.lateReplyCount = 0
+	}
 	b.latency.Observe(latency, now)
 	if now >= b.nextHalvingTime {
 		b.requestCount, b.hedgeCount, b.nextHalvingTime = b.requestCount/2, b.hedgeCount/2, now+hedgeHalfLife
@@ -45,3 +53,6 @@ func (b *HedgeBudget) TakeHedge() bool {
 	b.hedgeCount++
 	return true
 }
+
+// IsLinkSuspect reports whether the last replies call for a comparison of the first link with its alternatives.
+func (b *HedgeBudget) IsLinkSuspect() bool { return b.lateReplyCount >= suspectReplyCount }
