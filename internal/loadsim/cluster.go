@@ -45,6 +45,9 @@ type Scale struct {
 	MemberCount, RelayCount, LeavesPerRelay int
 	// A quarter of the commits are handoffs. Each of the other reads is for one key, and misses in the leaf.
 	CommitsPerSecond, ReadsPerSecond float64
+	// HasJobCommits selects the key names, key counts and value sizes of the jobs workload, which matter to an
+	// encoding (journal/replication-bytes.md). Otherwise a commit has one key, and a run takes less CPU time.
+	HasJobCommits bool
 }
 
 var (

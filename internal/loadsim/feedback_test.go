@@ -79,7 +79,7 @@ func (r *run) startHeavyUser(connectionCount int, operations []kv.Operation) (co
 func TestLargeValuesDelayOtherJobsLittle(t *testing.T) {
 	r := startRun(t, *firstSeed)
 	const valueBytes = kv.MaxValueBytes
-	commitCount := r.startHeavyUser(4, []kv.Operation{{Kind: kv.OperationPut, Key: "heavy/value", Value: make([]byte, valueBytes)}})
+	commitCount := r.startHeavyUser(4, []kv.Operation{{Kind: kv.OperationPut, Key: "heavy/value", Value: r.DrawValue(valueBytes)}})
 	r.expectLatency("noisy", 3)
 	// Alone, the user would get the leader's link, divided among the followers.
 	aloneCount := bytesPerSecond * measuredTime.Seconds() / float64(valueBytes*(len(r.Members)-1))
@@ -105,7 +105,7 @@ func TestOtherJobsPassABurstOfSmallCommits(t *testing.T) {
 	r := startRun(t, *firstSeed)
 	startTime, remainingCount := r.Now(), 5*int(r.scale.CommitsPerSecond)
 	for rank := range remainingCount {
-		put := kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint("job/large/", rank), Value: make([]byte, 256)}
+		put := kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint("job/large/", rank), Value: r.DrawValue(256)}
 		r.Commit(rank%len(r.Leaves), []kv.Operation{put}, func() { remainingCount-- })
 	}
 	if !r.RunUntil(3*time.Second, func() bool { return remainingCount == 0 }) {

@@ -10,11 +10,12 @@ import (
 )
 
 var (
-	isPeak      = flag.Bool("peak", false, "run at the scale Peak in place of Small")
-	firstSeed   = flag.Uint64("seed", 1, "seed of each run, and first seed of the search")
-	searchCount = flag.Uint64("seeds", 2, "number of seeds in the search")
-	memberCount = flag.Int("members", 5, "number of members")
-	hasLog      = flag.Bool("log", false, "print the nodes' logs")
+	isPeak        = flag.Bool("peak", false, "run at the scale Peak in place of Small")
+	firstSeed     = flag.Uint64("seed", 1, "seed of each run, and first seed of the search")
+	searchCount   = flag.Uint64("seeds", 2, "number of seeds in the search")
+	memberCount   = flag.Int("members", 5, "number of members")
+	hasJobCommits = flag.Bool("jobs", false, "set Scale.HasJobCommits")
+	hasLog        = flag.Bool("log", false, "print the nodes' logs")
 )
 
 const (
@@ -43,7 +44,7 @@ func startRun(t *testing.T, seed uint64) *run {
 	if *isPeak {
 		scale = Peak
 	}
-	scale.MemberCount = *memberCount
+	scale.MemberCount, scale.HasJobCommits = *memberCount, *hasJobCommits
 	r := &run{t: t, Cluster: Start(seed, scale, func(w *simulated.World) *slog.Logger {
 		if !*hasLog {
 			return slog.New(slog.DiscardHandler)
@@ -59,16 +60,24 @@ func startRun(t *testing.T, seed uint64) *run {
 // measurePeriod runs the cluster, and returns the latencies of the calls that start within duration.
 func (r *run) measurePeriod(name string, duration time.Duration) latencies {
 	startTime, before := r.Now(), r.SumCounters()
+	var previousBytes []int
+	for _, n := range r.Members {
+		previousBytes = append(previousBytes, n.Machine.SentBytes)
+	}
 	r.Run(duration + settleTime)
+	maxSentBytes := 0
+	for index, n := range r.Members {
+		maxSentBytes = max(maxSentBytes, n.Machine.SentBytes-previousBytes[index])
+	}
 	measure := func(series *Series, quantile float64) time.Duration {
 		return min(series.MeasureQuantile(quantile, startTime, startTime+duration), time.Hour).Round(100 * time.Microsecond)
 	}
 	measured := latencies{measure(r.Handoffs(), 0.5), measure(r.Handoffs(), 0.99), measure(r.Reads(), 0.99)}
 	after := r.SumCounters()
-	r.t.Logf("%-9s handoff %v / %v, read %v, lag %v, relays %s, elections %d, moves %d, hedges %.1f%%",
+	r.t.Logf("%-9s handoff %v / %v, read %v, lag %v, relays %s, elections %d, moves %d, hedges %.1f%%, output %.1f MB/s",
 		name, measured.handoffP50, measured.handoffP99, measured.readP99, r.MeasureLag().Round(time.Millisecond), r.DescribeMembers(),
 		after.Elections-before.Elections, after.ParentConnections-before.ParentConnections,
-		100*float64(after.Hedges-before.Hedges)/float64(after.Requests-before.Requests))
+		100*float64(after.Hedges-before.Hedges)/float64(after.Requests-before.Requests), float64(maxSentBytes)/1e6/(duration+settleTime).Seconds())
 	return measured
 }
 

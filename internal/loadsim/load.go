@@ -1,24 +1,21 @@
 package loadsim
 
 import (
-	"encoding/binary"
 	"fmt"
 	"math"
+	"math/rand/v2"
 	"slices"
 	"time"
 
+	"holloway.example/rootcast/internal/bench/keyspace"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/retry"
 	"holloway.example/rootcast/internal/wire"
 )
 
-const (
-	// valueBytes makes a commit as large as the mean one of the jobs workload.
-	valueBytes = 400
-	// unanswered is the latency of a call until it succeeds.
-	unanswered = time.Duration(math.MaxInt64)
-)
+// unanswered is the latency of a call until it succeeds.
+const unanswered = time.Duration(math.MaxInt64)
 
 // Series holds the latency of each call, in order of their starts.
 type Series struct{ startTimes, latencies []time.Duration }
@@ -45,6 +42,7 @@ type load struct {
 	requestCount    int
 	commitCount     uint64
 	codec           wire.Codec
+	contentSource   *rand.ChaCha8
 }
 
 // Handoffs returns the latencies from the start of a commit until its read through another leaf.
@@ -54,7 +52,7 @@ func (c *Cluster) Handoffs() *Series { return &c.load.handoffs }
 func (c *Cluster) Reads() *Series { return &c.load.reads }
 
 func (l *load) start(c *Cluster) {
-	l.cluster = c
+	l.cluster, l.contentSource = c, rand.NewChaCha8([32]byte{})
 	loop := c.NewProcess(event.Peer{Role: event.RoleLocal, Name: clientName}).NewLoop()
 	for _, leaf := range c.Leaves {
 		connected := &client{load: l, calls: map[uint64]func(wire.Type, []byte){}}
@@ -63,7 +61,7 @@ func (l *load) start(c *Cluster) {
 		l.clients = append(l.clients, connected)
 	}
 	l.repeatCalls(c.scale.CommitsPerSecond/4, l.startHandoff)
-	l.repeatCalls(c.scale.CommitsPerSecond*3/4, func() { l.drawClient().commit(l.drawPut(), func(uint64) {}) })
+	l.repeatCalls(c.scale.CommitsPerSecond*3/4, func() { l.drawClient().commit(l.drawPuts(keyspace.StateSlotCount), func(uint64) {}) })
 	l.repeatCalls(c.scale.ReadsPerSecond, func() { l.drawClient().read(l.drawKey(), 0, l.reads.startCall(c.Now())) })
 }
 
@@ -76,16 +74,8 @@ func (l *load) repeatCalls(callsPerSecond float64, startCall func()) {
 
 func (l *load) drawClient() *client { return l.clients[l.cluster.Random.IntN(len(l.clients))] }
 
-func (l *load) drawKey() string {
-	return fmt.Sprintf("job/%d/%d", l.cluster.Random.IntN(100), l.cluster.Random.IntN(20))
-}
-
-func (l *load) drawPut() []kv.Operation {
-	return []kv.Operation{{Kind: kv.OperationPut, Key: l.drawKey(), Value: make([]byte, valueBytes)}}
-}
-
 func (l *load) startHandoff() {
-	put, finish := l.drawPut(), l.handoffs.startCall(l.cluster.Now())
+	put, finish := l.drawPuts(1), l.handoffs.startCall(l.cluster.Now())
 	l.drawClient().commit(put, func(version uint64) { l.drawClient().read(put[0].Key, version, finish) })
 }
 
@@ -122,7 +112,7 @@ func (c *client) call(request wire.Request, reply wire.Message, backoff retry.Ba
 func (c *client) commit(operations []kv.Operation, done func(version uint64)) {
 	c.load.commitCount++
 	body := wire.CommitBody{RecentIndex: c.logIndex, Txn: kv.Txn{Operations: operations}}
-	binary.LittleEndian.PutUint64(body.ID.Client[:], c.load.commitCount)
+	copy(body.ID.Client[:], c.load.cluster.DrawValue(len(body.ID.Client)))
 	var reply wire.CommitReply
 	c.call(&wire.Commit{Timeout: retry.FirstAttemptTimeout, Body: c.load.codec.Append(nil, &body)}, &reply, retry.Backoff{}, func() {
 		if reply.Result != kv.CodeOK {
