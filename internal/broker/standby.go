@@ -2,7 +2,6 @@ package broker
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -51,10 +50,12 @@ func (s *standbySet) init(b *Broker) {
 	*s = standbySet{broker: b, standbys: make([]standby, len(b.config.Parents)), round: new(flow.Round), timer: b.loop.NewTimer(s.finishRound)}
 }
 
-// isCompared excludes the leader, whose network commits need, and every parent of a broker that prefers a relay. The parent must exist.
+// isCompared excludes the leader, whose network commits need, and members for a broker that prefers a relay. The parent must exist.
 func (s *standbySet) isCompared(index int) bool {
 	parents, parent := s.broker.config.Parents, s.broker.upstream.parent
-	return !parents[0].IsRelay && (index == parent.parentIndex || parents[index].Name != parent.leaderName)
+	prefersRelay := parents[0].IsRelay
+	return parents[index].IsRelay == prefersRelay && parents[parent.parentIndex].IsRelay == prefersRelay &&
+		(index == parent.parentIndex || parents[index].Name != parent.leaderName)
 }
 
 func (s *standbySet) countRequest(now time.Duration) {
@@ -93,19 +94,13 @@ func (s *standbySet) startRound() {
 	if !b.config.Parents[0].IsRelay {
 		probe.Freshness.Version = max(s.newestVersion, b.server.Version())
 	}
-	hedgeMemberIndex := s.findHedgeMember()
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
-		if !s.isCompared(index) && index != hedgeMemberIndex {
+		if !s.isCompared(index) {
 			continue
 		}
 		if candidate.link == nil && round.StartTime >= candidate.nextDialTime {
 			candidate.link, candidate.nextDialTime = b.dial(index, standbyLink), round.StartTime+dialTimeout
-		}
-		if index == hedgeMemberIndex {
-			// The probe only keeps the link open.
-			call(b, candidate.link, probe, func(*wire.ReadReply, error) {})
-			continue
 		}
 		candidate.score.StartRound()
 		call(b, candidate.link, probe, func(_ *wire.ReadReply, err error) {
@@ -155,23 +150,8 @@ func (s *standbySet) mayReturnTo(index int) bool {
 		(candidate.link == nil || !s.isCompared(index) || candidate.score.IsNoWorse(s.standbys[u.parent.parentIndex].score))
 }
 
-// findHedgeMember returns the index of the most preferred follower, or -1 unless the parent is a relay.
-func (s *standbySet) findHedgeMember() int {
-	parents, parent := s.broker.config.Parents, s.broker.upstream.parent
-	if parent == nil || !parents[parent.parentIndex].IsRelay {
-		return -1
-	}
-	return slices.IndexFunc(parents, func(endpoint event.Endpoint) bool { return !endpoint.IsRelay && endpoint.Name != parent.leaderName })
-}
-
-// selectHedgeLink returns a leaf's link to a follower, a relay's link to the alternative with the best score, or nil.
+// selectHedgeLink returns the link to the alternative with the best score, or nil.
 func (s *standbySet) selectHedgeLink() *link {
-	if index := s.findHedgeMember(); index >= 0 {
-		if l := s.standbys[index].link; l != nil && l.isWelcomed {
-			return l
-		}
-		return nil
-	}
 	parent := s.broker.upstream.parent
 	var best standby
 	for index, candidate := range s.standbys {
