@@ -8,9 +8,6 @@ import (
 // Whatever the latency, a window grows until it carries usualRateFactor times its usual rate.
 const usualRateFactor = 2
 
-// minSignaledLimit replaces WindowPolicy.MinLimit while the member reports congestion.
-const minSignaledLimit = 8
-
 // WindowPolicy holds the parameters of a Window.
 type WindowPolicy struct {
 	MinLimit int
@@ -64,17 +61,6 @@ func (w *Window) StartRequest(cost int) { w.inFlight += cost }
 func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error) {
 	if err == nil {
 		w.adaptLimit(cost, now-startTime, now)
-	}
-	w.inFlight -= cost
-	w.resumeRequests()
-}
-
-// FinishSignaledRequest is FinishRequest for a reply in which the member says whether it is congested.
-func (w *Window) FinishSignaledRequest(cost int, isCongested bool) {
-	if isCongested {
-		w.limit = max(minSignaledLimit, w.limit-(cost+1)/2)
-	} else if 2*w.inFlight > w.limit || w.limit < w.policy.MinLimit {
-		w.limit += cost
 	}
 	w.inFlight -= cost
 	w.resumeRequests()
