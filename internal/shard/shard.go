@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/server"
@@ -37,6 +38,7 @@ type Shard struct {
 	itemData []byte
 
 	inspections inspectionQueue
+	congestion  flow.CongestionDetector
 }
 
 var (
