@@ -8,13 +8,6 @@ import (
 // Whatever the latency, a window grows until it carries usualRateFactor times its usual rate.
 const usualRateFactor = 2
 
-const (
-	// minSignaledLimit replaces WindowPolicy.MinLimit while the member reports congestion.
-	minSignaledLimit = 20
-	// After congestion, an additive increase and a multiplicative decrease make the relays' limits converge.
-	increasePerRoundTrip, decreasePerRoundTrip = 4, 0.125
-)
-
 // WindowPolicy holds the parameters of a Window.
 type WindowPolicy struct {
 	MinLimit int
@@ -45,9 +38,6 @@ type Window struct {
 	usualCosts [3]int
 	// burstCost finished in the current interval while requests were queued. It counts once that interval ends.
 	burstCost int
-	// limitFraction is a change of limit below one unit. From slowStartTime on, limit may double again.
-	limitFraction float64
-	slowStartTime time.Duration
 }
 
 // SetPolicy keeps the requests in flight and the queued ones.
@@ -72,24 +62,6 @@ func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error
 	if err == nil {
 		w.adaptLimit(cost, now-startTime, now)
 	}
-	w.inFlight -= cost
-	w.resumeRequests()
-}
-
-// FinishSignaledRequest is FinishRequest for a reply in which the member says whether it is congested.
-func (w *Window) FinishSignaledRequest(cost int, isCongested bool, now time.Duration) {
-	switch {
-	case isCongested:
-		w.limitFraction -= float64(cost) * decreasePerRoundTrip
-		w.slowStartTime = now + time.Second
-	case 2*w.inFlight <= w.limit && w.limit >= w.policy.MinLimit:
-	case now >= w.slowStartTime:
-		w.limit += cost
-	default:
-		w.limitFraction += float64(cost) * increasePerRoundTrip / float64(w.limit)
-	}
-	change := int(w.limitFraction)
-	w.limit, w.limitFraction = max(minSignaledLimit, w.limit+change), w.limitFraction-float64(change)
 	w.inFlight -= cost
 	w.resumeRequests()
 }

@@ -21,8 +21,6 @@ const (
 type Counters struct {
 	// The shards add to these.
 	FetchedNodes, FetchRequests, ReadKeys atomic.Uint64
-	// OpenCommitCost is of the small commits that have no result yet.
-	OpenCommitCost atomic.Int64
 
 	// Elections counts the elections that this member won.
 	Elections                                          atomic.Uint64

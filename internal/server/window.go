@@ -12,6 +12,8 @@ const (
 	// The least windows of 64 relays together are about 15 ms of the leader's output at 200 MB/s.
 	defaultMinCommitWindow = 32
 	fetchWindowRatio       = 32 // keys for each commit
+	// A commit costs one more unit of its window for each commitUnitBytes.
+	commitUnitBytes = 1 << 10
 )
 
 var (
@@ -53,5 +55,5 @@ func (s *Server) measureCommitCost(message *wire.Commit) int {
 	if !s.options.HasSendWindows && !s.options.HasLeafWindow || len(message.Body) > wire.MaxSmallCommitBytes {
 		return 0
 	}
-	return wire.MeasureCommitCost(message.Body)
+	return 1 + len(message.Body)/commitUnitBytes
 }

@@ -33,19 +33,10 @@ func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 	r.retain()
 	s.backend.Commit(message, func(reply *wire.CommitReply, err error) {
 		r.release()
-		var signal uint32
-		if err == nil {
-			signal = reply.Signal
-		}
-		if signal != 0 && (cost > 0 || !r.connection.isBroker() || r.connection.revision == 0) {
-			reply.Signal = 0
-		}
 		if r.proceed(err) && r.proceed(r.checkCommitReply(reply)) {
 			r.reply(reply)
 		}
-		if cost > 0 && signal != 0 {
-			s.commitWindow.FinishSignaledRequest(cost, signal == wire.SignalCongested, s.loop.Now())
-		} else if cost > 0 {
+		if cost > 0 {
 			s.commitWindow.FinishRequest(cost, startTime, s.loop.Now(), err)
 		}
 	})

@@ -82,30 +82,9 @@ func (s *Shard) Commit(message *wire.Commit, done func(*wire.CommitReply, error)
 	if len(message.Body) > wire.MaxSmallCommitBytes {
 		s.calls.proposeBatch()
 		defer s.calls.proposeBatch()
-	} else {
-		done = s.addSignal(int64(wire.MeasureCommitCost(message.Body)), done)
 	}
 	tag := s.calls.addProposal(pendingProposal{deadline: s.loop.Now() + message.Timeout, onCommit: done})
 	s.calls.batch = statemachine.AppendCommit(s.calls.batch, tag, message.Body)
-}
-
-// addSignal returns a callback that passes a reply with wire.CommitReply.Signal to done. cost is open until its call.
-func (s *Shard) addSignal(cost int64, done func(*wire.CommitReply, error)) func(*wire.CommitReply, error) {
-	startTime, openCost := s.loop.Now(), &s.replica.Counters().OpenCommitCost
-	openCost.Add(cost)
-	return func(reply *wire.CommitReply, err error) {
-		remainingCost, now := openCost.Add(-cost), s.loop.Now()
-		if err != nil {
-			done(nil, err)
-			return
-		}
-		signaled := *reply
-		signaled.Signal = wire.SignalClear
-		if s.congestion.ObserveCommit(now-startTime, remainingCost, now) {
-			signaled.Signal = wire.SignalCongested
-		}
-		done(&signaled, nil)
-	}
 }
 
 // Arrive implements server.Backend.

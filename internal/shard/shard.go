@@ -7,7 +7,6 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/server"
@@ -38,7 +37,6 @@ type Shard struct {
 	itemData []byte
 
 	inspections inspectionQueue
-	congestion  flow.CongestionDetector
 }
 
 var (

@@ -118,18 +118,7 @@ type CommitReply struct {
 	FailedCondition uint32
 	// Sums holds the new value of each OperationAdd and each size of Operation.ReportsSize, in order.
 	Sums []int64
-	// Signal is zero, SignalClear or SignalCongested. It is sent only to a broker of revision 1.
-	Signal uint32
 }
-
-// The values of CommitReply.Signal, which say whether the commit waited in a queue of the members.
-const (
-	SignalClear = 1 + iota
-	SignalCongested
-)
-
-// MeasureCommitCost returns one unit, plus one for each KiB of an encoded CommitBody.
-func MeasureCommitCost(body []byte) int { return 1 + len(body)>>10 }
 
 // Type implements Message.
 func (*CommitReply) Type() Type { return TypeCommitReply }
@@ -142,7 +131,6 @@ func (m *CommitReply) Code(c *Codec) {
 	c.Uint64(&m.LogIndex)
 	Uint(c, &m.FailedCondition)
 	Slice(c, &m.Sums, kv.MaxCommitOperations, (*Codec).Int64)
-	c.OptionalUint32(&m.Signal)
 }
 
 // MaxSmallCommitBytes is the size of a CommitBody above which it is background traffic: it takes the bulk links, and the leader stages it.
