@@ -39,11 +39,12 @@ const (
 	_
 	_
 	// The following ones are sent from statemachine.LevelIsolation on.
-	framePins          // pinReport
-	frameSnapshotFetch // snapshotFetch
-	frameSnapshotReply // snapshotReply
-	frameEcho          // echoMessage
-	frameEchoReply     // echoMessage
+	framePins           // pinReport
+	frameSnapshotFetch  // snapshotFetch
+	frameSnapshotReply  // snapshotReply
+	frameEcho           // echoMessage
+	frameEchoReply      // echoMessage
+	frameCompressedRaft // raftMessage in which the data of each entry is an S2 block
 )
 
 // channel is the purpose of a connection. Each has its own, so heartbeats never queue behind bulk data.
