@@ -63,7 +63,6 @@ type consensus struct {
 	lagProbe      lagProbe
 	proposer      proposer
 	stager        stager
-	compressed    compressedEntries
 	changer       changer
 	confirmer     confirmer
 	checkpointer  checkpointer
@@ -293,7 +292,7 @@ func (c *consensus) transmit(peer *peerState, message *raftpb.Message) {
 	}
 	if outbound.conn != nil {
 		sender := freshness{quorumAge: c.loop.Now() - c.replica.quorumTime, commitIndex: c.hardState.GetCommit()}
-		outbound.send(c.encodeRaftFrame(message, sender))
+		outbound.send(c.replica.codec.encodeRaft(frameRaft, message, sender))
 	}
 }
 
@@ -328,8 +327,8 @@ func (c *consensus) admitAppend(peer *peerState, message *raftpb.Message) bool {
 // dispatch handles a frame from a peer of the same store.
 func (c *consensus) dispatch(inbound *peerConn, kind frameType, body []byte) error {
 	switch kind {
-	case frameRaft, frameCompressedRaft:
-		return c.handleRaft(inbound, body, kind == frameCompressedRaft)
+	case frameRaft:
+		return c.handleRaft(inbound, body)
 	case frameForward:
 		return c.handleForward(inbound.peer, body)
 	case frameForwardReply:
@@ -351,11 +350,8 @@ func (c *consensus) dispatch(inbound *peerConn, kind frameType, body []byte) err
 	}
 }
 
-func (c *consensus) handleRaft(inbound *peerConn, body []byte, isCompressed bool) error {
+func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 	message, sender, err := c.replica.codec.decodeRaft(body)
-	if err == nil && isCompressed {
-		err = decompressEntries(message.GetEntries())
-	}
 	if err != nil {
 		return err
 	}

@@ -39,12 +39,11 @@ const (
 	_
 	_
 	// The following ones are sent from statemachine.LevelIsolation on.
-	framePins           // pinReport
-	frameSnapshotFetch  // snapshotFetch
-	frameSnapshotReply  // snapshotReply
-	frameEcho           // echoMessage
-	frameEchoReply      // echoMessage
-	frameCompressedRaft // raftMessage in which the data of each entry is an S2 block
+	framePins          // pinReport
+	frameSnapshotFetch // snapshotFetch
+	frameSnapshotReply // snapshotReply
+	frameEcho          // echoMessage
+	frameEchoReply     // echoMessage
 )
 
 // channel is the purpose of a connection. Each has its own, so heartbeats never queue behind bulk data.
