@@ -75,11 +75,10 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 
 // selectCommitLink returns nil without a parent.
 func (b *Broker) selectCommitLink(bodyBytes int) *link {
-	switch leader := b.upstream.leader; {
+	switch {
 	case bodyBytes > wire.MaxSmallCommitBytes:
 		return b.upstream.getBulkLink()
-	case b.config.CommitsViaParent, b.loop.Now() < b.upstream.followerRouteEndTime && leader != nil && len(leader.calls) > 0:
-		// One commit at a time still goes to the leader, whose reply renews the route.
+	case b.config.CommitsViaParent:
 		return b.upstream.parent
 	default:
 		return cmp.Or(b.upstream.getLeaderLink(), b.upstream.parent)
@@ -120,7 +119,6 @@ func (f *forwardedCommit) finishCall(reply *wire.CommitReply, err error) {
 	}
 	if err == nil {
 		b.standbys.newestVersion = max(b.standbys.newestVersion, reply.Version)
-		b.upstream.followerRouteEndTime = max(b.upstream.followerRouteEndTime, b.loop.Now()+time.Duration(reply.FollowerRouteMilliseconds)*time.Millisecond)
 	}
 	done(reply, err)
 }

@@ -69,8 +69,6 @@ type upstream struct {
 	// leader carries small commits if the parent is a follower. It is dialed no sooner than nextLeaderDial.
 	leader         *link
 	nextLeaderDial time.Duration
-	// Until followerRouteEndTime, the leader asks for commits through the parent.
-	followerRouteEndTime time.Duration
 	// rootless is a link to a server without a root, kept for Status while there is no parent.
 	rootless *link
 

@@ -12,12 +12,11 @@ const burstFactor = 1.25
 type Leadership struct {
 	// Backoff counts every change of leader.
 	Backoff
-	lastLoad, recentLoad, usualLoad float64
+	recentLoad, usualLoad float64
 }
 
 // ObserveLoad takes the rate at which the log grew in the last tick. A load under which the leader is slow becomes the usual one only slowly.
 func (l *Leadership) ObserveLoad(bytesPerSecond float64, hasComplaint bool) {
-	l.lastLoad = bytesPerSecond
 	l.recentLoad += (bytesPerSecond - l.recentLoad) / recentLoadTicks
 	if hasComplaint {
 		l.usualLoad += (bytesPerSecond - l.usualLoad) / complaintLoadTicks
@@ -25,9 +24,6 @@ func (l *Leadership) ObserveLoad(bytesPerSecond float64, hasComplaint bool) {
 		l.usualLoad += (bytesPerSecond - l.usualLoad) / usualLoadTicks
 	}
 }
-
-// IsInBurst reports whether the last tick's load was far above the usual one. No constant load keeps that true.
-func (l *Leadership) IsInBurst() bool { return l.lastLoad > burstFactor*burstFactor*l.usualLoad }
 
 // ShouldHandOver takes the number of voters that find another voter decisively better than the leader. The leader stays
 // while the others form a majority with it, and while a burst of load explains its latency.

@@ -38,19 +38,11 @@ type Window struct {
 	usualCosts [3]int
 	// burstCost finished in the current interval while requests were queued. It counts once that interval ends.
 	burstCost int
-	// raisedMinLimit applies until raisedEndTime.
-	raisedMinLimit int
-	raisedEndTime  time.Duration
 }
 
 // SetPolicy keeps the requests in flight and the queued ones.
 func (w *Window) SetPolicy(policy WindowPolicy) {
 	w.policy, w.limit = policy, max(w.limit, policy.MinLimit)
-}
-
-// RaiseMinLimit keeps the limit at minLimit or above until endTime.
-func (w *Window) RaiseMinLimit(minLimit int, endTime time.Duration) {
-	w.raisedMinLimit, w.raisedEndTime = minLimit, endTime
 }
 
 // IsFull reports whether a new request must wait in Queue.
@@ -92,9 +84,6 @@ func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
 		w.limit += cost
 	} else if !isBelowUsualRate {
 		w.limit = max(w.policy.MinLimit, w.limit-(cost+1)/2)
-	}
-	if now < w.raisedEndTime {
-		w.limit = max(w.limit, w.raisedMinLimit)
 	}
 }
 

@@ -115,8 +115,6 @@ func TestOtherJobsPassABurstOfSmallCommits(t *testing.T) {
 	r.Run(time.Second)
 	t.Logf("burst     %v, handoff %v / %v", endTime-startTime,
 		r.Handoffs().MeasureQuantile(0.5, startTime, endTime), r.Handoffs().MeasureQuantile(0.99, startTime, endTime))
-	t.Logf("%d entries, of which one follower fetched %d",
-		r.FindLeader().Replica.Counters().ProposedEntries.Load(), r.ListFollowers()[0].Replica.Counters().FetchedAppends.Load())
 	r.expectLatency("recovered", 1.5)
 	if totals := r.SumCounters(); totals.Elections != r.totals.Elections {
 		t.Errorf("the burst caused %d elections", totals.Elections-r.totals.Elections)

@@ -63,7 +63,6 @@ type consensus struct {
 	lagProbe      lagProbe
 	proposer      proposer
 	stager        stager
-	copier        copier
 	changer       changer
 	confirmer     confirmer
 	checkpointer  checkpointer
@@ -112,7 +111,6 @@ func (r *Replica) startConsensus(unapplied []*raftpb.Entry) {
 	c.appender = appender{hardState: c.hardState, written: hardState}
 	c.proposer.paceTimer = r.loop.NewTimer(c.finishPacing)
 	c.proposer.nextForwardID = r.config.Random.Uint64() >> 1
-	c.copier = copier{batches: map[uint64][]*copiedBatch{}, copies: map[copyID]batchCopy{}, lastID: c.proposer.nextForwardID}
 	c.confirmer.nextID = r.config.Random.Uint64() >> 1
 	c.confirmer.answeredID = c.confirmer.nextID
 	c.unapplied.takenIndex = r.applied.snapshot.Index
@@ -171,7 +169,6 @@ func (c *consensus) tick() {
 	c.tickElection()
 	c.tickAppender()
 	c.tickProposer()
-	c.tickCopies()
 	c.tickConfirmer()
 	c.tickCheckpointer()
 	c.tickAppendStreams()
@@ -214,7 +211,6 @@ func (c *consensus) flush() {
 		}
 	}
 	c.releaseAppends()
-	c.requestCopies()
 	c.isFlushScheduled = false
 	c.replica.setInboxPolled(c.isBatching())
 	c.updateServing()
@@ -294,13 +290,10 @@ func (c *consensus) transmit(peer *peerState, message *raftpb.Message) {
 	case kind == raftpb.MsgAppResp && !c.admitAcknowledgment(peer, message):
 		return
 	}
-	if sender := c.describeFreshness(); outbound.conn != nil && !c.sendAbridged(peer, message, sender) {
+	if outbound.conn != nil {
+		sender := freshness{quorumAge: c.loop.Now() - c.replica.quorumTime, commitIndex: c.hardState.GetCommit()}
 		outbound.send(c.replica.codec.encodeRaft(frameRaft, message, sender))
 	}
-}
-
-func (c *consensus) describeFreshness() freshness {
-	return freshness{quorumAge: c.loop.Now() - c.replica.quorumTime, commitIndex: c.hardState.GetCommit()}
 }
 
 // admitAppend reports whether the bulk link has room for message.
@@ -335,20 +328,9 @@ func (c *consensus) admitAppend(peer *peerState, message *raftpb.Message) bool {
 func (c *consensus) dispatch(inbound *peerConn, kind frameType, body []byte) error {
 	switch kind {
 	case frameRaft:
-		if len(inbound.incomplete) > 0 {
-			return c.queueAppend(inbound, kind, body)
-		}
 		return c.handleRaft(inbound, body)
-	case frameAbridged, frameAppendFetchReply:
-		return c.queueAppend(inbound, kind, body)
-	case frameAppendFetch:
-		return c.handleAppendFetch(inbound.peer, body)
-	case frameCopy:
-		return c.handleCopy(inbound.peer, body)
-	case frameCopyRequest:
-		return c.handleCopyRequest(body)
-	case frameForward, frameCopiedForward:
-		return c.handleForward(inbound.peer, kind, body)
+	case frameForward:
+		return c.handleForward(inbound.peer, body)
 	case frameForwardReply:
 		return c.handleForwardReply(body)
 	case frameGrace:
@@ -373,10 +355,6 @@ func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 	if err != nil {
 		return err
 	}
-	return c.handleRaftMessage(inbound, message, sender)
-}
-
-func (c *consensus) handleRaftMessage(inbound *peerConn, message *raftpb.Message, sender freshness) error {
 	kind := message.GetType()
 	if message.GetFrom() != inbound.hello.identity.raftID || raft.IsLocalMsg(kind) || kind == raftpb.MsgProp || kind == raftpb.MsgSnap {
 		return fmt.Errorf("unexpected %s from Raft ID %d on the connection of Raft ID %d",

@@ -39,17 +39,11 @@ const (
 	_
 	_
 	// The following ones are sent from statemachine.LevelIsolation on.
-	framePins             // pinReport
-	frameSnapshotFetch    // snapshotFetch
-	frameSnapshotReply    // snapshotReply
-	frameEcho             // echoMessage
-	frameEchoReply        // echoMessage
-	frameCopyRequest      // copyRequest
-	frameCopy             // forwardMessage
-	frameCopiedForward    // copiedForwardMessage
-	frameAbridged         // abridgedMessage
-	frameAppendFetch      // abridgedMessage with only an id
-	frameAppendFetchReply // abridgedMessage without references
+	framePins          // pinReport
+	frameSnapshotFetch // snapshotFetch
+	frameSnapshotReply // snapshotReply
+	frameEcho          // echoMessage
+	frameEchoReply     // echoMessage
 )
 
 // channel is the purpose of a connection. Each has its own, so heartbeats never queue behind bulk data.

@@ -110,12 +110,11 @@ func (r *Replica) AcceptPeer(conn event.Conn, remote event.Peer) event.Handler {
 
 // peerConn is an accepted connection from a peer.
 type peerConn struct {
-	replica    *Replica
-	conn       event.Conn
-	name       string
-	peer       *peerState         // nil until the hello matches a member
-	hello      helloMessage       // zero until the first frame
-	incomplete []incompleteAppend // oldest first
+	replica *Replica
+	conn    event.Conn
+	name    string
+	peer    *peerState   // nil until the hello matches a member
+	hello   helloMessage // zero until the first frame
 }
 
 func newFrameError(kind frameType) error { return fmt.Errorf("unexpected frame type %d", kind) }

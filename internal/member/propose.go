@@ -37,7 +37,6 @@ type proposal struct {
 	// accepted and term are set if a follower forwarded the batch. Only the leader of term may propose it.
 	accepted func()
 	term     uint64
-	copied   *copiedBatch // nil unless followers hold the batch
 }
 
 var batchPool = sync.Pool{New: func() any { return new([]byte) }}
@@ -154,9 +153,6 @@ func (c *consensus) proposeGroup(group []proposal) error {
 	} else if c.mustPauseProposals() {
 		return errChangingVoters
 	}
-	if slices.ContainsFunc(group, func(proposed proposal) bool { return proposed.copied != nil }) {
-		c.drainReady() // The new entry then follows the last one of c.unapplied.
-	}
 	now := c.readLogClock()
 	header := statemachine.EncodeEntry(now-c.proposer.stampTime, nil)
 	// Raft clones the entry, which is the only copy that the leader allocates.
@@ -171,7 +167,6 @@ func (c *consensus) proposeGroup(group []proposal) error {
 			s.observeLogGrowth(measureProposals(group) + entryOverheadBytes)
 		}
 	}
-	c.recordCopiedBatches(group, c.unapplied.getLastIndex()+1, len(header))
 	c.proposer.stampTime = now
 	c.paceEntries(group)
 	c.replica.counters.ProposedEntries.Add(1)
@@ -206,17 +201,13 @@ func (c *consensus) forwardGroup(group []proposal) error {
 	p.forwards = append(p.forwards, forward{
 		id: p.nextForwardID, leader: leader, proposals: group, byteCount: len(batch), tick: c.replica.tickCount,
 	})
-	c.sendForward(leader, &forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch})
+	leader.bulk.sendForward(&forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch})
 	return nil
 }
 
-func (c *consensus) handleForward(follower *peerState, kind frameType, body []byte) error {
-	var message copiedForwardMessage
-	var layout wire.Layout = &message
-	if kind == frameForward {
-		layout = &message.forwardMessage
-	}
-	if err := c.replica.codec.Parse(body, layout); err != nil {
+func (c *consensus) handleForward(follower *peerState, body []byte) error {
+	var message forwardMessage
+	if err := c.replica.codec.Parse(body, &message); err != nil {
 		return err
 	}
 	if err := kv.CheckLimit("batch size in bytes", len(message.batch), maxBatchBytes); err != nil {
@@ -239,9 +230,6 @@ func (c *consensus) handleForward(follower *peerState, kind frameType, body []by
 	}
 	proposed := newProposal(message.batch, refuse)
 	proposed.term, proposed.accepted = message.term, sendReply
-	if kind == frameCopiedForward {
-		proposed.copied = &copiedBatch{copyID: copyID{follower.raftID, message.id}, holderIDs: message.targetIDs}
-	}
 	c.proposer.queue = append(c.proposer.queue, proposed)
 	c.stageTimers.recordArrival(c.loop.Now())
 	c.scheduleFlush()

@@ -31,9 +31,6 @@ type Counters struct {
 	SlowLeaderHandovers atomic.Uint64
 	// AppendWaits counts the times at which a lagging follower's next append had no credit.
 	AppendWaits atomic.Uint64
-	// FetchedAppends counts the abridged appends that arrived before one of their copies.
-	FetchedAppends       atomic.Uint64
-	followerRouteEndTime atomic.Int64
 
 	// The remaining fields belong to the Replica's loop.
 	logSyncDurations histogram.Histogram
@@ -43,7 +40,6 @@ type Counters struct {
 
 func (c *Counters) collect() map[string]uint64 {
 	return map[string]uint64{
-		"fetched_appends":       c.FetchedAppends.Load(),
 		"fetched_nodes":         c.FetchedNodes.Load(),
 		"fetch_requests":        c.FetchRequests.Load(),
 		"read_keys":             c.ReadKeys.Load(),

@@ -12,8 +12,6 @@ const (
 	// The least windows of 64 relays together are about 15 ms of the leader's output at 200 MB/s.
 	defaultMinCommitWindow = 32
 	fetchWindowRatio       = 32 // keys for each commit
-	// followerRouteWindow is the least window while four followers share the output.
-	followerRouteWindow = 4 * defaultMinCommitWindow
 	// A commit costs one more unit of its window for each commitUnitBytes.
 	commitUnitBytes = 1 << 10
 )

@@ -2,7 +2,6 @@ package server
 
 import (
 	"bytes"
-	"time"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -34,12 +33,6 @@ func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 	r.retain()
 	s.backend.Commit(message, func(reply *wire.CommitReply, err error) {
 		r.release()
-		if err == nil && reply.FollowerRouteMilliseconds != 0 && s.options.HasSendWindows {
-			s.commitWindow.RaiseMinLimit(followerRouteWindow, s.loop.Now()+time.Duration(reply.FollowerRouteMilliseconds)*time.Millisecond)
-		}
-		if err == nil && reply.FollowerRouteMilliseconds != 0 && (cost > 0 || !r.connection.isBroker() || r.connection.revision == 0) {
-			reply.FollowerRouteMilliseconds = 0
-		}
 		if r.proceed(err) && r.proceed(r.checkCommitReply(reply)) {
 			r.reply(reply)
 		}

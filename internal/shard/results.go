@@ -15,19 +15,12 @@ func (s *Shard) ReportResults(commits []statemachine.CommitEvent) {
 }
 
 func (c *callTable) answerCommits(commits []statemachine.CommitEvent) {
-	const followerRouteMilliseconds = 100
-	prefersFollowerRoute := c.shard.replica.PrefersFollowerRoute()
 	for index := range commits {
 		if !c.isOwnTag(commits[index].Tag) {
 			continue
 		}
 		if proposal, _ := c.takeProposal(commits[index].Tag); proposal.onCommit != nil {
-			reply := &commits[index].Reply
-			if prefersFollowerRoute {
-				reply = new(*reply)
-				reply.FollowerRouteMilliseconds = followerRouteMilliseconds
-			}
-			proposal.onCommit(reply, nil)
+			proposal.onCommit(&commits[index].Reply, nil)
 		}
 	}
 }

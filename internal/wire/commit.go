@@ -118,8 +118,6 @@ type CommitReply struct {
 	FailedCondition uint32
 	// Sums holds the new value of each OperationAdd and each size of Operation.ReportsSize, in order.
 	Sums []int64
-	// FollowerRouteMilliseconds is how long a relay should commit through its follower. It is sent only to a broker of revision 1.
-	FollowerRouteMilliseconds uint32
 }
 
 // Type implements Message.
@@ -133,7 +131,6 @@ func (m *CommitReply) Code(c *Codec) {
 	c.Uint64(&m.LogIndex)
 	Uint(c, &m.FailedCondition)
 	Slice(c, &m.Sums, kv.MaxCommitOperations, (*Codec).Int64)
-	c.OptionalUint32(&m.FollowerRouteMilliseconds)
 }
 
 // MaxSmallCommitBytes is the size of a CommitBody above which it is background traffic: it takes the bulk links, and the leader stages it.
