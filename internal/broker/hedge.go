@@ -54,6 +54,9 @@ func (h *hedger) addCandidate(request hedgeable, sequence uint64, now time.Durat
 func (h *hedger) observeReply(sendTime time.Duration) {
 	now := h.broker.loop.Now()
 	h.budget.ObserveReply(now-sendTime, now)
+	if h.budget.IsLinkSuspect() && !h.broker.burst.isActive(sendTime) {
+		h.broker.standbys.scheduleRound()
+	}
 	h.dropFinished()
 }
 
@@ -80,6 +83,9 @@ func (h *hedger) sendDueHedges() {
 			return
 		}
 		h.firstIndex++
+		if h == &b.fetchHedger && b.burst.isActive(oldest.sendTime) {
+			continue
+		}
 		if standby := b.standbys.selectHedgeLink(); standby != nil && h.budget.TakeHedge() {
 			b.counters.Hedges++
 			oldest.request.sendHedge(standby)

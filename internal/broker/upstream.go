@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -278,7 +279,7 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 		}
 		if l == u.faster && u.parent != nil {
 			b.counters.SlowParentMoves++
-			b.standbys.standbys[u.parent.parentIndex].backoff.RecordMove(b.loop.Now())
+			b.standbys.standbys[u.parent.parentIndex].backoff.RecordMove(u.addJitter(flow.MinParentBackoff), b.loop.Now())
 			u.parent.close(errSlow)
 		}
 		for _, replaced := range append([]*link{u.parent, u.rootless}, u.candidates...) {
@@ -306,7 +307,7 @@ func (u *upstream) isBetterParent(candidate *link, version uint64) bool {
 	case candidate == u.faster:
 		return health <= currentHealth
 	case currentHealth == healthy && version < candidate.dialVersion:
-		// It could answer no fetch. A member that catches up reports no lag just after each of its measurements starts.
+		// It could answer no fetch.
 		return false
 	case health == healthy && currentHealth == healthy:
 		return u.getRank(candidate.parentIndex) < u.getRank(u.parent.parentIndex)

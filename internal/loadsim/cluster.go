@@ -3,6 +3,7 @@
 package loadsim
 
 import (
+	"cmp"
 	"fmt"
 	"log/slog"
 	"math/rand/v2"
@@ -48,6 +49,8 @@ type Scale struct {
 	// HasJobCommits selects the key names, key counts and value sizes of the jobs workload, which matter to an
 	// encoding (journal/replication-bytes.md). Otherwise a commit has one key, and a run takes less CPU time.
 	HasJobCommits bool
+	// A cache has 1 MiB if its size is zero.
+	RelayCacheBytes, LeafCacheBytes int
 }
 
 var (
@@ -192,7 +195,11 @@ func (c *Cluster) startBrokers(topology *config.Cluster) {
 	for index := range topology.Brokers {
 		listed := &topology.Brokers[index]
 		n := c.newNode(event.RoleBroker, listed.Name)
-		options := node.BrokerOptions{Broker: broker.Config{Random: c.newRandom(), CacheBytes: 1 << 20}}
+		cacheBytes := c.scale.LeafCacheBytes
+		if listed.IsRelay {
+			cacheBytes = c.scale.RelayCacheBytes
+		}
+		options := node.BrokerOptions{Broker: broker.Config{Random: c.newRandom(), CacheBytes: cmp.Or(cacheBytes, 1<<20)}}
 		brokerConfig := options.BuildBrokerConfig(topology, listed)
 		brokerConfig.Server.Logger, brokerConfig.OnReady = c.logger.With("node", n.Name), nil
 		for index, parent := range brokerConfig.Parents {

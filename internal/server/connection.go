@@ -49,6 +49,9 @@ type connection struct {
 func (s *Server) Accept(conn event.Conn, peer event.Peer) event.Handler {
 	c := &connection{server: s, conn: conn, peer: peer, index: len(s.connections), share: &share{}}
 	c.startHelloTimer()
+	if paced, isPaced := conn.(event.PacedConn); isPaced {
+		paced.PaceLargeInput(s.background)
+	}
 	s.connections = append(s.connections, c)
 	return c
 }
@@ -92,6 +95,7 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 	}
 	switch messageType {
 	case wire.TypeRead:
+		s.background.CountSmallRequest()
 		if c.isStandby && c.refuseProbe(id, body) || s.tryLocalRead(c, id, body) {
 			return nil
 		}
@@ -107,6 +111,9 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 	case wire.TypeFetch:
 		return startRequest(c, id, body, s.serveFetch)
 	case wire.TypeCommit:
+		if len(body) <= wire.MaxSmallCommitBytes {
+			s.background.CountSmallRequest()
+		}
 		return startRequest(c, id, body, s.serveCommit)
 	case wire.TypeConfirm:
 		return startRequest(c, id, body, s.routeConfirm)
@@ -209,22 +216,27 @@ func (c *connection) isBroker() bool { return c.peer.Role == event.RoleBroker }
 func (c *connection) send(id uint64, message wire.Message) {
 	s := c.server
 	s.counters.countMessage(message)
-	frame := s.frame[:0]
+	var frameBytes int
 	reply, isRead := message.(*wire.ReadReply)
 	isWide := isRead && len(reply.Items) > maxNarrowReadKeys
 	if isWide && !reply.IsShared() {
-		replyBytes := measureReadReply(reply)
-		c.conn.PrepareSend(replyBytes)
-		frame = slices.Grow(frame, replyBytes)
+		frameBytes = c.sendWideReply(id, reply)
+	} else {
+		frameBytes = c.sendFrame(s.frame, id, message)
 	}
-	frame, frameBytes := s.codec.SendFrame(c.conn, frame, id, message)
 	c.usage.countReply(frameBytes)
-	if cap(frame) <= maxScratchBytes {
-		s.frame = frame
-	}
 	if isWide && frameBytes > maxNarrowReplyBytes {
 		s.wideReads.addReceiver(c)
 	}
+}
+
+// sendFrame encodes message into buffer, which becomes the server's scratch space unless it is too large.
+func (c *connection) sendFrame(buffer []byte, id uint64, message wire.Message) (frameBytes int) {
+	frame, frameBytes := c.server.codec.SendFrame(c.conn, buffer, id, message)
+	if cap(frame) <= maxScratchBytes {
+		c.server.frame = frame
+	}
+	return frameBytes
 }
 
 func (c *connection) close(reason error) {
