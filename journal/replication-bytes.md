@@ -8,7 +8,7 @@ removed. A simulated burst of 200,000 commits then took 2.0 s in place of 0.8 s,
 ## Method
 
 All figures are simulated: `go test ./internal/loadsim -v -run NAME -peak -jobs`, one run with seed 1 unless stated. No variant ran on real machines for this entry.
-`-jobs` takes the benchmark's key names and incompressible values. Latencies are other jobs' handoff p50 / p99 in ms. Each named commit is followed by its revert.
+`-jobs` takes the benchmark's key names and incompressible values. Latencies are other jobs' handoff p50 / p99 in ms. Each option's commit is followed by its revert.
 `6176ce8` is on top of `5848750`, and the others on top of `4cd0c5a`.
 
 ## Options
@@ -19,12 +19,13 @@ All figures are simulated: `go test ./internal/loadsim -v -run NAME -peak -jobs`
 | Healthy | 17.4 / 23.6 | 17.4 / 23.9 | 17.4 / 23.6 | 17.4 / 23.9 |
 | Its leader's output | 67 MB/s | 61 MB/s | 67 MB/s | 67 MB/s |
 | Burst | 2.00 s, 32 / 47 | 1.83 s, 31 / 46 | 0.69 s, 37 / 60 | 0.68 s, 36 / 56 |
-| After the burst | 17 / 24 | | **186 / 223**, an election | 17 / 24 |
+| After the burst | 17 / 24 | 17 / 24 | **186 / 223**, an election | 17 / 24 |
 | Leader's link 10% short, from 3 s on | 17 / 24 | **p50 878**, no handover | **201 / 220** | 17 / 25 |
 | 3% short, two followers pause 3 s: catch-up | 2.3 s, 56 / 162 (`5848750`: 2.2 s, 70 / 218) | 2.3 s, 73 / 232 | **Over 10 s, p50 4,410** | 2.9 s, 158 / 305 |
 | After the leader stalls beside a lagging follower | 18 / 24 | | 18 / 25, but its lag is 983 ms in place of 254 | 18 / 24 |
 
 The missing handover with S2 was not explained. The link is limited relative to what it carried, so compression should not matter to it.
+Plain Raft on top of `45db356` handed over with each of seeds 1 to 4.
 
 At the small scale, `6176ce8` passes the same tests as its base. Both fail `relay-cpu` and `minority-cpu`. That scale hardly ever selects the copies.
 With their thresholds removed, the three `TestSchedules` tests of package simulation pass, with 78,577 entries completed from copies and 3,816 appends fetched.
