@@ -39,7 +39,7 @@ func TestFollowersCatchUpWithSpareBandwidth(t *testing.T) {
 			for _, n := range r.Members {
 				n.Machine.BytesPerSecond = leader.Machine.BytesPerSecond
 			}
-			r.healthy = r.measurePeriod("limited", measuredTime)
+			r.measurePeriod("limited", measuredTime)
 			r.pauseNodes(pause, r.listMinority()...)
 			// The paused followers lack half of the leader's output.
 			r.expectCatchUp(time.Duration(float64(pause/2) / (factor - 1) / minUtilization))
