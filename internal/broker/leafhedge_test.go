@@ -7,6 +7,7 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
