@@ -59,6 +59,7 @@ type callTable struct {
 	// batch holds the commands with tags above proposedTag, up to lastTag.
 	batch                []byte
 	proposedTag, lastTag uint64
+	copyWorker           event.Worker // nil until it is needed
 
 	proposals    map[uint64]pendingProposal
 	barriers     map[string][]barrierWaiter
@@ -84,7 +85,26 @@ func (s *Shard) Commit(message *wire.Commit, done func(*wire.CommitReply, error)
 		defer s.calls.proposeBatch()
 	}
 	tag := s.calls.addProposal(pendingProposal{deadline: s.loop.Now() + message.Timeout, onCommit: done})
-	s.calls.batch = statemachine.AppendCommit(s.calls.batch, tag, message.Body)
+	if len(message.Body) > event.MaxCopiedFrameBytes {
+		s.calls.proposeSharedCommit(tag, message.Body)
+	} else {
+		s.calls.batch = statemachine.AppendCommit(s.calls.batch, tag, message.Body)
+	}
+}
+
+// proposeSharedCommit copies body, which is part of a shared frame, off the loop. tag must be the only one that is not proposed.
+func (c *callTable) proposeSharedCommit(tag uint64, body []byte) {
+	if c.copyWorker == nil {
+		c.copyWorker = c.shard.loop.NewWorker()
+	}
+	c.proposedTag = tag
+	var batch []byte
+	c.copyWorker.Do(func() { batch = statemachine.AppendCommit(nil, tag, body) }, func() {
+		// A change of the leader or of the store has failed the call otherwise.
+		if _, isOpen := c.proposals[tag]; isOpen {
+			c.proposeCommands(batch, tag, tag)
+		}
+	})
 }
 
 // Arrive implements server.Backend.
@@ -168,6 +188,10 @@ func (c *callTable) proposeBatch() {
 	if len(batch) <= member.MaxCopiedBatchBytes {
 		c.batch = batch[:0] // Propose copies it.
 	}
+	c.proposeCommands(batch, firstTag, lastTag)
+}
+
+func (c *callTable) proposeCommands(batch []byte, firstTag, lastTag uint64) {
 	c.shard.replica.Propose(batch, func(refusal error) {
 		c.shard.loop.Post(func() {
 			for tag := firstTag; tag <= lastTag; tag++ {
