@@ -12,9 +12,10 @@ import (
 
 // The first bytes and the sizes of the nodes. Package tree describes their layout.
 const (
-	KindManifest, KindChunk = 0x12, 0x13
-	HeaderBytes             = 8
-	ManifestHeaderBytes     = HeaderBytes + 4
+	KindManifest        = 0x12
+	KindChunk           = 0x13
+	HeaderBytes         = 8
+	ManifestHeaderBytes = HeaderBytes + 4
 	// ChunkBytes is the size of the data in each chunk of a value but the last. The whole node is then 32 KiB.
 	ChunkBytes = 32<<10 - HeaderBytes
 )
