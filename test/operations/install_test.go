@@ -76,9 +76,12 @@ func TestPackagesRunAJob(t *testing.T) {
 			dpkg-deb --field "$1"/rootcast_*_"$2".deb Version`, output, architecture)
 		binary := filepath.Join(root, "usr/bin/rootcast")
 		requireStaticExecutable(t, binary, machine)
+		requireLinkedFiles(t, filepath.Join(root, "usr/share/doc/rootcast"))
 		if architecture == runtime.GOARCH {
 			requireContains(t, version, runShell(t, findRepository(t), "git rev-parse HEAD")[:7])
 			requireInstallationRunsJob(t, binary, filepath.Join(root, "usr/share/doc/rootcast/examples"), version+" ")
+			runShell(t, filepath.Join(root, "usr/src/rootcast"), `make -s -C clients/c install PREFIX="$1"
+				test -f cmd/rootcast-pmix/Makefile; grep -qF "ROOTCAST_VERSION \"${2%%+*}\"" clients/python/librootcast/rootcast.h`, t.TempDir(), version)
 		}
 	}
 }
@@ -92,6 +95,16 @@ func TestBuildFromGitURLRunsAJob(t *testing.T) {
 	runShell(t, directory, `git clone --quiet "file://$1" source; GOBIN="$PWD/bin" go -C source install -trimpath ./cmd/rootcast
 		mv source/examples .; rm -rf source`, findRepository(t))
 	requireInstallationRunsJob(t, filepath.Join(directory, "bin/rootcast"), filepath.Join(directory, "examples"), release.FormatVersion())
+}
+
+// requireLinkedFiles checks the relative links of the packaged pages in directory.
+func requireLinkedFiles(t *testing.T, directory string) {
+	for link := range strings.Lines(runShell(t, directory, `grep -oP '\]\(\K[^#)]+' *.md docs/*.md examples/*.md`)) {
+		page, target, _ := strings.Cut(strings.TrimSpace(link), ":")
+		if _, err := os.Stat(filepath.Join(directory, filepath.Dir(page), target)); err != nil && !strings.Contains(target, "://") {
+			t.Errorf("page %s links to %s, which the package lacks", page, target)
+		}
+	}
 }
 
 func requireStaticExecutable(t *testing.T, path string, machine elf.Machine) {
