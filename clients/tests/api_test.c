@@ -10,7 +10,7 @@
 #include <sys/wait.h>
 #include <unistd.h>
 
-enum { THREAD_COUNT = 8, ADD_COUNT = 20 };
+enum { THREAD_COUNT = 8, ADD_COUNT = 20, LARGE_VALUE_BYTES = 2 << 20 };
 
 static rootcast_session *session;
 static rootcast_bytes key;
@@ -121,6 +121,34 @@ static void test_fork(int inherited_socket_count) {
   EXPECT(rootcast_add(session, key, 0, NULL, &sum) == ROOTCAST_OK && sum == (THREAD_COUNT + 2) * ADD_COUNT);
 }
 
+static void *call_until_closed(void *rank) {
+  rootcast_lease *lease;
+  rootcast_result result;
+  EXPECT_OK(rootcast_grant_lease(session, 60000, NULL, &lease));
+  rootcast_status status = rootcast_barrier(session, key, (int)(intptr_t)rank, THREAD_COUNT + 1, NULL, NULL);
+  while (status == ROOTCAST_OK) {
+    status = rootcast_list(session, key, 0, NULL, &result);
+    EXPECT(status != ROOTCAST_OK || result.entries[0].value.size == LARGE_VALUE_BYTES);
+    rootcast_free_result(&result);
+  }
+  EXPECT(status == ROOTCAST_CLOSED && rootcast_check_lease(lease) == ROOTCAST_CLOSED);
+  rootcast_free_lease(lease);
+  return NULL;
+}
+
+// Closes the client while threads hold parts of a value of several pages.
+static void test_close(rootcast_client *client) {
+  static char value[LARGE_VALUE_BYTES];
+  EXPECT_OK(rootcast_put(session, key, (rootcast_bytes){value, sizeof value}, NULL, NULL));
+  pthread_t threads[THREAD_COUNT];
+  for (intptr_t rank = 0; rank < THREAD_COUNT; rank++)
+    EXPECT(pthread_create(&threads[rank], NULL, call_until_closed, (void *)rank) == 0);
+  EXPECT_OK(rootcast_barrier(session, key, THREAD_COUNT, THREAD_COUNT + 1, NULL, NULL));
+  usleep(100000);
+  rootcast_close_client(client);
+  for (int rank = 0; rank < THREAD_COUNT; rank++) pthread_join(threads[rank], NULL);
+}
+
 int main(int argc, char **argv) {
   EXPECT(argc == 2);
   key = rootcast_wrap_string(argv[1]);
@@ -133,6 +161,7 @@ int main(int argc, char **argv) {
   test_cancellation();
   test_threads();
   test_fork(inherited_socket_count);
+  test_close(client);
   rootcast_free_session(session);
   rootcast_free_client(client);
   EXPECT(count_sockets() == inherited_socket_count);

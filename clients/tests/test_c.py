@@ -1,4 +1,4 @@
-"""Programs that are compiled against the installed librootcast."""
+"""The packages librootcast and rootcast-pmix, and programs that are compiled against the former."""
 
 import subprocess
 from pathlib import Path
@@ -36,6 +36,12 @@ def test_job_of_three_languages(cluster: Cluster, peer: Session, prefix: str, tm
         peer.barrier(prefix + "published", 2, 3)
         assert read_output(c_rank) == "rank 0 sees node0:29500 node1:29500 python\n"
         assert read_output(fortran_rank) == "rank 1 sees node0:29500 node1:29500 python\n"
+
+
+def test_launcher_finds_packaged_pmix_helper(cluster: Cluster) -> None:
+    command = ["rootcast", "exec", "-n", "2", "--", "printenv", "PMIX_RANK"]
+    with start_process(*command, endpoint=cluster.endpoints[0]) as launcher:
+        assert sorted(read_output(launcher).split()) == ["0", "1"]
 
 
 @pytest.mark.parametrize("source", ["c/rank.c", "fortran/rank.f90"])

@@ -15,6 +15,8 @@ from subprocess import Popen
 
 import pytest
 import torch.distributed as dist
+from torch.distributed.elastic.rendezvous.api import RendezvousClosedError, RendezvousParameters
+from torch.distributed.elastic.rendezvous.registry import get_rendezvous_handler
 from torch.distributed.elastic.utils.store import synchronize
 
 import rootcast
@@ -150,6 +152,14 @@ def test_training_restarts_after_killed_rank(cluster: Cluster, key: str) -> None
         os.kill(int(line.split()[-1]), signal.SIGKILL)
         output = "".join(read_output(agent) for agent in agents)
     assert sorted(re.findall(r"rank (\d) started at step [1-9]\d*, and has weight 3.000", output)) == ["0", "1"]
+
+
+def test_ended_run_names_its_id(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("ROOTCAST_ENDPOINT", cluster.endpoints[0])
+    parameters = RendezvousParameters("rootcast", "", "42", 1, 1, local_addr="127.0.0.1", prefix=prefix)
+    assert get_rendezvous_handler(parameters).shutdown()
+    with pytest.raises(RendezvousClosedError, match=f"--rdzv-id '42' under prefix '{prefix}' has ended"):
+        get_rendezvous_handler(parameters).next_rendezvous()
 
 
 def test_unmodified_script(cluster: Cluster, tmp_path: Path) -> None:

@@ -9,6 +9,7 @@ from . import _native
 from ._lease import Lease
 from ._token import Token
 from ._types import (
+    INT32_RANGE,
     SESSION,
     CommitResult,
     Condition,
@@ -18,6 +19,8 @@ from ._types import (
     Operation,
     Value,
     build_entries,
+    convert_integer,
+    convert_lease_id,
     convert_ttl,
 )
 from ._watch import Watch
@@ -142,6 +145,7 @@ class Session:
 
     def barrier(self, name: Key, rank: int, size: int, *, timeout: float | None = None) -> Token:
         """Wait for ranks 0 to size-1, or raise BarrierAbortedError. The token covers their earlier writes."""
+        rank, size = convert_integer("rank", rank, INT32_RANGE), convert_integer("size", size, INT32_RANGE)
         return Token(*_native.barrier(self._handle, self._select_timeout(timeout), name, rank, size))
 
     def watch(self, key: Key, freshness: Freshness = SESSION) -> Watch:
@@ -160,10 +164,12 @@ class Session:
 
     def resume_lease(self, lease_id: int, *, timeout: float | None = None) -> Lease:
         """Start to renew an existing lease, or raise LeaseExpiredError."""
+        lease_id = convert_lease_id(lease_id)
         return Lease(_native.resume_lease(self._handle, self._select_timeout(timeout), lease_id), self.revoke_lease)
 
     def revoke_lease(self, lease_id: int, *, timeout: float | None = None) -> Token:
         """End a lease, and delete its keys in one commit."""
+        lease_id = convert_lease_id(lease_id)
         return Token(*_native.revoke_lease(self._handle, self._select_timeout(timeout), lease_id))
 
 

@@ -5,7 +5,12 @@ import uuid
 from collections.abc import Callable
 from datetime import timedelta
 
-from torch.distributed.elastic.rendezvous.api import RendezvousHandler, RendezvousInfo, RendezvousParameters
+from torch.distributed.elastic.rendezvous.api import (
+    RendezvousClosedError,
+    RendezvousHandler,
+    RendezvousInfo,
+    RendezvousParameters,
+)
 from torch.distributed.elastic.rendezvous.c10d_rendezvous_backend import C10dRendezvousBackend
 from torch.distributed.elastic.rendezvous.dynamic_rendezvous import create_handler
 
@@ -35,7 +40,13 @@ class Handler(RendezvousHandler):
         self._handler = create_handler(self._store, C10dRendezvousBackend(self._store, parameters.run_id), parameters)
 
     def next_rendezvous(self) -> RendezvousInfo:
-        rendezvous = self._handler.next_rendezvous()
+        try:
+            rendezvous = self._handler.next_rendezvous()
+        except RendezvousClosedError as error:
+            raise RendezvousClosedError(
+                f"the run with --rdzv-id {self.get_run_id()!r} under prefix {self._store.prefix!r} has ended: "
+                "expected a new --rdzv-id for each run"
+            ) from error
         # All agents take the first one's ID, so that restarted workers cannot read the addresses of an earlier round.
         round_id = rendezvous.store.compare_set("rootcast_round_id", "", uuid.uuid4().hex).decode()
         os.environ[PREFIX_VARIABLE] = f"{self._store.prefix}workers/{round_id}/"

@@ -1,6 +1,7 @@
 """The arguments and results of calls. The numbers of modes and kinds are those of rootcast.h."""
 
 import math
+import operator
 from typing import NamedTuple, TypeAlias
 
 from . import _native
@@ -10,6 +11,10 @@ from ._token import Token
 Key: TypeAlias = str | bytes
 Value: TypeAlias = bytes | bytearray | memoryview
 
+INT32_RANGE = range(-(2**31), 2**31)
+_INT64_RANGE = range(-(2**63), 2**63)
+_UINT64_RANGE = range(2**64)
+
 
 def convert_value(value: Value) -> bytes:
     if not isinstance(value, Value):
@@ -17,10 +22,34 @@ def convert_value(value: Value) -> bytes:
     return bytes(value)
 
 
+def convert_integer(name: str, value: int, valid_range: range) -> int:
+    try:
+        integer = operator.index(value)
+    except TypeError:
+        raise TypeError(f"{name} has type {type(value)}: expected int") from None
+    if not valid_range.start <= integer < valid_range.stop:
+        raise InvalidArgumentError(f"{name} is {integer}: expected {valid_range.start} to {valid_range.stop - 1}")
+    return integer
+
+
+def convert_lease_id(lease_id: int) -> int:
+    return convert_integer("lease_id", lease_id, _UINT64_RANGE[1:])
+
+
+def _convert_to_milliseconds(name: str, seconds: float) -> float:
+    if not hasattr(seconds, "__float__"):
+        raise TypeError(f"{name} has type {type(seconds)}: expected a number of seconds")
+    milliseconds = float(seconds) * 1000
+    if not abs(milliseconds) < _INT64_RANGE.stop:
+        raise InvalidArgumentError(f"{name} is {seconds}: expected a number of seconds below 2**63 ms")
+    return milliseconds
+
+
 def convert_ttl(ttl: float) -> int:
-    if not 0 < ttl < math.inf:
+    ttl_ms = math.ceil(_convert_to_milliseconds("ttl", ttl))
+    if ttl_ms <= 0:
         raise InvalidArgumentError(f"ttl is {ttl}: expected a positive number of seconds")
-    return math.ceil(ttl * 1000)
+    return ttl_ms
 
 
 class Freshness(NamedTuple):
@@ -38,7 +67,7 @@ class Freshness(NamedTuple):
     @staticmethod
     def max_staleness(seconds: float) -> "Freshness":
         """At least as new as the session, and with every commit acknowledged more than seconds ago."""
-        return Freshness(3, staleness_ms=math.floor(seconds * 1000))
+        return Freshness(3, staleness_ms=math.floor(_convert_to_milliseconds("max_staleness", seconds)))
 
     @staticmethod
     def exactly(token: Token | str) -> "Freshness":
@@ -62,7 +91,7 @@ class Condition(NamedTuple):
     @staticmethod
     def version_equals(key: Key, version: int) -> "Condition":
         """The key's modified version is version, where 0 means absent."""
-        return Condition(1, key, version=version)
+        return Condition(1, key, version=convert_integer("version", version, _UINT64_RANGE))
 
     @staticmethod
     def value_equals(key: Key, value: Value) -> "Condition":
@@ -75,7 +104,7 @@ class Condition(NamedTuple):
     @staticmethod
     def unchanged_since(key: Key, version: int) -> "Condition":
         """The key was neither written nor deleted after version."""
-        return Condition(4, key, version=version)
+        return Condition(4, key, version=convert_integer("version", version, _UINT64_RANGE))
 
 
 class Operation(NamedTuple):
@@ -91,9 +120,8 @@ class Operation(NamedTuple):
     @staticmethod
     def put(key: Key, value: Value, *, lease_id: int | None = None, ttl: float | None = None) -> "Operation":
         """Set key, until the lease ends or ttl seconds pass if either is given."""
-        if lease_id == 0:
-            raise InvalidArgumentError("lease_id is 0: expected the id of a Lease")
-        return Operation(1, key, convert_value(value), 0, lease_id or 0, 0 if ttl is None else convert_ttl(ttl))
+        lease_id = 0 if lease_id is None else convert_lease_id(lease_id)
+        return Operation(1, key, convert_value(value), 0, lease_id, 0 if ttl is None else convert_ttl(ttl))
 
     @staticmethod
     def delete(key: Key) -> "Operation":
@@ -107,7 +135,7 @@ class Operation(NamedTuple):
     @staticmethod
     def add(key: Key, delta: int) -> "Operation":
         """Add delta to a decimal value. An absent key counts as 0."""
-        return Operation(5, key, delta=delta)
+        return Operation(5, key, delta=convert_integer("delta", delta, _INT64_RANGE))
 
     @staticmethod
     def append(key: Key, value: Value) -> "Operation":
