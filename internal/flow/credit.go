@@ -19,8 +19,7 @@ const (
 type Credit struct {
 	extraBytes int // above minCreditBytes
 	// usualLatency is of the commits without a background stream.
-	usualLatency    Median
-	previousLatency time.Duration
+	usualLatency Median
 	// isUsed, isExhausted and sentBytes describe the time since the last sample.
 	isUsed, isExhausted bool
 	sentBytes           int
@@ -33,13 +32,10 @@ func (c *Credit) ObserveProposal(now time.Duration) { c.idleTime = now + foregro
 
 // ObserveCommit takes the time that a majority needed for one entry. Samples must not overlap.
 func (c *Credit) ObserveCommit(latency, now time.Duration) {
-	// A standing queue delays consecutive samples, and a host's noise mostly single ones.
-	standingLatency := min(latency, c.previousLatency)
-	c.previousLatency = latency
 	switch step := (minCreditBytes + c.extraBytes) / 4; {
 	case !c.isUsed:
 		c.usualLatency.Observe(latency, now)
-	case standingLatency <= AddMargin(c.usualLatency.value):
+	case latency <= AddMargin(c.usualLatency.value):
 		// A stream that is stalled does not show that the network has room.
 		if c.isExhausted && c.sentBytes >= step/2 {
 			c.extraBytes = min(c.extraBytes+step/2, MaxCreditBytes-minCreditBytes)
