@@ -1,5 +1,7 @@
 # Copies of forwarded batches
 
+Release 0.4.0 replaced the copies, the route switch, the pacer and the hedges to the leader. c44952b is the last commit with them. See [replication-credit.md](replication-credit.md) and [parent-choice.md](parent-choice.md).
+
 ## Problem
 
 The leader sent each entry to four followers, over a network that carries about 200 MB/s from one machine. The publishing of `exchange` is 264 MB of

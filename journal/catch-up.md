@@ -1,5 +1,7 @@
 # A member that is far behind
 
+Release 0.4.0 replaced the copies, the route switch, the pacer and the hedges to the leader. c44952b is the last commit with them. See [replication-credit.md](replication-credit.md) and [parent-choice.md](parent-choice.md).
+
 ## Problem
 
 A follower that restarted at peak was 710,000 versions behind after 30 s, and handoff p50 rose from 74 to 262 ms meanwhile. In other runs, followers that had

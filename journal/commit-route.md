@@ -1,5 +1,7 @@
 # The route of a commit
 
+Release 0.4.0 replaced the copies, the route switch, the pacer and the hedges to the leader. c44952b is the last commit with them. See [replication-credit.md](replication-credit.md) and [parent-choice.md](parent-choice.md).
+
 ## Problem
 
 A relay's parent is a follower. The relay can send commits to that parent, which forwards them in batches, or open a second

@@ -1,5 +1,7 @@
 # Token reads behind a lagging member
 
+Release 0.4.0 replaced the copies, the route switch, the pacer and the hedges to the leader. c44952b is the last commit with them. See [replication-credit.md](replication-credit.md) and [parent-choice.md](parent-choice.md).
+
 ## Problem
 
 A relay commits at the leader and reads from a follower. A token read therefore waits for the slower of the two, and a relay left
