@@ -4,8 +4,8 @@ import "time"
 
 const (
 	// A loop is contended while it gets a small request every contendedRequestInterval, over at least contentionInterval.
-	contendedRequestInterval = 20 * time.Millisecond
-	contentionInterval       = 100 * time.Millisecond
+	contendedRequestInterval = 10 * time.Millisecond
+	contentionInterval       = time.Second
 	// backgroundPauseFactor leaves the tasks a quarter of the loop's time.
 	backgroundPauseFactor = 3
 	// These bound one pause, and that pause times the number of queued tasks, so that no transfer times out.
