@@ -110,7 +110,7 @@ func (b *Broker) FetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare 
 		b.markContendedKeys(keys)
 	}
 	b.counters.FetchedKeys += uint64(len(fetch.keys))
-	b.burst.countKeys(len(fetch.keys), b.loop.Now())
+	b.burst.countKeys(len(fetch.keys), b.loop.TurnTime())
 	b.lastKeyFetch++
 	fetch.sequence, fetch.isPartial, fetch.done = b.lastKeyFetch, len(fetch.keys) < len(keys), done
 	for index, keyFingerprint := range fetch.fingerprints {
@@ -122,7 +122,7 @@ func (b *Broker) FetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare 
 	if err := fetch.sendRequest(); err != nil {
 		fetch.finish(nil, err)
 	} else if len(readKeys) <= maxHedgedKeys {
-		fetch.hedger, fetch.readKeys, fetch.sendTime = &b.fetchHedger, readKeys, b.loop.Now()
+		fetch.hedger, fetch.readKeys, fetch.sendTime = &b.fetchHedger, readKeys, b.loop.TurnTime()
 		if minVersion > b.server.Version() {
 			fetch.hedger = &b.pullHedger
 		}

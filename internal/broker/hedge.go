@@ -52,7 +52,7 @@ func (h *hedger) addCandidate(request hedgeable, sequence uint64, now time.Durat
 
 // observeReply is called when the parent has answered a candidate, which is then no longer open.
 func (h *hedger) observeReply(sendTime time.Duration) {
-	now := h.broker.loop.Now()
+	now := h.broker.loop.TurnTime()
 	h.budget.ObserveReply(now-sendTime, now)
 	if h.budget.IsLinkSuspect() && !h.broker.burst.isActive(sendTime) {
 		h.broker.standbys.scheduleRound()

@@ -139,7 +139,7 @@ func (l *link) startCall(request wire.Request, handle replyHandler) error {
 
 // HandleFrame implements event.Handler.
 func (l *link) HandleFrame(frame []byte) {
-	l.lastHeard = l.broker.loop.Now()
+	l.lastHeard = l.broker.loop.TurnTime()
 	messageType, id, body, err := wire.SplitFrame(frame)
 	if err == nil {
 		err = l.dispatch(messageType, id, body)

@@ -108,7 +108,7 @@ func (e *entryRead) continueFrom(result lookup) {
 		if e.segment == segmentUnpaced {
 			s.segments.unpacedCount++
 		} else if s.options.HasSendWindows {
-			if e.windowKeyCount, e.fetchTime = len(keys), s.loop.Now(); isWide {
+			if e.windowKeyCount, e.fetchTime = len(keys), s.loop.TurnTime(); isWide {
 				// A wide read has a budget of its own, and must not close the window by itself.
 				e.windowKeyCount = min(len(keys), maxNarrowReadKeys)
 			}
@@ -170,7 +170,7 @@ func (e *entryRead) handleFetch(reply *wire.ReadReply, err error) {
 	}
 	if keyCount := e.windowKeyCount; keyCount > 0 {
 		e.windowKeyCount = 0
-		defer s.fetchWindow.FinishRequest(keyCount, e.fetchTime, s.loop.Now(), err)
+		defer s.fetchWindow.FinishRequest(keyCount, e.fetchTime, s.loop.TurnTime(), err)
 	}
 	switch {
 	case r.isFinished:

@@ -158,7 +158,7 @@ func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyB
 
 // insert admits r, whose cost is that of its message so far.
 func (t *requestTable) insert(r *request, c *connection, id uint64, message wire.Request) {
-	now := t.server.loop.Now()
+	now := t.server.loop.TurnTime()
 	r.connection, r.id, r.messageType, r.deadline = c, id, message.Type(), now+max(message.GetTimeout(), time.Millisecond)
 	r.cost, r.index, r.referenceCount = r.cost+requestOverheadBytes, len(c.requests), 1
 	r.timing.kind, r.timing.stageStartTime = classifyRequest(message), now

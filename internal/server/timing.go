@@ -91,7 +91,7 @@ type requestTiming struct {
 }
 
 func (r *request) endTimedStage() {
-	now := r.connection.server.loop.Now()
+	now := r.connection.server.loop.TurnTime()
 	r.timing.durations[timedStages[r.stage]] += now - r.timing.stageStartTime
 	r.timing.stageStartTime = now
 }

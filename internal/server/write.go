@@ -28,7 +28,7 @@ func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 		return
 	}
 	s.commitWindow.StartRequest(cost)
-	startTime := s.loop.Now()
+	startTime := s.loop.TurnTime()
 	r.enterStage(stageBackend)
 	r.retain()
 	s.backend.Commit(message, func(reply *wire.CommitReply, err error) {
@@ -37,7 +37,7 @@ func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 			r.reply(reply)
 		}
 		if cost > 0 {
-			s.commitWindow.FinishRequest(cost, startTime, s.loop.Now(), err)
+			s.commitWindow.FinishRequest(cost, startTime, s.loop.TurnTime(), err)
 		}
 	})
 }

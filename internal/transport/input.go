@@ -103,6 +103,7 @@ func (c *conn) readFrames() (needsTurn bool) {
 	}
 	// A large frame that the handler forwards counts as output from then on.
 	c.setHeldInput(0)
+	c.loop.turnTime = 0
 	rest, isStarved, err := c.deliverFrames(data)
 	if c.isClosed {
 		return false

@@ -39,6 +39,7 @@ type Loop struct {
 
 	// The remaining fields, and those of the timers and connections, belong to the running batch.
 	isClosing            bool
+	turnTime             time.Duration // zero until TurnTime is called in a turn
 	spareCallbacks       []func()
 	deferred             []func()
 	timers               timerQueue
@@ -127,6 +128,20 @@ func (l *Loop) Now() time.Duration {
 	return systemClock.readTime() + mutation.GetInjection().ClockOffset
 }
 
+// TurnTime implements event.Loop.
+func (l *Loop) TurnTime() time.Duration {
+	if l.turnTime == 0 {
+		l.turnTime = l.Now()
+	}
+	return l.turnTime
+}
+
+// runTurn runs a callback of the loop's users.
+func (l *Loop) runTurn(callback func()) {
+	l.turnTime = 0
+	callback()
+}
+
 // Post implements event.Loop.
 func (l *Loop) Post(callback func()) {
 	if l.enqueueCallback(callback) {
@@ -184,7 +199,7 @@ func (l *Loop) PostAndWait(callback func()) {
 func (l *Loop) RunBetweenBatches(callback func()) {
 	l.batchMutex.Lock()
 	defer l.batchMutex.Unlock()
-	callback()
+	l.runTurn(callback)
 }
 
 // Defer implements event.Loop.
@@ -200,9 +215,9 @@ func (l *Loop) runBatch() bool {
 	}
 	l.runPosted()
 	l.readable.drain((*conn).readInput)
-	l.timers.runExpired()                              // after input, so that a paused process sees replies before their timeouts
+	l.timers.runExpired(l.runTurn)                     // after input, so that a paused process sees replies before their timeouts
 	for index := 0; index < len(l.deferred); index++ { //nolint:intrange // a callback may defer another
-		l.deferred[index]()
+		l.runTurn(l.deferred[index])
 	}
 	clear(l.deferred)
 	l.deferred = l.deferred[:0]
@@ -225,7 +240,7 @@ func (l *Loop) runPosted() {
 	l.posted, l.isAwake = l.spareCallbacks, true
 	l.mutex.Unlock()
 	for _, callback := range callbacks {
-		callback()
+		l.runTurn(callback)
 	}
 	clear(callbacks)
 	l.spareCallbacks = callbacks[:0]

@@ -54,7 +54,7 @@ func (t *timer) Stop() {
 }
 
 // runExpired runs the expired timers. One that they reset waits for the next batch.
-func (q *timerQueue) runExpired() {
+func (q *timerQueue) runExpired(run func(callback func())) {
 	now := time.Since(q.start)
 	if q.armedDeadline <= now {
 		q.armedDeadline = noDeadline
@@ -62,7 +62,7 @@ func (q *timerQueue) runExpired() {
 	for len(q.timers) > 0 && q.timers[0].deadline <= now {
 		expired := q.timers[0]
 		expired.Stop()
-		expired.callback()
+		run(expired.callback)
 	}
 }
 

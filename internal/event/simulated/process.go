@@ -87,6 +87,9 @@ func (p *Process) NewLoop() *Loop {
 // Now implements event.Loop.
 func (l *Loop) Now() time.Duration { return l.process.world.now + l.process.clockOffset }
 
+// TurnTime implements event.Loop.
+func (l *Loop) TurnTime() time.Duration { return l.Now() }
+
 // Post implements event.Loop.
 func (l *Loop) Post(callback func()) {
 	if w := l.process.world; w.workTime > 0 {
