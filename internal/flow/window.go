@@ -8,6 +8,9 @@ import (
 // Whatever the latency, a window grows until it carries usualRateFactor times its usual rate.
 const usualRateFactor = 2
 
+// A queue that lasts for maxBurstDuration is no burst.
+const maxBurstDuration = 2 * time.Second
+
 // WindowPolicy holds the parameters of a Window.
 type WindowPolicy struct {
 	MinLimit int
@@ -32,8 +35,10 @@ type Window struct {
 	limit, inFlight      int
 	isResuming, isPaused bool
 	// usualLatency is of the requests that finish while none is queued.
-	usualLatency  Median
-	intervalStart time.Duration
+	usualLatency Median
+	// queueStartTime is when a request first finished and left others queued, or zero if the last one left none.
+	queueStartTime time.Duration
+	intervalStart  time.Duration
 	// usualCosts holds, for the last two complete intervals and the current one, the finished cost that counts toward the usual rate.
 	usualCosts [3]int
 	// burstCost finished in the current interval while requests were queued. It counts once that interval ends.
@@ -63,7 +68,11 @@ func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error
 		w.adaptLimit(cost, now-startTime, now)
 	}
 	w.inFlight -= cost
-	w.resumeRequests()
+	if w.resumeRequests(); w.Queue.IsEmpty() {
+		w.queueStartTime = 0
+	} else if w.queueStartTime == 0 {
+		w.queueStartTime = now
+	}
 }
 
 func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
@@ -71,7 +80,9 @@ func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
 		w.intervalStart = now
 		w.usualCosts, w.burstCost = [3]int{w.usualCosts[1], w.usualCosts[2] + w.burstCost}, 0
 	}
-	if w.Queue.IsEmpty() || w.usualLatency.value == 0 {
+	// A lasting queue behind about the least limit means that the round trip has grown.
+	isStarved := w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration && w.limit < 2*w.policy.MinLimit
+	if w.Queue.IsEmpty() || w.usualLatency.value == 0 || isStarved {
 		w.usualLatency.Observe(latency, now)
 	}
 	if w.Queue.IsEmpty() {

@@ -44,3 +44,29 @@ func TestLeafWindowStopsQueuingSustainedLoad(t *testing.T) {
 		t.Errorf("%d commits were queued after a second of constant load, with a limit of %d", queuedCount, window.limit)
 	}
 }
+
+func TestWindowFollowsLongerRoundTripBehindLastingQueue(t *testing.T) {
+	const requestsPerMillisecond = 4
+	var window Window
+	window.SetPolicy(WindowPolicy{MinLimit: 32, Interval: 5 * time.Second})
+	now := time.Hour
+	window.StartRequest(1)
+	window.FinishRequest(1, now-time.Millisecond, now, nil)
+	for step := range 300 {
+		roundTrip := time.Duration(25+step%3*5) * time.Millisecond
+		for range requestsPerMillisecond * roundTrip.Milliseconds() {
+			if window.IsFull() {
+				window.Queue.Push(0, nil, 1, func() { window.StartRequest(1) })
+			} else {
+				window.StartRequest(1)
+			}
+		}
+		now += roundTrip
+		for range window.inFlight {
+			window.FinishRequest(1, now-roundTrip, now, nil)
+		}
+	}
+	if !window.Queue.IsEmpty() {
+		t.Errorf("requests are still queued after %v, behind a limit of %d", now-time.Hour, window.limit)
+	}
+}
