@@ -33,6 +33,7 @@ func newTestHost(readClock func() time.Duration, options Options) *testHost {
 }
 
 func (h *testHost) Now() time.Duration                    { return h.readClock() }
+func (h *testHost) TurnTime() time.Duration               { return h.readClock() }
 func (h *testHost) Defer(callback func())                 { h.deferred = callback }
 func (*testHost) DescribeQuorum() (time.Duration, string) { return 0, "" }
 func (*testHost) Pull(uint64, func(error))                {}
