@@ -160,19 +160,22 @@ func (u *heavyUser) newByteSource() *rand.ChaCha8 {
 
 // writeLargeValues has each session overwrite a key of its own with new values of the largest size.
 func (u *heavyUser) writeLargeValues(ctx context.Context, sessions []*session) time.Duration {
+	// An abandoned commit of an earlier phase must not overwrite these keys.
+	prefix := fmt.Sprint(heavyPrefix, "value-", u.generator.random.Uint32(), "-")
 	sources, values := make([]*rand.ChaCha8, len(sessions)), make([][]byte, len(sessions))
 	for index := range sessions {
 		sources[index], values[index] = u.newByteSource(), make([]byte, kv.MaxValueBytes)
 	}
 	return u.repeatCommits(ctx, sessions, func(index int) []kv.Operation {
 		_, _ = sources[index].Read(values[index]) // never fails
-		return []kv.Operation{{Kind: kv.OperationPut, Key: fmt.Sprint(heavyPrefix, index), Value: values[index]}}
+		return []kv.Operation{{Kind: kv.OperationPut, Key: fmt.Sprint(prefix, index), Value: values[index]}}
 	})
 }
 
 // sendLargeCommits has all sessions put the same keys, which bounds the memory of the generator and of the store.
 func (u *heavyUser) sendLargeCommits(ctx context.Context, sessions []*session) time.Duration {
-	source, operations := u.newByteSource(), make([]kv.Operation, kv.MaxCommitOperations)
+	// All phases write the same values, because a commit that one phase has abandoned may be applied in the next.
+	source, operations := rand.NewChaCha8([32]byte{}), make([]kv.Operation, kv.MaxCommitOperations)
 	for index := range operations {
 		value := make([]byte, keyspace.MinValueBytes)
 		_, _ = source.Read(value) // never fails
