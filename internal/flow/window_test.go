@@ -52,21 +52,27 @@ func TestWindowFollowsLongerRoundTripBehindLastingQueue(t *testing.T) {
 	now := time.Hour
 	window.StartRequest(1)
 	window.FinishRequest(1, now-time.Millisecond, now, nil)
-	for step := range 300 {
-		roundTrip := time.Duration(25+step%3*5) * time.Millisecond
-		for range requestsPerMillisecond * roundTrip.Milliseconds() {
+	startTimesByFinish := map[time.Duration][]time.Duration{}
+	sentCount := 0
+	send := func() {
+		sentCount++
+		window.StartRequest(1)
+		finishTime := now + time.Duration(25+sentCount%11)*time.Millisecond
+		startTimesByFinish[finishTime] = append(startTimesByFinish[finishTime], now)
+	}
+	for ; now < time.Hour+5*time.Second; now += time.Millisecond {
+		for _, startTime := range startTimesByFinish[now] {
+			window.FinishRequest(1, startTime, now, nil)
+		}
+		for range requestsPerMillisecond {
 			if window.IsFull() {
-				window.Queue.Push(0, nil, 1, func() { window.StartRequest(1) })
+				window.Queue.Push(0, nil, 1, send)
 			} else {
-				window.StartRequest(1)
+				send()
 			}
 		}
-		now += roundTrip
-		for range window.inFlight {
-			window.FinishRequest(1, now-roundTrip, now, nil)
-		}
 	}
-	if !window.Queue.IsEmpty() {
-		t.Errorf("requests are still queued after %v, behind a limit of %d", now-time.Hour, window.limit)
+	if queuedCount := 5000*requestsPerMillisecond - sentCount; queuedCount > 30*requestsPerMillisecond {
+		t.Errorf("%d requests are queued behind a limit of %d, expected at most those of one round trip", queuedCount, window.limit)
 	}
 }
