@@ -44,3 +44,35 @@ func TestLeafWindowStopsQueuingSustainedLoad(t *testing.T) {
 		t.Errorf("%d commits were queued after a second of constant load, with a limit of %d", queuedCount, window.limit)
 	}
 }
+
+func TestWindowFollowsLongerRoundTripBehindLastingQueue(t *testing.T) {
+	const requestsPerMillisecond = 4
+	var window Window
+	window.SetPolicy(WindowPolicy{MinLimit: 32, Interval: 5 * time.Second})
+	now := time.Hour
+	window.StartRequest(1)
+	window.FinishRequest(1, now-time.Millisecond, now, nil)
+	startTimesByFinish := map[time.Duration][]time.Duration{}
+	sentCount := 0
+	send := func() {
+		sentCount++
+		window.StartRequest(1)
+		finishTime := now + time.Duration(25+sentCount%11)*time.Millisecond
+		startTimesByFinish[finishTime] = append(startTimesByFinish[finishTime], now)
+	}
+	for ; now < time.Hour+5*time.Second; now += time.Millisecond {
+		for _, startTime := range startTimesByFinish[now] {
+			window.FinishRequest(1, startTime, now, nil)
+		}
+		for range requestsPerMillisecond {
+			if window.IsFull() {
+				window.Queue.Push(0, nil, 1, send)
+			} else {
+				send()
+			}
+		}
+	}
+	if queuedCount := 5000*requestsPerMillisecond - sentCount; queuedCount > 30*requestsPerMillisecond {
+		t.Errorf("%d requests are queued behind a limit of %d, expected at most those of one round trip", queuedCount, window.limit)
+	}
+}
