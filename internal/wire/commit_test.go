@@ -1,0 +1,34 @@
+package wire
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+func FuzzValidateCommit(f *testing.F) {
+	for _, operation := range []kv.Operation{
+		{Kind: kv.OperationPut, Key: "key", Value: []byte("value"), TTL: time.Minute},
+		{Kind: kv.OperationPut, Key: "key", ReportsSize: true},
+		{Kind: kv.OperationDeletePrefix, Key: "job/1/"},
+		{Kind: kv.OperationAdd, Delta: 1},
+	} {
+		for user := range uint32(2) {
+			f.Add(new(Codec).Append(nil, &CommitBody{RecentIndex: 5, User: user, Txn: kv.Txn{
+				Conditions: []kv.Condition{{Kind: kv.NewestConditionKind, Key: "key", Version: 3}},
+				Operations: []kv.Operation{operation, {Kind: kv.OperationDelete, Key: "other"}},
+			}}))
+		}
+	}
+	f.Fuzz(func(t *testing.T, input []byte) {
+		var body CommitBody
+		expected := kv.CodeInvalidArgument
+		if new(Codec).Parse(input, &body) == nil && body.User == 0 {
+			expected = kv.CodeOf(body.Txn.Validate())
+		}
+		if recentIndex, err := ValidateCommit(input); kv.CodeOf(err) != expected || err == nil && recentIndex != body.RecentIndex {
+			t.Fatalf("ValidateCommit(%x) returned %d and %v, expected %d and code %d", input, recentIndex, err, body.RecentIndex, expected)
+		}
+	})
+}
