@@ -61,7 +61,7 @@ func startAudit(t *testing.T, seed uint64) *audit {
 	a := &audit{history: &history{counts: map[string]int{}}, seed: seed, partition: &partition{}}
 	random := rand.New(rand.NewPCG(seed, 0))
 	a.fixture = startFixture(t, devcluster.Options{
-		MemberCount: 3 + 2*int(seed%2), BrokerCount: 7, Fanout: 2,
+		MemberCount: 3 + 2*int(seed%2), BrokerCount: 7, Fanout: 2, EnableMetrics: true,
 		AnnounceDelay:        pickElement(random, []string{"", "300ms+200ms"}),
 		LinkDelay:            pickElement(random, []string{"", "", "5ms+20ms"}),
 		ExtraMemberArguments: pickElement(random, [][]string{nil, {"--checkpoint-bytes=262144"}}),
@@ -134,7 +134,9 @@ func (a *audit) runLoadAndFaults(injectFault func(*rand.Rand), extraLoads ...fun
 	startWorkers(&workers, 1, func(w *worker) { w.runCommands(load) })
 	startWorkers(&workers, 3, func(w *worker) { w.runRedisSession(load) })
 	startWorkers(&workers, 2, func(w *worker) { w.runFollow(load) })
-	startWorkers(&workers, 2, func(w *worker) { w.runBarrierRounds(load, fmt.Sprint("barrier/", w.random.Uint64())) })
+	startWorkers(&workers, 2, func(w *worker) {
+		w.runBarrierRounds(load, fmt.Sprint("barrier/", w.random.Uint64()), (*worker).passBarrier)
+	})
 	// Expiries take versions that no client sees, so only the runs without leases prove that there is no gap.
 	startWorkers(&workers, 4*int(a.seed/2%2), func(w *worker) { w.runLeases(load) })
 	startWorkers(&workers, 2*int(a.seed/2%2), func(w *worker) { w.runJobs(load) })

@@ -14,7 +14,7 @@ import (
 )
 
 // runBarrierRounds reuses one name. In each round every rank commits, and then calls Barrier until it is released.
-func (w *worker) runBarrierRounds(load context.Context, name string) {
+func (w *worker) runBarrierRounds(load context.Context, name string, passBarrier func(w *worker, name string, rank, size int) uint64) {
 	const size = 4
 	for load.Err() == nil {
 		var arrivedCount atomic.Int32
@@ -27,7 +27,7 @@ func (w *worker) runBarrierRounds(load context.Context, name string) {
 				participant.sendCommit(participant.generateCommit())
 				written[rank] = participant.minVersion
 				arrivedCount.Add(1)
-				if released[rank] = participant.passBarrier(name, rank, size); arrivedCount.Load() < size {
+				if released[rank] = passBarrier(participant, name, rank, size); arrivedCount.Load() < size {
 					w.T.Errorf("barrier %q released rank %d after %d of %d arrivals", name, rank, arrivedCount.Load(), size)
 				}
 				participant.sendRead()

@@ -12,6 +12,7 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/poll"
 )
 
@@ -34,10 +35,12 @@ func (w *worker) runRedisSession(load context.Context) {
 }
 
 // dialRedis returns a client of a random broker that resends no command.
-func (w *worker) dialRedis() *redis.Client {
+func (w *worker) dialRedis() *redis.Client { return dialRedisBroker(pickElement(w.random, w.Brokers)) }
+
+func dialRedisBroker(broker *devcluster.Node) *redis.Client {
 	disableRedisLog()
 	return redis.NewClient(&redis.Options{
-		Network: "unix", Addr: pickElement(w.random, w.Brokers).RESPSocket, PoolSize: 1, MaxRetries: -1, ReadTimeout: 10 * time.Second,
+		Network: "unix", Addr: broker.RESPSocket, PoolSize: 1, MaxRetries: -1, ReadTimeout: 10 * time.Second,
 	})
 }
 
