@@ -44,6 +44,8 @@ type connection struct {
 	isClosing      bool
 	// isCancelled discards the commands that have not run. Any goroutine may set it.
 	isCancelled atomic.Bool
+	// cancelTransfer belongs to the last newTransferContext. Any goroutine may call it.
+	cancelTransfer atomic.Pointer[context.CancelFunc]
 	// Writes are refused until writeRefusalEnd or the end of the pipeline, whichever is first. See replyWithError.
 	writeRefusalEnd time.Time
 
@@ -160,6 +162,10 @@ func (c *connection) finishCommand() {
 func (c *connection) cancelCommands() {
 	c.isCancelled.Store(true)
 	c.socket.abort()
+	// A large request would hold its memory until its timeout.
+	if cancel := c.cancelTransfer.Load(); cancel != nil {
+		(*cancel)()
+	}
 }
 
 // reserveInput waits longer than a command does, because a refusal must close the connection.
@@ -182,7 +188,9 @@ func (c *connection) getContext() context.Context {
 
 // newTransferContext returns the context of a request that transfers byteCount bytes.
 func (c *connection) newTransferContext(byteCount int) (context.Context, context.CancelFunc) {
-	return context.WithTimeout(c.gateway.lifetime, c.gateway.options.Timeout+time.Duration(byteCount)*timeoutPerByte)
+	ctx, cancel := context.WithTimeout(c.gateway.lifetime, c.gateway.options.Timeout+time.Duration(byteCount)*timeoutPerByte)
+	c.cancelTransfer.Store(&cancel)
+	return ctx, cancel
 }
 
 // runBlocking sends the earlier replies, and calls wait with a context that also ends if the client disconnects.

@@ -21,6 +21,9 @@ const (
 	// within maxTotalBytes, which leaves room for the broker's buffers. All connections fit the former if they are idle.
 	maxBackgroundBytes = 12 << 20
 	maxTotalBytes      = 52 << 20
+	// evictionTotalBytes bounds the total, with the broker's copy of a large command that was there before the
+	// other clients. All connections fit it if they are busy.
+	evictionTotalBytes = 80 << 20
 	// reportStepBytes is the change of the total that the broker is told about.
 	reportStepBytes = 1 << 20
 
@@ -64,6 +67,8 @@ type account struct {
 	// clientWaitCount counts the goroutines that wait for the client, and transferredBytes is the client's progress.
 	clientWaitCount  atomic.Int32
 	transferredBytes atomic.Int64
+	// isAcquiring spares the account an eviction for bytes that acquire will refuse.
+	isAcquiring atomic.Bool
 
 	// Guarded by budget.mutex.
 	byteCount         int
@@ -104,6 +109,7 @@ func (a *account) close() {
 }
 
 // reportTotal waits until the broker has made room for the total, of which allocationBytes are about to be allocated.
+// Past evictionTotalBytes it evicts a large account, because fixedBytes grows without a check.
 func (b *memoryBudget) reportTotal(allocationBytes int) {
 	isDue := func() bool {
 		change := b.fixedBytes.Load() + b.reservedBytes.Load() - b.reportedBytes.Load()
@@ -122,6 +128,10 @@ func (b *memoryBudget) reportTotal(allocationBytes int) {
 	reservedBytes := int(b.reservedBytes.Load())
 	report := MemoryReport{
 		TotalBytes: int(b.fixedBytes.Load()) + reservedBytes, LargeCommandBytes: reservedBytes - b.countPooledBytes(), AllocationBytes: allocationBytes,
+	}
+	large := b.overLimitAccount
+	if large != nil && !large.isAcquiring.Load() && report.TotalBytes+large.byteCount > evictionTotalBytes && large.checkTotal(0) != nil {
+		large.abortSocket()
 	}
 	b.mutex.Unlock()
 	b.reportedBytes.Store(int64(report.TotalBytes))
@@ -183,6 +193,8 @@ func (a *account) tryAcquire(byteCount int) bool {
 
 // acquire waits until request is granted, ctx ends or the account is evicted. Only one goroutine of an account may wait.
 func (a *account) acquire(ctx context.Context, request memoryRequest) error {
+	a.isAcquiring.Store(true)
+	defer a.isAcquiring.Store(false)
 	b := a.budget
 	b.mutex.Lock()
 	if !b.tryCharge(a, request) && !a.waitForGrant(ctx, request) {

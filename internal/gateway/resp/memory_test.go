@@ -142,6 +142,31 @@ func TestLargestCommandIsRefusedOnlyUnderOverload(t *testing.T) {
 	}
 }
 
+func TestLargeCommandIsEvictedByLaterOverload(t *testing.T) {
+	g := &Gateway{lifetime: t.Context(), memory: newTestBudget(), options: Options{Timeout: time.Hour}}
+	c := g.newConnection(&socket{isClosed: true}, &user{}, 1)
+	if err := c.reserveInput(client.MaxCommitBytes); err != nil {
+		t.Fatal(err)
+	}
+	transfer, cancel := c.newTransferContext(client.MaxCommitBytes)
+	defer cancel()
+	for count := 1; count < maxConnectionCount; count++ {
+		g.memory.fixedBytes.Add(workspaceBufferCount*minBufferBytes + callBytes)
+		openTestAccount(g.memory, 0)
+		if count <= maxConnectionCount/4 && transfer.Err() != nil {
+			t.Fatalf("the command was evicted by only %d busy connections", count)
+		}
+	}
+	if transfer.Err() == nil || !c.socket.isAborted.Load() {
+		t.Errorf("the command still runs beside %d busy connections", maxConnectionCount)
+	}
+	c.input.reservation.release()
+	later := g.newConnection(&socket{isClosed: true}, &user{}, 2)
+	if err := later.reserveInput(client.MaxCommitBytes); !errors.Is(err, client.ErrOverloaded) || later.isCancelled.Load() {
+		t.Errorf("a later command has error %v, evicted = %t; expected ErrOverloaded and no eviction", err, later.isCancelled.Load())
+	}
+}
+
 func TestUsersTakeTurnsOverLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		budget, grantedUIDs := newTestBudget(), make(chan uint32, 3)
