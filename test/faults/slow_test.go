@@ -17,7 +17,7 @@ import (
 	"holloway.example/rootcast/internal/testcluster"
 )
 
-var nonzeroBrokerCounter = regexp.MustCompile(`(?m)^rootcast_broker_(\w+)_total [1-9]`)
+var nonzeroBrokerCounter = regexp.MustCompile(`(?m)^rootcast_broker_(\w+)_total(\S*) [1-9]`)
 
 // listNonzeroCounters returns the names of such counters of the members, and of the brokers with metricsAddresses.
 func listNonzeroCounters(t *testing.T, status kv.Status, metricsAddresses []string) (names []string) {
@@ -37,7 +37,7 @@ func listNonzeroCounters(t *testing.T, status kv.Status, metricsAddresses []stri
 		text, _ := io.ReadAll(response.Body) // A partial text has fewer counters.
 		_ = response.Body.Close()
 		for _, match := range nonzeroBrokerCounter.FindAllStringSubmatch(string(text), -1) {
-			names = append(names, match[1])
+			names = append(names, match[1]+match[2])
 		}
 	}
 	return names
@@ -46,7 +46,7 @@ func listNonzeroCounters(t *testing.T, status kv.Status, metricsAddresses []stri
 // TestSlowMachines requires that every run passes. It adds longer runs until each mechanism of flow control has acted.
 func TestSlowMachines(t *testing.T) {
 	t.Parallel()
-	missing := []string{"won_hedges", "won_commit_hedges", "slow_parent_moves", "slow_leader_handovers", "append_waits"}
+	missing := []string{"won_hedges", "won_commit_hedges", `parent_changes{reason="slow"}`, "slow_leader_handovers", "append_waits"}
 	for attempt := 1; attempt <= maxMutationAttempts && len(missing) > 0; attempt++ {
 		t.Logf("attempt %d looks for %q", attempt, missing)
 		plan := faults.NewSlowPlan(uint64(attempt-1), time.Duration(attempt)*3*time.Second)
