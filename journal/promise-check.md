@@ -446,3 +446,62 @@ Each cell has the p99 in ms, and in parentheses the seconds that the virtual CPU
 
 The series was repeated because the host was contended. In the six pairs on a quiet host the medians are 6.19 and 6.30 ms, which is within either's range.
 In series 2 the new code was 1.3 to 2.5 ms worse at a similar wait. Four pairs cannot tell whether that is real.
+
+## Check of release 0.4.0
+
+Another model, which wrote none of the release, checked what followed f536c72. It found one bug, in a leaf's memory. No run showed a wrong answer or a lost write.
+
+### New checks
+
+`TestPromisesHoldOnSlowMachines` adds these to the audit's load and faults. Temporary bugs showed what each can see, in one seed.
+
+| Promise | Check | Temporary bug |
+|---|---|---|
+| An arrival counts only while its caller waits | Rank 0 times out, cancels or disconnects, in Go or Redis. Rank 1 arrives once that broker has reached the leader for 2 s, or after 13 s of log time, and must not be released | Caught: an ignored `Withdraw`; a withdrawal under the same epoch |
+| A resent Redis barrier with an `ID` gets its own round | Ranks discard a quarter of their replies, and resend to any broker | Caught, as a hang: an ignored `ID` |
+| Each pipelined Redis command gets the reply that it would get alone | A model of ten command forms, with conflicts from other writers | Caught: replies from the wrong version after a conflict |
+| Hedges, moves, handovers and staged commits cost only time | The audit's rules, while a member or relay runs for 5 ms after each SIGSTOP of 20 to 120 ms | None tried |
+| A shared reply buffer holds each reader's own snapshot | The same rules, on concurrent replies of 200 KB | **Missed**: overwriting an unwritten buffer. `TestOnlyEqualItemsShareUnwrittenOutput` catches it |
+
+`wire.ValidateCommit` had no test of its own. `FuzzValidateCommit` now compares it with `Txn.Validate`, and found no difference in 32,617 inputs.
+
+These were only read, and found correct: the background queue, `TurnTime` (MaxStaleness does not use it), the copy of a large commit off the loop,
+the scheduler's prefix (`TestSchedulerIsConfinedToItsJobs` covers it), and fetches that continue on a new parent. No broker test fails
+without the latter's checks of the store and the version. Neither guards an answer: the server checks each reply's version itself, and a new store closes all connections.
+
+### A leaf above 128 MiB
+
+The gateway checked its total only while a large account grew. A command of 32 MiB that came first kept its memory while 4,000 connections
+became busy: an estimated 108 MiB, against a limit of 52. The measured backstop admitted their workers, whose stacks and buffers grew only afterwards.
+
+| `redis_all`, 40 runs each, four at once on 8 cores, with a memory sampler in the leaf | Highest peaks, MiB | Median |
+|---|---|---|
+| Before | 127, 127, 128, 131, 134, 134 | 108 |
+| The large account is evicted at a total of 80 MiB | 113, 117, 122 | 107 |
+| That total includes the broker's copy of the command (kept) | 109, 114, 116 | 108 |
+
+Admitting fewer workers beside a large account was rejected unbuilt: ranks that block in `ROOTCAST.BARRIER` could take every worker, and the large command needs one to finish.
+`TestLargeCommandIsEvictedByLaterOverload` covers the fix. The Redis overloads beside all native ones then peaked at 106 to 122 MiB, in 18 runs.
+
+### A Redis barrier without an ID
+
+The gap stays. If a broker dies just before it writes the reply, the client resends. If it dies just after, the client calls for the next round.
+The store's state and the command's bytes are the same in both cases, so any answer is wrong in one of them. An error would break every program
+that reuses a name across a broker's restart. If only the connection breaks, the gateway could remember the caller's process, but not
+whether it had read the reply. That was not built. `docs/redis.md` now asks for an `ID` in its first steps.
+
+### Changed tests
+
+| Changed test | Verdict |
+|---|---|
+| `TestHedgeDoesNotBypassARevocation` | Stricter: it uses a restricted user, and requires a hedge and then a refusal. It and `TestHedgeOfOutdatedRelayDoesNotBypassARevocation` each fail without their guard |
+| `TestRelayLeavesStalledFollowerAndKeepsItsCommits` | The same 200 ms, but **narrower**: the relay first gets traffic that opens its standby links. One that never had any waits for 625 ms of silence |
+| Three tests of lagging followers use 3 s of lag or real misses, in place of 1 s | **Weaker**, and so is the product: a quiet relay tolerates 1.5 s in place of 0.4. `docs/consistency.md` says so |
+| Hedges are bounded by 15 after 300 replies, in place of 16 in flight; the least window is 32 | They follow the new rules |
+| The tests of copies, of bursts through the follower and of the pacer are deleted | Accepted: their code is deleted. The catch-up test now bounds the bytes in flight |
+| `TestFollowerCatchesUpAfterFailedCheckpointCommit` closes the transfer's link in place of setting the pacer | As strict: it still fails without its guard |
+| A simulated schedule ends sooner; calls can end after a failed attempt | As strict: the former applies only after a failure |
+| The fault runner sends `ROOTCAST.SYNC` to a gateway of 0.3.0 | Necessary: that release does not read at Latest |
+| `TestFollowersCatchUpWithSpareBandwidth` compares with the latency before the limit | Stricter: 18.6 ms in place of 19.7 and 234. The latter includes an election, though all links are equally slow |
+| The benchmark's heavy user repeats its values in every phase | Right, since an abandoned commit may apply later. Its read-back cannot tell the phases apart |
+| The quota in `TestGrantsAndQuotasThroughCommandLine` and its oversized value are doubled; `FailedCount` includes the warm-up; the test of Open MPI's refusal moved | Equivalent |
