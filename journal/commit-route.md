@@ -9,7 +9,7 @@ connection to the leader. The first spares the leader 64 connections and their s
 
 ## Measurements
 
-The cluster is that of [docs/scale.md](../docs/scale.md), at `full`. Its speed drifts by more than the effect, so both routes
+The cluster is that of [scale-0.3.0.md](scale-0.3.0.md), at `full`. Its speed drifts by more than the effect, so both routes
 ran at once, on 12 to 15 of the 64 machines each, and the machines were rotated between three runs of 14 s. Figures are
 milliseconds, the median over the machines, for each run.
 

@@ -87,7 +87,7 @@ each run. The rows are in the order of the runs, and give every exchange. The ne
 | 0.2.0 | Spread | 2.6, 2.2 | 7.1, 9.2 | 113 | 1,622 | 180 |
 
 **Both goals are still missed here, and the other jobs' p99 shows no clear gain.** When grouped, a follower now sends nearly all of its share within a second. The brokers' machines are then out of CPU time, and so the generators are late.
-[docs/scale.md](../docs/scale.md) has the runs on 64 machines.
+[scale-0.3.0.md](scale-0.3.0.md) has the runs on 64 machines.
 
 In one `perf` sample, which also covered the end of the run, page faults were a third of a machine's busy time. During the reads the leaves' system time was up to three times their user time. Each leaf touches about 4 MB of new memory for its wide read: the cache, the input frame, the reply and its
 output chunks. A first touch seems to be slow in these virtual machines, which would also explain the first row. One broker on each machine would pay this once, not 125 times.

@@ -7,7 +7,7 @@ At peak the store writes about 100,000 keys a second. Every leaf probed its cach
 
 ## Measurements
 
-The cluster is that of [docs/scale.md](../docs/scale.md), at `full`. The options ran at once, on 12 to 15 of the 64 machines each,
+The cluster is that of [scale-0.3.0.md](scale-0.3.0.md), at `full`. The options ran at once, on 12 to 15 of the 64 machines each,
 and the machines were rotated between three runs of 14 s. Figures are the cores of one machine's relay and its 61 or 62 leaves, for each
 run. Only the relays' interval varied: the members' was 20 ms.
 

@@ -1,6 +1,6 @@
 # Runs at full scale
 
-[docs/scale.md](../docs/scale.md) has the cluster and the current results. Its hosts are shared: within the first five-minute run, handoff p50
+[docs/scale.md](../docs/scale.md) has the cluster and the current results, and [scale-0.4.0.md](scale-0.4.0.md) the latest series. The hosts are shared: within the first five-minute run, handoff p50
 moved between 20 and 83 ms with no change of code or load. So latencies of separate runs rank nothing, and CPU time and bytes do.
 
 ## The first series
@@ -79,7 +79,7 @@ The faults were scheduled by member, not by role, so they hit a follower. No tim
 
 ## The third series
 
-[docs/scale.md](../docs/scale.md) has its results. Against 0.2.0, on other hosts:
+[scale-0.3.0.md](scale-0.3.0.md) has its results. Against 0.2.0, on other hosts:
 
 | | 0.2.0 | Now | Main change |
 |---|---|---|---|
@@ -103,7 +103,7 @@ The faults were scheduled by member, not by role, so they hit a follower. No tim
 - **The failed `exchange` was a result of the lagging followers.** It passed on a fresh store, and failed again with all followers current. Only sampling the sockets explained it.
 - **The second five-minute run was started without sampling** of the members' lag, which was the open question of the first.
 
-## Open, in order of expected gain
+## Open after the third series
 
 1. Explain the two slow periods, with the members' lag, pace and sockets sampled. Alternate with 0.2.0 on one cluster.
 2. Route steady commits through the followers while the leader's output is the limit. `--commits-via-parent` halved that output, at the same latency, in 30 s at full scale.

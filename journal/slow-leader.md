@@ -35,7 +35,7 @@ against 63 in the minute before, so it now reads that from the kernel and stops 
 ## Result
 
 On 20 machines a handover started 0.8 to 1.5 s after each slowdown, and took 6 to 86 ms. In 20 minutes of load on those noisy hosts there were two more: one 9 s after a
-handover, and one under a heavy user. At full scale there was one in five minutes, during a warm-up. A healthy hour was not run.
+handover, and one under a heavy user. At full scale there was one in five minutes on the first cluster, and two in the five-minute run on the second. A healthy hour was not run.
 
 - A link at 90% queues for that first second, and p99 reaches 0.8 s.
 - One simulated run at peak, of a variant with compressed entries, never handed over from a short link. Four seeds without that variant do. The cause is not known.
