@@ -505,3 +505,19 @@ whether it had read the reply. That was not built. `docs/redis.md` now asks for 
 | `TestFollowersCatchUpWithSpareBandwidth` compares with the latency before the limit | Stricter: 18.6 ms in place of 19.7 and 234. The latter includes an election, though all links are equally slow |
 | The benchmark's heavy user repeats its values in every phase | Right, since an abandoned commit may apply later. Its read-back cannot tell the phases apart |
 | The quota in `TestGrantsAndQuotasThroughCommandLine` and its oversized value are doubled; `FailedCount` includes the warm-up; the test of Open MPI's refusal moved | Equivalent |
+| `TestSlowMachines` counts moves by the reason `slow`; the load simulation runs without the race detector | Equivalent. `.ci/run` runs the latter separately, but a plain `go test -race ./...` now omits it |
+
+### Runs
+
+All passed, on 8 cores of a machine with a load average of 20 to 94. None was repeated after a failure. The last column is the code after the last fix.
+
+| Run | f349337 | ab8359a |
+|---|---|---|
+| The three audits, 3 seeds each: commits and reads | 24,018 and 57,530 | 18,346 and 43,229 |
+| 2,000 schedules, 400 with slow machines, 40 with bursts | Passed | Passed |
+| Fault runner, seeds 1 to 24: successful calls, and commits among them | 185,622 and 59,156 | 165,964 and 54,749 |
+| The same mixed with 0.3.0, seeds 1 to 4 | 33,815 and 10,613 | 28,715 and 9,448 |
+| Rolling upgrade from 0.3.0 under load | Passed | Passed |
+
+a5ae636 has the same product code as ab8359a. On it, four audit runs passed with the race detector, and so did 18 more seeds with slow machines without it. Those 18 had 61,731 commits, 172,295 reads,
+682 abandoned arrivals, 3,566 resent Redis barriers, 66,211 pipelined replies, 663 successful commits of the staged load, 1,176 won hedges, 111 moves from a slow parent and 17 handovers.
