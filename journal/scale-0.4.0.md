@@ -23,7 +23,12 @@ Latencies are handoff p50 and p99, in milliseconds.
 
 50M keys. Five minutes of `jobs` for each build, once, the new one first.
 
-@OLD@
+| Build | Idle | `jobs` | p99 of 10 s intervals | Read p99 | Failures |
+|---|---|---|---|---|---|
+| 0.4.0 | 13, 34 | 26, 90 | 48 to 160 | 28 | 0 |
+| 0.3.0 | 16, 48 | 29, 154 | 72 to 369 | 55 | 0 |
+
+The worst machine's steal time was similar in both. The hosts drift, so one pair is weak evidence.
 
 Intervals of the new build with a p99 above 100 ms:
 
@@ -39,6 +44,7 @@ Intervals of the new build with a p99 above 100 ms:
 1. **A commit takes 19 ms at p50 at peak, and 8 when idle.** The leader accounts for 6. The rest is on the way through the relay and back.
 2. **Brokers keep moving on such hosts:** about 11,000 moves in 280 s, which is one in 100 s for each broker. There were also two changes of leader.
    It is not known how many of them gained anything.
-3. **The onset of a slow leader costs 0.9 s at peak,** against 0.12 s on 20 machines, although the handover starts after 0.75 s and takes 54 ms. The cause was not traced.
+3. **The onset of a slow leader costs 0.9 s at peak,** against 0.12 s on 20 machines, although the handover starts after 0.75 s and takes 54 ms.
+   The members logged their slowest requests after the handover, while the new leader was also finishing a full checkpoint. The cause was not traced further.
 4. **`exchange` spends 2.3 s before the release.** With the roofline of the reads, the goal of 3 s needs that below 1.8 s.
 5. Three alternating runs, and the runs that docs/scale.md lists as not measured.
