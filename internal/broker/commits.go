@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/variant"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -78,7 +79,7 @@ func (b *Broker) selectCommitLink(bodyBytes int) *link {
 	switch {
 	case bodyBytes > wire.MaxSmallCommitBytes:
 		return b.upstream.getBulkLink()
-	case b.config.CommitsViaParent:
+	case b.config.CommitsViaParent || variant.Is('p'):
 		return b.upstream.parent
 	default:
 		return cmp.Or(b.upstream.getLeaderLink(), b.upstream.parent)

@@ -7,6 +7,7 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/variant"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -108,6 +109,9 @@ func (q *wideReadQueue) addReceiver(c *connection) {
 	if !q.isOutputFull {
 		q.isOutputFull = true
 		q.pollTimer.Reset(0)
+		if variant.Is('r') {
+			q.pollTimer.Reset(10 * time.Millisecond)
+		}
 	}
 }
 
