@@ -9,7 +9,6 @@ import (
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/mutation"
-	"holloway.example/rootcast/internal/variant"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -79,7 +78,7 @@ func (b *Broker) selectCommitLink(bodyBytes int) *link {
 	switch {
 	case bodyBytes > wire.MaxSmallCommitBytes:
 		return b.upstream.getBulkLink()
-	case b.config.CommitsViaParent || variant.Is('p'):
+	case b.config.CommitsViaParent:
 		return b.upstream.parent
 	default:
 		return cmp.Or(b.upstream.getLeaderLink(), b.upstream.parent)

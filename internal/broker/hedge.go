@@ -8,7 +8,6 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/mutation"
-	"holloway.example/rootcast/internal/variant"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -45,7 +44,7 @@ func (h *hedger) init(b *Broker) {
 
 func (h *hedger) addCandidate(request hedgeable, sequence uint64, now time.Duration) {
 	if len(h.candidates) == 0 {
-		h.timer.Reset(h.computeDelay())
+		h.timer.Reset(h.budget.ComputeDelay())
 	}
 	h.candidates = append(h.candidates, hedgeCandidate{request, sequence, now})
 	h.broker.standbys.countRequest(now)
@@ -79,7 +78,7 @@ func (h *hedger) sendDueHedges() {
 	b, now := h.broker, h.broker.loop.Now()
 	for h.dropFinished() {
 		oldest := h.candidates[h.firstIndex]
-		if remaining := oldest.sendTime + h.computeDelay() - now; remaining > 0 {
+		if remaining := oldest.sendTime + h.budget.ComputeDelay() - now; remaining > 0 {
 			h.timer.Reset(remaining)
 			return
 		}
@@ -87,7 +86,7 @@ func (h *hedger) sendDueHedges() {
 		if h == &b.fetchHedger && b.burst.isActive(oldest.sendTime) {
 			continue
 		}
-		if standby := b.standbys.selectHedgeLink(); standby != nil && (h.isUnbudgeted() || h.budget.TakeHedge()) {
+		if standby := b.standbys.selectHedgeLink(); standby != nil && h.budget.TakeHedge() {
 			b.counters.Hedges++
 			oldest.request.sendHedge(standby)
 		}
@@ -133,19 +132,4 @@ func (f *keyFetch) sendHedge(standby *link) {
 func (b *Broker) isAuthorizedAt(standby *link, keys [][]byte) bool {
 	policy := b.server.Policy()
 	return policy.Version == 0 || policy.IsUnrevokedAt(standby.policy, keys)
-}
-
-func (h *hedger) isUnbudgeted() bool {
-	return variant.Is('d') && h == &h.broker.pullHedger || variant.Is('e') && h != &h.broker.fetchHedger
-}
-
-func (h *hedger) computeDelay() time.Duration {
-	switch {
-	case !h.isUnbudgeted():
-		return h.budget.ComputeDelay()
-	case variant.Is('d') && !h.broker.config.AvoidLeader:
-		return 0
-	default:
-		return h.budget.GetLeastDelay()
-	}
 }

@@ -56,6 +56,3 @@ func (b *HedgeBudget) TakeHedge() bool {
 
 // IsLinkSuspect reports whether the last replies call for a comparison of the first link with its alternatives.
 func (b *HedgeBudget) IsLinkSuspect() bool { return b.lateReplyCount >= suspectReplyCount }
-
-// GetLeastDelay returns the delay of an unused budget.
-func (b *HedgeBudget) GetLeastDelay() time.Duration { return AddMargin(b.latency.value) }

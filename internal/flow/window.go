@@ -1,7 +1,6 @@
 package flow
 
 import (
-	"holloway.example/rootcast/internal/variant"
 	"slices"
 	"time"
 )
@@ -52,15 +51,7 @@ func (w *Window) SetPolicy(policy WindowPolicy) {
 }
 
 // IsFull reports whether a new request must wait in Queue.
-func (w *Window) IsFull() bool {
-	limit := w.limit
-	if variant.Is('w') {
-		limit = max(limit, 4*w.policy.MinLimit)
-	} else if variant.Is('n') {
-		limit = w.policy.MinLimit
-	}
-	return w.inFlight >= limit || w.isPaused
-}
+func (w *Window) IsFull() bool { return w.inFlight >= w.limit || w.isPaused }
 
 // SetPaused makes the window full, or ends that.
 func (w *Window) SetPaused(isPaused bool) {

@@ -7,7 +7,6 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/variant"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -109,9 +108,6 @@ func (q *wideReadQueue) addReceiver(c *connection) {
 	if !q.isOutputFull {
 		q.isOutputFull = true
 		q.pollTimer.Reset(0)
-		if variant.Is('r') {
-			q.pollTimer.Reset(10 * time.Millisecond)
-		}
 	}
 }
 

@@ -7,7 +7,6 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/variant"
 )
 
 const (
@@ -47,11 +46,7 @@ func (c *conn) postponeWrite() bool {
 			w.interval = min(time.Duration(w.roundTripCount)*time.Duration(info.Min_rtt)*time.Microsecond, maxWriteInterval)
 		}
 	}
-	limit := w.intervalLimit
-	if variant.Is('h') {
-		limit /= 2
-	}
-	if interval := min(w.interval, cmp.Or(limit, w.interval)); now >= w.nextWrite || interval < minWriteInterval {
+	if interval := min(w.interval, cmp.Or(w.intervalLimit, w.interval)); now >= w.nextWrite || interval < minWriteInterval {
 		w.nextWrite = now + interval
 		return false
 	}
