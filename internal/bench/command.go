@@ -115,19 +115,22 @@ func (p *Program) newRunCommand(printResult func(*report.Report) error) *cobra.C
 }
 
 func newMergeCommand(printResult func(*report.Report) error) *cobra.Command {
-	return &cobra.Command{
+	var omittedIndexes []int
+	command := &cobra.Command{
 		Use:     "merge FILE...",
 		Short:   "Merge the result files of all generators of a run, and check their reads against each other's writes",
 		Example: "  rootcast-bench merge --json results/*.bin",
 		Args:    cobra.MinimumNArgs(1),
 		RunE: func(_ *cobra.Command, paths []string) error {
-			result, err := report.Merge(paths)
+			result, err := report.Merge(paths, omittedIndexes...)
 			if err != nil {
 				return err
 			}
 			return printResult(result)
 		},
 	}
+	command.Flags().IntSliceVar(&omittedIndexes, "omitted-generators", nil, "indexes of generators whose files may be missing, such as that of a slowed machine")
+	return command
 }
 
 func (p *Program) printSummary(summary *report.Summary, printsJSON bool) (err error) {

@@ -9,6 +9,7 @@ import (
 	"io"
 	"maps"
 	"os"
+	"slices"
 
 	"github.com/HdrHistogram/hdrhistogram-go"
 
@@ -96,8 +97,8 @@ type merger struct {
 }
 
 // Merge combines the result files of all generators of one run, and checks each
-// generator's reads against the writes of all of them.
-func Merge(paths []string) (*Report, error) {
+// generator's reads against the writes of all of them. The generators with omittedIndexes need no file, and prevent that check.
+func Merge(paths []string, omittedIndexes ...int) (*Report, error) {
 	if len(paths) == 0 {
 		return nil, errors.New("no result file to merge")
 	}
@@ -108,9 +109,14 @@ func Merge(paths []string) (*Report, error) {
 		}
 	}
 	for index := range m.report.Parameters.GeneratorCount {
-		if m.paths[index] == "" {
+		if m.paths[index] != "" {
+			continue
+		}
+		if !slices.Contains(omittedIndexes, index) {
 			return nil, fmt.Errorf("the result file of generator %d of %d is missing", index, m.report.Parameters.GeneratorCount)
 		}
+		m.omitsSpans = true
+		m.report.Notes = append(m.report.Notes, fmt.Sprintf("generator %d is omitted", index))
 	}
 	if m.omitsSpans {
 		m.report.Notes = append(m.report.Notes, NotCrossCheckedNote)

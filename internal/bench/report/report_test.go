@@ -117,3 +117,15 @@ func TestMergeRejectsAnIncompleteOrMixedSet(t *testing.T) {
 		}
 	}
 }
+
+func TestMergeWithoutAnOmittedGeneratorIsNotCrossChecked(t *testing.T) {
+	otherGeneratorsWrite := ledger.Span{Key: 1, Write: 5, From: 9, To: 9}
+	merged, err := Merge([]string{writeResultFile(t, newReport(0, 1, time.Millisecond), otherGeneratorsWrite)}, 1)
+	if err != nil {
+		t.Fatal(err)
+	}
+	notes := strings.Join(merged.Notes, "; ")
+	if summary := merged.Summarize(); summary.ViolationCount != 0 || notes != "generator 1 is omitted; "+NotCrossCheckedNote {
+		t.Errorf("violations are %q and notes %q, expected none and the omission", summary.ViolationExamples, notes)
+	}
+}
