@@ -47,7 +47,7 @@ func TestRelayQueuesCommitsDuringElection(t *testing.T) {
 func TestRelayReturnsToPreferredParentOnceItHasCaughtUp(t *testing.T) {
 	f := newRelayFixture(t)
 	f.followers[1].write("key", "value")
-	f.followers[0].quorumAge = 2 * broker.MaxQuorumAge
+	f.followers[0].quorumAge = time.Second
 	f.Run(time.Second)
 	f.expectParent("follower1")
 	f.followers[0].quorumAge = 0
@@ -66,7 +66,7 @@ func TestRelayLeavesParentThatSendsOnlyHeartbeats(t *testing.T) {
 	// The first follower never reaches the relay's version, so it answers no fetch.
 	behind, current := f.followers[0], f.followers[2]
 	current.write("key", "value")
-	behind.quorumAge, f.followers[1].quorumAge = 2*broker.MaxQuorumAge, 2*broker.MaxQuorumAge
+	behind.quorumAge, f.followers[1].quorumAge = time.Second, time.Second
 	f.Run(time.Second)
 	f.expectParent("follower2")
 	behind.quorumAge, current.quorumAge = 0, 2*broker.MaxQuorumAge

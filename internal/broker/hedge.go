@@ -14,7 +14,7 @@ import (
 // maxHedgedKeys keeps wide reads on the tree, where the brokers of a job share them.
 const maxHedgedKeys = 64
 
-// hedgeable is a request to the parent that may be repeated on a standby link. sequence tells the uses of a recycled one apart.
+// hedgeable is a request to the parent that may be repeated on another link. sequence tells the uses of a recycled one apart.
 type hedgeable interface {
 	isOpen(sequence uint64) bool
 	sendHedge(standby *link)
@@ -86,11 +86,25 @@ func (h *hedger) sendDueHedges() {
 		if h == &b.fetchHedger && b.burst.isActive(oldest.sendTime) {
 			continue
 		}
-		if standby := b.standbys.selectHedgeLink(); standby != nil && h.budget.TakeHedge() {
+		if standby := h.selectLink(); standby != nil && h.budget.TakeHedge() {
 			b.counters.Hedges++
 			oldest.request.sendHedge(standby)
 		}
 	}
+}
+
+// selectLink may return nil. A relay repeats a pull at the leader, which has the version of every commit that it has answered.
+func (h *hedger) selectLink() *link {
+	b := h.broker
+	if h == &b.pullHedger && b.config.AvoidLeader {
+		if leader := b.upstream.getLeaderLink(); leader != nil {
+			return leader
+		}
+	}
+	if !h.budget.HasReply() {
+		return nil
+	}
+	return b.standbys.selectHedgeLink()
 }
 
 // observeWonHedge compares the parents, since an alternative has just been faster.

@@ -58,7 +58,7 @@ func (w *testWorld) answerCommit(member *scriptedMember, reply *wire.CommitReply
 	w.Run(5 * time.Millisecond)
 }
 
-// openStandbyLinks sends 300 fetches, a pull of version 1 and a commit through c. A broker hedges each kind only after a reply to one.
+// openStandbyLinks sends 300 fetches, a pull of version 1 and a commit through c. A broker hedges each kind on those links only after a reply to one.
 func (w *testWorld) openStandbyLinks(c *testClient, committer *scriptedMember, members ...*scriptedMember) {
 	c.sendMisses(atLeast(0), 300*time.Millisecond)
 	id := c.sendRead(atLeast(1), "pulled")
@@ -77,26 +77,19 @@ func newBusyRelayFixture(t *testing.T) *relayFixture {
 	return f
 }
 
-// writeToOthers writes to all members but followers[0].
-func (f *relayFixture) writeToOthers(pairs ...string) uint64 {
-	f.followers[1].write(pairs...)
-	f.followers[2].write(pairs...)
-	return f.leader.write(pairs...)
-}
-
-func TestOtherFollowerAnswersTokenReadForLaggingFollower(t *testing.T) {
-	f := newBusyRelayFixture(t)
+func TestLeaderAnswersTokenReadForLaggingFollower(t *testing.T) {
+	f := newRelayFixture(t)
 	c := f.client
-	f.writeToOthers("key", "old")
-	oldVersion := c.expectValues(c.sendRead(atLeast(f.followers[0].write("key", "old")), "key"), "old")
-	if count := f.relay.GetStats().WonHedges; count != 0 {
-		t.Fatalf("%d hedges won while the follower was current, expected 0", count)
+	f.leader.write("key", "old")
+	c.expectValues(c.sendRead(atLeast(f.followers[0].write("key", "old")), "key"), "old")
+	if f.leader.readKeyCount != 0 {
+		t.Fatalf("the leader served %d keys while the follower was current, expected 0", f.leader.readKeyCount)
 	}
-	c.expectValues(c.sendRead(atLeast(f.writeToOthers("key", "new")), "key", "absent"), "new", "")
+	c.expectValues(c.sendRead(atLeast(f.leader.write("key", "new")), "key", "absent"), "new", "")
 	f.expectParent("follower0")
-	// The hedge's reply is newer than the brokers, so their caches must not have it.
-	if version := c.expectValues(c.sendRead(atLeast(0), "key"), "old"); version != oldVersion || f.leader.readKeyCount != 0 {
-		t.Errorf("an eventual read has version %d and the leader served %d keys, expected %d and 0", version, f.leader.readKeyCount, oldVersion)
+	// The leader's reply is newer than the brokers, so their caches must not have it.
+	if version := c.expectValues(c.sendRead(atLeast(0), "key"), "old"); version != 1 {
+		t.Errorf("an eventual read has version %d, expected 1", version)
 	}
 }
 
@@ -132,12 +125,11 @@ func TestHedgeDoesNotBypassARevocation(t *testing.T) {
 }
 
 func TestRelayLeavesStalledFollowerAndKeepsItsCommits(t *testing.T) {
-	f := newBusyRelayFixture(t)
-	f.Run(time.Second)
+	f := newRelayFixture(t)
 	c := f.client
 	commitID := c.send(makeCommit(1))
 	f.followers[0].process.SetPaused(true)
-	c.expectValues(c.sendRead(atLeast(f.writeToOthers("key", "value")), "key"), "value")
+	c.expectValues(c.sendRead(atLeast(f.leader.write("key", "value")), "key"), "value")
 	f.Run(200 * time.Millisecond)
 	f.expectParent("follower1")
 	f.leader.loop.Post(func() { f.leader.finishCommit(&wire.CommitReply{Version: 2}, nil) })
@@ -147,6 +139,16 @@ func TestRelayLeavesStalledFollowerAndKeepsItsCommits(t *testing.T) {
 }
 
 func TestRelayLeavesLaggingFollowerOnlyForACurrentOne(t *testing.T) {
+	f := newRelayFixture(t)
+	f.followers[0].quorumAge, f.followers[1].quorumAge, f.followers[2].quorumAge = time.Second, time.Second, 300*time.Millisecond
+	f.Run(3 * time.Second)
+	f.expectParent("follower0")
+	f.followers[2].quorumAge = 0
+	f.Run(2 * time.Second)
+	f.expectParent("follower2")
+}
+
+func TestBusyRelayLeavesFollowerThatReportsNoLag(t *testing.T) {
 	f := newBusyRelayFixture(t)
 	f.client.send(makeCommit(1))
 	f.Run(5 * time.Millisecond)
@@ -187,11 +189,12 @@ func TestRelayLeavesANewLeaderAtOnce(t *testing.T) {
 func TestBurstOfFetchesIsNotHedged(t *testing.T) {
 	f := newBusyRelayFixture(t)
 	f.followers[0].process.SetPaused(true)
+	previousCount := f.relay.GetStats().Hedges
 	for index := range 1000 {
 		f.client.sendRead(atLeast(0), fmt.Sprint("burst/", index))
 	}
-	if f.Run(100 * time.Millisecond); f.relay.GetStats().Hedges != 0 {
-		t.Errorf("%d fetches of the burst were hedged, expected 0", f.relay.GetStats().Hedges)
+	if f.Run(100 * time.Millisecond); f.relay.GetStats().Hedges != previousCount {
+		t.Errorf("%d fetches of the burst were hedged, expected 0", f.relay.GetStats().Hedges-previousCount)
 	}
 	// The relay still leaves the stalled follower.
 	f.client.expectValues(f.client.lastID, "")

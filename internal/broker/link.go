@@ -91,7 +91,7 @@ func (b *Broker) dial(parentIndex int, kind linkKind) *link {
 	since := kv.Token{Store: b.server.Store(), Version: b.server.Version()}
 	l.dialVersion = since.Version
 	l.send(0, &wire.Hello{
-		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: shouldSubscribe || kind == standbyLink, AnswersProbes: shouldSubscribe,
+		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink, AnswersProbes: shouldSubscribe,
 		HasRevision: true, IsStandby: kind == standbyLink, Since: since, Filter: b.config.FilterAnnouncements,
 	})
 	return l

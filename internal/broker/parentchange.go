@@ -46,7 +46,7 @@ func (u *upstream) countParentChange(candidate *link) ParentChangeReason {
 		reason = u.lossReason
 	case health == silent:
 		reason = reasonSilent
-	case health == withoutQuorum:
+	case health == withoutQuorum, health == lagging:
 		reason = reasonNoQuorum
 	case candidate == u.faster:
 		reason = reasonSlow

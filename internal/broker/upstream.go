@@ -21,6 +21,8 @@ const (
 	deadLeaderSilence = 2 * time.Second
 	// MaxQuorumAge is the time without a majority after which a broker looks for another parent: about two election timeouts.
 	MaxQuorumAge = 1500 * time.Millisecond
+	// A relay with Config.AvoidLeader also leaves a follower that reports a quorum age above laggingQuorumAge.
+	laggingQuorumAge = 400 * time.Millisecond
 	// A second candidate starts after dialStagger, since the fault that hit the parent may have hit the first one's server.
 	dialStagger       = 100 * time.Millisecond
 	maxCandidateCount = 2
@@ -41,6 +43,7 @@ type linkHealth int
 
 const (
 	healthy linkHealth = iota
+	lagging
 	withoutQuorum
 	silent
 	absent
@@ -101,6 +104,8 @@ func (u *upstream) getHealth(l *link) linkHealth {
 		return silent
 	case l.quorumAge > MaxQuorumAge:
 		return withoutQuorum
+	case l.quorumAge > laggingQuorumAge && u.broker.config.AvoidLeader:
+		return lagging
 	default:
 		return healthy
 	}
@@ -127,10 +132,12 @@ func (u *upstream) updateLinks() {
 	u.closeDeadLinks(now)
 	delay := suspectSilence
 	health := u.getHealth(u.parent)
+	if health <= lagging {
+		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
+	}
 	switch {
 	case health == healthy:
 		u.dialCount, u.nextDialTime = 0, 0
-		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
 		delay -= u.measureSilence(u.parent)
 		if len(u.candidates) == 0 && now >= u.nextRebalance {
 			u.dialPreferredParent()
@@ -165,8 +172,8 @@ func (u *upstream) dialNextParent(health linkHealth) (updateDelay time.Duration)
 	if u.dialCount++; u.dialCount%parentCount == 0 {
 		u.nextDialTime = b.loop.Now() + u.addJitter(time.Duration(u.getPass())*passBackoff*time.Duration(1+absent-health))
 	}
-	// A silent parent may share the leader's fault.
-	if isLeader && isFirstPass {
+	// When every follower lags, the leader can least afford their reads. A silent parent may share the leader's fault.
+	if isLeader && (health == lagging || isFirstPass) {
 		return 0
 	}
 	u.candidates = append(u.candidates, b.dial(index, parentLink))
@@ -303,12 +310,15 @@ func (u *upstream) isBetterParent(candidate *link, version uint64) bool {
 		return false
 	case store != 0 && candidate.store != store:
 		// Only a group that has a majority may replace the store.
-		return health == healthy && currentHealth != healthy
+		return health <= lagging && currentHealth > lagging
 	case candidate == u.faster:
 		return health <= currentHealth
-	case currentHealth == healthy && version < candidate.dialVersion:
+	case currentHealth <= lagging && version < candidate.dialVersion:
 		// It could answer no fetch.
 		return false
+	case currentHealth == lagging:
+		// The margin keeps a relay from alternating between followers that lag alike.
+		return candidate.quorumAge < laggingQuorumAge/2
 	case health == healthy && currentHealth == healthy:
 		return u.getRank(candidate.parentIndex) < u.getRank(u.parent.parentIndex)
 	default:
@@ -362,7 +372,7 @@ func (u *upstream) getBulkLink() *link {
 // getLeaderLink returns the link to the leader if it works. Otherwise it returns nil, and may dial.
 func (u *upstream) getLeaderLink() *link {
 	b, parent := u.broker, u.parent
-	if u.leader != nil && u.leader.isWelcomed && u.getHealth(u.leader) == healthy {
+	if u.leader != nil && u.leader.isWelcomed && u.getHealth(u.leader) <= lagging {
 		return u.leader
 	}
 	if u.leader == nil && parent != nil && parent.leaderName != "" && parent.leaderName != parent.getParentName() &&

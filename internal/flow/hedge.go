@@ -45,9 +45,12 @@ func (b *HedgeBudget) ComputeDelay() time.Duration {
 	return time.Duration(float64(AddMargin(b.latency.value)) / max(b.computeUnusedShare(), 1.0/maxDelayFactor))
 }
 
+// HasReply reports whether ComputeDelay is based on a measured latency.
+func (b *HedgeBudget) HasReply() bool { return b.requestCount > 0 }
+
 // TakeHedge reports whether a late request may be hedged, and then counts it.
 func (b *HedgeBudget) TakeHedge() bool {
-	if b.requestCount == 0 || b.computeUnusedShare() <= 0 {
+	if b.computeUnusedShare() <= 0 {
 		return false
 	}
 	b.hedgeCount++
