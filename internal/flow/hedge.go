@@ -59,3 +59,36 @@ func (b *HedgeBudget) TakeHedge() bool {
 
 // IsLinkSuspect reports whether the last replies call for a comparison of the first link with its alternatives.
 func (b *HedgeBudget) IsLinkSuspect() bool { return b.lateReplyCount >= suspectReplyCount }
+
+// HedgeGate tells a relay whether its own commits are late. The cause is then the leader, to whose load a hedge would
+// only add. It times one commit at a time. The zero value is ready for use.
+type HedgeGate struct {
+	usualLatency Median
+	lastLatency  time.Duration
+	// sampleTime is zero unless a timed commit is in flight.
+	sampleTime time.Duration
+}
+
+// StartSample reports whether the commit that starts now is timed. FinishSample must then follow.
+func (g *HedgeGate) StartSample(now time.Duration) bool {
+	if g.sampleTime != 0 {
+		return false
+	}
+	g.sampleTime = now
+	return true
+}
+
+// FinishSample takes the result of the timed commit.
+func (g *HedgeGate) FinishSample(now time.Duration, err error) {
+	if err == nil {
+		g.lastLatency = now - g.sampleTime
+		g.usualLatency.Observe(g.lastLatency, now)
+	}
+	g.sampleTime = 0
+}
+
+// IsLate reports whether the last timed commit, or the one in flight, is slow.
+func (g *HedgeGate) IsLate(now time.Duration) bool {
+	limit := AddMargin(g.usualLatency.value)
+	return g.lastLatency > limit || g.sampleTime != 0 && now-g.sampleTime > limit
+}

@@ -80,6 +80,7 @@ type Server struct {
 	background    *event.BackgroundQueue
 	segments      segmentQueue
 	commitWindow  flow.Window
+	hedgeGate     flow.HedgeGate
 	fetchWindow   flow.Window
 	puller        puller
 	announcer     announcer

@@ -7,8 +7,12 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
+var errUselessHedge = kv.Errorf(kv.CodeUnavailable, "the relay takes no hedged commit while its own commits are late")
+
 func (s *Server) serveCommit(r *request, message *wire.Commit) {
-	if r.connection.isBroker() || s.admitCommit(r, message) {
+	if r.connection.isStandby && (s.commitWindow.IsFull() || s.hedgeGate.IsLate(s.loop.TurnTime())) {
+		r.fail(errUselessHedge)
+	} else if r.connection.isBroker() || s.admitCommit(r, message) {
 		s.forwardCommit(r, message)
 	}
 }
@@ -29,12 +33,16 @@ func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 	}
 	s.commitWindow.StartRequest(cost)
 	startTime := s.loop.TurnTime()
+	isSampled := cost > 0 && s.hedgeGate.StartSample(startTime)
 	r.enterStage(stageBackend)
 	r.retain()
 	s.backend.Commit(message, func(reply *wire.CommitReply, err error) {
 		r.release()
 		if r.proceed(err) && r.proceed(r.checkCommitReply(reply)) {
 			r.reply(reply)
+		}
+		if isSampled {
+			s.hedgeGate.FinishSample(s.loop.TurnTime(), err)
 		}
 		if cost > 0 {
 			s.commitWindow.FinishRequest(cost, startTime, s.loop.TurnTime(), err)
