@@ -5,19 +5,20 @@ import "time"
 // maxElectionPause covers an election that has to be repeated once. After it, commits get the members' refusals.
 const maxElectionPause = time.Second
 
-// electionPause makes a relay queue its commits while its parent knows no leader. Otherwise each one would be
-// refused and retried up to ten times, over the links that the election needs. See journal/leader-change.md.
+// electionPause makes a relay queue its commits while its parent knows no leader, or the leader hands over. Otherwise
+// each one would be refused and retried up to ten times, over the links that the election needs. See journal/leader-change.md.
 type electionPause struct {
 	hadLeader bool
 	endTime   time.Duration
 }
 
-// measureRemaining returns how much longer commits wait. parent may be nil.
-func (p *electionPause) measureRemaining(parent *link, now time.Duration) time.Duration {
+// measureRemaining returns how much longer commits wait. parent and leader may be nil.
+func (p *electionPause) measureRemaining(parent, leader *link, now time.Duration) time.Duration {
 	if parent == nil {
 		return 0
 	}
-	hasLeader := parent.leaderName != ""
+	isHandingOver := leader != nil && leader.isWelcomed && leader.leaderName == "" && leader.getParentName() == parent.leaderName
+	hasLeader := parent.leaderName != "" && !isHandingOver
 	if hasLeader {
 		p.endTime = 0
 	} else if p.hadLeader {

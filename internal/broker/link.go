@@ -211,6 +211,8 @@ func (l *link) handleAnnounce(body []byte) error {
 		if hasLeaderChanged || b.upstream.getHealth(l) != healthy {
 			b.upstream.updateLinks()
 		}
+	} else if l == b.upstream.leader && hasLeaderChanged {
+		b.upstream.updateLinks()
 	}
 	return nil
 }

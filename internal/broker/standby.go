@@ -166,8 +166,17 @@ func (s *standbySet) finishRound() {
 // mayReturnTo reports whether the latency of the parent with index allows a move to it. The current parent must exist.
 func (s *standbySet) mayReturnTo(index int) bool {
 	candidate, u := &s.standbys[index], &s.broker.upstream
-	return u.isReadingFromLeader() || candidate.backoff.HasEnded(s.broker.loop.Now()) &&
+	return candidate.backoff.HasEnded(s.broker.loop.Now()) &&
 		(candidate.link == nil || !s.isCompared(index) || candidate.score.IsNoWorse(s.standbys[u.parent.parentIndex].score))
+}
+
+// avoidFormerLeader delays a return to the member with name until rounds have measured it. It may have handed over for being slow.
+func (s *standbySet) avoidFormerLeader(name string) {
+	for index, parent := range s.broker.config.Parents {
+		if parent.Name == name {
+			s.standbys[index].backoff.RecordMove(rebalanceInterval, s.broker.loop.Now())
+		}
+	}
 }
 
 // selectHedgeLink returns the link to the alternative with the best score, or nil.

@@ -125,7 +125,7 @@ func (u *upstream) getQuorumAge() time.Duration {
 // updateLinks closes dead links, dials a candidate if one is due, and sets the timer for its next call.
 func (u *upstream) updateLinks() {
 	now := u.broker.loop.Now()
-	pause := u.electionPause.measureRemaining(u.parent, now)
+	pause := u.electionPause.measureRemaining(u.parent, u.leader, now)
 	if pause > 0 {
 		u.broker.server.SetCommitsPaused(true)
 	}
@@ -133,6 +133,9 @@ func (u *upstream) updateLinks() {
 	delay := suspectSilence
 	health := u.getHealth(u.parent)
 	if health <= lagging {
+		if u.parent.leaderName != "" && u.parent.leaderName != u.lastLeaderName {
+			u.broker.standbys.avoidFormerLeader(u.lastLeaderName)
+		}
 		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
 	}
 	switch {
@@ -200,12 +203,17 @@ func (u *upstream) getRank(parentIndex int) int {
 // dialPreferredParent dials one of the two best parents that rank before the current one, if there is any.
 // A relay leaves the leader for any other member, because the two best may be the minority that caused the election.
 func (u *upstream) dialPreferredParent() {
-	var indexes []int
+	var indexes, slowIndexes []int
 	for index := 0; index < len(u.broker.config.Parents) && (len(indexes) < 2 || u.isReadingFromLeader()); index++ {
-		if u.getRank(index) < u.getRank(u.parent.parentIndex) && u.broker.standbys.mayReturnTo(index) {
+		switch {
+		case u.getRank(index) >= u.getRank(u.parent.parentIndex):
+		case u.broker.standbys.mayReturnTo(index):
 			indexes = append(indexes, index)
+		case u.isReadingFromLeader():
+			slowIndexes = append(slowIndexes, index)
 		}
 	}
+	indexes = append(indexes, slowIndexes...)
 	if len(indexes) > 0 {
 		u.scheduleRebalance()
 		u.candidates = append(u.candidates, u.broker.dial(indexes[u.rebalanceCount%len(indexes)], parentLink))
@@ -228,7 +236,7 @@ func (u *upstream) scheduleRebalance() {
 // leaveNewLeader rebalances at once, since the parent now needs its network for the election's backlog.
 func (u *upstream) leaveNewLeader() {
 	if u.broker.config.AvoidLeader {
-		u.nextRebalance = 0
+		u.nextRebalance, u.rebalanceCount = 0, 0
 	}
 }
 

@@ -139,11 +139,16 @@ func (c *consensus) handOverIfSlow(complaints [][]uint64) {
 			best, bestCount = peer, count
 		}
 	}
-	if best != nil && c.node.BasicStatus().LeadTransferee == raft.None {
+	if best != nil && !c.isHandingOver() {
 		c.logger.Warn("handing over leadership", "reason", "another member answers sooner", "successor", best.Name, "complaint_count", len(complaints))
 		c.replica.counters.SlowLeaderHandovers.Add(1)
 		c.leaderMonitor.RecordMove(c.loop.Now())
 		c.expectLeaderChange(reasonSlow)
 		c.node.TransferLeader(best.raftID)
 	}
+}
+
+// isHandingOver runs after every flush, so it asks Raft for its status, which allocates, only while a change is expected.
+func (c *consensus) isHandingOver() bool {
+	return c.replica.tickCount < c.leaderChange.expiryTick && c.node.BasicStatus().LeadTransferee != raft.None
 }

@@ -37,7 +37,7 @@ type Health struct {
 	IsServing bool
 	IsLeader  bool
 	HasLeader bool
-	// LeaderName is empty unless HasLeader.
+	// LeaderName is empty unless HasLeader, and on a leader that is handing over, so that relays hold their commits.
 	LeaderName string
 	// Term increases whenever a proposal may have been lost without being refused.
 	// It is local to the process, and is not the Raft term.
@@ -251,7 +251,9 @@ func (r *Replica) computeHealth() Health {
 	health := Health{Term: r.lossCount, QuorumAge: r.loop.Now() - r.quorumTime}
 	if c := r.consensus; c != nil {
 		health.IsServing, health.IsLeader, health.HasLeader = c.isServing, c.isLeader(), c.leaderID != 0
-		health.LeaderName = r.known.findID(c.leaderID).name
+		if !c.isHandingOver() {
+			health.LeaderName = r.known.findID(c.leaderID).name
+		}
 		health.QuorumAge = max(health.QuorumAge, c.measureApplyLag())
 	}
 	return health
