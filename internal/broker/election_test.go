@@ -105,3 +105,18 @@ func TestRelayLeavesNewLeaderWhilePreferredParentsAreSilent(t *testing.T) {
 		t.Fatalf("the relay's parent is %q, expected the remaining follower", f.relay.GetStats().ParentName)
 	}
 }
+
+func TestRelayQueuesCommitsWhileLeaderHandsOver(t *testing.T) {
+	f := newRelayFixture(t)
+	f.leader.leaderName = ""
+	f.leader.loop.Post(f.leader.server.AnnounceQuorum)
+	f.Run(10 * time.Millisecond)
+	previousCount := f.countForwardedCommits()
+	f.client.send(makeCommit(1))
+	if f.Run(100 * time.Millisecond); f.countForwardedCommits() != previousCount {
+		t.Fatal("the relay forwarded a commit during the handover")
+	}
+	if f.announceLeader("follower1"); f.countForwardedCommits() != previousCount+1 {
+		t.Errorf("%d commits were forwarded after the handover, expected 1", f.countForwardedCommits()-previousCount)
+	}
+}

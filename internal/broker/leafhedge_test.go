@@ -169,14 +169,15 @@ func TestLeafLeavesSlowRelayAndReturns(t *testing.T) {
 	f.NetworkLatency = func(from, _ string) time.Duration { return latencies[from] + 100*time.Microsecond }
 	const slow = 10 * time.Millisecond
 	for index, phase := range []struct {
-		parentLatency, standbyLatency, duration time.Duration
-		expectedParent                          string
-		expectedMoves                           uint64
+		parentLatency, standbyLatency, idleTime, duration time.Duration
+		expectedParent                                    string
+		expectedMoves                                     uint64
 	}{
-		{slow, slow, 2 * time.Second, "parent", 0}, {slow, 0, time.Second, "standby", 1},
-		{0, 0, flow.MinParentBackoff / 3, "standby", 1}, {0, 0, flow.MinParentBackoff * 3 / 2, "parent", 1},
+		{slow, slow, 0, 2 * time.Second, "parent", 0}, {slow, 0, 0, time.Second, "standby", 1},
+		{0, 0, flow.MinRelayBackoff / 3, 10 * time.Second, "standby", 1}, {0, 0, flow.MinRelayBackoff * 3 / 2, time.Second, "parent", 1},
 	} {
 		latencies["parent"], latencies["standby"] = phase.parentLatency, phase.standbyLatency
+		f.Run(phase.idleTime)
 		f.client.sendMisses(atLeast(0), phase.duration)
 		if stats := f.leaf.GetStats(); stats.ParentName != phase.expectedParent || stats.SlowParentMoves != phase.expectedMoves {
 			t.Fatalf("the leaf has %+v, expected %+v", stats, phase)

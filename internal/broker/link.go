@@ -203,9 +203,6 @@ func (l *link) handleAnnounce(body []byte) error {
 	hasLeaderChanged := b.announce.Head.Leader != l.leaderName
 	l.quorumAge, l.leaderName = b.announce.Head.QuorumAge, b.announce.Head.Leader
 	if l == b.upstream.parent {
-		if hasLeaderChanged && l.leaderName == l.getParentName() {
-			b.upstream.leaveNewLeader()
-		}
 		b.announcements.receive(&b.announce, l.policy)
 		b.standbys.checkSampledFetch(l)
 		if hasLeaderChanged || b.upstream.getHealth(l) != healthy {

@@ -1,6 +1,8 @@
 package broker
 
 import (
+	"cmp"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -24,8 +26,10 @@ type standby struct {
 	link         *link // may be nil
 	nextDialTime time.Duration
 	score        flow.Score
-	// backoff delays the return to a parent that was left for its latency.
-	backoff flow.Backoff
+	// latency is of the newest round, and zero without an answer.
+	latency time.Duration
+	// gain is over the current parent.
+	gain flow.Gain
 }
 
 // standbySet compares the parent with its alternatives, which are the other relays or the other followers. It has a link
@@ -42,9 +46,8 @@ type standbySet struct {
 	requestCount int // since the start of round
 	// hasRecentLoss is set while the parent has lost a recent round. The next then follows after minRoundInterval.
 	hasRecentLoss bool
-	// The last suspectRoundCount rounds were consecutive, and the first started at suspectTime.
-	suspectRoundCount int
-	suspectTime       time.Duration
+	// suspectTime is the start of the first of the current consecutive rounds, or zero.
+	suspectTime time.Duration
 	// timer ends round, and startTimer is set while isRoundScheduled.
 	timer, startTimer event.Timer
 	isRoundScheduled  bool
@@ -112,6 +115,7 @@ func (s *standbySet) startRound() {
 	}
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
+		candidate.latency = 0
 		if !s.isCompared(index) {
 			continue
 		}
@@ -121,62 +125,66 @@ func (s *standbySet) startRound() {
 		candidate.score.StartRound()
 		call(b, candidate.link, probe, func(_ *wire.ReadReply, err error) {
 			isStalled := index == parent.parentIndex && parent.hasOverdueFetch()
-			if err == nil && round == s.round && !isStalled && round.RecordAnswer(b.loop.Now()) {
+			if err != nil || round != s.round || isStalled {
+				return
+			}
+			now := b.loop.Now()
+			candidate.latency = now - round.StartTime
+			if round.RecordAnswer(now) {
 				candidate.score.MarkTimely()
 			}
 		})
 	}
 }
 
-// finishRound moves to the most preferred alternative that is decisively better, or repeats the round if one may be.
+// finishRound repeats the round while an alternative has a gain. Once one is decisive, it moves to the most preferred
+// with at least half of that gain, so that the parent's children spread.
 func (s *standbySet) finishRound() {
 	u, now := &s.broker.upstream, s.broker.loop.Now()
-	if !s.round.IsDecided(now) && now-s.round.StartTime < dialTimeout {
-		s.timer.Reset(suspectRoundInterval)
+	duration, suspectTime := now-s.round.StartTime, cmp.Or(s.suspectTime, s.round.StartTime)
+	isStalled := u.parent != nil && s.broker.config.AvoidLeader && min(now-suspectTime, u.measureSilence(u.parent)) >= stallTimeout
+	isParentDue := u.parent != nil && s.standbys[u.parent.parentIndex].latency == 0 && duration < 3*suspectRoundInterval/2
+	if isParentDue && !isStalled || !s.round.IsDecided(now) && duration < dialTimeout {
+		s.timer.Reset(u.addJitter(suspectRoundInterval))
 		return
 	}
-	s.isRoundOpen = false
+	s.isRoundOpen, s.hasRecentLoss, s.suspectTime = false, false, 0
 	if u.parent == nil {
 		return
 	}
-	current, isSuspect := s.standbys[u.parent.parentIndex].score, false
-	roundCount := s.suspectRoundCount + 1
-	s.suspectRoundCount, s.hasRecentLoss = 0, false
-	if roundCount == 1 {
-		s.suspectTime = s.round.StartTime
-	}
-	isStalled := s.broker.config.AvoidLeader && min(now-s.suspectTime, u.measureSilence(u.parent)) >= stallTimeout
-	for index, candidate := range s.standbys {
-		s.hasRecentLoss = s.hasRecentLoss || s.isCompared(index) && current.HasRecentLoss(candidate.score)
-		if !s.isCompared(index) || !candidate.score.MayBecomeBetter(current, roundCount) {
+	current := s.standbys[u.parent.parentIndex]
+	var bestGain flow.Gain
+	for index := range s.standbys {
+		candidate := &s.standbys[index]
+		if !s.isCompared(index) {
+			candidate.gain = 0
 			continue
 		}
-		isSuspect = true
-		if isStalled || candidate.score.IsDecisivelyBetter(current) {
-			u.dialFasterParent(index)
-			return
-		}
+		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
+		candidate.gain.AddRound(cmp.Or(current.latency, duration), cmp.Or(candidate.latency, duration))
+		bestGain = max(bestGain, candidate.gain)
 	}
-	if isSuspect {
-		s.suspectRoundCount = roundCount
+	switch {
+	case bestGain == 0:
+	case isStalled || bestGain.IsDecisive():
+		u.dialFasterParent(slices.IndexFunc(s.standbys, func(candidate standby) bool { return 2*candidate.gain >= bestGain }))
+	default:
+		s.suspectTime = suspectTime
 		s.startRound()
+	}
+}
+
+// clearGains is called when the parent changes.
+func (s *standbySet) clearGains() {
+	for index := range s.standbys {
+		s.standbys[index].gain = 0
 	}
 }
 
 // mayReturnTo reports whether the latency of the parent with index allows a move to it. The current parent must exist.
 func (s *standbySet) mayReturnTo(index int) bool {
-	candidate, u := &s.standbys[index], &s.broker.upstream
-	return candidate.backoff.HasEnded(s.broker.loop.Now()) &&
-		(candidate.link == nil || !s.isCompared(index) || candidate.score.IsNoWorse(s.standbys[u.parent.parentIndex].score))
-}
-
-// avoidFormerLeader delays a return to the member with name until rounds have measured it. It may have handed over for being slow.
-func (s *standbySet) avoidFormerLeader(name string) {
-	for index, parent := range s.broker.config.Parents {
-		if parent.Name == name {
-			s.standbys[index].backoff.RecordMove(rebalanceInterval, s.broker.loop.Now())
-		}
-	}
+	candidate, current := &s.standbys[index], &s.standbys[s.broker.upstream.parent.parentIndex]
+	return candidate.link == nil || !s.isCompared(index) || candidate.score.IsNoWorse(current.score)
 }
 
 // selectHedgeLink returns the link to the alternative with the best score, or nil.

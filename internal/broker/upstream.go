@@ -83,12 +83,15 @@ type upstream struct {
 	nextRebalance time.Duration
 	// rebalanceCount counts those dials since the parent changed.
 	rebalanceCount int
-	lastHealthy    time.Duration
-	// lastLeaderName is the last leader that a parent named.
-	lastLeaderName string
-	timer          event.Timer
-	electionPause  electionPause
-	lossReason     ParentChangeReason // of the last parent
+	// returnBackoff delays them after a move to a faster parent.
+	returnBackoff flow.Backoff
+	lastHealthy   time.Duration
+	// lastLeaderName is the last leader that a parent named, and formerLeaderName the one before.
+	lastLeaderName, formerLeaderName string
+
+	timer         event.Timer
+	electionPause electionPause
+	lossReason    ParentChangeReason // of the last parent
 }
 
 func (u *upstream) init(b *Broker) {
@@ -134,7 +137,7 @@ func (u *upstream) updateLinks() {
 	health := u.getHealth(u.parent)
 	if health <= lagging {
 		if u.parent.leaderName != "" && u.parent.leaderName != u.lastLeaderName {
-			u.broker.standbys.avoidFormerLeader(u.lastLeaderName)
+			u.observeNewLeader()
 		}
 		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
 	}
@@ -142,7 +145,8 @@ func (u *upstream) updateLinks() {
 	case health == healthy:
 		u.dialCount, u.nextDialTime = 0, 0
 		delay -= u.measureSilence(u.parent)
-		if len(u.candidates) == 0 && now >= u.nextRebalance {
+		// During an election, the ranks lack the leader.
+		if len(u.candidates) == 0 && now >= u.nextRebalance && pause == 0 {
 			u.dialPreferredParent()
 		}
 	case len(u.candidates) == maxCandidateCount, len(u.candidates) > 0 && (u.parent == nil || u.getPass() > 2):
@@ -202,15 +206,23 @@ func (u *upstream) getRank(parentIndex int) int {
 
 // dialPreferredParent dials one of the two best parents that rank before the current one, if there is any.
 // A relay leaves the leader for any other member, because the two best may be the minority that caused the election.
+// It tries the former leader last, which may have handed over for being slow.
 func (u *upstream) dialPreferredParent() {
 	var indexes, slowIndexes []int
-	for index := 0; index < len(u.broker.config.Parents) && (len(indexes) < 2 || u.isReadingFromLeader()); index++ {
-		switch {
+	parents, mustLeave := u.broker.config.Parents, u.isReadingFromLeader()
+	isOffRelays := parents[0].IsRelay && !parents[u.parent.parentIndex].IsRelay
+	if !mustLeave && !isOffRelays && !u.returnBackoff.HasEnded(u.broker.loop.Now()) {
+		return
+	}
+	for index, parent := range parents {
+		switch isFast := u.broker.standbys.mayReturnTo(index); {
 		case u.getRank(index) >= u.getRank(u.parent.parentIndex):
-		case u.broker.standbys.mayReturnTo(index):
-			indexes = append(indexes, index)
-		case u.isReadingFromLeader():
+		case mustLeave && parent.Name == u.formerLeaderName:
 			slowIndexes = append(slowIndexes, index)
+		case mustLeave && !isFast:
+			slowIndexes = slices.Insert(slowIndexes, 0, index)
+		case mustLeave || isFast && len(indexes) < 2:
+			indexes = append(indexes, index)
 		}
 	}
 	indexes = append(indexes, slowIndexes...)
@@ -233,11 +245,24 @@ func (u *upstream) scheduleRebalance() {
 	u.nextRebalance = u.broker.loop.Now() + u.addJitter(interval)
 }
 
-// leaveNewLeader rebalances at once, since the parent now needs its network for the election's backlog.
-func (u *upstream) leaveNewLeader() {
-	if u.broker.config.AvoidLeader {
-		u.nextRebalance, u.rebalanceCount = 0, 0
+// observeNewLeader leaves a parent that has become the leader at once, since it needs its network for the
+// election's backlog. A return to the former leader waits until rounds have measured that.
+func (u *upstream) observeNewLeader() {
+	u.formerLeaderName, u.rebalanceCount = u.lastLeaderName, 0
+	if u.isReadingFromLeader() {
+		u.nextRebalance = 0
+	} else {
+		u.scheduleRebalance()
 	}
+}
+
+// delayReturn is called before the parent is left for its latency.
+func (u *upstream) delayReturn() {
+	minDelay := flow.MinFollowerBackoff
+	if u.broker.config.Parents[u.parent.parentIndex].IsRelay {
+		minDelay = flow.MinRelayBackoff
+	}
+	u.returnBackoff.RecordMove(u.addJitter(minDelay), u.broker.loop.Now())
 }
 
 // getPass returns the number of the current pass over the parents, from 1 to maxDialPass.
@@ -294,13 +319,14 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 		}
 		if l == u.faster && u.parent != nil {
 			b.counters.SlowParentMoves++
-			b.standbys.standbys[u.parent.parentIndex].backoff.RecordMove(u.addJitter(flow.MinParentBackoff), b.loop.Now())
+			u.delayReturn()
 			u.parent.close(errSlow)
 		}
 		for _, replaced := range append([]*link{u.parent, u.rootless}, u.candidates...) {
 			replaced.close(errReplaced)
 		}
 		u.parent, u.leader, u.rebalanceCount = l, leader, 0
+		b.standbys.clearGains()
 		u.scheduleRebalance()
 		b.config.Server.Logger.Info("connected to parent", "parent", l.getParentName(), "store", l.store.String(),
 			"version", welcome.Head.Root.Version, "reason", reason.String())

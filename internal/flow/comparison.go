@@ -43,18 +43,11 @@ func (s *Score) MarkTimely() { *s &^= 1 }
 // CountLateRounds returns the number of rounds without a timely answer.
 func (s Score) CountLateRounds() int { return bits.OnesCount32(uint32(s)) }
 
-// IsDecisivelyBetter reports whether traffic should move from the node with score other to this one.
+// IsDecisivelyBetter reports whether the node with score other is slow beside this one.
 func (s Score) IsDecisivelyBetter(other Score) bool { return s.hasLead(other, decisiveLead) }
 
 func (s Score) hasLead(other Score, roundCount int) bool {
 	return other.CountLateRounds()-s.CountLateRounds() >= roundCount && other.HasRecentLoss(s)
-}
-
-// MayBecomeBetter reports whether this node leads in a third of the last roundCount rounds, so that further ones may be decisive.
-func (s Score) MayBecomeBetter(other Score, roundCount int) bool {
-	roundCount = min(roundCount, 32)
-	mask := ^Score(0) >> (32 - roundCount)
-	return 3*((other&mask).CountLateRounds()-(s&mask).CountLateRounds()) >= roundCount
 }
 
 // IsNoWorse reports whether traffic may return to this node from the one with score other.
@@ -65,12 +58,38 @@ func (s Score) IsNoWorse(other Score) bool {
 // HasRecentLoss reports whether this node was late in a recent round in which the node with score other was timely.
 func (s Score) HasRecentLoss(other Score) bool { return s&^other&recentRounds != 0 }
 
+const (
+	// decisiveGain repays a move.
+	decisiveGain = Gain(240 * time.Millisecond)
+	// initialGain outlasts a few rounds that a node which stalls intermittently passes.
+	initialGain = Gain(20 * time.Millisecond)
+)
+
+// Gain is the latency that an alternative would have saved over the node in use, summed over the rounds since
+// that sum was last zero (a CUSUM test). A large difference is therefore decisive soon, and a small one never.
+type Gain time.Duration
+
+// AddRound takes the latencies of both nodes. That of a missing answer is the duration of the round.
+// The margin is widened, because the alternative will be slower with the traffic than it is without.
+func (g *Gain) AddRound(current, alternative time.Duration) {
+	saved := Gain(current - AddMargin(alternative) - schedulingNoise)
+	if *g == 0 && saved > 0 {
+		*g = initialGain
+	}
+	*g = min(max(*g+saved, 0), decisiveGain)
+}
+
+// IsDecisive reports whether traffic should move to the alternative.
+func (g Gain) IsDecisive() bool { return g == decisiveGain }
+
 // The bounds of a Backoff's delay.
 const (
 	minLeaderBackoff = 5 * time.Second
-	// MinParentBackoff is 100 times the slow period that a wrong return causes, which keeps those periods out of the p99.
-	MinParentBackoff = 40 * time.Second
-	maxBackoff       = 20 * time.Minute
+	// MinFollowerBackoff is 100 times the slow period that a wrong return causes, which keeps those periods out of the p99.
+	MinFollowerBackoff = 40 * time.Second
+	// MinRelayBackoff is longer: a relay's leaves spread over all other relays, so a return gains little, and it costs a cache.
+	MinRelayBackoff = 10 * time.Minute
+	maxBackoff      = 20 * time.Minute
 )
 
 // Backoff spaces the moves that load itself can undo: a node that is slow only under load looks fast without it.
@@ -79,15 +98,12 @@ type Backoff struct {
 	delay, endTime time.Duration
 }
 
-// RecordMove starts a delay of about minDelay or more, unless one is running.
+// RecordMove starts a delay of minDelay or more, or restarts the running one.
 func (b *Backoff) RecordMove(minDelay, now time.Duration) {
-	if !b.HasEnded(now) {
-		return
-	}
-	if now < b.endTime+2*b.delay {
-		b.delay = min(4*b.delay, maxBackoff)
-	} else {
+	if now >= b.endTime+2*b.delay {
 		b.delay = minDelay
+	} else if b.HasEnded(now) {
+		b.delay = min(4*b.delay, maxBackoff)
 	}
 	b.endTime = now + b.delay
 }

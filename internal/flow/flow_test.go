@@ -56,8 +56,13 @@ func TestBackoffGrowsWithRepeatedMovesAndResets(t *testing.T) {
 	now := time.Hour
 	measureDelay := func() time.Duration {
 		startTime := now
-		for backoff.RecordMove(flow.MinParentBackoff, now); !backoff.HasEnded(now); now += time.Second {
-			backoff.RecordMove(flow.MinParentBackoff, now)
+		backoff.RecordMove(flow.MinFollowerBackoff, now)
+		single := backoff
+		if backoff.RecordMove(flow.MinFollowerBackoff, now); backoff != single {
+			t.Error("a move during the delay made it grow")
+		}
+		for !backoff.HasEnded(now) {
+			now += time.Second
 		}
 		return now - startTime
 	}

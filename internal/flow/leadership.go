@@ -8,10 +8,13 @@ const recentLoadTicks, usualLoadTicks, complaintLoadTicks = 10, 40, 400
 // burstFactor times the usual load is a burst.
 const burstFactor = 1.25
 
+// A leader that delivers catchUpFactor times the usual load has spare bandwidth.
+const catchUpFactor = 1.05
+
 // Leadership decides whether a slow leader hands over. Every member keeps one. The zero value is ready for use.
 type Leadership struct {
-	backoff               Backoff
-	recentLoad, usualLoad float64
+	backoff                               Backoff
+	recentLoad, usualLoad, recentDelivery float64
 }
 
 // RecordMove counts a change of leader, whatever its cause.
@@ -27,10 +30,16 @@ func (l *Leadership) ObserveLoad(bytesPerSecond float64, hasComplaint bool) {
 	}
 }
 
+// ObserveDelivery takes the mean rate at which the followers acknowledged the log in the last tick.
+func (l *Leadership) ObserveDelivery(bytesPerSecond float64) {
+	l.recentDelivery += (bytesPerSecond - l.recentDelivery) / recentLoadTicks
+}
+
 // ShouldHandOver takes the number of voters that find another voter decisively better than the leader. The leader stays
-// while the others form a majority with it, and while a burst of load explains its latency.
+// while the others form a majority with it, and while a burst of load or a catch-up explains its latency.
 func (l *Leadership) ShouldHandOver(complaintCount, voterCount int, now time.Duration) bool {
-	return voterCount-complaintCount <= voterCount/2 && l.recentLoad <= burstFactor*l.usualLoad && l.backoff.HasEnded(now)
+	isBusy := l.recentLoad > burstFactor*l.usualLoad || l.recentDelivery > catchUpFactor*max(l.recentLoad, l.usualLoad)
+	return voterCount-complaintCount <= voterCount/2 && !isBusy && l.backoff.HasEnded(now)
 }
 
 // IsTimelyForLeader applies the margin twice, because any member is somewhat slower while it leads. The round must have an answer.
@@ -40,3 +49,6 @@ func (r *Round) IsTimelyForLeader(now time.Duration) bool {
 
 // IsBetterThanLeader is IsDecisivelyBetter with a smaller lead, because the wider margin hides the leader's shorter stalls.
 func (s Score) IsBetterThanLeader(leader Score) bool { return s.hasLead(leader, decisiveLead*3/4) }
+
+// IsDecisiveForLeader is IsDecisive with a smaller sum, because the leader's rounds are rarer.
+func (g Gain) IsDecisiveForLeader() bool { return g >= decisiveGain*3/4 }

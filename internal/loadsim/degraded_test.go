@@ -47,6 +47,28 @@ func TestNothingMovesUnlessAnAlternativeIsFaster(t *testing.T) {
 	}
 }
 
+func TestStealTimeOnAllHostsMovesNothing(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	r.StartStealTime()
+	r.measurePeriod("all noisy", *noiseDuration)
+	r.expectNoChange()
+}
+
+func TestNoRelayMovesToASlowFormerLeader(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	leader := r.FindLeader()
+	Slowdowns["delay"](r.Cluster, leader)
+	isChild := func(n *Node) bool { return n.Broker.GetStats().ParentName == leader.Name }
+	for endTime := r.Now() + recoveryTime; r.Now() < endTime; r.Run(settleTime) {
+		if slices.ContainsFunc(r.Relays, isChild) {
+			t.Fatalf("the members have the relays %s, expected none on %s", r.DescribeMembers(), leader.Name)
+		}
+	}
+	if leader.Health.IsLeader {
+		t.Error("the slow leader did not hand over")
+	}
+}
+
 func TestSearchFindsNoLastingSlowState(t *testing.T) {
 	slowdowns := maps.Clone(Slowdowns)
 	slowdowns["pause"], slowdowns["half link"] = Pause, LimitLink(0.5)

@@ -12,6 +12,14 @@ import (
 
 // Each test here has a trigger after which controllers that react to each other could hold the store in a slow state.
 
+func TestShortLeaderLinkLeavesNoQueue(t *testing.T) {
+	r := startRun(t, *firstSeed)
+	LimitLink(0.92)(r.Cluster, r.FindLeader())
+	// The link queues 8% of the second until the handover. Duplicates of commits and retries would multiply that.
+	r.expectOnset(80 * time.Millisecond)
+	r.expectLatency("recovered", 1.5)
+}
+
 func TestShortLeaderLinkAndPausedFollowers(t *testing.T) {
 	r := startRun(t, *firstSeed)
 	LimitLink(0.97)(r.Cluster, r.FindLeader())
@@ -47,8 +55,23 @@ func TestFollowersCatchUpWithSpareBandwidth(t *testing.T) {
 			r.expectCatchUp(time.Duration(float64(pause/2) / (factor - 1) / minUtilization))
 			r.Run(time.Second)
 			r.expectLatency("recovered", 1.5)
+			r.expectNoElection()
 		})
 	}
+}
+
+func TestFollowerWithLimitedInputCatchesUp(t *testing.T) {
+	const pause, factor, minUtilization = 2 * time.Second, 1.8, 0.8
+	r := startRun(t, *firstSeed)
+	leader, follower := r.FindLeader(), r.ListFollowers()[0]
+	previousBytes := leader.Machine.SentBytes
+	r.Run(time.Second)
+	logBytesPerSecond := float64(leader.Machine.SentBytes-previousBytes) / float64(len(r.Members)-1)
+	follower.Machine.ReceiveBytesPerSecond = factor * logBytesPerSecond
+	r.pauseNodes(pause, follower)
+	r.expectCatchUp(time.Duration(float64(pause) / (factor - 1) / minUtilization))
+	r.expectLatency("recovered", 1.5)
+	r.expectNoElection()
 }
 
 func TestSlowLinksBetweenFollowersDelayNothing(t *testing.T) {
@@ -118,7 +141,5 @@ func TestOtherJobsPassABurstOfSmallCommits(t *testing.T) {
 	t.Logf("burst     %v, handoff %v / %v", endTime-startTime,
 		r.Handoffs().MeasureQuantile(0.5, startTime, endTime), r.Handoffs().MeasureQuantile(0.99, startTime, endTime))
 	r.expectLatency("recovered", 1.5)
-	if totals := r.SumCounters(); totals.Elections != r.totals.Elections {
-		t.Errorf("the burst caused %d elections", totals.Elections-r.totals.Elections)
-	}
+	r.expectNoElection()
 }

@@ -17,6 +17,7 @@ var (
 	searchCount   = flag.Uint64("seeds", 2, "number of seeds in the search")
 	memberCount   = flag.Int("members", 5, "number of members")
 	hasJobCommits = flag.Bool("jobs", false, "set Scale.HasJobCommits")
+	noiseDuration = flag.Duration("noise-duration", 30*time.Second, "simulated time with steal time on all hosts")
 	hasLog        = flag.Bool("log", false, "print the nodes' logs")
 )
 
@@ -93,6 +94,15 @@ func (r *run) expectLatency(name string, factor float64) {
 	}
 }
 
+// expectOnset measures the reaction to a slowdown that adds delay to each of a handoff's two crossings of the leader's link.
+func (r *run) expectOnset(delay time.Duration) {
+	r.t.Helper()
+	limit := r.healthy.handoffP99 + 3*delay
+	if measured := r.measurePeriod("onset", reactionTime/2); measured.handoffP99 > limit {
+		r.t.Errorf("handoff p99 is %v at the onset, expected at most %v", measured.handoffP99, limit)
+	}
+}
+
 func (r *run) expectCatchUp(timeout time.Duration) {
 	r.t.Helper()
 	startTime := r.Now()
@@ -102,6 +112,13 @@ func (r *run) expectCatchUp(timeout time.Duration) {
 	if elapsed := r.Now() - startTime; elapsed > 2*settleTime {
 		r.t.Logf("catch-up  %v, handoff %v / %v", elapsed.Round(time.Millisecond),
 			r.Handoffs().MeasureQuantile(0.5, startTime, r.Now()-settleTime), r.Handoffs().MeasureQuantile(0.99, startTime, r.Now()-settleTime))
+	}
+}
+
+func (r *run) expectNoElection() {
+	r.t.Helper()
+	if count := r.SumCounters().Elections - r.totals.Elections; count != 0 {
+		r.t.Errorf("there were %d elections, expected 0", count)
 	}
 }
 

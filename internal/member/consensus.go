@@ -110,6 +110,7 @@ func (r *Replica) startConsensus(unapplied []*raftpb.Entry) {
 	c.flushCallback = c.flush
 	c.appender = appender{hardState: c.hardState, written: hardState}
 	c.proposer.paceTimer = r.loop.NewTimer(c.finishPacing)
+	c.leaderMonitor.echoTimer = c.loop.NewTimer(c.sendEchoes)
 	c.proposer.nextForwardID = r.config.Random.Uint64() >> 1
 	c.confirmer.nextID = r.config.Random.Uint64() >> 1
 	c.confirmer.answeredID = c.confirmer.nextID
@@ -140,6 +141,7 @@ func (r *Replica) stopConsensus() {
 	r.consensus, c.isStopped = nil, true
 	r.lossCount++
 	r.setInboxPolled(false)
+	c.leaderMonitor.echoTimer.Stop()
 	c.refuseProposals(errStopped)
 	c.stager.refuseCommits(errStopped)
 	c.failConfirmations(len(c.confirmer.waiters), errStopped)

@@ -119,7 +119,7 @@ func (c *consensus) observeLeader(soft *raft.SoftState) {
 	c.confirmer.isRetryDue = true
 	c.election.leaderChangeTick = c.replica.tickCount
 	for _, peer := range c.remotes {
-		peer.appends = appendStream{}
+		peer.appends, peer.echo.gain = appendStream{}, 0
 	}
 	if c.leaderMonitor.hasSeenLeader {
 		c.leaderMonitor.RecordMove(c.loop.Now())
@@ -150,7 +150,9 @@ func (c *consensus) observeContact(peer *peerState, message *raftpb.Message, sen
 	case kind == raftpb.MsgHeartbeatResp, kind == raftpb.MsgAppResp, kind == raftpb.MsgVoteResp:
 		c.remotes[peer].contactTime = c.loop.Now()
 		if kind == raftpb.MsgAppResp {
+			inFlightBytes := c.remotes[peer].appends.sentBytes
 			c.remotes[peer].appends.recordResponse(message)
+			c.leaderMonitor.deliveredBytes += inFlightBytes - c.remotes[peer].appends.sentBytes
 			c.remotes[peer].timer.recordResponse(message, c.remotes[peer].contactTime)
 		}
 	}

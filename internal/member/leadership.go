@@ -1,11 +1,13 @@
 package member
 
 import (
+	"cmp"
 	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
@@ -35,15 +37,20 @@ type leaderMonitor struct {
 	flow.Leadership
 	round         flow.Round
 	roundTick     int
+	echoTimer     event.Timer
 	hasSeenLeader bool
-	// appliedBytes counts from tickTime.
-	appliedBytes int
-	tickTime     time.Duration
+	// appliedBytes and deliveredBytes, which is the sum over the peers, count from tickTime.
+	appliedBytes, deliveredBytes int
+	tickTime                     time.Duration
 }
 
 // echoState is what a member knows about one peer.
 type echoState struct {
 	score flow.Score
+	// latency is of the newest round, and zero without an answer.
+	latency time.Duration
+	// gain is over the current leader.
+	gain flow.Gain
 	// received is the peer's last echo, of receiveTick.
 	received    echoMessage
 	receiveTick int
@@ -54,14 +61,17 @@ func (c *consensus) tickLeaderMonitor() {
 	complaints := c.listComplaints()
 	// The ticks of a process that is short of CPU time are longer.
 	now := c.loop.Now()
-	m.ObserveLoad(float64(m.appliedBytes)/max(now-m.tickTime, c.config.TickInterval).Seconds(), len(complaints) > 0)
-	m.appliedBytes, m.tickTime = 0, now
+	seconds := max(now-m.tickTime, c.config.TickInterval).Seconds()
+	m.ObserveLoad(float64(m.appliedBytes)/seconds, len(complaints) > 0)
+	m.ObserveDelivery(float64(m.deliveredBytes) / float64(max(len(c.replica.peers), 1)) / seconds)
+	m.appliedBytes, m.deliveredBytes, m.tickTime = 0, 0, now
 	switch {
 	case c.isLeader():
 		c.handOverIfSlow(complaints)
 	case c.replica.applied.snapshot.Level < statemachine.LevelIsolation || !c.members.findID(c.raftID).isVoter:
 	case m.round.IsDecided(c.loop.Now()) || c.replica.tickCount-m.roundTick >= electionTicks:
-		c.sendEchoes()
+		// At a fixed interval, the echoes could keep missing the stalls of a leader that runs periodically.
+		m.echoTimer.Reset(time.Duration(c.config.Random.Int64N(int64(c.config.TickInterval / 2))))
 	}
 }
 
@@ -71,15 +81,20 @@ func (c *consensus) sendEchoes() {
 		return
 	}
 	m := &c.leaderMonitor
+	duration, leaderState := c.loop.Now()-m.round.StartTime, &c.remotes[leader].echo
 	m.round, m.roundTick = flow.Round{StartTime: c.loop.Now()}, c.replica.tickCount
 	message := echoMessage{round: uint64(m.roundTick), term: c.hardState.GetTerm()}
 	for _, peer := range c.replica.peers {
-		if !peer.IsLearner && c.remotes[peer].echo.score.IsBetterThanLeader(c.remotes[leader].echo.score) {
+		state := &c.remotes[peer].echo
+		state.gain.AddRound(cmp.Or(leaderState.latency, duration), cmp.Or(state.latency, duration))
+		// The score keeps a single long stall from being decisive.
+		if !peer.IsLearner && state.gain.IsDecisiveForLeader() && state.score.IsBetterThanLeader(leaderState.score) {
 			message.fasterIDs = append(message.fasterIDs, peer.raftID)
 		}
 	}
 	for _, peer := range c.replica.peers {
 		c.remotes[peer].echo.score.StartRound()
+		c.remotes[peer].echo.latency = 0
 		peer.control.send(c.replica.codec.encode(frameEcho, &message))
 	}
 }
@@ -101,6 +116,7 @@ func (c *consensus) handleEchoReply(peer *peerState, body []byte) error {
 	var reply echoMessage
 	err := c.replica.codec.Parse(body, &reply)
 	if m := &c.leaderMonitor; err == nil && reply.round == uint64(m.roundTick) {
+		c.remotes[peer].echo.latency = c.loop.Now() - m.round.StartTime
 		if m.round.RecordAnswer(c.loop.Now()) || peer.raftID == c.leaderID && m.round.IsTimelyForLeader(c.loop.Now()) {
 			c.remotes[peer].echo.score.MarkTimely()
 		}

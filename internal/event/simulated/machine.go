@@ -23,6 +23,8 @@ type Machine struct {
 	// All output shares one first-in, first-out link of BytesPerSecond. PacketTime is added for each packet, in each direction.
 	BytesPerSecond float64
 	PacketTime     time.Duration
+	// ReceiveBytesPerSecond limits all input, unless it is zero.
+	ReceiveBytesPerSecond float64
 	// LeastRoundTrip is the unit of event.Endpoint.WriteIntervalRoundTrips.
 	LeastRoundTrip time.Duration
 	// SendDelay and LossRate apply to each packet that the machine sends.
@@ -33,6 +35,8 @@ type Machine struct {
 	BatchTime, FrameTime, KibibyteTime time.Duration
 	// Unless RunPeriod is zero, the process runs only during the first RunTime of each RunPeriod.
 	RunTime, RunPeriod time.Duration
+	// StallEndTime is when the host next runs the process.
+	StallEndTime time.Duration
 
 	// SentBytes and SentPacketCount are totals.
 	SentBytes, SentPacketCount int
@@ -42,10 +46,14 @@ type Machine struct {
 
 // measureStall returns the time until the process may run. m may be nil.
 func (m *Machine) measureStall(now time.Duration) time.Duration {
-	if m == nil || m.RunPeriod == 0 || now%m.RunPeriod < m.RunTime {
+	if m == nil {
 		return 0
 	}
-	return m.RunPeriod - now%m.RunPeriod
+	startTime := max(now, m.StallEndTime)
+	if m.RunPeriod != 0 && startTime%m.RunPeriod >= m.RunTime {
+		startTime += m.RunPeriod - startTime%m.RunPeriod
+	}
+	return startTime - now
 }
 
 // AddWorkTime lengthens the worker's function that is running, if one is. That delays what it posts from then on.
@@ -125,7 +133,7 @@ func (c *conn) writePackets() {
 		m.sendEndTime = max(m.sendEndTime, m.packetEndTime) + time.Duration(float64(size)/m.BytesPerSecond*float64(time.Second))
 		w.Schedule(m.sendEndTime-w.now, func() {
 			c.queuedBytes -= size
-			c.propagate(0, c.drawPacketDelay(), func() { c.receivePacket(completed) })
+			c.propagate(0, c.drawPacketDelay(), func() { c.receivePacket(size, completed) })
 			if backlog := s.remote.receiveEndTime - w.now; backlog > 0 && size == packetBytes {
 				w.Schedule(backlog, func() { c.releaseLinkQueue(size) })
 			} else {
@@ -155,9 +163,12 @@ func (c *conn) drawPacketDelay() time.Duration {
 	}
 }
 
-func (c *conn) receivePacket(completed []transmission) {
+func (c *conn) receivePacket(size int, completed []transmission) {
 	m, w := c.socket.remote, c.world
 	m.receiveEndTime = max(m.receiveEndTime, w.now) + m.PacketTime
+	if m.ReceiveBytesPerSecond != 0 {
+		m.receiveEndTime += time.Duration(float64(size) / m.ReceiveBytesPerSecond * float64(time.Second))
+	}
 	w.Schedule(m.receiveEndTime-w.now, func() {
 		for _, received := range completed {
 			received.arrive()

@@ -1,0 +1,57 @@
+package flow_test
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/flow"
+)
+
+func TestOnlyALargeAndLastingGainIsDecisive(t *testing.T) {
+	for _, test := range []struct {
+		current, alternative time.Duration
+		roundCount           int
+		isDecisive           bool
+	}{
+		{8 * millisecond, 3 * millisecond, 10_000, false},
+		{60 * millisecond, 40 * millisecond, 10_000, false},
+		{23 * millisecond, 3 * millisecond, 10, false},
+		{23 * millisecond, 3 * millisecond, 20, true},
+		{10 * millisecond, 3 * millisecond, 200, true},
+	} {
+		var gain flow.Gain
+		for range test.roundCount {
+			gain.AddRound(test.current, test.alternative)
+		}
+		if gain.IsDecisive() != test.isDecisive {
+			t.Errorf("the gain is %v, expected %+v", time.Duration(gain), test)
+		}
+		for range 50 {
+			gain.AddRound(test.alternative, test.alternative)
+		}
+		if gain != 0 {
+			t.Errorf("after %+v and 50 equal rounds the gain is %v, expected 0", test, time.Duration(gain))
+		}
+	}
+}
+
+func TestHedgeGateIsLateWhileATimedCommitIs(t *testing.T) {
+	var gate flow.HedgeGate
+	now, wasLate := time.Hour, false
+	gate.StartSample(now - 10*millisecond)
+	gate.FinishSample(now, nil)
+	for _, latency := range []time.Duration{12 * millisecond, 50 * millisecond, 12 * millisecond, 12 * millisecond} {
+		if !gate.StartSample(now) || gate.StartSample(now) {
+			t.Fatal("expected exactly one timed commit")
+		}
+		now += latency
+		isLate := latency == 50*millisecond
+		if gate.IsLate(now) != (isLate || wasLate) {
+			t.Errorf("IsLate is %t with a commit of age %v in flight", gate.IsLate(now), latency)
+		}
+		if gate.FinishSample(now, nil); gate.IsLate(now) != isLate {
+			t.Errorf("IsLate is %t after a commit of %v", !isLate, latency)
+		}
+		wasLate = isLate
+	}
+}
