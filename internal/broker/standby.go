@@ -2,7 +2,6 @@ package broker
 
 import (
 	"cmp"
-	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -30,6 +29,8 @@ type standby struct {
 	latency time.Duration
 	// gain is over the current parent.
 	gain flow.Gain
+	// leaveTime is when this broker last left the node for its latency, or zero.
+	leaveTime time.Duration
 }
 
 // standbySet compares the parent with its alternatives, which are the other relays or the other followers. It has a link
@@ -137,8 +138,7 @@ func (s *standbySet) startRound() {
 	}
 }
 
-// finishRound repeats the round while an alternative has a gain. Once one is decisive, it moves to the most preferred
-// with at least half of that gain, so that the parent's children spread.
+// finishRound repeats the round while an alternative has a gain, and starts a move once one is decisive.
 func (s *standbySet) finishRound() {
 	u, now := &s.broker.upstream, s.broker.loop.Now()
 	duration, suspectTime := now-s.round.StartTime, cmp.Or(s.suspectTime, s.round.StartTime)
@@ -167,11 +167,23 @@ func (s *standbySet) finishRound() {
 	switch {
 	case bestGain == 0:
 	case isStalled || bestGain.IsDecisive():
-		u.dialFasterParent(slices.IndexFunc(s.standbys, func(candidate standby) bool { return 2*candidate.gain >= bestGain }))
+		u.dialFasterParent(s.selectFasterParent(bestGain / 2))
 	default:
 		s.suspectTime = suspectTime
 		s.startRound()
 	}
+}
+
+// selectFasterParent returns the index of an alternative with more than minGain, of which there must be one. It takes
+// the one that this broker left longest ago, because an overloaded node looks fast once its children have left.
+func (s *standbySet) selectFasterParent(minGain flow.Gain) int {
+	bestIndex := -1
+	for index, candidate := range s.standbys {
+		if candidate.gain > minGain && (bestIndex < 0 || candidate.leaveTime < s.standbys[bestIndex].leaveTime) {
+			bestIndex = index
+		}
+	}
+	return bestIndex
 }
 
 // clearGains is called when the parent changes.

@@ -262,7 +262,9 @@ func (u *upstream) delayReturn() {
 	if u.broker.config.Parents[u.parent.parentIndex].IsRelay {
 		minDelay = flow.MinRelayBackoff
 	}
-	u.returnBackoff.RecordMove(u.addJitter(minDelay), u.broker.loop.Now())
+	now := u.broker.loop.Now()
+	u.returnBackoff.RecordMove(u.addJitter(minDelay), now)
+	u.broker.standbys.standbys[u.parent.parentIndex].leaveTime = now
 }
 
 // getPass returns the number of the current pass over the parents, from 1 to maxDialPass.
