@@ -136,6 +136,10 @@ func (f *keyFetch) sendHedge(standby *link) {
 			keys[index] = bytes.Clone(key)
 		}
 		f.keys = keys
+		if b.config.AvoidLeader && f.parent.lastHeard <= f.sendTime {
+			// The follower may have stalled, and a quiet relay has no further request to start a round.
+			b.standbys.startRound()
+		}
 		f.finishRead(reply, nil)
 		b.observeWonHedge()
 	})

@@ -138,6 +138,17 @@ func TestRelayLeavesStalledFollowerAndKeepsItsCommits(t *testing.T) {
 	}
 }
 
+func TestRelayLeavesFollowerThatStallsJustAfterARound(t *testing.T) {
+	f := newRelayFixture(t)
+	c := f.client
+	c.expectValues(c.sendRead(atLeast(0), "key"), "")
+	f.Run(50 * time.Millisecond)
+	f.followers[0].process.SetPaused(true)
+	c.expectValues(c.sendRead(atLeast(f.leader.write("key", "value")), "key"), "value")
+	f.Run(200 * time.Millisecond)
+	f.expectParent("follower1")
+}
+
 func TestRelayLeavesLaggingFollowerOnlyForACurrentOne(t *testing.T) {
 	f := newRelayFixture(t)
 	f.followers[0].quorumAge, f.followers[1].quorumAge, f.followers[2].quorumAge = time.Second, time.Second, 300*time.Millisecond
