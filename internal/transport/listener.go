@@ -5,6 +5,7 @@ import (
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"io"
 	"io/fs"
 	"log/slog"
 	"maps"
@@ -136,7 +137,8 @@ func startListener(listener net.Listener, admit func(context.Context, streamConn
 		for stream := l.acceptStream(ctx); stream != nil; stream = l.acceptStream(ctx) {
 			handshakes.Go(func() error {
 				defer stream.Close()
-				if err := admit(ctx, stream); err != nil && ctx.Err() == nil {
+				// io.EOF means that the dialer has left, as a broker does when another of its dials succeeds first.
+				if err := admit(ctx, stream); err != nil && ctx.Err() == nil && !errors.Is(err, io.EOF) {
 					refusedConnCount.Add(1)
 					l.logWarning("refused a connection", "remote", stream.RemoteAddr(), "error", err)
 				}
