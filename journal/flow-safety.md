@@ -42,9 +42,7 @@ and 8 fault runs that mix both releases. The first 800 with slow machines had 6,
 
 ## Left as it is
 
-- A relay with too little traffic for a standby link does not hedge. A token read then waits until its paused follower has been silent for 625 ms,
-  or a lagging one reports 1.5 s. Before, the leader answered it within milliseconds, and the limit of lag was 400 ms.
-- A relay leaves a paused follower after 16 rounds, within 500 ms; it was 200 ms. Hedges cover that time only within their budget.
+- Quiet relays left a lagging or paused follower later than in 0.3.0. [That is fixed](parent-choice.md#quiet-relays).
 - A leaf's probe asks for no version, and a move to a faster parent skips the check of versions. A leaf can so move to a relay that lags.
 - With three levels of brokers, a commit and its hedge can meet at one relay. The first call then fails as unknown, and the client retries.
 - Below `LevelIsolation`, as in a rolling upgrade, large commits are not staged and have no election grace.

@@ -53,8 +53,44 @@ CUBIC in place of BBR changed nothing: p99 59 and 61, against 75 and 63.
 - **Removing all lag timers.** Leaving a stopped follower went from 200 to 500 ms, so the rule for a silent one is back.
 - **Returning after 5 s.** In two minutes at full scale, leaves left a slow relay 5,900 times and returned 4,500 times, start-up included. The delay is now 20 to 60 s.
 
+## Flapping on contended hosts
+
+At full scale, 4,032 brokers made 11,000 moves in 280 s, half of them returns. The rule was to leave a parent that was late in 16 more of 32 rounds than another. It ignored by how much, so
+a median of 3.5 ms more for half a second was enough.
+
+`loadsim.StartStealTime` stalls each host for 3 to 20% of the time, and for 60% in bursts of about 2 s in each minute. The stalls were chosen for a round trip's p99 of 15 ms. Without further
+fitting, read p99 is 31 ms (28 on the machines), and each broker moves once in 120 s (100).
+
+The rule is now a cumulative sum of the latency that an alternative would have saved (`flow.Gain`). Moves are of 32 brokers in three runs of 120 s. The time to leave is that of the last child of a
+parent that runs 10 ms in every 40, in 8 runs, 6 of them with steal time.
+
+| Rule | Moves | Handoff p99, ms | Time to leave |
+|---|---|---|---|
+| 16 of 32 rounds | 96: 55 away and 41 returns | 57 to 60 | Not measured |
+| Margin plus 3 ms, sum of 200 ms, a round ends after 20 ms | 0 | 55 to 60 | 1.9 to 3.6 s: too slow |
+| **Margin plus 2 ms, sum of 240 ms, a round waits 30 ms or more for the parent** | 1 | 55 to 63 | 0.8 to 1.6 s |
+
+So the 96 moves had gained nothing. The second row was slow because short rounds cut off the long stalls, and one lucky round ended the comparison. A gain now starts at 20 ms.
+
+- **Returns.** A leaf needs one only for the locality of its rack, since a relay's leaves spread over all other relays. It now waits 5 to 15 minutes. Relays still return after 20 to 60 s: there are only
+  four followers, and their move keeps the cache. One backoff covers all of a broker's parents. With one for each, a relay "returned" to a capped follower that it had never left.
+- **Keeping a leaf's cache across a move** was not built. The leaf would upload its fingerprints, and get unfiltered announcements until then. With moves this rare, that does not repay a new message.
+
+## Two capped followers
+
+On one machine, handoff p99 was 57 ms against a limit of 27. In the simulation, relays left the first follower for the second, overloaded that, and went back to the first, which looked fast without them.
+Two of three then stayed there, just within the margin: read p99 was 9 to 21 ms in 6 seeds, against 7.5. A broker now takes the faster parent that it left longest ago, which gives 7 to 8 ms in 8 seeds.
+
+Wrong guess: that the first relay to leave strands the others. A smaller margin after half of the sum changed nothing, and neither did dropping the extra 2 ms.
+
+## Quiet relays
+
+The first design judged lag only by probes, and hedged only on standby links, so a relay without traffic tolerated 1.5 s of lag and 625 ms of silence. Four fault tests were changed to fit.
+They are back as 0.3.0 had them. A relay again leaves a follower that reports 400 ms of lag, and hedges token reads at the leader, now within the budget.
+
 ## Open
 
 - A leaf's probe does not see its relay's own path to the leader, nor the relay's fetch queue.
-- A duplicate commit is dropped at apply, after it was replicated. The budget bounds that at 4% of the log.
-- On hosts with heavy steal time, brokers keep moving: 1,200 moves among 239 brokers in 13 minutes, which included 15 injected slowdowns. Each move empties a leaf's cache.
+- A hedged commit that a relay accepts is still replicated twice. Dropping it at the leader needs a table of IDs that all serving loops share, on the path of every commit.
+  [slow-leader.md](slow-leader.md#the-onset-at-peak) has the cheaper fix for the case that mattered.
+- A parent that stays up to about 5 ms slower than its alternatives keeps its children.

@@ -39,3 +39,46 @@ handover, and one under a heavy user. At full scale there was one in five minute
 
 - A link at 90% queues for that first second, and p99 reaches 0.8 s.
 - One simulated run at peak, of a variant with compressed entries, never handed over from a short link. Four seeds without that variant do. The cause is not known.
+
+## The onset at peak
+
+At full scale, 20 ms at the leader gave a handoff p99 of 0.9 s. The relays' counters for those 10 s, against the 10 s before:
+
+| | Before | Onset |
+|---|---|---|
+| Seconds that commits waited in send windows | 88 | 2,669 |
+| Seconds that they waited for the members | 5,003 | 15,178 |
+| Commits forwarded | 405,751 | 439,420 |
+| Commits that failed as unknown | 1 | 21,033 |
+
+So the first suspects, the send windows, held a fifth of the added time. The leader had fallen behind, and its backlog was then retried on the successor. The simulation showed a cause:
+**every leaf hedged its commits at once.** A budget of 4% that lasts 12 s is half a second of all commits, and each duplicate was replicated.
+
+Simulated at peak, one seed. Each cell is the handoff p99 of the worst 100 ms, in ms. Healthy is 24, and the delay alone explains 64. Each row includes those above.
+
+| Change | 20 ms of delay | Link at 90% | Relays that moved to the slow former leader |
+|---|---|---|---|
+| None | 137 | 637 | 13 of 64 |
+| A relay refuses hedged commits while its own are late | 109 | 190 | 13 |
+| The leader announces its handover, and relays queue their commits. They try the former leader last | 112 | 175 | 6 |
+| No return to a preferred parent during an election, and the rules below | 95 | 187 | 0 |
+
+The announcement removes the retries: 7,900 requests in the handover's 100 ms in place of 14,500, against a usual 7,000. With all rows, latency after the delay is normal from 0.8 s, in place of 1.7 s.
+With the delay and links of 1.3 times the need, p99 over 3 s went from 163 to 99 ms. The simulation never reached 0.9 s with a delay alone. It has no congestion windows, TLS or checkpoints.
+
+Not built: committing on the standby link while the new leader is dialed, and reading the old leader's last replies before its link closes.
+
+## Needless handovers
+
+A complaint now also needs a [gain](parent-choice.md#flapping-on-contended-hosts) of 180 ms. The count of late rounds stays, so that one long stall is not enough. Echoes are sent at a random time in the tick, since
+a fixed 50 ms samples only four phases of a period of 40 ms. A leader that runs 10 ms in every 40 hands over after 1.4 to 1.6 s.
+
+| Simulated, 20 commits/s, one seed | Elections before | After |
+|---|---|---|
+| An hour of `StartStealTime` | HOLD | HSLOW |
+| Ten minutes with 3 to 30% stolen, and 65% for 5 s in every 20 | 12 | 2 |
+
+In the second row handoff p50 was 29 ms before and 35 after, on different draws of the hosts. Some of those handovers may have gained.
+
+`TestFollowersCatchUpWithSpareBandwidth/1.2` had two handovers among equal links. Hedged commits caused the first: they filled the spare 20%, and p99 was 234 ms, now 22. The catch-up caused the second.
+A leader now stays while its followers acknowledge 5% more than the log's rate, which a short link cannot deliver. Ignoring all complaints during a catch-up was rejected on paper: a short link also has lagging followers.
