@@ -39,6 +39,8 @@ type leaderMonitor struct {
 	roundTick     int
 	echoTimer     event.Timer
 	hasSeenLeader bool
+	// successorID is the target of this slow leader's handover, or raft.None.
+	successorID uint64
 	// appliedBytes and deliveredBytes, which is the sum over the peers, count from tickTime.
 	appliedBytes, deliveredBytes int
 	tickTime                     time.Duration
@@ -66,6 +68,8 @@ func (c *consensus) tickLeaderMonitor() {
 	m.ObserveDelivery(float64(m.deliveredBytes) / float64(max(len(c.replica.peers), 1)) / seconds)
 	m.appliedBytes, m.deliveredBytes, m.tickTime = 0, 0, now
 	switch {
+	case m.successorID != raft.None:
+		c.continueHandover()
 	case c.isLeader():
 		c.handOverIfSlow(complaints)
 	case c.replica.applied.snapshot.Level < statemachine.LevelIsolation || !c.members.findID(c.raftID).isVoter:
@@ -159,8 +163,29 @@ func (c *consensus) handOverIfSlow(complaints [][]uint64) {
 		c.logger.Warn("handing over leadership", "reason", "another member answers sooner", "successor", best.Name, "complaint_count", len(complaints))
 		c.replica.counters.SlowLeaderHandovers.Add(1)
 		c.leaderMonitor.RecordMove(c.loop.Now())
-		c.expectLeaderChange(reasonSlow)
-		c.node.TransferLeader(best.raftID)
+		c.startSlowHandover(best.raftID)
+	}
+}
+
+func (c *consensus) startSlowHandover(successorID uint64) {
+	c.leaderMonitor.successorID = successorID
+	c.expectLeaderChange(reasonSlow)
+	c.node.TransferLeader(successorID)
+}
+
+// continueHandover restarts a handover that Raft has just abandoned, if the successor is still acknowledging
+// the leader's queued log. New proposals would refill that queue, so that no handover could succeed.
+func (c *consensus) continueHandover() {
+	if c.isHandingOver() {
+		return
+	}
+	successor := c.replica.findPeerByID(c.leaderMonitor.successorID)
+	c.leaderMonitor.successorID = raft.None
+	if successor == nil || !c.isLeader() {
+		return
+	}
+	if appends := &c.remotes[successor].appends; appends.sentBytes > 0 && appends.stalledTicks < electionTicks/2 {
+		c.startSlowHandover(successor.raftID)
 	}
 }
 
