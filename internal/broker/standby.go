@@ -161,13 +161,14 @@ func (s *standbySet) finishRound() {
 			continue
 		}
 		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
-		candidate.gain.AddRound(cmp.Or(current.latency, duration), cmp.Or(candidate.latency, duration))
+		candidate.gain.AddChildRound(cmp.Or(current.latency, duration), cmp.Or(candidate.latency, duration))
 		bestGain = max(bestGain, candidate.gain)
 	}
 	switch {
 	case bestGain == 0:
 	case isStalled || bestGain.IsDecisive():
 		u.dialFasterParent(s.selectFasterParent(bestGain / 2))
+		s.clearGains()
 	default:
 		s.suspectTime = suspectTime
 		s.startRound()
@@ -186,7 +187,7 @@ func (s *standbySet) selectFasterParent(minGain flow.Gain) int {
 	return bestIndex
 }
 
-// clearGains is called when the parent changes.
+// clearGains is called when a move starts, and when the parent changes.
 func (s *standbySet) clearGains() {
 	for index := range s.standbys {
 		s.standbys[index].gain = 0

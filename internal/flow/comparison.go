@@ -59,8 +59,9 @@ func (s Score) IsNoWorse(other Score) bool {
 func (s Score) HasRecentLoss(other Score) bool { return s&^other&recentRounds != 0 }
 
 const (
-	// decisiveGain repays a move.
-	decisiveGain = Gain(240 * time.Millisecond)
+	// sufficientGain repays a move, which starts at decisiveGain.
+	sufficientGain = Gain(200 * time.Millisecond)
+	decisiveGain   = sufficientGain * 5 / 4
 	// initialGain outlasts a few rounds that a node which stalls intermittently passes.
 	initialGain = Gain(20 * time.Millisecond)
 )
@@ -79,7 +80,20 @@ func (g *Gain) AddRound(current, alternative time.Duration) {
 	*g = min(max(*g+saved, 0), decisiveGain)
 }
 
-// IsDecisive reports whether traffic should move to the alternative.
+// AddChildRound is AddRound for a broker, whose sufficient gain only grows. When the first child leaves an overloaded
+// parent, its siblings have sufficient gains too and follow. They would otherwise stay, just within the margin.
+func (g *Gain) AddChildRound(current, alternative time.Duration) {
+	previous := *g
+	g.AddRound(current, alternative)
+	if previous.IsSufficient() {
+		*g = min(max(*g, previous+Gain(schedulingNoise)), decisiveGain)
+	}
+}
+
+// IsSufficient reports whether the node in use is slow.
+func (g Gain) IsSufficient() bool { return g >= sufficientGain }
+
+// IsDecisive reports whether a broker should move to the alternative.
 func (g Gain) IsDecisive() bool { return g == decisiveGain }
 
 // The bounds of a Backoff's delay.

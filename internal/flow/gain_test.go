@@ -35,6 +35,22 @@ func TestOnlyALargeAndLastingGainIsDecisive(t *testing.T) {
 	}
 }
 
+func TestChildWithSufficientGainFollowsItsSiblings(t *testing.T) {
+	var gain flow.Gain
+	for !gain.IsSufficient() {
+		gain.AddChildRound(12*millisecond, 2*millisecond)
+	}
+	if gain.IsDecisive() {
+		t.Fatal("the gain is decisive as soon as it is sufficient")
+	}
+	for range 25 {
+		gain.AddChildRound(4*millisecond, 2*millisecond)
+	}
+	if !gain.IsDecisive() {
+		t.Errorf("the gain is %v after the parent was relieved, expected a decisive one", time.Duration(gain))
+	}
+}
+
 func TestHedgeGateIsLateWhileATimedCommitIs(t *testing.T) {
 	var gate flow.HedgeGate
 	now, wasLate := time.Hour, false

@@ -49,6 +49,3 @@ func (r *Round) IsTimelyForLeader(now time.Duration) bool {
 
 // IsBetterThanLeader is IsDecisivelyBetter with a smaller lead, because the wider margin hides the leader's shorter stalls.
 func (s Score) IsBetterThanLeader(leader Score) bool { return s.hasLead(leader, decisiveLead*3/4) }
-
-// IsDecisiveForLeader is IsDecisive with a smaller sum, because the leader's rounds are rarer.
-func (g Gain) IsDecisiveForLeader() bool { return g >= decisiveGain*3/4 }

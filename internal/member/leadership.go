@@ -92,7 +92,7 @@ func (c *consensus) sendEchoes() {
 		state := &c.remotes[peer].echo
 		state.gain.AddRound(cmp.Or(leaderState.latency, duration), cmp.Or(state.latency, duration))
 		// The score keeps a single long stall from being decisive.
-		if !peer.IsLearner && state.gain.IsDecisiveForLeader() && state.score.IsBetterThanLeader(leaderState.score) {
+		if !peer.IsLearner && state.gain.IsSufficient() && state.score.IsBetterThanLeader(leaderState.score) {
 			message.fasterIDs = append(message.fasterIDs, peer.raftID)
 		}
 	}
