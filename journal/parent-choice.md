@@ -68,9 +68,13 @@ parent that runs 10 ms in every 40, in 8 runs, 6 of them with steal time.
 |---|---|---|---|
 | 16 of 32 rounds | 96: 55 away and 41 returns | 57 to 60 | Not measured |
 | Margin plus 3 ms, sum of 200 ms, a round ends after 20 ms | 0 | 55 to 60 | 1.9 to 3.6 s: too slow |
-| **Margin plus 2 ms, sum of 240 ms, a round waits 30 ms or more for the parent** | 1 | 55 to 63 | 0.8 to 1.6 s |
+| Margin plus 2 ms, sum of 240 ms, a round waits 30 ms or more for the parent | 1 | 55 to 63 | 0.8 to 1.6 s |
+| **The same, decided at 200 ms and carried out at 250** | 9: 8 away and 1 return | 56 to 59 | 0.8 to 2.0 s |
 
 So the 96 moves had gained nothing. The second row was slow because short rounds cut off the long stalls, and one lucky round ended the comparison. A gain now starts at 20 ms.
+
+The third row failed beside a relay with a capped link. One leaf reached 240 ms and left, its siblings were at 214 and 228, and the relieved relay kept them at a read p99 of 14.5 ms against 7.4.
+In 10 seeds, 25 of 30 leaves left. With the last row 29 do, and all seeds meet the goal. A smaller margin after half of the sum gave 26.
 
 - **Returns.** A leaf needs one only for the locality of its rack, since a relay's leaves spread over all other relays. It now waits 5 to 15 minutes. Relays still return after 20 to 60 s: there are only
   four followers, and their move keeps the cache. One backoff covers all of a broker's parents. With one for each, a relay "returned" to a capped follower that it had never left.
@@ -81,7 +85,7 @@ So the 96 moves had gained nothing. The second row was slow because short rounds
 On one machine, handoff p99 was 57 ms against a limit of 27. In the simulation, relays left the first follower for the second, overloaded that, and went back to the first, which looked fast without them.
 Two of three then stayed there, just within the margin: read p99 was 9 to 21 ms in 6 seeds, against 7.5. A broker now takes the faster parent that it left longest ago, which gives 7 to 8 ms in 8 seeds.
 
-Wrong guess: that the first relay to leave strands the others. A smaller margin after half of the sum changed nothing, and neither did dropping the extra 2 ms.
+Wrong guess: that the first relay to leave strands the others, as it does below a relay. A smaller margin changed nothing.
 
 ## Quiet relays
 

@@ -70,15 +70,22 @@ Not built: committing on the standby link while the new leader is dialed, and re
 
 ## Needless handovers
 
-A complaint now also needs a [gain](parent-choice.md#flapping-on-contended-hosts) of 180 ms. The count of late rounds stays, so that one long stall is not enough. Echoes are sent at a random time in the tick, since
-a fixed 50 ms samples only four phases of a period of 40 ms. A leader that runs 10 ms in every 40 hands over after 1.4 to 1.6 s.
+A complaint now also needs a [gain](parent-choice.md#flapping-on-contended-hosts) of 200 ms. The count of late rounds stays, so that one long stall is not enough. Echoes are sent at a random time in the tick, since
+a fixed 50 ms samples only four phases of a period of 40 ms. A leader that runs 10 ms in every 40 hands over after 1.5 to 1.9 s.
 
 | Simulated, 20 commits/s, one seed | Elections before | After |
 |---|---|---|
-| An hour of `StartStealTime` | HOLD | HSLOW |
-| Ten minutes with 3 to 30% stolen, and 65% for 5 s in every 20 | 12 | 2 |
+| An hour of `StartStealTime` | 2 | 0 |
+| Ten minutes with 3 to 30% stolen, and 65% for 5 s in every 20 | 12 | 0 |
 
-In the second row handoff p50 was 29 ms before and 35 after, on different draws of the hosts. Some of those handovers may have gained.
+In the second row handoff p50 was 29 ms before and 33 after, on different draws of the hosts. Some of those handovers may have gained.
 
 `TestFollowersCatchUpWithSpareBandwidth/1.2` had two handovers among equal links. Hedged commits caused the first: they filled the spare 20%, and p99 was 234 ms, now 22. The catch-up caused the second.
 A leader now stays while its followers acknowledge 5% more than the log's rate, which a short link cannot deliver. Ignoring all complaints during a catch-up was rejected on paper: a short link also has lagging followers.
+
+## A handover that never ends
+
+With three members, `TestShortLeaderLinkAndPausedFollowers` stayed slow for good in one seed of three. More than 400 ms of log was queued for the successor, so Raft abandoned the handover.
+Proposals resumed, and the queue was longer at each further attempt. The leader now restarts the handover in the same tick while the successor acknowledges entries. Six seeds of six pass.
+
+Open: with three members, `TestFollowersCatchUpWithSpareBandwidth/1.2` still handed over in one seed of three, near the end of the catch-up. Before, it did in all three.
