@@ -167,7 +167,6 @@ func (s *standbySet) finishRound() {
 	switch {
 	case bestGain == 0:
 	case isStalled || bestGain.IsDecisive():
-		u.dialFasterParent(s.selectFasterParent(bestGain / 2))
 		s.clearGains()
 	default:
 		s.suspectTime = suspectTime
