@@ -167,6 +167,7 @@ func (s *standbySet) finishRound() {
 	switch {
 	case bestGain == 0:
 	case isStalled || bestGain.IsDecisive():
+		u.dialFasterParent(s.selectFasterParent(bestGain / 2))
 		s.clearGains()
 	default:
 		s.suspectTime = suspectTime
