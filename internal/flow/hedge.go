@@ -50,11 +50,7 @@ func (b *HedgeBudget) HasReply() bool { return b.requestCount > 0 }
 
 // TakeHedge reports whether a late request may be hedged, and then counts it.
 func (b *HedgeBudget) TakeHedge() bool {
-	if b.computeUnusedShare() <= 0 {
-		return false
-	}
-	b.hedgeCount++
-	return true
+	return false
 }
 
 // IsLinkSuspect reports whether the last replies call for a comparison of the first link with its alternatives.
