@@ -50,7 +50,11 @@ func (b *HedgeBudget) HasReply() bool { return b.requestCount > 0 }
 
 // TakeHedge reports whether a late request may be hedged, and then counts it.
 func (b *HedgeBudget) TakeHedge() bool {
-	return false
+	if b.computeUnusedShare() <= 0 {
+		return false
+	}
+	b.hedgeCount++
+	return true
 }
 
 // IsLinkSuspect reports whether the last replies call for a comparison of the first link with its alternatives.
