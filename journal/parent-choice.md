@@ -20,7 +20,7 @@ The price is four connections for each leaf in place of one.
 ## Hedging, moving, or both
 
 Simulated with 8 relays, one seed. Handoff p99 / read p99 in milliseconds; healthy is 18 / 8. Each variant is f6349b5's design with one line removed: the
-call of `dialFasterParent`, or the success of `TakeHedge`.
+call of `dialFasterParent`, or the success of `TakeHedge`. 9a3074d (only hedges) and 4fecafc (only moves) make the same removals in later code, and were not measured again.
 
 | Slowdown | 0.3.0 | Only hedges | Only moves, first 3 s | Both, first 3 s | Both, later |
 |---|---|---|---|---|---|
@@ -84,6 +84,7 @@ In 10 seeds, 25 of 30 leaves left. With the last row 29 do, and all seeds meet t
 
 On one machine, handoff p99 was 57 ms against a limit of 27. In the simulation, relays left the first follower for the second, overloaded that, and went back to the first, which looked fast without them.
 Two of three then stayed there, just within the margin: read p99 was 9 to 21 ms in 6 seeds, against 7.5. A broker now takes the faster parent that it left longest ago, which gives 7 to 8 ms in 8 seeds.
+One run with real processes then gave handoff and read p99 of 12 and 5 ms. The timeline of the run that missed was not kept, so its cause is inferred.
 
 Wrong guess: that the first relay to leave strands the others, as it does below a relay. A smaller margin changed nothing.
 

@@ -65,6 +65,7 @@ Simulated at peak, one seed. Each cell is the handoff p99 of the worst 100 ms, i
 
 The announcement removes the retries: 7,900 requests in the handover's 100 ms in place of 14,500, against a usual 7,000. With all rows, latency after the delay is normal from 0.8 s, in place of 1.7 s.
 With the delay and links of 1.3 times the need, p99 over 3 s went from 163 to 99 ms. The simulation never reached 0.9 s with a delay alone. It has no congestion windows, TLS or checkpoints.
+On one machine with real processes, the onset of a capped leader link had a p99 of 143 ms, in one run with 13 to 23% of steal time.
 
 Not built: committing on the standby link while the new leader is dialed, and reading the old leader's last replies before its link closes.
 
