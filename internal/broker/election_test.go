@@ -47,7 +47,7 @@ func TestRelayQueuesCommitsDuringElection(t *testing.T) {
 func TestRelayReturnsToPreferredParentOnceItHasCaughtUp(t *testing.T) {
 	f := newRelayFixture(t)
 	f.followers[1].write("key", "value")
-	f.followers[0].quorumAge = 2 * broker.MaxQuorumAge
+	f.followers[0].quorumAge = time.Second
 	f.Run(time.Second)
 	f.expectParent("follower1")
 	f.followers[0].quorumAge = 0
@@ -66,7 +66,7 @@ func TestRelayLeavesParentThatSendsOnlyHeartbeats(t *testing.T) {
 	// The first follower never reaches the relay's version, so it answers no fetch.
 	behind, current := f.followers[0], f.followers[2]
 	current.write("key", "value")
-	behind.quorumAge, f.followers[1].quorumAge = 2*broker.MaxQuorumAge, 2*broker.MaxQuorumAge
+	behind.quorumAge, f.followers[1].quorumAge = time.Second, time.Second
 	f.Run(time.Second)
 	f.expectParent("follower2")
 	behind.quorumAge, current.quorumAge = 0, 2*broker.MaxQuorumAge
@@ -103,5 +103,20 @@ func TestRelayLeavesNewLeaderWhilePreferredParentsAreSilent(t *testing.T) {
 	f.followers[1].leaderName, f.followers[2].leaderName = "follower1", "follower1"
 	if !f.RunUntil(time.Minute, func() bool { return f.relay.GetStats().ParentName == "follower2" }) {
 		t.Fatalf("the relay's parent is %q, expected the remaining follower", f.relay.GetStats().ParentName)
+	}
+}
+
+func TestRelayQueuesCommitsWhileLeaderHandsOver(t *testing.T) {
+	f := newRelayFixture(t)
+	f.leader.leaderName = ""
+	f.leader.loop.Post(f.leader.server.AnnounceQuorum)
+	f.Run(10 * time.Millisecond)
+	previousCount := f.countForwardedCommits()
+	f.client.send(makeCommit(1))
+	if f.Run(100 * time.Millisecond); f.countForwardedCommits() != previousCount {
+		t.Fatal("the relay forwarded a commit during the handover")
+	}
+	if f.announceLeader("follower1"); f.countForwardedCommits() != previousCount+1 {
+		t.Errorf("%d commits were forwarded after the handover, expected 1", f.countForwardedCommits()-previousCount)
 	}
 }

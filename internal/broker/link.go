@@ -91,7 +91,7 @@ func (b *Broker) dial(parentIndex int, kind linkKind) *link {
 	since := kv.Token{Store: b.server.Store(), Version: b.server.Version()}
 	l.dialVersion = since.Version
 	l.send(0, &wire.Hello{
-		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: shouldSubscribe || kind == standbyLink, AnswersProbes: shouldSubscribe,
+		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink, AnswersProbes: shouldSubscribe,
 		HasRevision: true, IsStandby: kind == standbyLink, Since: since, Filter: b.config.FilterAnnouncements,
 	})
 	return l
@@ -203,14 +203,13 @@ func (l *link) handleAnnounce(body []byte) error {
 	hasLeaderChanged := b.announce.Head.Leader != l.leaderName
 	l.quorumAge, l.leaderName = b.announce.Head.QuorumAge, b.announce.Head.Leader
 	if l == b.upstream.parent {
-		if hasLeaderChanged && l.leaderName == l.getParentName() {
-			b.upstream.leaveNewLeader()
-		}
 		b.announcements.receive(&b.announce, l.policy)
 		b.standbys.checkSampledFetch(l)
 		if hasLeaderChanged || b.upstream.getHealth(l) != healthy {
 			b.upstream.updateLinks()
 		}
+	} else if l == b.upstream.leader && hasLeaderChanged {
+		b.upstream.updateLinks()
 	}
 	return nil
 }

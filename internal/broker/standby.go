@@ -1,6 +1,7 @@
 package broker
 
 import (
+	"cmp"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -24,8 +25,12 @@ type standby struct {
 	link         *link // may be nil
 	nextDialTime time.Duration
 	score        flow.Score
-	// backoff delays the return to a parent that was left for its latency.
-	backoff flow.Backoff
+	// latency is of the newest round, and zero without an answer.
+	latency time.Duration
+	// gain is over the current parent.
+	gain flow.Gain
+	// leaveTime is when this broker last left the node for its latency, or zero.
+	leaveTime time.Duration
 }
 
 // standbySet compares the parent with its alternatives, which are the other relays or the other followers. It has a link
@@ -42,9 +47,8 @@ type standbySet struct {
 	requestCount int // since the start of round
 	// hasRecentLoss is set while the parent has lost a recent round. The next then follows after minRoundInterval.
 	hasRecentLoss bool
-	// The last suspectRoundCount rounds were consecutive, and the first started at suspectTime.
-	suspectRoundCount int
-	suspectTime       time.Duration
+	// suspectTime is the start of the first of the current consecutive rounds, or zero.
+	suspectTime time.Duration
 	// timer ends round, and startTimer is set while isRoundScheduled.
 	timer, startTimer event.Timer
 	isRoundScheduled  bool
@@ -112,6 +116,7 @@ func (s *standbySet) startRound() {
 	}
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
+		candidate.latency = 0
 		if !s.isCompared(index) {
 			continue
 		}
@@ -121,53 +126,78 @@ func (s *standbySet) startRound() {
 		candidate.score.StartRound()
 		call(b, candidate.link, probe, func(_ *wire.ReadReply, err error) {
 			isStalled := index == parent.parentIndex && parent.hasOverdueFetch()
-			if err == nil && round == s.round && !isStalled && round.RecordAnswer(b.loop.Now()) {
+			if err != nil || round != s.round || isStalled {
+				return
+			}
+			now := b.loop.Now()
+			candidate.latency = now - round.StartTime
+			if round.RecordAnswer(now) {
 				candidate.score.MarkTimely()
 			}
 		})
 	}
 }
 
-// finishRound moves to the most preferred alternative that is decisively better, or repeats the round if one may be.
+// finishRound repeats the round while an alternative has a gain, and starts a move once one is decisive.
 func (s *standbySet) finishRound() {
 	u, now := &s.broker.upstream, s.broker.loop.Now()
-	if !s.round.IsDecided(now) && now-s.round.StartTime < dialTimeout {
-		s.timer.Reset(suspectRoundInterval)
+	duration, suspectTime := now-s.round.StartTime, cmp.Or(s.suspectTime, s.round.StartTime)
+	isStalled := u.parent != nil && s.broker.config.AvoidLeader && min(now-suspectTime, u.measureSilence(u.parent)) >= stallTimeout
+	isParentDue := u.parent != nil && s.standbys[u.parent.parentIndex].latency == 0 && duration < 3*suspectRoundInterval/2
+	if isParentDue && !isStalled || !s.round.IsDecided(now) && duration < dialTimeout {
+		s.timer.Reset(u.addJitter(suspectRoundInterval))
 		return
 	}
-	s.isRoundOpen = false
+	s.isRoundOpen, s.hasRecentLoss, s.suspectTime = false, false, 0
 	if u.parent == nil {
 		return
 	}
-	current, isSuspect := s.standbys[u.parent.parentIndex].score, false
-	roundCount := s.suspectRoundCount + 1
-	s.suspectRoundCount, s.hasRecentLoss = 0, false
-	if roundCount == 1 {
-		s.suspectTime = s.round.StartTime
-	}
-	isStalled := s.broker.config.AvoidLeader && min(now-s.suspectTime, u.measureSilence(u.parent)) >= stallTimeout
-	for index, candidate := range s.standbys {
-		s.hasRecentLoss = s.hasRecentLoss || s.isCompared(index) && current.HasRecentLoss(candidate.score)
-		if !s.isCompared(index) || !candidate.score.MayBecomeBetter(current, roundCount) {
+	current := s.standbys[u.parent.parentIndex]
+	var bestGain flow.Gain
+	for index := range s.standbys {
+		candidate := &s.standbys[index]
+		if !s.isCompared(index) {
+			candidate.gain = 0
 			continue
 		}
-		isSuspect = true
-		if isStalled || candidate.score.IsDecisivelyBetter(current) {
-			u.dialFasterParent(index)
-			return
+		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
+		candidate.gain.AddChildRound(cmp.Or(current.latency, duration), cmp.Or(candidate.latency, duration))
+		bestGain = max(bestGain, candidate.gain)
+	}
+	switch {
+	case bestGain == 0:
+	case isStalled || bestGain.IsDecisive():
+		u.dialFasterParent(s.selectFasterParent(bestGain / 2))
+		s.clearGains()
+	default:
+		s.suspectTime = suspectTime
+		s.startRound()
+	}
+}
+
+// selectFasterParent returns the index of an alternative with more than minGain, of which there must be one. It takes
+// the one that this broker left longest ago, because an overloaded node looks fast once its children have left.
+func (s *standbySet) selectFasterParent(minGain flow.Gain) int {
+	bestIndex := -1
+	for index, candidate := range s.standbys {
+		if candidate.gain > minGain && (bestIndex < 0 || candidate.leaveTime < s.standbys[bestIndex].leaveTime) {
+			bestIndex = index
 		}
 	}
-	if isSuspect {
-		s.suspectRoundCount = roundCount
-		s.startRound()
+	return bestIndex
+}
+
+// clearGains is called when a move starts, and when the parent changes.
+func (s *standbySet) clearGains() {
+	for index := range s.standbys {
+		s.standbys[index].gain = 0
 	}
 }
 
 // mayReturnTo reports whether the latency of the parent with index allows a move to it. The current parent must exist.
 func (s *standbySet) mayReturnTo(index int) bool {
-	candidate, u := &s.standbys[index], &s.broker.upstream
-	return u.isReadingFromLeader() || candidate.backoff.HasEnded(s.broker.loop.Now()) &&
-		(candidate.link == nil || !s.isCompared(index) || candidate.score.IsNoWorse(s.standbys[u.parent.parentIndex].score))
+	candidate, current := &s.standbys[index], &s.standbys[s.broker.upstream.parent.parentIndex]
+	return candidate.link == nil || !s.isCompared(index) || candidate.score.IsNoWorse(current.score)
 }
 
 // selectHedgeLink returns the link to the alternative with the best score, or nil.

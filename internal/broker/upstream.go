@@ -21,6 +21,8 @@ const (
 	deadLeaderSilence = 2 * time.Second
 	// MaxQuorumAge is the time without a majority after which a broker looks for another parent: about two election timeouts.
 	MaxQuorumAge = 1500 * time.Millisecond
+	// A relay with Config.AvoidLeader also leaves a follower that reports a quorum age above laggingQuorumAge.
+	laggingQuorumAge = 400 * time.Millisecond
 	// A second candidate starts after dialStagger, since the fault that hit the parent may have hit the first one's server.
 	dialStagger       = 100 * time.Millisecond
 	maxCandidateCount = 2
@@ -41,6 +43,7 @@ type linkHealth int
 
 const (
 	healthy linkHealth = iota
+	lagging
 	withoutQuorum
 	silent
 	absent
@@ -80,12 +83,15 @@ type upstream struct {
 	nextRebalance time.Duration
 	// rebalanceCount counts those dials since the parent changed.
 	rebalanceCount int
-	lastHealthy    time.Duration
-	// lastLeaderName is the last leader that a parent named.
-	lastLeaderName string
-	timer          event.Timer
-	electionPause  electionPause
-	lossReason     ParentChangeReason // of the last parent
+	// returnBackoff delays them after a move to a faster parent.
+	returnBackoff flow.Backoff
+	lastHealthy   time.Duration
+	// lastLeaderName is the last leader that a parent named, and formerLeaderName the one before.
+	lastLeaderName, formerLeaderName string
+
+	timer         event.Timer
+	electionPause electionPause
+	lossReason    ParentChangeReason // of the last parent
 }
 
 func (u *upstream) init(b *Broker) {
@@ -101,6 +107,8 @@ func (u *upstream) getHealth(l *link) linkHealth {
 		return silent
 	case l.quorumAge > MaxQuorumAge:
 		return withoutQuorum
+	case l.quorumAge > laggingQuorumAge && u.broker.config.AvoidLeader:
+		return lagging
 	default:
 		return healthy
 	}
@@ -120,19 +128,25 @@ func (u *upstream) getQuorumAge() time.Duration {
 // updateLinks closes dead links, dials a candidate if one is due, and sets the timer for its next call.
 func (u *upstream) updateLinks() {
 	now := u.broker.loop.Now()
-	pause := u.electionPause.measureRemaining(u.parent, now)
+	pause := u.electionPause.measureRemaining(u.parent, u.leader, now)
 	if pause > 0 {
 		u.broker.server.SetCommitsPaused(true)
 	}
 	u.closeDeadLinks(now)
 	delay := suspectSilence
 	health := u.getHealth(u.parent)
+	if health <= lagging {
+		if u.parent.leaderName != "" && u.parent.leaderName != u.lastLeaderName {
+			u.observeNewLeader()
+		}
+		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
+	}
 	switch {
 	case health == healthy:
 		u.dialCount, u.nextDialTime = 0, 0
-		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
 		delay -= u.measureSilence(u.parent)
-		if len(u.candidates) == 0 && now >= u.nextRebalance {
+		// During an election, the ranks lack the leader.
+		if len(u.candidates) == 0 && now >= u.nextRebalance && pause == 0 {
 			u.dialPreferredParent()
 		}
 	case len(u.candidates) == maxCandidateCount, len(u.candidates) > 0 && (u.parent == nil || u.getPass() > 2):
@@ -165,8 +179,8 @@ func (u *upstream) dialNextParent(health linkHealth) (updateDelay time.Duration)
 	if u.dialCount++; u.dialCount%parentCount == 0 {
 		u.nextDialTime = b.loop.Now() + u.addJitter(time.Duration(u.getPass())*passBackoff*time.Duration(1+absent-health))
 	}
-	// A silent parent may share the leader's fault.
-	if isLeader && isFirstPass {
+	// When every follower lags, the leader can least afford their reads. A silent parent may share the leader's fault.
+	if isLeader && (health == lagging || isFirstPass) {
 		return 0
 	}
 	u.candidates = append(u.candidates, b.dial(index, parentLink))
@@ -192,13 +206,26 @@ func (u *upstream) getRank(parentIndex int) int {
 
 // dialPreferredParent dials one of the two best parents that rank before the current one, if there is any.
 // A relay leaves the leader for any other member, because the two best may be the minority that caused the election.
+// It tries the former leader last, which may have handed over for being slow.
 func (u *upstream) dialPreferredParent() {
-	var indexes []int
-	for index := 0; index < len(u.broker.config.Parents) && (len(indexes) < 2 || u.isReadingFromLeader()); index++ {
-		if u.getRank(index) < u.getRank(u.parent.parentIndex) && u.broker.standbys.mayReturnTo(index) {
+	var indexes, slowIndexes []int
+	parents, mustLeave := u.broker.config.Parents, u.isReadingFromLeader()
+	isOffRelays := parents[0].IsRelay && !parents[u.parent.parentIndex].IsRelay
+	if !mustLeave && !isOffRelays && !u.returnBackoff.HasEnded(u.broker.loop.Now()) {
+		return
+	}
+	for index, parent := range parents {
+		switch isFast := u.broker.standbys.mayReturnTo(index); {
+		case u.getRank(index) >= u.getRank(u.parent.parentIndex):
+		case mustLeave && parent.Name == u.formerLeaderName:
+			slowIndexes = append(slowIndexes, index)
+		case mustLeave && !isFast:
+			slowIndexes = slices.Insert(slowIndexes, 0, index)
+		case mustLeave || isFast && len(indexes) < 2:
 			indexes = append(indexes, index)
 		}
 	}
+	indexes = append(indexes, slowIndexes...)
 	if len(indexes) > 0 {
 		u.scheduleRebalance()
 		u.candidates = append(u.candidates, u.broker.dial(indexes[u.rebalanceCount%len(indexes)], parentLink))
@@ -218,11 +245,26 @@ func (u *upstream) scheduleRebalance() {
 	u.nextRebalance = u.broker.loop.Now() + u.addJitter(interval)
 }
 
-// leaveNewLeader rebalances at once, since the parent now needs its network for the election's backlog.
-func (u *upstream) leaveNewLeader() {
-	if u.broker.config.AvoidLeader {
+// observeNewLeader leaves a parent that has become the leader at once, since it needs its network for the
+// election's backlog. A return to the former leader waits until rounds have measured that.
+func (u *upstream) observeNewLeader() {
+	u.formerLeaderName, u.rebalanceCount = u.lastLeaderName, 0
+	if u.isReadingFromLeader() {
 		u.nextRebalance = 0
+	} else {
+		u.scheduleRebalance()
 	}
+}
+
+// delayReturn is called before the parent is left for its latency.
+func (u *upstream) delayReturn() {
+	minDelay := flow.MinFollowerBackoff
+	if u.broker.config.Parents[u.parent.parentIndex].IsRelay {
+		minDelay = flow.MinRelayBackoff
+	}
+	now := u.broker.loop.Now()
+	u.returnBackoff.RecordMove(u.addJitter(minDelay), now)
+	u.broker.standbys.standbys[u.parent.parentIndex].leaveTime = now
 }
 
 // getPass returns the number of the current pass over the parents, from 1 to maxDialPass.
@@ -279,13 +321,14 @@ func (u *upstream) handleWelcome(l *link, welcome *wire.Welcome) {
 		}
 		if l == u.faster && u.parent != nil {
 			b.counters.SlowParentMoves++
-			b.standbys.standbys[u.parent.parentIndex].backoff.RecordMove(u.addJitter(flow.MinParentBackoff), b.loop.Now())
+			u.delayReturn()
 			u.parent.close(errSlow)
 		}
 		for _, replaced := range append([]*link{u.parent, u.rootless}, u.candidates...) {
 			replaced.close(errReplaced)
 		}
 		u.parent, u.leader, u.rebalanceCount = l, leader, 0
+		b.standbys.clearGains()
 		u.scheduleRebalance()
 		b.config.Server.Logger.Info("connected to parent", "parent", l.getParentName(), "store", l.store.String(),
 			"version", welcome.Head.Root.Version, "reason", reason.String())
@@ -303,12 +346,15 @@ func (u *upstream) isBetterParent(candidate *link, version uint64) bool {
 		return false
 	case store != 0 && candidate.store != store:
 		// Only a group that has a majority may replace the store.
-		return health == healthy && currentHealth != healthy
+		return health <= lagging && currentHealth > lagging
 	case candidate == u.faster:
 		return health <= currentHealth
-	case currentHealth == healthy && version < candidate.dialVersion:
+	case currentHealth <= lagging && version < candidate.dialVersion:
 		// It could answer no fetch.
 		return false
+	case currentHealth == lagging:
+		// The margin keeps a relay from alternating between followers that lag alike.
+		return candidate.quorumAge < laggingQuorumAge/2
 	case health == healthy && currentHealth == healthy:
 		return u.getRank(candidate.parentIndex) < u.getRank(u.parent.parentIndex)
 	default:
@@ -362,7 +408,7 @@ func (u *upstream) getBulkLink() *link {
 // getLeaderLink returns the link to the leader if it works. Otherwise it returns nil, and may dial.
 func (u *upstream) getLeaderLink() *link {
 	b, parent := u.broker, u.parent
-	if u.leader != nil && u.leader.isWelcomed && u.getHealth(u.leader) == healthy {
+	if u.leader != nil && u.leader.isWelcomed && u.getHealth(u.leader) <= lagging {
 		return u.leader
 	}
 	if u.leader == nil && parent != nil && parent.leaderName != "" && parent.leaderName != parent.getParentName() &&
