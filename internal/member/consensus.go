@@ -333,6 +333,8 @@ func (c *consensus) dispatch(inbound *peerConn, kind frameType, body []byte) err
 		return c.handleForward(inbound.peer, body)
 	case frameForwardReply:
 		return c.handleForwardReply(body)
+	case frameWithdraw:
+		return c.handleWithdraw(body)
 	case frameGrace:
 		return nil
 	case frameEcho:

@@ -44,6 +44,7 @@ const (
 	frameSnapshotReply // snapshotReply
 	frameEcho          // echoMessage
 	frameEchoReply     // echoMessage
+	frameWithdraw      // withdrawMessage
 )
 
 // channel is the purpose of a connection. Each has its own, so heartbeats never queue behind bulk data.

@@ -101,16 +101,17 @@ func (c *consensus) refuseProposals(err error) {
 
 // flushProposals proposes or forwards the queue, in groups of about maxEntryBytes.
 func (c *consensus) flushProposals() {
-	if c.shouldHoldProposals() {
-		return
-	}
-	queue := slices.DeleteFunc(c.proposer.queue, func(proposed proposal) bool {
+	c.proposer.queue = slices.DeleteFunc(c.proposer.queue, func(proposed proposal) bool {
 		isStale := proposed.accepted != nil && (!c.isLeader() || proposed.term != c.hardState.GetTerm())
 		if isStale {
 			proposed.refused(errNoLeader)
 		}
 		return isStale || c.stageProposal(proposed)
 	})
+	if c.shouldHoldProposals() {
+		return
+	}
+	queue := c.proposer.queue
 	c.proposer.queue = nil
 	for len(queue) > 0 {
 		count, byteCount := 1, len(queue[0].batch)

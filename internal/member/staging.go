@@ -25,6 +25,9 @@ type stager struct {
 	queue     flow.FairQueue[*stagedCommit]
 	userBytes map[uint32]int
 	byteCount int // of queue and current
+	// commitsByTag indexes queue and current. withdrawnTags holds the withdrawals since the last flush.
+	commitsByTag  map[uint64]*stagedCommit
+	withdrawnTags []uint64
 	// busyTime is when the stager last held a commit. It is often empty while a follower forwards the next one.
 	busyTime time.Duration
 	// current has left the queue, and is nil unless a part of it is still to be proposed.
@@ -42,8 +45,10 @@ type delayedRefusal struct {
 	dueTime time.Duration
 }
 
+// stagedCommit has no batch once it is removed. A withdrawn one stays in the queue until its turn.
 type stagedCommit struct {
 	proposal
+	tag           uint64
 	user          uint32
 	proposedBytes int
 }
@@ -57,37 +62,50 @@ type stagedEntry struct {
 }
 
 func (p *proposal) isLarge() bool {
-	return len(statemachine.FindFirstCommit(p.batch)) > wire.MaxSmallCommitBytes
+	if len(p.batch) <= wire.MaxSmallCommitBytes {
+		return false
+	}
+	body, _ := statemachine.FindFirstCommit(p.batch)
+	return len(body) > wire.MaxSmallCommitBytes
 }
 
 // addCommit lets a user hold no more than remains free.
 func (s *stager) addCommit(proposed proposal) error {
 	size := len(proposed.batch)
-	user, key := wire.ScanCommit(statemachine.FindFirstCommit(proposed.batch))
+	body, tag := statemachine.FindFirstCommit(proposed.batch)
+	user, key := wire.ScanCommit(body)
 	if s.userBytes[user]+size > maxStagedBytes-s.byteCount {
 		return kv.Errorf(kv.CodeOverloaded, "large commits that wait for the log take %d of %d bytes, %d of them from this user",
 			s.byteCount, maxStagedBytes, s.userBytes[user])
 	}
 	if s.userBytes == nil {
-		s.userBytes = map[uint32]int{}
+		s.userBytes, s.commitsByTag = map[uint32]int{}, map[uint64]*stagedCommit{}
 	}
 	s.userBytes[user] += size
 	s.byteCount += size
-	s.queue.Push(user, key, size/wire.MaxSmallCommitBytes, &stagedCommit{proposal: proposed, user: user})
+	staged := &stagedCommit{proposal: proposed, tag: tag, user: user}
+	s.commitsByTag[tag] = staged
+	s.queue.Push(user, key, size/wire.MaxSmallCommitBytes, staged)
 	return nil
 }
 
 // selectCommit returns the commit to propose next, or nil.
 func (s *stager) selectCommit() *stagedCommit {
-	if s.current == nil && !s.queue.IsEmpty() {
-		s.current = s.queue.Pop()
+	for s.current == nil && !s.queue.IsEmpty() {
+		if next := s.queue.Pop(); next.batch != nil {
+			s.current = next
+		}
 	}
 	return s.current
 }
 
-func (s *stager) removeCurrent() {
-	user, size := s.current.user, len(s.current.batch)
-	s.current, s.byteCount = nil, s.byteCount-size
+func (s *stager) removeCommit(staged *stagedCommit) {
+	user, size := staged.user, len(staged.batch)
+	if staged == s.current {
+		s.current = nil
+	}
+	delete(s.commitsByTag, staged.tag)
+	staged.proposal, s.byteCount = proposal{}, s.byteCount-size
 	s.userBytes[user] -= size
 	if s.userBytes[user] == 0 {
 		delete(s.userBytes, user)
@@ -107,7 +125,7 @@ func (s *stager) sendRefusal() {
 func (s *stager) refuseCommits(err error) {
 	for s.selectCommit() != nil {
 		s.current.refused(err)
-		s.removeCurrent()
+		s.removeCommit(s.current)
 	}
 	s.unapplied, s.unappliedCost = nil, 0
 }
@@ -149,6 +167,7 @@ func (s *stager) setRole(term uint64, isLeader bool) {
 
 func (c *consensus) flushStaged(now time.Duration) {
 	s := &c.stager
+	c.flushWithdrawals()
 	if s.byteCount > 0 {
 		s.busyTime = now
 	}
@@ -160,7 +179,7 @@ func (c *consensus) flushStaged(now time.Duration) {
 		if err := c.forwardGroup(group); err != nil {
 			refuseAll(group, err)
 		}
-		s.removeCurrent()
+		s.removeCommit(s.current)
 		group[0].releaseBatch()
 	}
 	for len(s.refusals) > 0 && (s.byteCount == 0 || s.refusals[0].dueTime <= now) {
@@ -192,7 +211,7 @@ func (c *consensus) proposeStaged(now time.Duration) {
 		}
 		if err := c.proposeGroup([]proposal{part}); err != nil {
 			staged.refused(err)
-			s.removeCurrent()
+			s.removeCommit(s.current)
 			continue
 		}
 		c.drainReady()
@@ -200,7 +219,7 @@ func (c *consensus) proposeStaged(now time.Duration) {
 		staged.proposedBytes, entry.index = end, c.unapplied.getLastIndex()
 		s.unapplied, s.unappliedCost = append(s.unapplied, entry), s.unappliedCost+entry.cost
 		if entry.isLast {
-			s.removeCurrent()
+			s.removeCommit(s.current)
 		}
 	}
 }

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"errors"
 	"slices"
 	"testing"
 	"time"
@@ -68,6 +69,29 @@ func TestSmallCommitPassesFragmentsOfLargeCommit(t *testing.T) {
 		for single := range slices.Chunk(entries, 1) {
 			if size := measureEntries(single); size > maxEntryBytes+1024 {
 				t.Fatalf("entry %d has %d bytes, expected about %d at most", single[0].GetIndex(), size, maxEntryBytes)
+			}
+		}
+	}
+}
+
+func TestWithdrawnCommitIsRefusedUnlessItHasStarted(t *testing.T) {
+	c, leader := startStagingCluster(t)
+	for _, m := range []*testMember{leader, c.listOthers(leader)[0]} {
+		started := leader.propose("started", make([]byte, 15<<20))
+		c.waitUntil("a fragment is applied", func() bool { return leader.snapshot.StagedBytes > 0 })
+		// A follower forwards the first, and holds the second.
+		queued := []*testProposal{m.propose("first", make([]byte, 3<<20)), m.propose("second", make([]byte, 3<<20))}
+		c.waitUntil("the leader holds a further commit", func() bool { return len(leader.replica.consensus.stager.commitsByTag) > 1 })
+		for _, proposed := range append(queued, started) {
+			proposed.member.replica.Withdraw(proposed.tag)
+		}
+		version, err := started.waitForResult()
+		c.requireNoError(err)
+		c.world.Run(time.Second)
+		for _, proposed := range queued {
+			if _, err := proposed.getResult(); !errors.Is(err, errWithdrawn) || leader.snapshot.Version != version {
+				t.Errorf("commit %q through %s has error %v at version %d, expected a withdrawal and version %d",
+					proposed.key, m.name, err, leader.snapshot.Version, version)
 			}
 		}
 	}

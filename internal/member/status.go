@@ -31,6 +31,8 @@ type Counters struct {
 	SlowLeaderHandovers atomic.Uint64
 	// AppendWaits counts the times at which a lagging follower's next append had no credit.
 	AppendWaits atomic.Uint64
+	// WithdrawnCommits counts the large commits that were dropped because their callers had given up.
+	WithdrawnCommits atomic.Uint64
 
 	// The remaining fields belong to the Replica's loop.
 	logSyncDurations histogram.Histogram
@@ -54,6 +56,7 @@ func (c *Counters) collect() map[string]uint64 {
 		"recoveries":            c.Recoveries.Load(),
 		"digest_mismatches":     c.DigestMismatches.Load(),
 		"append_waits":          c.AppendWaits.Load(),
+		"withdrawn_commits":     c.WithdrawnCommits.Load(),
 		"slow_leader_handovers": c.SlowLeaderHandovers.Load(),
 	}
 }

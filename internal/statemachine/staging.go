@@ -35,11 +35,16 @@ func AppendFragment(batch, staged []byte, start, end int) []byte {
 }
 
 // FindFirstCommit returns the body of the first command in batch if that is a commit, and otherwise nil.
-func FindFirstCommit(batch []byte) []byte {
-	if first, _, _ := splitCommand(batch); first.kind == commandCommit {
-		return first.body
+// soleTag is its tag if no command follows it, and otherwise zero.
+func FindFirstCommit(batch []byte) (body []byte, soleTag uint64) {
+	switch first, rest, _ := splitCommand(batch); {
+	case first.kind != commandCommit:
+		return nil, 0
+	case len(rest) > 0:
+		return first.body, 0
+	default:
+		return first.body, first.tag
 	}
-	return nil
 }
 
 func (m *Machine) applyFragment(body []byte) {

@@ -1,0 +1,63 @@
+package member
+
+import (
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
+)
+
+var errWithdrawn = kv.Errorf(kv.CodeUnavailable, "the commit was withdrawn before it entered the log")
+
+// withdrawMessage follows the forwardMessage of a large commit on the bulk link. It has no reply of its own.
+type withdrawMessage struct{ tag uint64 }
+
+// Code implements wire.Layout.
+func (m *withdrawMessage) Code(c *wire.Codec) { c.Uint64(&m.tag) }
+
+// Withdraw refuses the proposed batch that consists of the large commit with tag, unless a part of it is in a log.
+// It is safe from any goroutine.
+func (r *Replica) Withdraw(tag uint64) {
+	r.loop.Post(func() {
+		if r.drainInbox(); r.consensus != nil {
+			r.consensus.withdrawCommit(tag)
+		}
+	})
+}
+
+func (c *consensus) handleWithdraw(body []byte) error {
+	var message withdrawMessage
+	err := c.replica.codec.Parse(body, &message)
+	if err == nil && c.isLeader() {
+		c.withdrawCommit(message.tag)
+	}
+	return err
+}
+
+func (c *consensus) withdrawCommit(tag uint64) {
+	c.stager.withdrawnTags = append(c.stager.withdrawnTags, tag)
+	c.scheduleFlush()
+}
+
+// flushWithdrawals runs once the large commits of the proposer's queue are staged.
+func (c *consensus) flushWithdrawals() {
+	for _, tag := range c.stager.withdrawnTags {
+		leader := c.replica.findPeerByID(c.leaderID)
+		if c.stager.withdrawCommit(tag) {
+			c.replica.counters.WithdrawnCommits.Add(1)
+		} else if leader != nil && c.replica.applied.snapshot.Level >= statemachine.LevelIsolation {
+			leader.bulk.send(c.replica.codec.encode(frameWithdraw, &withdrawMessage{tag}))
+		}
+	}
+	c.stager.withdrawnTags = nil
+}
+
+// withdrawCommit reports whether it has refused the commit. One with fragments in the log is completed, so that they are not wasted.
+func (s *stager) withdrawCommit(tag uint64) bool {
+	staged := s.commitsByTag[tag]
+	if staged == nil || staged.proposedBytes > 0 {
+		return false
+	}
+	staged.refused(errWithdrawn)
+	s.removeCommit(staged)
+	return true
+}
