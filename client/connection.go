@@ -131,16 +131,16 @@ func (c *connection) roundTrip(ctx context.Context, request wire.Message, timeou
 	}
 	c.awaitCall(ctx, call)
 	if call.err != nil {
-		if request.Type() == wire.TypeArrive {
-			c.withdrawArrival(call.id)
+		if wire.IsWithdrawable(request) {
+			c.withdrawRequest(call.id)
 		}
 		return &noReplyError{path: c.endpoint.path, cause: call.err}
 	}
 	return c.parseReply(&call.codec, call.replyType, call.body, reply)
 }
 
-// withdrawArrival ends the abandoned Arrive with id. Its reply is still due, so there is a reader.
-func (c *connection) withdrawArrival(id uint64) {
+// withdrawRequest ends the abandoned request with id. Its reply is still due, so there is a reader.
+func (c *connection) withdrawRequest(id uint64) {
 	if c.revision == 0 || c.isClosed.Load() {
 		return
 	}

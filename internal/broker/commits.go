@@ -31,6 +31,8 @@ type forwardedCommit struct {
 	// body is nil unless the commit may be hedged.
 	body     []byte
 	isHedged bool
+	// withdraw is nil unless the commit is large.
+	withdraw func()
 	// done belongs to the newest attempt, and is nil once it was called.
 	done func(*wire.CommitReply, error)
 }
@@ -40,7 +42,7 @@ type forwardedCommit struct {
 // A retry takes over the open call of an earlier attempt. Members deduplicate only at apply, so forwarding
 // it would multiply the load of a leader that is already behind (journal/scale.md). Whatever
 // can lose the earlier attempt, such as a closed link or a new leader, also fails that call.
-func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
+func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func()) {
 	// The body contains the commit's random ID, and is the same in every attempt.
 	bodyHash, selected := xxh3.Hash128(message.Body), b.selectCommitLink(len(message.Body))
 	if len(message.BodySuffix) > 0 {
@@ -50,7 +52,7 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 		superseded := open.done
 		open.done = done
 		superseded(nil, errRetried)
-		return
+		return open.withdraw
 	}
 	forwarded := &forwardedCommit{broker: b, bodyHash: bodyHash, link: selected, done: done}
 	b.commits[bodyHash] = forwarded
@@ -71,6 +73,10 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 		b.hedgeableBytes -= len(forwarded.body)
 		forwarded.body = nil
 	})
+	if len(message.Body) > wire.MaxSmallCommitBytes {
+		forwarded.withdraw = forwarded.buildWithdrawal()
+	}
+	return forwarded.withdraw
 }
 
 // selectCommitLink returns nil without a parent.

@@ -40,8 +40,9 @@ type scriptedMember struct {
 	leaderName    string
 
 	// finishCommit answers the last commit.
-	finishCommit func(*wire.CommitReply, error)
-	commitBodies []string
+	finishCommit    func(*wire.CommitReply, error)
+	commitBodies    []string
+	withdrawalCount int
 
 	omitsFingerprints      bool
 	renewCount, watchCount int
@@ -152,9 +153,10 @@ func (m *scriptedMember) Confirm(_ *wire.Confirm, done func(*wire.ConfirmReply, 
 }
 
 // Commit never completes, like a commit whose leader has died.
-func (m *scriptedMember) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
+func (m *scriptedMember) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) func() {
 	m.commitCount++
 	m.finishCommit, m.commitBodies = done, append(m.commitBodies, string(message.Body))
+	return func() { m.withdrawalCount++ }
 }
 
 func (m *scriptedMember) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {

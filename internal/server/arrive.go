@@ -38,23 +38,6 @@ func (s *Server) serveArrive(r *request, message *wire.Arrive) {
 	}
 }
 
-// handleWithdraw ends the Arrive with id, unless it was answered.
-func (c *connection) handleWithdraw(id uint64) {
-	reply := &wire.ArriveReply{Outcome: wire.BarrierTimedOut}
-	if waiting := c.arrivals[id]; waiting != nil {
-		waiting.request.reply(reply)
-		waiting.hold.scheduleRenewal()
-	} else if c.account != nil {
-		// The arrival of a restricted user may still wait for its authorization.
-		for _, r := range c.requests {
-			if r.id == id && r.messageType == wire.TypeArrive {
-				r.reply(reply)
-				return
-			}
-		}
-	}
-}
-
 // serveHolds keeps no state beyond the request, so a child may send its next one on any path.
 func (s *Server) serveHolds(r *request, message *wire.Holds) {
 	if r.proceed(message.Validate()) {

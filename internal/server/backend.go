@@ -45,7 +45,8 @@ type Backend interface {
 	// Confirm answers with state that reflects every commit acknowledged before the call.
 	Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error))
 	// Commit forwards one attempt, and must not retain message. See wire.Error for the meaning of its errors.
-	Commit(message *wire.Commit, done func(*wire.CommitReply, error))
+	// withdraw is nil unless the commit is large and done is still due. Until then, it drops the commit if that is in no log.
+	Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func())
 	// Arrive forwards merged barrier arrivals, renewals and withdrawals.
 	Arrive(message *wire.Holds, done func(*wire.ArriveReply, error))
 	// Watch answers with the changes after a version that the server has reached. A member compares

@@ -49,7 +49,10 @@ func (h *testHost) FetchKeys(_, _ [][]byte, _ uint64, _ bool, done func(*wire.Re
 	h.finishFetch = done
 }
 
-func (h *testHost) Commit(_ *wire.Commit, done func(*wire.CommitReply, error)) { h.finishCommit = done }
+func (h *testHost) Commit(_ *wire.Commit, done func(*wire.CommitReply, error)) func() {
+	h.finishCommit = done
+	return nil
+}
 
 type discardConn struct{ event.Conn }
 

@@ -49,6 +49,8 @@ type request struct {
 	watcher *watcher
 	// check is set once a restricted user's request was authorized, and is repeated when the policy changes.
 	check accessCheck
+	// withdraw is set while the backend's call of a large commit is open.
+	withdraw func()
 	// owner is set if the request is part of a missedRead.
 	owner *missedRead
 
@@ -90,6 +92,9 @@ func (r *request) finish() {
 	}
 	if r.watcher != nil {
 		r.watcher.release()
+	}
+	if r.withdraw != nil {
+		r.withdrawCommit()
 	}
 	s.requests.deadlines.remove(r)
 	r.release()

@@ -31,7 +31,8 @@ func (s *Server) forwardCommit(r *request, message *wire.Commit) {
 	startTime := s.loop.TurnTime()
 	r.enterStage(stageBackend)
 	r.retain()
-	s.backend.Commit(message, func(reply *wire.CommitReply, err error) {
+	r.withdraw = s.backend.Commit(message, func(reply *wire.CommitReply, err error) {
+		r.withdraw = nil
 		r.release()
 		if r.proceed(err) && r.proceed(r.checkCommitReply(reply)) {
 			r.reply(reply)

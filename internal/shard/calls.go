@@ -10,6 +10,7 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member"
+	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -30,6 +31,8 @@ type pendingProposal struct {
 	onCommit  func(*wire.CommitReply, error)
 	onRenewal func(*wire.RenewReply, error)
 	arrival   barrierWaiter
+	// isLarge is set for a commit that is withdrawn from the replica when its call fails.
+	isLarge bool
 }
 
 // barrierWaiter is an arrival that waits for the end of its round.
@@ -79,17 +82,22 @@ func (c *callTable) init(s *Shard, random *rand.Rand) {
 }
 
 // Commit implements server.Backend.
-func (s *Shard) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) {
-	if len(message.Body) > wire.MaxSmallCommitBytes {
+func (s *Shard) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func()) {
+	isLarge := len(message.Body) > wire.MaxSmallCommitBytes
+	if isLarge {
 		s.calls.proposeBatch()
-		defer s.calls.proposeBatch()
 	}
-	tag := s.calls.addProposal(pendingProposal{deadline: s.loop.Now() + message.Timeout, onCommit: done})
+	tag := s.calls.addProposal(pendingProposal{deadline: s.loop.Now() + message.Timeout, onCommit: done, isLarge: isLarge})
 	if len(message.Body) > event.MaxCopiedFrameBytes {
 		s.calls.proposeSharedCommit(tag, message.Body)
 	} else {
 		s.calls.batch = statemachine.AppendCommit(s.calls.batch, tag, message.Body)
 	}
+	if !isLarge {
+		return nil
+	}
+	s.calls.proposeBatch()
+	return func() { s.calls.failProposal(tag, server.ErrWithdrawn, server.ErrWithdrawn) }
 }
 
 // proposeSharedCommit copies body, which is part of a shared frame, off the loop. tag must be the only one that is not proposed.
@@ -100,7 +108,7 @@ func (c *callTable) proposeSharedCommit(tag uint64, body []byte) {
 	c.proposedTag = tag
 	var batch []byte
 	c.copyWorker.Do(func() { batch = statemachine.AppendCommit(nil, tag, body) }, func() {
-		// A change of the leader or of the store has failed the call otherwise.
+		// A withdrawal, or a change of the leader or of the store, has failed the call otherwise.
 		if _, isOpen := c.proposals[tag]; isOpen {
 			c.proposeCommands(batch, tag, tag)
 		}
@@ -212,6 +220,9 @@ func (c *callTable) failProposal(tag uint64, commitErr, idempotentErr error) {
 	switch proposal, isKnown := c.takeProposal(tag); {
 	case !isKnown:
 	case proposal.onCommit != nil:
+		if proposal.isLarge {
+			c.shard.replica.Withdraw(tag)
+		}
 		proposal.onCommit(nil, commitErr)
 	case proposal.onRenewal != nil:
 		proposal.onRenewal(nil, idempotentErr)

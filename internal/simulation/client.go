@@ -20,6 +20,12 @@ const (
 	replyGrace       = 1600 * time.Millisecond
 )
 
+// While faults run, one in withdrawalRatio attempts of large commits is withdrawn within maxWithdrawalDelay.
+const (
+	withdrawalRatio    = 4
+	maxWithdrawalDelay = 10 * time.Millisecond
+)
+
 // errNoReply means that a request was sent, and that its outcome is unknown.
 var errNoReply = fmt.Errorf("no reply: %w", kv.ErrUnavailable)
 
@@ -162,11 +168,14 @@ func (n *connection) roundTrip(request wire.Request, reply wire.Message) error {
 	c := n.client
 	n.lastID, n.reply = n.lastID+1, nil
 	n.conn.Send(c.codec.AppendFrame(nil, n.lastID, request))
-	if !c.waitUntil(request.GetTimeout()+replyGrace, func() bool { return n.reply != nil || n.isClosed }) && c.getRemainingTime() > 0 {
+	isDone := func() bool { return n.reply != nil || n.isClosed }
+	if request.Type() == wire.TypeCommit && wire.IsWithdrawable(request) && !c.schedule.faults.isStopped && c.schedule.drawChance(withdrawalRatio) {
+		c.waitUntil(c.schedule.world.DrawDuration(0, maxWithdrawalDelay), isDone)
+	} else if !c.waitUntil(request.GetTimeout()+replyGrace, isDone) && c.getRemainingTime() > 0 {
 		n.close() // The broker is silent.
 	}
 	if n.reply == nil {
-		if request.Type() == wire.TypeArrive && !n.isClosed {
+		if wire.IsWithdrawable(request) && !n.isClosed {
 			n.conn.Send(c.codec.AppendFrame(nil, n.lastID, &wire.Withdraw{}))
 		}
 		return errNoReply

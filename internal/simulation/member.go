@@ -188,6 +188,7 @@ func (m *memberNode) collectCounters() {
 	coverage["checkpoint installed"] += int(counters.InstalledCheckpoints.Load())
 	coverage["handover by a slow leader"] += int(counters.SlowLeaderHandovers.Load())
 	coverage["append held without credit"] += int(counters.AppendWaits.Load())
+	coverage["large commit dropped by a withdrawal"] += int(counters.WithdrawnCommits.Load())
 	coverage["rejoin"] += int(counters.Recoveries.Load())
 	coverage["suspension after a disk error"] += int(counters.DiskFailures.Load())
 }

@@ -73,7 +73,8 @@ func TestSchedulesWithBursts(t *testing.T) {
 func TestSchedulesWithSlowMachines(t *testing.T) {
 	checkSchedules(t, simulation.RunWithSlowMachines, (*scheduleCount+4)/5,
 		"hedged read that won", "hedged commit that won", "move from a slow parent", "handover by a slow leader", "append held without credit",
-		"fragment of a staged commit", "election during a staged commit", "staged commit loaded from a checkpoint or log", "member added")
+		"fragment of a staged commit", "election during a staged commit", "staged commit loaded from a checkpoint or log", "member added",
+		"large commit dropped by a withdrawal")
 }
 
 func TestMembershipChanges(t *testing.T) {

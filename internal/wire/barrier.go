@@ -169,7 +169,8 @@ func (m *Arrive) Validate() error {
 	return kv.ValidateBarrier(m.Name, int(slices.Max(m.Ranks)), int(m.Size))
 }
 
-// Withdraw has the request ID of an Arrive, and no reply of its own. If that Arrive is unanswered, it gets BarrierTimedOut.
+// Withdraw has the request ID of an Arrive or a Commit, and no reply of its own. An unanswered Arrive gets BarrierTimedOut.
+// An unanswered Commit gets CodeOutcomeUnknown, and a large one is dropped if it is in no log.
 type Withdraw struct{}
 
 // Type implements Message.
@@ -177,6 +178,12 @@ func (*Withdraw) Type() Type { return TypeWithdraw }
 
 // Code implements Layout.
 func (*Withdraw) Code(*Codec) {}
+
+// IsWithdrawable reports whether a caller that abandons request should send a Withdraw.
+func IsWithdrawable(request Message) bool {
+	commit, isCommit := request.(*Commit)
+	return isCommit && len(commit.Body) > MaxSmallCommitBytes || request.Type() == TypeArrive
+}
 
 // BarrierOutcome says how a round ended for an arrival. The values are part of the wire and disk formats.
 type BarrierOutcome uint32
