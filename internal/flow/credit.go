@@ -11,20 +11,24 @@ const (
 	// applyPauseFactor leaves large commits a seventh of the time of the leader's state machine, while there are small ones.
 	// Followers and relays then handle the same keys, so handoffs are delayed for about twice that share.
 	applyPauseFactor = 6
+	// stagedLatencyFactor bounds the latency of small commits beside large ones, as a multiple of the usual one. Where both
+	// share a path, a stream gets the part of its time that it adds to that latency, so half of its rate needs over twice.
+	stagedLatencyFactor = 3
 )
 
 // Credit is what the leader lets each background stream have in flight: the log for a lagging follower, a checkpoint, or the
-// fragments of large commits. It grows until small commits are clearly slower than they are without such streams.
+// fragments of large commits. It grows until small commits are clearly slower than they are without such streams, or take
+// stagedLatencyFactor times as long if large commits are the only stream.
 // The zero value is ready for use.
 type Credit struct {
 	extraBytes int // above minCreditBytes
 	// usualLatency is of the commits without a background stream.
 	usualLatency Median
-	// isUsed, isExhausted and sentBytes describe the time since the last sample.
-	isUsed, isExhausted bool
-	sentBytes           int
-	idleTime            time.Duration
-	applyResumeTime     time.Duration
+	// isUsed, hasCatchUp, isExhausted and sentBytes describe the time since the last sample.
+	isUsed, hasCatchUp, isExhausted bool
+	sentBytes                       int
+	idleTime                        time.Duration
+	applyResumeTime                 time.Duration
 }
 
 // ObserveProposal records that a small commit has entered the log.
@@ -35,7 +39,7 @@ func (c *Credit) ObserveCommit(latency, now time.Duration) {
 	switch step := (minCreditBytes + c.extraBytes) / 4; {
 	case !c.isUsed:
 		c.usualLatency.Observe(latency, now)
-	case latency <= AddMargin(c.usualLatency.value):
+	case latency <= AddMargin(c.usualLatency.value), !c.hasCatchUp && latency <= stagedLatencyFactor*c.usualLatency.value:
 		// A stream that is stalled does not show that the network has room.
 		if c.isExhausted && c.sentBytes >= step/2 {
 			c.extraBytes = min(c.extraBytes+step/2, MaxCreditBytes-minCreditBytes)
@@ -46,7 +50,7 @@ func (c *Credit) ObserveCommit(latency, now time.Duration) {
 		// The least credit is not the cause.
 		c.usualLatency.Observe(latency, now)
 	}
-	c.isUsed, c.isExhausted, c.sentBytes = false, false, 0
+	c.isUsed, c.hasCatchUp, c.isExhausted, c.sentBytes = false, false, false, 0
 }
 
 // GetLimit returns the current credit in bytes.
@@ -57,8 +61,14 @@ func (c *Credit) GetLimit(now time.Duration) int {
 	return minCreditBytes + c.extraBytes
 }
 
-// RequestBytes returns how much more a stream with inFlightBytes may send.
+// RequestBytes returns how much more a lagging follower's stream with inFlightBytes may send.
 func (c *Credit) RequestBytes(inFlightBytes int, now time.Duration) int {
+	c.hasCatchUp = true
+	return c.RequestStagedBytes(inFlightBytes, now)
+}
+
+// RequestStagedBytes is RequestBytes for the fragments of large commits.
+func (c *Credit) RequestStagedBytes(inFlightBytes int, now time.Duration) int {
 	availableBytes := max(c.GetLimit(now)-inFlightBytes, 0)
 	c.isUsed, c.isExhausted = true, c.isExhausted || availableBytes == 0
 	return availableBytes

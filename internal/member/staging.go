@@ -193,7 +193,7 @@ func (c *consensus) proposeStaged(now time.Duration) {
 	s.observeProgress(commitIndex, c.replica.applied.snapshot.Index, &c.credit.Credit, now)
 	for s.selectCommit() != nil && c.unapplied.measureUncommitted(commitIndex) < 2*maxEntryBytes {
 		staged := s.current
-		if c.credit.RequestBytes(s.unappliedCost, now) == 0 {
+		if c.credit.RequestStagedBytes(s.unappliedCost, now) == 0 {
 			return
 		}
 		// Two fragments in flight keep the network busy while one is synced.
