@@ -107,7 +107,7 @@ func (c *callTable) proposeSharedCommit(tag uint64, body []byte) {
 	}
 	c.proposedTag = tag
 	var batch []byte
-	c.copyWorker.Do(func() { batch = statemachine.AppendCommit(nil, tag, body) }, func() {
+	c.copyWorker.Do(func() { batch = statemachine.EncodeLargeCommit(tag, body) }, func() {
 		// A withdrawal, or a change of the leader or of the store, has failed the call otherwise.
 		if _, isOpen := c.proposals[tag]; isOpen {
 			c.proposeCommands(batch, tag, tag)

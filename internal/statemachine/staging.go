@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"encoding/binary"
+	"runtime"
 	"slices"
 
 	"github.com/zeebo/xxh3"
@@ -10,6 +11,8 @@ import (
 	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/wire"
 )
+
+const copyStepBytes = 256 << 10
 
 // stagedBatch is a large batch that enters the log in fragments, between other commands. Its commands
 // apply at the last fragment. A first fragment or a new leader discards an incomplete batch.
@@ -32,6 +35,18 @@ func AppendFragment(batch, staged []byte, start, end int) []byte {
 	head := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(start)), uint64(len(staged)))
 	batch = binary.AppendUvarint(append(batch, byte(commandFragment), 0), uint64(len(head)+end-start))
 	return append(append(batch, head...), staged[start:end]...)
+}
+
+// EncodeLargeCommit returns AppendCommit(nil, tag, body). It copies in steps, because the runtime cannot preempt
+// a copy, and a garbage collection stops all other goroutines until it can.
+func EncodeLargeCommit(tag uint64, body []byte) []byte {
+	batch := append(make([]byte, 0, 1+2*binary.MaxVarintLen64+len(body)), byte(commandCommit))
+	batch = binary.AppendUvarint(binary.AppendUvarint(batch, tag), uint64(len(body)))
+	for step := range slices.Chunk(body, copyStepBytes) {
+		batch = append(batch, step...)
+		runtime.Gosched()
+	}
+	return batch
 }
 
 // FindFirstCommit returns the body of the first command in batch if that is a commit, and otherwise nil.
