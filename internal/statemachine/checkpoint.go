@@ -82,7 +82,7 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	}
 	if s.Level >= LevelIsolation {
 		emitRecord(recordDeletions, &s.deletions)
-		emitRecord(recordStaged, &s.staged)
+		emitRecord(recordStaged, s.staged.buildRecord())
 	}
 	for index := range s.commits.sealed {
 		emitRecord(recordSegment, &s.commits.sealed[index])

@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 	"runtime"
 	"slices"
+	"sync"
 
 	"github.com/zeebo/xxh3"
 
@@ -17,17 +18,33 @@ const copyStepBytes = 256 << 10
 // stagedBatch is a large batch that enters the log in fragments, between other commands. Its commands
 // apply at the last fragment. A first fragment or a new leader discards an incomplete batch.
 //
-// data is only appended to, so a copy of a stagedBatch is immutable.
+// The data is only appended to, so a copy of a stagedBatch is immutable.
 type stagedBatch struct {
-	data []byte
+	size int
+	// waitForData returns the fragments so far. It is nil in the zero value.
+	waitForData func() []byte
 	// checksum chains the hashes of the fragments.
 	checksum uint64
 }
 
+// stagedRecord is a stagedBatch in a checkpoint.
+type stagedRecord struct {
+	data     []byte
+	checksum uint64
+}
+
 // Code implements wire.Layout.
-func (s *stagedBatch) Code(c *wire.Codec) {
-	c.Bytes(&s.data)
-	c.Uint64(&s.checksum)
+func (r *stagedRecord) Code(c *wire.Codec) {
+	c.Bytes(&r.data)
+	c.Uint64(&r.checksum)
+}
+
+// appendFragment allocates and copies on another goroutine. The page faults of a large buffer would stall the state machine.
+func (s *stagedBatch) appendFragment(fragment []byte) {
+	waitForPrefix := s.waitForData
+	s.waitForData = sync.OnceValue(func() []byte { return append(waitForPrefix(), fragment...) })
+	s.size, s.checksum = s.size+len(fragment), xxh3.HashSeed(fragment, s.checksum)
+	go s.waitForData()
 }
 
 // AppendFragment appends a command that carries staged[start:end] to batch. It needs LevelIsolation.
@@ -69,14 +86,15 @@ func (m *Machine) applyFragment(body []byte) {
 		return
 	}
 	if start == 0 {
-		m.staged = stagedBatch{data: make([]byte, 0, totalBytes)}
+		m.staged = stagedBatch{waitForData: func() []byte { return make([]byte, 0, totalBytes) }}
 	}
-	if start != uint64(len(m.staged.data)) || start+uint64(len(fragment)) > totalBytes {
+	if start != uint64(m.staged.size) || start+uint64(len(fragment)) > totalBytes {
 		m.staged = stagedBatch{}
 		return
 	}
-	m.staged = stagedBatch{data: append(m.staged.data, fragment...), checksum: xxh3.HashSeed(fragment, m.staged.checksum)}
-	if batch := m.staged.data; uint64(len(batch)) == totalBytes {
+	m.staged.appendFragment(fragment)
+	if uint64(m.staged.size) == totalBytes {
+		batch := m.staged.waitForData()
 		m.staged = stagedBatch{}
 		// The update retains batch, and not the entries of its earlier fragments.
 		m.pending.entryBytes += start
@@ -86,10 +104,20 @@ func (m *Machine) applyFragment(body []byte) {
 	}
 }
 
-func (s *stagedBatch) importRecord(codec *wire.Codec, body []byte) error {
-	err := codec.Parse(slices.Clone(body), s)
-	if mutation.Enabled(mutation.DropStagedFragments) {
-		s.data = nil
+func (s *stagedBatch) buildRecord() *stagedRecord {
+	record := &stagedRecord{checksum: s.checksum}
+	if s.size > 0 {
+		record.data = s.waitForData()
 	}
+	return record
+}
+
+func (s *stagedBatch) importRecord(codec *wire.Codec, body []byte) error {
+	var record stagedRecord
+	err := codec.Parse(slices.Clone(body), &record)
+	if mutation.Enabled(mutation.DropStagedFragments) {
+		record.data = nil
+	}
+	*s = stagedBatch{size: len(record.data), waitForData: func() []byte { return record.data }, checksum: record.checksum}
 	return err
 }

@@ -32,7 +32,7 @@ type State struct {
 // captureState returns a State that lacks its tree. publishState completes it.
 func (m *Machine) captureState() *State {
 	return &State{
-		Snapshot:       Snapshot{Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.policy, StagedBytes: len(m.staged.data)},
+		Snapshot:       Snapshot{Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.policy, StagedBytes: m.staged.size},
 		policyChecksum: m.policyChecksum,
 		Limits:         m.limits,
 		LevelIndex:     m.levelIndex,
