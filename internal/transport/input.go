@@ -149,7 +149,9 @@ func (c *conn) receiveBytes() []byte {
 			if c.loop.prepareAllocation(capacity); c.isClosed {
 				return nil
 			}
-			in.pending = append(make([]byte, 0, capacity), in.pending...)
+			if !c.growInput(capacity) {
+				return in.pending
+			}
 		}
 		buffer = in.pending[:min(cap(in.pending), total, received+maxLargeReadBytes)]
 	case !c.isAccepted || c.loop.inputBudget.hasSpace(len(shared)-in.chargedBytes):

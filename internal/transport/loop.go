@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/time/rate"
 
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/mutation"
 )
 
@@ -60,6 +61,8 @@ type Loop struct {
 	loss                 lossMeter
 	logLimiter           rate.Sometimes
 	restrictedConnCounts map[uint32]int // see admitPeer
+
+	allocator event.Worker // nil until growInput needs it
 }
 
 // connQueue lists connections that have work for the next batch.

@@ -1,0 +1,37 @@
+package transport
+
+import (
+	"os"
+
+	"holloway.example/rootcast/internal/event"
+)
+
+// growInput moves the pending input to a buffer of capacity. If it returns false, the connection is blocked until a worker has
+// allocated that. The page faults of a largest frame, and the garbage collection that it must assist, take tens of milliseconds.
+// A loop that collects garbage itself has one thread, and must count the buffer at once.
+func (c *conn) growInput(capacity int) (isGrown bool) {
+	in := &c.input
+	if capacity <= event.MaxCopiedFrameBytes || c.loop.limits.collectsGarbage {
+		in.pending = append(make([]byte, 0, capacity), in.pending...)
+		return true
+	}
+	in.isBlocked = true
+	var buffer []byte
+	received := in.pending
+	if c.loop.allocator == nil {
+		c.loop.allocator = c.loop.NewWorker()
+	}
+	c.loop.allocator.Do(func() {
+		buffer = make([]byte, capacity)
+		for offset := 0; offset < capacity; offset += os.Getpagesize() {
+			buffer[offset] = 0
+		}
+		buffer = buffer[:copy(buffer, received)]
+	}, func() {
+		if !c.isClosed {
+			in.pending, in.isBlocked = buffer, false
+			c.scheduleRead()
+		}
+	})
+	return false
+}
