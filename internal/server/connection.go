@@ -95,7 +95,6 @@ func (c *connection) dispatch(messageType wire.Type, id uint64, body []byte) err
 	}
 	switch messageType {
 	case wire.TypeRead:
-		s.background.CountSmallRequest()
 		if c.isStandby && c.refuseProbe(id, body) || s.tryLocalRead(c, id, body) {
 			return nil
 		}

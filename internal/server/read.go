@@ -60,6 +60,10 @@ func (s *Server) tryLocalRead(c *connection, id uint64, body []byte) (isTaken bo
 		kv.ValidateKeys(read.Keys) != nil || c.account != nil && c.account.access.CheckReads(read.Keys...) != nil {
 		return false
 	}
+	// A read without keys is a probe, and a large transfer itself makes those frequent.
+	if len(read.Keys) > 0 {
+		s.background.CountSmallRequest()
+	}
 	// A restricted user's grants could change before the batch is answered.
 	if c.account == nil && len(read.Keys) <= maxNarrowReadKeys && len(body) <= readBatchBytes {
 		s.readBatch.add(c, id, read, len(body))
