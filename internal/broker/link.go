@@ -88,6 +88,9 @@ func (b *Broker) dial(parentIndex int, kind linkKind) *link {
 	if kind == leaderLink {
 		l.conn.LimitWriteInterval(time.Duration(max(b.config.MemberChildCount, 1)) * leaderWriteInterval)
 	}
+	if kind == bulkLink {
+		b.server.PaceLargeInput(l.conn)
+	}
 	since := kv.Token{Store: b.server.Store(), Version: b.server.Version()}
 	l.dialVersion = since.Version
 	l.send(0, &wire.Hello{

@@ -49,11 +49,16 @@ type connection struct {
 func (s *Server) Accept(conn event.Conn, peer event.Peer) event.Handler {
 	c := &connection{server: s, conn: conn, peer: peer, index: len(s.connections), share: &share{}}
 	c.startHelloTimer()
+	s.PaceLargeInput(conn)
+	s.connections = append(s.connections, c)
+	return c
+}
+
+// PaceLargeInput makes the large frames that conn receives background traffic of the server's loop.
+func (s *Server) PaceLargeInput(conn event.Conn) {
 	if paced, isPaced := conn.(event.PacedConn); isPaced {
 		paced.PaceLargeInput(s.background)
 	}
-	s.connections = append(s.connections, c)
-	return c
 }
 
 // HandleFrame implements event.Handler. A protocol violation closes the connection.

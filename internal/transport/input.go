@@ -14,7 +14,7 @@ const (
 	// readBufferBytes and maxFramesPerTurn bound how long one connection keeps the others from the loop.
 	readBufferBytes  = 64 << 10
 	maxFramesPerTurn = 256
-	// maxDialedTurns is the turns of a dialed connection in one batch. It carries the replies for all accepted
+	// maxDialedTurns is the turns of an unpaced, dialed connection in one batch. It carries the replies for all accepted
 	// ones, so with a single turn it falls behind whenever they make the batches long. See journal/exchange.md.
 	maxDialedTurns = 16
 	// maxLargeReadBytes replaces readBufferBytes while a frame is larger than that.
@@ -76,7 +76,7 @@ func (c *conn) runTurns() {
 		if c.input.hasLargeFrame() {
 			turnCount += maxLargeReadBytes / readBufferBytes
 		}
-		if c.isAccepted || turnCount >= maxDialedTurns {
+		if c.isAccepted || c.input.background != nil || turnCount >= maxDialedTurns {
 			c.scheduleRead()
 			return
 		}
