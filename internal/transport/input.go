@@ -35,6 +35,8 @@ var ErrInputStalled = errors.New("large frame stalled")
 type input struct {
 	pending []byte // received and not delivered
 	err     error  // ends the input once pending holds no complete frame
+	// pooled backs pending, if that came from inputPool.
+	pooled *[]byte
 
 	heldBytes     int // the memory of pending, except while it is being delivered
 	chargedBytes  int // held in the loop's inputBudget
@@ -194,6 +196,7 @@ func (c *conn) retainInput(data, rest []byte) {
 	hasDelivered := len(rest) < len(data)
 	switch {
 	case len(rest) == 0:
+		in.recycleBuffer()
 		c.dropInput()
 		return
 	case &data[0] == &c.loop.readBuffer[0]:
@@ -216,7 +219,7 @@ func (c *conn) retainInput(data, rest []byte) {
 }
 
 func (c *conn) dropInput() {
-	c.input.pending = nil
+	c.input.pending, c.input.pooled = nil, nil
 	c.setHeldInput(0)
 	if c.input.chargedBytes > 0 || c.input.isBlocked {
 		c.loop.inputBudget.removeConn(c)

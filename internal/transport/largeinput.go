@@ -2,15 +2,39 @@ package transport
 
 import (
 	"os"
+	"sync"
 
 	"holloway.example/rootcast/internal/event"
 )
+
+// maxPooledInputBytes covers a full log entry and a full reply of tree nodes. Handlers do not retain such frames.
+const maxPooledInputBytes = event.MaxCopiedFrameBytes / 3
+
+// inputPool spares a stream of large frames the page faults and the garbage of a buffer for each.
+var inputPool sync.Pool
+
+// recycleBuffer is called when no handler is running, and pending is about to be dropped.
+func (in *input) recycleBuffer() {
+	if in.pooled != nil {
+		inputPool.Put(in.pooled)
+	}
+}
 
 // growInput moves the pending input to a buffer of capacity. If it returns false, the connection is blocked until a worker has
 // allocated that. The page faults of a largest frame, and the garbage collection that it must assist, take tens of milliseconds.
 // A loop that collects garbage itself has one thread, and must count the buffer at once.
 func (c *conn) growInput(capacity int) (isGrown bool) {
 	in := &c.input
+	if capacity <= maxPooledInputBytes {
+		in.pooled, _ = inputPool.Get().(*[]byte)
+		// The budgets count only capacity.
+		if in.pooled == nil || cap(*in.pooled) < capacity || cap(*in.pooled) > capacity+capacity/4 {
+			in.pooled = new(make([]byte, capacity+capacity/16))
+		}
+		in.pending = append((*in.pooled)[:0:capacity], in.pending...)
+		return true
+	}
+	in.pooled = nil
 	if capacity <= event.MaxCopiedFrameBytes || c.loop.limits.collectsGarbage {
 		in.pending = append(make([]byte, 0, capacity), in.pending...)
 		return true
