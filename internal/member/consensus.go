@@ -292,7 +292,7 @@ func (c *consensus) transmit(peer *peerState, message *raftpb.Message) {
 	}
 	if outbound.conn != nil {
 		sender := freshness{quorumAge: c.loop.Now() - c.replica.quorumTime, commitIndex: c.hardState.GetCommit()}
-		outbound.send(c.replica.codec.encodeRaft(frameRaft, message, sender))
+		outbound.sendRaft(message, sender)
 	}
 }
 

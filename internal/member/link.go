@@ -5,6 +5,8 @@ import (
 	"encoding/binary"
 	"errors"
 
+	"go.etcd.io/raft/v3/raftpb"
+
 	"holloway.example/rootcast/internal/event"
 )
 
@@ -110,14 +112,28 @@ func (l *link) HandleClose(err error) {
 	}
 }
 
-// sendForward sends message on a connected link. It shares a large batch, whose copy would delay the loop's heartbeats.
-func (l *link) sendForward(message *forwardMessage) {
-	if len(message.batch) <= event.MaxCopiedFrameBytes {
+// sendForward sends message on a connected link. It shares a large batch if isImmutable, since a copy would delay the loop.
+func (l *link) sendForward(message *forwardMessage, isImmutable bool) {
+	if !isImmutable || len(message.batch) <= MaxCopiedBatchBytes {
 		l.send(l.replica.codec.encode(frameForward, message))
 		return
 	}
 	// The last byte of head is the length of an empty batch.
 	head := l.replica.codec.encode(frameForward, &forwardMessage{id: message.id, term: message.term})
-	l.bytesSincePing += len(message.batch)
-	l.conn.SendParts(binary.AppendUvarint(head[:len(head)-1], uint64(len(message.batch))), message.batch, nil)
+	l.sendShared(binary.AppendUvarint(head[:len(head)-1], uint64(len(message.batch))), message.batch)
+}
+
+// sendRaft sends message on a connected link. It shares a large entry, which Raft puts in a message of its own.
+func (l *link) sendRaft(message *raftpb.Message, sender freshness) {
+	if entries := message.GetEntries(); len(entries) == 1 && len(entries[0].GetData()) > MaxCopiedBatchBytes {
+		l.sendShared(l.replica.codec.encodeAppendHead(message, sender), entries[0].GetData())
+	} else {
+		l.send(l.replica.codec.encodeRaft(frameRaft, message, sender))
+	}
+}
+
+// sendShared sends one frame on a connected link. Nobody may modify shared afterwards.
+func (l *link) sendShared(head, shared []byte) {
+	l.bytesSincePing += len(shared)
+	l.conn.SendParts(head, shared, nil)
 }

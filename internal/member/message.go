@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/encoding/protowire"
 	"google.golang.org/protobuf/proto"
 
 	"holloway.example/rootcast/internal/event"
@@ -200,6 +201,25 @@ func (f *frameCodec) encodeRaft(kind frameType, message *raftpb.Message, sender 
 	f.frame, err = proto.MarshalOptions{}.MarshalAppend(header, message)
 	mustSucceed(err)
 	return f.frame
+}
+
+// encodeAppendHead is encodeRaft for a message with one entry, whose data it leaves out. That must end the frame.
+func (f *frameCodec) encodeAppendHead(message *raftpb.Message, sender freshness) []byte {
+	const messageEntriesField, entryDataField = 7, 4
+	entries := message.GetEntries()
+	entry, dataBytes := entries[0], len(entries[0].GetData())
+	// Protobuf allows any order of fields, so one that ends with the data can follow the others.
+	marshalWithField := func(others proto.Message, field protowire.Number, fieldHead []byte) []byte {
+		head, err := proto.Marshal(others)
+		mustSucceed(err)
+		head = protowire.AppendVarint(protowire.AppendTag(head, field, protowire.BytesType), uint64(len(fieldHead)+dataBytes))
+		return append(head, fieldHead...)
+	}
+	head := marshalWithField(&raftpb.Entry{Term: entry.Term, Index: entry.Index, Type: entry.Type}, entryDataField, nil)
+	message.Entries = nil
+	head = marshalWithField(message, messageEntriesField, head)
+	message.Entries = entries
+	return append(binary.AppendUvarint(f.encode(frameRaft, &sender), uint64(len(head)+dataBytes)), head...)
 }
 
 // releaseLargeBuffer frees the memory that a large frame left behind.

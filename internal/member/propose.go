@@ -202,7 +202,8 @@ func (c *consensus) forwardGroup(group []proposal) error {
 	p.forwards = append(p.forwards, forward{
 		id: p.nextForwardID, leader: leader, proposals: group, byteCount: len(batch), tick: c.replica.tickCount,
 	})
-	leader.bulk.sendForward(&forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch})
+	// A joined batch is scratch space.
+	leader.bulk.sendForward(&forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch}, len(group) == 1)
 	return nil
 }
 

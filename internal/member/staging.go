@@ -38,6 +38,8 @@ type stager struct {
 	// refusals holds, oldest first, the errors of commits that did not fit. Each is sent when a commit leaves, or
 	// after maxRefusalDelay, because the retry that it causes transfers the whole commit again.
 	refusals []delayedRefusal
+	// fragment is scratch space.
+	fragment []byte
 }
 
 type delayedRefusal struct {
@@ -204,7 +206,8 @@ func (c *consensus) proposeStaged(now time.Duration) {
 		}
 		part := proposal{batch: staged.batch}
 		if entry.cost < len(staged.batch) {
-			part.batch = statemachine.AppendFragment(nil, staged.batch, staged.proposedBytes, end)
+			s.fragment = statemachine.AppendFragment(s.fragment[:0], staged.batch, staged.proposedBytes, end)
+			part.batch = s.fragment
 		}
 		if entry.isLast {
 			part.accepted, entry.cost = staged.accepted, len(staged.batch)
