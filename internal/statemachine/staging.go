@@ -21,8 +21,8 @@ const copyStepBytes = 256 << 10
 // The data is only appended to, so a copy of a stagedBatch is immutable.
 type stagedBatch struct {
 	size int
-	// waitForData returns the fragments so far. It is nil in the zero value.
-	waitForData func() []byte
+	// waitForAssembly returns the fragments so far. It is nil in the zero value.
+	waitForAssembly func() assembly
 	// checksum chains the hashes of the fragments.
 	checksum uint64
 }
@@ -39,12 +39,12 @@ func (r *stagedRecord) Code(c *wire.Codec) {
 	c.Uint64(&r.checksum)
 }
 
-// appendFragment allocates and copies on another goroutine. The page faults of a large buffer would stall the state machine.
-func (s *stagedBatch) appendFragment(fragment []byte) {
-	waitForPrefix := s.waitForData
-	s.waitForData = sync.OnceValue(func() []byte { return append(waitForPrefix(), fragment...) })
+// appendFragment assembles on another goroutine. Hashing and the page faults of a large buffer would stall the state machine.
+func (s *stagedBatch) appendFragment(fragment []byte, totalBytes int) {
+	waitForPrefix := s.waitForAssembly
+	s.waitForAssembly = sync.OnceValue(func() assembly { return waitForPrefix().appendFragment(fragment, totalBytes) })
 	s.size, s.checksum = s.size+len(fragment), xxh3.HashSeed(fragment, s.checksum)
-	go s.waitForData()
+	go s.waitForAssembly()
 }
 
 // AppendFragment appends a command that carries staged[start:end] to batch. It needs LevelIsolation.
@@ -86,19 +86,21 @@ func (m *Machine) applyFragment(body []byte) {
 		return
 	}
 	if start == 0 {
-		m.staged = stagedBatch{waitForData: func() []byte { return make([]byte, 0, totalBytes) }}
+		m.staged = stagedBatch{waitForAssembly: func() assembly { return newAssembly(nil) }}
 	}
 	if start != uint64(m.staged.size) || start+uint64(len(fragment)) > totalBytes {
 		m.staged = stagedBatch{}
 		return
 	}
-	m.staged.appendFragment(fragment)
+	m.staged.appendFragment(fragment, int(totalBytes))
 	if uint64(m.staged.size) == totalBytes {
-		batch := m.staged.waitForData()
+		assembled := m.staged.waitForAssembly()
 		m.staged = stagedBatch{}
 		// The update retains batch, and not the entries of its earlier fragments.
 		m.pending.entryBytes += start
-		m.applyCommands(batch)
+		m.keys.editor.SetChunkHashes(assembled.chunkHashes)
+		m.applyCommands(assembled.data)
+		m.keys.editor.SetChunkHashes(nil)
 	} else {
 		m.pending.entryBytes -= uint64(len(fragment))
 	}
@@ -107,7 +109,7 @@ func (m *Machine) applyFragment(body []byte) {
 func (s *stagedBatch) buildRecord() *stagedRecord {
 	record := &stagedRecord{checksum: s.checksum}
 	if s.size > 0 {
-		record.data = s.waitForData()
+		record.data = s.waitForAssembly().data
 	}
 	return record
 }
@@ -118,6 +120,6 @@ func (s *stagedBatch) importRecord(codec *wire.Codec, body []byte) error {
 	if mutation.Enabled(mutation.DropStagedFragments) {
 		record.data = nil
 	}
-	*s = stagedBatch{size: len(record.data), waitForData: func() []byte { return record.data }, checksum: record.checksum}
+	*s = stagedBatch{size: len(record.data), waitForAssembly: func() assembly { return newAssembly(record.data) }, checksum: record.checksum}
 	return err
 }

@@ -1,6 +1,12 @@
 package statemachine
 
-import "testing"
+import (
+	"math/rand/v2"
+	"testing"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree"
+)
 
 func TestStagedBatchAppliesAtItsLastFragment(t *testing.T) {
 	d := newDriver(Limits{})
@@ -21,4 +27,34 @@ func TestNewLeaderDiscardsIncompleteBatch(t *testing.T) {
 	d.applyBatch(0, AppendFragment(nil, staged, 0, 10))
 	d.Apply(d.index+1, nil)
 	requireEqual(t, "version", d.applyBatch(0, AppendFragment(nil, staged, 10, len(staged))).Version, 0)
+}
+
+func TestStagedValuesGiveTheSameTreeAsOneEntry(t *testing.T) {
+	source := rand.NewChaCha8([32]byte{})
+	random := rand.New(source)
+	for range 30 {
+		var operations []kv.Operation
+		for range 1 + random.IntN(5) {
+			value := make([]byte, random.IntN(5)*tree.ChunkBytes+random.IntN(2)*random.IntN(tree.ChunkBytes))
+			_, _ = source.Read(value) // never fails
+			kind := []kv.OperationKind{kv.OperationPut, kv.OperationAppend}[random.IntN(2)]
+			operations = append(operations, kv.Operation{Kind: kind, Key: []string{"a", "b"}[random.IntN(2)], Value: value})
+		}
+		whole, d := newDriver(Limits{}), newDriver(Limits{})
+		whole.applyBatch(0, AppendLevel(nil, LevelIsolation))
+		d.applyBatch(0, AppendLevel(nil, LevelIsolation))
+		staged := AppendCommit(nil, 7, d.buildBody(operations...))
+		whole.applyBatch(0, staged)
+		// The leader may give up a commit after any fragment.
+		d.applyBatch(0, AppendFragment(nil, make([]byte, len(staged)), 0, len(staged)/2))
+		for start, end := 0, 0; start < len(staged); start = end {
+			end = min(start+1+random.IntN(1<<random.IntN(18)), len(staged))
+			d.applyBatch(0, AppendFragment(nil, staged, start, end))
+			if random.IntN(30) == 0 {
+				d.Machine = restoreState(t, d.State())
+			}
+		}
+		requireEqual(t, "version", d.State().Version, 1)
+		requireEqual(t, "root", d.State().Tree.Root(), whole.State().Tree.Root())
+	}
 }

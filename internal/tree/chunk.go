@@ -26,6 +26,27 @@ type pendingValue struct {
 	// keptBytes is the size of the key's chunked value in the tree, which precedes tail, or zero.
 	keptBytes int
 	tail      []byte
+	// chunkHashes is of the first full chunks of a value without keptBytes. It may be empty.
+	chunkHashes []Hash
+}
+
+// ChunkHashes holds the hashes of the first chunks of values that are not put yet, by the address of each value's first byte.
+type ChunkHashes map[*byte][]Hash
+
+// AddPrefix hashes the further full chunks of prefix, which is the start of a value and must not change.
+func (h ChunkHashes) AddPrefix(prefix []byte) {
+	for len(prefix) > 0 && len(h[&prefix[0]]) < len(prefix)/ChunkBytes {
+		hashes := h[&prefix[0]]
+		h[&prefix[0]] = append(hashes, Hash(valuehash.HashChunk(prefix[len(hashes)*ChunkBytes:][:ChunkBytes])))
+	}
+}
+
+// SetChunkHashes spares the puts until the next call the hashing that hashes has done. It does not affect the tree.
+func (e *Editor) SetChunkHashes(hashes ChunkHashes) { e.chunkHashes = hashes }
+
+func (h ChunkHashes) findHashes(value []byte) []Hash {
+	hashes := h[&value[0]]
+	return hashes[:min(len(hashes), len(value)/ChunkBytes)]
 }
 
 // describeItem returns the value's item, without Data if it is chunked.
@@ -83,7 +104,12 @@ func (b *builder) buildManifest(oldManifest *node, value *pendingValue) *node {
 			chunk := b.newNode(kindChunk, 0, headerBytes+chunkBytes, false)
 			data := chunk.encoding().chunkData()
 			copy(data[copy(data, head):], rest)
-			chunks[index], *e.childHash(index) = chunk, chunk.computeHash()
+			chunks[index] = chunk
+			if index < len(value.chunkHashes) {
+				*e.childHash(index) = value.chunkHashes[index]
+			} else {
+				*e.childHash(index) = chunk.computeHash()
+			}
 		}
 	})
 	return manifest

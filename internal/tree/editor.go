@@ -38,6 +38,7 @@ type Editor struct {
 	arena         []byte // backs the keys and payloads of writes
 	addedBytes    uint64 // the sizes of the keys and values of the puts in writes
 	replacedBytes uint64 // by flushes since the last Seal
+	chunkHashes   ChunkHashes
 
 	// From Seal until waitForBase, base is zero, buildBase returns it, and sealedBytes bounds its DataBytes.
 	buildBase   func() Tree
@@ -114,7 +115,7 @@ func isCanceled(deletedPrefixes *kv.PrefixSet, key string, writeIndex int) bool 
 // Put sets key's value.
 func (e *Editor) Put(key string, value []byte, version uint64) {
 	if len(value) > kv.MaxInlineBytes {
-		e.addPending(key, &pendingValue{version: version, tail: slices.Clip(value)})
+		e.addPending(key, &pendingValue{version: version, tail: slices.Clip(value), chunkHashes: e.chunkHashes.findHashes(value)})
 		return
 	}
 	e.addWrite(key, kv.Item{Version: version, Size: uint32(len(value)), Data: value}, nil)

@@ -148,6 +148,16 @@ func ScanCommit(body []byte) (user uint32, firstKey []byte) {
 	return head.User, firstKey
 }
 
+// VisitValues passes the value of each operation of an encoded CommitBody to visit, and returns the number of conditions and operations.
+// Each value is empty or a part of body, even if that is malformed.
+func VisitValues(body []byte, visit func(value []byte)) (elementCount int) {
+	_, _ = visitCommit(body, func(kv.Condition) { elementCount++ }, func(operation kv.Operation, _ int) {
+		elementCount++
+		visit(operation.Value)
+	})
+	return elementCount
+}
+
 // ValidateCommit accepts a client's CommitBody if Parse and Txn.Validate do and it names no user. It takes constant memory.
 func ValidateCommit(body []byte) (recentIndex uint64, err error) {
 	var conditionCount, operationCount, totalBytes int

@@ -59,7 +59,7 @@ func (h *Hasher) Append(data []byte) {
 		count := min(len(data), ChunkBytes-len(h.tail))
 		h.tail, data = append(h.tail, data[:count]...), data[count:]
 		if len(h.tail) == ChunkBytes {
-			h.chunkHashes = append(h.chunkHashes, hashValueNode(KindChunk, 0, h.tail)...)
+			h.chunkHashes = append(h.chunkHashes, HashChunk(h.tail)...)
 			h.tail = h.tail[:0]
 		}
 	}
@@ -76,10 +76,13 @@ func (h *Hasher) Matches(item kv.Item) bool {
 	}
 	body := slices.Concat(binary.LittleEndian.AppendUint32(nil, item.Size), h.chunkHashes)
 	if len(h.tail) > 0 {
-		body = append(body, hashValueNode(KindChunk, 0, h.tail)...)
+		body = append(body, HashChunk(h.tail)...)
 	}
 	return bytes.Equal(hashValueNode(KindManifest, ComputeChunkCount(size), body), item.Data)
 }
+
+// HashChunk returns the hash of the chunk that holds data.
+func HashChunk(data []byte) []byte { return hashValueNode(KindChunk, 0, data) }
 
 // hashValueNode returns the hash of the chunk or manifest that has body after its header.
 func hashValueNode(nodeKind byte, count int, body []byte) []byte {
