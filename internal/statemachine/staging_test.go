@@ -47,9 +47,10 @@ func TestStagedValuesGiveTheSameTreeAsOneEntry(t *testing.T) {
 		whole.applyBatch(0, staged)
 		// The leader may give up a commit after any fragment.
 		d.applyBatch(0, AppendFragment(nil, make([]byte, len(staged)), 0, len(staged)/2))
-		for start, end := 0, 0; start < len(staged); start = end {
-			end = min(start+1+random.IntN(1<<random.IntN(18)), len(staged))
+		for start := 0; start < len(staged); {
+			end := min(start+1+random.IntN(1<<random.IntN(18)), len(staged))
 			d.applyBatch(0, AppendFragment(nil, staged, start, end))
+			start = end
 			if random.IntN(30) == 0 {
 				d.Machine = restoreState(t, d.State())
 			}
