@@ -66,12 +66,16 @@ func (s *Server) answerFetch(r *request, message *wire.Fetch, isBackgroundTask b
 	case len(misses) > 0:
 		s.fetchViewNodes(r, message.Version, misses, message.ReadAheadBytes, resume)
 	case !isBackgroundTask && measureNodes(reply.Nodes) > maxSmallFetchBytes && s.background.IsContended():
-		r.enterStage(stageQueue)
-		s.background.Push(r.retainUntil(func() { s.answerFetch(r, message, true) }))
+		s.postponeReply(r, func() { s.answerFetch(r, message, true) })
 	default:
 		s.backend.CountFetch(len(reply.Nodes))
 		r.reply(&reply)
 	}
+}
+
+func (s *Server) postponeReply(r *request, answer func()) {
+	r.enterStage(stageQueue)
+	s.background.Push(r.retainUntil(answer))
 }
 
 func measureNodes(nodes [][]byte) (byteCount int) {
@@ -111,10 +115,14 @@ func collectNodes(message *wire.Fetch, openView func(wire.Locator) (tree.View, e
 }
 
 func (s *Server) serveReadValue(r *request, message *wire.ReadValue) {
-	if !r.proceed(kv.ValidateKey(message.Key)) {
-		return
+	if r.proceed(kv.ValidateKey(message.Key)) {
+		s.answerReadValue(r, message, false)
 	}
-	resume := func() { s.serveReadValue(r, message) }
+}
+
+// answerReadValue treats a large page as answerFetch does a large reply.
+func (s *Server) answerReadValue(r *request, message *wire.ReadValue, isBackgroundTask bool) {
+	resume := func() { s.answerReadValue(r, message, false) }
 	view, err := s.openView(r, message.Version, wire.Locator{Hash: message.Manifest, Key: message.Key})
 	if s.isBehind(message.Version, err) {
 		s.waitForVersion(r, message.Version, resume)
@@ -133,6 +141,9 @@ func (s *Server) serveReadValue(r *request, message *wire.ReadValue) {
 			misses[index] = Miss{hash, wire.Locator{Hash: hash, Key: message.Key}}
 		}
 		s.fetchViewNodes(r, message.Version, misses, 0, resume)
+	case !isBackgroundTask && len(data) > maxSmallFetchBytes && s.background.IsContended():
+		s.valuePage = data
+		s.postponeReply(r, func() { s.answerReadValue(r, message, true) })
 	default:
 		s.valuePage = data
 		r.reply(&wire.ValueReply{Data: data})
