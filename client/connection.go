@@ -68,6 +68,7 @@ type call struct {
 	// The result: a reply, whose body belongs to the caller, or the reason why there is none.
 	replyType wire.Type
 	body      []byte
+	page      *wire.PageBuffer // backs body, unless it is nil
 	err       error
 }
 
@@ -119,7 +120,10 @@ func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() 
 func (c *connection) roundTrip(ctx context.Context, request wire.Message, timeout time.Duration, reply wire.Message) error {
 	call, _ := callPool.Get().(*call)
 	defer func() {
-		call.body, call.err = nil, nil
+		if _, isCopied := reply.(*pageReply); isCopied && call.page != nil {
+			call.page.Release()
+		}
+		call.body, call.page, call.err = nil, nil, nil
 		callPool.Put(call)
 	}()
 	isReader, err := c.sendRequest(call, request, timeout)

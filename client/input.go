@@ -41,7 +41,8 @@ type replyFrame struct {
 	id          uint64
 	body        []byte
 	isDetached  bool
-	call        *call // nil for a probe or an abandoned call
+	page        *wire.PageBuffer // backs body, unless it is nil
+	call        *call            // nil for a probe or an abandoned call
 }
 
 // rawReader is an io.Reader that makes raw system calls. Its state is kept in fields, so that it allocates nothing.
@@ -164,7 +165,7 @@ func (in *input) receiveReplies() ([]replyFrame, error) {
 		if err != nil {
 			return in.replies, err
 		}
-		reply.isDetached = in.frames.DetachLargeFrame(frame)
+		reply.page, reply.isDetached = in.frames.DetachLargeFrame(frame)
 		in.replies = append(in.replies, reply)
 	}
 	return in.replies, nil
@@ -196,6 +197,7 @@ func (c *connection) completeCalls(replies []replyFrame) (isIdle bool) {
 			if call.replyType, call.body = reply.messageType, reply.body; !reply.isDetached {
 				call.body = bytes.Clone(reply.body)
 			}
+			call.page = reply.page
 			call.done <- struct{}{}
 		}
 	}

@@ -49,19 +49,35 @@ func newValueRequest(entry Entry, item kv.Item, offset uint32) wire.ReadValue {
 	return wire.ReadValue{Version: entry.Snapshot.Version, Key: []byte(entry.Key), Manifest: wire.Hash(item.Data), Offset: offset}
 }
 
+// pageReply decodes a wire.ValueReply of size bytes into page, and keeps no reference to the frame.
+type pageReply struct {
+	page []byte
+	size int
+}
+
+// Type implements wire.Message.
+func (*pageReply) Type() wire.Type { return wire.TypeValueReply }
+
+// Code implements wire.Layout.
+func (p *pageReply) Code(c *wire.Codec) {
+	var reply wire.ValueReply
+	reply.Code(c)
+	copy(p.page, reply.Data)
+	p.size = len(reply.Data)
+}
+
 func (s *Session) fetchPage(ctx context.Context, request *wire.ReadValue, page []byte) error {
 	required := requirement{freshness: wire.Freshness{Mode: wire.ModeExact, Version: request.Version}}
 	_, err := s.runRead(ctx, required, func(connection *connection, timeout time.Duration) (uint64, error) {
-		var reply wire.ValueReply
+		reply := pageReply{page: page}
 		request.Timeout = timeout
 		if err := connection.roundTrip(ctx, request, timeout, &reply); err != nil {
 			return 0, err
 		}
-		if len(reply.Data) != len(page) {
+		if reply.size != len(page) {
 			return 0, connection.rejectReply(
-				fmt.Errorf("%w: value page has %d bytes, expected %d", wire.ErrMalformed, len(reply.Data), len(page)))
+				fmt.Errorf("%w: value page has %d bytes, expected %d", wire.ErrMalformed, reply.size, len(page)))
 		}
-		copy(page, reply.Data)
 		return request.Version, nil
 	})
 	return err

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"io"
+	"sync"
 
 	"holloway.example/rootcast/internal/event"
 )
@@ -115,7 +116,18 @@ type FrameReader struct {
 	source io.Reader
 	buffer FrameBuffer
 	err    error
+	// While a large frame has a buffer to itself, smallBuffer is the previous one. page backs it if it is a full value page.
+	smallBuffer []byte
+	page        *PageBuffer
 }
+
+// PageBuffer holds the frame of a full ValueReply. Reusing it halves the garbage of reading a large value.
+type PageBuffer [ValuePageBytes + LengthBytes + 1 + 2*binary.MaxVarintLen64]byte
+
+var pagePool = sync.Pool{New: func() any { return new(PageBuffer) }}
+
+// Release lets any FrameReader overwrite b.
+func (b *PageBuffer) Release() { pagePool.Put(b) }
 
 // NewFrameReader returns a buffered reader of the frames in source.
 func NewFrameReader(source io.Reader) *FrameReader {
@@ -129,12 +141,28 @@ func (r *FrameReader) HasFrame() bool {
 }
 
 // DetachLargeFrame reports whether the last frame had a large buffer to itself, and leaves that buffer to the caller.
-func (r *FrameReader) DetachLargeFrame(frame []byte) bool {
-	isDetached := len(frame) > maxReadBytes && len(r.buffer.data) == LengthBytes+len(frame)
+// page is nil unless that is a PageBuffer.
+func (r *FrameReader) DetachLargeFrame(frame []byte) (page *PageBuffer, isDetached bool) {
+	isDetached = len(frame) > maxReadBytes && len(r.buffer.data) == LengthBytes+len(frame)
 	if isDetached {
-		r.buffer.data, r.buffer.start = nil, 0
+		page, r.buffer.data, r.buffer.start = r.page, r.smallBuffer[:0], 0
 	}
-	return isDetached
+	r.page, r.smallBuffer = nil, nil
+	return page, isDetached
+}
+
+// reserveLargeFrame gives the incomplete frame its whole buffer at once, since the source is a broker.
+func (r *FrameReader) reserveLargeFrame(totalBytes int) {
+	var data []byte
+	r.page, r.smallBuffer = nil, r.buffer.data
+	if totalBytes > ValuePageBytes && totalBytes <= len(r.page) {
+		r.page, _ = pagePool.Get().(*PageBuffer)
+		data = r.page[:0:totalBytes]
+	} else {
+		data = make([]byte, 0, totalBytes)
+	}
+	data = append(data, r.buffer.data[r.buffer.start:]...)
+	r.buffer.data, r.buffer.start = data, 0
 }
 
 // ReadFrame returns the next frame, which is valid until the next call. It returns io.EOF if the
@@ -151,9 +179,10 @@ func (r *FrameReader) ReadFrame() ([]byte, error) {
 			}
 			return nil, err
 		}
-		// The source is a broker, so a large frame gets its whole buffer at once.
 		if received, total := r.buffer.IncompleteBytes(); received >= maxReadBytes && cap(r.buffer.data) < total {
-			r.buffer.data, r.buffer.start = append(make([]byte, 0, total), r.buffer.data[r.buffer.start:]...), 0
+			r.reserveLargeFrame(total)
+		} else if cap(r.buffer.data) <= maxReadBytes {
+			r.page, r.smallBuffer = nil, nil
 		}
 		var byteCount int
 		byteCount, r.err = r.source.Read(r.buffer.Reserve())
