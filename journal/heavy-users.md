@@ -24,8 +24,30 @@ activity, and `degraded` for capped followers. Figures are handoff p50 / p99 in 
 - Wrong at first: over 100 ms, a storm's own reads counted as contention, and a round took 244 ms in place of 176. Over 1 s it takes 212 ms. The rest was not traced.
 - **A third of the leader's apply time delayed over half of all handoffs,** because followers and relays then handle the same keys.
 
-Still open: values and storms are at 3.1 and 4.2 times the p99, against 3. A 16 MiB value is hashed in one tree build, and a leaf handles a page of 512 KiB in one step.
-No hop withdraws an abandoned commit, so 200 of them keep p99 near 150 ms for 20 s, which reaches into the `scans` of a full `noisy` run.
+Abandoned commits kept p99 near 150 ms for 20 s, until they were [withdrawn](staging.md#withdrawal).
+
+## Long steps
+
+Values and storms were then at 3.1 and 4.2 times the p99. A temporary log of every callback and worker task above 1.5 ms showed why.
+Other work shared the machine, so each change is given by the step that it removed. Only their sum was timed three times.
+
+| Step | Before | Change | After |
+|---|---|---|---|
+| All loops of a member at once | Up to 40 ms | A copy of 16 MiB cannot be preempted, which fits a collection waiting for it. It has steps of 256 KiB | Not seen again |
+| Allocating a 16 MiB frame, on a serving loop or the Raft loop | 8 to 39 ms | A worker allocates it | Off the loop |
+| Allocating the staged batch | 3 to 39 ms | Another goroutine assembles it | Off the state machine |
+| The tree build of a 16 MiB value | 5 to 10 ms | That goroutine hashes chunks as they arrive | 2 to 5 ms |
+| The leader's Raft loop in a bulk load | 81% busy | Large entries are sent without two copies for each follower | Not traced again |
+| A broker verifies and caches a storm's chunks | 7 ms, back to back | The bulk link's input is background traffic, and its buffers are reused | Handoff p99 in most seconds of a storm: 18 to 26 ms, from 29 to 44 |
+| A broker answers all requested pages | | They are background traffic | 15 to 26 ms, which is within the noise |
+
+Together, beside values: p99 17 ms (15 to 26), from 23 (21 to 24). Beside a storm: 46 ms (39 to 52), from 87 (43 to 96).
+
+- **A storm still misses the goal.** Its worst second has a collection in the generator, whose process holds both the storm's 64 readers and the other jobs: 7 ms stopped,
+  and 32 ms of marking. Reusing the client's page buffers halves that garbage, and showed no gain in this figure.
+- **The storm that ran alone was paced.** It made replies late, leaves then probed their relays, and the relays counted the probes as other jobs' requests.
+- Tried in single runs on a loaded host, and not kept: fetch replies of 192 KiB, and pauses twice as long. Both cut the storm's rate, to between 33% and 69%, with no clear gain.
+  A bound of 8 MiB on uncommitted fragments, in place of 2, did not shorten the bulk load.
 
 ## Three loops that the simulation had not shown
 
@@ -43,6 +65,9 @@ A `noisy` run of eeb13f7 on the starved host counted one violation, and **its te
 The checker wrote other values to the same keys in each phase, so an abandoned commit of one phase could fail the read-back of the next.
 No violation appeared in over 25 runs without a change of leader. With paused members and a read-back of every commit, 1 of 8 runs reported that the key
 "does not show its write", and 0 of 8 with equal values in all phases, which the checker now uses. That fits the lost violation, and does not prove its cause.
+
+A reading of the staging path found no way to apply a commit partly or twice. The simulation's 40 schedules with slow machines have about 400 changes of term, counted by member,
+during a staged commit. They caught each of three planted bugs: refusing a commit after its last fragment, not deduplicating a staged commit, and applying an incomplete one at an election.
 
 ## The `dense` tail and token reads
 

@@ -26,6 +26,22 @@ Two of five followers pause for 2 s at peak, in the simulation:
 - **Lowering the credit only after two late samples** (ceb31ae). On 20 machines, a writer of 16 MiB values kept 40% of its rate in place of 27%, and other jobs' p99 rose 2.6 times in place of 1.6. Neither
   meets both goals, so the one that protects other jobs stays. These are single runs.
 
+## A wider margin for large commits
+
+Jitter was only part of the 27%. Fragments and small commits pass the same link, loop and disk in order, so a stream gets about the part of their time that it adds
+to the latency. The credit settles where 30% of the samples are late. A margin of 1.5 therefore leaves about a third, and jitter uses up some of that.
+
+Large commits now get a margin of 3, unless a follower is catching up. Replication is only a part of a handoff, so its p99 rises less. Four writers of 16 MiB values
+in the simulation, one seed: their commits in 3.2 s, and other jobs' handoff p99 as a multiple of their own. `BenchmarkLargeValues` in `internal/loadsim` has these networks.
+
+| Links | Alone | Margin of 1.5 | Margin of 3 |
+|---|---|---|---|
+| 200 MB/s, steady | 7 | 7; 1.7 | 7; 2.5 |
+| 200 MB/s, jitter and stalls of the leader | 7 | 4; 1.3 | 6; 1.5 |
+| 1 GB/s, the same | 14 | 7; 1.1 | 11; 1.4 |
+
+On a steady link that is already full, the wider margin costs latency and gains nothing. The simulation reproduced a loss to 50%, and not to 27%.
+
 ## Send windows
 
 A burst of 200,000 commits at peak, in the simulation. Other jobs' handoffs are p50 / p99 in milliseconds.

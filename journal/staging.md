@@ -26,3 +26,16 @@ In the simulation, 192 connections sent commits of 100,000 keys beside the peak 
 | A queue at each follower too, and refusals that wait for room, up to 5 s | 23 ms, against 18 alone |
 
 Applying such a commit still stops the state machine, so other jobs' p99 is about its apply time. [heavy-users.md](heavy-users.md) has the measurements with real processes.
+
+## Withdrawal
+
+The stagers of three members hold about 36 of the largest commits, and applied them at about 1.5 a second after their callers had gone.
+
+| Option | Verdict |
+|---|---|
+| Drop a commit at its timeout | Not enough: brokers give it 15 s, so that a retry finds it in its queue |
+| A permit before a broker sends the body | Not built. It would also save the transfers that are refused, and needs a round trip and room for the bodies in leaves |
+| Pass `Withdraw` through every hop, to the stager that has the commit | **Chosen.** Other jobs' p99 is back in the second second, and took 16 s before |
+
+A withdrawal is answered with "outcome unknown" at once, so no promise depends on whether it arrives in time. A commit with a fragment in the log is completed.
+After a timeout the first broker waits 2 s for a retry, which also covers clients that send no `Withdraw`.
