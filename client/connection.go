@@ -68,6 +68,7 @@ type call struct {
 	// The result: a reply, whose body belongs to the caller, or the reason why there is none.
 	replyType wire.Type
 	body      []byte
+	page      *wire.PageBuffer // backs body, unless it is nil
 	err       error
 }
 
@@ -119,7 +120,10 @@ func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() 
 func (c *connection) roundTrip(ctx context.Context, request wire.Message, timeout time.Duration, reply wire.Message) error {
 	call, _ := callPool.Get().(*call)
 	defer func() {
-		call.body, call.err = nil, nil
+		if _, isCopied := reply.(*pageReply); isCopied && call.page != nil {
+			call.page.Release()
+		}
+		call.body, call.page, call.err = nil, nil, nil
 		callPool.Put(call)
 	}()
 	isReader, err := c.sendRequest(call, request, timeout)
@@ -131,16 +135,16 @@ func (c *connection) roundTrip(ctx context.Context, request wire.Message, timeou
 	}
 	c.awaitCall(ctx, call)
 	if call.err != nil {
-		if request.Type() == wire.TypeArrive {
-			c.withdrawArrival(call.id)
+		if wire.IsWithdrawable(request) {
+			c.withdrawRequest(call.id)
 		}
 		return &noReplyError{path: c.endpoint.path, cause: call.err}
 	}
 	return c.parseReply(&call.codec, call.replyType, call.body, reply)
 }
 
-// withdrawArrival ends the abandoned Arrive with id. Its reply is still due, so there is a reader.
-func (c *connection) withdrawArrival(id uint64) {
+// withdrawRequest ends the abandoned request with id. Its reply is still due, so there is a reader.
+func (c *connection) withdrawRequest(id uint64) {
 	if c.revision == 0 || c.isClosed.Load() {
 		return
 	}

@@ -294,7 +294,7 @@ func (c *consensus) transmit(peer *peerState, message *raftpb.Message) {
 	}
 	if outbound.conn != nil {
 		sender := freshness{quorumAge: c.loop.Now() - c.replica.quorumTime, commitIndex: c.hardState.GetCommit()}
-		outbound.send(c.replica.codec.encodeRaft(frameRaft, message, sender))
+		outbound.sendRaft(message, sender)
 	}
 }
 
@@ -335,6 +335,8 @@ func (c *consensus) dispatch(inbound *peerConn, kind frameType, body []byte) err
 		return c.handleForward(inbound.peer, body)
 	case frameForwardReply:
 		return c.handleForwardReply(body)
+	case frameWithdraw:
+		return c.handleWithdraw(body)
 	case frameGrace:
 		return nil
 	case frameEcho:

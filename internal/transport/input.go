@@ -14,7 +14,7 @@ const (
 	// readBufferBytes and maxFramesPerTurn bound how long one connection keeps the others from the loop.
 	readBufferBytes  = 64 << 10
 	maxFramesPerTurn = 256
-	// maxDialedTurns is the turns of a dialed connection in one batch. It carries the replies for all accepted
+	// maxDialedTurns is the turns of an unpaced, dialed connection in one batch. It carries the replies for all accepted
 	// ones, so with a single turn it falls behind whenever they make the batches long. See journal/exchange.md.
 	maxDialedTurns = 16
 	// maxLargeReadBytes replaces readBufferBytes while a frame is larger than that.
@@ -35,6 +35,8 @@ var ErrInputStalled = errors.New("large frame stalled")
 type input struct {
 	pending []byte // received and not delivered
 	err     error  // ends the input once pending holds no complete frame
+	// pooled backs pending, if that came from inputPool.
+	pooled *[]byte
 
 	heldBytes     int // the memory of pending, except while it is being delivered
 	chargedBytes  int // held in the loop's inputBudget
@@ -76,7 +78,7 @@ func (c *conn) runTurns() {
 		if c.input.hasLargeFrame() {
 			turnCount += maxLargeReadBytes / readBufferBytes
 		}
-		if c.isAccepted || turnCount >= maxDialedTurns {
+		if c.isAccepted || c.input.background != nil || turnCount >= maxDialedTurns {
 			c.scheduleRead()
 			return
 		}
@@ -149,7 +151,9 @@ func (c *conn) receiveBytes() []byte {
 			if c.loop.prepareAllocation(capacity); c.isClosed {
 				return nil
 			}
-			in.pending = append(make([]byte, 0, capacity), in.pending...)
+			if !c.growInput(capacity) {
+				return in.pending
+			}
 		}
 		buffer = in.pending[:min(cap(in.pending), total, received+maxLargeReadBytes)]
 	case !c.isAccepted || c.loop.inputBudget.hasSpace(len(shared)-in.chargedBytes):
@@ -192,6 +196,7 @@ func (c *conn) retainInput(data, rest []byte) {
 	hasDelivered := len(rest) < len(data)
 	switch {
 	case len(rest) == 0:
+		in.recycleBuffer()
 		c.dropInput()
 		return
 	case &data[0] == &c.loop.readBuffer[0]:
@@ -214,7 +219,7 @@ func (c *conn) retainInput(data, rest []byte) {
 }
 
 func (c *conn) dropInput() {
-	c.input.pending = nil
+	c.input.pending, c.input.pooled = nil, nil
 	c.setHeldInput(0)
 	if c.input.chargedBytes > 0 || c.input.isBlocked {
 		c.loop.inputBudget.removeConn(c)
