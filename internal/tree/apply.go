@@ -91,6 +91,10 @@ func (n *node) prefetchChild(index int) {
 // distinct keys, and are divided among goroutines in runs of about taskWrites.
 func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subtree {
 	if tree.shape.level == 0 {
+		b.retire(tree.node)
+		if result, isApplicable := b.overwriteEntries(tree, writes); isApplicable {
+			return result
+		}
 		return b.applyToLeaf(tree.node, writes, max(taskWrites, minLeafTaskWrites))
 	}
 	var buffer [4]replacement
@@ -152,7 +156,6 @@ func (b *builder) applyInParallel(parent *node, replacements []replacement, task
 }
 
 func (b *builder) applyToLeaf(leaf *node, writes []write, taskWrites int) subtree {
-	b.retire(leaf)
 	taskCount := len(writes) / taskWrites
 	if taskCount < 2 {
 		return b.mergeWrites(leaf, 0, leaf.count(), writes)
