@@ -42,19 +42,19 @@ func (p *slabPool) takeSlab() *slab {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.resident) > 0 {
-		return popSlab(&p.resident)
+		return popLast(&p.resident)
 	}
 	// Mapping early lets page faults finish in the background. A large process grows in larger steps.
 	if len(p.absent) < slabsPerRegion/2 || len(p.absent) < min(len(*p.slabs.Load())/32, maxEarlySlabs) {
 		p.addRegion()
 	}
-	return popSlab(&p.absent)
+	return popLast(&p.absent)
 }
 
-func popSlab(stack *[]*slab) *slab {
-	s := (*stack)[len(*stack)-1]
+func popLast[T slab | Allocator](stack *[]*T) *T {
+	last := (*stack)[len(*stack)-1]
 	*stack = (*stack)[:len(*stack)-1]
-	return s
+	return last
 }
 
 func (p *slabPool) returnSlab(s *slab) {
@@ -88,7 +88,7 @@ func (p *slabPool) takeExcess() *slab {
 	if len(p.resident) <= minKeptSlabs || len(p.resident) <= len(*p.slabs.Load())/16 {
 		return nil
 	}
-	return popSlab(&p.resident)
+	return popLast(&p.resident)
 }
 
 // addRegion puts a new region's slabs at the bottom of absent, in the order in which its pages are populated.

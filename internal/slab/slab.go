@@ -37,15 +37,16 @@ type slab struct {
 
 // class allocates the blocks of one size.
 //
-// Invariant: partial holds exactly the slabs that have both free and allocated slots.
+// Invariant: partial holds exactly the slabs that have both free and reserved or allocated slots.
 type class struct {
-	size, slotCount int
+	index, size, slotCount int
+	_                      [64]byte // keeps the constants above off the mutex's cache line
 
 	mutex   sync.Mutex
 	partial []*slab
-	// allocationCount and freeCount are totals.
-	allocationCount, freeCount uint64
-	_                          [64]byte // keeps other classes off these cache lines
+	// freeCount is a total.
+	freeCount uint64
+	_         [64]byte // keeps other classes off these cache lines
 }
 
 // classes lists the classes, and classBySize[n] is the smallest that holds n*classStep bytes.
@@ -57,16 +58,15 @@ func buildClasses() (list []*class, bySize [MaxBytes/classStep + 1]*class) {
 		if len(list) == 0 || list[len(list)-1].size < size {
 			step := max(classStep, 1<<bits.Len(uint(size))>>classPrecision)
 			size = min((size+step-1)/step*step, MaxBytes)
-			list = append(list, &class{size: size, slotCount: slabBytes / size})
+			list = append(list, &class{index: len(list), size: size, slotCount: slabBytes / size})
 		}
 		bySize[index] = list[len(list)-1]
 	}
 	return list, bySize
 }
 
-// Allocate returns size bytes, at most MaxBytes, with arbitrary content and aligned to 32 bytes.
-func Allocate(size int) ([]byte, Block) {
-	c := classBySize[(size+classStep-1)/classStep]
+// reserveSlots takes about reservedBytes of adjacent free slots, and at least one.
+func (c *class) reserveSlots() reservation {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	if len(c.partial) == 0 {
@@ -76,13 +76,17 @@ func Allocate(size int) ([]byte, Block) {
 	for s.freeSlots[word] == 0 {
 		word++
 	}
-	slot := word*64 + bits.TrailingZeros64(s.freeSlots[word])
-	s.freeSlots[word] &= s.freeSlots[word] - 1
-	if s.freeCount--; s.freeCount == 0 {
+	remaining := s.freeSlots[word]
+	for byteCount := 0; byteCount < reservedBytes && remaining != 0; byteCount += c.size {
+		remaining &= remaining - 1
+		s.freeCount--
+	}
+	reserved := reservation{slab: s, firstSlot: word * 64, slots: s.freeSlots[word] &^ remaining}
+	s.freeSlots[word] = remaining
+	if s.freeCount == 0 {
 		c.removePartial(s)
 	}
-	c.allocationCount++
-	return s.memory[slot*c.size:][:size:size], Block{s.index, uint32(slot)}
+	return reserved
 }
 
 // Free releases a block. Nothing may read its memory afterwards.
@@ -131,7 +135,7 @@ func (c *class) removePartial(s *slab) {
 	c.partial = c.partial[:len(c.partial)-1]
 }
 
-// Stats describes the blocks of the process.
+// Stats describes the blocks of the process. It includes an Allocator's from its Release on.
 type Stats struct {
 	// LiveCount and LiveBytes cover the blocks that are not freed.
 	LiveCount, LiveBytes uint64
@@ -140,13 +144,19 @@ type Stats struct {
 }
 
 // ReadStats returns the current Stats.
-func ReadStats() (stats Stats) {
+func ReadStats() Stats {
+	var freedCount, freedBytes uint64
 	for _, c := range classes {
 		c.mutex.Lock()
-		stats.LiveCount += c.allocationCount - c.freeCount
-		stats.LiveBytes += (c.allocationCount - c.freeCount) * uint64(c.size)
-		stats.AllocatedBytes += c.allocationCount * uint64(c.size)
+		freedCount += c.freeCount
+		freedBytes += c.freeCount * uint64(c.size)
 		c.mutex.Unlock()
 	}
-	return stats
+	allocators.mutex.Lock()
+	defer allocators.mutex.Unlock()
+	return Stats{
+		LiveCount:      allocators.blockCount - min(freedCount, allocators.blockCount),
+		LiveBytes:      allocators.byteCount - min(freedBytes, allocators.byteCount),
+		AllocatedBytes: allocators.byteCount,
+	}
 }

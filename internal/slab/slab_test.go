@@ -13,6 +13,12 @@ type filledBlock struct {
 	filler byte
 }
 
+func allocateBlock(size int) ([]byte, Block) {
+	allocator := AcquireAllocator()
+	defer allocator.Release()
+	return allocator.Allocate(size)
+}
+
 func freeChecked(t *testing.T, filled filledBlock) {
 	if bytes.Count(filled.memory, []byte{filled.filler}) != len(filled.memory) {
 		t.Errorf("block %v of %d bytes was overwritten", filled.block, len(filled.memory))
@@ -30,7 +36,7 @@ func TestBlocksDoNotOverlap(t *testing.T) {
 				if filled.memory != nil {
 					freeChecked(t, *filled)
 				}
-				filled.memory, filled.block = Allocate(1 + random.IntN([]int{100, 2000, MaxBytes}[step%3]))
+				filled.memory, filled.block = allocateBlock(1 + random.IntN([]int{100, 2000, MaxBytes}[step%3]))
 				filled.filler = byte(step) | 1
 				copy(filled.memory, bytes.Repeat([]byte{filled.filler}, len(filled.memory)))
 			}
@@ -51,7 +57,7 @@ func TestEmptySlabsAreReusedAndReleased(t *testing.T) {
 	for _, size := range []int{MaxBytes, MaxBytes / 2} {
 		blocks := make([]Block, (minKeptSlabs+100)*(slabBytes/MaxBytes))
 		for index := range blocks {
-			_, blocks[index] = Allocate(size)
+			_, blocks[index] = allocateBlock(size)
 		}
 		for _, block := range blocks {
 			Free(block)
@@ -80,9 +86,9 @@ func TestReleasedPagesBelongToOneSlab(t *testing.T) {
 }
 
 func TestDoubleFreePanics(t *testing.T) {
-	_, kept := Allocate(100)
+	_, kept := allocateBlock(100)
 	defer Free(kept)
-	_, block := Allocate(100)
+	_, block := allocateBlock(100)
 	Free(block)
 	defer func() {
 		if recover() == nil {

@@ -3,6 +3,8 @@ package tree
 import (
 	"slices"
 	"sync"
+
+	"holloway.example/rootcast/internal/slab"
 )
 
 // record is an entry of a leaf or a child of an inner node, with its whole key.
@@ -28,10 +30,11 @@ type group struct {
 // Invariants: the boundary priorities of groups[1:] do not increase, and the
 // groups partition records. One goroutine owns a builder, and builds one tree at a time.
 type builder struct {
-	build   *build
-	groups  []group
-	records []record
-	scratch []byte // backs the keys and hashes of records until finish
+	build     *build
+	allocator *slab.Allocator
+	groups    []group
+	records   []record
+	scratch   []byte // backs the keys and hashes of records until finish
 	// release adds these to the build's.
 	retired       retiredNodes
 	replacedBytes uint64
@@ -44,19 +47,20 @@ var builderPool = sync.Pool{New: func() any { return new(builder) }}
 
 func acquireBuilder(shared *build) *builder {
 	b := builderPool.Get().(*builder)
-	b.build = shared
+	b.build, b.allocator = shared, slab.AcquireAllocator()
 	return b
 }
 
 // release returns the builder to the pool.
 func (b *builder) release() {
+	b.allocator.Release()
 	shared := b.build
 	shared.mutex.Lock()
 	shared.retired.nodes = append(shared.retired.nodes, b.retired.nodes...)
 	shared.retired.subtrees = append(shared.retired.subtrees, b.retired.subtrees...)
 	shared.replacedBytes += b.replacedBytes
 	shared.mutex.Unlock()
-	b.build, b.retired, b.replacedBytes = nil, retiredNodes{nodes: b.retired.nodes[:0]}, 0
+	b.build, b.allocator, b.retired, b.replacedBytes = nil, nil, retiredNodes{nodes: b.retired.nodes[:0]}, 0
 	if cap(b.retired.nodes) > maxPooledNodes {
 		b.retired.nodes = nil
 	}

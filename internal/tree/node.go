@@ -48,7 +48,7 @@ func (b *builder) newNode(nodeKind kind, count, size int, hasLinks bool) *node {
 	if nodeKind == kindInner {
 		bodyBytes = roundUp(size, shapeAlign) + count*shapeBytes
 	}
-	memory, block := slab.Allocate(linksBytes + allocationBytes + bodyBytes)
+	memory, block := b.allocator.Allocate(linksBytes + allocationBytes + bodyBytes)
 	// The write barrier reads a link before it is set, and would take arbitrary bytes for a pointer.
 	clear(memory[:linksBytes])
 	result := (*node)(memory[linksBytes+allocationBytes:])
