@@ -13,16 +13,43 @@ import (
 const (
 	// slabBytes is a multiple of 4 KiB that holds four tree chunks with their prefixes.
 	slabBytes = 132 << 10
-	// slabsPerRegion makes a region, which is one mapping, a whole number of huge pages.
-	slabsPerRegion = 512
-	regionBytes    = slabsPerRegion * slabBytes
+	// A region is one mapping. It becomes resident as a whole, so its size bounds the memory that was never used.
+	regionBytes    = 8 * hugePageBytes
+	slabsPerRegion = regionBytes / slabBytes
 	hugePageBytes  = 2 << 20
 	// maxEarlySlabs bounds the slabs that are mapped before they are needed: about two seconds of growth at peak.
-	maxEarlySlabs = 4 * slabsPerRegion
+	maxEarlySlabs = 16 * slabsPerRegion
 	// minKeptSlabs, or a sixteenth of all slabs, may be empty and resident. That covers what one
 	// garbage collection frees, so that a steady load neither releases pages nor faults them.
 	minKeptSlabs = 512 << 20 / slabBytes
 )
+
+// region is guarded by the pool's mutex.
+//
+// Invariant: it is advised against huge pages while releasedCount is above 0.
+// The kernel would otherwise fill the released pages again, to form huge ones.
+type region struct {
+	memory        []byte
+	releasedCount int // of its slabs
+}
+
+// setReleased restores the invariant of s.region. Both calls are advice, which a kernel may refuse.
+func (s *slab) setReleased(isReleased bool) {
+	switch r := s.region; {
+	case s.isReleased == isReleased:
+	case isReleased:
+		r.releasedCount++
+		if r.releasedCount == 1 {
+			_ = unix.Madvise(r.memory, unix.MADV_NOHUGEPAGE)
+		}
+	default:
+		r.releasedCount--
+		if r.releasedCount == 0 {
+			_ = unix.Madvise(r.memory, unix.MADV_HUGEPAGE)
+		}
+	}
+	s.isReleased = isReleased
+}
 
 // slabPool holds the empty slabs. Regions are never unmapped, so a stale address never becomes part of the Go heap.
 type slabPool struct {
@@ -48,7 +75,9 @@ func (p *slabPool) takeSlab() *slab {
 	if len(p.absent) < slabsPerRegion/2 || len(p.absent) < min(len(*p.slabs.Load())/32, maxEarlySlabs) {
 		p.addRegion()
 	}
-	return popLast(&p.absent)
+	s := popLast(&p.absent)
+	s.setReleased(false)
+	return s
 }
 
 func popLast[T slab | Allocator](stack *[]*T) *T {
@@ -88,7 +117,9 @@ func (p *slabPool) takeExcess() *slab {
 	if len(p.resident) <= minKeptSlabs || len(p.resident) <= len(*p.slabs.Load())/16 {
 		return nil
 	}
-	return popLast(&p.resident)
+	s := popLast(&p.resident)
+	s.setReleased(true)
+	return s
 }
 
 // addRegion puts a new region's slabs at the bottom of absent, in the order in which its pages are populated.
@@ -101,21 +132,21 @@ func (p *slabPool) addRegion() {
 	if known := p.slabs.Load(); known != nil {
 		// A process that needs only the first region keeps only the pages that it touches.
 		slabs = *known
+		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 		go populateRegion(memory)
 	}
-	region, added := make([]slab, slabsPerRegion), make([]*slab, slabsPerRegion)
-	for index := range region {
-		region[index] = slab{memory: memory[index*slabBytes:][:slabBytes], index: uint32(len(slabs))}
-		slabs, added[slabsPerRegion-1-index] = append(slabs, &region[index]), &region[index]
+	mapped, created, added := &region{memory: memory}, make([]slab, slabsPerRegion), make([]*slab, slabsPerRegion)
+	for index := range created {
+		created[index] = slab{memory: memory[index*slabBytes:][:slabBytes], index: uint32(len(slabs)), region: mapped}
+		slabs, added[slabsPerRegion-1-index] = append(slabs, &created[index]), &created[index]
 	}
 	p.slabs.Store(&slabs)
 	p.absent = slices.Concat(added, p.absent)
 }
 
 // populateRegion backs memory with huge pages before commits need it: on a virtual machine, the
-// first touch of a page can take milliseconds. Both calls are advice, which a kernel may refuse.
+// first touch of a page can take milliseconds. A kernel may refuse the advice.
 func populateRegion(memory []byte) {
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	// Each call holds the lock of the address space, so it covers only one huge page.
 	for offset := 0; offset < len(memory); offset += hugePageBytes {
 		_ = unix.Madvise(memory[offset:][:hugePageBytes], unix.MADV_POPULATE_WRITE)

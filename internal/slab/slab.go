@@ -33,6 +33,9 @@ type slab struct {
 	freeSlots    [slabBytes / minBytes / 64]uint64
 	freeCount    int
 	partialIndex int // in class.partial
+
+	region     *region
+	isReleased bool // by ReleaseExcess, and not taken since
 }
 
 // class allocates the blocks of one size.

@@ -5,6 +5,9 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 type filledBlock struct {
@@ -53,6 +56,26 @@ func TestBlocksDoNotOverlap(t *testing.T) {
 	}
 }
 
+// MADV_COLLAPSE does at once what khugepaged does in the background.
+func TestHugePagesDoNotRefillReleasedSlabs(t *testing.T) {
+	var own slabPool
+	kept, released := own.takeSlab(), own.takeSlab()
+	for range slabsPerRegion / 4 { // The start of a region need not be aligned for a huge page.
+		kept, released = own.takeSlab(), own.takeSlab()
+	}
+	kept.memory[slabBytes-1] = 1
+	released.setReleased(true)
+	_ = unix.Madvise(released.region.memory, unix.MADV_COLLAPSE)
+	pages := released.trimToPages(unix.Getpagesize())
+	var residency byte
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&pages[0])), 1, uintptr(unsafe.Pointer(&residency))); errno != 0 {
+		t.Fatal(errno)
+	}
+	if residency&1 != 0 {
+		t.Error("a released slab is resident after MADV_COLLAPSE")
+	}
+}
+
 func TestEmptySlabsAreReusedAndReleased(t *testing.T) {
 	for _, size := range []int{MaxBytes, MaxBytes / 2} {
 		blocks := make([]Block, (minKeptSlabs+100)*(slabBytes/MaxBytes))
@@ -63,7 +86,7 @@ func TestEmptySlabsAreReusedAndReleased(t *testing.T) {
 			Free(block)
 		}
 		ReleaseExcess()
-		if slabCount := len(*pool.slabs.Load()); len(pool.resident) != minKeptSlabs || slabCount > minKeptSlabs+2*slabsPerRegion {
+		if slabCount := len(*pool.slabs.Load()); len(pool.resident) != minKeptSlabs || slabCount > minKeptSlabs+4*slabsPerRegion {
 			t.Errorf("size %d: %d of %d slabs are empty and resident, expected %d", size, len(pool.resident), slabCount, minKeptSlabs)
 		}
 	}
