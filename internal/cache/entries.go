@@ -69,13 +69,13 @@ func (c *Entries) InvalidateKey(keyFingerprint uint32) {
 // InvalidateKeys is InvalidateKey for each little-endian fingerprint. The cache misses of a group overlap.
 func (c *Entries) InvalidateKeys(fingerprints []byte) {
 	const fingerprintBytes = 4
-	var addresses [probeGroupSize]prefetch.Address
 	for group := range slices.Chunk(fingerprints, probeGroupSize*fingerprintBytes) {
-		count := len(group) / fingerprintBytes
+		count, addresses := len(group)/fingerprintBytes, make([]prefetch.Address, 0, 2*probeGroupSize)
 		for index := range count {
-			addresses[index] = prefetch.Locate(c.main.getBucket(binary.LittleEndian.Uint32(group[index*fingerprintBytes:])), 0)
+			keyFingerprint := binary.LittleEndian.Uint32(group[index*fingerprintBytes:])
+			addresses = c.probation.appendBucketAddress(c.main.appendBucketAddress(addresses, keyFingerprint), keyFingerprint)
 		}
-		prefetch.Each(addresses[:count], 1)
+		prefetch.Each(addresses, 1)
 		for index := range count {
 			c.InvalidateKey(binary.LittleEndian.Uint32(group[index*fingerprintBytes:]))
 		}
@@ -106,7 +106,7 @@ func (c *Entries) Lookup(keys [][]byte, items []kv.Item, missing []int) []int {
 				if probe.position < renewBelow && c.main.end+2*maxRecordBytes <= renewUntil {
 					item.Data = c.main.renewRecord(probe.fingerprint, probe.position)
 				}
-			case !c.probation.readItem(c.hasher, key, c.probation.findPosition(probe.fingerprint), item):
+			case !c.probation.findItem(c.hasher, key, probe.fingerprint, item):
 				missing = append(missing, start+index)
 			case len(keys) > maxProbationLookupKeys && c.main.end+2*maxRecordBytes <= renewUntil:
 				c.main.putItem(key, probe.fingerprint, item)
@@ -124,7 +124,7 @@ func (c *Entries) Contains(key []byte) bool {
 
 func (c *Entries) hasEntry(key []byte, p probe) bool {
 	var item kv.Item
-	return c.main.readItem(c.hasher, key, p.position, &item) || c.probation.readItem(c.hasher, key, c.probation.findPosition(p.fingerprint), &item)
+	return c.main.readItem(c.hasher, key, p.position, &item) || c.probation.findItem(c.hasher, key, p.fingerprint, &item)
 }
 
 // Put caches a copy of item, replacing the entry of any key with the same fingerprint.

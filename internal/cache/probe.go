@@ -18,7 +18,7 @@ type probe struct {
 
 type probeGroup [probeGroupSize]probe
 
-// probeKeys probes up to probeGroupSize keys, and prefetches their records. A lookup has two
+// probeKeys probes up to probeGroupSize keys, and prefetches their records, or else their probation buckets. A lookup has two
 // dependent cache misses for each key, and here those of several keys overlap.
 func (c *Entries) probeKeys(group *probeGroup, keys [][]byte) {
 	var addresses [probeGroupSize]prefetch.Address
@@ -27,12 +27,15 @@ func (c *Entries) probeKeys(group *probeGroup, keys [][]byte) {
 		addresses[index] = prefetch.Locate(c.main.getBucket(group[index].fingerprint), 0)
 	}
 	prefetch.Each(addresses[:len(keys)], bucketLines)
-	records := addresses[:0]
+	records, probationBuckets := addresses[:0], make([]prefetch.Address, 0, probeGroupSize)
 	for index := range keys {
 		p := &group[index]
 		if p.position = c.main.findPosition(p.fingerprint); p.position >= c.main.validFrom {
 			records = append(records, prefetch.Locate(&c.main.getBytes(p.position)[0], 0))
+		} else {
+			probationBuckets = c.probation.appendBucketAddress(probationBuckets, p.fingerprint)
 		}
 	}
+	prefetch.Each(probationBuckets, bucketLines)
 	prefetch.Each(records, typicalRecordLines)
 }

@@ -41,6 +41,9 @@ func newRecordLog(capacityBytes, spareBytes int) recordLog {
 
 func (l *recordLog) getCapacity() uint64 { return l.segmentCount << l.segmentShift }
 
+// isEmpty reports whether no record is valid. An index of the log then needs neither lookups nor invalidations.
+func (l *recordLog) isEmpty() bool { return l.validFrom >= l.end }
+
 // isFull reports whether the next segment evicts valid records.
 func (l *recordLog) isFull() bool { return l.end-l.validFrom >= (l.segmentCount-1)<<l.segmentShift }
 

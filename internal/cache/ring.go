@@ -7,6 +7,7 @@ import (
 
 	"holloway.example/rootcast/internal/fingerprint"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/prefetch"
 )
 
 const (
@@ -63,6 +64,9 @@ func (r *entryRing) getBucket(keyFingerprint uint32) *bucket {
 
 // invalidateKey drops the entry of any key with the given fingerprint. Its slot stays, with an invalid position.
 func (r *entryRing) invalidateKey(keyFingerprint uint32) {
+	if r.isEmpty() {
+		return
+	}
 	b := r.getBucket(keyFingerprint)
 	if index := b.findSlot(keyFingerprint); index < bucketSlots {
 		b.setSlot(index, keyFingerprint, r.validFrom-1)
@@ -71,6 +75,9 @@ func (r *entryRing) invalidateKey(keyFingerprint uint32) {
 
 // invalidateDirectory drops, in constant time, the entries under any directory with the given fingerprint.
 func (r *entryRing) invalidateDirectory(directoryFingerprint uint32) {
+	if r.isEmpty() {
+		return
+	}
 	slot, tag := r.getDeletionSlot(directoryFingerprint), getTag(directoryFingerprint)
 	if slot.newest^tag > positionMask {
 		slot.otherPosition = slot.newest & positionMask
@@ -89,6 +96,19 @@ func (r *entryRing) findPosition(keyFingerprint uint32) uint64 {
 		return b.getPosition(index)
 	}
 	return 0
+}
+
+// findItem is readItem at the position that the index has.
+func (r *entryRing) findItem(hasher fingerprint.Hasher, key []byte, keyFingerprint uint32, item *kv.Item) bool {
+	return !r.isEmpty() && r.readItem(hasher, key, r.findPosition(keyFingerprint), item)
+}
+
+// appendBucketAddress appends nothing if the ring is empty.
+func (r *entryRing) appendBucketAddress(addresses []prefetch.Address, keyFingerprint uint32) []prefetch.Address {
+	if r.isEmpty() {
+		return addresses
+	}
+	return append(addresses, prefetch.Locate(r.getBucket(keyFingerprint), 0))
 }
 
 // readItem reports whether a valid record of key is at position, which the index had. It then sets item, whose data aliases the ring.
