@@ -2,7 +2,11 @@
 // so that an answer can be checked without storing what was written.
 package keyspace
 
-import "strconv"
+import (
+	"encoding/binary"
+	"math/bits"
+	"strconv"
+)
 
 // Kind is a family of keys.
 type Kind uint8
@@ -73,14 +77,15 @@ func (k Key) slot() int { return int(k & (1<<slotBits - 1)) }
 func (k Key) AppendName(buffer []byte) []byte {
 	switch k.Kind() {
 	case KindData, KindAbsent:
-		buffer = appendHex(append(buffer, "bench/data/"...), uint64(k.Index())>>12, 5)
-		buffer = appendHex(append(buffer, "/key-"...), uint64(k.Index()), 3)
+		const digits = "0123456789abcdef"
+		buffer = append(append(buffer, "bench/data/"...), digits[k>>28&15], digits[k>>24&15], digits[k>>20&15], digits[k>>16&15], digits[k>>12&15])
+		buffer = append(append(buffer, "/key-"...), digits[k>>8&15], digits[k>>4&15], digits[k&15])
 		if k.Kind() == KindAbsent {
 			buffer = append(buffer, ".lock"...)
 		}
 		return buffer
 	case KindHot:
-		return strconv.AppendInt(append(buffer, "bench/config/"...), int64(k.Index()), 10)
+		return appendDecimal(append(buffer, "bench/config/"...), uint64(k.Index()))
 	default:
 		return k.appendRankAndSlot(k.getJob().appendPrefix(buffer))
 	}
@@ -89,7 +94,7 @@ func (k Key) AppendName(buffer []byte) []byte {
 func (k Key) getJob() Job { return Job(k >> jobShift << jobShift) }
 
 func (k Key) appendRankAndSlot(buffer []byte) []byte {
-	buffer = strconv.AppendUint(buffer, uint64(k>>slotBits)%RankLimit, 10)
+	buffer = appendDecimal(buffer, uint64(k>>slotBits)%RankLimit)
 	return append(append(buffer, '/'), slotNames[k.slot()]...)
 }
 
@@ -117,11 +122,16 @@ func (n *Namer) AppendName(buffer []byte, key Key) []byte {
 // String returns the key's name.
 func (k Key) String() string { return string(k.AppendName(nil)) }
 
-func appendHex(buffer []byte, value uint64, digitCount int) []byte {
-	for shift := 4 * (digitCount - 1); shift >= 0; shift -= 4 {
-		buffer = append(buffer, "0123456789abcdef"[value>>shift&15])
+// appendDecimal avoids the temporary buffer of strconv for ranks, which took 5% of the generator's time.
+func appendDecimal(buffer []byte, value uint64) []byte {
+	const digitCount, limit = 4, 10_000
+	if value >= limit {
+		return strconv.AppendUint(buffer, value, 10)
 	}
-	return buffer
+	digits := uint32(value/1000 | value/100%10<<8 | value/10%10<<16 | value%10<<24)
+	zeroCount := min(bits.TrailingZeros32(digits)/8, digitCount-1)
+	buffer = binary.LittleEndian.AppendUint32(buffer, (digits|'0'*0x01010101)>>(8*zeroCount))
+	return buffer[:len(buffer)-zeroCount]
 }
 
 // StormInfix follows GeneratorPrefix in the names of all keys of KindStorm.
@@ -150,7 +160,7 @@ func (j Job) appendPrefix(buffer []byte) []byte {
 		buffer = append(buffer, StormInfix...)
 	default:
 	}
-	return append(strconv.AppendUint(buffer, uint64(j>>jobShift)%(1<<jobBits), 10), '/')
+	return append(appendDecimal(buffer, uint64(j>>jobShift)%(1<<jobBits)), '/')
 }
 
 // GeneratorPrefix returns the prefix of all jobs of one generator.
@@ -159,5 +169,5 @@ func GeneratorPrefix(generatorIndex int) string {
 }
 
 func appendGeneratorPrefix(buffer []byte, generatorIndex int) []byte {
-	return append(strconv.AppendInt(append(buffer, "bench/job/"...), int64(generatorIndex), 10), '/')
+	return append(appendDecimal(append(buffer, "bench/job/"...), uint64(generatorIndex)), '/')
 }
