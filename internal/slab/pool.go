@@ -13,11 +13,13 @@ import (
 const (
 	// slabBytes is a multiple of 4 KiB that holds four tree chunks with their prefixes.
 	slabBytes = 132 << 10
-	// A region is one mapping. It becomes resident as a whole, so its size bounds the memory that was never used.
+	// A region becomes resident as a whole, so its size bounds the memory that was never used.
 	regionBytes    = 8 * hugePageBytes
 	slabsPerRegion = regionBytes / slabBytes
 	hugePageBytes  = 2 << 20
-	// maxEarlySlabs bounds the slabs that are mapped before they are needed: about two seconds of growth at peak.
+	// maxMappingRegions bounds a mapping. Mappings grow geometrically, because mmap(2) waits while a page is being populated.
+	maxMappingRegions = 64
+	// maxEarlySlabs bounds the slabs that are populated before they are needed: about two seconds of growth at peak.
 	maxEarlySlabs = 16 * slabsPerRegion
 	// minKeptSlabs, or a sixteenth of all slabs, may be empty and resident. That covers what one
 	// garbage collection frees, so that a steady load neither releases pages nor faults them.
@@ -59,6 +61,8 @@ type slabPool struct {
 	mutex sync.Mutex
 	// resident holds slabs whose pages were used, and absent those that may need page faults. Both are stacks.
 	resident, absent []*slab
+	// mapped is the part of the last mapping that is in no region yet.
+	mapped []byte
 }
 
 var pool slabPool
@@ -71,7 +75,7 @@ func (p *slabPool) takeSlab() *slab {
 	if len(p.resident) > 0 {
 		return popLast(&p.resident)
 	}
-	// Mapping early lets page faults finish in the background. A large process grows in larger steps.
+	// Adding a region early lets page faults finish in the background. A large process grows in larger steps.
 	if len(p.absent) < slabsPerRegion/2 || len(p.absent) < min(len(*p.slabs.Load())/32, maxEarlySlabs) {
 		p.addRegion()
 	}
@@ -124,24 +128,40 @@ func (p *slabPool) takeExcess() *slab {
 
 // addRegion puts a new region's slabs at the bottom of absent, in the order in which its pages are populated.
 func (p *slabPool) addRegion() {
-	memory, err := unix.Mmap(-1, 0, regionBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		panic(fmt.Sprintf("slab: out of memory: mapping %d bytes: %v", regionBytes, err))
-	}
 	var slabs []*slab
 	if known := p.slabs.Load(); known != nil {
-		// A process that needs only the first region keeps only the pages that it touches.
 		slabs = *known
-		_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
-		go populateRegion(memory)
 	}
-	mapped, created, added := &region{memory: memory}, make([]slab, slabsPerRegion), make([]*slab, slabsPerRegion)
+	memory := p.takeRegionMemory(len(slabs) / slabsPerRegion)
+	owner, created, added := &region{memory: memory}, make([]slab, slabsPerRegion), make([]*slab, slabsPerRegion)
 	for index := range created {
-		created[index] = slab{memory: memory[index*slabBytes:][:slabBytes], index: uint32(len(slabs)), region: mapped}
+		created[index] = slab{memory: memory[index*slabBytes:][:slabBytes], index: uint32(len(slabs)), region: owner}
 		slabs, added[slabsPerRegion-1-index] = append(slabs, &created[index]), &created[index]
 	}
 	p.slabs.Store(&slabs)
 	p.absent = slices.Concat(added, p.absent)
+}
+
+// takeRegionMemory returns the memory that follows regionCount regions.
+// A process that needs only the first region keeps only the pages that it touches.
+func (p *slabPool) takeRegionMemory(regionCount int) []byte {
+	if len(p.mapped) == 0 {
+		size := min(max(3*regionCount, 1), maxMappingRegions) * regionBytes
+		mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+		if err != nil {
+			panic(fmt.Sprintf("slab: out of memory: mapping %d bytes: %v", size, err))
+		}
+		if regionCount > 0 {
+			_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE)
+		}
+		p.mapped = mapping
+	}
+	memory := p.mapped[:regionBytes:regionBytes]
+	p.mapped = p.mapped[regionBytes:]
+	if regionCount > 0 {
+		go populateRegion(memory)
+	}
+	return memory
 }
 
 // populateRegion backs memory with huge pages before commits need it: on a virtual machine, the
