@@ -87,6 +87,16 @@ func (n *node) prefetchChild(index int) {
 	}
 }
 
+// prefetchChildHeads prefetches the totals and the first key of each child, which a new parent needs.
+func (n *node) prefetchChildHeads() {
+	const headLineCount = 2
+	addresses := make([]prefetch.Address, 0, maxChildCount)
+	for _, child := range n.links() {
+		addresses = append(addresses, prefetch.Locate(child, 0))
+	}
+	prefetch.Each(addresses, headLineCount)
+}
+
 // applyWrites returns tree with the writes applied. They are sorted, have
 // distinct keys, and are divided among goroutines in runs of about taskWrites.
 func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subtree {
@@ -98,7 +108,7 @@ func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subt
 		return b.applyToLeaf(tree.node, writes, max(taskWrites, minLeafTaskWrites))
 	}
 	var buffer [4]replacement
-	replacements := partitionWrites(buffer[:0], tree.node.encoding(), writes)
+	replacements := partitionWrites(buffer[:0], tree.node, writes)
 	if len(replacements) > 1 && len(writes) >= 2*taskWrites {
 		return b.replaceChildren(tree, b.applyInParallel(tree.node, slices.Clone(replacements), taskWrites))
 	}
@@ -106,10 +116,11 @@ func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subt
 	return b.replaceChildren(tree, replacements)
 }
 
-// partitionWrites appends a replacement for each child of inner that has writes.
-func partitionWrites(replacements []replacement, inner encoding, writes []write) []replacement {
+// partitionWrites appends a replacement for each child of parent that has writes.
+func partitionWrites(replacements []replacement, parent *node, writes []write) []replacement {
+	inner := parent.encoding()
 	for len(writes) > 0 {
-		index := inner.findChild(writes[0].key)
+		index := parent.findChildIndex(writes[0].key)
 		count := len(writes)
 		if count > 1 && index+1 < inner.count() {
 			prefix, suffix := inner.prefix(), inner.suffix(index+1)
@@ -225,6 +236,7 @@ func (b *builder) replaceChildren(parent subtree, replacements []replacement) su
 	if keepsStructure(parent, replacements, shapes) {
 		return b.patchChildren(parent, replacements, shapes)
 	}
+	parent.node.prefetchChildHeads()
 	var childBuffer [maxChildCount]subtree
 	children := childBuffer[:len(shapes)]
 	for index := range children {

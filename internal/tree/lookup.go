@@ -82,7 +82,9 @@ func (n *node) findEntry(key []byte) (index int, found bool) {
 }
 
 // findChild returns the child of an inner node that is on the path to key.
-func (n *node) findChild(key []byte) *node {
+func (n *node) findChild(key []byte) *node { return n.links()[n.findChildIndex(key)] }
+
+func (n *node) findChildIndex(key []byte) int {
 	index, prefixBytes, result := n.searchHeads(key)
 	switch result {
 	case headDiffers:
@@ -94,7 +96,7 @@ func (n *node) findChild(key []byte) *node {
 	default:
 		index = n.encoding().findChild(key)
 	}
-	return n.links()[index]
+	return index
 }
 
 // searchUpTo is searchRange for the suffixes up to last, which is the likeliest.
