@@ -5,6 +5,8 @@ import (
 	"runtime"
 	"slices"
 	"sort"
+	"sync"
+	"sync/atomic"
 
 	"holloway.example/rootcast/internal/prefetch"
 )
@@ -35,6 +37,31 @@ const (
 // computeTaskWrites returns the number of writes that one goroutine takes from a batch.
 func computeTaskWrites(writeCount int) int {
 	return max(minTaskWrites, writeCount/(tasksPerProcessor*runtime.GOMAXPROCS(0)))
+}
+
+// runTasks calls task for each index below taskCount, concurrently, and waits for all.
+//
+// The caller and its helpers claim tasks from one counter. A helper whose thread
+// is slow to wake therefore delays nothing: the caller runs that task itself.
+func runTasks(taskCount int, task func(index int)) {
+	if taskCount == 1 {
+		task(0)
+		return
+	}
+	var claimedCount atomic.Int64
+	var tasks sync.WaitGroup
+	tasks.Add(taskCount)
+	claimTasks := func() {
+		for index := int(claimedCount.Add(1)) - 1; index < taskCount; index = int(claimedCount.Add(1)) - 1 {
+			task(index)
+			tasks.Done()
+		}
+	}
+	for range min(taskCount, runtime.GOMAXPROCS(0)) - 1 {
+		go claimTasks()
+	}
+	claimTasks()
+	tasks.Wait()
 }
 
 // fork is runTasks with a builder for each task.
