@@ -93,11 +93,20 @@ func (a *applier) applyEntry(entry *raftpb.Entry) {
 	a.machine.Apply(a.index, statemachine.EncodeEntry(0, nil)) // No data would stand for a new leader.
 }
 
+// minEarlyResultCount results pay for their own wakeups, so they do not wait for the execution of further entries.
+const minEarlyResultCount = 128
+
 // executeEntries decides the commands of entries, and reports the results of their commits.
 func (a *applier) executeEntries(entries []*raftpb.Entry) {
-	for _, entry := range entries {
+	for position, entry := range entries {
 		a.applyEntry(entry)
+		if position == len(entries)-1 || len(a.machine.GetPendingCommits())-a.reportedCount >= minEarlyResultCount {
+			a.reportResults()
+		}
 	}
+}
+
+func (a *applier) reportResults() {
 	commits := a.machine.GetPendingCommits()[a.reportedCount:]
 	a.reportedCount += len(commits)
 	for _, observer := range a.replica.observers {

@@ -13,6 +13,10 @@ const (
 	busyEntryInterval = time.Millisecond
 )
 
+// maxHeldBytes of proposals gain nothing from a larger entry. Copying and sending
+// them then overlaps the sync in progress. See journal/build-cost.md.
+const maxHeldBytes = 64 << 10
+
 func measureProposals(proposals []proposal) (byteCount int) {
 	for _, proposed := range proposals {
 		byteCount += len(proposed.batch)
@@ -52,5 +56,6 @@ func (c *consensus) isAwaitingExpiry() bool {
 }
 
 func (c *consensus) shouldHoldProposals() bool {
-	return (c.isBatching() || c.isAwaitingExpiry()) && measureProposals(c.proposer.queue) < maxEntryBytes
+	queuedBytes := measureProposals(c.proposer.queue)
+	return c.isBatching() && queuedBytes < maxHeldBytes || c.isAwaitingExpiry() && queuedBytes < maxEntryBytes
 }

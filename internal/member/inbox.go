@@ -78,7 +78,7 @@ func (r *Replica) Confirm(done func(index uint64, err error)) {
 func (r *Replica) unlockInbox() {
 	i := &r.inbox
 	mustPost := !i.isDrainPosted &&
-		(len(i.confirmations) > 0 || len(i.proposals) > 0 && (!i.isPolled || i.proposalBytes >= maxEntryBytes))
+		(len(i.confirmations) > 0 || len(i.proposals) > 0 && (!i.isPolled || i.proposalBytes >= maxHeldBytes))
 	i.isDrainPosted = i.isDrainPosted || mustPost
 	i.mutex.Unlock()
 	if mustPost {
