@@ -27,6 +27,12 @@ const (
 	minNodeHeadroomBytes = 128 << 20
 	nodeHeadroomDivisor  = 32
 
+	// A burst, such as a bulk load, leaves free pages in the heap. The runtime would return them 64 KiB at a time
+	// for many seconds, and each step interrupts every running thread. So more than maxExcessBytes
+	// are returned at once, after excessTickCount ticks.
+	maxExcessBytes  = 128 << 20
+	excessTickCount = 4
+
 	heapTuneInterval = 250 * time.Millisecond
 )
 
@@ -36,12 +42,28 @@ func computeGCPercent(liveBytes uint64) int {
 	return max(minGCPercent, percent-percent%gcPercentStep)
 }
 
-// tuneHeap runs until ctx ends. It starts the collections that free tree nodes, and
+// excessTimer counts the consecutive ticks in which the heap had more than maxExcessBytes above its goal.
+type excessTimer int
+
+// observeTick reports whether the excess should be returned now.
+func (t *excessTimer) observeTick(residentBytes, goalBytes uint64) bool {
+	*t++
+	if residentBytes <= goalBytes+maxExcessBytes {
+		*t = 0
+	}
+	return *t == excessTickCount
+}
+
+// tuneHeap runs until ctx ends. It starts the collections that free tree nodes, returns what a burst left in the heap, and
 // adapts the GC percent to the live heap unless GOGC is set.
 func tuneHeap(ctx context.Context) {
 	ticker := time.NewTicker(heapTuneInterval)
 	defer ticker.Stop()
-	samples := []metrics.Sample{{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}}
+	samples := []metrics.Sample{
+		{Name: "/gc/heap/live:bytes"}, {Name: "/gc/cycles/total:gc-cycles"}, {Name: "/gc/heap/goal:bytes"},
+		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+	}
+	var excess excessTimer
 	var previousCycles, collectedNodeTotal uint64
 	for gcPercent := 0; ctx.Err() == nil; <-ticker.C {
 		metrics.Read(samples)
@@ -57,5 +79,8 @@ func tuneHeap(ctx context.Context) {
 			runtime.GC()
 		}
 		previousCycles = cycleCount
+		if excess.observeTick(samples[3].Value.Uint64()+samples[4].Value.Uint64(), samples[2].Value.Uint64()) {
+			debug.FreeOSMemory()
+		}
 	}
 }
