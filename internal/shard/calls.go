@@ -19,7 +19,8 @@ const (
 	// callSweepInterval is how often a shard fails the calls that are past their deadlines.
 	callSweepInterval = time.Second
 	// maxBatchBytes is the size at which a batch is proposed without waiting for the end of the events.
-	maxBatchBytes = 1 << 20
+	// With one more small commit, Propose still copies it, so its buffer is reused.
+	maxBatchBytes = member.MaxCopiedBatchBytes - wire.MaxSmallCommitBytes
 	// arrivalProposalTimeout bounds the wait for an arrival's entry.
 	arrivalProposalTimeout = 3 * time.Second
 )

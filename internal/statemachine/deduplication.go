@@ -5,9 +5,11 @@ import (
 	"math/bits"
 	"slices"
 	"sort"
+	"unsafe"
 
 	"github.com/zeebo/xxh3"
 
+	"holloway.example/rootcast/internal/prefetch"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -25,8 +27,11 @@ const (
 	maxRebuiltRecords = 2048
 )
 
-// maxPrefetchedChains keeps the prefetched part of the index within a processor's cache.
-const maxPrefetchedChains = 2048
+// maxPrefetchedChains keeps the prefetched part of the index within a processor's first cache and its TLB.
+const maxPrefetchedChains = 32
+
+// batchPrefetchBytes is how far prefetchChains loads a batch ahead of its parsing. Another core wrote it.
+const batchPrefetchBytes = 2 << 10
 
 type commitRecord struct {
 	id    wire.CommitID
@@ -130,11 +135,12 @@ func (t *commitTable) findReply(id wire.CommitID, user uint32) (wire.CommitReply
 	return wire.CommitReply{}, false
 }
 
-// prefetchChains reads the parts of the index that the commits in batch will need. Each pass advances
+// prefetchChains reads the parts of the index that the first maxPrefetchedChains commits in batch will need. Each pass advances
 // all chains by one link, so that their cache misses overlap. It has no other effect.
 func (t *commitTable) prefetchChains(batch []byte) {
 	cursors, mask := t.cursors[:0], uint64(len(t.heads)-1)
 	for next, rest, ok := splitCommand(batch); ok && len(cursors) < maxPrefetchedChains; next, rest, ok = splitCommand(rest) {
+		prefetch.Range(unsafe.SliceData(next.body), batchPrefetchBytes, min(len(next.body), batchPrefetchBytes))
 		// A wire.CommitBody starts with its ID.
 		var id wire.CommitID
 		if next.kind == commandCommit {

@@ -104,11 +104,16 @@ func (m *Machine) Apply(index uint64, data []byte) {
 }
 
 func (m *Machine) applyCommands(batch []byte) {
-	m.commits.prefetchChains(batch)
-	for m.err == nil {
+	for commitCount := 0; m.err == nil; {
 		next, rest, ok := splitCommand(batch)
 		if !ok {
 			return
+		}
+		if next.kind == commandCommit {
+			if commitCount%maxPrefetchedChains == 0 {
+				m.commits.prefetchChains(batch)
+			}
+			commitCount++
 		}
 		batch = rest
 		switch next.kind {
@@ -216,8 +221,8 @@ func (m *Machine) StartPublish() (finish func() *Update) {
 	// Consecutive batches have similar sizes, so this avoids most regrowth.
 	m.pending = &Update{
 		PreviousVersion: m.version,
-		Keys:            make([]string, 0, len(update.Keys)),
-		Commits:         make([]CommitEvent, 0, len(update.Commits)),
+		Keys:            make([]string, 0, len(update.Keys)*5/4),
+		Commits:         make([]CommitEvent, 0, len(update.Commits)*5/4),
 		writes:          make([]appliedCommit, 0, len(update.writes)),
 	}
 	build := m.keys.editor.Seal(func(built tree.Tree, replacedBytes uint64) {

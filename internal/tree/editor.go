@@ -17,7 +17,7 @@ const (
 	typicalRetiredNodes = 4
 	// The bounds on the size of a block of an Editor's arena.
 	minBlockBytes = 1 << 10
-	maxBlockBytes = 256 << 10
+	maxBlockBytes = 2 << 20
 )
 
 // Editor buffers writes over a tree, so that each changed node is built and
