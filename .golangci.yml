@@ -67,13 +67,13 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/{kv,event,fingerprint,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release,slab}/*.go", "!$test"]
+          files: ["**/internal/{kv,event,fingerprint,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release}/*.go", "!$test"]
           deny: &module
             - pkg: holloway.example/rootcast
               desc: a package may import only the layers below it
         data:
           list-mode: lax
-          files: ["**/internal/{tree,wire,admin,storage,credentials,rejoin,retry}/*.go", "!$test"]
+          files: ["**/internal/{slab,tree,wire,admin,storage,credentials,rejoin,retry}/*.go", "!$test"]
           deny: *module
           allow:
             - holloway.example/rootcast/internal/tree/valuehash
