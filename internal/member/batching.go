@@ -13,8 +13,8 @@ const (
 	busyEntryInterval = time.Millisecond
 )
 
-// maxHeldBytes of proposals gain nothing from a larger entry. Copying and sending
-// them then overlaps the sync in progress. See journal/build-cost.md.
+// maxHeldBytes of proposals do not wait for the sync in progress, so copying and sending
+// them overlaps it. Pacing still applies. See journal/build-cost.md.
 const maxHeldBytes = 64 << 10
 
 func measureProposals(proposals []proposal) (byteCount int) {
@@ -56,6 +56,8 @@ func (c *consensus) isAwaitingExpiry() bool {
 }
 
 func (c *consensus) shouldHoldProposals() bool {
-	queuedBytes := measureProposals(c.proposer.queue)
-	return c.isBatching() && queuedBytes < maxHeldBytes || c.isAwaitingExpiry() && queuedBytes < maxEntryBytes
+	if c.isLeader() && c.proposer.isPacing || c.isAwaitingExpiry() {
+		return measureProposals(c.proposer.queue) < maxEntryBytes
+	}
+	return c.isBatching() && measureProposals(c.proposer.queue) < maxHeldBytes
 }
