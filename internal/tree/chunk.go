@@ -67,7 +67,7 @@ func (b *builder) buildManifest(oldManifest *node, value *pendingValue) *node {
 	for index := range keptCount {
 		shareChunk(index)
 	}
-	runTasks(max(1, (count-keptCount+chunksPerTask-1)/chunksPerTask), func(taskIndex int) {
+	b.fork(max(1, (count-keptCount+chunksPerTask-1)/chunksPerTask), func(worker *builder, taskIndex int) {
 		first := keptCount + taskIndex*chunksPerTask
 		for index := first; index < min(first+chunksPerTask, count); index++ {
 			var head []byte
@@ -80,7 +80,7 @@ func (b *builder) buildManifest(oldManifest *node, value *pendingValue) *node {
 				shareChunk(index)
 				continue
 			}
-			chunk := b.newNode(kindChunk, 0, headerBytes+chunkBytes, false)
+			chunk := worker.newNode(kindChunk, 0, headerBytes+chunkBytes, false)
 			data := chunk.encoding().chunkData()
 			copy(data[copy(data, head):], rest)
 			chunks[index], *e.childHash(index) = chunk, chunk.computeHash()

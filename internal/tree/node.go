@@ -39,7 +39,7 @@ const (
 )
 
 // newNode allocates a node whose encoding has size bytes, and writes its header.
-// Its links are nil, and the caller must write every other byte. Calls for chunks may be concurrent.
+// Its links are nil, and the caller must write every other byte.
 func (b *builder) newNode(nodeKind kind, count, size int, hasLinks bool) *node {
 	linksBytes, bodyBytes := 0, size
 	if hasLinks {
@@ -48,12 +48,7 @@ func (b *builder) newNode(nodeKind kind, count, size int, hasLinks bool) *node {
 	if nodeKind == kindInner {
 		bodyBytes = roundUp(size, shapeAlign) + count*shapeBytes
 	}
-	allocator := b.allocator
-	if nodeKind == kindChunk {
-		allocator = slab.AcquireAllocator()
-		defer allocator.Release()
-	}
-	memory, block := allocator.Allocate(linksBytes + allocationBytes + bodyBytes)
+	memory, block := b.allocator.Allocate(linksBytes + allocationBytes + bodyBytes)
 	// The write barrier reads a link before it is set, and would take arbitrary bytes for a pointer.
 	clear(memory[:linksBytes])
 	result := (*node)(memory[linksBytes+allocationBytes:])
