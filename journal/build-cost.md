@@ -12,6 +12,8 @@ A virtual machine with 32 cores of Intel Xeon, which is not the machine of docs/
 `chrt -i 0` did not keep other work out of the way: with `sched_autogroup_enabled`, each session has the same weight. The benchmark got a group of its own with
 nice -15, and a slice of 2 ms, so that its wakeups preempt other work.
 
+The figures for all changes together include a thread for each serving loop, which was then reverted.
+
 ## Builds
 
 Builds were 63% of a member's time in `saturate`. CPU µs for each overwritten key, in a tree of 1M keys, two runs:
@@ -41,7 +43,7 @@ With 4,096 commits in flight, the rate is set by the sum of the serial stages. E
 | A build leaves a quarter of the Ps to the loops ("tree: try leaving a quarter of the Ps to the loops") | 276 to 289; 213 to 212; 343 to 320 | No |
 | No zero-filled log segments | 309 to 236, beside more other work | No, and not committed |
 
-All kept changes, in the three alternating pairs with little steal: 313 to 325, 309 to 306, and 290 to 357 and 339. A commit costs the members 46 µs in place of 54, in the last.
+All changes, in the three alternating pairs with little steal: 313 to 325, 309 to 306, and 290 to 357 and 339. A commit costs the members 45 µs in place of 54, in the last.
 A log sync takes 1.2 to 1.8 ms at that rate, on the disk that three members share.
 
 ## A thread for each serving loop
@@ -51,12 +53,13 @@ Gain in token reads, with one member and 4 brokers, beside the unchanged code:
 
 | Wait | Runs | Kept |
 |---|---|---|
-| `poll` on the loop's own thread, which releases its P at once | 26%, 7% | Yes |
+| `poll` on the loop's own thread, which releases its P at once (7f556a9) | 26%, 7%; with idle cores to spare: 2%, 1% | No |
 | `poll` as an ordinary system call, with one more P for each loop | 11%, 6%; for the Raft loop too: 9%, 4%, 19% | No: it overrides `GOMAXPROCS` |
 | Go's poller, and each batch wakes another thread | 3%, 3%, -5% | No |
 | Go's poller, and replies are written after each connection's turn (73ce7a3) | 7%, -1% | No |
 
-The kept design needs `go:linkname` for two functions that the runtime promises to keep. A thread for the Raft loop gained nothing in `jobs`.
+The first was kept for a while, on its first two runs. But it gains only on an oversubscribed machine, needs `go:linkname`, and **cost 6% of the commits** in each of three pairs:
+307 to 288, 417 to 392, and 348 to 326 thousand a second. A thread for the Raft loop gained nothing in `jobs`.
 
 **On the whole cluster, no gain in reads was established.** M keys/s before and after all changes: 8.1 to 9.1, 7.4 to 7.3, 8.2 to 7.4, 7.8 to 8.2. Other work took 3 to 7 cores in each run.
 Skipping the empty probation ring and formatting the generator's keys directly gained 6% and 0% together.

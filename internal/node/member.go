@@ -169,7 +169,7 @@ func (o *MemberOptions) reload(authenticator *transport.Authenticator) (*credent
 func startShards(replica *member.Replica, options server.Options) ([]transport.Route, error) {
 	routes := make([]transport.Route, min(maxShardCount, max(1, runtime.GOMAXPROCS(0)/cpusPerShard)))
 	for index := range routes {
-		loop, err := transport.NewLoop(nil, transport.ShardLimits())
+		loop, err := transport.NewLoop(nil, transport.DefaultLimits())
 		if err != nil {
 			return routes[:index], err
 		}

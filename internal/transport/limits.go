@@ -9,8 +9,6 @@ import (
 
 // Limits are the bounds of one loop.
 type Limits struct {
-	// hasOwnThread is described at ShardLimits.
-	hasOwnThread     bool
 	pauseBytes       int // output above which an accepted connection delivers no frames
 	connOutputBytes  int // output above which a connection is closed
 	loopOutputBytes  int // total output above which the slowest connection is closed
@@ -70,12 +68,4 @@ func LeafLimits() Limits {
 // SetLimits replaces the loop's limits. What exceeds a lower one stays until it next grows. Call it on the loop.
 func (l *Loop) SetLimits(limits Limits) {
 	l.limits, l.inputBudget.limitBytes = limits, limits.inputBudgetBytes
-}
-
-// ShardLimits returns DefaultLimits for one of a member's serving loops, which waits on a thread of its own. Only one thread
-// waits in Go's poller, and none replaces it while it runs a batch, so busy loops would take turns. See journal/build-cost.md.
-func ShardLimits() Limits {
-	limits := DefaultLimits()
-	limits.hasOwnThread = true
-	return limits
 }

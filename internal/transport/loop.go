@@ -76,7 +76,7 @@ func (q *connQueue) drain(visit func(*conn)) {
 
 // NewLoop returns a running loop. authenticator authenticates Dial, and may be nil if the loop never dials.
 func NewLoop(authenticator *Authenticator, limits Limits) (*Loop, error) {
-	p, err := newPoller(limits.hasOwnThread)
+	p, err := newPoller()
 	if err != nil {
 		return nil, err
 	}

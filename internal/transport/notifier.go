@@ -18,7 +18,7 @@ type Notifier struct {
 
 // NewNotifier returns a running notifier.
 func NewNotifier() (*Notifier, error) {
-	p, err := newPoller(false)
+	p, err := newPoller()
 	if err != nil {
 		return nil, err
 	}

@@ -9,8 +9,6 @@ import (
 	"unsafe"
 
 	"golang.org/x/sys/unix"
-
-	"holloway.example/rootcast/internal/rawio"
 )
 
 // maxPollEvents bounds the readiness events of one batch.
@@ -21,17 +19,16 @@ const maxPollEvents = 256
 // The instance is itself registered with Go's network poller, so its goroutine parks like any
 // other, and holds neither a thread nor a P while idle. Every system call on the request path
 // is non-blocking and raw. An ordinary one wakes the runtime's monitor thread, which costs more
-// than the request (journal/wakeups.md). A poller with hasOwnThread is not registered, and blocks in poll(2).
+// than the request (journal/wakeups.md).
 type poller struct {
 	file                             *os.File
 	raw                              syscall.RawConn
 	epollFD, wakeupFD, expirationsFD int
 	events                           [maxPollEvents]unix.EpollEvent
-	hasOwnThread                     bool
 }
 
-func newPoller(hasOwnThread bool) (*poller, error) {
-	p := &poller{hasOwnThread: hasOwnThread}
+func newPoller() (*poller, error) {
+	p := new(poller)
 	var epollErr, wakeupErr, timerErr error
 	p.epollFD, epollErr = unix.EpollCreate1(unix.EPOLL_CLOEXEC)
 	p.wakeupFD, wakeupErr = unix.Eventfd(0, unix.EFD_CLOEXEC|unix.EFD_NONBLOCK)
@@ -40,7 +37,7 @@ func newPoller(hasOwnThread bool) (*poller, error) {
 	if err == nil {
 		// os.NewFile registers only a non-blocking descriptor. The eventfd and
 		// the timerfd are never read: each write or expiration is a new edge.
-		err = errors.Join(unix.SetNonblock(p.epollFD, !hasOwnThread), p.addDescriptor(p.wakeupFD), p.addDescriptor(p.expirationsFD))
+		err = errors.Join(unix.SetNonblock(p.epollFD, true), p.addDescriptor(p.wakeupFD), p.addDescriptor(p.expirationsFD))
 	}
 	p.file = os.NewFile(uintptr(p.epollFD), "epoll")
 	if err == nil {
@@ -59,12 +56,6 @@ func (p *poller) close() {
 
 // run calls handleEvents at once and after each wakeup, until it returns false. handleEvents must call pollEvents.
 func (p *poller) run(handleEvents func() bool) {
-	if p.hasOwnThread {
-		for handleEvents() {
-			rawio.WaitForInput(p.epollFD)
-		}
-		return
-	}
 	if err := p.raw.Read(func(uintptr) (isDone bool) { return !handleEvents() }); err != nil {
 		panic(fmt.Errorf("wait for the epoll instance: %w", err))
 	}
