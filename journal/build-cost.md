@@ -93,3 +93,15 @@ Wrong guess: that setting and stopping the hedges' timer for each request was a 
 - A region with a released slab is advised against huge pages, so the kernel does not fill it again.
 - With the prompt return of the heap, the peak from 8 to 28 s after the load fell from 1,239 to 1,057 MiB. The goal is about 950. In the first seconds it is still 1,185.
 - Not built: collecting twice as often would save about 70 MiB, by calculation, and add to the tail.
+
+## The final code
+
+Over 2M keys, without other work, alternately. Each phase of `saturate` lasted 3 s.
+
+| | Final | Before | Final | Before |
+|---|---|---|---|---|
+| Steal, s | 8 | 17 | 19 | 0 |
+| Thousands of commits/s | 343 | 280 | 306 | 297 |
+| M keys/s | 8.4 | 6.9 | 6.5 | 8.2 |
+
+Handoff p99 at `dense` was 13.3 ms in `jobs`, with 14 s of steal, and 12.4 ms in `zipf`.
