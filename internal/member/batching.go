@@ -13,6 +13,10 @@ const (
 	busyEntryInterval = time.Millisecond
 )
 
+// maxHeldBytes of proposals do not wait for the sync in progress, so copying and sending
+// them overlaps it. Pacing still applies. See journal/build-cost.md.
+const maxHeldBytes = 64 << 10
+
 func measureProposals(proposals []proposal) (byteCount int) {
 	for _, proposed := range proposals {
 		byteCount += len(proposed.batch)
@@ -52,5 +56,8 @@ func (c *consensus) isAwaitingExpiry() bool {
 }
 
 func (c *consensus) shouldHoldProposals() bool {
-	return (c.isBatching() || c.isAwaitingExpiry()) && measureProposals(c.proposer.queue) < maxEntryBytes
+	if c.isLeader() && c.proposer.isPacing || c.isAwaitingExpiry() {
+		return measureProposals(c.proposer.queue) < maxEntryBytes
+	}
+	return c.isBatching() && measureProposals(c.proposer.queue) < maxHeldBytes
 }

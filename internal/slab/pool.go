@@ -13,16 +13,45 @@ import (
 const (
 	// slabBytes is a multiple of 4 KiB that holds four tree chunks with their prefixes.
 	slabBytes = 132 << 10
-	// slabsPerRegion makes a region, which is one mapping, a whole number of huge pages.
-	slabsPerRegion = 512
-	regionBytes    = slabsPerRegion * slabBytes
+	// A region becomes resident as a whole, so its size bounds the memory that was never used.
+	regionBytes    = 8 * hugePageBytes
+	slabsPerRegion = regionBytes / slabBytes
 	hugePageBytes  = 2 << 20
-	// maxEarlySlabs bounds the slabs that are mapped before they are needed: about two seconds of growth at peak.
-	maxEarlySlabs = 4 * slabsPerRegion
+	// maxMappingRegions bounds a mapping. Mappings grow geometrically, because mmap(2) waits while a page is being populated.
+	maxMappingRegions = 64
+	// maxEarlySlabs bounds the slabs that are populated before they are needed: about two seconds of growth at peak.
+	maxEarlySlabs = 16 * slabsPerRegion
 	// minKeptSlabs, or a sixteenth of all slabs, may be empty and resident. That covers what one
 	// garbage collection frees, so that a steady load neither releases pages nor faults them.
 	minKeptSlabs = 512 << 20 / slabBytes
 )
+
+// region is guarded by the pool's mutex.
+//
+// Invariant: it is advised against huge pages while releasedCount is above 0.
+// The kernel would otherwise fill the released pages again, to form huge ones.
+type region struct {
+	memory        []byte
+	releasedCount int // of its slabs
+}
+
+// setReleased restores the invariant of s.region. Both calls are advice, which a kernel may refuse.
+func (s *slab) setReleased(isReleased bool) {
+	switch r := s.region; {
+	case s.isReleased == isReleased:
+	case isReleased:
+		r.releasedCount++
+		if r.releasedCount == 1 {
+			_ = unix.Madvise(r.memory, unix.MADV_NOHUGEPAGE)
+		}
+	default:
+		r.releasedCount--
+		if r.releasedCount == 0 {
+			_ = unix.Madvise(r.memory, unix.MADV_HUGEPAGE)
+		}
+	}
+	s.isReleased = isReleased
+}
 
 // slabPool holds the empty slabs. Regions are never unmapped, so a stale address never becomes part of the Go heap.
 type slabPool struct {
@@ -32,6 +61,8 @@ type slabPool struct {
 	mutex sync.Mutex
 	// resident holds slabs whose pages were used, and absent those that may need page faults. Both are stacks.
 	resident, absent []*slab
+	// mapped is the part of the last mapping that is in no region yet.
+	mapped []byte
 }
 
 var pool slabPool
@@ -42,19 +73,21 @@ func (p *slabPool) takeSlab() *slab {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	if len(p.resident) > 0 {
-		return popSlab(&p.resident)
+		return popLast(&p.resident)
 	}
-	// Mapping early lets page faults finish in the background. A large process grows in larger steps.
+	// Adding a region early lets page faults finish in the background. A large process grows in larger steps.
 	if len(p.absent) < slabsPerRegion/2 || len(p.absent) < min(len(*p.slabs.Load())/32, maxEarlySlabs) {
 		p.addRegion()
 	}
-	return popSlab(&p.absent)
+	s := popLast(&p.absent)
+	s.setReleased(false)
+	return s
 }
 
-func popSlab(stack *[]*slab) *slab {
-	s := (*stack)[len(*stack)-1]
+func popLast[T slab | Allocator](stack *[]*T) *T {
+	last := (*stack)[len(*stack)-1]
 	*stack = (*stack)[:len(*stack)-1]
-	return s
+	return last
 }
 
 func (p *slabPool) returnSlab(s *slab) {
@@ -88,34 +121,52 @@ func (p *slabPool) takeExcess() *slab {
 	if len(p.resident) <= minKeptSlabs || len(p.resident) <= len(*p.slabs.Load())/16 {
 		return nil
 	}
-	return popSlab(&p.resident)
+	s := popLast(&p.resident)
+	s.setReleased(true)
+	return s
 }
 
 // addRegion puts a new region's slabs at the bottom of absent, in the order in which its pages are populated.
 func (p *slabPool) addRegion() {
-	memory, err := unix.Mmap(-1, 0, regionBytes, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS)
-	if err != nil {
-		panic(fmt.Sprintf("slab: out of memory: mapping %d bytes: %v", regionBytes, err))
-	}
 	var slabs []*slab
 	if known := p.slabs.Load(); known != nil {
-		// A process that needs only the first region keeps only the pages that it touches.
 		slabs = *known
-		go populateRegion(memory)
 	}
-	region, added := make([]slab, slabsPerRegion), make([]*slab, slabsPerRegion)
-	for index := range region {
-		region[index] = slab{memory: memory[index*slabBytes:][:slabBytes], index: uint32(len(slabs))}
-		slabs, added[slabsPerRegion-1-index] = append(slabs, &region[index]), &region[index]
+	memory := p.takeRegionMemory(len(slabs) / slabsPerRegion)
+	owner, created, added := &region{memory: memory}, make([]slab, slabsPerRegion), make([]*slab, slabsPerRegion)
+	for index := range created {
+		created[index] = slab{memory: memory[index*slabBytes:][:slabBytes], index: uint32(len(slabs)), region: owner}
+		slabs, added[slabsPerRegion-1-index] = append(slabs, &created[index]), &created[index]
 	}
 	p.slabs.Store(&slabs)
 	p.absent = slices.Concat(added, p.absent)
 }
 
+// takeRegionMemory returns the memory that follows regionCount regions.
+// A process that needs only the first region keeps only the pages that it touches.
+func (p *slabPool) takeRegionMemory(regionCount int) []byte {
+	if len(p.mapped) == 0 {
+		size := min(max(3*regionCount, 1), maxMappingRegions) * regionBytes
+		mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
+		if err != nil {
+			panic(fmt.Sprintf("slab: out of memory: mapping %d bytes: %v", size, err))
+		}
+		if regionCount > 0 {
+			_ = unix.Madvise(mapping, unix.MADV_HUGEPAGE)
+		}
+		p.mapped = mapping
+	}
+	memory := p.mapped[:regionBytes:regionBytes]
+	p.mapped = p.mapped[regionBytes:]
+	if regionCount > 0 {
+		go populateRegion(memory)
+	}
+	return memory
+}
+
 // populateRegion backs memory with huge pages before commits need it: on a virtual machine, the
-// first touch of a page can take milliseconds. Both calls are advice, which a kernel may refuse.
+// first touch of a page can take milliseconds. A kernel may refuse the advice.
 func populateRegion(memory []byte) {
-	_ = unix.Madvise(memory, unix.MADV_HUGEPAGE)
 	// Each call holds the lock of the address space, so it covers only one huge page.
 	for offset := 0; offset < len(memory); offset += hugePageBytes {
 		_ = unix.Madvise(memory[offset:][:hugePageBytes], unix.MADV_POPULATE_WRITE)

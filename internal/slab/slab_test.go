@@ -5,12 +5,21 @@ import (
 	"math/rand/v2"
 	"sync"
 	"testing"
+	"unsafe"
+
+	"golang.org/x/sys/unix"
 )
 
 type filledBlock struct {
 	memory []byte
 	block  Block
 	filler byte
+}
+
+func allocateBlock(size int) ([]byte, Block) {
+	allocator := AcquireAllocator()
+	defer allocator.Release()
+	return allocator.Allocate(size)
 }
 
 func freeChecked(t *testing.T, filled filledBlock) {
@@ -30,7 +39,7 @@ func TestBlocksDoNotOverlap(t *testing.T) {
 				if filled.memory != nil {
 					freeChecked(t, *filled)
 				}
-				filled.memory, filled.block = Allocate(1 + random.IntN([]int{100, 2000, MaxBytes}[step%3]))
+				filled.memory, filled.block = allocateBlock(1 + random.IntN([]int{100, 2000, MaxBytes}[step%3]))
 				filled.filler = byte(step) | 1
 				copy(filled.memory, bytes.Repeat([]byte{filled.filler}, len(filled.memory)))
 			}
@@ -47,17 +56,37 @@ func TestBlocksDoNotOverlap(t *testing.T) {
 	}
 }
 
+// MADV_COLLAPSE does at once what khugepaged does in the background.
+func TestHugePagesDoNotRefillReleasedSlabs(t *testing.T) {
+	var own slabPool
+	kept, released := own.takeSlab(), own.takeSlab()
+	for range slabsPerRegion / 4 { // The start of a region need not be aligned for a huge page.
+		kept, released = own.takeSlab(), own.takeSlab()
+	}
+	kept.memory[slabBytes-1] = 1
+	released.setReleased(true)
+	_ = unix.Madvise(released.region.memory, unix.MADV_COLLAPSE)
+	pages := released.trimToPages(unix.Getpagesize())
+	var residency byte
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&pages[0])), 1, uintptr(unsafe.Pointer(&residency))); errno != 0 {
+		t.Fatal(errno)
+	}
+	if residency&1 != 0 {
+		t.Error("a released slab is resident after MADV_COLLAPSE")
+	}
+}
+
 func TestEmptySlabsAreReusedAndReleased(t *testing.T) {
 	for _, size := range []int{MaxBytes, MaxBytes / 2} {
 		blocks := make([]Block, (minKeptSlabs+100)*(slabBytes/MaxBytes))
 		for index := range blocks {
-			_, blocks[index] = Allocate(size)
+			_, blocks[index] = allocateBlock(size)
 		}
 		for _, block := range blocks {
 			Free(block)
 		}
 		ReleaseExcess()
-		if slabCount := len(*pool.slabs.Load()); len(pool.resident) != minKeptSlabs || slabCount > minKeptSlabs+2*slabsPerRegion {
+		if slabCount := len(*pool.slabs.Load()); len(pool.resident) != minKeptSlabs || slabCount > minKeptSlabs+4*slabsPerRegion {
 			t.Errorf("size %d: %d of %d slabs are empty and resident, expected %d", size, len(pool.resident), slabCount, minKeptSlabs)
 		}
 	}
@@ -80,9 +109,9 @@ func TestReleasedPagesBelongToOneSlab(t *testing.T) {
 }
 
 func TestDoubleFreePanics(t *testing.T) {
-	_, kept := Allocate(100)
+	_, kept := allocateBlock(100)
 	defer Free(kept)
-	_, block := Allocate(100)
+	_, block := allocateBlock(100)
 	Free(block)
 	defer func() {
 		if recover() == nil {
