@@ -67,7 +67,7 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/{kv,event,fingerprint,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release}/*.go", "!$test"]
+          files: ["**/internal/{budget,kv,event,fingerprint,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release}/*.go", "!$test"]
           deny: &module
             - pkg: holloway.example/rootcast
               desc: a package may import only the layers below it
@@ -88,6 +88,7 @@ linters:
           files: ["**/internal/{statemachine,cache,flow,server}/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/budget
             - holloway.example/rootcast/internal/histogram
             - holloway.example/rootcast/internal/flow
             - holloway.example/rootcast/internal/event$
@@ -99,9 +100,11 @@ linters:
             - holloway.example/rootcast/internal/wire
         network:
           list-mode: lax
-          files: ["**/internal/{transport,config}/*.go", "**/client/*.go", "!$test"]
+          files: ["**/internal/{transport,config,clientcore}/*.go", "**/client/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/budget
+            - holloway.example/rootcast/internal/clientcore
             - holloway.example/rootcast/internal/credentials
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv
@@ -113,9 +116,10 @@ linters:
             - holloway.example/rootcast/internal/wire
         member:
           list-mode: lax
-          files: ["**/internal/{member,backup}/*.go", "!$test"]
+          files: ["**/internal/member/**", "**/internal/backup/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/member/
             - holloway.example/rootcast/internal/histogram
             - holloway.example/rootcast/internal/flow
             - holloway.example/rootcast/internal/admin$
@@ -129,9 +133,9 @@ linters:
             - holloway.example/rootcast/internal/storage
             - holloway.example/rootcast/internal/tree
             - holloway.example/rootcast/internal/wire
-        shard:
+        frontend:
           list-mode: lax
-          files: ["**/internal/shard/*.go", "!$test"]
+          files: ["**/internal/frontend/*.go", "!$test"]
           deny: *module
           allow:
             - holloway.example/rootcast/internal/event$
@@ -143,9 +147,11 @@ linters:
             - holloway.example/rootcast/internal/wire
         broker:
           list-mode: lax
-          files: ["**/internal/broker/*.go", "!$test"]
+          files: ["**/internal/broker/**", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/broker/
+            - holloway.example/rootcast/internal/budget
             - holloway.example/rootcast/internal/flow
             - holloway.example/rootcast/internal/cache
             - holloway.example/rootcast/internal/event$
@@ -161,6 +167,7 @@ linters:
           files: ["**/internal/gateway/*/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/budget
             - holloway.example/rootcast/client
             - holloway.example/rootcast/internal/kv
             - holloway.example/rootcast/internal/proctree
@@ -207,6 +214,7 @@ linters:
           files: ["**/internal/node/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/budget
             - holloway.example/rootcast/internal/backup
             - holloway.example/rootcast/internal/broker
             - holloway.example/rootcast/internal/config
@@ -218,7 +226,7 @@ linters:
             - holloway.example/rootcast/internal/monitor
             - holloway.example/rootcast/internal/mutation
             - holloway.example/rootcast/internal/server
-            - holloway.example/rootcast/internal/shard
+            - holloway.example/rootcast/internal/frontend
             - holloway.example/rootcast/internal/slab
             - holloway.example/rootcast/internal/statemachine
             - holloway.example/rootcast/internal/transport
@@ -274,6 +282,7 @@ linters:
           files: ["**/internal/simulation/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/clientcore
             - holloway.example/rootcast/internal/admin$
             - holloway.example/rootcast/internal/broker
             - holloway.example/rootcast/internal/checker
@@ -282,7 +291,7 @@ linters:
             - holloway.example/rootcast/internal/member
             - holloway.example/rootcast/internal/retry
             - holloway.example/rootcast/internal/server
-            - holloway.example/rootcast/internal/shard
+            - holloway.example/rootcast/internal/frontend
             - holloway.example/rootcast/internal/statemachine
             - holloway.example/rootcast/internal/transport
             - holloway.example/rootcast/internal/wire
@@ -313,7 +322,7 @@ linters:
             - holloway.example/rootcast/internal/prefetch
         no-io:
           list-mode: lax
-          files: ["**/internal/{kv,admin,tree,statemachine,rejoin,cache,server,broker,member,shard}/*.go", "!$test"]
+          files: ["**/internal/{kv,admin,tree,statemachine,rejoin,cache,server,broker,member,frontend,clientcore}/**", "!$test"]
           deny:
             - {pkg: net$, desc: "use event.Loop, so that the simulator can run this code"}
             - {pkg: os$, desc: "use vfs.FS, so that the simulator can run this code"}

@@ -18,10 +18,10 @@ import (
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/frontend"
 	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/node"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/shard"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -35,7 +35,7 @@ const (
 	syncTime                       = 700 * time.Microsecond
 	commitTime                     = 2 * time.Microsecond // to execute
 	keyTime                        = time.Microsecond     // to build the tree
-	shardCount                     = 4
+	frontendCount                  = 4
 	clientName                     = "client"
 	localHopDelay                  = 20 * time.Microsecond
 	startupTimeout                 = 10 * time.Second
@@ -179,11 +179,11 @@ func (c *Cluster) startMembers(topology *config.Cluster) {
 		var err error
 		n.Replica, err = member.OpenReplica(loop, replicaConfig)
 		mustSucceed(err)
-		// The node subscribes first, so that its work time delays what the shards post.
+		// The node subscribes first, so that its work time delays what the frontends post.
 		n.Replica.Subscribe(n)
-		for range shardCount {
-			shardLoop := n.Process.NewLoop()
-			shardLoop.Listen(event.ServiceStore, shard.New(shardLoop, n.Replica, server.Options{Logger: replicaConfig.Logger}, c.newRandom()).Accept)
+		for range frontendCount {
+			frontendLoop := n.Process.NewLoop()
+			frontendLoop.Listen(event.ServiceStore, frontend.New(frontendLoop, n.Replica, server.Options{Logger: replicaConfig.Logger}, c.newRandom()).Accept)
 		}
 		loop.Listen(event.ServicePeer, n.Replica.AcceptPeer)
 		loop.Post(n.Replica.Start)

@@ -21,7 +21,7 @@ type adminCommands struct {
 
 type pendingCommand struct {
 	call *adminCall
-	term uint64 // Health.Term when the command was proposed
+	term uint64 // Health.LossCount when the command was proposed
 }
 
 func (a *adminCommands) init(r *Replica) {
@@ -32,7 +32,7 @@ func (a *adminCommands) init(r *Replica) {
 // propose submits the command that encode returns, whose outcome must be a CommitEvent with tag.
 func (a *adminCommands) propose(call *adminCall, encode func(tag uint64) []byte) {
 	r := a.replica
-	tag := r.config.Random.Uint64() | 1<<63 // above the shards' tags
+	tag := r.config.Random.Uint64() | 1<<63 // above the frontends' tags
 	a.pending[tag] = pendingCommand{call, r.lossCount}
 	a.hasPending.Store(true)
 	r.Propose(encode(tag), func(err error) { a.finishCommand(tag, &wire.CommitReply{}, err) })
@@ -67,7 +67,7 @@ func (a *adminCommands) Applied(update *statemachine.Update) {
 // HealthChanged implements Observer.
 func (a *adminCommands) HealthChanged(health Health) {
 	for _, tag := range slices.Sorted(maps.Keys(a.pending)) {
-		if command := a.pending[tag]; command.term != health.Term || command.call.isClosed {
+		if command := a.pending[tag]; command.term != health.LossCount || command.call.isClosed {
 			a.finishCommand(tag, nil, kv.Errorf(kv.CodeOutcomeUnknown, "the request was proposed, and the leader changed"))
 		}
 	}

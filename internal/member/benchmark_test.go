@@ -112,14 +112,14 @@ func runClosedLoop(b *testing.B, proposer *benchmarkMember, outstandingCount, va
 		}
 		<-slots
 	}))
-	term, deadline := proposer.health.Load().Term, time.After(time.Minute)
+	term, deadline := proposer.health.Load().LossCount, time.After(time.Minute)
 	acquireSlot := func() {
 		select {
 		case slots <- struct{}{}:
 		case err := <-failures:
 			b.Fatal(err)
 		case <-deadline:
-			b.Fatalf("a proposal has no result; Health.Term was %d, and health is %+v", term, *proposer.health.Load())
+			b.Fatalf("a proposal has no result; Health.LossCount was %d, and health is %+v", term, *proposer.health.Load())
 		}
 	}
 	var codec wire.Codec

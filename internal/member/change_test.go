@@ -200,14 +200,14 @@ func TestRemovedMemberCausesNoElection(t *testing.T) {
 	c.requireConvergence()
 	removed.cutPower()
 	c.removeMember(removed)
-	term, remaining := leader.health.Term, c.members
+	term, remaining := leader.health.LossCount, c.members
 	c.members = initial
 	removed.start()
 	c.members = remaining
 	if c.world.RunUntil(10*time.Second, func() bool { return removed.health.IsServing }) {
 		t.Error("the removed member serves")
 	}
-	if !leader.health.IsLeader || leader.health.Term != term {
+	if !leader.health.IsLeader || leader.health.LossCount != term {
 		t.Errorf("the leader's health is %+v, expected it to lead in term %d", leader.health, term)
 	}
 }

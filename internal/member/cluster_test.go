@@ -266,7 +266,7 @@ func (m *testMember) buildPut(key string, value []byte) (tag uint64, batch []byt
 
 func (m *testMember) propose(key string, value []byte) *testProposal {
 	tag, batch := m.buildPut(key, value)
-	p := &testProposal{member: m, replies: m.replies, tag: tag, key: key, term: m.health.Term}
+	p := &testProposal{member: m, replies: m.replies, tag: tag, key: key, term: m.health.LossCount}
 	m.replica.Propose(batch, func(err error) { p.refusal = err })
 	return p
 }
@@ -285,12 +285,12 @@ func (p *testProposal) getResult() (uint64, error) {
 	return 0, errNoResult
 }
 
-// waitForResult relies on the promise that Health.Term changes if the proposal is lost.
+// waitForResult relies on the promise that Health.LossCount changes if the proposal is lost.
 func (p *testProposal) waitForResult() (version uint64, err error) {
 	p.member.cluster.t.Helper()
 	p.member.cluster.waitUntil("the proposal is decided", func() bool {
 		version, err = p.getResult()
-		return !errors.Is(err, errNoResult) || p.member.health.Term != p.term
+		return !errors.Is(err, errNoResult) || p.member.health.LossCount != p.term
 	})
 	return version, err
 }

@@ -1,5 +1,5 @@
 // Package member runs one member of the commit group. Its Replica drives Raft, the disk and the
-// state machine, and executes administrators' requests. Package shard serves the applied state.
+// state machine, and executes administrators' requests. Package frontend serves the applied state.
 package member
 
 import (

@@ -35,7 +35,7 @@ type inbox struct {
 // Propose submits batch, a concatenation of state machine commands. It copies a batch of
 // up to MaxCopiedBatchBytes, and takes ownership of a larger one. The batch enters a log at
 // most once, and its results arrive as events of an Update. refused is called, on the
-// Replica's loop, only if it is certain that the batch is in no log. If Health.Term changes
+// Replica's loop, only if it is certain that the batch is in no log. If Health.LossCount changes
 // before either happens, the outcome is unknown. Propose is safe from any goroutine.
 func (r *Replica) Propose(batch []byte, refused func(error)) {
 	proposed := newProposal(batch, refused)

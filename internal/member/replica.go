@@ -39,9 +39,9 @@ type Health struct {
 	HasLeader bool
 	// LeaderName is empty unless HasLeader, and on a leader that is handing over, so that relays hold their commits.
 	LeaderName string
-	// Term increases whenever a proposal may have been lost without being refused.
-	// It is local to the process, and is not the Raft term.
-	Term uint64
+	// LossCount increases whenever a proposal may have been lost without being refused.
+	// It is local to the process.
+	LossCount uint64
 	// QuorumAge is the time since the last contact with a majority, directly or through the leader,
 	// or the time that a committed entry has been waiting to be applied, whichever is longer.
 	QuorumAge time.Duration
@@ -105,7 +105,7 @@ type Replica struct {
 	opened           openedStore // from OpenReplica until Start
 	applied          appliedState
 	health           Health
-	lossCount        uint64        // Health.Term
+	lossCount        uint64        // Health.LossCount
 	quorumTime       time.Duration // of the last contact with a majority
 	statusQueries    []*statusQuery
 	handOverTick     int
@@ -248,7 +248,7 @@ func (r *Replica) tick() {
 }
 
 func (r *Replica) computeHealth() Health {
-	health := Health{Term: r.lossCount, QuorumAge: r.loop.Now() - r.quorumTime}
+	health := Health{LossCount: r.lossCount, QuorumAge: r.loop.Now() - r.quorumTime}
 	if c := r.consensus; c != nil {
 		health.IsServing, health.IsLeader, health.HasLeader = c.isServing, c.isLeader(), c.leaderID != 0
 		if !c.isHandingOver() {

@@ -19,7 +19,7 @@ const (
 
 // Counters holds totals since the process started.
 type Counters struct {
-	// The shards add to these.
+	// The frontends add to these.
 	FetchedNodes, FetchRequests, ReadKeys atomic.Uint64
 
 	// Elections counts the elections that this member won.

@@ -56,7 +56,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 	}
 }
 
-// measureLag returns the result of the server that answers first. A member's shards share one confirmation.
+// measureLag returns the result of the server that answers first. A member's frontends share one confirmation.
 func (n *Node) measureLag() (lag server.Lag, isMeasured bool) {
 	results := make(chan *server.Lag, n.Servers.Size())
 	n.Servers.VisitServers(func(s *server.Server) {

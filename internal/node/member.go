@@ -15,18 +15,18 @@ import (
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/credentials"
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/frontend"
 	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/monitor"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/shard"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/transport"
 )
 
 const (
-	// A member has one serving loop for every cpusPerShard CPUs. Raft, apply and TLS use the rest.
-	cpusPerShard  = 2
-	maxShardCount = 8
+	// A member has one serving loop for every cpusPerFrontend CPUs. Raft, apply and TLS use the rest.
+	cpusPerFrontend  = 2
+	maxFrontendCount = 8
 	// stopTimeout bounds a graceful stop, which a stalled disk can block. Exiting without one is safe.
 	stopTimeout = 30 * time.Second
 )
@@ -103,8 +103,8 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 		return err
 	}
 	servers := new(server.Group)
-	shardRoutes, err := startShards(replica, server.Options{Group: servers, AnnounceInterval: options.AnnounceInterval})
-	for _, route := range shardRoutes {
+	frontendRoutes, err := startFrontends(replica, server.Options{Group: servers, AnnounceInterval: options.AnnounceInterval})
+	for _, route := range frontendRoutes {
 		defer route.Loop.Close()
 	}
 	if err != nil {
@@ -112,7 +112,7 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 	}
 	raftLoop.Post(replica.Start)
 	listener, err := transport.ListenTCP(settings.listenAddress, authenticator, map[event.Service][]transport.Route{
-		event.ServiceStore: shardRoutes,
+		event.ServiceStore: frontendRoutes,
 		event.ServicePeer:  {{Loop: raftLoop, Accept: replica.AcceptPeer}},
 		event.ServiceAdmin: {{Loop: raftLoop, Accept: replica.AcceptAdmin}},
 	})
@@ -123,7 +123,7 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 	metrics.serveNode(&monitor.Node{
 		Name: options.Name, Loop: raftLoop, Replica: replica, Servers: servers, GetExpiry: authenticator.GetExpiry,
 	})
-	slog.Info("member started", "address", listener.Addr(), "shard_count", len(shardRoutes))
+	slog.Info("member started", "address", listener.Addr(), "frontend_count", len(frontendRoutes))
 	running, stopRunning := context.WithCancel(failure)
 	defer stopRunning()
 	defer context.AfterFunc(ctx, stopRunning)()
@@ -165,15 +165,15 @@ func (o *MemberOptions) reload(authenticator *transport.Authenticator) (*credent
 	return settings.credentials, nil
 }
 
-// startShards also returns the started shards if it fails.
-func startShards(replica *member.Replica, options server.Options) ([]transport.Route, error) {
-	routes := make([]transport.Route, min(maxShardCount, max(1, runtime.GOMAXPROCS(0)/cpusPerShard)))
+// startFrontends also returns the started frontends if it fails.
+func startFrontends(replica *member.Replica, options server.Options) ([]transport.Route, error) {
+	routes := make([]transport.Route, min(maxFrontendCount, max(1, runtime.GOMAXPROCS(0)/cpusPerFrontend)))
 	for index := range routes {
 		loop, err := transport.NewLoop(nil, transport.DefaultLimits())
 		if err != nil {
 			return routes[:index], err
 		}
-		routes[index] = transport.Route{Loop: loop, Accept: shard.New(loop, replica, options, newRandom()).Accept}
+		routes[index] = transport.Route{Loop: loop, Accept: frontend.New(loop, replica, options, newRandom()).Accept}
 	}
 	return routes, nil
 }

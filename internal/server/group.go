@@ -1,6 +1,6 @@
 package server
 
-// Group lists the servers of one process: a member's shards, or a broker's only server. The zero
+// Group lists the servers of one process: a member's frontends, or a broker's only server. The zero
 // value is empty. New adds to it, and it must not change once any of its servers has a connection.
 type Group struct {
 	servers []*Server

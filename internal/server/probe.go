@@ -76,7 +76,7 @@ func (c *connection) handleProbeReport(id uint64, body []byte) error {
 	return nil
 }
 
-// handleProbe starts a probe on every shard of a member. The member's own result follows those of all its children.
+// handleProbe starts a probe on every frontend of a member. The member's own result follows those of all its children.
 func (c *connection) handleProbe(id uint64) error {
 	s := c.server
 	if !c.isBroker() || s.fetcher != nil {
@@ -88,8 +88,8 @@ func (c *connection) handleProbe(id uint64) error {
 		}
 	}
 	remainingCount := s.options.Group.Size()
-	s.options.Group.VisitServers(func(shard *Server) {
-		results := shard.ProbeChildren(func(report *wire.ProbeReport) { s.loop.Post(func() { sendReport(report) }) })
+	s.options.Group.VisitServers(func(frontend *Server) {
+		results := frontend.ProbeChildren(func(report *wire.ProbeReport) { s.loop.Post(func() { sendReport(report) }) })
 		s.loop.Post(func() {
 			if remainingCount--; remainingCount == 0 {
 				results = append(results, s.DescribeSelf())

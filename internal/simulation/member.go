@@ -10,10 +10,10 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/frontend"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/shard"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -156,10 +156,10 @@ func (m *memberNode) startProcess() {
 		replicaLoop.Post(func() { replica.Stop(func() {}) })
 	})
 	replica.Subscribe(m)
-	for range s.settings.ShardCount {
+	for range s.settings.FrontendCount {
 		loop := process.NewLoop()
 		options := server.Options{Logger: config.Logger, AnnounceInterval: s.settings.AnnounceInterval}
-		loop.Listen(event.ServiceStore, shard.New(loop, replica, options, s.newRandom()).Accept)
+		loop.Listen(event.ServiceStore, frontend.New(loop, replica, options, s.newRandom()).Accept)
 	}
 	m.loop.Post(replica.Start)
 	m.loop.Listen(event.ServicePeer, replica.AcceptPeer)
@@ -198,7 +198,7 @@ func (m *memberNode) HealthChanged(health member.Health) {
 	if onElected := m.schedule.faults.onElected; onElected != nil && health.IsLeader && !m.health.IsLeader {
 		onElected(m)
 	}
-	if health.Term > m.health.Term && m.health.IsServing && m.snapshot.StagedBytes > 0 {
+	if health.LossCount > m.health.LossCount && m.health.IsServing && m.snapshot.StagedBytes > 0 {
 		m.schedule.coverage["election during a staged commit"]++
 	}
 	m.health = health

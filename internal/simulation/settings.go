@@ -14,7 +14,7 @@ import (
 
 // settings is the configuration of one schedule.
 type settings struct {
-	VoterCount, LearnerCount, ShardCount int
+	VoterCount, LearnerCount, FrontendCount int
 	// TreeDepth is the number of levels of brokers.
 	TreeDepth          int
 	CheckpointLogBytes int64
@@ -43,7 +43,7 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 	const millisecond = time.Millisecond
 	entries, tree, audit := server.ReadPathEntries, server.ReadPathTree, server.ReadPathAudit
 	drawn := settings{
-		VoterCount: 3 + 2*int(seed%2), LearnerCount: choose(random, 0, 0, 0, 0, 1), ShardCount: choose(random, 1, 2),
+		VoterCount: 3 + 2*int(seed%2), LearnerCount: choose(random, 0, 0, 0, 0, 1), FrontendCount: choose(random, 1, 2),
 		TreeDepth:          choose(random, 1, 2, 2, 3),
 		CheckpointLogBytes: choose[int64](random, 2<<10, 2<<10, 8<<10, 32<<10, 64<<10),
 		Limits: statemachine.Limits{

@@ -1,4 +1,4 @@
-package shard
+package frontend
 
 import (
 	"slices"
@@ -7,7 +7,7 @@ import (
 )
 
 // ReportResults implements member.ResultObserver.
-func (s *Shard) ReportResults(commits []statemachine.CommitEvent) {
+func (s *Frontend) ReportResults(commits []statemachine.CommitEvent) {
 	first := slices.IndexFunc(commits, func(commit statemachine.CommitEvent) bool { return s.calls.isOwnTag(commit.Tag) })
 	if first >= 0 {
 		s.loop.Post(func() { s.calls.answerCommits(commits[first:]) })

@@ -1,4 +1,4 @@
-package shard
+package frontend
 
 import (
 	"cmp"
@@ -9,7 +9,7 @@ import (
 )
 
 // Watch implements server.Backend by comparing snapshots of the history.
-func (s *Shard) Watch(message *wire.Watch, done func(*wire.WatchReply, error)) {
+func (s *Frontend) Watch(message *wire.Watch, done func(*wire.WatchReply, error)) {
 	// Only a comparison of several pages needs its snapshots to stay.
 	mustPin := message.Until != 0
 	before, err := s.findTree(message.Since, mustPin)
@@ -26,7 +26,7 @@ func (s *Shard) Watch(message *wire.Watch, done func(*wire.WatchReply, error)) {
 
 // findTree returns the tree at version. Members batch differently, so a version
 // from another member may lie inside one of this member's updates, and need a pin.
-func (s *Shard) findTree(version uint64, mustPin bool) (tree.Tree, error) {
+func (s *Frontend) findTree(version uint64, mustPin bool) (tree.Tree, error) {
 	if content, isPublished := s.replica.History().Lookup(version); isPublished && !mustPin {
 		return content, nil
 	}

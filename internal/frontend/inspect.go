@@ -1,4 +1,4 @@
-package shard
+package frontend
 
 import (
 	"holloway.example/rootcast/internal/event"
@@ -16,7 +16,7 @@ type inspectionQueue struct {
 }
 
 // Inspect implements server.Inspector.
-func (s *Shard) Inspect(message *wire.Inspect, done func(*wire.InspectReply, error)) {
+func (s *Frontend) Inspect(message *wire.Inspect, done func(*wire.InspectReply, error)) {
 	queue := &s.inspections
 	if queue.worker == nil {
 		queue.worker = s.loop.NewWorker()

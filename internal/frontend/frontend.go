@@ -1,5 +1,5 @@
-// Package shard serves brokers from a member's applied state, and turns their requests into proposals.
-package shard
+// Package frontend serves brokers from a member's applied state, and turns their requests into proposals.
+package frontend
 
 import (
 	"encoding/json"
@@ -15,13 +15,13 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// maxKeptItemBytes bounds the buffer that a shard keeps between lookups.
+// maxKeptItemBytes bounds the buffer that a frontend keeps between lookups.
 const maxKeptItemBytes = 1 << 20
 
-// Shard serves some of a member's connections from its applied state. Snapshots
-// are immutable, so shards read in parallel without locks. A Shard is a
+// Frontend serves some of a member's connections from its applied state. Snapshots
+// are immutable, so frontends read in parallel without locks. A Frontend is a
 // server.Backend, and its loop owns all of its state.
-type Shard struct {
+type Frontend struct {
 	loop    event.Loop
 	replica *member.Replica
 	server  *server.Server
@@ -40,13 +40,13 @@ type Shard struct {
 }
 
 var (
-	_ member.ResultObserver = (*Shard)(nil)
-	_ server.FetchForwarder = (*Shard)(nil)
+	_ member.ResultObserver = (*Frontend)(nil)
+	_ server.FetchForwarder = (*Frontend)(nil)
 )
 
-// New returns a shard that follows replica. Call it before Replica.Start.
-func New(loop event.Loop, replica *member.Replica, options server.Options, random *rand.Rand) *Shard {
-	s := &Shard{loop: loop, replica: replica}
+// New returns a frontend that follows replica. Call it before Replica.Start.
+func New(loop event.Loop, replica *member.Replica, options server.Options, random *rand.Rand) *Frontend {
+	s := &Frontend{loop: loop, replica: replica}
 	s.server = server.New(loop, s, options)
 	s.calls.init(s, random)
 	s.updates.init(s)
@@ -55,11 +55,11 @@ func New(loop event.Loop, replica *member.Replica, options server.Options, rando
 }
 
 // Accept implements event.Acceptor for event.ServiceStore.
-func (s *Shard) Accept(conn event.Conn, peer event.Peer) event.Handler {
+func (s *Frontend) Accept(conn event.Conn, peer event.Peer) event.Handler {
 	return connection{s.server.Accept(conn, peer), &s.updates}
 }
 
-// connection brings the shard up to date before each request.
+// connection brings the frontend up to date before each request.
 type connection struct {
 	event.Handler
 	updates *updateQueue
@@ -71,9 +71,9 @@ func (c connection) HandleFrame(frame []byte) {
 }
 
 // Applied implements member.Observer.
-func (s *Shard) Applied(update *statemachine.Update) { s.updates.add(update) }
+func (s *Frontend) Applied(update *statemachine.Update) { s.updates.add(update) }
 
-func (s *Shard) handleUpdate(update *statemachine.Update) {
+func (s *Frontend) handleUpdate(update *statemachine.Update) {
 	previousTree := s.applied.Tree
 	s.applied = update.Snapshot
 	// A replica that was reset may replay from an older version, which a server must never serve after a newer one.
@@ -94,17 +94,17 @@ func (s *Shard) handleUpdate(update *statemachine.Update) {
 }
 
 // needsEveryUpdate reports whether something waits for an update that its commands' tags do not identify.
-func (s *Shard) needsEveryUpdate() bool {
+func (s *Frontend) needsEveryUpdate() bool {
 	return s.server.HasVersionWaiters() || s.server.HasWatches() || len(s.calls.indexWaiters) > 0 || len(s.calls.keyWaiters) > 0
 }
 
 // HealthChanged implements member.Observer.
-func (s *Shard) HealthChanged(health member.Health) {
+func (s *Frontend) HealthChanged(health member.Health) {
 	s.loop.Post(func() {
 		s.updates.drainOncePerBatch()
 		previous := s.health
 		s.health = health
-		if health.Term != previous.Term || health.IsServing != previous.IsServing {
+		if health.LossCount != previous.LossCount || health.IsServing != previous.IsServing {
 			s.calls.failProposals(noDeadline, "the leader changed")
 			s.publishHead()
 		}
@@ -114,7 +114,7 @@ func (s *Shard) HealthChanged(health member.Health) {
 	})
 }
 
-func (s *Shard) publishHead() {
+func (s *Frontend) publishHead() {
 	switch {
 	case !s.health.IsServing || s.applied.Store == 0:
 		if s.server.Store() != 0 {
@@ -132,12 +132,12 @@ func newSnapshot(version uint64, content tree.Tree) server.Snapshot {
 }
 
 // DescribeQuorum implements server.Backend.
-func (s *Shard) DescribeQuorum() (time.Duration, string) {
+func (s *Frontend) DescribeQuorum() (time.Duration, string) {
 	return s.health.QuorumAge, s.health.LeaderName
 }
 
 // LookupKeys implements server.Backend.
-func (s *Shard) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int {
+func (s *Frontend) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int {
 	if cap(s.itemData) > maxKeptItemBytes {
 		s.itemData = nil
 	}
@@ -147,7 +147,7 @@ func (s *Shard) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int 
 }
 
 // OpenView implements server.Backend. Most nodes of a recent snapshot are still in the newest tree.
-func (s *Shard) OpenView(version uint64, locator wire.Locator) (tree.View, error) {
+func (s *Frontend) OpenView(version uint64, locator wire.Locator) (tree.View, error) {
 	if view, isFound := s.applied.Tree.Locate(locator.Hash, locator.Key); isFound {
 		return view, nil
 	}
@@ -162,21 +162,21 @@ func (s *Shard) OpenView(version uint64, locator wire.Locator) (tree.View, error
 }
 
 // ForwardFetch implements server.FetchForwarder.
-func (s *Shard) ForwardFetch(message *wire.Fetch, cause error, done func(*server.ForwardedReply, error)) {
+func (s *Frontend) ForwardFetch(message *wire.Fetch, cause error, done func(*server.ForwardedReply, error)) {
 	s.replica.ForwardFetch(message, cause, func(reply *server.ForwardedReply, err error) {
 		s.loop.Post(func() { done(reply, err) })
 	})
 }
 
 // CountFetch implements server.Backend.
-func (s *Shard) CountFetch(nodeCount int) {
+func (s *Frontend) CountFetch(nodeCount int) {
 	counters := s.replica.Counters()
 	counters.FetchRequests.Add(1)
 	counters.FetchedNodes.Add(uint64(nodeCount))
 }
 
 // Pin implements server.Backend.
-func (s *Shard) Pin(version uint64, done func(server.Snapshot, error)) {
+func (s *Frontend) Pin(version uint64, done func(server.Snapshot, error)) {
 	content, err := s.replica.History().Pin(version, s.loop.Now())
 	if err != nil {
 		done(server.Snapshot{}, err)
@@ -186,7 +186,7 @@ func (s *Shard) Pin(version uint64, done func(server.Snapshot, error)) {
 }
 
 // CollectStatus implements server.Backend.
-func (s *Shard) CollectStatus(_ *wire.Status, done func(*wire.StatusReply, error)) {
+func (s *Frontend) CollectStatus(_ *wire.Status, done func(*wire.StatusReply, error)) {
 	s.replica.CollectStatus(func(status kv.Status) {
 		s.loop.Post(func() {
 			encoded, err := json.Marshal(status)

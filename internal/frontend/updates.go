@@ -1,4 +1,4 @@
-package shard
+package frontend
 
 import (
 	"sync"
@@ -8,19 +8,19 @@ import (
 	"holloway.example/rootcast/internal/statemachine"
 )
 
-// maxUpdateDelay bounds how long an update that nothing waits for stays in a shard's queue.
+// maxUpdateDelay bounds how long an update that nothing waits for stays in a frontend's queue.
 const maxUpdateDelay = 10 * time.Millisecond
 
-// updateQueue passes updates from the apply worker to a shard. A wakeup costs more
-// than an update, so the shard is woken only for one that it waits for. It takes
+// updateQueue passes updates from the apply worker to a frontend. A wakeup costs more
+// than an update, so the frontend is woken only for one that it waits for. It takes
 // the others, in order, before its next request or after maxUpdateDelay.
 //
-// Invariant: while isLazy is set, the timer is running and nothing in the shard
+// Invariant: while isLazy is set, the timer is running and nothing in the frontend
 // waits for an update, other than for barriers and renewals.
 type updateQueue struct {
-	shard *Shard
-	timer event.Timer
-	// These belong to the shard's loop.
+	frontend *Frontend
+	timer    event.Timer
+	// These belong to the frontend's loop.
 	isTimerRunning, hasDrained bool
 	finishBatch                func()
 
@@ -29,8 +29,8 @@ type updateQueue struct {
 	isLazy, isWaking bool
 }
 
-func (q *updateQueue) init(s *Shard) {
-	q.shard = s
+func (q *updateQueue) init(s *Frontend) {
+	q.frontend = s
 	q.timer = s.loop.NewTimer(func() {
 		q.isTimerRunning = false
 		q.drain()
@@ -58,7 +58,7 @@ func (q *updateQueue) add(update *statemachine.Update) {
 func (q *updateQueue) wakeLocked() {
 	if !q.isWaking {
 		q.isWaking = true
-		q.shard.loop.Post(q.drain)
+		q.frontend.loop.Post(q.drain)
 	}
 }
 
@@ -72,14 +72,14 @@ func (q *updateQueue) drainOncePerBatch() {
 func (q *updateQueue) drain() {
 	if !q.hasDrained {
 		q.hasDrained = true
-		q.shard.loop.Defer(q.finishBatch)
+		q.frontend.loop.Defer(q.finishBatch)
 	}
 	q.mutex.Lock()
 	updates := q.updates
 	q.updates, q.isWaking = nil, false
 	q.mutex.Unlock()
 	for _, update := range updates {
-		q.shard.handleUpdate(update)
+		q.frontend.handleUpdate(update)
 	}
 	if len(updates) > 0 && !q.isTimerRunning {
 		q.isTimerRunning = true

@@ -1,4 +1,4 @@
-package shard
+package frontend
 
 import (
 	"maps"
@@ -17,7 +17,7 @@ import (
 
 const (
 	noDeadline = time.Duration(math.MaxInt64)
-	// callSweepInterval is how often a shard fails the calls that are past their deadlines.
+	// callSweepInterval is how often a frontend fails the calls that are past their deadlines.
 	callSweepInterval = time.Second
 	// maxBatchBytes is the size at which a batch is proposed without waiting for the end of the events.
 	// With one more small commit, Propose still copies it, so its buffer is reused.
@@ -42,7 +42,7 @@ type barrierWaiter struct {
 	done     func(*wire.ArriveReply, error)
 }
 
-// indexWaiter is a confirmed read that waits for the shard to apply index.
+// indexWaiter is a confirmed read that waits for the frontend to apply index.
 type indexWaiter struct {
 	index    uint64
 	deadline time.Duration
@@ -55,10 +55,10 @@ type keyWaiter struct {
 	done     func(*wire.ReadReply, error)
 }
 
-// callTable holds a shard's calls that wait for the log. Commands are matched to
-// their results by tag; tags start at a random value, so no two shards share one.
+// callTable holds a frontend's calls that wait for the log. Commands are matched to
+// their results by tag; tags start at a random value, so no two frontends share one.
 type callTable struct {
-	shard    *Shard
+	frontend *Frontend
 	firstTag uint64 // immutable
 	// batch holds the commands with tags above proposedTag, up to lastTag.
 	batch                []byte
@@ -74,16 +74,16 @@ type callTable struct {
 	isSweepScheduled bool
 }
 
-func (c *callTable) init(s *Shard, random *rand.Rand) {
+func (c *callTable) init(s *Frontend, random *rand.Rand) {
 	firstTag := random.Uint64() >> 1
 	*c = callTable{
-		shard: s, firstTag: firstTag, proposedTag: firstTag, lastTag: firstTag, sweepTimer: s.loop.NewTimer(c.sweep),
+		frontend: s, firstTag: firstTag, proposedTag: firstTag, lastTag: firstTag, sweepTimer: s.loop.NewTimer(c.sweep),
 		proposals: map[uint64]pendingProposal{}, barriers: map[string][]barrierWaiter{}, keyWaiters: map[string]keyWaiter{},
 	}
 }
 
 // Commit implements server.Backend.
-func (s *Shard) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func()) {
+func (s *Frontend) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func()) {
 	isLarge := len(message.Body) > wire.MaxSmallCommitBytes
 	if isLarge {
 		s.calls.proposeBatch()
@@ -104,7 +104,7 @@ func (s *Shard) Commit(message *wire.Commit, done func(*wire.CommitReply, error)
 // proposeSharedCommit copies body, which is part of a shared frame, off the loop. tag must be the only one that is not proposed.
 func (c *callTable) proposeSharedCommit(tag uint64, body []byte) {
 	if c.copyWorker == nil {
-		c.copyWorker = c.shard.loop.NewWorker()
+		c.copyWorker = c.frontend.loop.NewWorker()
 	}
 	c.proposedTag = tag
 	var batch []byte
@@ -117,7 +117,7 @@ func (c *callTable) proposeSharedCommit(tag uint64, body []byte) {
 }
 
 // Arrive implements server.Backend.
-func (s *Shard) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
+func (s *Frontend) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
 	now := s.loop.Now()
 	waiter := barrierWaiter{deadline: now + message.Timeout - wire.HoldsReplyMargin, done: done}
 	proposal := pendingProposal{deadline: now + arrivalProposalTimeout, arrival: waiter}
@@ -133,13 +133,13 @@ func (s *Shard) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error))
 }
 
 // Renew implements server.Backend.
-func (s *Shard) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
+func (s *Frontend) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
 	tag := s.calls.addProposal(pendingProposal{deadline: s.loop.Now() + message.Timeout, onRenewal: done})
 	s.calls.batch = statemachine.AppendRenewal(s.calls.batch, tag, message)
 }
 
 // Confirm implements server.Backend.
-func (s *Shard) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
+func (s *Frontend) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
 	finish := func(err error) {
 		reply := &wire.ConfirmReply{Version: s.applied.Version}
 		switch {
@@ -166,12 +166,12 @@ func (s *Shard) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, err
 }
 
 // WaitForKey implements server.Backend.
-func (s *Shard) WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error)) {
+func (s *Frontend) WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error)) {
 	s.calls.keyWaiters[string(message.Key)] = keyWaiter{s.loop.Now() + message.Timeout, done}
 	s.calls.scheduleSweep()
 }
 
-// isOwnTag reports whether tag is in this shard's range. It is safe from any goroutine.
+// isOwnTag reports whether tag is in this frontend's range. It is safe from any goroutine.
 func (c *callTable) isOwnTag(tag uint64) bool { return tag-c.firstTag < 1<<48 }
 
 // addProposal returns the tag of the command that the caller then appends to the batch.
@@ -180,7 +180,7 @@ func (c *callTable) addProposal(proposal pendingProposal) uint64 {
 		c.proposeBatch()
 	}
 	if len(c.batch) == 0 {
-		c.shard.loop.Defer(c.proposeBatch)
+		c.frontend.loop.Defer(c.proposeBatch)
 	}
 	c.lastTag++
 	c.proposals[c.lastTag] = proposal
@@ -201,8 +201,8 @@ func (c *callTable) proposeBatch() {
 }
 
 func (c *callTable) proposeCommands(batch []byte, firstTag, lastTag uint64) {
-	c.shard.replica.Propose(batch, func(refusal error) {
-		c.shard.loop.Post(func() {
+	c.frontend.replica.Propose(batch, func(refusal error) {
+		c.frontend.loop.Post(func() {
 			for tag := firstTag; tag <= lastTag; tag++ {
 				c.failProposal(tag, refusal, refusal)
 			}
@@ -222,7 +222,7 @@ func (c *callTable) failProposal(tag uint64, commitErr, idempotentErr error) {
 	case !isKnown:
 	case proposal.onCommit != nil:
 		if proposal.isLarge {
-			c.shard.replica.Withdraw(tag)
+			c.frontend.replica.Withdraw(tag)
 		}
 		proposal.onCommit(nil, commitErr)
 	case proposal.onRenewal != nil:
@@ -295,7 +295,7 @@ func (c *callTable) finishIndexWaiters(isFinished func(indexWaiter) bool, err er
 
 func (c *callTable) handleUpdate(update *statemachine.Update) {
 	if update.IsReset {
-		// Health.Term fails the proposals whose entries were skipped. Later ones still get their results.
+		// Health.LossCount fails the proposals whose entries were skipped. Later ones still get their results.
 		c.failWaiters(noDeadline, "the member replaced its state")
 	}
 	for index := range update.Renewals {
@@ -348,8 +348,8 @@ func (c *callTable) scheduleSweep() {
 func (c *callTable) sweep() {
 	c.isSweepScheduled = false
 	const reason = "the log did not advance in time"
-	c.failProposals(c.shard.loop.Now(), reason)
-	c.failWaiters(c.shard.loop.Now(), reason)
+	c.failProposals(c.frontend.loop.Now(), reason)
+	c.failWaiters(c.frontend.loop.Now(), reason)
 	if len(c.proposals)+len(c.barriers)+len(c.indexWaiters)+len(c.keyWaiters) > 0 {
 		c.scheduleSweep()
 	}

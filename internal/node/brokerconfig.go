@@ -1,0 +1,48 @@
+package node
+
+import (
+	"cmp"
+	"log/slog"
+	"os"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/event"
+)
+
+// BuildBrokerConfig completes o.Broker with the position of self in the tree.
+func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.Broker) broker.Config {
+	parents := cluster.ListParents(self)
+	for index, parent := range parents {
+		parents[index].Address = cmp.Or(o.PeerAddresses[parent.Name], parent.Address)
+	}
+	config := o.Broker
+	config.Parents, config.IsRelay = parents, self.IsRelay
+	// Without relays the members have few children, and a read from the leader is fresh soonest.
+	config.AvoidLeader = self.IsRelay && self.Depth == 1
+	config.MemberChildCount = cluster.CountMemberChildren()
+	config.Server.HasLeafWindow = !self.IsRelay && self.Depth == 1
+	// Filtering moves work to the parent, which a member has no cores for.
+	config.FilterAnnouncements = config.FilterAnnouncements && self.Depth > 1
+	config.Server.OwnerUID, config.Server.AnnounceInterval = uint32(os.Geteuid()), o.AnnounceInterval
+	config.LoadTopology = o.loadTopology
+	config.OnReady = func() { slog.Info("broker is serving") }
+	return config
+}
+
+// loadTopology reads the cluster file for each survey, since a broker does not keep its 4,000 names in memory.
+func (o *Options) loadTopology() (broker.Topology, error) {
+	cluster, err := config.Load(o.ClusterFile)
+	if err != nil {
+		return broker.Topology{}, err
+	}
+	topology := broker.Topology{PreferredParents: make(map[string]string, len(cluster.Brokers))}
+	for _, member := range cluster.Members {
+		address := cmp.Or(o.PeerAddresses[member.Name], member.Address)
+		topology.Members = append(topology.Members, event.Endpoint{Name: member.Name, Address: address, Service: event.ServiceStore})
+	}
+	for index := range cluster.Brokers {
+		topology.PreferredParents[cluster.Brokers[index].Name] = cluster.ListParents(&cluster.Brokers[index])[0].Name
+	}
+	return topology, nil
+}
