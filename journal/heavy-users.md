@@ -45,6 +45,7 @@ Together, beside values: p99 17 ms (15 to 26), from 23 (21 to 24). Beside a stor
 
 - **A storm still misses the goal.** Its worst second has a collection in the generator, whose process holds both the storm's 64 readers and the other jobs: 7 ms stopped,
   and 32 ms of marking. Reusing the client's page buffers halves that garbage, and showed no gain in this figure.
+- **Beside the largest commits, p50 missed its goal** in four of five runs on the loaded host: 6.6 to 17 ms. Without these changes it was 7.9, and 35 with 8% steal. That was not traced.
 - **The storm that ran alone was paced.** It made replies late, leaves then probed their relays, and the relays counted the probes as other jobs' requests.
 - Tried in single runs on a loaded host, and not kept: fetch replies of 192 KiB, and pauses twice as long. Both cut the storm's rate, to between 33% and 69%, with no clear gain.
   A bound of 8 MiB on uncommitted fragments, in place of 2, did not shorten the bulk load.
