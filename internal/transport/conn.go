@@ -138,7 +138,7 @@ func dialSocket(ctx context.Context, authenticator *Authenticator, endpoint even
 		return nil, errors.New("the event loop has no authenticator")
 	}
 	config, outcome := authenticator.newClientSession(endpoint)
-	stream, err := (&net.Dialer{Control: limitSegmentSize}).DialContext(ctx, "tcp", endpoint.Address)
+	stream, err := newDialer(endpoint.Service).DialContext(ctx, "tcp", endpoint.Address)
 	if err != nil {
 		return nil, err
 	}
