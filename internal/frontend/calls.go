@@ -9,7 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/member"
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
@@ -21,7 +21,7 @@ const (
 	callSweepInterval = time.Second
 	// maxBatchBytes is the size at which a batch is proposed without waiting for the end of the events.
 	// With one more small commit, Propose still copies it, so its buffer is reused.
-	maxBatchBytes = member.MaxCopiedBatchBytes - wire.MaxSmallCommitBytes
+	maxBatchBytes = base.MaxCopiedBatchBytes - wire.MaxSmallCommitBytes
 	// arrivalProposalTimeout bounds the wait for an arrival's entry.
 	arrivalProposalTimeout = 3 * time.Second
 )
@@ -194,7 +194,7 @@ func (c *callTable) proposeBatch() {
 	}
 	batch, firstTag, lastTag := c.batch, c.proposedTag+1, c.lastTag
 	c.batch, c.proposedTag = nil, lastTag
-	if len(batch) <= member.MaxCopiedBatchBytes {
+	if len(batch) <= base.MaxCopiedBatchBytes {
 		c.batch = batch[:0] // Propose copies it.
 	}
 	c.proposeCommands(batch, firstTag, lastTag)

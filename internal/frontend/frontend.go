@@ -9,6 +9,8 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member"
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/pinshare"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/tree"
@@ -40,7 +42,7 @@ type Frontend struct {
 }
 
 var (
-	_ member.ResultObserver = (*Frontend)(nil)
+	_ apply.ResultObserver  = (*Frontend)(nil)
 	_ server.FetchForwarder = (*Frontend)(nil)
 )
 
@@ -51,6 +53,7 @@ func New(loop event.Loop, replica *member.Replica, options server.Options, rando
 	s.calls.init(s, random)
 	s.updates.init(s)
 	replica.Subscribe(s)
+	replica.SetFetchAnswerer(answerForwardedFetch)
 	return s
 }
 
@@ -163,9 +166,14 @@ func (s *Frontend) OpenView(version uint64, locator wire.Locator) (tree.View, er
 
 // ForwardFetch implements server.FetchForwarder.
 func (s *Frontend) ForwardFetch(message *wire.Fetch, cause error, done func(*server.ForwardedReply, error)) {
-	s.replica.ForwardFetch(message, cause, func(reply *server.ForwardedReply, err error) {
-		s.loop.Post(func() { done(reply, err) })
+	s.replica.ForwardFetch(message, cause, func(reply *pinshare.Reply, err error) {
+		s.loop.Post(func() { done((*server.ForwardedReply)(reply), err) })
 	})
+}
+
+func answerForwardedFetch(message *wire.Fetch, content tree.Tree) (pinshare.Reply, error) {
+	reply, err := server.AnswerForwardedFetch(message, content)
+	return pinshare.Reply(reply), err
 }
 
 // CountFetch implements server.Backend.

@@ -45,7 +45,7 @@ func handleOnAnyMember[Request admin.Request](serve func(*Replica, *adminCall, R
 		decoder := json.NewDecoder(bytes.NewReader(body))
 		decoder.DisallowUnknownFields()
 		if err := decoder.Decode(&request); err != nil {
-			call.finish(kv.Errorf(kv.CodeInvalidArgument, "member %q cannot decode the request, and may run an older release: %v", r.config.Name, err))
+			call.finish(kv.Errorf(kv.CodeInvalidArgument, "member %q cannot decode the request, and may run an older release: %v", r.env.Config.Name, err))
 			return
 		}
 		serve(r, call, request)
@@ -98,11 +98,11 @@ func (a *adminCall) HandleFrame(frame []byte) {
 	var force admin.ForceFrame
 	var request admin.RequestFrame
 	switch {
-	case frame[0] == admin.ProtocolVersion && r.codec.Parse(frame, &request) == nil:
+	case frame[0] == admin.ProtocolVersion && r.network.Codec.Parse(frame, &request) == nil:
 		a.dispatchRequest(request)
 	case a.peer.Role != event.RoleAdmin:
 		a.refuseRole()
-	case frame[0] == admin.ForceProtocolVersion && r.codec.Parse(frame, &force) == nil:
+	case frame[0] == admin.ForceProtocolVersion && r.network.Codec.Parse(frame, &force) == nil:
 		r.forceRecover(force.NewStore, a.finish)
 	default:
 		a.finish(kv.Errorf(kv.CodeInvalidArgument, "request %.32q is not in protocol version %d", frame, admin.ProtocolVersion))
@@ -120,7 +120,7 @@ func (a *adminCall) dispatchRequest(request admin.RequestFrame) {
 	case a.peer.Role != event.RoleAdmin && !isSchedulerRequest:
 		a.refuseRole()
 	case index < 0:
-		a.finish(kv.Errorf(kv.CodeInvalidArgument, "member %q does not know request %.32q, and may run an older release", a.replica.config.Name, request.Kind))
+		a.finish(kv.Errorf(kv.CodeInvalidArgument, "member %q does not know request %.32q, and may run an older release", a.replica.env.Config.Name, request.Kind))
 	default:
 		adminHandlers[index].serve(a.replica, a, request.Body)
 	}
@@ -144,7 +144,7 @@ func (a *adminCall) finish(err error) {
 	if err != nil {
 		result = wire.NewError(err)
 	}
-	a.conn.Send(a.replica.codec.Append(nil, result))
+	a.conn.Send(a.replica.network.Codec.Append(nil, result))
 	a.close()
 }
 
@@ -160,7 +160,7 @@ func finishWithResult[Result any](call *adminCall, result Result) {
 // redirectToLeader ends a call that was not executed.
 func (a *adminCall) redirectToLeader() {
 	r := a.replica
-	for _, peer := range r.peers {
+	for _, peer := range r.network.Peers {
 		if peer.Name != r.health.LeaderName {
 			continue
 		}
@@ -170,5 +170,5 @@ func (a *adminCall) redirectToLeader() {
 			return
 		}
 	}
-	a.finish(kv.Errorf(kv.CodeUnavailable, "member %q knows no serving leader", r.config.Name))
+	a.finish(kv.Errorf(kv.CodeUnavailable, "member %q knows no serving leader", r.env.Config.Name))
 }

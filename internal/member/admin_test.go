@@ -6,6 +6,7 @@ import (
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member/peernet"
 )
 
 type laterRequest struct{}
@@ -38,7 +39,7 @@ func TestFollowerRedirectsAdminRequestToLeader(t *testing.T) {
 	loop := c.world.NewProcess(event.Peer{Role: event.RoleAdmin, Name: "operator"}).NewLoop()
 	loop.Post(func() {
 		loop.Dial(event.Endpoint{Name: follower.name, Address: follower.name, Service: event.ServiceAdmin}, recorder).
-			Send(new(frameCodec).Append(nil, &admin.RequestFrame{Protocol: admin.ProtocolVersion, Kind: "transfer-leader", Body: []byte("{}")}))
+			Send(new(peernet.Codec).Append(nil, &admin.RequestFrame{Protocol: admin.ProtocolVersion, Kind: "transfer-leader", Body: []byte("{}")}))
 	})
 	c.waitUntil("the call ends", func() bool { return recorder.isClosed })
 	var target admin.Redirect

@@ -32,8 +32,8 @@ func (a *adminCommands) init(r *Replica) {
 // propose submits the command that encode returns, whose outcome must be a CommitEvent with tag.
 func (a *adminCommands) propose(call *adminCall, encode func(tag uint64) []byte) {
 	r := a.replica
-	tag := r.config.Random.Uint64() | 1<<63 // above the frontends' tags
-	a.pending[tag] = pendingCommand{call, r.lossCount}
+	tag := r.env.Config.Random.Uint64() | 1<<63 // above the frontends' tags
+	a.pending[tag] = pendingCommand{call, r.env.Counters.LossCount}
 	a.hasPending.Store(true)
 	r.Propose(encode(tag), func(err error) { a.finishCommand(tag, &wire.CommitReply{}, err) })
 }
@@ -49,14 +49,14 @@ func (a *adminCommands) finishCommand(tag uint64, reply *wire.CommitReply, err e
 	case reply.Result != kv.CodeOK:
 		command.call.finish(&kv.Error{Code: reply.Result, Message: reply.Message})
 	default:
-		finishWithResult(command.call, kv.Token{Store: a.replica.identity.store, Version: reply.Version})
+		finishWithResult(command.call, kv.Token{Store: a.replica.known.Self.Store, Version: reply.Version})
 	}
 }
 
 // Applied implements Observer.
 func (a *adminCommands) Applied(update *statemachine.Update) {
 	if a.hasPending.Load() {
-		a.replica.loop.Post(func() {
+		a.replica.env.Loop.Post(func() {
 			for index := range update.Commits {
 				a.finishCommand(update.Commits[index].Tag, &update.Commits[index].Reply, nil)
 			}

@@ -6,6 +6,9 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/datadir"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/storage"
@@ -49,13 +52,13 @@ func (c *consensus) startAppend() {
 		if message.GetSnapshot() != nil {
 			entries, received = nil, c.reception
 		}
-		entries = mergeEntries(entries, message.GetEntries())
+		entries = base.MergeEntries(entries, message.GetEntries())
 	}
 	hardState := a.hardState
 	switch {
 	case received != nil:
 		c.writeLog(func() error {
-			return c.store.Install(storage.Installation{Checkpoint: received.writer, HardState: hardState, Entries: entries})
+			return c.Store.Install(storage.Installation{Checkpoint: received.writer, HardState: hardState, Entries: entries})
 		}, func() {
 			c.adoptReception(received)
 			c.finishAppend(entries, messages)
@@ -66,46 +69,38 @@ func (c *consensus) startAppend() {
 			finish()
 			finish = func() {}
 		}
-		c.writeLog(func() error { return c.store.Append(hardState, entries) }, finish)
+		c.writeLog(func() error { return c.Store.Append(hardState, entries) }, finish)
 	default:
 		c.deliverResponses(messages)
 	}
-}
-
-// mergeEntries appends next to entries, and drops those that it overwrites.
-func mergeEntries(entries, next []*raftpb.Entry) []*raftpb.Entry {
-	for len(next) > 0 && len(entries) > 0 && entries[len(entries)-1].GetIndex() >= next[0].GetIndex() {
-		entries = entries[:len(entries)-1]
-	}
-	return append(entries, next...)
 }
 
 // writeLog runs write, which must store appender.hardState, on the disk worker.
 func (c *consensus) writeLog(write func() error, done func()) {
 	a := &c.appender
 	a.isWriting, a.ticks, a.written = true, 0, a.hardState
-	startTime := c.loop.Now()
+	startTime := c.Loop.Now()
 	var disk rejoin.Disk
 	var err error
-	c.replica.diskWorker.Do(func() {
+	c.replica.env.DiskWorker.Do(func() {
 		if err = write(); err == nil {
-			disk, err = describeDisk(c.store)
+			disk, err = datadir.Describe(c.Store)
 		}
 	}, func() {
-		if c.isStopped {
+		if c.IsStopped {
 			return
 		}
 		if err != nil {
 			c.replica.suspend(fmt.Errorf("write log: %w", err))
 			return
 		}
-		c.replica.durable = disk
-		c.replica.counters.LogSyncs.Add(1)
-		c.replica.counters.logSyncDurations.Observe(c.loop.Now() - startTime)
+		c.replica.disk.Durable = disk
+		c.replica.env.Counters.LogSyncs.Add(1)
+		c.replica.env.Counters.LogSyncDurations.Observe(c.Loop.Now() - startTime)
 		a.isWriting, a.ticks = false, 0
 		done()
 		c.prepareSegment()
-		c.scheduleFlush()
+		c.ScheduleFlush()
 	})
 }
 
@@ -116,14 +111,14 @@ func (c *consensus) finishAppend(entries []*raftpb.Entry, messages []*raftpb.Mes
 
 func (c *consensus) prepareSegment() {
 	a := &c.appender
-	if a.isPreparingSegment || !c.store.NeedsSegment() {
+	if a.isPreparingSegment || !c.Store.NeedsSegment() {
 		return
 	}
 	a.isPreparingSegment = true
-	c.runBackground(func() {
+	c.RunBackground(func() {
 		// Appends still work without a prepared file, and report a full disk themselves.
-		if err := c.store.PrepareSegment(); err != nil {
-			c.logger.Debug("preparing a log file failed", "error", err)
+		if err := c.Store.PrepareSegment(); err != nil {
+			c.Logger.Debug("preparing a log file failed", "error", err)
 		}
 	}, func() { a.isPreparingSegment = false })
 }
@@ -135,7 +130,7 @@ func (c *consensus) tickAppender() {
 		// If every disk is slow, a handover would only add an election.
 		isOutpaced := c.hardState.GetCommit() > c.log.lastIndex
 		if a.ticks%stalledDiskTicks == 0 && isOutpaced {
-			c.logger.Warn("log write is stalled", "duration", time.Duration(a.ticks)*c.config.TickInterval)
+			c.Logger.Warn("log write is stalled", "duration", time.Duration(a.ticks)*c.Config.TickInterval)
 			c.transferLeadership(reasonStalledDisk)
 		}
 		return
@@ -143,10 +138,10 @@ func (c *consensus) tickAppender() {
 	// Raft does not need a durable commit index. It lets a restarted member serve what it served before.
 	if hardState := a.hardState; a.ticks >= commitSyncTicks && hardState.GetCommit() > a.written.GetCommit() {
 		c.writeLog(func() error {
-			if err := c.store.Append(hardState, nil); err != nil {
+			if err := c.Store.Append(hardState, nil); err != nil {
 				return err
 			}
-			return c.store.Sync()
+			return c.Store.Sync()
 		}, func() {})
 	}
 }
@@ -159,13 +154,13 @@ type acknowledgment struct {
 
 // admitAcknowledgment drops a repetition within one tick. Raft answers each new commit index with
 // one, which would cost the leader a wakeup. If the first was lost, a later heartbeat causes another.
-func (c *consensus) admitAcknowledgment(peer *peerState, message *raftpb.Message) bool {
+func (c *consensus) admitAcknowledgment(peer *peernet.Peer, message *raftpb.Message) bool {
 	last := &c.remotes[peer].lastAcknowledgment
 	if message.GetReject() {
 		*last = acknowledgment{}
 		return true
 	}
 	previous := *last
-	*last = acknowledgment{term: message.GetTerm(), index: message.GetIndex(), tick: c.replica.tickCount}
+	*last = acknowledgment{term: message.GetTerm(), index: message.GetIndex(), tick: c.replica.env.TickCount}
 	return *last != previous
 }

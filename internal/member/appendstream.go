@@ -6,6 +6,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/member/base"
 )
 
 // appendStream holds the leader's appends for a lagging follower, and releases them within the credit. To Raft,
@@ -46,7 +47,7 @@ func (s *appendStream) holdAppend(message *raftpb.Message, lagIndex uint64) bool
 }
 
 func (s *appendStream) recordSent(message *raftpb.Message) {
-	byteCount := measureEntries(message.GetEntries())
+	byteCount := base.MeasureEntries(message.GetEntries())
 	if byteCount > 0 && (len(s.sent) == 0 || s.sent[len(s.sent)-1].lastIndex < getLastIndex(message)) {
 		s.sent, s.sentBytes = append(s.sent, sentAppend{getLastIndex(message), byteCount}), s.sentBytes+byteCount
 	}
@@ -63,17 +64,17 @@ func (s *appendStream) recordResponse(response *raftpb.Message) {
 }
 
 func (s *appendStream) observeLogGrowth(byteCount int) {
-	s.guaranteedBytes = min(s.guaranteedBytes, measureEntries(s.held[0].GetEntries())) + byteCount + byteCount/4
+	s.guaranteedBytes = min(s.guaranteedBytes, base.MeasureEntries(s.held[0].GetEntries())) + byteCount + byteCount/4
 }
 
 func (s *appendStream) mayRelease(credit *flow.Credit, now time.Duration) bool {
-	return credit.RequestBytes(s.sentBytes, now) > 0 || s.guaranteedBytes >= measureEntries(s.held[0].GetEntries())
+	return credit.RequestBytes(s.sentBytes, now) > 0 || s.guaranteedBytes >= base.MeasureEntries(s.held[0].GetEntries())
 }
 
 func (s *appendStream) popAppend() *raftpb.Message {
 	message := s.held[0]
 	s.held[0], s.held = nil, s.held[1:]
-	s.guaranteedBytes = max(s.guaranteedBytes-measureEntries(message.GetEntries()), 0)
+	s.guaranteedBytes = max(s.guaranteedBytes-base.MeasureEntries(message.GetEntries()), 0)
 	return message
 }
 
@@ -103,13 +104,13 @@ func (m *creditMeter) observeCommitIndex(commitIndex uint64, now time.Duration) 
 
 // releaseAppends sends the held appends that the credit allows, or all if commits wait for a lagging voter.
 func (c *consensus) releaseAppends() {
-	for _, peer := range c.replica.peers {
+	for _, peer := range c.replica.network.Peers {
 		for s := &c.remotes[peer].appends; len(s.held) > 0; {
-			if !s.mayRelease(&c.credit.Credit, c.loop.Now()) && (peer.IsLearner || c.hasCurrentQuorum()) {
-				c.replica.counters.AppendWaits.Add(1)
+			if !s.mayRelease(&c.credit.Credit, c.Loop.Now()) && (peer.IsLearner || c.hasCurrentQuorum()) {
+				c.replica.env.Counters.AppendWaits.Add(1)
 				break
 			}
-			c.credit.RecordSent(measureEntries(s.held[0].GetEntries()))
+			c.credit.RecordSent(base.MeasureEntries(s.held[0].GetEntries()))
 			c.transmit(peer, s.popAppend())
 		}
 	}
@@ -117,24 +118,24 @@ func (c *consensus) releaseAppends() {
 
 func (c *consensus) hasCurrentQuorum() bool {
 	// A voter answers heartbeats while its disk is stalled or it receives a checkpoint. Only a late commit shows that.
-	if c.credit.sampleIndex != 0 && !c.isRecent(c.credit.sampleTime, c.config.getElectionTimeout()/2) {
+	if c.credit.sampleIndex != 0 && !c.IsRecent(c.credit.sampleTime, c.Config.GetElectionTimeout()/2) {
 		return false
 	}
 	currentCount := 1
-	for _, peer := range c.replica.peers {
-		if !peer.IsLearner && len(c.remotes[peer].appends.held) == 0 && c.isResponsive(peer.raftID) {
+	for _, peer := range c.replica.network.Peers {
+		if !peer.IsLearner && len(c.remotes[peer].appends.held) == 0 && c.isResponsive(peer.RaftID) {
 			currentCount++
 		}
 	}
-	return currentCount >= c.members.countQuorum()
+	return currentCount >= c.members.CountQuorum()
 }
 
 func (c *consensus) tickAppendStreams() {
 	c.credit.lagIndex, c.credit.tickCommitIndex = c.credit.tickCommitIndex, c.hardState.GetCommit()
-	for _, peer := range c.replica.peers {
+	for _, peer := range c.replica.network.Peers {
 		s := &c.remotes[peer].appends
 		s.stalledTicks++
-		if len(s.held) > 0 && s.stalledTicks%electionTicks == 0 && c.isResponsive(peer.raftID) {
+		if len(s.held) > 0 && s.stalledTicks%base.ElectionTicks == 0 && c.isResponsive(peer.RaftID) {
 			// If the follower has dropped the appends in flight, only a further one makes it say so.
 			c.transmit(peer, s.popAppend())
 		}

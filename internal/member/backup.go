@@ -8,6 +8,7 @@ import (
 	"holloway.example/rootcast/internal/backup"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/tree"
@@ -42,14 +43,14 @@ type backupStream struct {
 func (r *Replica) serveBackup(call *adminCall, request admin.BackupRequest) {
 	switch c := r.consensus; {
 	case c == nil || !c.isServing:
-		call.finish(errStopped)
+		call.finish(base.ErrStopped)
 	case c.isLeader() && !request.AllowLeader:
 		call.finish(kv.Errorf(kv.CodeUnavailable, "the member is the leader"))
 	case r.isSendingBackup:
 		call.finish(kv.Errorf(kv.CodeOverloaded, "the member is sending another backup"))
 	default:
-		s := &backupStream{consensus: c, call: call, progressTime: r.loop.Now()}
-		s.timer, r.isSendingBackup = r.loop.NewTimer(s.advance), true
+		s := &backupStream{consensus: c, call: call, progressTime: r.env.Loop.Now()}
+		s.timer, r.isSendingBackup = r.env.Loop.NewTimer(s.advance), true
 		r.Confirm(func(index uint64, err error) {
 			if s.minIndex = index; err != nil {
 				s.finish(err)
@@ -63,19 +64,19 @@ func (r *Replica) serveBackup(call *adminCall, request admin.BackupRequest) {
 func (s *backupStream) advance() {
 	r := s.consensus.replica
 	switch {
-	case s.consensus.isStopped:
-		s.finish(errStopped)
+	case s.consensus.IsStopped:
+		s.finish(base.ErrStopped)
 	case s.call.isClosed:
 		s.finish(kv.Errorf(kv.CodeUnavailable, "the administrator disconnected"))
-	case r.loop.Now()-s.progressTime > admin.StallTimeout:
+	case r.env.Loop.Now()-s.progressTime > admin.StallTimeout:
 		s.finish(kv.Errorf(kv.CodeUnavailable, "the backup made no progress for %s", admin.StallTimeout))
-	case r.machine.Load().State().Index < s.minIndex || s.call.conn.QueuedBytes() > 0:
+	case r.applier.GetMachine().State().Index < s.minIndex || s.call.conn.QueuedBytes() > 0:
 		s.timer.Reset(backupPollInterval)
 	case s.hasSentLast:
 		s.finish(nil)
 	default:
 		if s.bytesPerSecond == 0 {
-			s.captureState(r.machine.Load().State())
+			s.captureState(r.applier.GetMachine().State())
 		}
 		s.sendChunk()
 	}
@@ -83,8 +84,8 @@ func (s *backupStream) advance() {
 
 func (s *backupStream) captureState(state *statemachine.State) {
 	c := s.consensus
-	c.logger.Info("sending a backup", "administrator", s.call.peer.Name, "version", state.Version)
-	s.bytesPerSecond = max(c.config.CheckpointBytesPerSecond, int64(state.Tree.DataBytes())/maxCheckpointSeconds)
+	c.Logger.Info("sending a backup", "administrator", s.call.peer.Name, "version", state.Version)
+	s.bytesPerSecond = max(c.Config.CheckpointBytesPerSecond, int64(state.Tree.DataBytes())/maxCheckpointSeconds)
 	parts := c.splitTree(state.Tree)
 	// state and parts are released as they are sent, because they retain every node that later commits replace.
 	s.cursor.export = func(visit func(record []byte) error) (err error) {
@@ -102,10 +103,10 @@ func (s *backupStream) captureState(state *statemachine.State) {
 
 func (s *backupStream) sendChunk() {
 	r := s.consensus.replica
-	s.progressTime = r.loop.Now()
+	s.progressTime = r.env.Loop.Now()
 	var isLast bool
 	var err error
-	r.backgroundWorker.Do(func() {
+	r.env.BackgroundWorker.Do(func() {
 		s.output.Reset()
 		isLast, err = s.cursor.visitChunk(backupChunkBytes, func(record []byte) error { return s.writer.Add(record) })
 		if isLast && err == nil {
@@ -119,18 +120,18 @@ func (s *backupStream) sendChunk() {
 		s.call.sendData(s.output.Bytes())
 		s.hasSentLast = isLast
 		interval := time.Duration(s.output.Len()) * time.Second / time.Duration(s.bytesPerSecond)
-		s.timer.Reset(max(s.progressTime+interval-r.loop.Now(), 0))
+		s.timer.Reset(max(s.progressTime+interval-r.env.Loop.Now(), 0))
 	})
 }
 
 func (s *backupStream) finish(err error) {
 	r := s.consensus.replica
 	if err == nil {
-		r.logger.Info("sent a backup")
+		r.env.Logger.Info("sent a backup")
 	} else {
-		r.logger.Warn("sending a backup failed", "error", err)
+		r.env.Logger.Warn("sending a backup failed", "error", err)
 	}
 	r.isSendingBackup = false
-	r.backgroundWorker.Do(s.cursor.close, nil)
+	r.env.BackgroundWorker.Do(s.cursor.close, nil)
 	s.call.finish(err)
 }

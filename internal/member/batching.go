@@ -1,6 +1,10 @@
 package member
 
-import "time"
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/member/base"
+)
 
 // This file decides when the leader holds proposals for a larger entry. Each entry costs every member
 // a sync, a tree build and several wakeups, and each committing broker a reply. See journal/member-commit-path.md.
@@ -34,13 +38,13 @@ func (c *consensus) paceEntries(group []proposal) {
 
 func (c *consensus) finishPacing() {
 	c.proposer.isPacing = false
-	c.scheduleFlush()
+	c.ScheduleFlush()
 }
 
 // isBatching reports whether the leader is pacing entries, or its sync is in progress and has neither
 // stalled nor been overtaken by a majority's. A flush follows whatever ends that.
 func (c *consensus) isBatching() bool {
-	isAwaitingSync := c.appender.isWriting && c.appender.ticks == 0 && c.unapplied.hasUncommitted(c.hardState.GetCommit())
+	isAwaitingSync := c.appender.isWriting && c.appender.ticks == 0 && c.applies.Unapplied.HasUncommitted(c.hardState.GetCommit())
 	return c.isLeader() && (isAwaitingSync || c.proposer.isPacing)
 }
 
@@ -50,14 +54,14 @@ const minMassExpiryCount = 1024
 // isAwaitingExpiry reports whether a mass expiry is in progress, and the leader has an unapplied entry. Each entry
 // then ends many keys, so entries at the usual rate would queue commits behind all of them (journal/slow-corners.md).
 func (c *consensus) isAwaitingExpiry() bool {
-	applied, commitIndex := &c.replica.applied, c.hardState.GetCommit()
-	return applied.expiredCount >= minMassExpiryCount && c.isLeader() && c.hasRecentQuorum() &&
-		(commitIndex > applied.snapshot.Index || c.unapplied.hasUncommitted(commitIndex))
+	applied, commitIndex := c.replica.applied, c.hardState.GetCommit()
+	return applied.ExpiredCount >= minMassExpiryCount && c.isLeader() && c.hasRecentQuorum() &&
+		(commitIndex > applied.Snapshot.Index || c.applies.Unapplied.HasUncommitted(commitIndex))
 }
 
 func (c *consensus) shouldHoldProposals() bool {
 	if c.isLeader() && c.proposer.isPacing || c.isAwaitingExpiry() {
-		return measureProposals(c.proposer.queue) < maxEntryBytes
+		return measureProposals(c.proposer.queue) < base.MaxEntryBytes
 	}
 	return c.isBatching() && measureProposals(c.proposer.queue) < maxHeldBytes
 }

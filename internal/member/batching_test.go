@@ -46,10 +46,10 @@ func TestRepeatedAcknowledgmentIsSentOnceInEachTick(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	follower := c.listOthers(c.waitForLeader())[0].replica
 	admitResponse := func(index uint64, isRejection bool) bool {
-		return follower.consensus.admitAcknowledgment(follower.peers[0], &raftpb.Message{Index: &index, Reject: &isRejection})
+		return follower.consensus.admitAcknowledgment(follower.network.Peers[0], &raftpb.Message{Index: &index, Reject: &isRejection})
 	}
 	admitted := []bool{admitResponse(7, false), admitResponse(7, false), admitResponse(8, false), admitResponse(8, true), admitResponse(8, false)}
-	follower.tickCount++
+	follower.env.TickCount++
 	if admitted = append(admitted, admitResponse(8, false)); !slices.Equal(admitted, []bool{true, false, true, true, true, true}) {
 		t.Errorf("admitted is %v, expected only the second response to be dropped", admitted)
 	}

@@ -109,7 +109,7 @@ func TestNewStoreWaitsForEveryMember(t *testing.T) {
 		late.start()
 		c.requireConvergence()
 		for _, m := range c.members {
-			if count := m.replica.counters.Recoveries.Load(); count != 0 {
+			if count := m.replica.env.Counters.Recoveries.Load(); count != 0 {
 				t.Errorf("seed %d: %s had %d recoveries, expected none", seed, m.name, count)
 			}
 		}

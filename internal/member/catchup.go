@@ -1,6 +1,10 @@
 package member
 
-import "go.etcd.io/raft/v3/raftpb"
+import (
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/member/base"
+)
 
 // This file bounds what a member that is far behind costs the others. See journal/catch-up.md.
 
@@ -12,7 +16,7 @@ type deferredAppends struct {
 }
 
 func (c *consensus) isApplyBehind() bool {
-	return c.log.unappliedBytes > c.config.getMaxUnappliedBytes() && c.applyJobCount > 0
+	return c.log.unappliedBytes > c.Config.GetMaxUnappliedBytes() && c.applies.JobCount > 0
 }
 
 // deferAppend reports whether it has taken message. It drops an empty one, which the next heartbeat repeats.
@@ -21,7 +25,7 @@ func (c *consensus) deferAppend(message *raftpb.Message) bool {
 	if message.GetType() != raftpb.MsgApp || len(d.messages) == 0 && !c.isApplyBehind() {
 		return false
 	}
-	if byteCount := measureEntries(message.GetEntries()); byteCount > 0 && d.byteCount+byteCount <= maxBacklogBytes {
+	if byteCount := base.MeasureEntries(message.GetEntries()); byteCount > 0 && d.byteCount+byteCount <= base.MaxBacklogBytes {
 		d.messages, d.byteCount = append(d.messages, message), d.byteCount+byteCount
 	}
 	return true
@@ -49,7 +53,7 @@ func (c *consensus) isReplyToEarlierTerm(message *raftpb.Message) bool {
 
 // isLive reports whether peer has sent a report lately.
 func (c *consensus) isLive(peer *remote) bool {
-	return c.replica.tickCount-peer.reportTick <= retryTicks
+	return c.replica.env.TickCount-peer.reportTick <= base.RetryTicks
 }
 
 // findTruncateIndex returns the index up to which a new checkpoint lets the log be dropped.
@@ -58,15 +62,15 @@ func (c *consensus) isLive(peer *remote) bool {
 // smaller than the checkpoint that the peer would otherwise get. Only a live peer's may exceed the bound. Every member
 // keeps it, since any may become the leader.
 func (c *consensus) findTruncateIndex() uint64 {
-	boundIndex := c.store.FindTailStart(keptLogFactor * c.config.CheckpointLogBytes)
-	truncateIndex := max(c.store.Checkpoint().Metadata.GetIndex(), boundIndex)
-	cheaperIndex := c.store.FindTailStart(c.store.CheckpointBytes())
-	for _, peer := range c.replica.peers {
+	boundIndex := c.Store.FindTailStart(keptLogFactor * c.Config.CheckpointLogBytes)
+	truncateIndex := max(c.Store.Checkpoint().Metadata.GetIndex(), boundIndex)
+	cheaperIndex := c.Store.FindTailStart(c.Store.CheckpointBytes())
+	for _, peer := range c.replica.network.Peers {
 		receiver := c.remotes[peer]
 		if sending := receiver.transfer; sending != nil && !sending.hasFailed {
 			// The receiver of a transfer needs the entries that follow it.
 			truncateIndex = min(truncateIndex, sending.index)
-		} else if index := receiver.appliedIndex; index >= max(cheaperIndex, c.store.FirstIndex()-1) && (c.isLive(receiver) || index >= boundIndex) {
+		} else if index := receiver.appliedIndex; index >= max(cheaperIndex, c.Store.FirstIndex()-1) && (c.isLive(receiver) || index >= boundIndex) {
 			truncateIndex = min(truncateIndex, index)
 		}
 	}

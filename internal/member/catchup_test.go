@@ -24,8 +24,8 @@ func (m *testMember) putValues(count, keyCount, valuesPerEntry int) {
 
 // stallApply gives an idle member the backlog of an apply job that does not end.
 func (c *consensus) stallApply() {
-	c.log.unappliedBytes += 2 * c.config.getMaxUnappliedBytes()
-	c.applyJobCount++
+	c.log.unappliedBytes += 2 * c.Config.GetMaxUnappliedBytes()
+	c.applies.JobCount++
 }
 
 func TestLogIsKeptForConnectedFollowerWhileSmallerThanCheckpoint(t *testing.T) {
@@ -55,7 +55,7 @@ func TestLogIsKeptForConnectedFollowerWhileSmallerThanCheckpoint(t *testing.T) {
 				leader.putValues(test.writeCount/3, 10, 10)
 				c.world.Run(time.Second)
 			}
-			if index := leader.replica.store.Checkpoint().Metadata.GetIndex(); index <= followerIndex {
+			if index := leader.replica.disk.Store.Checkpoint().Metadata.GetIndex(); index <= followerIndex {
 				t.Fatalf("the leader's checkpoint has index %d, expected more than %d", index, followerIndex)
 			}
 			follower.kill(false)
@@ -80,7 +80,7 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 	if c.world.Run(time.Second); len(follower.deferred.messages) != entryCount {
 		t.Fatalf("the follower holds %d appends, expected %d", len(follower.deferred.messages), entryCount)
 	}
-	follower.applyJobCount--
+	follower.applies.JobCount--
 	c.setIsolated(leader, true)
 	c.world.Run(2 * DefaultTickInterval)
 	if expected := leader.replica.consensus.log.lastIndex; follower.log.lastIndex != expected {
@@ -101,7 +101,7 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 			if transferCount == 0 {
 				sender.checkpointer.retryTick = math.MaxInt
 			}
-			receiver := sender.remotes[leader.replica.findPeerByID(follower.replica.identity.raftID)]
+			receiver := sender.remotes[leader.replica.network.FindID(follower.replica.known.Self.RaftID)]
 			follower.kill(false)
 			leader.putValues(400, 400, 1)
 			c.world.NetworkLatency = func(from, _ string) time.Duration {
@@ -117,7 +117,7 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 				c.world.Run(20 * time.Millisecond)
 				inFlightBytes, unitBytes := receiver.appends.sentBytes, maxAppendBytes
 				if receiver.transfer != nil {
-					unitBytes = sender.config.getChunkBytes()
+					unitBytes = sender.Config.GetChunkBytes()
 					inFlightBytes = receiver.transfer.unansweredCount * unitBytes
 				}
 				if limit := sender.credit.GetLimit(c.world.Now()) + 2*unitBytes; inFlightBytes > limit {

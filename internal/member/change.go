@@ -12,6 +12,8 @@ import (
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -41,7 +43,7 @@ func handleChange[Request admin.Request](advance func(*changeStep, Request) (wai
 				c.drainReady()
 			}
 			if c == nil || !c.isLeader() || c.changer.appliedTerm != c.hardState.GetTerm() {
-				call.finish(errNoLeader)
+				call.finish(base.ErrNoLeader)
 				return
 			}
 			waiting, err := advance(c.newChangeStep(status), request)
@@ -50,8 +52,8 @@ func handleChange[Request admin.Request](advance func(*changeStep, Request) (wai
 				return
 			}
 			finishWithResult(call, admin.ChangeProgress{
-				Waiting: waiting, Leader: r.config.Name,
-				Voters: c.members.listNames(c.members.listVoters()), Learners: c.members.listNames(c.members.listLearners()),
+				Waiting: waiting, Leader: r.env.Config.Name,
+				Voters: c.members.ListNames(c.members.ListVoters()), Learners: c.members.ListNames(c.members.ListLearners()),
 			})
 		})
 	})
@@ -60,7 +62,7 @@ func handleChange[Request admin.Request](advance func(*changeStep, Request) (wai
 func (c *consensus) newChangeStep(status kv.Status) *changeStep {
 	s := &changeStep{consensus: c, status: status, matchIndexes: map[uint64]uint64{}}
 	c.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		role := s.getRole(c.members.findID(raftID).name)
+		role := s.getRole(c.members.FindID(raftID).Name)
 		isCurrent := progress.State == tracker.StateReplicate && progress.Match >= c.changer.commitSamples[0]
 		if raftID == c.raftID || (role == kv.RoleFollower || role == kv.RoleLearner) && isCurrent && c.isResponsive(raftID) {
 			s.matchIndexes[raftID] = progress.Match
@@ -76,75 +78,75 @@ func (s *changeStep) getRole(name string) string {
 	return kv.RoleUnreachable
 }
 
-func (s *changeStep) isCaughtUp(member memberInfo) bool {
-	_, isCaughtUp := s.matchIndexes[member.raftID]
+func (s *changeStep) isCaughtUp(member membership.Member) bool {
+	_, isCaughtUp := s.matchIndexes[member.RaftID]
 	return isCaughtUp
 }
 
 // describeLag explains why member is not caught up.
-func (s *changeStep) describeLag(member memberInfo) string {
-	if role := s.getRole(member.name); role == kv.RoleUnreachable || role == kv.RoleRecovering {
-		return fmt.Sprintf("%s is %s", member.name, role)
+func (s *changeStep) describeLag(member membership.Member) string {
+	if role := s.getRole(member.Name); role == kv.RoleUnreachable || role == kv.RoleRecovering {
+		return fmt.Sprintf("%s is %s", member.Name, role)
 	}
-	return member.name + " is behind"
+	return member.Name + " is behind"
 }
 
 func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
-	member := s.members.findName(request.Name)
-	switch address := s.config.findAddress(member); {
-	case member.raftID == 0:
+	member := s.members.FindName(request.Name)
+	switch address := member.FindAddress(&s.Config); {
+	case member.RaftID == 0:
 		return s.addLearner(request)
 	case address != request.Address:
 		return "", newChangeRefusal("member %q has address %q, not %q: remove it, and add it again with an empty data directory",
-			member.name, address, request.Address)
-	case member.isVoter && request.IsLearner:
-		return "", newChangeRefusal("member %q is a voter: remove it, and add it again as a learner with an empty data directory", member.name)
-	case member.isVoter:
+			member.Name, address, request.Address)
+	case member.IsVoter && request.IsLearner:
+		return "", newChangeRefusal("member %q is a voter: remove it, and add it again as a learner with an empty data directory", member.Name)
+	case member.IsVoter:
 		return s.awaitDurableCommit(), nil
 	case !s.isCaughtUp(member):
 		return fmt.Sprintf("the learner at %s to start and catch up (%s)", address, s.describeLag(member)), nil
 	case request.IsLearner:
 		return s.awaitDurableCommit(), nil
 	}
-	member.isVoter = true
-	return s.startChange(raftpb.ConfChangeAddNode, member, s.members.putMember(member))
+	member.IsVoter = true
+	return s.startChange(raftpb.ConfChangeAddNode, member, s.members.PutMember(member))
 }
 
 func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
-	other := s.members.findMember(func(member memberInfo) bool {
-		return strings.EqualFold(member.name, request.Name) || strings.EqualFold(s.config.findAddress(member), request.Address)
+	other := s.members.FindMember(func(member membership.Member) bool {
+		return strings.EqualFold(member.Name, request.Name) || strings.EqualFold(member.FindAddress(&s.Config), request.Address)
 	})
 	switch {
 	case request.Name == "" || request.Address == "":
 		return "", newChangeRefusal("name is %q and address is %q: expected both", request.Name, request.Address)
-	case other.raftID != 0:
-		return "", newChangeRefusal("member %q at %q has the name or the address of %q: remove it first", other.name, s.config.findAddress(other), request.Name)
-	case len(s.members.list) >= maxMemberCount:
-		return "", newChangeRefusal("member count is %d, which is the limit", len(s.members.list))
+	case other.RaftID != 0:
+		return "", newChangeRefusal("member %q at %q has the name or the address of %q: remove it first", other.Name, other.FindAddress(&s.Config), request.Name)
+	case len(s.members.List) >= base.MaxMemberCount:
+		return "", newChangeRefusal("member count is %d, which is the limit", len(s.members.List))
 	}
-	learner := memberInfo{name: request.Name, raftID: s.members.nextID, address: request.Address}
-	return s.startChange(raftpb.ConfChangeAddLearnerNode, learner, s.members.putMember(learner))
+	learner := membership.Member{Name: request.Name, RaftID: s.members.NextID, Address: request.Address}
+	return s.startChange(raftpb.ConfChangeAddLearnerNode, learner, s.members.PutMember(learner))
 }
 
 func (s *changeStep) removeMember(request admin.RemoveRequest) (string, error) {
-	member := s.members.findName(request.Name)
-	if member.raftID == 0 {
+	member := s.members.FindName(request.Name)
+	if member.RaftID == 0 {
 		return s.awaitDurableCommit(), nil
-	} else if member.isVoter && s.members.countVoters() == 1 {
-		return "", newChangeRefusal("member %q is the last voter, and cannot be removed", member.name)
+	} else if member.IsVoter && s.members.CountVoters() == 1 {
+		return "", newChangeRefusal("member %q is the last voter, and cannot be removed", member.Name)
 	}
-	return s.startChange(raftpb.ConfChangeRemoveNode, member, s.members.removeMember(member.name))
+	return s.startChange(raftpb.ConfChangeRemoveNode, member, s.members.RemoveMember(member.Name))
 }
 
 // startChange proposes the change of subject that creates next, unless that is unsafe or under way.
-func (s *changeStep) startChange(kind raftpb.ConfChangeType, subject memberInfo, next membership) (string, error) {
+func (s *changeStep) startChange(kind raftpb.ConfChangeType, subject membership.Member, next membership.Set) (string, error) {
 	const waiting = "the change to be committed"
-	if level := s.replica.applied.snapshot.Level; level < statemachine.LevelAdministration {
+	if level := s.replica.applied.Snapshot.Level; level < statemachine.LevelAdministration {
 		return "", newChangeRefusal("the store is at feature level %d, and changing members needs level %d: run this release on every member first",
 			level, statemachine.LevelAdministration)
 	}
 	if s.hasPendingChange() {
-		if s.changer.subject != subject.name {
+		if s.changer.subject != subject.Name {
 			return "", newChangeRefusal("a change of member %q is not committed yet: members change one at a time", s.changer.subject)
 		}
 		return waiting, nil
@@ -152,22 +154,22 @@ func (s *changeStep) startChange(kind raftpb.ConfChangeType, subject memberInfo,
 	if err := cmp.Or(s.checkMajority(next, "after the change"), s.checkMajority(s.members, "now")); err != nil {
 		return "", err
 	}
-	if subject.raftID == s.raftID {
-		return s.transferLeader(admin.TransferRequest{From: subject.name})
+	if subject.RaftID == s.raftID {
+		return s.transferLeader(admin.TransferRequest{From: subject.Name})
 	}
 	return waiting, s.proposeChange(kind, subject, next)
 }
 
-func (s *changeStep) checkMajority(members membership, label string) error {
+func (s *changeStep) checkMajority(members membership.Set, label string) error {
 	var lags []string
-	for _, member := range members.list {
-		if member.isVoter && !s.isCaughtUp(member) {
+	for _, member := range members.List {
+		if member.IsVoter && !s.isCaughtUp(member) {
 			lags = append(lags, s.describeLag(member))
 		}
 	}
-	if voterCount := members.countVoters(); voterCount-len(lags) < members.countQuorum() {
+	if voterCount := members.CountVoters(); voterCount-len(lags) < members.CountQuorum() {
 		return newLagRefusal("the change would lose the majority: %d of %d voters %s are reachable and caught up, and %d are required (%s)",
-			voterCount-len(lags), voterCount, label, members.countQuorum(), strings.Join(lags, ", "))
+			voterCount-len(lags), voterCount, label, members.CountQuorum(), strings.Join(lags, ", "))
 	}
 	return nil
 }
@@ -175,38 +177,38 @@ func (s *changeStep) checkMajority(members membership, label string) error {
 // awaitDurableCommit returns "" once an entry after the last change is applied. The members
 // that wrote that entry also wrote the commit index, so they need no removed member after a restart.
 func (s *changeStep) awaitDurableCommit() (waiting string) {
-	if s.replica.applied.snapshot.Index > s.members.position.Index {
+	if s.replica.applied.Snapshot.Index > s.members.Position.Index {
 		return ""
 	}
 	s.proposer.queue = append(s.proposer.queue, proposal{refused: func(error) {}})
-	s.scheduleFlush()
+	s.ScheduleFlush()
 	return "the change to be committed"
 }
 
 func (s *changeStep) transferLeader(request admin.TransferRequest) (string, error) {
-	target := s.members.findName(request.To)
+	target := s.members.FindName(request.To)
 	switch {
-	case target.raftID == s.raftID, request.To == "" && request.From != s.config.Name:
+	case target.RaftID == s.raftID, request.To == "" && request.From != s.Config.Name:
 		return "", nil
 	case request.To == "":
-		for _, member := range s.members.list {
-			if member.isVoter && member.raftID != s.raftID && s.matchIndexes[member.raftID] > s.matchIndexes[target.raftID] {
+		for _, member := range s.members.List {
+			if member.IsVoter && member.RaftID != s.raftID && s.matchIndexes[member.RaftID] > s.matchIndexes[target.RaftID] {
 				target = member
 			}
 		}
-		if target.raftID == 0 {
-			return "", newLagRefusal("no voter other than the leader %q is reachable and caught up", s.config.Name)
+		if target.RaftID == 0 {
+			return "", newLagRefusal("no voter other than the leader %q is reachable and caught up", s.Config.Name)
 		}
-	case !target.isVoter:
-		return "", newChangeRefusal("%q is not among the voters %q", request.To, s.members.listNames(s.members.listVoters()))
+	case !target.IsVoter:
+		return "", newChangeRefusal("%q is not among the voters %q", request.To, s.members.ListNames(s.members.ListVoters()))
 	case !s.isCaughtUp(target):
-		return "", newLagRefusal("member %q cannot lead: %s", target.name, s.describeLag(target))
+		return "", newLagRefusal("member %q cannot lead: %s", target.Name, s.describeLag(target))
 	}
 	// Another target would restart the timeout of the handover, during which commits are refused.
 	if s.node.BasicStatus().LeadTransferee == raft.None {
 		s.expectLeaderChange(reasonAdministrator)
-		s.node.TransferLeader(target.raftID)
-		s.scheduleFlush()
+		s.node.TransferLeader(target.RaftID)
+		s.ScheduleFlush()
 	}
-	return s.config.Name + " to hand over leadership", nil
+	return s.Config.Name + " to hand over leadership", nil
 }

@@ -16,6 +16,7 @@ import (
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/rejoin"
 )
 
@@ -54,7 +55,7 @@ func (c *testCluster) addMember(m *testMember, isLearner bool) {
 	c.requireNoError(completeChange(c, admin.AddRequest{Name: m.name, Address: m.name, IsLearner: isLearner}))
 }
 
-// removeMember also takes m out of the cluster file of members that start later.
+// RemoveMember also takes m out of the cluster file of members that start later.
 func (c *testCluster) removeMember(m *testMember) {
 	c.t.Helper()
 	c.requireNoError(completeChange(c, admin.RemoveRequest{Name: m.name}))
@@ -267,7 +268,7 @@ func TestVoterLearnsFromRemovedMemberThatRemovalIsCommitted(t *testing.T) {
 	c, removed := leader.cluster, followers[0]
 	_, err := requestChange(leader, admin.RemoveRequest{Name: removed.name})
 	c.requireNoError(err)
-	c.waitUntil("the leader applies the removal", func() bool { return leader.replica.known.version == 1 })
+	c.waitUntil("the leader applies the removal", func() bool { return leader.replica.known.Version == 1 })
 	c.stallWorkers(leader) // Its commit index stays unwritten.
 	c.waitUntil("the removed member stops serving", func() bool { return !removed.health.IsServing })
 	leader.kill(false)
@@ -290,19 +291,19 @@ func TestMemberStartsWithClusterFileOfLaterMembership(t *testing.T) {
 }
 
 func TestMembershipEncoding(t *testing.T) {
-	initial := newMembership([]Peer{{Name: "a"}, {Name: "b", IsLearner: true}})
-	if actual, expected := string(initial.encode()), "\x01\x02\x01a\x01\x01\x01b\x02\x00"; actual != expected {
+	initial := membership.New([]Peer{{Name: "a"}, {Name: "b", IsLearner: true}})
+	if actual, expected := string(initial.Encode()), "\x01\x02\x01a\x01\x01\x01b\x02\x00"; actual != expected {
 		t.Errorf("version 0 is encoded as %q, expected the first release's %q", actual, expected)
 	}
-	changed := initial.putMember(memberInfo{name: "c", raftID: initial.nextID, address: "host:1"}).removeMember("b")
-	changed.position = rejoin.Position{Term: 5, Index: 6}
-	for _, expected := range []membership{initial, changed} {
-		if actual, err := decodeMembership(expected.encode()); err != nil || !reflect.DeepEqual(actual, expected) {
+	changed := initial.PutMember(membership.Member{Name: "c", RaftID: initial.NextID, Address: "host:1"}).RemoveMember("b")
+	changed.Position = rejoin.Position{Term: 5, Index: 6}
+	for _, expected := range []membership.Set{initial, changed} {
+		if actual, err := membership.Decode(expected.Encode()); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
 		}
 	}
-	for _, data := range [][]byte{nil, {membershipFormat + 1}, changed.encode()[:9], changed.removeMember("a").encode()} {
-		if _, err := decodeMembership(data); err == nil {
+	for _, data := range [][]byte{nil, {membership.NewestFormat + 1}, changed.Encode()[:9], changed.RemoveMember("a").Encode()} {
+		if _, err := membership.Decode(data); err == nil {
 			t.Errorf("decoding %q succeeded", data)
 		}
 	}
@@ -347,19 +348,19 @@ func TestFollowerForwardsCommitsDespiteFormerLeadersTransfer(t *testing.T) {
 	former.process.SetPaused(true)
 	former.health = Health{}
 	// The successor gets no rejected append, so it starts no transfer of its own, which would refuse the commit too.
-	for _, peer := range follower.replica.peers {
-		peer.control.conn = discardingConn{peer.control.conn}
+	for _, peer := range follower.replica.network.Peers {
+		peer.Control.Conn = discardingConn{peer.Control.Conn}
 	}
 	successor := c.waitForLeader()
 	c.stallWorkers(successor)
 	c.waitUntil("the follower knows the successor", func() bool { return follower.health.LeaderName == successor.name })
-	entryCount := successor.replica.counters.ProposedEntries.Load()
+	entryCount := successor.replica.env.Counters.ProposedEntries.Load()
 	proposal := follower.propose("forwarded", nil)
 	c.world.Run(2 * DefaultTickInterval)
 	if follower.replica.consensus.reception != stalled {
 		t.Fatal("the former leader's transfer has ended")
 	}
-	if proposal.refusal != nil || successor.replica.counters.ProposedEntries.Load() == entryCount {
+	if proposal.refusal != nil || successor.replica.env.Counters.ProposedEntries.Load() == entryCount {
 		t.Errorf("the commit did not reach the successor's log; its refusal is %v", proposal.refusal)
 	}
 }

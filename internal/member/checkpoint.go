@@ -8,6 +8,9 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/tree"
@@ -126,18 +129,18 @@ func (j *checkpointJob) close() {
 }
 
 func (c *consensus) splitTree(whole tree.Tree) []tree.Tree {
-	return whole.Split(max(uint64(c.config.CheckpointLogBytes), whole.DataBytes()/partDivisor))
+	return whole.Split(max(uint64(c.Config.CheckpointLogBytes), whole.DataBytes()/partDivisor))
 }
 
 // measureChangedBytes updates changedBytes, once for each CheckpointLogBytes of log.
 func (c *consensus) measureChangedBytes(logBytes int64) {
 	k := &c.checkpointer
-	if logBytes >= k.measuredLogBytes && logBytes < k.measuredLogBytes+c.config.CheckpointLogBytes {
+	if logBytes >= k.measuredLogBytes && logBytes < k.measuredLogBytes+c.Config.CheckpointLogBytes {
 		return
 	}
 	k.changedBytes, k.measuredLogBytes = 0, logBytes
-	for _, part := range c.splitTree(c.replica.applied.snapshot.Tree) {
-		if !c.store.HasPart(part.Root()) {
+	for _, part := range c.splitTree(c.replica.applied.Snapshot.Tree) {
+		if !c.Store.HasPart(part.Root()) {
 			k.changedBytes += int64(part.DataBytes())
 		}
 	}
@@ -146,49 +149,49 @@ func (c *consensus) measureChangedBytes(logBytes int64) {
 // computeCheckpointThreshold returns the log size that triggers a checkpoint. It
 // grows with the changed data, which bounds write amplification, and differs between members.
 func (c *consensus) computeCheckpointThreshold() int64 {
-	leastBytes, dataBytes := c.config.CheckpointLogBytes, int64(c.replica.applied.snapshot.Tree.DataBytes())
+	leastBytes, dataBytes := c.Config.CheckpointLogBytes, int64(c.replica.applied.Snapshot.Tree.DataBytes())
 	threshold := max(leastBytes, min(dataBytes/2, largeLogFactor*leastBytes), c.checkpointer.changedBytes/writeAmplification)
-	position := slices.IndexFunc(c.config.Members, func(peer Peer) bool { return peer.Name == c.config.Name })
-	return threshold + threshold*int64(position)/int64(4*len(c.config.Members))
+	position := slices.IndexFunc(c.Config.Members, func(peer Peer) bool { return peer.Name == c.Config.Name })
+	return threshold + threshold*int64(position)/int64(4*len(c.Config.Members))
 }
 
 // isCheckpointOverdue reports whether the log has grown so far that pacing must yield.
 func (c *consensus) isCheckpointOverdue() bool {
-	return c.store.LogBytes() >= 3*c.computeCheckpointThreshold()
+	return c.Store.LogBytes() >= 3*c.computeCheckpointThreshold()
 }
 
 func (c *consensus) tickCheckpointer() {
 	r, k := c.replica, &c.checkpointer
-	if k.job != nil || r.tickCount < k.retryTick || r.applied.snapshot.Index <= c.store.Checkpoint().Metadata.GetIndex() {
+	if k.job != nil || r.env.TickCount < k.retryTick || r.applied.Snapshot.Index <= c.Store.Checkpoint().Metadata.GetIndex() {
 		return
 	}
-	logBytes := c.store.LogBytes()
+	logBytes := c.Store.LogBytes()
 	c.measureChangedBytes(logBytes)
 	threshold := c.computeCheckpointThreshold()
 	// A checkpoint slows a member's syncs, which commits notice only if a majority is slow.
-	if slices.ContainsFunc(r.peers, func(peer *peerState) bool { return c.remotes[peer].checkpointTick > r.tickCount }) {
+	if slices.ContainsFunc(r.network.Peers, func(peer *peernet.Peer) bool { return c.remotes[peer].checkpointTick > r.env.TickCount }) {
 		threshold += threshold / 4
 	}
 	// The first release skips the commands of a later feature level, but it refuses a checkpoint of one.
-	if logBytes < threshold && r.machine.Load().State().LevelIndex <= c.store.Checkpoint().Metadata.GetIndex() {
+	if logBytes < threshold && r.applier.GetMachine().State().LevelIndex <= c.Store.Checkpoint().Metadata.GetIndex() {
 		return
 	}
 	job := new(checkpointJob)
 	k.job = job
-	k.timer = c.loop.NewTimer(c.continueCheckpoint)
-	c.captureState(func(captured capturedState) {
-		job.info, job.cursor.export = captured.describeCheckpoint(), job.exportRecords
-		job.state, job.parts = captured.state, c.splitTree(captured.state.Tree)
+	k.timer = c.Loop.NewTimer(c.continueCheckpoint)
+	c.applies.CaptureState(func(captured apply.Captured) {
+		job.info, job.cursor.export = captured.DescribeCheckpoint(), job.exportRecords
+		job.state, job.parts = captured.State, c.splitTree(captured.State.Tree)
 		c.continueCheckpoint()
 	})
 	c.sendReports()
 }
 
 func (c *consensus) continueCheckpoint() {
-	job, chunkBytes, startTime := c.checkpointer.job, min(c.config.getChunkBytes(), checkpointStepBytes), c.loop.Now()
+	job, chunkBytes, startTime := c.checkpointer.job, min(c.Config.GetChunkBytes(), checkpointStepBytes), c.Loop.Now()
 	var isLast bool
 	var err error
-	c.runBackground(func() { isLast, err = job.writeChunk(c.store, chunkBytes) }, func() {
+	c.RunBackground(func() { isLast, err = job.writeChunk(c.Store, chunkBytes) }, func() {
 		switch {
 		case err != nil:
 			c.finishCheckpoint(err)
@@ -197,9 +200,9 @@ func (c *consensus) continueCheckpoint() {
 		case c.isCheckpointOverdue():
 			c.continueCheckpoint()
 		default:
-			bytesPerSecond := max(c.config.CheckpointBytesPerSecond, c.checkpointer.changedBytes/maxCheckpointSeconds)
+			bytesPerSecond := max(c.Config.CheckpointBytesPerSecond, c.checkpointer.changedBytes/maxCheckpointSeconds)
 			interval := time.Duration(chunkBytes) * time.Second / time.Duration(bytesPerSecond)
-			c.checkpointer.timer.Reset(max(startTime+interval-c.loop.Now(), 0))
+			c.checkpointer.timer.Reset(max(startTime+interval-c.Loop.Now(), 0))
 		}
 	})
 }
@@ -208,16 +211,16 @@ func (c *consensus) commitCheckpoint() {
 	job := c.checkpointer.job
 	if c.node.BasicStatus().Applied < job.info.Metadata.GetIndex() {
 		// The state was applied ahead of the log's sync.
-		c.checkpointer.timer = c.loop.NewTimer(c.commitCheckpoint)
-		c.checkpointer.timer.Reset(c.config.TickInterval)
+		c.checkpointer.timer = c.Loop.NewTimer(c.commitCheckpoint)
+		c.checkpointer.timer.Reset(c.Config.TickInterval)
 		return
 	}
 	truncateIndex := c.findTruncateIndex()
 	var err error
-	c.runBackground(func() { err = c.store.CommitCheckpoint(job.writer, truncateIndex) }, func() {
+	c.RunBackground(func() { err = c.Store.CommitCheckpoint(job.writer, truncateIndex) }, func() {
 		c.finishCheckpoint(err)
 		// The next append would fail too, but a follower that needs a checkpoint makes none.
-		if failure := c.store.GetFailure(); failure != nil {
+		if failure := c.Store.GetFailure(); failure != nil {
 			c.replica.suspend(fmt.Errorf("commit checkpoint: %w", failure))
 		}
 	})
@@ -225,13 +228,13 @@ func (c *consensus) commitCheckpoint() {
 
 func (c *consensus) finishCheckpoint(err error) {
 	if err == nil {
-		c.replica.counters.Checkpoints.Add(1)
-		c.logger.Info("wrote a checkpoint", "index", c.checkpointer.job.info.Metadata.GetIndex(), "bytes", c.store.CheckpointBytes(),
+		c.replica.env.Counters.Checkpoints.Add(1)
+		c.Logger.Info("wrote a checkpoint", "index", c.checkpointer.job.info.Metadata.GetIndex(), "bytes", c.Store.CheckpointBytes(),
 			"changed_bytes", c.checkpointer.changedBytes)
 		c.checkpointer.changedBytes, c.checkpointer.measuredLogBytes = 0, 0
 	} else if !errors.Is(err, storage.ErrStaleCheckpoint) {
-		c.logger.Error("writing a checkpoint failed", "error", err)
-		c.checkpointer.retryTick = c.replica.tickCount + retryTicks
+		c.Logger.Error("writing a checkpoint failed", "error", err)
+		c.checkpointer.retryTick = c.replica.env.TickCount + base.RetryTicks
 	}
 	c.abortCheckpoint()
 }
@@ -240,7 +243,7 @@ func (c *consensus) finishCheckpoint(err error) {
 func (c *consensus) abortCheckpoint() {
 	if k := &c.checkpointer; k.job != nil {
 		k.timer.Stop()
-		c.replica.backgroundWorker.Do(k.job.close, nil)
+		c.replica.env.BackgroundWorker.Do(k.job.close, nil)
 		k.job = nil
 	}
 }

@@ -4,6 +4,8 @@ import (
 	"math"
 	"testing"
 	"time"
+
+	"holloway.example/rootcast/internal/member/base"
 )
 
 // The failed write of the manifest makes the store refuse all writes. A follower
@@ -16,18 +18,18 @@ func TestFollowerCatchesUpAfterFailedCheckpointCommit(t *testing.T) {
 	leader.putMany("early", 300)
 	c.requireConvergence()
 	c.world.Run(time.Second)
-	receiver := leader.replica.consensus.remotes[leader.replica.findPeerByID(follower.replica.identity.raftID)]
+	receiver := leader.replica.consensus.remotes[leader.replica.network.FindID(follower.replica.known.Self.RaftID)]
 	follower.kill(false)
 	leader.putMany("late", 2000)
 
 	// The follower's own checkpoint fails before the leader's arrives.
 	follower.start()
 	c.waitUntil("Raft starts", func() bool { return follower.replica.consensus != nil })
-	store := follower.replica.store
+	store := follower.replica.disk.Store
 	follower.failsRenames = true
 	c.waitUntil("the checkpoint fails", func() bool {
-		if sending := receiver.transfer; sending != nil && sending.link.conn != nil {
-			sending.link.HandleClose(errStopped)
+		if sending := receiver.transfer; sending != nil && sending.link.Conn != nil {
+			sending.link.HandleClose(base.ErrStopped)
 		}
 		return store.GetFailure() != nil
 	})

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 )
@@ -52,8 +53,8 @@ func TestNewerCheckpointFormatIsNotCorruption(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 0)
 	sole := c.members[0]
 	config := sole.buildConfig()
-	c.requireNoError(config.resolve())
-	store, err := storage.Open(config.buildStorageOptions())
+	c.requireNoError(config.Resolve())
+	store, err := storage.Open(config.BuildStorageOptions())
 	c.requireNoError(err)
 	writer, err := store.NewCheckpoint(store.Checkpoint(), nil)
 	c.requireNoError(err)
@@ -69,10 +70,10 @@ func TestNewerCheckpointFormatIsNotCorruption(t *testing.T) {
 func TestNewerMemberListIsNotCorruption(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 0)
 	config := c.members[0].buildConfig()
-	c.requireNoError(config.resolve())
-	store, err := storage.Open(config.buildStorageOptions())
+	c.requireNoError(config.Resolve())
+	store, err := storage.Open(config.BuildStorageOptions())
 	c.requireNoError(err)
-	writer, err := store.NewCheckpoint(storage.CheckpointInfo{Metadata: store.Checkpoint().Metadata, Extra: []byte{membershipFormat + 1}}, nil)
+	writer, err := store.NewCheckpoint(storage.CheckpointInfo{Metadata: store.Checkpoint().Metadata, Extra: []byte{membership.NewestFormat + 1}}, nil)
 	c.requireNoError(err)
 	c.requireNoError(errors.Join(writer.Finish(), store.CommitCheckpoint(writer, 0), store.Close()))
 

@@ -18,7 +18,10 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/event/simulated"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/pinshare"
+	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/tree"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -56,6 +59,8 @@ type testMember struct {
 	isDiskFull    bool
 	failsRenames  bool
 	mayDiverge    bool
+	// interceptor, unless nil, receives the tasks of every worker.
+	interceptor *pausedWorker
 
 	process  *simulated.Process // nil while killed
 	loop     *simulated.Loop
@@ -195,9 +200,13 @@ func (m *testMember) start() {
 	m.process = m.cluster.world.NewProcess(event.Peer{Role: event.RoleMember, Name: m.name})
 	m.loop, m.replies = m.process.NewLoop(), map[uint64]wire.CommitReply{}
 	var err error
-	m.replica, err = OpenReplica(m.loop, m.buildConfig())
+	m.replica, err = OpenReplica(interceptedLoop{m.loop, m}, m.buildConfig())
 	m.cluster.requireNoError(err)
 	m.replica.Subscribe(m)
+	m.replica.SetFetchAnswerer(func(message *wire.Fetch, content tree.Tree) (pinshare.Reply, error) {
+		reply, err := server.AnswerForwardedFetch(message, content)
+		return pinshare.Reply(reply), err
+	})
 	m.loop.Post(m.replica.Start)
 	m.loop.Listen(event.ServicePeer, m.replica.AcceptPeer)
 	m.loop.Listen(event.ServiceAdmin, m.replica.AcceptAdmin)
@@ -331,4 +340,28 @@ func (m *testMember) collectStatus() (status kv.Status) {
 	m.replica.CollectStatus(func(collected kv.Status) { status = collected })
 	m.cluster.waitUntil("CollectStatus returns", func() bool { return status.Members != nil })
 	return status
+}
+
+// interceptedLoop has workers that obey testMember.interceptor.
+type interceptedLoop struct {
+	event.Loop
+	member *testMember
+}
+
+func (l interceptedLoop) NewWorker() event.Worker {
+	return interceptedWorker{l.Loop.NewWorker(), l.member}
+}
+
+type interceptedWorker struct {
+	event.Worker
+	member *testMember
+}
+
+func (w interceptedWorker) Do(work, done func()) {
+	if paused := w.member.interceptor; paused != nil {
+		paused.Worker = w.Worker
+		paused.Do(work, done)
+	} else {
+		w.Worker.Do(work, done)
+	}
 }

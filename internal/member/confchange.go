@@ -5,11 +5,11 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"google.golang.org/protobuf/proto"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/mutation"
-	"holloway.example/rootcast/internal/rejoin"
 )
 
 // This file passes membership changes through Raft. A change is an EntryConfChange for one member,
@@ -25,60 +25,47 @@ type changer struct {
 	subject       string
 	// appliedTerm is that of the last entry that Raft was told is applied. Replica.applied can be ahead of it.
 	appliedTerm uint64
-	// commitSamples holds the commit index at the last two multiples of electionTicks, oldest first.
+	// commitSamples holds the commit index at the last two multiples of ElectionTicks, oldest first.
 	commitSamples [2]uint64
-}
-
-func isConfChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }
-
-// decodeConfChange returns the change in entry, and the membership that it creates.
-func decodeConfChange(entry *raftpb.Entry) (*raftpb.ConfChange, membership, error) {
-	change := new(raftpb.ConfChange)
-	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
-		return nil, membership{}, err
-	}
-	next, err := decodeMembership(change.GetContext())
-	next.position = rejoin.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
-	return change, next, err
 }
 
 // hasPendingChange reports whether the leader's log may hold a change that it has not applied.
 func (c *consensus) hasPendingChange() bool {
 	term := c.hardState.GetTerm()
-	return c.changer.appliedTerm != term || c.changer.term == term && c.changer.version > c.members.version
+	return c.changer.appliedTerm != term || c.changer.term == term && c.changer.version > c.members.Version
 }
 
 // proposeChange appends the entry that creates next. The caller must have checked hasPendingChange:
 // Raft would replace a second change by an empty entry, which the state machine takes for a new leader's.
-func (c *consensus) proposeChange(kind raftpb.ConfChangeType, subject memberInfo, next membership) error {
-	for index, member := range next.list {
-		if member.address == "" {
-			next.list[index].address = c.config.findPeer(member.name).Address
+func (c *consensus) proposeChange(kind raftpb.ConfChangeType, subject membership.Member, next membership.Set) error {
+	for index, member := range next.List {
+		if member.Address == "" {
+			next.List[index].Address = c.Config.FindPeer(member.Name).Address
 		}
 	}
-	if c.node.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: &subject.raftID, Context: next.encode()}) != nil {
+	if c.node.ProposeConfChange(&raftpb.ConfChange{Type: kind.Enum(), NodeId: &subject.RaftID, Context: next.Encode()}) != nil {
 		return errChangingVoters
 	}
-	c.changer.term, c.changer.version, c.changer.subject = c.hardState.GetTerm(), next.version, subject.name
-	c.replica.counters.ProposedChanges.Add(1)
-	c.logger.Info("proposed a membership change", "type", kind, "member", subject.name, "version", next.version)
-	c.scheduleFlush()
+	c.changer.term, c.changer.version, c.changer.subject = c.hardState.GetTerm(), next.Version, subject.Name
+	c.replica.env.Counters.ProposedChanges.Add(1)
+	c.Logger.Info("proposed a membership change", "type", kind, "member", subject.Name, "version", next.Version)
+	c.ScheduleFlush()
 	return nil
 }
 
 // mustPauseProposals reports whether the leader of two voters may be promoting a third. An entry
 // proposed now could be committed without the other voter, and without the third knowing that it votes.
 func (c *consensus) mustPauseProposals() bool {
-	return c.hasPendingChange() && c.members.countVoters() == 2
+	return c.hasPendingChange() && c.members.CountVoters() == 2
 }
 
 // dropOwnRemoval truncates entries before this member's removal if that leaves two voters, so that both commit it.
 func (c *consensus) dropOwnRemoval(entries []*raftpb.Entry) []*raftpb.Entry {
 	for index, entry := range entries {
-		if !isConfChange(entry) {
+		if !membership.IsChange(entry) {
 			continue
 		}
-		if change, next, err := decodeConfChange(entry); err == nil && next.countVoters() == 2 &&
+		if change, next, err := membership.DecodeChange(entry); err == nil && next.CountVoters() == 2 &&
 			change.GetType() == raftpb.ConfChangeRemoveNode && change.GetNodeId() == c.raftID {
 			return slices.Clip(entries[:index])
 		}
@@ -89,15 +76,15 @@ func (c *consensus) dropOwnRemoval(entries []*raftpb.Entry) []*raftpb.Entry {
 // applyConfChanges tells Raft about the changes among entries, which the state machine has just applied.
 func (c *consensus) applyConfChanges(entries []*raftpb.Entry) {
 	c.changer.appliedTerm = entries[len(entries)-1].GetTerm()
-	if c.replica.applied.members.version <= c.members.version {
+	if c.replica.applied.Members.Version <= c.members.Version {
 		return
 	}
 	for _, entry := range entries {
-		if !isConfChange(entry) {
+		if !membership.IsChange(entry) {
 			continue
 		}
 		// Raft may have restored a later checkpoint meanwhile.
-		if change, next, err := decodeConfChange(entry); err == nil && next.version > c.members.version {
+		if change, next, err := membership.DecodeChange(entry); err == nil && next.Version > c.members.Version {
 			c.node.ApplyConfChange(change)
 			c.members = next
 		}
@@ -106,7 +93,7 @@ func (c *consensus) applyConfChanges(entries []*raftpb.Entry) {
 }
 
 func (c *consensus) tickChanger() {
-	if c.replica.tickCount%electionTicks == 0 {
+	if c.replica.env.TickCount%base.ElectionTicks == 0 {
 		c.changer.commitSamples = [2]uint64{c.changer.commitSamples[1], c.hardState.GetCommit()}
 	}
 	c.replica.learnMembership(c.members) // It may come from a checkpoint of a leader that announces none.
@@ -116,8 +103,8 @@ func (c *consensus) tickChanger() {
 // commitAnnouncedChange commits the entry of the known membership, if the log has it. Without a leader, only an
 // announcement says that it is committed. Until it is applied, an election would need the votes of members that have left.
 func (c *consensus) commitAnnouncedChange() {
-	position := c.replica.known.position
-	if c.replica.known.version <= c.members.version || position.Index > c.log.lastIndex {
+	position := c.replica.known.Position
+	if c.replica.known.Version <= c.members.Version || position.Index > c.log.lastIndex {
 		return
 	}
 	status := c.node.BasicStatus()

@@ -5,12 +5,14 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/member/apply"
 )
 
 func (m *testMember) proposeRemoval(removed *testMember) {
 	m.loop.Post(func() {
 		c := m.replica.consensus
-		m.cluster.requireNoError(c.proposeChange(raftpb.ConfChangeRemoveNode, c.members.findName(removed.name), c.members.removeMember(removed.name)))
+		m.cluster.requireNoError(c.proposeChange(raftpb.ConfChangeRemoveNode, c.members.FindName(removed.name), c.members.RemoveMember(removed.name)))
 	})
 }
 
@@ -32,19 +34,19 @@ func TestAnnouncementDoesNotCommitOverwritingEntry(t *testing.T) {
 			c.world.Run(time.Second)
 
 			// The change reaches only the disks of the first leader and of the learner.
-			changeIndex := first.replica.store.LastIndex() + 1
+			changeIndex := first.replica.disk.Store.LastIndex() + 1
 			setBlocked(first, voters[0], true)
 			setBlocked(first, voters[1], true)
 			if variant != "empty entry" {
 				first.propose("earlier", nil)
-				c.waitUntil("the earlier entry", func() bool { return stalled.replica.store.LastIndex() == changeIndex })
+				c.waitUntil("the earlier entry", func() bool { return stalled.replica.disk.Store.LastIndex() == changeIndex })
 				changeIndex++
 			}
 			first.proposeRemoval(removed)
-			c.waitUntil("the learner syncs the change", func() bool { return stalled.replica.store.LastIndex() == changeIndex })
+			c.waitUntil("the learner syncs the change", func() bool { return stalled.replica.disk.Store.LastIndex() == changeIndex })
 			setBlocked(first, stalled, true)
-			paused := &pausedWorker{Worker: stalled.replica.diskWorker}
-			stalled.replica.diskWorker = paused
+			paused := &pausedWorker{Worker: stalled.replica.env.DiskWorker}
+			stalled.replica.env.DiskWorker = paused
 
 			// The second leader's first entry reaches only the learner's memory.
 			var second, other *testMember
@@ -61,24 +63,24 @@ func TestAnnouncementDoesNotCommitOverwritingEntry(t *testing.T) {
 			if variant == "client write" {
 				second.propose("uncommitted", []byte("value"))
 				c.waitUntil("the client's entry", func() bool {
-					entries := stalled.replica.consensus.unapplied.entries
+					entries := stalled.replica.consensus.applies.Unapplied.Entries
 					return len(entries) == 2 && entries[1].GetTerm() == secondTerm
 				})
 			}
 			c.waitUntil("the overwrite", func() bool {
-				entries := stalled.replica.consensus.unapplied.entries
+				entries := stalled.replica.consensus.applies.Unapplied.Entries
 				return len(entries) > 0 && entries[len(entries)-1].GetTerm() == secondTerm
 			})
 			second.kill(true)
 
 			// The first leader returns and commits the change. The learner hears only the announcement.
 			setBlocked(first, other, false)
-			c.waitUntil("the announcement", func() bool { return stalled.replica.known.position.Index == changeIndex })
+			c.waitUntil("the announcement", func() bool { return stalled.replica.known.Position.Index == changeIndex })
 			c.world.Run(20 * DefaultTickInterval)
 			if commitIndex := stalled.replica.consensus.hardState.GetCommit(); commitIndex >= changeIndex {
 				t.Errorf("the learner has commit index %d, expected less than %d", commitIndex, changeIndex)
 			}
-			stalled.replica.diskWorker = paused.Worker
+			stalled.replica.env.DiskWorker = paused.Worker
 			for _, task := range paused.tasks {
 				paused.Worker.Do(task[0], task[1])
 			}
@@ -103,7 +105,7 @@ func TestChangeWaitsUntilRaftHasAppliedTerm(t *testing.T) {
 	c.startAll()
 	c.requireConvergence()
 	first, learner := c.waitForLeader(), c.members[3]
-	for first.snapshot.Index < digestSampleInterval-2 {
+	for first.snapshot.Index < apply.DigestSampleInterval-2 {
 		first.put("key", nil)
 	}
 	c.world.Run(time.Second)
@@ -118,14 +120,14 @@ func TestChangeWaitsUntilRaftHasAppliedTerm(t *testing.T) {
 	// The new leader's first entry has the sampled index. Raft releases it together with the previous and the next one.
 	second := c.waitForLeader()
 	second.propose("next", nil)
-	paused := &pausedWorker{Worker: second.replica.applyWorker.executor}
-	second.replica.applyWorker.executor = paused
-	second.replica.applyWorker.Do(func() {}, func() {})
-	second.replica.applyWorker.executor = paused.Worker
+	paused := new(pausedWorker)
+	second.interceptor = paused
+	second.replica.pipeline.Do(func() {}, func() {})
+	second.interceptor = nil
 	c.world.Run(2 * DefaultTickInterval)
 	paused.Worker.Do(paused.tasks[0][0], paused.tasks[0][1])
 
 	c.waitUntil("a change is allowed", func() bool { return !second.replica.consensus.hasPendingChange() })
 	second.proposeRemoval(learner)
-	c.waitUntil("the change is applied", func() bool { return second.replica.applied.members.version == 1 })
+	c.waitUntil("the change is applied", func() bool { return second.replica.applied.Members.Version == 1 })
 }

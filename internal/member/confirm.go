@@ -6,6 +6,7 @@ import (
 
 	"go.etcd.io/raft/v3"
 
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/mutation"
 )
 
@@ -13,7 +14,7 @@ const (
 	// maxReadAttempts is the number of unanswered ReadIndex requests at which callers wait for an answer or a retry.
 	maxReadAttempts  = 4
 	readRetryTicks   = 2
-	readTimeoutTicks = 2 * electionTicks
+	readTimeoutTicks = 2 * base.ElectionTicks
 )
 
 // confirmer batches callers of Confirm into ReadIndex requests. Every request has
@@ -21,7 +22,7 @@ const (
 // its request was sent. Raft drops requests silently, so they are retried.
 type confirmer struct {
 	waiters []confirmation // in order of arrival
-	// Requests in [answeredID, nextID) are unanswered. The IDs start at random, so
+	// Requests in [answeredID, NextID) are unanswered. The IDs start at random, so
 	// that an answer to an earlier process matches nothing.
 	answeredID, nextID uint64
 	sendTick           int
@@ -43,14 +44,14 @@ func (c *consensus) addConfirmation(done func(index uint64, err error)) {
 	case len(f.waiters) >= maxConfirmations:
 		done(0, errConfirms)
 	default:
-		f.waiters = append(f.waiters, confirmation{firstID: f.nextID, tick: c.replica.tickCount, done: done})
+		f.waiters = append(f.waiters, confirmation{firstID: f.nextID, tick: c.replica.env.TickCount, done: done})
 	}
 }
 
 // canReadIndex guards against a sole voter, which Raft lets answer before it has
 // committed in its term. Its commit index may be older than before a restart.
 func (c *consensus) canReadIndex() bool {
-	return c.replica.applied.term == c.hardState.GetTerm() || c.members.countQuorum() > 1
+	return c.replica.applied.Term == c.hardState.GetTerm() || c.members.CountQuorum() > 1
 }
 
 func (c *consensus) flushConfirmations() {
@@ -62,7 +63,7 @@ func (c *consensus) flushConfirmations() {
 	if f.isRetryDue || hasUnsent && f.nextID-f.answeredID < maxReadAttempts {
 		c.node.ReadIndex(binary.LittleEndian.AppendUint64(nil, f.nextID))
 		f.nextID++
-		f.sendTick, f.isRetryDue = c.replica.tickCount, false
+		f.sendTick, f.isRetryDue = c.replica.env.TickCount, false
 	}
 }
 
@@ -93,11 +94,11 @@ func (c *consensus) failConfirmations(count int, err error) {
 }
 
 func (c *consensus) tickConfirmer() {
-	f, tickCount := &c.confirmer, c.replica.tickCount
+	f, tickCount := &c.confirmer, c.replica.env.TickCount
 	count := 0
 	for count < len(f.waiters) && tickCount-f.waiters[count].tick >= readTimeoutTicks {
 		count++
 	}
-	c.failConfirmations(count, errNoQuorum)
+	c.failConfirmations(count, base.ErrNoQuorum)
 	f.isRetryDue = f.isRetryDue || tickCount-f.sendTick >= readRetryTicks
 }

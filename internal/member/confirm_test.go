@@ -14,14 +14,14 @@ func TestMisdirectedReadIndexClosesNoConnection(t *testing.T) {
 	followers := c.listOthers(leader)
 	sender, receiver := followers[0].replica.consensus, followers[1].replica.consensus
 	followers[1].put("key", nil)
-	toLeader := &receiver.replica.findPeerByID(leader.replica.consensus.raftID).control
-	connection := toLeader.conn
+	toLeader := &receiver.replica.network.FindID(leader.replica.consensus.raftID).Control
+	connection := toLeader.Conn
 	followers[0].loop.Post(func() {
 		sender.send(&raftpb.Message{
 			Type: raftpb.MsgReadIndex.Enum(), From: new(sender.raftID), To: new(receiver.raftID), Entries: []*raftpb.Entry{{Data: []byte("request")}},
 		})
 	})
-	if c.world.RunUntil(time.Second, func() bool { return toLeader.conn != connection }) {
+	if c.world.RunUntil(time.Second, func() bool { return toLeader.Conn != connection }) {
 		t.Errorf("the connection from %s to the leader was closed", followers[1].name)
 	}
 }

@@ -2,48 +2,32 @@ package member
 
 import (
 	"fmt"
-	"log/slog"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/storage"
-)
-
-const (
-	// maxEntryBytes bounds an entry made of several batches.
-	maxEntryBytes = 1 << 20
-	// maxAppendBytes bounds an append made of several entries, which is the unit of a lagging follower's credit.
-	maxAppendBytes = 16 << 10
-	// maxBacklogBytes bounds each queue of batches or entries. It admits the largest commit beside normal load.
-	maxBacklogBytes = 56 << 20
-	// maxInflightBytes and maxInflightAppends bound what a follower has not acknowledged.
-	maxInflightBytes   = 16 << 20
-	maxInflightAppends = 1024
-	// maxQueuedAppends bounds the messages that wait for a stalled disk.
-	maxQueuedAppends = 8192
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/member/peernet"
 )
 
 // consensus is one Raft instance over one open store. It belongs to the loop.
 //
 // Events only step the node or fill queues. One flush at the end of each batch of
 // events then proposes, sends and starts the workers, which is where batching
-// comes from. Once isStopped is set, no completion of a worker touches Raft, the
+// comes from. Once IsStopped is set, no completion of a worker touches Raft, the
 // store or the peers.
 type consensus struct {
 	replica *Replica
-	config  *ReplicaConfig
-	loop    event.Loop
-	logger  *slog.Logger
-	store   *storage.Store
+	*base.Instance
 	raftID  uint64
-	members membership // as the node has it
+	members membership.Set // as the node has it
 	node    *raft.RawNode
 	log     raftLog
 
-	isStopped        bool
 	hasPublished     bool // the observers have the state that Raft started from
 	isServing        bool
 	isFlushScheduled bool
@@ -54,13 +38,10 @@ type consensus struct {
 	state     raft.StateType
 	leaderID  uint64
 
-	remotes       map[*peerState]*remote
+	remotes       map[*peernet.Peer]*remote
 	election      election
 	appender      appender
-	applyQueue    []*raftpb.Message // MsgStorageApply
-	unapplied     unappliedLog
-	applyJobCount int
-	lagProbe      lagProbe
+	applies       *apply.Queue
 	proposer      proposer
 	stager        stager
 	changer       changer
@@ -98,38 +79,38 @@ type remote struct {
 
 // startConsensus starts Raft from the applied state and the rest of the log.
 func (r *Replica) startConsensus(unapplied []*raftpb.Entry) {
-	hardState, appliedIndex := r.store.HardState(), min(r.applied.snapshot.Index, r.store.LastIndex())
+	hardState, appliedIndex := r.disk.Store.HardState(), min(r.applied.Snapshot.Index, r.disk.Store.LastIndex())
 	c := &consensus{
-		replica: r, config: &r.config, loop: r.loop, logger: r.logger, store: r.store, raftID: r.identity.raftID,
-		members: r.applied.members, remotes: map[*peerState]*remote{},
+		replica: r, Instance: &base.Instance{Env: r.env, Store: r.disk.Store}, raftID: r.known.Self.RaftID,
+		members: r.applied.Members, remotes: map[*peernet.Peer]*remote{},
 		hardState: &raftpb.HardState{Term: hardState.Term, Vote: hardState.Vote, Commit: &appliedIndex},
 	}
-	for _, peer := range r.peers {
-		c.remotes[peer] = &remote{contactTime: r.quorumTime}
+	for _, peer := range r.network.Peers {
+		c.remotes[peer] = &remote{contactTime: r.network.QuorumTime}
 	}
-	c.flushCallback = c.flush
+	c.flushCallback, c.ScheduleFlush = c.flush, c.scheduleFlush
 	c.appender = appender{hardState: c.hardState, written: hardState}
-	c.proposer.paceTimer = r.loop.NewTimer(c.finishPacing)
-	c.leaderMonitor.echoTimer = c.loop.NewTimer(c.sendEchoes)
-	c.proposer.nextForwardID = r.config.Random.Uint64() >> 1
-	c.confirmer.nextID = r.config.Random.Uint64() >> 1
+	c.proposer.paceTimer = r.env.Loop.NewTimer(c.finishPacing)
+	c.leaderMonitor.echoTimer = c.Loop.NewTimer(c.sendEchoes)
+	c.proposer.nextForwardID = r.env.Config.Random.Uint64() >> 1
+	c.confirmer.nextID = r.env.Config.Random.Uint64() >> 1
 	c.confirmer.answeredID = c.confirmer.nextID
-	c.unapplied.takenIndex = r.applied.snapshot.Index
+	c.applies = apply.NewQueue(c.Instance, r.pipeline, c.finishApply)
 	c.log.consensus = c
-	c.log.reset(appliedIndex, r.applied.term)
+	c.log.reset(appliedIndex, r.applied.Term)
 	c.log.append(unapplied)
 	var err error
 	c.node, err = raft.NewRawNode(&raft.Config{
-		ID: c.raftID, Storage: &c.log, Applied: appliedIndex, Logger: raftLogger{r.logger},
-		ElectionTick: electionTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
+		ID: c.raftID, Storage: &c.log, Applied: appliedIndex, Logger: raftLogger{r.env.Logger},
+		ElectionTick: base.ElectionTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
-		MaxCommittedSizePerReady: maxBacklogBytes, MaxUncommittedEntriesSize: maxBacklogBytes,
+		MaxCommittedSizePerReady: base.MaxBacklogBytes, MaxUncommittedEntriesSize: base.MaxBacklogBytes,
 	})
-	mustSucceed(err)
-	r.consensus = c
+	base.MustSucceed(err)
+	r.consensus, r.network.Consensus = c, c
 	c.scheduleCampaign(raft.None, 0)
-	c.runApplier((*applier).publishReset, func() { c.hasPublished = true })
+	c.applies.PublishReset(nil, func() { c.hasPublished = true })
 }
 
 // stopConsensus discards the Raft instance, if there is one. The store stays open.
@@ -138,36 +119,27 @@ func (r *Replica) stopConsensus() {
 	if c == nil {
 		return
 	}
-	r.consensus, c.isStopped = nil, true
-	r.lossCount++
+	r.consensus, r.network.Consensus, c.IsStopped = nil, nil, true
+	r.env.Counters.LossCount++
 	r.setInboxPolled(false)
 	c.leaderMonitor.echoTimer.Stop()
-	c.refuseProposals(errStopped)
-	c.stager.refuseCommits(errStopped)
-	c.failConfirmations(len(c.confirmer.waiters), errStopped)
+	c.refuseProposals(base.ErrStopped)
+	c.stager.refuseCommits(base.ErrStopped)
+	c.failConfirmations(len(c.confirmer.waiters), base.ErrStopped)
 	c.abortCheckpoint()
 	c.abortTransfers()
 	if received := c.reception; received != nil {
-		received.inbound.conn.Close()
+		received.inbound.Conn.Close()
 		// The disk worker may be installing the file.
-		r.diskWorker.Do(func() {}, func() { r.backgroundWorker.Do(received.close, nil) })
+		r.env.DiskWorker.Do(func() {}, func() { r.env.BackgroundWorker.Do(received.close, nil) })
 	}
 	r.updateHealth()
 }
 
 func (c *consensus) isLeader() bool { return c.state == raft.StateLeader }
 
-// runBackground runs work on the background worker, and then done on the loop unless Raft has stopped.
-func (c *consensus) runBackground(work, done func()) {
-	c.replica.backgroundWorker.Do(work, func() {
-		if !c.isStopped {
-			done()
-		}
-	})
-}
-
 func (c *consensus) tick() {
-	c.scheduleFlush()
+	c.ScheduleFlush()
 	c.tickElection()
 	c.tickAppender()
 	c.tickProposer()
@@ -179,27 +151,20 @@ func (c *consensus) tick() {
 	c.tickLevel()
 	c.tickChanger()
 	c.log.tick()
-	if c.replica.tickCount%reportTicks == 0 {
+	if c.replica.env.TickCount%reportTicks == 0 {
 		c.sendReports()
 	}
 }
 
-func (c *consensus) scheduleFlush() {
-	if !c.isFlushScheduled {
-		c.isFlushScheduled = true
-		c.loop.Defer(c.flushCallback)
-	}
-}
-
 func (c *consensus) flush() {
-	if c.isStopped {
+	if c.IsStopped {
 		return
 	}
 	c.resumeAppends()
 	c.drainReady() // Proposals must see the current leader.
 	c.replica.drainInbox()
 	c.stager.setRole(c.hardState.GetTerm(), c.isLeader())
-	now := c.loop.Now()
+	now := c.Loop.Now()
 	c.credit.observeCommitIndex(c.hardState.GetCommit(), now)
 	c.flushProposals()
 	c.flushStaged(now)
@@ -208,8 +173,8 @@ func (c *consensus) flush() {
 	for isFirst := true; isFirst || c.node.HasReady(); isFirst = false {
 		c.drainReady()
 		c.startAppend()
-		if c.replica.applyWorker.canExecute() {
-			c.startApply()
+		if c.replica.pipeline.CanExecute() {
+			c.applies.StartJob(c.hardState.GetCommit())
 		}
 	}
 	c.releaseAppends()
@@ -224,14 +189,14 @@ func (c *consensus) drainReady() {
 	for c.node.HasReady() {
 		ready := c.node.Ready()
 		c.observeState(ready.SoftState, ready.HardState)
-		c.unapplied.observeReady(&ready)
+		c.applies.Unapplied.ObserveReady(&ready)
 		var voteRequests []*raftpb.Message
 		for _, message := range ready.Messages {
 			switch {
 			case message.GetTo() == raft.LocalAppendThread:
 				c.appender.queue = append(c.appender.queue, message)
 			case message.GetTo() == raft.LocalApplyThread:
-				c.applyQueue = append(c.applyQueue, message)
+				c.applies.Push(message)
 			case message.GetType() == raftpb.MsgVote:
 				voteRequests = append(voteRequests, message)
 			default:
@@ -264,43 +229,43 @@ func (c *consensus) deliverResponses(messages []*raftpb.Message) {
 
 func (c *consensus) step(message *raftpb.Message) {
 	if err := c.node.Step(message); err != nil {
-		c.logger.Debug("Raft ignored a message", "type", message.GetType(), "from", message.GetFrom(), "error", err)
+		c.Logger.Debug("Raft ignored a message", "type", message.GetType(), "from", message.GetFrom(), "error", err)
 	}
-	c.scheduleFlush()
+	c.ScheduleFlush()
 }
 
 // send may drop message, as the network may.
 func (c *consensus) send(message *raftpb.Message) {
-	peer := c.replica.findPeerByID(message.GetTo())
+	peer := c.replica.network.FindID(message.GetTo())
 	if peer != nil && (message.GetType() != raftpb.MsgApp || !c.remotes[peer].appends.holdAppend(message, c.credit.lagIndex)) {
 		c.transmit(peer, message)
 	}
 }
 
 // transmit is send without the credit.
-func (c *consensus) transmit(peer *peerState, message *raftpb.Message) {
-	outbound := &peer.control
+func (c *consensus) transmit(peer *peernet.Peer, message *raftpb.Message) {
+	outbound := &peer.Control
 	switch kind := message.GetType(); {
 	case kind == raftpb.MsgSnap:
 		c.startTransfer(peer, message)
 		return
 	case kind == raftpb.MsgApp:
-		if outbound = &peer.bulk; !c.admitAppend(peer, message) {
+		if outbound = &peer.Bulk; !c.admitAppend(peer, message) {
 			return
 		}
 		c.remotes[peer].appends.recordSent(message)
 	case kind == raftpb.MsgAppResp && !c.admitAcknowledgment(peer, message):
 		return
 	}
-	if outbound.conn != nil {
-		sender := freshness{quorumAge: c.loop.Now() - c.replica.quorumTime, commitIndex: c.hardState.GetCommit()}
-		outbound.sendRaft(message, sender)
+	if outbound.Conn != nil {
+		sender := peernet.Freshness{QuorumAge: c.Loop.Now() - c.replica.network.QuorumTime, CommitIndex: c.hardState.GetCommit()}
+		outbound.SendRaft(message, sender)
 	}
 }
 
 // admitAppend reports whether the bulk link has room for message.
-func (c *consensus) admitAppend(peer *peerState, message *raftpb.Message) bool {
-	if peer.bulk.conn == nil {
+func (c *consensus) admitAppend(peer *peernet.Peer, message *raftpb.Message) bool {
+	if peer.Bulk.Conn == nil {
 		c.node.ReportUnreachable(message.GetTo())
 		return false
 	}
@@ -308,17 +273,17 @@ func (c *consensus) admitAppend(peer *peerState, message *raftpb.Message) bool {
 		// Each commit causes an empty append to a follower whose entries are being read or paced. One in a tick suffices.
 		if receiver := c.remotes[peer]; message.GetIndex()+1 < c.log.tailStart {
 			previousTick := receiver.emptyAppendTick
-			receiver.emptyAppendTick = c.replica.tickCount
+			receiver.emptyAppendTick = c.replica.env.TickCount
 			return previousTick != receiver.emptyAppendTick
 		}
 		return true
 	}
 	// While it probes, Raft repeats an append after every heartbeat, however large it is.
-	queuedBytes, last := peer.bulk.conn.QueuedBytes(), &c.remotes[peer].lastAppend
+	queuedBytes, last := peer.Bulk.Conn.QueuedBytes(), &c.remotes[peer].lastAppend
 	if queuedBytes > 0 && last.term == message.GetTerm() && last.index == message.GetIndex() {
 		return false
 	}
-	if queuedBytes+measureEntries(message.GetEntries()) > maxBacklogBytes {
+	if queuedBytes+base.MeasureEntries(message.GetEntries()) > base.MaxBacklogBytes {
 		c.node.ReportUnreachable(message.GetTo())
 		return false
 	}
@@ -326,43 +291,43 @@ func (c *consensus) admitAppend(peer *peerState, message *raftpb.Message) bool {
 	return true
 }
 
-// dispatch handles a frame from a peer of the same store.
-func (c *consensus) dispatch(inbound *peerConn, kind frameType, body []byte) error {
+// HandleFrame handles a frame from a peer of the same store.
+func (c *consensus) HandleFrame(inbound *peernet.Inbound, kind peernet.FrameType, body []byte) error {
 	switch kind {
-	case frameRaft:
+	case peernet.FrameRaft:
 		return c.handleRaft(inbound, body)
-	case frameForward:
-		return c.handleForward(inbound.peer, body)
-	case frameForwardReply:
+	case peernet.FrameForward:
+		return c.handleForward(inbound.Peer, body)
+	case peernet.FrameForwardReply:
 		return c.handleForwardReply(body)
-	case frameWithdraw:
+	case peernet.FrameWithdraw:
 		return c.handleWithdraw(body)
-	case frameGrace:
+	case peernet.FrameElectionDelay:
 		return nil
-	case frameEcho:
-		return c.handleEcho(inbound.peer, body)
-	case frameEchoReply:
-		return c.handleEchoReply(inbound.peer, body)
-	case frameReport:
+	case peernet.FrameEcho:
+		return c.handleEcho(inbound.Peer, body)
+	case peernet.FrameEchoReply:
+		return c.handleEchoReply(inbound.Peer, body)
+	case peernet.FrameReport:
 		return c.handleReport(inbound, body)
-	case frameTransferStart:
+	case peernet.FrameTransferStart:
 		return c.startReception(inbound, body)
-	case frameChunk:
+	case peernet.FrameChunk:
 		return c.handleChunk(inbound, body)
 	default:
-		return newFrameError(kind)
+		return peernet.NewFrameError(kind)
 	}
 }
 
-func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
-	message, sender, err := c.replica.codec.decodeRaft(body)
+func (c *consensus) handleRaft(inbound *peernet.Inbound, body []byte) error {
+	message, sender, err := c.replica.network.Codec.DecodeRaft(body)
 	if err != nil {
 		return err
 	}
 	kind := message.GetType()
-	if message.GetFrom() != inbound.hello.identity.raftID || raft.IsLocalMsg(kind) || kind == raftpb.MsgProp || kind == raftpb.MsgSnap {
+	if message.GetFrom() != inbound.Hello.Identity.RaftID || raft.IsLocalMsg(kind) || kind == raftpb.MsgProp || kind == raftpb.MsgSnap {
 		return fmt.Errorf("unexpected %s from Raft ID %d on the connection of Raft ID %d",
-			kind, message.GetFrom(), inbound.hello.identity.raftID)
+			kind, message.GetFrom(), inbound.Hello.Identity.RaftID)
 	}
 	if message.GetTo() != c.raftID || len(c.appender.queue) >= maxQueuedAppends || !c.isAdmitted(message) {
 		return nil
@@ -371,52 +336,86 @@ func (c *consensus) handleRaft(inbound *peerConn, body []byte) error {
 	if kind == raftpb.MsgReadIndex && (c.node.BasicStatus().RaftState != raft.StateLeader || !c.canReadIndex()) {
 		return nil
 	}
-	c.checkAppliedEntry(inbound.peer, message)
+	c.checkAppliedEntry(inbound.Peer, message)
 	if c.isReplyToEarlierTerm(message) || c.deferAppend(message) {
 		return nil
 	}
 	message.Entries = c.dropOwnRemoval(message.Entries)
 	c.detectHandover(message)
 	c.step(message)
-	c.observeContact(inbound.peer, message, sender)
+	c.observeContact(inbound.Peer, message, sender)
 	return nil
 }
 
-// handleBulkLoss is called when batches or entries that were sent to peer may have been lost.
-func (c *consensus) handleBulkLoss(peer *peerState) {
-	if c.replica.findPeerByID(c.leaderID) == peer {
-		c.replica.lossCount++
+// HandleBulkLoss is called when batches or entries that were sent to peer may have been lost.
+func (c *consensus) HandleBulkLoss(peer *peernet.Peer) {
+	if c.replica.network.FindID(c.leaderID) == peer {
+		c.replica.env.Counters.LossCount++
 	}
 	c.remotes[peer].appends = appendStream{}
 	c.forgetForwards(func(sent forward) bool { return sent.leader == peer })
-	c.scheduleFlush()
+	c.ScheduleFlush()
 }
 
-// removePeer is called while peer is still among the Replica's peers.
-func (c *consensus) removePeer(peer *peerState) {
+// RemovePeer is called while peer is still among the Replica's peers.
+func (c *consensus) RemovePeer(peer *peernet.Peer) {
 	c.endTransfer(peer)
-	c.handleBulkLoss(peer)
-	if inbound := peer.inbound[channelTransfer]; inbound != nil {
+	c.HandleBulkLoss(peer)
+	if inbound := peer.Inbound[peernet.ChannelTransfer]; inbound != nil {
 		c.abortReception(inbound)
 	}
-	if c.leaderID == peer.raftID {
+	if c.leaderID == peer.RaftID {
 		c.suspectLeader()
 	}
 	delete(c.remotes, peer)
 }
 
-func (c *consensus) handleInboundLoss(inbound *peerConn) {
+func (c *consensus) HandleInboundLoss(inbound *peernet.Inbound) {
 	c.drainReady()
 	// Either connection may close last, and a message on it restores the leader's lease.
-	if c.replica.findPeerByID(c.leaderID) == inbound.peer && !inbound.peer.isConnected() {
+	if c.replica.network.FindID(c.leaderID) == inbound.Peer && !inbound.Peer.IsConnected() {
 		c.suspectLeader()
 	}
-	switch inbound.hello.channel {
-	case channelControl:
-		c.remotes[inbound.peer].comparison = comparison{}
-	case channelBulk:
-		c.handleBulkLoss(inbound.peer) // It carried the refusals.
+	switch inbound.Hello.Channel {
+	case peernet.ChannelControl:
+		c.remotes[inbound.Peer].comparison = comparison{}
+	case peernet.ChannelBulk:
+		c.HandleBulkLoss(inbound.Peer) // It carried the refusals.
 	default:
 		c.abortReception(inbound)
 	}
+}
+
+const (
+	// maxAppendBytes bounds an append made of several entries, which is the unit of a lagging follower's credit.
+	maxAppendBytes = 16 << 10
+	// maxInflightBytes and maxInflightAppends bound what a follower has not acknowledged.
+	maxInflightBytes   = 16 << 20
+	maxInflightAppends = 1024
+	// maxQueuedAppends bounds the messages that wait for a stalled disk.
+	maxQueuedAppends = 8192
+)
+
+// maxCachedRuns bounds the runs of old entries that are held for lagging followers.
+const maxCachedRuns = 8
+
+var errConfirms = kv.Errorf(kv.CodeOverloaded, "%d reads are already waiting for the leader", maxConfirmations)
+
+func (c *consensus) scheduleFlush() {
+	if !c.isFlushScheduled {
+		c.isFlushScheduled = true
+		c.Loop.Defer(c.flushCallback)
+	}
+}
+
+// finishApply tells Raft that entries, which are those of messages, are published.
+func (c *consensus) finishApply(entries []*raftpb.Entry, messages []*raftpb.Message) {
+	c.applyConfChanges(entries)
+	c.deliverResponses(messages)
+	c.log.releaseApplied(entries)
+}
+
+// AddPeer implements peernet.Consensus.
+func (c *consensus) AddPeer(peer *peernet.Peer) {
+	c.remotes[peer] = &remote{contactTime: c.replica.network.QuorumTime}
 }

@@ -3,101 +3,83 @@ package member
 import (
 	"fmt"
 	"slices"
+
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/datadir"
+	"holloway.example/rootcast/internal/member/peernet"
 )
-
-const (
-	// digestSampleInterval selects the indexes at which every member publishes,
-	// whatever its batching, so that busy members have digests to compare.
-	digestSampleInterval = 256
-	maxDigestSamples     = 256
-	reportTicks          = 5
-)
-
-type indexedDigest struct {
-	index  uint64
-	digest [32]byte
-}
-
-// digestSamples holds recent digests, oldest first. It is immutable.
-type digestSamples []indexedDigest
-
-func (s digestSamples) add(sample indexedDigest) digestSamples {
-	return append(slices.Clip(s[len(s)/maxDigestSamples:]), sample)
-}
 
 // comparison is the state of comparing digests with one peer.
 type comparison struct {
 	// pending is a sample of the peer that this member has not reached yet, or zero.
-	pending indexedDigest
+	pending apply.IndexedDigest
 	// differingIndex is nonzero if the last digests that could be compared differed.
 	differingIndex uint64
 }
 
-func (s *appliedState) getDigest() indexedDigest {
-	return indexedDigest{index: s.snapshot.Index, digest: s.snapshot.Digest}
-}
-
 func (c *consensus) sendReports() {
-	applied := &c.replica.applied
+	applied := c.replica.applied
 	report := reportMessage{isCheckpointing: c.checkpointer.job != nil}
-	if count := len(applied.samples); count > 0 {
-		report.digests[0] = applied.samples[count-1]
+	if count := len(applied.Samples); count > 0 {
+		report.digests[0] = applied.Samples[count-1]
 	}
-	report.digests[1] = applied.getDigest()
-	frame := c.replica.codec.encode(frameReport, &report)
-	for _, peer := range c.replica.peers {
-		peer.control.send(frame)
+	report.digests[1] = applied.GetDigest()
+	frame := c.replica.network.Codec.Encode(peernet.FrameReport, &report)
+	for _, peer := range c.replica.network.Peers {
+		peer.Control.Send(frame)
 	}
 }
 
 // handleReport stops this member if a majority of the voters has other state at an equal index.
-func (c *consensus) handleReport(inbound *peerConn, body []byte) error {
+func (c *consensus) handleReport(inbound *peernet.Inbound, body []byte) error {
 	var report reportMessage
-	if err := c.replica.codec.Parse(body, &report); err != nil {
+	if err := c.replica.network.Codec.Parse(body, &report); err != nil {
 		return err
 	}
-	r, sender := c.replica, c.remotes[inbound.peer]
+	r, sender := c.replica, c.remotes[inbound.Peer]
 	if sender.checkpointTick = 0; report.isCheckpointing {
-		sender.checkpointTick = r.tickCount + 2*reportTicks
+		sender.checkpointTick = r.env.TickCount + 2*reportTicks
 	}
-	sender.appliedIndex, sender.reportTick = max(sender.appliedIndex, report.digests[1].index), r.tickCount
+	sender.appliedIndex, sender.reportTick = max(sender.appliedIndex, report.digests[1].Index), r.env.TickCount
 	wasDiffering := sender.comparison.differingIndex != 0
-	sender.comparison.update(&r.applied, report.digests)
+	sender.comparison.update(r.applied, report.digests)
 	index := sender.comparison.differingIndex
 	if index == 0 {
 		return nil
 	}
 	if !wasDiffering {
-		r.counters.DigestMismatches.Add(1)
-		c.logger.Error("state differs from a peer's", "peer", inbound.peer.Name, "index", index)
+		r.env.Counters.DigestMismatches.Add(1)
+		c.Logger.Error("state differs from a peer's", "peer", inbound.Peer.Name, "index", index)
 	}
 	var names []string
-	for _, raftID := range r.known.listVoters() {
-		if peer := c.replica.findPeerByID(raftID); peer != nil && c.remotes[peer].comparison.differingIndex != 0 {
+	for _, raftID := range r.known.ListVoters() {
+		if peer := c.replica.network.FindID(raftID); peer != nil && c.remotes[peer].comparison.differingIndex != 0 {
 			names = append(names, peer.Name)
 		}
 	}
-	if len(names) >= r.known.countQuorum() {
-		r.halt(c.config.newDivergenceError(fmt.Sprintf("state at log index %d differs from that of members %q", index, names)))
+	if len(names) >= r.known.CountQuorum() {
+		r.halt(datadir.NewDivergenceError(&c.Config, fmt.Sprintf("state at log index %d differs from that of members %q", index, names)))
 	}
 	return nil
 }
 
-func (m *comparison) update(applied *appliedState, reported [2]indexedDigest) {
-	for _, theirs := range [...]indexedDigest{m.pending, reported[0], reported[1]} {
-		ours := applied.getDigest()
-		if position := slices.IndexFunc(applied.samples, func(sample indexedDigest) bool {
-			return sample.index == theirs.index
+func (m *comparison) update(applied *apply.State, reported [2]apply.IndexedDigest) {
+	for _, theirs := range [...]apply.IndexedDigest{m.pending, reported[0], reported[1]} {
+		ours := applied.GetDigest()
+		if position := slices.IndexFunc(applied.Samples, func(sample apply.IndexedDigest) bool {
+			return sample.Index == theirs.Index
 		}); position >= 0 {
-			ours = applied.samples[position]
+			ours = applied.Samples[position]
 		}
 		if ours == theirs {
 			m.differingIndex = 0
-		} else if ours.index == theirs.index {
-			m.differingIndex = ours.index
+		} else if ours.Index == theirs.Index {
+			m.differingIndex = ours.Index
 		}
 	}
-	if m.pending.index <= applied.snapshot.Index {
+	if m.pending.Index <= applied.Snapshot.Index {
 		m.pending = reported[0]
 	}
 }
+
+const reportTicks = 5

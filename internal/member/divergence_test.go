@@ -28,7 +28,7 @@ func TestConflictingCommittedEntryStopsMember(t *testing.T) {
 	_, batch := diverged.buildPut("conflicting", nil)
 	diverged.kill(false)
 	config := diverged.buildConfig()
-	store, err := storage.Open(config.buildStorageOptions())
+	store, err := storage.Open(config.BuildStorageOptions())
 	c.requireNoError(err)
 	entry := &raftpb.Entry{Term: store.HardState().Term, Index: new(store.LastIndex() + 1), Data: statemachine.EncodeEntry(0, batch)}
 	c.requireNoError(store.Append(&raftpb.HardState{Term: entry.Term, Vote: store.HardState().Vote, Commit: entry.Index}, []*raftpb.Entry{entry}))

@@ -8,6 +8,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/rejoin"
 )
 
@@ -28,8 +30,8 @@ type election struct {
 // resetElectionTimer draws a random timeout, for when the turns of scheduleCampaign have chosen nobody.
 func (c *consensus) resetElectionTimer() {
 	// Votes wait for syncs, so slow disks need a longer timeout to finish an election.
-	ticks := electionTicks << min(max(c.election.termCount-1, 0), maxElectionBackoff)
-	c.election.elapsedTicks, c.election.timeoutTicks = 0, ticks+c.config.Random.IntN(ticks)
+	ticks := base.ElectionTicks << min(max(c.election.termCount-1, 0), maxElectionBackoff)
+	c.election.elapsedTicks, c.election.timeoutTicks = 0, ticks+c.Config.Random.IntN(ticks)
 }
 
 // scheduleCampaign makes the voters other than absentID campaign one after
@@ -37,10 +39,10 @@ func (c *consensus) resetElectionTimer() {
 // do not split the vote. If a leader is alive, the pre-vote fails and disturbs nothing.
 func (c *consensus) scheduleCampaign(absentID uint64, delayTicks int) {
 	c.election.elapsedTicks, c.election.timeoutTicks = 0, delayTicks+1
-	for _, member := range c.members.list {
-		if member.raftID == c.raftID {
+	for _, member := range c.members.List {
+		if member.RaftID == c.raftID {
 			break
-		} else if member.isVoter && member.raftID != absentID {
+		} else if member.IsVoter && member.RaftID != absentID {
 			c.election.timeoutTicks += 2
 		}
 	}
@@ -50,18 +52,18 @@ func (c *consensus) scheduleCampaign(absentID uint64, delayTicks int) {
 func (c *consensus) suspectLeader() {
 	c.expectLeaderChange(reasonDisconnected)
 	c.scheduleCampaign(c.leaderID, 0)
-	c.scheduleFlush()
-	mustSucceed(c.node.ForgetLeader())
+	c.ScheduleFlush()
+	base.MustSucceed(c.node.ForgetLeader())
 }
 
 func (c *consensus) tickElection() {
 	// A leader that returns in the same term has lost nothing, so callers wait a little for that.
-	if c.leaderID == raft.None && c.replica.tickCount-c.election.leaderChangeTick == electionTicks {
-		c.replica.lossCount++
+	if c.leaderID == raft.None && c.replica.env.TickCount-c.election.leaderChangeTick == base.ElectionTicks {
+		c.replica.env.Counters.LossCount++
 	}
 	if c.isLeader() {
 		c.node.Tick()
-		c.observeCommit(c.hardState.GetCommit())
+		c.applies.ObserveCommit(c.hardState.GetCommit())
 		c.updateQuorumTime()
 		return
 	}
@@ -69,14 +71,14 @@ func (c *consensus) tickElection() {
 		return // A vote may be waiting for this write.
 	}
 	e := &c.election
-	if e.elapsedTicks++; e.elapsedTicks >= electionTicks && c.leaderID != raft.None {
+	if e.elapsedTicks++; e.elapsedTicks >= base.ElectionTicks && c.leaderID != raft.None {
 		c.expectLeaderChange(reasonSilent)
-		mustSucceed(c.node.ForgetLeader())
+		base.MustSucceed(c.node.ForgetLeader())
 	}
 	if e.elapsedTicks >= e.timeoutTicks {
 		c.resetElectionTimer()
-		if c.members.findID(c.raftID).isVoter && c.replica.recovery.IsRecovered() {
-			mustSucceed(c.node.Campaign())
+		if c.members.FindID(c.raftID).IsVoter && c.replica.recovery.IsRecovered() {
+			base.MustSucceed(c.node.Campaign())
 		}
 	}
 }
@@ -87,7 +89,7 @@ func (c *consensus) observeState(soft *raft.SoftState, hard *raftpb.HardState) {
 	if !raft.IsEmptyHardState(hard) {
 		c.hardState = hard
 		if hard.GetTerm() != previous.GetTerm() {
-			c.replica.lossCount++
+			c.replica.env.Counters.LossCount++
 			c.election.termCount++
 			c.abortTransfers()
 		}
@@ -117,12 +119,12 @@ func (c *consensus) observeLeader(soft *raft.SoftState) {
 	}
 	c.recordLeaderChange(previousID)
 	c.confirmer.isRetryDue = true
-	c.election.leaderChangeTick = c.replica.tickCount
+	c.election.leaderChangeTick = c.replica.env.TickCount
 	for _, peer := range c.remotes {
 		peer.appends, peer.echo.gain = appendStream{}, 0
 	}
 	if c.leaderMonitor.hasSeenLeader {
-		c.leaderMonitor.RecordMove(c.loop.Now())
+		c.leaderMonitor.RecordMove(c.Loop.Now())
 	}
 	c.leaderMonitor.hasSeenLeader = true
 	if wasLeader {
@@ -130,25 +132,25 @@ func (c *consensus) observeLeader(soft *raft.SoftState) {
 		c.resetElectionTimer()
 	}
 	if c.isLeader() {
-		c.replica.counters.Elections.Add(1)
-		c.proposer.stampTime = c.loop.Now()
+		c.replica.env.Counters.Elections.Add(1)
+		c.proposer.stampTime = c.Loop.Now()
 		c.updateQuorumTime()
 	}
 }
 
 // observeContact notes a message that the node has just stepped.
-func (c *consensus) observeContact(peer *peerState, message *raftpb.Message, sender freshness) {
+func (c *consensus) observeContact(peer *peernet.Peer, message *raftpb.Message, sender peernet.Freshness) {
 	status := c.node.BasicStatus()
 	if message.GetTerm() != status.GetTerm() {
 		return
 	}
 	switch kind := message.GetType(); {
 	case message.GetFrom() == status.Lead:
-		c.scheduleCampaign(status.Lead, electionTicks)
-		c.replica.quorumTime = max(c.replica.quorumTime, c.loop.Now()-sender.quorumAge)
-		c.observeCommit(sender.commitIndex)
+		c.scheduleCampaign(status.Lead, base.ElectionTicks)
+		c.replica.network.QuorumTime = max(c.replica.network.QuorumTime, c.Loop.Now()-sender.QuorumAge)
+		c.applies.ObserveCommit(sender.CommitIndex)
 	case kind == raftpb.MsgHeartbeatResp, kind == raftpb.MsgAppResp, kind == raftpb.MsgVoteResp:
-		c.remotes[peer].contactTime = c.loop.Now()
+		c.remotes[peer].contactTime = c.Loop.Now()
 		if kind == raftpb.MsgAppResp {
 			inFlightBytes := c.remotes[peer].appends.sentBytes
 			c.remotes[peer].appends.recordResponse(message)
@@ -161,37 +163,32 @@ func (c *consensus) observeContact(peer *peerState, message *raftpb.Message, sen
 // updateQuorumTime advances the leader's time of contact with a majority.
 func (c *consensus) updateQuorumTime() {
 	var times []time.Duration
-	for _, raftID := range c.members.listVoters() {
+	for _, raftID := range c.members.ListVoters() {
 		if raftID == c.raftID {
-			times = append(times, c.loop.Now())
-		} else if peer := c.replica.findPeerByID(raftID); peer != nil {
+			times = append(times, c.Loop.Now())
+		} else if peer := c.replica.network.FindID(raftID); peer != nil {
 			times = append(times, c.remotes[peer].contactTime)
 		}
 	}
 	slices.Sort(times)
-	if position := len(times) - c.members.countQuorum(); position >= 0 {
-		c.replica.quorumTime = max(c.replica.quorumTime, times[position])
+	if position := len(times) - c.members.CountQuorum(); position >= 0 {
+		c.replica.network.QuorumTime = max(c.replica.network.QuorumTime, times[position])
 	}
 }
 
-// isResponsive reports whether the leader is connected to raftID and has heard from it within the election timeout.
+// isResponsive reports whether the leader is connected to RaftID and has heard from it within the election timeout.
 func (c *consensus) isResponsive(raftID uint64) bool {
-	peer := c.replica.findPeerByID(raftID)
-	return peer != nil && peer.isConnected() && c.isRecent(c.remotes[peer].contactTime, c.config.getElectionTimeout())
-}
-
-// isRecent reports whether contactTime is at most maxAge old.
-func (c *consensus) isRecent(contactTime, maxAge time.Duration) bool {
-	return c.loop.Now()-contactTime <= maxAge
+	peer := c.replica.network.FindID(raftID)
+	return peer != nil && peer.IsConnected() && c.IsRecent(c.remotes[peer].contactTime, c.Config.GetElectionTimeout())
 }
 
 // hasRecentQuorum reports whether the leader can expect to commit a new entry.
 func (c *consensus) hasRecentQuorum() bool {
 	voterCount, responsiveCount := 0, 0
-	for _, member := range c.members.list {
-		if member.isVoter {
+	for _, member := range c.members.List {
+		if member.IsVoter {
 			voterCount++
-			if member.raftID == c.raftID || c.isResponsive(member.raftID) {
+			if member.RaftID == c.raftID || c.isResponsive(member.RaftID) {
 				responsiveCount++
 			}
 		}
@@ -214,7 +211,7 @@ func (c *consensus) transferLeadership(reason LeaderChangeReason) bool {
 	if bestID != raft.None {
 		c.expectLeaderChange(reason)
 		c.node.TransferLeader(bestID)
-		c.scheduleFlush()
+		c.ScheduleFlush()
 	}
 	return bestID != raft.None
 }

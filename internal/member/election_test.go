@@ -24,7 +24,7 @@ func TestLeaderHasDurableTerm(t *testing.T) {
 		m.start()
 	}
 	leader := c.waitForLeader().replica
-	if term := leader.consensus.hardState.GetTerm(); leader.durable.Term != term {
-		t.Errorf("the leader of term %d has term %d on its disk", term, leader.durable.Term)
+	if term := leader.consensus.hardState.GetTerm(); leader.disk.Durable.Term != term {
+		t.Errorf("the leader of term %d has term %d on its disk", term, leader.disk.Durable.Term)
 	}
 }

@@ -18,15 +18,15 @@ func TestLeaderHasOneUnappliedEntryDuringMassExpiry(t *testing.T) {
 		body.Txn.Operations = append(body.Txn.Operations, kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint("expiring/", index), TTL: time.Second})
 	}
 	leader.replica.Propose(statemachine.AppendCommit(nil, 0, new(wire.Codec).Append(nil, &body)), func(err error) { t.Error(err) })
-	applied, proposedCount := &leader.replica.applied, &leader.replica.Counters().ProposedEntries
-	isExpiring := func() bool { return applied.expiredCount >= minMassExpiryCount }
+	applied, proposedCount := leader.replica.applied, &leader.replica.Counters().ProposedEntries
+	isExpiring := func() bool { return applied.ExpiredCount >= minMassExpiryCount }
 	c.waitUntil("the expiry has started", isExpiring)
 
 	c.world.WorkLatency = func(string) time.Duration { return 5 * time.Millisecond }
-	startCount, startIndex := proposedCount.Load(), applied.snapshot.Index
+	startCount, startIndex := proposedCount.Load(), applied.Snapshot.Index
 	var last *testProposal
 	for ; isExpiring(); c.world.Run(time.Millisecond) {
-		if count, appliedCount := proposedCount.Load()-startCount, applied.snapshot.Index-startIndex; count > appliedCount+1 {
+		if count, appliedCount := proposedCount.Load()-startCount, applied.Snapshot.Index-startIndex; count > appliedCount+1 {
 			t.Fatalf("the leader proposed %d entries while it applied %d", count, appliedCount)
 		}
 		last = leader.propose("other", nil)

@@ -22,17 +22,17 @@ func (r *Replica) forceRecover(newStore kv.StoreID, done func(error)) {
 		var output rejoin.Output
 		err := r.checkForce(status)
 		if err == nil {
-			output, err = r.recovery.ForceRecover(r.durable, newStore)
+			output, err = r.recovery.ForceRecover(r.disk.Durable, newStore)
 		}
 		if better, ok := errors.AsType[*rejoin.BetterLogError](err); ok {
-			err = fmt.Errorf("member %q has a more recent log", r.known.findID(better.Voter).name)
+			err = fmt.Errorf("member %q has a more recent log", r.known.FindID(better.Voter).Name)
 		}
 		if err != nil {
 			done(err)
 			return
 		}
 		r.soleVoter.isForced = true
-		r.logger.Warn("forcing a recovery", "new_store", newStore, "awaited_members", status.AwaitedMembers)
+		r.env.Logger.Warn("forcing a recovery", "new_store", newStore, "awaited_members", status.AwaitedMembers)
 		r.performOutput(output, func(err error) {
 			if err != nil {
 				err = kv.Errorf(kv.CodeOutcomeUnknown, "writing the new store ID failed: %v", err)
@@ -47,15 +47,15 @@ func (r *Replica) checkForce(status kv.Status) error {
 	switch {
 	case leaderIndex >= 0:
 		return fmt.Errorf("the store needs no recovery: member %q is its leader", status.Members[leaderIndex].Name)
-	case r.isRemoved():
+	case r.known.IsRemoved():
 		return errors.New("the member was removed; use a cluster file that lists the current members")
 	case !r.canCallRecovery():
 		return errors.New("the member's disk is busy or has failed")
-	case r.tickCount-r.leaderTick < minLeaderlessTicks || len(status.AwaitedMembers) == 0:
+	case r.env.TickCount-r.leaderTick < minLeaderlessTicks || len(status.AwaitedMembers) == 0:
 		return errors.New("an election or an automatic recovery may still succeed; try again in a few seconds")
 	}
 	for _, member := range status.Members {
-		if !member.IsVoter && member.Name != r.config.Name && r.isBehind(member.LogEnd) {
+		if !member.IsVoter && member.Name != r.env.Config.Name && r.isBehind(member.LogEnd) {
 			return &learnerAheadError{name: member.Name}
 		}
 	}
@@ -64,8 +64,8 @@ func (r *Replica) checkForce(status kv.Status) error {
 
 // isBehind reports whether a log that ends at end has entries of this member's store, if any, that its disk lacks.
 func (r *Replica) isBehind(end kv.LogEnd) bool {
-	return (r.durable.Store == 0 || end.StoreID == r.durable.Store.String()) &&
-		rejoin.Position{Term: end.Term, Index: end.Index}.Compare(r.durable.Last) > 0
+	return (r.disk.Durable.Store == 0 || end.StoreID == r.disk.Durable.Store.String()) &&
+		rejoin.Position{Term: end.Term, Index: end.Index}.Compare(r.disk.Durable.Last) > 0
 }
 
 // learnerAheadError refuses a forced recovery that would make a learner discard the most recent log. A learner cannot lead.

@@ -83,7 +83,7 @@ func TestForcedRecoveryDuringMembershipChangesConverges(t *testing.T) {
 			f.changeMembersUnderLoad()
 			// A spare machine may not know of its promotion, and a learner cannot continue its log.
 			known := f.waitForLeader().replica.known
-			voters := slices.DeleteFunc(slices.Clone(f.members[:3]), func(m *testMember) bool { return !known.findName(m.name).isVoter })
+			voters := slices.DeleteFunc(slices.Clone(f.members[:3]), func(m *testMember) bool { return !known.FindName(m.name).IsVoter })
 			survivor := voters[f.world.Random.IntN(len(voters))]
 			for _, m := range f.members {
 				if m.cutPower(); m != survivor && f.world.Random.IntN(2) == 0 {
@@ -112,7 +112,7 @@ func (f *faultRun) requireConvergenceOfCurrentMembers() {
 	leader := f.waitForLeader()
 	f.world.Run(5 * time.Second)
 	current := leader.replica.known
-	f.members = slices.DeleteFunc(slices.Clone(f.members), func(m *testMember) bool { return current.findName(m.name).raftID == 0 })
+	f.members = slices.DeleteFunc(slices.Clone(f.members), func(m *testMember) bool { return current.FindName(m.name).RaftID == 0 })
 	if leader.snapshot.Store == testStore {
 		f.verifyProposals()
 	} else {
@@ -139,8 +139,8 @@ func TestReadDataDirectoryHasEveryAcknowledgedCommit(t *testing.T) {
 			t.Errorf("%s has store %s at version %d, expected store %s at version %d with the leader's root", m.name, state.Store, state.Version, testStore, version)
 		}
 		m.start()
-		if m.replica.opened.verdict != rejoin.VerdictIntact {
-			t.Errorf("the witness of %s has verdict %d after the read, expected %d", m.name, m.replica.opened.verdict, rejoin.VerdictIntact)
+		if m.replica.opened.Verdict != rejoin.VerdictIntact {
+			t.Errorf("the witness of %s has verdict %d after the read, expected %d", m.name, m.replica.opened.Verdict, rejoin.VerdictIntact)
 		}
 	}
 	c.requireConvergence()
@@ -156,7 +156,7 @@ func TestLearnerWithoutLogJoinsAfterForcedRecovery(t *testing.T) {
 	removed.kill(false)
 	_, err := requestChange(c.waitForLeader(), admin.AddRequest{Name: learner.name, Address: learner.name, IsLearner: true})
 	c.requireNoError(err)
-	c.waitUntil("the learner joins the store", func() bool { return learner.replica.identity.store == testStore })
+	c.waitUntil("the learner joins the store", func() bool { return learner.replica.known.Self.Store == testStore })
 	learner.cutPower()
 	founder.put("key", nil)
 	c.world.Run(time.Second)

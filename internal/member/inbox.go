@@ -5,18 +5,11 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
 )
 
 // maxConfirmations bounds the callers of Confirm that wait in each queue.
 const maxConfirmations = 1 << 16
-
-var (
-	errStopped  = kv.Errorf(kv.CodeUnavailable, "the member is stopped or recovering")
-	errNoLeader = kv.Errorf(kv.CodeUnavailable, "the commit group has no leader")
-	errNoQuorum = kv.Errorf(kv.CodeUnavailable, "the member has no contact with a majority of the commit group")
-	errBacklog  = kv.Errorf(kv.CodeOverloaded, "the commit backlog has reached its limit of %d bytes", maxBacklogBytes)
-	errConfirms = kv.Errorf(kv.CodeOverloaded, "%d reads are already waiting for the leader", maxConfirmations)
-)
 
 // inbox passes requests from any goroutine to the loop, with one wakeup for all that arrive together.
 //
@@ -42,19 +35,19 @@ func (r *Replica) Propose(batch []byte, refused func(error)) {
 	err := kv.CheckLimit("batch size in bytes", len(batch), maxBatchBytes)
 	i := &r.inbox
 	i.mutex.Lock()
-	if err == nil && i.proposalBytes+len(batch) > maxBacklogBytes {
-		err = errBacklog
+	if err == nil && i.proposalBytes+len(batch) > base.MaxBacklogBytes {
+		err = base.ErrBacklog
 	}
 	if err == nil {
 		if len(i.proposals) == 0 {
-			i.arrivalTime = r.loop.Now()
+			i.arrivalTime = r.env.Loop.Now()
 		}
 		i.proposals = append(i.proposals, proposed)
 		i.proposalBytes += len(batch)
 	}
 	r.unlockInbox()
 	if err != nil {
-		r.loop.Post(func() { refused(err) })
+		r.env.Loop.Post(func() { refused(err) })
 	}
 }
 
@@ -70,7 +63,7 @@ func (r *Replica) Confirm(done func(index uint64, err error)) {
 	}
 	r.unlockInbox()
 	if isFull {
-		r.loop.Post(func() { done(0, errConfirms) })
+		r.env.Loop.Post(func() { done(0, errConfirms) })
 	}
 }
 
@@ -82,7 +75,7 @@ func (r *Replica) unlockInbox() {
 	i.isDrainPosted = i.isDrainPosted || mustPost
 	i.mutex.Unlock()
 	if mustPost {
-		r.loop.Post(r.drainInbox)
+		r.env.Loop.Post(r.drainInbox)
 	}
 }
 
@@ -101,9 +94,9 @@ func (r *Replica) drainInbox() {
 
 	c := r.consensus
 	if c == nil {
-		refuseAll(proposals, errStopped)
+		refuseAll(proposals, base.ErrStopped)
 		for _, done := range confirmations {
-			done(0, errStopped)
+			done(0, base.ErrStopped)
 		}
 		return
 	}
@@ -114,5 +107,5 @@ func (r *Replica) drainInbox() {
 	for _, done := range confirmations {
 		c.addConfirmation(done)
 	}
-	c.scheduleFlush()
+	c.ScheduleFlush()
 }

@@ -3,6 +3,8 @@ package member
 import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/member/base"
 )
 
 // LeaderChangeReason is why the previous leader's term ended, as far as one member knows.
@@ -42,9 +44,9 @@ type leaderChange struct {
 	lastTerm   uint64
 }
 
-// expectLeaderChange records a cause that may end the current leader's term. Raft abandons a handover after electionTicks.
+// expectLeaderChange records a cause that may end the current leader's term. Raft abandons a handover after ElectionTicks.
 func (c *consensus) expectLeaderChange(reason LeaderChangeReason) {
-	c.leaderChange.expectedReason, c.leaderChange.expiryTick = reason, c.replica.tickCount+electionTicks+1
+	c.leaderChange.expectedReason, c.leaderChange.expiryTick = reason, c.replica.env.TickCount+base.ElectionTicks+1
 }
 
 // detectHandover does nothing on the leader, which knows a more exact reason.
@@ -60,7 +62,7 @@ func (c *consensus) recordLeaderChange(previousID uint64) {
 	change, term := &c.leaderChange, c.hardState.GetTerm()
 	switch {
 	case previousID == raft.None:
-	case c.replica.tickCount < change.expiryTick:
+	case c.replica.env.TickCount < change.expiryTick:
 		change.lossReason = change.expectedReason
 	case previousID == c.raftID && term == change.lastTerm:
 		change.lossReason = reasonNoQuorum
@@ -70,7 +72,7 @@ func (c *consensus) recordLeaderChange(previousID uint64) {
 	change.expiryTick = 0
 	if c.leaderID != raft.None && term != change.lastTerm {
 		change.lastTerm = term
-		c.replica.counters.leaderChanges[change.lossReason]++
+		c.replica.leaderChanges[change.lossReason]++
 	}
-	c.logger.Info("leader changed", "leader", c.replica.known.findID(c.leaderID).name, "term", term, "reason", change.lossReason.String())
+	c.Logger.Info("leader changed", "leader", c.replica.known.FindID(c.leaderID).Name, "term", term, "reason", change.lossReason.String())
 }

@@ -9,6 +9,8 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -17,7 +19,7 @@ import (
 // not run. Each sends an echo to all other voters at once, and tells the leader which of them answer decisively sooner.
 // See journal/slow-leader.md.
 
-// echoMessage asks for a frameEchoReply with the same round, which takes the bulk link and so waits behind appends.
+// echoMessage asks for a FrameEchoReply with the same round, which takes the bulk link and so waits behind appends.
 type echoMessage struct {
 	round uint64
 	// fasterIDs has the voters that the sender finds decisively better than the leader of term.
@@ -29,7 +31,7 @@ type echoMessage struct {
 func (m *echoMessage) Code(c *wire.Codec) {
 	c.Uint64(&m.round)
 	c.Uint64(&m.term)
-	wire.Slice(c, &m.fasterIDs, maxMemberCount, (*wire.Codec).Uint64)
+	wire.Slice(c, &m.fasterIDs, base.MaxMemberCount, (*wire.Codec).Uint64)
 }
 
 // leaderMonitor is a member's own part of the comparison.
@@ -62,66 +64,66 @@ func (c *consensus) tickLeaderMonitor() {
 	m := &c.leaderMonitor
 	complaints := c.listComplaints()
 	// The ticks of a process that is short of CPU time are longer.
-	now := c.loop.Now()
-	seconds := max(now-m.tickTime, c.config.TickInterval).Seconds()
+	now := c.Loop.Now()
+	seconds := max(now-m.tickTime, c.Config.TickInterval).Seconds()
 	m.ObserveLoad(float64(m.appliedBytes)/seconds, len(complaints) > 0)
-	m.ObserveDelivery(float64(m.deliveredBytes) / float64(max(len(c.replica.peers), 1)) / seconds)
+	m.ObserveDelivery(float64(m.deliveredBytes) / float64(max(len(c.replica.network.Peers), 1)) / seconds)
 	m.appliedBytes, m.deliveredBytes, m.tickTime = 0, 0, now
 	switch {
 	case m.successorID != raft.None:
 		c.continueHandover()
 	case c.isLeader():
 		c.handOverIfSlow(complaints)
-	case c.replica.applied.snapshot.Level < statemachine.LevelIsolation || !c.members.findID(c.raftID).isVoter:
-	case m.round.IsDecided(c.loop.Now()) || c.replica.tickCount-m.roundTick >= electionTicks:
+	case c.replica.applied.Snapshot.Level < statemachine.LevelIsolation || !c.members.FindID(c.raftID).IsVoter:
+	case m.round.IsDecided(c.Loop.Now()) || c.replica.env.TickCount-m.roundTick >= base.ElectionTicks:
 		// At a fixed interval, the echoes could keep missing the stalls of a leader that runs periodically.
-		m.echoTimer.Reset(time.Duration(c.config.Random.Int64N(int64(c.config.TickInterval / 2))))
+		m.echoTimer.Reset(time.Duration(c.Config.Random.Int64N(int64(c.Config.TickInterval / 2))))
 	}
 }
 
 func (c *consensus) sendEchoes() {
-	leader := c.replica.findPeerByID(c.leaderID)
+	leader := c.replica.network.FindID(c.leaderID)
 	if leader == nil {
 		return
 	}
 	m := &c.leaderMonitor
-	duration, leaderState := c.loop.Now()-m.round.StartTime, &c.remotes[leader].echo
-	m.round, m.roundTick = flow.Round{StartTime: c.loop.Now()}, c.replica.tickCount
+	duration, leaderState := c.Loop.Now()-m.round.StartTime, &c.remotes[leader].echo
+	m.round, m.roundTick = flow.Round{StartTime: c.Loop.Now()}, c.replica.env.TickCount
 	message := echoMessage{round: uint64(m.roundTick), term: c.hardState.GetTerm()}
-	for _, peer := range c.replica.peers {
+	for _, peer := range c.replica.network.Peers {
 		state := &c.remotes[peer].echo
 		state.gain.AddRound(cmp.Or(leaderState.latency, duration), cmp.Or(state.latency, duration))
 		// The score keeps a single long stall from being decisive.
 		if !peer.IsLearner && state.gain.IsSufficient() && state.score.IsBetterThanLeader(leaderState.score) {
-			message.fasterIDs = append(message.fasterIDs, peer.raftID)
+			message.fasterIDs = append(message.fasterIDs, peer.RaftID)
 		}
 	}
-	for _, peer := range c.replica.peers {
+	for _, peer := range c.replica.network.Peers {
 		c.remotes[peer].echo.score.StartRound()
 		c.remotes[peer].echo.latency = 0
-		peer.control.send(c.replica.codec.encode(frameEcho, &message))
+		peer.Control.SendMessage(peernet.FrameEcho, &message)
 	}
 }
 
-func (c *consensus) handleEcho(peer *peerState, body []byte) error {
+func (c *consensus) handleEcho(peer *peernet.Peer, body []byte) error {
 	state := &c.remotes[peer].echo
-	if err := c.replica.codec.Parse(body, &state.received); err != nil {
+	if err := c.replica.network.Codec.Parse(body, &state.received); err != nil {
 		return err
 	}
-	state.receiveTick = c.replica.tickCount
+	state.receiveTick = c.replica.env.TickCount
 	// Packet loss delays too few replies to show in their latency.
-	if !c.loop.IsLosingPackets() {
-		peer.bulk.send(c.replica.codec.encode(frameEchoReply, &echoMessage{round: state.received.round}))
+	if !c.Loop.IsLosingPackets() {
+		peer.Bulk.SendMessage(peernet.FrameEchoReply, &echoMessage{round: state.received.round})
 	}
 	return nil
 }
 
-func (c *consensus) handleEchoReply(peer *peerState, body []byte) error {
+func (c *consensus) handleEchoReply(peer *peernet.Peer, body []byte) error {
 	var reply echoMessage
-	err := c.replica.codec.Parse(body, &reply)
+	err := c.replica.network.Codec.Parse(body, &reply)
 	if m := &c.leaderMonitor; err == nil && reply.round == uint64(m.roundTick) {
-		c.remotes[peer].echo.latency = c.loop.Now() - m.round.StartTime
-		if m.round.RecordAnswer(c.loop.Now()) || peer.raftID == c.leaderID && m.round.IsTimelyForLeader(c.loop.Now()) {
+		c.remotes[peer].echo.latency = c.Loop.Now() - m.round.StartTime
+		if m.round.RecordAnswer(c.Loop.Now()) || peer.RaftID == c.leaderID && m.round.IsTimelyForLeader(c.Loop.Now()) {
 			c.remotes[peer].echo.score.MarkTimely()
 		}
 	}
@@ -130,9 +132,9 @@ func (c *consensus) handleEchoReply(peer *peerState, body []byte) error {
 
 // listComplaints returns the fasterIDs of each follower that has lately sent some.
 func (c *consensus) listComplaints() (complaints [][]uint64) {
-	for _, peer := range c.replica.peers {
+	for _, peer := range c.replica.network.Peers {
 		state := &c.remotes[peer].echo
-		if len(state.received.fasterIDs) > 0 && state.received.term == c.hardState.GetTerm() && c.replica.tickCount-state.receiveTick <= electionTicks {
+		if len(state.received.fasterIDs) > 0 && state.received.term == c.hardState.GetTerm() && c.replica.env.TickCount-state.receiveTick <= base.ElectionTicks {
 			complaints = append(complaints, state.received.fasterIDs)
 		}
 	}
@@ -142,28 +144,28 @@ func (c *consensus) listComplaints() (complaints [][]uint64) {
 // handOverIfSlow chooses the current voter that the most followers name.
 func (c *consensus) handOverIfSlow(complaints [][]uint64) {
 	// Large commits fill the link of any leader, if no small ones limit their credit.
-	isBulkLoading := c.isRecent(c.stager.busyTime, c.config.getElectionTimeout()) && c.credit.GetLimit(c.loop.Now()) == flow.MaxCreditBytes
-	if len(complaints) == 0 || isBulkLoading || !c.leaderMonitor.ShouldHandOver(len(complaints), len(c.members.listVoters()), c.loop.Now()) {
+	isBulkLoading := c.IsRecent(c.stager.busyTime, c.Config.GetElectionTimeout()) && c.credit.GetLimit(c.Loop.Now()) == flow.MaxCreditBytes
+	if len(complaints) == 0 || isBulkLoading || !c.leaderMonitor.ShouldHandOver(len(complaints), len(c.members.ListVoters()), c.Loop.Now()) {
 		return
 	}
-	var best *peerState
+	var best *peernet.Peer
 	bestCount := 0
-	for _, peer := range c.replica.peers {
+	for _, peer := range c.replica.network.Peers {
 		count := 0
 		for _, fasterIDs := range complaints {
-			if slices.Contains(fasterIDs, peer.raftID) {
+			if slices.Contains(fasterIDs, peer.RaftID) {
 				count++
 			}
 		}
-		if count > bestCount && c.isResponsive(peer.raftID) && len(c.remotes[peer].appends.held) == 0 && c.remotes[peer].transfer == nil {
+		if count > bestCount && c.isResponsive(peer.RaftID) && len(c.remotes[peer].appends.held) == 0 && c.remotes[peer].transfer == nil {
 			best, bestCount = peer, count
 		}
 	}
 	if best != nil && !c.isHandingOver() {
-		c.logger.Warn("handing over leadership", "reason", "another member answers sooner", "successor", best.Name, "complaint_count", len(complaints))
-		c.replica.counters.SlowLeaderHandovers.Add(1)
-		c.leaderMonitor.RecordMove(c.loop.Now())
-		c.startSlowHandover(best.raftID)
+		c.Logger.Warn("handing over leadership", "reason", "another member answers sooner", "successor", best.Name, "complaint_count", len(complaints))
+		c.replica.env.Counters.SlowLeaderHandovers.Add(1)
+		c.leaderMonitor.RecordMove(c.Loop.Now())
+		c.startSlowHandover(best.RaftID)
 	}
 }
 
@@ -179,17 +181,17 @@ func (c *consensus) continueHandover() {
 	if c.isHandingOver() {
 		return
 	}
-	successor := c.replica.findPeerByID(c.leaderMonitor.successorID)
+	successor := c.replica.network.FindID(c.leaderMonitor.successorID)
 	c.leaderMonitor.successorID = raft.None
 	if successor == nil || !c.isLeader() {
 		return
 	}
-	if appends := &c.remotes[successor].appends; appends.sentBytes > 0 && appends.stalledTicks < electionTicks/2 {
-		c.startSlowHandover(successor.raftID)
+	if appends := &c.remotes[successor].appends; appends.sentBytes > 0 && appends.stalledTicks < base.ElectionTicks/2 {
+		c.startSlowHandover(successor.RaftID)
 	}
 }
 
 // isHandingOver runs after every flush, so it asks Raft for its status, which allocates, only while a change is expected.
 func (c *consensus) isHandingOver() bool {
-	return c.replica.tickCount < c.leaderChange.expiryTick && c.node.BasicStatus().LeadTransferee != raft.None
+	return c.replica.env.TickCount < c.leaderChange.expiryTick && c.node.BasicStatus().LeadTransferee != raft.None
 }

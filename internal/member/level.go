@@ -12,7 +12,7 @@ const levelCheckTicks = 20
 // included, has just reported. An unreachable member, or one of the first release, reports none.
 func (c *consensus) tickLevel() {
 	r := c.replica
-	if !c.isLeader() || r.applied.snapshot.Level >= statemachine.NewestLevel || r.tickCount%levelCheckTicks != 0 {
+	if !c.isLeader() || r.applied.Snapshot.Level >= statemachine.NewestLevel || r.env.TickCount%levelCheckTicks != 0 {
 		return
 	}
 	r.CollectStatus(func(status kv.Status) {
@@ -20,8 +20,8 @@ func (c *consensus) tickLevel() {
 		for _, member := range status.Members {
 			level = min(level, statemachine.FeatureLevel(member.SupportedFeatureLevel))
 		}
-		if c.isLeader() && !c.isStopped && level > r.applied.snapshot.Level {
-			c.logger.Info("raising the feature level", "level", level)
+		if c.isLeader() && !c.IsStopped && level > r.applied.Snapshot.Level {
+			c.Logger.Info("raising the feature level", "level", level)
 			r.Propose(statemachine.AppendLevel(nil, level), func(error) {})
 		}
 	})

@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -19,8 +20,8 @@ func TestLevelRisesOnlyOnceEveryMemberHasReported(t *testing.T) {
 		config, machine := m.buildConfig(), statemachine.New(testStore, 1, statemachine.DefaultLimits())
 		machine.Apply(1, nil)
 		machine.Publish()
-		c.requireNoError(config.resolve())
-		_, err := config.createStore(machine, false)
+		c.requireNoError(config.Resolve())
+		_, err := datadir.CreateStore(&config, machine, false)
 		c.requireNoError(err)
 	}
 	learner := c.members[3]

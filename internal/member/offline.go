@@ -6,6 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 )
@@ -24,20 +25,5 @@ func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *sta
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
-	a := applier{replica: &Replica{logger: logger}}
-	a.clear()
-	if _, err := a.replayLog(store); err != nil {
-		return nil, err
-	}
-	uncommitted, err := readLog(store, a.index+1)
-	if err != nil {
-		return nil, err
-	}
-	for _, entry := range uncommitted {
-		a.applyEntry(entry)
-	}
-	if a.update = a.machine.Publish(); a.index == 0 {
-		return nil, errors.New("the member has no log: it had not caught up from its peers")
-	}
-	return a.machine.State(), a.describeState().err
+	return apply.NewApplier(logger).ReplayWholeLog(store)
 }

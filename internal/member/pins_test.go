@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/member/pinshare"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -20,8 +20,8 @@ func (m *testMember) renewPin(version uint64, duration time.Duration) {
 	}
 }
 
-func (m *testMember) forwardFetch(message *wire.Fetch) (reply *server.ForwardedReply, err error) {
-	m.replica.ForwardFetch(message, kv.ErrSnapshotExpired, func(result *server.ForwardedReply, cause error) { reply, err = result, cause })
+func (m *testMember) forwardFetch(message *wire.Fetch) (reply *pinshare.Reply, err error) {
+	m.replica.ForwardFetch(message, kv.ErrSnapshotExpired, func(result *pinshare.Reply, cause error) { reply, err = result, cause })
 	m.cluster.waitUntil("the fetch ends", func() bool { return reply != nil || err != nil })
 	return reply, err
 }

@@ -10,12 +10,13 @@ import (
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
 
 // GetState returns the state as of the last update or later. It is safe from any goroutine.
-func (r *Replica) GetState() *statemachine.State { return r.machine.Load().State() }
+func (r *Replica) GetState() *statemachine.State { return r.applier.GetMachine().State() }
 
 // isInScope reports whether prefix is below the caller's. A scheduler cannot remove the rules of its own prefix, which bound all its jobs.
 func (a *adminCall) isInScope(prefix string) bool {
@@ -30,7 +31,7 @@ func (r *Replica) serveChangePolicy(call *adminCall, request admin.ChangePolicyR
 			return
 		}
 	}
-	r.logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
+	r.env.Logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
 	r.adminCommands.propose(call, func(tag uint64) []byte { return statemachine.AppendPolicyChanges(nil, tag, request.Changes) })
 }
 
@@ -38,8 +39,8 @@ func (r *Replica) serveChangePolicy(call *adminCall, request admin.ChangePolicyR
 // and those of earlier terms once it has applied an entry of its own.
 func (r *Replica) serveReadPolicy(call *adminCall, _ admin.ReadPolicyRequest) {
 	r.Confirm(func(_ uint64, err error) {
-		if c := r.consensus; err != nil || c == nil || !c.isLeader() || r.applied.term != c.hardState.GetTerm() {
-			call.finish(cmp.Or(err, errNoLeader))
+		if c := r.consensus; err != nil || c == nil || !c.isLeader() || r.applied.Term != c.hardState.GetTerm() {
+			call.finish(cmp.Or(err, base.ErrNoLeader))
 		} else {
 			r.reportPolicy(call)
 		}
@@ -49,7 +50,7 @@ func (r *Replica) serveReadPolicy(call *adminCall, _ admin.ReadPolicyRequest) {
 func (r *Replica) reportPolicy(call *adminCall) {
 	state := r.GetState()
 	report := admin.PolicyReport{Usages: []admin.QuotaUsage{{Bytes: state.Limits.QuotaBytes, UsedBytes: state.Tree.DataBytes()}}}
-	r.backgroundWorker.Do(func() {
+	r.env.BackgroundWorker.Do(func() {
 		for grant := range state.Policy.FindGrantsWithin(call.peer.Prefix) {
 			report.Policy.Grants = append(report.Policy.Grants,
 				admin.Grant{User: grant.User, Prefix: admin.NewPrefix(grant.Prefix), IsWritable: grant.IsWritable})
@@ -68,15 +69,17 @@ func (r *Replica) reportPolicy(call *adminCall) {
 
 // serveDeleteEverything commits a deletion of each one-byte prefix. No operation takes the empty one.
 func (r *Replica) serveDeleteEverything(call *adminCall, request admin.DeleteEverythingRequest) {
-	if store := r.identity.store.String(); request.StoreID != store {
+	if store := r.known.Self.Store.String(); request.StoreID != store {
 		call.finish(kv.Errorf(kv.CodeWrongStore, "the request names store %.32q, and the members have store %s", request.StoreID, store))
 		return
 	}
-	r.logger.Warn("deleting every key", "administrator", call.peer.Name)
-	body := wire.CommitBody{RecentIndex: r.applied.snapshot.Index, ID: wire.CommitID{Sequence: r.config.Random.Uint64()}}
-	binary.LittleEndian.PutUint64(body.ID.Client[:], r.config.Random.Uint64())
+	r.env.Logger.Warn("deleting every key", "administrator", call.peer.Name)
+	body := wire.CommitBody{RecentIndex: r.applied.Snapshot.Index, ID: wire.CommitID{Sequence: r.env.Config.Random.Uint64()}}
+	binary.LittleEndian.PutUint64(body.ID.Client[:], r.env.Config.Random.Uint64())
 	for first := range 256 {
 		body.Txn.Operations = append(body.Txn.Operations, kv.Operation{Kind: kv.OperationDeleteRawPrefix, Key: string([]byte{byte(first)})})
 	}
-	r.adminCommands.propose(call, func(tag uint64) []byte { return statemachine.AppendCommit(nil, tag, r.codec.Append(nil, &body)) })
+	r.adminCommands.propose(call, func(tag uint64) []byte {
+		return statemachine.AppendCommit(nil, tag, r.network.Codec.Append(nil, &body))
+	})
 }

@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"encoding/binary"
 	"slices"
 	"sync"
 	"time"
@@ -10,6 +11,8 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -19,8 +22,6 @@ const (
 	maxForwards = 8192
 	// forwardTicks is how long a follower waits for such an answer.
 	forwardTicks = 200
-	// MaxCopiedBatchBytes is the size of the largest batch that Propose copies, into batchPool.
-	MaxCopiedBatchBytes = 64 << 10
 )
 
 var (
@@ -43,7 +44,7 @@ var batchPool = sync.Pool{New: func() any { return new([]byte) }}
 
 // newProposal copies a batch of up to MaxCopiedBatchBytes, and retains a larger one.
 func newProposal(batch []byte, refused func(error)) proposal {
-	if len(batch) > MaxCopiedBatchBytes {
+	if len(batch) > base.MaxCopiedBatchBytes {
 		return proposal{batch: batch, refused: refused}
 	}
 	buffer := batchPool.Get().(*[]byte)
@@ -61,7 +62,7 @@ func (p *proposal) releaseBatch() {
 // forward is a group of proposals that the leader has not answered.
 type forward struct {
 	id        uint64
-	leader    *peerState
+	leader    *peernet.Peer
 	proposals []proposal
 	byteCount int
 	tick      int
@@ -99,12 +100,12 @@ func (c *consensus) refuseProposals(err error) {
 	refuseAll(proposals, err)
 }
 
-// flushProposals proposes or forwards the queue, in groups of about maxEntryBytes.
+// flushProposals proposes or forwards the queue, in groups of about MaxEntryBytes.
 func (c *consensus) flushProposals() {
 	c.proposer.queue = slices.DeleteFunc(c.proposer.queue, func(proposed proposal) bool {
 		isStale := proposed.accepted != nil && (!c.isLeader() || proposed.term != c.hardState.GetTerm())
 		if isStale {
-			proposed.refused(errNoLeader)
+			proposed.refused(base.ErrNoLeader)
 		}
 		return isStale || c.stageProposal(proposed)
 	})
@@ -115,7 +116,7 @@ func (c *consensus) flushProposals() {
 	c.proposer.queue = nil
 	for len(queue) > 0 {
 		count, byteCount := 1, len(queue[0].batch)
-		for ; count < len(queue) && byteCount+len(queue[count].batch) <= maxEntryBytes; count++ {
+		for ; count < len(queue) && byteCount+len(queue[count].batch) <= base.MaxEntryBytes; count++ {
 			byteCount += len(queue[count].batch)
 		}
 		group, submit := queue[:count], c.forwardGroup
@@ -126,7 +127,7 @@ func (c *consensus) flushProposals() {
 			refuseAll(group, err)
 		} else if c.isLeader() {
 			c.drainReady()
-			c.credit.startSample(c.unapplied.getLastIndex(), c.proposer.stampTime)
+			c.credit.startSample(c.applies.Unapplied.GetLastIndex(), c.proposer.stampTime)
 		}
 		for index := range group {
 			group[index].releaseBatch()
@@ -141,7 +142,7 @@ func (p *proposer) joinBatches(header []byte, group []proposal) []byte {
 	for _, proposed := range group {
 		joined = append(joined, proposed.batch...)
 	}
-	if cap(joined) <= 2*maxEntryBytes {
+	if cap(joined) <= 2*base.MaxEntryBytes {
 		p.scratch = joined
 	}
 	return joined
@@ -150,7 +151,7 @@ func (p *proposer) joinBatches(header []byte, group []proposal) []byte {
 // proposeGroup appends one entry, stamped with log time, to the leader's log.
 func (c *consensus) proposeGroup(group []proposal) error {
 	if !c.hasRecentQuorum() {
-		return errNoQuorum
+		return base.ErrNoQuorum
 	} else if c.mustPauseProposals() {
 		return errChangingVoters
 	}
@@ -161,16 +162,16 @@ func (c *consensus) proposeGroup(group []proposal) error {
 		if c.node.BasicStatus().LeadTransferee != raft.None {
 			return errHandingOver
 		}
-		return errBacklog
+		return base.ErrBacklog
 	}
-	for _, peer := range c.replica.peers {
-		if s := &c.remotes[peer].appends; len(s.held) > 0 && c.isResponsive(peer.raftID) {
-			s.observeLogGrowth(measureProposals(group) + entryOverheadBytes)
+	for _, peer := range c.replica.network.Peers {
+		if s := &c.remotes[peer].appends; len(s.held) > 0 && c.isResponsive(peer.RaftID) {
+			s.observeLogGrowth(measureProposals(group) + base.EntryOverheadBytes)
 		}
 	}
 	c.proposer.stampTime = now
 	c.paceEntries(group)
-	c.replica.counters.ProposedEntries.Add(1)
+	c.replica.env.Counters.ProposedEntries.Add(1)
 	for _, proposed := range group {
 		if proposed.accepted != nil {
 			proposed.accepted()
@@ -184,32 +185,32 @@ func (c *consensus) forwardGroup(group []proposal) error {
 	if len(group) > 1 {
 		batch = c.proposer.joinBatches(nil, group)
 	}
-	p, leader := &c.proposer, c.replica.findPeerByID(c.leaderID)
+	p, leader := &c.proposer, c.replica.network.FindID(c.leaderID)
 	switch {
 	case leader == nil:
-		return errNoLeader
-	case c.reception != nil && (c.reception.isAccepted || c.reception.inbound.peer == leader):
+		return base.ErrNoLeader
+	case c.reception != nil && (c.reception.isAccepted || c.reception.inbound.Peer == leader):
 		// The checkpoint could skip the entry, and so turn a known outcome into an unknown one.
 		// A transfer from a former leader may have stalled for good, so it does not count.
 		return errCatchingUp
-	case leader.bulk.conn == nil, !c.isRecent(c.replica.quorumTime, 2*c.config.getElectionTimeout()):
-		return errNoQuorum
-	case len(p.forwards) >= maxForwards, max(p.forwardBytes, leader.bulk.conn.QueuedBytes())+len(batch) > maxBacklogBytes:
-		return errBacklog
+	case leader.Bulk.Conn == nil, !c.IsRecent(c.replica.network.QuorumTime, 2*c.Config.GetElectionTimeout()):
+		return base.ErrNoQuorum
+	case len(p.forwards) >= maxForwards, max(p.forwardBytes, leader.Bulk.Conn.QueuedBytes())+len(batch) > base.MaxBacklogBytes:
+		return base.ErrBacklog
 	}
 	p.nextForwardID++
 	p.forwardBytes += len(batch)
 	p.forwards = append(p.forwards, forward{
-		id: p.nextForwardID, leader: leader, proposals: group, byteCount: len(batch), tick: c.replica.tickCount,
+		id: p.nextForwardID, leader: leader, proposals: group, byteCount: len(batch), tick: c.replica.env.TickCount,
 	})
 	// A joined batch is scratch space.
-	leader.bulk.sendForward(&forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch}, len(group) == 1)
+	sendForward(&leader.Bulk, &c.replica.network.Codec, &forwardMessage{id: p.nextForwardID, term: c.hardState.GetTerm(), batch: batch}, len(group) == 1)
 	return nil
 }
 
-func (c *consensus) handleForward(follower *peerState, body []byte) error {
+func (c *consensus) handleForward(follower *peernet.Peer, body []byte) error {
 	var message forwardMessage
-	if err := c.replica.codec.Parse(body, &message); err != nil {
+	if err := c.replica.network.Codec.Parse(body, &message); err != nil {
 		return err
 	}
 	if err := kv.CheckLimit("batch size in bytes", len(message.batch), maxBatchBytes); err != nil {
@@ -217,7 +218,7 @@ func (c *consensus) handleForward(follower *peerState, body []byte) error {
 	}
 	reply := forwardReply{id: message.id}
 	// On the bulk link, the reply shares a write with the append of the same batch.
-	sendReply := func() { follower.bulk.send(c.replica.codec.encode(frameForwardReply, &reply)) }
+	sendReply := func() { follower.Bulk.SendMessage(peernet.FrameForwardReply, &reply) }
 	refuse := func(err error) {
 		reply.refusal = *wire.NewError(err)
 		sendReply()
@@ -227,20 +228,20 @@ func (c *consensus) handleForward(follower *peerState, body []byte) error {
 		refuse(errCatchingUp)
 		return nil
 	}
-	if len(message.batch) > MaxCopiedBatchBytes && len(body) <= event.MaxCopiedFrameBytes {
+	if len(message.batch) > base.MaxCopiedBatchBytes && len(body) <= event.MaxCopiedFrameBytes {
 		message.batch = bytes.Clone(message.batch)
 	}
 	proposed := newProposal(message.batch, refuse)
 	proposed.term, proposed.accepted = message.term, sendReply
 	c.proposer.queue = append(c.proposer.queue, proposed)
-	c.stageTimers.recordArrival(c.loop.Now())
-	c.scheduleFlush()
+	c.stageTimers.recordArrival(c.Loop.Now())
+	c.ScheduleFlush()
 	return nil
 }
 
 func (c *consensus) handleForwardReply(body []byte) error {
 	var reply forwardReply
-	if err := c.replica.codec.Parse(body, &reply); err != nil {
+	if err := c.replica.network.Codec.Parse(body, &reply); err != nil {
 		return err
 	}
 	p := &c.proposer
@@ -269,15 +270,26 @@ func (c *consensus) forgetForwards(isLost func(forward) bool) {
 		return true
 	})
 	if len(p.forwards) < previousCount {
-		c.replica.lossCount++
+		c.replica.env.Counters.LossCount++
 	}
 }
 
 func (c *consensus) tickProposer() {
-	c.forgetForwards(func(sent forward) bool { return c.replica.tickCount-sent.tick > forwardTicks })
+	c.forgetForwards(func(sent forward) bool { return c.replica.env.TickCount-sent.tick > forwardTicks })
 	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
-	applied, now := &c.replica.applied, c.readLogClock()
-	if c.isLeader() && applied.hasDeadline && now-c.proposer.stampTime >= applied.nextDeadline {
+	applied, now := c.replica.applied, c.readLogClock()
+	if c.isLeader() && applied.HasDeadline && now-c.proposer.stampTime >= applied.NextDeadline {
 		c.proposer.queue = append(c.proposer.queue, proposal{refused: func(error) {}})
 	}
+}
+
+// sendForward sends message on a connected link. It shares a large batch if isImmutable, since a copy would delay the loop.
+func sendForward(l *peernet.Link, codec *peernet.Codec, message *forwardMessage, isImmutable bool) {
+	if !isImmutable || len(message.batch) <= base.MaxCopiedBatchBytes {
+		l.SendMessage(peernet.FrameForward, message)
+		return
+	}
+	// The last byte of head is the length of an empty batch.
+	head := codec.Encode(peernet.FrameForward, &forwardMessage{id: message.id, term: message.term})
+	l.SendShared(binary.AppendUvarint(head[:len(head)-1], uint64(len(message.batch))), message.batch)
 }

@@ -7,13 +7,8 @@ import (
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-)
 
-const (
-	// entryOverheadBytes approximates the memory of an entry apart from its data.
-	entryOverheadBytes = 128
-	// maxCachedRuns bounds the runs of old entries that are held for lagging followers.
-	maxCachedRuns = 8
+	"holloway.example/rootcast/internal/member/base"
 )
 
 // raftLog is the raft.Storage of the loop. It never blocks: it serves the durable
@@ -40,41 +35,26 @@ type raftLog struct {
 	readTick  int
 }
 
-func measureEntries(entries []*raftpb.Entry) int {
-	byteCount := 0
-	for _, entry := range entries {
-		byteCount += len(entry.GetData()) + entryOverheadBytes
-	}
-	return byteCount
-}
-
-// mustSucceed panics on an error that only a broken invariant can cause.
-func mustSucceed(err error) {
-	if err != nil {
-		panic(err)
-	}
-}
-
 // reset empties the tail, which then follows the entry (index, term).
 func (l *raftLog) reset(index, term uint64) {
 	l.tail = raft.NewMemoryStorage()
-	mustSucceed(l.tail.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term}}))
+	base.MustSucceed(l.tail.ApplySnapshot(&raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: &index, Term: &term}}))
 	l.tailStart, l.lastIndex, l.compactIndex = index+1, index, index
-	l.firstIndex = l.consensus.store.FirstIndex()
+	l.firstIndex = l.consensus.Store.FirstIndex()
 	l.unappliedBytes, l.appliedBytes, l.runs = 0, 0, nil
 }
 
 // append adds consecutive durable entries, replacing any that conflict.
 func (l *raftLog) append(entries []*raftpb.Entry) {
 	if len(entries) > 0 {
-		mustSucceed(l.tail.Append(entries))
+		base.MustSucceed(l.tail.Append(entries))
 		l.lastIndex = entries[len(entries)-1].GetIndex()
-		l.unappliedBytes += measureEntries(entries)
+		l.unappliedBytes += base.MeasureEntries(entries)
 	}
 }
 
 func (l *raftLog) releaseApplied(entries []*raftpb.Entry) {
-	appliedIndex, byteCount := entries[len(entries)-1].GetIndex(), measureEntries(entries)
+	appliedIndex, byteCount := entries[len(entries)-1].GetIndex(), base.MeasureEntries(entries)
 	if appliedIndex < l.tailStart {
 		return // A checkpoint has replaced these entries.
 	}
@@ -82,26 +62,26 @@ func (l *raftLog) releaseApplied(entries []*raftpb.Entry) {
 	if l.unappliedBytes -= byteCount; appliedIndex == l.lastIndex {
 		l.unappliedBytes = 0
 	}
-	if l.appliedBytes += byteCount; l.appliedBytes < l.consensus.config.getTailBytes() {
+	if l.appliedBytes += byteCount; l.appliedBytes < l.consensus.Config.GetTailBytes() {
 		return
 	}
 	if l.compactIndex >= l.tailStart {
-		mustSucceed(l.tail.Compact(l.compactIndex))
+		base.MustSucceed(l.tail.Compact(l.compactIndex))
 		l.tailStart = l.compactIndex + 1
 	}
 	l.compactIndex, l.appliedBytes = appliedIndex, 0
 }
 
 func (l *raftLog) tick() {
-	l.firstIndex = min(l.consensus.store.FirstIndex(), l.tailStart)
-	if l.consensus.replica.tickCount-l.readTick > retryTicks {
+	l.firstIndex = min(l.consensus.Store.FirstIndex(), l.tailStart)
+	if l.consensus.replica.env.TickCount-l.readTick > base.RetryTicks {
 		l.runs = nil
 	}
 }
 
 // InitialState implements raft.Storage.
 func (l *raftLog) InitialState() (*raftpb.HardState, *raftpb.ConfState, error) {
-	return l.consensus.hardState, l.consensus.members.buildConfState(), nil
+	return l.consensus.hardState, l.consensus.members.BuildConfState(), nil
 }
 
 // FirstIndex implements raft.Storage.
@@ -113,7 +93,7 @@ func (l *raftLog) LastIndex() (uint64, error) { return l.lastIndex, nil }
 // Term implements raft.Storage.
 func (l *raftLog) Term(index uint64) (uint64, error) {
 	if index+1 < l.tailStart {
-		return l.consensus.store.Term(index)
+		return l.consensus.Store.Term(index)
 	}
 	return l.tail.Term(index)
 }
@@ -125,7 +105,7 @@ func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 		return l.tail.Entries(low, high, maxBytes)
 	}
 	c := l.consensus
-	l.readTick = c.replica.tickCount
+	l.readTick = c.replica.env.TickCount
 	run := l.findRun(low)
 	if run == nil {
 		l.startRead(low)
@@ -134,9 +114,9 @@ func (l *raftLog) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	if next := low + uint64(len(run)); next < l.tailStart && l.findRun(next) == nil {
 		l.startRead(next)
 	}
-	count, byteCount := 1, measureEntries(run[:1])
+	count, byteCount := 1, base.MeasureEntries(run[:1])
 	for ; count < len(run) && run[count].GetIndex() < high; count++ {
-		if byteCount += measureEntries(run[count : count+1]); uint64(byteCount) > maxBytes {
+		if byteCount += base.MeasureEntries(run[count : count+1]); uint64(byteCount) > maxBytes {
 			break
 		}
 	}
@@ -161,7 +141,7 @@ func (l *raftLog) startRead(low uint64) {
 	c, high := l.consensus, l.tailStart
 	var run []*raftpb.Entry
 	var err error
-	c.runBackground(func() { run, err = c.store.Entries(low, high, readBytes) }, func() {
+	c.RunBackground(func() { run, err = c.Store.Entries(low, high, base.LogReadBytes) }, func() {
 		l.isReading = false
 		if err == nil {
 			l.runs = append(slices.Delete(l.runs, 0, len(l.runs)/maxCachedRuns), run)
@@ -174,5 +154,5 @@ func (l *raftLog) startRead(low uint64) {
 // Snapshot implements raft.Storage. It returns only a lower bound of the index:
 // the transfer captures the state, and fills in the message.
 func (l *raftLog) Snapshot() (*raftpb.Snapshot, error) {
-	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(l.consensus.replica.applied.snapshot.Index)}}, nil
+	return &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(l.consensus.replica.applied.Snapshot.Index)}}, nil
 }

@@ -6,6 +6,8 @@ import (
 	"testing"
 
 	"go.etcd.io/raft/v3"
+
+	"holloway.example/rootcast/internal/member/base"
 )
 
 func TestRefusedProposalsAreNotLogged(t *testing.T) {
@@ -14,7 +16,7 @@ func TestRefusedProposalsAreNotLogged(t *testing.T) {
 	var output strings.Builder
 	node, err := raft.NewRawNode(&raft.Config{
 		ID: leader.raftID, Storage: &leader.log, Logger: raftLogger{slog.New(slog.NewTextHandler(&output, nil))},
-		ElectionTick: electionTicks, HeartbeatTick: 1, MaxInflightMsgs: 1, MaxUncommittedEntriesSize: 1,
+		ElectionTick: base.ElectionTicks, HeartbeatTick: 1, MaxInflightMsgs: 1, MaxUncommittedEntriesSize: 1,
 	})
 	c.requireNoError(err)
 	c.requireNoError(node.Campaign())

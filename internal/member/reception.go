@@ -5,10 +5,12 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 )
@@ -18,9 +20,9 @@ import (
 // durable. Until the installation, the member's state is unchanged.
 type reception struct {
 	// Owned by the loop.
-	inbound      *peerConn
+	inbound      *peernet.Inbound
 	message      *raftpb.Message // the MsgSnap
-	members      membership
+	members      membership.Set
 	queuedCount  int
 	hasLastChunk bool
 	// isAccepted means that Raft has restored it, so it must be installed even if the connection closes.
@@ -30,21 +32,21 @@ type reception struct {
 	info     storage.CheckpointInfo
 	writer   *storage.CheckpointWriter
 	importer *statemachine.Importer
-	imported replicatedState
+	imported apply.Replicated
 	err      error
 }
 
-func (c *consensus) startReception(inbound *peerConn, body []byte) error {
-	message, _, err := c.replica.codec.decodeRaft(body)
+func (c *consensus) startReception(inbound *peernet.Inbound, body []byte) error {
+	message, _, err := c.replica.network.Codec.DecodeRaft(body)
 	if err != nil {
 		return err
 	}
-	if inbound.hello.channel != channelTransfer || message.GetType() != raftpb.MsgSnap || message.GetTo() != c.raftID ||
-		message.GetFrom() != inbound.hello.identity.raftID || message.GetTerm() < c.hardState.GetTerm() {
+	if inbound.Hello.Channel != peernet.ChannelTransfer || message.GetType() != raftpb.MsgSnap || message.GetTo() != c.raftID ||
+		message.GetFrom() != inbound.Hello.Identity.RaftID || message.GetTerm() < c.hardState.GetTerm() {
 		return fmt.Errorf("unexpected %s of term %d for Raft ID %d", message.GetType(), message.GetTerm(), message.GetTo())
 	}
 	snapshot := message.GetSnapshot()
-	members, err := decodeMembership(snapshot.GetData())
+	members, err := membership.Decode(snapshot.GetData())
 	if err != nil {
 		return err
 	}
@@ -61,21 +63,21 @@ func (c *consensus) startReception(inbound *peerConn, body []byte) error {
 	return nil
 }
 
-func (c *consensus) handleChunk(inbound *peerConn, body []byte) error {
+func (c *consensus) handleChunk(inbound *peernet.Inbound, body []byte) error {
 	received := c.reception
 	if received == nil || received.inbound != inbound || received.hasLastChunk || received.queuedCount >= transferWindow {
 		return errors.New("unexpected checkpoint chunk")
 	}
 	var chunk chunkMessage
-	if err := c.replica.codec.Parse(bytes.Clone(body), &chunk); err != nil {
+	if err := c.replica.network.Codec.Parse(bytes.Clone(body), &chunk); err != nil {
 		return err
 	}
 	received.queuedCount++
 	received.hasLastChunk = chunk.isLast
 	var err error
-	c.runBackground(func() {
+	c.RunBackground(func() {
 		if received.err == nil {
-			received.err = received.writeChunk(c.store, chunk)
+			received.err = received.writeChunk(c.Store, chunk)
 		}
 		err = received.err
 	}, func() {
@@ -85,7 +87,7 @@ func (c *consensus) handleChunk(inbound *peerConn, body []byte) error {
 		case errors.Is(err, statemachine.ErrNewerFormat):
 			c.replica.halt(err)
 		case err != nil:
-			c.logger.Error("receiving a checkpoint failed", "peer", inbound.peer.Name, "error", err)
+			c.Logger.Error("receiving a checkpoint failed", "peer", inbound.Peer.Name, "error", err)
 			inbound.HandleClose(err)
 		case chunk.isLast:
 			c.offerReception(received)
@@ -96,7 +98,7 @@ func (c *consensus) handleChunk(inbound *peerConn, body []byte) error {
 	return nil
 }
 
-func (r *reception) acknowledgeChunk() { r.inbound.conn.Send([]byte{byte(frameChunkReply)}) }
+func (r *reception) acknowledgeChunk() { r.inbound.Conn.Send([]byte{byte(peernet.FrameChunkReply)}) }
 
 func (r *reception) writeChunk(store *storage.Store, chunk chunkMessage) (err error) {
 	if r.writer == nil {
@@ -112,7 +114,7 @@ func (r *reception) writeChunk(store *storage.Store, chunk chunkMessage) (err er
 	if !chunk.isLast {
 		return nil
 	}
-	if r.imported, err = finishImport(r.importer, r.info, r.members); err != nil {
+	if r.imported, err = apply.FinishImport(r.importer, r.info, r.members); err != nil {
 		return err
 	}
 	return r.writer.Finish()
@@ -142,23 +144,19 @@ func (c *consensus) offerReception(received *reception) {
 
 // adoptReception replaces the log's tail and the state machine, once the store has installed received.
 func (c *consensus) adoptReception(received *reception) {
-	c.logger.Info("installed a checkpoint", "index", received.imported.index)
-	c.replica.counters.InstalledCheckpoints.Add(1)
+	c.Logger.Info("installed a checkpoint", "index", received.imported.Index)
+	c.replica.env.Counters.InstalledCheckpoints.Add(1)
 	c.reception = nil
-	c.log.reset(received.imported.index, received.imported.term)
-	c.startApply() // Older entries must reach the worker first.
-	c.unapplied.takenIndex = received.imported.index
-	c.runApplier(func(a *applier, now time.Duration) {
-		a.replace(received.imported)
-		a.publishReset(now)
-	}, received.acknowledgeChunk)
-	c.replica.lossCount++ // The results of proposals in the skipped entries are never published.
+	c.log.reset(received.imported.Index, received.imported.Term)
+	c.applies.StartJob(c.hardState.GetCommit()) // Older entries must reach the worker first.
+	c.applies.PublishReset(&received.imported, received.acknowledgeChunk)
+	c.replica.env.Counters.LossCount++ // The results of proposals in the skipped entries are never published.
 }
 
 // abortReception discards the checkpoint that is arriving on inbound, unless Raft depends on it.
-func (c *consensus) abortReception(inbound *peerConn) {
+func (c *consensus) abortReception(inbound *peernet.Inbound) {
 	if received := c.reception; received != nil && received.inbound == inbound && !received.isAccepted {
 		c.reception = nil
-		c.replica.backgroundWorker.Do(received.close, nil)
+		c.replica.env.BackgroundWorker.Do(received.close, nil)
 	}
 }

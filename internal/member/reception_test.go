@@ -13,7 +13,7 @@ func TestCommitIsRefusedWhileFollowerGetsCheckpoint(t *testing.T) {
 			leader.putMany("key", 2000)
 			follower.start()
 			c.waitUntil("the transfer starts", func() bool {
-				sending := leader.replica.consensus.remotes[leader.replica.findPeer(follower.name)].transfer
+				sending := leader.replica.consensus.remotes[leader.replica.network.FindName(follower.name)].transfer
 				return sending != nil && !sending.hasFailed && follower.health.HasLeader && (follower.replica.consensus.reception != nil) == hasArrived
 			})
 			forwardID := follower.replica.consensus.proposer.nextForwardID

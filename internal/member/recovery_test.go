@@ -13,6 +13,7 @@ import (
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -120,7 +121,7 @@ func TestDetectedRollbackSurvivesInterruptedStart(t *testing.T) {
 		},
 		"crash right after the detection": func(m *testMember) {
 			config := m.buildConfig()
-			store, err := storage.Open(config.buildStorageOptions())
+			store, err := storage.Open(config.BuildStorageOptions())
 			m.cluster.requireNoError(err)
 			m.cluster.requireNoError(store.Close())
 		},
@@ -195,7 +196,7 @@ type replyRecorder struct {
 }
 
 func (r *replyRecorder) HandleFrame(frame []byte) {
-	mustSucceed(new(wire.Codec).Parse(frame, &r.reply))
+	base.MustSucceed(new(wire.Codec).Parse(frame, &r.reply))
 }
 
 func (m *testMember) requestForce(role event.Role) error {

@@ -10,6 +10,8 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/wire"
@@ -102,7 +104,7 @@ func TestBacklogIsBounded(t *testing.T) {
 	c.startAll()
 	m, garbage := c.members[0], make([]byte, 1<<20)
 	var refusals []error
-	for range maxBacklogBytes>>20 + 3 {
+	for range base.MaxBacklogBytes>>20 + 3 {
 		m.replica.Propose(garbage, func(err error) { refusals = append(refusals, err) })
 	}
 	m.replica.Propose(make([]byte, maxBatchBytes+1), func(err error) { refusals = append(refusals, err) })
@@ -154,7 +156,7 @@ func TestRestartOfAllMembersKeepsWrites(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	c.members[0].putMany("key", 300)
 	for _, m := range c.members {
-		if m.replica.Counters().Checkpoints.Load() < 2 || m.replica.store.FirstIndex() <= 2 {
+		if m.replica.Counters().Checkpoints.Load() < 2 || m.replica.disk.Store.FirstIndex() <= 2 {
 			t.Errorf("%s has not truncated its log", m.name)
 		}
 		m.kill(true)
@@ -247,7 +249,7 @@ func TestDivergedMemberStops(t *testing.T) {
 	diverged := c.waitForLeader()
 	diverged.mayDiverge = true
 	_, batch := diverged.buildPut("phantom", nil)
-	diverged.replica.applier.machine.Apply(diverged.snapshot.Index+1, statemachine.EncodeEntry(0, batch))
+	diverged.replica.applier.Machine.Apply(diverged.snapshot.Index+1, statemachine.EncodeEntry(0, batch))
 	c.listOthers(diverged)[0].put("key", nil)
 	c.waitUntil("the diverged member stops", func() bool { return diverged.fatalErr != nil })
 	requireBackupAdvice(t, diverged.fatalErr)
@@ -311,8 +313,8 @@ func (*closeRecorder) HandleFrame([]byte)  {}
 func (r *closeRecorder) HandleClose(error) { r.isClosed = true }
 
 func TestPeerConnectionsAreValidated(t *testing.T) {
-	hello := slices.Clone(new(frameCodec).encode(frameHello, &helloMessage{
-		protocol: peerProtocolVersion, identity: identity{store: testStore, raftID: 3},
+	hello := slices.Clone(new(peernet.Codec).Encode(peernet.FrameHello, &peernet.Hello{
+		Protocol: peernet.ProtocolVersion, Identity: peernet.Identity{Store: testStore, RaftID: 3},
 	}))
 	member := event.Peer{Role: event.RoleMember, Name: "m3"}
 	cases := map[string]struct {
@@ -320,13 +322,13 @@ func TestPeerConnectionsAreValidated(t *testing.T) {
 		frames [][]byte
 	}{
 		"broker":                      {event.Peer{Role: event.RoleBroker, Name: "m3"}, [][]byte{hello}},
-		"unknown name":                {event.Peer{Role: event.RoleMember, Name: "m9"}, [][]byte{hello, {byte(framePing)}}},
-		"unknown name without a ping": {event.Peer{Role: event.RoleMember, Name: "m9"}, [][]byte{hello, {byte(frameStatus), 0, 0}}},
-		"no hello":                    {member, [][]byte{{byte(framePing)}}},
-		"other protocol":              {member, [][]byte{{byte(frameHello), peerProtocolVersion + 1}}},
+		"unknown name":                {event.Peer{Role: event.RoleMember, Name: "m9"}, [][]byte{hello, {byte(peernet.FramePing)}}},
+		"unknown name without a ping": {event.Peer{Role: event.RoleMember, Name: "m9"}, [][]byte{hello, {byte(peernet.FrameStatus), 0, 0}}},
+		"no hello":                    {member, [][]byte{{byte(peernet.FramePing)}}},
+		"other protocol":              {member, [][]byte{{byte(peernet.FrameHello), peernet.ProtocolVersion + 1}}},
 		"unknown frame":               {member, [][]byte{hello, {0xff}}},
-		"garbage":                     {member, [][]byte{hello, {byte(frameRaft), 0, 0, 2, 0xff, 0xff}}},
-		"stray chunk":                 {member, [][]byte{hello, {byte(frameChunk), 0, 1}}},
+		"garbage":                     {member, [][]byte{hello, {byte(peernet.FrameRaft), 0, 0, 2, 0xff, 0xff}}},
+		"stray chunk":                 {member, [][]byte{hello, {byte(peernet.FrameChunk), 0, 1}}},
 	}
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {

@@ -15,6 +15,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/wire"
@@ -54,14 +55,14 @@ func (s *restartSource) writeCheckpoint(config *ReplicaConfig) error {
 		}
 	}
 	machine.Publish()
-	_, err := config.createStore(machine, false)
+	_, err := datadir.CreateStore(config, machine, false)
 	return err
 }
 
 // extendLog appends commits of 1 to 4 uniformly random keys, which are the slowest to replay.
 func (s *restartSource) extendLog(config *ReplicaConfig) error {
 	const commitsPerEntry, entriesPerSync = 40, 256
-	store, err := storage.Open(config.buildStorageOptions())
+	store, err := storage.Open(config.BuildStorageOptions())
 	for err == nil && store.LogBytes() < *restartLogBytes {
 		entries, index := make([]*raftpb.Entry, entriesPerSync), store.LastIndex()
 		for offset := range entries {
@@ -101,8 +102,8 @@ func BenchmarkRestart(b *testing.B) {
 		WitnessFS: vfs.NewMem(), WitnessDirectory: "/witness", Random: rand.New(rand.NewPCG(1, 1)),
 	}
 	source := restartSource{random: rand.New(rand.NewPCG(rand.Uint64(), 1))}
-	err := config.resolve()
-	if err == nil && storage.CheckEmpty(config.buildStorageOptions()) == nil {
+	err := config.Resolve()
+	if err == nil && storage.CheckEmpty(config.BuildStorageOptions()) == nil {
 		err = source.writeCheckpoint(&config)
 	}
 	if err == nil {
@@ -114,12 +115,12 @@ func BenchmarkRestart(b *testing.B) {
 	for b.Loop() {
 		evictFiles(b, config.DataDirectory)
 		replica, err := OpenReplica(nil, config)
-		if err != nil || replica.store == nil {
+		if err != nil || replica.disk.Store == nil {
 			b.Fatalf("opening %q returned error %v, or no store", config.DataDirectory, err)
 		}
-		b.ReportMetric(float64(replica.applied.snapshot.Tree.KeyCount()), "keys")
-		b.ReportMetric(float64(replica.store.LogBytes()), "log-bytes")
-		if err := replica.store.Close(); err != nil {
+		b.ReportMetric(float64(replica.applied.Snapshot.Tree.KeyCount()), "keys")
+		b.ReportMetric(float64(replica.disk.Store.LogBytes()), "log-bytes")
+		if err := replica.disk.Store.Close(); err != nil {
 			b.Fatal(err)
 		}
 	}

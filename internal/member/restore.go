@@ -9,12 +9,15 @@ import (
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 )
 
 // restoration is a bootstrap whose initial state arrives from an administrator. It holds
-// Replica.isDiskBusy, so the member neither recovers from its peers nor accepts another one.
+// Replica.IsBusy, so the member neither recovers from its peers nor accepts another one.
 type restoration struct {
 	// Owned by the loop.
 	replica      *Replica
@@ -37,23 +40,23 @@ func (r *Replica) serveRestore(call *adminCall, request admin.RestoreRequest) {
 		call.finish(err)
 		return
 	}
-	r.recovery, r.isDiskBusy = nil, true
+	r.recovery, r.disk.IsBusy = nil, true
 	s := &restoration{replica: r, call: call, lastAction: admin.RestoreImport, store: request.Store, importer: statemachine.NewImporter()}
-	s.timer, call.onFrame = r.loop.NewTimer(s.checkProgress), s.handleStep
-	s.runJob(func() error { return storage.CheckEmpty(r.config.buildStorageOptions()) }, false)
+	s.timer, call.onFrame = r.env.Loop.NewTimer(s.checkProgress), s.handleStep
+	s.runJob(func() error { return storage.CheckEmpty(r.env.Config.BuildStorageOptions()) }, false)
 	s.checkProgress()
 }
 
 func (r *Replica) checkRestore(request admin.RestoreRequest) error {
 	members := map[string]bool{}
-	for _, peer := range r.config.Members {
+	for _, peer := range r.env.Config.Members {
 		members[peer.Name] = !peer.IsLearner
 	}
 	switch {
 	case request.Store == 0:
 		return kv.Errorf(kv.CodeInvalidArgument, "store ID is 0, expected a nonzero value")
-	case r.store != nil || r.isRemoved():
-		return kv.Errorf(kv.CodeInvalidArgument, "data directory %q is not empty: it holds store %s", r.config.DataDirectory, r.durable.Store)
+	case r.disk.Store != nil || r.known.IsRemoved():
+		return kv.Errorf(kv.CodeInvalidArgument, "data directory %q is not empty: it holds store %s", r.env.Config.DataDirectory, r.disk.Durable.Store)
 	case !maps.Equal(members, request.Members):
 		return kv.Errorf(kv.CodeInvalidArgument,
 			"the member was started with members %v (name:votes), and the administrator's cluster file has %v", members, request.Members)
@@ -65,7 +68,7 @@ func (r *Replica) checkRestore(request admin.RestoreRequest) error {
 
 func (s *restoration) handleStep(frame []byte) {
 	var step admin.RestoreStep
-	err := s.replica.codec.Parse(bytes.Clone(frame), &step)
+	err := s.replica.network.Codec.Parse(bytes.Clone(frame), &step)
 	isAllowed := s.lastAction == admin.RestoreImport && (step.Action == admin.RestoreImport || step.Action == admin.RestoreVerify) ||
 		s.lastAction == admin.RestoreVerify && step.Action == admin.RestoreCommit
 	if err != nil || !isAllowed || s.queuedCount >= admin.RestoreWindow {
@@ -81,18 +84,18 @@ func (s *restoration) runJob(job func() error, isLast bool) {
 	r := s.replica
 	s.queuedCount++
 	var err error
-	r.applyWorker.Do(func() {
+	r.pipeline.Do(func() {
 		if s.failure == nil {
 			s.failure = job()
 		}
 		err = s.failure
 	}, func() {
-		s.queuedCount, s.progressTime = s.queuedCount-1, r.loop.Now()
+		s.queuedCount, s.progressTime = s.queuedCount-1, r.env.Loop.Now()
 		switch {
 		case err != nil:
 			s.finish(kv.Errorf(kv.CodeInvalidArgument, "%v", err))
 		case isLast:
-			r.logger.Warn("restored a backup", "store", s.store, "administrator", s.call.peer.Name)
+			r.env.Logger.Warn("restored a backup", "store", s.store, "administrator", s.call.peer.Name)
 			s.finish(nil)
 		default:
 			s.call.sendData(nil)
@@ -111,10 +114,10 @@ func (s *restoration) executeStep(step admin.RestoreStep) (err error) {
 			s.machine.StartRestoredStore(s.store)
 		}
 	case admin.RestoreCommit:
-		var created replicatedState
-		if created, err = s.replica.config.createStore(s.machine, false); err == nil {
+		var created apply.Replicated
+		if created, err = datadir.CreateStore(&s.replica.env.Config, s.machine, false); err == nil {
 			// Reopening the directory keeps a machine that its log extends.
-			s.replica.applier.replace(created)
+			s.replica.applier.Replace(created)
 		}
 	}
 	return err
@@ -124,15 +127,15 @@ func (s *restoration) checkProgress() {
 	r := s.replica
 	switch {
 	case s.queuedCount > 0:
-	case r.phase == phaseClosing:
-		s.finish(errStopped)
+	case r.env.Phase == base.PhaseClosing:
+		s.finish(base.ErrStopped)
 	case s.call.isClosed:
 		s.finish(errors.New("the administrator disconnected"))
-	case r.loop.Now()-s.progressTime > admin.StallTimeout:
+	case r.env.Loop.Now()-s.progressTime > admin.StallTimeout:
 		s.finish(kv.Errorf(kv.CodeUnavailable, "the restore made no progress for %s", admin.StallTimeout))
 	}
 	if !s.isFinished {
-		s.timer.Reset(r.config.TickInterval)
+		s.timer.Reset(r.env.Config.TickInterval)
 	}
 }
 
@@ -143,7 +146,7 @@ func (s *restoration) finish(err error) {
 	}
 	r := s.replica
 	if s.isFinished = true; err != nil {
-		r.logger.Warn("a restore failed", "error", err)
+		r.env.Logger.Warn("a restore failed", "error", err)
 	}
 	s.timer.Stop()
 	s.call.finish(err)

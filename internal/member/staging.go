@@ -5,18 +5,19 @@ import (
 
 	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
 
 const (
 	// maxStagedBytes leaves room for the largest commit beside one user's half.
-	maxStagedBytes  = 2 * maxBacklogBytes
+	maxStagedBytes  = 2 * base.MaxBacklogBytes
 	maxRefusalDelay = 5 * time.Second
 )
 
 // stager holds the leader's large commits, and proposes one at a time, in fragments within the credit. No step of the Raft
-// loop then handles much more than maxEntryBytes, and small commits pass a large one.
+// loop then handles much more than MaxEntryBytes, and small commits pass a large one.
 // A follower's stager forwards further commits only as the leader takes the earlier ones. See journal/staging.md.
 type stager struct {
 	// The commits were added in term, while this member was the leader if isLeader.
@@ -149,12 +150,12 @@ func (s *stager) observeProgress(commitIndex, appliedIndex uint64, credit *flow.
 
 // stageProposal reports whether it has taken proposed.
 func (c *consensus) stageProposal(proposed proposal) bool {
-	if !proposed.isLarge() || c.replica.applied.snapshot.Level < statemachine.LevelIsolation {
+	if !proposed.isLarge() || c.replica.applied.Snapshot.Level < statemachine.LevelIsolation {
 		return false
 	}
 	if err := c.stager.addCommit(proposed); err != nil {
 		refused := proposed.refused // The closure must not retain the batch.
-		c.stager.refusals = append(c.stager.refusals, delayedRefusal{func() { refused(err) }, c.loop.Now() + maxRefusalDelay})
+		c.stager.refusals = append(c.stager.refusals, delayedRefusal{func() { refused(err) }, c.Loop.Now() + maxRefusalDelay})
 	}
 	return true
 }
@@ -163,7 +164,7 @@ func (c *consensus) stageProposal(proposed proposal) bool {
 func (s *stager) setRole(term uint64, isLeader bool) {
 	if s.term != term || s.isLeader != isLeader {
 		s.term, s.isLeader = term, isLeader
-		s.refuseCommits(errNoLeader)
+		s.refuseCommits(base.ErrNoLeader)
 	}
 }
 
@@ -176,7 +177,7 @@ func (c *consensus) flushStaged(now time.Duration) {
 	if c.isLeader() {
 		c.proposeStaged(now)
 	}
-	for !c.isLeader() && c.proposer.forwardBytes < 2*maxEntryBytes && s.selectCommit() != nil {
+	for !c.isLeader() && c.proposer.forwardBytes < 2*base.MaxEntryBytes && s.selectCommit() != nil {
 		group := []proposal{s.current.proposal}
 		if err := c.forwardGroup(group); err != nil {
 			refuseAll(group, err)
@@ -192,14 +193,14 @@ func (c *consensus) flushStaged(now time.Duration) {
 // proposeStaged proposes what the credit allows. It keeps at most two full entries uncommitted, which bounds its own time.
 func (c *consensus) proposeStaged(now time.Duration) {
 	s, commitIndex := &c.stager, c.hardState.GetCommit()
-	s.observeProgress(commitIndex, c.replica.applied.snapshot.Index, &c.credit.Credit, now)
-	for s.selectCommit() != nil && c.unapplied.measureUncommitted(commitIndex) < 2*maxEntryBytes {
+	s.observeProgress(commitIndex, c.replica.applied.Snapshot.Index, &c.credit.Credit, now)
+	for s.selectCommit() != nil && c.applies.Unapplied.MeasureUncommitted(commitIndex) < 2*base.MaxEntryBytes {
 		staged := s.current
 		if c.credit.RequestStagedBytes(s.unappliedCost, now) == 0 {
 			return
 		}
 		// Two fragments in flight keep the network busy while one is synced.
-		end := min(staged.proposedBytes+min(c.credit.GetLimit(now)/2, maxEntryBytes), len(staged.batch))
+		end := min(staged.proposedBytes+min(c.credit.GetLimit(now)/2, base.MaxEntryBytes), len(staged.batch))
 		entry := stagedEntry{cost: end - staged.proposedBytes, isLast: end == len(staged.batch)}
 		if entry.isLast && !c.credit.MayApplyLarge(now) {
 			return
@@ -219,7 +220,7 @@ func (c *consensus) proposeStaged(now time.Duration) {
 		}
 		c.drainReady()
 		c.credit.RecordSent(len(part.batch))
-		staged.proposedBytes, entry.index = end, c.unapplied.getLastIndex()
+		staged.proposedBytes, entry.index = end, c.applies.Unapplied.GetLastIndex()
 		s.unapplied, s.unappliedCost = append(s.unapplied, entry), s.unappliedCost+entry.cost
 		if entry.isLast {
 			s.removeCommit(s.current)

@@ -6,6 +6,7 @@ import (
 	"testing"
 	"time"
 
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -43,7 +44,7 @@ func TestRetriedLargeCommitDoesNotPreventFailover(t *testing.T) {
 	others := c.listOthers(leader)
 	for range 4 {
 		for _, m := range others {
-			m.replica.Propose(make([]byte, 2*maxEntryBytes), func(error) {})
+			m.replica.Propose(make([]byte, 2*base.MaxEntryBytes), func(error) {})
 		}
 		c.world.Run(500 * time.Millisecond)
 	}
@@ -64,11 +65,11 @@ func TestSmallCommitPassesFragmentsOfLargeCommit(t *testing.T) {
 			t.Fatalf("the large commit returned version %d and error %v, expected a version above %d in the same term", largeVersion, err, smallVersion)
 		}
 		c.requireConvergence()
-		entries, err := leader.replica.store.Entries(firstIndex, leader.replica.store.LastIndex(), 1<<30)
+		entries, err := leader.replica.disk.Store.Entries(firstIndex, leader.replica.disk.Store.LastIndex(), 1<<30)
 		c.requireNoError(err)
 		for single := range slices.Chunk(entries, 1) {
-			if size := measureEntries(single); size > maxEntryBytes+1024 {
-				t.Fatalf("entry %d has %d bytes, expected about %d at most", single[0].GetIndex(), size, maxEntryBytes)
+			if size := base.MeasureEntries(single); size > base.MaxEntryBytes+1024 {
+				t.Fatalf("entry %d has %d bytes, expected about %d at most", single[0].GetIndex(), size, base.MaxEntryBytes)
 			}
 		}
 	}

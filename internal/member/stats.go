@@ -9,6 +9,7 @@ import (
 	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/histogram"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
 )
 
 // Stats is a copy of a Replica's counters and current state.
@@ -17,7 +18,7 @@ type Stats struct {
 	// Counters has the names of kv.MemberStatus.Counters.
 	Counters         map[string]uint64
 	LogSyncDurations histogram.Histogram
-	StageDurations   StageDurations
+	StageDurations   base.StageDurations
 	// LeaderChanges is indexed by LeaderChangeReason.
 	LeaderChanges [leaderChangeReasonCount]uint64
 
@@ -45,25 +46,25 @@ type FollowerStats struct {
 
 // GetStats runs on the Replica's loop.
 func (r *Replica) GetStats() Stats {
-	snapshot := r.applied.snapshot
+	snapshot := r.applied.Snapshot
 	stats := Stats{
-		Health: r.health, Counters: r.counters.collect(), LogSyncDurations: r.counters.logSyncDurations,
-		KeyCount: snapshot.Tree.KeyCount(), DataBytes: snapshot.Tree.DataBytes(), QuotaBytes: r.machine.Load().State().Limits.QuotaBytes,
-		PeerCount: len(r.peers), StageDurations: r.counters.stageDurations, LeaderChanges: r.counters.leaderChanges,
+		Health: r.health, Counters: r.env.Counters.Collect(), LogSyncDurations: r.env.Counters.LogSyncDurations,
+		KeyCount: snapshot.Tree.KeyCount(), DataBytes: snapshot.Tree.DataBytes(), QuotaBytes: r.applier.GetMachine().State().Limits.QuotaBytes,
+		PeerCount: len(r.network.Peers), StageDurations: r.env.Counters.StageDurations, LeaderChanges: r.leaderChanges,
 	}
-	for _, peer := range r.peers {
-		if peer.isConnected() {
+	for _, peer := range r.network.Peers {
+		if peer.IsConnected() {
 			stats.ConnectedPeerCount++
 		}
 	}
 	if c := r.consensus; c != nil {
 		stats.RaftTerm, stats.CommitIndex, stats.AppliedIndex = c.hardState.GetTerm(), c.hardState.GetCommit(), snapshot.Index
-		stats.ApplyLag, stats.LogBytes, stats.CheckpointBytes = c.measureApplyLag(), c.store.LogBytes(), c.store.CheckpointBytes()
+		stats.ApplyLag, stats.LogBytes, stats.CheckpointBytes = c.applies.MeasureLag(), c.Store.LogBytes(), c.Store.CheckpointBytes()
 		stats.ProposalBytes, stats.StagedBytes = measureProposals(c.proposer.queue), c.stager.byteCount
-		stats.UncommittedBytes, stats.ForwardedBytes = c.unapplied.measureUncommitted(stats.CommitIndex), c.proposer.forwardBytes
+		stats.UncommittedBytes, stats.ForwardedBytes = c.applies.Unapplied.MeasureUncommitted(stats.CommitIndex), c.proposer.forwardBytes
 		stats.Followers, stats.EchoScores = c.collectFollowerStats(), c.collectEchoScores()
 		if c.isLeader() {
-			stats.CreditBytes = c.credit.GetLimit(c.loop.Now())
+			stats.CreditBytes = c.credit.GetLimit(c.Loop.Now())
 		}
 	}
 	return stats
@@ -74,9 +75,9 @@ func (c *consensus) collectFollowerStats() (followers []FollowerStats) {
 	if !c.isLeader() || c.stageTimers.leaderTerm != c.hardState.GetTerm() {
 		return nil
 	}
-	now, commitIndex := c.loop.Now(), c.hardState.GetCommit()
+	now, commitIndex := c.Loop.Now(), c.hardState.GetCommit()
 	c.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		peer := c.replica.findPeerByID(raftID)
+		peer := c.replica.network.FindID(raftID)
 		if peer == nil {
 			return
 		}
@@ -87,7 +88,7 @@ func (c *consensus) collectFollowerStats() (followers []FollowerStats) {
 			LagSeconds: state.timer.measureOldestAge(now).Seconds(), AcknowledgmentSeconds: state.timer.computeMedian(now).Seconds(),
 		}
 		for _, message := range state.appends.held {
-			follower.HeldBytes += measureEntries(message.GetEntries())
+			follower.HeldBytes += base.MeasureEntries(message.GetEntries())
 		}
 		followers = append(followers, follower)
 	})
@@ -96,11 +97,11 @@ func (c *consensus) collectFollowerStats() (followers []FollowerStats) {
 
 // collectEchoScores returns nil unless this member is a follower with a leader, since no other sends echoes.
 func (c *consensus) collectEchoScores() map[string]flow.Score {
-	if c.isLeader() || c.leaderID == raft.None || !c.members.findID(c.raftID).isVoter {
+	if c.isLeader() || c.leaderID == raft.None || !c.members.FindID(c.raftID).IsVoter {
 		return nil
 	}
 	scores := map[string]flow.Score{}
-	for _, peer := range c.replica.peers {
+	for _, peer := range c.replica.network.Peers {
 		scores[peer.Name] = c.remotes[peer].echo.score
 	}
 	return scores

@@ -7,6 +7,7 @@ import (
 
 	"holloway.example/rootcast/internal/histogram"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
 )
 
 func TestLeaderChangesAreCountedByReason(t *testing.T) {
@@ -35,7 +36,7 @@ func TestLeaderChangesAreCountedByReason(t *testing.T) {
 				} else {
 					expected[test.followerReason] = 1
 				}
-				if actual := m.replica.counters.leaderChanges; actual != expected {
+				if actual := m.replica.leaderChanges; actual != expected {
 					t.Errorf("%s counted the changes %v, expected %v", m.name, actual, expected)
 				}
 			}
@@ -81,8 +82,8 @@ func TestStageDurationsLocateNetworkDelay(t *testing.T) {
 	c.world.WorkLatency = func(string) time.Duration { return workLatency }
 	c.world.Run(5 * time.Second)
 	leader := c.waitForLeader()
-	durations := &leader.replica.counters.stageDurations
-	*durations = StageDurations{}
+	durations := &leader.replica.env.Counters.StageDurations
+	*durations = base.StageDurations{}
 	for range commitCount {
 		leader.put("key", nil)
 	}

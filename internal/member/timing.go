@@ -18,16 +18,6 @@ const (
 	maxSampleAge      = time.Minute
 )
 
-// StageDurations holds the times that log entries spent in each stage.
-type StageDurations struct {
-	// Queue runs from the arrival of the oldest waiting batch until the batches are proposed, staged or forwarded.
-	Queue histogram.Histogram
-	// Replication runs, on the leader, from an entry's proposal to its commit.
-	Replication histogram.Histogram
-	// Apply runs from when the member knows that an entry is committed until it has published its snapshot.
-	Apply histogram.Histogram
-}
-
 // indexMark records when the entries up to index entered a stage.
 type indexMark struct {
 	index     uint64
@@ -119,24 +109,24 @@ func (t *stageTimers) recordArrival(arrivalTime time.Duration) {
 
 // timeStages is called in each flush, after the proposals. A flush follows every event that ends a stage.
 func (c *consensus) timeStages(now time.Duration) {
-	t, durations, commitIndex := &c.stageTimers, &c.replica.counters.stageDurations, c.hardState.GetCommit()
+	t, durations, commitIndex := &c.stageTimers, &c.replica.env.Counters.StageDurations, c.hardState.GetCommit()
 	if len(c.proposer.queue) > 0 {
 		t.recordArrival(now)
 	} else if t.queueStartTime != 0 {
 		durations.Queue.Observe(now - t.queueStartTime)
 		t.queueStartTime = 0
 	}
-	t.apply.finishEntries(c.replica.applied.snapshot.Index, now, &durations.Apply)
+	t.apply.finishEntries(c.replica.applied.Snapshot.Index, now, &durations.Apply)
 	t.apply.startEntries(commitIndex, now)
 	if !c.isLeader() {
 		return
 	}
-	isNewTerm, lastIndex := t.leaderTerm != c.hardState.GetTerm(), c.unapplied.getLastIndex()
+	isNewTerm, lastIndex := t.leaderTerm != c.hardState.GetTerm(), c.applies.Unapplied.GetLastIndex()
 	if isNewTerm {
 		t.leaderTerm, t.replication = c.hardState.GetTerm(), indexTimer{}
 	}
 	if lastIndex > t.replication.lastIndex {
-		for _, peer := range c.replica.peers {
+		for _, peer := range c.replica.network.Peers {
 			timer := &c.remotes[peer].timer
 			if isNewTerm {
 				*timer = followerTimer{durations: timer.durations}

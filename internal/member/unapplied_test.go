@@ -1,12 +1,8 @@
 package member
 
 import (
-	"slices"
 	"testing"
 	"time"
-
-	"go.etcd.io/raft/v3"
-	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/event"
 )
@@ -22,10 +18,10 @@ func (w *pausedWorker) Do(work, done func()) { w.tasks = append(w.tasks, [2]func
 // pauseLogWrites stalls only the disk worker of m.
 func (m *testMember) pauseLogWrites() (resume func()) {
 	m.cluster.world.Run(time.Second)
-	paused := &pausedWorker{Worker: m.replica.diskWorker}
-	m.replica.diskWorker = paused
+	paused := &pausedWorker{Worker: m.replica.env.DiskWorker}
+	m.replica.env.DiskWorker = paused
 	return func() {
-		m.replica.diskWorker = paused.Worker
+		m.replica.env.DiskWorker = paused.Worker
 		for _, task := range paused.tasks {
 			m.loop.Post(func() { paused.Worker.Do(task[0], task[1]) })
 		}
@@ -41,7 +37,7 @@ func TestOneStalledLogDelaysNoCommit(t *testing.T) {
 			stalled = c.listOthers(stalled)[0]
 		}
 		stalled.pauseLogWrites()
-		startTime, durableIndex := c.world.Now(), stalled.replica.store.LastIndex()
+		startTime, durableIndex := c.world.Now(), stalled.replica.disk.Store.LastIndex()
 		for _, key := range []string{"a", "b", "c"} {
 			stalled.put(key, nil)
 		}
@@ -59,14 +55,14 @@ func TestDiskFailureKeepsStateAppliedAheadOfSync(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	c.requireConvergence()
 	failing := c.listOthers(c.waitForLeader())[0]
-	resume, machine := failing.pauseLogWrites(), failing.replica.machine.Load()
+	resume, machine := failing.pauseLogWrites(), failing.replica.applier.GetMachine()
 	failing.put("key", nil)
 	failing.isDiskFull = true
 	resume()
 	c.waitUntil("the disk failure", func() bool { return !failing.health.IsServing })
 	failing.isDiskFull = false
 	c.requireConvergence()
-	if failing.replica.machine.Load() != machine {
+	if failing.replica.applier.GetMachine() != machine {
 		t.Error("the member reloaded its checkpoint, expected it to keep its state machine")
 	}
 }
@@ -88,38 +84,4 @@ func TestNoEntryIsAppliedWithoutMajoritySync(t *testing.T) {
 	c.requireNoError(err)
 	resumeLeader()
 	c.requireConvergence()
-}
-
-func TestUnappliedLogStopsAtUnsafeEntries(t *testing.T) {
-	buildEntries := func(firstIndex uint64, terms ...uint64) (entries []*raftpb.Entry) {
-		for offset, term := range terms {
-			entries = append(entries, &raftpb.Entry{Index: new(firstIndex + uint64(offset)), Term: &term})
-		}
-		return entries
-	}
-	withChange := buildEntries(11, 1, 1, 1)
-	withChange[1].Type = raftpb.EntryConfChange.Enum()
-	restored := &raftpb.Snapshot{Metadata: &raftpb.SnapshotMetadata{Index: new(uint64(12))}}
-	for name, test := range map[string]struct {
-		readies  []raft.Ready
-		expected []uint64
-	}{
-		"uncommitted":       {[]raft.Ready{{Entries: buildEntries(11, 1, 1, 1, 1)}}, []uint64{11, 12, 13}},
-		"gap":               {[]raft.Ready{{Entries: buildEntries(12, 1)}}, nil},
-		"overwritten":       {[]raft.Ready{{Entries: buildEntries(11, 1, 1, 1)}, {Entries: buildEntries(12, 2, 2)}}, []uint64{11}},
-		"membership change": {[]raft.Ready{{Entries: withChange}}, []uint64{11}},
-		"checkpoint":        {[]raft.Ready{{Entries: buildEntries(11, 1, 1)}, {Snapshot: restored, Entries: buildEntries(13, 1)}}, nil},
-	} {
-		log := unappliedLog{takenIndex: 10}
-		for index := range test.readies {
-			log.observeReady(&test.readies[index])
-		}
-		var indexes []uint64
-		for _, entry := range log.takeEntries(nil, 13, 1) {
-			indexes = append(indexes, entry.GetIndex())
-		}
-		if !slices.Equal(indexes, test.expected) {
-			t.Errorf("%s: took indexes %v, expected %v", name, indexes, test.expected)
-		}
-	}
 }

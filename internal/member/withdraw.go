@@ -2,6 +2,7 @@ package member
 
 import (
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -17,7 +18,7 @@ func (m *withdrawMessage) Code(c *wire.Codec) { c.Uint64(&m.tag) }
 // Withdraw refuses the proposed batch that consists of the large commit with tag, unless a part of it is in a log.
 // It is safe from any goroutine.
 func (r *Replica) Withdraw(tag uint64) {
-	r.loop.Post(func() {
+	r.env.Loop.Post(func() {
 		if r.drainInbox(); r.consensus != nil {
 			r.consensus.withdrawCommit(tag)
 		}
@@ -26,7 +27,7 @@ func (r *Replica) Withdraw(tag uint64) {
 
 func (c *consensus) handleWithdraw(body []byte) error {
 	var message withdrawMessage
-	err := c.replica.codec.Parse(body, &message)
+	err := c.replica.network.Codec.Parse(body, &message)
 	if err == nil && c.isLeader() {
 		c.withdrawCommit(message.tag)
 	}
@@ -35,17 +36,17 @@ func (c *consensus) handleWithdraw(body []byte) error {
 
 func (c *consensus) withdrawCommit(tag uint64) {
 	c.stager.withdrawnTags = append(c.stager.withdrawnTags, tag)
-	c.scheduleFlush()
+	c.ScheduleFlush()
 }
 
 // flushWithdrawals runs once the large commits of the proposer's queue are staged.
 func (c *consensus) flushWithdrawals() {
 	for _, tag := range c.stager.withdrawnTags {
-		leader := c.replica.findPeerByID(c.leaderID)
+		leader := c.replica.network.FindID(c.leaderID)
 		if c.stager.withdrawCommit(tag) {
-			c.replica.counters.WithdrawnCommits.Add(1)
-		} else if leader != nil && c.replica.applied.snapshot.Level >= statemachine.LevelIsolation {
-			leader.bulk.send(c.replica.codec.encode(frameWithdraw, &withdrawMessage{tag}))
+			c.replica.env.Counters.WithdrawnCommits.Add(1)
+		} else if leader != nil && c.replica.applied.Snapshot.Level >= statemachine.LevelIsolation {
+			leader.Bulk.SendMessage(peernet.FrameWithdraw, &withdrawMessage{tag})
 		}
 	}
 	c.stager.withdrawnTags = nil

@@ -1,6 +1,4 @@
-// Package member runs one member of the commit group. Its Replica drives Raft, the disk and the
-// state machine, and executes administrators' requests. Package frontend serves the applied state.
-package member
+package base
 
 import (
 	"cmp"
@@ -16,23 +14,23 @@ import (
 	"holloway.example/rootcast/internal/storage"
 )
 
-// Defaults of ReplicaConfig.
+// Defaults of Config.
 const (
 	DefaultTickInterval             = 50 * time.Millisecond
 	DefaultCheckpointLogBytes       = 64 << 20
 	DefaultCheckpointBytesPerSecond = 64 << 20
 )
 
-// Timeouts are counted in ticks, so that a paused process does not blame its peers when it resumes.
+// Timeouts are counted in ticks, so that a paused process does not time out its peers when it resumes.
 const (
-	// electionTicks is the leader's lease. A follower campaigns after one to two times as long.
-	electionTicks = 8
-	// retryTicks separates attempts to reopen the disk, write a checkpoint or transfer one.
-	retryTicks = 20
+	// ElectionTicks is the leader's lease. A follower campaigns after one to two times as long.
+	ElectionTicks = 8
+	// RetryTicks separates attempts to reopen the disk, write a checkpoint or transfer one.
+	RetryTicks = 20
 )
 
-// maxMemberCount bounds the voters and learners of a store.
-const maxMemberCount = 64
+// MaxMemberCount bounds the voters and learners of a store.
+const MaxMemberCount = 64
 
 // Peer is a member in the cluster file.
 type Peer struct {
@@ -42,8 +40,8 @@ type Peer struct {
 	IsLearner bool
 }
 
-// ReplicaConfig configures a Replica.
-type ReplicaConfig struct {
+// Config configures a Replica.
+type Config struct {
 	Name string
 	// Members lists the members in the cluster file, this one included. Bootstrap makes them the
 	// first membership. Later they only supply its addresses, and say whom an empty member asks first.
@@ -78,10 +76,10 @@ type ReplicaConfig struct {
 	CheckpointBytesPerSecond int64
 }
 
-// resolve validates the configuration and fills in defaults.
-func (c *ReplicaConfig) resolve() error {
-	if len(c.Members) > maxMemberCount {
-		return fmt.Errorf("member count is %d, and the limit is %d", len(c.Members), maxMemberCount)
+// Resolve validates the configuration and fills in defaults.
+func (c *Config) Resolve() error {
+	if len(c.Members) > MaxMemberCount {
+		return fmt.Errorf("member count is %d, and the limit is %d", len(c.Members), MaxMemberCount)
 	}
 	c.Members = slices.SortedFunc(slices.Values(c.Members), func(a, b Peer) int { return cmp.Compare(a.Name, b.Name) })
 	for index := 1; index < len(c.Members); index++ {
@@ -102,20 +100,15 @@ func (c *ReplicaConfig) resolve() error {
 	return nil
 }
 
-// findPeer returns the member of the cluster file with name, or the zero value.
-func (c *ReplicaConfig) findPeer(name string) Peer {
+// FindPeer returns the member of the cluster file with name, or the zero value.
+func (c *Config) FindPeer(name string) Peer {
 	if index := slices.IndexFunc(c.Members, func(peer Peer) bool { return peer.Name == name }); index >= 0 {
 		return c.Members[index]
 	}
 	return Peer{}
 }
 
-// findAddress returns the address of member, or "" if neither its membership nor the cluster file has one.
-func (c *ReplicaConfig) findAddress(member memberInfo) string {
-	return cmp.Or(member.address, c.findPeer(member.name).Address)
-}
-
-func (c *ReplicaConfig) buildStorageOptions() storage.Options {
+func (c *Config) BuildStorageOptions() storage.Options {
 	options := storage.Options{
 		FS: c.FS, Directory: c.DataDirectory,
 		WitnessFS: c.WitnessFS, WitnessDirectory: c.WitnessDirectory,
@@ -126,15 +119,15 @@ func (c *ReplicaConfig) buildStorageOptions() storage.Options {
 	return options
 }
 
-func (c *ReplicaConfig) getElectionTimeout() time.Duration { return electionTicks * c.TickInterval }
+func (c *Config) GetElectionTimeout() time.Duration { return ElectionTicks * c.TickInterval }
 
-// getChunkBytes is the size of one step of writing or transferring a checkpoint.
-func (c *ReplicaConfig) getChunkBytes() int { return int(min(c.CheckpointLogBytes/4+1, 1<<20)) }
+// GetChunkBytes is the size of one step of writing or transferring a checkpoint.
+func (c *Config) GetChunkBytes() int { return int(min(c.CheckpointLogBytes/4+1, 1<<20)) }
 
-// getMaxUnappliedBytes is the apply backlog at which a follower stops taking entries.
-func (c *ReplicaConfig) getMaxUnappliedBytes() int {
-	return 2 * int(min(c.CheckpointLogBytes, maxBacklogBytes))
+// GetMaxUnappliedBytes is the apply backlog at which a follower stops taking entries.
+func (c *Config) GetMaxUnappliedBytes() int {
+	return 2 * int(min(c.CheckpointLogBytes, MaxBacklogBytes))
 }
 
-// getTailBytes is the least size of the applied entries that stay in memory.
-func (c *ReplicaConfig) getTailBytes() int { return int(min(c.CheckpointLogBytes/4+1, 16<<20)) }
+// GetTailBytes is the least size of the applied entries that stay in memory.
+func (c *Config) GetTailBytes() int { return int(min(c.CheckpointLogBytes/4+1, 16<<20)) }

@@ -1,18 +1,20 @@
-package member
+package peernet
 
 import (
 	"testing"
 
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
+
+	"holloway.example/rootcast/internal/member/base"
 )
 
 func TestAppendHeadAndDataDecodeAsTheMessage(t *testing.T) {
-	var codec frameCodec
-	entry := &raftpb.Entry{Term: new(uint64(2)), Index: new(uint64(300)), Type: raftpb.EntryConfChange.Enum(), Data: make([]byte, maxEntryBytes)}
+	var codec Codec
+	entry := &raftpb.Entry{Term: new(uint64(2)), Index: new(uint64(300)), Type: raftpb.EntryConfChange.Enum(), Data: make([]byte, base.MaxEntryBytes)}
 	message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{entry}, Commit: new(uint64(299))}
-	sender := freshness{commitIndex: 299}
-	decoded, decodedSender, err := codec.decodeRaft(append(codec.encodeAppendHead(message, sender), entry.GetData()...)[1:])
+	sender := Freshness{CommitIndex: 299}
+	decoded, decodedSender, err := codec.DecodeRaft(append(codec.encodeAppendHead(message, sender), entry.GetData()...)[1:])
 	if err != nil || decodedSender != sender || !proto.Equal(decoded, message) {
 		t.Errorf("the decoded message differs from the original: sender %+v, error %v", decodedSender, err)
 	}

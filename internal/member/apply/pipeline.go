@@ -1,4 +1,4 @@
-package member
+package apply
 
 import (
 	"slices"
@@ -6,14 +6,21 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member/base"
 )
 
-// applyPipeline applies entries in two stages, which overlap: it executes the next entries, and answers their
+// Pipeline applies entries in two stages, which overlap: it executes the next entries, and answers their
 // commits, while it builds the tree of the previous ones. See journal/dense-tail.md.
 //
 // It belongs to the loop. Jobs run, and their done callbacks are called, in the order of submission.
-type applyPipeline struct {
-	replica *Replica
+type Pipeline struct {
+	*base.Env
+	Applier *Applier
+	// OnExecuted is called whenever CanExecute may have become true.
+	OnExecuted func()
+	// Applied is the result of the last job that changed the state.
+	Applied State
+
 	// A build runs on the worker that last executed, which is awake. The workers then change roles.
 	executor, builder       event.Worker
 	isExecuting, isBuilding bool
@@ -28,23 +35,22 @@ type applyJob struct {
 	work, done func()
 }
 
-func newApplyPipeline(r *Replica) *applyPipeline {
-	return &applyPipeline{replica: r, executor: r.loop.NewWorker(), builder: r.loop.NewWorker()}
-}
+// CreateWorkers must run on the loop, before the first job.
+func (p *Pipeline) CreateWorkers() { p.executor, p.builder = p.Loop.NewWorker(), p.Loop.NewWorker() }
 
-// canExecute reports whether no job waits for execution or is in it. Entries that are held back until then share a job.
-func (p *applyPipeline) canExecute() bool { return !p.isExecuting && len(p.jobs) == 0 }
+// CanExecute reports whether no job waits for execution or is in it. Entries that are held back until then share a job.
+func (p *Pipeline) CanExecute() bool { return !p.isExecuting && len(p.jobs) == 0 }
 
-func (p *applyPipeline) hasUnbuiltEntries() bool { return len(p.executed) > 0 }
+func (p *Pipeline) hasUnbuiltEntries() bool { return len(p.executed) > 0 }
 
 // Do implements event.Worker. work owns the whole applier, and all earlier entries are published.
-func (p *applyPipeline) Do(work, done func()) {
+func (p *Pipeline) Do(work, done func()) {
 	p.jobs = append(p.jobs, applyJob{work: work, done: done})
 	p.startJobs()
 }
 
 // applyEntries calls done once entries and all earlier ones are published, which may be before it returns.
-func (p *applyPipeline) applyEntries(entries []*raftpb.Entry, done func()) {
+func (p *Pipeline) applyEntries(entries []*raftpb.Entry, done func()) {
 	start := 0
 	for position, entry := range entries[:max(len(entries)-1, 0)] {
 		if isDigestSampled(entry.GetIndex()) {
@@ -55,7 +61,7 @@ func (p *applyPipeline) applyEntries(entries []*raftpb.Entry, done func()) {
 	p.startJobs()
 }
 
-func (p *applyPipeline) startJobs() {
+func (p *Pipeline) startJobs() {
 	for !p.isExecuting {
 		if p.hasUnbuiltEntries() && !p.isBuilding {
 			p.startBuild()
@@ -70,17 +76,17 @@ func (p *applyPipeline) startJobs() {
 }
 
 // mustWaitForBuild also ends a build at each sampled index, so that all members have a digest there.
-func (p *applyPipeline) mustWaitForBuild(job *applyJob) bool {
-	return p.isBuilding && (job.work != nil || p.hasUnbuiltEntries() && isDigestSampled(p.replica.applier.index))
+func (p *Pipeline) mustWaitForBuild(job *applyJob) bool {
+	return p.isBuilding && (job.work != nil || p.hasUnbuiltEntries() && isDigestSampled(p.Applier.Index))
 }
 
-func (p *applyPipeline) startJob(job applyJob) {
+func (p *Pipeline) startJob(job applyJob) {
 	switch {
 	case job.work != nil:
 		p.runOnExecutor(job.work, job.done)
 	case len(job.entries) > 0:
 		p.executed = append(p.executed, job.done)
-		p.runOnExecutor(func() { p.replica.applier.executeEntries(job.entries) }, func() {})
+		p.runOnExecutor(func() { p.Applier.executeEntries(job.entries) }, func() {})
 	case p.hasUnbuiltEntries():
 		p.executed = append(p.executed, job.done)
 	case p.isBuilding:
@@ -90,30 +96,34 @@ func (p *applyPipeline) startJob(job applyJob) {
 	}
 }
 
-func (p *applyPipeline) runOnExecutor(work, done func()) {
+func (p *Pipeline) runOnExecutor(work, done func()) {
 	p.isExecuting = true
 	p.executor.Do(work, func() {
 		done()
 		p.isExecuting = false
 		p.startJobs()
-		if c := p.replica.consensus; c != nil {
-			c.scheduleFlush()
-		}
+		p.OnExecuted()
 	})
 }
 
-func (p *applyPipeline) startBuild() {
-	r := p.replica
+func (p *Pipeline) startBuild() {
 	p.executor, p.builder = p.builder, p.executor
 	p.isBuilding, p.building, p.executed = true, p.executed, nil
-	build := r.applier.startBuild(r.loop.Now())
-	var applied appliedState
+	build := p.Applier.startBuild(p.Loop.Now())
+	var applied State
 	p.builder.Do(func() { applied = build() }, func() {
-		r.adoptApplied(applied)
+		p.setApplied(applied)
 		for index := 0; index < len(p.building); index++ { //nolint:intrange // a callback may add another
 			p.building[index]()
 		}
 		p.isBuilding, p.building = false, nil
 		p.startJobs()
 	})
+}
+
+func (p *Pipeline) setApplied(applied State) {
+	p.Applied = applied
+	if applied.err != nil {
+		p.Halt(applied.err)
+	}
 }

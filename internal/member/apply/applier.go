@@ -1,0 +1,196 @@
+// Package apply runs a member's state machine. A Queue takes committed entries from Raft, the Pipeline
+// schedules them on two workers, and the Applier executes them and publishes their snapshots.
+package apply
+
+import (
+	"cmp"
+	"log/slog"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/storage"
+)
+
+// Observer receives every update, in order, after it was added to the History. It runs on a worker, and must not block.
+type Observer interface {
+	Applied(update *statemachine.Update)
+}
+
+// ResultObserver is what an Observer also implements to answer commits while their tree is built.
+//
+// A reply can therefore name a version that this member does not serve yet. A read
+// with that version waits for it, as it does on any other member that is behind.
+type ResultObserver interface {
+	// ReportResults receives Commits of later Updates, in order. It may run concurrently with Applied.
+	ReportResults(commits []statemachine.CommitEvent)
+}
+
+// Replicated is the result of applying the log up to the entry (index, term).
+type Replicated struct {
+	Machine     *statemachine.Machine
+	Index, Term uint64
+	Members     membership.Set
+	// membersErr is set if the log holds a membership that this build cannot read.
+	membersErr error
+}
+
+// Applier runs the state machine for an Pipeline, and gives the loop only immutable values.
+type Applier struct {
+	History       *statemachine.History
+	logger        *slog.Logger
+	observers     []Observer
+	sharedMachine atomic.Pointer[statemachine.Machine]
+	// These belong to the execution.
+	Replicated
+	reportedCount int // of the machine's pending commits
+	// These belong to the build.
+	update  *statemachine.Update // the newest
+	samples []IndexedDigest
+}
+
+// State is the loop's copy of the applier's progress.
+type State struct {
+	Snapshot     statemachine.Snapshot
+	Term         uint64
+	Members      membership.Set
+	Samples      []IndexedDigest // oldest first, and immutable
+	NextDeadline time.Duration
+	HasDeadline  bool
+	ExpiredCount int // of the newest update
+	// err is set if the log needs a later build.
+	err error
+}
+
+func (s *State) GetDigest() IndexedDigest {
+	return IndexedDigest{Index: s.Snapshot.Index, Digest: s.Snapshot.Digest}
+}
+
+// Captured is all replicated state at one index, for a checkpoint or a transfer. It is immutable.
+type Captured struct {
+	State       *statemachine.State
+	Index, Term uint64
+	Members     membership.Set
+}
+
+func (s Captured) DescribeCheckpoint() storage.CheckpointInfo {
+	return storage.CheckpointInfo{
+		Metadata: &raftpb.SnapshotMetadata{Index: new(s.Index), Term: new(s.Term), ConfState: s.Members.BuildConfState()},
+		Extra:    s.Members.Encode(),
+	}
+}
+
+const (
+	// DigestSampleInterval selects the indexes at which every member publishes,
+	// whatever its batching, so that busy members have digests to compare.
+	DigestSampleInterval = 256
+	maxDigestSamples     = 256
+)
+
+type IndexedDigest struct {
+	Index  uint64
+	Digest [32]byte
+}
+
+// NewApplier returns an Applier with the state of an empty log.
+func NewApplier(logger *slog.Logger) *Applier {
+	a := &Applier{logger: logger, History: statemachine.NewHistory(statemachine.HistoryLimits{})}
+	a.Clear()
+	return a
+}
+
+// Subscribe adds an observer. It must precede the first job.
+func (a *Applier) Subscribe(observer Observer) { a.observers = append(a.observers, observer) }
+
+// GetMachine is safe from any goroutine. Callers may use only the machine's concurrent methods.
+func (a *Applier) GetMachine() *statemachine.Machine { return a.sharedMachine.Load() }
+
+func (a *Applier) Replace(state Replicated) {
+	a.Replicated, a.samples = state, nil
+	a.sharedMachine.Store(state.Machine)
+}
+
+func (a *Applier) DescribeState() State { return a.describeBuild(a.describeExecution()) }
+
+func (a *Applier) describeExecution() State {
+	return State{Term: a.Term, Members: a.Members, err: cmp.Or(a.membersErr, a.Machine.Err())}
+}
+
+// describeBuild completes a result of describeExecution.
+func (a *Applier) describeBuild(state State) State {
+	state.Snapshot, state.Samples = a.update.Snapshot, a.samples
+	state.NextDeadline, state.HasDeadline, state.ExpiredCount = a.update.NextDeadline, a.update.HasDeadline, a.update.ExpiredCount
+	return state
+}
+
+func (a *Applier) applyEntry(entry *raftpb.Entry) {
+	a.Index, a.Term = entry.GetIndex(), entry.GetTerm()
+	if !membership.IsChange(entry) {
+		a.Machine.Apply(a.Index, entry.GetData())
+		return
+	}
+	if _, next, err := membership.DecodeChange(entry); err != nil {
+		a.membersErr = err
+	} else {
+		a.Members = next
+	}
+	a.Machine.Apply(a.Index, statemachine.EncodeEntry(0, nil)) // No data would stand for a new leader.
+}
+
+// minEarlyResultCount results pay for their own wakeups, so they do not wait for the execution of further entries.
+const minEarlyResultCount = 128
+
+// executeEntries decides the commands of entries, and reports the results of their commits.
+func (a *Applier) executeEntries(entries []*raftpb.Entry) {
+	for position, entry := range entries {
+		a.applyEntry(entry)
+		if position == len(entries)-1 || len(a.Machine.GetPendingCommits())-a.reportedCount >= minEarlyResultCount {
+			a.reportResults()
+		}
+	}
+}
+
+func (a *Applier) reportResults() {
+	commits := a.Machine.GetPendingCommits()[a.reportedCount:]
+	a.reportedCount += len(commits)
+	for _, observer := range a.observers {
+		if receiver, isReceiver := observer.(ResultObserver); isReceiver {
+			receiver.ReportResults(commits)
+		}
+	}
+}
+
+// startBuild takes constant time. build publishes the entries that were executed before it, and may overlap executeEntries.
+func (a *Applier) startBuild(now time.Duration) (build func() State) {
+	executed, finishPublish := a.describeExecution(), a.Machine.StartPublish()
+	a.reportedCount = 0
+	return func() State {
+		update := finishPublish()
+		a.publish(update, now)
+		if isDigestSampled(update.Index) {
+			a.samples = append(slices.Clip(a.samples[len(a.samples)/maxDigestSamples:]), IndexedDigest{Index: update.Index, Digest: update.Digest})
+		}
+		return a.describeBuild(executed)
+	}
+}
+
+func isDigestSampled(index uint64) bool { return index%DigestSampleInterval == 0 }
+
+// publishReset tells the observers about state whose updates they have not seen.
+func (a *Applier) publishReset(now time.Duration) {
+	update := *a.Machine.Publish()
+	update.IsReset = true
+	a.publish(&update, now)
+}
+
+func (a *Applier) publish(update *statemachine.Update, now time.Duration) {
+	a.update = update
+	a.History.Add(update, now)
+	for _, observer := range a.observers {
+		observer.Applied(update)
+	}
+}

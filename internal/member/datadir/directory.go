@@ -1,0 +1,160 @@
+// Package datadir creates, opens, rewrites and closes a member's data directory. Its caller decides when.
+package datadir
+
+import (
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/storage"
+)
+
+// Directory belongs to the loop. Raft is stopped whenever IsBusy is set.
+type Directory struct {
+	*base.Env
+	Pipeline   *apply.Pipeline
+	Store      *storage.Store // nil while closed, empty or corrupt
+	Durable    rejoin.Disk    // what Store held after its last write
+	IsBusy     bool           // one operation that opens, closes, replaces or loads Store is running
+	reopenTick int
+}
+
+// Opened is a data directory whose committed entries are applied.
+type Opened struct {
+	Store   *storage.Store // nil if the directory is empty or corrupt
+	Disk    rejoin.Disk
+	Verdict rejoin.Verdict
+	// RecoveryReason says why the disk cannot be trusted, if it cannot.
+	RecoveryReason string
+	Applied        apply.State
+}
+
+// Open verifies the data directory and replays its log. It blocks, and leaves a corrupt one
+// untouched, since that may be the last copy until the peers have answered.
+func (d *Directory) Open() (Opened, error) {
+	store, err := storage.Open(d.Config.BuildStorageOptions())
+	var opened Opened
+	if err == nil {
+		if opened, err = d.inspectStore(store); err != nil {
+			err = errors.Join(err, store.Close())
+		}
+	}
+	if errors.Is(err, storage.ErrEmpty) || errors.Is(err, storage.ErrCorrupt) {
+		d.Pipeline.Applier.Clear()
+		return Opened{RecoveryReason: err.Error(), Applied: d.Pipeline.Applier.DescribeState()}, nil
+	} else if err != nil {
+		return Opened{}, err
+	}
+	return opened, nil
+}
+
+func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error) {
+	config, stored := &d.Config, store.Identity()
+	if stored.Name != config.Name {
+		return opened, fmt.Errorf("data directory %q belongs to member %q, expected %q", config.DataDirectory, stored.Name, config.Name)
+	}
+	if store.WasRolledBack() {
+		err = recordRollback(config, store)
+	} else {
+		// This write shows that a disk that was full has space again.
+		err = store.SetIdentity(stored, nil)
+	}
+	if err != nil {
+		return opened, err
+	}
+	opened = Opened{Store: store, RecoveryReason: "its last recovery did not finish, or a reboot removed its witness"}
+	if store.HasWitness() {
+		opened.Verdict = rejoin.VerdictIntact
+	} else if store.WasRolledBack() {
+		opened.Verdict, opened.RecoveryReason = rejoin.VerdictRolledBack, "its data directory does not match its witness"
+	}
+	if opened.Disk, err = Describe(store); err == nil {
+		opened.Applied, err = d.Pipeline.Applier.ReplayLog(store)
+	}
+	return opened, err
+}
+
+// IsReopenDue reports whether RetryTicks have passed since the last Close or Reopen finished.
+func (d *Directory) IsReopenDue() bool { return !d.IsBusy && d.TickCount >= d.reopenTick }
+
+// Reopen runs Open on the apply worker, and sets Store.
+func (d *Directory) Reopen(done func(Opened, error)) {
+	var opened Opened
+	var err error
+	d.IsBusy = true
+	d.Pipeline.Do(func() { opened, err = d.Open() }, func() {
+		d.IsBusy, d.reopenTick, d.Store = false, d.TickCount+base.RetryTicks, opened.Store
+		done(opened, err)
+	})
+}
+
+// Load applies the committed log, and passes the resulting state and the remaining entries to done.
+func (d *Directory) Load(done func(applied apply.State, unapplied []*raftpb.Entry, err error)) {
+	store := d.Store
+	var applied apply.State
+	var unapplied []*raftpb.Entry
+	var err error
+	d.IsBusy = true
+	d.Pipeline.Do(func() {
+		if applied, err = d.Pipeline.Applier.ReplayLog(store); err == nil {
+			unapplied, err = apply.ReadLog(store, applied.Snapshot.Index+1)
+		}
+	}, func() {
+		d.IsBusy = false
+		done(applied, unapplied, err)
+	})
+}
+
+// Close closes Store, if it is open, once the workers have drained.
+func (d *Directory) Close(done func()) {
+	store := d.Store
+	d.Store = nil
+	d.Acquire(func() {
+		d.DiskWorker.Do(func() {
+			if store == nil {
+				return
+			}
+			if err := store.Close(); err != nil {
+				d.Logger.Warn("closing the data directory failed", "error", err)
+			}
+		}, func() {
+			d.IsBusy, d.reopenTick = false, d.TickCount+base.RetryTicks
+			done()
+		})
+	})
+}
+
+// Acquire sets IsBusy, and calls done when the work of a stopped Raft instance has ended.
+// The completions of one worker may queue cleanup on a later one.
+func (d *Directory) Acquire(done func()) {
+	d.IsBusy = true
+	d.DiskWorker.Do(func() {}, func() {
+		d.Pipeline.Do(func() {}, func() {
+			d.BackgroundWorker.Do(func() {}, done)
+		})
+	})
+}
+
+// Write performs the writes of output, or fails with base.ErrStopped if isCanceled.
+// An output that stops or starts Raft must follow Acquire, and clears IsBusy.
+func (d *Directory) Write(output rejoin.Output, raftID uint64, isCanceled bool, done func(rejoin.Disk, error)) {
+	store := d.Store
+	var disk rejoin.Disk
+	var err error
+	d.DiskWorker.Do(func() {
+		if isCanceled {
+			err = base.ErrStopped
+		} else if store, err = persistOutput(&d.Config, store, output, raftID); err == nil && store != nil {
+			disk, err = Describe(store)
+		}
+	}, func() {
+		if output.StopRaft || output.StartRaft {
+			d.Store, d.IsBusy = store, false
+		}
+		done(disk, err)
+	})
+}

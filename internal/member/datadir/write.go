@@ -1,0 +1,143 @@
+package datadir
+
+import (
+	"errors"
+	"fmt"
+	"io/fs"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// CreateStore writes machine as the first checkpoint of a store. Unless isProvisional,
+// it creates the witness, so the store ID must be one under which no member has voted.
+func CreateStore(config *base.Config, machine *statemachine.Machine, isProvisional bool) (apply.Replicated, error) {
+	state := machine.State()
+	initial := apply.Captured{State: state, Index: state.Index, Term: rejoin.InitialTerm, Members: membership.New(config.Members)}
+	hardState := &raftpb.HardState{Commit: new(initial.Index)}
+	if !isProvisional {
+		hardState.Term = new(initial.Term)
+	}
+	created, err := storage.Create(config.BuildStorageOptions(), storage.Seed{
+		Identity:   buildIdentity(config, rejoin.State{Store: state.Store}, initial.Members.FindName(config.Name).RaftID),
+		HardState:  hardState,
+		Checkpoint: initial.DescribeCheckpoint(),
+		Export:     state.Export,
+	})
+	if err != nil {
+		return apply.Replicated{}, err
+	}
+	restored := apply.Replicated{Machine: machine, Index: initial.Index, Term: initial.Term, Members: initial.Members}
+	if !isProvisional {
+		err = created.CreateWitness()
+	}
+	return restored, errors.Join(err, created.Close())
+}
+
+func buildIdentity(config *base.Config, state rejoin.State, raftID uint64) storage.Identity {
+	return storage.Identity{
+		Name: config.Name, Store: state.Store, RaftID: raftID, Epoch: state.Epoch,
+		Extra: new(wire.Codec).Append(nil, &state),
+	}
+}
+
+// Describe summarizes what is durable. No write may be running.
+func Describe(store *storage.Store) (rejoin.Disk, error) {
+	stored, lastIndex := store.Identity(), store.LastIndex()
+	disk := rejoin.Disk{State: rejoin.State{Store: stored.Store}, Term: store.HardState().GetTerm()}
+	if len(stored.Extra) > 0 {
+		if err := new(wire.Codec).Parse(stored.Extra, &disk.State); err != nil {
+			return disk, fmt.Errorf("%w: recovery state: %w", storage.ErrCorrupt, err)
+		}
+	}
+	lastTerm, err := store.Term(lastIndex)
+	disk.Last = rejoin.Position{Term: lastTerm, Index: lastIndex}
+	return disk, err
+}
+
+// recordRollback moves the evidence of a rollback from the witness to the disk. It precedes
+// the long load of the checkpoint, so that neither a crash nor a reboot during it loses the evidence.
+func recordRollback(config *base.Config, store *storage.Store) error {
+	disk, err := Describe(store)
+	if err != nil {
+		return err
+	}
+	disk.IsDamaged = true
+	if err := store.SetIdentity(buildIdentity(config, disk.State, store.Identity().RaftID), nil); err != nil {
+		return err
+	}
+	return store.RemoveWitness()
+}
+
+// persistOutput performs the writes of output. It returns the open store, which
+// is a new one after DiscardLog. store may be nil if output has no other write.
+func persistOutput(config *base.Config, store *storage.Store, output rejoin.Output, raftID uint64) (_ *storage.Store, err error) {
+	if output.DiscardLog {
+		if store != nil {
+			// Whatever Close cannot write is about to be discarded.
+			_ = store.Close()
+		}
+		if err = storage.Wipe(config.BuildStorageOptions()); err != nil {
+			return nil, err
+		}
+		store, err = storage.Create(config.BuildStorageOptions(), storage.Seed{Identity: buildIdentity(config, *output.Save, raftID)})
+	} else if output.Save != nil {
+		// A witness vouches for the member's votes in one store only.
+		if store.Identity().Store != output.Save.Store {
+			err = store.RemoveWitness()
+		}
+		if err == nil {
+			err = store.SetIdentity(buildIdentity(config, *output.Save, raftID), nil)
+		}
+	}
+	if err == nil && output.Term != 0 {
+		if stored := store.HardState(); output.Term > stored.GetTerm() {
+			err = store.Append(&raftpb.HardState{Term: &output.Term, Commit: stored.Commit}, nil)
+		}
+	}
+	if err == nil && output.CreateWitness {
+		err = store.CreateWitness()
+	}
+	return store, err
+}
+
+// divergenceMarkerName is an empty file in a data directory whose committed log conflicts with a leader's.
+const divergenceMarkerName = "DIVERGED"
+
+// NewDivergenceError adds the operator's next steps to difference. The member cannot tell which side is
+// correct: a majority that has lost its history outvotes the only member that holds it.
+func NewDivergenceError(config *base.Config, difference string) error {
+	return fmt.Errorf("%s; data directory %q may hold the only copy of acknowledged writes, so first save it with "+
+		`"rootcast backup FILE --data-dir"; if other members have lost or rolled back their disks, restore that backup, `+
+		"and otherwise start this member with an empty data directory", difference, config.DataDirectory)
+}
+
+func CreateDivergenceMarker(config *base.Config) error {
+	marker, err := config.FS.Create(config.FS.PathJoin(config.DataDirectory, divergenceMarkerName), vfs.WriteCategoryUnspecified)
+	if err != nil {
+		return err
+	}
+	directory, err := config.FS.OpenDir(config.DataDirectory)
+	if err == nil {
+		err = errors.Join(directory.Sync(), directory.Close())
+	}
+	return errors.Join(err, marker.Close())
+}
+
+func CheckDivergenceMarker(config *base.Config) error {
+	path := config.FS.PathJoin(config.DataDirectory, divergenceMarkerName)
+	if _, err := config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	} else if err != nil {
+		return err
+	}
+	return NewDivergenceError(config, fmt.Sprintf("file %q records that the committed log differs from the leader's", path))
+}

@@ -1,0 +1,171 @@
+// Package membership represents the members of a store, as checkpoints, log entries and announcements encode them.
+package membership
+
+import (
+	"cmp"
+	"fmt"
+	"slices"
+
+	"go.etcd.io/raft/v3/raftpb"
+	"google.golang.org/protobuf/proto"
+
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// The first byte of an encoded membership. Version 0 keeps the format that every release reads.
+const (
+	initialFormat = 1
+	NewestFormat  = 2
+)
+
+type Member struct {
+	Name    string
+	RaftID  uint64
+	IsVoter bool
+	// Address is empty if each member takes it from its own cluster file, as at version 0.
+	Address string
+}
+
+// FindAddress returns the member's address, or "" if neither its membership nor the cluster file has one.
+func (m Member) FindAddress(config *base.Config) string {
+	return cmp.Or(m.Address, config.FindPeer(m.Name).Address)
+}
+
+// Set is the set of members after some number of changes. Version 0 comes from the cluster
+// file at bootstrap, and each later one from an entry of the log. Every checkpoint records it. It
+// is immutable. The zero value is the membership of an empty log.
+type Set struct {
+	List    []Member // in name order
+	Version uint64
+	// NextID is above the Raft ID of every past member, so a removed member's ID is never valid again.
+	NextID uint64
+	// Position is that of the entry that created this version. It is zero within that entry.
+	Position rejoin.Position
+}
+
+// New returns version 0 for peers, which is in name order.
+func New(peers []base.Peer) Set {
+	m := Set{NextID: uint64(len(peers) + 1)}
+	for index, peer := range peers {
+		m.List = append(m.List, Member{Name: peer.Name, RaftID: uint64(index + 1), IsVoter: !peer.IsLearner})
+	}
+	return m
+}
+
+// Code implements wire.Layout.
+func (m *Set) Code(c *wire.Codec) {
+	format := uint8(initialFormat)
+	if m.Version > 0 {
+		format = NewestFormat
+	}
+	wire.Uint(c, &format)
+	wire.Slice(c, &m.List, base.MaxMemberCount, func(c *wire.Codec, member *Member) {
+		c.String(&member.Name)
+		c.Uint64(&member.RaftID)
+		c.Bool(&member.IsVoter)
+		if format == NewestFormat {
+			c.String(&member.Address)
+		}
+	})
+	if format == NewestFormat {
+		for _, field := range [...]*uint64{&m.Version, &m.NextID, &m.Position.Term, &m.Position.Index} {
+			c.Uint64(field)
+		}
+	}
+}
+
+func (m Set) Encode() []byte { return new(wire.Codec).Append(nil, &m) }
+
+func Decode(data []byte) (m Set, err error) {
+	isKnownFormat := len(data) > 0 && (data[0] == initialFormat || data[0] == NewestFormat)
+	if !isKnownFormat || new(wire.Codec).Parse(data, &m) != nil || m.CountVoters() == 0 {
+		return Set{}, fmt.Errorf("member list %.32q is not in format %d or %d; it may come from a later release",
+			data, initialFormat, NewestFormat)
+	}
+	if m.Version == 0 {
+		m.NextID = uint64(len(m.List) + 1)
+	}
+	return m, nil
+}
+
+func IsChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }
+
+// DecodeChange returns the change in entry, and the membership that it creates.
+func DecodeChange(entry *raftpb.Entry) (*raftpb.ConfChange, Set, error) {
+	change := new(raftpb.ConfChange)
+	if err := proto.Unmarshal(entry.GetData(), change); err != nil {
+		return nil, Set{}, err
+	}
+	next, err := Decode(change.GetContext())
+	next.Position = rejoin.Position{Term: entry.GetTerm(), Index: entry.GetIndex()}
+	return change, next, err
+}
+
+// PutMember returns the next version, in which member replaces any member of its name.
+func (m Set) PutMember(member Member) Set {
+	next := m.RemoveMember(member.Name)
+	next.List, next.NextID = append(next.List, member), max(m.NextID, member.RaftID+1)
+	slices.SortFunc(next.List, func(a, b Member) int { return cmp.Compare(a.Name, b.Name) })
+	return next
+}
+
+// RemoveMember returns the next version, without the member called name.
+func (m Set) RemoveMember(name string) Set {
+	list := slices.DeleteFunc(slices.Clone(m.List), func(member Member) bool { return member.Name == name })
+	return Set{List: list, Version: m.Version + 1, NextID: m.NextID}
+}
+
+// FindID returns the member with RaftID, or the zero value.
+func (m Set) FindID(raftID uint64) Member {
+	return m.FindMember(func(member Member) bool { return member.RaftID == raftID })
+}
+
+// FindName returns the member with name, or the zero value.
+func (m Set) FindName(name string) Member {
+	return m.FindMember(func(member Member) bool { return member.Name == name })
+}
+
+func (m Set) FindMember(isMatch func(Member) bool) Member {
+	if index := slices.IndexFunc(m.List, isMatch); index >= 0 {
+		return m.List[index]
+	}
+	return Member{}
+}
+
+func (m Set) listIDs(isVoter bool) (raftIDs []uint64) {
+	for _, member := range m.List {
+		if member.IsVoter == isVoter {
+			raftIDs = append(raftIDs, member.RaftID)
+		}
+	}
+	return raftIDs
+}
+
+func (m Set) ListVoters() []uint64 { return m.listIDs(true) }
+
+func (m Set) ListLearners() []uint64 { return m.listIDs(false) }
+
+func (m Set) ListNames(raftIDs []uint64) (names []string) {
+	for _, raftID := range raftIDs {
+		names = append(names, m.FindID(raftID).Name)
+	}
+	return names
+}
+
+func (m Set) CountVoters() (count int) {
+	for _, member := range m.List {
+		if member.IsVoter {
+			count++
+		}
+	}
+	return count
+}
+
+// CountQuorum returns the size of a majority of the voters.
+func (m Set) CountQuorum() int { return m.CountVoters()/2 + 1 }
+
+func (m Set) BuildConfState() *raftpb.ConfState {
+	return &raftpb.ConfState{Voters: m.ListVoters(), Learners: m.ListLearners(), AutoLeave: new(false)}
+}

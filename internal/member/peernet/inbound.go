@@ -1,0 +1,150 @@
+package peernet
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// FrameHandler handles the body of a frame, which is valid only during the call. An error closes the connection.
+type FrameHandler func(inbound *Inbound, body []byte) error
+
+type layoutPointer[Message any] interface {
+	*Message
+	wire.Layout
+}
+
+// Deliver decodes body and passes the message, which may alias body, to handle.
+func Deliver[Message any, Pointer layoutPointer[Message]](inbound *Inbound, body []byte, handle func(*Inbound, Pointer)) error {
+	message := Pointer(new(Message))
+	err := inbound.network.Codec.Parse(body, message)
+	if err == nil {
+		handle(inbound, message)
+	}
+	return err
+}
+
+// NewHandler returns a FrameHandler whose messages handle may keep.
+func NewHandler[Message any, Pointer layoutPointer[Message]](handle func(*Inbound, Pointer)) FrameHandler {
+	return func(inbound *Inbound, body []byte) error { return Deliver(inbound, slices.Clone(body), handle) }
+}
+
+// Accept is an event.Acceptor. It closes a connection from anyone but another member of Known, after at most one announcement.
+func (n *Network) Accept(conn event.Conn, remote event.Peer) event.Handler {
+	if remote.Role != event.RoleMember {
+		n.Logger.Warn("refused a peer connection: expected another member", "peer", remote.Name, "role", remote.Role)
+		conn.Close()
+	}
+	return &Inbound{network: n, Conn: conn, name: remote.Name}
+}
+
+// Inbound is an accepted connection from a peer.
+type Inbound struct {
+	network *Network
+	Conn    event.Conn
+	name    string
+	Peer    *Peer // nil until the hello matches a member
+	Hello   Hello // zero until the first frame
+}
+
+// HandleFrame implements event.Handler.
+func (p *Inbound) HandleFrame(frame []byte) {
+	if p.network.Phase != base.PhaseRunning && p.network.Phase != base.PhaseHandingOver {
+		p.HandleClose(nil)
+	} else if err := p.dispatch(FrameType(frame[0]), frame[1:]); err != nil {
+		p.network.Logger.Warn("closed a peer connection", "peer", p.name, "frame_type", frame[0], "error", err)
+		p.HandleClose(err)
+	}
+}
+
+// HandleClose implements event.Handler.
+func (p *Inbound) HandleClose(error) {
+	p.Conn.Close()
+	if p.Peer == nil || p.Peer.Inbound[p.Hello.Channel] != p {
+		return
+	}
+	p.Peer.Inbound[p.Hello.Channel] = nil
+	if p.network.Consensus != nil {
+		p.network.Consensus.HandleInboundLoss(p)
+	}
+}
+
+func (p *Inbound) dispatch(kind FrameType, body []byte) error {
+	switch n := p.network; {
+	case (p.Hello.Protocol == 0) != (kind == FrameHello):
+		return errors.New("expected exactly one hello, as the first frame")
+	case kind == FrameHello:
+		return p.handleHello(body)
+	case kind == FramePing:
+		return p.handlePing(body)
+	case p.Peer == nil:
+		return p.newUnknownMemberError()
+	case n.Handlers[kind] != nil:
+		return n.Handlers[kind](p, body)
+	case n.Consensus != nil && p.Hello.Identity.Store == n.Known.Self.Store:
+		return n.Consensus.HandleFrame(p, kind, body)
+	case p.Hello.Channel == ChannelTransfer:
+		return errors.New("cannot accept a checkpoint: Raft is stopped, or the store differs")
+	}
+	return nil
+}
+
+func (p *Inbound) handleHello(body []byte) error {
+	n := p.network
+	if len(body) > 0 && body[0] != ProtocolVersion {
+		return fmt.Errorf("peer protocol version is %d, expected %d", body[0], ProtocolVersion)
+	}
+	var hello Hello
+	if err := n.Codec.Parse(body, &hello); err != nil {
+		return err
+	}
+	if hello.Channel >= channelCount {
+		return fmt.Errorf("unknown channel %d", hello.Channel)
+	}
+	if hello.Channel == ChannelControl && hello.Identity.Store != n.Known.Self.Store && min(hello.Identity.Store, n.Known.Self.Store) != 0 {
+		n.Logger.Warn("peer belongs to another store", "peer", p.name,
+			"peer_store", hello.Identity.Store, "store", n.Known.Self.Store)
+	}
+	p.Hello = hello
+	p.attachToPeer()
+	return nil
+}
+
+// handlePing also serves an unknown sender: it may have been added, or have to learn that it was removed.
+func (p *Inbound) handlePing(body []byte) error {
+	wasAttached := p.Peer != nil
+	if _, err := p.network.HandleAnnouncement(body); err != nil {
+		return err
+	}
+	p.Conn.Send(p.network.encodeAnnouncement(FramePong))
+	if !wasAttached && !p.attachToPeer() {
+		return p.newUnknownMemberError()
+	}
+	p.network.OnPing(p)
+	return nil
+}
+
+// attachToPeer reports whether the hello matches a member.
+func (p *Inbound) attachToPeer() bool {
+	peer := p.network.FindName(p.name)
+	if peer == nil || peer.RaftID != p.Hello.Identity.RaftID {
+		return false
+	}
+	if previous := peer.Inbound[p.Hello.Channel]; previous != nil {
+		previous.HandleClose(nil)
+	}
+	p.Peer, peer.Inbound[p.Hello.Channel] = peer, p
+	if p.network.Known.IsMember() {
+		peer.Control.Dial()
+		peer.Bulk.Dial()
+	}
+	return true
+}
+
+func (p *Inbound) newUnknownMemberError() error {
+	return fmt.Errorf("membership version %d has no member %q with Raft ID %d", p.network.Known.Version, p.name, p.Hello.Identity.RaftID)
+}

@@ -1,0 +1,133 @@
+package peernet
+
+import (
+	"cmp"
+	"errors"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	redialTicks = 2
+	pingTicks   = 4
+	// A ping times out after pongTicks, plus one tick for each slowLinkBytesPerTick that were sent before it.
+	pongTicks            = 30
+	slowLinkBytesPerTick = 16 << 10
+)
+
+var errPingTimeout = errors.New("ping timed out")
+
+// Link is an outgoing connection to a peer. Pings detect a connection that drops
+// everything silently, which TCP would take minutes to notice or to recover from.
+type Link struct {
+	network *Network
+	Peer    *Peer
+	channel Channel
+	// onClose is called when the connection fails. Frames sent on it may be lost.
+	onClose func(err error)
+	// OnChunkReply is set on ChannelTransfer only.
+	OnChunkReply func()
+
+	Conn event.Conn // nil while disconnected
+	// idleTicks counts from the last dial, failure, ping or pong.
+	idleTicks int
+	// timeoutTicks is nonzero while a ping is unanswered.
+	timeoutTicks   int
+	bytesSincePing int
+}
+
+// Dial connects unless the link is connected, or the peer's address is unknown.
+func (l *Link) Dial() {
+	address := cmp.Or(l.network.Config.DialAddresses[l.Peer.Name], l.Peer.Address)
+	if l.Conn != nil || address == "" {
+		return
+	}
+	l.Conn = l.network.Loop.Dial(event.Endpoint{Name: l.Peer.Name, Address: address, Service: event.ServicePeer}, l)
+	l.idleTicks, l.timeoutTicks, l.bytesSincePing = 0, 0, 0
+	l.SendMessage(FrameHello, &Hello{Protocol: ProtocolVersion, Channel: l.channel, Identity: l.network.Known.Self})
+	l.Send(l.network.encodeAnnouncement(FramePing))
+}
+
+// Send drops frame if the link is disconnected.
+func (l *Link) Send(frame []byte) {
+	if l.Conn != nil {
+		l.bytesSincePing += len(frame)
+		l.Conn.Send(frame)
+	}
+}
+
+// SendMessage encodes message, and drops it if the link is disconnected.
+func (l *Link) SendMessage(kind FrameType, message wire.Layout) {
+	l.Send(l.network.Codec.Encode(kind, message))
+}
+
+// Close disconnects without calling onClose.
+func (l *Link) Close() {
+	if l.Conn != nil {
+		l.Conn.Close()
+		l.Conn, l.idleTicks = nil, 0
+	}
+}
+
+func (l *Link) Tick() {
+	l.idleTicks++
+	switch {
+	case l.Conn == nil:
+		// The peers refuse a process that is not a member, and log each attempt.
+		if l.idleTicks >= base.RetryTicks || l.idleTicks >= redialTicks && l.network.Known.IsMember() {
+			l.Dial()
+		}
+	case l.timeoutTicks > 0:
+		if l.idleTicks >= l.timeoutTicks {
+			l.HandleClose(errPingTimeout)
+		}
+	case l.idleTicks >= pingTicks:
+		l.timeoutTicks = pongTicks + l.bytesSincePing/slowLinkBytesPerTick
+		l.idleTicks, l.bytesSincePing = 0, 0
+		l.Conn.Send(l.network.encodeAnnouncement(FramePing))
+	}
+}
+
+// HandleFrame implements event.Handler.
+func (l *Link) HandleFrame(frame []byte) {
+	switch kind := FrameType(frame[0]); {
+	case kind == FramePong:
+		l.idleTicks, l.timeoutTicks = 0, 0
+		if message, err := l.network.HandleAnnouncement(frame[1:]); err != nil {
+			l.HandleClose(err)
+		} else {
+			l.network.OnPong(l.Peer.Name, message)
+		}
+	case kind == FrameChunkReply && l.OnChunkReply != nil:
+		l.OnChunkReply()
+	default:
+		l.HandleClose(NewFrameError(kind))
+	}
+}
+
+// HandleClose implements event.Handler.
+func (l *Link) HandleClose(err error) {
+	if l.Conn != nil {
+		l.Close()
+		l.onClose(err)
+	}
+}
+
+// SendRaft sends message on a connected link. It shares a large entry, which Raft puts in a message of its own.
+func (l *Link) SendRaft(message *raftpb.Message, sender Freshness) {
+	if entries := message.GetEntries(); len(entries) == 1 && len(entries[0].GetData()) > base.MaxCopiedBatchBytes {
+		l.SendShared(l.network.Codec.encodeAppendHead(message, sender), entries[0].GetData())
+	} else {
+		l.Send(l.network.Codec.EncodeRaft(FrameRaft, message, sender))
+	}
+}
+
+// SendShared sends one frame on a connected link. Nobody may modify shared afterwards.
+func (l *Link) SendShared(head, shared []byte) {
+	l.bytesSincePing += len(shared)
+	l.Conn.SendParts(head, shared, nil)
+}

@@ -1,0 +1,238 @@
+// Package pinshare makes a pinned snapshot readable through every member, so that brokers can change parents.
+// Each member reports its pins to the others, which pin the same versions. A member that lacks
+// the snapshot, as after a restart, forwards requests for it to a peer. See journal/shared-pins.md.
+package pinshare
+
+import (
+	"maps"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// forwardedFetchTimeout is below the timeout of a broker's request.
+	forwardedFetchTimeout = 2 * time.Second
+	// maxForwardedFetches bounds the replies, of about 1 MiB each, that share a peer's bulk link with log entries.
+	// Further requests get kv.ErrOverloaded.
+	maxForwardedFetches = 8
+	maxReportedPins     = 1 << 16
+)
+
+// Reply is the root of a peer's snapshot, and the requested nodes.
+type Reply struct {
+	Pin   wire.PinReply
+	Fetch wire.FetchReply
+}
+
+// AnswerFunc answers message from content, the tree at its version. It runs on the background worker.
+type AnswerFunc func(message *wire.Fetch, content tree.Tree) (Reply, error)
+
+// Sharer exchanges pins and fetches with the peers. It belongs to the loop.
+type Sharer struct {
+	*base.Env
+	Network   *peernet.Network
+	History   *statemachine.History
+	Applied   *statemachine.Snapshot // read-only
+	IsServing func() bool
+	Answer    AnswerFunc
+	peers     peernet.States[peerPins]
+}
+
+// peerPins is what a member knows of a peer's pins. It belongs to the loop.
+type peerPins struct {
+	reported   []statemachine.PinStatus
+	reportTime time.Duration
+	// isAdopting is set while the background worker pins the versions of a report. Reports meanwhile are only recorded.
+	isAdopting bool
+	fetches    map[uint64]forwardedFetch
+	// servedCount is the number of the peer's requests in the background worker.
+	servedCount int
+}
+
+type forwardedFetch struct {
+	timer event.Timer
+	done  func(*Reply, error)
+}
+
+// pinReport answers each ping on ChannelControl while the sender has pins.
+type pinReport struct{ pins []statemachine.PinStatus }
+
+// Code implements wire.Layout.
+func (m *pinReport) Code(c *wire.Codec) {
+	wire.Slice(c, &m.pins, maxReportedPins, func(c *wire.Codec, pin *statemachine.PinStatus) {
+		c.Uint64(&pin.Version)
+		c.Duration(&pin.RequestedFor)
+	})
+}
+
+// snapshotFetch renews the pin of a version, and asks for its root and for any nodes.
+type snapshotFetch struct {
+	id    uint64
+	fetch wire.Fetch
+}
+
+// Code implements wire.Layout.
+func (m *snapshotFetch) Code(c *wire.Codec) {
+	c.Uint64(&m.id)
+	m.fetch.Code(c)
+}
+
+// snapshotReply has a reply if refusal has CodeOK.
+type snapshotReply struct {
+	id      uint64
+	refusal wire.Error
+	reply   Reply
+}
+
+// Code implements wire.Layout.
+func (m *snapshotReply) Code(c *wire.Codec) {
+	c.Uint64(&m.id)
+	m.refusal.Code(c)
+	m.reply.Pin.Code(c)
+	m.reply.Fetch.Code(c)
+}
+
+// RegisterHandlers makes Network pass pings and the frames of this package to s.
+func (s *Sharer) RegisterHandlers() {
+	s.Network.OnPing = s.reportPins
+	s.Network.Handlers[peernet.FramePins] = peernet.NewHandler(s.handleReport)
+	s.Network.Handlers[peernet.FrameSnapshotFetch] = peernet.NewHandler(s.handleFetch)
+	s.Network.Handlers[peernet.FrameSnapshotReply] = peernet.NewHandler(s.handleReply)
+}
+
+// sharesPins reports whether History is of the peer's store, and every member knows the frames of this package.
+func (s *Sharer) sharesPins(inbound *peernet.Inbound) bool {
+	return s.Applied.Store == inbound.Hello.Identity.Store && s.Applied.Level >= statemachine.LevelIsolation
+}
+
+// reportPins also releases the state of removed peers.
+func (s *Sharer) reportPins(inbound *peernet.Inbound) {
+	maps.DeleteFunc(s.peers, func(peer *peernet.Peer, _ *peerPins) bool { return !slices.Contains(s.Network.Peers, peer) })
+	if inbound.Hello.Channel != peernet.ChannelControl || !s.sharesPins(inbound) {
+		return
+	}
+	if pins := s.History.ListPins(s.Loop.Now()); len(pins) > 0 {
+		inbound.Peer.Control.SendMessage(peernet.FramePins, &pinReport{pins})
+	}
+}
+
+func (s *Sharer) handleReport(inbound *peernet.Inbound, report *pinReport) {
+	state, now := s.peers.Get(inbound.Peer), s.Loop.Now()
+	state.reported, state.reportTime = report.pins, now
+	// Renewals do not wait for the worker, which a slow disk can stall.
+	if missing := s.History.ExtendPins(report.pins, now); len(missing) > 0 && !state.isAdopting {
+		state.isAdopting = true
+		s.BackgroundWorker.Do(func() { s.History.AdoptPins(missing, now) }, func() { state.isAdopting = false })
+	}
+}
+
+// ForwardFetch sends message, which must not change, to a peer that has pinned its version. If there is none, it fails
+// with cause. It is safe from any goroutine. It calls done on the Replica's loop, and done may keep the reply.
+func (s *Sharer) ForwardFetch(message *wire.Fetch, cause error, done func(*Reply, error)) {
+	s.Loop.Post(func() {
+		holder := s.findPinHolder(message.Version)
+		if holder == nil {
+			done(nil, cause)
+			return
+		}
+		s.sendSnapshotFetch(holder, message, func(reply *Reply, err error) {
+			if kv.CodeOf(err) != kv.CodeSnapshotExpired {
+				done(reply, err)
+				return
+			}
+			// The report is outdated, and another peer may still have the version.
+			state := s.peers.Get(holder)
+			state.reported = slices.DeleteFunc(state.reported, matchPinVersion(message.Version))
+			s.ForwardFetch(message, cause, done)
+		})
+	})
+}
+
+func matchPinVersion(version uint64) func(statemachine.PinStatus) bool {
+	return func(pin statemachine.PinStatus) bool { return pin.Version == version }
+}
+
+// findPinHolder returns the peer that has reported version most recently, or nil. A silent peer counts for
+// as long as its pin may last, so the brokers of a member that is cut off get a retryable error and can move.
+func (s *Sharer) findPinHolder(version uint64) (holder *peernet.Peer) {
+	newestTime := s.Loop.Now() - wire.PinDuration
+	for _, peer := range s.Network.Peers {
+		if state := s.peers.Get(peer); state.reportTime > newestTime && slices.ContainsFunc(state.reported, matchPinVersion(version)) {
+			holder, newestTime = peer, state.reportTime
+		}
+	}
+	return holder
+}
+
+func (s *Sharer) sendSnapshotFetch(holder *peernet.Peer, message *wire.Fetch, done func(*Reply, error)) {
+	state := s.peers.Get(holder)
+	if len(state.fetches) >= maxForwardedFetches {
+		done(nil, kv.Errorf(kv.CodeOverloaded, "%d requests for pinned snapshots already wait for member %s", len(state.fetches), holder.Name))
+		return
+	}
+	if state.fetches == nil {
+		state.fetches = map[uint64]forwardedFetch{}
+	}
+	id := s.Config.Random.Uint64()
+	timer := s.Loop.NewTimer(func() {
+		state.finishFetch(id, nil, kv.Errorf(kv.CodeUnavailable, "member %s has pinned version %d, and did not answer within %s",
+			holder.Name, message.Version, forwardedFetchTimeout))
+	})
+	timer.Reset(forwardedFetchTimeout)
+	state.fetches[id] = forwardedFetch{timer, done}
+	holder.Bulk.SendMessage(peernet.FrameSnapshotFetch, &snapshotFetch{id, *message})
+}
+
+// finishFetch ignores a request that has already timed out.
+func (s *peerPins) finishFetch(id uint64, reply *Reply, err error) {
+	if fetch, isOpen := s.fetches[id]; isOpen {
+		delete(s.fetches, id)
+		fetch.timer.Stop()
+		fetch.done(reply, err)
+	}
+}
+
+func (s *Sharer) handleFetch(inbound *peernet.Inbound, request *snapshotFetch) {
+	state, answer := s.peers.Get(inbound.Peer), snapshotReply{id: request.id}
+	sendAnswer := func(err error) {
+		if err != nil {
+			answer.refusal = *wire.NewError(err)
+		}
+		inbound.Peer.Bulk.SendMessage(peernet.FrameSnapshotReply, &answer)
+	}
+	if !s.sharesPins(inbound) || !s.IsServing() || state.servedCount >= maxForwardedFetches {
+		sendAnswer(kv.Errorf(kv.CodeUnavailable, "member %s cannot serve version %d now", s.Config.Name, request.fetch.Version))
+		return
+	}
+	state.servedCount++
+	now := s.Loop.Now()
+	var err error
+	s.BackgroundWorker.Do(func() {
+		var content tree.Tree
+		content, err = s.History.Pin(request.fetch.Version, now)
+		if err == nil {
+			answer.reply, err = s.Answer(&request.fetch, content)
+		}
+	}, func() {
+		state.servedCount--
+		sendAnswer(err)
+	})
+}
+
+func (s *Sharer) handleReply(inbound *peernet.Inbound, answer *snapshotReply) {
+	switch state, refusal := s.peers.Get(inbound.Peer), &answer.refusal.Cause; {
+	case !s.sharesPins(inbound):
+	case refusal.Code != kv.CodeOK:
+		state.finishFetch(answer.id, nil, refusal)
+	default:
+		state.finishFetch(answer.id, &answer.reply, nil)
+	}
+}
