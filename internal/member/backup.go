@@ -9,6 +9,7 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/checkpoint"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/tree"
@@ -26,18 +27,20 @@ const (
 // timer and a job of the background worker is pending until finish.
 type backupStream struct {
 	// Owned by the loop.
-	consensus      *consensus
-	call           *adminCall
-	timer          event.Timer
-	minIndex       uint64
-	bytesPerSecond int64 // zero until the state is captured
-	progressTime   time.Duration
-	hasSentLast    bool
+	consensus    *consensus
+	call         *adminCall
+	timer        event.Timer
+	minIndex     uint64
+	hasCaptured  bool
+	dataBytes    int64
+	progressTime time.Duration
+	hasSentLast  bool
 
 	// Owned by the background worker, once the state is captured.
-	cursor exportCursor
+	cursor checkpoint.Cursor
 	writer *storage.StreamWriter
 	output bytes.Buffer
+	state  *statemachine.State // nil once writer exists
 }
 
 func (r *Replica) serveBackup(call *adminCall, request admin.BackupRequest) {
@@ -75,7 +78,7 @@ func (s *backupStream) advance() {
 	case s.hasSentLast:
 		s.finish(nil)
 	default:
-		if s.bytesPerSecond == 0 {
+		if !s.hasCaptured {
 			s.captureState(r.applier.GetMachine().State())
 		}
 		s.sendChunk()
@@ -85,20 +88,9 @@ func (s *backupStream) advance() {
 func (s *backupStream) captureState(state *statemachine.State) {
 	c := s.consensus
 	c.Logger.Info("sending a backup", "administrator", s.call.peer.Name, "version", state.Version)
-	s.bytesPerSecond = max(c.Config.CheckpointBytesPerSecond, int64(state.Tree.DataBytes())/maxCheckpointSeconds)
-	parts := c.splitTree(state.Tree)
-	// state and parts are released as they are sent, because they retain every node that later commits replace.
-	s.cursor.export = func(visit func(record []byte) error) (err error) {
-		if s.writer, err = backup.NewWriter(&s.output, state); err == nil {
-			err = state.ExportHead(visit)
-		}
-		state = nil
-		for index := 0; index < len(parts) && err == nil; index++ {
-			err = statemachine.ExportTree(parts[index], visit)
-			parts[index] = tree.Tree{}
-		}
-		return err
-	}
+	s.hasCaptured, s.dataBytes = true, int64(state.Tree.DataBytes())
+	s.cursor = checkpoint.NewPartCursor(&c.Config, state, func(tree.Hash) (bool, error) { return false, nil })
+	s.state = state
 }
 
 func (s *backupStream) sendChunk() {
@@ -106,20 +98,14 @@ func (s *backupStream) sendChunk() {
 	s.progressTime = r.env.Loop.Now()
 	var isLast bool
 	var err error
-	r.env.BackgroundWorker.Do(func() {
-		s.output.Reset()
-		isLast, err = s.cursor.visitChunk(backupChunkBytes, func(record []byte) error { return s.writer.Add(record) })
-		if isLast && err == nil {
-			err = s.writer.Finish()
-		}
-	}, func() {
+	r.env.BackgroundWorker.Do(func() { isLast, err = s.encodeChunk() }, func() {
 		if err != nil {
 			s.finish(err)
 			return
 		}
 		s.call.sendData(s.output.Bytes())
 		s.hasSentLast = isLast
-		interval := time.Duration(s.output.Len()) * time.Second / time.Duration(s.bytesPerSecond)
+		interval := checkpoint.ComputeInterval(&r.env.Config, s.output.Len(), s.dataBytes)
 		s.timer.Reset(max(s.progressTime+interval-r.env.Loop.Now(), 0))
 	})
 }
@@ -132,6 +118,21 @@ func (s *backupStream) finish(err error) {
 		r.env.Logger.Warn("sending a backup failed", "error", err)
 	}
 	r.isSendingBackup = false
-	r.env.BackgroundWorker.Do(s.cursor.close, nil)
+	r.env.BackgroundWorker.Do(s.cursor.Close, nil)
 	s.call.finish(err)
+}
+
+func (s *backupStream) encodeChunk() (isLast bool, err error) {
+	s.output.Reset()
+	if s.state != nil {
+		s.writer, err = backup.NewWriter(&s.output, s.state)
+		s.state = nil
+	}
+	if err == nil {
+		isLast, err = s.cursor.VisitChunk(backupChunkBytes, s.writer.Add)
+	}
+	if isLast && err == nil {
+		err = s.writer.Finish()
+	}
+	return isLast, err
 }

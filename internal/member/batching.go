@@ -4,6 +4,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/proposal"
 )
 
 // This file decides when the leader holds proposals for a larger entry. Each entry costs every member
@@ -17,20 +18,9 @@ const (
 	busyEntryInterval = time.Millisecond
 )
 
-// maxHeldBytes of proposals do not wait for the sync in progress, so copying and sending
-// them overlaps it. Pacing still applies. See journal/build-cost.md.
-const maxHeldBytes = 64 << 10
-
-func measureProposals(proposals []proposal) (byteCount int) {
-	for _, proposed := range proposals {
-		byteCount += len(proposed.batch)
-	}
-	return byteCount
-}
-
 // paceEntries is called with each group that the leader has proposed.
-func (c *consensus) paceEntries(group []proposal) {
-	if len(group) >= busyEntryBatches && measureProposals(group) >= busyEntryBytes {
+func (c *consensus) paceEntries(group []proposal.Batch) {
+	if len(group) >= busyEntryBatches && proposal.MeasureBatches(group) >= busyEntryBytes {
 		c.proposer.isPacing = true
 		c.proposer.paceTimer.Reset(busyEntryInterval)
 	}
@@ -44,7 +34,7 @@ func (c *consensus) finishPacing() {
 // isBatching reports whether the leader is pacing entries, or its sync is in progress and has neither
 // stalled nor been overtaken by a majority's. A flush follows whatever ends that.
 func (c *consensus) isBatching() bool {
-	isAwaitingSync := c.appender.isWriting && c.appender.ticks == 0 && c.applies.Unapplied.HasUncommitted(c.hardState.GetCommit())
+	isAwaitingSync := c.appender.HasRecentWrite() && c.applies.Unapplied.HasUncommitted(c.hardState.GetCommit())
 	return c.isLeader() && (isAwaitingSync || c.proposer.isPacing)
 }
 
@@ -61,7 +51,7 @@ func (c *consensus) isAwaitingExpiry() bool {
 
 func (c *consensus) shouldHoldProposals() bool {
 	if c.isLeader() && c.proposer.isPacing || c.isAwaitingExpiry() {
-		return measureProposals(c.proposer.queue) < base.MaxEntryBytes
+		return proposal.MeasureBatches(c.proposer.queue) < base.MaxEntryBytes
 	}
-	return c.isBatching() && measureProposals(c.proposer.queue) < maxHeldBytes
+	return c.isBatching() && proposal.MeasureBatches(c.proposer.queue) < proposal.MaxHeldBytes
 }

@@ -16,7 +16,7 @@ type deferredAppends struct {
 }
 
 func (c *consensus) isApplyBehind() bool {
-	return c.log.unappliedBytes > c.Config.GetMaxUnappliedBytes() && c.applies.JobCount > 0
+	return c.log.UnappliedBytes > c.Config.GetMaxUnappliedBytes() && c.applies.JobCount > 0
 }
 
 // deferAppend reports whether it has taken message. It drops an empty one, which the next heartbeat repeats.
@@ -61,18 +61,24 @@ func (c *consensus) isLive(peer *remote) bool {
 // The log after the previous checkpoint stays, up to a bound. So does the log that a peer has not applied, while it is
 // smaller than the checkpoint that the peer would otherwise get. Only a live peer's may exceed the bound. Every member
 // keeps it, since any may become the leader.
-func (c *consensus) findTruncateIndex() uint64 {
+func (c *consensus) findTruncateIndex(checkpointIndex uint64) (_ uint64, isDurable bool) {
+	if c.node.BasicStatus().Applied < checkpointIndex {
+		return 0, false
+	}
 	boundIndex := c.Store.FindTailStart(keptLogFactor * c.Config.CheckpointLogBytes)
 	truncateIndex := max(c.Store.Checkpoint().Metadata.GetIndex(), boundIndex)
 	cheaperIndex := c.Store.FindTailStart(c.Store.CheckpointBytes())
 	for _, peer := range c.replica.network.Peers {
 		receiver := c.remotes[peer]
-		if sending := receiver.transfer; sending != nil && !sending.hasFailed {
+		if sending := c.sender.GetTransfer(peer); sending.IsActive() {
 			// The receiver of a transfer needs the entries that follow it.
-			truncateIndex = min(truncateIndex, sending.index)
+			truncateIndex = min(truncateIndex, sending.Index)
 		} else if index := receiver.appliedIndex; index >= max(cheaperIndex, c.Store.FirstIndex()-1) && (c.isLive(receiver) || index >= boundIndex) {
 			truncateIndex = min(truncateIndex, index)
 		}
 	}
-	return truncateIndex
+	return truncateIndex, true
 }
+
+// keptLogFactor times CheckpointLogBytes bounds the log that is kept only for absent members.
+const keptLogFactor = 32

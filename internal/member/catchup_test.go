@@ -3,6 +3,7 @@ package member
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
 )
@@ -24,7 +25,7 @@ func (m *testMember) putValues(count, keyCount, valuesPerEntry int) {
 
 // stallApply gives an idle member the backlog of an apply job that does not end.
 func (c *consensus) stallApply() {
-	c.log.unappliedBytes += 2 * c.Config.GetMaxUnappliedBytes()
+	c.log.UnappliedBytes += 2 * c.Config.GetMaxUnappliedBytes()
 	c.applies.JobCount++
 }
 
@@ -83,8 +84,8 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 	follower.applies.JobCount--
 	c.setIsolated(leader, true)
 	c.world.Run(2 * DefaultTickInterval)
-	if expected := leader.replica.consensus.log.lastIndex; follower.log.lastIndex != expected {
-		t.Fatalf("the follower's log ends at index %d, expected %d", follower.log.lastIndex, expected)
+	if expected := leader.replica.consensus.log.EndIndex; follower.log.EndIndex != expected {
+		t.Fatalf("the follower's log ends at index %d, expected %d", follower.log.EndIndex, expected)
 	}
 	c.setIsolated(leader, false)
 	c.requireConvergence()
@@ -99,9 +100,9 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 			leader := c.waitForLeader()
 			follower, sender := c.listOthers(leader)[0], leader.replica.consensus
 			if transferCount == 0 {
-				sender.checkpointer.retryTick = math.MaxInt
+				sender.checkpointer.RetryTick = math.MaxInt
 			}
-			receiver := sender.remotes[leader.replica.network.FindID(follower.replica.known.Self.RaftID)]
+			receiver := leader.replica.network.FindID(follower.replica.known.Self.RaftID)
 			follower.kill(false)
 			leader.putValues(400, 400, 1)
 			c.world.NetworkLatency = func(from, _ string) time.Duration {
@@ -115,10 +116,11 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 			for follower.snapshot.Version < version && c.world.Now() < deadline {
 				leader.put("small", nil)
 				c.world.Run(20 * time.Millisecond)
-				inFlightBytes, unitBytes := receiver.appends.sentBytes, maxAppendBytes
-				if receiver.transfer != nil {
+				followers := leader.replica.GetStats().Followers
+				inFlightBytes, unitBytes := followers[slices.Index(leader.replica.network.Peers, receiver)].InFlightBytes, maxAppendBytes
+				if transfer := sender.sender.GetTransfer(receiver); transfer != nil {
 					unitBytes = sender.Config.GetChunkBytes()
-					inFlightBytes = receiver.transfer.unansweredCount * unitBytes
+					inFlightBytes = transfer.UnansweredCount * unitBytes
 				}
 				if limit := sender.credit.GetLimit(c.world.Now()) + 2*unitBytes; inFlightBytes > limit {
 					t.Fatalf("%d bytes are in flight, expected at most %d", inFlightBytes, limit)
@@ -189,7 +191,7 @@ func TestCreditDoesNotDelayAFollowerThatCommitsNeed(t *testing.T) {
 			}
 			commitUntil(func() bool { return leader.replica.Counters().AppendWaits.Load() > 0 })
 			disable(other)
-			index := leader.replica.consensus.log.lastIndex
+			index := leader.replica.consensus.log.EndIndex
 			if elapsed := commitUntil(func() bool { return leader.snapshot.Index > index }); elapsed > 700*time.Millisecond {
 				t.Errorf("commits resumed after %v of simulated time, expected at most 700ms", elapsed)
 			}

@@ -14,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -180,7 +181,7 @@ func (s *changeStep) awaitDurableCommit() (waiting string) {
 	if s.replica.applied.Snapshot.Index > s.members.Position.Index {
 		return ""
 	}
-	s.proposer.queue = append(s.proposer.queue, proposal{refused: func(error) {}})
+	s.proposer.queue = append(s.proposer.queue, proposal.Batch{Refused: func(error) {}})
 	s.ScheduleFlush()
 	return "the change to be committed"
 }

@@ -14,11 +14,11 @@ func TestFollowerCatchesUpAfterFailedCheckpointCommit(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	leader := c.waitForLeader()
 	follower := c.listOthers(leader)[0]
-	follower.replica.consensus.checkpointer.retryTick = math.MaxInt
+	follower.replica.consensus.checkpointer.RetryTick = math.MaxInt
 	leader.putMany("early", 300)
 	c.requireConvergence()
 	c.world.Run(time.Second)
-	receiver := leader.replica.consensus.remotes[leader.replica.network.FindID(follower.replica.known.Self.RaftID)]
+	receiver := leader.replica.network.FindID(follower.replica.known.Self.RaftID)
 	follower.kill(false)
 	leader.putMany("late", 2000)
 
@@ -28,8 +28,8 @@ func TestFollowerCatchesUpAfterFailedCheckpointCommit(t *testing.T) {
 	store := follower.replica.disk.Store
 	follower.failsRenames = true
 	c.waitUntil("the checkpoint fails", func() bool {
-		if sending := receiver.transfer; sending != nil && sending.link.Conn != nil {
-			sending.link.HandleClose(base.ErrStopped)
+		if sending := leader.replica.consensus.sender.GetTransfer(receiver); sending != nil && sending.Link.Conn != nil {
+			sending.Link.HandleClose(base.ErrStopped)
 		}
 		return store.GetFailure() != nil
 	})

@@ -104,7 +104,7 @@ func (c *consensus) tickChanger() {
 // announcement says that it is committed. Until it is applied, an election would need the votes of members that have left.
 func (c *consensus) commitAnnouncedChange() {
 	position := c.replica.known.Position
-	if c.replica.known.Version <= c.members.Version || position.Index > c.log.lastIndex {
+	if c.replica.known.Version <= c.members.Version || position.Index > c.log.EndIndex {
 		return
 	}
 	status := c.node.BasicStatus()

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/mutation"
 )
 
@@ -41,8 +42,8 @@ func (c *consensus) addConfirmation(done func(index uint64, err error)) {
 	switch {
 	case mutation.Enabled(mutation.StaleLeaderLatest) && c.isLeader():
 		done(c.hardState.GetCommit(), nil)
-	case len(f.waiters) >= maxConfirmations:
-		done(0, errConfirms)
+	case len(f.waiters) >= proposal.MaxConfirmations:
+		done(0, proposal.ErrConfirmationLimit)
 	default:
 		f.waiters = append(f.waiters, confirmation{firstID: f.nextID, tick: c.replica.env.TickCount, done: done})
 	}

@@ -2,16 +2,19 @@ package member
 
 import (
 	"fmt"
+	"slices"
 	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/checkpoint"
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/member/proposal"
+	"holloway.example/rootcast/internal/member/raftlog"
 )
 
 // consensus is one Raft instance over one open store. It belongs to the loop.
@@ -26,7 +29,7 @@ type consensus struct {
 	raftID  uint64
 	members membership.Set // as the node has it
 	node    *raft.RawNode
-	log     raftLog
+	log     *raftlog.Log
 
 	hasPublished     bool // the observers have the state that Raft started from
 	isServing        bool
@@ -40,19 +43,21 @@ type consensus struct {
 
 	remotes       map[*peernet.Peer]*remote
 	election      election
-	appender      appender
+	appender      *raftlog.Appender
 	applies       *apply.Queue
 	proposer      proposer
-	stager        stager
+	stager        proposal.Stager
 	changer       changer
 	confirmer     confirmer
-	checkpointer  checkpointer
+	checkpointer  checkpoint.Writer
 	credit        creditMeter
 	leaderMonitor leaderMonitor
 	leaderChange  leaderChange
 	stageTimers   stageTimers
 	deferred      deferredAppends
-	reception     *reception // nil unless a checkpoint is arriving
+	receiver      checkpoint.Receiver
+	sender        checkpoint.Sender
+	forwarder     proposal.Forwarder
 }
 
 // remote is what a Raft instance knows about a peer.
@@ -65,7 +70,6 @@ type remote struct {
 	emptyAppendTick int
 	// lastAcknowledgment identifies the last successful MsgAppResp to the peer.
 	lastAcknowledgment acknowledgment
-	transfer           *transfer // nil unless a checkpoint is being sent
 	comparison         comparison
 	appends            appendStream
 	echo               echoState
@@ -89,19 +93,21 @@ func (r *Replica) startConsensus(unapplied []*raftpb.Entry) {
 		c.remotes[peer] = &remote{contactTime: r.network.QuorumTime}
 	}
 	c.flushCallback, c.ScheduleFlush = c.flush, c.scheduleFlush
-	c.appender = appender{hardState: c.hardState, written: hardState}
 	c.proposer.paceTimer = r.env.Loop.NewTimer(c.finishPacing)
 	c.leaderMonitor.echoTimer = c.Loop.NewTimer(c.sendEchoes)
-	c.proposer.nextForwardID = r.env.Config.Random.Uint64() >> 1
+	c.forwarder = proposal.Forwarder{Env: r.env, Codec: &r.network.Codec, LastID: r.env.Config.Random.Uint64() >> 1}
 	c.confirmer.nextID = r.env.Config.Random.Uint64() >> 1
 	c.confirmer.answeredID = c.confirmer.nextID
 	c.applies = apply.NewQueue(c.Instance, r.pipeline, c.finishApply)
-	c.log.consensus = c
-	c.log.reset(appliedIndex, r.applied.Term)
-	c.log.append(unapplied)
+	c.log = raftlog.New(c.Instance, c.hardState, r.applied, unapplied)
+	c.appender = raftlog.NewAppender(c.log, &r.disk.Durable, raftlog.Callbacks{Deliver: c.deliverResponses, GetCheckpoint: c.receiver.GetCheckpoint, OnInstalled: c.adoptCheckpoint})
+	c.receiver = checkpoint.Receiver{Instance: c.Instance, Codec: &r.network.Codec, Offer: c.offerCheckpoint}
+	c.sender = checkpoint.Sender{Instance: c.Instance, Network: r.network, Credit: &c.credit.Credit, Capture: c.applies.CaptureState, Report: c.reportTransfer}
+	c.checkpointer = checkpoint.Writer{Instance: c.Instance, Applied: &r.applied.Snapshot, Capture: c.applies.CaptureState, FindTruncateIndex: c.findTruncateIndex}
+	c.stager = proposal.Stager{Loop: c.Loop, Credit: &c.credit.Credit}
 	var err error
 	c.node, err = raft.NewRawNode(&raft.Config{
-		ID: c.raftID, Storage: &c.log, Applied: appliedIndex, Logger: raftLogger{r.env.Logger},
+		ID: c.raftID, Storage: c.log, Applied: appliedIndex, Logger: raftLogger{r.env.Logger},
 		ElectionTick: base.ElectionTicks, HeartbeatTick: 1, PreVote: true, CheckQuorum: true,
 		AsyncStorageWrites: true, DisableProposalForwarding: true, StepDownOnRemoval: true,
 		MaxSizePerMsg: maxAppendBytes, MaxInflightMsgs: maxInflightAppends, MaxInflightBytes: maxInflightBytes,
@@ -121,18 +127,14 @@ func (r *Replica) stopConsensus() {
 	}
 	r.consensus, r.network.Consensus, c.IsStopped = nil, nil, true
 	r.env.Counters.LossCount++
-	r.setInboxPolled(false)
+	r.inbox.SetPolled(false)
 	c.leaderMonitor.echoTimer.Stop()
 	c.refuseProposals(base.ErrStopped)
-	c.stager.refuseCommits(base.ErrStopped)
+	c.stager.RefuseCommits(base.ErrStopped)
 	c.failConfirmations(len(c.confirmer.waiters), base.ErrStopped)
-	c.abortCheckpoint()
-	c.abortTransfers()
-	if received := c.reception; received != nil {
-		received.inbound.Conn.Close()
-		// The disk worker may be installing the file.
-		r.env.DiskWorker.Do(func() {}, func() { r.env.BackgroundWorker.Do(received.close, nil) })
-	}
+	c.checkpointer.Abort()
+	c.sender.AbortTransfers()
+	c.receiver.Close()
 	r.updateHealth()
 }
 
@@ -141,16 +143,21 @@ func (c *consensus) isLeader() bool { return c.state == raft.StateLeader }
 func (c *consensus) tick() {
 	c.ScheduleFlush()
 	c.tickElection()
-	c.tickAppender()
+	if c.appender.Tick(c.hardState.GetCommit()) {
+		c.transferLeadership(reasonStalledDisk)
+	}
 	c.tickProposer()
 	c.tickConfirmer()
-	c.tickCheckpointer()
+	// A checkpoint follows each new feature level, so that a program that lacks the level refuses the data directory.
+	if c.checkpointer.StartIfDue(c.isPeerCheckpointing(), c.replica.applier.GetMachine().State().LevelIndex) {
+		c.sendReports()
+	}
 	c.tickAppendStreams()
 	c.tickLeaderMonitor()
-	c.tickTransfers()
+	c.sender.Tick()
 	c.tickLevel()
 	c.tickChanger()
-	c.log.tick()
+	c.log.Tick()
 	if c.replica.env.TickCount%reportTicks == 0 {
 		c.sendReports()
 	}
@@ -162,8 +169,8 @@ func (c *consensus) flush() {
 	}
 	c.resumeAppends()
 	c.drainReady() // Proposals must see the current leader.
-	c.replica.drainInbox()
-	c.stager.setRole(c.hardState.GetTerm(), c.isLeader())
+	c.drainInbox()
+	c.stager.SetRole(c.hardState.GetTerm(), c.isLeader())
 	now := c.Loop.Now()
 	c.credit.observeCommitIndex(c.hardState.GetCommit(), now)
 	c.flushProposals()
@@ -172,14 +179,14 @@ func (c *consensus) flush() {
 	c.flushConfirmations()
 	for isFirst := true; isFirst || c.node.HasReady(); isFirst = false {
 		c.drainReady()
-		c.startAppend()
+		c.appender.StartWrite()
 		if c.replica.pipeline.CanExecute() {
 			c.applies.StartJob(c.hardState.GetCommit())
 		}
 	}
 	c.releaseAppends()
 	c.isFlushScheduled = false
-	c.replica.setInboxPolled(c.isBatching())
+	c.replica.inbox.SetPolled(c.isBatching())
 	c.updateServing()
 	c.replica.updateHealth()
 }
@@ -194,7 +201,7 @@ func (c *consensus) drainReady() {
 		for _, message := range ready.Messages {
 			switch {
 			case message.GetTo() == raft.LocalAppendThread:
-				c.appender.queue = append(c.appender.queue, message)
+				c.appender.Push(message)
 			case message.GetTo() == raft.LocalApplyThread:
 				c.applies.Push(message)
 			case message.GetType() == raftpb.MsgVote:
@@ -206,7 +213,7 @@ func (c *consensus) drainReady() {
 		// Raft would ask for votes before the new term is durable, and can win without its own vote.
 		// After a crash it could then lead that term a second time. See journal/simulation.md.
 		if len(voteRequests) > 0 {
-			c.appender.queue = append(c.appender.queue, &raftpb.Message{Responses: voteRequests})
+			c.appender.Push(&raftpb.Message{Responses: voteRequests})
 		}
 		for _, state := range ready.ReadStates {
 			c.finishConfirmations(state)
@@ -247,7 +254,7 @@ func (c *consensus) transmit(peer *peernet.Peer, message *raftpb.Message) {
 	outbound := &peer.Control
 	switch kind := message.GetType(); {
 	case kind == raftpb.MsgSnap:
-		c.startTransfer(peer, message)
+		c.sender.StartTransfer(peer, message)
 		return
 	case kind == raftpb.MsgApp:
 		if outbound = &peer.Bulk; !c.admitAppend(peer, message) {
@@ -271,7 +278,7 @@ func (c *consensus) admitAppend(peer *peernet.Peer, message *raftpb.Message) boo
 	}
 	if len(message.GetEntries()) == 0 {
 		// Each commit causes an empty append to a follower whose entries are being read or paced. One in a tick suffices.
-		if receiver := c.remotes[peer]; message.GetIndex()+1 < c.log.tailStart {
+		if receiver := c.remotes[peer]; message.GetIndex()+1 < c.log.TailStart {
 			previousTick := receiver.emptyAppendTick
 			receiver.emptyAppendTick = c.replica.env.TickCount
 			return previousTick != receiver.emptyAppendTick
@@ -299,7 +306,7 @@ func (c *consensus) HandleFrame(inbound *peernet.Inbound, kind peernet.FrameType
 	case peernet.FrameForward:
 		return c.handleForward(inbound.Peer, body)
 	case peernet.FrameForwardReply:
-		return c.handleForwardReply(body)
+		return c.forwarder.HandleReply(body)
 	case peernet.FrameWithdraw:
 		return c.handleWithdraw(body)
 	case peernet.FrameElectionDelay:
@@ -311,9 +318,9 @@ func (c *consensus) HandleFrame(inbound *peernet.Inbound, kind peernet.FrameType
 	case peernet.FrameReport:
 		return c.handleReport(inbound, body)
 	case peernet.FrameTransferStart:
-		return c.startReception(inbound, body)
+		return c.receiver.Start(inbound, body, c.raftID, c.hardState.GetTerm())
 	case peernet.FrameChunk:
-		return c.handleChunk(inbound, body)
+		return c.receiver.HandleChunk(inbound, body)
 	default:
 		return peernet.NewFrameError(kind)
 	}
@@ -329,7 +336,7 @@ func (c *consensus) handleRaft(inbound *peernet.Inbound, body []byte) error {
 		return fmt.Errorf("unexpected %s from Raft ID %d on the connection of Raft ID %d",
 			kind, message.GetFrom(), inbound.Hello.Identity.RaftID)
 	}
-	if message.GetTo() != c.raftID || len(c.appender.queue) >= maxQueuedAppends || !c.isAdmitted(message) {
+	if message.GetTo() != c.raftID || c.appender.IsFull() || !c.isAdmitted(message) {
 		return nil
 	}
 	// A follower would forward the request under its sender's ID, which the leader refuses. The sender retries.
@@ -353,16 +360,16 @@ func (c *consensus) HandleBulkLoss(peer *peernet.Peer) {
 		c.replica.env.Counters.LossCount++
 	}
 	c.remotes[peer].appends = appendStream{}
-	c.forgetForwards(func(sent forward) bool { return sent.leader == peer })
+	c.forwarder.HandleBulkLoss(peer)
 	c.ScheduleFlush()
 }
 
 // RemovePeer is called while peer is still among the Replica's peers.
 func (c *consensus) RemovePeer(peer *peernet.Peer) {
-	c.endTransfer(peer)
+	c.sender.EndTransfer(peer)
 	c.HandleBulkLoss(peer)
 	if inbound := peer.Inbound[peernet.ChannelTransfer]; inbound != nil {
-		c.abortReception(inbound)
+		c.receiver.Abort(inbound)
 	}
 	if c.leaderID == peer.RaftID {
 		c.suspectLeader()
@@ -382,7 +389,7 @@ func (c *consensus) HandleInboundLoss(inbound *peernet.Inbound) {
 	case peernet.ChannelBulk:
 		c.HandleBulkLoss(inbound.Peer) // It carried the refusals.
 	default:
-		c.abortReception(inbound)
+		c.receiver.Abort(inbound)
 	}
 }
 
@@ -392,14 +399,7 @@ const (
 	// maxInflightBytes and maxInflightAppends bound what a follower has not acknowledged.
 	maxInflightBytes   = 16 << 20
 	maxInflightAppends = 1024
-	// maxQueuedAppends bounds the messages that wait for a stalled disk.
-	maxQueuedAppends = 8192
 )
-
-// maxCachedRuns bounds the runs of old entries that are held for lagging followers.
-const maxCachedRuns = 8
-
-var errConfirms = kv.Errorf(kv.CodeOverloaded, "%d reads are already waiting for the leader", maxConfirmations)
 
 func (c *consensus) scheduleFlush() {
 	if !c.isFlushScheduled {
@@ -412,10 +412,41 @@ func (c *consensus) scheduleFlush() {
 func (c *consensus) finishApply(entries []*raftpb.Entry, messages []*raftpb.Message) {
 	c.applyConfChanges(entries)
 	c.deliverResponses(messages)
-	c.log.releaseApplied(entries)
+	c.leaderMonitor.appliedBytes += c.log.ReleaseApplied(entries)
 }
 
 // AddPeer implements peernet.Consensus.
 func (c *consensus) AddPeer(peer *peernet.Peer) {
 	c.remotes[peer] = &remote{contactTime: c.replica.network.QuorumTime}
+}
+
+// offerCheckpoint steps a MsgSnap. Raft either queues an installation, or has no use for it.
+func (c *consensus) offerCheckpoint(message *raftpb.Message, members membership.Set) bool {
+	c.step(message)
+	c.drainReady()
+	if !c.appender.HasQueuedSnapshot() {
+		return false
+	}
+	c.members = members
+	return true
+}
+
+// adoptCheckpoint replaces the log's tail and the state machine, once the store has installed the received checkpoint.
+func (c *consensus) adoptCheckpoint() {
+	imported, acknowledge := c.receiver.Finish()
+	c.log.Reset(imported.Index, imported.Term)
+	c.applies.StartJob(c.hardState.GetCommit()) // Older entries must reach the worker first.
+	c.applies.PublishReset(imported, acknowledge)
+	c.Counters.LossCount++ // The results of proposals in the skipped entries are never published.
+}
+
+func (c *consensus) reportTransfer(peer *peernet.Peer, index uint64, status raft.SnapshotStatus) {
+	if status == raft.SnapshotFinish {
+		c.remotes[peer].appliedIndex = index
+	}
+	c.node.ReportSnapshot(peer.RaftID, status)
+}
+
+func (c *consensus) isPeerCheckpointing() bool {
+	return slices.ContainsFunc(c.replica.network.Peers, func(peer *peernet.Peer) bool { return c.remotes[peer].checkpointTick > c.TickCount })
 }

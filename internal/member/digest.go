@@ -19,7 +19,7 @@ type comparison struct {
 
 func (c *consensus) sendReports() {
 	applied := c.replica.applied
-	report := reportMessage{isCheckpointing: c.checkpointer.job != nil}
+	report := reportMessage{isCheckpointing: c.checkpointer.IsWriting()}
 	if count := len(applied.Samples); count > 0 {
 		report.digests[0] = applied.Samples[count-1]
 	}

@@ -67,7 +67,7 @@ func (c *consensus) tickElection() {
 		c.updateQuorumTime()
 		return
 	}
-	if c.leaderID == raft.None && c.appender.isWriting {
+	if c.leaderID == raft.None && c.appender.IsWriting {
 		return // A vote may be waiting for this write.
 	}
 	e := &c.election
@@ -91,7 +91,7 @@ func (c *consensus) observeState(soft *raft.SoftState, hard *raftpb.HardState) {
 		if hard.GetTerm() != previous.GetTerm() {
 			c.replica.env.Counters.LossCount++
 			c.election.termCount++
-			c.abortTransfers()
+			c.sender.AbortTransfers()
 		}
 		if hard.GetTerm() != previous.GetTerm() || hard.GetVote() != previous.GetVote() {
 			c.resetElectionTimer()
@@ -128,7 +128,7 @@ func (c *consensus) observeLeader(soft *raft.SoftState) {
 	}
 	c.leaderMonitor.hasSeenLeader = true
 	if wasLeader {
-		c.abortTransfers()
+		c.sender.AbortTransfers()
 		c.resetElectionTimer()
 	}
 	if c.isLeader() {

@@ -144,7 +144,7 @@ func (c *consensus) listComplaints() (complaints [][]uint64) {
 // handOverIfSlow chooses the current voter that the most followers name.
 func (c *consensus) handOverIfSlow(complaints [][]uint64) {
 	// Large commits fill the link of any leader, if no small ones limit their credit.
-	isBulkLoading := c.IsRecent(c.stager.busyTime, c.Config.GetElectionTimeout()) && c.credit.GetLimit(c.Loop.Now()) == flow.MaxCreditBytes
+	isBulkLoading := c.IsRecent(c.proposer.stagingTime, c.Config.GetElectionTimeout()) && c.credit.GetLimit(c.Loop.Now()) == flow.MaxCreditBytes
 	if len(complaints) == 0 || isBulkLoading || !c.leaderMonitor.ShouldHandOver(len(complaints), len(c.members.ListVoters()), c.Loop.Now()) {
 		return
 	}
@@ -157,7 +157,7 @@ func (c *consensus) handOverIfSlow(complaints [][]uint64) {
 				count++
 			}
 		}
-		if count > bestCount && c.isResponsive(peer.RaftID) && len(c.remotes[peer].appends.held) == 0 && c.remotes[peer].transfer == nil {
+		if count > bestCount && c.isResponsive(peer.RaftID) && len(c.remotes[peer].appends.held) == 0 && c.sender.GetTransfer(peer) == nil {
 			best, bestCount = peer, count
 		}
 	}

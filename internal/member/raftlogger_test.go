@@ -15,7 +15,7 @@ func TestRefusedProposalsAreNotLogged(t *testing.T) {
 	leader := c.waitForLeader().replica.consensus
 	var output strings.Builder
 	node, err := raft.NewRawNode(&raft.Config{
-		ID: leader.raftID, Storage: &leader.log, Logger: raftLogger{slog.New(slog.NewTextHandler(&output, nil))},
+		ID: leader.raftID, Storage: leader.log, Logger: raftLogger{slog.New(slog.NewTextHandler(&output, nil))},
 		ElectionTick: base.ElectionTicks, HeartbeatTick: 1, MaxInflightMsgs: 1, MaxUncommittedEntriesSize: 1,
 	})
 	c.requireNoError(err)

@@ -13,15 +13,15 @@ func TestCommitIsRefusedWhileFollowerGetsCheckpoint(t *testing.T) {
 			leader.putMany("key", 2000)
 			follower.start()
 			c.waitUntil("the transfer starts", func() bool {
-				sending := leader.replica.consensus.remotes[leader.replica.network.FindName(follower.name)].transfer
-				return sending != nil && !sending.hasFailed && follower.health.HasLeader && (follower.replica.consensus.reception != nil) == hasArrived
+				sending := leader.replica.consensus.sender.GetTransfer(leader.replica.network.FindName(follower.name))
+				return sending.IsActive() && follower.health.HasLeader && (follower.replica.consensus.receiver.Current != nil) == hasArrived
 			})
-			forwardID := follower.replica.consensus.proposer.nextForwardID
+			forwardID := follower.replica.consensus.forwarder.LastID
 			_, err := follower.propose("refused", nil).waitForResult()
 			if err == nil || err.Error() != errCatchingUp.Error() {
 				t.Errorf("the commit returned %v, expected %v", err, errCatchingUp)
 			}
-			if wasForwarded := follower.replica.consensus.proposer.nextForwardID != forwardID; wasForwarded == hasArrived {
+			if wasForwarded := follower.replica.consensus.forwarder.LastID != forwardID; wasForwarded == hasArrived {
 				t.Errorf("forwarded = %t, expected %t", wasForwarded, !hasArrived)
 			}
 		})

@@ -11,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/pinshare"
+	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
@@ -52,7 +53,7 @@ const initialQuorumAge = time.Hour
 type Replica struct {
 	env             *base.Env
 	observers       []Observer
-	inbox           inbox
+	inbox           proposal.Inbox
 	adminCommands   adminCommands
 	applier         *apply.Applier
 	pipeline        *apply.Pipeline
@@ -85,6 +86,7 @@ func newReplica(loop event.Loop, config ReplicaConfig) *Replica {
 		}
 	}}
 	r.applied = &r.pipeline.Applied
+	r.inbox = proposal.Inbox{Loop: loop, Drain: r.drainInbox}
 	r.disk = &datadir.Directory{Env: r.env, Pipeline: r.pipeline}
 	r.known.View = peernet.View{Set: membership.New(config.Members), Name: config.Name}
 	r.network = &peernet.Network{Env: r.env, Known: &r.known.View, BuildAnnouncement: r.buildAnnouncement, HandleAnnouncement: r.handleAnnouncement, OnPong: r.observePong}

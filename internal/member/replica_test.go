@@ -12,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/wire"
@@ -107,7 +108,7 @@ func TestBacklogIsBounded(t *testing.T) {
 	for range base.MaxBacklogBytes>>20 + 3 {
 		m.replica.Propose(garbage, func(err error) { refusals = append(refusals, err) })
 	}
-	m.replica.Propose(make([]byte, maxBatchBytes+1), func(err error) { refusals = append(refusals, err) })
+	m.replica.Propose(make([]byte, proposal.MaxBatchBytes+1), func(err error) { refusals = append(refusals, err) })
 	c.waitUntil("the oversized batch is refused", func() bool {
 		return slices.ContainsFunc(refusals, func(err error) bool { return errors.Is(err, kv.ErrTooLarge) })
 	})
@@ -175,8 +176,8 @@ func TestLaggingMemberCatchesUp(t *testing.T) {
 		lagging := c.listOthers(leader)[0]
 		lagging.kill(false)
 		leader.putMany("key", writeCount)
-		if leader.replica.consensus.log.tailStart < 10 {
-			t.Errorf("the in-memory log starts at index %d, expected a compaction", leader.replica.consensus.log.tailStart)
+		if leader.replica.consensus.log.TailStart < 10 {
+			t.Errorf("the in-memory log starts at index %d, expected a compaction", leader.replica.consensus.log.TailStart)
 		}
 		lagging.start()
 		leader.putMany("concurrent", 50)

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -80,9 +81,10 @@ func TestWithdrawnCommitIsRefusedUnlessItHasStarted(t *testing.T) {
 	for _, m := range []*testMember{leader, c.listOthers(leader)[0]} {
 		started := leader.propose("started", make([]byte, 15<<20))
 		c.waitUntil("a fragment is applied", func() bool { return leader.snapshot.StagedBytes > 0 })
+		startedBytes := leader.replica.GetStats().StagedBytes
 		// A follower forwards the first, and holds the second.
 		queued := []*testProposal{m.propose("first", make([]byte, 3<<20)), m.propose("second", make([]byte, 3<<20))}
-		c.waitUntil("the leader holds a further commit", func() bool { return len(leader.replica.consensus.stager.commitsByTag) > 1 })
+		c.waitUntil("the leader holds a further commit", func() bool { return leader.replica.GetStats().StagedBytes > startedBytes })
 		for _, proposed := range append(queued, started) {
 			proposed.member.replica.Withdraw(proposed.tag)
 		}
@@ -90,7 +92,7 @@ func TestWithdrawnCommitIsRefusedUnlessItHasStarted(t *testing.T) {
 		c.requireNoError(err)
 		c.world.Run(time.Second)
 		for _, proposed := range queued {
-			if _, err := proposed.getResult(); !errors.Is(err, errWithdrawn) || leader.snapshot.Version != version {
+			if _, err := proposed.getResult(); !errors.Is(err, proposal.ErrWithdrawn) || leader.snapshot.Version != version {
 				t.Errorf("commit %q through %s has error %v at version %d, expected a withdrawal and version %d",
 					proposed.key, m.name, err, leader.snapshot.Version, version)
 			}

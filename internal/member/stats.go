@@ -10,6 +10,7 @@ import (
 	"holloway.example/rootcast/internal/histogram"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/proposal"
 )
 
 // Stats is a copy of a Replica's counters and current state.
@@ -60,8 +61,8 @@ func (r *Replica) GetStats() Stats {
 	if c := r.consensus; c != nil {
 		stats.RaftTerm, stats.CommitIndex, stats.AppliedIndex = c.hardState.GetTerm(), c.hardState.GetCommit(), snapshot.Index
 		stats.ApplyLag, stats.LogBytes, stats.CheckpointBytes = c.applies.MeasureLag(), c.Store.LogBytes(), c.Store.CheckpointBytes()
-		stats.ProposalBytes, stats.StagedBytes = measureProposals(c.proposer.queue), c.stager.byteCount
-		stats.UncommittedBytes, stats.ForwardedBytes = c.applies.Unapplied.MeasureUncommitted(stats.CommitIndex), c.proposer.forwardBytes
+		stats.ProposalBytes, stats.StagedBytes = proposal.MeasureBatches(c.proposer.queue), c.stager.ByteCount
+		stats.UncommittedBytes, stats.ForwardedBytes = c.applies.Unapplied.MeasureUncommitted(stats.CommitIndex), c.forwarder.ByteCount
 		stats.Followers, stats.EchoScores = c.collectFollowerStats(), c.collectEchoScores()
 		if c.isLeader() {
 			stats.CreditBytes = c.credit.GetLimit(c.Loop.Now())

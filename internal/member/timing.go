@@ -27,7 +27,7 @@ type indexMark struct {
 // indexTimer times a stage that entries enter and leave in log order. Entries that enter together give one sample.
 type indexTimer struct {
 	marks []indexMark // oldest first
-	// lastIndex is the highest index that has entered or left.
+	// EndIndex is the highest index that has entered or left.
 	lastIndex uint64
 }
 

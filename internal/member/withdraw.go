@@ -1,13 +1,10 @@
 package member
 
 import (
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
-
-var errWithdrawn = kv.Errorf(kv.CodeUnavailable, "the commit was withdrawn before it entered the log")
 
 // withdrawMessage follows the forwardMessage of a large commit on the bulk link. It has no reply of its own.
 type withdrawMessage struct{ tag uint64 }
@@ -35,30 +32,19 @@ func (c *consensus) handleWithdraw(body []byte) error {
 }
 
 func (c *consensus) withdrawCommit(tag uint64) {
-	c.stager.withdrawnTags = append(c.stager.withdrawnTags, tag)
+	c.proposer.withdrawnTags = append(c.proposer.withdrawnTags, tag)
 	c.ScheduleFlush()
 }
 
 // flushWithdrawals runs once the large commits of the proposer's queue are staged.
 func (c *consensus) flushWithdrawals() {
-	for _, tag := range c.stager.withdrawnTags {
+	for _, tag := range c.proposer.withdrawnTags {
 		leader := c.replica.network.FindID(c.leaderID)
-		if c.stager.withdrawCommit(tag) {
+		if c.stager.WithdrawCommit(tag) {
 			c.replica.env.Counters.WithdrawnCommits.Add(1)
 		} else if leader != nil && c.replica.applied.Snapshot.Level >= statemachine.LevelIsolation {
 			leader.Bulk.SendMessage(peernet.FrameWithdraw, &withdrawMessage{tag})
 		}
 	}
-	c.stager.withdrawnTags = nil
-}
-
-// withdrawCommit reports whether it has refused the commit. One with fragments in the log is completed, so that they are not wasted.
-func (s *stager) withdrawCommit(tag uint64) bool {
-	staged := s.commitsByTag[tag]
-	if staged == nil || staged.proposedBytes > 0 {
-		return false
-	}
-	staged.refused(errWithdrawn)
-	s.removeCommit(staged)
-	return true
+	c.proposer.withdrawnTags = nil
 }

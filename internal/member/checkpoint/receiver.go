@@ -1,0 +1,181 @@
+package checkpoint
+
+import (
+	"bytes"
+	"errors"
+	"fmt"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/storage"
+)
+
+// Receiver runs at most one Reception.
+type Receiver struct {
+	*base.Instance
+	Codec *peernet.Codec
+	// Offer steps the MsgSnap of a complete checkpoint, and reports whether Raft has queued its installation.
+	Offer   func(message *raftpb.Message, members membership.Set) bool
+	Current *Reception // nil unless a checkpoint is arriving
+}
+
+// Reception is a checkpoint that arrives from the leader. It goes to a new file and
+// a new state machine, and Raft sees it only once it is complete, verified and
+// durable. Until the installation, the member's state is unchanged.
+type Reception struct {
+	// Owned by the loop.
+	inbound      *peernet.Inbound
+	message      *raftpb.Message // the MsgSnap
+	members      membership.Set
+	queuedCount  int
+	hasLastChunk bool
+	// isAccepted means that Raft has restored it, so it must be installed even if the connection closes.
+	isAccepted bool
+
+	// Owned by the background worker until the last chunk is written.
+	info     storage.CheckpointInfo
+	writer   *storage.CheckpointWriter
+	importer *statemachine.Importer
+	imported apply.Replicated
+	err      error
+}
+
+// Start handles a FrameTransferStart, which must be addressed to raftID and not precede term.
+func (r *Receiver) Start(inbound *peernet.Inbound, body []byte, raftID, term uint64) error {
+	message, _, err := r.Codec.DecodeRaft(body)
+	if err != nil {
+		return err
+	}
+	if inbound.Hello.Channel != peernet.ChannelTransfer || message.GetType() != raftpb.MsgSnap || message.GetTo() != raftID ||
+		message.GetFrom() != inbound.Hello.Identity.RaftID || message.GetTerm() < term {
+		return fmt.Errorf("unexpected %s of term %d for Raft ID %d", message.GetType(), message.GetTerm(), message.GetTo())
+	}
+	snapshot := message.GetSnapshot()
+	members, err := membership.Decode(snapshot.GetData())
+	if err != nil {
+		return err
+	}
+	if previous := r.Current; previous != nil {
+		if previous.isAccepted || previous.inbound == inbound {
+			return errors.New("another checkpoint is being installed")
+		}
+		previous.inbound.HandleClose(nil)
+	}
+	r.Current = &Reception{
+		inbound: inbound, message: message, members: members, importer: statemachine.NewImporter(),
+		info: storage.CheckpointInfo{Metadata: snapshot.GetMetadata(), Extra: snapshot.GetData()},
+	}
+	return nil
+}
+
+func (r *Receiver) HandleChunk(inbound *peernet.Inbound, body []byte) error {
+	received := r.Current
+	if received == nil || received.inbound != inbound || received.hasLastChunk || received.queuedCount >= transferWindow {
+		return errors.New("unexpected checkpoint chunk")
+	}
+	var chunk chunkMessage
+	if err := r.Codec.Parse(bytes.Clone(body), &chunk); err != nil {
+		return err
+	}
+	received.queuedCount++
+	received.hasLastChunk = chunk.isLast
+	var err error
+	r.RunBackground(func() {
+		if received.err == nil {
+			received.err = received.writeChunk(r.Store, chunk)
+		}
+		err = received.err
+	}, func() {
+		received.queuedCount--
+		switch {
+		case r.Current != received:
+		case errors.Is(err, statemachine.ErrNewerFormat):
+			r.Halt(err)
+		case err != nil:
+			r.Logger.Error("receiving a checkpoint failed", "peer", inbound.Peer.Name, "error", err)
+			inbound.HandleClose(err)
+		case chunk.isLast:
+			r.offerReception(received)
+		default:
+			received.acknowledgeChunk()
+		}
+	})
+	return nil
+}
+
+func (r *Reception) acknowledgeChunk() { r.inbound.Conn.Send([]byte{byte(peernet.FrameChunkReply)}) }
+
+func (r *Reception) writeChunk(store *storage.Store, chunk chunkMessage) (err error) {
+	if r.writer == nil {
+		if r.writer, err = store.NewCheckpoint(r.info, nil); err != nil {
+			return err
+		}
+	}
+	for _, record := range chunk.records {
+		if err := errors.Join(r.writer.Add(record), r.importer.Add(record)); err != nil {
+			return err
+		}
+	}
+	if !chunk.isLast {
+		return nil
+	}
+	if r.imported, err = apply.FinishImport(r.importer, r.info, r.members); err != nil {
+		return err
+	}
+	return r.writer.Finish()
+}
+
+// close deletes the file unless it was installed.
+func (r *Reception) close() {
+	if r.writer != nil {
+		r.writer.Abort()
+	}
+}
+
+func (r *Receiver) offerReception(received *Reception) {
+	received.isAccepted = r.Offer(received.message, received.members)
+	if !received.isAccepted {
+		received.acknowledgeChunk()
+		r.Abort(received.inbound)
+	}
+}
+
+// IsCatchingUp reports whether a checkpoint is being installed, or arrives from leader.
+// A transfer from a former leader may have stalled permanently, so it does not count.
+func (r *Receiver) IsCatchingUp(leader *peernet.Peer) bool {
+	return r.Current != nil && (r.Current.isAccepted || r.Current.inbound.Peer == leader)
+}
+
+// GetCheckpoint returns the checkpoint that Offer has accepted.
+func (r *Receiver) GetCheckpoint() *storage.CheckpointWriter { return r.Current.writer }
+
+// Finish returns the state of the checkpoint that the store has installed. acknowledge tells the leader that it is applied.
+func (r *Receiver) Finish() (imported *apply.Replicated, acknowledge func()) {
+	received := r.Current
+	r.Current = nil
+	r.Logger.Info("installed a checkpoint", "index", received.imported.Index)
+	r.Counters.InstalledCheckpoints.Add(1)
+	return &received.imported, received.acknowledgeChunk
+}
+
+// Abort discards the checkpoint that is arriving on inbound, unless Raft depends on it.
+func (r *Receiver) Abort(inbound *peernet.Inbound) {
+	if received := r.Current; received != nil && received.inbound == inbound && !received.isAccepted {
+		r.Current = nil
+		r.BackgroundWorker.Do(received.close, nil)
+	}
+}
+
+// Close ends the Reception of a stopped Raft instance.
+func (r *Receiver) Close() {
+	if received := r.Current; received != nil {
+		received.inbound.Conn.Close()
+		// The disk worker may be installing the file.
+		r.DiskWorker.Do(func() {}, func() { r.BackgroundWorker.Do(received.close, nil) })
+	}
+}

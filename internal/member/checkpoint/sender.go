@@ -1,0 +1,153 @@
+package checkpoint
+
+import (
+	"bytes"
+
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// transferWindow bounds the chunks of a transfer that are being built, sent or written.
+const transferWindow = 8
+
+// chunkMessage carries records of a checkpoint. Each gets one FrameChunkReply;
+// the last gets it once the checkpoint is installed.
+type chunkMessage struct {
+	records [][]byte
+	isLast  bool
+}
+
+// Code implements wire.Layout.
+func (m *chunkMessage) Code(c *wire.Codec) {
+	wire.Slice(c, &m.records, maxChunkRecords, (*wire.Codec).Bytes)
+	c.Bool(&m.isLast)
+}
+
+// Transfer streams the leader's state, from memory, to a follower whose next
+// entry has left the log. Raft pauses replication to it until the outcome is reported.
+type Transfer struct {
+	Link   peernet.Link
+	Index  uint64 // a lower bound until the state is captured
+	cursor Cursor
+
+	UnansweredCount int
+	isExporting     bool
+	hasSentLast     bool
+	// hasFailed is set while the failure waits for reportTick, which spaces Raft's retries.
+	hasFailed  bool
+	reportTick int
+}
+
+// Sender runs at most one Transfer to each peer.
+type Sender struct {
+	*base.Instance
+	Network *peernet.Network
+	Credit  *flow.Credit
+	Capture CaptureFunc
+	// Report receives the outcome of each transfer that EndTransfer has not aborted.
+	Report    func(peer *peernet.Peer, index uint64, status raft.SnapshotStatus)
+	transfers peernet.States[Transfer]
+}
+
+// GetTransfer returns the transfer to peer, which may have failed, or nil.
+func (s *Sender) GetTransfer(peer *peernet.Peer) *Transfer { return s.transfers[peer] }
+
+// IsActive reports whether t, which may be nil, is in progress.
+func (t *Transfer) IsActive() bool { return t != nil && !t.hasFailed }
+
+func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
+	s.EndTransfer(peer)
+	t := s.transfers.Get(peer)
+	t.Index = message.GetSnapshot().GetMetadata().GetIndex()
+	t.Link = s.Network.NewLink(peer, peernet.ChannelTransfer, func(err error) {
+		s.Logger.Warn("sending a checkpoint failed", "peer", peer.Name, "error", err)
+		t.hasFailed, t.reportTick = true, s.TickCount+base.RetryTicks
+	})
+	t.Link.OnChunkReply = func() {
+		t.UnansweredCount--
+		s.continueTransfer(t)
+	}
+	s.Capture(func(captured apply.Captured) {
+		if s.transfers[peer] != t {
+			return
+		}
+		s.Logger.Info("sending a checkpoint", "peer", peer.Name, "index", captured.Index)
+		info := captured.DescribeCheckpoint()
+		t.Index, t.cursor.export = captured.Index, captured.State.Export
+		message.Snapshot = &raftpb.Snapshot{Metadata: info.Metadata, Data: info.Extra}
+		t.Link.Dial()
+		t.Link.Send(s.Network.Codec.EncodeRaft(peernet.FrameTransferStart, message, peernet.Freshness{}))
+		s.continueTransfer(t)
+	})
+}
+
+func (s *Sender) continueTransfer(t *Transfer) {
+	if t.hasSentLast && t.UnansweredCount == 0 {
+		s.Counters.SentCheckpoints.Add(1)
+		s.Report(t.Link.Peer, t.Index, raft.SnapshotFinish)
+		s.EndTransfer(t.Link.Peer)
+		return
+	}
+	if t.isExporting || t.hasSentLast || t.UnansweredCount >= transferWindow {
+		return
+	}
+	if s.Credit.RequestBytes(t.UnansweredCount*s.Config.GetChunkBytes(), s.Loop.Now()) == 0 {
+		return
+	}
+	t.isExporting = true
+	var frame []byte
+	var chunk chunkMessage
+	var err error
+	s.RunBackground(func() {
+		chunk.isLast, err = t.cursor.VisitChunk(s.Config.GetChunkBytes(), func(record []byte) error {
+			chunk.records = append(chunk.records, bytes.Clone(record))
+			return nil
+		})
+		frame = new(peernet.Codec).Encode(peernet.FrameChunk, &chunk)
+	}, func() {
+		if err != nil {
+			t.Link.HandleClose(err)
+		}
+		if t.Link.Conn == nil {
+			return
+		}
+		t.isExporting, t.hasSentLast = false, chunk.isLast
+		t.UnansweredCount++
+		t.Link.Send(frame)
+		s.Credit.RecordSent(len(frame))
+		s.continueTransfer(t)
+	})
+}
+
+func (s *Sender) Tick() {
+	for _, peer := range s.Network.Peers {
+		switch t := s.transfers[peer]; {
+		case t == nil:
+		case t.Link.Conn != nil:
+			t.Link.Tick()
+		case t.hasFailed && s.TickCount >= t.reportTick:
+			s.Report(peer, t.Index, raft.SnapshotFailure)
+			s.EndTransfer(peer)
+		}
+	}
+}
+
+func (s *Sender) EndTransfer(peer *peernet.Peer) {
+	if t := s.transfers[peer]; t != nil {
+		delete(s.transfers, peer)
+		t.Link.Close()
+		s.BackgroundWorker.Do(t.cursor.Close, nil)
+	}
+}
+
+func (s *Sender) AbortTransfers() {
+	for _, peer := range s.Network.Peers {
+		s.EndTransfer(peer)
+	}
+}

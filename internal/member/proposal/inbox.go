@@ -1,0 +1,108 @@
+package proposal
+
+import (
+	"sync"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+)
+
+// MaxHeldBytes of proposals do not wait for the sync in progress, so copying and sending
+// them overlaps it. Pacing still applies. See journal/build-cost.md.
+const MaxHeldBytes = 64 << 10
+
+// MaxConfirmations bounds the callers of Confirm that wait in each queue.
+const MaxConfirmations = 1 << 16
+
+// ErrConfirmationLimit refuses a caller beyond MaxConfirmations.
+var ErrConfirmationLimit = kv.Errorf(kv.CodeOverloaded, "%d reads are already waiting for the leader", MaxConfirmations)
+
+// Inbox passes requests from any goroutine to the loop, with one wakeup for all that arrive together.
+//
+// Invariant: if it is not empty, isDrainPosted or isPolled is set.
+type Inbox struct {
+	Loop event.Loop
+	// Drain runs on Loop, and must call TakeRequests or RefuseRequests.
+	Drain func()
+
+	mutex         sync.Mutex
+	proposals     []Batch
+	proposalBytes int
+	arrivalTime   time.Duration // of the first proposal
+	confirmations []func(index uint64, err error)
+	isDrainPosted bool
+	// isPolled is set while the leader would hold new proposals, and will drain the inbox when that ends.
+	isPolled bool
+}
+
+// Propose queues batch, or calls refused on the loop.
+func (i *Inbox) Propose(batch []byte, refused func(error)) {
+	proposed := newBatch(batch, refused)
+	err := kv.CheckLimit("batch size in bytes", len(batch), MaxBatchBytes)
+	i.mutex.Lock()
+	if err == nil && i.proposalBytes+len(batch) > base.MaxBacklogBytes {
+		err = base.ErrBacklog
+	}
+	if err == nil {
+		if len(i.proposals) == 0 {
+			i.arrivalTime = i.Loop.Now()
+		}
+		i.proposals = append(i.proposals, proposed)
+		i.proposalBytes += len(batch)
+	}
+	i.unlock()
+	if err != nil {
+		i.Loop.Post(func() { refused(err) })
+	}
+}
+
+// Confirm queues a request for a read index, or fails it on the loop.
+func (i *Inbox) Confirm(done func(index uint64, err error)) {
+	i.mutex.Lock()
+	isFull := len(i.confirmations) >= MaxConfirmations
+	if !isFull {
+		i.confirmations = append(i.confirmations, done)
+	}
+	i.unlock()
+	if isFull {
+		i.Loop.Post(func() { done(0, ErrConfirmationLimit) })
+	}
+}
+
+// unlock releases the inbox's mutex, and wakes the loop if a request must not wait for the next poll.
+func (i *Inbox) unlock() {
+	mustPost := !i.isDrainPosted &&
+		(len(i.confirmations) > 0 || len(i.proposals) > 0 && (!i.isPolled || i.proposalBytes >= MaxHeldBytes))
+	i.isDrainPosted = i.isDrainPosted || mustPost
+	i.mutex.Unlock()
+	if mustPost {
+		i.Loop.Post(i.Drain)
+	}
+}
+
+// SetPolled says whether the loop will drain the inbox without a wakeup.
+func (i *Inbox) SetPolled(isPolled bool) {
+	i.mutex.Lock()
+	i.isPolled = isPolled
+	i.unlock()
+}
+
+// TakeRequests empties the inbox. arrivalTime is that of the first proposal.
+func (i *Inbox) TakeRequests() (proposals []Batch, confirmations []func(index uint64, err error), arrivalTime time.Duration) {
+	i.mutex.Lock()
+	defer i.mutex.Unlock()
+	proposals, confirmations = i.proposals, i.confirmations
+	i.proposals, i.proposalBytes, i.confirmations, i.isDrainPosted = nil, 0, nil, false
+	return proposals, confirmations, i.arrivalTime
+}
+
+// RefuseRequests empties the inbox, and fails every request with err.
+func (i *Inbox) RefuseRequests(err error) {
+	proposals, confirmations, _ := i.TakeRequests()
+	RefuseAll(proposals, err)
+	for _, done := range confirmations {
+		done(0, err)
+	}
+}

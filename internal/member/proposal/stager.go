@@ -1,0 +1,242 @@
+package proposal
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// maxStagedBytes leaves room for the largest commit beside one user's half.
+	maxStagedBytes  = 2 * base.MaxBacklogBytes
+	maxRefusalDelay = 5 * time.Second
+)
+
+// ErrWithdrawn refuses a commit for WithdrawCommit.
+var ErrWithdrawn = kv.Errorf(kv.CodeUnavailable, "the commit was withdrawn before it entered the log")
+
+// Log is the leader's log.
+type Log interface {
+	// ProposeBatch appends batch as one entry, and returns its index.
+	ProposeBatch(batch Batch) (uint64, error)
+	// MeasureUncommitted returns the size of the entries above commitIndex.
+	MeasureUncommitted(commitIndex uint64) int
+}
+
+// Stager holds the leader's large commits, and proposes one at a time, in fragments within the credit. No step of the Raft
+// loop then handles much more than MaxEntryBytes, and small commits pass a large one.
+// A follower's stager forwards further commits only as the leader takes the earlier ones. See journal/staging.md.
+type Stager struct {
+	Loop   event.Loop
+	Credit *flow.Credit
+
+	// The commits were added in term, while this member was the leader if isLeader.
+	term      uint64
+	isLeader  bool
+	queue     flow.FairQueue[*stagedCommit]
+	userBytes map[uint32]int
+	ByteCount int // of queue and current
+	// commitsByTag indexes queue and current.
+	commitsByTag map[uint64]*stagedCommit
+	// current has left the queue, and is nil unless a part of it is still to be proposed.
+	current *stagedCommit
+	// unapplied lists the proposed entries, and unappliedCost is the sum of their costs.
+	unapplied     []stagedEntry
+	unappliedCost int
+	// refusals holds, oldest first, the errors of commits that did not fit. Each is sent when a commit leaves, or
+	// after maxRefusalDelay, because the retry that it causes transfers the whole commit again.
+	refusals []delayedRefusal
+	// fragment is scratch space.
+	fragment []byte
+}
+
+type delayedRefusal struct {
+	send    func()
+	dueTime time.Duration
+}
+
+// stagedCommit has no batch once it is removed. A withdrawn one stays in the queue until its turn.
+type stagedCommit struct {
+	Batch
+	tag           uint64
+	user          uint32
+	proposedBytes int
+}
+
+// stagedEntry costs its own size, or that of the whole commit if it completes one.
+type stagedEntry struct {
+	index      uint64
+	cost       int
+	isLast     bool
+	commitTime time.Duration // zero while it is uncommitted
+}
+
+// Stage reports whether proposed is large, in which case it has taken it.
+func (s *Stager) Stage(proposed Batch) bool {
+	if !proposed.isLarge() {
+		return false
+	}
+	if err := s.addCommit(proposed); err != nil {
+		refused := proposed.Refused // The closure must not retain the batch.
+		s.refusals = append(s.refusals, delayedRefusal{func() { refused(err) }, s.Loop.Now() + maxRefusalDelay})
+	}
+	return true
+}
+
+// addCommit refuses a commit that would raise its user's bytes above the free part of maxStagedBytes.
+func (s *Stager) addCommit(proposed Batch) error {
+	size := len(proposed.Data)
+	body, tag := statemachine.FindFirstCommit(proposed.Data)
+	user, key := wire.ScanCommit(body)
+	if s.userBytes[user]+size > maxStagedBytes-s.ByteCount {
+		return kv.Errorf(kv.CodeOverloaded, "large commits that wait for the log take %d of %d bytes, %d of them from this user",
+			s.ByteCount, maxStagedBytes, s.userBytes[user])
+	}
+	if s.userBytes == nil {
+		s.userBytes, s.commitsByTag = map[uint32]int{}, map[uint64]*stagedCommit{}
+	}
+	s.userBytes[user] += size
+	s.ByteCount += size
+	staged := &stagedCommit{Batch: proposed, tag: tag, user: user}
+	s.commitsByTag[tag] = staged
+	s.queue.Push(user, key, size/wire.MaxSmallCommitBytes, staged)
+	return nil
+}
+
+// selectCommit returns the commit to propose next, or nil.
+func (s *Stager) selectCommit() *stagedCommit {
+	for s.current == nil && !s.queue.IsEmpty() {
+		if next := s.queue.Pop(); next.Data != nil {
+			s.current = next
+		}
+	}
+	return s.current
+}
+
+func (s *Stager) removeCommit(staged *stagedCommit) {
+	user, size := staged.user, len(staged.Data)
+	if staged == s.current {
+		s.current = nil
+	}
+	delete(s.commitsByTag, staged.tag)
+	staged.Batch, s.ByteCount = Batch{}, s.ByteCount-size
+	s.userBytes[user] -= size
+	if s.userBytes[user] == 0 {
+		delete(s.userBytes, user)
+	}
+	if len(s.refusals) > 0 {
+		s.sendRefusal()
+	}
+}
+
+func (s *Stager) sendRefusal() {
+	oldest := s.refusals[0]
+	s.refusals[0], s.refusals = delayedRefusal{}, s.refusals[1:]
+	oldest.send()
+}
+
+// SendDueRefusals sends the refusals that have waited for maxRefusalDelay, or all if no commit is staged.
+func (s *Stager) SendDueRefusals(now time.Duration) {
+	for len(s.refusals) > 0 && (s.ByteCount == 0 || s.refusals[0].dueTime <= now) {
+		s.sendRefusal()
+	}
+}
+
+// RefuseCommits is correct for one with fragments in the log, because only the last fragment applies it.
+func (s *Stager) RefuseCommits(err error) {
+	for s.selectCommit() != nil {
+		s.current.Refused(err)
+		s.removeCommit(s.current)
+	}
+	s.unapplied, s.unappliedCost = nil, 0
+}
+
+// WithdrawCommit reports whether it has refused the commit. One with fragments in the log is completed, so that they are not wasted.
+func (s *Stager) WithdrawCommit(tag uint64) bool {
+	staged := s.commitsByTag[tag]
+	if staged == nil || staged.proposedBytes > 0 {
+		return false
+	}
+	staged.Refused(ErrWithdrawn)
+	s.removeCommit(staged)
+	return true
+}
+
+// SetRole refuses the commits of an earlier term or role.
+func (s *Stager) SetRole(term uint64, isLeader bool) {
+	if s.term != term || s.isLeader != isLeader {
+		s.term, s.isLeader = term, isLeader
+		s.RefuseCommits(base.ErrNoLeader)
+	}
+}
+
+func (s *Stager) observeProgress(commitIndex, appliedIndex uint64, now time.Duration) {
+	for index := range s.unapplied {
+		if entry := &s.unapplied[index]; entry.commitTime == 0 && entry.index <= commitIndex {
+			entry.commitTime = now
+		}
+	}
+	for len(s.unapplied) > 0 && s.unapplied[0].index <= appliedIndex {
+		entry := s.unapplied[0]
+		s.unapplied, s.unappliedCost = s.unapplied[1:], s.unappliedCost-entry.cost
+		if entry.isLast {
+			s.Credit.ObserveLargeApply(now-entry.commitTime, now)
+		}
+	}
+}
+
+// ForwardCommit passes a follower's next commit to forward, and reports whether there was one.
+func (s *Stager) ForwardCommit(forward func(group []Batch) error) bool {
+	if s.selectCommit() == nil {
+		return false
+	}
+	group := []Batch{s.current.Batch}
+	if err := forward(group); err != nil {
+		RefuseAll(group, err)
+	}
+	s.removeCommit(s.current)
+	group[0].Release()
+	return true
+}
+
+// ProposeFragments proposes what the credit allows. It keeps at most two full entries uncommitted, which bounds its own time.
+func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now time.Duration) {
+	s.observeProgress(commitIndex, appliedIndex, now)
+	for s.selectCommit() != nil && log.MeasureUncommitted(commitIndex) < 2*base.MaxEntryBytes {
+		staged := s.current
+		if s.Credit.RequestStagedBytes(s.unappliedCost, now) == 0 {
+			return
+		}
+		// Two fragments in flight keep the network busy while one is synced.
+		end := min(staged.proposedBytes+min(s.Credit.GetLimit(now)/2, base.MaxEntryBytes), len(staged.Data))
+		entry := stagedEntry{cost: end - staged.proposedBytes, isLast: end == len(staged.Data)}
+		if entry.isLast && !s.Credit.MayApplyLarge(now) {
+			return
+		}
+		part := Batch{Data: staged.Data}
+		if entry.cost < len(staged.Data) {
+			s.fragment = statemachine.AppendFragment(s.fragment[:0], staged.Data, staged.proposedBytes, end)
+			part.Data = s.fragment
+		}
+		if entry.isLast {
+			part.Accepted, entry.cost = staged.Accepted, len(staged.Data)
+		}
+		index, err := log.ProposeBatch(part)
+		if err != nil {
+			staged.Refused(err)
+			s.removeCommit(s.current)
+			continue
+		}
+		s.Credit.RecordSent(len(part.Data))
+		staged.proposedBytes, entry.index = end, index
+		s.unapplied, s.unappliedCost = append(s.unapplied, entry), s.unappliedCost+entry.cost
+		if entry.isLast {
+			s.removeCommit(s.current)
+		}
+	}
+}
