@@ -55,7 +55,7 @@ func handleOnAnyMember[Request admin.Request](serve func(*Replica, *adminCall, R
 // handleOnLeader is handleOnAnyMember for a request that only a serving leader executes.
 func handleOnLeader[Request admin.Request](serve func(*Replica, *adminCall, Request)) adminHandler {
 	return handleOnAnyMember(func(r *Replica, call *adminCall, request Request) {
-		if c := r.consensus; c != nil && c.isServing && c.isLeader() {
+		if c := r.consensus; c != nil && r.isServing && c.IsLeader() {
 			serve(r, call, request)
 		} else {
 			call.redirectToLeader()

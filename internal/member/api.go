@@ -12,6 +12,8 @@ type (
 	ReplicaConfig = base.Config
 	// Peer is a member in the cluster file.
 	Peer = base.Peer
+	// LeaderChangeReason indexes Stats.LeaderChanges.
+	LeaderChangeReason = base.LeaderChangeReason
 )
 
 // DefaultTickInterval is the default of ReplicaConfig.TickInterval.
@@ -46,6 +48,6 @@ func (r *Replica) drainInbox() {
 	if r.consensus == nil {
 		r.inbox.RefuseRequests(base.ErrStopped)
 	} else {
-		r.consensus.drainInbox()
+		r.consensus.DrainInbox()
 	}
 }

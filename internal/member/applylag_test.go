@@ -23,7 +23,7 @@ func TestPartialProgressDoesNotResetApplyLag(t *testing.T) {
 		commitTimes[version] = c.world.Now()
 		c.world.Run(20 * time.Millisecond)
 		expected := c.world.Now() - commitTimes[slow.replica.applied.Snapshot.Version+1]
-		if lag := slow.replica.consensus.applies.MeasureLag(); (lag - expected).Abs() > tolerance {
+		if lag := slow.replica.consensus.Applies.MeasureLag(); (lag - expected).Abs() > tolerance {
 			t.Fatalf("the member reports a lag of %s at version %d of %d, expected %s", lag, slow.snapshot.Version, version, expected)
 		}
 	}

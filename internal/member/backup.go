@@ -10,6 +10,7 @@ import (
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/checkpoint"
+	"holloway.example/rootcast/internal/member/raftnode"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/tree"
@@ -27,7 +28,8 @@ const (
 // timer and a job of the background worker is pending until finish.
 type backupStream struct {
 	// Owned by the loop.
-	consensus    *consensus
+	consensus    *raftnode.Node
+	replica      *Replica
 	call         *adminCall
 	timer        event.Timer
 	minIndex     uint64
@@ -45,14 +47,14 @@ type backupStream struct {
 
 func (r *Replica) serveBackup(call *adminCall, request admin.BackupRequest) {
 	switch c := r.consensus; {
-	case c == nil || !c.isServing:
+	case c == nil || !r.isServing:
 		call.finish(base.ErrStopped)
-	case c.isLeader() && !request.AllowLeader:
+	case c.IsLeader() && !request.AllowLeader:
 		call.finish(kv.Errorf(kv.CodeUnavailable, "the member is the leader"))
 	case r.isSendingBackup:
 		call.finish(kv.Errorf(kv.CodeOverloaded, "the member is sending another backup"))
 	default:
-		s := &backupStream{consensus: c, call: call, progressTime: r.env.Loop.Now()}
+		s := &backupStream{replica: r, consensus: c, call: call, progressTime: r.env.Loop.Now()}
 		s.timer, r.isSendingBackup = r.env.Loop.NewTimer(s.advance), true
 		r.Confirm(func(index uint64, err error) {
 			if s.minIndex = index; err != nil {
@@ -65,7 +67,7 @@ func (r *Replica) serveBackup(call *adminCall, request admin.BackupRequest) {
 }
 
 func (s *backupStream) advance() {
-	r := s.consensus.replica
+	r := s.replica
 	switch {
 	case s.consensus.IsStopped:
 		s.finish(base.ErrStopped)
@@ -94,7 +96,7 @@ func (s *backupStream) captureState(state *statemachine.State) {
 }
 
 func (s *backupStream) sendChunk() {
-	r := s.consensus.replica
+	r := s.replica
 	s.progressTime = r.env.Loop.Now()
 	var isLast bool
 	var err error
@@ -111,7 +113,7 @@ func (s *backupStream) sendChunk() {
 }
 
 func (s *backupStream) finish(err error) {
-	r := s.consensus.replica
+	r := s.replica
 	if err == nil {
 		r.env.Logger.Info("sent a backup")
 	} else {

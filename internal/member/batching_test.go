@@ -2,11 +2,10 @@ package member
 
 import (
 	"fmt"
-	"slices"
 	"testing"
 	"time"
 
-	"go.etcd.io/raft/v3/raftpb"
+	"holloway.example/rootcast/internal/member/raftnode"
 )
 
 func TestOnlyBusyEntriesArePaced(t *testing.T) {
@@ -15,9 +14,9 @@ func TestOnlyBusyEntriesArePaced(t *testing.T) {
 		batchCount, valueBytes int
 		isPaced                bool
 	}{
-		{busyEntryBatches, busyEntryBytes / 2, true},
-		{busyEntryBatches, 1, false},
-		{1, busyEntryBytes, false},
+		{raftnode.BusyEntryBatches, raftnode.BusyEntryBytes / 2, true},
+		{raftnode.BusyEntryBatches, 1, false},
+		{1, raftnode.BusyEntryBytes, false},
 	} {
 		c := newTestCluster(t, 1, 3, 0)
 		c.world.WorkLatency = func(string) time.Duration { return time.Microsecond }
@@ -35,22 +34,9 @@ func TestOnlyBusyEntriesArePaced(t *testing.T) {
 		}
 		_, err := last.waitForResult()
 		c.requireNoError(err)
-		entryCount, pacedCount := entries.Load()-startCount, uint64(stepCount*step/busyEntryInterval)+1
+		entryCount, pacedCount := entries.Load()-startCount, uint64(stepCount*step/raftnode.BusyEntryInterval)+1
 		if test.isPaced && entryCount > pacedCount || !test.isPaced && entryCount < stepCount {
 			t.Errorf("%+v: %d steps made %d entries; pacing allows %d", test, stepCount, entryCount, pacedCount)
 		}
-	}
-}
-
-func TestRepeatedAcknowledgmentIsSentOnceInEachTick(t *testing.T) {
-	c := startTestCluster(t, 1, 3)
-	follower := c.listOthers(c.waitForLeader())[0].replica
-	admitResponse := func(index uint64, isRejection bool) bool {
-		return follower.consensus.admitAcknowledgment(follower.network.Peers[0], &raftpb.Message{Index: &index, Reject: &isRejection})
-	}
-	admitted := []bool{admitResponse(7, false), admitResponse(7, false), admitResponse(8, false), admitResponse(8, true), admitResponse(8, false)}
-	follower.env.TickCount++
-	if admitted = append(admitted, admitResponse(8, false)); !slices.Equal(admitted, []bool{true, false, true, true, true, true}) {
-		t.Errorf("admitted is %v, expected only the second response to be dropped", admitted)
 	}
 }

@@ -6,6 +6,8 @@ import (
 	"slices"
 	"testing"
 	"time"
+
+	"holloway.example/rootcast/internal/member/raftnode"
 )
 
 const catchUpValueBytes = 2000
@@ -24,9 +26,9 @@ func (m *testMember) putValues(count, keyCount, valuesPerEntry int) {
 }
 
 // stallApply gives an idle member the backlog of an apply job that does not end.
-func (c *consensus) stallApply() {
-	c.log.UnappliedBytes += 2 * c.Config.GetMaxUnappliedBytes()
-	c.applies.JobCount++
+func stallApply(c *raftnode.Node) {
+	c.Log.UnappliedBytes += 2 * c.Config.GetMaxUnappliedBytes()
+	c.Applies.JobCount++
 }
 
 func TestLogIsKeptForConnectedFollowerWhileSmallerThanCheckpoint(t *testing.T) {
@@ -50,7 +52,7 @@ func TestLogIsKeptForConnectedFollowerWhileSmallerThanCheckpoint(t *testing.T) {
 			c.world.Run(10 * time.Second)
 			previousCount, followerIndex := leader.replica.Counters().SentCheckpoints.Load(), follower.snapshot.Index
 
-			follower.replica.consensus.stallApply()
+			stallApply(follower.replica.consensus)
 			c.setIsolated(follower, !test.isConnected)
 			for range 3 {
 				leader.putValues(test.writeCount/3, 10, 10)
@@ -76,16 +78,16 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 	c.world.Run(time.Second)
 	leader := c.waitForLeader()
 	follower := c.listOthers(leader)[0].replica.consensus
-	follower.stallApply()
+	stallApply(follower)
 	leader.putMany("key", entryCount)
-	if c.world.Run(time.Second); len(follower.deferred.messages) != entryCount {
-		t.Fatalf("the follower holds %d appends, expected %d", len(follower.deferred.messages), entryCount)
+	if c.world.Run(time.Second); len(follower.Deferred.Messages) != entryCount {
+		t.Fatalf("the follower holds %d appends, expected %d", len(follower.Deferred.Messages), entryCount)
 	}
-	follower.applies.JobCount--
+	follower.Applies.JobCount--
 	c.setIsolated(leader, true)
 	c.world.Run(2 * DefaultTickInterval)
-	if expected := leader.replica.consensus.log.EndIndex; follower.log.EndIndex != expected {
-		t.Fatalf("the follower's log ends at index %d, expected %d", follower.log.EndIndex, expected)
+	if expected := leader.replica.consensus.Log.EndIndex; follower.Log.EndIndex != expected {
+		t.Fatalf("the follower's log ends at index %d, expected %d", follower.Log.EndIndex, expected)
 	}
 	c.setIsolated(leader, false)
 	c.requireConvergence()
@@ -100,7 +102,7 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 			leader := c.waitForLeader()
 			follower, sender := c.listOthers(leader)[0], leader.replica.consensus
 			if transferCount == 0 {
-				sender.checkpointer.RetryTick = math.MaxInt
+				sender.Checkpointer.RetryTick = math.MaxInt
 			}
 			receiver := leader.replica.network.FindID(follower.replica.known.Self.RaftID)
 			follower.kill(false)
@@ -117,12 +119,12 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 				leader.put("small", nil)
 				c.world.Run(20 * time.Millisecond)
 				followers := leader.replica.GetStats().Followers
-				inFlightBytes, unitBytes := followers[slices.Index(leader.replica.network.Peers, receiver)].InFlightBytes, maxAppendBytes
-				if transfer := sender.sender.GetTransfer(receiver); transfer != nil {
+				inFlightBytes, unitBytes := followers[slices.Index(leader.replica.network.Peers, receiver)].InFlightBytes, raftnode.MaxAppendBytes
+				if transfer := sender.Sender.GetTransfer(receiver); transfer != nil {
 					unitBytes = sender.Config.GetChunkBytes()
 					inFlightBytes = transfer.UnansweredCount * unitBytes
 				}
-				if limit := sender.credit.GetLimit(c.world.Now()) + 2*unitBytes; inFlightBytes > limit {
+				if limit := sender.Sender.Credit.GetLimit(c.world.Now()) + 2*unitBytes; inFlightBytes > limit {
 					t.Fatalf("%d bytes are in flight, expected at most %d", inFlightBytes, limit)
 				}
 				peakBytes = max(peakBytes, inFlightBytes)
@@ -191,7 +193,7 @@ func TestCreditDoesNotDelayAFollowerThatCommitsNeed(t *testing.T) {
 			}
 			commitUntil(func() bool { return leader.replica.Counters().AppendWaits.Load() > 0 })
 			disable(other)
-			index := leader.replica.consensus.log.EndIndex
+			index := leader.replica.consensus.Log.EndIndex
 			if elapsed := commitUntil(func() bool { return leader.snapshot.Index > index }); elapsed > 700*time.Millisecond {
 				t.Errorf("commits resumed after %v of simulated time, expected at most 700ms", elapsed)
 			}

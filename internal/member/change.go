@@ -3,24 +3,24 @@ package member
 import (
 	"cmp"
 	"fmt"
+	"maps"
 	"slices"
 	"strings"
 
-	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
-	"go.etcd.io/raft/v3/tracker"
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
-	"holloway.example/rootcast/internal/member/proposal"
+	"holloway.example/rootcast/internal/member/raftnode"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
 // changeStep is one evaluation of a request on the leader, as admin.ChangeProgress describes.
 type changeStep struct {
-	*consensus
+	*raftnode.Node
+	applied *statemachine.Snapshot
 	// matchIndexes holds the log length of each member that answers, serves and keeps up with the log.
 	matchIndexes map[uint64]uint64
 	status       kv.Status
@@ -40,34 +40,28 @@ func handleChange[Request admin.Request](advance func(*changeStep, Request) (wai
 	return handleOnLeader(func(r *Replica, call *adminCall, request Request) {
 		r.CollectStatus(func(status kv.Status) {
 			c := r.consensus
-			if c != nil {
-				c.drainReady()
-			}
-			if c == nil || !c.isLeader() || c.changer.appliedTerm != c.hardState.GetTerm() {
+			if c == nil || !c.PrepareChange() {
 				call.finish(base.ErrNoLeader)
 				return
 			}
-			waiting, err := advance(c.newChangeStep(status), request)
+			waiting, err := advance(newChangeStep(c, &r.applied.Snapshot, status), request)
 			if err != nil {
 				call.finish(err)
 				return
 			}
 			finishWithResult(call, admin.ChangeProgress{
 				Waiting: waiting, Leader: r.env.Config.Name,
-				Voters: c.members.ListNames(c.members.ListVoters()), Learners: c.members.ListNames(c.members.ListLearners()),
+				Voters: c.Members.ListNames(c.Members.ListVoters()), Learners: c.Members.ListNames(c.Members.ListLearners()),
 			})
 		})
 	})
 }
 
-func (c *consensus) newChangeStep(status kv.Status) *changeStep {
-	s := &changeStep{consensus: c, status: status, matchIndexes: map[uint64]uint64{}}
-	c.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
-		role := s.getRole(c.members.FindID(raftID).Name)
-		isCurrent := progress.State == tracker.StateReplicate && progress.Match >= c.changer.commitSamples[0]
-		if raftID == c.raftID || (role == kv.RoleFollower || role == kv.RoleLearner) && isCurrent && c.isResponsive(raftID) {
-			s.matchIndexes[raftID] = progress.Match
-		}
+func newChangeStep(node *raftnode.Node, applied *statemachine.Snapshot, status kv.Status) *changeStep {
+	s := &changeStep{Node: node, applied: applied, status: status, matchIndexes: node.Changer.ListMatchIndexes()}
+	maps.DeleteFunc(s.matchIndexes, func(raftID, _ uint64) bool {
+		role := s.getRole(s.Members.FindID(raftID).Name)
+		return raftID != s.RaftID && role != kv.RoleFollower && role != kv.RoleLearner
 	})
 	return s
 }
@@ -93,7 +87,7 @@ func (s *changeStep) describeLag(member membership.Member) string {
 }
 
 func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
-	member := s.members.FindName(request.Name)
+	member := s.Members.FindName(request.Name)
 	switch address := member.FindAddress(&s.Config); {
 	case member.RaftID == 0:
 		return s.addLearner(request)
@@ -110,11 +104,11 @@ func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
 		return s.awaitDurableCommit(), nil
 	}
 	member.IsVoter = true
-	return s.startChange(raftpb.ConfChangeAddNode, member, s.members.PutMember(member))
+	return s.startChange(raftpb.ConfChangeAddNode, member, s.Members.PutMember(member))
 }
 
 func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
-	other := s.members.FindMember(func(member membership.Member) bool {
+	other := s.Members.FindMember(func(member membership.Member) bool {
 		return strings.EqualFold(member.Name, request.Name) || strings.EqualFold(member.FindAddress(&s.Config), request.Address)
 	})
 	switch {
@@ -122,43 +116,43 @@ func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
 		return "", newChangeRefusal("name is %q and address is %q: expected both", request.Name, request.Address)
 	case other.RaftID != 0:
 		return "", newChangeRefusal("member %q at %q has the name or the address of %q: remove it first", other.Name, other.FindAddress(&s.Config), request.Name)
-	case len(s.members.List) >= base.MaxMemberCount:
-		return "", newChangeRefusal("member count is %d, which is the limit", len(s.members.List))
+	case len(s.Members.List) >= base.MaxMemberCount:
+		return "", newChangeRefusal("member count is %d, which is the limit", len(s.Members.List))
 	}
-	learner := membership.Member{Name: request.Name, RaftID: s.members.NextID, Address: request.Address}
-	return s.startChange(raftpb.ConfChangeAddLearnerNode, learner, s.members.PutMember(learner))
+	learner := membership.Member{Name: request.Name, RaftID: s.Members.NextID, Address: request.Address}
+	return s.startChange(raftpb.ConfChangeAddLearnerNode, learner, s.Members.PutMember(learner))
 }
 
 func (s *changeStep) removeMember(request admin.RemoveRequest) (string, error) {
-	member := s.members.FindName(request.Name)
+	member := s.Members.FindName(request.Name)
 	if member.RaftID == 0 {
 		return s.awaitDurableCommit(), nil
-	} else if member.IsVoter && s.members.CountVoters() == 1 {
+	} else if member.IsVoter && s.Members.CountVoters() == 1 {
 		return "", newChangeRefusal("member %q is the last voter, and cannot be removed", member.Name)
 	}
-	return s.startChange(raftpb.ConfChangeRemoveNode, member, s.members.RemoveMember(member.Name))
+	return s.startChange(raftpb.ConfChangeRemoveNode, member, s.Members.RemoveMember(member.Name))
 }
 
 // startChange proposes the change of subject that creates next, unless that is unsafe or under way.
 func (s *changeStep) startChange(kind raftpb.ConfChangeType, subject membership.Member, next membership.Set) (string, error) {
 	const waiting = "the change to be committed"
-	if level := s.replica.applied.Snapshot.Level; level < statemachine.LevelAdministration {
+	if level := s.applied.Level; level < statemachine.LevelAdministration {
 		return "", newChangeRefusal("the store is at feature level %d, and changing members needs level %d: run this release on every member first",
 			level, statemachine.LevelAdministration)
 	}
-	if s.hasPendingChange() {
-		if s.changer.subject != subject.Name {
-			return "", newChangeRefusal("a change of member %q is not committed yet: members change one at a time", s.changer.subject)
+	if s.Changer.HasPendingChange() {
+		if s.Changer.Subject != subject.Name {
+			return "", newChangeRefusal("a change of member %q is not committed yet: members change one at a time", s.Changer.Subject)
 		}
 		return waiting, nil
 	}
-	if err := cmp.Or(s.checkMajority(next, "after the change"), s.checkMajority(s.members, "now")); err != nil {
+	if err := cmp.Or(s.checkMajority(next, "after the change"), s.checkMajority(s.Members, "now")); err != nil {
 		return "", err
 	}
-	if subject.RaftID == s.raftID {
+	if subject.RaftID == s.RaftID {
 		return s.transferLeader(admin.TransferRequest{From: subject.Name})
 	}
-	return waiting, s.proposeChange(kind, subject, next)
+	return waiting, s.Changer.ProposeChange(kind, subject, next)
 }
 
 func (s *changeStep) checkMajority(members membership.Set, label string) error {
@@ -178,22 +172,21 @@ func (s *changeStep) checkMajority(members membership.Set, label string) error {
 // awaitDurableCommit returns "" once an entry after the last change is applied. The members
 // that wrote that entry also wrote the commit index, so they need no removed member after a restart.
 func (s *changeStep) awaitDurableCommit() (waiting string) {
-	if s.replica.applied.Snapshot.Index > s.members.Position.Index {
+	if s.applied.Index > s.Members.Position.Index {
 		return ""
 	}
-	s.proposer.queue = append(s.proposer.queue, proposal.Batch{Refused: func(error) {}})
-	s.ScheduleFlush()
+	s.ProposeEmptyEntry()
 	return "the change to be committed"
 }
 
 func (s *changeStep) transferLeader(request admin.TransferRequest) (string, error) {
-	target := s.members.FindName(request.To)
+	target := s.Members.FindName(request.To)
 	switch {
-	case target.RaftID == s.raftID, request.To == "" && request.From != s.Config.Name:
+	case target.RaftID == s.RaftID, request.To == "" && request.From != s.Config.Name:
 		return "", nil
 	case request.To == "":
-		for _, member := range s.members.List {
-			if member.IsVoter && member.RaftID != s.raftID && s.matchIndexes[member.RaftID] > s.matchIndexes[target.RaftID] {
+		for _, member := range s.Members.List {
+			if member.IsVoter && member.RaftID != s.RaftID && s.matchIndexes[member.RaftID] > s.matchIndexes[target.RaftID] {
 				target = member
 			}
 		}
@@ -201,15 +194,10 @@ func (s *changeStep) transferLeader(request admin.TransferRequest) (string, erro
 			return "", newLagRefusal("no voter other than the leader %q is reachable and caught up", s.Config.Name)
 		}
 	case !target.IsVoter:
-		return "", newChangeRefusal("%q is not among the voters %q", request.To, s.members.ListNames(s.members.ListVoters()))
+		return "", newChangeRefusal("%q is not among the voters %q", request.To, s.Members.ListNames(s.Members.ListVoters()))
 	case !s.isCaughtUp(target):
 		return "", newLagRefusal("member %q cannot lead: %s", target.Name, s.describeLag(target))
 	}
-	// Another target would restart the timeout of the handover, during which commits are refused.
-	if s.node.BasicStatus().LeadTransferee == raft.None {
-		s.expectLeaderChange(reasonAdministrator)
-		s.node.TransferLeader(target.RaftID)
-		s.ScheduleFlush()
-	}
+	s.HandOverTo(target.RaftID)
 	return s.Config.Name + " to hand over leadership", nil
 }

@@ -344,9 +344,9 @@ func TestFollowerForwardsCommitsDespiteFormerLeadersTransfer(t *testing.T) {
 	former.putMany("key", 2000)
 	follower.start()
 	c.waitUntil("a checkpoint starts to arrive", func() bool {
-		return follower.replica.consensus != nil && follower.replica.consensus.receiver.Current != nil
+		return follower.replica.consensus != nil && follower.replica.consensus.Receiver.Current != nil
 	})
-	stalled := follower.replica.consensus.receiver.Current
+	stalled := follower.replica.consensus.Receiver.Current
 	former.process.SetPaused(true)
 	former.health = Health{}
 	// The successor gets no rejected append, so it starts no transfer of its own, which would refuse the commit too.
@@ -359,7 +359,7 @@ func TestFollowerForwardsCommitsDespiteFormerLeadersTransfer(t *testing.T) {
 	entryCount := successor.replica.env.Counters.ProposedEntries.Load()
 	proposal := follower.propose("forwarded", nil)
 	c.world.Run(2 * DefaultTickInterval)
-	if follower.replica.consensus.receiver.Current != stalled {
+	if follower.replica.consensus.Receiver.Current != stalled {
 		t.Fatal("the former leader's transfer has ended")
 	}
 	if proposal.refusal != nil || successor.replica.env.Counters.ProposedEntries.Load() == entryCount {

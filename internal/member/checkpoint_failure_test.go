@@ -14,7 +14,7 @@ func TestFollowerCatchesUpAfterFailedCheckpointCommit(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	leader := c.waitForLeader()
 	follower := c.listOthers(leader)[0]
-	follower.replica.consensus.checkpointer.RetryTick = math.MaxInt
+	follower.replica.consensus.Checkpointer.RetryTick = math.MaxInt
 	leader.putMany("early", 300)
 	c.requireConvergence()
 	c.world.Run(time.Second)
@@ -28,7 +28,7 @@ func TestFollowerCatchesUpAfterFailedCheckpointCommit(t *testing.T) {
 	store := follower.replica.disk.Store
 	follower.failsRenames = true
 	c.waitUntil("the checkpoint fails", func() bool {
-		if sending := leader.replica.consensus.sender.GetTransfer(receiver); sending != nil && sending.Link.Conn != nil {
+		if sending := leader.replica.consensus.Sender.GetTransfer(receiver); sending != nil && sending.Link.Conn != nil {
 			sending.Link.HandleClose(base.ErrStopped)
 		}
 		return store.GetFailure() != nil

@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/member/peernet"
 )
 
 // After an election, a follower's ReadIndex request can reach a member that no longer leads.
@@ -14,12 +16,12 @@ func TestMisdirectedReadIndexClosesNoConnection(t *testing.T) {
 	followers := c.listOthers(leader)
 	sender, receiver := followers[0].replica.consensus, followers[1].replica.consensus
 	followers[1].put("key", nil)
-	toLeader := &receiver.replica.network.FindID(leader.replica.consensus.raftID).Control
+	toLeader := &followers[1].replica.network.FindID(leader.replica.consensus.RaftID).Control
 	connection := toLeader.Conn
 	followers[0].loop.Post(func() {
-		sender.send(&raftpb.Message{
-			Type: raftpb.MsgReadIndex.Enum(), From: new(sender.raftID), To: new(receiver.raftID), Entries: []*raftpb.Entry{{Data: []byte("request")}},
-		})
+		followers[0].replica.network.FindID(receiver.RaftID).Control.SendRaft(&raftpb.Message{
+			Type: raftpb.MsgReadIndex.Enum(), From: new(sender.RaftID), To: new(receiver.RaftID), Entries: []*raftpb.Entry{{Data: []byte("request")}},
+		}, peernet.Freshness{})
 	})
 	if c.world.RunUntil(time.Second, func() bool { return toLeader.Conn != connection }) {
 		t.Errorf("the connection from %s to the leader was closed", followers[1].name)

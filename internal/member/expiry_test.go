@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/raftnode"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -19,7 +20,7 @@ func TestLeaderHasOneUnappliedEntryDuringMassExpiry(t *testing.T) {
 	}
 	leader.replica.Propose(statemachine.AppendCommit(nil, 0, new(wire.Codec).Append(nil, &body)), func(err error) { t.Error(err) })
 	applied, proposedCount := leader.replica.applied, &leader.replica.Counters().ProposedEntries
-	isExpiring := func() bool { return applied.ExpiredCount >= minMassExpiryCount }
+	isExpiring := func() bool { return applied.ExpiredCount >= raftnode.MinMassExpiryCount }
 	c.waitUntil("the expiry has started", isExpiring)
 
 	c.world.WorkLatency = func(string) time.Duration { return 5 * time.Millisecond }

@@ -10,9 +10,9 @@ const levelCheckTicks = 20
 
 // tickLevel makes a leader raise the feature level to the highest that every member, learners
 // included, has just reported. An unreachable member, or one of the first release, reports none.
-func (c *consensus) tickLevel() {
-	r := c.replica
-	if !c.isLeader() || r.applied.Snapshot.Level >= statemachine.NewestLevel || r.env.TickCount%levelCheckTicks != 0 {
+func (r *Replica) tickLevel() {
+	c := r.consensus
+	if !c.IsLeader() || r.applied.Snapshot.Level >= statemachine.NewestLevel || r.env.TickCount%levelCheckTicks != 0 {
 		return
 	}
 	r.CollectStatus(func(status kv.Status) {
@@ -20,7 +20,7 @@ func (c *consensus) tickLevel() {
 		for _, member := range status.Members {
 			level = min(level, statemachine.FeatureLevel(member.SupportedFeatureLevel))
 		}
-		if c.isLeader() && !c.IsStopped && level > r.applied.Snapshot.Level {
+		if c.IsLeader() && !c.IsStopped && level > r.applied.Snapshot.Level {
 			c.Logger.Info("raising the feature level", "level", level)
 			r.Propose(statemachine.AppendLevel(nil, level), func(error) {})
 		}

@@ -39,7 +39,7 @@ func (r *Replica) serveChangePolicy(call *adminCall, request admin.ChangePolicyR
 // and those of earlier terms once it has applied an entry of its own.
 func (r *Replica) serveReadPolicy(call *adminCall, _ admin.ReadPolicyRequest) {
 	r.Confirm(func(_ uint64, err error) {
-		if c := r.consensus; err != nil || c == nil || !c.isLeader() || r.applied.Term != c.hardState.GetTerm() {
+		if c := r.consensus; err != nil || c == nil || !c.IsLeader() || r.applied.Term != c.HardState.GetTerm() {
 			call.finish(cmp.Or(err, base.ErrNoLeader))
 		} else {
 			r.reportPolicy(call)

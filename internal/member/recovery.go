@@ -2,7 +2,6 @@ package member
 
 import (
 	"fmt"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -55,7 +54,7 @@ func (r *Replica) tickRecovery() {
 		return
 	}
 	r.reserveKnownEpoch()
-	hasLeader := r.consensus != nil && r.consensus.leaderID != 0
+	hasLeader := r.consensus != nil && r.consensus.LeaderID != 0
 	if hasLeader {
 		r.leaderTick = r.env.TickCount
 	} else if (r.env.TickCount-r.leaderTick)%awaitedLogTicks == awaitedLogTicks-1 {
@@ -100,7 +99,7 @@ func (r *Replica) performOutput(output rejoin.Output, done func(error)) {
 	}
 	if c := r.consensus; c != nil && output.Term != 0 {
 		// The next flush queues the term behind the write below.
-		c.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: new(output.Term)})
+		c.RaiseTerm(output.Term)
 		output.Term = 0
 	}
 	if output.StopRaft || output.StartRaft {
@@ -165,28 +164,4 @@ func (r *Replica) loadConsensus() {
 			r.startConsensus(unapplied)
 		}
 	})
-}
-
-// isAdmitted reports whether the state of the recovery lets Raft see message.
-func (c *consensus) isAdmitted(message *raftpb.Message) bool {
-	recovery := c.replica.recovery
-	if slices.Contains([]raftpb.MessageType{raftpb.MsgVote, raftpb.MsgPreVote}, message.GetType()) {
-		return recovery.AllowsVote(rejoin.Position{Term: message.GetLogTerm(), Index: message.GetIndex()})
-	}
-	return message.GetType() != raftpb.MsgTimeoutNow || recovery.IsRecovered()
-}
-
-// updateServing lets the member serve once the observers have its state. After a
-// recovery, that state must also include every commit from before it, as it does
-// when it includes an entry of the current term. Waiting for the witness too means
-// that a member that serves can restart without another recovery.
-func (c *consensus) updateServing() {
-	r := c.replica
-	if !c.hasPublished || !r.recovery.IsRecovered() {
-		return
-	}
-	if r.isCatchingUp && r.applied.Term == c.hardState.GetTerm() && c.Store.HasWitness() {
-		r.isCatchingUp = false
-	}
-	c.isServing = !r.isCatchingUp
 }

@@ -12,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/pinshare"
 	"holloway.example/rootcast/internal/member/proposal"
+	"holloway.example/rootcast/internal/member/raftnode"
 	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
@@ -65,13 +66,13 @@ type Replica struct {
 	known           knownMembership
 	soleVoter       soleVoterCheck
 	recovery        *rejoin.Machine // nil while the data directory is closed
-	consensus       *consensus      // nil while Raft is stopped; implies recovery
+	consensus       *raftnode.Node  // nil while Raft is stopped; implies recovery
 	isCatchingUp    bool            // from the start of a recovery until the member may serve again
 	isSendingBackup bool
 	leaderTick      int            // the last tick with a leader, or that at which recovery started
 	opened          datadir.Opened // from OpenReplica until Start
 	health          Health
-	leaderChanges   [leaderChangeReasonCount]uint64
+	isServing       bool
 	statusQueries   []*statusQuery
 	handOverTick    int
 	onStopped       []func()
@@ -158,7 +159,7 @@ func (r *Replica) Stop(done func()) {
 		r.createWorkers()
 		r.shutDown()
 	case base.PhaseRunning:
-		if r.consensus != nil && r.consensus.transferLeadership(reasonShutdown) {
+		if r.consensus != nil && r.consensus.HandOver(base.ReasonShutdown) {
 			r.env.Phase, r.handOverTick = base.PhaseHandingOver, r.env.TickCount+base.ElectionTicks
 		} else {
 			r.shutDown()
@@ -217,7 +218,8 @@ func (r *Replica) tick() {
 	r.tickSoleVoterCheck()
 	r.tickRecovery()
 	if r.consensus != nil {
-		r.consensus.tick()
+		r.consensus.Tick()
+		r.tickLevel()
 	} else if r.recovery == nil && r.disk.IsReopenDue() && !r.known.IsRemoved() {
 		r.reopenStore()
 	}
@@ -227,11 +229,11 @@ func (r *Replica) tick() {
 func (r *Replica) computeHealth() Health {
 	health := Health{LossCount: r.env.Counters.LossCount, QuorumAge: r.env.Loop.Now() - r.network.QuorumTime}
 	if c := r.consensus; c != nil {
-		health.IsServing, health.IsLeader, health.HasLeader = c.isServing, c.isLeader(), c.leaderID != 0
-		if !c.isHandingOver() {
-			health.LeaderName = r.known.FindID(c.leaderID).Name
+		health.IsServing, health.IsLeader, health.HasLeader = r.isServing, c.IsLeader(), c.LeaderID != 0
+		if !c.IsHandingOver() {
+			health.LeaderName = r.known.FindID(c.LeaderID).Name
 		}
-		health.QuorumAge = max(health.QuorumAge, c.applies.MeasureLag())
+		health.QuorumAge = max(health.QuorumAge, c.Applies.MeasureLag())
 	}
 	return health
 }

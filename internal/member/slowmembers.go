@@ -7,19 +7,19 @@ import (
 
 	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/raftnode"
 )
 
 // minSlowLagSeconds exceeds the outliers of a healthy disk, because a follower's lag is a single sample.
 const minSlowLagSeconds = 0.5
 
 // describePeers adds what this member has measured of the others to its own status.
-func (c *consensus) describePeers(status *kv.MemberStatus) {
-	for _, follower := range c.collectFollowerStats() {
+func describePeers(status *kv.MemberStatus, stats raftnode.Stats) {
+	for _, follower := range stats.Followers {
 		status.Followers = append(status.Followers, follower.FollowerStatus)
 	}
-	scores := c.collectEchoScores()
-	for name, score := range scores {
-		for _, other := range scores {
+	for name, score := range stats.EchoScores {
+		for _, other := range stats.EchoScores {
 			if other.IsDecisivelyBetter(score) {
 				status.SlowPeers = append(status.SlowPeers, name)
 				break

@@ -13,13 +13,13 @@ import (
 func TestLeaderChangesAreCountedByReason(t *testing.T) {
 	for _, test := range []struct {
 		applyFault                   func(*testMember)
-		followerReason, leaderReason LeaderChangeReason
+		followerReason, leaderReason base.LeaderChangeReason
 	}{
-		{func(m *testMember) { m.kill(false) }, reasonDisconnected, reasonStart},
-		{func(m *testMember) { m.cluster.setIsolated(m, true) }, reasonSilent, reasonNoQuorum},
+		{func(m *testMember) { m.kill(false) }, base.ReasonDisconnected, base.ReasonStart},
+		{func(m *testMember) { m.cluster.setIsolated(m, true) }, base.ReasonSilent, base.ReasonNoQuorum},
 		{func(m *testMember) {
-			m.loop.Post(func() { m.replica.consensus.transferLeadership(reasonStalledDisk) })
-		}, reasonHandover, reasonStalledDisk},
+			m.loop.Post(func() { m.replica.consensus.HandOver(base.ReasonStalledDisk) })
+		}, base.ReasonHandover, base.ReasonStalledDisk},
 	} {
 		t.Run(test.followerReason.String(), func(t *testing.T) {
 			c := startTestCluster(t, 1, 3)
@@ -30,13 +30,13 @@ func TestLeaderChangesAreCountedByReason(t *testing.T) {
 			c.setIsolated(leader, false)
 			c.world.Run(10 * time.Second)
 			for _, m := range c.members {
-				expected := [leaderChangeReasonCount]uint64{reasonStart: 1}
+				expected := [base.LeaderChangeReasonCount]uint64{base.ReasonStart: 1}
 				if m == leader {
 					expected[test.leaderReason] = 1
 				} else {
 					expected[test.followerReason] = 1
 				}
-				if actual := m.replica.leaderChanges; actual != expected {
+				if actual := m.replica.env.Counters.LeaderChanges; actual != expected {
 					t.Errorf("%s counted the changes %v, expected %v", m.name, actual, expected)
 				}
 			}
@@ -63,7 +63,7 @@ func TestStatusNamesSlowMembers(t *testing.T) {
 			for _, slowName = range []string{"", c.listOthers(leader)[0].name, ""} {
 				for index := range 100 {
 					leader.put(fmt.Sprint("key", index), nil)
-					c.world.Run(sampleInterval)
+					c.world.Run(50 * time.Millisecond)
 				}
 				for _, member := range c.members[0].collectStatus().Members {
 					if isSlow := member.Name == slowName; isSlow && member.SlowReason != reason || !isSlow && member.SlowReason != "" {

@@ -62,14 +62,14 @@ func (r *Replica) describeMember() kv.MemberStatus {
 		status.Credentials = new(r.env.Config.GetExpiry())
 	}
 	if r.consensus != nil {
-		r.consensus.describePeers(&status)
+		describePeers(&status, r.consensus.GetStats())
 	}
 	switch c := r.consensus; {
-	case c == nil || !c.isServing:
+	case c == nil || !r.isServing:
 		status.Role = kv.RoleRecovering
-	case c.isLeader():
+	case c.IsLeader():
 		status.Role = kv.RoleLeader
-	case c.members.FindID(c.raftID).IsVoter:
+	case c.IsVoter():
 		status.Role = kv.RoleFollower
 	default:
 		status.Role = kv.RoleLearner

@@ -73,3 +73,22 @@ func (u *UnappliedLog) MeasureUncommitted(commitIndex uint64) int {
 	uncommittedCount := min(u.GetLastIndex()-min(commitIndex, u.GetLastIndex()), uint64(len(u.Entries)))
 	return base.MeasureEntries(u.Entries[len(u.Entries)-int(uncommittedCount):])
 }
+
+// DeferredAppends holds the appends that arrive while the state machine is too far behind. Unacknowledged, they
+// fill the leader's window. If they were dropped, the leader would send them again as fast as its link allows.
+// See journal/catch-up.md.
+type DeferredAppends struct {
+	Messages  []*raftpb.Message
+	byteCount int
+}
+
+// Defer reports whether it has taken message. It drops an empty one, which the next heartbeat repeats.
+func (d *DeferredAppends) Defer(message *raftpb.Message, isApplyBehind bool) bool {
+	if message.GetType() != raftpb.MsgApp || len(d.Messages) == 0 && !isApplyBehind {
+		return false
+	}
+	if byteCount := base.MeasureEntries(message.GetEntries()); byteCount > 0 && d.byteCount+byteCount <= base.MaxBacklogBytes {
+		d.Messages, d.byteCount = append(d.Messages, message), d.byteCount+byteCount
+	}
+	return true
+}

@@ -26,6 +26,7 @@ type Counters struct {
 	// The remaining fields belong to the Replica's loop.
 	LogSyncDurations histogram.Histogram
 	StageDurations   StageDurations
+	LeaderChanges    [LeaderChangeReasonCount]uint64
 	// LossCount increases whenever a proposal may have been lost without being refused.
 	LossCount uint64
 }
@@ -59,4 +60,29 @@ type StageDurations struct {
 	Replication histogram.Histogram
 	// Apply runs from when the member knows that an entry is committed until it has published its snapshot.
 	Apply histogram.Histogram
+}
+
+// LeaderChangeReason is why the previous leader's term ended, as far as one member knows.
+type LeaderChangeReason uint8
+
+// The reasons, whose names are labels of a metric.
+const (
+	ReasonStart LeaderChangeReason = iota
+	ReasonDisconnected
+	ReasonSilent
+	ReasonHandover
+	ReasonNewTerm
+	// Only the previous leader knows the remaining reasons.
+	ReasonNoQuorum
+	ReasonSlow
+	ReasonStalledDisk
+	ReasonShutdown
+	ReasonAdministrator
+	LeaderChangeReasonCount
+)
+
+func (r LeaderChangeReason) String() string {
+	return [LeaderChangeReasonCount]string{
+		"start", "disconnected", "silent", "handover", "new_term", "no_quorum", "slow", "stalled_disk", "shutdown", "administrator",
+	}[r]
 }

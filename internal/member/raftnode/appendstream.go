@@ -1,4 +1,4 @@
-package member
+package raftnode
 
 import (
 	"time"
@@ -38,7 +38,7 @@ func (s *appendStream) holdAppend(message *raftpb.Message, lagIndex uint64) bool
 	if len(s.held) == 0 && !isLagging {
 		return false
 	}
-	// A later append replaces an empty one. While Raft probes, it also repeats one after every heartbeat.
+	// A later append replaces an empty one. In tracker.StateProbe, Raft also repeats one after every heartbeat.
 	for len(s.held) > 0 && (s.held[len(s.held)-1].GetIndex() >= message.GetIndex()) {
 		s.held = s.held[:len(s.held)-1]
 	}
@@ -53,14 +53,17 @@ func (s *appendStream) recordSent(message *raftpb.Message) {
 	}
 }
 
-// recordResponse takes a MsgAppResp. After a rejection, Raft sends everything from the rejected index again.
-func (s *appendStream) recordResponse(response *raftpb.Message) {
+// recordResponse takes a MsgAppResp, and returns the decrease of sentBytes.
+// After a rejection, Raft sends everything from the rejected index again.
+func (s *appendStream) recordResponse(response *raftpb.Message) int {
+	previousBytes := s.sentBytes
 	if response.GetReject() {
 		s.sent, s.sentBytes = nil, 0
 	}
 	for len(s.sent) > 0 && s.sent[0].lastIndex <= response.GetIndex() {
 		s.sent, s.sentBytes, s.stalledTicks = s.sent[1:], s.sentBytes-s.sent[0].byteCount, 0
 	}
+	return previousBytes - s.sentBytes
 }
 
 func (s *appendStream) observeLogGrowth(byteCount int) {
@@ -99,45 +102,5 @@ func (m *creditMeter) observeCommitIndex(commitIndex uint64, now time.Duration) 
 	if m.sampleIndex != 0 && m.sampleIndex <= commitIndex {
 		m.sampleIndex = 0
 		m.ObserveCommit(now-m.sampleTime, now)
-	}
-}
-
-// releaseAppends sends the held appends that the credit allows, or all if commits wait for a lagging voter.
-func (c *consensus) releaseAppends() {
-	for _, peer := range c.replica.network.Peers {
-		for s := &c.remotes[peer].appends; len(s.held) > 0; {
-			if !s.mayRelease(&c.credit.Credit, c.Loop.Now()) && (peer.IsLearner || c.hasCurrentQuorum()) {
-				c.replica.env.Counters.AppendWaits.Add(1)
-				break
-			}
-			c.credit.RecordSent(base.MeasureEntries(s.held[0].GetEntries()))
-			c.transmit(peer, s.popAppend())
-		}
-	}
-}
-
-func (c *consensus) hasCurrentQuorum() bool {
-	// A voter answers heartbeats while its disk is stalled or it receives a checkpoint. Only a late commit shows that.
-	if c.credit.sampleIndex != 0 && !c.IsRecent(c.credit.sampleTime, c.Config.GetElectionTimeout()/2) {
-		return false
-	}
-	currentCount := 1
-	for _, peer := range c.replica.network.Peers {
-		if !peer.IsLearner && len(c.remotes[peer].appends.held) == 0 && c.isResponsive(peer.RaftID) {
-			currentCount++
-		}
-	}
-	return currentCount >= c.members.CountQuorum()
-}
-
-func (c *consensus) tickAppendStreams() {
-	c.credit.lagIndex, c.credit.tickCommitIndex = c.credit.tickCommitIndex, c.hardState.GetCommit()
-	for _, peer := range c.replica.network.Peers {
-		s := &c.remotes[peer].appends
-		s.stalledTicks++
-		if len(s.held) > 0 && s.stalledTicks%base.ElectionTicks == 0 && c.isResponsive(peer.RaftID) {
-			// If the follower has dropped the appends in flight, only a further one makes it say so.
-			c.transmit(peer, s.popAppend())
-		}
 	}
 }

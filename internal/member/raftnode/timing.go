@@ -1,12 +1,19 @@
-package member
+package raftnode
 
 import (
 	"slices"
 	"time"
 
+	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+	"go.etcd.io/raft/v3/tracker"
 
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/histogram"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/member/proposal"
 )
 
 const (
@@ -93,41 +100,28 @@ func (t *followerTimer) computeMedian(now time.Duration) time.Duration {
 
 // stageTimers holds the measurements in progress of one Raft instance.
 type stageTimers struct {
-	// queueStartTime is zero unless a batch has arrived since the proposer's queue was last empty.
-	queueStartTime     time.Duration
+	*raftState
+	followers          peernet.States[followerTimer]
 	replication, apply indexTimer
 	// leaderTerm is the term to which replication and every followerTimer belong.
 	leaderTerm uint64
 }
 
-// recordArrival takes the time at which a batch in the proposer's queue reached the member.
-func (t *stageTimers) recordArrival(arrivalTime time.Duration) {
-	if t.queueStartTime == 0 || arrivalTime < t.queueStartTime {
-		t.queueStartTime = arrivalTime
-	}
-}
-
 // timeStages is called in each flush, after the proposals. A flush follows every event that ends a stage.
-func (c *consensus) timeStages(now time.Duration) {
-	t, durations, commitIndex := &c.stageTimers, &c.replica.env.Counters.StageDurations, c.hardState.GetCommit()
-	if len(c.proposer.queue) > 0 {
-		t.recordArrival(now)
-	} else if t.queueStartTime != 0 {
-		durations.Queue.Observe(now - t.queueStartTime)
-		t.queueStartTime = 0
-	}
-	t.apply.finishEntries(c.replica.applied.Snapshot.Index, now, &durations.Apply)
+func (t *stageTimers) timeStages(lastIndex uint64, now time.Duration) {
+	durations, commitIndex := &t.Counters.StageDurations, t.HardState.GetCommit()
+	t.apply.finishEntries(t.applied.Snapshot.Index, now, &durations.Apply)
 	t.apply.startEntries(commitIndex, now)
-	if !c.isLeader() {
+	if !t.IsLeader() {
 		return
 	}
-	isNewTerm, lastIndex := t.leaderTerm != c.hardState.GetTerm(), c.applies.Unapplied.GetLastIndex()
+	isNewTerm := t.leaderTerm != t.HardState.GetTerm()
 	if isNewTerm {
-		t.leaderTerm, t.replication = c.hardState.GetTerm(), indexTimer{}
+		t.leaderTerm, t.replication = t.HardState.GetTerm(), indexTimer{}
 	}
 	if lastIndex > t.replication.lastIndex {
-		for _, peer := range c.replica.network.Peers {
-			timer := &c.remotes[peer].timer
+		for _, peer := range t.network.Peers {
+			timer := t.followers.Get(peer)
 			if isNewTerm {
 				*timer = followerTimer{durations: timer.durations}
 			}
@@ -136,4 +130,65 @@ func (c *consensus) timeStages(now time.Duration) {
 	}
 	t.replication.startEntries(lastIndex, now)
 	t.replication.finishEntries(commitIndex, now, &durations.Replication)
+}
+
+// Stats is a copy of a Node's current state.
+type Stats struct {
+	RaftTerm, CommitIndex, AppliedIndex uint64
+	ApplyLag                            time.Duration
+	LogBytes, CheckpointBytes           int64
+	// The bytes that wait for an entry, for the credit, for a majority, and for the leader's answer.
+	ProposalBytes, StagedBytes, UncommittedBytes, ForwardedBytes int
+	// CreditBytes and Followers are set on the leader, and EchoScores, by member name, on a follower.
+	CreditBytes int
+	Followers   []FollowerStats
+	EchoScores  map[string]flow.Score
+}
+
+// FollowerStats describes the leader's replication to one other member.
+type FollowerStats struct {
+	kv.FollowerStatus
+	// HeldBytes wait for the credit, and InFlightBytes for an acknowledgment.
+	HeldBytes, InFlightBytes int
+	AcknowledgmentDurations  histogram.Histogram
+}
+
+// GetStats copies the state of every part.
+func (n *Node) GetStats() Stats {
+	stats := Stats{
+		RaftTerm: n.HardState.GetTerm(), CommitIndex: n.HardState.GetCommit(), AppliedIndex: n.applied.Snapshot.Index,
+		ApplyLag: n.Applies.MeasureLag(), LogBytes: n.Store.LogBytes(), CheckpointBytes: n.Store.CheckpointBytes(),
+		ProposalBytes: proposal.MeasureBatches(n.proposer.queue), StagedBytes: n.proposer.stager.ByteCount,
+		UncommittedBytes: n.Applies.Unapplied.MeasureUncommitted(n.HardState.GetCommit()), ForwardedBytes: n.Forwarder.ByteCount,
+		Followers: n.collectFollowerStats(), EchoScores: n.monitor.collectEchoScores(),
+	}
+	if n.IsLeader() {
+		stats.CreditBytes = n.messages.credit.GetLimit(n.Loop.Now())
+	}
+	return stats
+}
+
+// collectFollowerStats returns nil unless this member is the leader.
+func (n *Node) collectFollowerStats() (followers []FollowerStats) {
+	if !n.IsLeader() || n.timers.leaderTerm != n.HardState.GetTerm() {
+		return nil
+	}
+	now, commitIndex := n.Loop.Now(), n.HardState.GetCommit()
+	n.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
+		peer := n.network.FindID(raftID)
+		if peer == nil {
+			return
+		}
+		appends, timer := n.messages.getStream(peer), n.timers.followers.Get(peer)
+		follower := FollowerStats{InFlightBytes: appends.sentBytes, AcknowledgmentDurations: timer.durations}
+		follower.FollowerStatus = kv.FollowerStatus{
+			Name: peer.Name, LagEntryCount: commitIndex - min(progress.Match, commitIndex),
+			LagSeconds: timer.measureOldestAge(now).Seconds(), AcknowledgmentSeconds: timer.computeMedian(now).Seconds(),
+		}
+		for _, message := range appends.held {
+			follower.HeldBytes += base.MeasureEntries(message.GetEntries())
+		}
+		followers = append(followers, follower)
+	})
+	return followers
 }

@@ -1,0 +1,323 @@
+package raftnode
+
+import (
+	"cmp"
+	"slices"
+	"time"
+
+	"go.etcd.io/raft/v3"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/checkpoint"
+	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/member/proposal"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Each entry costs every member a sync, a tree build and several wakeups (journal/member-commit-path.md).
+// A busy entry has at least BusyEntryBatches and BusyEntryBytes, and the next follows after
+// BusyEntryInterval. A lightly loaded store or a sequential client therefore never waits.
+const (
+	BusyEntryBatches  = 4
+	BusyEntryBytes    = 8 << 10
+	BusyEntryInterval = time.Millisecond
+)
+
+// MinMassExpiryCount, in one update, takes longer to apply than an entry takes to commit.
+const MinMassExpiryCount = 1024
+
+var (
+	errHandingOver = kv.Errorf(kv.CodeUnavailable, "the leader is handing over")
+	// ErrCatchingUp refuses a batch whose entry a checkpoint could skip.
+	ErrCatchingUp = kv.Errorf(kv.CodeUnavailable, "the member is receiving a checkpoint")
+)
+
+// proposer turns batches into entries. A batch leaves queue exactly once: refused,
+// proposed, or sent to the leader. Nothing is ever sent again.
+type proposer struct {
+	*raftState
+	contacts                  *contactTracker
+	messages                  *messageSender
+	unapplied                 *apply.UnappliedLog
+	hasRecentWrite, mustPause func() bool
+	isCatchingUp              func(leader *peernet.Peer) bool
+	getTransfer               func(*peernet.Peer) *checkpoint.Transfer
+	drainReady                func()
+
+	stager    proposal.Stager
+	forwarder *proposal.Forwarder
+	queue     []proposal.Batch
+	// queueStartTime is zero unless a batch has arrived since queue was last empty.
+	queueStartTime time.Duration
+	// scratch is reused by joinBatches.
+	scratch []byte
+	// isPacing is set from a busy entry until paceTimer expires.
+	isPacing  bool
+	paceTimer event.Timer
+	// stampTime is when this leader stamped its last entry, or was elected.
+	stampTime time.Duration
+	// clockTime is the last result of readLogClock.
+	clockTime time.Duration
+
+	// stagingTime is when the stager last held a commit. It is often empty while a follower forwards the next one.
+	stagingTime time.Duration
+	// withdrawnTags holds the withdrawals since the last flush.
+	withdrawnTags []uint64
+}
+
+// addBatches queues batches that reached the member at arrivalTime.
+func (p *proposer) addBatches(arrivalTime time.Duration, batches ...proposal.Batch) {
+	p.queue = append(p.queue, batches...)
+	if len(batches) > 0 && (p.queueStartTime == 0 || arrivalTime < p.queueStartTime) {
+		p.queueStartTime = arrivalTime
+	}
+	p.ScheduleFlush()
+}
+
+func (p *proposer) addEmptyBatch() {
+	p.queue = append(p.queue, proposal.Batch{Refused: func(error) {}})
+	p.ScheduleFlush()
+}
+
+func (p *proposer) refuseProposals(err error) {
+	proposals := p.queue
+	p.queue = nil
+	proposal.RefuseAll(proposals, err)
+	p.stager.RefuseCommits(err)
+}
+
+// flush passes on the batches that need not wait.
+func (p *proposer) flush(now time.Duration) {
+	p.stager.SetRole(p.HardState.GetTerm(), p.IsLeader())
+	p.messages.credit.observeCommitIndex(p.HardState.GetCommit(), now)
+	p.flushProposals()
+	p.flushStaged(now)
+	if len(p.queue) > 0 {
+		p.queueStartTime = min(cmp.Or(p.queueStartTime, now), now)
+	} else if p.queueStartTime != 0 {
+		p.Counters.StageDurations.Queue.Observe(now - p.queueStartTime)
+		p.queueStartTime = 0
+	}
+}
+
+// flushProposals proposes or forwards the queue, in groups of about MaxEntryBytes.
+func (p *proposer) flushProposals() {
+	p.queue = slices.DeleteFunc(p.queue, func(proposed proposal.Batch) bool {
+		isStale := proposed.Accepted != nil && (!p.IsLeader() || proposed.Term != p.HardState.GetTerm())
+		if isStale {
+			proposed.Refused(base.ErrNoLeader)
+		}
+		return isStale || p.applied.Snapshot.Level >= statemachine.LevelIsolation && p.stager.Stage(proposed)
+	})
+	if p.shouldHoldProposals() {
+		return
+	}
+	queue := p.queue
+	p.queue = nil
+	for len(queue) > 0 {
+		count, byteCount := 1, len(queue[0].Data)
+		for ; count < len(queue) && byteCount+len(queue[count].Data) <= base.MaxEntryBytes; count++ {
+			byteCount += len(queue[count].Data)
+		}
+		group, submit := queue[:count], p.forwardGroup
+		queue = queue[count:]
+		if p.IsLeader() {
+			submit = p.proposeGroup
+		}
+		if err := submit(group); err != nil {
+			proposal.RefuseAll(group, err)
+		} else if p.IsLeader() {
+			p.messages.credit.startSample(p.unapplied.GetLastIndex(), p.stampTime)
+		}
+		for index := range group {
+			group[index].Release()
+		}
+	}
+}
+
+func (p *proposer) finishPacing() {
+	p.isPacing = false
+	p.ScheduleFlush()
+}
+
+// isBatching reports whether the leader is pacing entries, or has uncommitted entries and a log
+// write that started in this tick. A flush follows whatever ends that.
+func (p *proposer) isBatching() bool {
+	isAwaitingSync := p.hasRecentWrite() && p.unapplied.HasUncommitted(p.HardState.GetCommit())
+	return p.IsLeader() && (isAwaitingSync || p.isPacing)
+}
+
+// isAwaitingExpiry reports whether a mass expiry is in progress, and the leader has an unapplied entry. Each entry
+// then ends many keys, so entries at the usual rate would queue commits behind all of them (journal/slow-corners.md).
+func (p *proposer) isAwaitingExpiry() bool {
+	applied, commitIndex := p.applied, p.HardState.GetCommit()
+	return applied.ExpiredCount >= MinMassExpiryCount && p.IsLeader() && p.contacts.hasRecentQuorum() &&
+		(commitIndex > applied.Snapshot.Index || p.unapplied.HasUncommitted(commitIndex))
+}
+
+func (p *proposer) shouldHoldProposals() bool {
+	if p.IsLeader() && p.isPacing || p.isAwaitingExpiry() {
+		return proposal.MeasureBatches(p.queue) < base.MaxEntryBytes
+	}
+	return p.isBatching() && proposal.MeasureBatches(p.queue) < proposal.MaxHeldBytes
+}
+
+func (p *proposer) flushStaged(now time.Duration) {
+	p.flushWithdrawals()
+	if p.stager.ByteCount > 0 {
+		p.stagingTime = now
+	}
+	if p.IsLeader() {
+		p.stager.ProposeFragments(p, p.HardState.GetCommit(), p.applied.Snapshot.Index, now)
+	}
+	for !p.IsLeader() && p.forwarder.ByteCount < 2*base.MaxEntryBytes {
+		if !p.stager.ForwardCommit(p.forwardGroup) {
+			break
+		}
+	}
+	p.stager.SendDueRefusals(now)
+}
+
+// joinBatches returns header followed by the batches of group. The result is valid until the next call.
+func (p *proposer) joinBatches(header []byte, group []proposal.Batch) []byte {
+	joined := p.scratch[:0]
+	joined = append(joined, header...)
+	for _, proposed := range group {
+		joined = append(joined, proposed.Data...)
+	}
+	if cap(joined) <= 2*base.MaxEntryBytes {
+		p.scratch = joined
+	}
+	return joined
+}
+
+// proposeGroup appends one entry, stamped with log time, to the leader's log.
+func (p *proposer) proposeGroup(group []proposal.Batch) error {
+	if !p.contacts.hasRecentQuorum() {
+		return base.ErrNoQuorum
+	} else if p.mustPause() {
+		return errChangingVoters
+	}
+	now := p.readLogClock()
+	header := statemachine.EncodeEntry(now-p.stampTime, nil)
+	// Raft clones the entry, which is the only copy that the leader allocates.
+	if p.node.Propose(p.joinBatches(header, group)) != nil {
+		if p.node.BasicStatus().LeadTransferee != raft.None {
+			return errHandingOver
+		}
+		return base.ErrBacklog
+	}
+	p.messages.observeLogGrowth(group)
+	p.stampTime = now
+	if len(group) >= BusyEntryBatches && proposal.MeasureBatches(group) >= BusyEntryBytes {
+		p.isPacing = true
+		p.paceTimer.Reset(BusyEntryInterval)
+	}
+	p.Counters.ProposedEntries.Add(1)
+	for _, proposed := range group {
+		if proposed.Accepted != nil {
+			proposed.Accepted()
+		}
+	}
+	p.drainReady()
+	return nil
+}
+
+// ProposeBatch implements proposal.Log.
+func (p *proposer) ProposeBatch(batch proposal.Batch) (uint64, error) {
+	err := p.proposeGroup([]proposal.Batch{batch})
+	return p.unapplied.GetLastIndex(), err
+}
+
+// MeasureUncommitted implements proposal.Log.
+func (p *proposer) MeasureUncommitted(commitIndex uint64) int {
+	return p.unapplied.MeasureUncommitted(commitIndex)
+}
+
+func (p *proposer) forwardGroup(group []proposal.Batch) error {
+	leader := p.findLeader()
+	switch {
+	case leader == nil:
+		return base.ErrNoLeader
+	case p.isCatchingUp(leader):
+		// The checkpoint could skip the entry, and so turn a known outcome into an unknown one.
+		return ErrCatchingUp
+	case leader.Bulk.Conn == nil, !p.IsRecent(p.network.QuorumTime, 2*p.Config.GetElectionTimeout()):
+		return base.ErrNoQuorum
+	}
+	data := group[0].Data
+	if len(group) > 1 {
+		data = p.joinBatches(nil, group)
+	}
+	return p.forwarder.Send(leader, p.HardState.GetTerm(), group, data)
+}
+
+func (p *proposer) handleForward(follower *peernet.Peer, body []byte) error {
+	proposed, err := p.forwarder.DecodeBatch(follower, body)
+	switch {
+	case err != nil:
+	case p.getTransfer(follower).IsActive():
+		// The follower had not seen the transfer yet. Installing it would make the outcome unknown.
+		proposed.Refused(ErrCatchingUp)
+	default:
+		p.addBatches(p.Loop.Now(), proposed)
+	}
+	return err
+}
+
+// withdrawMessage follows the forwardMessage of a large commit on the bulk link. It has no reply of its own.
+type withdrawMessage struct{ tag uint64 }
+
+// Code implements wire.Layout.
+func (m *withdrawMessage) Code(c *wire.Codec) { c.Uint64(&m.tag) }
+
+func (p *proposer) handleWithdraw(_ *peernet.Inbound, message *withdrawMessage) {
+	if p.IsLeader() {
+		p.withdrawCommit(message.tag)
+	}
+}
+
+func (p *proposer) withdrawCommit(tag uint64) {
+	p.withdrawnTags = append(p.withdrawnTags, tag)
+	p.ScheduleFlush()
+}
+
+// flushWithdrawals runs once the large commits of the proposer's queue are staged.
+func (p *proposer) flushWithdrawals() {
+	for _, tag := range p.withdrawnTags {
+		leader := p.findLeader()
+		if p.stager.WithdrawCommit(tag) {
+			p.Counters.WithdrawnCommits.Add(1)
+		} else if leader != nil && p.applied.Snapshot.Level >= statemachine.LevelIsolation {
+			leader.Bulk.SendMessage(peernet.FrameWithdraw, &withdrawMessage{tag})
+		}
+	}
+	p.withdrawnTags = nil
+}
+
+func (p *proposer) tick() {
+	p.forwarder.Tick()
+	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
+	applied, now := p.applied, p.readLogClock()
+	if p.IsLeader() && applied.HasDeadline && now-p.stampTime >= applied.NextDeadline {
+		p.queue = append(p.queue, proposal.Batch{Refused: func(error) {}})
+	}
+}
+
+// maxLogTimeGapTicks is the longest gap between two readings of the leader's clock that counts as log time.
+const maxLogTimeGapTicks = 3
+
+// readLogClock returns the time, and keeps log time from counting a jump of the clock or a pause of the
+// process, during which no lease could be renewed. It must run at each tick and before each stamp.
+func (p *proposer) readLogClock() time.Duration {
+	now := p.Loop.Now()
+	if gap := now - p.clockTime; gap > maxLogTimeGapTicks*p.Config.TickInterval {
+		p.stampTime = min(p.stampTime+gap, now)
+	}
+	p.clockTime = now
+	return now
+}
