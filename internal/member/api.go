@@ -2,8 +2,12 @@ package member
 
 import (
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/histogram"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/pinshare"
+	"holloway.example/rootcast/internal/member/raftnode"
+	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -44,10 +48,75 @@ func (r *Replica) Propose(batch []byte, refused func(error)) { r.inbox.Propose(b
 // election timeouts. Confirm is safe from any goroutine.
 func (r *Replica) Confirm(done func(index uint64, err error)) { r.inbox.Confirm(done) }
 
-func (r *Replica) drainInbox() {
-	if r.consensus == nil {
-		r.inbox.RefuseRequests(base.ErrStopped)
-	} else {
-		r.consensus.DrainInbox()
+// Withdraw refuses the proposed batch that consists of the large commit with tag, unless a part of it is in a log.
+// It is safe from any goroutine.
+func (r *Replica) Withdraw(tag uint64) {
+	r.env.Loop.Post(func() {
+		r.drainInbox()
+		if r.supervisor.Node != nil {
+			r.supervisor.Node.WithdrawCommit(tag)
+		}
+	})
+}
+
+// History returns the recent snapshots. It is safe from any goroutine.
+func (r *Replica) History() *statemachine.History { return r.applier.History }
+
+// GetState returns the state as of the last update or later. It is safe from any goroutine.
+func (r *Replica) GetState() *statemachine.State { return r.applier.GetMachine().State() }
+
+// DescribeBarrier returns a barrier's round, and its missing ranks if listMissing
+// is set, as of the last update or later. It is safe from any goroutine.
+func (r *Replica) DescribeBarrier(name string, listMissing bool) (uint64, wire.Missing) {
+	return r.applier.GetMachine().DescribeBarrier(name, listMissing)
+}
+
+// ResumeBarrier is statemachine.Machine.ResumeBarrier, as of the last update or later. It is safe from any goroutine.
+func (r *Replica) ResumeBarrier(name string, call wire.Resumption) (uint64, wire.BarrierOutcome) {
+	return r.applier.GetMachine().ResumeBarrier(name, call)
+}
+
+// Counters returns the member's counters. It is safe from any goroutine.
+func (r *Replica) Counters() *base.Counters { return &r.env.Counters }
+
+// AcceptAdmin is the event.Acceptor for event.ServiceAdmin.
+func (r *Replica) AcceptAdmin(conn event.Conn, peer event.Peer) event.Handler {
+	return r.admin.Accept(conn, peer)
+}
+
+// CollectStatus is statusquery.Collector.CollectStatus. It is safe from any goroutine.
+func (r *Replica) CollectStatus(done func(kv.Status)) { r.status.CollectStatus(done) }
+
+// Stats is a copy of a Replica's counters and current state.
+type Stats struct {
+	Health Health
+	// Counters has the names of kv.MemberStatus.Counters.
+	Counters         map[string]uint64
+	LogSyncDurations histogram.Histogram
+	StageDurations   base.StageDurations
+	// LeaderChanges is indexed by LeaderChangeReason.
+	LeaderChanges [base.LeaderChangeReasonCount]uint64
+
+	KeyCount, DataBytes, QuotaBytes uint64
+	PeerCount, ConnectedPeerCount   int
+	raftnode.Stats                  // zero while Raft is stopped
+}
+
+// GetStats runs on the Replica's loop.
+func (r *Replica) GetStats() Stats {
+	snapshot := r.pipeline.Applied.Snapshot
+	stats := Stats{
+		Health: r.health, Counters: r.env.Counters.Collect(), LogSyncDurations: r.env.Counters.LogSyncDurations,
+		KeyCount: snapshot.Tree.KeyCount(), DataBytes: snapshot.Tree.DataBytes(), QuotaBytes: r.applier.GetMachine().State().Limits.QuotaBytes,
+		PeerCount: len(r.network.Peers), StageDurations: r.env.Counters.StageDurations, LeaderChanges: r.env.Counters.LeaderChanges,
 	}
+	for _, peer := range r.network.Peers {
+		if peer.IsConnected() {
+			stats.ConnectedPeerCount++
+		}
+	}
+	if r.supervisor.Node != nil {
+		stats.Stats = r.supervisor.Node.GetStats()
+	}
+	return stats
 }

@@ -22,8 +22,8 @@ func TestPartialProgressDoesNotResetApplyLag(t *testing.T) {
 		version := leader.put("key", nil)
 		commitTimes[version] = c.world.Now()
 		c.world.Run(20 * time.Millisecond)
-		expected := c.world.Now() - commitTimes[slow.replica.applied.Snapshot.Version+1]
-		if lag := slow.replica.consensus.Applies.MeasureLag(); (lag - expected).Abs() > tolerance {
+		expected := c.world.Now() - commitTimes[slow.replica.pipeline.Applied.Snapshot.Version+1]
+		if lag := slow.replica.supervisor.Node.Applies.MeasureLag(); (lag - expected).Abs() > tolerance {
 			t.Fatalf("the member reports a lag of %s at version %d of %d, expected %s", lag, slow.snapshot.Version, version, expected)
 		}
 	}

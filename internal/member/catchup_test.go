@@ -52,7 +52,7 @@ func TestLogIsKeptForConnectedFollowerWhileSmallerThanCheckpoint(t *testing.T) {
 			c.world.Run(10 * time.Second)
 			previousCount, followerIndex := leader.replica.Counters().SentCheckpoints.Load(), follower.snapshot.Index
 
-			stallApply(follower.replica.consensus)
+			stallApply(follower.replica.supervisor.Node)
 			c.setIsolated(follower, !test.isConnected)
 			for range 3 {
 				leader.putValues(test.writeCount/3, 10, 10)
@@ -77,7 +77,7 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	c.world.Run(time.Second)
 	leader := c.waitForLeader()
-	follower := c.listOthers(leader)[0].replica.consensus
+	follower := c.listOthers(leader)[0].replica.supervisor.Node
 	stallApply(follower)
 	leader.putMany("key", entryCount)
 	if c.world.Run(time.Second); len(follower.Deferred.Messages) != entryCount {
@@ -86,7 +86,7 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 	follower.Applies.JobCount--
 	c.setIsolated(leader, true)
 	c.world.Run(2 * DefaultTickInterval)
-	if expected := leader.replica.consensus.Log.EndIndex; follower.Log.EndIndex != expected {
+	if expected := leader.replica.supervisor.Node.Log.EndIndex; follower.Log.EndIndex != expected {
 		t.Fatalf("the follower's log ends at index %d, expected %d", follower.Log.EndIndex, expected)
 	}
 	c.setIsolated(leader, false)
@@ -100,11 +100,11 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, 1, 3)
 			leader := c.waitForLeader()
-			follower, sender := c.listOthers(leader)[0], leader.replica.consensus
+			follower, sender := c.listOthers(leader)[0], leader.replica.supervisor.Node
 			if transferCount == 0 {
 				sender.Checkpointer.RetryTick = math.MaxInt
 			}
-			receiver := leader.replica.network.FindID(follower.replica.known.Self.RaftID)
+			receiver := leader.replica.network.FindID(follower.replica.network.Known.Self.RaftID)
 			follower.kill(false)
 			leader.putValues(400, 400, 1)
 			c.world.NetworkLatency = func(from, _ string) time.Duration {
@@ -193,7 +193,7 @@ func TestCreditDoesNotDelayAFollowerThatCommitsNeed(t *testing.T) {
 			}
 			commitUntil(func() bool { return leader.replica.Counters().AppendWaits.Load() > 0 })
 			disable(other)
-			index := leader.replica.consensus.Log.EndIndex
+			index := leader.replica.supervisor.Node.Log.EndIndex
 			if elapsed := commitUntil(func() bool { return leader.snapshot.Index > index }); elapsed > 700*time.Millisecond {
 				t.Errorf("commits resumed after %v of simulated time, expected at most 700ms", elapsed)
 			}

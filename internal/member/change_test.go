@@ -268,7 +268,7 @@ func TestVoterLearnsFromRemovedMemberThatRemovalIsCommitted(t *testing.T) {
 	c, removed := leader.cluster, followers[0]
 	_, err := requestChange(leader, admin.RemoveRequest{Name: removed.name})
 	c.requireNoError(err)
-	c.waitUntil("the leader applies the removal", func() bool { return leader.replica.known.Version == 1 })
+	c.waitUntil("the leader applies the removal", func() bool { return leader.replica.network.Known.Version == 1 })
 	c.stallWorkers(leader) // Its commit index stays unwritten.
 	c.waitUntil("the removed member stops serving", func() bool { return !removed.health.IsServing })
 	leader.kill(false)
@@ -344,9 +344,9 @@ func TestFollowerForwardsCommitsDespiteFormerLeadersTransfer(t *testing.T) {
 	former.putMany("key", 2000)
 	follower.start()
 	c.waitUntil("a checkpoint starts to arrive", func() bool {
-		return follower.replica.consensus != nil && follower.replica.consensus.Receiver.Current != nil
+		return follower.replica.supervisor.Node != nil && follower.replica.supervisor.Node.Receiver.Current != nil
 	})
-	stalled := follower.replica.consensus.Receiver.Current
+	stalled := follower.replica.supervisor.Node.Receiver.Current
 	former.process.SetPaused(true)
 	former.health = Health{}
 	// The successor gets no rejected append, so it starts no transfer of its own, which would refuse the commit too.
@@ -359,7 +359,7 @@ func TestFollowerForwardsCommitsDespiteFormerLeadersTransfer(t *testing.T) {
 	entryCount := successor.replica.env.Counters.ProposedEntries.Load()
 	proposal := follower.propose("forwarded", nil)
 	c.world.Run(2 * DefaultTickInterval)
-	if follower.replica.consensus.Receiver.Current != stalled {
+	if follower.replica.supervisor.Node.Receiver.Current != stalled {
 		t.Fatal("the former leader's transfer has ended")
 	}
 	if proposal.refusal != nil || successor.replica.env.Counters.ProposedEntries.Load() == entryCount {

@@ -14,21 +14,21 @@ func TestFollowerCatchesUpAfterFailedCheckpointCommit(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	leader := c.waitForLeader()
 	follower := c.listOthers(leader)[0]
-	follower.replica.consensus.Checkpointer.RetryTick = math.MaxInt
+	follower.replica.supervisor.Node.Checkpointer.RetryTick = math.MaxInt
 	leader.putMany("early", 300)
 	c.requireConvergence()
 	c.world.Run(time.Second)
-	receiver := leader.replica.network.FindID(follower.replica.known.Self.RaftID)
+	receiver := leader.replica.network.FindID(follower.replica.network.Known.Self.RaftID)
 	follower.kill(false)
 	leader.putMany("late", 2000)
 
 	// The follower's own checkpoint fails before the leader's arrives.
 	follower.start()
-	c.waitUntil("Raft starts", func() bool { return follower.replica.consensus != nil })
+	c.waitUntil("Raft starts", func() bool { return follower.replica.supervisor.Node != nil })
 	store := follower.replica.disk.Store
 	follower.failsRenames = true
 	c.waitUntil("the checkpoint fails", func() bool {
-		if sending := leader.replica.consensus.Sender.GetTransfer(receiver); sending != nil && sending.Link.Conn != nil {
+		if sending := leader.replica.supervisor.Node.Sender.GetTransfer(receiver); sending != nil && sending.Link.Conn != nil {
 			sending.Link.HandleClose(base.ErrStopped)
 		}
 		return store.GetFailure() != nil

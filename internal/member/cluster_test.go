@@ -255,12 +255,12 @@ func (m *testMember) Applied(update *statemachine.Update) {
 
 // testProposal is one attempt to write a key.
 type testProposal struct {
-	member  *testMember
-	replies map[uint64]wire.CommitReply // of the process that proposed
-	tag     uint64
-	key     string
-	term    uint64
-	refusal error
+	member    *testMember
+	replies   map[uint64]wire.CommitReply // of the process that proposed
+	tag       uint64
+	key       string
+	lossCount uint64
+	refusal   error
 }
 
 func (m *testMember) buildPut(key string, value []byte) (tag uint64, batch []byte) {
@@ -275,7 +275,7 @@ func (m *testMember) buildPut(key string, value []byte) (tag uint64, batch []byt
 
 func (m *testMember) propose(key string, value []byte) *testProposal {
 	tag, batch := m.buildPut(key, value)
-	p := &testProposal{member: m, replies: m.replies, tag: tag, key: key, term: m.health.LossCount}
+	p := &testProposal{member: m, replies: m.replies, tag: tag, key: key, lossCount: m.health.LossCount}
 	m.replica.Propose(batch, func(err error) { p.refusal = err })
 	return p
 }
@@ -299,7 +299,7 @@ func (p *testProposal) waitForResult() (version uint64, err error) {
 	p.member.cluster.t.Helper()
 	p.member.cluster.waitUntil("the proposal is decided", func() bool {
 		version, err = p.getResult()
-		return !errors.Is(err, errNoResult) || p.member.health.LossCount != p.term
+		return !errors.Is(err, errNoResult) || p.member.health.LossCount != p.lossCount
 	})
 	return version, err
 }

@@ -11,7 +11,7 @@ import (
 
 func (m *testMember) proposeRemoval(removed *testMember) {
 	m.loop.Post(func() {
-		c := m.replica.consensus
+		c := m.replica.supervisor.Node
 		m.cluster.requireNoError(c.Changer.ProposeChange(raftpb.ConfChangeRemoveNode, c.Members.FindName(removed.name), c.Members.RemoveMember(removed.name)))
 	})
 }
@@ -52,32 +52,32 @@ func TestAnnouncementDoesNotCommitOverwritingEntry(t *testing.T) {
 			var second, other *testMember
 			c.waitUntil("a second leader", func() bool {
 				for index, m := range voters {
-					if m.replica.consensus.IsLeader() {
+					if m.replica.supervisor.Node.IsLeader() {
 						second, other = m, voters[1-index]
 					}
 				}
 				return second != nil
 			})
 			setBlocked(second, other, true)
-			secondTerm := second.replica.consensus.HardState.GetTerm()
+			secondTerm := second.replica.supervisor.Node.HardState.GetTerm()
 			if variant == "client write" {
 				second.propose("uncommitted", []byte("value"))
 				c.waitUntil("the client's entry", func() bool {
-					entries := stalled.replica.consensus.Applies.Unapplied.Entries
+					entries := stalled.replica.supervisor.Node.Applies.Unapplied.Entries
 					return len(entries) == 2 && entries[1].GetTerm() == secondTerm
 				})
 			}
 			c.waitUntil("the overwrite", func() bool {
-				entries := stalled.replica.consensus.Applies.Unapplied.Entries
+				entries := stalled.replica.supervisor.Node.Applies.Unapplied.Entries
 				return len(entries) > 0 && entries[len(entries)-1].GetTerm() == secondTerm
 			})
 			second.kill(true)
 
 			// The first leader returns and commits the change. The learner hears only the announcement.
 			setBlocked(first, other, false)
-			c.waitUntil("the announcement", func() bool { return stalled.replica.known.Position.Index == changeIndex })
+			c.waitUntil("the announcement", func() bool { return stalled.replica.network.Known.Position.Index == changeIndex })
 			c.world.Run(20 * DefaultTickInterval)
-			if commitIndex := stalled.replica.consensus.HardState.GetCommit(); commitIndex >= changeIndex {
+			if commitIndex := stalled.replica.supervisor.Node.HardState.GetCommit(); commitIndex >= changeIndex {
 				t.Errorf("the learner has commit index %d, expected less than %d", commitIndex, changeIndex)
 			}
 			stalled.replica.env.DiskWorker = paused.Worker
@@ -127,7 +127,7 @@ func TestChangeWaitsUntilRaftHasAppliedTerm(t *testing.T) {
 	c.world.Run(2 * DefaultTickInterval)
 	paused.Worker.Do(paused.tasks[0][0], paused.tasks[0][1])
 
-	c.waitUntil("a change is allowed", func() bool { return !second.replica.consensus.Changer.HasPendingChange() })
+	c.waitUntil("a change is allowed", func() bool { return !second.replica.supervisor.Node.Changer.HasPendingChange() })
 	second.proposeRemoval(learner)
-	c.waitUntil("the change is applied", func() bool { return second.replica.applied.Members.Version == 1 })
+	c.waitUntil("the change is applied", func() bool { return second.replica.pipeline.Applied.Members.Version == 1 })
 }

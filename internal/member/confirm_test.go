@@ -14,9 +14,9 @@ func TestMisdirectedReadIndexClosesNoConnection(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	leader := c.waitForLeader()
 	followers := c.listOthers(leader)
-	sender, receiver := followers[0].replica.consensus, followers[1].replica.consensus
+	sender, receiver := followers[0].replica.supervisor.Node, followers[1].replica.supervisor.Node
 	followers[1].put("key", nil)
-	toLeader := &followers[1].replica.network.FindID(leader.replica.consensus.RaftID).Control
+	toLeader := &followers[1].replica.network.FindID(leader.replica.supervisor.Node.RaftID).Control
 	connection := toLeader.Conn
 	followers[0].loop.Post(func() {
 		followers[0].replica.network.FindID(receiver.RaftID).Control.SendRaft(&raftpb.Message{

@@ -14,7 +14,7 @@ func TestLeaderHasDurableTerm(t *testing.T) {
 	c := newTestCluster(t, 1, 3, 0)
 	c.world.WorkLatency = func(name string) time.Duration {
 		if slices.ContainsFunc(c.members, func(m *testMember) bool {
-			return m.name == name && m.replica.consensus != nil && m.replica.consensus.State == raft.StateCandidate
+			return m.name == name && m.replica.supervisor.Node != nil && m.replica.supervisor.Node.State == raft.StateCandidate
 		}) {
 			return 50 * time.Millisecond
 		}
@@ -24,7 +24,7 @@ func TestLeaderHasDurableTerm(t *testing.T) {
 		m.start()
 	}
 	leader := c.waitForLeader().replica
-	if term := leader.consensus.HardState.GetTerm(); leader.disk.Durable.Term != term {
+	if term := leader.supervisor.Node.HardState.GetTerm(); leader.disk.Durable.Term != term {
 		t.Errorf("the leader of term %d has term %d on its disk", term, leader.disk.Durable.Term)
 	}
 }

@@ -19,7 +19,7 @@ func TestLeaderHasOneUnappliedEntryDuringMassExpiry(t *testing.T) {
 		body.Txn.Operations = append(body.Txn.Operations, kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint("expiring/", index), TTL: time.Second})
 	}
 	leader.replica.Propose(statemachine.AppendCommit(nil, 0, new(wire.Codec).Append(nil, &body)), func(err error) { t.Error(err) })
-	applied, proposedCount := leader.replica.applied, &leader.replica.Counters().ProposedEntries
+	applied, proposedCount := &leader.replica.pipeline.Applied, &leader.replica.Counters().ProposedEntries
 	isExpiring := func() bool { return applied.ExpiredCount >= raftnode.MinMassExpiryCount }
 	c.waitUntil("the expiry has started", isExpiring)
 

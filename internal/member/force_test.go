@@ -12,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/recovery"
 	"holloway.example/rootcast/internal/rejoin"
 )
 
@@ -39,13 +40,16 @@ func (f *faultRun) hasLeader() bool {
 // forceRecover stops each learner that m names as being ahead, as the refusal says, and restarts it afterwards.
 func (f *faultRun) forceRecover(m *testMember) error {
 	result := errNoResult
-	m.replica.forceRecover(kv.StoreID(f.world.Random.Uint64()), func(err error) { result = err })
+	storeID := kv.StoreID(f.world.Random.Uint64())
+	m.replica.CollectStatus(func(status kv.Status) {
+		m.replica.supervisor.ForceRecover(status, storeID, func(err error) { result = err })
+	})
 	f.waitUntil("forceRecover returns", func() bool { return !errors.Is(result, errNoResult) })
-	refusal, isLearnerAhead := errors.AsType[*learnerAheadError](result)
+	refusal, isLearnerAhead := errors.AsType[*recovery.LearnerAheadError](result)
 	if !isLearnerAhead {
 		return result
 	}
-	learner := f.members[slices.IndexFunc(f.members, func(other *testMember) bool { return other.name == refusal.name })]
+	learner := f.members[slices.IndexFunc(f.members, func(other *testMember) bool { return other.name == refusal.Name })]
 	learner.kill(false)
 	defer learner.start()
 	return f.forceRecover(m)
@@ -82,7 +86,7 @@ func TestForcedRecoveryDuringMembershipChangesConverges(t *testing.T) {
 			}
 			f.changeMembersUnderLoad()
 			// A spare machine may not know of its promotion, and a learner cannot continue its log.
-			known := f.waitForLeader().replica.known
+			known := f.waitForLeader().replica.network.Known.Set
 			voters := slices.DeleteFunc(slices.Clone(f.members[:3]), func(m *testMember) bool { return !known.FindName(m.name).IsVoter })
 			survivor := voters[f.world.Random.IntN(len(voters))]
 			for _, m := range f.members {
@@ -111,7 +115,7 @@ func (f *faultRun) requireConvergenceOfCurrentMembers() {
 	}
 	leader := f.waitForLeader()
 	f.world.Run(5 * time.Second)
-	current := leader.replica.known
+	current := leader.replica.network.Known.Set
 	f.members = slices.DeleteFunc(slices.Clone(f.members), func(m *testMember) bool { return current.FindName(m.name).RaftID == 0 })
 	if leader.snapshot.Store == testStore {
 		f.verifyProposals()
@@ -156,7 +160,7 @@ func TestLearnerWithoutLogJoinsAfterForcedRecovery(t *testing.T) {
 	removed.kill(false)
 	_, err := requestChange(c.waitForLeader(), admin.AddRequest{Name: learner.name, Address: learner.name, IsLearner: true})
 	c.requireNoError(err)
-	c.waitUntil("the learner joins the store", func() bool { return learner.replica.known.Self.Store == testStore })
+	c.waitUntil("the learner joins the store", func() bool { return learner.replica.network.Known.Self.Store == testStore })
 	learner.cutPower()
 	founder.put("key", nil)
 	c.world.Run(time.Second)

@@ -6,7 +6,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 )
@@ -26,4 +28,22 @@ func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *sta
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
 	return apply.NewApplier(logger).ReplayWholeLog(store)
+}
+
+// Bootstrap creates the data directory of a new store, and refuses one that is
+// not empty. Every member must be given the same store, limits and member list.
+// The directory is provisional: package rejoin discards it if the store already has a history.
+func Bootstrap(config ReplicaConfig, store kv.StoreID, limits statemachine.Limits) error {
+	if err := config.Resolve(); err != nil {
+		return err
+	}
+	if store == 0 {
+		return errors.New("store ID is 0, expected a nonzero value")
+	}
+	// The first checkpoint stands for one committed entry, so a member with an empty log always gets a transfer.
+	machine := statemachine.New(store, uint64(store), limits)
+	machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.NewestLevel)))
+	machine.Publish()
+	_, err := datadir.CreateStore(&config, machine, true)
+	return err
 }

@@ -17,15 +17,15 @@ func TestCommitIsRefusedWhileFollowerGetsCheckpoint(t *testing.T) {
 			leader.putMany("key", 2000)
 			follower.start()
 			c.waitUntil("the transfer starts", func() bool {
-				sending := leader.replica.consensus.Sender.GetTransfer(leader.replica.network.FindName(follower.name))
-				return sending.IsActive() && follower.health.HasLeader && (follower.replica.consensus.Receiver.Current != nil) == hasArrived
+				sending := leader.replica.supervisor.Node.Sender.GetTransfer(leader.replica.network.FindName(follower.name))
+				return sending.IsActive() && follower.health.HasLeader && (follower.replica.supervisor.Node.Receiver.Current != nil) == hasArrived
 			})
-			forwardID := follower.replica.consensus.Forwarder.LastID
+			forwardID := follower.replica.supervisor.Node.Forwarder.LastID
 			_, err := follower.propose("refused", nil).waitForResult()
 			if err == nil || err.Error() != raftnode.ErrCatchingUp.Error() {
 				t.Errorf("the commit returned %v, expected %v", err, raftnode.ErrCatchingUp)
 			}
-			if wasForwarded := follower.replica.consensus.Forwarder.LastID != forwardID; wasForwarded == hasArrived {
+			if wasForwarded := follower.replica.supervisor.Node.Forwarder.LastID != forwardID; wasForwarded == hasArrived {
 				t.Errorf("forwarded = %t, expected %t", wasForwarded, !hasArrived)
 			}
 		})

@@ -5,17 +5,15 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member/adminserver"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/datadir"
-	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/pinshare"
 	"holloway.example/rootcast/internal/member/proposal"
-	"holloway.example/rootcast/internal/member/raftnode"
-	"holloway.example/rootcast/internal/rejoin"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/member/recovery"
+	"holloway.example/rootcast/internal/member/statusquery"
 )
 
 // Observer follows a Replica. Its methods are called from the apply worker or
@@ -45,58 +43,53 @@ type Health struct {
 // initialQuorumAge is the QuorumAge of a member that has had no contact since it started.
 const initialQuorumAge = time.Hour
 
-// Replica is one member's copy of the store. It lives as long as the process,
-// and owns the peer connections and the state machine. The Raft instance
-// (consensus) is shorter-lived: it is discarded when the disk fails, and rebuilt
-// from what the disk then holds.
+// Replica is one member's copy of the store. It lives as long as the process, and creates, connects, ticks and stops its parts.
 //
 // Unless a method says otherwise, it must be called on the Replica's loop.
 type Replica struct {
-	env             *base.Env
-	observers       []Observer
-	inbox           proposal.Inbox
-	adminCommands   adminCommands
-	applier         *apply.Applier
-	pipeline        *apply.Pipeline
-	applied         *apply.State
-	network         *peernet.Network
-	disk            *datadir.Directory
-	pins            *pinshare.Sharer
-	ticker          event.Timer
-	known           knownMembership
-	soleVoter       soleVoterCheck
-	recovery        *rejoin.Machine // nil while the data directory is closed
-	consensus       *raftnode.Node  // nil while Raft is stopped; implies recovery
-	isCatchingUp    bool            // from the start of a recovery until the member may serve again
-	isSendingBackup bool
-	leaderTick      int            // the last tick with a leader, or that at which recovery started
-	opened          datadir.Opened // from OpenReplica until Start
-	health          Health
-	isServing       bool
-	statusQueries   []*statusQuery
-	handOverTick    int
-	onStopped       []func()
+	env        *base.Env
+	inbox      proposal.Inbox
+	applier    *apply.Applier
+	pipeline   *apply.Pipeline
+	network    *peernet.Network
+	disk       *datadir.Directory
+	supervisor *recovery.Supervisor
+	status     *statusquery.Collector
+	pins       *pinshare.Sharer
+	admin      *adminserver.Server
+
+	observers    []Observer
+	ticker       event.Timer
+	opened       datadir.Opened // from OpenReplica until Start
+	health       Health
+	handOverTick int
+	onStopped    []func()
 }
 
 func newReplica(loop event.Loop, config ReplicaConfig) *Replica {
-	r := &Replica{applier: apply.NewApplier(config.Logger)}
-	r.env = &base.Env{Config: config, Loop: loop, Logger: config.Logger, Suspend: r.suspend, Halt: r.halt}
-	r.pipeline = &apply.Pipeline{Env: r.env, Applier: r.applier, OnExecuted: func() {
-		if r.consensus != nil {
-			r.consensus.ScheduleFlush()
+	env := &base.Env{Config: config, Loop: loop, Logger: config.Logger}
+	r := &Replica{env: env, applier: apply.NewApplier(env.Logger), network: &peernet.Network{Env: env}}
+	r.inbox = proposal.Inbox{Loop: loop, Drain: r.drainInbox}
+	r.pipeline = &apply.Pipeline{Env: env, Applier: r.applier, OnExecuted: func() {
+		if node := r.supervisor.Node; node != nil {
+			node.ScheduleFlush()
 		}
 	}}
-	r.applied = &r.pipeline.Applied
-	r.inbox = proposal.Inbox{Loop: loop, Drain: r.drainInbox}
-	r.disk = &datadir.Directory{Env: r.env, Pipeline: r.pipeline}
-	r.known.View = peernet.View{Set: membership.New(config.Members), Name: config.Name}
-	r.network = &peernet.Network{Env: r.env, Known: &r.known.View, BuildAnnouncement: r.buildAnnouncement, HandleAnnouncement: r.handleAnnouncement, OnPong: r.observePong}
-	r.network.Handlers[peernet.FrameStatus], r.network.Handlers[peernet.FrameStatusReply] = r.answerStatus, r.handleStatusReply
-	r.network.Handlers[peernet.FrameRecovery] = peernet.NewHandler(r.handleRecovery)
-	r.pins = &pinshare.Sharer{Env: r.env, Network: r.network, History: r.applier.History, Applied: &r.applied.Snapshot, IsServing: func() bool { return r.health.IsServing }}
+	r.disk = &datadir.Directory{Env: env, Pipeline: r.pipeline}
+	r.supervisor = recovery.NewSupervisor(env, r.network, r.disk, &r.inbox)
+	r.supervisor.OnChange, r.supervisor.OnClosed = r.updateHealth, r.finishShutdown
+	env.Suspend, env.Halt = r.supervisor.HandleDiskFailure, r.halt
+	r.status = statusquery.NewCollector(env, r.network, r.disk, r.supervisor)
+	r.pins = &pinshare.Sharer{
+		Env: env, Network: r.network, History: r.applier.History, Applied: &r.pipeline.Applied.Snapshot,
+		IsServing: func() bool { return r.health.IsServing },
+	}
 	r.pins.RegisterHandlers()
-	r.soleVoter = soleVoterCheck{links: map[string]*peernet.Link{}}
-	r.adminCommands.init(r)
+	r.admin = &adminserver.Server{
+		Env: env, Network: r.network, Disk: r.disk, Pipeline: r.pipeline, Inbox: &r.inbox,
+		Supervisor: r.supervisor, CollectStatus: r.status.CollectStatus,
+	}
+	r.applier.Subscribe(r.admin)
 	return r
 }
 
@@ -125,15 +118,6 @@ func (r *Replica) Subscribe(observer Observer) {
 	r.applier.Subscribe(observer)
 }
 
-// History returns the recent snapshots. It is safe from any goroutine.
-func (r *Replica) History() *statemachine.History { return r.applier.History }
-
-// DescribeBarrier returns a barrier's round, and its missing ranks if listMissing
-// is set, as of the last update or later. It is safe from any goroutine.
-func (r *Replica) DescribeBarrier(name string, listMissing bool) (uint64, wire.Missing) {
-	return r.applier.GetMachine().DescribeBarrier(name, listMissing)
-}
-
 // Start connects to the peers, and starts Raft as soon as the disk can be trusted.
 func (r *Replica) Start() {
 	r.createWorkers()
@@ -141,7 +125,7 @@ func (r *Replica) Start() {
 	r.network.QuorumTime = r.env.Loop.Now() - initialQuorumAge
 	r.ticker = r.env.Loop.NewTimer(r.tick)
 	r.ticker.Reset(r.env.Config.TickInterval)
-	r.startRecovery(r.opened)
+	r.supervisor.Start(r.opened)
 	r.opened = datadir.Opened{}
 }
 
@@ -159,7 +143,7 @@ func (r *Replica) Stop(done func()) {
 		r.createWorkers()
 		r.shutDown()
 	case base.PhaseRunning:
-		if r.consensus != nil && r.consensus.HandOver(base.ReasonShutdown) {
+		if r.supervisor.Node != nil && r.supervisor.Node.HandOver(base.ReasonShutdown) {
 			r.env.Phase, r.handOverTick = base.PhaseHandingOver, r.env.TickCount+base.ElectionTicks
 		} else {
 			r.shutDown()
@@ -175,15 +159,15 @@ func (r *Replica) shutDown() {
 	if r.ticker != nil {
 		r.ticker.Stop()
 	}
-	r.releaseStore()
-	r.network.CloseConnections()
-	r.tickSoleVoterCheck() // Without a recovery, it closes its links.
-	for len(r.statusQueries) > 0 {
-		r.finishStatus(r.statusQueries[0])
-	}
+	r.supervisor.Close()
+	r.status.ExpireQueries()
 }
 
+// finishShutdown is called whenever the store has closed.
 func (r *Replica) finishShutdown() {
+	if r.env.Phase < base.PhaseClosing {
+		return
+	}
 	r.env.Phase = base.PhaseClosed
 	callbacks := r.onStopped
 	r.onStopped = nil
@@ -212,28 +196,21 @@ func (r *Replica) tick() {
 		return
 	}
 	r.network.Tick()
-	r.expireStatusQueries()
+	r.status.ExpireQueries()
 	r.applier.History.Expire(r.env.Loop.Now())
-	r.tickMembership()
-	r.tickSoleVoterCheck()
-	r.tickRecovery()
-	if r.consensus != nil {
-		r.consensus.Tick()
-		r.tickLevel()
-	} else if r.recovery == nil && r.disk.IsReopenDue() && !r.known.IsRemoved() {
-		r.reopenStore()
-	}
+	r.supervisor.Tick()
+	r.admin.TickFeatureLevel()
 	r.publishHealth(r.computeHealth())
 }
 
 func (r *Replica) computeHealth() Health {
 	health := Health{LossCount: r.env.Counters.LossCount, QuorumAge: r.env.Loop.Now() - r.network.QuorumTime}
-	if c := r.consensus; c != nil {
-		health.IsServing, health.IsLeader, health.HasLeader = r.isServing, c.IsLeader(), c.LeaderID != 0
-		if !c.IsHandingOver() {
-			health.LeaderName = r.known.FindID(c.LeaderID).Name
+	if node := r.supervisor.Node; node != nil {
+		health.IsServing, health.IsLeader, health.HasLeader = r.supervisor.IsServing, node.IsLeader(), node.LeaderID != 0
+		if !node.IsHandingOver() {
+			health.LeaderName = r.network.Known.FindID(node.LeaderID).Name
 		}
-		health.QuorumAge = max(health.QuorumAge, c.Applies.MeasureLag())
+		health.QuorumAge = max(health.QuorumAge, node.Applies.MeasureLag())
 	}
 	return health
 }
@@ -251,7 +228,16 @@ func (r *Replica) updateHealth() {
 
 func (r *Replica) publishHealth(health Health) {
 	r.health = health
+	r.admin.ObserveHealth(health.LeaderName)
 	for _, observer := range r.observers {
 		observer.HealthChanged(health)
+	}
+}
+
+func (r *Replica) drainInbox() {
+	if r.supervisor.Node == nil {
+		r.inbox.RefuseRequests(base.ErrStopped)
+	} else {
+		r.supervisor.Node.DrainInbox()
 	}
 }

@@ -176,8 +176,8 @@ func TestLaggingMemberCatchesUp(t *testing.T) {
 		lagging := c.listOthers(leader)[0]
 		lagging.kill(false)
 		leader.putMany("key", writeCount)
-		if leader.replica.consensus.Log.TailStart < 10 {
-			t.Errorf("the in-memory log starts at index %d, expected a compaction", leader.replica.consensus.Log.TailStart)
+		if leader.replica.supervisor.Node.Log.TailStart < 10 {
+			t.Errorf("the in-memory log starts at index %d, expected a compaction", leader.replica.supervisor.Node.Log.TailStart)
 		}
 		lagging.start()
 		leader.putMany("concurrent", 50)

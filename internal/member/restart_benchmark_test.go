@@ -118,7 +118,7 @@ func BenchmarkRestart(b *testing.B) {
 		if err != nil || replica.disk.Store == nil {
 			b.Fatalf("opening %q returned error %v, or no store", config.DataDirectory, err)
 		}
-		b.ReportMetric(float64(replica.applied.Snapshot.Tree.KeyCount()), "keys")
+		b.ReportMetric(float64(replica.pipeline.Applied.Snapshot.Tree.KeyCount()), "keys")
 		b.ReportMetric(float64(replica.disk.Store.LogBytes()), "log-bytes")
 		if err := replica.disk.Store.Close(); err != nil {
 			b.Fatal(err)

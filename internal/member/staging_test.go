@@ -62,7 +62,7 @@ func TestSmallCommitPassesFragmentsOfLargeCommit(t *testing.T) {
 		large := m.propose("large", make([]byte, 12<<20))
 		c.waitUntil("a fragment is applied", func() bool { return leader.snapshot.Index >= firstIndex })
 		smallVersion := m.put("small", nil)
-		if largeVersion, err := large.waitForResult(); err != nil || largeVersion < smallVersion || m.health.LossCount != large.term {
+		if largeVersion, err := large.waitForResult(); err != nil || largeVersion < smallVersion || m.health.LossCount != large.lossCount {
 			t.Fatalf("the large commit returned version %d and error %v, expected a version above %d in the same term", largeVersion, err, smallVersion)
 		}
 		c.requireConvergence()

@@ -18,7 +18,7 @@ func TestLeaderChangesAreCountedByReason(t *testing.T) {
 		{func(m *testMember) { m.kill(false) }, base.ReasonDisconnected, base.ReasonStart},
 		{func(m *testMember) { m.cluster.setIsolated(m, true) }, base.ReasonSilent, base.ReasonNoQuorum},
 		{func(m *testMember) {
-			m.loop.Post(func() { m.replica.consensus.HandOver(base.ReasonStalledDisk) })
+			m.loop.Post(func() { m.replica.supervisor.Node.HandOver(base.ReasonStalledDisk) })
 		}, base.ReasonHandover, base.ReasonStalledDisk},
 	} {
 		t.Run(test.followerReason.String(), func(t *testing.T) {

@@ -55,7 +55,7 @@ type Config struct {
 	WitnessFS        vfs.FS
 	WitnessDirectory string
 
-	// Random belongs to the Replica's loop. It supplies request IDs, so its
+	// Random belongs to the member's loop. It supplies request IDs, so its
 	// sequence must differ between restarts of a member.
 	Random *rand.Rand
 	// Logger defaults to slog.Default().

@@ -23,7 +23,7 @@ type Counters struct {
 	// WithdrawnCommits counts the large commits that were dropped because their callers had given up.
 	WithdrawnCommits atomic.Uint64
 
-	// The remaining fields belong to the Replica's loop.
+	// The remaining fields belong to the member's loop.
 	LogSyncDurations histogram.Histogram
 	StageDurations   StageDurations
 	LeaderChanges    [LeaderChangeReasonCount]uint64

@@ -135,7 +135,7 @@ func (s *Sharer) handleReport(inbound *peernet.Inbound, report *pinReport) {
 }
 
 // ForwardFetch sends message, which must not change, to a peer that has pinned its version. If there is none, it fails
-// with cause. It is safe from any goroutine. It calls done on the Replica's loop, and done may keep the reply.
+// with cause. It is safe from any goroutine. It calls done on the member's loop, and done may keep the reply.
 func (s *Sharer) ForwardFetch(message *wire.Fetch, cause error, done func(*Reply, error)) {
 	s.Loop.Post(func() {
 		holder := s.findPinHolder(message.Version)

@@ -1,4 +1,4 @@
-package member
+package adminserver
 
 import (
 	"bytes"
@@ -17,10 +17,12 @@ import (
 )
 
 // restoration is a bootstrap whose initial state arrives from an administrator. It holds
-// Replica.IsBusy, so the member neither recovers from its peers nor accepts another one.
+// Directory.IsBusy, so the member neither recovers from its peers nor accepts another one.
 type restoration struct {
 	// Owned by the loop.
-	replica      *Replica
+	*base.Env
+	pipeline     *apply.Pipeline
+	reopenStore  func()
 	call         *adminCall
 	timer        event.Timer
 	lastAction   admin.RestoreAction
@@ -35,32 +37,35 @@ type restoration struct {
 	failure  error
 }
 
-func (r *Replica) serveRestore(call *adminCall, request admin.RestoreRequest) {
-	if err := r.checkRestore(request); err != nil {
+func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
+	if err := s.checkRestore(request); err != nil {
 		call.finish(err)
 		return
 	}
-	r.recovery, r.disk.IsBusy = nil, true
-	s := &restoration{replica: r, call: call, lastAction: admin.RestoreImport, store: request.Store, importer: statemachine.NewImporter()}
-	s.timer, call.onFrame = r.env.Loop.NewTimer(s.checkProgress), s.handleStep
-	s.runJob(func() error { return storage.CheckEmpty(r.env.Config.BuildStorageOptions()) }, false)
-	s.checkProgress()
+	s.Supervisor.AcquireEmptyDisk()
+	restore := &restoration{
+		Env: s.Env, pipeline: s.Pipeline, reopenStore: s.Supervisor.ReopenStore,
+		call: call, lastAction: admin.RestoreImport, store: request.Store, importer: statemachine.NewImporter(),
+	}
+	restore.timer, call.onFrame = s.Loop.NewTimer(restore.checkProgress), restore.handleStep
+	restore.runJob(func() error { return storage.CheckEmpty(s.Config.BuildStorageOptions()) }, false)
+	restore.checkProgress()
 }
 
-func (r *Replica) checkRestore(request admin.RestoreRequest) error {
+func (s *Server) checkRestore(request admin.RestoreRequest) error {
 	members := map[string]bool{}
-	for _, peer := range r.env.Config.Members {
+	for _, peer := range s.Config.Members {
 		members[peer.Name] = !peer.IsLearner
 	}
 	switch {
 	case request.Store == 0:
 		return kv.Errorf(kv.CodeInvalidArgument, "store ID is 0, expected a nonzero value")
-	case r.disk.Store != nil || r.known.IsRemoved():
-		return kv.Errorf(kv.CodeInvalidArgument, "data directory %q is not empty: it holds store %s", r.env.Config.DataDirectory, r.disk.Durable.Store)
+	case s.Disk.Store != nil || s.Network.Known.IsRemoved():
+		return kv.Errorf(kv.CodeInvalidArgument, "data directory %q is not empty: it holds store %s", s.Config.DataDirectory, s.Disk.Durable.Store)
 	case !maps.Equal(members, request.Members):
 		return kv.Errorf(kv.CodeInvalidArgument,
 			"the member was started with members %v (name:votes), and the administrator's cluster file has %v", members, request.Members)
-	case !r.canCallRecovery():
+	case !s.Supervisor.IsReady():
 		return kv.Errorf(kv.CodeUnavailable, "the member's disk is busy with a recovery or another restore, or has failed")
 	}
 	return nil
@@ -68,7 +73,7 @@ func (r *Replica) checkRestore(request admin.RestoreRequest) error {
 
 func (s *restoration) handleStep(frame []byte) {
 	var step admin.RestoreStep
-	err := s.replica.network.Codec.Parse(bytes.Clone(frame), &step)
+	err := s.call.codec.Parse(bytes.Clone(frame), &step)
 	isAllowed := s.lastAction == admin.RestoreImport && (step.Action == admin.RestoreImport || step.Action == admin.RestoreVerify) ||
 		s.lastAction == admin.RestoreVerify && step.Action == admin.RestoreCommit
 	if err != nil || !isAllowed || s.queuedCount >= admin.RestoreWindow {
@@ -81,21 +86,20 @@ func (s *restoration) handleStep(frame []byte) {
 
 // runJob runs job on the apply worker unless an earlier one failed, and then acknowledges it.
 func (s *restoration) runJob(job func() error, isLast bool) {
-	r := s.replica
 	s.queuedCount++
 	var err error
-	r.pipeline.Do(func() {
+	s.pipeline.Do(func() {
 		if s.failure == nil {
 			s.failure = job()
 		}
 		err = s.failure
 	}, func() {
-		s.queuedCount, s.progressTime = s.queuedCount-1, r.env.Loop.Now()
+		s.queuedCount, s.progressTime = s.queuedCount-1, s.Loop.Now()
 		switch {
 		case err != nil:
 			s.finish(kv.Errorf(kv.CodeInvalidArgument, "%v", err))
 		case isLast:
-			r.env.Logger.Warn("restored a backup", "store", s.store, "administrator", s.call.peer.Name)
+			s.Logger.Warn("restored a backup", "store", s.store, "administrator", s.call.peer.Name)
 			s.finish(nil)
 		default:
 			s.call.sendData(nil)
@@ -115,27 +119,26 @@ func (s *restoration) executeStep(step admin.RestoreStep) (err error) {
 		}
 	case admin.RestoreCommit:
 		var created apply.Replicated
-		if created, err = datadir.CreateStore(&s.replica.env.Config, s.machine, false); err == nil {
+		if created, err = datadir.CreateStore(&s.Config, s.machine, false); err == nil {
 			// Reopening the directory keeps a machine that its log extends.
-			s.replica.applier.Replace(created)
+			s.pipeline.Applier.Replace(created)
 		}
 	}
 	return err
 }
 
 func (s *restoration) checkProgress() {
-	r := s.replica
 	switch {
 	case s.queuedCount > 0:
-	case r.env.Phase == base.PhaseClosing:
+	case s.Phase == base.PhaseClosing:
 		s.finish(base.ErrStopped)
 	case s.call.isClosed:
 		s.finish(errors.New("the administrator disconnected"))
-	case r.env.Loop.Now()-s.progressTime > admin.StallTimeout:
+	case s.Loop.Now()-s.progressTime > admin.StallTimeout:
 		s.finish(kv.Errorf(kv.CodeUnavailable, "the restore made no progress for %s", admin.StallTimeout))
 	}
 	if !s.isFinished {
-		s.timer.Reset(r.env.Config.TickInterval)
+		s.timer.Reset(s.Config.TickInterval)
 	}
 }
 
@@ -144,11 +147,11 @@ func (s *restoration) finish(err error) {
 	if s.isFinished {
 		return
 	}
-	r := s.replica
-	if s.isFinished = true; err != nil {
-		r.env.Logger.Warn("a restore failed", "error", err)
+	s.isFinished = true
+	if err != nil {
+		s.Logger.Warn("a restore failed", "error", err)
 	}
 	s.timer.Stop()
 	s.call.finish(err)
-	r.reopenStore()
+	s.reopenStore()
 }

@@ -1,4 +1,4 @@
-package member
+package adminserver
 
 import (
 	"cmp"
@@ -36,22 +36,22 @@ func newLagRefusal(format string, arguments ...any) error {
 }
 
 // handleChange returns the handler that runs advance with the members' current status.
-func handleChange[Request admin.Request](advance func(*changeStep, Request) (waiting string, err error)) adminHandler {
-	return handleOnLeader(func(r *Replica, call *adminCall, request Request) {
-		r.CollectStatus(func(status kv.Status) {
-			c := r.consensus
-			if c == nil || !c.PrepareChange() {
+func handleChange[Request admin.Request](advance func(*changeStep, Request) (waiting string, err error)) handler {
+	return handleOnLeader(func(s *Server, call *adminCall, request Request) {
+		s.CollectStatus(func(status kv.Status) {
+			node := s.Supervisor.Node
+			if node == nil || !node.PrepareChange() {
 				call.finish(base.ErrNoLeader)
 				return
 			}
-			waiting, err := advance(newChangeStep(c, &r.applied.Snapshot, status), request)
+			waiting, err := advance(newChangeStep(node, &s.Pipeline.Applied.Snapshot, status), request)
 			if err != nil {
 				call.finish(err)
 				return
 			}
 			finishWithResult(call, admin.ChangeProgress{
-				Waiting: waiting, Leader: r.env.Config.Name,
-				Voters: c.Members.ListNames(c.Members.ListVoters()), Learners: c.Members.ListNames(c.Members.ListLearners()),
+				Waiting: waiting, Leader: s.Config.Name,
+				Voters: node.Members.ListNames(node.Members.ListVoters()), Learners: node.Members.ListNames(node.Members.ListLearners()),
 			})
 		})
 	})

@@ -1,4 +1,4 @@
-package member
+package adminserver
 
 import (
 	"cmp"
@@ -15,15 +15,12 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// GetState returns the state as of the last update or later. It is safe from any goroutine.
-func (r *Replica) GetState() *statemachine.State { return r.applier.GetMachine().State() }
-
 // isInScope reports whether prefix is below the caller's. A scheduler cannot remove the rules of its own prefix, which bound all its jobs.
 func (a *adminCall) isInScope(prefix string) bool {
 	return prefix != a.peer.Prefix && strings.HasPrefix(prefix, a.peer.Prefix)
 }
 
-func (r *Replica) serveChangePolicy(call *adminCall, request admin.ChangePolicyRequest) {
+func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRequest) {
 	for _, change := range request.Changes {
 		if call.peer.Role != event.RoleAdmin && (!change.Kind.IsJobChange() || !call.isInScope(string(change.Prefix))) {
 			call.finish(kv.Errorf(kv.CodePermissionDenied, "scheduler %q may only start and end jobs below prefix %q, and requested %s",
@@ -31,26 +28,26 @@ func (r *Replica) serveChangePolicy(call *adminCall, request admin.ChangePolicyR
 			return
 		}
 	}
-	r.env.Logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
-	r.adminCommands.propose(call, func(tag uint64) []byte { return statemachine.AppendPolicyChanges(nil, tag, request.Changes) })
+	s.Logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
+	s.propose(call, func(tag uint64) []byte { return statemachine.AppendPolicyChanges(nil, tag, request.Changes) })
 }
 
 // serveReadPolicy reports every acknowledged change. A confirmed leader has applied those of its own term,
 // and those of earlier terms once it has applied an entry of its own.
-func (r *Replica) serveReadPolicy(call *adminCall, _ admin.ReadPolicyRequest) {
-	r.Confirm(func(_ uint64, err error) {
-		if c := r.consensus; err != nil || c == nil || !c.IsLeader() || r.applied.Term != c.HardState.GetTerm() {
+func (s *Server) serveReadPolicy(call *adminCall, _ admin.ReadPolicyRequest) {
+	s.Inbox.Confirm(func(_ uint64, err error) {
+		if node := s.Supervisor.Node; err != nil || node == nil || !node.IsLeader() || !node.HasAppliedTerm() {
 			call.finish(cmp.Or(err, base.ErrNoLeader))
 		} else {
-			r.reportPolicy(call)
+			s.reportPolicy(call)
 		}
 	})
 }
 
-func (r *Replica) reportPolicy(call *adminCall) {
-	state := r.GetState()
+func (s *Server) reportPolicy(call *adminCall) {
+	state := s.Pipeline.Applier.GetMachine().State()
 	report := admin.PolicyReport{Usages: []admin.QuotaUsage{{Bytes: state.Limits.QuotaBytes, UsedBytes: state.Tree.DataBytes()}}}
-	r.env.BackgroundWorker.Do(func() {
+	s.BackgroundWorker.Do(func() {
 		for grant := range state.Policy.FindGrantsWithin(call.peer.Prefix) {
 			report.Policy.Grants = append(report.Policy.Grants,
 				admin.Grant{User: grant.User, Prefix: admin.NewPrefix(grant.Prefix), IsWritable: grant.IsWritable})
@@ -68,18 +65,18 @@ func (r *Replica) reportPolicy(call *adminCall) {
 }
 
 // serveDeleteEverything commits a deletion of each one-byte prefix. No operation takes the empty one.
-func (r *Replica) serveDeleteEverything(call *adminCall, request admin.DeleteEverythingRequest) {
-	if store := r.known.Self.Store.String(); request.StoreID != store {
+func (s *Server) serveDeleteEverything(call *adminCall, request admin.DeleteEverythingRequest) {
+	if store := s.Network.Known.Self.Store.String(); request.StoreID != store {
 		call.finish(kv.Errorf(kv.CodeWrongStore, "the request names store %.32q, and the members have store %s", request.StoreID, store))
 		return
 	}
-	r.env.Logger.Warn("deleting every key", "administrator", call.peer.Name)
-	body := wire.CommitBody{RecentIndex: r.applied.Snapshot.Index, ID: wire.CommitID{Sequence: r.env.Config.Random.Uint64()}}
-	binary.LittleEndian.PutUint64(body.ID.Client[:], r.env.Config.Random.Uint64())
+	s.Logger.Warn("deleting every key", "administrator", call.peer.Name)
+	body := wire.CommitBody{RecentIndex: s.Pipeline.Applied.Snapshot.Index, ID: wire.CommitID{Sequence: s.Config.Random.Uint64()}}
+	binary.LittleEndian.PutUint64(body.ID.Client[:], s.Config.Random.Uint64())
 	for first := range 256 {
 		body.Txn.Operations = append(body.Txn.Operations, kv.Operation{Kind: kv.OperationDeleteRawPrefix, Key: string([]byte{byte(first)})})
 	}
-	r.adminCommands.propose(call, func(tag uint64) []byte {
-		return statemachine.AppendCommit(nil, tag, r.network.Codec.Append(nil, &body))
+	s.propose(call, func(tag uint64) []byte {
+		return statemachine.AppendCommit(nil, tag, call.codec.Append(nil, &body))
 	})
 }

@@ -1,4 +1,4 @@
-package member
+package adminserver
 
 import (
 	"bytes"
@@ -8,9 +8,9 @@ import (
 	"holloway.example/rootcast/internal/backup"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/checkpoint"
-	"holloway.example/rootcast/internal/member/raftnode"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/tree"
@@ -28,8 +28,9 @@ const (
 // timer and a job of the background worker is pending until finish.
 type backupStream struct {
 	// Owned by the loop.
-	consensus    *raftnode.Node
-	replica      *Replica
+	*base.Instance
+	applier      *apply.Applier
+	onFinished   func()
 	call         *adminCall
 	timer        event.Timer
 	minIndex     uint64
@@ -45,82 +46,82 @@ type backupStream struct {
 	state  *statemachine.State // nil once writer exists
 }
 
-func (r *Replica) serveBackup(call *adminCall, request admin.BackupRequest) {
-	switch c := r.consensus; {
-	case c == nil || !r.isServing:
+func (s *Server) serveBackup(call *adminCall, request admin.BackupRequest) {
+	switch node := s.Supervisor.Node; {
+	case !s.Supervisor.IsServing:
 		call.finish(base.ErrStopped)
-	case c.IsLeader() && !request.AllowLeader:
+	case node.IsLeader() && !request.AllowLeader:
 		call.finish(kv.Errorf(kv.CodeUnavailable, "the member is the leader"))
-	case r.isSendingBackup:
+	case s.isSendingBackup:
 		call.finish(kv.Errorf(kv.CodeOverloaded, "the member is sending another backup"))
 	default:
-		s := &backupStream{replica: r, consensus: c, call: call, progressTime: r.env.Loop.Now()}
-		s.timer, r.isSendingBackup = r.env.Loop.NewTimer(s.advance), true
-		r.Confirm(func(index uint64, err error) {
-			if s.minIndex = index; err != nil {
-				s.finish(err)
+		stream := &backupStream{
+			Instance: node.Instance, applier: s.Pipeline.Applier, call: call, progressTime: s.Loop.Now(),
+			onFinished: func() { s.isSendingBackup = false },
+		}
+		stream.timer, s.isSendingBackup = s.Loop.NewTimer(stream.advance), true
+		s.Inbox.Confirm(func(index uint64, err error) {
+			stream.minIndex = index
+			if err != nil {
+				stream.finish(err)
 			} else {
-				s.advance()
+				stream.advance()
 			}
 		})
 	}
 }
 
 func (s *backupStream) advance() {
-	r := s.replica
 	switch {
-	case s.consensus.IsStopped:
+	case s.IsStopped:
 		s.finish(base.ErrStopped)
 	case s.call.isClosed:
 		s.finish(kv.Errorf(kv.CodeUnavailable, "the administrator disconnected"))
-	case r.env.Loop.Now()-s.progressTime > admin.StallTimeout:
+	case s.Loop.Now()-s.progressTime > admin.StallTimeout:
 		s.finish(kv.Errorf(kv.CodeUnavailable, "the backup made no progress for %s", admin.StallTimeout))
-	case r.applier.GetMachine().State().Index < s.minIndex || s.call.conn.QueuedBytes() > 0:
+	case s.applier.GetMachine().State().Index < s.minIndex || s.call.conn.QueuedBytes() > 0:
 		s.timer.Reset(backupPollInterval)
 	case s.hasSentLast:
 		s.finish(nil)
 	default:
 		if !s.hasCaptured {
-			s.captureState(r.applier.GetMachine().State())
+			s.captureState(s.applier.GetMachine().State())
 		}
 		s.sendChunk()
 	}
 }
 
 func (s *backupStream) captureState(state *statemachine.State) {
-	c := s.consensus
-	c.Logger.Info("sending a backup", "administrator", s.call.peer.Name, "version", state.Version)
+	s.Logger.Info("sending a backup", "administrator", s.call.peer.Name, "version", state.Version)
 	s.hasCaptured, s.dataBytes = true, int64(state.Tree.DataBytes())
-	s.cursor = checkpoint.NewPartCursor(&c.Config, state, func(tree.Hash) (bool, error) { return false, nil })
+	s.cursor = checkpoint.NewPartCursor(&s.Config, state, func(tree.Hash) (bool, error) { return false, nil })
 	s.state = state
 }
 
 func (s *backupStream) sendChunk() {
-	r := s.replica
-	s.progressTime = r.env.Loop.Now()
+	s.progressTime = s.Loop.Now()
 	var isLast bool
 	var err error
-	r.env.BackgroundWorker.Do(func() { isLast, err = s.encodeChunk() }, func() {
+	s.BackgroundWorker.Do(func() { isLast, err = s.encodeChunk() }, func() {
 		if err != nil {
 			s.finish(err)
 			return
 		}
 		s.call.sendData(s.output.Bytes())
 		s.hasSentLast = isLast
-		interval := checkpoint.ComputeInterval(&r.env.Config, s.output.Len(), s.dataBytes)
-		s.timer.Reset(max(s.progressTime+interval-r.env.Loop.Now(), 0))
+		interval := checkpoint.ComputeInterval(&s.Config, s.output.Len(), s.dataBytes)
+		s.timer.Reset(max(s.progressTime+interval-s.Loop.Now(), 0))
 	})
 }
 
 func (s *backupStream) finish(err error) {
-	r := s.replica
 	if err == nil {
-		r.env.Logger.Info("sent a backup")
+		s.Logger.Info("sent a backup")
 	} else {
-		r.env.Logger.Warn("sending a backup failed", "error", err)
+		s.Logger.Warn("sending a backup failed", "error", err)
 	}
-	r.isSendingBackup = false
-	r.env.BackgroundWorker.Do(s.cursor.Close, nil)
+	s.onFinished()
+	s.BackgroundWorker.Do(s.cursor.Close, nil)
 	s.call.finish(err)
 }
 

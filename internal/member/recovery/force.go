@@ -1,0 +1,75 @@
+package recovery
+
+import (
+	"errors"
+	"fmt"
+	"slices"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/rejoin"
+)
+
+// minLeaderlessTicks is how long a member must have had no leader before it accepts a
+// forced recovery, so that an election or an automatic recovery can finish first.
+const minLeaderlessTicks = 60
+
+// ForceRecover continues this member's log as the store newStore, although too
+// few members answer for an automatic recovery. Commits that only the absent
+// members hold are lost. done is called on the loop. Unless its error matches
+// kv.ErrOutcomeUnknown, an error means that nothing changed.
+func (s *Supervisor) ForceRecover(status kv.Status, newStore kv.StoreID, done func(error)) {
+	var output rejoin.Output
+	err := s.checkForce(status)
+	if err == nil {
+		output, err = s.machine.ForceRecover(s.disk.Durable, newStore)
+	}
+	if better, ok := errors.AsType[*rejoin.BetterLogError](err); ok {
+		err = fmt.Errorf("member %q has a more recent log", s.known.FindID(better.Voter).Name)
+	}
+	if err != nil {
+		done(err)
+		return
+	}
+	s.soleVoter.isForced = true
+	s.Logger.Warn("forcing a recovery", "new_store", newStore, "awaited_members", status.AwaitedMembers)
+	s.performOutput(output, func(err error) {
+		if err != nil {
+			err = kv.Errorf(kv.CodeOutcomeUnknown, "writing the new store ID failed: %v", err)
+		}
+		done(err)
+	})
+}
+
+func (s *Supervisor) checkForce(status kv.Status) error {
+	leaderIndex := slices.IndexFunc(status.Members, func(member kv.MemberStatus) bool { return member.Role == kv.RoleLeader })
+	switch {
+	case leaderIndex >= 0:
+		return fmt.Errorf("the store needs no recovery: member %q is its leader", status.Members[leaderIndex].Name)
+	case s.known.IsRemoved():
+		return errors.New("the member was removed; use a cluster file that lists the current members")
+	case !s.IsReady():
+		return errors.New("the member's disk is busy or has failed")
+	case s.TickCount-s.leaderTick < minLeaderlessTicks || len(status.AwaitedMembers) == 0:
+		return errors.New("an election or an automatic recovery may still succeed; try again in a few seconds")
+	}
+	for _, member := range status.Members {
+		if !member.IsVoter && member.Name != s.Config.Name && s.isBehind(member.LogEnd) {
+			return &LearnerAheadError{Name: member.Name}
+		}
+	}
+	return nil
+}
+
+// isBehind reports whether a log that ends at end has entries of this member's store, if any, that its disk lacks.
+func (s *Supervisor) isBehind(end kv.LogEnd) bool {
+	return (s.disk.Durable.Store == 0 || end.StoreID == s.disk.Durable.Store.String()) &&
+		rejoin.Position{Term: end.Term, Index: end.Index}.Compare(s.disk.Durable.Last) > 0
+}
+
+// LearnerAheadError refuses a forced recovery that would make a learner discard the most recent log. A learner cannot lead.
+type LearnerAheadError struct{ Name string }
+
+func (e *LearnerAheadError) Error() string {
+	return fmt.Sprintf(`learner %q has a more recent log: stop it, and either restore from "rootcast backup --data-dir" `+
+		"on its machine, or repeat this command and lose the commits that only it holds", e.Name)
+}

@@ -1,0 +1,168 @@
+// Package statusquery collects the status of all members, and identifies the slow ones.
+package statusquery
+
+import (
+	"encoding/hex"
+	"encoding/json"
+	"slices"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/datadir"
+	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/member/recovery"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	statusTimeoutTicks = 10
+	// maxStatusQueries bounds the queries in flight. At the limit, the oldest ends with the answers that it has.
+	maxStatusQueries = 256
+)
+
+// Collector asks the peers for their status, and answers their queries. Every query ends exactly once. It belongs to the loop.
+type Collector struct {
+	*base.Env
+	network    *peernet.Network
+	disk       *datadir.Directory
+	applied    *apply.State
+	supervisor *recovery.Supervisor
+	queries    []*statusQuery // oldest first
+}
+
+type statusQuery struct {
+	id      uint64
+	tick    int
+	awaited []*peernet.Peer
+	answers map[string]kv.MemberStatus
+	done    func(kv.Status)
+}
+
+type statusMessage struct {
+	id   uint64
+	json []byte // a kv.MemberStatus
+}
+
+// Code implements wire.Layout.
+func (m *statusMessage) Code(c *wire.Codec) {
+	c.Uint64(&m.id)
+	c.Bytes(&m.json)
+}
+
+// NewCollector returns a Collector that handles network's status frames. It only reads disk and supervisor.
+func NewCollector(env *base.Env, network *peernet.Network, disk *datadir.Directory, supervisor *recovery.Supervisor) *Collector {
+	c := &Collector{Env: env, network: network, disk: disk, applied: &disk.Pipeline.Applied, supervisor: supervisor}
+	network.Handlers[peernet.FrameStatus], network.Handlers[peernet.FrameStatusReply] = c.answerStatus, c.handleStatusReply
+	return c
+}
+
+// CollectStatus asks the peers for their status, and calls done on the member's
+// loop within ten ticks. It needs no majority, and is safe from any goroutine.
+func (c *Collector) CollectStatus(done func(kv.Status)) {
+	c.Loop.Post(func() {
+		if len(c.queries) >= maxStatusQueries {
+			c.finishStatus(c.queries[0])
+		}
+		query := &statusQuery{id: c.Config.Random.Uint64(), tick: c.TickCount, answers: map[string]kv.MemberStatus{}, done: done}
+		c.queries = append(c.queries, query)
+		for _, peer := range c.network.Peers {
+			if peer.IsConnected() {
+				query.awaited = append(query.awaited, peer)
+				peer.Control.SendMessage(peernet.FrameStatus, &statusMessage{id: query.id})
+			}
+		}
+		if len(query.awaited) == 0 {
+			c.finishStatus(query)
+		}
+	})
+}
+
+func (c *Collector) describeMember() kv.MemberStatus {
+	root := c.applied.Snapshot.Tree.Root()
+	status := kv.MemberStatus{
+		Name: c.Config.Name, Version: c.applied.Snapshot.Version, RootHash: hex.EncodeToString(root[:]),
+		Counters: c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel),
+	}
+	if last := c.disk.Durable.Last; last.Index > 0 {
+		status.LogEnd = kv.LogEnd{StoreID: c.disk.Durable.Store.String(), Term: last.Term, Index: last.Index}
+	}
+	if c.Config.GetExpiry != nil {
+		status.Credentials = new(c.Config.GetExpiry())
+	}
+	if c.supervisor.Node != nil {
+		describePeers(&status, c.supervisor.Node.GetStats())
+	}
+	switch node := c.supervisor.Node; {
+	case !c.supervisor.IsServing:
+		status.Role = kv.RoleRecovering
+	case node.IsLeader():
+		status.Role = kv.RoleLeader
+	case node.IsVoter():
+		status.Role = kv.RoleFollower
+	default:
+		status.Role = kv.RoleLearner
+	}
+	return status
+}
+
+func (c *Collector) answerStatus(inbound *peernet.Inbound, body []byte) (err error) {
+	var message statusMessage
+	if err = c.network.Codec.Parse(body, &message); err != nil {
+		return err
+	}
+	if message.json, err = json.Marshal(c.describeMember()); err == nil {
+		inbound.Peer.Control.SendMessage(peernet.FrameStatusReply, &message)
+	}
+	return err
+}
+
+func (c *Collector) handleStatusReply(inbound *peernet.Inbound, body []byte) error {
+	var message statusMessage
+	if err := c.network.Codec.Parse(body, &message); err != nil {
+		return err
+	}
+	var answer kv.MemberStatus
+	if err := json.Unmarshal(message.json, &answer); err != nil {
+		return err
+	}
+	position := slices.IndexFunc(c.queries, func(query *statusQuery) bool { return query.id == message.id })
+	if position < 0 {
+		return nil
+	}
+	query := c.queries[position]
+	query.answers[inbound.Peer.Name] = answer
+	query.awaited = slices.DeleteFunc(query.awaited, func(awaited *peernet.Peer) bool { return awaited == inbound.Peer })
+	if len(query.awaited) == 0 {
+		c.finishStatus(query)
+	}
+	return nil
+}
+
+// ExpireQueries finishes the queries that have timed out, or all if the member is closing.
+func (c *Collector) ExpireQueries() {
+	for len(c.queries) > 0 && (c.Phase == base.PhaseClosing || c.TickCount-c.queries[0].tick >= statusTimeoutTicks) {
+		c.finishStatus(c.queries[0])
+	}
+}
+
+func (c *Collector) finishStatus(query *statusQuery) {
+	c.queries = slices.DeleteFunc(c.queries, func(other *statusQuery) bool { return other == query })
+	own := c.describeMember()
+	query.answers[own.Name] = own
+	status := kv.Status{
+		StoreID: c.network.Known.Self.Store.String(), Version: own.Version, RootHash: own.RootHash,
+		KeyCount: c.applied.Snapshot.Tree.KeyCount(), AwaitedMembers: c.supervisor.ListAwaited(), FeatureLevel: uint32(c.applied.Snapshot.Level),
+	}
+	for _, member := range c.network.Known.List {
+		answer, hasAnswered := query.answers[member.Name]
+		if !hasAnswered {
+			answer = kv.MemberStatus{Name: member.Name, Role: kv.RoleUnreachable}
+		}
+		answer.Address, answer.IsVoter = member.FindAddress(&c.Config), member.IsVoter
+		status.Members = append(status.Members, answer)
+	}
+	markSlowMembers(status.Members)
+	query.done(status)
+}
