@@ -65,7 +65,8 @@ func NewReader(input io.Reader) (*Reader, error) {
 		return nil, fmt.Errorf("not a Rootcast backup: it starts with %q, expected %q", start, magic)
 	}
 	r := &Reader{input: input}
-	if r.stream, err = storage.NewStreamReader(input); err != nil {
+	r.stream, err = storage.NewStreamReader(input)
+	if err != nil {
 		return nil, err
 	}
 	// The format comes first, since another format can have other fields and types.

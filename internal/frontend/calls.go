@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
@@ -58,7 +59,8 @@ type keyWaiter struct {
 // callTable holds a frontend's calls that wait for the log. Commands are matched to
 // their results by tag; tags start at a random value, so no two frontends share one.
 type callTable struct {
-	frontend *Frontend
+	loop     event.Loop
+	replica  *member.Replica
 	firstTag uint64 // immutable
 	// batch holds the commands with tags above proposedTag, up to lastTag.
 	batch                []byte
@@ -74,10 +76,10 @@ type callTable struct {
 	isSweepScheduled bool
 }
 
-func (c *callTable) init(s *Frontend, random *rand.Rand) {
+func (c *callTable) init(loop event.Loop, replica *member.Replica, random *rand.Rand) {
 	firstTag := random.Uint64() >> 1
 	*c = callTable{
-		frontend: s, firstTag: firstTag, proposedTag: firstTag, lastTag: firstTag, sweepTimer: s.loop.NewTimer(c.sweep),
+		loop: loop, replica: replica, firstTag: firstTag, proposedTag: firstTag, lastTag: firstTag, sweepTimer: loop.NewTimer(c.sweep),
 		proposals: map[uint64]pendingProposal{}, barriers: map[string][]barrierWaiter{}, keyWaiters: map[string]keyWaiter{},
 	}
 }
@@ -104,7 +106,7 @@ func (s *Frontend) Commit(message *wire.Commit, done func(*wire.CommitReply, err
 // proposeSharedCommit copies body, which is part of a shared frame, off the loop. tag must be the only one that is not proposed.
 func (c *callTable) proposeSharedCommit(tag uint64, body []byte) {
 	if c.copyWorker == nil {
-		c.copyWorker = c.frontend.loop.NewWorker()
+		c.copyWorker = c.loop.NewWorker()
 	}
 	c.proposedTag = tag
 	var batch []byte
@@ -180,7 +182,7 @@ func (c *callTable) addProposal(proposal pendingProposal) uint64 {
 		c.proposeBatch()
 	}
 	if len(c.batch) == 0 {
-		c.frontend.loop.Defer(c.proposeBatch)
+		c.loop.Defer(c.proposeBatch)
 	}
 	c.lastTag++
 	c.proposals[c.lastTag] = proposal
@@ -201,8 +203,8 @@ func (c *callTable) proposeBatch() {
 }
 
 func (c *callTable) proposeCommands(batch []byte, firstTag, lastTag uint64) {
-	c.frontend.replica.Propose(batch, func(refusal error) {
-		c.frontend.loop.Post(func() {
+	c.replica.Propose(batch, func(refusal error) {
+		c.loop.Post(func() {
 			for tag := firstTag; tag <= lastTag; tag++ {
 				c.failProposal(tag, refusal, refusal)
 			}
@@ -222,7 +224,7 @@ func (c *callTable) failProposal(tag uint64, commitErr, idempotentErr error) {
 	case !isKnown:
 	case proposal.onCommit != nil:
 		if proposal.isLarge {
-			c.frontend.replica.Withdraw(tag)
+			c.replica.Withdraw(tag)
 		}
 		proposal.onCommit(nil, commitErr)
 	case proposal.onRenewal != nil:
@@ -232,7 +234,7 @@ func (c *callTable) failProposal(tag uint64, commitErr, idempotentErr error) {
 	}
 }
 
-// failProposals gives up on the proposals with deadlines up to deadline. They may still be applied.
+// failProposals fails the proposals with deadlines up to deadline. They may still be applied.
 func (c *callTable) failProposals(deadline time.Duration, reason string) {
 	var tags []uint64
 	for tag, proposal := range c.proposals {
@@ -348,8 +350,8 @@ func (c *callTable) scheduleSweep() {
 func (c *callTable) sweep() {
 	c.isSweepScheduled = false
 	const reason = "the log did not advance in time"
-	c.failProposals(c.frontend.loop.Now(), reason)
-	c.failWaiters(c.frontend.loop.Now(), reason)
+	c.failProposals(c.loop.Now(), reason)
+	c.failWaiters(c.loop.Now(), reason)
 	if len(c.proposals)+len(c.barriers)+len(c.indexWaiters)+len(c.keyWaiters) > 0 {
 		c.scheduleSweep()
 	}

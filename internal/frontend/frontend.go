@@ -50,8 +50,8 @@ var (
 func New(loop event.Loop, replica *member.Replica, options server.Options, random *rand.Rand) *Frontend {
 	s := &Frontend{loop: loop, replica: replica}
 	s.server = server.New(loop, s, options)
-	s.calls.init(s, random)
-	s.updates.init(s)
+	s.calls.init(loop, replica, random)
+	s.updates.init(loop, s.handleUpdate, s.needsEveryUpdate)
 	replica.Subscribe(s)
 	replica.SetFetchAnswerer(answerForwardedFetch)
 	return s

@@ -6,7 +6,7 @@ import (
 	"holloway.example/rootcast/internal/statemachine"
 )
 
-// ReportResults implements member.ResultObserver.
+// ReportResults implements apply.ResultObserver.
 func (s *Frontend) ReportResults(commits []statemachine.CommitEvent) {
 	first := slices.IndexFunc(commits, func(commit statemachine.CommitEvent) bool { return s.calls.isOwnTag(commit.Tag) })
 	if first >= 0 {

@@ -18,8 +18,9 @@ const maxUpdateDelay = 10 * time.Millisecond
 // Invariant: while isLazy is set, the timer is running and nothing in the frontend
 // waits for an update, other than for barriers and renewals.
 type updateQueue struct {
-	frontend *Frontend
-	timer    event.Timer
+	loop         event.Loop
+	handleUpdate func(*statemachine.Update)
+	timer        event.Timer
 	// These belong to the frontend's loop.
 	isTimerRunning, hasDrained bool
 	finishBatch                func()
@@ -29,9 +30,9 @@ type updateQueue struct {
 	isLazy, isWaking bool
 }
 
-func (q *updateQueue) init(s *Frontend) {
-	q.frontend = s
-	q.timer = s.loop.NewTimer(func() {
+func (q *updateQueue) init(loop event.Loop, handleUpdate func(*statemachine.Update), needsEveryUpdate func() bool) {
+	q.loop, q.handleUpdate = loop, handleUpdate
+	q.timer = loop.NewTimer(func() {
 		q.isTimerRunning = false
 		q.drain()
 	})
@@ -39,7 +40,8 @@ func (q *updateQueue) init(s *Frontend) {
 		q.hasDrained = false
 		q.mutex.Lock()
 		defer q.mutex.Unlock()
-		if q.isLazy = q.isTimerRunning && !s.needsEveryUpdate(); !q.isLazy && len(q.updates) > 0 {
+		q.isLazy = q.isTimerRunning && !needsEveryUpdate()
+		if !q.isLazy && len(q.updates) > 0 {
 			q.wakeLocked()
 		}
 	}
@@ -50,7 +52,8 @@ func (q *updateQueue) add(update *statemachine.Update) {
 	isAwaited := update.IsReset || len(update.Barriers) > 0
 	q.mutex.Lock()
 	defer q.mutex.Unlock()
-	if q.updates = append(q.updates, update); isAwaited || !q.isLazy {
+	q.updates = append(q.updates, update)
+	if isAwaited || !q.isLazy {
 		q.wakeLocked()
 	}
 }
@@ -58,7 +61,7 @@ func (q *updateQueue) add(update *statemachine.Update) {
 func (q *updateQueue) wakeLocked() {
 	if !q.isWaking {
 		q.isWaking = true
-		q.frontend.loop.Post(q.drain)
+		q.loop.Post(q.drain)
 	}
 }
 
@@ -72,14 +75,14 @@ func (q *updateQueue) drainOncePerBatch() {
 func (q *updateQueue) drain() {
 	if !q.hasDrained {
 		q.hasDrained = true
-		q.frontend.loop.Defer(q.finishBatch)
+		q.loop.Defer(q.finishBatch)
 	}
 	q.mutex.Lock()
 	updates := q.updates
 	q.updates, q.isWaking = nil, false
 	q.mutex.Unlock()
 	for _, update := range updates {
-		q.frontend.handleUpdate(update)
+		q.handleUpdate(update)
 	}
 	if len(updates) > 0 && !q.isTimerRunning {
 		q.isTimerRunning = true

@@ -107,7 +107,8 @@ func runClosedLoop(b *testing.B, proposer *benchmarkMember, outstandingCount, va
 	startTimes, latencies := make([]time.Time, b.N), make([]time.Duration, b.N)
 	slots, failures := make(chan struct{}, outstandingCount), make(chan error, b.N)
 	proposer.onCommit.Store(new(func(commit statemachine.CommitEvent) {
-		if latencies[commit.Tag] = time.Since(startTimes[commit.Tag]); commit.Reply.Result != kv.CodeOK {
+		latencies[commit.Tag] = time.Since(startTimes[commit.Tag])
+		if commit.Reply.Result != kv.CodeOK {
 			failures <- kv.Errorf(commit.Reply.Result, "%s", commit.Reply.Message)
 		}
 		<-slots

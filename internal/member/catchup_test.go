@@ -80,7 +80,8 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 	follower := c.listOthers(leader)[0].replica.supervisor.Node
 	stallApply(follower)
 	leader.putMany("key", entryCount)
-	if c.world.Run(time.Second); len(follower.Deferred.Messages) != entryCount {
+	c.world.Run(time.Second)
+	if len(follower.Deferred.Messages) != entryCount {
 		t.Fatalf("the follower holds %d appends, expected %d", len(follower.Deferred.Messages), entryCount)
 	}
 	follower.Applies.JobCount--
@@ -133,7 +134,8 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 				t.Errorf("the follower has version %d after a peak of %d bytes in flight, expected version %d and at most half of its backlog",
 					follower.snapshot.Version, peakBytes, version)
 			}
-			if c.requireConvergence(); leader.replica.Counters().SentCheckpoints.Load() != transferCount {
+			c.requireConvergence()
+			if leader.replica.Counters().SentCheckpoints.Load() != transferCount {
 				t.Errorf("the leader sent %d checkpoints, expected %d", leader.replica.Counters().SentCheckpoints.Load(), transferCount)
 			}
 		})

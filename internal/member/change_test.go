@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -16,8 +15,6 @@ import (
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/member/membership"
-	"holloway.example/rootcast/internal/rejoin"
 )
 
 // requestChange sends one request to m.
@@ -288,25 +285,6 @@ func TestMemberStartsWithClusterFileOfLaterMembership(t *testing.T) {
 	absent.start()
 	c.requireConvergence()
 	requireMemberNames(t, absent, "m1", "m3", "m4")
-}
-
-func TestMembershipEncoding(t *testing.T) {
-	initial := membership.New([]Peer{{Name: "a"}, {Name: "b", IsLearner: true}})
-	if actual, expected := string(initial.Encode()), "\x01\x02\x01a\x01\x01\x01b\x02\x00"; actual != expected {
-		t.Errorf("version 0 is encoded as %q, expected the first release's %q", actual, expected)
-	}
-	changed := initial.PutMember(membership.Member{Name: "c", RaftID: initial.NextID, Address: "host:1"}).RemoveMember("b")
-	changed.Position = rejoin.Position{Term: 5, Index: 6}
-	for _, expected := range []membership.Set{initial, changed} {
-		if actual, err := membership.Decode(expected.Encode()); err != nil || !reflect.DeepEqual(actual, expected) {
-			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
-		}
-	}
-	for _, data := range [][]byte{nil, {membership.NewestFormat + 1}, changed.Encode()[:9], changed.RemoveMember("a").Encode()} {
-		if _, err := membership.Decode(data); err == nil {
-			t.Errorf("decoding %q succeeded", data)
-		}
-	}
 }
 
 func TestForcedRecoveryKeepsChangedMembership(t *testing.T) {

@@ -56,7 +56,7 @@ func TestNewerCheckpointFormatIsNotCorruption(t *testing.T) {
 	c.requireNoError(config.Resolve())
 	store, err := storage.Open(config.BuildStorageOptions())
 	c.requireNoError(err)
-	writer, err := store.NewCheckpoint(store.Checkpoint(), nil)
+	writer, err := store.NewCheckpoint(store.Checkpoint())
 	c.requireNoError(err)
 	const headerKind, newerFormat = 1, 100
 	c.requireNoError(errors.Join(writer.Add([]byte{headerKind, newerFormat}), writer.Finish(), store.CommitCheckpoint(writer, 0), store.Close()))
@@ -73,7 +73,7 @@ func TestNewerMemberListIsNotCorruption(t *testing.T) {
 	c.requireNoError(config.Resolve())
 	store, err := storage.Open(config.BuildStorageOptions())
 	c.requireNoError(err)
-	writer, err := store.NewCheckpoint(storage.CheckpointInfo{Metadata: store.Checkpoint().Metadata, Extra: []byte{membership.NewestFormat + 1}}, nil)
+	writer, err := store.NewCheckpoint(storage.CheckpointInfo{Metadata: store.Checkpoint().Metadata, Extra: []byte{membership.NewestFormat + 1}})
 	c.requireNoError(err)
 	c.requireNoError(errors.Join(writer.Finish(), store.CommitCheckpoint(writer, 0), store.Close()))
 

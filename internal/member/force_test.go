@@ -62,7 +62,8 @@ func (f *faultRun) tryForcedRecovery() {
 			continue
 		}
 		result := f.forceRecover(m)
-		if f.t.Logf("forcing on %s returned %v", m.name, result); result == nil {
+		f.t.Logf("forcing on %s returned %v", m.name, result)
+		if result == nil {
 			f.world.RunUntil(5*time.Second, f.hasLeader)
 			return
 		}
@@ -90,7 +91,8 @@ func TestForcedRecoveryDuringMembershipChangesConverges(t *testing.T) {
 			voters := slices.DeleteFunc(slices.Clone(f.members[:3]), func(m *testMember) bool { return !known.FindName(m.name).IsVoter })
 			survivor := voters[f.world.Random.IntN(len(voters))]
 			for _, m := range f.members {
-				if m.cutPower(); m != survivor && f.world.Random.IntN(2) == 0 {
+				m.cutPower()
+				if m != survivor && f.world.Random.IntN(2) == 0 {
 					m.disk = vfs.NewCrashableMem()
 				}
 			}

@@ -48,7 +48,7 @@ const initialQuorumAge = time.Hour
 // Unless a method says otherwise, it must be called on the Replica's loop.
 type Replica struct {
 	env        *base.Env
-	inbox      proposal.Inbox
+	inbox      *proposal.Inbox
 	applier    *apply.Applier
 	pipeline   *apply.Pipeline
 	network    *peernet.Network
@@ -69,14 +69,14 @@ type Replica struct {
 func newReplica(loop event.Loop, config ReplicaConfig) *Replica {
 	env := &base.Env{Config: config, Loop: loop, Logger: config.Logger}
 	r := &Replica{env: env, applier: apply.NewApplier(env.Logger), network: &peernet.Network{Env: env}}
-	r.inbox = proposal.Inbox{Loop: loop, Drain: r.drainInbox}
+	r.inbox = &proposal.Inbox{Loop: loop, Drain: r.drainInbox}
 	r.pipeline = &apply.Pipeline{Env: env, Applier: r.applier, OnExecuted: func() {
 		if node := r.supervisor.Node; node != nil {
 			node.ScheduleFlush()
 		}
 	}}
 	r.disk = &datadir.Directory{Env: env, Pipeline: r.pipeline}
-	r.supervisor = recovery.NewSupervisor(env, r.network, r.disk, &r.inbox)
+	r.supervisor = recovery.NewSupervisor(env, r.network, r.disk, r.inbox)
 	r.supervisor.OnChange, r.supervisor.OnClosed = r.updateHealth, r.finishShutdown
 	env.Suspend, env.Halt = r.supervisor.HandleDiskFailure, r.halt
 	r.status = statusquery.NewCollector(env, r.network, r.disk, r.supervisor)
@@ -86,7 +86,7 @@ func newReplica(loop event.Loop, config ReplicaConfig) *Replica {
 	}
 	r.pins.RegisterHandlers()
 	r.admin = &adminserver.Server{
-		Env: env, Network: r.network, Disk: r.disk, Pipeline: r.pipeline, Inbox: &r.inbox,
+		Env: env, Network: r.network, Disk: r.disk, Pipeline: r.pipeline, Inbox: r.inbox,
 		Supervisor: r.supervisor, CollectStatus: r.status.CollectStatus,
 	}
 	r.applier.Subscribe(r.admin)

@@ -60,7 +60,8 @@ func TestOldDiskOfSoleVoterLearnsOfItsRemoval(t *testing.T) {
 	first.cutPower()
 	c.members, first.disk = listed, oldDisk
 	first.start()
-	if requireNotServingFor(t, 10*time.Second, first); !first.replica.network.Known.IsRemoved() {
+	requireNotServingFor(t, 10*time.Second, first)
+	if !first.replica.network.Known.IsRemoved() {
 		t.Error("the member does not know of its removal")
 	}
 }

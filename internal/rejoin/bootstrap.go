@@ -24,7 +24,7 @@ func (m *Machine) needsInitialAnswer(member uint64) bool {
 // resolveBootstrap reports whether it has accepted the provisional disk. It discards one whose store has had an election.
 //
 // A vote or an acknowledgment leaves a durable term above InitialTerm on another voter. So if no voter had one
-// at some time after this Machine was created, the member has forgotten nothing, and needs no fence and no floor.
+// at some time after this Machine was created, the member has lost nothing, and needs no fence and no floor.
 func (m *Machine) resolveBootstrap(output *Output) bool {
 	if !slices.ContainsFunc(slices.Concat(m.bootstrapIDs, m.polled), m.needsInitialAnswer) {
 		m.isProvisional, m.phase = false, phaseCatchUp

@@ -3,7 +3,7 @@
 //
 // # Protocol
 //
-// A member that lost state may have forgotten votes and acknowledged entries. Epochs
+// A member that lost state may have lost votes and acknowledged entries. Epochs
 // replace the votes, and a floor replaces the entries. The epoch of a Raft term is its
 // high 32 bits. A member without an intact witness keeps its Raft ID and its log, stays
 // out of Raft, and polls the voters. Each step needs answers from a quorum: 3 of 3 or 4

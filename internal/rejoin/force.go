@@ -114,7 +114,7 @@ func (m *Machine) sendForce(output *Output) {
 }
 
 // receiveForce joins the new store as a founder. A founder has no votes or acknowledgments
-// to forget there, so it needs no quorum, only the floor.
+// to lose there, so it needs no quorum, only the floor.
 func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 	first := message.Disk
 	keepsLog := m.state.Store == message.Store && !m.isProvisional

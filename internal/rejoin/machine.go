@@ -46,7 +46,7 @@ type answer struct {
 //
 // Invariants across members, where an epoch is established once every later query finds it or a higher one:
 //   - A term's epoch is established, so a query bounds the terms in which a lost disk took part.
-//   - A reserved epoch is at most one above an established one, so a member that forgets a
+//   - A reserved epoch is at most one above an established one, so a member that loses a
 //     reservation reserves at least that epoch again during its own recovery.
 //   - Every entry that was committed with a member's acknowledgment is in any log at or above its floor.
 type Machine struct {
@@ -300,7 +300,8 @@ func (m *Machine) holdsOtherStore(disk Disk) bool {
 func (m *Machine) hasQuorum(isMet func(Disk) bool) bool {
 	for _, a := range m.answers[len(m.config.Voters):] {
 		// A learner's answer shows that it knows of no promotion. Its log does not bound the floor.
-		if a.disk.Last = (Position{}); a.remainingTicks == 0 || m.isUndamaged(a.disk) && !isMet(a.disk) {
+		a.disk.Last = (Position{})
+		if a.remainingTicks == 0 || m.isUndamaged(a.disk) && !isMet(a.disk) {
 			return false
 		}
 	}

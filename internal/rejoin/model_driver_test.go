@@ -208,7 +208,8 @@ func (m *model) tickMember(index uint8) []Envelope {
 
 // deliverMessage returns the receiver's answer, if any.
 func (m *model) deliverMessage(from, to uint8, message Message, sender announcement) []Envelope {
-	if m.deliverAnnouncement(to, sender); !m.isPeer(to, from) {
+	m.deliverAnnouncement(to, sender)
+	if !m.isPeer(to, from) {
 		return nil
 	}
 	if m.defect == ignoresDamage {

@@ -67,7 +67,8 @@ func (s *search) checkLiveness(m *model) {
 		if !s.isLive(m, connected) && (m.defect == noDefect || m.defect == keepsFirstFloor) {
 			m.reportViolation("no progress")
 		}
-		if m.world = start; m.violation != "" {
+		m.world = start
+		if m.violation != "" {
 			m.violation += fmt.Sprintf(" once faults stop, with %d members connected", bits.OnesCount8(connected))
 		}
 	}
@@ -215,7 +216,8 @@ func (s *search) runSchedule(seed uint64) {
 		totalWeight := 0.0
 		for _, candidate := range steps {
 			weight := weights[candidate.action] * speeds[candidate.member]
-			if totalWeight += weight; random.Float64()*totalWeight <= weight {
+			totalWeight += weight
+			if random.Float64()*totalWeight <= weight {
 				chosen = candidate
 			}
 		}

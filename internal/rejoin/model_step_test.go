@@ -268,7 +268,8 @@ func (m *model) delayMessage(s step) {
 
 func (m *model) replaceDisk(index uint8, disk dataDirectory, verdict Verdict) {
 	m.members[index].disk, m.members[index].isBad = disk, true
-	if m.budget.diskLosses--; m.budget.diskLosses == 0 {
+	m.budget.diskLosses--
+	if m.budget.diskLosses == 0 {
 		m.budget.backups = 0
 		for other := range m.members {
 			m.members[other].backup = dataDirectory{}

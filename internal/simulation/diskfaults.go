@@ -16,7 +16,8 @@ func (f *faultInjector) armDiskCrash() func() {
 		if isCounting = isCounting || operation.Kind == errorfs.OpCreate || operation.Kind == errorfs.OpRename; !isCounting {
 			return nil
 		}
-		if remainingCount--; remainingCount == -1 {
+		remainingCount--
+		if remainingCount == -1 {
 			f.logger.Info("crashing in a disk operation", "name", m.name, "operation", operation, "is_power_loss", isPowerLoss)
 			f.coverage["crash in a disk operation"]++
 			m.kill(isPowerLoss)
@@ -127,7 +128,8 @@ func (f *faultInjector) switchMajority() func() {
 	victim, backup, installationCount := voters[middle], voters[middle].disk.Clone(), voters[middle].installationCount
 	restartMinority := f.killMembers(voters[:middle], false)
 	return func() {
-		if restartMinority(); f.isStopped || victim.installationCount != installationCount || !f.reserveDamage(victim, damageHidden) {
+		restartMinority()
+		if f.isStopped || victim.installationCount != installationCount || !f.reserveDamage(victim, damageHidden) {
 			return
 		}
 		f.logger.Info("switched the majority", "victim", victim.name)

@@ -115,7 +115,8 @@ func (s *barrierState) resumeRecent(name string, call wire.Resumption) (uint64, 
 		if kind := s.findCall(ended, call); kind != 0 {
 			return ended.sequence - 1, kind
 		}
-		if searchedCount++; searchedCount == recentOutcomeCount {
+		searchedCount++
+		if searchedCount == recentOutcomeCount {
 			break
 		}
 	}

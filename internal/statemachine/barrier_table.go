@@ -111,7 +111,7 @@ func (t *barrierTable) captureState() barrierState {
 	return state
 }
 
-// reserveCapacity makes room to apply holds to target, by evicting other rounds that have no ranks.
+// reserveCapacity frees the capacity to apply holds to target, by evicting other rounds that have no ranks.
 func (t *barrierTable) reserveCapacity(target round, holds []wire.Hold) error {
 	for !t.hasCapacity(target, holds) {
 		oldest, _, isFound := t.emptyRounds.Min()

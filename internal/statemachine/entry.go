@@ -74,7 +74,8 @@ func splitCommand(batch []byte) (c command, rest []byte, ok bool) {
 		return command{}, nil, false
 	}
 	c.kind = commandKind(batch[0])
-	if c.tag, rest, ok = splitUvarint(batch[1:]); ok {
+	c.tag, rest, ok = splitUvarint(batch[1:])
+	if ok {
 		c.body, rest, ok = splitSized(rest)
 	}
 	return c, rest, ok

@@ -46,7 +46,8 @@ func (k *keyspace) applyOperations(operations []kv.Operation, version uint64) ([
 		if err == nil {
 			err = k.checkQuota(uint64(max(plan.growthBytes, 0)))
 		}
-		if k.ledger.endCommit(err == nil); err != nil {
+		k.ledger.endCommit(err == nil)
+		if err != nil {
 			return nil, err
 		}
 		sums = plan.sums

@@ -36,7 +36,8 @@ func (m *Machine) applyRenewal(tag uint64, body []byte) {
 	}
 	ttls := make([]time.Duration, len(renew.Leases))
 	for index, id := range renew.Leases {
-		if ttls[index] = wire.DeniedTTL; m.mayRenew(renew.GetUser(index), id) {
+		ttls[index] = wire.DeniedTTL
+		if m.mayRenew(renew.GetUser(index), id) {
 			ttls[index] = m.leases.renewLease(id, m.logTime)
 		}
 	}

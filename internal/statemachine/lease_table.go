@@ -196,7 +196,8 @@ func (t *leaseTable) findDue(now time.Duration) (id kv.LeaseID, key string, isFo
 			return 0, "", false
 		}
 		indexed := t.live[due.lease]
-		if indexed.indexedDeadline = max(t.slots.pages.getTime(indexed.slot), t.extendedAt) + indexed.ttl; indexed.indexedDeadline == due.deadline {
+		indexed.indexedDeadline = max(t.slots.pages.getTime(indexed.slot), t.extendedAt) + indexed.ttl
+		if indexed.indexedDeadline == due.deadline {
 			return due.lease, "", true
 		}
 		t.live[due.lease] = indexed
@@ -224,7 +225,8 @@ func (t *leaseTable) removeLease(id kv.LeaseID, keys []string) []string {
 	}
 	t.removeLeaseRecord(id)
 	for _, leased := range t.listLeasedKeys(id) {
-		if t.removeLeasedKey(leased); t.isAttached(leased) {
+		t.removeLeasedKey(leased)
+		if t.isAttached(leased) {
 			t.attachments.remove(leased.key)
 			keys = append(keys, leased.key)
 		}
@@ -254,7 +256,8 @@ func (t *leaseTable) removeLeasedKey(leased leasedKey) {
 func (t *leaseTable) attachKey(attached attachment) {
 	// So detached and attachments together never hold more keys than attachments may.
 	t.sweepDetached(1)
-	if t.attachments.insert(attached); attached.lease == 0 {
+	t.attachments.insert(attached)
+	if attached.lease == 0 {
 		return
 	}
 	if _, _, wasStale := t.leasedKeys.ReplaceOrInsert(leasedKey{attached.lease, attached.key}, struct{}{}); !wasStale {
@@ -264,7 +267,8 @@ func (t *leaseTable) attachKey(attached attachment) {
 
 func (t *leaseTable) detachKey(key string) {
 	if old, isAttached := t.attachments.findAttachment(key); isAttached {
-		if t.attachments.remove(key); old.lease != 0 {
+		t.attachments.remove(key)
+		if old.lease != 0 {
 			t.removeLeasedKey(leasedKey{old.lease, key})
 		}
 	}

@@ -37,7 +37,8 @@ func checkLevel(level uint64) error {
 
 func (m *Machine) applyLevel(body []byte) {
 	level, _, _ := splitUvarint(body)
-	if m.err = checkLevel(level); m.err == nil && FeatureLevel(level) > m.level {
+	m.err = checkLevel(level)
+	if m.err == nil && FeatureLevel(level) > m.level {
 		if m.level < LevelIsolation {
 			m.deletions.horizon = m.version
 		}

@@ -207,7 +207,8 @@ func drawScenario(t *rapid.T, quotaBytes uint64) *scenario {
 		s.model.advanceTime(elapsed)
 		var batch []byte
 		for range rapid.IntRange(0, 6).Draw(t, "command count") {
-			if tag++; rapid.Bool().Draw(t, "is commit") {
+			tag++
+			if rapid.Bool().Draw(t, "is commit") {
 				batch = AppendCommit(batch, tag, s.drawCommit(t, tag))
 			} else {
 				batch = AppendArrival(batch, tag, s.drawArrival(t, tag))

@@ -49,8 +49,8 @@ func (l *quotaLedger) setPolicy(policy *kv.Policy, removed []kv.Quota) {
 
 func (l *quotaLedger) isExact(usage *quotaUsage) bool { return usage.isExact && usage.epoch == l.epoch }
 
-// hasRoom reports whether the bound leaves room for addedBytes.
-func (u *quotaUsage) hasRoom(addedBytes int64) bool {
+// fitsQuota reports whether boundBytes plus addedBytes is within the quota.
+func (u *quotaUsage) fitsQuota(addedBytes int64) bool {
 	return addedBytes <= 0 || uint64(u.boundBytes+addedBytes) <= u.quota.Bytes
 }
 
@@ -69,7 +69,7 @@ func (l *quotaLedger) addGrowth(key string, growthBytes int64) {
 	}
 }
 
-// endCommit forgets the growth of the current commit, after adding it to the bounds if isApplied.
+// endCommit resets the growth of the current commit, after adding it to the bounds if isApplied.
 func (l *quotaLedger) endCommit(isApplied bool) {
 	for _, usage := range l.touched {
 		if isApplied {
@@ -93,7 +93,7 @@ func (l *quotaLedger) tryBlindWrites(operations []kv.Operation) bool {
 		}
 	}
 	needsPlan := slices.ContainsFunc(l.touched, func(usage *quotaUsage) bool {
-		return !usage.hasRoom(usage.growthBytes) || l.isExact(usage) && !usage.hasRoom(minBlindHeadroomBytes)
+		return !usage.fitsQuota(usage.growthBytes) || l.isExact(usage) && !usage.fitsQuota(minBlindHeadroomBytes)
 	})
 	if !needsPlan {
 		for _, usage := range l.touched {
@@ -108,10 +108,10 @@ func (l *quotaLedger) tryBlindWrites(operations []kv.Operation) bool {
 func (l *quotaLedger) checkGrowth(editor *tree.Editor) error {
 	for _, usage := range l.touched {
 		quota := usage.quota
-		if !usage.hasRoom(usage.growthBytes) && !l.isExact(usage) {
+		if !usage.fitsQuota(usage.growthBytes) && !l.isExact(usage) {
 			usage.boundBytes, usage.isExact, usage.epoch = int64(editor.MeasurePrefix(quota.Prefix)), true, l.epoch
 		}
-		if !usage.hasRoom(usage.growthBytes) {
+		if !usage.fitsQuota(usage.growthBytes) {
 			return kv.Errorf(kv.CodeQuotaExceeded, "the commit adds %d bytes to the %d of prefix %.128q, and its quota is %d",
 				usage.growthBytes, usage.boundBytes, quota.Prefix, quota.Bytes)
 		}

@@ -43,9 +43,9 @@ func (s *Store) Sync() error {
 	return s.appendToCurrentLog(frameState{HardState: s.hardState}, nil)
 }
 
-// SetIdentity makes identity and update durable atomically. A nil update keeps the hard state.
-func (s *Store) SetIdentity(identity Identity, update *raftpb.HardState) error {
-	state := frameState{HardState: s.hardState.applyUpdate(update), HasIdentity: true, Identity: identity}
+// SetIdentity makes identity durable.
+func (s *Store) SetIdentity(identity Identity) error {
+	state := frameState{HardState: s.hardState, HasIdentity: true, Identity: identity}
 	return s.appendToCurrentLog(state, nil)
 }
 

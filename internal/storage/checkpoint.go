@@ -108,7 +108,8 @@ func (r *CheckpointReader) Next() ([]byte, error) {
 		expected := &r.unread[0]
 		if r.stream == nil {
 			var err error
-			if r.file, r.stream, err = r.store.directory.openStream(expected); err != nil {
+			r.file, r.stream, err = r.store.directory.openStream(expected)
+			if err != nil {
 				return nil, err
 			}
 		}

@@ -9,26 +9,23 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// pacedFile syncs every write, so that unwritten pages never accumulate ahead of a log sync.
+// syncedFile syncs every write, so that unwritten pages never accumulate ahead of a log sync.
 // It then evicts them, so that a checkpoint reuses a few pages and causes no memory pressure.
-type pacedFile struct {
+type syncedFile struct {
 	file vfs.File
 	size int64
-	pace func(byteCount int) error
 }
 
 // Write implements io.Writer.
-func (f *pacedFile) Write(content []byte) (int, error) {
+func (f *syncedFile) Write(content []byte) (int, error) {
 	if err := writeAndSync(f.file, content, f.size); err != nil {
 		return 0, err
 	}
 	if descriptor := f.file.Fd(); descriptor != vfs.InvalidFd {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // Advice may be refused.
 	}
-	if f.size += int64(len(content)); f.pace == nil {
-		return len(content), nil
-	}
-	return len(content), f.pace(len(content))
+	f.size += int64(len(content))
+	return len(content), nil
 }
 
 // CheckpointWriter writes a checkpoint, which has no effect until CommitCheckpoint
@@ -38,7 +35,7 @@ type CheckpointWriter struct {
 	store        *Store
 	info         CheckpointInfo
 	stream       *StreamWriter // of the last file of result
-	output       pacedFile     // its file is nil unless stream is open
+	output       syncedFile    // its file is nil unless stream is open
 	result       checkpoint
 	createdNames []string
 	sharedFiles  []checkpointFile // the files of result that an earlier checkpoint wrote
@@ -48,14 +45,10 @@ type CheckpointWriter struct {
 	isReleased   bool // deleted, or owned by the store
 }
 
-// NewCheckpoint starts a checkpoint. If pace is not nil, it is called after each
-// synced step with the step's size; it may sleep, and its error cancels the checkpoint.
-func (s *Store) NewCheckpoint(info CheckpointInfo, pace func(byteCount int) error) (*CheckpointWriter, error) {
+// NewCheckpoint starts a checkpoint.
+func (s *Store) NewCheckpoint(info CheckpointInfo) (*CheckpointWriter, error) {
 	s.mutex.Lock()
-	w := &CheckpointWriter{
-		store: s, info: info, output: pacedFile{pace: pace},
-		result: checkpoint{Info: newInfoRecord(info)}, installCount: s.installCount,
-	}
+	w := &CheckpointWriter{store: s, info: info, result: checkpoint{Info: newInfoRecord(info)}, installCount: s.installCount}
 	failure := s.failure
 	s.mutex.Unlock()
 	if failure != nil {

@@ -119,7 +119,7 @@ func TestSyncErrorIsSticky(t *testing.T) {
 		return nil
 	}))
 	isFull = true
-	_, err := s.NewCheckpoint(newInfo(1, 1), nil)
+	_, err := s.NewCheckpoint(newInfo(1, 1))
 	requireError(t, err, syscall.ENOSPC)
 	requireError(t, s.PrepareSegment(), syscall.ENOSPC)
 	isFull = false

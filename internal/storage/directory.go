@@ -197,7 +197,8 @@ func isMissingData(err error) bool {
 // closeOnce closes *file, if it is not nil, and sets it to nil.
 func closeOnce(file *vfs.File) error {
 	closed := *file
-	if *file = nil; closed == nil {
+	*file = nil
+	if closed == nil {
 		return nil
 	}
 	return closed.Close()

@@ -76,7 +76,8 @@ type frameState struct {
 func (f *frameState) Code(c *wire.Codec) {
 	f.HardState.Code(c)
 	c.Int64(&f.NextSegmentBytes)
-	if c.Bool(&f.HasIdentity); f.HasIdentity {
+	c.Bool(&f.HasIdentity)
+	if f.HasIdentity {
 		f.Identity.Code(c)
 	}
 }

@@ -139,7 +139,7 @@ func (l *raftLog) describeCorruption(reason string) error {
 	return newCorruptionError("file %q, offset %d: %s", l.tail.getFileName(), l.tailOffset, reason)
 }
 
-// dropPrefix forgets the entries and segments that m excludes, and returns those segments.
+// dropPrefix removes the entries and segments that m excludes, and returns those segments.
 func (l *raftLog) dropPrefix(m *manifest) []segment {
 	l.locations = l.locations[m.BaseIndex-l.baseIndex:]
 	l.baseIndex, l.baseTerm = m.BaseIndex, m.BaseTerm

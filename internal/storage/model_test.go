@@ -56,10 +56,12 @@ func (m model) String() string {
 func readModel(s *Store) (m model, err error) {
 	m = model{identity: s.Identity(), baseIndex: s.FirstIndex() - 1, checkpointIndex: s.Checkpoint().Metadata.GetIndex()}
 	m.hardState = m.hardState.applyUpdate(s.HardState())
-	if m.baseTerm, err = s.Term(m.baseIndex); err != nil {
+	m.baseTerm, err = s.Term(m.baseIndex)
+	if err != nil {
 		return m, err
 	}
-	if m.entries, err = s.Entries(s.FirstIndex(), s.LastIndex()+1, math.MaxUint64); err != nil {
+	m.entries, err = s.Entries(s.FirstIndex(), s.LastIndex()+1, math.MaxUint64)
+	if err != nil {
 		return m, err
 	}
 	reader, err := s.OpenCheckpoint()
@@ -166,7 +168,7 @@ func createStore(t testing.TB, options Options) (*Store, model) {
 
 // useCheckpoint writes a checkpoint file and passes its finished writer to use.
 func useCheckpoint(s *Store, info CheckpointInfo, records [][]byte, use func(*CheckpointWriter) error) error {
-	w, err := s.NewCheckpoint(info, nil)
+	w, err := s.NewCheckpoint(info)
 	if err != nil {
 		return err
 	}
@@ -240,7 +242,7 @@ func (w workload) generateStep(m model) step {
 	case choice < 15:
 		m.identity.Epoch, m.identity.Extra = m.identity.Epoch+1, w.generateBytes(20)
 		m.hardState.Commit = m.pendingCommit
-		return step{"set identity", m, func(s *Store) error { return s.SetIdentity(m.identity, nil) }}
+		return step{"set identity", m, func(s *Store) error { return s.SetIdentity(m.identity) }}
 	case choice < 16:
 		return step{"prepare segment", m, (*Store).PrepareSegment}
 	case choice < 19:

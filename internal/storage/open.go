@@ -129,7 +129,7 @@ func (s *Store) writeSeedCheckpoint(seed Seed) (checkpoint, error) {
 	if seed.Export == nil {
 		return checkpoint{}, nil
 	}
-	w, err := s.NewCheckpoint(seed.Checkpoint, nil)
+	w, err := s.NewCheckpoint(seed.Checkpoint)
 	if err != nil {
 		return checkpoint{}, err
 	}

@@ -97,7 +97,8 @@ func (s *Store) locateEntries(low, high, maxBytes uint64) (*raftLog, []entryLoca
 	var totalBytes uint64
 	for index := low; index < high; index++ {
 		location := s.log.getLocation(index)
-		if totalBytes += uint64(location.size); totalBytes > maxBytes && index > low {
+		totalBytes += uint64(location.size)
+		if totalBytes > maxBytes && index > low {
 			break
 		}
 		locations = append(locations, location)

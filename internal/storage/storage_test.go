@@ -2,7 +2,6 @@ package storage
 
 import (
 	"bytes"
-	"context"
 	"errors"
 	"fmt"
 	"slices"
@@ -156,7 +155,7 @@ func TestCommitCheckpointRefusals(t *testing.T) {
 			t.Fatalf("checkpoint %v is not in the log, but was accepted", info.Metadata)
 		}
 	}
-	unfinished, err := s.NewCheckpoint(newInfo(2, 1), nil)
+	unfinished, err := s.NewCheckpoint(newInfo(2, 1))
 	requireNoError(t, err)
 	if s.CommitCheckpoint(unfinished, 0) == nil || s.Install(Installation{Checkpoint: unfinished}) == nil {
 		t.Fatal("an unfinished checkpoint was accepted")
@@ -170,20 +169,13 @@ func TestCommitCheckpointRefusals(t *testing.T) {
 	requireError(t, s.CommitCheckpoint(unfinished, 0), ErrStaleCheckpoint)
 }
 
-func TestPaceErrorCancelsCheckpoint(t *testing.T) {
+func TestAbortDeletesCheckpointFiles(t *testing.T) {
 	options := newOptions(vfs.NewMem(), vfs.NewMem())
 	s, _ := createStore(t, options)
-	expectedNames, pacedBytes := listFiles(t, options), 0
-	w, err := s.NewCheckpoint(newInfo(1, 1), func(byteCount int) error {
-		if pacedBytes += byteCount; pacedBytes > 2*syncStepBytes {
-			return context.Canceled
-		}
-		return nil
-	})
+	expectedNames := listFiles(t, options)
+	w, err := s.NewCheckpoint(newInfo(1, 1))
 	requireNoError(t, err)
 	requireNoError(t, w.Add(make([]byte, syncStepBytes)))
-	requireError(t, w.Add(make([]byte, syncStepBytes)), context.Canceled)
-	requireError(t, w.Finish(), context.Canceled)
 	w.Abort()
 	if names := listFiles(t, options); !slices.Equal(names, expectedNames) {
 		t.Fatalf("files are %q, expected %q", names, expectedNames)

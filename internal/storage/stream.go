@@ -156,7 +156,8 @@ func NewStreamReader(input io.Reader) (*StreamReader, error) {
 // valid only until the next call.
 func (r *StreamReader) Next() (record []byte, err error) {
 	if r.failure == nil && len(r.records) == 0 {
-		if r.records, r.failure = r.readBlock(); r.failure == nil && len(r.records) == 0 {
+		r.records, r.failure = r.readBlock()
+		if r.failure == nil && len(r.records) == 0 {
 			r.failure = io.EOF
 		}
 	}
@@ -180,7 +181,8 @@ func (r *StreamReader) readBlock() ([]byte, error) {
 	if err := r.readFull(payload); err != nil {
 		return nil, err
 	}
-	if r.checksum = xxh3.HashSeed(payload, r.checksum); r.checksum != binary.LittleEndian.Uint64(header[lengthBytes:]) {
+	r.checksum = xxh3.HashSeed(payload, r.checksum)
+	if r.checksum != binary.LittleEndian.Uint64(header[lengthBytes:]) {
 		return nil, newCorruptionError("checkpoint block %d has an invalid checksum", r.blockCount)
 	}
 	r.blockCount++

@@ -97,11 +97,11 @@ func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
 	case member.IsVoter && request.IsLearner:
 		return "", newChangeRefusal("member %q is a voter: remove it, and add it again as a learner with an empty data directory", member.Name)
 	case member.IsVoter:
-		return s.awaitDurableCommit(), nil
+		return s.pollDurableCommit(), nil
 	case !s.isCaughtUp(member):
 		return fmt.Sprintf("the learner at %s to start and catch up (%s)", address, s.describeLag(member)), nil
 	case request.IsLearner:
-		return s.awaitDurableCommit(), nil
+		return s.pollDurableCommit(), nil
 	}
 	member.IsVoter = true
 	return s.startChange(raftpb.ConfChangeAddNode, member, s.Members.PutMember(member))
@@ -126,7 +126,7 @@ func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
 func (s *changeStep) removeMember(request admin.RemoveRequest) (string, error) {
 	member := s.Members.FindName(request.Name)
 	if member.RaftID == 0 {
-		return s.awaitDurableCommit(), nil
+		return s.pollDurableCommit(), nil
 	} else if member.IsVoter && s.Members.CountVoters() == 1 {
 		return "", newChangeRefusal("member %q is the last voter, and cannot be removed", member.Name)
 	}
@@ -169,9 +169,9 @@ func (s *changeStep) checkMajority(members membership.Set, label string) error {
 	return nil
 }
 
-// awaitDurableCommit returns "" once an entry after the last change is applied. The members
+// pollDurableCommit returns "" once an entry after the last change is applied. The members
 // that wrote that entry also wrote the commit index, so they need no removed member after a restart.
-func (s *changeStep) awaitDurableCommit() (waiting string) {
+func (s *changeStep) pollDurableCommit() (waiting string) {
 	if s.applied.Index > s.Members.Position.Index {
 		return ""
 	}

@@ -114,7 +114,8 @@ func (s *restoration) executeStep(step admin.RestoreStep) (err error) {
 			err = s.importer.Add(step.Records[index])
 		}
 	case admin.RestoreVerify:
-		if s.machine, err = s.importer.Finish(); err == nil {
+		s.machine, err = s.importer.Finish()
+		if err == nil {
 			s.machine.StartRestoredStore(s.store)
 		}
 	case admin.RestoreCommit:

@@ -66,6 +66,7 @@ type State struct {
 	err error
 }
 
+// GetDigest returns the digest of Snapshot.
 func (s *State) GetDigest() IndexedDigest {
 	return IndexedDigest{Index: s.Snapshot.Index, Digest: s.Snapshot.Digest}
 }
@@ -77,6 +78,7 @@ type Captured struct {
 	Members     membership.Set
 }
 
+// DescribeCheckpoint returns the header of a checkpoint of s.
 func (s Captured) DescribeCheckpoint() storage.CheckpointInfo {
 	return storage.CheckpointInfo{
 		Metadata: &raftpb.SnapshotMetadata{Index: new(s.Index), Term: new(s.Term), ConfState: s.Members.BuildConfState()},
@@ -91,6 +93,7 @@ const (
 	maxDigestSamples     = 256
 )
 
+// IndexedDigest is the digest of the state after the entry at Index.
 type IndexedDigest struct {
 	Index  uint64
 	Digest [32]byte
@@ -109,11 +112,13 @@ func (a *Applier) Subscribe(observer Observer) { a.observers = append(a.observer
 // GetMachine is safe from any goroutine. Callers may use only the machine's concurrent methods.
 func (a *Applier) GetMachine() *statemachine.Machine { return a.sharedMachine.Load() }
 
+// Replace discards the current state for state, without telling the observers.
 func (a *Applier) Replace(state Replicated) {
 	a.Replicated, a.samples = state, nil
 	a.sharedMachine.Store(state.Machine)
 }
 
+// DescribeState returns the state as of the last update. No build may be running.
 func (a *Applier) DescribeState() State { return a.describeBuild(a.describeExecution()) }
 
 func (a *Applier) describeExecution() State {

@@ -3,9 +3,14 @@ package apply
 import (
 	"slices"
 	"testing"
+	"time"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/member/base"
 )
 
 func TestUnappliedLogStopsAtUnsafeEntries(t *testing.T) {
@@ -39,5 +44,29 @@ func TestUnappliedLogStopsAtUnsafeEntries(t *testing.T) {
 		if !slices.Equal(indexes, test.expected) {
 			t.Errorf("%s: took indexes %v, expected %v", name, indexes, test.expected)
 		}
+	}
+}
+
+func TestPipelineFinishesJobsInOrderAndSamplesDigests(t *testing.T) {
+	const entriesPerJob = 200
+	world := simulated.NewWorld(1)
+	pipeline := &Pipeline{Env: &base.Env{Loop: world.NewProcess(event.Peer{}).NewLoop()}, Applier: NewApplier(nil), OnExecuted: func() {}}
+	pipeline.CreateWorkers()
+	var finishedIndexes []uint64
+	for job := range uint64(3) {
+		var entries []*raftpb.Entry
+		for offset := range uint64(entriesPerJob) {
+			entries = append(entries, &raftpb.Entry{Index: new(job*entriesPerJob + offset + 1)})
+		}
+		pipeline.applyEntries(entries, func() {
+			finishedIndexes = append(finishedIndexes, min((job+1)*entriesPerJob, pipeline.Applied.Snapshot.Index))
+		})
+	}
+	world.Run(time.Second)
+	if !slices.Equal(finishedIndexes, []uint64{200, 400, 600}) {
+		t.Errorf("jobs finished with the published indexes %v, expected 200, 400 and 600", finishedIndexes)
+	}
+	if count := len(pipeline.Applied.Samples); count != 600/DigestSampleInterval {
+		t.Errorf("there are %d digest samples, expected %d", count, 600/DigestSampleInterval)
 	}
 }

@@ -158,6 +158,7 @@ func (a *Applier) loadCheckpoint(store *storage.Store) (err error) {
 	return nil
 }
 
+// FinishImport returns the state of the checkpoint whose records importer has.
 func FinishImport(importer *statemachine.Importer, info storage.CheckpointInfo, members membership.Set) (Replicated, error) {
 	machine, err := importer.Finish()
 	return Replicated{Machine: machine, Index: info.Metadata.GetIndex(), Term: info.Metadata.GetTerm(), Members: members}, err

@@ -24,6 +24,7 @@ type UnappliedLog struct {
 	takenIndex uint64
 }
 
+// ObserveReady takes the changes of the node's log.
 func (u *UnappliedLog) ObserveReady(ready *raft.Ready) {
 	if !raft.IsEmptySnap(ready.Snapshot) {
 		u.Entries = nil

@@ -40,7 +40,7 @@ type Peer struct {
 	IsLearner bool
 }
 
-// Config configures a Replica.
+// Config configures a member.
 type Config struct {
 	Name string
 	// Members lists the members in the cluster file, this one included. Bootstrap makes them the
@@ -60,7 +60,7 @@ type Config struct {
 	Random *rand.Rand
 	// Logger defaults to slog.Default().
 	Logger *slog.Logger
-	// OnFatal is called once, on the loop, after the Replica has stopped serving for good.
+	// OnFatal is called once, on the loop, after the member has stopped serving permanently.
 	OnFatal func(error)
 	// GetExpiry, if set, describes the member's credentials for its status.
 	GetExpiry func() kv.Expiry
@@ -108,6 +108,7 @@ func (c *Config) FindPeer(name string) Peer {
 	return Peer{}
 }
 
+// BuildStorageOptions locates the data directory and the witness.
 func (c *Config) BuildStorageOptions() storage.Options {
 	options := storage.Options{
 		FS: c.FS, Directory: c.DataDirectory,
@@ -119,6 +120,7 @@ func (c *Config) BuildStorageOptions() storage.Options {
 	return options
 }
 
+// GetElectionTimeout returns ElectionTicks as a duration.
 func (c *Config) GetElectionTimeout() time.Duration { return ElectionTicks * c.TickInterval }
 
 // GetChunkBytes is the size of one step of writing or transferring a checkpoint.

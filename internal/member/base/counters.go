@@ -8,9 +8,6 @@ import (
 
 // Counters holds totals since the process started.
 type Counters struct {
-	// The frontends add to these.
-	FetchedNodes, FetchRequests, ReadKeys atomic.Uint64
-
 	// Elections counts the elections that this member won.
 	Elections                                          atomic.Uint64
 	ProposedEntries, ProposedChanges, LogSyncs         atomic.Uint64
@@ -23,14 +20,18 @@ type Counters struct {
 	// WithdrawnCommits counts the large commits that were dropped because their callers had given up.
 	WithdrawnCommits atomic.Uint64
 
-	// The remaining fields belong to the member's loop.
+	// These belong to the member's loop.
 	LogSyncDurations histogram.Histogram
 	StageDurations   StageDurations
-	LeaderChanges    [LeaderChangeReasonCount]uint64
 	// LossCount increases whenever a proposal may have been lost without being refused.
-	LossCount uint64
+	LossCount     uint64
+	LeaderChanges [LeaderChangeReasonCount]uint64
+
+	// The frontends add to these on every read. They come last, so that they share no cache line with what the loop uses.
+	FetchedNodes, FetchRequests, ReadKeys atomic.Uint64
 }
 
+// Collect returns the atomic counters, by their names in kv.MemberStatus.
 func (c *Counters) Collect() map[string]uint64 {
 	return map[string]uint64{
 		"fetched_nodes":         c.FetchedNodes.Load(),

@@ -34,8 +34,10 @@ var (
 	ErrBacklog  = kv.Errorf(kv.CodeOverloaded, "the commit backlog has reached its limit of %d bytes", MaxBacklogBytes)
 )
 
+// Phase is a stage of the member's lifecycle. It only increases.
 type Phase uint8
 
+// The phases.
 const (
 	PhaseOpened      Phase = iota
 	PhaseRunning           // after Start
@@ -49,13 +51,13 @@ type Env struct {
 	Config           Config
 	Loop             event.Loop
 	Logger           *slog.Logger
-	Counters         Counters
 	Phase            Phase
 	TickCount        int
 	DiskWorker       event.Worker // log appends
 	BackgroundWorker event.Worker // checkpoints, transfers and log reads
 	// Suspend reports a disk error, after which Raft restarts. Halt reports an error that stops the member permanently.
 	Suspend, Halt func(error)
+	Counters      Counters
 }
 
 // IsRecent reports whether contactTime is at most maxAge old.
@@ -82,6 +84,7 @@ func (i *Instance) RunBackground(work, done func()) {
 	})
 }
 
+// MeasureEntries approximates the memory of entries.
 func MeasureEntries(entries []*raftpb.Entry) int {
 	byteCount := 0
 	for _, entry := range entries {

@@ -50,6 +50,7 @@ func (e *Cursor) VisitChunk(maxBytes int, visit func(record []byte) error) (isLa
 	return false, nil
 }
 
+// Close ends the export's coroutine.
 func (e *Cursor) Close() {
 	if e.stop != nil {
 		e.stop()

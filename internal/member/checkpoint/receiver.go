@@ -73,6 +73,7 @@ func (r *Receiver) Start(inbound *peernet.Inbound, body []byte, raftID, term uin
 	return nil
 }
 
+// HandleChunk handles the body of a FrameChunk.
 func (r *Receiver) HandleChunk(inbound *peernet.Inbound, body []byte) error {
 	received := r.Current
 	if received == nil || received.inbound != inbound || received.hasLastChunk || received.queuedCount >= transferWindow {
@@ -112,7 +113,8 @@ func (r *Reception) acknowledgeChunk() { r.inbound.Conn.Send([]byte{byte(peernet
 
 func (r *Reception) writeChunk(store *storage.Store, chunk chunkMessage) (err error) {
 	if r.writer == nil {
-		if r.writer, err = store.NewCheckpoint(r.info, nil); err != nil {
+		r.writer, err = store.NewCheckpoint(r.info)
+		if err != nil {
 			return err
 		}
 	}
@@ -124,7 +126,8 @@ func (r *Reception) writeChunk(store *storage.Store, chunk chunkMessage) (err er
 	if !chunk.isLast {
 		return nil
 	}
-	if r.imported, err = apply.FinishImport(r.importer, r.info, r.members); err != nil {
+	r.imported, err = apply.FinishImport(r.importer, r.info, r.members)
+	if err != nil {
 		return err
 	}
 	return r.writer.Finish()

@@ -61,6 +61,7 @@ func (s *Sender) GetTransfer(peer *peernet.Peer) *Transfer { return s.transfers[
 // IsActive reports whether t, which may be nil, is in progress.
 func (t *Transfer) IsActive() bool { return t != nil && !t.hasFailed }
 
+// StartTransfer takes Raft's MsgSnap, and replaces any earlier transfer to peer.
 func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
 	s.EndTransfer(peer)
 	t := s.transfers.Get(peer)
@@ -125,6 +126,7 @@ func (s *Sender) continueTransfer(t *Transfer) {
 	})
 }
 
+// Tick pings the receivers, and reports the failures that are due.
 func (s *Sender) Tick() {
 	for _, peer := range s.Network.Peers {
 		switch t := s.transfers[peer]; {
@@ -138,6 +140,7 @@ func (s *Sender) Tick() {
 	}
 }
 
+// EndTransfer closes the transfer to peer, if there is one, without a Report.
 func (s *Sender) EndTransfer(peer *peernet.Peer) {
 	if t := s.transfers[peer]; t != nil {
 		delete(s.transfers, peer)
@@ -146,6 +149,7 @@ func (s *Sender) EndTransfer(peer *peernet.Peer) {
 	}
 }
 
+// AbortTransfers is EndTransfer for every peer.
 func (s *Sender) AbortTransfers() {
 	for _, peer := range s.Network.Peers {
 		s.EndTransfer(peer)

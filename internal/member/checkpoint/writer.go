@@ -4,7 +4,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"time"
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/apply"
@@ -59,7 +58,8 @@ type writeJob struct {
 
 func (j *writeJob) writeChunk(store *storage.Store, maxBytes int) (isLast bool, err error) {
 	if j.writer == nil {
-		if j.writer, err = store.NewCheckpoint(j.info, nil); err != nil {
+		j.writer, err = store.NewCheckpoint(j.info)
+		if err != nil {
 			return false, err
 		}
 	}
@@ -140,8 +140,7 @@ func (w *Writer) continueCheckpoint() {
 		case w.Store.LogBytes() >= 3*w.computeThreshold(): // The log has grown too far for pacing.
 			w.continueCheckpoint()
 		default:
-			bytesPerSecond := max(w.Config.CheckpointBytesPerSecond, w.changedBytes/maxCheckpointSeconds)
-			interval := time.Duration(chunkBytes) * time.Second / time.Duration(bytesPerSecond)
+			interval := ComputeInterval(&w.Config, chunkBytes, w.changedBytes)
 			w.timer.Reset(max(startTime+interval-w.Loop.Now(), 0))
 		}
 	})

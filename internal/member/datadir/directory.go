@@ -61,7 +61,7 @@ func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error
 		err = recordRollback(config, store)
 	} else {
 		// This write shows that a disk that was full has space again.
-		err = store.SetIdentity(stored, nil)
+		err = store.SetIdentity(stored)
 	}
 	if err != nil {
 		return opened, err
@@ -72,7 +72,8 @@ func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error
 	} else if store.WasRolledBack() {
 		opened.Verdict, opened.RecoveryReason = rejoin.VerdictRolledBack, "its data directory does not match its witness"
 	}
-	if opened.Disk, err = Describe(store); err == nil {
+	opened.Disk, err = Describe(store)
+	if err == nil {
 		opened.Applied, err = d.Pipeline.Applier.ReplayLog(store)
 	}
 	return opened, err

@@ -71,7 +71,7 @@ func recordRollback(config *base.Config, store *storage.Store) error {
 		return err
 	}
 	disk.IsDamaged = true
-	if err := store.SetIdentity(buildIdentity(config, disk.State, store.Identity().RaftID), nil); err != nil {
+	if err := store.SetIdentity(buildIdentity(config, disk.State, store.Identity().RaftID)); err != nil {
 		return err
 	}
 	return store.RemoveWitness()
@@ -95,7 +95,7 @@ func persistOutput(config *base.Config, store *storage.Store, output rejoin.Outp
 			err = store.RemoveWitness()
 		}
 		if err == nil {
-			err = store.SetIdentity(buildIdentity(config, *output.Save, raftID), nil)
+			err = store.SetIdentity(buildIdentity(config, *output.Save, raftID))
 		}
 	}
 	if err == nil && output.Term != 0 {
@@ -120,6 +120,7 @@ func NewDivergenceError(config *base.Config, difference string) error {
 		"and otherwise start this member with an empty data directory", difference, config.DataDirectory)
 }
 
+// CreateDivergenceMarker durably makes CheckDivergenceMarker fail.
 func CreateDivergenceMarker(config *base.Config) error {
 	marker, err := config.FS.Create(config.FS.PathJoin(config.DataDirectory, divergenceMarkerName), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -132,6 +133,7 @@ func CreateDivergenceMarker(config *base.Config) error {
 	return errors.Join(err, marker.Close())
 }
 
+// CheckDivergenceMarker returns an error if the data directory has the marker.
 func CheckDivergenceMarker(config *base.Config) error {
 	path := config.FS.PathJoin(config.DataDirectory, divergenceMarkerName)
 	if _, err := config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {

@@ -20,6 +20,7 @@ const (
 	NewestFormat  = 2
 )
 
+// Member is one element of a Set.
 type Member struct {
 	Name    string
 	RaftID  uint64
@@ -76,8 +77,10 @@ func (m *Set) Code(c *wire.Codec) {
 	}
 }
 
+// Encode returns m in the oldest format that can hold it.
 func (m Set) Encode() []byte { return new(wire.Codec).Append(nil, &m) }
 
+// Decode is the inverse of Encode. It refuses a Set without voters.
 func Decode(data []byte) (m Set, err error) {
 	isKnownFormat := len(data) > 0 && (data[0] == initialFormat || data[0] == NewestFormat)
 	if !isKnownFormat || new(wire.Codec).Parse(data, &m) != nil || m.CountVoters() == 0 {
@@ -90,6 +93,7 @@ func Decode(data []byte) (m Set, err error) {
 	return m, nil
 }
 
+// IsChange reports whether entry changes the membership.
 func IsChange(entry *raftpb.Entry) bool { return entry.GetType() == raftpb.EntryConfChange }
 
 // DecodeChange returns the change in entry, and the membership that it creates.
@@ -127,6 +131,7 @@ func (m Set) FindName(name string) Member {
 	return m.FindMember(func(member Member) bool { return member.Name == name })
 }
 
+// FindMember returns the first member that satisfies isMatch, or the zero value.
 func (m Set) FindMember(isMatch func(Member) bool) Member {
 	if index := slices.IndexFunc(m.List, isMatch); index >= 0 {
 		return m.List[index]
@@ -143,10 +148,13 @@ func (m Set) listIDs(isVoter bool) (raftIDs []uint64) {
 	return raftIDs
 }
 
+// ListVoters returns the Raft IDs of the voters.
 func (m Set) ListVoters() []uint64 { return m.listIDs(true) }
 
+// ListLearners returns the Raft IDs of the learners.
 func (m Set) ListLearners() []uint64 { return m.listIDs(false) }
 
+// ListNames returns the name of each of raftIDs.
 func (m Set) ListNames(raftIDs []uint64) (names []string) {
 	for _, raftID := range raftIDs {
 		names = append(names, m.FindID(raftID).Name)
@@ -154,6 +162,7 @@ func (m Set) ListNames(raftIDs []uint64) (names []string) {
 	return names
 }
 
+// CountVoters returns len(ListVoters()) without allocating.
 func (m Set) CountVoters() (count int) {
 	for _, member := range m.List {
 		if member.IsVoter {
@@ -166,6 +175,7 @@ func (m Set) CountVoters() (count int) {
 // CountQuorum returns the size of a majority of the voters.
 func (m Set) CountQuorum() int { return m.CountVoters()/2 + 1 }
 
+// BuildConfState returns m in Raft's form.
 func (m Set) BuildConfState() *raftpb.ConfState {
 	return &raftpb.ConfState{Voters: m.ListVoters(), Learners: m.ListLearners(), AutoLeave: new(false)}
 }

@@ -19,6 +19,7 @@ import (
 // FrameType byte and the message's fields.
 const ProtocolVersion = 2
 
+// FrameType is the first byte of a frame.
 type FrameType uint8
 
 // The values are part of the wire format. Only FramePong and FrameChunkReply travel from acceptor to dialer.
@@ -50,11 +51,13 @@ const (
 	FrameWithdraw      // withdrawMessage
 )
 
+// NewFrameError returns the error for a frame that its connection must not carry.
 func NewFrameError(kind FrameType) error { return fmt.Errorf("unexpected frame type %d", kind) }
 
 // Channel is the purpose of a connection. Each has its own, so heartbeats never queue behind bulk data.
 type Channel uint8
 
+// The values are part of the wire format.
 const (
 	ChannelControl  Channel = iota // heartbeats, votes, acknowledgments, status
 	ChannelBulk                    // log entries and forwarded batches

@@ -73,6 +73,7 @@ func (l *Link) Close() {
 	}
 }
 
+// Tick redials, pings, or detects a ping timeout.
 func (l *Link) Tick() {
 	l.idleTicks++
 	switch {

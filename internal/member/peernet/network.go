@@ -20,6 +20,7 @@ type View struct {
 	Self Identity
 }
 
+// IsMember reports whether Set includes this member under its current Raft ID.
 func (v *View) IsMember() bool { return v.FindID(v.Self.RaftID).Name == v.Name }
 
 // IsRemoved reports whether the data directory belongs to a former member.
@@ -67,6 +68,7 @@ type Peer struct {
 	Inbound [channelCount]*Inbound
 }
 
+// IsConnected reports whether the peer's control connection to this member is open.
 func (p *Peer) IsConnected() bool { return p.Inbound[ChannelControl] != nil }
 
 func (p *Peer) close() {
@@ -173,6 +175,7 @@ func (n *Network) encodeAnnouncement(kind FrameType) []byte {
 	return n.Codec.Encode(kind, n.BuildAnnouncement())
 }
 
+// BroadcastAnnouncement pings every peer on both links.
 func (n *Network) BroadcastAnnouncement() {
 	frame := n.encodeAnnouncement(FramePing)
 	for _, peer := range n.Peers {

@@ -37,6 +37,7 @@ func newBatch(batch []byte, refused func(error)) Batch {
 	return Batch{Data: *buffer, buffer: buffer, Refused: refused}
 }
 
+// Release ends the use of Data.
 func (p *Batch) Release() {
 	if p.buffer != nil {
 		batchPool.Put(p.buffer)
@@ -52,12 +53,14 @@ func (p *Batch) isLarge() bool {
 	return len(body) > wire.MaxSmallCommitBytes
 }
 
+// RefuseAll calls Refused of each of proposals.
 func RefuseAll(proposals []Batch, err error) {
 	for _, proposed := range proposals {
 		proposed.Refused(err)
 	}
 }
 
+// MeasureBatches returns the total size of Data.
 func MeasureBatches(proposals []Batch) (byteCount int) {
 	for _, proposed := range proposals {
 		byteCount += len(proposed.Data)

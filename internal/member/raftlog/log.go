@@ -74,10 +74,12 @@ func (l *Log) ReleaseApplied(entries []*raftpb.Entry) int {
 	if appliedIndex < l.TailStart {
 		return 0
 	}
-	if l.UnappliedBytes -= byteCount; appliedIndex == l.EndIndex {
+	l.UnappliedBytes -= byteCount
+	if appliedIndex == l.EndIndex {
 		l.UnappliedBytes = 0
 	}
-	if l.appliedBytes += byteCount; l.appliedBytes < l.Config.GetTailBytes() {
+	l.appliedBytes += byteCount
+	if l.appliedBytes < l.Config.GetTailBytes() {
 		return byteCount
 	}
 	if l.compactIndex >= l.TailStart {
@@ -88,6 +90,7 @@ func (l *Log) ReleaseApplied(entries []*raftpb.Entry) int {
 	return byteCount
 }
 
+// Tick follows truncations of the store, and drops unused cached runs.
 func (l *Log) Tick() {
 	l.firstIndex = min(l.Store.FirstIndex(), l.TailStart)
 	if l.TickCount-l.readTick > base.RetryTicks {
@@ -131,7 +134,8 @@ func (l *Log) Entries(low, high, maxBytes uint64) ([]*raftpb.Entry, error) {
 	}
 	count, byteCount := 1, base.MeasureEntries(run[:1])
 	for ; count < len(run) && run[count].GetIndex() < high; count++ {
-		if byteCount += base.MeasureEntries(run[count : count+1]); uint64(byteCount) > maxBytes {
+		byteCount += base.MeasureEntries(run[count : count+1])
+		if uint64(byteCount) > maxBytes {
 			break
 		}
 	}

@@ -27,7 +27,7 @@ type Changer struct {
 	// The last change that this member proposed created version, for the member Subject, in term.
 	term, version uint64
 	Subject       string
-	// appliedTerm is that of the last entry that Raft was told is applied. Replica.applied can be ahead of it.
+	// appliedTerm is that of the last entry that Raft was told is applied. applied.Term can be ahead of it.
 	appliedTerm uint64
 	// commitSamples holds the commit index at the last two multiples of ElectionTicks, oldest first.
 	commitSamples [2]uint64

@@ -9,7 +9,7 @@ import (
 	"holloway.example/rootcast/internal/rejoin"
 )
 
-// maxElectionBackoff bounds the doublings of the election timeout after elections that chose nobody.
+// maxElectionBackoff bounds the doublings of the election timeout after elections without a winner.
 const maxElectionBackoff = 3
 
 // transferVoteContext marks the vote requests of a handover. The Raft library does not export it.
@@ -34,7 +34,7 @@ type election struct {
 	lastTerm                   uint64
 }
 
-// resetTimer draws a random timeout, for when the turns of scheduleCampaign have chosen nobody.
+// resetTimer draws a random timeout, in case the campaigns of scheduleCampaign elect no leader.
 func (e *election) resetTimer() {
 	// Votes wait for syncs, so slow disks need a longer timeout to finish an election.
 	ticks := base.ElectionTicks << min(max(e.termCount-1, 0), maxElectionBackoff)
@@ -42,7 +42,7 @@ func (e *election) resetTimer() {
 }
 
 // scheduleCampaign makes the voters other than absentID campaign one after
-// another, starting after delayTicks. Unlike random timeouts, turns two ticks apart
+// another, starting after delayTicks. Unlike random timeouts, campaigns two ticks apart
 // do not split the vote. If a leader is alive, the pre-vote fails and disturbs nothing.
 func (e *election) scheduleCampaign(absentID uint64, delayTicks int) {
 	e.elapsedTicks, e.timeoutTicks = 0, delayTicks+1
@@ -64,7 +64,7 @@ func (e *election) suspectLeader() {
 }
 
 func (e *election) tick(isWritingLog, mayCampaign bool) {
-	// A leader that returns in the same term has lost nothing, so callers wait a little for that.
+	// A leader that returns in the same term has lost no proposal, so LossCount rises only after ElectionTicks without one.
 	if e.LeaderID == raft.None && e.TickCount-e.leaderChangeTick == base.ElectionTicks {
 		e.Counters.LossCount++
 	}

@@ -1,6 +1,7 @@
 package raftnode
 
 import (
+	"encoding/binary"
 	"log/slog"
 	"slices"
 	"strings"
@@ -10,6 +11,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/peernet"
 )
 
@@ -51,5 +53,31 @@ func TestRepeatedAcknowledgmentIsSentOnceInEachTick(t *testing.T) {
 	follower.TickCount++
 	if admitted = append(admitted, admitResponse(8, false)); !slices.Equal(admitted, []bool{true, false, true, true, true, true}) {
 		t.Errorf("admitted is %v, expected only the second response to be dropped", admitted)
+	}
+}
+
+func TestReadIndexAnswersOnlyEarlierCallers(t *testing.T) {
+	c := confirmer{raftState: &raftState{Instance: &base.Instance{Env: new(base.Env)}}, answeredID: 10, nextID: 10}
+	var indexes []uint64
+	for range 2 {
+		c.addConfirmation(func(index uint64, _ error) { indexes = append(indexes, index) })
+		c.nextID++ // as flush does when it sends a request
+	}
+	for _, id := range []uint64{9, 12, 10, 10, 11} {
+		c.finishConfirmations(raft.ReadState{Index: 100 + id, RequestCtx: binary.LittleEndian.AppendUint64(nil, id)})
+	}
+	if !slices.Equal(indexes, []uint64{110, 111}) {
+		t.Errorf("the callers got the indexes %v, expected 110 and 111", indexes)
+	}
+}
+
+func TestVotersCampaignTwoTicksApart(t *testing.T) {
+	members := membership.New([]base.Peer{{Name: "absent"}, {Name: "first"}, {Name: "learner", IsLearner: true}, {Name: "second"}})
+	for name, expected := range map[string]int{"first": 1, "second": 3} {
+		e := election{raftState: &raftState{Members: members, RaftID: members.FindName(name).RaftID}}
+		e.scheduleCampaign(members.FindName("absent").RaftID, 0)
+		if e.timeoutTicks != expected {
+			t.Errorf("%s campaigns after %d ticks, expected %d", name, e.timeoutTicks, expected)
+		}
 	}
 }

@@ -27,7 +27,7 @@ const (
 	BusyEntryInterval = time.Millisecond
 )
 
-// MinMassExpiryCount, in one update, takes longer to apply than an entry takes to commit.
+// MinMassExpiryCount expiries in one update take longer to apply than an entry takes to commit.
 const MinMassExpiryCount = 1024
 
 var (
@@ -304,7 +304,7 @@ func (p *proposer) tick() {
 	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
 	applied, now := p.applied, p.readLogClock()
 	if p.IsLeader() && applied.HasDeadline && now-p.stampTime >= applied.NextDeadline {
-		p.queue = append(p.queue, proposal.Batch{Refused: func(error) {}})
+		p.addEmptyBatch()
 	}
 }
 

@@ -143,9 +143,9 @@ func (r *reporter) isPeerCheckpointing() bool {
 
 // findTruncateIndex returns the index up to which a new checkpoint lets the log be dropped.
 //
-// The log after the previous checkpoint stays, up to a bound. So does the log that a peer has not applied, while it is
-// smaller than the checkpoint that the peer would otherwise get. Only a live peer's may exceed the bound. Every member
-// keeps it, since any may become the leader.
+// The log after both the previous checkpoint and boundIndex stays. So does the log after a peer's appliedIndex, while it is
+// smaller than the checkpoint that the peer would otherwise get; before boundIndex, only if the peer has reported within
+// RetryTicks. Every member keeps it, since any may become the leader.
 func (r *reporter) findTruncateIndex(checkpointIndex uint64) (_ uint64, isDurable bool) {
 	if r.node.BasicStatus().Applied < checkpointIndex {
 		return 0, false

@@ -151,7 +151,7 @@ func (m *messageSender) tick() {
 		s := m.getStream(peer)
 		s.stalledTicks++
 		if len(s.held) > 0 && s.stalledTicks%base.ElectionTicks == 0 && m.contacts.isResponsive(peer.RaftID) {
-			// If the follower has dropped the appends in flight, only a further one makes it say so.
+			// A follower that has dropped the appends in flight sends a rejection only in reply to a further append.
 			m.transmit(peer, s.popAppend())
 		}
 	}

@@ -30,7 +30,7 @@ type Supervisor struct {
 	disk    *datadir.Directory
 	applied *apply.State
 	inbox   *proposal.Inbox
-	// OnChange is called whenever Node or IsServing may have changed, and OnClosed when ReleaseStore has closed the store.
+	// OnChange is called whenever Node or IsServing may have changed, and OnClosed when releaseStore has closed the store.
 	OnChange, OnClosed func()
 
 	Node         *raftnode.Node  // nil while Raft is stopped; implies machine
@@ -60,6 +60,7 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	return s
 }
 
+// Start begins the recovery of a data directory that has just been opened.
 func (s *Supervisor) Start(opened datadir.Opened) {
 	s.disk.Store, s.disk.Durable, *s.applied = opened.Store, opened.Disk, opened.Applied
 	s.announcer.updateIdentity()
@@ -100,11 +101,12 @@ func (s *Supervisor) Tick() {
 
 // Close releases the store and closes all connections.
 func (s *Supervisor) Close() {
-	s.ReleaseStore()
+	s.releaseStore()
 	s.network.CloseConnections()
 	s.soleVoter.tick() // Without a recovery, it closes its links.
 }
 
+// IsReady reports whether the recovery may take a step: the disk is open and idle, and the member was not removed.
 func (s *Supervisor) IsReady() bool {
 	return s.machine != nil && !s.disk.IsBusy && !s.known.IsRemoved()
 }
@@ -118,7 +120,7 @@ func (s *Supervisor) tickMembership() {
 	shouldLog := s.TickCount%warningTicks == base.RetryTicks
 	if s.known.IsRemoved() && s.machine != nil {
 		shouldLog = true
-		s.ReleaseStore()
+		s.releaseStore()
 	}
 	switch self := s.known.FindName(s.Config.Name); {
 	case !shouldLog:
@@ -193,9 +195,9 @@ func (s *Supervisor) performOutput(output rejoin.Output, done func(error)) {
 		s.isCatchingUp = true
 		s.stopConsensus()
 	}
-	if c := s.Node; c != nil && output.Term != 0 {
+	if s.Node != nil && output.Term != 0 {
 		// The next flush queues the term behind the write below.
-		c.RaiseTerm(output.Term)
+		s.Node.RaiseTerm(output.Term)
 		output.Term = 0
 	}
 	if output.StopRaft || output.StartRaft {
@@ -206,15 +208,15 @@ func (s *Supervisor) performOutput(output rejoin.Output, done func(error)) {
 }
 
 func (s *Supervisor) writeOutput(output rejoin.Output, done func(error)) {
-	recovery := s.machine
-	s.disk.Write(output, s.known.Self.RaftID, recovery == nil, func(disk rejoin.Disk, err error) {
+	machine := s.machine
+	s.disk.Write(output, s.known.Self.RaftID, machine == nil, func(disk rejoin.Disk, err error) {
 		if done != nil {
 			done(err)
 		}
 		switch {
-		case s.machine != recovery || recovery == nil:
+		case s.machine != machine || machine == nil:
 			if output.StopRaft || output.StartRaft {
-				s.ReleaseStore()
+				s.releaseStore()
 			}
 		case err != nil:
 			s.HandleDiskFailure(fmt.Errorf("write recovery state: %w", err))
@@ -250,7 +252,7 @@ func (s *Supervisor) loadConsensus() {
 	s.disk.Load(func(applied apply.State, unapplied []*raftpb.Entry, err error) {
 		switch {
 		case s.machine == nil:
-			s.ReleaseStore()
+			s.releaseStore()
 		case err != nil:
 			s.HandleDiskFailure(err)
 		default:
@@ -291,21 +293,21 @@ func (s *Supervisor) stopConsensus() {
 // haltDiverged is Halt that first marks the data directory.
 // Without the marker, each restart would serve the same entry until the leader's next append.
 func (s *Supervisor) haltDiverged(err error) {
-	s.ReleaseStore()
+	s.releaseStore()
 	s.DiskWorker.Do(func() { err = errors.Join(err, datadir.CreateDivergenceMarker(&s.Config)) }, func() { s.Halt(err) })
 }
 
 // HandleDiskFailure stops Raft after a disk error, so the member acknowledges nothing and
-// gives up leadership. Ticks then reopen the directory until that succeeds.
+// loses leadership. Ticks then reopen the directory until that succeeds.
 func (s *Supervisor) HandleDiskFailure(err error) {
 	s.Logger.Error("disk failed; the member is out of service until it recovers", "error", err)
 	s.Counters.DiskFailures.Add(1)
-	s.ReleaseStore()
+	s.releaseStore()
 }
 
-// ReleaseStore stops Raft and recovery, and closes the store. If the disk is
+// releaseStore stops Raft and recovery, and closes the store. If the disk is
 // busy, the operation that is running does that when it ends.
-func (s *Supervisor) ReleaseStore() {
+func (s *Supervisor) releaseStore() {
 	s.machine = nil
 	s.stopConsensus()
 	if !s.disk.IsBusy {
@@ -316,11 +318,12 @@ func (s *Supervisor) ReleaseStore() {
 // AcquireEmptyDisk reserves the empty data directory, and so stops the recovery, until ReopenStore. It requires IsReady.
 func (s *Supervisor) AcquireEmptyDisk() { s.machine, s.disk.IsBusy = nil, true }
 
+// ReopenStore opens the closed data directory, and then calls Start.
 func (s *Supervisor) ReopenStore() {
 	s.disk.Reopen(func(opened datadir.Opened, err error) {
 		switch {
 		case s.Phase == base.PhaseClosing:
-			s.ReleaseStore()
+			s.releaseStore()
 		case errors.Is(err, statemachine.ErrNewerFormat):
 			s.Halt(err)
 		case err != nil:

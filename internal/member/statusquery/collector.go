@@ -112,7 +112,8 @@ func (c *Collector) answerStatus(inbound *peernet.Inbound, body []byte) (err err
 	if err = c.network.Codec.Parse(body, &message); err != nil {
 		return err
 	}
-	if message.json, err = json.Marshal(c.describeMember()); err == nil {
+	message.json, err = json.Marshal(c.describeMember())
+	if err == nil {
 		inbound.Peer.Control.SendMessage(peernet.FrameStatusReply, &message)
 	}
 	return err
