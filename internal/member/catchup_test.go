@@ -3,8 +3,11 @@ package member
 import (
 	"fmt"
 	"math"
+	"slices"
 	"testing"
 	"time"
+
+	"holloway.example/rootcast/internal/member/raftnode"
 )
 
 const catchUpValueBytes = 2000
@@ -23,9 +26,9 @@ func (m *testMember) putValues(count, keyCount, valuesPerEntry int) {
 }
 
 // stallApply gives an idle member the backlog of an apply job that does not end.
-func (c *consensus) stallApply() {
-	c.log.unappliedBytes += 2 * c.config.getMaxUnappliedBytes()
-	c.applyJobCount++
+func stallApply(c *raftnode.Node) {
+	c.Log.UnappliedBytes += 2 * c.Config.GetMaxUnappliedBytes()
+	c.Applies.JobCount++
 }
 
 func TestLogIsKeptForConnectedFollowerWhileSmallerThanCheckpoint(t *testing.T) {
@@ -49,13 +52,13 @@ func TestLogIsKeptForConnectedFollowerWhileSmallerThanCheckpoint(t *testing.T) {
 			c.world.Run(10 * time.Second)
 			previousCount, followerIndex := leader.replica.Counters().SentCheckpoints.Load(), follower.snapshot.Index
 
-			follower.replica.consensus.stallApply()
+			stallApply(follower.replica.supervisor.Node)
 			c.setIsolated(follower, !test.isConnected)
 			for range 3 {
 				leader.putValues(test.writeCount/3, 10, 10)
 				c.world.Run(time.Second)
 			}
-			if index := leader.replica.store.Checkpoint().Metadata.GetIndex(); index <= followerIndex {
+			if index := leader.replica.disk.Store.Checkpoint().Metadata.GetIndex(); index <= followerIndex {
 				t.Fatalf("the leader's checkpoint has index %d, expected more than %d", index, followerIndex)
 			}
 			follower.kill(false)
@@ -74,17 +77,18 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	c.world.Run(time.Second)
 	leader := c.waitForLeader()
-	follower := c.listOthers(leader)[0].replica.consensus
-	follower.stallApply()
+	follower := c.listOthers(leader)[0].replica.supervisor.Node
+	stallApply(follower)
 	leader.putMany("key", entryCount)
-	if c.world.Run(time.Second); len(follower.deferred.messages) != entryCount {
-		t.Fatalf("the follower holds %d appends, expected %d", len(follower.deferred.messages), entryCount)
+	c.world.Run(time.Second)
+	if len(follower.Deferred.Messages) != entryCount {
+		t.Fatalf("the follower holds %d appends, expected %d", len(follower.Deferred.Messages), entryCount)
 	}
-	follower.applyJobCount--
+	follower.Applies.JobCount--
 	c.setIsolated(leader, true)
 	c.world.Run(2 * DefaultTickInterval)
-	if expected := leader.replica.consensus.log.lastIndex; follower.log.lastIndex != expected {
-		t.Fatalf("the follower's log ends at index %d, expected %d", follower.log.lastIndex, expected)
+	if expected := leader.replica.supervisor.Node.Log.EndIndex; follower.Log.EndIndex != expected {
+		t.Fatalf("the follower's log ends at index %d, expected %d", follower.Log.EndIndex, expected)
 	}
 	c.setIsolated(leader, false)
 	c.requireConvergence()
@@ -97,11 +101,11 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			c := startTestCluster(t, 1, 3)
 			leader := c.waitForLeader()
-			follower, sender := c.listOthers(leader)[0], leader.replica.consensus
+			follower, sender := c.listOthers(leader)[0], leader.replica.supervisor.Node
 			if transferCount == 0 {
-				sender.checkpointer.retryTick = math.MaxInt
+				sender.Checkpointer.RetryTick = math.MaxInt
 			}
-			receiver := sender.remotes[leader.replica.findPeerByID(follower.replica.identity.raftID)]
+			receiver := leader.replica.network.FindID(follower.replica.network.Known.Self.RaftID)
 			follower.kill(false)
 			leader.putValues(400, 400, 1)
 			c.world.NetworkLatency = func(from, _ string) time.Duration {
@@ -115,12 +119,13 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 			for follower.snapshot.Version < version && c.world.Now() < deadline {
 				leader.put("small", nil)
 				c.world.Run(20 * time.Millisecond)
-				inFlightBytes, unitBytes := receiver.appends.sentBytes, maxAppendBytes
-				if receiver.transfer != nil {
-					unitBytes = sender.config.getChunkBytes()
-					inFlightBytes = receiver.transfer.unansweredCount * unitBytes
+				followers := leader.replica.GetStats().Followers
+				inFlightBytes, unitBytes := followers[slices.Index(leader.replica.network.Peers, receiver)].InFlightBytes, raftnode.MaxAppendBytes
+				if transfer := sender.Sender.GetTransfer(receiver); transfer != nil {
+					unitBytes = sender.Config.GetChunkBytes()
+					inFlightBytes = transfer.UnansweredCount * unitBytes
 				}
-				if limit := sender.credit.GetLimit(c.world.Now()) + 2*unitBytes; inFlightBytes > limit {
+				if limit := sender.Sender.Credit.GetLimit(c.world.Now()) + 2*unitBytes; inFlightBytes > limit {
 					t.Fatalf("%d bytes are in flight, expected at most %d", inFlightBytes, limit)
 				}
 				peakBytes = max(peakBytes, inFlightBytes)
@@ -129,7 +134,8 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 				t.Errorf("the follower has version %d after a peak of %d bytes in flight, expected version %d and at most half of its backlog",
 					follower.snapshot.Version, peakBytes, version)
 			}
-			if c.requireConvergence(); leader.replica.Counters().SentCheckpoints.Load() != transferCount {
+			c.requireConvergence()
+			if leader.replica.Counters().SentCheckpoints.Load() != transferCount {
 				t.Errorf("the leader sent %d checkpoints, expected %d", leader.replica.Counters().SentCheckpoints.Load(), transferCount)
 			}
 		})
@@ -189,7 +195,7 @@ func TestCreditDoesNotDelayAFollowerThatCommitsNeed(t *testing.T) {
 			}
 			commitUntil(func() bool { return leader.replica.Counters().AppendWaits.Load() > 0 })
 			disable(other)
-			index := leader.replica.consensus.log.lastIndex
+			index := leader.replica.supervisor.Node.Log.EndIndex
 			if elapsed := commitUntil(func() bool { return leader.snapshot.Index > index }); elapsed > 700*time.Millisecond {
 				t.Errorf("commits resumed after %v of simulated time, expected at most 700ms", elapsed)
 			}

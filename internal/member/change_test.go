@@ -5,7 +5,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"reflect"
 	"slices"
 	"strings"
 	"testing"
@@ -16,7 +15,6 @@ import (
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/rejoin"
 )
 
 // requestChange sends one request to m.
@@ -54,7 +52,7 @@ func (c *testCluster) addMember(m *testMember, isLearner bool) {
 	c.requireNoError(completeChange(c, admin.AddRequest{Name: m.name, Address: m.name, IsLearner: isLearner}))
 }
 
-// removeMember also takes m out of the cluster file of members that start later.
+// RemoveMember also takes m out of the cluster file of members that start later.
 func (c *testCluster) removeMember(m *testMember) {
 	c.t.Helper()
 	c.requireNoError(completeChange(c, admin.RemoveRequest{Name: m.name}))
@@ -267,7 +265,7 @@ func TestVoterLearnsFromRemovedMemberThatRemovalIsCommitted(t *testing.T) {
 	c, removed := leader.cluster, followers[0]
 	_, err := requestChange(leader, admin.RemoveRequest{Name: removed.name})
 	c.requireNoError(err)
-	c.waitUntil("the leader applies the removal", func() bool { return leader.replica.known.version == 1 })
+	c.waitUntil("the leader applies the removal", func() bool { return leader.replica.network.Known.Version == 1 })
 	c.stallWorkers(leader) // Its commit index stays unwritten.
 	c.waitUntil("the removed member stops serving", func() bool { return !removed.health.IsServing })
 	leader.kill(false)
@@ -287,25 +285,6 @@ func TestMemberStartsWithClusterFileOfLaterMembership(t *testing.T) {
 	absent.start()
 	c.requireConvergence()
 	requireMemberNames(t, absent, "m1", "m3", "m4")
-}
-
-func TestMembershipEncoding(t *testing.T) {
-	initial := newMembership([]Peer{{Name: "a"}, {Name: "b", IsLearner: true}})
-	if actual, expected := string(initial.encode()), "\x01\x02\x01a\x01\x01\x01b\x02\x00"; actual != expected {
-		t.Errorf("version 0 is encoded as %q, expected the first release's %q", actual, expected)
-	}
-	changed := initial.putMember(memberInfo{name: "c", raftID: initial.nextID, address: "host:1"}).removeMember("b")
-	changed.position = rejoin.Position{Term: 5, Index: 6}
-	for _, expected := range []membership{initial, changed} {
-		if actual, err := decodeMembership(expected.encode()); err != nil || !reflect.DeepEqual(actual, expected) {
-			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
-		}
-	}
-	for _, data := range [][]byte{nil, {membershipFormat + 1}, changed.encode()[:9], changed.removeMember("a").encode()} {
-		if _, err := decodeMembership(data); err == nil {
-			t.Errorf("decoding %q succeeded", data)
-		}
-	}
 }
 
 func TestForcedRecoveryKeepsChangedMembership(t *testing.T) {
@@ -342,24 +321,26 @@ func TestFollowerForwardsCommitsDespiteFormerLeadersTransfer(t *testing.T) {
 	follower.kill(false)
 	former.putMany("key", 2000)
 	follower.start()
-	c.waitUntil("a checkpoint starts to arrive", func() bool { return follower.replica.consensus != nil && follower.replica.consensus.reception != nil })
-	stalled := follower.replica.consensus.reception
+	c.waitUntil("a checkpoint starts to arrive", func() bool {
+		return follower.replica.supervisor.Node != nil && follower.replica.supervisor.Node.Receiver.Current != nil
+	})
+	stalled := follower.replica.supervisor.Node.Receiver.Current
 	former.process.SetPaused(true)
 	former.health = Health{}
 	// The successor gets no rejected append, so it starts no transfer of its own, which would refuse the commit too.
-	for _, peer := range follower.replica.peers {
-		peer.control.conn = discardingConn{peer.control.conn}
+	for _, peer := range follower.replica.network.Peers {
+		peer.Control.Conn = discardingConn{peer.Control.Conn}
 	}
 	successor := c.waitForLeader()
 	c.stallWorkers(successor)
 	c.waitUntil("the follower knows the successor", func() bool { return follower.health.LeaderName == successor.name })
-	entryCount := successor.replica.counters.ProposedEntries.Load()
+	entryCount := successor.replica.env.Counters.ProposedEntries.Load()
 	proposal := follower.propose("forwarded", nil)
 	c.world.Run(2 * DefaultTickInterval)
-	if follower.replica.consensus.reception != stalled {
+	if follower.replica.supervisor.Node.Receiver.Current != stalled {
 		t.Fatal("the former leader's transfer has ended")
 	}
-	if proposal.refusal != nil || successor.replica.counters.ProposedEntries.Load() == entryCount {
+	if proposal.refusal != nil || successor.replica.env.Counters.ProposedEntries.Load() == entryCount {
 		t.Errorf("the commit did not reach the successor's log; its refusal is %v", proposal.refusal)
 	}
 }

@@ -7,6 +7,7 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 )
@@ -52,10 +53,10 @@ func TestNewerCheckpointFormatIsNotCorruption(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 0)
 	sole := c.members[0]
 	config := sole.buildConfig()
-	c.requireNoError(config.resolve())
-	store, err := storage.Open(config.buildStorageOptions())
+	c.requireNoError(config.Resolve())
+	store, err := storage.Open(config.BuildStorageOptions())
 	c.requireNoError(err)
-	writer, err := store.NewCheckpoint(store.Checkpoint(), nil)
+	writer, err := store.NewCheckpoint(store.Checkpoint())
 	c.requireNoError(err)
 	const headerKind, newerFormat = 1, 100
 	c.requireNoError(errors.Join(writer.Add([]byte{headerKind, newerFormat}), writer.Finish(), store.CommitCheckpoint(writer, 0), store.Close()))
@@ -69,10 +70,10 @@ func TestNewerCheckpointFormatIsNotCorruption(t *testing.T) {
 func TestNewerMemberListIsNotCorruption(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 0)
 	config := c.members[0].buildConfig()
-	c.requireNoError(config.resolve())
-	store, err := storage.Open(config.buildStorageOptions())
+	c.requireNoError(config.Resolve())
+	store, err := storage.Open(config.BuildStorageOptions())
 	c.requireNoError(err)
-	writer, err := store.NewCheckpoint(storage.CheckpointInfo{Metadata: store.Checkpoint().Metadata, Extra: []byte{membershipFormat + 1}}, nil)
+	writer, err := store.NewCheckpoint(storage.CheckpointInfo{Metadata: store.Checkpoint().Metadata, Extra: []byte{membership.NewestFormat + 1}})
 	c.requireNoError(err)
 	c.requireNoError(errors.Join(writer.Finish(), store.CommitCheckpoint(writer, 0), store.Close()))
 

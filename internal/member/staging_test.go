@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -43,7 +45,7 @@ func TestRetriedLargeCommitDoesNotPreventFailover(t *testing.T) {
 	others := c.listOthers(leader)
 	for range 4 {
 		for _, m := range others {
-			m.replica.Propose(make([]byte, 2*maxEntryBytes), func(error) {})
+			m.replica.Propose(make([]byte, 2*base.MaxEntryBytes), func(error) {})
 		}
 		c.world.Run(500 * time.Millisecond)
 	}
@@ -60,15 +62,15 @@ func TestSmallCommitPassesFragmentsOfLargeCommit(t *testing.T) {
 		large := m.propose("large", make([]byte, 12<<20))
 		c.waitUntil("a fragment is applied", func() bool { return leader.snapshot.Index >= firstIndex })
 		smallVersion := m.put("small", nil)
-		if largeVersion, err := large.waitForResult(); err != nil || largeVersion < smallVersion || m.health.LossCount != large.term {
+		if largeVersion, err := large.waitForResult(); err != nil || largeVersion < smallVersion || m.health.LossCount != large.lossCount {
 			t.Fatalf("the large commit returned version %d and error %v, expected a version above %d in the same term", largeVersion, err, smallVersion)
 		}
 		c.requireConvergence()
-		entries, err := leader.replica.store.Entries(firstIndex, leader.replica.store.LastIndex(), 1<<30)
+		entries, err := leader.replica.disk.Store.Entries(firstIndex, leader.replica.disk.Store.LastIndex(), 1<<30)
 		c.requireNoError(err)
 		for single := range slices.Chunk(entries, 1) {
-			if size := measureEntries(single); size > maxEntryBytes+1024 {
-				t.Fatalf("entry %d has %d bytes, expected about %d at most", single[0].GetIndex(), size, maxEntryBytes)
+			if size := base.MeasureEntries(single); size > base.MaxEntryBytes+1024 {
+				t.Fatalf("entry %d has %d bytes, expected about %d at most", single[0].GetIndex(), size, base.MaxEntryBytes)
 			}
 		}
 	}
@@ -79,9 +81,10 @@ func TestWithdrawnCommitIsRefusedUnlessItHasStarted(t *testing.T) {
 	for _, m := range []*testMember{leader, c.listOthers(leader)[0]} {
 		started := leader.propose("started", make([]byte, 15<<20))
 		c.waitUntil("a fragment is applied", func() bool { return leader.snapshot.StagedBytes > 0 })
+		startedBytes := leader.replica.GetStats().StagedBytes
 		// A follower forwards the first, and holds the second.
 		queued := []*testProposal{m.propose("first", make([]byte, 3<<20)), m.propose("second", make([]byte, 3<<20))}
-		c.waitUntil("the leader holds a further commit", func() bool { return len(leader.replica.consensus.stager.commitsByTag) > 1 })
+		c.waitUntil("the leader holds a further commit", func() bool { return leader.replica.GetStats().StagedBytes > startedBytes })
 		for _, proposed := range append(queued, started) {
 			proposed.member.replica.Withdraw(proposed.tag)
 		}
@@ -89,7 +92,7 @@ func TestWithdrawnCommitIsRefusedUnlessItHasStarted(t *testing.T) {
 		c.requireNoError(err)
 		c.world.Run(time.Second)
 		for _, proposed := range queued {
-			if _, err := proposed.getResult(); !errors.Is(err, errWithdrawn) || leader.snapshot.Version != version {
+			if _, err := proposed.getResult(); !errors.Is(err, proposal.ErrWithdrawn) || leader.snapshot.Version != version {
 				t.Errorf("commit %q through %s has error %v at version %d, expected a withdrawal and version %d",
 					proposed.key, m.name, err, leader.snapshot.Version, version)
 			}

@@ -1,0 +1,203 @@
+package adminserver
+
+import (
+	"cmp"
+	"fmt"
+	"maps"
+	"slices"
+	"strings"
+
+	"go.etcd.io/raft/v3/raftpb"
+
+	"holloway.example/rootcast/internal/admin"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/member/raftnode"
+	"holloway.example/rootcast/internal/statemachine"
+)
+
+// changeStep is one evaluation of a request on the leader, as admin.ChangeProgress describes.
+type changeStep struct {
+	*raftnode.Node
+	applied *statemachine.Snapshot
+	// matchIndexes holds the log length of each member that answers, serves and keeps up with the log.
+	matchIndexes map[uint64]uint64
+	status       kv.Status
+}
+
+func newChangeRefusal(format string, arguments ...any) error {
+	return kv.Errorf(kv.CodeInvalidArgument, format, arguments...)
+}
+
+// newLagRefusal returns a refusal that a brief delay of one member can cause, so it is worth a few attempts.
+func newLagRefusal(format string, arguments ...any) error {
+	return kv.Errorf(kv.CodeConditionFailed, format, arguments...)
+}
+
+// handleChange returns the handler that runs advance with the members' current status.
+func handleChange[Request admin.Request](advance func(*changeStep, Request) (waiting string, err error)) handler {
+	return handleOnLeader(func(s *Server, call *adminCall, request Request) {
+		s.CollectStatus(func(status kv.Status) {
+			node := s.Supervisor.Node
+			if node == nil || !node.PrepareChange() {
+				call.finish(base.ErrNoLeader)
+				return
+			}
+			waiting, err := advance(newChangeStep(node, &s.Pipeline.Applied.Snapshot, status), request)
+			if err != nil {
+				call.finish(err)
+				return
+			}
+			finishWithResult(call, admin.ChangeProgress{
+				Waiting: waiting, Leader: s.Config.Name,
+				Voters: node.Members.ListNames(node.Members.ListVoters()), Learners: node.Members.ListNames(node.Members.ListLearners()),
+			})
+		})
+	})
+}
+
+func newChangeStep(node *raftnode.Node, applied *statemachine.Snapshot, status kv.Status) *changeStep {
+	s := &changeStep{Node: node, applied: applied, status: status, matchIndexes: node.Changer.ListMatchIndexes()}
+	maps.DeleteFunc(s.matchIndexes, func(raftID, _ uint64) bool {
+		role := s.getRole(s.Members.FindID(raftID).Name)
+		return raftID != s.RaftID && role != kv.RoleFollower && role != kv.RoleLearner
+	})
+	return s
+}
+
+func (s *changeStep) getRole(name string) string {
+	if index := slices.IndexFunc(s.status.Members, func(member kv.MemberStatus) bool { return member.Name == name }); index >= 0 {
+		return s.status.Members[index].Role
+	}
+	return kv.RoleUnreachable
+}
+
+func (s *changeStep) isCaughtUp(member membership.Member) bool {
+	_, isCaughtUp := s.matchIndexes[member.RaftID]
+	return isCaughtUp
+}
+
+// describeLag explains why member is not caught up.
+func (s *changeStep) describeLag(member membership.Member) string {
+	if role := s.getRole(member.Name); role == kv.RoleUnreachable || role == kv.RoleRecovering {
+		return fmt.Sprintf("%s is %s", member.Name, role)
+	}
+	return member.Name + " is behind"
+}
+
+func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
+	member := s.Members.FindName(request.Name)
+	switch address := member.FindAddress(&s.Config); {
+	case member.RaftID == 0:
+		return s.addLearner(request)
+	case address != request.Address:
+		return "", newChangeRefusal("member %q has address %q, not %q: remove it, and add it again with an empty data directory",
+			member.Name, address, request.Address)
+	case member.IsVoter && request.IsLearner:
+		return "", newChangeRefusal("member %q is a voter: remove it, and add it again as a learner with an empty data directory", member.Name)
+	case member.IsVoter:
+		return s.pollDurableCommit(), nil
+	case !s.isCaughtUp(member):
+		return fmt.Sprintf("the learner at %s to start and catch up (%s)", address, s.describeLag(member)), nil
+	case request.IsLearner:
+		return s.pollDurableCommit(), nil
+	}
+	member.IsVoter = true
+	return s.startChange(raftpb.ConfChangeAddNode, member, s.Members.PutMember(member))
+}
+
+func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
+	other := s.Members.FindMember(func(member membership.Member) bool {
+		return strings.EqualFold(member.Name, request.Name) || strings.EqualFold(member.FindAddress(&s.Config), request.Address)
+	})
+	switch {
+	case request.Name == "" || request.Address == "":
+		return "", newChangeRefusal("name is %q and address is %q: expected both", request.Name, request.Address)
+	case other.RaftID != 0:
+		return "", newChangeRefusal("member %q at %q has the name or the address of %q: remove it first", other.Name, other.FindAddress(&s.Config), request.Name)
+	case len(s.Members.List) >= base.MaxMemberCount:
+		return "", newChangeRefusal("member count is %d, which is the limit", len(s.Members.List))
+	}
+	learner := membership.Member{Name: request.Name, RaftID: s.Members.NextID, Address: request.Address}
+	return s.startChange(raftpb.ConfChangeAddLearnerNode, learner, s.Members.PutMember(learner))
+}
+
+func (s *changeStep) removeMember(request admin.RemoveRequest) (string, error) {
+	member := s.Members.FindName(request.Name)
+	if member.RaftID == 0 {
+		return s.pollDurableCommit(), nil
+	} else if member.IsVoter && s.Members.CountVoters() == 1 {
+		return "", newChangeRefusal("member %q is the last voter, and cannot be removed", member.Name)
+	}
+	return s.startChange(raftpb.ConfChangeRemoveNode, member, s.Members.RemoveMember(member.Name))
+}
+
+// startChange proposes the change of subject that creates next, unless that is unsafe or under way.
+func (s *changeStep) startChange(kind raftpb.ConfChangeType, subject membership.Member, next membership.Set) (string, error) {
+	const waiting = "the change to be committed"
+	if level := s.applied.Level; level < statemachine.LevelAdministration {
+		return "", newChangeRefusal("the store is at feature level %d, and changing members needs level %d: run this release on every member first",
+			level, statemachine.LevelAdministration)
+	}
+	if s.Changer.HasPendingChange() {
+		if s.Changer.Subject != subject.Name {
+			return "", newChangeRefusal("a change of member %q is not committed yet: members change one at a time", s.Changer.Subject)
+		}
+		return waiting, nil
+	}
+	if err := cmp.Or(s.checkMajority(next, "after the change"), s.checkMajority(s.Members, "now")); err != nil {
+		return "", err
+	}
+	if subject.RaftID == s.RaftID {
+		return s.transferLeader(admin.TransferRequest{From: subject.Name})
+	}
+	return waiting, s.Changer.ProposeChange(kind, subject, next)
+}
+
+func (s *changeStep) checkMajority(members membership.Set, label string) error {
+	var lags []string
+	for _, member := range members.List {
+		if member.IsVoter && !s.isCaughtUp(member) {
+			lags = append(lags, s.describeLag(member))
+		}
+	}
+	if voterCount := members.CountVoters(); voterCount-len(lags) < members.CountQuorum() {
+		return newLagRefusal("the change would lose the majority: %d of %d voters %s are reachable and caught up, and %d are required (%s)",
+			voterCount-len(lags), voterCount, label, members.CountQuorum(), strings.Join(lags, ", "))
+	}
+	return nil
+}
+
+// pollDurableCommit returns "" once an entry after the last change is applied. The members
+// that wrote that entry also wrote the commit index, so they need no removed member after a restart.
+func (s *changeStep) pollDurableCommit() (waiting string) {
+	if s.applied.Index > s.Members.Position.Index {
+		return ""
+	}
+	s.ProposeEmptyEntry()
+	return "the change to be committed"
+}
+
+func (s *changeStep) transferLeader(request admin.TransferRequest) (string, error) {
+	target := s.Members.FindName(request.To)
+	switch {
+	case target.RaftID == s.RaftID, request.To == "" && request.From != s.Config.Name:
+		return "", nil
+	case request.To == "":
+		for _, member := range s.Members.List {
+			if member.IsVoter && member.RaftID != s.RaftID && s.matchIndexes[member.RaftID] > s.matchIndexes[target.RaftID] {
+				target = member
+			}
+		}
+		if target.RaftID == 0 {
+			return "", newLagRefusal("no voter other than the leader %q is reachable and caught up", s.Config.Name)
+		}
+	case !target.IsVoter:
+		return "", newChangeRefusal("%q is not among the voters %q", request.To, s.Members.ListNames(s.Members.ListVoters()))
+	case !s.isCaughtUp(target):
+		return "", newLagRefusal("member %q cannot lead: %s", target.Name, s.describeLag(target))
+	}
+	s.HandOverTo(target.RaftID)
+	return s.Config.Name + " to hand over leadership", nil
+}

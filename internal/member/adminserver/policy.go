@@ -1,0 +1,82 @@
+package adminserver
+
+import (
+	"cmp"
+	"encoding/binary"
+	"fmt"
+	"slices"
+	"strings"
+
+	"holloway.example/rootcast/internal/admin"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// isInScope reports whether prefix is below the caller's. A scheduler cannot remove the rules of its own prefix, which bound all its jobs.
+func (a *adminCall) isInScope(prefix string) bool {
+	return prefix != a.peer.Prefix && strings.HasPrefix(prefix, a.peer.Prefix)
+}
+
+func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRequest) {
+	for _, change := range request.Changes {
+		if call.peer.Role != event.RoleAdmin && (!change.Kind.IsJobChange() || !call.isInScope(string(change.Prefix))) {
+			call.finish(kv.Errorf(kv.CodePermissionDenied, "scheduler %q may only start and end jobs below prefix %q, and requested %s",
+				call.peer.Name, call.peer.Prefix, change))
+			return
+		}
+	}
+	s.Logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
+	s.propose(call, func(tag uint64) []byte { return statemachine.AppendPolicyChanges(nil, tag, request.Changes) })
+}
+
+// serveReadPolicy reports every acknowledged change. A confirmed leader has applied those of its own term,
+// and those of earlier terms once it has applied an entry of its own.
+func (s *Server) serveReadPolicy(call *adminCall, _ admin.ReadPolicyRequest) {
+	s.Inbox.Confirm(func(_ uint64, err error) {
+		if node := s.Supervisor.Node; err != nil || node == nil || !node.IsLeader() || !node.HasAppliedTerm() {
+			call.finish(cmp.Or(err, base.ErrNoLeader))
+		} else {
+			s.reportPolicy(call)
+		}
+	})
+}
+
+func (s *Server) reportPolicy(call *adminCall) {
+	state := s.Pipeline.Applier.GetMachine().State()
+	report := admin.PolicyReport{Usages: []admin.QuotaUsage{{Bytes: state.Limits.QuotaBytes, UsedBytes: state.Tree.DataBytes()}}}
+	s.BackgroundWorker.Do(func() {
+		for grant := range state.Policy.FindGrantsWithin(call.peer.Prefix) {
+			report.Policy.Grants = append(report.Policy.Grants,
+				admin.Grant{User: grant.User, Prefix: admin.NewPrefix(grant.Prefix), IsWritable: grant.IsWritable})
+		}
+		slices.SortStableFunc(report.Policy.Grants, func(a, b admin.Grant) int { return cmp.Compare(a.User, b.User) })
+		for quota := range state.Policy.FindQuotasWithin(call.peer.Prefix) {
+			report.Usages = append(report.Usages,
+				admin.QuotaUsage{Prefix: admin.NewPrefix(quota.Prefix), Bytes: quota.Bytes, UsedBytes: state.Tree.MeasurePrefix(quota.Prefix)})
+		}
+		if call.peer.Role != event.RoleAdmin {
+			report.Policy.Grants = slices.DeleteFunc(report.Policy.Grants, func(grant admin.Grant) bool { return !call.isInScope(grant.GetPrefix()) })
+			report.Usages = slices.DeleteFunc(report.Usages, func(usage admin.QuotaUsage) bool { return !call.isInScope(usage.GetPrefix()) })
+		}
+	}, func() { finishWithResult(call, report) })
+}
+
+// serveDeleteEverything commits a deletion of each one-byte prefix. No operation takes the empty one.
+func (s *Server) serveDeleteEverything(call *adminCall, request admin.DeleteEverythingRequest) {
+	if store := s.Network.Known.Self.Store.String(); request.StoreID != store {
+		call.finish(kv.Errorf(kv.CodeWrongStore, "the request names store %.32q, and the members have store %s", request.StoreID, store))
+		return
+	}
+	s.Logger.Warn("deleting every key", "administrator", call.peer.Name)
+	body := wire.CommitBody{RecentIndex: s.Pipeline.Applied.Snapshot.Index, ID: wire.CommitID{Sequence: s.Config.Random.Uint64()}}
+	binary.LittleEndian.PutUint64(body.ID.Client[:], s.Config.Random.Uint64())
+	for first := range 256 {
+		body.Txn.Operations = append(body.Txn.Operations, kv.Operation{Kind: kv.OperationDeleteRawPrefix, Key: string([]byte{byte(first)})})
+	}
+	s.propose(call, func(tag uint64) []byte {
+		return statemachine.AppendCommit(nil, tag, call.codec.Append(nil, &body))
+	})
+}

@@ -1,0 +1,49 @@
+package member
+
+import (
+	"errors"
+	"log/slog"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/datadir"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/storage"
+)
+
+// ReadDataDirectory returns the state at the end of the log of a stopped member. As in a forced recovery, that
+// includes the entries that the member did not know to be committed, because clients may have had replies to them.
+// The member's witness stays valid.
+func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *statemachine.State, err error) {
+	options := storage.Options{FS: fs, Directory: directory, WitnessFS: vfs.NewMem()}
+	// A lock file of another user would keep a member from using an empty directory.
+	if err := storage.CheckHasData(options); err != nil {
+		return nil, err
+	}
+	store, err := storage.Open(options)
+	if err != nil {
+		return nil, err
+	}
+	defer func() { err = errors.Join(err, store.Close()) }()
+	return apply.NewApplier(logger).ReplayWholeLog(store)
+}
+
+// Bootstrap creates the data directory of a new store, and refuses one that is
+// not empty. Every member must be given the same store, limits and member list.
+// The directory is provisional: package rejoin discards it if the store already has a history.
+func Bootstrap(config ReplicaConfig, store kv.StoreID, limits statemachine.Limits) error {
+	if err := config.Resolve(); err != nil {
+		return err
+	}
+	if store == 0 {
+		return errors.New("store ID is 0, expected a nonzero value")
+	}
+	// The first checkpoint stands for one committed entry, so a member with an empty log always gets a transfer.
+	machine := statemachine.New(store, uint64(store), limits)
+	machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.NewestLevel)))
+	machine.Publish()
+	_, err := datadir.CreateStore(&config, machine, true)
+	return err
+}
