@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/server"
@@ -51,7 +52,7 @@ func (w *testWorld) connectUser() *testClient {
 func startGrantedChain(t *testing.T, leafConfig broker.Config) (*testWorld, *scriptedMember, *broker.Broker) {
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
-	w.startBroker("relay", broker.Config{IsRelay: true}, "member")
+	w.startBroker("relay", broker.Config{Role: role.Relay}, "member")
 	leaf := w.startBroker("leaf", leafConfig, "relay")
 	member.setGrants(writableGrant, readOnlyGrant)
 	return w, member, leaf
@@ -221,7 +222,7 @@ func TestConnectionsOfOneUserHaveOneShare(t *testing.T) {
 func TestHedgeOfOutdatedRelayDoesNotBypassARevocation(t *testing.T) {
 	w := newTestWorld(t)
 	earlier, follower, standby := w.startMember("earlier", 1), w.startMember("follower", 1), w.startMember("standby", 1)
-	relay := w.startBroker("relay", broker.Config{AvoidLeader: true}, "follower", "standby")
+	relay := w.startBroker("relay", broker.Config{Role: role.TopRelay}, "follower", "standby")
 	w.openStandbyLinks(w.connect("relay"), follower, earlier, follower, standby)
 	earlier.setGrants(readOnlyGrant)
 	standby.setGrants(readOnlyGrant)

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -16,7 +17,7 @@ func TestBatchedReadsGetTheirOwnValues(t *testing.T) {
 	const keyCount = 2000
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
-	w.startBroker("relay", broker.Config{IsRelay: true, CacheBytes: 256 << 10}, "member")
+	w.startBroker("relay", broker.Config{Role: role.Relay, CacheBytes: 256 << 10}, "member")
 	w.startBroker("leaf", broker.Config{CacheBytes: 128 << 10}, "relay")
 	makeKey := func(number int) string { return fmt.Sprint(strings.Repeat("k", number%50*number%300), "/", number) }
 	values := map[string]string{}

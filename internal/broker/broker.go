@@ -8,6 +8,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/cache"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/fingerprint"
@@ -35,11 +36,7 @@ type Config struct {
 	Parents []event.Endpoint
 	Server  server.Options
 	Random  *rand.Rand
-	// IsRelay selects the larger budgets of a broker that has children.
-	IsRelay bool
-	// AvoidLeader makes the leader the least preferred parent, so that it spends its
-	// cores and bandwidth on commits. See journal/scale.md.
-	AvoidLeader bool
+	Role    role.Role
 	// MemberChildCount is the number of brokers that send commits to the leader, and so share its packet rate.
 	MemberChildCount int
 	// CacheBytes bounds the entry cache and the node cache together. Zero selects the default.
@@ -53,16 +50,6 @@ type Config struct {
 	// broker has not read. At peak that saves a leaf over a quarter of its CPU time, and it costs the
 	// cache on each change of parents. A relay ignores it. See journal/fingerprint-filter.md.
 	FilterAnnouncements bool
-	// ReadAhead fetches the neighbours of keys whose misses cluster, which saves 12% of
-	// the missed keys in the jobs workload. It is off because that gained no latency or CPU
-	// time, and it excludes FilterAnnouncements. Turn it on if clients read consecutive keys
-	// one request at a time over a slow link. See journal/read-path.md.
-	ReadAhead bool
-	// CommitsViaParent sends commits to the parent instead of straight to the leader.
-	// It takes a third of the received packets off the leader, and is off because it adds a round
-	// trip to each commit. Turn it on if the leader's network or serving loops are
-	// saturated. See journal/commit-route.md.
-	CommitsViaParent bool
 	// OnReady, if set, is called on the loop when the broker gets its first root.
 	OnReady func()
 	// YieldBuffers, if set, is transport.Loop.YieldBuffers.
@@ -96,7 +83,6 @@ type Broker struct {
 	freeFetches  []*keyFetch
 	lastKeyFetch uint64
 	contended    contendedKeys
-	missRanges   [missRangeCount]missRange
 
 	nodes   *cache.Nodes
 	fetches map[tree.Hash]*nodeFetch

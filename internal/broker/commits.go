@@ -81,14 +81,10 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 
 // selectCommitLink returns nil without a parent.
 func (b *Broker) selectCommitLink(bodyBytes int) *link {
-	switch {
-	case bodyBytes > wire.MaxSmallCommitBytes:
+	if bodyBytes > wire.MaxSmallCommitBytes {
 		return b.upstream.getBulkLink()
-	case b.config.CommitsViaParent:
-		return b.upstream.parent
-	default:
-		return cmp.Or(b.upstream.getLeaderLink(), b.upstream.parent)
 	}
+	return cmp.Or(b.upstream.getLeaderLink(), b.upstream.parent)
 }
 
 func (f *forwardedCommit) isOpen(uint64) bool { return f.done != nil }

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/fingerprint"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -113,11 +114,8 @@ func (b *Broker) FetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare 
 	b.burst.countKeys(len(fetch.keys), b.loop.TurnTime())
 	b.lastKeyFetch++
 	fetch.sequence, fetch.isPartial, fetch.done = b.lastKeyFetch, len(fetch.keys) < len(keys), done
-	for index, keyFingerprint := range fetch.fingerprints {
+	for _, keyFingerprint := range fetch.fingerprints {
 		b.keyFetches.set(keyFingerprint, fetch)
-		if b.config.ReadAhead {
-			b.observeMiss(fetch.keys[index])
-		}
 	}
 	if err := fetch.sendRequest(); err != nil {
 		fetch.finish(nil, err)
@@ -133,7 +131,7 @@ func (b *Broker) FetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare 
 func (f *keyFetch) sendRequest() error {
 	b, parent := f.broker, f.broker.upstream.parent
 	f.parent = parent
-	if b.config.AvoidLeader && parent != nil && parent.sampledFetch == nil && f.minVersion <= b.server.Version() {
+	if b.config.Role == role.TopRelay && parent != nil && parent.sampledFetch == nil && f.minVersion <= b.server.Version() {
 		parent.sampledFetch, parent.sampledAt = f, b.loop.Now()
 	}
 	b.read = wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: f.minVersion}, Keys: f.keys}

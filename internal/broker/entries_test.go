@@ -143,23 +143,6 @@ func runRandomReads(w *testWorld, member *scriptedMember, c *testClient) {
 	}
 }
 
-func TestClusteredMissesTriggerReadAhead(t *testing.T) {
-	w := newTestWorld(t)
-	member := w.startMember("member", 1)
-	member.leaderName = "member"
-	pairs := makePairs("rank/", 1000)
-	version := member.write(pairs...)
-	w.startBroker("leaf", broker.Config{ReadAhead: true}, "member")
-	c := w.connect("leaf")
-	for ; len(pairs) > 0; pairs = pairs[2:] {
-		c.expectValues(c.sendRead(atLeast(version), pairs[0]), pairs[1])
-	}
-	if member.readKeyCount > 150 {
-		t.Errorf("the member was asked for %d of 1000 consecutive keys", member.readKeyCount)
-	}
-	c.expectValues(c.sendRead(atLeast(member.write("rank/000999", "new")), "rank/000999"), "new")
-}
-
 func TestOneMissFetchesOneKeyOfAQuietStore(t *testing.T) {
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)

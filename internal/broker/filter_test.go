@@ -6,13 +6,14 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/wire"
 )
 
 func TestFilterCoversAwaitedKey(t *testing.T) {
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
-	w.startBroker("relay", broker.Config{IsRelay: true}, "member")
+	w.startBroker("relay", broker.Config{Role: role.Relay}, "member")
 	w.startBroker("leaf", broker.Config{FilterAnnouncements: true}, "relay")
 	c := w.connect("leaf")
 	id := c.send(&wire.WaitKey{Timeout: time.Minute, Key: []byte("key")})

@@ -5,6 +5,7 @@ import (
 	"slices"
 	"time"
 
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/mutation"
@@ -96,7 +97,7 @@ func (h *hedger) sendDueHedges() {
 // selectLink may return nil. A relay repeats a pull at the leader, which has the version of every commit that it has answered.
 func (h *hedger) selectLink() *link {
 	b := h.broker
-	if h == &b.pullHedger && b.config.AvoidLeader {
+	if h == &b.pullHedger && b.config.Role == role.TopRelay {
 		if leader := b.upstream.getLeaderLink(); leader != nil {
 			return leader
 		}
@@ -136,7 +137,7 @@ func (f *keyFetch) sendHedge(standby *link) {
 			keys[index] = bytes.Clone(key)
 		}
 		f.keys = keys
-		if b.config.AvoidLeader && f.parent.lastHeard <= f.sendTime {
+		if b.config.Role == role.TopRelay && f.parent.lastHeard <= f.sendTime {
 			// The follower may have stalled, and a quiet relay has no further request to start a round.
 			b.standbys.startRound()
 		}

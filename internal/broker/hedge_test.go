@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -30,7 +31,7 @@ func newRelayFixture(t *testing.T) *relayFixture {
 			f.followers = append(f.followers, member)
 		}
 	}
-	f.relay = f.startBroker("relay", broker.Config{AvoidLeader: true}, names...)
+	f.relay = f.startBroker("relay", broker.Config{Role: role.TopRelay}, names...)
 	f.startBroker("leaf", broker.Config{}, "relay")
 	f.client = f.connect("leaf")
 	f.client.send(makeCommit(0))

@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/transport"
@@ -76,7 +77,7 @@ var writeIntervals = [...]int{parentLink: 1, bulkLink: 0, leaderLink: 8, standby
 
 func (b *Broker) dial(parentIndex int, kind linkKind) *link {
 	endpoint, shouldSubscribe := b.config.Parents[parentIndex], kind == parentLink
-	if b.config.AvoidLeader {
+	if b.config.Role == role.TopRelay {
 		endpoint.WriteIntervalRoundTrips = writeIntervals[kind]
 	}
 	l := &link{broker: b, parentIndex: parentIndex, kind: kind, calls: map[uint64]pendingCall{}, policy: &kv.Policy{}}

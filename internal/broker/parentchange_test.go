@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/broker/role"
 )
 
 func TestParentChangesAreCountedByReason(t *testing.T) {
@@ -45,7 +45,7 @@ func TestParentChangesAreCountedByReason(t *testing.T) {
 func TestOpenFetchesContinueOnTheNewParent(t *testing.T) {
 	w := newTestWorld(t)
 	preferred, fallback := w.startMember("preferred", 1), w.startMember("fallback", 1)
-	w.startBroker("relay", broker.Config{IsRelay: true, Server: server.Options{HasSendWindows: true}}, "preferred", "fallback")
+	w.startBroker("relay", broker.Config{Role: role.TopRelay}, "preferred", "fallback")
 	writeWideKeys(w, fallback, 1000)
 	keys, c := writeWideKeys(w, preferred, 1000), w.connect("relay")
 	preferred.process.SetPaused(true)

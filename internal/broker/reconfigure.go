@@ -6,6 +6,7 @@ import (
 	"log/slog"
 	"slices"
 
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/cache"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/fingerprint"
@@ -16,15 +17,16 @@ var errReconfigured = errors.New("the cluster file changed")
 
 func (c *Config) resolveDefaults() {
 	c.Server.Logger = cmp.Or(c.Server.Logger, slog.Default())
-	c.FilterAnnouncements = c.FilterAnnouncements && !c.IsRelay && !c.ReadAhead
-	if c.IsRelay {
+	c.FilterAnnouncements = c.FilterAnnouncements && !c.Role.IsRelay()
+	if c.Role.IsRelay() {
 		c.CacheBytes = cmp.Or(c.CacheBytes, relayCacheBytes)
 	} else {
 		c.isCacheElastic, c.CacheBytes = c.CacheBytes == 0, cmp.Or(c.CacheBytes, leafCacheBytes)
 		c.Server.PendingBytes = cmp.Or(c.Server.PendingBytes, leafPendingBytes)
 		c.Server.RetainedBytes = cmp.Or(c.Server.RetainedBytes, leafRetainedBytes)
 	}
-	c.Server.HasPartialChanges, c.Server.HasSendWindows = c.FilterAnnouncements, c.AvoidLeader
+	c.Server.HasPartialChanges, c.Server.HasSendWindows = c.FilterAnnouncements, c.Role == role.TopRelay
+	c.Server.HasLeafWindow = c.Role == role.TopLeaf
 }
 
 // Reconfigure moves the broker to another position in the tree, and keeps its clients and its version.
@@ -32,8 +34,7 @@ func (c *Config) resolveDefaults() {
 func (b *Broker) Reconfigure(config Config) {
 	config.YieldBuffers = b.config.YieldBuffers
 	config.resolveDefaults()
-	hasNewRole := config.IsRelay != b.config.IsRelay || config.AvoidLeader != b.config.AvoidLeader ||
-		config.FilterAnnouncements != b.config.FilterAnnouncements || config.Server.HasLeafWindow != b.config.Server.HasLeafWindow
+	hasNewRole := config.Role != b.config.Role || config.FilterAnnouncements != b.config.FilterAnnouncements
 	if hasNewRole {
 		// A subscription's filter is fixed by its Hello.
 		b.upstream.closeLinksExcept(nil)

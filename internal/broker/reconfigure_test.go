@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/event"
 )
 
@@ -27,7 +28,7 @@ func TestCachesStayValidWhenLeafBecomesRelayAndBack(t *testing.T) {
 	// The child caches the key through its fallback, so no filter of the middle broker covers it.
 	remote.expectValues(remote.sendRead(atLeast(member.write("job/1", "1")), "job/1"), "1")
 
-	w.reconfigureBroker(middle, broker.Config{FilterAnnouncements: true, IsRelay: true}, "member")
+	w.reconfigureBroker(middle, broker.Config{FilterAnnouncements: true, Role: role.Relay}, "member")
 	w.Run(10 * time.Second)
 	w.SetBlocked("member", "child", true)
 	expectValueAfterAnnouncement(remote, member.write("job/1", "2"), "job/1", "2")

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -13,7 +14,7 @@ import (
 func TestRenewalsAreMerged(t *testing.T) {
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
-	w.startBroker("relay", broker.Config{IsRelay: true}, "member")
+	w.startBroker("relay", broker.Config{Role: role.Relay}, "member")
 	w.startBroker("leaf", broker.Config{}, "relay")
 	c := w.connect("leaf")
 	const requestCount = wire.MaxRenewLeases

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"time"
 
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/wire"
@@ -73,7 +74,7 @@ func (s *standbySet) isCompared(index int) bool {
 func (s *standbySet) countRequest(now time.Duration) {
 	s.requestCount++
 	age := now - s.round.StartTime
-	isActive := s.requestCount >= minRoundRequests || s.broker.config.AvoidLeader
+	isActive := s.requestCount >= minRoundRequests || s.broker.config.Role == role.TopRelay
 	if (s.requestCount >= requestsPerRound || s.hasRecentLoss) && age >= minRoundInterval || isActive && age >= maxRoundInterval {
 		s.startRound()
 	}
@@ -142,7 +143,7 @@ func (s *standbySet) startRound() {
 func (s *standbySet) finishRound() {
 	u, now := &s.broker.upstream, s.broker.loop.Now()
 	duration, suspectTime := now-s.round.StartTime, cmp.Or(s.suspectTime, s.round.StartTime)
-	isStalled := u.parent != nil && s.broker.config.AvoidLeader && min(now-suspectTime, u.measureSilence(u.parent)) >= stallTimeout
+	isStalled := u.parent != nil && s.broker.config.Role == role.TopRelay && min(now-suspectTime, u.measureSilence(u.parent)) >= stallTimeout
 	isParentDue := u.parent != nil && s.standbys[u.parent.parentIndex].latency == 0 && duration < 3*suspectRoundInterval/2
 	if isParentDue && !isStalled || !s.round.IsDecided(now) && duration < dialTimeout {
 		s.timer.Reset(u.addJitter(suspectRoundInterval))

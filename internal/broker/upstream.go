@@ -6,6 +6,7 @@ import (
 	"slices"
 	"time"
 
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/server"
@@ -21,7 +22,7 @@ const (
 	deadLeaderSilence = 2 * time.Second
 	// MaxQuorumAge is the time without a majority after which a broker looks for another parent: about two election timeouts.
 	MaxQuorumAge = 1500 * time.Millisecond
-	// A relay with Config.AvoidLeader also leaves a follower that reports a quorum age above laggingQuorumAge.
+	// A role.TopRelay also leaves a follower that reports a quorum age above laggingQuorumAge.
 	laggingQuorumAge = 400 * time.Millisecond
 	// A second candidate starts after dialStagger, since the fault that hit the parent may have hit the first one's server.
 	dialStagger       = 100 * time.Millisecond
@@ -107,7 +108,7 @@ func (u *upstream) getHealth(l *link) linkHealth {
 		return silent
 	case l.quorumAge > MaxQuorumAge:
 		return withoutQuorum
-	case l.quorumAge > laggingQuorumAge && u.broker.config.AvoidLeader:
+	case l.quorumAge > laggingQuorumAge && u.broker.config.Role == role.TopRelay:
 		return lagging
 	default:
 		return healthy
@@ -175,7 +176,7 @@ func (u *upstream) dialNextParent(health linkHealth) (updateDelay time.Duration)
 	}
 	parentCount := len(b.config.Parents)
 	index %= parentCount
-	isFirstPass, isLeader := u.getPass() == 1, b.config.AvoidLeader && b.config.Parents[index].Name == u.lastLeaderName
+	isFirstPass, isLeader := u.getPass() == 1, b.config.Role == role.TopRelay && b.config.Parents[index].Name == u.lastLeaderName
 	if u.dialCount++; u.dialCount%parentCount == 0 {
 		u.nextDialTime = b.loop.Now() + u.addJitter(time.Duration(u.getPass())*passBackoff*time.Duration(1+absent-health))
 	}
@@ -198,7 +199,7 @@ func (u *upstream) dialFasterParent(index int) {
 // getRank orders the parents by preference, from 0. The current parent, which must exist, names the leader.
 func (u *upstream) getRank(parentIndex int) int {
 	config := &u.broker.config
-	if config.AvoidLeader && config.Parents[parentIndex].Name == u.parent.leaderName {
+	if config.Role == role.TopRelay && config.Parents[parentIndex].Name == u.parent.leaderName {
 		return len(config.Parents)
 	}
 	return parentIndex

@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -58,7 +59,7 @@ func TestBrokerReturnsToPreferredParent(t *testing.T) {
 func TestRelayReadsFromAFollowerAfterEachElection(t *testing.T) {
 	w := newTestWorld(t)
 	first, second := w.startMember("first", 1), w.startMember("second", 1)
-	w.startBroker("relay", broker.Config{AvoidLeader: true}, "first", "second")
+	w.startBroker("relay", broker.Config{Role: role.TopRelay}, "first", "second")
 	c := w.connect("relay")
 	for _, term := range []struct {
 		leaderName       string

@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/wire"
@@ -15,7 +16,7 @@ import (
 
 func (w *testWorld) startChain(leafOptions server.Options) (*scriptedMember, *testClient) {
 	member := w.startMember("member", 1)
-	w.startBroker("relay", broker.Config{IsRelay: true}, "member")
+	w.startBroker("relay", broker.Config{Role: role.Relay}, "member")
 	w.startBroker("leaf", broker.Config{Server: leafOptions}, "relay")
 	return member, w.connect("leaf")
 }

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/transport"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -21,7 +21,7 @@ const (
 func startPacedRelay(t *testing.T) (*testWorld, *scriptedMember, *testClient) {
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
-	w.startBroker("relay", broker.Config{IsRelay: true, AvoidLeader: true, LinkDelay: transport.Delay{Base: windowTestDelay}}, "member")
+	w.startBroker("relay", broker.Config{Role: role.TopRelay, LinkDelay: transport.Delay{Base: windowTestDelay}}, "member")
 	return w, member, w.connect("relay")
 }
 
@@ -47,7 +47,7 @@ func TestReadPassesAnotherJobsBurst(t *testing.T) {
 func TestCommitPassesAnotherJobsBurstAtLeaf(t *testing.T) {
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
-	w.startBroker("leaf", broker.Config{Server: server.Options{HasLeafWindow: true}}, "member")
+	w.startBroker("leaf", broker.Config{Role: role.TopLeaf}, "member")
 	c := w.connect("leaf")
 	for index := range 200 {
 		c.send(makeKeyCommit(index, fmt.Sprintf("jobs/large/%d/address", index)))
@@ -114,7 +114,7 @@ func TestWindowKeepsItsUsualRateWhenLatencyRises(t *testing.T) {
 	const readsPerStep, step, highLatency = 100, 10 * time.Millisecond, 200 * time.Millisecond
 	w := newTestWorld(t)
 	w.startMember("member", 1)
-	w.startBroker("relay", broker.Config{IsRelay: true, AvoidLeader: true}, "member")
+	w.startBroker("relay", broker.Config{Role: role.TopRelay}, "member")
 	c, sentCount := w.connect("relay"), 0
 	sendReads := func(duration time.Duration) {
 		for range duration / step {

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -33,7 +34,7 @@ func TestAbandonedLargeCommitIsWithdrawnAtEveryHop(t *testing.T) {
 		t.Run(name, func(t *testing.T) {
 			w := newTestWorld(t)
 			member := w.startMember("member", 1)
-			w.startBroker("relay", broker.Config{IsRelay: true}, "member")
+			w.startBroker("relay", broker.Config{Role: role.Relay}, "member")
 			w.startBroker("leaf", broker.Config{}, "relay")
 			c := w.connect("leaf")
 			c.send(&wire.Commit{Timeout: time.Second, Body: body})

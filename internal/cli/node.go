@@ -105,9 +105,7 @@ func addTuningFlags(command *cobra.Command, config *broker.Config) {
 	config.Server.ReadPath = server.ReadPathEntries
 	flags.Var(&config.Server.ReadPath, "read-path", "`PATH` of point reads: entries (a cache), tree (verified by hash) or audit (both, compared)")
 	flags.IntVar(&config.CacheBytes, "cache-bytes", 0, "`SIZE` of the caches (default up to 76 MiB, as other uses of memory allow, or 256 MiB for a relay)")
-	flags.BoolVar(&config.CommitsViaParent, "commits-via-parent", false, "send commits through the parent, not straight to the leader")
 	flags.BoolVar(&config.FilterAnnouncements, "filter-announcements", true, "below a relay, receive the fingerprints only of keys that this broker has read")
-	flags.BoolVar(&config.ReadAhead, "read-ahead", false, "fetch the neighbours of keys whose misses cluster")
 }
 
 func addClusterFlag(command *cobra.Command, path *string) {

@@ -186,8 +186,6 @@ func drawBrokerArguments(random *rand.Rand) []string {
 	for _, choices := range [][]string{
 		{"--read-path=audit", "--read-path=tree"},
 		{"--filter-announcements=false"},
-		{"--read-ahead"},
-		{"--commits-via-parent"},
 		{"--cache-bytes=65536", "--cache-bytes=1048576"},
 		{"--announce-delay=20ms+20ms", "--announce-delay=200ms"},
 		{"--link-delay=1ms+2ms", "--link-delay=10ms+10ms"},

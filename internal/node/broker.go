@@ -103,7 +103,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	metrics.serveNode(&monitor.Node{
 		Name: options.Name, Loop: p.loop, Broker: p.instance, Servers: settings.config.Server.Group, GetExpiry: p.authenticator.GetExpiry,
 	})
-	slog.Info("broker started", "socket", options.SocketPath, "is_relay", settings.config.IsRelay)
+	slog.Info("broker started", "socket", options.SocketPath, "is_relay", settings.config.Role.IsRelay())
 	options.serveReloads(ctx, p.reload)
 	slog.Info("broker is stopping")
 	return nil

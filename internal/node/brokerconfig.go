@@ -6,6 +6,7 @@ import (
 	"os"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/event"
 )
@@ -17,11 +18,8 @@ func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.
 		parents[index].Address = cmp.Or(o.PeerAddresses[parent.Name], parent.Address)
 	}
 	config := o.Broker
-	config.Parents, config.IsRelay = parents, self.IsRelay
-	// Without relays the members have few children, and a read from the leader is fresh soonest.
-	config.AvoidLeader = self.IsRelay && self.Depth == 1
+	config.Parents, config.Role = parents, role.Select(self.IsRelay, self.Depth)
 	config.MemberChildCount = cluster.CountMemberChildren()
-	config.Server.HasLeafWindow = !self.IsRelay && self.Depth == 1
 	// Filtering moves work to the parent, which a member has no cores for.
 	config.FilterAnnouncements = config.FilterAnnouncements && self.Depth > 1
 	config.Server.OwnerUID, config.Server.AnnounceInterval = uint32(os.Geteuid()), o.AnnounceInterval

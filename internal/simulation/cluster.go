@@ -86,10 +86,10 @@ func (b *brokerNode) startProcess() {
 		return
 	}
 	s := b.schedule
-	config := s.settings.drawBrokerConfig(s.newRandom())
-	config.Parents, config.IsRelay, config.Server.Logger = b.parents, b.isRelay, s.newLogger(b.name)
+	config := s.settings.drawBrokerConfig(s.newRandom(), b.isRelay)
+	config.Parents, config.Server.Logger = b.parents, s.newLogger(b.name)
 	config.Server.Logger.Info("starting", "read_path", config.Server.ReadPath, "cache_bytes", config.CacheBytes,
-		"filter", config.FilterAnnouncements, "read_ahead", config.ReadAhead, "commits_via_parent", config.CommitsViaParent)
+		"filter", config.FilterAnnouncements, "role", config.Role)
 	b.servers = new(server.Group)
 	config.Server.Group = b.servers
 	b.process = s.world.NewProcess(event.Peer{Role: event.RoleBroker, Name: b.name})

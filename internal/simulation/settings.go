@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/retry"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
@@ -74,16 +75,16 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 }
 
 // drawBrokerConfig returns the options of one run of a broker, so a restart may change them.
-func (s *settings) drawBrokerConfig(random *rand.Rand) broker.Config {
+func (s *settings) drawBrokerConfig(random *rand.Rand, isRelay bool) broker.Config {
 	config := broker.Config{
 		Server:              server.Options{AnnounceInterval: s.AnnounceInterval, ReadPath: choose(random, s.ReadPaths...), MinCommitWindow: choose(random, 1, 4, 0)},
 		Random:              random,
 		CacheBytes:          choose(random, 32<<10, 128<<10, 512<<10),
 		AnnounceDelay:       choose(random, s.AnnounceDelay, s.AnnounceDelay, transport.Delay{}),
 		LinkDelay:           choose(random, s.LinkDelay, s.LinkDelay, transport.Delay{}),
-		FilterAnnouncements: random.IntN(2) == 0, ReadAhead: random.IntN(3) == 0, CommitsViaParent: random.IntN(3) == 0,
-		AvoidLeader: random.IntN(2) == 0,
+		FilterAnnouncements: random.IntN(2) == 0,
 	}
-	config.Server.HasLeafWindow = config.Server.MinCommitWindow != 0
+	// The role is independent of the broker's depth, and a relay may have no children, so every tree exercises the send windows.
+	config.Role = role.Select(isRelay || !config.FilterAnnouncements && random.IntN(2) == 0, choose(random, 1, 1, 2))
 	return config
 }
