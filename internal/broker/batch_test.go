@@ -9,6 +9,8 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/budget"
+	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -70,7 +72,8 @@ func TestLeafKeepsSpareEntriesUntilBuffersNeedTheMemory(t *testing.T) {
 	const readCount, keysPerRead = 400, 50 // 40 MB
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
-	leaf := w.startBroker("leaf", broker.Config{}, "member")
+	memory := budget.New(nil)
+	w.startBroker("leaf", broker.Config{Server: server.Options{Memory: memory}}, "member")
 	var keys, values, pairs []string
 	for index := range readCount * keysPerRead {
 		keys, values = append(keys, fmt.Sprint("key", index)), append(values, fmt.Sprintf("%02000d", index))
@@ -88,8 +91,8 @@ func TestLeafKeepsSpareEntriesUntilBuffersNeedTheMemory(t *testing.T) {
 	if count := countFetches(); count > 0 {
 		t.Errorf("%d keys were fetched again, expected none", count)
 	}
-	leaf.SetBufferBytes(32 << 20)
-	leaf.SetBufferBytes(0)
+	memory.SetBufferBytes(32 << 20)
+	memory.SetBufferBytes(0)
 	if count := countFetches(); count < len(keys)/3 || count > len(keys)*2/3 {
 		t.Errorf("%d of %d keys were fetched after the cache yielded, expected about half", count, len(keys))
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/cache"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/fingerprint"
@@ -20,15 +21,8 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// Default budgets, which keep a leaf broker within 128 MiB and a relay within 1 GiB.
-const (
-	leafCacheBytes  = 32 << 20
-	relayCacheBytes = 256 << 20
-	// leafSpareBytes is what a leaf's entry cache takes besides, while requests and buffers do not need it.
-	leafSpareBytes    = 44 << 20
-	leafPendingBytes  = event.MaxFrameBytes + 4<<20
-	leafRetainedBytes = 20 << 20
-)
+// leafPendingBytes is a leaf's default of server.Options.PendingBytes.
+const leafPendingBytes = event.MaxFrameBytes + 4<<20
 
 // Config configures a Broker.
 type Config struct {
@@ -52,8 +46,6 @@ type Config struct {
 	FilterAnnouncements bool
 	// OnReady, if set, is called on the loop when the broker gets its first root.
 	OnReady func()
-	// YieldBuffers, if set, is transport.Loop.YieldBuffers.
-	YieldBuffers func(retainedBytes int)
 	// GetExpiry, if set, describes the broker's credentials for a status reply.
 	GetExpiry func() kv.Expiry
 	// LoadTopology is called off the loop for each survey of the brokers.
@@ -74,10 +66,9 @@ type Broker struct {
 	burst                                 burstDetector
 
 	entries *cache.Entries
-	// demandBytes is the last argument of yieldMemory, and bufferBytes of SetBufferBytes.
-	// restoreTimer is set while entries is shrunk.
-	demandBytes, bufferBytes int
-	restoreTimer             event.Timer
+	memory  *budget.Accountant
+	// restoreTimer is set while entries has minimalEntryCacheBytes.
+	restoreTimer event.Timer
 	// keyFetches holds, by fingerprint, the newest fetch in flight of each key.
 	keyFetches   fetchIndex
 	freeFetches  []*keyFetch
@@ -114,7 +105,8 @@ func New(loop event.Loop, config Config) *Broker {
 		commits: map[xxh3.Uint128]*forwardedCommit{},
 		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{},
 	}
-	config.Server.OnRetain, config.Server.Random = b.yieldMemory, config.Random
+	b.attachAccountant()
+	config.Server.Memory, config.Server.Random = b.memory, config.Random
 	b.server = server.New(loop, b, config.Server)
 	b.upstream.init(b)
 	b.announcements.init(b)

@@ -1,60 +1,48 @@
 package broker
 
 import (
+	"cmp"
 	"time"
 
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/cache"
 	"holloway.example/rootcast/internal/fingerprint"
 )
 
 const (
-	// Above usualDemandBytes, the entry cache gives up spareYieldFactor times the demand. The factor covers the demand's garbage.
-	usualDemandBytes = 4 << 20
-	spareYieldFactor = 3
-	// maxYieldedBytes is about what a leaf's node cache and buffers can yield. Above it the entry cache shrinks too.
-	maxYieldedBytes = 25 << 20
-	// shrunkEntryCacheBytes is the entry cache's size until the demand has been lower for entryCacheRestoreDelay.
-	shrunkEntryCacheBytes  = 2 << 20
+	// minimalEntryCacheBytes is the entry cache's size until the accountant has not needed its memory for entryCacheRestoreDelay.
+	minimalEntryCacheBytes = 2 << 20
 	entryCacheRestoreDelay = 5 * time.Second
 )
 
-// SetGatewayBytes records the memory of the process's Redis gateway. Caches and buffers yield to it,
-// and then new requests. It returns the memory of the broker's own requests, watches and connections.
-// It runs on the loop. See journal/broker-memory.md.
-func (b *Broker) SetGatewayBytes(byteCount int) (retainedBytes int) {
-	b.server.SetExternalBytes(byteCount)
-	return b.demandBytes - byteCount
+// attachAccountant sets b.memory to the configured accountant, or else to a new one, and gives it the limits of the broker's role.
+func (b *Broker) attachAccountant() {
+	b.memory = cmp.Or(b.config.Server.Memory, budget.New(nil))
+	b.memory.SetLimits(budget.BrokerLimits(b.config.Role.IsRelay()))
+	b.memory.AttachBroker(b)
 }
 
-// SetBufferBytes records the memory of the loop's input and output, to which the entry cache yields. It runs on the loop.
-func (b *Broker) SetBufferBytes(byteCount int) {
-	b.bufferBytes = byteCount
-	b.yieldSpareEntries()
-}
+// CountRequestBytes implements budget.Broker.
+func (b *Broker) CountRequestBytes() int { return b.server.CountRequestBytes() }
 
-func (b *Broker) yieldSpareEntries() {
-	b.entries.Yield(spareYieldFactor * max(b.demandBytes+b.bufferBytes-usualDemandBytes, 0))
-}
+// ShrinkSpareEntries implements budget.Broker.
+func (b *Broker) ShrinkSpareEntries(byteCount int) { b.entries.Shrink(byteCount) }
 
-// yieldMemory shrinks what can be evicted, given that demandBytes cannot.
-func (b *Broker) yieldMemory(demandBytes int) {
-	b.demandBytes = demandBytes
-	b.yieldSpareEntries()
-	if b.nodes.Yield(demandBytes); b.config.YieldBuffers != nil {
-		b.config.YieldBuffers(demandBytes)
-	}
-	if demandBytes <= maxYieldedBytes || !b.config.isCacheElastic {
+// ShrinkCaches implements budget.Broker.
+func (b *Broker) ShrinkCaches(byteCount int) {
+	b.nodes.Shrink(byteCount)
+	if !b.memory.NeedsMinimalEntryCache() || !b.config.isCacheElastic {
 		return
 	}
 	if b.restoreTimer == nil {
 		b.restoreTimer = b.loop.NewTimer(b.restoreEntryCache)
-		b.replaceEntryCache(cache.NewEntries(shrunkEntryCacheBytes, 0))
+		b.replaceEntryCache(cache.NewEntries(minimalEntryCacheBytes, 0))
 	}
 	b.restoreTimer.Reset(entryCacheRestoreDelay)
 }
 
 func (b *Broker) restoreEntryCache() {
-	if b.demandBytes > maxYieldedBytes {
+	if b.memory.NeedsMinimalEntryCache() {
 		b.restoreTimer.Reset(entryCacheRestoreDelay)
 		return
 	}

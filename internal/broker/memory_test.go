@@ -7,6 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/wire"
@@ -14,11 +15,22 @@ import (
 
 // startSmallLeaf returns a member, and a function that returns the retained memory at the leaf's last admission.
 func startSmallLeaf(w *testWorld) (*scriptedMember, func() int) {
-	member, retainedBytes := w.startMember("member", 1), 0
-	w.startBroker("leaf", broker.Config{
-		Server: server.Options{RetainedBytes: 64 << 10}, YieldBuffers: func(totalBytes int) { retainedBytes = totalBytes },
-	}, "member")
-	return member, func() int { return retainedBytes }
+	member, memory, limits := w.startMember("member", 1), budget.New(nil), budget.BrokerLimits(false)
+	w.startBroker("leaf", broker.Config{Server: server.Options{Memory: memory}}, "member")
+	limits.RequestBytes = 64 << 10
+	memory.SetLimits(limits)
+	return member, memory.GetDemandBytes
+}
+
+// inlineLoop is a budget.Loop without buffers, which runs callbacks on the test's goroutine.
+type inlineLoop struct{}
+
+func (inlineLoop) PostAndWait(callback func()) { callback() }
+func (inlineLoop) ShrinkBuffers(int)           {}
+
+func setGatewayBytes(memory *budget.Accountant, byteCount int) {
+	memory.AddGatewayBytes(byteCount - memory.GetGatewayBytes())
+	memory.Rebalance(0)
 }
 
 func TestTimedOutRequestsCountUntilTheParentAnswers(t *testing.T) {
@@ -92,19 +104,20 @@ func TestWideSnapshotReadsTakeTurns(t *testing.T) {
 
 func TestLeafYieldsToTheGatewayAndRecovers(t *testing.T) {
 	w := newTestWorld(t)
-	member, yieldedBytes := w.startMember("member", 1), 0
+	member, memory := w.startMember("member", 1), budget.New(inlineLoop{})
 	member.write("key", "old")
-	leaf := w.startBroker("leaf", broker.Config{YieldBuffers: func(totalBytes int) { yieldedBytes = totalBytes }}, "member")
+	leaf := w.startBroker("leaf", broker.Config{Server: server.Options{Memory: memory}}, "member")
 	c := w.connect("leaf")
 	isCached := func() bool {
 		_, _, isAnswered := leaf.ReadCached(0, kv.Token{Store: 1}, [][]byte{[]byte("key")})
 		return isAnswered
 	}
 	c.expectValues(c.sendRead(atLeast(0), "key"), "old")
-	if leaf.SetGatewayBytes(17 << 20); yieldedBytes < 17<<20 || !isCached() {
+	setGatewayBytes(memory, 17<<20)
+	if yieldedBytes := memory.GetDemandBytes(); yieldedBytes < 17<<20 || !isCached() {
 		t.Errorf("buffers yielded %d bytes, key cached = %t; expected 17 MiB and an intact cache", yieldedBytes, isCached())
 	}
-	leaf.SetGatewayBytes(64 << 20)
+	setGatewayBytes(memory, 64<<20)
 	if isCached() {
 		t.Error("the entry cache was not replaced")
 	}
@@ -112,7 +125,7 @@ func TestLeafYieldsToTheGatewayAndRecovers(t *testing.T) {
 	if w.Run(time.Minute); !isCached() {
 		t.Error("the entry cache was restored while the gateway held its memory")
 	}
-	leaf.SetGatewayBytes(0)
+	setGatewayBytes(memory, 0)
 	if w.Run(time.Minute); isCached() {
 		t.Error("the entry cache was not restored")
 	}

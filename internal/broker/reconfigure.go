@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/cache"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/fingerprint"
@@ -18,26 +19,24 @@ var errReconfigured = errors.New("the cluster file changed")
 func (c *Config) resolveDefaults() {
 	c.Server.Logger = cmp.Or(c.Server.Logger, slog.Default())
 	c.FilterAnnouncements = c.FilterAnnouncements && !c.Role.IsRelay()
-	if c.Role.IsRelay() {
-		c.CacheBytes = cmp.Or(c.CacheBytes, relayCacheBytes)
-	} else {
-		c.isCacheElastic, c.CacheBytes = c.CacheBytes == 0, cmp.Or(c.CacheBytes, leafCacheBytes)
+	c.isCacheElastic = !c.Role.IsRelay() && c.CacheBytes == 0
+	c.CacheBytes = cmp.Or(c.CacheBytes, budget.BrokerLimits(c.Role.IsRelay()).CacheBytes)
+	if !c.Role.IsRelay() {
 		c.Server.PendingBytes = cmp.Or(c.Server.PendingBytes, leafPendingBytes)
-		c.Server.RetainedBytes = cmp.Or(c.Server.RetainedBytes, leafRetainedBytes)
 	}
 	c.Server.HasPartialChanges, c.Server.HasSendWindows = c.FilterAnnouncements, c.Role == role.TopRelay
 	c.Server.HasLeafWindow = c.Role == role.TopLeaf
 }
 
 // Reconfigure moves the broker to another position in the tree, and keeps its clients and its version.
-// config may differ from the previous one only in what the cluster file determines, and its YieldBuffers is ignored. It runs on the loop.
+// config may differ from the previous one only in what the cluster file determines, and its Server.Memory is ignored. It runs on the loop.
 func (b *Broker) Reconfigure(config Config) {
-	config.YieldBuffers = b.config.YieldBuffers
 	config.resolveDefaults()
 	hasNewRole := config.Role != b.config.Role || config.FilterAnnouncements != b.config.FilterAnnouncements
 	if hasNewRole {
 		// A subscription's filter is fixed by its Hello.
 		b.upstream.closeLinksExcept(nil)
+		b.memory.SetLimits(budget.BrokerLimits(config.Role.IsRelay()))
 		b.server.Reconfigure(config.Server)
 		// The snapshots' views refer to b.nodes.
 		nodes, entries := config.newCaches()
@@ -80,7 +79,7 @@ func (c *Config) newCaches() (*cache.Nodes, *cache.Entries) {
 	if c.Server.ReadPath != server.ReadPathTree && c.Server.ReadPath != server.ReadPathAudit {
 		nodeBytes = min(nodeBytes, max(c.CacheBytes/4, minNodeCacheBytes))
 		if c.isCacheElastic {
-			spareBytes = leafSpareBytes
+			spareBytes = budget.BrokerLimits(c.Role.IsRelay()).SpareCacheBytes
 		}
 	}
 	return cache.NewNodes(nodeBytes), cache.NewEntries(c.CacheBytes-nodeBytes, spareBytes)

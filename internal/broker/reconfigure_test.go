@@ -6,7 +6,9 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/server"
 )
 
 func (w *testWorld) reconfigureBroker(b *broker.Broker, config broker.Config, parents ...string) {
@@ -63,10 +65,11 @@ func TestReconfigureKeepsOnlyListedParent(t *testing.T) {
 func TestBuffersStillYieldAfterReconfigure(t *testing.T) {
 	w := newTestWorld(t)
 	w.startMember("member", 1)
-	yieldedBytes := 0
-	b := w.startBroker("leaf", broker.Config{YieldBuffers: func(totalBytes int) { yieldedBytes = totalBytes }}, "member")
+	memory := budget.New(inlineLoop{})
+	b := w.startBroker("leaf", broker.Config{Server: server.Options{Memory: memory}}, "member")
 	w.reconfigureBroker(b, broker.Config{}, "member")
-	if b.SetGatewayBytes(17 << 20); yieldedBytes != 17<<20 {
+	setGatewayBytes(memory, 17<<20)
+	if yieldedBytes := memory.GetDemandBytes(); yieldedBytes != 17<<20 {
 		t.Errorf("the buffers yielded %d bytes, expected %d", yieldedBytes, 17<<20)
 	}
 }

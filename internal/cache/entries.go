@@ -32,7 +32,7 @@ type Entries struct {
 	main, probation entryRing
 	// newKeyCount counts the keys that had no slot while the main ring was full.
 	newKeyCount uint64
-	// spareBytes is the part of the main ring that Yield can take.
+	// spareBytes is the part of the main ring that Shrink can take.
 	spareBytes int
 }
 
@@ -46,8 +46,8 @@ func NewEntries(limitBytes, spareBytes int) *Entries {
 	}
 }
 
-// Yield shrinks the cache by byteCount until the next call, but by no more than its spare bytes. Items' Data stays valid.
-func (c *Entries) Yield(byteCount int) { c.main.yield(min(byteCount, c.spareBytes)) }
+// Shrink lowers the cache's limit by byteCount until the next call, but by no more than its spare bytes. Items' Data stays valid.
+func (c *Entries) Shrink(byteCount int) { c.main.shrink(min(byteCount, c.spareBytes)) }
 
 // preventOverflow precedes the probes of a call that puts items.
 func (c *Entries) preventOverflow() {

@@ -261,7 +261,7 @@ func TestLookupOfTheWholeRingReturnsIntactItems(t *testing.T) {
 		}
 		for range 5 {
 			entries.PutMissing(keys, expected)
-			entries.Yield(rapid.IntRange(0, 256<<10).Draw(t, "yieldedBytes"))
+			entries.Shrink(rapid.IntRange(0, 256<<10).Draw(t, "shrinkBytes"))
 			shuffled, items := rapid.Permutation(keys).Draw(t, "keys"), make([]kv.Item, len(keys))
 			missing := entries.Lookup(shuffled, items, nil)
 			if len(missing) == len(keys) {
@@ -277,7 +277,7 @@ func TestLookupOfTheWholeRingReturnsIntactItems(t *testing.T) {
 	})
 }
 
-func TestYieldDropsOnlyTheOldestEntries(t *testing.T) {
+func TestShrinkDropsOnlyTheOldestEntries(t *testing.T) {
 	const limitBytes, spareBytes, keyCount, valueBytes = 1 << 20, 3 << 20, 1000, 1500
 	entries := NewEntries(limitBytes, spareBytes)
 	entries.Reset(testHasher)
@@ -294,14 +294,14 @@ func TestYieldDropsOnlyTheOldestEntries(t *testing.T) {
 	if missCount := countMisses("old/", keyCount); missCount > 0 {
 		t.Errorf("%d entries were evicted although the spare bytes hold them", missCount)
 	}
-	entries.Yield(2 * spareBytes)
+	entries.Shrink(2 * spareBytes)
 	if heldBytes := len(slices.Concat(entries.main.segments...)); heldBytes > limitBytes {
-		t.Errorf("the segments have %d bytes after Yield, expected at most %d", heldBytes, limitBytes)
+		t.Errorf("the segments have %d bytes after Shrink, expected at most %d", heldBytes, limitBytes)
 	}
 	if missCount := countMisses("new/", keyCount/2); missCount > 0 {
-		t.Errorf("Yield dropped %d of the newest entries, expected none", missCount)
+		t.Errorf("Shrink dropped %d of the newest entries, expected none", missCount)
 	}
-	entries.Yield(0)
+	entries.Shrink(0)
 	readThrough(entries, "later/", keyCount, valueBytes)
 	if missCount := countMisses("new/", keyCount/2) + countMisses("later/", keyCount); missCount > 0 {
 		t.Errorf("%d entries were evicted after the spare bytes were returned, expected none", missCount)

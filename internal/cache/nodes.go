@@ -14,7 +14,7 @@ const nodeOverheadBytes = 160
 type Nodes struct {
 	nodes                map[tree.Hash]*cachedNode
 	probation, protected nodeQueue
-	// limitBytes is maxBytes, less what was yielded.
+	// limitBytes is maxBytes, less the last argument of Shrink.
 	limitBytes, maxBytes int
 }
 
@@ -52,8 +52,8 @@ func NewNodes(limitBytes int) *Nodes {
 	return &Nodes{nodes: map[tree.Hash]*cachedNode{}, limitBytes: limitBytes, maxBytes: limitBytes}
 }
 
-// Yield shrinks the cache by byteCount until the next call, but to no less than an eighth of its size.
-func (c *Nodes) Yield(byteCount int) {
+// Shrink lowers the cache's limit by byteCount until the next call, but to no less than an eighth of its size.
+func (c *Nodes) Shrink(byteCount int) {
 	c.limitBytes = max(c.maxBytes-byteCount, c.maxBytes/8)
 	c.Trim()
 }

@@ -88,8 +88,8 @@ func (l *recordLog) allocateSegment() (memory []byte) {
 	return memory
 }
 
-// yield sets the capacity to its maximum less byteCount, which must not exceed the spare bytes. It drops the oldest records.
-func (l *recordLog) yield(byteCount int) {
+// shrink sets the capacity to its maximum less byteCount, which must not exceed the spare bytes. It drops the oldest records.
+func (l *recordLog) shrink(byteCount int) {
 	count, newest := l.maxSegmentCount-uint64(byteCount)>>l.segmentShift, (l.end-1)>>l.segmentShift
 	for ; l.segmentCount > count; l.segmentCount-- {
 		l.evictSegment(newest + 1 - l.segmentCount)

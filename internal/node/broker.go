@@ -78,12 +78,9 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 		return err
 	}
 	defer p.loop.Close()
-	settings.config.YieldBuffers = p.loop.YieldBuffers
+	settings.config.Server.Memory = p.loop.GetAccountant()
 	p.instance = broker.New(p.loop, settings.config)
-	p.loop.Post(func() {
-		p.loop.ReportBuffers(p.instance.SetBufferBytes)
-		p.instance.Start()
-	})
+	p.loop.Post(p.instance.Start)
 	if err := p.moveListener(settings.listenAddress); err != nil {
 		return err
 	}
@@ -94,7 +91,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	}
 	defer localListener.Close()
 	gateway, err := resp.Listen(resp.Broker{
-		Endpoint: options.SocketPath, Cache: p.instance, RunExclusively: p.loop.RunBetweenBatches, ReportMemory: p.reportGatewayMemory,
+		Endpoint: options.SocketPath, Cache: p.instance, Post: p.loop.PostAndRun, Memory: p.loop.GetAccountant(),
 	}, options.Gateway)
 	if err != nil {
 		return err
@@ -107,11 +104,6 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	options.serveReloads(ctx, p.reload)
 	slog.Info("broker is stopping")
 	return nil
-}
-
-func (p *brokerProcess) reportGatewayMemory(report resp.MemoryReport) (retainedBytes int) {
-	p.loop.MakeRoom(report.AllocationBytes, report.LargeCommandBytes, func() { retainedBytes = p.instance.SetGatewayBytes(report.TotalBytes) })
-	return retainedBytes
 }
 
 func (p *brokerProcess) listRoutes() []transport.Route {

@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/transport"
 )
 
@@ -12,15 +13,13 @@ import (
 type brokerLimits struct {
 	// procCount covers the one loop, and on a relay also handshakes and garbage collection.
 	procCount int
-	// memoryBytes is the runtime's soft limit. It leaves room, within 128 MiB or 1 GiB for a relay, for
-	// the executable's pages and for what is allocated during a collection.
-	memoryBytes int
-	loop        transport.Limits
+	heapBytes int
+	loop      transport.Limits
 }
 
 var (
-	leafLimits  = brokerLimits{procCount: 1, memoryBytes: 96 << 20, loop: transport.LeafLimits()}
-	relayLimits = brokerLimits{procCount: 4, memoryBytes: 900 << 20, loop: transport.RelayLimits()}
+	leafLimits  = brokerLimits{procCount: 1, heapBytes: budget.BrokerLimits(false).HeapBytes, loop: transport.LeafLimits()}
+	relayLimits = brokerLimits{procCount: 4, heapBytes: budget.BrokerLimits(true).HeapBytes, loop: transport.DefaultLimits()}
 )
 
 // limitRuntime sets the limits that the standard environment variables do not.
@@ -30,6 +29,6 @@ func (l brokerLimits) limitRuntime(cacheBytes int) {
 		runtime.GOMAXPROCS(min(l.procCount, runtime.NumCPU()))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(l.memoryBytes + cacheBytes))
+		debug.SetMemoryLimit(int64(l.heapBytes + cacheBytes))
 	}
 }

@@ -8,9 +8,9 @@ import (
 // connectionOverheadBytes estimates the memory of a connection besides its buffers.
 const connectionOverheadBytes = 1024
 
-// countRetainedBytes returns the memory that counts against Options.RetainedBytes.
+// CountRequestBytes returns the memory that counts against budget.Limits.RequestBytes.
 // It omits the bodies of commits, which the backend has copied or handed to the transport.
-func (s *Server) countRetainedBytes() int {
+func (s *Server) CountRequestBytes() int {
 	return s.requests.totalBytes - s.requests.commitBodyBytes + s.watches.totalBytes + s.watches.stepBytes + s.keyWaitBytes +
 		len(s.connections)*connectionOverheadBytes
 }
@@ -18,27 +18,17 @@ func (s *Server) countRetainedBytes() int {
 // checkMemory applies the budget that all tables share to a request of c that would retain addedBytes.
 // See journal/broker-memory.md.
 func (s *Server) checkMemory(c *connection, messageType wire.Type, addedBytes int) error {
-	heldBytes, totalBytes, limit := c.pendingBytes, s.countRetainedBytes(), s.options.RetainedBytes
-	limit = max(limit/5, min(limit, 2*limit-s.externalBytes))
+	heldBytes, totalBytes, limit := c.pendingBytes, s.CountRequestBytes(), s.options.Memory.GetRequestLimit()
 	if messageType == wire.TypeWatch || messageType == wire.TypeWaitKey {
-		// These can last, so they leave room for reads and commits, also for those of their own connection.
+		// Watches and key waits are long-lived, so they leave an eighth of limit to reads and commits, even of their own connection.
 		heldBytes, limit = heldBytes+c.watchBytes, limit-limit/8
 	}
 	if !isWithinShare(heldBytes+addedBytes, totalBytes, limit) {
 		return kv.Errorf(kv.CodeOverloaded, "requests, watches and connections take %d of %d bytes, %d of them from this connection",
 			totalBytes, limit, heldBytes)
 	}
-	if s.options.OnRetain != nil {
-		s.options.OnRetain(totalBytes + addedBytes + s.externalBytes)
-	}
+	s.options.Memory.SetRequestBytes(totalBytes + addedBytes)
 	return nil
-}
-
-// SetExternalBytes records memory that the process holds for clients of another protocol. What
-// exceeds Options.RetainedBytes lowers that budget, to no less than a fifth. Options.OnRetain must be set.
-func (s *Server) SetExternalBytes(byteCount int) {
-	s.externalBytes = byteCount
-	s.options.OnRetain(s.countRetainedBytes() + byteCount)
 }
 
 // DropReadScratch releases the items of the last lookup and of the last large reply.
@@ -60,7 +50,8 @@ func (r *request) raiseCost(addedBytes int) bool {
 func (r *request) retain() { r.referenceCount++ }
 
 func (r *request) release() {
-	if r.referenceCount--; r.referenceCount == 0 {
+	r.referenceCount--
+	if r.referenceCount == 0 {
 		requests := &r.connection.server.requests
 		requests.totalBytes -= r.cost
 		requests.commitBodyBytes -= r.commitBodyBytes

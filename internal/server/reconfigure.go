@@ -17,7 +17,6 @@ func (s *Server) Reconfigure(options Options) {
 	}
 	s.announcer.changes.reset()
 	s.options.HasPartialChanges, s.options.PendingBytes = options.HasPartialChanges, cmp.Or(options.PendingBytes, defaultPendingBytes)
-	s.options.RetainedBytes = cmp.Or(options.RetainedBytes, defaultPendingBytes)
 	s.options.HasSendWindows, s.options.HasLeafWindow = options.HasSendWindows, options.HasLeafWindow
 	s.configureWindows()
 	s.waiters.init(s.options.PendingBytes / 4)

@@ -9,6 +9,7 @@ import (
 	"slices"
 	"time"
 
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
@@ -31,10 +32,8 @@ type Options struct {
 	AnnounceInterval time.Duration
 	// PendingBytes bounds the memory of unanswered requests. Zero selects the default.
 	PendingBytes int
-	// RetainedBytes bounds the memory of requests, watches, awaited keys and connections together. Zero selects the default.
-	RetainedBytes int
-	// OnRetain, if set, is called with that memory, plus the external bytes, before it grows, so that a cache can shrink.
-	OnRetain func(totalBytes int)
+	// Memory is the accountant of the server's loop. Nil selects one of its own.
+	Memory *budget.Accountant
 	// ReadPath selects how point reads are answered. Empty selects ReadPathEntries.
 	ReadPath ReadPath
 	// HasPartialChanges refuses subscribers, because Advance is given filtered changes.
@@ -97,9 +96,8 @@ type Server struct {
 	lastConfirmed confirmedVersion
 
 	// keyWaits holds the awaited keys, and keyWaitBytes their total cost.
-	keyWaits      map[string]*keyWait
-	keyWaitBytes  int
-	externalBytes int // see SetExternalBytes
+	keyWaits     map[string]*keyWait
+	keyWaitBytes int
 	// forwardedBytes is the cost of the reads that were forwarded because the head was too old for them.
 	forwardedBytes int
 	marks          versionMarks
@@ -120,7 +118,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
 	options.AnnounceInterval = cmp.Or(options.AnnounceInterval, defaultAnnounceInterval)
 	options.PendingBytes = cmp.Or(options.PendingBytes, defaultPendingBytes)
-	options.RetainedBytes = cmp.Or(options.RetainedBytes, defaultPendingBytes)
+	options.Memory = cmp.Or(options.Memory, budget.New(nil))
 	options.ReadPath = cmp.Or(options.ReadPath, ReadPathEntries)
 	options.Group = cmp.Or(options.Group, new(Group))
 	s := &Server{loop: loop, backend: backend, options: options, keyWaits: map[string]*keyWait{}}

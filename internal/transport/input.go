@@ -98,7 +98,7 @@ func (c *conn) readFrames() (needsTurn bool) {
 	if in.isPaused || in.isBlocked {
 		return false
 	}
-	c.loop.limitGarbage(0)
+	c.loop.memory.MeasureHeap(c.loop.outputBytes+c.loop.heldBytes, 0)
 	data := in.pending
 	if frame, _, err := wire.CutFrame(data); frame == nil && err == nil && in.err == nil {
 		data = c.receiveBytes()

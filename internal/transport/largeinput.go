@@ -35,7 +35,7 @@ func (c *conn) growInput(capacity int) (isGrown bool) {
 		return true
 	}
 	in.pooled = nil
-	if capacity <= event.MaxCopiedFrameBytes || c.loop.limits.collectsGarbage {
+	if capacity <= event.MaxCopiedFrameBytes || c.loop.memory.NeedsCollection(capacity) {
 		in.pending = append(make([]byte, 0, capacity), in.pending...)
 		return true
 	}

@@ -6,12 +6,12 @@ package transport
 
 import (
 	"context"
-	"math"
 	"sync"
 	"time"
 
 	"golang.org/x/time/rate"
 
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/mutation"
 )
@@ -20,22 +20,22 @@ import (
 //
 // Callbacks run in batches, one batch at a time. A batch runs posted callbacks, input and timers, and
 // ends with the deferred callbacks and a flush. The loop's goroutine parks after every batch, which
-// lets other goroutines run; it wakes itself first if work remains. A worker that finds the loop
-// idle runs the batch with its completion itself.
+// lets other goroutines run; it wakes itself first if work remains. A caller of PostAndRun that finds
+// the loop idle runs the batch itself.
 type Loop struct {
 	limits        Limits
 	authenticator *Authenticator
 	poller        *poller
 	goroutines    sync.WaitGroup
 	lifetime      context.Context // canceled when the last batch has ended
-	wakers        sync.WaitGroup  // calls of Post and postAndRun that are using poller
+	wakers        sync.WaitGroup  // calls of Post and PostAndRun that are using poller
 
 	mutex   sync.Mutex
 	posted  []func()
 	isAwake bool // a batch will see posted without another wakeup
 	isDone  bool // Post drops its callback
 
-	// batchMutex is held during each batch, and by RunBetweenBatches.
+	// batchMutex is held during each batch.
 	batchMutex sync.Mutex
 
 	// The remaining fields, and those of the timers and connections, belong to the running batch.
@@ -53,11 +53,7 @@ type Loop struct {
 	outputBytes          int // sum of outputBytes over conns
 	dialedOutputBytes    int // sum of outputBytes and spentBytes over dialed conns
 	heldBytes            int // sum of input.heldBytes and spentBytes over conns
-	yieldedBytes         int // see YieldBuffers
-	measuredLimitBytes   int // see limitGarbage
-	exemptBytes          int // see MakeRoom
-	reportedBufferBytes  int // see ReportBuffers
-	reportBuffers        func(bufferBytes int)
+	memory               *budget.Accountant
 	loss                 lossMeter
 	logLimiter           rate.Sometimes
 	restrictedConnCounts map[uint32]int // see admitPeer
@@ -85,17 +81,17 @@ func NewLoop(authenticator *Authenticator, limits Limits) (*Loop, error) {
 	}
 	lifetime, cancel := context.WithCancel(context.Background())
 	l := &Loop{
-		limits:             limits,
-		measuredLimitBytes: math.MaxInt,
-		authenticator:      authenticator,
-		poller:             p,
-		logLimiter:         rate.Sometimes{First: 10, Interval: time.Second},
-		lifetime:           lifetime,
-		timers:             timerQueue{start: time.Now(), armedDeadline: noDeadline},
-		conns:              make(map[*conn]struct{}),
-		readBuffer:         make([]byte, readBufferBytes),
-		inputBudget:        inputBudget{limitBytes: limits.inputBudgetBytes},
+		limits:        limits,
+		authenticator: authenticator,
+		poller:        p,
+		logLimiter:    rate.Sometimes{First: 10, Interval: time.Second},
+		lifetime:      lifetime,
+		timers:        timerQueue{start: time.Now(), armedDeadline: noDeadline},
+		conns:         make(map[*conn]struct{}),
+		readBuffer:    make([]byte, readBufferBytes),
+		inputBudget:   inputBudget{limitBytes: limits.inputBudgetBytes},
 	}
+	l.memory = budget.New(l)
 	l.goroutines.Go(func() {
 		defer cancel()
 		p.run(func() bool {
@@ -153,9 +149,9 @@ func (l *Loop) Post(callback func()) {
 	}
 }
 
-// postAndRun is Post for a goroutine that holds no lock and has nothing else to do. It runs
+// PostAndRun is Post for a goroutine that holds no lock and has nothing else to do. It runs
 // the batch itself if the loop is idle, which saves a wakeup (journal/member-commit-path.md).
-func (l *Loop) postAndRun(callback func()) {
+func (l *Loop) PostAndRun(callback func()) {
 	if !l.enqueueCallback(callback) {
 		return
 	}
@@ -195,14 +191,6 @@ func (l *Loop) PostAndWait(callback func()) {
 	case <-done:
 	case <-l.lifetime.Done():
 	}
-}
-
-// RunBetweenBatches runs callback on the caller's goroutine, while no callback of the loop runs.
-// callback may use the state of the loop's handlers, but must not block or use the loop, its timers or its connections.
-func (l *Loop) RunBetweenBatches(callback func()) {
-	l.batchMutex.Lock()
-	defer l.batchMutex.Unlock()
-	l.runTurn(callback)
 }
 
 // Defer implements event.Loop.

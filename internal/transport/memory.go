@@ -4,23 +4,14 @@ import (
 	"errors"
 	"fmt"
 	"log/slog"
-	"math"
 	"runtime"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/budget"
 )
 
-const (
-	// largeInputPollInterval is how often a large frame that waits for the previous one checks again.
-	largeInputPollInterval = 2 * time.Millisecond
-	// minOverloadBytes is the counted memory from which a loop watches the heap.
-	minOverloadBytes = 12 << 20
-	// minBufferBytes of input and output remain however short memory is.
-	minBufferBytes = 4 << 20
-	// reportStepBytes is the change of the buffers that ReportBuffers ignores.
-	reportStepBytes = 1 << 20
-)
+// largeInputPollInterval is how often a large frame that waits for the previous one checks again.
+const largeInputPollInterval = 2 * time.Millisecond
 
 // ErrBufferOverflow closes the accepted connection that buffers the most when a loop's input and output together pass their bound.
 var ErrBufferOverflow = errors.New("too much buffered input and output")
@@ -50,26 +41,19 @@ func (c *conn) popChunk() *chunk {
 
 func (c *conn) countBufferBytes() int { return c.outputBytes + c.spentBytes + c.input.heldBytes }
 
-// YieldBuffers lowers the bound on input and output by retainedBytes, the memory that the
-// loop's handlers hold, until the next call. Limits.forwardBytes remain, less what
-// retainedBytes exceed Limits.overloadBytes by, and a quarter of them in any case. Call it on the loop.
-func (l *Loop) YieldBuffers(retainedBytes int) {
-	excessBytes := min(max(retainedBytes-l.exemptBytes, l.limits.overloadBytes)-l.limits.overloadBytes, l.limits.forwardBytes/4*3)
-	l.yieldedBytes = min(retainedBytes, l.limits.bufferBytes-l.limits.forwardBytes+excessBytes)
+// GetAccountant returns the accountant that counts the loop's input and output.
+func (l *Loop) GetAccountant() *budget.Accountant { return l.memory }
+
+// ShrinkBuffers implements budget.Loop.
+func (l *Loop) ShrinkBuffers(allocationBytes int) {
+	l.memory.MeasureHeap(l.outputBytes+l.heldBytes, allocationBytes)
+	l.enforceBufferLimit()
 }
 
-// ReportBuffers makes the loop call report with the memory of its input and output, as that changes and before a large
-// buffer is allocated. report runs within methods of connections, and must not use one. Call it on the loop.
-func (l *Loop) ReportBuffers(report func(bufferBytes int)) { l.reportBuffers = report }
-
-// enforceBufferLimit closes accepted connections, slow readers first, until the loop is within Limits.bufferBytes.
-// It spares dialed connections, which carry every client's requests. See journal/broker-memory.md.
+// enforceBufferLimit closes accepted connections, slow readers first, until input and output are within the accountant's limit.
+// It never closes a dialed connection, which carries every client's requests. See journal/broker-memory.md.
 func (l *Loop) enforceBufferLimit() {
-	if totalBytes := l.outputBytes + l.heldBytes; l.reportBuffers != nil && max(totalBytes-l.reportedBufferBytes, l.reportedBufferBytes-totalBytes) > reportStepBytes {
-		l.reportedBufferBytes = totalBytes
-		l.reportBuffers(totalBytes)
-	}
-	for limit := min(l.limits.bufferBytes-l.yieldedBytes, l.measuredLimitBytes); l.outputBytes+l.heldBytes > limit; {
+	for limit := l.memory.SetBufferBytes(l.outputBytes + l.heldBytes); l.outputBytes+l.heldBytes > limit; {
 		victim := l.selectLargestConn(func(c *conn) int {
 			if !c.isAccepted {
 				return 0
@@ -112,43 +96,20 @@ func (c *conn) PrepareSend(frameBytes int) {
 	c.loop.heldBytes -= frameBytes
 }
 
-// MakeRoom runs yield on the loop, and then frees memory for an allocation of byteCount
-// that the caller is about to make. yield may call YieldBuffers. Until the next call, exemptBytes of its argument do not
-// count against Limits.overloadBytes: they are a request that still needs a buffer. Call it off the loop.
-func (l *Loop) MakeRoom(byteCount, exemptBytes int, yield func()) {
-	l.PostAndWait(func() {
-		l.exemptBytes = exemptBytes
-		yield()
-		l.prepareAllocation(byteCount)
-		l.limitGarbage(0)
-	})
-}
-
-// prepareAllocation precedes the allocation of a buffer of byteCount, which heldBytes or yieldedBytes already includes.
+// prepareAllocation precedes the allocation of a buffer of byteCount, which heldBytes already includes.
 func (l *Loop) prepareAllocation(byteCount int) {
-	if l.enforceBufferLimit(); byteCount > event.MaxCopiedFrameBytes && l.limits.collectsGarbage {
+	l.enforceBufferLimit()
+	if l.memory.NeedsCollection(byteCount) {
 		runtime.GC()
-		l.limitGarbage(byteCount)
-		l.enforceBufferLimit()
+		l.ShrinkBuffers(byteCount)
 	}
 }
 
-// limitGarbage measures the memory of an overloaded loop's process, which is about to allocate allocationBytes. The estimates
-// that the bounds rest on omit stacks and fragmentation, so what is still too much after a collection comes off the buffers.
-func (l *Loop) limitGarbage(allocationBytes int) {
-	l.measuredLimitBytes = math.MaxInt
-	if bufferBytes := l.outputBytes + l.heldBytes; l.limits.collectsGarbage && bufferBytes+l.yieldedBytes >= minOverloadBytes {
-		if excessBytes := measureExcessMemory() + allocationBytes; excessBytes > 0 {
-			l.measuredLimitBytes = max(bufferBytes-excessBytes, minBufferBytes)
-		}
-	}
-}
-
-// postponeLargeInput blocks an accepted connection, whose frame has totalBytes, while the output to the parents leaves
-// no room for it. The previous large commit is usually still being written, and closing clients would not free that.
+// postponeLargeInput blocks an accepted connection, whose frame has totalBytes, while that does not fit beside the output
+// to the parents. The previous large commit is usually still being written, and closing clients would not free that.
 func (c *conn) postponeLargeInput(totalBytes int) (isPostponed bool) {
 	l := c.loop
-	if !c.isAccepted || l.dialedOutputBytes+totalBytes <= l.limits.forwardBytes {
+	if !c.isAccepted || l.memory.CanForward(l.dialedOutputBytes+totalBytes) {
 		return false
 	}
 	c.input.isBlocked = true

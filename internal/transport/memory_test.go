@@ -6,14 +6,27 @@ import (
 	"slices"
 	"testing"
 
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/wire"
 )
 
+func startLeafLoop(t *testing.T, limits budget.Limits) *Loop {
+	loop := startLoop(t, nil, LeafLimits())
+	loop.PostAndWait(func() { loop.memory.SetLimits(limits) })
+	return loop
+}
+
+func TestLeafCanForwardALargestFrame(t *testing.T) {
+	if limits := budget.BrokerLimits(false); limits.ForwardBytes <= event.MaxFrameBytes {
+		t.Errorf("ForwardBytes is %d, expected more than %d", limits.ForwardBytes, event.MaxFrameBytes)
+	}
+}
+
 func TestLargeInputDisplacesAStalledReader(t *testing.T) {
-	limits := LeafLimits()
-	limits.bufferBytes = 8 << 20
-	loop, stalled, requests := startLoop(t, nil, limits), newRecorder(), newRecorder()
+	limits := budget.BrokerLimits(false)
+	limits.BufferBytes, limits.ForwardBytes = 8<<20, 8<<20
+	loop, stalled, requests := startLeafLoop(t, limits), newRecorder(), newRecorder()
 	dialStream(t, "unix", startUnixListener(t, Route{loop, func(accepted event.Conn, _ event.Peer) event.Handler {
 		accepted.Send(make([]byte, 5<<20))
 		return stalled
@@ -29,7 +42,7 @@ func TestLargeInputDisplacesAStalledReader(t *testing.T) {
 }
 
 func TestLargeInputWaitsForTheOutputToAParent(t *testing.T) {
-	loop, requests := startLoop(t, nil, LeafLimits()), newRecorder()
+	loop, requests := startLeafLoop(t, budget.BrokerLimits(false)), newRecorder()
 	var accepted *conn
 	stream := dialStream(t, "unix", startUnixListener(t, Route{loop, func(c event.Conn, _ event.Peer) event.Handler {
 		accepted = c.(*conn)
@@ -55,22 +68,5 @@ func TestSendFrameOfLargeFieldsEqualsTheirEncoding(t *testing.T) {
 	requireNoError(t, err)
 	if !bytes.Equal(frame, new(wire.Codec).AppendFrame(nil, 7, &wire.Commit{Body: slices.Concat(body, []byte{42}), MaxIndexAge: 9})) {
 		t.Errorf("the frame of %d bytes differs from the commit's encoding", len(frame))
-	}
-}
-
-func TestBuffersYieldBelowOneFrameOnlyUnderOverload(t *testing.T) {
-	limits := LeafLimits()
-	loop := startLoop(t, nil, limits)
-	for _, test := range []struct{ retainedBytes, exemptBytes, expectedBytes int }{
-		{limits.overloadBytes, 0, limits.forwardBytes},
-		{limits.overloadBytes + 1000, 0, limits.forwardBytes - 1000},
-		{limits.overloadBytes + 1000, 1000, limits.forwardBytes},
-		{10 * limits.overloadBytes, 0, limits.forwardBytes / 4},
-	} {
-		loop.MakeRoom(0, test.exemptBytes, func() {
-			if loop.YieldBuffers(test.retainedBytes); limits.bufferBytes-loop.yieldedBytes != test.expectedBytes {
-				t.Errorf("%+v: the buffers have %d bytes", test, limits.bufferBytes-loop.yieldedBytes)
-			}
-		})
 	}
 }

@@ -48,7 +48,7 @@ func (w *worker) runTasks() {
 		for _, task := range batch {
 			task.work()
 			if task.done != nil {
-				w.loop.postAndRun(task.done)
+				w.loop.PostAndRun(task.done)
 			}
 		}
 		clear(batch)

@@ -2,6 +2,7 @@ package resp
 
 import (
 	"slices"
+	"sync"
 
 	"holloway.example/rootcast/internal/kv"
 )
@@ -12,7 +13,7 @@ const valueHeaderBytes = 9
 // Cache is the entry cache of the broker in this process.
 type Cache interface {
 	// ReadCached returns the items of keys from a snapshot at least as new as minimum, if user may read them.
-	// It may be called, and the items used, only within Broker.RunExclusively.
+	// It may be called, and the items used, only within a callback of Broker.Post.
 	ReadCached(user uint32, minimum kv.Token, keys [][]byte) (snapshot kv.Token, items []kv.Item, isAnswered bool)
 }
 
@@ -21,12 +22,21 @@ type Cache interface {
 type cachedRead struct {
 	// run is allocated once. It appends the replies and sets snapshot, or sets snapshot to zero.
 	run      func()
+	done     sync.WaitGroup
 	snapshot kv.Token
 	// requiredBytes is the reservation that the replies lacked, or 0.
 	requiredBytes int
 }
 
+// runCachedRead posts appendCachedValues to the broker's loop, which owns the connection's fields until that returns.
+func (c *connection) runCachedRead() {
+	c.cachedRead.done.Add(1)
+	c.gateway.broker.Post(c.cachedRead.run)
+	c.cachedRead.done.Wait()
+}
+
 func (c *connection) appendCachedValues() {
+	defer c.cachedRead.done.Done()
 	snapshot, items, isAnswered := c.gateway.broker.Cache.ReadCached(c.user.uid, c.user.session.Token(), c.batch.Keys())
 	replyBytes := len(c.output.buffer)
 	for _, item := range items {
@@ -54,9 +64,9 @@ func (c *connection) tryCachedRead() bool {
 		return false
 	}
 	replyStart := len(c.output.buffer)
-	c.gateway.broker.RunExclusively(c.cachedRead.run)
+	c.runCachedRead()
 	if c.cachedRead.requiredBytes > 0 && c.output.reservation.tryGrowTo(c.cachedRead.requiredBytes) {
-		c.gateway.broker.RunExclusively(c.cachedRead.run)
+		c.runCachedRead()
 	}
 	snapshot, session := c.cachedRead.snapshot, c.user.session
 	if snapshot.IsZero() || snapshot.Version > session.Token().Version && session.Observe(snapshot) != nil {

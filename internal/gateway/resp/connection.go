@@ -201,9 +201,9 @@ func (c *connection) runBlocking(timeout time.Duration, wait func(context.Contex
 	// The client chose the timeout, so memory that the connection holds meanwhile counts as stalled.
 	c.account.clientWaitCount.Add(1)
 	defer c.account.clientWaitCount.Add(-1)
-	c.gateway.memory.fixedBytes.Add(callBytes)
-	defer c.gateway.memory.fixedBytes.Add(-callBytes)
-	c.gateway.memory.reportTotal(0)
+	c.gateway.memory.accountant.AddGatewayBytes(callBytes)
+	defer c.gateway.memory.accountant.AddGatewayBytes(-callBytes)
+	c.gateway.memory.rebalance(0)
 	ctx, cancel := context.WithTimeout(c.gateway.lifetime, timeout)
 	defer cancel()
 	c.socket.setHangupCallback(cancel)

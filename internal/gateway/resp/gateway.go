@@ -19,6 +19,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/transport"
 )
 
@@ -43,18 +44,9 @@ type Broker struct {
 	// Endpoint is its Unix socket.
 	Endpoint string
 	Cache    Cache
-	// RunExclusively calls callback while the broker's loop does not run.
-	RunExclusively func(callback func())
-	// ReportMemory returns once the broker has made room. It must not be called within RunExclusively.
-	// retainedBytes is the memory of the broker's own that it cannot evict.
-	ReportMemory func(MemoryReport) (retainedBytes int)
-}
-
-// MemoryReport describes the memory of a Gateway.
-type MemoryReport struct {
-	TotalBytes int
-	// Of those, LargeCommandBytes belong to the one large command, and AllocationBytes are about to be allocated.
-	LargeCommandBytes, AllocationBytes int
+	// Post runs callback in a batch of the broker's loop, before or after it returns. The loop must outlive the gateway.
+	Post   func(callback func())
+	Memory *budget.Accountant
 }
 
 // Gateway accepts Redis clients. Until the first one connects, it has two goroutines and no buffers.
@@ -67,7 +59,7 @@ type Gateway struct {
 	goroutines sync.WaitGroup // also counts the open connections
 	notifier   *transport.Notifier
 	scheduler  *scheduler
-	memory     *memoryBudget
+	memory     *memoryPool
 	workspaces workspacePool
 
 	// clients maps a Unix user to its *client.Client. It and users hold only users that have had access.
@@ -99,9 +91,9 @@ func Listen(broker Broker, options Options) (*Gateway, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	g := &Gateway{
-		notifier: notifier, scheduler: newScheduler(transport.WaitForMemory),
+		notifier: notifier, scheduler: newScheduler(budget.WaitForMemory),
 		broker: broker, options: options, listener: listener, users: map[uint32]*user{},
-		connectionCounts: map[uint32]int{}, memory: newMemoryBudget(broker.ReportMemory),
+		connectionCounts: map[uint32]int{}, memory: newMemoryPool(broker.Memory),
 	}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
 	g.goroutines.Go(g.acceptConnections)
@@ -124,7 +116,7 @@ func (g *Gateway) Close() error {
 func (g *Gateway) acceptConnections() {
 	logLimiter := rate.Sometimes{Interval: time.Second}
 	for id := int64(1); g.lifetime.Err() == nil; id++ {
-		if g.countConnections() >= unconditionalWorkers && !transport.WaitForMemory() {
+		if g.countConnections() >= unconditionalWorkers && !budget.WaitForMemory() {
 			continue // Connections wait in the kernel's backlog.
 		}
 		socket, err := g.listener.AcceptUnix()

@@ -151,7 +151,7 @@ func (in *input) addBlock(reserve func(totalBytes int) error) error {
 	if err := reserve(totalBytes); err != nil {
 		return err
 	}
-	in.reservation.account.budget.reportTotal(blockBytes)
+	in.reservation.account.pool.rebalance(blockBytes)
 	in.arguments = slices.Grow(in.arguments, in.argumentCount-len(in.arguments))
 	in.buffer, in.start = append(make([]byte, 0, blockBytes), in.buffer[in.start:]...), 0
 	return nil

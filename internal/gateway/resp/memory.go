@@ -9,6 +9,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/kv"
 )
 
@@ -17,60 +18,44 @@ const (
 	poolBytes            = 8 << 20
 	maxSmallAccountBytes = 128 << 10
 	maxPooledReadBytes   = 2 << 20
-	// While other clients of the broker hold more than maxBackgroundBytes, a large account must keep the total
-	// within maxTotalBytes, which leaves room for the broker's buffers. All connections fit the former if they are idle.
-	maxBackgroundBytes = 12 << 20
-	maxTotalBytes      = 52 << 20
-	// evictionTotalBytes bounds the total, with the broker's copy of a large command that was there before the
-	// other clients. All connections fit it if they are busy.
-	evictionTotalBytes = 80 << 20
-	// reportStepBytes is the change of the total that the broker is told about.
-	reportStepBytes = 1 << 20
 
 	// While accounts wait, a client is stalled once it has transferred less than
 	// minProgressBytes in each of maxStalledChecks consecutive intervals.
 	stallCheckInterval = 250 * time.Millisecond
 	minProgressBytes   = 512 << 10
 	maxStalledChecks   = 8
-	// maxStalledPoolBytes is what stalled accounts may keep of the pool, which spares idle transactions.
+	// maxStalledPoolBytes is what stalled accounts may keep of the pool, which protects idle transactions.
 	maxStalledPoolBytes = 1 << 20
 )
 
-// memoryBudget bounds the gateway's memory, and reports it to the broker. See journal/broker-memory.md.
+// memoryPool divides the gateway's memory among its connections, and charges it to accountant. See journal/broker-memory.md.
 //
 // Accounts grow in steps, so they could all wait with half a command each. Therefore one at a time, the
 // overLimitAccount, is outside the pool, and is bounded only by the limits of one connection. It never waits for
 // another account, so there is no deadlock. While there are waiters there is an overLimitAccount.
-type memoryBudget struct {
-	// fixedBytes estimates the memory that needs no reservation: connections and workspaces.
-	fixedBytes atomic.Int64
-	// reservedBytes is the sum over accounts. It is written under mutex.
-	reservedBytes atomic.Int64
+type memoryPool struct {
+	accountant *budget.Accountant
 
 	mutex            sync.Mutex
+	reservedBytes    int // the sum over accounts
 	accounts         map[*account]struct{}
 	overLimitAccount *account
 	waiters          []*account
 	isCheckScheduled bool
-
-	reportMemory  func(MemoryReport) (retainedBytes int)
-	brokerBytes   atomic.Int64 // the last retainedBytes
-	reportMutex   sync.Mutex
-	reportedBytes atomic.Int64
 }
 
 // account is the memory of one connection.
 type account struct {
-	budget      *memoryBudget
+	pool        *memoryPool
 	uid         uint32
 	abortSocket func()
 	// clientWaitCount counts the goroutines that wait for the client, and transferredBytes is the client's progress.
 	clientWaitCount  atomic.Int32
 	transferredBytes atomic.Int64
-	// isAcquiring spares the account an eviction for bytes that acquire will refuse.
+	// isAcquiring exempts the account from an eviction for bytes that acquire will refuse.
 	isAcquiring atomic.Bool
 
-	// Guarded by budget.mutex.
+	// Guarded by pool.mutex.
 	byteCount         int
 	request           memoryRequest // while in waiters
 	checkedBytes      int64
@@ -84,58 +69,41 @@ type memoryRequest struct {
 	isGranted   chan bool // capacity 1
 }
 
-func newMemoryBudget(reportMemory func(MemoryReport) (retainedBytes int)) *memoryBudget {
-	return &memoryBudget{accounts: map[*account]struct{}{}, reportMemory: reportMemory}
+func newMemoryPool(accountant *budget.Accountant) *memoryPool {
+	return &memoryPool{accounts: map[*account]struct{}{}, accountant: accountant}
 }
 
-func (b *memoryBudget) openAccount(uid uint32, abortSocket func()) *account {
-	a := &account{budget: b, uid: uid, abortSocket: abortSocket}
-	b.mutex.Lock()
-	b.accounts[a] = struct{}{}
-	b.mutex.Unlock()
-	b.fixedBytes.Add(connectionBytes)
-	b.reportTotal(0)
+func (p *memoryPool) openAccount(uid uint32, abortSocket func()) *account {
+	a := &account{pool: p, uid: uid, abortSocket: abortSocket}
+	p.mutex.Lock()
+	p.accounts[a] = struct{}{}
+	p.mutex.Unlock()
+	p.accountant.AddGatewayBytes(connectionBytes)
+	p.rebalance(0)
 	return a
 }
 
 // close follows the release of all the account's bytes.
 func (a *account) close() {
-	b := a.budget
-	b.mutex.Lock()
-	delete(b.accounts, a)
-	b.mutex.Unlock()
-	b.fixedBytes.Add(-connectionBytes)
-	b.reportTotal(0)
+	p := a.pool
+	p.mutex.Lock()
+	delete(p.accounts, a)
+	p.mutex.Unlock()
+	p.accountant.AddGatewayBytes(-connectionBytes)
+	p.rebalance(0)
 }
 
-// reportTotal waits until the broker has made room for the total, of which allocationBytes are about to be allocated.
-// Past evictionTotalBytes it evicts a large account, because fixedBytes grows without a check.
-func (b *memoryBudget) reportTotal(allocationBytes int) {
-	isDue := func() bool {
-		change := b.fixedBytes.Load() + b.reservedBytes.Load() - b.reportedBytes.Load()
-		return max(change, -change, int64(allocationBytes)) >= reportStepBytes
-	}
-	if !isDue() {
+// rebalance calls Accountant.Rebalance. It can evict the overLimitAccount, because connections and workspaces need no reservation.
+func (p *memoryPool) rebalance(allocationBytes int) {
+	if !p.accountant.Rebalance(allocationBytes) {
 		return
 	}
-	b.reportMutex.Lock()
-	defer b.reportMutex.Unlock()
-	// One report serves all callers that waited for the mutex. Thousands would otherwise wait, each for a batch of the broker's loop.
-	if !isDue() {
-		return
-	}
-	b.mutex.Lock()
-	reservedBytes := int(b.reservedBytes.Load())
-	report := MemoryReport{
-		TotalBytes: int(b.fixedBytes.Load()) + reservedBytes, LargeCommandBytes: reservedBytes - b.countPooledBytes(), AllocationBytes: allocationBytes,
-	}
-	large := b.overLimitAccount
-	if large != nil && !large.isAcquiring.Load() && report.TotalBytes+large.byteCount > evictionTotalBytes && large.checkTotal(0) != nil {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	large := p.overLimitAccount
+	if large != nil && !large.isAcquiring.Load() && large.byteCount > maxPooledReadBytes && p.accountant.MustEvictLargeCommand(large.byteCount) {
 		large.abortSocket()
 	}
-	b.mutex.Unlock()
-	b.reportedBytes.Store(int64(report.TotalBytes))
-	b.brokerBytes.Store(int64(b.reportMemory(report)))
 }
 
 // selectPoolLimit leaves part of the pool to small accounts, and a further part to the reads and commits in flight.
@@ -149,45 +117,54 @@ func selectPoolLimit(accountBytes int, isTransient bool) int {
 	return poolBytes / 2
 }
 
-func (b *memoryBudget) countPooledBytes() int {
-	if b.overLimitAccount == nil {
-		return int(b.reservedBytes.Load())
+func (p *memoryPool) countPooledBytes() int {
+	if p.overLimitAccount == nil {
+		return p.reservedBytes
 	}
-	return int(b.reservedBytes.Load()) - b.overLimitAccount.byteCount
+	return p.reservedBytes - p.overLimitAccount.byteCount
 }
 
 // tryCharge makes a the overLimitAccount if that is necessary and possible. The caller holds mutex.
-func (b *memoryBudget) tryCharge(a *account, request memoryRequest) bool {
+func (p *memoryPool) tryCharge(a *account, request memoryRequest) bool {
 	limit := selectPoolLimit(a.byteCount+request.byteCount, request.isTransient)
-	if b.overLimitAccount != a && b.countPooledBytes()+request.byteCount > limit {
-		if b.overLimitAccount != nil {
+	if p.overLimitAccount != a && p.countPooledBytes()+request.byteCount > limit {
+		if p.overLimitAccount != nil {
 			return false
 		}
-		b.overLimitAccount = a
+		p.overLimitAccount = a
 	}
-	a.byteCount += request.byteCount
-	b.reservedBytes.Add(int64(request.byteCount))
+	p.addBytes(a, request.byteCount)
 	return true
 }
 
-// checkTotal refuses to add byteCount to a large account if the broker is overloaded. The caller holds budget.mutex.
+// addBytes changes the reservations of a by byteCount. The caller holds mutex.
+func (p *memoryPool) addBytes(a *account, byteCount int) {
+	a.byteCount += byteCount
+	p.reservedBytes += byteCount
+	p.accountant.AddGatewayBytes(byteCount)
+	if a == p.overLimitAccount {
+		p.accountant.SetLargeCommandBytes(a.byteCount)
+	}
+}
+
+// checkTotal refuses to add byteCount to a large account if the broker is overloaded. The caller holds pool.mutex.
 func (a *account) checkTotal(byteCount int) error {
-	b, accountBytes := a.budget, a.byteCount+byteCount
-	otherBytes := int(b.fixedBytes.Load()+b.reservedBytes.Load()+b.brokerBytes.Load()) - a.byteCount
-	if accountBytes > maxPooledReadBytes && otherBytes > maxBackgroundBytes && otherBytes+accountBytes > maxTotalBytes {
-		return kv.Errorf(kv.CodeOverloaded, "the connection needs %d bytes of memory, and other clients hold %d of %d",
-			accountBytes, otherBytes, maxTotalBytes)
+	if a.byteCount+byteCount <= maxPooledReadBytes {
+		return nil
+	}
+	if err := a.pool.accountant.CheckLargeCommand(a.byteCount, byteCount); err != nil {
+		return kv.Errorf(kv.CodeOverloaded, "%v", err)
 	}
 	return nil
 }
 
 // tryAcquire is for memory that the connection can do without. It does not prolong an exemption from the limit that others wait for.
 func (a *account) tryAcquire(byteCount int) bool {
-	b := a.budget
-	b.mutex.Lock()
-	isGranted := (b.overLimitAccount != a || len(b.waiters) == 0) && a.checkTotal(byteCount) == nil && b.tryCharge(a, memoryRequest{byteCount: byteCount})
-	b.mutex.Unlock()
-	b.reportTotal(0)
+	p := a.pool
+	p.mutex.Lock()
+	isGranted := (p.overLimitAccount != a || len(p.waiters) == 0) && a.checkTotal(byteCount) == nil && p.tryCharge(a, memoryRequest{byteCount: byteCount})
+	p.mutex.Unlock()
+	p.rebalance(0)
 	return isGranted
 }
 
@@ -195,78 +172,78 @@ func (a *account) tryAcquire(byteCount int) bool {
 func (a *account) acquire(ctx context.Context, request memoryRequest) error {
 	a.isAcquiring.Store(true)
 	defer a.isAcquiring.Store(false)
-	b := a.budget
-	b.mutex.Lock()
-	if !b.tryCharge(a, request) && !a.waitForGrant(ctx, request) {
-		b.mutex.Unlock()
+	p := a.pool
+	p.mutex.Lock()
+	if !p.tryCharge(a, request) && !a.waitForGrant(ctx, request) {
+		p.mutex.Unlock()
 		return kv.Errorf(kv.CodeOverloaded, "timed out waiting for %d bytes of memory, which other Redis connections hold", request.byteCount)
 	}
 	isLarge := a.byteCount > maxPooledReadBytes
-	b.mutex.Unlock()
-	if b.reportTotal(0); !isLarge {
+	p.mutex.Unlock()
+	if p.rebalance(0); !isLarge {
 		return nil
 	}
 	// The check follows the report, which has refreshed brokerBytes.
-	b.mutex.Lock()
+	p.mutex.Lock()
 	err := a.checkTotal(0)
-	b.mutex.Unlock()
+	p.mutex.Unlock()
 	if err != nil {
 		a.release(request.byteCount)
 	}
 	return err
 }
 
-// waitForGrant releases budget.mutex while it waits.
+// waitForGrant releases pool.mutex while it waits.
 func (a *account) waitForGrant(ctx context.Context, request memoryRequest) (isGranted bool) {
-	b := a.budget
+	p := a.pool
 	request.isGranted = make(chan bool, 1)
-	a.request, b.waiters = request, append(b.waiters, a)
-	if !b.isCheckScheduled {
-		b.isCheckScheduled = true
-		time.AfterFunc(stallCheckInterval, b.evictStalledAccounts)
+	a.request, p.waiters = request, append(p.waiters, a)
+	if !p.isCheckScheduled {
+		p.isCheckScheduled = true
+		time.AfterFunc(stallCheckInterval, p.evictStalledAccounts)
 	}
-	b.mutex.Unlock()
+	p.mutex.Unlock()
 	// The waiting goroutine has a stack.
-	b.fixedBytes.Add(callBytes)
-	defer b.fixedBytes.Add(-callBytes)
-	b.reportTotal(0)
+	p.accountant.AddGatewayBytes(callBytes)
+	defer p.accountant.AddGatewayBytes(-callBytes)
+	p.rebalance(0)
 	select {
 	case isGranted = <-request.isGranted:
-		b.mutex.Lock()
+		p.mutex.Lock()
 		return isGranted
 	case <-ctx.Done():
-		b.mutex.Lock()
-		b.refuseWaiter(a)
+		p.mutex.Lock()
+		p.refuseWaiter(a)
 		return <-request.isGranted
 	}
 }
 
-func (b *memoryBudget) refuseWaiter(a *account) {
-	if index := slices.Index(b.waiters, a); index >= 0 {
-		b.waiters = slices.Delete(b.waiters, index, index+1)
+func (p *memoryPool) refuseWaiter(a *account) {
+	if index := slices.Index(p.waiters, a); index >= 0 {
+		p.waiters = slices.Delete(p.waiters, index, index+1)
 		a.request.isGranted <- false
 	}
 }
 
 func (a *account) release(byteCount int) {
-	b := a.budget
-	b.mutex.Lock()
-	a.byteCount -= byteCount
-	totalBytes := int(b.reservedBytes.Add(-int64(byteCount)))
-	if last := b.overLimitAccount; last != nil && (last.byteCount == 0 || totalBytes <= selectPoolLimit(last.byteCount, false)) {
-		b.overLimitAccount = nil
+	p := a.pool
+	p.mutex.Lock()
+	p.addBytes(a, -byteCount)
+	if last := p.overLimitAccount; last != nil && (last.byteCount == 0 || p.reservedBytes <= selectPoolLimit(last.byteCount, false)) {
+		p.overLimitAccount = nil
+		p.accountant.SetLargeCommandBytes(0)
 		// Users take turns, however many connections each has.
-		b.grantWaiters(func(waiter *account) bool { return waiter.uid != last.uid })
+		p.grantWaiters(func(waiter *account) bool { return waiter.uid != last.uid })
 	}
-	b.grantWaiters(func(*account) bool { return true })
-	b.mutex.Unlock()
-	b.reportTotal(0)
+	p.grantWaiters(func(*account) bool { return true })
+	p.mutex.Unlock()
+	p.rebalance(0)
 }
 
 // grantWaiters grants, oldest first, the requests of the selected waiters that fit. The caller holds mutex.
-func (b *memoryBudget) grantWaiters(isSelected func(*account) bool) {
-	b.waiters = slices.DeleteFunc(b.waiters, func(waiter *account) bool {
-		isGranted := isSelected(waiter) && b.tryCharge(waiter, waiter.request)
+func (p *memoryPool) grantWaiters(isSelected func(*account) bool) {
+	p.waiters = slices.DeleteFunc(p.waiters, func(waiter *account) bool {
+		isGranted := isSelected(waiter) && p.tryCharge(waiter, waiter.request)
 		if isGranted {
 			waiter.request.isGranted <- true
 		}
@@ -276,42 +253,42 @@ func (b *memoryBudget) grantWaiters(isSelected func(*account) bool) {
 
 // evictStalledAccounts runs periodically while there are waiters. It closes the connection of a stalled
 // overLimitAccount, and those of the largest stalled accounts in the pool if a waiter would fit there.
-func (b *memoryBudget) evictStalledAccounts() {
-	b.mutex.Lock()
-	defer b.mutex.Unlock()
-	b.isCheckScheduled = len(b.waiters) > 0
-	stalled := slices.DeleteFunc(slices.Collect(maps.Keys(b.accounts)), func(a *account) bool { return !a.checkStall() })
-	if !b.isCheckScheduled {
+func (p *memoryPool) evictStalledAccounts() {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	p.isCheckScheduled = len(p.waiters) > 0
+	stalled := slices.DeleteFunc(slices.Collect(maps.Keys(p.accounts)), func(a *account) bool { return !a.checkStall() })
+	if !p.isCheckScheduled {
 		return
 	}
-	time.AfterFunc(stallCheckInterval, b.evictStalledAccounts)
+	time.AfterFunc(stallCheckInterval, p.evictStalledAccounts)
 	excessBytes := 0
-	if slices.ContainsFunc(b.waiters, func(a *account) bool { return a.byteCount+a.request.byteCount <= maxPooledReadBytes }) {
+	if slices.ContainsFunc(p.waiters, func(a *account) bool { return a.byteCount+a.request.byteCount <= maxPooledReadBytes }) {
 		excessBytes = -maxStalledPoolBytes
 		for _, a := range stalled {
-			if a != b.overLimitAccount {
+			if a != p.overLimitAccount {
 				excessBytes += a.byteCount
 			}
 		}
 	}
 	slices.SortFunc(stalled, func(first, second *account) int { return cmp.Compare(second.byteCount, first.byteCount) })
 	for _, a := range stalled {
-		if a != b.overLimitAccount {
+		if a != p.overLimitAccount {
 			if excessBytes <= 0 {
 				continue
 			}
 			excessBytes -= a.byteCount
 		}
-		b.refuseWaiter(a)
+		p.refuseWaiter(a)
 		a.abortSocket()
 	}
 }
 
-// checkStall ends an interval, and reports whether the client is stalled. The caller holds budget.mutex.
+// checkStall ends an interval, and reports whether the client is stalled. The caller holds pool.mutex.
 func (a *account) checkStall() bool {
 	transferredBytes := a.transferredBytes.Load()
 	a.stalledCheckCount++
-	if !a.budget.isCheckScheduled || a.byteCount == 0 || a.clientWaitCount.Load() == 0 || transferredBytes-a.checkedBytes >= minProgressBytes {
+	if !a.pool.isCheckScheduled || a.byteCount == 0 || a.clientWaitCount.Load() == 0 || transferredBytes-a.checkedBytes >= minProgressBytes {
 		a.stalledCheckCount = 0
 	}
 	a.checkedBytes = transferredBytes

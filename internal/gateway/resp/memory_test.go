@@ -3,7 +3,6 @@ package resp
 import (
 	"context"
 	"errors"
-	"sync"
 	"sync/atomic"
 	"testing"
 	"testing/synctest"
@@ -12,20 +11,36 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/budget"
 )
 
 const largeReservationBytes = 16 << 20
 
-func newTestBudget() *memoryBudget { return newMemoryBudget(func(MemoryReport) int { return 0 }) }
+// stubBroker is a budget.Loop and a budget.Broker without buffers or caches. It records the highest demand.
+type stubBroker struct{ requestBytes, peakBytes int }
 
-func openTestAccount(budget *memoryBudget, uid uint32) *account {
-	return budget.openAccount(uid, func() {})
+func (*stubBroker) PostAndWait(callback func())  { callback() }
+func (*stubBroker) ShrinkBuffers(int)            {}
+func (*stubBroker) ShrinkSpareEntries(int)       {}
+func (b *stubBroker) ShrinkCaches(byteCount int) { b.peakBytes = max(b.peakBytes, byteCount) }
+func (b *stubBroker) CountRequestBytes() int     { return b.requestBytes }
+
+func (b *stubBroker) newPool() *memoryPool {
+	accountant := budget.New(b)
+	accountant.AttachBroker(b)
+	return newMemoryPool(accountant)
+}
+
+func newTestPool() *memoryPool { return new(stubBroker).newPool() }
+
+func openTestAccount(pool *memoryPool, uid uint32) *account {
+	return pool.openAccount(uid, func() {})
 }
 
 // holdBytes returns a reservation of a new account, which is released if the account is evicted.
-func holdBytes(t *testing.T, budget *memoryBudget, byteCount int) (held *reservation, isEvicted *atomic.Bool) {
+func holdBytes(t *testing.T, pool *memoryPool, byteCount int) (held *reservation, isEvicted *atomic.Bool) {
 	held, isEvicted = new(reservation), new(atomic.Bool)
-	held.account = budget.openAccount(0, func() {
+	held.account = pool.openAccount(0, func() {
 		if !isEvicted.Swap(true) {
 			go held.account.release(byteCount)
 		}
@@ -37,15 +52,12 @@ func holdBytes(t *testing.T, budget *memoryBudget, byteCount int) (held *reserva
 }
 
 func TestGrowingAccountsDoNotDeadlockAndStayBounded(t *testing.T) {
-	var peakBytes int
-	budget := newMemoryBudget(func(report MemoryReport) int {
-		peakBytes = max(peakBytes, report.TotalBytes)
-		return 0
-	})
+	broker := new(stubBroker)
+	pool := broker.newPool()
 	var accounts errgroup.Group
 	for index := range 32 {
 		accounts.Go(func() error {
-			held := reservation{account: openTestAccount(budget, uint32(index%3))}
+			held := reservation{account: openTestAccount(pool, uint32(index%3))}
 			defer held.account.close()
 			defer held.release()
 			for totalBytes := 0; totalBytes <= largeReservationBytes; totalBytes += standardBufferBytes {
@@ -56,21 +68,21 @@ func TestGrowingAccountsDoNotDeadlockAndStayBounded(t *testing.T) {
 			return nil
 		})
 	}
-	if err := accounts.Wait(); err != nil || peakBytes < largeReservationBytes-reportStepBytes || peakBytes > largeReservationBytes+poolBytes {
-		t.Errorf("the reported peak is %d bytes, error %v; expected one account's %d and at most the pool", peakBytes, err, largeReservationBytes)
+	if err := accounts.Wait(); err != nil || broker.peakBytes < largeReservationBytes-1<<20 || broker.peakBytes > largeReservationBytes+poolBytes {
+		t.Errorf("the reported peak is %d bytes, error %v; expected one account's %d and at most the pool", broker.peakBytes, err, largeReservationBytes)
 	}
-	if totalBytes := budget.reservedBytes.Load() + budget.fixedBytes.Load(); totalBytes != 0 || budget.overLimitAccount != nil {
+	if totalBytes := pool.accountant.GetGatewayBytes(); totalBytes != 0 || pool.overLimitAccount != nil {
 		t.Errorf("%d bytes remain after every account closed", totalBytes)
 	}
 }
 
 func TestOnlyStalledAccountOverLimitIsEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := newTestBudget()
-		idle, isIdleEvicted := holdBytes(t, budget, 100)
+		pool := newTestPool()
+		idle, isIdleEvicted := holdBytes(t, pool, 100)
 		idle.account.clientWaitCount.Add(1)
-		large, isLargeEvicted := holdBytes(t, budget, largeReservationBytes)
-		waiter := reservation{account: openTestAccount(budget, 0)}
+		large, isLargeEvicted := holdBytes(t, pool, largeReservationBytes)
+		waiter := reservation{account: openTestAccount(pool, 0)}
 		// The overLimitAccount waits for the broker, and not for its client.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
@@ -88,14 +100,14 @@ func TestOnlyStalledAccountOverLimitIsEvicted(t *testing.T) {
 
 func TestStalledAccountsLeaveThePoolForSmallCommands(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := newTestBudget()
-		holdBytes(t, budget, largeReservationBytes)
+		pool := newTestPool()
+		holdBytes(t, pool, largeReservationBytes)
 		for range selectPoolLimit(0, false) / maxSmallAccountBytes {
-			held, _ := holdBytes(t, budget, maxSmallAccountBytes)
+			held, _ := holdBytes(t, pool, maxSmallAccountBytes)
 			held.account.clientWaitCount.Add(1)
 		}
-		read := reservation{account: openTestAccount(budget, 0), isTransient: true}
-		input, startTime := reservation{account: openTestAccount(budget, 0)}, time.Now()
+		read := reservation{account: openTestAccount(pool, 0), isTransient: true}
+		input, startTime := reservation{account: openTestAccount(pool, 0)}, time.Now()
 		if err := read.growTo(t.Context(), callBytes); err != nil || time.Since(startTime) > 0 {
 			t.Errorf("a small read waited %s: %v", time.Since(startTime), err)
 		}
@@ -107,14 +119,14 @@ func TestStalledAccountsLeaveThePoolForSmallCommands(t *testing.T) {
 
 func TestIdleTransactionSurvivesBusyPool(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget := newTestBudget()
-		idle, isIdleEvicted := holdBytes(t, budget, 100)
+		pool := newTestPool()
+		idle, isIdleEvicted := holdBytes(t, pool, 100)
 		idle.account.clientWaitCount.Add(1)
-		holdBytes(t, budget, largeReservationBytes)
-		holdBytes(t, budget, poolBytes/2-100)
+		holdBytes(t, pool, largeReservationBytes)
+		holdBytes(t, pool, poolBytes/2-100)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
-		waiter := reservation{account: openTestAccount(budget, 0)}
+		waiter := reservation{account: openTestAccount(pool, 0)}
 		if err := waiter.growTo(ctx, maxPooledReadBytes); !errors.Is(err, client.ErrOverloaded) || isIdleEvicted.Load() {
 			t.Errorf("error = %v, evicted = %t; expected ErrOverloaded and no eviction", err, isIdleEvicted.Load())
 		}
@@ -123,19 +135,19 @@ func TestIdleTransactionSurvivesBusyPool(t *testing.T) {
 
 func TestLargestCommandIsRefusedOnlyUnderOverload(t *testing.T) {
 	const commandBytes = maxCommandBytes + maxArgumentCount*argumentCostBytes
-	retainedBytes := 0
-	budget := newMemoryBudget(func(MemoryReport) int { return retainedBytes })
+	broker := new(stubBroker)
+	pool := broker.newPool()
 	for range maxConnectionCount - 1 {
-		openTestAccount(budget, 0)
+		openTestAccount(pool, 0)
 	}
-	held := reservation{account: openTestAccount(budget, 0)}
+	held := reservation{account: openTestAccount(pool, 0)}
 	if err := held.growTo(t.Context(), commandBytes); err != nil {
 		t.Errorf("beside idle connections: %v", err)
 	}
 	held.release()
-	retainedBytes = 20 << 20
-	if err := held.growTo(t.Context(), commandBytes); !errors.Is(err, client.ErrOverloaded) || budget.reservedBytes.Load() != 0 {
-		t.Errorf("error = %v with %d bytes reserved, expected ErrOverloaded and none", err, budget.reservedBytes.Load())
+	broker.requestBytes = 20 << 20
+	if err := held.growTo(t.Context(), commandBytes); !errors.Is(err, client.ErrOverloaded) || pool.reservedBytes != 0 {
+		t.Errorf("error = %v with %d bytes reserved, expected ErrOverloaded and none", err, pool.reservedBytes)
 	}
 	if err := held.growTo(t.Context(), largeReservationBytes); err != nil {
 		t.Errorf("one largest value beside a busy broker: %v", err)
@@ -143,7 +155,7 @@ func TestLargestCommandIsRefusedOnlyUnderOverload(t *testing.T) {
 }
 
 func TestLargeCommandIsEvictedByLaterOverload(t *testing.T) {
-	g := &Gateway{lifetime: t.Context(), memory: newTestBudget(), options: Options{Timeout: time.Hour}}
+	g := &Gateway{lifetime: t.Context(), memory: newTestPool(), options: Options{Timeout: time.Hour}}
 	c := g.newConnection(&socket{isClosed: true}, &user{}, 1)
 	if err := c.reserveInput(client.MaxCommitBytes); err != nil {
 		t.Fatal(err)
@@ -151,7 +163,7 @@ func TestLargeCommandIsEvictedByLaterOverload(t *testing.T) {
 	transfer, cancel := c.newTransferContext(client.MaxCommitBytes)
 	defer cancel()
 	for count := 1; count < maxConnectionCount; count++ {
-		g.memory.fixedBytes.Add(workspaceBufferCount*minBufferBytes + callBytes)
+		g.memory.accountant.AddGatewayBytes(workspaceBufferCount*minBufferBytes + callBytes)
 		openTestAccount(g.memory, 0)
 		if count <= maxConnectionCount/4 && transfer.Err() != nil {
 			t.Fatalf("the command was evicted by only %d busy connections", count)
@@ -169,11 +181,11 @@ func TestLargeCommandIsEvictedByLaterOverload(t *testing.T) {
 
 func TestUsersTakeTurnsOverLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
-		budget, grantedUIDs := newTestBudget(), make(chan uint32, 3)
-		first, _ := holdBytes(t, budget, largeReservationBytes)
+		pool, grantedUIDs := newTestPool(), make(chan uint32, 3)
+		first, _ := holdBytes(t, pool, largeReservationBytes)
 		for _, uid := range []uint32{0, 0, 1} {
 			go func() {
-				held := reservation{account: openTestAccount(budget, uid)}
+				held := reservation{account: openTestAccount(pool, uid)}
 				defer held.release()
 				if held.growTo(t.Context(), largeReservationBytes) == nil {
 					grantedUIDs <- uid
@@ -186,25 +198,4 @@ func TestUsersTakeTurnsOverLimit(t *testing.T) {
 			t.Errorf("the users were granted in the order %v, expected user 1 first", order)
 		}
 	})
-}
-
-func TestWaitingCallersShareAReport(t *testing.T) {
-	var reportCount int
-	budget := newMemoryBudget(func(MemoryReport) int {
-		reportCount++
-		time.Sleep(10 * time.Millisecond)
-		return 0
-	})
-	budget.reportMutex.Lock()
-	budget.fixedBytes.Add(reportStepBytes)
-	var callers sync.WaitGroup
-	for range 100 {
-		callers.Go(func() { budget.reportTotal(0) })
-	}
-	// The sleep only makes the callers likely to wait together.
-	time.Sleep(10 * time.Millisecond)
-	budget.reportMutex.Unlock()
-	if callers.Wait(); reportCount != 1 {
-		t.Errorf("one change caused %d reports, expected 1", reportCount)
-	}
 }

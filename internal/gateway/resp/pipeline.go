@@ -100,7 +100,7 @@ func (c *connection) fetchValues(indexes []int) ([][]byte, error) {
 	if err := c.reserveValues(ctx, totalBytes); err != nil {
 		return nil, err
 	}
-	c.gateway.memory.reportTotal(totalBytes)
+	c.gateway.memory.rebalance(totalBytes)
 	values := make([][]byte, len(indexes))
 	for position, index := range indexes {
 		var err error

@@ -18,7 +18,7 @@ import (
 
 // parseStream parses chunks that arrive in separate reads. A reservation above memoryBytes fails.
 func parseStream(memoryBytes int, chunks ...[]byte) (commands [][]string, err error) {
-	in := input{base: make([]byte, 0, minBufferBytes), reservation: reservation{account: openTestAccount(newTestBudget(), 0)}}
+	in := input{base: make([]byte, 0, minBufferBytes), reservation: reservation{account: openTestAccount(newTestPool(), 0)}}
 	in.buffer = in.base
 	var readers []io.Reader
 	for _, chunk := range chunks {
