@@ -4,11 +4,13 @@ package broker
 
 import (
 	"math/rand/v2"
-	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"holloway.example/rootcast/internal/broker/fetch"
 	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/broker/survey"
+	"holloway.example/rootcast/internal/broker/upstream"
 	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/cache"
 	"holloway.example/rootcast/internal/event"
@@ -17,7 +19,6 @@ import (
 	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/transport"
-	"holloway.example/rootcast/internal/tree"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -33,6 +34,8 @@ type Config struct {
 	Role    role.Role
 	// MemberChildCount is the number of brokers that send commits to the leader, and so share its packet rate.
 	MemberChildCount int
+	// MinCommitWindow scales the least limits of both send windows. Zero selects the default, and a small value exercises their queues.
+	MinCommitWindow int
 	// CacheBytes bounds the entry cache and the node cache together. Zero selects the default.
 	CacheBytes int
 	// isCacheElastic is set for the default of a leaf, which grows and shrinks within the process's bound.
@@ -49,159 +52,123 @@ type Config struct {
 	// GetExpiry, if set, describes the broker's credentials for a status reply.
 	GetExpiry func() kv.Expiry
 	// LoadTopology is called off the loop for each survey of the brokers.
-	LoadTopology func() (Topology, error)
+	LoadTopology func() (survey.Topology, error)
 }
 
-// Broker is a server.Backend that forwards to a parent. Its loop owns all of its state.
+// backend is the server.Backend and server.BrokerBackend of a broker. Each part implements some of the methods.
+type backend struct {
+	*fetch.Entries
+	*fetch.Nodes
+	*fetch.Reader
+	*fetch.Puller
+	commitTable
+	forwarder
+	survey.Runner
+}
+
+var _ server.BrokerBackend = (*backend)(nil)
+
+// Broker connects a server to its parent: it creates the parts, and applies the parent's announcements
+// to the caches and the server. Its loop owns all of its state.
 type Broker struct {
-	loop   event.Loop
-	config Config
-	server *server.Server
+	loop     event.Loop
+	config   Config
+	server   *server.Server
+	upstream *upstream.Upstream
+	backend  backend
+	counters fetch.Counters
 
-	upstream      upstream
-	announcements announcementQueue
-	standbys      standbySet
-	// A fetch for a newer version takes longer than another, so each has its own hedger.
-	fetchHedger, pullHedger, commitHedger hedger
-	burst                                 burstDetector
-
-	entries *cache.Entries
-	memory  *budget.Accountant
-	// restoreTimer is set while entries has minimalEntryCacheBytes.
+	nodes  *cache.Nodes
+	memory *budget.Accountant
+	// restoreTimer is set while the entry cache has minimalEntryCacheBytes.
 	restoreTimer event.Timer
-	// keyFetches holds, by fingerprint, the newest fetch in flight of each key.
-	keyFetches   fetchIndex
-	freeFetches  []*keyFetch
-	lastKeyFetch uint64
-	contended    contendedKeys
-
-	nodes   *cache.Nodes
-	fetches map[tree.Hash]*nodeFetch
-	pins    map[uint64]pinnedRoot
-
-	// commits holds the open commit calls by the hash of their bodies. The links' limits bound it.
-	commits map[xxh3.Uint128]*forwardedCommit
-	// hedgeableBytes is the total size of their copied bodies.
-	hedgeableBytes int
-
-	counters     Counters
-	survey       *survey      // nil unless one is running
-	surveyWorker event.Worker // nil before the first survey
-
-	codec wire.Codec
-	// The remaining fields are scratch space.
-	frame     []byte
-	announce  wire.Announce
-	read      wire.Read
-	readReply wire.ReadReply
 }
 
 // New returns a broker that serves nothing until Start has reached a parent.
 func New(loop event.Loop, config Config) *Broker {
 	config.resolveDefaults()
 	nodes, entries := config.newCaches()
-	b := &Broker{
-		loop: loop, config: config, nodes: nodes, entries: entries,
-		commits: map[xxh3.Uint128]*forwardedCommit{},
-		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{},
-	}
+	b := &Broker{loop: loop, config: config, nodes: nodes}
 	b.attachAccountant()
 	config.Server.Memory, config.Server.Random = b.memory, config.Random
-	b.server = server.New(loop, b, config.Server)
-	b.upstream.init(b)
-	b.announcements.init(b)
-	b.standbys.init(b)
-	b.fetchHedger.init(b)
-	b.pullHedger.init(b)
-	b.commitHedger.init(b)
+	parts := &b.backend
+	b.server = server.New(loop, parts, config.Server)
+	b.upstream = upstream.New(loop, config.buildUpstreamConfig(), b.server.Head, b.server.Background, upstream.Callbacks{
+		AdoptParent: b.adoptParent, ApplyAnnouncement: b.applyAnnouncement,
+		SetCommitsPaused: parts.window.SetPaused, AnswerSurvey: b.server.AnswerSurvey,
+	})
+	parts.Entries = fetch.NewEntries(loop, b.server.Head, b.upstream, &b.counters)
+	parts.SetCache(entries)
+	parts.Nodes = fetch.NewNodes(loop, nodes, b.upstream, &b.counters)
+	parts.Reader = fetch.NewReader(parts.Entries, b.server.Waiters, b.server.WideReads)
+	parts.forwarder = forwarder{upstream: b.upstream, getExpiry: config.GetExpiry}
+	parts.Puller = fetch.NewPuller(loop, b.server.Head, b.server.Waiters.GetLowestVersion, parts.sendPull)
+	parts.commitTable = commitTable{loop: loop, upstream: b.upstream, commits: map[xxh3.Uint128]*forwardedCommit{}}
+	parts.Runner = survey.Runner{Loop: loop, LoadTopology: config.LoadTopology}
+	b.configureWindows()
 	return b
 }
 
 // Start connects to a parent. It runs on the loop.
-func (b *Broker) Start() { b.upstream.updateLinks() }
+func (b *Broker) Start() { b.upstream.Start() }
 
 // Accept implements event.Acceptor.
 func (b *Broker) Accept(conn event.Conn, peer event.Peer) event.Handler {
 	return b.server.Accept(conn, peer)
 }
 
-// adoptWelcome continues from the state of a new parent.
-func (b *Broker) adoptWelcome(welcome *wire.Welcome) {
-	b.counters.ParentConnections++
+// ReadCached is server.Server.ReadCached. It runs on the loop.
+func (b *Broker) ReadCached(user uint32, minimum kv.Token, keys [][]byte) (snapshot kv.Token, items []kv.Item, isAnswered bool) {
+	return b.server.ReadCached(user, minimum, keys)
+}
+
+// adoptParent continues from the state of a new parent.
+func (b *Broker) adoptParent(welcome *wire.Welcome, policy *kv.Policy, isFaster bool) {
 	previousStore := b.server.Store()
-	keepsEntries := mutation.Enabled(mutation.KeepFilteredCache) && b.upstream.parent == b.upstream.faster
+	keepsEntries := mutation.Enabled(mutation.KeepFilteredCache) && isFaster
 	if welcome.Store != previousStore || b.config.FilterAnnouncements && !keepsEntries {
 		// A new parent's filter does not cover the entries from the previous one.
-		b.entries.Reset(fingerprint.Hasher(welcome.Store))
+		b.backend.Cache.Reset(fingerprint.Hasher(welcome.Store))
 	}
 	if welcome.Store == previousStore {
 		// The announcement that follows has the changes since this broker's version.
 		return
 	}
-	// Nodes are content-addressed, so the node cache is valid in any store.
-	clear(b.pins)
-	b.standbys.reset(len(b.config.Parents), errStoreChanged)
-	b.server.SetPolicy(b.upstream.parent.policy)
-	b.server.SetStore(welcome.Store, b.openSnapshot(welcome.Head.Root), welcome.Head.LogIndex)
+	b.backend.DropPins()
+	b.server.SetPolicy(policy)
+	b.server.SetStore(welcome.Store, b.backend.OpenSnapshot(welcome.Head.Root), welcome.Head.LogIndex)
 	if previousStore == 0 && b.config.OnReady != nil {
 		b.config.OnReady()
 	}
 }
 
-func (b *Broker) openSnapshot(root wire.Root) server.Snapshot {
-	return server.Snapshot{Root: root, View: tree.NewView(root.Hash, b.nodes)}
-}
-
-// DescribeQuorum implements server.Backend. It names no leader, so that only
-// the children of members connect to it.
-func (b *Broker) DescribeQuorum() (time.Duration, string) { return b.upstream.getQuorumAge(), "" }
-
-// Pull implements server.Fetcher. The announcement that precedes the reply does the work.
-func (b *Broker) Pull(version uint64, done func(error)) {
-	request := &wire.Read{Timeout: sharedRequestTimeout, Freshness: wire.Freshness{Version: version}}
-	call(b, b.upstream.parent, request, func(_ *wire.ReadReply, err error) { done(err) })
-}
-
-// hasOldParent reports whether the parent has wire.Revision 0.
-func (b *Broker) hasOldParent() bool {
-	return b.upstream.parent != nil && b.upstream.parent.revision == 0
-}
-
-// Confirm implements server.Backend.
-func (b *Broker) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
-	if message.Resumption.Kind == 0 || !b.hasOldParent() {
-		call(b, b.upstream.parent, message, done)
-		return
+func (b *Broker) applyAnnouncement(announce *wire.Announce, policy *kv.Policy) {
+	// The policy of a parent that is behind would be older than this broker's data.
+	if announce.Head.Root.Version >= b.server.Version() {
+		b.server.SetPolicy(policy)
 	}
-	b.Confirm(&wire.Confirm{Timeout: message.Timeout, Barrier: message.Barrier}, func(reply *wire.ConfirmReply, err error) {
-		if err == nil {
-			reply.KeepRound(message.Resumption)
-		}
-		done(reply, err)
-	})
+	b.backend.Invalidate(announce)
+	b.server.Advance(b.backend.OpenSnapshot(announce.Head.Root), announce.Head.LogIndex, &announce.Changes)
 }
 
-// Arrive implements server.Backend.
-func (b *Broker) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
-	if b.hasOldParent() {
-		message.SendAsArrive(func(arrive *wire.Arrive) { call(b, b.upstream.parent, arrive, done) }, done)
-	} else {
-		call(b, b.upstream.parent, message, done)
+// Stats is a copy of a broker's counters and current state.
+type Stats struct {
+	fetch.Counters
+	upstream.LinkCounters
+	// PacedRequests counts the commits and reads that waited for a send window, and WonCommitHedges the WonHedges of commits.
+	PacedRequests, WonCommitHedges uint64
+	// ParentName is empty without a parent.
+	ParentName string
+}
+
+// GetStats runs on the loop.
+func (b *Broker) GetStats() Stats {
+	stats := Stats{
+		Counters: b.counters, LinkCounters: b.upstream.GetCounters(),
+		PacedRequests: b.counters.PacedReads + b.backend.pacedCount, WonCommitHedges: b.backend.wonHedgeCount,
 	}
-}
-
-// Watch implements server.Backend. The later pages of a large batch do not delay other requests.
-func (b *Broker) Watch(message *wire.Watch, done func(*wire.WatchReply, error)) {
-	if message.Until != 0 {
-		call(b, b.upstream.getBulkLink(), message, done)
-	} else {
-		call(b, b.upstream.parent, message, done)
+	if parent := b.upstream.Parent(); parent != nil {
+		stats.ParentName = parent.GetParentName()
 	}
+	return stats
 }
-
-// Renew implements server.Backend.
-func (b *Broker) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
-	call(b, b.upstream.parent, message, done)
-}
-
-var errNoParent = kv.Errorf(kv.CodeUnavailable, "the broker has no connection to a parent")

@@ -1,14 +1,19 @@
 package broker
 
 import (
+	"bytes"
 	"cmp"
 	"slices"
 	"time"
 
 	"github.com/zeebo/xxh3"
 
+	"holloway.example/rootcast/internal/broker/upstream"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -18,23 +23,84 @@ const minCommitTimeout = 15 * time.Second
 // maxHedgeableBytes bounds the copies of bodies that are kept for hedges, which the server's memory budget omits.
 const maxHedgeableBytes = 1 << 20
 
+// A commit costs one more unit of the window for each commitUnitBytes.
+const commitUnitBytes = 1 << 10
+
 var (
-	errRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
-	errHedged  = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was sent through two relays, and the first did not report its outcome")
+	errUselessHedge = kv.Errorf(kv.CodeUnavailable, "the relay takes no hedged commit while its own commits are late")
+	errRetried      = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
+	errHedged       = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was sent through two relays, and the first did not report its outcome")
 )
+
+// commitTable paces, forwards and hedges commits.
+type commitTable struct {
+	loop     event.Loop
+	upstream *upstream.Upstream
+	// isPaced is set if window applies.
+	isPaced   bool
+	window    flow.Window
+	hedgeGate flow.HedgeGate
+	// commits holds the open calls by the hash of their bodies. The links' limits bound it.
+	commits map[xxh3.Uint128]*forwardedCommit
+	// hedgeableBytes is the total size of their copied bodies.
+	hedgeableBytes            int
+	pacedCount, wonHedgeCount uint64
+}
+
+// commitAttempt is one call of Commit. It holds cost in the window from startTime on, and the hedge gate times it if isSampled.
+type commitAttempt struct {
+	done      func(*wire.CommitReply, error)
+	cost      int
+	startTime time.Duration
+	isSampled bool
+}
 
 // forwardedCommit is a commit with an open upstream call, or two if it was hedged.
 type forwardedCommit struct {
-	broker   *Broker
+	table    *commitTable
 	bodyHash xxh3.Uint128
-	link     *link
+	link     *upstream.Link
 	// body is nil unless the commit may be hedged.
 	body     []byte
 	isHedged bool
 	// withdraw is nil unless the commit is large.
 	withdraw func()
-	// done belongs to the newest attempt, and is nil once it was called.
-	done func(*wire.CommitReply, error)
+	// commitAttempt is the newest attempt. Its done is nil once it was called.
+	commitAttempt
+}
+
+// measureCost returns zero for a commit that the window does not apply to. The leader paces large ones.
+func (t *commitTable) measureCost(message *wire.Commit) int {
+	if !t.isPaced || len(message.Body) > wire.MaxSmallCommitBytes {
+		return 0
+	}
+	return 1 + len(message.Body)/commitUnitBytes
+}
+
+// PaceCommit implements server.BrokerBackend.
+func (t *commitTable) PaceCommit(r *server.Request, message *wire.Commit, forward func(*server.Request, *wire.Commit)) {
+	switch cost := t.measureCost(message); {
+	case r.IsHedge() && (t.window.IsFull() || t.hedgeGate.IsLate(t.loop.TurnTime())):
+		r.Fail(errUselessHedge)
+	case cost > 0 && t.window.IsFull():
+		message.Body = bytes.Clone(message.Body) // It aliases the connection's read buffer.
+		r.ChargeCommitBody()
+		user, key := wire.ScanCommit(message.Body)
+		t.pacedCount++
+		t.window.Queue.Push(cmp.Or(r.GetRestrictedUser(), user), key, cost, r.Postpone(func() { forward(r, message) }))
+	default:
+		forward(r, message)
+	}
+}
+
+func (t *commitTable) finishAttempt(attempt commitAttempt, reply *wire.CommitReply, err error) {
+	attempt.done(reply, err)
+	if attempt.isSampled {
+		t.hedgeGate.FinishSample(t.loop.TurnTime(), err)
+	}
+	if attempt.cost > 0 {
+		t.window.FinishRequest(attempt.cost, attempt.startTime, t.loop.TurnTime(), err)
+	}
 }
 
 // Commit implements server.Backend.
@@ -42,35 +108,38 @@ type forwardedCommit struct {
 // A retry takes over the open call of an earlier attempt. Members deduplicate only at apply, so forwarding
 // it would multiply the load of a leader that is already behind (journal/scale.md). Whatever
 // can lose the earlier attempt, such as a closed link or a new leader, also fails that call.
-func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func()) {
+func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func()) {
+	attempt := commitAttempt{done: done, cost: t.measureCost(message), startTime: t.loop.TurnTime()}
+	attempt.isSampled = attempt.cost > 0 && t.hedgeGate.StartSample(attempt.startTime)
+	t.window.StartRequest(attempt.cost)
 	// The body contains the commit's random ID, and is the same in every attempt.
-	bodyHash, selected := xxh3.Hash128(message.Body), b.selectCommitLink(len(message.Body))
+	bodyHash, selected := xxh3.Hash128(message.Body), t.selectCommitLink(len(message.Body))
 	if len(message.BodySuffix) > 0 {
 		bodyHash.Lo ^= xxh3.Hash(message.BodySuffix)
 	}
-	if open := b.commits[bodyHash]; open != nil && open.link == selected {
-		superseded := open.done
-		open.done = done
-		superseded(nil, errRetried)
+	if open := t.commits[bodyHash]; open != nil && open.link == selected {
+		superseded := open.commitAttempt
+		open.commitAttempt = attempt
+		t.finishAttempt(superseded, nil, errRetried)
 		return open.withdraw
 	}
-	forwarded := &forwardedCommit{broker: b, bodyHash: bodyHash, link: selected, done: done}
-	b.commits[bodyHash] = forwarded
+	forwarded := &forwardedCommit{table: t, bodyHash: bodyHash, link: selected, commitAttempt: attempt}
+	t.commits[bodyHash] = forwarded
 	var sendTime time.Duration
 	// Only a relay has an alternative: every path through the members ends at the leader.
-	hasAlternative := selected != nil && selected == b.upstream.parent && b.config.Parents[selected.parentIndex].IsRelay
-	if hasAlternative && b.hedgeableBytes+len(message.Body) <= maxHedgeableBytes {
-		sendTime, forwarded.body = b.loop.Now(), slices.Concat(message.Body, message.BodySuffix)
-		b.hedgeableBytes += len(forwarded.body)
-		b.commitHedger.addCandidate(forwarded, 0, sendTime)
+	hasAlternative := selected != nil && selected == t.upstream.Parent() && selected.IsToRelay()
+	if hasAlternative && t.hedgeableBytes+len(message.Body) <= maxHedgeableBytes {
+		sendTime, forwarded.body = t.loop.Now(), slices.Concat(message.Body, message.BodySuffix)
+		t.hedgeableBytes += len(forwarded.body)
+		t.upstream.CommitHedger.AddCandidate(forwarded, 0, sendTime)
 	}
 	request := &wire.Commit{Timeout: max(message.Timeout, minCommitTimeout), Body: message.Body, BodySuffix: message.BodySuffix}
-	call(b, selected, request, func(reply *wire.CommitReply, err error) {
+	upstream.Call(selected, request, func(reply *wire.CommitReply, err error) {
 		forwarded.finishCall(reply, err)
 		if err == nil && forwarded.body != nil {
-			b.commitHedger.observeReply(sendTime)
+			t.upstream.CommitHedger.ObserveReply(sendTime)
 		}
-		b.hedgeableBytes -= len(forwarded.body)
+		t.hedgeableBytes -= len(forwarded.body)
 		forwarded.body = nil
 	})
 	if len(message.Body) > wire.MaxSmallCommitBytes {
@@ -80,22 +149,22 @@ func (b *Broker) Commit(message *wire.Commit, done func(*wire.CommitReply, error
 }
 
 // selectCommitLink returns nil without a parent.
-func (b *Broker) selectCommitLink(bodyBytes int) *link {
+func (t *commitTable) selectCommitLink(bodyBytes int) *upstream.Link {
 	if bodyBytes > wire.MaxSmallCommitBytes {
-		return b.upstream.getBulkLink()
+		return t.upstream.GetBulkLink()
 	}
-	return cmp.Or(b.upstream.getLeaderLink(), b.upstream.parent)
+	return cmp.Or(t.upstream.GetLeaderLink(), t.upstream.Parent())
 }
 
-func (f *forwardedCommit) isOpen(uint64) bool { return f.done != nil }
+func (f *forwardedCommit) IsOpen(uint64) bool { return f.done != nil }
 
-func (f *forwardedCommit) sendHedge(standby *link) {
+func (f *forwardedCommit) SendHedge(standby *upstream.Link) {
 	f.isHedged = true
-	call(f.broker, standby, &wire.Commit{Timeout: minCommitTimeout, Body: f.body}, func(reply *wire.CommitReply, err error) {
+	upstream.Call(standby, &wire.Commit{Timeout: minCommitTimeout, Body: f.body}, func(reply *wire.CommitReply, err error) {
 		if f.done != nil && isRecordedOutcome(reply, err) {
 			f.finishCall(reply, nil)
-			f.broker.counters.WonCommitHedges++
-			f.broker.observeWonHedge()
+			f.table.wonHedgeCount++
+			f.table.upstream.CommitHedger.ObserveWonHedge()
 		}
 	})
 }
@@ -107,20 +176,38 @@ func isRecordedOutcome(reply *wire.CommitReply, err error) bool {
 
 // finishCall never reports that a hedged commit is in no log, because its other call may have put it there.
 func (f *forwardedCommit) finishCall(reply *wire.CommitReply, err error) {
-	b := f.broker
+	t := f.table
 	if f.isHedged && !isRecordedOutcome(reply, err) && !mutation.Enabled(mutation.IgnoreHedgedCommit) {
 		err = errHedged
 	}
-	done := f.done
-	if done == nil {
+	attempt := f.commitAttempt
+	if attempt.done == nil {
 		return
 	}
 	f.done = nil
-	if b.commits[f.bodyHash] == f {
-		delete(b.commits, f.bodyHash)
+	if t.commits[f.bodyHash] == f {
+		delete(t.commits, f.bodyHash)
 	}
 	if err == nil {
-		b.standbys.newestVersion = max(b.standbys.newestVersion, reply.Version)
+		t.upstream.ObserveCommit(reply.Version)
 	}
-	done(reply, err)
+	t.finishAttempt(attempt, reply, err)
+}
+
+// buildWithdrawal returns the function that withdraws the last call on f.link, or nil if that call has failed at once.
+func (f *forwardedCommit) buildWithdrawal() func() {
+	if f.done == nil {
+		return nil
+	}
+	callID := f.link.GetLastCallID()
+	return func() {
+		if f.link.HasRevisionZero() {
+			return
+		}
+		// A later attempt must not take over the call.
+		if f.table.commits[f.bodyHash] == f {
+			delete(f.table.commits, f.bodyHash)
+		}
+		f.link.WithdrawCall(callID)
+	}
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/upstream"
 	"holloway.example/rootcast/internal/server"
 )
 
@@ -69,7 +69,7 @@ func TestRelayLeavesParentThatSendsOnlyHeartbeats(t *testing.T) {
 	behind.quorumAge, f.followers[1].quorumAge = time.Second, time.Second
 	f.Run(time.Second)
 	f.expectParent("follower2")
-	behind.quorumAge, current.quorumAge = 0, 2*broker.MaxQuorumAge
+	behind.quorumAge, current.quorumAge = 0, 2*upstream.MaxQuorumAge
 	f.Run(2 * server.HeartbeatInterval)
 	current.quorumAge = 0
 	f.Run(time.Second)

@@ -6,7 +6,6 @@ import (
 
 	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/cache"
-	"holloway.example/rootcast/internal/fingerprint"
 )
 
 const (
@@ -26,7 +25,7 @@ func (b *Broker) attachAccountant() {
 func (b *Broker) CountRequestBytes() int { return b.server.CountRequestBytes() }
 
 // ShrinkSpareEntries implements budget.Broker.
-func (b *Broker) ShrinkSpareEntries(byteCount int) { b.entries.Shrink(byteCount) }
+func (b *Broker) ShrinkSpareEntries(byteCount int) { b.backend.Cache.Shrink(byteCount) }
 
 // ShrinkCaches implements budget.Broker.
 func (b *Broker) ShrinkCaches(byteCount int) {
@@ -52,8 +51,8 @@ func (b *Broker) restoreEntryCache() {
 }
 
 func (b *Broker) replaceEntryCache(entries *cache.Entries) {
-	// The server's scratch items may alias the old ring.
+	// Scratch items may alias the old ring.
 	b.server.DropReadScratch()
-	b.entries = entries
-	b.entries.Reset(fingerprint.Hasher(b.server.Store()))
+	b.backend.DropScratch()
+	b.backend.SetCache(entries)
 }

@@ -7,6 +7,7 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/broker/upstream"
 )
 
 func TestParentChangesAreCountedByReason(t *testing.T) {
@@ -22,7 +23,7 @@ func TestParentChangesAreCountedByReason(t *testing.T) {
 		actual := map[string]uint64{}
 		for index, count := range leaf.GetStats().ParentChanges {
 			if count > 0 {
-				actual[broker.ParentChangeReason(index).String()] = count
+				actual[upstream.ParentChangeReason(index).String()] = count
 			}
 		}
 		if !maps.Equal(actual, expected) {

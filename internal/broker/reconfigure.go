@@ -2,19 +2,16 @@ package broker
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
-	"slices"
+	"time"
 
 	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/broker/upstream"
 	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/cache"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/fingerprint"
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/server"
 )
-
-var errReconfigured = errors.New("the cluster file changed")
 
 func (c *Config) resolveDefaults() {
 	c.Server.Logger = cmp.Or(c.Server.Logger, slog.Default())
@@ -24,8 +21,34 @@ func (c *Config) resolveDefaults() {
 	if !c.Role.IsRelay() {
 		c.Server.PendingBytes = cmp.Or(c.Server.PendingBytes, leafPendingBytes)
 	}
-	c.Server.HasPartialChanges, c.Server.HasSendWindows = c.FilterAnnouncements, c.Role == role.TopRelay
-	c.Server.HasLeafWindow = c.Role == role.TopLeaf
+	c.Server.HasPartialChanges = c.FilterAnnouncements
+}
+
+func (c *Config) buildUpstreamConfig() upstream.Config {
+	return upstream.Config{
+		Parents: c.Parents, Role: c.Role, MemberChildCount: c.MemberChildCount, AnnounceDelay: c.AnnounceDelay, LinkDelay: c.LinkDelay,
+		FilterAnnouncements: c.FilterAnnouncements, Random: c.Random, Logger: c.Server.Logger,
+	}
+}
+
+var (
+	// The least windows of 64 relays together are about 15 ms of the leader's output at 200 MB/s.
+	relayWindowPolicy = flow.WindowPolicy{MinLimit: 32, Interval: 5 * time.Second}
+	// The least windows of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md.
+	leafWindowPolicy = flow.WindowPolicy{MinLimit: 24, Interval: 100 * time.Millisecond, CountsBursts: true}
+)
+
+// configureWindows applies the broker's role. Requests in flight and queued ones stay.
+func (b *Broker) configureWindows() {
+	policy, isTopRelay := leafWindowPolicy, b.config.Role == role.TopRelay
+	if isTopRelay {
+		policy = relayWindowPolicy
+	}
+	policy.MinLimit = cmp.Or(b.config.MinCommitWindow, policy.MinLimit)
+	commits := &b.backend.commitTable
+	commits.isPaced = isTopRelay || b.config.Role == role.TopLeaf
+	commits.window.SetPolicy(policy)
+	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), isTopRelay, policy)
 }
 
 // Reconfigure moves the broker to another position in the tree, and keeps its clients and its version.
@@ -33,42 +56,19 @@ func (c *Config) resolveDefaults() {
 func (b *Broker) Reconfigure(config Config) {
 	config.resolveDefaults()
 	hasNewRole := config.Role != b.config.Role || config.FilterAnnouncements != b.config.FilterAnnouncements
+	b.config = config
 	if hasNewRole {
 		// A subscription's filter is fixed by its Hello.
-		b.upstream.closeLinksExcept(nil)
+		b.upstream.CloseLinksExcept(nil)
 		b.memory.SetLimits(budget.BrokerLimits(config.Role.IsRelay()))
 		b.server.Reconfigure(config.Server)
 		// The snapshots' views refer to b.nodes.
 		nodes, entries := config.newCaches()
-		*b.nodes, b.entries = *nodes, entries
-		b.entries.Reset(fingerprint.Hasher(b.server.Store()))
+		*b.nodes = *nodes
+		b.backend.SetCache(entries)
+		b.configureWindows()
 	}
-	b.upstream.closeLinksExcept(config.Parents)
-	if !slices.Equal(config.Parents, b.config.Parents) {
-		b.standbys.reset(len(config.Parents), errReconfigured)
-	}
-	for _, l := range b.upstream.listLinks() {
-		l.parentIndex = slices.Index(config.Parents, b.config.Parents[l.parentIndex])
-	}
-	b.config = config
-	b.upstream.dialCount, b.upstream.nextDialTime, b.upstream.nextRebalance = 0, 0, 0
-	b.upstream.updateLinks()
-}
-
-func (u *upstream) listLinks() []*link {
-	return slices.DeleteFunc(append([]*link{u.parent, u.bulk, u.leader, u.rootless}, u.candidates...), func(l *link) bool { return l == nil })
-}
-
-// closeLinksExcept closes the links to other endpoints. The callbacks of their calls can open links, so it repeats.
-func (u *upstream) closeLinksExcept(endpoints []event.Endpoint) {
-	for {
-		links := u.listLinks()
-		index := slices.IndexFunc(links, func(l *link) bool { return !slices.Contains(endpoints, u.broker.config.Parents[l.parentIndex]) })
-		if index < 0 {
-			return
-		}
-		links[index].close(errReconfigured)
-	}
+	b.upstream.Reconfigure(config.buildUpstreamConfig())
 }
 
 // newCaches gives nodes half of CacheBytes. Where point reads use only

@@ -46,7 +46,8 @@ func (q *FairQueue[Item]) Push(user uint32, key []byte, cost int, item Item) {
 	class, depth := q.openChild(&q.root, user), 0
 	for directoryFingerprint := range fingerprint.Hasher(0).HashDirectories(key) {
 		class = q.openChild(class, directoryFingerprint|1)
-		if depth++; depth == maxFairDepth {
+		depth++
+		if depth == maxFairDepth {
 			break
 		}
 	}

@@ -68,7 +68,8 @@ func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error
 		w.adaptLimit(cost, now-startTime, now)
 	}
 	w.inFlight -= cost
-	if w.resumeRequests(); w.Queue.IsEmpty() {
+	w.resumeRequests()
+	if w.Queue.IsEmpty() {
 		w.queueStartTime = 0
 	} else if w.queueStartTime == 0 {
 		w.queueStartTime = now

@@ -1,6 +1,7 @@
 package monitor
 
 import (
+	"cmp"
 	"context"
 	"strings"
 	"time"
@@ -8,6 +9,7 @@ import (
 	"github.com/prometheus/client_golang/prometheus"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/upstream"
 	"holloway.example/rootcast/internal/histogram"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/logqueue"
@@ -47,7 +49,7 @@ func (c collector) Collect(metrics chan<- prometheus.Metric) {
 		output.addMetric("dropped_connections_total", "Connections that were refused, or closed to free their buffers.", float64(count), prometheus.Labels{"reason": reason})
 	}
 	output.addValue("dropped_log_records_total", "Log records that were dropped because standard error blocked or failed.", float64(logqueue.CountDroppedRecords()))
-	output.addServerMetrics(stats.servers)
+	output.addServerMetrics(stats.servers, cmp.Or(stats.broker, new(broker.Stats)))
 	lag, isMeasured := c.node.measureLag()
 	output.addFlag("leader_reachable", "Whether the leader confirmed the latest version during this scrape.", isMeasured)
 	if isMeasured {
@@ -102,7 +104,8 @@ func (w metricWriter) addFlag(name, help string, isSet bool) {
 func (w metricWriter) addHistogram(name, help string, durations *histogram.Histogram, labels prometheus.Labels) {
 	buckets, totalCount := map[float64]uint64{}, uint64(0)
 	for index, count := range durations.Counts {
-		if totalCount += count; index < histogram.BucketCount {
+		totalCount += count
+		if index < histogram.BucketCount {
 			buckets[(histogram.FirstBucketLimit << index).Seconds()] = totalCount
 		}
 	}
@@ -115,8 +118,6 @@ var serverSums = []struct {
 	getValue   func(*server.Stats) uint64
 }{
 	{"reads_total", "Point reads answered.", func(s *server.Stats) uint64 { return s.Reads }},
-	{"paced_requests_total", "Commits and reads that waited for a relay's send window.", func(s *server.Stats) uint64 { return s.PacedRequests }},
-	{"read_misses_total", "Point reads that asked the parent for keys.", func(s *server.Stats) uint64 { return s.MissedReads }},
 	{"announcements_total", "Announcements and heartbeats sent to children.", func(s *server.Stats) uint64 { return s.Announcements }},
 	{"client_connections", "Open connections of clients.", func(s *server.Stats) uint64 { return uint64(s.ClientCount) }},
 	{"child_brokers", "Brokers that receive announcements.", func(s *server.Stats) uint64 { return uint64(s.ChildCount) }},
@@ -127,7 +128,9 @@ var serverSums = []struct {
 	{"watch_targets", "Watched keys and prefixes.", func(s *server.Stats) uint64 { return uint64(s.WatchCount) }},
 }
 
-func (w metricWriter) addServerMetrics(servers []server.Stats) {
+func (w metricWriter) addServerMetrics(servers []server.Stats, brokerStats *broker.Stats) {
+	w.addValue("paced_requests_total", "Commits and reads that waited for a relay's send window.", float64(brokerStats.PacedRequests))
+	w.addValue("read_misses_total", "Point reads that asked the parent for keys.", float64(brokerStats.MissedReads))
 	for _, metric := range serverSums {
 		var sum uint64
 		for index := range servers {
@@ -172,7 +175,7 @@ func (w metricWriter) addBrokerMetrics(stats *broker.Stats) {
 	w.addValue("broker_won_commit_hedges_total", "Those of the won hedges that were commits.", float64(stats.WonCommitHedges))
 	for reason, count := range stats.ParentChanges {
 		w.addMetric("broker_parent_changes_total", "Times that the broker adopted a parent, by reason.", float64(count),
-			prometheus.Labels{"reason": broker.ParentChangeReason(reason).String()})
+			prometheus.Labels{"reason": upstream.ParentChangeReason(reason).String()})
 	}
 	w.addValue("broker_parent_connections_total", "Times that the broker adopted a parent.", float64(stats.ParentConnections))
 	if stats.ParentName != "" {

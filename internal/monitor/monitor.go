@@ -21,6 +21,7 @@ import (
 	"golang.org/x/time/rate"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/upstream"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member"
@@ -142,8 +143,8 @@ func (s *nodeStats) checkReadiness() error {
 	for index := range s.servers {
 		if stats := &s.servers[index]; !stats.HasStore {
 			return errors.New("the member is recovering")
-		} else if stats.QuorumAge > broker.MaxQuorumAge {
-			return fmt.Errorf("no contact with a majority within %s", broker.MaxQuorumAge)
+		} else if stats.QuorumAge > upstream.MaxQuorumAge {
+			return fmt.Errorf("no contact with a majority within %s", upstream.MaxQuorumAge)
 		}
 	}
 	return nil

@@ -7,6 +7,7 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/broker/survey"
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/event"
 )
@@ -29,12 +30,12 @@ func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.
 }
 
 // loadTopology reads the cluster file for each survey, since a broker does not keep its 4,000 names in memory.
-func (o *Options) loadTopology() (broker.Topology, error) {
+func (o *Options) loadTopology() (survey.Topology, error) {
 	cluster, err := config.Load(o.ClusterFile)
 	if err != nil {
-		return broker.Topology{}, err
+		return survey.Topology{}, err
 	}
-	topology := broker.Topology{PreferredParents: make(map[string]string, len(cluster.Brokers))}
+	topology := survey.Topology{PreferredParents: make(map[string]string, len(cluster.Brokers))}
 	for _, member := range cluster.Members {
 		address := cmp.Or(o.PeerAddresses[member.Name], member.Address)
 		topology.Members = append(topology.Members, event.Endpoint{Name: member.Name, Address: address, Service: event.ServiceStore})

@@ -1,9 +1,11 @@
 package server
 
 import (
+	"cmp"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -17,24 +19,26 @@ const (
 
 // announcer sends the head to subscribers when it changes, and to every broker as a heartbeat.
 type announcer struct {
-	server         *Server
+	head           *Head
+	connections    *connectionSet
+	describeQuorum func() (age time.Duration, leader string)
 	throttle       throttle
 	heartbeatTimer event.Timer
 	hasHeartbeats  bool
 	changes        changeLog
-	filters        filterTable
 	message        wire.Announce // scratch space
 }
 
-func (a *announcer) init(s *Server) {
-	a.server = s
-	a.throttle.init(s.loop, s.options.AnnounceInterval, func() { a.broadcast(false) })
-	a.heartbeatTimer = s.loop.NewTimer(func() {
+func newAnnouncer(loop event.Loop, head *Head, connections *connectionSet, interval time.Duration, describeQuorum func() (time.Duration, string)) *announcer {
+	a := &announcer{head: head, connections: connections, describeQuorum: describeQuorum}
+	a.throttle.init(loop, interval, func() { a.broadcast(false) })
+	a.heartbeatTimer = loop.NewTimer(func() {
 		a.hasHeartbeats = false
 		if a.broadcast(true) > 0 {
 			a.startHeartbeats()
 		}
 	})
+	return a
 }
 
 func (a *announcer) startHeartbeats() {
@@ -51,13 +55,13 @@ func (a *announcer) schedule(previousVersion uint64, changes *wire.Changes) {
 		return
 	}
 	a.changes.add(previousVersion, changes)
-	a.filters.matchKeys(changes.Keys, len(a.changes.keys.data))
+	a.connections.filters.matchKeys(changes.Keys, len(a.changes.keys.data))
 	a.throttle.trigger()
 }
 
 // broadcast returns the number of child brokers.
 func (a *announcer) broadcast(isHeartbeat bool) (brokerCount int) {
-	for _, c := range a.server.connections {
+	for _, c := range a.connections.open {
 		if !c.isWelcomed || !c.isBroker() {
 			continue
 		}
@@ -65,9 +69,9 @@ func (a *announcer) broadcast(isHeartbeat bool) (brokerCount int) {
 		switch {
 		case c.isStandby, c.conn.QueuedBytes() > maxAnnounceBacklogBytes:
 		case isHeartbeat:
-			c.announce()
+			a.announce(c)
 		default:
-			c.announceNewHead()
+			a.announceNewHead(c)
 		}
 	}
 	return brokerCount
@@ -75,28 +79,44 @@ func (a *announcer) broadcast(isHeartbeat bool) (brokerCount int) {
 
 // announceNewHead brings a subscriber up to the head. It precedes every reply, so a
 // child has a version by the time that it reads a reply that names it.
-func (c *connection) announceNewHead() {
-	if c.isSubscribed && c.announcedVersion < c.server.Version() {
-		c.announce()
+func (a *announcer) announceNewHead(c *connection) {
+	if c.isSubscribed && c.announcedVersion < a.head.Version() {
+		a.announce(c)
 	} else if !c.isSubscribed {
-		c.sendNewPolicy()
+		a.sendNewPolicy(c)
 	}
 }
 
 // AnnounceQuorum sends a heartbeat at once, so that children learn of a new leader.
 func (s *Server) AnnounceQuorum() { s.announcer.broadcast(true) }
 
-func (c *connection) announce() {
-	s := c.server
-	announce := &s.announcer.message
-	*announce = wire.Announce{Head: s.describeHead(), Changes: wire.Changes{From: s.Version()}}
+func (a *announcer) announce(c *connection) {
+	announce := &a.message
+	*announce = wire.Announce{Head: a.describeHead(), Changes: wire.Changes{From: a.head.Version()}}
 	if c.isSubscribed {
-		announce.Changes = s.announcer.changes.getChanges(c.announcedVersion, s.Version())
-		if c.filter != nil && c.announcedVersion < s.Version() {
-			s.announcer.filters.filterChanges(c, &announce.Changes)
+		announce.Changes = a.changes.getChanges(c.announcedVersion, a.head.Version())
+		if c.filter != nil && c.announcedVersion < a.head.Version() {
+			a.connections.filters.filterChanges(c, &announce.Changes, a.head.Version())
 		}
-		c.announcedVersion = max(c.announcedVersion, s.Version())
+		c.announcedVersion = max(c.announcedVersion, a.head.Version())
 	}
-	c.sendNewPolicy()
+	a.sendNewPolicy(c)
 	c.send(0, announce)
+}
+
+// sendNewPolicy precedes each Welcome and Announce, and each reply on a connection without announcements.
+func (a *announcer) sendNewPolicy(c *connection) {
+	if policy := a.head.Policy; c.hasPolicySubscription && c.sentPolicy != policy {
+		delta := cmp.Or(c.sentPolicy, &kv.Policy{}).DiffGrants(policy)
+		if c.revision == 0 {
+			delta.ClearStartVersions()
+		}
+		c.send(0, &wire.PolicyDelta{GrantDelta: delta})
+		c.sentPolicy = policy
+	}
+}
+
+func (a *announcer) describeHead() wire.Head {
+	quorumAge, leader := a.describeQuorum()
+	return wire.Head{Root: a.head.Root, LogIndex: a.head.logIndex, QuorumAge: quorumAge, Leader: leader}
 }

@@ -27,21 +27,13 @@ type Miss struct {
 // loop and within a bounded time, possibly before it returns. A reply is valid
 // only during done.
 type Backend interface {
+	KeySource
+	TreeSource
 	// DescribeQuorum returns the values of wire.Head's QuorumAge and Leader.
 	DescribeQuorum() (age time.Duration, leader string)
-	// LookupKeys sets items to the keys' state at the server's head, and appends to
-	// missing the indexes of those that it does not hold. The items' Data is valid until the backend's next call.
-	LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int
 	// WaitForKey answers with a snapshot in which a key that was just absent is
 	// present. It fails with kv.ErrNotFresh when the timeout has passed.
 	WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error))
-	// OpenView returns the subtree at locator in the snapshot at version. It fails
-	// with kv.ErrNotFresh if the server must reach that version first.
-	OpenView(version uint64, locator wire.Locator) (tree.View, error)
-	// CountFetch records that nodeCount nodes were sent to a child.
-	CountFetch(nodeCount int)
-	// Pin retains the snapshot at a version that the server has reached.
-	Pin(version uint64, done func(Snapshot, error))
 	// Confirm answers with state that reflects every commit acknowledged before the call.
 	Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error))
 	// Commit forwards one attempt, and must not retain message. See wire.Error for the meaning of its errors.
@@ -58,14 +50,35 @@ type Backend interface {
 	CollectStatus(message *wire.Status, done func(*wire.StatusReply, error))
 }
 
-// Fetcher is what a Backend that holds only part of the store also implements, under the same rules.
-type Fetcher interface {
-	// Pull completes when the server has reached version, or with an error.
-	Pull(version uint64, done func(error))
-	// FetchKeys obtains keys at minVersion or later, so the caller looks them up again.
-	// If mayShare, it may rely on fetches in flight, and then has no reply to pass to done.
-	// A reply is for keys, or for readKeys, of which keys is a subsequence. Both are valid only until done is called.
-	FetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error))
+// BrokerBackend is what a Backend that holds only part of the store also implements, under the same rules.
+type BrokerBackend interface {
+	// ReadKeys passes the keys' items in one snapshot at r.MinVersion() or later to done, or fails r. It may do neither
+	// once r has finished. Unless missing is empty, it and items are a result of LookupKeys at the head, without valid Data.
+	ReadKeys(r *Request, keys [][]byte, items []kv.Item, missing []int, done func(*wire.ReadReply))
 	// FetchNodes obtains at least one of the missing nodes, so the caller walks again.
 	FetchNodes(version uint64, misses []Miss, readAheadBytes uint32, done func(error))
+	// SchedulePull is called when a request has entered the WaiterTable.
+	SchedulePull()
+	// PaceCommit calls forward, now or later, or fails r. It must copy message.Body to keep it.
+	PaceCommit(r *Request, message *wire.Commit, forward func(*Request, *wire.Commit))
+	// SurveyBrokers answers with a kv.BrokerSurvey.
+	SurveyBrokers(message *wire.Survey, done func(*wire.StatusReply, error))
+}
+
+// KeySource is the part of a Backend that point reads use.
+type KeySource interface {
+	// LookupKeys sets items to the keys' state at the server's head, and appends to
+	// missing the indexes of those that it does not hold. The items' Data is valid until the backend's next call.
+	LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int
+}
+
+// TreeSource is the part of a Backend that tree walks use.
+type TreeSource interface {
+	// OpenView returns the subtree at locator in the snapshot at version. It fails
+	// with kv.ErrNotFresh if the server must reach that version first.
+	OpenView(version uint64, locator wire.Locator) (tree.View, error)
+	// CountFetch records that nodeCount nodes were sent to a child.
+	CountFetch(nodeCount int)
+	// Pin retains the snapshot at a version that the server has reached.
+	Pin(version uint64, done func(Snapshot, error))
 }

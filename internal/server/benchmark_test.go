@@ -15,13 +15,18 @@ import (
 type testHost struct {
 	event.Loop
 	Backend
-	Fetcher
+	BrokerBackend
 	server    *Server
 	readClock func() time.Duration
 	deferred  func()
 	isCached  bool
-	// finishFetch and finishCommit answer the last request of their kind.
-	finishFetch  func(*wire.ReadReply, error)
+	// If holdsCommits is set, resumeCommit forwards the last commit.
+	holdsCommits bool
+	resumeCommit func()
+	// The next fields describe the last read.
+	read       *Request
+	finishRead func(*wire.ReadReply)
+	// finishCommit answers the last commit.
 	finishCommit func(*wire.CommitReply, error)
 }
 
@@ -36,7 +41,7 @@ func (h *testHost) Now() time.Duration                    { return h.readClock()
 func (h *testHost) TurnTime() time.Duration               { return h.readClock() }
 func (h *testHost) Defer(callback func())                 { h.deferred = callback }
 func (*testHost) DescribeQuorum() (time.Duration, string) { return 0, "" }
-func (*testHost) Pull(uint64, func(error))                {}
+func (*testHost) SchedulePull()                           {}
 
 func (h *testHost) LookupKeys(_ [][]byte, _ []kv.Item, missing []int) []int {
 	if h.isCached {
@@ -45,8 +50,31 @@ func (h *testHost) LookupKeys(_ [][]byte, _ []kv.Item, missing []int) []int {
 	return append(missing, 0)
 }
 
-func (h *testHost) FetchKeys(_, _ [][]byte, _ uint64, _ bool, done func(*wire.ReadReply, error)) {
-	h.finishFetch = done
+func (h *testHost) ReadKeys(r *Request, keys [][]byte, _ []kv.Item, _ []int, done func(*wire.ReadReply)) {
+	r.StartFetch()
+	h.read, h.finishRead = r, done
+	if len(keys) == 0 {
+		h.finishFetch(nil, kv.ErrNotFresh)
+	}
+}
+
+// finishFetch answers the last read with reply or, after an error, once the head satisfies it.
+func (h *testHost) finishFetch(reply *wire.ReadReply, err error) {
+	r, done := h.read, h.finishRead
+	r.Release()
+	if err == nil {
+		done(reply)
+	} else {
+		h.server.Waiters.WaitForVersion(r, r.MinVersion(), func() { done(&wire.ReadReply{}) })
+	}
+}
+
+func (h *testHost) PaceCommit(r *Request, message *wire.Commit, forward func(*Request, *wire.Commit)) {
+	if h.holdsCommits {
+		h.resumeCommit = r.Postpone(func() { forward(r, message) })
+	} else {
+		forward(r, message)
+	}
 }
 
 func (h *testHost) Commit(_ *wire.Commit, done func(*wire.CommitReply, error)) func() {

@@ -16,14 +16,15 @@ import (
 // (start, getVersion()] is in the first step at or above that version, with its item at that step.
 // The feed can therefore answer for any version from start on, not only for those of its steps.
 type feed struct {
-	table          *watchTable
-	target         kv.WatchTarget
-	start, version uint64
-	steps          []step // in version order
-	watchers       []*watcher
-	lingerTimer    event.Timer
-	isPolling      bool // a request to the parent is open
-	isClosed       bool
+	// publishedVersion points at watchTable.publishedVersion.
+	publishedVersion *uint64
+	target           kv.WatchTarget
+	start, version   uint64
+	steps            []step // in version order
+	watchers         []*watcher
+	idleTimer        event.Timer
+	isPolling        bool // a request to the parent is open
+	isClosed         bool
 	// touchedKeys is scratch space for PublishChanges.
 	touchedKeys []string
 }
@@ -37,17 +38,12 @@ type step struct {
 }
 
 // getVersion returns the newest version at which the feed knows the target's state.
-func (f *feed) getVersion() uint64 {
-	if f.table.server.fetcher == nil {
-		return max(f.version, f.table.publishedVersion)
-	}
-	return f.version
-}
+func (f *feed) getVersion() uint64 { return max(f.version, *f.publishedVersion) }
 
-// restart forgets the changes up to version.
+// restart drops the changes up to version.
 func (f *feed) restart(version uint64) { f.start, f.version, f.steps = version, version, nil }
 
-// dropStep forgets the oldest step, unless a restart already has.
+// dropStep drops the oldest step, unless a restart already has.
 func (f *feed) dropStep(version uint64) {
 	if len(f.steps) > 0 && f.steps[0].version == version {
 		f.steps[0] = step{}
@@ -63,7 +59,8 @@ func (f *feed) collectChanges(since uint64) (reply *wire.WatchReply, isCovered b
 	steps := f.steps[sort.Search(len(f.steps), func(i int) bool { return f.steps[i].version > since }):]
 	totalBytes := 0
 	for _, later := range steps {
-		if totalBytes += later.bytes; totalBytes > wire.MaxWatchReplyBytes || since >= later.grantBoundary {
+		totalBytes += later.bytes
+		if totalBytes > wire.MaxWatchReplyBytes || since >= later.grantBoundary {
 			return nil, false
 		}
 	}
@@ -80,9 +77,9 @@ func (f *feed) collectChanges(since uint64) (reply *wire.WatchReply, isCovered b
 	return &wire.WatchReply{ListReply: wire.ListReply{Version: max(since, f.getVersion()), Entries: entries}, IsContinuous: true}, true
 }
 
-func (f *feed) extendLife() {
+func (f *feed) restartIdleTimer() {
 	if !f.isClosed {
-		f.lingerTimer.Reset(feedLinger)
+		f.idleTimer.Reset(feedIdleTimeout)
 	}
 }
 
@@ -95,8 +92,9 @@ func (f *feed) addWatcher(w *watcher) {
 func (f *feed) removeWatcher(w *watcher) {
 	var moved *watcher
 	f.watchers, moved = swapRemove(f.watchers, w.index)
-	if moved.index, w.feed = w.index, nil; len(f.watchers) == 0 {
-		f.extendLife()
+	moved.index, w.feed = w.index, nil
+	if len(f.watchers) == 0 {
+		f.restartIdleTimer()
 	}
 }
 
@@ -105,8 +103,9 @@ func (f *feed) takeWatchers() []*watcher {
 	for _, w := range watchers {
 		w.feed = nil
 	}
-	if f.watchers = nil; len(watchers) > 0 {
-		f.extendLife()
+	f.watchers = nil
+	if len(watchers) > 0 {
+		f.restartIdleTimer()
 	}
 	return watchers
 }

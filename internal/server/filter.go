@@ -7,6 +7,7 @@ import (
 	"slices"
 
 	"holloway.example/rootcast/internal/fingerprint"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -88,10 +89,10 @@ func (t *filterTable) matchKeys(added []byte, loggedBytes int) {
 
 // filterChanges removes the keys that the subscriber does not hold from changes, which
 // are from changeLog.getChanges. The result is valid until the next call.
-func (t *filterTable) filterChanges(c *connection, changes *wire.Changes) {
+func (t *filterTable) filterChanges(c *connection, changes *wire.Changes, headVersion uint64) {
 	if c.filter.keyCount > maxFilterKeys {
 		t.releaseFilter(c.filter)
-		c.filter, *changes = t.allocateFilter(), wire.Changes{From: c.server.Version()}
+		c.filter, *changes = t.allocateFilter(), wire.Changes{From: headVersion}
 		return
 	}
 	keys, matches := changes.Keys, c.filter.bank.matches.data
@@ -107,13 +108,13 @@ func (t *filterTable) filterChanges(c *connection, changes *wire.Changes) {
 }
 
 // recordKeys notes that the reply that was just sent can fill the subscriber's cache with keys.
-func (c *connection) recordKeys(keys ...[]byte) {
+func (c *connection) recordKeys(store kv.StoreID, keys [][]byte) {
 	filter := c.filter
 	if filter == nil {
 		return
 	}
 	for _, key := range keys {
-		if word := &filter.bank.words[fingerprint.Hasher(c.server.store).HashKey(key)%filterBitCount]; *word&filter.mask == 0 {
+		if word := &filter.bank.words[fingerprint.Hasher(store).HashKey(key)%filterBitCount]; *word&filter.mask == 0 {
 			*word |= filter.mask
 			filter.keyCount++
 		}

@@ -21,11 +21,11 @@ type ForwardedReply struct {
 
 // forwardOrFail passes a Pin or a Fetch to a peer if cause is the expiry of its snapshot. Otherwise it fails the request.
 // A broker sends no other request for an exact version.
-func (s *Server) forwardOrFail(r *request, message *wire.Fetch, cause error) {
-	forwarder, hasPeers := s.backend.(FetchForwarder)
+func (t *treeReader) forwardOrFail(r *Request, message *wire.Fetch, cause error) {
+	forwarder, hasPeers := t.backend.(FetchForwarder)
 	isPin := r.messageType == wire.TypePin
 	if !hasPeers || kv.CodeOf(cause) != kv.CodeSnapshotExpired || !isPin && r.messageType != wire.TypeFetch {
-		r.fail(cause)
+		r.Fail(cause)
 		return
 	}
 	r.enterStage(stageBackend)

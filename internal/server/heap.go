@@ -12,21 +12,21 @@ const (
 // requestHeap is a min-heap that can remove any request, because each request stores its index.
 // Every miss adds and removes one, for which container/heap makes four indirect calls on each level.
 type requestHeap struct {
-	slot    int // which of request.heapIndexes this heap maintains
+	slot    int // which of Request.heapIndexes this heap maintains
 	entries []heapEntry
 }
 
 type heapEntry struct {
 	priority uint64
-	request  *request
+	request  *Request
 }
 
-func (h *requestHeap) add(r *request, priority uint64) {
+func (h *requestHeap) add(r *Request, priority uint64) {
 	h.entries = append(h.entries, heapEntry{})
 	h.fillGap(len(h.entries)-1, heapEntry{priority, r})
 }
 
-func (h *requestHeap) remove(r *request) {
+func (h *requestHeap) remove(r *Request) {
 	gap, last := r.heapIndexes[h.slot], len(h.entries)-1
 	moved := h.entries[last]
 	h.entries[last], h.entries = heapEntry{}, h.entries[:last]
@@ -36,7 +36,7 @@ func (h *requestHeap) remove(r *request) {
 }
 
 // peek returns the request with the lowest priority, or nil.
-func (h *requestHeap) peek() *request {
+func (h *requestHeap) peek() *Request {
 	if len(h.entries) == 0 {
 		return nil
 	}

@@ -8,8 +8,8 @@ import (
 )
 
 func TestRequestHeapPeeksTheLowestPriority(t *testing.T) {
-	random, h, priorities := rand.New(rand.NewPCG(1, 1)), requestHeap{slot: wideReadHeap}, map[*request]uint64{}
-	requests := make([]request, 50)
+	random, h, priorities := rand.New(rand.NewPCG(1, 1)), requestHeap{slot: wideReadHeap}, map[*Request]uint64{}
+	requests := make([]Request, 50)
 	for range 10_000 {
 		r := &requests[random.IntN(len(requests))]
 		if _, isQueued := priorities[r]; isQueued {

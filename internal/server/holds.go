@@ -23,25 +23,28 @@ const (
 	maxHoldFailureDuration, maxHoldSilence = time.Second, 15 * time.Second
 
 	// A client of revision 0 splits a long wait into arrivals of one minute. Such an arrival counts for
-	// splitWaitGrace after its timeout, or some rank of a large barrier would always be between two of them.
-	minSplitWaitTimeout, splitWaitGrace = 59 * time.Second, time.Second
+	// splitWaitExtension after its timeout, or some rank of a large barrier would always be between two of them.
+	minSplitWaitTimeout, splitWaitExtension = 59 * time.Second, time.Second
 )
 
 // arrival is a wire.Arrive that this server holds.
 type arrival struct {
-	request *request
+	request *Request
 	message *wire.Arrive
 	hold    *hold
 	// firstCall is the number of the hold's first call that lists the arrival.
 	firstCall uint64
-	// deadline is when the arrival times out or, if isInGrace, when it stops counting.
-	deadline  time.Duration
-	isInGrace bool
+	// deadline is when the arrival times out or, if isExtended, when it stops counting.
+	deadline   time.Duration
+	isExtended bool
 }
 
 // holdTable turns the arrivals that this server receives into wire.Holds.
 type holdTable struct {
-	server *Server
+	loop   event.Loop
+	arrive func(*wire.Holds, func(*wire.ArriveReply, error))
+	// forwarded merges the wire.Holds of child brokers.
+	forwarded merger[arrivalKey, wire.ArriveReply]
 	// baseID is random, so that no two processes share a wire.Hold.ID.
 	baseID    uint64
 	lastEpoch uint64
@@ -59,7 +62,7 @@ type hold struct {
 	epoch    uint64
 	arrivals []*arrival
 	// firstRequest is retained for the life of the hold, so that its connection is charged for it.
-	firstRequest *request
+	firstRequest *Request
 	// sentCount is the number of arrivals that the next call omits, unless needsRenewal is set.
 	sentCount                            int
 	isScheduled, needsRenewal, isRemoved bool
@@ -78,12 +81,13 @@ type hold struct {
 	firstFailureTime, lastFailureTime time.Duration
 }
 
-func (t *holdTable) init(s *Server) {
-	t.server, t.byKey, t.baseID = s, map[arrivalKey]*hold{}, rand.Uint64()
-	if s.options.Random != nil {
-		t.baseID = s.options.Random.Uint64()
+func newHoldTable(loop event.Loop, random *rand.Rand, arrive func(*wire.Holds, func(*wire.ArriveReply, error))) *holdTable {
+	t := &holdTable{loop: loop, arrive: arrive, byKey: map[arrivalKey]*hold{}, baseID: rand.Uint64()}
+	if random != nil {
+		t.baseID = random.Uint64()
 	}
-	t.throttle.init(s.loop, arrivalInterval, func() {
+	t.forwarded.init(loop, arrivalInterval, t.forwardHolds)
+	t.throttle.init(loop, arrivalInterval, func() {
 		scheduled := t.scheduled
 		t.scheduled = nil
 		for _, h := range scheduled {
@@ -93,25 +97,27 @@ func (t *holdTable) init(s *Server) {
 			}
 		}
 	})
+	return t
 }
 
 func (t *holdTable) reset() {
+	t.forwarded.discard()
 	for _, h := range t.byKey {
 		h.remove()
 	}
 }
 
-func (t *holdTable) addArrival(r *request, message *wire.Arrive) {
+func (t *holdTable) addArrival(r *Request, message *wire.Arrive) {
 	key, c := arrivalKey{message.Name, message.Round, message.Size}, r.connection
 	h := t.byKey[key]
 	if h == nil {
-		h = &hold{table: t, key: key, firstRequest: r, needsRenewal: true, lastAnswerTime: t.server.loop.Now(), lastFailureTime: math.MinInt64}
-		h.timer = t.server.loop.NewTimer(h.scheduleRenewal)
+		h = &hold{table: t, key: key, firstRequest: r, needsRenewal: true, lastAnswerTime: t.loop.Now(), lastFailureTime: math.MinInt64}
+		h.timer = t.loop.NewTimer(h.scheduleRenewal)
 		h.raiseEpoch()
 		r.retain()
 		t.byKey[key] = h
 	}
-	added := &arrival{request: r, message: message, hold: h, firstCall: h.lastCall + 1, deadline: r.deadline - arrivalGrace}
+	added := &arrival{request: r, message: message, hold: h, firstCall: h.lastCall + 1, deadline: r.deadline - arrivalReplyMargin}
 	if c.arrivals == nil {
 		c.arrivals = map[uint64]*arrival{}
 	}
@@ -135,21 +141,22 @@ func (t *holdTable) addArrival(r *request, message *wire.Arrive) {
 func (a *arrival) release() {
 	c, name := a.request.connection, a.hold.key.name
 	delete(c.arrivals, a.request.id)
-	if c.arrivalCounts[name]--; c.arrivalCounts[name] == 0 {
+	c.arrivalCounts[name]--
+	if c.arrivalCounts[name] == 0 {
 		delete(c.arrivalCounts, name)
 	}
-	a.request.release()
+	a.request.Release()
 }
 
 // enforceDeadline answers the arrival if its timeout has passed, and reports whether it still counts.
 func (a *arrival) enforceDeadline(now time.Duration) bool {
 	r := a.request
 	if a.deadline <= now {
-		a.isInGrace = !r.isFinished && a.message.Ticket == 0 && a.message.Timeout >= minSplitWaitTimeout
-		a.deadline = now + splitWaitGrace
-		r.reply(&wire.ArriveReply{Outcome: wire.BarrierTimedOut, Version: r.connection.server.Version(), Size: a.message.Size})
+		a.isExtended = !r.isFinished && a.message.Ticket == 0 && a.message.Timeout >= minSplitWaitTimeout
+		a.deadline = now + splitWaitExtension
+		r.reply(&wire.ArriveReply{Outcome: wire.BarrierTimedOut, Version: r.table.head.Version(), Size: a.message.Size})
 	}
-	return !r.isFinished || a.isInGrace && !r.connection.isClosed
+	return !r.isFinished || a.isExtended && !r.connection.isClosed
 }
 
 func (h *hold) raiseEpoch() {
@@ -171,20 +178,20 @@ func (h *hold) scheduleRenewal() {
 	h.scheduleCall()
 }
 
-// remove forgets the hold, whose requests are all finished, without withdrawing anything.
+// remove drops the hold, whose requests are all finished, without withdrawing anything.
 func (h *hold) remove() {
 	for _, ended := range h.arrivals {
 		ended.release()
 	}
 	h.arrivals, h.isRemoved = nil, true
-	h.firstRequest.release()
+	h.firstRequest.Release()
 	h.timer.Stop()
 	delete(h.table.byKey, h.key)
 }
 
 func (h *hold) failArrivals(err error) {
 	for _, waiting := range h.arrivals {
-		waiting.request.fail(err)
+		waiting.request.Fail(err)
 	}
 }
 
@@ -207,9 +214,8 @@ func (h *hold) prepareRenewal(now time.Duration) {
 }
 
 func (h *hold) sendCall() {
-	s := h.table.server
 	h.lastCall++
-	now, call := s.loop.Now(), h.lastCall
+	now, call := h.table.loop.Now(), h.lastCall
 	if h.needsRenewal {
 		h.prepareRenewal(now)
 	}
@@ -225,8 +231,8 @@ func (h *hold) sendCall() {
 	message.TTL, message.IsProvisional, message.IsConfirmed = min(h.latestDeadline-now, wire.MaxHoldTTL), h.isProvisional, h.isChallenged
 	h.sentCount, h.isChallenged = len(h.arrivals), false
 	h.timer.Reset(max(min(h.nextRenewalTime, h.earliestDeadline)-now, 0))
-	s.backend.Arrive(h.key.buildMessage(holdCallTimeout, message), func(reply *wire.ArriveReply, err error) {
-		h.lastAnswerTime = s.loop.Now()
+	h.table.arrive(h.key.buildMessage(holdCallTimeout, message), func(reply *wire.ArriveReply, err error) {
+		h.lastAnswerTime = h.table.loop.Now()
 		switch {
 		case h.isRemoved:
 		case err == nil:
@@ -275,4 +281,48 @@ func (h *hold) handleFailure(err error) {
 		h.failArrivals(err)
 	}
 	h.timer.Reset(min(max(now-h.firstFailureTime, minHoldRetryDelay), maxHoldRetryDelay))
+}
+
+// arrivalInterval is the least time between forwarded batches of arrivals. It
+// bounds the requests that a large barrier keeps open upstream.
+const arrivalInterval = 2 * time.Millisecond
+
+// maxClientBarriers keeps one client to an eighth of the store's open rounds.
+const maxClientBarriers = 1 << 14
+
+// arrivalKey is the part of a wire.Arrive or wire.Holds that merged requests share.
+type arrivalKey struct {
+	name  string
+	round uint64
+	size  uint32
+}
+
+func (k arrivalKey) buildMessage(timeout time.Duration, holds ...wire.Hold) *wire.Holds {
+	return &wire.Holds{Timeout: timeout, Name: k.name, Round: k.round, Size: k.size, Holds: holds}
+}
+
+func (t *holdTable) serveArrive(r *Request, message *wire.Arrive) {
+	c := r.connection
+	switch {
+	case !r.proceed(message.Validate()):
+	case c.arrivals[r.id] != nil:
+		r.Fail(kv.Errorf(kv.CodeInvalidArgument, "request ID %d belongs to an unanswered arrival", r.id))
+	case !c.isBroker() && c.arrivalCounts[message.Name] == 0 && len(c.arrivalCounts) >= maxClientBarriers:
+		r.Fail(kv.Errorf(kv.CodeOverloaded, "this connection already waits at %d barriers", maxClientBarriers))
+	default:
+		t.addArrival(r, message)
+	}
+}
+
+// serveHolds keeps no state beyond the request, so a child may send its next one on any path.
+func (t *holdTable) serveHolds(r *Request, message *wire.Holds) {
+	if r.proceed(message.Validate()) {
+		group := t.forwarded.join(arrivalKey{message.Name, message.Round, message.Size}, r.deadline, forwardReply[*wire.ArriveReply](r))
+		group.holds = append(group.holds, message.Holds...)
+	}
+}
+
+func (t *holdTable) forwardHolds(key arrivalKey, group *mergedGroup[wire.ArriveReply]) {
+	t.arrive(key.buildMessage(group.deadline-t.loop.Now(), group.holds...), group.complete)
+	group.holds = nil
 }

@@ -22,8 +22,8 @@ const (
 
 // pageWalk builds one page of a listing from one snapshot.
 type pageWalk struct {
-	server   *Server
-	request  *request
+	trees    *treeReader
+	request  *Request
 	message  *wire.List
 	snapshot Snapshot
 	retry    func(error)
@@ -41,14 +41,14 @@ type pageWalk struct {
 	readAheadBytes uint32
 }
 
-func (s *Server) serveList(r *request, message *wire.List) {
+func (t *treeReader) serveList(r *Request, message *wire.List) {
 	if !r.proceed(kv.CheckLimit("prefix size in bytes", len(message.Prefix), kv.MaxKeyBytes)) ||
 		!r.proceed(kv.CheckLimit("start key size in bytes", len(message.Start), kv.MaxKeyBytes)) {
 		return
 	}
-	s.openSnapshot(r, message.Freshness, func(snapshot Snapshot, retry func(error)) {
+	t.openSnapshot(r, message.Freshness, func(snapshot Snapshot, retry func(error)) {
 		walk := &pageWalk{
-			server: s, request: r, message: message, snapshot: snapshot, retry: retry,
+			trees: t, request: r, message: message, snapshot: snapshot, retry: retry,
 			reply: wire.ListReply{Version: snapshot.Root.Version}, cursor: message.Prefix, readAheadBytes: minReadAheadBytes,
 		}
 		if bytes.Compare(message.Start, message.Prefix) > 0 {
@@ -74,8 +74,9 @@ func (w *pageWalk) step() {
 			w.readAheadBytes = min(4*readAheadBytes, maxReadAheadBytes)
 			// The partial page is kept during the fetch.
 			addedBytes := w.pageBytes + len(w.reply.Entries)*entryOverheadBytes - w.chargedBytes
-			if w.chargedBytes += addedBytes; w.request.raiseCost(addedBytes) {
-				w.server.fetchNodes(w.request, w.reply.Version, misses, readAheadBytes, w.step, w.retry)
+			w.chargedBytes += addedBytes
+			if w.request.raiseCost(addedBytes) {
+				w.trees.fetchNodes(w.request, w.reply.Version, misses, readAheadBytes, w.step, w.retry)
 			}
 			return
 		}

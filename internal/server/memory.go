@@ -1,6 +1,9 @@
 package server
 
 import (
+	"time"
+
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -8,56 +11,125 @@ import (
 // connectionOverheadBytes estimates the memory of a connection besides its buffers.
 const connectionOverheadBytes = 1024
 
-// CountRequestBytes returns the memory that counts against budget.Limits.RequestBytes.
-// It omits the bodies of commits, which the backend has copied or handed to the transport.
-func (s *Server) CountRequestBytes() int {
-	return s.requests.totalBytes - s.requests.commitBodyBytes + s.watches.totalBytes + s.watches.stepBytes + s.keyWaitBytes +
-		len(s.connections)*connectionOverheadBytes
+// memoryLedger holds the sizes of a server's tables, and reports their sum to the accountant. Each table updates its own fields.
+type memoryLedger struct {
+	accountant *budget.Accountant
+	// limitBytes is Options.PendingBytes, from which each table derives its own bound.
+	limitBytes int
+	// pendingBytes is the cost of the requests other than watches, and includes commitBodyBytes.
+	pendingBytes, commitBodyBytes int
+	// watchBytes is the cost of the watches and their feeds, and stepBytes that of the feeds' changes.
+	watchBytes, stepBytes         int
+	keyWaitBytes, connectionCount int
 }
 
-// checkMemory applies the budget that all tables share to a request of c that would retain addedBytes.
+// share is the part of the server's bounded tables that one party holds: a
+// connection with full access, or all connections of a restricted user.
+type share struct {
+	pendingBytes int // the total cost of the unanswered requests
+	watchBytes   int // that of the watches, which pendingBytes omits
+	keyWaitBytes int // that of the backend calls that its key waits opened
+	// arrivalCounts holds, by barrier name, the arrivals that the backend has not answered.
+	arrivalCounts map[string]int
+	// pinExpiries holds, by version, when each of a client's pins expires.
+	pinExpiries map[uint64]time.Duration
+}
+
+// isWithinShare lets a share hold no more of a budget than remains free, so
+// one party always leaves memory for the others.
+func isWithinShare(connectionBytes, totalBytes, limitBytes int) bool {
+	return connectionBytes <= limitBytes-totalBytes
+}
+
+// countBytes omits the bodies of commits, which the backend has copied or handed to the transport.
+func (m *memoryLedger) countBytes() int {
+	return m.pendingBytes - m.commitBodyBytes + m.watchBytes + m.stepBytes + m.keyWaitBytes + m.connectionCount*connectionOverheadBytes
+}
+
+// checkCapacity returns an error unless a new request of holder fits.
+func (m *memoryLedger) checkCapacity(holder *share, messageType wire.Type, bodyBytes int) error {
+	if !isWithinShare(holder.pendingBytes+bodyBytes+requestOverheadBytes, m.pendingBytes, m.limitBytes) {
+		return kv.Errorf(kv.CodeOverloaded, "unanswered requests take %d of %d bytes, %d of them from this connection",
+			m.pendingBytes, m.limitBytes, holder.pendingBytes)
+	}
+	if messageType == wire.TypeCommit {
+		bodyBytes = 0
+	}
+	return m.checkMemory(holder, messageType, bodyBytes+requestOverheadBytes)
+}
+
+// checkMemory applies the budget that all tables share to a request of holder that would retain addedBytes.
 // See journal/broker-memory.md.
-func (s *Server) checkMemory(c *connection, messageType wire.Type, addedBytes int) error {
-	heldBytes, totalBytes, limit := c.pendingBytes, s.CountRequestBytes(), s.options.Memory.GetRequestLimit()
+func (m *memoryLedger) checkMemory(holder *share, messageType wire.Type, addedBytes int) error {
+	heldBytes, totalBytes, limit := holder.pendingBytes, m.countBytes(), m.accountant.GetRequestLimit()
 	if messageType == wire.TypeWatch || messageType == wire.TypeWaitKey {
 		// Watches and key waits are long-lived, so they leave an eighth of limit to reads and commits, even of their own connection.
-		heldBytes, limit = heldBytes+c.watchBytes, limit-limit/8
+		heldBytes, limit = heldBytes+holder.watchBytes, limit-limit/8
 	}
 	if !isWithinShare(heldBytes+addedBytes, totalBytes, limit) {
 		return kv.Errorf(kv.CodeOverloaded, "requests, watches and connections take %d of %d bytes, %d of them from this connection",
 			totalBytes, limit, heldBytes)
 	}
-	s.options.Memory.SetRequestBytes(totalBytes + addedBytes)
+	m.accountant.SetRequestBytes(totalBytes + addedBytes)
 	return nil
 }
 
-// DropReadScratch releases the items of the last lookup and of the last large reply.
-func (s *Server) DropReadScratch() { s.readReply.Items, s.sharedItems = nil, sharedItems{} }
+// CountRequestBytes returns the memory that counts against budget.Limits.RequestBytes.
+func (s *Server) CountRequestBytes() int { return s.memory.countBytes() }
 
-// raiseCost charges the request for addedBytes more, or fails it. It reports whether the request goes on.
-func (r *request) raiseCost(addedBytes int) bool {
-	if !r.proceed(r.connection.server.checkMemory(r.connection, r.messageType, addedBytes)) {
-		return false
-	}
+// DropReadScratch releases the items of the last lookup and of the last large reply.
+func (s *Server) DropReadScratch() { s.reads.lookup, s.sender.sharedItems = Lookup{}, sharedItems{} }
+
+func (r *Request) addCost(addedBytes int) {
 	r.cost += addedBytes
-	r.connection.server.requests.totalBytes += addedBytes
+	r.table.memory.pendingBytes += addedBytes
 	r.connection.pendingBytes += addedBytes
-	return true
 }
 
-// retain keeps the request charged until a matching release, because a callback that was given to the backend refers
-// to it. Otherwise a client could fill the memory with requests that time out, or whose connection it closes.
-func (r *request) retain() { r.referenceCount++ }
+// raiseCost charges the request for addedBytes more, or fails it. It reports whether the request goes on.
+func (r *Request) raiseCost(addedBytes int) bool {
+	if r.proceed(r.table.memory.checkMemory(r.connection.share, r.messageType, addedBytes)) {
+		r.addCost(addedBytes)
+	}
+	return !r.isFinished
+}
 
-func (r *request) release() {
+// ChargeCommitBody counts the body of a commit as retained memory, because the caller keeps a copy of it.
+func (r *Request) ChargeCommitBody() {
+	r.table.memory.commitBodyBytes -= r.commitBodyBytes
+	r.commitBodyBytes = 0
+}
+
+// retain keeps the request charged until a matching Release, because a callback that was given to the backend refers
+// to it. Otherwise a client could fill the memory with requests that time out, or whose connection it closes.
+func (r *Request) retain() { r.referenceCount++ }
+
+// StartFetch records that the request waits for keys from the parent, and retains it until Release.
+func (r *Request) StartFetch() {
+	r.enterStage(stageFetch)
+	r.retain()
+}
+
+// Postpone records that the request waits in a queue. The result must be called once, and calls resume unless r has finished.
+func (r *Request) Postpone(resume func()) func() {
+	r.enterStage(stageQueue)
+	r.retain()
+	return func() {
+		r.Release()
+		if !r.isFinished {
+			resume()
+		}
+	}
+}
+
+// Release drops a reference. After the last one, r is valid only until the current callback of the loop returns.
+func (r *Request) Release() {
 	r.referenceCount--
 	if r.referenceCount == 0 {
-		requests := &r.connection.server.requests
-		requests.totalBytes -= r.cost
-		requests.commitBodyBytes -= r.commitBodyBytes
-		r.connection.pendingBytes -= r.cost
-		if r.owner != nil {
-			r.owner.recycle()
+		r.ChargeCommitBody()
+		r.addCost(-r.cost)
+		if r.recycle != nil {
+			r.recycle()
 		}
 	}
 }

@@ -18,8 +18,9 @@ const maxUnretainedFetches = 4
 
 // fetchViewNodes is fetchNodes for a request that needs all its nodes at once, and reads them through openView.
 // After maxUnretainedFetches the request keeps the nodes that it finds, so that it ends however small the cache is.
-func (s *Server) fetchViewNodes(r *request, version uint64, misses []Miss, readAheadBytes uint32, resume func()) {
-	if r.nodeFetchCount++; r.nodeFetchCount == maxUnretainedFetches {
+func (t *treeReader) fetchViewNodes(r *Request, version uint64, misses []Miss, readAheadBytes uint32, resume func()) {
+	r.nodeFetchCount++
+	if r.nodeFetchCount == maxUnretainedFetches {
 		r.retention = new(tree.Retention)
 	} else if r.retention != nil {
 		if !r.raiseCost(r.retention.AddedBytes) {
@@ -27,12 +28,12 @@ func (s *Server) fetchViewNodes(r *request, version uint64, misses []Miss, readA
 		}
 		r.retention.AddedBytes = 0
 	}
-	s.fetchNodes(r, version, misses, readAheadBytes, resume, r.fail)
+	t.fetchNodes(r, version, misses, readAheadBytes, resume, r.Fail)
 }
 
 // openView returns the subtree at locator, which reads through the request's retention if it has one.
-func (s *Server) openView(r *request, version uint64, locator wire.Locator) (tree.View, error) {
-	view, err := s.backend.OpenView(version, locator)
+func (t *treeReader) openView(r *Request, version uint64, locator wire.Locator) (tree.View, error) {
+	view, err := t.backend.OpenView(version, locator)
 	if err == nil && r.retention != nil {
 		view = r.retention.Wrap(view)
 	}
@@ -40,42 +41,37 @@ func (s *Server) openView(r *request, version uint64, locator wire.Locator) (tre
 }
 
 // isBehind reports whether err, from openView, ends once the server has reached version.
-func (s *Server) isBehind(version uint64, err error) bool {
-	return kv.CodeOf(err) == kv.CodeNotFresh && version > s.Version()
+func (t *treeReader) isBehind(version uint64, err error) bool {
+	return kv.CodeOf(err) == kv.CodeNotFresh && version > t.head.Version()
 }
 
-func (s *Server) serveFetch(r *request, message *wire.Fetch) {
+func (t *treeReader) serveFetch(r *Request, message *wire.Fetch) {
 	if !r.connection.isBroker() {
-		r.fail(kv.Errorf(kv.CodePermissionDenied, "role %q may not fetch tree nodes", r.connection.peer.Role))
+		r.Fail(kv.Errorf(kv.CodePermissionDenied, "role %q may not fetch tree nodes", r.connection.peer.Role))
 		return
 	}
-	s.answerFetch(r, message, false)
+	t.answerFetch(r, message, false)
 }
 
 // answerFetch drops a large reply that must wait, and collects its nodes again in a background task.
-func (s *Server) answerFetch(r *request, message *wire.Fetch, isBackgroundTask bool) {
-	resume := func() { s.answerFetch(r, message, false) }
+func (t *treeReader) answerFetch(r *Request, message *wire.Fetch, isBackgroundTask bool) {
+	resume := func() { t.answerFetch(r, message, false) }
 	reply, misses, err := collectNodes(message, func(locator wire.Locator) (tree.View, error) {
-		return s.openView(r, message.Version, locator)
+		return t.openView(r, message.Version, locator)
 	})
 	switch {
-	case s.isBehind(message.Version, err):
-		s.waitForVersion(r, message.Version, resume)
+	case t.isBehind(message.Version, err):
+		t.waiters.WaitForVersion(r, message.Version, resume)
 	case err != nil:
-		s.forwardOrFail(r, message, err)
+		t.forwardOrFail(r, message, err)
 	case len(misses) > 0:
-		s.fetchViewNodes(r, message.Version, misses, message.ReadAheadBytes, resume)
-	case !isBackgroundTask && measureNodes(reply.Nodes) > maxSmallFetchBytes && s.background.IsContended():
-		s.postponeReply(r, func() { s.answerFetch(r, message, true) })
+		t.fetchViewNodes(r, message.Version, misses, message.ReadAheadBytes, resume)
+	case !isBackgroundTask && measureNodes(reply.Nodes) > maxSmallFetchBytes && t.background.IsContended():
+		t.background.Push(r.Postpone(func() { t.answerFetch(r, message, true) }))
 	default:
-		s.backend.CountFetch(len(reply.Nodes))
+		t.backend.CountFetch(len(reply.Nodes))
 		r.reply(&reply)
 	}
-}
-
-func (s *Server) postponeReply(r *request, answer func()) {
-	r.enterStage(stageQueue)
-	s.background.Push(r.retainUntil(answer))
 }
 
 func measureNodes(nodes [][]byte) (byteCount int) {
@@ -114,38 +110,38 @@ func collectNodes(message *wire.Fetch, openView func(wire.Locator) (tree.View, e
 	return reply, misses, nil
 }
 
-func (s *Server) serveReadValue(r *request, message *wire.ReadValue) {
+func (t *treeReader) serveReadValue(r *Request, message *wire.ReadValue) {
 	if r.proceed(kv.ValidateKey(message.Key)) {
-		s.answerReadValue(r, message, false)
+		t.answerReadValue(r, message, false)
 	}
 }
 
 // answerReadValue treats a large page as answerFetch does a large reply.
-func (s *Server) answerReadValue(r *request, message *wire.ReadValue, isBackgroundTask bool) {
-	resume := func() { s.answerReadValue(r, message, false) }
-	view, err := s.openView(r, message.Version, wire.Locator{Hash: message.Manifest, Key: message.Key})
-	if s.isBehind(message.Version, err) {
-		s.waitForVersion(r, message.Version, resume)
+func (t *treeReader) answerReadValue(r *Request, message *wire.ReadValue, isBackgroundTask bool) {
+	resume := func() { t.answerReadValue(r, message, false) }
+	view, err := t.openView(r, message.Version, wire.Locator{Hash: message.Manifest, Key: message.Key})
+	if t.isBehind(message.Version, err) {
+		t.waiters.WaitForVersion(r, message.Version, resume)
 		return
 	}
 	if !r.proceed(err) {
 		return
 	}
-	data, missing, err := readValuePage(view, s.valuePage[:0], message.Offset)
+	data, missing, err := readValuePage(view, t.valuePage[:0], message.Offset)
 	switch {
 	case err != nil:
-		r.fail(kv.Errorf(kv.CodeInvalidArgument, "value of key %q: %v", message.Key, err))
+		r.Fail(kv.Errorf(kv.CodeInvalidArgument, "value of key %q: %v", message.Key, err))
 	case len(missing) > 0:
 		misses := make([]Miss, len(missing))
 		for index, hash := range missing {
 			misses[index] = Miss{hash, wire.Locator{Hash: hash, Key: message.Key}}
 		}
-		s.fetchViewNodes(r, message.Version, misses, 0, resume)
-	case !isBackgroundTask && len(data) > maxSmallFetchBytes && s.background.IsContended():
-		s.valuePage = data
-		s.postponeReply(r, func() { s.answerReadValue(r, message, true) })
+		t.fetchViewNodes(r, message.Version, misses, 0, resume)
+	case !isBackgroundTask && len(data) > maxSmallFetchBytes && t.background.IsContended():
+		t.valuePage = data
+		t.background.Push(r.Postpone(func() { t.answerReadValue(r, message, true) }))
 	default:
-		s.valuePage = data
+		t.valuePage = data
 		r.reply(&wire.ValueReply{Data: data})
 	}
 }

@@ -25,10 +25,12 @@ func (s *Server) HasWatches() bool { return len(s.watches.feeds) > 0 }
 
 // PublishChanges answers the watches that a member's step to its head affects. Call it after each Advance.
 // It costs a few map lookups for each key, however many other keys are watched.
-func (s *Server) PublishChanges(transition *Transition) {
-	t := &s.watches
+func (s *Server) PublishChanges(transition *Transition) { s.watches.publishChanges(transition) }
+
+func (t *watchTable) publishChanges(transition *Transition) {
 	isContiguous := transition.From == t.publishedVersion
-	if t.publishedVersion = transition.To; len(t.feeds) == 0 {
+	t.publishedVersion = transition.To
+	if len(t.feeds) == 0 {
 		return
 	}
 	if !isContiguous {
@@ -40,7 +42,8 @@ func (s *Server) PublishChanges(transition *Transition) {
 	}
 	for _, f := range t.findAffectedFeeds(transition) {
 		keys := f.touchedKeys
-		if f.touchedKeys = nil; f.start >= transition.To {
+		f.touchedKeys = nil
+		if f.start >= transition.To {
 			continue
 		}
 		if entries, fits := readChanges(transition, keys); fits {
@@ -58,14 +61,15 @@ func (s *Server) PublishChanges(transition *Transition) {
 
 // findAffectedFeeds fills the touchedKeys of the feeds that it returns, up to one more than fit in a reply.
 func (t *watchTable) findAffectedFeeds(transition *Transition) (affected []*feed) {
-	touchKey := func(f *feed, key string) (hasRoom bool) {
+	touchKey := func(f *feed, key string) (hasSpace bool) {
 		if len(f.touchedKeys) == 0 {
 			affected = append(affected, f)
 		}
-		if hasRoom = len(f.touchedKeys) <= wire.MaxPageEntries; hasRoom {
+		hasSpace = len(f.touchedKeys) <= wire.MaxPageEntries
+		if hasSpace {
 			f.touchedKeys = append(f.touchedKeys, key)
 		}
-		return hasRoom
+		return hasSpace
 	}
 	touchPrefix := func(f *feed, prefix string) {
 		if len(f.touchedKeys) > wire.MaxPageEntries {
@@ -130,7 +134,8 @@ func readChanges(transition *Transition, keys []string) (entries []wire.ListEntr
 		if !entry.Item.Exists() && transition.To == transition.From+1 && !getItem(transition.Before, key).Exists() {
 			continue
 		}
-		if totalBytes += wire.MeasureChange(entry.Key, entry.Item); totalBytes > wire.MaxWatchReplyBytes {
+		totalBytes += wire.MeasureChange(entry.Key, entry.Item)
+		if totalBytes > wire.MaxWatchReplyBytes {
 			return nil, false
 		}
 		// The item aliases a leaf, which the feed must not retain.
@@ -150,7 +155,8 @@ func CompareSnapshots(message *wire.Watch, before, after tree.Tree, version uint
 	totalBytes := 0
 	for key, item := range tree.Diff(before, after, start, end) {
 		key = bytes.Clone(key)
-		if totalBytes += wire.MeasureChange(key, item); totalBytes > wire.MaxWatchReplyBytes {
+		totalBytes += wire.MeasureChange(key, item)
+		if totalBytes > wire.MaxWatchReplyBytes {
 			reply.Next = key
 			break
 		}

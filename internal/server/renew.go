@@ -4,6 +4,7 @@ import (
 	"slices"
 	"time"
 
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -15,41 +16,43 @@ const renewalInterval = 25 * time.Millisecond
 // renewalMerger concatenates the renewals of all connections into one request. A renewal
 // joins only a request that is not yet sent, so it is applied after it arrived.
 type renewalMerger struct {
-	server   *Server
+	loop     event.Loop
+	renew    func(*wire.Renew, func(*wire.RenewReply, error))
 	pending  []pendingRenewal
 	throttle throttle
 }
 
 type pendingRenewal struct {
-	request *request
+	request *Request
 	*wire.Renew
 }
 
-func (m *renewalMerger) init(s *Server) {
-	m.server = s
-	m.throttle.init(s.loop, renewalInterval, func() {
+func newRenewalMerger(loop event.Loop, renew func(*wire.Renew, func(*wire.RenewReply, error))) *renewalMerger {
+	m := &renewalMerger{loop: loop, renew: renew}
+	m.throttle.init(loop, renewalInterval, func() {
 		pending := m.pending
 		m.pending = nil
 		for len(pending) > 0 {
 			pending = m.forwardGroup(pending)
 		}
 	})
+	return m
 }
 
-func (s *Server) serveRenew(r *request, message *wire.Renew) {
+func (m *renewalMerger) serveRenew(r *Request, message *wire.Renew) {
 	if c := r.connection; c.account != nil {
 		message.Users = slices.Repeat([]uint32{c.account.user}, len(message.Leases))
 	} else if !c.isBroker() {
 		message.Users = nil
 	}
-	s.renewals.pending = append(s.renewals.pending, pendingRenewal{r, message})
-	s.renewals.throttle.trigger()
+	m.pending = append(m.pending, pendingRenewal{r, message})
+	m.throttle.trigger()
 }
 
 // forwardGroup forwards the renewals that fit in one request, and returns the others.
 func (m *renewalMerger) forwardGroup(pending []pendingRenewal) []pendingRenewal {
 	var group []pendingRenewal
-	message, now := &wire.Renew{}, m.server.loop.Now()
+	message, now := &wire.Renew{}, m.loop.Now()
 	for ; len(pending) > 0 && len(message.Leases)+len(pending[0].Leases) <= wire.MaxRenewLeases; pending = pending[1:] {
 		// A finished request may belong to another store.
 		if next := pending[0]; !next.request.isFinished {
@@ -61,7 +64,7 @@ func (m *renewalMerger) forwardGroup(pending []pendingRenewal) []pendingRenewal 
 	if len(group) == 0 {
 		return pending
 	}
-	m.server.backend.Renew(message, func(reply *wire.RenewReply, err error) {
+	m.renew(message, func(reply *wire.RenewReply, err error) {
 		if err == nil && len(reply.TTLs) != len(message.Leases) {
 			err = kv.Errorf(kv.CodeUnavailable, "the parent returned %d TTLs for %d leases", len(reply.TTLs), len(message.Leases))
 		}
@@ -78,7 +81,7 @@ func (m *renewalMerger) forwardGroup(pending []pendingRenewal) []pendingRenewal 
 
 func (p pendingRenewal) answer(reply *wire.RenewReply) {
 	if user, index := p.request.connection.account, slices.Index(reply.TTLs, wire.DeniedTTL); user != nil && index >= 0 {
-		p.request.fail(kv.Errorf(kv.CodePermissionDenied,
+		p.request.Fail(kv.Errorf(kv.CodePermissionDenied,
 			"user %d may not renew lease %d: it belongs to another user, or holds a key outside the user's read-write grants", user.user, p.Leases[index]))
 	} else {
 		p.request.reply(reply)

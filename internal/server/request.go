@@ -14,13 +14,14 @@ const (
 	requestOverheadBytes = 512
 	// keyOverheadBytes covers a key's slice headers in the request and in its fetch, and its entry in the index of fetches.
 	keyOverheadBytes = 64
-	// arrivalGrace lets the outcome of a round that times out reach an arrival before its own deadline.
-	arrivalGrace = 2 * time.Second
+	// arrivalReplyMargin lets the outcome of a round that times out reach an arrival before its own deadline.
+	arrivalReplyMargin = 2 * time.Second
 )
 
-// request is an admitted request. Once it is finished, reply and fail do nothing,
+// Request is an admitted request, and an element of a requestTable. Once it is finished, reply and Fail do nothing,
 // so a backend's late callback is harmless.
-type request struct {
+type Request struct {
+	table       *requestTable
 	connection  *connection
 	id          uint64
 	messageType wire.Type
@@ -34,14 +35,12 @@ type request struct {
 	// stage is set by enterStage.
 	stage  stage
 	timing requestTiming
-	// resume is set while the request is in the waiter table.
-	resume func()
-	// keyWait is set while the request waits for a key, at keyWaitIndex of its requests.
-	keyWait      *keyWait
+	// queue is set while the request waits in it. A keyWait holds it at keyWaitIndex, and the others call resume at its turn.
+	queue        interface{ remove(*Request) }
+	resume       func()
 	keyWaitIndex int
-	// queuedStep is set while the request is in the wideReadQueue, and walkKeyCount once that has admitted its tree walk.
-	queuedStep   func()
-	walkKeyCount int
+	// finishWalk is set once the WideReadQueue has admitted the request's tree walk.
+	finishWalk func()
 	// retention is set once nodeFetchCount has reached maxUnretainedFetches.
 	nodeFetchCount int
 	retention      *tree.Retention
@@ -51,44 +50,65 @@ type request struct {
 	check accessCheck
 	// withdraw is set while the backend's call of a large commit is open.
 	withdraw func()
-	// owner is set if the request is part of a missedRead.
-	owner *missedRead
+	// recycle, if set, is called when referenceCount has reached zero.
+	recycle func()
 
 	index       int // in connection.requests
 	heapIndexes [heapCount]int
 }
 
-func (r *request) reply(message wire.Message) {
+// IsFinished reports whether the request was answered, or its connection has closed.
+func (r *Request) IsFinished() bool { return r.isFinished }
+
+// MinVersion returns the least version that may answer the request.
+func (r *Request) MinVersion() uint64 { return r.minVersion }
+
+// Cost returns the memory, in bytes, for which the request is charged.
+func (r *Request) Cost() int { return r.cost }
+
+// IsHedge reports whether the request arrived on a child's standby link.
+func (r *Request) IsHedge() bool { return r.connection.isStandby }
+
+// GetRestrictedUser returns the request's Unix user, or zero if that has full access.
+func (r *Request) GetRestrictedUser() uint32 {
+	if r.connection.account == nil {
+		return 0
+	}
+	return r.connection.account.user
+}
+
+func (r *Request) reply(message wire.Message) {
 	if !r.isFinished {
 		r.finish()
-		r.connection.announceNewHead()
+		r.table.announcer.announceNewHead(r.connection)
 		r.connection.send(r.id, message)
 	}
 }
 
-func (r *request) fail(err error) {
+// Fail answers the request with err.
+func (r *Request) Fail(err error) {
 	refusal := wire.NewError(err)
 	r.timing.errorCode = refusal.Cause.Code
 	r.reply(refusal)
 }
 
 // proceed reports whether work on the request should go on. A non-nil err fails it.
-func (r *request) proceed(err error) bool {
+func (r *Request) proceed(err error) bool {
 	if err != nil {
-		r.fail(err)
+		r.Fail(err)
 	}
 	return !r.isFinished
 }
 
 // finish releases the request without answering it.
-func (r *request) finish() {
+func (r *Request) finish() {
 	r.isFinished = true
-	r.recordDurations()
-	c, s := r.connection, r.connection.server
-	s.waiters.remove(r)
-	s.wideReads.remove(r)
-	if r.keyWait != nil {
-		r.keyWait.remove(r)
+	r.table.durations.recordRequest(r)
+	if r.queue != nil {
+		r.queue.remove(r)
+	}
+	if r.finishWalk != nil {
+		r.finishWalk()
 	}
 	if r.watcher != nil {
 		r.watcher.release()
@@ -96,83 +116,64 @@ func (r *request) finish() {
 	if r.withdraw != nil {
 		r.withdrawCommit()
 	}
-	s.requests.deadlines.remove(r)
-	r.release()
-	var moved *request
-	c.requests, moved = swapRemove(c.requests, r.index)
+	r.table.deadlines.remove(r)
+	r.Release()
+	var moved *Request
+	r.connection.requests, moved = swapRemove(r.connection.requests, r.index)
 	moved.index = r.index
 }
 
 // forwardReply returns a backend callback that passes the outcome on to the request's sender.
-func forwardReply[Reply wire.Message](r *request) func(Reply, error) {
+func forwardReply[Reply wire.Message](r *Request) func(Reply, error) {
 	r.retain()
 	return func(reply Reply, err error) {
-		if r.release(); r.proceed(err) {
+		r.Release()
+		if r.proceed(err) {
 			r.reply(reply)
 		}
 	}
 }
 
-// requestTable bounds the memory of unanswered requests and enforces their deadlines with one timer.
+// requestTable admits requests, and enforces their deadlines with one timer.
 type requestTable struct {
-	server     *Server
-	totalBytes int
-	// commitBodyBytes is part of totalBytes.
-	commitBodyBytes int
-	deadlines       requestHeap
-	timer           event.Timer
+	loop      event.Loop
+	head      *Head
+	memory    *memoryLedger
+	announcer *announcer
+	durations durationRecorder
+	deadlines requestHeap
+	timer     event.Timer
 	// timerDeadline is when the timer fires, or zero if it is stopped.
-	timerDeadline   time.Duration
-	slowLogLimiters [kindUntimed]slowLogLimiter
+	timerDeadline time.Duration
 }
 
-func (t *requestTable) init(s *Server) {
-	*t = requestTable{server: s, deadlines: requestHeap{slot: deadlineHeap}, timer: s.loop.NewTimer(t.expireRequests)}
+func newRequestTable(loop event.Loop, head *Head, memory *memoryLedger, announcer *announcer, durations durationRecorder) *requestTable {
+	t := &requestTable{loop: loop, head: head, memory: memory, announcer: announcer, durations: durations, deadlines: requestHeap{slot: deadlineHeap}}
+	t.timer = loop.NewTimer(t.expireRequests)
+	return t
 }
 
-// isWithinShare lets a share hold no more of a budget than remains free, so
-// a greedy one always leaves room for the others.
-func isWithinShare(connectionBytes, totalBytes, limitBytes int) bool {
-	return connectionBytes <= limitBytes-totalBytes
-}
-
-func (t *requestTable) checkCapacity(c *connection, messageType wire.Type, bodyBytes int) error {
-	limit := t.server.options.PendingBytes
-	if !isWithinShare(c.pendingBytes+bodyBytes+requestOverheadBytes, t.totalBytes, limit) {
-		return kv.Errorf(kv.CodeOverloaded, "unanswered requests take %d of %d bytes, %d of them from this connection",
-			t.totalBytes, limit, c.pendingBytes)
-	}
-	if messageType == wire.TypeCommit {
-		bodyBytes = 0
-	}
-	return t.server.checkMemory(c, messageType, bodyBytes+requestOverheadBytes)
-}
-
-func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyBytes int) *request {
-	r := &request{cost: bodyBytes}
+func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyBytes int) *Request {
+	r := new(Request)
 	if message.Type() == wire.TypeCommit {
 		r.commitBodyBytes = bodyBytes
-		t.commitBodyBytes += bodyBytes
+		t.memory.commitBodyBytes += bodyBytes
 	}
-	if read, isRead := message.(*wire.Read); isRead {
-		r.cost += len(read.Keys) * keyOverheadBytes
-	}
-	t.insert(r, c, id, message)
+	t.insert(r, c, id, message, bodyBytes)
 	return r
 }
 
-// insert admits r, whose cost is that of its message so far.
-func (t *requestTable) insert(r *request, c *connection, id uint64, message wire.Request) {
-	now := t.server.loop.TurnTime()
+// insert admits r, whose message takes messageBytes.
+func (t *requestTable) insert(r *Request, c *connection, id uint64, message wire.Request, messageBytes int) {
+	now := t.loop.TurnTime()
 	r.connection, r.id, r.messageType, r.deadline = c, id, message.Type(), now+max(message.GetTimeout(), time.Millisecond)
-	r.cost, r.index, r.referenceCount = r.cost+requestOverheadBytes, len(c.requests), 1
+	r.table, r.index, r.referenceCount = t, len(c.requests), 1
 	r.timing.kind, r.timing.stageStartTime = classifyRequest(message), now
 	if r.messageType == wire.TypeArrive {
-		r.deadline += arrivalGrace
+		r.deadline += arrivalReplyMargin
 	}
 	c.requests = append(c.requests, r)
-	c.pendingBytes += r.cost
-	t.totalBytes += r.cost
+	r.addCost(messageBytes + requestOverheadBytes)
 	t.deadlines.add(r, uint64(r.deadline))
 	t.armTimer(r.deadline, now)
 }
@@ -185,7 +186,7 @@ func (t *requestTable) armTimer(deadline, now time.Duration) {
 }
 
 func (t *requestTable) expireRequests() {
-	now := t.server.loop.Now()
+	now := t.loop.Now()
 	t.timerDeadline = 0
 	for r := t.deadlines.peek(); r != nil; r = t.deadlines.peek() {
 		if r.deadline > now {
@@ -195,12 +196,12 @@ func (t *requestTable) expireRequests() {
 		if r.watcher != nil && r.watcher.feed != nil {
 			r.watcher.reportProgress()
 		} else {
-			r.fail(r.describeTimeout())
+			r.Fail(r.describeTimeout())
 		}
 	}
 }
 
-func (r *request) describeTimeout() error {
+func (r *Request) describeTimeout() error {
 	if r.stage == stageConfirmation {
 		// Nothing was forwarded yet, so the error is retryable for a commit too.
 		return r.describeReadTimeout()

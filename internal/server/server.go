@@ -11,7 +11,6 @@ import (
 
 	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -20,7 +19,8 @@ const (
 	// defaultAnnounceInterval bounds the wakeups of an idle child. Replies carry the root, so no token read
 	// waits for it. See journal/fingerprint-filter.md.
 	defaultAnnounceInterval = 100 * time.Millisecond
-	defaultPendingBytes     = 256 << 20
+	// DefaultPendingBytes is the default of Options.PendingBytes.
+	DefaultPendingBytes = 256 << 20
 )
 
 // Options configures a Server.
@@ -38,19 +38,26 @@ type Options struct {
 	ReadPath ReadPath
 	// HasPartialChanges refuses subscribers, because Advance is given filtered changes.
 	HasPartialChanges bool
-	// HasSendWindows paces commits and fetches. See flow.Window.
-	HasSendWindows bool
-	// HasLeafWindow paces only commits, with a window that suits a leaf whose parent is a member. HasSendWindows overrides it.
-	HasLeafWindow bool
-	// MinCommitWindow scales the least limits of both windows. Zero selects the default, and a small value exercises their queues.
-	MinCommitWindow int
 	// Group receives the new server. Nil selects a group of its own.
 	Group *Group
 	// Random is used only by New. Nil selects the global source.
 	Random *rand.Rand
 }
 
-// Server serves the connections of one loop, which owns all of its state.
+// Head is the state that a server serves. Only the Server changes it, and its parts and its backend read it.
+type Head struct {
+	Snapshot
+	// Store is zero while there is none.
+	Store    kv.StoreID
+	Policy   *kv.Policy
+	logIndex uint64
+}
+
+// Version returns the version of the snapshot.
+func (h *Head) Version() uint64 { return h.Root.Version }
+
+// Server serves the connections of one loop, which owns all of its state. It moves the head, and dispatches
+// each request to the part that serves it. A part refers only to those that New has created before it.
 //
 // Invariants:
 //   - Within one store, the head's version never decreases.
@@ -59,116 +66,95 @@ type Options struct {
 //   - A read is answered from one snapshot whose version is at least the read's minimum.
 //   - Every admitted request is answered exactly once, by its deadline, unless its connection closes.
 type Server struct {
-	loop    event.Loop
-	backend Backend
-	fetcher Fetcher // nil if the backend holds the whole store
-	options Options
+	// The exported parts are shared with a BrokerBackend.
+	Head       *Head
+	Waiters    *WaiterTable
+	WideReads  *WideReadQueue
+	Background *event.BackgroundQueue
 
-	store    kv.StoreID
-	head     Snapshot
-	logIndex uint64
-	// policy is that of the head.
-	policy          *kv.Policy
-	accounts        map[uint32]*account
-	policyRefreshes merger[confirmKey, wire.ConfirmReply]
+	loop     event.Loop
+	backend  Backend
+	broker   BrokerBackend // nil if backend holds the whole store
+	options  Options
+	codec    wire.Codec
+	counters Counters
+	usage    usageTable
 
-	connections   []*connection
-	requests      requestTable
-	waiters       waiterTable
-	wideReads     wideReadQueue
-	background    *event.BackgroundQueue
-	segments      segmentQueue
-	commitWindow  flow.Window
-	hedgeGate     flow.HedgeGate
-	fetchWindow   flow.Window
-	puller        puller
-	announcer     announcer
-	confirmations merger[confirmKey, wire.ConfirmReply]
-	arrivals      merger[arrivalKey, wire.ArriveReply]
-	resumptions   merger[resumptionKey, wire.ConfirmReply]
-	holds         holdTable
-	renewals      renewalMerger
-	watches       watchTable
-	probes        probeTable
-	counters      Counters
-	usage         usageTable
-	// lastConfirmed serves ModeMaxStaleness.
-	lastConfirmed confirmedVersion
-
-	// keyWaits holds the awaited keys, and keyWaitBytes their total cost.
-	keyWaits     map[string]*keyWait
-	keyWaitBytes int
-	// forwardedBytes is the cost of the reads that were forwarded because the head was too old for them.
-	forwardedBytes int
-	marks          versionMarks
-	readBatch      readBatch
-	freeReads      []*missedRead
-
-	// The remaining fields are scratch space.
-	codec            wire.Codec
-	read             wire.Read
-	readReply        wire.ReadReply
-	sharedItems      sharedItems
-	missingIndexes   []int
-	frame, valuePage []byte
+	memory      *memoryLedger
+	sender      *sender
+	connections *connectionSet
+	announcer   *announcer
+	requests    *requestTable
+	confirmer   *confirmer
+	access      *authorizer
+	trees       *treeReader
+	reads       *pointReader
+	keyWaits    *keyWaitTable
+	commits     *committer
+	holds       *holdTable
+	renewals    *renewalMerger
+	watches     *watchTable
+	surveys     *surveyTable
 }
 
-// New returns a server without a store.
+// New returns a server without a store. It does not call backend.
 func New(loop event.Loop, backend Backend, options Options) *Server {
 	options.Logger = cmp.Or(options.Logger, slog.Default())
-	options.AnnounceInterval = cmp.Or(options.AnnounceInterval, defaultAnnounceInterval)
-	options.PendingBytes = cmp.Or(options.PendingBytes, defaultPendingBytes)
-	options.Memory = cmp.Or(options.Memory, budget.New(nil))
-	options.ReadPath = cmp.Or(options.ReadPath, ReadPathEntries)
 	options.Group = cmp.Or(options.Group, new(Group))
-	s := &Server{loop: loop, backend: backend, options: options, keyWaits: map[string]*keyWait{}}
-	s.policy, s.accounts = &kv.Policy{}, map[uint32]*account{}
-	s.policyRefreshes.init(loop, policyRefreshInterval, s.forwardConfirm)
-	s.fetcher, _ = backend.(Fetcher)
+	head := &Head{Policy: &kv.Policy{}}
+	broker, _ := backend.(BrokerBackend)
+	s := &Server{Head: head, Background: event.NewBackgroundQueue(loop), loop: loop, backend: backend, broker: broker, options: options}
 	options.Group.servers = append(options.Group.servers, s)
-	s.requests.init(s)
-	s.readBatch.init(s)
-	s.waiters.init(options.PendingBytes / 4)
-	s.wideReads.init(loop, options.PendingBytes)
-	s.configureWindows()
-	s.background = event.NewBackgroundQueue(loop)
-	s.puller.init(s)
-	s.watches.init(s)
-	s.renewals.init(s)
-	s.announcer.init(s)
-	s.confirmations.init(loop, 0, s.forwardConfirm)
-	s.arrivals.init(loop, arrivalInterval, s.forwardHolds)
-	s.resumptions.init(loop, 0, s.forwardResumption)
-	s.holds.init(s)
+	s.memory = &memoryLedger{accountant: cmp.Or(options.Memory, budget.New(nil)), limitBytes: cmp.Or(options.PendingBytes, DefaultPendingBytes)}
+	s.Waiters = newWaiterTable(head, s.memory)
+	if broker != nil {
+		s.Waiters.onWait = broker.SchedulePull
+	}
+	s.WideReads = newWideReadQueue(loop, s.memory)
+	s.sender = &sender{counters: &s.counters, wideReads: s.WideReads}
+	s.connections = &connectionSet{memory: s.memory}
+	s.announcer = newAnnouncer(loop, head, s.connections, cmp.Or(options.AnnounceInterval, defaultAnnounceInterval), backend.DescribeQuorum)
+	s.requests = newRequestTable(loop, head, s.memory, s.announcer, durationRecorder{counters: &s.counters, logger: options.Logger})
+	s.confirmer = newConfirmer(loop, head, backend.Confirm)
+	s.access = newAuthorizer(loop, head, s.connections, s.confirmer, options.OwnerUID)
+	s.trees = &treeReader{loop: loop, head: head, backend: backend, broker: broker, confirmer: s.confirmer, waiters: s.Waiters, background: s.Background}
+	s.reads = &pointReader{
+		loop: loop, head: head, path: cmp.Or(options.ReadPath, ReadPathEntries), source: backend, broker: broker, requests: s.requests,
+		access: s.access, confirmer: s.confirmer, waiters: s.Waiters, wideReads: s.WideReads, trees: s.trees, background: s.Background,
+	}
+	s.reads.batch.init(loop, s.reads.answerReads)
+	s.keyWaits = &keyWaitTable{loop: loop, head: head, memory: s.memory, reads: s.reads, waitForKey: backend.WaitForKey, byKey: map[string]*keyWait{}}
+	s.commits = newCommitter(head, s.access, broker, backend.Commit)
+	s.holds = newHoldTable(loop, options.Random, backend.Arrive)
+	s.renewals = newRenewalMerger(loop, backend.Renew)
+	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, broker != nil, backend.Watch)
+	s.surveys = &surveyTable{loop: loop, head: head, connections: s.connections}
 	return s
 }
 
 // Store returns the ID of the store being served, or zero.
-func (s *Server) Store() kv.StoreID { return s.store }
+func (s *Server) Store() kv.StoreID { return s.Head.Store }
 
 // Version returns the version of the head.
-func (s *Server) Version() uint64 { return s.head.Root.Version }
+func (s *Server) Version() uint64 { return s.Head.Version() }
 
 // HasVersionWaiters reports whether a request waits for a newer head.
-func (s *Server) HasVersionWaiters() bool { return s.waiters.lowest.peek() != nil }
+func (s *Server) HasVersionWaiters() bool { return s.Waiters.GetLowestVersion() != 0 }
 
 // SetStore closes every connection and starts to serve another store from head.
 // A zero store stops serving.
 func (s *Server) SetStore(store kv.StoreID, head Snapshot, logIndex uint64) {
 	reason := kv.Errorf(kv.CodeUnavailable, "the server now has store %s", store)
 	if store == 0 {
-		reason = kv.Errorf(kv.CodeUnavailable, "the server stopped serving store %s", s.store)
+		reason = kv.Errorf(kv.CodeUnavailable, "the server stopped serving store %s", s.Store())
 	}
-	for _, c := range slices.Clone(s.connections) {
-		c.close(reason)
+	for _, c := range slices.Clone(s.connections.open) {
+		s.connections.close(c, reason)
 	}
-	s.store, s.head, s.logIndex = store, head, logIndex
-	s.lastConfirmed = confirmedVersion{}
+	s.Head.Store, s.Head.Snapshot, s.Head.logIndex = store, head, logIndex
 	s.announcer.changes.reset()
-	s.confirmations.discard()
-	s.policyRefreshes.discard()
-	s.arrivals.discard()
-	s.resumptions.discard()
+	s.confirmer.reset()
+	s.access.policyRefreshes.discard()
 	s.holds.reset()
 	s.watches.reset()
 }
@@ -176,16 +162,47 @@ func (s *Server) SetStore(store kv.StoreID, head Snapshot, logIndex uint64) {
 // Advance adopts head if it is newer than the current one, and resumes the requests
 // that waited for it. Backend.LookupKeys must already answer for head.
 func (s *Server) Advance(head Snapshot, logIndex uint64, changes *wire.Changes) {
-	s.logIndex = max(s.logIndex, logIndex)
+	s.Head.logIndex = max(s.Head.logIndex, logIndex)
 	if head.Root.Version <= s.Version() {
 		return
 	}
 	s.announcer.schedule(s.Version(), changes)
-	s.head = head
-	s.waiters.resumeUpTo(head.Root.Version)
+	s.Head.Snapshot = head
+	s.Waiters.resumeUpTo(head.Root.Version)
 }
 
-func (s *Server) describeHead() wire.Head {
-	quorumAge, leader := s.backend.DescribeQuorum()
-	return wire.Head{Root: s.head.Root, LogIndex: s.logIndex, QuorumAge: quorumAge, Leader: leader}
+// SetPolicy adopts the policy of the head that the next Advance or SetStore is given, or of the current one.
+func (s *Server) SetPolicy(policy *kv.Policy) {
+	if previous := s.Head.Policy; policy != previous {
+		s.Head.Policy = policy
+		s.access.enforcePolicy(previous)
+	}
+}
+
+// Reconfigure adopts PendingBytes and HasPartialChanges of options, for a broker whose role has changed.
+// It closes the connections of child brokers, and keeps those of clients.
+func (s *Server) Reconfigure(options Options) {
+	for _, c := range slices.Clone(s.connections.open) {
+		if c.isBroker() {
+			s.connections.close(c, kv.Errorf(kv.CodeUnavailable, "the parent's position in the broker tree changed"))
+		}
+	}
+	s.announcer.changes.reset()
+	s.options.HasPartialChanges, s.memory.limitBytes = options.HasPartialChanges, cmp.Or(options.PendingBytes, DefaultPendingBytes)
+}
+
+// Group lists the servers of one process: a member's frontends, or a broker's only server. The zero
+// value is empty. New adds to it, and it must not change once any of its servers has a connection.
+type Group struct {
+	servers []*Server
+}
+
+// Size returns the number of servers.
+func (g *Group) Size() int { return len(g.servers) }
+
+// VisitServers calls visit with each server, on that server's loop. It is safe from any goroutine.
+func (g *Group) VisitServers(visit func(*Server)) {
+	for _, s := range g.servers {
+		s.loop.Post(func() { visit(s) })
+	}
 }

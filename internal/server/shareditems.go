@@ -17,8 +17,8 @@ type sharedItems struct {
 	conns   []event.Conn
 }
 
-// lendEncoding returns the encoding of items, of at most maxBytes, for conn to write. It returns nil while other items are unwritten.
-func (s *sharedItems) lendEncoding(conn event.Conn, items []kv.Item, maxBytes int) []byte {
+// shareEncoding returns the encoding of items, of at most maxBytes, for conn to write. It returns nil while other items are unwritten.
+func (s *sharedItems) shareEncoding(conn event.Conn, items []kv.Item, maxBytes int) []byte {
 	s.conns = slices.DeleteFunc(s.conns, func(other event.Conn) bool { return other.QueuedBytes() == 0 })
 	if !wire.IsEncodingOf(s.encoded, items) {
 		if len(s.conns) > 0 {
@@ -36,10 +36,10 @@ func (s *sharedItems) lendEncoding(conn event.Conn, items []kv.Item, maxBytes in
 }
 
 func (c *connection) sendWideReply(id uint64, reply *wire.ReadReply) (frameBytes int) {
-	s, replyBytes := c.server, measureReadReply(reply)
+	s, replyBytes := c.sender, measureReadReply(reply)
 	c.conn.PrepareSend(replyBytes)
 	if replyBytes > maxNarrowReplyBytes && replyBytes <= maxScratchBytes {
-		if encoded := s.sharedItems.lendEncoding(c.conn, reply.Items, replyBytes); encoded != nil {
+		if encoded := s.sharedItems.shareEncoding(c.conn, reply.Items, replyBytes); encoded != nil {
 			s.frame = wire.AppendReplyHead(s.frame[:0], id, reply)
 			c.conn.SendParts(s.frame, encoded, nil)
 			return len(s.frame) + len(encoded)

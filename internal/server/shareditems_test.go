@@ -38,10 +38,10 @@ func TestOnlyEqualItemsShareUnwrittenOutput(t *testing.T) {
 			s := newTestHost(func() time.Duration { return 0 }, Options{}).server
 			expectedFrames := map[*unwrittenConn][]byte{}
 			sendItems := func(items []kv.Item) *unwrittenConn {
-				conn, id := new(unwrittenConn), uint64(len(s.connections)+1)
+				conn, id := new(unwrittenConn), uint64(len(s.connections.open)+1)
 				reply := &wire.ReadReply{Version: 1000 * id, Items: items}
 				s.Accept(conn, childPeer)
-				s.connections[id-1].send(id, reply)
+				s.connections.open[id-1].send(id, reply)
 				expectedFrames[conn] = new(wire.Codec).AppendFrame(nil, id, reply)
 				for other, expected := range expectedFrames {
 					if other.head != nil && !bytes.Equal(slices.Concat(other.head, other.shared), expected) {

@@ -9,7 +9,7 @@ const (
 	stageBackend      stage = iota // the backend's answer to a forwarded request; every request starts here
 	stageConfirmation              // the commit group's confirmation of the latest version
 	stageVersion                   // a newer head
-	stageQueue                     // its turn in the wideReadQueue or in a flow.Window
+	stageQueue                     // its turn in the WideReadQueue or in a flow.Window
 	stageFetch                     // keys from the parent
 	stageNodes                     // tree nodes from the parent
 	stagePin                       // the root of an exact version
@@ -29,7 +29,7 @@ var stageDescriptions = [stageCount]string{
 }
 
 // enterStage records that the request starts to wait for next. Nothing else assigns r.stage.
-func (r *request) enterStage(next stage) {
+func (r *Request) enterStage(next stage) {
 	if r.timing.hasEnteredStage && r.timing.kind != kindUntimed && timedStages[next] != timedStages[r.stage] {
 		r.endTimedStage()
 	}
@@ -37,8 +37,8 @@ func (r *request) enterStage(next stage) {
 }
 
 // describeReadTimeout names what the read waits for, the required version and the server's.
-func (r *request) describeReadTimeout() error {
-	current, version := r.stage, r.connection.server.Version()
+func (r *Request) describeReadTimeout() error {
+	current, version := r.stage, r.table.head.Version()
 	if current == stageFetch && r.minVersion > version {
 		// This fetch also pulls the version, whose announcement would have preceded the reply.
 		current = stageVersion

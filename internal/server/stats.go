@@ -12,11 +12,9 @@ const maxCountedCode = 31
 
 // Counters holds totals since the server started.
 type Counters struct {
-	// Reads counts the answered point reads, and MissedReads those that had to ask the parent for keys.
-	Reads, MissedReads uint64
-	Announcements      uint64
-	// PacedRequests counts the commits and reads that waited for a send window.
-	PacedRequests uint64
+	// Reads counts the answered point reads.
+	Reads         uint64
+	Announcements uint64
 	// Refusals counts the errors that were sent, by kv.Code.
 	Refusals [maxCountedCode + 1]uint64
 	// Requests is indexed by RequestKind. It omits the reads that the cache answered at once.
@@ -52,12 +50,12 @@ type Stats struct {
 // GetStats takes time in proportion to the number of connections.
 func (s *Server) GetStats() Stats {
 	stats := Stats{
-		Counters: s.counters, HasStore: s.store != 0, Version: s.Version(), UsageByUser: s.usage.copyTotals(),
-		PendingRequestCount: s.countPendingRequests(), PendingBytes: s.requests.totalBytes,
-		VersionWaiterCount: len(s.waiters.lowest.entries), AwaitedKeyCount: len(s.keyWaits), WatchCount: len(s.watches.feeds),
+		Counters: s.counters, HasStore: s.Store() != 0, Version: s.Version(), UsageByUser: s.usage.copyTotals(),
+		PendingRequestCount: len(s.requests.deadlines.entries), PendingBytes: s.memory.pendingBytes,
+		VersionWaiterCount: len(s.Waiters.lowest.entries), AwaitedKeyCount: len(s.keyWaits.byKey), WatchCount: len(s.watches.feeds),
 	}
 	stats.QuorumAge, _ = s.backend.DescribeQuorum()
-	for _, c := range s.connections {
+	for _, c := range s.connections.open {
 		if c.isSubscribed {
 			stats.ChildCount++
 		} else if !c.isBroker() {
@@ -66,8 +64,6 @@ func (s *Server) GetStats() Stats {
 	}
 	return stats
 }
-
-func (s *Server) countPendingRequests() int { return len(s.requests.deadlines.entries) }
 
 // Lag is the result of asking the leader for the latest version.
 type Lag struct {
@@ -79,12 +75,12 @@ type Lag struct {
 // MeasureLag confirms the latest version as a Latest read does. A server cannot otherwise know of the
 // versions that have not reached it.
 func (s *Server) MeasureLag(timeout time.Duration, done func(Lag, error)) {
-	if s.store == 0 {
+	if s.Store() == 0 {
 		done(Lag{}, kv.ErrUnavailable)
 		return
 	}
 	version, startTime := s.Version(), s.loop.Now()
-	s.confirmations.join(confirmKey{}, startTime+timeout, func(reply *wire.ConfirmReply, err error) {
+	s.confirmer.confirmations.join(confirmKey{}, startTime+timeout, func(reply *wire.ConfirmReply, err error) {
 		if err != nil {
 			done(Lag{}, err)
 			return

@@ -90,19 +90,25 @@ type requestTiming struct {
 	durations       [timedStageCount]time.Duration
 }
 
-func (r *request) endTimedStage() {
-	now := r.connection.server.loop.TurnTime()
+func (r *Request) endTimedStage() {
+	now := r.table.loop.TurnTime()
 	r.timing.durations[timedStages[r.stage]] += now - r.timing.stageStartTime
 	r.timing.stageStartTime = now
 }
 
-// recordDurations is called once, when the request finishes.
-func (r *request) recordDurations() {
+// durationRecorder counts the durations of finished requests, and logs the slow ones.
+type durationRecorder struct {
+	counters *Counters
+	logger   *slog.Logger
+	limiters [kindUntimed]slowLogLimiter
+}
+
+func (d *durationRecorder) recordRequest(r *Request) {
 	if r.timing.kind == kindUntimed {
 		return
 	}
 	r.endTimedStage()
-	recorded := &r.connection.server.counters.Requests[r.timing.kind]
+	recorded := &d.counters.Requests[r.timing.kind]
 	var total time.Duration
 	for index, duration := range r.timing.durations {
 		if duration > 0 {
@@ -113,7 +119,7 @@ func (r *request) recordDurations() {
 	recorded.Total.Observe(total)
 	if total >= slowRequestThreshold {
 		recorded.SlowCount++
-		r.logSlowRequest(total)
+		d.logSlowRequest(r, total)
 	}
 }
 
@@ -124,9 +130,9 @@ type slowLogLimiter struct {
 }
 
 // logSlowRequest logs no key, because the log's readers may have no grant for it.
-func (r *request) logSlowRequest(total time.Duration) {
+func (d *durationRecorder) logSlowRequest(r *Request, total time.Duration) {
 	c, now := r.connection, r.timing.stageStartTime
-	limiter := &c.server.requests.slowLogLimiters[r.timing.kind]
+	limiter := &d.limiters[r.timing.kind]
 	if now < limiter.nextRecordTime {
 		limiter.suppressedCount++
 		return
@@ -144,6 +150,6 @@ func (r *request) logSlowRequest(total time.Duration) {
 		attributes = append(attributes, slog.String("error", r.timing.errorCode.String()))
 	}
 	attributes = append(attributes, slog.Int("suppressed_count", limiter.suppressedCount))
-	c.server.options.Logger.LogAttrs(context.Background(), slog.LevelWarn, "slow request", attributes...)
+	d.logger.LogAttrs(context.Background(), slog.LevelWarn, "slow request", attributes...)
 	*limiter = slowLogLimiter{nextRecordTime: now + slowLogInterval}
 }

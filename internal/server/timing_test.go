@@ -15,7 +15,7 @@ import (
 func TestSlowRequestsAreLoggedWithTheirStages(t *testing.T) {
 	var log strings.Builder
 	now := time.Second
-	h := newTestHost(func() time.Duration { return now }, Options{HasLeafWindow: true, Logger: slog.New(slog.NewTextHandler(&log, nil))})
+	h := newTestHost(func() time.Duration { return now }, Options{Logger: slog.New(slog.NewTextHandler(&log, nil))})
 	client, child := h.connectPeer(event.Peer{Role: event.RoleLocal}), h.connectPeer(childPeer)
 	expectRecord := func(expected string) {
 		t.Helper()
@@ -25,10 +25,10 @@ func TestSlowRequestsAreLoggedWithTheirStages(t *testing.T) {
 		log.Reset()
 	}
 	runCommit := func(queueDuration, upstreamDuration time.Duration, err error) {
-		h.server.SetCommitsPaused(true)
+		h.holdsCommits = true
 		h.deliverFrame(child, commitFrame)
 		now += queueDuration
-		h.server.SetCommitsPaused(false)
+		h.resumeCommit()
 		now += upstreamDuration
 		h.finishCommit(&wire.CommitReply{}, err)
 	}
@@ -75,7 +75,7 @@ func TestUsageHasBoundedUsers(t *testing.T) {
 	h := newTestHost(func() time.Duration { return time.Second }, Options{})
 	h.isCached = true
 	readAs := func(user uint32) event.Handler {
-		h.server.options.OwnerUID = user // The owner needs no grant.
+		h.server.access.ownerUID = user // The owner needs no grant.
 		client := h.connectPeer(event.Peer{Role: event.RoleLocal, UID: user})
 		h.deliverFrame(client, readFrame)
 		return client

@@ -1,6 +1,10 @@
 package server
 
 import (
+	"maps"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -8,9 +12,93 @@ import (
 // maxMissesPerFetch bounds one fetch to about what one reply can hold.
 const maxMissesPerFetch = 256
 
+// treeReader serves the requests that walk the hash tree of one snapshot: listings, large values, pins and fetches of nodes.
+// A walk that meets a missing node has broker fetch it, and then continues. Only a broker's tree has missing nodes.
+type treeReader struct {
+	loop       event.Loop
+	head       *Head
+	backend    TreeSource
+	broker     BrokerBackend // nil on a member
+	confirmer  *confirmer
+	waiters    *WaiterTable
+	background *event.BackgroundQueue
+	valuePage  []byte // scratch space
+}
+
+// maxClientPins keeps one client to half of a member's pins, so that it cannot evict the others'.
+const maxClientPins = 2048
+
+// walkFunc reads a snapshot. It calls retry with an error from the backend that stops it.
+type walkFunc func(snapshot Snapshot, retry func(error))
+
+// openSnapshot calls walk with a snapshot that satisfies freshness. Unless the
+// version is exact, a snapshot that expires under the walk is replaced by a newer one.
+func (t *treeReader) openSnapshot(r *Request, freshness wire.Freshness, walk walkFunc) {
+	t.confirmer.resolveFreshness(r, freshness, func() {
+		if freshness.Mode != wire.ModeExact {
+			t.walkHead(r, r.minVersion, walk)
+			return
+		}
+		if !r.proceed(r.connection.reservePin(freshness.Version, t.loop.Now())) {
+			return
+		}
+		t.waiters.WaitForVersion(r, freshness.Version, func() {
+			r.enterStage(stagePin)
+			r.retain()
+			t.backend.Pin(freshness.Version, func(snapshot Snapshot, err error) {
+				r.Release()
+				switch {
+				case r.isFinished:
+				case err != nil:
+					t.forwardOrFail(r, &wire.Fetch{Version: freshness.Version}, err)
+				default:
+					walk(snapshot, r.Fail)
+				}
+			})
+		})
+	})
+}
+
+// reservePin counts version against a client's share of the pins, until the pin would expire.
+func (c *connection) reservePin(version uint64, now time.Duration) error {
+	if c.isBroker() {
+		return nil
+	}
+	if c.pinExpiries == nil {
+		c.pinExpiries = map[uint64]time.Duration{}
+	}
+	if _, isPinned := c.pinExpiries[version]; !isPinned && len(c.pinExpiries) >= maxClientPins {
+		maps.DeleteFunc(c.pinExpiries, func(_ uint64, expiry time.Duration) bool { return expiry <= now })
+		if len(c.pinExpiries) >= maxClientPins {
+			return kv.Errorf(kv.CodeOverloaded, "this connection has pinned %d versions within %s", maxClientPins, wire.PinDuration)
+		}
+	}
+	c.pinExpiries[version] = now + wire.PinDuration
+	return nil
+}
+
+func (t *treeReader) walkHead(r *Request, minVersion uint64, walk walkFunc) {
+	t.waiters.WaitForVersion(r, minVersion, func() {
+		head := t.head.Snapshot
+		walk(head, func(err error) {
+			if kv.CodeOf(err) == kv.CodeSnapshotExpired {
+				t.walkHead(r, head.Root.Version+1, walk)
+			} else {
+				r.Fail(err)
+			}
+		})
+	})
+}
+
+func (t *treeReader) servePin(r *Request, message *wire.Pin) {
+	t.openSnapshot(r, wire.Freshness{Mode: wire.ModeExact, Version: message.Version}, func(snapshot Snapshot, _ func(error)) {
+		r.reply(&wire.PinReply{Root: snapshot.Root})
+	})
+}
+
 // walkKeys returns a walk that looks up all keys in one snapshot. Items that were
 // found are kept across fetches, so eviction from the node cache cannot undo progress.
-func (s *Server) walkKeys(r *request, keys [][]byte, done func(*wire.ReadReply)) walkFunc {
+func (t *treeReader) walkKeys(r *Request, keys [][]byte, done func(*wire.ReadReply)) walkFunc {
 	return func(snapshot Snapshot, retry func(error)) {
 		reply := &wire.ReadReply{Version: snapshot.Root.Version, Items: make([]kv.Item, len(keys))}
 		resolvedCount := 0 // the length of the prefix of keys whose items are final
@@ -30,18 +118,19 @@ func (s *Server) walkKeys(r *request, keys [][]byte, done func(*wire.ReadReply))
 				done(reply)
 				return
 			}
-			s.fetchNodes(r, reply.Version, misses, 0, step, retry)
+			t.fetchNodes(r, reply.Version, misses, 0, step, retry)
 		}
 		step()
 	}
 }
 
 // fetchNodes calls resume or onError after a fetch, unless the request has finished meanwhile.
-func (s *Server) fetchNodes(r *request, version uint64, misses []Miss, readAheadBytes uint32, resume func(), onError func(error)) {
+func (t *treeReader) fetchNodes(r *Request, version uint64, misses []Miss, readAheadBytes uint32, resume func(), onError func(error)) {
 	r.enterStage(stageNodes)
 	r.retain()
-	s.fetcher.FetchNodes(version, misses, readAheadBytes, func(err error) {
-		switch r.release(); {
+	t.broker.FetchNodes(version, misses, readAheadBytes, func(err error) {
+		r.Release()
+		switch {
 		case r.isFinished:
 		case err != nil:
 			onError(err)

@@ -1,9 +1,7 @@
 package server
 
 import (
-	"cmp"
 	"slices"
-	"strconv"
 
 	"holloway.example/rootcast/internal/wire"
 )
@@ -53,13 +51,6 @@ func (u *userUsage) removeConnection() {
 type usageTable struct {
 	users    []*userUsage // in the order of their latest connections
 	overflow userUsage
-}
-
-// trackUsage starts to count a client's usage under its Unix user. hello must have been admitted.
-func (c *connection) trackUsage(hello *wire.Hello) {
-	if !c.isBroker() {
-		c.usage = c.server.usage.addConnection(strconv.FormatUint(uint64(cmp.Or(hello.User, c.peer.UID)), 10))
-	}
 }
 
 func (t *usageTable) addConnection(user string) *userUsage {

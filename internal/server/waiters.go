@@ -2,56 +2,62 @@ package server
 
 import "holloway.example/rootcast/internal/kv"
 
-// waiterTable holds the requests that need a newer head, ordered by version.
+// WaiterTable holds the requests that need a newer head, ordered by version, within a quarter of Options.PendingBytes.
 // When it is full, the waiter for the highest version is refused, so that
 // far-future tokens cannot displace reads that are about to be served.
-type waiterTable struct {
+type WaiterTable struct {
+	head            *Head
+	memory          *memoryLedger
+	onWait          func()
 	lowest, highest requestHeap
 	totalBytes      int
-	limitBytes      int
 }
 
-func (t *waiterTable) init(limitBytes int) {
-	t.lowest.slot, t.highest.slot, t.limitBytes = lowestVersionHeap, highestVersionHeap, limitBytes
+func newWaiterTable(head *Head, memory *memoryLedger) *WaiterTable {
+	t := &WaiterTable{head: head, memory: memory, onWait: func() {}}
+	t.lowest.slot, t.highest.slot = lowestVersionHeap, highestVersionHeap
+	return t
 }
 
-func (t *waiterTable) add(r *request, resume func()) {
+// WaitForVersion raises the request's minimum version, and calls resume once the head has reached it.
+func (t *WaiterTable) WaitForVersion(r *Request, version uint64, resume func()) {
+	r.minVersion = max(r.minVersion, version)
+	if r.minVersion <= t.head.Version() {
+		resume()
+		return
+	}
 	r.enterStage(stageVersion)
-	r.resume = resume
+	r.queue, r.resume = t, resume
 	t.lowest.add(r, r.minVersion)
 	t.highest.add(r, ^r.minVersion)
 	t.totalBytes += r.cost
-	for t.totalBytes > t.limitBytes {
+	for t.totalBytes > t.memory.limitBytes/4 {
 		refused := t.highest.peek()
-		refused.fail(kv.Errorf(kv.CodeOverloaded, "too many waiting reads: version %d is required, and the broker has version %d",
-			refused.minVersion, refused.connection.server.Version()))
+		refused.Fail(kv.Errorf(kv.CodeOverloaded, "too many waiting reads: version %d is required, and the broker has version %d",
+			refused.minVersion, t.head.Version()))
 	}
+	t.onWait()
 }
 
-func (t *waiterTable) remove(r *request) {
-	if r.resume != nil {
-		r.resume = nil
-		t.lowest.remove(r)
-		t.highest.remove(r)
-		t.totalBytes -= r.cost
+// GetLowestVersion returns the lowest version for which a request waits, or zero.
+func (t *WaiterTable) GetLowestVersion() uint64 {
+	if r := t.lowest.peek(); r != nil {
+		return r.minVersion
 	}
+	return 0
 }
 
-func (t *waiterTable) resumeUpTo(version uint64) {
+func (t *WaiterTable) remove(r *Request) {
+	r.queue, r.resume = nil, nil
+	t.lowest.remove(r)
+	t.highest.remove(r)
+	t.totalBytes -= r.cost
+}
+
+func (t *WaiterTable) resumeUpTo(version uint64) {
 	for r := t.lowest.peek(); r != nil && r.minVersion <= version; r = t.lowest.peek() {
 		resume := r.resume
 		t.remove(r)
 		resume()
 	}
-}
-
-// waitForVersion raises the request's minimum version, and calls resume once the head has reached it.
-func (s *Server) waitForVersion(r *request, version uint64, resume func()) {
-	r.minVersion = max(r.minVersion, version)
-	if r.minVersion <= s.Version() {
-		resume()
-		return
-	}
-	s.waiters.add(r, resume)
-	s.puller.schedule()
 }

@@ -1,12 +1,14 @@
 package server
 
 import (
+	"math"
 	"slices"
 	"strings"
 	"time"
 
 	"github.com/RaduBerinde/btreemap"
 
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -14,8 +16,8 @@ import (
 const (
 	// feedPollTimeout is how often an idle feed repeats its request to the parent.
 	feedPollTimeout = 30 * time.Second
-	// feedLinger is how long a feed outlives its last watcher, whose next request it then serves.
-	feedLinger = 5 * time.Second
+	// feedIdleTimeout is how long a feed outlives its last watcher, whose next request it then serves.
+	feedIdleTimeout = 5 * time.Second
 	// stepBudgetDivisor sets the share of Options.PendingBytes for the feeds' recent changes.
 	stepBudgetDivisor = 16
 	feedIndexDegree   = 16
@@ -27,20 +29,24 @@ const (
 // A server keeps nothing for a watcher between two requests. Requests and feeds have a budget of
 // their own, so that idle watches cannot crowd out reads and commits.
 type watchTable struct {
-	server *Server
-	feeds  map[kv.WatchTarget]*feed
-	// totalBytes is the cost of the feeds and of the unanswered requests.
-	totalBytes int
-	// retained lists the steps of all feeds, oldest first, and stepBytes is their cost.
-	retained  []retainedStep
-	stepBytes int
+	loop    event.Loop
+	head    *Head
+	memory  *memoryLedger
+	waiters *WaiterTable
+	watch   func(*wire.Watch, func(*wire.WatchReply, error))
+	// pollsParent is set on a broker. A member's feeds get their steps from PublishChanges.
+	pollsParent bool
+
+	feeds map[kv.WatchTarget]*feed
+	// retained lists the steps of all feeds, oldest first.
+	retained []retainedStep
 
 	// The remaining fields find a member's affected feeds.
 	orderedFeeds *btreemap.BTreeMap[kv.WatchTarget, *feed]
 	// prefixSizes holds the distinct sizes of the watched prefixes, and prefixCounts the feeds of each.
 	prefixSizes  []int
 	prefixCounts map[int]int
-	// publishedVersion is the version up to which PublishChanges has added steps.
+	// publishedVersion is the version up to which PublishChanges has added steps. It is zero on a broker.
 	publishedVersion uint64
 }
 
@@ -52,7 +58,7 @@ type retainedStep struct {
 
 // watcher is an unanswered Watch request.
 type watcher struct {
-	request *request
+	request *Request
 	message *wire.Watch
 	cost    int
 	// feed is set while the request waits for a change, at index of its watchers.
@@ -71,9 +77,12 @@ func compareTargets(a, b kv.WatchTarget) int {
 	}
 }
 
-func (t *watchTable) init(s *Server) {
-	*t = watchTable{
-		server: s, feeds: map[kv.WatchTarget]*feed{}, prefixCounts: map[int]int{},
+func newWatchTable(loop event.Loop, head *Head, memory *memoryLedger, waiters *WaiterTable, pollsParent bool,
+	watch func(*wire.Watch, func(*wire.WatchReply, error)),
+) *watchTable {
+	return &watchTable{
+		loop: loop, head: head, memory: memory, waiters: waiters, watch: watch, pollsParent: pollsParent,
+		feeds: map[kv.WatchTarget]*feed{}, prefixCounts: map[int]int{},
 		orderedFeeds: btreemap.New[kv.WatchTarget, *feed](feedIndexDegree, compareTargets),
 	}
 }
@@ -83,7 +92,9 @@ func (t *watchTable) reset() {
 	for _, f := range t.listFeeds() {
 		t.closeFeed(f)
 	}
-	t.publishedVersion = t.server.Version()
+	if !t.pollsParent {
+		t.publishedVersion = t.head.Version()
+	}
 }
 
 func (t *watchTable) listFeeds() []*feed {
@@ -94,29 +105,27 @@ func (t *watchTable) listFeeds() []*feed {
 	return feeds
 }
 
-func (s *Server) serveWatch(r *request, message *wire.Watch) {
-	t, c := &s.watches, r.connection
+func (t *watchTable) serveWatch(r *Request, message *wire.Watch) {
+	c := r.connection
 	if !r.proceed(message.Target.Validate()) || !r.proceed(kv.CheckLimit("start key size in bytes", len(message.Start), kv.MaxKeyBytes)) {
 		return
 	}
-	if limit := s.options.PendingBytes; !isWithinShare(c.watchBytes+r.cost, t.totalBytes, limit) {
-		r.fail(kv.Errorf(kv.CodeOverloaded, "watches take %d of %d bytes, %d of them from this connection", t.totalBytes, limit, c.watchBytes))
+	if limit := t.memory.limitBytes; !isWithinShare(c.watchBytes+r.cost, t.memory.watchBytes, limit) {
+		r.Fail(kv.Errorf(kv.CodeOverloaded, "watches take %d of %d bytes, %d of them from this connection", t.memory.watchBytes, limit, c.watchBytes))
 		return
 	}
 	w := &watcher{request: r, message: message, cost: r.cost}
-	s.requests.totalBytes -= r.cost
-	c.pendingBytes -= r.cost
-	t.totalBytes += w.cost
+	r.addCost(-w.cost)
+	t.memory.watchBytes += w.cost
 	c.watchBytes += w.cost
-	r.watcher, r.cost = w, 0
-	s.waitForVersion(r, max(message.Since, message.Until), func() { t.dispatch(w) })
+	r.watcher = w
+	t.waiters.WaitForVersion(r, max(message.Since, message.Until), func() { t.dispatch(w) })
 }
 
 // release is called when the request finishes.
 func (w *watcher) release() {
-	c := w.request.connection
-	c.server.watches.totalBytes -= w.cost
-	c.watchBytes -= w.cost
+	w.request.table.memory.watchBytes -= w.cost
+	w.request.connection.watchBytes -= w.cost
 	if w.feed != nil {
 		w.feed.removeWatcher(w)
 	}
@@ -135,15 +144,15 @@ func (t *watchTable) dispatch(w *watcher) {
 	}
 	switch reply, isCovered := f.collectChanges(w.message.Since); {
 	case !isCovered:
-		f.extendLife()
+		f.restartIdleTimer()
 		t.forward(w)
 	case len(reply.Entries) > 0:
-		f.extendLife()
+		f.restartIdleTimer()
 		w.request.reply(reply)
 	default:
 		f.addWatcher(w)
 	}
-	if isNew && t.server.fetcher != nil {
+	if isNew && t.pollsParent {
 		t.pollParent(f)
 	}
 }
@@ -152,27 +161,29 @@ func (t *watchTable) dispatch(w *watcher) {
 // to a version that the feed covers, so it must arrive before the request's deadline.
 func (t *watchTable) forward(w *watcher) {
 	message := *w.message
-	message.Timeout = (w.request.deadline - t.server.loop.Now()) / 2
+	message.Timeout = (w.request.deadline - t.loop.Now()) / 2
 	w.request.enterStage(stageBackend)
-	t.server.backend.Watch(&message, forwardReply[*wire.WatchReply](w.request))
+	t.watch(&message, forwardReply[*wire.WatchReply](w.request))
 }
 
 // openFeed starts a member's feed at its head, and a broker's at the version of its first request.
 func (t *watchTable) openFeed(message *wire.Watch) *feed {
-	f := &feed{table: t, target: message.Target}
-	if f.restart(message.Since); t.server.fetcher == nil {
-		f.restart(t.server.Version())
+	f := &feed{publishedVersion: &t.publishedVersion, target: message.Target}
+	f.restart(message.Since)
+	if !t.pollsParent {
+		f.restart(t.head.Version())
 	}
-	f.lingerTimer = t.server.loop.NewTimer(func() {
+	f.idleTimer = t.loop.NewTimer(func() {
 		if len(f.watchers) == 0 {
 			t.closeFeed(f)
 		}
 	})
 	t.feeds[f.target] = f
 	t.orderedFeeds.ReplaceOrInsert(f.target, f)
-	t.totalBytes += f.getCost()
+	t.memory.watchBytes += f.getCost()
 	if size := len(f.target.Key); f.target.IsPrefix {
-		if t.prefixCounts[size]++; t.prefixCounts[size] == 1 {
+		t.prefixCounts[size]++
+		if t.prefixCounts[size] == 1 {
 			t.prefixSizes = append(t.prefixSizes, size)
 		}
 	}
@@ -184,14 +195,15 @@ func (f *feed) getCost() int { return requestOverheadBytes + len(f.target.Key) }
 // closeFeed leaves a feed charged while its request to the parent refers to it.
 func (t *watchTable) closeFeed(f *feed) {
 	f.isClosed, f.steps = true, nil
-	f.lingerTimer.Stop()
+	f.idleTimer.Stop()
 	delete(t.feeds, f.target)
 	t.orderedFeeds.Delete(f.target)
 	if !f.isPolling {
-		t.totalBytes -= f.getCost()
+		t.memory.watchBytes -= f.getCost()
 	}
 	if size := len(f.target.Key); f.target.IsPrefix {
-		if t.prefixCounts[size]--; t.prefixCounts[size] == 0 {
+		t.prefixCounts[size]--
+		if t.prefixCounts[size] == 0 {
 			t.prefixSizes = slices.DeleteFunc(t.prefixSizes, func(other int) bool { return other == size })
 		}
 	}
@@ -202,10 +214,11 @@ func (t *watchTable) pollParent(f *feed) {
 	since := f.version
 	message := &wire.Watch{Timeout: feedPollTimeout, Target: f.target, Since: since}
 	f.isPolling = true
-	t.server.backend.Watch(message, func(reply *wire.WatchReply, err error) {
-		switch f.isPolling = false; {
+	t.watch(message, func(reply *wire.WatchReply, err error) {
+		f.isPolling = false
+		switch {
 		case f.isClosed:
-			t.totalBytes -= f.getCost()
+			t.memory.watchBytes -= f.getCost()
 			return
 		case err != nil:
 			t.failFeed(f, since, err)
@@ -235,7 +248,7 @@ func (t *watchTable) failFeed(f *feed, since uint64, err error) {
 		if kv.CodeOf(err) == kv.CodeSnapshotExpired && w.message.Since > since {
 			t.dispatch(w)
 		} else {
-			w.request.fail(err)
+			w.request.Fail(err)
 		}
 	}
 }
@@ -243,7 +256,7 @@ func (t *watchTable) failFeed(f *feed, since uint64, err error) {
 // addStep advances a feed to version, answers its watchers if entries is not
 // empty, and then evicts the oldest steps of all feeds past the budget.
 func (t *watchTable) addStep(f *feed, version uint64, entries []wire.ListEntry) {
-	added := step{version: version, entries: entries, grantBoundary: t.server.findGrantBoundary(f.target, f.version, entries)}
+	added := step{version: version, entries: entries, grantBoundary: t.findGrantBoundary(f.target, f.version, entries)}
 	f.version = version
 	if len(entries) == 0 {
 		return
@@ -253,12 +266,12 @@ func (t *watchTable) addStep(f *feed, version uint64, entries []wire.ListEntry) 
 	}
 	f.steps = append(f.steps, added)
 	t.retained = append(t.retained, retainedStep{f, version, added.bytes + requestOverheadBytes})
-	t.stepBytes += added.bytes + requestOverheadBytes
+	t.memory.stepBytes += added.bytes + requestOverheadBytes
 	t.dispatchWatchers(f)
-	for t.stepBytes > t.server.options.PendingBytes/stepBudgetDivisor {
+	for t.memory.stepBytes > t.memory.limitBytes/stepBudgetDivisor {
 		oldest := t.retained[0]
 		t.retained[0] = retainedStep{}
-		t.retained, t.stepBytes = t.retained[1:], t.stepBytes-oldest.cost
+		t.retained, t.memory.stepBytes = t.retained[1:], t.memory.stepBytes-oldest.cost
 		oldest.feed.dropStep(oldest.version)
 	}
 }
@@ -267,4 +280,20 @@ func (t *watchTable) dispatchWatchers(f *feed) {
 	for _, w := range f.takeWatchers() {
 		t.dispatch(w)
 	}
+}
+
+// findGrantBoundary returns the least StartVersion above since of a grant that covers target, if entries, the
+// target's changes after since, have a deletion. Otherwise it returns math.MaxUint64. A deletion has no version, so
+// a watcher at or above the boundary could learn from entries the name of a key that was deleted before its grant.
+func (t *watchTable) findGrantBoundary(target kv.WatchTarget, since uint64, entries []wire.ListEntry) uint64 {
+	boundary := uint64(math.MaxUint64)
+	if t.head.Policy.Version <= since || !slices.ContainsFunc(entries, func(entry wire.ListEntry) bool { return !entry.Item.Exists() }) {
+		return boundary
+	}
+	for grant := range t.head.Policy.FindEnclosingGrants(target.Key) {
+		if grant.StartVersion > since {
+			boundary = min(boundary, grant.StartVersion)
+		}
+	}
+	return boundary
 }

@@ -11,9 +11,9 @@ import (
 )
 
 const (
-	// maxNarrowReadKeys is the most keys of a read that is served without queuing.
-	maxNarrowReadKeys   = 64
-	maxNarrowReplyBytes = maxNarrowReadKeys * kv.MaxInlineBytes
+	// MaxNarrowReadKeys is the most keys of a read that is served without queuing.
+	MaxNarrowReadKeys   = 64
+	maxNarrowReplyBytes = MaxNarrowReadKeys * kv.MaxInlineBytes
 	// wideReadBudgetDivisor sets the share of Options.PendingBytes for the replies to wide reads.
 	wideReadBudgetDivisor = 4
 	// outputPollInterval is needed because a connection does not report that its output was written.
@@ -30,23 +30,20 @@ func measureReadReply(reply *wire.ReadReply) int {
 	return totalBytes
 }
 
-// wideReadQueue bounds the memory of reads of more than maxNarrowReadKeys: the keys that they are fetching,
+// WideReadQueue bounds the memory of reads of more than MaxNarrowReadKeys: the keys that they are fetching,
 // and their unwritten replies. A reply can be a hundred times larger than its request. It shares the
 // parent's link with every other client's, and too much output makes the transport close connections.
 //
 // A fetch counts until the parent answers, even if its request has finished. Queued reads are
 // ordered by the keys that their connection has queued before, so connections share the budget evenly.
-type wideReadQueue struct {
-	loop  event.Loop
-	queue requestHeap
+type WideReadQueue struct {
+	loop   event.Loop
+	memory *memoryLedger
+	queue  requestHeap
 	// position is the priority of the last read that left the queue.
-	position uint64
-	// limitBytes bounds the largest possible replies to fetchingCount keys, and also the output of receivers.
-	limitBytes    int
+	position      uint64
 	fetchingCount int
-	// narrowCount is the keys that the other reads are fetching.
-	narrowCount int
-	receivers   []receiver
+	receivers     []receiver
 	// isOutputFull is cleared only by pollTimer, so that new reads do not pass the queued ones.
 	isOutputFull bool
 	pollTimer    event.Timer
@@ -59,26 +56,28 @@ type receiver struct {
 	changedAt   time.Duration
 }
 
-func (q *wideReadQueue) init(loop event.Loop, pendingBytes int) {
-	q.loop, q.queue.slot, q.limitBytes = loop, wideReadHeap, pendingBytes/wideReadBudgetDivisor
+func newWideReadQueue(loop event.Loop, memory *memoryLedger) *WideReadQueue {
+	q := &WideReadQueue{loop: loop, memory: memory, queue: requestHeap{slot: wideReadHeap}}
 	q.pollTimer = loop.NewTimer(func() {
 		q.isOutputFull = false
-		q.resumeReads()
+		q.ResumeReads()
 	})
+	return q
 }
 
-// isWide reports whether a read is subject to the queue. Smaller ones are too while the replies
-// that they await could reach Options.PendingBytes, since those delay everything on the parent's link.
-func (q *wideReadQueue) isWide(keyCount int) bool {
-	return keyCount > maxNarrowReadKeys || keyCount > 1 && q.narrowCount*kv.MaxInlineBytes > q.limitBytes*wideReadBudgetDivisor
+// getLimit bounds the largest possible replies to fetchingCount keys, and also the output of receivers.
+func (q *WideReadQueue) getLimit() int { return q.memory.limitBytes / wideReadBudgetDivisor }
+
+// HasFetchSpace reports whether another wide read may start a fetch.
+func (q *WideReadQueue) HasFetchSpace() bool {
+	return q.fetchingCount*kv.MaxInlineBytes <= q.getLimit()
 }
 
-func (q *wideReadQueue) hasFetchSpace() bool {
-	return q.fetchingCount*kv.MaxInlineBytes <= q.limitBytes
-}
+// CountFetchingKeys adds keyCount to the keys in flight. ResumeReads must follow a negative keyCount.
+func (q *WideReadQueue) CountFetchingKeys(keyCount int) { q.fetchingCount += keyCount }
 
-// hasOutputSpace ignores stalled receivers, which the transport closes if it needs their memory.
-func (q *wideReadQueue) hasOutputSpace() bool {
+// HasOutputSpace reports whether a wide read may be answered. It ignores stalled receivers, which the transport closes if it needs their memory.
+func (q *WideReadQueue) HasOutputSpace() bool {
 	if q.isOutputFull || len(q.receivers) == 0 {
 		return !q.isOutputFull
 	}
@@ -94,7 +93,8 @@ func (q *wideReadQueue) hasOutputSpace() bool {
 	for _, r := range q.receivers {
 		totalBytes += r.queuedBytes
 	}
-	if q.isOutputFull = totalBytes > q.limitBytes; q.isOutputFull {
+	q.isOutputFull = totalBytes > q.getLimit()
+	if q.isOutputFull {
 		q.pollTimer.Reset(outputPollInterval)
 	}
 	return !q.isOutputFull
@@ -102,7 +102,7 @@ func (q *wideReadQueue) hasOutputSpace() bool {
 
 // addReceiver counts the output of c until it is written. A large reply takes milliseconds of
 // the loop, so the next wide read waits until the loop has served the other connections.
-func (q *wideReadQueue) addReceiver(c *connection) {
+func (q *WideReadQueue) addReceiver(c *connection) {
 	q.receivers = slices.DeleteFunc(q.receivers, func(r receiver) bool { return r.connection == c || r.connection.isClosed })
 	q.receivers = append(q.receivers, receiver{c, c.conn.QueuedBytes(), q.loop.Now()})
 	if !q.isOutputFull {
@@ -111,47 +111,41 @@ func (q *wideReadQueue) addReceiver(c *connection) {
 	}
 }
 
-// add queues read, whose step then runs again.
-func (q *wideReadQueue) add(read *entryRead) { q.addStep(read.request, len(read.keys), read.step) }
-
-func (q *wideReadQueue) addStep(r *request, keyCount int, step func()) {
+// Add queues a read of keyCount keys, and calls step at its turn.
+func (q *WideReadQueue) Add(r *Request, keyCount int, step func()) {
 	c := r.connection
 	c.wideReadPosition = max(c.wideReadPosition, q.position) + uint64(keyCount)
 	r.enterStage(stageQueue)
-	r.queuedStep = step
+	r.queue, r.resume = q, step
 	q.queue.add(r, c.wideReadPosition)
 }
 
-func (q *wideReadQueue) remove(r *request) {
-	if r.queuedStep != nil {
-		r.queuedStep = nil
-		q.queue.remove(r)
-	}
-	if r.walkKeyCount > 0 {
-		q.fetchingCount -= r.walkKeyCount
-		r.walkKeyCount = 0
-		q.loop.Defer(q.resumeReads)
-	}
+func (q *WideReadQueue) remove(r *Request) {
+	r.queue, r.resume = nil, nil
+	q.queue.remove(r)
 }
 
 // admitWalk calls start once a tree walk of keyCount keys fits. The walk counts as fetching them until
 // its request finishes, because the items that it has found keep their nodes in memory.
-func (q *wideReadQueue) admitWalk(r *request, keyCount int, start func()) {
-	if r.walkKeyCount == 0 && keyCount > maxNarrowReadKeys {
-		if !q.hasFetchSpace() || !q.hasOutputSpace() {
-			q.addStep(r, keyCount, func() { q.admitWalk(r, keyCount, start) })
+func (q *WideReadQueue) admitWalk(r *Request, keyCount int, start func()) {
+	if r.finishWalk == nil && keyCount > MaxNarrowReadKeys {
+		if !q.HasFetchSpace() || !q.HasOutputSpace() {
+			q.Add(r, keyCount, func() { q.admitWalk(r, keyCount, start) })
 			return
 		}
-		r.walkKeyCount = keyCount
 		q.fetchingCount += keyCount
+		r.finishWalk = func() {
+			q.fetchingCount -= keyCount
+			q.loop.Defer(q.ResumeReads)
+		}
 	}
 	start()
 }
 
-// resumeReads steps queued reads while both budgets have space.
-func (q *wideReadQueue) resumeReads() {
-	for r := q.queue.peek(); r != nil && q.hasFetchSpace() && q.hasOutputSpace(); r = q.queue.peek() {
-		step := r.queuedStep
+// ResumeReads steps queued reads while both budgets have space.
+func (q *WideReadQueue) ResumeReads() {
+	for r := q.queue.peek(); r != nil && q.HasFetchSpace() && q.HasOutputSpace(); r = q.queue.peek() {
+		step := r.resume
 		q.position = q.queue.entries[0].priority
 		q.remove(r)
 		step()

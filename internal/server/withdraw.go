@@ -7,8 +7,8 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// retryGrace covers a client's backoff and the transfer of its next attempt, which then keeps the commit's position in the queues.
-const retryGrace = 2 * time.Second
+// withdrawalDelay covers a client's backoff and the transfer of its next attempt, which then keeps the commit's position in the queues.
+const withdrawalDelay = 2 * time.Second
 
 // ErrWithdrawn ends the call of a withdrawn commit.
 var ErrWithdrawn = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was withdrawn, and may have entered the log before that")
@@ -29,7 +29,7 @@ func (c *connection) handleWithdraw(id uint64) {
 		case wire.TypeArrive: // It waits for its authorization.
 			r.reply(arriveReply)
 		case wire.TypeCommit:
-			r.fail(ErrWithdrawn)
+			r.Fail(ErrWithdrawn)
 		default:
 		}
 		return
@@ -37,11 +37,11 @@ func (c *connection) handleWithdraw(id uint64) {
 }
 
 // withdrawCommit is called when a request finishes before its backend's call.
-func (r *request) withdrawCommit() {
-	loop := r.connection.server.loop
+func (r *Request) withdrawCommit() {
+	loop := r.table.loop
 	delay := time.Duration(0)
 	if !r.connection.isBroker() && loop.Now() >= r.deadline {
-		delay = retryGrace
+		delay = withdrawalDelay
 	}
 	loop.NewTimer(func() {
 		if r.withdraw != nil {

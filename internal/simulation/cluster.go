@@ -101,12 +101,12 @@ func (b *brokerNode) startProcess() {
 
 // collectCounters adds the counters of the current process to the coverage.
 func (b *brokerNode) collectCounters() {
-	b.servers.VisitServers(func(visited *server.Server) {
+	b.servers.VisitServers(func(*server.Server) {
 		stats := b.instance.GetStats()
 		b.schedule.coverage["hedged read that won"] += int(stats.WonHedges - stats.WonCommitHedges)
 		b.schedule.coverage["hedged commit that won"] += int(stats.WonCommitHedges)
 		b.schedule.coverage["move from a slow parent"] += int(stats.SlowParentMoves)
-		b.schedule.coverage["request queued in a send window"] += int(visited.GetStats().PacedRequests)
+		b.schedule.coverage["request queued in a send window"] += int(stats.PacedRequests)
 	})
 }
 

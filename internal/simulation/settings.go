@@ -77,7 +77,8 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 // drawBrokerConfig returns the options of one run of a broker, so a restart may change them.
 func (s *settings) drawBrokerConfig(random *rand.Rand, isRelay bool) broker.Config {
 	config := broker.Config{
-		Server:              server.Options{AnnounceInterval: s.AnnounceInterval, ReadPath: choose(random, s.ReadPaths...), MinCommitWindow: choose(random, 1, 4, 0)},
+		Server:              server.Options{AnnounceInterval: s.AnnounceInterval, ReadPath: choose(random, s.ReadPaths...)},
+		MinCommitWindow:     choose(random, 1, 4, 0),
 		Random:              random,
 		CacheBytes:          choose(random, 32<<10, 128<<10, 512<<10),
 		AnnounceDelay:       choose(random, s.AnnounceDelay, s.AnnounceDelay, transport.Delay{}),

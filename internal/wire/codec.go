@@ -114,7 +114,8 @@ func Uint[T ~uint8 | ~uint32 | ~uint64](c *Codec, value *T) {
 		return
 	}
 	wide := c.takeUvarint()
-	if *value = T(wide); uint64(*value) != wide {
+	*value = T(wide)
+	if uint64(*value) != wide {
 		c.fail()
 	}
 }
@@ -158,7 +159,8 @@ func (c *Codec) Flags(flags ...*bool) {
 			bits |= 1 << index
 		}
 	}
-	if Uint(c, &bits); c.isDecoding {
+	Uint(c, &bits)
+	if c.isDecoding {
 		for index, flag := range flags {
 			*flag = bits>>index&1 != 0
 		}
@@ -171,7 +173,8 @@ func (c *Codec) OptionalUint32(value *uint32) {
 		*value = 0
 	}
 	if c.isDecoding && len(c.buffer) > 0 || *value != 0 {
-		if Uint(c, value); *value == 0 {
+		Uint(c, value)
+		if *value == 0 {
 			c.fail()
 		}
 	}

@@ -88,7 +88,8 @@ func codeOperation(c *Codec, operation *kv.Operation) {
 	if operation.ReportsSize {
 		kind |= kv.ReportsSizeFlag
 	}
-	if Uint(c, &kind); c.isDecoding {
+	Uint(c, &kind)
+	if c.isDecoding {
 		operation.Kind, operation.Lease, operation.TTL = kind&^(lifetimeFlag|kv.ReportsSizeFlag), 0, 0
 		operation.ReportsSize = kind&kv.ReportsSizeFlag != 0
 	}

@@ -18,7 +18,8 @@ func codeKeys(c *Codec, keys *[][]byte) {
 		rest, decoded := takeElements(c, keys)
 		for index := range decoded {
 			var isValid bool
-			if decoded[index], rest, isValid = cutBytes(rest); !isValid {
+			decoded[index], rest, isValid = cutBytes(rest)
+			if !isValid {
 				clear(decoded)
 				c.fail()
 				return

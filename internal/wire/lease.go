@@ -31,7 +31,8 @@ func (m *Renew) Code(c *Codec) {
 		m.Users = nil
 	}
 	if c.isDecoding && len(c.buffer) > 0 || len(m.Users) > 0 {
-		if Slice(c, &m.Users, MaxRenewLeases, Uint); len(m.Users) != len(m.Leases) {
+		Slice(c, &m.Users, MaxRenewLeases, Uint)
+		if len(m.Users) != len(m.Leases) {
 			c.fail()
 		}
 	}

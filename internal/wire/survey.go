@@ -2,10 +2,10 @@ package wire
 
 import "time"
 
-// maxProbeResults is above the number of children of any server.
-const maxProbeResults = 1 << 16
+// maxSurveyResults is above the number of children of any server.
+const maxSurveyResults = 1 << 16
 
-// Survey asks a local broker to probe every broker. The reply is a StatusReply that holds a kv.BrokerSurvey.
+// Survey asks a local broker to query every broker. The reply is a StatusReply that holds a kv.BrokerSurvey.
 type Survey struct {
 	Timeout time.Duration
 }
@@ -19,52 +19,50 @@ func (m *Survey) GetTimeout() time.Duration { return m.Timeout }
 // Code implements Layout.
 func (m *Survey) Code(c *Codec) { c.Duration(&m.Timeout) }
 
-// Probe asks a node to report itself and the brokers below it. The surveying broker sends it to each
-// member, and a server sends it to each subscriber that set Hello.AnswersProbes. Any number of
-// ProbeReport frames with its ID answer it, so a silent broker delays no other's result.
-type Probe struct{}
+// SurveyQuery asks a node to report itself and the brokers below it. The surveying broker sends it to each
+// member, and a server sends it to each subscriber. Any number of
+// SurveyReport frames with its ID answer it, so a silent broker delays no other's result.
+type SurveyQuery struct{}
 
 // Type implements Message.
-func (*Probe) Type() Type { return TypeProbe }
+func (*SurveyQuery) Type() Type { return TypeSurveyQuery }
 
 // Code implements Layout.
-func (*Probe) Code(*Codec) {}
+func (*SurveyQuery) Code(*Codec) {}
 
-// ProbeState is what a ProbeResult says about a node.
-type ProbeState uint8
+// SurveyState is what a SurveyResult says about a node.
+type SurveyState uint8
 
-// The probe states. Their values are part of the wire format.
+// The survey states. Their values are part of the wire format.
 const (
-	// ProbeSent announces that a result with ProbeAnswered is expected.
-	ProbeSent ProbeState = iota
-	// ProbeUnsupported means that the node is connected, and its release does not answer probes.
-	ProbeUnsupported
-	ProbeAnswered
+	// SurveyQueried announces that a result with SurveyAnswered is expected.
+	SurveyQueried  SurveyState = 0
+	SurveyAnswered SurveyState = 2
 )
 
-// ProbeResult describes one node. The sender of a report leaves its own name empty, in Name and in
+// SurveyResult describes one node. The sender of a report leaves its own name empty, in Name and in
 // Parent, and the receiver fills in the authenticated one.
-type ProbeResult struct {
+type SurveyResult struct {
 	Name, Parent string
-	State        ProbeState
+	State        SurveyState
 	// Version and PendingRequestCount are the node's own.
 	Version, PendingRequestCount uint64
-	// RoundTripMicroseconds is from the parent's Probe to this result, on the parent's clock.
+	// RoundTripMicroseconds is from the parent's SurveyQuery to this result, on the parent's clock.
 	// VersionLag is the parent's version at that time, less Version.
 	RoundTripMicroseconds, VersionLag uint64
 }
 
-// ProbeReport answers a Probe. A node's own result comes no earlier than the ProbeSent results of its children.
-type ProbeReport struct {
-	Results []ProbeResult
+// SurveyReport answers a SurveyQuery. A node's own result comes no earlier than the SurveyQueried results of its children.
+type SurveyReport struct {
+	Results []SurveyResult
 }
 
 // Type implements Message.
-func (*ProbeReport) Type() Type { return TypeProbeReport }
+func (*SurveyReport) Type() Type { return TypeSurveyReport }
 
 // Code implements Layout.
-func (m *ProbeReport) Code(c *Codec) {
-	Slice(c, &m.Results, maxProbeResults, func(c *Codec, result *ProbeResult) {
+func (m *SurveyReport) Code(c *Codec) {
+	Slice(c, &m.Results, maxSurveyResults, func(c *Codec, result *SurveyResult) {
 		c.String(&result.Name)
 		c.String(&result.Parent)
 		Uint(c, &result.State)
@@ -76,7 +74,7 @@ func (m *ProbeReport) Code(c *Codec) {
 }
 
 // NameSender fills in what the report's sender left empty, and returns its own result, or nil.
-func (m *ProbeReport) NameSender(sender string) (own *ProbeResult) {
+func (m *SurveyReport) NameSender(sender string) (own *SurveyResult) {
 	for index := range m.Results {
 		if result := &m.Results[index]; result.Name == "" {
 			result.Name, own = sender, result

@@ -59,8 +59,8 @@ const (
 	TypeWatchReply
 	TypePolicy
 	TypeSurvey
-	TypeProbe
-	TypeProbeReport
+	TypeSurveyQuery
+	TypeSurveyReport
 	TypeHolds
 	TypeWithdraw
 	TypeInspect
@@ -118,8 +118,8 @@ type Hello struct {
 	Subscribe bool
 	// WithPolicy asks for Policy messages. Only brokers receive them.
 	WithPolicy bool
-	// AnswersProbes lets the server send Probe messages to a subscriber.
-	AnswersProbes bool
+	// AnswersSurveys equals Subscribe. A server of revision 0 sends no SurveyQuery without it.
+	AnswersSurveys bool
 	// HasRevision means that the dialer has at least revision 1, and asks for Welcome.Revision.
 	HasRevision bool
 	// IsStandby declines heartbeats.
@@ -139,7 +139,7 @@ func (*Hello) Type() Type { return TypeHello }
 // Code implements Layout.
 func (m *Hello) Code(c *Codec) {
 	Uint(c, &m.Protocol)
-	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersProbes, &m.HasRevision, &m.IsStandby)
+	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersSurveys, &m.HasRevision, &m.IsStandby)
 	Uint(c, &m.Since.Store)
 	c.Uint64(&m.Since.Version)
 	c.Bool(&m.Filter)

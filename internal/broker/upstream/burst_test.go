@@ -1,4 +1,4 @@
-package broker
+package upstream
 
 import (
 	"testing"
@@ -6,7 +6,7 @@ import (
 )
 
 func TestBurstIsRelativeToTheUsualRate(t *testing.T) {
-	var detector burstDetector
+	var detector BurstDetector
 	now := time.Hour
 	for _, period := range []struct {
 		keyCount   int // in each 10 ms
@@ -23,7 +23,7 @@ func TestBurstIsRelativeToTheUsualRate(t *testing.T) {
 		{1, 300 * time.Millisecond, false},
 	} {
 		for endTime := now + period.duration; now < endTime; now += 10 * time.Millisecond {
-			detector.countKeys(period.keyCount, now)
+			detector.CountKeys(period.keyCount, now)
 		}
 		if actual := detector.isActive(now); actual != period.isExpected {
 			t.Errorf("isActive is %t after period %+v", actual, period)

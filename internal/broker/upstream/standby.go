@@ -1,4 +1,4 @@
-package broker
+package upstream
 
 import (
 	"cmp"
@@ -23,7 +23,7 @@ const (
 
 // standby is the state of one element of Config.Parents.
 type standby struct {
-	link         *link // may be nil
+	link         *Link // may be nil
 	nextDialTime time.Duration
 	score        flow.Score
 	// latency is of the newest round, and zero without an answer.
@@ -38,8 +38,11 @@ type standby struct {
 // to each, which takes no announcements, and carries probes and hedges. The parent has one too, so
 // that no probe waits behind this broker's own requests. See journal/parent-choice.md.
 type standbySet struct {
-	broker   *Broker
-	standbys []standby // by parent index
+	*dialer
+	// getParent may return nil. moveTo starts a move to the faster parent with an index.
+	getParent func() *Link
+	moveTo    func(parentIndex int)
+	standbys  []standby // by parent index
 	// newestVersion is the highest that a commit has returned.
 	newestVersion uint64
 
@@ -55,17 +58,19 @@ type standbySet struct {
 	isRoundScheduled  bool
 }
 
-func (s *standbySet) init(b *Broker) {
-	*s = standbySet{broker: b, standbys: make([]standby, len(b.config.Parents)), round: new(flow.Round), timer: b.loop.NewTimer(s.finishRound)}
-	s.startTimer = b.loop.NewTimer(func() {
+func newStandbySet(d *dialer, getParent func() *Link, moveTo func(parentIndex int)) *standbySet {
+	s := &standbySet{dialer: d, getParent: getParent, moveTo: moveTo, standbys: make([]standby, len(d.config.Parents)), round: new(flow.Round)}
+	s.timer = s.loop.NewTimer(s.finishRound)
+	s.startTimer = s.loop.NewTimer(func() {
 		s.isRoundScheduled = false
 		s.startDueRound()
 	})
+	return s
 }
 
 // isCompared excludes the leader, whose network commits need, and members for a broker that prefers a relay. The parent must exist.
 func (s *standbySet) isCompared(index int) bool {
-	parents, parent := s.broker.config.Parents, s.broker.upstream.parent
+	parents, parent := s.config.Parents, s.getParent()
 	prefersRelay := parents[0].IsRelay
 	return parents[index].IsRelay == prefersRelay && parents[parent.parentIndex].IsRelay == prefersRelay &&
 		(index == parent.parentIndex || parents[index].Name != parent.leaderName)
@@ -74,7 +79,7 @@ func (s *standbySet) isCompared(index int) bool {
 func (s *standbySet) countRequest(now time.Duration) {
 	s.requestCount++
 	age := now - s.round.StartTime
-	isActive := s.requestCount >= minRoundRequests || s.broker.config.Role == role.TopRelay
+	isActive := s.requestCount >= minRoundRequests || s.config.Role == role.TopRelay
 	if (s.requestCount >= requestsPerRound || s.hasRecentLoss) && age >= minRoundInterval || isActive && age >= maxRoundInterval {
 		s.startRound()
 	}
@@ -82,38 +87,38 @@ func (s *standbySet) countRequest(now time.Duration) {
 
 // scheduleRound waits a random time. A parent that runs intermittently has just run when its late reply arrives.
 func (s *standbySet) scheduleRound() {
-	if !s.isRoundScheduled && s.broker.loop.Now()-s.round.StartTime >= minRoundInterval {
+	if !s.isRoundScheduled && s.loop.Now()-s.round.StartTime >= minRoundInterval {
 		s.isRoundScheduled = true
-		s.startTimer.Reset(s.broker.upstream.addJitter(2 * suspectRoundInterval))
+		s.startTimer.Reset(s.addJitter(2 * suspectRoundInterval))
 	}
 }
 
 func (s *standbySet) startDueRound() {
-	if s.broker.loop.Now()-s.round.StartTime >= minRoundInterval {
+	if s.loop.Now()-s.round.StartTime >= minRoundInterval {
 		s.startRound()
 	}
 }
 
 // checkSampledFetch starts a round for a parent that answers no fetch. Further reads then wait for the
 // send window or join an open fetch, so countRequest does not see them.
-func (s *standbySet) checkSampledFetch(parent *link) {
-	if parent.sampledFetch != nil && parent.lastHeard-parent.sampledAt >= minRoundInterval {
+func (s *standbySet) checkSampledFetch(parent *Link) {
+	if parent.sampledCallID != 0 && parent.lastHeard-parent.sampledAt >= minRoundInterval {
 		s.startDueRound()
 	}
 }
 
 // startRound does nothing while a round is open. A member's probe asks for the newest version, so it measures lag too.
 func (s *standbySet) startRound() {
-	b, parent := s.broker, s.broker.upstream.parent
+	parent := s.getParent()
 	if s.isRoundOpen || parent == nil || len(s.standbys) < 2 {
 		return
 	}
-	round := &flow.Round{StartTime: b.loop.Now()}
+	round := &flow.Round{StartTime: s.loop.Now()}
 	s.round, s.isRoundOpen, s.requestCount = round, true, 0
-	s.timer.Reset(b.upstream.addJitter(suspectRoundInterval))
-	probe := &wire.Read{Timeout: sharedRequestTimeout}
-	if !b.config.Parents[0].IsRelay {
-		probe.Freshness.Version = max(s.newestVersion, b.server.Version())
+	s.timer.Reset(s.addJitter(suspectRoundInterval))
+	probe := &wire.Read{Timeout: SharedRequestTimeout}
+	if !s.config.Parents[0].IsRelay {
+		probe.Freshness.Version = max(s.newestVersion, s.head.Version())
 	}
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
@@ -122,15 +127,15 @@ func (s *standbySet) startRound() {
 			continue
 		}
 		if candidate.link == nil && round.StartTime >= candidate.nextDialTime {
-			candidate.link, candidate.nextDialTime = b.dial(index, standbyLink), round.StartTime+dialTimeout
+			candidate.link, candidate.nextDialTime = s.dial(index, standbyLink), round.StartTime+dialTimeout
 		}
 		candidate.score.StartRound()
-		call(b, candidate.link, probe, func(_ *wire.ReadReply, err error) {
+		Call(candidate.link, probe, func(_ *wire.ReadReply, err error) {
 			isStalled := index == parent.parentIndex && parent.hasOverdueFetch()
 			if err != nil || round != s.round || isStalled {
 				return
 			}
-			now := b.loop.Now()
+			now := s.loop.Now()
 			candidate.latency = now - round.StartTime
 			if round.RecordAnswer(now) {
 				candidate.score.MarkTimely()
@@ -141,19 +146,19 @@ func (s *standbySet) startRound() {
 
 // finishRound repeats the round while an alternative has a gain, and starts a move once one is decisive.
 func (s *standbySet) finishRound() {
-	u, now := &s.broker.upstream, s.broker.loop.Now()
+	parent, now := s.getParent(), s.loop.Now()
 	duration, suspectTime := now-s.round.StartTime, cmp.Or(s.suspectTime, s.round.StartTime)
-	isStalled := u.parent != nil && s.broker.config.Role == role.TopRelay && min(now-suspectTime, u.measureSilence(u.parent)) >= stallTimeout
-	isParentDue := u.parent != nil && s.standbys[u.parent.parentIndex].latency == 0 && duration < 3*suspectRoundInterval/2
+	isStalled := parent != nil && s.config.Role == role.TopRelay && min(now-suspectTime, parent.measureSilence()) >= stallTimeout
+	isParentDue := parent != nil && s.standbys[parent.parentIndex].latency == 0 && duration < 3*suspectRoundInterval/2
 	if isParentDue && !isStalled || !s.round.IsDecided(now) && duration < dialTimeout {
-		s.timer.Reset(u.addJitter(suspectRoundInterval))
+		s.timer.Reset(s.addJitter(suspectRoundInterval))
 		return
 	}
 	s.isRoundOpen, s.hasRecentLoss, s.suspectTime = false, false, 0
-	if u.parent == nil {
+	if parent == nil {
 		return
 	}
-	current := s.standbys[u.parent.parentIndex]
+	current := s.standbys[parent.parentIndex]
 	var bestGain flow.Gain
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
@@ -168,7 +173,7 @@ func (s *standbySet) finishRound() {
 	switch {
 	case bestGain == 0:
 	case isStalled || bestGain.IsDecisive():
-		u.dialFasterParent(s.selectFasterParent(bestGain / 2))
+		s.moveTo(s.selectFasterParent(bestGain / 2))
 		s.clearGains()
 	default:
 		s.suspectTime = suspectTime
@@ -197,13 +202,13 @@ func (s *standbySet) clearGains() {
 
 // mayReturnTo reports whether the latency of the parent with index allows a move to it. The current parent must exist.
 func (s *standbySet) mayReturnTo(index int) bool {
-	candidate, current := &s.standbys[index], &s.standbys[s.broker.upstream.parent.parentIndex]
+	candidate, current := &s.standbys[index], &s.standbys[s.getParent().parentIndex]
 	return candidate.link == nil || !s.isCompared(index) || candidate.score.IsNoWorse(current.score)
 }
 
 // selectHedgeLink returns the link to the alternative with the best score, or nil.
-func (s *standbySet) selectHedgeLink() *link {
-	parent := s.broker.upstream.parent
+func (s *standbySet) selectHedgeLink() *Link {
+	parent := s.getParent()
 	var best standby
 	for index, candidate := range s.standbys {
 		if parent != nil && index != parent.parentIndex && s.isCompared(index) && candidate.link != nil && candidate.link.isWelcomed &&

@@ -1,7 +1,8 @@
-package broker
+package upstream
 
 import (
 	"bytes"
+	"math/rand/v2"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
@@ -13,9 +14,10 @@ import (
 // announcementQueue injects Config.AnnounceDelay. It holds each announcement for
 // the delay, or until a reply that follows it shows that it was solicited.
 type announcementQueue struct {
-	broker *Broker
-	held   []heldAnnouncement
-	timer  event.Timer
+	loop  event.Loop
+	apply func(*wire.Announce, *kv.Policy)
+	held  []heldAnnouncement
+	timer event.Timer
 }
 
 type heldAnnouncement struct {
@@ -24,10 +26,10 @@ type heldAnnouncement struct {
 	due      time.Duration
 }
 
-func (q *announcementQueue) init(b *Broker) {
-	q.broker = b
-	q.timer = b.loop.NewTimer(func() {
-		for len(q.held) > 0 && q.held[0].due <= b.loop.Now() {
+func (q *announcementQueue) init(loop event.Loop, apply func(*wire.Announce, *kv.Policy)) {
+	q.loop, q.apply = loop, apply
+	q.timer = q.loop.NewTimer(func() {
+		for len(q.held) > 0 && q.held[0].due <= q.loop.Now() {
 			q.applyOldest()
 		}
 		q.armTimer()
@@ -35,15 +37,14 @@ func (q *announcementQueue) init(b *Broker) {
 }
 
 // receive does not retain announce.
-func (q *announcementQueue) receive(announce *wire.Announce, policy *kv.Policy) {
-	b := q.broker
-	if b.config.AnnounceDelay == (transport.Delay{}) {
-		b.applyAnnouncement(announce, policy)
+func (q *announcementQueue) receive(announce *wire.Announce, policy *kv.Policy, delay transport.Delay, random *rand.Rand) {
+	if delay == (transport.Delay{}) {
+		q.apply(announce, policy)
 		return
 	}
 	clone := *announce
 	clone.Changes.Keys, clone.Changes.Directories = bytes.Clone(clone.Changes.Keys), bytes.Clone(clone.Changes.Directories)
-	q.held = append(q.held, heldAnnouncement{&clone, policy, b.loop.Now() + b.config.AnnounceDelay.Sample(b.config.Random)})
+	q.held = append(q.held, heldAnnouncement{&clone, policy, q.loop.Now() + delay.Sample(random)})
 	if len(q.held) == 1 {
 		q.armTimer()
 	}
@@ -51,7 +52,7 @@ func (q *announcementQueue) receive(announce *wire.Announce, policy *kv.Policy) 
 
 func (q *announcementQueue) armTimer() {
 	if len(q.held) > 0 {
-		q.timer.Reset(q.held[0].due - q.broker.loop.Now())
+		q.timer.Reset(q.held[0].due - q.loop.Now())
 	}
 }
 
@@ -65,7 +66,7 @@ func (q *announcementQueue) release() {
 func (q *announcementQueue) applyOldest() {
 	oldest := q.held[0]
 	q.held = q.held[1:]
-	q.broker.applyAnnouncement(oldest.announce, oldest.policy)
+	q.apply(oldest.announce, oldest.policy)
 }
 
 func (q *announcementQueue) discard() { q.held = nil }

@@ -1,14 +1,15 @@
-package server
+package fetch
 
 import (
 	"slices"
 
+	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/wire"
 )
 
 const (
 	// segmentKeys is a quarter of the least fetch window.
-	segmentKeys = defaultMinCommitWindow * fetchWindowRatio / 4
+	segmentKeys = 256
 	// maxUnpacedSegments is the number of segments that may be in flight beyond the fetch window.
 	maxUnpacedSegments = 2
 )
@@ -33,23 +34,23 @@ const (
 	segmentUnpaced
 )
 
-// fetchSegments fills the cache with keys, and then steps read again.
-func (q *segmentQueue) fetchSegments(read *entryRead, keys [][]byte) {
-	s, remainingCount := read.server, (len(keys)+segmentKeys-1)/segmentKeys
+// fetchSegments fills the cache with keys, and then steps e again.
+func (e *entryRead) fetchSegments(keys [][]byte) {
+	m, remainingCount := e.reader, (len(keys)+segmentKeys-1)/segmentKeys
 	finishSegment := func(*wire.ReadReply) {
-		if remainingCount--; remainingCount == 0 {
-			read.step()
+		remainingCount--
+		if remainingCount == 0 {
+			e.step()
 		}
 	}
-	read.fetchCount++
+	e.fetchCount++
 	for part := range slices.Chunk(keys, segmentKeys) {
-		segment := new(entryRead)
-		segment.init(s, read.request, part, finishSegment)
-		segment.segment = segmentWaiting
-		q.waiting = append(q.waiting, segment)
-		read.request.waitForWindow(&s.fetchWindow, 0, part[0], maxNarrowReadKeys, func() { segment.startSegment(segmentPaced) })
+		segment := m.allocateRead()
+		segment.request, segment.keys, segment.done, segment.segment = e.request, part, finishSegment, segmentWaiting
+		m.segments.waiting = append(m.segments.waiting, segment)
+		m.waitForWindow(e.request, part[0], server.MaxNarrowReadKeys, func() { segment.startSegment(segmentPaced) })
 	}
-	q.startUnpacedSegments()
+	m.segments.startUnpacedSegments()
 }
 
 func (q *segmentQueue) startUnpacedSegments() {
@@ -61,7 +62,7 @@ func (q *segmentQueue) startUnpacedSegments() {
 }
 
 func (e *entryRead) startSegment(state segmentState) {
-	if e.segment == segmentWaiting && !e.request.isFinished {
+	if e.segment == segmentWaiting && !e.request.IsFinished() {
 		e.segment = state
 		e.step()
 	}

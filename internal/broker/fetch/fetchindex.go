@@ -1,4 +1,4 @@
-package broker
+package fetch
 
 const (
 	minFetchSlotCount     = 64
@@ -6,9 +6,9 @@ const (
 )
 
 // fetchIndex maps fingerprints to fetches. Each fetched key is looked up, set and removed once, which costs
-// several times less with linear probing than in a Go map. The zero value is empty.
+// several times less with open addressing than in a Go map. The zero value is empty.
 //
-// Invariant: at most half of the slots are used, and no probe sequence has a gap.
+// Invariant: at most half of the slots are used, and no slot is empty between an entry and its fingerprint's home slot.
 type fetchIndex struct {
 	slots []fetchSlot // empty, or a power of two
 	count int
@@ -69,7 +69,8 @@ func (x *fetchIndex) remove(keyFingerprint uint32, fetch *keyFetch) {
 		}
 	}
 	x.slots[gap] = fetchSlot{}
-	if x.count--; x.count == 0 && len(x.slots) > maxIdleFetchSlotCount {
+	x.count--
+	if x.count == 0 && len(x.slots) > maxIdleFetchSlotCount {
 		x.resize(minFetchSlotCount)
 	}
 }

@@ -1,4 +1,4 @@
-package broker
+package survey
 
 import (
 	"slices"
@@ -11,28 +11,24 @@ import (
 func TestSurveySumsHopsAndListsTheWorstFirst(t *testing.T) {
 	s := &survey{results: surveyResults{
 		topology: Topology{PreferredParents: map[string]string{
-			"relay": "kv1", "leaf": "relay", "paused": "relay", "killed": "relay", "old": "kv1", "hidden": "old", "deep": "hidden",
+			"relay": "kv1", "leaf": "relay", "paused": "relay", "killed": "relay",
 		}},
-		brokers: map[string]wire.ProbeResult{},
+		brokers: map[string]wire.SurveyResult{},
 	}}
-	for _, result := range []wire.ProbeResult{
-		{Name: "relay", Parent: "kv1", State: wire.ProbeSent},
-		{Name: "old", Parent: "kv1", State: wire.ProbeUnsupported},
-		{Name: "relay", Parent: "kv1", State: wire.ProbeAnswered, Version: 8, VersionLag: 2, RoundTripMicroseconds: 250_000},
-		{Name: "paused", Parent: "relay", State: wire.ProbeSent},
-		{Name: "leaf", Parent: "relay", State: wire.ProbeAnswered, Version: 5, VersionLag: 3, RoundTripMicroseconds: 500_000},
+	for _, result := range []wire.SurveyResult{
+		{Name: "relay", Parent: "kv1", State: wire.SurveyQueried},
+		{Name: "relay", Parent: "kv1", State: wire.SurveyAnswered, Version: 8, VersionLag: 2, RoundTripMicroseconds: 250_000},
+		{Name: "paused", Parent: "relay", State: wire.SurveyQueried},
+		{Name: "leaf", Parent: "relay", State: wire.SurveyAnswered, Version: 5, VersionLag: 3, RoundTripMicroseconds: 500_000},
 		// The leaf also has a connection to a parent that it is trying.
-		{Name: "leaf", Parent: "kv1", State: wire.ProbeSent},
-		{Name: "unlisted", Parent: "kv1", State: wire.ProbeAnswered, Version: 10},
+		{Name: "leaf", Parent: "kv1", State: wire.SurveyQueried},
+		{Name: "unlisted", Parent: "kv1", State: wire.SurveyAnswered, Version: 10},
 	} {
 		s.addResult(result)
 	}
 	expected := []kv.BrokerStatus{
 		{Name: "paused", Parent: "relay", State: kv.BrokerSilent},
 		{Name: "killed", Parent: "relay", State: kv.BrokerMissing},
-		{Name: "deep", Parent: "hidden", State: kv.BrokerUnknown},
-		{Name: "hidden", Parent: "old", State: kv.BrokerUnknown},
-		{Name: "old", Parent: "kv1", State: kv.BrokerUnknown},
 		{Name: "leaf", Parent: "relay", State: kv.BrokerOK, Version: 5, VersionLag: 5, RoundTripSeconds: 0.75, HopSeconds: 0.5, SiblingHopSeconds: 0.5},
 		{Name: "relay", Parent: "kv1", State: kv.BrokerOK, Version: 8, VersionLag: 2, RoundTripSeconds: 0.25, HopSeconds: 0.25, IsSlow: true},
 		{Name: "unlisted", Parent: "kv1", State: kv.BrokerOK, Version: 10},
@@ -43,11 +39,11 @@ func TestSurveySumsHopsAndListsTheWorstFirst(t *testing.T) {
 }
 
 func TestSurveyComparesTheLeastRoundTripWithSiblings(t *testing.T) {
-	s := &survey{results: surveyResults{brokers: map[string]wire.ProbeResult{}}}
+	s := &survey{results: surveyResults{brokers: map[string]wire.SurveyResult{}}}
 	addAnswers := func(name, parent string, milliseconds ...uint64) {
 		for _, roundTrip := range milliseconds {
-			s.addResult(wire.ProbeResult{Name: name, Parent: parent, State: wire.ProbeSent})
-			s.addResult(wire.ProbeResult{Name: name, Parent: parent, State: wire.ProbeAnswered, RoundTripMicroseconds: 1000 * roundTrip})
+			s.addResult(wire.SurveyResult{Name: name, Parent: parent, State: wire.SurveyQueried})
+			s.addResult(wire.SurveyResult{Name: name, Parent: parent, State: wire.SurveyAnswered, RoundTripMicroseconds: 1000 * roundTrip})
 		}
 	}
 	addAnswers("relay", "kv1", 1)

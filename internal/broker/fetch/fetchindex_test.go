@@ -1,4 +1,4 @@
-package broker
+package fetch
 
 import (
 	"math/rand/v2"

@@ -1,8 +1,7 @@
-package broker
+package survey
 
 import (
 	"cmp"
-	"errors"
 	"slices"
 	"time"
 
@@ -18,33 +17,26 @@ const maxUnlistedBrokers = 1 << 14
 type surveyResults struct {
 	topology Topology
 	// brokers holds the brokers that any parent reported, by name.
-	brokers map[string]wire.ProbeResult
+	brokers map[string]wire.SurveyResult
 	// memberErrors holds the members that have not reported all their children, by name.
 	memberErrors map[string]error
 }
 
 func (r *surveyResults) summarize() kv.BrokerSurvey {
 	survey := kv.BrokerSurvey{UnsurveyedMembers: map[string]string{}}
-	hasOlderMember := false
 	for name, err := range r.memberErrors {
 		survey.UnsurveyedMembers[name] = err.Error()
-		hasOlderMember = hasOlderMember || errors.Is(err, errOlderMember)
 	}
 	medians := r.computeSiblingMedians()
 	for _, result := range r.brokers {
 		survey.Brokers = append(survey.Brokers, r.describeResult(result, medians[result.Parent]))
 	}
 	for name, parent := range r.topology.PreferredParents {
-		if _, isReported := r.brokers[name]; isReported {
-			continue
+		if _, isReported := r.brokers[name]; !isReported {
+			survey.Brokers = append(survey.Brokers, kv.BrokerStatus{Name: name, Parent: parent, State: kv.BrokerMissing})
 		}
-		status := kv.BrokerStatus{Name: name, Parent: parent, State: kv.BrokerMissing}
-		if hasOlderMember || r.isBelowOlderRelay(name) {
-			status.State = kv.BrokerUnknown
-		}
-		survey.Brokers = append(survey.Brokers, status)
 	}
-	states := []string{kv.BrokerSilent, kv.BrokerMissing, kv.BrokerUnknown, kv.BrokerOK}
+	states := []string{kv.BrokerSilent, kv.BrokerMissing, kv.BrokerOK}
 	slices.SortFunc(survey.Brokers, func(a, b kv.BrokerStatus) int {
 		return cmp.Or(slices.Index(states, a.State)-slices.Index(states, b.State),
 			cmp.Compare(b.RoundTripSeconds, a.RoundTripSeconds), cmp.Compare(a.Name, b.Name))
@@ -52,7 +44,7 @@ func (r *surveyResults) summarize() kv.BrokerSurvey {
 	return survey
 }
 
-func getHopRoundTrip(result wire.ProbeResult) time.Duration {
+func getHopRoundTrip(result wire.SurveyResult) time.Duration {
 	return time.Duration(result.RoundTripMicroseconds) * time.Microsecond
 }
 
@@ -63,7 +55,7 @@ func (r *surveyResults) computeSiblingMedians() map[string]time.Duration {
 	var memberHops []time.Duration
 	isMember := func(name string) bool { return r.brokers[name].Name == "" }
 	for _, result := range r.brokers {
-		if result.State != wire.ProbeAnswered {
+		if result.State != wire.SurveyAnswered {
 			continue
 		}
 		hopsByParent[result.Parent] = append(hopsByParent[result.Parent], getHopRoundTrip(result))
@@ -82,16 +74,13 @@ func (r *surveyResults) computeSiblingMedians() map[string]time.Duration {
 	return medians
 }
 
-func (r *surveyResults) describeResult(result wire.ProbeResult, siblingMedian time.Duration) kv.BrokerStatus {
-	status := kv.BrokerStatus{Name: result.Name, Parent: result.Parent, State: kv.BrokerUnknown}
-	switch result.State {
-	case wire.ProbeSent:
-		status.State = kv.BrokerSilent
-	case wire.ProbeAnswered:
+func (r *surveyResults) describeResult(result wire.SurveyResult, siblingMedian time.Duration) kv.BrokerStatus {
+	status := kv.BrokerStatus{Name: result.Name, Parent: result.Parent, State: kv.BrokerSilent}
+	if result.State == wire.SurveyAnswered {
 		status.State, status.Version, status.PendingRequestCount = kv.BrokerOK, result.Version, result.PendingRequestCount
 		var microseconds uint64
 		// The count ends a cycle, which only false reports can form.
-		for hop, count := result, 0; hop.State == wire.ProbeAnswered && count < len(r.brokers); hop, count = r.brokers[hop.Parent], count+1 {
+		for hop, count := result, 0; hop.State == wire.SurveyAnswered && count < len(r.brokers); hop, count = r.brokers[hop.Parent], count+1 {
 			microseconds += hop.RoundTripMicroseconds
 			status.VersionLag += hop.VersionLag
 		}
@@ -100,14 +89,4 @@ func (r *surveyResults) describeResult(result wire.ProbeResult, siblingMedian ti
 		status.IsSlow = getHopRoundTrip(result) > flow.AddMargin(siblingMedian)
 	}
 	return status
-}
-
-// isBelowOlderRelay reports whether the nearest reported ancestor of a broker cannot forward probes.
-func (r *surveyResults) isBelowOlderRelay(name string) bool {
-	for ; name != ""; name = r.topology.PreferredParents[name] {
-		if result, isReported := r.brokers[name]; isReported {
-			return result.State == wire.ProbeUnsupported
-		}
-	}
-	return false
 }

@@ -1,4 +1,4 @@
-package broker
+package fetch
 
 import "time"
 
@@ -28,14 +28,5 @@ func (c *contendedKeys) contains(keyFingerprint uint32) bool {
 func (c *contendedKeys) expire(now time.Duration) {
 	if now-c.clearedAt >= contendedLifetime {
 		*c = contendedKeys{clearedAt: now}
-	}
-}
-
-// markContendedKeys is called with the keys of a read that still misses after a fetch.
-func (b *Broker) markContendedKeys(keys [][]byte) {
-	for _, key := range keys {
-		if !b.entries.Contains(key) {
-			b.contended.add(b.getHasher().HashKey(key))
-		}
 	}
 }

@@ -1,4 +1,4 @@
-package broker
+package upstream
 
 import "time"
 
@@ -10,9 +10,9 @@ const (
 	usualIntervalCount = 128
 )
 
-// burstDetector reports whether this broker fetches far more keys than usual. Its fetches are then late behind each
+// BurstDetector reports whether this broker fetches far more keys than usual. Its fetches are then late behind each
 // other, which says nothing about the parent: a slow parent never raises the rate. See journal/exchange.md.
-type burstDetector struct {
+type BurstDetector struct {
 	intervalEnd time.Duration
 	keyCount    float64 // in the current interval
 	// usualKeyCount is the mean of the last intervalCount intervals, from the first fetch on.
@@ -21,7 +21,8 @@ type burstDetector struct {
 	burstEnd      time.Duration
 }
 
-func (d *burstDetector) countKeys(keyCount int, now time.Duration) {
+// CountKeys records a fetch of keyCount keys.
+func (d *BurstDetector) CountKeys(keyCount int, now time.Duration) {
 	if d.intervalEnd == 0 {
 		d.intervalEnd = now + burstInterval
 	}
@@ -32,9 +33,9 @@ func (d *burstDetector) countKeys(keyCount int, now time.Duration) {
 		d.keyCount = 0
 	}
 	d.keyCount += float64(keyCount)
-	if d.intervalCount > 0 && d.keyCount > burstFactor*d.usualKeyCount+maxHedgedKeys {
+	if d.intervalCount > 0 && d.keyCount > burstFactor*d.usualKeyCount+MaxHedgedKeys {
 		d.burstEnd = d.intervalEnd + burstInterval
 	}
 }
 
-func (d *burstDetector) isActive(now time.Duration) bool { return now < d.burstEnd }
+func (d *BurstDetector) isActive(now time.Duration) bool { return now < d.burstEnd }

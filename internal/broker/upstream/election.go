@@ -1,4 +1,4 @@
-package broker
+package upstream
 
 import "time"
 
@@ -13,11 +13,11 @@ type electionPause struct {
 }
 
 // measureRemaining returns how much longer commits wait. parent and leader may be nil.
-func (p *electionPause) measureRemaining(parent, leader *link, now time.Duration) time.Duration {
+func (p *electionPause) measureRemaining(parent, leader *Link, now time.Duration) time.Duration {
 	if parent == nil {
 		return 0
 	}
-	isHandingOver := leader != nil && leader.isWelcomed && leader.leaderName == "" && leader.getParentName() == parent.leaderName
+	isHandingOver := leader != nil && leader.isWelcomed && leader.leaderName == "" && leader.GetParentName() == parent.leaderName
 	hasLeader := parent.leaderName != "" && !isHandingOver
 	if hasLeader {
 		p.endTime = 0

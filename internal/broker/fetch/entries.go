@@ -1,0 +1,323 @@
+// Package fetch obtains from the parent what a read needs and the broker lacks: keys, tree nodes and newer versions.
+package fetch
+
+import (
+	"bytes"
+	"encoding/binary"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/broker/upstream"
+	"holloway.example/rootcast/internal/cache"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/fingerprint"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// maxFreeKeyCount bounds the keys of a keyFetch or an entryRead that is reused.
+const maxFreeKeyCount = 32
+
+// Counters holds totals since the broker started.
+type Counters struct {
+	// Each missed key or node is either fetched from the parent, or coalesced with a fetch in flight.
+	FetchedKeys, CoalescedKeys   uint64
+	FetchedNodes, CoalescedNodes uint64
+	// MissedReads counts the reads that asked the parent for keys, and PacedReads their waits for the send window.
+	MissedReads, PacedReads uint64
+}
+
+// Entries is the entry cache, and the table of the fetches in flight that fill it.
+//
+// Invariant: every entry equals the tree's at head. Invalidate precedes each advance of
+// head, and a reply fills the cache only if it is of exactly that version.
+type Entries struct {
+	Cache    *cache.Entries
+	loop     event.Loop
+	head     *server.Head
+	upstream *upstream.Upstream
+	counters *Counters
+	// keyFetches holds, by fingerprint, the newest fetch in flight of each key.
+	keyFetches   fetchIndex
+	freeFetches  server.FreeList[keyFetch]
+	lastKeyFetch uint64
+	contended    contendedKeys
+	// The remaining fields are scratch space.
+	read      wire.Read
+	readReply wire.ReadReply
+}
+
+// NewEntries returns an Entries on which SetCache must be called first.
+func NewEntries(loop event.Loop, head *server.Head, links *upstream.Upstream, counters *Counters) *Entries {
+	return &Entries{loop: loop, head: head, upstream: links, counters: counters}
+}
+
+// SetCache replaces the cache with entries, which it empties.
+func (e *Entries) SetCache(entries *cache.Entries) {
+	e.Cache = entries
+	e.Cache.Reset(e.getHasher())
+}
+
+// keyFetch is a read in flight to the parent, with the reads that rely on it.
+type keyFetch struct {
+	table      *Entries
+	parent     *upstream.Link // may be nil
+	sequence   uint64
+	minVersion uint64
+	// keys belongs to the read that started the fetch. fingerprints has one for each.
+	keys         [][]byte
+	fingerprints []uint32
+	// isPartial is set if keys omits some that other fetches had asked for.
+	isPartial bool
+	// hedger is nil unless the fetch may be hedged with readKeys, which are all keys of its read.
+	hedger   *upstream.Hedger
+	readKeys [][]byte
+	sendTime time.Duration
+	// done belongs to the read that started the fetch, and is nil once it was called.
+	done   func(*wire.ReadReply, error)
+	joined []func(*wire.ReadReply, error)
+	// onReply is handleReply.
+	onReply upstream.ReplyHandler
+}
+
+func (e *Entries) allocateFetch() *keyFetch {
+	fetch := &keyFetch{table: e}
+	fetch.onReply = fetch.handleReply
+	return fetch
+}
+
+func (f *keyFetch) recycle() {
+	if cap(f.fingerprints) <= maxFreeKeyCount {
+		*f = keyFetch{table: f.table, fingerprints: f.fingerprints[:0], onReply: f.onReply}
+		f.table.freeFetches.Put(f)
+	}
+}
+
+func (f *keyFetch) finishRead(reply *wire.ReadReply, err error) {
+	if done := f.done; done != nil {
+		f.done = nil
+		done(reply, err)
+	}
+}
+
+func (e *Entries) getHasher() fingerprint.Hasher { return fingerprint.Hasher(e.head.Store) }
+
+// Invalidate drops the entries that announce makes stale.
+func (e *Entries) Invalidate(announce *wire.Announce) {
+	switch changes, version := &announce.Changes, e.head.Version(); {
+	case announce.Head.Root.Version <= version:
+	case changes.From > version:
+		e.Cache.Reset(e.getHasher())
+	default:
+		e.Cache.InvalidateKeys(changes.Keys)
+		for rest := changes.Directories; len(rest) >= wire.FingerprintBytes; rest = rest[wire.FingerprintBytes:] {
+			e.Cache.InvalidateDirectory(binary.LittleEndian.Uint32(rest))
+		}
+	}
+}
+
+// LookupKeys implements server.Backend.
+func (e *Entries) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []int {
+	return e.Cache.Lookup(keys, items, missing)
+}
+
+// fetchKeys obtains keys at minVersion or later, so the caller looks them up again.
+// If mayShare, it may rely on fetches in flight, and then has no reply to pass to done.
+// A reply is for keys, or for readKeys, of which keys is a subsequence. Both must stay valid until done is called.
+// The fetches of one batch of events leave in one write.
+func (e *Entries) fetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error)) {
+	fetch, hasher := e.freeFetches.Take(e.allocateFetch), e.getHasher()
+	fetch.keys, fetch.minVersion, fetch.fingerprints = keys, minVersion, slices.Grow(fetch.fingerprints, len(keys))
+	for _, key := range keys {
+		fetch.fingerprints = append(fetch.fingerprints, hasher.HashKey(key))
+	}
+	if mayShare {
+		newestShared := fetch.omitKeysInFlight()
+		e.counters.CoalescedKeys += uint64(len(keys) - len(fetch.keys))
+		if len(fetch.keys) == 0 {
+			newestShared.joined = append(newestShared.joined, done)
+			fetch.recycle()
+			return
+		}
+	} else {
+		e.markContendedKeys(keys)
+	}
+	e.counters.FetchedKeys += uint64(len(fetch.keys))
+	e.upstream.Burst.CountKeys(len(fetch.keys), e.loop.TurnTime())
+	e.lastKeyFetch++
+	fetch.sequence, fetch.isPartial, fetch.done = e.lastKeyFetch, len(fetch.keys) < len(keys), done
+	for _, keyFingerprint := range fetch.fingerprints {
+		e.keyFetches.set(keyFingerprint, fetch)
+	}
+	if err := fetch.sendRequest(); err != nil {
+		fetch.finish(nil, err)
+	} else if len(readKeys) <= upstream.MaxHedgedKeys {
+		fetch.hedger, fetch.readKeys, fetch.sendTime = e.upstream.FetchHedger, readKeys, e.loop.TurnTime()
+		if minVersion > e.head.Version() {
+			fetch.hedger = e.upstream.PullHedger
+		}
+		fetch.hedger.AddCandidate(fetch, fetch.sequence, fetch.sendTime)
+	}
+}
+
+func (f *keyFetch) sendRequest() error {
+	e := f.table
+	f.parent = e.upstream.Parent()
+	e.read = wire.Read{Timeout: upstream.SharedRequestTimeout, Freshness: wire.Freshness{Version: f.minVersion}, Keys: f.keys}
+	err := f.parent.StartCall(&e.read, f.onReply)
+	e.read.Keys = nil
+	if err == nil && f.minVersion <= e.head.Version() {
+		f.parent.SampleFetch()
+	}
+	return err
+}
+
+// resendRequest continues a fetch whose link has closed with cause, if a parent of the same store has replaced that link.
+// A failure would also open the send window while there is no parent, and so fail every queued read.
+func (f *keyFetch) resendRequest(cause error) {
+	if parent := f.table.upstream.Parent(); parent != nil && parent.Store() == f.parent.Store() {
+		f.minVersion = max(f.minVersion, f.table.head.Version())
+		cause = f.sendRequest()
+	}
+	if cause != nil {
+		f.finish(nil, cause)
+	}
+}
+
+// handleReply is a ReplyHandler. It decodes into scratch space, since replies are not handled recursively.
+func (f *keyFetch) handleReply(messageType wire.Type, body []byte, err error) {
+	if err != nil && f.parent.IsClosed() {
+		cause := err // Capturing err would allocate it for every reply.
+		f.table.loop.Defer(func() { f.resendRequest(cause) })
+		return
+	}
+	if err != nil {
+		f.finish(nil, err)
+		return
+	}
+	reply := &f.table.readReply
+	f.finish(reply, f.parent.ParseReply(messageType, body, reply))
+	clear(reply.Items) // They alias the frame.
+	*reply = wire.ReadReply{Items: reply.Items}
+}
+
+func (f *keyFetch) finish(reply *wire.ReadReply, err error) {
+	e := f.table
+	for _, keyFingerprint := range f.fingerprints {
+		e.keyFetches.remove(keyFingerprint, f)
+	}
+	if err == nil {
+		err = e.storeEntries(f.keys, reply)
+	}
+	// A parent's hedged reply is newer than its head, and was checked against the parent's policy only.
+	if f.isPartial || err == nil && reply.Version > e.head.Version() && !e.hasPolicyOfParent() {
+		reply = nil
+	}
+	f.finishRead(reply, err)
+	for _, resume := range f.joined {
+		resume(nil, err)
+	}
+	if err == nil && f.hedger != nil {
+		f.hedger.ObserveReply(f.sendTime)
+	}
+	f.recycle()
+}
+
+// omitKeysInFlight removes the keys that a suitable fetch has asked for, and returns the newest such fetch.
+// A fetch is suitable if its reply will be new enough and will come no later than one for f.minVersion.
+func (f *keyFetch) omitKeysInFlight() (newest *keyFetch) {
+	e, keys, keptCount := f.table, f.keys, 0
+	version := e.head.Version()
+	for index, keyFingerprint := range f.fingerprints {
+		other := e.keyFetches.get(keyFingerprint)
+		isShared := other != nil && max(other.minVersion, version) == max(f.minVersion, version)
+		if isShared && len(keys) > 1 && e.contended.contains(keyFingerprint) {
+			e.contended.expire(e.loop.Now())
+			isShared = false
+		}
+		switch {
+		case !isShared && newest == nil:
+			keptCount++
+		case !isShared:
+			f.keys[keptCount], f.fingerprints[keptCount] = keys[index], keyFingerprint
+			keptCount++
+		case newest == nil:
+			newest, f.keys = other, slices.Clone(keys)
+		case other.sequence > newest.sequence:
+			newest = other
+		}
+	}
+	f.keys, f.fingerprints = f.keys[:keptCount], f.fingerprints[:keptCount]
+	return newest
+}
+
+// WaitForKey implements server.Backend.
+func (e *Entries) WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error)) {
+	upstream.Call(e.upstream.Parent(), message, func(reply *wire.ReadReply, err error) {
+		if err == nil {
+			err = e.storeEntries([][]byte{message.Key}, reply)
+		}
+		done(reply, err)
+	})
+}
+
+func (e *Entries) storeEntries(keys [][]byte, reply *wire.ReadReply) error {
+	if len(reply.Items) != len(keys) {
+		return kv.Errorf(kv.CodeUnavailable, "the parent returned %d items for %d keys", len(reply.Items), len(keys))
+	}
+	if reply.Version == e.head.Version() {
+		e.Cache.PutMissing(keys, reply.Items)
+	}
+	return nil
+}
+
+func (e *Entries) hasPolicyOfParent() bool {
+	return e.upstream.Parent() != nil && e.upstream.Parent().Policy().Version == e.head.Policy.Version
+}
+
+// markContendedKeys is called with the keys of a read that still misses after a fetch.
+func (e *Entries) markContendedKeys(keys [][]byte) {
+	for _, key := range keys {
+		if !e.Cache.Contains(key) {
+			e.contended.add(e.getHasher().HashKey(key))
+		}
+	}
+}
+
+func (f *keyFetch) IsOpen(sequence uint64) bool { return f.sequence == sequence && f.done != nil }
+
+// SendHedge asks for all keys of the read. The reply is not of this broker's version, and the parent would not announce
+// changes of its keys. So it fills no cache, and answers only the read that started the fetch.
+func (f *keyFetch) SendHedge(standby *upstream.Link) {
+	e, hedger, sequence := f.table, f.hedger, f.sequence
+	request := &wire.Read{Timeout: upstream.SharedRequestTimeout, Freshness: wire.Freshness{Version: f.minVersion}, Keys: f.readKeys}
+	if mutation.Enabled(mutation.HedgeWithoutVersion) {
+		request.Freshness.Version = 0
+	}
+	upstream.Call(standby, request, func(reply *wire.ReadReply, err error) {
+		if err != nil || !f.IsOpen(sequence) || len(reply.Items) != len(f.readKeys) || !e.isAuthorizedAt(standby, f.readKeys) {
+			return
+		}
+		if mutation.Enabled(mutation.HedgeWithoutVersion) {
+			reply.Version = max(reply.Version, f.minVersion)
+		}
+		// The parent's reply still fills the cache, after the read has released its keys.
+		keys := make([][]byte, len(f.keys))
+		for index, key := range f.keys {
+			keys[index] = bytes.Clone(key)
+		}
+		f.keys = keys
+		hedger.CheckParent(f.parent, f.sendTime)
+		f.finishRead(reply, nil)
+		hedger.ObserveWonHedge()
+	})
+}
+
+// isAuthorizedAt reports whether the reads of keys that this broker's policy admits may see the snapshot of the
+// last reply on standby. A policy that has never changed has no grant to revoke.
+func (e *Entries) isAuthorizedAt(standby *upstream.Link, keys [][]byte) bool {
+	policy := e.head.Policy
+	return policy.Version == 0 || policy.IsUnrevokedAt(standby.Policy(), keys)
+}

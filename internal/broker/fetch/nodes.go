@@ -1,0 +1,134 @@
+package fetch
+
+import (
+	"bytes"
+	"time"
+
+	"holloway.example/rootcast/internal/broker/upstream"
+	"holloway.example/rootcast/internal/cache"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// pinReuseInterval is how long a pin is served without renewing it upstream.
+	pinReuseInterval = wire.PinDuration / 15
+	maxPins          = 1024
+)
+
+// nodeFetch is a fetch in flight, with the walks that joined it.
+type nodeFetch struct {
+	joined []func(error)
+}
+
+type pinnedRoot struct {
+	root      wire.Root
+	renewedAt time.Duration
+}
+
+// Nodes is the node cache, the fetches in flight that fill it, and the roots of pinned versions.
+type Nodes struct {
+	loop     event.Loop
+	nodes    *cache.Nodes
+	upstream *upstream.Upstream
+	counters *Counters
+	fetches  map[tree.Hash]*nodeFetch
+	pins     map[uint64]pinnedRoot
+}
+
+// NewNodes returns a Nodes that fills nodes.
+func NewNodes(loop event.Loop, nodes *cache.Nodes, links *upstream.Upstream, counters *Counters) *Nodes {
+	return &Nodes{loop: loop, nodes: nodes, upstream: links, counters: counters, fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{}}
+}
+
+// OpenSnapshot returns the snapshot with root, whose view reads the cache.
+func (n *Nodes) OpenSnapshot(root wire.Root) server.Snapshot {
+	return server.Snapshot{Root: root, View: tree.NewView(root.Hash, n.nodes)}
+}
+
+// DropPins is called when the store changes. Nodes are content-addressed, so the cache is valid in any store.
+func (n *Nodes) DropPins() { clear(n.pins) }
+
+// OpenView implements server.Backend. A node's hash determines its subtree in every version.
+func (n *Nodes) OpenView(_ uint64, locator wire.Locator) (tree.View, error) {
+	return tree.NewView(locator.Hash, n.nodes), nil
+}
+
+// CountFetch implements server.Backend. Only members report fetches.
+func (n *Nodes) CountFetch(int) {}
+
+// FetchNodes implements server.BrokerBackend. It requests only the nodes that no fetch in flight has asked for.
+func (n *Nodes) FetchNodes(version uint64, misses []server.Miss, readAheadBytes uint32, done func(error)) {
+	fetch := &nodeFetch{}
+	request := &wire.Fetch{Timeout: upstream.SharedRequestTimeout, Version: version, ReadAheadBytes: readAheadBytes}
+	var requested []tree.Hash
+	for _, miss := range misses {
+		if owner := n.fetches[miss.Hash]; owner == nil || owner == fetch {
+			n.fetches[miss.Hash] = fetch
+			requested = append(requested, miss.Hash)
+			request.Locators = append(request.Locators, miss.Locator)
+		}
+	}
+	n.counters.FetchedNodes += uint64(len(requested))
+	n.counters.CoalescedNodes += uint64(len(misses) - len(requested))
+	if len(requested) == 0 {
+		owner := n.fetches[misses[0].Hash]
+		owner.joined = append(owner.joined, done)
+		return
+	}
+	upstream.Call(n.upstream.GetBulkLink(), request, func(reply *wire.FetchReply, err error) {
+		for _, hash := range requested {
+			delete(n.fetches, hash)
+		}
+		if err == nil {
+			err = n.storeNodes(reply.Nodes, requested[0])
+		}
+		done(err)
+		// These errors are particular to the version, so a walk that joined tries its own.
+		if code := kv.CodeOf(err); code == kv.CodeSnapshotExpired || code == kv.CodeNotFresh {
+			err = nil
+		}
+		for _, resume := range fetch.joined {
+			resume(err)
+		}
+		n.nodes.Trim()
+	})
+}
+
+// storeNodes caches each node under the hash computed here, so a corrupt node can never be reached from a root.
+func (n *Nodes) storeNodes(nodes [][]byte, expected tree.Hash) error {
+	hasExpected := false
+	for _, node := range nodes {
+		if hash, err := tree.Verify(node); err == nil {
+			n.nodes.Add(hash, bytes.Clone(node))
+			hasExpected = hasExpected || hash == expected
+		}
+	}
+	if !hasExpected {
+		return kv.Errorf(kv.CodeUnavailable, "none of the %d nodes from the parent has the requested hash %x", len(nodes), expected)
+	}
+	return nil
+}
+
+// Pin implements server.Backend.
+func (n *Nodes) Pin(version uint64, done func(server.Snapshot, error)) {
+	now := n.loop.Now()
+	if pin, isKnown := n.pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval {
+		done(n.OpenSnapshot(pin.root), nil)
+		return
+	}
+	upstream.Call(n.upstream.Parent(), &wire.Pin{Timeout: upstream.SharedRequestTimeout, Version: version}, func(reply *wire.PinReply, err error) {
+		if err != nil {
+			done(server.Snapshot{}, err)
+			return
+		}
+		if len(n.pins) >= maxPins {
+			clear(n.pins)
+		}
+		n.pins[version] = pinnedRoot{reply.Root, now}
+		done(n.OpenSnapshot(reply.Root), nil)
+	})
+}

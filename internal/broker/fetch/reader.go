@@ -1,0 +1,268 @@
+package fetch
+
+import (
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// volatileInterval is the age, within a factor of two, below which a cached key is
+// likely to be written again before a fetch returns.
+const volatileInterval = 150 * time.Millisecond
+
+// fetchWindowRatio is the number of keys in the least fetch window, for each commit in the least commit window.
+const fetchWindowRatio = 32
+
+// maxPartialFetches bounds the fetches of a wide read that ask for only some of its keys.
+const maxPartialFetches = 3
+
+// versionMarks samples the head's version once in each volatileInterval.
+type versionMarks struct {
+	previous, current uint64
+	currentTime       time.Duration
+}
+
+// getSettledVersion returns a version above which writes are recent.
+func (m *versionMarks) getSettledVersion(now time.Duration, headVersion uint64) uint64 {
+	if age := now - m.currentTime; age >= 2*volatileInterval {
+		*m = versionMarks{headVersion, headVersion, now}
+	} else if age >= volatileInterval {
+		*m = versionMarks{m.current, headVersion, now}
+	}
+	return m.previous
+}
+
+// Reader completes the point reads that the entry cache could not answer at once. It decides when each
+// fetch starts and which keys it has, and Entries shares and hedges it.
+type Reader struct {
+	loop      event.Loop
+	head      *server.Head
+	entries   *Entries
+	waiters   *server.WaiterTable
+	wideReads *server.WideReadQueue
+	counters  *Counters
+	// pendingBytes is server.Options.PendingBytes, and isPaced is set if window applies.
+	pendingBytes int
+	isPaced      bool
+	window       flow.Window
+	segments     segmentQueue
+	// forwardedBytes is the cost of the reads that were forwarded because the head was too old for them.
+	forwardedBytes int
+	// narrowKeyCount is the number of keys that reads other than wide ones are fetching at the head.
+	narrowKeyCount int
+	marks          versionMarks
+	freeReads      server.FreeList[entryRead]
+	lookup         server.Lookup
+}
+
+// NewReader returns a Reader on which ConfigureReads must be called first.
+func NewReader(entries *Entries, waiters *server.WaiterTable, wideReads *server.WideReadQueue) *Reader {
+	return &Reader{loop: entries.loop, head: entries.head, entries: entries, waiters: waiters, wideReads: wideReads, counters: entries.counters}
+}
+
+// ConfigureReads keeps the reads in flight and the queued ones. policy is that of the broker's commit window.
+func (m *Reader) ConfigureReads(pendingBytes int, isPaced bool, policy flow.WindowPolicy) {
+	m.pendingBytes, m.isPaced = pendingBytes, isPaced
+	policy.MinLimit *= fetchWindowRatio
+	m.window.SetPolicy(policy)
+}
+
+// DropScratch releases the items of the last lookup.
+func (m *Reader) DropScratch() { m.lookup = server.Lookup{} }
+
+// ReadKeys implements server.BrokerBackend.
+func (m *Reader) ReadKeys(r *server.Request, keys [][]byte, items []kv.Item, missing []int, done func(*wire.ReadReply)) {
+	e := m.freeReads.Take(m.allocateRead)
+	e.request, e.keys, e.done = r, keys, done
+	e.continueFrom(items, missing)
+}
+
+// isWide reports whether a read is subject to wideReads. Smaller ones are too while the replies
+// that they await could reach pendingBytes, since those delay everything on the parent's link.
+func (m *Reader) isWide(keyCount int) bool {
+	return keyCount > server.MaxNarrowReadKeys || keyCount > 1 && m.narrowKeyCount*kv.MaxInlineBytes > m.pendingBytes
+}
+
+// waitForWindow queues r under user zero, because a relay does not know the user of a read.
+func (m *Reader) waitForWindow(r *server.Request, key []byte, cost int, resume func()) {
+	m.counters.PacedReads++
+	m.window.Queue.Push(0, key, cost, r.Postpone(resume))
+}
+
+// entryRead is a point read that could not be answered at once.
+//
+// Its answer is always one lookup at the head, or one reply of the parent, so it
+// cannot mix snapshots. The first fetch asks only for what is missing. If a lookup
+// still misses after it, the second asks for all keys and its reply is the answer,
+// so keys that are written constantly cannot make the read loop. Among thousands of
+// keys one is often lost meanwhile, so a wide read may first repeat a small fetch. See journal/exchange.md.
+type entryRead struct {
+	reader  *Reader
+	request *server.Request
+	keys    [][]byte
+	done    func(*wire.ReadReply)
+	// onFetch is handleFetch, and selectedKeys backs the keys of a partial fetch.
+	onFetch      func(*wire.ReadReply, error)
+	selectedKeys [][]byte
+
+	fetchCount int
+	segment    segmentState
+	// Of the fetch in flight: its shares of Reader.forwardedBytes and Reader.wideReads.
+	forwardedBytes               int
+	wideKeyCount, narrowKeyCount int
+	// windowKeyCount is its share of Reader.fetchWindow, since fetchTime.
+	windowKeyCount int
+	fetchTime      time.Duration
+}
+
+func (m *Reader) allocateRead() *entryRead {
+	e := &entryRead{reader: m}
+	e.onFetch = e.handleFetch
+	return e
+}
+
+// finish answers the read, and recycles it. Only a segment can still have a reference then.
+func (e *entryRead) finish(reply *wire.ReadReply) {
+	e.done(reply)
+	if e.segment == 0 && len(e.keys) <= maxFreeKeyCount {
+		clear(e.selectedKeys)
+		*e = entryRead{reader: e.reader, onFetch: e.onFetch, selectedKeys: e.selectedKeys}
+		e.reader.freeReads.Put(e)
+	}
+}
+
+func (e *entryRead) step() { e.continueFrom(nil, nil) }
+
+// continueFrom is step with the result of a lookup at the head, unless missing is empty.
+func (e *entryRead) continueFrom(items []kv.Item, missing []int) {
+	m, r := e.reader, e.request
+	isWide := e.segment == 0 && m.isWide(len(e.keys))
+	if r.MinVersion() > m.head.Version() {
+		if len(e.keys) == 0 || isWide || m.forwardedBytes+r.Cost() > m.pendingBytes/8 {
+			// Reads that pile up share one pull, and the waiter table bounds them.
+			m.waiters.WaitForVersion(r, r.MinVersion(), e.step)
+			return
+		}
+		// One request both pulls the version and fetches the keys.
+		e.forwardedBytes = r.Cost()
+		m.forwardedBytes += r.Cost()
+		e.startFetch(e.keys)
+		return
+	}
+	if isWide && !m.wideReads.HasOutputSpace() {
+		m.wideReads.Add(r, len(e.keys), e.step)
+		return
+	}
+	if len(missing) == 0 {
+		missing = m.lookup.FillReply(m.entries, m.head, e.keys)
+		items = m.lookup.Reply.Items
+	}
+	if len(missing) == 0 {
+		e.finish(&m.lookup.Reply)
+	} else {
+		e.fetchMissing(items, missing, isWide)
+	}
+}
+
+// fetchMissing starts a fetch at the head, or queues the read. Only such fetches are paced, because a far-future token would hold the window.
+func (e *entryRead) fetchMissing(items []kv.Item, missing []int, isWide bool) {
+	m, keys := e.reader, e.keys
+	mustWait := m.isPaced && e.fetchCount == 0 && e.segment == 0 && m.window.IsFull()
+	if mustWait && len(keys) <= server.MaxNarrowReadKeys {
+		m.waitForWindow(e.request, keys[missing[0]], len(missing), e.step)
+		return
+	}
+	if e.mayFetchPartially(len(missing)) {
+		keys = e.selectKeysToFetch(missing, items, m.marks.getSettledVersion(m.loop.Now(), m.head.Version()))
+	}
+	windowCost := len(keys)
+	switch {
+	case mustWait:
+		e.fetchSegments(keys)
+		return
+	case isWide && !m.wideReads.HasFetchSpace():
+		m.wideReads.Add(e.request, len(e.keys), e.step)
+		return
+	case isWide:
+		// A wide read has a budget of its own, and must not close the window by itself.
+		e.wideKeyCount, windowCost = len(keys), min(len(keys), server.MaxNarrowReadKeys)
+		m.wideReads.CountFetchingKeys(len(keys))
+	default:
+		e.narrowKeyCount = len(keys)
+		m.narrowKeyCount += len(keys)
+	}
+	if e.segment == segmentUnpaced {
+		m.segments.unpacedCount++
+	} else if m.isPaced {
+		e.windowKeyCount, e.fetchTime = windowCost, m.loop.TurnTime()
+		m.window.StartRequest(windowCost)
+	}
+	e.startFetch(keys)
+}
+
+func (e *entryRead) startFetch(keys [][]byte) {
+	m, mayShare := e.reader, e.fetchCount == 0
+	if mayShare {
+		m.counters.MissedReads++
+	}
+	e.fetchCount++
+	e.request.StartFetch()
+	m.entries.fetchKeys(keys, e.keys, max(e.request.MinVersion(), m.head.Version()), mayShare, e.onFetch)
+}
+
+func (e *entryRead) mayFetchPartially(missingCount int) bool {
+	if e.fetchCount == 0 {
+		return missingCount < len(e.keys)
+	}
+	// If most keys miss again, the cache cannot hold them.
+	return len(e.keys) > server.MaxNarrowReadKeys && e.fetchCount < maxPartialFetches && missingCount <= len(e.keys)/2
+}
+
+// selectKeysToFetch returns the missing keys and those that were written after settledVersion.
+func (e *entryRead) selectKeysToFetch(missing []int, items []kv.Item, settledVersion uint64) [][]byte {
+	selected := slices.Grow(e.selectedKeys[:0], len(e.keys))
+	for index, key := range e.keys {
+		if len(missing) > 0 && missing[0] == index {
+			missing = missing[1:]
+		} else if items[index].Version <= settledVersion {
+			continue
+		}
+		selected = append(selected, key)
+	}
+	e.selectedKeys = selected
+	return selected
+}
+
+func (e *entryRead) handleFetch(reply *wire.ReadReply, err error) {
+	m, r := e.reader, e.request
+	r.Release()
+	m.forwardedBytes -= e.forwardedBytes
+	m.wideReads.CountFetchingKeys(-e.wideKeyCount)
+	m.narrowKeyCount -= e.narrowKeyCount
+	e.forwardedBytes, e.wideKeyCount, e.narrowKeyCount = 0, 0, 0
+	defer m.wideReads.ResumeReads()
+	if e.segment == segmentUnpaced {
+		m.segments.unpacedCount--
+		defer m.segments.startUnpacedSegments()
+	}
+	if keyCount := e.windowKeyCount; keyCount > 0 {
+		e.windowKeyCount = 0
+		defer m.window.FinishRequest(keyCount, e.fetchTime, m.loop.TurnTime(), err)
+	}
+	switch {
+	case r.IsFinished():
+	case err != nil && r.MinVersion() > m.head.Version():
+		m.waiters.WaitForVersion(r, r.MinVersion(), e.step)
+	case err != nil && kv.CodeOf(err) != kv.CodeNotFresh:
+		r.Fail(err)
+	case err == nil && reply != nil && len(reply.Items) == len(e.keys) && reply.Version >= r.MinVersion():
+		e.finish(reply)
+	default:
+		e.step()
+	}
+}

@@ -1,0 +1,92 @@
+package broker
+
+import (
+	"encoding/json"
+	"time"
+
+	"holloway.example/rootcast/internal/broker/upstream"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// forwarder passes on the requests for which a broker keeps no state.
+type forwarder struct {
+	upstream  *upstream.Upstream
+	getExpiry func() kv.Expiry // Config.GetExpiry
+}
+
+func (f *forwarder) sendPull(message *wire.Read, done func(*wire.ReadReply, error)) {
+	upstream.Call(f.upstream.Parent(), message, done)
+}
+
+// DescribeQuorum implements server.Backend. It names no leader, so that only
+// the children of members connect to it.
+func (f *forwarder) DescribeQuorum() (time.Duration, string) { return f.upstream.GetQuorumAge(), "" }
+
+// Confirm implements server.Backend.
+func (f *forwarder) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
+	if message.Resumption.Kind == 0 || !f.upstream.Parent().HasRevisionZero() {
+		upstream.Call(f.upstream.Parent(), message, done)
+		return
+	}
+	f.Confirm(&wire.Confirm{Timeout: message.Timeout, Barrier: message.Barrier}, func(reply *wire.ConfirmReply, err error) {
+		if err == nil {
+			reply.KeepRound(message.Resumption)
+		}
+		done(reply, err)
+	})
+}
+
+// Arrive implements server.Backend.
+func (f *forwarder) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
+	if f.upstream.Parent().HasRevisionZero() {
+		message.SendAsArrive(func(arrive *wire.Arrive) { upstream.Call(f.upstream.Parent(), arrive, done) }, done)
+	} else {
+		upstream.Call(f.upstream.Parent(), message, done)
+	}
+}
+
+// Watch implements server.Backend. The later pages of a large batch do not delay other requests.
+func (f *forwarder) Watch(message *wire.Watch, done func(*wire.WatchReply, error)) {
+	if message.Until != 0 {
+		upstream.Call(f.upstream.GetBulkLink(), message, done)
+	} else {
+		upstream.Call(f.upstream.Parent(), message, done)
+	}
+}
+
+// Renew implements server.Backend.
+func (f *forwarder) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
+	upstream.Call(f.upstream.Parent(), message, done)
+}
+
+// Inspect implements server.Inspector.
+func (f *forwarder) Inspect(message *wire.Inspect, done func(*wire.InspectReply, error)) {
+	if f.upstream.Parent().HasRevisionZero() {
+		done(nil, kv.Errorf(kv.CodeInvalidArgument, "the broker's parent runs a release that cannot inspect a prefix"))
+		return
+	}
+	upstream.Call(f.upstream.Parent(), message, done)
+}
+
+// CollectStatus implements server.Backend.
+func (f *forwarder) CollectStatus(message *wire.Status, done func(*wire.StatusReply, error)) {
+	upstream.Call(f.upstream.GetStatusLink(), message, func(reply *wire.StatusReply, err error) {
+		if err == nil && f.getExpiry != nil {
+			reply.JSON, err = f.attachExpiry(reply.JSON)
+		}
+		done(reply, err)
+	})
+}
+
+// attachExpiry sets kv.Status.Broker, and keeps the fields that only a newer release knows.
+func (f *forwarder) attachExpiry(status []byte) (_ []byte, err error) {
+	var fields map[string]json.RawMessage
+	if err := json.Unmarshal(status, &fields); err != nil || fields == nil {
+		return nil, wire.ErrMalformed
+	}
+	if fields["broker_credentials"], err = json.Marshal(f.getExpiry()); err != nil {
+		return nil, err
+	}
+	return json.Marshal(fields)
+}

@@ -1,0 +1,353 @@
+package upstream
+
+import (
+	"fmt"
+	"maps"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// SharedRequestTimeout is the timeout of an upstream request that serves several downstream ones.
+	SharedRequestTimeout = 3 * time.Second
+	// maxScratchBytes is the largest encoding buffer that is reused.
+	maxScratchBytes = 128 << 10
+	// leaderWriteInterval separates the writes of all relays together to the leader, on a network that is slow enough.
+	leaderWriteInterval = 100 * time.Microsecond
+	// A link refuses requests past these bounds.
+	maxCallsPerLink = 1 << 19
+	maxBacklogBytes = 8 << 20
+)
+
+var errNoParent = kv.Errorf(kv.CodeUnavailable, "the broker has no connection to a parent")
+
+// ReplyHandler receives the body of a reply, or an error.
+type ReplyHandler func(messageType wire.Type, body []byte, err error)
+
+type pendingCall struct {
+	handle   ReplyHandler
+	isCommit bool
+}
+
+// linkObserver receives the events of links other than replies.
+type linkObserver interface {
+	handleWelcome(l *Link, welcome *wire.Welcome)
+	handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool)
+	// removeLink precedes the failure of a closed link's calls. updateLinks follows it if the peer or the network closed the link.
+	removeLink(l *Link, reason error)
+	updateLinks()
+}
+
+// dialer opens links, and holds what they share.
+type dialer struct {
+	loop     event.Loop
+	config   Config
+	head     *server.Head
+	observer linkObserver
+	// answerSurvey is Callbacks.AnswerSurvey.
+	answerSurvey func(send func(*wire.SurveyReport))
+	// The remaining fields are scratch space.
+	codec    wire.Codec
+	frame    []byte
+	announce wire.Announce
+}
+
+func (d *dialer) addJitter(mean time.Duration) time.Duration {
+	return mean/2 + time.Duration(d.config.Random.Int64N(int64(mean)))
+}
+
+// Link is one connection to a parent. Every call on it is completed exactly once:
+// by the parent, which enforces the request's timeout, or when the link closes.
+type Link struct {
+	*dialer
+	parentIndex int // in Config.Parents
+	kind        linkKind
+	conn        event.Conn
+	// handler injects Config.LinkDelay.
+	handler *transport.DelayedHandler
+	// announcements is nil unless the link is the parent.
+	announcements *announcementQueue
+
+	calls  map[uint64]pendingCall
+	lastID uint64
+
+	// policy is that of the parent's last reported head.
+	policy     *kv.Policy
+	store      kv.StoreID
+	revision   uint32 // the parent's wire.Revision, and zero before its Welcome
+	isWelcomed bool
+	isClosed   bool
+	quorumAge  time.Duration // as last reported
+	leaderName string        // as last reported
+	lastHeard  time.Duration
+	lastUsed   time.Duration
+	// sampledCallID, unless zero, is that of an open fetch that was sent at sampledAt, for a version that this broker had.
+	sampledCallID uint64
+	sampledAt     time.Duration
+	// dialVersion is this broker's version when it dialed.
+	dialVersion uint64
+}
+
+// linkKind says what a link carries.
+type linkKind int
+
+const (
+	parentLink linkKind = iota // announcements and small requests
+	bulkLink
+	leaderLink
+	standbyLink
+)
+
+// writeIntervals holds a relay's event.Endpoint.WriteIntervalRoundTrips. Packets, not bytes, saturate a member's network
+// first, and every relay writes to the leader. See journal/packet-rate.md.
+var writeIntervals = [...]int{parentLink: 1, bulkLink: 0, leaderLink: 8, standbyLink: 0}
+
+func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
+	endpoint, shouldSubscribe := d.config.Parents[parentIndex], kind == parentLink
+	if d.config.Role == role.TopRelay {
+		endpoint.WriteIntervalRoundTrips = writeIntervals[kind]
+	}
+	l := &Link{dialer: d, parentIndex: parentIndex, kind: kind, calls: map[uint64]pendingCall{}, policy: &kv.Policy{}}
+	l.lastUsed = d.loop.Now()
+	// An injected delay does not count as silence.
+	l.lastHeard = l.lastUsed + d.config.LinkDelay.Base + d.config.LinkDelay.Jitter
+	l.handler = transport.NewDelayedHandler(d.loop, d.config.LinkDelay, d.config.Random, l)
+	l.conn = d.loop.Dial(endpoint, l.handler)
+	if kind == leaderLink {
+		l.conn.LimitWriteInterval(time.Duration(max(d.config.MemberChildCount, 1)) * leaderWriteInterval)
+	}
+	since := kv.Token{Store: d.head.Store, Version: d.head.Version()}
+	l.dialVersion = since.Version
+	l.send(0, &wire.Hello{
+		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink, AnswersSurveys: shouldSubscribe,
+		HasRevision: true, IsStandby: kind == standbyLink, Since: since, Filter: d.config.FilterAnnouncements,
+	})
+	return l
+}
+
+func (l *Link) send(id uint64, message wire.Message) {
+	if frame, _ := l.codec.SendFrame(l.conn, l.frame, id, message); len(frame) <= maxScratchBytes {
+		l.frame = frame
+	}
+}
+
+// Call sends a request on l, which may be nil, and passes its reply to done.
+func Call[R any, Reply interface {
+	*R
+	wire.Message
+}](l *Link, request wire.Request, done func(Reply, error),
+) {
+	err := l.StartCall(request, func(messageType wire.Type, body []byte, err error) {
+		reply := Reply(new(R))
+		if err == nil {
+			err = l.ParseReply(messageType, body, reply)
+		}
+		done(reply, err)
+	})
+	if err != nil {
+		done(nil, err)
+	}
+}
+
+// ParseReply decodes the arguments of a ReplyHandler into reply.
+func (l *Link) ParseReply(messageType wire.Type, body []byte, reply wire.Message) error {
+	if messageType != reply.Type() || l.codec.Parse(body, reply) != nil {
+		return l.describeLoss(reply.Type() == wire.TypeCommitReply, wire.ErrMalformed)
+	}
+	return nil
+}
+
+// StartCall sends a request on l, which may be nil. If it returns an error, nothing was sent and handle is not called.
+func (l *Link) StartCall(request wire.Request, handle ReplyHandler) error {
+	switch {
+	case l == nil || l.isClosed:
+		return errNoParent
+	case len(l.calls) >= maxCallsPerLink || l.conn.QueuedBytes() > maxBacklogBytes:
+		return kv.Errorf(kv.CodeOverloaded, "the link to the parent has %d open requests and %d unsent bytes", len(l.calls), l.conn.QueuedBytes())
+	}
+	l.lastID++
+	l.calls[l.lastID] = pendingCall{isCommit: request.Type() == wire.TypeCommit, handle: handle}
+	l.send(l.lastID, request)
+	return nil
+}
+
+// HandleFrame implements event.Handler.
+func (l *Link) HandleFrame(frame []byte) {
+	l.lastHeard = l.loop.TurnTime()
+	messageType, id, body, err := wire.SplitFrame(frame)
+	if err == nil {
+		err = l.dispatch(messageType, id, body)
+	}
+	if err != nil {
+		l.HandleClose(err)
+	}
+}
+
+func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
+	var cause error
+	if messageType == wire.TypeError {
+		var reply wire.Error
+		if err := l.codec.Parse(body, &reply); err != nil {
+			return err
+		}
+		cause = &reply.Cause
+		if id == 0 {
+			return cause
+		}
+	}
+	switch {
+	case messageType == wire.TypeWelcome && !l.isWelcomed:
+		var welcome wire.Welcome
+		if err := l.codec.Parse(body, &welcome); err != nil {
+			return err
+		}
+		l.isWelcomed, l.store, l.quorumAge = true, welcome.Store, welcome.Head.QuorumAge
+		l.leaderName, l.revision = welcome.Head.Leader, welcome.Revision
+		l.observer.handleWelcome(l, &welcome)
+	case messageType == wire.TypeSurveyQuery:
+		if l.announcements != nil {
+			l.answerSurvey(func(report *wire.SurveyReport) {
+				if l.conn.QueuedBytes() <= server.MaxSurveyBacklogBytes {
+					l.send(id, report)
+				}
+			})
+		}
+	case messageType == wire.TypePolicy:
+		var message wire.PolicyDelta
+		if err := l.codec.Parse(body, &message); err != nil {
+			return err
+		}
+		l.policy = l.policy.ApplyDelta(message.GrantDelta)
+	case messageType == wire.TypeAnnounce && l.isWelcomed:
+		return l.handleAnnounce(body)
+	default:
+		pending, isKnown := l.calls[id]
+		if !isKnown {
+			return fmt.Errorf("frame of type %d answers unknown request %d", messageType, id)
+		}
+		delete(l.calls, id)
+		l.lastUsed = l.lastHeard
+		if id == l.sampledCallID {
+			l.sampledCallID = 0
+		}
+		if cause == nil && l.announcements != nil {
+			l.announcements.release()
+		}
+		pending.handle(messageType, body, cause)
+	}
+	return nil
+}
+
+func (l *Link) handleAnnounce(body []byte) error {
+	if err := l.codec.Parse(body, &l.announce); err != nil {
+		return err
+	}
+	hasLeaderChanged := l.announce.Head.Leader != l.leaderName
+	l.quorumAge, l.leaderName = l.announce.Head.QuorumAge, l.announce.Head.Leader
+	l.observer.handleAnnounce(l, &l.announce, hasLeaderChanged)
+	return nil
+}
+
+// HandleClose implements event.Handler.
+func (l *Link) HandleClose(err error) {
+	l.close(err)
+	l.observer.updateLinks()
+}
+
+// close fails the open calls. It does nothing on a nil or closed link.
+func (l *Link) close(reason error) {
+	if l == nil || l.isClosed {
+		return
+	}
+	l.isClosed = true
+	l.conn.Close()
+	l.handler.Stop()
+	l.observer.removeLink(l, reason)
+	for _, id := range slices.Sorted(maps.Keys(l.calls)) {
+		l.calls[id].handle(0, nil, l.describeLoss(l.calls[id].isCommit, reason))
+	}
+	l.calls = nil
+}
+
+// describeLoss returns the error of a request that was sent and will get no reply.
+func (l *Link) describeLoss(isCommit bool, reason error) error {
+	code := kv.CodeUnavailable
+	if isCommit {
+		code = kv.CodeOutcomeUnknown
+	}
+	return kv.Errorf(code, "lost the connection to parent %s: %v", l.GetParentName(), reason)
+}
+
+// Policy returns the policy of the peer's last reported head.
+func (l *Link) Policy() *kv.Policy { return l.policy }
+
+// Store returns the peer's store.
+func (l *Link) Store() kv.StoreID { return l.store }
+
+// IsToRelay reports whether the peer is a relay.
+func (l *Link) IsToRelay() bool { return l.config.Parents[l.parentIndex].IsRelay }
+
+// IsClosed reports whether the link has closed.
+func (l *Link) IsClosed() bool { return l.isClosed }
+
+// HasRevisionZero reports whether l, which may be nil, must carry only messages of wire.Revision 0.
+func (l *Link) HasRevisionZero() bool { return l != nil && l.revision == 0 }
+
+// GetLastCallID returns the ID of the call that was started last.
+func (l *Link) GetLastCallID() uint64 { return l.lastID }
+
+// WithdrawCall sends a wire.Withdraw for the call with id.
+func (l *Link) WithdrawCall(id uint64) { l.send(id, &wire.Withdraw{}) }
+
+// SampleFetch makes a role.TopRelay time the last call, unless it times another. That must be a fetch for a version that this broker has.
+func (l *Link) SampleFetch() {
+	if l.config.Role == role.TopRelay && l.sampledCallID == 0 {
+		l.sampledCallID, l.sampledAt = l.lastID, l.loop.Now()
+	}
+}
+
+// GetParentName returns the name of the peer.
+func (l *Link) GetParentName() string { return l.config.Parents[l.parentIndex].Name }
+
+// hasOverdueFetch detects a connection that carries heartbeats and little else. The send window keeps a working one's fetches far below suspectSilence.
+func (l *Link) hasOverdueFetch() bool {
+	delay := &l.config.LinkDelay
+	return l.sampledCallID != 0 && l.loop.Now()-l.sampledAt >= suspectSilence+delay.Base+delay.Jitter
+}
+
+// linkHealth orders links from best to worst.
+type linkHealth int
+
+const (
+	healthy linkHealth = iota
+	lagging
+	withoutQuorum
+	silent
+	absent
+)
+
+func (l *Link) getHealth() linkHealth {
+	switch {
+	case l == nil:
+		return absent
+	case l.measureSilence() >= suspectSilence:
+		return silent
+	case l.quorumAge > MaxQuorumAge:
+		return withoutQuorum
+	case l.quorumAge > laggingQuorumAge && l.config.Role == role.TopRelay:
+		return lagging
+	default:
+		return healthy
+	}
+}
+
+func (l *Link) measureSilence() time.Duration {
+	return l.loop.Now() - l.lastHeard - l.config.LinkDelay.Jitter
+}

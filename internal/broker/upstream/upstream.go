@@ -1,0 +1,236 @@
+// Package upstream holds a broker's links: to the parent that it chooses, to the leader, and to the
+// alternatives on which it hedges late requests. It knows no cache and no client.
+package upstream
+
+import (
+	"cmp"
+	"errors"
+	"log/slog"
+	"math/rand/v2"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Config holds the fields of broker.Config that have the same names.
+type Config struct {
+	Parents                  []event.Endpoint
+	Role                     role.Role
+	MemberChildCount         int
+	AnnounceDelay, LinkDelay transport.Delay
+	FilterAnnouncements      bool
+	Random                   *rand.Rand
+	Logger                   *slog.Logger
+}
+
+// Callbacks receives what the parent sends without a request.
+type Callbacks struct {
+	// AdoptParent is called when a link has become the parent. isFaster is set if it was dialed for its latency.
+	AdoptParent func(welcome *wire.Welcome, policy *kv.Policy, isFaster bool)
+	// ApplyAnnouncement must not retain announce.
+	ApplyAnnouncement func(announce *wire.Announce, policy *kv.Policy)
+	// SetCommitsPaused reports whether an electionPause is in effect.
+	SetCommitsPaused func(isPaused bool)
+	AnswerSurvey     func(send func(*wire.SurveyReport))
+}
+
+// LinkCounters holds totals since the broker started.
+type LinkCounters struct {
+	// Hedges counts the requests that were repeated on a standby link, and WonHedges those that it answered first.
+	Hedges, WonHedges uint64
+	// SlowParentMoves counts the ParentConnections that replaced a slower parent.
+	ParentConnections, SlowParentMoves uint64
+	// ParentChanges divides ParentConnections by ParentChangeReason.
+	ParentChanges [parentChangeReasonCount]uint64
+}
+
+// ParentChangeReason is why a broker adopted a parent.
+type ParentChangeReason uint8
+
+const (
+	reasonStart ParentChangeReason = iota
+	reasonDisconnected
+	reasonSilent
+	reasonNoQuorum
+	reasonSlow
+	reasonParentIsLeader
+	reasonPreferred
+	reasonStoreChanged
+	reasonReconfigured
+	parentChangeReasonCount
+)
+
+func (r ParentChangeReason) String() string {
+	return [parentChangeReasonCount]string{
+		"start", "disconnected", "silent", "no_quorum", "slow", "parent_is_leader", "preferred", "store_changed", "reconfigured",
+	}[r]
+}
+
+// classifyParentLoss takes the error with which the link to the parent closed.
+func classifyParentLoss(err error) ParentChangeReason {
+	switch {
+	case errors.Is(err, errSilent):
+		return reasonSilent
+	case errors.Is(err, errReconfigured):
+		return reasonReconfigured
+	default:
+		return reasonDisconnected
+	}
+}
+
+// Upstream chooses the broker's parent.
+//
+// It dials a candidate when the parent is unhealthy, is slower than an alternative, or is not
+// the preferred one, and switches only if the candidate turns out better. A broker
+// therefore keeps serving eventual reads while no parent has a majority.
+type Upstream struct {
+	// A fetch for a newer version takes longer than another, so each has its own Hedger.
+	FetchHedger, PullHedger, CommitHedger *Hedger
+	Burst                                 BurstDetector
+
+	*dialer
+	callbacks     Callbacks
+	background    *event.BackgroundQueue
+	standbys      *standbySet
+	announcements announcementQueue
+	counters      LinkCounters
+
+	// parent carries announcements and small requests, and bulk carries nodes and
+	// large commits to the same server. Each may be nil.
+	parent, bulk *Link
+	candidates   []*Link // oldest first
+	// faster is the last element of candidates that was dialed for its latency.
+	faster *Link
+	// leader carries small commits if the parent is a follower. It is dialed no sooner than nextLeaderDial.
+	leader         *Link
+	nextLeaderDial time.Duration
+	// rootless is a link to a server without a root, kept for Status while there is no parent.
+	rootless *Link
+
+	// dialCount counts the candidates since the parent was last healthy.
+	dialCount    int
+	nextDialTime time.Duration
+	// nextRebalance is when to dial the preferred parent, if the parent is another.
+	nextRebalance time.Duration
+	// rebalanceCount counts those dials since the parent changed.
+	rebalanceCount int
+	// returnBackoff delays them after a move to a faster parent.
+	returnBackoff flow.Backoff
+	lastHealthy   time.Duration
+	// lastLeaderName is the last leader that a parent named, and formerLeaderName the one before.
+	lastLeaderName, formerLeaderName string
+
+	timer         event.Timer
+	electionPause electionPause
+	lossReason    ParentChangeReason // of the last parent
+}
+
+// New returns an Upstream without links. head is the broker's, and background paces the input of the bulk link.
+func New(loop event.Loop, config Config, head *server.Head, background *event.BackgroundQueue, callbacks Callbacks) *Upstream {
+	u := &Upstream{callbacks: callbacks, background: background}
+	u.dialer = &dialer{loop: loop, config: config, head: head, observer: u, answerSurvey: callbacks.AnswerSurvey}
+	u.timer = loop.NewTimer(u.updateLinks)
+	u.announcements.init(loop, callbacks.ApplyAnnouncement)
+	u.standbys = newStandbySet(u.dialer, u.Parent, u.dialFasterParent)
+	u.FetchHedger = newHedger(u.standbys, &u.Burst, &u.counters)
+	u.FetchHedger.skipsBursts = true
+	u.PullHedger = newHedger(u.standbys, &u.Burst, &u.counters)
+	u.PullHedger.getPreferredLink = func() *Link {
+		if u.config.Role != role.TopRelay {
+			return nil
+		}
+		return u.GetLeaderLink() // The leader has the version of every commit that it has answered.
+	}
+	u.CommitHedger = newHedger(u.standbys, &u.Burst, &u.counters)
+	return u
+}
+
+// Start connects to a parent.
+func (u *Upstream) Start() { u.updateLinks() }
+
+// Parent returns the link to the parent, or nil.
+func (u *Upstream) Parent() *Link { return u.parent }
+
+// GetStatusLink may return nil. Without a parent it returns a server that has no root, since that is when an operator most needs a status.
+func (u *Upstream) GetStatusLink() *Link { return cmp.Or(u.parent, u.rootless) }
+
+// GetBulkLink returns the link for bulk transfers, or nil without a parent.
+func (u *Upstream) GetBulkLink() *Link {
+	if u.bulk == nil && u.parent != nil {
+		u.bulk = u.dial(u.parent.parentIndex, bulkLink)
+		if paced, isPaced := u.bulk.conn.(event.PacedConn); isPaced {
+			paced.PaceLargeInput(u.background)
+		}
+	}
+	return u.bulk
+}
+
+// GetLeaderLink returns the link to the leader if it works. Otherwise it returns nil, and may dial.
+func (u *Upstream) GetLeaderLink() *Link {
+	parent := u.parent
+	if u.leader != nil && u.leader.isWelcomed && u.leader.getHealth() <= lagging {
+		return u.leader
+	}
+	if u.leader == nil && parent != nil && parent.leaderName != "" && parent.leaderName != parent.GetParentName() &&
+		u.loop.Now() >= u.nextLeaderDial {
+		u.nextLeaderDial = u.loop.Now() + dialTimeout
+		isLeader := func(endpoint event.Endpoint) bool { return endpoint.Name == parent.leaderName }
+		if index := slices.IndexFunc(u.config.Parents, isLeader); index >= 0 {
+			u.leader = u.dial(index, leaderLink)
+		}
+	}
+	return nil
+}
+
+// GetQuorumAge returns the time since this branch of the tree had contact with a majority.
+func (u *Upstream) GetQuorumAge() time.Duration {
+	if u.parent.getHealth() <= withoutQuorum {
+		return u.parent.quorumAge
+	}
+	return u.loop.Now() - u.lastHealthy
+}
+
+// GetCounters returns a copy of the counters.
+func (u *Upstream) GetCounters() LinkCounters { return u.counters }
+
+// ObserveCommit takes the version that a commit has returned, for which the probes of members then ask.
+func (u *Upstream) ObserveCommit(version uint64) {
+	u.standbys.newestVersion = max(u.standbys.newestVersion, version)
+}
+
+// Reconfigure adopts config, and keeps the links to the parents that it still lists.
+func (u *Upstream) Reconfigure(config Config) {
+	u.CloseLinksExcept(config.Parents)
+	if !slices.Equal(config.Parents, u.config.Parents) {
+		u.standbys.reset(len(config.Parents), errReconfigured)
+	}
+	for _, l := range u.listLinks() {
+		l.parentIndex = slices.Index(config.Parents, u.config.Parents[l.parentIndex])
+	}
+	u.config = config
+	u.dialCount, u.nextDialTime, u.nextRebalance = 0, 0, 0
+	u.updateLinks()
+}
+
+func (u *Upstream) listLinks() []*Link {
+	return slices.DeleteFunc(append([]*Link{u.parent, u.bulk, u.leader, u.rootless}, u.candidates...), func(l *Link) bool { return l == nil })
+}
+
+// CloseLinksExcept closes the links to other endpoints. The callbacks of their calls can open links, so it repeats.
+func (u *Upstream) CloseLinksExcept(endpoints []event.Endpoint) {
+	for {
+		links := u.listLinks()
+		index := slices.IndexFunc(links, func(l *Link) bool { return !slices.Contains(endpoints, u.config.Parents[l.parentIndex]) })
+		if index < 0 {
+			return
+		}
+		links[index].close(errReconfigured)
+	}
+}

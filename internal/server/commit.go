@@ -1,0 +1,83 @@
+package server
+
+import (
+	"encoding/binary"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// committer validates and authorizes commits at the first server, and passes them to the backend.
+type committer struct {
+	head   *Head
+	access *authorizer
+	broker BrokerBackend // nil on a member
+	// forward calls Backend.Commit, and answers the request.
+	forward func(*Request, *wire.Commit)
+	codec   wire.Codec
+}
+
+func newCommitter(head *Head, access *authorizer, broker BrokerBackend, commit func(*wire.Commit, func(*wire.CommitReply, error)) func()) *committer {
+	return &committer{head: head, access: access, broker: broker, forward: func(r *Request, message *wire.Commit) {
+		r.enterStage(stageBackend)
+		r.retain()
+		r.withdraw = commit(message, r.finishCommit)
+	}}
+}
+
+func (c *committer) serveCommit(r *Request, message *wire.Commit) {
+	if r.connection.isBroker() || c.admitCommit(r, message) {
+		c.submitCommit(r, message)
+	}
+}
+
+// serveRestrictedCommit appends the user to the body. From then on only the state machine may refuse the commit.
+func (c *committer) serveRestrictedCommit(r *Request, message *wire.Commit) {
+	var body wire.CommitBody
+	// The keys alias message.Body, which outlives body.
+	if !c.admitCommit(r, message) || !r.proceed(c.codec.ParseImmutable(message.Body, &body)) {
+		return
+	}
+	c.access.authorize(r, func(access kv.Access) error { return access.CheckTxn(&body.Txn) }, func() {
+		r.check, message.BodySuffix = nil, binary.AppendUvarint(nil, uint64(r.connection.account.user))
+		r.minVersion = r.connection.account.access.FindTxnStartVersion(&body.Txn)
+		if c.broker == nil {
+			// A member proposes Body without encoding the message again.
+			message.Body = append(message.Body, message.BodySuffix...)
+		}
+		c.submitCommit(r, message)
+	})
+}
+
+// admitCommit runs at the first server. It answers a commit that is invalid or whose index is too old, which keeps it out of the log.
+func (c *committer) admitCommit(r *Request, message *wire.Commit) bool {
+	recentIndex, err := wire.ValidateCommit(message.Body)
+	if r.proceed(err) && message.MaxIndexAge != 0 && c.head.logIndex-min(recentIndex, c.head.logIndex) > message.MaxIndexAge {
+		r.reply(&wire.CommitReply{Result: kv.CodeOutcomeUnknown, LogIndex: c.head.logIndex})
+	}
+	return !r.isFinished
+}
+
+func (c *committer) submitCommit(r *Request, message *wire.Commit) {
+	if c.broker == nil {
+		c.forward(r, message)
+	} else {
+		c.broker.PaceCommit(r, message, c.forward)
+	}
+}
+
+func (r *Request) finishCommit(reply *wire.CommitReply, err error) {
+	r.withdraw = nil
+	r.Release()
+	if r.proceed(err) && r.proceed(r.checkCommitReply(reply)) {
+		r.reply(reply)
+	}
+}
+
+// checkCommitReply withholds an outcome that was recorded for the commit's ID before the grants of a restricted user started.
+func (r *Request) checkCommitReply(reply *wire.CommitReply) error {
+	if reply.Version >= r.minVersion || reply.Result == kv.CodeOutcomeUnknown {
+		return nil
+	}
+	return kv.Errorf(kv.CodeOutcomeUnknown, "the commit's ID has an outcome from before the user's grant, which starts at version %d", r.minVersion)
+}
