@@ -234,11 +234,11 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		}
 		delete(l.calls, id)
 		l.lastUsed = l.lastHeard
-		if id == l.sampledCallID {
-			l.sampledCallID = 0
-		}
 		if cause == nil && l.announcements != nil {
 			l.announcements.release()
+		}
+		if id == l.sampledCallID {
+			l.sampledCallID = 0
 		}
 		pending.handle(messageType, body, cause)
 	}
