@@ -31,7 +31,8 @@ leader route for the slower of two. A reader under another member waits for two 
 
 ## Choice
 
-Straight to the leader, which has the faster commit in all seven runs. `--commits-via-parent` remains for a leader that is short of
-network capacity.
+Straight to the leader, which has the faster commit in all seven runs. `--commits-via-parent` remained for a leader that is short of
+network capacity, until release 0.4.0: e61866b is the last commit with it. It lowered the leader's packets and, in one run of 30 s, its output.
+But the second comparison gave it a handoff p99 of 120 to 165 ms against 56 to 78 unless copies were sent too, and 0.4.0 has no copies.
 
 Bursts now take the parent route by default: see [batch-copies.md](batch-copies.md). [packet-rate.md](packet-rate.md#the-second-comparison) compares the routes again.

@@ -8,7 +8,7 @@ a path below it, so brokers fetched inner nodes again for keys that had not chan
 
 ## Options
 
-[architecture.md](../docs/architecture.md#reads) has the design, and `internal/server/entryread.go` the code.
+[architecture.md](../docs/architecture.md#reads) has the design, and `internal/server/read.go` and `internal/broker/fetch` the code.
 
 | Option | Mechanism | Broker flag |
 |---|---|---|
@@ -51,7 +51,7 @@ every other change since the baseline, so its CPU gain is mostly [the event loop
   no latency or CPU time beyond the ranges: most requests with several
   keys still miss one, and one miss costs the whole round trip. That explanation was not tested. It also turns off the announcement
   filter, because the parent does not know the keys that were read ahead. It should pay where ranks read consecutive keys one
-  request at a time over a slow link, which was not measured.
+  request at a time over a slow link, which was not measured. Release 0.4.0 deleted it, since no measured workload gained: e61866b is the last commit with `--read-ahead`.
 
 ## A mistake: volatility in versions
 

@@ -85,7 +85,8 @@ func (f *forwarder) attachExpiry(status []byte) (_ []byte, err error) {
 	if err := json.Unmarshal(status, &fields); err != nil || fields == nil {
 		return nil, wire.ErrMalformed
 	}
-	if fields["broker_credentials"], err = json.Marshal(f.getExpiry()); err != nil {
+	fields["broker_credentials"], err = json.Marshal(f.getExpiry())
+	if err != nil {
 		return nil, err
 	}
 	return json.Marshal(fields)

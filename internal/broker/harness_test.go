@@ -293,7 +293,8 @@ func (m *scriptedMember) Renew(message *wire.Renew, done func(*wire.RenewReply, 
 }
 
 func (m *scriptedMember) Watch(message *wire.Watch, done func(*wire.WatchReply, error)) {
-	if m.watchCount++; message.Since < m.oldestVersion {
+	m.watchCount++
+	if message.Since < m.oldestVersion {
 		done(nil, kv.ErrSnapshotExpired)
 		return
 	}

@@ -25,7 +25,8 @@ func newRelayFixture(t *testing.T) *relayFixture {
 	names := []string{"follower0", "leader", "follower1", "follower2"}
 	for _, name := range names {
 		member := f.startMember(name, 1)
-		if member.leaderName = "leader"; name == "leader" {
+		member.leaderName = "leader"
+		if name == "leader" {
 			f.leader = member
 		} else {
 			f.followers = append(f.followers, member)

@@ -132,7 +132,8 @@ func (m *modelWatcher) handleReply(t *testing.T, member *scriptedMember) {
 		t.Fatalf("watch after version %d returned version %d and error %v", m.request.Since, reply.Version, err)
 	}
 	for _, entry := range reply.Entries {
-		if m.state[string(entry.Key)] = entry.Item.Version; !entry.Item.Exists() {
+		m.state[string(entry.Key)] = entry.Item.Version
+		if !entry.Item.Exists() {
 			delete(m.state, string(entry.Key))
 		}
 	}

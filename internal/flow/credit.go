@@ -40,7 +40,7 @@ func (c *Credit) ObserveCommit(latency, now time.Duration) {
 	case !c.isUsed:
 		c.usualLatency.Observe(latency, now)
 	case latency <= AddMargin(c.usualLatency.value), !c.hasCatchUp && latency <= stagedLatencyFactor*c.usualLatency.value:
-		// A stream that is stalled does not show that the network has room.
+		// A stream that is stalled does not show that the network has spare bandwidth.
 		if c.isExhausted && c.sentBytes >= step/2 {
 			c.extraBytes = min(c.extraBytes+step/2, MaxCreditBytes-minCreditBytes)
 		}

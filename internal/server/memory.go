@@ -77,8 +77,8 @@ func (m *memoryLedger) checkMemory(holder *share, messageType wire.Type, addedBy
 // CountRequestBytes returns the memory that counts against budget.Limits.RequestBytes.
 func (s *Server) CountRequestBytes() int { return s.memory.countBytes() }
 
-// DropReadScratch releases the items of the last lookup and of the last large reply.
-func (s *Server) DropReadScratch() { s.reads.lookup, s.sender.sharedItems = Lookup{}, sharedItems{} }
+// DropReadScratch releases the items of the last lookup and of the last large reply. A read in progress keeps its Lookup.
+func (s *Server) DropReadScratch() { s.reads.lookup, s.sender.sharedItems = new(Lookup), sharedItems{} }
 
 func (r *Request) addCost(addedBytes int) {
 	r.cost += addedBytes

@@ -84,7 +84,7 @@ type pointReader struct {
 	// The remaining fields are scratch space.
 	codec    wire.Codec
 	received [1]receivedRead
-	lookup   Lookup
+	lookup   *Lookup
 }
 
 // receivedRead is a read that is not admitted.

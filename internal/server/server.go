@@ -121,6 +121,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.reads = &pointReader{
 		loop: loop, head: head, path: cmp.Or(options.ReadPath, ReadPathEntries), source: backend, broker: broker, requests: s.requests,
 		access: s.access, confirmer: s.confirmer, waiters: s.Waiters, wideReads: s.WideReads, trees: s.trees, background: s.Background,
+		lookup: new(Lookup),
 	}
 	s.reads.batch.init(loop, s.reads.answerReads)
 	s.keyWaits = &keyWaitTable{loop: loop, head: head, memory: s.memory, reads: s.reads, waitForKey: backend.WaitForKey, byKey: map[string]*keyWait{}}

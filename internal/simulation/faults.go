@@ -144,7 +144,8 @@ func (f *faultInjector) stopMember() func() {
 	}
 	m.loop.Post(func() {
 		replica.Stop(func() {
-			if m.kill(false); isHealed {
+			m.kill(false)
+			if isHealed {
 				m.start()
 			}
 		})
@@ -247,7 +248,8 @@ func (f *faultInjector) deposeLeader() func() {
 	f.load.probingEnd = f.world.Now() + 600*time.Millisecond
 	var paths []direction
 	for _, m := range f.members {
-		if paths = append(paths, direction{leader.name, m.name}, direction{m.name, leader.name}); m.process != nil {
+		paths = append(paths, direction{leader.name, m.name}, direction{m.name, leader.name})
+		if m.process != nil {
 			m.process.ResetConnections(leader.name)
 		}
 	}

@@ -224,7 +224,7 @@ const minReservedElements = 64
 // elementOverheadBytes covers the lengths and numbers of a typical key, condition or operation.
 const elementOverheadBytes = 12
 
-// reserveElements makes room to encode many values, each of about measure's size.
+// reserveElements grows the buffer for many values, each of about measure's size.
 func reserveElements[T any](c *Codec, values []T, measure func(*T) int) {
 	if c.isDecoding || len(values) < minReservedElements || c.sink != nil {
 		return

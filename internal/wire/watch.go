@@ -45,7 +45,7 @@ func (m *Watch) Code(c *Codec) {
 
 // WatchReply is a page of the changes that lead from the target's state at Watch.Since to its
 // state at Version. A zero Item is a deletion, possibly of a key that was absent at Since.
-// Changes and progress share this one reply, so progress cannot overtake a change.
+// Changes and progress share this one reply, so progress cannot arrive before a change.
 type WatchReply struct {
 	ListReply
 	// IsContinuous means that the changes also lead there from every version in between. A comparison

@@ -57,12 +57,14 @@ type Reader struct {
 	narrowKeyCount int
 	marks          versionMarks
 	freeReads      server.FreeList[entryRead]
-	lookup         server.Lookup
+	lookup         *server.Lookup
 }
 
 // NewReader returns a Reader on which ConfigureReads must be called first.
 func NewReader(entries *Entries, waiters *server.WaiterTable, wideReads *server.WideReadQueue) *Reader {
-	return &Reader{loop: entries.loop, head: entries.head, entries: entries, waiters: waiters, wideReads: wideReads, counters: entries.counters}
+	return &Reader{
+		loop: entries.loop, head: entries.head, entries: entries, waiters: waiters, wideReads: wideReads, counters: entries.counters, lookup: new(server.Lookup),
+	}
 }
 
 // ConfigureReads keeps the reads in flight and the queued ones. policy is that of the broker's commit window.
@@ -73,7 +75,7 @@ func (m *Reader) ConfigureReads(pendingBytes int, isPaced bool, policy flow.Wind
 }
 
 // DropScratch releases the items of the last lookup.
-func (m *Reader) DropScratch() { m.lookup = server.Lookup{} }
+func (m *Reader) DropScratch() { m.lookup = new(server.Lookup) }
 
 // ReadKeys implements server.BrokerBackend.
 func (m *Reader) ReadKeys(r *server.Request, keys [][]byte, items []kv.Item, missing []int, done func(*wire.ReadReply)) {
@@ -126,7 +128,7 @@ func (m *Reader) allocateRead() *entryRead {
 	return e
 }
 
-// finish answers the read, and recycles it. Only a segment can still have a reference then.
+// finish answers the read, and recycles it. A segment is not recycled, because its second queue may still refer to it.
 func (e *entryRead) finish(reply *wire.ReadReply) {
 	e.done(reply)
 	if e.segment == 0 && len(e.keys) <= maxFreeKeyCount {
