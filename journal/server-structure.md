@@ -34,7 +34,15 @@ changes) were hashed before and after the split. 19 differed.
   caches of 16 KiB shrink by that charge. The sample also ended before the held announcements, not after them, which was restored.
 - With that, and without the shrinking of the node cache on either side, all 200 histories are identical. They took 238.0 and 238.5 million allocations.
 
-Nothing was timed. `TestPointReadsDoNotAllocate` checks that a hit and a miss allocate nothing.
+`TestPointReadsDoNotAllocate` checks that a hit and a miss allocate nothing. Nothing was timed. Cachegrind counted the instructions of
+200,000 iterations, the test's own work included, with batches of one read:
+
+| Instructions for each iteration | Before | After |
+|---|---|---|
+| A hit (`BenchmarkRequest`) | 1,927 | 1,973 |
+| A miss and a hit in a whole broker (that test) | 12,031 | 12,426 |
+
+Removing the two flags from the fault plans shifted their random draws, and the fixed seeds lost three kinds of fault. The draws stay.
 
 ## What it cost
 

@@ -3,6 +3,7 @@ package faults
 import (
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"time"
 
@@ -186,6 +187,7 @@ func drawBrokerArguments(random *rand.Rand) []string {
 	for _, choices := range [][]string{
 		{"--read-path=audit", "--read-path=tree"},
 		{"--filter-announcements=false"},
+		{""}, {""}, // These two draws keep the plans of the fixed and recorded seeds unchanged.
 		{"--cache-bytes=65536", "--cache-bytes=1048576"},
 		{"--announce-delay=20ms+20ms", "--announce-delay=200ms"},
 		{"--link-delay=1ms+2ms", "--link-delay=10ms+10ms"},
@@ -194,7 +196,7 @@ func drawBrokerArguments(random *rand.Rand) []string {
 			arguments = append(arguments, drawElement(random, choices))
 		}
 	}
-	return arguments
+	return slices.DeleteFunc(arguments, func(argument string) bool { return argument == "" })
 }
 
 func drawSequence(random *rand.Rand, kinds []Kind, targets []Target) []Fault {
