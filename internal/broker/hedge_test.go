@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -24,13 +25,14 @@ func newRelayFixture(t *testing.T) *relayFixture {
 	names := []string{"follower0", "leader", "follower1", "follower2"}
 	for _, name := range names {
 		member := f.startMember(name, 1)
-		if member.leaderName = "leader"; name == "leader" {
+		member.leaderName = "leader"
+		if name == "leader" {
 			f.leader = member
 		} else {
 			f.followers = append(f.followers, member)
 		}
 	}
-	f.relay = f.startBroker("relay", broker.Config{AvoidLeader: true}, names...)
+	f.relay = f.startBroker("relay", broker.Config{Role: role.TopRelay}, names...)
 	f.startBroker("leaf", broker.Config{}, "relay")
 	f.client = f.connect("leaf")
 	f.client.send(makeCommit(0))

@@ -6,7 +6,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/broker/upstream"
 )
 
 func TestParentChangesAreCountedByReason(t *testing.T) {
@@ -22,7 +23,7 @@ func TestParentChangesAreCountedByReason(t *testing.T) {
 		actual := map[string]uint64{}
 		for index, count := range leaf.GetStats().ParentChanges {
 			if count > 0 {
-				actual[broker.ParentChangeReason(index).String()] = count
+				actual[upstream.ParentChangeReason(index).String()] = count
 			}
 		}
 		if !maps.Equal(actual, expected) {
@@ -45,7 +46,7 @@ func TestParentChangesAreCountedByReason(t *testing.T) {
 func TestOpenFetchesContinueOnTheNewParent(t *testing.T) {
 	w := newTestWorld(t)
 	preferred, fallback := w.startMember("preferred", 1), w.startMember("fallback", 1)
-	w.startBroker("relay", broker.Config{IsRelay: true, Server: server.Options{HasSendWindows: true}}, "preferred", "fallback")
+	w.startBroker("relay", broker.Config{Role: role.TopRelay}, "preferred", "fallback")
 	writeWideKeys(w, fallback, 1000)
 	keys, c := writeWideKeys(w, preferred, 1000), w.connect("relay")
 	preferred.process.SetPaused(true)

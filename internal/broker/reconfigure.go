@@ -2,73 +2,73 @@ package broker
 
 import (
 	"cmp"
-	"errors"
 	"log/slog"
-	"slices"
+	"time"
 
+	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/broker/upstream"
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/cache"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/fingerprint"
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/server"
 )
 
-var errReconfigured = errors.New("the cluster file changed")
-
 func (c *Config) resolveDefaults() {
 	c.Server.Logger = cmp.Or(c.Server.Logger, slog.Default())
-	c.FilterAnnouncements = c.FilterAnnouncements && !c.IsRelay && !c.ReadAhead
-	if c.IsRelay {
-		c.CacheBytes = cmp.Or(c.CacheBytes, relayCacheBytes)
-	} else {
-		c.isCacheElastic, c.CacheBytes = c.CacheBytes == 0, cmp.Or(c.CacheBytes, leafCacheBytes)
+	c.FilterAnnouncements = c.FilterAnnouncements && !c.Role.IsRelay()
+	c.isCacheElastic = !c.Role.IsRelay() && c.CacheBytes == 0
+	c.CacheBytes = cmp.Or(c.CacheBytes, budget.BrokerLimits(c.Role.IsRelay()).CacheBytes)
+	if !c.Role.IsRelay() {
 		c.Server.PendingBytes = cmp.Or(c.Server.PendingBytes, leafPendingBytes)
-		c.Server.RetainedBytes = cmp.Or(c.Server.RetainedBytes, leafRetainedBytes)
 	}
-	c.Server.HasPartialChanges, c.Server.HasSendWindows = c.FilterAnnouncements, c.AvoidLeader
+	c.Server.HasPartialChanges = c.FilterAnnouncements
+}
+
+func (c *Config) buildUpstreamConfig() upstream.Config {
+	return upstream.Config{
+		Parents: c.Parents, Role: c.Role, MemberChildCount: c.MemberChildCount, AnnounceDelay: c.AnnounceDelay, LinkDelay: c.LinkDelay,
+		FilterAnnouncements: c.FilterAnnouncements, Random: c.Random, Logger: c.Server.Logger,
+	}
+}
+
+var (
+	// The least windows of 64 relays together are about 15 ms of the leader's output at 200 MB/s.
+	relayWindowPolicy = flow.WindowPolicy{MinLimit: 32, Interval: 5 * time.Second}
+	// The least windows of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md.
+	leafWindowPolicy = flow.WindowPolicy{MinLimit: 24, Interval: 100 * time.Millisecond, CountsBursts: true}
+)
+
+// configureWindows applies the broker's role. Requests in flight and queued ones stay.
+func (b *Broker) configureWindows() {
+	policy, isTopRelay := leafWindowPolicy, b.config.Role == role.TopRelay
+	if isTopRelay {
+		policy = relayWindowPolicy
+	}
+	policy.MinLimit = cmp.Or(b.config.MinCommitWindow, policy.MinLimit)
+	commits := &b.backend.commitTable
+	commits.isPaced = isTopRelay || b.config.Role == role.TopLeaf
+	commits.window.SetPolicy(policy)
+	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), isTopRelay, policy)
 }
 
 // Reconfigure moves the broker to another position in the tree, and keeps its clients and its version.
-// config may differ from the previous one only in what the cluster file determines, and its YieldBuffers is ignored. It runs on the loop.
+// config may differ from the previous one only in what the cluster file determines, and its Server.Memory is ignored. It runs on the loop.
 func (b *Broker) Reconfigure(config Config) {
-	config.YieldBuffers = b.config.YieldBuffers
 	config.resolveDefaults()
-	hasNewRole := config.IsRelay != b.config.IsRelay || config.AvoidLeader != b.config.AvoidLeader ||
-		config.FilterAnnouncements != b.config.FilterAnnouncements || config.Server.HasLeafWindow != b.config.Server.HasLeafWindow
+	hasNewRole := config.Role != b.config.Role || config.FilterAnnouncements != b.config.FilterAnnouncements
+	b.config = config
 	if hasNewRole {
 		// A subscription's filter is fixed by its Hello.
-		b.upstream.closeLinksExcept(nil)
+		b.upstream.CloseLinksExcept(nil)
+		b.memory.SetLimits(budget.BrokerLimits(config.Role.IsRelay()))
 		b.server.Reconfigure(config.Server)
 		// The snapshots' views refer to b.nodes.
 		nodes, entries := config.newCaches()
-		*b.nodes, b.entries = *nodes, entries
-		b.entries.Reset(fingerprint.Hasher(b.server.Store()))
+		*b.nodes = *nodes
+		b.backend.SetCache(entries)
+		b.configureWindows()
 	}
-	b.upstream.closeLinksExcept(config.Parents)
-	if !slices.Equal(config.Parents, b.config.Parents) {
-		b.standbys.reset(len(config.Parents), errReconfigured)
-	}
-	for _, l := range b.upstream.listLinks() {
-		l.parentIndex = slices.Index(config.Parents, b.config.Parents[l.parentIndex])
-	}
-	b.config = config
-	b.upstream.dialCount, b.upstream.nextDialTime, b.upstream.nextRebalance = 0, 0, 0
-	b.upstream.updateLinks()
-}
-
-func (u *upstream) listLinks() []*link {
-	return slices.DeleteFunc(append([]*link{u.parent, u.bulk, u.leader, u.rootless}, u.candidates...), func(l *link) bool { return l == nil })
-}
-
-// closeLinksExcept closes the links to other endpoints. The callbacks of their calls can open links, so it repeats.
-func (u *upstream) closeLinksExcept(endpoints []event.Endpoint) {
-	for {
-		links := u.listLinks()
-		index := slices.IndexFunc(links, func(l *link) bool { return !slices.Contains(endpoints, u.broker.config.Parents[l.parentIndex]) })
-		if index < 0 {
-			return
-		}
-		links[index].close(errReconfigured)
-	}
+	b.upstream.Reconfigure(config.buildUpstreamConfig())
 }
 
 // newCaches gives nodes half of CacheBytes. Where point reads use only
@@ -79,7 +79,7 @@ func (c *Config) newCaches() (*cache.Nodes, *cache.Entries) {
 	if c.Server.ReadPath != server.ReadPathTree && c.Server.ReadPath != server.ReadPathAudit {
 		nodeBytes = min(nodeBytes, max(c.CacheBytes/4, minNodeCacheBytes))
 		if c.isCacheElastic {
-			spareBytes = leafSpareBytes
+			spareBytes = budget.BrokerLimits(c.Role.IsRelay()).SpareCacheBytes
 		}
 	}
 	return cache.NewNodes(nodeBytes), cache.NewEntries(c.CacheBytes-nodeBytes, spareBytes)

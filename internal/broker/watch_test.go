@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/wire"
@@ -15,7 +16,7 @@ import (
 
 func (w *testWorld) startChain(leafOptions server.Options) (*scriptedMember, *testClient) {
 	member := w.startMember("member", 1)
-	w.startBroker("relay", broker.Config{IsRelay: true}, "member")
+	w.startBroker("relay", broker.Config{Role: role.Relay}, "member")
 	w.startBroker("leaf", broker.Config{Server: leafOptions}, "relay")
 	return member, w.connect("leaf")
 }
@@ -131,7 +132,8 @@ func (m *modelWatcher) handleReply(t *testing.T, member *scriptedMember) {
 		t.Fatalf("watch after version %d returned version %d and error %v", m.request.Since, reply.Version, err)
 	}
 	for _, entry := range reply.Entries {
-		if m.state[string(entry.Key)] = entry.Item.Version; !entry.Item.Exists() {
+		m.state[string(entry.Key)] = entry.Item.Version
+		if !entry.Item.Exists() {
 			delete(m.state, string(entry.Key))
 		}
 	}

@@ -6,6 +6,8 @@ import (
 	"os"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/broker/survey"
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/event"
 )
@@ -17,11 +19,8 @@ func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.
 		parents[index].Address = cmp.Or(o.PeerAddresses[parent.Name], parent.Address)
 	}
 	config := o.Broker
-	config.Parents, config.IsRelay = parents, self.IsRelay
-	// Without relays the members have few children, and a read from the leader is fresh soonest.
-	config.AvoidLeader = self.IsRelay && self.Depth == 1
+	config.Parents, config.Role = parents, role.Select(self.IsRelay, self.Depth)
 	config.MemberChildCount = cluster.CountMemberChildren()
-	config.Server.HasLeafWindow = !self.IsRelay && self.Depth == 1
 	// Filtering moves work to the parent, which a member has no cores for.
 	config.FilterAnnouncements = config.FilterAnnouncements && self.Depth > 1
 	config.Server.OwnerUID, config.Server.AnnounceInterval = uint32(os.Geteuid()), o.AnnounceInterval
@@ -31,12 +30,12 @@ func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.
 }
 
 // loadTopology reads the cluster file for each survey, since a broker does not keep its 4,000 names in memory.
-func (o *Options) loadTopology() (broker.Topology, error) {
+func (o *Options) loadTopology() (survey.Topology, error) {
 	cluster, err := config.Load(o.ClusterFile)
 	if err != nil {
-		return broker.Topology{}, err
+		return survey.Topology{}, err
 	}
-	topology := broker.Topology{PreferredParents: make(map[string]string, len(cluster.Brokers))}
+	topology := survey.Topology{PreferredParents: make(map[string]string, len(cluster.Brokers))}
 	for _, member := range cluster.Members {
 		address := cmp.Or(o.PeerAddresses[member.Name], member.Address)
 		topology.Members = append(topology.Members, event.Endpoint{Name: member.Name, Address: address, Service: event.ServiceStore})

@@ -86,10 +86,10 @@ func (b *brokerNode) startProcess() {
 		return
 	}
 	s := b.schedule
-	config := s.settings.drawBrokerConfig(s.newRandom())
-	config.Parents, config.IsRelay, config.Server.Logger = b.parents, b.isRelay, s.newLogger(b.name)
+	config := s.settings.drawBrokerConfig(s.newRandom(), b.isRelay)
+	config.Parents, config.Server.Logger = b.parents, s.newLogger(b.name)
 	config.Server.Logger.Info("starting", "read_path", config.Server.ReadPath, "cache_bytes", config.CacheBytes,
-		"filter", config.FilterAnnouncements, "read_ahead", config.ReadAhead, "commits_via_parent", config.CommitsViaParent)
+		"filter", config.FilterAnnouncements, "role", config.Role)
 	b.servers = new(server.Group)
 	config.Server.Group = b.servers
 	b.process = s.world.NewProcess(event.Peer{Role: event.RoleBroker, Name: b.name})
@@ -101,12 +101,12 @@ func (b *brokerNode) startProcess() {
 
 // collectCounters adds the counters of the current process to the coverage.
 func (b *brokerNode) collectCounters() {
-	b.servers.VisitServers(func(visited *server.Server) {
+	b.servers.VisitServers(func(*server.Server) {
 		stats := b.instance.GetStats()
 		b.schedule.coverage["hedged read that won"] += int(stats.WonHedges - stats.WonCommitHedges)
 		b.schedule.coverage["hedged commit that won"] += int(stats.WonCommitHedges)
 		b.schedule.coverage["move from a slow parent"] += int(stats.SlowParentMoves)
-		b.schedule.coverage["request queued in a send window"] += int(visited.GetStats().PacedRequests)
+		b.schedule.coverage["request queued in a send window"] += int(stats.PacedRequests)
 	})
 }
 

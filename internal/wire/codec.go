@@ -114,7 +114,8 @@ func Uint[T ~uint8 | ~uint32 | ~uint64](c *Codec, value *T) {
 		return
 	}
 	wide := c.takeUvarint()
-	if *value = T(wide); uint64(*value) != wide {
+	*value = T(wide)
+	if uint64(*value) != wide {
 		c.fail()
 	}
 }
@@ -158,7 +159,8 @@ func (c *Codec) Flags(flags ...*bool) {
 			bits |= 1 << index
 		}
 	}
-	if Uint(c, &bits); c.isDecoding {
+	Uint(c, &bits)
+	if c.isDecoding {
 		for index, flag := range flags {
 			*flag = bits>>index&1 != 0
 		}
@@ -171,7 +173,8 @@ func (c *Codec) OptionalUint32(value *uint32) {
 		*value = 0
 	}
 	if c.isDecoding && len(c.buffer) > 0 || *value != 0 {
-		if Uint(c, value); *value == 0 {
+		Uint(c, value)
+		if *value == 0 {
 			c.fail()
 		}
 	}
@@ -221,7 +224,7 @@ const minReservedElements = 64
 // elementOverheadBytes covers the lengths and numbers of a typical key, condition or operation.
 const elementOverheadBytes = 12
 
-// reserveElements makes room to encode many values, each of about measure's size.
+// reserveElements grows the buffer for many values, each of about measure's size.
 func reserveElements[T any](c *Codec, values []T, measure func(*T) int) {
 	if c.isDecoding || len(values) < minReservedElements || c.sink != nil {
 		return

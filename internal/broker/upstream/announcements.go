@@ -1,0 +1,72 @@
+package upstream
+
+import (
+	"bytes"
+	"math/rand/v2"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// announcementQueue injects Config.AnnounceDelay. It holds each announcement for
+// the delay, or until a reply that follows it shows that it was solicited.
+type announcementQueue struct {
+	loop  event.Loop
+	apply func(*wire.Announce, *kv.Policy)
+	held  []heldAnnouncement
+	timer event.Timer
+}
+
+type heldAnnouncement struct {
+	announce *wire.Announce
+	policy   *kv.Policy
+	due      time.Duration
+}
+
+func (q *announcementQueue) init(loop event.Loop, apply func(*wire.Announce, *kv.Policy)) {
+	q.loop, q.apply = loop, apply
+	q.timer = q.loop.NewTimer(func() {
+		for len(q.held) > 0 && q.held[0].due <= q.loop.Now() {
+			q.applyOldest()
+		}
+		q.armTimer()
+	})
+}
+
+// receive does not retain announce.
+func (q *announcementQueue) receive(announce *wire.Announce, policy *kv.Policy, delay transport.Delay, random *rand.Rand) {
+	if delay == (transport.Delay{}) {
+		q.apply(announce, policy)
+		return
+	}
+	clone := *announce
+	clone.Changes.Keys, clone.Changes.Directories = bytes.Clone(clone.Changes.Keys), bytes.Clone(clone.Changes.Directories)
+	q.held = append(q.held, heldAnnouncement{&clone, policy, q.loop.Now() + delay.Sample(random)})
+	if len(q.held) == 1 {
+		q.armTimer()
+	}
+}
+
+func (q *announcementQueue) armTimer() {
+	if len(q.held) > 0 {
+		q.timer.Reset(q.held[0].due - q.loop.Now())
+	}
+}
+
+// release applies every held announcement.
+func (q *announcementQueue) release() {
+	for len(q.held) > 0 {
+		q.applyOldest()
+	}
+}
+
+func (q *announcementQueue) applyOldest() {
+	oldest := q.held[0]
+	q.held = q.held[1:]
+	q.apply(oldest.announce, oldest.policy)
+}
+
+func (q *announcementQueue) discard() { q.held = nil }

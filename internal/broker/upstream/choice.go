@@ -1,0 +1,354 @@
+package upstream
+
+import (
+	"cmp"
+	"errors"
+	"slices"
+	"time"
+
+	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// suspectSilence is the silence after which another parent is tried, and
+	// deadSilence the silence after which a link is closed even without one.
+	suspectSilence = 5 * server.HeartbeatInterval / 2
+	deadSilence    = 5 * time.Second
+	// deadLeaderSilence is shorter, since the retries of commits on that link wait for it to close.
+	deadLeaderSilence = 2 * time.Second
+	// MaxQuorumAge is the time without a majority after which a broker looks for another parent: about two election timeouts.
+	MaxQuorumAge = 1500 * time.Millisecond
+	// A role.TopRelay also leaves a follower that reports a quorum age above laggingQuorumAge.
+	laggingQuorumAge = 400 * time.Millisecond
+	// A second candidate starts after dialStagger, since the fault that hit the parent may have hit the first one's server.
+	dialStagger       = 100 * time.Millisecond
+	maxCandidateCount = 2
+	// A candidate's timeout grows with each pass over the parents, so that a slow
+	// parent is not flooded with handshakes that are abandoned.
+	dialTimeout     = time.Second
+	maxDialPass     = 5
+	passBackoff     = 60 * time.Millisecond
+	idleLinkTimeout = 30 * time.Second
+	// rebalanceInterval is the mean time between attempts to return to the preferred parent.
+	rebalanceInterval = 5 * time.Second
+	// leaderRebalanceInterval is the same for a relay that reads from the leader.
+	leaderRebalanceInterval = time.Second
+)
+
+var (
+	errSilent       = errors.New("no heartbeat arrived in time")
+	errReplaced     = errors.New("another connection replaced it")
+	errSlow         = errors.New("another parent answers sooner")
+	errStoreChanged = errors.New("the parent changed stores")
+	errIdle         = errors.New("it was idle")
+	errReconfigured = errors.New("the cluster file changed")
+)
+
+// updateLinks closes dead links, dials a candidate if one is due, and sets the timer for its next call.
+func (u *Upstream) updateLinks() {
+	now := u.loop.Now()
+	pause := u.electionPause.measureRemaining(u.parent, u.leader, now)
+	if pause > 0 {
+		u.callbacks.SetCommitsPaused(true)
+	}
+	u.closeDeadLinks(now)
+	delay := suspectSilence
+	health := u.parent.getHealth()
+	if health <= lagging {
+		if u.parent.leaderName != "" && u.parent.leaderName != u.lastLeaderName {
+			u.observeNewLeader()
+		}
+		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
+	}
+	switch {
+	case health == healthy:
+		u.dialCount, u.nextDialTime = 0, 0
+		delay -= u.parent.measureSilence()
+		// During an election, parent.leaderName is empty, so getRank cannot rank the leader last.
+		if len(u.candidates) == 0 && now >= u.nextRebalance && pause == 0 {
+			u.dialPreferredParent()
+		}
+	case len(u.candidates) == maxCandidateCount, len(u.candidates) > 0 && (u.parent == nil || u.getPass() > 2):
+		// Overlapping candidates would add to a storm of handshakes at start-up, or in a long outage.
+		delay = server.HeartbeatInterval
+	case len(u.candidates) > 0 && now < u.candidates[0].lastHeard+dialStagger:
+		delay = u.candidates[0].lastHeard + dialStagger - now
+	case now < u.nextDialTime:
+		delay = u.nextDialTime - now
+	default:
+		delay = u.dialNextParent(health)
+	}
+	if pause > 0 {
+		delay = min(delay, pause)
+	} else {
+		u.callbacks.SetCommitsPaused(false)
+	}
+	u.timer.Reset(delay)
+}
+
+// dialNextParent continues the pass over the parents. An unhealthy parent is tried last, in case only its connection is at fault.
+func (u *Upstream) dialNextParent(health linkHealth) (updateDelay time.Duration) {
+	index := u.dialCount
+	if u.parent != nil {
+		index += u.parent.parentIndex + 1
+	}
+	parentCount := len(u.config.Parents)
+	index %= parentCount
+	isFirstPass, isLeader := u.getPass() == 1, u.config.Role == role.TopRelay && u.config.Parents[index].Name == u.lastLeaderName
+	u.dialCount++
+	if u.dialCount%parentCount == 0 {
+		u.nextDialTime = u.loop.Now() + u.addJitter(time.Duration(u.getPass())*passBackoff*time.Duration(1+absent-health))
+	}
+	// When every follower lags, the leader can least afford their reads. A silent parent may share the leader's fault.
+	if isLeader && (health == lagging || isFirstPass) {
+		return 0
+	}
+	u.candidates = append(u.candidates, u.dial(index, parentLink))
+	return dialStagger
+}
+
+// dialFasterParent starts a move to the parent with index, unless another is in progress.
+func (u *Upstream) dialFasterParent(index int) {
+	if !slices.Contains(u.candidates, u.faster) && len(u.candidates) < maxCandidateCount {
+		u.faster = u.dial(index, parentLink)
+		u.candidates = append(u.candidates, u.faster)
+	}
+}
+
+// getRank orders the parents by preference, from 0. The current parent, which must exist, names the leader.
+func (u *Upstream) getRank(parentIndex int) int {
+	config := &u.config
+	if config.Role == role.TopRelay && config.Parents[parentIndex].Name == u.parent.leaderName {
+		return len(config.Parents)
+	}
+	return parentIndex
+}
+
+// dialPreferredParent dials one of the two best parents that rank before the current one, if there is any.
+// A relay leaves the leader for any other member, because the two best may be the minority that caused the election.
+// It tries the former leader last, which may have handed over for being slow.
+func (u *Upstream) dialPreferredParent() {
+	var indexes, slowIndexes []int
+	parents, mustLeave := u.config.Parents, u.isReadingFromLeader()
+	isOffRelays := parents[0].IsRelay && !parents[u.parent.parentIndex].IsRelay
+	if !mustLeave && !isOffRelays && !u.returnBackoff.HasEnded(u.loop.Now()) {
+		return
+	}
+	for index, parent := range parents {
+		switch isFast := u.standbys.mayReturnTo(index); {
+		case u.getRank(index) >= u.getRank(u.parent.parentIndex):
+		case mustLeave && parent.Name == u.formerLeaderName:
+			slowIndexes = append(slowIndexes, index)
+		case mustLeave && !isFast:
+			slowIndexes = slices.Insert(slowIndexes, 0, index)
+		case mustLeave || isFast && len(indexes) < 2:
+			indexes = append(indexes, index)
+		}
+	}
+	indexes = append(indexes, slowIndexes...)
+	if len(indexes) > 0 {
+		u.scheduleRebalance()
+		u.candidates = append(u.candidates, u.dial(indexes[u.rebalanceCount%len(indexes)], parentLink))
+		u.rebalanceCount++
+	}
+}
+
+func (u *Upstream) isReadingFromLeader() bool {
+	return u.getRank(u.parent.parentIndex) == len(u.config.Parents)
+}
+
+func (u *Upstream) scheduleRebalance() {
+	interval := rebalanceInterval
+	if u.isReadingFromLeader() {
+		interval = leaderRebalanceInterval
+	}
+	u.nextRebalance = u.loop.Now() + u.addJitter(interval)
+}
+
+// observeNewLeader leaves a parent that has become the leader at once, since it needs its network for the
+// election's backlog. A return to the former leader waits until rounds have measured that.
+func (u *Upstream) observeNewLeader() {
+	u.formerLeaderName, u.rebalanceCount = u.lastLeaderName, 0
+	if u.isReadingFromLeader() {
+		u.nextRebalance = 0
+	} else {
+		u.scheduleRebalance()
+	}
+}
+
+// delayReturn is called before the parent is left for its latency.
+func (u *Upstream) delayReturn() {
+	minDelay := flow.MinFollowerBackoff
+	if u.config.Parents[u.parent.parentIndex].IsRelay {
+		minDelay = flow.MinRelayBackoff
+	}
+	now := u.loop.Now()
+	u.returnBackoff.RecordMove(u.addJitter(minDelay), now)
+	u.standbys.standbys[u.parent.parentIndex].leaveTime = now
+}
+
+// getPass returns the number of the current pass over the parents, from 1 to maxDialPass.
+func (u *Upstream) getPass() int {
+	return min(1+u.dialCount/len(u.config.Parents), maxDialPass)
+}
+
+func (u *Upstream) closeDeadLinks(now time.Duration) {
+	for len(u.candidates) > 0 && now-u.candidates[0].lastHeard >= time.Duration(u.getPass())*dialTimeout {
+		u.candidates[0].close(errSilent)
+	}
+	if u.leader != nil && now-u.leader.lastHeard >= deadLeaderSilence {
+		u.leader.close(errSilent)
+	}
+	for _, l := range []*Link{u.parent, u.bulk, u.rootless} {
+		if l != nil && now-l.lastHeard >= deadSilence {
+			l.close(errSilent)
+		}
+	}
+	for _, l := range []*Link{u.bulk, u.leader} {
+		if l != nil && len(l.calls) == 0 && now-l.lastUsed >= idleLinkTimeout {
+			l.close(errIdle)
+		}
+	}
+	if u.leader != nil && u.leader.GetParentName() != u.parent.leaderName {
+		u.leader.close(errors.New("it is no longer the leader"))
+	}
+	u.standbys.closeUnusedLinks(now)
+}
+
+func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
+	if l.kind != parentLink {
+		if l.store != u.head.Store {
+			l.close(errStoreChanged)
+		}
+		return
+	}
+	u.removeCandidate(l)
+	switch {
+	case l.store == 0 && u.parent == nil && (u.rootless == nil || len(u.rootless.calls) == 0):
+		u.rootless.close(errReplaced)
+		u.rootless = l
+	case u.isBetterParent(l, welcome.Head.Root.Version):
+		reason := u.countParentChange(l)
+		// The commits in flight to the leader do not depend on the parent.
+		var leader *Link
+		if l.store == u.head.Store {
+			leader, u.leader = u.leader, nil
+		}
+		if l == u.faster && u.parent != nil {
+			u.counters.SlowParentMoves++
+			u.delayReturn()
+			u.parent.close(errSlow)
+		}
+		for _, replaced := range append([]*Link{u.parent, u.rootless}, u.candidates...) {
+			replaced.close(errReplaced)
+		}
+		u.parent, u.leader, u.rebalanceCount = l, leader, 0
+		u.standbys.clearGains()
+		u.scheduleRebalance()
+		u.config.Logger.Info("connected to parent", "parent", l.GetParentName(), "store", l.store.String(),
+			"version", welcome.Head.Root.Version, "reason", reason.String())
+		l.announcements = &u.announcements
+		u.counters.ParentConnections++
+		if l.store != u.head.Store {
+			u.standbys.reset(len(u.config.Parents), errStoreChanged)
+		}
+		u.callbacks.AdoptParent(welcome, l.policy, l == u.faster)
+	default:
+		l.close(errReplaced)
+	}
+	u.updateLinks()
+}
+
+func (u *Upstream) handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool) {
+	if l == u.parent {
+		u.announcements.receive(announce, l.policy, u.config.AnnounceDelay, u.config.Random)
+		u.standbys.checkSampledFetch(l)
+		if hasLeaderChanged || l.getHealth() != healthy {
+			u.updateLinks()
+		}
+	} else if l == u.leader && hasLeaderChanged {
+		u.updateLinks()
+	}
+}
+
+func (u *Upstream) isBetterParent(candidate *Link, version uint64) bool {
+	health, currentHealth := candidate.getHealth(), u.parent.getHealth()
+	switch store := u.head.Store; {
+	case candidate.store == 0:
+		return false
+	case store != 0 && candidate.store != store:
+		// Only a group that has a majority may replace the store.
+		return health <= lagging && currentHealth > lagging
+	case candidate == u.faster:
+		return health <= currentHealth
+	case currentHealth <= lagging && version < candidate.dialVersion:
+		// Its version is below this broker's, so it could answer no fetch.
+		return false
+	case currentHealth == lagging:
+		// The margin keeps a relay from alternating between followers that lag alike.
+		return candidate.quorumAge < laggingQuorumAge/2
+	case health == healthy && currentHealth == healthy:
+		return u.getRank(candidate.parentIndex) < u.getRank(u.parent.parentIndex)
+	default:
+		return health < currentHealth
+	}
+}
+
+// removeLink drops a link that has closed.
+func (u *Upstream) removeLink(l *Link, reason error) {
+	logger := u.config.Logger
+	switch l {
+	case u.parent:
+		logger.Warn("disconnected from parent", "parent", l.GetParentName(), "error", reason)
+		u.parent, l.announcements = nil, nil
+		u.lossReason = classifyParentLoss(reason)
+		u.announcements.discard()
+		u.bulk.close(reason)
+		u.leader.close(reason)
+	case u.leader:
+		u.leader = nil
+	case u.bulk:
+		u.bulk = nil
+	case u.standbys.standbys[l.parentIndex].link:
+		u.standbys.standbys[l.parentIndex].link = nil
+	case u.rootless:
+		u.rootless = nil
+	default:
+		// Only the first pass is logged, so that a long outage does not fill the log.
+		if u.removeCandidate(l) && u.parent == nil && !errors.Is(reason, errReplaced) && u.dialCount <= len(u.config.Parents) {
+			logger.Warn("cannot connect to parent", "parent", l.GetParentName(), "error", reason)
+		}
+	}
+}
+
+func (u *Upstream) removeCandidate(l *Link) (wasCandidate bool) {
+	index := slices.Index(u.candidates, l)
+	if index >= 0 {
+		u.candidates = slices.Delete(u.candidates, index, index+1)
+	}
+	return index >= 0
+}
+
+// countParentChange is called before candidate replaces the parent, if there is one.
+func (u *Upstream) countParentChange(candidate *Link) ParentChangeReason {
+	reason := reasonPreferred
+	switch health, store := u.parent.getHealth(), u.head.Store; {
+	case store != 0 && candidate.store != store:
+		reason = reasonStoreChanged
+	case health == absent:
+		reason = u.lossReason
+	case health == silent:
+		reason = reasonSilent
+	case health == withoutQuorum, health == lagging:
+		reason = reasonNoQuorum
+	case candidate == u.faster:
+		reason = reasonSlow
+	case u.isReadingFromLeader():
+		reason = reasonParentIsLeader
+	}
+	u.counters.ParentChanges[reason]++
+	return reason
+}

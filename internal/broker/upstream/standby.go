@@ -1,0 +1,237 @@
+package upstream
+
+import (
+	"cmp"
+	"time"
+
+	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// Requests start a round of probes: every requestsPerRound, or every minRoundRequests if that takes maxRoundInterval.
+	// So an idle broker has no standby link. For a relay below the members, of which there are few, one request is enough.
+	requestsPerRound, minRoundRequests = 256, 8
+	minRoundInterval, maxRoundInterval = 250 * time.Millisecond, 2 * time.Second
+	// suspectRoundInterval is the mean time between rounds while the parent loses some.
+	suspectRoundInterval = 20 * time.Millisecond
+	// A relay needs no further rounds to leave a follower that has lost them and sent nothing for stallTimeout.
+	stallTimeout = 150 * time.Millisecond
+)
+
+// standby is the state of one element of Config.Parents.
+type standby struct {
+	link         *Link // may be nil
+	nextDialTime time.Duration
+	score        flow.Score
+	// latency is of the newest round, and zero without an answer.
+	latency time.Duration
+	// gain is over the current parent.
+	gain flow.Gain
+	// leaveTime is when this broker last left the node for its latency, or zero.
+	leaveTime time.Duration
+}
+
+// standbySet compares the parent with its alternatives, which are the other relays or the other followers. It has a link
+// to each, which takes no announcements, and carries probes and hedges. The parent has one too, so
+// that no probe waits behind this broker's own requests. See journal/parent-choice.md.
+type standbySet struct {
+	*dialer
+	// getParent may return nil. moveTo starts a move to the faster parent with an index.
+	getParent func() *Link
+	moveTo    func(parentIndex int)
+	standbys  []standby // by parent index
+	// newestVersion is the highest that a commit has returned.
+	newestVersion uint64
+
+	round        *flow.Round // the newest
+	isRoundOpen  bool
+	requestCount int // since the start of round
+	// hasRecentLoss is set while the parent has lost a recent round. The next then follows after minRoundInterval.
+	hasRecentLoss bool
+	// suspectTime is the start of the first of the current consecutive rounds, or zero.
+	suspectTime time.Duration
+	// timer ends round, and startTimer is set while isRoundScheduled.
+	timer, startTimer event.Timer
+	isRoundScheduled  bool
+}
+
+func newStandbySet(d *dialer, getParent func() *Link, moveTo func(parentIndex int)) *standbySet {
+	s := &standbySet{dialer: d, getParent: getParent, moveTo: moveTo, standbys: make([]standby, len(d.config.Parents)), round: new(flow.Round)}
+	s.timer = s.loop.NewTimer(s.finishRound)
+	s.startTimer = s.loop.NewTimer(func() {
+		s.isRoundScheduled = false
+		s.startDueRound()
+	})
+	return s
+}
+
+// isCompared excludes the leader, whose network commits need, and members for a broker that prefers a relay. The parent must exist.
+func (s *standbySet) isCompared(index int) bool {
+	parents, parent := s.config.Parents, s.getParent()
+	prefersRelay := parents[0].IsRelay
+	return parents[index].IsRelay == prefersRelay && parents[parent.parentIndex].IsRelay == prefersRelay &&
+		(index == parent.parentIndex || parents[index].Name != parent.leaderName)
+}
+
+func (s *standbySet) countRequest(now time.Duration) {
+	s.requestCount++
+	age := now - s.round.StartTime
+	isActive := s.requestCount >= minRoundRequests || s.config.Role == role.TopRelay
+	if (s.requestCount >= requestsPerRound || s.hasRecentLoss) && age >= minRoundInterval || isActive && age >= maxRoundInterval {
+		s.startRound()
+	}
+}
+
+// scheduleRound waits a random time. A parent that runs intermittently has just run when its late reply arrives.
+func (s *standbySet) scheduleRound() {
+	if !s.isRoundScheduled && s.loop.Now()-s.round.StartTime >= minRoundInterval {
+		s.isRoundScheduled = true
+		s.startTimer.Reset(s.addJitter(2 * suspectRoundInterval))
+	}
+}
+
+func (s *standbySet) startDueRound() {
+	if s.loop.Now()-s.round.StartTime >= minRoundInterval {
+		s.startRound()
+	}
+}
+
+// checkSampledFetch starts a round for a parent that answers no fetch. Further reads then wait for the
+// send window or join an open fetch, so countRequest does not see them.
+func (s *standbySet) checkSampledFetch(parent *Link) {
+	if parent.sampledCallID != 0 && parent.lastHeard-parent.sampledAt >= minRoundInterval {
+		s.startDueRound()
+	}
+}
+
+// startRound does nothing while a round is open. A member's probe asks for the newest version, so it measures lag too.
+func (s *standbySet) startRound() {
+	parent := s.getParent()
+	if s.isRoundOpen || parent == nil || len(s.standbys) < 2 {
+		return
+	}
+	round := &flow.Round{StartTime: s.loop.Now()}
+	s.round, s.isRoundOpen, s.requestCount = round, true, 0
+	s.timer.Reset(s.addJitter(suspectRoundInterval))
+	probe := &wire.Read{Timeout: SharedRequestTimeout}
+	if !s.config.Parents[0].IsRelay {
+		probe.Freshness.Version = max(s.newestVersion, s.head.Version())
+	}
+	for index := range s.standbys {
+		candidate := &s.standbys[index]
+		candidate.latency = 0
+		if !s.isCompared(index) {
+			continue
+		}
+		if candidate.link == nil && round.StartTime >= candidate.nextDialTime {
+			candidate.link, candidate.nextDialTime = s.dial(index, standbyLink), round.StartTime+dialTimeout
+		}
+		candidate.score.StartRound()
+		Call(candidate.link, probe, func(_ *wire.ReadReply, err error) {
+			isStalled := index == parent.parentIndex && parent.hasOverdueFetch()
+			if err != nil || round != s.round || isStalled {
+				return
+			}
+			now := s.loop.Now()
+			candidate.latency = now - round.StartTime
+			if round.RecordAnswer(now) {
+				candidate.score.MarkTimely()
+			}
+		})
+	}
+}
+
+// finishRound repeats the round while an alternative has a gain, and starts a move once one is decisive.
+func (s *standbySet) finishRound() {
+	parent, now := s.getParent(), s.loop.Now()
+	duration, suspectTime := now-s.round.StartTime, cmp.Or(s.suspectTime, s.round.StartTime)
+	isStalled := parent != nil && s.config.Role == role.TopRelay && min(now-suspectTime, parent.measureSilence()) >= stallTimeout
+	isParentDue := parent != nil && s.standbys[parent.parentIndex].latency == 0 && duration < 3*suspectRoundInterval/2
+	if isParentDue && !isStalled || !s.round.IsDecided(now) && duration < dialTimeout {
+		s.timer.Reset(s.addJitter(suspectRoundInterval))
+		return
+	}
+	s.isRoundOpen, s.hasRecentLoss, s.suspectTime = false, false, 0
+	if parent == nil {
+		return
+	}
+	current := s.standbys[parent.parentIndex]
+	var bestGain flow.Gain
+	for index := range s.standbys {
+		candidate := &s.standbys[index]
+		if !s.isCompared(index) {
+			candidate.gain = 0
+			continue
+		}
+		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
+		candidate.gain.AddChildRound(cmp.Or(current.latency, duration), cmp.Or(candidate.latency, duration))
+		bestGain = max(bestGain, candidate.gain)
+	}
+	switch {
+	case bestGain == 0:
+	case isStalled || bestGain.IsDecisive():
+		s.moveTo(s.selectFasterParent(bestGain / 2))
+		s.clearGains()
+	default:
+		s.suspectTime = suspectTime
+		s.startRound()
+	}
+}
+
+// selectFasterParent returns the index of an alternative with more than minGain, of which there must be one. It takes
+// the one that this broker left longest ago, because an overloaded node looks fast once its children have left.
+func (s *standbySet) selectFasterParent(minGain flow.Gain) int {
+	bestIndex := -1
+	for index, candidate := range s.standbys {
+		if candidate.gain > minGain && (bestIndex < 0 || candidate.leaveTime < s.standbys[bestIndex].leaveTime) {
+			bestIndex = index
+		}
+	}
+	return bestIndex
+}
+
+// clearGains is called when a move starts, and when the parent changes.
+func (s *standbySet) clearGains() {
+	for index := range s.standbys {
+		s.standbys[index].gain = 0
+	}
+}
+
+// mayReturnTo reports whether the latency of the parent with index allows a move to it. The current parent must exist.
+func (s *standbySet) mayReturnTo(index int) bool {
+	candidate, current := &s.standbys[index], &s.standbys[s.getParent().parentIndex]
+	return candidate.link == nil || !s.isCompared(index) || candidate.score.IsNoWorse(current.score)
+}
+
+// selectHedgeLink returns the link to the alternative with the best score, or nil.
+func (s *standbySet) selectHedgeLink() *Link {
+	parent := s.getParent()
+	var best standby
+	for index, candidate := range s.standbys {
+		if parent != nil && index != parent.parentIndex && s.isCompared(index) && candidate.link != nil && candidate.link.isWelcomed &&
+			(best.link == nil || candidate.score.CountLateRounds() < best.score.CountLateRounds()) {
+			best = candidate
+		}
+	}
+	return best.link
+}
+
+// closeUnusedLinks also closes the link to a dead node, since a standby link has no heartbeats.
+func (s *standbySet) closeUnusedLinks(now time.Duration) {
+	for _, candidate := range s.standbys {
+		if l := candidate.link; l != nil && now-l.lastUsed >= idleLinkTimeout {
+			l.close(errIdle)
+		}
+	}
+}
+
+// reset closes the links and drops the scores, when the store or the list of parents changes.
+func (s *standbySet) reset(parentCount int, reason error) {
+	for _, candidate := range s.standbys {
+		candidate.link.close(reason)
+	}
+	s.standbys, s.newestVersion = make([]standby, parentCount), 0
+}
