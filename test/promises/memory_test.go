@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"maps"
 	"net"
+	"runtime/debug"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -25,6 +26,9 @@ import (
 const (
 	overloadDuration = 10 * time.Second
 	floodBatchSize   = 64
+	// The bounds on resident memory that the brokers keep under any load.
+	maxLeafBytes  = 128 << 20
+	maxRelayBytes = 1 << 30
 )
 
 // overload is a set of loads on one broker. They run until ctx ends.
@@ -195,7 +199,18 @@ func listOverloads() map[string][]func(*overload) {
 	return overloads
 }
 
-// The broker must survive each overload and serve another client after it. The test logs the figures of docs/performance.md.
+// Without the flag -audit, this is the one overload that checks the memory bounds. It asserts no duration.
+func TestLeafStaysWithinItsMemoryBound(t *testing.T) {
+	if hasRaceDetector() {
+		t.Skip("the race detector multiplies resident memory")
+	}
+	f, overloads := startFixture(t, devcluster.Options{BrokerCount: 2, Fanout: 1}), listOverloads()
+	f.runOverload(f.Brokers[1], slices.Concat(overloads["largest commits and stalled readers"], overloads["redis largest commits"]))
+	f.checkPeakMemory()
+}
+
+// The brokers must stay within their memory bounds under each overload, and serve another client after it.
+// The test logs the figures of docs/performance.md.
 func TestBrokerSurvivesCombinedOverloads(t *testing.T) {
 	requireAuditFlag(t)
 	overloads := listOverloads()
@@ -203,13 +218,20 @@ func TestBrokerSurvivesCombinedOverloads(t *testing.T) {
 		for index, role := range []string{"relay", "leaf"} {
 			t.Run(role+"/"+name, func(t *testing.T) {
 				f := startFixture(t, devcluster.Options{BrokerCount: 2, Fanout: 1})
-				f.runOverload(f.Brokers[index], overloads[name])
+				other := f.runOverload(f.Brokers[index], overloads[name])
+				stopTime := time.Now()
+				for f.probeService(other) > maxRecoveryTime/4 && !t.Failed() {
+					continue
+				}
+				t.Logf("recovery took %s", time.Since(stopTime).Round(time.Millisecond))
+				f.checkPeakMemory()
 			})
 		}
 	}
 }
 
-func (f *fixture) runOverload(broker *devcluster.Node, starters []func(*overload)) {
+// runOverload returns, once the loads have ended, a session that was idle during them.
+func (f *fixture) runOverload(broker *devcluster.Node, starters []func(*overload)) *client.Session {
 	o, other := &overload{fixture: f, broker: broker}, testcluster.Dial(f.T, broker).NewSession()
 	// These reads and the listing fill both caches of a leaf. The reads are small, so that the entry cache does not yield.
 	for _, prefix := range []string{"first/", "second/", "third/", "wide/"} {
@@ -231,19 +253,32 @@ func (f *fixture) runOverload(broker *devcluster.Node, starters []func(*overload
 		start(o)
 	}
 	o.callers.Wait()
-	stopTime := time.Now()
-	for f.probeService(other) > maxRecoveryTime/4 && !f.T.Failed() {
-		continue
-	}
-	recoveryTime := time.Since(stopTime)
-	f.T.Logf("peak RSS: relay %d MiB, leaf %d MiB; flood: %d served, %d refused; recovery %s", f.readPeakMebibytes(f.Brokers[0]),
-		f.readPeakMebibytes(f.Brokers[1]), o.successCount.Load(), o.refusalCount.Load(), recoveryTime.Round(time.Millisecond))
+	f.T.Logf("flood: %d served, %d refused", o.successCount.Load(), o.refusalCount.Load())
+	return other
 }
 
-func (f *fixture) readPeakMebibytes(node *devcluster.Node) uint64 {
+// checkPeakMemory fails the test if the relay or the leaf has ever had more resident memory than its bound.
+func (f *fixture) checkPeakMemory() {
+	relayBytes, leafBytes := f.readPeakBytes(f.Brokers[0]), f.readPeakBytes(f.Brokers[1])
+	f.T.Logf("peak RSS: relay %d MiB, leaf %d MiB", relayBytes>>20, leafBytes>>20)
+	if (relayBytes > maxRelayBytes || leafBytes > maxLeafBytes) && !hasRaceDetector() {
+		f.T.Errorf("the relay had %d and the leaf %d resident bytes, expected at most %d and %d", relayBytes, leafBytes, maxRelayBytes, maxLeafBytes)
+	}
+}
+
+// hasRaceDetector reports whether the test, and therefore each node, was built with -race.
+func hasRaceDetector() bool {
+	info, _ := debug.ReadBuildInfo()
+	return slices.Contains(info.Settings, debug.BuildSetting{Key: "-race", Value: "true"})
+}
+
+func (f *fixture) readPeakBytes(node *devcluster.Node) uint64 {
 	process, err := procfs.NewProc(node.PID())
 	requireNoError(f.T, err)
 	status, err := process.NewStatus()
 	requireNoError(f.T, err)
-	return status.VmHWM >> 20
+	if status.VmHWM == 0 {
+		f.T.Fatal("the kernel reports no VmHWM")
+	}
+	return status.VmHWM
 }
