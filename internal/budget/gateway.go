@@ -8,6 +8,8 @@ import (
 )
 
 const (
+	// MaxSmallCommandBytes is the memory of a Redis connection that CheckCommand never refuses.
+	MaxSmallCommandBytes = 2 << 20
 	// While other clients hold more than maxOtherClientBytes, a large command must keep the demand within
 	// maxCommandDemandBytes, which leaves memory for the buffers. All Redis connections fit the former if they are idle.
 	maxOtherClientBytes   = 12 << 20
@@ -70,10 +72,10 @@ func (a *Accountant) Rebalance(allocationBytes int) (hasRun bool) {
 	return true
 }
 
-// CheckLargeCommand returns an error if other clients leave no memory for addedBytes more in a Redis connection that has heldBytes.
-func (a *Accountant) CheckLargeCommand(heldBytes, addedBytes int) error {
+// CheckCommand returns an error if other clients leave no memory for addedBytes more in a Redis connection that has heldBytes.
+func (a *Accountant) CheckCommand(heldBytes, addedBytes int) error {
 	commandBytes, otherBytes := heldBytes+addedBytes, a.GetGatewayBytes()+int(a.gateway.requestBytes.Load())-heldBytes
-	if otherBytes > maxOtherClientBytes && otherBytes+commandBytes > maxCommandDemandBytes {
+	if commandBytes > MaxSmallCommandBytes && otherBytes > maxOtherClientBytes && otherBytes+commandBytes > maxCommandDemandBytes {
 		return fmt.Errorf("the connection needs %d bytes of memory, and other clients hold %d of %d", commandBytes, otherBytes, maxCommandDemandBytes)
 	}
 	return nil
@@ -81,5 +83,5 @@ func (a *Accountant) CheckLargeCommand(heldBytes, addedBytes int) error {
 
 // MustEvictLargeCommand reports whether later clients have taken the memory that an admitted command of heldBytes needs.
 func (a *Accountant) MustEvictLargeCommand(heldBytes int) bool {
-	return a.GetGatewayBytes()+heldBytes > maxGatewayBytes && a.CheckLargeCommand(heldBytes, 0) != nil
+	return a.GetGatewayBytes()+heldBytes > maxGatewayBytes && a.CheckCommand(heldBytes, 0) != nil
 }

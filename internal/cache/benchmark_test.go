@@ -24,7 +24,8 @@ func BenchmarkReadThrough(b *testing.B) {
 	var missedKeys [][]byte
 	for b.Loop() {
 		for _, key := range keys {
-			if copy(key, pool[random.IntN(warmKeyCount)]); random.IntN(5) < 2 {
+			copy(key, pool[random.IntN(warmKeyCount)])
+			if random.IntN(5) < 2 {
 				key[len(key)-1] = byte(random.Uint32())
 			}
 		}

@@ -49,7 +49,7 @@ func NewEntries(limitBytes, spareBytes int) *Entries {
 // Shrink lowers the cache's limit by byteCount until the next call, but by no more than its spare bytes. Items' Data stays valid.
 func (c *Entries) Shrink(byteCount int) { c.main.shrink(min(byteCount, c.spareBytes)) }
 
-// preventOverflow precedes the probes of a call that puts items.
+// preventOverflow precedes the index lookups of a call that puts items.
 func (c *Entries) preventOverflow() {
 	c.main.preventOverflow()
 	c.probation.preventOverflow()
@@ -69,8 +69,8 @@ func (c *Entries) InvalidateKey(keyFingerprint uint32) {
 // InvalidateKeys is InvalidateKey for each little-endian fingerprint. The cache misses of a group overlap.
 func (c *Entries) InvalidateKeys(fingerprints []byte) {
 	const fingerprintBytes = 4
-	for group := range slices.Chunk(fingerprints, probeGroupSize*fingerprintBytes) {
-		count, addresses := len(group)/fingerprintBytes, make([]prefetch.Address, 0, 2*probeGroupSize)
+	for group := range slices.Chunk(fingerprints, locationGroupSize*fingerprintBytes) {
+		count, addresses := len(group)/fingerprintBytes, make([]prefetch.Address, 0, 2*locationGroupSize)
 		for index := range count {
 			keyFingerprint := binary.LittleEndian.Uint32(group[index*fingerprintBytes:])
 			addresses = c.probation.appendBucketAddress(c.main.appendBucketAddress(addresses, keyFingerprint), keyFingerprint)
@@ -89,27 +89,27 @@ func (c *Entries) InvalidateDirectory(directoryFingerprint uint32) {
 }
 
 // Lookup sets items to those of the cached keys, and appends the indexes of the others to missing.
-// The items' Data aliases the cache, and is valid until the next Lookup, Put or PutMissing.
+// The items' Data aliases the cache, and is valid until the next Lookup or PutMissing.
 func (c *Entries) Lookup(keys [][]byte, items []kv.Item, missing []int) []int {
 	// An entry that is used in the last quarter of its life starts a new one. So the records
 	// that this call has returned before a renewal are not in that quarter, and renewals overwrite nothing else.
 	lifeBytes := c.main.getCapacity()
 	renewBelow, renewUntil := max(c.main.end, lifeBytes/4*3)-lifeBytes/4*3, min(c.main.end+lifeBytes/4, positionMask)
-	var group probeGroup
-	for start := 0; start < len(keys); start += probeGroupSize {
-		groupKeys := keys[start:min(start+probeGroupSize, len(keys))]
-		c.probeKeys(&group, groupKeys)
+	var group locationGroup
+	for start := 0; start < len(keys); start += locationGroupSize {
+		groupKeys := keys[start:min(start+locationGroupSize, len(keys))]
+		c.locateKeys(&group, groupKeys)
 		for index, key := range groupKeys {
-			item, probe := &items[start+index], &group[index]
+			item, location := &items[start+index], &group[index]
 			switch {
-			case c.main.readItem(c.hasher, key, probe.position, item):
-				if probe.position < renewBelow && c.main.end+2*maxRecordBytes <= renewUntil {
-					item.Data = c.main.renewRecord(probe.fingerprint, probe.position)
+			case c.main.readItem(c.hasher, key, location.position, item):
+				if location.position < renewBelow && c.main.end+2*maxRecordBytes <= renewUntil {
+					item.Data = c.main.renewRecord(location.fingerprint, location.position)
 				}
-			case !c.probation.findItem(c.hasher, key, probe.fingerprint, item):
+			case !c.probation.findItem(c.hasher, key, location.fingerprint, item):
 				missing = append(missing, start+index)
 			case len(keys) > maxProbationLookupKeys && c.main.end+2*maxRecordBytes <= renewUntil:
-				c.main.putItem(key, probe.fingerprint, item)
+				c.main.putItem(key, location.fingerprint, item)
 			}
 		}
 	}
@@ -119,19 +119,12 @@ func (c *Entries) Lookup(keys [][]byte, items []kv.Item, missing []int) []int {
 // Contains reports whether key is cached. It does not renew the entry.
 func (c *Entries) Contains(key []byte) bool {
 	keyFingerprint := c.hasher.HashKey(key)
-	return c.hasEntry(key, probe{keyFingerprint, c.main.findPosition(keyFingerprint)})
+	return c.hasEntry(key, keyLocation{keyFingerprint, c.main.findPosition(keyFingerprint)})
 }
 
-func (c *Entries) hasEntry(key []byte, p probe) bool {
+func (c *Entries) hasEntry(key []byte, location keyLocation) bool {
 	var item kv.Item
-	return c.main.readItem(c.hasher, key, p.position, &item) || c.probation.findItem(c.hasher, key, p.fingerprint, &item)
-}
-
-// Put caches a copy of item, replacing the entry of any key with the same fingerprint.
-func (c *Entries) Put(key []byte, item kv.Item) {
-	c.preventOverflow()
-	keyFingerprint := c.hasher.HashKey(key)
-	c.putItem(key, &item, probe{keyFingerprint, c.main.findPosition(keyFingerprint)}, true)
+	return c.main.readItem(c.hasher, key, location.position, &item) || c.probation.findItem(c.hasher, key, location.fingerprint, &item)
 }
 
 // PutMissing caches the items of the keys that have no entry. A second copy of an entry would only evict others.
@@ -143,10 +136,10 @@ func (c *Entries) PutMissing(keys [][]byte, items []kv.Item) {
 		totalBytes += headerBytes + len(key) + len(items[index].Data)
 	}
 	mayUseProbation := len(keys) <= maxProbationPutKeys && uint64(totalBytes) < c.probation.getCapacity()/2
-	var group probeGroup
-	for start := 0; start < len(keys); start += probeGroupSize {
-		groupKeys := keys[start:min(start+probeGroupSize, len(keys))]
-		c.probeKeys(&group, groupKeys)
+	var group locationGroup
+	for start := 0; start < len(keys); start += locationGroupSize {
+		groupKeys := keys[start:min(start+locationGroupSize, len(keys))]
+		c.locateKeys(&group, groupKeys)
 		for index, key := range groupKeys {
 			if !c.hasEntry(key, group[index]) {
 				c.putItem(key, &items[start+index], group[index], mayUseProbation)
@@ -155,17 +148,18 @@ func (c *Entries) PutMissing(keys [][]byte, items []kv.Item) {
 	}
 }
 
-func (c *Entries) putItem(key []byte, item *kv.Item, p probe, mayUseProbation bool) {
+func (c *Entries) putItem(key []byte, item *kv.Item, location keyLocation, mayUseProbation bool) {
 	if len(key) > kv.MaxKeyBytes || len(item.Data) > kv.MaxInlineBytes {
 		return
 	}
-	if mayUseProbation && c.main.isFull() && p.position == 0 {
-		if c.newKeyCount++; c.newKeyCount%admissionPeriod != 0 {
-			c.main.setPosition(p.fingerprint, c.main.validFrom-1)
-			c.probation.putItem(key, p.fingerprint, item)
+	if mayUseProbation && c.main.isFull() && location.position == 0 {
+		c.newKeyCount++
+		if c.newKeyCount%admissionPeriod != 0 {
+			c.main.setPosition(location.fingerprint, c.main.validFrom-1)
+			c.probation.putItem(key, location.fingerprint, item)
 			return
 		}
 	}
-	c.probation.invalidateKey(p.fingerprint)
-	c.main.putItem(key, p.fingerprint, item)
+	c.probation.invalidateKey(location.fingerprint)
+	c.main.putItem(key, location.fingerprint, item)
 }

@@ -49,6 +49,13 @@ func readThrough(entries *Entries, prefix string, keyCount, valueBytes int) (mis
 	return missCount
 }
 
+// Put caches a copy of item, replacing the entry of any key with the same fingerprint.
+func (c *Entries) Put(key []byte, item kv.Item) {
+	c.preventOverflow()
+	keyFingerprint := c.hasher.HashKey(key)
+	c.putItem(key, &item, keyLocation{keyFingerprint, c.main.findPosition(keyFingerprint)}, true)
+}
+
 func TestScanDoesNotEvictRereadEntries(t *testing.T) {
 	const keyCount, valueBytes = 1000, 200
 	entries := newTestEntries(1 << 20)
@@ -185,7 +192,8 @@ func TestCollidingKeysNeverShareAnItem(t *testing.T) {
 	for number := 0; ; number++ {
 		key := fmt.Sprint("key/", number)
 		other, isCollision := seen[testHasher.HashString(key)]
-		if seen[testHasher.HashString(key)] = key; !isCollision {
+		seen[testHasher.HashString(key)] = key
+		if !isCollision {
 			continue
 		}
 		entries := newTestEntries(1 << 20)

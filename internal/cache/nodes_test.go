@@ -22,7 +22,8 @@ func TestScanKeepsHotNodesAndRespectsLimit(t *testing.T) {
 	}
 	for number := hotCount; number < 10_000; number++ {
 		nodes.Add(makeHash(number), make([]byte, nodeBytes))
-		if nodes.Trim(); nodes.Node(makeHash(number)) == nil {
+		nodes.Trim()
+		if nodes.Node(makeHash(number)) == nil {
 			t.Fatalf("node %d was evicted before its first use", number)
 		}
 	}

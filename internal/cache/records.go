@@ -62,7 +62,8 @@ func (l *recordLog) append(size int) (position uint64, record []byte) {
 	number := (l.end + uint64(size) - 1) >> l.segmentShift
 	position = max(l.end, number<<l.segmentShift)
 	if segment := l.getSegment(number); *segment == nil {
-		if *segment = l.evictSegment(number - l.segmentCount); *segment == nil {
+		*segment = l.evictSegment(number - l.segmentCount)
+		if *segment == nil {
 			*segment = l.allocateSegment()
 		}
 	}
@@ -73,7 +74,8 @@ func (l *recordLog) append(size int) (position uint64, record []byte) {
 // evictSegment returns the memory of the oldest segment, or nil if it has none.
 func (l *recordLog) evictSegment(number uint64) (memory []byte) {
 	segment := l.getSegment(number)
-	if memory, *segment = *segment, nil; memory != nil {
+	memory, *segment = *segment, nil
+	if memory != nil {
 		l.validFrom = max(l.validFrom, (number+1)<<l.segmentShift)
 	}
 	return memory

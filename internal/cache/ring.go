@@ -28,7 +28,7 @@ const (
 // Records are appended to a ring, which overwrites the oldest, and are addressed
 // by a position that grows until it would overflow, which empties the cache.
 // The index holds at most one position for each fingerprint, so invalidation is
-// one probe. Neither has pointers for the garbage collector to follow.
+// one index lookup. Neither has pointers for the garbage collector to follow.
 //
 // A record is valid if the index has it, its position is at least validFrom, and
 // no directory of its key was deleted after it was appended.

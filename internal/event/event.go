@@ -25,7 +25,7 @@ type Loop interface {
 	// Now returns a monotonic time that also advances while the machine is suspended. It is safe from any goroutine.
 	Now() time.Duration
 	// TurnTime returns what Now returned during the current callback, or the current run of one connection's frames.
-	// It spares each request several reads of the clock, and suits timeouts and statistics but no promise of freshness.
+	// It saves each request several reads of the clock, and suits timeouts and statistics but no promise of freshness.
 	TurnTime() time.Duration
 	// Post schedules callback. It never blocks and never runs callback itself.
 	// Callbacks posted by one goroutine or loop run in order.

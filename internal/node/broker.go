@@ -30,7 +30,7 @@ type brokerSettings struct {
 	config      broker.Config
 	credentials *credentials.Credentials
 	depth       int
-	limits      brokerLimits
+	isRelay     bool
 	// listenAddress is empty unless the broker is a relay.
 	listenAddress string
 }
@@ -51,7 +51,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 		return err
 	}
 	// Parsing a large cluster file collects garbage, which starts threads for every allowed CPU.
-	leafLimits.limitRuntime(0)
+	applyBrokerLimits(false, 0)
 	options.Broker.Random, options.Broker.Server.Group = newRandom(), new(server.Group)
 	p := &brokerProcess{options: &options}
 	options.Broker.GetExpiry = func() kv.Expiry { return p.authenticator.GetExpiry() }
@@ -59,7 +59,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	if err != nil || options.ShouldOnlyCheck {
 		return err
 	}
-	settings.limits.limitRuntime(options.Broker.CacheBytes)
+	loopLimits := applyBrokerLimits(settings.isRelay, options.Broker.CacheBytes)
 	// An idle broker would otherwise keep the pages of the expanded cluster file.
 	debug.FreeOSMemory()
 	stopPprofServer, err := options.startPprofServer()
@@ -74,7 +74,8 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	defer metrics.close()
 
 	p.authenticator = transport.NewAuthenticator(settings.credentials, settings.depth)
-	if p.loop, err = transport.NewLoop(p.authenticator, settings.limits.loop); err != nil {
+	p.loop, err = transport.NewLoop(p.authenticator, loopLimits)
+	if err != nil {
 		return err
 	}
 	defer p.loop.Close()
@@ -141,10 +142,10 @@ func (p *brokerProcess) reload() (*credentials.Credentials, error) {
 	if err := p.moveListener(settings.listenAddress); err != nil {
 		return nil, err
 	}
-	settings.limits.limitRuntime(p.options.Broker.CacheBytes)
+	loopLimits := applyBrokerLimits(settings.isRelay, p.options.Broker.CacheBytes)
 	p.authenticator.Update(settings.credentials, settings.depth)
 	p.loop.PostAndWait(func() {
-		p.loop.SetLimits(settings.limits.loop)
+		p.loop.SetLimits(loopLimits)
 		p.instance.Reconfigure(settings.config)
 	})
 	return settings.credentials, nil
@@ -159,9 +160,9 @@ func (o *BrokerOptions) loadSettings() (*brokerSettings, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := &brokerSettings{config: o.BuildBrokerConfig(cluster, self), depth: self.Depth, limits: leafLimits}
+	settings := &brokerSettings{config: o.BuildBrokerConfig(cluster, self), depth: self.Depth, isRelay: self.IsRelay}
 	if self.IsRelay {
-		settings.limits, settings.listenAddress = relayLimits, o.getListenAddress(self.Address)
+		settings.listenAddress = o.getListenAddress(self.Address)
 	}
 	settings.credentials, err = o.loadCredentials(cluster, event.RoleBroker)
 	return settings, err

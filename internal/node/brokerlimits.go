@@ -9,26 +9,20 @@ import (
 	"holloway.example/rootcast/internal/transport"
 )
 
-// brokerLimits restricts a broker, which shares its machine with jobs. See journal/wakeups.md and journal/broker-memory.md.
-type brokerLimits struct {
-	// procCount covers the one loop, and on a relay also handshakes and garbage collection.
-	procCount int
-	heapBytes int
-	loop      transport.Limits
-}
-
-var (
-	leafLimits  = brokerLimits{procCount: 1, heapBytes: budget.BrokerLimits(false).HeapBytes, loop: transport.LeafLimits()}
-	relayLimits = brokerLimits{procCount: 4, heapBytes: budget.BrokerLimits(true).HeapBytes, loop: transport.DefaultLimits()}
-)
-
-// limitRuntime sets the limits that the standard environment variables do not.
-// cacheBytes, a cache size that the operator chose, is added to the memory limit.
-func (l brokerLimits) limitRuntime(cacheBytes int) {
+// applyBrokerLimits restricts the runtime of a broker, which shares its machine with jobs, and returns the limits for its loop.
+// The standard environment variables take precedence. cacheBytes, a cache size that the operator chose, is added
+// to the memory limit. See journal/wakeups.md and journal/broker-memory.md.
+func applyBrokerLimits(isRelay bool, cacheBytes int) transport.Limits {
+	procCount, loopLimits := 1, transport.LeafLimits()
+	if isRelay {
+		// Besides its one loop, a relay needs processors for handshakes and garbage collection.
+		procCount, loopLimits = 4, transport.DefaultLimits()
+	}
 	if os.Getenv("GOMAXPROCS") == "" {
-		runtime.GOMAXPROCS(min(l.procCount, runtime.NumCPU()))
+		runtime.GOMAXPROCS(min(procCount, runtime.NumCPU()))
 	}
 	if os.Getenv("GOMEMLIMIT") == "" {
-		debug.SetMemoryLimit(int64(l.heapBytes + cacheBytes))
+		debug.SetMemoryLimit(int64(budget.BrokerLimits(isRelay).HeapBytes + cacheBytes))
 	}
+	return loopLimits
 }

@@ -169,7 +169,8 @@ func (s *session) explainFailure(err error) error {
 
 // complete records the outcome of the handshake.
 func (s *session) complete(state tls.ConnectionState) (err error) {
-	switch s.service = event.Service(state.NegotiatedProtocol); {
+	s.service = event.Service(state.NegotiatedProtocol)
+	switch {
 	case s.service == "":
 		return errors.New("the peer negotiated no service (ALPN)")
 	case s.service == event.ServicePeer && s.requiredRole == "":

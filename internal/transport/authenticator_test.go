@@ -52,7 +52,8 @@ func TestLinksStayAcyclicWhileDepthsChange(t *testing.T) {
 			if isOpen != (depths[parent] < depths[child]) {
 				t.Fatalf("step %d: a new link from depth %d to depth %d has isOpen = %t", step, depths[child], depths[parent], isOpen)
 			}
-			if links[child][parent] = nil; isOpen {
+			links[child][parent] = nil
+			if isOpen {
 				links[child][parent] = l
 			}
 		}

@@ -38,9 +38,9 @@ type conn struct {
 	coalescer  writeCoalescer
 	segments   segmentCounts // at the last Loop.IsLosingPackets
 
-	output      outputQueue
-	spentBytes  int // the written part of a shared frame that output still refers to
-	outputBytes int // plaintext in output, or in the socket's unwritten chunk
+	output          outputQueue
+	sentSharedBytes int // the written part of a shared frame that output still refers to
+	outputBytes     int // plaintext in output, or in the socket's unwritten chunk
 
 	isAccepted, isTouched     bool
 	isFull, isOutputWatched   bool // the last write was short; the poller reports output space
@@ -259,7 +259,7 @@ func (c *conn) addOutputBytes(byteCount int) {
 		c.loop.dialedOutputBytes += byteCount
 	}
 	if c.outputBytes == 0 {
-		c.setSpentBytes(0)
+		c.setSentSharedBytes(0)
 	}
 	if c.input.isPaused && c.outputBytes <= c.loop.limits.pauseBytes {
 		c.input.isPaused = false
@@ -283,7 +283,8 @@ func (c *conn) flush() {
 	if err := c.writeOutput(); err != nil {
 		// The input reports the failure, after the frames that the peer sent before it closed.
 		c.dropOutput()
-		if c.startLinger(err); c.isAccepted {
+		c.startLinger(err)
+		if c.isAccepted {
 			c.linger.Reset(deadClientTimeout)
 		}
 	}

@@ -36,7 +36,8 @@ func receiveValue[T any](t testing.TB, values <-chan T) (value T) {
 func waitUntil(t *testing.T, loop *Loop, description string, condition func() bool) {
 	t.Helper()
 	for deadline, isMet := time.Now().Add(testTimeout), false; ; time.Sleep(time.Millisecond) {
-		if loop.PostAndWait(func() { isMet = condition() }); isMet {
+		loop.PostAndWait(func() { isMet = condition() })
+		if isMet {
 			return
 		}
 		if time.Now().After(deadline) {

@@ -110,7 +110,8 @@ func (c *conn) readFrames() (needsTurn bool) {
 	if c.isClosed {
 		return false
 	}
-	if c.retainInput(data, rest); c.isClosed {
+	c.retainInput(data, rest)
+	if c.isClosed {
 		return false
 	}
 	if err == nil && isStarved {
@@ -148,7 +149,8 @@ func (c *conn) receiveBytes() []byte {
 				return in.pending
 			}
 			c.setHeldInput(capacity)
-			if c.loop.prepareAllocation(capacity); c.isClosed {
+			c.loop.prepareAllocation(capacity)
+			if c.isClosed {
 				return nil
 			}
 			if !c.growInput(capacity) {

@@ -10,7 +10,7 @@ import (
 // maxPooledInputBytes covers a full log entry and a full reply of tree nodes. Handlers do not retain such frames.
 const maxPooledInputBytes = event.MaxCopiedFrameBytes / 3
 
-// inputPool spares a stream of large frames the page faults and the garbage of a buffer for each.
+// inputPool avoids the page faults and the garbage of a new buffer for each large frame.
 var inputPool sync.Pool
 
 // recycleBuffer is called when no handler is running, and pending is about to be dropped.
@@ -22,7 +22,7 @@ func (in *input) recycleBuffer() {
 
 // growInput moves the pending input to a buffer of capacity. If it returns false, the connection is blocked until a worker has
 // allocated that. The page faults of a largest frame, and the garbage collection that it must assist, take tens of milliseconds.
-// A loop that collects garbage itself has one thread, and must count the buffer at once.
+// A leaf, which has just collected, has one thread and allocates on the loop.
 func (c *conn) growInput(capacity int) (isGrown bool) {
 	in := &c.input
 	if capacity <= maxPooledInputBytes {

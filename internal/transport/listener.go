@@ -116,10 +116,10 @@ func removeStaleSocket(path string) error {
 	case info.Mode().Type() != fs.ModeSocket:
 		return fmt.Errorf("socket path %q exists and is not a socket", path)
 	}
-	probe, err := new(net.Dialer).DialContext(context.Background(), "unix", path)
+	stream, err := new(net.Dialer).DialContext(context.Background(), "unix", path)
 	switch {
 	case err == nil:
-		_ = probe.Close()
+		_ = stream.Close()
 		return fmt.Errorf("socket path %q is in use by a running process", path)
 	case errors.Is(err, unix.ECONNREFUSED):
 		return os.Remove(path)
@@ -137,7 +137,7 @@ func startListener(listener net.Listener, admit func(context.Context, streamConn
 		for stream := l.acceptStream(ctx); stream != nil; stream = l.acceptStream(ctx) {
 			handshakes.Go(func() error {
 				defer stream.Close()
-				// io.EOF means that the dialer has left, as a broker does when another of its dials succeeds first.
+				// io.EOF means that the dialer has closed the connection, as a broker does when another of its dials succeeds first.
 				if err := admit(ctx, stream); err != nil && ctx.Err() == nil && !errors.Is(err, io.EOF) {
 					refusedConnCount.Add(1)
 					l.logWarning("refused a connection", "remote", stream.RemoteAddr(), "error", err)

@@ -161,7 +161,8 @@ type exhaustedListener struct {
 }
 
 func (l *exhaustedListener) Accept() (net.Conn, error) {
-	if l.failureCount--; l.failureCount >= 0 {
+	l.failureCount--
+	if l.failureCount >= 0 {
 		return nil, unix.EMFILE
 	}
 	return l.Listener.Accept()

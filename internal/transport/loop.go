@@ -51,12 +51,12 @@ type Loop struct {
 	readBuffer           []byte    // shared by all connections
 	inputBudget          inputBudget
 	outputBytes          int // sum of outputBytes over conns
-	dialedOutputBytes    int // sum of outputBytes and spentBytes over dialed conns
-	heldBytes            int // sum of input.heldBytes and spentBytes over conns
+	dialedOutputBytes    int // sum of outputBytes and sentSharedBytes over dialed conns
+	heldBytes            int // sum of input.heldBytes and sentSharedBytes over conns
 	memory               *budget.Accountant
 	loss                 lossMeter
 	logLimiter           rate.Sometimes
-	restrictedConnCounts map[uint32]int // see admitPeer
+	restrictedConnCounts map[uint32]int // open connections by restricted Unix user
 
 	allocator event.Worker // nil until growInput needs it
 }
@@ -174,7 +174,8 @@ func (l *Loop) enqueueCallback(callback func()) (mustWake bool) {
 		return false
 	}
 	l.posted = append(l.posted, callback)
-	if mustWake, l.isAwake = !l.isAwake, true; mustWake {
+	mustWake, l.isAwake = !l.isAwake, true
+	if mustWake {
 		l.wakers.Add(1)
 	}
 	return mustWake

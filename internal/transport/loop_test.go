@@ -86,7 +86,8 @@ func TestWorkerCompletionsExcludeOtherCallbacks(t *testing.T) {
 	finished.Add(workerCount)
 	var runTask func(worker event.Worker, remainingCount int)
 	runTask = func(worker event.Worker, remainingCount int) {
-		if callbackCount++; remainingCount == 0 {
+		callbackCount++
+		if remainingCount == 0 {
 			loop.Defer(finished.Done)
 			return
 		}

@@ -22,24 +22,24 @@ func (c *conn) setHeldInput(byteCount int) {
 	c.input.heldBytes = byteCount
 }
 
-func (c *conn) setSpentBytes(byteCount int) {
-	c.loop.heldBytes += byteCount - c.spentBytes
+func (c *conn) setSentSharedBytes(byteCount int) {
+	c.loop.heldBytes += byteCount - c.sentSharedBytes
 	if !c.isAccepted {
-		c.loop.dialedOutputBytes += byteCount - c.spentBytes
+		c.loop.dialedOutputBytes += byteCount - c.sentSharedBytes
 	}
-	c.spentBytes = byteCount
+	c.sentSharedBytes = byteCount
 }
 
 // popChunk takes the next chunk to write.
 func (c *conn) popChunk() *chunk {
 	next := c.output.popChunk()
-	c.setSpentBytes(next.sharedOffset)
-	// No limit counts the pool, so a backlog does not drain into it.
+	c.setSentSharedBytes(next.sharedOffset)
+	// No limit counts chunkPool, so chunks return to it only while outputBytes is within pooledBytes.
 	next.isPooled = next.isPooled && c.loop.outputBytes <= c.loop.limits.pooledBytes
 	return next
 }
 
-func (c *conn) countBufferBytes() int { return c.outputBytes + c.spentBytes + c.input.heldBytes }
+func (c *conn) countBufferBytes() int { return c.outputBytes + c.sentSharedBytes + c.input.heldBytes }
 
 // GetAccountant returns the accountant that counts the loop's input and output.
 func (l *Loop) GetAccountant() *budget.Accountant { return l.memory }

@@ -51,8 +51,8 @@ func (n *Notifier) WatchOutput(descriptor int, isWatched bool) error {
 	return n.poller.watchOutput(descriptor, isWatched)
 }
 
-// Forget drops the callback of descriptor, which the caller then closes.
-func (n *Notifier) Forget(descriptor int) {
+// Unwatch drops the callback of descriptor, which the caller then closes.
+func (n *Notifier) Unwatch(descriptor int) {
 	n.mutex.Lock()
 	defer n.mutex.Unlock()
 	delete(n.callbacks, int32(descriptor))

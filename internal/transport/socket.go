@@ -48,20 +48,25 @@ type socket struct {
 
 	unwritten      *chunk // the staged chunk, encrypted
 	writtenBytes   int    // of unwritten
-	plaintextBytes int    // that unwritten stands for
+	plaintextBytes int    // of unwritten, before encryption
 }
 
 // newSocket returns a socket for stream, which the caller closes in any case.
 func newSocket(stream streamConn) (*socket, error) {
-	s := &socket{isReadable: true, mayHaveInput: true}
-	err := controlStream(stream, func(descriptor int) (err error) {
-		s.descriptor, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
-		return err
-	})
+	descriptor, err := DuplicateDescriptor(stream)
 	if err != nil {
 		return nil, fmt.Errorf("duplicate the socket's descriptor: %w", err)
 	}
-	return s, nil
+	return &socket{descriptor: descriptor, isReadable: true, mayHaveInput: true}, nil
+}
+
+// DuplicateDescriptor returns a descriptor of stream that Go's network poller does not watch.
+func DuplicateDescriptor(stream streamConn) (duplicate int, err error) {
+	err = controlStream(stream, func(descriptor int) (err error) {
+		duplicate, err = unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, 0)
+		return err
+	})
+	return duplicate, err
 }
 
 func (s *socket) close() { _ = unix.Close(s.descriptor) }
@@ -174,7 +179,8 @@ func (s *socket) writeChunk() (int, error) {
 	if errno != 0 && errno != unix.EAGAIN {
 		return 0, os.NewSyscallError("write", errno)
 	}
-	if s.writtenBytes += byteCount; s.writtenBytes < len(s.unwritten.data) {
+	s.writtenBytes += byteCount
+	if s.writtenBytes < len(s.unwritten.data) {
 		return 0, nil
 	}
 	s.unwritten.release()

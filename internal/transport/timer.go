@@ -19,8 +19,8 @@ type timerQueue struct {
 	start         time.Time
 	timers        []*timer
 	armedDeadline time.Duration
-	// isArmedInVain is set once the timer of armedDeadline was stopped.
-	isArmedInVain bool
+	// isArmedTimerStopped is set once the timer of armedDeadline was stopped.
+	isArmedTimerStopped bool
 }
 
 // timer implements event.Timer.
@@ -49,7 +49,7 @@ func (t *timer) Reset(delay time.Duration) {
 func (t *timer) Stop() {
 	if t.index >= 0 {
 		heap.Remove(t.queue, t.index)
-		t.queue.isArmedInVain = t.queue.isArmedInVain || t.deadline == t.queue.armedDeadline
+		t.queue.isArmedTimerStopped = t.queue.isArmedTimerStopped || t.deadline == t.queue.armedDeadline
 	}
 }
 
@@ -68,8 +68,8 @@ func (q *timerQueue) runExpired(run func(callback func())) {
 
 // armWakeup restores the invariant.
 func (q *timerQueue) armWakeup(p *poller) {
-	if len(q.timers) > 0 && (q.timers[0].deadline < q.armedDeadline || q.isArmedInVain) {
-		q.armedDeadline, q.isArmedInVain = q.timers[0].deadline, false
+	if len(q.timers) > 0 && (q.timers[0].deadline < q.armedDeadline || q.isArmedTimerStopped) {
+		q.armedDeadline, q.isArmedTimerStopped = q.timers[0].deadline, false
 		p.wakeAfter(q.armedDeadline - time.Since(q.start))
 	}
 }

@@ -39,7 +39,8 @@ func (c *conn) releaseRestrictedUser() {
 	if c.restrictedUser == 0 {
 		return
 	}
-	if c.loop.restrictedConnCounts[c.restrictedUser]--; c.loop.restrictedConnCounts[c.restrictedUser] == 0 {
+	c.loop.restrictedConnCounts[c.restrictedUser]--
+	if c.loop.restrictedConnCounts[c.restrictedUser] == 0 {
 		delete(c.loop.restrictedConnCounts, c.restrictedUser)
 	}
 	c.restrictedUser = 0

@@ -21,7 +21,7 @@ const maxMappingBytes = 1024 - maxNameBytes - maxKeyBytes - 30 - 1
 
 // exchange is the state that a node's ranks share.
 type exchange struct {
-	// events has room for one arrival and one exit of each rank, so a send never blocks.
+	// events has capacity for one arrival and one exit of each rank, so a send never blocks.
 	events chan rankEvent
 	// allExited is closed once the ranks of all nodes have exited.
 	allExited chan struct{}

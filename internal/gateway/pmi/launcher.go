@@ -66,7 +66,7 @@ type Options struct {
 	Stdout, Stderr io.Writer
 	// Timeout bounds the wait for the other launchers, the first PMI barrier, and each request to the store.
 	Timeout time.Duration
-	// LeaseTTL is how long after its death a launcher is missed.
+	// LeaseTTL is the time after which the other launchers detect a killed one.
 	LeaseTTL time.Duration
 	// GracePeriod is the time from SIGTERM to SIGKILL in a preempted job.
 	GracePeriod time.Duration
@@ -100,7 +100,7 @@ type launcher struct {
 	processes            *proctree.Tree
 	// pmix is nil if PMIx is not served.
 	pmix *pmixServer
-	// guards has room for one guard of each rank.
+	// guards has capacity for one guard of each rank.
 	guards chan groupGuard
 
 	// job ends at the first failure, which is its cause.
@@ -125,7 +125,8 @@ func Run(ctx context.Context, session *client.Session, options Options) error {
 		return err
 	}
 	var err error
-	if l.firstRank, l.rankCount, err = options.Layout.findRanks(options.NodeIndex); err != nil {
+	l.firstRank, l.rankCount, err = options.Layout.findRanks(options.NodeIndex)
+	if err != nil {
 		return err
 	}
 	// The helper starts first, which keeps it out of the process tree: it must outlast every descendant of the ranks.
@@ -242,7 +243,8 @@ func (l *launcher) runJob() error {
 	startCtx, cancel := context.WithTimeout(l.running, l.Timeout)
 	defer cancel()
 	err := l.waitForNodes(startCtx, "start")
-	if stopWatch(); err != nil {
+	stopWatch()
+	if err != nil {
 		return fmt.Errorf("start-up: %w", err)
 	}
 	// The ring of watches covers every launcher with one watch each.

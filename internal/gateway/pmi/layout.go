@@ -35,7 +35,8 @@ func ParseLayout(size int, ranksPerNode string) (Layout, error) {
 		match := blockPattern.FindStringSubmatch(strings.TrimSpace(item))
 		if match != nil {
 			rankCount, _ = strconv.Atoi(match[1])
-			if nodeCount = 1; match[2] != "" {
+			nodeCount = 1
+			if match[2] != "" {
 				nodeCount, _ = strconv.Atoi(match[2])
 			}
 		}

@@ -74,7 +74,8 @@ func (s *pmixServer) serveHelper() {
 	s.helper.sendMessage(messageHeader{Kind: messageLayout}, []byte(nodeMap))
 	s.helper.sendMessage(messageHeader{Kind: messageLayout}, []byte(processMap))
 	err := s.receiveVariables()
-	if s.started <- err; err != nil {
+	s.started <- err
+	if err != nil {
 		return
 	}
 	for err == nil {
@@ -151,7 +152,8 @@ func (s *pmixServer) sendReply(request messageHeader, data []byte, err error) {
 	}
 	if err != nil && !errors.Is(err, errRankNotFound) {
 		// The rank gets SIGTERM. Only during a grace period would it go on waiting for the reply.
-		if s.fail(err); !s.isPreempted.Load() {
+		s.fail(err)
+		if !s.isPreempted.Load() {
 			return
 		}
 	}

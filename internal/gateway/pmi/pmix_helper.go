@@ -83,7 +83,8 @@ func (l *launcher) startHelper() (*helperProcess, error) {
 	}
 	defer helperSocket.Close()
 	h := &helperProcess{socket: socket, reader: bufio.NewReader(socket), hostName: hostName}
-	if h.directory, err = os.MkdirTemp("/dev/shm", helperName+"-"); err != nil {
+	h.directory, err = os.MkdirTemp("/dev/shm", helperName+"-")
+	if err != nil {
 		h.directory, err = os.MkdirTemp("", helperName+"-")
 	}
 	if err == nil {

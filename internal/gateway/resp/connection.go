@@ -105,7 +105,7 @@ func (c *connection) serve() {
 	}
 }
 
-// serveInput reads once, answers the complete commands, and makes room for the next read.
+// serveInput reads once, answers the complete commands, and frees space for the next read.
 func (c *connection) serveInput() {
 	in := &c.input
 	byteCount, hasEnded := c.socket.read(in.getFreeSpace())
@@ -120,8 +120,9 @@ func (c *connection) serveInput() {
 			continue
 		}
 		c.finishPending()
-		if c.output.flush(); err == nil {
-			err = in.makeRoom(c.reserveInput)
+		c.output.flush()
+		if err == nil {
+			err = in.ensureFreeSpace(c.reserveInput)
 		}
 		if err != nil {
 			c.output.appendError(err)
@@ -276,12 +277,12 @@ func (c *connection) replyWithError(err error) {
 		return
 	}
 	if _, err := c.user.session.GetMany(c.getContext(), nil, client.Eventual()); errors.Is(err, client.ErrWrongStore) {
-		c.gateway.forgetUser(c.user)
+		c.gateway.removeUser(c.user)
 		c.isClosing = true
 	}
 }
 
-// reserveRead makes room, until the reply is written, for the largest possible result of reading the batch.
+// reserveRead reserves memory, until the reply is written, for the largest possible result of reading the batch.
 func (c *connection) reserveRead(ctx context.Context) error {
 	totalBytes := callBytes
 	for _, key := range c.batch.Keys() {
@@ -290,7 +291,7 @@ func (c *connection) reserveRead(ctx context.Context) error {
 	return c.output.reservation.growTo(ctx, totalBytes)
 }
 
-// reserveValues makes room, until it is written, for a reply to the batch whose values have totalBytes bytes.
+// reserveValues reserves memory, until it is written, for a reply to the batch whose values have totalBytes bytes.
 func (c *connection) reserveValues(ctx context.Context, totalBytes int) error {
 	if err := kv.CheckLimit("size in bytes of the reply's values", totalBytes, maxReplyBytes); err != nil {
 		return err

@@ -18,7 +18,7 @@ type keyState struct {
 	position int
 }
 
-// evaluation runs steps on a model of the keys that they depend on. It yields their
+// evaluation runs steps on a model of the keys that they depend on. It produces their
 // operations and their replies. Only the replies depend on result, so an evaluation before
 // the commit finds the operations, and a second one after it gives the replies.
 type evaluation struct {

@@ -186,7 +186,7 @@ func (e *execution) readThenCommit(ctx context.Context) error {
 	var conditions []client.Condition
 	for index, key := range e.keys {
 		version := c.batch.ModifiedVersion(index)
-		c.transaction.noteVersion(key, version)
+		c.transaction.recordVersion(key, version)
 		if watched, isWatched := e.watches[key]; isWatched && watched.modifiedVersion != version {
 			return errWatchConflict
 		}

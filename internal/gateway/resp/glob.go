@@ -79,7 +79,8 @@ func (g glob) extractPrefix() string {
 	for _, element := range g {
 		memberCount, member := 0, 0
 		for index, word := range element.set {
-			if memberCount += bits.OnesCount64(word); word != 0 {
+			memberCount += bits.OnesCount64(word)
+			if word != 0 {
 				member = 64*index + bits.TrailingZeros64(word)
 			}
 		}

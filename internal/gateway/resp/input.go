@@ -62,7 +62,7 @@ func parseHeader(data []byte, marker byte) (number, size int, err error) {
 	return 0, 0, fmt.Errorf("protocol error: expected %q, a length and CRLF, got %.32q", marker, data)
 }
 
-// parseCommand returns the next command, whose bytes are valid until makeRoom, or nil if
+// parseCommand returns the next command, whose bytes are valid until ensureFreeSpace, or nil if
 // it is incomplete. After an error the stream cannot be resynchronized.
 func (in *input) parseCommand() ([][]byte, error) {
 	if in.argumentCount == 0 {
@@ -116,8 +116,8 @@ func (in *input) restartCommand(buffer []byte) {
 
 func (in *input) getFreeSpace() []byte { return in.buffer[len(in.buffer):cap(in.buffer)] }
 
-// makeRoom ensures free space after an incomplete command. reserve waits until the reservation has totalBytes.
-func (in *input) makeRoom(reserve func(totalBytes int) error) error {
+// ensureFreeSpace moves or spills an incomplete command, so that buffer can take more input. reserve waits until the reservation has totalBytes.
+func (in *input) ensureFreeSpace(reserve func(totalBytes int) error) error {
 	if !in.isSpilled {
 		pending := in.buffer[in.start-in.parsedBytes:]
 		if len(pending) < len(in.buffer) {
@@ -162,7 +162,8 @@ func (in *input) isLastSpilledCommand() bool { return len(in.buffer)-in.start < 
 
 // releaseBlocks follows each spilled command.
 func (in *input) releaseBlocks() {
-	if in.arguments = nil; in.isLastSpilledCommand() {
+	in.arguments = nil
+	if in.isLastSpilledCommand() {
 		in.isSpilled = false
 		in.restartCommand(append(in.base, in.buffer[in.start:]...))
 		in.reservation.release()

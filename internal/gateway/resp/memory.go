@@ -17,7 +17,6 @@ const (
 	// poolBytes bounds the reservations of all accounts but the overLimitAccount. See selectPoolLimit.
 	poolBytes            = 8 << 20
 	maxSmallAccountBytes = 128 << 10
-	maxPooledReadBytes   = 2 << 20
 
 	// While accounts wait, a client is stalled once it has transferred less than
 	// minProgressBytes in each of maxStalledChecks consecutive intervals.
@@ -101,7 +100,7 @@ func (p *memoryPool) rebalance(allocationBytes int) {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	large := p.overLimitAccount
-	if large != nil && !large.isAcquiring.Load() && large.byteCount > maxPooledReadBytes && p.accountant.MustEvictLargeCommand(large.byteCount) {
+	if large != nil && !large.isAcquiring.Load() && p.accountant.MustEvictLargeCommand(large.byteCount) {
 		large.abortSocket()
 	}
 }
@@ -109,7 +108,7 @@ func (p *memoryPool) rebalance(allocationBytes int) {
 // selectPoolLimit leaves part of the pool to small accounts, and a further part to the reads and commits in flight.
 func selectPoolLimit(accountBytes int, isTransient bool) int {
 	switch {
-	case isTransient && accountBytes <= maxPooledReadBytes:
+	case isTransient && accountBytes <= budget.MaxSmallCommandBytes:
 		return poolBytes
 	case accountBytes <= maxSmallAccountBytes:
 		return poolBytes * 3 / 4
@@ -145,52 +144,6 @@ func (p *memoryPool) addBytes(a *account, byteCount int) {
 	if a == p.overLimitAccount {
 		p.accountant.SetLargeCommandBytes(a.byteCount)
 	}
-}
-
-// checkTotal refuses to add byteCount to a large account if the broker is overloaded. The caller holds pool.mutex.
-func (a *account) checkTotal(byteCount int) error {
-	if a.byteCount+byteCount <= maxPooledReadBytes {
-		return nil
-	}
-	if err := a.pool.accountant.CheckLargeCommand(a.byteCount, byteCount); err != nil {
-		return kv.Errorf(kv.CodeOverloaded, "%v", err)
-	}
-	return nil
-}
-
-// tryAcquire is for memory that the connection can do without. It does not prolong an exemption from the limit that others wait for.
-func (a *account) tryAcquire(byteCount int) bool {
-	p := a.pool
-	p.mutex.Lock()
-	isGranted := (p.overLimitAccount != a || len(p.waiters) == 0) && a.checkTotal(byteCount) == nil && p.tryCharge(a, memoryRequest{byteCount: byteCount})
-	p.mutex.Unlock()
-	p.rebalance(0)
-	return isGranted
-}
-
-// acquire waits until request is granted, ctx ends or the account is evicted. Only one goroutine of an account may wait.
-func (a *account) acquire(ctx context.Context, request memoryRequest) error {
-	a.isAcquiring.Store(true)
-	defer a.isAcquiring.Store(false)
-	p := a.pool
-	p.mutex.Lock()
-	if !p.tryCharge(a, request) && !a.waitForGrant(ctx, request) {
-		p.mutex.Unlock()
-		return kv.Errorf(kv.CodeOverloaded, "timed out waiting for %d bytes of memory, which other Redis connections hold", request.byteCount)
-	}
-	isLarge := a.byteCount > maxPooledReadBytes
-	p.mutex.Unlock()
-	if p.rebalance(0); !isLarge {
-		return nil
-	}
-	// The check follows the report, which has refreshed brokerBytes.
-	p.mutex.Lock()
-	err := a.checkTotal(0)
-	p.mutex.Unlock()
-	if err != nil {
-		a.release(request.byteCount)
-	}
-	return err
 }
 
 // waitForGrant releases pool.mutex while it waits.
@@ -263,7 +216,7 @@ func (p *memoryPool) evictStalledAccounts() {
 	}
 	time.AfterFunc(stallCheckInterval, p.evictStalledAccounts)
 	excessBytes := 0
-	if slices.ContainsFunc(p.waiters, func(a *account) bool { return a.byteCount+a.request.byteCount <= maxPooledReadBytes }) {
+	if slices.ContainsFunc(p.waiters, func(a *account) bool { return a.byteCount+a.request.byteCount <= budget.MaxSmallCommandBytes }) {
 		excessBytes = -maxStalledPoolBytes
 		for _, a := range stalled {
 			if a != p.overLimitAccount {
@@ -302,23 +255,46 @@ type reservation struct {
 	byteCount   int
 }
 
-// growTo waits until the reservation has at least totalBytes.
+// growTo waits until the reservation has at least totalBytes, ctx ends or the account is evicted. Only one goroutine of an account may wait.
 func (r *reservation) growTo(ctx context.Context, totalBytes int) error {
-	if totalBytes <= r.byteCount {
+	a, p, addedBytes := r.account, r.account.pool, totalBytes-r.byteCount
+	if addedBytes <= 0 {
 		return nil
 	}
-	err := r.account.acquire(ctx, memoryRequest{byteCount: totalBytes - r.byteCount, isTransient: r.isTransient})
-	if err == nil {
-		r.byteCount = totalBytes
+	a.isAcquiring.Store(true)
+	defer a.isAcquiring.Store(false)
+	request := memoryRequest{byteCount: addedBytes, isTransient: r.isTransient}
+	p.mutex.Lock()
+	isGranted := p.tryCharge(a, request) || a.waitForGrant(ctx, request)
+	heldBytes := a.byteCount
+	p.mutex.Unlock()
+	if !isGranted {
+		return kv.Errorf(kv.CodeOverloaded, "timed out waiting for %d bytes of memory, which other Redis connections hold", addedBytes)
 	}
-	return err
+	// The check follows rebalance, which counts the broker's requests.
+	p.rebalance(0)
+	if err := p.accountant.CheckCommand(heldBytes, 0); err != nil {
+		a.release(addedBytes)
+		return kv.Errorf(kv.CodeOverloaded, "%v", err)
+	}
+	r.byteCount = totalBytes
+	return nil
 }
 
-func (r *reservation) tryGrowTo(totalBytes int) bool {
-	if totalBytes > r.byteCount && r.account.tryAcquire(totalBytes-r.byteCount) {
+// tryGrowTo is growTo for optional memory, and does not wait. It refuses the overLimitAccount while there are waiters.
+func (r *reservation) tryGrowTo(totalBytes int) (isGranted bool) {
+	a, p, addedBytes := r.account, r.account.pool, totalBytes-r.byteCount
+	if addedBytes <= 0 {
+		return true
+	}
+	p.mutex.Lock()
+	isAllowed := (p.overLimitAccount != a || len(p.waiters) == 0) && p.accountant.CheckCommand(a.byteCount, addedBytes) == nil
+	if isAllowed && p.tryCharge(a, memoryRequest{byteCount: addedBytes}) {
 		r.byteCount = totalBytes
 	}
-	return totalBytes <= r.byteCount
+	p.mutex.Unlock()
+	p.rebalance(0)
+	return r.byteCount == totalBytes
 }
 
 func (r *reservation) shrinkTo(totalBytes int) {

@@ -127,7 +127,7 @@ func TestIdleTransactionSurvivesBusyPool(t *testing.T) {
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		waiter := reservation{account: openTestAccount(pool, 0)}
-		if err := waiter.growTo(ctx, maxPooledReadBytes); !errors.Is(err, client.ErrOverloaded) || isIdleEvicted.Load() {
+		if err := waiter.growTo(ctx, budget.MaxSmallCommandBytes); !errors.Is(err, client.ErrOverloaded) || isIdleEvicted.Load() {
 			t.Errorf("error = %v, evicted = %t; expected ErrOverloaded and no eviction", err, isIdleEvicted.Load())
 		}
 	})

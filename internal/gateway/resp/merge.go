@@ -19,7 +19,7 @@ func (c *connection) deferStep(s *step) {
 	}
 	c.pendingSteps = append(c.pendingSteps, s)
 	c.pendingStepBytes += byteCount
-	// transaction.noteVersion must see each read of a watched key.
+	// transaction.recordVersion must see each read of a watched key.
 	if len(c.pendingSteps) == maxPendingCommands || c.pendingStepBytes >= maxPendingStepBytes || len(c.transaction.watches) > 0 {
 		c.finishSteps()
 	}

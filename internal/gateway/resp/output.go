@@ -72,7 +72,8 @@ func (o *output) flush() {
 			o.writeOrQueue(net.Buffers{bytes.Clone(unwritten)})
 		}
 	}
-	if o.buffer = o.buffer[:0]; cap(o.buffer) > 2*o.bufferLimitBytes {
+	o.buffer = o.buffer[:0]
+	if cap(o.buffer) > 2*o.bufferLimitBytes {
 		o.buffer = nil
 	}
 	o.reservation.release()

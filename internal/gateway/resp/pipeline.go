@@ -104,7 +104,8 @@ func (c *connection) fetchValues(indexes []int) ([][]byte, error) {
 	values := make([][]byte, len(indexes))
 	for position, index := range indexes {
 		var err error
-		if values[position], err = c.batch.Value(ctx, index); err != nil {
+		values[position], err = c.batch.Value(ctx, index)
+		if err != nil {
 			return nil, err
 		}
 	}

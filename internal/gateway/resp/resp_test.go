@@ -41,7 +41,7 @@ func parseStream(memoryBytes int, chunks ...[]byte) (commands [][]string, err er
 				in.releaseBlocks()
 			}
 		} else if err == nil {
-			if err = in.makeRoom(reserve); err == nil {
+			if err = in.ensureFreeSpace(reserve); err == nil {
 				var byteCount int
 				byteCount, err = source.Read(in.getFreeSpace())
 				in.buffer = in.buffer[:len(in.buffer)+byteCount]

@@ -8,13 +8,13 @@ import (
 const (
 	// maxIdleWorkers bounds the goroutines that are kept, with their grown stacks, for later commands.
 	maxIdleWorkers = 64
-	// unconditionalWorkers start however short memory is.
+	// unconditionalWorkers is the number of workers that start without waitForMemory.
 	unconditionalWorkers = 256
 )
 
 // scheduler runs the connections that have input on a pool of goroutines, so that an idle connection has no stack.
 //
-// While ready is not empty, some worker is about to look at it. So a command that blocks delays no
+// While ready is not empty, isWorkerWaking is set, and that worker will take from it. So a command that blocks delays no
 // other connection, and on one processor a single worker serves all that do not (journal/redis-gateway.md).
 // A further worker first waits for memory, because each one that blocks holds a stack and a workspace (journal/broker-memory.md).
 type scheduler struct {
@@ -51,7 +51,8 @@ func (s *scheduler) wakeWorker() {
 	if s.isWorkerWaking || s.head == len(s.ready) {
 		return
 	}
-	if s.isWorkerWaking = true; s.idleCount == 0 {
+	s.isWorkerWaking = true
+	if s.idleCount == 0 {
 		go s.runWorker()
 	} else {
 		s.idleCount--
@@ -70,7 +71,8 @@ func (s *scheduler) runWorker() {
 	s.workerCount++
 	defer func() { s.workerCount-- }()
 	for {
-		for s.isWorkerWaking = false; s.head < len(s.ready); {
+		s.isWorkerWaking = false
+		for s.head < len(s.ready) {
 			c := s.ready[s.head]
 			s.ready[s.head] = nil
 			s.head++

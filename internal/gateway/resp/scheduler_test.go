@@ -26,11 +26,13 @@ func TestOnlyFurtherWorkersWaitForMemory(t *testing.T) {
 			}
 		}
 		getIdleCount := startWorker(unconditionalWorkers)
-		if time.Sleep(time.Minute); getIdleCount() != 0 {
+		time.Sleep(time.Minute)
+		if getIdleCount() != 0 {
 			t.Fatal("a further worker started without memory")
 		}
 		isAvailable.Store(true)
-		if time.Sleep(2 * time.Second); getIdleCount() != 1 {
+		time.Sleep(2 * time.Second)
+		if getIdleCount() != 1 {
 			t.Fatal("the worker did not start once memory was available")
 		}
 		isAvailable.Store(false)

@@ -44,17 +44,12 @@ type socket struct {
 
 // detachSocket takes the descriptor of accepted from the runtime's poller, which would wake for every read of the client.
 func detachSocket(accepted *net.UnixConn, notifier *transport.Notifier) (*socket, error) {
-	s := &socket{notifier: notifier, writable: make(chan struct{}, 1), mayHaveInput: true}
-	raw, err := accepted.SyscallConn()
+	descriptor, err := transport.DuplicateDescriptor(accepted)
 	if err != nil {
 		return nil, err
 	}
-	controlErr := raw.Control(func(descriptor uintptr) { s.descriptor, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0) })
-	if err = cmp.Or(controlErr, err); err != nil {
-		return nil, err
-	}
 	_ = accepted.Close()
-	return s, nil
+	return &socket{descriptor: descriptor, notifier: notifier, writable: make(chan struct{}, 1), mayHaveInput: true}, nil
 }
 
 func (s *socket) handleEvents(events uint32) {
@@ -69,7 +64,8 @@ func (s *socket) handleEvents(events uint32) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.hasHungUp = s.hasHungUp || events&(unix.EPOLLHUP|unix.EPOLLERR) != 0; s.hasHungUp && s.onHangup != nil {
+	s.hasHungUp = s.hasHungUp || events&(unix.EPOLLHUP|unix.EPOLLERR) != 0
+	if s.hasHungUp && s.onHangup != nil {
 		s.onHangup()
 	}
 	switch {
@@ -86,7 +82,8 @@ func (s *socket) handleEvents(events uint32) {
 func (s *socket) setHangupCallback(callback func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.onHangup = callback; s.hasHungUp && callback != nil {
+	s.onHangup = callback
+	if s.hasHungUp && callback != nil {
 		callback()
 	}
 }
@@ -105,7 +102,8 @@ func (s *socket) tryPark() bool {
 // read does not block, and clears mayHaveInput once it has emptied the socket. Any failure is the end of the stream.
 func (s *socket) read(buffer []byte) (byteCount int, hasEnded bool) {
 	var isBlocked bool
-	if s.readCount++; s.readCount <= maxRawReadCount {
+	s.readCount++
+	if s.readCount <= maxRawReadCount {
 		var errno syscall.Errno
 		byteCount, errno = rawio.Read(uintptr(s.descriptor), buffer)
 		isBlocked = errno == syscall.EAGAIN
@@ -148,14 +146,15 @@ func (s *socket) writeSegments(segments [][]byte, timeout time.Duration) (writte
 func (s *socket) abort() {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	if s.isAborted.Store(true); !s.isClosed {
+	s.isAborted.Store(true)
+	if !s.isClosed {
 		_ = unix.Shutdown(s.descriptor, unix.SHUT_RDWR)
 	}
 }
 
 // close follows the last read and write.
 func (s *socket) close() {
-	s.notifier.Forget(s.descriptor)
+	s.notifier.Unwatch(s.descriptor)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true

@@ -249,7 +249,7 @@ func parseDeletePrefix(arguments [][]byte) (*step, error) {
 	if isForced && parseKeyword(arguments[1]) != "FORCE" {
 		return nil, newOptionError(arguments[1], "[FORCE]")
 	}
-	// One component is what job/$UNSET becomes.
+	// The prefix job/$ID has one component if the variable is unset, and would delete every job.
 	if !isForced && strings.Count(prefix, "/") == 1 {
 		return nil, kv.Errorf(kv.CodeInvalidArgument, "prefix %q has only one component: add FORCE to delete it", prefix)
 	}

@@ -38,7 +38,7 @@ func (t *transaction) reset() {
 	*t = transaction{reservation: t.reservation}
 }
 
-func (t *transaction) noteVersion(key string, version uint64) {
+func (t *transaction) recordVersion(key string, version uint64) {
 	if watched, isWatched := t.watches[key]; isWatched && watched.modifiedVersion != version {
 		t.hasSeenChange = true
 	}

@@ -48,7 +48,8 @@ func (g *Gateway) releaseConnection(uid uint32) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	g.connectionCount--
-	if g.connectionCounts[uid]--; g.connectionCounts[uid] == 0 {
+	g.connectionCounts[uid]--
+	if g.connectionCounts[uid] == 0 {
 		delete(g.connectionCounts, uid)
 	}
 }
@@ -90,8 +91,8 @@ func (g *Gateway) getClient(ctx context.Context, uid uint32) (*client.Client, er
 	return connected, err
 }
 
-// forgetUser gives later connections a new session in place of obsolete's.
-func (g *Gateway) forgetUser(obsolete *user) {
+// removeUser gives later connections a new session in place of obsolete's.
+func (g *Gateway) removeUser(obsolete *user) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.users[obsolete.uid] == obsolete {

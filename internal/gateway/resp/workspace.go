@@ -90,7 +90,7 @@ func (c *connection) restoreWorkspace() {
 	}
 }
 
-// releaseWorkspace follows input.makeRoom, when the connection becomes idle.
+// releaseWorkspace follows input.ensureFreeSpace, when the connection becomes idle.
 func (c *connection) releaseWorkspace() {
 	if in := &c.input; !in.isSpilled && len(in.buffer) <= maxPartialCommandBytes {
 		if len(in.buffer) > 0 {
