@@ -16,7 +16,7 @@ const (
 	maxUncollectedBytes = 4 << 20
 	// minGarbageBytes is what makes a collection worth its pause.
 	minGarbageBytes = 4 << 20
-	// toleratedBytes is by how much live memory may pass the runtime's soft limit before load is shed.
+	// toleratedBytes is by how much the memory in use may pass the runtime's soft limit before load is shed.
 	// A limit below leafHeapBytes counts as that, because the largest frames need it.
 	toleratedBytes = 6 << 20
 	leafHeapBytes  = 96 << 20
@@ -42,16 +42,16 @@ func (a *Accountant) MeasureHeap(bufferBytes, allocationBytes int) {
 	}
 }
 
-// measureExcessMemory returns by how much the memory that no collection can free exceeds what is tolerated.
+// measureExcessMemory returns by how much the memory in use exceeds the soft limit plus toleratedBytes.
 // It collects if the process is past the runtime's soft limit, which the runtime itself gives up when collecting takes
 // half of the CPU time. It is safe for concurrent use.
 func measureExcessMemory() int {
 	usedBytes, garbageBytes, limitBytes := readHeap()
 	if usedBytes > limitBytes && garbageBytes > minGarbageBytes {
 		runtime.GC()
-		usedBytes, garbageBytes, limitBytes = readHeap()
+		usedBytes, _, _ = readHeap()
 	}
-	return usedBytes - garbageBytes - max(limitBytes, leafHeapBytes) - toleratedBytes
+	return usedBytes - max(limitBytes, leafHeapBytes) - toleratedBytes
 }
 
 // readHeap returns the runtime's memory in use, how much of it was allocated since the last collection, and its soft limit.
