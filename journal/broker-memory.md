@@ -114,6 +114,27 @@ Recovery after every load at once took 0.05 to 1.5 s in 11 of the last 12 runs, 
 - Wrong guess: that the backstop would suffice. It cannot shed goroutines that wait for a mutex.
 - The fixed count of step 2 was removed, because a user without a grant could fill it while there is no leader.
 
+## One accountant
+
+The loop, the server, the broker, the gateway, the heap check and the node each had totals and limits of their own, and passed them on through
+four callbacks (last in e61866b). `internal/budget` now has the totals, and the rules by which one part shrinks for another. A part still chooses what to
+evict and keeps its own queue of waiters. The collection before a large Redis allocation runs on the connection's goroutine, and no longer stops the loop.
+
+The audit now fails past the bound, so its margin mattered. The leaf peaked at 124 MiB. A sampler in the leaf showed 16 MiB of the executable's
+pages and up to 111 MiB of the runtime's, although shedding starts at 102. Up to 4 MiB of new objects were assumed to be garbage, and were neither collected nor counted.
+
+| Cluster and clients on two cores of a busy machine | Runs | Highest peak of the leaf, MiB | Runs above 120 |
+|---|---|---|---|
+| Before, each case once | 21 | 121 | 2 |
+| One accountant, each case once and the heaviest three more times | 42 | 124 | 6 |
+| New objects count (kept), each case once and the heaviest five more times | 41 | 120 | 0 |
+
+A relay peaked at 810 MiB in its 21 cases. With `GOMEMLIMIT=off` the leaf reaches 229 MiB, and `TestLeafStaysWithinItsMemoryBound` fails as it should.
+
+- Under largest commits beside largest reads, the leaf closed 61 to 93 connections a run before the last step, and 47 to 94 after it.
+- Shedding at 96 MiB was rejected: that load alone has 102 MiB in use.
+- Wrong guess: that free pages which the runtime had not returned made the peaks. Most samples at a peak had none.
+
 ## Not solved
 
 - The margin is 8 MiB, from measurements and not from a proof. Nothing sheds the 16,384 native connections that a leaf accepts.

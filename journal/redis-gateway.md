@@ -81,3 +81,17 @@ and encoding about 10%. So twice Valkey's rate at that depth would need fewer sy
 A later profile, with the cache's burst prefetch, had 57% in the kernel: about 420 of 740 ns, where Valkey took 900 to 1,170 in all. Half of Valkey's
 cost would leave at most 160 ns for the cache, the protocol and the runtime, which take 320. Most of the kernel's time allocates, copies and frees socket buffers, which
 batching the calls would not save, so that was not tried.
+
+## Reads are posted to the loop
+
+A connection used to lock the loop's batch mutex and read the cache between two batches (last in e61866b). That gave the broker's state a second
+way in, in which timers and connections were forbidden. It now posts one callback for each pipeline with `Loop.PostAndRun`, as a worker posts its
+completion: if the loop is idle, the connection's goroutine runs that batch itself, and otherwise it waits for the callback.
+
+| One cached `GET` to an idle broker, mean of 2,000 | Thread wakeups | System calls |
+|---|---|---|
+| Between batches | 1.01 | 5 |
+| Posted (kept) | 1.01 | 6 |
+
+The added call is the batch's `epoll_pwait`, once for each pipeline. The rate was not timed. A plain `Post` was not tried again: the first table has its cost,
+and every connection that waits for the loop holds one of the 32 large workspaces.
