@@ -2,8 +2,8 @@ package client
 
 import (
 	"context"
-	"time"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -18,7 +18,7 @@ const maxRequestKeyBytes = 2 << 20
 // Its results are valid from a successful read until the next read or Reset.
 type Batch struct {
 	session  *Session
-	buffers  readBuffers
+	buffers  clientcore.ReadBuffers
 	request  wire.Read // in flight; its keys are some of those in buffers
 	snapshot Token
 }
@@ -28,8 +28,8 @@ func (s *Session) NewBatch() *Batch { return &Batch{session: s} }
 
 // Reset removes the keys and the results.
 func (b *Batch) Reset() {
-	clear(b.buffers.reply.Items)
-	b.buffers.setKeys(nil)
+	clear(b.buffers.Reply.Items)
+	b.buffers.SetKeys(nil)
 }
 
 // AddKey adds a copy of key, unless it is invalid or the batch has MaxReadKeys keys.
@@ -40,15 +40,15 @@ func (b *Batch) AddKey(key []byte) error {
 	if err := kv.CheckLimit("key count of the read", b.Len()+1, MaxReadKeys); err != nil {
 		return err
 	}
-	copy(b.buffers.addKey(len(key)), key)
+	copy(b.buffers.AddKey(len(key)), key)
 	return nil
 }
 
 // Len returns the number of keys.
-func (b *Batch) Len() int { return len(b.buffers.request.Keys) }
+func (b *Batch) Len() int { return len(b.buffers.Request.Keys) }
 
 // Keys returns the keys, which the caller must not change. They are valid until Reset.
-func (b *Batch) Keys() [][]byte { return b.buffers.request.Keys }
+func (b *Batch) Keys() [][]byte { return b.buffers.Request.Keys }
 
 // Read reads the keys from a snapshot that is as fresh as options require.
 func (b *Batch) Read(ctx context.Context, options ...ReadOption) error {
@@ -61,10 +61,10 @@ func (b *Batch) Read(ctx context.Context, options ...ReadOption) error {
 
 // ReadAt reads the keys at exactly the version of token, or fails with ErrSnapshotExpired.
 func (b *Batch) ReadAt(ctx context.Context, token Token) error {
-	if err := validateToken(token); err != nil {
+	if err := clientcore.ValidateToken(token); err != nil {
 		return err
 	}
-	return b.readKeys(ctx, newExactRequirement(token))
+	return b.readKeys(ctx, clientcore.NewExactRequirement(token))
 }
 
 // WaitForKey makes key the only key, and reads it like Session.WaitForKey.
@@ -77,52 +77,34 @@ func (b *Batch) WaitForKey(ctx context.Context, key []byte, options ...ReadOptio
 	if err := b.AddKey(key); err != nil {
 		return err
 	}
-	return b.session.finishRead(required, restartOnExpiry(ctx, required, func() error {
-		return b.readItems(ctx, required, &b.buffers.reply, 1, func(timeout time.Duration) wire.Message {
-			return &wire.WaitKey{Timeout: timeout, Freshness: required.freshness, Key: key}
-		})
-	}))
+	return b.session.core.RunRead(ctx, required, func() (err error) {
+		b.snapshot, err = b.session.core.WaitForItem(ctx, required, key, &b.buffers.Reply)
+		return err
+	})
 }
 
 // readKeys reads the keys that do not fit the first request at exactly the version of its reply.
-func (b *Batch) readKeys(ctx context.Context, required requirement) error {
-	keys, reply := b.Keys(), &b.buffers.reply
-	return b.session.finishRead(required, restartOnExpiry(ctx, required, func() error {
+func (b *Batch) readKeys(ctx context.Context, required clientcore.Requirement) error {
+	keys, reply := b.Keys(), &b.buffers.Reply
+	return b.session.core.RunRead(ctx, required, func() error {
 		err := b.readSegment(ctx, required, keys, reply)
 		for err == nil && len(reply.Items) < len(keys) {
 			var segment wire.ReadReply
-			err = b.readSegment(ctx, newExactRequirement(b.snapshot), keys[len(reply.Items):], &segment)
+			err = b.readSegment(ctx, clientcore.NewExactRequirement(b.snapshot), keys[len(reply.Items):], &segment)
 			reply.Items = append(reply.Items, segment.Items...)
 		}
 		return err
-	}))
+	})
 }
 
 // readSegment reads as many of the first keys as fit one request.
-func (b *Batch) readSegment(ctx context.Context, required requirement, keys [][]byte, reply *wire.ReadReply) error {
+func (b *Batch) readSegment(ctx context.Context, required clientcore.Requirement, keys [][]byte, reply *wire.ReadReply) (err error) {
 	keyCount := 0
 	for keyBytes := 0; keyCount < len(keys) && keyBytes < maxRequestKeyBytes; keyCount++ {
 		keyBytes += len(keys[keyCount])
 	}
-	return b.readItems(ctx, required, reply, keyCount, func(timeout time.Duration) wire.Message {
-		b.request = wire.Read{Timeout: timeout, Freshness: required.freshness, Keys: keys[:keyCount]}
-		return &b.request
-	})
-}
-
-// readItems fills reply with itemCount items, and sets snapshot.
-func (b *Batch) readItems(
-	ctx context.Context, required requirement, reply *wire.ReadReply, itemCount int, buildRequest func(time.Duration) wire.Message,
-) (err error) {
-	b.snapshot, err = b.session.runRead(ctx, required, func(connection *connection, timeout time.Duration) (uint64, error) {
-		if err := connection.roundTrip(ctx, buildRequest(timeout), timeout, reply); err != nil {
-			return 0, err
-		}
-		if err := validateItems(reply.Items, itemCount); err != nil {
-			return 0, connection.rejectReply(err)
-		}
-		return reply.Version, nil
-	})
+	b.request.Keys = keys[:keyCount]
+	b.snapshot, err = b.session.core.ReadItems(ctx, required, &b.request, reply)
 	return err
 }
 
@@ -130,21 +112,17 @@ func (b *Batch) readItems(
 func (b *Batch) Snapshot() Token { return b.snapshot }
 
 // ModifiedVersion returns the version of the last write of the key at index, or 0 if the key is absent.
-func (b *Batch) ModifiedVersion(index int) uint64 { return b.buffers.reply.Items[index].Version }
+func (b *Batch) ModifiedVersion(index int) uint64 { return b.buffers.Reply.Items[index].Version }
 
 // Size returns the size in bytes of the value at index.
-func (b *Batch) Size(index int) int { return int(b.buffers.reply.Items[index].Size) }
+func (b *Batch) Size(index int) int { return int(b.buffers.Reply.Items[index].Size) }
 
 // Value returns the value at index. A value above 2 KiB is transferred on each call, which
 // fails with ErrSnapshotExpired if the snapshot is no longer available: read the batch again.
 func (b *Batch) Value(ctx context.Context, index int) ([]byte, error) {
-	items := b.buffers.reply.Items[index : index+1]
-	if !items[0].IsChunked() {
-		return items[0].Data, nil
+	item := &b.buffers.Reply.Items[index]
+	if !item.IsChunked() {
+		return item.Data, nil
 	}
-	entries := []Entry{newEntry(string(b.Keys()[index]), items[0], b.snapshot)}
-	if err := b.session.fetchChunkedValues(ctx, entries, items); err != nil {
-		return nil, err
-	}
-	return entries[0].Value, nil
+	return b.session.core.FetchValue(ctx, string(b.Keys()[index]), *item, b.snapshot)
 }

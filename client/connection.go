@@ -2,8 +2,6 @@ package client
 
 import (
 	"context"
-	"errors"
-	"fmt"
 	"net"
 	"sync"
 	"sync/atomic"
@@ -11,6 +9,7 @@ import (
 
 	"golang.org/x/sys/cpu"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -28,16 +27,11 @@ const (
 // A call is in pending from when its request is queued until it is completed or
 // abandoned. Whoever removes it from pending sets its result, and signals call.done exactly once.
 type connection struct {
+	clientcore.Connection
 	endpoint *endpoint
 	socket   *net.UnixConn
 	// stopClosing cancels the closing of socket at the end of the client's lifetime.
-	stopClosing func() bool
-	store       kv.StoreID // zero if the broker has no root
-	revision    uint32     // the broker's wire.Revision
-
-	// headVersion and logIndex are the highest values that the broker has reported.
-	headVersion     atomic.Uint64
-	logIndex        atomic.Uint64
+	stopClosing     func() bool
 	isClosed        atomic.Bool // set under mutex
 	hasReader       atomic.Bool // set under mutex; see input
 	interruptReader func()      // makes the reader check its call; allocated once
@@ -48,7 +42,7 @@ type connection struct {
 	lastID          uint64
 	pending         map[uint64]*call
 	inFlightBytes   int
-	unansweredCount int // includes probes and abandoned calls
+	unansweredCount int // includes keepalives and abandoned calls
 	codec           wire.Codec
 	output          output
 	watchdog        watchdog
@@ -74,27 +68,6 @@ type call struct {
 
 var callPool = sync.Pool{New: func() any { return &call{done: make(chan struct{}, 1)} }}
 
-// noReplyError means that a request may have been sent, and no valid reply came. It matches ErrUnavailable.
-type noReplyError struct {
-	path  string
-	cause error
-}
-
-func (e *noReplyError) Error() string {
-	// The retrier reports the end of the context.
-	if errors.Is(e.cause, context.DeadlineExceeded) || errors.Is(e.cause, context.Canceled) {
-		return fmt.Sprintf("unavailable: no reply from endpoint %q", e.path)
-	}
-	return fmt.Sprintf("unavailable: no reply from endpoint %q: %v", e.path, e.cause)
-}
-
-func (*noReplyError) Unwrap() error { return kv.ErrUnavailable }
-
-func isNoReply(err error) bool {
-	_, ok := errors.AsType[*noReplyError](err)
-	return ok
-}
-
 func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() bool) (*connection, error) {
 	rawSocket, err := socket.SyscallConn()
 	if err != nil {
@@ -109,24 +82,21 @@ func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() 
 	if err != nil {
 		return nil, err
 	}
-	c.store, c.revision = welcome.Store, welcome.Revision
-	c.headVersion.Store(welcome.Head.Root.Version)
-	c.logIndex.Store(welcome.Head.LogIndex)
+	c.Init(c, endpoint.path, &welcome)
 	return c, nil
 }
 
-// roundTrip sends request and decodes its reply. timeout is the request's own Timeout field.
-// The error is a *noReplyError unless the request was not sent or the broker refused it.
-func (c *connection) roundTrip(ctx context.Context, request wire.Message, timeout time.Duration, reply wire.Message) error {
+// RoundTrip implements clientcore.Transport.
+func (c *connection) RoundTrip(ctx context.Context, request wire.Request, reply wire.Message) error {
 	call, _ := callPool.Get().(*call)
 	defer func() {
-		if _, isCopied := reply.(*pageReply); isCopied && call.page != nil {
+		if _, isCopied := reply.(*clientcore.PageReply); isCopied && call.page != nil {
 			call.page.Release()
 		}
 		call.body, call.page, call.err = nil, nil, nil
 		callPool.Put(call)
 	}()
-	isReader, err := c.sendRequest(call, request, timeout)
+	isReader, err := c.sendRequest(call, request, request.GetTimeout())
 	if err != nil {
 		return err
 	}
@@ -138,28 +108,19 @@ func (c *connection) roundTrip(ctx context.Context, request wire.Message, timeou
 		if wire.IsWithdrawable(request) {
 			c.withdrawRequest(call.id)
 		}
-		return &noReplyError{path: c.endpoint.path, cause: call.err}
+		return c.NewNoReplyError(call.err)
 	}
-	return c.parseReply(&call.codec, call.replyType, call.body, reply)
+	return c.ParseReply(&call.codec, call.replyType, call.body, reply)
 }
 
 // withdrawRequest ends the abandoned request with id. Its reply is still due, so there is a reader.
 func (c *connection) withdrawRequest(id uint64) {
-	if c.revision == 0 || c.isClosed.Load() {
+	if c.Revision == 0 || c.isClosed.Load() {
 		return
 	}
 	c.mutex.Lock()
 	c.output.queue = appendRequest(c.output.queue, &c.codec, id, &wire.Withdraw{})
 	c.flushAndUnlock()
-}
-
-// parseReply is decodeReply, and closes the connection if the reply is malformed.
-func (c *connection) parseReply(codec *wire.Codec, messageType wire.Type, body []byte, reply wire.Message) error {
-	err := decodeReply(codec, messageType, body, reply)
-	if errors.Is(err, wire.ErrMalformed) {
-		return c.rejectReply(err)
-	}
-	return err
 }
 
 // awaitCall returns once call has its result, and abandons it if ctx ends first.
@@ -175,27 +136,6 @@ func (c *connection) awaitCall(ctx context.Context, call *call) {
 		c.mutex.Unlock()
 	}
 	<-call.done
-}
-
-// decodeReply returns nil, the *kv.Error that the broker sent, or an error that matches wire.ErrMalformed.
-func decodeReply(codec *wire.Codec, messageType wire.Type, body []byte, reply wire.Message) error {
-	if messageType == reply.Type() {
-		return codec.Parse(body, reply)
-	}
-	if messageType != wire.TypeError {
-		return fmt.Errorf("%w: reply has type %d, expected %d", wire.ErrMalformed, messageType, reply.Type())
-	}
-	var refusal wire.Error
-	if codec.Parse(body, &refusal) != nil || refusal.Cause.Code == kv.CodeOK {
-		return wire.ErrMalformed
-	}
-	return &refusal.Cause
-}
-
-// rejectReply closes a connection whose broker violated the protocol, and returns the call's error.
-func (c *connection) rejectReply(cause error) error {
-	c.close(cause)
-	return &noReplyError{path: c.endpoint.path, cause: cause}
 }
 
 // sendRequest reports whether the caller has become the reader.
@@ -255,8 +195,8 @@ func (c *connection) failCall(id uint64, cause error) {
 	}
 }
 
-// close fails every pending call with cause. It is idempotent.
-func (c *connection) close(cause error) {
+// Close fails every pending call with cause. It is idempotent.
+func (c *connection) Close(cause error) {
 	c.mutex.Lock()
 	c.isClosed.Store(true)
 	c.output.queue = nil

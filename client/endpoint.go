@@ -10,6 +10,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -150,7 +151,7 @@ func exchangeHello(socket *net.UnixConn, reader *wire.FrameReader, user uint32) 
 	if err != nil {
 		return welcome, err
 	}
-	if err := decodeReply(&codec, messageType, body, &welcome); err != nil {
+	if err := clientcore.DecodeReply(&codec, messageType, body, &welcome); err != nil {
 		return welcome, err
 	}
 	return welcome, socket.SetDeadline(time.Time{})

@@ -10,6 +10,7 @@ import (
 	"syscall"
 	"time"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/rawio"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -42,7 +43,7 @@ type replyFrame struct {
 	body        []byte
 	isDetached  bool
 	page        *wire.PageBuffer // backs body, unless it is nil
-	call        *call            // nil for a probe or an abandoned call
+	call        *call            // nil for a keepalive or an abandoned call
 }
 
 // rawReader is an io.Reader that makes raw system calls. Its state is kept in fields, so that it allocates nothing.
@@ -95,7 +96,7 @@ func (c *connection) checkOpen() bool {
 		}
 		c.mutex.Unlock()
 		if hasEnded {
-			c.close(errClosedWhileIdle)
+			c.Close(errClosedWhileIdle)
 		}
 	}
 	return !c.isClosed.Load()
@@ -148,7 +149,7 @@ func (c *connection) readReplies() (mayBeIdle bool) {
 		err = c.socket.SetReadDeadline(time.Time{})
 	}
 	if err != nil {
-		c.close(err)
+		c.Close(err)
 	}
 	return mayBeIdle || err != nil
 }
@@ -175,7 +176,7 @@ func (in *input) receiveReplies() ([]replyFrame, error) {
 func splitReply(frame []byte) (replyFrame, error) {
 	messageType, id, body, err := wire.SplitFrame(frame)
 	if err == nil && id == 0 && messageType == wire.TypeError {
-		err = decodeReply(new(wire.Codec), messageType, body, new(wire.Welcome))
+		err = clientcore.DecodeReply(new(wire.Codec), messageType, body, new(wire.Welcome))
 	}
 	return replyFrame{messageType: messageType, id: id, body: body}, err
 }
@@ -194,7 +195,8 @@ func (c *connection) completeCalls(replies []replyFrame) (isIdle bool) {
 	c.mutex.Unlock()
 	for _, reply := range replies {
 		if call := reply.call; call != nil {
-			if call.replyType, call.body = reply.messageType, reply.body; !reply.isDetached {
+			call.replyType, call.body = reply.messageType, reply.body
+			if !reply.isDetached {
 				call.body = bytes.Clone(reply.body)
 			}
 			call.page = reply.page

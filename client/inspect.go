@@ -2,11 +2,17 @@ package client
 
 import (
 	"context"
+	"encoding/json"
+	"fmt"
 	"time"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
+
+// surveyExtraTimeout lets the first attempt of a survey wait for silent brokers.
+const surveyExtraTimeout = 4 * time.Second
 
 type (
 	// Inspection is the open barriers and the leases under a prefix.
@@ -17,7 +23,38 @@ type (
 	LeaseSummary = kv.LeaseSummary
 	// Grant lets a Unix user read the keys under a prefix, and possibly write them.
 	Grant = kv.Grant
+	// BrokerSurvey describes every broker, the worst first.
+	BrokerSurvey = kv.BrokerSurvey
+	// BrokerStatus describes one broker.
+	BrokerStatus = kv.BrokerStatus
 )
+
+// Status describes the store. It works without a majority.
+func (c *Client) Status(ctx context.Context) (Status, error) {
+	return fetchStatus[Status](ctx, c, 0, func(timeout time.Duration) wire.Request { return &wire.Status{Timeout: timeout} })
+}
+
+// SurveyBrokers queries every broker of the cluster, and waits up to 3 s for those that do not answer.
+// It works without a majority. The caller must be root or the broker's own user.
+func (c *Client) SurveyBrokers(ctx context.Context) (BrokerSurvey, error) {
+	return fetchStatus[BrokerSurvey](ctx, c, surveyExtraTimeout, func(timeout time.Duration) wire.Request { return &wire.Survey{Timeout: timeout} })
+}
+
+// fetchStatus sends a request whose reply is a wire.StatusReply, and decodes its JSON.
+func fetchStatus[Result Status | BrokerSurvey](
+	ctx context.Context, client *Client, extraTimeout time.Duration, buildRequest func(timeout time.Duration) wire.Request,
+) (result Result, err error) {
+	var reply wire.StatusReply
+	if err := client.core.RunAttempts(ctx, extraTimeout, func(connection *clientcore.Connection, timeout time.Duration) error {
+		return connection.RoundTrip(ctx, buildRequest(timeout), &reply)
+	}); err != nil {
+		return result, err
+	}
+	if err := json.Unmarshal(reply.JSON, &result); err != nil {
+		return result, fmt.Errorf("decode the status reply: %w", err)
+	}
+	return result, nil
+}
 
 // InspectPrefix lists the open barriers under prefix with their missing ranks, and the leases that have
 // keys under it. It reads the latest state, so it needs a majority.
@@ -38,10 +75,10 @@ func (c *Client) ListGrants(ctx context.Context) ([]Grant, error) {
 
 // queryRevisedBroker sends a request that needs wire.Revision 1. An older broker causes ErrInvalidArgument.
 func (c *Client) queryRevisedBroker(ctx context.Context, reply wire.Message, buildRequest func(timeout time.Duration) wire.Request) error {
-	return (&retrier{client: c}).run(ctx, func(connection *connection, timeout time.Duration) error {
-		if connection.revision == 0 {
+	return c.core.RunAttempts(ctx, 0, func(connection *clientcore.Connection, timeout time.Duration) error {
+		if connection.Revision == 0 {
 			return kv.Errorf(kv.CodeInvalidArgument, "the broker runs a release before 0.4.0, which does not know this request")
 		}
-		return connection.roundTrip(ctx, buildRequest(timeout), timeout, reply)
+		return connection.RoundTrip(ctx, buildRequest(timeout), reply)
 	})
 }

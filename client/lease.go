@@ -10,7 +10,6 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
 )
 
 // LeaseID names a lease. It is the version of the grant, so a later lease has a higher ID.
@@ -37,7 +36,8 @@ var (
 // with ErrLeaseExpired. A later put or deletion detaches the key; an add or append does not.
 func PutWithLeaseOperation(key string, value []byte, lease LeaseID) Operation {
 	operation := PutOperation(key, value)
-	if operation.Lease = lease; lease == 0 {
+	operation.Lease = lease
+	if lease == 0 {
 		operation.TTL = kv.UnsetLifetime
 	}
 	return operation
@@ -47,7 +47,8 @@ func PutWithLeaseOperation(key string, value []byte, lease LeaseID) Operation {
 // after the commit. A later put or deletion cancels that; an add or append does not.
 func PutWithTTLOperation(key string, value []byte, ttl time.Duration) Operation {
 	operation := PutOperation(key, value)
-	if operation.TTL = ttl; ttl == 0 {
+	operation.TTL = ttl
+	if ttl == 0 {
 		operation.TTL = kv.UnsetLifetime
 	}
 	return operation
@@ -84,7 +85,7 @@ func (s *Session) GrantLease(ctx context.Context, ttl time.Duration) (*Lease, er
 // fails with ErrLeaseExpired if the lease has ended. Use it after ErrLeaseUnconfirmed,
 // or in another process, whose session must first Observe a token of the lease's store.
 func (s *Session) ResumeLease(ctx context.Context, id LeaseID) (*Lease, error) {
-	ttl, sentAt, err := s.renewLease(ctx, id)
+	ttl, sentAt, err := s.core.RenewLease(ctx, id)
 	if err != nil {
 		return nil, err
 	}
@@ -94,27 +95,6 @@ func (s *Session) ResumeLease(ctx context.Context, id LeaseID) (*Lease, error) {
 // RevokeLease ends a lease and deletes its keys in one commit. Revoking a lease that has ended succeeds.
 func (s *Session) RevokeLease(ctx context.Context, id LeaseID) (Token, error) {
 	return s.commitOperations(ctx, Operation{Kind: kv.OperationRevokeLease, Lease: id})
-}
-
-// renewLease returns the lease's TTL, and when the successful attempt was sent.
-func (s *Session) renewLease(ctx context.Context, id LeaseID) (ttl time.Duration, sentAt time.Time, err error) {
-	var reply wire.RenewReply
-	err = s.runAttempts(ctx, func(connection *connection, timeout time.Duration) error {
-		sentAt = time.Now()
-		err := connection.roundTrip(ctx, &wire.Renew{Timeout: timeout, Leases: []LeaseID{id}}, timeout, &reply)
-		if err == nil && len(reply.TTLs) != 1 {
-			return connection.rejectReply(fmt.Errorf("%w: renewal reply has %d TTLs, expected 1", wire.ErrMalformed, len(reply.TTLs)))
-		}
-		return err
-	})
-	if err != nil {
-		return 0, sentAt, err
-	}
-	if reply.TTLs[0] == 0 {
-		s.advance(reply.Version, false)
-		return 0, sentAt, kv.Errorf(kv.CodeLeaseExpired, "lease %d does not exist at version %d", id, reply.Version)
-	}
-	return reply.TTLs[0], sentAt, nil
 }
 
 func (s *Session) startLease(id LeaseID, ttl time.Duration, sentAt time.Time) *Lease {
@@ -138,7 +118,8 @@ func (l *Lease) scheduleRenewal(sentAt time.Time) {
 func (l *Lease) renewOnce() {
 	ctx, cancel := context.WithDeadline(l.lifetime, *l.validUntil.Load())
 	defer cancel()
-	switch _, sentAt, err := l.session.renewLease(ctx, l.id); {
+	_, sentAt, err := l.session.core.RenewLease(ctx, l.id)
+	switch {
 	case err == nil:
 		l.scheduleRenewal(sentAt)
 	case IsRetryable(err):

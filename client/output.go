@@ -85,7 +85,7 @@ func (c *connection) drainOutput() {
 	for hasBatch := true; hasBatch; {
 		for step := range slices.Chunk(c.output.batch[c.output.writtenBytes:], drainStepBytes) {
 			if _, err := c.socket.Write(step); err != nil {
-				c.close(err)
+				c.Close(err)
 				return
 			}
 			if len(step) == drainStepBytes {

@@ -8,6 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/rawio"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -37,7 +38,7 @@ type Pipeline struct {
 
 	// Scratch space.
 	codec   wire.Codec
-	buffers readBuffers
+	buffers clientcore.ReadBuffers
 	entries []Entry
 
 	// goroutines counts dials and blocking calls, which hand their results over through posted.
@@ -72,7 +73,8 @@ func (p *Pipeline) Poll(maxWait time.Duration) {
 	p.pollSet = append(p.pollSet[:0], unix.PollFd{Fd: int32(p.wakeupDescriptor), Events: unix.POLLIN})
 	for _, link := range p.activeLinks {
 		events := int16(unix.POLLIN)
-		if link.writeOutput(); len(link.output) > 0 {
+		link.writeOutput()
+		if len(link.output) > 0 {
 			events |= unix.POLLOUT
 		}
 		p.pollSet = append(p.pollSet, unix.PollFd{Fd: int32(link.descriptor), Events: events})
@@ -120,7 +122,8 @@ func (p *Pipeline) runInBackground(work func() (finish func())) {
 		finish := work()
 		p.mutex.Lock()
 		defer p.mutex.Unlock()
-		if p.posted = append(p.posted, finish); len(p.posted) == 1 {
+		p.posted = append(p.posted, finish)
+		if len(p.posted) == 1 {
 			_, _ = p.wakeupWriter.Write([]byte{0}) // the pipe is open and empty
 		}
 	})

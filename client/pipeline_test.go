@@ -280,12 +280,12 @@ func TestPipelineReplacesIdleLinkOfAnotherStore(t *testing.T) {
 	pipeline := openPipeline(t, session)
 	// A broker closes its connections when it gets a store.
 	broker.setStore(testStore)
-	session.client.getPreferredConnection().close(ErrClosed)
+	session.client.getPreferredConnection().Close(ErrClosed)
 	expectError(t, unix.Shutdown(int(pipeline.getLink(session.client).descriptor), unix.SHUT_RDWR), nil)
 	pollUntil(t, pipeline, func() bool {
 		_, err := readPipelined(t, ctx, pipeline, session, "key")
 		expectError(t, err, nil)
 		link := pipeline.getLink(session.client)
-		return link != nil && link.connection.store == testStore
+		return link != nil && link.connection.Store == testStore
 	})
 }

@@ -2,11 +2,10 @@ package client
 
 import (
 	"context"
-	"slices"
 	"time"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/retry"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -21,12 +20,12 @@ type pipelinedCall struct {
 
 	// A read has these.
 	session    *Session
-	required   requirement
+	required   clientcore.Requirement
 	keys       []string
 	finishRead func([]Entry, error)
 
 	// A commit has these.
-	commit       *commit
+	commit       *clientcore.Commit
 	finishCommit func(CommitResult, error)
 
 	// barrier is set for a barrier.
@@ -47,7 +46,7 @@ func (p *Pipeline) newCall(ctx context.Context) *pipelinedCall {
 func (p *Pipeline) releaseCall(call *pipelinedCall) {
 	p.inFlightCount--
 	if call.commit != nil {
-		call.commit.release()
+		call.commit.Release()
 	}
 	if *call = (pipelinedCall{}); len(p.freeCalls) < maxFreeCallCount {
 		p.freeCalls = append(p.freeCalls, call)
@@ -64,92 +63,78 @@ func (p *Pipeline) GetMany(ctx context.Context, session *Session, keys []string,
 		p.runInBackground(func() func() { return func() { p.completeRead(call, nil, err) } })
 		return
 	}
-	link := p.getSessionLink(session, call.required.token)
+	link := p.getSessionLink(session, call.required.Token)
 	if link == nil || ctx.Err() != nil || kv.ValidateKeys(keys) != nil {
 		p.continueRead(call)
 		return
 	}
-	// The blocking call gets the other half of the time, in which it learns the broker's version for its error.
-	now, request := time.Now(), &p.buffers.request
-	request.Timeout, request.Freshness = limitTimeout(ctx, now, retry.FirstAttemptTimeout)/2, call.required.freshness
-	p.buffers.setKeys(keys)
-	p.queueCall(link, call, request, now)
+	now := time.Now()
+	p.queueCall(link, call, p.buffers.PrepareRequest(&call.required, keys, link.client.core.GetPipelinedTimeout(ctx, now)), now)
 }
 
 // Commit starts session.Commit, and passes its result to done.
 func (p *Pipeline) Commit(ctx context.Context, session *Session, txn Txn, done func(CommitResult, error)) {
 	call := p.newCall(ctx)
 	call.finishCommit = done
-	if err := txn.Validate(); err != nil {
+	commit, err := session.core.NewCommit(txn)
+	if err != nil {
 		p.runInBackground(func() func() { return func() { p.completeCommit(call, CommitResult{}, err) } })
 		return
 	}
-	call.commit = session.newCommit(txn)
+	call.commit = commit
 	link, now := p.getSessionLink(session, Token{}), time.Now()
-	timeout := limitTimeout(ctx, now, retry.FirstAttemptTimeout+call.commit.retry.extraTimeout)
-	if link == nil || ctx.Err() != nil || call.commit.prepareAttempt(ctx, link.connection, timeout) != nil {
+	if link == nil || ctx.Err() != nil || commit.PrepareAttempt(ctx, link.connection, commit.GetFirstTimeout(ctx, now)) != nil {
 		p.continueCommit(call)
 		return
 	}
-	p.queueCall(link, call, &call.commit.request, now)
+	p.queueCall(link, call, &commit.Request, now)
 }
 
 // getReplyBuffer returns the message into which the reply to call is decoded.
 func (p *Pipeline) getReplyBuffer(call *pipelinedCall) wire.Message {
 	switch {
 	case call.commit != nil:
-		return &call.commit.reply
-	case call.barrier != nil && call.barrier.wait != nil:
-		return &call.barrier.wait.reply
+		return &call.commit.Reply
 	case call.barrier != nil:
-		return &call.barrier.confirmation
+		return call.barrier.GetReplyBuffer()
 	}
-	return &p.buffers.reply
+	return &p.buffers.Reply
 }
 
-// finishAttempt completes or continues call. err has the meaning of connection.roundTrip's.
-func (p *Pipeline) finishAttempt(call *pipelinedCall, connection *connection, err error) {
-	if call.barrier != nil {
+// finishAttempt completes or continues call. err has the meaning of connection.RoundTrip's.
+func (p *Pipeline) finishAttempt(call *pipelinedCall, connection *clientcore.Connection, err error) {
+	switch {
+	case call.barrier != nil:
 		p.finishBarrierAttempt(call, connection, err)
-		return
-	}
-	if state := call.commit; state != nil {
-		switch err = state.finishAttempt(connection, err); {
-		case err == nil:
-			result, err := state.convertReply()
-			p.completeCommit(call, result, err)
-		case IsRetryable(err):
-			state.retry.recordError(call.ctx, err, !isNoReply(err))
+	case call.commit != nil:
+		err = call.commit.FinishAttempt(connection, err)
+		if err != nil && IsRetryable(err) {
+			call.commit.RecordError(call.ctx, err)
 			p.continueCommit(call)
-		default:
-			p.completeCommit(call, CommitResult{}, state.rules.DescribeFailure(err))
+			return
 		}
-		return
+		result, err := call.commit.BuildResult(call.ctx, err)
+		p.completeCommit(call, result, err)
+	default:
+		p.entries = append(p.entries[:0], make([]Entry, len(call.keys))...)
+		if err != nil || !call.session.core.ApplyReadReply(connection, &call.required, call.keys, p.entries, &p.buffers.Reply) {
+			p.continueRead(call)
+			return
+		}
+		p.completeRead(call, p.entries, nil)
 	}
-	reply := &p.buffers.reply
-	if err != nil || validateItems(reply.Items, len(call.keys)) != nil || slices.ContainsFunc(reply.Items, kv.Item.IsChunked) ||
-		call.session.bindConnection(connection) != nil {
-		p.continueRead(call)
-		return
-	}
-	snapshot := call.session.advance(reply.Version, call.required.establishes)
-	p.entries = append(p.entries[:0], make([]Entry, len(reply.Items))...)
-	for index := range reply.Items {
-		fillEntry(&p.entries[index], call.keys[index], &reply.Items[index], snapshot)
-	}
-	p.completeRead(call, p.entries, nil)
 }
 
 func (p *Pipeline) continueRead(call *pipelinedCall) {
 	p.runInBackground(func() func() {
-		entries, err := call.session.readKeys(call.ctx, call.required, call.keys)
+		entries, err := call.session.core.ReadKeys(call.ctx, call.required, call.keys)
 		return func() { p.completeRead(call, entries, err) }
 	})
 }
 
 func (p *Pipeline) continueCommit(call *pipelinedCall) {
 	p.runInBackground(func() func() {
-		result, err := call.commit.runAttempts(call.ctx)
+		result, err := call.commit.RunAttempts(call.ctx, call.commit.SendAttempt)
 		return func() { p.completeCommit(call, result, err) }
 	})
 }

@@ -12,6 +12,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/prefetch"
 	"holloway.example/rootcast/internal/rawio"
@@ -38,7 +39,7 @@ type link struct {
 	cancelDial context.CancelFunc
 
 	// connection is nil unless the link is open. It holds the broker's store and log index, and its own socket is closed.
-	connection *connection
+	connection *clientcore.Connection
 	descriptor uintptr
 	isActive   bool // it is in Pipeline.activeLinks
 	// failure is why Poll must close the link.
@@ -53,7 +54,7 @@ type link struct {
 
 // getLink returns the link to the client's preferred endpoint, or nil if it cannot take a request now.
 func (p *Pipeline) getLink(client *Client) *link {
-	endpoint := client.endpoints[client.preferredIndex.Load()]
+	endpoint := client.endpoints[client.core.PreferredIndex.Load()]
 	found := p.links[endpoint]
 	switch {
 	case client.lifetime.Err() != nil:
@@ -73,7 +74,7 @@ func (p *Pipeline) getLink(client *Client) *link {
 // getSessionLink is getLink for a call of session with token, which may be zero.
 func (p *Pipeline) getSessionLink(session *Session, token Token) *link {
 	found := p.getLink(session.client)
-	if found != nil && session.checkConnection(found.connection, token) != nil {
+	if found != nil && session.core.CheckConnection(found.connection, token) != nil {
 		// A broker closes its connections when its store changes. Poll notices that only on an active link.
 		p.activateLink(found)
 		return nil
@@ -93,8 +94,9 @@ func (p *Pipeline) dialLink(l *link) {
 			descriptor, err = connection.detachDescriptor()
 		}
 		return func() {
-			if l.isDialing = false; err == nil {
-				l.connection, l.descriptor = connection, uintptr(descriptor)
+			l.isDialing = false
+			if err == nil {
+				l.connection, l.descriptor = &connection.Connection, uintptr(descriptor)
 			}
 		}
 	})
@@ -102,7 +104,7 @@ func (p *Pipeline) dialLink(l *link) {
 
 // detachDescriptor closes an unused connection, and returns a non-blocking duplicate of its descriptor.
 func (c *connection) detachDescriptor() (duplicate int, err error) {
-	defer c.close(ErrClosed)
+	defer c.Close(ErrClosed)
 	controlErr := c.output.rawSocket.Control(func(descriptor uintptr) {
 		duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	})
@@ -192,7 +194,7 @@ func (p *Pipeline) handleFrames(l *link) error {
 			if call == nil {
 				continue // abandoned
 			}
-			err := decodeReply(&p.codec, reply.messageType, reply.body, p.getReplyBuffer(call))
+			err := clientcore.DecodeReply(&p.codec, reply.messageType, reply.body, p.getReplyBuffer(call))
 			if errors.Is(err, wire.ErrMalformed) {
 				return err
 			}
@@ -247,7 +249,7 @@ func (l *link) prefetchCalls(replies []replyFrame) {
 	prefetch.EachForWrite(addresses)
 }
 
-// sweepLinks abandons the attempts that are overdue or whose context has ended, and forgets closed clients.
+// sweepLinks abandons the attempts that are overdue or whose context has ended, and deletes the links of closed clients.
 func (p *Pipeline) sweepLinks(now time.Time) {
 	for endpoint, l := range p.links {
 		if l.client.lifetime.Err() != nil && !l.isDialing {
@@ -264,7 +266,7 @@ func (p *Pipeline) sweepLinks(now time.Time) {
 			}
 			if cause != nil {
 				l.pending[index] = nil
-				p.finishAttempt(call, l.connection, &noReplyError{path: endpoint.path, cause: cause})
+				p.finishAttempt(call, l.connection, l.connection.NewNoReplyError(cause))
 			}
 		}
 		l.retireEndedCalls()
@@ -286,7 +288,7 @@ func (p *Pipeline) pruneActiveLinks() {
 			if call == nil {
 				continue
 			}
-			var err error = &noReplyError{path: l.endpoint.path, cause: failed.failure}
+			err := failed.connection.NewNoReplyError(failed.failure)
 			if failed.lastRetiredID+uint64(index) >= failed.lastWrittenID {
 				err = kv.Errorf(kv.CodeUnavailable, "the connection to endpoint %q was closed", l.endpoint.path)
 			}

@@ -144,11 +144,12 @@ func TestNewSessionFollowsStoreChange(t *testing.T) {
 
 	// The first attempt is refused, and the connection closes before the second.
 	broker, session := startReplacedBroker(t, replyInOrder(newRefusal(kv.CodeUnavailable), &wire.CommitReply{Version: 8}))
-	state := session.newCommit(Txn{Operations: []Operation{PutOperation("key", nil)}})
+	state, err := session.core.NewCommit(Txn{Operations: []Operation{PutOperation("key", nil)}})
+	expectError(t, err, nil)
 	connection := session.client.getPreferredConnection()
-	expectError(t, state.sendAttempt(ctx, connection, testTimeout), ErrUnavailable)
-	connection.close(ErrClosed)
-	result, err := state.runAttempts(ctx)
+	expectError(t, state.SendAttempt(ctx, &connection.Connection, testTimeout), ErrUnavailable)
+	connection.Close(ErrClosed)
+	result, err := state.RunAttempts(ctx, state.SendAttempt)
 	expectError(t, err, nil)
 	expectEqual(t, "commit token", result.Token, Token{Store: otherStore, Version: 8})
 	if commits := getRequests[*wire.Commit](broker); bytes.Equal(commits[0].Body, commits[1].Body) {
@@ -170,7 +171,7 @@ func TestUncertainCommitIsNotSentToAnotherStore(t *testing.T) {
 func TestReplyFromAnotherStoreDoesNotAdvanceSession(t *testing.T) {
 	var session atomic.Pointer[Session]
 	broker := startBroker(t, func(request wire.Message) wire.Message {
-		session.Load().bindStore(otherStore) // as a concurrent call on another endpoint would
+		_ = session.Load().core.Restore(SessionState{Token: Token{Store: otherStore}}, nil) // as a concurrent call on another endpoint would
 		if request.Type() == wire.TypeCommit {
 			return &wire.CommitReply{Version: 8}
 		}

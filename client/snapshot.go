@@ -5,21 +5,18 @@ import (
 	"iter"
 	"runtime"
 	"sync/atomic"
-	"time"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
 )
-
-const pinRenewalInterval = wire.PinDuration / 3
 
 // Snapshot reads at exactly one version, or fails with ErrSnapshotExpired. It
 // renews a pin on that version until Close. It is safe for concurrent use.
 type Snapshot struct {
-	session     *Session
+	session     *clientcore.Session
 	token       Token
 	isClosed    atomic.Bool
-	stopRenewal context.CancelFunc
+	stopRenewal func()
 }
 
 // Snapshot pins a snapshot that is as fresh as options require. The caller must Close it.
@@ -28,69 +25,28 @@ func (s *Session) Snapshot(ctx context.Context, options ...ReadOption) (*Snapsho
 	if err != nil {
 		return nil, err
 	}
-	var snapshot *Snapshot
-	err = restartOnExpiry(ctx, required, func() error {
-		token, err := s.readVersion(ctx, required)
-		if err == nil {
-			snapshot, err = s.pinSnapshot(ctx, token)
-		}
-		return err
-	})
-	return snapshot, s.finishRead(required, err)
+	token, unpin, err := s.core.PinSnapshot(ctx, required)
+	if err != nil {
+		return nil, err
+	}
+	return s.newSnapshot(token, unpin), nil
 }
 
 // SnapshotAt pins exactly the version of token, which may be older than the
 // session's. It waits for a version that the broker does not have yet.
 func (s *Session) SnapshotAt(ctx context.Context, token Token) (*Snapshot, error) {
-	if err := validateToken(token); err != nil {
+	unpin, err := s.core.PinVersion(ctx, token)
+	if err != nil {
 		return nil, err
 	}
-	if _, err := s.readVersion(ctx, requirement{freshness: wire.Freshness{Version: token.Version}, token: token}); err != nil {
-		return nil, err
-	}
-	return s.pinSnapshot(ctx, token)
+	return s.newSnapshot(token, unpin), nil
 }
 
-// readVersion returns the token of a snapshot that satisfies required.
-func (s *Session) readVersion(ctx context.Context, required requirement) (Token, error) {
-	return s.runRead(ctx, required, func(connection *connection, timeout time.Duration) (uint64, error) {
-		var reply wire.ReadReply
-		err := connection.roundTrip(ctx, &wire.Read{Timeout: timeout, Freshness: required.freshness}, timeout, &reply)
-		return reply.Version, err
-	})
-}
-
-func (s *Session) pinSnapshot(ctx context.Context, token Token) (*Snapshot, error) {
-	if err := s.sendPin(ctx, token); err != nil {
-		return nil, err
-	}
-	renewalCtx, stopRenewal := context.WithCancel(s.client.lifetime)
-	snapshot := &Snapshot{session: s, token: token, stopRenewal: stopRenewal}
+func (s *Session) newSnapshot(token Token, unpin func()) *Snapshot {
+	snapshot := &Snapshot{session: &s.core, token: token, stopRenewal: unpin}
 	// A handle that is dropped without Close must not hold a member's memory forever.
-	runtime.AddCleanup(snapshot, func(stop context.CancelFunc) { stop() }, stopRenewal)
-	go s.renewPin(renewalCtx, token)
-	return snapshot, nil
-}
-
-func (s *Session) sendPin(ctx context.Context, token Token) error {
-	_, err := s.runRead(ctx, newExactRequirement(token), func(connection *connection, timeout time.Duration) (uint64, error) {
-		request := &wire.Pin{Timeout: timeout, Version: token.Version}
-		return token.Version, connection.roundTrip(ctx, request, timeout, new(wire.PinReply))
-	})
-	return err
-}
-
-// renewPin runs until ctx ends.
-func (s *Session) renewPin(ctx context.Context, token Token) {
-	for {
-		select {
-		case <-ctx.Done():
-			return
-		case <-time.After(pinRenewalInterval):
-		}
-		// Reads report a lost pin. A refusal does not end the renewals, because the broker's next parent may have the version.
-		_ = s.sendPin(ctx, token)
-	}
+	runtime.AddCleanup(snapshot, func(unpin func()) { unpin() }, unpin)
+	return snapshot
 }
 
 // Token names the snapshot.
@@ -114,7 +70,7 @@ func (s *Snapshot) Get(ctx context.Context, key string) (Entry, error) {
 	if err := s.checkOpen(); err != nil {
 		return Entry{}, err
 	}
-	return s.session.readKey(ctx, newExactRequirement(s.token), key)
+	return s.session.ReadKey(ctx, clientcore.NewExactRequirement(s.token), key)
 }
 
 // GetMany is Session.GetMany at the snapshot's version.
@@ -122,7 +78,7 @@ func (s *Snapshot) GetMany(ctx context.Context, keys []string) ([]Entry, error) 
 	if err := s.checkOpen(); err != nil {
 		return nil, err
 	}
-	return s.session.readKeys(ctx, newExactRequirement(s.token), keys)
+	return s.session.ReadKeys(ctx, clientcore.NewExactRequirement(s.token), keys)
 }
 
 // List is Session.List at the snapshot's version. It takes only OneLevel and KeysOnly.
@@ -134,7 +90,7 @@ func (s *Snapshot) List(ctx context.Context, prefix string, options ...ReadOptio
 			err = s.checkOpen()
 		}
 		if err == nil {
-			err = s.session.listPrefix(ctx, newExactRequirement(s.token), prefix, merged, yield)
+			_, err = s.session.ListPrefix(ctx, clientcore.NewExactRequirement(s.token), prefix, merged, yield)
 		}
 		if err != nil {
 			yield(Entry{}, err)

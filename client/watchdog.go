@@ -11,14 +11,14 @@ import (
 const (
 	watchdogInterval = 400 * time.Millisecond
 	// maxSilentTicks is how many consecutive intervals without activity close a
-	// connection that has a fallback. A probe is sent after the first.
+	// connection that has a fallback. A keepalive is sent after the first.
 	maxSilentTicks = 3
-	// replyGraceTicks is how long after a request's Timeout its reply is awaited.
-	replyGraceTicks = 4
+	// replyMarginTicks is how long after a request's Timeout its reply is awaited.
+	replyMarginTicks = 4
 )
 
 var (
-	errBrokerSilent = errors.New("the broker did not answer a liveness probe")
+	errBrokerSilent = errors.New("the broker did not answer a keepalive request")
 	errReplyOverdue = errors.New("the request's timeout passed")
 )
 
@@ -50,7 +50,7 @@ func (c *connection) watchRequest(timeout time.Duration) uint64 {
 		w.timer.Reset(watchdogInterval)
 	}
 	w.isRunning = true
-	return w.tick + uint64(timeout/watchdogInterval) + replyGraceTicks
+	return w.tick + uint64(timeout/watchdogInterval) + replyMarginTicks
 }
 
 func (c *connection) checkLiveness() {
@@ -63,7 +63,7 @@ func (c *connection) checkLiveness() {
 			c.interruptReader() // its caller may be the reader
 		}
 	}
-	// Without a fallback there is nothing to gain from a probe or a new connection.
+	// Without a fallback there is nothing to gain from a keepalive or a new connection.
 	if w.hasActivity.Swap(false) || !c.endpoint.hasFallback {
 		w.silentTicks = 0
 	} else if len(c.pending) > 0 || w.silentTicks > 0 {
@@ -71,7 +71,7 @@ func (c *connection) checkLiveness() {
 	}
 	if w.silentTicks == maxSilentTicks {
 		c.mutex.Unlock()
-		c.close(errBrokerSilent)
+		c.Close(errBrokerSilent)
 		return
 	}
 	if w.silentTicks == 1 && !c.isClosed.Load() {

@@ -1,4 +1,4 @@
-// Transactions, applied at most once by the rules of internal/retry/commit.go.
+// Transactions, applied at most once by the rules of internal/clientcore/commit.go.
 #include "internal.h"
 
 #define MAX_TTL_MS (INT64_C(49) * 24 * 3600 * 1000)

@@ -1,5 +1,4 @@
-// Package retry holds the rules of a client's retries. It has no clock and no
-// randomness, so the Go client and the simulator's client both use it.
+// Package retry holds the timeouts and the backoff of a client's retries. It has no clock and no randomness.
 package retry
 
 import "time"

@@ -40,12 +40,13 @@ func (l *load) startLargeCommits() {
 }
 
 func (l *load) runBursts(c *client, interval time.Duration, stopsAtHealing bool, drawRequest func() checker.Request) {
-	current := l.newSession()
+	current := l.newSession(c)
 	for {
-		if c.sleep(interval - l.world.Now()%interval); l.isStopped || c.isClosed || stopsAtHealing && l.faults.isStopped {
+		c.sleepBetweenCalls(interval - l.world.Now()%interval)
+		if l.isStopped || c.isClosed || stopsAtHealing && l.faults.isStopped {
 			return
 		}
-		c.brokerIndex = int(l.world.Now()/interval) % len(l.brokers)
-		l.runCall(c, current, drawRequest())
+		c.preferBroker(int(l.world.Now() / interval))
+		l.runCall(current, drawRequest())
 	}
 }

@@ -2,22 +2,23 @@ package simulation
 
 import (
 	"bytes"
+	"context"
 	"errors"
 	"fmt"
 	"iter"
 	"time"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/event/simulated"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/retry"
 	"holloway.example/rootcast/internal/wire"
 )
 
 // These stand for the failover delay and the watchdog of package client.
 const (
 	handshakeTimeout = time.Second
-	replyGrace       = 1600 * time.Millisecond
+	replyMargin      = 1600 * time.Millisecond
 )
 
 // While faults run, one in withdrawalRatio attempts of large commits is withdrawn within maxWithdrawalDelay.
@@ -26,13 +27,18 @@ const (
 	maxWithdrawalDelay = 10 * time.Millisecond
 )
 
-// errNoReply means that a request was sent, and that its outcome is unknown.
-var errNoReply = fmt.Errorf("no reply: %w", kv.ErrUnavailable)
+// One in provisionalRatio barrier calls is provisional, like those of a proxy.
+const provisionalRatio = 3
 
-// client follows the rules of package client, whose sockets and goroutines cannot
-// run on a simulated loop. It makes one call at a time, in a coroutine that the
-// events of its loop resume. Every broker is one of its endpoints.
+// watchPollTimeout is short, because an idle watch delays the end of a schedule.
+const watchPollTimeout = 10 * time.Millisecond
+
+var errBrokerSilent = errors.New("the connection closed or the request's timeout passed")
+
+// client is the clientcore.Environment of one simulated process. It makes one call at a time,
+// in a coroutine that the events of its loop resume. Every broker is one of its endpoints.
 type client struct {
+	core     clientcore.Client
 	name     string
 	schedule *schedule
 	loop     *simulated.Loop
@@ -44,24 +50,40 @@ type client struct {
 	isClosed     bool // stop was called, so nothing waits any more
 
 	connections []*connection // by broker index; nil until dialed
-	brokerIndex int
-	commitID    wire.CommitID
 
 	// These describe the call in progress.
-	session    *session
 	deadline   time.Duration
 	isArriving bool
+	// maxPageEntries replaces wire.List.MaxEntries, because the workload's listings would otherwise fit in one page.
+	maxPageEntries uint32
 	// cancelsArrivals ends every wait at a barrier, as a canceled context would.
 	cancelsArrivals bool
 }
 
+// callContext is the context of a client's current call. Its deadline is in simulated time, and it has no Done channel.
+type callContext struct {
+	context.Context
+	client *client
+}
+
+func (c callContext) Deadline() (time.Time, bool) {
+	return time.Unix(0, int64(c.client.deadline)), true
+}
+
+func (c callContext) Err() error {
+	if c.client.getRemainingTime() <= 0 {
+		return context.DeadlineExceeded
+	}
+	return nil
+}
+
 // connection is a client's connection to one broker. At most one reply is awaited.
 type connection struct {
-	client   *client
-	conn     event.Conn
-	welcome  *wire.Welcome // nil during the handshake
-	logIndex uint64
-	isClosed bool
+	clientcore.Connection // its Transport is nil during the handshake
+	client                *client
+	brokerName            string
+	conn                  event.Conn
+	isClosed              bool
 
 	lastID uint64
 	reply  []byte // the frame that answers lastID, or nil
@@ -70,10 +92,11 @@ type connection struct {
 func startClient(s *schedule, index int, run func(*client)) *client {
 	name := fmt.Sprintf("client%d", index)
 	process := s.world.NewProcess(event.Peer{Role: event.RoleLocal, Name: name})
-	c := &client{
-		name: name, schedule: s, loop: process.NewLoop(), commitID: wire.CommitID{Client: [16]byte{byte(index)}},
-		connections: make([]*connection, len(s.brokers)), brokerIndex: index % len(s.brokers),
+	c := &client{name: name, schedule: s, loop: process.NewLoop(), connections: make([]*connection, len(s.brokers))}
+	c.core = clientcore.Client{
+		Environment: c, EndpointCount: len(s.brokers), ID: [16]byte{byte(index)}, MaxIndexAge: s.settings.MaxIndexAge, WatchPollTimeout: watchPollTimeout,
 	}
+	c.preferBroker(index)
 	next, stop := iter.Pull(func(yield func(struct{}) bool) {
 		c.yield = yield
 		run(c)
@@ -82,6 +105,11 @@ func startClient(s *schedule, index int, run func(*client)) *client {
 	c.timer = c.loop.NewTimer(c.resume)
 	c.loop.Post(c.resume)
 	return c
+}
+
+// preferBroker makes the next call start at the broker with index, modulo the number of brokers.
+func (c *client) preferBroker(index int) {
+	c.core.PreferredIndex.Store(int32(index % len(c.connections)))
 }
 
 func (c *client) getRemainingTime() time.Duration {
@@ -104,94 +132,114 @@ func (c *client) waitUntil(timeout time.Duration, condition func() bool) bool {
 	return true
 }
 
-// sleep waits between calls.
-func (c *client) sleep(delay time.Duration) {
+func (c *client) sleepBetweenCalls(delay time.Duration) {
 	c.deadline = c.loop.Now() + delay
 	c.waitUntil(delay, func() bool { return false })
 }
 
-// backOff waits for the next delay of backoff, and reports whether the call has time left.
-func (c *client) backOff(backoff *retry.Backoff) bool {
-	c.waitUntil(c.schedule.world.DrawDuration(backoff.NextRange()), func() bool { return false })
-	return c.getRemainingTime() > 0
+func (c *client) Now() time.Time { return time.Unix(0, int64(c.loop.Now())) }
+
+func (c *client) DrawBelow(limit uint64) uint64 { return c.schedule.random.Uint64N(limit) }
+
+// Sleep precedes each retry.
+func (c *client) Sleep(ctx context.Context, delay time.Duration) bool {
+	if s := c.schedule; s.settings.CancelsRetries && !s.faults.isStopped && s.drawChance(2) {
+		c.deadline = c.loop.Now()
+	}
+	c.waitUntil(delay, func() bool { return false })
+	return ctx.Err() == nil
 }
 
-// runAttempts calls attempt, on one broker after another, until it succeeds, its
-// error is final, or the deadline passes.
-func (c *client) runAttempts(attempt func(conn *connection, timeout time.Duration) error) error {
-	attempts := retry.Schedule{AttemptTimeout: c.schedule.settings.FirstAttemptTimeout}
-	// Past a small deduplication window, a retry's outcome is unknown even in a healthy store.
-	if c.schedule.load.isHealed && c.schedule.settings.Limits.CommitRecordCount != 0 {
-		attempts.AttemptTimeout = retry.FirstAttemptTimeout
-	}
-	for index := c.brokerIndex; ; index = (index + 1) % len(c.connections) {
-		conn, err := c.connect(index)
-		if err == nil {
-			startTime, remaining := c.loop.Now(), c.getRemainingTime()
-			if err = attempt(conn, retry.LimitTimeout(attempts.AttemptTimeout, remaining)); err == nil {
-				c.brokerIndex = index
-				return nil
-			}
-			attempts.RecordFailure(c.loop.Now() - startTime)
-		}
-		c.schedule.logger.Debug("attempt failed", "session", c.session.id, "broker", c.schedule.brokers[index].name, "error", err)
-		isCanceled := c.schedule.settings.CancelsRetries && !c.schedule.faults.isStopped && c.schedule.drawChance(2)
-		if isCanceled || !kv.IsRetryable(err) || !c.backOff(&attempts.Backoff) {
-			return err
-		}
+// StartTask does not run the task, because the client has one coroutine. Its pins therefore expire after wire.PinDuration.
+func (*client) StartTask(func(context.Context)) (stop func()) { return func() {} }
+
+func (*client) NewGroup(ctx context.Context) (clientcore.Group, context.Context) {
+	return new(serialGroup), ctx
+}
+
+// serialGroup runs each task at once, until one fails.
+type serialGroup struct{ err error }
+
+func (g *serialGroup) Go(task func() error) {
+	if g.err == nil {
+		g.err = task()
 	}
 }
 
-// connect returns a connection on which the store is served.
-func (c *client) connect(index int) (*connection, error) {
+func (g *serialGroup) Wait() error { return g.err }
+
+func (c *client) Connect(_ context.Context, index int) (*clientcore.Connection, error) {
 	conn, name := c.connections[index], c.schedule.brokers[index].name
 	if conn == nil || conn.isClosed {
-		conn = &connection{client: c}
+		conn = &connection{client: c, brokerName: name}
 		conn.conn = c.loop.Dial(event.Endpoint{Name: name, Address: name, Service: event.ServiceStore}, conn)
 		conn.conn.Send(c.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion, HasRevision: true}))
 		c.connections[index] = conn
 	}
-	if !c.waitUntil(handshakeTimeout, func() bool { return conn.welcome != nil || conn.isClosed }) {
-		conn.close()
+	if !c.waitUntil(handshakeTimeout, func() bool { return conn.Transport != nil || conn.isClosed }) {
+		conn.disconnect()
 	}
 	switch {
-	case conn.isClosed || conn.welcome.Store == 0:
-		return nil, kv.Errorf(kv.CodeUnavailable, "%s is unreachable or has no root", name)
-	case conn.welcome.Store != storeID:
-		return nil, kv.Errorf(kv.CodeWrongStore, "%s serves store %s", name, conn.welcome.Store)
+	case conn.isClosed:
+		return nil, kv.Errorf(kv.CodeUnavailable, "%s is unreachable", name)
+	case conn.Store != 0 && conn.Store != storeID:
+		c.schedule.addFailure("%s serves store %s", name, conn.Store)
 	}
-	return conn, nil
+	return &conn.Connection, nil
 }
 
-// roundTrip returns nil, the broker's error, or errNoReply.
-func (n *connection) roundTrip(request wire.Request, reply wire.Message) error {
+// RoundTrip implements clientcore.Transport.
+func (n *connection) RoundTrip(_ context.Context, request wire.Request, reply wire.Message) error {
+	c := n.client
+	switch request := request.(type) {
+	case *wire.List:
+		request.MaxEntries = c.maxPageEntries
+	case *wire.Arrive:
+		c.isArriving, request.IsProvisional = true, request.Ticket%provisionalRatio == 0
+	}
+	err := n.exchangeFrames(request, reply)
+	if err != nil {
+		c.schedule.logger.Debug("attempt failed", "client", c.name, "broker", n.brokerName, "error", err)
+	}
+	switch reply := reply.(type) {
+	case *wire.WatchReply:
+		c.schedule.countEvent("watch compared snapshots", err == nil && !reply.IsContinuous)
+		c.schedule.countEvent("watch resumed from the whole state", errors.Is(err, kv.ErrSnapshotExpired))
+	case *wire.CommitReply:
+		c.schedule.countEvent("commit below the deduplication horizon", err == nil && reply.Result == kv.CodeOutcomeUnknown)
+	default:
+		c.schedule.countEvent("read of an expired snapshot", errors.Is(err, kv.ErrSnapshotExpired))
+	}
+	return err
+}
+
+func (n *connection) exchangeFrames(request wire.Request, reply wire.Message) error {
 	c := n.client
 	n.lastID, n.reply = n.lastID+1, nil
 	n.conn.Send(c.codec.AppendFrame(nil, n.lastID, request))
 	isDone := func() bool { return n.reply != nil || n.isClosed }
 	if request.Type() == wire.TypeCommit && wire.IsWithdrawable(request) && !c.schedule.faults.isStopped && c.schedule.drawChance(withdrawalRatio) {
 		c.waitUntil(c.schedule.world.DrawDuration(0, maxWithdrawalDelay), isDone)
-	} else if !c.waitUntil(request.GetTimeout()+replyGrace, isDone) && c.getRemainingTime() > 0 {
-		n.close() // The broker is silent.
+	} else if !c.waitUntil(request.GetTimeout()+replyMargin, isDone) && c.getRemainingTime() > 0 {
+		n.disconnect() // The broker is silent.
 	}
 	if n.reply == nil {
 		if wire.IsWithdrawable(request) && !n.isClosed {
 			n.conn.Send(c.codec.AppendFrame(nil, n.lastID, &wire.Withdraw{}))
 		}
-		return errNoReply
+		return n.NewNoReplyError(errBrokerSilent)
 	}
 	messageType, _, body, _ := wire.SplitFrame(n.reply)
-	var refusal wire.Error
-	switch {
-	case messageType == reply.Type() && c.codec.Parse(body, reply) == nil:
-		return nil
-	case messageType == wire.TypeError && c.codec.Parse(body, &refusal) == nil && refusal.Cause.Code != kv.CodeOK:
-		return &refusal.Cause
-	}
-	return fmt.Errorf("%w: a request of type %d got the reply %.64q", wire.ErrMalformed, request.Type(), n.reply)
+	return n.ParseReply(&c.codec, messageType, body, reply)
 }
 
-func (n *connection) close() {
+// Close implements clientcore.Transport.
+func (n *connection) Close(cause error) {
+	n.client.schedule.addFailure("%s sent a malformed reply: %v", n.brokerName, cause)
+	n.disconnect()
+}
+
+func (n *connection) disconnect() {
 	n.isClosed = true
 	n.conn.Close()
 }
@@ -202,11 +250,11 @@ func (n *connection) HandleFrame(frame []byte) {
 	messageType, id, body, err := wire.SplitFrame(frame)
 	switch {
 	case id == 0 && messageType == wire.TypeError:
-		n.close()
-	case id == 0 && messageType == wire.TypeWelcome && n.welcome == nil:
-		n.welcome = new(wire.Welcome)
-		err = c.codec.Parse(body, n.welcome)
-		n.logIndex = n.welcome.Head.LogIndex
+		n.disconnect()
+	case id == 0 && messageType == wire.TypeWelcome && n.Transport == nil:
+		var welcome wire.Welcome
+		err = c.codec.Parse(body, &welcome)
+		n.Init(n, n.brokerName, &welcome)
 	case id == 0 || id > n.lastID || id == n.lastID && n.reply != nil:
 		err = errors.Join(err, fmt.Errorf("it has type %d and ID %d, and the last request has ID %d", messageType, id, n.lastID))
 	case id == n.lastID:
@@ -220,6 +268,6 @@ func (n *connection) HandleFrame(frame []byte) {
 
 // HandleClose implements event.Handler.
 func (n *connection) HandleClose(error) {
-	n.close()
+	n.disconnect()
 	n.client.resume()
 }

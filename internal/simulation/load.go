@@ -1,11 +1,13 @@
 package simulation
 
 import (
+	"context"
 	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/checker"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/retry"
 )
 
 const (
@@ -60,16 +62,16 @@ func (l *load) addClient(run func(*client)) {
 
 // runClient is the coroutine of one client.
 func (l *load) runClient(c *client, index int) {
-	current := &session{id: checker.SessionID(index)}
+	current := c.newSession(checker.SessionID(index))
 	for !l.isStopped && !c.isClosed {
 		if index == sessionCount && l.drawChance(3) {
-			current = l.newSession()
+			current = l.newSession(c)
 		}
 		if l.drawChance(8) || l.isProbing() {
-			c.brokerIndex = l.random.IntN(len(l.brokers))
+			c.preferBroker(l.random.IntN(len(l.brokers)))
 		}
 		isHealed := l.isHealed
-		operation := l.runCall(c, current, l.workload.Next(current.id))
+		operation := l.runCall(current, l.workload.Next(current.id))
 		if isHealed {
 			l.healedCallCounts[index]++
 			l.hasCommitted = l.hasCommitted || operation.Kind == checker.KindCommit && operation.Code == kv.CodeOK
@@ -77,7 +79,7 @@ func (l *load) runClient(c *client, index int) {
 		}
 		// Calls come in simultaneous bursts, so that a low rate still causes races.
 		if interval := l.settings.BurstInterval; l.drawChance(3) && (!l.isProbing() || l.drawChance(10)) {
-			c.sleep(interval - l.world.Now()%interval)
+			c.sleepBetweenCalls(interval - l.world.Now()%interval)
 		}
 	}
 	l.finishClient(c)
@@ -89,19 +91,19 @@ func (l *load) finishClient(c *client) {
 		l.runningCount--
 		return
 	}
-	l.finalVersion = l.runCall(c, l.newSession(), l.workload.BuildFinalListing()).Token.Version
+	l.finalVersion = l.runCall(l.newSession(c), l.workload.BuildFinalListing()).Token.Version
 	l.runningCount = 0
 }
 
 func (l *load) isProbing() bool { return l.world.Now() < l.probingEnd }
 
-func (l *load) newSession() *session {
+func (l *load) newSession(c *client) *session {
 	l.lastSession++
-	return &session{id: l.lastSession}
+	return c.newSession(l.lastSession)
 }
 
-func (l *load) runCall(c *client, caller *session, request checker.Request) *checker.Operation {
-	timeout := healedCallTimeout
+func (l *load) runCall(caller *session, request checker.Request) *checker.Operation {
+	c, timeout := caller.client, healedCallTimeout
 	if !l.isHealed && !request.IsFinal {
 		timeout = choose(l.random, 100*time.Millisecond, 500*time.Millisecond, time.Second, 4*time.Second)
 		if l.isProbing() {
@@ -109,13 +111,19 @@ func (l *load) runCall(c *client, caller *session, request checker.Request) *che
 		}
 	}
 	operation := l.recorder.Begin(caller.id, request, timeout)
-	c.session, c.deadline = caller, l.world.Now()+timeout
-	l.recorder.Finish(operation, c.execute(request))
+	c.deadline, c.isArriving, c.maxPageEntries = l.world.Now()+timeout, false, 0
+	if !request.IsFinal && l.drawChance(4) {
+		c.maxPageEntries = 5
+	}
+	c.core.FirstAttemptTimeout = l.settings.FirstAttemptTimeout
+	// Past a small deduplication window, a retry's outcome is unknown even in a healthy store.
+	if l.isHealed && l.settings.Limits.CommitRecordCount != 0 {
+		c.core.FirstAttemptTimeout = retry.FirstAttemptTimeout
+	}
+	l.recorder.Finish(operation, caller.executeRequest(callContext{context.Background(), c}, &request))
 	l.workload.Learn(operation)
 	l.logger.Debug("call returned", "operation", operation)
-	if len(request.Keys) > 64 && operation.Code == kv.CodeOK {
-		l.coverage["wide read"]++
-	}
+	l.countEvent("wide read", len(request.Keys) > 64 && operation.Code == kv.CodeOK)
 	outcome := "succeeded"
 	if operation.Code != kv.CodeOK {
 		outcome = operation.Code.String()

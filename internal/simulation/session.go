@@ -1,161 +1,132 @@
 package simulation
 
 import (
+	"context"
 	"errors"
-	"time"
 
 	"holloway.example/rootcast/internal/checker"
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/retry"
-	"holloway.example/rootcast/internal/wire"
 )
 
-// provisionalInterval is the number of a session's barrier calls for each provisional one.
-const provisionalInterval = 3
+// One in pipelinedRatio point reads starts like one of a client.Pipeline.
+const pipelinedRatio = 4
 
-// session is the state of a client.Session. The workload gives it one barrier name and rank.
+var optionsByMode = map[checker.Mode]clientcore.OptionKind{
+	checker.ModeAtLeast: clientcore.OptionAtLeast, checker.ModeLatest: clientcore.OptionLatest,
+	checker.ModeMaxStaleness: clientcore.OptionMaxStaleness, checker.ModeEventual: clientcore.OptionEventual,
+}
+
+// session converts the workload's requests to calls of a clientcore.Session.
 type session struct {
-	id      checker.SessionID
-	version uint64
-	// isEstablished is false while default reads are at Latest.
-	isEstablished bool
-	// call is the barrier call whose outcome is unknown, or zero.
-	call       wire.Resumption
-	lastTicket uint64
-	// mirror is set if the session watches.
+	clientcore.Session
+	client *client
+	id     checker.SessionID
+	// watch and mirror are set if the session watches.
+	watch  clientcore.Watch
 	mirror *checker.Mirror
 }
 
-func (s *session) advance(version uint64, establishes bool) kv.Token {
-	s.version, s.isEstablished = max(s.version, version), s.isEstablished || establishes
-	return kv.Token{Store: storeID, Version: version}
+func (c *client) newSession(id checker.SessionID) *session {
+	return &session{Session: clientcore.Session{Client: &c.core}, client: c, id: id}
 }
 
-// execute performs one call of the current session.
-func (c *client) execute(request checker.Request) checker.Response {
+func (s *session) executeRequest(ctx context.Context, request *checker.Request) checker.Response {
 	var response checker.Response
 	var err error
 	switch request.Kind {
 	case checker.KindObserve:
-		c.session.advance(request.Freshness.Token.Version, true)
+		err = s.Restore(clientcore.SessionState{Token: request.Freshness.Token, IsEstablished: true}, nil)
 	case checker.KindWatch:
-		response, err = c.readBatch(&request)
+		// A batch without content is recorded too, so that the checker sees a snapshot that omits a change.
+		var batch clientcore.WatchBatch
+		if batch, _, err = s.watch.ReadBatch(ctx); err == nil {
+			response = s.mirror.ApplyBatch(batch.Snapshot, batch.IsReset, batch.Entries)
+		}
 	case checker.KindRenew:
-		err = c.renewLease(request.Lease)
+		_, _, err = s.RenewLease(ctx, request.Lease)
 	case checker.KindCommit, checker.KindLeaseCommit:
-		response, err = c.commit(request.Txn)
+		var result clientcore.CommitResult
+		result, err = s.commitTxn(ctx, request.Txn)
+		response = checker.Response{Token: result.Token, Sums: result.Sums}
 	case checker.KindBarrier:
-		response.Token, err = c.waitAtBarrier(request.Barrier)
+		response.Token, err = s.waitAtBarrier(ctx, request.Barrier)
 	default:
-		response, err = c.read(&request)
+		response, err = s.readEntries(ctx, request)
 	}
 	if err != nil {
-		return checker.NewErrorResponse(err)
+		response = checker.NewErrorResponse(err)
+	}
+	if failure, ok := errors.AsType[*clientcore.ConditionError](err); ok {
+		response.Token, response.FailedCondition = failure.Token, failure.Index
 	}
 	return response
 }
 
-func (c *client) commit(txn kv.Txn) (checker.Response, error) {
-	var request wire.Commit
-	var reply wire.CommitReply
-	var rules retry.Commit
-	sendAttempt := func(conn *connection, timeout time.Duration) error {
-		if needsBody, err := rules.StartAttempt(conn.welcome.Store); err != nil {
-			return err
-		} else if needsBody {
-			c.commitID.Sequence++
-			request.Body = c.codec.Append(nil, &wire.CommitBody{ID: c.commitID, RecentIndex: conn.logIndex, Txn: txn})
-		}
-		request.Timeout, request.MaxIndexAge = timeout, rules.SelectMaxIndexAge(c.schedule.settings.MaxIndexAge)
-		err := conn.roundTrip(&request, &reply)
-		if errors.Is(err, errNoReply) || errors.Is(err, kv.ErrOutcomeUnknown) {
-			rules.RecordUncertainty(err)
-			return errNoReply
-		} else if err != nil {
-			return err
-		}
-		conn.logIndex = max(conn.logIndex, reply.LogIndex)
-		if err = rules.CheckResult(reply.Result); err != nil {
-			c.schedule.coverage["commit restarted with a newer index"]++
-		}
-		return err
+func (s *session) commitTxn(ctx context.Context, txn kv.Txn) (clientcore.CommitResult, error) {
+	commit, err := s.NewCommit(txn)
+	if err != nil {
+		return clientcore.CommitResult{}, err
 	}
-	if err := c.runAttempts(func(conn *connection, timeout time.Duration) error {
-		return retry.RepeatAfterOldIndex(func() error { return sendAttempt(conn, timeout) })
-	}); err != nil {
-		return checker.Response{}, rules.DescribeFailure(err)
-	}
-	if rules.IsUncertain() {
-		c.schedule.coverage["commit resolved by a retry"]++
-	}
-	token := c.session.advance(reply.Version, reply.Result == kv.CodeOK)
-	switch reply.Result {
-	case kv.CodeOK:
-		return checker.Response{Token: token, Sums: reply.Sums}, nil
-	case kv.CodeConditionFailed:
-		response := checker.NewErrorResponse(kv.ErrConditionFailed)
-		response.Token, response.FailedCondition = token, int(reply.FailedCondition)
-		return response, nil
-	default:
-		return checker.Response{}, &kv.Error{Code: reply.Result, Message: reply.Message}
-	}
+	defer commit.Release()
+	result, err := commit.RunAttempts(ctx, commit.SendAttempt)
+	s.client.schedule.countEvent("commit resolved by a retry", commit.IsUncertain() && !errors.Is(err, kv.ErrOutcomeUnknown))
+	return result, err
 }
 
-// findRound sets the session's call to a new one, or resumes it.
-func (c *client) findRound(barrier checker.Barrier) error {
-	s := c.session
-	var reply wire.ConfirmReply
-	if err := c.runAttempts(func(conn *connection, timeout time.Duration) error {
-		return conn.roundTrip(&wire.Confirm{Timeout: timeout, Barrier: barrier.Name, Resumption: s.call}, &reply)
-	}); err != nil {
-		return err
+func (s *session) waitAtBarrier(ctx context.Context, request checker.Barrier) (kv.Token, error) {
+	barrier, err := s.NewBarrier(request.Name, request.Rank, request.Size)
+	if err == nil {
+		err = barrier.FindRound(ctx)
 	}
-	s.advance(reply.Version, true)
-	if reply.Outcome == wire.BarrierForgotten {
-		s.call = wire.Resumption{}
-		return kv.Errorf(kv.CodeBarrierAborted, "the resumed round has outcome %d", reply.Outcome)
+	if err != nil {
+		return kv.Token{}, err
 	}
-	if s.call.Kind == 0 {
-		s.lastTicket++
-	}
-	s.call = wire.Resumption{Kind: wire.ResumeRound, Round: reply.Round, Rank: uint32(barrier.Rank), Ticket: s.lastTicket}
-	return nil
+	return barrier.WaitForOutcome(ctx)
 }
 
-func (c *client) waitAtBarrier(barrier checker.Barrier) (kv.Token, error) {
-	s := c.session
-	if err := c.findRound(barrier); err != nil {
-		return kv.Token{}, err
+// readEntries performs a point read, a wait for a key or a listing.
+func (s *session) readEntries(ctx context.Context, request *checker.Request) (response checker.Response, err error) {
+	freshness := request.Freshness
+	options := clientcore.ReadOptions{Kind: optionsByMode[freshness.Mode], Token: freshness.Token, Staleness: freshness.Staleness}
+	if request.OneLevel {
+		options.Kind |= clientcore.OptionOneLevel
 	}
-	request := wire.Arrive{
-		Name: barrier.Name, Round: s.call.Round, Size: uint32(barrier.Size), Ranks: []uint32{s.call.Rank},
-		Ticket: s.call.Ticket, IsProvisional: s.call.Ticket%provisionalInterval == 0,
+	if request.KeysOnly {
+		options.Kind |= clientcore.OptionKeysOnly
 	}
-	var reply wire.ArriveReply
-	c.isArriving = true
-	defer func() { c.isArriving = false }()
-	err := c.runAttempts(func(conn *connection, _ time.Duration) error {
-		request.Timeout = max(c.getRemainingTime(), time.Millisecond)
-		if err := conn.roundTrip(&request, &reply); err != nil {
-			return err
+	required := s.BuildRequirement(options)
+	if freshness.Mode == checker.ModeExact {
+		unpin, err := s.PinVersion(ctx, freshness.Token)
+		if err != nil {
+			return response, err
 		}
-		if s.advance(reply.Version, reply.Outcome == wire.BarrierReleased); reply.Outcome == wire.BarrierTimedOut {
-			return kv.Errorf(kv.CodeNotFresh, "the round is incomplete at version %d", reply.Version)
-		}
-		return nil
-	})
-	if kv.IsRetryable(err) {
-		return kv.Token{}, kv.Errorf(kv.CodeBarrierAborted, "timed out: %v", err)
-	} else if err != nil {
-		return kv.Token{}, err
+		defer unpin()
+		required = clientcore.NewExactRequirement(freshness.Token)
 	}
-	s.call = wire.Resumption{}
-	switch reply.Outcome {
-	case wire.BarrierReleased:
-		return kv.Token{Store: storeID, Version: reply.Version}, nil
-	case wire.BarrierDeleted, wire.BarrierForgotten:
-		return kv.Token{}, kv.Errorf(kv.CodeBarrierAborted, "the round has outcome %d", reply.Outcome)
-	default:
-		return kv.Token{}, kv.Errorf(kv.CodeInvalidArgument, "the round has outcome %d and size %d", reply.Outcome, reply.Size)
+	entries := make([]kv.Entry, len(request.Keys))
+	switch {
+	case request.Kind == checker.KindList:
+		response.Token, err = s.ListPrefix(ctx, required, request.Prefix, options, func(entry kv.Entry, _ error) bool {
+			response.Entries = append(response.Entries, entry)
+			return true
+		})
+		return response, err
+	case request.Kind == checker.KindWaitKey:
+		entries[0], err = s.WaitForKey(ctx, required, request.Keys[0])
+	case !s.client.schedule.drawChance(pipelinedRatio) || !s.sendPipelinedRead(ctx, required, request.Keys, entries):
+		entries, err = s.ReadKeys(ctx, required, request.Keys)
 	}
+	return checker.NewReadResponse(entries), err
+}
+
+// sendPipelinedRead sends one request to the preferred broker, and reports whether its reply has set entries.
+func (s *session) sendPipelinedRead(ctx context.Context, required clientcore.Requirement, keys []string, entries []kv.Entry) bool {
+	conn := s.client.connections[s.Client.PreferredIndex.Load()]
+	if conn == nil || conn.isClosed || s.CheckConnection(&conn.Connection, required.Token) != nil {
+		return false
+	}
+	var buffers clientcore.ReadBuffers
+	request := buffers.PrepareRequest(&required, keys, s.Client.GetPipelinedTimeout(ctx, s.Client.Now()))
+	return conn.RoundTrip(ctx, request, &buffers.Reply) == nil && s.ApplyReadReply(&conn.Connection, &required, keys, entries, &buffers.Reply)
 }

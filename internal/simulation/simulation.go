@@ -216,6 +216,12 @@ func (s *schedule) addFailure(format string, arguments ...any) {
 	}
 }
 
+func (s *schedule) countEvent(name string, hasOccurred bool) {
+	if hasOccurred {
+		s.coverage[name]++
+	}
+}
+
 // newLogger returns a logger whose records carry name and the simulated time.
 func (s *schedule) newLogger(name string) *slog.Logger {
 	if s.logOutput == nil {

@@ -1,0 +1,101 @@
+package clientcore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"sync/atomic"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// Transport carries the requests of one Connection.
+type Transport interface {
+	// RoundTrip sends request and decodes its reply. The error is from
+	// Connection.NewNoReplyError, unless the request was not sent or the broker refused it.
+	RoundTrip(ctx context.Context, request wire.Request, reply wire.Message) error
+	// Close fails every pending request with cause. This package calls it only after a malformed reply.
+	Close(cause error)
+}
+
+// Connection is the state of a connection to a broker, which serves the one store named in its wire.Welcome.
+type Connection struct {
+	Transport
+	path     string
+	Store    kv.StoreID // zero if the broker has no root
+	Revision uint32     // the broker's wire.Revision
+	// headVersion and logIndex are the highest values that the broker has reported.
+	headVersion, logIndex atomic.Uint64
+}
+
+// Init sets the connection's state from the handshake with the endpoint at path.
+func (c *Connection) Init(transport Transport, path string, welcome *wire.Welcome) {
+	c.Transport, c.path, c.Store, c.Revision = transport, path, welcome.Store, welcome.Revision
+	c.headVersion.Store(welcome.Head.Root.Version)
+	c.logIndex.Store(welcome.Head.LogIndex)
+}
+
+// noReplyError means that a request may have been sent, and no valid reply came. It matches ErrUnavailable.
+type noReplyError struct {
+	path  string
+	cause error
+}
+
+// NewNoReplyError returns the error of a request that may have been sent, and got no valid reply.
+func (c *Connection) NewNoReplyError(cause error) error { return &noReplyError{c.path, cause} }
+
+func (e *noReplyError) Error() string {
+	// The retrier reports the end of the context.
+	if errors.Is(e.cause, context.DeadlineExceeded) || errors.Is(e.cause, context.Canceled) {
+		return fmt.Sprintf("unavailable: no reply from endpoint %q", e.path)
+	}
+	return fmt.Sprintf("unavailable: no reply from endpoint %q: %v", e.path, e.cause)
+}
+
+func (*noReplyError) Unwrap() error { return kv.ErrUnavailable }
+
+func isNoReply(err error) bool {
+	_, ok := errors.AsType[*noReplyError](err)
+	return ok
+}
+
+// DecodeReply returns nil, the *kv.Error that the broker sent, or an error that matches wire.ErrMalformed.
+func DecodeReply(codec *wire.Codec, messageType wire.Type, body []byte, reply wire.Message) error {
+	if messageType == reply.Type() {
+		return codec.Parse(body, reply)
+	}
+	if messageType != wire.TypeError {
+		return fmt.Errorf("%w: reply has type %d, expected %d", wire.ErrMalformed, messageType, reply.Type())
+	}
+	var refusal wire.Error
+	if codec.Parse(body, &refusal) != nil || refusal.Cause.Code == kv.CodeOK {
+		return wire.ErrMalformed
+	}
+	return &refusal.Cause
+}
+
+// ParseReply is DecodeReply, and closes the connection if the reply is malformed.
+func (c *Connection) ParseReply(codec *wire.Codec, messageType wire.Type, body []byte, reply wire.Message) error {
+	err := DecodeReply(codec, messageType, body, reply)
+	if errors.Is(err, wire.ErrMalformed) {
+		return c.rejectReply(err)
+	}
+	return err
+}
+
+// rejectReply closes a connection whose broker violated the protocol, and returns the call's error.
+func (c *Connection) rejectReply(cause error) error {
+	c.Close(cause)
+	return c.NewNoReplyError(cause)
+}
+
+// raiseTo sets value to at least minimum.
+func raiseTo(value *atomic.Uint64, minimum uint64) {
+	for {
+		current := value.Load()
+		if current >= minimum || value.CompareAndSwap(current, minimum) {
+			return
+		}
+	}
+}
