@@ -31,7 +31,8 @@ type connection struct {
 	endpoint *endpoint
 	socket   *net.UnixConn
 	// stopClosing cancels the closing of socket at the end of the client's lifetime.
-	stopClosing     func() bool
+	stopClosing func() bool
+
 	isClosed        atomic.Bool // set under mutex
 	hasReader       atomic.Bool // set under mutex; see input
 	interruptReader func()      // makes the reader check its call; allocated once

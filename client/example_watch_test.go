@@ -28,7 +28,8 @@ func ExampleSession_Watch() {
 			panic(err)
 		}
 		entry := batch.Entries[0]
-		if fmt.Println(entry.Key, entry.Found); !entry.Found {
+		fmt.Println(entry.Key, entry.Found)
+		if !entry.Found {
 			break
 		}
 		lease.Close() // as if the rank had died

@@ -50,7 +50,8 @@ func mergeOptions(options []ReadOption, allowed clientcore.OptionKind) (merged c
 			if err := clientcore.ValidateToken(option.token); err != nil {
 				return merged, err
 			}
-			if merged.Token, err = merged.Token.Merge(option.token); err != nil {
+			merged.Token, err = merged.Token.Merge(option.token)
+			if err != nil {
 				return merged, err
 			}
 		case clientcore.OptionMaxStaleness:

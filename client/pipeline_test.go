@@ -76,7 +76,8 @@ func TestPipelinedReadsGetTheirOwnReplies(t *testing.T) {
 			expectEqual(t, "value", string(entries[0].Value), key)
 			expectEqual(t, "presence of the second key", entries[1].Found, false)
 			expectEqual(t, "snapshot", entries[1].Snapshot, newToken(7))
-			if finishedCount++; startedCount < readCount {
+			finishedCount++
+			if startedCount < readCount {
 				startRead()
 			}
 		})
@@ -288,4 +289,14 @@ func TestPipelineReplacesIdleLinkOfAnotherStore(t *testing.T) {
 		link := pipeline.getLink(session.client)
 		return link != nil && link.connection.Store == testStore
 	})
+}
+
+func TestPipelinedBarrierResumesUnresolvedRound(t *testing.T) {
+	broker := startBarrierBroker(t, released)
+	session, ctx := dialSession(t, broker), newContext(t, testTimeout)
+	expectError(t, session.PrepareBarrier(ctx, "barrier", 0, 4), nil)
+	_, err := arrivePipelined(t, ctx, openPipeline(t, session), session, 4)
+	expectError(t, err, nil)
+	expectEqual(t, "rounds", formatArrivalRounds(broker), "[1]")
+	expectEqual(t, "unresolved round count", len(session.State().Barriers), 0)
 }

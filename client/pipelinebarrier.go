@@ -8,6 +8,7 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
+// pipelinedBarrier sends the first attempt of each phase on a link.
 type pipelinedBarrier struct {
 	*clientcore.Barrier
 	done func(Token, error)

@@ -48,7 +48,8 @@ func (p *Pipeline) releaseCall(call *pipelinedCall) {
 	if call.commit != nil {
 		call.commit.Release()
 	}
-	if *call = (pipelinedCall{}); len(p.freeCalls) < maxFreeCallCount {
+	*call = pipelinedCall{}
+	if len(p.freeCalls) < maxFreeCallCount {
 		p.freeCalls = append(p.freeCalls, call)
 	}
 }
@@ -59,7 +60,8 @@ func (p *Pipeline) GetMany(ctx context.Context, session *Session, keys []string,
 	call := p.newCall(ctx)
 	call.session, call.keys, call.finishRead = session, keys, done
 	var err error
-	if call.required, err = session.parseRequirement(options); err != nil {
+	call.required, err = session.parseRequirement(options)
+	if err != nil {
 		p.runInBackground(func() func() { return func() { p.completeRead(call, nil, err) } })
 		return
 	}

@@ -80,7 +80,8 @@ func (c *connection) checkLiveness() {
 			go c.readUntilIdle()
 		}
 	}
-	if w.isRunning = len(c.pending) > 0 || w.silentTicks > 0; w.isRunning {
+	w.isRunning = len(c.pending) > 0 || w.silentTicks > 0
+	if w.isRunning {
 		w.timer.Reset(watchdogInterval)
 	}
 	c.flushAndUnlock()

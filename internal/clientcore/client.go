@@ -77,8 +77,8 @@ func (c *Client) drawDuration(shortest, longest time.Duration) time.Duration {
 var errTooLittleTime = errors.New("too little time left for another attempt")
 
 // retrier runs the attempts of one call. Each retryable failure moves the call,
-// and no other call, to the next endpoint: a far-future token disturbs nobody.
-// A success there makes that endpoint the preferred one.
+// and no other call, to the next endpoint: a call whose token is too new changes no shared state.
+// A success there sets Client.PreferredIndex.
 type retrier struct {
 	client *Client
 	// extraTimeout is added to each attempt's timeout, for a large request.
@@ -141,7 +141,7 @@ func (r *retrier) recordError(ctx context.Context, err error, isRefusal bool) {
 	case isRefusal:
 		r.refusal, r.failure = err, nil
 	case ctx.Err() == nil || r.refusal == nil && r.failure == nil:
-		// An attempt that the context interrupted says less than any earlier one.
+		// The error of an attempt that ctx interrupted does not replace an earlier error.
 		r.failure = err
 	}
 }

@@ -117,7 +117,7 @@ func (d *Disk) CorruptFile(directory string) string {
 		return ""
 	}
 	content = slices.Clone(content)
-	// Files are preallocated, so the zeros at the end are no target.
+	// Files are preallocated, so the trailing zeros are not corrupted.
 	usedBytes := len(content)
 	for usedBytes > 1 && content[usedBytes-1] == 0 {
 		usedBytes--

@@ -84,7 +84,8 @@ func (l *Loop) Dial(endpoint event.Endpoint, handler event.Handler) event.Conn {
 		local.socket, remote.socket = &socket{local: from, remote: to, writeInterval: writeInterval}, &socket{local: to, remote: from}
 	}
 	local.attach(l)
-	if local.isClosed = l.process.isDead; local.isClosed {
+	local.isClosed = l.process.isDead
+	if local.isClosed {
 		return local
 	}
 	local.transmit(0, func() {

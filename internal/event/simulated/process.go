@@ -41,7 +41,8 @@ func (p *Process) Kill(isSilent bool) {
 
 // SetPaused stops or resumes the process's loops and workers. Its clock keeps running.
 func (p *Process) SetPaused(isPaused bool) {
-	if p.isPaused = isPaused || p.isDead; !p.isPaused {
+	p.isPaused = isPaused || p.isDead
+	if !p.isPaused {
 		p.wake()
 	}
 }
@@ -173,7 +174,8 @@ type job struct{ work, done func() }
 func (l *Loop) NewWorker() event.Worker { return &worker{loop: l} }
 
 func (w *worker) Do(work, done func()) {
-	if w.jobs = append(w.jobs, job{work, done}); len(w.jobs) == 1 {
+	w.jobs = append(w.jobs, job{work, done})
+	if len(w.jobs) == 1 {
 		w.scheduleJob()
 	}
 }
