@@ -47,6 +47,7 @@ func TestPromisesHoldUnderFaults(t *testing.T) {
 // runAudits calls run with a new cluster for each seed, and then checks the history.
 func runAudits(t *testing.T, run func(*audit)) {
 	requireAuditFlag(t)
+	t.Parallel()
 	for seed := *firstSeed; seed < *firstSeed+*seedCount; seed++ {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
@@ -61,12 +62,14 @@ func startAudit(t *testing.T, seed uint64) *audit {
 	a := &audit{history: &history{counts: map[string]int{}}, seed: seed, partition: &partition{}}
 	random := rand.New(rand.NewPCG(seed, 0))
 	a.fixture = startFixture(t, devcluster.Options{
-		MemberCount: 3 + 2*int(seed%2), BrokerCount: 7, Fanout: 2, EnableMetrics: true,
+		Binary: *previousBinary, MemberCount: 3 + 2*int(seed%2), BrokerCount: 7, Fanout: 2, EnableMetrics: true,
 		AnnounceDelay:        pickElement(random, []string{"", "300ms+200ms"}),
 		LinkDelay:            pickElement(random, []string{"", "", "5ms+20ms"}),
 		ExtraMemberArguments: pickElement(random, [][]string{nil, {"--checkpoint-bytes=262144"}}),
 		ExtraBrokerArguments: pickElement(random, [][]string{nil, nil, {"--cache-bytes=262144"}}),
 		BeforeStart: func(cluster *devcluster.Cluster) error {
+			// With -previous-binary, the members compare the states that both releases compute.
+			setCurrentBinary(t, cluster.Nodes()[len(cluster.Members)-1:])
 			for _, source := range cluster.Members {
 				for _, target := range slices.DeleteFunc(slices.Clone(cluster.Members), func(other *devcluster.Node) bool { return other == source }) {
 					listener, err := a.partition.interposeLink(source, target)

@@ -39,22 +39,26 @@ func (p *partition) interposeLink(source, target *devcluster.Node) (net.Listener
 		return nil, err
 	}
 	source.Argv = append(source.Argv, "--peer-address", target.Name+"="+listener.Addr().String())
+	go runProxy(listener, func() (net.Conn, error) { return net.Dial("tcp", target.Address) },
+		func() bool { return p.isolated.Load() == source || p.isolated.Load() == target })
+	return listener, nil
+}
+
+// runProxy connects each connection of listener to one from dial, and holds their data while isBlocked. It returns once listener is closed.
+func runProxy(listener net.Listener, dial func() (net.Conn, error), isBlocked func() bool) {
 	copyStream := func(destination, origin net.Conn) {
 		defer destination.Close()
 		// An error is the end of the connection, which Close passes on.
-		_, _ = io.Copy(gatedWriter{destination, func() bool { return p.isolated.Load() == source || p.isolated.Load() == target }}, origin)
+		_, _ = io.Copy(gatedWriter{destination, isBlocked}, origin)
 	}
-	go func() {
-		for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
-			if dialed, err := net.Dial("tcp", target.Address); err != nil {
-				_ = accepted.Close()
-			} else {
-				go copyStream(dialed, accepted)
-				go copyStream(accepted, dialed)
-			}
+	for accepted, err := listener.Accept(); err == nil; accepted, err = listener.Accept() {
+		if dialed, err := dial(); err != nil {
+			_ = accepted.Close()
+		} else {
+			go copyStream(dialed, accepted)
+			go copyStream(accepted, dialed)
 		}
-	}()
-	return listener, nil
+	}
 }
 
 // interruptNode kills or pauses node for duration.

@@ -22,7 +22,10 @@ var (
 	waitUntil      = testcluster.WaitUntil
 )
 
-var isAudit = flag.Bool("audit", false, "also run the fault audit and the overload experiments, which take minutes")
+var (
+	isAudit        = flag.Bool("audit", false, "also run the fault audit and the overload experiments, which take minutes")
+	previousBinary = flag.String("previous-binary", "", "absolute `PATH` of the previous release's executable, for members of the fault audit")
+)
 
 // fixture adds the methods that only these tests need.
 type fixture struct{ *testcluster.Fixture }
@@ -41,6 +44,13 @@ func startFixture(t *testing.T, options devcluster.Options) *fixture {
 		return beforeStart(cluster)
 	}
 	return &fixture{testcluster.NewFixture(t, testcluster.Start(t, options))}
+}
+
+// setCurrentBinary makes nodes run this release in a cluster that was created with previousBinary.
+func setCurrentBinary(t *testing.T, nodes []*devcluster.Node) {
+	for _, node := range nodes {
+		node.Argv[0] = testcluster.BuildBinary(t)
+	}
 }
 
 func requireAuditFlag(t *testing.T) {

@@ -207,12 +207,30 @@ func (w *worker) readKeys(label string, keys ...string) *readRecord {
 	record := &readRecord{call: started, keys: map[string]keyState{}}
 	options, establishes := w.chooseFreshness(record)
 	var entries []client.Entry
-	if entries, record.err = w.session.GetMany(ctx, keys, options...); record.err == nil {
+	entries, record.err = w.session.GetMany(ctx, keys, options...)
+	if record.err == nil {
 		record.addEntries(entries...)
 		w.minVersion, w.isEstablished = max(w.minVersion, record.version), w.isEstablished || establishes
 	}
 	w.addRead(record)
 	return record
+}
+
+// readPrefix records one listing in a random freshness mode, unless it is empty and so names no snapshot.
+func (w *worker) readPrefix(label, prefix string) {
+	started, ctx, cancel := w.startCall(label)
+	defer cancel()
+	record := &readRecord{call: started, prefix: prefix, keys: map[string]keyState{}}
+	options, establishes := w.chooseFreshness(record)
+	var entries []client.Entry
+	entries, record.err = collectEntries(w.session.List(ctx, prefix, options...))
+	record.addEntries(entries...)
+	if record.err == nil {
+		w.minVersion, w.isEstablished = max(w.minVersion, record.version), w.isEstablished || establishes
+	}
+	if record.err != nil || len(entries) > 0 {
+		w.addRead(record)
+	}
 }
 
 func readExactVersion(ctx context.Context, session *client.Session, token client.Token, keys []string) ([]client.Entry, error) {

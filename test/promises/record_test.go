@@ -38,9 +38,15 @@ type write struct {
 	size int
 }
 
+// generateValue starts each block but the first with its offset, so that a misplaced chunk or page changes the checksum.
 func generateValue(commitID int64, size int) []byte {
+	const blockBytes = 4 << 10
 	pattern := fmt.Appendf(nil, "<%d>", commitID)
-	return slices.Repeat(pattern, size/len(pattern)+1)[:size]
+	value := slices.Repeat(pattern, size/len(pattern)+1)[:size]
+	for offset := blockBytes; offset < size; offset += blockBytes {
+		copy(value[offset:], fmt.Sprint("@", offset))
+	}
+	return value
 }
 
 // call is what every record has.

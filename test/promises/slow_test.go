@@ -18,7 +18,7 @@ import (
 	"holloway.example/rootcast/internal/poll"
 )
 
-var flowCounterPattern = regexp.MustCompile(`(?m)^rootcast_(\w+(?:hedges_total|handovers_total|parent_changes_total\S+)) (\d+)$`)
+var flowCounterPattern = regexp.MustCompile(`(?m)^rootcast_(\w+(?:hedges_total|withdrawn_commits_total|handovers_total|parent_changes_total\S+)) (\d+)$`)
 
 // The audit's load and faults run beside duty cycles of SIGSTOP, staged commits, wide reads, Redis pipelines and abandoned barrier calls.
 func TestPromisesHoldOnSlowMachines(t *testing.T) {
@@ -51,7 +51,7 @@ func (a *audit) injectDutyCycle(random *rand.Rand) {
 	}
 }
 
-// countFlowEvents adds the hedges, moves and handovers since its last call to the summary. previous holds each process's counters.
+// countFlowEvents adds the hedges, withdrawals, moves and handovers since its last call to the summary. previous holds each process's counters.
 func (a *audit) countFlowEvents(previous map[string]int) {
 	for _, node := range slices.Concat(a.Members, a.Brokers) {
 		pid := node.PID()
