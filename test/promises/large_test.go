@@ -16,6 +16,7 @@ import (
 
 const (
 	largeKeyCount   = 4
+	commitsPerSize  = 256
 	overwritePrefix = "overwritten/"
 )
 
@@ -40,11 +41,12 @@ func TestPromisesHoldWithAbandonedCommits(t *testing.T) {
 
 // generateLargeCommit has sizes from one fragment to above the largest copied frame. Some are at the end of a chunk or a page.
 func (w *worker) generateLargeCommit() *commitRecord {
-	key := fmt.Sprint(largePrefix, w.random.IntN(largeKeyCount))
-	size := 32 << 10 << w.random.IntN(8)
+	id, key := w.lastCommitID.Add(1), fmt.Sprint(largePrefix, w.random.IntN(largeKeyCount))
+	// Concurrent commits have similar sizes, because only those reuse each other's input buffers.
+	size := 32 << 10 << (id / commitsPerSize % 8)
 	size += pickElement(w.random, []int{-1, 0, 1, w.random.IntN(size / 2), w.random.IntN(size / 2)})
 	second := pickElement(w.random, []write{{appendKind, eventsKey, 24}, {appendKind, key, w.random.IntN(100_000)}, {putKind, key, size / 3}})
-	return &commitRecord{id: w.lastCommitID.Add(1), writes: []write{{putKind, key, size}, second}}
+	return &commitRecord{id: id, writes: []write{{putKind, key, size}, second}}
 }
 
 // drawAbandonDelay returns up to 256 ms, so that a commit is abandoned at any hop or in the log.
