@@ -495,8 +495,8 @@ whether it had read the reply. That was not built. `docs/redis.md` now asks for 
 | Changed test | Verdict |
 |---|---|
 | `TestHedgeDoesNotBypassARevocation` | Stricter: it uses a restricted user, and requires a hedge and then a refusal. It and `TestHedgeOfOutdatedRelayDoesNotBypassARevocation` each fail without their guard |
-| `TestRelayLeavesStalledFollowerAndKeepsItsCommits` | The same 200 ms, but **narrower**: the relay first gets traffic that opens its standby links. One that never had any waits for 625 ms of silence |
-| Three tests of lagging followers use 3 s of lag or real misses, in place of 1 s | **Weaker**, and so is the product: a quiet relay tolerates 1.5 s in place of 0.4. `docs/consistency.md` says so |
+| `TestRelayLeavesStalledFollowerAndKeepsItsCommits` | The same 200 ms, but **narrower**: the relay first gets traffic that opens its standby links. One that never had any waits for 625 ms of silence. Since [restored](#check-of-withdrawals-buffer-pools-and-hedges-at-the-leader) |
+| Three tests of lagging followers use 3 s of lag or real misses, in place of 1 s | **Weaker**, and so is the product: a quiet relay tolerates 1.5 s in place of 0.4. `docs/consistency.md` says so. Since [restored](#check-of-withdrawals-buffer-pools-and-hedges-at-the-leader) |
 | Hedges are bounded by 15 after 300 replies, in place of 16 in flight; the least window is 32 | They follow the new rules |
 | The tests of copies, of bursts through the follower and of the pacer are deleted | Accepted: their code is deleted. The catch-up test now bounds the bytes in flight |
 | `TestFollowerCatchesUpAfterFailedCheckpointCommit` closes the transfer's link in place of setting the pacer | As strict: it still fails without its guard |
@@ -521,3 +521,65 @@ All passed, on 8 cores of a machine with a load average of 20 to 94. None was re
 
 a5ae636 has the same product code as ab8359a. On it, four audit runs passed with the race detector, and so did 18 more seeds with slow machines without it. Those 18 had 61,731 commits, 172,295 reads,
 682 abandoned arrivals, 3,566 resent Redis barriers, 66,211 pipelined replies, 663 successful commits of the staged load, 1,176 won hedges, 111 moves from a slow parent and 17 handovers.
+
+## Check of withdrawals, buffer pools and hedges at the leader
+
+A model that wrote none of them checked the changes from 6d84757 to e61866b. The runs had aaa65a9, which only renames. It found no bug in the product. Later restructuring is not covered.
+
+### Changed tests
+
+| Changed test | Verdict |
+|---|---|
+| `TestRelayLeavesStalledFollowerAndKeepsItsCommits`, the three tests of lagging followers, `TestLeaderAnswersTokenReadForLaggingFollower` | Restored: they and their fixture are identical to 0.3.0's |
+| `TestOtherFollowerAnswersTokenReadForLaggingFollower` is deleted | Accepted: the leader gets that hedge again. `TestHedgeOfOutdatedRelayDoesNotBypassARevocation` still needs a follower to answer one |
+| `TestHedgeDoesNotBypassARevocation` is unchanged | **A gap**: in 0.3.0 it used the link to the leader, and now it uses a standby link. `TestHedgeAtLeaderObeysGrants` closes it |
+| `TestLeafLeavesSlowRelayAndReturns` | The same 1 s to leave. **Weaker** for the return, and so is the product, by design: 18 minutes in place of 73 s. 0.3.0 had no such move |
+| `TestBurstOfFetchesIsNotHedged` counts from after its fixture | As strict for the burst |
+| `TestBackoffGrowsWithRepeatedMovesAndResets` | It follows the new rule: a move during the delay restarts it, and still must not make it grow |
+| `TestEmptySlabsAreReusedAndReleased` allows 4 regions in place of 2 | Stricter: 496 slabs in place of 1,024 |
+| The simulated client withdraws a quarter of its large attempts during faults | Stricter, and a dropped commit is required. A seed draws another schedule than before |
+| `TestFollowersCatchUpWithSpareBandwidth` | Stricter: it forbids elections |
+
+### New checks
+
+`TestPromisesHoldWithAbandonedCommits` cancels commits of 32 KiB to 8 MiB after up to 256 ms, or closes their connections so that the client retries at
+another broker. Other sessions read and list those values through one client, and overwrite adjacent small values. Temporary bugs showed what the checks can see.
+
+| Temporary bug | Result |
+|---|---|
+| The client reports an abandoned large commit as not applied | `applied-after-refusal` |
+| The client returns a value page to the pool before it copies it | `snapshot` |
+| The leader retains a pooled input buffer | **Missed** at first: commits of independent sizes rarely reuse a buffer. With similar sizes, `lost-write` and `applied-twice` |
+| A staged value is hashed before its bytes arrive | The run does not finish: a member refuses its peers' checkpoints |
+| The overwrite path keeps a leaf's larger weight | The run with members of 0.3.0 does not finish: their states differ |
+| A hedge ignores the leader's policy | `TestHedgeAtLeaderObeysGrants` reads a revoked key, with a leader of either release |
+| The link to the leader gets no policy | In that test, no hedge wins |
+
+The audit's values were periodic, which could hide a misplaced page. They now contain their offsets.
+
+These were also read, and found correct: a withdrawn commit is refused only if no fragment is in the log, and its caller always gets an unknown outcome;
+a chunk's hash is keyed by the address of bytes that have arrived; each tree task has its own allocator. No check is specific to commits that a relay queues
+during a handover. The common rules cover them, in 21 handovers by slow leaders.
+
+### Runs
+
+Each had 4 cores of a machine with a load average of up to 59. None was repeated after a failure.
+
+| Run | Result |
+|---|---|
+| The four audits, seeds 3 to 8 | Passed: 99,810 commits and 210,857 reads |
+| The new audit with similar sizes, seeds 1 to 8 | Passed: 33,672 and 51,321 |
+| 11 runs with the race detector, 7 of them of the new audit | Passed: 23,093 and 37,598 |
+| 4 runs that clear each buffer when it returns to its pool | Passed: 15,875 and 26,248 |
+| 8 runs in which all members but one have 0.3.0 | Passed: 22,944 and 37,427 |
+| `TestPromisesHoldOnSlowMachines` with those members, 2 runs | **Failed**: abandoned arrivals counted, and resent Redis barriers hung. Both are documented to need feature level 3, so the test now skips there |
+| Fault runner, seeds 1 to 24; mixed with 0.3.0, seeds 1 to 6 | Passed: 250,124 and 59,815 successful calls |
+| 1,000 schedules, 200 with slow machines, 100 with membership changes, 20 with bursts | Passed |
+
+In the first three rows, members dropped at least 12,298 withdrawn commits, and 270 commits succeeded through connections that kept closing.
+
+### The short form in CI
+
+`.ci/audit` builds 0.3.0 from the Git history, and runs the rolling upgrade and one seed of each audit with 8 s of faults. It took 42 and 44 s on a busy machine
+with 32 cores, and 132 and 149 s on 2 cores. A shallow clone fetches the one commit. Without Git, the script warns and restarts the current release in place of the
+previous one. That still tests a rolling restart under load, but no compatibility. A committed executable was rejected for its size, and because it fits one architecture.
