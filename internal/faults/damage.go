@@ -11,6 +11,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/poll"
 )
 
@@ -37,8 +38,8 @@ func (f *activeFault) damageQuorum(ctx context.Context) {
 	defer f.lockDamage(ctx, damaged)()
 	defer lockNodes(f.members...)()
 	f.logEvent("%q lag", listNames(lagging))
-	partition := &rule{matches: matchBoundary(listNames(lagging)...), isBlocked: true}
-	heal := f.network.addRule(partition)
+	partition := &devcluster.Rule{Matches: matchBoundary(listNames(lagging)...), IsBlocked: true}
+	heal := f.network.AddRule(partition)
 	if f.Damage == RollBack {
 		f.copyDataDirectory(damaged)
 	}
@@ -47,7 +48,7 @@ func (f *activeFault) damageQuorum(ctx context.Context) {
 	for _, member := range current {
 		member.killProcess()
 	}
-	f.network.resetConnections(partition.matches)
+	f.network.ResetConnections(partition.Matches)
 	heal()
 	f.applyDamage(damaged)
 	damaged.startProcess()

@@ -9,6 +9,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/poll"
 )
 
@@ -68,7 +69,7 @@ func (f *activeFault) injectFault(ctx context.Context) {
 	case Isolate, BlockOutput, BlockInput, Split, BlockLink, SlowLinks, ResetConnection:
 		f.impairNetwork(ctx)
 	case SlowOutput:
-		defer f.network.addRule(&rule{matches: f.isFromTarget, latency: slowOutputLatency})()
+		defer f.network.AddRule(&devcluster.Rule{Matches: f.isFromTarget, Latency: slowOutputLatency})()
 		poll.Sleep(ctx, f.Duration)
 	case DisconnectSlowRelay:
 		f.disconnectSlowRelay(ctx)
@@ -115,32 +116,32 @@ func (f *activeFault) restartNodes(ctx context.Context, nodes ...*node) {
 
 func (f *activeFault) impairNetwork(ctx context.Context) {
 	name := f.target.Name
-	added := &rule{matches: matchBoundary(name), isBlocked: true}
+	added := &devcluster.Rule{Matches: matchBoundary(name), IsBlocked: true}
 	switch f.Kind {
 	case BlockOutput:
-		added.matches = f.isFromTarget
+		added.Matches = f.isFromTarget
 	case BlockInput, ResetConnection:
-		added.matches = func(_, receiver string) bool { return receiver == name }
+		added.Matches = func(_, receiver string) bool { return receiver == name }
 	case Split:
 		side := slices.DeleteFunc(listNames(f.nodes), func(other string) bool { return f.random.IntN(3) > 0 && other != name })
 		f.logEvent("one side is %q", side)
-		added.matches = matchBoundary(side...)
+		added.Matches = matchBoundary(side...)
 	case BlockLink:
 		other := f.drawMembers(2, f.target)[0].Name
 		f.logEvent("the link is from %s to %s", name, other)
-		added.matches = func(sender, receiver string) bool {
+		added.Matches = func(sender, receiver string) bool {
 			return sender == name && receiver == other || sender == other && receiver == name
 		}
 	case SlowLinks:
-		added.isBlocked, added.latency = false, drawDuration(f.random, 400*time.Millisecond)
-		added.timePerByte = drawElement(f.random, []time.Duration{0, time.Microsecond, 20 * time.Microsecond})
-		f.logEvent("latency is %v, and %v for each byte", added.latency, added.timePerByte)
+		added.IsBlocked, added.Latency = false, drawDuration(f.random, 400*time.Millisecond)
+		added.TimePerByte = drawElement(f.random, []time.Duration{0, time.Microsecond, 20 * time.Microsecond})
+		f.logEvent("latency is %v, and %v for each byte", added.Latency, added.TimePerByte)
 	}
-	defer f.network.addRule(added)()
+	defer f.network.AddRule(added)()
 	poll.Sleep(ctx, f.Duration)
 	// Held data arrives late after some partitions, and is lost after others.
 	if f.Kind == ResetConnection || f.random.IntN(3) == 0 {
-		f.network.resetConnections(added.matches)
+		f.network.ResetConnections(added.Matches)
 	}
 }
 
@@ -195,7 +196,7 @@ func (f *activeFault) deposeLeader(ctx context.Context) {
 		}
 	}
 	f.reportFailure(f.target.Pause())
-	defer f.network.addRule(&rule{matches: matchBoundary(side...), isBlocked: true})()
+	defer f.network.AddRule(&devcluster.Rule{Matches: matchBoundary(side...), IsBlocked: true})()
 	f.load.waitForCommit(ctx, f.Duration)
 	poll.Sleep(ctx, divergenceDuration)
 	f.reportFailure(f.target.Resume())

@@ -7,6 +7,8 @@ import (
 	"os"
 	"testing"
 	"time"
+
+	"holloway.example/rootcast/internal/devcluster"
 )
 
 const (
@@ -16,16 +18,16 @@ const (
 )
 
 // connectThroughProxy returns both ends of a connection from node "a" to node "b".
-func connectThroughProxy(t *testing.T) (proxies *network, a, b net.Conn) {
+func connectThroughProxy(t *testing.T) (proxies *devcluster.Network, a, b net.Conn) {
 	t.Helper()
-	proxies = newNetwork()
-	t.Cleanup(proxies.close)
+	proxies = devcluster.NewNetwork()
+	t.Cleanup(proxies.Close)
 	listener, err := net.Listen("tcp", "127.0.0.1:0")
 	if err != nil {
 		t.Fatal(err)
 	}
 	defer listener.Close()
-	address, err := proxies.addProxy("a", "b", listener.Addr().String())
+	address, err := proxies.AddProxy("a", "b", listener.Addr().String())
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -60,7 +62,7 @@ func expectRead(t *testing.T, connection net.Conn, timeout time.Duration, expect
 
 func TestOneWayPartitionHoldsDataAndEndOfStream(t *testing.T) {
 	proxies, a, b := connectThroughProxy(t)
-	heal := proxies.addRule(&rule{matches: func(sender, _ string) bool { return sender == "a" }, isBlocked: true})
+	heal := proxies.AddRule(&devcluster.Rule{Matches: func(sender, _ string) bool { return sender == "a" }, IsBlocked: true})
 	sendText(t, a, "1")
 	sendText(t, b, "2")
 	expectRead(t, a, testTimeout, "2", nil)
@@ -75,16 +77,16 @@ func TestOneWayPartitionHoldsDataAndEndOfStream(t *testing.T) {
 
 func TestResetDropsHeldData(t *testing.T) {
 	proxies, a, b := connectThroughProxy(t)
-	proxies.addRule(&rule{matches: matchBoundary("b"), isBlocked: true})
+	proxies.AddRule(&devcluster.Rule{Matches: matchBoundary("b"), IsBlocked: true})
 	sendText(t, a, "1")
 	expectRead(t, b, silenceDuration, "", os.ErrDeadlineExceeded)
-	proxies.resetConnections(matchBoundary("b"))
+	proxies.ResetConnections(matchBoundary("b"))
 	expectRead(t, b, testTimeout, "", io.EOF)
 }
 
 func TestLatencyDelaysDataUntilItIsRemoved(t *testing.T) {
 	proxies, a, b := connectThroughProxy(t)
-	heal := proxies.addRule(&rule{matches: matchBoundary("a"), latency: time.Hour})
+	heal := proxies.AddRule(&devcluster.Rule{Matches: matchBoundary("a"), Latency: time.Hour})
 	sendText(t, b, "1")
 	expectRead(t, a, silenceDuration, "", os.ErrDeadlineExceeded)
 	heal()

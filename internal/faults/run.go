@@ -57,7 +57,7 @@ type runner struct {
 	plan    Plan
 	options Options
 	events  *log.Logger
-	network *network
+	network *devcluster.Network
 	cluster *devcluster.Cluster
 	// nodes holds the members and then the brokers.
 	nodes, members []*node
@@ -82,8 +82,8 @@ func Run(ctx context.Context, plan Plan, options Options) (Result, error) {
 		return Result{}, err
 	}
 	defer eventFile.Close()
-	r := &runner{plan: plan, options: options, events: log.New(eventFile, "", log.Lmicroseconds), network: newNetwork()}
-	defer r.network.close()
+	r := &runner{plan: plan, options: options, events: log.New(eventFile, "", log.Lmicroseconds), network: devcluster.NewNetwork()}
+	defer r.network.Close()
 	r.events.Print(plan)
 	result, err := r.runCluster(ctx)
 	if err != nil {
@@ -175,7 +175,7 @@ func (r *runner) configureNodes(cluster *devcluster.Cluster) error {
 			if listener == dialer || listener.Depth > 0 && !slices.Contains(dialer.Parents, listener.Name) {
 				continue
 			}
-			address, err := r.network.addProxy(dialer.Name, listener.Name, listener.Address)
+			address, err := r.network.AddProxy(dialer.Name, listener.Name, listener.Address)
 			if err != nil {
 				return err
 			}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/checker"
+	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/poll"
 )
 
@@ -27,12 +28,12 @@ func (f *activeFault) disconnectSlowRelay(ctx context.Context) {
 			return child.Name == receiver && child.Depth > f.target.Depth
 		})
 	}
-	defer f.network.addRule(&rule{matches: isOtherDownlink, latency: 2 * slowOutputLatency})()
-	defer f.network.addRule(&rule{matches: isUplink, isBlocked: true})()
-	f.network.resetConnections(isUplink)
+	defer f.network.AddRule(&devcluster.Rule{Matches: isOtherDownlink, Latency: 2 * slowOutputLatency})()
+	defer f.network.AddRule(&devcluster.Rule{Matches: isUplink, IsBlocked: true})()
+	f.network.ResetConnections(isUplink)
 	// Between the stalls, retries are refused at once, so none is in flight at its call's deadline.
 	for endTime := time.Now().Add(f.Duration); ctx.Err() == nil && time.Now().Before(endTime); poll.Sleep(ctx, 2*slowOutputLatency) {
-		unblock := f.network.addRule(&rule{matches: f.isFromTarget, isBlocked: true})
+		unblock := f.network.AddRule(&devcluster.Rule{Matches: f.isFromTarget, IsBlocked: true})
 		poll.Sleep(ctx, 3*slowOutputLatency/2)
 		unblock()
 	}
