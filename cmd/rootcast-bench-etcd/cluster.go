@@ -94,7 +94,7 @@ func (c *cluster) start(ctx context.Context, options target.Options) error {
 			return err
 		}
 		c.clients = append(c.clients, client)
-		if _, err := (session{client: client}).execute(ctx, clientv3.OpGet("bench/probe")); err != nil {
+		if _, err := (session{client: client}).execute(ctx, clientv3.OpGet("bench/ready")); err != nil {
 			return fmt.Errorf("wait for etcd: %w", errors.Join(err, context.Cause(ctx)))
 		}
 	}

@@ -73,8 +73,8 @@ type redirectError struct{ leader config.Member }
 
 func (e *redirectError) Error() string { return fmt.Sprintf("the leader is member %q", e.leader.Name) }
 
-// incompatibleError means that one member and this command have no certificate authority or no
-// protocol in common. The request was not executed, and another member may accept it.
+// incompatibleError means that one member and this command do not accept each other's certificates.
+// The request was not executed, and another member may accept it.
 type incompatibleError struct{ error }
 
 func isIncompatible(err error) bool {
@@ -88,7 +88,8 @@ func isIncompatible(err error) bool {
 func (c *Client) callLeader(ctx context.Context, request admin.Request, receive dataReceiver) error {
 	hasData := false
 	recordData := func(data []byte) error {
-		if hasData = true; receive == nil {
+		hasData = true
+		if receive == nil {
 			return nil
 		}
 		return receive(data)
@@ -110,7 +111,8 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 			c.memberIndex.Store(int32(leaderIndex))
 		}
 		if isIncompatible(err) {
-			if incompatibleIndexes[index] = true; attempt >= len(failures) && len(incompatibleIndexes) > len(failures)/2 {
+			incompatibleIndexes[index] = true
+			if attempt >= len(failures) && len(incompatibleIndexes) > len(failures)/2 {
 				return err
 			}
 		} else if !isRedirected && (hasData || !kv.IsRetryable(err)) {

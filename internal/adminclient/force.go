@@ -10,7 +10,7 @@ import (
 )
 
 // ForceRecover asks each voter in turn to continue its log as newStore, and returns the name of the one that accepted.
-// It stops at an unknown outcome, because two members must never found the same store.
+// It stops at an unknown outcome, because two members must never create a store with the same ID.
 func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID) (string, error) {
 	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
 	for _, voter := range c.cluster.Members {

@@ -65,7 +65,8 @@ func (c *Client) completeChange(ctx context.Context, request admin.Request, repo
 	for hasChanged := false; ; hasChanged = true {
 		var progress admin.ChangeProgress
 		err := c.callLeader(ctx, request, decodeResult(&progress))
-		if refusalCount++; !errors.Is(err, kv.ErrConditionFailed) {
+		refusalCount++
+		if !errors.Is(err, kv.ErrConditionFailed) {
 			refusalCount = 0
 		}
 		switch refusal, _ := errors.AsType[*kv.Error](err); {

@@ -116,13 +116,7 @@ func (s *callStream) receiveData() ([]byte, error) {
 	if frame[0] == admin.FrameData {
 		return frame[1:], nil
 	}
-	err = parseFinalFrame(frame)
-	if errors.Is(err, kv.ErrInvalidArgument) && strings.Contains(err.Error(), "is not in protocol version") {
-		return nil, incompatibleError{fmt.Errorf(
-			"member %q runs a release without administrator protocol %d; upgrade all members and this command to one release (%w)",
-			s.target.Name, admin.ProtocolVersion, err)}
-	}
-	return nil, cmp.Or(err, io.EOF)
+	return nil, cmp.Or(parseFinalFrame(frame), io.EOF)
 }
 
 // receiveAll passes each data frame to receive, which may be nil, and returns the request's result.

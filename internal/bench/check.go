@@ -43,7 +43,8 @@ func (r *request) checkValue(key keyspace.Key, entry *kv.Entry) error {
 	g := r.generator
 	span := ledger.Span{Key: key, From: entry.ModifiedVersion, To: entry.Snapshot.Version}
 	var isValid bool
-	if span.Write, isValid = g.values.Identify(key, entry.Value); !isValid {
+	span.Write, isValid = g.values.Identify(key, entry.Value)
+	if !isValid {
 		return fmt.Errorf("key %q has a value of %d bytes at snapshot %d that was never written to it: %.32x",
 			key, len(entry.Value), span.To, entry.Value)
 	}

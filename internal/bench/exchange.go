@@ -73,11 +73,13 @@ func (g *generator) exchangeAddresses(ctx context.Context, job keyspace.Job, ses
 	publishTimes, releaseTimes := make([]time.Duration, count), make([]time.Duration, count)
 	hasSucceeded := r.runBurst(count, func(child *request, index int) bool {
 		child.keys = append(child.keys, job.Key(firstRank+index, keyspace.SlotAddress))
-		if written[index] = child.writeKeys(sessions[index]); written[index] == 0 {
+		written[index] = child.writeKeys(sessions[index])
+		if written[index] == 0 {
 			return false
 		}
 		publishTimes[index] = child.callStart.Sub(r.scheduled)
-		if released[index] = child.arriveAtBarrier(sessions[index], barrierName, firstRank+index, size); released[index] == 0 {
+		released[index] = child.arriveAtBarrier(sessions[index], barrierName, firstRank+index, size)
+		if released[index] == 0 {
 			return false
 		}
 		releaseTimes[index] = child.callStart.Sub(r.scheduled)

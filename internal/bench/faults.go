@@ -123,9 +123,9 @@ func (g *generator) startBrokers(ctx context.Context, depth int) error {
 				return err
 			}
 			defer connection.Close()
-			probe, err := connection.NewSession(g.result.InitialVersion)
+			reader, err := connection.NewSession(g.result.InitialVersion)
 			if err == nil {
-				_, err = probe.Read(ctx, []string{keyspace.NewKey(keyspace.KindHot, 0).String()}, 0)
+				_, err = reader.Read(ctx, []string{keyspace.NewKey(keyspace.KindHot, 0).String()}, 0)
 			}
 			return err
 		})

@@ -167,7 +167,8 @@ func (g *generator) runOnCluster(ctx context.Context, open target.Opener) (err e
 	options := g.config.cluster
 	if !g.config.isAttached() {
 		if options.Directory == "" {
-			if options.Directory, err = os.MkdirTemp("", "rootcast-bench-"); err != nil {
+			options.Directory, err = os.MkdirTemp("", "rootcast-bench-")
+			if err != nil {
 				return err
 			}
 			defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
@@ -181,7 +182,8 @@ func (g *generator) runOnCluster(ctx context.Context, open target.Opener) (err e
 	}
 	openContext, cancel := context.WithTimeout(ctx, setupTimeout)
 	defer cancel()
-	if g.cluster, err = open(openContext, options); err != nil {
+	g.cluster, err = open(openContext, options)
+	if err != nil {
 		return err
 	}
 	defer func() {
@@ -221,7 +223,8 @@ func (g *generator) addNote(note string) {
 func (g *generator) recordViolation(err error) {
 	g.findingsMutex.Lock()
 	defer g.findingsMutex.Unlock()
-	if g.result.Violations.Record(err); g.result.Violations.Count <= report.MaxExampleCount {
+	g.result.Violations.Record(err)
+	if g.result.Violations.Count <= report.MaxExampleCount {
 		g.logger.Error("violation", "error", err)
 	}
 }

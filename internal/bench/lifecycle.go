@@ -40,7 +40,7 @@ type job struct {
 	keyspace.Job
 	// startVersion covers the first write of each rank's keys.
 	startVersion uint64
-	// users is read-locked by each request that uses the job's keys, and locked for good by the deletion.
+	// users is read-locked by each request that uses the job's keys, and write-locked permanently by the deletion.
 	users        sync.RWMutex
 	messageCount atomic.Uint64
 	stepCount    atomic.Uint64
@@ -90,7 +90,8 @@ func (g *generator) startJobs(ctx context.Context, sessions []*session) (*jobSet
 			defer r.release()
 			for ranks := range slices.Chunk(listRanks(len(started.sessions)), loadBatchKeyCount/keyspace.RankSlotCount) {
 				r.setRankKeys(first.Job, ranks...)
-				if first.startVersion = r.writeKeys(started.sessions[0]); first.startVersion == 0 {
+				first.startVersion = r.writeKeys(started.sessions[0])
+				if first.startVersion == 0 {
 					return g.describeFailure("start the first jobs")
 				}
 			}
@@ -208,7 +209,7 @@ func (a *allocation) deleteJob(r *request, retired *job) {
 	defer cancel()
 	r.callStart = time.Now()
 	version := r.deletePrefix(a.sessions[0], retired.Prefix())
-	// Only a started job's addresses are certain to have no write of unknown outcome that could follow the deletion.
+	// If the job failed to start, a write of unknown outcome may recreate an address after the deletion.
 	if lastRank := len(a.sessions) - 1; version != 0 && retired.startVersion != 0 {
 		r.keys = append(r.keys[:0], retired.Key(0, keyspace.SlotAddress), retired.Key(lastRank, keyspace.SlotAddress))
 		r.readKeys(a.sessions[lastRank], version, expectAbsent)

@@ -57,7 +57,8 @@ func (g *generator) collectPhases() {
 		if next.slowed != nil {
 			next.SlowedTraffic = new(next.slowed.collectTraffic())
 		}
-		if next.Traffic = next.collectTraffic(); next.isMeasured {
+		next.Traffic = next.collectTraffic()
+		if next.isMeasured {
 			g.result.AddPhase(&next.Phase)
 		} else {
 			g.result.Unmeasured.Add(&next.Traffic)

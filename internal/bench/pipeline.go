@@ -219,7 +219,8 @@ func (g *generator) startOpenPipelines(ctx context.Context, streams []stream, ru
 func (d *pipelineDriver) buildSchedules(streams []stream) (schedules []*callSchedule) {
 	for _, source := range streams {
 		added := &callSchedule{callShare: d.selectShare(*source.calls), metric: source.metric}
-		if added.rate = source.rate * added.fraction; added.rate > 0 {
+		added.rate = source.rate * added.fraction
+		if added.rate > 0 {
 			added.next = time.Now().Add(drawInterval(d.random, added.rate, 1))
 			schedules = append(schedules, added)
 		}

@@ -57,7 +57,8 @@ func (g *generator) measureOutage(ctx context.Context, outage brokerOutage, sess
 	overwriteKeys := func() bool {
 		for first := 0; first < len(keys); first += loadBatchKeyCount {
 			setup.keys = append(setup.keys[:0], keys[first:min(first+loadBatchKeyCount, len(keys))]...)
-			if version = setup.writeKeys(g.control); version == 0 {
+			version = setup.writeKeys(g.control)
+			if version == 0 {
 				return false
 			}
 		}

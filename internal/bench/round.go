@@ -46,10 +46,12 @@ func (r *request) runRound(sessions []*session, barrierName string, setWrittenKe
 func (o *round) runRank(child *request, rank int) bool {
 	caller := o.sessions[rank]
 	o.setWrittenKeys(child, rank)
-	if o.written[rank] = child.writeKeys(caller); o.written[rank] == 0 {
+	o.written[rank] = child.writeKeys(caller)
+	if o.written[rank] == 0 {
 		return false
 	}
-	if o.released[rank] = child.arriveAtBarrier(caller, o.barrierName, rank, len(o.sessions)); o.released[rank] == 0 {
+	o.released[rank] = child.arriveAtBarrier(caller, o.barrierName, rank, len(o.sessions))
+	if o.released[rank] == 0 {
 		return false
 	}
 	o.setReadKeys(child, rank)
@@ -101,7 +103,8 @@ func (d *pipelineDriver) startRank(o *round, rank int) {
 		o.unfinishedRanks.Done()
 	}
 	onReleased := func(version uint64, err error) {
-		if o.released[rank] = child.finishBarrier(version, err); o.released[rank] == 0 {
+		o.released[rank] = child.finishBarrier(version, err)
+		if o.released[rank] == 0 {
 			finishRank(false)
 			return
 		}
@@ -113,7 +116,8 @@ func (d *pipelineDriver) startRank(o *round, rank int) {
 	}
 	o.setWrittenKeys(&child.request, rank)
 	d.pipeline.StartCommit(child.ctx, caller.Session, child.beginWrite(call{session: caller, isWrite: true}), func(version uint64, err error) {
-		if o.written[rank] = child.finishWrite(version, err); o.written[rank] == 0 {
+		o.written[rank] = child.finishWrite(version, err)
+		if o.written[rank] == 0 {
 			finishRank(false)
 			return
 		}

@@ -15,8 +15,8 @@ import (
 
 const (
 	maxDefaultConcurrency = 4096
-	// probeHandoffRate is the rate, over all generators, of the handoffs that run beside the closed loop.
-	probeHandoffRate = 100
+	// sampleHandoffRate is the rate, over all generators, of the handoffs that run beside the closed loop.
+	sampleHandoffRate = 100
 	// pipelineDepth is the number of cached reads in flight on one connection.
 	pipelineDepth = 1024
 	// maxReservedDataKeys is about the number of data keys that a short run writes or reads.
@@ -34,7 +34,7 @@ func (g *generator) runSaturate(ctx context.Context) error {
 	}
 	g.ledger.Reserve(len(jobs.sessions)*keyspace.RankSlotCount + min(g.config.KeyCount, maxReservedDataKeys))
 	concurrency := cmp.Or(g.config.concurrency, min(len(jobs.sessions), maxDefaultConcurrency))
-	probes := []stream{newStream(report.MetricHandoff, probeHandoffRate/float64(g.config.GeneratorCount), callSource{jobs.sessions, jobs.planHandoff}.runBlocking)}
+	sampleHandoffs := []stream{newStream(report.MetricHandoff, sampleHandoffRate/float64(g.config.GeneratorCount), callSource{jobs.sessions, jobs.planHandoff}.runBlocking)}
 	stages := []struct {
 		description report.Phase
 		concurrency int
@@ -44,9 +44,9 @@ func (g *generator) runSaturate(ctx context.Context) error {
 		{report.Phase{Name: report.PhaseCommits, IsHeadline: true}, concurrency, callSource{jobs.sessions, func(r *request, writer *session) call {
 			r.setUniformKeys(keyspace.KindData, 1)
 			return call{session: writer, isWrite: true}
-		}}, probes},
-		{report.Phase{Name: report.PhaseReads, IsHeadline: true}, concurrency, callSource{jobs.sessions, (*request).planRead}, probes},
-		{report.Phase{Name: report.PhaseLatestReads}, concurrency, callSource{jobs.sessions, jobs.planLatestRead}, probes},
+		}}, sampleHandoffs},
+		{report.Phase{Name: report.PhaseReads, IsHeadline: true}, concurrency, callSource{jobs.sessions, (*request).planRead}, sampleHandoffs},
+		{report.Phase{Name: report.PhaseLatestReads}, concurrency, callSource{jobs.sessions, jobs.planLatestRead}, sampleHandoffs},
 		{report.Phase{Name: report.PhaseCachedReads}, pipelineDepth, callSource{jobs.sessions[:1], func(r *request, reader *session) call {
 			r.setHotKeys(1)
 			return call{session: reader, expected: expectPresent}

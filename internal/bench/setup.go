@@ -43,12 +43,13 @@ func (g *generator) prepareStore(ctx context.Context) error {
 		}
 	}
 	g.result.LoadDuration = time.Since(start)
-	if g.result.InitialVersion, err = g.waitForGenerators(ctx, "loaded"); err != nil {
+	g.result.InitialVersion, err = g.waitForGenerators(ctx, "loaded")
+	if err != nil {
 		return err
 	}
 	g.ledger = ledger.New(g.result.InitialVersion)
 	if g.config.reusesKeys {
-		// The schedule of the earlier run would find its cold keys in the brokers' caches.
+		// With the earlier run's schedule, reads of cold keys would hit the brokers' caches.
 		g.random = rand.New(rand.NewPCG(g.random.Uint64(), g.result.InitialVersion))
 	}
 	if g.config.isAttached() {
@@ -202,7 +203,8 @@ func (g *generator) dialSessions(ctx context.Context, endpointIndexes []int, cou
 	sessions := make([]*session, count)
 	for index := range sessions {
 		created := &session{endpointIndex: endpointIndexes[index%len(endpointIndexes)]}
-		if created.Session, err = connections[index%len(connections)].NewSession(g.result.InitialVersion); err != nil {
+		created.Session, err = connections[index%len(connections)].NewSession(g.result.InitialVersion)
+		if err != nil {
 			return nil, err
 		}
 		created.floor.Store(g.result.InitialVersion)

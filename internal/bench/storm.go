@@ -90,7 +90,8 @@ func (g *generator) runStormRound(ctx context.Context, recorded *phase, schedule
 	var version uint64
 	if isWriter {
 		r.keys = slices.Concat(listedKeys, pointKeys, largeKeys)
-		if version = r.writeKeys(g.control); version == 0 {
+		version = r.writeKeys(g.control)
+		if version == 0 {
 			return g.describeFailure("write the keys of a round")
 		}
 	}

@@ -153,7 +153,8 @@ func Check(history History, deadlineSlack time.Duration) *Report {
 }
 
 func (c *checker) addViolation(rule Rule, operation *Operation, format string, arguments ...any) {
-	if c.report.ViolationCounts[rule]++; c.report.ViolationCounts[rule] <= maxExplainedViolations {
+	c.report.ViolationCounts[rule]++
+	if c.report.ViolationCounts[rule] <= maxExplainedViolations {
 		c.report.Violations = append(c.report.Violations,
 			Violation{Rule: rule, Explanation: fmt.Sprintf(format, arguments...), Operation: operation})
 	}

@@ -63,7 +63,7 @@ func (c *checker) checkFreshness() {
 // findFirstReads returns the reads in ModeSession that must act as Latest, because
 // nothing can have given their session a starting point before they ended.
 func findFirstReads(operations []*Operation) map[*Operation]bool {
-	// earliest holds each session's first two operations that may give it one.
+	// earliest holds each session's first two operations that may give it a starting point.
 	earliest := map[sessionKey][]*Operation{}
 	for _, operation := range operations {
 		mode := operation.Freshness.Mode

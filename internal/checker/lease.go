@@ -43,7 +43,8 @@ func (s *LeaseScript) Next(isEnding bool) Request {
 	buildCommit := func(operations ...kv.Operation) Request {
 		return Request{Kind: KindLeaseCommit, Lease: s.lease, Txn: kv.Txn{Operations: operations}}
 	}
-	switch s.heldCallCount--; {
+	s.heldCallCount--
+	switch {
 	case s.lease == 0:
 		return buildCommit(kv.Operation{Kind: kv.OperationGrantLease, TTL: kv.MinLeaseTTL})
 	case !s.isAttached:
@@ -118,7 +119,8 @@ func (c *checker) checkLease(grant *Operation, calls []*Operation) {
 		}
 		switch {
 		case call.showsLeaseEnded():
-			if ending = call; !mayBeRevoked && call.End < lastRenewal.Start+ttl-leaseClockSlack {
+			ending = call
+			if !mayBeRevoked && call.End < lastRenewal.Start+ttl-leaseClockSlack {
 				c.addViolation(RuleLeaseEarly, call, "the lease has ended, although its TTL of %v began with %v", ttl, lastRenewal)
 			}
 		case !call.hasSucceeded():

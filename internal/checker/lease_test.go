@@ -52,8 +52,8 @@ func TestLeaseRules(t *testing.T) {
 
 func TestWatchRules(t *testing.T) {
 	workload := NewWorkload(WorkloadConfig{Prefix: "job/"})
-	probe := workload.BuildWatchProbe()
-	written := kv.Entry{Key: probe.Txn.Operations[0].Key, Value: []byte(markerValue), Found: true, ModifiedVersion: 1}
+	finalWrite := workload.BuildWatchProbe()
+	written := kv.Entry{Key: finalWrite.Txn.Operations[0].Key, Value: []byte(markerValue), Found: true, ModifiedVersion: 1}
 	for name, test := range map[string]struct {
 		changes     []kv.Entry
 		lastVersion uint64
@@ -64,7 +64,7 @@ func TestWatchRules(t *testing.T) {
 		"out of order": {[]kv.Entry{written}, 0, map[Rule]int{RuleWatchOrder: 1, RuleSnapshot: 1}},
 	} {
 		mirror, token := workload.NewMirrors()[0], kv.Token{Store: 1, Version: 1}
-		calls := map[time.Duration]*Operation{1: {Request: probe, Response: Response{Token: token}}}
+		calls := map[time.Duration]*Operation{1: {Request: finalWrite, Response: Response{Token: token}}}
 		calls[time.Second] = &Operation{Request: mirror.BuildRequest(), Response: mirror.ApplyBatch(token, true, test.changes)}
 		token.Version = test.lastVersion
 		calls[time.Minute] = &Operation{Request: mirror.BuildRequest(), Response: mirror.ApplyBatch(token, false, nil)}

@@ -23,7 +23,8 @@ func (c *checker) orderCommits() {
 	for _, operation := range c.history.Operations {
 		if operation.Kind == KindCommit {
 			next := c.commits[operation.getMarker()]
-			if commits = append(commits, next); operation.hasSucceeded() {
+			commits = append(commits, next)
+			if operation.hasSucceeded() {
 				next.version, next.witness = operation.Token.Version, operation
 			}
 		}
@@ -130,7 +131,8 @@ func (c *checker) checkVersions(barriers []*barrierGroup) {
 			gapCount += next.version - previous.version - 1
 			firstGap = cmp.Or(firstGap, previous.version+1)
 		}
-		if previous = next; next.owner == nil {
+		previous = next
+		if next.owner == nil {
 			break
 		}
 	}

@@ -9,7 +9,7 @@ import (
 )
 
 // plainReads infers the versions of KindPlainRead. Each GET takes the lowest version that has its value, that its
-// session's other calls allow, and that is not below the previous GET's. No other choice leaves more for later GETs.
+// session's other calls allow, and that is not below the previous GET's. That leaves later GETs the widest range of versions.
 type plainReads struct {
 	// unresolved holds each session's remaining reads, in order.
 	unresolved map[sessionKey][]*Operation

@@ -53,14 +53,16 @@ func (m *Mirror) BuildRequest() Request {
 
 // ApplyBatch returns the response to BuildRequest.
 func (m *Mirror) ApplyBatch(snapshot kv.Token, isReset bool, changes []kv.Entry) Response {
-	if m.Snapshot = snapshot; isReset {
+	m.Snapshot = snapshot
+	if isReset {
 		clear(m.entries)
 	}
 	if !m.Target.IsPrefix && len(m.entries) == 0 {
 		m.entries[m.Target.Key] = kv.Entry{Key: m.Target.Key}
 	}
 	for _, change := range changes {
-		if m.entries[change.Key] = change; !change.Found && m.Target.IsPrefix {
+		m.entries[change.Key] = change
+		if !change.Found && m.Target.IsPrefix {
 			delete(m.entries, change.Key)
 		}
 	}

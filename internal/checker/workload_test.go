@@ -77,7 +77,8 @@ func runSimulation(seed uint64, operationCount int, bug storeBug) History {
 		case startedCount < operationCount:
 			session.operation = s.recorder.Begin(id, s.workload.Next(id), testTimeout)
 			runningCount++
-			if startedCount++; startedCount == operationCount*3/4 {
+			startedCount++
+			if startedCount == operationCount*3/4 {
 				s.isHealed = true
 				s.recorder.MarkHealed(0)
 			}
@@ -169,7 +170,7 @@ func (s *simulation) executeBarrier(session *simulatedSession) *Response {
 	if event.IsPending {
 		return nil
 	}
-	// A rank that moves to a new session forgets its round, so some completions release nobody.
+	// A rank that moves to a new session loses its round, so some completions release nobody.
 	session.hasRound = false
 	if event.Reply.Outcome != wire.BarrierReleased || s.drawFault() {
 		return new(NewErrorResponse(kv.ErrBarrierAborted))

@@ -122,7 +122,8 @@ type progressCounter struct {
 }
 
 func (p *progressCounter) Write(data []byte) (int, error) {
-	if p.byteCount += uint64(len(data)); time.Since(p.reportTime) >= progressInterval {
+	p.byteCount += uint64(len(data))
+	if time.Since(p.reportTime) >= progressInterval {
 		p.reportTime = time.Now()
 		fmt.Fprintf(p.output, "  %s read\n", humanize.IBytes(p.byteCount))
 	}

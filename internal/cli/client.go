@@ -77,7 +77,8 @@ func (f *clientFlags) resolveToken() (token client.Token, err error) {
 
 // parseTokenSetting rejects an empty token, which is what a failed $(rootcast put ...) leaves.
 func parseTokenSetting(name, text string) (client.Token, error) {
-	if text = strings.TrimSpace(text); text == "" {
+	text = strings.TrimSpace(text)
+	if text == "" {
 		return client.Token{}, fmt.Errorf("%s is set but empty: expected a token", name)
 	}
 	token, err := client.ParseToken(text)
@@ -92,7 +93,8 @@ func (f *clientFlags) openSessionFile(ctx context.Context) (*sessionFile, error)
 	name, path := "--session", f.sessionPath
 	if !f.command.Flags().Changed("session") {
 		var isSet bool
-		if path, isSet = os.LookupEnv(sessionVariable); !isSet {
+		path, isSet = os.LookupEnv(sessionVariable)
+		if !isSet {
 			return nil, nil
 		}
 		name = sessionVariable
@@ -137,10 +139,12 @@ func (f *clientFlags) runInSession(action func(ctx context.Context, current *inv
 	ctx, cancel := context.WithTimeout(f.command.Context(), f.timeout)
 	defer cancel()
 	current := new(invocation)
-	if current.file, err = f.openSessionFile(ctx); err != nil {
+	current.file, err = f.openSessionFile(ctx)
+	if err != nil {
 		return err
 	}
-	if current.client, err = client.Dial(ctx, endpoints...); err != nil {
+	current.client, err = client.Dial(ctx, endpoints...)
+	if err != nil {
 		return err
 	}
 	defer current.client.Close()

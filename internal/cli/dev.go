@@ -54,7 +54,8 @@ endpoint. A node that exits is not restarted: run its command line to restart it
 }
 
 func runDevCluster(command *cobra.Command, options devcluster.Options) (err error) {
-	if options.Binary, err = os.Executable(); err != nil {
+	options.Binary, err = os.Executable()
+	if err != nil {
 		return err
 	}
 	queueOutput(command.Root())

@@ -88,7 +88,8 @@ func (f *layoutFlags) resolve(command *cobra.Command, options *pmi.Options) erro
 	if !isSet("ranks-per-node") {
 		f.ranksPerNode = strconv.Itoa(size)
 	}
-	if options.NodeIndex, err = parseCountFlag("--node-index", f.nodeIndex); err != nil {
+	options.NodeIndex, err = parseCountFlag("--node-index", f.nodeIndex)
+	if err != nil {
 		return err
 	}
 	options.Layout, err = pmi.ParseLayout(size, f.ranksPerNode)

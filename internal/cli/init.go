@@ -36,7 +36,8 @@ admin.pem off the nodes.`,
 				file.Members = append(file.Members, config.Member{Name: name, Address: address})
 			}
 			var err error
-			if file.Brokers, err = readBrokerRanges(hostLists, hostFile); err != nil {
+			file.Brokers, err = readBrokerRanges(hostLists, hostFile)
+			if err != nil {
 				return err
 			}
 			path := filepath.Join(directory, "cluster.toml")

@@ -36,7 +36,8 @@ func formatLease(session *client.Session, lease *client.Lease) client.Token {
 
 // parseLease also makes the command's session require the lease's store.
 func (f *clientFlags) parseLease(name, text string) (id client.LeaseID, err error) {
-	if f.leaseToken, err = parseTokenSetting(name, text); err == nil && f.leaseToken.Version == 0 {
+	f.leaseToken, err = parseTokenSetting(name, text)
+	if err == nil && f.leaseToken.Version == 0 {
 		err = fmt.Errorf("%s %q names no lease", name, text)
 	}
 	return client.LeaseID(f.leaseToken.Version), err

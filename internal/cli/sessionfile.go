@@ -100,7 +100,8 @@ func (f *sessionFile) save(ctx context.Context, state client.SessionState) error
 	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sessionLockTimeout)
 	defer cancel()
 	return f.runLocked(ctx, func(stored client.SessionState) (err error) {
-		if stored.Token, err = stored.Token.Merge(state.Token); err != nil {
+		stored.Token, err = stored.Token.Merge(state.Token)
+		if err != nil {
 			return err
 		}
 		stored.IsEstablished = stored.IsEstablished || state.IsEstablished

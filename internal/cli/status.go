@@ -28,7 +28,7 @@ func newStatusCommand() *cobra.Command {
 		Long: `Show the store's version and the state of its members, and name the slow ones.
 Without a majority, it prints what it knows and exits with status 75.
 
---brokers also probes every broker through the tree, and lists the worst first:
+--brokers also surveys every broker through the tree, and lists the worst first:
   silent   connected to its parent, and did not answer within 3 s
   missing  in the cluster file, and connected to no node that answered
   unknown  it or a node above it runs a release that cannot answer
@@ -43,7 +43,8 @@ It names the brokers that answer clearly later than their siblings.`,
 	shouldSurvey := command.Flags().Bool("brokers", false, "also find the slowest and the missing brokers")
 	command.RunE = func(*cobra.Command, []string) error {
 		status, err := queryInSession(flags, func(ctx context.Context, current *invocation) (status statusOutput, err error) {
-			if status.Status, err = current.client.Status(ctx); err == nil && *shouldSurvey {
+			status.Status, err = current.client.Status(ctx)
+			if err == nil && *shouldSurvey {
 				status.BrokerSurvey = new(client.BrokerSurvey)
 				*status.BrokerSurvey, err = current.client.SurveyBrokers(ctx)
 			}
@@ -131,14 +132,11 @@ func printStatusTable(output io.Writer, status statusOutput) error {
 
 // formatMembership returns the last columns of a member's row in the status table.
 func formatMembership(status kv.MemberStatus) string {
-	switch {
-	case status.Address == "" && !status.IsVoter:
-		return "\t-\t-" // The first release reports neither.
-	case status.IsVoter:
-		return "\tyes\t" + cmp.Or(status.Address, "-")
-	default:
-		return "\tno\t" + status.Address
+	address := cmp.Or(status.Address, "-")
+	if status.IsVoter {
+		return "\tyes\t" + address
 	}
+	return "\tno\t" + address
 }
 
 // formatExpiries returns tab-separated rows for the credentials of the members and of the broker that answered.
@@ -153,7 +151,8 @@ func formatExpiries(status kv.Status) string {
 	for _, member := range status.Members {
 		addRow(member.Credentials)
 	}
-	if addRow(status.Broker); rows.Len() == 0 {
+	addRow(status.Broker)
+	if rows.Len() == 0 {
 		return ""
 	}
 	return "\nCERTIFICATE\tEXPIRES\tCA EXPIRES\tTRUSTED CAS\tCA\n" + rows.String()

@@ -81,7 +81,7 @@ func superviseProgram(argv []string, control *os.File) (exit proctree.Exit, err 
 	}
 	running, terminate := context.WithCancel(context.Background())
 	defer terminate()
-	gracePeriod, kill := context.WithCancel(context.Background())
+	terminationContext, kill := context.WithCancel(context.Background())
 	defer kill()
 	go func() {
 		for message := make([]byte, 1); ; {
@@ -105,10 +105,10 @@ func superviseProgram(argv []string, control *os.File) (exit proctree.Exit, err 
 				kill()
 			}
 		})
-		tree.Terminate(gracePeriod)
+		tree.Terminate(terminationContext)
 		return exit, nil
 	case <-running.Done():
-		tree.Terminate(gracePeriod)
+		tree.Terminate(terminationContext)
 		return <-exited, nil
 	}
 }

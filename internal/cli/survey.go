@@ -21,7 +21,8 @@ func formatBrokerSurvey(survey client.BrokerSurvey) string {
 	var rows strings.Builder
 	hasOmittedRows := false
 	for _, broker := range survey.Brokers {
-		switch byState[broker.State] = append(byState[broker.State], broker); {
+		byState[broker.State] = append(byState[broker.State], broker)
+		switch {
 		case len(byState[broker.State]) > maxRowsPerState:
 			hasOmittedRows = true
 		case broker.State == kv.BrokerOK:

@@ -27,7 +27,7 @@ func newWatchCommand() *cobra.Command {
 leads to the snapshot of its token. Intermediate values may be skipped, but never
 the last. A line has tab-separated fields, quoted as in list:
 
-  TOKEN reset             forget all keys: the batch has the whole state
+  TOKEN reset             discard all keys: the batch has the whole state
   TOKEN put KEY VALUE
   TOKEN delete KEY
 

@@ -58,7 +58,8 @@ func (f *File) Resolve() (*Cluster, error) {
 	}
 	cluster := &Cluster{StoreID: kv.StoreID(storeID), Members: f.Members}
 	if f.Quota != "" {
-		if cluster.QuotaBytes, err = ParseQuota(f.Quota); err != nil {
+		cluster.QuotaBytes, err = ParseQuota(f.Quota)
+		if err != nil {
 			return nil, err
 		}
 	}
@@ -67,7 +68,8 @@ func (f *File) Resolve() (*Cluster, error) {
 			return nil, fmt.Errorf("brokers %q: %w", brokerRange.Names, err)
 		}
 	}
-	if cluster.denials, err = resolveDenials(f.Denials); err != nil {
+	cluster.denials, err = resolveDenials(f.Denials)
+	if err != nil {
 		return nil, err
 	}
 	if err := cluster.validateNodes(); err != nil {

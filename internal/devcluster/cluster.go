@@ -94,10 +94,12 @@ func (o *Options) resolveDefaults() (err error) {
 	if o.Directory == "" {
 		return errors.New("cluster directory is an empty string")
 	}
-	if o.Directory, err = filepath.Abs(o.Directory); err != nil {
+	o.Directory, err = filepath.Abs(o.Directory)
+	if err != nil {
 		return err
 	}
-	if o.Binary, err = exec.LookPath(o.Binary); err != nil {
+	o.Binary, err = exec.LookPath(o.Binary)
+	if err != nil {
 		return fmt.Errorf("find the rootcast executable: %w", err)
 	}
 	o.Binary, err = filepath.Abs(o.Binary)

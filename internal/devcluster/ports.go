@@ -39,7 +39,7 @@ func ReservePort() (int, io.Closer, error) {
 		if lock, err = net.ListenPacket("udp", formatAddress(port)); err != nil {
 			continue
 		}
-		if err = probePort(port); err == nil {
+		if err = checkPortIsFree(port); err == nil {
 			return port, lock, nil
 		}
 		_ = lock.Close()
@@ -47,9 +47,9 @@ func ReservePort() (int, io.Closer, error) {
 	return 0, nil, fmt.Errorf("no free loopback port from %d to %d: %w", minPort, maxPort, err)
 }
 
-// probePort binds a TCP socket to port and closes it. The socket never listens,
+// checkPortIsFree binds a TCP socket to port and closes it. The socket never listens,
 // so a copy in a concurrently forked child cannot keep the node from binding.
-func probePort(port int) error {
+func checkPortIsFree(port int) error {
 	socket, err := unix.Socket(unix.AF_INET, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
 	if err != nil {
 		return err

@@ -22,11 +22,11 @@ const (
 	// maxConcurrentStarts bounds the nodes that have a process and do not serve yet.
 	maxConcurrentStarts = 256
 	pollInterval        = 20 * time.Millisecond
-	// leaderProbeTimeout limits a status request, so that a paused broker is skipped.
-	leaderProbeTimeout = 5 * time.Second
+	// statusTimeout limits a status request, so that a paused broker is skipped.
+	statusTimeout = 5 * time.Second
 	// maxQuorumAge is below the age at which a broker leaves its parent.
 	maxQuorumAge      = time.Second
-	probeKey          = "rootcast-dev/probe"
+	readinessKey      = "rootcast-dev/ready"
 	errorLogLineCount = 10
 )
 
@@ -67,19 +67,19 @@ func (c *Cluster) startLevels(ctx context.Context) error {
 func (c *Cluster) WaitUntilReady(ctx context.Context, node *Node) error {
 	return pollNode(ctx, node, func(ctx context.Context) error {
 		if node.Endpoint != "" {
-			return readProbeKey(ctx, node)
+			return readReadinessKey(ctx, node)
 		}
 		_, err := c.fetchWelcome(ctx, node)
 		return err
 	})
 }
 
-// pollNode calls probe until it succeeds, ctx ends or node exits.
-func pollNode(ctx context.Context, node *Node, probe func(context.Context) error) error {
+// pollNode calls check until it succeeds, ctx ends or node exits.
+func pollNode(ctx context.Context, node *Node, check func(context.Context) error) error {
 	ctx, cancel := context.WithCancelCause(ctx)
 	defer cancel(nil)
 	go node.cancelOnExit(ctx, cancel)
-	err := poll.Until(ctx, pollInterval, func() error { return probe(ctx) })
+	err := poll.Until(ctx, pollInterval, func() error { return check(ctx) })
 	if err == nil {
 		return nil
 	}
@@ -103,13 +103,13 @@ func (n *Node) cancelOnExit(ctx context.Context, cancel context.CancelCauseFunc)
 	}
 }
 
-func readProbeKey(ctx context.Context, broker *Node) error {
+func readReadinessKey(ctx context.Context, broker *Node) error {
 	connection, err := client.Dial(ctx, broker.Endpoint)
 	if err != nil {
 		return err
 	}
 	defer connection.Close()
-	_, err = connection.NewSession().GetMany(ctx, []string{probeKey}, client.Eventual())
+	_, err = connection.NewSession().GetMany(ctx, []string{readinessKey}, client.Eventual())
 	return err
 }
 
@@ -172,7 +172,7 @@ func (c *Cluster) Leader(ctx context.Context) (*Node, error) {
 }
 
 func (c *Cluster) queryLeader(ctx context.Context, broker *Node) (*Node, error) {
-	ctx, cancel := context.WithTimeout(ctx, leaderProbeTimeout)
+	ctx, cancel := context.WithTimeout(ctx, statusTimeout)
 	defer cancel()
 	connection, err := client.Dial(ctx, broker.Endpoint)
 	if err != nil {

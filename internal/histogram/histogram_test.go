@@ -12,7 +12,8 @@ func TestHistogramBucketsIncludeTheirLimit(t *testing.T) {
 		lastLimit: BucketCount - 1, lastLimit + 1: BucketCount, time.Hour: BucketCount,
 	} {
 		var histogram Histogram
-		if histogram.Observe(duration); histogram.Counts[expectedIndex] != 1 {
+		histogram.Observe(duration)
+		if histogram.Counts[expectedIndex] != 1 {
 			t.Errorf("duration %s gave the counts %v, expected 1 at index %d", duration, histogram.Counts, expectedIndex)
 		}
 	}

@@ -14,7 +14,7 @@ type Inspection struct {
 	// Barriers is in name order, and Leases in the order of FirstKey.
 	Barriers []OpenBarrier
 	Leases   []LeaseSummary
-	// These count also the elements past the limit of each list.
+	// BarrierCount and LeaseCount include the elements that Barriers and Leases omit at their limits.
 	BarrierCount, LeaseCount uint32
 }
 

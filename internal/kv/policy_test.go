@@ -52,7 +52,8 @@ func TestAccessAgreesWithScanOfGrants(t *testing.T) {
 				policy = next
 			}
 			if rapid.Bool().Draw(t, "isAnnounced") {
-				if received = received.ApplyDelta(received.DiffGrants(policy)); !reflect.DeepEqual(received, policy) {
+				received = received.ApplyDelta(received.DiffGrants(policy))
+				if !reflect.DeepEqual(received, policy) {
 					t.Fatalf("the delta led to grants %v, expected %v", listGrants(received), listGrants(policy))
 				}
 			}

@@ -17,7 +17,7 @@ const (
 type PolicyChangeKind uint8
 
 // The kinds of change. Removing what does not exist fails with ErrNotFound.
-// The changes of a job are idempotent. They apply alone, and need lifetimes.
+// The changes of a job are idempotent. ApplyChanges accepts one only as the sole change, and if hasLifetimes.
 const (
 	ChangeGrantRead     PolicyChangeKind = iota + 1 // replaces User's grant of Prefix
 	ChangeGrantWrite                                // the same, read-write

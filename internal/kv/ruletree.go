@@ -125,7 +125,7 @@ func findFloor[Rule comparable, Key string | []byte](t *ruleTree[Rule], group ui
 	return floor
 }
 
-// findLongestPrefix is findFloor among the nodes of group whose prefix starts key. It takes a search for each near miss.
+// findLongestPrefix is findFloor among the nodes of group whose prefix starts key. It searches again whenever findFloor returns another prefix.
 func findLongestPrefix[Rule comparable, Key string | []byte](t *ruleTree[Rule], group uint32, key Key, user uint32) *ruleTree[Rule] {
 	for {
 		floor := findFloor(t, group, key, user)

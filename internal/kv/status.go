@@ -39,12 +39,12 @@ type MemberStatus struct {
 	Role     string `json:"role"`
 	Version  uint64 `json:"version"`
 	RootHash string `json:"root_hash"`
-	// Address and IsVoter come from the replicated membership. The first release reports neither.
+	// Address and IsVoter come from the replicated membership.
 	Address string `json:"address,omitempty"`
 	IsVoter bool   `json:"voter"`
-	// SupportedFeatureLevel is the highest level of the member's release. The first release reports none.
+	// SupportedFeatureLevel is the highest level of the member's release.
 	SupportedFeatureLevel uint32 `json:"supported_feature_level,omitempty"`
-	// LogEnd is zero for a member that is unreachable, has no log, or runs a release before 0.3.0.
+	// LogEnd is zero for a member that is unreachable or has no log.
 	LogEnd LogEnd `json:"log_end,omitzero"`
 	// Credentials is nil for an unreachable member.
 	Credentials *Expiry `json:"credentials,omitempty"`

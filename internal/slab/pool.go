@@ -32,7 +32,7 @@ const (
 // The kernel would otherwise fill the released pages again, to form huge ones.
 type region struct {
 	memory        []byte
-	releasedCount int // of its slabs
+	releasedCount int // the number of its slabs with isReleased
 }
 
 // setReleased restores the invariant of s.region. Both calls are advice, which a kernel may refuse.

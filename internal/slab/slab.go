@@ -47,7 +47,7 @@ type class struct {
 
 	mutex   sync.Mutex
 	partial []*slab
-	// freeCount is a total.
+	// freeCount is the number of blocks freed since the process started.
 	freeCount uint64
 	_         [64]byte // keeps other classes off these cache lines
 }
@@ -106,7 +106,8 @@ func Free(block Block) {
 	}
 	s.freeSlots[word] |= bit
 	c.freeCount++
-	switch s.freeCount++; s.freeCount {
+	s.freeCount++
+	switch s.freeCount {
 	case 1:
 		c.addPartial(s)
 	case c.slotCount:

@@ -117,7 +117,8 @@ func BenchmarkCommit(b *testing.B) {
 				}
 				var replacedBytes uint64
 				tree, replacedBytes = editor.Finish()
-				if totalReplacedBytes += replacedBytes; totalReplacedBytes > collectedBytes+128<<20 {
+				totalReplacedBytes += replacedBytes
+				if totalReplacedBytes > collectedBytes+128<<20 {
 					collectedBytes = totalReplacedBytes
 					runtime.GC()
 				}

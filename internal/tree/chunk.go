@@ -131,7 +131,8 @@ func (b *builder) retireValue(oldManifest, manifest *node) {
 // copyValue returns key's item and whole value below n.
 func (n *node) copyValue(key []byte) ([]byte, kv.Item) {
 	item, manifest := n.findItem(key)
-	if item.Data = bytes.Clone(item.Data); manifest == nil {
+	item.Data = bytes.Clone(item.Data)
+	if manifest == nil {
 		return item.Data, item
 	}
 	value := make([]byte, 0, item.Size)

@@ -118,7 +118,8 @@ func (c *cursor) descend() {
 func (c *cursor) advance() {
 	for ; !c.isDone(); c.path = c.path[:len(c.path)-1] {
 		top := c.top()
-		if top.index++; top.index < top.node.count() {
+		top.index++
+		if top.index < top.node.count() {
 			c.key = top.node.encoding().appendKey(c.key[:0], top.index)
 			return
 		}

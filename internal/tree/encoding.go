@@ -127,7 +127,8 @@ func (e encoding) search(key []byte) (int, bool) {
 		return e.count(), false
 	}
 	head, count := readKeyHead(key, len(prefix)), e.count()
-	if key = key[len(prefix):]; count < 2 {
+	key = key[len(prefix):]
+	if count < 2 {
 		return e.searchRange(key, 0, count)
 	}
 	// Bisect on the heads without a data-dependent branch, and compare whole suffixes only on a tie.

@@ -159,7 +159,8 @@ func (s *segment) importNodes(b *builder, nodes []encoding) subtree {
 	copies := make([]subtree, 0, len(nodes))
 	for _, e := range nodes {
 		var hash Hash
-		if hash, s.err = verifyImported(e); s.err != nil {
+		hash, s.err = verifyImported(e)
+		if s.err != nil {
 			break
 		}
 		copies = append(copies, subtree{node: b.copyEncoding(e), hash: hash})

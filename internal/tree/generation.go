@@ -30,7 +30,7 @@ type generation struct {
 	// isClaimed is set by the one build that takes over the nodes. Until then, releasing retires root.
 	isClaimed atomic.Bool
 
-	// That build sets retired, and from then on the reclaimer owns these fields.
+	// The build that sets isClaimed also sets retired. From then on, the reclaimer owns the fields below.
 	previous *generation // in the lineage
 	// retired holds the nodes of this generation that the next unreleased one does not have.
 	retired    retiredNodes

@@ -90,7 +90,8 @@ func (n *node) findChildIndex(key []byte) int {
 	case headDiffers:
 	case headEquals:
 		var found bool
-		if index, found = n.encoding().searchUpTo(key[prefixBytes:], index); !found {
+		index, found = n.encoding().searchUpTo(key[prefixBytes:], index)
+		if !found {
 			index = max(index-1, 0)
 		}
 	default:

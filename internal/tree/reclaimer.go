@@ -26,7 +26,8 @@ var reclaimer generationQueue
 func (q *generationQueue) addUnreachable(g *generation) {
 	q.queueMutex.Lock()
 	defer q.queueMutex.Unlock()
-	if q.unreachable = append(q.unreachable, g); len(q.unreachable) == 1 {
+	q.unreachable = append(q.unreachable, g)
+	if len(q.unreachable) == 1 {
 		time.AfterFunc(reclaimDelay, q.releaseUnreachable)
 	}
 }

@@ -21,7 +21,8 @@ func (r *Retention) Wrap(view View) View {
 func (r *Retention) Node(hash Hash) []byte {
 	node := r.nodes[hash]
 	if node == nil {
-		if node = r.source.Node(hash); node != nil {
+		node = r.source.Node(hash)
+		if node != nil {
 			r.nodes[hash] = node
 			r.AddedBytes += len(node)
 		}

@@ -59,7 +59,7 @@ func (l *Ledger) lockShard(key keyspace.Key) *shard {
 	return s
 }
 
-// Reserve makes room for about keyCount keys, which keeps the growth of the tables out of a measurement.
+// Reserve allocates slots for about keyCount keys, which keeps the growth of the tables out of a measurement.
 func (l *Ledger) Reserve(keyCount int) {
 	for shardIndex := range l.shards {
 		s := &l.shards[shardIndex]

@@ -74,7 +74,8 @@ func Write(output io.Writer, report *Report, spans *ledger.Ledger) error {
 	}
 	batch := make([]ledger.Span, 0, spansPerRecord)
 	for span := range spans.Spans() {
-		if batch = append(batch, span); len(batch) == spansPerRecord {
+		batch = append(batch, span)
+		if len(batch) == spansPerRecord {
 			if err := encoder.Encode(batch); err != nil {
 				return err
 			}

@@ -105,7 +105,8 @@ func (h NodeHistogram) ComputeMean() float64 { return h.Sum / float64(max(1, h.c
 func (h NodeHistogram) computeQuantile(quantile float64) float64 {
 	rank := computeRank(quantile, int64(h.countSamples()))
 	for _, bound := range slices.Sorted(maps.Keys(h.Counts)) {
-		if rank -= int64(h.Counts[bound]); rank <= 0 {
+		rank -= int64(h.Counts[bound])
+		if rank <= 0 {
 			return bound
 		}
 	}

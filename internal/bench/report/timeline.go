@@ -49,7 +49,8 @@ func (h *Histogram) computeQuantile(quantile float64) float64 {
 	}
 	rank := computeRank(quantile, total)
 	for index, count := range h.Counts {
-		if rank -= int64(count); rank <= 0 {
+		rank -= int64(count)
+		if rank <= 0 {
 			shift := max(0, index>>subBucketBits-1)
 			return float64((index-shift<<subBucketBits)<<shift+(1<<shift)/2) / 1000
 		}

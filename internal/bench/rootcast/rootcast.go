@@ -32,20 +32,22 @@ func Open(ctx context.Context, options target.Options) (target.Cluster, error) {
 		}
 	}
 	var err error
-	if c.statusClient, err = client.Dial(ctx, c.endpoints[0]); err != nil {
+	c.statusClient, err = client.Dial(ctx, c.endpoints[0])
+	if err != nil {
 		return nil, errors.Join(err, c.Close())
 	}
-	probe := c.statusClient.NewSession()
-	if _, err := probe.GetMany(ctx, []string{"bench/probe"}, client.Latest()); err != nil {
+	reader := c.statusClient.NewSession()
+	if _, err := reader.GetMany(ctx, []string{"bench/ready"}, client.Latest()); err != nil {
 		return nil, errors.Join(fmt.Errorf("read through endpoint %q: %w", c.endpoints[0], err), c.Close())
 	}
-	c.store = probe.Token().Store
+	c.store = reader.Token().Store
 	return c, nil
 }
 
 func (c *cluster) launch(ctx context.Context, options target.Options) (err error) {
 	if options.Binary == "" {
-		if options.Binary, err = os.Executable(); err != nil {
+		options.Binary, err = os.Executable()
+		if err != nil {
 			return err
 		}
 	}
