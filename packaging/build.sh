@@ -33,21 +33,9 @@ END
   install -D -m 755 -t "$root/usr/share/rootcast/slurm" deploy/slurm/*
   mkdir -p "$root/usr/share/doc/rootcast" "$root/usr/src/rootcast"
   git ls-files -z README.md CHANGELOG.md docs examples | xargs -0 cp --parents -t "$root/usr/share/doc/rootcast"
-  replace_source_links "$root/usr/share/doc/rootcast"
+  packaging/replace-source-links.sh "$root/usr/share/doc/rootcast"
   # These link the site's libc, libpmix or Python. build-native.sh packages them for one distribution.
   git ls-files -z clients/c clients/python cmd/rootcast-pmix ':!*/.*' | xargs -0 cp --parents --no-dereference -t "$root/usr/src/rootcast"
-}
-
-# Replaces each Markdown link to a file that the package lacks with its text and the file's path in the repository.
-replace_source_links() {
-  local directory=$1 page target path
-  while IFS=: read -r page target; do
-    if [[ ! -e ${page%/*}/${target%%#*} ]]; then
-      path=${target#../}
-      sed -i -z -E -e "s|\[${path%%#*}\]\($target\)|the repository's \`$path\`|g" \
-        -e "s|\[([^][]*)\]\($target\)|\1 (the repository's \`$path\`)|g" "$page"
-    fi
-  done < <(grep -r -o -P --include='*.md' '\]\(\K[^#):][^):]*(?=\))' "$directory" | sort -u)
 }
 
 # Copies the licence files of Go and of each module that the executable links.

@@ -1,12 +1,15 @@
 package operations
 
 import (
+	"cmp"
 	"debug/elf"
 	"flag"
 	"os"
 	"os/exec"
 	"path/filepath"
+	"regexp"
 	"runtime"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -76,7 +79,7 @@ func TestPackagesRunAJob(t *testing.T) {
 			dpkg-deb --field "$1"/rootcast_*_"$2".deb Version`, output, architecture)
 		binary := filepath.Join(root, "usr/bin/rootcast")
 		requireStaticExecutable(t, binary, machine)
-		requireLinkedFiles(t, filepath.Join(root, "usr/share/doc/rootcast"))
+		requireLinkTargets(t, filepath.Join(root, "usr/share/doc/rootcast"))
 		if architecture == runtime.GOARCH {
 			requireContains(t, version, runShell(t, findRepository(t), "git rev-parse HEAD")[:7])
 			requireInstallationRunsJob(t, binary, filepath.Join(root, "usr/share/doc/rootcast/examples"), version+" ")
@@ -97,14 +100,42 @@ func TestBuildFromGitURLRunsAJob(t *testing.T) {
 	requireInstallationRunsJob(t, filepath.Join(directory, "bin/rootcast"), filepath.Join(directory, "examples"), release.FormatVersion())
 }
 
-// requireLinkedFiles checks the relative links of the packaged pages in directory.
-func requireLinkedFiles(t *testing.T, directory string) {
-	for link := range strings.Lines(runShell(t, directory, `grep -oP '\]\(\K[^#)]+' *.md docs/*.md examples/*.md`)) {
+func TestDocumentationLinksResolve(t *testing.T) {
+	t.Parallel()
+	requireLinkTargets(t, findRepository(t))
+	packaged := t.TempDir()
+	runShell(t, findRepository(t), `cp -R README.md CHANGELOG.md docs examples "$1"; packaging/replace-source-links.sh "$1"`, packaged)
+	requireLinkTargets(t, packaged)
+}
+
+// requireLinkTargets checks that the file and the heading of each relative link in the pages of directory exist.
+func requireLinkTargets(t *testing.T, directory string) {
+	t.Helper()
+	for link := range strings.Lines(runShell(t, directory, `grep -oP '\]\(\K[^):]+(?=\))' *.md docs/*.md examples/*.md`)) {
 		page, target, _ := strings.Cut(strings.TrimSpace(link), ":")
-		if _, err := os.Stat(filepath.Join(directory, filepath.Dir(page), target)); err != nil && !strings.Contains(target, "://") {
-			t.Errorf("page %s links to %s, which the package lacks", page, target)
+		file, anchor, hasAnchor := strings.Cut(target, "#")
+		path := filepath.Join(directory, filepath.Dir(page), cmp.Or(file, filepath.Base(page)))
+		if _, err := os.Stat(path); err != nil {
+			t.Errorf("page %s links to %s: %v", page, target, err)
+		} else if hasAnchor && !slices.Contains(listAnchors(t, path), anchor) {
+			t.Errorf("page %s links to %s, but %s has no such heading", page, target, path)
 		}
 	}
+}
+
+var (
+	headingPattern     = regexp.MustCompile(`(?m)^#+ (.*)`)
+	punctuationPattern = regexp.MustCompile(`[^\w -]`)
+)
+
+// listAnchors returns the anchors that GitHub derives from the headings of the Markdown file at path.
+func listAnchors(t *testing.T, path string) (anchors []string) {
+	text, err := os.ReadFile(path)
+	requireNoError(t, err)
+	for _, match := range headingPattern.FindAllStringSubmatch(strings.ToLower(string(text)), -1) {
+		anchors = append(anchors, strings.ReplaceAll(punctuationPattern.ReplaceAllString(match[1], ""), " ", "-"))
+	}
+	return anchors
 }
 
 func requireStaticExecutable(t *testing.T, path string, machine elf.Machine) {
