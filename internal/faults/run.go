@@ -171,19 +171,9 @@ func (r *runner) configureNodes(cluster *devcluster.Cluster) error {
 		added.saveInjection()
 		dialer.Environment = append(dialer.Environment, mutation.InjectionVariable+"="+added.injectionPath)
 		r.nodes = append(r.nodes, added)
-		for _, listener := range cluster.Nodes() {
-			if listener == dialer || listener.Depth > 0 && !slices.Contains(dialer.Parents, listener.Name) {
-				continue
-			}
-			address, err := r.network.AddProxy(dialer.Name, listener.Name, listener.Address)
-			if err != nil {
-				return err
-			}
-			dialer.Argv = append(dialer.Argv, "--peer-address", listener.Name+"="+address)
-		}
 	}
 	r.members = r.nodes[:len(cluster.Members)]
-	return nil
+	return r.network.RouteLinks(cluster)
 }
 
 func (r *runner) listEndpoints() []string {
