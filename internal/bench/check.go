@@ -41,9 +41,8 @@ func (r *request) checkEntries(entries []kv.Entry, floor uint64, expected presen
 // checkValue checks that a present entry is the last write of key at or before its snapshot.
 func (r *request) checkValue(key keyspace.Key, entry *kv.Entry) error {
 	g := r.generator
-	span := ledger.Span{Key: key, From: entry.ModifiedVersion, To: entry.Snapshot.Version}
-	var isValid bool
-	span.Write, isValid = g.values.Identify(key, entry.Value)
+	write, isValid := g.values.Identify(key, entry.Value)
+	span := ledger.Span{Key: key, Write: write, From: entry.ModifiedVersion, To: entry.Snapshot.Version}
 	if !isValid {
 		return fmt.Errorf("key %q has a value of %d bytes at snapshot %d that was never written to it: %.32x",
 			key, len(entry.Value), span.To, entry.Value)
