@@ -31,7 +31,6 @@ Without a majority, it prints what it knows and exits with status 75.
 --brokers also surveys every broker through the tree, and lists the worst first:
   silent   connected to its parent, and did not answer within 3 s
   missing  in the cluster file, and connected to no node that answered
-  unknown  it or a node above it runs a release that cannot answer
   ok       ordered by the round trip from its member
 It names the brokers that answer clearly later than their siblings.`,
 		Example: `  rootcast status
