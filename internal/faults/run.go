@@ -57,7 +57,7 @@ type runner struct {
 	plan    Plan
 	options Options
 	events  *log.Logger
-	network *network
+	network *devcluster.Network
 	cluster *devcluster.Cluster
 	// nodes holds the members and then the brokers.
 	nodes, members []*node
@@ -82,8 +82,8 @@ func Run(ctx context.Context, plan Plan, options Options) (Result, error) {
 		return Result{}, err
 	}
 	defer eventFile.Close()
-	r := &runner{plan: plan, options: options, events: log.New(eventFile, "", log.Lmicroseconds), network: newNetwork()}
-	defer r.network.close()
+	r := &runner{plan: plan, options: options, events: log.New(eventFile, "", log.Lmicroseconds), network: devcluster.NewNetwork()}
+	defer r.network.Close()
 	r.events.Print(plan)
 	result, err := r.runCluster(ctx)
 	if err != nil {
@@ -171,19 +171,9 @@ func (r *runner) configureNodes(cluster *devcluster.Cluster) error {
 		added.saveInjection()
 		dialer.Environment = append(dialer.Environment, mutation.InjectionVariable+"="+added.injectionPath)
 		r.nodes = append(r.nodes, added)
-		for _, listener := range cluster.Nodes() {
-			if listener == dialer || listener.Depth > 0 && !slices.Contains(dialer.Parents, listener.Name) {
-				continue
-			}
-			address, err := r.network.addProxy(dialer.Name, listener.Name, listener.Address)
-			if err != nil {
-				return err
-			}
-			dialer.Argv = append(dialer.Argv, "--peer-address", listener.Name+"="+address)
-		}
 	}
 	r.members = r.nodes[:len(cluster.Members)]
-	return nil
+	return r.network.RouteLinks(cluster)
 }
 
 func (r *runner) listEndpoints() []string {
