@@ -128,7 +128,6 @@ linters:
             - holloway.example/rootcast/internal/kv
             - holloway.example/rootcast/internal/mutation
             - holloway.example/rootcast/internal/rejoin
-            - holloway.example/rootcast/internal/server
             - holloway.example/rootcast/internal/statemachine
             - holloway.example/rootcast/internal/storage
             - holloway.example/rootcast/internal/tree

@@ -52,7 +52,7 @@ func TestLeaseRules(t *testing.T) {
 
 func TestWatchRules(t *testing.T) {
 	workload := NewWorkload(WorkloadConfig{Prefix: "job/"})
-	finalWrite := workload.BuildWatchProbe()
+	finalWrite := workload.BuildFinalWatchedWrite()
 	written := kv.Entry{Key: finalWrite.Txn.Operations[0].Key, Value: []byte(markerValue), Found: true, ModifiedVersion: 1}
 	for name, test := range map[string]struct {
 		changes     []kv.Entry

@@ -24,7 +24,7 @@ func NewMirror(target kv.WatchTarget) *Mirror {
 	return &Mirror{Target: target, entries: map[string]kv.Entry{}}
 }
 
-// NewMirrors returns a mirror for each kind of target. The first covers the key that BuildWatchProbe writes.
+// NewMirrors returns a mirror for each kind of target. The first covers the key that BuildFinalWatchedWrite writes.
 func (w *Workload) NewMirrors() []*Mirror {
 	var mirrors []*Mirror
 	for _, name := range []string{"data/", "data/0/", "data/1/nested/", "data/0/1", "log/"} {
@@ -33,9 +33,9 @@ func (w *Workload) NewMirrors() []*Mirror {
 	return mirrors
 }
 
-// BuildWatchProbe returns a commit of a key that nothing deletes. A runner
+// BuildFinalWatchedWrite returns a commit of a key that nothing deletes. A runner
 // sends it last, and requires that the first mirror reaches its version.
-func (w *Workload) BuildWatchProbe() Request {
+func (w *Workload) BuildFinalWatchedWrite() Request {
 	key := fmt.Sprint(w.config.Prefix, "data/probe", w.config.Clock)
 	return Request{Kind: KindCommit, Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: key, Value: []byte(markerValue)}}}}
 }

@@ -86,7 +86,7 @@ func (l *Load) reportWatchEnd(ctx context.Context, key string, err error) {
 func (l *Load) finishWatchers(ctx context.Context) error {
 	defer l.watchers.running.Wait()
 	defer l.watchers.cancel()
-	probe := l.recorder.Begin(l.allocateSessionID(), l.workload.BuildWatchProbe(), l.config.RecoveryTimeout)
+	probe := l.recorder.Begin(l.allocateSessionID(), l.workload.BuildFinalWatchedWrite(), l.config.RecoveryTimeout)
 	l.executeCall(l.allClients[0].NewSession(), probe)
 	for _, version := range l.watchers.probeVersions {
 		waitUntil(ctx, l.config.RecoveryTimeout, func() bool { return version.Load() >= probe.Token.Version })

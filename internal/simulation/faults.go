@@ -245,7 +245,7 @@ func (f *faultInjector) deposeLeader() func() {
 	if leader == nil {
 		return nil
 	}
-	f.load.probingEnd = f.world.Now() + 600*time.Millisecond
+	f.load.rapidCallsEnd = f.world.Now() + 600*time.Millisecond
 	var paths []direction
 	for _, m := range f.members {
 		paths = append(paths, direction{leader.name, m.name}, direction{m.name, leader.name})

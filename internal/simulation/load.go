@@ -29,9 +29,9 @@ type load struct {
 
 	lastSession         checker.SessionID
 	isHealed, isStopped bool
-	// Until probingEnd, calls are frequent, time out early and change brokers, so
+	// Until rapidCallsEnd, calls are frequent, time out early and change brokers, so
 	// that clients see both sides of a short partition instead of blocking on one.
-	probingEnd time.Duration
+	rapidCallsEnd time.Duration
 	// healedCallCounts holds, for each client, the calls that began and ended after healing.
 	healedCallCounts []int
 	// hasCommitted and hasReleased are set by a commit and a barrier call among those.
@@ -67,7 +67,7 @@ func (l *load) runClient(c *client, index int) {
 		if index == sessionCount && l.drawChance(3) {
 			current = l.newSession(c)
 		}
-		if l.drawChance(8) || l.isProbing() {
+		if l.drawChance(8) || l.makesRapidCalls() {
 			c.preferBroker(l.random.IntN(len(l.brokers)))
 		}
 		isHealed := l.isHealed
@@ -78,7 +78,7 @@ func (l *load) runClient(c *client, index int) {
 			l.hasReleased = l.hasReleased || operation.Kind == checker.KindBarrier && operation.Code == kv.CodeOK
 		}
 		// Calls come in simultaneous bursts, so that a low rate still causes races.
-		if interval := l.settings.BurstInterval; l.drawChance(3) && (!l.isProbing() || l.drawChance(10)) {
+		if interval := l.settings.BurstInterval; l.drawChance(3) && (!l.makesRapidCalls() || l.drawChance(10)) {
 			c.sleepBetweenCalls(interval - l.world.Now()%interval)
 		}
 	}
@@ -95,7 +95,7 @@ func (l *load) finishClient(c *client) {
 	l.runningCount = 0
 }
 
-func (l *load) isProbing() bool { return l.world.Now() < l.probingEnd }
+func (l *load) makesRapidCalls() bool { return l.world.Now() < l.rapidCallsEnd }
 
 func (l *load) newSession(c *client) *session {
 	l.lastSession++
@@ -106,7 +106,7 @@ func (l *load) runCall(caller *session, request checker.Request) *checker.Operat
 	c, timeout := caller.client, healedCallTimeout
 	if !l.isHealed && !request.IsFinal {
 		timeout = choose(l.random, 100*time.Millisecond, 500*time.Millisecond, time.Second, 4*time.Second)
-		if l.isProbing() {
+		if l.makesRapidCalls() {
 			timeout = 10*l.settings.MaxNetworkLatency + 3*l.settings.MaxWorkLatency + 10*time.Millisecond
 		}
 	}

@@ -38,7 +38,7 @@ func (l *load) runWatcher(c *client, mirror *checker.Mirror, commitsLastChange b
 	if !commitsLastChange {
 		return
 	}
-	lastChange := l.runCall(l.newSession(c), l.workload.BuildWatchProbe())
+	lastChange := l.runCall(l.newSession(c), l.workload.BuildFinalWatchedWrite())
 	for deadline := l.world.Now() + healedCallTimeout; mirror.Snapshot.Version < lastChange.Token.Version && !c.isClosed; {
 		l.runCall(current, mirror.BuildRequest())
 		if l.world.Now() > deadline {
