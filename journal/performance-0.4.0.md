@@ -2,6 +2,23 @@
 
 [docs/performance.md](../docs/performance.md) has the figures of e61866b, alternated with 2220273 (0.3.0) and etcd, on three fresh virtual machines.
 
+## The package restructuring
+
+14b52bc (before) alternated with 1115bc5 (after), three runs each, each with its own generator. The commands are the first of
+"Handoff latency" and the first of "Peak throughput". Steal time was under 0.2% in every run, and no run had a failed call or a violation.
+
+| | Before | After | Change of the median |
+|---|---|---|---|
+| `jobs`: handoff p50, ms | 2.90 (2.83 to 2.90) | 2.98 (2.85 to 2.99) | +3% |
+| `jobs`: handoff p99, ms | 5.66 (5.57 to 8.16) | 5.95 (5.86 to 6.14) | +5% |
+| `jobs`: cores | 8.67 (8.67 to 9.25) | 8.61 (8.56 to 8.78) | -1% |
+| Commits/s, thousands | 480 (452 to 491) | 479 (471 to 480) | 0% |
+| Token reads, M keys/s | 11.36 (11.20 to 11.36) | 11.16 (11.13 to 11.19) | -2% |
+| Latest reads, M keys/s | 6.56 (6.52 to 6.68) | 6.69 (6.61 to 6.71) | +2% |
+| CPU s for a million cached reads | 0.38 (0.36 to 0.40) | 0.38 (0.36 to 0.42) | 0% |
+
+All ranges overlap, except those of token reads, which are 0.1% apart. Three runs cannot distinguish that 2% from noise.
+
 ## Single runs behind the wide ranges
 
 | Handoff p99 over 50M keys, ms (steal time) | Run 1 | 2 | 3 | 4 | 5 |
