@@ -37,6 +37,16 @@ The larger windows are the only candidate. Their gain is within the drift, and t
 Not built: answering a token read from a write that the same relay has just seen committed. In the spread topology both ends share a relay once in 64 times. Within a rack it would save one
 round trip of a LAN, and it needs the policy's version in each commit's reply, or it could outlive a revoked grant.
 
+## BBR stalls the log
+
+On quiet machines, about one second in ten had a p99 above 100 ms. The leader's histograms showed each follower acknowledging 128 to 256 ms late about every 10 s, at different times.
+`ss` on the members showed why: BBR cuts a connection's window from about 45 packets to 4 for 200 ms, to measure the round trip. At a round trip of 3 to 5 ms that carries about the log's 19 MB/s at best.
+[Earlier comparisons](packet-rate.md) with CUBIC had intervals of seconds, or an eighth of the rate.
+
+Members now select Reno for the connections that they dial, if the system's default is BBR (14b52bc). Any user may select it, unlike CUBIC.
+Intervals of 10 s in which a follower with children had an acknowledgment p99 above 32 ms: 51 of 90 before, and 30 and 34 of 87 afterwards.
+**That is weak evidence,** since the clusters differed. Stalls of 64 to 128 ms remain in a fifth of the intervals, and were not traced. The slowdowns were not repeated with Reno.
+
 ## The exchange
 
 Seven exchanges on the second cluster, in rotation. The first two, of 8.1 and 8.7 s, are left out, since caches and heaps were still growing.
@@ -58,3 +68,6 @@ Seven exchanges on the second cluster, in rotation. The first two, of 8.1 and 8.
 
 - The first cluster gave no figure at peak: the script's start time passed before the generators had connected.
 - A builder's new allocator crashed three members in `noisy` on 20 machines, before it was merged ([build-cost.md](build-cost.md)).
+- Four seeds of `test/faults` failed once on the merged code, with calls that returned 2 to 3.4 s after their deadlines. They ran in one process, under the race detector, beside two other test packages.
+  The greatest overrun of a run followed the host's steal time: 0.3 to 0.5 s at up to 31 s of steal time, before and after the restructuring, and 0.8 and 1.7 s at about 100 s.
+  The failed run's steal time was not recorded, and the earlier code had no run with that much. The test is unchanged.
