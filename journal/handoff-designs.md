@@ -45,7 +45,10 @@ On quiet machines, about one second in ten had a p99 above 100 ms. The leader's 
 
 Members now select Reno for the connections that they dial, if the system's default is BBR (14b52bc). Any user may select it, unlike CUBIC.
 Intervals of 10 s in which a follower with children had an acknowledgment p99 above 32 ms: 51 of 90 before, and 30 and 34 of 87 afterwards.
-**That is weak evidence,** since the clusters differed. Stalls of 64 to 128 ms remain in a fifth of the intervals, and were not traced. The slowdowns were not repeated with Reno.
+**That is weak evidence,** since the clusters differed. Stalls of 64 to 128 ms remain in a fifth of the intervals, and were not traced.
+
+Reno could suffer from loss and from capped links, so those slowdowns were repeated on 20 machines. Handoff p99 before, at the onset and afterwards: a capped follower 35, 233, 32; a capped leader 47, 209, 44;
+loss at a follower 48, 54, 50; loss at the leader 44, 46, 24. The onsets of the caps were higher than with BBR, at 46 and 143, in one run each.
 
 ## The exchange
 

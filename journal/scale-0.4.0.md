@@ -115,6 +115,7 @@ No interval of any run reached 40: the best had 54.
 | Faults at peak, and an exchange of 7.6 s, on cluster 3. Its median machine finished after 5.1 s, and the slowest after 7.3 s | e61866b |
 | Other loads, the exchange, `zipf`, `lag`, `cold`, `storm` and `restart`, on cluster 4 | 79519df |
 | Slowdowns and `noisy` on 20 machines | The parent choice of e61866b, without its last changes to value pages |
+| The second `noisy` on 20 machines | 79519df |
 | One hour on 13 machines | e61866b |
 | An MTU of 1,500 bytes, the power loss of all members, and 250 machines | 6d84757 |
 
