@@ -37,6 +37,40 @@ All ranges overlap, except those of token reads, which are 0.1% apart. Three run
 - The hedges' share is of one healthy phase of 25 s, with metrics enabled on all leaves: 4,191 hedges for 563,955 commits and read misses
   at the leaves, and 1,808 for 577,659 at the relays. The other healthy phases record only the relays' changes of parent.
 
+## Tail latency over 50M keys
+
+Six runs of 1115bc5 on one fresh virtual machine, with `/proc/stat` and `/proc/vmstat` sampled every 0.1 s. None had a failed call, a violation or an election.
+The p99 of 229 ms did not recur. The findings are correlations within runs: no run had checkpoints disabled. No code changed.
+
+```sh
+GODEBUG=gctrace=1 rootcast-bench run --workload zipf --scale dense --warmup 5s --duration 15s --json --timeline-nodes --directory DIR
+```
+
+Seconds count from the start of the warm-up. Only every second row of run 4, and every third of run 5, was kept. A sync time is the median member's mean in one second.
+
+| Run | Handoff p50 / p99, ms | Steal time of a second | Seconds with slow syncs | Worst measured second | Its p99 of handoff / commit / read / lateness, ms | Its steal time; sync, ms |
+|---|---|---|---|---|---|---|
+| 1: `zipf` | 9.0 / 25 | 0 to 5% | 6 to the end | 19 | 46 / 40 / 8 / 2 | 5%; 2.9 |
+| 2: `zipf` | 8.8 / 57 | 1 to 15% | 8 | 8 | 143 / 143 / 121 / 88 | 15%; 1.9 |
+| 3: `zipf` | 7.4 / 15 | 0 to 1% | 6 to the end | 17 | 40 / 36 / 5 / 1 | 0%; 1.6 |
+| 4: `jobs`, 36 s | 8.0 / 30 | 1 to 14% | 6 to 20 | 16 | 125 / 121 / 7 / 2 | 9%; 2.9 |
+| 5: `zipf`, 56 s | 6.3 / 29 | 0 to 4% | 30 to 36 | 33 | 109 / 104 / 8 / 2 | 0%; 2.6 |
+| 6: `zipf` | 5.3 / 15 | 0 to 3% | None | 18 | 26 / 22 / 6 / 2 | 1%; 0.8 |
+
+| Candidate | Evidence | Conclusion |
+|---|---|---|
+| Checkpoints | Those that ended within 6 s of the load's end wrote only 1.3 to 1.9 GiB each. In run 5 one member finished the next, of 6.5 GiB, at 56 s, and the others did not finish. The disk wrote about 200 to 500 MiB/s throughout | The measured time overlaps them. `checkpoint_count` counts completions, so 0 does not mean that none ran |
+| The shared disk | Syncs step from 0.7 to 1.1 ms up to 1.5 to 2.9 ms, while the write rate falls from 400 to 490 MiB/s to about 250. Mean queue and replication times about double. Reads stay fast | The likely cause of the spikes that affect only commits. A rate limit on the host would fit, but is not shown |
+| Steal time and the generator | Every `zipf` run has a collection in the generator at 7 to 9 s, which lasts 22 to 73 ms. That second's p99 is 15 to 23 ms in runs 1, 3 and 6, and 143 ms in run 2. `jobs` had its first at 26 s | The cause of run 2's spike. A collection alone costs little. Runs 1 and 2 also have unexplained seconds with 10 to 21 ms of lateness and at most 5% of steal time |
+| Cold caches | The p99 is 28 to 84 ms in second 0, and 12 ms in second 2 of runs 3 and 6 | The warm-up covers them |
+| Page faults | The worst seconds of runs 2 to 6 have 6,000 to 20,000 a second, like other seconds | No correlation |
+| The store's queues | With fast syncs, the means are about 1.1 ms of queue, 1.2 ms of replication and 1.6 ms of apply. None grows with time, and 7 to 10 cores are idle | No backlog |
+
+- `jobs` has the same slow syncs. Its one run had too much steal time to explain 16 ms against the goal of 10.
+- Three runs over 30M keys on tmpfs were inconclusive: syncs took 0.1 to 0.3 ms, but that machine had other work and up to 18% of steal time.
+  The p99 was 24 and 71 ms for `zipf`, and 19 ms for `jobs`. So a fast disk alone does not meet the goals.
+- Next: alternate `--warmup 5s` with `--warmup 90s`, which outlasts the checkpoints, and give each member its own disk.
+
 ## The replaced figures
 
 These are of an earlier build of 0.4.0, as published in c5a5835.
