@@ -14,8 +14,10 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/testcluster"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -25,6 +27,8 @@ import (
 const (
 	fixtureContentsName = "expected.json" // a fixtureContents
 	fixtureBackupName   = "backup"        // a backup of the final state; release 0.1.0 has none
+	fixtureClusterName  = "cluster.toml"  // the cluster file, from release 0.4.0 on
+	fixtureSessionName  = "session"       // the session file of the last commit, from release 0.4.0 on
 )
 
 // fixtureQuotaBytes is the quota of each phase's "granted/" prefix.
@@ -75,7 +79,12 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 				}
 			}
 			requireEqualEntries(t, d.listStore(d.openSession(d.Brokers[0])), expected.Entries)
+			hasHolds := expected.Status.FeatureLevel >= uint32(statemachine.LevelIsolation)
+			if hasHolds {
+				d.checkFixtureFiles(files, expected.Status)
+			}
 			for _, phase := range expected.Phases {
+				d.completeFixtureRound(phase.Prefix+"open", hasHolds)
 				d.checkFixturePhase(phase)
 				d.checkFixturePolicy(phase)
 			}
@@ -179,11 +188,48 @@ func (d *deployment) openUserSession(uid uint32) *client.Session {
 	return connection.NewSession()
 }
 
+// checkFixtureFiles checks the cluster file and the session file of archive.
+func (d *deployment) checkFixtureFiles(archive fs.FS, status client.Status) {
+	extractFile := func(name string) string {
+		contents, err := fs.ReadFile(archive, name)
+		requireNoError(d.T, err)
+		extractedPath := filepath.Join(d.T.TempDir(), name)
+		d.writeFile(extractedPath, string(contents))
+		return extractedPath
+	}
+	cluster, err := config.Load(extractFile(fixtureClusterName))
+	requireNoError(d.T, err)
+	for index, old := range status.Members {
+		if member := cluster.Members[index]; member.Name != old.Name || member.Address != old.Address {
+			d.T.Errorf("member %d of the cluster file is %+v, expected %+v", index, member, old)
+		}
+	}
+	requireContains(d.T, testcluster.RunCommand(d.T, 0, testcluster.BuildBinary(d.T), "get", fixtureSessionName,
+		"--endpoint", d.Brokers[0].Endpoint, "--session", extractFile(fixtureSessionName)), "written")
+}
+
+// completeFixtureRound releases the round of openBarrierRound. With hasHolds, the arrivals of
+// ranks 0 and 1 end with their callers, so these ranks arrive again.
+func (d *deployment) completeFixtureRound(name string, hasHolds bool) {
+	ranks := []int{2}
+	if hasHolds {
+		ranks = []int{0, 1, 2}
+	}
+	results := make(chan error, len(ranks))
+	for _, rank := range ranks {
+		session := d.openSession(d.Brokers[0])
+		go func() {
+			_, err := session.Barrier(d.Ctx, name, rank, 3)
+			results <- err
+		}()
+	}
+	for range ranks {
+		requireNoError(d.T, <-results)
+	}
+}
+
 func (d *deployment) checkFixturePhase(phase fixturePhase) {
 	t, session := d.T, d.openSession(d.Brokers[0])
-	_, err := session.Barrier(d.Ctx, phase.Prefix+"open", 2, 3)
-	requireNoError(t, err)
-
 	requireNoError(t, session.Restore(phase.BarrierSession))
 	if token, err := session.Barrier(d.Ctx, phase.Prefix+"released", 0, 1); err != nil || token != phase.BarrierToken {
 		t.Errorf("a retry of the released barrier under %q returned %s, %v; expected %s", phase.Prefix, token, err, phase.BarrierToken)
@@ -191,7 +237,7 @@ func (d *deployment) checkFixturePhase(phase fixturePhase) {
 	if reply := d.sendCommitBody(phase.CommitBody); reply.Version != phase.CommitVersion || !slices.Equal(reply.Sums, []int64{1}) {
 		t.Errorf("a retry of the commit at version %d returned %+v", phase.CommitVersion, reply)
 	}
-	_, err = session.RevokeLease(d.Ctx, phase.Lease)
+	_, err := session.RevokeLease(d.Ctx, phase.Lease)
 	requireNoError(t, err)
 	if _, err := session.Get(d.Ctx, phase.Prefix+"leased"); !errors.Is(err, client.ErrNotFound) {
 		t.Errorf("Get of a revoked lease's key under %q returned %v, expected %v", phase.Prefix, err, client.ErrNotFound)

@@ -45,9 +45,12 @@ func TestWriteFixture(t *testing.T) {
 	d.addAndRemoveLearner()
 	session := d.openSession(d.Brokers[0])
 	d.CommitOperations(session, client.DeletePrefixOperation("checkpoint/keys/1/"), client.AppendOperation("checkpoint/chunked", []byte("tail")))
+	staging := t.TempDir()
+	testcluster.RunCommand(t, 0, *previousBinary, "put", fixtureSessionName, "written",
+		"--endpoint", d.Brokers[0].Endpoint, "--session", filepath.Join(staging, fixtureSessionName))
+	d.writeFile(filepath.Join(staging, fixtureClusterName), d.readFile(d.ClusterFile))
 	expected.Entries = d.listStore(session)
 	expected.Status = d.waitForEqualRoots()
-	staging := t.TempDir()
 	d.runPreviousAdminCommand(0, "backup", filepath.Join(staging, fixtureBackupName))
 	for _, node := range d.Members {
 		requireNoError(t, node.Kill())
