@@ -139,7 +139,7 @@ func exchangeHello(socket *net.UnixConn, reader *wire.FrameReader, user uint32) 
 		return welcome, err
 	}
 	// A broker may refuse and close before it reads Hello, so the read reports every failure.
-	_, _ = socket.Write(appendRequest(nil, &codec, 0, &wire.Hello{Protocol: wire.ProtocolVersion, HasRevision: true, User: user}))
+	_, _ = socket.Write(appendRequest(nil, &codec, 0, &wire.Hello{Protocol: wire.ProtocolVersion, HasRevision: true, HasRevision2: true, User: user}))
 	frame, err := reader.ReadFrame()
 	if errors.Is(err, wire.ErrFrameLength) {
 		return welcome, kv.Errorf(kv.CodeInvalidArgument, "the server speaks another protocol: expected a broker's --socket, not its --resp-socket")

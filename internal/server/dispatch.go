@@ -200,9 +200,7 @@ func (s *Server) handleHello(c *connection, body []byte) error {
 func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 	c.isWelcomed, c.isSubscribed, c.announcedVersion = true, hello.Subscribe, s.Version()
 	c.hasPolicySubscription, c.isStandby = c.isBroker() && hello.WithPolicy, hello.IsStandby
-	if hello.HasRevision {
-		c.revision = wire.Revision
-	}
+	c.revision = hello.GetRevision()
 	if !c.isBroker() {
 		c.usage = s.usage.addConnection(strconv.FormatUint(uint64(cmp.Or(hello.User, c.peer.UID)), 10))
 	}

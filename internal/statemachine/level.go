@@ -17,9 +17,11 @@ const (
 	LevelAdministration
 	// LevelIsolation keeps jobs apart: arrivals end with their callers, and access ends with its grant.
 	LevelIsolation
+	// LevelFencing rejects superseded requests, and keeps log writes off the pages of earlier frames.
+	LevelFencing
 
 	// NewestLevel is the highest level that this build applies.
-	NewestLevel = LevelIsolation
+	NewestLevel = LevelFencing
 )
 
 // AppendLevel appends a command that raises the feature level to batch. Every member must support level.

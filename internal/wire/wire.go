@@ -22,8 +22,8 @@ import (
 const ProtocolVersion = 1
 
 // Revision counts the additions to ProtocolVersion. A message or field of a revision is sent only to a peer that has it.
-// Release 0.3.0 has revision 0.
-const Revision = 1
+// Release 0.3.0 has revision 0, and release 0.4.0 has revision 1.
+const Revision = 2
 
 // Type identifies the message in a frame.
 type Type uint8
@@ -122,6 +122,8 @@ type Hello struct {
 	AnswersSurveys bool
 	// HasRevision means that the dialer has at least revision 1, and asks for Welcome.Revision.
 	HasRevision bool
+	// HasRevision2 means that the dialer has at least revision 2. It needs HasRevision.
+	HasRevision2 bool
 	// IsStandby declines heartbeats.
 	IsStandby bool
 	// Since is the subscriber's snapshot, from which announcements continue if it is of the server's store.
@@ -139,11 +141,22 @@ func (*Hello) Type() Type { return TypeHello }
 // Code implements Layout.
 func (m *Hello) Code(c *Codec) {
 	Uint(c, &m.Protocol)
-	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersSurveys, &m.HasRevision, &m.IsStandby)
+	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersSurveys, &m.HasRevision, &m.IsStandby, &m.HasRevision2)
 	Uint(c, &m.Since.Store)
 	c.Uint64(&m.Since.Version)
 	c.Bool(&m.Filter)
 	c.OptionalUint32(&m.User)
+}
+
+// GetRevision returns the highest revision that both the dialer and this build have.
+func (m *Hello) GetRevision() uint32 {
+	switch {
+	case !m.HasRevision:
+		return 0
+	case !m.HasRevision2:
+		return 1
+	}
+	return Revision
 }
 
 // Welcome accepts a connection. Store is zero while the server has no root; the
@@ -151,7 +164,7 @@ func (m *Hello) Code(c *Codec) {
 type Welcome struct {
 	Store kv.StoreID
 	Head  Head
-	// Revision is the server's, or zero unless Hello.HasRevision is set.
+	// Revision is the highest that both the server and the dialer have.
 	Revision uint32
 }
 

@@ -127,7 +127,7 @@ func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
 	l.dialVersion = since.Version
 	l.send(0, &wire.Hello{
 		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink, AnswersSurveys: shouldSubscribe,
-		HasRevision: true, IsStandby: kind == standbyLink, Since: since, Filter: d.config.FilterAnnouncements,
+		HasRevision: true, HasRevision2: true, IsStandby: kind == standbyLink, Since: since, Filter: d.config.FilterAnnouncements,
 	})
 	return l
 }
