@@ -53,6 +53,7 @@ type Replica struct {
 	pipeline   *apply.Pipeline
 	network    *peernet.Network
 	disk       *datadir.Directory
+	lock       *datadir.LockRetainer
 	supervisor *recovery.Supervisor
 	status     *statusquery.Collector
 	pins       *pinshare.Sharer
@@ -67,8 +68,10 @@ type Replica struct {
 }
 
 func newReplica(loop event.Loop, config ReplicaConfig) *Replica {
+	lock := &datadir.LockRetainer{FS: config.FS}
+	config.FS = lock
 	env := &base.Env{Config: config, Loop: loop, Logger: config.Logger}
-	r := &Replica{env: env, applier: apply.NewApplier(env.Logger), network: &peernet.Network{Env: env}}
+	r := &Replica{env: env, lock: lock, applier: apply.NewApplier(env.Logger), network: &peernet.Network{Env: env}}
 	r.inbox = &proposal.Inbox{Loop: loop, Drain: r.drainInbox}
 	r.pipeline = &apply.Pipeline{Env: env, Applier: r.applier, OnExecuted: func() {
 		if node := r.supervisor.Node; node != nil {
@@ -100,12 +103,10 @@ func OpenReplica(loop event.Loop, config ReplicaConfig) (*Replica, error) {
 	if err := config.Resolve(); err != nil {
 		return nil, err
 	}
-	if err := datadir.CheckDivergenceMarker(&config); err != nil {
-		return nil, err
-	}
 	r := newReplica(loop, config)
 	opened, err := r.disk.Open()
 	if err != nil {
+		r.lock.ReleaseLock()
 		return nil, err
 	}
 	r.opened, r.disk.Store, r.pipeline.Applied = opened, opened.Store, opened.Applied
@@ -169,6 +170,7 @@ func (r *Replica) finishShutdown() {
 		return
 	}
 	r.env.Phase = base.PhaseClosed
+	r.lock.ReleaseLock()
 	callbacks := r.onStopped
 	r.onStopped = nil
 	for _, done := range callbacks {

@@ -29,6 +29,33 @@ func CheckHasData(options Options) error {
 	return err
 }
 
+// ListFileSizes returns the size of each data file by its name, or nil if Open would report ErrEmpty. It changes nothing.
+func ListFileSizes(options Options) (map[string]int64, error) {
+	names, err := options.FS.List(options.Directory)
+	if errors.Is(err, fs.ErrNotExist) {
+		err = nil
+	}
+	if !hasStore(names) {
+		return nil, err
+	}
+	sizes := map[string]int64{}
+	for _, name := range names {
+		if isDataFile(name) {
+			info, err := options.FS.Stat(options.FS.PathJoin(options.Directory, name))
+			if err != nil {
+				return nil, err
+			}
+			sizes[name] = info.Size()
+		}
+	}
+	return sizes, err
+}
+
+// hasStore reports whether a directory with names does not count as empty.
+func hasStore(names []string) bool {
+	return !slices.Contains(names, incompleteName) && slices.ContainsFunc(names, isDataFile)
+}
+
 func checkEmptyNames(names []string) error {
 	if slices.Contains(names, incompleteName) {
 		return nil

@@ -12,9 +12,10 @@ import (
 const (
 	formatVersion = 1
 
-	manifestMagic   = "RCSTMANI"
-	witnessMagic    = "RCSTWITN"
-	checkpointMagic = "RCSTCKPT"
+	manifestMagic       = "RCSTMANI"
+	witnessMagic        = "RCSTWITN"
+	revokedWitnessMagic = "RCSTWITR"
+	checkpointMagic     = "RCSTCKPT"
 
 	magicBytes    = 8
 	versionBytes  = 4

@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"io/fs"
-	"slices"
 
 	"go.etcd.io/raft/v3/raftpb"
 )
@@ -20,7 +19,7 @@ type Seed struct {
 	Export func(visit func(record []byte) error) error
 }
 
-// Create initializes an empty or absent directory atomically, without a witness.
+// Create initializes an empty or absent directory atomically. It revokes the witness, if there is one.
 func Create(options Options, seed Seed) (*Store, error) {
 	s := newStore(options)
 	err := s.directory.create()
@@ -42,7 +41,7 @@ func Open(options Options) (*Store, error) {
 	if errors.Is(err, fs.ErrNotExist) {
 		err = ErrEmpty
 	} else if err == nil {
-		err = s.startLocked(s.recoverFiles)
+		err = s.startLocked(func(names []string) error { return s.recoverFiles(names, options.MemberName) })
 	}
 	if err != nil {
 		return nil, fmt.Errorf("opening data directory %q: %w", options.Directory, err)
@@ -51,7 +50,7 @@ func Open(options Options) (*Store, error) {
 }
 
 // Wipe atomically empties a directory that is not open, so that Create accepts
-// it. It deletes the witness, and moves the data files to a subdirectory, which
+// it. It invalidates the witness, and moves the data files to a subdirectory, which
 // stays for inspection until CreateWitness or the next Wipe.
 func Wipe(options Options) error {
 	s := newStore(options)
@@ -60,7 +59,7 @@ func Wipe(options Options) error {
 		err = s.startLocked(s.quarantineFiles)
 	}
 	if err == nil {
-		err = s.lock.Close()
+		err = errors.Join(s.witness.closeFile(), s.lock.Close())
 	}
 	if err != nil {
 		return fmt.Errorf("wiping data directory %q: %w", options.Directory, err)
@@ -97,7 +96,14 @@ func (s *Store) createFiles(names []string, seed Seed) error {
 	if err := checkEmptyNames(names); err != nil {
 		return err
 	}
-	if err := s.startEmpty(); err != nil {
+	content, err := s.witness.readContent()
+	if len(content) > 0 {
+		err = s.witness.invalidate()
+	}
+	if err != nil {
+		return err
+	}
+	if err := s.directory.markIncomplete(); err != nil {
 		return err
 	}
 	if err := s.directory.removeDataFiles(names, nil); err != nil {
@@ -117,14 +123,6 @@ func (s *Store) createFiles(names []string, seed Seed) error {
 	return s.directory.sync()
 }
 
-// startEmpty deletes the witness and makes the directory count as empty.
-func (s *Store) startEmpty() error {
-	if err := s.witness.removeFile(); err != nil {
-		return err
-	}
-	return s.directory.markIncomplete()
-}
-
 func (s *Store) writeSeedCheckpoint(seed Seed) (checkpoint, error) {
 	if seed.Export == nil {
 		return checkpoint{}, nil
@@ -142,17 +140,20 @@ func (s *Store) writeSeedCheckpoint(seed Seed) (checkpoint, error) {
 	return w.result, err
 }
 
-func (s *Store) recoverFiles(names []string) error {
+func (s *Store) recoverFiles(names []string, memberName string) error {
 	// The previous process may have stopped between a rename or removal and its sync.
 	if err := s.directory.sync(); err != nil {
 		return err
 	}
-	if slices.Contains(names, incompleteName) || !slices.ContainsFunc(names, isDataFile) {
+	if !hasStore(names) {
 		return ErrEmpty
 	}
 	m, err := s.directory.readManifest()
 	if err != nil {
 		return err
+	}
+	if owner := m.FirstSegment.Start.Identity.Name; memberName != "" && owner != memberName {
+		return fmt.Errorf("it belongs to member %q, expected %q", owner, memberName)
 	}
 	log, err := replayLog(s.directory, m)
 	if err != nil {
@@ -186,12 +187,15 @@ func (s *Store) recoverFiles(names []string) error {
 
 func (s *Store) quarantineFiles(names []string) error {
 	// An interrupted Wipe resumes, and one that finds no data keeps the earlier files.
-	if !slices.Contains(names, incompleteName) && slices.ContainsFunc(names, isDataFile) {
+	if hasStore(names) {
 		if err := s.directory.remove(quarantineName); err != nil {
 			return err
 		}
 	}
-	if err := s.startEmpty(); err != nil {
+	if err := s.witness.invalidate(); err != nil {
+		return err
+	}
+	if err := s.directory.markIncomplete(); err != nil {
 		return err
 	}
 	quarantine := directory{s.directory.fs, s.directory.join(quarantineName)}

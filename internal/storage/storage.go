@@ -40,6 +40,8 @@ func newCorruptionError(format string, arguments ...any) error {
 type Options struct {
 	FS        vfs.FS
 	Directory string
+	// MemberName, unless it is empty, makes Open refuse the directory of another member.
+	MemberName string
 	// The witness directory must be memory-backed, outside Directory, and used by one member only.
 	WitnessFS        vfs.FS
 	WitnessDirectory string
@@ -75,7 +77,7 @@ func (i *Identity) Code(c *wire.Codec) {
 //   - A witness, if there is one, is at most one sync behind the log, and is
 //     current whenever a writer method has returned nil.
 //
-// Append, Sync, SetIdentity, Install, CreateWitness, RemoveWitness and Close are
+// Append, Sync, SetIdentity, Install, CreateWitness, RevokeWitness and Close are
 // the writer methods: only one may run at a time. All other methods are safe
 // from any goroutine. After an I/O error in a writer method or in
 // CommitCheckpoint the state on disk is unknown, so every later write fails

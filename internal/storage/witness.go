@@ -20,6 +20,9 @@ const witnessName = "witness"
 type witness struct {
 	directory directory
 	file      vfs.File // nil if there is no witness
+	// A revoked witness follows the log of a member that has not recovered. It detects a
+	// replaced disk, but does not show that the disk holds all that the member has acknowledged.
+	isRevoked bool
 	// wasMismatched is set by Open, and constant afterward.
 	wasMismatched bool
 }
@@ -30,33 +33,59 @@ type witnessRecord [3 * 8]byte
 // Code implements wire.Layout.
 func (r *witnessRecord) Code(c *wire.Codec) { c.Array(r[:]) }
 
-func encodeWitness(current position) []byte {
+func encodeWitness(current position, isRevoked bool) []byte {
 	var record witnessRecord
 	for index, field := range [...]uint64{current.RaftID, current.SyncCount, current.Digest} {
 		binary.LittleEndian.PutUint64(record[8*index:], field)
 	}
+	if isRevoked {
+		return encodeEnvelope(revokedWitnessMagic, &record)
+	}
 	return encodeEnvelope(witnessMagic, &record)
 }
 
-// verifyLog resumes a witness that matches log. The log may be one sync ahead: the
-// process can stop between a sync and the witness update. Any other witness gets the zero
-// position, which no log has. That keeps the evidence of the rollback until RemoveWitness,
-// and keeps the member in recovery if the disk that matched is put back later.
-func (w *witness) verifyLog(log *raftLog) (isMatch bool, err error) {
+// readContent returns no bytes if there is no witness. An interrupted creation leaves an empty file, which counts as none.
+func (w *witness) readContent() ([]byte, error) {
 	content, err := w.directory.readFile(witnessName)
-	// An interrupted CreateWitness leaves an empty file, which is no evidence of a rollback.
-	if errors.Is(err, fs.ErrNotExist) || err == nil && len(content) == 0 {
-		return false, nil
-	} else if err != nil {
-		return false, fmt.Errorf("reading the witness: %w", err)
+	if err != nil && !errors.Is(err, fs.ErrNotExist) {
+		return nil, fmt.Errorf("reading the witness: %w", err)
 	}
-	if bytes.Equal(content, encodeWitness(log.state.Position)) ||
-		bytes.Equal(content, encodeWitness(log.previousPosition)) ||
-		mutation.Enabled(mutation.VoteWithRolledBackDisk) {
+	return content, nil
+}
+
+// verifyLog resumes a witness that matches log. The log may be one sync ahead: the
+// process can stop between a sync and the witness update. Any other witness is
+// invalidated. That keeps the evidence of the rollback until RevokeWitness,
+// and keeps the member in recovery if the disk that matched is put back later.
+func (w *witness) verifyLog(log *raftLog) (isIntact bool, err error) {
+	content, err := w.readContent()
+	if len(content) == 0 {
+		return false, err
+	}
+	for _, isRevoked := range []bool{false, true} {
+		if bytes.Equal(content, encodeWitness(log.state.Position, isRevoked)) ||
+			bytes.Equal(content, encodeWitness(log.previousPosition, isRevoked)) {
+			w.isRevoked = isRevoked
+			return !isRevoked, w.createFile(log.state.Position)
+		}
+	}
+	if mutation.Enabled(mutation.VoteWithRolledBackDisk) {
 		return true, w.createFile(log.state.Position)
 	}
 	w.wasMismatched = true
-	return false, errors.Join(w.createFile(position{}), w.closeFile())
+	if validBytes := len(encodeWitness(position{}, false)); len(content) > validBytes {
+		// An overwrite would keep the excess bytes, so that the witness could never match.
+		return false, w.directory.writeFile(witnessName, make([]byte, validBytes))
+	}
+	return false, errors.Join(w.invalidate(), w.closeFile())
+}
+
+// invalidate writes a revoked witness that matches no log.
+func (w *witness) invalidate() error { return w.revoke(position{Digest: 1}) }
+
+func (w *witness) revoke(current position) error {
+	w.isRevoked = true
+	return w.createFile(current)
 }
 
 func (w *witness) createFile(current position) error {
@@ -78,19 +107,15 @@ func (w *witness) advancePosition(current position) error {
 	if w.file == nil {
 		return nil
 	}
-	if _, err := w.file.WriteAt(encodeWitness(current), 0); err != nil {
+	if _, err := w.file.WriteAt(encodeWitness(current, w.isRevoked), 0); err != nil {
 		return fmt.Errorf("updating the witness: %w", err)
 	}
 	return nil
 }
 
-func (w *witness) removeFile() error {
-	return errors.Join(w.closeFile(), w.directory.remove(witnessName))
-}
-
 func (w *witness) closeFile() error { return closeOnce(&w.file) }
 
-// HasWitness reports whether a witness follows this log. Right after Open, true
+// HasWitness reports whether a witness that is not revoked follows this log. Right after Open, true
 // means that the disk holds everything that the member has acknowledged.
 func (s *Store) HasWitness() bool {
 	s.mutex.Lock()
@@ -99,7 +124,7 @@ func (s *Store) HasWitness() bool {
 }
 
 // WasRolledBack reports whether Open found a witness that the log does not match. Every later Open
-// reports it too, until the caller, having recorded it durably, calls RemoveWitness.
+// reports it too, until the caller, having recorded it durably, calls RevokeWitness.
 func (s *Store) WasRolledBack() bool { return s.witness.wasMismatched }
 
 // CreateWitness declares the disk current, and deletes the files that Wipe
@@ -109,12 +134,15 @@ func (s *Store) CreateWitness() error {
 		if err := s.directory.remove(quarantineName); err != nil {
 			return err
 		}
+		s.witness.isRevoked = false
 		return s.witness.createFile(s.log.state.Position)
 	})
 }
 
-// RemoveWitness deletes the witness, so that a restart needs recovery.
-func (s *Store) RemoveWitness() error { return s.changeWitness(false, s.witness.removeFile) }
+// RevokeWitness makes a restart need recovery, until CreateWitness. Open still reports any other disk as rolled back.
+func (s *Store) RevokeWitness() error {
+	return s.changeWitness(false, func() error { return s.witness.revoke(s.log.state.Position) })
+}
 
 func (s *Store) changeWitness(hasWitness bool, change func() error) error {
 	if err := s.GetFailure(); err != nil {

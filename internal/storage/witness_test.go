@@ -71,7 +71,7 @@ func TestAbsentOrDamagedWitness(t *testing.T) {
 
 	s, err := Open(newOptions(dataFS, witnessFS))
 	requireNoError(t, err)
-	requireNoError(t, s.RemoveWitness())
+	requireNoError(t, s.RevokeWitness())
 	requireNoError(t, appendText(s, "not witnessed"))
 	requireNoError(t, s.Close())
 	runMember(t, dataFS, witnessFS, false)
@@ -91,9 +91,19 @@ func TestInterruptedWitnessCreationIsNoRollback(t *testing.T) {
 	runMember(t, dataFS, witnessFS, true)
 }
 
-func TestWipeDeletesWitness(t *testing.T) {
+func TestWipeKeepsEvidenceOfRollback(t *testing.T) {
 	dataFS, witnessFS := bootstrapMember(t)
 	restoredFS := cloneFS(dataFS)
 	requireNoError(t, Wipe(newOptions(dataFS, witnessFS)))
-	runMember(t, restoredFS, witnessFS, false)
+	s, err := Create(newOptions(dataFS, witnessFS), Seed{})
+	requireNoError(t, err)
+	requireNoError(t, s.Close())
+	for _, opened := range []vfs.FS{dataFS, restoredFS} {
+		s, err := Open(newOptions(opened, witnessFS))
+		requireNoError(t, err)
+		if expected := opened == restoredFS; s.HasWitness() || s.WasRolledBack() != expected {
+			t.Errorf("HasWitness is %v and WasRolledBack is %v, expected false and %v", s.HasWitness(), s.WasRolledBack(), expected)
+		}
+		requireNoError(t, s.Close())
+	}
 }

@@ -111,7 +111,7 @@ func (c *Config) FindPeer(name string) Peer {
 // BuildStorageOptions locates the data directory and the witness.
 func (c *Config) BuildStorageOptions() storage.Options {
 	options := storage.Options{
-		FS: c.FS, Directory: c.DataDirectory,
+		FS: c.FS, Directory: c.DataDirectory, MemberName: c.Name,
 		WitnessFS: c.WitnessFS, WitnessDirectory: c.WitnessDirectory,
 	}
 	if c.CheckpointLogBytes < DefaultCheckpointLogBytes {

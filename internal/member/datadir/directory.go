@@ -3,7 +3,6 @@ package datadir
 
 import (
 	"errors"
-	"fmt"
 
 	"go.etcd.io/raft/v3/raftpb"
 
@@ -21,6 +20,8 @@ type Directory struct {
 	Durable    rejoin.Disk    // what Store held after its last write
 	IsBusy     bool           // one operation that opens, closes, replaces or loads Store is running
 	reopenTick int
+	// unusableFileSizes describes the files that the last Open found corrupt. It changes only while IsBusy is set.
+	unusableFileSizes map[string]int64
 }
 
 // Opened is a data directory whose committed entries are applied.
@@ -36,11 +37,21 @@ type Opened struct {
 // Open verifies the data directory and replays its log. It blocks, and leaves a corrupt one
 // untouched, since that may be the last copy until the peers have answered.
 func (d *Directory) Open() (Opened, error) {
+	if err := checkDivergenceMarker(&d.Config); err != nil {
+		return Opened{}, err
+	}
 	store, err := storage.Open(d.Config.BuildStorageOptions())
 	var opened Opened
 	if err == nil {
 		if opened, err = d.inspectStore(store); err != nil {
 			err = errors.Join(err, store.Close())
+		}
+	}
+	d.unusableFileSizes = nil
+	if errors.Is(err, storage.ErrCorrupt) {
+		var listErr error
+		if d.unusableFileSizes, listErr = storage.ListFileSizes(d.Config.BuildStorageOptions()); listErr != nil {
+			return Opened{}, listErr
 		}
 	}
 	if errors.Is(err, storage.ErrEmpty) || errors.Is(err, storage.ErrCorrupt) {
@@ -54,9 +65,6 @@ func (d *Directory) Open() (Opened, error) {
 
 func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error) {
 	config, stored := &d.Config, store.Identity()
-	if stored.Name != config.Name {
-		return opened, fmt.Errorf("data directory %q belongs to member %q, expected %q", config.DataDirectory, stored.Name, config.Name)
-	}
 	if store.WasRolledBack() {
 		err = recordRollback(config, store)
 	} else {
@@ -73,6 +81,10 @@ func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error
 		opened.Verdict, opened.RecoveryReason = rejoin.VerdictRolledBack, "its data directory does not match its witness"
 	}
 	opened.Disk, err = Describe(store)
+	if err == nil && opened.Disk.IsDamaged {
+		// The witness then matches only a disk that has the mark.
+		err = store.RevokeWitness()
+	}
 	if err == nil {
 		opened.Applied, err = d.Pipeline.Applier.ReplayLog(store)
 	}
@@ -143,13 +155,19 @@ func (d *Directory) Acquire(done func()) {
 // Write performs the writes of output, or fails with base.ErrStopped if isCanceled.
 // An output that stops or starts Raft must follow Acquire, and clears IsBusy.
 func (d *Directory) Write(output rejoin.Output, raftID uint64, isCanceled bool, done func(rejoin.Disk, error)) {
-	store := d.Store
+	store, expectedSizes := d.Store, d.unusableFileSizes
 	var disk rejoin.Disk
 	var err error
 	d.DiskWorker.Do(func() {
 		if isCanceled {
 			err = base.ErrStopped
-		} else if store, err = persistOutput(&d.Config, store, output, raftID); err == nil && store != nil {
+		} else if store == nil {
+			err = checkFilesUnchanged(&d.Config, expectedSizes) // Only files that Open has examined may be discarded.
+		}
+		if err != nil {
+			return
+		}
+		if store, err = persistOutput(&d.Config, store, output, raftID); err == nil && store != nil {
 			disk, err = Describe(store)
 		}
 	}, func() {

@@ -63,7 +63,7 @@ func Describe(store *storage.Store) (rejoin.Disk, error) {
 	return disk, err
 }
 
-// recordRollback moves the evidence of a rollback from the witness to the disk. It precedes
+// recordRollback copies the evidence of a rollback from the witness to the disk. It precedes
 // the long load of the checkpoint, so that neither a crash nor a reboot during it loses the evidence.
 func recordRollback(config *base.Config, store *storage.Store) error {
 	disk, err := Describe(store)
@@ -71,10 +71,7 @@ func recordRollback(config *base.Config, store *storage.Store) error {
 		return err
 	}
 	disk.IsDamaged = true
-	if err := store.SetIdentity(buildIdentity(config, disk.State, store.Identity().RaftID)); err != nil {
-		return err
-	}
-	return store.RemoveWitness()
+	return store.SetIdentity(buildIdentity(config, disk.State, store.Identity().RaftID))
 }
 
 // persistOutput performs the writes of output. It returns the open store, which
@@ -92,7 +89,7 @@ func persistOutput(config *base.Config, store *storage.Store, output rejoin.Outp
 	} else if output.Save != nil {
 		// A witness vouches for the member's votes in one store only.
 		if store.Identity().Store != output.Save.Store {
-			err = store.RemoveWitness()
+			err = store.RevokeWitness()
 		}
 		if err == nil {
 			err = store.SetIdentity(buildIdentity(config, *output.Save, raftID))
@@ -120,7 +117,7 @@ func NewDivergenceError(config *base.Config, difference string) error {
 		"and otherwise start this member with an empty data directory", difference, config.DataDirectory)
 }
 
-// CreateDivergenceMarker durably makes CheckDivergenceMarker fail.
+// CreateDivergenceMarker durably makes checkDivergenceMarker fail.
 func CreateDivergenceMarker(config *base.Config) error {
 	marker, err := config.FS.Create(config.FS.PathJoin(config.DataDirectory, divergenceMarkerName), vfs.WriteCategoryUnspecified)
 	if err != nil {
@@ -133,8 +130,8 @@ func CreateDivergenceMarker(config *base.Config) error {
 	return errors.Join(err, marker.Close())
 }
 
-// CheckDivergenceMarker returns an error if the data directory has the marker.
-func CheckDivergenceMarker(config *base.Config) error {
+// checkDivergenceMarker returns an error if the data directory has the marker.
+func checkDivergenceMarker(config *base.Config) error {
 	path := config.FS.PathJoin(config.DataDirectory, divergenceMarkerName)
 	if _, err := config.FS.Stat(path); errors.Is(err, fs.ErrNotExist) {
 		return nil

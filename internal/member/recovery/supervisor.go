@@ -92,10 +92,13 @@ func (s *Supervisor) Tick() {
 	s.tickMembership()
 	s.soleVoter.tick()
 	s.tickRecovery()
-	if s.Node != nil {
+	switch {
+	case s.Node != nil:
 		s.Node.Tick()
-	} else if s.machine == nil && s.disk.IsReopenDue() && !s.known.IsRemoved() {
+	case s.machine == nil && s.disk.IsReopenDue() && !s.known.IsRemoved():
 		s.ReopenStore()
+	case s.IsReady():
+		s.disk.PollFiles(s.releaseStore)
 	}
 }
 
