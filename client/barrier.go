@@ -16,6 +16,9 @@ type (
 	// BarrierError reports that the barrier Name did not release the caller. It matches ErrBarrierAborted. MissingCount
 	// is the number of ranks that had not arrived, or 0 if that is unknown, and Missing holds the lowest 1,024 of them.
 	BarrierError = clientcore.BarrierError
+	// BarrierHistory records the last outcome that one caller got for each of its 64 most recently
+	// used pairs of name and rank. The zero value is empty. It is not safe for concurrent use.
+	BarrierHistory = clientcore.BarrierHistory
 )
 
 // Barrier returns once ranks 0 to size-1 have all arrived at name. The token,
@@ -37,10 +40,17 @@ func (s *Session) Barrier(ctx context.Context, name string, rank, size int) (Tok
 // no unresolved round. Instead callID, which must be unique to the call, identifies it in any session
 // and process: a repeated call gets the outcome of the round in which the first one counted.
 //
-// A call with an empty callID cannot be recognized. Its round completes only after its broker has
-// confirmed that it still waits, so that a call that is repeated after the broker's death finds the round open.
+// A call with an empty callID cannot be recognized. It fails with ErrInvalidArgument if rank counted in an earlier
+// round of name. Its round completes only after its broker has confirmed that it still waits, so that
+// a call that is repeated after the broker's death finds the round open.
 func (s *Session) BarrierWithID(ctx context.Context, name string, rank, size int, callID string) (Token, error) {
-	barrier, err := s.core.NewProxiedBarrier(name, rank, size, callID)
+	return s.BarrierWithHistory(ctx, name, rank, size, callID, nil)
+}
+
+// BarrierWithHistory is BarrierWithID for a proxy that keeps one history for each of its callers' connections. A caller
+// resends only on another connection, so a round whose outcome is in history does not cause the refusal of an empty callID.
+func (s *Session) BarrierWithHistory(ctx context.Context, name string, rank, size int, callID string, history *BarrierHistory) (Token, error) {
+	barrier, err := s.core.NewProxiedBarrier(name, rank, size, callID, history)
 	if err != nil {
 		return Token{}, err
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -116,6 +117,27 @@ func TestArrivalDependsOnItsCallerAndNotOnThePath(t *testing.T) {
 	s.expectMissing("[0 1 2]")
 	s.applyBatch(statemachine.AppendHolds(nil, 0, s.members[0].arrivals[0]), nil) // delayed on the old path
 	s.expectMissing("[0 1 2]")
+}
+
+func TestWithdrawalIsRepeatedUntilTheStoreAnswers(t *testing.T) {
+	s := startBarrierStore(t)
+	c, member := s.world.connect("leaf"), s.members[0]
+	c.sendArrival(0)
+	s.world.Run(time.Second)
+	s.expectMissing("[1 2]")
+	applyArrival := member.onArrival
+	member.onArrival = func(_ *wire.Holds, done func(*wire.ArriveReply, error)) { done(nil, kv.ErrUnavailable) }
+	c.conn.Close()
+	s.world.Run(time.Minute)
+	s.appliedTime += time.Minute // An outage stops log time.
+	member.onArrival = applyArrival
+	s.world.Run(time.Second)
+	s.expectMissing("[0 1 2]")
+	requestCount := len(member.arrivals)
+	s.world.Run(time.Minute)
+	if count := len(member.arrivals) - requestCount; count > 0 {
+		t.Errorf("the member got %d requests after it answered the withdrawal, expected none", count)
+	}
 }
 
 func TestSplitWaitOfRevision0CountsWithoutGap(t *testing.T) {

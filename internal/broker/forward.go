@@ -29,6 +29,10 @@ func (f *forwarder) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply,
 		upstream.Call(f.upstream.Parent(), message, done)
 		return
 	}
+	if message.Resumption.NeedsRecordedTickets() {
+		done(nil, wire.ErrTicketsUnsupported)
+		return
+	}
 	f.Confirm(&wire.Confirm{Timeout: message.Timeout, Barrier: message.Barrier}, func(reply *wire.ConfirmReply, err error) {
 		if err == nil {
 			reply.KeepRound(message.Resumption)

@@ -145,8 +145,9 @@ type Barrier struct {
 	// resumption identifies an earlier call whose round this call continues. It is zero if there is none.
 	resumption wire.Resumption
 	round      joinedRound
-	// isProxied means that the session does not record the round.
-	isProxied, isProvisional, wasSent bool
+	// history is set for a proxied call, whose round the session does not record.
+	history                *BarrierHistory
+	isProvisional, wasSent bool
 
 	lookup      wire.Confirm
 	lookupReply wire.ConfirmReply
@@ -173,13 +174,18 @@ func (s *Session) NewBarrier(name string, rank, size int) (*Barrier, error) {
 	return b, kv.ValidateBarrier(name, rank, size)
 }
 
-// NewProxiedBarrier returns a call of client.Session.BarrierWithID.
-func (s *Session) NewProxiedBarrier(name string, rank, size int, callID string) (*Barrier, error) {
+// NewProxiedBarrier returns a call of client.Session.BarrierWithHistory.
+func (s *Session) NewProxiedBarrier(name string, rank, size int, callID string, history *BarrierHistory) (*Barrier, error) {
 	b := s.newBarrier(name, rank, size)
-	b.isProxied, b.isProvisional = true, callID == ""
-	if callID != "" {
+	b.history, b.isProvisional = cmp.Or(history, new(BarrierHistory)), callID == ""
+	b.resumption = wire.Resumption{Kind: wire.ResumeRecent, Rank: uint32(rank)}
+	if callID == "" {
+		b.resumption.Round = b.history.findEntry(b.key).round
+	} else {
+		// The low 40 bits are the same in every release, so that a resend is recognized across an upgrade.
 		digest := sha256.Sum256([]byte(callID))
-		b.resumption = wire.Resumption{Kind: wire.ResumeRecent, Rank: uint32(rank), Ticket: binary.LittleEndian.Uint64(digest[:])%maxTicket + 1}
+		highBits := binary.LittleEndian.Uint64(digest[8:])&^maxTicket | 1<<63
+		b.resumption.Ticket = highBits | (binary.LittleEndian.Uint64(digest[:])%maxTicket + 1)
 	}
 	return b, kv.ValidateBarrier(name, rank, size)
 }
@@ -274,6 +280,9 @@ func (b *Barrier) ApplyReply(connection *Connection) error {
 	default:
 		b.Err = newBarrierError(b.key.name, evictedRoundReason, &b.reply.Missing)
 	}
+	if b.history != nil && (b.reply.Outcome == wire.BarrierReleased || b.reply.Outcome == wire.BarrierDeleted) {
+		b.history.recordOutcome(b.key, b.round.position)
+	}
 	b.Phase = PhaseEnded
 	b.session.deleteRound(b.key, b.round)
 	return nil
@@ -288,7 +297,12 @@ func (b *Barrier) joinRound(connection *Connection) {
 	b.session.raiseToken(reply.Version, true)
 	b.Phase, b.round = PhaseArrival, joinedRound{reply.Round, cmp.Or(resumed.ticket, b.round.ticket)}
 	switch {
-	case b.isProxied:
+	case connection.Revision == 0 && b.resumption.NeedsRecordedTickets():
+		b.Err = wire.ErrTicketsUnsupported
+	case b.isProvisional && reply.Outcome != 0:
+		b.Err = kv.Errorf(kv.CodeInvalidArgument, "rank %d counted in an earlier round of barrier %q, and this call may be a resend of that one, "+
+			"so it did not arrive: give each call a unique ID, or use each name once", b.key.rank, b.key.name)
+	case b.history != nil:
 	case reply.Outcome == wire.BarrierForgotten:
 		b.session.deleteRound(b.key, resumed)
 		b.Err = newBarrierError(b.key.name, evictedRoundReason, &reply.Missing)

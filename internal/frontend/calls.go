@@ -146,6 +146,8 @@ func (s *Frontend) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, 
 		reply := &wire.ConfirmReply{Version: s.applied.Version}
 		switch {
 		case err != nil || message.Barrier == "":
+		case message.Resumption.NeedsRecordedTickets() && s.applied.Level < statemachine.LevelIsolation:
+			err = buildCallIDRefusal(s.applied.Level)
 		case message.Resumption.Kind != 0:
 			reply.Round, reply.Outcome = s.replica.ResumeBarrier(message.Barrier, message.Resumption)
 		default:
@@ -165,6 +167,16 @@ func (s *Frontend) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, 
 			s.calls.scheduleSweep()
 		})
 	})
+}
+
+// buildCallIDRefusal is retryable at LevelInitial, which a new store leaves by itself.
+func buildCallIDRefusal(level statemachine.FeatureLevel) error {
+	code := kv.CodeInvalidArgument
+	if level == statemachine.LevelInitial {
+		code = kv.CodeUnavailable
+	}
+	return kv.Errorf(code, "the store has feature level %d, and a barrier's call ID needs level %d: upgrade every member first, or omit the ID and use each name once",
+		level, statemachine.LevelIsolation)
 }
 
 // WaitForKey implements server.Backend.

@@ -73,10 +73,12 @@ type hold struct {
 
 	// Calls are numbered from 1. lastRenewalCall listed every arrival, so the failure of an earlier call loses nothing.
 	lastCall, lastRenewalCall uint64
-	timer                     event.Timer
-	nextRenewalTime           time.Duration
-	// lastListingTime is when a call last listed a caller, and lastAnswerTime when any call last ended.
-	lastListingTime, lastAnswerTime time.Duration
+	// lastListingCall is the last call that listed a caller, so each later one is a withdrawal of all.
+	lastListingCall uint64
+	timer           event.Timer
+	nextRenewalTime time.Duration
+	// lastAnswerTime is when a call last ended.
+	lastAnswerTime time.Duration
 	// These delimit the latest series of failed calls.
 	firstFailureTime, lastFailureTime time.Duration
 }
@@ -223,8 +225,10 @@ func (h *hold) sendCall() {
 	message := wire.Hold{ID: h.table.baseID + h.key.round<<23 + uint64(h.key.size), Epoch: h.epoch}
 	for _, unsent := range h.arrivals[h.sentCount:] {
 		h.earliestDeadline, h.latestDeadline = min(h.earliestDeadline, unsent.deadline), max(h.latestDeadline, unsent.deadline)
-		h.lastListingTime = now
-		for _, rank := range unsent.message.Ranks {
+		h.lastListingCall = call
+		// Only a call of one rank can be resumed, so further ranks need no second caller.
+		message.Callers = wire.AppendCallers(message.Callers, unsent.message.Ranks[0], unsent.message.Ticket)
+		for _, rank := range unsent.message.Ranks[1:] {
 			message.Callers = append(message.Callers, wire.NewCaller(rank, unsent.message.Ticket))
 		}
 	}
@@ -241,9 +245,6 @@ func (h *hold) sendCall() {
 			h.handleFailure(err)
 		}
 	})
-	if !h.isRemoved && len(h.arrivals) == 0 && now-h.lastListingTime > wire.MaxHoldTTL {
-		h.remove() // The callers have expired in the store.
-	}
 }
 
 func (h *hold) handleReply(call uint64, reply *wire.ArriveReply) {
@@ -255,7 +256,7 @@ func (h *hold) handleReply(call uint64, reply *wire.ArriveReply) {
 		}
 		h.remove()
 	case len(h.arrivals) == 0:
-		if call == h.lastCall {
+		if call > h.lastListingCall {
 			h.remove() // The withdrawal was applied.
 		}
 	case reply.Outcome == wire.BarrierChallenged:
@@ -271,7 +272,12 @@ func (h *hold) handleReply(call uint64, reply *wire.ArriveReply) {
 	}
 }
 
+// handleFailure repeats even a withdrawal for as long as it can succeed: its callers expire in log time, which an outage stops.
 func (h *hold) handleFailure(err error) {
+	if len(h.arrivals) == 0 && !kv.IsRetryable(err) {
+		h.remove()
+		return
+	}
 	now := h.lastAnswerTime
 	if h.lastFailureTime < now-maxHoldFailureDuration {
 		h.firstFailureTime = now

@@ -121,8 +121,7 @@ func (m *Machine) endRound(open round, kind wire.BarrierOutcome) wire.ArriveRepl
 	} else {
 		m.barriers.recordOutcome(ended)
 		if open.hasHolds() {
-			m.barriers.recordCallers(callerRecord{sequence: m.barriers.sequence, callers: open.listCallers()})
-			m.barriers.evictCallers()
+			m.recordRoundCallers(open)
 		}
 	}
 	m.pending.Barriers = append(m.pending.Barriers, BarrierEvent{Name: open.name, Reply: reply})
@@ -145,9 +144,23 @@ func (m *Machine) expireRounds() {
 	}
 }
 
-func (m *Machine) abortRounds(prefix string) {
+// addRoundDeadline sets the update's NextDeadline to a lower bound on that of the open rounds.
+func (m *Machine) addRoundDeadline(update *Update) {
+	if key, _, ok := m.barriers.deadlines.Min(); ok {
+		update.NextDeadline, update.HasDeadline = key.deadline-m.logTime, true
+	}
+	if m.barriers.deadlines.Len() > m.barriers.emptyRounds.Len() {
+		update.NextDeadline = min(update.NextDeadline, maxUnloggedTime)
+	}
+}
+
+// abortRounds ends the rounds within prefix. A grant of prefix does not cover the name
+// without its last "/", so a nonzero user ends only the rounds at which it may arrive.
+func (m *Machine) abortRounds(prefix string, user uint32) {
 	for _, open := range m.barriers.listRoundsWithin(prefix) {
-		m.endRound(open, wire.BarrierDeleted)
+		if user == 0 || m.level < LevelFencing || m.policy.GetAccess(user).CheckWrite(open.name) == nil {
+			m.endRound(open, wire.BarrierDeleted)
+		}
 	}
 }
 

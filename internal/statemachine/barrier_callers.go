@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"iter"
 	"math"
 	"slices"
 
@@ -9,9 +10,12 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// recentOutcomeCount is how many outcomes of a name wire.ResumeRecent searches. Without
-// the caller, the round after its own cannot complete, but it can be deleted.
+// recentOutcomeCount is how many outcomes of a name wire.ResumeRecent searches for a ticket's first wire.Caller alone, which
+// is all that a broker of revision 1 records. Among all outcomes, those 40 bits would too often match another call's.
 const recentOutcomeCount = 2
+
+// noProvisionalHolds is the last caller of a record whose round had no provisional hold, from LevelFencing on. Its rank is above every size.
+const noProvisionalHolds wire.Caller = math.MaxUint64
 
 // callerRecord lists the callers that waited when the round with an outcome's sequence number ended. These
 // records have a budget of their own, so that large barriers do not evict outcomes.
@@ -29,11 +33,22 @@ func (r *callerRecord) Code(c *wire.Codec) {
 
 func (r *callerRecord) measureBytes() uint64 { return holdBytes + callerBytes*uint64(len(r.callers)) }
 
-// hasCaller also accepts the rank without a ticket, as a peer of revision 0 forwards it.
-func (r *callerRecord) hasCaller(call wire.Resumption) bool {
-	_, hasTicket := slices.BinarySearch(r.callers, wire.NewCaller(call.Rank, call.Ticket))
-	_, hasRank := slices.BinarySearch(r.callers, wire.NewCaller(call.Rank, 0))
-	return hasTicket || hasRank
+func (r *callerRecord) hasCallers(callers ...wire.Caller) bool {
+	for _, caller := range callers {
+		if _, isFound := slices.BinarySearch(r.callers, caller); !isFound {
+			return false
+		}
+	}
+	return true
+}
+
+// mayHaveUnresumableCall reports whether rank may have counted with a call whose resend has no ticket.
+func (r *callerRecord) mayHaveUnresumableCall(rank uint32) bool {
+	if r.hasCallers(noProvisionalHolds) {
+		return r.hasCallers(wire.NewCaller(rank, 0))
+	}
+	index, _ := slices.BinarySearch(r.callers, wire.NewCaller(rank, 0))
+	return index < len(r.callers) && r.callers[index].Rank() == rank
 }
 
 // listCallers returns the sorted callers of all holds, in linear time if each hold has consecutive ranks.
@@ -48,77 +63,142 @@ func (r *round) listCallers() []wire.Caller {
 	return callers
 }
 
+// recordRoundCallers follows the recordOutcome of open, which has holds.
+func (m *Machine) recordRoundCallers(open round) {
+	record := callerRecord{sequence: m.barriers.sequence, callers: open.listCallers()}
+	if m.level >= LevelFencing {
+		m.barriers.markUnrecordedOutcomes()
+		if !slices.ContainsFunc(open.listHolds(), func(stored hold) bool { return stored.isProvisional }) {
+			record.callers = slices.Concat(record.callers, []wire.Caller{noProvisionalHolds})
+		}
+	}
+	m.barriers.recordCallers(record)
+	m.barriers.evictCallers()
+}
+
+// recordCallers adds a complete record, whose sequence number is above all others.
 func (t *barrierTable) recordCallers(record callerRecord) {
 	record.checksum = hashNumbers(record.sequence)
 	for _, caller := range record.callers {
 		record.checksum += hashNumbers(record.sequence, uint64(caller))
 	}
 	t.callers.ReplaceOrInsert(record.sequence, record)
+	t.callerIndex.addRecord(t.callers, record)
 	t.callerRecordBytes += record.measureBytes()
 	t.checksum += record.checksum
 }
 
-// evictCallers keeps the newest record, by which findCall tells an evicted record from one that never existed.
+// markUnrecordedOutcomes precedes recordCallers. If the first record follows outcomes without one, it adds an empty
+// record with sequence number 0. Until the first eviction, isEvicted is then false for those outcomes.
+func (t *barrierTable) markUnrecordedOutcomes() {
+	if t.callers.Len() == 0 && len(t.queue) > 1 {
+		t.recordCallers(callerRecord{})
+	}
+}
+
+// evictCallers keeps the newest record, by which isEvicted tells an evicted record from one that never existed.
 func (t *barrierTable) evictCallers() {
-	for t.callers.Len() > 1 {
-		_, oldest, _ := t.callers.Min()
-		if oldest.sequence > t.horizon && t.callerRecordBytes <= t.limits.OutcomeBytes {
-			return
-		}
-		t.callers.DeleteMin()
+	for t.callers.Len() > 1 && (t.callerRecordBytes > t.limits.OutcomeBytes || t.hasRecordOfEvictedOutcome()) {
+		_, oldest, _ := t.callers.DeleteMin()
 		t.callerRecordBytes -= oldest.measureBytes()
 		t.checksum -= oldest.checksum
 	}
 }
 
-// findCall returns the kind of ended if call waited in it, zero if it did not, and wire.BarrierForgotten if that is unknown.
-func (s *barrierState) findCall(ended *outcome, call wire.Resumption) wire.BarrierOutcome {
-	_, record, isRecorded := s.callers.Get(ended.sequence)
-	oldestSequence, _, _ := s.callers.Min()
-	switch {
-	case record.hasCaller(call):
-		return ended.kind
-	case isRecorded || call.Kind == wire.ResumeRecent:
-		return 0
-	case ended.sequence < oldestSequence:
-		return wire.BarrierForgotten
+func (s *barrierState) hasRecordOfEvictedOutcome() bool {
+	for sequence := range s.callers.Ascend(btreemap.GT[uint64](0), btreemap.Max[uint64]()) {
+		return sequence <= s.horizon
 	}
-	return ended.kind // The round had no holds, so no arrival was withdrawn.
+	return false
+}
+
+// isEvicted reports whether ended may have had a caller record that was evicted.
+func (s *barrierState) isEvicted(ended *outcome) bool {
+	oldestSequence, _, _ := s.callers.Min()
+	return ended.sequence < oldestSequence
 }
 
 // ResumeBarrier returns the Round and Outcome of the wire.ConfirmReply for call. It is safe from any goroutine.
 func (m *Machine) ResumeBarrier(name string, call wire.Resumption) (uint64, wire.BarrierOutcome) {
 	barriers := &m.State().barriers
-	if call.Kind == wire.ResumeRecent {
-		return barriers.resumeRecent(name, call)
-	}
-	ended, hasEnded := barriers.findOutcome(name, call.Round)
-	open, isOpen := barriers.findRound(name)
-	var kind wire.BarrierOutcome
+	var counted *outcome
 	switch {
-	case hasEnded && call.Round < ended.floor, !hasEnded && call.Round < barriers.findFloor(name) && (!isOpen || call.Round < open.floor):
-		kind = wire.BarrierForgotten
-	case hasEnded && call.Ticket == 0:
-		kind = ended.kind
-	case hasEnded:
-		kind = barriers.findCall(ended, call)
+	case call.Kind == wire.ResumeRecent && call.Ticket == 0:
+		counted = barriers.findUnreceivedOutcome(name, call)
+	case call.Kind == wire.ResumeRecent:
+		counted = barriers.findIdentifiedCall(name, call)
+	case call.Ticket != 0:
+		// The call may have moved to a later round after its caller saved call.Round.
+		counted = barriers.findTicket(name, call.Round, []wire.Caller{wire.NewCaller(call.Rank, call.Ticket)})
 	}
-	if kind == 0 {
-		return barriers.chooseRound(name), 0
+	if counted != nil {
+		return counted.sequence - 1, counted.kind
 	}
-	return call.Round, kind
+	if call.Kind != wire.ResumeRecent {
+		if kind := barriers.resumeWithoutTicket(name, call); kind != 0 {
+			return call.Round, kind
+		}
+	}
+	return barriers.chooseRound(name), 0
 }
 
-func (s *barrierState) resumeRecent(name string, call wire.Resumption) (uint64, wire.BarrierOutcome) {
-	searchedCount := 0
-	for _, ended := range s.outcomes.Descend(btreemap.LE(outcomeKey{name, math.MaxUint64}), btreemap.GE(outcomeKey{name, 0})) {
-		if kind := s.findCall(ended, call); kind != 0 {
-			return ended.sequence - 1, kind
+// resumeWithoutTicket returns the outcome of call.Round for a call whose ticket is in no
+// record: zero if it did not count, and wire.BarrierForgotten if that is unknown.
+func (s *barrierState) resumeWithoutTicket(name string, call wire.Resumption) wire.BarrierOutcome {
+	ended, hasEnded := s.findOutcome(name, call.Round)
+	if !hasEnded {
+		if open, isOpen := s.findRound(name); call.Round < s.findFloor(name) && (!isOpen || call.Round < open.floor) {
+			return wire.BarrierForgotten
+		}
+		return 0
+	}
+	_, record, isRecorded := s.callers.Get(ended.sequence)
+	switch {
+	case call.Round < ended.floor, call.Ticket != 0 && s.isEvicted(ended):
+		return wire.BarrierForgotten
+	case call.Ticket == 0, !isRecorded, record.hasCallers(wire.NewCaller(call.Rank, 0)):
+		// A round without holds, and a peer of revision 0, neither keep a ticket nor withdraw an arrival.
+		return ended.kind
+	}
+	return 0
+}
+
+func (s *barrierState) descendOutcomes(name string) iter.Seq2[outcomeKey, *outcome] {
+	return s.outcomes.Descend(btreemap.LE(outcomeKey{name, math.MaxUint64}), btreemap.GE(outcomeKey{name, 0}))
+}
+
+// findIdentifiedCall returns the outcome in which call.Ticket counted, or nil. Such a call may be a
+// first attempt, so a caller without a ticket never matches it.
+func (s *barrierState) findIdentifiedCall(name string, call wire.Resumption) *outcome {
+	callers, searchedCount := wire.AppendCallers(nil, call.Rank, call.Ticket), 0
+	for _, ended := range s.descendOutcomes(name) {
+		if _, record, _ := s.callers.Get(ended.sequence); record.hasCallers(callers[0]) {
+			return ended
 		}
 		searchedCount++
 		if searchedCount == recentOutcomeCount {
 			break
 		}
 	}
-	return s.chooseRound(name), 0
+	if len(callers) == 1 {
+		return nil
+	}
+	return s.findTicket(name, 0, callers)
+}
+
+// findUnreceivedOutcome returns the newest outcome after the one that the caller got last
+// in which call.Rank may have counted with a call that cannot be resumed, or nil.
+func (s *barrierState) findUnreceivedOutcome(name string, call wire.Resumption) *outcome {
+	for _, ended := range s.descendOutcomes(name) {
+		if ended.floor < call.Round {
+			break
+		}
+		if call.Rank >= ended.size {
+			continue
+		}
+		if _, record, isRecorded := s.callers.Get(ended.sequence); !isRecorded || record.mayHaveUnresumableCall(call.Rank) {
+			return ended
+		}
+	}
+	return nil
 }

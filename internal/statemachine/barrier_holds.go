@@ -221,6 +221,28 @@ func (r *round) challengeHolds(now time.Duration) bool {
 	return true
 }
 
+// requireHoldConfirmations makes each hold with callers provisional until its broker sends it again. It follows a period in which
+// no withdrawal could be logged: one without a leader, or below LevelIsolation. A caller that left then cannot complete a round.
+func (m *Machine) requireHoldConfirmations() {
+	if m.level < LevelFencing {
+		return
+	}
+	for _, open := range m.barriers.listRoundsWithin("") {
+		if open.arrivedCount == 0 {
+			continue
+		}
+		open.prepareWrite(m.barriers.generation)
+		open.enableHolds()
+		for _, stored := range open.listHolds() {
+			if len(stored.callers) > 0 {
+				stored.isProvisional, stored.isConfirmed = true, false
+				open.storeHold(stored)
+			}
+		}
+		m.barriers.storeRound(open)
+	}
+}
+
 // holdRecord is a hold in a checkpoint. A round with holds has no record of its own.
 type holdRecord struct {
 	round roundIdentity

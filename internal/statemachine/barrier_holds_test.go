@@ -86,6 +86,56 @@ func TestHoldsJoinRoundOfLowerLevel(t *testing.T) {
 	requireEqual(t, "outcome", d.sendArrival("b", 0, 3, 2).Reply.Outcome, wire.BarrierReleased)
 }
 
+func TestIdleLeaderLogsTimeWhileRankWaits(t *testing.T) {
+	d := newHoldDriver(Limits{})
+	d.sendHold("b", 2, buildHold(1, 1, 0))
+	requireEqual(t, "NextDeadline with a caller", d.applyBatch(0, nil).NextDeadline, maxUnloggedTime)
+	d.sendHold("b", 2, buildHold(1, 2))
+	requireEqual(t, "NextDeadline without callers", d.applyBatch(0, nil).NextDeadline, emptyHoldTTL)
+}
+
+func TestOnlyResentHoldCompletesRoundAfterInterruption(t *testing.T) {
+	for name, arriveAndInterrupt := range map[string]func(*driver){
+		"election": func(d *driver) {
+			d.applyBatch(0, AppendLevel(nil, LevelFencing))
+			d.sendHold("b", 2, buildHold(1, 1, 0))
+			d.Apply(d.index+1, nil)
+		},
+		"rise of the level": func(d *driver) {
+			d.sendArrival("b", 0, 2, 0)
+			d.applyBatch(0, AppendLevel(nil, LevelFencing))
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDriver(Limits{})
+			arriveAndInterrupt(d)
+			d.Publish()
+			d.Machine = restoreState(t, d.State())
+			requireEqual(t, "outcome of rank 1", d.sendHold("b", 2, buildHold(2, 1, 1)).Reply.Outcome, wire.BarrierChallenged)
+			requireEqual(t, "outcome of the resent hold", d.sendHold("b", 2, buildHold(1, 1, 0)).Reply.Outcome, wire.BarrierReleased)
+		})
+	}
+}
+
+func TestGrantOfDirectoryDoesNotCoverBarrierWithItsName(t *testing.T) {
+	for level, expectedCount := range map[FeatureLevel]uint32{LevelIsolation: 0, LevelFencing: 1} {
+		d := newDriver(Limits{})
+		countBarriers := func(user uint32) uint32 {
+			inspection, err := d.State().InspectPrefix("a/", user)
+			requireEqual(t, "error of InspectPrefix", err, nil)
+			return inspection.BarrierCount
+		}
+		d.applyBatch(0, AppendLevel(nil, level))
+		d.changePolicy(buildGrant(1))
+		d.sendHold("a", 2, buildHold(1, 1, 0))
+		d.sendHold("a/b", 2, buildHold(1, 1, 0))
+		requireEqual(t, "barrier count with full access", countBarriers(0), 2)
+		requireEqual(t, "barrier count for user 1", countBarriers(1), 1)
+		requireEqual(t, "deletion", d.commitAs(1, buildPrefixDeletion("a/")).Result, kv.CodeOK)
+		requireEqual(t, "barrier count after the deletion", countBarriers(0), expectedCount)
+	}
+}
+
 func TestRoundWithoutRanksRefusesNobody(t *testing.T) {
 	d := newHoldDriver(Limits{OpenRoundCount: 1})
 	d.sendHold("a", 2, buildHold(1, 1, 0))

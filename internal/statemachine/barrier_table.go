@@ -13,10 +13,6 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// roundAlignment rounds the sequence down in chooseRound. Concurrent callers then
-// get the same Round, and their arrivals merge, while other barriers complete.
-const roundAlignment = 1024
-
 // btreeDegree is small because each Publish makes the next writes copy their paths.
 const btreeDegree = 8
 
@@ -47,6 +43,7 @@ type barrierState struct {
 	outcomes          *btreemap.BTreeMap[outcomeKey, *outcome]
 	queue             []*outcome
 	callers           *btreemap.BTreeMap[uint64, callerRecord] // by sequence number
+	callerIndex       callerIndex
 	horizon, sequence uint64
 	// checksum is the sum of the checksums of the rounds, the outcomes and the caller records.
 	checksum uint64
@@ -76,7 +73,7 @@ func (s *barrierState) findFloor(name string) uint64 {
 }
 
 func (s *barrierState) chooseRound(name string) uint64 {
-	return max(s.findFloor(name), s.sequence-s.sequence%roundAlignment)
+	return max(s.findFloor(name), s.sequence-s.sequence%wire.RoundAlignment)
 }
 
 // barrierTable holds the open rounds and the recent outcomes of all barriers.

@@ -90,10 +90,10 @@ func TestEvictedRoundIsNotMistakenForLaterOne(t *testing.T) {
 
 func TestRoundIsStableWhileOtherBarriersComplete(t *testing.T) {
 	d := newDriver(Limits{})
-	d.completeOtherBarriers(roundAlignment + 1)
-	requireEqual(t, "round", d.readRound("b"), roundAlignment)
+	d.completeOtherBarriers(wire.RoundAlignment + 1)
+	requireEqual(t, "round", d.readRound("b"), wire.RoundAlignment)
 	d.completeOtherBarriers(100)
-	requireEqual(t, "later round", d.readRound("b"), roundAlignment)
+	requireEqual(t, "later round", d.readRound("b"), wire.RoundAlignment)
 }
 
 func TestArrivalIsRefused(t *testing.T) {

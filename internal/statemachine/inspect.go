@@ -4,12 +4,13 @@ import "holloway.example/rootcast/internal/kv"
 
 // InspectPrefix describes the barriers and leases under prefix. A nonzero user needs a grant in this state.
 func (s *State) InspectPrefix(prefix string, user uint32) (kv.Inspection, error) {
-	if err := s.Policy.GetAccess(user).CheckRead(prefix); user != 0 && err != nil {
+	access := s.Policy.GetAccess(user)
+	if err := access.CheckRead(prefix); user != 0 && err != nil {
 		return kv.Inspection{}, err
 	}
 	result := kv.Inspection{Token: kv.Token{Store: s.Store, Version: s.Version}}
 	for _, open := range s.barriers.listRoundsWithin(prefix) {
-		if open.arrivedCount == 0 {
+		if open.arrivedCount == 0 || user != 0 && access.CheckRead(open.name) != nil {
 			continue
 		}
 		result.BarrierCount++

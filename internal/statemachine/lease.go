@@ -12,8 +12,8 @@ const (
 	// maxExpiryCount bounds the leases and keys after which an entry leaves the rest to later entries,
 	// so that the end of a large job does not stall commits. With one more lease, it is below kv.MaxCommitOperations.
 	maxExpiryCount = 4096
-	// maxUnloggedTime bounds the time between entries while a key has a TTL. An election loses that
-	// time, and the key expires later by as much.
+	// maxUnloggedTime bounds the time between entries while a key has a TTL or a rank waits at
+	// a barrier. An election loses that time, and the key or the hold expires later by as much.
 	maxUnloggedTime = time.Second
 )
 

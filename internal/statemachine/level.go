@@ -46,6 +46,7 @@ func (m *Machine) applyLevel(body []byte) {
 		}
 		m.level, m.levelIndex = FeatureLevel(level), m.index
 		m.setPolicy(m.policy) // Its checksum depends on the level.
+		m.requireHoldConfirmations()
 	}
 }
 

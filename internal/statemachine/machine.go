@@ -87,6 +87,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	if len(data) == 0 {
 		m.leases.extendedAt = m.logTime
 		m.staged = stagedBatch{}
+		m.requireHoldConfirmations()
 	}
 	if len(data) > 0 && data[0] > entryFormat {
 		m.err = fmt.Errorf("%w: log entry %d has format %d, and this build reads format %d", ErrNewerFormat, index, data[0], entryFormat)
@@ -189,7 +190,7 @@ func (m *Machine) executeCommit(body []byte) wire.CommitReply {
 		m.updateAttachment(&operation)
 		if isPrefixDeletion(operation.Kind) {
 			m.pending.Prefixes = append(m.pending.Prefixes, operation.Key)
-			m.abortRounds(operation.Key)
+			m.abortRounds(operation.Key, m.body.User)
 			m.keys.ledger.epoch++
 		} else {
 			m.pending.Keys = append(m.pending.Keys, operation.Key)
@@ -214,9 +215,7 @@ func (m *Machine) Publish() *Update { return m.StartPublish()() }
 // finish has returned. finish builds the tree, and may run on any goroutine while further entries are applied.
 func (m *Machine) StartPublish() (finish func() *Update) {
 	update, state := m.pending, m.captureState()
-	if key, _, ok := m.barriers.deadlines.Min(); ok {
-		update.NextDeadline, update.HasDeadline = key.deadline-m.logTime, true
-	}
+	m.addRoundDeadline(update)
 	m.addLeaseDeadline(update)
 	// Consecutive batches have similar sizes, so this avoids most regrowth.
 	m.pending = &Update{

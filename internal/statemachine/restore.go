@@ -7,6 +7,6 @@ import "holloway.example/rootcast/internal/kv"
 // release a later job. Leases stay, so that their keys are deleted unless a holder renews them.
 func (m *Machine) StartRestoredStore(store kv.StoreID) {
 	m.SetStoreID(store)
-	m.abortRounds("")
+	m.abortRounds("", 0)
 	m.Publish()
 }

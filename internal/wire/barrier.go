@@ -17,6 +17,14 @@ import (
 //
 // A broker of revision 0 knows no ticket, Resumption or Withdraw.
 
+// RoundAlignment divides each ConfirmReply.Round for a new call that is not the position of its name's last outcome.
+// Concurrent callers then get the same Round, and their arrivals merge, while other barriers complete.
+const RoundAlignment = 1024
+
+// ErrTicketsUnsupported refuses a Resumption that NeedsRecordedTickets on a path with a peer of revision 0.
+var ErrTicketsUnsupported = kv.Errorf(kv.CodeInvalidArgument,
+	"a node on the path to the members runs release 0.3.0, which cannot record a barrier's call ID: upgrade it, or omit the ID and use each name once")
+
 // MaxMissingRanks bounds the ranks that a Missing lists.
 const MaxMissingRanks = 1024
 
@@ -38,9 +46,13 @@ type ResumptionKind uint32
 
 // The kinds of Resumption.
 const (
-	// ResumeRound means the round of Resumption.Round.
+	// ResumeRound means the round of Resumption.Round, or a later one that lists the ticket.
 	ResumeRound ResumptionKind = iota + 1
-	// ResumeRecent means the barrier's last two rounds, for a caller that has kept only its ticket.
+	// ResumeRecent is for a caller that has kept only its ticket. It means every recorded round of
+	// the barrier for a ticket of more than 40 bits, and otherwise the last two.
+	//
+	// With Ticket 0, it asks whether the rank counted in a round after the last one whose outcome
+	// the caller got. Round is then one more than the Arrive.Round of that call, or zero.
 	ResumeRecent
 )
 
@@ -54,6 +66,9 @@ type Resumption struct {
 	// Ticket is zero to match any call of Round.
 	Ticket uint64
 }
+
+// NeedsRecordedTickets reports whether only the store's record of tickets can tell the call from a repetition.
+func (m *Resumption) NeedsRecordedTickets() bool { return m.Kind == ResumeRecent && m.Ticket != 0 }
 
 // Code implements Layout.
 func (m *Resumption) Code(c *Codec) {
@@ -114,8 +129,11 @@ func (m *ConfirmReply) Code(c *Codec) {
 
 // KeepRound completes the reply of a peer of revision 0, to which call could not be sent.
 func (m *ConfirmReply) KeepRound(call Resumption) {
-	if call.Kind == ResumeRound {
+	switch {
+	case call.Kind == ResumeRound:
 		m.Round = call.Round
+	case call.Kind == ResumeRecent && call.Round == 0 && m.Round%RoundAlignment != 0:
+		m.Round, m.Outcome = m.Round-1, BarrierReleased // The name has an outcome, in which the rank may have counted.
 	}
 }
 

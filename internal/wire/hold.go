@@ -24,6 +24,15 @@ func NewCaller(rank uint32, ticket uint64) Caller {
 	return Caller(uint64(rank)<<ticketBits | ticket%(1<<ticketBits))
 }
 
+// AppendCallers appends the callers of one call: NewCaller and, for a ticket of more than 40 bits, a second one with its high 40 bits.
+func AppendCallers(callers []Caller, rank uint32, ticket uint64) []Caller {
+	callers = append(callers, NewCaller(rank, ticket))
+	if ticket>>ticketBits != 0 {
+		callers = append(callers, NewCaller(rank, ticket>>(64-ticketBits)))
+	}
+	return callers
+}
+
 // Rank returns the caller's rank.
 func (c Caller) Rank() uint32 { return uint32(c >> ticketBits) }
 

@@ -226,6 +226,28 @@ func TestRedisBarrierIsResentAfterBrokerRestart(t *testing.T) {
 		token = f.arriveAsLastRank("job/1/b")
 		requireContains(t, next.readReply(), token)
 	})
+	t.Run("lost reply before later rounds", func(t *testing.T) {
+		const command = "ROOTCAST.BARRIER job/2/b 0 1 600000" + option
+		rank := shared.newSubtestFixture(t).dialRESP(2)
+		token := rank.runCommand(command)
+		for index := range 3 {
+			if reply := rank.runCommand(fmt.Sprint(command, index)); reply == token {
+				t.Fatalf("a new ID got %s, the token of the first round", reply)
+			}
+		}
+		rank.runScript(command + " => " + token)
+	})
+	t.Run("lost reply without ID", func(t *testing.T) {
+		const command = "ROOTCAST.BARRIER job/3/b 0 2 600000"
+		f := shared.newSubtestFixture(t)
+		rank := f.dialRESP(2)
+		for _, suffix := range []string{"", option, "", ""} {
+			rank.sendCommands(command + suffix)
+			token := f.arriveAsLastRank("job/3/b")
+			requireContains(t, f.dialRESP(2).runCommand("ROOTCAST.BARRIER job/3/b 0 2 20000"), "give each call a unique ID")
+			requireContains(t, rank.readReply(), token)
+		}
+	})
 }
 
 func TestBarrierWaitOutlastsTheRecordOfOutcomes(t *testing.T) {

@@ -32,7 +32,7 @@ func (c *connection) runBarrier(arguments [][]byte) error {
 	name := string(arguments[0])
 	return c.runBlocking(timeout, func(ctx context.Context) error {
 		// All of a user's jobs share the session, so it must not keep an unresolved round.
-		token, err := c.user.session.BarrierWithID(ctx, name, int(rank), int(size), callID)
+		token, err := c.user.session.BarrierWithHistory(ctx, name, int(rank), int(size), callID, &c.barrierHistory)
 		if err == nil {
 			c.output.appendString(token.String())
 		} else if c.gateway.lifetime.Err() != nil {

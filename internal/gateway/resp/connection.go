@@ -64,6 +64,7 @@ type connection struct {
 	pendingSteps     []*step
 	pendingStepBytes int
 	transaction      transaction
+	barrierHistory   client.BarrierHistory
 
 	id                                int64
 	startTime                         time.Time
