@@ -30,13 +30,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	d, processIDs := startDevCommand(t, *previousBinary, "--brokers", "3", "--fanout", "1")
 	background := d.startLoad(d.Brokers...)
 	for index, node := range d.Nodes() {
-		requireNoError(t, syscall.Kill(processIDs[index], syscall.SIGTERM))
-		waitUntil(d.Ctx, t, func() error {
-			if !errors.Is(syscall.Kill(processIDs[index], 0), syscall.ESRCH) {
-				return fmt.Errorf("process %d of %s has not exited", processIDs[index], node.Name)
-			}
-			return nil
-		})
+		d.terminateDevProcess(node, processIDs[index])
 		if index == 0 {
 			d.upgradeAndRollBack(node, binary)
 		}
@@ -67,6 +61,17 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if expected := strconv.FormatInt(background.roundCount.Load(), 10); err != nil || string(entry.Value) != expected {
 		t.Errorf("the load's counter is %q, %v; expected %s", entry.Value, err, expected)
 	}
+}
+
+// terminateDevProcess stops a process that startDevCommand returned.
+func (d *deployment) terminateDevProcess(node *devcluster.Node, processID int) {
+	requireNoError(d.T, syscall.Kill(processID, syscall.SIGTERM))
+	waitUntil(d.Ctx, d.T, func() error {
+		if !errors.Is(syscall.Kill(processID, 0), syscall.ESRCH) {
+			return fmt.Errorf("process %d of %s has not exited", processID, node.Name)
+		}
+		return nil
+	})
 }
 
 // upgradeAndRollBack runs binary on a stopped member until it has written a checkpoint,
