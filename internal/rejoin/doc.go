@@ -7,7 +7,8 @@
 // replace the votes, and a floor replaces the entries. The epoch of a Raft term is its
 // high 32 bits. A member without an intact witness keeps its Raft ID and its log, stays
 // out of Raft, and polls the voters. Each step needs answers from a quorum: 3 of 3 or 4
-// of 5 voters, itself included, among them a majority that is not known to be damaged.
+// of 5 voters, itself included, among them a majority that is not known to be damaged. Unless all voters
+// answer, the undamaged ones must all have recovered, or be more than a majority.
 //
 //  1. Query: learn the highest reserved epoch, E.
 //  2. Reserve: have the quorum persist E, and then E+1. This does not affect Raft.
@@ -29,9 +30,8 @@
 //
 // Any members may crash, lose their witnesses or be cut off, at any time. Messages may be
 // lost, delayed, duplicated and reordered. A disk that was rolled back or emptied is bad
-// until its member completes step 5. No acknowledged entry is lost while at most one disk
-// is bad, or while every bad disk is known to be damaged (empty, provisional, corrupt, or behind its
-// witness). An undetected rollback together with a second bad disk can lose entries.
+// until its member completes step 5. No acknowledged entry that a good disk holds is lost
+// while all bad disks but one are known to be damaged (empty, provisional, corrupt, or behind their witness).
 // Writes resume once a majority of recovered members, or a quorum, is connected.
 //
 // # Membership changes

@@ -39,7 +39,8 @@ const (
 type answer struct {
 	disk           Disk
 	nonce          uint64
-	remainingTicks int // 0 if there is no answer
+	remainingTicks int  // 0 if there is no answer
+	isRecovered    bool // Message.IsRecovered
 }
 
 // Machine is one member's side of the protocol. It is not safe for concurrent use.
@@ -168,9 +169,12 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 		}
 		output.Messages = append(output.Messages, Envelope{To: from, Message: Message{
 			Kind: KindAnswer, SenderNonce: m.config.Nonce, ReceiverNonce: message.SenderNonce, Disk: m.describeDisk(disk),
+			IsRecovered: m.IsRecovered(),
 		}})
 	case message.Kind == KindAnswer && isAddressed:
-		m.answers[senderIndex] = answer{disk: message.Disk, nonce: message.SenderNonce, remainingTicks: answerLifetimeTicks}
+		m.answers[senderIndex] = answer{
+			disk: message.Disk, nonce: message.SenderNonce, remainingTicks: answerLifetimeTicks, isRecovered: message.IsRecovered,
+		}
 		m.recordInitialAnswer(from, message.Disk)
 		m.advancePhase(disk, &output)
 	case message.Kind == KindForce && isAddressed:
@@ -235,7 +239,7 @@ func (m *Machine) applyPoll(disk Disk, poll Message, output *Output) {
 func (m *Machine) advancePhase(disk Disk, output *Output) {
 	m.recordRollback(output)
 	if index := slices.Index(m.config.Voters, m.config.ID); index >= 0 {
-		m.answers[index] = answer{disk: m.describeDisk(disk), remainingTicks: answerLifetimeTicks}
+		m.answers[index] = answer{disk: m.describeDisk(disk), remainingTicks: answerLifetimeTicks, isRecovered: m.IsRecovered()}
 	}
 	if m.isProvisional && !m.resolveBootstrap(output) || m.adoptSuccessorStore(output) {
 		return
@@ -296,7 +300,8 @@ func (m *Machine) holdsOtherStore(disk Disk) bool {
 
 // hasQuorum reports whether the voters of this store whose disks satisfy isMet include
 // a good disk of every majority, of this membership and of the previous and the next one.
-// A learner needs no spare answer, because only recovered voters answer it.
+// A learner needs no spare answer, because only recovered voters answer it. One undamaged disk of an unrecovered
+// voter may be rolled back, so it does not count unless all voters do, which leaves no other copy to wait for.
 func (m *Machine) hasQuorum(isMet func(Disk) bool) bool {
 	for _, a := range m.answers[len(m.config.Voters):] {
 		// A learner's answer shows that it knows of no promotion. Its log does not bound the floor.
@@ -305,18 +310,24 @@ func (m *Machine) hasQuorum(isMet func(Disk) bool) bool {
 			return false
 		}
 	}
-	answerCount, undamagedCount := 0, 0
+	answerCount, undamagedCount, hasUnverifiedDisk := 0, 0, false
 	for _, a := range m.listVoterAnswers() {
 		if a.remainingTicks > 0 && a.disk.Store == m.state.Store && isMet(a.disk) {
 			answerCount++
 			if !a.disk.IsDamaged {
 				undamagedCount++
+				hasUnverifiedDisk = hasUnverifiedDisk || !a.isRecovered
 			}
 		}
 	}
-	isLearner := !slices.Contains(m.config.Voters, m.config.ID)
-	return undamagedCount >= m.countMajority() &&
-		(isLearner || answerCount >= min(len(m.config.Voters), m.countMajority()+1))
+	switch majority := m.countMajority(); {
+	case answerCount == len(m.config.Voters) || !slices.Contains(m.config.Voters, m.config.ID):
+		return undamagedCount >= majority
+	case hasUnverifiedDisk:
+		return undamagedCount > majority
+	default:
+		return undamagedCount >= majority && answerCount > majority
+	}
 }
 
 func (m *Machine) findHighestEpoch() uint64 {

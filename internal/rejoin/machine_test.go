@@ -145,10 +145,15 @@ func TestForceRecoverRefusals(t *testing.T) {
 }
 
 func TestMessageEncodingKeepsEveryField(t *testing.T) {
-	expected := Message{KindForce, 1, 2, 3, 4, 5, Disk{State{6, 7, 8, true}, 9, Position{10, 11}}}
-	var codec wire.Codec
-	var decoded Message
-	if err := codec.Parse(codec.Append(nil, &expected), &decoded); err != nil || decoded != expected {
-		t.Fatalf("decoded %+v, %v", decoded, err)
+	disk := Disk{State{Store: 6, Generation: 7, Epoch: 8, IsDamaged: true}, 9, Position{10, 11}}
+	for _, expected := range []Message{
+		{Kind: KindForce, SenderNonce: 1, ReceiverNonce: 2, Store: 3, ReserveEpoch: 4, FenceEpoch: 5, Disk: disk},
+		{Kind: KindAnswer, SenderNonce: 1, ReceiverNonce: 2, IsRecovered: true, Disk: disk},
+	} {
+		var codec wire.Codec
+		var decoded Message
+		if err := codec.Parse(codec.Append(nil, &expected), &decoded); err != nil || decoded != expected {
+			t.Errorf("decoded %+v, %v; expected %+v", decoded, err, expected)
+		}
 	}
 }

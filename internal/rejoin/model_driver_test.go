@@ -10,18 +10,19 @@ import (
 type defect uint8
 
 const (
-	noDefect            defect = iota
-	trustsAnyDisk              // a missing witness counts as intact
-	ignoresFloor               // logs are compared, but votes do not depend on the result
-	acceptsMajority            // a majority of answers is a quorum
-	skipsReserve               // terms are raised to an epoch that no quorum has reserved
-	skipsWriteBack             // an epoch is reserved before the previous one is established
-	keepsFirstFloor            // the floor is never lowered
-	ignoresDamage              // an empty disk answers like any other
-	rollsBackManyDisks         // more than one undetected bad disk, which is outside the fault model
-	ignoresMembership          // a peer's newer membership is not adopted
-	ignoresLearners            // two voters are a quorum without their learners
-	acknowledgesRemoval        // a member acknowledges its own removal, which leaves two voters
+	noDefect              defect = iota
+	trustsAnyDisk                // a missing witness counts as intact
+	ignoresFloor                 // logs are compared, but votes do not depend on the result
+	acceptsMajority              // a majority of answers is a quorum
+	skipsReserve                 // terms are raised to an epoch that no quorum has reserved
+	skipsWriteBack               // an epoch is reserved before the previous one is established
+	keepsFirstFloor              // the floor is never lowered
+	ignoresDamage                // an empty disk answers like any other
+	trustsUnrecoveredDisk        // an unrecovered voter answers like a recovered one
+	rollsBackManyDisks           // more than one undetected bad disk, which is outside the fault model
+	ignoresMembership            // a peer's newer membership is not adopted
+	ignoresLearners              // two voters are a quorum without their learners
+	acknowledgesRemoval          // a member acknowledges its own removal, which leaves two voters
 )
 
 // scenario bounds a search.
@@ -30,8 +31,10 @@ type scenario struct {
 	// learnerCount of the members start as learners. It needs a budget of changes.
 	learnerCount uint8
 	bounds       budget
-	// extraBadCount is the number of disks, beyond one, that may be bad at once. Unless it is 0, all are emptied.
-	extraBadCount int
+	// extraBadCount is the number of disks, beyond one, that may be bad at once. Unless it is 0, all are emptied,
+	// except that with allowsRollback one may be rolled back.
+	extraBadCount  int
+	allowsRollback bool
 	// pollsAtomically makes a poll of a whole quorum one step, instead of one step for each voter.
 	pollsAtomically bool
 	defect          defect
@@ -47,6 +50,9 @@ func (s *scenario) String() string {
 		if counts[index] > 0 {
 			name += fmt.Sprintf(",%s=%d", label, counts[index])
 		}
+	}
+	if s.allowsRollback {
+		name += ",rollback"
 	}
 	if s.pollsAtomically {
 		name += ",atomic"
@@ -100,7 +106,7 @@ func (m *model) loadMachine(index uint8) *Machine {
 	for position, id := range m.machine.polled {
 		m.scratch[position] = answer{}
 		if held := &m.answers[index][id-1]; held.nonce != 0 {
-			m.scratch[position] = answer{held.disk.unpack(), uint64(held.nonce), answerLifetimeTicks}
+			m.scratch[position] = answer{held.disk.unpack(), uint64(held.nonce), answerLifetimeTicks, held.isRecovered}
 		}
 	}
 	if packed.forcedStore != 0 {
@@ -136,6 +142,8 @@ func (m *model) storeMachine(index uint8, machine *Machine) {
 		*held = packedAnswer{}
 		if voter != int(index) && a.remainingTicks > 0 {
 			*held = m.projectAnswer(machine, a)
+			// With fewer members a voter's quorum is all voters, recovered or not.
+			held.isRecovered = a.isRecovered && held.nonce != 0 && m.memberCount == maxMembers
 		}
 		if machine.forced != nil {
 			held.founderNonce = uint8(machine.forced.founders[voter].nonce)
@@ -215,6 +223,7 @@ func (m *model) deliverMessage(from, to uint8, message Message, sender announcem
 	if m.defect == ignoresDamage {
 		message.Disk.IsDamaged = false
 	}
+	message.IsRecovered = message.IsRecovered || m.defect == trustsUnrecoveredDisk || m.defect == ignoresDamage
 	machine := m.loadMachine(to)
 	output := machine.Receive(m.readDisk(to), voterIDs[from], message)
 	if m.applyOutput(to, machine, &output) {

@@ -117,7 +117,7 @@ func (m *model) mustServe(connected uint8) bool {
 	for index := range m.memberCount {
 		if disk := &m.members[index].disk; connected&(1<<index) != 0 {
 			connectedCount++
-			undamagedCount += countTrue(disk.store != 0 && !disk.isDamaged)
+			undamagedCount += countTrue(m.isUndamaged(index))
 			recoveredCount += countTrue(m.isRecovered(index))
 			logCount += countTrue(disk.lastEntry != noEntry)
 		}
@@ -125,7 +125,12 @@ func (m *model) mustServe(connected uint8) bool {
 	if m.bounds.forces > 0 { // with the operator's help, if all are connected
 		return connectedCount == int(m.memberCount) && logCount > 0
 	}
-	return undamagedCount >= m.countMajority() && (connectedCount > m.countMajority() || recoveredCount == connectedCount)
+	return recoveredCount >= m.countMajority() || undamagedCount >= m.countMajority()+countTrue(connectedCount < int(m.memberCount))
+}
+
+func (m *model) isUndamaged(index uint8) bool {
+	disk := &m.members[index].disk
+	return disk.store != 0 && !disk.isDamaged
 }
 
 // runWithoutFaults runs a fair schedule among the members in connected. It reports whether all of them

@@ -54,7 +54,8 @@ func packDisk(d Disk) packedDisk {
 }
 
 func (d packedDisk) unpack() Disk {
-	return Disk{State{kv.StoreID(d.store), uint64(d.generation), uint64(d.epoch), d.isDamaged}, d.term.unpack(), d.last.unpack()}
+	state := State{Store: kv.StoreID(d.store), Generation: uint64(d.generation), Epoch: uint64(d.epoch), IsDamaged: d.isDamaged}
+	return Disk{state, d.term.unpack(), d.last.unpack()}
 }
 
 // dataDirectory is everything that a member persists. A log is identified by its last entry.
@@ -76,6 +77,7 @@ type packedAnswer struct {
 	disk         packedDisk
 	nonce        uint8 // 0 if there is no answer
 	founderNonce uint8 // 0 if the voter is no founder
+	isRecovered  bool
 }
 
 // packedMachine holds a Machine between calls. Its requested state and term are omitted,
@@ -130,6 +132,7 @@ type delayedMessage struct {
 	store, reserve, fence      uint8
 	disk                       packedDisk
 	sender                     announcement
+	isRecovered                bool
 }
 
 // announcement is what precedes each message of a member.
@@ -137,12 +140,14 @@ type announcement struct{ known, epoch uint8 }
 
 func packMessage(from, to uint8, m Message, sender announcement) delayedMessage {
 	return delayedMessage{m.Kind, from, to, uint8(m.SenderNonce), uint8(m.ReceiverNonce),
-		uint8(m.Store), uint8(m.ReserveEpoch), uint8(m.FenceEpoch), packDisk(m.Disk), sender}
+		uint8(m.Store), uint8(m.ReserveEpoch), uint8(m.FenceEpoch), packDisk(m.Disk), sender, m.IsRecovered}
 }
 
 func (d delayedMessage) unpack() Message {
-	return Message{d.kind, uint64(d.senderNonce), uint64(d.receiverNonce),
-		kv.StoreID(d.store), uint64(d.reserve), uint64(d.fence), d.disk.unpack()}
+	return Message{
+		Kind: d.kind, SenderNonce: uint64(d.senderNonce), ReceiverNonce: uint64(d.receiverNonce), Store: kv.StoreID(d.store),
+		ReserveEpoch: uint64(d.reserve), FenceEpoch: uint64(d.fence), Disk: d.disk.unpack(), IsRecovered: d.isRecovered,
+	}
 }
 
 // budget counts the steps of each bounded kind that remain.

@@ -163,13 +163,14 @@ func (m *model) listFaults(steps []step, index uint8) []step {
 			actions = append(actions, actionRestart)
 		}
 	}
-	otherBadCount := 0
+	otherBadCount, otherRollbackCount := 0, 0
 	for other := range m.memberCount {
 		otherBadCount += countTrue(other != index && m.members[other].isBad)
+		otherRollbackCount += countTrue(other != index && m.members[other].isBad && m.isUndamaged(other))
 	}
 	if m.budget.diskLosses > 0 && otherBadCount <= m.extraBadCount {
 		actions = append(actions, actionWipe)
-		if m.extraBadCount == 0 || m.defect == rollsBackManyDisks {
+		if m.extraBadCount == 0 || m.allowsRollback && otherRollbackCount == 0 || m.defect == rollsBackManyDisks {
 			actions = append(actions, actionRollBack)
 			if member.hasWitness && member.backup != member.disk {
 				actions = append(actions, actionRollBackWitness)

@@ -18,6 +18,7 @@ var smallScenarios = []scenario{
 	{memberCount: 3, bounds: budget{elections: 1, forces: 1}, pollsAtomically: true},
 	{memberCount: 5, bounds: budget{diskLosses: 1}},
 	{memberCount: 5, bounds: budget{reboots: 2}, pollsAtomically: true},
+	{memberCount: 5, bounds: budget{diskLosses: 2}, extraBadCount: 1, allowsRollback: true, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{changes: 2, diskLosses: 1}, pollsAtomically: true},
 }
 
@@ -37,6 +38,7 @@ var largeScenarios = []scenario{
 	{memberCount: 5, bounds: budget{reboots: 1, diskLosses: 1, elections: 1}, pollsAtomically: true},
 	{memberCount: 5, bounds: budget{reboots: 2, diskLosses: 1}, pollsAtomically: true},
 	{memberCount: 5, bounds: budget{diskLosses: 2, elections: 1}, extraBadCount: 1, pollsAtomically: true},
+	{memberCount: 5, bounds: budget{diskLosses: 2, elections: 1}, extraBadCount: 1, allowsRollback: true, pollsAtomically: true},
 	{memberCount: 5, bounds: budget{powerLosses: 1}, pollsAtomically: true},
 	{memberCount: 5, bounds: budget{diskLosses: 1, forces: 1}, pollsAtomically: true},
 	{memberCount: 3, learnerCount: 1, bounds: budget{changes: 2, diskLosses: 1, backups: 1, elections: 1}, pollsAtomically: true},
@@ -73,6 +75,7 @@ func TestModelRandomly(t *testing.T) {
 		{memberCount: 4, bounds: faults},
 		{memberCount: 5, bounds: faults},
 		{memberCount: 5, bounds: faults, extraBadCount: 2},
+		{memberCount: 5, bounds: faults, extraBadCount: 1, allowsRollback: true},
 		{memberCount: 3, bounds: forced},
 		{memberCount: 3, bounds: forced, extraBadCount: 1},
 		{memberCount: 5, bounds: forced, extraBadCount: 3},
@@ -104,6 +107,9 @@ func TestModelDetectsDefects(t *testing.T) {
 		"3 of 5 answers":         {memberCount: 5, bounds: oneLoss, defect: acceptsMajority},
 		"counting empty disks":   {memberCount: 5, bounds: twoLosses, extraBadCount: 1, pollsAtomically: true, defect: ignoresDamage},
 		"two undetected backups": {memberCount: 3, bounds: twoLosses, extraBadCount: 1, pollsAtomically: true, defect: rollsBackManyDisks},
+		"counting a rolled-back disk beside an empty one": {
+			memberCount: 5, bounds: twoLosses, extraBadCount: 1, allowsRollback: true, pollsAtomically: true, defect: trustsUnrecoveredDisk,
+		},
 		"acknowledging the own removal": {
 			memberCount: 3, bounds: budget{changes: 1, diskLosses: 1, elections: 1}, pollsAtomically: true, defect: acknowledgesRemoval,
 		},
@@ -190,7 +196,7 @@ func (s script) voteTwice() {
 	s.wipeAndRejoin(memberA, memberB, memberC, memberD)
 	s.campaign(memberC, memberA, memberD)
 	for range phaseRecovered {
-		s.pollMembers(memberE, memberA, memberB, memberC)
+		s.pollMembers(memberE, memberB, memberC, memberD)
 	}
 	s.requestVotes(first, memberE)
 }

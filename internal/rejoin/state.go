@@ -78,6 +78,8 @@ type Message struct {
 	ReserveEpoch, FenceEpoch uint64
 	// Disk is the sender's: the current one in an answer, and the first of the new store in KindForce.
 	Disk Disk
+	// IsRecovered means that the sender of an answer cannot have a rolled-back disk. Releases up to 0.4.0 never set it.
+	IsRecovered bool
 }
 
 // Code implements wire.Layout.
@@ -86,7 +88,11 @@ func (m *Message) Code(c *wire.Codec) {
 	c.Uint64(&m.SenderNonce)
 	c.Uint64(&m.ReceiverNonce)
 	wire.Uint(c, &m.Store)
-	c.Uint64(&m.ReserveEpoch)
+	if m.Kind == KindAnswer { // Its own fields replace those of a poll, so every release can parse it.
+		c.Bool(&m.IsRecovered)
+	} else {
+		c.Uint64(&m.ReserveEpoch)
+	}
 	c.Uint64(&m.FenceEpoch)
 	m.Disk.Code(c) // its State
 	c.Uint64(&m.Disk.Term)
