@@ -1,9 +1,11 @@
 package devcluster_test
 
 import (
+	"errors"
 	"io"
 	"net/http"
 	"os"
+	"path/filepath"
 	"strings"
 	"testing"
 
@@ -52,6 +54,18 @@ func TestWitnessesLastAsLongAsTheDirectory(t *testing.T) {
 	devcluster.RemoveOrphanedWitnesses()
 	if _, err := os.Stat(witnessDirectory); err == nil {
 		t.Fatal("witness of a deleted cluster remains")
+	}
+}
+
+func TestWitnessesDoNotDependOnThePathToTheDirectory(t *testing.T) {
+	first := testcluster.Start(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	link := filepath.Join(t.TempDir(), "link")
+	if err := errors.Join(first.Stop(), os.Symlink(first.Directory, link)); err != nil {
+		t.Fatal(err)
+	}
+	second := testcluster.Start(t, devcluster.Options{Directory: link, MemberCount: 1, BrokerCount: 1})
+	if actual, expected := second.Members[0].WitnessDirectory, first.Members[0].WitnessDirectory; actual != expected {
+		t.Errorf("the witness directory is %q, expected %q", actual, expected)
 	}
 }
 

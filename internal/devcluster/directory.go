@@ -88,9 +88,18 @@ func getSocketPath(directory, name string) string {
 // createWitnessRoot returns the memory-backed directory for the witnesses of the
 // cluster in directory. It outlives the launcher, as the data does.
 func createWitnessRoot(directory string, isNewStore bool) (string, error) {
-	RemoveOrphanedWitnesses()
+	directory, err := filepath.EvalSymlinks(directory)
+	if err != nil {
+		return "", err
+	}
+	info, err := os.Stat(directory)
+	if err != nil {
+		return "", err
+	}
 	hash := sha256.Sum256(fmt.Appendf(nil, "%d:%s", os.Geteuid(), directory))
 	root := fmt.Sprintf("%s%x", witnessRootPrefix, hash[:8])
+	// The witnesses of another path to directory, such as a bind mount, would not follow this run.
+	removeWitnessRoots(func(otherRoot string, owner fs.FileInfo) bool { return otherRoot != root && os.SameFile(owner, info) })
 	if isNewStore {
 		if err := os.RemoveAll(root); err != nil {
 			return "", fmt.Errorf("remove witnesses of an earlier store: %w", err)
@@ -108,9 +117,14 @@ func createWitnessRoot(directory string, isNewStore bool) (string, error) {
 // RemoveOrphanedWitnesses removes the witnesses of dev clusters whose directory
 // was deleted. Start calls it, so they do not accumulate. It is best-effort.
 func RemoveOrphanedWitnesses() {
+	removeWitnessRoots(func(string, fs.FileInfo) bool { return false })
+}
+
+// removeWitnessRoots removes each root whose cluster directory, the owner, is absent or satisfies isObsolete.
+func removeWitnessRoots(isObsolete func(root string, owner fs.FileInfo) bool) {
 	links, _ := filepath.Glob(filepath.Join(witnessRootPrefix+"*", ownerLinkName))
 	for _, link := range links {
-		if _, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) {
+		if owner, err := os.Stat(link); errors.Is(err, fs.ErrNotExist) || err == nil && isObsolete(filepath.Dir(link), owner) {
 			_ = os.RemoveAll(filepath.Dir(link))
 		}
 	}
