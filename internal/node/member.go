@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"syscall"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -191,10 +192,13 @@ func stopReplica(loop *transport.Loop, replica *member.Replica) error {
 	}
 }
 
+// buildReplicaConfig also creates the witness directory, and sets the umask of the process.
 func (o *MemberOptions) buildReplicaConfig(cluster *config.Cluster) (member.ReplicaConfig, error) {
 	if _, err := cluster.FindMember(o.Name); err != nil {
 		return member.ReplicaConfig{}, err
 	}
+	// The data directory may be open to other users, as a mount point is, and vfs creates files with mode 0666.
+	syscall.Umask(0o077)
 	witnessDirectory := cmp.Or(o.WitnessDirectory, fmt.Sprintf("/dev/shm/rootcast-%s-%s", cluster.StoreID, o.Name))
 	if err := createWitnessDirectory(witnessDirectory, o.DataDirectory); err != nil {
 		return member.ReplicaConfig{}, fmt.Errorf("witness directory %q: %w", witnessDirectory, err)

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"io/fs"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -75,6 +76,29 @@ func (d directory) acquireLock() (io.Closer, []string, error) {
 	}
 	slices.Sort(names)
 	return lock, names, nil
+}
+
+// restrictModes makes the lock file and the data files among names private, if they are files of the operating system.
+func (d directory) restrictModes(names []string) error {
+	for _, name := range names {
+		if name != lockName && !isDataFile(name) {
+			continue
+		}
+		info, err := d.fs.Stat(d.join(name))
+		if err != nil {
+			return err
+		}
+		status, isOnDisk := info.Sys().(*syscall.Stat_t)
+		if !isOnDisk {
+			return nil
+		}
+		if mode := info.Mode().Perm(); mode&0o077 != 0 && int(status.Uid) == os.Geteuid() {
+			if err := os.Chmod(d.join(name), mode&0o700); err != nil {
+				return err
+			}
+		}
+	}
+	return nil
 }
 
 func (d directory) sync() error {

@@ -155,6 +155,9 @@ func (s *Store) recoverFiles(names []string, memberName string) error {
 	if owner := m.FirstSegment.Start.Identity.Name; memberName != "" && owner != memberName {
 		return fmt.Errorf("it belongs to member %q, expected %q", owner, memberName)
 	}
+	if err := s.directory.restrictModes(names); err != nil {
+		return err
+	}
 	log, err := replayLog(s.directory, m)
 	if err != nil {
 		return err

@@ -131,6 +131,17 @@ func CreateDirectory(tb testing.TB) string {
 	return directory
 }
 
+// CreateWitnessDirectory returns a memory-backed directory that is removed when the test ends.
+func CreateWitnessDirectory(tb testing.TB) string {
+	tb.Helper()
+	directory, err := os.MkdirTemp("/dev/shm", "rootcast-test-")
+	if err != nil {
+		tb.Fatalf("create witness directory: %v", err)
+	}
+	tb.Cleanup(func() { _ = os.RemoveAll(directory) })
+	return directory
+}
+
 // StopOnCleanup stops cluster when the test ends, and checks its logs as Start describes.
 func StopOnCleanup(tb testing.TB, cluster *devcluster.Cluster) {
 	tb.Cleanup(func() { stopCluster(tb, cluster) })

@@ -146,7 +146,7 @@ func TestDeploymentFromInit(t *testing.T) {
 
 	memberFlags := []string{
 		"--cluster", clusterFile, "--name", "kv1",
-		"--data-dir", filepath.Join(directory, "data"), "--witness-dir", filepath.Join(directory, "witness"),
+		"--data-dir", filepath.Join(directory, "data"), "--witness-dir", testcluster.CreateWitnessDirectory(t),
 	}
 	runRootcast(t, 0, append([]string{"member", "bootstrap"}, memberFlags...)...)
 	startProcess(t, exec.Command(binary, append([]string{"member", "run", devcluster.MetricsOffArgument}, memberFlags...)...))

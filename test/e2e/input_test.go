@@ -17,6 +17,7 @@ import (
 	"holloway.example/rootcast/internal/credentials"
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/testcluster"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -192,7 +193,7 @@ func TestBadNodeArgumentsAreFinalErrors(t *testing.T) {
 			member.Argv[0], "member", "bootstrap", "--cluster", f.ClusterFile, "--name", member.Name,
 			"--data-dir", member.DataDirectory, "--witness-dir", member.WitnessDirectory,
 		}}
-		requireContains(t, runNode(bootstrap, "--witness-dir", t.TempDir()+"/witness"), member.DataDirectory, "in use")
+		requireContains(t, runNode(bootstrap, "--witness-dir", testcluster.CreateWitnessDirectory(t)), member.DataDirectory, "in use")
 		requireContains(t, runNode(bootstrap, "--data-dir", t.TempDir()), "already bootstrapped")
 		requireContains(t, runNode(member, "--witness-dir", filepath.Join(member.DataDirectory, "witness")), "outside the data directory")
 		requireContains(t, runNode(member, "--name", "broker1"), `no member "broker1"`)

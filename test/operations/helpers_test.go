@@ -94,7 +94,7 @@ func (d *deployment) describeNode(name string, command ...string) *devcluster.No
 func (d *deployment) describeMember(name string) *devcluster.Node {
 	d.T.Helper()
 	node := d.describeNode(name, "member", "run")
-	node.DataDirectory, node.WitnessDirectory = filepath.Join(d.Directory, name+".data"), filepath.Join(d.Directory, name+".witness")
+	node.DataDirectory, node.WitnessDirectory = filepath.Join(d.Directory, name+".data"), testcluster.CreateWitnessDirectory(d.T)
 	node.Argv = append(node.Argv, "--data-dir", node.DataDirectory, "--witness-dir", node.WitnessDirectory)
 	d.Members = append(d.Members, node)
 	return node
