@@ -7,6 +7,7 @@
 // A waiter asks for the missing ranks twice, at most these times before its deadline.
 #define FIRST_QUERY_MARGIN (4 * SECOND)
 #define LAST_QUERY_MARGIN (100 * MILLISECOND)
+#define QUERY_RETRY_DELAY (10 * MILLISECOND)
 
 // Evicting an unresolved round could count a retry in the wrong round, so a further one is refused.
 enum { MAX_UNRESOLVED_ROUNDS = 1 << 18, MAX_PRINTED_RANKS = 32, RESUME_ROUND = 1 };
@@ -119,9 +120,17 @@ static rootcast_status confirm_barrier(struct barrier *barrier, uint64_t *positi
 }
 
 // Runs while the arrival still counts. The first query also measures how late the second can start.
-static void query_missing_ranks(struct barrier *barrier) {
+// Input on the arrival's connection postpones the query, because it may be the round's outcome.
+static void query_missing_ranks(struct barrier *barrier, const struct connection *arrival_connection) {
   int64_t start_time = read_clock();
+  barrier->call->interrupting_connection = arrival_connection;
   confirm_barrier(barrier, NULL);
+  barrier->call->interrupting_connection = NULL;
+  if (barrier->call->is_interrupted) {
+    barrier->call->is_interrupted = false;
+    barrier->query_time = read_clock() + QUERY_RETRY_DELAY;
+    return;
+  }
   barrier->query_time =
       ++barrier->query_count > 1 ? NEVER : barrier->call->deadline - LAST_QUERY_MARGIN - 2 * (read_clock() - start_time);
 }
@@ -137,7 +146,7 @@ static void send_arrival(struct request *request, struct barrier *barrier) {
   append_uint(frame, barrier->ticket);
   append_uint(frame, false); // IsProvisional
   if (!send_frame(request)) return;
-  while (!await_reply(request, barrier->query_time)) query_missing_ranks(barrier);
+  while (!await_reply(request, barrier->query_time)) query_missing_ranks(barrier, request->connection);
   if (request->status != ROOTCAST_OK) return;
   struct decoder *reply = &request->reply;
   barrier->outcome = take_uint(reply);

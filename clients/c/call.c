@@ -22,7 +22,7 @@ rootcast_status start_call(struct call *call, rootcast_session *session, const r
 }
 
 bool has_call_ended(const struct call *call) {
-  return call->is_canceled || call->session->client->is_closed || read_clock() >= call->deadline;
+  return call->is_canceled || call->is_interrupted || call->session->client->is_closed || read_clock() >= call->deadline;
 }
 
 static void check_cancellation(struct call *call) {
@@ -32,7 +32,10 @@ static void check_cancellation(struct call *call) {
 void wait_for_events(struct call *call, int socket, short events, int64_t until) {
   int64_t duration = MIN(until, call->deadline) - read_clock();
   struct timespec timeout = convert_to_timespec(MAX(duration, 0));
-  if (ppoll(&(struct pollfd){.fd = socket, .events = events}, 1, &timeout, NULL) <= 0) check_cancellation(call);
+  int interrupting_socket = call->interrupting_connection ? call->interrupting_connection->socket : -1;
+  struct pollfd sockets[] = {{.fd = socket, .events = events}, {.fd = interrupting_socket, .events = POLLIN}};
+  if (ppoll(sockets, 2, &timeout, NULL) <= 0) check_cancellation(call);
+  if (sockets[1].revents != 0) call->is_interrupted = true;
 }
 
 void record_failure(struct call *call, rootcast_status status) {

@@ -198,6 +198,9 @@ struct call {
   rootcast_options options;
   int64_t deadline, restart_backoff;
   bool is_canceled;
+  // Input on this connection, unless it is NULL, sets is_interrupted, which ends the current request.
+  const struct connection *interrupting_connection;
+  bool is_interrupted;
   uint64_t broker_version;
   // The error that a timeout reports.
   rootcast_status last_status;
