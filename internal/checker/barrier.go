@@ -3,15 +3,16 @@ package checker
 import (
 	"cmp"
 	"maps"
+	"math"
 	"slices"
 	"time"
 )
 
 // barrierGroup holds the calls of one barrier name.
 //
-// A call counts in at most one completed round. A call that failed may have
-// counted in any later one: a fault can delay both its arrival and its withdrawal,
-// and the rank's next call may then learn of that completion.
+// A call counts in at most one completed round. A call that began before the faults healed
+// and failed may have counted in any later one: a fault can delay both its arrival and
+// its withdrawal, and the rank's next call may then learn of that completion.
 type barrierGroup struct {
 	size int
 	// released and failed hold the calls by rank. A call that never returned is failed.
@@ -53,11 +54,18 @@ func groupBarriers(operations []*Operation) []*barrierGroup {
 	return groups
 }
 
-func (c *checker) checkBarriers(groups []*barrierGroup) {
+// ComputeWithdrawalDelay returns how long a failed call may count on a healed store. deadlineSlack
+// is that of Check, and applies to the scheduling of the brokers and of the members.
+func ComputeWithdrawalDelay(deadlineSlack time.Duration) time.Duration {
+	return time.Second + 2*deadlineSlack
+}
+
+func (c *checker) checkBarriers(groups []*barrierGroup, withdrawalDelay time.Duration) {
 	for _, group := range groups {
 		group.maxUnobservedCount = len(group.failed[0])
 		for rank := range group.size {
 			group.maxUnobservedCount = min(group.maxUnobservedCount, c.matchArrivals(group, rank))
+			c.checkWithdrawals(group, rank, withdrawalDelay)
 		}
 		for _, call := range group.failed[0] {
 			c.checkBarrierProgress(group, call)
@@ -96,6 +104,49 @@ func (c *checker) matchArrivals(group *barrierGroup, rank int) int {
 		}
 	}
 	return len(failed)
+}
+
+// checkWithdrawals reports each completion for which rank has only calls that were withdrawn before it.
+func (c *checker) checkWithdrawals(group *barrierGroup, rank int, withdrawalDelay time.Duration) {
+	hasBegunBefore := func(call *Operation, version uint64) bool {
+		knownVersion, _ := c.times.findCommitted(call, 0)
+		return knownVersion < version
+	}
+	waitedVersions := map[uint64]bool{}
+	for _, call := range group.released[rank] {
+		if hasBegunBefore(call, call.Token.Version) {
+			waitedVersions[call.Token.Version] = true
+		}
+	}
+	withdrawnVersions := map[*Operation]uint64{}
+	for _, call := range group.failed[rank] {
+		withdrawnVersions[call] = c.findWithdrawnVersion(call, withdrawalDelay)
+	}
+	for _, release := range group.releases {
+		version := release.Token.Version
+		if waitedVersions[version] {
+			continue
+		}
+		calls := slices.DeleteFunc(slices.Clone(group.failed[rank]), func(call *Operation) bool { return !hasBegunBefore(call, version) })
+		if len(calls) > 0 && !slices.ContainsFunc(calls, func(call *Operation) bool { return version < withdrawnVersions[call] }) {
+			c.addViolation(RuleBarrierWithdrawal, release, "the round completed over %v after the end of %v", withdrawalDelay, calls[len(calls)-1])
+		}
+	}
+}
+
+// findWithdrawnVersion returns the lowest version of a commit that began withdrawalDelay after
+// the end of call, which failed. It returns math.MaxUint64 if nothing bounds the withdrawal.
+func (c *checker) findWithdrawnVersion(call *Operation, withdrawalDelay time.Duration) uint64 {
+	version := uint64(math.MaxUint64)
+	if !call.hasReturned() || !c.isAfterHealing(call) {
+		return version
+	}
+	for _, later := range c.history.Operations {
+		if later.Kind == KindCommit && later.hasSucceeded() && later.Clock == call.Clock && later.Start > call.End+withdrawalDelay {
+			version = min(version, later.Token.Version)
+		}
+	}
+	return version
 }
 
 // explainLateArrival reports a call that was released by a completion that preceded it.

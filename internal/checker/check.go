@@ -39,33 +39,34 @@ type Rule string
 
 // The rules.
 const (
-	RuleInvalidHistory Rule = "invalid-history" // the history follows the package's convention
-	RuleOneStore       Rule = "one-store"       // every token has the same store ID
-	RuleLostWrite      Rule = "lost-write"      // whatever was acknowledged or read is in the final snapshot
-	RuleAppliedTwice   Rule = "applied-twice"   // a commit applies once, at the version that it returned
-	RuleRefusedWrite   Rule = "refused-write"   // a commit that was "not applied" is never visible
-	RuleVersionReused  Rule = "version-reused"  // commits and barrier completions have distinct versions
-	RuleVersionGap     Rule = "version-gap"     // every version belongs to one of them
-	RuleCommitOrder    Rule = "commit-order"    // a commit is ordered after everything that ended before it began
-	RuleCondition      Rule = "condition"       // conditions hold, or first fail, where the response says
-	RuleSum            Rule = "sum"             // adds return the model's sums
-	RuleSnapshot       Rule = "snapshot"        // reads, listings and watches equal the model at their version
-	RulePlainRead      Rule = "plain-read"      // GETs equal the model at fresh enough versions that do not decrease
-	RuleTornRead       Rule = "torn-read"       // the entries of a read or listing name one snapshot
-	RuleExactVersion   Rule = "exact-version"   // a snapshot handle reads at exactly its version
-	RuleSession        Rule = "session"         // a session never reads older than it wrote, read or observed
-	RuleToken          Rule = "token"           // a read is at least as new as its handed-off token
-	RuleLatest         Rule = "latest"          // Latest, and a new session, see everything that ended before
-	RuleMaxStaleness   Rule = "max-staleness"   // MaxStaleness sees everything that ended before its bound
-	RuleBarrierEarly   Rule = "barrier-early"   // a round completes only after every rank has called
-	RuleBarrierToken   Rule = "barrier-token"   // a round's version is above its participants' earlier writes
-	RuleWatchOrder     Rule = "watch-order"     // a watch's batches are in version order
-	RuleLeaseEarly     Rule = "lease-early"     // a lease lasts for its TTL after a renewal was sent, unless it is revoked
-	RuleLeaseAtomic    Rule = "lease-atomic"    // a lease's keys are deleted in one commit
-	RuleLeaseRevived   Rule = "lease-revived"   // a lease that has ended stays ended
-	RuleErrorClass     Rule = "error-class"     // an error has a class that its operation may return
-	RuleDeadline       Rule = "deadline"        // a call returns by its deadline
-	RuleProgress       Rule = "progress"        // calls succeed once the faults have healed
+	RuleInvalidHistory    Rule = "invalid-history"    // the history follows the package's convention
+	RuleOneStore          Rule = "one-store"          // every token has the same store ID
+	RuleLostWrite         Rule = "lost-write"         // whatever was acknowledged or read is in the final snapshot
+	RuleAppliedTwice      Rule = "applied-twice"      // a commit applies once, at the version that it returned
+	RuleRefusedWrite      Rule = "refused-write"      // a commit that was "not applied" is never visible
+	RuleVersionReused     Rule = "version-reused"     // commits and barrier completions have distinct versions
+	RuleVersionGap        Rule = "version-gap"        // every version belongs to one of them
+	RuleCommitOrder       Rule = "commit-order"       // a commit is ordered after everything that ended before it began
+	RuleCondition         Rule = "condition"          // conditions hold, or first fail, where the response says
+	RuleSum               Rule = "sum"                // adds return the model's sums
+	RuleSnapshot          Rule = "snapshot"           // reads, listings and watches equal the model at their version
+	RulePlainRead         Rule = "plain-read"         // GETs equal the model at fresh enough versions that do not decrease
+	RuleTornRead          Rule = "torn-read"          // the entries of a read or listing name one snapshot
+	RuleExactVersion      Rule = "exact-version"      // a snapshot handle reads at exactly its version
+	RuleSession           Rule = "session"            // a session never reads older than it wrote, read or observed
+	RuleToken             Rule = "token"              // a read is at least as new as its handed-off token
+	RuleLatest            Rule = "latest"             // Latest, and a new session, see everything that ended before
+	RuleMaxStaleness      Rule = "max-staleness"      // MaxStaleness sees everything that ended before its bound
+	RuleBarrierEarly      Rule = "barrier-early"      // a round completes only after every rank has called
+	RuleBarrierToken      Rule = "barrier-token"      // a round's version is above its participants' earlier writes
+	RuleBarrierWithdrawal Rule = "barrier-withdrawal" // on a healed store, a call that has failed soon stops counting
+	RuleWatchOrder        Rule = "watch-order"        // a watch's batches are in version order
+	RuleLeaseEarly        Rule = "lease-early"        // a lease lasts for its TTL after a renewal was sent, unless it is revoked
+	RuleLeaseAtomic       Rule = "lease-atomic"       // a lease's keys are deleted in one commit
+	RuleLeaseRevived      Rule = "lease-revived"      // a lease that has ended stays ended
+	RuleErrorClass        Rule = "error-class"        // an error has a class that its operation may return
+	RuleDeadline          Rule = "deadline"           // a call returns by its deadline
+	RuleProgress          Rule = "progress"           // calls succeed once the faults have healed
 )
 
 // maxExplainedViolations bounds the violations of each rule that a Report explains.
@@ -141,7 +142,7 @@ func Check(history History, deadlineSlack time.Duration) *Report {
 	c.checkWatchOrder()
 	c.checkLeases()
 	barriers := groupBarriers(history.Operations)
-	c.checkBarriers(barriers)
+	c.checkBarriers(barriers, ComputeWithdrawalDelay(deadlineSlack))
 	if isValid {
 		c.orderCommits()
 		c.checkVersions(barriers)

@@ -346,6 +346,27 @@ var barrierCases = []ruleCase{
 
 func TestBarrierRules(t *testing.T) { runRuleCases(t, writeNothing, writeNothing, barrierCases) }
 
+func TestBarrierWithdrawalRule(t *testing.T) {
+	// buildScript releases rank 1 at releaseVersion, 1 or 2. A commit takes the other version, delay after rank 0 has failed.
+	buildScript := func(recoveryTimeout, delay time.Duration, releaseVersion uint64) func(*script) {
+		return func(s *script) {
+			s.MarkHealed(recoveryTimeout)
+			waiting := s.Begin(1, buildBarrierRequest(1), testTimeout)
+			s.recordAbort(0)
+			s.now += delay
+			s.recordCommit(2, "a", 3-releaseVersion)
+			s.Finish(waiting, Response{Token: buildToken(releaseVersion)})
+			s.recordFinal(2, buildMarker("a", 3-releaseVersion))
+		}
+	}
+	runRuleCases(t, writeNothing, writeNothing, []ruleCase{
+		{"completion during the withdrawal", nil, buildScript(0, time.Second, 2)},
+		{"late reply of an early completion", nil, buildScript(0, 5*time.Second, 1)},
+		{"withdrawal during faults", nil, buildScript(time.Second, 5*time.Second, 2)},
+		{"missing withdrawal", []Rule{RuleBarrierWithdrawal}, buildScript(0, 5*time.Second, 2)},
+	})
+}
+
 func TestProgressRule(t *testing.T) {
 	prepare := func(s *script) {
 		s.MarkHealed(time.Second)

@@ -75,6 +75,8 @@ func (f *activeFault) injectFault(ctx context.Context) {
 		f.disconnectSlowRelay(ctx)
 	case LargeCommits:
 		f.sendLargeCommits(ctx)
+	case Upgrade:
+		f.upgradeNodes(ctx)
 	case JumpClock:
 		defer lockNodes(f.target)()
 		f.target.injection.ClockOffset += drawDuration(f.random, drawElement(f.random, []time.Duration{time.Second, time.Minute, 24 * time.Hour}))

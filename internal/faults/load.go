@@ -50,6 +50,8 @@ type LoadConfig struct {
 	RecoveryTimeout time.Duration
 	// Drivers holds a command for each further client implementation. See driver.
 	Drivers []string
+	// AbandonsArrivals adds barrier calls that end early after the faults have healed, which takes about 6 s.
+	AbandonsArrivals bool
 }
 
 // Load runs the checker's workload through the public client, and records it.
@@ -267,6 +269,9 @@ func (l *Load) Finish(ctx context.Context) (recoveryTime time.Duration, err erro
 		}
 		l.waitForCommit(ctx, l.config.RecoveryTimeout)
 		poll.Sleep(ctx, progressDuration)
+		if l.config.AbandonsArrivals {
+			l.abandonArrivals(ctx)
+		}
 	}
 	l.mutex.Lock()
 	l.stopTime, l.isStopped = time.Now(), err != nil

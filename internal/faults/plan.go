@@ -56,6 +56,9 @@ const (
 	LargeCommits        Kind = "large-commits" // no fault: the load also sends commits that the leader stages
 )
 
+// Upgrade restarts every node from Options.Binary within about Duration. Only NewUpgradePlan uses it.
+const Upgrade Kind = "upgrade"
+
 // Target is the role of the node that a fault hits. It is resolved when the fault starts.
 type Target string
 
@@ -113,6 +116,10 @@ type Plan struct {
 	BrokerArguments [][]string
 	// Sequences run concurrently, and the faults of each run in order.
 	Sequences [][]Fault
+	// StartsOnPreviousRelease runs each node from Options.PreviousBinary until an Upgrade.
+	StartsOnPreviousRelease bool
+	// AbandonsArrivals is that of LoadConfig.
+	AbandonsArrivals bool
 }
 
 // String describes the plan in several lines.

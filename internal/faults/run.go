@@ -119,6 +119,7 @@ func (r *runner) runCluster(parent context.Context) (result Result, err error) {
 		return result, fmt.Errorf("start cluster: %w", err)
 	}
 	loadConfig := LoadConfig{Endpoints: r.listEndpoints(), Seed: r.plan.Seed, RecoveryTimeout: r.options.RecoveryTimeout, Drivers: r.options.Drivers}
+	loadConfig.AbandonsArrivals = r.plan.AbandonsArrivals
 	if r.load, err = DialLoad(ctx, loadConfig); err != nil {
 		r.reportFailure(err)
 		return result, r.stopCluster()
@@ -237,7 +238,7 @@ func (r *runner) logEvent(format string, arguments ...any) {
 func (r *runner) listBinaries(index, memberCount int) []string {
 	current, previous := r.options.Binary, cmp.Or(r.options.PreviousBinary, r.options.Binary)
 	switch isOdd := r.plan.Seed%2 == 1; {
-	case isOdd && index == 0:
+	case r.plan.StartsOnPreviousRelease, isOdd && index == 0:
 		return []string{previous}
 	case !isOdd && index < memberCount:
 		return []string{current}

@@ -22,7 +22,7 @@ func Set(fault Fault) (restore func()) {
 	switch fault {
 	case None, AcknowledgeBeforeSync, SkipTokenCheck, SkipDeduplication,
 		VoteWithRolledBackDisk, StaleLeaderLatest, DropFingerprint, CommitAnnouncedIndex,
-		HedgeWithoutVersion, IgnoreHedgedCommit, KeepFilteredCache, DropStagedFragments:
+		HedgeWithoutVersion, IgnoreHedgedCommit, KeepFilteredCache, DropStagedFragments, SkipWithdrawal:
 	default:
 		panic(fmt.Sprintf("mutation: unknown fault %q", fault))
 	}

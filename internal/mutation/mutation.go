@@ -37,4 +37,6 @@ const (
 	KeepFilteredCache Fault = "keep-filtered-cache"
 	// DropStagedFragments loads a checkpoint without the fragments of its incomplete batch.
 	DropStagedFragments Fault = "drop-staged-fragments"
+	// SkipWithdrawal keeps the epoch of a hold whose caller has left, so the caller counts until the hold expires.
+	SkipWithdrawal Fault = "skip-withdrawal"
 )

@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/mutation"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -207,7 +208,9 @@ func (h *hold) prepareRenewal(now time.Duration) {
 			return false
 		}
 		a.release()
-		h.raiseEpoch()
+		if !mutation.Enabled(mutation.SkipWithdrawal) {
+			h.raiseEpoch()
+		}
 		return true
 	})
 	h.needsRenewal, h.sentCount = false, 0

@@ -63,6 +63,9 @@ func runPlan(t *testing.T, plan faults.Plan) {
 	}
 	defer os.Remove(parent)
 	options := faults.Options{Binary: testcluster.BuildBinary(t, "mutation"), Directory: filepath.Join(parent, "run")}
+	if plan.StartsOnPreviousRelease {
+		options.PreviousBinary = *previousBinary
+	}
 	result, err := faults.Run(t.Context(), plan, options)
 	if err != nil {
 		events, _ := os.ReadFile(filepath.Join(options.Directory, "faults.log"))
@@ -94,6 +97,10 @@ func TestMutations(t *testing.T) {
 			mutation.SkipDeduplication, checker.RuleAppliedTwice, nil,
 			faults.Fault{Kind: faults.ResetConnection, Target: faults.Leaf, Delay: 300 * time.Millisecond, Duration: 300 * time.Millisecond},
 		},
+		{
+			mutation.SkipWithdrawal, checker.RuleBarrierWithdrawal, nil,
+			faults.Fault{Kind: faults.Pause, Target: faults.Leaf},
+		},
 		// The last two faults continue as soon as a commit succeeds, so Duration is only a timeout.
 		{
 			mutation.StaleLeaderLatest, checker.RuleLatest, nil,
@@ -109,7 +116,8 @@ func TestMutations(t *testing.T) {
 			requireFailure(t, test.mutation, matchRule(test.expectedRule), func(attempt int) faults.Plan {
 				return faults.Plan{
 					Seed: uint64(attempt), MemberCount: 3, BrokerCount: 3, Fanout: 3, MemberProcCount: 2,
-					BrokerArguments: test.brokerArguments, Sequences: [][]faults.Fault{slices.Repeat([]faults.Fault{test.fault}, attempt)},
+					AbandonsArrivals: test.mutation == mutation.SkipWithdrawal,
+					BrokerArguments:  test.brokerArguments, Sequences: [][]faults.Fault{slices.Repeat([]faults.Fault{test.fault}, attempt)},
 				}
 			})
 		})
