@@ -47,7 +47,7 @@ func (b *Batch) AddKey(key []byte) error {
 // Len returns the number of keys.
 func (b *Batch) Len() int { return len(b.buffers.Request.Keys) }
 
-// Keys returns the keys, which the caller must not change. They are valid until Reset.
+// Keys returns the keys, which the caller must not change. They are valid until Reset or WaitForKey.
 func (b *Batch) Keys() [][]byte { return b.buffers.Request.Keys }
 
 // Read reads the keys from a snapshot that is as fresh as options require.
@@ -78,7 +78,8 @@ func (b *Batch) WaitForKey(ctx context.Context, key []byte, options ...ReadOptio
 		return err
 	}
 	return b.session.core.RunRead(ctx, required, func() (err error) {
-		b.snapshot, err = b.session.core.WaitForItem(ctx, required, key, &b.buffers.Reply)
+		// If key came from Keys, AddKey may have overwritten it.
+		b.snapshot, err = b.session.core.WaitForItem(ctx, required, b.Keys()[0], &b.buffers.Reply)
 		return err
 	})
 }
