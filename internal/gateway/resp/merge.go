@@ -28,6 +28,12 @@ func (c *connection) deferStep(s *step) {
 func (c *connection) finishSteps() {
 	steps := c.pendingSteps
 	c.pendingSteps, c.pendingStepBytes = nil, 0
+	// A reply can refer to the value of an earlier step, and may be written after the input has been reused.
+	if len(steps) > 1 && slices.ContainsFunc(steps, (*step).needsValues) {
+		for _, s := range steps {
+			s.copyValues()
+		}
+	}
 	if runs := splitIntoRuns(steps); len(runs) < minMergedRuns {
 		c.runGroups(runs...)
 	} else {

@@ -66,7 +66,7 @@ func (r *reply) appendValue(value []byte, exists bool) {
 	}
 }
 
-// appendSharedValue is appendValue for a value that never changes.
+// appendSharedValue is appendValue for a value that never changes, so never one in a workspace: it may be written after the command has ended.
 func (r *reply) appendSharedValue(value []byte, exists bool) {
 	if len(value) < minSharedValueBytes {
 		r.appendValue(value, exists)

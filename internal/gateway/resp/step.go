@@ -95,6 +95,10 @@ func (s *step) copyBytes() {
 	for index, key := range s.keys {
 		s.keys[index] = strings.Clone(key)
 	}
+	s.copyValues()
+}
+
+func (s *step) copyValues() {
 	for index, value := range s.values {
 		s.values[index] = bytes.Clone(value)
 	}

@@ -1,0 +1,86 @@
+package e2e
+
+import (
+	"fmt"
+	"strings"
+	"sync/atomic"
+	"testing"
+
+	"holloway.example/rootcast/internal/devcluster"
+)
+
+// thresholdValueSizes are on both sides of each size at which the gateway changes how it holds a value:
+// shared reply segments, inline values, packed arguments, the input buffer and streamed commits.
+var thresholdValueSizes = []int{511, 512, 2047, 2048, 2049, 16 << 10, 16<<10 + 1, 65_000, 64<<10 + 1, 255 << 10, 257 << 10}
+
+// checkMixedPipeline reads each key in the pipeline that writes it, and reads no reply before it has sent every command.
+// With mayFail, it checks a key's replies up to the first error. It returns the number of keys without an error.
+func (c *respConnection) checkMixedPipeline(prefix string, valueBytes int, mayFail bool) (checkedCount int) {
+	c.t.Helper()
+	var commands, expectedReplies []string
+	keyCount := max(3, 100_000/valueBytes)
+	for index := range keyCount {
+		key := fmt.Sprintf("%s/%d/%d", prefix, valueBytes, index)
+		first, second := strings.Repeat(key+"a", valueBytes/len(key)+1)[:valueBytes], strings.Repeat(key+"b", valueBytes/len(key)+1)[:valueBytes]
+		commands = append(commands, "SET "+key+" "+first, "GET "+key, "SET "+key+" "+second+" GET", "MGET "+key+" "+key)
+		expectedReplies = append(expectedReplies, "+OK", `"`+first+`"`, `"`+first+`"`, `["`+second+`" "`+second+`"]`)
+	}
+	c.sendCommands(commands...)
+	commandsPerKey := len(commands) / keyCount
+	for start := 0; start < len(commands); start += commandsPerKey {
+		hasFailed := false
+		for index := start; index < start+commandsPerKey; index++ {
+			reply := c.readReply()
+			hasFailed = hasFailed || mayFail && (strings.HasPrefix(reply, "-TRYAGAIN") || strings.HasPrefix(reply, "-OUTCOMEUNKNOWN"))
+			if !hasFailed && reply != expectedReplies[index] {
+				c.t.Fatalf("%.60q gave %.200q, expected %.200q", commands[index], reply, expectedReplies[index])
+			}
+		}
+		if !hasFailed {
+			checkedCount++
+		}
+	}
+	return checkedCount
+}
+
+func TestRedisPipelineReadsItsOwnWrites(t *testing.T) {
+	f := startFixture(t, addLongRESPTimeout(devcluster.Options{BrokerCount: 1}))
+	connection := f.dialRESP(1)
+	for _, valueBytes := range thresholdValueSizes {
+		connection.checkMixedPipeline("mixed", valueBytes, false)
+	}
+}
+
+func TestRedisMixedPipelinesUnderFaults(t *testing.T) {
+	f := startFixture(t, addLongRESPTimeout(describeSmallTree()))
+	const connectionCount = 3
+	var checkedCount atomic.Int64
+	// Each fault starts while the connections, which share the gateway's buffers, have pipelines in flight.
+	for round, selectNode := range []func() *devcluster.Node{f.FindLeader, func() *devcluster.Node { return f.getBroker(1) }} {
+		node, started, finished := selectNode(), make(chan struct{}, connectionCount), make(chan struct{})
+		for index := range connectionCount {
+			go func() {
+				defer func() { finished <- struct{}{} }()
+				t.Run(fmt.Sprint(node.Name, "/", index), func(t *testing.T) {
+					started <- struct{}{}
+					connection := f.newSubtestFixture(t).dialRESP(2)
+					for position := range thresholdValueSizes {
+						valueBytes := thresholdValueSizes[(position+3*index)%len(thresholdValueSizes)]
+						checkedCount.Add(int64(connection.checkMixedPipeline(fmt.Sprint(round, "/", index), valueBytes, true)))
+					}
+				})
+			}()
+		}
+		for range connectionCount {
+			<-started
+		}
+		f.KillNodes(node)
+		f.StartNodes(node)
+		for range connectionCount {
+			<-finished
+		}
+		if checkedCount.Swap(0) == 0 {
+			t.Errorf("no key was checked after the restart of %s", node.Name)
+		}
+	}
+}
