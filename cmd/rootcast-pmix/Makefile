@@ -2,7 +2,7 @@
 PREFIX ?= /usr/local
 BUILD_DIRECTORY ?= build
 CFLAGS ?= -O2 -Wall -Wextra
-sources = main.c channel.c requests.c
+sources = main.c accept.c channel.c requests.c
 
 $(BUILD_DIRECTORY)/rootcast-pmix: $(sources) channel.h requests.h
 	pkg-config --print-errors --exists 'pmix >= 4'

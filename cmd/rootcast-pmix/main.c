@@ -102,6 +102,12 @@ static int remove_entry(const char *path, const struct stat *status, int type, s
     return 0;
 }
 
+static const char *job_directory;
+
+/* The launcher may have been killed. The directory holds every file of the server and the ranks' shared memory,
+   so PMIx_server_finalize is not needed. */
+static void remove_job_directory(void) { nftw(job_directory, remove_entry, MAX_OPEN_DIRECTORIES, FTW_DEPTH | FTW_PHYS | FTW_MOUNT); }
+
 int main(int argc, char **argv) {
     if (argc != ARGUMENT_COUNT || strcmp(argv[1], PROTOCOL_VERSION) != 0)
         errx(2, "expected to be started by `rootcast exec` with protocol version " PROTOCOL_VERSION ": install both from the same release");
@@ -110,14 +116,15 @@ int main(int argc, char **argv) {
     for (size_t index = 0; index < sizeof ignored_signals / sizeof *ignored_signals; index++)
         signal(ignored_signals[index], SIG_IGN);
     struct job job = {argv[2], argv[3], argv[4], parse_count(argv[5]), parse_count(argv[6]), parse_count(argv[7])};
+    job_directory = job.directory;
+    if (atexit(remove_job_directory) != 0)
+        errx(EXIT_FAILURE, "atexit failed");
     start_server(&job);
     register_job(&job);
     for (uint32_t index = 0; index < job.rank_count; index++)
         register_rank(&job, job.first_rank + index);
     send_message((struct message_header){.kind = MESSAGE_READY}, NULL);
     serve_launcher(job.namespace);
-    /* The launcher may have been killed. The directory holds every file of the server and the ranks' shared memory,
-       so PMIx_server_finalize is not needed. */
-    nftw(job.directory, remove_entry, MAX_OPEN_DIRECTORIES, FTW_DEPTH | FTW_PHYS | FTW_MOUNT);
+    remove_job_directory();
     _exit(EXIT_SUCCESS);
 }

@@ -39,12 +39,14 @@ func TestExecWithPMIx(t *testing.T) {
 		{"direct modex", openMPI5, checkDirectModex},
 		{"preemption", openMPI5, checkOpenMPIPreemption},
 		{"killed launcher", openMPI5, checkPMIxCleanup},
+		{"other user", openMPI5, checkPMIxRefusesOtherUser},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			test.check(shared.newSubtestFixture(t), compileMPIProgram(t, test.prefixVariable, "testdata/communicate.c"))
 		})
 	}
 	t.Run("MPICH 5", func(t *testing.T) { checkMPICH5Exits(shared.newSubtestFixture(t)) })
+	t.Run("launcher killed during start-up", func(t *testing.T) { checkPMIxCleanupDuringStartup(shared.newSubtestFixture(t)) })
 	t.Run("helper failures", func(t *testing.T) { checkHelperFailures(shared.newSubtestFixture(t)) })
 }
 
@@ -143,9 +145,7 @@ func checkHelperFailures(f *fixture) {
 	startJob("false", pmiShell+"init; pmi cmd=barrier_in; pmi cmd=finalize; echo $OMPI_MCA_bml").
 		requireExit(0, "PMIx is not served", "cmd=barrier_out rc=0", "install_rootcast-pmix")
 
-	wrapper := filepath.Join(f.T.TempDir(), "wrapper")
-	requireNoError(f.T, os.WriteFile(wrapper, []byte("#!/bin/sh\necho $$ $3; exec rootcast-pmix \"$@\""), 0o700))
-	launcher := startJob(wrapper, "echo started; sleep 600")
+	launcher := startJob(f.writeHelperWrapper(), "echo started; sleep 600")
 	launcher.waitForOutput("started")
 	var pid int
 	var directory string

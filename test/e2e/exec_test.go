@@ -67,6 +67,7 @@ func TestExec(t *testing.T) {
 	shared := startFixture(t, devcluster.Options{BrokerCount: 2, AnnounceDelay: "200ms"})
 	for name, test := range map[string]func(*fixture){
 		"protocol":           checkPMIProtocol,
+		"key space names":    checkKeySpaceNames,
 		"one commit a node":  checkExchangeCommits,
 		"rank failures":      checkRankFailures,
 		"launcher failures":  checkLauncherFailures,

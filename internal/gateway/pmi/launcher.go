@@ -5,6 +5,7 @@
 // the lease of the launcher that wrote it, so none outlives the job even if all are killed.
 //
 //	pmi/node/INDEX    the launcher's layout; each launcher watches the next one's
+//	pmi/nonce         random text, from which the PMI key space gets its name
 //	pmi/kvs/KEY       the ranks' puts
 //	pmi/fence/G/S/N   the PMIx data of node N, for fence number S of the group of ranks G
 //	pmi/rank/E/R      the PMIx data of rank R, published on request after E fences of the whole job
@@ -18,12 +19,13 @@
 //	pmi/done          barrier: no launcher watches another any more
 //	pmi/aborted       barrier: every launcher has seen the failure
 //
-// Node 0 creates pmi/exit and pmi/reserve when it registers. So the end of a job adds no bytes, and a full quota cannot refuse it.
+// Node 0 creates pmi/nonce, pmi/exit and pmi/reserve when it registers. So the end of a job adds no bytes, and a full quota cannot refuse it.
 package pmi
 
 import (
 	"bytes"
 	"context"
+	"crypto/rand"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -96,6 +98,7 @@ type launcher struct {
 	session              *client.Session
 	firstRank, rankCount int
 	leaseID              client.LeaseID
+	nonce                string
 	exchange             exchange
 	processes            *proctree.Tree
 	// pmix is nil if PMIx is not served.
@@ -198,7 +201,9 @@ func (l *launcher) register() (*client.Lease, error) {
 	key := l.formatNodeKey(l.NodeIndex)
 	var reservations []client.Operation
 	if l.NodeIndex == 0 {
-		reservations = []client.Operation{l.reserveBytes("exit", maxRoundBytes), l.reserveBytes("reserve", maxFailureBytes)}
+		reservations = []client.Operation{
+			l.newPutOperation("nonce", []byte(rand.Text())), l.reserveBytes("exit", maxRoundBytes), l.reserveBytes("reserve", maxFailureBytes),
+		}
 	}
 	err = l.putIfAbsent(ctx, key, []byte(l.Layout.formatMapping()), reservations...)
 	if errors.Is(err, client.ErrConditionFailed) {
@@ -244,6 +249,9 @@ func (l *launcher) runJob() error {
 	defer cancel()
 	err := l.waitForNodes(startCtx, "start")
 	stopWatch()
+	if err == nil {
+		l.nonce, _, err = l.readKey(l.formatName("nonce"))
+	}
 	if err != nil {
 		return fmt.Errorf("start-up: %w", err)
 	}

@@ -98,7 +98,7 @@ func formatRequestPrefix(nodeIndex int) string { return fmt.Sprintf("request/%d/
 // fetchRankData is the direct modex of PMIx: it gets the data of a remote rank that no fence has collected.
 func (s *pmixServer) fetchRankData(namespace string, rank int) ([]byte, error) {
 	nodeIndex, isFound := s.Layout.findNode(rank)
-	if !isFound || namespace != s.formatKeySpaceName() {
+	if !isFound || namespace != s.formatNamespace() {
 		return nil, errRankNotFound
 	}
 	ctx, cancel := s.newRequestContext()

@@ -88,7 +88,7 @@ func (l *launcher) startHelper() (*helperProcess, error) {
 		h.directory, err = os.MkdirTemp("", helperName+"-")
 	}
 	if err == nil {
-		command := exec.Command(l.PMIxHelper, helperProtocolVersion, l.formatKeySpaceName(), h.directory, hostName,
+		command := exec.Command(l.PMIxHelper, helperProtocolVersion, l.formatNamespace(), h.directory, hostName,
 			strconv.Itoa(l.Layout.size), strconv.Itoa(l.firstRank), strconv.Itoa(l.rankCount))
 		command.Env, command.Stdout, command.Stderr, command.ExtraFiles = l.Environment, l.Stderr, l.Stderr, []*os.File{helperSocket}
 		command.SysProcAttr = &syscall.SysProcAttr{Setsid: true}

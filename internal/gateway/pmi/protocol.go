@@ -109,9 +109,15 @@ func (l *launcher) describeAbort(rank int, exitCode string) error {
 	return &JobError{Status: max(status&0xff, 1), NodeIndex: l.NodeIndex, Reason: fmt.Sprintf("rank %d aborted with exit code %.32q", rank, exitCode)}
 }
 
-// formatKeySpaceName returns a name that differs between jobs, and fits maxNameBytes whatever the prefix.
-func (l *launcher) formatKeySpaceName() string {
-	return fmt.Sprintf("rootcast_%016x", xxh3.HashString(l.Prefix))
+// formatNamespace returns the job's PMIx namespace. Open MPI's files are in the helper's private directory.
+func (l *launcher) formatNamespace() string { return formatHashedName(l.Prefix) }
+
+// formatKeySpaceName returns a name that fits maxNameBytes. MPICH 5 names files in /dev/shm after it,
+// so no other job may have it, whatever its store, and no other user may predict it.
+func (l *launcher) formatKeySpaceName() string { return formatHashedName(l.Prefix + l.nonce) }
+
+func formatHashedName(text string) string {
+	return fmt.Sprintf("rootcast_%016x", xxh3.HashString(text))
 }
 
 // checkKey returns the fields of a refusal, or "" if the request names a valid key.
