@@ -95,7 +95,7 @@ func (r *reporter) handleReport(inbound *peernet.Inbound, report *reportMessage)
 		}
 	}
 	if len(names) >= r.network.Known.CountQuorum() {
-		r.Halt(datadir.NewDivergenceError(&r.Config, fmt.Sprintf("state at log index %d differs from that of members %q", index, names)))
+		r.onDivergence(datadir.NewDivergenceError(&r.Config, fmt.Sprintf("state at log index %d differs from that of members %q", index, names)))
 	}
 }
 
