@@ -11,6 +11,7 @@ func TestPartialProgressDoesNotResetApplyLag(t *testing.T) {
 	leader := c.waitForLeader()
 	c.requireConvergence()
 	slow := c.listOthers(leader)[0]
+	c.waitUntil("the follower has applied the earlier commits", func() bool { return slow.snapshot.Version == c.acknowledged["sentinel"] })
 	c.world.WorkLatency = func(name string) time.Duration {
 		if name == slow.name {
 			return jobDuration

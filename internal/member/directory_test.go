@@ -7,6 +7,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
@@ -98,5 +99,31 @@ func TestLateMountIsOpenedAndNotWiped(t *testing.T) {
 			}
 			c.requireConvergence()
 		})
+	}
+}
+
+func TestManifestVersionFollowsFeatureLevel(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 1)
+	for _, m := range c.members {
+		m.disk = vfs.NewCrashableMem()
+		config := m.buildConfig()
+		c.requireNoError(config.Resolve())
+		machine := statemachine.New(testStore, 1, statemachine.DefaultLimits())
+		machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.LevelIsolation)))
+		machine.Publish()
+		_, err := datadir.CreateStore(&config, machine, false)
+		c.requireNoError(err)
+	}
+	for index, started := range [][]*testMember{c.members[:3], c.members[3:]} {
+		for _, m := range started {
+			m.start()
+		}
+		c.world.Run(10 * time.Second)
+		c.requireConvergence()
+		content, err := c.members[0].disk.UnsafeGetFileDataBuffer("/data/MANIFEST")
+		c.requireNoError(err)
+		if version := int(content[8]); version != index+1 {
+			t.Errorf("the manifest has version %d at feature level %d, expected %d", version, c.members[0].snapshot.Level, index+1)
+		}
 	}
 }

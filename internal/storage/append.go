@@ -65,19 +65,29 @@ func (s *Store) appendToCurrentLog(state frameState, entries []*raftpb.Entry) er
 	if err := s.GetFailure(); err != nil {
 		return err
 	}
-	return s.recordFailure(s.appendFrame(s.log, state, entries))
+	err := s.upgradeManifest()
+	if err == nil {
+		err = s.appendFrame(s.log, state, entries)
+	}
+	if err != nil && s.witness.file == nil && !s.witness.wasMismatched {
+		// Open rewrites a frame whose sync has failed only if a witness shows that it was not acknowledged.
+		err = errors.Join(err, s.witness.revoke(s.log.state.Position))
+	}
+	return s.recordFailure(err)
 }
 
 // appendFrame writes one frame to log, in a new segment if it does not fit in the tail.
 func (s *Store) appendFrame(log *raftLog, state frameState, entries []*raftpb.Entry) error {
 	frame := encodeFrame(s.frameBuffer, state, entries)
-	if cap(frame) <= maxRetainedBufferBytes {
-		s.frameBuffer = frame
-	}
-	if requiredBytes := int64(len(frame)) + maxSealBytes; log.tailOffset+requiredBytes > log.tail.Bytes {
-		if err := s.rotateSegment(log, requiredBytes); err != nil {
+	if log.computeFrameEnd(log.tailOffset, frame)+maxSealBytes > log.tail.Bytes {
+		if err := s.rotateSegment(log, log.computeFrameEnd(0, frame)+maxSealBytes); err != nil {
 			return err
 		}
+	}
+	paddingBytes := log.computeFrameEnd(log.tailOffset, frame) - log.tailOffset - int64(len(frame))
+	frame = append(frame, zeroPage[:paddingBytes]...)
+	if cap(frame) <= maxRetainedBufferBytes {
+		s.frameBuffer = frame
 	}
 	return s.writeFrame(log, frame)
 }

@@ -33,7 +33,7 @@ func requireRecovery(t *testing.T, options Options, description string, candidat
 }
 
 func TestCrashAtEveryOperation(t *testing.T) {
-	for seed := range uint64(6) {
+	for seed := range uint64(9) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			dataFS, witnessFS := vfs.NewCrashableMem(), vfs.NewCrashableMem()
@@ -54,7 +54,10 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			}
 			s, m := createStore(t, wrapOptions(dataFS, witnessFS, checkCrash))
 			generator := newWorkload(seed)
-			for range 60 {
+			for stepIndex := range 60 {
+				if seed >= 6 && stepIndex == 10 {
+					s.EnablePadding()
+				}
 				current = generator.generateStep(m)
 				candidates = []model{m, current.after}
 				requireNoError(t, current.run(s))
@@ -71,7 +74,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 // Each failure is followed by a reopen that may itself fail, and then by a power
 // loss, which exposes anything that the reopen trusted without syncing it.
 func TestRecoveryAfterWriteErrors(t *testing.T) {
-	for seed := range uint64(20) {
+	for seed := range uint64(30) {
 		dataFS, witnessFS := vfs.NewCrashableMem(), vfs.NewCrashableMem()
 		generator, failurePeriod := newWorkload(seed), 0
 		options := wrapOptions(dataFS, witnessFS, func(errorfs.Op) error {
@@ -83,7 +86,10 @@ func TestRecoveryAfterWriteErrors(t *testing.T) {
 		s, m := createStore(t, options)
 		failurePeriod = 40
 		failureCount := 0
-		for range 150 {
+		for stepIndex := range 150 {
+			if seed >= 20 && stepIndex >= 10 {
+				s.EnablePadding()
+			}
 			current := generator.generateStep(m)
 			err := current.run(s)
 			if err == nil {

@@ -10,7 +10,9 @@ import (
 )
 
 const (
-	formatVersion = 1
+	initialFormatVersion = 1
+	// formatVersion is the newest version. Only a manifest has it, and its log may then have padded frames.
+	formatVersion = 2
 
 	manifestMagic       = "RCSTMANI"
 	witnessMagic        = "RCSTWITN"
@@ -23,11 +25,11 @@ const (
 	lengthBytes   = 4
 )
 
-// encodeEnvelope returns magic, the format version, value and a checksum. Every
+// encodeEnvelope returns magic, version, value and a checksum. Every
 // format version keeps this framing, so a newer version is never mistaken for
 // corruption, nor a flipped version bit for a newer version.
-func encodeEnvelope(magic string, value wire.Layout) []byte {
-	content := binary.LittleEndian.AppendUint32([]byte(magic), formatVersion)
+func encodeEnvelope(magic string, version uint32, value wire.Layout) []byte {
+	content := binary.LittleEndian.AppendUint32([]byte(magic), version)
 	content = new(wire.Codec).Append(content, value)
 	return binary.LittleEndian.AppendUint64(content, xxh3.Hash(content))
 }
@@ -39,7 +41,7 @@ func decodeEnvelope(content []byte, magic string, value wire.Layout, description
 		xxh3.Hash(content[:end]) != binary.LittleEndian.Uint64(content[end:]) {
 		return newCorruptionError("%s has an invalid magic number or checksum", description)
 	}
-	if version := binary.LittleEndian.Uint32(content[magicBytes:]); version > formatVersion {
+	if version := getEnvelopeVersion(content); version > formatVersion {
 		return fmt.Errorf("%w: %s has format version %d, and this program reads up to version %d",
 			ErrNewerFormat, description, version, formatVersion)
 	}
@@ -47,6 +49,10 @@ func decodeEnvelope(content []byte, magic string, value wire.Layout, description
 		return newCorruptionError("%s: %v", description, err)
 	}
 	return nil
+}
+
+func getEnvelopeVersion(content []byte) uint32 {
+	return binary.LittleEndian.Uint32(content[magicBytes:])
 }
 
 // appendItem appends the length of value's encoding, then the encoding.

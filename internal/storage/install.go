@@ -60,7 +60,7 @@ func (s *Store) replaceLog(checkpoint checkpoint, start logState, entries []*raf
 	if err != nil {
 		return err
 	}
-	log := newRaftLog(segment{number, size, start}, checkpoint.Info.Term)
+	log := newRaftLog(segment{Number: number, Bytes: size, Start: start}, checkpoint.Info.Term, max(old.version, initialFormatVersion))
 	log.file = file
 	if err := s.appendInBatches(log, entries); err != nil {
 		return errors.Join(err, log.closeFile())

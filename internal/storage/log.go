@@ -41,9 +41,10 @@ func (l *logState) Code(c *wire.Codec) {
 
 // segment is one log file. Its size never changes, so truncation is always detected.
 type segment struct {
-	Number uint64
-	Bytes  int64
-	Start  logState // before the first frame
+	Number       uint64
+	Bytes        int64
+	Start        logState // before the first frame
+	paddingBytes int64    // raftLog.paddingBytes before the first frame; not stored
 }
 
 // Code implements wire.Layout.
@@ -61,6 +62,7 @@ type entryLocation struct {
 	term          uint64
 	segmentNumber uint64
 	offset        int64
+	paddingBytes  int64 // raftLog.paddingBytes before the entry
 	size          uint32
 	checksum      uint32
 }
@@ -76,6 +78,10 @@ type raftLog struct {
 	previousPosition position
 	tail             segment
 	tailOffset       int64
+	paddingBytes     int64 // a running total, of which only differences matter
+
+	// version is the manifest's. The writer changes it under Store.manifestMutex.
+	version uint32
 
 	// Guarded by Store.mutex.
 	segments            []segment
@@ -85,8 +91,9 @@ type raftLog struct {
 	file vfs.File // the tail; owned by the writer
 }
 
-func newRaftLog(first segment, baseTerm uint64) *raftLog {
+func newRaftLog(first segment, baseTerm uint64, version uint32) *raftLog {
 	return &raftLog{
+		version:   version,
 		state:     first.Start,
 		tail:      first,
 		segments:  []segment{first},
@@ -104,7 +111,7 @@ func (l *raftLog) applyFrame(frame []byte) error {
 		return l.describeCorruption("malformed frame state")
 	}
 	var entry logEntry
-	for len(rest) > 0 {
+	for !isPadding(rest) {
 		offset := l.tailOffset + int64(len(frame)-len(rest)) + lengthBytes
 		if item, rest, err = cutItem(rest); err != nil || codec.Parse(item, &entry) != nil {
 			return l.describeCorruption("malformed entry")
@@ -115,7 +122,7 @@ func (l *raftLog) applyFrame(frame []byte) error {
 		// During replay, an entry can overwrite one in a segment that has been dropped.
 		l.baseIndex = min(l.baseIndex, entry.Index-1)
 		l.locations = append(l.locations[:entry.Index-1-l.baseIndex],
-			entryLocation{entry.Term, l.tail.Number, offset, uint32(len(item)), uint32(xxh3.Hash(item))})
+			entryLocation{entry.Term, l.tail.Number, offset, l.paddingBytes, uint32(len(item)), uint32(xxh3.Hash(item))})
 		l.state.LastIndex = entry.Index
 	}
 
@@ -128,8 +135,12 @@ func (l *raftLog) applyFrame(frame []byte) error {
 	l.previousPosition = l.state.Position
 	l.state.Position = position{l.state.Identity.RaftID, header.syncCount, header.digest}
 	l.tailOffset += int64(len(frame))
+	l.paddingBytes += int64(len(rest))
 	if state.NextSegmentBytes != 0 {
-		l.tail, l.tailOffset = segment{l.tail.Number + 1, state.NextSegmentBytes, l.state}, 0
+		if l.version != initialFormatVersion {
+			l.paddingBytes += l.tail.Bytes - l.tailOffset + int64(len(frame))
+		}
+		l.tail, l.tailOffset = segment{l.tail.Number + 1, state.NextSegmentBytes, l.state, l.paddingBytes}, 0
 		l.segments = append(l.segments, l.tail)
 	}
 	return nil

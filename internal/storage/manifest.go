@@ -10,6 +10,7 @@ import (
 // manifest is the root of the directory. Replacing it is the commit point of
 // Create, Install and CommitCheckpoint. Appends never touch it.
 type manifest struct {
+	Version      uint32 // of the envelope
 	Checkpoint   checkpoint
 	FirstSegment segment
 	// The last entry that was dropped from the log.
@@ -37,6 +38,7 @@ func buildManifest(checkpoint checkpoint, log *raftLog, baseIndex uint64) *manif
 		firstSegment = log.getSegment(log.getLocation(baseIndex + 1).segmentNumber)
 	}
 	return &manifest{
+		Version:          log.version,
 		Checkpoint:       checkpoint,
 		FirstSegment:     firstSegment,
 		BaseIndex:        baseIndex,
@@ -47,7 +49,7 @@ func buildManifest(checkpoint checkpoint, log *raftLog, baseIndex uint64) *manif
 }
 
 func (d directory) writeManifest(m *manifest) error {
-	if err := d.writeFile(newManifestName, encodeEnvelope(manifestMagic, m)); err != nil {
+	if err := d.writeFile(newManifestName, encodeEnvelope(manifestMagic, m.Version, m)); err != nil {
 		return err
 	}
 	if err := d.fs.Rename(d.join(newManifestName), d.join(manifestName)); err != nil {
@@ -64,5 +66,9 @@ func (d directory) readManifest() (*manifest, error) {
 		return nil, err
 	}
 	m := new(manifest)
-	return m, decodeEnvelope(content, manifestMagic, m, "the manifest")
+	if err := decodeEnvelope(content, manifestMagic, m, "the manifest"); err != nil {
+		return nil, err
+	}
+	m.Version = getEnvelopeVersion(content)
+	return m, nil
 }

@@ -158,7 +158,11 @@ func (s *Store) recoverFiles(names []string, memberName string) error {
 	if err := s.directory.restrictModes(names); err != nil {
 		return err
 	}
-	log, err := replayLog(s.directory, m)
+	witnessContent, err := s.witness.readContent()
+	if err != nil {
+		return err
+	}
+	log, err := replayLog(s.directory, m, witnessContent)
 	if err != nil {
 		return err
 	}
@@ -184,7 +188,7 @@ func (s *Store) recoverFiles(names []string, memberName string) error {
 	if err := s.directory.removeDataFiles(names, liveNames); err != nil {
 		return err
 	}
-	s.hasWitness, err = s.witness.verifyLog(log)
+	s.hasWitness, err = s.witness.verifyLog(log, witnessContent)
 	return err
 }
 

@@ -37,6 +37,7 @@ func (s *Store) Term(index uint64) (uint64, error) {
 }
 
 // LogBytes returns the size of the log after the checkpoint: what a restart must replay.
+// Like FindTailStart, it omits up to maxUncountedPaddingBytes.
 func (s *Store) LogBytes() int64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
@@ -49,7 +50,7 @@ func (s *Store) LogBytes() int64 {
 	for number := first.segmentNumber; number < s.log.tail.Number; number++ {
 		size += s.log.getSegment(number).Bytes
 	}
-	return size
+	return s.log.subtractPadding(size, first.paddingBytes)
 }
 
 // FindTailStart returns an index after which the log holds at least tailBytes, or all of its entries.
@@ -57,8 +58,9 @@ func (s *Store) FindTailStart(tailBytes int64) uint64 {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	index := len(s.log.segments) - 1
-	for size := s.log.tailOffset; size < tailBytes && index > 0; size += s.log.segments[index].Bytes {
+	for size := s.log.tailOffset; index > 0 && s.log.subtractPadding(size, s.log.segments[index].paddingBytes) < tailBytes; {
 		index--
+		size += s.log.segments[index].Bytes
 	}
 	return s.log.segments[index].Start.LastIndex
 }

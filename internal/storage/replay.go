@@ -21,8 +21,8 @@ type logReplay struct {
 }
 
 // replayLog returns the log that m describes, synced and open for appends.
-func replayLog(d directory, m *manifest) (*raftLog, error) {
-	log := newRaftLog(m.FirstSegment, m.BaseTerm)
+func replayLog(d directory, m *manifest, witnessContent []byte) (*raftLog, error) {
+	log := newRaftLog(m.FirstSegment, m.BaseTerm, m.Version)
 	replay := logReplay{directory: d, log: log}
 	for isSealed := true; isSealed; {
 		number := log.tail.Number
@@ -42,7 +42,7 @@ func replayLog(d directory, m *manifest) (*raftLog, error) {
 		log.previousPosition = m.PreviousPosition
 	}
 	log.dropPrefix(m)
-	if err := replay.rewriteLastFrame(); err != nil {
+	if err := replay.syncLastFrame(witnessContent); err != nil {
 		return nil, err
 	}
 	file, err := d.openForWrite(log.tail.getFileName())
@@ -126,9 +126,9 @@ func (r *logReplay) checkTail() error {
 	return nil
 }
 
-// rewriteLastFrame makes the last frame durable: it may have been read from the
-// page cache. A sync alone is not enough, because Linux marks pages clean after a failed one.
-func (r *logReplay) rewriteLastFrame() error {
+// syncLastFrame makes the last frame durable: it may have been read from the page cache. Linux marks pages clean
+// after a failed sync, so a frame that is ahead of the witness is written again. Any other may have been acknowledged.
+func (r *logReplay) syncLastFrame(witnessContent []byte) error {
 	if r.lastFrame == nil {
 		return nil
 	}
@@ -136,5 +136,8 @@ func (r *logReplay) rewriteLastFrame() error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeAndSync(file, r.lastFrame, r.lastFrameOffset), file.Close())
+	if isWitnessAt(witnessContent, r.log.previousPosition) {
+		return errors.Join(writeAndSync(file, r.lastFrame, r.lastFrameOffset), file.Close())
+	}
+	return errors.Join(file.SyncData(), file.Close())
 }

@@ -87,7 +87,8 @@ type Store struct {
 	lock      io.Closer
 	pool      segmentPool
 	// lastFileNumber is the highest number of any checkpoint file.
-	lastFileNumber atomic.Uint64
+	lastFileNumber   atomic.Uint64
+	isPaddingEnabled atomic.Bool
 
 	// Owned by the writer.
 	witness     witness

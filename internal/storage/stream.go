@@ -82,7 +82,7 @@ type StreamWriter struct {
 
 // NewStreamWriter writes the header of a checkpoint to output.
 func NewStreamWriter(output io.Writer, info CheckpointInfo) (*StreamWriter, error) {
-	header := encodeEnvelope(checkpointMagic, new(newInfoRecord(info)))
+	header := encodeEnvelope(checkpointMagic, initialFormatVersion, new(newInfoRecord(info)))
 	w := &StreamWriter{output: output, block: append(make([]byte, blockHeaderBytes), header...)}
 	return w, w.flushBlock()
 }

@@ -39,9 +39,14 @@ func encodeWitness(current position, isRevoked bool) []byte {
 		binary.LittleEndian.PutUint64(record[8*index:], field)
 	}
 	if isRevoked {
-		return encodeEnvelope(revokedWitnessMagic, &record)
+		return encodeEnvelope(revokedWitnessMagic, initialFormatVersion, &record)
 	}
-	return encodeEnvelope(witnessMagic, &record)
+	return encodeEnvelope(witnessMagic, initialFormatVersion, &record)
+}
+
+// isWitnessAt reports whether content is a witness, revoked or not, of expected.
+func isWitnessAt(content []byte, expected position) bool {
+	return bytes.Equal(content, encodeWitness(expected, false)) || bytes.Equal(content, encodeWitness(expected, true))
 }
 
 // readContent returns no bytes if there is no witness. An interrupted creation leaves an empty file, which counts as none.
@@ -57,17 +62,13 @@ func (w *witness) readContent() ([]byte, error) {
 // process can stop between a sync and the witness update. Any other witness is
 // invalidated. That keeps the evidence of the rollback until RevokeWitness,
 // and keeps the member in recovery if the disk that matched is put back later.
-func (w *witness) verifyLog(log *raftLog) (isIntact bool, err error) {
-	content, err := w.readContent()
+func (w *witness) verifyLog(log *raftLog, content []byte) (isIntact bool, err error) {
 	if len(content) == 0 {
-		return false, err
+		return false, nil
 	}
-	for _, isRevoked := range []bool{false, true} {
-		if bytes.Equal(content, encodeWitness(log.state.Position, isRevoked)) ||
-			bytes.Equal(content, encodeWitness(log.previousPosition, isRevoked)) {
-			w.isRevoked = isRevoked
-			return !isRevoked, w.createFile(log.state.Position)
-		}
+	if isWitnessAt(content, log.state.Position) || isWitnessAt(content, log.previousPosition) {
+		w.isRevoked = bytes.HasPrefix(content, []byte(revokedWitnessMagic))
+		return !w.isRevoked, w.createFile(log.state.Position)
 	}
 	if mutation.Enabled(mutation.VoteWithRolledBackDisk) {
 		return true, w.createFile(log.state.Position)

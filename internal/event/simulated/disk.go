@@ -26,7 +26,8 @@ type Disk struct {
 	random *rand.Rand
 	files  *vfs.MemFS
 	// unsyncedPath names the last file that was written in place, until it is synced.
-	unsyncedPath string
+	unsyncedPath   string
+	unsyncedOffset int64
 }
 
 // NewDisk returns an empty disk.
@@ -44,7 +45,7 @@ func (d *Disk) Mount(process *Process) vfs.FS {
 			return errProcessDead
 		case err != nil:
 		case operation.Kind == errorfs.OpFileWriteAt:
-			d.unsyncedPath = operation.Path
+			d.unsyncedPath, d.unsyncedOffset = operation.Path, operation.Offset
 		case operation.Kind == errorfs.OpFileSyncData && operation.Path == d.unsyncedPath:
 			d.unsyncedPath = ""
 		}
@@ -101,6 +102,23 @@ func (d *Disk) CutPower() {
 		}
 	}
 	mustSucceed(d.writeFile(tornPath, slices.Clone(synced), false))
+}
+
+// CutPowerAndGarblePage keeps no unsynced write, and fills the 4 KiB page in which the last one
+// starts with random bytes. No live process may have mounted the disk.
+func (d *Disk) CutPowerAndGarblePage() {
+	const pageBytes = 4 << 10
+	tornPath, start := d.unsyncedPath, int(d.unsyncedOffset)/pageBytes*pageBytes
+	d.Restore(d)
+	content, err := d.files.UnsafeGetFileDataBuffer(tornPath)
+	if tornPath == "" || err != nil {
+		return
+	}
+	content = slices.Clone(content)
+	for offset := start; offset < min(start+pageBytes, len(content)); offset++ {
+		content[offset] = byte(d.random.Uint32())
+	}
+	mustSucceed(d.writeFile(tornPath, content, false))
 }
 
 // CorruptFile flips a bit of a random file in directory, truncates it or deletes

@@ -87,6 +87,7 @@ func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error
 	}
 	if err == nil {
 		opened.Applied, err = d.Pipeline.Applier.ReplayLog(store)
+		apply.UpgradeFormat(store, opened.Applied.Snapshot.Level)
 	}
 	return opened, err
 }
