@@ -51,3 +51,17 @@ func TestConflictingCommittedEntryStopsMember(t *testing.T) {
 	diverged.start()
 	c.requireConvergence()
 }
+
+func TestDigestDivergenceRefusesRestart(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	m := c.waitForLeader()
+	m.put("first", nil)
+	m.mayDiverge = true
+	_, batch := m.buildPut("phantom", nil)
+	m.replica.applier.Machine.Apply(m.snapshot.Index+1, statemachine.EncodeEntry(0, batch))
+	m.propose("second", nil)
+	c.waitUntil("the diverged member stops", func() bool { return m.fatalErr != nil })
+	m.cutPower()
+	_, err := OpenReplica(m.loop, m.buildConfig())
+	requireBackupAdvice(t, err)
+}

@@ -16,6 +16,7 @@ import (
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/testcluster"
 )
 
@@ -42,11 +43,22 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		d.runJob(*previousBinary, binary, "job/"+node.Name+"/1/")
 		d.runJob(binary, *previousBinary, "job/"+node.Name+"/2/")
 	}
+	waitUntil(d.Ctx, t, func() error {
+		if level := d.waitForVoters(d.Members...).FeatureLevel; level != uint32(statemachine.NewestLevel) {
+			return fmt.Errorf("the feature level is %d, expected %d", level, statemachine.NewestLevel)
+		}
+		return nil
+	})
+	background.waitForProgress()
 	background.stop()
+	d.waitForEqualRoots()
+	d.CommitOperations(d.openSession(d.Brokers[0]), client.PutOperation("padded", nil))
 
 	// The upgraded members read what both releases wrote.
 	before := d.waitForEqualRoots()
 	d.stopNodes(d.Members...)
+	previousArgv := append([]string{*previousBinary}, d.Members[0].Argv[1:]...)
+	requireContains(t, testcluster.RunCommand(t, 2, previousArgv...), "newer format")
 	d.StartNodes(d.Members...)
 	after := d.waitForEqualRoots()
 	if after.RootHash != before.RootHash || after.Version != before.Version {
