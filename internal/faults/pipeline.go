@@ -27,6 +27,7 @@ type pipelineLoad struct {
 	*Load
 	pipeline *client.Pipeline
 	random   *rand.Rand
+	sessions []*pipelinedSession
 }
 
 type pipelinedSession struct {
@@ -45,28 +46,46 @@ func (l *Load) runPipeline() {
 	}
 	defer pipeline.Close()
 	p := &pipelineLoad{Load: l, pipeline: pipeline, random: rand.New(rand.NewPCG(l.config.Seed, uint64(l.allocateSessionID())))}
-	var sessions []*pipelinedSession
 	for index := range checker.SessionID(pipelinedSessionCount) {
-		sessions = append(sessions, newPipelinedSession(sessionCount+index, drawElement(p.random, l.allClients)))
+		p.sessions = append(p.sessions, newPipelinedSession(sessionCount+index, drawElement(p.random, l.allClients)))
 	}
-	for burstTime := time.Now().Add(burstInterval); !l.hasStopped(); pipeline.Poll(pollTimeout) {
-		now := time.Now()
-		for _, s := range sessions {
-			if !s.nextCallTime.IsZero() && now.After(s.nextCallTime) {
-				p.startCall(s, checker.KindCommit, checker.KindRead, checker.KindBarrier, checker.KindObserve)
-			}
-		}
-		if now.After(burstTime) && pipeline.Len() < burstCommitCount {
+	for burstTime := time.Now().Add(burstInterval); !l.hasStopped(); p.pollSessions(pollTimeout) {
+		if now := time.Now(); now.After(burstTime) && pipeline.Len() < burstCommitCount {
 			burstTime = now.Add(burstInterval)
-			target := drawElement(p.random, l.allClients)
-			for range burstCommitCount {
-				p.startCall(newPipelinedSession(l.allocateSessionID(), target), checker.KindCommit)
-			}
-			target = drawElement(p.random, l.allClients)
-			for range burstReadCount {
-				p.startRequest(newPipelinedSession(l.allocateSessionID(), target), l.workload.DrawWideRead())
-			}
+			p.startBurst()
 		}
+	}
+}
+
+// pollSessions starts the calls that are due, and runs the callbacks of those that have ended.
+func (p *pipelineLoad) pollSessions(timeout time.Duration) {
+	now := time.Now()
+	for _, s := range p.sessions {
+		if !s.nextCallTime.IsZero() && now.After(s.nextCallTime) {
+			p.startRequest(s, p.drawRequest(s, checker.KindCommit, checker.KindRead, checker.KindBarrier, checker.KindObserve))
+		}
+	}
+	p.pipeline.Poll(timeout)
+}
+
+// startBurst starts all of its calls between two polls, so that they are sent together. It draws their requests first, and polls
+// meanwhile: drawing can take a second under the race detector, and the end of a call in flight is recorded only in Poll.
+func (p *pipelineLoad) startBurst() {
+	var sessions [burstCommitCount + burstReadCount]*pipelinedSession
+	var requests [len(sessions)]checker.Request
+	commitTarget, readTarget := drawElement(p.random, p.allClients), drawElement(p.random, p.allClients)
+	for index := range sessions {
+		if index < burstCommitCount {
+			sessions[index] = newPipelinedSession(p.allocateSessionID(), commitTarget)
+			requests[index] = p.drawRequest(sessions[index], checker.KindCommit)
+		} else {
+			sessions[index] = newPipelinedSession(p.allocateSessionID(), readTarget)
+			requests[index] = p.workload.DrawWideRead()
+		}
+		p.pollSessions(0)
+	}
+	for index, s := range sessions {
+		p.startRequest(s, requests[index])
 	}
 }
 
@@ -74,13 +93,13 @@ func newPipelinedSession(id checker.SessionID, target *client.Client) *pipelined
 	return &pipelinedSession{id: id, session: target.NewSession(), nextCallTime: time.Now()}
 }
 
-// startCall starts the session's next request that has one of kinds.
-func (p *pipelineLoad) startCall(s *pipelinedSession, kinds ...checker.Kind) {
+// drawRequest returns the session's next request that has one of kinds.
+func (p *pipelineLoad) drawRequest(s *pipelinedSession, kinds ...checker.Kind) checker.Request {
 	request := p.workload.Next(s.id)
 	for !slices.Contains(kinds, request.Kind) || request.Freshness.Mode == checker.ModeExact {
 		request = p.workload.Next(s.id)
 	}
-	p.startRequest(s, request)
+	return request
 }
 
 func (p *pipelineLoad) startRequest(s *pipelinedSession, request checker.Request) {
