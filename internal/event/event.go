@@ -123,6 +123,12 @@ type Conn interface {
 	Close()
 }
 
+// HandshakeConn is an accepted Conn whose peer can send frames long before the Acceptor is called.
+type HandshakeConn interface {
+	// GetConnectTime returns the Loop.Now at which the handshake began. The peer sent no frame before it.
+	GetConnectTime() time.Duration
+}
+
 // Handler receives the events of one connection, on its loop. No Loop or Conn
 // method calls a Handler before it returns.
 type Handler interface {

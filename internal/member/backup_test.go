@@ -38,13 +38,21 @@ func (s *streamRecorder) HandleFrame(frame []byte) {
 }
 
 func openAdminStream(m *testMember, request admin.Request) *streamRecorder {
+	return connectAdmin(m).sendRequest(request)
+}
+
+func connectAdmin(m *testMember) *streamRecorder {
 	s := &streamRecorder{cluster: m.cluster, reply: *wire.NewError(errNoResult)}
 	s.loop = m.cluster.world.NewProcess(event.Peer{Role: event.RoleAdmin, Name: "operator"}).NewLoop()
 	s.loop.Post(func() {
 		s.conn = s.loop.Dial(event.Endpoint{Name: m.name, Address: m.name, Service: event.ServiceAdmin}, s)
 	})
+	return s
+}
+
+func (s *streamRecorder) sendRequest(request admin.Request) *streamRecorder {
 	frame, err := admin.NewRequestFrame(request)
-	m.cluster.requireNoError(err)
+	s.cluster.requireNoError(err)
 	s.sendFrame(frame)
 	return s
 }

@@ -51,7 +51,12 @@ type conn struct {
 	// restrictedUser is the Unix user that admitPeer has counted, or zero. It holds no input budget until the handler's first Send.
 	restrictedUser         uint32
 	isUnansweredRestricted bool
+	// connectTime is set only if ListenTCP accepted the connection.
+	connectTime time.Duration
 }
+
+// GetConnectTime implements event.HandshakeConn.
+func (c *conn) GetConnectTime() time.Duration { return c.connectTime }
 
 // attachSocket starts I/O on s. On failure the caller closes s.
 func (c *conn) attachSocket(s *socket) error {
@@ -74,10 +79,10 @@ func (c *conn) attachSocket(s *socket) error {
 }
 
 // adoptSocket consumes an authenticated socket, and gives it to accept. Call it off the loop.
-func (l *Loop) adoptSocket(s *socket, peer event.Peer, accept event.Acceptor) error {
+func (l *Loop) adoptSocket(s *socket, peer event.Peer, connectTime time.Duration, accept event.Acceptor) error {
 	err := net.ErrClosed
 	l.PostAndWait(func() {
-		c := &conn{loop: l, isAccepted: true}
+		c := &conn{loop: l, isAccepted: true, connectTime: connectTime}
 		if err = c.admitPeer(peer); err != nil {
 			return
 		}

@@ -44,9 +44,9 @@ type routeSet struct {
 	connCount atomic.Uint64
 }
 
-func (r *routeSet) routeSocket(s *socket, peer event.Peer) error {
+func (r *routeSet) routeSocket(s *socket, peer event.Peer, connectTime time.Duration) error {
 	route := r.routes[r.connCount.Add(1)%uint64(len(r.routes))]
-	return route.Loop.adoptSocket(s, peer, route.Accept)
+	return route.Loop.adoptSocket(s, peer, connectTime, route.Accept)
 }
 
 // Listener accepts and authenticates connections, and hands them to loops.
@@ -74,12 +74,13 @@ func ListenTCP(address string, authenticator *Authenticator, routes map[event.Se
 	return startListener(listener, func(ctx context.Context, stream streamConn) error {
 		ctx, cancel := context.WithTimeout(ctx, handshakeTimeout)
 		defer cancel()
+		connectTime := readLoopTime()
 		config, outcome := authenticator.newServerSession(services)
 		s, err := newTLSSocket(ctx, stream, tls.Server, config, outcome)
 		if err != nil {
 			return outcome.explainFailure(err)
 		}
-		return routeSets[outcome.service].routeSocket(s, outcome.peer)
+		return routeSets[outcome.service].routeSocket(s, outcome.peer, connectTime)
 	}), nil
 }
 
@@ -102,7 +103,7 @@ func ListenUnix(path string, routes []Route) (*Listener, error) {
 		if err != nil {
 			return err
 		}
-		return destinations.routeSocket(s, event.Peer{Role: event.RoleLocal, UID: uid})
+		return destinations.routeSocket(s, event.Peer{Role: event.RoleLocal, UID: uid}, 0)
 	}), nil
 }
 

@@ -123,7 +123,9 @@ func (l *Loop) releaseResources() {
 }
 
 // Now returns CLOCK_BOOTTIME. It is safe for concurrent use, and all loops share it.
-func (l *Loop) Now() time.Duration {
+func (l *Loop) Now() time.Duration { return readLoopTime() }
+
+func readLoopTime() time.Duration {
 	return systemClock.readTime() + mutation.GetInjection().ClockOffset
 }
 

@@ -21,7 +21,7 @@ func connectAs(t *testing.T, loop *Loop, uid uint32, accept event.Acceptor) (net
 	listener := startListener(inner, func(_ context.Context, stream streamConn) error {
 		s, err := newSocket(stream)
 		if err == nil {
-			err = loop.adoptSocket(s, event.Peer{Role: event.RoleLocal, UID: uid}, accept)
+			err = loop.adoptSocket(s, event.Peer{Role: event.RoleLocal, UID: uid}, 0, accept)
 		}
 		results <- err
 		return nil

@@ -43,6 +43,8 @@ func handleChange[Request admin.Request](advance func(*changeStep, Request) (wai
 			if node == nil || !node.PrepareChange() {
 				call.finish(base.ErrNoLeader)
 				return
+			} else if !s.admitRequest(call, &s.membershipFences, "") {
+				return
 			}
 			waiting, err := advance(newChangeStep(node, &s.Pipeline.Applied.Snapshot, status), request)
 			if err != nil {

@@ -18,14 +18,18 @@ type pendingCommand struct {
 }
 
 // propose submits the command that encode returns, whose outcome must be a CommitEvent with tag.
-func (s *Server) propose(call *adminCall, encode func(tag uint64) []byte) {
+// The command changes nothing outside prefix, and enters the log in the current term or never.
+func (s *Server) propose(call *adminCall, prefix string, encode func(tag uint64) []byte) {
+	if !s.admitRequest(call, &s.commandFences, prefix) {
+		return
+	}
 	if s.pending == nil {
 		s.pending = map[uint64]pendingCommand{}
 	}
 	tag := s.Config.Random.Uint64() | 1<<63 // above the frontends' tags
 	s.pending[tag] = pendingCommand{call, s.Counters.LossCount}
 	s.hasPending.Store(true)
-	s.Inbox.Propose(encode(tag), func(err error) { s.finishCommand(tag, &wire.CommitReply{}, err) })
+	s.Supervisor.Node.ProposeInTerm(encode(tag), func(err error) { s.finishCommand(tag, &wire.CommitReply{}, err) })
 }
 
 func (s *Server) finishCommand(tag uint64, reply *wire.CommitReply, err error) {

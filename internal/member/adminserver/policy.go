@@ -28,8 +28,10 @@ func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRe
 			return
 		}
 	}
-	s.Logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
-	s.propose(call, func(tag uint64) []byte { return statemachine.AppendPolicyChanges(nil, tag, request.Changes) })
+	s.propose(call, findChangedPrefix(request.Changes), func(tag uint64) []byte {
+		s.Logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
+		return statemachine.AppendPolicyChanges(nil, tag, request.Changes)
+	})
 }
 
 // serveReadPolicy reports every acknowledged change. A confirmed leader has applied those of its own term,
@@ -70,13 +72,13 @@ func (s *Server) serveDeleteEverything(call *adminCall, request admin.DeleteEver
 		call.finish(kv.Errorf(kv.CodeWrongStore, "the request names store %.32q, and the members have store %s", request.StoreID, store))
 		return
 	}
-	s.Logger.Warn("deleting every key", "administrator", call.peer.Name)
 	body := wire.CommitBody{RecentIndex: s.Pipeline.Applied.Snapshot.Index, ID: wire.CommitID{Sequence: s.Config.Random.Uint64()}}
 	binary.LittleEndian.PutUint64(body.ID.Client[:], s.Config.Random.Uint64())
 	for first := range 256 {
 		body.Txn.Operations = append(body.Txn.Operations, kv.Operation{Kind: kv.OperationDeleteRawPrefix, Key: string([]byte{byte(first)})})
 	}
-	s.propose(call, func(tag uint64) []byte {
+	s.propose(call, "", func(tag uint64) []byte {
+		s.Logger.Warn("deleting every key", "administrator", call.peer.Name)
 		return statemachine.AppendCommit(nil, tag, call.codec.Append(nil, &body))
 	})
 }

@@ -6,6 +6,7 @@ import (
 	"encoding/json"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
@@ -34,6 +35,8 @@ type Server struct {
 	hasPending      atomic.Bool
 	leaderName      string
 	isSendingBackup bool
+
+	commandFences, membershipFences fenceTable
 }
 
 // handler executes one kind of admin.Request.
@@ -90,7 +93,10 @@ func handleOnLeader[Request admin.Request](serve func(*Server, *adminCall, Reque
 
 // Accept is the event.Acceptor for event.ServiceAdmin.
 func (s *Server) Accept(conn event.Conn, peer event.Peer) event.Handler {
-	accepted := &adminCall{conn: conn, peer: peer}
+	accepted := &adminCall{conn: conn, peer: peer, connectTime: s.Loop.Now()}
+	if handshaken, hasHandshake := conn.(event.HandshakeConn); hasHandshake {
+		accepted.connectTime = handshaken.GetConnectTime()
+	}
 	accepted.onFrame = func(frame []byte) { s.dispatchRequest(accepted, frame) }
 	return accepted
 }
@@ -127,6 +133,8 @@ type adminCall struct {
 	peer     event.Peer
 	codec    wire.Codec
 	isClosed bool // the call has ended, or the administrator has disconnected
+	// connectTime precedes the sending of the request.
+	connectTime time.Duration
 	// onFrame receives the next frame. After the request, it closes the connection unless the handler replaces it.
 	onFrame func(frame []byte)
 }

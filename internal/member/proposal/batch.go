@@ -20,9 +20,10 @@ type Batch struct {
 	// buffer backs Data, and is nil unless it came from batchPool.
 	buffer  *[]byte
 	Refused func(error)
-	// Accepted and term are set if a follower forwarded the batch. Only the leader of term may propose it.
+	// Accepted is set if a follower forwarded the batch.
 	Accepted func()
-	Term     uint64
+	// Term, unless zero, is the only term whose leader may propose the batch.
+	Term uint64
 }
 
 var batchPool = sync.Pool{New: func() any { return new([]byte) }}

@@ -10,6 +10,7 @@ import (
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/rejoin"
 )
 
@@ -20,6 +21,11 @@ func (n *Node) DrainInbox() {
 		n.confirmer.addConfirmation(done)
 	}
 	n.proposer.addBatches(arrivalTime, proposals...)
+}
+
+// ProposeInTerm appends batch to the log as the leader of the current term, or calls refused. It never forwards batch.
+func (n *Node) ProposeInTerm(batch []byte, refused func(error)) {
+	n.proposer.addBatches(n.Loop.Now(), proposal.Batch{Data: batch, Refused: refused, Term: n.HardState.GetTerm()})
 }
 
 // WithdrawCommit refuses the large commit with tag, unless a part of it is in a log.

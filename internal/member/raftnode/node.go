@@ -50,6 +50,8 @@ type Node struct {
 	HasPublished     bool // the observers have the state that Raft started from
 	isFlushScheduled bool
 	flushCallback    func()
+	// ElectionTime is when the member last became the leader.
+	ElectionTime time.Duration
 
 	Log          *raftlog.Log
 	appender     *raftlog.Appender
@@ -274,7 +276,8 @@ func (n *Node) observeLeaderChange(previousID uint64, wasLeader bool) {
 	}
 	if n.IsLeader() {
 		n.Counters.Elections.Add(1)
-		n.proposer.stampTime = n.Loop.Now()
+		n.ElectionTime = n.Loop.Now()
+		n.proposer.stampTime = n.ElectionTime
 		n.contacts.updateQuorumTime()
 	}
 }

@@ -107,7 +107,7 @@ func (p *proposer) flush(now time.Duration) {
 // flushProposals proposes or forwards the queue, in groups of about MaxEntryBytes.
 func (p *proposer) flushProposals() {
 	p.queue = slices.DeleteFunc(p.queue, func(proposed proposal.Batch) bool {
-		isStale := proposed.Accepted != nil && (!p.IsLeader() || proposed.Term != p.HardState.GetTerm())
+		isStale := proposed.Term != 0 && (!p.IsLeader() || proposed.Term != p.HardState.GetTerm())
 		if isStale {
 			proposed.Refused(base.ErrNoLeader)
 		}
