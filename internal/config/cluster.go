@@ -115,7 +115,7 @@ func (c *Cluster) validateNodes() error {
 	names := make(map[string]bool, nodeCount)
 	namesByAddress := make(map[string]string, nodeCount)
 	validateNode := func(name, address string) error {
-		lowerName, lowerAddress := strings.ToLower(name), strings.ToLower(address)
+		lowerName, lowerAddress := strings.ToLower(name), normalizeAddress(address)
 		switch {
 		case name == "":
 			return fmt.Errorf("the node at address %q has no name", address)

@@ -7,6 +7,7 @@ import (
 	"math/rand/v2"
 	"os"
 	"path/filepath"
+	"strings"
 
 	"github.com/BurntSushi/toml"
 	"github.com/google/renameio/v2"
@@ -77,6 +78,9 @@ func Load(path string) (*Cluster, error) {
 func Parse(contents []byte) (*Cluster, error) {
 	var file File
 	metadata, err := toml.Decode(string(contents), &file)
+	if err := checkKeyCase(metadata.Keys()); err != nil {
+		return nil, err
+	}
 	// The format comes first, since another format can have other keys and types.
 	if file.Format != 0 && file.Format != Format {
 		return nil, newFormatError(file.Format)
@@ -88,6 +92,21 @@ func Parse(contents []byte) (*Cluster, error) {
 		return nil, fmt.Errorf("unknown key %q", unknownKeys[0].String())
 	}
 	return file.Resolve()
+}
+
+// checkKeyCase refuses keys that differ only in case. The decoder assigns them to one field, in random order.
+func checkKeyCase(keys []toml.Key) error {
+	spellings := map[string]string{}
+	for _, key := range keys {
+		spelling := key.String()
+		// As in strings.EqualFold, U+017F matches "s" and U+212A matches "k".
+		folded := strings.ToLower(strings.ToUpper(strings.Join(key, ".")))
+		if other, isFound := spellings[folded]; isFound && other != spelling {
+			return fmt.Errorf("keys %q and %q differ only in case: write both as %q", other, spelling, folded)
+		}
+		spellings[folded] = spelling
+	}
+	return nil
 }
 
 func newFormatError(format int) error {

@@ -95,3 +95,12 @@ func ValidateAddress(address string) error {
 	}
 	return nil
 }
+
+// normalizeAddress returns the same lowercase text for all forms of a valid address. It resolves no host name.
+func normalizeAddress(address string) string {
+	host, port, _ := net.SplitHostPort(address)
+	if ip, err := netip.ParseAddr(host); err == nil {
+		host = ip.Unmap().String()
+	}
+	return net.JoinHostPort(strings.ToLower(host), strings.TrimLeft(port, "0"))
+}
