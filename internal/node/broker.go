@@ -41,8 +41,7 @@ type brokerProcess struct {
 	authenticator *transport.Authenticator
 	loop          *transport.Loop
 	instance      *broker.Broker
-	listenAddress string
-	listener      *transport.Listener // nil if listenAddress is empty
+	listener      relayListener
 }
 
 // RunBroker runs a broker until ctx ends. It changes the limits of the process's Go runtime.
@@ -82,10 +81,11 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	settings.config.Server.Memory = p.loop.GetAccountant()
 	p.instance = broker.New(p.loop, settings.config)
 	p.loop.Post(p.instance.Start)
-	if err := p.moveListener(settings.listenAddress); err != nil {
+	p.listener.listen = p.listenForChildren
+	if err := p.listener.bindAddress(settings.listenAddress); err != nil {
 		return err
 	}
-	defer p.closeListener()
+	defer p.listener.close()
 	localListener, err := transport.ListenUnix(options.SocketPath, p.listRoutes())
 	if err != nil {
 		return err
@@ -111,35 +111,13 @@ func (p *brokerProcess) listRoutes() []transport.Route {
 	return []transport.Route{{Loop: p.loop, Accept: p.instance.Accept}}
 }
 
-// moveListener listens for child brokers at address, or nowhere if it is empty. It changes nothing if it fails.
-func (p *brokerProcess) moveListener(address string) (err error) {
-	if address == p.listenAddress {
-		return nil
-	}
-	var listener *transport.Listener
-	if address != "" {
-		routes := map[event.Service][]transport.Route{event.ServiceStore: p.listRoutes()}
-		if listener, err = transport.ListenTCP(address, p.authenticator, routes); err != nil {
-			return err
-		}
-	}
-	p.closeListener()
-	p.listenAddress, p.listener = address, listener
-	return nil
-}
-
-func (p *brokerProcess) closeListener() {
-	if p.listener != nil {
-		_ = p.listener.Close()
-	}
+func (p *brokerProcess) listenForChildren(address string) (*transport.Listener, error) {
+	return transport.ListenTCP(address, p.authenticator, map[event.Service][]transport.Route{event.ServiceStore: p.listRoutes()})
 }
 
 func (p *brokerProcess) reload() (*credentials.Credentials, error) {
 	settings, err := p.options.loadSettings()
 	if err != nil {
-		return nil, err
-	}
-	if err := p.moveListener(settings.listenAddress); err != nil {
 		return nil, err
 	}
 	loopLimits := applyBrokerLimits(settings.isRelay, p.options.Broker.CacheBytes)
@@ -148,6 +126,7 @@ func (p *brokerProcess) reload() (*credentials.Credentials, error) {
 		p.loop.SetLimits(loopLimits)
 		p.instance.Reconfigure(settings.config)
 	})
+	p.listener.moveToAddress(settings.listenAddress)
 	return settings.credentials, nil
 }
 

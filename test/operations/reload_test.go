@@ -164,3 +164,27 @@ func TestBrokerReloadsMemberAddresses(t *testing.T) {
 	_, err := d.openSession(d.Brokers...).GetMany(d.Ctx, []string{"key"}, client.Latest())
 	requireNoError(t, err)
 }
+
+func TestRelayAppliesDenialWhileItsAddressIsInUse(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 1, brokerCount: 2, fanout: 1})
+	relay, leaf := d.Brokers[0], d.Brokers[1]
+	d.waitForLog(leaf, "broker started", 1)
+	previousAddress := relay.Address
+	relay.Address = d.reserveAddress()
+	occupant, err := net.Listen("tcp", relay.Address)
+	requireNoError(t, err)
+	defer occupant.Close()
+	d.writeClusterFile(d.Members, d.Brokers...)
+	d.reloadNodes(leaf)
+	d.runAdminCommand(0, "cert", "deny", leaf.Name)
+	d.reloadNodes(relay)
+	d.waitForLog(relay, "cannot listen for child brokers", 1)
+	if conn, err := net.Dial("tcp", previousAddress); err == nil {
+		t.Errorf("%s still listens at its previous address %s", relay.Name, conn.RemoteAddr())
+	}
+
+	requireNoError(t, occupant.Close())
+	d.waitForLog(relay, "listening for child brokers", 1)
+	d.reloadNodes(d.Members...)
+	d.waitForLog(relay, "denie", 1)
+}
