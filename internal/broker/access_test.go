@@ -220,6 +220,18 @@ func TestConnectionsOfOneUserHaveOneShare(t *testing.T) {
 
 // The relay has never seen a grant, so it hedges. The leaf has one from its earlier parent.
 func TestHedgeOfOutdatedRelayDoesNotBypassARevocation(t *testing.T) {
+	checkHedgeOfOutdatedRelay(t, func(freshness wire.Freshness, key []byte) wire.Message {
+		return &wire.Read{Timeout: testTimeout, Freshness: freshness, Keys: [][]byte{key}}
+	})
+}
+
+func TestKeyWaitAtOutdatedRelayDoesNotBypassARevocation(t *testing.T) {
+	checkHedgeOfOutdatedRelay(t, func(_ wire.Freshness, key []byte) wire.Message {
+		return &wire.WaitKey{Timeout: testTimeout, Key: key}
+	})
+}
+
+func checkHedgeOfOutdatedRelay(t *testing.T, buildRequest func(wire.Freshness, []byte) wire.Message) {
 	w := newTestWorld(t)
 	earlier, follower, standby := w.startMember("earlier", 1), w.startMember("follower", 1), w.startMember("standby", 1)
 	relay := w.startBroker("relay", broker.Config{Role: role.TopRelay}, "follower", "standby")
@@ -228,10 +240,11 @@ func TestHedgeOfOutdatedRelayDoesNotBypassARevocation(t *testing.T) {
 	standby.setGrants(readOnlyGrant)
 	w.startBroker("leaf", broker.Config{}, "earlier", "relay")
 	c := w.connectUser()
+	c.expectValues(c.sendRead(atLeast(0), "shared/a"), "")
 	earlier.process.Kill(false)
 	w.Run(time.Second)
 	standby.setGrants()
-	id := c.sendRead(atLeast(standby.write("shared/a", "secret")), "shared/a")
+	id := c.send(buildRequest(atLeast(standby.write("shared/a", "secret")), []byte("shared/a")))
 	if err := c.receive(id, &wire.ReadReply{}); err == nil || relay.GetStats().WonHedges == 0 {
 		t.Errorf("the read returned %v after %d won hedges, expected an error after at least one", err, relay.GetStats().WonHedges)
 	}

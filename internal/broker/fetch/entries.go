@@ -211,8 +211,7 @@ func (f *keyFetch) finish(reply *wire.ReadReply, err error) {
 	if err == nil {
 		err = e.storeEntries(f.keys, reply)
 	}
-	// A parent's hedged reply is newer than its head, and was checked against the parent's policy only.
-	if f.isPartial || err == nil && reply.Version > e.head.Version() && !e.hasPolicyOfParent() {
+	if f.isPartial || err == nil && !e.isCoveredByPolicy(reply) {
 		reply = nil
 	}
 	f.finishRead(reply, err)
@@ -259,6 +258,9 @@ func (e *Entries) WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, e
 		if err == nil {
 			err = e.storeEntries([][]byte{message.Key}, reply)
 		}
+		if err == nil && !e.isCoveredByPolicy(reply) {
+			err = kv.Errorf(kv.CodeNotFresh, "the broker lacks the grants of version %d", reply.Version)
+		}
 		done(reply, err)
 	})
 }
@@ -273,8 +275,10 @@ func (e *Entries) storeEntries(keys [][]byte, reply *wire.ReadReply) error {
 	return nil
 }
 
-func (e *Entries) hasPolicyOfParent() bool {
-	return e.upstream.Parent() != nil && e.upstream.Parent().Policy().Version == e.head.Policy.Version
+// isCoveredByPolicy reports whether this broker's policy decides who may see reply. A parent's
+// hedged reply is newer than its head, and was checked against the parent's policy only.
+func (e *Entries) isCoveredByPolicy(reply *wire.ReadReply) bool {
+	return reply.Version <= e.head.Version() || e.upstream.Parent() != nil && e.upstream.Parent().Policy().Version == e.head.Policy.Version
 }
 
 // markContendedKeys is called with the keys of a read that still misses after a fetch.
