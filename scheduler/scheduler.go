@@ -14,7 +14,7 @@ import (
 type Job struct {
 	// Prefix ends in "/" and has no empty component, such as "job/42/0/".
 	Prefix string
-	// User is the Unix user ID that may read and write under Prefix. Root needs no grant, and gets none.
+	// User is the Unix user ID that may read and write under Prefix.
 	User uint32
 	// QuotaBytes bounds the keys and values under Prefix. Zero sets no quota.
 	QuotaBytes uint64

@@ -45,7 +45,7 @@ func TestAccessAgreesWithScanOfGrants(t *testing.T) {
 			if change.Kind <= ChangeGrantWrite {
 				model = append(model, Grant{User: change.User, Prefix: string(change.Prefix), IsWritable: change.Kind == ChangeGrantWrite})
 			}
-			next, err := policy.ApplyChanges([]PolicyChange{change}, policy.Version+1, true)
+			next, err := policy.ApplyChanges([]PolicyChange{change}, policy.Version+1, PolicyFeatures{HasLifetimes: true})
 			if isAbsent := change.Kind > ChangeGrantWrite && len(model) == previousCount; isAbsent != errors.Is(err, ErrNotFound) {
 				t.Fatalf("%s returned %v with grants %v", change, err, model)
 			} else if err == nil {
@@ -89,7 +89,7 @@ func TestInvalidPolicyChangesApplyNothing(t *testing.T) {
 		"too large":    {tooMany, ErrTooLarge},
 	} {
 		policy := &Policy{}
-		if _, err := policy.ApplyChanges(test.changes, 1, true); !errors.Is(err, test.expected) || len(listGrants(policy)) > 0 {
+		if _, err := policy.ApplyChanges(test.changes, 1, PolicyFeatures{HasLifetimes: true}); !errors.Is(err, test.expected) || len(listGrants(policy)) > 0 {
 			t.Errorf("%s returned %v and left %d grants, expected %v and none", name, err, len(listGrants(policy)), test.expected)
 		}
 	}

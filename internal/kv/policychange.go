@@ -17,7 +17,7 @@ const (
 type PolicyChangeKind uint8
 
 // The kinds of change. Removing what does not exist fails with ErrNotFound.
-// The changes of a job are idempotent. ApplyChanges accepts one only as the sole change, and if hasLifetimes.
+// The changes of a job are idempotent. ApplyChanges accepts one only as the sole change, and with PolicyFeatures.HasLifetimes.
 const (
 	ChangeGrantRead     PolicyChangeKind = iota + 1 // replaces User's grant of Prefix
 	ChangeGrantWrite                                // the same, read-write
@@ -26,7 +26,7 @@ const (
 	ChangeSetQuota                                  // sets the quota of Prefix to Bytes
 	ChangeRemoveQuota                               // removes the quota of Prefix
 	ChangeSetStoreQuota                             // sets the store's quota, which is not a field of Policy, to Bytes
-	ChangeStartJob                                  // grants Prefix to User, unless that is root, and sets its quota to Bytes, unless that is zero
+	ChangeStartJob                                  // grants Prefix to User, and sets its quota to Bytes, unless that is zero
 	ChangeEndJob                                    // removes all grants and quotas within Prefix, and its keys, barriers and leases
 )
 
@@ -71,16 +71,23 @@ func (c PolicyChange) Validate() error {
 	return CheckLimit("prefix size in bytes", len(c.Prefix), MaxKeyBytes)
 }
 
+// PolicyFeatures holds the rules of ApplyChanges that depend on the store's feature level.
+type PolicyFeatures struct {
+	// HasLifetimes enables jobs, Grant.StartVersion and Quota.EndsWithGrants.
+	HasLifetimes bool
+	// HasRootJobs records a job of user 0 as a grant, which no access check needs.
+	HasRootJobs bool
+}
+
 // ApplyChanges returns the policy after all of changes, at version, or an error.
-// Grant.StartVersion and Quota.EndsWithGrants are set only if hasLifetimes.
-func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, hasLifetimes bool) (*Policy, error) {
+func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, features PolicyFeatures) (*Policy, error) {
 	if len(changes) == 0 {
 		return nil, Errorf(CodeInvalidArgument, "the list of policy changes is empty")
 	}
 	next := new(*p)
 	next.Version = version
 	for _, change := range changes {
-		if change.Kind.IsJobChange() && !hasLifetimes {
+		if change.Kind.IsJobChange() && !features.HasLifetimes {
 			return nil, Errorf(CodeInvalidArgument, "the store's feature level has no jobs: upgrade every member first")
 		} else if change.Kind.IsJobChange() && len(changes) > 1 {
 			return nil, Errorf(CodeInvalidArgument, "%s is one of %d changes, expected it to be the only one", change, len(changes))
@@ -88,12 +95,12 @@ func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, hasLifetim
 		if err := change.Validate(); err != nil {
 			return nil, err
 		}
-		if err := next.applyChange(p, change); err != nil {
+		if err := next.applyChange(p, change, features); err != nil {
 			return nil, err
 		}
 	}
 	limitBytes := maxEarlierPolicyBytes
-	if hasLifetimes {
+	if features.HasLifetimes {
 		limitBytes = MaxPolicyBytes
 		next.startLifetimes(p, changes)
 		next.removeEndedQuotas(p, changes)
@@ -104,7 +111,7 @@ func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, hasLifetim
 	return next, nil
 }
 
-func (p *Policy) applyChange(previous *Policy, change PolicyChange) error {
+func (p *Policy) applyChange(previous *Policy, change PolicyChange, features PolicyFeatures) error {
 	name := string(change.Prefix)
 	grant := Grant{User: change.User, Prefix: name, IsWritable: change.Kind == ChangeGrantWrite}
 	quota := Quota{Prefix: name, Bytes: change.Bytes}
@@ -129,7 +136,7 @@ func (p *Policy) applyChange(previous *Policy, change PolicyChange) error {
 			return Errorf(CodeNotFound, "prefix %q has no quota", name)
 		}
 	case ChangeStartJob:
-		return p.startJob(previous, change)
+		return p.startJob(previous, change, features)
 	case ChangeEndJob:
 		p.endJob(name)
 	}

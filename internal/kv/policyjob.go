@@ -4,7 +4,7 @@ package kv
 func (k PolicyChangeKind) IsJobChange() bool { return k == ChangeStartJob || k == ChangeEndJob }
 
 // startJob refuses a prefix that another user's job has not released, because its keys would pass to change.User.
-func (p *Policy) startJob(previous *Policy, change PolicyChange) error {
+func (p *Policy) startJob(previous *Policy, change PolicyChange, features PolicyFeatures) error {
 	grant := Grant{User: change.User, Prefix: string(change.Prefix), IsWritable: true}
 	if existing, _ := p.grantsByUser.find(grant.getUserKey()); !existing.IsWritable {
 		for other := range p.FindGrantsWithin(grant.Prefix) {
@@ -13,7 +13,7 @@ func (p *Policy) startJob(previous *Policy, change PolicyChange) error {
 			}
 		}
 	}
-	if grant.User != 0 {
+	if grant.User != 0 || features.HasRootJobs {
 		p.startGrant(previous, grant)
 	}
 	if change.Bytes > 0 {

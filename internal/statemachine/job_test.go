@@ -99,3 +99,16 @@ func TestJobChangesAreIdempotentAndSpareOtherJobs(t *testing.T) {
 	_, err := d.State().InspectPrefix("job/1/", 1)
 	requireEqual(t, "inspection after the end", kv.CodeOf(err), kv.CodePermissionDenied)
 }
+
+func TestJobOfRootReservesItsPrefix(t *testing.T) {
+	for level, expected := range map[FeatureLevel]kv.Code{LevelIsolation: kv.CodeOK, LevelFencing: kv.CodeConditionFailed} {
+		d := newDriverAtLevel(level)
+		for range 2 {
+			requireEqual(t, "start for root", d.applyJobStart(0, "job/1/"), kv.CodeOK)
+		}
+		d.Machine = restoreState(t, d.State())
+		requireEqual(t, "start for another user", d.applyJobStart(1, "job/1/"), expected)
+		d.applyJobEnd("job/1/")
+		requireEqual(t, "start after the end", d.applyJobStart(2, "job/1/"), kv.CodeOK)
+	}
+}

@@ -23,7 +23,8 @@ func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
 	if err := m.codec.Parse(body, &changes); err != nil {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument, "policy changes of %d bytes: %v", len(body), err))
 	}
-	policy, err := m.policy.ApplyChanges(changes, m.version+1, m.level >= LevelIsolation)
+	features := kv.PolicyFeatures{HasLifetimes: m.level >= LevelIsolation, HasRootJobs: m.level >= LevelFencing}
+	policy, err := m.policy.ApplyChanges(changes, m.version+1, features)
 	if err != nil {
 		return m.buildRefusal(err)
 	}
