@@ -5,7 +5,6 @@ import (
 	"log/slog"
 	"time"
 
-	"holloway.example/rootcast/internal/poll"
 	"holloway.example/rootcast/internal/transport"
 )
 
@@ -57,7 +56,12 @@ func (l *relayListener) moveToAddress(address string) {
 
 // retryListen returns nil if ctx ends first.
 func (l *relayListener) retryListen(ctx context.Context, address string) *transport.Listener {
-	for attempt := 0; poll.Sleep(ctx, bindRetryInterval); attempt++ {
+	for attempt := 0; ; attempt++ {
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(bindRetryInterval):
+		}
 		listener, err := l.listen(address)
 		if err == nil {
 			slog.Info("listening for child brokers", "address", address)
@@ -66,7 +70,6 @@ func (l *relayListener) retryListen(ctx context.Context, address string) *transp
 			slog.Error("cannot listen for child brokers, and will retry", "error", err)
 		}
 	}
-	return nil
 }
 
 func (l *relayListener) close() {
