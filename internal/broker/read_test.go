@@ -314,3 +314,12 @@ func TestOneClientCannotTakeEveryPin(t *testing.T) {
 	w.Run(wire.PinDuration)
 	greedy.expectValues(greedy.sendRead(wire.Freshness{Mode: wire.ModeExact, Version: lastVersion}, "key"), "value")
 }
+
+func TestWaitKeyAtAnExactVersionReturnsNoLaterEntry(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("leaf", broker.Config{}, "member")
+	c, exact := w.connect("leaf"), wire.Freshness{Mode: wire.ModeExact, Version: member.write("other", "value")}
+	member.write("key", "value")
+	_ = c.expectError(c.send(&wire.WaitKey{Timeout: testTimeout, Freshness: exact, Key: []byte("key")}), kv.CodeInvalidArgument)
+}

@@ -35,9 +35,12 @@ func (t *keyWaitTable) serveWaitKey(r *Request, message *wire.WaitKey) {
 
 func (t *keyWaitTable) readAwaitedKey(r *Request, freshness wire.Freshness, key []byte) {
 	t.reads.readKeys(r, freshness, [][]byte{key}, func(reply *wire.ReadReply) {
-		if reply.Items[0].Exists() {
+		switch {
+		case reply.Items[0].Exists():
 			r.replyWithItems(reply, key)
-		} else if !r.isFinished {
+		case freshness.Mode == wire.ModeExact:
+			r.proceed(kv.Errorf(kv.CodeInvalidArgument, "key %.128q is absent at exactly version %d, so the wait cannot end", key, freshness.Version))
+		case !r.isFinished:
 			t.joinKeyWait(r, key)
 		}
 	})
