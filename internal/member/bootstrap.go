@@ -31,7 +31,7 @@ func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *sta
 }
 
 // Bootstrap creates the data directory of a new store, and refuses one that is
-// not empty. Every member must be given the same store, limits and member list.
+// not empty. Only members that were given the same store, limits and member list form a store, whose ID is new.
 // The directory is provisional: package rejoin discards it if the store already has a history.
 func Bootstrap(config ReplicaConfig, store kv.StoreID, limits statemachine.Limits) error {
 	if err := config.Resolve(); err != nil {

@@ -115,3 +115,78 @@ func TestNewStoreWaitsForEveryMember(t *testing.T) {
 		}
 	}
 }
+
+func TestUnequalBootstrapsFormNoStore(t *testing.T) {
+	for name, alter := range map[string]func(*ReplicaConfig, *statemachine.Limits){
+		"fewer members": func(config *ReplicaConfig, _ *statemachine.Limits) { config.Members = config.Members[:3] },
+		"learner":       func(config *ReplicaConfig, _ *statemachine.Limits) { config.Members[4].IsLearner = true },
+		"quota":         func(_ *ReplicaConfig, limits *statemachine.Limits) { limits.QuotaBytes++ },
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := newTestCluster(t, 1, 5, 0)
+			first := c.members[0]
+			first.disk = vfs.NewCrashableMem()
+			config, limits := first.buildConfig(), statemachine.DefaultLimits()
+			alter(&config, &limits)
+			c.requireNoError(Bootstrap(config, testStore, limits))
+			for _, m := range c.members {
+				m.start()
+			}
+			c.requireNoServiceFor(5*time.Second, first)
+
+			first.cutPower()
+			first.disk = vfs.NewCrashableMem()
+			c.requireNoError(Bootstrap(first.buildConfig(), testStore, statemachine.DefaultLimits()))
+			first.start()
+			c.requireConvergence()
+		})
+	}
+}
+
+func TestSecondBootstrapOfAllMembersChangesStoreID(t *testing.T) {
+	for _, voterCount := range []int{1, 3} {
+		c := startTestCluster(t, 1, voterCount)
+		c.requireConvergence()
+		previousStore := c.members[0].snapshot.Store
+		for _, m := range c.members {
+			m.bootstrapAgain()
+		}
+		clear(c.acknowledged)
+		c.requireConvergence()
+		if c.members[0].snapshot.Store == previousStore {
+			t.Errorf("%d voters reused store ID %s", voterCount, previousStore)
+		}
+	}
+}
+
+func TestCopyOfOnlyMembersBootstrapChangesStoreID(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 0)
+	m := c.members[0]
+	provisionalDisk := m.copyDisk()
+	c.startAll()
+	m.put("key", nil)
+	previousStore := m.snapshot.Store
+	m.cutPower()
+	m.disk = provisionalDisk
+	c.startAll()
+	if m.put("other", nil); m.snapshot.Store == previousStore {
+		t.Errorf("the member reused store ID %s", previousStore)
+	}
+}
+
+// Each process is killed at random times while the members derive the store's ID and write it.
+func TestNewStoreStartsDespiteCrashes(t *testing.T) {
+	for seed := range 8 * *seedCount {
+		c := newTestCluster(t, seed, 2+int(seed%2), int(seed/2%2))
+		for _, m := range c.members {
+			m.start()
+		}
+		for range 6 {
+			c.world.Run(time.Duration(c.world.Random.Int64N(int64(5 * time.Millisecond))))
+			m := c.members[c.world.Random.IntN(len(c.members))]
+			m.kill(false)
+			m.start()
+		}
+		c.requireConvergence()
+	}
+}

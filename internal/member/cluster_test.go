@@ -42,6 +42,7 @@ type testCluster struct {
 	// checkpointLogBytes applies to members started later.
 	checkpointLogBytes int64
 	lastTag            uint64
+	firstStore         kv.StoreID // the first that any member published
 	// publishedIndex is the highest index at which any member published a new version.
 	publishedIndex uint64
 	// acknowledged holds the version of each key's last acknowledged write.
@@ -233,6 +234,9 @@ func (m *testMember) Applied(update *statemachine.Update) {
 	c := m.cluster
 	if !update.IsReset && update.PreviousVersion != m.snapshot.Version {
 		c.t.Errorf("%s published an update from version %d after version %d", m.name, update.PreviousVersion, m.snapshot.Version)
+	}
+	if c.firstStore == 0 {
+		c.firstStore = update.Store
 	}
 	position := kv.Token{Store: update.Store, Version: update.Index}
 	if expected, isKnown := c.digests[position]; !m.mayDiverge && !isKnown {

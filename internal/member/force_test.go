@@ -119,7 +119,7 @@ func (f *faultRun) requireConvergenceOfCurrentMembers() {
 	f.world.Run(5 * time.Second)
 	current := leader.replica.network.Known.Set
 	f.members = slices.DeleteFunc(slices.Clone(f.members), func(m *testMember) bool { return current.FindName(m.name).RaftID == 0 })
-	if leader.snapshot.Store == testStore {
+	if leader.snapshot.Store == f.firstStore {
 		f.verifyProposals()
 	} else {
 		clear(f.acknowledged)
@@ -141,8 +141,8 @@ func TestReadDataDirectoryHasEveryAcknowledgedCommit(t *testing.T) {
 	for _, m := range c.members {
 		state, err := ReadDataDirectory(m.disk, "/data", m.buildConfig().Logger)
 		c.requireNoError(err)
-		if state.Store != testStore || state.Version != version || state.Tree.Root() != expectedRoot {
-			t.Errorf("%s has store %s at version %d, expected store %s at version %d with the leader's root", m.name, state.Store, state.Version, testStore, version)
+		if state.Store != c.firstStore || state.Version != version || state.Tree.Root() != expectedRoot {
+			t.Errorf("%s has store %s at version %d, expected store %s at version %d with the leader's root", m.name, state.Store, state.Version, c.firstStore, version)
 		}
 		m.start()
 		if m.replica.opened.Verdict != rejoin.VerdictIntact {
@@ -162,7 +162,7 @@ func TestLearnerWithoutLogJoinsAfterForcedRecovery(t *testing.T) {
 	removed.kill(false)
 	_, err := requestChange(c.waitForLeader(), admin.AddRequest{Name: learner.name, Address: learner.name, IsLearner: true})
 	c.requireNoError(err)
-	c.waitUntil("the learner joins the store", func() bool { return learner.replica.network.Known.Self.Store == testStore })
+	c.waitUntil("the learner joins the store", func() bool { return learner.replica.network.Known.Self.Store == c.firstStore })
 	learner.cutPower()
 	founder.put("key", nil)
 	c.world.Run(time.Second)

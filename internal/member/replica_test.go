@@ -314,8 +314,9 @@ func (*closeRecorder) HandleFrame([]byte)  {}
 func (r *closeRecorder) HandleClose(error) { r.isClosed = true }
 
 func TestPeerConnectionsAreValidated(t *testing.T) {
+	store := startTestCluster(t, 1, 3).firstStore // The seed determines it.
 	hello := slices.Clone(new(peernet.Codec).Encode(peernet.FrameHello, &peernet.Hello{
-		Protocol: peernet.ProtocolVersion, Identity: peernet.Identity{Store: testStore, RaftID: 3},
+		Protocol: peernet.ProtocolVersion, Identity: peernet.Identity{Store: store, RaftID: 3},
 	}))
 	member := event.Peer{Role: event.RoleMember, Name: "m3"}
 	cases := map[string]struct {

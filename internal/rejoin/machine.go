@@ -65,9 +65,9 @@ type Machine struct {
 	answers       []answer // parallel to polled
 	forced        *forcedRecovery
 
-	isProvisional bool     // Disk.IsProvisional, as last requested from the driver
-	bootstrapIDs  []uint64 // the members that a provisional Machine polled first
-	initialIDs    []uint64 // the members that have answered a provisional Machine before their first election
+	isProvisional bool            // Disk.IsProvisional, as last requested from the driver
+	bootstrapIDs  []uint64        // the members that a provisional Machine polled first
+	initialDisks  map[uint64]Disk // what each member reported to a provisional Machine before its first election
 }
 
 // New returns the Machine of a member that has just opened its storage. Raft is not running.
@@ -75,7 +75,7 @@ func New(config Config, disk Disk) *Machine {
 	m := &Machine{config: config, state: disk.State, isProvisional: disk.IsProvisional()}
 	m.SetMembers(config.ID, config.Voters, config.Learners)
 	if m.isProvisional {
-		m.bootstrapIDs = m.polled
+		m.bootstrapIDs, m.initialDisks = m.polled, map[uint64]Disk{}
 	}
 	if config.Verdict == VerdictIntact && !m.describeDisk(disk).IsDamaged {
 		m.phase = phaseRecovered

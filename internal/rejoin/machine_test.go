@@ -145,7 +145,7 @@ func TestForceRecoverRefusals(t *testing.T) {
 }
 
 func TestMessageEncodingKeepsEveryField(t *testing.T) {
-	disk := Disk{State{Store: 6, Generation: 7, Epoch: 8, IsDamaged: true}, 9, Position{10, 11}}
+	disk := Disk{State{Store: 6, Generation: 7, Epoch: 8, IsDamaged: true, Bootstrap: Bootstrap{12, 13}}, 9, Position{10, 11}}
 	for _, expected := range []Message{
 		{Kind: KindForce, SenderNonce: 1, ReceiverNonce: 2, Store: 3, ReserveEpoch: 4, FenceEpoch: 5, Disk: disk},
 		{Kind: KindAnswer, SenderNonce: 1, ReceiverNonce: 2, IsRecovered: true, Disk: disk},

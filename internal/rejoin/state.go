@@ -24,12 +24,13 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// State is what the protocol keeps on a member's disk. Bootstrap sets only Store.
+// State is what the protocol keeps on a member's disk. A bootstrap sets only Store and Bootstrap.
 type State struct {
 	Store      kv.StoreID // 0 on an empty disk
 	Generation uint64     // the number of forced recoveries that led to Store
 	Epoch      uint64     // the highest epoch reserved here
 	IsDamaged  bool       // the log is known to have lost entries, and has not reached a floor since
+	Bootstrap  Bootstrap  // zero unless this disk's own bootstrap led to Store
 }
 
 // Code implements wire.Layout. The enclosing file or connection carries the format version.
@@ -37,7 +38,12 @@ func (s *State) Code(c *wire.Codec) {
 	wire.Uint(c, &s.Store)
 	c.Uint64(&s.Generation)
 	c.Uint64(&s.Epoch)
-	c.Bool(&s.IsDamaged)
+	hasBootstrap := s.Bootstrap != Bootstrap{}
+	c.Flags(&s.IsDamaged, &hasBootstrap)
+	if hasBootstrap {
+		wire.Uint(c, &s.Bootstrap.Hash)
+		c.Uint64(&s.Bootstrap.Nonce)
+	}
 }
 
 // Disk summarizes a member's durable state. The zero value is an empty or corrupt data directory.

@@ -217,6 +217,9 @@ func (m *memberNode) Applied(update *statemachine.Update) {
 	if !update.IsReset && update.PreviousVersion != m.snapshot.Version {
 		s.addFailure("%s published an update from version %d after version %d", m.name, update.PreviousVersion, m.snapshot.Version)
 	}
+	if s.store == 0 {
+		s.store = update.Store
+	}
 	if expected, isKnown := s.digests[update.Index]; !isKnown {
 		s.digests[update.Index] = update.Digest
 	} else if update.Digest != expected {

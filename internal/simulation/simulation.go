@@ -18,6 +18,7 @@ import (
 
 	"holloway.example/rootcast/internal/checker"
 	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/kv"
 )
 
 const (
@@ -60,6 +61,7 @@ type schedule struct {
 	operator *operator
 
 	digests  digestTable
+	store    kv.StoreID // the first that any member published
 	failures []error
 	coverage map[string]int
 

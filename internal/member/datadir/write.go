@@ -1,13 +1,17 @@
 package datadir
 
 import (
+	"crypto/sha256"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"io/fs"
+	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
@@ -23,11 +27,16 @@ func CreateStore(config *base.Config, machine *statemachine.Machine, isProvision
 	state := machine.State()
 	initial := apply.Captured{State: state, Index: state.Index, Term: rejoin.InitialTerm, Members: membership.New(config.Members)}
 	hardState := &raftpb.HardState{Commit: new(initial.Index)}
-	if !isProvisional {
+	recovery := rejoin.State{Store: state.Store}
+	if isProvisional {
+		hash := sha256.Sum256(slices.Concat(state.Digest[:], initial.Members.Encode()))
+		recovery.Store = max(1, kv.StoreID(binary.LittleEndian.Uint64(hash[:])))
+		recovery.Bootstrap = rejoin.Bootstrap{Hash: recovery.Store, Nonce: config.Random.Uint64()}
+	} else {
 		hardState.Term = new(initial.Term)
 	}
 	created, err := storage.Create(config.BuildStorageOptions(), storage.Seed{
-		Identity:   buildIdentity(config, rejoin.State{Store: state.Store}, initial.Members.FindName(config.Name).RaftID),
+		Identity:   buildIdentity(config, recovery, initial.Members.FindName(config.Name).RaftID),
 		HardState:  hardState,
 		Checkpoint: initial.DescribeCheckpoint(),
 		Export:     state.Export,

@@ -44,11 +44,12 @@ func (n *Network) Accept(conn event.Conn, remote event.Peer) event.Handler {
 
 // Inbound is an accepted connection from a peer.
 type Inbound struct {
-	network *Network
-	Conn    event.Conn
-	name    string
-	Peer    *Peer // nil until the hello matches a member
-	Hello   Hello // zero until the first frame
+	network   *Network
+	Conn      event.Conn
+	name      string
+	Peer      *Peer // nil until the hello matches a member
+	Hello     Hello // zero until the first frame
+	hasPinged bool
 }
 
 // HandleFrame implements event.Handler.
@@ -105,10 +106,6 @@ func (p *Inbound) handleHello(body []byte) error {
 	if hello.Channel >= channelCount {
 		return fmt.Errorf("unknown channel %d", hello.Channel)
 	}
-	if hello.Channel == ChannelControl && hello.Identity.Store != n.Known.Self.Store && min(hello.Identity.Store, n.Known.Self.Store) != 0 {
-		n.Logger.Warn("peer belongs to another store", "peer", p.name,
-			"peer_store", hello.Identity.Store, "store", n.Known.Self.Store)
-	}
 	p.Hello = hello
 	p.attachToPeer()
 	return nil
@@ -117,15 +114,33 @@ func (p *Inbound) handleHello(body []byte) error {
 // handlePing also serves an unknown sender: it may have been added, or have to learn that it was removed.
 func (p *Inbound) handlePing(body []byte) error {
 	wasAttached := p.Peer != nil
-	if _, err := p.network.HandleAnnouncement(body); err != nil {
+	message, err := p.network.HandleAnnouncement(body)
+	if err != nil {
 		return err
 	}
+	if !p.hasPinged && p.Hello.Channel == ChannelControl {
+		p.logStoreMismatch(&message)
+	}
+	p.hasPinged = true
 	p.Conn.Send(p.network.encodeAnnouncement(FramePong))
 	if !wasAttached && !p.attachToPeer() {
 		return p.newUnknownMemberError()
 	}
 	p.network.OnPing(p)
 	return nil
+}
+
+// logStoreMismatch is silent if only one disk is provisional, because that one takes the ID of its peers' store by itself.
+func (p *Inbound) logStoreMismatch(peer *Announcement) {
+	isProvisional := func(m *Announcement) bool { return len(m.Members) == 0 && m.AppliedIndex > 0 }
+	switch own := p.network.BuildAnnouncement(); {
+	case peer.Store == own.Store || min(peer.Store, own.Store) == 0 || isProvisional(own) != isProvisional(peer):
+	case isProvisional(own):
+		p.network.Logger.Error("peer was bootstrapped with other members, another quota or store_id, or another release, so no store can start; "+
+			"empty the data directories, and bootstrap all members from one cluster file", "peer", p.name)
+	default:
+		p.network.Logger.Warn("peer belongs to another store", "peer", p.name, "peer_store", peer.Store, "store", own.Store)
+	}
 }
 
 // attachToPeer reports whether the hello matches a member.

@@ -230,7 +230,9 @@ func (s *Supervisor) writeOutput(output rejoin.Output, done func(error)) {
 }
 
 func (s *Supervisor) finishOutput(output rejoin.Output, disk rejoin.Disk) {
-	if disk.Store != s.disk.Durable.Store {
+	if s.disk.Durable.IsProvisional() && output.CreateWitness {
+		s.Logger.Info("every member has confirmed that the store is new", "store", disk.Store)
+	} else if disk.Store != s.disk.Durable.Store {
 		s.Logger.Warn("the member joined a store", "store", disk.Store, "previous_store", s.disk.Durable.Store, "kept_log", !output.DiscardLog)
 	}
 	if s.disk.Durable.IsProvisional() && output.DiscardLog {

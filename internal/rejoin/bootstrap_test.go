@@ -1,0 +1,34 @@
+package rejoin
+
+import (
+	"testing"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+func TestBootstrapAcceptsOnlyStoreDerivedFromItsNonce(t *testing.T) {
+	const hash, derived = 1000, 1111
+	buildDisk := func(store kv.StoreID, term uint64, bootstrap Bootstrap) Disk {
+		return Disk{State{Store: store, Bootstrap: bootstrap}, term, Position{InitialTerm, 1}}
+	}
+	first, second, third := Bootstrap{hash, 1}, Bootstrap{hash, 10}, Bootstrap{hash, 100}
+	previousRelease := buildDisk(7, 0, Bootstrap{})
+	for name, test := range map[string]struct {
+		disks    [3]Disk
+		expected kv.StoreID // 0 if the first member must wait
+	}{
+		"all provisional":         {[3]Disk{buildDisk(hash, 0, first), buildDisk(hash, 0, second), buildDisk(hash, 0, third)}, derived},
+		"peer accepted":           {[3]Disk{buildDisk(hash, 0, first), buildDisk(derived, 1, second), buildDisk(hash, 0, third)}, derived},
+		"crash before the term":   {[3]Disk{buildDisk(derived, 0, first), buildDisk(hash, 0, second), buildDisk(hash, 0, third)}, derived},
+		"peer accepted other ID":  {[3]Disk{buildDisk(hash, 0, first), buildDisk(derived+1, 1, second), buildDisk(hash, 0, third)}, 0},
+		"previous release":        {[3]Disk{previousRelease, previousRelease, previousRelease}, 7},
+		"beside previous release": {[3]Disk{buildDisk(hash, 0, first), previousRelease, previousRelease}, 0},
+	} {
+		m := newTestMachine(1, test.disks[0])
+		m.Receive(test.disks[0], 2, buildAnswer(test.disks[1]))
+		output := m.Receive(test.disks[0], 3, buildAnswer(test.disks[2]))
+		if output.StartRaft != (test.expected != 0) || output.StartRaft && m.state.Store != test.expected {
+			t.Errorf("%s: StartRaft is %t with store %s, expected store %s", name, output.StartRaft, m.state.Store, test.expected)
+		}
+	}
+}
