@@ -40,7 +40,16 @@ type pendingProposal struct {
 // barrierWaiter is an arrival that waits for the end of its round.
 type barrierWaiter struct {
 	deadline time.Duration
+	size     uint32
 	done     func(*wire.ArriveReply, error)
+}
+
+// deliverOutcome answers w with an event of its barrier's round. That round has another size if it took one after w's callers had left.
+func (w barrierWaiter) deliverOutcome(reply *wire.ArriveReply) {
+	if reply.Size != w.size && (reply.Outcome == wire.BarrierReleased || reply.Outcome == wire.BarrierDeleted) {
+		reply = &wire.ArriveReply{Outcome: wire.BarrierSizeMismatch, Version: reply.Version, Size: reply.Size}
+	}
+	w.done(reply, nil)
 }
 
 // indexWaiter is a confirmed read that waits for the frontend to apply index.
@@ -121,7 +130,7 @@ func (c *callTable) proposeSharedCommit(tag uint64, body []byte) {
 // Arrive implements server.Backend.
 func (s *Frontend) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
 	now := s.loop.Now()
-	waiter := barrierWaiter{deadline: now + message.Timeout - wire.HoldsReplyMargin, done: done}
+	waiter := barrierWaiter{deadline: now + message.Timeout - wire.HoldsReplyMargin, size: message.Size, done: done}
 	proposal := pendingProposal{deadline: now + arrivalProposalTimeout, arrival: waiter}
 	if s.applied.Level >= statemachine.LevelIsolation {
 		tag := s.calls.addProposal(proposal)
@@ -339,7 +348,7 @@ func (c *callTable) handleBarrierEvent(barrier *statemachine.BarrierEvent) {
 		waiters := c.barriers[barrier.Name]
 		delete(c.barriers, barrier.Name)
 		for _, waiter := range waiters {
-			waiter.done(&barrier.Reply, nil)
+			waiter.deliverOutcome(&barrier.Reply)
 		}
 		return
 	}
