@@ -46,6 +46,24 @@ func parseCountFlag(name, text string) (int, error) {
 	return count, nil
 }
 
+// decimalFlag is an integer flag. Those of pflag read a zero-padded number as octal.
+type decimalFlag int
+
+func (f *decimalFlag) Set(text string) error {
+	value, err := parseCountFlag("the value", text)
+	*f = decimalFlag(value)
+	return err
+}
+
+func (f *decimalFlag) String() string { return strconv.Itoa(int(*f)) }
+
+func (*decimalFlag) Type() string { return "int" }
+
+func newDecimalFlag(target *int, defaultValue int) *decimalFlag {
+	*target = defaultValue
+	return (*decimalFlag)(target)
+}
+
 func validateTimeout(timeout time.Duration) error {
 	if timeout <= 0 {
 		return fmt.Errorf("--timeout is %s: expected a positive duration", timeout)

@@ -44,9 +44,9 @@ endpoint. A node that exits is not restarted: run its command line to restart it
 	}
 	flags := command.Flags()
 	flags.StringVar(&options.Directory, "dir", "", "`DIR` for data, credentials, sockets and logs")
-	flags.IntVar(&options.MemberCount, "members", devcluster.DefaultMemberCount, "number of members: 1, 3 or 5")
-	flags.IntVar(&options.BrokerCount, "brokers", devcluster.DefaultBrokerCount, "number of brokers")
-	flags.IntVar(&options.Fanout, "fanout", config.DefaultFanout, "most children of one relay")
+	flags.Var(newDecimalFlag(&options.MemberCount, devcluster.DefaultMemberCount), "members", "number of members: 1, 3 or 5")
+	flags.Var(newDecimalFlag(&options.BrokerCount, devcluster.DefaultBrokerCount), "brokers", "number of brokers")
+	flags.Var(newDecimalFlag(&options.Fanout, config.DefaultFanout), "fanout", "most children of one relay")
 	flags.StringVar(&options.Quota, "quota", "", "limit on the total `SIZE` of keys and values of a new store, such as 1GiB")
 	addDelayFlags(command, &announceDelay, &linkDelay)
 	requireFlags(command, "dir")

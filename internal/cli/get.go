@@ -110,14 +110,13 @@ func (g *getCommand) readEntries(ctx context.Context, session *client.Session, c
 		if err != nil || index < 0 || !g.waits {
 			return entries, err
 		}
-		entry, err := session.WaitForKey(ctx, keys[index], client.AtLeast(entries[index].Snapshot))
+		entry, err := session.WaitForKey(ctx, keys[index], choice.options...)
 		if err != nil {
 			return nil, fmt.Errorf("wait for key %q: %w", keys[index], err)
 		}
 		if len(keys) == 1 {
 			return []client.Entry{entry}, nil
 		}
-		choice.options = nil
 	}
 }
 
@@ -157,7 +156,7 @@ func describeAbsentKeys(entries []client.Entry) error {
 
 // addOffsetFlags adds the flags of get that read an appended value.
 func (g *getCommand) addOffsetFlags() {
-	g.command.Flags().IntVar(&g.offset, "offset", 0, "print one key's value from this byte `offset` on, without a newline")
+	g.command.Flags().Var(newDecimalFlag(&g.offset, 0), "offset", "print one key's value from this byte `offset` on, without a newline")
 	g.command.Flags().BoolVar(&g.follows, "follow", false, "like --offset, and then print what is appended, until the key is deleted or its value is replaced")
 	for _, name := range []string{"wait", "output", "at"} {
 		g.command.MarkFlagsMutuallyExclusive("offset", name)

@@ -104,7 +104,7 @@ func addTuningFlags(command *cobra.Command, config *broker.Config) {
 	flags := command.Flags()
 	config.Server.ReadPath = server.ReadPathEntries
 	flags.Var(&config.Server.ReadPath, "read-path", "`PATH` of point reads: entries (a cache), tree (verified by hash) or audit (both, compared)")
-	flags.IntVar(&config.CacheBytes, "cache-bytes", 0, "`SIZE` of the caches (default up to 76 MiB, as other uses of memory allow, or 256 MiB for a relay)")
+	flags.Var(newDecimalFlag(&config.CacheBytes, 0), "cache-bytes", "`SIZE` of the caches (default up to 76 MiB, as other uses of memory allow, or 256 MiB for a relay)")
 	flags.BoolVar(&config.FilterAnnouncements, "filter-announcements", true, "below a relay, receive the fingerprints only of keys that this broker has read")
 }
 

@@ -74,11 +74,20 @@ type txnParser struct {
 	txn        client.Txn
 	fieldBytes int
 	isForced   bool
+	isUTF16    bool
 }
 
 func parseTxn(input io.Reader, isForced bool) (client.Txn, error) {
 	parser := txnParser{isForced: isForced}
-	scanner := bufio.NewScanner(transform.NewReader(input, unicodeencoding.BOMOverride(transform.Nop)))
+	buffered := bufio.NewReader(input)
+	start, err := buffered.Peek(1)
+	if errors.Is(err, io.EOF) {
+		return client.Txn{}, nil
+	} else if err != nil {
+		return client.Txn{}, err
+	}
+	parser.isUTF16 = start[0] >= 0xfe // Both byte order marks start with a byte that UTF-8 never has.
+	scanner := bufio.NewScanner(transform.NewReader(buffered, unicodeencoding.BOMOverride(transform.Nop)))
 	scanner.Buffer(nil, maxTxnLineBytes)
 	scanner.Split(newLineSplitter())
 	lineNumber := 1
@@ -110,6 +119,10 @@ func (p *txnParser) parseLine(line string) error {
 	// Checked first, because a comment would hide the statements after it.
 	if strings.Contains(line, "\r") {
 		return errors.New("carriage return inside the line: expected LF or CRLF line endings")
+	}
+	// The decoder puts U+FFFD in place of what it cannot decode.
+	if p.isUTF16 && strings.Contains(line, "\ufffd") {
+		return errors.New(`invalid or truncated UTF-16: if U+FFFD is intended, write \ufffd in double quotes`)
 	}
 	if line == "" || line[0] == '#' {
 		return nil

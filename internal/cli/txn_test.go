@@ -82,3 +82,17 @@ func TestParseTxnRejectsAmbiguousLines(t *testing.T) {
 		t.Errorf("error is %v, expected ErrTooLarge", err)
 	}
 }
+
+func TestParseTxnRejectsInvalidUTF16(t *testing.T) {
+	const validText = "\xff\xfep\x00u\x00t\x00 \x00k\x00 \x00v\x00"
+	for name, suffix := range map[string]string{"odd length": "7", "unpaired surrogate": "\x00\xd8x\x00"} {
+		if _, err := parseTxn(strings.NewReader(validText+suffix), false); err == nil || !strings.Contains(err.Error(), "UTF-16") {
+			t.Errorf("%s: error is %v, expected one that names UTF-16", name, err)
+		}
+	}
+	for _, text := range []string{validText, "put k \ufffd", `put k "\ufffd"`} {
+		if _, err := parseTxn(strings.NewReader(text), false); err != nil {
+			t.Errorf("%q: %v", text, err)
+		}
+	}
+}

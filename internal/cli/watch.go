@@ -16,7 +16,7 @@ import (
 type watchCommand struct {
 	*clientFlags
 	prefix, afterToken string
-	batchCount         uint
+	batchCount         int
 }
 
 func newWatchCommand() *cobra.Command {
@@ -41,7 +41,7 @@ unless --count or --timeout is given.`,
 	watch := &watchCommand{clientFlags: addClientFlags(command, defaultTimeout)}
 	command.Flags().StringVar(&watch.prefix, "prefix", "", "watch every key that starts with `prefix`")
 	command.Flags().StringVar(&watch.afterToken, "after", "", "print only the changes after the snapshot of this `token`")
-	command.Flags().UintVar(&watch.batchCount, "count", 0, "exit after this many batches; 0 is no limit")
+	command.Flags().Var(newDecimalFlag(&watch.batchCount, 0), "count", "exit after this many batches; 0 is no limit")
 	command.RunE = func(_ *cobra.Command, arguments []string) error { return watch.run(arguments) }
 	return command
 }
@@ -50,6 +50,9 @@ func (w *watchCommand) run(arguments []string) error {
 	target := client.WatchPrefix(w.prefix)
 	if w.command.Flags().Changed("prefix") == (len(arguments) == 1) {
 		return newUsageError(w.command, "expected either a key or --prefix")
+	}
+	if w.batchCount < 0 {
+		return fmt.Errorf("--count is %d: expected 0 or more", w.batchCount)
 	}
 	if len(arguments) == 1 {
 		target = client.WatchKey(arguments[0])
@@ -62,7 +65,7 @@ func (w *watchCommand) run(arguments []string) error {
 	if err != nil {
 		return err
 	}
-	output, printedCount := bufio.NewWriter(w.command.OutOrStdout()), uint(0)
+	output, printedCount := bufio.NewWriter(w.command.OutOrStdout()), 0
 	return streamInSession(w.clientFlags, func(ctx context.Context, session *client.Session) iter.Seq2[client.WatchBatch, error] {
 		if after.IsZero() {
 			return session.Watch(ctx, target)
