@@ -49,7 +49,7 @@ admin.pem off the nodes.`,
 				return err
 			}
 			_, err = fmt.Fprintf(command.OutOrStdout(),
-				"Wrote %s and %s for store %s (members: %d, brokers: %d).\n"+
+				"Wrote %s and %s with store_id %s (members: %d, brokers: %d).\n"+
 					"Next, run \"rootcast member bootstrap\" once on each member, and then \"rootcast member run\".\n",
 				path, config.CredentialsDirectory(path), cluster.StoreID, len(cluster.Members), len(cluster.Brokers))
 			return err

@@ -27,7 +27,7 @@ const (
 // File is the contents of a cluster file, before validation. Zero values select defaults.
 type File struct {
 	Format int `toml:"format"`
-	// StoreID is the ID that bootstrap assigns. A later recovery can change the store's ID.
+	// StoreID names the cluster. The members derive the store's own ID when they first start.
 	StoreID string `toml:"store_id"`
 	Fanout  *int   `toml:"fanout"`
 	// Quota limits the size of all keys and values, such as "16GiB". Only bootstrap reads it.

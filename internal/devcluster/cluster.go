@@ -60,6 +60,7 @@ type Cluster struct {
 	// Directory and ClusterFile are absolute paths.
 	Directory, ClusterFile string
 
+	binary   string
 	cleanups []func() error // run by Stop, after all processes have exited
 	stopOnce sync.Once
 	stopErr  error
@@ -74,7 +75,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 	if err := checkThreadLimit(options.BrokerCount); err != nil {
 		return nil, err
 	}
-	cluster := &Cluster{Directory: options.Directory, ClusterFile: filepath.Join(options.Directory, clusterFileName)}
+	cluster := &Cluster{Directory: options.Directory, ClusterFile: filepath.Join(options.Directory, clusterFileName), binary: options.Binary}
 	if err := cluster.launchNodes(ctx, &options); err != nil {
 		return nil, errors.Join(err, cluster.Stop())
 	}

@@ -1,10 +1,12 @@
 package devcluster
 
 import (
+	"bytes"
 	"context"
 	"crypto/tls"
 	"errors"
 	"fmt"
+	"os/exec"
 	"time"
 
 	"golang.org/x/sync/errgroup"
@@ -28,6 +30,8 @@ const (
 	maxQuorumAge      = time.Second
 	readinessKey      = "rootcast-dev/ready"
 	errorLogLineCount = 10
+	// forcedRecoveryDelay spares an ordinary start the refused requests.
+	forcedRecoveryDelay = 2 * time.Second
 )
 
 // startLevels starts the nodes in order of depth, so that each broker finds its
@@ -115,18 +119,35 @@ func readReadinessKey(ctx context.Context, broker *Node) error {
 
 // waitForQuorum waits until member serves and is in contact with a majority.
 func (c *Cluster) waitForQuorum(ctx context.Context, member *Node) error {
+	startTime := time.Now()
 	return pollNode(ctx, member, func(ctx context.Context) error {
 		welcome, err := c.fetchWelcome(ctx, member)
 		if err == nil && (welcome.Store == 0 || welcome.Head.QuorumAge > maxQuorumAge) {
-			return errors.New("the member is not serving, or has no contact with a majority")
+			err = errors.New("the member is not serving, or has no contact with a majority")
+			if len(c.Members) == 1 && time.Since(startTime) > forcedRecoveryDelay {
+				err = errors.Join(err, c.forceRecovery(ctx))
+			}
 		}
 		return err
 	})
 }
 
+// forceRecovery resumes a single member whose witness a reboot has removed. A member that needs no recovery refuses.
+func (c *Cluster) forceRecovery(ctx context.Context) error {
+	command := exec.CommandContext(ctx, c.binary, "member", "force-recover", "--cluster", c.ClusterFile, "--credentials", c.getAdminCredentialsPath())
+	if output, err := command.CombinedOutput(); err != nil {
+		return fmt.Errorf("force-recover: %w: %s", err, bytes.TrimSpace(output))
+	}
+	return nil
+}
+
+func (c *Cluster) getAdminCredentialsPath() string {
+	return credentials.Path(config.CredentialsDirectory(c.ClusterFile), credentials.AdminName)
+}
+
 // fetchWelcome opens a connection to member as the administrator, and returns its first message.
 func (c *Cluster) fetchWelcome(ctx context.Context, member *Node) (welcome wire.Welcome, err error) {
-	admin, err := credentials.Load(credentials.Path(config.CredentialsDirectory(c.ClusterFile), credentials.AdminName))
+	admin, err := credentials.Load(c.getAdminCredentialsPath())
 	if err != nil {
 		return welcome, err
 	}

@@ -112,6 +112,8 @@ func TestStoreGrowsFromOneVoterAndShrinksBack(t *testing.T) {
 	requireRefusal(t, completeChange(c, admin.RemoveRequest{Name: third.name}), "last voter")
 	third.cutPower()
 	third.start()
+	c.requireNoServiceFor(5*time.Second, third)
+	c.requireNoError(third.requestForce(event.RoleAdmin))
 	c.requireConvergence()
 }
 

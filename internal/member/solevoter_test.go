@@ -105,7 +105,7 @@ func TestOldDiskDoesNotRecoverAloneAfterStoreShrank(t *testing.T) {
 	requireAwaitedMembers(t, last, "m1", "m2", "m3")
 }
 
-func TestSoleVoterRecoversOnceListedMembersAnswer(t *testing.T) {
+func TestRebootedSoleVoterResumesOnlyByForcedRecovery(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 1)
 	c.startAll()
 	voter, learner := c.members[0], c.members[1]
@@ -119,6 +119,38 @@ func TestSoleVoterRecoversOnceListedMembersAnswer(t *testing.T) {
 	requireAwaitedMembers(t, voter, learner.name, spare.name)
 	learner.start()
 	spare.start()
+	c.requireNoServiceFor(5*time.Second, voter)
+	requireAwaitedMembers(t, voter, voter.name)
+	c.requireNoError(voter.requestForce(event.RoleAdmin))
+	c.waitUntil("the learner joins the new store", func() bool { return learner.snapshot.Store == newStore })
 	c.members = c.listOthers(spare)
 	c.requireConvergence()
+}
+
+func TestOldDiskAndClusterFileOfSoleVoterStartNoSecondHistory(t *testing.T) {
+	first, oldDisk := startGrownCluster(t)
+	c, current := first.cluster, first.cluster.members
+	first.cutPower()
+	c.setIsolated(first, true)
+	c.members, first.disk = current[:1], oldDisk
+	first.start()
+	requireNotServingFor(t, 10*time.Second, first)
+	c.members = current
+	c.setIsolated(first, false)
+	c.requireConvergence()
+}
+
+func TestSoleVoterAwaitsLearnerOfAnotherStore(t *testing.T) {
+	c := newTestCluster(t, 1, 1, 1)
+	c.startAll()
+	voter, learner := c.members[0], c.members[1]
+	oldDisk := voter.copyDisk()
+	voter.bootstrapAgain()
+	learner.bootstrapAgain()
+	c.requireConvergence()
+	voter.cutPower()
+	voter.disk = oldDisk
+	voter.start()
+	requireNotServingFor(t, 12*time.Second, voter)
+	requireAwaitedMembers(t, voter, learner.name)
 }

@@ -22,9 +22,9 @@
 // # Bootstrap
 //
 // A bootstrap cannot know whether it is the member's first, so it leaves a provisional disk and no witness.
-// The member starts Raft on that disk only once every member has reported a disk that has seen no
+// The member starts Raft on that disk only once every member has reported an equal bootstrap that has seen no
 // election. If one has seen an election, the member discards its disk and recovers as an empty one does.
-// Only if no member retains any trace of an election does a repeated bootstrap start the store again.
+// Only if no member retains any trace of an election does a repeated bootstrap start a store, under a new ID.
 //
 // # Fault model
 //
@@ -44,9 +44,7 @@
 // and a removal that leaves them is committed by both. Reserved epochs travel with all
 // messages, so whoever knows of change n+2 also knows every epoch that a quorum of n reserved.
 //
-// A sole voter is its own quorum, so it first asks every learner and every other member of its cluster file.
-// An undetected rollback of its disk loses only what none of them knows: entries that no other member has
-// applied, or everything, if both the disk and the cluster file predate all the other current members.
+// A sole voter is its own quorum, so nothing shows that its disk is current. It recovers only by ForceRecover.
 //
 // # Driver contract
 //
@@ -59,7 +57,7 @@
 //   - Exchange Messages with every member, and Raft messages only with members of the same State.Store.
 //   - Before a Message from the same store, pass its sender's membership to SetMembers if that is newer.
 //     Before a Message or a Raft message, pass its sender's highest reserved epoch to ObserveEpoch.
-//   - Do not call Tick for an unrecovered sole voter until those it asks have reported nothing newer, or it was forced.
+//   - Do not call Tick for an unrecovered sole voter, unless its disk is provisional or it was forced.
 //   - Propose a change only after the previous one is applied. While there are two voters, propose
 //     nothing after a change or an election until that entry is applied.
 //   - Do not append the member's own removal if it leaves two voters.

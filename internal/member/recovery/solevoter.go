@@ -12,9 +12,9 @@ import (
 // soleVoterCheck keeps an old disk of a sole voter from recovering alone. It belongs to the loop.
 //
 // A sole voter is its own quorum, so no poll tells it that the store has gained voters or entries since
-// its disk was written. Without a witness, it therefore first needs a pong from each of its learners and
-// each other member of its cluster file. A pong with a newer membership ends the check, because the recovery
-// then polls those voters. One with entries that the disk lacks blocks all but a forced recovery.
+// its disk was written. Without a witness, it therefore resumes only by a forced recovery, which changes the store ID.
+// It pings each of its learners and each other member of its cluster file. A pong with a newer membership ends the
+// check, because the recovery then polls those voters. The others tell the operator who may hold newer data.
 type soleVoterCheck struct {
 	*base.Env
 	network      *peernet.Network
@@ -25,8 +25,9 @@ type soleVoterCheck struct {
 	// isAhead has an element for each member whose pong arrived since the data directory was opened.
 	isAhead map[string]bool
 	// links holds the connections to the members of the cluster file that are not peers, until they answer.
-	links    map[string]*peernet.Link
-	isForced bool
+	links       map[string]*peernet.Link
+	isForced    bool
+	nextLogTick int
 }
 
 func (c *soleVoterCheck) isRecoveringAlone() bool {
@@ -35,7 +36,8 @@ func (c *soleVoterCheck) isRecoveringAlone() bool {
 }
 
 // listBlockers names the members that keep a sole voter from recovering: those that have not answered,
-// and those that are ahead of its disk. It includes the voter itself if its log lacks the known membership.
+// and those that are ahead of its disk. It includes the voter itself if its log lacks the known membership,
+// or if only a forced recovery is missing.
 func (c *soleVoterCheck) listBlockers() (names []string) {
 	if !c.isRecoveringAlone() {
 		return nil
@@ -45,13 +47,17 @@ func (c *soleVoterCheck) listBlockers() (names []string) {
 	}
 	names = append(names, c.known.ListNames(c.known.ListLearners())...)
 	slices.Sort(names)
-	return slices.DeleteFunc(slices.Compact(names), func(name string) bool {
+	names = slices.DeleteFunc(slices.Compact(names), func(name string) bool {
 		if name == c.Config.Name {
 			return c.known.Position.Index <= c.durable.Last.Index
 		}
 		isAhead, hasAnswered := c.isAhead[name]
 		return hasAnswered && !isAhead
 	})
+	if len(names) == 0 && !c.durable.IsProvisional() {
+		return []string{c.Config.Name}
+	}
+	return names
 }
 
 // observePong records the answer of the member called name.
@@ -59,8 +65,9 @@ func (c *soleVoterCheck) observePong(name string, message peernet.Announcement) 
 	if !c.isRecoveringAlone() || c.isAhead[name] {
 		return
 	}
-	// A sole voter's log is durable before any member applies it.
-	isAhead := message.Generation > c.durable.Generation ||
+	// A sole voter's log is durable before any member applies it. A restore does not raise Generation.
+	hasOtherLog := message.Store != c.known.Self.Store && len(message.Members) > 0 && !c.durable.IsProvisional()
+	isAhead := hasOtherLog || message.Generation > c.durable.Generation ||
 		message.Store == c.known.Self.Store && message.AppliedIndex > c.durable.Last.Index
 	c.isAhead[name] = isAhead
 	if isAhead {
@@ -71,7 +78,13 @@ func (c *soleVoterCheck) observePong(name string, message peernet.Announcement) 
 
 // tick dials the members that have not answered, unless they are peers and so have links already.
 func (c *soleVoterCheck) tick() {
-	names := slices.DeleteFunc(c.listBlockers(), func(name string) bool {
+	names := c.listBlockers()
+	if slices.Equal(names, []string{c.Config.Name}) && c.TickCount >= c.nextLogTick {
+		c.nextLogTick = c.TickCount + warningTicks
+		c.Logger.Error("the only voter has no witness, so its data directory may be an old copy; unless the store has gained voters, " +
+			`run "rootcast member force-recover" to resume with this data under a new store ID`)
+	}
+	names = slices.DeleteFunc(names, func(name string) bool {
 		return name == c.Config.Name || c.isAhead[name] || c.network.FindName(name) != nil
 	})
 	links := c.links
