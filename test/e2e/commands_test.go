@@ -152,8 +152,10 @@ func TestDeploymentFromInit(t *testing.T) {
 	startProcess(t, exec.Command(binary, append([]string{"member", "run", devcluster.MetricsOffArgument}, memberFlags...)...))
 	broker := exec.Command(binary, brokerArguments...)
 	startProcess(t, broker)
-	if token := runRootcast(t, 0, "put", "--endpoint", socket, "--timeout=2m", "key", "value"); !strings.Contains(string(contents), token[:16]) {
-		t.Errorf("token %q is not of the store in the cluster file:\n%s", token, contents)
+	token := runRootcast(t, 0, "put", "--endpoint", socket, "--timeout=2m", "key", "value")
+	requireContains(t, runRootcast(t, 0, "status", "--endpoint", socket), token[:16])
+	if strings.Contains(string(contents), token[:16]) {
+		t.Errorf("token %q has the cluster file's store_id, which a second bootstrap would reuse", token)
 	}
 	requireNoError(t, errors.Join(broker.Process.Signal(syscall.SIGTERM), broker.Wait()))
 	if _, err := os.Stat(socket); err == nil {
