@@ -26,6 +26,9 @@ type BackupRequest struct {
 // Kind implements Request.
 func (BackupRequest) Kind() string { return "backup" }
 
+// RestoreSourceLevel is the lowest supported feature level of a member that knows RestoreRequest.Source.
+const RestoreSourceLevel = 4
+
 // RestoreRequest reserves a member whose data directory is empty, until the call ends. RestoreSteps follow it.
 // An empty data frame acknowledges the request and each step but RestoreCommit, which ends the call.
 type RestoreRequest struct {
@@ -34,6 +37,8 @@ type RestoreRequest struct {
 	Store kv.StoreID `json:"store"`
 	// Members tells, for the name of each member that receives this restore, whether it votes.
 	Members map[string]bool `json:"members"`
+	// Source is the backup's store, which the new one replaces. It is 0 unless every member supports RestoreSourceLevel.
+	Source kv.StoreID `json:"source,omitempty"`
 }
 
 // Kind implements Request.

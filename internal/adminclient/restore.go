@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/backup"
+	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/poll"
 )
@@ -19,12 +20,12 @@ const (
 	restoreStepRecordCount = 1 << 14
 )
 
-// RestoreBackup creates store from a backup on every member, and waits until it has a leader.
+// RestoreBackup creates store from a backup on every member, and waits until it serves.
 // It calls onVerified once all members have verified the backup, before any of them writes it.
 func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, onVerified func()) error {
 	var upload restoreUpload
 	defer upload.close()
-	err := upload.reserveMembers(ctx, c, store)
+	err := upload.reserveMembers(ctx, c, store, reader.Description.Token.Store)
 	if err == nil {
 		err = upload.sendBackup(reader)
 	}
@@ -33,7 +34,7 @@ func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store
 	}
 	onVerified()
 	if err = upload.commit(); err == nil {
-		err = c.waitForLeader(ctx)
+		err = c.waitForStore(ctx, store)
 	}
 	if err != nil {
 		return kv.Errorf(kv.CodeOutcomeUnknown, `%v; unless "rootcast status" shows a leader of store %s, `+
@@ -42,17 +43,37 @@ func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store
 	return nil
 }
 
-func (c *Client) waitForLeader(ctx context.Context) error {
-	for {
-		var status kv.Status
-		if err := c.callLeader(ctx, admin.StatusRequest{}, decodeResult(&status)); err != nil {
+// supportsLineage reports whether every member can record the store that a restore replaces.
+func (c *Client) supportsLineage(ctx context.Context) (bool, error) {
+	isSupported := true
+	err := c.visitStartingMembers(ctx, func(target config.Member) error {
+		stream, err := c.openStream(ctx, target, admin.StatusRequest{})
+		if err != nil {
 			return err
 		}
-		if slices.ContainsFunc(status.Members, func(m kv.MemberStatus) bool { return m.Role == kv.RoleLeader }) {
-			return nil
+		defer stream.close()
+		var status kv.Status
+		err = stream.receiveAll(decodeResult(&status))
+		isSupported = isSupported && !slices.ContainsFunc(status.Members, func(member kv.MemberStatus) bool {
+			return member.Name == target.Name && member.SupportedFeatureLevel < admin.RestoreSourceLevel
+		})
+		return err
+	})
+	return isSupported, err
+}
+
+// visitStartingMembers calls visit for each member, and repeats it after a retryable error until startTimeout.
+func (c *Client) visitStartingMembers(ctx context.Context, visit func(config.Member) error) error {
+	deadline := time.Now().Add(startTimeout)
+	for _, target := range c.cluster.Members {
+		for err := visit(target); err != nil; err = visit(target) {
+			if !kv.IsRetryable(err) || ctx.Err() != nil || time.Now().After(deadline) {
+				return fmt.Errorf("member %q must be running with an empty data directory: %w", target.Name, err)
+			}
+			poll.Sleep(ctx, retryInterval)
 		}
-		poll.Sleep(ctx, retryInterval)
 	}
+	return nil
 }
 
 // restoreUpload sends the same steps to all members.
@@ -63,28 +84,28 @@ type restoreUpload struct {
 }
 
 // reserveMembers waits for members that are starting.
-func (u *restoreUpload) reserveMembers(ctx context.Context, client *Client, store kv.StoreID) error {
+func (u *restoreUpload) reserveMembers(ctx context.Context, client *Client, store, source kv.StoreID) error {
 	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}}
 	for _, target := range client.cluster.Members {
 		request.Members[target.Name] = !target.IsLearner
 	}
-	deadline := time.Now().Add(startTimeout)
-	for len(u.streams) < len(client.cluster.Members) {
-		target := client.cluster.Members[len(u.streams)]
-		stream, err := client.openStream(ctx, target, request)
-		if err == nil {
-			if _, err = stream.receiveData(); err == nil {
-				u.streams = append(u.streams, stream)
-				continue
-			}
-			stream.close()
-		}
-		if !kv.IsRetryable(err) || ctx.Err() != nil || time.Now().After(deadline) {
-			return fmt.Errorf("member %q must be running with an empty data directory: %w", target.Name, err)
-		}
-		poll.Sleep(ctx, retryInterval)
+	if isSupported, err := client.supportsLineage(ctx); err != nil {
+		return err
+	} else if isSupported {
+		request.Source = source
 	}
-	return nil
+	return client.visitStartingMembers(ctx, func(target config.Member) error {
+		stream, err := client.openStream(ctx, target, request)
+		if err != nil {
+			return err
+		}
+		if _, err = stream.receiveData(); err != nil {
+			stream.close()
+			return err
+		}
+		u.streams = append(u.streams, stream)
+		return nil
+	})
 }
 
 // sendBackup returns once every member has verified all records.

@@ -130,6 +130,7 @@ func (b *Broker) adoptParent(welcome *wire.Welcome, policy *kv.Policy, isFaster 
 		// A new parent's filter does not cover the entries from the previous one.
 		b.backend.Cache.Reset(fingerprint.Hasher(welcome.Store))
 	}
+	b.server.Head.ReplacedStores = welcome.ReplacedStores
 	if welcome.Store == previousStore {
 		// The announcement that follows has the changes since this broker's version.
 		return

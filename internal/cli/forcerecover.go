@@ -16,10 +16,12 @@ func newForceRecoverCommand() *cobra.Command {
 		Short: "Resume a store whose members cannot recover automatically; may lose commits",
 		Long: `Resume writes without the members that "status" lists as awaited. The running voter
 with the most recent log continues it under a new store ID, which is printed.
+The command returns once that store serves and the running brokers have adopted it.
 
 Commits that only absent members hold are lost, and all tokens become invalid.
-An absent member discards its data when it returns. The command refuses if a running
-learner has a more recent log: see "backup --data-dir".
+An absent member moves its data to a quarantine directory when it returns. The command
+refuses if the running members hold stores in no known order, or if a running learner
+has a more recent log: see "backup --data-dir".
 
 A majority of the voters must be running, with empty data directories if need be.
 The command changes nothing if the store has a leader.`,
@@ -32,6 +34,7 @@ The command changes nothing if the store has a leader.`,
 		if err != nil {
 			return err
 		}
+		waitForBrokers(ctx, command, admin, newStore)
 		_, err = fmt.Fprintf(command.OutOrStdout(), "Member %s continues its log as store %s.\n", name, newStore)
 		return err
 	})

@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"strings"
 
 	"github.com/spf13/cobra"
 
@@ -17,11 +18,11 @@ func newRestoreCommand() *cobra.Command {
 		Short: "Create the store from a backup, on running members with empty data directories",
 		Long: `Send the backup in FILE to every member in the cluster file. Each must be running
 ("member run"), with an empty data directory. No member writes anything until all have
-verified the whole backup. The command returns once the store has a leader, and prints
-the token of its first snapshot.
+verified the whole backup. The command returns once the store serves and the running
+brokers have adopted it, and prints the token of its first snapshot.
 
 The store gets a new ID, so all earlier tokens, sessions and watches become invalid.
-Running brokers adopt it. Open barrier rounds are aborted.`,
+Open barrier rounds are aborted.`,
 		Example: "  rootcast restore /backup/rootcast-2027-01-08",
 		Args:    requireArguments(1, 1),
 	}
@@ -34,8 +35,24 @@ Running brokers adopt it. Open barrier rounds are aborted.`,
 			if err != nil {
 				return err
 			}
+			waitForBrokers(ctx, command, admin, token.Store)
 			return printToken(command, token)
 		})
 	})
 	return command
+}
+
+// waitForBrokers waits for the brokers to adopt store, and names those that do not.
+func waitForBrokers(ctx context.Context, command *cobra.Command, admin *adminclient.Client, store kv.StoreID) {
+	const maxNameCount = 20
+	missing := admin.WaitForBrokers(ctx, store)
+	if len(missing) == 0 {
+		return
+	}
+	names := strings.Join(missing[:min(len(missing), maxNameCount)], ", ")
+	if len(missing) > maxNameCount {
+		names += ", ..."
+	}
+	command.PrintErrf("%d brokers have not reported store %s: %s. Any of them that is running may still answer from the old store; "+
+		"see \"rootcast status --brokers\"\n", len(missing), store, names)
 }

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"io"
+	"slices"
 	"strings"
 	"time"
 
@@ -111,6 +112,15 @@ func printStatusTable(output io.Writer, status statusOutput) error {
 	text += fmt.Sprintf("feature level\t%d\n", max(status.FeatureLevel, 1))
 	if len(status.AwaitedMembers) > 0 {
 		text += "recovery awaits\t" + strings.Join(status.AwaitedMembers, ", ") + "\n"
+	}
+	voters := slices.DeleteFunc(slices.Clone(status.Members), func(member kv.MemberStatus) bool { return !member.IsVoter })
+	if len(voters) == 1 && slices.Equal(status.AwaitedMembers, []string{voters[0].Name}) {
+		text += "next step\trun \"rootcast member force-recover\"\n"
+	}
+	for _, member := range status.Members {
+		if member.OtherStoreID != "" {
+			text += fmt.Sprintf("other store\t%s holds store %s\n", member.Name, member.OtherStoreID)
+		}
 	}
 	text += formatSlowMembers(status.Members)
 	text += "\nMEMBER\tROLE\tVERSION\tROOT HASH\tVOTER\tADDRESS\n"

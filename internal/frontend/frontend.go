@@ -106,7 +106,7 @@ func (s *Frontend) HealthChanged(health member.Health) {
 	s.loop.Post(func() {
 		s.updates.drainOncePerBatch()
 		previous := s.health
-		s.health = health
+		s.health, s.server.Head.ReplacedStores = health, health.ReplacedStores
 		if health.LossCount != previous.LossCount || health.IsServing != previous.IsServing {
 			s.calls.failProposals(noDeadline, "the leader changed")
 			s.publishHead()

@@ -46,6 +46,8 @@ type MemberStatus struct {
 	SupportedFeatureLevel uint32 `json:"supported_feature_level,omitempty"`
 	// LogEnd is zero for a member that is unreachable or has no log.
 	LogEnd LogEnd `json:"log_end,omitzero"`
+	// OtherStoreID is set if the member's log is not of the store that the other rows describe. Its role is then RoleRecovering.
+	OtherStoreID string `json:"other_store_id,omitempty"`
 	// Credentials is nil for an unreachable member.
 	Credentials *Expiry `json:"credentials,omitempty"`
 	// Counters holds totals since the process started, such as "fetched_nodes".

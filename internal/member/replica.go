@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/adminserver"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
@@ -38,6 +39,8 @@ type Health struct {
 	// QuorumAge is the time since the last contact with a majority, directly or through the leader,
 	// or the time that a committed entry has been waiting to be applied, whichever is longer.
 	QuorumAge time.Duration
+	// ReplacedStores are those that no broker of this member may return to.
+	ReplacedStores kv.StoreList
 }
 
 // initialQuorumAge is the QuorumAge of a member that has had no contact since it started.
@@ -207,6 +210,7 @@ func (r *Replica) tick() {
 
 func (r *Replica) computeHealth() Health {
 	health := Health{LossCount: r.env.Counters.LossCount, QuorumAge: r.env.Loop.Now() - r.network.QuorumTime}
+	health.ReplacedStores = r.disk.Durable.Lineage.ListFenced()
 	if node := r.supervisor.Node; node != nil {
 		health.IsServing, health.IsLeader, health.HasLeader = r.supervisor.IsServing, node.IsLeader(), node.LeaderID != 0
 		if !node.IsHandingOver() {

@@ -23,8 +23,8 @@ type forcedRecovery struct {
 // ForceRecover continues this member's log as the store newStore, without waiting for a quorum.
 // Acknowledged entries that no answering voter holds are lost.
 //
-// A majority of the voters must answer, with empty disks if need be, and none of them may have a
-// better log. They join the new store. Every other member discards its log when it returns.
+// A majority of the voters must answer, with empty disks if need be, and this member's log must provably
+// supersede each of theirs. They join the new store. Every other member discards its log when it returns.
 func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID) (Output, error) {
 	if err := m.checkForce(disk, newStore); err != nil {
 		return Output{}, fmt.Errorf("%w: %w", ErrForceRefused, err)
@@ -36,7 +36,7 @@ func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID) (Output, error) {
 		epoch, generation = max(epoch, ExtractEpoch(a.disk.Term)), max(generation, a.disk.Generation)
 	}
 	var output Output
-	m.changeStore(State{Store: newStore, Generation: generation + 1, Epoch: epoch + 1}, &output)
+	m.changeStore(State{Store: newStore, Generation: generation + 1, Epoch: epoch + 1, Lineage: m.buildLineage(disk)}, &output)
 	m.phase, m.epoch, m.forced = phaseCatchUp, epoch+1, forced
 	m.applyPoll(Disk{}, m.buildPoll(), &output)
 	return output, nil
@@ -50,13 +50,16 @@ func (m *Machine) checkForce(disk Disk, newStore kv.StoreID) error {
 		return errors.New("this member is a learner; run it on a voter")
 	case m.hasLeader:
 		return errors.New("the commit group has a leader")
-	case disk.Last == Position{}:
+	case m.fencedTicks > 0:
+		return fmt.Errorf("store %s has replaced this member's store %s; run it on a member of the newer one", m.successor, m.state.Store)
+	case !disk.HasLog():
 		return errors.New("this member has no log; run it on a member that has one")
 	case m.hasQuorum(func(Disk) bool { return true }):
 		return errors.New("enough members answer for automatic recovery")
 	}
 	if other, isFound := m.findMajorityStore(); isFound && other.Store != disk.Store {
-		return fmt.Errorf("a majority of the voters holds store %v; empty this member's data directory to join it", other.Store)
+		return fmt.Errorf("a majority of the voters holds store %v, and this member holds store %v; "+
+			"restart the holders of the obsolete one with empty data directories", other.Store, disk.Store)
 	}
 	answerCount := 1
 	for index, voter := range m.config.Voters {
@@ -65,9 +68,8 @@ func (m *Machine) checkForce(disk Disk, newStore kv.StoreID) error {
 			continue
 		}
 		answerCount++
-		if a.disk.Generation > disk.Generation && a.disk.Last != (Position{}) ||
-			a.disk.Store == disk.Store && a.disk.Last.Compare(disk.Last) > 0 {
-			return &BetterLogError{Voter: voter}
+		if err := CheckLogOrder(disk, a.disk, voter); err != nil {
+			return err
 		}
 	}
 	if answerCount < m.countMajority() {
@@ -75,13 +77,6 @@ func (m *Machine) checkForce(disk Disk, newStore kv.StoreID) error {
 			answerCount, len(m.config.Voters), m.countMajority())
 	}
 	return nil
-}
-
-// BetterLogError names the voter on which to run ForceRecover instead.
-type BetterLogError struct{ Voter uint64 }
-
-func (e *BetterLogError) Error() string {
-	return fmt.Sprintf("the member with Raft ID %d has a more recent log; run it there", e.Voter)
 }
 
 // changeStore restarts the protocol with state.
@@ -120,13 +115,15 @@ func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 	keepsLog := m.state.Store == message.Store && !m.isProvisional
 	switch {
 	case first.Generation <= m.state.Generation:
+	case !keepsLog && !first.supersedes(disk):
+		// This member's store has advanced since it answered.
 	case keepsLog && (disk.Last.Compare(first.Last) > 0 || ExtractEpoch(disk.Term) >= first.Epoch):
 		// The old store has advanced since this member answered.
-	case keepsLog && m.isRaftRunning:
+	case m.isRaftRunning:
 		// The log can still grow. The next copy of message finds it final.
 		m.changeStore(m.state, output)
 	default:
-		m.changeStore(State{Store: first.Store, Generation: first.Generation, Epoch: first.Epoch, IsDamaged: true}, output)
+		m.changeStore(State{Store: first.Store, Generation: first.Generation, Epoch: first.Epoch, IsDamaged: true, Lineage: first.Lineage}, output)
 		m.phase, m.epoch, m.floor = phaseCatchUp, first.Epoch, first.Last
 		output.DiscardLog = !keepsLog
 		m.applyPoll(Disk{}, m.buildPoll(), output)
@@ -137,12 +134,24 @@ func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 // succeeds this member's. Any store succeeds an empty or provisional disk, and none succeeds an unrelated store.
 func (m *Machine) adoptSuccessorStore(output *Output) bool {
 	successor, isFound := m.findMajorityStore()
-	if !isFound || m.state.Store != 0 && !m.isProvisional && successor.Generation <= m.state.Generation {
+	if !isFound || m.state.Store != 0 && !m.isProvisional && !m.isSuccessor(successor) {
 		return false
 	}
-	m.changeStore(State{Store: successor.Store, Generation: successor.Generation, IsDamaged: true}, output)
-	output.DiscardLog = true
+	m.joinStore(successor, output)
 	return true
+}
+
+// isSuccessor reports whether forced recoveries have led from this member's store to other.
+// Only two stores without a Lineage are ordered by their generations alone.
+func (m *Machine) isSuccessor(other State) bool {
+	return other.Generation > m.state.Generation &&
+		(other.Lineage.HasReplaced(m.state.Store) || other.Lineage == Lineage{} && m.state.Lineage == Lineage{})
+}
+
+// joinStore discards the log, and starts a recovery in the store of other.
+func (m *Machine) joinStore(other State, output *Output) {
+	m.changeStore(State{Store: other.Store, Generation: other.Generation, IsDamaged: true, Lineage: other.Lineage}, output)
+	output.DiscardLog = true
 }
 
 // findMajorityStore returns the State of one of a majority of undamaged voters that hold the same store.

@@ -1,6 +1,10 @@
 package rejoin
 
-import "slices"
+import (
+	"slices"
+
+	"holloway.example/rootcast/internal/kv"
+)
 
 // answerLifetimeTicks is how long a voter counts as reachable after its answer. Safety does not depend on it.
 const answerLifetimeTicks = 50
@@ -12,6 +16,8 @@ type Config struct {
 	Voters, Learners []uint64
 	Verdict          Verdict
 	Nonce            uint64 // random, and different for each Machine
+	// NeedsOldFormat, unless nil, reports whether a member may still run a release that cannot read a Lineage.
+	NeedsOldFormat func() bool
 }
 
 // listPolled returns the members whose answers count: the voters, and then the learners if there are
@@ -64,6 +70,9 @@ type Machine struct {
 	polled        []uint64 // config.listPolled
 	answers       []answer // parallel to polled
 	forced        *forcedRecovery
+	// successor has replaced this member's store. The recovery pauses for fencedTicks after each such report.
+	successor   kv.StoreID
+	fencedTicks int
 
 	isProvisional bool            // Disk.IsProvisional, as last requested from the driver
 	bootstrapIDs  []uint64        // the members that a provisional Machine polled first
@@ -132,7 +141,7 @@ func (m *Machine) ListAwaited() []uint64 {
 // Tick advances the recovery and repeats its polls. hasLeader is whether Raft runs and knows a leader.
 // A recovered member polls only without a leader, to detect a forced recovery that it missed.
 func (m *Machine) Tick(disk Disk, hasLeader bool) Output {
-	m.hasLeader = hasLeader
+	m.hasLeader, m.fencedTicks = hasLeader, max(m.fencedTicks-1, 0)
 	for index := range m.answers {
 		if a := &m.answers[index]; a.remainingTicks > 1 {
 			a.remainingTicks--
@@ -244,7 +253,7 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 	if m.isProvisional && !m.resolveBootstrap(output) || m.adoptSuccessorStore(output) {
 		return
 	}
-	if m.phase == phaseQuery && m.state.Store != 0 && m.hasQuorum(func(Disk) bool { return true }) {
+	if m.phase == phaseQuery && m.state.Store != 0 && m.fencedTicks == 0 && m.hasQuorum(func(Disk) bool { return true }) {
 		m.phase, m.epoch = phaseWriteBack, m.findHighestEpoch()+1
 	}
 	if m.phase == phaseWriteBack && m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch-1 }) {

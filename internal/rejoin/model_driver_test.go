@@ -23,6 +23,7 @@ const (
 	ignoresMembership            // a peer's newer membership is not adopted
 	ignoresLearners              // two voters are a quorum without their learners
 	acknowledgesRemoval          // a member acknowledges its own removal, which leaves two voters
+	ordersByGeneration           // a forced recovery ignores the log of another store, unless its generation is higher
 )
 
 // scenario bounds a search.
@@ -43,9 +44,10 @@ type scenario struct {
 func (s *scenario) String() string {
 	name := fmt.Sprintf("members=%d", s.memberCount)
 	counts := []uint8{s.bounds.reboots, s.bounds.powerLosses, s.bounds.diskLosses, s.bounds.backups,
-		s.bounds.elections, s.bounds.delays, s.bounds.forces, uint8(s.extraBadCount), s.learnerCount, s.bounds.changes}
+		s.bounds.elections, s.bounds.delays, s.bounds.forces, uint8(s.extraBadCount), s.learnerCount, s.bounds.changes,
+		s.bounds.restores, s.bounds.bootstraps}
 	for index, label := range []string{
-		"reboots", "powerLosses", "diskLosses", "backups", "elections", "delays", "forces", "extraBad", "learners", "changes",
+		"reboots", "powerLosses", "diskLosses", "backups", "elections", "delays", "forces", "extraBad", "learners", "changes", "restores", "bootstraps",
 	} {
 		if counts[index] > 0 {
 			name += fmt.Sprintf(",%s=%d", label, counts[index])
@@ -99,7 +101,10 @@ func (m *model) loadMachine(index uint8) *Machine {
 	m.machine = Machine{
 		config: m.buildConfig(index, VerdictUnknown), state: m.readDisk(index).State,
 		phase: packed.phase, epoch: uint64(packed.epoch), floor: packed.floor.unpack(),
-		isRaftRunning: packed.isRaftRunning,
+		isRaftRunning: packed.isRaftRunning, fencedTicks: countTrue(packed.isFenced) * answerLifetimeTicks,
+	}
+	if m.bounds.bootstraps > 0 && m.readDisk(index).IsProvisional() {
+		m.machine = *New(m.machine.config, m.readDisk(index))
 	}
 	m.machine.polled = m.machine.config.listPolled(false)
 	m.machine.answers = m.scratch[:len(m.machine.polled)]
@@ -132,6 +137,7 @@ func (m *model) storeMachine(index uint8, machine *Machine) {
 	}
 	*packed = packedMachine{
 		phase: machine.phase, epoch: uint8(machine.epoch), floor: packPosition(machine.floor), isRaftRunning: machine.isRaftRunning,
+		isFenced: machine.fencedTicks > 0,
 	}
 	if machine.forced != nil {
 		packed.forcedStore, packed.forcedDisk = uint8(machine.forced.previousStore), packDisk(machine.forced.disk)
@@ -154,10 +160,11 @@ func (m *model) storeMachine(index uint8, machine *Machine) {
 // projectAnswer drops the parts of an answer that machine can no longer use, which merges equivalent worlds.
 func (m *model) projectAnswer(machine *Machine, a answer) packedAnswer {
 	disk := packDisk(a.disk)
-	disk.term.count = 0
 	if m.bounds.forces > 0 {
+		disk.term.count = min(disk.term.count, InitialTerm+min(m.bounds.bootstraps, 1))
 		return packedAnswer{disk: disk, nonce: uint8(a.nonce)}
 	}
+	disk.term.count = 0
 	isFenced := uint64(disk.term.epoch) >= machine.epoch
 	switch machine.phase {
 	case phaseQuery:
@@ -224,6 +231,9 @@ func (m *model) deliverMessage(from, to uint8, message Message, sender announcem
 		message.Disk.IsDamaged = false
 	}
 	message.IsRecovered = message.IsRecovered || m.defect == trustsUnrecoveredDisk || m.defect == ignoresDamage
+	if message.Kind == KindAnswer {
+		m.announceStore(to, message.Disk)
+	}
 	machine := m.loadMachine(to)
 	output := machine.Receive(m.readDisk(to), voterIDs[from], message)
 	if m.applyOutput(to, machine, &output) {
@@ -279,6 +289,7 @@ func countTrue(isSet bool) int {
 }
 
 func (m *model) expireAnswers(index uint8) {
+	m.members[index].machine.isFenced = false
 	for voter := range m.answers[index] {
 		m.answers[index][voter] = packedAnswer{founderNonce: m.answers[index][voter].founderNonce}
 	}
@@ -327,10 +338,15 @@ func (m *model) restartMember(index uint8, verdict Verdict) {
 // forceRecovery reports whether the member accepted the command.
 func (m *model) forceRecovery(index uint8) bool {
 	machine := m.loadMachine(index)
-	output, err := machine.ForceRecover(m.readDisk(index), kv.StoreID(m.storeCount+1))
+	disk := m.readDisk(index)
+	if m.defect == ordersByGeneration {
+		disk = hideUnorderedLogs(machine, disk)
+	}
+	output, err := machine.ForceRecover(disk, kv.StoreID(m.storeCount+1))
 	if err != nil {
 		return false
 	}
+	m.checkForcedLog(index)
 	m.storeCount++
 	if m.applyOutput(index, machine, &output) {
 		m.tickMember(index)

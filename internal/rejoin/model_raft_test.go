@@ -119,11 +119,11 @@ func (m *model) mustServe(connected uint8) bool {
 			connectedCount++
 			undamagedCount += countTrue(m.isUndamaged(index))
 			recoveredCount += countTrue(m.isRecovered(index))
-			logCount += countTrue(disk.lastEntry != noEntry)
+			logCount += countTrue(disk.unpack().HasLog())
 		}
 	}
 	if m.bounds.forces > 0 { // with the operator's help, if all are connected
-		return connectedCount == int(m.memberCount) && logCount > 0
+		return connectedCount == int(m.memberCount) && logCount > 0 && m.defect != ordersByGeneration
 	}
 	return recoveredCount >= m.countMajority() || undamagedCount >= m.countMajority()+countTrue(connectedCount < int(m.memberCount))
 }
@@ -159,9 +159,7 @@ func (m *model) runWithoutFaults(connected uint8, isKnownLive func() bool) bool 
 			return true
 		}
 		if hasCommitted = m.commitNewEntry(connected); m.bounds.forces > 0 && !m.wipeOrphans() && !hasCommitted {
-			for index := uint8(0); index < m.memberCount && !m.forceRecovery(index); {
-				index++
-			}
+			m.forceOnAnyMember()
 		}
 	}
 	return false

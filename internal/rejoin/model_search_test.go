@@ -198,7 +198,8 @@ func (s *search) runSchedule(seed uint64) {
 	var path, steps []step
 	var weights [len(actionNames)]float64
 	var speeds [maxMembers]float64
-	for action := range weights {
+	weights[actionRestore], weights[actionBootstrap] = 0.1, 0.02
+	for action := range weights[:actionRestore] {
 		weights[action] = random.Float64() * 0.1
 	}
 	weights[actionExchange], weights[actionVote], weights[actionAppend] = 1, random.Float64(), random.Float64()

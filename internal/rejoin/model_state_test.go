@@ -47,14 +47,15 @@ type packedDisk struct {
 	isDamaged                bool
 	term                     packedTerm
 	last                     packedPosition
+	lineage                  packedLineage
 }
 
 func packDisk(d Disk) packedDisk {
-	return packedDisk{uint8(d.Store), uint8(d.Generation), uint8(d.Epoch), d.IsDamaged, packTerm(d.Term), packPosition(d.Last)}
+	return packedDisk{uint8(d.Store), uint8(d.Generation), uint8(d.Epoch), d.IsDamaged, packTerm(d.Term), packPosition(d.Last), packLineage(d.Lineage)}
 }
 
 func (d packedDisk) unpack() Disk {
-	state := State{Store: kv.StoreID(d.store), Generation: uint64(d.generation), Epoch: uint64(d.epoch), IsDamaged: d.isDamaged}
+	state := State{Store: kv.StoreID(d.store), Generation: uint64(d.generation), Epoch: uint64(d.epoch), IsDamaged: d.isDamaged, Lineage: d.lineage.unpack()}
 	return Disk{state, d.term.unpack(), d.last.unpack()}
 }
 
@@ -87,6 +88,7 @@ type packedMachine struct {
 	epoch         uint8
 	floor         packedPosition
 	isRaftRunning bool
+	isFenced      bool  // until the answers expire
 	forcedStore   uint8 // forcedRecovery.previousStore; 0 if there is none
 	forcedDisk    packedDisk
 }
@@ -157,6 +159,7 @@ type budget struct {
 	backups                   uint8 // without one, a rollback returns to the bootstrap
 	elections, delays, forces uint8
 	changes                   uint8 // promotions and removals
+	restores, bootstraps      uint8 // of all members, and of one member after that
 }
 
 type world struct {

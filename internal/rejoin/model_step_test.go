@@ -27,13 +27,15 @@ const (
 	actionForce  // argument: the members polled first, a bit set
 	actionChange // argument: the learner to promote, or the voter to remove
 	actionApply  // argument: a committed change in the member's log
+	actionRestore
+	actionBootstrap
 )
 
 var actionNames = [...]string{
 	"polls", "polls, with a crash between two writes,", "forgets its answers", "sends a delayed request to", "gets a delayed answer from",
 	"receives delayed message", "campaigns", "gets the vote request of entry", "appends from the leader of entry",
 	"reboots", "and all others reboot", "restarts", "is backed up", "reboots with its backup", "restarts with its backup", "restarts empty",
-	"runs force-recover after polling", "proposes to promote or remove", "applies change",
+	"runs force-recover after polling", "proposes to promote or remove", "applies change", "and all others are restored", "is bootstrapped again",
 }
 
 // step is one transition of the model.
@@ -93,6 +95,9 @@ func (m *model) listSteps(steps []step) []step {
 	}
 	if m.budget.powerLosses > 0 {
 		steps = append(steps, step{action: actionPowerLoss})
+	}
+	if m.budget.restores > 0 {
+		steps = append(steps, step{action: actionRestore})
 	}
 	for slot, message := range m.delayed {
 		if message.kind != 0 {
@@ -177,6 +182,9 @@ func (m *model) listFaults(steps []step, index uint8) []step {
 			}
 		}
 	}
+	if m.budget.bootstraps > 0 && m.budget.restores < m.bounds.restores && otherBadCount <= m.extraBadCount {
+		actions = append(actions, actionBootstrap)
+	}
 	if m.budget.backups > 0 && m.budget.diskLosses > 0 && !member.isBad {
 		actions = append(actions, actionBackUp)
 	}
@@ -235,6 +243,12 @@ func (m *model) applyStep(s step) bool {
 		m.replaceDisk(s.member, member.backup, VerdictRolledBack)
 	case actionWipe:
 		m.replaceDisk(s.member, dataDirectory{}, VerdictUnknown)
+	case actionRestore:
+		m.restoreBackup()
+	case actionBootstrap:
+		m.budget.bootstraps--
+		member.disk, member.isBad = m.buildProvisionalDisk(), true
+		m.restartMember(s.member, VerdictUnknown)
 	case actionChange:
 		m.proposeChange(s.member, s.argument)
 	case actionApply:

@@ -69,6 +69,7 @@ func TestModelRandomly(t *testing.T) {
 	}
 	faults := budget{reboots: 5, powerLosses: 2, diskLosses: 3, backups: 3, elections: 6, delays: 2}
 	forced := budget{reboots: 4, powerLosses: 1, diskLosses: 4, backups: 2, elections: 5, delays: 2, forces: 2}
+	restored := budget{reboots: 2, diskLosses: 3, backups: 1, elections: 5, delays: 2, forces: 2, restores: 1, bootstraps: 1}
 	changing := budget{reboots: 3, powerLosses: 1, diskLosses: 3, backups: 3, elections: 6, delays: 2, changes: 4}
 	for _, bounded := range []scenario{
 		{memberCount: 3, bounds: faults},
@@ -77,6 +78,7 @@ func TestModelRandomly(t *testing.T) {
 		{memberCount: 5, bounds: faults, extraBadCount: 2},
 		{memberCount: 5, bounds: faults, extraBadCount: 1, allowsRollback: true},
 		{memberCount: 3, bounds: forced},
+		{memberCount: 3, bounds: restored},
 		{memberCount: 3, bounds: forced, extraBadCount: 1},
 		{memberCount: 5, bounds: forced, extraBadCount: 3},
 		{memberCount: 4, learnerCount: 2, bounds: changing},

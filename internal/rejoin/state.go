@@ -30,7 +30,9 @@ type State struct {
 	Generation uint64     // the number of forced recoveries that led to Store
 	Epoch      uint64     // the highest epoch reserved here
 	IsDamaged  bool       // the log is known to have lost entries, and has not reached a floor since
-	Bootstrap  Bootstrap  // zero unless this disk's own bootstrap led to Store
+	// Lineage is not part of Code, because it must be the last field of the enclosing message.
+	Lineage   Lineage
+	Bootstrap Bootstrap // zero unless this disk's own bootstrap led to Store
 }
 
 // Code implements wire.Layout. The enclosing file or connection carries the format version.
@@ -104,6 +106,7 @@ func (m *Message) Code(c *wire.Codec) {
 	c.Uint64(&m.Disk.Term)
 	c.Uint64(&m.Disk.Last.Term)
 	c.Uint64(&m.Disk.Last.Index)
+	m.Disk.Lineage.Code(c)
 }
 
 // Envelope addresses a Message by Raft ID.

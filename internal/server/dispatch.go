@@ -205,7 +205,11 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 		c.usage = s.usage.addConnection(strconv.FormatUint(uint64(cmp.Or(hello.User, c.peer.UID)), 10))
 	}
 	s.announcer.sendNewPolicy(c)
-	c.send(0, &wire.Welcome{Store: s.Store(), Head: s.announcer.describeHead(), Revision: c.revision})
+	welcome := wire.Welcome{Store: s.Store(), Head: s.announcer.describeHead(), Revision: c.revision}
+	if c.isBroker() && c.revision >= 2 && s.Store() != 0 {
+		welcome.ReplacedStores = s.Head.ReplacedStores
+	}
+	c.send(0, &welcome)
 	if hello.Subscribe && hello.Filter {
 		c.filter = s.connections.filters.allocateFilter()
 	}

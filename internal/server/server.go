@@ -51,6 +51,8 @@ type Head struct {
 	Store    kv.StoreID
 	Policy   *kv.Policy
 	logIndex uint64
+	// ReplacedStores are those that Store has replaced. The server's owner sets them.
+	ReplacedStores kv.StoreList
 }
 
 // Version returns the version of the snapshot.

@@ -72,7 +72,7 @@ func (s *Server) AnswerSurvey(send func(*wire.SurveyReport)) {
 
 // handleSurveyQuery queries the children of every frontend of a member. The member's own result follows those of all its children.
 func (s *Server) handleSurveyQuery(c *connection, id uint64) error {
-	if !c.isBroker() || s.broker != nil {
+	if !c.isBroker() && c.peer.Role != event.RoleAdmin || s.broker != nil {
 		return wire.ErrMalformed
 	}
 	sendReport := func(report *wire.SurveyReport) {

@@ -180,6 +180,14 @@ func (c *Codec) OptionalUint32(value *uint32) {
 	}
 }
 
+// HasTrailer reports whether to code last fields that are omitted unless isSet, which earlier releases do not know.
+func (c *Codec) HasTrailer(isSet bool) bool {
+	if c.isDecoding {
+		return len(c.buffer) > 0
+	}
+	return isSet
+}
+
 // Array codes exactly len(value) bytes.
 func (c *Codec) Array(value []byte) {
 	if c.isDecoding {

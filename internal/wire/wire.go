@@ -166,6 +166,8 @@ type Welcome struct {
 	Head  Head
 	// Revision is the highest that both the server and the dialer have.
 	Revision uint32
+	// ReplacedStores are those that Store has replaced. Only a broker of revision 2 receives them.
+	ReplacedStores kv.StoreList
 }
 
 // Type implements Message.
@@ -176,6 +178,25 @@ func (m *Welcome) Code(c *Codec) {
 	Uint(c, &m.Store)
 	m.Head.Code(c)
 	c.OptionalUint32(&m.Revision)
+	if c.HasTrailer(m.ReplacedStores.Len() > 0) {
+		c.StoreList(&m.ReplacedStores)
+	} else if c.isDecoding {
+		m.ReplacedStores = kv.StoreList{}
+	}
+}
+
+// StoreList codes a list that is not empty.
+func (c *Codec) StoreList(list *kv.StoreList) {
+	ids := make([]kv.StoreID, list.Len())
+	for index := range ids {
+		ids[index] = list.GetID(index)
+	}
+	Slice(c, &ids, kv.MaxStoreListLength, Uint[kv.StoreID])
+	if c.isDecoding {
+		if *list = kv.NewStoreList(ids...); len(ids) == 0 {
+			c.fail()
+		}
+	}
 }
 
 // Head is the newest state that a server knows.

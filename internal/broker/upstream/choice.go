@@ -230,7 +230,10 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 	case l.store == 0 && u.parent == nil && (u.rootless == nil || len(u.rootless.calls) == 0):
 		u.rootless.close(errReplaced)
 		u.rootless = l
-	case u.isBetterParent(l, welcome.Head.Root.Version):
+	case u.stores.isObsolete(welcome):
+		u.refuseObsoleteStore(l)
+	case u.isBetterParent(l, welcome):
+		u.stores.recordAdoption(welcome)
 		reason := u.countParentChange(l)
 		// The commits in flight to the leader do not depend on the parent.
 		var leader *Link
@@ -274,17 +277,17 @@ func (u *Upstream) handleAnnounce(l *Link, announce *wire.Announce, hasLeaderCha
 	}
 }
 
-func (u *Upstream) isBetterParent(candidate *Link, version uint64) bool {
+func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 	health, currentHealth := candidate.getHealth(), u.parent.getHealth()
 	switch store := u.head.Store; {
 	case candidate.store == 0:
 		return false
 	case store != 0 && candidate.store != store:
 		// Only a group that has a majority may replace the store.
-		return health <= lagging && currentHealth > lagging
+		return health <= lagging && (currentHealth > lagging || u.stores.isSuccessor(welcome))
 	case candidate == u.faster:
 		return health <= currentHealth
-	case currentHealth <= lagging && version < candidate.dialVersion:
+	case currentHealth <= lagging && welcome.Head.Root.Version < candidate.dialVersion:
 		// Its version is below this broker's, so it could answer no fetch.
 		return false
 	case currentHealth == lagging:

@@ -101,6 +101,7 @@ type Upstream struct {
 	standbys      *standbySet
 	announcements announcementQueue
 	counters      LinkCounters
+	stores        storeHistory
 
 	// parent carries announcements and small requests, and bulk carries nodes and
 	// large commits to the same server. Each may be nil.

@@ -31,10 +31,10 @@ type restoration struct {
 	isFinished   bool
 
 	// Owned by the apply worker.
-	store    kv.StoreID
-	importer *statemachine.Importer
-	machine  *statemachine.Machine // nil until it is verified
-	failure  error
+	store, source kv.StoreID
+	importer      *statemachine.Importer
+	machine       *statemachine.Machine // nil until it is verified
+	failure       error
 }
 
 func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
@@ -45,7 +45,7 @@ func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
 	s.Supervisor.AcquireEmptyDisk()
 	restore := &restoration{
 		Env: s.Env, pipeline: s.Pipeline, reopenStore: s.Supervisor.ReopenStore,
-		call: call, lastAction: admin.RestoreImport, store: request.Store, importer: statemachine.NewImporter(),
+		call: call, lastAction: admin.RestoreImport, store: request.Store, source: request.Source, importer: statemachine.NewImporter(),
 	}
 	restore.timer, call.onFrame = s.Loop.NewTimer(restore.checkProgress), restore.handleStep
 	restore.runJob(func() error { return storage.CheckEmpty(s.Config.BuildStorageOptions()) }, false)
@@ -120,7 +120,7 @@ func (s *restoration) executeStep(step admin.RestoreStep) (err error) {
 		}
 	case admin.RestoreCommit:
 		var created apply.Replicated
-		if created, err = datadir.CreateStore(&s.Config, s.machine, false); err == nil {
+		if created, err = datadir.CreateRestoredStore(&s.Config, s.machine, s.source); err == nil {
 			// Reopening the directory keeps a machine that its log extends.
 			s.pipeline.Applier.Replace(created)
 		}

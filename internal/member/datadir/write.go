@@ -24,10 +24,19 @@ import (
 // CreateStore writes machine as the first checkpoint of a store. Unless isProvisional,
 // it creates the witness, so the store ID must be one under which no member has voted.
 func CreateStore(config *base.Config, machine *statemachine.Machine, isProvisional bool) (apply.Replicated, error) {
+	return createStore(config, machine, isProvisional, rejoin.Lineage{})
+}
+
+// CreateRestoredStore is CreateStore for a backup of the store source, which is 0 if it must not be recorded.
+func CreateRestoredStore(config *base.Config, machine *statemachine.Machine, source kv.StoreID) (apply.Replicated, error) {
+	return createStore(config, machine, false, rejoin.NewRestoredLineage(source))
+}
+
+func createStore(config *base.Config, machine *statemachine.Machine, isProvisional bool, lineage rejoin.Lineage) (apply.Replicated, error) {
 	state := machine.State()
 	initial := apply.Captured{State: state, Index: state.Index, Term: rejoin.InitialTerm, Members: membership.New(config.Members)}
 	hardState := &raftpb.HardState{Commit: new(initial.Index)}
-	recovery := rejoin.State{Store: state.Store}
+	recovery := rejoin.State{Store: state.Store, Lineage: lineage}
 	if isProvisional {
 		hash := sha256.Sum256(slices.Concat(state.Digest[:], initial.Members.Encode()))
 		recovery.Store = max(1, kv.StoreID(binary.LittleEndian.Uint64(hash[:])))
@@ -51,10 +60,19 @@ func CreateStore(config *base.Config, machine *statemachine.Machine, isProvision
 	return restored, errors.Join(err, created.Close())
 }
 
+// storedState is the layout of storage.Identity.Extra.
+type storedState struct{ state *rejoin.State }
+
+// Code implements wire.Layout.
+func (s storedState) Code(c *wire.Codec) {
+	s.state.Code(c)
+	s.state.Lineage.Code(c)
+}
+
 func buildIdentity(config *base.Config, state rejoin.State, raftID uint64) storage.Identity {
 	return storage.Identity{
 		Name: config.Name, Store: state.Store, RaftID: raftID, Epoch: state.Epoch,
-		Extra: new(wire.Codec).Append(nil, &state),
+		Extra: new(wire.Codec).Append(nil, storedState{&state}),
 	}
 }
 
@@ -63,7 +81,7 @@ func Describe(store *storage.Store) (rejoin.Disk, error) {
 	stored, lastIndex := store.Identity(), store.LastIndex()
 	disk := rejoin.Disk{State: rejoin.State{Store: stored.Store}, Term: store.HardState().GetTerm()}
 	if len(stored.Extra) > 0 {
-		if err := new(wire.Codec).Parse(stored.Extra, &disk.State); err != nil {
+		if err := new(wire.Codec).Parse(stored.Extra, storedState{&disk.State}); err != nil {
 			return disk, fmt.Errorf("%w: recovery state: %w", storage.ErrCorrupt, err)
 		}
 	}
@@ -83,15 +101,31 @@ func recordRollback(config *base.Config, store *storage.Store) error {
 	return store.SetIdentity(buildIdentity(config, disk.State, store.Identity().RaftID))
 }
 
+// discardLog closes store, unless it is nil, and empties the data directory for the store next. It retains the
+// files of a log for the operator, and after a forced recovery also those that could not be opened.
+func discardLog(config *base.Config, store *storage.Store, next *rejoin.State) error {
+	shouldRetain := next.Generation > 0
+	if store != nil {
+		disk, err := Describe(store)
+		shouldRetain = err != nil || disk.HasLog()
+		// Whatever Close cannot write was never acknowledged.
+		_ = store.Close()
+	}
+	if err := storage.Wipe(config.BuildStorageOptions()); err != nil || !shouldRetain {
+		return err
+	}
+	path, err := storage.RetainQuarantine(config.BuildStorageOptions())
+	if path != "" {
+		config.Logger.Warn("the discarded log stays in quarantine until an operator deletes it", "directory", path)
+	}
+	return err
+}
+
 // persistOutput performs the writes of output. It returns the open store, which
 // is a new one after DiscardLog. store may be nil if output has no other write.
 func persistOutput(config *base.Config, store *storage.Store, output rejoin.Output, raftID uint64) (_ *storage.Store, err error) {
 	if output.DiscardLog {
-		if store != nil {
-			// Whatever Close cannot write is about to be discarded.
-			_ = store.Close()
-		}
-		if err = storage.Wipe(config.BuildStorageOptions()); err != nil {
+		if err = discardLog(config, store, output.Save); err != nil {
 			return nil, err
 		}
 		store, err = storage.Create(config.BuildStorageOptions(), storage.Seed{Identity: buildIdentity(config, *output.Save, raftID)})

@@ -12,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -178,6 +179,8 @@ type Announcement struct {
 	Generation, Epoch uint64
 	Members           []byte // empty unless confirmed
 	AppliedIndex      uint64
+	Lineage           rejoin.Lineage
+	HasElected        bool // rejoin.Disk.HasElected; sent only with a Lineage
 }
 
 // Code implements wire.Layout.
@@ -187,4 +190,8 @@ func (m *Announcement) Code(c *wire.Codec) {
 	c.Uint64(&m.Epoch)
 	c.Bytes(&m.Members)
 	c.Uint64(&m.AppliedIndex)
+	m.Lineage.Code(c)
+	if m.Lineage != (rejoin.Lineage{}) {
+		c.Bool(&m.HasElected)
+	}
 }

@@ -1,13 +1,13 @@
 package recovery
 
 import (
-	"slices"
-
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/rejoin"
 )
 
 // announcer keeps known, the newest membership that the member knows to be committed. That decides who
@@ -23,16 +23,22 @@ type announcer struct {
 	applied *apply.State
 	// onEpoch follows each announcement of an epoch, and onMembers each change of known.Set.
 	onEpoch, onMembers func()
+	// onElectedStore follows each announcement of another store that has elected a leader.
+	onElectedStore func(other rejoin.State, isMember bool)
 
 	known peernet.View
-	// hintRank orders the announcements that a member with an empty disk has used. It is zero for the cluster file.
-	hintRank [2]uint64
+	hints storeHints
+	// hintStore is the store that an unconfirmed known.Set was announced for. It is 0 for the cluster file's.
+	hintStore kv.StoreID
 	// epoch is the highest recovery epoch that any member of this store is known to have reserved.
 	epoch uint64
 }
 
 func (a *announcer) buildAnnouncement() *peernet.Announcement {
 	message := &peernet.Announcement{Store: a.known.Self.Store, Generation: a.disk.Durable.Generation, Epoch: a.epoch}
+	if durable := &a.disk.Durable; durable.Store == message.Store {
+		message.Lineage, message.HasElected = durable.Lineage, durable.HasElected()
+	}
 	if a.known.IsConfirmed {
 		message.Members = a.known.Encode()
 	}
@@ -43,7 +49,7 @@ func (a *announcer) buildAnnouncement() *peernet.Announcement {
 }
 
 // handleAnnouncement handles the body of a ping or a pong. It may remove any peer, the sender included.
-func (a *announcer) handleAnnouncement(body []byte) (message peernet.Announcement, err error) {
+func (a *announcer) handleAnnouncement(sender string, body []byte) (message peernet.Announcement, err error) {
 	if a.Phase >= base.PhaseClosing {
 		return message, nil
 	}
@@ -52,25 +58,50 @@ func (a *announcer) handleAnnouncement(body []byte) (message peernet.Announcemen
 	if err == nil && len(message.Members) > 0 {
 		members, err = membership.Decode(message.Members)
 	}
-	switch rank := [2]uint64{message.Generation + 1, members.Version}; {
+	delete(a.hints, sender)
+	switch {
 	case err != nil || message.Store == 0:
 	case message.Store == a.known.Self.Store:
 		a.learnEpoch(message.Epoch)
 		a.onEpoch()
 		a.learnMembership(members)
-	case a.acceptsHint(message) && members.List != nil && slices.Compare(rank[:], a.hintRank[:]) > 0:
-		a.known.Set, a.hintRank = members, rank
-		a.updateIdentity()
-		a.onMembers()
+	default:
+		other := rejoin.State{Store: message.Store, Generation: message.Generation, Lineage: message.Lineage}
+		a.hints.removeExpired(a.TickCount)
+		a.hints[sender] = storeHint{State: other, hasElected: message.HasElected, members: members, tick: a.TickCount}
+		a.followBestHint()
+		if message.HasElected {
+			raftID := a.findOwnID(members)
+			a.onElectedStore(other, raftID != 0 && raftID == a.known.Self.RaftID)
+		}
 	}
 	return message, err
 }
 
-// acceptsHint reports whether the member has only a guess of its peers, which the sender of message can improve:
+func (a *announcer) followBestHint() {
+	best := a.hints.findBest(a.Config.Members)
+	if best.Store != 0 && a.acceptsHint(best) && (best.Store != a.hintStore || best.members.Version > a.known.Version) {
+		a.known.Set, a.hintStore = best.members, best.Store
+		a.updateIdentity()
+		a.onMembers()
+	}
+}
+
+// findOwnID returns this member's Raft ID in members, or 0.
+// A machine that was replaced under the same name must not take its successor's ID.
+func (a *announcer) findOwnID(members membership.Set) uint64 {
+	self := members.FindName(a.Config.Name)
+	if self.Address != "" && self.Address != a.Config.FindPeer(a.Config.Name).Address {
+		return 0
+	}
+	return self.RaftID
+}
+
+// acceptsHint reports whether the member has only a guess of its peers, which hint can improve:
 // its disk is empty or provisional, or its log is empty and a forced recovery has replaced its store.
-func (a *announcer) acceptsHint(message peernet.Announcement) bool {
+func (a *announcer) acceptsHint(hint storeHint) bool {
 	return !a.disk.IsBusy && (a.known.Self.Store == 0 ||
-		!a.known.IsConfirmed && (a.disk.Durable.IsProvisional() || message.Generation > a.disk.Durable.Generation))
+		!a.known.IsConfirmed && (a.disk.Durable.IsProvisional() || hint.Generation > a.disk.Durable.Generation))
 }
 
 func (a *announcer) learnEpoch(epoch uint64) {
@@ -102,15 +133,11 @@ func (a *announcer) learnMembership(members membership.Set) {
 func (a *announcer) updateIdentity() {
 	next := peernet.Identity{Store: a.disk.Durable.Store, RaftID: a.known.Self.RaftID}
 	if next.Store != a.known.Self.Store {
-		a.known.IsConfirmed, a.hintRank, a.epoch = false, [2]uint64{}, 0
+		a.known.IsConfirmed, a.hintStore, a.epoch = false, 0, 0
+		clear(a.hints)
 	}
 	if next.Store == 0 || a.disk.Durable.IsProvisional() {
-		self := a.known.FindName(a.Config.Name)
-		next.RaftID = self.RaftID
-		// A machine that was replaced under the same name must not take its successor's ID.
-		if self.Address != "" && self.Address != a.Config.FindPeer(a.Config.Name).Address {
-			next.RaftID = 0
-		}
+		next.RaftID = a.findOwnID(a.known.Set)
 	} else if next.Store != a.known.Self.Store {
 		next.RaftID = a.disk.Store.Identity().RaftID
 	}

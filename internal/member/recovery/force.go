@@ -4,6 +4,8 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strconv"
+	"strings"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/rejoin"
@@ -23,11 +25,8 @@ func (s *Supervisor) ForceRecover(status kv.Status, newStore kv.StoreID, done fu
 	if err == nil {
 		output, err = s.machine.ForceRecover(s.disk.Durable, newStore)
 	}
-	if better, ok := errors.AsType[*rejoin.BetterLogError](err); ok {
-		err = fmt.Errorf("member %q has a more recent log", s.known.FindID(better.Voter).Name)
-	}
 	if err != nil {
-		done(err)
+		done(s.describeRefusal(err, status))
 		return
 	}
 	s.soleVoter.isForced = true
@@ -52,18 +51,61 @@ func (s *Supervisor) checkForce(status kv.Status) error {
 	case s.TickCount-s.leaderTick < minLeaderlessTicks || len(status.AwaitedMembers) == 0:
 		return errors.New("an election or an automatic recovery may still succeed; try again in a few seconds")
 	}
+	// The status includes the members that answer no poll: learners, and voters that are out of service.
 	for _, member := range status.Members {
-		if !member.IsVoter && member.Name != s.Config.Name && s.isBehind(member.LogEnd) {
-			return &LearnerAheadError{Name: member.Name}
+		store, err := strconv.ParseUint(member.LogEnd.StoreID, 16, 64)
+		if err != nil || member.Name == s.Config.Name {
+			continue
+		}
+		disk := rejoin.Disk{State: rejoin.State{Store: kv.StoreID(store)}, Term: member.LogEnd.Term}
+		disk.Last = rejoin.Position{Term: member.LogEnd.Term, Index: member.LogEnd.Index}
+		if hint := s.announcer.hints[member.Name]; hint.Store == disk.Store {
+			disk.State = hint.State
+		}
+		if err := rejoin.CheckLogOrder(s.disk.Durable, disk, s.known.FindName(member.Name).RaftID); err != nil {
+			return err
 		}
 	}
 	return nil
 }
 
-// isBehind reports whether a log that ends at end has entries of this member's store, if any, that its disk lacks.
-func (s *Supervisor) isBehind(end kv.LogEnd) bool {
-	return (s.disk.Durable.Store == 0 || end.StoreID == s.disk.Durable.Store.String()) &&
-		rejoin.Position{Term: end.Term, Index: end.Index}.Compare(s.disk.Durable.Last) > 0
+// describeRefusal replaces the Raft IDs in err by names.
+func (s *Supervisor) describeRefusal(err error, status kv.Status) error {
+	if better, ok := errors.AsType[*rejoin.BetterLogError](err); ok {
+		holder := s.known.FindID(better.Voter)
+		if !holder.IsVoter {
+			return &LearnerAheadError{Name: holder.Name}
+		}
+		return fmt.Errorf("member %q has a more recent log", holder.Name)
+	}
+	if _, ok := errors.AsType[*rejoin.UnorderedLogError](err); !ok {
+		return err
+	}
+	var holders []string
+	for _, member := range status.Members {
+		if member.LogEnd.StoreID != "" {
+			holders = append(holders, fmt.Sprintf("%q holds store %s at version %d", member.Name, member.LogEnd.StoreID, member.Version))
+		}
+	}
+	return fmt.Errorf("the members' stores are in no known order: %s; restart each holder of an obsolete store "+
+		"with an empty data directory, and repeat this command", strings.Join(holders, ", "))
+}
+
+// observeElectedStore drops the news while the disk is busy, because every announcement repeats it.
+func (s *Supervisor) observeElectedStore(other rejoin.State, isMember bool) {
+	machine := s.machine
+	// Stopping Raft closes connections, so it must not run within the handler of a frame.
+	s.Loop.Post(func() {
+		if s.machine != machine || !s.IsReady() {
+			return
+		}
+		output := machine.ObserveElectedStore(other, isMember)
+		if output.StopRaft && !output.DiscardLog {
+			s.Logger.Error("the member's store was replaced, so it serves nothing; stop it, and empty its data directory before it joins the new store",
+				"store", s.disk.Durable.Store, "new_store", other.Store)
+		}
+		s.performOutput(output, nil)
+	})
 }
 
 // LearnerAheadError refuses a forced recovery that would make a learner discard the most recent log. A learner cannot lead.

@@ -47,6 +47,7 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	s := &Supervisor{Env: env, network: network, disk: disk, applied: &disk.Pipeline.Applied, inbox: inbox}
 	s.announcer = announcer{
 		Env: env, network: network, disk: disk, applied: s.applied, onEpoch: s.reserveKnownEpoch, onMembers: s.updateMembers,
+		onElectedStore: s.observeElectedStore, hints: storeHints{},
 		known: peernet.View{Set: membership.New(env.Config.Members), Name: env.Config.Name},
 	}
 	s.known = &s.announcer.known
@@ -74,6 +75,7 @@ func (s *Supervisor) Start(opened datadir.Opened) {
 	s.machine = rejoin.New(rejoin.Config{
 		ID: s.known.Self.RaftID, Voters: s.known.ListVoters(), Learners: s.known.ListLearners(),
 		Verdict: opened.Verdict, Nonce: s.Config.Random.Uint64(),
+		NeedsOldFormat: func() bool { return s.applied.Snapshot.Level < statemachine.LevelFencing },
 	}, s.disk.Durable)
 	s.leaderTick = s.TickCount
 	s.soleVoter.isAhead, s.soleVoter.isForced = map[string]bool{}, false

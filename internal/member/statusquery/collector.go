@@ -18,8 +18,8 @@ import (
 
 const (
 	statusTimeoutTicks = 10
-	// maxStatusQueries bounds the queries in flight. At the limit, the oldest ends with the answers that it has.
-	maxStatusQueries = 256
+	// maxStatusQueries bounds the queries in flight. At the limit, requests wait, and share the next query.
+	maxStatusQueries = 16
 )
 
 // Collector asks the peers for their status, and answers their queries. Every query ends exactly once. It belongs to the loop.
@@ -30,14 +30,16 @@ type Collector struct {
 	applied    *apply.State
 	supervisor *recovery.Supervisor
 	queries    []*statusQuery // oldest first
+	// waiting holds the requests without a query. None stays for more than statusTimeoutTicks.
+	waiting []func(kv.Status)
 }
 
 type statusQuery struct {
-	id      uint64
-	tick    int
-	awaited []*peernet.Peer
-	answers map[string]kv.MemberStatus
-	done    func(kv.Status)
+	id        uint64
+	tick      int
+	awaited   []*peernet.Peer
+	answers   map[string]kv.MemberStatus
+	callbacks []func(kv.Status)
 }
 
 type statusMessage struct {
@@ -58,25 +60,31 @@ func NewCollector(env *base.Env, network *peernet.Network, disk *datadir.Directo
 	return c
 }
 
-// CollectStatus asks the peers for their status, and calls done on the member's
-// loop within ten ticks. It needs no majority, and is safe from any goroutine.
+// CollectStatus asks the peers for their status, and calls done on the member's loop within twice statusTimeoutTicks.
+// done must not modify the status. CollectStatus needs no majority, and is safe from any goroutine.
 func (c *Collector) CollectStatus(done func(kv.Status)) {
 	c.Loop.Post(func() {
-		if len(c.queries) >= maxStatusQueries {
-			c.finishStatus(c.queries[0])
-		}
-		query := &statusQuery{id: c.Config.Random.Uint64(), tick: c.TickCount, answers: map[string]kv.MemberStatus{}, done: done}
-		c.queries = append(c.queries, query)
-		for _, peer := range c.network.Peers {
-			if peer.IsConnected() {
-				query.awaited = append(query.awaited, peer)
-				peer.Control.SendMessage(peernet.FrameStatus, &statusMessage{id: query.id})
-			}
-		}
-		if len(query.awaited) == 0 {
-			c.finishStatus(query)
-		}
+		c.waiting = append(c.waiting, done)
+		c.startQuery()
 	})
+}
+
+// startQuery sends one query for all waiting requests, so each gets answers from after its arrival.
+func (c *Collector) startQuery() {
+	if len(c.waiting) == 0 || len(c.queries) >= maxStatusQueries {
+		return
+	}
+	query := &statusQuery{id: c.Config.Random.Uint64(), tick: c.TickCount, answers: map[string]kv.MemberStatus{}, callbacks: c.waiting}
+	c.queries, c.waiting = append(c.queries, query), nil
+	for _, peer := range c.network.Peers {
+		if peer.IsConnected() {
+			query.awaited = append(query.awaited, peer)
+			peer.Control.SendMessage(peernet.FrameStatus, &statusMessage{id: query.id})
+		}
+	}
+	if len(query.awaited) == 0 {
+		c.finishStatus(query)
+	}
 }
 
 func (c *Collector) describeMember() kv.MemberStatus {
@@ -85,7 +93,7 @@ func (c *Collector) describeMember() kv.MemberStatus {
 		Name: c.Config.Name, Version: c.applied.Snapshot.Version, RootHash: hex.EncodeToString(root[:]),
 		Counters: c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel),
 	}
-	if last := c.disk.Durable.Last; last.Index > 0 {
+	if last := c.disk.Durable.Last; last.Index > 0 && !c.disk.Durable.IsProvisional() {
 		status.LogEnd = kv.LogEnd{StoreID: c.disk.Durable.Store.String(), Term: last.Term, Index: last.Index}
 	}
 	if c.Config.GetExpiry != nil {
@@ -164,6 +172,30 @@ func (c *Collector) finishStatus(query *statusQuery) {
 		answer.Address, answer.IsVoter = member.FindAddress(&c.Config), member.IsVoter
 		status.Members = append(status.Members, answer)
 	}
+	markOtherStores(status.Members, own.LogEnd.StoreID)
 	markSlowMembers(status.Members)
-	query.done(status)
+	for _, done := range query.callbacks {
+		done(status)
+	}
+	c.startQuery()
+}
+
+// markOtherStores marks the members whose logs are not of store, which is this member's or empty.
+// If only another store has a leader, it marks those outside that store instead.
+func markOtherStores(members []kv.MemberStatus, store string) {
+	var leaderStores []string
+	for _, member := range members {
+		if member.Role == kv.RoleLeader {
+			leaderStores = append(leaderStores, member.LogEnd.StoreID)
+		}
+	}
+	if len(leaderStores) > 0 && !slices.Contains(leaderStores, store) {
+		store = leaderStores[0]
+	}
+	for index := range members {
+		if member := &members[index]; store != "" && member.LogEnd.StoreID != "" && member.LogEnd.StoreID != store {
+			member.Role, member.OtherStoreID = kv.RoleRecovering, member.LogEnd.StoreID
+			member.SlowPeers, member.Followers = nil, nil
+		}
+	}
 }

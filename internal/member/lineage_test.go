@@ -1,0 +1,222 @@
+package member
+
+import (
+	"log/slog"
+	"strings"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/datadir"
+	"holloway.example/rootcast/internal/statemachine"
+)
+
+// restoreEmptyStore restarts members with the disks of a restore from source, which is 0 if unknown.
+func (c *testCluster) restoreEmptyStore(source kv.StoreID, members ...*testMember) {
+	clear(c.acknowledged)
+	for _, m := range members {
+		if m.process != nil {
+			m.cutPower()
+		}
+		m.disk = vfs.NewCrashableMem()
+		config := m.buildConfig()
+		c.requireNoError(config.Resolve())
+		machine := statemachine.New(restoredStore, 1, statemachine.Limits{})
+		machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.NewestLevel)))
+		machine.Publish()
+		_, err := datadir.CreateRestoredStore(&config, machine, source)
+		c.requireNoError(err)
+	}
+	for _, m := range members {
+		m.start()
+	}
+}
+
+func (f *faultRun) requireRefusal(m *testMember, expected ...string) {
+	f.t.Helper()
+	err := f.forceRecover(m)
+	for _, text := range expected {
+		if err == nil || !strings.Contains(err.Error(), text) {
+			f.t.Fatalf("forcing on %s returned %v, expected %q", m.name, err, text)
+		}
+	}
+}
+
+// requireContinuation forces a recovery on holder, and requires that founder serves version in the new store.
+func (f *faultRun) requireContinuation(holder, founder *testMember, version uint64) {
+	f.t.Helper()
+	f.requireNoError(f.forceRecover(holder))
+	f.waitUntil("the founder serves the holder's log", func() bool {
+		return founder.health.IsServing && founder.snapshot.Store == holder.replica.disk.Durable.Store && founder.snapshot.Version >= version
+	})
+}
+
+func TestForcedRecoveryDoesNotResumeStoreFromBeforeRestore(t *testing.T) {
+	for _, isSourceKnown := range []bool{true, false} {
+		f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
+		stale, holder, absent := f.members[0], f.members[1], f.members[2]
+		f.waitForLeader().putMany("old", 20)
+		f.requireConvergence()
+		f.world.Run(time.Second)
+		old, oldDisk := stale.snapshot, stale.copyDisk()
+		f.restoreEmptyStore(map[bool]kv.StoreID{true: old.Store}[isSourceKnown], f.members...)
+		version := f.waitForLeader().put("new", nil)
+		f.requireConvergence()
+		absent.kill(false)
+		stale.cutPower()
+		stale.disk = oldDisk
+		stale.start()
+		f.world.Run(5 * time.Second)
+		if !isSourceKnown {
+			for _, m := range []*testMember{stale, holder} {
+				f.requireRefusal(m, `"m1" holds store `+old.Store.String(), `"m2" holds store `+restoredStore.String(), "empty data directory")
+			}
+			if row := holder.collectStatus().Members[0]; row.Role != kv.RoleRecovering || row.OtherStoreID != old.Store.String() {
+				t.Errorf("the status of the member of another store is %+v", row)
+			}
+			if row := stale.collectStatus().Members[1]; row.Role != kv.RoleRecovering {
+				t.Errorf("the follower of another store has role %q", row.Role)
+			}
+			continue
+		}
+		f.requireRefusal(stale, `"m2" has a more recent log`)
+		f.requireContinuation(holder, stale, version)
+		f.world.Run(5 * time.Second)
+		state, err := ReadDataDirectory(stale.disk, "/data/quarantine-1", slog.New(slog.DiscardHandler))
+		if err != nil || state.Store != old.Store || state.Version != old.Version {
+			t.Errorf("reading the quarantine returned %v, expected store %s at version %d", err, old.Store, old.Version)
+		}
+	}
+}
+
+func TestForcedRecoveryDoesNotResumeProvisionalDisk(t *testing.T) {
+	f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
+	provisional, holder, absent := f.members[0], f.members[1], f.members[2]
+	f.restoreEmptyStore(f.waitForLeader().snapshot.Store, f.members...)
+	version := f.waitForLeader().put("new", nil)
+	f.requireConvergence()
+	absent.kill(false)
+	provisional.cutPower()
+	provisional.disk = vfs.NewCrashableMem()
+	f.requireNoError(Bootstrap(provisional.buildConfig(), testStore, statemachine.Limits{}))
+	provisional.start()
+	f.world.Run(5 * time.Second)
+	f.requireRefusal(provisional, `"m2" has a more recent log`)
+	f.requireContinuation(holder, provisional, version)
+}
+
+func TestInterruptedForcedRecoveryDoesNotOutrankContinuedStore(t *testing.T) {
+	f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
+	absent := f.waitForLeader()
+	forked, holder := f.listOthers(absent)[0], f.listOthers(absent)[1]
+	absent.put("before", nil)
+	f.world.Run(time.Second)
+	absent.kill(false)
+	forked.cutPower()
+	forked.start()
+	f.world.Run(5 * time.Second)
+	holder.kill(true)
+	f.requireNoError(f.forceRecover(forked))
+	holder.start()
+	absent.start()
+	version := f.waitForLeader().put("after", nil)
+	f.world.Run(time.Second)
+	absent.kill(false)
+	f.world.Run(10 * time.Second)
+	f.requireRefusal(forked, "has a more recent log")
+	f.requireContinuation(holder, forked, version)
+}
+
+// The restore omits two members, which are cut off and later form a majority of the replaced store.
+func TestOmittedMembersStopAndMisleadNoEmptyMember(t *testing.T) {
+	for _, isSourceKnown := range []bool{true, false} {
+		c := startTestCluster(t, 1, 4)
+		c.waitForLeader()
+		c.members[3].kill(false)
+		c.removeMember(c.members[3]) // The old store has the higher membership version.
+		kept, omitted, oldStore := c.members[0], []*testMember{c.members[1], c.members[2]}, c.waitForLeader().snapshot.Store
+		current := []*testMember{kept, c.startSpare("m5"), c.startSpare("m6")}
+		c.members = current
+		c.restoreEmptyStore(map[bool]kv.StoreID{true: oldStore}[isSourceKnown], current...)
+		c.waitForLeader().put("new", nil)
+		if isSourceKnown {
+			c.waitUntil("the omitted members stop", func() bool { return !omitted[0].health.IsServing && !omitted[1].health.IsServing })
+			if !kept.health.ReplacedStores.Contains(oldStore) {
+				t.Errorf("the member does not tell its brokers that store %s was replaced", oldStore)
+			}
+		}
+		kept.cutPower()
+		if isSourceKnown && c.world.RunUntil(10*time.Second, func() bool { return omitted[0].health.IsServing }) {
+			t.Fatal("an omitted member serves again while it reaches no member of the restored store")
+		}
+		kept.disk = vfs.NewCrashableMem()
+		kept.start()
+		for _, isIsolated := range []bool{true, false} {
+			c.setIsolated(current[1], isIsolated)
+			c.setIsolated(current[2], isIsolated)
+			c.world.Run(time.Second)
+		}
+		c.waitUntil("the empty member serves the restored store", func() bool { return kept.health.IsServing && kept.snapshot.Store == restoredStore })
+	}
+}
+
+func TestAbsentMemberJoinsForcedStoreWithOtherVoters(t *testing.T) {
+	f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
+	removed, holder, absent := f.members[0], f.members[1], f.members[2]
+	version := f.waitForLeader().put("key", nil)
+	f.world.Run(time.Second)
+	absent.kill(false)
+	removed.cutPower()
+	removed.start()
+	f.world.Run(10 * time.Second)
+	f.requireContinuation(holder, removed, version)
+	f.addMember(f.startSpare("m4"), false)
+	f.removeMember(removed)
+	removed.kill(false)
+	absent.start()
+	f.waitUntil("the absent member joins", func() bool { return absent.health.IsServing && absent.snapshot.Store == holder.snapshot.Store })
+}
+
+func TestForcedRecoveryRespectsVoterThatIsOutOfService(t *testing.T) {
+	f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
+	holder := f.waitForLeader()
+	behind, wiped := f.listOthers(holder)[0], f.listOthers(holder)[1]
+	f.world.Run(time.Second)
+	behind.cutPower()
+	holder.put("key", nil)
+	f.world.Run(time.Second)
+	wiped.cutPower()
+	holder.cutPower()
+	holder.start()
+	f.world.Run(time.Second)
+	holder.replica.disk.IsBusy = true // As with a full disk, the member answers no poll.
+	wiped.disk = vfs.NewCrashableMem()
+	wiped.start()
+	behind.start()
+	f.world.Run(5 * time.Second)
+	f.requireRefusal(behind, holder.name, "has a more recent log")
+}
+
+func TestConcurrentStatusRequestsReportEveryMember(t *testing.T) {
+	const requestCount = 1000
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	c.requireConvergence()
+	answerCount, unreachableCount := 0, 0
+	for range requestCount {
+		leader.replica.CollectStatus(func(status kv.Status) {
+			answerCount++
+			for _, member := range status.Members {
+				if member.Role == kv.RoleUnreachable {
+					unreachableCount++
+				}
+			}
+		})
+	}
+	c.waitUntil("all requests end", func() bool { return answerCount == requestCount })
+	if unreachableCount > 0 {
+		t.Errorf("%d rows report a healthy member as unreachable", unreachableCount)
+	}
+}
