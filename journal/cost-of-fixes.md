@@ -1,0 +1,24 @@
+# What the fixes after release 0.4.0 cost in speed
+
+Each bug's entry records its cost in availability, space and formats. This one has the timings.
+
+## Padded log frames, and the barriers' records
+
+80d6c7f (0.4.0) and 5bc4123 ran alternately, three times each, on a fresh virtual machine with 32 cores of an AMD EPYC. The figures are in the order of the runs.
+
+```sh
+rootcast-bench run --workload jobs --scale local --warmup 2s --duration 6s
+go test ./internal/member -run '^$' -bench 'BenchmarkCommit/outstanding=(1|64)$/value=75/leader' -benchtime 3s
+go test ./internal/statemachine -run '^$' -bench LargeBarrier
+```
+
+| Figure | 0.4.0 | With the fixes |
+|---|---|---|
+| Commits a second, 1 outstanding | 1,426, 1,388, 1,268 | 1,390, 1,263, 1,265 |
+| Commits a second, 64 outstanding | 35,315, 35,863, 32,004 | 29,438, 34,504, 31,615 |
+| A large barrier in the state machine, ms | 23.9, 26.0, 33.8 | 33.7, 26.4, 27.7 |
+| `jobs`: handoff p50, ms | 4.54, 3.65 | 4.25, 3.36 |
+| `jobs`: handoff p99, ms | 20.99, 8.13 | 10.30, 6.62 |
+
+The members committed less in each of the six pairs, by 0 to 17%, and the medians are 9% and 11% lower. The runs of 0.4.0 alone differ by 12%, so the size of that cost is uncertain.
+`jobs` shows none. The host took 6 to 9% of the CPU time in its first pair, and the output of its third pair was lost.
