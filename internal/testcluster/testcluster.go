@@ -134,7 +134,7 @@ func CreateDirectory(tb testing.TB) string {
 // CreateWitnessDirectory returns a memory-backed directory that is removed when the test ends.
 func CreateWitnessDirectory(tb testing.TB) string {
 	tb.Helper()
-	directory, err := os.MkdirTemp("/dev/shm", "rootcast-test-")
+	directory, err := os.MkdirTemp("/dev/shm", "rootcast-test-") //nolint:usetesting // TempDir may be on a disk
 	if err != nil {
 		tb.Fatalf("create witness directory: %v", err)
 	}
