@@ -87,15 +87,8 @@ func checkRedisCancelledCommand(f *fixture) {
 		connection.readReply()
 		requireNoError(f.T, connection.socket.Close())
 	}
-	// The gateway counts a connection until its last command has ended.
-	waitUntil(f.Ctx, f.T, func() error {
-		info := observer.runCommand("INFO clients")
-		observer.runScript("GET x/passed => $-1")
-		if !strings.Contains(info, "connected_clients:1\r") {
-			return fmt.Errorf("INFO gave %q, expected 1 connection", info)
-		}
-		return nil
-	})
+	observer.waitUntilOnlyConnection(f)
+	observer.runScript("GET x/passed => $-1")
 }
 
 // go-redis resends a whole pipeline whose first reply is TRYAGAIN.

@@ -30,7 +30,16 @@ func (c *connection) runBarrier(arguments [][]byte) error {
 		return err
 	}
 	name := string(arguments[0])
+	if err := kv.ValidateBarrier(name, int(rank), int(size)); err != nil {
+		return err
+	}
+	if c.socket.guard.isArmed.Load() {
+		return errBehindFailure
+	}
 	return c.runBlocking(timeout, func(ctx context.Context) error {
+		if err := c.socket.requireOpenInput(); err != nil {
+			return err
+		}
 		// All of a user's jobs share the session, so it must not keep an unresolved round.
 		token, err := c.user.session.BarrierWithHistory(ctx, name, int(rank), int(size), callID, &c.barrierHistory)
 		if err == nil {

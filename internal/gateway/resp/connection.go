@@ -21,8 +21,6 @@ const (
 	timeoutPerByte = 250 * time.Nanosecond
 )
 
-var errBehindFailure = &redisError{"TRYAGAIN", "the write was not applied, because an earlier command of its pipeline did not complete"}
-
 // connection is one Redis client. The goroutine in serve owns every field, and runs its commands in order.
 //
 // Consecutive GETs are collected in batch, and other consecutive commands on keys in
@@ -46,8 +44,6 @@ type connection struct {
 	isCancelled atomic.Bool
 	// cancelTransfer belongs to the last newTransferContext. Any goroutine may call it.
 	cancelTransfer atomic.Pointer[context.CancelFunc]
-	// Writes are refused until writeRefusalEnd or the end of the pipeline, whichever is first. See replyWithError.
-	writeRefusalEnd time.Time
 
 	// isEstablished is set once the connection has read at Latest or committed. The
 	// user's session then covers what an earlier connection saw, even on another broker.
@@ -98,9 +94,6 @@ func (c *connection) serve() {
 			c.close()
 			return
 		}
-		if len(c.input.buffer) == 0 && !c.input.isSpilled {
-			c.writeRefusalEnd = time.Time{}
-		}
 		c.releaseWorkspace()
 		c.account.clientWaitCount.Add(1)
 	}
@@ -110,6 +103,9 @@ func (c *connection) serve() {
 func (c *connection) serveInput() {
 	in := &c.input
 	byteCount, hasEnded := c.socket.read(in.getFreeSpace())
+	if byteCount > 0 {
+		c.updateGuard()
+	}
 	in.buffer, c.isClosing = in.buffer[:len(in.buffer)+byteCount], hasEnded
 	c.account.transferredBytes.Add(int64(byteCount))
 	c.isCurrent = false
@@ -212,6 +208,7 @@ func (c *connection) runBlocking(timeout time.Duration, wait func(context.Contex
 	defer c.socket.setHangupCallback(nil)
 	err := wait(ctx)
 	c.isCurrent = false
+	c.isClosing = c.socket.pollHangup() || c.isClosing
 	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
 		c.cancelCommands()
 	}
@@ -264,15 +261,14 @@ func (c *connection) readBatch(ctx context.Context, isLatest bool) error {
 	return err
 }
 
-// replyWithError refuses the writes behind a command that did not complete. They may depend on it,
-// and go-redis resends a whole pipeline whose first reply is TRYAGAIN or late.
+// replyWithError arms the pipelineGuard if the command did not complete.
 //
 // It also ends a session whose store was replaced. Only the client can
 // tell whether its earlier reads still matter, so it gets the error and must reconnect.
 func (c *connection) replyWithError(err error) {
 	c.output.appendError(err)
 	if client.IsRetryable(err) || errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, client.ErrBarrierAborted) {
-		c.writeRefusalEnd = time.Now().Add(c.gateway.options.Timeout)
+		c.socket.guard.isArmed.Store(true)
 	}
 	if !errors.Is(err, client.ErrWrongStore) || c.isClosing {
 		return

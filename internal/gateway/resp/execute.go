@@ -5,7 +5,6 @@ import (
 	"errors"
 	"slices"
 	"strings"
-	"time"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
@@ -50,7 +49,7 @@ func (e *execution) executeSteps() error {
 		e.hasWrite, e.hasCondition = e.hasWrite || s.isWrite(), e.hasCondition || s.condition != setAlways
 		e.byteCount += s.measureBytes()
 	}
-	if e.hasWrite && time.Now().Before(e.connection.writeRefusalEnd) {
+	if e.hasWrite && e.connection.socket.guard.isArmed.Load() {
 		return errBehindFailure
 	}
 	err := e.runAttempts()

@@ -136,6 +136,21 @@ func (c *connection) runRead(arguments [][]byte) error {
 	return nil
 }
 
+// waitForKey reads key into the batch once it exists. A half-closed client still gets a key that needs no wait.
+func (c *connection) waitForKey(ctx context.Context, key []byte) error {
+	c.batch.Reset()
+	if err := c.batch.AddKey(key); err != nil {
+		return err
+	}
+	if err := c.batch.Read(ctx, c.listReadOptions()...); err != nil || c.batch.ModifiedVersion(0) != 0 {
+		return err
+	}
+	if err := c.socket.requireOpenInput(); err != nil {
+		return err
+	}
+	return c.batch.WaitForKey(ctx, key)
+}
+
 func (c *connection) runWaitKey(arguments [][]byte) error {
 	defer c.resetBatch()
 	timeout, err := parseDuration("the timeout in milliseconds", arguments[1], time.Millisecond, maxWait)
@@ -147,9 +162,7 @@ func (c *connection) runWaitKey(arguments [][]byte) error {
 	}
 	key := bytes.Clone(arguments[0])
 	return c.runBlocking(timeout, func(ctx context.Context) error {
-		values, err := c.readValues(ctx, func(ctx context.Context) error {
-			return c.batch.WaitForKey(ctx, key, c.listReadOptions()...)
-		}, false)
+		values, err := c.readValues(ctx, func(ctx context.Context) error { return c.waitForKey(ctx, key) }, false)
 		if err == nil {
 			c.isEstablished = true
 			c.output.appendSharedValue(values[0], true)

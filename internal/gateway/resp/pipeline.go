@@ -125,6 +125,10 @@ func (c *connection) commit(txn client.Txn, byteCount int) (client.CommitResult,
 	if err := buffers.growTo(ctx, callBytes+bufferBytes); err != nil {
 		return client.CommitResult{}, err
 	}
+	// A client that has hung up may be resending the command on another connection.
+	if c.socket.pollHangup() {
+		c.cancelCommands()
+	}
 	if c.isCancelled.Load() {
 		return client.CommitResult{}, client.ErrClosed
 	}

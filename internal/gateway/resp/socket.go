@@ -11,6 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
+	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/rawio"
 	"holloway.example/rootcast/internal/transport"
 )
@@ -31,6 +32,7 @@ type socket struct {
 	writable   chan struct{} // capacity 1
 	// isAborted ends the input. hasInputEnded means that a short read does not precede another event.
 	isAborted, hasInputEnded atomic.Bool
+	guard                    pipelineGuard
 
 	// Owned by the connection. readCount counts the reads since it was parked.
 	mayHaveInput bool
@@ -40,6 +42,8 @@ type socket struct {
 	isParked, hasEvent, hasHungUp bool
 	isClosed                      bool
 	onHangup                      func()
+	// needsOpenInput makes the end of the input a hangup.
+	needsOpenInput bool
 }
 
 // detachSocket takes the descriptor of accepted from the runtime's poller, which would wake for every read of the client.
@@ -64,10 +68,7 @@ func (s *socket) handleEvents(events uint32) {
 	}
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.hasHungUp = s.hasHungUp || events&(unix.EPOLLHUP|unix.EPOLLERR) != 0
-	if s.hasHungUp && s.onHangup != nil {
-		s.onHangup()
-	}
+	s.recordHangup(events)
 	switch {
 	case events == unix.EPOLLOUT:
 	case s.isParked:
@@ -78,11 +79,54 @@ func (s *socket) handleEvents(events uint32) {
 	}
 }
 
+// recordHangup takes events of epoll or poll, which have the same values. The caller holds mutex.
+func (s *socket) recordHangup(events uint32) {
+	s.hasHungUp = s.hasHungUp || events&(unix.EPOLLHUP|unix.EPOLLERR) != 0 || s.needsOpenInput && events&unix.EPOLLRDHUP != 0
+	if s.hasHungUp && s.onHangup != nil {
+		s.onHangup()
+	}
+}
+
+// pollHangup reports whether the client has disconnected. It asks the kernel, because the notifier's event can be late.
+func (s *socket) pollHangup() bool {
+	descriptors := [1]unix.PollFd{{Fd: int32(s.descriptor), Events: unix.POLLRDHUP}}
+	for {
+		if _, err := unix.Poll(descriptors[:], 0); !errors.Is(err, unix.EINTR) {
+			break
+		}
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.recordHangup(uint32(descriptors[0].Revents))
+	return s.hasHungUp
+}
+
+// requireOpenInput makes a half-close a hangup until the next setHangupCallback, as
+// Redis does for a blocked client. It returns client.ErrClosed if the client has hung up.
+func (s *socket) requireOpenInput() error {
+	s.mutex.Lock()
+	s.needsOpenInput = true
+	s.mutex.Unlock()
+	if s.pollHangup() {
+		return client.ErrClosed
+	}
+	return nil
+}
+
+func (s *socket) hasUnreadInput() bool { return s.hasQueuedBytes(unix.SIOCINQ) }
+
+func (s *socket) hasUnreadOutput() bool { return s.hasQueuedBytes(unix.SIOCOUTQ) }
+
+func (s *socket) hasQueuedBytes(ioctlRequest uint) bool {
+	byteCount, err := unix.IoctlGetUint32(s.descriptor, ioctlRequest)
+	return err == nil && byteCount > 0
+}
+
 // setHangupCallback sets what is called once the client has disconnected or the socket is aborted. callback may be nil.
 func (s *socket) setHangupCallback(callback func()) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
-	s.onHangup = callback
+	s.onHangup, s.needsOpenInput = callback, false
 	if s.hasHungUp && callback != nil {
 		callback()
 	}
@@ -118,6 +162,7 @@ func (s *socket) read(buffer []byte) (byteCount int, hasEnded bool) {
 
 // tryWrite does not block. Any error leaves bytes unwritten, and writeSegments then reports it.
 func (s *socket) tryWrite(data []byte) (writtenBytes int) {
+	s.recordPipelinedInput()
 	writtenBytes, _ = rawio.Write(uintptr(s.descriptor), data)
 	return writtenBytes
 }
@@ -125,6 +170,7 @@ func (s *socket) tryWrite(data []byte) (writtenBytes int) {
 // writeSegments writes the beginning of segments. It returns 0 if the socket has no space within timeout.
 func (s *socket) writeSegments(segments [][]byte, timeout time.Duration) (writtenBytes int, err error) {
 	segments = segments[:min(len(segments), maxWriteSegments)]
+	s.recordPipelinedInput()
 	if writtenBytes, err = unix.Writev(s.descriptor, segments); !errors.Is(err, unix.EAGAIN) {
 		return max(writtenBytes, 0), err
 	}
@@ -134,6 +180,7 @@ func (s *socket) writeSegments(segments [][]byte, timeout time.Duration) (writte
 	for deadline := time.After(timeout); errors.Is(err, unix.EAGAIN); {
 		select {
 		case <-s.writable:
+			s.recordPipelinedInput()
 			writtenBytes, err = unix.Writev(s.descriptor, segments)
 		case <-deadline:
 			err = nil

@@ -1,0 +1,34 @@
+package resp
+
+import "sync/atomic"
+
+var errBehindFailure = &redisError{"TRYAGAIN", "the write was not applied, because an earlier command of its pipeline did not complete"}
+
+// pipelineGuard refuses the writes and barriers behind a command that did not complete. They may
+// depend on it, and go-redis resends a whole pipeline whose first reply is TRYAGAIN or late.
+//
+// The protocol does not mark the end of a pipeline. Input belongs to the failed one unless the client
+// can have sent it after reading every earlier reply. A refusal is a failure too, so there is no timeout.
+type pipelineGuard struct {
+	isArmed atomic.Bool
+	// hasPipelinedInput is set if the socket's next input arrived before a reply was written.
+	hasPipelinedInput atomic.Bool
+}
+
+// recordPipelinedInput precedes each write to the socket, and follows each read. It is safe for concurrent use.
+func (s *socket) recordPipelinedInput() {
+	if s.guard.isArmed.Load() && s.hasUnreadInput() {
+		s.guard.hasPipelinedInput.Store(true)
+	}
+}
+
+// updateGuard disarms the guard if the bytes that were just read start a new pipeline. They are not yet in input.buffer.
+func (c *connection) updateGuard() {
+	guard := &c.socket.guard
+	if !guard.isArmed.Load() {
+		return
+	}
+	hasPartialCommand := len(c.input.buffer) > 0 || c.input.isSpilled
+	guard.isArmed.Store(guard.hasPipelinedInput.Swap(false) || hasPartialCommand || c.output.getQueuedBytes() > 0 || c.socket.hasUnreadOutput())
+	c.socket.recordPipelinedInput()
+}

@@ -1,0 +1,98 @@
+package e2e
+
+import (
+	"fmt"
+	"net"
+	"strings"
+	"testing"
+
+	"golang.org/x/sys/unix"
+
+	"holloway.example/rootcast/internal/devcluster"
+)
+
+// TestRedisDiscardedCommands checks the commands that must have no effect after a failure or a disconnect.
+func TestRedisDiscardedCommands(t *testing.T) {
+	shared := startFixture(t, addLongRESPTimeout(devcluster.Options{BrokerCount: 1}))
+	for name, test := range map[string]func(*fixture){
+		"barrier behind failure": checkRedisBarrierBehindFailure, "split pipeline": checkRedisSplitPipeline,
+		"unread failure": checkRedisUnreadFailure, "half-close": checkRedisHalfClose, "hangup": checkRedisHangupBeforeStart,
+	} {
+		t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t)) })
+	}
+}
+
+// waitUntilOnlyConnection returns once the last command of every other connection has ended.
+func (c *respConnection) waitUntilOnlyConnection(f *fixture) {
+	waitUntil(f.Ctx, f.T, func() error {
+		if info := c.runCommand("INFO clients"); !strings.Contains(info, "connected_clients:1\r") {
+			return fmt.Errorf("INFO gave %q, expected 1 connection", info)
+		}
+		return nil
+	})
+}
+
+func checkRedisBarrierBehindFailure(f *fixture) {
+	const barrier = "ROOTCAST.BARRIER b/round 0 1 60000"
+	connection := f.dialRESP(1)
+	connection.runScript("ROOTCAST.WAITKEY b/never 1 => -TRYAGAIN...", barrier+" => -TRYAGAIN...")
+	connection.runScript(barrier + ` => "...`)
+}
+
+func checkRedisSplitPipeline(f *fixture) {
+	connection := f.dialRESP(1)
+	// The reply to PING shows that the gateway has read the first segment.
+	connection.sendCommands("PING", "ROOTCAST.WAITKEY s/start 60000", "ROOTCAST.WAITKEY s/never 1")
+	connection.readReply()
+	connection.sendCommands("INCR s/count")
+	f.dialRESP(1).runScript("SET s/start 1 => +OK")
+	for _, expected := range []string{`"1"`, "-TRYAGAIN", "-TRYAGAIN"} {
+		requireContains(f.T, connection.readReply(), expected)
+	}
+	connection.runScript("INCR s/count => :1")
+}
+
+func checkRedisUnreadFailure(f *fixture) {
+	connection := f.dialRESP(1)
+	rawSocket, err := connection.socket.(*net.UnixConn).SyscallConn()
+	requireNoError(f.T, err)
+	for index, command := range []string{"ROOTCAST.WAITKEY u/never 1", "INCR u/count"} {
+		connection.sendCommands(command)
+		// MSG_PEEK waits for the reply and leaves it unread.
+		requireNoError(f.T, rawSocket.Read(func(descriptor uintptr) bool {
+			replies := make([]byte, 4096)
+			_, _, _ = unix.Recvfrom(int(descriptor), replies, unix.MSG_PEEK)
+			return strings.Count(string(replies), "\n") > index
+		}))
+	}
+	for range 2 {
+		requireContains(f.T, connection.readReply(), "-TRYAGAIN")
+	}
+	connection.runScript("INCR u/count => :1")
+}
+
+func checkRedisHalfClose(f *fixture) {
+	for _, command := range []string{"ROOTCAST.BARRIER h/round 0 2 10000", "ROOTCAST.WAITKEY h/never 10000"} {
+		connection := f.dialRESP(1)
+		connection.sendCommands("PING", command, "SET h/passed 1")
+		connection.readReply()
+		f.dialRESP(1).runScript("SET h/other 1 => +OK") // lets command start to wait
+		requireNoError(f.T, connection.socket.(*net.UnixConn).CloseWrite())
+		connection.requireClosed()
+	}
+	f.dialRESP(1).runScript("GET h/passed => $-1", "ROOTCAST.BARRIER h/round 1 2 200 => -...")
+}
+
+func checkRedisHangupBeforeStart(f *fixture) {
+	connection := f.dialRESP(1)
+	connection.runScript("PING => +PONG")
+	broker := f.getBroker(1)
+	requireNoError(f.T, broker.Pause())
+	waitUntil(f.Ctx, f.T, func() error { return unix.Waitid(unix.P_PID, broker.PID(), nil, unix.WSTOPPED, nil) })
+	connection.sendCommands("INCR p/count")
+	requireNoError(f.T, connection.socket.Close())
+	requireNoError(f.T, broker.Resume())
+	second := f.dialRESP(1)
+	second.waitUntilOnlyConnection(f)
+	second.runScript("INCR p/count => :1")
+}
