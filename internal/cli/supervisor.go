@@ -99,6 +99,9 @@ func superviseProgram(argv []string, control *os.File) (exit proctree.Exit, err 
 	}()
 	select {
 	case exit = <-exited:
+		if exit.GetStatus() == 0 {
+			tree.WaitForDescendants(running)
+		}
 		time.AfterFunc(terminationTimeout, func() {
 			// A SIGTERM to the whole group can end a wrapper script before it arrives through control.
 			if running.Err() == nil {

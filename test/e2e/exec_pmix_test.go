@@ -37,6 +37,7 @@ func TestExecWithPMIx(t *testing.T) {
 		{"Open MPI 4 without helper", openMPI4, checkOpenMPIWithoutHelper},
 		{"Open MPI 5 without helper", openMPI5, checkOpenMPIWithoutHelper},
 		{"direct modex", openMPI5, checkDirectModex},
+		{"skipped program", openMPI5, checkSkippedProgram},
 		{"preemption", openMPI5, checkOpenMPIPreemption},
 		{"killed launcher", openMPI5, checkPMIxCleanup},
 		{"other user", openMPI5, checkPMIxRefusesOtherUser},
@@ -100,6 +101,11 @@ func checkOpenMPIRankFailures(f *fixture, binary string) {
 		requireContains(f.T, launchers[2].getOutput(), test.message)
 		f.requireNoKeys("failure/")
 	}
+}
+
+func checkSkippedProgram(f *fixture, binary string) {
+	f.startProgram(1, slices.Concat([]string{"rootcast", "exec", "-n", "2"}, openMPIEnvironment,
+		[]string{"sh", "-c", `"$0" && { [ "$PMI_RANK" = 1 ] || "$0"; }`, binary})...).requireExit(2, "rank 1 exited without initializing PMIx for program 2")
 }
 
 // checkOpenMPIPreemption has the programs communicate and finalize after SIGTERM.

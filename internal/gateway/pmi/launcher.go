@@ -17,7 +17,6 @@
 //	pmi/exchange      barrier: each PMI barrier or PMIx fence of the whole job, and then the exit of all ranks
 //	pmi/fence/G       barrier: each PMIx fence of a list of ranks
 //	pmi/done          barrier: no launcher watches another any more
-//	pmi/aborted       barrier: every launcher has seen the failure
 //
 // Node 0 creates pmi/nonce, pmi/exit and pmi/reserve when it registers. So the end of a job adds no bytes, and a full quota cannot refuse it.
 package pmi
@@ -26,7 +25,6 @@ import (
 	"bytes"
 	"context"
 	"crypto/rand"
-	"encoding/json"
 	"errors"
 	"fmt"
 	"io"
@@ -44,10 +42,8 @@ import (
 
 const (
 	// failureStatus is the exit status of a failure that has none of its own.
-	failureStatus = 2
-	// abortBarrierTimeout is how long the reason of a failure is kept for launchers that may be dead.
-	abortBarrierTimeout = 3 * time.Second
-	cleanupTimeout      = 15 * time.Second
+	failureStatus  = 2
+	cleanupTimeout = 15 * time.Second
 	// maxRoundBytes and maxFailureBytes bound the values of pmi/exit and pmi/abort.
 	maxRoundBytes   = 19
 	maxFailureBytes = 1024
@@ -92,7 +88,7 @@ func (e *JobError) Error() string {
 	return fmt.Sprintf("the job failed on node %d: %s", e.NodeIndex, e.Reason)
 }
 
-// launcher is the state of Run. Its fields are constant once ranks run, except for exchange and isPreempted.
+// launcher is the state of Run. Its fields are constant once ranks run, except for exchange and those of a preemption.
 type launcher struct {
 	Options
 	session              *client.Session
@@ -114,6 +110,14 @@ type launcher struct {
 	stopRunning     context.CancelCauseFunc
 	isPreempted     atomic.Bool
 	monitors, ranks sync.WaitGroup
+	// cleanup outlasts job, and ends cleanupTimeout after SIGINT or SIGHUP.
+	cleanup     context.Context
+	stopCleanup context.CancelFunc
+	// preemptionPublished and processesEnded are closed when publishPreemption and superviseProcesses return.
+	preemptionPublished, processesEnded chan struct{}
+	// preemption and preemptionErr are the results of publishPreemption, valid once preemptionPublished is closed.
+	preemption    *JobError
+	preemptionErr error
 }
 
 // Run returns once the ranks of all nodes have exited, or with a *JobError once the job has
@@ -149,12 +153,18 @@ func Run(ctx context.Context, session *client.Session, options Options) error {
 	l.job, l.fail = context.WithCancelCause(ctx)
 	l.running, l.stopRunning = context.WithCancelCause(l.job)
 	defer l.fail(nil)
+	l.cleanup, l.stopCleanup = context.WithCancel(context.Background())
+	defer l.stopCleanup()
+	l.preemptionPublished, l.processesEnded, l.exchange.allExited = make(chan struct{}), make(chan struct{}), make(chan struct{})
 	l.ranks.Go(l.superviseProcesses)
 	lease, err := l.register()
 	if lease != nil {
 		defer l.revokeLease(lease)
 	}
 	if err != nil {
+		if failure, ok := errors.AsType[*JobError](context.Cause(l.running)); ok {
+			return failure
+		}
 		return err
 	}
 	l.monitors.Go(func() { l.fail(l.keepLease(lease)) })
@@ -162,13 +172,13 @@ func Run(ctx context.Context, session *client.Session, options Options) error {
 	l.monitors.Go(l.publishPreemption)
 	defer l.monitors.Wait()
 	defer l.waitForProcesses()
-	err = l.runJob()
-	hasSucceeded := err == nil && !l.isPreempted.Load()
-	l.fail(err)
-	if hasSucceeded {
-		return nil
+	if err := l.runJob(); err != nil {
+		l.fail(err)
+		return l.abortJob()
 	}
-	return l.abortJob()
+	l.processes.WaitForDescendants(l.running)
+	l.fail(nil)
+	return nil
 }
 
 func (l *launcher) waitForProcesses() {
@@ -259,7 +269,6 @@ func (l *launcher) runJob() error {
 	stopWatch = l.startNodeWatch((l.NodeIndex + 1) % l.Layout.nodeCount)
 	defer stopWatch()
 	l.exchange.events = make(chan rankEvent, 2*l.rankCount)
-	l.exchange.allExited = make(chan struct{})
 	if l.pmix != nil {
 		if err := l.pmix.startServing(); err != nil {
 			return err
@@ -281,9 +290,7 @@ func (l *launcher) runJob() error {
 	close(l.exchange.allExited)
 	// After the next barrier, launchers delete their keys.
 	stopWatch()
-	doneCtx, cancel := l.newRequestContext()
-	defer cancel()
-	return l.waitForNodes(doneCtx, "done")
+	return l.agreeOnOutcome()
 }
 
 // keepLease returns once the lease is lost or the job has ended. The job outlasts an outage
@@ -303,21 +310,6 @@ func (l *launcher) keepLease(lease *client.Lease) error {
 		}
 		context.AfterFunc(l.job, resumed.Close)
 		lease = resumed
-	}
-}
-
-// watchAbort applies the failure that a launcher published.
-func (l *launcher) watchAbort() {
-	failure := new(JobError)
-	switch entry, err := l.session.WaitForKey(l.job, l.formatName("abort")); {
-	case err != nil:
-		l.fail(err)
-	case json.Unmarshal(entry.Value, failure) != nil || failure.Status < 1 || failure.Status > 255:
-		l.fail(fmt.Errorf("key %q was set to %.256q", entry.Key, entry.Value))
-	case failure.IsPreemption:
-		l.preemptJob(failure)
-	default:
-		l.fail(failure)
 	}
 }
 
@@ -346,41 +338,4 @@ func (l *launcher) watchNode(ctx context.Context, nodeIndex int) error {
 		}
 	}
 	return ctx.Err()
-}
-
-// publishFailure returns why the job stopped running, and tells the other launchers if the cause is on this node.
-// Errors are dropped: if the store does not get the commit, the lease expires, which also fails the job.
-func (l *launcher) publishFailure(ctx context.Context) *JobError {
-	cause := context.Cause(l.running)
-	failure, ok := errors.AsType[*JobError](cause)
-	if !ok {
-		failure = &JobError{Status: failureStatus, NodeIndex: l.NodeIndex, Reason: cause.Error()}
-	}
-	if failure.NodeIndex == l.NodeIndex {
-		_ = l.putIfAbsent(ctx, l.formatName("abort"), encodeFailure(*failure), client.DeleteOperation(l.formatName("reserve")))
-	}
-	return failure
-}
-
-// encodeFailure truncates the reason until the result fits maxFailureBytes.
-func encodeFailure(failure JobError) []byte {
-	for {
-		if encoded, _ := json.Marshal(failure); len(encoded) <= maxFailureBytes {
-			return encoded
-		}
-		failure.Reason = failure.Reason[:len(failure.Reason)*3/4]
-	}
-}
-
-// abortJob tells the other launchers of the failure, and deletes the job's keys.
-// A launcher that misses the abort key finds that the next node's key is gone.
-func (l *launcher) abortJob() *JobError {
-	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
-	defer cancel()
-	failure := l.publishFailure(ctx)
-	barrierCtx, cancel := context.WithTimeout(ctx, abortBarrierTimeout)
-	defer cancel()
-	_ = l.waitForNodes(barrierCtx, "aborted")
-	_, _ = l.session.DeletePrefix(ctx, l.formatName(""))
-	return failure
 }

@@ -8,6 +8,7 @@ import (
 	"slices"
 	"strconv"
 	"strings"
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -24,25 +25,33 @@ type pmixServer struct {
 	localRanks []pmixRank
 	// started gets the result of the helper's start-up.
 	started chan error
-	// firstConnection is closed once connectedCount, the number of ranks that have ever connected, is 1.
-	firstConnection chan struct{}
-	connectedCount  atomic.Int64
+	// connectedCount is the number of ranks that have ever connected.
+	connectedCount atomic.Int64
 	// fenceCounts has the number of fences that were started, by fence.groupName.
 	fenceCounts map[string]uint64
 	// epoch is the number of completed fences of the whole job.
 	epoch atomic.Uint64
+
+	// mutex guards the fields below, and each rank's connectionCount.
+	mutex sync.Mutex
+	// maxConnectionCount is the highest connectionCount of the node's ranks.
+	maxConnectionCount int
+	// exitedRanks has the ranks that have exited with status 0.
+	exitedRanks []int
 }
 
 type pmixRank struct {
 	// variables is constant once the helper has started.
-	variables              []string
-	hasConnected, isActive atomic.Bool
+	variables []string
+	isActive  atomic.Bool
+	// connectionCount is the number of the rank's programs that have initialized PMIx.
+	connectionCount int
 }
 
 func (l *launcher) newPMIxServer(helper *helperProcess) *pmixServer {
 	return &pmixServer{
 		launcher: l, helper: helper, localRanks: make([]pmixRank, l.rankCount),
-		started: make(chan error, 1), firstConnection: make(chan struct{}), fenceCounts: map[string]uint64{},
+		started: make(chan error, 1), fenceCounts: map[string]uint64{},
 	}
 }
 
@@ -162,10 +171,18 @@ func (s *pmixServer) sendReply(request messageHeader, data []byte, err error) {
 
 func (s *pmixServer) recordConnection(rank *pmixRank) {
 	rank.isActive.Store(true)
-	if rank.hasConnected.Swap(true) || s.connectedCount.Add(1) > 1 {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	rank.connectionCount++
+	s.maxConnectionCount = max(s.maxConnectionCount, rank.connectionCount)
+	for _, exitedRank := range s.exitedRanks {
+		if err := s.checkConnectionCount(exitedRank); err != nil && !s.isPreempted.Load() {
+			s.fail(err)
+		}
+	}
+	if rank.connectionCount > 1 || s.connectedCount.Add(1) > 1 {
 		return
 	}
-	close(s.firstConnection)
 	go func() { s.fail(s.watchDataRequests()) }()
 	// The helper reports a fence only once all of the node's ranks are in it, so the first barrier's timeout does not cover them.
 	time.AfterFunc(s.Timeout, func() {
@@ -181,14 +198,16 @@ func (s *pmixServer) checkExit(rank int) error {
 	if state.isActive.Load() {
 		return fmt.Errorf("rank %d exited without finalizing PMIx", rank)
 	}
-	if !state.hasConnected.Load() {
-		s.ranks.Go(func() {
-			select {
-			case <-s.running.Done():
-			case <-s.firstConnection:
-				s.fail(fmt.Errorf("rank %d exited without initializing PMIx, which other ranks of the node use", rank))
-			}
-		})
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	s.exitedRanks = append(s.exitedRanks, rank)
+	return s.checkConnectionCount(rank)
+}
+
+// checkConnectionCount returns an error if another rank has started a program that would wait for exitedRank. The caller holds mutex.
+func (s *pmixServer) checkConnectionCount(exitedRank int) error {
+	if count := s.findLocalRank(exitedRank).connectionCount; count < s.maxConnectionCount {
+		return fmt.Errorf("rank %d exited without initializing PMIx for program %d, which other ranks of the node run", exitedRank, count+1)
 	}
 	return nil
 }

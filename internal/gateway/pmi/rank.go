@@ -15,6 +15,9 @@ import (
 	"holloway.example/rootcast/internal/proctree"
 )
 
+// preemptionSignalTimeout is how long after a rank's death by SIGTERM a launcher's own SIGTERM still makes it a preemption.
+const preemptionSignalTimeout = time.Second
+
 // createSocketPair returns the launcher's end, whose Close interrupts a Read, and a blocking end for a child.
 func createSocketPair() (socket, childSocket *os.File, err error) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
@@ -27,7 +30,7 @@ func createSocketPair() (socket, childSocket *os.File, err error) {
 	return os.NewFile(uintptr(descriptors[0]), "pmi"), os.NewFile(uintptr(descriptors[1]), "pmi"), nil
 }
 
-// runRank returns once the rank's process has been reaped.
+// runRank returns once the rank's process has been reaped and, in a preempted job, its descendants have closed the PMI socket.
 func (l *launcher) runRank(rank int) error {
 	socket, rankSocket, err := createSocketPair()
 	if err != nil {
@@ -50,7 +53,9 @@ func (l *launcher) runRank(rank int) error {
 		l.guards <- guard
 	}
 	connection := &rankConnection{launcher: l, rank: rank}
+	streamEnded := make(chan struct{})
 	l.ranks.Go(func() {
+		defer close(streamEnded)
 		if err := connection.serve(socket); err != nil {
 			l.fail(err)
 		}
@@ -59,7 +64,20 @@ func (l *launcher) runRank(rank int) error {
 			_ = socket.Close()
 		}
 	})
-	return connection.checkExit(<-exited)
+	exit := <-exited
+	if exit.GetStatus() == 128+int(syscall.SIGTERM) {
+		select {
+		case <-l.running.Done():
+		case <-time.After(preemptionSignalTimeout):
+		}
+	}
+	if l.isPreempted.Load() {
+		select {
+		case <-streamEnded:
+		case <-l.processesEnded:
+		}
+	}
+	return connection.checkExit(exit)
 }
 
 func (l *launcher) buildCommand(rank int, socket *os.File) *exec.Cmd {
@@ -99,8 +117,8 @@ func (c *rankConnection) checkExit(exit proctree.Exit) error {
 	switch defersFinalize, isAfterEmptyBarrier := c.defersFinalize.Load(), c.exchange.isAfterEmptyBarrier.Load(); {
 	case !c.isActive.Load(), defersFinalize && isAfterEmptyBarrier:
 		return nil
-	case defersFinalize || isAfterEmptyBarrier:
-		// Either sign alone is ambiguous. If the other ranks end, none has waited for this one.
+	case defersFinalize:
+		// The exit is ambiguous. If the other ranks end, none has waited for this one.
 		c.ranks.Go(func() {
 			select {
 			case <-c.running.Done():

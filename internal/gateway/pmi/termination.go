@@ -12,6 +12,7 @@ const terminationTimeout = 3 * time.Second
 
 // superviseProcesses handles the launcher's signals, and returns once the job is stopping and all its processes on this node have ended.
 func (l *launcher) superviseProcesses() {
+	defer close(l.processesEnded)
 	gracePeriod, kill := context.WithCancel(context.Background())
 	defer kill()
 	go l.handleSignals(gracePeriod, kill)
@@ -42,6 +43,7 @@ func (l *launcher) handleSignals(ctx context.Context, kill context.CancelFunc) {
 			default:
 				l.fail(failure)
 				time.AfterFunc(terminationTimeout, kill)
+				time.AfterFunc(cleanupTimeout, l.stopCleanup)
 			}
 		}
 	}
@@ -51,14 +53,4 @@ func (l *launcher) handleSignals(ctx context.Context, kill context.CancelFunc) {
 func (l *launcher) preemptJob(failure *JobError) {
 	l.isPreempted.Store(true)
 	l.stopRunning(failure)
-}
-
-// publishPreemption tells the other launchers of a preemption without waiting for this node's ranks.
-func (l *launcher) publishPreemption() {
-	<-l.running.Done()
-	if l.job.Err() == nil {
-		ctx, cancel := l.newRequestContext()
-		defer cancel()
-		_ = l.publishFailure(ctx)
-	}
 }
