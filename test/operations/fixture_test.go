@@ -5,7 +5,9 @@ import (
 	"bytes"
 	"encoding/json"
 	"errors"
+	"fmt"
 	"io/fs"
+	"log/slog"
 	"net"
 	"os"
 	"path"
@@ -13,10 +15,13 @@ import (
 	"slices"
 	"testing"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/testcluster"
 	"holloway.example/rootcast/internal/wire"
@@ -67,6 +72,7 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 	for _, archive := range listFixtures(t) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			files, expected := openFixture(t, archive)
+			checkStoredRounds(t, files, expected)
 			d := startFromFixture(t, files)
 			status := d.waitForEqualRoots()
 			if old := expected.Status; status.StoreID != old.StoreID || status.Version != old.Version ||
@@ -79,12 +85,11 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 				}
 			}
 			requireEqualEntries(t, d.listStore(d.openSession(d.Brokers[0])), expected.Entries)
-			hasHolds := expected.Status.FeatureLevel >= uint32(statemachine.LevelIsolation)
-			if hasHolds {
+			if expected.Status.FeatureLevel >= uint32(statemachine.LevelIsolation) {
 				d.checkFixtureFiles(files, expected.Status)
 			}
 			for _, phase := range expected.Phases {
-				d.completeFixtureRound(phase.Prefix+"open", hasHolds)
+				d.completeFixtureRound(phase.Prefix + "open")
 				d.checkFixturePhase(phase)
 				d.checkFixturePolicy(phase)
 			}
@@ -208,13 +213,38 @@ func (d *deployment) checkFixtureFiles(archive fs.FS, status client.Status) {
 		"--endpoint", d.Brokers[0].Endpoint, "--session", extractFile(fixtureSessionName)), "written")
 }
 
-// completeFixtureRound releases the round of openBarrierRound. With hasHolds, the arrivals of
-// ranks 0 and 1 end with their callers, so these ranks arrive again.
-func (d *deployment) completeFixtureRound(name string, hasHolds bool) {
-	ranks := []int{2}
-	if hasHolds {
-		ranks = []int{0, 1, 2}
+// checkStoredRounds requires each data directory of archive to hold the rounds of openBarrierRound, with their arrivals.
+func checkStoredRounds(t *testing.T, archive fs.FS, expected fixtureContents) {
+	missingRanks := []uint32{2}
+	if expected.Status.FeatureLevel >= uint32(statemachine.LevelIsolation) {
+		missingRanks = []uint32{1, 2} // Rank 1 timed out, which withdrew its arrival.
 	}
+	directory := t.TempDir()
+	requireNoError(t, os.CopyFS(directory, archive))
+	for _, old := range expected.Status.Members {
+		state, err := member.ReadDataDirectory(vfs.Default, filepath.Join(directory, "data", old.Name), slog.New(slog.DiscardHandler))
+		requireNoError(t, err)
+		for _, phase := range expected.Phases {
+			inspection, err := state.InspectPrefix(phase.Prefix, 0)
+			requireNoError(t, err)
+			if rounds := inspection.Barriers; len(rounds) != 1 || rounds[0].Name != phase.Prefix+"open" ||
+				rounds[0].Size != 3 || !slices.Equal(rounds[0].MissingRanks, missingRanks) {
+				t.Errorf("%s has the open rounds %+v under %q, expected one of size 3 that lacks ranks %d", old.Name, rounds, phase.Prefix, missingRanks)
+			}
+		}
+	}
+}
+
+// completeFixtureRound releases the round of openBarrierRound. From LevelFencing on,
+// a stored arrival whose caller has gone completes no round, so every rank arrives again.
+func (d *deployment) completeFixtureRound(name string) {
+	waitUntil(d.Ctx, d.T, func() error {
+		if level := d.waitForEqualRoots().FeatureLevel; level < uint32(statemachine.LevelFencing) {
+			return fmt.Errorf("the store has feature level %d", level)
+		}
+		return nil
+	})
+	ranks := []int{0, 1, 2}
 	results := make(chan error, len(ranks))
 	for _, rank := range ranks {
 		session := d.openSession(d.Brokers[0])
