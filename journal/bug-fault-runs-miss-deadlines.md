@@ -14,3 +14,5 @@ A call that times out needs two polls, one to notice and one for the callback, a
 The 2 s, the seeds, the burst's size and its interval are unchanged.
 
 **Check.** With a planted bug, in which a `Pipeline` call ignores its context for a further 3 s, `TestSeeds` fails with `deadline` violations.
+Three of the four seeds caught it. Another model planted a narrower bug, in which only the sweep of ended contexts is 3 s late, and no seed caught that one.
+Probably the broker's own timeout reply ends the call first. That bug was not run against the earlier load.

@@ -60,3 +60,26 @@ func TestStagerWithdrawsOnlyUnstartedCommits(t *testing.T) {
 		t.Errorf("refusals are %v with %d staged bytes, expected %v and 0", refusals, stager.ByteCount, expected)
 	}
 }
+
+func TestStallOfLeaderDoesNotDelayLaterLargeCommits(t *testing.T) {
+	stager := Stager{Credit: new(flow.Credit)}
+	log, now := new(recordingLog), time.Hour
+	// advanceLog passes duration beside small commits, and then applies every entry.
+	advanceLog := func(duration time.Duration) {
+		index := uint64(len(log.entryBytes))
+		stager.observeProgress(index, 0, now)
+		now += duration
+		stager.Credit.ObserveProposal(now)
+		stager.ProposeFragments(log, index, index, now)
+	}
+	stager.Stage(Batch{Data: statemachine.AppendCommit(nil, 1, make([]byte, 64<<10))})
+	stager.ProposeFragments(log, 0, 0, now)
+	advanceLog(10 * time.Second)
+	stager.Stage(Batch{Data: statemachine.AppendCommit(nil, 2, make([]byte, 64<<10))})
+	for range 100 {
+		advanceLog(10 * time.Millisecond)
+	}
+	if stager.ByteCount != 0 {
+		t.Errorf("%d bytes are staged 1 s after the stall, expected 0", stager.ByteCount)
+	}
+}

@@ -15,6 +15,8 @@ const (
 	// maxStagedBytes leaves room for the largest commit beside one user's half.
 	maxStagedBytes  = 2 * base.MaxBacklogBytes
 	maxRefusalDelay = 5 * time.Second
+	// An apply that takes longer than these was stalled by something other than its commit. The pause after it must not multiply that stall.
+	maxApplyTimePerByte, maxApplyTime = time.Microsecond, time.Second
 )
 
 // ErrWithdrawn refuses a commit for WithdrawCommit.
@@ -185,7 +187,7 @@ func (s *Stager) observeProgress(commitIndex, appliedIndex uint64, now time.Dura
 		entry := s.unapplied[0]
 		s.unapplied, s.unappliedCost = s.unapplied[1:], s.unappliedCost-entry.cost
 		if entry.isLast {
-			s.Credit.ObserveLargeApply(now-entry.commitTime, now)
+			s.Credit.ObserveLargeApply(min(now-entry.commitTime, time.Duration(entry.cost)*maxApplyTimePerByte, maxApplyTime), now)
 		}
 	}
 }
