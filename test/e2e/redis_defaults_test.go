@@ -21,7 +21,7 @@ func TestRedisDefaults(t *testing.T) {
 		"latest reads": checkRedisLatestReads, "merged writes": checkRedisMergedWrites, "merged errors": checkRedisMergedErrors,
 		"cancelled command": checkRedisCancelledCommand, "failed command": checkRedisFailedCommand, "absent watch": checkRedisAbsentWatch,
 		"contended append": checkRedisContendedAppend, "contended swap": checkRedisContendedSwap, "forced deletion": checkRedisForcedDeletion,
-		"largest read": checkRedisLargestRead, "info and inline": checkRedisInfoAndInline,
+		"largest read": checkRedisLargestRead, "info and inline": checkRedisInfoAndInline, "merged large values": checkRedisMergedLargeValues,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t)) })
 	}
@@ -67,6 +67,24 @@ func checkRedisMergedWrites(f *fixture) {
 		connection.runScript(lines...)
 		if count := connection.readLatestVersion() - firstVersion; count > maxCommitCount {
 			f.T.Fatalf("%d rounds of %q took %d commits, expected at most %d", roundCount, round, count, maxCommitCount)
+		}
+	}
+}
+
+// A commit for each pair would outlast the timeout after which go-redis resends the pipeline.
+func checkRedisMergedLargeValues(f *fixture) {
+	const pairCount, maxCommitCount = 500, 50
+	connection := f.dialRESP(1)
+	for _, valueBytes := range []int{2049, 20_000} {
+		value := generateText(valueBytes)
+		lines := []string{"SET v/config " + value + " => +OK"}
+		for number := 1; number <= pairCount; number++ {
+			lines = append(lines, fmt.Sprintf("INCR v/%d => :%d", valueBytes, number), `GET v/config => "`+value+`"`)
+		}
+		firstVersion := connection.readLatestVersion()
+		connection.runScript(lines...)
+		if count := connection.readLatestVersion() - firstVersion; count > maxCommitCount {
+			f.T.Fatalf("%d pairs with a value of %d bytes took %d commits, expected at most %d", pairCount, valueBytes, count, maxCommitCount)
 		}
 	}
 }

@@ -100,6 +100,12 @@ func TestRedisErrorsWithoutMajorityAndAfterForcedRecovery(t *testing.T) {
 	requireNoError(t, os.RemoveAll(f.Members[1].DataDirectory))
 	f.StartNodes(f.Members[1])
 	waitUntil(f.Ctx, t, func() error { return tryRootcast(f.Ctx, t, "member", "force-recover", "--cluster", f.ClusterFile) })
+	// A connection that opens after the broker has adopted the store works before any other has failed.
+	waitUntil(f.Ctx, t, func() error {
+		_, err := f.openSession(1).Put(f.Ctx, "adopted", nil)
+		return err
+	})
+	dialNew().runScript(`GET key => "value"`)
 	waitForReply(getEstablished, "ROOTCAST.SYNC", "-WRONGSTORE")
 	established.requireClosed()
 	waitForReply(dialNew, "GET key", `"value"`)

@@ -3,9 +3,12 @@ package e2e
 import (
 	"crypto/rand"
 	"fmt"
+	"io"
 	"net"
 	"strings"
 	"testing"
+
+	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/devcluster"
@@ -37,6 +40,31 @@ func TestRedisLargestCommandsPassStalledClients(t *testing.T) {
 	// The whole pipeline is written before a reply is read.
 	connection.runScript(`GET b => "`+second+`"`, "MULTI => +OK", "SET a "+second+" => +QUEUED", "SET b "+second+" => +QUEUED",
 		"APPEND b tail => +QUEUED", "EXEC => [+OK +OK :16777120]", `GET b => "`+second+`tail"`)
+}
+
+// Like redis-py, each client sends its whole pipeline before it reads. The replies of one exceed the gateway's pool.
+func TestRedisConcurrentLargePipelinesAreAnswered(t *testing.T) {
+	const clientCount, getCount = 3, 20_000
+	f := startFixture(t, addLongRESPTimeout(devcluster.Options{BrokerCount: 1}))
+	key, value := generateText(60), generateText(1000)
+	f.dialRESP(1).runScript("SET " + key + " " + value + " => +OK")
+	expected := strings.Repeat("$1000\r\n"+value+"\r\n", getCount) + "+OK\r\n"
+	var clients errgroup.Group
+	for range clientCount {
+		connection := f.dialRESP(1)
+		clients.Go(func() error {
+			replies := make([]byte, len(expected))
+			_, err := io.WriteString(connection.socket, strings.Repeat("GET "+key+"\r\n", getCount)+"SET done 1\r\n")
+			if err == nil {
+				_, err = io.ReadFull(connection.socket, replies)
+			}
+			if err == nil && string(replies) != expected {
+				err = fmt.Errorf("the replies are not %d values and OK", getCount)
+			}
+			return err
+		})
+	}
+	requireNoError(t, clients.Wait())
 }
 
 func TestRedisPipelinesSurviveAnySplit(t *testing.T) {

@@ -273,7 +273,7 @@ func (c *connection) replyWithError(err error) {
 	if !errors.Is(err, client.ErrWrongStore) || c.isClosing {
 		return
 	}
-	if _, err := c.user.session.GetMany(c.getContext(), nil, client.Eventual()); errors.Is(err, client.ErrWrongStore) {
+	if c.user.isStoreReplaced(c.getContext()) {
 		c.gateway.removeUser(c.user)
 		c.isClosing = true
 	}

@@ -153,7 +153,7 @@ func (e *execution) collectKeys() error {
 }
 
 // loadStates converts the batch that was just read, and reserves the memory of the replies.
-func (e *execution) loadStates() ([]client.Operation, error) {
+func (e *execution) loadStates(maySplit bool) ([]client.Operation, error) {
 	c := e.connection
 	values, err := c.fetchValues(e.valueIndexes)
 	if err != nil {
@@ -166,6 +166,9 @@ func (e *execution) loadStates() ([]client.Operation, error) {
 		e.states[e.keys[index]] = keyState{exists: c.batch.ModifiedVersion(index) != 0, size: len(values[position]), value: slices.Clip(values[position])}
 	}
 	plan := evaluateSteps(e.steps, e.states, e.result, nil)
+	if maySplit && plan.valueBytes > maxMergedValueBytes {
+		return nil, errUnmergeable
+	}
 	return plan.operations, c.reserveValues(c.getContext(), plan.valueBytes)
 }
 
@@ -178,31 +181,30 @@ func (e *execution) readThenCommit(ctx context.Context) error {
 		}
 		e.result.Token = c.batch.Snapshot()
 	}
-	// Large values are held in memory for one command at a time.
-	if e.isMerged && slices.ContainsFunc(e.valueIndexes, func(index int) bool { return c.batch.Size(index) > kv.MaxInlineBytes }) {
+	if e.isMerged && c.sumValueBytes(e.valueIndexes) > maxMergedValueBytes {
 		return errUnmergeable
 	}
 	var conditions []client.Condition
 	for index, key := range e.keys {
 		version := c.batch.ModifiedVersion(index)
-		c.transaction.recordVersion(key, version)
+		c.transaction.recordVersion(key, version, c.batch.Snapshot().Version)
 		if watched, isWatched := e.watches[key]; isWatched && watched.modifiedVersion != version {
 			return errWatchConflict
 		}
 		conditions = append(conditions, client.IfVersion(key, version))
 	}
-	operations, err := e.loadStates()
+	operations, err := e.loadStates(e.isMerged)
 	if err != nil {
 		return err
 	}
 	if len(operations) == 0 {
 		return e.verifyAbsentWatches()
 	}
-	return e.commit(conditions, operations)
+	return e.commit(c.user.session, conditions, operations)
 }
 
 func (e *execution) commitThenRead() error {
-	if err := e.commit(nil, evaluateSteps(e.steps, e.states, e.result, nil).operations); err != nil {
+	if err := e.commit(e.connection.user.session, nil, evaluateSteps(e.steps, e.states, e.result, nil).operations); err != nil {
 		return err
 	}
 	// Versions are gap-free, so this is the state that the commit applied to.
@@ -210,7 +212,7 @@ func (e *execution) commitThenRead() error {
 	// The first attempt has reserved the memory of this read.
 	err := c.batch.ReadAt(c.getContext(), client.Token{Store: token.Store, Version: token.Version - 1})
 	if err == nil {
-		_, err = e.loadStates()
+		_, err = e.loadStates(false)
 	}
 	if err != nil {
 		return kv.Errorf(kv.CodeOutcomeUnknown, "the command was applied at token %s, but its reply could not be read: %v", token, err)
@@ -219,13 +221,13 @@ func (e *execution) commitThenRead() error {
 }
 
 // commit adds the conditions of the watched keys.
-func (e *execution) commit(conditions []client.Condition, operations []client.Operation) error {
+func (e *execution) commit(session *client.Session, conditions []client.Condition, operations []client.Operation) error {
 	txn := client.Txn{Operations: operations}
 	for key, watched := range e.watches {
 		txn.Conditions = append(txn.Conditions, watched.buildCondition(key, e.isStoreUpgrading))
 	}
 	txn.Conditions = append(txn.Conditions, conditions...)
-	result, err := e.connection.commit(txn, e.byteCount)
+	result, err := e.connection.commit(session, txn, e.byteCount)
 	if failure, ok := errors.AsType[*client.ConditionError](err); ok && failure.Index < len(e.watches) {
 		return errWatchConflict
 	}

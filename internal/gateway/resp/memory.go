@@ -48,11 +48,15 @@ type account struct {
 	pool        *memoryPool
 	uid         uint32
 	abortSocket func()
-	// clientWaitCount counts the goroutines that wait for the client, and transferredBytes is the client's progress.
+	// clientWaitCount is positive while the connection waits for its client, and transferredBytes is the client's progress.
 	clientWaitCount  atomic.Int32
 	transferredBytes atomic.Int64
+	// writerCount counts the goroutines that hold replies which the client has not read.
+	writerCount atomic.Int32
 	// isAcquiring exempts the account from an eviction for bytes that acquire will refuse.
 	isAcquiring atomic.Bool
+	// needsQueue is set while a reply lacks the memory to be queued, and the client is still sending.
+	needsQueue atomic.Bool
 
 	// Guarded by pool.mutex.
 	byteCount         int
@@ -130,7 +134,7 @@ func (p *memoryPool) tryCharge(a *account, request memoryRequest) bool {
 		if p.overLimitAccount != nil {
 			return false
 		}
-		p.overLimitAccount = a
+		p.overLimitAccount, a.stalledCheckCount = a, 0
 	}
 	p.addBytes(a, request.byteCount)
 	return true
@@ -215,6 +219,12 @@ func (p *memoryPool) evictStalledAccounts() {
 		return
 	}
 	time.AfterFunc(stallCheckInterval, p.evictStalledAccounts)
+	// A client that the gateway blocks cannot read. It keeps its turn, unless a small command of another client needs its memory.
+	if !slices.ContainsFunc(p.waiters, func(a *account) bool {
+		return !a.isBlockingClient() && a.byteCount+a.request.byteCount <= maxSmallAccountBytes
+	}) {
+		stalled = slices.DeleteFunc(stalled, func(a *account) bool { return a != p.overLimitAccount && a.isBlockingClient() })
+	}
 	excessBytes := 0
 	if slices.ContainsFunc(p.waiters, func(a *account) bool { return a.byteCount+a.request.byteCount <= budget.MaxSmallCommandBytes }) {
 		excessBytes = -maxStalledPoolBytes
@@ -237,11 +247,17 @@ func (p *memoryPool) evictStalledAccounts() {
 	}
 }
 
+// isBlockingClient reports whether the connection has unread replies, and reads no input because it waits for memory.
+func (a *account) isBlockingClient() bool {
+	return a.writerCount.Load() > 0 && (a.isAcquiring.Load() || a.needsQueue.Load())
+}
+
 // checkStall ends an interval, and reports whether the client is stalled. The caller holds pool.mutex.
 func (a *account) checkStall() bool {
 	transferredBytes := a.transferredBytes.Load()
 	a.stalledCheckCount++
-	if !a.pool.isCheckScheduled || a.byteCount == 0 || a.clientWaitCount.Load() == 0 || transferredBytes-a.checkedBytes >= minProgressBytes {
+	isWaiting := a.clientWaitCount.Load() > 0 || a.isBlockingClient()
+	if !a.pool.isCheckScheduled || a.byteCount == 0 || !isWaiting || transferredBytes-a.checkedBytes >= minProgressBytes {
 		a.stalledCheckCount = 0
 	}
 	a.checkedBytes = transferredBytes

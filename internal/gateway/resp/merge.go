@@ -73,8 +73,9 @@ func (c *connection) runGroups(groups ...[]*step) {
 	c.output.flush()
 }
 
+// splitGroup halves steps, unless they have a few runs. A commit for each of many runs could outlast the client's timeout.
 func splitGroup(steps []*step) [][]*step {
-	if runs := splitIntoRuns(steps); len(runs) > 1 {
+	if runs := splitIntoRuns(steps); len(runs) > 1 && len(runs) < minMergedRuns {
 		return runs
 	}
 	return slices.Collect(slices.Chunk(steps, (len(steps)+1)/2))

@@ -2,8 +2,10 @@ package resp
 
 import (
 	"bytes"
+	"context"
 	"net"
 	"sync"
+	"sync/atomic"
 	"time"
 )
 
@@ -14,6 +16,10 @@ const (
 	writeTimeout = time.Minute
 	// writeInterval is how long a write waits for space before it reconsiders queuing.
 	writeInterval = stallCheckInterval
+	// queueTimeout bounds one wait for the queue's memory. It outlasts a stalled overLimitAccount.
+	queueTimeout = (maxStalledChecks + 2) * stallCheckInterval
+	// readCheckInterval is the time without a read after which a client with more input counts as still sending.
+	readCheckInterval = 50 * time.Millisecond
 	// The memory of a queued segment's slice header, and of the goroutine that writes the queue.
 	segmentOverheadBytes = 64
 	drainerBytes         = 4 << 10
@@ -32,6 +38,8 @@ type output struct {
 	bufferLimitBytes int
 	// drained is closed when the last drainer has ended. It is nil before the first.
 	drained chan struct{}
+	// hasWritten is set by each write that makes progress. It is cleared before a wait for the client.
+	hasWritten atomic.Bool
 
 	mutex sync.Mutex
 	queue net.Buffers
@@ -87,6 +95,12 @@ func countBytes(segments net.Buffers) (totalBytes int) {
 }
 
 func (o *output) writeOrQueue(unwritten net.Buffers) {
+	account := o.reservation.account
+	account.writerCount.Add(1)
+	defer account.writerCount.Add(-1)
+	account.clientWaitCount.Add(1)
+	defer account.clientWaitCount.Add(-1)
+	defer account.needsQueue.Store(false)
 	isLarge := countBytes(unwritten) >= minLargeReplyBytes
 	if isLarge && o.getQueuedBytes() == 0 {
 		// While the client reads, the connection holds one large reply at a time, and then lets others have the memory.
@@ -95,10 +109,17 @@ func (o *output) writeOrQueue(unwritten net.Buffers) {
 		}
 	}
 	for progressTime := time.Now(); len(unwritten) > 0 && !o.tryQueue(unwritten); {
+		// A client that is blocked in sending reads nothing until the gateway has read its whole pipeline.
+		costBytes, fitsQueue := o.measureQueueCost(unwritten)
+		account.needsQueue.Store(fitsQueue && !o.hasWritten.Load() && o.socket.hasUnreadInput())
+		if account.needsQueue.Load() && !o.socket.pollHangup() && o.reserveQueue(costBytes) {
+			continue
+		}
+		o.hasWritten.Store(false)
 		if o.getQueuedBytes() > 0 {
 			select {
 			case <-o.drained:
-			case <-time.After(writeInterval):
+			case <-time.After(readCheckInterval):
 			}
 			progressTime = time.Now()
 		} else {
@@ -107,13 +128,27 @@ func (o *output) writeOrQueue(unwritten net.Buffers) {
 	}
 }
 
-func (o *output) tryQueue(segments net.Buffers) bool {
+// reserveQueue waits in turn until the reservation has costBytes, and reports whether it has.
+func (o *output) reserveQueue(costBytes int) bool {
+	ctx, cancel := context.WithTimeout(context.Background(), queueTimeout)
+	defer cancel()
+	added := reservation{account: o.reservation.account}
+	err := added.growTo(ctx, costBytes-o.reservation.byteCount)
+	o.reservation.byteCount += added.takeBytes()
+	return err == nil
+}
+
+func (o *output) measureQueueCost(segments net.Buffers) (costBytes int, fitsQueue bool) {
 	byteCount, queuedBytes := countBytes(segments), o.getQueuedBytes()
-	costBytes := byteCount + len(segments)*segmentOverheadBytes
+	costBytes = byteCount + len(segments)*segmentOverheadBytes
 	if queuedBytes == 0 {
 		costBytes += drainerBytes
 	}
-	if queuedBytes > 0 && queuedBytes+byteCount > maxQueuedBytes+standardBufferBytes || !o.reservation.tryGrowTo(costBytes) {
+	return costBytes, queuedBytes == 0 || queuedBytes+byteCount <= maxQueuedBytes+standardBufferBytes
+}
+
+func (o *output) tryQueue(segments net.Buffers) bool {
+	if costBytes, fitsQueue := o.measureQueueCost(segments); !fitsQueue || !o.reservation.tryGrowTo(costBytes) {
 		return false
 	}
 	o.mutex.Lock()
@@ -123,13 +158,15 @@ func (o *output) tryQueue(segments net.Buffers) bool {
 		go o.drainQueue(o.drained)
 	}
 	o.queue = append(o.queue, segments...)
-	o.queuedBytes += byteCount
+	o.queuedBytes += countBytes(segments)
 	o.reservedBytes += o.reservation.takeBytes()
 	return true
 }
 
 func (o *output) drainQueue(drained chan<- struct{}) {
 	defer close(drained)
+	o.reservation.account.writerCount.Add(1)
+	defer o.reservation.account.writerCount.Add(-1)
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	for o.queuedBytes > 0 {
@@ -148,6 +185,8 @@ func (o *output) drainQueue(drained chan<- struct{}) {
 // waitUntilDrained returns once the queue is written, or the socket has failed.
 func (o *output) waitUntilDrained() {
 	if o.drained != nil {
+		o.reservation.account.clientWaitCount.Add(1)
+		defer o.reservation.account.clientWaitCount.Add(-1)
 		<-o.drained
 	}
 }
@@ -163,11 +202,11 @@ func (o *output) writeWithTimeout(unwritten *net.Buffers, progressTime *time.Tim
 
 // writeSegments blocks for at most writeInterval, and consumes what it wrote. A failure closes the socket and consumes everything.
 func (o *output) writeSegments(unwritten *net.Buffers) int {
-	account := o.reservation.account
-	account.clientWaitCount.Add(1)
-	defer account.clientWaitCount.Add(-1)
 	writtenBytes, err := o.socket.writeSegments(*unwritten, writeInterval)
-	account.transferredBytes.Add(int64(writtenBytes))
+	o.reservation.account.transferredBytes.Add(int64(writtenBytes))
+	if writtenBytes > 0 {
+		o.hasWritten.Store(true)
+	}
 	remaining, skippedBytes := *unwritten, writtenBytes
 	for ; len(remaining) > 0 && len(remaining[0]) <= skippedBytes; remaining = remaining[1:] {
 		skippedBytes, remaining[0] = skippedBytes-len(remaining[0]), nil

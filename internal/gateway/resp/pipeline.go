@@ -9,6 +9,8 @@ const (
 	// maxPendingCommands and maxPendingStepBytes end a group of commands that become one read or one commit.
 	maxPendingCommands  = 512
 	maxPendingStepBytes = standardBufferBytes
+	// maxMergedValueBytes bounds the values in a group's replies. Larger ones are held in memory for one command at a time.
+	maxMergedValueBytes = maxPendingCommands * kv.MaxInlineBytes
 	// From minConfirmedGets on, GETs at Latest first raise the session and then use the cache. Fewer go through the
 	// client, where a broker that is behind pulls the version and fetches the keys in one request.
 	minConfirmedGets = 8
@@ -89,12 +91,16 @@ func (c *connection) tryAppendLargeValue(index int) bool {
 	return err == nil
 }
 
-// fetchValues returns the values at indexes of batch, and reserves their memory until the next flush.
-func (c *connection) fetchValues(indexes []int) ([][]byte, error) {
-	totalBytes := 0
+func (c *connection) sumValueBytes(indexes []int) (totalBytes int) {
 	for _, index := range indexes {
 		totalBytes += c.batch.Size(index)
 	}
+	return totalBytes
+}
+
+// fetchValues returns the values at indexes of batch, and reserves their memory until the next flush.
+func (c *connection) fetchValues(indexes []int) ([][]byte, error) {
+	totalBytes := c.sumValueBytes(indexes)
 	ctx, cancel := c.newTransferContext(totalBytes)
 	defer cancel()
 	if err := c.reserveValues(ctx, totalBytes); err != nil {
@@ -113,12 +119,12 @@ func (c *connection) fetchValues(indexes []int) ([][]byte, error) {
 }
 
 // commit applies txn, whose keys and values have byteCount bytes.
-func (c *connection) commit(txn client.Txn, byteCount int) (client.CommitResult, error) {
+func (c *connection) commit(session *client.Session, txn client.Txn, byteCount int) (client.CommitResult, error) {
 	ctx, cancel := c.newTransferContext(byteCount)
 	defer cancel()
-	commit, bufferBytes := c.user.session.Commit, 2*byteCount
+	commit, bufferBytes := session.Commit, 2*byteCount
 	if byteCount >= minStreamedCommitBytes {
-		commit, bufferBytes = c.user.session.StreamCommit, 2*standardBufferBytes
+		commit, bufferBytes = session.StreamCommit, 2*standardBufferBytes
 	}
 	buffers := reservation{account: c.account, isTransient: true}
 	defer buffers.release()

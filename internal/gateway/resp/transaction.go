@@ -38,8 +38,9 @@ func (t *transaction) reset() {
 	*t = transaction{reservation: t.reservation}
 }
 
-func (t *transaction) recordVersion(key string, version uint64) {
-	if watched, isWatched := t.watches[key]; isWatched && watched.modifiedVersion != version {
+// recordVersion follows a read of key. A snapshot from before WATCH shows no change.
+func (t *transaction) recordVersion(key string, modifiedVersion, snapshotVersion uint64) {
+	if watched, isWatched := t.watches[key]; isWatched && watched.modifiedVersion != modifiedVersion && snapshotVersion > watched.snapshotVersion {
 		t.hasSeenChange = true
 	}
 }

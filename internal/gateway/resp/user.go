@@ -2,9 +2,11 @@ package resp
 
 import (
 	"context"
+	"errors"
 	"strconv"
 	"time"
 
+	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
 	"holloway.example/rootcast/client"
@@ -26,6 +28,14 @@ type user struct {
 	// pinBudget limits execution.commitThenRead, whose read must not be refused after its commit.
 	pinBudget  *rate.Limiter
 	retryLocks keyLocks
+	// storeChecks lets a burst of new connections share one call of isStoreReplaced.
+	storeChecks singleflight.Group
+}
+
+// isStoreReplaced reports whether the broker serves another store than the session's.
+func (u *user) isStoreReplaced(ctx context.Context) bool {
+	_, err := u.session.GetMany(ctx, nil, client.Eventual())
+	return errors.Is(err, client.ErrWrongStore)
 }
 
 // reserveConnection takes a connection slot. A restricted user holds no more slots than remain free.
@@ -54,7 +64,7 @@ func (g *Gateway) releaseConnection(uid uint32) {
 	}
 }
 
-// getUser returns the state of a user that has full access or a grant.
+// getUser returns the state of a user that has full access or a grant. It replaces a session of an earlier store.
 func (g *Gateway) getUser(uid uint32) (*user, error) {
 	ctx, cancel := context.WithTimeout(g.lifetime, g.options.Timeout)
 	defer cancel()
@@ -66,12 +76,23 @@ func (g *Gateway) getUser(uid uint32) (*user, error) {
 	if err != nil {
 		return nil, err
 	}
+	cached := g.findOrAddUser(uid, connected)
+	_, _, _ = cached.storeChecks.Do("", func() (any, error) {
+		if !cached.session.Token().IsZero() && cached.isStoreReplaced(ctx) {
+			g.removeUser(cached)
+		}
+		return struct{}{}, nil
+	})
+	return g.findOrAddUser(uid, connected), nil
+}
+
+func (g *Gateway) findOrAddUser(uid uint32, connected *client.Client) *user {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if g.users[uid] == nil {
 		g.users[uid] = &user{uid: uid, session: connected.NewSession(), pinBudget: rate.NewLimiter(rate.Every(pinInterval), maxPinBurst)}
 	}
-	return g.users[uid], nil
+	return g.users[uid]
 }
 
 // getClient returns a client that the broker restricts to uid's access. No lock is

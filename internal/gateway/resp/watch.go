@@ -3,6 +3,7 @@ package resp
 import (
 	"errors"
 	"math"
+	"os"
 	"strings"
 
 	"holloway.example/rootcast/client"
@@ -60,11 +61,20 @@ func (e *execution) verifyAbsentWatches() error {
 		if watched.modifiedVersion != 0 || watched.snapshotVersion == e.result.Token.Version || e.isStoreUpgrading {
 			continue
 		}
-		// A grant needs no write access to key.
+		// The user may lack write access, so the gateway asks as its own user. The commit
+		// is never applied, and the read has checked the user's access to every watched key.
+		c := e.connection
+		connected, err := c.gateway.getClient(c.getContext(), uint32(os.Geteuid()))
+		if err != nil {
+			return err
+		}
+		session := connected.NewSession()
+		if err := session.Observe(e.result.Token); err != nil {
+			return err
+		}
 		grant := client.Operation{Kind: kv.OperationGrantLease, TTL: kv.MinLeaseTTL}
-		err := e.commit([]client.Condition{client.IfVersion(key, math.MaxUint64)}, []client.Operation{grant})
-		// For a user who may write nothing, the read alone decides.
-		if errors.Is(err, client.ErrConditionFailed) || errors.Is(err, client.ErrPermissionDenied) {
+		err = e.commit(session, []client.Condition{client.IfVersion(key, math.MaxUint64)}, []client.Operation{grant})
+		if errors.Is(err, client.ErrConditionFailed) {
 			return nil
 		}
 		return err
