@@ -162,6 +162,35 @@ func TestOmittedMembersStopAndMisleadNoEmptyMember(t *testing.T) {
 	}
 }
 
+// The spare restores a backup by itself, and then starts with a cluster file that also lists the members.
+func TestTrialRestoreOnNonMemberDoesNotStopStore(t *testing.T) {
+	for _, isForced := range []bool{false, true} {
+		f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
+		members, store := f.members, f.waitForLeader().snapshot.Store
+		spare := f.startSpare("m4")
+		f.members = []*testMember{spare}
+		f.restoreEmptyStore(store, spare)
+		version := f.waitForLeader().put("trial", nil)
+		if isForced {
+			f.world.Run(time.Second)
+			spare.cutPower()
+			spare.start()
+			f.world.Run(5 * time.Second)
+			f.requireContinuation(spare, spare, version)
+		}
+		f.world.Run(time.Second)
+		spare.cutPower()
+		f.members = append(f.members, members...)
+		spare.start()
+		f.world.Run(5 * time.Second)
+		for _, m := range members {
+			if !m.health.IsServing || m.replica.disk.Durable.IsDamaged {
+				t.Errorf("isForced=%t: %s stopped serving after the announcement of a non-member", isForced, m.name)
+			}
+		}
+	}
+}
+
 func TestAbsentMemberJoinsForcedStoreWithOtherVoters(t *testing.T) {
 	f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
 	removed, holder, absent := f.members[0], f.members[1], f.members[2]

@@ -23,7 +23,8 @@ type announcer struct {
 	applied *apply.State
 	// onEpoch follows each announcement of an epoch, and onMembers each change of known.Set.
 	onEpoch, onMembers func()
-	// onElectedStore follows each announcement of another store that has elected a leader.
+	// onElectedStore follows each announcement of another store that has elected a leader,
+	// if the sender is a voter of known or that store lists this member.
 	onElectedStore func(other rejoin.State, isMember bool)
 
 	known peernet.View
@@ -70,8 +71,9 @@ func (a *announcer) handleAnnouncement(sender string, body []byte) (message peer
 		a.hints.removeExpired(a.TickCount)
 		a.hints[sender] = storeHint{State: other, hasElected: message.HasElected, members: members, tick: a.TickCount}
 		a.followBestHint()
-		if message.HasElected {
-			raftID := a.findOwnID(members)
+		// Any other sender may hold a trial restore. That includes a learner, which is added whatever its disk holds.
+		isVoter := a.known.IsConfirmed && a.known.FindName(sender).IsVoter
+		if raftID := a.findOwnID(members); message.HasElected && (isVoter || raftID != 0) {
 			a.onElectedStore(other, raftID != 0 && raftID == a.known.Self.RaftID)
 		}
 	}
