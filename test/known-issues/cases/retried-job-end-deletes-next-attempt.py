@@ -16,7 +16,7 @@ USER = 239001
 
 
 class ReplyDroppingProxy:
-    """Forwards TCP. Once armed, it drops what the member sends on one connection after the client has ended its TLS handshake."""
+    """Forwards TCP. Once armed, it drops what the member sends on one connection after its TLS handshake."""
 
     def __init__(self, address: str) -> None:
         host, port = address.rsplit(":", 1)
