@@ -3,6 +3,7 @@ package operations
 import (
 	"archive/zip"
 	"bytes"
+	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
@@ -13,7 +14,9 @@ import (
 	"path"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
+	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
@@ -89,7 +92,7 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 				d.checkFixtureFiles(files, expected.Status)
 			}
 			for _, phase := range expected.Phases {
-				d.completeFixtureRound(phase.Prefix + "open")
+				d.completeFixtureRound(phase.Prefix+"open", expected)
 				d.checkFixturePhase(phase)
 				d.checkFixturePolicy(phase)
 			}
@@ -213,13 +216,17 @@ func (d *deployment) checkFixtureFiles(archive fs.FS, status client.Status) {
 		"--endpoint", d.Brokers[0].Endpoint, "--session", extractFile(fixtureSessionName)), "written")
 }
 
+// listMissingRanks returns the ranks that the stored rounds of openBarrierRound lack.
+func (c fixtureContents) listMissingRanks() []uint32 {
+	if c.Status.FeatureLevel >= uint32(statemachine.LevelIsolation) {
+		return []uint32{1, 2} // Rank 1 timed out, which withdrew its arrival.
+	}
+	return []uint32{2}
+}
+
 // checkStoredRounds requires each data directory of archive to hold the rounds of openBarrierRound, with their arrivals.
 func checkStoredRounds(t *testing.T, archive fs.FS, expected fixtureContents) {
-	missingRanks := []uint32{2}
-	if expected.Status.FeatureLevel >= uint32(statemachine.LevelIsolation) {
-		missingRanks = []uint32{1, 2} // Rank 1 timed out, which withdrew its arrival.
-	}
-	directory := t.TempDir()
+	missingRanks, directory := expected.listMissingRanks(), t.TempDir()
 	requireNoError(t, os.CopyFS(directory, archive))
 	for _, old := range expected.Status.Members {
 		state, err := member.ReadDataDirectory(vfs.Default, filepath.Join(directory, "data", old.Name), slog.New(slog.DiscardHandler))
@@ -237,25 +244,33 @@ func checkStoredRounds(t *testing.T, archive fs.FS, expected fixtureContents) {
 
 // completeFixtureRound releases the round of openBarrierRound. From LevelFencing on,
 // a stored arrival whose caller has gone completes no round, so every rank arrives again.
-func (d *deployment) completeFixtureRound(name string) {
+func (d *deployment) completeFixtureRound(name string, expected fixtureContents) {
 	waitUntil(d.Ctx, d.T, func() error {
 		if level := d.waitForEqualRoots().FeatureLevel; level < uint32(statemachine.LevelFencing) {
 			return fmt.Errorf("the store has feature level %d", level)
 		}
 		return nil
 	})
-	ranks := []int{0, 1, 2}
-	results := make(chan error, len(ranks))
-	for _, rank := range ranks {
+	for _, ranks := range slices.CompactFunc([][]uint32{{2}, expected.listMissingRanks()}, slices.Equal) {
+		for _, err := range d.arriveAtFixtureRound(testcluster.NewContext(d.T, time.Second), name, ranks) {
+			if !errors.Is(err, client.ErrBarrierAborted) && !errors.Is(err, context.DeadlineExceeded) {
+				d.T.Fatalf("barrier %q returned %v to one of ranks %d, expected a timeout", name, err, ranks)
+			}
+		}
+	}
+	requireNoError(d.T, errors.Join(d.arriveAtFixtureRound(d.Ctx, name, []uint32{0, 1, 2})...))
+}
+
+// arriveAtFixtureRound calls the barrier concurrently for ranks, and returns their results.
+func (d *deployment) arriveAtFixtureRound(ctx context.Context, name string, ranks []uint32) []error {
+	var calls sync.WaitGroup
+	results := make([]error, len(ranks))
+	for index, rank := range ranks {
 		session := d.openSession(d.Brokers[0])
-		go func() {
-			_, err := session.Barrier(d.Ctx, name, rank, 3)
-			results <- err
-		}()
+		calls.Go(func() { _, results[index] = session.Barrier(ctx, name, int(rank), 3) })
 	}
-	for range ranks {
-		requireNoError(d.T, <-results)
-	}
+	calls.Wait()
+	return results
 }
 
 func (d *deployment) checkFixturePhase(phase fixturePhase) {
