@@ -19,9 +19,11 @@ const (
 	LevelIsolation
 	// LevelFencing rejects superseded requests, and keeps log writes off the pages of earlier frames.
 	LevelFencing
+	// LevelAccounting applies an administrator's command at most once, and limits each user's share of the shared tables.
+	LevelAccounting
 
 	// NewestLevel is the highest level that this build applies.
-	NewestLevel = LevelFencing
+	NewestLevel = LevelAccounting
 )
 
 // AppendLevel appends a command that raises the feature level to batch. Every member must support level.
