@@ -30,6 +30,8 @@ func (w *worker) runAbandonedArrivals(load context.Context) {
 		if token, err := w.session.Barrier(ctx, name, 1, 2); err == nil {
 			w.T.Errorf("%s: barrier %q released rank 1 at %s, after the %s and %s of rank 0 on %s",
 				time.Now().Format(time.StampMicro), name, token, ending, bound, w.Brokers[brokerIndex].Name)
+		} else {
+			w.checkCallError("the late rank's Barrier", err, client.ErrBarrierAborted)
 		}
 		cancel()
 		w.countCall(fmt.Sprintf("Abandoned arrivals: %s and %s", ending, bound))
@@ -62,10 +64,12 @@ func (w *worker) abandonArrival(name string, brokerIndex int) (ending string) {
 		connection := dialRedisBroker(broker)
 		time.AfterFunc(waitTime, func() { _ = connection.Close() })
 		err = connection.Do(ctx, "ROOTCAST.BARRIER", name, 0, 2, time.Hour.Milliseconds()).Err()
+		err = convertRedisError(err, client.ErrUnavailable)
 	}
 	if err == nil {
 		w.T.Errorf("barrier %q released rank 0 before rank 1 arrived", name)
 	}
+	w.checkCallError("Barrier until its "+ending, err, client.ErrBarrierAborted, client.ErrClosed, context.Canceled)
 	return ending
 }
 
@@ -73,8 +77,9 @@ func (w *worker) abandonArrival(name string, brokerIndex int) (ending string) {
 func (w *worker) waitForWithdrawal(name string, brokerIndex, pid int) (bound string) {
 	timerKey, session := "timer/"+name, w.clients[2*brokerIndex].NewSession()
 	w.reportError("put "+timerKey, poll.Until(w.Ctx, pollInterval, func() error {
-		w.updateLocked(func() { w.maxUnseenVersions += 2 })
-		return dropResult(session.Commit(w.Ctx, client.Txn{Operations: []client.Operation{client.PutWithTTLOperation(timerKey, nil, arrivalLifetime)}}))
+		result, err := session.Commit(w.Ctx, client.Txn{Operations: []client.Operation{client.PutWithTTLOperation(timerKey, nil, arrivalLifetime)}})
+		w.accountForVersions(result.Token.Version, err, 1)
+		return err
 	}))
 	for failureTime := time.Now(); time.Since(failureTime) < withdrawalTime && poll.Sleep(w.Ctx, pollInterval); {
 		ctx, cancel := context.WithTimeout(w.Ctx, withdrawalTime/4)

@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"flag"
 	"fmt"
 	"maps"
@@ -94,6 +95,13 @@ func (a *audit) reportError(label string, err error) (isError bool) {
 		a.T.Errorf("%s: %v", label, err)
 	}
 	return err != nil
+}
+
+// checkCallError accepts nil, a retryable error and finalErrors.
+func (a *audit) checkCallError(label string, err error, finalErrors ...error) {
+	if !client.IsRetryable(err) && !slices.ContainsFunc(finalErrors, func(final error) bool { return errors.Is(err, final) }) {
+		a.reportError(label, err)
+	}
 }
 
 // putKey must succeed: it runs only while there is no fault.

@@ -17,6 +17,9 @@ import (
 // deadlineSlack is how late a call may return on a loaded machine.
 const deadlineSlack = 5 * time.Second
 
+// maxRefusalsWithoutSuccess is how often one kind of call may be refused in a run in which it never succeeds. The first fault starts after 500 ms.
+const maxRefusalsWithoutSuccess = 30
+
 type keyChange struct {
 	version uint64
 	state   keyState
@@ -30,11 +33,16 @@ type verifier struct {
 	values     map[string][]byte
 	// acknowledged is in order of end time, and each version is the highest so far.
 	acknowledged []call
+	// successCounts and refusalCounts hold the number of calls by label.
+	successCounts, refusalCounts map[string]int
 }
 
 // findViolations checks h. markers is the final listing of markerPrefix, at finalVersion.
 func findViolations(h *history, markers map[string]keyState, finalVersion uint64) []string {
-	v := &verifier{history: h, changes: map[string][]keyChange{}, values: map[string][]byte{}}
+	v := &verifier{
+		history: h, changes: map[string][]keyChange{}, values: map[string][]byte{},
+		successCounts: map[string]int{}, refusalCounts: map[string]int{},
+	}
 	v.indexAcknowledgments()
 	applied := v.findAppliedCommits(markers)
 	v.checkVersionsAreGapFree(applied, finalVersion)
@@ -50,7 +58,17 @@ func findViolations(h *history, markers map[string]keyState, finalVersion uint64
 	for _, read := range h.reads {
 		v.checkRead(read)
 	}
+	v.checkEachLabelSucceeds()
 	return v.violations
+}
+
+// checkEachLabelSucceeds exists because the other rules accept a store that refuses every call with a retryable error.
+func (v *verifier) checkEachLabelSucceeds() {
+	for _, label := range slices.Sorted(maps.Keys(v.refusalCounts)) {
+		if v.refusalCounts[label] > maxRefusalsWithoutSuccess && v.successCounts[label] == 0 {
+			v.violations = append(v.violations, fmt.Sprintf("no-success: %d calls of %s were refused, and none succeeded", v.refusalCounts[label], label))
+		}
+	}
 }
 
 func (v *verifier) reportViolation(rule string, violating *call, detail string) {
@@ -93,6 +111,11 @@ func (v *verifier) checkOutcome(checked *call, finalErrors ...error) {
 		v.reportViolation("error-kind", checked, "the error is neither retryable nor documented for this call")
 	}
 	v.counts[checked.label+": "+result]++
+	if checked.err == nil {
+		v.successCounts[checked.label]++
+	} else if client.IsRetryable(checked.err) {
+		v.refusalCounts[checked.label]++
+	}
 	if !checked.stop.IsZero() && checked.end.Sub(checked.stop) > deadlineSlack {
 		v.reportViolation("deadline", checked, "the deadline was "+checked.stop.Format(time.StampMicro))
 	}
@@ -200,6 +223,10 @@ func (v *verifier) checkRead(read *readRecord) {
 	if read.err != nil {
 		return
 	}
+	if read.isVersionUnknown {
+		v.checkEmptyListing(read)
+		return
+	}
 	if read.version < read.minVersion || read.isExact && read.version != read.minVersion {
 		v.reportViolation("token", &read.call, "the snapshot does not satisfy the token")
 	}
@@ -218,4 +245,28 @@ func (v *verifier) checkRead(read *readRecord) {
 			return
 		}
 	}
+}
+
+// checkEmptyListing requires that read.prefix is empty in some snapshot that is fresh enough.
+func (v *verifier) checkEmptyListing(read *readRecord) {
+	minVersion := max(read.minVersion, v.findAcknowledged(read.coveredTime))
+	var keys []string
+	candidates := []uint64{minVersion}
+	for key, changes := range v.changes {
+		if !strings.HasPrefix(key, read.prefix) {
+			continue
+		}
+		keys = append(keys, key)
+		for _, change := range changes {
+			if change.version > minVersion && change.state == (keyState{}) {
+				candidates = append(candidates, change.version)
+			}
+		}
+	}
+	for _, version := range candidates {
+		if !slices.ContainsFunc(keys, func(key string) bool { return v.getState(key, version) != keyState{} }) {
+			return
+		}
+	}
+	v.reportViolation("empty-listing", &read.call, fmt.Sprintf("prefix %q has keys in every snapshot from version %d on", read.prefix, minVersion))
 }

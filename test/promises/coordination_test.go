@@ -109,17 +109,23 @@ func (w *worker) runLeases(load context.Context) {
 	for poll.Sleep(load, 50*time.Millisecond) {
 		id := w.lastCommitID.Add(1)
 		leasedKey, expiringKey := fmt.Sprint("leased/", id), fmt.Sprint("expiring/", id)
-		// The grant, the commit and two expiries each take at most one version.
-		w.updateLocked(func() { w.maxUnseenVersions += 4 })
 		lease, err := w.session.GrantLease(load, 2*time.Second)
 		if err != nil {
+			w.checkCallError("GrantLease", err, client.ErrOutcomeUnknown, client.ErrLeaseExpired, client.ErrLeaseUnconfirmed)
+			// A slow grant can fail at its first renewal, after it has been applied.
+			w.accountForVersions(0, client.ErrOutcomeUnknown, 1)
 			continue
 		}
+		w.accountForVersions(uint64(lease.ID()), nil, 1)
 		const ttl = 1500 * time.Millisecond
 		earliestExpiry := time.Now().Add(ttl)
-		_, err = w.session.Commit(load, client.Txn{Operations: []client.Operation{
+		result, err := w.session.Commit(load, client.Txn{Operations: []client.Operation{
 			client.PutWithLeaseOperation(leasedKey, nil, lease.ID()), client.PutWithTTLOperation(expiringKey, nil, ttl),
 		}})
+		w.accountForVersions(result.Token.Version, err, 1)
+		if errors.Is(err, client.ErrLeaseExpired) && lease.Err() == nil {
+			w.T.Errorf("lease %d is valid, but a put with it returned: %v", lease.ID(), err)
+		}
 		for stop := time.Now().Add(4 * time.Second); err == nil && time.Now().Before(stop) && poll.Sleep(load, 20*time.Millisecond); {
 			var entries []client.Entry
 			if entries, err = w.session.GetMany(load, []string{leasedKey, expiringKey}, client.Latest()); err != nil {
@@ -130,6 +136,7 @@ func (w *worker) runLeases(load context.Context) {
 			}
 			w.countCall("Lease reads")
 		}
+		w.checkCallError("a commit or read with a lease", err, client.ErrOutcomeUnknown, client.ErrLeaseExpired)
 		lease.Close()
 	}
 }

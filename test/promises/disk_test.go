@@ -2,6 +2,7 @@ package promises
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -52,8 +53,8 @@ func (f *fixture) requireNoCommit(session *client.Session) {
 	f.T.Helper()
 	ctx, cancel := context.WithTimeout(f.Ctx, refusalTimeout)
 	defer cancel()
-	if token, err := session.Put(ctx, "unacknowledged", nil); err == nil {
-		f.T.Fatalf("a commit returned %s without a sound majority", token)
+	if token, err := session.Put(ctx, "unacknowledged", nil); !client.IsRetryable(err) && !errors.Is(err, client.ErrOutcomeUnknown) {
+		f.T.Fatalf("without a sound majority, a commit returned %s and error %v, expected a retryable error or an unknown outcome", token, err)
 	}
 }
 

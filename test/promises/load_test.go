@@ -216,7 +216,7 @@ func (w *worker) readKeys(label string, keys ...string) *readRecord {
 	return record
 }
 
-// readPrefix records one listing in a random freshness mode, unless it is empty and so names no snapshot.
+// readPrefix records one listing in a random freshness mode.
 func (w *worker) readPrefix(label, prefix string) {
 	started, ctx, cancel := w.startCall(label)
 	defer cancel()
@@ -228,9 +228,8 @@ func (w *worker) readPrefix(label, prefix string) {
 	if record.err == nil {
 		w.minVersion, w.isEstablished = max(w.minVersion, record.version), w.isEstablished || establishes
 	}
-	if record.err != nil || len(entries) > 0 {
-		w.addRead(record)
-	}
+	record.isVersionUnknown = len(entries) == 0
+	w.addRead(record)
 }
 
 func readExactVersion(ctx context.Context, session *client.Session, token client.Token, keys []string) ([]client.Entry, error) {

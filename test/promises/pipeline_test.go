@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
 	"time"
@@ -69,10 +70,14 @@ func (w *worker) runRedisPipelines(load context.Context) {
 		templates := pipelineTemplates[:len(pipelineTemplates)-2*w.random.IntN(2)]
 		var commands []*redis.Cmd
 		var expectedReplies []string
+		writeCount := 0
 		for range 1 + w.random.IntN(100) {
 			template, key, value := pickElement(w.random, templates), fmt.Sprintf("pipeline/%d/%d", id, w.random.IntN(4)), fmt.Sprint(1+w.random.IntN(8))
 			if w.random.IntN(50) == 0 {
 				value = strings.Repeat("x", pickElement(w.random, []int{1, 3000}))
+			}
+			if !slices.Contains([]string{"GET key", "EXISTS key", "STRLEN key"}, template) {
+				writeCount++
 			}
 			var arguments []any
 			for field := range strings.FieldsSeq(strings.NewReplacer("key", key, "value", value).Replace(template)) {
@@ -83,7 +88,7 @@ func (w *worker) runRedisPipelines(load context.Context) {
 				pipeline.StrLen(w.Ctx, eventsKey) // Other workers' appends make the group conflict.
 			}
 		}
-		w.updateLocked(func() { w.maxUnseenVersions += len(commands) })
+		w.updateLocked(func() { w.maxUnseenVersions += writeCount })
 		_, _ = pipeline.Exec(w.Ctx) // Each command has its own error.
 		w.checkPipelineReplies(commands, expectedReplies)
 		w.reportError("close the Redis client", connection.Close())

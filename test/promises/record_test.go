@@ -1,6 +1,7 @@
 package promises
 
 import (
+	"errors"
 	"fmt"
 	"hash/crc32"
 	"slices"
@@ -83,6 +84,8 @@ type readRecord struct {
 	// prefix, unless empty, says that keys holds every present key under it.
 	prefix string
 	keys   map[string]keyState
+	// isVersionUnknown is true for an empty listing, which names no snapshot.
+	isVersionUnknown bool
 }
 
 func (r *readRecord) addEntries(entries ...client.Entry) {
@@ -99,7 +102,7 @@ type history struct {
 	mutex   sync.Mutex
 	commits []*commitRecord
 	reads   []*readRecord
-	// otherVersions holds the versions of barrier rounds and lease grants.
+	// otherVersions holds the versions of barrier rounds, policy changes and commits without a marker.
 	otherVersions []uint64
 	// maxUnseenVersions bounds the versions that no client can observe: expiries and unacknowledged grants.
 	maxUnseenVersions int
@@ -114,6 +117,19 @@ func (h *history) updateLocked(update func()) {
 }
 
 func (h *history) countCall(label string) { h.updateLocked(func() { h.counts[label]++ }) }
+
+// accountForVersions records a commit that has no marker. If it is applied, at most expiryCount unseen versions follow from it.
+func (h *history) accountForVersions(version uint64, err error, expiryCount int) {
+	h.updateLocked(func() {
+		switch {
+		case err == nil:
+			h.otherVersions = append(h.otherVersions, version)
+			h.maxUnseenVersions += expiryCount
+		case errors.Is(err, client.ErrOutcomeUnknown):
+			h.maxUnseenVersions += 1 + expiryCount
+		}
+	})
+}
 
 func (h *history) addCommit(record *commitRecord) {
 	record.end = time.Now()

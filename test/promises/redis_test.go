@@ -54,6 +54,8 @@ func convertRedisError(err, lossErr error) error {
 		return errors.Join(lossErr, err)
 	case strings.HasPrefix(err.Error(), "TRYAGAIN"):
 		return errors.Join(client.ErrUnavailable, err)
+	case strings.HasPrefix(err.Error(), "BARRIERABORTED"):
+		return errors.Join(client.ErrBarrierAborted, err)
 	case strings.HasPrefix(err.Error(), "OUTCOMEUNKNOWN"):
 		return errors.Join(client.ErrOutcomeUnknown, err)
 	}
