@@ -1,6 +1,7 @@
 package member
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -40,6 +41,23 @@ func TestDelayedAdminRequestIsRefusedAfterAConflictingOne(t *testing.T) {
 			t.Errorf("%v after %v returned %v, expected code %v", test.delayed, test.later, err, test.expected)
 		}
 	}
+}
+
+// A job starts during each handshake of the administrator.
+func TestWideAdminRequestIsNotStarvedByJobs(t *testing.T) {
+	leader := startLeaderAtNewestLevel(t)
+	c, startJob := leader.cluster, buildPolicyRequest(kv.ChangeStartJob, "job/1/1/")
+	var codes []kv.Code
+	for range 3 {
+		wide := connectAdmin(leader)
+		c.world.Run(100 * time.Millisecond)
+		codes = append(codes, kv.CodeOf(openAdminStream(leader, startJob).waitForReply()),
+			kv.CodeOf(wide.sendRequest(buildPolicyRequest(kv.ChangeGrantRead, "job/")).waitForReply()))
+	}
+	if expected := []kv.Code{kv.CodeOK, kv.CodeUnavailable, kv.CodeOK, kv.CodeUnavailable, kv.CodeUnavailable, kv.CodeOK}; !slices.Equal(codes, expected) {
+		t.Errorf("the alternating requests returned %v, expected %v", codes, expected)
+	}
+	c.requireNoError(openAdminStream(leader, startJob).waitForReply())
 }
 
 func TestAdminRequestOfAnEarlierTermIsRefused(t *testing.T) {

@@ -8,10 +8,14 @@ import (
 	"holloway.example/rootcast/internal/kv"
 )
 
-// maxFenceCount bounds a fenceTable.
-const maxFenceCount = 1024
+const (
+	// maxFenceCount bounds a fenceTable, and maxRefusalCount its refusals.
+	maxFenceCount, maxRefusalCount = 1024, 64
+	// reservationTimeout outlasts a caller's next attempt, which may follow a delay and a redirect.
+	reservationTimeout = 3 * time.Second
+)
 
-var errSuperseded = kv.Errorf(kv.CodeUnavailable, "the request was not executed, because its connection is older than the leader's term or than a conflicting request")
+var errSuperseded = kv.Errorf(kv.CodeUnavailable, "the request was not executed, because its connection is older than the leader's term, or a conflicting request has precedence")
 
 // fenceTable keeps a delayed request from taking effect after a later one that conflicts with it.
 //
@@ -22,6 +26,24 @@ type fenceTable struct {
 	fences []fence // in order of admission
 	// horizon is the latest connectTime of an evicted fence.
 	horizon time.Duration
+
+	// Requests on narrow prefixes could supersede every attempt of one on a wide prefix. So a caller that is refused
+	// twice for one prefix gets the reservation: until its next admission, other conflicting requests are refused.
+	refusals    []refusal // in order of time
+	reservation refusal
+}
+
+type refusal struct {
+	callerName, prefix string
+	expiryTime         time.Duration
+}
+
+func (r refusal) isFor(callerName, prefix string, now time.Duration) bool {
+	return now < r.expiryTime && r.callerName == callerName && r.prefix == prefix
+}
+
+func areOverlapping(first, second string) bool {
+	return strings.HasPrefix(first, second) || strings.HasPrefix(second, first)
 }
 
 type fence struct {
@@ -33,7 +55,7 @@ type fence struct {
 // addFence records added, unless it conflicts with a later fence.
 func (t *fenceTable) addFence(added fence) bool {
 	if added.connectTime < t.horizon || slices.ContainsFunc(t.fences, func(other fence) bool {
-		return other.connectTime > added.connectTime && (strings.HasPrefix(other.prefix, added.prefix) || strings.HasPrefix(added.prefix, other.prefix))
+		return other.connectTime > added.connectTime && areOverlapping(other.prefix, added.prefix)
 	}) {
 		return false
 	}
@@ -44,9 +66,32 @@ func (t *fenceTable) addFence(added fence) bool {
 	return true
 }
 
+// admitFence is addFence with the rules of the reservation.
+func (t *fenceTable) admitFence(added fence, callerName string, now time.Duration) bool {
+	isReserved, isOwner := now < t.reservation.expiryTime, t.reservation.isFor(callerName, added.prefix, now)
+	if isReserved && !isOwner && areOverlapping(t.reservation.prefix, added.prefix) {
+		return false
+	}
+	isEarlierAttempt := func(earlier refusal) bool { return earlier.isFor(callerName, added.prefix, now) }
+	isRepeated := slices.ContainsFunc(t.refusals, isEarlierAttempt)
+	t.refusals = slices.DeleteFunc(t.refusals, isEarlierAttempt)
+	if t.addFence(added) {
+		if isOwner {
+			t.reservation = refusal{}
+		}
+		return true
+	}
+	refused := refusal{callerName, added.prefix, now + reservationTimeout}
+	t.refusals = append(t.refusals[max(len(t.refusals)+1-maxRefusalCount, 0):], refused)
+	if isRepeated && (!isReserved || isOwner) {
+		t.reservation = refused
+	}
+	return false
+}
+
 // admitRequest reports whether the leader may execute call in its current term, and otherwise ends call.
 func (s *Server) admitRequest(call *adminCall, table *fenceTable, prefix string) bool {
-	isAdmitted := call.connectTime >= s.Supervisor.Node.ElectionTime && table.addFence(fence{call.connectTime, prefix})
+	isAdmitted := call.connectTime >= s.Supervisor.Node.ElectionTime && table.admitFence(fence{call.connectTime, prefix}, call.peer.Name, s.Loop.Now())
 	if !isAdmitted {
 		call.finish(errSuperseded)
 	}
