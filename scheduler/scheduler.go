@@ -21,7 +21,8 @@ type Job struct {
 }
 
 // Client is safe for concurrent use, and holds no connection between calls. A call retries until its context ends.
-// Every call is idempotent, so it can be repeated after any error, client.ErrOutcomeUnknown included.
+// A call takes effect at most once. It can be repeated after any error, client.ErrOutcomeUnknown included,
+// unless another call has changed its prefix since.
 type Client struct{ members *adminclient.Client }
 
 // NewClient reads a cluster file, and credentials from "rootcast cert issue NAME --scheduler-prefix PREFIX".

@@ -7,10 +7,28 @@ import (
 )
 
 // ChangePolicyRequest makes the leader apply Changes together, and answer with the kv.Token of the change.
-type ChangePolicyRequest struct{ Changes []kv.PolicyChange }
+type ChangePolicyRequest struct {
+	Changes []kv.PolicyChange
+	// ID, unless nil, makes every attempt get the outcome of the first. An attempt fails
+	// with kv.CodeSnapshotExpired, and has no effect, if that outcome may have been evicted.
+	ID *ChangeID `json:",omitempty"`
+}
 
 // Kind implements Request.
 func (ChangePolicyRequest) Kind() string { return "change-policy" }
+
+// ChangeID identifies the attempts of one ChangePolicyRequest.
+type ChangeID struct {
+	Nonce [16]byte
+	// RecentIndex is the answer to a PrepareChangeRequest before the first attempt.
+	RecentIndex uint64
+}
+
+// PrepareChangeRequest makes the leader answer with its applied log index, or with 0 if the store's feature level accepts no ChangeID.
+type PrepareChangeRequest struct{}
+
+// Kind implements Request.
+func (PrepareChangeRequest) Kind() string { return "prepare-change" }
 
 // ReadPolicyRequest makes the leader answer with a PolicyReport.
 type ReadPolicyRequest struct{}

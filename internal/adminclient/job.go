@@ -2,9 +2,11 @@ package adminclient
 
 import (
 	"context"
+	"crypto/rand"
 	"errors"
 	"time"
 
+	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/poll"
 )
@@ -12,21 +14,56 @@ import (
 // jobReplyTimeout is the time after which the change of a job goes to the next member.
 const jobReplyTimeout = 5 * time.Second
 
-// ChangeJob starts or ends a job. Both are idempotent, so it repeats an attempt whose outcome is unknown until ctx ends.
+// ChangeJob starts or ends a job, at most once. If the store deduplicates the change,
+// it repeats an attempt whose outcome is unknown until ctx ends.
 func (c *Client) ChangeJob(ctx context.Context, change kv.PolicyChange) (kv.Token, error) {
+	if err := change.Validate(); err != nil {
+		return kv.Token{}, err
+	}
 	bounded := *c
 	bounded.replyTimeout = jobReplyTimeout
-	var unknownOutcome error
 	for {
-		token, err := bounded.ChangePolicy(ctx, change)
-		switch {
-		case errors.Is(err, kv.ErrOutcomeUnknown):
-			unknownOutcome = err
-		case unknownOutcome == nil || !kv.IsRetryable(err):
-			return token, err
+		id, err := bounded.prepareChange(ctx)
+		if err == nil {
+			request := admin.ChangePolicyRequest{Changes: []kv.PolicyChange{change}, ID: id}
+			token, err := bounded.resolveChange(ctx, request)
+			if !errors.Is(err, kv.ErrSnapshotExpired) {
+				return token, err
+			}
+		} else if !errors.Is(err, kv.ErrOutcomeUnknown) {
+			return kv.Token{}, err
 		}
 		if !poll.Sleep(ctx, retryInterval) {
-			return token, unknownOutcome
+			return kv.Token{}, kv.Errorf(kv.CodeUnavailable, "no member executed %s before the timeout", change)
 		}
 	}
+}
+
+// prepareChange returns nil if the store deduplicates no change.
+func (c *Client) prepareChange(ctx context.Context) (*admin.ChangeID, error) {
+	id := new(admin.ChangeID)
+	err := c.callLeader(ctx, admin.PrepareChangeRequest{}, decodeResult(&id.RecentIndex))
+	// A member that does not know the request refuses an administrator with the first error, and a scheduler with the second.
+	if errors.Is(err, kv.ErrInvalidArgument) || errors.Is(err, kv.ErrPermissionDenied) || err == nil && id.RecentIndex == 0 {
+		return nil, nil
+	}
+	_, _ = rand.Read(id.Nonce[:]) // It never fails.
+	return id, err
+}
+
+// resolveChange repeats a request that has an ID until it learns the outcome. kv.ErrSnapshotExpired means that no attempt was applied.
+func (c *Client) resolveChange(ctx context.Context, request admin.ChangePolicyRequest) (kv.Token, error) {
+	token, firstErr := c.sendPolicyChanges(ctx, request)
+	if request.ID == nil || !errors.Is(firstErr, kv.ErrOutcomeUnknown) {
+		return token, firstErr
+	}
+	for poll.Sleep(ctx, retryInterval) {
+		switch token, err := c.sendPolicyChanges(ctx, request); {
+		case errors.Is(err, kv.ErrSnapshotExpired), errors.Is(err, kv.ErrPermissionDenied), isIncompatible(err):
+			return token, kv.Errorf(kv.CodeOutcomeUnknown, "the reply to %s was lost, and its retry was refused: %v", request.Changes[0], err)
+		case !errors.Is(err, kv.ErrOutcomeUnknown) && !kv.IsRetryable(err):
+			return token, err
+		}
+	}
+	return kv.Token{}, firstErr
 }

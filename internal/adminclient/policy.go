@@ -8,13 +8,17 @@ import (
 )
 
 // ChangePolicy applies changes together, and returns the token of the first snapshot that has them.
-func (c *Client) ChangePolicy(ctx context.Context, changes ...kv.PolicyChange) (token kv.Token, err error) {
-	for _, change := range changes {
+func (c *Client) ChangePolicy(ctx context.Context, changes ...kv.PolicyChange) (kv.Token, error) {
+	return c.sendPolicyChanges(ctx, admin.ChangePolicyRequest{Changes: changes})
+}
+
+func (c *Client) sendPolicyChanges(ctx context.Context, request admin.ChangePolicyRequest) (token kv.Token, err error) {
+	for _, change := range request.Changes {
 		if err := change.Validate(); err != nil {
 			return token, err
 		}
 	}
-	err = c.callLeader(ctx, admin.ChangePolicyRequest{Changes: changes}, decodeResult(&token))
+	err = c.callLeader(ctx, request, decodeResult(&token))
 	return token, err
 }
 

@@ -22,6 +22,7 @@ const (
 	commandPolicy
 	commandFragment
 	commandHolds
+	commandIdentifiedPolicy
 )
 
 type command struct {

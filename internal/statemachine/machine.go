@@ -128,6 +128,8 @@ func (m *Machine) applyCommands(batch []byte) {
 			m.applyLevel(next.body)
 		case commandPolicy:
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyPolicyChanges(next.body)})
+		case commandIdentifiedPolicy:
+			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyIdentifiedChanges(next.body)})
 		case commandRenewal:
 			m.applyRenewal(next.tag, next.body)
 		case commandArrival, commandHolds:

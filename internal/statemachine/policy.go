@@ -13,7 +13,47 @@ func AppendPolicyChanges(batch []byte, tag uint64, changes wire.PolicyChanges) [
 	return appendCommand(batch, command{kind: commandPolicy, tag: tag, body: codec.Append(nil, &changes)})
 }
 
-// applyPolicyChanges takes a version, so that a server has the policy as soon as it has that version.
+// IdentifiedChanges is policy changes that apply at most once, however often they are proposed. They need LevelAccounting.
+type IdentifiedChanges struct {
+	ID [16]byte // random
+	// RecentIndex is a log index that was applied before the first attempt.
+	RecentIndex uint64
+	Changes     wire.PolicyChanges
+}
+
+// Code implements wire.Layout.
+func (i *IdentifiedChanges) Code(c *wire.Codec) {
+	c.Array(i.ID[:])
+	c.Uint64(&i.RecentIndex)
+	i.Changes.Code(c)
+}
+
+// AppendIdentifiedChanges is AppendPolicyChanges for changes whose every attempt gets the outcome of the first.
+// The result is kv.CodeSnapshotExpired if the store no longer knows whether an earlier attempt was applied.
+func AppendIdentifiedChanges(batch []byte, tag uint64, identified IdentifiedChanges) []byte {
+	var codec wire.Codec
+	return appendCommand(batch, command{kind: commandIdentifiedPolicy, tag: tag, body: codec.Append(nil, &identified)})
+}
+
+func (m *Machine) applyIdentifiedChanges(body []byte) wire.CommitReply {
+	var identified IdentifiedChanges
+	if err := m.codec.Parse(body, &identified); err != nil {
+		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument, "policy changes of %d bytes: %v", len(body), err))
+	}
+	attempt := commitRecord{id: wire.CommitID{Client: identified.ID}}
+	if reply, isRecorded := m.commits.findReply(attempt.id, 0); isRecorded {
+		return reply
+	}
+	// A restore can lower the log index.
+	if identified.RecentIndex < m.commits.horizon || identified.RecentIndex >= m.index {
+		return m.buildRefusal(kv.Errorf(kv.CodeSnapshotExpired, "the request's recent log index %d is outside the deduplicated range [%d, %d)",
+			identified.RecentIndex, m.commits.horizon, m.index))
+	}
+	attempt.reply = m.executePolicyChanges(identified.Changes)
+	m.commits.recordReply(attempt, m.index)
+	return attempt.reply
+}
+
 func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
 	if m.level < LevelAdministration {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument,
@@ -23,6 +63,11 @@ func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
 	if err := m.codec.Parse(body, &changes); err != nil {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument, "policy changes of %d bytes: %v", len(body), err))
 	}
+	return m.executePolicyChanges(changes)
+}
+
+// executePolicyChanges takes a version, so that a server has the policy as soon as it has that version.
+func (m *Machine) executePolicyChanges(changes wire.PolicyChanges) wire.CommitReply {
 	features := kv.PolicyFeatures{HasLifetimes: m.level >= LevelIsolation, HasRootJobs: m.level >= LevelFencing}
 	policy, err := m.policy.ApplyChanges(changes, m.version+1, features)
 	if err != nil {

@@ -257,3 +257,21 @@ func BenchmarkPrefixQuotas(b *testing.B) {
 		})
 	}
 }
+
+func TestIdentifiedChangesApplyAtMostOnce(t *testing.T) {
+	d := newDriver(Limits{CommitRecordCount: 8})
+	d.applyBatch(0, AppendLevel(nil, LevelAccounting))
+	endJob := AppendIdentifiedChanges(nil, 1, IdentifiedChanges{
+		ID: [16]byte{1}, RecentIndex: d.index, Changes: wire.PolicyChanges{{Kind: kv.ChangeEndJob, Prefix: []byte("job/1/")}},
+	})
+	first := d.applyBatch(0, endJob).Commits[0].Reply
+	requireEqual(t, "result of the first attempt", first.Result, kv.CodeOK)
+	d.commitOperations(buildPut("job/1/1/result", "confirmed"))
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "version of the retry", d.applyBatch(0, endJob).Commits[0].Reply.Version, first.Version)
+	for range 16 {
+		d.commitOperations(buildPut("other", ""))
+	}
+	requireEqual(t, "result after eviction", d.applyBatch(0, endJob).Commits[0].Reply.Result, kv.CodeSnapshotExpired)
+	requireEqual(t, "value", d.readValue("job/1/1/result"), "confirmed")
+}

@@ -3,14 +3,21 @@ package operations
 import (
 	"bytes"
 	"crypto/tls"
+	"io"
 	"net"
+	"path/filepath"
+	"strings"
+	"sync/atomic"
 	"testing"
 
+	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/credentials"
+	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/scheduler"
 )
 
 // delayingConn buffers every write after the TLS ClientHello.
@@ -27,14 +34,83 @@ func (c *delayingConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
+// startJobProxy relays each request of a scheduler to member, and returns its own address. It calls
+// shouldDropReply once the member has answered a request.
+func (d *deployment) startJobProxy(member *devcluster.Node, shouldDropReply func(admin.RequestFrame) bool) string {
+	memberCredentials, err := credentials.Load(d.getCredentialsPath(member.Name))
+	requireNoError(d.T, err)
+	listener, err := tls.Listen("tcp", d.reserveAddress(), &tls.Config{
+		Certificates: memberCredentials.TLSConfig().Certificates, NextProtos: []string{string(event.ServiceAdmin)},
+	})
+	requireNoError(d.T, err)
+	d.T.Cleanup(func() { _ = listener.Close() })
+	config := d.loadSchedulerTLSConfig(member)
+	relayRequest := func(caller net.Conn) {
+		defer caller.Close()
+		var request admin.RequestFrame
+		frame, err := wire.NewFrameReader(caller).ReadFrame()
+		if err != nil || new(wire.Codec).Parse(frame, &request) != nil {
+			return
+		}
+		upstream, err := tls.Dial("tcp", member.Address, config)
+		if err != nil {
+			return
+		}
+		defer upstream.Close()
+		_, _ = upstream.Write(wire.AppendWithLength(nil, frame))
+		if reply, _ := io.ReadAll(upstream); !shouldDropReply(request) {
+			_, _ = caller.Write(reply)
+		}
+	}
+	go func() {
+		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+			relayRequest(caller)
+		}
+	}()
+	return listener.Addr().String()
+}
+
+func (d *deployment) loadSchedulerTLSConfig(member *devcluster.Node) *tls.Config {
+	loaded, err := credentials.Load(d.getCredentialsPath("scheduler"))
+	requireNoError(d.T, err)
+	config := loaded.TLSConfig()
+	config.ServerName, config.NextProtos = member.Name, []string{string(event.ServiceAdmin)}
+	return config
+}
+
+func TestJobEndWithLostReplyIsAppliedOnce(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+	jobs, session := d.issueScheduler(), d.openSession(d.Brokers[0])
+	_, err := jobs.StartJob(d.Ctx, scheduler.Job{Prefix: "job/1/0/", User: 54321})
+	requireNoError(t, err)
+	var attemptCount atomic.Int32
+	proxyAddress := d.startJobProxy(d.Members[0], func(request admin.RequestFrame) bool {
+		if request.Kind != (admin.ChangePolicyRequest{}).Kind() || attemptCount.Add(1) > 1 {
+			return false
+		}
+		if _, err := session.Put(d.Ctx, "job/1/1/result", nil); err != nil {
+			t.Errorf("the put of the next attempt failed: %v", err)
+		}
+		return true
+	})
+	proxiedFile := filepath.Join(filepath.Dir(d.ClusterFile), "proxied.toml")
+	d.writeFile(proxiedFile, strings.ReplaceAll(d.readFile(d.ClusterFile), d.Members[0].Address, proxyAddress))
+	proxiedJobs, err := scheduler.NewClient(proxiedFile, d.getCredentialsPath("scheduler"))
+	requireNoError(t, err)
+
+	token, err := proxiedJobs.EndJob(d.Ctx, "job/1/")
+	requireNoError(t, err)
+	entry, err := d.openSession(d.Brokers[0]).Get(d.Ctx, "job/1/1/result", client.Latest())
+	if err != nil || token.Version >= entry.ModifiedVersion || attemptCount.Load() < 2 {
+		t.Errorf("after %d attempts of job end at version %d, the next attempt's key is %+v, %v", attemptCount.Load(), token.Version, entry, err)
+	}
+}
+
 func TestJobEndDelayedWithItsHandshakeIsRefused(t *testing.T) {
 	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
 	jobs := d.issueScheduler()
 	d.runAdminCommand(0, "job", "start", "job/1/0/", "--user", secondUser)
-	loaded, err := credentials.Load(d.getCredentialsPath("scheduler"))
-	requireNoError(t, err)
-	config := loaded.TLSConfig()
-	config.ServerName, config.NextProtos = d.Members[0].Name, []string{string(event.ServiceAdmin)}
+	config := d.loadSchedulerTLSConfig(d.Members[0])
 	socket, err := net.Dial("tcp", d.Members[0].Address)
 	requireNoError(t, err)
 	defer socket.Close()

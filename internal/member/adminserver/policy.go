@@ -28,10 +28,25 @@ func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRe
 			return
 		}
 	}
+	if level := s.Pipeline.Applied.Snapshot.Level; request.ID != nil && level < statemachine.LevelAccounting {
+		call.finish(kv.Errorf(kv.CodeSnapshotExpired, "the store has feature level %d, and a request with an ID needs level %d", level, statemachine.LevelAccounting))
+		return
+	}
 	s.propose(call, findChangedPrefix(request.Changes), func(tag uint64) []byte {
 		s.Logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
+		if id := request.ID; id != nil {
+			return statemachine.AppendIdentifiedChanges(nil, tag, statemachine.IdentifiedChanges{ID: id.Nonce, RecentIndex: id.RecentIndex, Changes: request.Changes})
+		}
 		return statemachine.AppendPolicyChanges(nil, tag, request.Changes)
 	})
+}
+
+func (s *Server) servePrepareChange(call *adminCall, _ admin.PrepareChangeRequest) {
+	var recentIndex uint64
+	if applied := &s.Pipeline.Applied.Snapshot; applied.Level >= statemachine.LevelAccounting {
+		recentIndex = applied.Index
+	}
+	finishWithResult(call, recentIndex)
 }
 
 // serveReadPolicy reports every acknowledged change. A confirmed leader has applied those of its own term,

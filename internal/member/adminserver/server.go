@@ -51,6 +51,7 @@ type handler struct {
 var handlers = []handler{
 	handleOnAnyMember((*Server).serveAdminStatus),
 	handleOnLeader((*Server).serveChangePolicy).allowSchedulers(),
+	handleOnLeader((*Server).servePrepareChange).allowSchedulers(),
 	handleOnLeader((*Server).serveReadPolicy).allowSchedulers(),
 	handleOnLeader((*Server).serveDeleteEverything),
 	handleOnAnyMember((*Server).serveBackup),
