@@ -154,3 +154,21 @@ func TestSplitWaitOfRevision0CountsWithoutGap(t *testing.T) {
 	s.world.Run(time.Second)
 	s.expectMissing("[0 1]")
 }
+
+func TestWithdrawalThatAFullStoreRefusesEnds(t *testing.T) {
+	s := startBarrierStore(t)
+	c, member := s.world.connect("leaf"), s.members[0]
+	member.onArrival = func(_ *wire.Holds, done func(*wire.ArriveReply, error)) { done(nil, kv.ErrOverloaded) }
+	_ = c.expectError(c.sendArrival(0), kv.CodeOverloaded)
+	for _, test := range []struct {
+		delay      time.Duration
+		isRepeated bool
+	}{{wire.MaxHoldTTL, true}, {2 * wire.MaxHoldTTL, false}} {
+		s.world.Run(test.delay)
+		requestCount := len(member.arrivals)
+		s.world.Run(time.Second)
+		if isRepeated := len(member.arrivals) > requestCount; isRepeated != test.isRepeated {
+			t.Errorf("after a further %s, the withdrawal is repeated: %t, expected %t", test.delay, isRepeated, test.isRepeated)
+		}
+	}
+}

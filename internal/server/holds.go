@@ -23,6 +23,10 @@ const (
 	// failed for maxHoldFailureDuration or none was answered for maxHoldSilence.
 	maxHoldFailureDuration, maxHoldSilence = time.Second, 15 * time.Second
 
+	// maxRefusedWithdrawalDuration bounds the repetitions of a withdrawal that gets kv.ErrOverloaded. A full barrier table
+	// refuses each one in a log entry, so log time advances, and the hold's callers have expired by then.
+	maxRefusedWithdrawalDuration = 2 * wire.MaxHoldTTL
+
 	// A client of revision 0 splits a long wait into arrivals of one minute. Such an arrival counts for
 	// splitWaitExtension after its timeout, or some rank of a large barrier would always be between two of them.
 	minSplitWaitTimeout, splitWaitExtension = 59 * time.Second, time.Second
@@ -82,6 +86,8 @@ type hold struct {
 	lastAnswerTime time.Duration
 	// These delimit the latest series of failed calls.
 	firstFailureTime, lastFailureTime time.Duration
+	// overloadStartTime is the last time at which the hold had arrivals, or a call failed with another error than kv.ErrOverloaded.
+	overloadStartTime time.Duration
 }
 
 func newHoldTable(loop event.Loop, random *rand.Rand, arrive func(*wire.Holds, func(*wire.ArriveReply, error))) *holdTable {
@@ -203,6 +209,9 @@ func (h *hold) prepareRenewal(now time.Duration) {
 		h.lastAnswerTime = now
 		h.failArrivals(kv.Errorf(kv.CodeUnavailable, "the commit group did not answer within %s", maxHoldSilence))
 	}
+	if len(h.arrivals) > 0 {
+		h.overloadStartTime = now
+	}
 	h.arrivals = slices.DeleteFunc(h.arrivals, func(a *arrival) bool {
 		if a.enforceDeadline(now) {
 			return false
@@ -277,11 +286,14 @@ func (h *hold) handleReply(call uint64, reply *wire.ArriveReply) {
 
 // handleFailure repeats even a withdrawal for as long as it can succeed: its callers expire in log time, which an outage stops.
 func (h *hold) handleFailure(err error) {
-	if len(h.arrivals) == 0 && !kv.IsRetryable(err) {
+	now := h.lastAnswerTime
+	if kv.CodeOf(err) != kv.CodeOverloaded {
+		h.overloadStartTime = now
+	}
+	if len(h.arrivals) == 0 && (!kv.IsRetryable(err) || now-h.overloadStartTime > maxRefusedWithdrawalDuration) {
 		h.remove()
 		return
 	}
-	now := h.lastAnswerTime
 	if h.lastFailureTime < now-maxHoldFailureDuration {
 		h.firstFailureTime = now
 	}

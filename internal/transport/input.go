@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"io"
 	"slices"
 
 	"holloway.example/rootcast/internal/event"
@@ -48,7 +49,9 @@ type input struct {
 
 	isScheduled bool // in Loop.readable, or in background
 	isPaused    bool // until the output falls to pauseBytes
-	isBlocked   bool // in inputBudget.waiters, or postponed
+	isBlocked   bool // in inputBudget.waiters, postponed, or allocating
+	// isAllocating is set while a worker allocates the next buffer.
+	isAllocating bool
 }
 
 func (c *conn) scheduleRead() {
@@ -82,6 +85,11 @@ func (c *conn) runTurns() {
 			c.scheduleRead()
 			return
 		}
+	}
+	// A wait for memory has no bound, and until the handler learns of the hangup, the peer's barrier arrivals still count.
+	if in := &c.input; in.isBlocked && !in.isAllocating && !c.isClosed && c.socket.hasHangup {
+		c.finishInput()
+		c.reportClose(io.ErrUnexpectedEOF)
 	}
 }
 

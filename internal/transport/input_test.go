@@ -1,9 +1,13 @@
 package transport
 
 import (
+	"math"
 	"testing"
+	"time"
 
+	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/wire"
 )
 
 // measureLargestBatch returns a handler, and a function that returns the most frames that it got in one batch.
@@ -42,5 +46,32 @@ func TestOnlyADialedConnectionHasSeveralTurnsInABatch(t *testing.T) {
 	}
 	if count, limit := waitForDialed(), maxDialedTurns*maxFramesPerTurn; count <= maxFramesPerTurn || count > limit {
 		t.Errorf("the dialed connection delivered %d frames in a batch, expected %d to %d", count, maxFramesPerTurn+1, limit)
+	}
+}
+
+func TestHangupClosesABlockedConnection(t *testing.T) {
+	for name, test := range map[string]struct{ inputBudgetBytes, forwardBytes int }{
+		"input budget is full": {0, math.MaxInt},
+		"frame is postponed":   {math.MaxInt, 0},
+	} {
+		t.Run(name, func(t *testing.T) {
+			limits := DefaultLimits()
+			limits.inputBudgetBytes, limits.stallTimeout = test.inputBudgetBytes, time.Hour
+			loop, handler := startLoop(t, nil, limits), newRecorder()
+			loop.PostAndWait(func() {
+				loop.memory.SetLimits(budget.Limits{BufferBytes: math.MaxInt, ForwardBytes: test.forwardBytes, OverloadBytes: math.MaxInt})
+				loop.inputBudget.overLimitConn = new(conn)
+			})
+			stream := dialStream(t, "unix", startUnixListener(t, Route{loop, handler.acceptConn}))
+			writeBytes(t, stream, append(wire.AppendLength(nil, 1<<20), make([]byte, readBufferBytes)...))
+			waitUntil(t, loop, "the connection is blocked", func() (isBlocked bool) {
+				for c := range loop.conns {
+					isBlocked = c.input.isBlocked
+				}
+				return isBlocked
+			})
+			requireNoError(t, stream.Close())
+			_ = receiveValue(t, handler.errors)
+		})
 	}
 }

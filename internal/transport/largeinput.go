@@ -39,7 +39,7 @@ func (c *conn) growInput(capacity int) (isGrown bool) {
 		in.pending = append(make([]byte, 0, capacity), in.pending...)
 		return true
 	}
-	in.isBlocked = true
+	in.isBlocked, in.isAllocating = true, true
 	var buffer []byte
 	received := in.pending
 	if c.loop.allocator == nil {
@@ -53,7 +53,7 @@ func (c *conn) growInput(capacity int) (isGrown bool) {
 		buffer = buffer[:copy(buffer, received)]
 	}, func() {
 		if !c.isClosed {
-			in.pending, in.isBlocked = buffer, false
+			in.pending, in.isBlocked, in.isAllocating = buffer, false, false
 			c.scheduleRead()
 		}
 	})

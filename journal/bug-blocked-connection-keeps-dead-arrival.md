@@ -1,0 +1,8 @@
+# A disconnected rank still counted at its barrier
+
+- **Found by:** a model testing barriers beside large commits.
+- **Symptom:** A rank disconnected while its broker postponed a large commit on the same connection, and the barrier was then released without it.
+- **Cause:** The transport learned of a hangup only by reading, and did not read a connection that waited for memory.
+- **Fix:** A hangup closes a connection that waits for the input budget or for the previous large commit. Separately, a withdrawal that a full barrier table refused was repeated without bound, each time in a log entry. It now ends after 20 s of `ErrOverloaded`, when its callers have expired.
+- **Cost:** A request that waits for memory is dropped when its sender disconnects.
+- **Tests:** `TestHangupClosesABlockedConnection` and `TestWithdrawalThatAFullStoreRefusesEnds`.
