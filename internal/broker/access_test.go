@@ -143,17 +143,35 @@ func TestLaggingBrokerNeverPairsOldGrantsWithNewData(t *testing.T) {
 	member.setGrants(writableGrant)
 	member.write("shared/a", "secret", "own/a", "1")
 	for _, id := range revoked {
-		_ = c.expectError(id, kv.CodePermissionDenied)
+		_ = c.expectError(id, kv.CodeUnavailable)
 	}
+	_ = c.expectError(c.sendRead(atLeast(version+2), "shared/a"), kv.CodePermissionDenied)
 	c.expectValues(kept, "1")
 
 	member.setGrants(writableGrant, readOnlyGrant)
 	c.expectValues(c.sendRead(atLeast(0), "shared/a"), "secret")
 	member.setGrants()
-	_ = c.expectError(c.sendRead(wire.Freshness{Mode: wire.ModeLatest}, "own/a"), kv.CodePermissionDenied)
+	_ = c.expectError(c.sendRead(wire.Freshness{Mode: wire.ModeLatest}, "own/a"), kv.CodeUnavailable)
 	if !w.RunUntil(time.Second, func() bool { return c.isClosed }) {
 		t.Error("the connection of a user without grants is still open")
 	}
+	if _, err := w.dialAs(testUser, 0); kv.CodeOf(err) != kv.CodePermissionDenied {
+		t.Errorf("connecting without a grant returned %v, expected %s", err, kv.CodePermissionDenied)
+	}
+}
+
+func TestReplacedPolicyCausesNoFinalError(t *testing.T) {
+	w, member, _ := startGrantedChain(t, broker.Config{AnnounceDelay: transport.Delay{Base: time.Hour}})
+	c := w.connectUser()
+	member.setGrants()
+	w.Run(time.Second)
+	member.setGrants(writableGrant)
+	version := member.write("own/a", "1")
+	w.Run(time.Second)
+	_ = c.expectError(c.sendRead(atLeast(version), "own/a"), kv.CodeUnavailable)
+	_ = c.expectError(0, kv.CodeUnavailable)
+	c = w.connectUser()
+	c.expectValues(c.sendRead(atLeast(version), "own/a"), "1")
 }
 
 func TestParentThatIsBehindDoesNotRestoreAGrant(t *testing.T) {

@@ -78,7 +78,9 @@ func TestLaggingBrokerForwardsNoArrivalAfterARevocation(t *testing.T) {
 	w, member, _ := startGrantedChain(t, broker.Config{AnnounceDelay: transport.Delay{Base: time.Hour}})
 	c := w.connectUser()
 	member.setGrants(readOnlyGrant)
-	err := c.receive(c.send(&wire.Arrive{Timeout: testTimeout, Name: "own/b", Size: 2, Ranks: []uint32{0}}), &wire.ArriveReply{})
+	arrive := &wire.Arrive{Timeout: testTimeout, Name: "own/b", Size: 2, Ranks: []uint32{0}}
+	_ = c.expectError(c.send(arrive), kv.CodeUnavailable)
+	err := c.receive(c.send(arrive), &wire.ArriveReply{})
 	if kv.CodeOf(err) != kv.CodePermissionDenied || len(member.arrivals) > 0 {
 		t.Errorf("the arrival returned %v, and %d reached the member, expected %s and none", err, len(member.arrivals), kv.CodePermissionDenied)
 	}

@@ -123,7 +123,8 @@ func TestHedgeDoesNotBypassARevocation(t *testing.T) {
 		t.Fatal("the read was not hedged, or was answered from a snapshot with a newer policy than the leaf's")
 	}
 	f.parent.setGrants(writableGrant)
-	_ = c.expectError(id, kv.CodePermissionDenied)
+	_ = c.expectError(id, kv.CodeUnavailable)
+	_ = c.expectError(c.sendRead(atLeast(0), "shared/a"), kv.CodePermissionDenied)
 }
 
 func TestRelayLeavesStalledFollowerAndKeepsItsCommits(t *testing.T) {

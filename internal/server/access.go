@@ -119,6 +119,7 @@ func (a *authorizer) admitUser(c *connection, actingUser uint32, welcome func())
 }
 
 // enforcePolicy applies a new policy to the connections and unanswered requests of the users whose grants were removed or replaced.
+// Its errors are retryable: a lagging broker may apply a policy that was replaced before the request was sent. The retry is checked against the latest.
 func (a *authorizer) enforcePolicy(previous *kv.Policy) {
 	if len(a.accounts) == 0 {
 		return
@@ -140,14 +141,18 @@ func (a *authorizer) enforcePolicy(previous *kv.Policy) {
 			continue
 		}
 		for _, r := range slices.Clone(c.requests) {
-			if r.check != nil {
-				r.proceed(r.check(c.account.access))
+			if r.check != nil && r.check(c.account.access) != nil {
+				r.Fail(a.describeGrantChange(c.account))
 			}
 		}
-		if err := c.account.access.CheckAnyRead(); err != nil {
-			a.connections.close(c, err)
+		if !c.account.access.HasGrants() {
+			a.connections.close(c, a.describeGrantChange(c.account))
 		}
 	}
+}
+
+func (a *authorizer) describeGrantChange(changed *account) error {
+	return kv.Errorf(kv.CodeUnavailable, "a grant of user %d was revoked or replaced at version %d", changed.user, a.head.Policy.Version)
 }
 
 // authorize calls resume if check passes for the request's restricted user, and otherwise fails the request.
