@@ -2,7 +2,6 @@ package fetch
 
 import (
 	"bytes"
-	"time"
 
 	"holloway.example/rootcast/internal/broker/upstream"
 	"holloway.example/rootcast/internal/cache"
@@ -13,20 +12,9 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-const (
-	// pinReuseInterval is how long a pin is served without renewing it upstream.
-	pinReuseInterval = wire.PinDuration / 15
-	maxPins          = 1024
-)
-
 // nodeFetch is a fetch in flight, with the walks that joined it.
 type nodeFetch struct {
 	joined []func(error)
-}
-
-type pinnedRoot struct {
-	root      wire.Root
-	renewedAt time.Duration
 }
 
 // Nodes is the node cache, the fetches in flight that fill it, and the roots of pinned versions.
@@ -37,11 +25,16 @@ type Nodes struct {
 	counters *Counters
 	fetches  map[tree.Hash]*nodeFetch
 	pins     map[uint64]pinnedRoot
+	// pinCalls holds, by version, the callbacks of each open wire.Pin.
+	pinCalls map[uint64][]func(server.Snapshot, error)
 }
 
 // NewNodes returns a Nodes that fills nodes.
 func NewNodes(loop event.Loop, nodes *cache.Nodes, links *upstream.Upstream, counters *Counters) *Nodes {
-	return &Nodes{loop: loop, nodes: nodes, upstream: links, counters: counters, fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{}}
+	return &Nodes{
+		loop: loop, nodes: nodes, upstream: links, counters: counters,
+		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{}, pinCalls: map[uint64][]func(server.Snapshot, error){},
+	}
 }
 
 // OpenSnapshot returns the snapshot with root, whose view reads the cache.
@@ -86,6 +79,7 @@ func (n *Nodes) FetchNodes(version uint64, misses []server.Miss, readAheadBytes 
 		if err == nil {
 			err = n.storeNodes(reply.Nodes, requested[0])
 		}
+		err = n.classifyExpiry(version, err)
 		done(err)
 		// These errors are particular to the version, so a walk that joined tries its own.
 		if code := kv.CodeOf(err); code == kv.CodeSnapshotExpired || code == kv.CodeNotFresh {
@@ -111,24 +105,4 @@ func (n *Nodes) storeNodes(nodes [][]byte, expected tree.Hash) error {
 		return kv.Errorf(kv.CodeUnavailable, "none of the %d nodes from the parent has the requested hash %x", len(nodes), expected)
 	}
 	return nil
-}
-
-// Pin implements server.Backend.
-func (n *Nodes) Pin(version uint64, done func(server.Snapshot, error)) {
-	now := n.loop.Now()
-	if pin, isKnown := n.pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval {
-		done(n.OpenSnapshot(pin.root), nil)
-		return
-	}
-	upstream.Call(n.upstream.Parent(), &wire.Pin{Timeout: upstream.SharedRequestTimeout, Version: version}, func(reply *wire.PinReply, err error) {
-		if err != nil {
-			done(server.Snapshot{}, err)
-			return
-		}
-		if len(n.pins) >= maxPins {
-			clear(n.pins)
-		}
-		n.pins[version] = pinnedRoot{reply.Root, now}
-		done(n.OpenSnapshot(reply.Root), nil)
-	})
 }

@@ -1,0 +1,77 @@
+package fetch
+
+import (
+	"maps"
+	"time"
+
+	"holloway.example/rootcast/internal/broker/upstream"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// pinReuseInterval is how long a pin is served without renewing it upstream.
+	pinReuseInterval = wire.PinDuration / 15
+	// maxPins is twice the pins that a member keeps.
+	maxPins = 8192
+)
+
+// pinnedRoot is the last successful renewal of a pin.
+type pinnedRoot struct {
+	root      wire.Root
+	renewedAt time.Duration
+	// parentNumber is upstream.LinkCounters.ParentConnections at the renewal.
+	parentNumber uint64
+}
+
+// Pin implements server.Backend. Concurrent calls for one version share a request.
+func (n *Nodes) Pin(version uint64, done func(server.Snapshot, error)) {
+	now := n.loop.Now()
+	if pin, isKnown := n.pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval {
+		done(n.OpenSnapshot(pin.root), nil)
+		return
+	}
+	n.pinCalls[version] = append(n.pinCalls[version], done)
+	if len(n.pinCalls[version]) > 1 {
+		return
+	}
+	upstream.Call(n.upstream.Parent(), &wire.Pin{Timeout: upstream.SharedRequestTimeout, Version: version}, func(reply *wire.PinReply, err error) {
+		var snapshot server.Snapshot
+		if err == nil {
+			n.recordPin(pinnedRoot{reply.Root, now, n.upstream.GetCounters().ParentConnections})
+			snapshot = n.OpenSnapshot(reply.Root)
+		}
+		callbacks := n.pinCalls[version]
+		delete(n.pinCalls, version)
+		err = n.classifyExpiry(version, err)
+		for _, callback := range callbacks {
+			callback(snapshot, err)
+		}
+	})
+}
+
+func (n *Nodes) recordPin(pin pinnedRoot) {
+	if len(n.pins) >= maxPins {
+		maps.DeleteFunc(n.pins, func(_ uint64, old pinnedRoot) bool { return pin.renewedAt-old.renewedAt >= wire.PinDuration })
+		if len(n.pins) > maxPins*3/4 {
+			clear(n.pins)
+		}
+	}
+	n.pins[pin.root.Version] = pin
+}
+
+// classifyExpiry makes the expiry of version retryable while an earlier parent may still have its pin. The current
+// parent's member knows only the pins of the peers that it has heard from, which excludes a paused or cut-off one.
+func (n *Nodes) classifyExpiry(version uint64, err error) error {
+	if kv.CodeOf(err) != kv.CodeSnapshotExpired {
+		return err
+	}
+	pin, isKnown := n.pins[version]
+	age := n.loop.Now() - pin.renewedAt
+	if !isKnown || age >= wire.PinDuration || pin.parentNumber == n.upstream.GetCounters().ParentConnections {
+		return err
+	}
+	return kv.Errorf(kv.CodeUnavailable, "version %d was pinned through another parent %s ago, and the current parent cannot reach that pin",
+		version, age.Round(time.Millisecond))
+}
