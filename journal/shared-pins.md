@@ -28,4 +28,4 @@ Only the last was built, and none was timed.
 ## Limits
 
 Pins are in memory, so a handle ends once all members have restarted. Each member now pays the memory of all pins, within its unchanged limit.
-Reports start at feature level 3, so not during a rolling upgrade from 0.3.0.
+A member of release 0.3.0 gets no reports.

@@ -13,8 +13,9 @@ import (
 	"holloway.example/rootcast/internal/statemachine"
 )
 
-func TestLevelRisesOnlyOnceEveryMemberHasReported(t *testing.T) {
-	c := newTestCluster(t, 1, 3, 1)
+// startInitialLevelCluster returns a cluster whose level cannot rise until learner starts.
+func startInitialLevelCluster(t *testing.T) (c *testCluster, learner *testMember) {
+	c = newTestCluster(t, 1, 3, 1)
 	for _, m := range c.members {
 		m.disk, m.witness = vfs.NewCrashableMem(), vfs.NewMem()
 		config, machine := m.buildConfig(), statemachine.New(testStore, 1, statemachine.DefaultLimits())
@@ -24,10 +25,15 @@ func TestLevelRisesOnlyOnceEveryMemberHasReported(t *testing.T) {
 		_, err := datadir.CreateStore(&config, machine, false)
 		c.requireNoError(err)
 	}
-	learner := c.members[3]
+	learner = c.members[3]
 	for _, m := range c.listOthers(learner) {
 		m.start()
 	}
+	return c, learner
+}
+
+func TestLevelRisesOnlyOnceEveryMemberHasReported(t *testing.T) {
+	c, learner := startInitialLevelCluster(t)
 	leader := c.waitForLeader()
 	c.world.Run(10 * time.Second)
 	if level := leader.collectStatus().FeatureLevel; level != uint32(statemachine.LevelInitial) {

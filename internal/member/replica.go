@@ -88,7 +88,7 @@ func newReplica(loop event.Loop, config ReplicaConfig) *Replica {
 	r.status = statusquery.NewCollector(env, r.network, r.disk, r.supervisor)
 	r.pins = &pinshare.Sharer{
 		Env: env, Network: r.network, History: r.applier.History, Applied: &r.pipeline.Applied.Snapshot,
-		IsServing: func() bool { return r.health.IsServing },
+		IsServing: func() bool { return r.health.IsServing }, CollectStatus: r.status.CollectStatus,
 	}
 	r.pins.RegisterHandlers()
 	r.admin = &adminserver.Server{

@@ -42,8 +42,10 @@ type Sharer struct {
 	History   *statemachine.History
 	Applied   *statemachine.Snapshot // read-only
 	IsServing func() bool
-	Answer    AnswerFunc
-	peers     peernet.States[peerPins]
+	// CollectStatus is statusquery.Collector.CollectStatus.
+	CollectStatus func(done func(kv.Status))
+	Answer        AnswerFunc
+	peers         peernet.States[peerPins]
 }
 
 // peerPins is what a member knows of a peer's pins. It belongs to the loop.
@@ -55,6 +57,10 @@ type peerPins struct {
 	fetches    map[uint64]forwardedFetch
 	// servedCount is the number of the peer's requests in the background worker.
 	servedCount int
+	// supportedLevel is that of the peer's process that opened levelSource, or zero if it is unknown.
+	supportedLevel  statemachine.FeatureLevel
+	levelSource     *peernet.Inbound
+	isQueryingLevel bool
 }
 
 type forwardedFetch struct {
@@ -108,9 +114,32 @@ func (s *Sharer) RegisterHandlers() {
 	s.Network.Handlers[peernet.FrameSnapshotReply] = peernet.NewHandler(s.handleReply)
 }
 
-// sharesPins reports whether History is of the peer's store, and every member knows the frames of this package.
+// sharesPins reports whether History is of the peer's store.
 func (s *Sharer) sharesPins(inbound *peernet.Inbound) bool {
-	return s.Applied.Store == inbound.Hello.Identity.Store && s.Applied.Level >= statemachine.LevelIsolation
+	return s.Applied.Store == inbound.Hello.Identity.Store
+}
+
+// checkPeerSupport reports whether the peer is known to accept the frames of this package. During
+// an upgrade to statemachine.LevelIsolation, it queries the level of each new control connection.
+func (s *Sharer) checkPeerSupport(inbound *peernet.Inbound) bool {
+	state := s.peers.Get(inbound.Peer)
+	switch {
+	case s.Applied.Level >= statemachine.LevelIsolation:
+		return true
+	case state.levelSource == inbound && state.supportedLevel != 0:
+		return state.supportedLevel >= statemachine.LevelIsolation
+	case !state.isQueryingLevel:
+		state.isQueryingLevel = true
+		s.CollectStatus(func(status kv.Status) {
+			state.isQueryingLevel = false
+			for _, member := range status.Members {
+				if member.Name == inbound.Peer.Name {
+					state.supportedLevel, state.levelSource = statemachine.FeatureLevel(member.SupportedFeatureLevel), inbound
+				}
+			}
+		})
+	}
+	return false
 }
 
 // reportPins also releases the state of removed peers.
@@ -119,7 +148,7 @@ func (s *Sharer) reportPins(inbound *peernet.Inbound) {
 	if inbound.Hello.Channel != peernet.ChannelControl || !s.sharesPins(inbound) {
 		return
 	}
-	if pins := s.History.ListPins(s.Loop.Now()); len(pins) > 0 {
+	if pins := s.History.ListPins(s.Loop.Now()); len(pins) > 0 && s.checkPeerSupport(inbound) {
 		inbound.Peer.Control.SendMessage(peernet.FramePins, &pinReport{pins})
 	}
 }
