@@ -104,7 +104,7 @@ func New(loop event.Loop, config Config) *Broker {
 	parts.forwarder = forwarder{upstream: b.upstream, getExpiry: config.GetExpiry}
 	parts.Puller = fetch.NewPuller(loop, b.server.Head, b.server.Waiters.GetLowestVersion, parts.sendPull)
 	parts.commitTable = commitTable{loop: loop, upstream: b.upstream, commits: map[xxh3.Uint128]*forwardedCommit{}}
-	parts.Runner = survey.Runner{Loop: loop, LoadTopology: config.LoadTopology}
+	parts.Runner = survey.Runner{Loop: loop, LoadTopology: config.LoadTopology, QueryStatus: parts.CollectStatus}
 	b.configureWindows()
 	return b
 }

@@ -2,6 +2,7 @@ package broker_test
 
 import (
 	"cmp"
+	"encoding/json"
 	"log/slog"
 	"testing"
 	"time"
@@ -38,6 +39,7 @@ type scriptedMember struct {
 	oldestVersion uint64
 	quorumAge     time.Duration
 	leaderName    string
+	status        kv.Status
 
 	// finishCommit answers the last commit.
 	finishCommit    func(*wire.CommitReply, error)
@@ -169,7 +171,8 @@ func (m *scriptedMember) Arrive(message *wire.Holds, done func(*wire.ArriveReply
 }
 
 func (m *scriptedMember) CollectStatus(_ *wire.Status, done func(*wire.StatusReply, error)) {
-	done(&wire.StatusReply{JSON: []byte("{}")}, nil)
+	encoded, err := json.Marshal(m.status)
+	done(&wire.StatusReply{JSON: encoded}, err)
 }
 
 // startBroker returns once the broker has had time to reach a parent.

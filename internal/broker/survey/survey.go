@@ -47,6 +47,8 @@ type survey struct {
 	// queryTimer ends each interval between queries, and intervalCount is the number that have ended.
 	queryTimer    event.Timer
 	intervalCount uint64
+	// hasStatus is set once the store's status, which lists the current members, has arrived or failed.
+	hasStatus, isFinished bool
 }
 
 // Runner runs one survey at a time on Loop.
@@ -54,7 +56,9 @@ type Runner struct {
 	Loop event.Loop
 	// LoadTopology is called off the loop for each survey.
 	LoadTopology func() (Topology, error)
-	worker       event.Worker // nil before the first survey
+	// QueryStatus is server.Backend.CollectStatus.
+	QueryStatus func(*wire.Status, func(*wire.StatusReply, error))
+	worker      event.Worker // nil before the first survey
 	// callbacks is empty unless a survey is running.
 	callbacks []func(*wire.StatusReply, error)
 }
@@ -80,7 +84,9 @@ func (r *Runner) SurveyBrokers(message *wire.Survey, done func(*wire.StatusReply
 			return
 		}
 		s := &survey{loop: r.Loop, done: r.encodeResults}
-		s.start(topology, min(maxSurveyDuration, message.Timeout*3/4))
+		duration := min(maxSurveyDuration, message.Timeout*3/4)
+		s.start(topology, duration)
+		r.QueryStatus(&wire.Status{Timeout: duration}, s.addUnlistedMembers)
 	})
 }
 
@@ -103,13 +109,41 @@ func (s *survey) start(topology Topology, duration time.Duration) {
 	s.timer = s.loop.NewTimer(s.finish)
 	s.timer.Reset(duration)
 	for _, member := range topology.Members {
-		s.results.memberErrors[member.Name] = errMemberSilent
-		conn := s.loop.Dial(member, surveyHandler{s, member.Name})
-		conn.Send(s.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
-		s.conns = append(s.conns, conn)
+		s.dialMember(member)
 	}
 	s.queryTimer = s.loop.NewTimer(s.finishInterval)
 	s.sendQueries()
+}
+
+func (s *survey) dialMember(member event.Endpoint) {
+	s.results.memberErrors[member.Name] = errMemberSilent
+	conn := s.loop.Dial(member, surveyHandler{s, member.Name})
+	conn.Send(s.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	s.conns = append(s.conns, conn)
+}
+
+// addUnlistedMembers extends the survey to the members in the store's status that the cluster file lacks, and repeats its queries.
+func (s *survey) addUnlistedMembers(reply *wire.StatusReply, err error) {
+	if s.isFinished {
+		return
+	}
+	s.hasStatus = true
+	var status kv.Status
+	topology := &s.results.topology
+	if listedCount := len(topology.Members); err == nil && json.Unmarshal(reply.JSON, &status) == nil {
+		for _, member := range status.Members {
+			if !slices.ContainsFunc(topology.Members, func(listed event.Endpoint) bool { return listed.Name == member.Name }) {
+				added := event.Endpoint{Name: member.Name, Address: member.Address, Service: event.ServiceStore}
+				topology.Members = append(topology.Members, added)
+				s.dialMember(added)
+			}
+		}
+		if len(topology.Members) > listedCount {
+			s.intervalCount = 0
+			s.sendQueries()
+		}
+	}
+	s.finishIfComplete()
 }
 
 func (s *survey) sendQueries() {
@@ -150,12 +184,13 @@ func (s *survey) finishIfComplete() {
 	isAwaited := func(member event.Endpoint) bool {
 		return errors.Is(s.results.memberErrors[member.Name], errMemberSilent)
 	}
-	if s.intervalCount >= queryCount && s.silentCount == 0 && !slices.ContainsFunc(s.results.topology.Members, isAwaited) {
+	if s.hasStatus && s.intervalCount >= queryCount && s.silentCount == 0 && !slices.ContainsFunc(s.results.topology.Members, isAwaited) {
 		s.finish()
 	}
 }
 
 func (s *survey) finish() {
+	s.isFinished = true
 	s.timer.Stop()
 	s.queryTimer.Stop()
 	for _, conn := range s.conns {

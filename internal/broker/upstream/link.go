@@ -212,7 +212,8 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		l.leaderName, l.revision = welcome.Head.Leader, welcome.Revision
 		l.observer.handleWelcome(l, &welcome)
 	case messageType == wire.TypeSurveyQuery:
-		if l.announcements != nil {
+		// A server that has no root queries its subscribers too, although it is not their parent.
+		if l.kind == parentLink {
 			l.answerSurvey(func(report *wire.SurveyReport) {
 				if l.conn.QueuedBytes() <= server.MaxSurveyBacklogBytes {
 					l.send(id, report)
