@@ -58,6 +58,14 @@ func (f *clientFlags) resolveEndpoints() ([]string, error) {
 	return nil, fmt.Errorf("no endpoint: set --endpoint or %s to the path of a broker's socket", endpointVariable)
 }
 
+// buildEnvironment returns the environment of a program that uses the command's endpoints.
+func (f *clientFlags) buildEnvironment() []string {
+	if !f.command.Flags().Changed("endpoint") {
+		return os.Environ()
+	}
+	return append(os.Environ(), endpointVariable+"="+strings.Join(f.endpoints, ","))
+}
+
 // resolveToken returns the newer of the flag's and the environment's tokens, or zero.
 func (f *clientFlags) resolveToken() (token client.Token, err error) {
 	if text, isSet := os.LookupEnv(tokenVariable); isSet {

@@ -6,10 +6,8 @@ import (
 	"errors"
 	"fmt"
 	"math"
-	"os"
 	"os/exec"
 	"strconv"
-	"strings"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -97,12 +95,8 @@ func (f *layoutFlags) resolve(command *cobra.Command, options *pmi.Options) erro
 }
 
 func runLauncher(flags *clientFlags, options pmi.Options) error {
-	endpoints, err := flags.resolveEndpoints()
-	if err != nil {
-		return err
-	}
 	command := flags.command
-	options.Environment = append(os.Environ(), endpointVariable+"="+strings.Join(endpoints, ","))
+	options.Environment = flags.buildEnvironment()
 	options.Stdin, options.Stdout, options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	options.Timeout = flags.timeout
 	return flags.runInSession(func(ctx context.Context, current *invocation) error {

@@ -3,8 +3,6 @@ package cli
 import (
 	"errors"
 	"fmt"
-	"os/exec"
-	"syscall"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/gateway/pmi"
@@ -22,7 +20,7 @@ const (
 // getExitStatus returns the process's exit status for a command's result.
 func getExitStatus(err error) int {
 	if failure, ok := errors.AsType[*programError](err); ok {
-		return failure.getStatus()
+		return failure.exit.GetStatus()
 	}
 	if failure, ok := errors.AsType[*pmi.JobError](err); ok {
 		return failure.Status
@@ -43,13 +41,8 @@ func getExitStatus(err error) int {
 
 // programError is the failure of a program whose exit status the command passes on.
 type programError struct {
-	*exec.ExitError
+	exit proctree.Exit
 	name string
 }
 
-func (e *programError) Error() string { return fmt.Sprintf("program %q: %v", e.name, e.ExitError) }
-
-func (e *programError) getStatus() int {
-	status, _ := e.Sys().(syscall.WaitStatus)
-	return proctree.Exit{WaitStatus: status}.GetStatus()
-}
+func (e *programError) Error() string { return fmt.Sprintf("program %q: %v", e.name, e.exit) }

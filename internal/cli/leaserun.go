@@ -3,17 +3,14 @@ package cli
 import (
 	"cmp"
 	"context"
-	"errors"
 	"fmt"
 	"math"
-	"os"
-	"os/exec"
 	"syscall"
 	"time"
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/proctree"
 )
 
 const leaseVariable = "ROOTCAST_LEASE"
@@ -25,22 +22,24 @@ func newLeaseRunCommand() *cobra.Command {
 		Long: `Grant a lease, pass it to PROGRAM in ` + leaseVariable + `, renew it while PROGRAM
 runs, and then revoke it. The exit status is PROGRAM's. If the lease may be lost,
 PROGRAM and all its descendants are terminated, and the command fails. Descendants
-that outlive PROGRAM are terminated before the lease is revoked.`,
+that outlive PROGRAM are terminated before the lease is revoked. The lease lasts
+` + leaseMargin.String() + ` longer than --ttl, so that they have all ended before it can expire.`,
 		Example: `  rootcast lease run -- sh -c 'rootcast put job/42/1/alive/0 up --lease "$` + leaseVariable + `" && exec ./rank'`,
 		Args:    requireArguments(1, math.MaxInt),
 	}
 	command.Flags().SetInterspersed(false)
 	flags := addClientFlags(command, defaultTimeout)
-	ttl := command.Flags().Duration("ttl", defaultLeaseTTL, ttlFlagUsage)
+	ttl := command.Flags().Duration("ttl", defaultLeaseTTL, "`time` without a renewal after which the program is terminated")
 	var gracePeriod time.Duration
 	addGracePeriodFlag(command, &gracePeriod)
 	command.RunE = func(_ *cobra.Command, argv []string) error {
 		return flags.runInSession(func(ctx context.Context, current *invocation) error {
-			lease, err := current.session.GrantLease(ctx, *ttl)
+			lease, err := grantProgramLease(ctx, current.session, *ttl)
 			if err != nil {
 				return err
 			}
-			runErr := runWithLease(command, argv, lease, formatLease(current.session, lease), gracePeriod)
+			environment := append(flags.buildEnvironment(), leaseVariable+"="+formatLease(current.session, lease.Lease).String())
+			runErr := runWithLease(command, argv, environment, lease, gracePeriod)
 			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), flags.timeout)
 			defer cancel()
 			if _, err := lease.Revoke(ctx); err != nil {
@@ -54,44 +53,63 @@ that outlive PROGRAM are terminated before the lease is revoked.`,
 }
 
 // runWithLease returns once a program and its descendants have ended. It stops them if the lease may be lost or the command is interrupted.
-func runWithLease(command *cobra.Command, argv []string, lease *client.Lease, leaseToken client.Token, gracePeriod time.Duration) error {
+func runWithLease(command *cobra.Command, argv, environment []string, lease *programLease, gracePeriod time.Duration) error {
 	signals, stop := catchJobSignals()
 	defer stop()
-	supervisor, control, err := startSupervisor(command, argv, append(os.Environ(), leaseVariable+"="+leaseToken.String()))
+	// This process adopts the program's descendants if the supervisor dies.
+	tree, err := proctree.New()
 	if err != nil {
 		return err
 	}
-	ctx, abort := context.WithCancel(command.Context())
-	defer abort()
+	exited, control, err := startSupervisor(tree, command, argv, environment)
+	if err != nil {
+		return err
+	}
+	defer control.close()
+	termination := newTermination()
+	// An interrupt stops the program, but not the renewals.
+	renewing, stopRenewing := context.WithCancel(context.WithoutCancel(command.Context()))
+	defer stopRenewing()
+	leaseErrors := make(chan error, 1)
 	go func() {
-		select {
-		case <-lease.Done():
-		case <-ctx.Done():
-		}
-		_ = control.Close()
+		leaseErrors <- lease.keepAlive(renewing, func(deadline time.Time) {
+			termination.setDeadline(deadline)
+			control.sendDeadline(deadline)
+		})
+		control.sendSignal(syscall.SIGINT)
 	}()
-	exited := make(chan error, 1)
-	go func() { exited <- supervisor.Wait() }()
-	var signalErr error
+	// The supervisor has the same deadline, but may be stopped.
+	defer context.AfterFunc(termination.killed, func() { tree.Terminate(termination.killed) })()
+	defer context.AfterFunc(command.Context(), func() { control.sendSignal(syscall.SIGINT) })()
 	for {
 		select {
 		case received := <-signals:
-			switch number, _ := received.(syscall.Signal); number {
-			case syscall.SIGUSR1, syscall.SIGUSR2:
-				_, _ = control.Write([]byte{byte(number)})
-				continue
-			case syscall.SIGTERM:
-				_, _ = control.Write([]byte{byte(number)})
-				time.AfterFunc(gracePeriod-terminationTimeout, abort)
-			default:
-				abort()
+			number, _ := received.(syscall.Signal)
+			control.sendSignal(number)
+			if number == syscall.SIGTERM {
+				time.AfterFunc(gracePeriod-terminationTimeout, func() { control.sendSignal(syscall.SIGINT) })
 			}
-			signalErr = fmt.Errorf("program %q was stopped: %s signal received", argv[0], received)
-		case err := <-exited:
-			if exit, ok := errors.AsType[*exec.ExitError](err); ok {
-				err = &programError{ExitError: exit, name: argv[0]}
+		case exit := <-exited:
+			termination.start(time.Now())
+			tree.Terminate(termination.killed)
+			stopRenewing()
+			leaseErr := <-leaseErrors
+			if leaseErr == nil && (control.receiveExpiry() || time.Until(lease.deadline) <= 0) {
+				leaseErr = lease.describeUnconfirmed()
 			}
-			return cmp.Or(lease.Err(), err, signalErr, ctx.Err())
+			return cmp.Or(leaseErr, convertSupervisorExit(exit, argv[0]), command.Context().Err())
 		}
+	}
+}
+
+// convertSupervisorExit returns nil if the program has succeeded.
+func convertSupervisorExit(exit proctree.Exit, programName string) error {
+	switch {
+	case exit.Signaled():
+		return fmt.Errorf("program %q was stopped, because its supervisor ended with %s", programName, exit)
+	case exit.GetStatus() != 0:
+		return &programError{exit: exit, name: programName}
+	default:
+		return nil
 	}
 }

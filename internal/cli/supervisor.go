@@ -1,12 +1,13 @@
 package cli
 
 import (
-	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
 	"os/exec"
 	"runtime"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -16,20 +17,15 @@ import (
 	"holloway.example/rootcast/internal/proctree"
 )
 
-// terminationTimeout is the longest time from the end of the control pipe to SIGKILL.
-const terminationTimeout = 5 * time.Second
-
-// newSuperviseCommand returns the process between "lease run" and its program. It outlives a killed "lease run",
+// newSuperviseCommand returns the process between "lease run" and its program. It outlives a killed or stopped "lease run",
 // and exits with the program's status once all descendants of the program have ended.
-//
-// It takes signals only from the control pipe, one in each byte. The end of the pipe means that the lease may be lost.
 func newSuperviseCommand() *cobra.Command {
 	command := &cobra.Command{Use: "supervise -- PROGRAM [ARGUMENT ...]", Hidden: true, Args: requireArguments(1, math.MaxInt)}
-	descriptor := command.Flags().Int("control-fd", 0, "`descriptor` of the control pipe")
+	descriptor := command.Flags().Int("control-fd", 0, "`descriptor` of the control socket")
 	requireFlags(command, "control-fd")
 	command.RunE = func(_ *cobra.Command, argv []string) error {
 		syscall.CloseOnExec(*descriptor)
-		exit, err := superviseProgram(argv, os.NewFile(uintptr(*descriptor), "control"))
+		exit, err := superviseProgram(argv, controlSocket{os.NewFile(uintptr(*descriptor), "control")})
 		if err == nil {
 			os.Exit(exit.GetStatus()) // "lease run" prints the message.
 		}
@@ -38,37 +34,43 @@ func newSuperviseCommand() *cobra.Command {
 	return command
 }
 
-// startSupervisor returns the supervisor of argv, and the write end of its control pipe.
-func startSupervisor(command *cobra.Command, argv, environment []string) (*exec.Cmd, *os.File, error) {
-	reader, control, err := os.Pipe()
+// startSupervisor starts the supervisor of argv, which waits for the first deadline.
+func startSupervisor(tree *proctree.Tree, command *cobra.Command, argv, environment []string) (exited <-chan proctree.Exit, control controlSocket, err error) {
+	socket, childSocket, err := proctree.CreateSocketPair()
 	if err != nil {
-		return nil, nil, err
+		return nil, control, err
 	}
-	defer reader.Close()
+	defer childSocket.Close()
 	supervisor := &exec.Cmd{
 		Path: "/proc/self/exe", Env: environment,
-		Args:  append([]string{os.Args[0], "lease", "supervise", fmt.Sprint("--control-fd=", reader.Fd()), "--"}, argv...),
+		Args:  append([]string{os.Args[0], "lease", "supervise", fmt.Sprint("--control-fd=", childSocket.Fd()), "--"}, argv...),
 		Stdin: command.InOrStdin(), Stdout: command.OutOrStdout(), Stderr: command.ErrOrStderr(),
 	}
-	// The pipe keeps its number, because ExtraFiles would replace a descriptor 3 that the program must inherit.
-	if _, err = unix.FcntlInt(reader.Fd(), unix.F_SETFD, 0); err == nil {
-		err = supervisor.Start()
+	// The socket keeps its number, because ExtraFiles would replace a descriptor 3 that the program must inherit.
+	if _, err = unix.FcntlInt(childSocket.Fd(), unix.F_SETFD, 0); err == nil {
+		_, exited, err = tree.Start(supervisor)
 	}
 	if err != nil {
-		_ = control.Close()
-		return nil, nil, fmt.Errorf("start the supervisor of %q: %w", argv[0], err)
+		_ = socket.Close()
+		return nil, control, fmt.Errorf("start the supervisor of %q: %w", argv[0], err)
 	}
-	return supervisor, control, nil
+	return exited, controlSocket{socket}, nil
 }
 
-func superviseProgram(argv []string, control *os.File) (exit proctree.Exit, err error) {
-	// All three processes share a process group, so that the program keeps the terminal. The group's signals are discarded here.
+func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit, err error) {
+	// A scheduler signals every process of a job. The supervisor takes signals only from control.
 	_, stop := catchJobSignals(syscall.SIGQUIT)
 	defer stop()
 	tree, err := proctree.New()
 	if err != nil {
 		return exit, err
 	}
+	_, deadline, err := control.receiveCommand()
+	if err != nil || time.Until(deadline) <= 0 {
+		return exit, errors.Join(err, fmt.Errorf("program %q was not started, because it may have no lease", argv[0]))
+	}
+	termination := newTermination()
+	termination.setDeadline(deadline)
 	program := exec.Command(argv[0], argv[1:]...)
 	program.Stdin, program.Stdout, program.Stderr = os.Stdin, os.Stdout, os.Stderr
 	// Pdeathsig is sent when the thread that started the program ends.
@@ -79,39 +81,55 @@ func superviseProgram(argv []string, control *os.File) (exit proctree.Exit, err 
 	if err != nil {
 		return exit, err
 	}
-	running, terminate := context.WithCancel(context.Background())
-	defer terminate()
-	terminationContext, kill := context.WithCancel(context.Background())
-	defer kill()
+	// The program stays in the caller's process group, and so keeps the terminal. A signal that stops or kills that group must not reach the supervisor.
+	if _, err := syscall.Setsid(); err != nil {
+		return exit, fmt.Errorf("create the supervisor's session: %w", err)
+	}
+	var isPreempted atomic.Bool
+	go applyCommands(control, tree, termination, &isPreempted)
+	// The wait has its own goroutine, because its warning can block on standard error.
+	programExit := make(chan proctree.Exit, 1)
 	go func() {
-		for message := make([]byte, 1); ; {
-			if _, err := control.Read(message); err != nil {
-				break
-			}
-			if number := syscall.Signal(message[0]); number == syscall.SIGTERM {
-				terminate()
-			} else {
-				tree.SignalPrograms(number)
-			}
-		}
-		terminate()
-		time.AfterFunc(terminationTimeout, kill)
-	}()
-	select {
-	case exit = <-exited:
+		exit := <-exited
+		programExit <- exit
 		if exit.GetStatus() == 0 {
-			tree.WaitForDescendants(running)
+			tree.WaitForDescendants(termination.terminated)
 		}
+		termination.terminate()
 		time.AfterFunc(terminationTimeout, func() {
 			// A SIGTERM to the whole group can end a wrapper script before it arrives through control.
-			if running.Err() == nil {
-				kill()
+			if !isPreempted.Load() {
+				termination.kill()
 			}
 		})
-		tree.Terminate(terminationContext)
-		return exit, nil
-	case <-running.Done():
-		tree.Terminate(terminationContext)
-		return <-exited, nil
+	}()
+	<-termination.terminated.Done()
+	tree.Terminate(termination.killed)
+	exit = <-programExit
+	if termination.isExpired.Load() {
+		control.sendExpiry()
+	}
+	return exit, nil
+}
+
+// applyCommands returns when "lease run" has ended.
+func applyCommands(control controlSocket, tree *proctree.Tree, termination *termination, isPreempted *atomic.Bool) {
+	for {
+		number, deadline, err := control.receiveCommand()
+		if err != nil {
+			termination.start(time.Now())
+			return
+		}
+		switch number {
+		case 0:
+			termination.setDeadline(deadline)
+		case syscall.SIGUSR1, syscall.SIGUSR2:
+			tree.SignalPrograms(number)
+		case syscall.SIGTERM:
+			isPreempted.Store(true)
+			termination.terminate()
+		default:
+			termination.start(time.Now())
+		}
 	}
 }

@@ -2,7 +2,6 @@
 package proctree
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"os"
@@ -32,6 +31,10 @@ const (
 type Tree struct {
 	// inherited holds the children from before New, such as a shell's process substitutions.
 	inherited []procfs.ProcStat
+	// initialGroupID is the caller's process group at New, which can have processes from outside the tree.
+	initialGroupID int
+	// hidden is nil if /proc shows every process.
+	hidden *hiddenProcesses
 
 	// startMutex is held for reading during each Start, so that no child is reaped or missed before it is in exits.
 	startMutex    sync.RWMutex
@@ -70,8 +73,9 @@ func New() (*Tree, error) {
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
 		return nil, fmt.Errorf("become a child subreaper: %w", err)
 	}
-	t := &Tree{exits: map[int]chan<- Exit{}, reaped: make(chan struct{}, 1)}
+	t := &Tree{exits: map[int]chan<- Exit{}, reaped: make(chan struct{}, 1), initialGroupID: syscall.Getpgrp()}
 	t.inherited = t.listProcesses()
+	t.hidden = newHiddenProcesses()
 	childSignals := make(chan os.Signal, 1)
 	signal.Notify(childSignals, syscall.SIGCHLD)
 	go func() {
@@ -128,44 +132,11 @@ func (t *Tree) SignalPrograms(number syscall.Signal) {
 	}
 }
 
-// Terminate sends SIGTERM to every process, and SIGKILL once ctx has ended. It returns
-// when no process is left that the caller is permitted to signal. Start fails afterwards.
-func (t *Tree) Terminate(ctx context.Context) {
-	t.startMutex.Lock()
-	t.isTerminating = true
-	t.startMutex.Unlock()
-	for isAlive := t.signalAll(syscall.SIGTERM); isAlive && ctx.Err() == nil; isAlive = t.signalAll(0) {
-		select {
-		case <-ctx.Done():
-		case <-t.reaped:
-		case <-time.After(scanInterval):
-		}
-	}
-	for t.signalAll(syscall.SIGKILL) {
-		time.Sleep(pollInterval)
-	}
-}
+func hasChildren() bool { return matchesChild(unix.P_ALL, 0) }
 
-// signalAll reports whether any process got the signal.
-func (t *Tree) signalAll(number syscall.Signal) (isDelivered bool) {
-	targets, ownGroupID := map[int]bool{}, syscall.Getpgrp()
-	for _, process := range t.listProcesses() {
-		// A signal to a group also reaches the processes that were forked since the scan.
-		// kill(2) reads the IDs 0 and -1 as the caller's group and as all processes.
-		if process.PGRP != ownGroupID && process.PGRP > 1 {
-			targets[-process.PGRP] = true
-		} else {
-			targets[process.PID] = true
-		}
-	}
-	for target := range targets {
-		isDelivered = syscall.Kill(target, number) == nil || isDelivered
-	}
-	return isDelivered
-}
-
-func hasChildren() bool {
-	err := unix.Waitid(unix.P_ALL, 0, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
+// matchesChild reports whether the idtype and id of waitid(2) select a child.
+func matchesChild(idType, id int) bool {
+	err := unix.Waitid(idType, id, new(unix.Siginfo), unix.WEXITED|unix.WNOHANG|unix.WNOWAIT, nil)
 	return !errors.Is(err, unix.ECHILD)
 }
 
@@ -177,14 +148,16 @@ func (t *Tree) listProcesses() []procfs.ProcStat {
 		return nil
 	}
 	processes, _ := procfs.AllProcs()
-	childrenByParent := map[int][]procfs.ProcStat{}
+	childrenByParent, isVisible := map[int][]procfs.ProcStat{}, map[int]bool{}
 	for _, process := range processes {
 		// Stat fails for a process that has been reaped.
-		if stat, err := process.Stat(); err == nil && !t.isInherited(stat) {
+		stat, err := process.Stat()
+		isVisible[process.PID] = err == nil
+		if err == nil && !t.isInherited(stat) {
 			childrenByParent[stat.PPID] = append(childrenByParent[stat.PPID], stat)
 		}
 	}
-	descendants := childrenByParent[os.Getpid()]
+	descendants := slices.Concat(childrenByParent[os.Getpid()], t.hidden.listChildren(isVisible))
 	for index := 0; index < len(descendants); index++ {
 		descendants = append(descendants, childrenByParent[descendants[index].PID]...)
 	}

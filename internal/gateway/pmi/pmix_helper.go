@@ -13,6 +13,7 @@ import (
 	"syscall"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/proctree"
 )
 
 const (
@@ -77,7 +78,7 @@ func (l *launcher) startHelper() (*helperProcess, error) {
 	}
 	// Some releases of OpenPMIx remove the domain from one of two names that they compare.
 	hostName, _, _ = strings.Cut(hostName, ".")
-	socket, helperSocket, err := createSocketPair()
+	socket, helperSocket, err := proctree.CreateSocketPair()
 	if err != nil {
 		return nil, err
 	}

@@ -10,29 +10,15 @@ import (
 	"syscall"
 	"time"
 
-	"golang.org/x/sys/unix"
-
 	"holloway.example/rootcast/internal/proctree"
 )
 
 // preemptionSignalTimeout is how long after a rank's death by SIGTERM a launcher's own SIGTERM still makes it a preemption.
 const preemptionSignalTimeout = time.Second
 
-// createSocketPair returns the launcher's end, whose Close interrupts a Read, and a blocking end for a child.
-func createSocketPair() (socket, childSocket *os.File, err error) {
-	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM|unix.SOCK_CLOEXEC, 0)
-	if err == nil {
-		err = unix.SetNonblock(descriptors[0], true)
-	}
-	if err != nil {
-		return nil, nil, err
-	}
-	return os.NewFile(uintptr(descriptors[0]), "pmi"), os.NewFile(uintptr(descriptors[1]), "pmi"), nil
-}
-
 // runRank returns once the rank's process has been reaped and, in a preempted job, its descendants have closed the PMI socket.
 func (l *launcher) runRank(rank int) error {
-	socket, rankSocket, err := createSocketPair()
+	socket, rankSocket, err := proctree.CreateSocketPair()
 	if err != nil {
 		return fmt.Errorf("create the PMI socket of rank %d: %w", rank, err)
 	}

@@ -1,0 +1,120 @@
+package cli
+
+import (
+	"context"
+	"fmt"
+	"math"
+	"math/rand/v2"
+	"sync/atomic"
+	"time"
+
+	"holloway.example/rootcast/client"
+)
+
+const (
+	// terminationTimeout is the time from SIGTERM to SIGKILL for a program that is not preempted.
+	terminationTimeout = 5 * time.Second
+	// leaseMargin is the time from a programLease's deadline until the store may expire it. SIGKILL has 2 s to take effect.
+	leaseMargin = terminationTimeout + 2*time.Second
+)
+
+// programLease is the lease of "lease run". Its own Lease is closed, since that would renew too late for deadline.
+type programLease struct {
+	*client.Lease
+	session *client.Session
+	// ttl is the store's TTL less leaseMargin.
+	ttl time.Duration
+	// deadline is ttl after the last successful grant or renewal was sent.
+	deadline time.Time
+}
+
+func grantProgramLease(ctx context.Context, session *client.Session, ttl time.Duration) (*programLease, error) {
+	if ttl < client.MinLeaseTTL || ttl > client.MaxTTL {
+		return nil, fmt.Errorf("--ttl is %s: expected %s to %s", ttl, client.MinLeaseTTL, client.MaxTTL)
+	}
+	ttl = min(ttl, client.MaxTTL-leaseMargin)
+	lease := &programLease{session: session, ttl: ttl, deadline: time.Now().Add(ttl)}
+	var err error
+	if lease.Lease, err = session.GrantLease(ctx, ttl+leaseMargin); err != nil {
+		return nil, err
+	}
+	lease.Close()
+	if lease.getRenewalDelay() <= 0 {
+		err = lease.renewOnce(ctx)
+	}
+	return lease, err
+}
+
+// getRenewalDelay leaves two thirds of ttl for the retries of a renewal. The jitter spreads the renewals of a job's leases.
+func (l *programLease) getRenewalDelay() time.Duration {
+	return time.Until(l.deadline) - l.ttl*2/3 - rand.N(l.ttl/48)
+}
+
+func (l *programLease) renewOnce(ctx context.Context) error {
+	deadline := time.Now().Add(l.ttl)
+	resumed, err := l.session.ResumeLease(ctx, l.ID())
+	if err == nil {
+		resumed.Close()
+		l.deadline = deadline
+	}
+	return err
+}
+
+// keepAlive renews the lease, and passes each deadline to onDeadline. It returns nil when ctx ends, or an error once the lease may be lost.
+func (l *programLease) keepAlive(ctx context.Context, onDeadline func(time.Time)) error {
+	for {
+		onDeadline(l.deadline)
+		select {
+		case <-ctx.Done():
+			return nil
+		case <-time.After(l.getRenewalDelay()):
+		}
+		renewalContext, cancel := context.WithDeadline(ctx, l.deadline)
+		err := l.renewOnce(renewalContext)
+		cancel()
+		switch {
+		case err == nil:
+		case ctx.Err() != nil:
+			return nil
+		case client.IsRetryable(err):
+			return fmt.Errorf("%w; last error: %s", l.describeUnconfirmed(), err.Error())
+		default:
+			return err
+		}
+	}
+}
+
+func (l *programLease) describeUnconfirmed() error {
+	return fmt.Errorf("%w: lease %d was not renewed within --ttl %s", client.ErrLeaseUnconfirmed, l.ID(), l.ttl)
+}
+
+// termination tells when a program's processes get SIGTERM and SIGKILL.
+type termination struct {
+	terminated, killed context.Context
+	terminate, kill    context.CancelFunc
+	// isExpired means that a deadline has passed.
+	isExpired atomic.Bool
+	timer     *time.Timer
+}
+
+func newTermination() *termination {
+	t := &termination{timer: time.NewTimer(math.MaxInt64)}
+	t.killed, t.kill = context.WithCancel(context.Background())
+	t.terminated, t.terminate = context.WithCancel(t.killed)
+	return t
+}
+
+// start calls terminate now, and kill terminationTimeout after startTime.
+func (t *termination) start(startTime time.Time) {
+	t.terminate()
+	time.AfterFunc(time.Until(startTime)+terminationTimeout, t.kill)
+}
+
+// setDeadline replaces the time at which the termination starts by itself. Calls must not be concurrent.
+func (t *termination) setDeadline(deadline time.Time) {
+	t.timer.Stop()
+	t.timer = time.AfterFunc(time.Until(deadline), func() {
+		t.isExpired.Store(true)
+		t.start(deadline)
+	})
+}

@@ -1,0 +1,109 @@
+package e2e
+
+import (
+	"os"
+	"regexp"
+	"strconv"
+	"strings"
+	"syscall"
+	"testing"
+
+	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/testcluster"
+)
+
+// startLockHolder runs descendantsShell under a lease that holds the key named after the test. It returns once the key exists.
+func (f *fixture) startLockHolder(brokerNumber int) (holder *program, supervisorPID int, descendants []manifestNode) {
+	holder = f.startProgram(brokerNumber, "rootcast", "lease", "run", "--ttl", "5s", "sh", "-c",
+		`rootcast put "$0" held --lease "$ROOTCAST_LEASE" >/dev/null || exit; `+descendantsShell+`echo "supervisor $PPID;"; read -r line`, f.T.Name())
+	holder.waitForOutput(";")
+	supervisorPID, err := strconv.Atoi(regexp.MustCompile(`supervisor (\d+);`).FindStringSubmatch(holder.getOutput())[1])
+	requireNoError(f.T, err)
+	return holder, supervisorPID, holder.readDescendants()
+}
+
+// requireExitBeforeKeyDeletion waits for the deletion of the key of startLockHolder. A zombie counts as ended.
+func (f *fixture) requireExitBeforeKeyDeletion(descendants []manifestNode) {
+	f.WaitForAbsence(f.openSession(1), f.T.Name())
+	for _, descendant := range descendants {
+		if status, err := os.ReadFile("/proc/" + strconv.Itoa(descendant.PID) + "/status"); err == nil && !strings.Contains(string(status), "zombie") {
+			f.T.Errorf("%s is still running after the deletion of the lease's key", descendant.Name)
+		}
+	}
+}
+
+func TestLeaseRunEndsBeforeItsLease(t *testing.T) {
+	startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 2}).runParallelSubtests(map[string]func(*fixture){
+		"group stopped": func(f *fixture) {
+			holder, _, descendants := f.startLockHolder(1)
+			holder.sendSignal(syscall.SIGSTOP)
+			f.requireExitBeforeKeyDeletion(descendants)
+			holder.sendSignal(syscall.SIGCONT)
+			holder.requireExit(2, "lease may have expired")
+		},
+		"group killed": func(f *fixture) {
+			holder, _, descendants := f.startLockHolder(1)
+			holder.sendSignal(syscall.SIGKILL)
+			f.requireExitBeforeKeyDeletion(descendants)
+		},
+		"supervisor killed": func(f *fixture) {
+			holder, supervisorPID, descendants := f.startLockHolder(1)
+			requireNoError(f.T, syscall.Kill(supervisorPID, syscall.SIGKILL))
+			f.requireExitBeforeKeyDeletion(descendants)
+			holder.requireExit(2, "its supervisor ended with signal: killed")
+		},
+		"broker killed": func(f *fixture) {
+			holder, _, descendants := f.startLockHolder(2)
+			f.KillNodes(f.getBroker(2))
+			f.requireExitBeforeKeyDeletion(descendants)
+			holder.requireExit(2, "lease may have expired")
+		},
+	})
+}
+
+func TestLeaseRunTermination(t *testing.T) {
+	startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1}).runParallelSubtests(map[string]func(*fixture){
+		"new children":     checkNewChildrenGetSIGTERM,
+		"hidden processes": checkHiddenProcesses,
+		"clean exit": func(f *fixture) {
+			holder := f.startProgram(1, "env", "ROOTCAST_ENDPOINT=/absent", "rootcast", "lease", "run", "--endpoint", f.getBroker(1).Endpoint,
+				"sh", "-c", `rootcast put clean value; echo "status $?;"; trap 'exit 0' TERM; echo started; `+idleShell)
+			holder.waitForOutput("started")
+			requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
+			holder.requireExit(0, "status 0;")
+		},
+	})
+}
+
+// checkNewChildrenGetSIGTERM signals a program that forks continuously. A child without SIGTERM would keep the lease for an hour.
+func checkNewChildrenGetSIGTERM(f *fixture) {
+	for range 3 {
+		holder := f.startProgram(1, "rootcast", "lease", "run", "--grace-period", "1h", "sh", "-c",
+			`for index in $(seq 1000); do sleep 600 & [ "$index" != 20 ] || echo started; sleep 0.001; done; wait`)
+		holder.waitForOutput("started")
+		requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
+		holder.requireExit(143)
+	}
+}
+
+// checkHiddenProcesses runs an execute-only program as an ordinary user, in a mount namespace whose /proc has hidepid=2.
+func checkHiddenProcesses(f *fixture) {
+	const userID, mountScript = "219001", `mount -t proc -o hidepid=2 proc /proc && exec "$@"`
+	if output, status := testcluster.TryCommand(f.T, "unshare", "--mount", "sh", "-c", mountScript, "sh", "true"); status != 0 {
+		f.T.Skipf("mounting /proc in a new namespace needs root: %s", output)
+	}
+	directory := testcluster.CreateDirectory(f.T)
+	runCommand(f.T, 0, "sh", "-ec", `chmod 755 "$0" "$0/.." "$1" "$1/.."; cp "$2" "$0/rootcast"; install -m 711 "$(command -v sleep)" "$0"`,
+		directory, f.Directory, testcluster.BuildBinary(f.T))
+	runRootcast(f.T, 0, "grant", userID, "hidden/1/", "--cluster", f.ClusterFile)
+	for _, command := range []string{"exec -n 1 --prefix hidden/1/ --pmix-helper=", "lease run"} {
+		// The wrapper and one child share a group. The other child has its own session.
+		launcher := f.startProgram(1, "unshare", "--mount", "sh", "-c", mountScript, "sh", "setpriv", "--reuid", userID, "--regid", userID, "--clear-groups",
+			"sh", "-c", `exec "$1/rootcast" `+command+` --grace-period 1h sh -c "$0" "$1/sleep"`,
+			`"$0" 600 & first=$!; setsid "$0" 600 & while [ -e /proc/$first ] || [ -e /proc/$! ]; do sleep 0.01; done; echo "pids $first $! $$ started"; exec "$0" 600`, directory)
+		descendants := launcher.readDescendants()
+		requireNoError(f.T, launcher.command.Process.Signal(syscall.SIGTERM))
+		launcher.waitForOutput("rootcast: ")
+		requireReaped(f.T, descendants)
+	}
+}
