@@ -72,16 +72,23 @@ func (p *slabPool) findSlab(index uint32) *slab { return (*p.slabs.Load())[index
 func (p *slabPool) takeSlab() *slab {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
-	if len(p.resident) > 0 {
-		return popLast(&p.resident)
+	stack := &p.resident
+	if len(p.resident) == 0 {
+		// Adding a region early lets page faults finish in the background. A large process grows in larger steps.
+		if len(p.absent) < slabsPerRegion/2 || len(p.absent) < min(len(*p.slabs.Load())/32, maxEarlySlabs) {
+			p.addRegion()
+		}
+		stack = &p.absent
 	}
-	// Adding a region early lets page faults finish in the background. A large process grows in larger steps.
-	if len(p.absent) < slabsPerRegion/2 || len(p.absent) < min(len(*p.slabs.Load())/32, maxEarlySlabs) {
-		p.addRegion()
-	}
-	s := popLast(&p.absent)
+	s := popLast(stack)
 	s.setReleased(false)
 	return s
+}
+
+func (p *slabPool) markSlab(s *slab, isReleased bool) {
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	s.setReleased(isReleased)
 }
 
 func popLast[T slab | Allocator](stack *[]*T) *T {
@@ -96,23 +103,24 @@ func (p *slabPool) returnSlab(s *slab) {
 	p.resident = append(p.resident, s)
 }
 
-// ReleaseExcess returns to the system the empty slabs that a steady load would not need.
+// ReleaseExcess returns to the system the empty slabs and the free slots that a steady load would not need.
 func ReleaseExcess() {
+	trimSparseSlabs()
 	for s := pool.takeExcess(); s != nil; s = pool.takeExcess() {
 		// If this fails, the slab merely stays resident.
-		_ = unix.Madvise(s.trimToPages(os.Getpagesize()), unix.MADV_DONTNEED)
+		_ = unix.Madvise(s.trimToPages(0, slabBytes, os.Getpagesize()), unix.MADV_DONTNEED)
 		pool.mutex.Lock()
 		pool.absent = append(pool.absent, s)
 		pool.mutex.Unlock()
 	}
 }
 
-// trimToPages returns the pages that s shares with no other slab. madvise(2) rounds a length
-// up, so with pages above 4 KiB, releasing all of s.memory would zero the start of the next slab.
-func (s *slab) trimToPages(pageBytes int) []byte {
-	regionOffset := int(s.index) % slabsPerRegion * slabBytes
-	start := min((pageBytes-regionOffset%pageBytes)%pageBytes, slabBytes)
-	return s.memory[start:][:(slabBytes-start)/pageBytes*pageBytes]
+// trimToPages returns the whole pages of s.memory[start:end]. madvise(2) rounds a length up, which would zero
+// the next slot or, with pages above 4 KiB, the start of the next slab.
+func (s *slab) trimToPages(start, end, pageBytes int) []byte {
+	regionOffset := int(s.index)%slabsPerRegion*slabBytes + start
+	start = min(start+(pageBytes-regionOffset%pageBytes)%pageBytes, end)
+	return s.memory[start:][:(end-start)/pageBytes*pageBytes]
 }
 
 func (p *slabPool) takeExcess() *slab {

@@ -33,9 +33,12 @@ type slab struct {
 	freeSlots    [slabBytes / minBytes / 64]uint64
 	freeCount    int
 	partialIndex int // in class.partial
+	// residentFreeCount is the number of free slots whose pages trimSlab has not tried to release.
+	residentFreeCount int
+	isTrimmed         bool // since it was last full or empty
 
 	region     *region
-	isReleased bool // by ReleaseExcess, and not taken since
+	isReleased bool // by ReleaseExcess, wholly or in part, and neither taken nor filled since
 }
 
 // class allocates the blocks of one size.
@@ -49,7 +52,9 @@ type class struct {
 	partial []*slab
 	// freeCount is the number of blocks freed since the process started.
 	freeCount uint64
-	_         [64]byte // keeps other classes off these cache lines
+	// residentFreeCount is the sum over partial.
+	residentFreeCount int
+	_                 [64]byte // keeps other classes off these cache lines
 }
 
 // classes lists the classes, and classBySize[n] is the smallest that holds n*classStep bytes.
@@ -86,8 +91,13 @@ func (c *class) reserveSlots() reservation {
 	}
 	reserved := reservation{slab: s, firstSlot: word * 64, slots: s.freeSlots[word] &^ remaining}
 	s.freeSlots[word] = remaining
+	c.setResidentFreeCount(s, max(s.residentFreeCount-bits.OnesCount64(reserved.slots), 0))
 	if s.freeCount == 0 {
 		c.removePartial(s)
+		if s.isTrimmed {
+			s.isTrimmed = false
+			pool.markSlab(s, false)
+		}
 	}
 	return reserved
 }
@@ -107,12 +117,14 @@ func Free(block Block) {
 	s.freeSlots[word] |= bit
 	c.freeCount++
 	s.freeCount++
+	c.setResidentFreeCount(s, s.residentFreeCount+1)
 	switch s.freeCount {
 	case 1:
 		c.addPartial(s)
 	case c.slotCount:
 		c.removePartial(s)
-		s.class = nil
+		c.setResidentFreeCount(s, 0)
+		s.class, s.isTrimmed = nil, false
 		pool.returnSlab(s)
 	}
 }
@@ -122,6 +134,7 @@ var ClearOnFree atomic.Bool
 
 func (c *class) addSlab(s *slab) {
 	s.class, s.freeCount = c, c.slotCount
+	c.setResidentFreeCount(s, c.slotCount)
 	for word := range s.freeSlots {
 		s.freeSlots[word] = 1<<min(max(c.slotCount-word*64, 0), 64) - 1
 	}

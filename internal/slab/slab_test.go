@@ -56,6 +56,54 @@ func TestBlocksDoNotOverlap(t *testing.T) {
 	}
 }
 
+func countResidentBytes(t *testing.T, s *slab) (byteCount int) {
+	pages := s.trimToPages(0, slabBytes, unix.Getpagesize())
+	residency := make([]byte, len(pages)/unix.Getpagesize())
+	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&pages[0])), uintptr(len(pages)), uintptr(unsafe.Pointer(&residency[0]))); errno != 0 {
+		t.Fatal(errno)
+	}
+	for _, flags := range residency {
+		byteCount += int(flags&1) * unix.Getpagesize()
+	}
+	return byteCount
+}
+
+func TestSparseSlabsReleaseTheirFreePages(t *testing.T) {
+	const size, keepInterval = 3000, 20
+	blocks, slabs := make([]filledBlock, 2*minKeptFreeBytes/size), map[*slab]bool{}
+	fillBlock := func(index int) {
+		filled := &blocks[index]
+		filled.memory, filled.block = allocateBlock(size)
+		filled.filler = byte(index) | 1
+		copy(filled.memory, bytes.Repeat([]byte{filled.filler}, size))
+		slabs[pool.findSlab(filled.block.slabIndex)] = true
+	}
+	for index := range blocks {
+		fillBlock(index)
+	}
+	for index, filled := range blocks {
+		if index%keepInterval != 0 {
+			Free(filled.block)
+		}
+	}
+	ReleaseExcess()
+	residentBytes := 0
+	for s := range slabs {
+		residentBytes += countResidentBytes(t, s)
+	}
+	if limit := (len(blocks)/keepInterval + 100) * 2 * unix.Getpagesize(); residentBytes > limit {
+		t.Errorf("%d bytes are resident, expected at most %d: two pages for each block", residentBytes, limit)
+	}
+	for index := range blocks {
+		if index%keepInterval != 0 {
+			fillBlock(index)
+		}
+	}
+	for _, filled := range blocks {
+		freeChecked(t, filled)
+	}
+}
+
 // MADV_COLLAPSE does at once what khugepaged does in the background.
 func TestHugePagesDoNotRefillReleasedSlabs(t *testing.T) {
 	var own slabPool
@@ -66,12 +114,7 @@ func TestHugePagesDoNotRefillReleasedSlabs(t *testing.T) {
 	kept.memory[slabBytes-1] = 1
 	released.setReleased(true)
 	_ = unix.Madvise(released.region.memory, unix.MADV_COLLAPSE)
-	pages := released.trimToPages(unix.Getpagesize())
-	var residency byte
-	if _, _, errno := unix.Syscall(unix.SYS_MINCORE, uintptr(unsafe.Pointer(&pages[0])), 1, uintptr(unsafe.Pointer(&residency))); errno != 0 {
-		t.Fatal(errno)
-	}
-	if residency&1 != 0 {
+	if countResidentBytes(t, released) > 0 {
 		t.Error("a released slab is resident after MADV_COLLAPSE")
 	}
 }
@@ -98,7 +141,7 @@ func TestReleasedPagesBelongToOneSlab(t *testing.T) {
 	for _, pageBytes := range []int{4 << 10, 16 << 10, 64 << 10} {
 		for index := range slabsPerRegion {
 			s := slab{memory: region[index*slabBytes:][:slabBytes], index: uint32(slabsPerRegion + index)}
-			pages := s.trimToPages(pageBytes)
+			pages := s.trimToPages(0, slabBytes, pageBytes)
 			start := cap(region) - cap(pages)
 			if end := start + len(pages); start%pageBytes != 0 || end%pageBytes != 0 ||
 				start < index*slabBytes || end > (index+1)*slabBytes || len(pages) <= slabBytes-2*pageBytes {
