@@ -56,14 +56,19 @@ func exportNode(n *node, visit func(node []byte) error) error {
 	return visit(n.encoding())
 }
 
-// segmentBytes is the size of the nodes that one goroutine of an Importer takes.
-const segmentBytes = 1 << 20
+const (
+	// segmentBytes is the size of the nodes that one goroutine of an Importer takes.
+	segmentBytes = 1 << 20
+	// importBufferBytes holds a whole segment, unless its last leaf has large values.
+	importBufferBytes = segmentBytes + segmentBytes/4
+)
 
 // Importer rebuilds a tree from the nodes that Export visited. One goroutine owns
 // it. Its workers end by themselves, so it may be abandoned at any time.
 type Importer struct {
 	seed uint64
-	// The input of the next segment. The nodes are in buffer, so that the page faults of allocating them fall on a worker.
+	// The input of the next segment. The nodes are in buffer and its full predecessors, so that
+	// the page faults of allocating them fall on a worker.
 	nodes     []encoding
 	nodeBytes int
 	buffer    []byte
@@ -93,6 +98,10 @@ func (i *Importer) Add(node []byte) error {
 	if err := checkHeader(node); err != nil {
 		return newMalformedError(node, err)
 	}
+	// Growing the buffer would copy it, and nodes would retain each outgrown array.
+	if len(node) > cap(i.buffer)-len(i.buffer) {
+		i.buffer = make([]byte, 0, max(importBufferBytes, len(node)))
+	}
 	i.buffer = append(i.buffer, node...)
 	i.nodes = append(i.nodes, i.buffer[len(i.buffer)-len(node):])
 	i.nodeBytes += len(node)
@@ -118,7 +127,7 @@ func (i *Importer) startSegment() {
 	select {
 	case i.buffer = <-i.spareBuffers:
 	default:
-		i.buffer = make([]byte, 0, cap(buffer))
+		i.buffer = nil
 	}
 }
 

@@ -138,3 +138,22 @@ func TestSplitCoversTreeAndIsolatesWrite(t *testing.T) {
 		t.Fatalf("import returned %v, and %d parts changed: expected the same root and 1 part", err, changedCount)
 	}
 }
+
+// The test is not parallel, because it counts the allocations of the process.
+func TestImportOfLargeValuesAllocatesTheirSizeOnce(t *testing.T) {
+	const valueCount, valueBytes = 4, 16 << 20
+	editor := New(1).Edit()
+	for index := range valueCount {
+		editor.Put(fmt.Sprint(index), make([]byte, valueBytes), 1)
+	}
+	nodes := exportNodes(editor)
+	var before, after runtime.MemStats
+	runtime.ReadMemStats(&before)
+	if _, err := importNodes(1, nodes); err != nil {
+		t.Fatal(err)
+	}
+	runtime.ReadMemStats(&after)
+	if allocated, limit := after.TotalAlloc-before.TotalAlloc, uint64(valueCount*valueBytes*5/4); allocated > limit {
+		t.Errorf("the import allocated %d bytes, expected at most %d", allocated, limit)
+	}
+}
