@@ -78,3 +78,6 @@ type appliedCommit struct {
 	body    []byte
 	sums    []int64
 }
+
+// CountPendingWrites returns the number of keys and prefixes that were written since the last Publish, with repetitions.
+func (m *Machine) CountPendingWrites() int { return len(m.pending.Keys) + len(m.pending.Prefixes) }

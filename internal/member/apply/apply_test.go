@@ -2,6 +2,7 @@ package apply
 
 import (
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -10,7 +11,10 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
 )
 
 func TestUnappliedLogStopsAtUnsafeEntries(t *testing.T) {
@@ -68,5 +72,28 @@ func TestPipelineFinishesJobsInOrderAndSamplesDigests(t *testing.T) {
 	}
 	if count := len(pipeline.Applied.Samples); count != 600/DigestSampleInterval {
 		t.Errorf("there are %d digest samples, expected %d", count, 600/DigestSampleInterval)
+	}
+}
+
+func TestReplayEndsBatchOfSmallOperations(t *testing.T) {
+	const operationCount = 1 << 16
+	var codec wire.Codec
+	var entries []*raftpb.Entry
+	commit := wire.CommitBody{Txn: kv.Txn{Operations: slices.Repeat([]kv.Operation{{Kind: kv.OperationPut, Key: "k"}}, operationCount)}}
+	for index := range uint64(replayBatchWrites/operationCount + 1) {
+		commit.ID.Sequence = index + 1
+		data := statemachine.EncodeEntry(0, statemachine.AppendCommit(nil, 0, codec.Append(nil, &commit)))
+		entries = append(entries, &raftpb.Entry{Index: new(index + 1), Data: data})
+	}
+	applier, runs := NewApplier(nil), make(chan []*raftpb.Entry)
+	var executor sync.WaitGroup
+	executor.Go(func() { applier.executeRuns(runs) })
+	runs <- entries
+	runs <- nil // This is received once entries have been executed.
+	pendingCount := applier.Machine.CountPendingWrites()
+	close(runs)
+	executor.Wait()
+	if version := applier.Machine.State().Version; pendingCount != operationCount || version != uint64(len(entries)) {
+		t.Errorf("%d writes were pending and the final version is %d, expected %d and %d", pendingCount, version, operationCount, len(entries))
 	}
 }

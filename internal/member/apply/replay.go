@@ -21,6 +21,8 @@ const (
 	// replayBatchBytes is the size of the entries that a replay applies to the tree at
 	// once. A larger batch shares more of its paths, and needs more memory.
 	replayBatchBytes = 128 << 20
+	// replayBatchWrites also ends a batch, because a write takes about 170 bytes of memory, however short it is in the log.
+	replayBatchWrites = 1 << 20
 )
 
 // Clear replaces the state by that of an empty log, which is never served.
@@ -73,20 +75,7 @@ func (a *Applier) replayEntries(store *storage.Store) error {
 	var executor sync.WaitGroup
 	defer executor.Wait()
 	defer close(runs)
-	executor.Go(func() {
-		batchBytes := 0
-		for entries := range runs {
-			for _, entry := range entries {
-				a.applyEntry(entry)
-				batchBytes += len(entry.GetData())
-			}
-			if batchBytes >= replayBatchBytes {
-				a.Machine.SkipPublish()
-				batchBytes = 0
-			}
-		}
-		a.Machine.Publish()
-	})
+	executor.Go(func() { a.executeRuns(runs) })
 	for nextIndex <= commitIndex {
 		entries, err := store.Entries(nextIndex, commitIndex+1, base.LogReadBytes)
 		if err != nil {
@@ -96,6 +85,22 @@ func (a *Applier) replayEntries(store *storage.Store) error {
 		runs <- entries
 	}
 	return nil
+}
+
+// executeRuns returns once runs is closed and all its entries are published.
+func (a *Applier) executeRuns(runs <-chan []*raftpb.Entry) {
+	batchBytes := 0
+	for entries := range runs {
+		for _, entry := range entries {
+			a.applyEntry(entry)
+			batchBytes += len(entry.GetData())
+			if batchBytes >= replayBatchBytes || a.Machine.CountPendingWrites() >= replayBatchWrites {
+				a.Machine.SkipPublish()
+				batchBytes = 0
+			}
+		}
+	}
+	a.Machine.Publish()
 }
 
 // ReadLog returns all entries from firstIndex on.
