@@ -78,7 +78,7 @@ func (w *worker) waitForWithdrawal(name string, brokerIndex, pid int) (bound str
 	timerKey, session := "timer/"+name, w.clients[2*brokerIndex].NewSession()
 	w.reportError("put "+timerKey, poll.Until(w.Ctx, pollInterval, func() error {
 		result, err := session.Commit(w.Ctx, client.Txn{Operations: []client.Operation{client.PutWithTTLOperation(timerKey, nil, arrivalLifetime)}})
-		w.accountForVersions(result.Token.Version, err, 1)
+		w.accountForVersions(result.Token.Version, err)
 		return err
 	}))
 	for failureTime := time.Now(); time.Since(failureTime) < withdrawalTime && poll.Sleep(w.Ctx, pollInterval); {

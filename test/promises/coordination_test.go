@@ -113,16 +113,16 @@ func (w *worker) runLeases(load context.Context) {
 		if err != nil {
 			w.checkCallError("GrantLease", err, client.ErrOutcomeUnknown, client.ErrLeaseExpired, client.ErrLeaseUnconfirmed)
 			// A slow grant can fail at its first renewal, after it has been applied.
-			w.accountForVersions(0, client.ErrOutcomeUnknown, 1)
+			w.accountForVersions(0, client.ErrOutcomeUnknown)
 			continue
 		}
-		w.accountForVersions(uint64(lease.ID()), nil, 1)
+		w.accountForVersions(uint64(lease.ID()), nil)
 		const ttl = 1500 * time.Millisecond
 		earliestExpiry := time.Now().Add(ttl)
 		result, err := w.session.Commit(load, client.Txn{Operations: []client.Operation{
 			client.PutWithLeaseOperation(leasedKey, nil, lease.ID()), client.PutWithTTLOperation(expiringKey, nil, ttl),
 		}})
-		w.accountForVersions(result.Token.Version, err, 1)
+		w.accountForVersions(result.Token.Version, err)
 		if errors.Is(err, client.ErrLeaseExpired) && lease.Err() == nil {
 			w.T.Errorf("lease %d is valid, but a put with it returned: %v", lease.ID(), err)
 		}

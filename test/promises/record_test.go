@@ -118,15 +118,15 @@ func (h *history) updateLocked(update func()) {
 
 func (h *history) countCall(label string) { h.updateLocked(func() { h.counts[label]++ }) }
 
-// accountForVersions records a commit that has no marker. If it is applied, at most expiryCount unseen versions follow from it.
-func (h *history) accountForVersions(version uint64, err error, expiryCount int) {
+// accountForVersions records a commit that has no marker. If it is applied, it causes one expiry, whose version is unseen.
+func (h *history) accountForVersions(version uint64, err error) {
 	h.updateLocked(func() {
 		switch {
 		case err == nil:
 			h.otherVersions = append(h.otherVersions, version)
-			h.maxUnseenVersions += expiryCount
+			h.maxUnseenVersions++
 		case errors.Is(err, client.ErrOutcomeUnknown):
-			h.maxUnseenVersions += 1 + expiryCount
+			h.maxUnseenVersions += 2
 		}
 	})
 }
