@@ -47,21 +47,21 @@ func parseCountFlag(name, text string) (int, error) {
 }
 
 // decimalFlag is an integer flag. Those of pflag read a zero-padded number as octal.
-type decimalFlag int
+type decimalFlag[Integer int | int64] struct{ target *Integer }
 
-func (f *decimalFlag) Set(text string) error {
+func (f decimalFlag[Integer]) Set(text string) error {
 	value, err := parseCountFlag("the value", text)
-	*f = decimalFlag(value)
+	*f.target = Integer(value)
 	return err
 }
 
-func (f *decimalFlag) String() string { return strconv.Itoa(int(*f)) }
+func (f decimalFlag[Integer]) String() string { return fmt.Sprint(*f.target) }
 
-func (*decimalFlag) Type() string { return "int" }
+func (decimalFlag[Integer]) Type() string { return "int" }
 
-func newDecimalFlag(target *int, defaultValue int) *decimalFlag {
+func newDecimalFlag[Integer int | int64](target *Integer, defaultValue Integer) decimalFlag[Integer] {
 	*target = defaultValue
-	return (*decimalFlag)(target)
+	return decimalFlag[Integer]{target}
 }
 
 func validateTimeout(timeout time.Duration) error {

@@ -1,16 +1,27 @@
 package cli
 
 import (
+	"strings"
 	"testing"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 )
 
 func TestZeroPaddedFlagsAreDecimal(t *testing.T) {
-	for name, command := range map[string]*cobra.Command{"offset": newGetCommand(), "count": newWatchCommand(), "brokers": newDevCommand()} {
-		value := command.Flags().Lookup(name).Value
-		if err := value.Set("000010"); err != nil || value.String() != "10" {
-			t.Errorf("--%s 000010 gave %s and error %v, expected 10", name, value, err)
-		}
+	checkedCount := 0
+	for commands := []*cobra.Command{newRootCommand()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
+		commands[0].Flags().VisitAll(func(flag *pflag.Flag) {
+			if commands[0].Hidden || !strings.Contains(flag.Value.Type(), "int") {
+				return
+			}
+			checkedCount++
+			if err := flag.Value.Set("000010"); err != nil || flag.Value.String() != "10" {
+				t.Errorf("%s --%s 000010 gave %s and error %v, expected 10", commands[0].CommandPath(), flag.Name, flag.Value, err)
+			}
+		})
+	}
+	if checkedCount < 5 {
+		t.Errorf("found %d integer flags, expected at least 5", checkedCount)
 	}
 }

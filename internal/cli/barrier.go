@@ -54,6 +54,8 @@ func (f *clientFlags) runBarrier(name string, rank, size int) error {
 	if err := kv.ValidateBarrier(name, rank, size); err != nil {
 		return err
 	}
+	var file *sessionFile
+	var joinedRounds []client.BarrierRound
 	token, err := queryInSession(f, func(ctx context.Context, current *invocation) (client.Token, error) {
 		if err := current.session.PrepareBarrier(ctx, name, rank, size); err != nil {
 			return client.Token{}, err
@@ -61,6 +63,7 @@ func (f *clientFlags) runBarrier(name string, rank, size int) error {
 		if err := current.saveSession(ctx); err != nil {
 			return client.Token{}, err
 		}
+		file, joinedRounds = current.file, current.session.State().Barriers
 		return current.session.Barrier(ctx, name, rank, size)
 	})
 	if aborted, ok := errors.AsType[*client.BarrierError](err); ok && f.isJSON {
@@ -70,5 +73,12 @@ func (f *clientFlags) runBarrier(name string, rank, size int) error {
 	if err != nil {
 		return err
 	}
-	return f.printResult(resultJSON{Token: token})
+	// The round leaves the file before the output, because a reader of the output may start the next round at once.
+	err = f.printResult(resultJSON{Token: token})
+	if err != nil && file != nil {
+		state := file.state
+		state.Barriers = joinedRounds
+		err = errors.Join(err, file.save(f.command.Context(), state))
+	}
+	return err
 }

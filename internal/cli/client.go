@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -20,6 +21,8 @@ const (
 	sessionVariable  = "ROOTCAST_SESSION"
 
 	defaultTimeout = 10 * time.Second
+	// tokenCheckTimeout bounds limitSuppliedToken, which also runs after --timeout has passed.
+	tokenCheckTimeout = 2 * time.Second
 	// defaultWaitTimeout applies to the commands that wait for other processes.
 	defaultWaitTimeout = 5 * time.Minute
 )
@@ -118,6 +121,8 @@ type invocation struct {
 	client  *client.Client
 	session *client.Session
 	file    *sessionFile // nil without a session file
+	// suppliedToken is the token of the flags and the environment, until the store is known to have reached it.
+	suppliedToken client.Token
 }
 
 // saveSession merges the session into its file, if it has one.
@@ -125,7 +130,30 @@ func (i *invocation) saveSession(ctx context.Context) error {
 	if i.file == nil {
 		return nil
 	}
-	return i.file.save(ctx, i.session.State())
+	state := i.session.State()
+	if state.Token == i.suppliedToken && state.Token.Version > i.file.state.Token.Version {
+		state.Token = i.limitSuppliedToken(ctx)
+	}
+	return i.file.save(ctx, state)
+}
+
+// limitSuppliedToken returns the store's latest token if suppliedToken is beyond it: in the session file, a mistyped
+// token would block every later read. Otherwise, or if the store does not answer, it returns suppliedToken.
+func (i *invocation) limitSuppliedToken(ctx context.Context) client.Token {
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), tokenCheckTimeout)
+	defer cancel()
+	token, probe := i.suppliedToken, i.client.NewSession()
+	// The broker alone can confirm a valid token, unless it is behind.
+	for _, freshness := range []client.ReadOption{client.Eventual(), client.Latest()} {
+		if _, err := probe.GetMany(ctx, nil, freshness); err != nil || probe.Token().Store != token.Store {
+			return token
+		}
+		if probe.Token().Version >= token.Version {
+			i.suppliedToken = client.Token{}
+			return token
+		}
+	}
+	return probe.Token()
 }
 
 // runInSession connects, runs action under the timeout, and saves the session even if action failed.
@@ -146,7 +174,7 @@ func (f *clientFlags) runInSession(action func(ctx context.Context, current *inv
 	}
 	ctx, cancel := context.WithTimeout(f.command.Context(), f.timeout)
 	defer cancel()
-	current := new(invocation)
+	current := &invocation{suppliedToken: token}
 	current.file, err = f.openSessionFile(ctx)
 	if err != nil {
 		return err
@@ -169,11 +197,11 @@ func (f *clientFlags) runInSession(action func(ctx context.Context, current *inv
 	}
 	actionErr := action(ctx, current)
 	saveErr := current.saveSession(ctx)
-	if actionErr == nil && saveErr != nil {
-		// Not wrapped: a retryable exit status would make a script repeat an applied write.
-		return fmt.Errorf("the command succeeded at token %s, but the session was not saved: %s", current.session.Token(), saveErr.Error())
+	if actionErr != nil && saveErr != nil {
+		// Not wrapped: the exit status describes the action, and a retryable one would make a script repeat it.
+		return fmt.Errorf("%w; the session was not saved: %s", actionErr, saveErr.Error())
 	}
-	return errors.Join(actionErr, saveErr)
+	return cmp.Or(actionErr, describeLateFailure(current.session.Token(), "the session was not saved", saveErr))
 }
 
 // queryInSession is runInSession for an action with a result. Printing the result after it

@@ -111,6 +111,7 @@ func TestClientCommands(t *testing.T) {
 		{"get", checkGet}, {"bytes", checkArbitraryBytes}, {"list and delete", checkListAndDelete},
 		{"transactions", checkTransactions}, {"session file", checkSessionFile}, {"barrier", checkBarrier}, {"status", checkStatus},
 		{"timeouts", checkTimeoutMessages}, {"terminal", checkTerminalOutput},
+		{"full output", checkFullOutput}, {"future token", checkFutureTokenIsNotSaved}, {"failed save", checkFailedSaveKeepsStatus},
 	} {
 		t.Run(test.name, func(t *testing.T) {
 			test.run(t, commandRunner{t: t, endpoint: cluster.Brokers[0].Endpoint}, commandRunner{t: t, endpoint: cluster.Brokers[1].Endpoint})

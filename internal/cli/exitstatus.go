@@ -13,9 +13,20 @@ import (
 const (
 	exitNotFound       = 1 // also a failed condition or an expired lease
 	exitFinalError     = 2
-	exitOutcomeUnknown = 3
+	exitOutcomeUnknown = 3  // also a success whose result was not recorded
 	exitRetryable      = 75 // EX_TEMPFAIL
 )
+
+// errSucceeded marks a failure that followed the command's effect. Its status must not mean "not applied".
+var errSucceeded = errors.New("the command succeeded")
+
+// describeLateFailure returns nil if err is nil. It does not wrap err, whose class must not select the exit status.
+func describeLateFailure(token client.Token, consequence string, err error) error {
+	if err == nil {
+		return nil
+	}
+	return fmt.Errorf("%w at token %s, but %s: %s", errSucceeded, token, consequence, err.Error())
+}
 
 // getExitStatus returns the process's exit status for a command's result.
 func getExitStatus(err error) int {
@@ -28,7 +39,7 @@ func getExitStatus(err error) int {
 	switch {
 	case err == nil:
 		return 0
-	case errors.Is(err, client.ErrOutcomeUnknown):
+	case errors.Is(err, client.ErrOutcomeUnknown), errors.Is(err, errSucceeded):
 		return exitOutcomeUnknown
 	case client.IsRetryable(err):
 		return exitRetryable

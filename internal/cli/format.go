@@ -86,7 +86,7 @@ type resultJSON struct {
 // printResult prints the token, or all of result with --json.
 func (f *clientFlags) printResult(result resultJSON) error {
 	if f.isJSON {
-		return printJSONLine(f.command.OutOrStdout(), result)
+		return describeOutputFailure(result.Token, printJSONLine(f.command.OutOrStdout(), result))
 	}
 	return printToken(f.command, result.Token)
 }
@@ -102,5 +102,9 @@ func printColumns(output io.Writer, text string) error {
 
 func printToken(command *cobra.Command, token kv.Token) error {
 	_, err := fmt.Fprintln(command.OutOrStdout(), token)
-	return err
+	return describeOutputFailure(token, err)
+}
+
+func describeOutputFailure(token kv.Token, err error) error {
+	return describeLateFailure(token, "its output was not written", err)
 }

@@ -60,7 +60,7 @@ admin.pem off the nodes.`,
 	flags.StringSliceVar(&members, "member", nil, "a member, as `NAME=HOST:PORT`; give 3 or 5")
 	flags.StringArrayVar(&hostLists, "brokers", nil, "host names of brokers, as a `LIST` such as compute[01-64],login1 or sim[1-8]=HOST:PORT; repeatable")
 	flags.StringVar(&hostFile, "brokers-file", "", "`FILE` of further brokers, with one LIST a line")
-	flags.IntVar(file.Fanout, "fanout", config.DefaultFanout, "most children of one relay")
+	flags.Var(newDecimalFlag(file.Fanout, config.DefaultFanout), "fanout", "most children of one relay")
 	flags.StringVar(&file.Quota, "quota", "", "limit on the total `SIZE` of keys and values, such as 16GiB")
 	requireFlags(command, "dir", "member")
 	command.MarkFlagsOneRequired("brokers", "brokers-file")

@@ -67,7 +67,7 @@ cluster file and its credentials.`,
 		Args:    requireArguments(0, 0),
 	}
 	addMemberFlags(command, &options)
-	command.Flags().Int64Var(&options.CheckpointBytes, "checkpoint-bytes", 0,
+	command.Flags().Var(newDecimalFlag(&options.CheckpointBytes, 0), "checkpoint-bytes",
 		"least log size in `BYTES` that triggers a checkpoint (for tests)")
 	configureNodeCommand(command, &options.Options, func(ctx context.Context) error {
 		if options.CheckpointBytes < 0 {

@@ -16,6 +16,22 @@ import (
 
 // Run executes the command line, without the program's name, and returns the exit status.
 func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stderr io.Writer) int {
+	root := newRootCommand()
+	// Cobra reads os.Args if the slice is nil.
+	root.SetArgs(append([]string{}, arguments...))
+	root.SetIn(stdin)
+	root.SetOut(stdout)
+	root.SetErr(stderr)
+	defer flushOutput(root)
+	err := root.ExecuteContext(ctx)
+	if err == nil {
+		return 0
+	}
+	fmt.Fprintln(root.ErrOrStderr(), "rootcast:", err)
+	return getExitStatus(err)
+}
+
+func newRootCommand() *cobra.Command {
 	root := &cobra.Command{
 		Use:   "rootcast",
 		Short: "A replicated key-value store in which every read says how fresh it must be",
@@ -48,18 +64,7 @@ func Run(ctx context.Context, arguments []string, stdin io.Reader, stdout, stder
 		newBackupCommand(), newRestoreCommand())
 	addCommandGroup(root, "Commands for a scheduler and its jobs:", newJobCommand())
 	root.AddCommand(newVersionCommand())
-	// Cobra reads os.Args if the slice is nil.
-	root.SetArgs(append([]string{}, arguments...))
-	root.SetIn(stdin)
-	root.SetOut(stdout)
-	root.SetErr(stderr)
-	defer flushOutput(root)
-	err := root.ExecuteContext(ctx)
-	if err == nil {
-		return 0
-	}
-	fmt.Fprintln(root.ErrOrStderr(), "rootcast:", err)
-	return getExitStatus(err)
+	return root
 }
 
 // addCommandGroup adds commands that the help lists under one title.

@@ -10,10 +10,12 @@ import (
 	"os"
 	"path/filepath"
 	"slices"
+	"syscall"
 	"time"
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
@@ -28,13 +30,15 @@ const (
 
 // sessionFile keeps a session between invocations, and may be shared by concurrent ones.
 //
-// A save locks PATH.lock, merges with the file's current contents and replaces the
+// A save locks the file, merges with the file's current contents and replaces the
 // file atomically, so the token never moves backward and a crash leaves no partial
 // file. The lock is not held while a command waits for the store.
 type sessionFile struct {
 	path string
 	// state is what this process last loaded or saved.
 	state client.SessionState
+	// lockTimeout bounds the wait for the lock in save.
+	lockTimeout time.Duration
 }
 
 type sessionRecord struct {
@@ -51,8 +55,11 @@ func loadSessionFile(ctx context.Context, path string) (*sessionFile, error) {
 	if info, err := os.Lstat(path); err == nil && (!info.Mode().IsRegular() || info.Size() > maxSessionFileBytes) {
 		return nil, fmt.Errorf("session file %q is not a regular file of at most %d bytes", path, maxSessionFileBytes)
 	}
-	file := &sessionFile{path: path}
-	// Taking the lock also detects an unwritable directory before the command has any effect.
+	file := &sessionFile{path: path, lockTimeout: sessionLockTimeout}
+	// A save needs a writable directory, which is checked before the command has any effect.
+	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
+		return nil, fmt.Errorf("directory of session file %q: %w", path, err)
+	}
 	return file, file.runLocked(ctx, func(stored client.SessionState) error {
 		file.state = stored
 		return nil
@@ -66,14 +73,19 @@ func (f *sessionFile) runLocked(ctx context.Context, action func(stored client.S
 			err = fmt.Errorf("session file %q: %w", f.path, err)
 		}
 	}()
-	lock := flock.New(f.path + ".lock")
-	defer lock.Close()
-	if _, err := lock.TryLockContext(ctx, sessionLockInterval); err != nil {
-		if ctx.Err() != nil {
-			return kv.Errorf(kv.CodeUnavailable, "another process holds the lock %q", lock.Path())
+	// Releases up to 0.5.0 lock only PATH.lock. In a shared directory, another user can have created that name.
+	if createOwnFile(f.path + ".lock") {
+		sharedLock, err := lockFile(ctx, f.path+".lock")
+		if err != nil {
+			return err
 		}
+		defer sharedLock.Close()
+	}
+	lock, err := lockFile(ctx, f.path)
+	if err != nil {
 		return err
 	}
+	defer lock.Close()
 	contents, err := os.ReadFile(f.path)
 	if err != nil && !errors.Is(err, fs.ErrNotExist) {
 		return err
@@ -91,13 +103,42 @@ func (f *sessionFile) runLocked(ctx context.Context, action func(stored client.S
 	return action(record.SessionState)
 }
 
+// createOwnFile creates the file at path if it is absent, and reports whether it is a regular file of this user.
+func createOwnFile(path string) bool {
+	if file, err := os.OpenFile(path, os.O_CREATE|os.O_EXCL, 0o600); err == nil {
+		_ = file.Close()
+	}
+	var status syscall.Stat_t
+	return syscall.Lstat(path, &status) == nil && int(status.Uid) == os.Geteuid() && status.Mode&syscall.S_IFMT == syscall.S_IFREG
+}
+
+// lockFile creates the file at path if it is absent. It retries if the lock's previous holder has replaced the file.
+func lockFile(ctx context.Context, path string) (*flock.Flock, error) {
+	for {
+		lock := flock.New(path, flock.SetFlag(os.O_CREATE|os.O_RDWR|syscall.O_NOFOLLOW))
+		if _, err := lock.TryLockContext(ctx, sessionLockInterval); err != nil {
+			if ctx.Err() != nil {
+				return nil, kv.Errorf(kv.CodeUnavailable, "another process holds the lock of %q", path)
+			}
+			return nil, err
+		}
+		locked, err := lock.Stat()
+		if current, currentErr := os.Lstat(path); err == nil && currentErr == nil && os.SameFile(locked, current) {
+			return lock, nil
+		}
+		if err = errors.Join(err, lock.Close()); err != nil {
+			return nil, err
+		}
+	}
+}
+
 // save merges state into the file. It runs even if ctx has ended.
 func (f *sessionFile) save(ctx context.Context, state client.SessionState) error {
 	joined, resolved := subtractRounds(state.Barriers, f.state.Barriers), subtractRounds(f.state.Barriers, state.Barriers)
 	if state.Token == f.state.Token && state.IsEstablished == f.state.IsEstablished && len(joined)+len(resolved) == 0 {
 		return nil
 	}
-	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), sessionLockTimeout)
+	ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), f.lockTimeout)
 	defer cancel()
 	return f.runLocked(ctx, func(stored client.SessionState) (err error) {
 		stored.Token, err = stored.Token.Merge(state.Token)

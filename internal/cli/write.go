@@ -245,7 +245,7 @@ key counts as 0, and a retry never adds twice. --json also prints the token.`,
 			return flags.printResult(resultJSON{Token: result.Token, Sums: result.Sums})
 		}
 		_, err = fmt.Fprintln(command.OutOrStdout(), result.Sums[0])
-		return err
+		return describeOutputFailure(result.Token, err)
 	}
 	return command
 }
@@ -271,7 +271,7 @@ func (f *clientFlags) commitTxn(txn client.Txn) (client.CommitResult, error) {
 func (f *clientFlags) commitAndPrint(txn client.Txn) error {
 	result, err := f.commitTxn(txn)
 	if failure, ok := errors.AsType[*client.ConditionError](err); ok && f.isJSON {
-		return errors.Join(err, f.printResult(resultJSON{Token: failure.Token, FailedCondition: &failure.Index}))
+		return errors.Join(err, printJSONLine(f.command.OutOrStdout(), resultJSON{Token: failure.Token, FailedCondition: &failure.Index}))
 	}
 	if err != nil {
 		return err
