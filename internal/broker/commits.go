@@ -23,13 +23,16 @@ const minCommitTimeout = 15 * time.Second
 // maxHedgeableBytes bounds the copies of bodies that are kept for hedges, which the server's memory budget omits.
 const maxHedgeableBytes = 1 << 20
 
+// hedgeOutcomeTimeout is how long the refusal of a hedged commit's first call waits for the hedge's result.
+const hedgeOutcomeTimeout = 500 * time.Millisecond
+
 // A commit costs one more unit of the window for each commitUnitBytes.
 const commitUnitBytes = 1 << 10
 
 var (
 	errUselessHedge = kv.Errorf(kv.CodeUnavailable, "the relay takes no hedged commit while its own commits are late")
 	errRetried      = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
-	errHedged       = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was sent through two relays, and the first did not report its outcome")
+	errHedged       = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was sent through two relays, and one did not report its outcome")
 )
 
 // commitTable paces, forwards and hedges commits.
@@ -61,8 +64,11 @@ type forwardedCommit struct {
 	bodyHash xxh3.Uint128
 	link     *upstream.Link
 	// body is nil unless the commit may be hedged.
-	body     []byte
-	isHedged bool
+	body []byte
+	// mayHedgeApply is set from when the hedge is sent until it is refused, and isHedgeOpen until any result.
+	mayHedgeApply, isHedgeOpen bool
+	// finishRefusal is set while the first call's refusal waits for the hedge.
+	finishRefusal func()
 	// withdraw is nil unless the commit is large.
 	withdraw func()
 	// commitAttempt is the newest attempt. Its done is nil once it was called.
@@ -135,7 +141,7 @@ func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, 
 	}
 	request := &wire.Commit{Timeout: max(message.Timeout, minCommitTimeout), Body: message.Body, BodySuffix: message.BodySuffix}
 	upstream.Call(selected, request, func(reply *wire.CommitReply, err error) {
-		forwarded.finishCall(reply, err)
+		forwarded.finishFirstCall(reply, err)
 		if err == nil && forwarded.body != nil {
 			t.upstream.CommitHedger.ObserveReply(sendTime)
 		}
@@ -159,12 +165,16 @@ func (t *commitTable) selectCommitLink(bodyBytes int) *upstream.Link {
 func (f *forwardedCommit) IsOpen(uint64) bool { return f.done != nil }
 
 func (f *forwardedCommit) SendHedge(standby *upstream.Link) {
-	f.isHedged = true
+	f.mayHedgeApply, f.isHedgeOpen = true, true
 	upstream.Call(standby, &wire.Commit{Timeout: minCommitTimeout, Body: f.body}, func(reply *wire.CommitReply, err error) {
+		f.mayHedgeApply, f.isHedgeOpen = !isRefusal(err), false
 		if f.done != nil && isRecordedOutcome(reply, err) {
 			f.finishCall(reply, nil)
 			f.table.wonHedgeCount++
 			f.table.upstream.CommitHedger.ObserveWonHedge()
+		}
+		if f.finishRefusal != nil {
+			f.finishRefusal()
 		}
 	})
 }
@@ -174,10 +184,35 @@ func isRecordedOutcome(reply *wire.CommitReply, err error) bool {
 	return err == nil && reply.Result != kv.CodeOutcomeUnknown
 }
 
-// finishCall never reports that a hedged commit is in no log, because its other call may have put it there.
+// isRefusal reports whether err means that its call put the commit in no log.
+func isRefusal(err error) bool { return err != nil && kv.CodeOf(err) != kv.CodeOutcomeUnknown }
+
+// finishFirstCall holds a refusal back while the hedge is open, because the refusal of both calls is conclusive.
+func (f *forwardedCommit) finishFirstCall(reply *wire.CommitReply, err error) {
+	if f.done == nil || !f.isHedgeOpen || !isRefusal(err) || mutation.Enabled(mutation.IgnoreHedgedCommit) {
+		f.finishCall(reply, err)
+		return
+	}
+	f.preventTakeover()
+	timer := f.table.loop.NewTimer(func() { f.finishCall(nil, err) })
+	timer.Reset(hedgeOutcomeTimeout)
+	f.finishRefusal = func() {
+		timer.Stop()
+		f.finishCall(nil, err)
+	}
+}
+
+// preventTakeover makes a later attempt of the commit send its own call.
+func (f *forwardedCommit) preventTakeover() {
+	if f.table.commits[f.bodyHash] == f {
+		delete(f.table.commits, f.bodyHash)
+	}
+}
+
+// finishCall reports that a hedged commit is in no log only if the hedge was refused too.
 func (f *forwardedCommit) finishCall(reply *wire.CommitReply, err error) {
 	t := f.table
-	if f.isHedged && !isRecordedOutcome(reply, err) && !mutation.Enabled(mutation.IgnoreHedgedCommit) {
+	if f.mayHedgeApply && !isRecordedOutcome(reply, err) && !mutation.Enabled(mutation.IgnoreHedgedCommit) {
 		err = errHedged
 	}
 	attempt := f.commitAttempt
@@ -185,9 +220,7 @@ func (f *forwardedCommit) finishCall(reply *wire.CommitReply, err error) {
 		return
 	}
 	f.done = nil
-	if t.commits[f.bodyHash] == f {
-		delete(t.commits, f.bodyHash)
-	}
+	f.preventTakeover()
 	if err == nil {
 		t.upstream.ObserveCommit(reply.Version)
 	}
@@ -204,10 +237,7 @@ func (f *forwardedCommit) buildWithdrawal() func() {
 		if f.link.HasRevisionZero() {
 			return
 		}
-		// A later attempt must not take over the call.
-		if f.table.commits[f.bodyHash] == f {
-			delete(f.table.commits, f.bodyHash)
-		}
+		f.preventTakeover()
 		f.link.WithdrawCall(callID)
 	}
 }

@@ -89,6 +89,35 @@ func TestHedgedCommitReportsOnlyARecordedOutcome(t *testing.T) {
 	}
 }
 
+func TestRefusalOfHedgedCommitAwaitsTheHedge(t *testing.T) {
+	for name, test := range map[string]struct {
+		hedgeErr     error
+		isHedgeFirst bool
+		expected     kv.Code
+	}{
+		"hedge is refused first": {kv.ErrOverloaded, true, kv.CodeUnavailable},
+		"hedge is refused last":  {kv.ErrOverloaded, false, kv.CodeUnavailable},
+		"hedge is lost first":    {kv.ErrOutcomeUnknown, true, kv.CodeOutcomeUnknown},
+		"hedge is lost last":     {kv.ErrOutcomeUnknown, false, kv.CodeOutcomeUnknown},
+		"hedge is applied last":  {nil, false, kv.CodeOK},
+	} {
+		t.Run(name, func(t *testing.T) {
+			f := newLeafFixture(t)
+			id := f.sendHedgedCommit(f.client, makeCommit(1))
+			if !test.isHedgeFirst {
+				f.answerCommit(f.parent, nil, kv.ErrUnavailable)
+			}
+			f.answerCommit(f.standby, &wire.CommitReply{Version: 9}, test.hedgeErr)
+			if test.isHedgeFirst {
+				f.answerCommit(f.parent, nil, kv.ErrUnavailable)
+			}
+			if err := f.client.receive(id, new(wire.CommitReply)); kv.CodeOf(err) != test.expected {
+				t.Errorf("the commit returned error %v, expected %s", err, test.expected)
+			}
+		})
+	}
+}
+
 func TestCopiesOfCommitsAreBounded(t *testing.T) {
 	f := newIdleLeafFixture(t)
 	sendCommit := func() {
