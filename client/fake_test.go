@@ -111,7 +111,7 @@ func (b *fakeBroker) serveConnection(socket net.Conn) {
 func newRequest(messageType wire.Type) wire.Message {
 	requests := []wire.Message{
 		new(wire.Read), new(wire.WaitKey), new(wire.List), new(wire.ReadValue), new(wire.Pin),
-		new(wire.Commit), new(wire.Confirm), new(wire.Arrive), new(wire.Status),
+		new(wire.Commit), new(wire.Confirm), new(wire.Arrive), new(wire.Status), new(wire.Renew),
 	}
 	return requests[slices.IndexFunc(requests, func(request wire.Message) bool { return request.Type() == messageType })]
 }

@@ -9,10 +9,12 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/kv"
 )
 
 // LeaseID names a lease. It is the version of the grant, so a later lease has a higher ID.
+// A restored store reuses IDs, so a session must Observe a token of the lease's store before it uses an ID from another client.
 type LeaseID = kv.LeaseID
 
 // Limits on leases and expiring keys.
@@ -75,10 +77,20 @@ func (s *Session) GrantLease(ctx context.Context, ttl time.Duration) (*Lease, er
 	if err != nil {
 		return nil, err
 	}
-	if time.Since(sentAt) > ttl/renewalsPerTTL {
-		return s.ResumeLease(ctx, LeaseID(token.Version))
+	s.core.RecordLeaseGrant()
+	id := LeaseID(token.Version)
+	if time.Since(sentAt) <= ttl/renewalsPerTTL {
+		return s.startLease(id, ttl, sentAt), nil
 	}
-	return s.startLease(LeaseID(token.Version), ttl, sentAt), nil
+	lease, err := s.ResumeLease(ctx, id)
+	if IsRetryable(err) && time.Since(sentAt) < ttl {
+		return s.startLease(id, ttl, sentAt), nil // which renews at once
+	}
+	if err != nil {
+		// Any other error would mean that the grant was not applied.
+		return nil, clientcore.NewOutcomeUnknownError(ctx, "lease %d was granted, and its first renewal failed: %v", id, err)
+	}
+	return lease, nil
 }
 
 // ResumeLease renews an existing lease, and continues to renew it like GrantLease. It

@@ -37,6 +37,8 @@ rootcast_status rootcast_dial(const char *endpoints, const rootcast_options *opt
   for (const char *next = endpoints; *next; next++) endpoint_count += *next == ',';
   rootcast_client *created = allocate_zeroed(sizeof *created + endpoint_count * sizeof(struct endpoint));
   created->endpoint_count = endpoint_count;
+  const char *lease_text = getenv("ROOTCAST_LEASE");
+  if (lease_text) rootcast_parse_token(lease_text, &created->inherited_lease); // a failure leaves it zero
   rootcast_status status = parse_endpoints(endpoints, created);
   if (status == ROOTCAST_OK) status = connect_client(created, options);
   if (status == ROOTCAST_OK) {

@@ -152,6 +152,9 @@ static void send_commit(struct request *request, struct commit *commit) {
 }
 
 rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums) {
+  for (size_t index = 0; index < txn.operation_count; index++) {
+    if (txn.operations[index].lease_id != 0) RETURN_IF_ERROR(bind_lease_store(call->session, txn.operations[index].lease_id));
+  }
   struct commit commit = {.txn = txn, .sums = sums};
   struct request request = {.call = call, .extra_timeout = (int64_t)measure_txn(txn) * NANOSECONDS_PER_BYTE};
   int64_t start_time = read_clock(), deadline = call->deadline;

@@ -161,6 +161,10 @@ void interrupt_connections(const struct endpoint *endpoint);
 struct rootcast_client {
   atomic_bool is_closed;
   atomic_size_t preferred_index; // the last endpoint on which a failover succeeded
+  // The store of the first lease that a session was granted, and whether a later grant was in another.
+  _Atomic uint64_t grant_store;
+  atomic_bool has_several_grant_stores;
+  rootcast_token inherited_lease; // $ROOTCAST_LEASE, or zero
   size_t endpoint_count;
   struct endpoint endpoints[];
 };
@@ -264,6 +268,11 @@ void abandon_attempt(struct request *request, const char *reason);
 
 rootcast_status check_ttl(int64_t ttl_ms, int64_t min_ttl_ms);
 rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums);
+
+// lease.c
+
+// Must succeed before session sends lease_id, which a restored store reuses.
+rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id);
 
 // freshness.c
 

@@ -24,6 +24,25 @@ struct rootcast_lease {
   char message[ROOTCAST_MESSAGE_BYTES];
 };
 
+rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id) {
+  const rootcast_client *client = session->client;
+  uint64_t grant_store = client->grant_store;
+  if (grant_store == 0 && client->inherited_lease.store != 0 && client->inherited_lease.version == lease_id)
+    return advance_session(session, client->inherited_lease);
+  // No store has a lease with the highest ID.
+  if (rootcast_get_token(session).store != 0 || lease_id == UINT64_MAX) return ROOTCAST_OK;
+  if (grant_store != 0 && !client->has_several_grant_stores) return advance_session(session, (rootcast_token){grant_store, 0});
+  return set_error(ROOTCAST_INVALID_ARGUMENT,
+                   "the store of lease %" PRIu64 " is unknown: expected a session that has observed a token of that store",
+                   lease_id);
+}
+
+static void record_grant(rootcast_client *client, uint64_t store) {
+  uint64_t first_store = 0;
+  if (!atomic_compare_exchange_strong(&client->grant_store, &first_store, store) && first_store != store)
+    client->has_several_grant_stores = true;
+}
+
 static rootcast_status renew_lease(struct call *call, uint64_t id, struct renewal *renewal) {
   struct request request = {.call = call};
   while (start_attempt(&request)) {
@@ -111,9 +130,16 @@ rootcast_status rootcast_grant_lease(rootcast_session *session, int64_t ttl_ms, 
   struct renewal renewal = {read_clock(), ttl_ms * MILLISECOND};
   rootcast_token token;
   RETURN_IF_ERROR(run_commit(&call, SINGLE_OPERATION(OPERATION_GRANT_LEASE, .ttl_ms = ttl_ms), &token, NULL));
-  if (read_clock() - renewal.send_time > renewal.ttl / RENEWALS_PER_TTL)
-    RETURN_IF_ERROR(renew_lease(&call, token.version, &renewal));
-  return start_lease(session, token.version, renewal, lease);
+  record_grant(session->client, token.store);
+  bool is_renewal_due = read_clock() - renewal.send_time > renewal.ttl / RENEWALS_PER_TTL;
+  rootcast_status status = is_renewal_due ? renew_lease(&call, token.version, &renewal) : ROOTCAST_OK;
+  // The thread continues the renewal of a lease that cannot have expired.
+  if (rootcast_is_retryable(status) && read_clock() < renewal.send_time + renewal.ttl) status = ROOTCAST_OK;
+  if (status == ROOTCAST_OK) status = start_lease(session, token.version, renewal, lease);
+  if (status == ROOTCAST_OK) return ROOTCAST_OK;
+  // Any other status would mean that the grant was not applied.
+  return set_error(ROOTCAST_OUTCOME_UNKNOWN, "lease %" PRIu64 " was granted, and its first renewal failed: %s", token.version,
+                   last_error.message);
 }
 
 rootcast_status rootcast_resume_lease(rootcast_session *session, uint64_t lease_id, const rootcast_options *options,
@@ -123,6 +149,7 @@ rootcast_status rootcast_resume_lease(rootcast_session *session, uint64_t lease_
   struct call call;
   struct renewal renewal = {0};
   RETURN_IF_ERROR(start_call(&call, session, options));
+  RETURN_IF_ERROR(bind_lease_store(session, lease_id));
   RETURN_IF_ERROR(renew_lease(&call, lease_id, &renewal));
   return start_lease(session, lease_id, renewal, lease);
 }

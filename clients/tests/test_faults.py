@@ -57,7 +57,9 @@ def test_errors_without_broker(slow_cluster: Cluster, key: str) -> None:
 
 def test_paused_broker(slow_cluster: Cluster, key: str) -> None:
     session, fallback_session = slow_cluster.new_session(0), slow_cluster.new_session(0, 1)
-    lease = slow_cluster.new_session(0).grant_lease(2)
+    owner = slow_cluster.new_session(0)
+    lease = owner.grant_lease(2)
+    session.observe(owner.token)
     session.put(key, b"", lease_id=lease.id)
     with slow_cluster.pause_broker(0):
         with pytest.raises(rootcast.OutcomeUnknownError):

@@ -52,6 +52,7 @@ type Client struct {
 	PreferredIndex atomic.Int32
 
 	commitSequence atomic.Uint64
+	grants         grantHistory
 }
 
 // Attempt sends one request, whose Timeout field is timeout, on connection.

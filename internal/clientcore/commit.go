@@ -88,11 +88,17 @@ func (s *Session) NewCommit(txn kv.Txn) (*Commit, error) {
 	if err := txn.Validate(); err != nil {
 		return nil, err
 	}
-	c, _ := commitPool.Get().(*Commit)
-	c.session, c.Body.Txn, c.retrier.client = s, txn, s.Client
+	var extraTimeout time.Duration
 	for _, operation := range txn.Operations {
-		c.retrier.extraTimeout += time.Duration(len(operation.Key)+len(operation.Value)) * commitTimePerByte
+		extraTimeout += time.Duration(len(operation.Key)+len(operation.Value)) * commitTimePerByte
+		if operation.Lease != 0 {
+			if err := s.bindLeaseStore(operation.Lease); err != nil {
+				return nil, err
+			}
+		}
 	}
+	c, _ := commitPool.Get().(*Commit)
+	c.session, c.Body.Txn, c.retrier.client, c.retrier.extraTimeout = s, txn, s.Client, extraTimeout
 	return c, nil
 }
 
@@ -219,12 +225,16 @@ func (c *Commit) BuildResult(ctx context.Context, lastErr error) (CommitResult, 
 	if !c.IsUncertain() {
 		return CommitResult{}, lastErr
 	}
-	// lastErr is not wrapped: it may match a retryable error.
-	err := kv.Errorf(kv.CodeOutcomeUnknown, "the commit was applied once or not at all: %v; last error: %v", c.uncertainty, lastErr)
+	return CommitResult{}, NewOutcomeUnknownError(ctx, "the commit was applied once or not at all: %v; last error: %v", c.uncertainty, lastErr)
+}
+
+// NewOutcomeUnknownError returns an error that also matches that of ctx. It wraps none of arguments, which may be retryable errors.
+func NewOutcomeUnknownError(ctx context.Context, format string, arguments ...any) error {
+	err := kv.Errorf(kv.CodeOutcomeUnknown, format, arguments...)
 	if ctx.Err() != nil {
-		return CommitResult{}, &contextError{error: err, cause: ctx.Err()}
+		return &contextError{error: err, cause: ctx.Err()}
 	}
-	return CommitResult{}, err
+	return err
 }
 
 func (c *Commit) convertReply() (CommitResult, error) {

@@ -179,6 +179,9 @@ func (s *Session) runAttempts(ctx context.Context, attempt Attempt) error {
 
 // RenewLease returns the lease's TTL, and when the successful attempt was sent.
 func (s *Session) RenewLease(ctx context.Context, id kv.LeaseID) (ttl time.Duration, sentAt time.Time, err error) {
+	if err := s.bindLeaseStore(id); err != nil {
+		return 0, sentAt, err
+	}
 	var reply wire.RenewReply
 	err = s.runAttempts(ctx, func(connection *Connection, timeout time.Duration) error {
 		sentAt = s.Client.Now()

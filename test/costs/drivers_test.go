@@ -93,7 +93,11 @@ func (d goDriver) enterBarrier(ctx context.Context, name string, rank, size int)
 }
 
 func (d goDriver) revokeLease(ctx context.Context, lease client.Token) error {
-	_, err := d.client.NewSession().RevokeLease(ctx, client.LeaseID(lease.Version))
+	session := d.client.NewSession()
+	if err := session.Observe(lease); err != nil {
+		return err
+	}
+	_, err := session.RevokeLease(ctx, client.LeaseID(lease.Version))
 	return err
 }
 

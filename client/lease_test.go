@@ -1,0 +1,54 @@
+package client
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+func TestLeaseIDIsSentOnlyToItsStore(t *testing.T) {
+	t.Parallel()
+	broker := startBroker(t, func(request wire.Message) wire.Message {
+		if request.Type() == wire.TypeRenew {
+			return &wire.RenewReply{TTLs: []time.Duration{time.Hour}}
+		}
+		return &wire.CommitReply{Version: 9}
+	})
+	ctx, client := newContext(t, testTimeout), dialSession(t, broker).client
+	checkNewSessions := func(expected error) {
+		t.Helper()
+		_, err := client.NewSession().RevokeLease(ctx, 9)
+		expectError(t, err, expected)
+		_, err = client.NewSession().ResumeLease(ctx, 9)
+		expectError(t, err, expected)
+		_, err = client.NewSession().Commit(ctx, Txn{Operations: []Operation{PutWithLeaseOperation("key", nil, 9)}})
+		expectError(t, err, expected)
+	}
+	checkNewSessions(ErrInvalidArgument)
+	_, err := client.NewSession().GrantLease(ctx, time.Hour)
+	expectError(t, err, nil)
+	checkNewSessions(nil)
+
+	broker.setStore(otherStore)
+	client.getPreferredConnection().Close(ErrClosed)
+	time.Sleep(minDialInterval)
+	checkNewSessions(ErrWrongStore)
+	_, err = client.NewSession().GrantLease(ctx, time.Hour)
+	expectError(t, err, nil)
+	checkNewSessions(ErrInvalidArgument)
+}
+
+func TestAppliedGrantIsNotReportedAsRefused(t *testing.T) {
+	t.Parallel()
+	session := dialSession(t, startBroker(t, func(request wire.Message) wire.Message {
+		if request.Type() == wire.TypeRenew {
+			return newRefusal(kv.CodePermissionDenied)
+		}
+		time.Sleep(MinLeaseTTL / 2)
+		return &wire.CommitReply{Version: 9}
+	}))
+	_, err := session.GrantLease(newContext(t, testTimeout), MinLeaseTTL)
+	expectError(t, err, ErrOutcomeUnknown, "lease 9 was granted")
+}

@@ -1,0 +1,47 @@
+"""Lease IDs across stores, and the error of a grant that was applied."""
+
+import contextlib
+
+import pytest
+
+import rootcast
+from cluster import Cluster
+from rootcast import LATEST, Session, Token
+
+
+def test_lease_id_needs_its_store(cluster: Cluster, key: str) -> None:
+    client = rootcast.Client(cluster.endpoints[0])
+    owner, other = client.new_session(), cluster.new_session(0)
+    with owner.grant_lease(60) as lease:
+        client.new_session().put(key, b"held", lease_id=lease.id)
+        for make_call in (other.revoke_lease, other.resume_lease, lambda number: other.put(key, b"", lease_id=number)):
+            with pytest.raises(rootcast.InvalidArgumentError, match=f"the store of lease {lease.id} is unknown"):
+                make_call(lease.id)
+        assert owner.get(key, LATEST).value == b"held"
+        other.observe(owner.token)
+        other.revoke_lease(lease.id)
+        assert other.get_values([key]) == [None]
+
+
+def test_inherited_lease_names_its_store(
+    cluster: Cluster, session: Session, key: str, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    with session.grant_lease(60) as lease:
+        monkeypatch.setenv("ROOTCAST_LEASE", str(Token(session.token.store, lease.id)))
+        cluster.new_session(0).put(key, b"held", lease_id=lease.id)
+        monkeypatch.setenv("ROOTCAST_LEASE", str(Token(1, lease.id)))
+        new_session, used_session = cluster.new_session(0), cluster.new_session(0)
+        used_session.get(key)
+        for other in (new_session, used_session):
+            with pytest.raises(rootcast.WrongStoreError):
+                other.revoke_lease(lease.id)
+        assert session.get(key, LATEST).value == b"held"
+
+
+def test_applied_grant_is_not_retryable(key: str) -> None:
+    # The commit takes over a third of the TTL, and no time remains for the renewal.
+    with Cluster("--members=1", "--brokers=1", "--link-delay=500ms") as cluster:
+        session = cluster.new_session(0)
+        session.put(key, b"")
+        with contextlib.suppress(rootcast.OutcomeUnknownError):
+            assert session.grant_lease(1.4, timeout=0.8).id == session.token.version
