@@ -12,6 +12,7 @@ from contextlib import ExitStack
 from datetime import timedelta
 from pathlib import Path
 from subprocess import Popen
+from typing import Any
 
 import pytest
 import torch.distributed as dist
@@ -20,7 +21,7 @@ from torch.distributed.elastic.rendezvous.registry import get_rendezvous_handler
 from torch.distributed.elastic.utils.store import synchronize
 
 import rootcast
-from cluster import Cluster, read_output, start_process
+from cluster import Cluster, read_output, start_process, wait_until
 from rootcast.torch import Store
 
 TRAINING_SCRIPT = Path(__file__).parents[2] / "examples/pytorch/train.py"
@@ -109,6 +110,58 @@ def test_queues(connect_store: StoreFactory, executor: Executor) -> None:
     assert (store.queue_len("queue"), store.check(["queue"])) == (0, False)
 
 
+@pytest.mark.parametrize("connect_store", ["rootcast", "tcp"], indirect=True)
+def test_queues_are_separate_from_values(connect_store: StoreFactory, executor: Executor) -> None:
+    store = connect_store(0)
+    waiter = executor.submit(connect_store(1).wait, ["work/1"])
+    store.set(b"work", "ready")
+    for name in ["work/1", "work", "work"]:
+        store.queue_push(name, name)
+    waiter.result()
+    assert (store.queue_pop("work"), store.get(b"work"), store.list_keys()) == (b"work", b"ready", ["work"])
+    assert (store.delete_key("work"), store.num_keys(), store.queue_len("work")) == (True, 0, 1)
+    store.set_timeout(timedelta(seconds=0.2))
+    with pytest.raises(dist.DistStoreError, match="timeout"):
+        store.queue_pop("absent")
+
+
+def test_pushes_do_not_fail_pop(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    producer, consumer = Store(prefix, cluster.endpoints[0]), Store(prefix, cluster.endpoints[1])
+    producer.queue_push("work", "first")
+    commit = consumer._session.commit
+
+    def commit_after_push(*arguments: Any, **keywords: Any) -> rootcast.CommitResult:
+        assert producer.queue_len("work") == 1, "queue_pop repeated its commit"
+        producer.queue_push("work", "second")
+        return commit(*arguments, **keywords)
+
+    monkeypatch.setattr(consumer._session, "commit", commit_after_push)
+    assert [consumer.queue_pop("work", block=False), producer.queue_pop("work")] == [b"first", b"second"]
+
+
+def test_consumers_take_each_element_once(cluster: Cluster, prefix: str, executor: Executor) -> None:
+    stores = [Store(prefix, endpoint) for endpoint in cluster.endpoints]
+    consumers = executor.map(lambda store: [int(store.queue_pop("work")) for _ in range(5)], stores)
+    for number in range(15):
+        stores[0].queue_push("work", str(number))
+    results = list(consumers)
+    assert all(numbers == sorted(numbers) for numbers in results)
+    assert sorted(number for numbers in results for number in numbers) == list(range(15))
+
+
+def test_absent_broker_raises_store_error(tmp_path: Path) -> None:
+    with pytest.raises(dist.DistStoreError, match="No such file"):
+        Store("job/1/", str(tmp_path / "s"), timedelta(seconds=1))
+
+
+def test_each_rendezvous_has_an_empty_store(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setenv("ROOTCAST_ENDPOINT", cluster.endpoints[0])
+    for size in [2, 2, 1, 2]:
+        stores = [next(dist.rendezvous(f"rootcast://{prefix}", rank, size))[0] for rank in range(size)]
+        assert stores[0].add("count", 1) == 1
+        assert stores[-1].check(["count"])
+
+
 def test_pytorch_check_of_python_stores(cluster: Cluster, prefix: str) -> None:
     store = Store(prefix, cluster.endpoints[0])
     dist._test_python_store(store)
@@ -152,6 +205,43 @@ def test_training_restarts_after_killed_rank(cluster: Cluster, key: str) -> None
         os.kill(int(line.split()[-1]), signal.SIGKILL)
         output = "".join(read_output(agent) for agent in agents)
     assert sorted(re.findall(r"rank (\d) started at step [1-9]\d*, and has weight 3.000", output)) == ["0", "1"]
+
+
+def test_fork_server_restarts_with_empty_store(cluster: Cluster, tmp_path: Path) -> None:
+    script = tmp_path / "script.py"
+    script.write_text("""if True:
+        import os, rootcast.torch, torch.distributed as dist
+        store, _, _ = next(dist.rendezvous("rootcast://"))
+        print(store.prefix.split("/")[3], flush=True)
+        if os.environ["TORCHELASTIC_RESTART_COUNT"] == "0":
+            os._exit(1)
+    """)
+    with ExitStack() as stack:
+        arguments = ["--max-restarts=1", "--run-path", "--start-method=forkserver"]
+        [agent] = start_agents(stack, cluster.endpoints[:1], *arguments, script)
+        first_round_id, second_round_id = read_output(agent).split()
+    assert first_round_id != second_round_id
+
+
+def test_node_joins_later_round(
+    cluster: Cluster, prefix: str, executor: Executor, monkeypatch: pytest.MonkeyPatch
+) -> None:
+    monkeypatch.setenv("ROOTCAST_ENDPOINT", cluster.endpoints[0])
+    first, second = (
+        get_rendezvous_handler(
+            RendezvousParameters("rootcast", "", "42", 1, 2, local_addr=address, prefix=prefix, last_call_timeout=2)
+        )
+        for address in ["127.0.0.1", "127.0.0.2"]
+    )
+    assert first.next_rendezvous().world_size == 1
+    joining = executor.submit(second.next_rendezvous)
+    wait_until(first.num_nodes_waiting)
+    # A loaded machine may complete a round before the second node has polled.
+    while (rendezvous := first.next_rendezvous()).world_size == 1:
+        pass
+    assert joining.result().bootstrap_store_info == rendezvous.bootstrap_store_info
+    assert first.shutdown()
+    assert second.shutdown()
 
 
 def test_ended_run_names_its_id(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:

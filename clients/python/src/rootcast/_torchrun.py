@@ -14,7 +14,7 @@ from torch.distributed.elastic.rendezvous.api import (
 from torch.distributed.elastic.rendezvous.c10d_rendezvous_backend import C10dRendezvousBackend
 from torch.distributed.elastic.rendezvous.dynamic_rendezvous import create_handler
 
-from .torch import PREFIX_VARIABLE, Store
+from .torch import AGENT_PREFIX_VARIABLE, Store
 
 # torchrun's --rdzv-id if none is given.
 _DEFAULT_RUN_ID = "none"
@@ -37,6 +37,11 @@ class Handler(RendezvousHandler):
             os.environ["ROOTCAST_ENDPOINT"] = parameters.endpoint  # for the workers too
         timeout = timedelta(seconds=float(parameters.get("read_timeout", 60)))
         self._store = Store(_select_prefix(parameters), timeout=timeout)
+        # A fork server keeps the environment of the first round, so workers read their prefix from the store.
+        self._agent_store = Store(f"{self._store.prefix}agents/{uuid.uuid4().hex}/", timeout=timeout)
+        os.environ[AGENT_PREFIX_VARIABLE] = self._agent_store.prefix
+        # Agents that share a TCPStore publish its address only in their first round, so a later node waits forever.
+        os.environ["TORCH_DISABLE_SHARE_RDZV_TCP_STORE"] = "1"
         self._handler = create_handler(self._store, C10dRendezvousBackend(self._store, parameters.run_id), parameters)
 
     def next_rendezvous(self) -> RendezvousInfo:
@@ -49,7 +54,7 @@ class Handler(RendezvousHandler):
             ) from error
         # All agents take the first one's ID, so that restarted workers cannot read the addresses of an earlier round.
         round_id = rendezvous.store.compare_set("rootcast_round_id", "", uuid.uuid4().hex).decode()
-        os.environ[PREFIX_VARIABLE] = f"{self._store.prefix}workers/{round_id}/"
+        self._agent_store.set(self.get_run_id(), f"{self._store.prefix}workers/{round_id}/")
         return rendezvous
 
     def get_backend(self) -> str:

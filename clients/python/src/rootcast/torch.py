@@ -13,24 +13,23 @@ import torch.distributed as dist
 
 from ._errors import ConditionFailedError, Error, InvalidArgumentError, RetryableError
 from ._session import Client
-from ._types import LATEST, Condition, Operation
+from ._torch_queue import MIN_REQUEST_SECONDS, QUEUE_MARKER, Queue, get_remaining_seconds, parse_length
+from ._types import LATEST, Condition, Key, Operation
 
 PREFIX_VARIABLE = "ROOTCAST_TORCH_PREFIX"
+# Under this prefix, a torchrun agent keeps its workers' prefix in the key of its run ID.
+AGENT_PREFIX_VARIABLE = "ROOTCAST_TORCH_AGENT_PREFIX"
 _MAX_READ_KEYS = 10_000
-# A short wait must not report a present key as missing because the read itself takes longer.
-_MIN_READ_SECONDS = 1.0
-_LENGTH_BYTES = 4
+_MAX_KEY_BYTES = 1024
+# How often Store.wait checks whether a missing key has become a queue.
+_QUEUE_POLL_SECONDS = 1.0
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
 
 # A process group holds only the C++ base of a store, whose methods fail once the Python object is freed.
 _stores: list["Store"] = []
-
-
-@functools.cache
-def _get_shared_client(endpoint: str | None) -> Client:
-    return Client(endpoint)
+_shared_clients: dict[str | None, Client] = {}
 
 
 def _translate_errors(method: Callable[_Parameters, _Result]) -> Callable[_Parameters, _Result]:
@@ -46,17 +45,21 @@ def _translate_errors(method: Callable[_Parameters, _Result]) -> Callable[_Param
     return call_method
 
 
+def _get_shared_client(endpoint: str | None, seconds: float) -> Client:
+    if endpoint not in _shared_clients:
+        try:
+            _shared_clients[endpoint] = Client(endpoint, timeout=max(seconds, MIN_REQUEST_SECONDS))
+        except Error as error:
+            raise dist.DistStoreError(f"rootcast.torch.Store: {error}") from error
+    return _shared_clients[endpoint]
+
+
 def _encode_value(value: str | bytes) -> bytes:
     return value.encode() if isinstance(value, str) else value
 
 
 def _convert_timeout(timeout: timedelta) -> float:
     return timeout.total_seconds() or math.inf  # zero is PyTorch's "no timeout"
-
-
-def _find_element_end(queue: bytes, start: int) -> int:
-    """A queue is one value, in which a length precedes each element."""
-    return start + _LENGTH_BYTES + int.from_bytes(queue[start : start + _LENGTH_BYTES], "little")
 
 
 class Store(dist.Store):
@@ -75,7 +78,7 @@ class Store(dist.Store):
         self.prefix = prefix
         if endpoint is None:
             endpoint = os.environ.get("ROOTCAST_ENDPOINT")
-        self._client = endpoint if isinstance(endpoint, Client) else _get_shared_client(endpoint)
+        self._client = endpoint if isinstance(endpoint, Client) else _get_shared_client(endpoint, self._get_seconds())
         self._session = self._client.new_session()
         _stores.append(self)
 
@@ -93,71 +96,96 @@ class Store(dist.Store):
             return False
         return True
 
-    def _read_values(self, keys: Sequence[str], seconds: float) -> list[bytes | None]:
-        if isinstance(keys, str):
-            raise TypeError(f"keys is {keys!r}: expected a list of keys")
+    def _encode_key(self, key: Key) -> bytes:
+        encoded = _encode_value(key)
+        if encoded[:1] == QUEUE_MARKER:
+            raise InvalidArgumentError(f"key is {key!r}: the first byte {QUEUE_MARKER!r} is reserved for queues")
+        return self.prefix.encode() + encoded
+
+    def _get_queue(self, key: Key) -> Queue:
+        return Queue(self._session, self.prefix.encode(), _encode_value(key))
+
+    def _read_full_keys(self, full_keys: Sequence[bytes], seconds: float) -> list[bytes | None]:
         values = []
-        for start in range(0, len(keys), _MAX_READ_KEYS):
-            full_keys = [self.prefix + key for key in keys[start : start + _MAX_READ_KEYS]]
-            values += self._session.get_values(full_keys, LATEST, timeout=max(seconds, _MIN_READ_SECONDS))
+        for start in range(0, len(full_keys), _MAX_READ_KEYS):
+            batch = full_keys[start : start + _MAX_READ_KEYS]
+            values += self._session.get_values(batch, LATEST, timeout=max(seconds, MIN_REQUEST_SECONDS))
         return values
 
-    def _wait_for_values(self, keys: Sequence[str], seconds: float) -> list[bytes]:
+    def _read_values(self, keys: Sequence[Key], seconds: float, *, includes_queues: bool = False) -> list[bytes | None]:
+        """With includes_queues, an absent key whose queue has an element has the value b""."""
+        if isinstance(keys, Key):
+            raise TypeError(f"keys is {keys!r}: expected a list of keys")
+        values = self._read_full_keys([self._encode_key(key) for key in keys], seconds)
+        if includes_queues:
+            length_keys = {
+                index: length_key
+                for index, value in enumerate(values)
+                if value is None and len(length_key := self._get_queue(keys[index]).length_key) <= _MAX_KEY_BYTES
+            }
+            for index, length in zip(length_keys, self._read_full_keys([*length_keys.values()], seconds), strict=True):
+                values[index] = b"" if parse_length(length) else None
+        return values
+
+    def _wait_for_values(self, keys: Sequence[Key], seconds: float, *, includes_queues: bool = False) -> list[bytes]:
         deadline = time.monotonic() + seconds
-        values = self._read_values(keys, seconds)
-        missing = [index for index, value in enumerate(values) if value is None]
-        while missing:
+        poll_seconds = _QUEUE_POLL_SECONDS if includes_queues else math.inf
+        values = self._read_values(keys, seconds, includes_queues=includes_queues)
+        while missing := [index for index, value in enumerate(values) if value is None]:
             # Later keys tend to be written later, so few waits are needed.
-            last_index = missing.pop()
-            key, remaining = self.prefix + keys[last_index], max(deadline - time.monotonic(), 0.001)
+            key, remaining = self._encode_key(keys[missing[-1]]), get_remaining_seconds(deadline)
             try:
-                values[last_index] = self._session.wait_for_key(key, timeout=remaining).value
+                values[missing[-1]] = self._session.wait_for_key(key, timeout=min(remaining, poll_seconds)).value
+                missing.pop()
             except RetryableError as error:
-                raise dist.DistStoreError(f"wait timeout after {seconds:g} s for key {key!r}: {error}") from error
-            new_values = self._read_values([keys[index] for index in missing], deadline - time.monotonic())
+                if remaining <= poll_seconds:
+                    raise dist.DistStoreError(f"wait timeout after {seconds:g} s for key {key!r}: {error}") from error
+            missing_keys = [keys[index] for index in missing]
+            new_values = self._read_values(missing_keys, deadline - time.monotonic(), includes_queues=includes_queues)
             for index, value in zip(missing, new_values, strict=True):
                 values[index] = value
-            missing = [index for index in missing if values[index] is None]
         return [value for value in values if value is not None]
 
-    def set(self, key: str, value: str | bytes) -> None:
+    def set(self, key: Key, value: str | bytes) -> None:
         self.multi_set([key], [value])
 
     @_translate_errors
-    def multi_set(self, keys: Sequence[str], values: Sequence[str | bytes]) -> None:
+    def multi_set(self, keys: Sequence[Key], values: Sequence[str | bytes]) -> None:
         if len(keys) != len(values):
             raise ValueError(f"multi_set has {len(keys)} keys and {len(values)} values: expected equal counts")
         pairs = zip(keys, values, strict=True)
-        if operations := [Operation.put(self.prefix + key, _encode_value(value)) for key, value in pairs]:
+        if operations := [Operation.put(self._encode_key(key), _encode_value(value)) for key, value in pairs]:
             self._session.commit(operations, timeout=self._get_seconds())
 
-    def get(self, key: str) -> bytes:
+    def get(self, key: Key) -> bytes:
         return self.multi_get([key])[0]
 
     @_translate_errors
-    def multi_get(self, keys: Sequence[str]) -> list[bytes]:
+    def multi_get(self, keys: Sequence[Key]) -> list[bytes]:
         return self._wait_for_values(keys, self._get_seconds())
 
     @_translate_errors
-    def wait(self, keys: Sequence[str], timeout: timedelta | None = None) -> None:
-        self._wait_for_values(keys, self._get_seconds() if timeout is None else _convert_timeout(timeout))
+    def wait(self, keys: Sequence[Key], timeout: timedelta | None = None) -> None:
+        seconds = self._get_seconds() if timeout is None else _convert_timeout(timeout)
+        self._wait_for_values(keys, seconds, includes_queues=True)
 
     @_translate_errors
-    def check(self, keys: Sequence[str]) -> bool:
-        return None not in self._read_values(keys, self._get_seconds())
+    def check(self, keys: Sequence[Key]) -> bool:
+        return None not in self._read_values(keys, self._get_seconds(), includes_queues=True)
 
     @_translate_errors
-    def add(self, key: str, value: int) -> int:
-        return self._session.add(self.prefix + key, value, timeout=self._get_seconds())
+    def add(self, key: Key, value: int) -> int:
+        return self._session.add(self._encode_key(key), value, timeout=self._get_seconds())
 
     @_translate_errors
-    def append(self, key: str, value: str | bytes) -> None:
-        self._session.append(self.prefix + key, _encode_value(value), timeout=self._get_seconds())
+    def append(self, key: Key, value: str | bytes) -> None:
+        self._session.append(self._encode_key(key), _encode_value(value), timeout=self._get_seconds())
 
     @_translate_errors
-    def compare_set(self, key: str, expected_value: str | bytes, desired_value: str | bytes) -> bytes:
+    def compare_set(self, key: Key, expected_value: str | bytes, desired_value: str | bytes) -> bytes:
         """Return the key's value afterwards, or expected_value if it stays absent. "" also matches an absent key."""
-        full_key, expected, desired = self.prefix + key, _encode_value(expected_value), _encode_value(desired_value)
+        full_key = self._encode_key(key)
+        expected, desired = _encode_value(expected_value), _encode_value(desired_value)
         current = expected or None
         while (current or b"") == expected:
             condition = Condition.absent(full_key) if current is None else Condition.value_equals(full_key, expected)
@@ -167,44 +195,43 @@ class Store(dist.Store):
         return expected if current is None else current
 
     @_translate_errors
-    def delete_key(self, key: str) -> bool:
+    def delete_key(self, key: Key) -> bool:
         while True:
-            [entry] = self._session.get_many([self.prefix + key], LATEST, timeout=self._get_seconds())
+            [entry] = self._session.get_many([self._encode_key(key)], LATEST, timeout=self._get_seconds())
             condition = Condition.version_equals(entry.key, entry.modified_version)
             if not entry.found or self._commit_if(condition, Operation.delete(entry.key)):
                 return entry.found
 
+    def _list_value_keys(self) -> list[bytes]:
+        entries = self._session.list(self.prefix, LATEST, keys_only=True, timeout=self._get_seconds())
+        keys = [entry.key.removeprefix(self.prefix.encode()) for entry in entries]
+        return [key for key in keys if not key.startswith(QUEUE_MARKER)]
+
     @_translate_errors
     def list_keys(self) -> list[str]:
-        entries = self._session.list(self.prefix, LATEST, keys_only=True, timeout=self._get_seconds())
-        return [entry.key.decode().removeprefix(self.prefix) for entry in entries]
+        return [key.decode() for key in self._list_value_keys()]
 
+    @_translate_errors
     def num_keys(self) -> int:
-        return len(self.list_keys())
-
-    def queue_push(self, key: str, value: str | bytes) -> None:
-        element = _encode_value(value)
-        self.append(key, len(element).to_bytes(_LENGTH_BYTES, "little") + element)
+        return len(self._list_value_keys())
 
     @_translate_errors
-    def queue_pop(self, key: str, block: bool = True) -> bytes:
-        full_key = self.prefix + key
-        while True:
-            queue = self.get(key) if block else self._read_values([key], self._get_seconds())[0]
-            if queue is None:
-                raise dist.QueueEmptyError(f"queue {full_key!r} is empty")
-            end = _find_element_end(queue, 0)
-            operation = Operation.put(full_key, queue[end:]) if end < len(queue) else Operation.delete(full_key)
-            if self._commit_if(Condition.value_equals(full_key, queue), operation):
-                return queue[_LENGTH_BYTES:end]
+    def queue_push(self, key: Key, value: str | bytes) -> None:
+        self._get_queue(key).push_element(_encode_value(value), self._get_seconds())
 
     @_translate_errors
-    def queue_len(self, key: str) -> int:
-        queue = self._read_values([key], self._get_seconds())[0] or b""
-        element_count = offset = 0
-        while offset < len(queue):
-            element_count, offset = element_count + 1, _find_element_end(queue, offset)
-        return element_count
+    def queue_pop(self, key: Key, block: bool = True) -> bytes:
+        try:
+            element = self._get_queue(key).pop_element(block, self._get_seconds())
+        except TimeoutError as error:
+            raise dist.DistStoreError(f"queue {key!r} under prefix {self.prefix!r}: {error}") from error
+        if element is None:
+            raise dist.QueueEmptyError(f"queue {key!r} under prefix {self.prefix!r} is empty")
+        return element
+
+    @_translate_errors
+    def queue_len(self, key: Key) -> int:
+        return parse_length(self._read_full_keys([self._get_queue(key).length_key], self._get_seconds())[0])
 
     def clone(self) -> "Store":
         return Store(self.prefix, self._client, self._get_timeout())
@@ -217,12 +244,20 @@ class Store(dist.Store):
     getNumKeys = num_keys  # noqa: N815
 
 
+def _read_round_prefix(timeout: timedelta) -> str:
+    """Return the prefix of the torchrun agent's current round, or "" without such an agent."""
+    agent_prefix = os.environ.get(AGENT_PREFIX_VARIABLE)
+    if not agent_prefix:
+        return ""
+    return Store(agent_prefix, timeout=timeout).get(os.environ["TORCHELASTIC_RUN_ID"]).decode()
+
+
 def _join_rendezvous(
     url: str, timeout: timedelta = timedelta(seconds=300), **_: object
 ) -> Iterator[tuple[Store, int, int]]:
     """Take the prefix, rank and world size from url, or else from the environment that torchrun sets."""
     parts = urlparse(url)
-    settings = {**dict(parse_qsl(parts.query)), "prefix": parts.netloc + parts.path}
+    settings = {**dict(parse_qsl(parts.query)), "prefix": parts.netloc + parts.path or _read_round_prefix(timeout)}
 
     def get_setting(name: str, variable: str) -> str:
         if value := settings.get(name) or os.environ.get(variable):
@@ -230,7 +265,10 @@ def _join_rendezvous(
         raise ValueError(f"init_method {url!r} has no {name}, and {variable} is not set")
 
     rank, world_size = int(get_setting("rank", "RANK")), int(get_setting("world_size", "WORLD_SIZE"))
-    yield Store(get_setting("prefix", PREFIX_VARIABLE), timeout=timeout), rank, world_size
+    # Every default process group uses the same keys, so the n-th group of a size gets its own prefix.
+    base = Store(get_setting("prefix", PREFIX_VARIABLE), timeout=timeout)
+    group_number = base.add(f"group_counts/{world_size}/{rank}", 1)
+    yield Store(f"{base.prefix}groups/{world_size}/{group_number}/", timeout=timeout), rank, world_size
 
 
 dist.register_rendezvous_handler("rootcast", _join_rendezvous)  # type: ignore[no-untyped-call]
