@@ -162,6 +162,46 @@ func TestOmittedMembersStopAndMisleadNoEmptyMember(t *testing.T) {
 	}
 }
 
+// The backup is of neither the running store nor one that it records, as if that store had itself been restored from it.
+func TestOmittedMembersStopAfterRestoreOfOtherStoresBackup(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	kept, omitted := c.members[0], c.members[1:]
+	current := []*testMember{kept, c.startSpare("m4"), c.startSpare("m5")}
+	c.members = current
+	c.restoreEmptyStore(testStore, current...)
+	c.waitUntil("the omitted members stop", func() bool { return !omitted[0].health.IsServing && !omitted[1].health.IsServing })
+	c.requireConvergence()
+	kept.kill(false)
+	if c.world.RunUntil(10*time.Second, func() bool { return omitted[0].health.IsServing || omitted[1].health.IsServing }) {
+		t.Fatal("an omitted member serves again while it reaches no member of the restored store")
+	}
+}
+
+// The voter's disk is from an earlier restore of the same backup, whose other members are gone.
+func TestVoterWithDiskOfEarlierRestoreDoesNotStopStore(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	members, stale := c.members, c.members[0]
+	earlier := []*testMember{stale, c.startSpare("m4"), c.startSpare("m5")}
+	c.members = earlier
+	for _, m := range members[1:] {
+		c.world.SetBlocked(m.name, stale.name, true)
+	}
+	c.restoreEmptyStore(testStore, earlier...)
+	c.requireConvergence()
+	for _, m := range earlier {
+		m.kill(false)
+	}
+	stale.start()
+	for _, m := range members[1:] {
+		c.world.SetBlocked(m.name, stale.name, false)
+	}
+	if c.world.RunUntil(10*time.Second, func() bool { return !members[1].health.IsServing || !members[2].health.IsServing }) {
+		t.Fatal("a member stopped serving after the announcement of a store without a leader")
+	}
+}
+
 // The spare restores a backup by itself, and then starts with a cluster file that also lists the members.
 func TestTrialRestoreOnNonMemberDoesNotStopStore(t *testing.T) {
 	for _, isForced := range []bool{false, true} {

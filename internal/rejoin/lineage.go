@@ -143,11 +143,34 @@ func (m *Machine) ObserveElectedStore(other State, isMember bool) Output {
 	case isMember && other.Generation > m.state.Generation:
 		m.joinStore(other, &output)
 	default:
-		if m.fencedTicks == 0 {
-			m.state.IsDamaged = true
-			m.changeStore(m.state, &output)
-		}
-		m.successor, m.fencedTicks = other.Store, answerLifetimeTicks
+		m.fenceStore(other.Store, &output)
 	}
 	return output
+}
+
+// ObserveServingVoter handles the news that a voter of this member's store serves the store of other, which has a leader
+// and does not include this member. A restore records only its backup's store, which may be older or newer than
+// the one that it replaces. So the member stops unless its own store is known, or likely, to be the later one.
+func (m *Machine) ObserveServingVoter(other State) Output {
+	var output Output
+	isSuperseded := func(store kv.StoreID) bool { return store == m.state.Store || m.state.Lineage.HasReplaced(store) }
+	if m.isProvisional || other.Lineage.ListFenced().Len() == 0 || isSuperseded(other.Store) {
+		return output
+	}
+	for index := range min(int(other.Lineage.SoleVoterCount), other.Lineage.Replaced.Len()) {
+		if isSuperseded(other.Lineage.Replaced.GetID(index)) {
+			return output // The voter continues a disk from the time when it was the only one.
+		}
+	}
+	m.fenceStore(other.Store, &output)
+	return output
+}
+
+// fenceStore stops the member, because successor has replaced its store.
+func (m *Machine) fenceStore(successor kv.StoreID, output *Output) {
+	if m.fencedTicks == 0 {
+		m.state.IsDamaged = true
+		m.changeStore(m.state, output)
+	}
+	m.successor, m.fencedTicks = successor, answerLifetimeTicks
 }

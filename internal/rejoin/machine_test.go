@@ -6,6 +6,7 @@ import (
 	"strings"
 	"testing"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -154,6 +155,28 @@ func TestMessageEncodingKeepsEveryField(t *testing.T) {
 		var decoded Message
 		if err := codec.Parse(codec.Append(nil, &expected), &decoded); err != nil || decoded != expected {
 			t.Errorf("decoded %+v, %v; expected %+v", decoded, err, expected)
+		}
+	}
+}
+
+func TestServingVoterStopsOnlyStoreThatItMayHaveReplaced(t *testing.T) {
+	const own, ancestor, other = 9, 8, 20
+	disk := testDisk
+	disk.Lineage = NewRestoredLineage(ancestor)
+	for name, test := range map[string]struct {
+		other      State
+		shouldStop bool
+	}{
+		"restore of an ancestor":        {State{Store: other, Lineage: NewRestoredLineage(ancestor)}, true},
+		"restore of an unknown store":   {State{Store: other, Lineage: NewRestoredLineage(7)}, true},
+		"restored sole voter":           {State{Store: other, Lineage: Lineage{Replaced: kv.NewStoreList(19, ancestor), SoleVoterCount: 1}}, true},
+		"bootstrapped store":            {State{Store: other}, false},
+		"ancestor":                      {State{Store: ancestor, Lineage: NewRestoredLineage(7)}, false},
+		"old disk of a sole voter":      {State{Store: other, Lineage: Lineage{Replaced: kv.NewStoreList(own, ancestor), SoleVoterCount: 1}}, false},
+		"sole voter's disk of ancestor": {State{Store: other, Lineage: Lineage{Replaced: kv.NewStoreList(ancestor, 7), SoleVoterCount: 1}}, false},
+	} {
+		if output := newTestMachine(1, disk).ObserveServingVoter(test.other); output.StopRaft != test.shouldStop {
+			t.Errorf("%s: StopRaft is %t, expected %t", name, output.StopRaft, test.shouldStop)
 		}
 	}
 }

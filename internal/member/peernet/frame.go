@@ -23,7 +23,7 @@ const ProtocolVersion = 2
 // FrameType is the first byte of a frame.
 type FrameType uint8
 
-// The values are part of the wire format. Only FramePong and FrameChunkReply travel from acceptor to dialer.
+// The values are part of the wire format. Only FramePong, FrameChunkReply and FrameServing travel from acceptor to dialer.
 const (
 	FrameHello         FrameType = iota + 1 // Hello
 	FramePing                               // announcement
@@ -50,6 +50,9 @@ const (
 	FrameEcho          // echoMessage
 	FrameEchoReply     // echoMessage
 	FrameWithdraw      // withdrawMessage
+	// FrameServing has no fields. It says that the sender serves, with a leader, the store of the preceding pong. It is
+	// sent only as the last frame of a refused connection, which a release that does not know it would close too.
+	FrameServing
 )
 
 // NewFrameError returns the error for a frame that its connection must not carry.

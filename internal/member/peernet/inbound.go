@@ -124,6 +124,9 @@ func (p *Inbound) handlePing(body []byte) error {
 	p.hasPinged = true
 	p.Conn.Send(p.network.encodeAnnouncement(FramePong))
 	if !wasAttached && !p.attachToPeer() {
+		if message.Store != p.network.Known.Self.Store && p.network.IsServingWithLeader() {
+			p.Conn.Send([]byte{byte(FrameServing)})
+		}
 		return p.newUnknownMemberError()
 	}
 	p.network.OnPing(p)

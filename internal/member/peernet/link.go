@@ -103,6 +103,8 @@ func (l *Link) HandleFrame(frame []byte) {
 		} else {
 			l.network.OnPong(l.Peer.Name, message)
 		}
+	case kind == FrameServing:
+		l.network.OnServing(l.Peer.Name)
 	case kind == FrameChunkReply && l.OnChunkReply != nil:
 		l.OnChunkReply()
 	default:

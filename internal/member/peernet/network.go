@@ -49,8 +49,11 @@ type Network struct {
 	HandleAnnouncement func(sender string, body []byte) (Announcement, error)
 	OnPing             func(*Inbound)
 	OnPong             func(name string, message Announcement)
-	Handlers           [math.MaxUint8 + 1]FrameHandler // by FrameType
-	Consensus          Consensus                       // nil while Raft is stopped
+	// IsServingWithLeader decides whether to send FrameServing, and OnServing receives it.
+	IsServingWithLeader func() bool
+	OnServing           func(name string)
+	Handlers            [math.MaxUint8 + 1]FrameHandler // by FrameType
+	Consensus           Consensus                       // nil while Raft is stopped
 
 	Codec Codec
 	Peers []*Peer // in name order

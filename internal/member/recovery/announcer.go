@@ -72,12 +72,15 @@ func (a *announcer) handleAnnouncement(sender string, body []byte) (message peer
 		a.hints[sender] = storeHint{State: other, hasElected: message.HasElected, members: members, tick: a.TickCount}
 		a.followBestHint()
 		// Any other sender may hold a trial restore. That includes a learner, which is added whatever its disk holds.
-		isVoter := a.known.IsConfirmed && a.known.FindName(sender).IsVoter
-		if raftID := a.findOwnID(members); message.HasElected && (isVoter || raftID != 0) {
+		if raftID := a.findOwnID(members); message.HasElected && (a.isConfirmedVoter(sender) || raftID != 0) {
 			a.onElectedStore(other, raftID != 0 && raftID == a.known.Self.RaftID)
 		}
 	}
 	return message, err
+}
+
+func (a *announcer) isConfirmedVoter(name string) bool {
+	return a.known.IsConfirmed && a.known.FindName(name).IsVoter
 }
 
 func (a *announcer) followBestHint() {

@@ -91,15 +91,26 @@ func (s *Supervisor) describeRefusal(err error, status kv.Status) error {
 		"with an empty data directory, and repeat this command", strings.Join(holders, ", "))
 }
 
-// observeElectedStore drops the news while the disk is busy, because every announcement repeats it.
 func (s *Supervisor) observeElectedStore(other rejoin.State, isMember bool) {
+	s.observeOtherStore(other, func() rejoin.Output { return s.machine.ObserveElectedStore(other, isMember) })
+}
+
+// observeServingMember handles the news that the member called name serves the store that it has just announced.
+func (s *Supervisor) observeServingMember(name string) {
+	if hint, isOtherStore := s.announcer.hints[name]; isOtherStore && s.announcer.isConfirmedVoter(name) {
+		s.observeOtherStore(hint.State, func() rejoin.Output { return s.machine.ObserveServingVoter(hint.State) })
+	}
+}
+
+// observeOtherStore performs the output of observe. It drops the news while the disk is busy, because every announcement repeats it.
+func (s *Supervisor) observeOtherStore(other rejoin.State, observe func() rejoin.Output) {
 	machine := s.machine
 	// Stopping Raft closes connections, so it must not run within the handler of a frame.
 	s.Loop.Post(func() {
 		if s.machine != machine || !s.IsReady() {
 			return
 		}
-		output := machine.ObserveElectedStore(other, isMember)
+		output := observe()
 		if output.StopRaft && !output.DiscardLog {
 			s.Logger.Error("the member's store was replaced, so it serves nothing; stop it, and empty its data directory before it joins the new store",
 				"store", s.disk.Durable.Store, "new_store", other.Store)

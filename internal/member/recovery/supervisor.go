@@ -57,6 +57,8 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	}
 	network.Known, network.OnPong = s.known, s.soleVoter.observePong
 	network.BuildAnnouncement, network.HandleAnnouncement = s.announcer.buildAnnouncement, s.announcer.handleAnnouncement
+	network.IsServingWithLeader = func() bool { return s.IsServing && s.Node.LeaderID != 0 }
+	network.OnServing = s.observeServingMember
 	network.Handlers[peernet.FrameRecovery] = peernet.NewHandler(s.handleRecovery)
 	return s
 }
