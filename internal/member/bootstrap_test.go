@@ -174,6 +174,56 @@ func TestCopyOfOnlyMembersBootstrapChangesStoreID(t *testing.T) {
 	}
 }
 
+func TestCopiesOfUnusedBootstrapsChangeStoreID(t *testing.T) {
+	for _, test := range []struct{ voterCount, learnerCount int }{{1, 1}, {3, 0}} {
+		c := newTestCluster(t, 1, test.voterCount, test.learnerCount)
+		var provisionalDisks []*vfs.MemFS
+		for _, m := range c.members {
+			provisionalDisks = append(provisionalDisks, m.copyDisk())
+		}
+		c.startAll()
+		c.requireConvergence()
+		previousStore := c.members[0].snapshot.Store
+		for index, m := range c.members {
+			m.cutPower()
+			if m.disk = provisionalDisks[index]; m.isLearner {
+				m.disk = vfs.NewCrashableMem()
+			}
+		}
+		clear(c.acknowledged)
+		c.startAll()
+		if c.requireConvergence(); c.members[0].snapshot.Store == previousStore {
+			t.Errorf("%+v: the members reused store ID %s", test, previousStore)
+		}
+	}
+}
+
+// Only the first member reaches all others, so only it accepts a store ID before the last voter is bootstrapped again.
+func TestNewStoreStartsAfterRepeatedBootstrapOfVoter(t *testing.T) {
+	for _, test := range []struct{ voterCount, learnerCount int }{{3, 0}, {2, 1}, {5, 1}} {
+		c := newTestCluster(t, 1, test.voterCount, test.learnerCount)
+		setBlocked := func(isBlocked bool) {
+			for _, from := range c.members[1:] {
+				for _, to := range c.members[1:] {
+					c.world.SetBlocked(from.name, to.name, isBlocked)
+				}
+			}
+		}
+		setBlocked(true)
+		for _, m := range c.members {
+			m.start()
+		}
+		c.waitUntil("the first member accepts its disk", func() bool { return c.members[0].replica.disk.Durable.Term > 0 })
+		repeated := c.members[test.voterCount-1]
+		repeated.cutPower()
+		repeated.disk = vfs.NewCrashableMem()
+		c.requireNoError(Bootstrap(repeated.buildConfig(), testStore, statemachine.DefaultLimits()))
+		setBlocked(false)
+		repeated.start()
+		c.requireConvergence()
+	}
+}
+
 // Each process is killed at random times while the members derive the store's ID and write it.
 func TestNewStoreStartsDespiteCrashes(t *testing.T) {
 	for seed := range 8 * *seedCount {

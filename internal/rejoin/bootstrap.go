@@ -1,7 +1,6 @@
 package rejoin
 
 import (
-	"maps"
 	"slices"
 
 	"holloway.example/rootcast/internal/kv"
@@ -11,22 +10,26 @@ import (
 const InitialTerm = 1
 
 // Bootstrap identifies one bootstrap of one member. The store's ID is Hash plus the Nonce of each voter, so it differs
-// once any voter is bootstrapped again. Releases up to 0.4.0 left the zero value, with which a store keeps its ID.
+// once any voter starts from a provisional disk again, even from a copy. Releases up to 0.4.0 left the zero value, with which a store keeps its ID.
 type Bootstrap struct {
 	// Hash covers the initial state and member list. It is also State.Store of the provisional disk.
-	Hash  kv.StoreID
-	Nonce uint64 // random
+	Hash kv.StoreID
+	// Nonce is Config.Nonce of the Machine that accepted the disk. Only release 0.5.0 uses that of a provisional disk.
+	Nonce uint64
 }
 
 // IsProvisional reports whether the disk comes from a bootstrap that is not yet known to be the member's first.
 // Such a disk has a checkpoint and no term. Like an empty one, it counts as damaged and persists no epoch.
 func (d Disk) IsProvisional() bool { return d.Term == 0 && d.Last.Term == InitialTerm }
 
-// recordInitialAnswer notes a member with an equal bootstrap that had seen no election when it answered.
-// A voter's empty disk is no evidence of that.
+// isInitial reports whether disk has a bootstrap that equals this member's, and has seen no election.
+func (m *Machine) isInitial(disk Disk) bool {
+	return disk.Bootstrap.Hash == m.state.Bootstrap.Hash && disk.Term <= InitialTerm && disk.Last.Term == InitialTerm
+}
+
+// recordInitialAnswer notes a member whose disk was initial when it answered. A voter's empty disk is no evidence of that.
 func (m *Machine) recordInitialAnswer(from uint64, disk Disk) {
-	isInitial := disk.Bootstrap.Hash == m.state.Bootstrap.Hash && disk.Term <= InitialTerm && disk.Last.Term == InitialTerm
-	if m.isProvisional && (isInitial || disk.Store == 0 && slices.Contains(m.config.Learners, from)) {
+	if m.isProvisional && (m.isInitial(disk) || disk.Store == 0 && slices.Contains(m.config.Learners, from)) {
 		m.initialDisks[from] = disk
 	}
 }
@@ -64,26 +67,70 @@ func (m *Machine) deriveStoreID() (store kv.StoreID, isAgreed bool) {
 	}
 	own, store := m.state.Bootstrap, m.state.Store
 	if own != (Bootstrap{}) {
-		store = max(1, own.Hash+kv.StoreID(m.sumBootstrapNonces()))
+		store = m.computeStoreID(func(voter uint64) Disk { return m.initialDisks[voter] })
 	}
-	disks := slices.Collect(maps.Values(m.initialDisks))
-	for _, a := range m.answers {
-		disks = append(disks, a.disk)
+	isConflicting := func(member uint64, disk Disk) bool {
+		// A crash can leave a derived ID on a disk that is still provisional. A learner revises its ID once the voters have one.
+		isUndecided := own != Bootstrap{} && m.isInitial(disk) && (disk.IsProvisional() || slices.Contains(m.config.Learners, member))
+		return disk.Store != 0 && disk.Store != store && !isUndecided
 	}
-	return store, !slices.ContainsFunc(disks, func(d Disk) bool { return d.Store != 0 && d.Store != own.Hash && d.Store != store })
-}
-
-func (m *Machine) sumBootstrapNonces() (sum uint64) {
-	if slices.Equal(m.polled, []uint64{m.config.ID}) {
-		// No peer has to derive the same ID, or could report that a copy of this disk was accepted before.
-		return m.config.Nonce
-	}
-	for _, voter := range m.config.Voters {
-		if voter == m.config.ID {
-			sum += m.state.Bootstrap.Nonce
-		} else {
-			sum += m.initialDisks[voter].Bootstrap.Nonce
+	for member, disk := range m.initialDisks {
+		if isConflicting(member, disk) {
+			return 0, false
 		}
 	}
-	return sum
+	for index, member := range m.polled {
+		if isConflicting(member, m.answers[index].disk) {
+			return 0, false
+		}
+	}
+	return store, true
+}
+
+func (m *Machine) computeStoreID(getDisk func(voter uint64) Disk) kv.StoreID {
+	store := m.state.Bootstrap.Hash
+	for _, voter := range m.config.Voters {
+		if voter == m.config.ID {
+			store += kv.StoreID(m.state.Bootstrap.Nonce)
+		} else {
+			store += kv.StoreID(getDisk(voter).Bootstrap.Nonce)
+		}
+	}
+	return max(1, store)
+}
+
+// reviseBootstrap replaces a store ID that this member accepted before another voter drew a new nonce, and
+// reports whether it has restarted the protocol. The member has seen no election, so it has nothing to lose.
+func (m *Machine) reviseBootstrap(disk Disk, output *Output) bool {
+	if m.state.Bootstrap == (Bootstrap{}) || !m.isInitial(disk) || m.term > InitialTerm {
+		return false
+	}
+	answers := m.listVoterAnswers()
+	if other, isFound := m.findMajorityStore(); isFound && other.Store != m.state.Store && slices.ContainsFunc(answers, func(a answer) bool {
+		return a.disk.Store == other.Store && a.disk.Bootstrap.Hash == m.state.Bootstrap.Hash && a.disk.Term > InitialTerm
+	}) {
+		m.joinStore(other, output)
+		return true
+	}
+	state := m.state
+	state.Store = m.computeStoreID(func(voter uint64) Disk { return answers[slices.Index(m.config.Voters, voter)].disk })
+	holderCount := 0
+	for _, a := range answers {
+		if !m.isInitial(a.disk) {
+			return false
+		} else if a.disk.Store == m.state.Store && !a.disk.IsProvisional() {
+			holderCount++
+		}
+	}
+	switch {
+	case state.Store == m.state.Store, m.isRaftRunning && holderCount >= m.countMajority():
+		return false
+	case m.isRaftRunning:
+		// The member can still vote. The next answers find its disk final.
+		m.changeStore(m.state, output)
+	default:
+		m.changeStore(state, output)
+		m.phase = phaseCatchUp
+	}
+	return true
 }

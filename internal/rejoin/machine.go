@@ -85,6 +85,9 @@ func New(config Config, disk Disk) *Machine {
 	m.SetMembers(config.ID, config.Voters, config.Learners)
 	if m.isProvisional {
 		m.bootstrapIDs, m.initialDisks = m.polled, map[uint64]Disk{}
+		if m.state.Bootstrap != (Bootstrap{}) {
+			m.state.Bootstrap.Nonce = config.Nonce
+		}
 	}
 	if config.Verdict == VerdictIntact && !m.describeDisk(disk).IsDamaged {
 		m.phase = phaseRecovered
@@ -195,6 +198,9 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 // describeDisk returns disk as others must see it: damaged from the moment that this is known.
 func (m *Machine) describeDisk(disk Disk) Disk {
 	disk.IsDamaged = disk.IsDamaged || m.state.IsDamaged || disk.Store == 0 || disk.IsProvisional()
+	if disk.IsProvisional() {
+		disk.Bootstrap = m.state.Bootstrap
+	}
 	return disk
 }
 
@@ -250,7 +256,7 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 	if index := slices.Index(m.config.Voters, m.config.ID); index >= 0 {
 		m.answers[index] = answer{disk: m.describeDisk(disk), remainingTicks: answerLifetimeTicks, isRecovered: m.IsRecovered()}
 	}
-	if m.isProvisional && !m.resolveBootstrap(output) || m.adoptSuccessorStore(output) {
+	if !m.isProvisional && m.reviseBootstrap(disk, output) || m.isProvisional && !m.resolveBootstrap(output) || m.adoptSuccessorStore(output) {
 		return
 	}
 	if m.phase == phaseQuery && m.state.Store != 0 && m.fencedTicks == 0 && m.hasQuorum(func(Disk) bool { return true }) {
