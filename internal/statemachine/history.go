@@ -84,11 +84,11 @@ func (h *History) Add(update *Update, now time.Duration) {
 	case update.Version != update.PreviousVersion:
 		previous := &h.window[len(h.window)-1]
 		previous.supersededAt, previous.successorWrites = now, update.writes
-		previous.retainedBytes = windowEntryBytes + update.replacedBytes + update.entryBytes +
+		previous.retainedBytes = windowEntryBytes + update.replaced.Bytes + update.entryBytes +
 			appliedCommitBytes*uint64(cap(update.writes))
 		h.windowBytes += previous.retainedBytes
 		h.pins.chargeUpdate(previous.tree, update)
-		added.replacedTotal = previous.replacedTotal + update.replacedBytes
+		added.replacedTotal = previous.replacedTotal + update.replaced.Bytes
 		h.window = append(h.window, added)
 	}
 	h.evictSnapshots(now)
@@ -142,7 +142,17 @@ func (h *History) searchWindow(version uint64) (int, bool) {
 // writes, and holds no lock. The error matches kv.ErrSnapshotExpired, or
 // kv.ErrNotFresh if version is above the newest.
 func (h *History) Pin(version uint64, now time.Duration) (tree.Tree, error) {
-	return h.pinUntil(version, pinExpiry{expiresAt: now + wire.PinDuration, requestedUntil: now + wire.PinDuration}, now)
+	return h.PinForUser(version, 0, now)
+}
+
+// PinForUser is Pin for a restricted user, or for full access if user is zero. A new pin beyond the user's share gets kv.ErrOverloaded.
+func (h *History) PinForUser(version uint64, user uint32, now time.Duration) (tree.Tree, error) {
+	end := now + wire.PinDuration
+	expiry := pinExpiry{expiresAt: end, requestedUntil: end}
+	if user != 0 {
+		expiry.owner, expiry.ownedUntil = user, end
+	}
+	return h.pinUntil(version, expiry, now)
 }
 
 // PinLocally is Pin for a read that can restart at a newer version. Other members do not adopt the pin.
@@ -153,9 +163,15 @@ func (h *History) PinLocally(version uint64, now time.Duration) (tree.Tree, erro
 func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) (tree.Tree, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	if index, ok := h.pins.searchVersion(version); ok {
-		h.pins[index].extend(expiry)
-		return h.pins[index].tree, nil
+	pinIndex, isPinned := h.pins.searchVersion(version)
+	if expiry.owner != 0 && (!isPinned || h.pins[pinIndex].requestedUntil <= now) {
+		if err := h.pins.checkShare(expiry.owner, now, h.limits.PinCount); err != nil {
+			return tree.Tree{}, err
+		}
+	}
+	if isPinned {
+		h.pins[pinIndex].extend(expiry)
+		return h.pins[pinIndex].tree, nil
 	}
 	index, isPublished := h.searchWindow(version)
 	switch {
@@ -168,7 +184,7 @@ func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) 
 		index--
 	}
 	base, resetCount := h.window[index], h.resetCount
-	added := pin{version: version, tree: base.tree, pinExpiry: expiry, replacedTotal: base.replacedTotal}
+	added := pin{version: version, tree: base.tree, generation: base.tree.Generation(), pinExpiry: expiry, replacedTotal: base.replacedTotal}
 	if !isPublished {
 		h.mutex.Unlock()
 		added.tree, added.ownBytes = replayWrites(base, version)

@@ -151,3 +151,63 @@ func TestPinIsChargedForLargeValuesAmongHotKeys(t *testing.T) {
 	}
 	requireEqual(t, "pin is retained", isRetained(history, valueCount), false)
 }
+
+func TestPinsAreChargedForEveryLargeValue(t *testing.T) {
+	const passCount, valueCount, valueBytes, statusCount = 6, 16, 200_000, 2000
+	// The pins that are not the newest retain one pass each.
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{WindowBytes: 1, PinBytes: 3 * valueCount * valueBytes})
+	for pass := range uint64(passCount) {
+		for index := range valueCount {
+			operations := []kv.Operation{buildPut(fmt.Sprint("large/", index), strings.Repeat(fmt.Sprint(pass), valueBytes))}
+			for rank := range statusCount {
+				operations = append(operations, buildPut(fmt.Sprint("status/", rank), "1"))
+			}
+			history.Add(d.applyOperations(operations...), time.Duration(pass))
+		}
+		requirePinCode(t, history, (pass+1)*valueCount, time.Duration(pass), kv.CodeOK)
+	}
+	requireEqual(t, "number of pins", len(history.ListPins(0)), 3)
+}
+
+func TestPinIsNotChargedForDeletionsOfNewerData(t *testing.T) {
+	const pinCount, keyCount, valueBytes = 10, 500, 2000
+	for name, value := range map[string]string{"inline": strings.Repeat("x", valueBytes), "chunked": strings.Repeat("x", 2*valueBytes)} {
+		d, history := newDriver(Limits{}), NewHistory(HistoryLimits{WindowBytes: 1, PinBytes: 2 * keyCount * uint64(len(value))})
+		fillDirectory := func(directory string) {
+			var operations []kv.Operation
+			for index := range keyCount {
+				operations = append(operations, buildPut(fmt.Sprint(directory, index), value))
+			}
+			history.Add(d.applyOperations(operations...), 0)
+		}
+		fillDirectory("constant/")
+		for range pinCount {
+			fillDirectory("temporary/")
+			update := d.applyOperations(buildPrefixDeletion("temporary/"))
+			history.Add(update, 0)
+			requirePinCode(t, history, update.Version, 0, kv.CodeOK)
+		}
+		requireEqual(t, "number of pins with "+name+" values", len(history.ListPins(0)), pinCount)
+	}
+}
+
+func TestUserCannotEvictThePinsOfOthers(t *testing.T) {
+	const user, otherUser = 1001, 1002
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{Window: time.Hour, PinCount: 8})
+	for range 12 {
+		history.Add(d.applyOperations(buildAdd("counter", 1)), 0)
+	}
+	requireCode := func(version uint64, user uint32, now time.Duration, expected kv.Code) {
+		t.Helper()
+		_, err := history.PinForUser(version, user, now)
+		requireEqual(t, fmt.Sprintf("code of PinForUser(%d, %d)", version, user), kv.CodeOf(err), expected)
+	}
+	requireCode(1, otherUser, 0, kv.CodeOK)
+	for version := uint64(2); version <= 5; version++ {
+		requireCode(version, user, time.Second, kv.CodeOK)
+	}
+	requireCode(6, user, time.Second, kv.CodeOverloaded)
+	requireCode(5, user, 2*time.Second, kv.CodeOK)
+	requireCode(7, otherUser, 2*time.Second, kv.CodeOK)
+	requireCode(6, user, time.Second+wire.PinDuration, kv.CodeOK)
+}

@@ -226,9 +226,9 @@ func (m *Machine) StartPublish() (finish func() *Update) {
 		Commits:         make([]CommitEvent, 0, len(update.Commits)*5/4),
 		writes:          make([]appliedCommit, 0, len(update.writes)),
 	}
-	build := m.keys.editor.Seal(func(built tree.Tree, replacedBytes uint64) {
+	build := m.keys.editor.Seal(func(built tree.Tree, replaced tree.Replacement) {
 		m.publishState(state, built)
-		update.Snapshot, update.replacedBytes = state.Snapshot, replacedBytes
+		update.Snapshot, update.replaced = state.Snapshot, replaced
 	})
 	return func() *Update {
 		build()

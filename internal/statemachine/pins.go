@@ -6,7 +6,9 @@ import (
 	"sort"
 	"time"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
 )
 
 const (
@@ -14,11 +16,15 @@ const (
 	sampleCount = 4
 	// keyOverheadBytes is an upper estimate of a tree's memory for each key, apart from its data.
 	keyOverheadBytes = 64
+	// minShareDivisor sets the part of HistoryLimits.PinCount that a restricted user gets even if no pin is free.
+	minShareDivisor = 64
 )
 
 type pin struct {
 	version uint64
 	tree    tree.Tree
+	// generation is that of the newest published tree up to version.
+	generation uint64
 	pinExpiry
 	// replacedTotal is windowEntry.replacedTotal at version.
 	replacedTotal uint64
@@ -33,10 +39,17 @@ type pinExpiry struct {
 	// requestedUntil is the expiry that History.Pin alone would give. Only it is reported to
 	// other members, so that they cannot renew each other's pins without a reader.
 	requestedUntil time.Duration
+	// The pin counts against the share of the restricted user owner until ownedUntil.
+	owner      uint32
+	ownedUntil time.Duration
 }
 
 func (e *pinExpiry) extend(other pinExpiry) {
 	e.expiresAt, e.requestedUntil = max(e.expiresAt, other.expiresAt), max(e.requestedUntil, other.requestedUntil)
+	// The first user that renews the pin after ownedUntil becomes its owner.
+	if other.owner != 0 && (other.owner == e.owner || e.ownedUntil <= other.ownedUntil-wire.PinDuration) {
+		e.owner, e.ownedUntil = other.owner, other.ownedUntil
+	}
 }
 
 // PinStatus describes a pin to other members.
@@ -102,8 +115,27 @@ func (s *pinSet) insertPin(added pin) {
 	}
 }
 
-// chargeUpdate raises divergedBytes by what update replaces of each pin. It
-// samples the written keys, and tests which pins still share their leaves with previous.
+// checkShare returns an error unless user may request another version. It owns no more pins than remain free, so that it evicts none.
+func (s *pinSet) checkShare(user uint32, now time.Duration, maxCount int) error {
+	ownedCount, freeCount := 0, maxCount
+	for index := range *s {
+		p := &(*s)[index]
+		if p.requestedUntil > now {
+			freeCount--
+		}
+		if p.owner == user && p.ownedUntil > now {
+			ownedCount++
+		}
+	}
+	if ownedCount >= max(freeCount, maxCount/minShareDivisor, 1) {
+		return kv.Errorf(kv.CodeOverloaded, "user %d has pinned %d versions within %s, and %d of the member's %d pins are free",
+			user, ownedCount, wire.PinDuration, freeCount, maxCount)
+	}
+	return nil
+}
+
+// chargeUpdate raises divergedBytes by what update replaces of each pin. For paths, it samples the written keys, and tests which
+// pins still share their leaves with previous. Large values and prefix deletions are too uneven to sample, and are charged by their births.
 func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 	pins := *s
 	if len(pins) == 0 {
@@ -122,23 +154,24 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 			return pinnedLeaf == leaf
 		})
 		charges[oldest].nodeBytes += pathBytes * keyCount / sampledCount
-		if item, _, _ := previous.View().Get(key); item.IsChunked() {
-			oldest, _ = s.searchVersion(item.Version)
-			charges[oldest].valueBytes += uint64(item.Size) * keyCount / sampledCount
-		}
 	}
-	if len(update.Prefixes) > 0 {
-		// Prefix deletions are too uneven to sample, so every pin pays for the data that is gone.
-		dataBytesBound := previous.DataBytes() + update.entryBytes
-		charges[0].nodeBytes += dataBytesBound - min(dataBytesBound, update.Tree.DataBytes())
+	findOldestHolder := func(nodes tree.NodeGroup) int {
+		return sort.Search(len(pins), func(i int) bool { return pins[i].generation >= nodes.Birth })
 	}
+	for _, nodes := range update.replaced.Values {
+		charges[findOldestHolder(nodes)].valueBytes += nodes.Bytes
+	}
+	var prefixes kv.PrefixSet
+	for index, prefix := range update.Prefixes {
+		prefixes.Add(prefix, index+1)
+	}
+	previous.VisitDeletedNodes(&prefixes, pins[0].generation, func(nodes tree.NodeGroup) { charges[findOldestHolder(nodes)].nodeBytes += nodes.Bytes })
 	var nodeBytes, valueBytes uint64
 	for index := range pins {
 		nodeBytes += charges[index].nodeBytes
 		valueBytes += charges[index].valueBytes
-		// Keys share paths, so nodeBytes needs a cap. valueBytes must have none: a
-		// sampled large value also stands for those that other updates' samples missed.
-		pins[index].divergedBytes += min(nodeBytes, update.replacedBytes) + valueBytes
+		// Keys share paths, so nodeBytes needs a cap.
+		pins[index].divergedBytes += min(nodeBytes+valueBytes, update.replaced.Bytes)
 	}
 }
 

@@ -49,8 +49,8 @@ type Update struct {
 	writes []appliedCommit
 	// entryBytes is the size of the entries that writes refers to.
 	entryBytes uint64
-	// replacedBytes is the size of the previous tree's nodes that Tree does not share.
-	replacedBytes uint64
+	// replaced describes the previous tree's nodes that Tree does not share.
+	replaced tree.Replacement
 }
 
 // CommitEvent is the result of one attempt of a commit.

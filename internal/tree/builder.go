@@ -36,8 +36,8 @@ type builder struct {
 	records   []record
 	scratch   []byte // backs the keys and hashes of records until finish
 	// release adds these to the build's.
-	retired       retiredNodes
-	replacedBytes uint64
+	retired  retiredNodes
+	replaced Replacement
 }
 
 // maxPooledNodes bounds the list of retired nodes that an idle builder keeps.
@@ -58,9 +58,9 @@ func (b *builder) release() {
 	shared.mutex.Lock()
 	shared.retired.nodes = append(shared.retired.nodes, b.retired.nodes...)
 	shared.retired.subtrees = append(shared.retired.subtrees, b.retired.subtrees...)
-	shared.replacedBytes += b.replacedBytes
+	shared.replaced.add(b.replaced)
 	shared.mutex.Unlock()
-	b.build, b.allocator, b.retired, b.replacedBytes = nil, nil, retiredNodes{nodes: b.retired.nodes[:0]}, 0
+	b.build, b.allocator, b.retired, b.replaced = nil, nil, retiredNodes{nodes: b.retired.nodes[:0]}, Replacement{}
 	if cap(b.retired.nodes) > maxPooledNodes {
 		b.retired.nodes = nil
 	}
@@ -72,7 +72,7 @@ func (b *builder) release() {
 // It must be called exactly once for each such node, unless the node is in a retired subtree.
 func (b *builder) retire(n *node) {
 	b.retired.nodes = append(b.retired.nodes, *n.allocation())
-	b.replacedBytes += uint64(n.size())
+	b.replaced.Bytes += uint64(n.size())
 }
 
 // fillEmpty substitutes a leaf without entries for an empty root.

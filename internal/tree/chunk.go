@@ -121,9 +121,11 @@ func (b *builder) retireValue(oldManifest, manifest *node) {
 		return
 	}
 	b.retire(oldManifest)
+	b.replaced.addValueNode(oldManifest)
 	for index, chunk := range oldManifest.links() {
 		if manifest == nil || index >= manifest.count() || manifest.links()[index] != chunk {
 			b.retire(chunk)
+			b.replaced.addValueNode(chunk)
 		}
 	}
 }

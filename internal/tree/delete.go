@@ -26,7 +26,7 @@ func (b *builder) deleteRanges(tree subtree, ranges []keyRange) subtree {
 	e := tree.node.encoding()
 	if ranges[0].start == nil && ranges[0].end == nil {
 		b.retired.subtrees = append(b.retired.subtrees, tree.node)
-		b.replacedBytes += e.totals().dataBytes
+		b.replaced.Bytes += e.totals().dataBytes
 		return subtree{}
 	}
 	if tree.shape.level == 0 {

@@ -33,12 +33,12 @@ type Editor struct {
 	deletedPrefixes kv.PrefixSet
 	// lastWrites maps a key to the index of its last write in writes[:indexedCount].
 	// Only reads extend it, so that a batch of blind writes never pays for it.
-	lastWrites    map[string]int
-	indexedCount  int
-	arena         []byte // backs the keys and payloads of writes
-	addedBytes    uint64 // the sizes of the keys and values of the puts in writes
-	replacedBytes uint64 // by flushes since the last Seal
-	chunkHashes   ChunkHashes
+	lastWrites   map[string]int
+	indexedCount int
+	arena        []byte      // backs the keys and payloads of writes
+	addedBytes   uint64      // the sizes of the keys and values of the puts in writes
+	replaced     Replacement // by flushes since the last Seal
+	chunkHashes  ChunkHashes
 
 	// From Seal until waitForBase, base is zero, buildBase returns it, and sealedBytes bounds its DataBytes.
 	buildBase   func() Tree
@@ -49,8 +49,8 @@ type Editor struct {
 }
 
 type builtTree struct {
-	tree          Tree
-	replacedBytes uint64
+	tree     Tree
+	replaced Replacement
 }
 
 // Edit returns an editor whose initial content is t. If another editor changes t
@@ -177,20 +177,21 @@ func (e *Editor) DataBytes() uint64 {
 // goroutines, whose work ends before it returns. The editor continues from the new tree.
 func (e *Editor) Finish() (tree Tree, replacedBytes uint64) {
 	e.flush()
-	replacedBytes, e.replacedBytes = e.replacedBytes, 0
+	replacedBytes, e.replaced = e.replaced.Bytes, Replacement{}
 	return e.base, replacedBytes
 }
 
 // Seal ends a batch in constant time, once the previous one is built. build is Finish for that batch, and passes
 // the results to done. It runs once, on any goroutine. Further puts and deletions overlap with
 // it. A method that reads the tree calls build itself, and so waits until done has returned.
-func (e *Editor) Seal(done func(tree Tree, replacedBytes uint64)) (build func() Tree) {
+func (e *Editor) Seal(done func(tree Tree, replaced Replacement)) (build func() Tree) {
 	e.waitForBase()
-	base, writes, deletions, flushedBytes := e.base, e.writes, e.deletedPrefixes, e.replacedBytes
+	base, writes, deletions, replaced := e.base, e.writes, e.deletedPrefixes, e.replaced
 	e.buildBase = sync.OnceValue(func() Tree {
 		built := applyBatch(base, writes, &deletions)
 		clear(writes)
-		done(built.tree, flushedBytes+built.replacedBytes)
+		replaced.add(built.replaced)
+		done(built.tree, replaced)
 		return built.tree
 	})
 	e.base, e.sealedBytes = Tree{}, e.DataBytesBound()
@@ -200,7 +201,7 @@ func (e *Editor) Seal(done func(tree Tree, replacedBytes uint64)) (build func() 
 	if cap(writes) > max(4*len(writes), minKeptWrites) {
 		e.spareWrites = nil
 	}
-	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.addedBytes, e.replacedBytes = kv.PrefixSet{}, nil, 0, 0, 0
+	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.addedBytes, e.replaced = kv.PrefixSet{}, nil, 0, 0, Replacement{}
 	return e.buildBase
 }
 
@@ -211,7 +212,7 @@ func (e *Editor) waitForBase() {
 }
 
 func (e *Editor) flush() {
-	e.Seal(func(_ Tree, replacedBytes uint64) { e.replacedBytes = replacedBytes })
+	e.Seal(func(_ Tree, replaced Replacement) { e.replaced = replaced })
 	e.waitForBase()
 }
 

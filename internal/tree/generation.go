@@ -49,8 +49,8 @@ type build struct {
 
 	mutex   sync.Mutex
 	retired retiredNodes
-	// replacedBytes estimates the memory of retired.
-	replacedBytes uint64
+	// replaced describes retired.
+	replaced Replacement
 }
 
 // firstNumber is the number of a generation that has no predecessor.
@@ -86,7 +86,7 @@ func (t Tree) buildSuccessor(nodeCount int, change func(*builder) subtree) built
 		current.retired = kept
 		reclaimer.queueMutex.Unlock()
 	}
-	return builtTree{newTree(t.seed, root, successor), next.replacedBytes}
+	return builtTree{newTree(t.seed, root, successor), next.replaced}
 }
 
 // newTree returns the tree of a new generation, which is released when no copy of that tree is reachable.

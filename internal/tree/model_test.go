@@ -88,7 +88,7 @@ func (w *workload) applyOperations(count, deletePercent int) {
 			w.editor.DeletePrefix(prefix)
 			maps.DeleteFunc(w.model, func(key string, _ modelEntry) bool { return strings.HasPrefix(key, prefix) })
 		case w.random.IntN(count+40) == 0:
-			go w.editor.Seal(func(Tree, uint64) {})()
+			go w.editor.Seal(func(Tree, Replacement) {})()
 		case w.random.IntN(100) < deletePercent:
 			w.editor.Delete(key)
 			delete(w.model, key)
