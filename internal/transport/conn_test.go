@@ -193,7 +193,7 @@ func TestLargeFramesCompleteBeyondInputBudget(t *testing.T) {
 	for range clientCount {
 		requireNoError(t, receiveValue(t, written))
 		receiveValue(t, requests.frames)
-		if usedBytes := readUsedBytes(loop); usedBytes > limits.inputBudgetBytes+len(encoded) {
+		if usedBytes := readUsedBytes(loop); usedBytes > limits.inputBudgetBytes {
 			t.Fatalf("input budget holds %d bytes", usedBytes)
 		}
 	}

@@ -166,7 +166,7 @@ func (c *conn) receiveBytes() []byte {
 			}
 		}
 		buffer = in.pending[:min(cap(in.pending), total, received+maxLargeReadBytes)]
-	case !c.isAccepted || c.loop.inputBudget.hasSpace(len(shared)-in.chargedBytes):
+	case !c.isAccepted || c.loop.inputBudget.hasSpace(c, len(shared)):
 		buffer = shared
 	case total <= unbudgetedBytes:
 		buffer = shared[:unbudgetedBytes]
@@ -271,62 +271,4 @@ func (c *conn) discardInput() {
 func (c *conn) finishInput() {
 	c.isInputDone = true
 	c.scheduleFlush()
-}
-
-// inputBudget bounds the pending input of a loop's accepted connections.
-//
-// Connections are charged as their bytes arrive. They could then all wait with half a frame each,
-// so one at a time may exceed the limit to finish its frame. usedBytes is at most limitBytes plus
-// one frame. Frames of up to unbudgetedBytes never wait.
-type inputBudget struct {
-	limitBytes, usedBytes int
-	overLimitConn         *conn
-	waiters               []*conn
-}
-
-func (b *inputBudget) hasSpace(addedBytes int) bool { return b.usedBytes+addedBytes <= b.limitBytes }
-
-// reserveInput charges c for totalBytes. If it returns false, c is blocked until the budget has changed.
-func (c *conn) reserveInput(totalBytes int) bool {
-	b := &c.loop.inputBudget
-	if c.isAccepted && b.overLimitConn != c && !b.hasSpace(totalBytes-c.input.chargedBytes) {
-		if b.overLimitConn != nil {
-			c.input.isBlocked, b.waiters = true, append(b.waiters, c)
-			return false
-		}
-		b.overLimitConn = c
-	}
-	b.setCharge(c, totalBytes)
-	return true
-}
-
-func (b *inputBudget) setCharge(c *conn, totalBytes int) {
-	if !c.isAccepted || totalBytes <= unbudgetedBytes && b.overLimitConn != c {
-		totalBytes = 0
-	}
-	b.usedBytes += totalBytes - c.input.chargedBytes
-	c.input.chargedBytes = totalBytes
-}
-
-// finishFrame ends the exemption of c from the limit, if it has one, and lets the waiters try again in order.
-func (b *inputBudget) finishFrame(c *conn) {
-	if b.overLimitConn == c {
-		b.overLimitConn = nil
-	} else if !b.hasSpace(readBufferBytes) {
-		return
-	}
-	for _, waiter := range b.waiters {
-		waiter.input.isBlocked = false
-		waiter.scheduleRead()
-	}
-	b.waiters = nil
-}
-
-func (b *inputBudget) removeConn(c *conn) {
-	if c.input.isBlocked {
-		c.input.isBlocked = false
-		b.waiters = slices.DeleteFunc(b.waiters, func(waiter *conn) bool { return waiter == c })
-	}
-	b.setCharge(c, 0)
-	b.finishFrame(c)
 }

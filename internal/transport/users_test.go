@@ -5,6 +5,7 @@ import (
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/wire"
@@ -69,4 +70,49 @@ func TestRestrictedUserSendsLargeFramesOnlyAfterAnAnswer(t *testing.T) {
 		_, err := reader.ReadFrame()
 		requireNoError(t, err)
 	}
+}
+
+// connectAnswered returns a stream of the user uid on which one frame was echoed.
+func connectAnswered(t *testing.T, loop *Loop, uid uint32) (net.Conn, *wire.FrameReader) {
+	t.Helper()
+	stream, err := connectAs(t, loop, uid, acceptEcho)
+	requireNoError(t, err)
+	reader := wire.NewFrameReader(stream)
+	writeBytes(t, stream, encodeFrame([]byte{1}))
+	_, err = reader.ReadFrame()
+	requireNoError(t, err)
+	return stream, reader
+}
+
+func TestSuspendedUserLeavesInputBudgetForOthers(t *testing.T) {
+	limits := DefaultLimits()
+	limits.inputBudgetBytes, limits.stallTimeout = 4*readBufferBytes, time.Hour
+	loop := startLoop(t, nil, limits)
+	for range 8 {
+		stream, _ := connectAnswered(t, loop, restrictedUser)
+		writeBytes(t, stream, append(wire.AppendLength(nil, 1<<20), make([]byte, readBufferBytes)...))
+	}
+	waitUntil(t, loop, "the user's connections wait", func() bool { return len(loop.inputBudget.waiters) >= 5 })
+	stream, reader := connectAnswered(t, loop, restrictedUser+1)
+	writeBytes(t, stream, encodeFrame(make([]byte, readBufferBytes/2)))
+	_, err := reader.ReadFrame()
+	requireNoError(t, err)
+}
+
+func TestSlowExemptFrameYieldsToAnotherUser(t *testing.T) {
+	limits := DefaultLimits()
+	limits.inputBudgetBytes, limits.stallTimeout = 0, time.Hour
+	loop := startLoop(t, nil, limits)
+	slow, _ := connectAnswered(t, loop, restrictedUser)
+	writeBytes(t, slow, append(wire.AppendLength(nil, 1<<20), make([]byte, 2*unbudgetedBytes)...))
+	waitUntil(t, loop, "the slow frame is exempt", func() bool { return loop.inputBudget.overLimitConn != nil })
+	stream, reader := connectAnswered(t, loop, restrictedUser+1)
+	// The running stall timer keeps its hour. The write is complete before the loop reads it, so it cannot stall.
+	loop.PostAndWait(func() {
+		loop.limits.stallTimeout = time.Second
+		writeBytes(t, stream, encodeFrame(make([]byte, 2*unbudgetedBytes)))
+	})
+	waitUntil(t, loop, "the slow connection is closed", func() bool { return loop.restrictedConnCounts[restrictedUser] == 0 })
+	_, err := reader.ReadFrame()
+	requireNoError(t, err)
 }
