@@ -46,6 +46,7 @@ type scriptedMember struct {
 	commitBodies    []string
 	withdrawalCount int
 
+	pinUsers               []uint32
 	omitsFingerprints      bool
 	renewCount, watchCount int
 
@@ -141,7 +142,8 @@ func (m *scriptedMember) OpenView(version uint64, locator wire.Locator) (tree.Vi
 
 func (m *scriptedMember) CountFetch(nodeCount int) { m.fetchedNodeCount += nodeCount }
 
-func (m *scriptedMember) Pin(version uint64, done func(server.Snapshot, error)) {
+func (m *scriptedMember) Pin(version uint64, user uint32, done func(server.Snapshot, error)) {
+	m.pinUsers = append(m.pinUsers, user)
 	if version < m.oldestVersion {
 		done(server.Snapshot{}, kv.ErrSnapshotExpired)
 		return

@@ -3,6 +3,7 @@ package broker_test
 import (
 	"fmt"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -10,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/transport"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -130,4 +132,46 @@ func TestLeafYieldsToTheGatewayAndRecovers(t *testing.T) {
 		t.Error("the entry cache was not restored")
 	}
 	c.expectValues(c.sendRead(atLeast(member.write("key", "new")), "key"), "new")
+}
+
+func TestEndedWatchesCountAgainstTheirUser(t *testing.T) {
+	w := newTestWorld(t)
+	member, getRetainedBytes := startSmallLeaf(w)
+	member.setGrants(writableGrant)
+	c := w.connectUser()
+	for index := range 200 {
+		c.send(&wire.Watch{Timeout: time.Millisecond, Since: 1, Target: kv.WatchTarget{Key: fmt.Sprint("own/", index)}})
+		w.Run(5 * time.Millisecond)
+	}
+	_ = c.expectError(c.lastID, kv.CodeOverloaded)
+	if retainedBytes := getRetainedBytes(); retainedBytes > 32<<10 {
+		t.Errorf("the user's ended watches retain %d bytes, expected at most half of 64 KiB", retainedBytes)
+	}
+}
+
+func TestLargeCommitDoesNotBlockTheOtherRequestsOfItsUser(t *testing.T) {
+	w := newTestWorld(t)
+	member, _ := startSmallLeaf(w)
+	member.setGrants(writableGrant)
+	value := make([]byte, 12<<20)
+	large := buildCommit(wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{
+		{Kind: kv.OperationPut, Key: "own/a", Value: value}, {Kind: kv.OperationPut, Key: "own/b", Value: value},
+	}}})
+	c := w.connectUser()
+	w.connectUser().send(large)
+	w.Run(time.Second)
+	c.expectValues(c.sendRead(atLeast(1), "own/c"), "")
+	c.send(buildWrite(kv.OperationPut, "own/c"))
+	_ = c.expectError(c.send(large), kv.CodeOverloaded)
+	if w.Run(time.Second); member.commitCount != 2 {
+		t.Errorf("%d commits reached the member, expected the first large one and the small one", member.commitCount)
+	}
+}
+
+func TestReadAboveTheWaiterBudgetPullsItsVersion(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	w.startBroker("leaf", broker.Config{AnnounceDelay: transport.Delay{Base: time.Hour}, Server: server.Options{PendingBytes: 256 << 10}}, "member")
+	c, keys := w.connect("leaf"), slices.Repeat([]string{strings.Repeat("k", kv.MaxKeyBytes)}, 100)
+	c.expectValues(c.sendRead(atLeast(member.write(keys[0], "1")), keys...), slices.Repeat([]string{"1"}, len(keys))...)
 }

@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
@@ -29,4 +30,18 @@ func TestExpiryIsRetryableWhileAnEarlierParentMayHaveThePin(t *testing.T) {
 	_ = c.expectError(c.send(&wire.Pin{Timeout: testTimeout}), kv.CodeSnapshotExpired)
 	w.Run(wire.PinDuration/2 + time.Second)
 	_ = c.expectError(c.send(pin), kv.CodeSnapshotExpired)
+}
+
+func TestConcurrentPinsOfAUserReachTheMemberOnceWithThatUser(t *testing.T) {
+	w, member, _ := startGrantedChain(t, broker.Config{})
+	c := w.connectUser()
+	pin := &wire.Pin{Timeout: testTimeout, Version: member.write("own/a", "1"), User: testUser + 1}
+	for _, id := range []uint64{c.send(pin), c.send(pin)} {
+		if err := c.receive(id, &wire.PinReply{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !slices.Equal(member.pinUsers, []uint32{testUser}) {
+		t.Errorf("the member got pins of the users %v, expected one of user %d", member.pinUsers, testUser)
+	}
 }

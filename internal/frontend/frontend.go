@@ -184,8 +184,8 @@ func (s *Frontend) CountFetch(nodeCount int) {
 }
 
 // Pin implements server.Backend.
-func (s *Frontend) Pin(version uint64, done func(server.Snapshot, error)) {
-	content, err := s.replica.History().Pin(version, s.loop.Now())
+func (s *Frontend) Pin(version uint64, user uint32, done func(server.Snapshot, error)) {
+	content, err := s.replica.History().PinForUser(version, user, s.loop.Now())
 	if err != nil {
 		done(server.Snapshot{}, err)
 		return

@@ -21,6 +21,7 @@ type account struct {
 	share
 	user   uint32
 	access kv.Access
+	output userOutput
 }
 
 // accessCheck returns nil or the reason for a refusal.
@@ -101,6 +102,7 @@ func (a *authorizer) admitUser(c *connection, actingUser uint32, welcome func())
 				a.accounts[user] = &account{user: user, access: access}
 			}
 			c.account, c.share = a.accounts[user], &a.accounts[user].share
+			c.accountConnectionCount++
 			c.stopHelloTimer()
 			welcome()
 		}

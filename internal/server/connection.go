@@ -106,6 +106,9 @@ func (s *connectionSet) remove(c *connection) {
 	c.isClosed = true
 	c.usage.removeConnection()
 	c.stopHelloTimer()
+	if c.account != nil {
+		c.accountConnectionCount--
+	}
 	for len(c.requests) > 0 {
 		c.requests[0].finish()
 	}

@@ -19,6 +19,7 @@ type feed struct {
 	// publishedVersion points at watchTable.publishedVersion.
 	publishedVersion *uint64
 	target           kv.WatchTarget
+	opener           *share // is charged for the feed
 	start, version   uint64
 	steps            []step // in version order
 	watchers         []*watcher
@@ -51,17 +52,23 @@ func (f *feed) dropStep(version uint64) {
 	}
 }
 
-// collectChanges returns the changes after since, unless the feed starts later or they exceed a reply.
+// collectChanges returns the changes after since, unless the feed starts later. If they exceed a reply, it returns those up to
+// an earlier version, provided that these fill half of it. Otherwise the same keys recur, and a comparison is shorter.
 func (f *feed) collectChanges(since uint64) (reply *wire.WatchReply, isCovered bool) {
 	if since < f.start {
 		return nil, false
 	}
 	steps := f.steps[sort.Search(len(f.steps), func(i int) bool { return f.steps[i].version > since }):]
-	totalBytes := 0
-	for _, later := range steps {
+	totalBytes, version, isPartial := 0, max(since, f.getVersion()), false
+	for index, later := range steps {
 		totalBytes += later.bytes
-		if totalBytes > wire.MaxWatchReplyBytes || since >= later.grantBoundary {
+		isPartial = totalBytes > wire.MaxWatchReplyBytes
+		if since >= later.grantBoundary || isPartial && index == 0 {
 			return nil, false
+		}
+		if isPartial {
+			steps, version = steps[:index], steps[index-1].version
+			break
 		}
 	}
 	var entries []wire.ListEntry
@@ -74,7 +81,17 @@ func (f *feed) collectChanges(since uint64) (reply *wire.WatchReply, isCovered b
 		entries = slices.CompactFunc(entries, func(a, b wire.ListEntry) bool { return bytes.Equal(a.Key, b.Key) })
 	}
 	entries = slices.DeleteFunc(entries, func(entry wire.ListEntry) bool { return entry.Item.Exists() && entry.Item.Version <= since })
-	return &wire.WatchReply{ListReply: wire.ListReply{Version: max(since, f.getVersion()), Entries: entries}, IsContinuous: true}, true
+	if isPartial && measureChanges(entries) < wire.MaxWatchReplyBytes/2 {
+		return nil, false
+	}
+	return &wire.WatchReply{ListReply: wire.ListReply{Version: version, Entries: entries}, IsContinuous: true}, true
+}
+
+func measureChanges(entries []wire.ListEntry) (totalBytes int) {
+	for _, entry := range entries {
+		totalBytes += wire.MeasureChange(entry.Key, entry.Item)
+	}
+	return totalBytes
 }
 
 func (f *feed) restartIdleTimer() {

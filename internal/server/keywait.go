@@ -21,8 +21,8 @@ type keyWaitTable struct {
 	byKey      map[string]*keyWait
 }
 
-// keyWait is the requests that wait for one absent key. They share one call to
-// the backend, so a write wakes only those that wait for its key, at every hop.
+// keyWait is the requests that share one call to the backend. Those for one absent
+// key do, so a write wakes only those that wait for its key, at every hop.
 type keyWait struct {
 	requests []*Request
 }
@@ -47,6 +47,7 @@ func (t *keyWaitTable) readAwaitedKey(r *Request, freshness wire.Freshness, key 
 }
 
 func (t *keyWaitTable) joinKeyWait(r *Request, key []byte) {
+	r.enterStage(stageWrite)
 	if wait := t.byKey[string(key)]; wait != nil {
 		wait.add(r)
 		return
@@ -83,7 +84,6 @@ func (t *keyWaitTable) joinKeyWait(r *Request, key []byte) {
 }
 
 func (w *keyWait) add(r *Request) {
-	r.enterStage(stageWrite)
 	r.queue, r.keyWaitIndex = w, len(w.requests)
 	w.requests = append(w.requests, r)
 }

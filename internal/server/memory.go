@@ -21,6 +21,8 @@ type memoryLedger struct {
 	// watchBytes is the cost of the watches and their feeds, and stepBytes that of the feeds' changes.
 	watchBytes, stepBytes         int
 	keyWaitBytes, connectionCount int
+	// comparisonBytes is the cost of the replies that a comparisonTable caches.
+	comparisonBytes int
 }
 
 // share is the part of the server's bounded tables that one party holds: a
@@ -29,10 +31,31 @@ type share struct {
 	pendingBytes int // the total cost of the unanswered requests
 	watchBytes   int // that of the watches, which pendingBytes omits
 	keyWaitBytes int // that of the backend calls that its key waits opened
+	feedBytes    int // that of the feeds and comparisons that its watches opened
+	// largeCommitBytes is the part of pendingBytes that is the bodies of large commits.
+	largeCommitBytes int
+	// accountConnectionCount is the number of a restricted user's connections, and zero for full access.
+	accountConnectionCount int
 	// arrivalCounts holds, by barrier name, the arrivals that the backend has not answered.
 	arrivalCounts map[string]int
 	// pinExpiries holds, by version, when each of a client's pins expires.
 	pinExpiries map[uint64]time.Duration
+}
+
+// measureLongLivedBytes returns what counts against a new watch or key wait. Feeds and backend calls outlive their
+// requests. A connection with full access is charged for them only to the extent that they exceed its open requests.
+func (s *share) measureLongLivedBytes() int {
+	requestBytes, backendBytes := s.pendingBytes-s.largeCommitBytes+s.watchBytes, s.feedBytes+s.keyWaitBytes
+	if s.accountConnectionCount == 0 {
+		return max(requestBytes, backendBytes)
+	}
+	return requestBytes + backendBytes + s.accountConnectionCount*connectionOverheadBytes
+}
+
+// chargeFeed adds the cost of a feed or of a comparison's call, or releases it if addedBytes is negative.
+func (m *memoryLedger) chargeFeed(opener *share, addedBytes int) {
+	m.watchBytes += addedBytes
+	opener.feedBytes += addedBytes
 }
 
 // isWithinShare lets a share hold no more of a budget than remains free, so
@@ -43,12 +66,17 @@ func isWithinShare(connectionBytes, totalBytes, limitBytes int) bool {
 
 // countBytes omits the bodies of commits, which the backend has copied or handed to the transport.
 func (m *memoryLedger) countBytes() int {
-	return m.pendingBytes - m.commitBodyBytes + m.watchBytes + m.stepBytes + m.keyWaitBytes + m.connectionCount*connectionOverheadBytes
+	return m.pendingBytes - m.commitBodyBytes + m.watchBytes + m.stepBytes + m.comparisonBytes + m.keyWaitBytes + m.connectionCount*connectionOverheadBytes
 }
 
 // checkCapacity returns an error unless a new request of holder fits.
 func (m *memoryLedger) checkCapacity(holder *share, messageType wire.Type, bodyBytes int) error {
-	if !isWithinShare(holder.pendingBytes+bodyBytes+requestOverheadBytes, m.pendingBytes, m.limitBytes) {
+	heldBytes := holder.pendingBytes
+	if messageType != wire.TypeCommit || bodyBytes <= wire.MaxSmallCommitBytes {
+		// One large commit can exceed a share, and must not block its holder's other requests.
+		heldBytes -= holder.largeCommitBytes
+	}
+	if !isWithinShare(heldBytes+bodyBytes+requestOverheadBytes, m.pendingBytes, m.limitBytes) {
 		return kv.Errorf(kv.CodeOverloaded, "unanswered requests take %d of %d bytes, %d of them from this connection",
 			m.pendingBytes, m.limitBytes, holder.pendingBytes)
 	}
@@ -61,10 +89,10 @@ func (m *memoryLedger) checkCapacity(holder *share, messageType wire.Type, bodyB
 // checkMemory applies the budget that all tables share to a request of holder that would retain addedBytes.
 // See journal/broker-memory.md.
 func (m *memoryLedger) checkMemory(holder *share, messageType wire.Type, addedBytes int) error {
-	heldBytes, totalBytes, limit := holder.pendingBytes, m.countBytes(), m.accountant.GetRequestLimit()
+	heldBytes, totalBytes, limit := holder.pendingBytes-holder.largeCommitBytes, m.countBytes(), m.accountant.GetRequestLimit()
 	if messageType == wire.TypeWatch || messageType == wire.TypeWaitKey {
 		// Watches and key waits are long-lived, so they leave an eighth of limit to reads and commits, even of their own connection.
-		heldBytes, limit = heldBytes+holder.watchBytes, limit-limit/8
+		heldBytes, limit = holder.measureLongLivedBytes(), limit-limit/8
 	}
 	if !isWithinShare(heldBytes+addedBytes, totalBytes, limit) {
 		return kv.Errorf(kv.CodeOverloaded, "requests, watches and connections take %d of %d bytes, %d of them from this connection",
@@ -96,8 +124,16 @@ func (r *Request) raiseCost(addedBytes int) bool {
 
 // ChargeCommitBody counts the body of a commit as retained memory, because the caller keeps a copy of it.
 func (r *Request) ChargeCommitBody() {
-	r.table.memory.commitBodyBytes -= r.commitBodyBytes
+	r.countCommitBody(-1)
 	r.commitBodyBytes = 0
+}
+
+// countCommitBody adds commitBodyBytes, times sign, to the totals that are exempt from the retained memory.
+func (r *Request) countCommitBody(sign int) {
+	r.table.memory.commitBodyBytes += sign * r.commitBodyBytes
+	if r.commitBodyBytes > wire.MaxSmallCommitBytes {
+		r.connection.largeCommitBytes += sign * r.commitBodyBytes
+	}
 }
 
 // retain keeps the request charged until a matching Release, because a callback that was given to the backend refers

@@ -143,7 +143,7 @@ func (p *pointReader) handleRead(c *connection, id uint64, body []byte) error {
 // isReady reports whether a lookup at the head may answer message now.
 func (p *pointReader) isReady(c *connection, message *wire.Read) bool {
 	return p.path == ReadPathEntries && message.Freshness.Mode == wire.ModeAtLeast && message.Freshness.Version <= p.head.Version() &&
-		(len(message.Keys) <= MaxNarrowReadKeys || p.wideReads.HasOutputSpace()) &&
+		(len(message.Keys) <= MaxNarrowReadKeys || p.wideReads.hasOutputSpaceFor(c)) &&
 		kv.ValidateKeys(message.Keys) == nil && (c.account == nil || c.account.access.CheckReads(message.Keys...) == nil)
 }
 
@@ -256,7 +256,7 @@ func (p *pointReader) readKeys(r *Request, freshness wire.Freshness, keys [][]by
 
 // readHeldKeys is the last step of a member's read, which the head satisfies.
 func (p *pointReader) readHeldKeys(r *Request, keys [][]byte, done func(*wire.ReadReply)) {
-	if len(keys) > MaxNarrowReadKeys && !p.wideReads.HasOutputSpace() {
+	if len(keys) > MaxNarrowReadKeys && !p.wideReads.HasOutputSpace(r) {
 		p.wideReads.Add(r, len(keys), func() { p.readHeldKeys(r, keys, done) })
 		return
 	}

@@ -44,6 +44,8 @@ type Request struct {
 	// retention is set once nodeFetchCount has reached maxUnretainedFetches.
 	nodeFetchCount int
 	retention      *tree.Retention
+	// forwardedUser is wire.Pin.User of a child broker's request.
+	forwardedUser uint32
 	// watcher is set for a Watch.
 	watcher *watcher
 	// check is set once a restricted user's request was authorized, and is repeated when the policy changes.
@@ -155,11 +157,11 @@ func newRequestTable(loop event.Loop, head *Head, memory *memoryLedger, announce
 
 func (t *requestTable) add(c *connection, id uint64, message wire.Request, bodyBytes int) *Request {
 	r := new(Request)
+	t.insert(r, c, id, message, bodyBytes)
 	if message.Type() == wire.TypeCommit {
 		r.commitBodyBytes = bodyBytes
-		t.memory.commitBodyBytes += bodyBytes
+		r.countCommitBody(1)
 	}
-	t.insert(r, c, id, message, bodyBytes)
 	return r
 }
 

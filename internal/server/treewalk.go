@@ -1,6 +1,8 @@
 package server
 
 import (
+	"bytes"
+	"cmp"
 	"maps"
 	"time"
 
@@ -45,7 +47,7 @@ func (t *treeReader) openSnapshot(r *Request, freshness wire.Freshness, walk wal
 		t.waiters.WaitForVersion(r, freshness.Version, func() {
 			r.enterStage(stagePin)
 			r.retain()
-			t.backend.Pin(freshness.Version, func(snapshot Snapshot, err error) {
+			t.backend.Pin(freshness.Version, cmp.Or(r.GetRestrictedUser(), r.forwardedUser), func(snapshot Snapshot, err error) {
 				r.Release()
 				switch {
 				case r.isFinished:
@@ -91,6 +93,9 @@ func (t *treeReader) walkHead(r *Request, minVersion uint64, walk walkFunc) {
 }
 
 func (t *treeReader) servePin(r *Request, message *wire.Pin) {
+	if r.connection.isBroker() {
+		r.forwardedUser = message.User
+	}
 	t.openSnapshot(r, wire.Freshness{Mode: wire.ModeExact, Version: message.Version}, func(snapshot Snapshot, _ func(error)) {
 		r.reply(&wire.PinReply{Root: snapshot.Root})
 	})
@@ -110,6 +115,10 @@ func (t *treeReader) walkKeys(r *Request, keys [][]byte, done func(*wire.ReadRep
 				if !isComplete {
 					misses = append(misses, Miss{miss.Hash, wire.Locator{Hash: miss.Hash, Key: keys[index]}})
 				} else if len(misses) == 0 {
+					if t.broker != nil && len(keys) > MaxNarrowReadKeys {
+						// The item aliases its node. Retaining all of those would leave a leaf no memory for the reply.
+						item.Data = bytes.Clone(item.Data)
+					}
 					reply.Items[index] = item
 					resolvedCount++
 				}

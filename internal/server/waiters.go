@@ -4,7 +4,7 @@ import "holloway.example/rootcast/internal/kv"
 
 // WaiterTable holds the requests that need a newer head, ordered by version, within a quarter of Options.PendingBytes.
 // When it is full, the waiter for the highest version is refused, so that
-// far-future tokens cannot displace reads that are about to be served.
+// far-future tokens cannot displace reads that are about to be served. The lowest stays whatever its size, so that its version is pulled.
 type WaiterTable struct {
 	head            *Head
 	memory          *memoryLedger
@@ -31,7 +31,7 @@ func (t *WaiterTable) WaitForVersion(r *Request, version uint64, resume func()) 
 	t.lowest.add(r, r.minVersion)
 	t.highest.add(r, ^r.minVersion)
 	t.totalBytes += r.cost
-	for t.totalBytes > t.memory.limitBytes/4 {
+	for t.totalBytes > t.memory.limitBytes/4 && len(t.highest.entries) > 1 {
 		refused := t.highest.peek()
 		refused.Fail(kv.Errorf(kv.CodeOverloaded, "too many waiting reads: version %d is required, and the broker has version %d",
 			refused.minVersion, t.head.Version()))

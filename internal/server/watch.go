@@ -36,6 +36,7 @@ type watchTable struct {
 	watch   func(*wire.Watch, func(*wire.WatchReply, error))
 	// pollsParent is set on a broker. A member's feeds get their steps from PublishChanges.
 	pollsParent bool
+	comparisons *comparisonTable
 
 	feeds map[kv.WatchTarget]*feed
 	// retained lists the steps of all feeds, oldest first.
@@ -81,7 +82,7 @@ func newWatchTable(loop event.Loop, head *Head, memory *memoryLedger, waiters *W
 	watch func(*wire.Watch, func(*wire.WatchReply, error)),
 ) *watchTable {
 	return &watchTable{
-		loop: loop, head: head, memory: memory, waiters: waiters, watch: watch, pollsParent: pollsParent,
+		loop: loop, head: head, memory: memory, waiters: waiters, watch: watch, pollsParent: pollsParent, comparisons: newComparisonTable(loop, memory, watch),
 		feeds: map[kv.WatchTarget]*feed{}, prefixCounts: map[int]int{},
 		orderedFeeds: btreemap.New[kv.WatchTarget, *feed](feedIndexDegree, compareTargets),
 	}
@@ -92,6 +93,7 @@ func (t *watchTable) reset() {
 	for _, f := range t.listFeeds() {
 		t.closeFeed(f)
 	}
+	t.comparisons.reset()
 	if !t.pollsParent {
 		t.publishedVersion = t.head.Version()
 	}
@@ -140,7 +142,7 @@ func (t *watchTable) dispatch(w *watcher) {
 	f := t.feeds[w.message.Target]
 	isNew := f == nil
 	if isNew {
-		f = t.openFeed(w.message)
+		f = t.openFeed(w.message, w.request.connection.share)
 	}
 	switch reply, isCovered := f.collectChanges(w.message.Since); {
 	case !isCovered:
@@ -157,18 +159,19 @@ func (t *watchTable) dispatch(w *watcher) {
 	}
 }
 
-// forward passes on a request that its feed cannot answer. The reply brings the sender
-// to a version that the feed covers, so it must arrive before the request's deadline.
+// forward passes on a request that its feed cannot answer. The reply brings the sender to a version that the feed covers.
 func (t *watchTable) forward(w *watcher) {
-	message := *w.message
-	message.Timeout = (w.request.deadline - t.loop.Now()) / 2
+	if t.pollsParent {
+		t.comparisons.forward(w.request, *w.message)
+		return
+	}
 	w.request.enterStage(stageBackend)
-	t.watch(&message, forwardReply[*wire.WatchReply](w.request))
+	t.watch(w.message, forwardReply[*wire.WatchReply](w.request))
 }
 
 // openFeed starts a member's feed at its head, and a broker's at the version of its first request.
-func (t *watchTable) openFeed(message *wire.Watch) *feed {
-	f := &feed{publishedVersion: &t.publishedVersion, target: message.Target}
+func (t *watchTable) openFeed(message *wire.Watch, opener *share) *feed {
+	f := &feed{publishedVersion: &t.publishedVersion, target: message.Target, opener: opener}
 	f.restart(message.Since)
 	if !t.pollsParent {
 		f.restart(t.head.Version())
@@ -180,7 +183,7 @@ func (t *watchTable) openFeed(message *wire.Watch) *feed {
 	})
 	t.feeds[f.target] = f
 	t.orderedFeeds.ReplaceOrInsert(f.target, f)
-	t.memory.watchBytes += f.getCost()
+	t.memory.chargeFeed(opener, f.getCost())
 	if size := len(f.target.Key); f.target.IsPrefix {
 		t.prefixCounts[size]++
 		if t.prefixCounts[size] == 1 {
@@ -199,7 +202,7 @@ func (t *watchTable) closeFeed(f *feed) {
 	delete(t.feeds, f.target)
 	t.orderedFeeds.Delete(f.target)
 	if !f.isPolling {
-		t.memory.watchBytes -= f.getCost()
+		t.memory.chargeFeed(f.opener, -f.getCost())
 	}
 	if size := len(f.target.Key); f.target.IsPrefix {
 		t.prefixCounts[size]--
@@ -218,7 +221,7 @@ func (t *watchTable) pollParent(f *feed) {
 		f.isPolling = false
 		switch {
 		case f.isClosed:
-			t.memory.watchBytes -= f.getCost()
+			t.memory.chargeFeed(f.opener, -f.getCost())
 			return
 		case err != nil:
 			t.failFeed(f, since, err)
@@ -261,9 +264,7 @@ func (t *watchTable) addStep(f *feed, version uint64, entries []wire.ListEntry) 
 	if len(entries) == 0 {
 		return
 	}
-	for _, entry := range entries {
-		added.bytes += wire.MeasureChange(entry.Key, entry.Item)
-	}
+	added.bytes = measureChanges(entries)
 	f.steps = append(f.steps, added)
 	t.retained = append(t.retained, retainedStep{f, version, added.bytes + requestOverheadBytes})
 	t.memory.stepBytes += added.bytes + requestOverheadBytes

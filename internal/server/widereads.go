@@ -19,6 +19,8 @@ const (
 	// outputPollInterval is needed because a connection does not report that its output was written.
 	outputPollInterval   = time.Millisecond
 	receiverStallTimeout = 500 * time.Millisecond
+	// maxSharedOutputAge is how long a restricted user's unwritten reply delays other users' reads.
+	maxSharedOutputAge = 500 * time.Millisecond
 )
 
 // measureReadReply returns an upper bound on the size of reply's frame. Growing a buffer to it step by step allocates five times as much.
@@ -44,6 +46,8 @@ type WideReadQueue struct {
 	position      uint64
 	fetchingCount int
 	receivers     []receiver
+	// blockedUsers lists the users that have reads in their own queue.
+	blockedUsers []*userOutput
 	// isOutputFull is cleared only by pollTimer, so that new reads do not pass the queued ones.
 	isOutputFull bool
 	pollTimer    event.Timer
@@ -51,15 +55,30 @@ type WideReadQueue struct {
 
 // receiver is a connection that was sent a large reply, and the last change of its unwritten output.
 type receiver struct {
-	connection  *connection
-	queuedBytes int
-	changedAt   time.Duration
+	connection        *connection
+	queuedBytes       int
+	changedAt, sentAt time.Duration
+}
+
+// userOutput is the state of a restricted user that reads its replies slowly, and so delays only its own wide reads.
+type userOutput struct {
+	// slowBytes is its receivers' output of more than maxSharedOutputAge, at the last measurement.
+	slowBytes int
+	// queue holds its reads while slowBytes exceeds the limit.
+	queue    requestHeap
+	isListed bool // in WideReadQueue.blockedUsers
+}
+
+func (u *userOutput) remove(r *Request) {
+	r.queue, r.resume = nil, nil
+	u.queue.remove(r)
 }
 
 func newWideReadQueue(loop event.Loop, memory *memoryLedger) *WideReadQueue {
 	q := &WideReadQueue{loop: loop, memory: memory, queue: requestHeap{slot: wideReadHeap}}
 	q.pollTimer = loop.NewTimer(func() {
 		q.isOutputFull = false
+		q.requeueUnblockedReads()
 		q.ResumeReads()
 	})
 	return q
@@ -76,14 +95,29 @@ func (q *WideReadQueue) HasFetchSpace() bool {
 // CountFetchingKeys adds keyCount to the keys in flight. ResumeReads must follow a negative keyCount.
 func (q *WideReadQueue) CountFetchingKeys(keyCount int) { q.fetchingCount += keyCount }
 
-// HasOutputSpace reports whether a wide read may be answered. It ignores stalled receivers, which the transport closes if it needs their memory.
-func (q *WideReadQueue) HasOutputSpace() bool {
+// HasOutputSpace reports whether the wide read r may be answered.
+func (q *WideReadQueue) HasOutputSpace(r *Request) bool { return q.hasOutputSpaceFor(r.connection) }
+
+func (q *WideReadQueue) hasOutputSpaceFor(c *connection) bool {
+	return q.hasSharedOutputSpace() && !q.isUserBlocked(c)
+}
+
+func (q *WideReadQueue) isUserBlocked(c *connection) bool {
+	return c.account != nil && c.account.output.slowBytes > q.getLimit()
+}
+
+// hasSharedOutputSpace measures the receivers. It ignores stalled ones, which the transport closes if it needs their memory.
+func (q *WideReadQueue) hasSharedOutputSpace() bool {
 	if q.isOutputFull || len(q.receivers) == 0 {
 		return !q.isOutputFull
 	}
 	now, totalBytes := q.loop.Now(), 0
 	for index := range q.receivers {
-		if r := &q.receivers[index]; r.queuedBytes != r.connection.conn.QueuedBytes() {
+		r := &q.receivers[index]
+		if user := r.connection.account; user != nil {
+			user.output.slowBytes = 0
+		}
+		if r.queuedBytes != r.connection.conn.QueuedBytes() {
 			r.queuedBytes, r.changedAt = r.connection.conn.QueuedBytes(), now
 		}
 	}
@@ -91,7 +125,11 @@ func (q *WideReadQueue) HasOutputSpace() bool {
 		return r.connection.isClosed || r.queuedBytes <= maxNarrowReplyBytes || now-r.changedAt > receiverStallTimeout
 	})
 	for _, r := range q.receivers {
-		totalBytes += r.queuedBytes
+		if user := r.connection.account; user != nil && now-r.sentAt > maxSharedOutputAge {
+			user.output.slowBytes += r.queuedBytes
+		} else {
+			totalBytes += r.queuedBytes
+		}
 	}
 	q.isOutputFull = totalBytes > q.getLimit()
 	if q.isOutputFull {
@@ -103,8 +141,8 @@ func (q *WideReadQueue) HasOutputSpace() bool {
 // addReceiver counts the output of c until it is written. A large reply takes milliseconds of
 // the loop, so the next wide read waits until the loop has served the other connections.
 func (q *WideReadQueue) addReceiver(c *connection) {
-	q.receivers = slices.DeleteFunc(q.receivers, func(r receiver) bool { return r.connection == c || r.connection.isClosed })
-	q.receivers = append(q.receivers, receiver{c, c.conn.QueuedBytes(), q.loop.Now()})
+	q.receivers = slices.DeleteFunc(q.receivers, func(r receiver) bool { return r.connection == c })
+	q.receivers = append(q.receivers, receiver{c, c.conn.QueuedBytes(), q.loop.Now(), q.loop.Now()})
 	if !q.isOutputFull {
 		q.isOutputFull = true
 		q.pollTimer.Reset(0)
@@ -116,8 +154,39 @@ func (q *WideReadQueue) Add(r *Request, keyCount int, step func()) {
 	c := r.connection
 	c.wideReadPosition = max(c.wideReadPosition, q.position) + uint64(keyCount)
 	r.enterStage(stageQueue)
-	r.queue, r.resume = q, step
-	q.queue.add(r, c.wideReadPosition)
+	if !q.isUserBlocked(c) {
+		r.queue, r.resume = q, step
+		q.queue.add(r, c.wideReadPosition)
+		return
+	}
+	user := &c.account.output
+	r.queue, r.resume, user.queue.slot = user, step, wideReadHeap
+	user.queue.add(r, c.wideReadPosition)
+	if !user.isListed {
+		user.isListed, q.blockedUsers = true, append(q.blockedUsers, user)
+		q.pollTimer.Reset(outputPollInterval)
+	}
+}
+
+// requeueUnblockedReads returns the reads of the users whose output was written to the shared queue.
+func (q *WideReadQueue) requeueUnblockedReads() {
+	if len(q.blockedUsers) == 0 {
+		return
+	}
+	q.hasSharedOutputSpace()
+	q.blockedUsers = slices.DeleteFunc(q.blockedUsers, func(user *userOutput) bool {
+		for r := user.queue.peek(); r != nil && !q.isUserBlocked(r.connection); r = user.queue.peek() {
+			priority := max(user.queue.entries[0].priority, q.position)
+			user.queue.remove(r)
+			r.queue = q
+			q.queue.add(r, priority)
+		}
+		user.isListed = user.queue.peek() != nil
+		return !user.isListed
+	})
+	if len(q.blockedUsers) > 0 {
+		q.pollTimer.Reset(outputPollInterval)
+	}
 }
 
 func (q *WideReadQueue) remove(r *Request) {
@@ -129,7 +198,7 @@ func (q *WideReadQueue) remove(r *Request) {
 // its request finishes, because the items that it has found keep their nodes in memory.
 func (q *WideReadQueue) admitWalk(r *Request, keyCount int, start func()) {
 	if r.finishWalk == nil && keyCount > MaxNarrowReadKeys {
-		if !q.HasFetchSpace() || !q.HasOutputSpace() {
+		if !q.HasFetchSpace() || !q.HasOutputSpace(r) {
 			q.Add(r, keyCount, func() { q.admitWalk(r, keyCount, start) })
 			return
 		}
@@ -144,7 +213,7 @@ func (q *WideReadQueue) admitWalk(r *Request, keyCount int, start func()) {
 
 // ResumeReads steps queued reads while both budgets have space.
 func (q *WideReadQueue) ResumeReads() {
-	for r := q.queue.peek(); r != nil && q.HasFetchSpace() && q.HasOutputSpace(); r = q.queue.peek() {
+	for r := q.queue.peek(); r != nil && q.HasFetchSpace() && q.hasSharedOutputSpace(); r = q.queue.peek() {
 		step := r.resume
 		q.position = q.queue.entries[0].priority
 		q.remove(r)

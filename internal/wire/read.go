@@ -218,6 +218,8 @@ const PinDuration = 15 * time.Second
 type Pin struct {
 	Timeout time.Duration
 	Version uint64
+	// User is the restricted user against whose share the pin counts, or zero. It needs revision 3, and is ignored unless a broker sends it.
+	User uint32
 }
 
 // Type implements Message.
@@ -227,6 +229,7 @@ func (*Pin) Type() Type { return TypePin }
 func (m *Pin) Code(c *Codec) {
 	c.Duration(&m.Timeout)
 	c.Uint64(&m.Version)
+	c.OptionalUint32(&m.User)
 }
 
 // PinReply names the pinned snapshot.

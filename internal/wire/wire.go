@@ -23,7 +23,7 @@ const ProtocolVersion = 1
 
 // Revision counts the additions to ProtocolVersion. A message or field of a revision is sent only to a peer that has it.
 // Release 0.3.0 has revision 0, and release 0.4.0 has revision 1.
-const Revision = 2
+const Revision = 3
 
 // Type identifies the message in a frame.
 type Type uint8
@@ -124,6 +124,8 @@ type Hello struct {
 	HasRevision bool
 	// HasRevision2 means that the dialer has at least revision 2. It needs HasRevision.
 	HasRevision2 bool
+	// HasRevision3 means that the dialer has at least revision 3. It needs HasRevision2.
+	HasRevision3 bool
 	// IsStandby declines heartbeats.
 	IsStandby bool
 	// Since is the subscriber's snapshot, from which announcements continue if it is of the server's store.
@@ -141,7 +143,7 @@ func (*Hello) Type() Type { return TypeHello }
 // Code implements Layout.
 func (m *Hello) Code(c *Codec) {
 	Uint(c, &m.Protocol)
-	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersSurveys, &m.HasRevision, &m.IsStandby, &m.HasRevision2)
+	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersSurveys, &m.HasRevision, &m.IsStandby, &m.HasRevision2, &m.HasRevision3)
 	Uint(c, &m.Since.Store)
 	c.Uint64(&m.Since.Version)
 	c.Bool(&m.Filter)
@@ -155,6 +157,8 @@ func (m *Hello) GetRevision() uint32 {
 		return 0
 	case !m.HasRevision2:
 		return 1
+	case !m.HasRevision3:
+		return 2
 	}
 	return Revision
 }

@@ -10,6 +10,7 @@ import (
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/kv"
 )
 
 func TestPinSurvivesChangesOfLeaderAndParent(t *testing.T) {
@@ -99,4 +100,24 @@ func (f *fixture) transferLeader(member *devcluster.Node, isExpected func(parent
 		}
 		return err
 	})
+}
+
+func TestLeafServesALargestExactRead(t *testing.T) {
+	f := startFixture(t, devcluster.Options{BrokerCount: 2})
+	keys, operations := make([]string, kv.MaxReadKeys), make([]client.Operation, kv.MaxReadKeys)
+	for index := range keys {
+		keys[index] = fmt.Sprintf("job/1/%05d%0*d", index, kv.MaxKeyBytes-len("job/1/00000"), 0)
+		operations[index] = client.PutOperation(keys[index], fmt.Appendf(nil, "%0*d", kv.MaxInlineBytes, index))
+	}
+	token := f.CommitOperations(f.openSession(1), operations...)
+	snapshot, err := f.openSession(2).SnapshotAt(f.Ctx, token)
+	requireNoError(t, err)
+	defer snapshot.Close()
+	entries, err := snapshot.GetMany(f.Ctx, keys)
+	requireNoError(t, err)
+	for index, entry := range entries {
+		if !bytes.Equal(entry.Value, operations[index].Value) {
+			t.Fatalf("key %d has the value %.20q, expected the committed one", index, entry.Value)
+		}
+	}
 }

@@ -25,15 +25,15 @@ type Nodes struct {
 	counters *Counters
 	fetches  map[tree.Hash]*nodeFetch
 	pins     map[uint64]pinnedRoot
-	// pinCalls holds, by version, the callbacks of each open wire.Pin.
-	pinCalls map[uint64][]func(server.Snapshot, error)
+	// pinCalls holds the callbacks of each open wire.Pin.
+	pinCalls map[wire.Pin][]func(server.Snapshot, error)
 }
 
 // NewNodes returns a Nodes that fills nodes.
 func NewNodes(loop event.Loop, nodes *cache.Nodes, links *upstream.Upstream, counters *Counters) *Nodes {
 	return &Nodes{
 		loop: loop, nodes: nodes, upstream: links, counters: counters,
-		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{}, pinCalls: map[uint64][]func(server.Snapshot, error){},
+		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{}, pinCalls: map[wire.Pin][]func(server.Snapshot, error){},
 	}
 }
 

@@ -25,25 +25,29 @@ type pinnedRoot struct {
 	parentNumber uint64
 }
 
-// Pin implements server.Backend. Concurrent calls for one version share a request.
-func (n *Nodes) Pin(version uint64, done func(server.Snapshot, error)) {
+// Pin implements server.Backend. Concurrent calls for one version and user share a request.
+func (n *Nodes) Pin(version uint64, user uint32, done func(server.Snapshot, error)) {
 	now := n.loop.Now()
 	if pin, isKnown := n.pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval {
 		done(n.OpenSnapshot(pin.root), nil)
 		return
 	}
-	n.pinCalls[version] = append(n.pinCalls[version], done)
-	if len(n.pinCalls[version]) > 1 {
+	request := wire.Pin{Timeout: upstream.SharedRequestTimeout, Version: version}
+	if n.upstream.Parent().AcceptsPinUser() {
+		request.User = user
+	}
+	n.pinCalls[request] = append(n.pinCalls[request], done)
+	if len(n.pinCalls[request]) > 1 {
 		return
 	}
-	upstream.Call(n.upstream.Parent(), &wire.Pin{Timeout: upstream.SharedRequestTimeout, Version: version}, func(reply *wire.PinReply, err error) {
+	upstream.Call(n.upstream.Parent(), &request, func(reply *wire.PinReply, err error) {
 		var snapshot server.Snapshot
 		if err == nil {
 			n.recordPin(pinnedRoot{reply.Root, now, n.upstream.GetCounters().ParentConnections})
 			snapshot = n.OpenSnapshot(reply.Root)
 		}
-		callbacks := n.pinCalls[version]
-		delete(n.pinCalls, version)
+		callbacks := n.pinCalls[request]
+		delete(n.pinCalls, request)
 		err = n.classifyExpiry(version, err)
 		for _, callback := range callbacks {
 			callback(snapshot, err)

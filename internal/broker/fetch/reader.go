@@ -156,7 +156,7 @@ func (e *entryRead) continueFrom(items []kv.Item, missing []int) {
 		e.startFetch(e.keys)
 		return
 	}
-	if isWide && !m.wideReads.HasOutputSpace() {
+	if isWide && !m.wideReads.HasOutputSpace(r) {
 		m.wideReads.Add(r, len(e.keys), e.step)
 		return
 	}

@@ -127,7 +127,7 @@ func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
 	l.dialVersion = since.Version
 	l.send(0, &wire.Hello{
 		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink, AnswersSurveys: shouldSubscribe,
-		HasRevision: true, HasRevision2: true, IsStandby: kind == standbyLink, Since: since, Filter: d.config.FilterAnnouncements,
+		HasRevision: true, HasRevision2: true, HasRevision3: true, IsStandby: kind == standbyLink, Since: since, Filter: d.config.FilterAnnouncements,
 	})
 	return l
 }
@@ -300,6 +300,9 @@ func (l *Link) IsClosed() bool { return l.isClosed }
 
 // HasRevisionZero reports whether l, which may be nil, must carry only messages of wire.Revision 0.
 func (l *Link) HasRevisionZero() bool { return l != nil && l.revision == 0 }
+
+// AcceptsPinUser reports whether l, which may be nil, can carry wire.Pin.User.
+func (l *Link) AcceptsPinUser() bool { return l != nil && l.revision >= 3 }
 
 // GetLastCallID returns the ID of the call that was started last.
 func (l *Link) GetLastCallID() uint64 { return l.lastID }

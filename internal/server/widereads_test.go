@@ -1,0 +1,38 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/event/simulated"
+)
+
+// drainingConn writes one byte of its output in each millisecond.
+type drainingConn struct {
+	event.Conn
+	loop      event.Loop
+	byteCount int
+}
+
+func (c *drainingConn) QueuedBytes() int { return c.byteCount - int(c.loop.Now()/time.Millisecond) }
+
+func TestSlowReaderDelaysOnlyItsOwnWideReads(t *testing.T) {
+	const limitBytes, excessBytes = 1 << 20, 5000
+	world := simulated.NewWorld(1)
+	loop := world.NewProcess(event.Peer{}).NewLoop()
+	q := newWideReadQueue(loop, &memoryLedger{limitBytes: wideReadBudgetDivisor * limitBytes})
+	startTime := loop.Now()
+	slow := &connection{conn: &drainingConn{loop: loop, byteCount: limitBytes + excessBytes + int(startTime/time.Millisecond)}, account: &account{}}
+	q.addReceiver(slow)
+	startRead := func(c *connection) *time.Duration {
+		r, answerTime := &Request{connection: c}, new(time.Duration)
+		q.admitWalk(r, MaxNarrowReadKeys+1, func() { *answerTime = loop.Now() - startTime })
+		return answerTime
+	}
+	ownTime, otherTime := startRead(slow), startRead(&connection{account: &account{}})
+	world.Run(time.Minute)
+	if *otherTime == 0 || *otherTime > time.Second || *ownTime < excessBytes*time.Millisecond {
+		t.Errorf("another user's read started after %v and the slow user's after %v, expected at most 1s and at least 5s", *otherTime, *ownTime)
+	}
+}
