@@ -85,7 +85,7 @@ func (m *Machine) resolveArrival(kind commandKind, arrival *wire.Holds) (wire.Ar
 func (m *Machine) settleRound(open round, holds []wire.Hold) (reply wire.ArriveReply) {
 	isComplete := open.arrivedCount == open.size
 	switch {
-	case isComplete && open.hasHolds() && open.challengeHolds(m.logTime):
+	case isComplete && open.hasHolds() && open.challengeHolds(m.logTime, m.barriers.confirmationDeadline):
 		reply = wire.ArriveReply{Outcome: wire.BarrierChallenged, Version: m.version, Size: open.size}
 		m.pending.Barriers = append(m.pending.Barriers, BarrierEvent{Name: open.name, Reply: reply})
 	case isComplete:

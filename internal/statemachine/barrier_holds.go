@@ -210,8 +210,11 @@ func (r *round) expireHolds(now time.Duration) bool {
 }
 
 // challengeHolds empties all provisional holds if one of them is not confirmed, and reports whether it did.
-func (r *round) challengeHolds(now time.Duration) bool {
-	provisional := slices.DeleteFunc(r.listHolds(), func(stored hold) bool { return !stored.isProvisional })
+// Before confirmationDeadline, every hold with callers counts as provisional.
+func (r *round) challengeHolds(now, confirmationDeadline time.Duration) bool {
+	provisional := slices.DeleteFunc(r.listHolds(), func(stored hold) bool {
+		return !stored.isProvisional && (now >= confirmationDeadline || len(stored.callers) == 0)
+	})
 	if !slices.ContainsFunc(provisional, func(stored hold) bool { return !stored.isConfirmed }) {
 		return false
 	}
@@ -240,6 +243,15 @@ func (m *Machine) requireHoldConfirmations() {
 			}
 		}
 		m.barriers.storeRound(open)
+	}
+}
+
+// startConfirmationPeriod follows an election or a pause of the leader. Holds that were sent during it may still be
+// applied, before their withdrawals, so no hold completes a round without a challenge until those have expired.
+// A store whose log time is zero has not served a barrier yet.
+func (m *Machine) startConfirmationPeriod() {
+	if m.level >= LevelAccounting && m.logTime > 0 {
+		m.barriers.confirmationDeadline = m.logTime + wire.MaxHoldTTL
 	}
 }
 

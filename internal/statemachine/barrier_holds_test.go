@@ -117,6 +117,26 @@ func TestOnlyResentHoldCompletesRoundAfterInterruption(t *testing.T) {
 	}
 }
 
+func TestDelayedRenewalCompletesNoRoundAfterInterruption(t *testing.T) {
+	for name, entry := range map[string][]byte{"election": nil, "pause": EncodeEntry(0, AppendPause(nil))} {
+		t.Run(name, func(t *testing.T) {
+			d := newDriverAtLevel(LevelAccounting)
+			d.applyBatch(time.Second, nil)
+			d.Apply(d.index+1, entry)
+			d.sendHold("b", 2, buildHold(1, 1, 0))
+			d.Machine = restoreState(t, d.State())
+			requireEqual(t, "outcome of rank 1", d.sendHold("b", 2, buildHold(2, 1, 1)).Reply.Outcome, wire.BarrierChallenged)
+			for rank, expected := range []wire.BarrierOutcome{0, wire.BarrierReleased} {
+				confirmed := buildHold(uint64(rank)+1, 1, uint32(rank))
+				confirmed.IsConfirmed = true
+				requireEqual(t, "outcome of a confirmed hold", d.sendHold("b", 2, confirmed).Reply.Outcome, expected)
+			}
+			d.applyBatch(wire.MaxHoldTTL, nil)
+			requireEqual(t, "outcome after the period", d.sendHold("b", 1, buildHold(1, 1, 0)).Reply.Outcome, wire.BarrierReleased)
+		})
+	}
+}
+
 func TestGrantOfDirectoryDoesNotCoverBarrierWithItsName(t *testing.T) {
 	for level, expectedCount := range map[FeatureLevel]uint32{LevelIsolation: 0, LevelFencing: 1} {
 		d := newDriver(Limits{})

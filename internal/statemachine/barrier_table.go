@@ -45,6 +45,8 @@ type barrierState struct {
 	callers           *btreemap.BTreeMap[uint64, callerRecord] // by sequence number
 	callerIndex       callerIndex
 	horizon, sequence uint64
+	// confirmationDeadline is the log time at which the last startConfirmationPeriod ends.
+	confirmationDeadline time.Duration
 	// checksum is the sum of the checksums of the rounds, the outcomes and the caller records.
 	checksum uint64
 }

@@ -52,6 +52,9 @@ func (h *header) Code(c *wire.Codec) {
 	if h.format > uint64(LevelIsolation) {
 		c.Uint64(&h.summary.isolationChecksum)
 	}
+	if h.format > uint64(LevelAccounting) {
+		c.Int64((*int64)(&h.summary.confirmationDeadline))
+	}
 }
 
 // Export calls visit with records that an Importer turns into an equal machine,
@@ -174,6 +177,7 @@ func (i *Importer) addHeader(body []byte) error {
 	m.leases.extendedAt, m.level = scalars.leasesExtendedAt, FeatureLevel(i.header.format-1)
 	m.commits.horizon = scalars.commitHorizon
 	m.barriers.horizon, m.barriers.sequence = scalars.roundHorizon, scalars.roundHorizon
+	m.barriers.confirmationDeadline = scalars.confirmationDeadline
 	i.machine, i.nodes = m, tree.NewImporter(scalars.seed)
 	return nil
 }

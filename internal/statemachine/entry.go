@@ -23,6 +23,7 @@ const (
 	commandFragment
 	commandHolds
 	commandIdentifiedPolicy
+	commandPause
 )
 
 type command struct {
@@ -49,6 +50,9 @@ func AppendHolds(batch []byte, tag uint64, holds *wire.Holds) []byte {
 	var codec wire.Codec
 	return appendCommand(batch, command{kind: commandHolds, tag: tag, body: codec.Append(nil, holds)})
 }
+
+// AppendPause appends a report that log time omits a pause of the leader. It needs LevelAccounting.
+func AppendPause(batch []byte) []byte { return appendCommand(batch, command{kind: commandPause}) }
 
 func appendCommand(batch []byte, c command) []byte {
 	batch = binary.AppendUvarint(append(batch, byte(c.kind)), c.tag)

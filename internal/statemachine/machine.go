@@ -88,6 +88,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 		m.leases.extendedAt = m.logTime
 		m.staged = stagedBatch{}
 		m.requireHoldConfirmations()
+		m.startConfirmationPeriod()
 	}
 	if len(data) > 0 && data[0] > entryFormat {
 		m.err = fmt.Errorf("%w: log entry %d has format %d, and this build reads format %d", ErrNewerFormat, index, data[0], entryFormat)
@@ -130,6 +131,8 @@ func (m *Machine) applyCommands(batch []byte) {
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyPolicyChanges(next.body)})
 		case commandIdentifiedPolicy:
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyIdentifiedChanges(next.body)})
+		case commandPause:
+			m.startConfirmationPeriod()
 		case commandRenewal:
 			m.applyRenewal(next.tag, next.body)
 		case commandArrival, commandHolds:

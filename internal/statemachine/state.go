@@ -64,6 +64,8 @@ type summary struct {
 	leasesChecksum                 uint64
 	// isolationChecksum covers the deletions and the staged batch. It follows extension from LevelIsolation on.
 	isolationChecksum uint64
+	// confirmationDeadline follows isolationChecksum from LevelAccounting on.
+	confirmationDeadline time.Duration
 	// extension is not part of Code, because LevelInitial has none.
 	extension levelSummary
 }
@@ -100,6 +102,7 @@ func (s *State) buildSummary() summary {
 		leasesExtendedAt: s.leases.extendedAt,
 		leasesChecksum:   s.leases.checksum,
 		extension:        s.buildLevelSummary(), isolationChecksum: isolationChecksum,
+		confirmationDeadline: s.barriers.confirmationDeadline,
 	}
 }
 
@@ -112,6 +115,9 @@ func (s *State) computeDigest() Digest {
 	}
 	if s.Level >= LevelIsolation {
 		encoded = binary.AppendUvarint(encoded, summary.isolationChecksum)
+	}
+	if s.Level >= LevelAccounting {
+		encoded = binary.AppendVarint(encoded, int64(summary.confirmationDeadline))
 	}
 	return sha256.Sum256(encoded)
 }

@@ -62,6 +62,8 @@ type proposer struct {
 	stampTime time.Duration
 	// clockTime is the last result of readLogClock.
 	clockTime time.Duration
+	// omittedTime is the sum of the gaps that log time has omitted since the last statemachine.AppendPause.
+	omittedTime time.Duration
 
 	// stagingTime is when the stager last held a commit. It is often empty while a follower forwards the next one.
 	stagingTime time.Duration
@@ -204,6 +206,10 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 	}
 	now := p.readLogClock()
 	header := statemachine.EncodeEntry(now-p.stampTime, nil)
+	reportsPause := p.omittedTime >= minReportedPause && p.applied.Snapshot.Level >= statemachine.LevelAccounting
+	if reportsPause {
+		header = statemachine.AppendPause(header)
+	}
 	// Raft clones the entry, which is the only copy that the leader allocates.
 	if p.node.Propose(p.joinBatches(header, group)) != nil {
 		if p.node.BasicStatus().LeadTransferee != raft.None {
@@ -213,6 +219,9 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 	}
 	p.messages.observeLogGrowth(group)
 	p.stampTime = now
+	if reportsPause {
+		p.omittedTime = 0
+	}
 	if len(group) >= BusyEntryBatches && proposal.MeasureBatches(group) >= BusyEntryBytes {
 		p.isPacing = true
 		p.paceTimer.Reset(BusyEntryInterval)
@@ -311,12 +320,18 @@ func (p *proposer) tick() {
 // maxLogTimeGapTicks is the longest gap between two readings of the leader's clock that counts as log time.
 const maxLogTimeGapTicks = 3
 
+// minReportedPause is the omitted time from which barriers must confirm their callers, who may have left meanwhile.
+const minReportedPause = time.Second
+
 // readLogClock returns the time, and keeps log time from counting a jump of the clock or a pause of the
 // process, during which no lease could be renewed. It must run at each tick and before each stamp.
 func (p *proposer) readLogClock() time.Duration {
 	now := p.Loop.Now()
 	if gap := now - p.clockTime; gap > maxLogTimeGapTicks*p.Config.TickInterval {
 		p.stampTime = min(p.stampTime+gap, now)
+		if p.IsLeader() {
+			p.omittedTime += gap
+		}
 	}
 	p.clockTime = now
 	return now
