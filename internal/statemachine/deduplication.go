@@ -38,6 +38,15 @@ type commitRecord struct {
 	reply wire.CommitReply
 	// user is the wire.CommitBody.User of the first attempt.
 	user uint32
+	// bodyHash is that of hashCommitBody, or zero below LevelAccounting.
+	bodyHash uint64
+}
+
+// matchesAttempt reports whether attempt repeats the recorded commit. A broker that the client's user owns forwards an attempt
+// without a user, so user 0 matches every user, but only with the same body. Two restricted users never match.
+func (r *commitRecord) matchesAttempt(attempt *commitRecord) bool {
+	isSameBody := r.bodyHash == attempt.bodyHash || r.bodyHash == 0
+	return r.id == attempt.id && (r.user == attempt.user || (r.user == 0 || attempt.user == 0) && isSameBody)
 }
 
 // Code implements wire.Layout.
@@ -45,7 +54,12 @@ func (r *commitRecord) Code(c *wire.Codec) {
 	c.Array(r.id.Client[:])
 	c.Uint64(&r.id.Sequence)
 	r.reply.Code(c)
-	c.OptionalUint32(&r.user)
+	if c.HasTrailer(r.user != 0 || r.bodyHash != 0) {
+		wire.Uint(c, &r.user)
+	}
+	if c.HasTrailer(r.bodyHash != 0) {
+		c.Uint64(&r.bodyHash)
+	}
 }
 
 // segment holds consecutive records, each preceded by its size. data only grows,
@@ -121,13 +135,12 @@ func newCommitTable(limits Limits) commitTable {
 
 func (t *commitTable) hashID(id wire.CommitID) uint32 { return uint32(maphash.Comparable(t.seed, id)) }
 
-// findReply never gives one restricted user the record of another. User 0 matches every user,
-// because a broker that the client's user owns forwards an attempt without a user.
-func (t *commitTable) findReply(id wire.CommitID, user uint32) (wire.CommitReply, bool) {
-	hash, mask := t.hashID(id), uint64(len(t.heads)-1)
+// findReply returns the reply of the newest record that matches attempt.
+func (t *commitTable) findReply(attempt *commitRecord) (wire.CommitReply, bool) {
+	hash, mask := t.hashID(attempt.id), uint64(len(t.heads)-1)
 	for number := t.heads[uint64(hash)&mask]; number >= t.firstNumber; number = t.links[number&mask].previousNumber {
 		if candidate := t.links[number&mask]; candidate.hash == hash {
-			if record := t.readRecord(number, candidate.offset); record.id == id && (record.user == user || record.user == 0 || user == 0) {
+			if record := t.readRecord(number, candidate.offset); record.matchesAttempt(attempt) {
 				return record.reply, true
 			}
 		}
@@ -247,6 +260,7 @@ func (t *commitTable) importSegment(imported *segment) error {
 	for rest := imported.data; len(rest) > 0; {
 		var encoded []byte
 		encoded, rest, _ = splitSized(rest)
+		t.record = commitRecord{}
 		if err := t.codec.Parse(encoded, &t.record); err != nil {
 			return err
 		}

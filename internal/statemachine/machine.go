@@ -150,16 +150,17 @@ func (m *Machine) applyCommit(body []byte) wire.CommitReply {
 	if err := m.parseCommit(body); err != nil {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument, "commit body of %d bytes: %v", len(body), err))
 	}
-	if reply, ok := m.commits.findReply(m.body.ID, m.body.User); ok && !mutation.Enabled(mutation.SkipDeduplication) {
+	attempt := commitRecord{id: m.body.ID, user: m.body.User, bodyHash: m.hashCommitBody(body, m.body.User)}
+	if reply, ok := m.commits.findReply(&attempt); ok && !mutation.Enabled(mutation.SkipDeduplication) {
 		return reply
 	}
 	if m.body.RecentIndex < m.commits.horizon {
 		return m.buildRefusal(kv.Errorf(kv.CodeOutcomeUnknown,
 			"the commit's recent log index %d is below the deduplication horizon %d", m.body.RecentIndex, m.commits.horizon))
 	}
-	reply := m.executeCommit(body)
-	m.commits.recordReply(commitRecord{id: m.body.ID, reply: reply, user: m.body.User}, m.index)
-	return reply
+	attempt.reply = m.executeCommit(body)
+	m.commits.recordReply(attempt, m.index)
+	return attempt.reply
 }
 
 func (m *Machine) executeCommit(body []byte) wire.CommitReply {

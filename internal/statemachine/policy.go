@@ -40,8 +40,8 @@ func (m *Machine) applyIdentifiedChanges(body []byte) wire.CommitReply {
 	if err := m.codec.Parse(body, &identified); err != nil {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument, "policy changes of %d bytes: %v", len(body), err))
 	}
-	attempt := commitRecord{id: wire.CommitID{Client: identified.ID}}
-	if reply, isRecorded := m.commits.findReply(attempt.id, 0); isRecorded {
+	attempt := commitRecord{id: wire.CommitID{Client: identified.ID}, bodyHash: m.hashCommitBody(body, 0)}
+	if reply, isRecorded := m.commits.findReply(&attempt); isRecorded {
 		return reply
 	}
 	// A restore can lower the log index.

@@ -275,3 +275,20 @@ func TestIdentifiedChangesApplyAtMostOnce(t *testing.T) {
 	requireEqual(t, "result after eviction", d.applyBatch(0, endJob).Commits[0].Reply.Result, kv.CodeSnapshotExpired)
 	requireEqual(t, "value", d.readValue("job/1/1/result"), "confirmed")
 }
+
+func TestCommitIDMatchesAcrossUsersOnlyWithTheSameBody(t *testing.T) {
+	for _, users := range [][2]uint32{{0, 218001}, {218001, 0}} {
+		d := newDriverAtLevel(LevelAccounting)
+		d.changePolicy(buildGrant(218001))
+		recentIndex := d.index
+		commitAddition := func(user uint32, key string, delta int64) []int64 {
+			d.Machine = restoreState(t, d.State())
+			body := wire.CommitBody{RecentIndex: recentIndex, Txn: kv.Txn{Operations: []kv.Operation{buildAdd(key, delta)}}, User: user}
+			return d.commitBody(new(wire.Codec).Append(nil, &body)).Sums
+		}
+		commitAddition(users[0], "a/first", 41)
+		requireEqual(t, "sums of a retry through another broker", commitAddition(users[1], "a/first", 41), []int64{41})
+		requireEqual(t, "sums of another transaction", commitAddition(users[1], "a/second", 1), []int64{1})
+		requireEqual(t, "values", []string{d.readValue("a/first"), d.readValue("a/second")}, []string{"41", "1"})
+	}
+}

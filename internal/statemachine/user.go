@@ -1,6 +1,10 @@
 package statemachine
 
 import (
+	"encoding/binary"
+
+	"github.com/zeebo/xxh3"
+
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -15,6 +19,19 @@ func (m *Machine) parseCommit(body []byte) error {
 		return wire.ErrMalformed
 	}
 	return err
+}
+
+// hashCommitBody returns a nonzero hash of body without the user that ends it, or zero below LevelAccounting.
+// The hash has 56 bits, so that it takes at most 8 bytes of a record.
+func (m *Machine) hashCommitBody(body []byte, user uint32) uint64 {
+	if m.level < LevelAccounting {
+		return 0
+	}
+	if user != 0 {
+		var encoded [binary.MaxVarintLen32]byte
+		body = body[:len(body)-binary.PutUvarint(encoded[:], uint64(user))]
+	}
+	return xxh3.Hash(body)>>8 | 1
 }
 
 // authorizeTxn checks user's grants, and that it granted every existing lease that txn names.
