@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"cmp"
+	"strings"
 
 	"github.com/RaduBerinde/btreemap"
 
@@ -12,7 +13,10 @@ import (
 //   - It cannot renew or revoke the lease, so the key expires at the deadline that it had.
 //   - Any later write removes the lifetime, so the expiry deletes no data of another user.
 //
-// Both rules are evaluated on use, so a policy change visits no key. See journal/grant-lifetimes.md.
+// From LevelAccounting on, a lease that also has a key under a remaining grant is not refused. Its
+// revoked keys leave it, with its current deadline as their own.
+//
+// These rules are evaluated on use, so a policy change visits no key. See journal/grant-lifetimes.md.
 
 // fullAccessWriter is the attachment.writer of a key that a user with full access attached to a restricted user's lease.
 const fullAccessWriter = kv.UnmappedUser
@@ -38,7 +42,7 @@ func (m *Machine) hasRevokedLifetime(key string) bool {
 }
 
 // authorizeLeasedKeys checks that user may still write every key that it attached to its
-// lease. It takes one seek for each grant that holds such keys, however many they are.
+// lease, or splits off the others. It takes one seek for each grant that holds such keys, however many they are.
 func (m *Machine) authorizeLeasedKeys(user uint32, id kv.LeaseID) error {
 	if m.level < LevelIsolation || m.leases.live[id].keyCount == 0 {
 		return nil
@@ -58,8 +62,38 @@ func (m *Machine) authorizeLeasedKeys(user uint32, id kv.LeaseID) error {
 			}
 		case !m.leases.isAttached(leased):
 			m.leases.removeLeasedKey(leased)
-		case m.hasRevokedLifetime(leased.key):
+		case !m.hasRevokedLifetime(leased.key):
+		case m.level >= LevelAccounting && m.hasWritableKey(access, id):
+			m.splitOffRevokedKeys(user, id)
+			return nil
+		default:
 			return kv.Errorf(kv.CodePermissionDenied, "lease %d holds key %.128q, for which user %d has no read-write grant", id, leased.key, user)
+		}
+	}
+}
+
+// hasWritableKey reports whether the lease has a key under a read-write grant of access.
+func (m *Machine) hasWritableKey(access kv.Access, id kv.LeaseID) bool {
+	for grant := range access.FindGrants() {
+		for grant.IsWritable {
+			leased, isFound := m.leases.findLeasedKey(id, grant.Prefix)
+			if !isFound || !strings.HasPrefix(leased.key, grant.Prefix) {
+				break
+			} else if m.leases.isAttached(leased) {
+				return true
+			}
+			m.leases.removeLeasedKey(leased)
+		}
+	}
+	return false
+}
+
+func (m *Machine) splitOffRevokedKeys(user uint32, id kv.LeaseID) {
+	deadline := m.leases.computeDeadline(m.leases.live[id].lease)
+	for _, leased := range m.leases.listLeasedKeys(id) {
+		if m.leases.isAttached(leased) && m.hasRevokedLifetime(leased.key) {
+			m.leases.detachKey(leased.key)
+			m.leases.attachKey(attachment{key: leased.key, deadline: deadline, writer: user})
 		}
 	}
 }

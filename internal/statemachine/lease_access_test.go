@@ -45,6 +45,19 @@ func TestUserLosesControlOfLeaseWithItsGrant(t *testing.T) {
 	}
 }
 
+func TestLeaseOfTwoJobsOutlivesTheFirstGrant(t *testing.T) {
+	d, id := startLeaseOfUser(LevelAccounting)
+	d.changePolicy(buildChange(kv.ChangeRevoke, 1, "a/"))
+	d.applyBatch(59*time.Second, nil)
+	requireEqual(t, "renewal", d.renewAs(1, id), time.Minute)
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "revoked key before its deadline", d.readValue("a/leased"), "1")
+	d.applyBatch(time.Second, nil)
+	requireEqual(t, "values at that deadline", []string{d.readValue("a/leased"), d.readValue("b/leased")}, []string{"", "1"})
+	d.changePolicy(buildGrant(1), buildChange(kv.ChangeRevoke, 1, "b/"))
+	requireEqual(t, "renewal with only a revoked key", d.renewAs(1, id), wire.DeniedTTL)
+}
+
 // The renewal shares an entry with the deletion, so the lease's index still has the deleted key.
 func TestLeaseIsRenewableOnceItsRevokedKeysAreDeleted(t *testing.T) {
 	d, id := startLeaseOfUser(LevelIsolation)

@@ -185,6 +185,10 @@ func (t *leaseTable) renewLease(id kv.LeaseID, now time.Duration) time.Duration 
 	return renewed.ttl
 }
 
+func (t *leaseTable) computeDeadline(granted lease) time.Duration {
+	return max(t.slots.pages.getTime(granted.slot), t.extendedAt) + granted.ttl
+}
+
 // findDue returns the lease or else the key with the earliest deadline, if that has passed. A key precedes a lease with the same deadline.
 func (t *leaseTable) findDue(now time.Duration) (id kv.LeaseID, key string, isFound bool) {
 	for keyDeadline := t.summarizeAttachments().minDeadline; ; {
@@ -196,7 +200,7 @@ func (t *leaseTable) findDue(now time.Duration) (id kv.LeaseID, key string, isFo
 			return 0, "", false
 		}
 		indexed := t.live[due.lease]
-		indexed.indexedDeadline = max(t.slots.pages.getTime(indexed.slot), t.extendedAt) + indexed.ttl
+		indexed.indexedDeadline = t.computeDeadline(indexed.lease)
 		if indexed.indexedDeadline == due.deadline {
 			return due.lease, "", true
 		}
