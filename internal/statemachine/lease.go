@@ -61,12 +61,17 @@ func (m *Machine) executeLeaseOperation(operation *kv.Operation) wire.CommitRepl
 // It gives no credit for the keys that the transaction detaches.
 func (m *Machine) checkAttachments(operations []kv.Operation) error {
 	var addedCounts map[kv.LeaseID]int
+	isCounted := map[leasedKey]bool{}
 	initialBytes := m.leases.summarizeAttachments().totalBytes
 	totalBytes := initialBytes
 	for index := range operations {
 		operation := &operations[index]
-		if !operation.HasLifetime() {
+		put := leasedKey{operation.Lease, operation.Key}
+		if !operation.HasLifetime() || isCounted[put] {
 			continue
+		}
+		if m.level >= LevelAccounting {
+			isCounted[put] = true
 		}
 		previous, isAttached := m.leases.attachments.findAttachment(operation.Key)
 		if !isAttached {

@@ -52,6 +52,8 @@ type liveLease struct {
 	keyCount int
 	// indexedDeadline is the lease's key in leaseTable.expiries.
 	indexedDeadline time.Duration
+	// exactGeneration is the leaseTable.detachGeneration at which keyCount was last made exact.
+	exactGeneration uint64
 }
 
 // attachment ends a key's life with a lease, or at a deadline if lease is zero.
@@ -136,6 +138,8 @@ type leaseTable struct {
 	// detached, the subtrees that prefix deletions removed. Those are local to a process, and no result depends on them.
 	leasedKeys *btreemap.BTreeMap[leasedKey, struct{}]
 	detached   []*attachmentNode
+	// detachGeneration counts the prefix deletions that removed a leased key.
+	detachGeneration uint64
 	// captured is the result of the last captureState, and isChanged is set by a later change of leases.
 	captured  leaseState
 	isChanged bool
@@ -279,7 +283,12 @@ func (t *leaseTable) detachKey(key string) {
 }
 
 // detachPrefix takes logarithmic time, and leaves the keys' elements of leasedKeys to sweepDetached.
-func (t *leaseTable) detachPrefix(prefix string) { t.addDetached(t.attachments.removePrefix(prefix)) }
+func (t *leaseTable) detachPrefix(prefix string) {
+	if removed := t.attachments.removePrefix(prefix); removed.getSummary().leasedCount > 0 {
+		t.detachGeneration++
+		t.addDetached(removed)
+	}
+}
 
 func (t *leaseTable) addDetached(subtree *attachmentNode) {
 	if subtree.getSummary().leasedCount > 0 {
@@ -303,14 +312,25 @@ func (t *leaseTable) sweepDetached(keyCount int) {
 
 // checkKeyCount checks that an existing lease has room for addedCount more keys. A refusal rests on the exact count.
 func (t *leaseTable) checkKeyCount(id kv.LeaseID, addedCount int) error {
-	if t.live[id].keyCount+addedCount > kv.MaxLeaseKeys && len(t.detached) > 0 {
+	if owner := t.live[id]; owner.keyCount+addedCount > kv.MaxLeaseKeys && owner.exactGeneration != t.detachGeneration {
+		t.removeStaleKeys(id)
+	}
+	return kv.CheckLimit("key count of the lease", t.live[id].keyCount+addedCount, kv.MaxLeaseKeys)
+}
+
+// removeStaleKeys makes the lease's keyCount exact. It scans the lease only after it has
+// swept as many detached keys, so its cost is amortized against the puts of those.
+func (t *leaseTable) removeStaleKeys(id kv.LeaseID) {
+	if t.sweepDetached(kv.MaxLeaseKeys); len(t.detached) > 0 {
 		for _, leased := range t.listLeasedKeys(id) {
 			if !t.isAttached(leased) {
 				t.removeLeasedKey(leased)
 			}
 		}
 	}
-	return kv.CheckLimit("key count of the lease", t.live[id].keyCount+addedCount, kv.MaxLeaseKeys)
+	owner := t.live[id]
+	owner.exactGeneration = t.detachGeneration
+	t.live[id] = owner
 }
 
 func (t *leaseTable) adjustKeyCount(id kv.LeaseID, delta int) {
