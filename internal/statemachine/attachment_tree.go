@@ -70,6 +70,25 @@ func (n *attachmentNode) findCeiling(key string) (ceiling *attachmentNode) {
 	return ceiling
 }
 
+// measurePrefix returns the totalBytes of the attachments under prefix, in logarithmic time.
+func (n *attachmentNode) measurePrefix(prefix string) uint64 {
+	return n.measureLeading(func(key string) bool { return key < prefix || strings.HasPrefix(key, prefix) }) -
+		n.measureLeading(func(key string) bool { return key < prefix })
+}
+
+// measureLeading returns the totalBytes of the leading keys, for which isLeading holds.
+func (n *attachmentNode) measureLeading(isLeading func(key string) bool) (totalBytes uint64) {
+	for n != nil {
+		if isLeading(n.key) {
+			totalBytes += n.summary.totalBytes - n.right.getSummary().totalBytes
+			n = n.right
+		} else {
+			n = n.left
+		}
+	}
+	return totalBytes
+}
+
 // visitAll visits the attachments in key order.
 func (n *attachmentNode) visitAll(visit func(*attachment)) {
 	for ; n != nil; n = n.right {

@@ -98,6 +98,35 @@ func (m *Machine) checkAttachments(operations []kv.Operation) error {
 	if totalBytes > limitBytes {
 		return kv.Errorf(kv.CodeQuotaExceeded, "keys with a lease or a TTL would take %d bytes, and the limit is %d", totalBytes, limitBytes)
 	}
+	// No grant has more than is free while the table is at most half full.
+	if freeBytes := limitBytes - totalBytes; m.level >= LevelAccounting && m.body.User != 0 && totalBytes > freeBytes {
+		return m.checkAttachmentShares(operations, freeBytes)
+	}
+	return nil
+}
+
+// checkAttachmentShares lets the keys with a lifetime under one grant take no more than
+// freeBytes, which remain after operations, so that a job always leaves room for others.
+func (m *Machine) checkAttachmentShares(operations []kv.Operation, freeBytes uint64) error {
+	access, grantBytes, isCounted := m.policy.GetAccess(m.body.User), map[string]uint64{}, map[string]bool{}
+	for index := range operations {
+		key := operations[index].Key
+		if !operations[index].HasLifetime() || isCounted[key] {
+			continue
+		}
+		isCounted[key] = true
+		if _, isAttached := m.leases.attachments.findAttachment(key); isAttached {
+			continue
+		}
+		prefix, _ := access.FindWritablePrefix(key)
+		if grantBytes[prefix] == 0 {
+			grantBytes[prefix] = m.leases.attachments.root.measurePrefix(prefix)
+		}
+		if grantBytes[prefix] += measureAttachment(key); grantBytes[prefix] > freeBytes {
+			return kv.Errorf(kv.CodeQuotaExceeded, "keys with a lease or a TTL under %.128q would take %d bytes, and only %d would remain free for other jobs",
+				prefix, grantBytes[prefix], freeBytes)
+		}
+	}
 	return nil
 }
 

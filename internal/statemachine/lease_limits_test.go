@@ -44,3 +44,18 @@ func TestRepeatedPutCountsOnceForItsLease(t *testing.T) {
 		requireEqual(t, "result", d.commitOperations(slices.Repeat(puts, kv.MaxLeaseKeys+1)...).Result, expected)
 	}
 }
+
+func TestJobLeavesRoomForExpiringKeysOfOthers(t *testing.T) {
+	const keyCount = 32 // of the limit, of which restricted users have three quarters
+	d := newDriver(Limits{LeasedKeyBytes: keyCount * measureAttachment("a/00")})
+	d.applyBatch(0, AppendLevel(nil, LevelAccounting))
+	d.changePolicy(buildGrant(1), buildChange(kv.ChangeGrantWrite, 1, "b/"), buildChange(kv.ChangeGrantWrite, 2, "c/"))
+	fillPrefix := func(user uint32, prefix string) (count int) {
+		for d.commitAs(user, kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprintf("%s%02d", prefix, count), TTL: time.Hour}).Result == kv.CodeOK {
+			count++
+		}
+		return count
+	}
+	requireEqual(t, "key counts", []int{fillPrefix(1, "b/"), fillPrefix(2, "c/"), fillPrefix(1, "a/")}, []int{12, 6, 3})
+	requireEqual(t, "key count of a job above its share that only replaces keys", fillPrefix(1, "b/"), 12)
+}
