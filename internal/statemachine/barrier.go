@@ -65,6 +65,9 @@ func (m *Machine) resolveArrival(kind commandKind, arrival *wire.Holds) (wire.Ar
 	if reply, isRejected := m.checkArrival(arrival, open.roundIdentity); isRejected {
 		return reply, nil
 	}
+	if open.arrivedCount == 0 && kind == commandHolds {
+		open.owner = m.findRoundOwner(open.name)
+	}
 	if err := table.reserveCapacity(open, arrival.Holds); err != nil {
 		return wire.ArriveReply{}, err
 	}

@@ -259,18 +259,22 @@ func (m *Machine) startConfirmationPeriod() {
 type holdRecord struct {
 	round roundIdentity
 	hold  hold
+	owner uint64
 }
 
 // Code implements wire.Layout.
 func (h *holdRecord) Code(c *wire.Codec) {
 	h.round.Code(c)
 	h.hold.Code(c)
+	if c.HasTrailer(h.owner != 0) {
+		c.Uint64(&h.owner)
+	}
 }
 
 func (t *barrierTable) importHold(decoded holdRecord) error {
 	open, isOpen := t.findRound(decoded.round.name)
 	if !isOpen {
-		open.roundIdentity = decoded.round
+		open.roundIdentity, open.owner = decoded.round, decoded.owner
 	}
 	message := wire.Holds{Name: open.name, Size: open.size, Holds: []wire.Hold{{Callers: decoded.hold.callers}}}
 	if message.Validate() != nil || !slices.IsSorted(decoded.hold.callers) || open.roundIdentity != decoded.round {

@@ -3,7 +3,6 @@ package statemachine
 import (
 	"cmp"
 	"math"
-	"slices"
 	"strings"
 	"time"
 
@@ -85,6 +84,7 @@ type barrierTable struct {
 	// deadlines has one key for each open round, and emptyRounds for each of those without ranks.
 	deadlines, emptyRounds                      *btreemap.BTreeMap[deadlineKey, struct{}]
 	roundBytes, outcomeBytes, callerRecordBytes uint64
+	usages                                      map[uint64]roundUsage // by round.owner
 	// generation counts the calls of captureState.
 	generation uint64
 }
@@ -97,6 +97,7 @@ func newBarrierTable(limits Limits) barrierTable {
 			callers:  btreemap.New[uint64, callerRecord](btreeDegree, cmp.Compare[uint64]),
 		},
 		limits:      limits,
+		usages:      map[uint64]roundUsage{},
 		deadlines:   btreemap.New[deadlineKey, struct{}](btreeDegree, compareDeadlineKeys),
 		emptyRounds: btreemap.New[deadlineKey, struct{}](btreeDegree, compareDeadlineKeys),
 	}
@@ -110,38 +111,6 @@ func (t *barrierTable) captureState() barrierState {
 	return state
 }
 
-// reserveCapacity frees the capacity to apply holds to target, by evicting other rounds that have no ranks.
-func (t *barrierTable) reserveCapacity(target round, holds []wire.Hold) error {
-	for !t.hasCapacity(target, holds) {
-		oldest, _, isFound := t.emptyRounds.Min()
-		if oldest.name == target.name {
-			oldest, _, isFound = t.emptyRounds.Max()
-		}
-		if !isFound || oldest.name == target.name {
-			return kv.Errorf(kv.CodeOverloaded, "cannot open barrier %q: %d rounds of %d bytes are open, and the limits are %d and %d",
-				target.name, t.rounds.Len(), t.roundBytes, t.limits.OpenRoundCount, t.limits.OpenRoundBytes)
-		}
-		t.removeRound(oldest.name)
-	}
-	return nil
-}
-
-// hasCapacity lets a round start with at most a quarter of the free bytes, so large rounds always leave room for smaller
-// ones. Rounds that have started may grow to twice Limits.OpenRoundBytes. Past that, holds are only renewed or withdrawn.
-func (t *barrierTable) hasCapacity(target round, holds []wire.Hold) bool {
-	if target.arrivedCount == 0 {
-		hasSlot := target.hasHolds() || uint64(t.rounds.Len()) < t.limits.OpenRoundCount
-		return hasSlot && t.roundBytes+4*(target.measureOpenBytes()-target.holds.byteCount) <= t.limits.OpenRoundBytes
-	}
-	return t.roundBytes/2 <= t.limits.OpenRoundBytes || !target.hasHolds() || !slices.ContainsFunc(holds, func(received wire.Hold) bool {
-		_, stored, isStored := target.holds.byID.Get(received.ID)
-		return !isStored || slices.ContainsFunc(received.Callers, func(caller wire.Caller) bool {
-			_, isHeld := slices.BinarySearch(stored.callers, caller)
-			return !isHeld
-		})
-	})
-}
-
 func (t *barrierTable) storeRound(open round) {
 	if _, old, isReplaced := t.rounds.ReplaceOrInsert(open.name, open); isReplaced {
 		t.unindexRound(old)
@@ -150,7 +119,7 @@ func (t *barrierTable) storeRound(open round) {
 	if open.arrivedCount == 0 {
 		t.emptyRounds.ReplaceOrInsert(deadlineKey{open.deadline, open.name}, struct{}{})
 	}
-	t.roundBytes += open.measureOpenBytes()
+	t.adjustUsage(&open, 1)
 	t.checksum += open.computeChecksum()
 }
 
@@ -163,7 +132,7 @@ func (t *barrierTable) removeRound(name string) {
 func (t *barrierTable) unindexRound(old round) {
 	t.deadlines.Delete(deadlineKey{old.deadline, old.name})
 	t.emptyRounds.Delete(deadlineKey{old.deadline, old.name})
-	t.roundBytes -= old.measureOpenBytes()
+	t.adjustUsage(&old, -1)
 	t.checksum -= old.computeChecksum()
 }
 
@@ -197,7 +166,7 @@ func (s *barrierState) exportRecords(emitRecord func(kind byte, value wire.Layou
 			continue
 		}
 		for _, stored := range open.listHolds() {
-			emitRecord(recordHold, &holdRecord{open.roundIdentity, stored})
+			emitRecord(recordHold, &holdRecord{open.roundIdentity, stored, open.owner})
 		}
 	}
 }

@@ -14,7 +14,7 @@ type Limits struct {
 	// CommitRecordCount and CommitRecordBytes bound the deduplication records.
 	// Past either, the oldest are evicted.
 	CommitRecordCount, CommitRecordBytes uint64
-	// OpenRoundCount and OpenRoundBytes bound the open barrier rounds. Past either,
+	// OpenRoundCount and OpenRoundBytes bound the open barrier rounds, by the rules of hasCapacity. Past either,
 	// an arrival that would open one is refused with a retryable error.
 	OpenRoundCount, OpenRoundBytes uint64
 	// OutcomeCount and OutcomeBytes bound the outcomes of barrier rounds. Past

@@ -47,6 +47,8 @@ type round struct {
 	ranksChecksum uint64
 	generation    uint64
 	holds         holdSet
+	// owner is the findRoundOwner of a round with holds when it got its first rank.
+	owner uint64
 }
 
 // Code implements wire.Layout, for the fields that cannot be derived.
@@ -57,7 +59,7 @@ func (r *round) Code(c *wire.Codec) {
 }
 
 func (r *round) computeChecksum() uint64 {
-	return hashNumbers(r.roundIdentity.computeChecksum(), uint64(r.deadline), r.ranksChecksum+r.holds.checksum)
+	return hashNumbers(r.roundIdentity.computeChecksum(), uint64(r.deadline), r.ranksChecksum+r.holds.checksum+r.owner)
 }
 
 // measureOpenBytes omits the first hold and caller, whose memory Limits.OpenRoundCount bounds.

@@ -1,0 +1,33 @@
+package statemachine
+
+import (
+	"fmt"
+	"testing"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
+)
+
+func TestUserLeavesRoomForBarriersOfOthers(t *testing.T) {
+	for name, limits := range map[string]Limits{"rounds": {OpenRoundCount: 16}, "bytes": {OpenRoundBytes: 16 << 10}} {
+		t.Run(name, func(t *testing.T) {
+			d := newDriver(limits)
+			d.applyBatch(0, AppendLevel(nil, LevelAccounting))
+			d.changePolicy(buildChange(kv.ChangeGrantWrite, 3, "job/"), buildChange(kv.ChangeGrantWrite, 1, "job/1/"),
+				buildChange(kv.ChangeGrantWrite, 1, "job/2/"), buildChange(kv.ChangeGrantWrite, 2, "job/3/"))
+			for size, index := uint32(16<<10), 0; size > 1; index++ {
+				if d.sendHold(fmt.Sprint("job/1/", index), size, buildHold(1, 1, 0)).Err != nil {
+					size /= 2
+				}
+			}
+			d.Machine = restoreState(t, d.State())
+			requireEqual(t, "refusal of the user's other job", kv.CodeOf(d.sendHold("job/2/ready", 2, buildHold(1, 1, 0)).Err), kv.CodeOverloaded)
+			for _, barrierName := range []string{"job/3/ready", "ungranted"} {
+				d.sendHold(barrierName, 2, buildHold(1, 1, 0))
+				requireEqual(t, "outcome of "+barrierName, d.sendHold(barrierName, 2, buildHold(2, 1, 1)).Reply.Outcome, wire.BarrierReleased)
+			}
+			d.commitOperations(buildPrefixDeletion("job/"))
+			requireEqual(t, "count of owners after the deletion", len(d.barriers.usages), 0)
+		})
+	}
+}
