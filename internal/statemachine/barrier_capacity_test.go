@@ -31,3 +31,18 @@ func TestUserLeavesRoomForBarriersOfOthers(t *testing.T) {
 		})
 	}
 }
+
+func TestCheckpointRecordsOfLargeBarriersAreBounded(t *testing.T) {
+	d, ranks := newDriverAtLevel(LevelAccounting), make([]uint32, 2*maxChunkCallers+1)
+	for index := range ranks {
+		ranks[index] = uint32(index)
+	}
+	requireEqual(t, "outcome", d.sendHold("ended", uint32(len(ranks)), buildHold(1, 1, ranks...)).Reply.Outcome, wire.BarrierReleased)
+	requireEqual(t, "IsPending", d.sendHold("open", kv.MaxBarrierSize, buildHold(1, 1, ranks...)).IsPending, true)
+	for _, record := range exportRecords(t, d.State()) {
+		if limitBytes := maxChunkCallers*9 + 128; len(record) > limitBytes {
+			t.Errorf("a record of kind %d has %d bytes, expected at most %d", record[0], len(record), limitBytes)
+		}
+	}
+	restoreState(t, d.State())
+}

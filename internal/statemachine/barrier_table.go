@@ -3,6 +3,7 @@ package statemachine
 import (
 	"cmp"
 	"math"
+	"slices"
 	"strings"
 	"time"
 
@@ -153,11 +154,29 @@ func (t *barrierTable) recordOutcome(ended outcome) {
 	}
 }
 
-func (s *barrierState) exportRecords(emitRecord func(kind byte, value wire.Layout)) {
+// maxChunkCallers keeps a record of callers far below the largest frame.
+const maxChunkCallers = 1 << 16
+
+// callerChunk is leading callers of the next recordCallers or recordHold, from LevelAccounting on.
+type callerChunk []wire.Caller
+
+// Code implements wire.Layout.
+func (k *callerChunk) Code(c *wire.Codec) {
+	wire.Slice(c, (*[]wire.Caller)(k), maxChunkCallers, wire.Uint)
+}
+
+func (s *barrierState) exportRecords(level FeatureLevel, emitRecord func(kind byte, value wire.Layout)) {
+	emitChunks := func(callers []wire.Caller) (rest []wire.Caller) {
+		for ; level >= LevelAccounting && len(callers) > maxChunkCallers; callers = callers[maxChunkCallers:] {
+			emitRecord(recordCallerChunk, new(callerChunk(callers[:maxChunkCallers])))
+		}
+		return callers
+	}
 	for _, ended := range s.queue {
 		emitRecord(recordOutcome, ended)
 	}
 	for _, record := range s.callers.Ascend(btreemap.Min[uint64](), btreemap.Max[uint64]()) {
+		record.callers = emitChunks(record.callers)
 		emitRecord(recordCallers, &record)
 	}
 	for _, open := range s.rounds.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
@@ -166,12 +185,13 @@ func (s *barrierState) exportRecords(emitRecord func(kind byte, value wire.Layou
 			continue
 		}
 		for _, stored := range open.listHolds() {
+			stored.callers = emitChunks(stored.callers)
 			emitRecord(recordHold, &holdRecord{open.roundIdentity, stored, open.owner})
 		}
 	}
 }
 
-func (t *barrierTable) importRecord(codec *wire.Codec, kind byte, body []byte) (err error) {
+func (t *barrierTable) importRecord(codec *wire.Codec, kind byte, body []byte, leadingCallers []wire.Caller) (err error) {
 	switch kind {
 	case recordOutcome:
 		var decoded outcome
@@ -181,11 +201,13 @@ func (t *barrierTable) importRecord(codec *wire.Codec, kind byte, body []byte) (
 	case recordCallers:
 		var decoded callerRecord
 		if err = codec.Parse(body, &decoded); err == nil {
+			decoded.callers = slices.Concat(leadingCallers, decoded.callers)
 			t.recordCallers(decoded)
 		}
 	case recordHold:
 		var decoded holdRecord
 		if err = codec.Parse(body, &decoded); err == nil {
+			decoded.hold.callers = slices.Concat(leadingCallers, decoded.hold.callers)
 			err = t.importHold(decoded)
 		}
 	default:

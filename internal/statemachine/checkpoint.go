@@ -32,6 +32,7 @@ const (
 	recordStaged
 	recordHold
 	recordCallers
+	recordCallerChunk
 )
 
 // header is the first record. format is its first field in every version.
@@ -91,7 +92,7 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 		emitRecord(recordSegment, &s.commits.sealed[index])
 	}
 	emitRecord(recordSegment, &s.commits.active)
-	s.barriers.exportRecords(emitRecord)
+	s.barriers.exportRecords(s.Level, emitRecord)
 	s.leases.exportRecords(emitRecord)
 	return err
 }
@@ -113,6 +114,8 @@ type Importer struct {
 	// machine and nodes are nil until the header is added.
 	machine *Machine
 	nodes   *tree.Importer
+	// leadingCallers holds the callerChunk records that the next record completes.
+	leadingCallers []wire.Caller
 }
 
 // NewImporter returns an Importer that has no records.
@@ -142,8 +145,15 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 			return err
 		}
 		return i.machine.commits.importSegment(&decoded)
+	case recordCallerChunk:
+		var decoded callerChunk
+		err := i.codec.Parse(body, &decoded)
+		i.leadingCallers = append(i.leadingCallers, decoded...)
+		return err
 	case recordOutcome, recordRound, recordHold, recordCallers:
-		return i.machine.barriers.importRecord(&i.codec, kind, body)
+		leadingCallers := i.leadingCallers
+		i.leadingCallers = nil
+		return i.machine.barriers.importRecord(&i.codec, kind, body, leadingCallers)
 	case recordLease, recordAttachment:
 		return i.machine.leases.importRecord(&i.codec, kind, body)
 	case recordPolicy:
