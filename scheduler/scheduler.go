@@ -22,7 +22,8 @@ type Job struct {
 
 // Client is safe for concurrent use, and holds no connection between calls. A call retries until its context ends.
 // A call takes effect at most once. It can be repeated after any error, client.ErrOutcomeUnknown included,
-// unless another call has changed its prefix since.
+// unless another call has changed its prefix since. A start fails with client.ErrConditionFailed if an end of an
+// overlapping prefix began later and was applied first, and so does an end after such a start.
 type Client struct{ members *adminclient.Client }
 
 // NewClient reads a cluster file, and credentials from "rootcast cert issue NAME --scheduler-prefix PREFIX".

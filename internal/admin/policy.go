@@ -17,14 +17,18 @@ type ChangePolicyRequest struct {
 // Kind implements Request.
 func (ChangePolicyRequest) Kind() string { return "change-policy" }
 
-// ChangeID identifies the attempts of one ChangePolicyRequest.
+// ChangeID identifies the attempts of one ChangePolicyRequest, and orders it among others.
 type ChangeID struct {
+	// Nonce is the caller's choice. The other fields are the answer to a PrepareChangeRequest before the first attempt.
 	Nonce [16]byte
-	// RecentIndex is the answer to a PrepareChangeRequest before the first attempt.
+	// RecentIndex is the applied log index, or 0 if the store's feature level accepts no ChangeID.
 	RecentIndex uint64
+	// TermIndex and Nanoseconds are a statemachine.CommandTime.
+	TermIndex   uint64
+	Nanoseconds int64
 }
 
-// PrepareChangeRequest makes the leader answer with its applied log index, or with 0 if the store's feature level accepts no ChangeID.
+// PrepareChangeRequest makes the leader answer with a ChangeID.
 type PrepareChangeRequest struct{}
 
 // Kind implements Request.

@@ -26,10 +26,7 @@ func (c *Client) ChangeJob(ctx context.Context, change kv.PolicyChange) (kv.Toke
 		id, err := bounded.prepareChange(ctx)
 		if err == nil {
 			request := admin.ChangePolicyRequest{Changes: []kv.PolicyChange{change}, ID: id}
-			token, err := bounded.resolveChange(ctx, request)
-			if !errors.Is(err, kv.ErrSnapshotExpired) {
-				return token, err
-			}
+			return bounded.resolveChange(ctx, request)
 		} else if !errors.Is(err, kv.ErrOutcomeUnknown) {
 			return kv.Token{}, err
 		}
@@ -42,7 +39,7 @@ func (c *Client) ChangeJob(ctx context.Context, change kv.PolicyChange) (kv.Toke
 // prepareChange returns nil if the store deduplicates no change.
 func (c *Client) prepareChange(ctx context.Context) (*admin.ChangeID, error) {
 	id := new(admin.ChangeID)
-	err := c.callLeader(ctx, admin.PrepareChangeRequest{}, decodeResult(&id.RecentIndex))
+	err := c.callLeader(ctx, admin.PrepareChangeRequest{}, decodeResult(id))
 	// A member that does not know the request refuses an administrator with the first error, and a scheduler with the second.
 	if errors.Is(err, kv.ErrInvalidArgument) || errors.Is(err, kv.ErrPermissionDenied) || err == nil && id.RecentIndex == 0 {
 		return nil, nil
@@ -51,10 +48,12 @@ func (c *Client) prepareChange(ctx context.Context) (*admin.ChangeID, error) {
 	return id, err
 }
 
-// resolveChange repeats a request that has an ID until it learns the outcome. kv.ErrSnapshotExpired means that no attempt was applied.
+// resolveChange repeats a request that has an ID until it learns the outcome.
 func (c *Client) resolveChange(ctx context.Context, request admin.ChangePolicyRequest) (kv.Token, error) {
 	token, firstErr := c.sendPolicyChanges(ctx, request)
-	if request.ID == nil || !errors.Is(firstErr, kv.ErrOutcomeUnknown) {
+	if errors.Is(firstErr, kv.ErrSnapshotExpired) {
+		return token, kv.Errorf(kv.CodeUnavailable, "%s was delayed, and not executed: %v", request.Changes[0], firstErr)
+	} else if request.ID == nil || !errors.Is(firstErr, kv.ErrOutcomeUnknown) {
 		return token, firstErr
 	}
 	for poll.Sleep(ctx, retryInterval) {

@@ -1,6 +1,8 @@
 package member
 
 import (
+	"encoding/binary"
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -41,6 +43,26 @@ func TestDelayedAdminRequestIsRefusedAfterAConflictingOne(t *testing.T) {
 			t.Errorf("%v after %v returned %v, expected code %v", test.delayed, test.later, err, test.expected)
 		}
 	}
+}
+
+func TestJobEndFailsAfterALaterJobStartOfAnotherTerm(t *testing.T) {
+	leader := startLeaderAtNewestLevel(t)
+	c := leader.cluster
+	prepareRequest := func(kind kv.PolicyChangeKind, prefix string) admin.ChangePolicyRequest {
+		request, stream := buildPolicyRequest(kind, prefix), openAdminStream(c.waitForLeader(), admin.PrepareChangeRequest{})
+		c.requireNoError(stream.waitForReply())
+		c.requireNoError(json.Unmarshal(stream.data, &request.ID))
+		binary.LittleEndian.PutUint64(request.ID.Nonce[:], uint64(request.ID.Nanoseconds))
+		return request
+	}
+	delayed := prepareRequest(kv.ChangeEndJob, "job/1/")
+	c.requireNoError(openAdminStream(leader, admin.TransferRequest{To: c.listOthers(leader)[0].name}).waitForReply())
+	c.world.Run(time.Second)
+	c.requireNoError(openAdminStream(c.waitForLeader(), prepareRequest(kv.ChangeStartJob, "job/1/1/")).waitForReply())
+	if err := openAdminStream(c.waitForLeader(), delayed).waitForReply(); kv.CodeOf(err) != kv.CodeConditionFailed {
+		t.Errorf("the delayed job end returned %v, expected %v", err, kv.ErrConditionFailed)
+	}
+	c.requireNoError(openAdminStream(c.waitForLeader(), prepareRequest(kv.ChangeEndJob, "job/1/")).waitForReply())
 }
 
 // A job starts during each handshake of the administrator.

@@ -33,6 +33,7 @@ const (
 	recordHold
 	recordCallers
 	recordCallerChunk
+	recordJobs
 )
 
 // header is the first record. format is its first field in every version.
@@ -55,6 +56,7 @@ func (h *header) Code(c *wire.Codec) {
 	}
 	if h.format > uint64(LevelAccounting) {
 		c.Int64((*int64)(&h.summary.confirmationDeadline))
+		c.Uint64(&h.summary.jobsChecksum)
 	}
 }
 
@@ -87,6 +89,9 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	if s.Level >= LevelIsolation {
 		emitRecord(recordDeletions, &s.deletions)
 		emitRecord(recordStaged, s.staged.buildRecord())
+	}
+	if s.Level >= LevelAccounting {
+		emitRecord(recordJobs, &s.commits.jobs)
 	}
 	for index := range s.commits.sealed {
 		emitRecord(recordSegment, &s.commits.sealed[index])
@@ -163,6 +168,8 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 		return err
 	case recordDeletions:
 		return i.machine.deletions.importLog(&i.codec, body)
+	case recordJobs:
+		return i.machine.commits.jobs.importRecord(&i.codec, body)
 	case recordStaged:
 		return i.machine.staged.importRecord(&i.codec, body)
 	case recordNode:

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"encoding/binary"
 	"flag"
 	"fmt"
 	"runtime"
@@ -8,6 +9,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
 )
 
 var turnoverJobCount = flag.Int("job-count", 2000, "number of jobs in TestEndedJobsLeaveNoState")
@@ -111,4 +113,35 @@ func TestJobOfRootReservesItsPrefix(t *testing.T) {
 		d.applyJobEnd("job/1/")
 		requireEqual(t, "start after the end", d.applyJobStart(2, "job/1/"), kv.CodeOK)
 	}
+}
+
+func TestJobCommandDoesNotUndoALaterOne(t *testing.T) {
+	d := newDriverAtLevel(LevelAccounting)
+	changeJob := func(time CommandTime, kind kv.PolicyChangeKind, prefix string) kv.Code {
+		identified := IdentifiedChanges{RecentIndex: d.index, Time: time, Changes: wire.PolicyChanges{buildChange(kind, 1, prefix)}}
+		binary.LittleEndian.PutUint64(identified.ID[:], d.index)
+		return d.applyBatch(0, AppendIdentifiedChanges(nil, 1, identified)).Commits[0].Reply.Result
+	}
+	for _, step := range []struct {
+		time     CommandTime
+		kind     kv.PolicyChangeKind
+		prefix   string
+		expected kv.Code
+	}{
+		{CommandTime{2, 5}, kv.ChangeStartJob, "job/1/1/", kv.CodeOK},
+		{CommandTime{1, 9}, kv.ChangeEndJob, "job/1/", kv.CodeConditionFailed},
+		{CommandTime{2, 4}, kv.ChangeEndJob, "job/1/", kv.CodeConditionFailed},
+		{CommandTime{2, 4}, kv.ChangeEndJob, "job/1/0/", kv.CodeOK},
+		{CommandTime{2, 8}, kv.ChangeEndJob, "job/1/", kv.CodeOK},
+		{CommandTime{2, 7}, kv.ChangeEndJob, "job/1/", kv.CodeOK},
+		{CommandTime{2, 6}, kv.ChangeStartJob, "job/1/2/", kv.CodeConditionFailed},
+	} {
+		requireEqual(t, fmt.Sprint("result of ", step), changeJob(step.time, step.kind, step.prefix), step.expected)
+		d.Machine = restoreState(t, d.State())
+	}
+	for range maxJobRecordCount {
+		changeJob(CommandTime{3, 0}, kv.ChangeEndJob, "job/2/")
+	}
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "result after the eviction", changeJob(CommandTime{2, 6}, kv.ChangeStartJob, "job/1/2/"), kv.CodeSnapshotExpired)
 }

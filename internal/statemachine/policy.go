@@ -18,6 +18,7 @@ type IdentifiedChanges struct {
 	ID [16]byte // random
 	// RecentIndex is a log index that was applied before the first attempt.
 	RecentIndex uint64
+	Time        CommandTime
 	Changes     wire.PolicyChanges
 }
 
@@ -25,6 +26,7 @@ type IdentifiedChanges struct {
 func (i *IdentifiedChanges) Code(c *wire.Codec) {
 	c.Array(i.ID[:])
 	c.Uint64(&i.RecentIndex)
+	i.Time.Code(c)
 	i.Changes.Code(c)
 }
 
@@ -49,7 +51,7 @@ func (m *Machine) applyIdentifiedChanges(body []byte) wire.CommitReply {
 		return m.buildRefusal(kv.Errorf(kv.CodeSnapshotExpired, "the request's recent log index %d is outside the deduplicated range [%d, %d)",
 			identified.RecentIndex, m.commits.horizon, m.index))
 	}
-	attempt.reply = m.executePolicyChanges(identified.Changes)
+	attempt.reply = m.executeInOrder(&identified)
 	m.commits.recordReply(attempt, m.index)
 	return attempt.reply
 }

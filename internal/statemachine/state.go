@@ -64,8 +64,9 @@ type summary struct {
 	leasesChecksum                 uint64
 	// isolationChecksum covers the deletions and the staged batch. It follows extension from LevelIsolation on.
 	isolationChecksum uint64
-	// confirmationDeadline follows isolationChecksum from LevelAccounting on.
+	// These follow isolationChecksum from LevelAccounting on.
 	confirmationDeadline time.Duration
+	jobsChecksum         uint64
 	// extension is not part of Code, because LevelInitial has none.
 	extension levelSummary
 }
@@ -88,7 +89,10 @@ func (s *summary) Code(c *wire.Codec) {
 }
 
 func (s *State) buildSummary() summary {
-	var isolationChecksum uint64
+	var isolationChecksum, jobsChecksum uint64
+	if s.Level >= LevelAccounting {
+		jobsChecksum = s.commits.jobs.computeChecksum()
+	}
 	if s.Level >= LevelIsolation {
 		isolationChecksum = hashNumbers(s.deletions.horizon, s.deletions.checksum, s.staged.checksum)
 	}
@@ -102,7 +106,7 @@ func (s *State) buildSummary() summary {
 		leasesExtendedAt: s.leases.extendedAt,
 		leasesChecksum:   s.leases.checksum,
 		extension:        s.buildLevelSummary(), isolationChecksum: isolationChecksum,
-		confirmationDeadline: s.barriers.confirmationDeadline,
+		confirmationDeadline: s.barriers.confirmationDeadline, jobsChecksum: jobsChecksum,
 	}
 }
 
@@ -117,7 +121,7 @@ func (s *State) computeDigest() Digest {
 		encoded = binary.AppendUvarint(encoded, summary.isolationChecksum)
 	}
 	if s.Level >= LevelAccounting {
-		encoded = binary.AppendVarint(encoded, int64(summary.confirmationDeadline))
+		encoded = binary.AppendUvarint(binary.AppendVarint(encoded, int64(summary.confirmationDeadline)), summary.jobsChecksum)
 	}
 	return sha256.Sum256(encoded)
 }

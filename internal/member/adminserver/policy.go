@@ -35,28 +35,41 @@ func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRe
 	s.propose(call, findChangedPrefix(request.Changes), func(tag uint64) []byte {
 		s.Logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
 		if id := request.ID; id != nil {
-			return statemachine.AppendIdentifiedChanges(nil, tag, statemachine.IdentifiedChanges{ID: id.Nonce, RecentIndex: id.RecentIndex, Changes: request.Changes})
+			return statemachine.AppendIdentifiedChanges(nil, tag, statemachine.IdentifiedChanges{
+				ID: id.Nonce, RecentIndex: id.RecentIndex, Changes: request.Changes,
+				Time: statemachine.CommandTime{TermIndex: id.TermIndex, Nanoseconds: id.Nanoseconds},
+			})
 		}
 		return statemachine.AppendPolicyChanges(nil, tag, request.Changes)
 	})
 }
 
+// servePrepareChange gives a later time than that of every command that had returned when call connected.
 func (s *Server) servePrepareChange(call *adminCall, _ admin.PrepareChangeRequest) {
-	var recentIndex uint64
-	if applied := &s.Pipeline.Applied.Snapshot; applied.Level >= statemachine.LevelAccounting {
-		recentIndex = applied.Index
-	}
-	finishWithResult(call, recentIndex)
+	s.confirmLeadership(call, func() {
+		var id admin.ChangeID
+		if applied := &s.Pipeline.Applied.Snapshot; applied.Level >= statemachine.LevelAccounting {
+			if electionTime := s.Supervisor.Node.ElectionTime; s.termIndex == 0 || s.termElectionTime != electionTime {
+				s.termIndex, s.termElectionTime = applied.Index, electionTime
+			}
+			id = admin.ChangeID{RecentIndex: applied.Index, TermIndex: s.termIndex, Nanoseconds: int64(call.connectTime)}
+		}
+		finishWithResult(call, id)
+	})
 }
 
-// serveReadPolicy reports every acknowledged change. A confirmed leader has applied those of its own term,
-// and those of earlier terms once it has applied an entry of its own.
 func (s *Server) serveReadPolicy(call *adminCall, _ admin.ReadPolicyRequest) {
+	s.confirmLeadership(call, func() { s.reportPolicy(call) })
+}
+
+// confirmLeadership calls serve once every acknowledged change is applied, or else ends call. A confirmed leader
+// has applied those of its own term, and those of earlier terms once it has applied an entry of its own.
+func (s *Server) confirmLeadership(call *adminCall, serve func()) {
 	s.Inbox.Confirm(func(_ uint64, err error) {
 		if node := s.Supervisor.Node; err != nil || node == nil || !node.IsLeader() || !node.HasAppliedTerm() {
 			call.finish(cmp.Or(err, base.ErrNoLeader))
 		} else {
-			s.reportPolicy(call)
+			serve()
 		}
 	})
 }

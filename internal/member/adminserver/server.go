@@ -37,6 +37,9 @@ type Server struct {
 	isSendingBackup bool
 
 	commandFences, membershipFences fenceTable
+	// termIndex is the statemachine.CommandTime.TermIndex of the term that began at termElectionTime.
+	termIndex        uint64
+	termElectionTime time.Duration
 }
 
 // handler executes one kind of admin.Request.
