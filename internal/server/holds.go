@@ -62,10 +62,11 @@ type holdTable struct {
 //
 // Invariant: when an arrival is removed, the epoch rises and the next call lists all other arrivals.
 type hold struct {
-	table    *holdTable
-	key      arrivalKey
-	epoch    uint64
-	arrivals []*arrival
+	table     *holdTable
+	key       arrivalKey
+	epoch     uint64
+	arrivals  []*arrival
+	rankCount int // of arrivals
 	// firstRequest is retained for the life of the hold, so that its connection is charged for it.
 	firstRequest *Request
 	// sentCount is the number of arrivals that the next call omits, unless needsRenewal is set.
@@ -142,13 +143,14 @@ func (t *holdTable) addArrival(r *Request, message *wire.Arrive) {
 			return check(access)
 		}
 	}
-	h.arrivals = append(h.arrivals, added)
+	h.arrivals, h.rankCount = append(h.arrivals, added), h.rankCount+len(message.Ranks)
 	h.isProvisional = h.isProvisional || message.IsProvisional
 	h.scheduleCall()
 }
 
 func (a *arrival) release() {
 	c, name := a.request.connection, a.hold.key.name
+	a.hold.rankCount -= len(a.message.Ranks)
 	delete(c.arrivals, a.request.id)
 	c.arrivalCounts[name]--
 	if c.arrivalCounts[name] == 0 {
@@ -311,6 +313,10 @@ const arrivalInterval = 2 * time.Millisecond
 // maxClientBarriers keeps one client to an eighth of the store's open rounds.
 const maxClientBarriers = 1 << 14
 
+// maxHoldRanks bounds the ranks of a hold, and the callers that a server merges into one
+// wire.Holds. A rank has at most two callers of 9 bytes, so that message always fits in a frame.
+const maxHoldRanks = 1 << 20
+
 // arrivalKey is the part of a wire.Arrive or wire.Holds that merged requests share.
 type arrivalKey struct {
 	name  string
@@ -330,17 +336,37 @@ func (t *holdTable) serveArrive(r *Request, message *wire.Arrive) {
 		r.Fail(kv.Errorf(kv.CodeInvalidArgument, "request ID %d belongs to an unanswered arrival", r.id))
 	case !c.isBroker() && c.arrivalCounts[message.Name] == 0 && len(c.arrivalCounts) >= maxClientBarriers:
 		r.Fail(kv.Errorf(kv.CodeOverloaded, "this connection already waits at %d barriers", maxClientBarriers))
+	case c.account != nil && len(message.Ranks) > 1:
+		r.Fail(kv.Errorf(kv.CodeTooLarge, "the arrival has %d ranks, and a user without full access may list 1", len(message.Ranks)))
+	case !r.proceed(kv.CheckLimit("rank count of the barrier at this server", t.countRanks(message)+len(message.Ranks), maxHoldRanks)):
 	default:
 		t.addArrival(r, message)
 	}
 }
 
+// countRanks returns the ranks of the arrivals that share the hold of message.
+func (t *holdTable) countRanks(message *wire.Arrive) int {
+	if h := t.byKey[arrivalKey{message.Name, message.Round, message.Size}]; h != nil {
+		return h.rankCount
+	}
+	return 0
+}
+
 // serveHolds keeps no state beyond the request, so a child may send its next one on any path.
 func (t *holdTable) serveHolds(r *Request, message *wire.Holds) {
-	if r.proceed(message.Validate()) {
-		group := t.forwarded.join(arrivalKey{message.Name, message.Round, message.Size}, r.deadline, forwardReply[*wire.ArriveReply](r))
-		group.holds = append(group.holds, message.Holds...)
+	if !r.proceed(message.Validate()) {
+		return
 	}
+	key, reply, callerCount := arrivalKey{message.Name, message.Round, message.Size}, forwardReply[*wire.ArriveReply](r), 0
+	for index := range message.Holds {
+		callerCount += len(message.Holds[index].Callers)
+	}
+	if group := t.forwarded.groups[key]; group != nil && group.callerCount+callerCount > maxHoldRanks {
+		t.forwardHolds(key, group)
+		t.forwarded.groups[key] = new(mergedGroup[wire.ArriveReply])
+	}
+	group := t.forwarded.join(key, r.deadline, reply)
+	group.holds, group.callerCount = append(group.holds, message.Holds...), group.callerCount+callerCount
 }
 
 func (t *holdTable) forwardHolds(key arrivalKey, group *mergedGroup[wire.ArriveReply]) {

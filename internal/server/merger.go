@@ -13,7 +13,9 @@ type mergedGroup[Reply any] struct {
 	callbacks []func(*Reply, error)
 	// deadline is the latest of the requests' deadlines.
 	deadline time.Duration
-	holds    []wire.Hold // for arrivals
+	// These are for arrivals.
+	holds       []wire.Hold
+	callerCount int
 }
 
 func (g *mergedGroup[Reply]) complete(reply *Reply, err error) {
