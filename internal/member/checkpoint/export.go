@@ -3,6 +3,7 @@
 package checkpoint
 
 import (
+	"crypto/sha256"
 	"errors"
 	"iter"
 	"time"
@@ -13,6 +14,9 @@ import (
 )
 
 const maxChunkRecords = 1 << 16
+
+// maxSubtreePartCount is exceeded only by a tree that chosen keys have made deep.
+const maxSubtreePartCount = 4096
 
 var errExportStopped = errors.New("export stopped")
 
@@ -66,17 +70,53 @@ func NewPartCursor(config *base.Config, state *statemachine.State, startPart fun
 		state = nil
 		for index := 0; index < len(parts) && err == nil; index++ {
 			var isStored bool
-			if isStored, err = startPart(parts[index].Root()); err == nil && !isStored {
-				err = statemachine.ExportTree(parts[index], visit)
+			isStored, err = startPart(parts[index].computeID())
+			for _, subtree := range parts[index] {
+				if err == nil && !isStored {
+					err = statemachine.ExportTree(subtree, visit)
+				}
 			}
-			parts[index] = tree.Tree{}
+			parts[index] = nil
 		}
 		return err
 	}}
 }
 
-func splitTree(config *base.Config, whole tree.Tree) []tree.Tree {
-	return whole.Split(max(uint64(config.CheckpointLogBytes), whole.DataBytes()/partDivisor))
+// part is a run of adjacent subtrees.
+type part []tree.Tree
+
+// computeID returns the root of a single subtree, or else the hash of all roots.
+func (p part) computeID() tree.Hash {
+	if len(p) == 1 {
+		return p[0].Root()
+	}
+	hasher := sha256.New()
+	for _, subtree := range p {
+		root := subtree.Root()
+		hasher.Write(root[:])
+	}
+	return tree.Hash(hasher.Sum(nil))
+}
+
+func (p part) measureDataBytes() (dataBytes uint64) {
+	for _, subtree := range p {
+		dataBytes += subtree.DataBytes()
+	}
+	return dataBytes
+}
+
+// splitTree gives each subtree a part of its own, which later checkpoints can reuse, unless there are more than maxSubtreePartCount.
+func splitTree(config *base.Config, whole tree.Tree) (parts []part) {
+	maxDataBytes := max(uint64(config.CheckpointLogBytes), whole.DataBytes()/partDivisor)
+	subtrees, partBytes := whole.Split(maxDataBytes), uint64(0)
+	for _, subtree := range subtrees {
+		partBytes += subtree.DataBytes()
+		if len(parts) == 0 || len(subtrees) <= maxSubtreePartCount || partBytes > maxDataBytes {
+			parts, partBytes = append(parts, nil), subtree.DataBytes()
+		}
+		parts[len(parts)-1] = append(parts[len(parts)-1], subtree)
+	}
+	return parts
 }
 
 // ComputeInterval returns the time that one chunk of an export of totalBytes should take.

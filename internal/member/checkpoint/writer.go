@@ -86,8 +86,8 @@ func (w *Writer) measureChangedBytes(logBytes int64) {
 	}
 	w.changedBytes, w.measuredLogBytes = 0, logBytes
 	for _, part := range splitTree(&w.Config, w.Applied.Tree) {
-		if !w.Store.HasPart(part.Root()) {
-			w.changedBytes += int64(part.DataBytes())
+		if !w.Store.HasPart(part.computeID()) {
+			w.changedBytes += int64(part.measureDataBytes())
 		}
 	}
 }
