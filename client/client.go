@@ -43,12 +43,12 @@ func DialAsUser(ctx context.Context, uid uint32, endpoints ...string) (*Client, 
 	client := &Client{core: clientcore.Client{
 		EndpointCount: len(endpoints), MaxIndexAge: retry.MaxIndexAge, FirstAttemptTimeout: retry.FirstAttemptTimeout, WatchPollTimeout: watchPollTimeout,
 	}}
-	for _, path := range endpoints {
+	for index, path := range endpoints {
 		if path == "" || len(path) > maxSocketPathBytes {
 			return nil, kv.Errorf(kv.CodeInvalidArgument,
 				"endpoint %q has %d bytes: expected a Unix socket path of 1 to %d bytes", path, len(path), maxSocketPathBytes)
 		}
-		client.endpoints = append(client.endpoints, &endpoint{path: path, user: uid, hasFallback: len(endpoints) > 1})
+		client.endpoints = append(client.endpoints, &endpoint{client: client, index: int32(index), path: path, user: uid, hasFallback: len(endpoints) > 1})
 	}
 	_, _ = rand.Read(client.core.ID[:]) // never fails
 	client.lifetime, client.cancel = context.WithCancel(context.Background())

@@ -80,6 +80,9 @@ func (s *Session) StreamCommit(ctx context.Context, txn Txn) (CommitResult, erro
 		defer cancel()
 		defer context.AfterFunc(s.client.lifetime, cancel)()
 		shared, _ := selected.Transport.(*connection)
+		if shared.endpoint.hasFallback {
+			go shared.endpoint.cancelOnSilence(ctx, cancel)
+		}
 		dedicated, err := shared.endpoint.openConnection(ctx)
 		if err != nil {
 			return err
@@ -90,6 +93,20 @@ func (s *Session) StreamCommit(ctx context.Context, txn Txn) (CommitResult, erro
 		}
 		return commit.FinishAttempt(&dedicated.Connection, dedicated.streamCommit(commit, timeout))
 	})
+}
+
+// RefreshLogIndex implements clientcore.LogIndexRefresher.
+func (c *connection) RefreshLogIndex(ctx context.Context) error {
+	probe := c.endpoint.joinProbe()
+	if err := c.endpoint.awaitDial(ctx, probe); err != nil {
+		return err
+	}
+	if probe.err == nil {
+		c.CopyLogIndex(&probe.connection.Connection)
+	} else if time.Since(probe.startTime) >= handshakeTimeout {
+		return probe.err
+	}
+	return nil // a broker that refuses a new connection is running, and checks the index itself
 }
 
 // streamCommit is RoundTrip for the only user of the connection.

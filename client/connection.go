@@ -84,6 +84,7 @@ func newConnection(endpoint *endpoint, socket *net.UnixConn, stopClosing func() 
 		return nil, err
 	}
 	c.Init(c, endpoint.path, &welcome)
+	c.RecordLogIndex(welcome.Head.LogIndex, time.Now())
 	return c, nil
 }
 

@@ -26,15 +26,19 @@ const (
 	minDialInterval = 5 * time.Millisecond
 )
 
-// endpoint is one broker. At most one connection is open and at most one dial is in progress.
+// endpoint is one broker. At most one shared connection is open, and at most one dial and one probe are in progress.
 type endpoint struct {
+	client      *Client
+	index       int32
 	path        string
 	user        uint32 // see DialAsUser
 	hasFallback bool
 	current     atomic.Pointer[connection]
+	// silenceCount is how often the broker was found silent.
+	silenceCount atomic.Uint64
 
-	mutex    sync.Mutex
-	lastDial *dial
+	mutex               sync.Mutex
+	lastDial, lastProbe *dial
 }
 
 // dial is a connection attempt that concurrent calls share. Its result is set before done is closed.
@@ -52,47 +56,83 @@ func (e *endpoint) getOpenConnection() *connection {
 	return nil
 }
 
-// connect returns the open connection, or the result of a dial. lifetime bounds the connection.
-func (e *endpoint) connect(ctx, lifetime context.Context) (*connection, error) {
+// connect returns the open connection, or the result of a dial.
+func (e *endpoint) connect(ctx context.Context) (*connection, error) {
 	if connection := e.getOpenConnection(); connection != nil {
 		return connection, nil
 	}
-	if lifetime.Err() != nil {
+	if e.client.lifetime.Err() != nil {
 		return nil, ErrClosed
 	}
-	attempt := e.joinDial(lifetime)
+	attempt := e.joinDial()
+	if err := e.awaitDial(ctx, attempt); err != nil {
+		return nil, err
+	}
+	return attempt.connection, attempt.err
+}
+
+// awaitDial returns nil once attempt has its result.
+func (e *endpoint) awaitDial(ctx context.Context, attempt *dial) error {
+	if attempt.isDone() {
+		return nil
+	}
 	var failover <-chan time.Time
 	if e.hasFallback {
 		failover = time.After(failoverDelay - time.Since(attempt.startTime))
 	}
 	select {
 	case <-attempt.done:
-		return attempt.connection, attempt.err
+		return nil
 	case <-failover:
 	case <-ctx.Done():
 	}
-	return nil, kv.Errorf(kv.CodeUnavailable, "endpoint %q did not answer the handshake in %s",
+	return kv.Errorf(kv.CodeUnavailable, "endpoint %q did not answer the handshake in %s",
 		e.path, time.Since(attempt.startTime).Round(time.Millisecond))
 }
 
-func (e *endpoint) joinDial(lifetime context.Context) *dial {
+func (d *dial) isDone() bool {
+	select {
+	case <-d.done:
+		return true
+	default:
+		return false
+	}
+}
+
+func (e *endpoint) joinDial() *dial {
 	e.mutex.Lock()
 	defer e.mutex.Unlock()
-	if last := e.lastDial; last != nil {
-		select {
-		case <-last.done:
-			if e.getOpenConnection() != nil || time.Since(last.startTime) < minDialInterval {
-				return last
-			}
-		default:
-			return last
-		}
+	if last := e.lastDial; last == nil || last.isDone() && e.getOpenConnection() == nil && time.Since(last.startTime) >= minDialInterval {
+		e.lastDial = e.startDial(e.current.Store)
 	}
+	return e.lastDial
+}
+
+// joinProbe returns a handshake on a connection of its own, which is closed afterwards.
+func (e *endpoint) joinProbe() *dial {
+	e.mutex.Lock()
+	defer e.mutex.Unlock()
+	if e.lastProbe == nil || e.lastProbe.isDone() {
+		e.lastProbe = e.startDial(func(probe *connection) {
+			if probe != nil {
+				probe.Close(ErrClosed)
+				if shared := e.current.Load(); shared != nil {
+					shared.watchdog.recordActivity()
+				}
+			}
+		})
+	}
+	return e.lastProbe
+}
+
+// startDial passes the connection, or nil after a failure, to handleResult before the dial is done.
+func (e *endpoint) startDial(handleResult func(*connection)) *dial {
 	attempt := &dial{startTime: time.Now(), done: make(chan struct{})}
-	e.lastDial = attempt
 	go func() {
-		attempt.connection, attempt.err = e.openConnection(lifetime)
-		e.current.Store(attempt.connection)
+		silenceTimer := time.AfterFunc(failoverDelay, e.recordSilence)
+		attempt.connection, attempt.err = e.openConnection(e.client.lifetime)
+		silenceTimer.Stop()
+		handleResult(attempt.connection)
 		close(attempt.done)
 	}()
 	return attempt

@@ -20,7 +20,7 @@ type environment struct {
 }
 
 func (e *environment) Connect(ctx context.Context, endpointIndex int) (*clientcore.Connection, error) {
-	connection, err := e.endpoints[endpointIndex].connect(ctx, e.lifetime)
+	connection, err := e.endpoints[endpointIndex].connect(ctx)
 	if err != nil {
 		return nil, err
 	}

@@ -130,3 +130,28 @@ func TestSnapshotReadsExactVersion(t *testing.T) {
 	_, err = snapshot.Get(ctx, "key")
 	expectError(t, err, ErrSnapshotExpired, "closed")
 }
+
+func TestSlowTransferPinsItsSnapshot(t *testing.T) {
+	t.Parallel()
+	const valueBytes = 4096
+	var isPinned atomic.Bool
+	broker := startBroker(t, func(request wire.Message) wire.Message {
+		switch {
+		case request.Type() == wire.TypeRead:
+			return &wire.ReadReply{Version: 7, Items: []kv.Item{newChunkedItem(valueBytes)}}
+		case request.Type() == wire.TypePin:
+			isPinned.Store(true)
+			return &wire.PinReply{}
+		case isPinned.Load():
+			return &wire.ValueReply{Data: make([]byte, valueBytes)}
+		}
+		return newRefusal(kv.CodeOverloaded)
+	})
+	ctx, session := newContext(t, testTimeout), dialSession(t, broker)
+	_, err := session.Get(ctx, "key")
+	expectError(t, err, nil)
+	isPinned.Store(false)
+	_, err = session.GetFrom(ctx, "key", 0)
+	expectError(t, err, nil)
+	expectEqual(t, "pinned version", getRequests[*wire.Pin](broker)[0].Version, 7)
+}

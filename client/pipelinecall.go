@@ -85,7 +85,8 @@ func (p *Pipeline) Commit(ctx context.Context, session *Session, txn Txn, done f
 	}
 	call.commit = commit
 	link, now := p.getSessionLink(session, Token{}), time.Now()
-	if link == nil || ctx.Err() != nil || commit.PrepareAttempt(ctx, link.connection, commit.GetFirstTimeout(ctx, now)) != nil {
+	if link == nil || ctx.Err() != nil || !link.updateLogIndex(now) ||
+		commit.PrepareAttempt(ctx, link.connection, commit.GetFirstTimeout(ctx, now)) != nil {
 		p.continueCommit(call)
 		return
 	}

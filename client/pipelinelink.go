@@ -42,6 +42,10 @@ type link struct {
 	connection *clientcore.Connection
 	descriptor uintptr
 	isActive   bool // it is in Pipeline.activeLinks
+	// silenceCount is the endpoint's when the link was opened.
+	silenceCount uint64
+	// isAwaitingInput is set by a request and cleared by input, so it outlasts an abandoned attempt.
+	isAwaitingInput bool
 	// failure is why Poll must close the link.
 	failure error
 	// pending[index] has the ID lastRetiredID+1+index, and is nil once its attempt has ended.
@@ -96,7 +100,7 @@ func (p *Pipeline) dialLink(l *link) {
 		return func() {
 			l.isDialing = false
 			if err == nil {
-				l.connection, l.descriptor = &connection.Connection, uintptr(descriptor)
+				l.connection, l.descriptor, l.silenceCount = &connection.Connection, uintptr(descriptor), l.endpoint.silenceCount.Load()
 			}
 		}
 	})
@@ -109,6 +113,17 @@ func (c *connection) detachDescriptor() (duplicate int, err error) {
 		duplicate, err = unix.FcntlInt(descriptor, unix.F_DUPFD_CLOEXEC, 0)
 	})
 	return duplicate, errors.Join(err, controlErr)
+}
+
+// updateLogIndex reports whether the link has a recent log index, or could take one from the client's own connection.
+func (l *link) updateLogIndex(now time.Time) bool {
+	if l.connection.HasRecentLogIndex(now) {
+		return true
+	}
+	if shared := l.endpoint.current.Load(); shared != nil {
+		l.connection.CopyLogIndex(&shared.Connection)
+	}
+	return l.connection.HasRecentLogIndex(now)
 }
 
 func (l *link) getLastID() uint64 { return l.lastRetiredID + uint64(len(l.pending)) }
@@ -140,7 +155,7 @@ func (p *Pipeline) failLink(l *link, cause error) {
 
 func (p *Pipeline) queueCall(l *link, call *pipelinedCall, request wire.Request, now time.Time) {
 	p.activateLink(l)
-	l.pending = append(l.pending, call)
+	l.pending, l.isAwaitingInput = append(l.pending, call), true
 	l.output = appendRequest(l.output, &p.codec, l.getLastID(), request)
 	call.overdueTime = now.Add(request.GetTimeout() + watchdogInterval)
 }
@@ -176,6 +191,7 @@ func (p *Pipeline) receiveReplies(l *link) error {
 			return io.EOF
 		}
 		l.input.Advance(byteCount)
+		l.isAwaitingInput = false
 		if err := p.handleFrames(l); err != nil || byteCount < len(space) {
 			return err
 		}
@@ -249,12 +265,16 @@ func (l *link) prefetchCalls(replies []replyFrame) {
 	prefetch.EachForWrite(addresses)
 }
 
-// sweepLinks abandons the attempts that are overdue or whose context has ended, and deletes the links of closed clients.
+// sweepLinks abandons the attempts that are overdue or whose context has ended, and closes the links of closed clients and silent brokers.
 func (p *Pipeline) sweepLinks(now time.Time) {
 	for endpoint, l := range p.links {
 		if l.client.lifetime.Err() != nil && !l.isDialing {
 			p.failLink(l, ErrClosed)
 			delete(p.links, endpoint)
+		} else if l.silenceCount != endpoint.silenceCount.Load() {
+			p.failLink(l, errBrokerSilent)
+		} else if l.isAwaitingInput || len(l.pending) > 0 {
+			endpoint.requestLivenessCheck()
 		}
 		for index, call := range l.pending {
 			if call == nil {

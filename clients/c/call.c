@@ -8,6 +8,8 @@
 #define FIRST_ATTEMPT_TIMEOUT (2 * SECOND)
 #define MAX_ATTEMPT_TIMEOUT (16 * SECOND)
 #define HANDSHAKE_TIMEOUT (10 * SECOND)
+// See maxLogIndexTime in internal/clientcore.
+#define MAX_LOG_INDEX_TIME (5 * SECOND)
 // Bounds how long before a call's deadline a broker is asked to give up.
 #define MAX_REPLY_MARGIN (100 * MILLISECOND)
 
@@ -26,15 +28,18 @@ bool has_call_ended(const struct call *call) {
 }
 
 static void check_cancellation(struct call *call) {
+  call->cancellation_check_time = read_clock() + TICK_INTERVAL;
   if (!call->is_canceled && call->options.should_cancel) call->is_canceled = call->options.should_cancel(call->options.context);
 }
 
 void wait_for_events(struct call *call, int socket, short events, int64_t until) {
-  int64_t duration = MIN(until, call->deadline) - read_clock();
+  int64_t now = read_clock();
+  if (call->cancellation_check_time == 0) call->cancellation_check_time = now + TICK_INTERVAL;
+  int64_t duration = MIN(until, call->deadline) - now;
   struct timespec timeout = convert_to_timespec(MAX(duration, 0));
   int interrupting_socket = call->interrupting_connection ? call->interrupting_connection->socket : -1;
   struct pollfd sockets[] = {{.fd = socket, .events = events}, {.fd = interrupting_socket, .events = POLLIN}};
-  if (ppoll(sockets, 2, &timeout, NULL) <= 0) check_cancellation(call);
+  if (ppoll(sockets, 2, &timeout, NULL) <= 0 || read_clock() >= call->cancellation_check_time) check_cancellation(call);
   if (sockets[1].revents != 0) call->is_interrupted = true;
 }
 
@@ -85,7 +90,12 @@ static bool finish_attempt(struct request *request, bool is_final) {
 static bool acquire_connection(struct request *request) {
   struct endpoint *endpoint = &request->call->session->client->endpoints[get_endpoint_index(request)];
   request->connection = take_idle_connection(endpoint);
-  if (request->connection) return true;
+  if (request->connection) {
+    if (!request->needs_log_index || read_clock() - request->connection->log_index_time <= MAX_LOG_INDEX_TIME) return true;
+    // A new connection's handshake has a recent index.
+    request->connection->is_reusable = false;
+    release_connection(request->connection);
+  }
   request->start_time = read_clock();
   request->timeout = HANDSHAKE_TIMEOUT;
   return dial_endpoint(request, endpoint);

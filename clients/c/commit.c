@@ -107,6 +107,7 @@ static void handle_commit_reply(struct request *request, struct commit *commit) 
   require_valid(reply, outcome != ROOTCAST_CONDITION_FAILED || failed_condition < commit->txn.condition_count);
   if (!accept_reply(request, version)) return;
   request->connection->log_index = MAX(request->connection->log_index, log_index);
+  request->connection->log_index_time = request->start_time;
   if (outcome == ROOTCAST_OUTCOME_UNKNOWN && !commit->is_uncertain) {
     commit->body_store = 0;
     request->was_refused = true;
@@ -156,7 +157,8 @@ rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *
     if (txn.operations[index].lease_id != 0) RETURN_IF_ERROR(bind_lease_store(call->session, txn.operations[index].lease_id));
   }
   struct commit commit = {.txn = txn, .sums = sums};
-  struct request request = {.call = call, .extra_timeout = (int64_t)measure_txn(txn) * NANOSECONDS_PER_BYTE};
+  struct request request = {
+      .call = call, .needs_log_index = true, .extra_timeout = (int64_t)measure_txn(txn) * NANOSECONDS_PER_BYTE};
   int64_t start_time = read_clock(), deadline = call->deadline;
   while (start_attempt(&request)) {
     call->deadline = deadline;

@@ -7,7 +7,6 @@
 #include <sys/socket.h>
 #include <sys/stat.h>
 
-#define TICK_INTERVAL (400 * MILLISECOND)
 // How long after a request's Timeout its reply is awaited.
 #define REPLY_GRACE (4 * TICK_INTERVAL)
 
@@ -30,7 +29,25 @@ void abandon_attempt(struct request *request, const char *reason) { fail_attempt
 
 static void record_activity(struct request *request) {
   request->silent_tick_count = 0;
-  request->next_tick_time = read_clock() + TICK_INTERVAL;
+  request->activity_time = read_clock();
+  request->next_tick_time = request->activity_time + TICK_INTERVAL;
+}
+
+// Reports whether the broker has been silent across abandoned attempts, so that no call's timeout matters.
+static bool is_endpoint_silent(const struct endpoint *endpoint, int64_t now) {
+  int64_t start_time = endpoint->silence_start_time;
+  return start_time != 0 && now - start_time >= MAX_SILENT_TICKS * TICK_INTERVAL;
+}
+
+// Abandons an attempt that waits for its broker. If that is silent, later calls start at the next endpoint.
+static void abandon_wait(struct request *request, const char *reason) {
+  rootcast_client *client = request->call->session->client;
+  struct endpoint *endpoint = request->connection->endpoint;
+  size_t index = endpoint - client->endpoints;
+  atomic_compare_exchange_strong(&endpoint->silence_start_time, &(int64_t){0}, request->activity_time);
+  if (is_endpoint_silent(endpoint, read_clock()))
+    atomic_compare_exchange_strong(&client->preferred_index, &index, (index + 1) % client->endpoint_count);
+  abandon_attempt(request, reason);
 }
 
 // Counts ticks and not time, so that a pause of this process does not look like a silent broker.
@@ -40,6 +57,8 @@ static bool check_liveness(struct request *request, int64_t now) {
   size_t endpoint_count = request->call->session->client->endpoint_count;
   if (endpoint_count == 1) return true;
   request->silent_tick_count++;
+  bool is_reply_overdue = request->reply_type == TYPE_WELCOME || request->silent_tick_count > 1;
+  if (is_reply_overdue && request->failure_count == 0 && is_endpoint_silent(request->connection->endpoint, now)) return false;
   // Each pass over the endpoints allows a longer handshake, so that slow brokers remain reachable.
   if (request->reply_type == TYPE_WELCOME)
     return (size_t)request->silent_tick_count < MAX_SILENT_TICKS * (1 + request->failure_count / endpoint_count);
@@ -54,13 +73,13 @@ static bool check_liveness(struct request *request, int64_t now) {
 static bool wait_for_socket(struct request *request, short events, int64_t until) {
   int64_t now = read_clock();
   if (has_call_ended(request->call) || now > request->start_time + request->timeout + REPLY_GRACE) {
-    abandon_attempt(request, "no reply within the timeout");
+    abandon_wait(request, "no reply within the timeout");
   } else if (!check_liveness(request, now)) {
-    abandon_attempt(request, "the broker is silent");
+    abandon_wait(request, "the broker is silent");
   } else {
     wait_for_events(request->call, request->connection->socket, events, MIN(until, request->next_tick_time));
     if (!request->call->is_canceled) return true;
-    abandon_attempt(request, "the call was canceled");
+    abandon_wait(request, "the call was canceled");
   }
   return false;
 }
@@ -144,6 +163,7 @@ static bool receive_input(struct request *request, size_t frame_size) {
   ssize_t size = recv(connection->socket, input->data + input->size, input->capacity - input->size, 0);
   if (size > 0) {
     input->size += size;
+    if (connection->endpoint->silence_start_time != 0) connection->endpoint->silence_start_time = 0;
     record_activity(request);
   } else if (size == 0 || errno != EAGAIN) {
     abandon_attempt(request, size == 0 ? "the broker closed the connection" : strerror(errno));
@@ -190,6 +210,7 @@ static bool exchange_hello(struct request *request) {
   connection->version = take_uint(reply);
   take_raw(reply, 32); // Root.Hash
   connection->log_index = take_uint(reply);
+  connection->log_index_time = read_clock();
   take_uint(reply);  // QuorumAge
   take_bytes(reply); // Leader
   if (take_uint(reply) == 0) {

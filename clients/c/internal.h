@@ -18,6 +18,7 @@
 
 #define MILLISECOND INT64_C(1000000)
 #define SECOND (1000 * MILLISECOND)
+#define TICK_INTERVAL (400 * MILLISECOND)
 // Adding a time to NEVER does not overflow.
 #define NEVER (INT64_MAX / 2)
 
@@ -138,6 +139,7 @@ struct connection {
   uint64_t request_id; // of the last request, or zero for Hello
   // store is zero if the broker has no root. The others are the highest that it has reported.
   uint64_t store, version, log_index;
+  int64_t log_index_time; // of its report
   struct buffer output, input;
   size_t input_offset; // of the first frame that was not returned
 };
@@ -146,6 +148,8 @@ struct endpoint {
   struct sockaddr_un address;
   struct connection *idle;
   size_t idle_count;
+  // When the first attempt that was abandoned since the broker's last input began to wait, or zero.
+  _Atomic int64_t silence_start_time;
 };
 
 // Returns an unconnected socket, or NULL with errno.
@@ -200,7 +204,7 @@ rootcast_status advance_session(rootcast_session *session, rootcast_token token)
 struct call {
   rootcast_session *session;
   rootcast_options options;
-  int64_t deadline, restart_backoff;
+  int64_t deadline, restart_backoff, cancellation_check_time;
   bool is_canceled;
   // Input on this connection, unless it is NULL, sets is_interrupted, which ends the current request.
   const struct connection *interrupting_connection;
@@ -221,12 +225,13 @@ struct call {
 struct request {
   struct call *call;
   int64_t extra_timeout; // added to each attempt's
+  bool needs_log_index;  // set for a commit
   rootcast_status status;
   rootcast_token token; // of the accepted reply
 
   // The current attempt.
   struct connection *connection;
-  int64_t start_time, timeout, next_tick_time;
+  int64_t start_time, timeout, activity_time, next_tick_time;
   int silent_tick_count;
   message_type reply_type;
   bool was_sent, was_refused;
@@ -239,7 +244,7 @@ struct request {
 
 rootcast_status start_call(struct call *call, rootcast_session *session, const rootcast_options *options);
 bool has_call_ended(const struct call *call);
-// Waits for events on socket, which may be -1, until a time or a signal. Without an event it runs should_cancel.
+// Waits for events on socket, which may be -1, until a time or a signal. It runs should_cancel without an event, and every tick.
 void wait_for_events(struct call *call, int socket, short events, int64_t until);
 void sleep_before_retry(struct call *call, int64_t *backoff);
 void record_failure(struct call *call, rootcast_status status);

@@ -130,6 +130,13 @@ func (c *Commit) RunAttempts(ctx context.Context, sendAttempt func(context.Conte
 
 // SendAttempt returns nil if Reply holds the transaction's outcome.
 func (c *Commit) SendAttempt(ctx context.Context, connection *Connection, timeout time.Duration) error {
+	client := c.session.Client
+	if refresher, ok := connection.Transport.(LogIndexRefresher); ok && c.bodyStore == 0 && !connection.HasRecentLogIndex(client.Now()) {
+		if err := refresher.RefreshLogIndex(ctx); err != nil {
+			return err
+		}
+		timeout = limitTimeout(ctx, client.Now(), timeout)
+	}
 	if err := c.PrepareAttempt(ctx, connection, timeout); err != nil {
 		return err
 	}
@@ -205,7 +212,7 @@ func (c *Commit) checkReply(connection *Connection) error {
 		reply.Result == kv.CodeConditionFailed && int(reply.FailedCondition) >= len(c.Body.Txn.Conditions) {
 		return connection.rejectReply(fmt.Errorf("%w: commit reply does not match the transaction", wire.ErrMalformed))
 	}
-	raiseTo(&connection.logIndex, reply.LogIndex)
+	connection.RecordLogIndex(reply.LogIndex, c.attemptStartTime)
 	if reply.Result == kv.CodeOutcomeUnknown && !c.IsUncertain() {
 		c.bodyStore = 0 // the horizon rule of wire.CommitReply
 		return errOldIndex

@@ -5,6 +5,7 @@ import (
 	"errors"
 	"fmt"
 	"sync/atomic"
+	"time"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -19,6 +20,16 @@ type Transport interface {
 	Close(cause error)
 }
 
+// maxLogIndexTime is how long after its report a log index is used for a new commit. The broker refuses an index that
+// is too old, but if that refusal is lost, no retry has an outcome. The deduplication window lasts 52 s at peak load.
+const maxLogIndexTime = 5 * time.Second
+
+// LogIndexRefresher is a Transport that can get the broker's log index without sending a commit.
+type LogIndexRefresher interface {
+	// RefreshLogIndex fails if the broker does not answer.
+	RefreshLogIndex(ctx context.Context) error
+}
+
 // Connection is the state of a connection to a broker, which serves the one store named in its wire.Welcome.
 type Connection struct {
 	Transport
@@ -27,6 +38,29 @@ type Connection struct {
 	Revision uint32     // the broker's wire.Revision
 	// headVersion and logIndex are the highest values that the broker has reported.
 	headVersion, logIndex atomic.Uint64
+	// logIndexTime is when logIndex was reported, in Unix seconds, which also advance while the machine is suspended.
+	logIndexTime atomic.Int64
+}
+
+// RecordLogIndex takes a log index that the broker reported no earlier than reportTime.
+func (c *Connection) RecordLogIndex(index uint64, reportTime time.Time) {
+	raiseTo(&c.logIndex, index)
+	if seconds := reportTime.Unix(); c.logIndexTime.Load() != seconds {
+		c.logIndexTime.Store(seconds)
+	}
+}
+
+// CopyLogIndex takes the log index of source, unless that serves another store.
+func (c *Connection) CopyLogIndex(source *Connection) {
+	if reportTime := time.Unix(source.logIndexTime.Load(), 0); source.Store == c.Store {
+		c.RecordLogIndex(source.logIndex.Load(), reportTime)
+	}
+}
+
+// HasRecentLogIndex reports whether a new commit may use the connection's log index.
+func (c *Connection) HasRecentLogIndex(now time.Time) bool {
+	age := now.Unix() - c.logIndexTime.Load()
+	return age >= 0 && age <= int64(maxLogIndexTime/time.Second)
 }
 
 // Init sets the connection's state from the handshake with the endpoint at path.

@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"slices"
+	"time"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -13,7 +14,11 @@ import (
 // maxListPrefetchBytes bounds the chunked values that a listing fetches ahead of its consumer.
 const maxListPrefetchBytes = 8 << 20
 
-const pinRenewalInterval = wire.PinDuration / 3
+const (
+	pinRenewalInterval = wire.PinDuration / 3
+	// transferPinDelay is how long a transfer of values lasts before it pins their snapshot.
+	transferPinDelay = time.Second
+)
 
 // PinSnapshot pins a snapshot that satisfies required, until unpin is called.
 func (s *Session) PinSnapshot(ctx context.Context, required Requirement) (token kv.Token, unpin func(), err error) {
@@ -49,12 +54,17 @@ func (s *Session) startPin(ctx context.Context, token kv.Token) (unpin func(), e
 	if err := s.sendPin(ctx, token); err != nil {
 		return nil, err
 	}
+	return s.schedulePins(token, pinRenewalInterval), nil
+}
+
+// schedulePins keeps the snapshot of token pinned from firstDelay on, until unpin is called.
+func (s *Session) schedulePins(token kv.Token, firstDelay time.Duration) (unpin func()) {
 	return s.Client.StartTask(func(ctx context.Context) {
-		for s.Client.Sleep(ctx, pinRenewalInterval) {
+		for delay := firstDelay; s.Client.Sleep(ctx, delay); delay = pinRenewalInterval {
 			// Reads report a lost pin. A refusal does not end the renewals, because the broker's next parent may have the version.
 			_ = s.sendPin(ctx, token)
 		}
-	}), nil
+	})
 }
 
 func (s *Session) sendPin(ctx context.Context, token kv.Token) error {

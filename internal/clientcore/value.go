@@ -18,11 +18,12 @@ func (s *Session) FetchValue(ctx context.Context, key string, item kv.Item, snap
 	return entries[0].Value, nil
 }
 
-// fetchChunkedValues sets the value of each entry whose item is chunked.
+// fetchChunkedValues sets the value of each entry whose item is chunked. All entries are of one snapshot.
 func (s *Session) fetchChunkedValues(ctx context.Context, entries []kv.Entry, items []kv.Item) error {
 	if !slices.ContainsFunc(items, kv.Item.IsChunked) {
 		return nil
 	}
+	defer s.schedulePins(entries[0].Snapshot, transferPinDelay)()
 	group, groupCtx := s.Client.NewGroup(ctx)
 	for index, item := range items {
 		if !item.IsChunked() {
@@ -80,6 +81,7 @@ func (s *Session) fetchRange(ctx context.Context, entry kv.Entry, item kv.Item, 
 	if !item.IsChunked() {
 		return item.Data[start:end], nil
 	}
+	defer s.schedulePins(entry.Snapshot, transferPinDelay)()
 	// A broker sends whole pages, so the last one may pass end.
 	pageCount := (end - start + wire.ValuePageBytes - 1) / wire.ValuePageBytes
 	data := make([]byte, min(pageCount*wire.ValuePageBytes, int(item.Size)-start))
