@@ -25,7 +25,7 @@ func (t *treeReader) forwardOrFail(r *Request, message *wire.Fetch, cause error)
 	forwarder, hasPeers := t.backend.(FetchForwarder)
 	isPin := r.messageType == wire.TypePin
 	if !hasPeers || kv.CodeOf(cause) != kv.CodeSnapshotExpired || !isPin && r.messageType != wire.TypeFetch {
-		r.Fail(cause)
+		t.failAtVersion(r, message.Version, cause)
 		return
 	}
 	r.enterStage(stageBackend)

@@ -68,6 +68,11 @@ func (w *pageWalk) step() {
 			w.cursor = bytes.Clone(miss.Key)
 		}
 		if !isComplete && bytes.HasPrefix(w.cursor, w.message.Prefix) {
+			if w.isOverdue() {
+				w.reply.Next = w.cursor
+				w.request.reply(&w.reply)
+				return
+			}
 			// The locator starts at the root, so that read-ahead can pass the missing node's last key.
 			misses := []Miss{{miss.Hash, wire.Locator{Hash: w.snapshot.Root.Hash, Key: w.cursor}}}
 			readAheadBytes := w.readAheadBytes
@@ -85,6 +90,11 @@ func (w *pageWalk) step() {
 			return
 		}
 	}
+}
+
+// isOverdue reports whether the page should end at cursor in place of another fetch. A timeout would discard its entries.
+func (w *pageWalk) isOverdue() bool {
+	return len(w.reply.Entries) > 0 && len(w.cursor) <= kv.MaxKeyBytes && w.request.deadline-w.trees.loop.TurnTime() < w.message.Timeout/2
 }
 
 func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {

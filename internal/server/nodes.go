@@ -28,7 +28,17 @@ func (t *treeReader) fetchViewNodes(r *Request, version uint64, misses []Miss, r
 		}
 		r.retention.AddedBytes = 0
 	}
-	t.fetchNodes(r, version, misses, readAheadBytes, resume, r.Fail)
+	t.fetchNodes(r, version, misses, readAheadBytes, resume, func(err error) { t.failAtVersion(r, version, err) })
+}
+
+// failAtVersion fails a request for exactly version. If that has expired, a broker first pulls a newer one,
+// because the client's restarted read would otherwise get the same version until an announcement arrives.
+func (t *treeReader) failAtVersion(r *Request, version uint64, err error) {
+	if t.broker != nil && !r.connection.isBroker() && kv.CodeOf(err) == kv.CodeSnapshotExpired && version == t.head.Version() {
+		t.waiters.WaitForVersion(r, version+1, func() { r.Fail(err) })
+	} else {
+		r.Fail(err)
+	}
 }
 
 // openView returns the subtree at locator, which reads through the request's retention if it has one.
