@@ -77,7 +77,7 @@ func TestPostponedLargeCommitDoesNotFailOver(t *testing.T) {
 	t.Parallel()
 	broker := startBroker(t, func(request wire.Message) wire.Message {
 		if request.Type() == wire.TypeCommit {
-			time.Sleep(5 * watchdogInterval) // the keepalive stays unread
+			time.Sleep(7 * watchdogInterval) // the keepalive stays unread
 		}
 		return answerReadsAndCommits(request)
 	})
