@@ -268,12 +268,13 @@ func (l *link) prefetchCalls(replies []replyFrame) {
 // sweepLinks abandons the attempts that are overdue or whose context has ended, and closes the links of closed clients and silent brokers.
 func (p *Pipeline) sweepLinks(now time.Time) {
 	for endpoint, l := range p.links {
-		if l.client.lifetime.Err() != nil && !l.isDialing {
+		switch {
+		case l.client.lifetime.Err() != nil && !l.isDialing:
 			p.failLink(l, ErrClosed)
 			delete(p.links, endpoint)
-		} else if l.silenceCount != endpoint.silenceCount.Load() {
+		case l.silenceCount != endpoint.silenceCount.Load():
 			p.failLink(l, errBrokerSilent)
-		} else if l.isAwaitingInput || len(l.pending) > 0 {
+		case l.isAwaitingInput || len(l.pending) > 0:
 			endpoint.requestLivenessCheck()
 		}
 		for index, call := range l.pending {

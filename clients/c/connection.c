@@ -44,7 +44,8 @@ static void abandon_wait(struct request *request, const char *reason) {
   rootcast_client *client = request->call->session->client;
   struct endpoint *endpoint = request->connection->endpoint;
   size_t index = endpoint - client->endpoints;
-  atomic_compare_exchange_strong(&endpoint->silence_start_time, &(int64_t){0}, request->activity_time);
+  int64_t no_time = 0;
+  atomic_compare_exchange_strong(&endpoint->silence_start_time, &no_time, request->activity_time);
   if (is_endpoint_silent(endpoint, read_clock()))
     atomic_compare_exchange_strong(&client->preferred_index, &index, (index + 1) % client->endpoint_count);
   abandon_attempt(request, reason);

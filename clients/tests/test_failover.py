@@ -37,7 +37,11 @@ def test_busy_call_is_canceled(slow_cluster: Cluster, prefix: str) -> None:
     operations = [rootcast.Operation.put(f"{prefix}{index}", b"%04d" % index * 1000) for index in range(300)]
     slow_cluster.new_session(0).commit(operations)
     session, start_time = slow_cluster.new_session(1), time.monotonic()
-    threading.Timer(2, _thread.interrupt_main).start()
-    with pytest.raises(KeyboardInterrupt):
-        session.list(prefix)
+    timer = threading.Timer(2, _thread.interrupt_main)
+    timer.start()
+    try:
+        with pytest.raises(KeyboardInterrupt):
+            session.list(prefix)
+    finally:
+        timer.cancel()
     assert time.monotonic() - start_time < 25
