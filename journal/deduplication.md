@@ -46,5 +46,5 @@ an add, both without building the tree. `Publish` without writes takes 1.6 µs.
 
 ## The quota must not depend on batching either
 The exact size of the store is known only when the tree is rebuilt, and members rebuild at different points. A cheap
-upper bound may therefore accept a commit, but only the exact size may refuse one. A commit's growth gives no credit for
-its own prefix deletions, whose size is unknown beforehand: at the quota, delete first and write in a second commit.
+upper bound may therefore accept a commit, but only the exact size may refuse one. From feature level 5, a commit that would
+be refused gets [credit for its own prefix deletions](bug-shrinking-commit-exceeds-quota.md).

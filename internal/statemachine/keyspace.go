@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"bytes"
+	"errors"
 	"strconv"
 
 	"holloway.example/rootcast/internal/kv"
@@ -36,15 +37,16 @@ func (k *keyspace) evaluateCondition(condition kv.Condition) bool {
 
 // applyOperations applies all of the valid operations at version and returns the
 // sums of the adds, or applies none and returns an error.
-func (k *keyspace) applyOperations(operations []kv.Operation, version uint64) ([]int64, error) {
+func (k *keyspace) applyOperations(operations []kv.Operation, version uint64, level FeatureLevel) ([]int64, error) {
 	var sums []int64
 	if putBytes, isBlind := measureBlindWrites(operations); !isBlind || !k.fitsBound(putBytes) || !k.ledger.tryBlindWrites(operations) {
 		plan, err := planOperations(k.editor, &k.ledger, operations)
 		if err == nil {
-			err = k.ledger.checkGrowth(k.editor)
+			err = k.checkPlan(&plan)
 		}
-		if err == nil {
-			err = k.checkQuota(uint64(max(plan.growthBytes, 0)))
+		if level >= LevelAccounting && errors.Is(err, kv.ErrQuotaExceeded) && !plan.deletedPrefixes.IsEmpty() {
+			plan.creditPrefixDeletions(k.editor, &k.ledger)
+			err = k.checkPlan(&plan)
 		}
 		k.ledger.endCommit(err == nil)
 		if err != nil {
@@ -54,6 +56,13 @@ func (k *keyspace) applyOperations(operations []kv.Operation, version uint64) ([
 	}
 	writeOperations(k.editor, operations, sums, version)
 	return sums, nil
+}
+
+func (k *keyspace) checkPlan(checked *plan) error {
+	if err := k.ledger.checkGrowth(k.editor); err != nil {
+		return err
+	}
+	return k.checkQuota(uint64(max(checked.growthBytes, 0)))
 }
 
 // measureBlindWrites returns the size of the keys and values that operations put,

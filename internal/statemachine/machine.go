@@ -185,7 +185,7 @@ func (m *Machine) executeCommit(body []byte) wire.CommitReply {
 	if err := m.checkAttachments(txn.Operations); err != nil {
 		return m.buildRefusal(err)
 	}
-	sums, err := m.keys.applyOperations(txn.Operations, m.version+1)
+	sums, err := m.keys.applyOperations(txn.Operations, m.version+1, m.level)
 	if err != nil {
 		return m.buildRefusal(err)
 	}

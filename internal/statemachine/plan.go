@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"maps"
 	"slices"
 	"strconv"
 
@@ -15,8 +16,8 @@ const maxIntegerBytes = 20
 // the first write, because an editor cannot roll back.
 type plan struct {
 	sums []int64
-	// growthBytes is the change in the size of the keys and values. It gives no
-	// credit for prefix deletions, whose size is unknown until the tree is rebuilt.
+	// growthBytes is the change in the size of the keys and values. Until creditPrefixDeletions,
+	// it omits prefix deletions, whose size is unknown until the tree is rebuilt.
 	growthBytes int64
 	// deletedPrefixes has the 1-based position of each prefix's last deletion.
 	deletedPrefixes kv.PrefixSet
@@ -55,6 +56,31 @@ func planOperations(editor *tree.Editor, ledger *quotaLedger, operations []kv.Op
 		p.written[operation.Key] = after
 	}
 	return p, nil
+}
+
+// creditPrefixDeletions replaces the growth of the plan, and of the quotas that it touches, by the exact one. It rebuilds the tree.
+func (p *plan) creditPrefixDeletions(editor *tree.Editor, ledger *quotaLedger) {
+	p.growthBytes = 0
+	ledger.resetGrowth(func(prefix string) int64 {
+		if p.deletedPrefixes.FindPosition(prefix) > 0 {
+			return -int64(editor.MeasurePrefix(prefix))
+		}
+		return 0
+	})
+	for prefix := range p.deletedPrefixes.Outermost() {
+		deletedBytes := int64(editor.MeasurePrefix(prefix))
+		p.growthBytes -= deletedBytes
+		// The quotas within prefix are credited already.
+		ledger.addGrowth(prefix[:len(prefix)-1], -deletedBytes)
+	}
+	for _, key := range slices.Sorted(maps.Keys(p.written)) {
+		growthBytes := p.readValue(editor, key).measureBytes(key)
+		if item := editor.Item(key); item.Exists() && p.deletedPrefixes.FindPosition(key) == 0 {
+			growthBytes -= int64(len(key)) + int64(item.Size)
+		}
+		p.growthBytes += growthBytes
+		ledger.addGrowth(key, growthBytes)
+	}
 }
 
 func (p *plan) readValue(editor *tree.Editor, key string) plannedValue {

@@ -146,7 +146,10 @@ func TestLeaseBelongsToItsUser(t *testing.T) {
 }
 
 // quotaModel decides quotas by summing every key.
-type quotaModel struct{ sizes, quotas map[string]int }
+type quotaModel struct {
+	sizes, quotas          map[string]int
+	creditsPrefixDeletions bool
+}
 
 func (m *quotaModel) measurePrefix(prefix string) (totalBytes int) {
 	for key, size := range m.sizes {
@@ -157,9 +160,8 @@ func (m *quotaModel) measurePrefix(prefix string) (totalBytes int) {
 	return totalBytes
 }
 
-// applyOperations gives no credit for prefix deletions, like a plan.
 func (m *quotaModel) applyOperations(operations []kv.Operation) kv.Code {
-	next, growths := &quotaModel{maps.Clone(m.sizes), m.quotas}, map[string]int{}
+	next, growths := &quotaModel{sizes: maps.Clone(m.sizes)}, map[string]int{}
 	for _, operation := range operations {
 		for prefix := range m.quotas {
 			growths[prefix] -= next.measurePrefix(prefix)
@@ -176,7 +178,7 @@ func (m *quotaModel) applyOperations(operations []kv.Operation) kv.Code {
 			maps.DeleteFunc(next.sizes, func(key string, _ int) bool { return strings.HasPrefix(key, operation.Key) })
 		}
 		credited := next
-		if isPrefixDeletion(operation.Kind) {
+		if isPrefixDeletion(operation.Kind) && !m.creditsPrefixDeletions {
 			credited = &quotaModel{sizes: previous}
 		}
 		for prefix := range m.quotas {
@@ -194,12 +196,18 @@ func (m *quotaModel) applyOperations(operations []kv.Operation) kv.Code {
 
 // One machine publishes each entry. The other publishes at random, and restarts from checkpoints.
 func TestQuotasAgreeWithModelWhateverTheBatching(t *testing.T) {
+	for _, level := range []FeatureLevel{LevelAdministration, LevelAccounting} {
+		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { checkQuotasAgainstModel(t, level) })
+	}
+}
+
+func checkQuotasAgainstModel(t *testing.T, level FeatureLevel) {
 	keys := rapid.StringMatching(`[ab]{1,3}`)
 	kinds := []kv.OperationKind{kv.OperationPut, kv.OperationPut, kv.OperationAppend, kv.OperationDelete, kv.OperationDeleteRawPrefix}
 	rapid.Check(t, func(t *rapid.T) {
 		// The larger unit leaves more headroom than minBlindHeadroomBytes.
 		unitBytes := rapid.SampledFrom([]int{1, 1, minBlindHeadroomBytes / 8}).Draw(t, "unit")
-		eager, lazy, model := newAdministeredDriver(Limits{}), newAdministeredDriver(Limits{}), quotaModel{map[string]int{}, map[string]int{}}
+		eager, lazy, model := newDriverAtLevel(level), newDriverAtLevel(level), quotaModel{map[string]int{}, map[string]int{}, level >= LevelAccounting}
 		for range 40 {
 			var batch []byte
 			expected := kv.CodeOK
@@ -226,6 +234,16 @@ func TestQuotasAgreeWithModelWhateverTheBatching(t *testing.T) {
 		}
 		requireEqual(t, "digest", lazy.Publish().Digest, eager.State().Digest)
 	})
+}
+
+func TestCommitThatReplacesADirectoryGetsCredit(t *testing.T) {
+	for _, quota := range []kv.PolicyChange{buildQuota("a/", 12), buildQuota("a/b/", 12), {Kind: kv.ChangeSetStoreQuota, Bytes: 12}} {
+		d := newDriverAtLevel(LevelAccounting)
+		d.changePolicy(quota)
+		d.commitOperations(buildPut("a/b/old", "1234"))
+		requireEqual(t, "result past the quota", d.commitOperations(buildPrefixDeletion("a/b/"), buildPut("a/b/new", "123456")).Result, kv.CodeQuotaExceeded)
+		requireEqual(t, "result at the quota", d.commitOperations(buildPrefixDeletion("a/b/"), buildPut("a/b/new", "12345")).Result, kv.CodeOK)
+	}
 }
 
 func TestExpiryFreesQuota(t *testing.T) {

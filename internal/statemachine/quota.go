@@ -69,6 +69,13 @@ func (l *quotaLedger) addGrowth(key string, growthBytes int64) {
 	}
 }
 
+// resetGrowth sets the growth of each quota that the current commit has touched to computeGrowth of its prefix.
+func (l *quotaLedger) resetGrowth(computeGrowth func(prefix string) int64) {
+	for _, usage := range l.touched {
+		usage.growthBytes = computeGrowth(usage.quota.Prefix)
+	}
+}
+
 // endCommit resets the growth of the current commit, after adding it to the bounds if isApplied.
 func (l *quotaLedger) endCommit(isApplied bool) {
 	for _, usage := range l.touched {
