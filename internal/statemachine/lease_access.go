@@ -30,6 +30,22 @@ func (m *Machine) encodeWriter(id kv.LeaseID) uint32 {
 	return cmp.Or(m.body.User, fullAccessWriter)
 }
 
+// markFullAccessWriters follows the rise from a level that recorded no writer. A leased key outside the
+// grants of the lease's user may be from a user with full access, and must not end the lease.
+func (m *Machine) markFullAccessWriters() {
+	var marked []attachment
+	m.leases.attachments.root.visitLeased("", func(attached *attachment) bool {
+		if m.leases.live[attached.lease].user != 0 && m.hasRevokedLifetime(attached.key) {
+			marked = append(marked, attachment{key: attached.key, lease: attached.lease, writer: fullAccessWriter})
+		}
+		return true
+	})
+	for _, attached := range marked {
+		m.leases.detachKey(attached.key)
+		m.leases.attachKey(attached)
+	}
+}
+
 // hasRevokedLifetime reports whether key has a lease or a TTL from a user who may no longer write it.
 func (m *Machine) hasRevokedLifetime(key string) bool {
 	attached, isAttached := m.leases.attachments.findAttachment(key)

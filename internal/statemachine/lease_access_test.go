@@ -77,6 +77,16 @@ func TestKeyAttachedWithFullAccessNeedsNoGrant(t *testing.T) {
 	requireEqual(t, "value after the lease", d.readValue("node/1"), "")
 }
 
+func TestKeyAttachedWithFullAccessBeforeAnUpgradeNeedsNoGrant(t *testing.T) {
+	d, id := startLeaseOfUser(LevelAdministration)
+	d.commitAs(0, kv.Operation{Kind: kv.OperationPut, Key: "node/1", Value: []byte("1"), Lease: id})
+	d.applyBatch(59*time.Second, AppendLevel(nil, LevelAccounting))
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "renewal", d.renewAs(1, id), time.Minute)
+	d.applyBatch(59*time.Second, nil)
+	requireEqual(t, "value", d.readValue("node/1"), "1")
+}
+
 func TestLifetimeOfRevokedUserDeletesNoLaterWrite(t *testing.T) {
 	for level, expected := range map[FeatureLevel]string{LevelAdministration: "", LevelIsolation: "2"} {
 		d, _ := startLeaseOfUser(level)

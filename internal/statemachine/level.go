@@ -43,12 +43,16 @@ func (m *Machine) applyLevel(body []byte) {
 	level, _, _ := splitUvarint(body)
 	m.err = checkLevel(level)
 	if m.err == nil && FeatureLevel(level) > m.level {
-		if m.level < LevelIsolation {
+		lacksIsolation := m.level < LevelIsolation
+		if lacksIsolation {
 			m.deletions.horizon = m.version
 		}
 		m.level, m.levelIndex = FeatureLevel(level), m.index
 		m.setPolicy(m.policy) // Its checksum depends on the level.
 		m.requireHoldConfirmations()
+		if lacksIsolation && m.level >= LevelAccounting {
+			m.markFullAccessWriters()
+		}
 	}
 }
 
