@@ -50,7 +50,7 @@ func (c *Cluster) IssueCredentials(directory string, options IssueOptions) (_ in
 	}
 	// A ca.key of another cluster, or from before a rotation, would replace every file by one that the nodes refuse.
 	adminPath := credentials.Path(directory, credentials.AdminName)
-	if administrator, err := c.LoadCredentials(adminPath); err == nil && !authority.IsTrustedBy(administrator) {
+	if administrator, err := credentials.Load(adminPath); err == nil && !authority.IsTrustedBy(administrator) {
 		return 0, fmt.Errorf("%q does not trust the authority in %q: restore the right file, or delete the former to issue with this authority",
 			adminPath, credentials.AuthorityPath(directory))
 	}

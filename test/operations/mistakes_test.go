@@ -77,3 +77,12 @@ func TestQuotaWithADecimalCommaIsRefused(t *testing.T) {
 	requireContains(t, d.runAdminCommand(2, "quota", "set", "job/1/", "1,5GiB"), `quota is "1,5GiB"`)
 	requireContains(t, d.runAdminCommand(2, "grant", secondUser, "job/1/", "--quota", "1,5GiB"), `quota is "1,5GiB"`)
 }
+
+func TestCertIssueRefusesOtherAuthorityWhileAdminIsDenied(t *testing.T) {
+	d := initDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+	d.runAdminCommand(0, "cert", "deny", "admin")
+	otherDirectory := t.TempDir()
+	runRootcast(t, 0, "init", "--dir", otherDirectory, "--member", "kv1=kv1:7400", "--brokers", "compute1")
+	d.writeFile(filepath.Join(filepath.Dir(d.getCredentialsPath("admin")), "ca.key"), d.readFile(filepath.Join(otherDirectory, "credentials", "ca.key")))
+	requireContains(t, d.runAdminCommand(2, "cert", "issue", "--renew"), "does not trust the authority")
+}
