@@ -241,22 +241,25 @@ func startIdleCluster(t *testing.T, voterCount, learnerCount int) (leader *testM
 	return leader, c.listOthers(leader)
 }
 
+// proposeChangeAndStall stalls a member between the leader's check of request and the append of its entry.
+func proposeChangeAndStall(leader *testMember, request admin.Request, stalled *testMember) {
+	c, stream := leader.cluster, openAdminStream(leader, request)
+	c.waitUntil("the leader proposes the change", func() bool { return leader.replica.env.Counters.ProposedChanges.Load() > 0 })
+	c.stallWorkers(stalled)
+	c.requireNoError(stream.waitForReply())
+}
+
 func TestRemovalThatLeavesTwoVotersNeedsBoth(t *testing.T) {
 	leader, followers := startIdleCluster(t, 3, 0)
 	c := leader.cluster
-	c.stallWorkers(followers[0])
-	_, err := requestChange(leader, admin.RemoveRequest{Name: followers[1].name})
-	c.requireNoError(err)
+	proposeChangeAndStall(leader, admin.RemoveRequest{Name: followers[1].name}, followers[0])
 	c.world.Run(5 * time.Second)
 	requireMemberNames(t, leader, "m1", "m2", "m3")
 }
 
 func TestTwoVotersProposeNothingDuringPromotion(t *testing.T) {
 	leader, followers := startIdleCluster(t, 2, 1)
-	c := leader.cluster
-	c.stallWorkers(followers[0])
-	_, err := requestChange(leader, admin.AddRequest{Name: "m3", Address: "m3"})
-	c.requireNoError(err)
+	proposeChangeAndStall(leader, admin.AddRequest{Name: "m3", Address: "m3"}, followers[0])
 	if _, err := leader.propose("key", nil).waitForResult(); !errors.Is(err, kv.ErrUnavailable) {
 		t.Errorf("a commit during the promotion returned %v, expected %v", err, kv.ErrUnavailable)
 	}
@@ -345,4 +348,52 @@ func TestFollowerForwardsCommitsDespiteFormerLeadersTransfer(t *testing.T) {
 	if proposal.refusal != nil || successor.replica.env.Counters.ProposedEntries.Load() == entryCount {
 		t.Errorf("the commit did not reach the successor's log; its refusal is %v", proposal.refusal)
 	}
+}
+
+func TestRemovalIsRefusedBesideHungDiskOfIdleStore(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	leader := c.waitForLeader()
+	hung, healthy := c.listOthers(leader)[0], c.listOthers(leader)[1]
+	c.world.Run(time.Second)
+	c.stallWorkers(hung)
+	if _, err := requestChange(leader, admin.RemoveRequest{Name: healthy.name}); !errors.Is(err, kv.ErrConditionFailed) {
+		t.Fatalf("error is %v, expected a refusal because %s is behind", err, hung.name)
+	}
+	_, err := leader.propose("key", nil).waitForResult()
+	c.requireNoError(err)
+}
+
+func TestRequestIsIncompleteWhileOppositeChangeIsPending(t *testing.T) {
+	for _, requests := range [][2]admin.Request{
+		{admin.AddRequest{Name: "m9", Address: "m9"}, admin.RemoveRequest{Name: "m9"}},
+		{admin.RemoveRequest{Name: "m4"}, admin.AddRequest{Name: "m4", Address: "m4", IsLearner: true}},
+	} {
+		c := newTestCluster(t, 1, 3, 1)
+		c.startAll()
+		c.requireConvergence()
+		leader := c.waitForLeader()
+		c.world.Run(time.Second)
+		c.world.WorkLatency = func(string) time.Duration { return 200 * time.Millisecond }
+		for _, request := range requests {
+			if progress, err := requestChange(leader, request); err != nil || progress.Waiting == "" {
+				t.Errorf("%s %+v returned %+v, %v; expected it to wait", request.Kind(), request, progress, err)
+			}
+		}
+	}
+}
+
+func TestRemovalOfNameInOtherCaseIsRefused(t *testing.T) {
+	requireRefusal(t, completeChange(startTestCluster(t, 1, 3), admin.RemoveRequest{Name: "M3"}), `but "m3" is`)
+}
+
+func TestEmptyDiskRecoversIfClusterFileSpellsItsAddressDifferently(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.addMember(c.startSpare("m4"), true)
+	replaced := c.members[1]
+	replaced.cutPower()
+	replaced.disk = vfs.NewCrashableMem()
+	replaced.editConfig = func(config *ReplicaConfig) { config.Members[1].Address = "m2.example" }
+	replaced.start()
+	c.requireConvergence()
 }

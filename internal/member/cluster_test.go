@@ -59,7 +59,9 @@ type testMember struct {
 	disk, witness *vfs.MemFS
 	isDiskFull    bool
 	failsRenames  bool
-	mayDiverge    bool
+	// editConfig, unless nil, changes the configuration of each process.
+	editConfig func(*ReplicaConfig)
+	mayDiverge bool
 	// interceptor, unless nil, receives the tasks of every worker.
 	interceptor *pausedWorker
 
@@ -192,6 +194,9 @@ func (m *testMember) buildConfig() ReplicaConfig {
 	}
 	for _, peer := range c.members {
 		config.Members = append(config.Members, Peer{Name: peer.name, Address: peer.name, IsLearner: peer.isLearner})
+	}
+	if m.editConfig != nil {
+		m.editConfig(&config)
 	}
 	return config
 }

@@ -86,6 +86,7 @@ func newReplica(loop event.Loop, config ReplicaConfig) *Replica {
 	r.supervisor.OnChange, r.supervisor.OnClosed = r.updateHealth, r.finishShutdown
 	env.Suspend, env.Halt = r.supervisor.HandleDiskFailure, r.halt
 	r.status = statusquery.NewCollector(env, r.network, r.disk, r.supervisor)
+	r.supervisor.CollectStatus = r.status.CollectStatus
 	r.pins = &pinshare.Sharer{
 		Env: env, Network: r.network, History: r.applier.History, Applied: &r.pipeline.Applied.Snapshot,
 		IsServing: func() bool { return r.health.IsServing }, CollectStatus: r.status.CollectStatus,

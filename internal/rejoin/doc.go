@@ -54,7 +54,7 @@
 //     or so, and Receive for each Message, whether or not Raft is running.
 //   - The Disk argument holds only what is durable, read in one piece between two writes.
 //   - Perform the fields of an Output in their order, in the queue of Raft's own writes. Each is
-//     requested once: if a write fails, reopen storage and create a new Machine.
+//     requested once: if a write fails, reopen storage and create a new Machine, which may ResumeRecovery.
 //   - After an Output with StopRaft, make no call until all of it is durable.
 //   - Exchange Messages with every member, and Raft messages only with members of the same State.Store.
 //   - Before a Message from the same store, pass its sender's membership to SetMembers if that is newer.

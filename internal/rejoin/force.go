@@ -115,6 +115,8 @@ func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 	keepsLog := m.state.Store == message.Store && !m.isProvisional
 	switch {
 	case first.Generation <= m.state.Generation:
+	case m.hasLeader:
+		// Only the sender is cut off from the leader.
 	case !keepsLog && !first.supersedes(disk):
 		// This member's store has advanced since it answered.
 	case keepsLog && (disk.Last.Compare(first.Last) > 0 || ExtractEpoch(disk.Term) >= first.Epoch):
@@ -134,7 +136,8 @@ func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 // succeeds this member's. Any store succeeds an empty or provisional disk, and none succeeds an unrelated store.
 func (m *Machine) adoptSuccessorStore(output *Output) bool {
 	successor, isFound := m.findMajorityStore()
-	if !isFound || m.state.Store != 0 && !m.isProvisional && !m.isSuccessor(successor) {
+	// A Raft ID of 0 means that the store has no such member.
+	if !isFound || m.config.ID == 0 || m.state.Store != 0 && !m.isProvisional && !m.isSuccessor(successor) {
 		return false
 	}
 	m.joinStore(successor, output)

@@ -73,6 +73,8 @@ type Machine struct {
 	// successor has replaced this member's store. The recovery pauses for fencedTicks after each such report.
 	successor   kv.StoreID
 	fencedTicks int
+	// recoveredNonces holds, by Raft ID, the Config.Nonce that ObserveRecovered has vouched for.
+	recoveredNonces map[uint64]uint64
 
 	isProvisional bool            // Disk.IsProvisional, as last requested from the driver
 	bootstrapIDs  []uint64        // the members that a provisional Machine polled first
@@ -184,8 +186,10 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 			IsRecovered: m.IsRecovered(),
 		}})
 	case message.Kind == KindAnswer && isAddressed:
+		nonce, isVouchedFor := m.recoveredNonces[from]
 		m.answers[senderIndex] = answer{
-			disk: message.Disk, nonce: message.SenderNonce, remainingTicks: answerLifetimeTicks, isRecovered: message.IsRecovered,
+			disk: message.Disk, nonce: message.SenderNonce, remainingTicks: answerLifetimeTicks,
+			isRecovered: message.IsRecovered || isVouchedFor && nonce == message.SenderNonce,
 		}
 		m.recordInitialAnswer(from, message.Disk)
 		m.advancePhase(disk, &output)

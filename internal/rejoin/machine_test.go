@@ -180,3 +180,28 @@ func TestServingVoterStopsOnlyStoreThatItMayHaveReplaced(t *testing.T) {
 		}
 	}
 }
+
+// Three voters answer as releases up to 0.4.0 do, and the fifth is down.
+func TestEmptyDiskRecoversOnceVotersAreKnownToServe(t *testing.T) {
+	own := Disk{State: State{Store: testDisk.Store, IsDamaged: true}}
+	for answerNonce, shouldAdvance := range map[uint64]bool{1: true, 2: false} {
+		m := New(Config{ID: 1, Voters: voterIDs[:5], Nonce: testNonce}, own)
+		receiveAnswers := func(nonce uint64) {
+			answer := buildAnswer(testDisk)
+			answer.SenderNonce = nonce
+			for _, voter := range voterIDs[1:4] {
+				m.Receive(own, voter, answer)
+			}
+		}
+		receiveAnswers(1)
+		for voter, nonce := range m.ListUnverifiedVoters() {
+			m.ObserveRecovered(voter, nonce)
+		}
+		if m.Tick(own, false); m.phase != phaseQuery {
+			t.Fatal("answers from before the news counted as recovered")
+		}
+		if receiveAnswers(answerNonce); (m.phase != phaseQuery) != shouldAdvance {
+			t.Errorf("after answers with nonce %d, the phase is %d", answerNonce, m.phase)
+		}
+	}
+}

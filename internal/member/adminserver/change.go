@@ -17,6 +17,17 @@ import (
 	"holloway.example/rootcast/internal/statemachine"
 )
 
+const (
+	probeTicks, probeChecksPerTick = base.RetryTicks, 10
+	waitingForCommit               = "the change to be committed"
+)
+
+// writeProbe is an empty entry that shows which disks work. In an idle store, a member whose disk hangs counts as caught up.
+type writeProbe struct {
+	index uint64 // above every acknowledgment before the probe; 0 until it is proposed
+	tick  int
+}
+
 // changeStep is one evaluation of a request on the leader, as admin.ChangeProgress describes.
 type changeStep struct {
 	*raftnode.Node
@@ -24,6 +35,9 @@ type changeStep struct {
 	// matchIndexes holds the log length of each member that answers, serves and keeps up with the log.
 	matchIndexes map[uint64]uint64
 	status       kv.Status
+	probe        *writeProbe
+	// isProbing means that the step was refused only because too few voters have acknowledged probe.
+	isProbing bool
 }
 
 func newChangeRefusal(format string, arguments ...any) error {
@@ -39,24 +53,33 @@ func newLagRefusal(format string, arguments ...any) error {
 func handleChange[Request admin.Request](advance func(*changeStep, Request) (waiting string, err error)) handler {
 	return handleOnLeader(func(s *Server, call *adminCall, request Request) {
 		s.CollectStatus(func(status kv.Status) {
-			node := s.Supervisor.Node
-			if node == nil || !node.PrepareChange() {
-				call.finish(base.ErrNoLeader)
-				return
-			} else if !s.admitRequest(call, &s.membershipFences, "") {
-				return
-			}
-			waiting, err := advance(newChangeStep(node, &s.Pipeline.Applied.Snapshot, status), request)
-			if err != nil {
-				call.finish(err)
-				return
-			}
-			finishWithResult(call, admin.ChangeProgress{
-				Waiting: waiting, Leader: s.Config.Name,
-				Voters: node.Members.ListNames(node.Members.ListVoters()), Learners: node.Members.ListNames(node.Members.ListLearners()),
-			})
+			s.evaluateChange(call, status, new(writeProbe), func(step *changeStep) (string, error) { return advance(step, request) })
 		})
 	})
+}
+
+// evaluateChange ends call with the result of advance, which it repeats for up to probeTicks while a probe is unacknowledged.
+func (s *Server) evaluateChange(call *adminCall, status kv.Status, probe *writeProbe, advance func(*changeStep) (string, error)) {
+	node := s.Supervisor.Node
+	if node == nil || !node.PrepareChange() {
+		call.finish(base.ErrNoLeader)
+		return
+	} else if !s.admitRequest(call, &s.membershipFences, "") {
+		return
+	}
+	step := newChangeStep(node, &s.Pipeline.Applied.Snapshot, status)
+	step.probe = probe
+	switch waiting, err := advance(step); {
+	case step.isProbing && !call.isClosed && s.TickCount < probe.tick+probeTicks:
+		s.Loop.NewTimer(func() { s.evaluateChange(call, status, probe, advance) }).Reset(s.Config.TickInterval / probeChecksPerTick)
+	case err != nil:
+		call.finish(err)
+	default:
+		finishWithResult(call, admin.ChangeProgress{
+			Waiting: waiting, Leader: s.Config.Name,
+			Voters: node.Members.ListNames(node.Members.ListVoters()), Learners: node.Members.ListNames(node.Members.ListLearners()),
+		})
+	}
 }
 
 func newChangeStep(node *raftnode.Node, applied *statemachine.Snapshot, status kv.Status) *changeStep {
@@ -99,11 +122,11 @@ func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
 	case member.IsVoter && request.IsLearner:
 		return "", newChangeRefusal("member %q is a voter: remove it, and add it again as a learner with an empty data directory", member.Name)
 	case member.IsVoter:
-		return s.pollDurableCommit(), nil
+		return s.pollDurableCommit(request.Name), nil
 	case !s.isCaughtUp(member):
 		return fmt.Sprintf("the learner at %s to start and catch up (%s)", address, s.describeLag(member)), nil
 	case request.IsLearner:
-		return s.pollDurableCommit(), nil
+		return s.pollDurableCommit(request.Name), nil
 	}
 	member.IsVoter = true
 	return s.startChange(raftpb.ConfChangeAddNode, member, s.Members.PutMember(member))
@@ -127,8 +150,11 @@ func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
 
 func (s *changeStep) removeMember(request admin.RemoveRequest) (string, error) {
 	member := s.Members.FindName(request.Name)
-	if member.RaftID == 0 {
-		return s.pollDurableCommit(), nil
+	similar := s.Members.FindMember(func(other membership.Member) bool { return strings.EqualFold(other.Name, request.Name) })
+	if member.RaftID == 0 && similar.RaftID != 0 {
+		return "", newChangeRefusal("%q is not a member, but %q is: names are case-sensitive", request.Name, similar.Name)
+	} else if member.RaftID == 0 {
+		return s.pollDurableCommit(request.Name), nil
 	} else if member.IsVoter && s.Members.CountVoters() == 1 {
 		return "", newChangeRefusal("member %q is the last voter, and cannot be removed", member.Name)
 	}
@@ -137,7 +163,6 @@ func (s *changeStep) removeMember(request admin.RemoveRequest) (string, error) {
 
 // startChange proposes the change of subject that creates next, unless that is unsafe or under way.
 func (s *changeStep) startChange(kind raftpb.ConfChangeType, subject membership.Member, next membership.Set) (string, error) {
-	const waiting = "the change to be committed"
 	if level := s.applied.Level; level < statemachine.LevelAdministration {
 		return "", newChangeRefusal("the store is at feature level %d, and changing members needs level %d: run this release on every member first",
 			level, statemachine.LevelAdministration)
@@ -146,15 +171,36 @@ func (s *changeStep) startChange(kind raftpb.ConfChangeType, subject membership.
 		if s.Changer.Subject != subject.Name {
 			return "", newChangeRefusal("a change of member %q is not committed yet: members change one at a time", s.Changer.Subject)
 		}
-		return waiting, nil
+		return waitingForCommit, nil
 	}
-	if err := cmp.Or(s.checkMajority(next, "after the change"), s.checkMajority(s.Members, "now")); err != nil {
+	if err := s.checkMajorities(next); err != nil {
 		return "", err
 	}
 	if subject.RaftID == s.RaftID {
 		return s.transferLeader(admin.TransferRequest{From: subject.Name})
 	}
-	return waiting, s.Changer.ProposeChange(kind, subject, next)
+	if subject.IsVoter {
+		if err := s.checkProbe(next); err != nil {
+			return "", err
+		}
+	}
+	return waitingForCommit, s.Changer.ProposeChange(kind, subject, next)
+}
+
+// checkProbe is checkMajorities for the members that have acknowledged the probe, which it proposes the first time.
+func (s *changeStep) checkProbe(next membership.Set) error {
+	if s.probe.index == 0 {
+		*s.probe = writeProbe{index: slices.Max(slices.Collect(maps.Values(s.matchIndexes))) + 1, tick: s.TickCount}
+		s.ProposeEmptyEntry()
+	}
+	maps.DeleteFunc(s.matchIndexes, func(_, matchIndex uint64) bool { return matchIndex < s.probe.index })
+	err := s.checkMajorities(next)
+	s.isProbing = err != nil
+	return err
+}
+
+func (s *changeStep) checkMajorities(next membership.Set) error {
+	return cmp.Or(s.checkMajority(next, "after the change"), s.checkMajority(s.Members, "now"))
 }
 
 func (s *changeStep) checkMajority(members membership.Set, label string) error {
@@ -173,12 +219,15 @@ func (s *changeStep) checkMajority(members membership.Set, label string) error {
 
 // pollDurableCommit returns "" once an entry after the last change is applied. The members
 // that wrote that entry also wrote the commit index, so they need no removed member after a restart.
-func (s *changeStep) pollDurableCommit() (waiting string) {
-	if s.applied.Index > s.Members.Position.Index {
+// It also waits for a pending change of the member called name, which would undo the result.
+func (s *changeStep) pollDurableCommit(name string) (waiting string) {
+	if s.Changer.HasPendingChange() && s.Changer.Subject == name {
+		return "an earlier change of " + name + " to be committed"
+	} else if s.applied.Index > s.Members.Position.Index {
 		return ""
 	}
 	s.ProposeEmptyEntry()
-	return "the change to be committed"
+	return waitingForCommit
 }
 
 func (s *changeStep) transferLeader(request admin.TransferRequest) (string, error) {

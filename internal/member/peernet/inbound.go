@@ -114,7 +114,7 @@ func (p *Inbound) handleHello(body []byte) error {
 // handlePing also serves an unknown sender: it may have been added, or have to learn that it was removed.
 func (p *Inbound) handlePing(body []byte) error {
 	wasAttached := p.Peer != nil
-	message, err := p.network.HandleAnnouncement(p.name, body)
+	message, err := p.network.HandleAnnouncement(p.name, FramePing, body)
 	if err != nil {
 		return err
 	}

@@ -98,7 +98,7 @@ func (l *Link) HandleFrame(frame []byte) {
 	switch kind := FrameType(frame[0]); {
 	case kind == FramePong:
 		l.idleTicks, l.timeoutTicks = 0, 0
-		if message, err := l.network.HandleAnnouncement(l.Peer.Name, frame[1:]); err != nil {
+		if message, err := l.network.HandleAnnouncement(l.Peer.Name, kind, frame[1:]); err != nil {
 			l.HandleClose(err)
 		} else {
 			l.network.OnPong(l.Peer.Name, message)

@@ -46,7 +46,7 @@ type Network struct {
 	Known             *View // read-only
 	BuildAnnouncement func() *Announcement
 	// HandleAnnouncement decodes the body of a ping or a pong. It may remove any peer, the sender included.
-	HandleAnnouncement func(sender string, body []byte) (Announcement, error)
+	HandleAnnouncement func(sender string, kind FrameType, body []byte) (Announcement, error)
 	OnPing             func(*Inbound)
 	OnPong             func(name string, message Announcement)
 	// IsServingWithLeader decides whether to send FrameServing, and OnServing receives it.

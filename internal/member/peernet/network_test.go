@@ -21,7 +21,7 @@ func TestNetworkRoutesFramesOnlyFromKnownMembers(t *testing.T) {
 			Env:                &base.Env{Config: base.Config{Name: name, Members: peers}, Loop: loop, Logger: slog.New(slog.DiscardHandler), Phase: base.PhaseRunning},
 			Known:              &View{Set: members, Name: name, Self: Identity{RaftID: members.FindName(name).RaftID}},
 			BuildAnnouncement:  func() *Announcement { return new(Announcement) },
-			HandleAnnouncement: func(string, []byte) (Announcement, error) { return Announcement{}, nil },
+			HandleAnnouncement: func(string, FrameType, []byte) (Announcement, error) { return Announcement{}, nil },
 			OnPing:             func(*Inbound) {}, OnPong: func(string, Announcement) {},
 		}
 		n.Handlers[FrameReport] = NewHandler(func(_ *Inbound, message *Freshness) { receivedIndexes = append(receivedIndexes, message.CommitIndex) })

@@ -33,6 +33,8 @@ type announcer struct {
 	hintStore kv.StoreID
 	// epoch is the highest recovery epoch that any member of this store is known to have reserved.
 	epoch uint64
+	// ownAddresses holds the addresses at which a peer has reached this process. Its cluster file may spell them differently.
+	ownAddresses map[string]bool
 }
 
 func (a *announcer) buildAnnouncement() *peernet.Announcement {
@@ -50,7 +52,7 @@ func (a *announcer) buildAnnouncement() *peernet.Announcement {
 }
 
 // handleAnnouncement handles the body of a ping or a pong. It may remove any peer, the sender included.
-func (a *announcer) handleAnnouncement(sender string, body []byte) (message peernet.Announcement, err error) {
+func (a *announcer) handleAnnouncement(sender string, kind peernet.FrameType, body []byte) (message peernet.Announcement, err error) {
 	if a.Phase >= base.PhaseClosing {
 		return message, nil
 	}
@@ -58,6 +60,9 @@ func (a *announcer) handleAnnouncement(sender string, body []byte) (message peer
 	err = a.network.Codec.Parse(body, &message)
 	if err == nil && len(message.Members) > 0 {
 		members, err = membership.Decode(message.Members)
+	}
+	if err == nil && kind == peernet.FramePing {
+		a.learnOwnAddress(members.FindName(a.Config.Name).Address)
 	}
 	delete(a.hints, sender)
 	switch {
@@ -92,11 +97,21 @@ func (a *announcer) followBestHint() {
 	}
 }
 
+// learnOwnAddress records the address that the membership in a ping lists for this member, and that its sender has therefore dialed.
+func (a *announcer) learnOwnAddress(address string) {
+	a.ownAddresses[address] = true
+	hasNoIdentity := a.known.Self.RaftID == 0 && (a.known.Self.Store == 0 || a.disk.Durable.IsProvisional())
+	if hasNoIdentity && !a.disk.IsBusy && a.findOwnID(a.known.Set) != 0 {
+		a.updateIdentity()
+		a.onMembers()
+	}
+}
+
 // findOwnID returns this member's Raft ID in members, or 0.
 // A machine that was replaced under the same name must not take its successor's ID.
 func (a *announcer) findOwnID(members membership.Set) uint64 {
 	self := members.FindName(a.Config.Name)
-	if self.Address != "" && self.Address != a.Config.FindPeer(a.Config.Name).Address {
+	if self.Address != "" && self.Address != a.Config.FindPeer(a.Config.Name).Address && !a.ownAddresses[self.Address] {
 		return 0
 	}
 	return self.RaftID

@@ -8,6 +8,7 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/datadir"
@@ -32,10 +33,13 @@ type Supervisor struct {
 	inbox   *proposal.Inbox
 	// OnChange is called whenever Node or IsServing may have changed, and OnClosed when releaseStore has closed the store.
 	OnChange, OnClosed func()
+	// CollectStatus is statusquery.Collector.CollectStatus.
+	CollectStatus func(done func(kv.Status))
 
 	Node         *raftnode.Node  // nil while Raft is stopped; implies machine
 	IsServing    bool            // implies Node
 	machine      *rejoin.Machine // nil while the data directory is closed; not called while disk.IsBusy
+	interrupted  *rejoin.Machine // the recovery that a disk failure ended, until the next Start
 	announcer    announcer
 	soleVoter    soleVoterCheck
 	isCatchingUp bool // from the start of a recovery until the member may serve again
@@ -47,7 +51,7 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	s := &Supervisor{Env: env, network: network, disk: disk, applied: &disk.Pipeline.Applied, inbox: inbox}
 	s.announcer = announcer{
 		Env: env, network: network, disk: disk, applied: s.applied, onEpoch: s.reserveKnownEpoch, onMembers: s.updateMembers,
-		onElectedStore: s.observeElectedStore, hints: storeHints{},
+		onElectedStore: s.observeElectedStore, hints: storeHints{}, ownAddresses: map[string]bool{},
 		known: peernet.View{Set: membership.New(env.Config.Members), Name: env.Config.Name},
 	}
 	s.known = &s.announcer.known
@@ -79,6 +83,10 @@ func (s *Supervisor) Start(opened datadir.Opened) {
 		Verdict: opened.Verdict, Nonce: s.Config.Random.Uint64(),
 		NeedsOldFormat: func() bool { return s.applied.Snapshot.Level < statemachine.LevelFencing },
 	}, s.disk.Durable)
+	if s.interrupted != nil && opened.HasClosedState {
+		s.machine.ResumeRecovery(s.interrupted, s.disk.Durable)
+	}
+	s.interrupted = nil
 	s.leaderTick = s.TickCount
 	s.soleVoter.isAhead, s.soleVoter.isForced = map[string]bool{}, false
 	if s.disk.Durable.IsProvisional() {
@@ -155,6 +163,26 @@ func (s *Supervisor) tickRecovery() {
 	if len(s.soleVoter.listBlockers()) == 0 {
 		s.performOutput(s.machine.Tick(s.disk.Durable, hasLeader), nil)
 	}
+	if s.TickCount%base.RetryTicks == 0 && s.applied.Snapshot.Level < statemachine.LevelFencing {
+		s.verifyVoters()
+	}
+}
+
+// verifyVoters asks for the roles of voters whose release may not say that they have recovered. In every release, only a recovered member serves.
+func (s *Supervisor) verifyVoters() {
+	machine := s.machine
+	nonces := machine.ListUnverifiedVoters()
+	if len(nonces) == 0 {
+		return
+	}
+	s.CollectStatus(func(status kv.Status) {
+		for _, member := range status.Members {
+			voter := s.known.FindName(member.Name).RaftID
+			if nonce, isUnverified := nonces[voter]; isUnverified && (member.Role == kv.RoleLeader || member.Role == kv.RoleFollower) {
+				machine.ObserveRecovered(voter, nonce)
+			}
+		}
+	})
 }
 
 // ListAwaited names the members without which no leader can be elected.
@@ -311,6 +339,9 @@ func (s *Supervisor) haltDiverged(err error) {
 func (s *Supervisor) HandleDiskFailure(err error) {
 	s.Logger.Error("disk failed; the member is out of service until it recovers", "error", err)
 	s.Counters.DiskFailures.Add(1)
+	if s.machine != nil && s.disk.Store != nil && !s.disk.Store.HasWitness() {
+		s.interrupted = s.machine
+	}
 	s.releaseStore()
 }
 
