@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -15,15 +16,20 @@ import (
 // ForceRecover asks each voter in turn to continue its log as newStore, and returns the name of the one that accepted
 // once that store serves. It stops at an unknown outcome, because two members must never create a store with the same ID.
 func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID) (string, error) {
-	if err := c.checkRunningMajority(ctx); err != nil {
+	reports := c.collectReports(ctx)
+	if err := checkReports(reports); err != nil {
 		return "", err
 	}
 	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
-	for _, voter := range c.cluster.Members {
+	for _, voter := range reports {
 		if voter.IsLearner {
 			continue
 		}
-		err := c.exchangeFrames(ctx, voter, &admin.ForceFrame{Protocol: admin.ForceProtocolVersion, NewStore: newStore}, nil)
+		if err := cmp.Or(voter.err, checkUnreachedLogs(&voter, reports)); err != nil {
+			refusals = append(refusals, errors.New("  member "+voter.Name+": "+err.Error()))
+			continue
+		}
+		err := c.exchangeFrames(ctx, voter.Member, &admin.ForceFrame{Protocol: admin.ForceProtocolVersion, NewStore: newStore}, nil)
 		if err == nil {
 			if c.waitForStore(ctx, newStore) != nil {
 				return "", kv.Errorf(kv.CodeOutcomeUnknown, "member %s created store %s, which did not serve before the timeout; "+
@@ -41,26 +47,71 @@ func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID) (string,
 	return "", errors.Join(refusals...)
 }
 
-// checkRunningMajority counts the voters of the cluster file. A member counts those of its own
-// disk, which may be so old that a majority of them can run beside a majority of the current ones.
-func (c *Client) checkRunningMajority(ctx context.Context) error {
-	voters := slices.DeleteFunc(slices.Clone(c.cluster.Members), func(member config.Member) bool { return member.IsLearner })
-	failures := make([]error, len(voters))
-	var dials sync.WaitGroup
-	for index, voter := range voters {
-		dials.Go(func() {
-			if stream, err := c.dialMember(ctx, voter); err != nil {
-				failures[index] = errors.New("  member " + voter.Name + ": " + err.Error()) // A refusal is not retryable.
-			} else {
-				stream.close()
-			}
+// memberReport is the answer of one member of the cluster file to a status request.
+type memberReport struct {
+	config.Member
+	rows []kv.MemberStatus // the members that it knows; nil if err is set
+	err  error
+}
+
+// findRow returns what the member knows about the one called name.
+func (r *memberReport) findRow(name string) kv.MemberStatus {
+	if index := slices.IndexFunc(r.rows, func(row kv.MemberStatus) bool { return row.Name == name }); index >= 0 {
+		return r.rows[index]
+	}
+	return kv.MemberStatus{Name: name, Role: kv.RoleUnreachable}
+}
+
+// collectReports asks all members at once. One member knows only the peers that it reaches, and only those of
+// its own disk, which may be so old that a majority of them can run beside a majority of the current ones.
+func (c *Client) collectReports(ctx context.Context) []memberReport {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+statusTimeout)
+	defer cancel()
+	reports := make([]memberReport, len(c.cluster.Members))
+	var calls sync.WaitGroup
+	for index, member := range c.cluster.Members {
+		calls.Go(func() {
+			var status kv.Status
+			err := c.callMember(ctx, member, admin.StatusRequest{}, decodeResult(&status))
+			reports[index] = memberReport{Member: member, rows: status.Members, err: err}
 		})
 	}
-	dials.Wait()
-	failures = slices.DeleteFunc(failures, func(err error) bool { return err == nil })
-	if runningCount := len(voters) - len(failures); runningCount <= len(voters)/2 {
+	calls.Wait()
+	return reports
+}
+
+// checkReports requires that no member knows a leader, and that a majority of the voters has answered.
+func checkReports(reports []memberReport) error {
+	var failures []error
+	voterCount := 0
+	for _, report := range reports {
+		if index := slices.IndexFunc(report.rows, func(row kv.MemberStatus) bool { return row.Role == kv.RoleLeader }); index >= 0 {
+			return fmt.Errorf("nothing changed: the store needs no recovery: member %q is its leader", report.rows[index].Name)
+		} else if report.IsLearner {
+			continue
+		}
+		voterCount++
+		if report.err != nil {
+			failures = append(failures, errors.New("  member "+report.Name+": "+report.err.Error())) // A refusal is not retryable.
+		}
+	}
+	if runningCount := voterCount - len(failures); runningCount <= voterCount/2 {
 		return fmt.Errorf("nothing changed: %d of %d voters answer, and a majority of those in the cluster file is required; "+
-			"start the others, with empty data directories if need be\n%w", runningCount, len(voters), errors.Join(failures...))
+			"start the others, with empty data directories if need be\n%w", runningCount, voterCount, errors.Join(failures...))
+	}
+	return nil
+}
+
+// checkUnreachedLogs compares the log of voter with those of the running members that it does not reach. It compares the others itself.
+func checkUnreachedLogs(voter *memberReport, reports []memberReport) error {
+	own := voter.findRow(voter.Name).LogEnd
+	for _, report := range reports {
+		other := report.findRow(report.Name).LogEnd
+		isCovered := other.StoreID == own.StoreID && cmp.Or(cmp.Compare(own.Term, other.Term), cmp.Compare(own.Index, other.Index)) >= 0
+		if other.StoreID != "" && !isCovered && voter.findRow(report.Name).Role == kv.RoleUnreachable {
+			return fmt.Errorf("it does not reach member %q, which is running and may have a more recent log (store %s, term %d, index %d); "+
+				"connect the two, or stop that member to give up its commits", report.Name, other.StoreID, other.Term, other.Index)
+		}
 	}
 	return nil
 }

@@ -289,3 +289,20 @@ func TestConcurrentStatusRequestsReportEveryMember(t *testing.T) {
 		t.Errorf("%d rows report a healthy member as unreachable", unreachableCount)
 	}
 }
+
+func TestFollowerWithLeaderJoinsNoForcedStore(t *testing.T) {
+	f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
+	leader := f.waitForLeader()
+	follower, isolated := f.listOthers(leader)[0], f.listOthers(leader)[1]
+	f.requireConvergence()
+	f.world.Run(time.Second)
+	store := leader.snapshot.Store
+	f.world.SetBlocked(leader.name, isolated.name, true)
+	f.world.SetBlocked(isolated.name, leader.name, true)
+	f.world.Run(7 * time.Second)
+	f.requireNoError(f.forceRecover(isolated))
+	f.world.Run(5 * time.Second)
+	if follower.snapshot.Store != store || !leader.health.IsLeader {
+		t.Errorf("the follower serves store %s, expected %s; IsLeader is %t", follower.snapshot.Store, store, leader.health.IsLeader)
+	}
+}

@@ -22,6 +22,19 @@ type Directory struct {
 	reopenTick int
 	// unusableFileSizes describes the files that the last Open found corrupt. It changes only while IsBusy is set.
 	unusableFileSizes map[string]int64
+	// closed is what the last Close left on the disk, until Open succeeds. It changes only while IsBusy is set.
+	closed closedState
+}
+
+// closedState is all that a member has promised to its peers. The zero value is unknown.
+type closedState struct {
+	rejoin.Disk
+	vote uint64
+}
+
+func (c *closedState) isHeldBy(disk rejoin.Disk, vote uint64) bool {
+	hasVote := disk.Term > c.Term || disk.Term == c.Term && (c.vote == 0 || vote == c.vote)
+	return c.Store != 0 && disk.Store == c.Store && hasVote && disk.Epoch >= c.Epoch && disk.Last.Compare(c.Last) >= 0
 }
 
 // Opened is a data directory whose committed entries are applied.
@@ -32,6 +45,8 @@ type Opened struct {
 	// RecoveryReason says why the disk cannot be trusted, if it cannot.
 	RecoveryReason string
 	Applied        apply.State
+	// HasClosedState means that this process has closed the directory, which has lost nothing since.
+	HasClosedState bool
 }
 
 // Open verifies the data directory and replays its log. It blocks, and leaves a corrupt one
@@ -56,10 +71,12 @@ func (d *Directory) Open() (Opened, error) {
 	}
 	if errors.Is(err, storage.ErrEmpty) || errors.Is(err, storage.ErrCorrupt) {
 		d.Pipeline.Applier.Clear()
+		d.closed = closedState{}
 		return Opened{RecoveryReason: err.Error(), Applied: d.Pipeline.Applier.DescribeState()}, nil
 	} else if err != nil {
 		return Opened{}, err
 	}
+	opened.HasClosedState, d.closed = d.closed.isHeldBy(opened.Disk, store.HardState().GetVote()), closedState{}
 	return opened, nil
 }
 
@@ -131,6 +148,9 @@ func (d *Directory) Close(done func()) {
 		d.DiskWorker.Do(func() {
 			if store == nil {
 				return
+			}
+			if disk, err := Describe(store); err == nil {
+				d.closed = closedState{disk, store.HardState().GetVote()}
 			}
 			if err := store.Close(); err != nil {
 				d.Logger.Warn("closing the data directory failed", "error", err)
