@@ -1,6 +1,7 @@
 package broker_test
 
 import (
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -112,5 +113,25 @@ func TestStartVersionsGoOnlyToBrokersWithTheRevision(t *testing.T) {
 		if added := recorder.delta.Added; recorder.err != nil || len(added) != 2 || added[1].StartVersion != expected {
 			t.Errorf("with HasRevision %t, the grants are %v (%v), expected StartVersion %d", hasRevision, added, recorder.err, expected)
 		}
+	}
+}
+
+func TestRelayChecksStartVersionsForAChildOfRevision0(t *testing.T) {
+	w, member, _ := startGrantedChain(t, broker.Config{})
+	before := member.write("shared/a", "secret")
+	start := member.startReadOnlyGrant()
+	w.Run(time.Second)
+	child := w.dial("relay", event.Peer{Role: event.RoleBroker, Name: "child"})
+	child.conn.Send(child.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	watch := &wire.Watch{Timeout: testTimeout, Target: kv.WatchTarget{Key: "shared/a"}, Since: start, Until: before}
+	_ = child.expectError(child.send(watch), kv.CodeSnapshotExpired)
+	// The relay must not answer the child from the pin of a client with full access.
+	for _, c := range []*testClient{w.connect("relay"), child} {
+		if err := c.receive(c.send(&wire.Pin{Timeout: testTimeout, Version: before}), &wire.PinReply{}); err != nil {
+			t.Fatal(err)
+		}
+	}
+	if !slices.Equal(member.pinUsers, []uint32{0, wire.AnyUser}) {
+		t.Errorf("the member got pins of the users %v, expected 0 and wire.AnyUser", member.pinUsers)
 	}
 }

@@ -185,7 +185,14 @@ func (s *Frontend) CountFetch(nodeCount int) {
 
 // Pin implements server.Backend.
 func (s *Frontend) Pin(version uint64, user uint32, done func(server.Snapshot, error)) {
+	isForAnyUser := user == wire.AnyUser
+	if isForAnyUser {
+		user = 0
+	}
 	content, err := s.replica.History().PinForUser(version, user, s.loop.Now())
+	if err == nil && isForAnyUser {
+		err = server.CheckPinForAnyUser(s.applied.Policy, version, content, s.applied.Tree)
+	}
 	if err != nil {
 		done(server.Snapshot{}, err)
 		return

@@ -51,6 +51,8 @@ func (t *treeReader) openSnapshot(r *Request, freshness wire.Freshness, walk wal
 				r.Release()
 				switch {
 				case r.isFinished:
+				case err != nil && r.forwardedUser == wire.AnyUser && checkNoLaterGrant(t.head.Policy.FindGrantsWithin(""), freshness.Version) != nil:
+					r.Fail(err) // A peer would answer without CheckPinForAnyUser.
 				case err != nil:
 					t.forwardOrFail(r, &wire.Fetch{Version: freshness.Version}, err)
 				default:
@@ -93,7 +95,9 @@ func (t *treeReader) walkHead(r *Request, minVersion uint64, walk walkFunc) {
 }
 
 func (t *treeReader) servePin(r *Request, message *wire.Pin) {
-	if r.connection.isBroker() {
+	if r.connection.lacksStartVersions() {
+		r.forwardedUser = wire.AnyUser
+	} else if r.connection.isBroker() {
 		r.forwardedUser = message.User
 	}
 	t.openSnapshot(r, wire.Freshness{Mode: wire.ModeExact, Version: message.Version}, func(snapshot Snapshot, _ func(error)) {

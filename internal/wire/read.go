@@ -232,6 +232,9 @@ func (m *Pin) Code(c *Codec) {
 	c.OptionalUint32(&m.User)
 }
 
+// AnyUser is the Pin.User for a broker of revision 0. That knows no start versions, and so reads a pinned snapshot for every user that has a grant.
+const AnyUser = kv.UnmappedUser
+
 // PinReply names the pinned snapshot.
 type PinReply struct {
 	Root Root

@@ -28,7 +28,7 @@ type pinnedRoot struct {
 // Pin implements server.Backend. Concurrent calls for one version and user share a request.
 func (n *Nodes) Pin(version uint64, user uint32, done func(server.Snapshot, error)) {
 	now := n.loop.Now()
-	if pin, isKnown := n.pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval {
+	if pin, isKnown := n.pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval && user != wire.AnyUser {
 		done(n.OpenSnapshot(pin.root), nil)
 		return
 	}

@@ -1,0 +1,59 @@
+package server
+
+import (
+	"cmp"
+	"iter"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// A child of revision 0 knows no start versions of grants. This file keeps from it the snapshots that it would reveal to a later user of a prefix.
+
+func (c *connection) lacksStartVersions() bool { return c.isBroker() && c.revision == 0 }
+
+// findLaterGrants yields the grants that start after version.
+func findLaterGrants(grants iter.Seq[kv.Grant], version uint64) iter.Seq[kv.Grant] {
+	return func(yield func(kv.Grant) bool) {
+		for grant := range grants {
+			if grant.StartVersion > version && !yield(grant) {
+				return
+			}
+		}
+	}
+}
+
+// checkNoLaterGrant returns an error if any of grants starts after version.
+func checkNoLaterGrant(grants iter.Seq[kv.Grant], version uint64) error {
+	for grant := range findLaterGrants(grants, version) {
+		return describeLaterGrant(grant, version)
+	}
+	return nil
+}
+
+func describeLaterGrant(grant kv.Grant, version uint64) error {
+	return kv.Errorf(kv.CodeSnapshotExpired, "version %d precedes a grant that starts at version %d, which a broker of release 0.3.0 cannot enforce",
+		version, grant.StartVersion)
+}
+
+// checkWatchForAnyUser refuses a watch from before a grant of its target. A client then reads the target again.
+func checkWatchForAnyUser(policy *kv.Policy, message *wire.Watch) error {
+	return checkNoLaterGrant(policy.FindEnclosingGrants(message.Target.Key), min(message.Since, cmp.Or(message.Until, message.Since)))
+}
+
+// CheckPinForAnyUser refuses pinned, the tree at version, if it has an item within a later grant that newest does not have.
+// A job whose prefix was empty therefore ends nobody's snapshot.
+func CheckPinForAnyUser(policy *kv.Policy, version uint64, pinned, newest tree.Tree) error {
+	for grant := range findLaterGrants(policy.FindGrantsWithin(""), version) {
+		if pinned.MeasurePrefix(grant.Prefix) == 0 {
+			continue
+		}
+		for _, item := range tree.Diff(newest, pinned, []byte(grant.Prefix), kv.PrefixEnd([]byte(grant.Prefix))) {
+			if item.Exists() {
+				return describeLaterGrant(grant, version)
+			}
+		}
+	}
+	return nil
+}
