@@ -61,6 +61,7 @@ func TestRecoveryStartsAgainIfDiskIsRolledBackWhileClosed(t *testing.T) {
 	for _, name := range names {
 		c.requireNoError(vfs.CopyAcrossFS(oldDisk, "/data/"+name, faulty.disk, "/data/"+name))
 	}
+	clear(faulty.replies) // It applies the lost entries again.
 	freeSpace()
 	c.requireConvergence()
 	if epoch := rejoin.ExtractEpoch(healthy.replica.disk.Durable.Term); epoch != 2 {

@@ -151,11 +151,12 @@ func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
 func (s *changeStep) removeMember(request admin.RemoveRequest) (string, error) {
 	member := s.Members.FindName(request.Name)
 	similar := s.Members.FindMember(func(other membership.Member) bool { return strings.EqualFold(other.Name, request.Name) })
-	if member.RaftID == 0 && similar.RaftID != 0 {
+	switch {
+	case member.RaftID == 0 && similar.RaftID != 0:
 		return "", newChangeRefusal("%q is not a member, but %q is: names are case-sensitive", request.Name, similar.Name)
-	} else if member.RaftID == 0 {
+	case member.RaftID == 0:
 		return s.pollDurableCommit(request.Name), nil
-	} else if member.IsVoter && s.Members.CountVoters() == 1 {
+	case member.IsVoter && s.Members.CountVoters() == 1:
 		return "", newChangeRefusal("member %q is the last voter, and cannot be removed", member.Name)
 	}
 	return s.startChange(raftpb.ConfChangeRemoveNode, member, s.Members.RemoveMember(member.Name))
