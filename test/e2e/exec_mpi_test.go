@@ -25,6 +25,8 @@ func TestExecWithMPILibraries(t *testing.T) {
 	for name, test := range map[string]func(*fixture){
 		"MPICH 5":           checkMPICH5Exits,
 		"deferred finalize": checkDeferredFinalize,
+		"MPICH 5 abort":     checkMPICH5Abort,
+		"missing init":      checkMissingInit,
 		"late barrier":      checkLateFirstBarrier,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t)) })
@@ -39,6 +41,29 @@ func checkMPICH5Exits(f *fixture) {
 	}
 	for _, launcher := range f.startLaunchers(2, "mpich/2/", "-n", "3", "--ranks-per-node", "2", "--finalize-timeout", "100ms", binary, "early") {
 		launcher.requireExit(2, "rank 1 exited without finalizing")
+	}
+}
+
+// checkMPICH5Abort tells MPI_Abort from _exit after MPI_Finalize. With OFI, both exit with 0 after the same PMI requests.
+func checkMPICH5Abort(f *fixture) {
+	aborting := compileMPIProgram(f.T, "ROOTCAST_MPICH5_PREFIX", "testdata/abort_self.c")
+	finalizing := compileMPIProgram(f.T, "ROOTCAST_MPICH5_PREFIX", "testdata/immediate_exit.c")
+	for _, network := range []string{"ucx", "ofi"} {
+		variable := "MPIR_CVAR_CH4_NETMOD=" + network
+		f.startProgram(1, "rootcast", "exec", "-n", "1", "env", variable, aborting).requireExit(2, "called MPI_Abort")
+		f.startProgram(1, "rootcast", "exec", "-n", "2", "env", variable, finalizing).requireExit(0)
+	}
+}
+
+// checkMissingInit has rank 0 wait outside PMI, as in MPI_Init, for a rank that never sends init.
+func checkMissingInit(f *fixture) {
+	for _, test := range []struct{ timeout, script, fragment string }{
+		{"1h", "exit 0", "rank 1 exited without initializing PMI"},
+		{"1h", "{ sleep 1; exit 0; }", "rank 1 exited without initializing PMI"},
+		{refusalTimeout.String(), "exec sleep 600", "only 1 of the node's 2 ranks initialized PMI"},
+	} {
+		f.startProgram(1, "rootcast", "exec", "-n", "2", "--timeout", test.timeout, "sh", "-c",
+			`[ "$PMI_RANK" = 0 ] || `+test.script+"\n"+mpich5Shell+"exec sleep 600").requireExit(2, test.fragment)
 	}
 }
 

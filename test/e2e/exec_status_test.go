@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"fmt"
+	"path/filepath"
 	"strings"
 	"syscall"
 	"testing"
 	"time"
 
+	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/devcluster"
 )
 
@@ -15,6 +17,8 @@ func TestExecOutcome(t *testing.T) {
 		"simultaneous failures": checkSimultaneousFailures,
 		"preempted wrapper":     checkPreemptedWrapper,
 		"rank signaled first":   checkRankSignaledFirst,
+		"terminated rank":       checkTerminatedRankIsFirstFailure,
+		"grace period ended":    checkGracePeriodEndsOnAllNodes,
 		"output filter":         checkOutputFilter,
 		"exit after a barrier":  checkExitAfterEmptyBarrier,
 	})
@@ -51,6 +55,54 @@ func checkRankSignaledFirst(f *fixture) {
 		`trap '' TERM; (while kill -0 $$; do sleep 0.02; done; kill $PPID) & trap - TERM; sleep 0.01; kill $$`).requireExit(2, "terminated signal received")
 }
 
+// checkTerminatedRankIsFirstFailure has a peer fail while the launcher of a rank that SIGTERM ended waits for a preemption.
+func checkTerminatedRankIsFirstFailure(f *fixture) {
+	f.startProgram(1, "rootcast", "exec", "-n", "2", "sh", "-c", `if [ "$PMI_RANK" = 0 ]; then echo $$ >"$0"; kill $$; fi
+		until [ -s "$0" ] && ! kill -0 "$(cat "$0")"; do sleep 0.02; done; sleep 0.5; exit 7`,
+		filepath.Join(f.T.TempDir(), "pid")).requireExit(143, "rank 0 ended with signal: terminated")
+
+	launchers := f.startTwoNodeJob("terminated/1/", `echo "$$;"; [ "$PMI_RANK" = 0 ] || exec sleep 600; read -r line; exit 7`)
+	launchers[1].waitForOutput(";")
+	var pid int
+	_, err := fmt.Sscanf(launchers[1].getOutput(), "started\n%d;", &pid)
+	requireNoError(f.T, err)
+	requireNoError(f.T, syscall.Kill(pid, syscall.SIGTERM))
+	// The claim replaces the padding, and the failure then deletes it.
+	for batch, err := range f.openSession(1).Watch(f.Ctx, client.WatchKey("terminated/1/pmi/reserve")) {
+		requireNoError(f.T, err)
+		if len(batch.Entries) == 0 && batch.IsReset || len(batch.Entries) > 0 && !strings.HasPrefix(string(batch.Entries[0].Value), "-") {
+			break
+		}
+	}
+	for _, launcher := range launchers {
+		launcher.requireExit(143, "rank 1 ended with signal: terminated")
+	}
+}
+
+func checkGracePeriodEndsOnAllNodes(f *fixture) {
+	for _, trigger := range []string{"interrupt", "deletion"} {
+		launchers := f.startLaunchers(3, trigger+"/1/", "-n", "3", "--ranks-per-node", "1", "--grace-period", "1h",
+			"sh", "-c", "trap 'echo ignored' TERM; echo started; "+idleShell)
+		for _, launcher := range launchers {
+			launcher.waitForOutput("started")
+		}
+		launchers[0].sendSignal(syscall.SIGTERM)
+		for _, launcher := range launchers {
+			launcher.waitForOutput("ignored")
+		}
+		if trigger == "interrupt" {
+			launchers[1].sendSignal(syscall.SIGINT)
+		} else {
+			_, err := f.openSession(1).DeletePrefix(f.Ctx, trigger+"/1/")
+			requireNoError(f.T, err)
+		}
+		for _, launcher := range launchers {
+			launcher.requireExit(2)
+		}
+		f.requireNoKeys(trigger + "/")
+	}
+}
+
 func checkOutputFilter(f *fixture) {
 	for _, command := range []string{"rootcast exec -n 1", "rootcast lease run"} {
 		f.startProgram(1, append(strings.Fields(command), "bash", "-c", "exec > >(sleep 0.5; cat); echo filtered")...).requireExit(0, "filtered")
@@ -83,6 +135,53 @@ func TestExecOutcomeAcrossBrokerRestart(t *testing.T) {
 		failed[index].requireExit(7, "rank 0 ended with exit status 7")
 	}
 	f.requireNoKeys("failed/")
+}
+
+// failRank makes rank 0 of a job that runs failingRankShell exit with 7, and returns once its launcher has begun to end the job.
+func (p *program) failRank() {
+	p.waitForOutput("armed")
+	p.sendLine("fail")
+	p.waitForOutput("stopping")
+}
+
+const failingRankShell = `[ "$PMI_RANK" = 0 ] || exec sleep 600
+	(trap 'echo stopping; exit' TERM; echo armed; ` + idleShell + `) & read -r line; exit 7`
+
+func TestExecRankFailsAfterCancellation(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 2})
+	launchers := f.startTwoNodeJob("canceled/1/", failingRankShell)
+	requireNoError(t, f.getBroker(1).Pause())
+	_, err := f.openSession(2).DeletePrefix(f.Ctx, "canceled/1/")
+	requireNoError(t, err)
+	launchers[1].requireExit(2, "the job was canceled")
+	launchers[0].failRank()
+	requireNoError(t, f.getBroker(1).Resume())
+	launchers[0].requireExit(2, "the job was canceled")
+}
+
+func TestExecInterruptedAfterFailureWithoutBroker(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	launcher := f.startProgram(1, "rootcast", "exec", "-n", "1", "--timeout", "1h", "sh", "-c", failingRankShell)
+	launcher.waitForOutput("armed")
+	f.KillNodes(f.getBroker(1))
+	launcher.failRank()
+	time.Sleep(2 * time.Second) // The signal must follow the end of the node's processes.
+	launcher.sendSignal(syscall.SIGINT)
+	launcher.requireExit(7)
+}
+
+// A renewal follows a third of the lease's TTL, so the rest must cover --ttl.
+func TestExecLeaseCoversAnOutageOfTTL(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	launcher := f.startLaunchers(1, "outage/1/", "-n", "1", "--ranks-per-node", "1", "--ttl", "1m", "sh", "-c", "echo started; read -r line")[0]
+	launcher.waitForOutput("started")
+	inspection, err := f.dialBrokers(1).InspectPrefix(f.Ctx, "outage/1/")
+	requireNoError(t, err)
+	if len(inspection.Leases) != 1 || inspection.Leases[0].TTL*2/3 != time.Minute {
+		t.Errorf("the job has the leases %+v, expected one with a TTL of 90s", inspection.Leases)
+	}
+	launcher.sendLine("")
+	launcher.requireExit(0)
 }
 
 func TestExecSignaledWithoutMajority(t *testing.T) {

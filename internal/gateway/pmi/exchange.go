@@ -140,6 +140,11 @@ func (l *launcher) completeRound(round int, first rankEvent) error {
 		}
 		events, arrivedCount = append(events, event), arrivedCount+event.rankCount
 	}
+	if isExit {
+		if err := l.checkSharedMemoryReleased(); err != nil {
+			return err
+		}
+	}
 	if err := l.commitPuts(round, isExit); err != nil {
 		return fmt.Errorf("commit the node's puts: %w", err)
 	}

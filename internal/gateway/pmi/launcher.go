@@ -12,7 +12,7 @@
 //	pmi/request/N/K   asks node N to publish pmi/K
 //	pmi/exit          the round of pmi/exchange at which a node had no ranks left
 //	pmi/abort         the first failure; every launcher watches it
-//	pmi/reserve       padding, which the commit of pmi/abort deletes
+//	pmi/reserve       padding, which the commit of pmi/abort deletes; or the node that has the first claim to pmi/abort
 //	pmi/start         barrier: every launcher has registered
 //	pmi/exchange      barrier: each PMI barrier or PMIx fence of the whole job, and then the exit of all ranks
 //	pmi/fence/G       barrier: each PMIx fence of a list of ranks
@@ -64,7 +64,7 @@ type Options struct {
 	Stdout, Stderr io.Writer
 	// Timeout bounds the wait for the other launchers, the first PMI barrier, and each request to the store.
 	Timeout time.Duration
-	// LeaseTTL is the time after which the other launchers detect a killed one.
+	// LeaseTTL is the longest outage of its broker that a launcher is sure to outlast. The others detect a killed one within 1.5 times that.
 	LeaseTTL time.Duration
 	// GracePeriod is the time from SIGTERM to SIGKILL in a preempted job.
 	GracePeriod time.Duration
@@ -88,7 +88,7 @@ func (e *JobError) Error() string {
 	return fmt.Sprintf("the job failed on node %d: %s", e.NodeIndex, e.Reason)
 }
 
-// launcher is the state of Run. Its fields are constant once ranks run, except for exchange and those of a preemption.
+// launcher is the state of Run. Its fields are constant once ranks run, except for exchange, mpich and those of a preemption.
 type launcher struct {
 	Options
 	session              *client.Session
@@ -96,6 +96,7 @@ type launcher struct {
 	leaseID              client.LeaseID
 	nonce                string
 	exchange             exchange
+	mpich                mpichState
 	processes            *proctree.Tree
 	// pmix is nil if PMIx is not served.
 	pmix *pmixServer
@@ -110,6 +111,13 @@ type launcher struct {
 	stopRunning     context.CancelCauseFunc
 	isPreempted     atomic.Bool
 	monitors, ranks sync.WaitGroup
+	// isInterrupted is set by SIGINT or SIGHUP.
+	isInterrupted atomic.Bool
+	// terminatedRank is the failure of a rank that SIGTERM ended while the job was running. It precedes the node's other failures.
+	terminatedRank atomic.Pointer[JobError]
+	// gracePeriod ends when the node's processes get SIGKILL.
+	gracePeriod context.Context
+	kill        context.CancelFunc
 	// cleanup outlasts job, and ends cleanupTimeout after SIGINT or SIGHUP.
 	cleanup     context.Context
 	stopCleanup context.CancelFunc
@@ -155,6 +163,8 @@ func Run(ctx context.Context, session *client.Session, options Options) error {
 	defer l.fail(nil)
 	l.cleanup, l.stopCleanup = context.WithCancel(context.Background())
 	defer l.stopCleanup()
+	l.gracePeriod, l.kill = context.WithCancel(context.Background())
+	defer l.kill()
 	l.preemptionPublished, l.processesEnded, l.exchange.allExited = make(chan struct{}), make(chan struct{}), make(chan struct{})
 	l.ranks.Go(l.superviseProcesses)
 	lease, err := l.register()
@@ -203,19 +213,23 @@ func (l *launcher) newRequestContext() (context.Context, context.CancelFunc) {
 func (l *launcher) register() (*client.Lease, error) {
 	ctx, cancel := context.WithTimeout(l.running, l.Timeout)
 	defer cancel()
-	lease, err := l.session.GrantLease(ctx, l.LeaseTTL)
+	ttl := l.LeaseTTL
+	if ttl >= client.MinLeaseTTL && ttl <= client.MaxTTL {
+		// An outage can begin a third of the lease's TTL after its last renewal.
+		ttl = min(ttl*3/2, client.MaxTTL)
+	}
+	lease, err := l.session.GrantLease(ctx, ttl)
 	if err != nil {
 		return nil, err
 	}
 	l.leaseID = lease.ID()
 	key := l.formatNodeKey(l.NodeIndex)
-	var reservations []client.Operation
+	operations := []client.Operation{client.PutWithLeaseOperation(key, []byte(l.Layout.formatMapping()), l.leaseID)}
 	if l.NodeIndex == 0 {
-		reservations = []client.Operation{
-			l.newPutOperation("nonce", []byte(rand.Text())), l.reserveBytes("exit", maxRoundBytes), l.reserveBytes("reserve", maxFailureBytes),
-		}
+		operations = append(operations,
+			l.newPutOperation("nonce", []byte(rand.Text())), l.reserveBytes("exit", maxRoundBytes), l.reserveBytes("reserve", maxFailureBytes))
 	}
-	err = l.putIfAbsent(ctx, key, []byte(l.Layout.formatMapping()), reservations...)
+	_, err = l.session.Commit(ctx, client.Txn{Conditions: []client.Condition{client.IfAbsent(key)}, Operations: operations})
 	if errors.Is(err, client.ErrConditionFailed) {
 		err = fmt.Errorf("key %q exists: another launcher has node index %d, or an earlier attempt had this prefix", key, l.NodeIndex)
 	}
@@ -223,16 +237,10 @@ func (l *launcher) register() (*client.Lease, error) {
 }
 
 func (l *launcher) reserveBytes(name string, byteCount int) client.Operation {
-	return l.newPutOperation(name, bytes.Repeat([]byte{'-'}, byteCount))
+	return l.newPutOperation(name, buildPadding(byteCount))
 }
 
-func (l *launcher) putIfAbsent(ctx context.Context, key string, value []byte, otherOperations ...client.Operation) error {
-	_, err := l.session.Commit(ctx, client.Txn{
-		Conditions: []client.Condition{client.IfAbsent(key)},
-		Operations: append(otherOperations, client.PutWithLeaseOperation(key, value, l.leaseID)),
-	})
-	return err
-}
+func buildPadding(byteCount int) []byte { return bytes.Repeat([]byte{'-'}, byteCount) }
 
 func (l *launcher) revokeLease(lease *client.Lease) {
 	ctx, cancel := context.WithTimeout(context.Background(), cleanupTimeout)
@@ -332,10 +340,14 @@ func (l *launcher) watchNode(ctx context.Context, nodeIndex int) error {
 			return err
 		case len(batch.Entries) == 0 && !batch.IsReset:
 		case len(batch.Entries) == 0 || !batch.Entries[0].Found:
-			return fmt.Errorf("key %q was deleted: the launcher of node %d has ended, or the job was canceled", key, nodeIndex)
+			return l.describeDeletedNode(nodeIndex)
 		case string(batch.Entries[0].Value) != mapping:
 			return fmt.Errorf("node %d has the layout %.128q: expected %.128q", nodeIndex, batch.Entries[0].Value, mapping)
 		}
 	}
 	return ctx.Err()
+}
+
+func (l *launcher) describeDeletedNode(nodeIndex int) error {
+	return fmt.Errorf("key %q was deleted: the launcher of node %d has ended, or the job was canceled", l.formatNodeKey(nodeIndex), nodeIndex)
 }

@@ -3,17 +3,26 @@ package pmi
 // The launchers of a job agree on its outcome through pmi/abort:
 //
 //   - The first commit of the key decides the failure. A launcher whose own commit loses reports the stored one.
+//   - Only a launcher whose node key exists can commit it. Any failure after a cancellation is a consequence of that.
+//   - A launcher whose rank died of SIGTERM waits for a preemption. Meanwhile its claim in pmi/reserve makes the others wait for its commit.
 //   - A preempted launcher commits the key before the barrier pmi/done. The job has succeeded if the key is absent after it.
 //   - A launcher deletes its node key once it knows the failure. The author of pmi/abort keeps it until no node key is left.
+//     So a node key that is gone while its lease lives means that the job was canceled, which also ends a grace period.
 
 import (
+	"cmp"
 	"context"
 	"encoding/json"
 	"errors"
 	"fmt"
+	"strconv"
+	"strings"
 
 	"holloway.example/rootcast/client"
 )
+
+// errNodeKeyDeleted means that the launcher is no longer part of the job.
+var errNodeKeyDeleted = errors.New("the launcher's node key was deleted")
 
 // watchAbort applies the failure that a launcher published.
 func (l *launcher) watchAbort() {
@@ -81,25 +90,66 @@ func (l *launcher) agreeOnOutcome() error {
 	return err
 }
 
+// claimFailure replaces the padding of pmi/reserve by this node's index. If that fails, the first commit of pmi/abort counts.
+func (l *launcher) claimFailure() {
+	ctx, cancel := context.WithTimeout(l.running, l.Timeout)
+	defer cancel()
+	_, _ = l.session.Commit(ctx, client.Txn{
+		Conditions: []client.Condition{l.requireNoClaim()},
+		Operations: []client.Operation{l.newPutOperation("reserve", fmt.Appendf(nil, "%*d", maxFailureBytes, l.NodeIndex))},
+	})
+}
+
+func (l *launcher) requireNoClaim() client.Condition {
+	return client.IfValue(l.formatName("reserve"), buildPadding(maxFailureBytes))
+}
+
 // publishFailure returns the job's first failure, and tells the other launchers if that is on this node.
 // With an error, it returns why this node stopped running.
 func (l *launcher) publishFailure(ctx context.Context) (*JobError, error) {
-	failure, key := l.convertToJobError(context.Cause(l.running)), l.formatName("abort")
+	failure := l.convertToJobError(context.Cause(l.running))
 	if failure.NodeIndex != l.NodeIndex {
 		return failure, nil
 	}
-	err := l.putIfAbsent(ctx, key, encodeFailure(*failure), client.DeleteOperation(l.formatName("reserve")))
-	if !errors.Is(err, client.ErrConditionFailed) {
-		return failure, err
+	abortKey, nodeKey, reserveKey := l.formatName("abort"), l.formatNodeKey(l.NodeIndex), l.formatName("reserve")
+	membership := []client.Condition{client.IfAbsent(abortKey), client.IfValue(nodeKey, []byte(l.Layout.formatMapping()))}
+	conditions := membership
+	if !failure.IsPreemption {
+		failure = cmp.Or(l.terminatedRank.Load(), failure)
+		conditions = append(conditions, l.requireNoClaim())
 	}
-	// The wait is bounded separately, because a cancellation of the job can delete the key.
-	ctx, cancel := context.WithTimeout(ctx, cleanupTimeout)
-	defer cancel()
-	entry, err := l.session.WaitForKey(ctx, key)
-	if err != nil {
-		return failure, err
+	operations := []client.Operation{client.DeleteOperation(reserveKey), l.newPutOperation("abort", encodeFailure(*failure))}
+	for ; ; conditions = membership {
+		_, err := l.session.Commit(ctx, client.Txn{Conditions: conditions, Operations: operations})
+		isExpired := errors.Is(err, client.ErrLeaseExpired)
+		if !isExpired && !errors.Is(err, client.ErrConditionFailed) {
+			return failure, err
+		}
+		entries, err := l.session.GetMany(ctx, []string{abortKey, nodeKey, reserveKey})
+		if err != nil {
+			return failure, err
+		}
+		switch abort, node, reserve := entries[0], entries[1], entries[2]; {
+		case abort.Found:
+			return l.applyFailure(abort.Value), nil
+		case isExpired || string(node.Value) != l.Layout.formatMapping():
+			if failure.Status != failureStatus {
+				failure = l.convertToJobError(l.describeDeletedNode(l.NodeIndex))
+			}
+			return failure, errNodeKeyDeleted
+		default:
+			l.waitForClaimant(ctx, reserve.Value)
+		}
 	}
-	return l.applyFailure(entry.Value), nil
+}
+
+// waitForClaimant gives another node that reserve names the time to commit pmi/abort. That node may have died.
+func (l *launcher) waitForClaimant(ctx context.Context, reserve []byte) {
+	if nodeIndex, err := strconv.Atoi(strings.TrimSpace(string(reserve))); err == nil && nodeIndex != l.NodeIndex {
+		ctx, cancel := context.WithTimeout(ctx, cleanupTimeout/2)
+		defer cancel()
+		_, _ = l.session.WaitForKey(ctx, l.formatName("abort"))
+	}
 }
 
 // encodeFailure truncates the reason until the result fits maxFailureBytes.
@@ -118,14 +168,37 @@ func (l *launcher) abortJob() *JobError {
 	ctx, cancel := context.WithTimeout(l.cleanup, max(l.Timeout, cleanupTimeout))
 	defer cancel()
 	failure, err := l.publishFailure(ctx)
-	_, _ = l.session.Delete(ctx, l.formatNodeKey(l.NodeIndex))
-	if failure.NodeIndex == l.NodeIndex {
-		if err == nil {
-			l.waitForNodeKeyDeletion(ctx)
-		}
+	if failure.IsPreemption && l.isInterrupted.Load() {
+		// The cancellation ends the grace period on the other nodes.
 		_, _ = l.session.DeletePrefix(ctx, l.formatName(""))
+		return failure
 	}
+	if l.isPreempted.Load() && l.isCanceled(ctx) {
+		l.endGracePeriod()
+	}
+	_, _ = l.session.Delete(ctx, l.formatNodeKey(l.NodeIndex))
+	if failure.NodeIndex != l.NodeIndex {
+		return failure
+	}
+	if err == nil {
+		l.waitForNodeKeyDeletion(ctx)
+	} else if failure.IsPreemption || errors.Is(err, errNodeKeyDeleted) {
+		return failure // The other launchers may be in their grace period.
+	}
+	_, _ = l.session.DeletePrefix(ctx, l.formatName(""))
 	return failure
+}
+
+// isCanceled reports whether the launcher's node key was deleted, and not by the end of its lease.
+func (l *launcher) isCanceled(ctx context.Context) bool {
+	if _, err := l.session.Get(ctx, l.formatNodeKey(l.NodeIndex)); !errors.Is(err, client.ErrNotFound) {
+		return false
+	}
+	lease, err := l.session.ResumeLease(ctx, l.leaseID)
+	if err == nil {
+		lease.Close()
+	}
+	return err == nil
 }
 
 // waitForNodeKeyDeletion returns once every launcher has read pmi/abort or lost its lease.

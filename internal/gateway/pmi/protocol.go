@@ -26,6 +26,8 @@ type rankConnection struct {
 	rank int
 	// isActive is set from init until finalize, and before their replies are sent.
 	isActive atomic.Bool
+	// hasInitialized is set from the first init on.
+	hasInitialized atomic.Bool
 	// defersFinalize is set once the rank has read a key that only those releases of MPICH read that send finalize from an atexit handler.
 	defersFinalize atomic.Bool
 }
@@ -69,7 +71,8 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 	case command == "init" && request["pmi_version"] != "1":
 		return "cmd=response_to_init rc=-1 pmi_version=1 pmi_subversion=1", nil
 	case command == "init":
-		if !c.isActive.Swap(true) {
+		c.isActive.Store(true)
+		if !c.hasInitialized.Swap(true) {
 			c.exchange.initializedCount.Add(1)
 		}
 		return "cmd=response_to_init rc=0 pmi_version=1 pmi_subversion=1", nil
@@ -155,6 +158,9 @@ func (c *rankConnection) handleGet(request map[string]string) (string, error) {
 	}
 	if key := request["key"]; key == "PMI_hwloc_xmlfile" || key == "PMI_mpi_memory_alloc_kinds" {
 		c.defersFinalize.Store(true)
+		if err := c.recordMPICHStart(); err != nil {
+			return "", err
+		}
 	}
 	switch value, isFound, err := c.getValue(request["key"]); {
 	case err != nil:

@@ -51,7 +51,11 @@ func (l *launcher) runRank(rank int) error {
 		}
 	})
 	exit := <-exited
-	if exit.GetStatus() == 128+int(syscall.SIGTERM) {
+	if exit.GetStatus() == 128+int(syscall.SIGTERM) && l.running.Err() == nil {
+		// The rank's peers may fail during the wait, and must not count as the first failure.
+		if l.terminatedRank.CompareAndSwap(nil, connection.describeExit(exit)) {
+			l.monitors.Go(l.claimFailure)
+		}
 		select {
 		case <-l.running.Done():
 		case <-time.After(preemptionSignalTimeout):
@@ -86,13 +90,17 @@ func (l *launcher) buildCommand(rank int, socket *os.File) *exec.Cmd {
 	return command
 }
 
+func (c *rankConnection) describeExit(exit proctree.Exit) *JobError {
+	return &JobError{Status: exit.GetStatus(), NodeIndex: c.NodeIndex, Reason: fmt.Sprintf("rank %d ended with %s", c.rank, exit)}
+}
+
 // checkExit returns an error if the rank's exit fails the job.
 //
 // The peers of a rank that exits before MPI_Finalize may wait for it forever, outside PMI. But MPICH 5 sends "finalize"
 // from an atexit handler, which _exit skips, so its absence proves nothing. See journal/process-supervision.md.
 func (c *rankConnection) checkExit(exit proctree.Exit) error {
-	if status := exit.GetStatus(); status != 0 {
-		return &JobError{Status: status, NodeIndex: c.NodeIndex, Reason: fmt.Sprintf("rank %d ended with %s", c.rank, exit)}
+	if exit.GetStatus() != 0 {
+		return c.describeExit(exit)
 	}
 	if c.pmix != nil {
 		if err := c.pmix.checkExit(c.rank); err != nil {
@@ -101,10 +109,13 @@ func (c *rankConnection) checkExit(exit proctree.Exit) error {
 	}
 	unfinalizedErr := fmt.Errorf("rank %d exited without finalizing PMI", c.rank)
 	switch defersFinalize, isAfterEmptyBarrier := c.defersFinalize.Load(), c.exchange.isAfterEmptyBarrier.Load(); {
+	case !c.hasInitialized.Load():
+		return c.recordUninitializedExit(c.rank)
 	case !c.isActive.Load(), defersFinalize && isAfterEmptyBarrier:
 		return nil
 	case defersFinalize:
 		// The exit is ambiguous. If the other ranks end, none has waited for this one.
+		c.mpich.hasAmbiguousExit.Store(true)
 		c.ranks.Go(func() {
 			select {
 			case <-c.running.Done():

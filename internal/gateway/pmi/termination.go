@@ -1,7 +1,6 @@
 package pmi
 
 import (
-	"context"
 	"fmt"
 	"syscall"
 	"time"
@@ -13,24 +12,23 @@ const terminationTimeout = 3 * time.Second
 // superviseProcesses handles the launcher's signals, and returns once the job is stopping and all its processes on this node have ended.
 func (l *launcher) superviseProcesses() {
 	defer close(l.processesEnded)
-	gracePeriod, kill := context.WithCancel(context.Background())
-	defer kill()
-	go l.handleSignals(gracePeriod, kill)
+	go l.handleSignals()
 	<-l.running.Done()
-	defer time.AfterFunc(max(l.GracePeriod, terminationTimeout), kill).Stop()
+	defer time.AfterFunc(max(l.GracePeriod, terminationTimeout), l.kill).Stop()
 	// isPreempted is read late: if a scheduler signals all processes, a rank can die before the launcher has its own SIGTERM.
 	defer time.AfterFunc(terminationTimeout, func() {
 		if !l.isPreempted.Load() {
-			kill()
+			l.kill()
 		}
 	}).Stop()
-	l.processes.Terminate(gracePeriod)
+	l.processes.Terminate(l.gracePeriod)
 }
 
-func (l *launcher) handleSignals(ctx context.Context, kill context.CancelFunc) {
+// handleSignals outlasts the processes, because the launcher may then still wait for the store.
+func (l *launcher) handleSignals() {
 	for {
 		select {
-		case <-ctx.Done():
+		case <-l.cleanup.Done():
 			return
 		case received := <-l.Signals:
 			failure := &JobError{Status: failureStatus, NodeIndex: l.NodeIndex, Reason: fmt.Sprintf("%s signal received", received)}
@@ -41,13 +39,16 @@ func (l *launcher) handleSignals(ctx context.Context, kill context.CancelFunc) {
 				failure.IsPreemption = true
 				l.preemptJob(failure)
 			default:
+				l.isInterrupted.Store(true)
 				l.fail(failure)
-				time.AfterFunc(terminationTimeout, kill)
+				l.endGracePeriod()
 				time.AfterFunc(cleanupTimeout, l.stopCleanup)
 			}
 		}
 	}
 }
+
+func (l *launcher) endGracePeriod() { time.AfterFunc(terminationTimeout, l.kill) }
 
 // preemptJob sends SIGTERM to the node's processes. PMI is still served, because a checkpoint and MPI_Finalize may need it.
 func (l *launcher) preemptJob(failure *JobError) {
