@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"math"
 	"strings"
+	"time"
 
 	"github.com/spf13/cobra"
 
@@ -109,6 +110,11 @@ func issueCredentials(command *cobra.Command, cluster *config.Cluster, clusterFi
 	message := fmt.Sprintf("Wrote to %s (files: %d). Copy each to its node, and reload the node.", directory, writtenCount)
 	if writtenCount == 0 {
 		message = fmt.Sprintf("The credentials in %s are up to date.", directory)
+	}
+	if options.ShouldRenew {
+		if authority, err := credentials.LoadAuthority(directory); err == nil {
+			message += fmt.Sprintf("\nThey expire with their authority on %s. To replace it, use \"rootcast cert rotate-ca\".", authority.GetExpiry().Format(time.DateOnly))
+		}
 	}
 	if names := cluster.ListDeniedNames(directory); len(names) > 0 {
 		message += "\nStill denied, until \"rootcast cert issue\" names them: " + strings.Join(names, " ")

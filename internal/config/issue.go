@@ -8,6 +8,7 @@ import (
 	"runtime"
 	"slices"
 	"sync/atomic"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -27,7 +28,7 @@ type IssueOptions struct {
 }
 
 // IssueCredentials brings the credentials in directory up to date with its authority, and returns
-// the number of files that it wrote. A certificate that is missing, denied, or of another issuer or
+// the number of files that it wrote. A certificate that is missing, denied, expired, or of another issuer or
 // role is replaced. Any other is kept, and its file gets the current list of trusted authorities.
 func (c *Cluster) IssueCredentials(directory string, options IssueOptions) (_ int, err error) {
 	identities, names := c.listIdentities(directory), options.Names
@@ -48,9 +49,12 @@ func (c *Cluster) IssueCredentials(directory string, options IssueOptions) (_ in
 	if err != nil {
 		return 0, err
 	}
+	if err := authority.CheckExpiry(); err != nil && !authority.IsRotating() {
+		return 0, err
+	}
 	// A ca.key of another cluster, or from before a rotation, would replace every file by one that the nodes refuse.
 	adminPath := credentials.Path(directory, credentials.AdminName)
-	if administrator, err := credentials.Load(adminPath); err == nil && !authority.IsTrustedBy(administrator) {
+	if administrator, err := credentials.LoadIgnoringExpiry(adminPath); err == nil && !authority.IsTrustedBy(administrator) {
 		return 0, fmt.Errorf("%q does not trust the authority in %q: restore the right file, or delete the former to issue with this authority",
 			adminPath, credentials.AuthorityPath(directory))
 	}
@@ -77,7 +81,7 @@ func (c *Cluster) updateCredentials(
 ) (*credentials.Credentials, error) {
 	minGeneration := c.denials.GetMinGeneration(identity.Name)
 	var generation uint32
-	current, err := credentials.Load(credentials.Path(directory, identity.Name))
+	current, err := credentials.LoadIgnoringExpiry(credentials.Path(directory, identity.Name))
 	if err == nil {
 		generation = current.Generation
 	}
@@ -88,7 +92,10 @@ func (c *Cluster) updateCredentials(
 	case err != nil:
 		return nil, fmt.Errorf(`%w; replace it with "rootcast cert issue --renew %s"`, err, identity.Name)
 	case current.Identity == identity && authority.HasIssued(current):
-		return authority.UpdateTrust(current)
+		// An expired authority can replace nothing. The next step of its rotation does.
+		if time.Now().Before(current.GetExpiry().Certificate) || authority.CheckExpiry() != nil {
+			return authority.UpdateTrust(current)
+		}
 	}
 	return authority.IssueIdentity(identity, max(generation, minGeneration))
 }
@@ -99,7 +106,7 @@ func (c *Cluster) ListDeniedNames(directory string) (names []string) {
 		if c.denials.GetMinGeneration(name) == 0 {
 			continue
 		}
-		if _, err := c.LoadCredentials(credentials.Path(directory, name)); err != nil {
+		if loaded, err := credentials.LoadIgnoringExpiry(credentials.Path(directory, name)); err != nil || loaded.Generation < c.denials.GetMinGeneration(name) {
 			names = append(names, name)
 		}
 	}

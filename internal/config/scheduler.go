@@ -24,7 +24,7 @@ func (c *Cluster) listIdentities(directory string) map[string]event.Peer {
 		if _, isKnown := identities[name]; isKnown || !isCredentials {
 			continue
 		}
-		if loaded, err := credentials.Load(credentials.Path(directory, name)); err == nil && loaded.Identity.Role == event.RoleScheduler && loaded.Identity.Name == name {
+		if loaded, err := credentials.LoadIgnoringExpiry(credentials.Path(directory, name)); err == nil && loaded.Identity.Role == event.RoleScheduler && loaded.Identity.Name == name {
 			identities[name] = loaded.Identity
 		}
 	}

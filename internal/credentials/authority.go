@@ -98,6 +98,20 @@ func (a *Authority) save(path string) error {
 	return keyFile{key: a.key, certificates: []*x509.Certificate{a.certificate}}.write(path)
 }
 
+// GetExpiry returns the time after which no certificate that a signs is accepted.
+func (a *Authority) GetExpiry() time.Time { return a.certificate.NotAfter }
+
+// CheckExpiry returns an error if a has expired.
+func (a *Authority) CheckExpiry() error {
+	if time.Now().After(a.GetExpiry()) {
+		return fmt.Errorf(`the certificate authority expired at %s: replace it with "rootcast cert rotate-ca"`, a.GetExpiry().Format(time.RFC3339))
+	}
+	return nil
+}
+
+// IsRotating reports whether a rotation makes another authority trusted.
+func (a *Authority) IsRotating() bool { return len(a.trusted) > 1 }
+
 // HasIssued reports whether a signed the certificate of issued.
 func (a *Authority) HasIssued(issued *Credentials) bool {
 	return a.certificate.Equal(issued.file.certificates[1])
@@ -127,6 +141,9 @@ func (a *Authority) Issue(name string, role event.Role, generation uint32) (*Cre
 
 // IssueIdentity is Issue for an identity that may have a prefix.
 func (a *Authority) IssueIdentity(identity event.Peer, generation uint32) (*Credentials, error) {
+	if err := a.CheckExpiry(); err != nil {
+		return nil, err
+	}
 	name := identity.Name
 	publicKey, key, err := ed25519.GenerateKey(nil)
 	if err != nil {

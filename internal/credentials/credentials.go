@@ -40,6 +40,20 @@ func Path(directory, name string) string {
 
 // Load reads a file that Credentials.Save wrote, and verifies the certificate against its issuer's.
 func Load(path string) (*Credentials, error) {
+	return loadVerified(path, func(loaded *Credentials) error {
+		_, err := loaded.file.certificates[0].Verify(x509.VerifyOptions{Roots: loaded.roots})
+		return err
+	})
+}
+
+// LoadIgnoringExpiry is Load for the issuer, which must know the identity and generation of an expired certificate to replace it.
+func LoadIgnoringExpiry(path string) (*Credentials, error) {
+	return loadVerified(path, func(loaded *Credentials) error {
+		return loaded.file.certificates[0].CheckSignatureFrom(loaded.file.certificates[1])
+	})
+}
+
+func loadVerified(path string, verify func(*Credentials) error) (*Credentials, error) {
 	file, err := readKeyFile(path)
 	if err != nil {
 		return nil, err
@@ -49,7 +63,7 @@ func Load(path string) (*Credentials, error) {
 	}
 	loaded, err := newCredentials(file)
 	if err == nil {
-		_, err = file.certificates[0].Verify(x509.VerifyOptions{Roots: loaded.roots})
+		err = verify(loaded)
 	}
 	if err != nil {
 		return nil, fmt.Errorf("credentials %q: %w", path, err)
