@@ -40,6 +40,9 @@ func (c *Cluster) LoadCredentials(path string) (*credentials.Credentials, error)
 	return loaded, nil
 }
 
+// HasDenial reports whether the cluster file denies any certificate of name.
+func (c *Cluster) HasDenial(name string) bool { return c.denials.GetMinGeneration(name) > 0 }
+
 // DenyCertificates denies every certificate that has been issued for names. It appends to the
 // cluster file at path, which keeps the file's comments. A name may be of a node that was removed from it.
 func DenyCertificates(path string, names []string) error {

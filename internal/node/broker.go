@@ -54,7 +54,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	options.Broker.Random, options.Broker.Server.Group = newRandom(), new(server.Group)
 	p := &brokerProcess{options: &options}
 	options.Broker.GetExpiry = func() kv.Expiry { return p.authenticator.GetExpiry() }
-	settings, err := options.loadSettings()
+	settings, err := options.loadSettings(false)
 	if err != nil || options.ShouldOnlyCheck {
 		return err
 	}
@@ -116,7 +116,7 @@ func (p *brokerProcess) listenForChildren(address string) (*transport.Listener, 
 }
 
 func (p *brokerProcess) reload() (*credentials.Credentials, error) {
-	settings, err := p.options.loadSettings()
+	settings, err := p.options.loadSettings(true)
 	if err != nil {
 		return nil, err
 	}
@@ -130,8 +130,8 @@ func (p *brokerProcess) reload() (*credentials.Credentials, error) {
 	return settings.credentials, nil
 }
 
-func (o *BrokerOptions) loadSettings() (*brokerSettings, error) {
-	cluster, err := o.loadCluster()
+func (o *BrokerOptions) loadSettings(isReload bool) (*brokerSettings, error) {
+	cluster, err := o.loadCluster(isReload)
 	if err != nil {
 		return nil, err
 	}

@@ -44,7 +44,7 @@ type MemberOptions struct {
 
 // BootstrapMember creates the initial state of a member of a new store in an empty data directory.
 func BootstrapMember(options MemberOptions) error {
-	cluster, err := options.loadCluster()
+	cluster, err := options.loadCluster(false)
 	if err != nil {
 		return err
 	}
@@ -70,7 +70,7 @@ func BootstrapMember(options MemberOptions) error {
 // RunMember runs a member until ctx ends or the member fails. After a failure, the process must exit.
 // It changes the settings of the process's Go runtime.
 func RunMember(ctx context.Context, options MemberOptions) error {
-	settings, err := options.loadSettings()
+	settings, err := options.loadSettings(false)
 	if err != nil || options.ShouldOnlyCheck {
 		return err
 	}
@@ -144,8 +144,8 @@ type memberSettings struct {
 	listenAddress string
 }
 
-func (o *MemberOptions) loadSettings() (*memberSettings, error) {
-	cluster, err := o.loadCluster()
+func (o *MemberOptions) loadSettings(isReload bool) (*memberSettings, error) {
+	cluster, err := o.loadCluster(isReload)
 	if err != nil {
 		return nil, err
 	}
@@ -158,7 +158,7 @@ func (o *MemberOptions) loadSettings() (*memberSettings, error) {
 }
 
 func (o *MemberOptions) reload(authenticator *transport.Authenticator) (*credentials.Credentials, error) {
-	settings, err := o.loadSettings()
+	settings, err := o.loadSettings(true)
 	if err != nil {
 		return nil, err
 	}

@@ -4,6 +4,7 @@ package node
 import (
 	"cmp"
 	"fmt"
+	"log/slog"
 	"maps"
 	"math/rand/v2"
 	"net"
@@ -40,8 +41,9 @@ type Options struct {
 	ShouldOnlyCheck bool
 }
 
-// loadCluster reads the cluster file, and checks PeerAddresses against it.
-func (o *Options) loadCluster() (*config.Cluster, error) {
+// loadCluster reads the cluster file, and checks PeerAddresses against it. A name that the file
+// lacks fails only a start, and only if it is not denied: a reload must apply the removal of that node.
+func (o *Options) loadCluster(isReload bool) (*config.Cluster, error) {
 	cluster, err := config.Load(o.ClusterFile)
 	if err != nil {
 		return nil, err
@@ -50,7 +52,10 @@ func (o *Options) loadCluster() (*config.Cluster, error) {
 		_, memberErr := cluster.FindMember(name)
 		_, brokerErr := cluster.FindBroker(name)
 		if memberErr != nil && brokerErr != nil {
-			return nil, fmt.Errorf("peer address of %q: the cluster file has no such node", name)
+			if !isReload && !o.ShouldOnlyCheck && !cluster.HasDenial(name) {
+				return nil, fmt.Errorf("peer address of %q: the cluster file has no such node", name)
+			}
+			slog.Warn("--peer-address names a node that the cluster file lacks; remove the flag before the next start", "peer", name)
 		}
 		if err := config.ValidateAddress(o.PeerAddresses[name]); err != nil {
 			return nil, fmt.Errorf("peer address of %q: %w", name, err)

@@ -188,3 +188,21 @@ func TestRelayAppliesDenialWhileItsAddressIsInUse(t *testing.T) {
 	d.reloadNodes(d.Members...)
 	d.waitForLog(relay, "denie", 1)
 }
+
+func TestReloadAppliesRemovalOfNodeThatPeerAddressNames(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 1, brokerCount: 2, fanout: 2})
+	kept, removed := d.Brokers[0], d.Brokers[1]
+	d.stopNodes(kept, removed)
+	kept.Argv = append(kept.Argv, "--peer-address", removed.Name+"="+removed.Address)
+	d.StartNodes(kept)
+	d.waitForBrokers(kept)
+	d.writeClusterFile(d.Members, kept)
+	// The systemd units run the check before each reload.
+	testcluster.RunCommand(t, 0, slices.Concat(kept.Argv, []string{"--check"})...)
+	d.reloadNodes(kept)
+
+	d.runAdminCommand(0, "cert", "deny", removed.Name)
+	d.stopNodes(kept)
+	d.StartNodes(kept)
+	d.waitForBrokers(kept)
+}

@@ -89,7 +89,7 @@ func (a *announcer) isConfirmedVoter(name string) bool {
 }
 
 func (a *announcer) followBestHint() {
-	best := a.hints.findBest(a.Config.Members)
+	best := a.hints.findBest(a.Config.Members, a.Config.Name)
 	if best.Store != 0 && a.acceptsHint(best) && (best.Store != a.hintStore || best.members.Version > a.known.Version) {
 		a.known.Set, a.hintStore = best.members, best.Store
 		a.updateIdentity()

@@ -4,7 +4,6 @@ import (
 	"maps"
 	"slices"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/rejoin"
@@ -30,7 +29,7 @@ func (h storeHints) removeExpired(tick int) {
 
 // findBest returns the hint whose members to ask, or a zero one. It excludes replaced stores, and takes the store that most
 // members of the cluster file announce, at least one. Generations and membership versions only break ties: a restore resets both.
-func (h storeHints) findBest(listed []base.Peer) (best storeHint) {
+func (h storeHints) findBest(listed []base.Peer, ownName string) (best storeHint) {
 	var bestRank []uint64
 	for _, name := range slices.Sorted(maps.Keys(h)) {
 		hint := h[name]
@@ -41,16 +40,18 @@ func (h storeHints) findBest(listed []base.Peer) (best storeHint) {
 			}
 		}
 		rank := []uint64{holderCount, hint.Generation, hint.members.Version}
-		if holderCount > 0 && hint.members.List != nil && !h.isReplaced(hint.Store) && slices.Compare(rank, bestRank) > 0 {
+		if holderCount > 0 && hint.members.List != nil && !h.isReplaced(hint, ownName) && slices.Compare(rank, bestRank) > 0 {
 			best, bestRank = hint, rank
 		}
 	}
 	return best
 }
 
-func (h storeHints) isReplaced(store kv.StoreID) bool {
-	for _, hint := range h {
-		if hint.hasElected && hint.Lineage.ListFenced().Contains(store) {
+// isReplaced believes only a voter of candidate, or a store that lists this member. Any other sender may hold a trial restore.
+func (h storeHints) isReplaced(candidate storeHint, ownName string) bool {
+	for sender, hint := range h {
+		isTrusted := candidate.members.FindName(sender).IsVoter || hint.members.FindName(ownName).RaftID != 0
+		if isTrusted && hint.hasElected && hint.Lineage.ListFenced().Contains(candidate.Store) {
 			return true
 		}
 	}
