@@ -27,6 +27,17 @@ func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *sta
 		return nil, err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
+	disk, err := datadir.Describe(store)
+	if err != nil {
+		return nil, err
+	}
+	const advice = "so the backup may lack commits that this member acknowledged; compare it with one of another member before you restore it"
+	if store.HasDroppedFrame() {
+		logger.Warn("the last write of the log is torn or damaged, "+advice, "term", disk.Last.Term, "index", disk.Last.Index)
+	} else if disk.IsDamaged {
+		logger.Warn("the member had not recovered from a lost or rolled-back disk, or its store was replaced, "+advice,
+			"term", disk.Last.Term, "index", disk.Last.Index)
+	}
 	return apply.NewApplier(logger).ReplayWholeLog(store)
 }
 

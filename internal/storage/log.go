@@ -89,6 +89,8 @@ type raftLog struct {
 	locations           []entryLocation
 
 	file vfs.File // the tail; owned by the writer
+
+	hasDroppedFrame bool // set by replayLog, and constant afterward
 }
 
 func newRaftLog(first segment, baseTerm uint64, version uint32) *raftLog {

@@ -154,3 +154,10 @@ func (s *Store) readAdjacentEntries(entries []*raftpb.Entry, locations []entryLo
 	}
 	return entries, nil
 }
+
+// HasDroppedFrame reports whether Open found an invalid last frame. Only a witness tells a torn write from later damage.
+func (s *Store) HasDroppedFrame() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.log.hasDroppedFrame
+}

@@ -106,6 +106,7 @@ func (r *logReplay) checkTail() error {
 		return isValid && header.syncCount > r.log.state.Position.SyncCount+1
 	}
 	salt := binary.LittleEndian.AppendUint64(nil, r.log.tail.getSalt())
+	r.log.hasDroppedFrame = bytes.HasPrefix(r.content[r.log.tailOffset:], salt)
 	for rest := r.content[r.log.tailOffset:]; ; rest = rest[1:] {
 		offset := bytes.Index(rest, salt)
 		if offset < 0 {
