@@ -138,5 +138,11 @@ type Handler interface {
 	HandleClose(err error)
 }
 
+// PartialFrameHandler is a Handler that observes the progress of a frame that takes several reads to arrive.
+type PartialFrameHandler interface {
+	// HandlePartialFrame is called when byteCount bytes have arrived and completed no frame. It must not close the connection.
+	HandlePartialFrame(byteCount int)
+}
+
 // Acceptor is called on a loop with each new, authenticated connection.
 type Acceptor func(conn Conn, peer Peer) Handler

@@ -98,6 +98,13 @@ func (h *DelayedHandler) HandleFrame(frame []byte) {
 	}
 }
 
+// HandlePartialFrame implements event.PartialFrameHandler, without a delay.
+func (h *DelayedHandler) HandlePartialFrame(byteCount int) {
+	if handler, isObserver := h.handler.(event.PartialFrameHandler); isObserver && !h.isStopped {
+		handler.HandlePartialFrame(byteCount)
+	}
+}
+
 // HandleClose queues the close event behind the frames.
 func (h *DelayedHandler) HandleClose(err error) {
 	switch {

@@ -107,7 +107,7 @@ func (c *conn) readFrames() (needsTurn bool) {
 		return false
 	}
 	c.loop.memory.MeasureHeap(c.loop.outputBytes+c.loop.heldBytes, 0)
-	data := in.pending
+	data, pendingBytes := in.pending, len(in.pending)
 	if frame, _, err := wire.CutFrame(data); frame == nil && err == nil && in.err == nil {
 		data = c.receiveBytes()
 	}
@@ -117,6 +117,11 @@ func (c *conn) readFrames() (needsTurn bool) {
 	rest, isStarved, err := c.deliverFrames(data)
 	if c.isClosed {
 		return false
+	}
+	if isStarved && len(rest) == len(data) && len(data) > pendingBytes {
+		if handler, isObserver := c.handler.(event.PartialFrameHandler); isObserver {
+			handler.HandlePartialFrame(len(data) - pendingBytes)
+		}
 	}
 	c.retainInput(data, rest)
 	if c.isClosed {

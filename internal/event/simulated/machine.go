@@ -170,6 +170,13 @@ func (c *conn) receivePacket(size int, completed []transmission) {
 		m.receiveEndTime += time.Duration(float64(size) / m.ReceiveBytesPerSecond * float64(time.Second))
 	}
 	w.Schedule(m.receiveEndTime-w.now, func() {
+		if handler, isObserver := c.remote.handler.(event.PartialFrameHandler); isObserver && len(completed) == 0 {
+			c.remote.loop.Post(func() {
+				if !c.remote.isClosed {
+					handler.HandlePartialFrame(size)
+				}
+			})
+		}
 		for _, received := range completed {
 			received.arrive()
 		}
