@@ -2,6 +2,7 @@ package storage
 
 import (
 	"errors"
+	"slices"
 	"sync"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -46,8 +47,9 @@ func (p *segmentPool) takeFile(requiredBytes int64) spareFile {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	taken := spareFile{size: max(p.nextBytes, requiredBytes)}
-	if len(p.spares) > 0 && p.spares[0].size >= requiredBytes {
-		taken, p.spares = p.spares[0], p.spares[1:]
+	if index := slices.IndexFunc(p.spares, func(spare spareFile) bool { return spare.size >= requiredBytes }); index >= 0 {
+		taken = p.spares[index]
+		p.spares = slices.Delete(p.spares, index, index+1)
 	}
 	p.noteTailSize(taken.size)
 	return taken

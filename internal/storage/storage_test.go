@@ -262,3 +262,11 @@ func TestConcurrentAppendsReadsAndCheckpoints(t *testing.T) {
 	requireNoError(t, errors.Join(err, s.Close()))
 	requireRecovery(t, options, "restart", expected)
 }
+
+func TestSmallSpareDoesNotBlockReuse(t *testing.T) {
+	small, large := spareFile{"small", initialSegmentBytes}, spareFile{"large", defaultSegmentBytes}
+	pool := segmentPool{maxBytes: defaultSegmentBytes, spares: []spareFile{small, large}}
+	if taken := pool.takeFile(1 << 20); taken != large || len(pool.spares) != 1 || pool.spares[0] != small {
+		t.Errorf("took %v and kept %v, expected %v and %v", taken, pool.spares, large, small)
+	}
+}

@@ -22,6 +22,8 @@ type Receiver struct {
 	// Offer steps the MsgSnap of a complete checkpoint, and reports whether Raft has queued its installation.
 	Offer   func(message *raftpb.Message, members membership.Set) bool
 	Current *Reception // nil unless a checkpoint is arriving
+	// queuedCount is the number of chunks that wait for the disk, including those of aborted receptions.
+	queuedCount int
 }
 
 // Reception is a checkpoint that arrives from the leader. It goes to a new file and
@@ -55,6 +57,9 @@ func (r *Receiver) Start(inbound *peernet.Inbound, body []byte, raftID, term uin
 		message.GetFrom() != inbound.Hello.Identity.RaftID || message.GetTerm() < term {
 		return fmt.Errorf("unexpected %s of term %d for Raft ID %d", message.GetType(), message.GetTerm(), message.GetTo())
 	}
+	if r.queuedCount > transferWindow {
+		return fmt.Errorf("the disk has not yet written %d chunks of earlier checkpoints", r.queuedCount)
+	}
 	snapshot := message.GetSnapshot()
 	members, err := membership.Decode(snapshot.GetData())
 	if err != nil {
@@ -84,6 +89,7 @@ func (r *Receiver) HandleChunk(inbound *peernet.Inbound, body []byte) error {
 		return err
 	}
 	received.queuedCount++
+	r.queuedCount++
 	received.hasLastChunk = chunk.isLast
 	var err error
 	r.RunBackground(func() {
@@ -93,6 +99,7 @@ func (r *Receiver) HandleChunk(inbound *peernet.Inbound, body []byte) error {
 		err = received.err
 	}, func() {
 		received.queuedCount--
+		r.queuedCount--
 		switch {
 		case r.Current != received:
 		case errors.Is(err, statemachine.ErrNewerFormat):

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"bytes"
+	"errors"
 
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
@@ -13,8 +14,16 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// transferWindow bounds the chunks of a transfer that are being built, sent or written.
-const transferWindow = 8
+const (
+	// transferWindow bounds the chunks of a transfer that are being built, sent or written.
+	transferWindow = 8
+	// chunkTimeoutTicks bounds the wait for the next FrameChunkReply. A receiver whose disk hangs still answers pings.
+	chunkTimeoutTicks = 600
+	// A transfer advances while its replies are less than advancingTicks apart.
+	advancingTicks = 60
+)
+
+var errChunkTimeout = errors.New("the receiver acknowledges no chunk")
 
 // chunkMessage carries records of a checkpoint. Each gets one FrameChunkReply;
 // the last gets it once the checkpoint is installed.
@@ -37,8 +46,10 @@ type Transfer struct {
 	cursor Cursor
 
 	UnansweredCount int
-	isExporting     bool
-	hasSentLast     bool
+	// waitTicks counts the ticks with an unanswered chunk since the last reply.
+	waitTicks   int
+	isExporting bool
+	hasSentLast bool
 	// hasFailed is set while the failure waits for reportTick, which spaces Raft's retries.
 	hasFailed  bool
 	reportTick int
@@ -51,8 +62,10 @@ type Sender struct {
 	Credit  *flow.Credit
 	Capture CaptureFunc
 	// Report receives the outcome of each transfer that EndTransfer has not aborted.
-	Report    func(peer *peernet.Peer, index uint64, status raft.SnapshotStatus)
-	transfers peernet.States[Transfer]
+	Report func(peer *peernet.Peer, index uint64, status raft.SnapshotStatus)
+	// OnDelivery is called for each acknowledged chunk.
+	OnDelivery func(*peernet.Peer)
+	transfers  peernet.States[Transfer]
 }
 
 // GetTransfer returns the transfer to peer, which may have failed, or nil.
@@ -60,6 +73,9 @@ func (s *Sender) GetTransfer(peer *peernet.Peer) *Transfer { return s.transfers[
 
 // IsActive reports whether t, which may be nil, is in progress.
 func (t *Transfer) IsActive() bool { return t != nil && !t.hasFailed }
+
+// IsAdvancing reports whether t, which may be nil, is in progress and has not stalled.
+func (t *Transfer) IsAdvancing() bool { return t.IsActive() && t.waitTicks < advancingTicks }
 
 // StartTransfer takes Raft's MsgSnap, and replaces any earlier transfer to peer.
 func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
@@ -71,7 +87,8 @@ func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
 		t.hasFailed, t.reportTick = true, s.TickCount+base.RetryTicks
 	})
 	t.Link.OnChunkReply = func() {
-		t.UnansweredCount--
+		t.UnansweredCount, t.waitTicks = t.UnansweredCount-1, 0
+		s.OnDelivery(peer)
 		s.continueTransfer(t)
 	}
 	s.Capture(func(captured apply.Captured) {
@@ -126,12 +143,15 @@ func (s *Sender) continueTransfer(t *Transfer) {
 	})
 }
 
-// Tick pings the receivers, and reports the failures that are due.
+// Tick pings the receivers, ends stalled transfers, and reports the failures that are due.
 func (s *Sender) Tick() {
 	for _, peer := range s.Network.Peers {
 		switch t := s.transfers[peer]; {
 		case t == nil:
+		case t.Link.Conn != nil && t.waitTicks >= chunkTimeoutTicks:
+			t.Link.HandleClose(errChunkTimeout)
 		case t.Link.Conn != nil:
+			t.waitTicks += min(t.UnansweredCount, 1)
 			t.Link.Tick()
 		case t.hasFailed && s.TickCount >= t.reportTick:
 			s.Report(peer, t.Index, raft.SnapshotFailure)

@@ -33,6 +33,8 @@ type Link struct {
 	OnChunkReply func()
 
 	Conn event.Conn // nil while disconnected
+	// HasFailed is true from a failure until the next pong.
+	HasFailed bool
 	// idleTicks counts from the last dial, failure, ping or pong.
 	idleTicks int
 	// timeoutTicks is nonzero while a ping is unanswered.
@@ -97,6 +99,7 @@ func (l *Link) Tick() {
 func (l *Link) HandleFrame(frame []byte) {
 	switch kind := FrameType(frame[0]); {
 	case kind == FramePong:
+		l.HasFailed = false
 		l.idleTicks, l.timeoutTicks = 0, 0
 		if message, err := l.network.HandleAnnouncement(l.Peer.Name, kind, frame[1:]); err != nil {
 			l.HandleClose(err)
@@ -116,6 +119,7 @@ func (l *Link) HandleFrame(frame []byte) {
 func (l *Link) HandleClose(err error) {
 	if l.Conn != nil {
 		l.Close()
+		l.HasFailed = true
 		l.onClose(err)
 	}
 }

@@ -68,6 +68,14 @@ func (a *Appender) HasQueuedSnapshot() bool {
 // HasRecentWrite reports whether a write that started in this tick is running.
 func (a *Appender) HasRecentWrite() bool { return a.IsWriting && a.ticks == 0 }
 
+// GetWriteTicks returns for how long the current write has run, or 0 if there is none.
+func (a *Appender) GetWriteTicks() int {
+	if !a.IsWriting {
+		return 0
+	}
+	return a.ticks
+}
+
 // StartWrite writes the queued messages with one sync, or just answers them if
 // they change nothing but the commit index.
 func (a *Appender) StartWrite() {

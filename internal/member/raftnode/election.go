@@ -26,6 +26,8 @@ type election struct {
 	// termCount is the number of terms since there was a leader.
 	termCount        int
 	leaderChangeTick int
+	// campaignTick is the first tick in which a leader that has stepped down may campaign.
+	campaignTick int
 
 	// The remaining fields attribute each change of leader to a reason. expectedReason applies if
 	// the leader is lost before expiryTick, and lossReason is why the leader of lastTerm was lost.
@@ -83,7 +85,7 @@ func (e *election) tick(isWritingLog, mayCampaign bool) {
 	}
 	if e.elapsedTicks >= e.timeoutTicks {
 		e.resetTimer()
-		if e.IsVoter() && mayCampaign {
+		if e.IsVoter() && mayCampaign && e.TickCount >= e.campaignTick {
 			base.MustSucceed(e.node.Campaign())
 		}
 	}
@@ -100,6 +102,18 @@ func (e *election) observeReady(previousTerm, previousLeaderID uint64) {
 			e.timeoutTicks = 1
 		}
 	}
+}
+
+func (e *election) raiseTerm(term uint64) {
+	e.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
+}
+
+// stepDown ends the leader's term without a handover, which would need a successor with the whole log.
+// The leader has the longest log and would win again, so it does not campaign for waitTicks.
+func (e *election) stepDown(waitTicks int) {
+	e.expectLeaderChange(base.ReasonNoQuorum)
+	e.campaignTick = e.TickCount + waitTicks
+	e.raiseTerm(e.HardState.GetTerm() + 1)
 }
 
 // transferLeadership starts a handover to the responsive voter with the longest

@@ -35,9 +35,7 @@ func (n *Node) WithdrawCommit(tag uint64) { n.proposer.withdrawCommit(tag) }
 func (n *Node) ProposeEmptyEntry() { n.proposer.addEmptyBatch() }
 
 // RaiseTerm ends every term below term. The next flush writes it.
-func (n *Node) RaiseTerm(term uint64) {
-	n.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
-}
+func (n *Node) RaiseTerm(term uint64) { n.election.raiseTerm(term) }
 
 // HandOver reports whether it has started a handover to the best voter.
 func (n *Node) HandOver(reason base.LeaderChangeReason) bool {
@@ -99,7 +97,7 @@ func (n *Node) handleRaft(inbound *peernet.Inbound, body []byte) error {
 		return fmt.Errorf("unexpected %s from Raft ID %d on the connection of Raft ID %d",
 			kind, message.GetFrom(), inbound.Hello.Identity.RaftID)
 	}
-	if message.GetTo() != n.RaftID || n.appender.IsFull() || !n.isAdmitted(message) {
+	if message.GetTo() != n.RaftID || n.appender.IsFull() || !n.isAdmitted(message) || n.progress.isPartitioned(inbound.Peer) {
 		return nil
 	}
 	// A follower would forward the request under its sender's ID, which the leader refuses. The sender retries.
@@ -154,7 +152,10 @@ func (n *Node) observeContact(peer *peernet.Peer, message *raftpb.Message, sende
 	case kind == raftpb.MsgAppResp:
 		now := n.Loop.Now()
 		n.contacts.times[peer] = now
-		n.monitor.deliveredBytes += n.messages.getStream(peer).recordResponse(message)
+		if byteCount := n.messages.getStream(peer).recordResponse(message); byteCount > 0 {
+			n.monitor.deliveredBytes += byteCount
+			n.progress.observeDelivery(peer)
+		}
 		n.timers.followers.Get(peer).recordResponse(message, now)
 	}
 }
@@ -175,6 +176,8 @@ func (n *Node) RemovePeer(peer *peernet.Peer) {
 	delete(n.contacts.times, peer)
 	delete(n.messages.peers, peer)
 	delete(n.monitor.peers, peer)
+	delete(n.progress.failedPeers, peer)
+	delete(n.progress.bulkDownTicks, peer)
 	delete(n.reporter.peers, peer)
 	delete(n.timers.followers, peer)
 }
@@ -185,6 +188,7 @@ func (n *Node) HandleBulkLoss(peer *peernet.Peer) {
 		n.Counters.LossCount++
 	}
 	*n.messages.getStream(peer) = appendStream{}
+	n.progress.failedPeers[peer] = true
 	n.Forwarder.HandleBulkLoss(peer)
 	n.ScheduleFlush()
 }

@@ -160,6 +160,10 @@ func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.D
 	if len(complaints) == 0 || isBulkLoading || !m.ShouldHandOver(len(complaints), len(m.Members.ListVoters()), m.Loop.Now()) {
 		return
 	}
+	// A transfer fills the link of any leader too, and a successor would send it again from its start.
+	if slices.ContainsFunc(m.network.Peers, func(peer *peernet.Peer) bool { return m.getTransfer(peer).IsAdvancing() }) {
+		return
+	}
 	var best *peernet.Peer
 	bestCount := 0
 	for _, peer := range m.network.Peers {

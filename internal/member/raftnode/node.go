@@ -1,5 +1,5 @@
 // Package raftnode runs one Raft instance. Node orders the effects, and its parts each own the state of one
-// concern: elections, outgoing messages, proposals, confirmations, membership changes, reports and the leader's speed.
+// concern: elections, outgoing messages, proposals, confirmations, membership changes, reports, and the leader's speed and progress.
 package raftnode
 
 import (
@@ -68,6 +68,7 @@ type Node struct {
 	proposer     proposer
 	confirmer    confirmer
 	monitor      leaderMonitor
+	progress     progressMonitor
 	reporter     reporter
 	timers       stageTimers
 }
@@ -112,7 +113,10 @@ func (n *Node) createParts() {
 	n.Checkpointer = checkpoint.Writer{
 		Instance: n.Instance, Applied: &n.applied.Snapshot, Capture: n.Applies.CaptureState, FindTruncateIndex: n.reporter.findTruncateIndex,
 	}
-	n.Sender = checkpoint.Sender{Instance: n.Instance, Network: n.network, Credit: credit, Capture: n.Applies.CaptureState, Report: n.reporter.reportTransfer}
+	n.Sender = checkpoint.Sender{
+		Instance: n.Instance, Network: n.network, Credit: credit, Capture: n.Applies.CaptureState,
+		Report: n.reporter.reportTransfer, OnDelivery: n.progress.observeDelivery,
+	}
 	n.Receiver = checkpoint.Receiver{Instance: n.Instance, Codec: &n.network.Codec, Offer: n.offerCheckpoint}
 	n.Forwarder = proposal.Forwarder{Env: n.Env, Codec: &n.network.Codec, LastID: n.Config.Random.Uint64() >> 1}
 	n.Changer = Changer{raftState: state, contacts: contacts, log: n.Log, learnMembership: n.options.OnMembership}
@@ -130,6 +134,10 @@ func (n *Node) createParts() {
 	n.monitor = leaderMonitor{
 		raftState: state, election: &n.election, contacts: contacts, getStream: n.messages.getStream, getTransfer: n.Sender.GetTransfer,
 		credit: credit, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes),
+	}
+	n.progress = progressMonitor{
+		raftState: state, election: &n.election, log: n.Log, appender: n.appender,
+		failedPeers: map[*peernet.Peer]bool{}, bulkDownTicks: map[*peernet.Peer]int{},
 	}
 	n.reporter = reporter{raftState: state, getTransfer: n.Sender.GetTransfer, onDivergence: n.options.OnDivergence}
 	n.timers = stageTimers{raftState: state}
@@ -158,6 +166,7 @@ func (n *Node) Tick() {
 	if isStalled := n.appender.Tick(n.HardState.GetCommit()); isStalled {
 		n.election.transferLeadership(base.ReasonStalledDisk)
 	}
+	n.progress.tick(n.Applies.Unapplied.GetLastIndex())
 	n.proposer.tick()
 	n.confirmer.tick()
 	// A checkpoint follows each new feature level, so that a program that lacks the level refuses the data directory.

@@ -156,8 +156,8 @@ func (r *reporter) findTruncateIndex(checkpointIndex uint64) (_ uint64, isDurabl
 	for _, peer := range r.network.Peers {
 		receiver := r.peers.Get(peer)
 		isLive := r.TickCount-receiver.reportTick <= base.RetryTicks
-		if sending := r.getTransfer(peer); sending.IsActive() {
-			// The receiver of a transfer needs the entries that follow it.
+		if sending := r.getTransfer(peer); sending.IsActive() && sending.Index >= min(boundIndex, cheaperIndex) {
+			// The receiver of a transfer needs the entries that follow it. Past both bounds, it is too slow to catch up from them.
 			truncateIndex = min(truncateIndex, sending.Index)
 		} else if index := receiver.appliedIndex; index >= max(cheaperIndex, r.Store.FirstIndex()-1) && (isLive || index >= boundIndex) {
 			truncateIndex = min(truncateIndex, index)

@@ -1,0 +1,142 @@
+package member
+
+import (
+	"fmt"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/event/simulated"
+)
+
+// hangDisk stops the member's log writes, log reads, checkpoints and transfers permanently.
+func (m *testMember) hangDisk() (background *pausedWorker) {
+	background = new(pausedWorker)
+	m.replica.env.DiskWorker, m.replica.env.BackgroundWorker = new(pausedWorker), background
+	return background
+}
+
+// startWithLaggingFollower returns a leader, and a killed follower that needs a checkpoint of more chunks than a transfer's window.
+func startWithLaggingFollower(t *testing.T, voterCount int) (c *testCluster, leader, lagging *testMember) {
+	c = startTestCluster(t, 1, voterCount)
+	leader = c.waitForLeader()
+	lagging = c.listOthers(leader)[0]
+	lagging.kill(false)
+	leader.putValues(2000, 400, 10)
+	c.world.Run(5 * time.Second)
+	return c, leader, lagging
+}
+
+// requireCommit proposes through m until a commit succeeds.
+func (m *testMember) requireCommit(timeout time.Duration) {
+	c := m.cluster
+	c.t.Helper()
+	for deadline := c.world.Now() + timeout; c.world.Now() < deadline; {
+		proposal := m.propose(fmt.Sprint("probe/", c.world.Now()), nil)
+		c.world.Run(500 * time.Millisecond)
+		if _, err := proposal.getResult(); err == nil {
+			return
+		}
+	}
+	c.t.Fatalf("no commit through %s succeeded within %s", m.name, timeout)
+}
+
+func TestLeaderWithHungDiskHandsOverWhileFollowerLags(t *testing.T) {
+	c, leader, lagging := startWithLaggingFollower(t, 3)
+	leader.hangDisk()
+	lagging.start()
+	c.listOthers(leader)[1].requireCommit(10 * time.Second)
+}
+
+// dropBulkOutput makes every current and future bulk link from m to target lose its frames.
+func (m *testMember) dropBulkOutput(target *testMember) {
+	for _, peer := range m.replica.network.Peers {
+		if _, isDiscarding := peer.Bulk.Conn.(discardingConn); peer.Name == target.name && peer.Bulk.Conn != nil && !isDiscarding {
+			peer.Bulk.Conn = discardingConn{peer.Bulk.Conn}
+		}
+	}
+	m.cluster.world.Schedule(100*time.Microsecond, func() { m.dropBulkOutput(target) })
+}
+
+// Each new connection answers its first ping, and then stalls.
+func TestLeaderThatCannotReplicateStepsDown(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	c.requireConvergence()
+	for _, follower := range c.listOthers(leader) {
+		leader.dropBulkOutput(follower)
+	}
+	c.listOthers(leader)[0].requireCommit(6 * time.Second)
+}
+
+// The control links stay, and no new connection reaches the leader. It has no uncommitted entry.
+func TestFollowersReplaceLeaderThatNoCommitReaches(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	c.requireConvergence()
+	for _, follower := range c.listOthers(leader) {
+		follower.replica.env.Config.DialAddresses = map[string]string{leader.name: "unreachable"}
+		follower.dropBulkOutput(leader)
+	}
+	c.listOthers(leader)[0].requireCommit(8 * time.Second)
+}
+
+func TestLeaderStaysWhileAllDisksHang(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	c.requireConvergence()
+	for _, m := range c.members {
+		m.hangDisk()
+	}
+	leader.propose("key", nil)
+	c.world.Run(20 * time.Second)
+	if !leader.replica.supervisor.Node.IsLeader() {
+		t.Errorf("%s gave up leadership, although no member is faster", leader.name)
+	}
+}
+
+func TestFollowerWithHungDiskRetainsNoLogOrMemory(t *testing.T) {
+	c, leader, lagging := startWithLaggingFollower(t, 3)
+	lagging.start()
+	c.waitUntil("the start of the transfer", func() bool {
+		return lagging.replica.supervisor.Node != nil && lagging.replica.supervisor.Node.Receiver.Current != nil
+	})
+	background, transferIndex := lagging.hangDisk(), leader.snapshot.Index
+	first := lagging.replica.supervisor.Node.Receiver.Current
+	leader.putValues(int(64*c.checkpointLogBytes/catchUpValueBytes)+2000, 400, 10)
+	c.world.Run(5 * time.Second)
+	if firstIndex := leader.replica.disk.Store.FirstIndex(); firstIndex <= transferIndex+1 {
+		t.Errorf("the leader's log starts at index %d, expected more than the transfer's %d", firstIndex, transferIndex)
+	}
+	c.world.Run(5 * time.Minute)
+	if lagging.replica.supervisor.Node.Receiver.Current == first {
+		t.Error("the stalled transfer is still open after 5 minutes")
+	}
+	if count := len(background.tasks); count > 24 {
+		t.Errorf("%d tasks wait for the hung disk, expected the chunks of at most two transfers", count)
+	}
+}
+
+func TestTransferThatFillsTheLinkCausesNoHandover(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 0)
+	c.checkpointLogBytes, c.world.Machines = 256<<10, map[string]*simulated.Machine{}
+	for _, m := range c.members {
+		c.world.Machines[m.name] = &simulated.Machine{BytesPerSecond: 1e9}
+	}
+	c.startAll()
+	leader := c.waitForLeader()
+	lagging := c.listOthers(leader)[0]
+	lagging.kill(false)
+	for index := range 600 {
+		leader.put(fmt.Sprint("key/", index), make([]byte, 30<<10))
+	}
+	for _, machine := range c.world.Machines {
+		machine.BytesPerSecond = 600_000
+	}
+	c.world.Run(time.Minute)
+	leader = c.waitForLeader()
+	lagging.start()
+	c.waitUntil("the end of the transfer", func() bool { return lagging.replica.Counters().InstalledCheckpoints.Load() > 0 })
+	if count := leader.replica.Counters().SlowLeaderHandovers.Load(); count > 0 {
+		t.Errorf("the leader handed over %d times during the transfer, expected 0", count)
+	}
+}

@@ -1,0 +1,89 @@
+package raftnode
+
+import (
+	"go.etcd.io/raft/v3"
+	"go.etcd.io/raft/v3/tracker"
+
+	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/member/raftlog"
+)
+
+// stalledCommitTicks is how long a leader may have uncommitted entries and commit none, and how long a bulk link may be down alone.
+const stalledCommitTicks = 60
+
+// progressMonitor ends the term of a leader that commits nothing, although heartbeats keep it in office. It acts only on
+// evidence against the leader's own disk or links: if all members are slow, an election would add to the outage.
+type progressMonitor struct {
+	*raftState
+	election *election
+	log      *raftlog.Log
+	appender *raftlog.Appender
+
+	commitIndex  uint64
+	stalledTicks int
+	// failedPeers holds those whose bulk link has failed in this stall, and that have acknowledged nothing since.
+	failedPeers map[*peernet.Peer]bool
+	// bulkDownTicks counts for how long a peer's bulk link has been down while its control link was up.
+	bulkDownTicks map[*peernet.Peer]int
+}
+
+// isPartitioned reports whether Raft must ignore peer, which only small packets may reach. Heartbeats would
+// otherwise keep a leader to which no commit can be forwarded, and that has no evidence of it.
+func (m *progressMonitor) isPartitioned(peer *peernet.Peer) bool {
+	return m.bulkDownTicks[peer] >= stalledCommitTicks
+}
+
+func (m *progressMonitor) observeLinks() {
+	for _, peer := range m.network.Peers {
+		if !peer.Bulk.HasFailed || peer.Control.HasFailed {
+			delete(m.bulkDownTicks, peer)
+			continue
+		}
+		m.bulkDownTicks[peer]++
+		if m.bulkDownTicks[peer] == stalledCommitTicks {
+			m.Logger.Warn("ignoring a peer that heartbeats reach and entries do not: check the MTU of the path", "peer", peer.Name)
+		}
+	}
+}
+
+// tick takes the last index of the log, whether or not it is durable.
+func (m *progressMonitor) tick(lastIndex uint64) {
+	m.observeLinks()
+	if commitIndex := m.HardState.GetCommit(); !m.IsLeader() || commitIndex != m.commitIndex || commitIndex >= lastIndex {
+		m.commitIndex, m.stalledTicks = commitIndex, 0
+		clear(m.failedPeers)
+		return
+	}
+	m.stalledTicks++
+	switch {
+	case m.stalledTicks < stalledCommitTicks:
+	case !m.canReplicateToQuorum():
+		m.Logger.Warn("giving up leadership", "reason", "the connections that carry entries to a majority keep failing")
+		m.election.stepDown(stalledCommitTicks)
+	case m.stalledTicks%base.RetryTicks == 0 && m.appender.GetWriteTicks() >= stalledCommitTicks && m.isVoterAheadOfDisk():
+		m.Logger.Warn("handing over leadership", "reason", "a log write is stalled, and no entry commits")
+		m.election.transferLeadership(base.ReasonStalledDisk)
+	}
+}
+
+// observeDelivery notes that peer has acknowledged entries or a chunk.
+func (m *progressMonitor) observeDelivery(peer *peernet.Peer) { delete(m.failedPeers, peer) }
+
+func (m *progressMonitor) canReplicateToQuorum() bool {
+	count := 0
+	for _, raftID := range m.Members.ListVoters() {
+		if !m.failedPeers[m.network.FindID(raftID)] {
+			count++
+		}
+	}
+	return count >= m.Members.CountQuorum()
+}
+
+// isVoterAheadOfDisk reports whether a voter has synced an entry that the leader has not.
+func (m *progressMonitor) isVoterAheadOfDisk() (isAhead bool) {
+	m.node.WithProgress(func(_ uint64, _ raft.ProgressType, progress tracker.Progress) {
+		isAhead = isAhead || !progress.IsLearner && progress.Match > m.log.EndIndex
+	})
+	return isAhead
+}

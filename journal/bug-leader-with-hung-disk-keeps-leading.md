@@ -1,0 +1,13 @@
+# A leader whose disk hung kept leading while a follower was behind
+
+**Found by** a model testing disk faults.
+
+**Symptom.** With two healthy followers, one of them behind, no write succeeded for as long as the leader's disk hung.
+
+**Cause.** A stalled leader handed over only once the others had committed past its log. That needed both followers, and the lagging one could
+catch up only through the leader's disk.
+
+**Fix.** `progressMonitor` also hands over if nothing has committed for 3 s, the leader's write is as old, and a voter has synced an entry that the leader has not.
+If all disks hang, the leader stays.
+
+**Tests.** `TestLeaderWithHungDiskHandsOverWhileFollowerLags`, `TestLeaderStaysWhileAllDisksHang` (internal/member).
