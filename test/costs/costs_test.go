@@ -167,6 +167,9 @@ func (t *trial) grantLease() client.Token {
 		t.tb.Fatalf("grant a lease: %v", err)
 	}
 	lease.Close()
+	if err := t.session.Observe(owner.Token()); err != nil {
+		t.tb.Fatalf("observe the lease's token: %v", err)
+	}
 	return owner.Token()
 }
 

@@ -47,7 +47,9 @@ func TestLeaseLastsWhileRenewed(t *testing.T) {
 	f.requireValue(session, "kept", "up")
 	requireNoError(t, kept.Err())
 
-	_, err = f.openSession(1).RevokeLease(f.Ctx, kept.ID())
+	revoker := f.openSession(1)
+	requireNoError(t, revoker.Observe(session.Token()))
+	_, err = revoker.RevokeLease(f.Ctx, kept.ID())
 	requireNoError(t, err)
 	<-kept.Done()
 	requireError(t, kept.Err(), client.ErrLeaseExpired)
