@@ -6,7 +6,9 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -171,4 +173,30 @@ func TestWithdrawalThatAFullStoreRefusesEnds(t *testing.T) {
 			t.Errorf("after a further %s, the withdrawal is repeated: %t, expected %t", test.delay, isRepeated, test.isRepeated)
 		}
 	}
+}
+
+func TestArrivalOfABlockedConnectionStopsCounting(t *testing.T) {
+	s := startBarrierStore(t)
+	loop := s.world.NewProcess(event.Peer{Role: event.RoleBroker, Name: "other"}).NewLoop()
+	parents := []event.Endpoint{{Name: "first", Address: "first", Service: event.ServiceStore}}
+	leaf := broker.New(loop, broker.Config{Parents: parents, Random: s.world.Random, Server: server.Options{Logger: discardLogger}})
+	var handler event.Handler
+	loop.Listen(event.ServiceStore, func(conn event.Conn, peer event.Peer) event.Handler {
+		handler = leaf.Accept(conn, peer)
+		return handler
+	})
+	loop.Post(leaf.Start)
+	s.world.Run(time.Second)
+	c := s.world.connect("other")
+	id := c.sendArrival(0)
+	s.world.Run(time.Second)
+	s.expectMissing("[1 2]")
+	blocked, isImplemented := handler.(event.BlockedInputHandler)
+	if !isImplemented {
+		t.Fatal("the broker's handler is not an event.BlockedInputHandler")
+	}
+	loop.Post(blocked.HandleBlockedInput)
+	_ = c.expectError(id, kv.CodeUnavailable)
+	s.world.Run(10 * time.Millisecond)
+	s.expectMissing("[0 1 2]")
 }

@@ -34,6 +34,12 @@ type PacedConn interface {
 	PaceLargeInput(queue *BackgroundQueue)
 }
 
+// BlockedInputHandler is a Handler that needs to know when its peer's frames are not being read.
+type BlockedInputHandler interface {
+	// HandleBlockedInput is called when the next frame has waited for memory for a while.
+	HandleBlockedInput()
+}
+
 // NewBackgroundQueue returns an empty queue.
 func NewBackgroundQueue(loop Loop) *BackgroundQueue {
 	q := &BackgroundQueue{loop: loop, intervalStart: loop.Now()}

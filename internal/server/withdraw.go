@@ -1,6 +1,8 @@
 package server
 
 import (
+	"maps"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
@@ -33,6 +35,16 @@ func (c *connection) handleWithdraw(id uint64) {
 		default:
 		}
 		return
+	}
+}
+
+// HandleBlockedInput implements event.BlockedInputHandler. The unread frames may withdraw any
+// arrival, so none counts until its caller has resumed it.
+func (h *connectionHandler) HandleBlockedInput() {
+	arrivals := h.connection.arrivals
+	for _, id := range slices.Sorted(maps.Keys(arrivals)) {
+		arrivals[id].request.Fail(kv.Errorf(kv.CodeUnavailable, "a large request on the arrival's connection waits for the broker's memory"))
+		arrivals[id].hold.scheduleRenewal()
 	}
 }
 

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"io"
 	"slices"
+	"time"
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/wire"
@@ -26,6 +27,8 @@ const (
 	bufferGrowth = 16
 	// minProgressBytes must arrive within each stallTimeout while an incomplete frame holds input budget.
 	minProgressBytes = 128 << 10
+	// blockedReportDelay is above the usual wait of a large commit for the previous one.
+	blockedReportDelay = 250 * time.Millisecond
 )
 
 // ErrInputStalled closes a connection that holds input budget and makes too little progress.
@@ -52,6 +55,8 @@ type input struct {
 	isBlocked   bool // in inputBudget.waiters, postponed, or allocating
 	// isAllocating is set while a worker allocates the next buffer.
 	isAllocating bool
+	// isReportScheduled is set while a timer of reportBlockedInput runs.
+	isReportScheduled bool
 }
 
 func (c *conn) scheduleRead() {
@@ -86,10 +91,30 @@ func (c *conn) runTurns() {
 			return
 		}
 	}
-	// A wait for memory has no bound, and until the handler learns of the hangup, the peer's barrier arrivals still count.
-	if in := &c.input; in.isBlocked && !in.isAllocating && !c.isClosed && c.socket.hasHangup {
+	if c.isWaitingForMemory() {
+		c.reportBlockedInput()
+	}
+}
+
+func (c *conn) isWaitingForMemory() bool {
+	return c.input.isBlocked && !c.input.isAllocating && !c.isClosed
+}
+
+// reportBlockedInput tells the handler of a hangup, or of a long wait. That has no bound, and hides the peer's withdrawals of barrier arrivals.
+func (c *conn) reportBlockedInput() {
+	handler, isInterested := c.handler.(event.BlockedInputHandler)
+	switch in := &c.input; {
+	case c.socket.hasHangup:
 		c.finishInput()
 		c.reportClose(io.ErrUnexpectedEOF)
+	case isInterested && !in.isReportScheduled:
+		in.isReportScheduled = true
+		c.loop.NewTimer(func() {
+			in.isReportScheduled = false
+			if c.isWaitingForMemory() {
+				handler.HandleBlockedInput()
+			}
+		}).Reset(blockedReportDelay)
 	}
 }
 

@@ -75,3 +75,21 @@ func TestHangupClosesABlockedConnection(t *testing.T) {
 		})
 	}
 }
+
+// blockRecorder is a recorder that sends on blocks when its input is blocked.
+type blockRecorder struct {
+	*recorder
+	blocks chan struct{}
+}
+
+func (r blockRecorder) HandleBlockedInput() { r.blocks <- struct{}{} }
+
+func TestHandlerLearnsOfBlockedInput(t *testing.T) {
+	limits := DefaultLimits()
+	limits.inputBudgetBytes = 0
+	loop, handler := startLoop(t, nil, limits), blockRecorder{newRecorder(), make(chan struct{}, 1<<10)}
+	loop.PostAndWait(func() { loop.inputBudget.overLimitConn = new(conn) })
+	stream := dialStream(t, "unix", startUnixListener(t, Route{loop, func(event.Conn, event.Peer) event.Handler { return handler }}))
+	writeBytes(t, stream, encodeFrame(make([]byte, 2*unbudgetedBytes)))
+	receiveValue(t, handler.blocks)
+}
