@@ -1,8 +1,10 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"net"
+	"slices"
 	"strings"
 	"testing"
 
@@ -95,4 +97,19 @@ func checkRedisHangupBeforeStart(f *fixture) {
 	second := f.dialRESP(1)
 	second.waitUntilOnlyConnection(f)
 	second.runScript("INCR p/count => :1")
+}
+
+// If each command had its own timeout, the pipeline would outlast the test.
+func TestRedisPipelineSharesOneTimeoutWithoutMajority(t *testing.T) {
+	f := startFixture(t, devcluster.Options{BrokerCount: 1})
+	var connection *respConnection
+	waitUntil(f.Ctx, t, func() error {
+		if connection = f.dialRESP(1); connection.runCommand("SET count 0") != "+OK" {
+			return errors.New("SET failed")
+		}
+		return nil
+	})
+	f.KillNodes(f.Members[1:]...)
+	reads := []string{"GET state => -TRYAGAIN...", "PING => +PONG", "MGET a b => -TRYAGAIN...", "WATCH state => -TRYAGAIN...", "SCAN 0 => -TRYAGAIN..."}
+	connection.runScript(slices.Concat([]string{"INCR count => -...", "ROOTCAST.WAITKEY state 86400000 => -TRYAGAIN..."}, slices.Repeat(reads, 200))...)
 }

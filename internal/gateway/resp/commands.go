@@ -85,6 +85,7 @@ func (c *connection) dispatchCommand(rawName []byte, arguments [][]byte) error {
 		return fmt.Errorf("wrong number of arguments for '%s' command", strings.ToLower(name))
 	case definition.run != nil && (!c.transaction.isOpen || definition.endsTransaction):
 		c.finishPending()
+		c.startTimeout()
 		return definition.run(c, arguments)
 	case definition.parse == nil:
 		return fmt.Errorf("%s is not supported inside MULTI", name)
@@ -94,6 +95,7 @@ func (c *connection) dispatchCommand(rawName []byte, arguments [][]byte) error {
 	case err != nil:
 		return err
 	case c.transaction.isOpen:
+		c.startTimeout()
 		return c.queueStep(s)
 	default:
 		c.deferStep(s)

@@ -17,8 +17,6 @@ const (
 	keyOverheadBytes = 128
 	// callBytes covers the stack, context and encoded messages of a small call of the client.
 	callBytes = 8 << 10
-	// timeoutPerByte extends the timeout of a command that transfers large values: 8 s for the largest.
-	timeoutPerByte = 250 * time.Nanosecond
 )
 
 // connection is one Redis client. The goroutine in serve owns every field, and runs its commands in order.
@@ -39,10 +37,11 @@ type connection struct {
 	partialCommand []byte
 	input          input
 	output         output
+	timeout        commandTimeout
 	isClosing      bool
 	// isCancelled discards the commands that have not run. Any goroutine may set it.
 	isCancelled atomic.Bool
-	// cancelTransfer belongs to the last newTransferContext. Any goroutine may call it.
+	// cancelTransfer belongs to the last newCancellableContext. Any goroutine may call it.
 	cancelTransfer atomic.Pointer[context.CancelFunc]
 
 	// isEstablished is set once the connection has read at Latest or committed. The
@@ -65,15 +64,10 @@ type connection struct {
 	id                                int64
 	startTime                         time.Time
 	name, libraryName, libraryVersion string
-
-	// Commands that start before contextReuseEnd share a context, which saves a timer for each.
-	context         context.Context
-	cancelContext   context.CancelFunc
-	contextReuseEnd time.Time
 }
 
 func (g *Gateway) newConnection(socket *socket, user *user, id int64) *connection {
-	c := &connection{gateway: g, user: user, socket: socket, id: id, startTime: time.Now(), cancelContext: func() {}}
+	c := &connection{gateway: g, user: user, socket: socket, id: id, startTime: time.Now(), timeout: commandTimeout{cancelContext: func() {}}}
 	account := g.memory.openAccount(user.uid, c.cancelCommands)
 	c.account, c.input.reservation.account, c.transaction.reservation.account = account, account, account
 	c.output.socket, c.output.reservation = socket, reservation{account: account, isTransient: true}
@@ -136,7 +130,7 @@ func (c *connection) close() {
 	c.detachWorkspace()
 	c.input.reservation.release()
 	c.transaction.reset()
-	c.cancelContext()
+	c.timeout.cancelContext()
 	c.output.waitUntilDrained()
 	c.stopAborting()
 	c.gateway.releaseConnection(c.user.uid)
@@ -168,27 +162,9 @@ func (c *connection) cancelCommands() {
 
 // reserveInput waits longer than a command does, because a refusal must close the connection.
 func (c *connection) reserveInput(totalBytes int) error {
-	ctx, cancel := c.newTransferContext(maxCommandBytes)
+	ctx, cancel := c.newCancellableContext(c.gateway.options.Timeout + maxCommandBytes*timeoutPerByte)
 	defer cancel()
 	return c.input.reservation.growTo(ctx, totalBytes)
-}
-
-// getContext returns a context with between 15/16 and all of the gateway's timeout left.
-func (c *connection) getContext() context.Context {
-	if time.Until(c.contextReuseEnd) <= 0 {
-		timeout := c.gateway.options.Timeout
-		c.cancelContext()
-		c.context, c.cancelContext = context.WithTimeout(c.gateway.lifetime, timeout)
-		c.contextReuseEnd = time.Now().Add(timeout / 16)
-	}
-	return c.context
-}
-
-// newTransferContext returns the context of a request that transfers byteCount bytes.
-func (c *connection) newTransferContext(byteCount int) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(c.gateway.lifetime, c.gateway.options.Timeout+time.Duration(byteCount)*timeoutPerByte)
-	c.cancelTransfer.Store(&cancel)
-	return ctx, cancel
 }
 
 // runBlocking sends the earlier replies, and calls wait with a context that also ends if the client disconnects.
@@ -202,11 +178,12 @@ func (c *connection) runBlocking(timeout time.Duration, wait func(context.Contex
 	c.gateway.memory.accountant.AddGatewayBytes(callBytes)
 	defer c.gateway.memory.accountant.AddGatewayBytes(-callBytes)
 	c.gateway.memory.rebalance(0)
-	ctx, cancel := context.WithTimeout(c.gateway.lifetime, timeout)
+	ctx, cancel := context.WithDeadline(c.gateway.lifetime, c.limitDeadline(time.Now(), timeout))
 	defer cancel()
 	c.socket.setHangupCallback(cancel)
 	defer c.socket.setHangupCallback(nil)
 	err := wait(ctx)
+	c.startTimeout() // the client chose this wait, so the commands behind it keep their timeout
 	c.isCurrent = false
 	c.isClosing = c.socket.pollHangup() || c.isClosing
 	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
@@ -269,6 +246,7 @@ func (c *connection) replyWithError(err error) {
 	c.output.appendError(err)
 	if client.IsRetryable(err) || errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, client.ErrBarrierAborted) {
 		c.socket.guard.isArmed.Store(true)
+		c.shareDeadline()
 	}
 	if !errors.Is(err, client.ErrWrongStore) || c.isClosing {
 		return

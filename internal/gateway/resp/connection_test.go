@@ -39,6 +39,7 @@ func TestConfirmationKeepsNoMemory(t *testing.T) {
 	defer connected.Close()
 	gateway := &Gateway{options: Options{Timeout: time.Minute}, lifetime: t.Context(), memory: newTestPool()}
 	c := gateway.newConnection(new(socket), &user{session: connected.NewSession()}, 1)
+	c.startTimeout()
 	if err := c.confirmLatest(); err != nil || c.account.byteCount != 0 {
 		t.Errorf("confirmLatest returned %v and kept %d bytes, expected no error and 0 bytes", err, c.account.byteCount)
 	}

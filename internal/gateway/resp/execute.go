@@ -76,8 +76,8 @@ func (e *execution) runAttempts() error {
 	if err := e.collectKeys(); err != nil {
 		return err
 	}
-	ctx, cancel := c.newTransferContext(0)
-	defer cancel()
+	ctx, finish := c.newTransferContext(0, 0)
+	defer finish()
 	// SET NX ends with a read once the key exists, so its retries need no order.
 	mayLock := !e.isMerged && e.hasWrite && len(e.keys) > 0 && !slices.ContainsFunc(e.steps, func(s *step) bool { return s.condition == setIfAbsent })
 	if !mayLock || !c.user.retryLocks.isLocked(e.keys[0]) {

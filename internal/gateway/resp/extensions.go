@@ -162,7 +162,10 @@ func (c *connection) runWaitKey(arguments [][]byte) error {
 	}
 	key := bytes.Clone(arguments[0])
 	return c.runBlocking(timeout, func(ctx context.Context) error {
-		values, err := c.readValues(ctx, func(ctx context.Context) error { return c.waitForKey(ctx, key) }, false)
+		values, err := c.readValues(ctx, func(ctx context.Context) error {
+			defer c.startTimeout()
+			return c.waitForKey(ctx, key)
+		}, false)
 		if err == nil {
 			c.isEstablished = true
 			c.output.appendSharedValue(values[0], true)

@@ -1,6 +1,9 @@
 package resp
 
-import "sync/atomic"
+import (
+	"sync/atomic"
+	"time"
+)
 
 var errBehindFailure = &redisError{"TRYAGAIN", "the write was not applied, because an earlier command of its pipeline did not complete"}
 
@@ -30,5 +33,8 @@ func (c *connection) updateGuard() {
 	}
 	hasPartialCommand := len(c.input.buffer) > 0 || c.input.isSpilled
 	guard.isArmed.Store(guard.hasPipelinedInput.Swap(false) || hasPartialCommand || c.output.getQueuedBytes() > 0 || c.socket.hasUnreadOutput())
+	if !guard.isArmed.Load() {
+		c.timeout.pipelineDeadline = time.Time{}
+	}
 	c.socket.recordPipelinedInput()
 }

@@ -160,7 +160,8 @@ func TestLargeCommandIsEvictedByLaterOverload(t *testing.T) {
 	if err := c.reserveInput(client.MaxCommitBytes); err != nil {
 		t.Fatal(err)
 	}
-	transfer, cancel := c.newTransferContext(client.MaxCommitBytes)
+	c.startTimeout()
+	transfer, cancel := c.newTransferContext(client.MaxCommitBytes, 0)
 	defer cancel()
 	for count := 1; count < maxConnectionCount; count++ {
 		g.memory.accountant.AddGatewayBytes(workspaceBufferCount*minBufferBytes + callBytes)

@@ -57,6 +57,7 @@ func splitIntoRuns(steps []*step) (runs [][]*step) {
 func (c *connection) runGroups(groups ...[]*step) {
 	for _, steps := range groups {
 		c.output.flush() // the replies so far do not wait for this group
+		c.startTimeout()
 		e := &execution{connection: c, steps: steps, isMerged: len(steps) > 1}
 		switch err := e.executeSteps(); {
 		case err == nil:

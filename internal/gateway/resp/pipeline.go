@@ -46,6 +46,7 @@ func (c *connection) finishPending() {
 }
 
 func (c *connection) finishGets() {
+	c.startTimeout()
 	var err error
 	if c.needsLatest() && c.pendingGetCount >= minConfirmedGets {
 		err = c.confirmLatest()
@@ -67,7 +68,7 @@ func (c *connection) finishGets() {
 		switch {
 		case err != nil && (c.pendingGetCount == 1 || !isSpecificToCommand(err)):
 			c.replyWithError(err)
-		case err != nil || remainingKeys != nil || batch.Size(index) > kv.MaxInlineBytes && !c.tryAppendLargeValue(index):
+		case err != nil || remainingKeys != nil || batch.Size(index) > kv.MaxInlineBytes && !c.tryAnswerLargeGet(index):
 			// Reading this key again may give a newer snapshot, so the later ones must follow it.
 			remainingKeys = append(remainingKeys, string(batch.Keys()[index]))
 		case batch.Size(index) <= kv.MaxInlineBytes:
@@ -83,12 +84,18 @@ func (c *connection) finishGets() {
 	}
 }
 
-func (c *connection) tryAppendLargeValue(index int) bool {
-	values, err := c.fetchValues([]int{index})
-	if err == nil {
+// tryAnswerLargeGet appends the value at index of batch, or the error of a fetch that did not complete.
+func (c *connection) tryAnswerLargeGet(index int) bool {
+	c.startTimeout()
+	switch values, err := c.fetchValues([]int{index}); {
+	case err == nil:
 		c.output.appendSharedValue(values[0], true)
+	case client.IsRetryable(err):
+		c.replyWithError(err)
+	default:
+		return false
 	}
-	return err == nil
+	return true
 }
 
 func (c *connection) sumValueBytes(indexes []int) (totalBytes int) {
@@ -101,8 +108,8 @@ func (c *connection) sumValueBytes(indexes []int) (totalBytes int) {
 // fetchValues returns the values at indexes of batch, and reserves their memory until the next flush.
 func (c *connection) fetchValues(indexes []int) ([][]byte, error) {
 	totalBytes := c.sumValueBytes(indexes)
-	ctx, cancel := c.newTransferContext(totalBytes)
-	defer cancel()
+	ctx, finish := c.newTransferContext(totalBytes, 0)
+	defer finish()
 	if err := c.reserveValues(ctx, totalBytes); err != nil {
 		return nil, err
 	}
@@ -120,8 +127,9 @@ func (c *connection) fetchValues(indexes []int) ([][]byte, error) {
 
 // commit applies txn, whose keys and values have byteCount bytes.
 func (c *connection) commit(session *client.Session, txn client.Txn, byteCount int) (client.CommitResult, error) {
-	ctx, cancel := c.newTransferContext(byteCount)
-	defer cancel()
+	// A commit that starts just before the deadline would have an unknown outcome on a healthy store.
+	ctx, finish := c.newTransferContext(byteCount, c.gateway.options.Timeout/graceDivisor)
+	defer finish()
 	commit, bufferBytes := session.Commit, 2*byteCount
 	if byteCount >= minStreamedCommitBytes {
 		commit, bufferBytes = session.StreamCommit, 2*standardBufferBytes

@@ -98,6 +98,7 @@ func (c *connection) runExec([][]byte) error {
 		return nil
 	}
 	c.output.flush()
+	c.startTimeout()
 	e := &execution{connection: c, steps: t.steps, watches: t.watches}
 	switch err := e.executeSteps(); {
 	case errors.Is(err, errWatchConflict):
