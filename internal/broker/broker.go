@@ -82,6 +82,8 @@ type Broker struct {
 	memory *budget.Accountant
 	// restoreTimer is set while the entry cache has minimalEntryCacheBytes.
 	restoreTimer event.Timer
+	// hasUncoveredEntries is set while the cache has entries that the parent's filter omits. They are valid until the head advances.
+	hasUncoveredEntries bool
 }
 
 // New returns a broker that serves nothing until Start has reached a parent.
@@ -126,9 +128,10 @@ func (b *Broker) ReadCached(user uint32, minimum kv.Token, keys [][]byte) (snaps
 func (b *Broker) adoptParent(welcome *wire.Welcome, policy *kv.Policy, isFaster bool) {
 	previousStore := b.server.Store()
 	keepsEntries := mutation.Enabled(mutation.KeepFilteredCache) && isFaster
-	if welcome.Store != previousStore || b.config.FilterAnnouncements && !keepsEntries {
-		// A new parent's filter does not cover the entries from the previous one.
-		b.backend.Cache.Reset(fingerprint.Hasher(welcome.Store))
+	if welcome.Store != previousStore {
+		b.resetEntries(welcome.Store)
+	} else if b.config.FilterAnnouncements && !keepsEntries {
+		b.hasUncoveredEntries = true
 	}
 	b.server.Head.ReplacedStores = welcome.ReplacedStores
 	if welcome.Store == previousStore {
@@ -143,10 +146,18 @@ func (b *Broker) adoptParent(welcome *wire.Welcome, policy *kv.Policy, isFaster 
 	}
 }
 
+func (b *Broker) resetEntries(store kv.StoreID) {
+	b.backend.Cache.Reset(fingerprint.Hasher(store))
+	b.hasUncoveredEntries = false
+}
+
 func (b *Broker) applyAnnouncement(announce *wire.Announce, policy *kv.Policy) {
 	// The policy of a parent that is behind would be older than this broker's data.
 	if announce.Head.Root.Version >= b.server.Version() {
 		b.server.SetPolicy(policy)
+	}
+	if b.hasUncoveredEntries && announce.Head.Root.Version > b.server.Version() {
+		b.resetEntries(b.server.Store())
 	}
 	b.backend.Invalidate(announce)
 	b.server.Advance(b.backend.OpenSnapshot(announce.Head.Root), announce.Head.LogIndex, &announce.Changes)

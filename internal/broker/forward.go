@@ -23,6 +23,9 @@ func (f *forwarder) sendPull(message *wire.Read, done func(*wire.ReadReply, erro
 // the children of members connect to it.
 func (f *forwarder) DescribeQuorum() (time.Duration, string) { return f.upstream.GetQuorumAge(), "" }
 
+// IsParentLinkLate implements server.BrokerBackend.
+func (f *forwarder) IsParentLinkLate() bool { return f.upstream.IsParentLinkLate() }
+
 // Confirm implements server.Backend.
 func (f *forwarder) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
 	if message.Resumption.Kind == 0 || !f.upstream.Parent().HasRevisionZero() {

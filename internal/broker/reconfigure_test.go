@@ -54,8 +54,11 @@ func TestReconfigureKeepsOnlyListedParent(t *testing.T) {
 		firstCount, secondCount int
 	}{{[]string{"first"}, 1, 0}, {[]string{"absent", "first"}, 1, 0}, {[]string{"second"}, 1, 1}} {
 		w.reconfigureBroker(b, broker.Config{FilterAnnouncements: true}, test.parents...)
-		c.expectValues(c.sendRead(atLeast(1), "key"), "value")
-		// A filtered cache lasts as long as the link to the parent.
+		first.write("other", "value")
+		version := second.write("other", "value")
+		w.Run(time.Second)
+		c.expectValues(c.sendRead(atLeast(version), "key"), "value")
+		// A filtered cache outlasts the link to the parent only until the next version.
 		if first.readKeyCount != test.firstCount || second.readKeyCount != test.secondCount {
 			t.Fatalf("the members served %d and %d keys, expected %+v", first.readKeyCount, second.readKeyCount, test)
 		}

@@ -61,6 +61,8 @@ type BrokerBackend interface {
 	SchedulePull()
 	// PaceCommit calls forward, now or later, or fails r. It must copy message.Body to keep it.
 	PaceCommit(r *Request, message *wire.Commit, forward func(*Request, *wire.Commit))
+	// IsParentLinkLate reports whether the broker's own link to its parent delays every request that it forwards.
+	IsParentLinkLate() bool
 	// SurveyBrokers answers with a kv.BrokerSurvey.
 	SurveyBrokers(message *wire.Survey, done func(*wire.StatusReply, error))
 }

@@ -118,9 +118,9 @@ func (p *pointReader) handleRead(c *connection, id uint64, body []byte) error {
 		read.sharedBytes = len(body)
 	}
 	keys := read.message.Keys
-	// A read without keys is a probe. Packet loss delays too few of those to show in their latency.
-	if c.isStandby && len(keys) == 0 && p.loop.IsLosingPackets() {
-		c.send(id, wire.NewError(kv.Errorf(kv.CodeUnavailable, "the server's machine is losing packets")))
+	// A read without keys is a probe. Its latency shows neither packet loss, which delays too few, nor a relay's link to its parent.
+	if c.isStandby && len(keys) == 0 && (p.loop.IsLosingPackets() || p.broker != nil && p.broker.IsParentLinkLate()) {
+		c.send(id, wire.NewError(kv.Errorf(kv.CodeUnavailable, "the server's machine is losing packets, or its link to its parent is slow")))
 		return nil
 	}
 	if !p.isReady(c, &read.message) {

@@ -1,11 +1,15 @@
 package transport
 
 import (
+	"encoding/binary"
 	"math"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
 )
+
+// MaxUnbudgetedFrameBytes is the largest frame that an accepted connection receives without waiting for the input budget.
+const MaxUnbudgetedFrameBytes = unbudgetedBytes - binary.MaxVarintLen32
 
 // Limits are the bounds of one loop. Its budget.Accountant also bounds input and output together.
 type Limits struct {

@@ -78,6 +78,9 @@ type keyFetch struct {
 	// done belongs to the read that started the fetch, and is nil once it was called.
 	done   func(*wire.ReadReply, error)
 	joined []func(*wire.ReadReply, error)
+	// request is that of done, and joinedRequests are those of joined. Each is retained until its callback is called.
+	request        *server.Request
+	joinedRequests []*server.Request
 	// onReply is handleReply.
 	onReply upstream.ReplyHandler
 }
@@ -123,11 +126,11 @@ func (e *Entries) LookupKeys(keys [][]byte, items []kv.Item, missing []int) []in
 	return e.Cache.Lookup(keys, items, missing)
 }
 
-// fetchKeys obtains keys at minVersion or later, so the caller looks them up again.
+// fetchKeys obtains keys for r at minVersion or later, so the caller looks them up again.
 // If mayShare, it may rely on fetches in flight, and then has no reply to pass to done.
 // A reply is for keys, or for readKeys, of which keys is a subsequence. Both must stay valid until done is called.
 // The fetches of one batch of events leave in one write.
-func (e *Entries) fetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error)) {
+func (e *Entries) fetchKeys(r *server.Request, keys, readKeys [][]byte, minVersion uint64, mayShare bool, done func(*wire.ReadReply, error)) {
 	fetch, hasher := e.freeFetches.Take(e.allocateFetch), e.getHasher()
 	fetch.keys, fetch.minVersion, fetch.fingerprints = keys, minVersion, slices.Grow(fetch.fingerprints, len(keys))
 	for _, key := range keys {
@@ -137,7 +140,7 @@ func (e *Entries) fetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare
 		newestShared := fetch.omitKeysInFlight()
 		e.counters.CoalescedKeys += uint64(len(keys) - len(fetch.keys))
 		if len(fetch.keys) == 0 {
-			newestShared.joined = append(newestShared.joined, done)
+			newestShared.joined, newestShared.joinedRequests = append(newestShared.joined, done), append(newestShared.joinedRequests, r)
 			fetch.recycle()
 			return
 		}
@@ -147,7 +150,7 @@ func (e *Entries) fetchKeys(keys, readKeys [][]byte, minVersion uint64, mayShare
 	e.counters.FetchedKeys += uint64(len(fetch.keys))
 	e.upstream.Burst.CountKeys(len(fetch.keys), e.loop.TurnTime())
 	e.lastKeyFetch++
-	fetch.sequence, fetch.isPartial, fetch.done = e.lastKeyFetch, len(fetch.keys) < len(keys), done
+	fetch.sequence, fetch.isPartial, fetch.done, fetch.request = e.lastKeyFetch, len(fetch.keys) < len(keys), done, r
 	for _, keyFingerprint := range fetch.fingerprints {
 		e.keyFetches.set(keyFingerprint, fetch)
 	}
@@ -174,10 +177,14 @@ func (f *keyFetch) sendRequest() error {
 	return err
 }
 
-// resendRequest continues a fetch whose link has closed with cause, if a parent of the same store has replaced that link.
+func (f *keyFetch) hasWaitingRequest() bool {
+	return f.done != nil && !f.request.IsFinished() || slices.ContainsFunc(f.joinedRequests, func(r *server.Request) bool { return !r.IsFinished() })
+}
+
+// resendRequest continues a fetch whose link has closed with cause, if a request waits for it and a parent of the same store has replaced that link.
 // A failure would also open the send window while there is no parent, and so fail every queued read.
 func (f *keyFetch) resendRequest(cause error) {
-	if parent := f.table.upstream.Parent(); parent != nil && parent.Store() == f.parent.Store() {
+	if parent := f.table.upstream.Parent(); parent != nil && parent.Store() == f.parent.Store() && f.hasWaitingRequest() {
 		f.minVersion = max(f.minVersion, f.table.head.Version())
 		cause = f.sendRequest()
 	}

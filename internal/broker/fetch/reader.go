@@ -214,7 +214,7 @@ func (e *entryRead) startFetch(keys [][]byte) {
 	}
 	e.fetchCount++
 	e.request.StartFetch()
-	m.entries.fetchKeys(keys, e.keys, max(e.request.MinVersion(), m.head.Version()), mayShare, e.onFetch)
+	m.entries.fetchKeys(e.request, keys, e.keys, max(e.request.MinVersion(), m.head.Version()), mayShare, e.onFetch)
 }
 
 func (e *entryRead) mayFetchPartially(missingCount int) bool {

@@ -40,6 +40,7 @@ const (
 
 var (
 	errSilent       = errors.New("no heartbeat arrived in time")
+	errStalled      = errors.New("heartbeats arrive, but a probe got no reply in time")
 	errReplaced     = errors.New("another connection replaced it")
 	errSlow         = errors.New("another parent answers sooner")
 	errStoreChanged = errors.New("the parent changed stores")
@@ -61,7 +62,7 @@ func (u *Upstream) updateLinks() {
 		if u.parent.leaderName != "" && u.parent.leaderName != u.lastLeaderName {
 			u.observeNewLeader()
 		}
-		u.lastHealthy, u.lastLeaderName = u.parent.lastHeard, cmp.Or(u.parent.leaderName, u.lastLeaderName)
+		u.lastLeaderName = cmp.Or(u.parent.leaderName, u.lastLeaderName)
 	}
 	switch {
 	case health == healthy:
@@ -197,18 +198,25 @@ func (u *Upstream) getPass() int {
 
 func (u *Upstream) closeDeadLinks(now time.Duration) {
 	for len(u.candidates) > 0 && now-u.candidates[0].lastHeard >= time.Duration(u.getPass())*dialTimeout {
-		u.candidates[0].close(errSilent)
+		if oldest := u.candidates[0]; u.overdueCandidate == nil && u.parent.getHealth() > lagging {
+			u.dropFailedCandidate(oldest, errSilent)
+			u.overdueCandidate = oldest
+		} else {
+			oldest.close(errSilent)
+		}
 	}
 	if u.leader != nil && now-u.leader.lastHeard >= deadLeaderSilence {
 		u.leader.close(errSilent)
 	}
-	for _, l := range []*Link{u.parent, u.bulk, u.rootless} {
+	for _, l := range []*Link{u.parent, u.bulk, u.rootless, u.overdueCandidate} {
 		if l != nil && now-l.lastHeard >= deadSilence {
 			l.close(errSilent)
 		}
 	}
 	for _, l := range []*Link{u.bulk, u.leader} {
-		if l != nil && len(l.calls) == 0 && now-l.lastUsed >= idleLinkTimeout {
+		if l != nil && l.progress.isStalled() {
+			l.close(errStalled)
+		} else if l != nil && len(l.calls) == 0 && now-l.lastUsed >= idleLinkTimeout {
 			l.close(errIdle)
 		}
 	}
@@ -219,6 +227,9 @@ func (u *Upstream) closeDeadLinks(now time.Duration) {
 }
 
 func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
+	if u.parent != nil && l.parentIndex == u.parent.parentIndex {
+		u.parent.hasBulkDialFailed = false
+	}
 	if l.kind != parentLink {
 		if l.store != u.head.Store {
 			l.close(errStoreChanged)
@@ -245,10 +256,11 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 			u.delayReturn()
 			u.parent.close(errSlow)
 		}
-		for _, replaced := range append([]*Link{u.parent, u.rootless}, u.candidates...) {
+		for _, replaced := range append([]*Link{u.parent, u.rootless, u.overdueCandidate}, u.candidates...) {
 			replaced.close(errReplaced)
 		}
 		u.parent, u.leader, u.rebalanceCount = l, leader, 0
+		u.recordQuorumTime()
 		u.standbys.clearGains()
 		u.scheduleRebalance()
 		u.config.Logger.Info("connected to parent", "parent", l.GetParentName(), "store", l.store.String(),
@@ -267,6 +279,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 
 func (u *Upstream) handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool) {
 	if l == u.parent {
+		u.recordQuorumTime()
 		u.announcements.receive(announce, l.policy, u.config.AnnounceDelay, u.config.Random)
 		u.standbys.checkSampledFetch(l)
 		if hasLeaderChanged || l.getHealth() != healthy {
@@ -274,6 +287,20 @@ func (u *Upstream) handleAnnounce(l *Link, announce *wire.Announce, hasLeaderCha
 		}
 	} else if l == u.leader && hasLeaderChanged {
 		u.updateLinks()
+	}
+}
+
+// recordQuorumTime is called with each head that the parent reports.
+func (u *Upstream) recordQuorumTime() {
+	if !u.parent.progress.isStalled() {
+		u.quorumTime = max(u.quorumTime, u.parent.lastHeard-u.parent.quorumAge)
+	}
+}
+
+// handleLateCall compares the relays, because a quiet broker has too few requests to start a round.
+func (u *Upstream) handleLateCall(l *Link) {
+	if l == u.parent && l.IsToRelay() {
+		u.standbys.startDueRound()
 	}
 }
 
@@ -285,6 +312,11 @@ func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 	case store != 0 && candidate.store != store:
 		// Only a group that has a majority may replace the store.
 		return health <= lagging && (currentHealth > lagging || u.stores.isSuccessor(welcome))
+	case currentHealth == withoutQuorum && health == withoutQuorum:
+		return u.hasBetterVersion(candidate)
+	case currentHealth == withoutQuorum:
+		// The margin keeps a broker from moving between parents that lost the majority together.
+		return health < currentHealth && candidate.quorumAge < u.parent.quorumAge-MaxQuorumAge/2
 	case candidate == u.faster:
 		return health <= currentHealth
 	case currentHealth <= lagging && welcome.Head.Root.Version < candidate.dialVersion:
@@ -298,6 +330,16 @@ func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 	default:
 		return health < currentHealth
 	}
+}
+
+// hasBetterVersion compares candidate with the parent, while neither has a majority. A parent that is behind this broker answers no
+// fetch, and the newest member answers the most tokens. A relay finds that member itself, and a parent that advances may catch up.
+func (u *Upstream) hasBetterVersion(candidate *Link) bool {
+	parent, version := u.parent, u.head.Version()
+	if candidate.version <= parent.version || parent.lastHeard-parent.versionTime < MaxQuorumAge {
+		return false
+	}
+	return parent.version < version && version <= candidate.version || !parent.IsToRelay() && !candidate.IsToRelay()
 }
 
 // removeLink drops a link that has closed.
@@ -315,19 +357,31 @@ func (u *Upstream) removeLink(l *Link, reason error) {
 		u.leader = nil
 	case u.bulk:
 		u.bulk = nil
+		if !l.isWelcomed && u.parent != nil && !u.parent.hasBulkDialFailed {
+			logger.Warn("cannot open a second connection to parent", "parent", l.GetParentName(), "error", reason)
+			u.parent.hasBulkDialFailed = true
+		}
 	case u.standbys.standbys[l.parentIndex].link:
 		u.standbys.standbys[l.parentIndex].link = nil
 	case u.rootless:
 		u.rootless = nil
 	default:
-		// Only the first pass is logged, so that a long outage does not fill the log.
-		if u.removeCandidate(l) && u.parent == nil && !errors.Is(reason, errReplaced) && u.dialCount <= len(u.config.Parents) {
-			logger.Warn("cannot connect to parent", "parent", l.GetParentName(), "error", reason)
-		}
+		u.dropFailedCandidate(l, reason)
 	}
 }
 
+// dropFailedCandidate logs only the first pass, so that a long outage does not fill the log.
+func (u *Upstream) dropFailedCandidate(l *Link, reason error) {
+	if u.removeCandidate(l) && u.parent == nil && !errors.Is(reason, errReplaced) && u.dialCount <= len(u.config.Parents) {
+		u.config.Logger.Warn("cannot connect to parent", "parent", l.GetParentName(), "error", reason)
+	}
+}
+
+// removeCandidate also clears overdueCandidate, for which it returns false.
 func (u *Upstream) removeCandidate(l *Link) (wasCandidate bool) {
+	if l == u.overdueCandidate {
+		u.overdueCandidate = nil
+	}
 	index := slices.Index(u.candidates, l)
 	if index >= 0 {
 		u.candidates = slices.Delete(u.candidates, index, index+1)
@@ -345,6 +399,8 @@ func (u *Upstream) countParentChange(candidate *Link) ParentChangeReason {
 		reason = u.lossReason
 	case health == silent:
 		reason = reasonSilent
+	case health == lagging && u.parent.hasBulkDialFailed:
+		reason = reasonDisconnected
 	case health == withoutQuorum, health == lagging:
 		reason = reasonNoQuorum
 	case candidate == u.faster:

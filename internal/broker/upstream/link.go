@@ -32,6 +32,7 @@ var errNoParent = kv.Errorf(kv.CodeUnavailable, "the broker has no connection to
 type ReplyHandler func(messageType wire.Type, body []byte, err error)
 
 type pendingCall struct {
+	// handle is nil for a probe of requestProgress.
 	handle   ReplyHandler
 	isCommit bool
 }
@@ -40,6 +41,8 @@ type pendingCall struct {
 type linkObserver interface {
 	handleWelcome(l *Link, welcome *wire.Welcome)
 	handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool)
+	// handleLateCall is called when a call other than a long poll has caused a probe.
+	handleLateCall(l *Link)
 	// removeLink precedes the failure of a closed link's calls. updateLinks follows it if the peer or the network closed the link.
 	removeLink(l *Link, reason error)
 	updateLinks()
@@ -77,6 +80,11 @@ type Link struct {
 
 	calls  map[uint64]pendingCall
 	lastID uint64
+	// lastShortCallID is that of the newest call that is no long poll.
+	lastShortCallID uint64
+	progress        requestProgress
+	// partialFrameBytes counts the bytes of an incomplete frame toward minProgressBytes.
+	partialFrameBytes int
 
 	// policy is that of the parent's last reported head.
 	policy     *kv.Policy
@@ -88,7 +96,13 @@ type Link struct {
 	leaderName string        // as last reported
 	lastHeard  time.Duration
 	lastUsed   time.Duration
-	// sampledCallID, unless zero, is that of an open fetch that was sent at sampledAt, for a version that this broker had.
+	// version is the peer's last reported one, which it has had since versionTime.
+	version     uint64
+	versionTime time.Duration
+	// hasBulkDialFailed is set on the parent link from a failed dial of the bulk link until the peer accepts a connection.
+	hasBulkDialFailed bool
+	// sampledCallID, unless zero, is that of an open fetch for a version that this broker had.
+	// sampledAt is when it was sent, or when a large frame last made progress.
 	sampledCallID uint64
 	sampledAt     time.Duration
 	// dialVersion is this broker's version when it dialed.
@@ -133,7 +147,9 @@ func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
 }
 
 func (l *Link) send(id uint64, message wire.Message) {
-	if frame, _ := l.codec.SendFrame(l.conn, l.frame, id, message); len(frame) <= maxScratchBytes {
+	frame, frameBytes := l.codec.SendFrame(l.conn, l.frame, id, message)
+	l.progress.recordSentFrame(frameBytes)
+	if len(frame) <= maxScratchBytes {
 		l.frame = frame
 	}
 }
@@ -172,15 +188,25 @@ func (l *Link) StartCall(request wire.Request, handle ReplyHandler) error {
 	case len(l.calls) >= maxCallsPerLink || l.conn.QueuedBytes() > maxBacklogBytes:
 		return kv.Errorf(kv.CodeOverloaded, "the link to the parent has %d open requests and %d unsent bytes", len(l.calls), l.conn.QueuedBytes())
 	}
+	l.sendCall(request, handle)
+	if !isLongPoll(request.Type()) {
+		l.lastShortCallID = l.lastID
+	}
+	if l.progress.awaitedID == 0 {
+		l.progress.startWait(l.lastID, l.loop.TurnTime())
+	}
+	return nil
+}
+
+func (l *Link) sendCall(request wire.Request, handle ReplyHandler) {
 	l.lastID++
 	l.calls[l.lastID] = pendingCall{isCommit: request.Type() == wire.TypeCommit, handle: handle}
 	l.send(l.lastID, request)
-	return nil
 }
 
 // HandleFrame implements event.Handler.
 func (l *Link) HandleFrame(frame []byte) {
-	l.lastHeard = l.loop.TurnTime()
+	l.lastHeard, l.partialFrameBytes = l.loop.TurnTime(), 0
 	messageType, id, body, err := wire.SplitFrame(frame)
 	if err == nil {
 		err = l.dispatch(messageType, id, body)
@@ -210,6 +236,7 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		}
 		l.isWelcomed, l.store, l.quorumAge = true, welcome.Store, welcome.Head.QuorumAge
 		l.leaderName, l.revision = welcome.Head.Leader, welcome.Revision
+		l.version, l.versionTime = welcome.Head.Root.Version, l.lastHeard
 		l.observer.handleWelcome(l, &welcome)
 	case messageType == wire.TypeSurveyQuery:
 		// A server that has no root queries its subscribers too, although it is not their parent.
@@ -234,6 +261,10 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 			return fmt.Errorf("frame of type %d answers unknown request %d", messageType, id)
 		}
 		delete(l.calls, id)
+		l.progress.recordReply(id, l.lastID, len(body), l.lastHeard)
+		if pending.handle == nil {
+			return nil
+		}
 		l.lastUsed = l.lastHeard
 		if cause == nil && l.announcements != nil {
 			l.announcements.release()
@@ -252,6 +283,15 @@ func (l *Link) handleAnnounce(body []byte) error {
 	}
 	hasLeaderChanged := l.announce.Head.Leader != l.leaderName
 	l.quorumAge, l.leaderName = l.announce.Head.QuorumAge, l.announce.Head.Leader
+	if version := l.announce.Head.Root.Version; version != l.version {
+		l.version, l.versionTime = version, l.lastHeard
+	}
+	if l.progress.recordHeartbeat(l.lastHeard) {
+		l.sendProbe()
+		if _, isOpen := l.calls[l.lastShortCallID]; isOpen {
+			l.observer.handleLateCall(l)
+		}
+	}
 	l.observer.handleAnnounce(l, &l.announce, hasLeaderChanged)
 	return nil
 }
@@ -272,7 +312,9 @@ func (l *Link) close(reason error) {
 	l.handler.Stop()
 	l.observer.removeLink(l, reason)
 	for _, id := range slices.Sorted(maps.Keys(l.calls)) {
-		l.calls[id].handle(0, nil, l.describeLoss(l.calls[id].isCommit, reason))
+		if pending := l.calls[id]; pending.handle != nil {
+			pending.handle(0, nil, l.describeLoss(pending.isCommit, reason))
+		}
 	}
 	l.calls = nil
 }
@@ -341,11 +383,11 @@ func (l *Link) getHealth() linkHealth {
 	switch {
 	case l == nil:
 		return absent
-	case l.measureSilence() >= suspectSilence:
+	case l.measureSilence() >= suspectSilence, l.progress.isStalled():
 		return silent
 	case l.quorumAge > MaxQuorumAge:
 		return withoutQuorum
-	case l.quorumAge > laggingQuorumAge && l.config.Role == role.TopRelay:
+	case l.quorumAge > laggingQuorumAge && l.config.Role == role.TopRelay, l.hasBulkDialFailed:
 		return lagging
 	default:
 		return healthy

@@ -107,6 +107,9 @@ type Upstream struct {
 	// large commits to the same server. Each may be nil.
 	parent, bulk *Link
 	candidates   []*Link // oldest first
+	// overdueCandidate, which may be nil, has timed out and stays open until deadSilence, while the pass continues.
+	// Without it, handshakes that all take longer than dialTimeout would all be abandoned for several passes.
+	overdueCandidate *Link
 	// faster is the last element of candidates that was dialed for its latency.
 	faster *Link
 	// leader carries small commits if the parent is a follower. It is dialed no sooner than nextLeaderDial.
@@ -124,7 +127,8 @@ type Upstream struct {
 	rebalanceCount int
 	// returnBackoff delays them after a move to a faster parent.
 	returnBackoff flow.Backoff
-	lastHealthy   time.Duration
+	// quorumTime is the branch's last known contact with a majority.
+	quorumTime time.Duration
 	// lastLeaderName is the last leader that a parent named, and formerLeaderName the one before.
 	lastLeaderName, formerLeaderName string
 
@@ -195,8 +199,11 @@ func (u *Upstream) GetQuorumAge() time.Duration {
 	if u.parent.getHealth() <= withoutQuorum {
 		return u.parent.quorumAge
 	}
-	return u.loop.Now() - u.lastHealthy
+	return u.loop.Now() - u.quorumTime
 }
+
+// IsParentLinkLate reports whether the link to the parent delays every request, whatever the state of the store.
+func (u *Upstream) IsParentLinkLate() bool { return u.parent != nil && u.parent.progress.isLate() }
 
 // GetCounters returns a copy of the counters.
 func (u *Upstream) GetCounters() LinkCounters { return u.counters }
@@ -221,7 +228,7 @@ func (u *Upstream) Reconfigure(config Config) {
 }
 
 func (u *Upstream) listLinks() []*Link {
-	return slices.DeleteFunc(append([]*Link{u.parent, u.bulk, u.leader, u.rootless}, u.candidates...), func(l *Link) bool { return l == nil })
+	return slices.DeleteFunc(append([]*Link{u.parent, u.bulk, u.leader, u.rootless, u.overdueCandidate}, u.candidates...), func(l *Link) bool { return l == nil })
 }
 
 // CloseLinksExcept closes the links to other endpoints. The callbacks of their calls can open links, so it repeats.

@@ -1,0 +1,102 @@
+package broker_test
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
+)
+
+func TestBrokerWithoutMajorityPrefersTheNewestMember(t *testing.T) {
+	w := newTestWorld(t)
+	older, newer := w.startMember("older", 1), w.startMember("newer", 1)
+	older.quorumAge, newer.quorumAge = time.Minute, time.Minute
+	older.write("key", "old")
+	newer.write("key", "old")
+	version := newer.write("key", "new")
+	leaf := w.startBroker("leaf", broker.Config{}, "older", "newer")
+	w.Run(30 * time.Second)
+	w.expectParentState(leaf, "newer", 2)
+	c := w.connect("leaf")
+	c.expectValues(c.sendRead(atLeast(version), "key"), "new")
+}
+
+func TestLeafWithoutMajorityLeavesRelayThatIsBehindIt(t *testing.T) {
+	w := newTestWorld(t)
+	original, older, current := w.startMember("original", 1), w.startMember("older", 1), w.startMember("current", 1)
+	older.quorumAge, current.quorumAge = time.Minute, time.Minute
+	original.write("key", "value")
+	current.write("key", "value")
+	leaf := w.startBroker("leaf", buildLeafConfig("original", "older", "current"))
+	original.process.Kill(false)
+	w.Run(30 * time.Second)
+	w.expectParentState(leaf, "current", 3)
+	c := w.connect("leaf")
+	c.expectValues(c.sendRead(atLeast(0), "key"), "value")
+}
+
+func TestBrokerKeepsParentWhileAllMembersLagAndAdvance(t *testing.T) {
+	w := newTestWorld(t)
+	first, second := w.startMember("first", 1), w.startMember("second", 1)
+	first.quorumAge, second.quorumAge = time.Minute, time.Minute
+	leaf := w.startBroker("leaf", broker.Config{}, "first", "second")
+	for range 1000 {
+		first.write("key", "value")
+		second.write("key", "value")
+		w.Run(20 * time.Millisecond)
+	}
+	w.expectParentState(leaf, "first", 1)
+}
+
+func TestLeafKeepsItsRelayWhenAllMembersStop(t *testing.T) {
+	for offset := time.Duration(0); offset < time.Second; offset += 50 * time.Millisecond {
+		f := newRelayPairFixture(t)
+		f.Run(time.Second + offset)
+		f.member.process.Kill(false)
+		f.Run(10 * time.Second)
+		f.expectParentState(f.leaf, "first", 1)
+	}
+}
+
+func TestLeafKeepsParentForACandidateWithASimilarQuorumAge(t *testing.T) {
+	f := newIdleLeafFixture(t)
+	f.parent.quorumAge, f.standby.quorumAge = 1600*time.Millisecond, 1300*time.Millisecond
+	f.Run(5 * time.Second)
+	f.expectParentState(f.leaf, "parent", 1)
+	f.parent.quorumAge = time.Minute
+	f.Run(5 * time.Second)
+	f.expectParentState(f.leaf, "standby", 2)
+}
+
+func TestFilteredCacheOutlastsItsParentUntilTheNextVersion(t *testing.T) {
+	w := newTestWorld(t)
+	first, second := w.startMember("first", 1), w.startMember("second", 1)
+	first.write("key", "old")
+	second.write("key", "old")
+	leaf := w.startBroker("leaf", broker.Config{Role: role.TopLeaf, FilterAnnouncements: true}, "first", "second")
+	c := w.connect("leaf")
+	c.expectValues(c.sendRead(atLeast(1), "key"), "old")
+	first.process.Kill(false)
+	w.Run(time.Second)
+	w.expectParentState(leaf, "second", 2)
+	if c.expectValues(c.sendRead(atLeast(1), "key"), "old"); second.readKeyCount != 0 {
+		t.Errorf("the new parent served %d keys, expected 0", second.readKeyCount)
+	}
+	version := second.write("key", "new")
+	w.Run(time.Second)
+	c.expectValues(c.sendRead(atLeast(version), "key"), "new")
+}
+
+func TestBrokerGetsAParentWhileEveryHandshakeIsSlow(t *testing.T) {
+	w, names := newTestWorld(t), []string{"a", "b", "c", "d", "e", "f"}
+	for _, name := range names {
+		w.startMember(name, 1)
+	}
+	w.NetworkLatency = func(string, string) time.Duration { return 1200 * time.Millisecond }
+	leaf, startTime := w.startBroker("leaf", broker.Config{}, names...), w.Now()
+	w.RunUntil(time.Minute, func() bool { return leaf.GetStats().ParentName != "" })
+	if elapsed := w.Now() - startTime; elapsed > 3*time.Second {
+		t.Errorf("the broker had a parent after %v, expected one round trip of 2.4s", elapsed)
+	}
+}

@@ -1,0 +1,128 @@
+package upstream
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/wire"
+)
+
+const (
+	// linkProbeDelay is how long the receipt of a request may be unconfirmed before a probe follows it.
+	linkProbeDelay = 500 * time.Millisecond
+	// A link is late once its probe has been open for lateProbeTimeout, and stalled after stalledProbeTimeout.
+	lateProbeTimeout    = 500 * time.Millisecond
+	stalledProbeTimeout = 2 * time.Second
+	// Both grow by the time that the unconfirmed bytes before the probe take at minUploadBytesPerSecond.
+	minUploadBytesPerSecond = 128 << 10
+	// inputBudgetTimeout replaces stalledProbeTimeout if those bytes include a frame for which a busy peer may wait for memory.
+	inputBudgetTimeout = 15 * time.Second
+	// minProgressBytes of replies restart a wait, because the awaited reply may be queued behind them.
+	minProgressBytes = 64 << 10
+)
+
+// requestProgress detects a link that carries heartbeats while its requests do not arrive, or arrive late.
+//
+// The peer reads requests in order, so a reply confirms the receipt of its request and of all earlier ones. The latency of
+// a request says nothing about the link, since it may wait for the store. So if no reply confirms a request, a probe follows
+// it: a read without keys, which the peer answers from its head. A slow store therefore makes no link late.
+//
+// Only heartbeats advance the wait, each by at most their interval. So neither a pause of either process nor a large reply counts.
+type requestProgress struct {
+	// awaitedID is the least call ID whose reply ends the wait, or zero if there is no wait. That call is a probe if isProbing.
+	awaitedID uint64
+	isProbing bool
+	// wasLate is set if the last wait ended with a late probe. Probes then continue without other requests.
+	wasLate bool
+	// waitDuration was last advanced at updateTime. replyBytes have arrived since it was zero.
+	waitDuration, updateTime time.Duration
+	replyBytes               int
+	// probeAllowance is the part of the open probe's latency that its link's state explains.
+	probeAllowance time.Duration
+	// mayPeerAwaitMemory selects inputBudgetTimeout for the open probe.
+	mayPeerAwaitMemory bool
+	// sentBytes counts all requests, awaitedBytes those up to awaitedID, and confirmedBytes those known to have arrived.
+	sentBytes, awaitedBytes, confirmedBytes int64
+	// budgetedFrameEnd is sentBytes after the last frame above transport.MaxUnbudgetedFrameBytes.
+	budgetedFrameEnd int64
+}
+
+func (p *requestProgress) recordSentFrame(frameBytes int) {
+	p.sentBytes += int64(frameBytes)
+	if frameBytes > transport.MaxUnbudgetedFrameBytes {
+		p.budgetedFrameEnd = p.sentBytes
+	}
+}
+
+func (p *requestProgress) startWait(id uint64, now time.Duration) {
+	p.awaitedID, p.awaitedBytes, p.waitDuration, p.updateTime, p.replyBytes = id, p.sentBytes, 0, now, 0
+}
+
+// recordReply takes the reply to the call with id. lastID is that of the link's newest call.
+func (p *requestProgress) recordReply(id, lastID uint64, bodyBytes int, now time.Duration) {
+	if id < p.awaitedID {
+		if p.replyBytes += bodyBytes; p.replyBytes >= minProgressBytes {
+			p.waitDuration, p.replyBytes, p.wasLate = 0, 0, false
+		}
+		return
+	}
+	if p.awaitedID == 0 {
+		return
+	}
+	p.wasLate, p.isProbing, p.awaitedID, p.confirmedBytes = p.isProbeOlderThan(lateProbeTimeout), false, 0, p.awaitedBytes
+	if id == lastID {
+		p.confirmedBytes = p.sentBytes
+	}
+	if p.wasLate {
+		p.startWait(lastID+1, now)
+	} else if id < lastID {
+		p.startWait(lastID, now)
+	}
+}
+
+// recordHeartbeat reports whether a probe is due.
+func (p *requestProgress) recordHeartbeat(now time.Duration) (isProbeDue bool) {
+	if p.awaitedID == 0 {
+		return false
+	}
+	p.waitDuration, p.updateTime = p.waitDuration+min(now-p.updateTime, server.HeartbeatInterval), now
+	return !p.isProbing && p.waitDuration >= linkProbeDelay
+}
+
+func (p *requestProgress) isProbeOlderThan(timeout time.Duration) bool {
+	return p.isProbing && p.waitDuration >= timeout+p.probeAllowance
+}
+
+func (p *requestProgress) isLate() bool { return p.wasLate || p.isProbeOlderThan(lateProbeTimeout) }
+
+func (p *requestProgress) isStalled() bool {
+	if p.mayPeerAwaitMemory {
+		return p.isProbeOlderThan(inputBudgetTimeout)
+	}
+	return p.isProbeOlderThan(stalledProbeTimeout)
+}
+
+// sendProbe ignores the bounds of StartCall, which a stalled link may have reached.
+func (l *Link) sendProbe() {
+	p := &l.progress
+	unconfirmedBytes := p.sentBytes - p.confirmedBytes
+	p.probeAllowance = l.config.LinkDelay.Base + l.config.LinkDelay.Jitter + time.Duration(unconfirmedBytes)*(time.Second/minUploadBytesPerSecond)
+	p.mayPeerAwaitMemory = p.budgetedFrameEnd > p.confirmedBytes
+	l.sendCall(&wire.Read{Timeout: SharedRequestTimeout}, nil)
+	p.isProbing = true
+	p.startWait(l.lastID, l.lastHeard)
+}
+
+// HandlePartialFrame implements event.PartialFrameHandler. Heartbeats and other replies are queued behind the frame.
+func (l *Link) HandlePartialFrame(byteCount int) {
+	l.lastHeard = max(l.lastHeard, l.loop.TurnTime())
+	if l.partialFrameBytes += byteCount; l.partialFrameBytes >= minProgressBytes {
+		l.partialFrameBytes, l.sampledAt = 0, l.lastHeard
+	}
+}
+
+// isLongPoll reports whether a request of messageType waits for other clients, so that its latency is no symptom.
+func isLongPoll(messageType wire.Type) bool {
+	return messageType == wire.TypeWaitKey || messageType == wire.TypeWatch || messageType == wire.TypeHolds || messageType == wire.TypeArrive
+}
