@@ -218,3 +218,14 @@ func TestDeniedCertificatesAreRefusedUntilReissued(t *testing.T) {
 	requireContains(t, output, "refused the certificate")
 	d.runAdminRequest(0)
 }
+
+func TestRunningSchedulerFollowsAuthorityRotation(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+	jobs := d.issueScheduler()
+	for _, step := range []string{"trust", "reissue", "drop"} {
+		d.runAdminCommand(0, "cert", "rotate-ca", step)
+		d.reloadNodes(d.Nodes()...)
+		_, err := jobs.EndJob(d.Ctx, "job/1/")
+		requireNoError(t, err)
+	}
+}
