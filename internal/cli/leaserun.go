@@ -67,15 +67,17 @@ func runWithLease(command *cobra.Command, argv, environment []string, lease *pro
 	}
 	defer control.close()
 	termination := newTermination()
+	setDeadline := func(deadline time.Time) {
+		termination.setDeadline(deadline)
+		control.sendDeadline(deadline)
+	}
+	setDeadline(lease.deadline) // It must precede every signal.
 	// An interrupt stops the program, but not the renewals.
 	renewing, stopRenewing := context.WithCancel(context.WithoutCancel(command.Context()))
 	defer stopRenewing()
 	leaseErrors := make(chan error, 1)
 	go func() {
-		leaseErrors <- lease.keepAlive(renewing, func(deadline time.Time) {
-			termination.setDeadline(deadline)
-			control.sendDeadline(deadline)
-		})
+		leaseErrors <- lease.keepAlive(renewing, setDeadline)
 		control.sendSignal(syscall.SIGINT)
 	}()
 	// The supervisor has the same deadline, but may be stopped.

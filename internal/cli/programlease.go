@@ -60,10 +60,9 @@ func (l *programLease) renewOnce(ctx context.Context) error {
 	return err
 }
 
-// keepAlive renews the lease, and passes each deadline to onDeadline. It returns nil when ctx ends, or an error once the lease may be lost.
+// keepAlive renews the lease, and passes each new deadline to onDeadline. It returns nil when ctx ends, or an error once the lease may be lost.
 func (l *programLease) keepAlive(ctx context.Context, onDeadline func(time.Time)) error {
 	for {
-		onDeadline(l.deadline)
 		select {
 		case <-ctx.Done():
 			return nil
@@ -74,6 +73,7 @@ func (l *programLease) keepAlive(ctx context.Context, onDeadline func(time.Time)
 		cancel()
 		switch {
 		case err == nil:
+			onDeadline(l.deadline)
 		case ctx.Err() != nil:
 			return nil
 		case client.IsRetryable(err):
