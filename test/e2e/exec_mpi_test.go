@@ -3,7 +3,9 @@ package e2e
 import (
 	"os"
 	"path/filepath"
+	"syscall"
 	"testing"
+	"time"
 
 	"holloway.example/rootcast/internal/devcluster"
 )
@@ -26,6 +28,7 @@ func TestExecWithMPILibraries(t *testing.T) {
 		"MPICH 5":           checkMPICH5Exits,
 		"deferred finalize": checkDeferredFinalize,
 		"MPICH 5 abort":     checkMPICH5Abort,
+		"second program":    checkSecondProgram,
 		"missing init":      checkMissingInit,
 		"late barrier":      checkLateFirstBarrier,
 	} {
@@ -64,6 +67,38 @@ func checkMissingInit(f *fixture) {
 	} {
 		f.startProgram(1, "rootcast", "exec", "-n", "2", "--timeout", test.timeout, "sh", "-c",
 			`[ "$PMI_RANK" = 0 ] || `+test.script+"\n"+mpich5Shell+"exec sleep 600").requireExit(2, test.fragment)
+	}
+}
+
+// checkSecondProgram has rank 1 leave its second program early, or skip it, while rank 0 waits outside PMI.
+func checkSecondProgram(f *fixture) {
+	for script, fragment := range map[string]string{mpich5Shell: "rank 1 exited without finalizing", "": "rank 1 exited without initializing PMI for program 2"} {
+		f.startProgram(1, "rootcast", "exec", "-n", "2", "--finalize-timeout", "1ms", "sh", "-c", mpich5Shell+"pmi cmd=barrier_in; pmi cmd=finalize\n"+
+			`if [ "$PMI_RANK" = 0 ]; then `+mpich5Shell+"exec sleep 600; fi\n"+script).requireExit(2, fragment)
+	}
+}
+
+func TestExecFinalizeTimeoutJudgesOnlyRanks(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 2})
+	startJob := func(prefix, script string) []*program {
+		return f.startLaunchers(2, prefix, "-n", "2", "--ranks-per-node", "1", "--finalize-timeout", "2s", "--timeout", "1h", "sh", "-c", mpich5Shell+script)
+	}
+	for _, launcher := range startJob("running/1/", "sleep $((600 * PMI_RANK))") {
+		launcher.requireExit(2, "rank 0 exited without finalizing")
+	}
+
+	launchers := startJob("outage/1/", `trap 'exit 0' USR1; echo started; `+idleShell)
+	for _, launcher := range launchers {
+		launcher.waitForOutput("started")
+	}
+	requireNoError(t, f.Members[0].Pause())
+	for _, launcher := range launchers {
+		launcher.sendSignal(syscall.SIGUSR1)
+	}
+	time.Sleep(5 * time.Second)
+	requireNoError(t, f.Members[0].Resume())
+	for _, launcher := range launchers {
+		launcher.requireExit(0)
 	}
 }
 

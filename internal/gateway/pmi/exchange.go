@@ -27,8 +27,10 @@ type exchange struct {
 	allExited chan struct{}
 	// initializedCount is the number of the node's ranks that have sent init.
 	initializedCount atomic.Int64
-	// isAfterEmptyBarrier is set if the node had no puts for its latest barrier, as in MPI_Finalize and unlike at the end of MPI_Init.
-	isAfterEmptyBarrier atomic.Bool
+	// isLatestBarrierEmpty is set if the node had no puts for its latest barrier, as in MPI_Finalize and unlike at the end of MPI_Init.
+	isLatestBarrierEmpty atomic.Bool
+	// hasNodeExited is set once all of the node's ranks have exited.
+	hasNodeExited atomic.Bool
 
 	mutex sync.Mutex
 	// pendingPuts holds the puts since the last barrier, by PMI key.
@@ -141,6 +143,7 @@ func (l *launcher) completeRound(round int, first rankEvent) error {
 		events, arrivedCount = append(events, event), arrivedCount+event.rankCount
 	}
 	if isExit {
+		l.exchange.hasNodeExited.Store(true)
 		if err := l.checkSharedMemoryReleased(); err != nil {
 			return err
 		}
@@ -176,7 +179,7 @@ func (l *launcher) commitPuts(round int, isExit bool) error {
 	if isExit {
 		puts = append(puts, l.newPutOperation("exit", []byte(strconv.Itoa(round))))
 	} else {
-		l.exchange.isAfterEmptyBarrier.Store(len(puts) == 0)
+		l.exchange.isLatestBarrierEmpty.Store(len(puts) == 0)
 	}
 	if len(puts) == 0 {
 		return nil

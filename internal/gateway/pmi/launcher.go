@@ -12,7 +12,8 @@
 //	pmi/request/N/K   asks node N to publish pmi/K
 //	pmi/exit          the round of pmi/exchange at which a node had no ranks left
 //	pmi/abort         the first failure; every launcher watches it
-//	pmi/reserve       padding, which the commit of pmi/abort deletes; or the node that has the first claim to pmi/abort
+//	pmi/reserve       padding, which the commit of pmi/abort deletes; or the node that has the first claim to pmi/abort;
+//	                  or an exit without finalize whose timeout has passed
 //	pmi/start         barrier: every launcher has registered
 //	pmi/exchange      barrier: each PMI barrier or PMIx fence of the whole job, and then the exit of all ranks
 //	pmi/fence/G       barrier: each PMIx fence of a list of ranks

@@ -1,13 +1,17 @@
 package pmi
 
 import (
+	"errors"
 	"fmt"
 	"hash/fnv"
 	"os"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
+
+	"holloway.example/rootcast/client"
 )
 
 // mpichState covers what MPICH 5 does in the node's shared memory and not through PMI: it waits there in MPI_Init,
@@ -17,36 +21,96 @@ type mpichState struct {
 	hasAmbiguousExit atomic.Bool
 
 	mutex sync.Mutex
-	// hasStarted is set once a rank has sent the requests of MPICH 5.
-	hasStarted bool
-	// uninitializedExit describes a rank that has exited without init, which fails the job only with hasStarted.
-	uninitializedExit error
+	// programCount is the highest count of init requests at which a rank has sent the requests of MPICH 5.
+	programCount int64
+	// firstExit is the exited rank with the fewest init requests, or nil.
+	firstExit *rankExit
 }
 
+type rankExit struct {
+	rank         int
+	programCount int64
+}
+
+// overdueExitPrefix starts a value of pmi/reserve that describes an ambiguous exit whose timeout has passed.
+const overdueExitPrefix = "overdue: "
+
 // recordMPICHStart returns an error if a rank would wait in MPI_Init for one that has exited.
-func (l *launcher) recordMPICHStart() error {
+func (l *launcher) recordMPICHStart(programCount int64) error {
 	l.mpich.mutex.Lock()
 	defer l.mpich.mutex.Unlock()
-	if !l.mpich.hasStarted {
+	if l.mpich.programCount == 0 {
 		time.AfterFunc(l.Timeout, func() {
 			if count := l.exchange.initializedCount.Load(); count < int64(l.rankCount) {
 				l.fail(fmt.Errorf("start-up: only %d of the node's %d ranks initialized PMI within %s", count, l.rankCount, l.Timeout))
 			}
 		})
+		if l.Layout.nodeCount > 1 {
+			l.monitors.Go(l.watchOverdueExit)
+		}
 	}
-	l.mpich.hasStarted = true
-	return l.mpich.uninitializedExit
+	l.mpich.programCount = max(l.mpich.programCount, programCount)
+	return l.mpich.checkFirstExit()
 }
 
-// recordUninitializedExit returns an error if another rank waits for rank in MPI_Init.
-func (l *launcher) recordUninitializedExit(rank int) error {
+// recordExit returns an error if another rank waits in MPI_Init for one that has exited.
+func (l *launcher) recordExit(rank int, programCount int64) error {
 	l.mpich.mutex.Lock()
 	defer l.mpich.mutex.Unlock()
-	l.mpich.uninitializedExit = fmt.Errorf("rank %d exited without initializing PMI, which other ranks of the node use", rank)
-	if l.mpich.hasStarted {
-		return l.mpich.uninitializedExit
+	if l.mpich.firstExit == nil || programCount < l.mpich.firstExit.programCount {
+		l.mpich.firstExit = &rankExit{rank: rank, programCount: programCount}
+	}
+	return l.mpich.checkFirstExit()
+}
+
+// checkFirstExit requires mutex.
+func (m *mpichState) checkFirstExit() error {
+	if exit := m.firstExit; exit != nil && exit.programCount < m.programCount {
+		return fmt.Errorf("rank %d exited without initializing PMI for program %d, which other ranks of the node run", exit.rank, exit.programCount+1)
 	}
 	return nil
+}
+
+// enforceFinalizeTimeout fails the job if a rank still runs FinalizeTimeout after an ambiguous exit.
+// Another node may be late only because of an outage, so each launcher judges its own ranks.
+func (l *launcher) enforceFinalizeTimeout(exitErr error) {
+	if l.waitForAllExits(l.FinalizeTimeout) {
+		return
+	}
+	reason := fmt.Sprintf("%v, and the other ranks did not exit within --finalize-timeout %s", exitErr, l.FinalizeTimeout)
+	if l.exchange.hasNodeExited.Load() {
+		l.replacePadding(overdueExitPrefix + reason)
+		// Launchers of release 0.5.0 and earlier do not watch pmi/reserve.
+		if l.waitForAllExits(l.Timeout) {
+			return
+		}
+	}
+	l.fail(errors.New(reason))
+}
+
+// waitForAllExits returns false if the job still runs after timeout.
+func (l *launcher) waitForAllExits(timeout time.Duration) bool {
+	select {
+	case <-l.running.Done():
+	case <-l.exchange.allExited:
+	case <-time.After(timeout):
+		return false
+	}
+	return true
+}
+
+// watchOverdueExit applies another node's enforceFinalizeTimeout to this node's ranks.
+func (l *launcher) watchOverdueExit() {
+	for batch, err := range l.session.Watch(l.running, client.WatchKey(l.formatName("reserve"))) {
+		if err != nil || l.exchange.hasNodeExited.Load() {
+			return
+		}
+		for _, entry := range batch.Entries {
+			if reason, isOverdue := strings.CutPrefix(strings.TrimSpace(string(entry.Value)), overdueExitPrefix); isOverdue {
+				l.fail(fmt.Errorf("on another node: %q", reason))
+			}
+		}
+	}
 }
 
 // checkSharedMemoryReleased resolves the ambiguous exits once all of the node's ranks have exited.

@@ -90,13 +90,16 @@ func (l *launcher) agreeOnOutcome() error {
 	return err
 }
 
-// claimFailure replaces the padding of pmi/reserve by this node's index. If that fails, the first commit of pmi/abort counts.
-func (l *launcher) claimFailure() {
+// claimFailure writes this node's index to pmi/reserve. If that fails, the first commit of pmi/abort counts.
+func (l *launcher) claimFailure() { l.replacePadding(strconv.Itoa(l.NodeIndex)) }
+
+// replacePadding writes text to pmi/reserve and keeps its size. It does nothing if another text is there, or the store does not answer.
+func (l *launcher) replacePadding(text string) {
 	ctx, cancel := context.WithTimeout(l.running, l.Timeout)
 	defer cancel()
 	_, _ = l.session.Commit(ctx, client.Txn{
 		Conditions: []client.Condition{l.requireNoClaim()},
-		Operations: []client.Operation{l.newPutOperation("reserve", fmt.Appendf(nil, "%*d", maxFailureBytes, l.NodeIndex))},
+		Operations: []client.Operation{l.newPutOperation("reserve", fmt.Appendf(nil, "%*s", maxFailureBytes, text))},
 	})
 }
 

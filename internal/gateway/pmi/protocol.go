@@ -26,8 +26,10 @@ type rankConnection struct {
 	rank int
 	// isActive is set from init until finalize, and before their replies are sent.
 	isActive atomic.Bool
-	// hasInitialized is set from the first init on.
-	hasInitialized atomic.Bool
+	// programCount counts the init requests: a rank's script can run several MPICH 5 programs in turn.
+	programCount atomic.Int64
+	// isAfterEmptyBarrier is exchange.isLatestBarrierEmpty of the current program's latest barrier.
+	isAfterEmptyBarrier atomic.Bool
 	// defersFinalize is set once the rank has read a key that only those releases of MPICH read that send finalize from an atexit handler.
 	defersFinalize atomic.Bool
 }
@@ -72,7 +74,8 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 		return "cmd=response_to_init rc=-1 pmi_version=1 pmi_subversion=1", nil
 	case command == "init":
 		c.isActive.Store(true)
-		if !c.hasInitialized.Swap(true) {
+		c.isAfterEmptyBarrier.Store(false)
+		if c.programCount.Add(1) == 1 {
 			c.exchange.initializedCount.Add(1)
 		}
 		return "cmd=response_to_init rc=0 pmi_version=1 pmi_subversion=1", nil
@@ -96,7 +99,9 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 		result, err := c.handleGet(request)
 		return "cmd=get_result " + result, err
 	case "barrier_in":
-		return "cmd=barrier_out rc=0", c.enterBarrier(rankEvent{rank: c.rank, rankCount: 1})
+		err := c.enterBarrier(rankEvent{rank: c.rank, rankCount: 1})
+		c.isAfterEmptyBarrier.Store(c.exchange.isLatestBarrierEmpty.Load())
+		return "cmd=barrier_out rc=0", err
 	case "finalize":
 		c.isActive.Store(false)
 		return "cmd=finalize_ack rc=0", nil
@@ -158,7 +163,7 @@ func (c *rankConnection) handleGet(request map[string]string) (string, error) {
 	}
 	if key := request["key"]; key == "PMI_hwloc_xmlfile" || key == "PMI_mpi_memory_alloc_kinds" {
 		c.defersFinalize.Store(true)
-		if err := c.recordMPICHStart(); err != nil {
+		if err := c.recordMPICHStart(c.programCount.Load()); err != nil {
 			return "", err
 		}
 	}

@@ -107,23 +107,18 @@ func (c *rankConnection) checkExit(exit proctree.Exit) error {
 			return err
 		}
 	}
+	if err := c.recordExit(c.rank, c.programCount.Load()); err != nil {
+		return err
+	}
 	unfinalizedErr := fmt.Errorf("rank %d exited without finalizing PMI", c.rank)
-	switch defersFinalize, isAfterEmptyBarrier := c.defersFinalize.Load(), c.exchange.isAfterEmptyBarrier.Load(); {
-	case !c.hasInitialized.Load():
-		return c.recordUninitializedExit(c.rank)
+	switch defersFinalize, isAfterEmptyBarrier := c.defersFinalize.Load(), c.isAfterEmptyBarrier.Load(); {
 	case !c.isActive.Load(), defersFinalize && isAfterEmptyBarrier:
 		return nil
 	case defersFinalize:
 		// The exit is ambiguous. If the other ranks end, none has waited for this one.
-		c.mpich.hasAmbiguousExit.Store(true)
-		c.ranks.Go(func() {
-			select {
-			case <-c.running.Done():
-			case <-c.exchange.allExited:
-			case <-time.After(c.FinalizeTimeout):
-				c.fail(fmt.Errorf("%w, and the other ranks did not exit within --finalize-timeout %s", unfinalizedErr, c.FinalizeTimeout))
-			}
-		})
+		if !c.mpich.hasAmbiguousExit.Swap(true) {
+			c.ranks.Go(func() { c.enforceFinalizeTimeout(unfinalizedErr) })
+		}
 		return nil
 	default:
 		return unfinalizedErr
