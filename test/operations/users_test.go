@@ -214,11 +214,19 @@ func runUserProgram(t *testing.T, endpoint string) {
 	requirePermissionDenied(t, "revoked key wait", <-keyWait)
 	requirePermissionDenied(t, "revoked cached GET", redisClient.Get(ctx, "shared/lease").Err())
 
+	idleSocket, err := new(net.Dialer).DialContext(ctx, "unix", resp.DeriveSocketPath(endpoint))
+	requireNoError(t, err)
+	deadline, _ := ctx.Deadline()
+	requireNoError(t, idleSocket.SetDeadline(deadline))
+	requireNoError(t, getError(io.WriteString(idleSocket, "PING\r\n")))
+	requireNoError(t, getError(io.ReadFull(idleSocket, make([]byte, len("+PONG\r\n")))))
+
 	// The last revocation can close the connection before this commit's reply.
 	if _, err := session.Put(ctx, "own/finished", nil); !errors.Is(err, client.ErrOutcomeUnknown) {
 		requireNoError(t, err)
 	}
 	requirePermissionDenied(t, "key wait without grants", getError(session.WaitForKey(ctx, "own/absent")))
+	requireNoError(t, getError(io.ReadAll(idleSocket))) // the gateway closes it
 	socket, err := new(net.Dialer).DialContext(ctx, "unix", resp.DeriveSocketPath(endpoint))
 	requireNoError(t, err)
 	refusal, err := io.ReadAll(socket)

@@ -28,9 +28,9 @@ type connection struct {
 	gateway *Gateway
 	user    *user
 	socket  *socket
-	// stopAborting cancels the abort of socket at the end of the gateway's lifetime.
-	stopAborting func() bool
-	account      *account
+	// These cancel the abort of socket at the end of the gateway's lifetime, and the end of its input at the user's last revocation.
+	stopAborting, stopEndingInput func() bool
+	account                       *account
 	// workspace is nil while the connection is idle. input, output and batch use its buffers.
 	workspace *workspace
 	// partialCommand is the input of an idle connection.
@@ -133,6 +133,7 @@ func (c *connection) close() {
 	c.timeout.cancelContext()
 	c.output.waitUntilDrained()
 	c.stopAborting()
+	c.stopEndingInput()
 	c.gateway.releaseConnection(c.user.uid)
 	c.socket.close()
 	c.account.close()

@@ -18,7 +18,6 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
-	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/budget"
 	"holloway.example/rootcast/internal/transport"
 )
@@ -61,13 +60,13 @@ type Gateway struct {
 	scheduler  *scheduler
 	memory     *memoryPool
 	workspaces workspacePool
+	cursors    *cursorTable
 
-	// clients maps a Unix user to its *client.Client. It and users hold only users that have had access.
+	// clients maps a Unix user to its *userClient, from its first connection until its last grant is revoked.
 	clients sync.Map
 	dials   singleflight.Group
 
 	mutex            sync.Mutex
-	users            map[uint32]*user
 	connectionCount  int
 	connectionCounts map[uint32]int
 }
@@ -92,7 +91,7 @@ func Listen(broker Broker, options Options) (*Gateway, error) {
 	}
 	g := &Gateway{
 		notifier: notifier, scheduler: newScheduler(budget.WaitForMemory),
-		broker: broker, options: options, listener: listener, users: map[uint32]*user{},
+		broker: broker, options: options, listener: listener, cursors: newCursorTable(broker.Memory),
 		connectionCounts: map[uint32]int{}, memory: newMemoryPool(broker.Memory),
 	}
 	g.lifetime, g.cancel = context.WithCancel(context.Background())
@@ -108,7 +107,7 @@ func (g *Gateway) Close() error {
 	g.notifier.Close()
 	g.scheduler.close()
 	for _, connected := range g.clients.Range {
-		err = errors.Join(err, connected.(*client.Client).Close())
+		err = errors.Join(err, connected.(*userClient).Close())
 	}
 	return err
 }
@@ -144,6 +143,7 @@ func (g *Gateway) startConnection(accepted *net.UnixConn, id int64) {
 	}
 	g.goroutines.Add(1)
 	c.stopAborting = context.AfterFunc(g.lifetime, c.socket.abort)
+	c.stopEndingInput = context.AfterFunc(c.user.client.granted, c.socket.endInput)
 	if err := g.notifier.Watch(c.socket.descriptor, c.socket.handleEvents); err != nil {
 		c.output.appendError(err)
 		c.close()

@@ -159,24 +159,24 @@ func TestGlobAgreesWithPathMatch(t *testing.T) {
 }
 
 func TestCursorSurvivesResendAndOtherScans(t *testing.T) {
-	var table cursorTable
-	pausedID := table.addCursor(0, "paused")
-	id := table.addCursor(0, "key")
+	table := newCursorTable(newTestPool().accountant)
+	pausedID := table.advanceCursor(0, 0, "paused")
+	id := table.advanceCursor(0, 0, "key")
 	for range 2 * maxCursorCount {
-		_, firstErr := table.findStartKey(id)
-		nextID := table.addCursor(id, "key")
-		if _, resendErr := table.findStartKey(id); firstErr != nil || resendErr != nil {
+		_, firstErr := table.findStartKey(0, id)
+		nextID := table.advanceCursor(0, id, "key")
+		if _, resendErr := table.findStartKey(0, id); firstErr != nil || resendErr != nil {
 			t.Fatal(firstErr, resendErr)
 		}
 		id = nextID
 	}
-	if key, err := table.findStartKey(pausedID); key != "paused" {
+	if key, err := table.findStartKey(0, pausedID); key != "paused" {
 		t.Fatalf("one long scan evicted another's cursor: %v", err)
 	}
 	for range maxCursorCount {
-		table.addCursor(0, "abandoned")
+		table.advanceCursor(0, 0, "abandoned")
 	}
-	if _, err := table.findStartKey(pausedID); err == nil || len(table.cursors) != maxCursorCount {
-		t.Fatalf("the table has %d cursors, and the oldest gave error %v", len(table.cursors), err)
+	if _, err := table.findStartKey(0, pausedID); err == nil || table.open[0].Len() != maxCursorCount {
+		t.Fatalf("the table has %d open cursors, and the oldest gave error %v", table.open[0].Len(), err)
 	}
 }

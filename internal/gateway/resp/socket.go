@@ -30,9 +30,9 @@ type socket struct {
 	notifier   *transport.Notifier
 	resume     func()
 	writable   chan struct{} // capacity 1
-	// isAborted ends the input. hasInputEnded means that a short read does not precede another event.
-	isAborted, hasInputEnded atomic.Bool
-	guard                    pipelineGuard
+	// isAborted and isInputRefused end the input. hasInputEnded means that a short read does not precede another event.
+	isAborted, isInputRefused, hasInputEnded atomic.Bool
+	guard                                    pipelineGuard
 
 	// Owned by the connection. readCount counts the reads since it was parked.
 	mayHaveInput bool
@@ -157,7 +157,7 @@ func (s *socket) read(buffer []byte) (byteCount int, hasEnded bool) {
 		byteCount, isBlocked = max(count, 0), errors.Is(err, syscall.EAGAIN)
 	}
 	s.mayHaveInput = byteCount == len(buffer) || s.hasInputEnded.Load()
-	return byteCount, byteCount == 0 && !isBlocked || s.isAborted.Load()
+	return byteCount, byteCount == 0 && !isBlocked || s.isAborted.Load() || s.isInputRefused.Load()
 }
 
 // tryWrite does not block. Any error leaves bytes unwritten, and writeSegments then reports it.
@@ -187,6 +187,12 @@ func (s *socket) writeSegments(segments [][]byte, timeout time.Duration) (writte
 		}
 	}
 	return max(writtenBytes, 0), cmp.Or(err, s.notifier.WatchOutput(s.descriptor, false))
+}
+
+// endInput closes the connection after the replies to the commands that it has read. It is safe for concurrent use.
+func (s *socket) endInput() {
+	s.isInputRefused.Store(true)
+	s.handleEvents(unix.EPOLLIN)
 }
 
 // abort fails all reads and writes, and causes a hangup event. It is safe for concurrent use.

@@ -20,11 +20,27 @@ const (
 	pinInterval = time.Minute / 512
 )
 
-// user is the state that the connections of one Unix user share.
+// userClient is a client that the broker restricts to the access of one Unix user.
+type userClient struct {
+	*client.Client
+	// granted ends when the user has no grant left.
+	granted     context.Context
+	markRevoked context.CancelFunc
+	// user is guarded by Gateway.mutex. It is nil until a connection needs it.
+	user *user
+}
+
+// checkGrants returns client.ErrPermissionDenied if the user has no grant.
+func (u *userClient) checkGrants(ctx context.Context) error {
+	_, err := u.NewSession().GetMany(ctx, nil, client.Eventual())
+	return err
+}
+
+// user is the state that the connections of one Unix user to one store share.
 type user struct {
 	uid     uint32
 	session *client.Session
-	cursors cursorTable
+	client  *userClient
 	// pinBudget limits execution.commitThenRead, whose read must not be refused after its commit.
 	pinBudget  *rate.Limiter
 	retryLocks keyLocks
@@ -71,7 +87,7 @@ func (g *Gateway) getUser(uid uint32) (*user, error) {
 	connected, err := g.getClient(ctx, uid)
 	if err == nil && !transport.HasFullAccess(uid) {
 		// The grants may have been revoked since the client was dialed.
-		_, err = connected.NewSession().GetMany(ctx, nil, client.Eventual())
+		err = connected.checkGrants(ctx)
 	}
 	if err != nil {
 		return nil, err
@@ -86,29 +102,35 @@ func (g *Gateway) getUser(uid uint32) (*user, error) {
 	return g.findOrAddUser(uid, connected), nil
 }
 
-func (g *Gateway) findOrAddUser(uid uint32, connected *client.Client) *user {
+func (g *Gateway) findOrAddUser(uid uint32, connected *userClient) *user {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.users[uid] == nil {
-		g.users[uid] = &user{uid: uid, session: connected.NewSession(), pinBudget: rate.NewLimiter(rate.Every(pinInterval), maxPinBurst)}
+	if connected.user == nil {
+		connected.user = &user{uid: uid, client: connected, session: connected.NewSession(), pinBudget: rate.NewLimiter(rate.Every(pinInterval), maxPinBurst)}
 	}
-	return g.users[uid]
+	return connected.user
 }
 
 // getClient returns a client that the broker restricts to uid's access. No lock is
 // held during a dial, because that of a user without a grant waits for the leader.
-func (g *Gateway) getClient(ctx context.Context, uid uint32) (*client.Client, error) {
+func (g *Gateway) getClient(ctx context.Context, uid uint32) (*userClient, error) {
 	result, err, _ := g.dials.Do(strconv.Itoa(int(uid)), func() (any, error) {
 		if connected, isKnown := g.clients.Load(uid); isKnown {
 			return connected, nil
 		}
-		connected, err := client.DialAsUser(ctx, uid, g.broker.Endpoint)
-		if err == nil {
-			g.clients.Store(uid, connected)
+		dialed, err := client.DialAsUser(ctx, uid, g.broker.Endpoint)
+		if err != nil {
+			return nil, err
 		}
-		return connected, err
+		connected := &userClient{Client: dialed}
+		connected.granted, connected.markRevoked = context.WithCancel(context.Background())
+		g.clients.Store(uid, connected)
+		if !transport.HasFullAccess(uid) {
+			g.goroutines.Go(func() { g.watchGrants(uid, connected) })
+		}
+		return connected, nil
 	})
-	connected, _ := result.(*client.Client)
+	connected, _ := result.(*userClient)
 	return connected, err
 }
 
@@ -116,7 +138,8 @@ func (g *Gateway) getClient(ctx context.Context, uid uint32) (*client.Client, er
 func (g *Gateway) removeUser(obsolete *user) {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
-	if g.users[obsolete.uid] == obsolete {
-		delete(g.users, obsolete.uid)
+	if obsolete.client.user == obsolete {
+		obsolete.client.user = nil
+		g.cursors.removeUserCursors(obsolete.uid)
 	}
 }
