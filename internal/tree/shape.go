@@ -29,7 +29,7 @@ const (
 type shape struct {
 	firstPriority uint32 // of the first key: the priority of the boundary before the subtree
 	innerPriority uint32 // the highest of the other keys; 0 if there is none
-	level         uint16 // 0 for a leaf
+	level         uint32 // 0 for a leaf. A chain of a million leaves exceeds 16 bits
 	weight        uint16 // a leaf's bytes of entries, or an inner node's child count
 }
 
@@ -51,7 +51,7 @@ func (s shape) isIntact(leftPriority, rightPriority uint32) bool {
 }
 
 // weightAt returns what the subtree contributes to a node of the given level.
-func (s shape) weightAt(level uint16) uint16 {
+func (s shape) weightAt(level uint32) uint16 {
 	if s.level == level {
 		return s.weight
 	}
@@ -82,7 +82,7 @@ func getBoundaryPriority(siblings []shape, index int) uint32 {
 // keepsBoundary reports whether the boundary before siblings[index] belongs in
 // their parent, whose level is parentLevel. It can fail to only if the two
 // children beside it are joined with each other before any other.
-func keepsBoundary(siblings []shape, index int, parentLevel uint16) bool {
+func keepsBoundary(siblings []shape, index int, parentLevel uint32) bool {
 	priority := getBoundaryPriority(siblings, index)
 	if priority == edgePriority ||
 		priority > getBoundaryPriority(siblings, index-1) || priority >= getBoundaryPriority(siblings, index+1) {
