@@ -20,8 +20,8 @@ type Directory struct {
 	Durable    rejoin.Disk    // what Store held after its last write
 	IsBusy     bool           // one operation that opens, closes, replaces or loads Store is running
 	reopenTick int
-	// unusableFileSizes describes the files that the last Open found corrupt. It changes only while IsBusy is set.
-	unusableFileSizes map[string]int64
+	// unusable describes the files that the last Open found corrupt. It changes only while IsBusy is set.
+	unusable unusableFiles
 	// closed is what the last Close left on the disk, until Open succeeds. It changes only while IsBusy is set.
 	closed closedState
 }
@@ -62,14 +62,15 @@ func (d *Directory) Open() (Opened, error) {
 			err = errors.Join(err, store.Close())
 		}
 	}
-	d.unusableFileSizes = nil
-	if errors.Is(err, storage.ErrCorrupt) {
+	d.unusable = unusableFiles{unreadablePath: findUnreadablePath(&d.Config, err)}
+	isCorrupt := errors.Is(err, storage.ErrCorrupt) || d.unusable.unreadablePath != ""
+	if isCorrupt {
 		var listErr error
-		if d.unusableFileSizes, listErr = storage.ListFileSizes(d.Config.BuildStorageOptions()); listErr != nil {
+		if d.unusable.sizes, listErr = storage.ListFileSizes(d.Config.BuildStorageOptions()); listErr != nil {
 			return Opened{}, listErr
 		}
 	}
-	if errors.Is(err, storage.ErrEmpty) || errors.Is(err, storage.ErrCorrupt) {
+	if errors.Is(err, storage.ErrEmpty) || isCorrupt {
 		d.Pipeline.Applier.Clear()
 		d.closed = closedState{}
 		return Opened{RecoveryReason: err.Error(), Applied: d.Pipeline.Applier.DescribeState()}, nil
@@ -176,14 +177,14 @@ func (d *Directory) Acquire(done func()) {
 // Write performs the writes of output, or fails with base.ErrStopped if isCanceled.
 // An output that stops or starts Raft must follow Acquire, and clears IsBusy.
 func (d *Directory) Write(output rejoin.Output, raftID uint64, isCanceled bool, done func(rejoin.Disk, error)) {
-	store, expectedSizes := d.Store, d.unusableFileSizes
+	store, unusable := d.Store, d.unusable
 	var disk rejoin.Disk
 	var err error
 	d.DiskWorker.Do(func() {
 		if isCanceled {
 			err = base.ErrStopped
 		} else if store == nil {
-			err = checkFilesUnchanged(&d.Config, expectedSizes) // Only files that Open has examined may be discarded.
+			err = checkFilesUnchanged(&d.Config, unusable) // Only files that Open has examined may be discarded.
 		}
 		if err != nil {
 			return
