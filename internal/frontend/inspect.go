@@ -6,13 +6,34 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// maxQueuedInspections bounds an inspectionQueue. Further inspections get kv.ErrOverloaded.
+// maxQueuedInspections bounds an inspectionQueue, of which a restricted user gets no more than remains free.
+// Further inspections get kv.ErrOverloaded.
 const maxQueuedInspections = 8
 
 // inspectionQueue runs inspections off the loop, because one visits every leased key under its prefix.
 type inspectionQueue struct {
 	worker event.Worker // nil until the first inspection
-	count  int
+	users  []uint32     // of the queued inspections, oldest first
+}
+
+// submit runs inspect on the worker for user, who is 0 for full access, and passes its error or a refusal to done.
+func (q *inspectionQueue) submit(user uint32, inspect func() error, done func(error)) {
+	ownCount := 0
+	for _, other := range q.users {
+		if user != 0 && other == user {
+			ownCount++
+		}
+	}
+	if ownCount >= maxQueuedInspections-len(q.users) {
+		done(kv.Errorf(kv.CodeOverloaded, "the member has %d inspections queued", len(q.users)))
+		return
+	}
+	q.users = append(q.users, user)
+	var err error
+	q.worker.Do(func() { err = inspect() }, func() {
+		q.users = q.users[1:]
+		done(err)
+	})
 }
 
 // Inspect implements server.Inspector.
@@ -22,18 +43,14 @@ func (s *Frontend) Inspect(message *wire.Inspect, done func(*wire.InspectReply, 
 		queue.worker = s.loop.NewWorker()
 	}
 	s.Confirm(&wire.Confirm{Timeout: message.Timeout}, func(_ *wire.ConfirmReply, err error) {
-		if err == nil && queue.count == maxQueuedInspections {
-			err = kv.Errorf(kv.CodeOverloaded, "the member has %d inspections queued", queue.count)
-		}
 		if err != nil {
 			done(nil, err)
 			return
 		}
-		queue.count++
 		state, reply := s.replica.GetState(), new(wire.InspectReply)
-		queue.worker.Do(func() { reply.Inspection, err = state.InspectPrefix(message.Prefix, message.User) }, func() {
-			queue.count--
-			done(reply, err)
-		})
+		queue.submit(message.User, func() (err error) {
+			reply.Inspection, err = state.InspectPrefix(message.Prefix, message.User)
+			return err
+		}, func(err error) { done(reply, err) })
 	})
 }
