@@ -12,6 +12,7 @@ import (
 
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
+	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/adminclient"
 	"holloway.example/rootcast/internal/backup"
@@ -45,7 +46,7 @@ its root hash. That needs no cluster and no credentials.`,
 		ctx, stop := notifyOnStopSignal(ctx)
 		defer stop()
 		var description backup.Description
-		err := createFileAtomically(arguments[0], func(output io.Writer) (err error) {
+		err := createFileAtomically(arguments[0], moveWithoutReplacing, func(output io.Writer) (err error) {
 			description, err = downloadBackup(ctx, admin, output, command.ErrOrStderr())
 			return err
 		})
@@ -76,7 +77,7 @@ its root hash. That needs no cluster and no credentials.`,
 
 func backUpDataDirectory(command *cobra.Command, dataDirectory, path string) error {
 	var token kv.Token
-	err := createFileAtomically(path, func(output io.Writer) (err error) {
+	err := createFileAtomically(path, moveWithoutReplacing, func(output io.Writer) (err error) {
 		token, err = node.BackUpDataDirectory(dataDirectory, output)
 		return err
 	})
@@ -131,7 +132,7 @@ func (p *progressCounter) Write(data []byte) (int, error) {
 }
 
 // createFileAtomically creates path, with mode 0600, only if write succeeds. It never replaces a file.
-func createFileAtomically(path string, write func(io.Writer) error) error {
+func createFileAtomically(path string, move func(oldPath, newPath string) error, write func(io.Writer) error) error {
 	if path == "" {
 		return errors.New("the file name is empty")
 	} else if _, err := os.Lstat(path); err == nil {
@@ -141,14 +142,47 @@ func createFileAtomically(path string, write func(io.Writer) error) error {
 	if err != nil {
 		return err
 	}
-	if err = write(file); err == nil {
+	if err = checkMove(file.Name(), move); err == nil {
+		err = write(file)
+	}
+	if err == nil {
 		err = file.Sync()
 	}
 	if err = errors.Join(err, file.Close()); err == nil {
-		// Unlike a rename, a link fails if path has appeared meanwhile.
-		err = os.Link(file.Name(), path)
+		err = move(file.Name(), path)
 	}
-	return errors.Join(err, os.Remove(file.Name()), syncDirectories(filepath.Dir(path)))
+	if err != nil {
+		err = errors.Join(err, os.Remove(file.Name()))
+	}
+	return errors.Join(err, syncDirectories(filepath.Dir(path)))
+}
+
+// checkMove moves an empty file beside temporaryPath, so that an unsuitable file system fails before the transfer.
+func checkMove(temporaryPath string, move func(oldPath, newPath string) error) error {
+	oldPath, newPath := temporaryPath+".old", temporaryPath+".new"
+	file, err := os.OpenFile(oldPath, os.O_WRONLY|os.O_CREATE|os.O_EXCL, 0o600)
+	if err != nil {
+		return err
+	}
+	if err = file.Close(); err == nil {
+		err = move(oldPath, newPath)
+	}
+	if err != nil {
+		return errors.Join(err, os.Remove(oldPath))
+	}
+	return os.Remove(newPath)
+}
+
+// moveWithoutReplacing fails if newPath exists. NFS lacks RENAME_NOREPLACE, and FAT lacks hard links.
+func moveWithoutReplacing(oldPath, newPath string) error {
+	renameErr := unix.Renameat2(unix.AT_FDCWD, oldPath, unix.AT_FDCWD, newPath, unix.RENAME_NOREPLACE)
+	if renameErr == nil || errors.Is(renameErr, fs.ErrExist) {
+		return renameErr
+	}
+	if err := os.Link(oldPath, newPath); err != nil {
+		return fmt.Errorf("rename without replacing: %w; %w", renameErr, err)
+	}
+	return os.Remove(oldPath)
 }
 
 // downloadBackup copies a backup to output, and checks each block's checksum.
