@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/transport"
 	"holloway.example/rootcast/internal/wire"
@@ -123,13 +124,7 @@ func runRandomReads(w *testWorld, member *scriptedMember, c *testClient) {
 		}
 		w.Run(w.DrawDuration(0, 2*time.Millisecond))
 	}
-	answeredCount := 0
-	for index, read := range reads {
-		var reply wire.ReadReply
-		if c.receive(uint64(index+1), &reply) != nil {
-			continue
-		}
-		answeredCount++
+	requireTreeItems := func(read sentRead, reply *wire.ReadReply) {
 		for keyIndex, key := range read.keys {
 			_, expected := member.history[reply.Version].Value([]byte(key))
 			if actual := reply.Items[keyIndex]; reply.Version < read.minVersion || actual.Version != expected.Version || !bytes.Equal(actual.Data, expected.Data) {
@@ -137,6 +132,29 @@ func runRandomReads(w *testWorld, member *scriptedMember, c *testClient) {
 					key, reply.Version, read.minVersion, actual.Version, expected.Version)
 			}
 		}
+	}
+	var failed []sentRead
+	answeredCount := 0
+	for index, read := range reads {
+		var reply wire.ReadReply
+		// A reset fails the reads in flight, which on the tree path and a small cache are those of several round trips.
+		if err := c.receive(uint64(index+1), &reply); err == nil {
+			answeredCount++
+		} else if kv.CodeOf(err) != kv.CodeUnavailable {
+			w.t.Fatalf("read %d failed with %v, expected %v", index, err, kv.ErrUnavailable)
+		} else {
+			failed = append(failed, read)
+			continue
+		}
+		requireTreeItems(read, &reply)
+	}
+	w.Run(time.Second)
+	for _, read := range failed {
+		var reply wire.ReadReply
+		if err := c.receive(c.sendRead(atLeast(read.minVersion), read.keys...), &reply); err != nil {
+			w.t.Fatalf("the repeated read of %q failed: %v", read.keys, err)
+		}
+		requireTreeItems(read, &reply)
 	}
 	if answeredCount < len(reads)/2 {
 		w.t.Errorf("only %d of %d reads were answered", answeredCount, len(reads))
