@@ -16,7 +16,18 @@ const maxDeletionCount = 1 << 16
 // The seeds keep the hash of a key apart from that of a directory with the same name.
 const keySeed, directorySeed = 0, 1
 
-// deletion records that the key or directory with hash was deleted at version.
+// From LevelAccounting on, the high bits of a record's hash are a tag: the length of a deleted prefix, or keyTag.
+// A lookup therefore hashes only those prefixes of its key whose length a newer deletion had.
+const (
+	tagShift = 53
+	keyTag   = 1<<(64-tagShift) - 1
+)
+
+func hashWithTag(name string, tag int) uint64 {
+	return uint64(tag)<<tagShift | xxh3.HashString(name)>>(64-tagShift)
+}
+
+// deletion records that the key or prefix with hash was deleted at version.
 type deletion struct{ hash, version uint64 }
 
 // deletionLog is the replicated part of a deletionTable. Its records never change, so a copy shares them.
@@ -40,6 +51,8 @@ func (l *deletionLog) Code(c *wire.Codec) {
 type deletionTable struct {
 	deletionLog
 	newestVersions map[uint64]uint64 // by the hashes in records
+	// tagVersions has the newest version of each tag. That of an evicted record is at most horizon, so it decides nothing.
+	tagVersions [keyTag + 1]uint64
 }
 
 func (t *deletionTable) addRecord(record deletion) {
@@ -56,7 +69,14 @@ func (t *deletionTable) addRecord(record deletion) {
 	}
 	t.records = append(t.records, record)
 	t.checksum += hashNumbers(record.hash, record.version)
-	t.newestVersions[record.hash] = record.version
+	t.newestVersions[record.hash], t.tagVersions[record.hash>>tagShift] = record.version, record.version
+}
+
+// discardRecords moves the horizon past all records.
+func (t *deletionTable) discardRecords() {
+	if count := len(t.records); count > 0 {
+		*t = deletionTable{deletionLog: deletionLog{horizon: t.records[count-1].version}}
+	}
 }
 
 func (t *deletionTable) importLog(codec *wire.Codec, body []byte) error {
@@ -69,7 +89,19 @@ func (t *deletionTable) importLog(codec *wire.Codec, body []byte) error {
 	return err
 }
 
-func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64) bool {
+func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64, level FeatureLevel) bool {
+	if level < LevelAccounting {
+		return t.mayHaveDeletedUntagged(key, afterVersion)
+	}
+	for length := range len(key) + 1 {
+		if t.tagVersions[length] > afterVersion && t.newestVersions[hashWithTag(key[:length], length)] > afterVersion {
+			return true
+		}
+	}
+	return max(t.horizon, t.newestVersions[hashWithTag(key, keyTag)]) > afterVersion
+}
+
+func (t *deletionTable) mayHaveDeletedUntagged(key string, afterVersion uint64) bool {
 	newestVersion := max(t.horizon, t.newestVersions[xxh3.HashStringSeed(key, keySeed)])
 	for end := range len(key) + 1 {
 		if end == 0 || key[end-1] == '/' {
@@ -79,15 +111,20 @@ func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64) bool {
 	return newestVersion > afterVersion
 }
 
-// recordDeletions is called with the operations of the commit at m.version. A raw prefix counts as its directory.
+// recordDeletions is called with the operations of the commit at m.version. Below LevelAccounting, a raw prefix counts as its directory.
 func (m *Machine) recordDeletions(operations []kv.Operation) {
 	if m.level < LevelIsolation {
 		return
 	}
 	for index := range operations {
-		if key, kind := operations[index].Key, operations[index].Kind; kind == kv.OperationDelete {
+		switch key, kind := operations[index].Key, operations[index].Kind; {
+		case kind == kv.OperationDelete && m.level >= LevelAccounting:
+			m.deletions.addRecord(deletion{hashWithTag(key, keyTag), m.version})
+		case kind == kv.OperationDelete:
 			m.deletions.addRecord(deletion{xxh3.HashStringSeed(key, keySeed), m.version})
-		} else if isPrefixDeletion(kind) {
+		case isPrefixDeletion(kind) && m.level >= LevelAccounting:
+			m.deletions.addRecord(deletion{hashWithTag(key, len(key)), m.version})
+		case isPrefixDeletion(kind):
 			m.deletions.addRecord(deletion{xxh3.HashStringSeed(key[:strings.LastIndexByte(key, '/')+1], directorySeed), m.version})
 		}
 	}
@@ -102,7 +139,7 @@ func (m *Machine) checkConditions(conditions []kv.Condition) (reply wire.CommitR
 		} else if item := m.keys.editor.Item(condition.Key); item.Exists() {
 			isMet = item.Version <= condition.Version
 		} else {
-			isMet = !m.deletions.mayHaveDeleted(condition.Key, condition.Version)
+			isMet = !m.deletions.mayHaveDeleted(condition.Key, condition.Version, m.level)
 		}
 		if !isMet {
 			return wire.CommitReply{Result: kv.CodeConditionFailed, Version: m.version, FailedCondition: uint32(index)}, false

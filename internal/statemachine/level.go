@@ -46,6 +46,8 @@ func (m *Machine) applyLevel(body []byte) {
 		lacksIsolation := m.level < LevelIsolation
 		if lacksIsolation {
 			m.deletions.horizon = m.version
+		} else if m.level < LevelAccounting && FeatureLevel(level) >= LevelAccounting {
+			m.deletions.discardRecords() // Their hashes have no tags.
 		}
 		m.level, m.levelIndex = FeatureLevel(level), m.index
 		m.setPolicy(m.policy) // Its checksum depends on the level.
