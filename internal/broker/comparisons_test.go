@@ -86,3 +86,21 @@ func TestRetryOfAWatchPageGetsTheReplyToAnEarlierAttempt(t *testing.T) {
 		t.Errorf("the second attempt returned %d entries and %v, expected 1 entry", len(reply.Entries), err)
 	}
 }
+
+func TestFeedNamesNoEarlierVersionForAChunkedValue(t *testing.T) {
+	const commitCount, keyCount = 12, 50
+	w := newTestWorld(t)
+	member, c := w.startChain(server.Options{})
+	c.sendWatch(jobTarget.Key, 0)
+	w.Run(50 * time.Millisecond)
+	version := member.write("job/large", strings.Repeat("a", 2*kv.MaxInlineBytes))
+	for index := range commitCount {
+		w.Run(50 * time.Millisecond)
+		version = member.writeAddresses(index*keyCount, keyCount)
+	}
+	w.Run(50 * time.Millisecond)
+	var reply wire.WatchReply
+	if err := c.receive(c.send(&wire.Watch{Timeout: testTimeout, Target: jobTarget}), &reply); err != nil || reply.Version != version {
+		t.Errorf("the reply has version %d and error %v, expected version %d", reply.Version, err, version)
+	}
+}

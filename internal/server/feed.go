@@ -54,6 +54,7 @@ func (f *feed) dropStep(version uint64) {
 
 // collectChanges returns the changes after since, unless the feed starts later. If they exceed a reply, it returns those up to
 // an earlier version, provided that these fill half of it. Otherwise the same keys recur, and a comparison is shorter.
+// An earlier version may have expired, so such a reply has no chunked item, whose value the watcher would fetch at that version.
 func (f *feed) collectChanges(since uint64) (reply *wire.WatchReply, isCovered bool) {
 	if since < f.start {
 		return nil, false
@@ -81,7 +82,8 @@ func (f *feed) collectChanges(since uint64) (reply *wire.WatchReply, isCovered b
 		entries = slices.CompactFunc(entries, func(a, b wire.ListEntry) bool { return bytes.Equal(a.Key, b.Key) })
 	}
 	entries = slices.DeleteFunc(entries, func(entry wire.ListEntry) bool { return entry.Item.Exists() && entry.Item.Version <= since })
-	if isPartial && measureChanges(entries) < wire.MaxWatchReplyBytes/2 {
+	isChunked := func(entry wire.ListEntry) bool { return entry.Item.IsChunked() }
+	if isPartial && (measureChanges(entries) < wire.MaxWatchReplyBytes/2 || slices.ContainsFunc(entries, isChunked)) {
 		return nil, false
 	}
 	return &wire.WatchReply{ListReply: wire.ListReply{Version: version, Entries: entries}, IsContinuous: true}, true
