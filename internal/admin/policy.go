@@ -1,6 +1,7 @@
 package admin
 
 import (
+	"time"
 	"unicode/utf8"
 
 	"holloway.example/rootcast/internal/kv"
@@ -29,7 +30,10 @@ type ChangeID struct {
 }
 
 // PrepareChangeRequest makes the leader answer with a ChangeID.
-type PrepareChangeRequest struct{}
+type PrepareChangeRequest struct {
+	// Age is the time from the start of the command to this attempt, so that a repeated request keeps its order.
+	Age time.Duration
+}
 
 // Kind implements Request.
 func (PrepareChangeRequest) Kind() string { return "prepare-change" }

@@ -3,6 +3,7 @@ package adminclient
 import (
 	"context"
 	"crypto/rand"
+	"encoding/json"
 	"errors"
 	"time"
 
@@ -20,10 +21,10 @@ func (c *Client) ChangeJob(ctx context.Context, change kv.PolicyChange) (kv.Toke
 	if err := change.Validate(); err != nil {
 		return kv.Token{}, err
 	}
-	bounded := *c
+	bounded, preparation := *c, timedPreparation{startTime: time.Now()}
 	bounded.replyTimeout = jobReplyTimeout
 	for {
-		id, err := bounded.prepareChange(ctx)
+		id, err := bounded.prepareChange(ctx, preparation)
 		if err == nil {
 			request := admin.ChangePolicyRequest{Changes: []kv.PolicyChange{change}, ID: id}
 			return bounded.resolveChange(ctx, request)
@@ -36,10 +37,21 @@ func (c *Client) ChangeJob(ctx context.Context, change kv.PolicyChange) (kv.Toke
 	}
 }
 
+// timedPreparation is a request whose every attempt has its own Age.
+type timedPreparation struct {
+	admin.PrepareChangeRequest
+	startTime time.Time
+}
+
+// MarshalJSON implements json.Marshaler.
+func (p timedPreparation) MarshalJSON() ([]byte, error) {
+	return json.Marshal(admin.PrepareChangeRequest{Age: time.Since(p.startTime)})
+}
+
 // prepareChange returns nil if the store deduplicates no change.
-func (c *Client) prepareChange(ctx context.Context) (*admin.ChangeID, error) {
+func (c *Client) prepareChange(ctx context.Context, preparation timedPreparation) (*admin.ChangeID, error) {
 	id := new(admin.ChangeID)
-	err := c.callLeader(ctx, admin.PrepareChangeRequest{}, decodeResult(id))
+	err := c.callLeader(ctx, preparation, decodeResult(id))
 	// A member that does not know the request refuses an administrator with the first error, and a scheduler with the second.
 	if errors.Is(err, kv.ErrInvalidArgument) || errors.Is(err, kv.ErrPermissionDenied) || err == nil && id.RecentIndex == 0 {
 		return nil, nil

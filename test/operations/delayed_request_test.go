@@ -3,12 +3,14 @@ package operations
 import (
 	"bytes"
 	"crypto/tls"
+	"errors"
 	"io"
 	"net"
 	"path/filepath"
 	"strings"
 	"sync/atomic"
 	"testing"
+	"time"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/admin"
@@ -70,6 +72,14 @@ func (d *deployment) startJobProxy(member *devcluster.Node, shouldDropReply func
 	return listener.Addr().String()
 }
 
+func (d *deployment) openProxiedScheduler(proxyAddress string) *scheduler.Client {
+	proxiedFile := filepath.Join(filepath.Dir(d.ClusterFile), "proxied.toml")
+	d.writeFile(proxiedFile, strings.ReplaceAll(d.readFile(d.ClusterFile), d.Members[0].Address, proxyAddress))
+	proxiedJobs, err := scheduler.NewClient(proxiedFile, d.getCredentialsPath("scheduler"))
+	requireNoError(d.T, err)
+	return proxiedJobs
+}
+
 func (d *deployment) loadSchedulerTLSConfig(member *devcluster.Node) *tls.Config {
 	loaded, err := credentials.Load(d.getCredentialsPath("scheduler"))
 	requireNoError(d.T, err)
@@ -93,12 +103,7 @@ func TestJobEndWithLostReplyIsAppliedOnce(t *testing.T) {
 		}
 		return true
 	})
-	proxiedFile := filepath.Join(filepath.Dir(d.ClusterFile), "proxied.toml")
-	d.writeFile(proxiedFile, strings.ReplaceAll(d.readFile(d.ClusterFile), d.Members[0].Address, proxyAddress))
-	proxiedJobs, err := scheduler.NewClient(proxiedFile, d.getCredentialsPath("scheduler"))
-	requireNoError(t, err)
-
-	token, err := proxiedJobs.EndJob(d.Ctx, "job/1/")
+	token, err := d.openProxiedScheduler(proxyAddress).EndJob(d.Ctx, "job/1/")
 	requireNoError(t, err)
 	entry, err := d.openSession(d.Brokers[0]).Get(d.Ctx, "job/1/1/result", client.Latest())
 	if err != nil || token.Version >= entry.ModifiedVersion || attemptCount.Load() < 2 {
@@ -128,5 +133,25 @@ func TestJobEndDelayedWithItsHandshakeIsRefused(t *testing.T) {
 	// The member also refuses the request if it closes the connection at its handshake timeout.
 	if reply, err := wire.NewFrameReader(conn).ReadFrame(); err == nil {
 		requireContains(t, string(reply), "was not executed")
+	}
+}
+
+func TestRepeatedPreparationKeepsTheOrderOfAJobEnd(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+	jobs := d.issueScheduler()
+	var requestCount atomic.Int32
+	proxyAddress := d.startJobProxy(d.Members[0], func(admin.RequestFrame) bool {
+		if requestCount.Add(1) > 1 {
+			return false
+		}
+		// The proxy's own handshakes, which Age omits, must be shorter than this.
+		time.Sleep(2 * time.Second)
+		if _, err := jobs.StartJob(d.Ctx, scheduler.Job{Prefix: "job/1/1/", User: 54321}); err != nil {
+			t.Errorf("the start of the next attempt failed: %v", err)
+		}
+		return true
+	})
+	if _, err := d.openProxiedScheduler(proxyAddress).EndJob(d.Ctx, "job/1/"); !errors.Is(err, client.ErrConditionFailed) {
+		t.Errorf("the job end that began first returned %v, expected %v", err, client.ErrConditionFailed)
 	}
 }

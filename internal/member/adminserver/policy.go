@@ -44,15 +44,15 @@ func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRe
 	})
 }
 
-// servePrepareChange gives a later time than that of every command that had returned when call connected.
-func (s *Server) servePrepareChange(call *adminCall, _ admin.PrepareChangeRequest) {
+// servePrepareChange gives a later time than that of every command that had returned when the caller's command began.
+func (s *Server) servePrepareChange(call *adminCall, request admin.PrepareChangeRequest) {
 	s.confirmLeadership(call, func() {
 		var id admin.ChangeID
 		if applied := &s.Pipeline.Applied.Snapshot; applied.Level >= statemachine.LevelAccounting {
 			if electionTime := s.Supervisor.Node.ElectionTime; s.termIndex == 0 || s.termElectionTime != electionTime {
 				s.termIndex, s.termElectionTime = applied.Index, electionTime
 			}
-			id = admin.ChangeID{RecentIndex: applied.Index, TermIndex: s.termIndex, Nanoseconds: int64(call.connectTime)}
+			id = admin.ChangeID{RecentIndex: applied.Index, TermIndex: s.termIndex, Nanoseconds: int64(call.connectTime - max(request.Age, 0))}
 		}
 		finishWithResult(call, id)
 	})
