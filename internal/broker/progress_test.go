@@ -217,3 +217,16 @@ func TestBrokerLeavesParentThatAcceptsNoBulkLink(t *testing.T) {
 		t.Errorf("the listing has the keys %q, expected one", keys)
 	}
 }
+
+func TestRelayWithoutCommitsLeavesFollowerThatReportsNoLag(t *testing.T) {
+	f := newRelayFixture(t)
+	for range 50 {
+		version := f.leader.write("key", "value")
+		f.followers[1].write("key", "value")
+		f.followers[2].write("key", "value")
+		f.Schedule(800*time.Millisecond, func() { f.followers[0].write("key", "value") })
+		f.client.sendRead(atLeast(version), "key")
+		f.Run(100 * time.Millisecond)
+	}
+	f.expectParent("follower1")
+}

@@ -285,8 +285,12 @@ func (u *Upstream) handleAnnounce(l *Link, announce *wire.Announce, hasLeaderCha
 		if hasLeaderChanged || l.getHealth() != healthy {
 			u.updateLinks()
 		}
-	} else if l == u.leader && hasLeaderChanged {
-		u.updateLinks()
+	} else if l == u.leader {
+		// A follower's quorum age omits the time in transit, so a broker without commits has no other measure of its lag.
+		u.ObserveCommit(l.version)
+		if hasLeaderChanged {
+			u.updateLinks()
+		}
 	}
 }
 

@@ -43,7 +43,7 @@ type standbySet struct {
 	getParent func() *Link
 	moveTo    func(parentIndex int)
 	standbys  []standby // by parent index
-	// newestVersion is the highest that a commit has returned.
+	// newestVersion is the highest that Upstream.ObserveCommit was given.
 	newestVersion uint64
 
 	round        *flow.Round // the newest

@@ -208,7 +208,7 @@ func (u *Upstream) IsParentLinkLate() bool { return u.parent != nil && u.parent.
 // GetCounters returns a copy of the counters.
 func (u *Upstream) GetCounters() LinkCounters { return u.counters }
 
-// ObserveCommit takes the version that a commit has returned, for which the probes of members then ask.
+// ObserveCommit takes a version that a commit has returned or the leader has reported, for which the probes of members then ask.
 func (u *Upstream) ObserveCommit(version uint64) {
 	u.standbys.newestVersion = max(u.standbys.newestVersion, version)
 }
