@@ -9,6 +9,9 @@ import (
 // maxFetchReplyBytes is the size at which a reply stops taking further locators.
 const maxFetchReplyBytes = 1 << 20
 
+// maxFetchPathBytes is the size at which a reply stops even within a path, so that it fits in a frame however deep the tree is.
+const maxFetchPathBytes = 32 << 20
+
 // maxSmallFetchBytes is the size above which a reply is background traffic.
 const maxSmallFetchBytes = 128 << 10
 
@@ -96,7 +99,7 @@ func collectNodes(message *wire.Fetch, openView func(wire.Locator) (tree.View, e
 	readAheadBytes := min(message.ReadAheadBytes, maxReadAheadBytes)
 	replyBytes, isIncluded := 0, map[tree.Hash]bool{}
 	include := func(hash tree.Hash, node []byte) {
-		if !isIncluded[hash] && len(reply.Nodes) < wire.MaxFetchNodes {
+		if !isIncluded[hash] && len(reply.Nodes) < wire.MaxFetchNodes && replyBytes < maxFetchPathBytes {
 			isIncluded[hash] = true
 			reply.Nodes = append(reply.Nodes, node)
 			replyBytes += len(node)
