@@ -1,0 +1,86 @@
+# Suspected bugs and recorded problems without a script
+
+A model went through two lists that were made by reading release 0.4.0. *Tried* means that it ran something. *Read* means that the verdict
+comes from the code or the journal alone. Timings are from a machine with a load average of 60 to 80. The leads on recovery are in
+[recovery-leads.md](recovery-leads.md).
+
+## Crashes, hangs and bounds
+
+| Suspicion | Verdict |
+|---|---|
+| A million leaves overflow `shape.level` | Tried in the builder, and [fixed](bug-tree-level-overflows.md) |
+| A read error at start ends the member | Tried, and [fixed](bug-unreadable-file-stops-member.md) |
+| `backup` needs hard links | Tried, and [fixed](bug-backup-needs-hard-links.md) |
+| `IfUnchangedSince` on keys of slashes stalls others | Tried, and [fixed](bug-raw-prefix-deletion-fails-unrelated-condition.md), unless the user also deletes prefixes of many lengths |
+| One user fills the inspection slots | Read, and [fixed](bug-one-user-fills-inspection-queue.md) |
+| A barrier of 7.4 million callers breaks checkpoints; a relay merges holds without a bound | Read: fixed [earlier](bug-largest-barrier-breaks-checkpoint-transfer.md), [both](bug-oversized-arrival-drops-parent-link.md) |
+| Large values are fetched without a pin | Read: fixed earlier. `fetchChunkedValues` and `fetchRange` serve all four calls, and both pin a long transfer |
+| Ended watches fill a relay | [Fixed for leaves](bug-ended-watches-take-all-request-memory.md). Not tried with a relay |
+| The leader has no backpressure from its own apply | Tried in the simulated cluster, with the leader's apply worker stalled: of 1,500 commits of 200 KiB, it took 16 MiB. For small commits, Raft's limit of 56 MiB is released only after the apply (read). That leader kept leading for the 15 s of the trial |
+| A backup, a checkpoint and overwrites hold three trees | Not tried. It needs all data to be overwritten twice during a backup of about a minute |
+| Each renewal scans the keys that root attached | Tried with 65,000 keys: another client's slowest commit took 64 and 69 ms. Only root can attach such keys, and no promise is broken |
+| Long barrier names lower the limits on rounds and outcomes | Read: true, by the limits on bytes. Past them, calls are refused or aborted, and never released. The manual now has the figures |
+| `member add` records addresses from the leader's start-up file | Read: those are the addresses that it dials, and the manual says that a member's list changes only at a restart |
+| `backup --data-dir` fails on a read-only mount | Read: true, since it locks and syncs the directory. It changes nothing, and the runbook says to use a copy |
+| A launcher that is killed during start-up is noticed only at `--timeout` | Tried: true. All others exit with 2 and name its node. Before all have joined, it cannot always be told from one that is late. The manual now says so |
+| `init` accepts one address in two spellings, and a broker named `scheduler` | Read: the first is refused since 0.5.0. The second is a valid host name, which `push scheduler` serves. The runbook now says so |
+| `dev.toml` gives leaves no host | Read: only a hand edit of that generated file makes a leaf a relay, and the edit can add the host. The listener requires a certificate |
+
+## Limits that entered the documents after a failing run
+
+| Item | Verdict |
+|---|---|
+| K24: the gateway closes the connection of a large command that may be applied | Tried: a bug. With 3,900 newly busy connections, a transaction of 31 MiB was applied and got no reply in 3 of 3 runs. Clients resend that. It is the case `redis-evicted-commit-gets-no-reply` |
+| K47: a jump of the leader's clock of up to 150 ms counts, and the checker allows leases to end 300 ms early | Tried: with no allowance, and jumps of at least 160 ms, all 200 schedules of `TestSchedules` passed. So the allowance hides nothing else there, and the promise audit has none. A shorter jump cannot be told from a late tick. The manual now states the assumption on the clock's rate |
+
+## The marginal seed (K59)
+
+`TestRandomReadsEqualTheTree` requires answers to half of 1,500 reads, from a client that never retries. All failures are retryable errors of
+reads that are in flight at one of its three resets. On the tree path, its cache of 128 KiB evicts nodes while a read waits for others, so reads
+take many round trips, and a third or more of the 0.5 s between two resets. The limit therefore measures latency under eviction, which any change of the fetches redraws.
+
+| Variant, all 54 seeds | Failed reads | In the worst seed |
+|---|---|---|
+| Unchanged | 8,525 | 670 |
+| A cache of 64 MiB | 2,970 | 174 |
+| No resets | 0 | 0 |
+
+The limit stays. The test now also requires that each failure is `ErrUnavailable`, and that the read succeeds with the right items when repeated.
+The MPI test that failed once on 2 cores was not tried again: its workload had been restored.
+
+## Changed tests (K60), all read
+
+| Change | Verdict |
+|---|---|
+| Follow's terminator; `revoke` that finds no grant after an unknown outcome | The tests were wrong: an unknown outcome may be applied, also later. Two checks in [promise-check.md](promise-check.md) agree |
+| No promotion after an abandoned removal | The test was wrong to expect a removed member's disk to serve. But the sequence that it dropped had a bug: the abandoned removal could [apply after a later `member add`](bug-abandoned-removal-applies-after-member-add.md). That is fixed, with its own test |
+| The doubled quota | `exec` reserves about 1 KiB, which is documented, and the oversized value was doubled too |
+| A leaf returns to its relay after 18 minutes | A change of the product, which architecture.md states. The test still requires the move away within 1 s, and right answers in each phase |
+| `TestMutations` has five attempts | Each must fail with the planted bug's own rule, so a retry hides no bug of the product |
+| Fewer seeds and keys, a larger disk bound, untimed small connections | Not after failures. promise-check.md records that the old seeds and sizes passed |
+
+## The other items
+
+All were only read, unless the verdict says otherwise.
+
+| Item | Verdict |
+|---|---|
+| K11: `force-recover` cannot use a learner's log | It refuses, and the runbook's backup keeps those commits. The store ID changes either way |
+| K13, K32: a rebooted member waits; certified nodes are trusted | Limits by design, which consistency.md states beside K10 |
+| K20, K21, K42 to K45, K54: failed calls or stalls in single runs on starved machines | **Unexplained still.** Their logs or machines are gone. None recorded a wrong answer |
+| K22: calls past their deadlines | [Traced to the fault runner's load](bug-fault-runs-miss-deadlines.md) |
+| K23, K46: large operations are slow under overload, or delay others | No rates are promised. The parts that reproduced have their own files, such as [this one](bug-slow-reader-blocks-wide-reads.md). Recovery in 3.6 s was not measured again |
+| K31: a cut-off broker serves a revoked user; a restore brings grants back; a denial needs a reload; a failed epilog | Each needs information that the node cannot have, and each is documented. [A key wait that returned later data](bug-key-wait-returns-write-after-revoke.md) is fixed |
+| K35: cycles with a broker of the first release; a skipped step of a CA rotation | A rolling upgrade starts from 0.3.0. A node that missed a step rejoins after `push` |
+| K36: a slow leader that never handed over | Seen with a variant that was not kept. [A related case](bug-leader-without-replication-keeps-leading.md) is fixed |
+| K39: the window of deduplication | A later retry gets `ErrOutcomeUnknown`, and is not applied again. consistency.md now states the window |
+| K51: `status` without a leader, needless deletions of `WatchAfter`, `Follow` at a deletion, unknown missing ranks | Each is documented, and none misreports a snapshot |
+| K52: `malloc` aborts; watches wait; short TTLs | Documented. A lease that cannot be renewed is reported as unconfirmed before it can expire |
+| K55, K56, K57, K61: gaps of the tests and models | Gaps, and no known bug. [Some are closed](tests-that-could-not-fail.md), and CI now raises the feature level under faults. The simulation still has no grants or forced recovery |
+| K58: a handover during a catch-up, with three members | Tried with seeds 1 to 3: no election. **One seed still fails**, with a handoff p99 of 28.8 ms against a limit of 26.3. CI runs five members |
+
+## Documents
+
+A rank's script cannot run MPICH 4 twice, under `exec` or under MPICH's `mpiexec` (tried). Of the 17 contradictions between the documents, each
+was unclear wording or a missing condition, and is corrected. The resends of Redis clients [cannot be recognized](bug-redis-go-client-resend-applies-twice.md).
+operation-costs.md names the release of its figures.
