@@ -40,7 +40,11 @@ func (l *load) runWatcher(c *client, mirror *checker.Mirror, commitsLastChange b
 	}
 	lastChange := l.runCall(l.newSession(c), l.workload.BuildFinalWatchedWrite())
 	for deadline := l.world.Now() + healedCallTimeout; mirror.Snapshot.Version < lastChange.Token.Version && !c.isClosed; {
-		l.runCall(current, mirror.BuildRequest())
+		// This error is final and takes no simulated time, so the deadline would never pass.
+		if l.runCall(current, mirror.BuildRequest()).Code == kv.CodeWrongStore {
+			l.addFailure("a watcher at version %d reached a broker of another store", mirror.Snapshot.Version)
+			return
+		}
 		if l.world.Now() > deadline {
 			l.addFailure("a watcher is at version %d, %v after a change at version %d", mirror.Snapshot.Version, healedCallTimeout, lastChange.Token.Version)
 			return
