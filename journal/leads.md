@@ -15,7 +15,7 @@ comes from the code or the journal alone. Timings are from a machine with a load
 | One user fills the inspection slots | Read, and [fixed](bug-one-user-fills-inspection-queue.md) |
 | A barrier of 7.4 million callers breaks checkpoints; a relay merges holds without a bound | Read: fixed [earlier](bug-largest-barrier-breaks-checkpoint-transfer.md), [both](bug-oversized-arrival-drops-parent-link.md) |
 | Large values are fetched without a pin | Read: fixed earlier. `fetchChunkedValues` and `fetchRange` serve all four calls, and both pin a long transfer |
-| Ended watches fill a relay | [Fixed for leaves](bug-ended-watches-take-all-request-memory.md). Not tried with a relay |
+| Ended watches fill a relay | [Fixed for leaves](bug-ended-watches-take-all-request-memory.md). Tried once with 7,000 open watches on each of 40 leaves: another user's 100 watches delivered. The relay's use of its budget was not measured |
 | The leader has no backpressure from its own apply | Tried in the simulated cluster, with the leader's apply worker stalled: of 1,500 commits of 200 KiB, it took 16 MiB. For small commits, Raft's limit of 56 MiB is released only after the apply (read). That leader kept leading for the 15 s of the trial |
 | A backup, a checkpoint and overwrites hold three trees | Not tried. It needs all data to be overwritten twice during a backup of about a minute |
 | Each renewal scans the keys that root attached | Tried with 65,000 keys: another client's slowest commit took 64 and 69 ms. Only root can attach such keys, and no promise is broken |
