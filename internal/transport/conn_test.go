@@ -196,8 +196,17 @@ func TestLargeFramesCompleteBeyondInputBudget(t *testing.T) {
 		if usedBytes := readUsedBytes(loop); usedBytes > limits.inputBudgetBytes {
 			t.Fatalf("input budget holds %d bytes", usedBytes)
 		}
+		chargedBytes := 0
+		loop.PostAndWait(func() {
+			for c := range loop.conns {
+				chargedBytes += c.input.chargedBytes
+			}
+		})
+		if chargedBytes > limits.inputBudgetBytes+len(encoded) {
+			t.Fatalf("the connections hold %d bytes, expected at most the budget and one frame", chargedBytes)
+		}
 	}
-	waitUntil(t, loop, "the budget is released", func() bool { return loop.inputBudget.usedBytes == 0 })
+	waitUntil(t, loop, "the budget is released", func() bool { return loop.inputBudget.usedBytes == 0 && loop.inputBudget.overLimitConn == nil })
 }
 
 func TestFragmentedFramesKeepOrderAndReleaseBuffers(t *testing.T) {
