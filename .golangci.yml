@@ -169,6 +169,7 @@ linters:
             - holloway.example/rootcast/internal/budget
             - holloway.example/rootcast/client
             - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/poll
             - holloway.example/rootcast/internal/proctree
             - holloway.example/rootcast/internal/rawio
             - holloway.example/rootcast/internal/transport

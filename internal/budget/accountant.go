@@ -70,9 +70,10 @@ func (a *Accountant) SetLimits(limits Limits) { a.limits = limits }
 func (a *Accountant) GetDemandBytes() int { return a.requestBytes + a.gatewayBytes }
 
 // GetRequestLimit returns Limits.RequestBytes, less what the gateway holds above that amount, and at least a fifth of it.
+// The gateway's blocked commands raise that minimum, because they hold both its memory and a request each.
 func (a *Accountant) GetRequestLimit() int {
 	limit := a.limits.RequestBytes
-	return max(limit/5, min(limit, 2*limit-a.gatewayBytes))
+	return min(limit, max(limit/5+int(a.gateway.blockedCommandBytes.Load()), 2*limit-a.gatewayBytes))
 }
 
 // SetRequestBytes shrinks the caches before the requests grow to byteCount.

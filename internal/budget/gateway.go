@@ -23,6 +23,8 @@ const (
 type gatewayTotals struct {
 	// largeCommandBytes is the part of totalBytes that belongs to the one connection outside the gateway's pool.
 	totalBytes, largeCommandBytes atomic.Int64
+	// blockedCommandBytes is what the blocked commands add to the lowest request limit.
+	blockedCommandBytes atomic.Int64
 	// rebalanceMutex is held during Rebalance, which sets rebalancedBytes to totalBytes and requestBytes to the broker's count.
 	rebalanceMutex                sync.Mutex
 	rebalancedBytes, requestBytes atomic.Int64
@@ -30,6 +32,11 @@ type gatewayTotals struct {
 
 // AddGatewayBytes changes the gateway's total by byteCount. The other parts shrink at the next Rebalance.
 func (a *Accountant) AddGatewayBytes(byteCount int) { a.gateway.totalBytes.Add(int64(byteCount)) }
+
+// AddBlockedCommandBytes changes by byteCount the part of the request limit that the gateway's blocked commands need.
+func (a *Accountant) AddBlockedCommandBytes(byteCount int) {
+	a.gateway.blockedCommandBytes.Add(int64(byteCount))
+}
 
 // GetGatewayBytes returns the gateway's total.
 func (a *Accountant) GetGatewayBytes() int { return int(a.gateway.totalBytes.Load()) }

@@ -2,11 +2,13 @@ package e2e
 
 import (
 	"crypto/rand"
+	"errors"
 	"fmt"
 	"io"
 	"net"
 	"strings"
 	"testing"
+	"time"
 
 	"golang.org/x/sync/errgroup"
 
@@ -96,4 +98,69 @@ func TestRedisRepliesFollowTheEndOfInput(t *testing.T) {
 		t.Errorf("the replies are %q, expected those to both commands", replies)
 	}
 	connection.requireClosed()
+}
+
+func TestRedisLargestTransactionCommits(t *testing.T) {
+	f := startFixture(t, addLongRESPTimeout(devcluster.Options{BrokerCount: 1}))
+	first, second := generateText(client.MaxValueBytes-100), generateText(client.MaxValueBytes-100)
+	f.dialRESP(1).runScript("MSET a "+first+" b "+second+" => +OK",
+		"MULTI => +OK", "MGET a b => +QUEUED", "MSET a "+second+" b "+first+" => +QUEUED", `EXEC => [["`+first+`" "`+second+`"] +OK]`)
+	f.dialRESP(1).runScript(`GET a => "` + second + `"`)
+}
+
+func TestRedisUnreadRepliesAreChargedTheirSize(t *testing.T) {
+	const getCount = 1500
+	f := startFixture(t, addLongRESPTimeout(devcluster.Options{BrokerCount: 1}))
+	value, lateReader, other := generateText(3000), f.dialRESP(1), f.dialRESP(1)
+	other.runScript("SET value " + value + " => +OK")
+	_, err := io.WriteString(lateReader.socket, strings.Repeat("GET value\r\n", getCount)+"SET queued 1\r\n")
+	requireNoError(t, err)
+	wideRead := []string{"MGET queued"}
+	for rank := range 1024 {
+		wideRead = append(wideRead, fmt.Sprint("address/", rank))
+	}
+	other.runScript(`ROOTCAST.WAITKEY queued 120000 => "1"`, strings.Join(wideRead, " ")+` => ["1" $-1...`)
+	for range getCount {
+		requireContains(t, lateReader.readReply(), value)
+	}
+}
+
+func TestRedisBarrierOfNearlyAllConnections(t *testing.T) {
+	f := startFixture(t, addLongRESPTimeout(devcluster.Options{BrokerCount: 1}))
+	connections := make([]*respConnection, 4000)
+	for rank := range connections {
+		connections[rank] = f.dialRESP(1)
+		connections[rank].sendCommands(fmt.Sprintf("ROOTCAST.BARRIER job/1/ready %d %d 150000 ID %032d", rank, len(connections), rank))
+	}
+	for _, connection := range connections {
+		requireContains(t, connection.readReply()[:1], `"`)
+	}
+}
+
+func TestRedisKeyWaitSurvivesSlowFetch(t *testing.T) {
+	f := startFixture(t, addLongRESPTimeout(devcluster.Options{MemberCount: 1, BrokerCount: 2}))
+	value, waiters := generateText(12<<20), []*respConnection{f.dialRESP(1), f.dialRESP(1)}
+	f.dialRESP(2).runScript("SET model " + value + " => +OK")
+	for _, waiter := range waiters {
+		// The broker caches the key's size, so only the fetch of its value needs the member.
+		waiter.runScript("ROOTCAST.READMODE SESSION => +OK", fmt.Sprint("STRLEN model => :", len(value)))
+	}
+	requireNoError(t, f.Members[0].Pause())
+	for _, waiter := range waiters {
+		waiter.sendCommands("ROOTCAST.WAITKEY model 120000")
+	}
+	time.Sleep(3 * time.Second) // a stalled client is evicted after 2 s
+	requireNoError(t, f.Members[0].Resume())
+	var readers errgroup.Group
+	for _, waiter := range waiters {
+		readers.Go(func() error {
+			expected := fmt.Sprintf("$%d\r\n%s\r\n", len(value), value)
+			reply := make([]byte, len(expected))
+			if _, err := io.ReadFull(waiter.reader, reply); err != nil || string(reply) != expected {
+				return errors.Join(fmt.Errorf("the reply starts with %.100q, expected the value", reply), err)
+			}
+			return nil
+		})
+	}
+	requireNoError(t, readers.Wait())
 }

@@ -178,6 +178,8 @@ func checkRedisTransactions(f *fixture) {
 		"MULTI => +OK", "SET t/b 1 => +QUEUED", "INCR t/a => +QUEUED", "EXEC => -ERR invalid argument...", "GET t/b => $-1",
 		"MULTI => +OK", "SET t/b 1 => +QUEUED", "SCAN 0 => -ERR SCAN is not supported inside MULTI", "EXEC => -EXECABORT...", "GET t/b => $-1",
 		"MULTI => +OK", "SET t/b 1 => +QUEUED", "DISCARD => +OK", "GET t/b => $-1", "MULTI => +OK", "EXEC => []",
+		"MULTI => +OK", "SET t/c 1 => +QUEUED", "MULTI => -ERR...", "WATCH t/c => -ERR...", "EXEC => [+OK]",
+		"MULTI => +OK", "SET t/b 1 => +QUEUED", "EXEC extra => -EXECABORT...", "GET t/b => $-1",
 	)
 }
 

@@ -27,7 +27,7 @@ func (f *fixture) dialRESPAsUser(brokerNumber int, uid uintptr) *respConnection 
 }
 
 func TestRedisWatchAbortsOnlyAfterChange(t *testing.T) {
-	shared := startFixture(t, addLongRESPTimeout(devcluster.Options{BrokerCount: 1}))
+	shared := startFixture(t, addLongRESPTimeout(devcluster.Options{BrokerCount: 2}))
 	t.Run("older snapshot", func(t *testing.T) {
 		watcher := shared.newSubtestFixture(t).dialRESP(1)
 		watcher.runScript("SET state old => +OK")
@@ -40,7 +40,7 @@ func TestRedisWatchAbortsOnlyAfterChange(t *testing.T) {
 		}
 		f := shared.newSubtestFixture(t)
 		requireNoError(t, tryRootcast(f.Ctx, t, "grant", "54321", "job/1/", "--read-only", "--cluster", f.ClusterFile))
-		watcher, writer := f.dialRESPAsUser(1, 54321), f.dialRESP(1)
+		watcher, writer := f.dialRESPAsUser(1, 54321), f.dialRESP(2)
 		for changedKey, reply := range map[string]string{"job/1/lock": "*-1", "job/1/other": "[]"} {
 			watcher.runScript("WATCH job/2/lock => -NOPERM...", "WATCH job/1/lock => +OK")
 			writer.runScript("SET " + changedKey + " 1 => +OK")

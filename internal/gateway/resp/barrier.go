@@ -36,7 +36,8 @@ func (c *connection) runBarrier(arguments [][]byte) error {
 	if c.socket.guard.isArmed.Load() {
 		return errBehindFailure
 	}
-	return c.runBlocking(timeout, func(ctx context.Context) error {
+	return c.runBlocking(timeout, len(name), func(ctx context.Context) error {
+		defer c.startClientWait()()
 		if err := c.socket.requireOpenInput(); err != nil {
 			return err
 		}

@@ -14,6 +14,8 @@ type command struct {
 	run func(c *connection, arguments [][]byte) error
 	// endsTransaction lets run be called after MULTI.
 	endsTransaction bool
+	// keepsTransaction means that the refusal of the command after MULTI does not abort the transaction.
+	keepsTransaction bool
 }
 
 const unlimited = maxArgumentCount
@@ -37,10 +39,10 @@ var commands = map[string]command{
 	"DECRBY": {minArguments: 2, maxArguments: 2, parse: newAddParser(-1)},
 	"SCAN":   {minArguments: 1, maxArguments: unlimited, run: (*connection).runScan},
 
-	"MULTI":   {run: (*connection).runMulti},
-	"EXEC":    {run: (*connection).runExec, endsTransaction: true},
+	"MULTI":   {run: (*connection).runMulti, keepsTransaction: true},
+	"EXEC":    {maxArguments: unlimited, run: (*connection).runExec, endsTransaction: true},
 	"DISCARD": {run: (*connection).runDiscard, endsTransaction: true},
-	"WATCH":   {minArguments: 1, maxArguments: unlimited, run: (*connection).runWatch},
+	"WATCH":   {minArguments: 1, maxArguments: unlimited, run: (*connection).runWatch, keepsTransaction: true},
 	"UNWATCH": {run: (*connection).runUnwatch, parse: newKeyParser(stepUnwatch)},
 
 	"HELLO":  {maxArguments: unlimited, run: (*connection).runHello},
@@ -87,6 +89,9 @@ func (c *connection) dispatchCommand(rawName []byte, arguments [][]byte) error {
 		c.finishPending()
 		c.startTimeout()
 		return definition.run(c, arguments)
+	case definition.keepsTransaction:
+		c.replyWithError(fmt.Errorf("%s is not allowed inside MULTI", name))
+		return nil
 	case definition.parse == nil:
 		return fmt.Errorf("%s is not supported inside MULTI", name)
 	}

@@ -17,6 +17,8 @@ const (
 	keyOverheadBytes = 128
 	// callBytes covers the stack, context and encoded messages of a small call of the client.
 	callBytes = 8 << 10
+	// blockedRequestBytes covers the broker's request and key wait for a blocked command, besides its key.
+	blockedRequestBytes = 1 << 10
 )
 
 // connection is one Redis client. The goroutine in serve owns every field, and runs its commands in order.
@@ -169,13 +171,14 @@ func (c *connection) reserveInput(totalBytes int) error {
 }
 
 // runBlocking sends the earlier replies, and calls wait with a context that also ends if the client disconnects.
-// That discards the later commands. It invalidates the command's arguments.
-func (c *connection) runBlocking(timeout time.Duration, wait func(context.Context) error) error {
+// That discards the later commands. It invalidates the command's arguments. keyBytes is the size of the key or barrier name.
+func (c *connection) runBlocking(timeout time.Duration, keyBytes int, wait func(context.Context) error) error {
 	c.output.flush()
 	c.shrinkWorkspace()
-	// The client chose the timeout, so memory that the connection holds meanwhile counts as stalled.
-	c.account.clientWaitCount.Add(1)
-	defer c.account.clientWaitCount.Add(-1)
+	// A user's connections share one native connection, which may hold half of the request limit.
+	requestBytes := 2 * (blockedRequestBytes + keyBytes)
+	c.gateway.memory.accountant.AddBlockedCommandBytes(requestBytes)
+	defer c.gateway.memory.accountant.AddBlockedCommandBytes(-requestBytes)
 	c.gateway.memory.accountant.AddGatewayBytes(callBytes)
 	defer c.gateway.memory.accountant.AddGatewayBytes(-callBytes)
 	c.gateway.memory.rebalance(0)
@@ -193,13 +196,19 @@ func (c *connection) runBlocking(timeout time.Duration, wait func(context.Contex
 	return err
 }
 
+// startClientWait precedes a wait whose timeout the client chose. Memory that the connection holds until finish counts as stalled.
+func (c *connection) startClientWait() (finish func()) {
+	c.account.clientWaitCount.Add(1)
+	return func() { c.account.clientWaitCount.Add(-1) }
+}
+
 // markCurrent follows a successful commit or read at Latest.
 func (c *connection) markCurrent() { c.isEstablished, c.isCurrent = true, true }
 
 // confirmLatest raises the session and the broker to the latest version.
-func (c *connection) confirmLatest() error {
+func (c *connection) confirmLatest(ctx context.Context) error {
 	// The reservation ends with the call. Connections that kept it while they wait for their read's memory would fill the pool.
-	ctx, call := c.getContext(), reservation{account: c.account, isTransient: true}
+	call := reservation{account: c.account, isTransient: true}
 	defer call.release()
 	if err := call.growTo(ctx, callBytes); err != nil {
 		return err
@@ -226,13 +235,17 @@ func (c *connection) listReadOptions() []client.ReadOption {
 
 // readBatch reads batch in the connection's mode, or at Latest if isLatest is set.
 func (c *connection) readBatch(ctx context.Context, isLatest bool) error {
-	if err := c.reserveRead(ctx); err != nil {
-		return err
-	}
 	if !isLatest && !c.needsLatest() {
-		return c.batch.Read(ctx)
+		return c.reserveAndRead(ctx)
 	}
-	err := c.batch.Read(ctx, client.Latest())
+	// Few wide reads fit the pool, so they must not hold their memory during the round trip.
+	if c.measureReadBytes() > maxSmallAccountBytes {
+		if err := c.confirmLatest(ctx); err != nil {
+			return err
+		}
+		return c.reserveAndRead(ctx)
+	}
+	err := c.reserveAndRead(ctx, client.Latest())
 	if err == nil {
 		c.markCurrent()
 	}
@@ -258,13 +271,25 @@ func (c *connection) replyWithError(err error) {
 	}
 }
 
-// reserveRead reserves memory, until the reply is written, for the largest possible result of reading the batch.
-func (c *connection) reserveRead(ctx context.Context) error {
+// measureReadBytes returns the memory of the largest possible result of reading the batch.
+func (c *connection) measureReadBytes() int {
 	totalBytes := callBytes
 	for _, key := range c.batch.Keys() {
 		totalBytes += 2*len(key) + kv.MaxInlineBytes + keyOverheadBytes
 	}
-	return c.output.reservation.growTo(ctx, totalBytes)
+	return totalBytes
+}
+
+// reserveRead reserves the memory of reading the batch, until the reply is written.
+func (c *connection) reserveRead(ctx context.Context) error {
+	return c.output.reservation.growTo(ctx, c.measureReadBytes())
+}
+
+func (c *connection) reserveAndRead(ctx context.Context, options ...client.ReadOption) error {
+	if err := c.reserveRead(ctx); err != nil {
+		return err
+	}
+	return c.batch.Read(ctx, options...)
 }
 
 // reserveValues reserves memory, until it is written, for a reply to the batch whose values have totalBytes bytes.

@@ -2,10 +2,12 @@ package resp
 
 import (
 	"net"
+	"slices"
 	"testing"
 	"time"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -24,23 +26,53 @@ func replyInOrder(listener net.Listener, replies ...wire.Message) {
 	}
 }
 
-func TestConfirmationKeepsNoMemory(t *testing.T) {
+// connectToFakeBroker returns a connection whose broker answers its requests with replies.
+func connectToFakeBroker(t *testing.T, replies ...wire.Message) *connection {
 	t.Chdir(t.TempDir()) // keeps the socket's path short
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", "broker.sock")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer listener.Close()
-	go replyInOrder(listener, &wire.Welcome{Store: 1}, &wire.ReadReply{Version: 1})
+	t.Cleanup(func() { _ = listener.Close() })
+	go replyInOrder(listener, append([]wire.Message{&wire.Welcome{Store: 1}}, replies...)...)
 	connected, err := client.Dial(t.Context(), "broker.sock")
 	if err != nil {
 		t.Fatal(err)
 	}
-	defer connected.Close()
+	t.Cleanup(func() { _ = connected.Close() })
 	gateway := &Gateway{options: Options{Timeout: time.Minute}, lifetime: t.Context(), memory: newTestPool()}
 	c := gateway.newConnection(new(socket), &user{session: connected.NewSession()}, 1)
+	c.restoreWorkspace()
 	c.startTimeout()
-	if err := c.confirmLatest(); err != nil || c.account.byteCount != 0 {
+	return c
+}
+
+func TestConfirmationKeepsNoMemory(t *testing.T) {
+	c := connectToFakeBroker(t, &wire.ReadReply{Version: 1})
+	if err := c.confirmLatest(c.getContext()); err != nil || c.account.byteCount != 0 {
 		t.Errorf("confirmLatest returned %v and kept %d bytes, expected no error and 0 bytes", err, c.account.byteCount)
+	}
+}
+
+func TestWideReadConfirmsBeforeItReservesMemory(t *testing.T) {
+	const keyCount = 2048
+	c := connectToFakeBroker(t, &wire.ReadReply{Version: 1}, &wire.ReadReply{Version: 1, Items: make([]kv.Item, keyCount)})
+	if err := c.addKeys(slices.Repeat([]string{"key"}, keyCount)); err != nil {
+		t.Fatal(err)
+	}
+	if err := c.readBatch(c.getContext(), true); err != nil {
+		t.Errorf("readBatch returned %v, expected a read of no keys and then one of %d", err, keyCount)
+	}
+}
+
+func TestAccountOverLimitDoesNotWaitForKeyLock(t *testing.T) {
+	c := connectToFakeBroker(t, &wire.ReadReply{Version: 1, Items: make([]kv.Item, 1)})
+	defer c.user.retryLocks.lockKey(t.Context(), "key")()
+	if err := c.reserveInput(largeReservationBytes); err != nil {
+		t.Fatal(err)
+	}
+	e := &execution{connection: c, steps: []*step{{kind: stepSet, condition: setIfPresent, keys: []string{"key"}, values: [][]byte{nil}}}}
+	if err := e.executeSteps(); err != nil {
+		t.Errorf("SET XX of a locked, absent key returned %v", err)
 	}
 }

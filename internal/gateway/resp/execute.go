@@ -13,6 +13,9 @@ import (
 // minKeyCostBytes relates the keys for which a workspace keeps buffers to the size of its input.
 const minKeyCostBytes = standardBufferBytes / maxPendingCommands
 
+// maxHeldBytes bounds a commit and the values of its reply that are in memory together. The broker also holds a copy of the commit.
+const maxHeldBytes = 48 << 20
+
 // errWatchConflict means that a watched key has changed, and that nothing was applied.
 var errWatchConflict = errors.New("a watched key has changed")
 
@@ -90,7 +93,8 @@ func (e *execution) runAttempts() error {
 			return errUnmergeable
 		}
 	}
-	if mayLock {
+	// The holder of the lock may be waiting for the overLimitAccount's memory.
+	if mayLock && !c.account.isOverLimit() {
 		defer c.user.retryLocks.lockKey(ctx, e.keys[0])()
 	}
 	for ctx.Err() == nil {
@@ -152,6 +156,14 @@ func (e *execution) collectKeys() error {
 	return e.connection.addKeys(e.keys)
 }
 
+// loadSizes sets states, without values, from the batch that was just read.
+func (e *execution) loadSizes() {
+	batch := e.connection.batch
+	for index, key := range e.keys {
+		e.states[key] = keyState{exists: batch.ModifiedVersion(index) != 0, size: batch.Size(index)}
+	}
+}
+
 // loadStates converts the batch that was just read, and reserves the memory of the replies.
 func (e *execution) loadStates(maySplit bool) ([]client.Operation, error) {
 	c := e.connection
@@ -159,9 +171,7 @@ func (e *execution) loadStates(maySplit bool) ([]client.Operation, error) {
 	if err != nil {
 		return nil, err
 	}
-	for index, key := range e.keys {
-		e.states[key] = keyState{exists: c.batch.ModifiedVersion(index) != 0, size: c.batch.Size(index)}
-	}
+	e.loadSizes()
 	for position, index := range e.valueIndexes {
 		e.states[e.keys[index]] = keyState{exists: c.batch.ModifiedVersion(index) != 0, size: len(values[position]), value: slices.Clip(values[position])}
 	}
@@ -193,6 +203,15 @@ func (e *execution) readThenCommit(ctx context.Context) error {
 		}
 		conditions = append(conditions, client.IfVersion(key, version))
 	}
+	if e.byteCount > maxHeldBytes-maxReplyBytes {
+		e.loadSizes()
+		plan := evaluateSteps(e.steps, e.states, e.result, nil)
+		// loadStates refuses values above maxReplyBytes, before any commit.
+		valueBytes := max(plan.valueBytes, c.sumValueBytes(e.valueIndexes))
+		if len(plan.operations) > 0 && valueBytes <= maxReplyBytes && e.byteCount+valueBytes > maxHeldBytes {
+			return e.commitThenFetch(conditions, plan.operations)
+		}
+	}
 	operations, err := e.loadStates(e.isMerged)
 	if err != nil {
 		return err
@@ -214,10 +233,24 @@ func (e *execution) commitThenRead() error {
 	if err == nil {
 		_, err = e.loadStates(false)
 	}
-	if err != nil {
-		return kv.Errorf(kv.CodeOutcomeUnknown, "the command was applied at token %s, but its reply could not be read: %v", token, err)
+	return e.describeReplyError(err)
+}
+
+// commitThenFetch fetches the values of the batch after the commit, whose conditions ensure that it applied to them.
+func (e *execution) commitThenFetch(conditions []client.Condition, operations []client.Operation) error {
+	if err := e.commit(e.connection.user.session, conditions, operations); err != nil {
+		return err
 	}
-	return nil
+	_, err := e.loadStates(false)
+	return e.describeReplyError(err)
+}
+
+// describeReplyError converts the result of a read that follows the commit.
+func (e *execution) describeReplyError(err error) error {
+	if err == nil {
+		return nil
+	}
+	return kv.Errorf(kv.CodeOutcomeUnknown, "the command was applied at token %s, but its reply could not be read: %v", e.result.Token, err)
 }
 
 // commit adds the conditions of the watched keys.

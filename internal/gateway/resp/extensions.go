@@ -8,10 +8,14 @@ import (
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/poll"
 )
 
 // maxWait bounds a timeout or staleness argument.
 const maxWait = 24 * time.Hour
+
+// fetchRetryInterval is the pause before ROOTCAST.WAITKEY repeats a failed fetch.
+const fetchRetryInterval = 100 * time.Millisecond
 
 func parseToken(text []byte) (client.Token, error) {
 	return client.ParseToken(string(text[:min(len(text), 128)]))
@@ -60,10 +64,15 @@ func (c *connection) parseFreshness(arguments [][]byte) (read func(context.Conte
 	case "LATEST":
 		return func(ctx context.Context) error { return c.readBatch(ctx, true) }, arguments[1:], nil
 	case "EVENTUAL":
-		return func(ctx context.Context) error { return c.batch.Read(ctx, client.Eventual()) }, arguments[1:], nil
+		return func(ctx context.Context) error { return c.reserveAndRead(ctx, client.Eventual()) }, arguments[1:], nil
 	case "AT":
 		token, err = parseToken(arguments[1])
-		return func(ctx context.Context) error { return c.batch.ReadAt(ctx, token) }, keys, err
+		return func(ctx context.Context) error {
+			if err := c.reserveRead(ctx); err != nil {
+				return err
+			}
+			return c.batch.ReadAt(ctx, token)
+		}, keys, err
 	case "ATLEAST":
 		token, err = parseToken(arguments[1])
 		options = append(options, client.AtLeast(token))
@@ -81,7 +90,7 @@ func (c *connection) parseFreshness(arguments [][]byte) (read func(context.Conte
 				return err
 			}
 		}
-		return c.batch.Read(ctx, options...)
+		return c.reserveAndRead(ctx, options...)
 	}, keys, err
 }
 
@@ -116,9 +125,6 @@ func (c *connection) runRead(arguments [][]byte) error {
 			return err
 		}
 	}
-	if err := c.reserveRead(c.getContext()); err != nil {
-		return err
-	}
 	values, err := c.readValues(c.getContext(), read, parseKeyword(arguments[0]) == "AT")
 	if err != nil {
 		return err
@@ -138,6 +144,7 @@ func (c *connection) runRead(arguments [][]byte) error {
 
 // waitForKey reads key into the batch once it exists. A half-closed client still gets a key that needs no wait.
 func (c *connection) waitForKey(ctx context.Context, key []byte) error {
+	defer c.startClientWait()()
 	c.batch.Reset()
 	if err := c.batch.AddKey(key); err != nil {
 		return err
@@ -161,15 +168,26 @@ func (c *connection) runWaitKey(arguments [][]byte) error {
 		return err
 	}
 	key := bytes.Clone(arguments[0])
-	return c.runBlocking(timeout, func(ctx context.Context) error {
-		values, err := c.readValues(ctx, func(ctx context.Context) error {
+	return c.runBlocking(timeout, len(key), func(ctx context.Context) error {
+		// The value waits for memory until timeout. One fetch has the gateway's timeout, which bounds how long it holds that memory.
+		read := func(ctx context.Context) error {
+			if err := c.waitForKey(ctx, key); err != nil {
+				return err
+			}
 			defer c.startTimeout()
-			return c.waitForKey(ctx, key)
-		}, false)
-		if err == nil {
-			c.isEstablished = true
-			c.output.appendSharedValue(values[0], true)
+			return c.reserveValues(ctx, c.batch.Size(0))
 		}
-		return err
+		for {
+			values, err := c.readValues(ctx, read, true)
+			if err == nil {
+				c.isEstablished = true
+				c.output.appendSharedValue(values[0], true)
+				return nil
+			}
+			c.output.reservation.release()
+			if !errors.Is(err, client.ErrSnapshotExpired) && (!client.IsRetryable(err) || !poll.Sleep(ctx, fetchRetryInterval)) {
+				return err
+			}
+		}
 	})
 }

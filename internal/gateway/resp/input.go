@@ -118,6 +118,9 @@ func (in *input) getFreeSpace() []byte { return in.buffer[len(in.buffer):cap(in.
 
 // ensureFreeSpace moves or spills an incomplete command, so that buffer can take more input. reserve waits until the reservation has totalBytes.
 func (in *input) ensureFreeSpace(reserve func(totalBytes int) error) error {
+	if in.isSpilled && in.argumentCount == 0 && in.isLastSpilledCommand() {
+		in.releaseBlocks() // white space followed the last spilled command
+	}
 	if !in.isSpilled {
 		pending := in.buffer[in.start-in.parsedBytes:]
 		if len(pending) < len(in.buffer) {

@@ -25,6 +25,8 @@ const (
 	maxStalledChecks   = 8
 	// maxStalledPoolBytes is what stalled accounts may keep of the pool, which protects idle transactions.
 	maxStalledPoolBytes = 1 << 20
+	// One in oldestWaiterPeriod turns as the overLimitAccount goes to the oldest waiter, so that none starves.
+	oldestWaiterPeriod = 16
 )
 
 // memoryPool divides the gateway's memory among its connections, and charges it to accountant. See journal/broker-memory.md.
@@ -41,6 +43,8 @@ type memoryPool struct {
 	overLimitAccount *account
 	waiters          []*account
 	isCheckScheduled bool
+	// turnCount counts the accounts that have been the overLimitAccount.
+	turnCount int
 }
 
 // account is the memory of one connection.
@@ -57,6 +61,8 @@ type account struct {
 	isAcquiring atomic.Bool
 	// needsQueue is set while a reply lacks the memory to be queued, and the client is still sending.
 	needsQueue atomic.Bool
+	// hasCommitted is set by the first commit. The protocol does not mark the end of the pipeline that a client would resend.
+	hasCommitted atomic.Bool
 
 	// Guarded by pool.mutex.
 	byteCount         int
@@ -129,6 +135,10 @@ func (p *memoryPool) countPooledBytes() int {
 
 // tryCharge makes a the overLimitAccount if that is necessary and possible. The caller holds mutex.
 func (p *memoryPool) tryCharge(a *account, request memoryRequest) bool {
+	// A command that the overLimitAccount leaves no memory waits, so that a stalled one is evicted.
+	if p.overLimitAccount != nil && p.overLimitAccount != a && p.accountant.CheckCommand(a.byteCount, request.byteCount) != nil {
+		return false
+	}
 	limit := selectPoolLimit(a.byteCount+request.byteCount, request.isTransient)
 	if p.overLimitAccount != a && p.countPooledBytes()+request.byteCount > limit {
 		if p.overLimitAccount != nil {
@@ -148,6 +158,12 @@ func (p *memoryPool) addBytes(a *account, byteCount int) {
 	if a == p.overLimitAccount {
 		p.accountant.SetLargeCommandBytes(a.byteCount)
 	}
+}
+
+func (a *account) isOverLimit() bool {
+	a.pool.mutex.Lock()
+	defer a.pool.mutex.Unlock()
+	return a.pool.overLimitAccount == a
 }
 
 // waitForGrant releases pool.mutex while it waits.
@@ -191,6 +207,13 @@ func (a *account) release(byteCount int) {
 		p.accountant.SetLargeCommandBytes(0)
 		// Users take turns, however many connections each has.
 		p.grantWaiters(func(waiter *account) bool { return waiter.uid != last.uid })
+		p.turnCount++
+	}
+	// A read or commit needs no more input, and a started command frees the pool. A new command would
+	// instead make its round trip alone, as the overLimitAccount, while all others wait.
+	if p.overLimitAccount != nil || p.turnCount%oldestWaiterPeriod != 0 {
+		p.grantWaiters(func(waiter *account) bool { return waiter.request.isTransient })
+		p.grantWaiters(func(waiter *account) bool { return waiter.byteCount > 0 })
 	}
 	p.grantWaiters(func(*account) bool { return true })
 	p.mutex.Unlock()
@@ -252,11 +275,14 @@ func (a *account) isBlockingClient() bool {
 	return a.writerCount.Load() > 0 && (a.isAcquiring.Load() || a.needsQueue.Load())
 }
 
+// isProtected reports whether the gateway blocks a client that would resend a commit if its connection closed.
+func (a *account) isProtected() bool { return a.hasCommitted.Load() && a.isBlockingClient() }
+
 // checkStall ends an interval, and reports whether the client is stalled. The caller holds pool.mutex.
 func (a *account) checkStall() bool {
 	transferredBytes := a.transferredBytes.Load()
 	a.stalledCheckCount++
-	isWaiting := a.clientWaitCount.Load() > 0 || a.isBlockingClient()
+	isWaiting := (a.clientWaitCount.Load() > 0 || a.isBlockingClient()) && (a == a.pool.overLimitAccount || !a.isProtected())
 	if !a.pool.isCheckScheduled || a.byteCount == 0 || !isWaiting || transferredBytes-a.checkedBytes >= minProgressBytes {
 		a.stalledCheckCount = 0
 	}

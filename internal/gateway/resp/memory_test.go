@@ -200,3 +200,62 @@ func TestUsersTakeTurnsOverLimit(t *testing.T) {
 		}
 	})
 }
+
+func TestReadsPrecedeNewCommandsWithoutStarvingThem(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const readCount = 2 * oldestWaiterPeriod
+		pool, grantedIndexes := newTestPool(), make(chan int, 1+readCount)
+		first, _ := holdBytes(t, pool, largeReservationBytes)
+		for index := range 1 + readCount {
+			go func() {
+				held := reservation{account: openTestAccount(pool, 0), isTransient: index > 0}
+				defer held.release()
+				if held.growTo(t.Context(), largeReservationBytes) == nil {
+					grantedIndexes <- index
+				}
+			}()
+			synctest.Wait()
+		}
+		first.release()
+		for turn := 1; turn <= 1+readCount; turn++ {
+			if index := <-grantedIndexes; (index == 0) != (turn == oldestWaiterPeriod) {
+				t.Errorf("waiter %d got turn %d, expected waiter 0 in turn %d", index, turn, oldestWaiterPeriod)
+			}
+		}
+	})
+}
+
+func TestBlockedPipelineIsEvictedOnlyWithoutCommit(t *testing.T) {
+	for _, hasCommitted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			pool := newTestPool()
+			holdBytes(t, pool, largeReservationBytes)
+			pipeline, isEvicted := holdBytes(t, pool, poolBytes/2)
+			pipeline.account.writerCount.Add(1)
+			pipeline.account.needsQueue.Store(true)
+			pipeline.account.hasCommitted.Store(hasCommitted)
+			for range poolBytes / 4 / maxSmallAccountBytes {
+				holdBytes(t, pool, maxSmallAccountBytes)
+			}
+			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+			defer cancel()
+			waiter := reservation{account: openTestAccount(pool, 0)}
+			if err := waiter.growTo(ctx, callBytes); isEvicted.Load() == hasCommitted || (err != nil) != hasCommitted {
+				t.Errorf("hasCommitted = %t: evicted = %t, and the small command has error %v", hasCommitted, isEvicted.Load(), err)
+			}
+			time.Sleep(stallCheckInterval) // ends the stall checks
+		})
+	}
+}
+
+func TestCommandWaitsForEvictionOfLargestQueue(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newTestPool()
+		queue, isEvicted := holdBytes(t, pool, maxQueuedBytes+maxReplyBytes)
+		queue.account.clientWaitCount.Add(1)
+		read := reservation{account: openTestAccount(pool, 0), isTransient: true}
+		if err := read.growTo(t.Context(), budget.MaxSmallCommandBytes+1); err != nil || !isEvicted.Load() {
+			t.Errorf("error = %v, evicted = %t; expected the eviction of the stalled client", err, isEvicted.Load())
+		}
+	})
+}

@@ -108,6 +108,7 @@ func (o *output) writeOrQueue(unwritten net.Buffers) {
 			continue
 		}
 	}
+	unwritten = o.compactSegments(unwritten)
 	for progressTime := time.Now(); len(unwritten) > 0 && !o.tryQueue(unwritten); {
 		// A client that is blocked in sending reads nothing until the gateway has read its whole pipeline.
 		costBytes, fitsQueue := o.measureQueueCost(unwritten)
@@ -126,6 +127,21 @@ func (o *output) writeOrQueue(unwritten net.Buffers) {
 			o.writeWithTimeout(&unwritten, &progressTime)
 		}
 	}
+}
+
+// compactSegments shrinks a reservation that is far above the size of segments, because it covered the largest possible
+// result. It then returns a copy, because segments may alias larger buffers. Only a small copy can exceed the reservation.
+func (o *output) compactSegments(segments net.Buffers) net.Buffers {
+	costBytes, _ := o.measureQueueCost(segments)
+	excessBytes := o.reservation.byteCount - costBytes
+	if len(segments) == 0 || excessBytes <= costBytes && (costBytes >= minLargeReplyBytes || excessBytes <= costBytes/8) {
+		return segments
+	}
+	copied := net.Buffers{bytes.Join(segments, nil)}
+	clear(segments)
+	costBytes, _ = o.measureQueueCost(copied)
+	o.reservation.shrinkTo(costBytes)
+	return copied
 }
 
 // reserveQueue waits in turn until the reservation has costBytes, and reports whether it has.
@@ -191,9 +207,9 @@ func (o *output) waitUntilDrained() {
 	}
 }
 
-// writeWithTimeout is writeSegments, and closes the socket writeTimeout after the last progress.
+// writeWithTimeout is writeSegments, and closes the socket writeTimeout after the last progress, not counting the wait for a turn.
 func (o *output) writeWithTimeout(unwritten *net.Buffers, progressTime *time.Time) {
-	if o.writeSegments(unwritten) > 0 {
+	if o.writeSegments(unwritten) > 0 || o.reservation.account.isProtected() {
 		*progressTime = time.Now()
 	} else if time.Since(*progressTime) > writeTimeout {
 		o.socket.abort()

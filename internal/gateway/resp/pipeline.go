@@ -49,7 +49,7 @@ func (c *connection) finishGets() {
 	c.startTimeout()
 	var err error
 	if c.needsLatest() && c.pendingGetCount >= minConfirmedGets {
-		err = c.confirmLatest()
+		err = c.confirmLatest(c.getContext())
 	}
 	if err == nil && c.tryCachedRead() {
 		c.pendingGetCount = 0
@@ -146,6 +146,7 @@ func (c *connection) commit(session *client.Session, txn client.Txn, byteCount i
 	if c.isCancelled.Load() {
 		return client.CommitResult{}, client.ErrClosed
 	}
+	c.account.hasCommitted.Store(true)
 	result, err := commit(ctx, txn)
 	if err == nil {
 		c.markCurrent()

@@ -126,6 +126,13 @@ func TestLargeInputNeedsReservation(t *testing.T) {
 	}
 }
 
+func TestWhiteSpaceAfterLargeCommandNeedsNoReservation(t *testing.T) {
+	command := encodeCommands(slices.Repeat([]string{strings.Repeat("x", 1000)}, 100))
+	if commands, err := parseStream(1<<20, slices.Concat(command, bytes.Repeat([]byte(" "), 2<<20), command)); len(commands) != 2 {
+		t.Errorf("parsed %d of 2 commands: %v", len(commands), err)
+	}
+}
+
 func TestErrorIsOneLine(t *testing.T) {
 	var output reply
 	output.appendError(errors.New("key\r\n+OK"))

@@ -84,8 +84,12 @@ func (c *connection) runUnwatch([][]byte) error {
 	return nil
 }
 
-func (c *connection) runExec([][]byte) error {
+func (c *connection) runExec(arguments [][]byte) error {
 	t := &c.transaction
+	if len(arguments) > 0 {
+		t.reset()
+		return &redisError{"EXECABORT", "Transaction discarded because of: wrong number of arguments for 'exec' command"}
+	}
 	if !t.isOpen {
 		return errors.New("EXEC without MULTI")
 	}
