@@ -113,6 +113,7 @@ func (m *Machine) reviseBootstrap(disk Disk, output *Output) bool {
 		return true
 	}
 	state := m.state
+	state.Recoveries = RecoveryEpochs{}
 	state.Store = m.computeStoreID(func(voter uint64) Disk { return answers[slices.Index(m.config.Voters, voter)].disk })
 	holderCount := 0
 	for _, a := range answers {

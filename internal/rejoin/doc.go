@@ -59,6 +59,7 @@
 //   - Exchange Messages with every member, and Raft messages only with members of the same State.Store.
 //   - Before a Message from the same store, pass its sender's membership to SetMembers if that is newer.
 //     Before a Message or a Raft message, pass its sender's highest reserved epoch to ObserveEpoch.
+//     Likewise pass its sender's State.Recoveries to ObserveRecoveries, and drop the message if IsSuperseded.
 //   - Do not call Tick for an unrecovered sole voter, unless its disk is provisional or it was forced.
 //   - Propose a change only after the previous one is applied. While there are two voters, propose
 //     nothing after a change or an election until that entry is applied.

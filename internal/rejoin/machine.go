@@ -18,6 +18,8 @@ type Config struct {
 	Nonce            uint64 // random, and different for each Machine
 	// NeedsOldFormat, unless nil, reports whether a member may still run a release that cannot read a Lineage.
 	NeedsOldFormat func() bool
+	// SupportsRecoveries, unless nil, reports whether the log shows that every member supports State.Recoveries.
+	SupportsRecoveries func() bool
 }
 
 // listPolled returns the members whose answers count: the voters, and then the learners if there are
@@ -43,10 +45,11 @@ const (
 
 // answer is a member's latest report to this Machine.
 type answer struct {
-	disk           Disk
-	nonce          uint64
-	remainingTicks int  // 0 if there is no answer
-	isRecovered    bool // Message.IsRecovered
+	disk              Disk
+	nonce             uint64
+	remainingTicks    int  // 0 if there is no answer
+	isRecovered       bool // Message.IsRecovered
+	recordsRecoveries bool // Message.RecordsRecoveries
 }
 
 // Machine is one member's side of the protocol. It is not safe for concurrent use.
@@ -183,13 +186,13 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 		}
 		output.Messages = append(output.Messages, Envelope{To: from, Message: Message{
 			Kind: KindAnswer, SenderNonce: m.config.Nonce, ReceiverNonce: message.SenderNonce, Disk: m.describeDisk(disk),
-			IsRecovered: m.IsRecovered(),
+			IsRecovered: m.IsRecovered(), RecordsRecoveries: m.mayRecordRecoveries(),
 		}})
 	case message.Kind == KindAnswer && isAddressed:
 		nonce, isVouchedFor := m.recoveredNonces[from]
 		m.answers[senderIndex] = answer{
 			disk: message.Disk, nonce: message.SenderNonce, remainingTicks: answerLifetimeTicks,
-			isRecovered: message.IsRecovered || isVouchedFor && nonce == message.SenderNonce,
+			isRecovered: message.IsRecovered || isVouchedFor && nonce == message.SenderNonce, recordsRecoveries: message.RecordsRecoveries,
 		}
 		m.recordInitialAnswer(from, message.Disk)
 		m.advancePhase(disk, &output)
@@ -268,8 +271,9 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 	}
 	if m.phase == phaseWriteBack && m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch-1 }) {
 		m.phase = phaseReserve
+		m.recordOwnRecovery(output)
 	}
-	if m.phase == phaseReserve && m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch }) {
+	if m.phase == phaseReserve && m.hasQuorum(m.hasReservation) {
 		m.phase = phaseFence
 	}
 	if m.phase == phaseFence || m.phase == phaseCatchUp {

@@ -111,7 +111,7 @@ func (m *model) loadMachine(index uint8) *Machine {
 	for position, id := range m.machine.polled {
 		m.scratch[position] = answer{}
 		if held := &m.answers[index][id-1]; held.nonce != 0 {
-			m.scratch[position] = answer{held.disk.unpack(), uint64(held.nonce), answerLifetimeTicks, held.isRecovered}
+			m.scratch[position] = answer{held.disk.unpack(), uint64(held.nonce), answerLifetimeTicks, held.isRecovered, false}
 		}
 	}
 	if packed.forcedStore != 0 {

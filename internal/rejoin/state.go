@@ -33,6 +33,8 @@ type State struct {
 	// Lineage is not part of Code, because it must be the last field of the enclosing message.
 	Lineage   Lineage
 	Bootstrap Bootstrap // zero unless this disk's own bootstrap led to Store
+	// Recoveries is empty until every member supports it.
+	Recoveries RecoveryEpochs
 }
 
 // Code implements wire.Layout. The enclosing file or connection carries the format version.
@@ -41,10 +43,14 @@ func (s *State) Code(c *wire.Codec) {
 	c.Uint64(&s.Generation)
 	c.Uint64(&s.Epoch)
 	hasBootstrap := s.Bootstrap != Bootstrap{}
-	c.Flags(&s.IsDamaged, &hasBootstrap)
+	hasRecoveries := !s.Recoveries.IsEmpty()
+	c.Flags(&s.IsDamaged, &hasBootstrap, &hasRecoveries)
 	if hasBootstrap {
 		wire.Uint(c, &s.Bootstrap.Hash)
 		c.Uint64(&s.Bootstrap.Nonce)
+	}
+	if hasRecoveries {
+		s.Recoveries.Code(c)
 	}
 }
 
@@ -88,6 +94,8 @@ type Message struct {
 	Disk Disk
 	// IsRecovered means that the sender of an answer cannot have a rolled-back disk. Releases up to 0.4.0 never set it.
 	IsRecovered bool
+	// RecordsRecoveries means that the sender of an answer knows every member to support State.Recoveries.
+	RecordsRecoveries bool
 }
 
 // Code implements wire.Layout.
@@ -98,10 +106,11 @@ func (m *Message) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Store)
 	if m.Kind == KindAnswer { // Its own fields replace those of a poll, so every release can parse it.
 		c.Bool(&m.IsRecovered)
+		c.Bool(&m.RecordsRecoveries)
 	} else {
 		c.Uint64(&m.ReserveEpoch)
+		c.Uint64(&m.FenceEpoch)
 	}
-	c.Uint64(&m.FenceEpoch)
 	m.Disk.Code(c) // its State
 	c.Uint64(&m.Disk.Term)
 	c.Uint64(&m.Disk.Last.Term)

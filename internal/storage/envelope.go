@@ -11,8 +11,10 @@ import (
 
 const (
 	initialFormatVersion = 1
-	// formatVersion is the newest version. Only a manifest has it, and its log may then have padded frames.
-	formatVersion = 2
+	// Only a manifest has a later version. From paddedFormatVersion, its log may have padded frames.
+	paddedFormatVersion = 2
+	// formatVersion is the newest version. Its Identity.Extra may have fields that release 0.5.0 takes for corruption.
+	formatVersion = 3
 
 	manifestMagic       = "RCSTMANI"
 	witnessMagic        = "RCSTWITN"

@@ -19,9 +19,18 @@ func (s *Store) EnablePadding() {
 	}
 }
 
-// upgradeManifest precedes the first padded frame, which an earlier release would take for corruption.
+// RequireNewestFormat makes the next write record formatVersion, which implies padding. It is a writer method.
+func (s *Store) RequireNewestFormat() { s.needsNewestFormat = true }
+
+// upgradeManifest precedes the first frame that an earlier release would take for corruption.
 func (s *Store) upgradeManifest() error {
-	if s.log.version == formatVersion || !s.isPaddingEnabled.Load() {
+	version := s.log.version
+	if s.needsNewestFormat {
+		version = formatVersion
+	} else if s.isPaddingEnabled.Load() {
+		version = max(version, paddedFormatVersion)
+	}
+	if version == s.log.version {
 		return nil
 	}
 	s.manifestMutex.Lock()
@@ -30,7 +39,7 @@ func (s *Store) upgradeManifest() error {
 	if err != nil {
 		return err
 	}
-	m.Version, s.log.version = formatVersion, formatVersion
+	m.Version, s.log.version = version, version
 	return s.directory.writeManifest(m)
 }
 

@@ -82,3 +82,21 @@ func TestOpenRewritesFrameWhoseSyncFailedWithoutWitness(t *testing.T) {
 		t.Errorf("error %v, hasWitness %v and %d writes of the frame; expected nil, false and 2", err, hasWitness, writeCount)
 	}
 }
+
+func TestNewestFormatIsRecordedByNextWriteAndKept(t *testing.T) {
+	options := newOptions(vfs.NewCrashableMem(), vfs.NewCrashableMem())
+	s, _ := createStore(t, options)
+	s.RequireNewestFormat()
+	requireNoError(t, appendText(s, "first"))
+	requireNoError(t, s.Close())
+	s, err := Open(options)
+	requireNoError(t, err)
+	s.EnablePadding()
+	requireNoError(t, appendText(s, "second"))
+	m, err := s.directory.readManifest()
+	requireNoError(t, err)
+	if m.Version != formatVersion {
+		t.Errorf("the manifest has version %d, expected %d", m.Version, formatVersion)
+	}
+	requireNoError(t, s.Close())
+}

@@ -91,8 +91,9 @@ type Store struct {
 	isPaddingEnabled atomic.Bool
 
 	// Owned by the writer.
-	witness     witness
-	frameBuffer []byte
+	witness           witness
+	frameBuffer       []byte
+	needsNewestFormat bool
 
 	// manifestMutex serializes changes of the manifest. It is taken before mutex
 	// and held during I/O, so appends never take it.

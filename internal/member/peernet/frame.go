@@ -53,6 +53,7 @@ const (
 	// FrameServing has no fields. It says that the sender serves, with a leader, the store of the preceding pong. It is
 	// sent only as the last frame of a refused connection, which a release that does not know it would close too.
 	FrameServing
+	FrameRecoveries // rejoin.RecoveryEpochs, which is empty and not sent below statemachine.LevelAccounting
 )
 
 // NewFrameError returns the error for a frame that its connection must not carry.

@@ -52,6 +52,13 @@ func (l *Link) Dial() {
 	l.idleTicks, l.timeoutTicks, l.bytesSincePing = 0, 0, 0
 	l.SendMessage(FrameHello, &Hello{Protocol: ProtocolVersion, Channel: l.channel, Identity: l.network.Known.Self})
 	l.Send(l.network.encodeAnnouncement(FramePing))
+	l.sendRecoveries()
+}
+
+func (l *Link) sendRecoveries() {
+	if recoveries := &l.network.Known.Recoveries; !recoveries.IsEmpty() {
+		l.SendMessage(FrameRecoveries, recoveries)
+	}
 }
 
 // Send drops frame if the link is disconnected.

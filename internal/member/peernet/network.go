@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/rejoin"
 )
 
 // View is the newest membership that the member knows to be committed, and its own identity.
@@ -18,6 +19,8 @@ type View struct {
 	// Name and Self are the member's own.
 	Name string
 	Self Identity
+	// Recoveries is all that the member has heard in the store Self.Store. Each link carries it before any Raft message.
+	Recoveries rejoin.RecoveryEpochs
 }
 
 // IsMember reports whether Set includes this member under its current Raft ID.
@@ -184,6 +187,14 @@ func (n *Network) BroadcastAnnouncement() {
 	for _, peer := range n.Peers {
 		peer.Control.Send(frame)
 		peer.Bulk.Send(frame)
+	}
+}
+
+// BroadcastRecoveries sends Known.Recoveries to every peer on both links.
+func (n *Network) BroadcastRecoveries() {
+	for _, peer := range n.Peers {
+		peer.Control.sendRecoveries()
+		peer.Bulk.sendRecoveries()
 	}
 }
 

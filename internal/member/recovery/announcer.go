@@ -131,6 +131,16 @@ func (a *announcer) learnEpoch(epoch uint64) {
 	}
 }
 
+func (a *announcer) learnRecoveries(recoveries rejoin.RecoveryEpochs) {
+	merged := a.known.Recoveries.MergeEpochs(recoveries, func(raftID uint64) bool {
+		return !a.known.IsConfirmed || a.known.FindID(raftID).RaftID != 0
+	})
+	if merged != a.known.Recoveries {
+		a.known.Recoveries = merged
+		a.network.BroadcastRecoveries()
+	}
+}
+
 // learnMembership adopts a committed membership of this member's store, unless it is empty or not newer.
 func (a *announcer) learnMembership(members membership.Set) {
 	if members.List == nil || a.known.IsConfirmed && members.Version <= a.known.Version {
@@ -153,7 +163,7 @@ func (a *announcer) learnMembership(members membership.Set) {
 func (a *announcer) updateIdentity() {
 	next := peernet.Identity{Store: a.disk.Durable.Store, RaftID: a.known.Self.RaftID}
 	if next.Store != a.known.Self.Store {
-		a.known.IsConfirmed, a.hintStore, a.epoch = false, 0, 0
+		a.known.IsConfirmed, a.hintStore, a.epoch, a.known.Recoveries = false, 0, 0, rejoin.RecoveryEpochs{}
 		clear(a.hints)
 	}
 	if next.Store == 0 || a.disk.Durable.IsProvisional() {
@@ -166,5 +176,6 @@ func (a *announcer) updateIdentity() {
 		a.network.CloseConnections()
 	}
 	a.epoch = max(a.epoch, a.disk.Durable.Epoch)
+	a.learnRecoveries(a.disk.Durable.Recoveries)
 	a.network.UpdatePeers()
 }

@@ -64,6 +64,7 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	network.IsServingWithLeader = func() bool { return s.IsServing && s.Node.LeaderID != 0 }
 	network.OnServing = s.observeServingMember
 	network.Handlers[peernet.FrameRecovery] = peernet.NewHandler(s.handleRecovery)
+	network.Handlers[peernet.FrameRecoveries] = s.handleRecoveries
 	return s
 }
 
@@ -81,7 +82,8 @@ func (s *Supervisor) Start(opened datadir.Opened) {
 	s.machine = rejoin.New(rejoin.Config{
 		ID: s.known.Self.RaftID, Voters: s.known.ListVoters(), Learners: s.known.ListLearners(),
 		Verdict: opened.Verdict, Nonce: s.Config.Random.Uint64(),
-		NeedsOldFormat: func() bool { return s.applied.Snapshot.Level < statemachine.LevelFencing },
+		NeedsOldFormat:     func() bool { return s.applied.Snapshot.Level < statemachine.LevelFencing },
+		SupportsRecoveries: func() bool { return s.hasAppliedLevel(statemachine.LevelAccounting) },
 	}, s.disk.Durable)
 	if s.interrupted != nil && opened.HasClosedState {
 		s.machine.ResumeRecovery(s.interrupted, s.disk.Durable)
@@ -153,6 +155,13 @@ func (s *Supervisor) tickRecovery() {
 	if !s.IsReady() {
 		return
 	}
+	if s.isSuperseded() {
+		s.Logger.Error("another process has recovered under this member's name, so this one stops voting and serving; " +
+			"unless the other one is gone for good, stop this one")
+		s.Counters.Recoveries.Add(1)
+		s.performOutput(s.machine.ObserveRecoveries(s.known.Recoveries), nil)
+		return
+	}
 	s.reserveKnownEpoch()
 	hasLeader := s.Node != nil && s.Node.LeaderID != 0
 	if hasLeader {
@@ -163,9 +172,14 @@ func (s *Supervisor) tickRecovery() {
 	if len(s.soleVoter.listBlockers()) == 0 {
 		s.performOutput(s.machine.Tick(s.disk.Durable, hasLeader), nil)
 	}
-	if s.TickCount%base.RetryTicks == 0 && s.applied.Snapshot.Level < statemachine.LevelFencing {
+	if s.TickCount%base.RetryTicks == 0 && !s.hasAppliedLevel(statemachine.LevelFencing) {
 		s.verifyVoters()
 	}
+}
+
+// hasAppliedLevel ignores the state of a discarded log or bootstrap, which stays in memory until Raft starts.
+func (s *Supervisor) hasAppliedLevel(level statemachine.FeatureLevel) bool {
+	return s.applied.Snapshot.Store == s.disk.Durable.Store && s.applied.Snapshot.Level >= level
 }
 
 // verifyVoters asks for the roles of voters whose release may not say that they have recovered. In every release, only a recovered member serves.
@@ -201,8 +215,29 @@ func (s *Supervisor) updateMembers() {
 	}
 }
 
-// reserveKnownEpoch queues the write of the known epoch, ahead of any later write of Raft's.
+func (s *Supervisor) isSuperseded() bool {
+	return s.machine != nil && s.machine.IsSuperseded(s.known.Recoveries)
+}
+
+// handleRecoveries closes the connection if this process is superseded, because only the next tick can stop Raft.
+func (s *Supervisor) handleRecoveries(inbound *peernet.Inbound, body []byte) error {
+	var recoveries rejoin.RecoveryEpochs
+	if err := s.network.Codec.Parse(body, &recoveries); err != nil || inbound.Hello.Identity.Store != s.known.Self.Store {
+		return err
+	}
+	s.announcer.learnRecoveries(recoveries)
+	if s.isSuperseded() {
+		return errors.New("another process has recovered under this member's name")
+	}
+	s.reserveKnownEpoch()
+	return nil
+}
+
+// reserveKnownEpoch queues the write of the known epoch and recoveries, ahead of any later write of Raft's.
 func (s *Supervisor) reserveKnownEpoch() {
+	if s.known.Recoveries != s.disk.Durable.Recoveries && s.IsReady() && !s.isSuperseded() {
+		s.performOutput(s.machine.ObserveRecoveries(s.known.Recoveries), nil)
+	}
 	if s.announcer.epoch > s.disk.Durable.Epoch && s.IsReady() {
 		s.performOutput(s.machine.ObserveEpoch(s.announcer.epoch), nil)
 	}
@@ -218,6 +253,7 @@ func (s *Supervisor) handleRecovery(inbound *peernet.Inbound, message *rejoin.Me
 // output must have a write, and done receives its result.
 func (s *Supervisor) performOutput(output rejoin.Output, done func(error)) {
 	if output.Save != nil && output.Save.Store == s.known.Self.Store {
+		s.announcer.learnRecoveries(output.Save.Recoveries)
 		s.announcer.learnEpoch(output.Save.Epoch)
 	}
 	for _, envelope := range output.Messages {

@@ -1,0 +1,53 @@
+package member
+
+import (
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+)
+
+// The replaced machine returns with its own disk and witness, and reaches only a member that missed the last commit.
+func TestReplacedMachineDoesNotVoteUnderSuccessorsRaftID(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	holder, replaced, lagging := c.members[0], c.members[1], c.members[2]
+	replaced.kill(false)
+	oldDisk, oldWitness := replaced.disk, replaced.witness
+	replaced.disk, replaced.witness = vfs.NewCrashableMem(), vfs.NewMem()
+	replaced.start()
+	c.requireConvergence()
+	lagging.kill(false)
+	holder.put("acknowledged", nil)
+	holder.kill(false)
+	replaced.kill(false)
+
+	replaced.disk, replaced.witness = oldDisk, oldWitness
+	replaced.start()
+	lagging.start()
+	if c.world.RunUntil(10*time.Second, func() bool { return lagging.health.HasLeader }) {
+		t.Fatal("the replaced machine helped to elect a leader that lacks a commit")
+	}
+	holder.start()
+	c.requireConvergence()
+}
+
+func TestRecoveredMemberIsNotTakenForReplaced(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	for _, m := range c.members {
+		c.requireConvergence()
+		m.cutPower()
+		m.start()
+	}
+	c.requireConvergence()
+	for _, m := range c.members {
+		m.kill(false)
+	}
+	c.startAll()
+	c.requireConvergence()
+	for _, m := range c.members {
+		if count := m.replica.env.Counters.Recoveries.Load(); count != 0 {
+			t.Errorf("%s had %d recoveries after a restart with its witness", m.name, count)
+		}
+	}
+}
