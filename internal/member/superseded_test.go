@@ -39,7 +39,7 @@ func TestRecoveredMemberIsNotTakenForReplaced(t *testing.T) {
 		m.cutPower()
 		m.start()
 	}
-	c.requireConvergence()
+	c.waitUntil("the last member has its witness", func() bool { return c.members[2].health.IsServing })
 	for _, m := range c.members {
 		m.kill(false)
 	}
