@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"errors"
+	"sync"
 	"sync/atomic"
 	"time"
 
@@ -45,6 +46,9 @@ type connection struct {
 	isCancelled atomic.Bool
 	// cancelTransfer belongs to the last newCancellableContext. Any goroutine may call it.
 	cancelTransfer atomic.Pointer[context.CancelFunc]
+	// isCommitting is set from the start of a commit until a later command needs memory for its input. evictionMutex orders that start and evictCommand.
+	isCommitting  atomic.Bool
+	evictionMutex sync.Mutex
 
 	// isEstablished is set once the connection has read at Latest or committed. The
 	// user's session then covers what an earlier connection saw, even on another broker.
@@ -70,7 +74,7 @@ type connection struct {
 
 func (g *Gateway) newConnection(socket *socket, user *user, id int64) *connection {
 	c := &connection{gateway: g, user: user, socket: socket, id: id, startTime: time.Now(), timeout: commandTimeout{cancelContext: func() {}}}
-	account := g.memory.openAccount(user.uid, c.cancelCommands)
+	account := g.memory.openAccount(user.uid, c.cancelCommands, c.evictCommand)
 	c.account, c.input.reservation.account, c.transaction.reservation.account = account, account, account
 	c.output.socket, c.output.reservation = socket, reservation{account: account, isTransient: true}
 	c.cachedRead.run, socket.resume = c.appendCachedValues, func() { g.scheduler.scheduleConnection(c) }
@@ -157,7 +161,31 @@ func (c *connection) finishCommand() {
 func (c *connection) cancelCommands() {
 	c.isCancelled.Store(true)
 	c.socket.abort()
-	// A large request would hold its memory until its timeout.
+	c.cancelLastTransfer() // a large request would hold its memory until its timeout
+}
+
+// evictCommand is cancelCommands, except that a commit in progress gets a reply: a client
+// resends after a closed connection, and not after OUTCOMEUNKNOWN. It is safe for concurrent use.
+func (c *connection) evictCommand() {
+	c.evictionMutex.Lock()
+	defer c.evictionMutex.Unlock()
+	if c.isCommitting.Load() && c.account.clientWaitCount.Load() == 0 {
+		c.cancelLastTransfer()
+	} else {
+		c.cancelCommands()
+	}
+}
+
+// tryStartCommit reports false if the commands are cancelled.
+func (c *connection) tryStartCommit() bool {
+	c.evictionMutex.Lock()
+	defer c.evictionMutex.Unlock()
+	c.isCommitting.Store(true)
+	c.account.hasCommitted.Store(true)
+	return !c.isCancelled.Load()
+}
+
+func (c *connection) cancelLastTransfer() {
 	if cancel := c.cancelTransfer.Load(); cancel != nil {
 		(*cancel)()
 	}
@@ -165,6 +193,7 @@ func (c *connection) cancelCommands() {
 
 // reserveInput waits longer than a command does, because a refusal must close the connection.
 func (c *connection) reserveInput(totalBytes int) error {
+	c.isCommitting.Store(false)
 	ctx, cancel := c.newCancellableContext(c.gateway.options.Timeout + maxCommandBytes*timeoutPerByte)
 	defer cancel()
 	return c.input.reservation.growTo(ctx, totalBytes)

@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"errors"
+	"io"
 	"net"
 	"slices"
 	"testing"
@@ -11,8 +13,8 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// replyInOrder answers the requests of listener's first connection with replies.
-func replyInOrder(listener net.Listener, replies ...wire.Message) {
+// replyInOrder answers the requests of listener's first connection with replies, and calls handleLater for a further one.
+func replyInOrder(listener net.Listener, handleLater func(), replies ...wire.Message) {
 	socket, err := listener.Accept()
 	if err != nil {
 		return
@@ -24,31 +26,33 @@ func replyInOrder(listener net.Listener, replies ...wire.Message) {
 		_, _ = socket.Write(wire.AppendWithLength(nil, new(wire.Codec).AppendFrame(nil, id, replies[0])))
 		replies = replies[1:]
 	}
+	handleLater()
+	_, _ = io.Copy(io.Discard, socket)
 }
 
 // connectToFakeBroker returns a connection whose broker answers its requests with replies.
-func connectToFakeBroker(t *testing.T, replies ...wire.Message) *connection {
+func connectToFakeBroker(t *testing.T, handleLater func(), replies ...wire.Message) *connection {
 	t.Chdir(t.TempDir()) // keeps the socket's path short
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", "broker.sock")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	go replyInOrder(listener, append([]wire.Message{&wire.Welcome{Store: 1}}, replies...)...)
+	go replyInOrder(listener, handleLater, append([]wire.Message{&wire.Welcome{Store: 1}}, replies...)...)
 	connected, err := client.Dial(t.Context(), "broker.sock")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = connected.Close() })
 	gateway := &Gateway{options: Options{Timeout: time.Minute}, lifetime: t.Context(), memory: newTestPool()}
-	c := gateway.newConnection(new(socket), &user{session: connected.NewSession()}, 1)
+	c := gateway.newConnection(&socket{descriptor: -1, isClosed: true}, &user{session: connected.NewSession()}, 1)
 	c.restoreWorkspace()
 	c.startTimeout()
 	return c
 }
 
 func TestConfirmationKeepsNoMemory(t *testing.T) {
-	c := connectToFakeBroker(t, &wire.ReadReply{Version: 1})
+	c := connectToFakeBroker(t, func() {}, &wire.ReadReply{Version: 1})
 	if err := c.confirmLatest(c.getContext()); err != nil || c.account.byteCount != 0 {
 		t.Errorf("confirmLatest returned %v and kept %d bytes, expected no error and 0 bytes", err, c.account.byteCount)
 	}
@@ -56,7 +60,7 @@ func TestConfirmationKeepsNoMemory(t *testing.T) {
 
 func TestWideReadConfirmsBeforeItReservesMemory(t *testing.T) {
 	const keyCount = 2048
-	c := connectToFakeBroker(t, &wire.ReadReply{Version: 1}, &wire.ReadReply{Version: 1, Items: make([]kv.Item, keyCount)})
+	c := connectToFakeBroker(t, func() {}, &wire.ReadReply{Version: 1}, &wire.ReadReply{Version: 1, Items: make([]kv.Item, keyCount)})
 	if err := c.addKeys(slices.Repeat([]string{"key"}, keyCount)); err != nil {
 		t.Fatal(err)
 	}
@@ -66,7 +70,7 @@ func TestWideReadConfirmsBeforeItReservesMemory(t *testing.T) {
 }
 
 func TestAccountOverLimitDoesNotWaitForKeyLock(t *testing.T) {
-	c := connectToFakeBroker(t, &wire.ReadReply{Version: 1, Items: make([]kv.Item, 1)})
+	c := connectToFakeBroker(t, func() {}, &wire.ReadReply{Version: 1, Items: make([]kv.Item, 1)})
 	defer c.user.retryLocks.lockKey(t.Context(), "key")()
 	if err := c.reserveInput(largeReservationBytes); err != nil {
 		t.Fatal(err)
@@ -74,5 +78,23 @@ func TestAccountOverLimitDoesNotWaitForKeyLock(t *testing.T) {
 	e := &execution{connection: c, steps: []*step{{kind: stepSet, condition: setIfPresent, keys: []string{"key"}, values: [][]byte{nil}}}}
 	if err := e.executeSteps(); err != nil {
 		t.Errorf("SET XX of a locked, absent key returned %v", err)
+	}
+}
+
+func TestEvictedCommitGetsReply(t *testing.T) {
+	isSent := make(chan struct{})
+	c := connectToFakeBroker(t, func() { close(isSent) })
+	c.account.clientWaitCount.Store(0) // as in serve
+	if err := c.reserveInput(client.MaxCommitBytes); err != nil {
+		t.Fatal(err)
+	}
+	go func() {
+		<-isSent
+		c.gateway.memory.accountant.AddGatewayBytes(maxConnectionCount * 2 * callBytes)
+		c.gateway.memory.rebalance(0)
+	}()
+	_, err := c.commit(c.user.session, client.Txn{Operations: []client.Operation{client.AddOperation("count", 1)}}, 0)
+	if !errors.Is(err, client.ErrOutcomeUnknown) || c.socket.isAborted.Load() || c.getContext().Err() != nil {
+		t.Errorf("error = %v, closed = %t; expected ErrOutcomeUnknown before the timeout, and an open connection", err, c.socket.isAborted.Load())
 	}
 }

@@ -52,6 +52,8 @@ type account struct {
 	pool        *memoryPool
 	uid         uint32
 	abortSocket func()
+	// evictCommand frees the memory of a client that is not stalled.
+	evictCommand func()
 	// clientWaitCount is positive while the connection waits for its client, and transferredBytes is the client's progress.
 	clientWaitCount  atomic.Int32
 	transferredBytes atomic.Int64
@@ -82,8 +84,8 @@ func newMemoryPool(accountant *budget.Accountant) *memoryPool {
 	return &memoryPool{accounts: map[*account]struct{}{}, accountant: accountant}
 }
 
-func (p *memoryPool) openAccount(uid uint32, abortSocket func()) *account {
-	a := &account{pool: p, uid: uid, abortSocket: abortSocket}
+func (p *memoryPool) openAccount(uid uint32, abortSocket, evictCommand func()) *account {
+	a := &account{pool: p, uid: uid, abortSocket: abortSocket, evictCommand: evictCommand}
 	p.mutex.Lock()
 	p.accounts[a] = struct{}{}
 	p.mutex.Unlock()
@@ -111,7 +113,7 @@ func (p *memoryPool) rebalance(allocationBytes int) {
 	defer p.mutex.Unlock()
 	large := p.overLimitAccount
 	if large != nil && !large.isAcquiring.Load() && p.accountant.MustEvictLargeCommand(large.byteCount) {
-		large.abortSocket()
+		large.evictCommand()
 	}
 }
 

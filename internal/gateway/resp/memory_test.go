@@ -34,17 +34,18 @@ func (b *stubBroker) newPool() *memoryPool {
 func newTestPool() *memoryPool { return new(stubBroker).newPool() }
 
 func openTestAccount(pool *memoryPool, uid uint32) *account {
-	return pool.openAccount(uid, func() {})
+	return pool.openAccount(uid, func() {}, func() {})
 }
 
 // holdBytes returns a reservation of a new account, which is released if the account is evicted.
 func holdBytes(t *testing.T, pool *memoryPool, byteCount int) (held *reservation, isEvicted *atomic.Bool) {
 	held, isEvicted = new(reservation), new(atomic.Bool)
-	held.account = pool.openAccount(0, func() {
+	evict := func() {
 		if !isEvicted.Swap(true) {
 			go held.account.release(byteCount)
 		}
-	})
+	}
+	held.account = pool.openAccount(0, evict, evict)
 	if err := held.growTo(t.Context(), byteCount); err != nil {
 		t.Fatal(err)
 	}

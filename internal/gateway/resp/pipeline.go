@@ -143,10 +143,9 @@ func (c *connection) commit(session *client.Session, txn client.Txn, byteCount i
 	if c.socket.pollHangup() {
 		c.cancelCommands()
 	}
-	if c.isCancelled.Load() {
+	if !c.tryStartCommit() {
 		return client.CommitResult{}, client.ErrClosed
 	}
-	c.account.hasCommitted.Store(true)
 	result, err := commit(ctx, txn)
 	if err == nil {
 		c.markCurrent()
