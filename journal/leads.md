@@ -81,6 +81,7 @@ All were only read, unless the verdict says otherwise.
 
 ## Documents
 
-A rank's script cannot run MPICH 4 twice, under `exec` or under MPICH's `mpiexec` (tried). Of the 17 contradictions between the documents, each
-was unclear wording or a missing condition, and is corrected. The resends of Redis clients [cannot be recognized](bug-redis-go-client-resend-applies-twice.md).
-operation-costs.md names the release of its figures.
+A rank's script cannot run MPICH 4 twice, under `exec` or under MPICH's `mpiexec` (tried). Of the 17 differences between the documents and the requirements, most
+were unclear wording or a missing condition, and are corrected. These stay, and are documented: a write in flight at the loss of the majority has an unknown outcome;
+a barrier's timeout and an expired snapshot are final errors; a broker's memory bound is soft; and the resends of Redis clients
+[cannot be recognized](bug-redis-go-client-resend-applies-twice.md). operation-costs.md names the release of its figures.
