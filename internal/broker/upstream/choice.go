@@ -278,14 +278,15 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 }
 
 func (u *Upstream) handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool) {
-	if l == u.parent {
+	switch l {
+	case u.parent:
 		u.recordQuorumTime()
 		u.announcements.receive(announce, l.policy, u.config.AnnounceDelay, u.config.Random)
 		u.standbys.checkSampledFetch(l)
 		if hasLeaderChanged || l.getHealth() != healthy {
 			u.updateLinks()
 		}
-	} else if l == u.leader {
+	case u.leader:
 		// A follower's quorum age omits the time in transit, so a broker without commits has no other measure of its lag.
 		u.ObserveCommit(l.version)
 		if hasLeaderChanged {
