@@ -51,7 +51,7 @@ func readPIDAllocator() pidAllocator {
 	if err == nil {
 		stat, err = filesystem.Stat()
 	}
-	allocator := pidAllocator{lastPID: readLastField("/proc/loadavg"), pidMax: readLastField("/proc/sys/kernel/pid_max"), forkCount: stat.ProcessCreated}
+	allocator := pidAllocator{lastPID: readLastPID(), pidMax: readLastField("/proc/sys/kernel/pid_max"), forkCount: stat.ProcessCreated}
 	if err != nil || allocator.pidMax == 0 {
 		return pidAllocator{pidMax: pidLimit}
 	}

@@ -31,6 +31,8 @@ const (
 type Tree struct {
 	// inherited holds the children from before New, such as a shell's process substitutions.
 	inherited []procfs.ProcStat
+	// marker is set only if the caller had children at New.
+	marker limitMarker
 	// initialGroupID is the caller's process group at New, which can have processes from outside the tree.
 	initialGroupID int
 	// hidden is nil if /proc shows every process.
@@ -74,7 +76,10 @@ func New() (*Tree, error) {
 		return nil, fmt.Errorf("become a child subreaper: %w", err)
 	}
 	t := &Tree{exits: map[int]chan<- Exit{}, reaped: make(chan struct{}, 1), initialGroupID: syscall.Getpgrp()}
-	t.inherited = t.listProcesses()
+	t.ExcludeChildren()
+	if hasChildren() {
+		t.marker = setLimitMarker()
+	}
 	t.hidden = newHiddenProcesses()
 	childSignals := make(chan os.Signal, 1)
 	signal.Notify(childSignals, syscall.SIGCHLD)
@@ -140,13 +145,15 @@ func matchesChild(idType, id int) bool {
 	return !errors.Is(err, unix.ECHILD)
 }
 
-// listProcesses includes zombies, and none is reaped meanwhile. So a scan that misses a new process still finds an ancestor of it.
+// listProcesses returns parents before their children.
+// It includes zombies, and none is reaped meanwhile. So a scan that misses a new process still finds an ancestor of it.
 func (t *Tree) listProcesses() []procfs.ProcStat {
 	t.startMutex.RLock()
 	defer t.startMutex.RUnlock()
 	if !hasChildren() {
 		return nil
 	}
+	lastPID := readLastPID()
 	processes, _ := procfs.AllProcs()
 	childrenByParent, isVisible := map[int][]procfs.ProcStat{}, map[int]bool{}
 	for _, process := range processes {
@@ -158,14 +165,34 @@ func (t *Tree) listProcesses() []procfs.ProcStat {
 		}
 	}
 	descendants := slices.Concat(childrenByParent[os.Getpid()], t.hidden.listChildren(isVisible))
+	descendants = slices.DeleteFunc(slices.Concat(listNewChildren(lastPID, isVisible), descendants), t.isUnrelatedChild)
 	for index := 0; index < len(descendants); index++ {
 		descendants = append(descendants, childrenByParent[descendants[index].PID]...)
 	}
 	return descendants
 }
 
-func (t *Tree) isInherited(stat procfs.ProcStat) bool {
-	return slices.ContainsFunc(t.inherited, func(other procfs.ProcStat) bool {
-		return other.PID == stat.PID && other.Starttime == stat.Starttime
-	})
+func readLastPID() int { return readLastField("/proc/loadavg") }
+
+// listNewChildren returns the children with IDs after lastPID that are not in isListed, newest first.
+// A process that starts its successor and exits can be faster than every scan of /proc.
+func listNewChildren(lastPID int, isListed map[int]bool) (children []procfs.ProcStat) {
+	// Each pass covers the IDs that were allocated during the previous one, and so is shorter.
+	const passCount, maxProbeCount = 3, 4096
+	for range passCount {
+		previousPID := lastPID
+		lastPID = readLastPID()
+		for pid := max(previousPID, lastPID-maxProbeCount) + 1; pid <= lastPID; pid++ {
+			if isListed[pid] || !matchesChild(unix.P_PID, pid) {
+				continue
+			}
+			if process, err := procfs.NewProc(pid); err == nil {
+				if stat, err := process.Stat(); err == nil {
+					children = append(children, stat)
+				}
+			}
+		}
+	}
+	slices.Reverse(children)
+	return children
 }

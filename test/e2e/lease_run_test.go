@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"os"
+	"path/filepath"
 	"regexp"
 	"strconv"
 	"strings"
@@ -63,8 +64,11 @@ func TestLeaseRunEndsBeforeItsLease(t *testing.T) {
 
 func TestLeaseRunTermination(t *testing.T) {
 	startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1}).runParallelSubtests(map[string]func(*fixture){
-		"new children":     checkNewChildrenGetSIGTERM,
-		"hidden processes": checkHiddenProcesses,
+		"new children":          checkNewChildrenGetSIGTERM,
+		"hidden processes":      checkHiddenProcesses,
+		"unrelated daemon":      checkUnrelatedDaemonSurvives,
+		"no stop":               checkProgramIsNotStopped,
+		"respawning descendant": checkRespawningDescendantEnds,
 		"clean exit": func(f *fixture) {
 			holder := f.startProgram(1, "env", "ROOTCAST_ENDPOINT=/absent", "rootcast", "lease", "run", "--endpoint", f.getBroker(1).Endpoint,
 				"sh", "-c", `rootcast put clean value; echo "status $?;"; trap 'exit 0' TERM; echo started; `+idleShell)
@@ -84,6 +88,55 @@ func checkNewChildrenGetSIGTERM(f *fixture) {
 		requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
 		holder.requireExit(143)
 	}
+}
+
+// checkUnrelatedDaemonSurvives makes the command adopt two orphans: one of a child that it has inherited, and one of its program.
+func checkUnrelatedDaemonSurvives(f *fixture) {
+	const script = `(until [ -e "$1/running" ]; do sleep 0.01; done; setsid sleep 600 >/dev/null 2>&1 & echo $! >"$1/daemon") &
+		export starter=$!; exec rootcast $2 sh -c "$0" "$1"`
+	const programScript = `touch "$0/running"; while kill -0 $starter 2>/dev/null; do sleep 0.01; done
+		orphan=$(env -i setsid sh -c 'echo $$; exec sleep 600 >/dev/null 2>&1' &)
+		echo "pids $(cat "$0/daemon") $orphan $$ started"; read -r line; exit 7`
+	for _, command := range []string{"exec -n 1 --prefix daemon/1/ --pmix-helper=", "lease run"} {
+		launcher := f.startProgram(1, "sh", "-c", script, programScript, f.T.TempDir(), command)
+		processes := launcher.readDescendants()
+		launcher.sendLine("")
+		launcher.requireExit(7)
+		requireReaped(f.T, processes[1:])
+		if status, err := os.ReadFile("/proc/" + strconv.Itoa(processes[0].PID) + "/status"); err != nil || strings.Contains(string(status), "zombie") {
+			f.T.Errorf("%q terminated process %d, which is no descendant of its program", command, processes[0].PID)
+		}
+		_ = syscall.Kill(processes[0].PID, syscall.SIGKILL)
+	}
+}
+
+// checkProgramIsNotStopped polls the program's state. If it were stopped, the exit of a wrapper would send SIGHUP to their process group.
+func checkProgramIsNotStopped(f *fixture) {
+	holder := f.startProgram(1, "rootcast", "lease", "run", "sh", "-c",
+		`trap 'sleep 0.5 && exit 0; exit 1' TERM; echo "pids $$ $$ $$ started"; `+idleShell)
+	statusPath := "/proc/" + strconv.Itoa(holder.readDescendants()[0].PID) + "/status"
+	requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
+	for status, err := os.ReadFile(statusPath); err == nil && f.Ctx.Err() == nil; status, err = os.ReadFile(statusPath) {
+		if strings.Contains(string(status), "(stopped)") {
+			f.T.Fatal("the program was stopped in its caller's process group")
+		}
+	}
+	holder.requireExit(0)
+}
+
+// checkRespawningDescendantEnds runs a script that starts its successor and exits, faster than a scan of /proc.
+func checkRespawningDescendantEnds(f *fixture) {
+	// The idle processes lengthen the scan.
+	f.startProgram(1, "sh", "-c", `for index in $(seq 500); do sleep 600 & done; echo started; read -r line; kill 0`).waitForOutput("started")
+	scriptPath := filepath.Join(f.T.TempDir(), "step")
+	requireNoError(f.T, os.WriteFile(scriptPath, []byte(`sh "$0" &`), 0o600))
+	// Every successor inherits the flock(2) lock on the script.
+	holder := f.startProgram(1, "rootcast", "lease", "run", "--grace-period", "5s", "sh", "-c",
+		`exec 9<"$0"; flock 9; sh "$0" >/dev/null 2>&1; echo started; exec sleep 600`, scriptPath)
+	holder.waitForOutput("started")
+	requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
+	holder.requireExit(143)
+	runCommand(f.T, 0, "flock", "--nonblock", scriptPath, "true")
 }
 
 // checkHiddenProcesses runs an execute-only program as an ordinary user, in a mount namespace whose /proc has hidepid=2.

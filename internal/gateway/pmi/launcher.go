@@ -145,18 +145,19 @@ func Run(ctx context.Context, session *client.Session, options Options) error {
 	if err != nil {
 		return err
 	}
-	// The helper starts first, which keeps it out of the process tree: it must outlast every descendant of the ranks.
+	l.processes, err = proctree.New()
+	if err != nil {
+		return err
+	}
 	if l.PMIxHelper != "" {
 		if helper, err := l.startHelper(); err != nil {
 			l.disablePMIx(err)
 		} else {
 			defer helper.close()
+			// The helper must outlast every descendant of the ranks.
+			l.processes.ExcludeChildren()
 			l.pmix = l.newPMIxServer(helper)
 		}
-	}
-	l.processes, err = proctree.New()
-	if err != nil {
-		return err
 	}
 	l.guards = make(chan groupGuard, l.rankCount)
 	l.job, l.fail = context.WithCancelCause(ctx)

@@ -1,0 +1,121 @@
+package proctree
+
+import (
+	"fmt"
+	"os"
+	"regexp"
+	"slices"
+	"strconv"
+	"syscall"
+	"time"
+
+	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
+)
+
+// clockTick is the unit of procfs.ProcStat.Starttime.
+const clockTick = 10 * time.Millisecond
+
+// sigtermSender sends one SIGTERM to each process of a tree that keeps forking, except those that a SIGTERM handler may have created.
+//
+// It must not use SIGSTOP to get a stable list: if a process group with a stopped member becomes
+// orphaned, the kernel sends SIGHUP to all of it, and a program can share the group of its caller.
+type sigtermSender struct {
+	tree *Tree
+	// signaled has the process IDs, and the negated group IDs, that have had SIGTERM.
+	signaled map[int]bool
+	// hiddenCandidates is the result of getCandidates before the first SIGTERM.
+	hiddenCandidates map[int]bool
+	// cutoff is nil while SIGTERM is fatal to every process that has had it.
+	cutoff *creationCutoff
+}
+
+// creationCutoff is a point in the order in which the kernel creates processes.
+type creationCutoff struct {
+	tickCount uint64
+	lastPID   int
+}
+
+func readCreationCutoff() *creationCutoff {
+	var now unix.Timespec
+	_ = unix.ClockGettime(unix.CLOCK_BOOTTIME, &now)
+	return &creationCutoff{tickCount: uint64(time.Duration(now.Nano()) / clockTick), lastPID: readLastPID()}
+}
+
+// isAfter reports whether process was created before the cutoff.
+func (c *creationCutoff) isAfter(process procfs.ProcStat) bool {
+	if process.Starttime != c.tickCount {
+		return process.Starttime < c.tickCount
+	}
+	// A larger distance within one tick means that the IDs have wrapped around.
+	const maxPIDDistance = 1 << 14
+	return process.PID <= c.lastPID && c.lastPID-process.PID < maxPIDDistance
+}
+
+// signalProcesses takes a result of listProcesses, and reports whether it may have missed successors of those that it signaled.
+func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsRescan bool) {
+	var targets []int
+	isFirstScan, isDue := len(s.signaled) == 0, map[int]bool{}
+	// Parents come first, so that none proceeds to its next step because its child has died.
+	for _, process := range processes {
+		if s.signaled[process.PID] || !isFirstScan && !isDue[process.PPID] && !s.precedesHandlers(process) {
+			continue
+		}
+		s.signaled[process.PID] = true
+		// The group may have changed since the scan.
+		if groupID, err := syscall.Getpgid(process.PID); err == nil {
+			process.PGRP = groupID
+		}
+		target := s.tree.findTarget(process)
+		if target < 0 && s.signaled[target] {
+			isDue[process.PID] = slices.Contains(targets, target)
+			continue
+		}
+		// A group can have members that the scan has missed.
+		if s.cutoff == nil && (target < 0 || maySurviveSIGTERM(target)) {
+			s.cutoff = readCreationCutoff()
+		}
+		needsRescan = signalTarget(target, syscall.SIGTERM) || needsRescan
+		s.signaled[target], isDue[process.PID], targets = true, true, append(targets, target)
+	}
+	// The job may be suspended. Children continue first, so that no parent finds its child stopped.
+	for _, target := range slices.Backward(targets) {
+		_ = syscall.Kill(target, syscall.SIGCONT)
+	}
+	return needsRescan
+}
+
+// precedesHandlers reports whether process was created before any SIGTERM handler could run.
+func (s *sigtermSender) precedesHandlers(process procfs.ProcStat) bool {
+	if s.cutoff == nil {
+		return true
+	}
+	// A hidden process has no start time, and is identified only once its parent has exited.
+	if process.Starttime == 0 {
+		return s.hiddenCandidates[process.PID]
+	}
+	return s.cutoff.isAfter(process)
+}
+
+var signalMaskPattern = regexp.MustCompile(`(?m)^(SigBlk|SigIgn|SigCgt):\s*[0-9a-f]*([0-9a-f]{4})$`)
+
+// maySurviveSIGTERM reports whether the process pid blocks, ignores or catches SIGTERM, or is hidden.
+func maySurviveSIGTERM(pid int) bool {
+	// Shells and posix_spawn block signals for the duration of a fork.
+	const blockedTimeout = 100 * time.Millisecond
+	for deadline := time.Now().Add(blockedTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		if err != nil {
+			return syscall.Kill(pid, 0) == nil
+		}
+		hasSIGTERM := map[string]bool{}
+		for _, match := range signalMaskPattern.FindAllStringSubmatch(string(status), -1) {
+			mask, _ := strconv.ParseUint(match[2], 16, 16)
+			hasSIGTERM[match[1]] = mask&(1<<(syscall.SIGTERM-1)) != 0
+		}
+		if maySurvive := hasSIGTERM["SigIgn"] || hasSIGTERM["SigCgt"]; maySurvive || !hasSIGTERM["SigBlk"] {
+			return maySurvive
+		}
+	}
+	return true
+}
