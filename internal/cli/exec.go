@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"crypto/rand"
 	"errors"
@@ -99,7 +100,12 @@ func runLauncher(flags *clientFlags, options pmi.Options) error {
 	options.Environment = flags.buildEnvironment()
 	options.Stdin, options.Stdout, options.Stderr = command.InOrStdin(), command.OutOrStdout(), command.ErrOrStderr()
 	options.Timeout = flags.timeout
-	return flags.runInSession(func(ctx context.Context, current *invocation) error {
+	signals, stop := catchJobSignals()
+	defer stop()
+	options.Signals = signals
+	connecting, finishConnecting := cancelOnStopSignal(command.Context(), signals)
+	command.SetContext(connecting)
+	err := flags.runInSession(func(ctx context.Context, current *invocation) error {
 		if !command.Flags().Changed("prefix") {
 			jobPrefix, err := findJobPrefix(ctx, current.client)
 			if err != nil {
@@ -107,9 +113,10 @@ func runLauncher(flags *clientFlags, options pmi.Options) error {
 			}
 			options.Prefix = jobPrefix + "exec/" + rand.Text() + "/"
 		}
-		signals, stop := catchJobSignals()
-		defer stop()
-		options.Signals = signals
+		if err := finishConnecting(); err != nil {
+			return err
+		}
 		return pmi.Run(command.Context(), current.session, options)
 	})
+	return cmp.Or(finishConnecting(), err)
 }

@@ -1,8 +1,11 @@
 package cli
 
 import (
+	"context"
+	"fmt"
 	"os"
 	"os/signal"
+	"sync"
 	"syscall"
 	"time"
 
@@ -26,4 +29,31 @@ func catchJobSignals(extraSignals ...os.Signal) (received <-chan os.Signal, stop
 	signals := make(chan os.Signal, len(caught))
 	signal.Notify(signals, caught...)
 	return signals, func() { signal.Stop(signals) }
+}
+
+// cancelOnStopSignal consumes signals until finish is called, and cancels ctx at any but SIGUSR1 and SIGUSR2.
+// Each call of finish returns the error that describes that signal, or nil.
+func cancelOnStopSignal(parent context.Context, signals <-chan os.Signal) (ctx context.Context, finish func() error) {
+	ctx, cancel := context.WithCancelCause(parent)
+	finished, result := make(chan struct{}), make(chan error, 1)
+	go func() {
+		defer close(result)
+		for {
+			select {
+			case <-finished:
+				return
+			case received := <-signals:
+				if received != syscall.SIGUSR1 && received != syscall.SIGUSR2 {
+					err := fmt.Errorf("%s signal received", received)
+					cancel(err)
+					result <- err
+					return
+				}
+			}
+		}
+	}()
+	return ctx, sync.OnceValue(func() error {
+		close(finished)
+		return <-result
+	})
 }

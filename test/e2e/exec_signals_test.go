@@ -2,11 +2,14 @@ package e2e
 
 import (
 	"fmt"
+	"net"
 	"os"
+	"path/filepath"
 	"syscall"
 	"testing"
 
 	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/testcluster"
 )
 
 const (
@@ -48,11 +51,12 @@ func requireReaped(t *testing.T, processes []manifestNode) {
 
 func TestExecSignals(t *testing.T) {
 	startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 2}).runParallelSubtests(map[string]func(*fixture){
-		"nohup":        checkNohup,
-		"user signals": checkUserSignals,
-		"preemption":   checkPreemption,
-		"grace period": checkGracePeriod,
-		"descendants":  checkRankDescendants,
+		"while dialing": checkSignalWhileDialing,
+		"nohup":         checkNohup,
+		"user signals":  checkUserSignals,
+		"preemption":    checkPreemption,
+		"grace period":  checkGracePeriod,
+		"descendants":   checkRankDescendants,
 	})
 }
 
@@ -127,4 +131,20 @@ func checkRankDescendants(f *fixture) {
 	descendants := launcher.readDescendants()
 	launcher.requireExit(5, "rank 0 ended with exit status 5")
 	requireReaped(f.T, descendants)
+}
+
+// checkSignalWhileDialing signals a launcher whose endpoint accepts the connection and never responds.
+func checkSignalWhileDialing(f *fixture) {
+	endpoint := filepath.Join(testcluster.CreateDirectory(f.T), "unresponsive.sock")
+	listener, err := net.Listen("unix", endpoint)
+	requireNoError(f.T, err)
+	defer listener.Close()
+	for _, number := range []syscall.Signal{syscall.SIGINT, syscall.SIGTERM} {
+		launcher := f.startProgram(1, "rootcast", "exec", "-n", "1", "--endpoint", endpoint, "true")
+		connection, err := listener.Accept()
+		requireNoError(f.T, err)
+		launcher.sendSignal(number)
+		launcher.requireExit(2, number.String()+" signal received")
+		_ = connection.Close()
+	}
 }
