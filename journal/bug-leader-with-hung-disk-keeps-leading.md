@@ -10,4 +10,7 @@ catch up only through the leader's disk.
 **Fix.** `progressMonitor` also hands over if nothing has committed for 3 s, the leader's write is as old, and a voter has synced an entry that the leader has not.
 If all disks hang, the leader stays.
 
+A model testing this fix found that with one of three members down, the successor needed the vote of the hung disk, so Latest reads stopped too.
+The handover now needs a majority of responsive voters without the leader.
+
 **Tests.** `TestLeaderWithHungDiskHandsOverWhileFollowerLags`, `TestLeaderStaysWhileAllDisksHang` (internal/member).

@@ -14,8 +14,11 @@
 The first rule alone did not fix the case: the forwarded commits never reached the leader, so it had nothing to commit. The second alone misses a path
 that passes a TLS handshake and then stalls at each large append.
 
+A model testing this fix found that it stopped Latest reads when one of three members was down: the leader resigned, and nobody could replace it.
+Both rules now need a majority without the suspect, and a member's resignations back off. `TestLeaderConfirmsReadsWhileNoOtherMajorityExists` checks that.
+
 Not covered: a path that passes handshakes and all of the leader's appends, and loses only large forwarded commits.
 
 **Tests.** `TestLeaderThatCannotReplicateStepsDown`, `TestFollowersReplaceLeaderThatNoCommitReaches` (internal/member). Each fails without its rule.
 
-**Cost.** A follower that cannot open a bulk connection to the leader no longer counts toward its majority, even if it could still acknowledge entries.
+**Cost.** A follower that cannot open a bulk connection to the leader stops acknowledging its entries, as long as the follower reaches another majority.

@@ -80,6 +80,31 @@ func TestFollowersReplaceLeaderThatNoCommitReaches(t *testing.T) {
 	c.listOthers(leader)[0].requireCommit(8 * time.Second)
 }
 
+func TestLeaderConfirmsReadsWhileNoOtherMajorityExists(t *testing.T) {
+	for name, injectFault := range map[string]func(leader, follower *testMember){
+		"hung disk":    func(leader, _ *testMember) { leader.hangDisk() },
+		"lost appends": func(leader, follower *testMember) { leader.dropBulkOutput(follower) },
+		"no bulk link": func(leader, follower *testMember) {
+			follower.replica.env.Config.DialAddresses = map[string]string{leader.name: "unreachable"}
+			follower.dropBulkOutput(leader)
+		},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 1, 3)
+			leader := c.waitForLeader()
+			c.requireConvergence()
+			c.listOthers(leader)[0].kill(false)
+			injectFault(leader, c.listOthers(leader)[1])
+			leader.propose("key", nil)
+			for range 30 {
+				c.world.Run(500 * time.Millisecond)
+				_, err := leader.confirm()
+				c.requireNoError(err)
+			}
+		})
+	}
+}
+
 func TestLeaderStaysWhileAllDisksHang(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	leader := c.waitForLeader()

@@ -4,6 +4,7 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/raftlog"
@@ -13,10 +14,12 @@ import (
 const stalledCommitTicks = 60
 
 // progressMonitor ends the term of a leader that commits nothing, although heartbeats keep it in office. It acts only on
-// evidence against the leader's own disk or links: if all members are slow, an election would add to the outage.
+// evidence against the leader's own disk or links: if all members are slow, an election would add to the outage. It also needs
+// a majority without the suspect, since a leader that commits nothing still confirms reads.
 type progressMonitor struct {
 	*raftState
 	election *election
+	contacts *contactTracker
 	log      *raftlog.Log
 	appender *raftlog.Appender
 
@@ -24,6 +27,8 @@ type progressMonitor struct {
 	stalledTicks int
 	// failedPeers holds those whose bulk link has failed in this stall, and that have acknowledged nothing since.
 	failedPeers map[*peernet.Peer]bool
+	// backoff spaces the member's resignations, in case no other leader does better.
+	backoff flow.Backoff
 	// bulkDownTicks counts for how long a peer's bulk link has been down while its control link was up.
 	bulkDownTicks map[*peernet.Peer]int
 }
@@ -31,7 +36,9 @@ type progressMonitor struct {
 // isPartitioned reports whether Raft must ignore peer, which only small packets may reach. Heartbeats would
 // otherwise keep a leader to which no commit can be forwarded, and that has no evidence of it.
 func (m *progressMonitor) isPartitioned(peer *peernet.Peer) bool {
-	return m.bulkDownTicks[peer] >= stalledCommitTicks
+	return m.bulkDownTicks[peer] >= stalledCommitTicks && m.isQuorum(func(voter *peernet.Peer) bool {
+		return voter == nil || !voter.Bulk.HasFailed && !voter.Control.HasFailed
+	})
 }
 
 func (m *progressMonitor) observeLinks() {
@@ -42,7 +49,7 @@ func (m *progressMonitor) observeLinks() {
 		}
 		m.bulkDownTicks[peer]++
 		if m.bulkDownTicks[peer] == stalledCommitTicks {
-			m.Logger.Warn("ignoring a peer that heartbeats reach and entries do not: check the MTU of the path", "peer", peer.Name)
+			m.Logger.Warn("heartbeats reach a peer and entries do not: check the MTU of the path", "peer", peer.Name)
 		}
 	}
 }
@@ -57,8 +64,10 @@ func (m *progressMonitor) tick(lastIndex uint64) {
 	}
 	m.stalledTicks++
 	switch {
-	case m.stalledTicks < stalledCommitTicks:
-	case !m.canReplicateToQuorum():
+	case m.stalledTicks < stalledCommitTicks, !m.backoff.HasEnded(m.Loop.Now()):
+	case !m.isQuorum(func(voter *peernet.Peer) bool { return voter != nil && m.contacts.isResponsive(voter.RaftID) }):
+	case !m.isQuorum(func(voter *peernet.Peer) bool { return !m.failedPeers[voter] }):
+		m.backoff.RecordMove(stalledCommitTicks*m.Config.TickInterval, m.Loop.Now())
 		m.Logger.Warn("giving up leadership", "reason", "the connections that carry entries to a majority keep failing")
 		m.election.stepDown(stalledCommitTicks)
 	case m.stalledTicks%base.RetryTicks == 0 && m.appender.GetWriteTicks() >= stalledCommitTicks && m.isVoterAheadOfDisk():
@@ -70,10 +79,11 @@ func (m *progressMonitor) tick(lastIndex uint64) {
 // observeDelivery notes that peer has acknowledged entries or a chunk.
 func (m *progressMonitor) observeDelivery(peer *peernet.Peer) { delete(m.failedPeers, peer) }
 
-func (m *progressMonitor) canReplicateToQuorum() bool {
+// isQuorum reports whether a majority of the voters satisfies isCounted, which gets nil for this member.
+func (m *progressMonitor) isQuorum(isCounted func(voter *peernet.Peer) bool) bool {
 	count := 0
 	for _, raftID := range m.Members.ListVoters() {
-		if !m.failedPeers[m.network.FindID(raftID)] {
+		if peer := m.network.FindID(raftID); (peer != nil || raftID == m.RaftID) && isCounted(peer) {
 			count++
 		}
 	}
