@@ -29,6 +29,9 @@ func (BackupRequest) Kind() string { return "backup" }
 // RestoreSourceLevel is the lowest supported feature level of a member that knows RestoreRequest.Source.
 const RestoreSourceLevel = 4
 
+// RestoreFirstVersionLevel is the same for RestoreRequest.FirstVersion.
+const RestoreFirstVersionLevel = 5
+
 // RestoreRequest reserves a member whose data directory is empty, until the call ends. RestoreSteps follow it.
 // An empty data frame acknowledges the request and each step but RestoreCommit, which ends the call.
 type RestoreRequest struct {
@@ -39,6 +42,8 @@ type RestoreRequest struct {
 	Members map[string]bool `json:"members"`
 	// Source is the backup's store, which the new one replaces. It is 0 unless every member supports RestoreSourceLevel.
 	Source kv.StoreID `json:"source,omitempty"`
+	// FirstVersion is a lower bound on the new store's version. It is 0 unless every member supports RestoreFirstVersionLevel.
+	FirstVersion uint64 `json:"first_version,omitempty"`
 }
 
 // Kind implements Request.

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/admin"
@@ -20,32 +19,42 @@ const (
 	restoreStepRecordCount = 1 << 14
 )
 
-// RestoreBackup creates store from a backup on every member, and waits until it serves.
+// RestoreBackup creates store from a backup on every member, waits until it serves, and returns its first token.
 // It calls onVerified once all members have verified the backup, before any of them writes it.
-func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, onVerified func()) error {
+func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, onVerified func()) (kv.Token, error) {
 	var upload restoreUpload
 	defer upload.close()
-	err := upload.reserveMembers(ctx, c, store, reader.Description.Token.Store)
+	saved := reader.Description.Token
+	request, err := c.buildRestoreRequest(ctx, store, saved.Store)
+	if err == nil {
+		err = upload.reserveMembers(ctx, c, request)
+	}
 	if err == nil {
 		err = upload.sendBackup(reader)
 	}
 	if err != nil {
-		return fmt.Errorf("nothing was restored: %w", err)
+		return kv.Token{}, fmt.Errorf("nothing was restored: %w", err)
 	}
 	onVerified()
 	if err = upload.commit(); err == nil {
 		err = c.waitForStore(ctx, store)
 	}
 	if err != nil {
-		return kv.Errorf(kv.CodeOutcomeUnknown, `%v; unless "rootcast status" shows a leader of store %s, `+
+		return kv.Token{}, kv.Errorf(kv.CodeOutcomeUnknown, `%v; unless "rootcast status" shows a leader of store %s, `+
 			"empty the data directories of all members and restore again", err, store)
 	}
-	return nil
+	return kv.Token{Store: store, Version: max(saved.Version, request.FirstVersion)}, nil
 }
 
-// supportsLineage reports whether every member can record the store that a restore replaces.
-func (c *Client) supportsLineage(ctx context.Context) (bool, error) {
-	isSupported := true
+// buildRestoreRequest sets only the fields that every member supports.
+func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.StoreID) (admin.RestoreRequest, error) {
+	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}, Source: source}
+	for _, target := range c.cluster.Members {
+		request.Members[target.Name] = !target.IsLearner
+	}
+	// A lease ID is a version, and the replaced store's last version is unknown. No store
+	// averages one version a microsecond, so none has reached this one, which is below 2^53.
+	request.FirstVersion = uint64(max(time.Now().UnixMicro(), 0))
 	err := c.visitStartingMembers(ctx, func(target config.Member) error {
 		stream, err := c.openStream(ctx, target, admin.StatusRequest{})
 		if err != nil {
@@ -54,12 +63,17 @@ func (c *Client) supportsLineage(ctx context.Context) (bool, error) {
 		defer stream.close()
 		var status kv.Status
 		err = stream.receiveAll(decodeResult(&status))
-		isSupported = isSupported && !slices.ContainsFunc(status.Members, func(member kv.MemberStatus) bool {
-			return member.Name == target.Name && member.SupportedFeatureLevel < admin.RestoreSourceLevel
-		})
+		for _, member := range status.Members {
+			if member.Name == target.Name && member.SupportedFeatureLevel < admin.RestoreSourceLevel {
+				request.Source = 0
+			}
+			if member.Name == target.Name && member.SupportedFeatureLevel < admin.RestoreFirstVersionLevel {
+				request.FirstVersion = 0
+			}
+		}
 		return err
 	})
-	return isSupported, err
+	return request, err
 }
 
 // visitStartingMembers calls visit for each member, and repeats it after a retryable error until startTimeout.
@@ -84,16 +98,7 @@ type restoreUpload struct {
 }
 
 // reserveMembers waits for members that are starting.
-func (u *restoreUpload) reserveMembers(ctx context.Context, client *Client, store, source kv.StoreID) error {
-	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}}
-	for _, target := range client.cluster.Members {
-		request.Members[target.Name] = !target.IsLearner
-	}
-	if isSupported, err := client.supportsLineage(ctx); err != nil {
-		return err
-	} else if isSupported {
-		request.Source = source
-	}
+func (u *restoreUpload) reserveMembers(ctx context.Context, client *Client, request admin.RestoreRequest) error {
 	return client.visitStartingMembers(ctx, func(target config.Member) error {
 		stream, err := client.openStream(ctx, target, request)
 		if err != nil {

@@ -28,9 +28,9 @@ Open barrier rounds are aborted.`,
 	}
 	configureAdminCommand(command, defaultBackupTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
 		return readBackupFile(arguments[0], "Restoring", command.ErrOrStderr(), func(reader *backup.Reader) error {
-			token := kv.Token{Store: config.NewStoreID(), Version: reader.Description.Token.Version}
-			err := admin.RestoreBackup(ctx, reader, token.Store, func() {
-				command.PrintErrf("Every member has verified the backup, and is writing it as store %s\n", token.Store)
+			store := config.NewStoreID()
+			token, err := admin.RestoreBackup(ctx, reader, store, func() {
+				command.PrintErrf("Every member has verified the backup, and is writing it as store %s\n", store)
 			})
 			if err != nil {
 				return err

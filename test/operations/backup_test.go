@@ -43,6 +43,9 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	expected = append(expected, listedEntry{[]byte(background.key), strconv.AppendUint(nil, saved.Version-loadStart.Version, 10), saved.Version})
 	d.runAdminCommand(0, "revoke", "4321", "job/granted/")
 	d.checkBackupFile(path, saved)
+	lostLease, err := session.GrantLease(d.Ctx, time.Hour)
+	requireNoError(t, err)
+	lostLease.Close()
 	requireContains(t, d.runAdminCommand(2, "restore", path), "nothing was restored", "is not empty", saved.Store.String())
 
 	nextBatch, stopWatch := iter.Pull2(session.Watch(d.Ctx, client.WatchKey("data/0")))
@@ -52,7 +55,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	d.restartMembersEmpty()
 	d.checkRefusedRestores(path)
 	first := parseLastToken(t, d.runAdminCommand(0, "restore", path))
-	d.requireRestoredStore(first, saved, expected)
+	d.requireRestoredStore(first, saved, session.Token(), expected)
 	_, watchErr, _ := nextBatch()
 	_, readErr := session.Get(d.Ctx, "data/0")
 	_, writeErr := session.Put(d.Ctx, "data/0", nil)
@@ -66,6 +69,12 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 	session = d.openSession(d.Brokers[1])
 	_, err = session.Barrier(d.Ctx, "job/1/1/start", 0, 1)
 	requireNoError(t, err)
+	newLease, err := session.GrantLease(d.Ctx, time.Hour)
+	requireNoError(t, err)
+	newLease.Close()
+	if newLease.ID() <= lostLease.ID() {
+		t.Errorf("the restored store granted lease %d, expected an ID above %d of the replaced store", newLease.ID(), lostLease.ID())
+	}
 	_, err = session.RevokeLease(d.Ctx, lease.ID())
 	requireNoError(t, err)
 	d.WaitForAbsence(session, "leased")
@@ -81,7 +90,7 @@ func TestBackupUnderLoadAndRestore(t *testing.T) {
 		if second.Store == first.Store {
 			t.Fatalf("two restores created the same store %s", first.Store)
 		}
-		other.requireRestoredStore(second, saved, expected)
+		other.requireRestoredStore(second, saved, session.Token(), expected)
 		// A sole member is the leader, and sends the backup itself.
 		if token := parseLastToken(t, other.runAdminCommand(0, "backup", path+".second")); token != second {
 			t.Errorf("the backup of the restored store has token %s, expected %s", token, second)
@@ -148,10 +157,11 @@ func (d *deployment) checkRefusedRestores(path string) {
 }
 
 // requireRestoredStore checks that the brokers, which were not restarted, serve the backup's snapshot under a new store ID.
-func (d *deployment) requireRestoredStore(restored, saved client.Token, expected []listedEntry) {
+// replaced is a late token of the previous store, whose versions, and so lease IDs, must not be reused.
+func (d *deployment) requireRestoredStore(restored, saved, replaced client.Token, expected []listedEntry) {
 	t := d.T
-	if restored.Store == saved.Store || restored.Version != saved.Version {
-		t.Fatalf("a restore of %s printed %s, expected the same version of another store", saved, restored)
+	if restored.Store == saved.Store || restored.Version <= replaced.Version {
+		t.Fatalf("a restore of %s printed %s, expected another store, and a higher version than %s", saved, restored, replaced)
 	}
 	for _, broker := range d.Brokers {
 		connection := testcluster.Dial(t, broker)

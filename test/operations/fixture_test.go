@@ -120,9 +120,9 @@ func TestReleasedBackupsRestore(t *testing.T) {
 			backupPath := filepath.Join(d.Directory, fixtureBackupName)
 			d.writeFile(backupPath, string(contents))
 			d.StartNodes(d.Nodes()...)
-			d.runAdminCommand(0, "restore", backupPath)
-			if status, old := d.waitForEqualRoots(), expected.Status; status.Version != old.Version || status.RootHash != old.RootHash {
-				t.Fatalf("status is %+v, expected the version and root hash of %+v", status, old)
+			first := parseLastToken(t, d.runAdminCommand(0, "restore", backupPath))
+			if status, old := d.waitForEqualRoots(), expected.Status; status.Version != first.Version || status.RootHash != old.RootHash {
+				t.Fatalf("status is %+v, expected the version of %s and the root hash of %+v", status, first, old)
 			}
 			requireEqualEntries(t, d.listStore(d.openSession(d.Brokers[0])), expected.Entries)
 			for _, phase := range expected.Phases {

@@ -32,6 +32,7 @@ type restoration struct {
 
 	// Owned by the apply worker.
 	store, source kv.StoreID
+	firstVersion  uint64
 	importer      *statemachine.Importer
 	machine       *statemachine.Machine // nil until it is verified
 	failure       error
@@ -45,7 +46,8 @@ func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
 	s.Supervisor.AcquireEmptyDisk()
 	restore := &restoration{
 		Env: s.Env, pipeline: s.Pipeline, reopenStore: s.Supervisor.ReopenStore,
-		call: call, lastAction: admin.RestoreImport, store: request.Store, source: request.Source, importer: statemachine.NewImporter(),
+		call: call, lastAction: admin.RestoreImport, store: request.Store, source: request.Source,
+		firstVersion: request.FirstVersion, importer: statemachine.NewImporter(),
 	}
 	restore.timer, call.onFrame = s.Loop.NewTimer(restore.checkProgress), restore.handleStep
 	restore.runJob(func() error { return storage.CheckEmpty(s.Config.BuildStorageOptions()) }, false)
@@ -116,7 +118,7 @@ func (s *restoration) executeStep(step admin.RestoreStep) (err error) {
 	case admin.RestoreVerify:
 		s.machine, err = s.importer.Finish()
 		if err == nil {
-			s.machine.StartRestoredStore(s.store)
+			s.machine.StartRestoredStore(s.store, s.firstVersion)
 		}
 	case admin.RestoreCommit:
 		var created apply.Replicated
