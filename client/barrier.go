@@ -33,7 +33,7 @@ func (s *Session) Barrier(ctx context.Context, name string, rank, size int) (Tok
 	if err != nil {
 		return Token{}, err
 	}
-	return waitAtBarrier(ctx, barrier)
+	return s.client.waitAtBarrier(ctx, barrier)
 }
 
 // BarrierWithID is Barrier for a proxy whose callers resend their requests. The session keeps
@@ -54,7 +54,7 @@ func (s *Session) BarrierWithHistory(ctx context.Context, name string, rank, siz
 	if err != nil {
 		return Token{}, err
 	}
-	return waitAtBarrier(ctx, barrier)
+	return s.client.waitAtBarrier(ctx, barrier)
 }
 
 // PrepareBarrier fixes the identity of the next Barrier call for name and rank,
@@ -69,7 +69,9 @@ func (s *Session) PrepareBarrier(ctx context.Context, name string, rank, size in
 }
 
 // waitAtBarrier runs the remaining phases of barrier, and reads the missing ranks shortly before the deadline of ctx.
-func waitAtBarrier(ctx context.Context, barrier *clientcore.Barrier) (Token, error) {
+func (c *Client) waitAtBarrier(ctx context.Context, barrier *clientcore.Barrier) (Token, error) {
+	c.barrierCount.Add(1)
+	defer c.barrierCount.Add(-1)
 	if err := barrier.FindRound(ctx); err != nil {
 		return Token{}, err
 	}

@@ -8,6 +8,8 @@ package client
 import (
 	"context"
 	"crypto/rand"
+	"os"
+	"sync/atomic"
 	"time"
 
 	"holloway.example/rootcast/internal/clientcore"
@@ -25,6 +27,8 @@ type Client struct {
 	// lifetime ends with Close, and with it all connections and background work.
 	lifetime context.Context
 	cancel   context.CancelFunc
+	// barrierCount is the number of barrier calls that wait on the shared connections.
+	barrierCount atomic.Int32
 }
 
 // Dial connects to the first of endpoints that answers. An endpoint is the path
@@ -49,6 +53,9 @@ func DialAsUser(ctx context.Context, uid uint32, endpoints ...string) (*Client, 
 				"endpoint %q has %d bytes: expected a Unix socket path of 1 to %d bytes", path, len(path), maxSocketPathBytes)
 		}
 		client.endpoints = append(client.endpoints, &endpoint{client: client, index: int32(index), path: path, user: uid, hasFallback: len(endpoints) > 1})
+	}
+	if token, err := ParseToken(os.Getenv("ROOTCAST_LEASE")); err == nil {
+		client.core.InheritedLease = token
 	}
 	_, _ = rand.Read(client.core.ID[:]) // never fails
 	client.lifetime, client.cancel = context.WithCancel(context.Background())

@@ -63,7 +63,32 @@ func (s *Session) Commit(ctx context.Context, txn Txn) (CommitResult, error) {
 		return CommitResult{}, err
 	}
 	defer commit.Release()
-	return commit.RunAttempts(ctx, commit.SendAttempt)
+	return runCommit(ctx, commit)
+}
+
+// runCommit keeps a large commit off a connection on which a barrier call waits. A broker
+// may postpone the commit, and then stops counting the arrivals of its connection.
+func runCommit(ctx context.Context, commit *clientcore.Commit) (CommitResult, error) {
+	return commit.RunAttempts(ctx, func(ctx context.Context, selected *clientcore.Connection, timeout time.Duration) error {
+		shared, _ := selected.Transport.(*connection)
+		if shared.endpoint.client.barrierCount.Load() > 0 && isLargeTxn(&commit.Body.Txn) {
+			if isConnected, err := shared.endpoint.sendStreamedAttempt(ctx, commit, timeout); isConnected || ctx.Err() != nil {
+				return err
+			}
+		}
+		return commit.SendAttempt(ctx, selected, timeout)
+	})
+}
+
+func isLargeTxn(txn *Txn) bool {
+	byteCount := 0
+	for _, operation := range txn.Operations {
+		byteCount += len(operation.Key) + len(operation.Value)
+	}
+	for _, condition := range txn.Conditions {
+		byteCount += len(condition.Key) + len(condition.Value)
+	}
+	return byteCount > wire.MaxSmallCommitBytes
 }
 
 // StreamCommit is Commit for a large transaction. It writes the keys and values straight from txn, where
@@ -76,23 +101,29 @@ func (s *Session) StreamCommit(ctx context.Context, txn Txn) (CommitResult, erro
 	defer commit.Release()
 	commit.IsStreamed = true
 	return commit.RunAttempts(ctx, func(ctx context.Context, selected *clientcore.Connection, timeout time.Duration) error {
-		ctx, cancel := context.WithCancel(ctx)
-		defer cancel()
-		defer context.AfterFunc(s.client.lifetime, cancel)()
 		shared, _ := selected.Transport.(*connection)
-		if shared.endpoint.hasFallback {
-			go shared.endpoint.cancelOnSilence(ctx, cancel)
-		}
-		dedicated, err := shared.endpoint.openConnection(ctx)
-		if err != nil {
-			return err
-		}
-		defer dedicated.Close(ErrClosed)
-		if err := commit.PrepareAttempt(ctx, &dedicated.Connection, timeout); err != nil {
-			return err
-		}
-		return commit.FinishAttempt(&dedicated.Connection, dedicated.streamCommit(commit, timeout))
+		_, err := shared.endpoint.sendStreamedAttempt(ctx, commit, timeout)
+		return err
 	})
+}
+
+// sendStreamedAttempt is Commit.SendAttempt on a new connection. isConnected is false if its handshake failed.
+func (e *endpoint) sendStreamedAttempt(ctx context.Context, commit *clientcore.Commit, timeout time.Duration) (isConnected bool, err error) {
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	defer context.AfterFunc(e.client.lifetime, cancel)()
+	if e.hasFallback {
+		go e.cancelOnSilence(ctx, cancel)
+	}
+	dedicated, err := e.openConnection(ctx)
+	if err != nil {
+		return false, err
+	}
+	defer dedicated.Close(ErrClosed)
+	if err := commit.PrepareAttempt(ctx, &dedicated.Connection, timeout); err != nil {
+		return true, err
+	}
+	return true, commit.FinishAttempt(&dedicated.Connection, dedicated.streamCommit(commit, timeout))
 }
 
 // RefreshLogIndex implements clientcore.LogIndexRefresher.
@@ -101,9 +132,7 @@ func (c *connection) RefreshLogIndex(ctx context.Context) error {
 	if err := c.endpoint.awaitDial(ctx, probe); err != nil {
 		return err
 	}
-	if probe.err == nil {
-		c.CopyLogIndex(&probe.connection.Connection)
-	} else if time.Since(probe.startTime) >= handshakeTimeout {
+	if probe.err != nil && time.Since(probe.startTime) >= handshakeTimeout {
 		return probe.err
 	}
 	return nil // a broker that refuses a new connection is running, and checks the index itself

@@ -118,6 +118,8 @@ func (e *endpoint) joinProbe() *dial {
 				probe.Close(ErrClosed)
 				if shared := e.current.Load(); shared != nil {
 					shared.watchdog.recordActivity()
+					// A call may have stopped waiting for a slow handshake. Its next attempt needs the index.
+					shared.CopyLogIndex(&probe.Connection)
 				}
 			}
 		})

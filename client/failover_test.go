@@ -102,3 +102,39 @@ func TestCommitAfterIdleTimeHasRecentLogIndex(t *testing.T) {
 		expectEqual(t, "RecentIndex", recentIndex, 5000)
 	}
 }
+
+func TestCommitAfterIdleTimeToleratesSlowHandshake(t *testing.T) {
+	t.Parallel()
+	broker := startBroker(t, answerReadsAndCommits)
+	session := dialSession(t, broker, &fakeBroker{path: createSocketPath(t)})
+	session.client.getPreferredConnection().RecordLogIndex(0, time.Now().Add(-time.Minute))
+	broker.handshakeDelay.Store(int64(failoverDelay * 3 / 2))
+	_, err := session.Put(newContext(t, testTimeout), "key", nil)
+	expectError(t, err, nil)
+}
+
+func TestPostponedLargeCommitDoesNotBlockBarrierConnection(t *testing.T) {
+	t.Parallel()
+	ctx, received := newContext(t, testTimeout), make(chan wire.Type, 64)
+	broker := startBroker(t, func(request wire.Message) wire.Message {
+		received <- request.Type()
+		switch request.Type() {
+		case wire.TypeRead:
+			return echoKeys(request)
+		case wire.TypeCommit:
+			<-t.Context().Done() // later frames of this connection stay unread
+			return disconnect
+		default:
+			return nil
+		}
+	})
+	session := dialSession(t, broker)
+	go func() { _, _ = session.Barrier(ctx, "step", 0, 2) }()
+	<-received
+	go func() { _, _ = session.Put(ctx, "key", make([]byte, 128<<10)) }()
+	for messageType := <-received; messageType != wire.TypeCommit; {
+		messageType = <-received
+	}
+	_, err := session.Get(ctx, "key", Eventual())
+	expectError(t, err, nil)
+}

@@ -35,6 +35,8 @@ type fakeBroker struct {
 	path      string
 	script    replyScript
 	handshake atomic.Pointer[wire.Message]
+	// handshakeDelay is a time.Duration that precedes each Welcome.
+	handshakeDelay atomic.Int64
 
 	mutex    sync.Mutex
 	requests []wire.Message
@@ -98,6 +100,8 @@ func (b *fakeBroker) serveConnection(socket net.Conn) {
 			b.requests = append(b.requests, request)
 			b.mutex.Unlock()
 			reply = b.script(request)
+		} else {
+			time.Sleep(time.Duration(b.handshakeDelay.Load()))
 		}
 		if reply == disconnect {
 			return

@@ -14,7 +14,7 @@ import (
 )
 
 // LeaseID names a lease. It is the version of the grant, so a later lease has a higher ID.
-// A restored store reuses IDs, so a session must Observe a token of the lease's store before it uses an ID from another client.
+// A forced recovery or a bootstrap reuses IDs, so a session must Observe a token of the lease's store before it uses an ID from another client.
 type LeaseID = kv.LeaseID
 
 // Limits on leases and expiring keys.
@@ -77,8 +77,8 @@ func (s *Session) GrantLease(ctx context.Context, ttl time.Duration) (*Lease, er
 	if err != nil {
 		return nil, err
 	}
-	s.core.RecordLeaseGrant()
 	id := LeaseID(token.Version)
+	s.core.RecordLease(id)
 	if time.Since(sentAt) <= ttl/renewalsPerTTL {
 		return s.startLease(id, ttl, sentAt), nil
 	}
@@ -101,6 +101,7 @@ func (s *Session) ResumeLease(ctx context.Context, id LeaseID) (*Lease, error) {
 	if err != nil {
 		return nil, err
 	}
+	s.core.RecordLease(id)
 	return s.startLease(id, ttl, sentAt), nil
 }
 

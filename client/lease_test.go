@@ -1,6 +1,7 @@
 package client
 
 import (
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -51,4 +52,36 @@ func TestAppliedGrantIsNotReportedAsRefused(t *testing.T) {
 	}))
 	_, err := session.GrantLease(newContext(t, testTimeout), MinLeaseTTL)
 	expectError(t, err, ErrOutcomeUnknown, "lease 9 was granted")
+}
+
+func TestInheritedLeaseNamesItsStore(t *testing.T) {
+	t.Setenv("ROOTCAST_LEASE", newToken(5).String())
+	var version atomic.Uint64
+	broker := startBroker(t, func(wire.Message) wire.Message { return &wire.CommitReply{Version: version.Load()} })
+	ctx, client := newContext(t, testTimeout), dialSession(t, broker).client
+	_, err := client.NewSession().RevokeLease(ctx, 5)
+	expectError(t, err, nil)
+
+	broker.setStore(otherStore)
+	session := dialSession(t, broker)
+	// Only a grant of the same ID ends the check.
+	for index, expected := range []error{ErrWrongStore, nil} {
+		version.Store(uint64(4 + index))
+		_, err = session.GrantLease(ctx, time.Hour)
+		expectError(t, err, nil)
+		for _, caller := range []*Session{session, session.client.NewSession()} {
+			_, err = caller.RevokeLease(ctx, 5)
+			expectError(t, err, expected)
+		}
+	}
+}
+
+func TestResumedLeaseNamesItsStore(t *testing.T) {
+	t.Parallel()
+	ctx, session := newContext(t, testTimeout), dialSession(t, startBroker(t, replyInOrder(&wire.RenewReply{TTLs: []time.Duration{time.Hour}})))
+	expectError(t, session.Observe(newToken(9)), nil)
+	for _, caller := range []*Session{session, session.client.NewSession()} {
+		_, err := caller.ResumeLease(ctx, 9)
+		expectError(t, err, nil)
+	}
 }

@@ -67,7 +67,7 @@ func (p *Pipeline) withdrawArrival(barrier *pipelinedBarrier) {
 
 func (p *Pipeline) continueBarrier(call *pipelinedCall) {
 	p.runInBackground(func() func() {
-		token, err := waitAtBarrier(call.ctx, call.barrier.Barrier)
+		token, err := call.session.client.waitAtBarrier(call.ctx, call.barrier.Barrier)
 		return func() {
 			if err != nil {
 				p.withdrawArrival(call.barrier)

@@ -137,7 +137,7 @@ func (p *Pipeline) continueRead(call *pipelinedCall) {
 
 func (p *Pipeline) continueCommit(call *pipelinedCall) {
 	p.runInBackground(func() func() {
-		result, err := call.commit.RunAttempts(call.ctx, call.commit.SendAttempt)
+		result, err := runCommit(call.ctx, call.commit)
 		return func() { p.completeCommit(call, result, err) }
 	})
 }

@@ -89,16 +89,27 @@ static bool finish_attempt(struct request *request, bool is_final) {
 
 static bool acquire_connection(struct request *request) {
   struct endpoint *endpoint = &request->call->session->client->endpoints[get_endpoint_index(request)];
-  request->connection = take_idle_connection(endpoint);
-  if (request->connection) {
-    if (!request->needs_log_index || read_clock() - request->connection->log_index_time <= MAX_LOG_INDEX_TIME) return true;
-    // A new connection's handshake has a recent index.
-    request->connection->is_reusable = false;
-    release_connection(request->connection);
-  }
+  struct connection *idle = request->connection = take_idle_connection(endpoint);
+  if (idle && (!request->needs_log_index || read_clock() - idle->log_index_time <= MAX_LOG_INDEX_TIME)) return true;
+  // A new connection's handshake has a recent index.
   request->start_time = read_clock();
   request->timeout = HANDSHAKE_TIMEOUT;
-  return dial_endpoint(request, endpoint);
+  request->was_sent = false;
+  bool is_connected = dial_endpoint(request, endpoint);
+  if (!idle) return is_connected;
+  if (is_connected || !is_connection_open(idle)) {
+    destroy_connection(idle);
+    return is_connected;
+  }
+  bool is_broker_silent = request->was_sent && !request->was_refused && is_connection_open(request->connection);
+  if (is_broker_silent) {
+    release_connection(idle);
+    return false;
+  }
+  // A failed dial is no sign of a pause, and the broker checks the index itself.
+  if (request->connection) destroy_connection(request->connection);
+  request->connection = idle;
+  return true;
 }
 
 // Reports whether the connection serves the store of the call's tokens. Only then may versions be sent on it.

@@ -156,6 +156,7 @@ struct endpoint {
 struct connection *create_connection(struct endpoint *endpoint);
 struct connection *take_idle_connection(struct endpoint *endpoint);
 void release_connection(struct connection *connection);
+void destroy_connection(struct connection *connection);
 bool is_connection_open(const struct connection *connection);
 void close_idle_connections(struct endpoint *endpoint);
 void interrupt_connections(const struct endpoint *endpoint);
@@ -165,10 +166,12 @@ void interrupt_connections(const struct endpoint *endpoint);
 struct rootcast_client {
   atomic_bool is_closed;
   atomic_size_t preferred_index; // the last endpoint on which a failover succeeded
-  // The store of the first lease that a session was granted, and whether a later grant was in another.
+  // The store of the first lease that a session was granted or resumed, and whether a later one was in another.
   _Atomic uint64_t grant_store;
   atomic_bool has_several_grant_stores;
   rootcast_token inherited_lease; // $ROOTCAST_LEASE, or zero
+  // Whether another store has granted the ID of inherited_lease to this client.
+  atomic_bool is_inherited_id_reused;
   size_t endpoint_count;
   struct endpoint endpoints[];
 };
@@ -276,7 +279,7 @@ rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *
 
 // lease.c
 
-// Must succeed before session sends lease_id, which a restored store reuses.
+// Must succeed before session sends lease_id, which a forced recovery or a bootstrap reuses.
 rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id);
 
 // freshness.c

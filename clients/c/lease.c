@@ -27,7 +27,7 @@ struct rootcast_lease {
 rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id) {
   const rootcast_client *client = session->client;
   uint64_t grant_store = client->grant_store;
-  if (grant_store == 0 && client->inherited_lease.store != 0 && client->inherited_lease.version == lease_id)
+  if (!client->is_inherited_id_reused && client->inherited_lease.store != 0 && client->inherited_lease.version == lease_id)
     return advance_session(session, client->inherited_lease);
   // No store has a lease with the highest ID.
   if (rootcast_get_token(session).store != 0 || lease_id == UINT64_MAX) return ROOTCAST_OK;
@@ -37,8 +37,12 @@ rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id) {
                    lease_id);
 }
 
-static void record_grant(rootcast_client *client, uint64_t store) {
-  uint64_t first_store = 0;
+// Follows the session's grant or resumption of lease_id.
+static void record_lease(rootcast_session *session, uint64_t lease_id) {
+  rootcast_client *client = session->client;
+  uint64_t first_store = 0, store = rootcast_get_token(session).store;
+  if (client->inherited_lease.version == lease_id && client->inherited_lease.store != store)
+    client->is_inherited_id_reused = true;
   if (!atomic_compare_exchange_strong(&client->grant_store, &first_store, store) && first_store != store)
     client->has_several_grant_stores = true;
 }
@@ -130,7 +134,7 @@ rootcast_status rootcast_grant_lease(rootcast_session *session, int64_t ttl_ms, 
   struct renewal renewal = {read_clock(), ttl_ms * MILLISECOND};
   rootcast_token token;
   RETURN_IF_ERROR(run_commit(&call, SINGLE_OPERATION(OPERATION_GRANT_LEASE, .ttl_ms = ttl_ms), &token, NULL));
-  record_grant(session->client, token.store);
+  record_lease(session, token.version);
   bool is_renewal_due = read_clock() - renewal.send_time > renewal.ttl / RENEWALS_PER_TTL;
   rootcast_status status = is_renewal_due ? renew_lease(&call, token.version, &renewal) : ROOTCAST_OK;
   // The thread continues the renewal of a lease that cannot have expired.
@@ -151,6 +155,7 @@ rootcast_status rootcast_resume_lease(rootcast_session *session, uint64_t lease_
   RETURN_IF_ERROR(start_call(&call, session, options));
   RETURN_IF_ERROR(bind_lease_store(session, lease_id));
   RETURN_IF_ERROR(renew_lease(&call, lease_id, &renewal));
+  record_lease(session, lease_id);
   return start_lease(session, lease_id, renewal, lease);
 }
 

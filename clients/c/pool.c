@@ -44,7 +44,7 @@ struct connection *create_connection(struct endpoint *endpoint) {
   return connection;
 }
 
-static void destroy_connection(struct connection *connection) {
+void destroy_connection(struct connection *connection) {
   lock_state();
   LIST_REMOVE(connection, process_link);
   if (connection->socket >= 0) close(connection->socket);

@@ -219,7 +219,7 @@ rootcast_status rootcast_open_watch(rootcast_session *session, rootcast_bytes ke
 rootcast_status rootcast_read_watch(rootcast_watch *watch, const rootcast_options *options, rootcast_result *result);
 void rootcast_free_watch(rootcast_watch *watch);
 
-// Leases. A restored store reuses IDs, so observe a token of the lease's store before you use an ID from another client.
+// Leases. A forced recovery reuses IDs, so observe a token of the lease's store before you use an ID from another client.
 
 // Owns a thread that renews a lease. A forked child does not renew its parent's leases.
 typedef struct rootcast_lease rootcast_lease;

@@ -4,6 +4,7 @@ import _thread
 import contextlib
 import threading
 import time
+from pathlib import Path
 
 import pytest
 
@@ -30,6 +31,15 @@ def test_commit_with_old_log_index_is_not_sent_to_paused_broker(cluster: Cluster
     with cluster.pause_broker(0), pytest.raises(rootcast.UnavailableError):
         session.add(key, 1, timeout=0.3)
     assert session.add(key, 1) == 1
+
+
+def test_idle_client_commits_if_it_cannot_dial(cluster: Cluster, key: str, tmp_path: Path) -> None:
+    link = tmp_path / "s"
+    link.symlink_to(cluster.endpoints[0])
+    session = rootcast.Client(str(link)).new_session()
+    link.unlink()
+    time.sleep(5.1)  # MAX_LOG_INDEX_TIME
+    assert session.add(key, 1, timeout=20) == 1
 
 
 def test_busy_call_is_canceled(slow_cluster: Cluster, prefix: str) -> None:

@@ -36,6 +36,19 @@ def test_inherited_lease_names_its_store(
             with pytest.raises(rootcast.WrongStoreError):
                 other.revoke_lease(lease.id)
         assert session.get(key, LATEST).value == b"held"
+        client = rootcast.Client(cluster.endpoints[0])
+        with client.new_session().grant_lease(60), pytest.raises(rootcast.WrongStoreError):
+            client.new_session().revoke_lease(lease.id)
+
+
+def test_resumed_lease_names_its_store(cluster: Cluster, session: Session, key: str) -> None:
+    client = rootcast.Client(cluster.endpoints[0])
+    holder = client.new_session()
+    with session.grant_lease(60) as lease:
+        holder.observe(session.token)
+        holder.resume_lease(lease.id)
+        client.new_session().put(key, b"held", lease_id=lease.id)
+        assert session.get(key, LATEST).value == b"held"
 
 
 def test_applied_grant_is_not_retryable(key: str) -> None:

@@ -48,6 +48,8 @@ type Client struct {
 	FirstAttemptTimeout time.Duration
 	// WatchPollTimeout is about how often an idle watch repeats its request.
 	WatchPollTimeout time.Duration
+	// InheritedLease is the token in $ROOTCAST_LEASE, or zero.
+	InheritedLease kv.Token
 	// PreferredIndex is the endpoint that calls try first: the last one that a failover succeeded on.
 	PreferredIndex atomic.Int32
 
