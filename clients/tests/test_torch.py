@@ -1,5 +1,6 @@
 """The behaviour that PyTorch requires of a store, with TCPStore as the reference, and real training."""
 
+import contextlib
 import gc
 import os
 import re
@@ -125,6 +126,29 @@ def test_queues_are_separate_from_values(connect_store: StoreFactory, executor: 
         store.queue_pop("absent")
 
 
+def test_queue_of_nested_store_with_long_name(cluster: Cluster, prefix: str) -> None:
+    outer, inner = Store(prefix, cluster.endpoints[0]), Store(prefix + "1/", cluster.endpoints[0])
+    name = "q" * (1024 - len(inner.prefix))
+    inner.queue_push(name, "first")
+    assert (outer.list_keys(), outer.num_keys()) == ([], 0)
+    assert (inner.check([name]), inner.queue_pop(name)) == (True, b"first")
+
+
+def test_wait_polls_one_key_at_its_broker(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    store, key_counts = Store(prefix, cluster.endpoints[0]), []
+    get_values = store._session.get_values
+
+    def count_keys(keys: list[bytes], freshness: rootcast.Freshness = rootcast.SESSION, **keywords: Any) -> Any:
+        if freshness == rootcast.LATEST:
+            key_counts.append(len(keys))
+        return get_values(keys, freshness, **keywords)
+
+    monkeypatch.setattr(store._session, "get_values", count_keys)
+    with pytest.raises(dist.DistStoreError):
+        store.wait([str(rank) for rank in range(100)], timedelta(seconds=2.5))
+    assert sum(key_counts) <= 200
+
+
 def test_pushes_do_not_fail_pop(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
     producer, consumer = Store(prefix, cluster.endpoints[0]), Store(prefix, cluster.endpoints[1])
     producer.queue_push("work", "first")
@@ -154,10 +178,17 @@ def test_absent_broker_raises_store_error(tmp_path: Path) -> None:
         Store("job/1/", str(tmp_path / "s"), timedelta(seconds=1))
 
 
-def test_each_rendezvous_has_an_empty_store(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
+def test_each_rendezvous_has_an_empty_store(
+    cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch, executor: Executor
+) -> None:
+    def join_group(rank: int, size: int, seconds: float = 60) -> Any:
+        return next(dist.rendezvous(f"rootcast://{prefix}", rank, size, timeout=timedelta(seconds=seconds)))[0]
+
     monkeypatch.setenv("ROOTCAST_ENDPOINT", cluster.endpoints[0])
+    with contextlib.suppress(dist.DistStoreError):
+        join_group(0, 2, 1)  # a start without rank 1
     for size in [2, 2, 1, 2]:
-        stores = [next(dist.rendezvous(f"rootcast://{prefix}", rank, size))[0] for rank in range(size)]
+        stores = list(executor.map(join_group, range(size), [size] * size))
         assert stores[0].add("count", 1) == 1
         assert stores[-1].check(["count"])
 

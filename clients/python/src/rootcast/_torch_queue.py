@@ -1,5 +1,6 @@
 """The queues of a torch.Store."""
 
+import hashlib
 import time
 import uuid
 
@@ -17,6 +18,11 @@ def get_remaining_seconds(deadline: float) -> float:
     return max(deadline - time.monotonic(), 0.001)
 
 
+def is_queue_key(key: bytes) -> bool:
+    """key lacks the store's prefix. The queue may belong to a store with a longer prefix."""
+    return b"/" + QUEUE_MARKER in b"/" + key
+
+
 def parse_length(value: bytes | None) -> int:
     """Convert the value of Queue.length_key."""
     return int(value or 0)
@@ -27,8 +33,8 @@ class Queue:
 
     def __init__(self, session: Session, store_prefix: bytes, name: bytes) -> None:
         self._session = session
-        # The size keeps one queue's keys from starting with another's prefix.
-        self.length_key = b"%b%b%d/%b" % (store_prefix, QUEUE_MARKER, len(name), name)
+        # With a digest of fixed size, any name fits, and no queue's keys start with another's prefix.
+        self.length_key = store_prefix + QUEUE_MARKER + hashlib.blake2b(name, digest_size=16).hexdigest().encode()
         self._element_prefix = self.length_key + b"/"
 
     def push_element(self, value: bytes, seconds: float) -> None:

@@ -13,7 +13,7 @@ import torch.distributed as dist
 
 from ._errors import ConditionFailedError, Error, InvalidArgumentError, RetryableError
 from ._session import Client
-from ._torch_queue import MIN_REQUEST_SECONDS, QUEUE_MARKER, Queue, get_remaining_seconds, parse_length
+from ._torch_queue import MIN_REQUEST_SECONDS, QUEUE_MARKER, Queue, get_remaining_seconds, is_queue_key, parse_length
 from ._types import LATEST, Condition, Key, Operation
 
 PREFIX_VARIABLE = "ROOTCAST_TORCH_PREFIX"
@@ -98,8 +98,8 @@ class Store(dist.Store):
 
     def _encode_key(self, key: Key) -> bytes:
         encoded = _encode_value(key)
-        if encoded[:1] == QUEUE_MARKER:
-            raise InvalidArgumentError(f"key is {key!r}: the first byte {QUEUE_MARKER!r} is reserved for queues")
+        if is_queue_key(encoded):
+            raise InvalidArgumentError(f"key is {key!r}: components that start with {QUEUE_MARKER!r} are reserved")
         return self.prefix.encode() + encoded
 
     def _get_queue(self, key: Key) -> Queue:
@@ -127,19 +127,32 @@ class Store(dist.Store):
                 values[index] = b"" if parse_length(length) else None
         return values
 
+    def _wait_for_value(self, key: Key, deadline: float, *, includes_queues: bool) -> bytes:
+        """Poll only the broker, and only for key: thousands of ranks may wait for thousands of keys."""
+        full_key, length_key = self._encode_key(key), self._get_queue(key).length_key
+        poll_seconds = _QUEUE_POLL_SECONDS if includes_queues and len(length_key) <= _MAX_KEY_BYTES else math.inf
+        while True:
+            remaining = get_remaining_seconds(deadline)
+            try:
+                return self._session.wait_for_key(full_key, timeout=min(remaining, poll_seconds)).value
+            except RetryableError:
+                if remaining <= poll_seconds:
+                    raise
+            value, length = self._session.get_values([full_key, length_key], timeout=get_remaining_seconds(deadline))
+            if value is not None or parse_length(length):
+                return value or b""
+
     def _wait_for_values(self, keys: Sequence[Key], seconds: float, *, includes_queues: bool = False) -> list[bytes]:
         deadline = time.monotonic() + seconds
-        poll_seconds = _QUEUE_POLL_SECONDS if includes_queues else math.inf
         values = self._read_values(keys, seconds, includes_queues=includes_queues)
         while missing := [index for index, value in enumerate(values) if value is None]:
             # Later keys tend to be written later, so few waits are needed.
-            key, remaining = self._encode_key(keys[missing[-1]]), get_remaining_seconds(deadline)
+            last_index = missing.pop()
             try:
-                values[missing[-1]] = self._session.wait_for_key(key, timeout=min(remaining, poll_seconds)).value
-                missing.pop()
+                values[last_index] = self._wait_for_value(keys[last_index], deadline, includes_queues=includes_queues)
             except RetryableError as error:
-                if remaining <= poll_seconds:
-                    raise dist.DistStoreError(f"wait timeout after {seconds:g} s for key {key!r}: {error}") from error
+                key = self._encode_key(keys[last_index])
+                raise dist.DistStoreError(f"wait timeout after {seconds:g} s for key {key!r}: {error}") from error
             missing_keys = [keys[index] for index in missing]
             new_values = self._read_values(missing_keys, deadline - time.monotonic(), includes_queues=includes_queues)
             for index, value in zip(missing, new_values, strict=True):
@@ -205,7 +218,7 @@ class Store(dist.Store):
     def _list_value_keys(self) -> list[bytes]:
         entries = self._session.list(self.prefix, LATEST, keys_only=True, timeout=self._get_seconds())
         keys = [entry.key.removeprefix(self.prefix.encode()) for entry in entries]
-        return [key for key in keys if not key.startswith(QUEUE_MARKER)]
+        return [key for key in keys if not is_queue_key(key)]
 
     @_translate_errors
     def list_keys(self) -> list[str]:
@@ -232,6 +245,15 @@ class Store(dist.Store):
     @_translate_errors
     def queue_len(self, key: Key) -> int:
         return parse_length(self._read_full_keys([self._get_queue(key).length_key], self._get_seconds())[0])
+
+    @_translate_errors
+    def _agree_on_group_prefix(self, rank: int, world_size: int) -> str:
+        """Every default process group uses the same keys, so each needs a new prefix.
+
+        A barrier gives all ranks one new version, and does not count a rank that has exited or timed out.
+        """
+        name = f"{self.prefix}groups/{world_size}"
+        return f"{name}/{self._session.barrier(name, rank, world_size, timeout=self._get_seconds()).version}/"
 
     def clone(self) -> "Store":
         return Store(self.prefix, self._client, self._get_timeout())
@@ -265,10 +287,8 @@ def _join_rendezvous(
         raise ValueError(f"init_method {url!r} has no {name}, and {variable} is not set")
 
     rank, world_size = int(get_setting("rank", "RANK")), int(get_setting("world_size", "WORLD_SIZE"))
-    # Every default process group uses the same keys, so the n-th group of a size gets its own prefix.
     base = Store(get_setting("prefix", PREFIX_VARIABLE), timeout=timeout)
-    group_number = base.add(f"group_counts/{world_size}/{rank}", 1)
-    yield Store(f"{base.prefix}groups/{world_size}/{group_number}/", timeout=timeout), rank, world_size
+    yield Store(base._agree_on_group_prefix(rank, world_size), timeout=timeout), rank, world_size
 
 
 dist.register_rendezvous_handler("rootcast", _join_rendezvous)  # type: ignore[no-untyped-call]
