@@ -72,24 +72,32 @@ func runWithLease(command *cobra.Command, argv, environment []string, lease *pro
 		control.sendDeadline(deadline)
 	}
 	setDeadline(lease.deadline) // It must precede every signal.
+	// The supervisor may be stopped. It is continued for each signal, and killed with the rest if it misses the time for SIGKILL.
+	forwardSignal := func(number syscall.Signal) {
+		if number == syscall.SIGINT || number == syscall.SIGHUP {
+			termination.start(time.Now().Add(terminationTimeout))
+		}
+		tree.SignalPrograms(syscall.SIGCONT)
+		control.sendSignal(number)
+	}
 	// An interrupt stops the program, but not the renewals.
 	renewing, stopRenewing := context.WithCancel(context.WithoutCancel(command.Context()))
 	defer stopRenewing()
 	leaseErrors := make(chan error, 1)
 	go func() {
 		leaseErrors <- lease.keepAlive(renewing, setDeadline)
-		control.sendSignal(syscall.SIGINT)
+		forwardSignal(syscall.SIGINT)
 	}()
 	// The supervisor has the same deadline, but may be stopped.
 	defer context.AfterFunc(termination.killed, func() { tree.Terminate(termination.killed) })()
-	defer context.AfterFunc(command.Context(), func() { control.sendSignal(syscall.SIGINT) })()
+	defer context.AfterFunc(command.Context(), func() { forwardSignal(syscall.SIGINT) })()
 	for {
 		select {
 		case received := <-signals:
 			number, _ := received.(syscall.Signal)
-			control.sendSignal(number)
+			forwardSignal(number)
 			if number == syscall.SIGTERM {
-				time.AfterFunc(gracePeriod-terminationTimeout, func() { control.sendSignal(syscall.SIGINT) })
+				time.AfterFunc(gracePeriod-terminationTimeout, func() { forwardSignal(syscall.SIGINT) })
 			}
 		case exit := <-exited:
 			termination.start(time.Now())

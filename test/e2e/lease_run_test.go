@@ -69,6 +69,13 @@ func TestLeaseRunTermination(t *testing.T) {
 		"unrelated daemon":      checkUnrelatedDaemonSurvives,
 		"no stop":               checkProgramIsNotStopped,
 		"respawning descendant": checkRespawningDescendantEnds,
+		"stopped supervisor": func(f *fixture) {
+			holder := f.startProgram(1, "rootcast", "lease", "run", "sh", "-c",
+				`trap 'exit 7' TERM; until [ "$(cut -d ' ' -f 6 /proc/$PPID/stat)" = $PPID ]; do sleep 0.01; done; kill -STOP $PPID; echo started; `+idleShell)
+			holder.waitForOutput("started")
+			requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
+			holder.requireExit(7)
+		},
 		"clean exit": func(f *fixture) {
 			holder := f.startProgram(1, "env", "ROOTCAST_ENDPOINT=/absent", "rootcast", "lease", "run", "--endpoint", f.getBroker(1).Endpoint,
 				"sh", "-c", `rootcast put clean value; echo "status $?;"; trap 'exit 0' TERM; echo started; `+idleShell)
