@@ -9,19 +9,21 @@ import (
 )
 
 func TestZeroPaddedFlagsAreDecimal(t *testing.T) {
-	checkedCount := 0
+	isChecked := map[string]bool{}
 	for commands := []*cobra.Command{newRootCommand()}; len(commands) > 0; commands = append(commands[1:], commands[0].Commands()...) {
 		commands[0].Flags().VisitAll(func(flag *pflag.Flag) {
 			if commands[0].Hidden || !strings.Contains(flag.Value.Type(), "int") {
 				return
 			}
-			checkedCount++
+			isChecked[commands[0].Name()+" --"+flag.Name] = true
 			if err := flag.Value.Set("000010"); err != nil || flag.Value.String() != "10" {
 				t.Errorf("%s --%s 000010 gave %s and error %v, expected 10", commands[0].CommandPath(), flag.Name, flag.Value, err)
 			}
 		})
 	}
-	if checkedCount < 5 {
-		t.Errorf("found %d integer flags, expected at least 5", checkedCount)
+	for _, name := range []string{"get --offset", "watch --count", "dev --brokers", "init --fanout", "run --checkpoint-bytes"} {
+		if !isChecked[name] {
+			t.Errorf("%s is not an integer flag", name)
+		}
 	}
 }

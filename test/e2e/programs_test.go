@@ -80,7 +80,10 @@ func (f *fixture) startProgram(brokerNumber int, argv ...string) *program {
 	defer reader.Close()
 	p.stdin, p.command.Stdin, p.command.Stdout, p.command.Stderr = writer, reader, p, p
 	p.command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
-	p.command.Cancel = func() error { return syscall.Kill(-p.command.Process.Pid, syscall.SIGKILL) }
+	p.command.Cancel = func() error {
+		p.dumpAfterTimeout()
+		return syscall.Kill(-p.command.Process.Pid, syscall.SIGKILL)
+	}
 	p.command.WaitDelay = refusalTimeout
 	requireNoError(f.T, p.command.Start())
 	f.T.Cleanup(func() { _, _ = writer.Close(), p.command.Wait() })
