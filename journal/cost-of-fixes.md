@@ -22,3 +22,24 @@ go test ./internal/statemachine -run '^$' -bench LargeBarrier
 
 The members committed less in each of the six pairs, by 0 to 17%, and the medians are 9% and 11% lower. The runs of 0.4.0 alone differ by 12%, so the size of that cost is uncertain.
 `jobs` shows none. The host took 6 to 9% of the CPU time in its first pair, and the output of its third pair was lost.
+
+## The fixes of release 0.6.0
+
+2e61c03 (0.5.0) and 7ce2a3f ran the same way. That has the changes to the members, brokers and Go client, but not most of those to the Redis gateway.
+
+```sh
+rootcast-bench run --workload jobs --scale local --warmup 2s --duration 6s    # and saturate
+go test ./internal/member -run '^$' -bench 'BenchmarkCommit/outstanding=64$/value=75/leader' -benchtime 2s
+```
+
+| Figure | 0.5.0 | With the fixes |
+|---|---|---|
+| Members alone, 64 outstanding: commits a second | 27,958, 30,629, 32,955 | 26,582, 29,999, 30,448 |
+| The same: p99, ms | 4.8, 3.7, 3.8 | 6.6, 6.1, 5.5 |
+| `jobs`: handoff p50, ms | 4.48, 4.38, 3.33 | 4.08, 3.38, 3.23 |
+| `jobs`: handoff p99, ms | 20.6, 10.9, 6.8 | 12.9, 7.1, 6.5 |
+| `saturate`: commits a second | 167,144, 229,295, 231,610 | 177,591, 230,045, 208,901 |
+| `saturate`: reads a second, millions | 1.18, 1.73, 1.92 | 1.01, 2.08, 1.58 |
+| Waits for the host's CPUs, s | 90, 44, 11 | 92, 9, 26 |
+
+The members alone committed 2 to 8% less in each pair, and their p99 was about 2 ms higher in each. The cause was not isolated. The other figures follow the waits for the host, and show no cost.
