@@ -21,3 +21,6 @@ request ever does so, and it now says what holds.
 - Failing each overtaken command would narrow the window, but `revoke --all` and `quota set job/` would then always fail on a busy store, as in job-commands-starve-wider-command.
 
 A command that has exited or was killed still never takes effect after a later one.
+
+A second model showed that an election also restarts a command that no leader has answered: its age then reaches into a term whose clock the new leader lacks.
+Comparing it with the time at which that member applied the other command would refuse a caller's next command after a lagging member's election, so that was not done.

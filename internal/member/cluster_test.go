@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"slices"
+	"strings"
 	"syscall"
 	"testing"
 	"time"
@@ -62,6 +63,8 @@ type testMember struct {
 	// editConfig, unless nil, changes the configuration of each process.
 	editConfig func(*ReplicaConfig)
 	mayDiverge bool
+	// checkpointSyncCount counts the syncs of checkpoint files.
+	checkpointSyncCount int
 	// interceptor, unless nil, receives the tasks of every worker.
 	interceptor *pausedWorker
 
@@ -173,6 +176,9 @@ func (c *testCluster) requireConvergence() {
 func (m *testMember) buildConfig() ReplicaConfig {
 	c := m.cluster
 	failWrites := errorfs.InjectorFunc(func(operation errorfs.Op) error {
+		if operation.Kind == errorfs.OpFileSyncData && strings.HasPrefix(operation.Path, "/data/checkpoint-") {
+			m.checkpointSyncCount++
+		}
 		if m.isDiskFull && operation.Kind == errorfs.OpFileWriteAt || m.failsRenames && operation.Kind == errorfs.OpRename {
 			return syscall.ENOSPC
 		}

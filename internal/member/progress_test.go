@@ -165,3 +165,18 @@ func TestTransferThatFillsTheLinkCausesNoHandover(t *testing.T) {
 		t.Errorf("the leader handed over %d times during the transfer, expected 0", count)
 	}
 }
+
+func TestReceivedCheckpointTakesFewSyncsAndIsDurable(t *testing.T) {
+	c, _, lagging := startWithLaggingFollower(t, 3)
+	lagging.checkpointSyncCount = 0
+	lagging.start()
+	c.waitUntil("the end of the transfer", func() bool { return lagging.replica.Counters().InstalledCheckpoints.Load() > 0 })
+	if lagging.checkpointSyncCount != 2 {
+		t.Errorf("the checkpoint took %d syncs, expected one for its header and one for the rest", lagging.checkpointSyncCount)
+	}
+	index := lagging.replica.disk.Store.Checkpoint().Metadata.GetIndex()
+	lagging.kill(false)
+	c.setIsolated(lagging, true)
+	lagging.start()
+	c.waitUntil("the checkpoint is loaded", func() bool { return lagging.snapshot.Index >= index })
+}

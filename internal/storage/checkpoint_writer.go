@@ -9,23 +9,36 @@ import (
 	"golang.org/x/sys/unix"
 )
 
-// syncedFile syncs every write, so that unwritten pages never accumulate ahead of a log sync.
+// syncedFile syncs every write or batch, so that unwritten pages never accumulate ahead of a log sync.
 // It then evicts them, so that a checkpoint reuses a few pages and causes no memory pressure.
 type syncedFile struct {
-	file vfs.File
-	size int64
+	file             vfs.File
+	size, syncedSize int64
+	// maxUnsyncedBytes is zero unless syncs are batched.
+	maxUnsyncedBytes int64
 }
 
 // Write implements io.Writer.
 func (f *syncedFile) Write(content []byte) (int, error) {
-	if err := writeAndSync(f.file, content, f.size); err != nil {
+	if _, err := f.file.WriteAt(content, f.size); err != nil {
 		return 0, err
+	}
+	f.size += int64(len(content))
+	return len(content), f.syncAbove(f.maxUnsyncedBytes)
+}
+
+func (f *syncedFile) syncAbove(unsyncedBytes int64) error {
+	if f.size-f.syncedSize <= unsyncedBytes {
+		return nil
+	}
+	if err := f.file.SyncData(); err != nil {
+		return err
 	}
 	if descriptor := f.file.Fd(); descriptor != vfs.InvalidFd {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // Advice may be refused.
 	}
-	f.size += int64(len(content))
-	return len(content), nil
+	f.syncedSize = f.size
+	return nil
 }
 
 // CheckpointWriter writes a checkpoint, which has no effect until CommitCheckpoint
@@ -61,6 +74,9 @@ func (s *Store) NewCheckpoint(info CheckpointInfo) (*CheckpointWriter, error) {
 	return w, nil
 }
 
+// BatchSyncs syncs once for each batchBytes, and not for each block. A concurrent log sync can queue behind a whole batch.
+func (w *CheckpointWriter) BatchSyncs(batchBytes int64) { w.output.maxUnsyncedBytes = batchBytes }
+
 func (w *CheckpointWriter) startFile(id PartID) error {
 	added := checkpointFile{Number: w.store.lastFileNumber.Add(1), ID: id}
 	w.result.Files, w.createdNames = append(w.result.Files, added), append(w.createdNames, added.getFileName())
@@ -68,7 +84,7 @@ func (w *CheckpointWriter) startFile(id PartID) error {
 	if err != nil {
 		return err
 	}
-	w.output.file, w.output.size = file, 0
+	w.output.file, w.output.size, w.output.syncedSize = file, 0, 0
 	w.stream, err = NewStreamWriter(&w.output, w.info)
 	return err
 }
@@ -78,7 +94,7 @@ func (w *CheckpointWriter) finishFile() error {
 	if w.output.file == nil {
 		return nil
 	}
-	err := errors.Join(w.stream.Finish(), closeOnce(&w.output.file))
+	err := errors.Join(w.stream.Finish(), w.output.syncAbove(0), closeOnce(&w.output.file))
 	last := &w.result.Files[len(w.result.Files)-1]
 	last.Bytes, last.Checksum = w.output.size, w.stream.checksum
 	return err

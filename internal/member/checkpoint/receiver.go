@@ -15,6 +15,10 @@ import (
 	"holloway.example/rootcast/internal/storage"
 )
 
+// receivedSyncBytes is as much as one log sync of a follower can cover. So a disk with slow syncs takes a checkpoint as fast
+// as the log, which would otherwise outgrow what the leader keeps. The receiver has no log syncs that this could delay.
+const receivedSyncBytes = 16 << 20
+
 // Receiver runs at most one Reception.
 type Receiver struct {
 	*base.Instance
@@ -124,6 +128,7 @@ func (r *Reception) writeChunk(store *storage.Store, chunk chunkMessage) (err er
 		if err != nil {
 			return err
 		}
+		r.writer.BatchSyncs(receivedSyncBytes)
 	}
 	for _, record := range chunk.records {
 		if err := errors.Join(r.writer.Add(record), r.importer.Add(record)); err != nil {
