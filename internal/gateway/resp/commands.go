@@ -69,12 +69,17 @@ func (c *connection) runCommand(arguments [][]byte) {
 		return
 	}
 	if err := c.dispatchCommand(arguments[0], arguments[1:]); err != nil {
-		c.finishPending()
-		if t := &c.transaction; t.isOpen && t.refusal == nil {
-			t.refusal = err
-		}
-		c.replyWithError(err)
+		c.refuseCommand(err)
 	}
+}
+
+// refuseCommand appends err as the command's reply, and makes an open transaction abort.
+func (c *connection) refuseCommand(err error) {
+	c.finishPending()
+	if t := &c.transaction; t.isOpen && t.refusal == nil {
+		t.refusal = err
+	}
+	c.replyWithError(err)
 }
 
 func (c *connection) dispatchCommand(rawName []byte, arguments [][]byte) error {

@@ -39,6 +39,7 @@ type connection struct {
 	// partialCommand is the input of an idle connection.
 	partialCommand []byte
 	input          input
+	discarded      discardedCommand
 	output         output
 	timeout        commandTimeout
 	isClosing      bool
@@ -110,7 +111,7 @@ func (c *connection) serveInput() {
 	c.account.transferredBytes.Add(int64(byteCount))
 	c.isCurrent = false
 	for !c.isClosing {
-		arguments, err := in.parseCommand()
+		arguments, err := c.parseNextCommand()
 		if arguments != nil {
 			c.runCommand(arguments)
 			c.finishCommand()
@@ -120,6 +121,9 @@ func (c *connection) serveInput() {
 		c.output.flush()
 		if err == nil {
 			err = in.ensureFreeSpace(c.reserveInput)
+		}
+		if errors.Is(err, client.ErrOverloaded) {
+			err = c.startDiscard(err)
 		}
 		if err != nil {
 			c.output.appendError(err)
@@ -150,6 +154,7 @@ func (c *connection) finishCommand() {
 	if in := &c.input; in.isSpilled {
 		if in.isLastSpilledCommand() {
 			c.finishPending() // the pending steps alias the blocks
+			c.timeout.inputWait = 0
 		}
 		in.releaseBlocks()
 	}
@@ -191,12 +196,15 @@ func (c *connection) cancelLastTransfer() {
 	}
 }
 
-// reserveInput waits longer than a command does, because a refusal must close the connection.
+// reserveInput waits within the timeout of the command that is being received.
 func (c *connection) reserveInput(totalBytes int) error {
 	c.isCommitting.Store(false)
-	ctx, cancel := c.newCancellableContext(c.gateway.options.Timeout + maxCommandBytes*timeoutPerByte)
+	c.startTimeout()
+	ctx, cancel := c.newCancellableContext(time.Until(c.timeout.deadline))
 	defer cancel()
-	return c.input.reservation.growTo(ctx, totalBytes)
+	err := c.input.reservation.growTo(ctx, totalBytes)
+	c.timeout.inputWait = time.Since(c.timeout.startTime)
+	return err
 }
 
 // runBlocking sends the earlier replies, and calls wait with a context that also ends if the client disconnects.

@@ -31,7 +31,7 @@ func (c *connection) updateGuard() {
 	if !guard.isArmed.Load() {
 		return
 	}
-	hasPartialCommand := len(c.input.buffer) > 0 || c.input.isSpilled
+	hasPartialCommand := len(c.input.buffer) > 0 || c.input.isSpilled || c.discarded.refusal != nil
 	guard.isArmed.Store(guard.hasPipelinedInput.Swap(false) || hasPartialCommand || c.output.getQueuedBytes() > 0 || c.socket.hasUnreadOutput())
 	if !guard.isArmed.Load() {
 		c.timeout.pipelineDeadline = time.Time{}

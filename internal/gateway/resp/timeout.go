@@ -21,6 +21,8 @@ type commandTimeout struct {
 	startTime, deadline time.Time
 	// pipelineDeadline is shared by the commands behind a timeout. It is zero unless the pipelineGuard is armed.
 	pipelineDeadline time.Time
+	// inputWait is how long the next command has waited for the memory of its input. The client's transfer does not count.
+	inputWait time.Duration
 
 	context         context.Context
 	cancelContext   context.CancelFunc
@@ -29,9 +31,9 @@ type commandTimeout struct {
 
 // startTimeout precedes each command or group, and follows any wait for the client.
 func (c *connection) startTimeout() {
-	t := &c.timeout
-	t.startTime = time.Now()
-	t.deadline = c.limitDeadline(t.startTime, c.gateway.options.Timeout)
+	t, now := &c.timeout, time.Now()
+	t.deadline = c.limitDeadline(now, c.gateway.options.Timeout-t.inputWait)
+	t.startTime, t.inputWait = now.Add(-t.inputWait), 0
 }
 
 // limitDeadline returns the deadline of a wait that starts at now and has timeout.

@@ -1,0 +1,107 @@
+package resp
+
+import (
+	"regexp"
+	"strings"
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sys/unix"
+)
+
+const inputTestTimeout = 4 * time.Second
+
+// openBlockedConnection returns a connection without a broker, its client's descriptor, and the reservations that fill the pool.
+func openBlockedConnection(t *testing.T) (c *connection, clientDescriptor int, held []*reservation) {
+	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
+	if err != nil {
+		t.Fatal(err)
+	}
+	for _, descriptor := range descriptors {
+		t.Cleanup(func() { _ = unix.Close(descriptor) })
+		if err := unix.SetNonblock(descriptor, true); err != nil {
+			t.Fatal(err)
+		}
+	}
+	t.Cleanup(func() { time.Sleep(stallCheckInterval) }) // ends the stall checks
+	g := &Gateway{options: Options{Timeout: inputTestTimeout}, lifetime: t.Context(), memory: newTestPool()}
+	for _, byteCount := range []int{largeReservationBytes, poolBytes/2 - 1} {
+		other, _ := holdBytes(t, g.memory, byteCount)
+		held = append(held, other)
+	}
+	c = g.newConnection(&socket{descriptor: descriptors[0]}, &user{}, 1)
+	c.account.clientWaitCount.Store(0) // as in serve
+	return c, descriptors[1], held
+}
+
+// servePipeline sends stream in writes of at most chunkBytes, and returns the first word of each reply.
+func servePipeline(t *testing.T, c *connection, clientDescriptor int, stream []byte, chunkBytes int) string {
+	for len(stream) > 0 && !c.isClosing {
+		byteCount, err := unix.Write(clientDescriptor, stream[:min(chunkBytes, len(stream))])
+		if err != nil {
+			t.Fatal(err)
+		}
+		stream = stream[byteCount:]
+		c.restoreWorkspace()
+		for c.socket.mayHaveInput = true; c.socket.mayHaveInput && !c.isClosing; {
+			c.serveInput()
+		}
+		c.output.flush() // as in close
+		c.releaseWorkspace()
+	}
+	replies := make([]byte, 4096)
+	byteCount, err := unix.Read(clientDescriptor, replies)
+	if err != nil {
+		t.Fatal(err)
+	}
+	return strings.Join(regexp.MustCompile(`(?m)^\S+`).FindAllString(string(replies[:byteCount]), -1), " ")
+}
+
+func TestCommandWithoutMemoryIsDiscardedWithinTimeout(t *testing.T) {
+	value, ping := strings.Repeat("PING\r\n", 12_000), []string{"PING"}
+	largeSet := []string{"MSET", "a", value, "b", "", "c", "*1\r\n$4\r\nQUIT\r\n"}
+	for name, test := range map[string]struct {
+		stream   []byte
+		expected string
+	}{
+		"pipeline":    {encodeCommands(ping, largeSet, largeSet, []string{"INCR", "a"}, ping), "+PONG -TRYAGAIN -TRYAGAIN -TRYAGAIN +PONG"},
+		"transaction": {encodeCommands([]string{"MULTI"}, largeSet, []string{"EXEC"}, ping), "+OK -TRYAGAIN -EXECABORT +PONG"},
+		"inline":      {[]byte("ECHO " + strings.Repeat("v", maxInlineCommandBytes-5) + "\nPING\n"), "-TRYAGAIN +PONG"},
+		"malformed":   {[]byte("*2\r\n$4\r\nECHO\r\n$72000\r\n" + value + "..PING\r\n"), "-ERR"},
+	} {
+		for _, chunkBytes := range []int{1, 4099, len(test.stream)} {
+			synctest.Test(t, func(t *testing.T) {
+				c, clientDescriptor, _ := openBlockedConnection(t)
+				startTime := time.Now()
+				replies := servePipeline(t, c, clientDescriptor, test.stream, chunkBytes)
+				if elapsed := time.Since(startTime); replies != test.expected || elapsed > inputTestTimeout+inputTestTimeout/graceDivisor {
+					t.Errorf("%s in writes of %d bytes: replies = %q after %s, expected %q within one timeout", name, chunkBytes, replies, elapsed, test.expected)
+				}
+				if c.isClosing != (name == "malformed") || c.account.byteCount != 0 {
+					t.Errorf("%s in writes of %d bytes: isClosing = %t with %d bytes reserved", name, chunkBytes, c.isClosing, c.account.byteCount)
+				}
+			})
+		}
+	}
+}
+
+func TestWaitForInputMemoryCountsTowardItsCommandOnly(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const memoryWait = 3 * time.Second
+		c, _, held := openBlockedConnection(t)
+		time.AfterFunc(memoryWait, held[0].release)
+		for _, totalBytes := range []int{poolBytes, 2 * poolBytes} {
+			if err := c.reserveInput(totalBytes); err != nil {
+				t.Fatal(err)
+			}
+			time.Sleep(time.Minute) // the client's transfer does not count
+		}
+		for _, expected := range []time.Duration{inputTestTimeout - memoryWait, inputTestTimeout} {
+			c.startTimeout()
+			if remaining := time.Until(c.timeout.deadline); remaining != expected {
+				t.Errorf("the command's timeout is %s, expected %s", remaining, expected)
+			}
+		}
+	})
+}

@@ -1,0 +1,12 @@
+# A wait for a command's memory made go-redis apply an earlier write twice
+
+- **Found by:** a model testing the Redis gateway.
+- **Symptom:** on a healthy store, while two other clients sent an `MSET` of 28 MB each, the pipeline `INCR a; SET b <200 KB>` took 8 s. The client resent it after 5 s, and the counter ended at 2.
+- **Cause:** a command that does not fit the input buffer waited up to 13 s for each block of memory, outside its timeout. A refusal closed the connection,
+  which also makes a client resend. The earlier writes of the pipeline were already committed.
+- **Fix:** the waits for input memory count toward the command's timeout, and share the deadline of a failed pipeline. The time that the client takes to send does not count.
+  After a refusal the gateway frees the command's memory, reads and drops its remaining bytes (`discardedCommand`), and replies `TRYAGAIN` on the open connection.
+  The writes behind it are refused, and an open transaction aborts.
+- **Cost:** a large command gets `TRYAGAIN` after waiting 4 s for memory, where it could have succeeded after 13 s.
+- **Not covered:** commands that each wait and then succeed still add up.
+- **Tests:** `TestCommandWithoutMemoryIsDiscardedWithinTimeout` and `TestWaitForInputMemoryCountsTowardItsCommandOnly` in internal/gateway/resp.
