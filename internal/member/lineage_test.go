@@ -231,6 +231,37 @@ func TestTrialRestoreOnNonMemberDoesNotStopStore(t *testing.T) {
 	}
 }
 
+// The absent member misses the removal, and then hears the removed voter before any current member.
+func TestTrialRestoreOnRemovedVoterDoesNotStopMember(t *testing.T) {
+	for _, isOwnBackup := range []bool{true, false} {
+		c := startTestCluster(t, 1, 3)
+		c.requireConvergence()
+		holder, absent, removed, added := c.members[0], c.members[1], c.members[2], c.startSpare("m4")
+		c.addMember(added, false)
+		c.requireConvergence()
+		source := map[bool]kv.StoreID{true: holder.snapshot.Store, false: testStore}[isOwnBackup]
+		absent.kill(false)
+		c.world.Run(2 * time.Second)
+		c.removeMember(removed)
+		c.world.Run(time.Second)
+		members := c.members
+		c.members = []*testMember{removed}
+		c.restoreEmptyStore(source, removed)
+		c.waitForLeader()
+		c.members = append(members, removed) // The absent member's cluster file is as old as its log.
+		added.kill(false)
+		c.world.SetBlocked(holder.name, absent.name, true)
+		absent.start()
+		c.members = members
+		c.waitUntil("the absent member stops", func() bool { return absent.replica.disk.Durable.IsDamaged })
+		c.world.SetBlocked(holder.name, absent.name, false)
+		c.waitUntil("the absent member serves", func() bool { return absent.health.IsServing && absent.health.HasLeader })
+		absent.kill(false)
+		absent.start()
+		c.waitUntil("it serves after a restart", func() bool { return absent.health.IsServing && absent.health.HasLeader })
+	}
+}
+
 func TestAbsentMemberJoinsForcedStoreWithOtherVoters(t *testing.T) {
 	f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
 	removed, holder, absent := f.members[0], f.members[1], f.members[2]

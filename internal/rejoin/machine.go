@@ -76,6 +76,7 @@ type Machine struct {
 	// successor has replaced this member's store. The recovery pauses for fencedTicks after each such report.
 	successor   kv.StoreID
 	fencedTicks int
+	fence       *revocableFence // nil unless in phaseQuery
 	// recoveredNonces holds, by Raft ID, the Config.Nonce that ObserveRecovered has vouched for.
 	recoveredNonces map[uint64]uint64
 
@@ -158,6 +159,7 @@ func (m *Machine) Tick(disk Disk, hasLeader bool) Output {
 		}
 	}
 	var output Output
+	m.revokeFence(&output)
 	m.advancePhase(disk, &output)
 	if !m.IsRecovered() || !hasLeader {
 		m.sendPolls(&output)
@@ -267,7 +269,7 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 		return
 	}
 	if m.phase == phaseQuery && m.state.Store != 0 && m.fencedTicks == 0 && m.hasQuorum(func(Disk) bool { return true }) {
-		m.phase, m.epoch = phaseWriteBack, m.findHighestEpoch()+1
+		m.phase, m.epoch, m.fence = phaseWriteBack, m.findHighestEpoch()+1, nil
 	}
 	if m.phase == phaseWriteBack && m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch-1 }) {
 		m.phase = phaseReserve

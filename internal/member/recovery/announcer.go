@@ -24,8 +24,8 @@ type announcer struct {
 	// onEpoch follows each announcement of an epoch, and onMembers each change of known.Set.
 	onEpoch, onMembers func()
 	// onElectedStore follows each announcement of another store that has elected a leader,
-	// if the sender is a voter of known or that store lists this member.
-	onElectedStore func(other rejoin.State, isMember bool)
+	// if the sender is a voter of known or that store lists this member. See rejoin.Machine.ObserveElectedStore.
+	onElectedStore func(other rejoin.State, isMember bool, reporter uint64)
 
 	known peernet.View
 	hints storeHints
@@ -77,8 +77,10 @@ func (a *announcer) handleAnnouncement(sender string, kind peernet.FrameType, bo
 		a.hints[sender] = storeHint{State: other, hasElected: message.HasElected, members: members, tick: a.TickCount}
 		a.followBestHint()
 		// Any other sender may hold a trial restore. That includes a learner, which is added whatever its disk holds.
-		if raftID := a.findOwnID(members); message.HasElected && (a.isConfirmedVoter(sender) || raftID != 0) {
-			a.onElectedStore(other, raftID != 0 && raftID == a.known.Self.RaftID)
+		if raftID := a.findOwnID(members); message.HasElected && raftID != 0 {
+			a.onElectedStore(other, raftID == a.known.Self.RaftID, 0)
+		} else if message.HasElected && a.isConfirmedVoter(sender) {
+			a.onElectedStore(other, false, a.known.FindName(sender).RaftID)
 		}
 	}
 	return message, err

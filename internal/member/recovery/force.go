@@ -91,14 +91,15 @@ func (s *Supervisor) describeRefusal(err error, status kv.Status) error {
 		"with an empty data directory, and repeat this command", strings.Join(holders, ", "))
 }
 
-func (s *Supervisor) observeElectedStore(other rejoin.State, isMember bool) {
-	s.observeOtherStore(other, func() rejoin.Output { return s.machine.ObserveElectedStore(other, isMember) })
+func (s *Supervisor) observeElectedStore(other rejoin.State, isMember bool, reporter uint64) {
+	s.observeOtherStore(other, func() rejoin.Output { return s.machine.ObserveElectedStore(other, isMember, reporter) })
 }
 
 // observeServingMember handles the news that the member called name serves the store that it has just announced.
 func (s *Supervisor) observeServingMember(name string) {
 	if hint, isOtherStore := s.announcer.hints[name]; isOtherStore && s.announcer.isConfirmedVoter(name) {
-		s.observeOtherStore(hint.State, func() rejoin.Output { return s.machine.ObserveServingVoter(hint.State) })
+		reporter := s.known.FindName(name).RaftID
+		s.observeOtherStore(hint.State, func() rejoin.Output { return s.machine.ObserveServingVoter(hint.State, reporter) })
 	}
 }
 
@@ -112,7 +113,8 @@ func (s *Supervisor) observeOtherStore(other rejoin.State, observe func() rejoin
 		}
 		output := observe()
 		if output.StopRaft && !output.DiscardLog {
-			s.Logger.Error("the member's store was replaced, so it serves nothing; stop it, and empty its data directory before it joins the new store",
+			s.Logger.Error("the member's store was replaced, so it serves nothing; "+
+				"unless it resumes after contact with its peers, stop it, and empty its data directory before it joins the new store",
 				"store", s.disk.Durable.Store, "new_store", other.Store)
 		}
 		s.performOutput(output, nil)

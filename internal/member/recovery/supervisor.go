@@ -170,7 +170,12 @@ func (s *Supervisor) tickRecovery() {
 		s.Logger.Warn("the commit group has no leader", "awaited_members", s.ListAwaited())
 	}
 	if len(s.soleVoter.listBlockers()) == 0 {
-		s.performOutput(s.machine.Tick(s.disk.Durable, hasLeader), nil)
+		wasFenced := s.machine.IsFenced()
+		output := s.machine.Tick(s.disk.Durable, hasLeader)
+		if wasFenced && !s.machine.IsFenced() && output.Save != nil && !output.Save.IsDamaged {
+			s.Logger.Warn("the member resumes: its store was not replaced, because only removed members reported that")
+		}
+		s.performOutput(output, nil)
 	}
 	if s.TickCount%base.RetryTicks == 0 && !s.hasAppliedLevel(statemachine.LevelFencing) {
 		s.verifyVoters()
