@@ -179,11 +179,15 @@ func (m *scriptedMember) CollectStatus(_ *wire.Status, done func(*wire.StatusRep
 
 // startBroker returns once the broker has had time to reach a parent.
 func (w *testWorld) startBroker(name string, config broker.Config, parents ...string) *broker.Broker {
+	return w.startBrokerInProcess(w.NewProcess(event.Peer{Role: event.RoleBroker, Name: name}), config, parents...)
+}
+
+func (w *testWorld) startBrokerInProcess(process *simulated.Process, config broker.Config, parents ...string) *broker.Broker {
 	for _, parent := range parents {
 		config.Parents = append(config.Parents, event.Endpoint{Name: parent, Address: parent, Service: event.ServiceStore})
 	}
 	config.Random, config.Server.Logger = w.Random, discardLogger
-	loop := w.NewProcess(event.Peer{Role: event.RoleBroker, Name: name}).NewLoop()
+	loop := process.NewLoop()
 	b := broker.New(loop, config)
 	loop.Listen(event.ServiceStore, b.Accept)
 	loop.Post(b.Start)

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 )
 
@@ -38,5 +39,23 @@ func TestNewBrokerRefusesReplacedStore(t *testing.T) {
 	w.startBroker("leaf", broker.Config{}, "relay", "old")
 	w.expectLeafStore(2)
 	restored.process.Kill(false)
+	w.expectLeafStore(2)
+}
+
+func TestResumedRelayMovesNoLeafToItsFormerStore(t *testing.T) {
+	w := newTestWorld(t)
+	old, current := w.startMember("old", 1), w.startMember("current", 2)
+	relay := w.NewProcess(event.Peer{Role: event.RoleBroker, Name: "relay"})
+	w.startBrokerInProcess(relay, broker.Config{}, "old")
+	w.Run(time.Second)
+	relay.SetPaused(true)
+	w.Run(time.Second)
+	old.process.SetPaused(true)
+	w.startBroker("leaf", broker.Config{}, "current", "relay")
+	current.process.SetPaused(true)
+	w.Run(time.Second)
+	relay.SetPaused(false)
+	w.Run(2 * time.Second)
+	current.process.SetPaused(false)
 	w.expectLeafStore(2)
 }

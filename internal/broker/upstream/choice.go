@@ -243,7 +243,11 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		u.rootless = l
 	case u.stores.isObsolete(welcome):
 		u.refuseObsoleteStore(l)
-	case u.isBetterParent(l, welcome):
+	case !u.isBetterParent(l, welcome):
+		l.close(errReplaced)
+	case u.stores.isUnrelated(welcome) && l.confirmedStore != l.store:
+		u.confirmStore(l)
+	default:
 		u.stores.recordAdoption(welcome)
 		reason := u.countParentChange(l)
 		// The commits in flight to the leader do not depend on the parent.
@@ -271,8 +275,6 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 			u.standbys.reset(len(u.config.Parents), errStoreChanged)
 		}
 		u.callbacks.AdoptParent(welcome, l.policy, l == u.faster)
-	default:
-		l.close(errReplaced)
 	}
 	u.updateLinks()
 }

@@ -107,6 +107,8 @@ type Link struct {
 	sampledAt     time.Duration
 	// dialVersion is this broker's version when it dialed.
 	dialVersion uint64
+	// confirmedStore, unless zero, is a store whose majority answered a request through this peer just before the dial.
+	confirmedStore kv.StoreID
 }
 
 // linkKind says what a link carries.

@@ -2,6 +2,7 @@ package upstream
 
 import (
 	"errors"
+	"time"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -45,4 +46,30 @@ func (u *Upstream) refuseObsoleteStore(l *Link) {
 		u.config.Logger.Warn("refused a parent", "parent", l.GetParentName(), "parent_store", l.store.String(), "error", errObsoleteStore)
 	}
 	l.close(errObsoleteStore)
+}
+
+// isUnrelated reports whether the store of welcome differs from the current one, and has no record of replacing it.
+func (h *storeHistory) isUnrelated(welcome *wire.Welcome) bool {
+	return h.current != 0 && welcome.Store != h.current && !h.isSuccessor(welcome)
+}
+
+// confirmStore keeps l as a candidate until a majority of its store has answered a request. The quorum age is no
+// proof: a process that resumes from a pause reports the heartbeats that were queued in its socket as new.
+// A candidate discards its announcements, so a second connection to the same peer becomes the parent.
+func (u *Upstream) confirmStore(l *Link) {
+	u.candidates = append(u.candidates, l)
+	Call(l, &wire.Confirm{Timeout: time.Duration(u.getPass()) * dialTimeout}, func(_ *wire.ConfirmReply, err error) {
+		switch {
+		case l.isClosed:
+			return
+		case err != nil:
+			l.close(err)
+		default:
+			l.close(errReplaced)
+			confirmed := u.dial(l.parentIndex, parentLink)
+			confirmed.confirmedStore = l.store
+			u.candidates = append(u.candidates, confirmed)
+		}
+		u.updateLinks()
+	})
 }
