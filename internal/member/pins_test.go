@@ -92,3 +92,36 @@ func TestUpgradedMembersSharePinsBeforeTheLevelRises(t *testing.T) {
 		}
 	}
 }
+
+func TestExpiryIsRetryableWhileAPausedPeerMayHaveThePin(t *testing.T) {
+	for _, shouldRestart := range []bool{false, true} {
+		c := startTestCluster(t, 1, 3)
+		leader := c.waitForLeader()
+		holder, asked := c.listOthers(leader)[0], c.listOthers(leader)[1]
+		pin := &wire.Fetch{Version: leader.put("key", []byte("old"))}
+		leader.put("key", []byte("new"))
+		c.world.Run(time.Second)
+		_, err := holder.replica.History().Pin(pin.Version, holder.loop.Now())
+		c.requireNoError(err)
+		holder.process.SetPaused(true)
+		if shouldRestart {
+			asked.kill(false)
+			asked.start()
+		}
+		c.world.Run(3 * time.Second)
+		if _, err := asked.forwardFetch(pin); !errors.Is(err, kv.ErrUnavailable) {
+			t.Fatalf("with shouldRestart %t, the pin returned %v during the pause, expected %v", shouldRestart, err, kv.ErrUnavailable)
+		}
+		holder.process.SetPaused(false)
+		for _, err = asked.forwardFetch(pin); errors.Is(err, kv.ErrUnavailable); _, err = asked.forwardFetch(pin) {
+			c.world.Run(time.Millisecond)
+		}
+		c.requireNoError(err)
+
+		holder.process.SetPaused(true)
+		c.world.Run(wire.PinDuration)
+		if _, err := asked.forwardFetch(&wire.Fetch{Version: pin.Version + 1}); !errors.Is(err, kv.ErrSnapshotExpired) {
+			t.Errorf("an unpinned version returned %v after a pause of %s, expected %v", err, wire.PinDuration, kv.ErrSnapshotExpired)
+		}
+	}
+}

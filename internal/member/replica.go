@@ -128,6 +128,7 @@ func (r *Replica) Start() {
 	r.createWorkers()
 	r.env.Phase = base.PhaseRunning
 	r.network.QuorumTime = r.env.Loop.Now() - initialQuorumAge
+	r.pins.StartTime = r.env.Loop.Now()
 	r.ticker = r.env.Loop.NewTimer(r.tick)
 	r.ticker.Reset(r.env.Config.TickInterval)
 	r.supervisor.Start(r.opened)

@@ -24,6 +24,8 @@ const (
 	// Further requests get kv.ErrOverloaded.
 	maxForwardedFetches = 8
 	maxReportedPins     = 1 << 16
+	// A peer is silent after silenceTicks without a ping, and has reported its pins reportTicks after its next one.
+	silenceTicks, reportTicks = 20, 10
 )
 
 // Reply is the root of a peer's snapshot, and the requested nodes.
@@ -45,13 +47,17 @@ type Sharer struct {
 	// CollectStatus is statusquery.Collector.CollectStatus.
 	CollectStatus func(done func(kv.Status))
 	Answer        AnswerFunc
-	peers         peernet.States[peerPins]
+	// StartTime is when the member began to accept connections.
+	StartTime time.Duration
+	peers     peernet.States[peerPins]
 }
 
 // peerPins is what a member knows of a peer's pins. It belongs to the loop.
 type peerPins struct {
 	reported   []statemachine.PinStatus
 	reportTime time.Duration
+	// pingTime is that of the last ping on ChannelControl, or zero. reportDeadline follows the ping that ended a silence.
+	pingTime, reportDeadline time.Duration
 	// isAdopting is set while the background worker pins the versions of a report. Reports meanwhile are only recorded.
 	isAdopting bool
 	fetches    map[uint64]forwardedFetch
@@ -148,7 +154,12 @@ func (s *Sharer) reportPins(inbound *peernet.Inbound) {
 	if inbound.Hello.Channel != peernet.ChannelControl || !s.sharesPins(inbound) {
 		return
 	}
-	if pins := s.History.ListPins(s.Loop.Now()); len(pins) > 0 && s.checkPeerSupport(inbound) {
+	state, now := s.peers.Get(inbound.Peer), s.Loop.Now()
+	if s.measureSilence(state) > silenceTicks*s.Config.TickInterval {
+		state.reportDeadline = now + reportTicks*s.Config.TickInterval
+	}
+	state.pingTime = now
+	if pins := s.History.ListPins(now); len(pins) > 0 && s.checkPeerSupport(inbound) {
 		inbound.Peer.Control.SendMessage(peernet.FramePins, &pinReport{pins})
 	}
 }
@@ -164,12 +175,12 @@ func (s *Sharer) handleReport(inbound *peernet.Inbound, report *pinReport) {
 }
 
 // ForwardFetch sends message, which must not change, to a peer that has pinned its version. If there is none, it fails
-// with cause. It is safe from any goroutine. It calls done on the member's loop, and done may keep the reply.
+// with cause, or see classifyExpiry. It is safe from any goroutine. It calls done on the member's loop, and done may keep the reply.
 func (s *Sharer) ForwardFetch(message *wire.Fetch, cause error, done func(*Reply, error)) {
 	s.Loop.Post(func() {
 		holder := s.findPinHolder(message.Version)
 		if holder == nil {
-			done(nil, cause)
+			done(nil, s.classifyExpiry(message, cause))
 			return
 		}
 		s.sendSnapshotFetch(holder, message, func(reply *Reply, err error) {
@@ -183,6 +194,29 @@ func (s *Sharer) ForwardFetch(message *wire.Fetch, cause error, done func(*Reply
 			s.ForwardFetch(message, cause, done)
 		})
 	})
+}
+
+func (s *Sharer) measureSilence(state *peerPins) time.Duration {
+	return s.Loop.Now() - max(state.pingTime, s.StartTime)
+}
+
+// classifyExpiry makes the expiry of a pin retryable while a peer may have pins that it has not reported. That lasts for
+// at most wire.PinDuration of its silence. A peer that has closed its connection has exited, and lost its pins.
+// A fetch of nodes keeps cause, on which a read at the head starts again.
+func (s *Sharer) classifyExpiry(message *wire.Fetch, cause error) error {
+	if len(message.Locators) > 0 {
+		return cause
+	}
+	for _, peer := range s.Network.Peers {
+		state := s.peers.Get(peer)
+		silence := s.measureSilence(state)
+		isSilent := state.pingTime == 0 || peer.IsConnected() && silence > silenceTicks*s.Config.TickInterval
+		if isSilent && silence < wire.PinDuration || s.Loop.Now() < state.reportDeadline {
+			return kv.Errorf(kv.CodeUnavailable, "version %d has expired on member %s, and member %s, which may have pinned it, has not reported its pins",
+				message.Version, s.Config.Name, peer.Name)
+		}
+	}
+	return cause
 }
 
 func matchPinVersion(version uint64) func(statemachine.PinStatus) bool {
