@@ -111,7 +111,8 @@ func (r *Replica) GetStats() Stats {
 		PeerCount: len(r.network.Peers), StageDurations: r.env.Counters.StageDurations, LeaderChanges: r.env.Counters.LeaderChanges,
 	}
 	for _, peer := range r.network.Peers {
-		if peer.IsConnected() {
+		// A paused peer's connection stays open, and only the pings on Control time out.
+		if peer.IsConnected() && !peer.Control.HasFailed {
 			stats.ConnectedPeerCount++
 		}
 	}

@@ -96,3 +96,19 @@ func TestStageDurationsLocateNetworkDelay(t *testing.T) {
 	expectMean("replication", &durations.Replication, 2*networkLatency)
 	expectMean("apply", &durations.Apply, workLatency)
 }
+
+func TestPausedPeerDoesNotCountAsConnected(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	follower := c.listOthers(leader)[0]
+	for _, step := range []struct {
+		isPaused      bool
+		expectedCount int
+	}{{false, 2}, {true, 1}, {true, 1}, {false, 2}} {
+		follower.process.SetPaused(step.isPaused)
+		c.world.Run(4 * time.Second)
+		if count := leader.replica.GetStats().ConnectedPeerCount; count != step.expectedCount {
+			t.Errorf("with isPaused %t, the leader has %d connected peers, expected %d", step.isPaused, count, step.expectedCount)
+		}
+	}
+}
