@@ -1,6 +1,7 @@
 package server
 
 import (
+	"bytes"
 	"cmp"
 	"iter"
 
@@ -42,18 +43,36 @@ func checkWatchForAnyUser(policy *kv.Policy, message *wire.Watch) error {
 	return checkNoLaterGrant(policy.FindEnclosingGrants(message.Target.Key), min(message.Since, cmp.Or(message.Until, message.Since)))
 }
 
+// maxCheckSeeks bounds the time of CheckPinForAnyUser, which runs on a member's loop at each renewal.
+const maxCheckSeeks = 256
+
 // CheckPinForAnyUser refuses pinned, the tree at version, if it has an item within a later grant that newest does not have.
-// A job whose prefix was empty therefore ends nobody's snapshot.
+// A job whose prefix was empty therefore ends nobody's snapshot. It skips each run of new keys with one seek,
+// and also refuses pinned if over maxCheckSeeks such runs lie between its keys.
 func CheckPinForAnyUser(policy *kv.Policy, version uint64, pinned, newest tree.Tree) error {
+	seekCount := 0
 	for grant := range findLaterGrants(policy.FindGrantsWithin(""), version) {
-		if pinned.MeasurePrefix(grant.Prefix) == 0 {
-			continue
-		}
-		for _, item := range tree.Diff(newest, pinned, []byte(grant.Prefix), kv.PrefixEnd([]byte(grant.Prefix))) {
-			if item.Exists() {
+		start, end := []byte(grant.Prefix), kv.PrefixEnd([]byte(grant.Prefix))
+		for key, _ := getFirstEntry(pinned.All(start)); key != nil && bytes.HasPrefix(key, start); {
+			changedKey, item := getFirstEntry(tree.Diff(newest, pinned, key, end))
+			if changedKey == nil {
+				break
+			}
+			if item.Exists() || seekCount > maxCheckSeeks {
 				return describeLaterGrant(grant, version)
+			}
+			if key, _ = getFirstEntry(pinned.All(changedKey)); bytes.HasPrefix(key, start) {
+				seekCount++
 			}
 		}
 	}
 	return nil
+}
+
+// getFirstEntry returns a copy of the first key of entries and its item, or a nil key.
+func getFirstEntry(entries iter.Seq2[[]byte, kv.Item]) ([]byte, kv.Item) {
+	for key, item := range entries {
+		return bytes.Clone(key), item
+	}
+	return nil, kv.Item{}
 }
