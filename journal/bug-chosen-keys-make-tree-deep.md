@@ -6,6 +6,8 @@
   A new store's ID differs from that seed, which only hid the bug from a script that took the seed from a token.
 - **Fix:** above 4,096 subtrees, a part holds a run of them.
 - **Second symptom:** with 50,000 chosen keys of 1 KiB, the path to a neighbor's key exceeded a frame, and each listing closed a broker's link. A fetch's reply now ends at 32 MiB (`TestFetchReplyOfDeepPathFitsInFrame`).
-- **Still open:** the depth. That listing still fails, because a broker needs the whole path at once. A secret seed would need a keyed hash, and an existing store would have to rebuild its tree.
+- **Fix for new stores:** bootstrap derives the seed from `store_id` and the signature of the authority's certificate (`TestTreeSeedDependsOnTheAuthority`). All members have that signature,
+  and only files of mode 0600 hold it. So `member bootstrap` now needs the member's credentials. The members' nonces were rejected, because the first checkpoint precedes their exchange. The hash is still XXH3, which is not cryptographic.
+- **Still open:** a store that an earlier release bootstrapped keeps its seed, also through a restore. There that listing still fails, because a broker needs the whole path at once.
 - **Cost:** the checkpoints of such a tree reuse fewer files.
 - **Test:** `TestDeepTreeHasFewParts`.

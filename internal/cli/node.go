@@ -114,6 +114,7 @@ func addClusterFlag(command *cobra.Command, path *string) {
 
 func addIdentityFlags(command *cobra.Command, options *node.Options) {
 	addClusterFlag(command, &options.ClusterFile)
+	command.Flags().StringVar(&options.CredentialsFile, "credentials", "", "credentials `FILE` (default credentials/NAME.pem beside the cluster file)")
 	command.Flags().StringVar(&options.Name, "name", findDefaultNodeName(), "this node's `NAME` in the cluster file; $ROOTCAST_NAME or else the short host name sets the default")
 }
 
@@ -141,7 +142,6 @@ func addDelayFlags(command *cobra.Command, announceDelay, linkDelay *transport.D
 func configureNodeCommand(command *cobra.Command, options *node.Options, run func(context.Context) error) {
 	var logLevel slog.Level
 	flags := command.Flags()
-	flags.StringVar(&options.CredentialsFile, "credentials", "", "credentials `FILE` (default credentials/NAME.pem beside the cluster file)")
 	flags.StringVar(&options.ListenAddress, "listen-address", "", "`HOST:PORT` to bind, if not the one in the cluster file")
 	flags.StringToStringVar(&options.PeerAddresses, "peer-address", nil, "dial a node at another address, as `NAME=HOST:PORT`; repeatable")
 	flags.StringVar(&options.MetricsAddress, "metrics-address", "", fmt.Sprintf(

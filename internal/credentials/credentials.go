@@ -1,8 +1,11 @@
 package credentials
 
 import (
+	"crypto/hmac"
+	"crypto/sha256"
 	"crypto/tls"
 	"crypto/x509"
+	"encoding/binary"
 	"errors"
 	"fmt"
 	"path/filepath"
@@ -110,6 +113,14 @@ func (c *Credentials) GetExpiry() kv.Expiry {
 		Name: c.Identity.Name, Certificate: c.file.certificates[0].NotAfter, Authority: issuer.NotAfter,
 		AuthorityName: issuer.Subject.CommonName, TrustedAuthorityCount: len(c.file.certificates) - 1,
 	}
+}
+
+// DeriveTreeSeed returns a value that is equal for all credentials of one issuer, and that needs one of their files to compute.
+// Its key is the signature of the issuer's certificate, which no handshake carries.
+func (c *Credentials) DeriveTreeSeed(store kv.StoreID) uint64 {
+	hash := hmac.New(sha256.New, c.file.certificates[1].Signature)
+	hash.Write(binary.LittleEndian.AppendUint64([]byte("tree seed"), uint64(store)))
+	return binary.LittleEndian.Uint64(hash.Sum(nil))
 }
 
 // TLSConfig returns a new configuration for both ends of a mutual TLS 1.3

@@ -1,6 +1,7 @@
 package member
 
 import (
+	"cmp"
 	"errors"
 	"log/slog"
 
@@ -42,7 +43,7 @@ func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *sta
 }
 
 // Bootstrap creates the data directory of a new store, and refuses one that is
-// not empty. Only members that were given the same store, limits and member list form a store, whose ID is new.
+// not empty. Only members that were given the same store, tree seed, limits and member list form a store, whose ID is new.
 // The directory is provisional: package rejoin discards it if the store already has a history.
 func Bootstrap(config ReplicaConfig, store kv.StoreID, limits statemachine.Limits) error {
 	if err := config.Resolve(); err != nil {
@@ -52,7 +53,7 @@ func Bootstrap(config ReplicaConfig, store kv.StoreID, limits statemachine.Limit
 		return errors.New("store ID is 0, expected a nonzero value")
 	}
 	// The first checkpoint stands for one committed entry, so a member with an empty log always gets a transfer.
-	machine := statemachine.New(store, uint64(store), limits)
+	machine := statemachine.New(store, cmp.Or(config.TreeSeed, uint64(store)), limits)
 	machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.NewestLevel)))
 	machine.Publish()
 	_, err := datadir.CreateStore(&config, machine, true)

@@ -62,6 +62,11 @@ func BootstrapMember(options MemberOptions) error {
 			`start it with "member run", which recovers from its peers`,
 			options.DataDirectory, replicaConfig.WitnessDirectory, options.Name)
 	}
+	loaded, err := options.loadCredentials(cluster, event.RoleMember)
+	if err != nil {
+		return err
+	}
+	replicaConfig.TreeSeed = loaded.DeriveTreeSeed(cluster.StoreID)
 	limits := statemachine.DefaultLimits()
 	limits.QuotaBytes = cmp.Or(cluster.QuotaBytes, limits.QuotaBytes)
 	return member.Bootstrap(replicaConfig, cluster.StoreID, limits)

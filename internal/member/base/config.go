@@ -74,6 +74,8 @@ type Config struct {
 	// CheckpointBytesPerSecond paces checkpoints, so that they do not delay log syncs. One that
 	// would take more than about a minute is written faster.
 	CheckpointBytesPerSecond int64
+	// TreeSeed is read only by a bootstrap, and zero selects the store's ID. A user who knows it can make the tree deep.
+	TreeSeed uint64
 }
 
 // Resolve validates the configuration and fills in defaults.
