@@ -25,6 +25,8 @@ comes from the code or the journal alone. Timings are from a machine with a load
 | A launcher that is killed during start-up is noticed only at `--timeout` | Tried: true. All others exit with 2 and name its node. Before all have joined, it cannot always be told from one that is late. The manual now says so |
 | `init` accepts one address in two spellings, and a broker named `scheduler` | Read: the first is refused since 0.5.0. The second is a valid host name, which `push scheduler` serves. The runbook now says so |
 | `dev.toml` gives leaves no host | Read: only a hand edit of that generated file makes a leaf a relay, and the edit can add the host. The listener requires a certificate |
+| SIGHUP during a node's start ends it without a log line | Tried: only in the first 10 to 20 ms, before the program has installed its handler, which no Go program can do at once. The units have `Type=notify`, so systemd reloads a node only once it is ready. Other supervisors must wait for the first log line |
+| A key that has left a lease at a revocation expires although its grant returns | Tried: true, and the lease and its other keys stay. The manual promises that deadline, and now says that a put attaches the key again, which was tried too |
 
 ## Limits that entered the documents after a failing run
 
