@@ -20,6 +20,7 @@ import (
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/gateway/resp"
+	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/testcluster"
 )
 
@@ -105,7 +106,7 @@ func TestGrantsAndQuotasThroughCommandLine(t *testing.T) {
 	runAsUser(0, "put job/1/a 1")
 	d.runAdminCommand(0, "grant", secondUser, "config/", "--read-only", "--force")
 	requireContains(t, runAsUser(0, "get config/a job/1/a"), "2\n1\n")
-	requireContains(t, runAsUser(0, "status"), "feature level  4")
+	requireContains(t, runAsUser(0, "status"), fmt.Sprint("feature level  ", statemachine.NewestLevel))
 	runAsUser(0, "exec -n 2 --prefix job/1/mpi/ -- true")
 	requireDenied("get job/10/secret", "list job/", "put config/a 3", "delete --prefix job/1 --raw", "exec -n 1 --prefix job/10/mpi/ -- true", "status --brokers")
 	requireContains(t, d.runAdminCommand(0, "grants"), secondUser+"  read-only   config/", secondUser+"  read-write  job/1/")
