@@ -26,6 +26,9 @@ func (f *forwarder) DescribeQuorum() (time.Duration, string) { return f.upstream
 // IsParentLinkLate implements server.BrokerBackend.
 func (f *forwarder) IsParentLinkLate() bool { return f.upstream.IsParentLinkLate() }
 
+// MeasureParentLink implements server.BrokerBackend.
+func (f *forwarder) MeasureParentLink() { f.upstream.MeasureParentLink() }
+
 // Confirm implements server.Backend.
 func (f *forwarder) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
 	if message.Resumption.Kind == 0 || !f.upstream.Parent().HasRevisionZero() {

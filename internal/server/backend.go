@@ -63,6 +63,8 @@ type BrokerBackend interface {
 	PaceCommit(r *Request, message *wire.Commit, forward func(*Request, *wire.Commit))
 	// IsParentLinkLate reports whether the broker's own link to its parent delays every request that it forwards.
 	IsParentLinkLate() bool
+	// MeasureParentLink starts a measurement for later calls of IsParentLinkLate, unless there is a recent one.
+	MeasureParentLink()
 	// SurveyBrokers answers with a kv.BrokerSurvey.
 	SurveyBrokers(message *wire.Survey, done func(*wire.StatusReply, error))
 }

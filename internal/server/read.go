@@ -118,10 +118,11 @@ func (p *pointReader) handleRead(c *connection, id uint64, body []byte) error {
 		read.sharedBytes = len(body)
 	}
 	keys := read.message.Keys
-	// A read without keys is a probe. Its latency shows neither packet loss, which delays too few, nor a relay's link to its parent.
-	if c.isStandby && len(keys) == 0 && (p.loop.IsLosingPackets() || p.broker != nil && p.broker.IsParentLinkLate()) {
-		c.send(id, wire.NewError(kv.Errorf(kv.CodeUnavailable, "the server's machine is losing packets, or its link to its parent is slow")))
-		return nil
+	if c.isStandby && len(keys) == 0 {
+		if err := p.checkProbe(); err != nil {
+			c.send(id, wire.NewError(err))
+			return nil
+		}
 	}
 	if !p.isReady(c, &read.message) {
 		p.admitRead(read, nil, nil)
@@ -136,6 +137,21 @@ func (p *pointReader) handleRead(c *connection, id uint64, body []byte) error {
 		p.batch.add(read, len(body))
 	} else {
 		p.answerReads(p.received[:], keys)
+	}
+	return nil
+}
+
+// checkProbe returns the error for a read without keys on a standby link, or nil. The latency of such a probe shows
+// neither packet loss, which delays too few, nor a relay's link to its parent. The prober distinguishes the two by the code.
+func (p *pointReader) checkProbe() error {
+	if p.loop.IsLosingPackets() {
+		return kv.Errorf(kv.CodeUnavailable, "the server's machine is losing packets")
+	}
+	if p.broker == nil {
+		return nil
+	}
+	if p.broker.MeasureParentLink(); p.broker.IsParentLinkLate() {
+		return kv.Errorf(kv.CodeNotFresh, "the relay's link to its parent is slow")
 	}
 	return nil
 }

@@ -258,6 +258,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		if l == u.faster && u.parent != nil {
 			u.counters.SlowParentMoves++
 			u.delayReturn()
+			u.standbys.frameGrace.recordMove(u.parent)
 			u.parent.close(errSlow)
 		}
 		for _, replaced := range append([]*Link{u.parent, u.rootless, u.overdueCandidate}, u.candidates...) {
@@ -308,6 +309,13 @@ func (u *Upstream) recordQuorumTime() {
 func (u *Upstream) handleLateCall(l *Link) {
 	if l == u.parent && l.IsToRelay() {
 		u.standbys.startDueRound()
+	}
+}
+
+// handleSlowFrame compares the parents, because the heartbeats that would lead to a round are queued behind the frame.
+func (u *Upstream) handleSlowFrame(l *Link) {
+	if l == u.parent {
+		u.standbys.scheduleRound()
 	}
 }
 

@@ -43,6 +43,8 @@ type linkObserver interface {
 	handleAnnounce(l *Link, announce *wire.Announce, hasLeaderChanged bool)
 	// handleLateCall is called when a call other than a long poll has caused a probe.
 	handleLateCall(l *Link)
+	// handleSlowFrame is called for each part of a frame that has been incomplete for suspectSilence. It must not close l.
+	handleSlowFrame(l *Link)
 	// removeLink precedes the failure of a closed link's calls. updateLinks follows it if the peer or the network closed the link.
 	removeLink(l *Link, reason error)
 	updateLinks()
@@ -85,6 +87,8 @@ type Link struct {
 	progress        requestProgress
 	// partialFrameBytes counts the bytes of an incomplete frame toward minProgressBytes.
 	partialFrameBytes int
+	// partialFrameTime is when the first part of that frame arrived, or zero if there is none.
+	partialFrameTime time.Duration
 
 	// policy is that of the parent's last reported head.
 	policy     *kv.Policy
@@ -208,7 +212,7 @@ func (l *Link) sendCall(request wire.Request, handle ReplyHandler) {
 
 // HandleFrame implements event.Handler.
 func (l *Link) HandleFrame(frame []byte) {
-	l.lastHeard, l.partialFrameBytes = l.loop.TurnTime(), 0
+	l.lastHeard, l.partialFrameBytes, l.partialFrameTime = l.loop.TurnTime(), 0, 0
 	messageType, id, body, err := wire.SplitFrame(frame)
 	if err == nil {
 		err = l.dispatch(messageType, id, body)

@@ -14,7 +14,9 @@ const (
 	// A link is late once its probe has been open for lateProbeTimeout, and stalled after stalledProbeTimeout.
 	lateProbeTimeout    = 500 * time.Millisecond
 	stalledProbeTimeout = 2 * time.Second
-	// Both grow by the time that the unconfirmed bytes before the probe take at minUploadBytesPerSecond.
+	// A late link stays late until a reply takes less than timelyReplyTimeout, so that a latency near lateProbeTimeout does not toggle it.
+	timelyReplyTimeout = lateProbeTimeout / 2
+	// These timeouts grow by the time that the unconfirmed bytes before the probe take at minUploadBytesPerSecond.
 	minUploadBytesPerSecond = 128 << 10
 	// inputBudgetTimeout replaces stalledProbeTimeout if those bytes include a frame for which a busy peer may wait for memory.
 	inputBudgetTimeout = 15 * time.Second
@@ -28,13 +30,16 @@ const (
 // a request says nothing about the link, since it may wait for the store. So if no reply confirms a request, a probe follows
 // it: a read without keys, which the peer answers from its head. A slow store therefore makes no link late.
 //
-// Only heartbeats advance the wait, each by at most their interval. So neither a pause of either process nor a large reply counts.
+// Only heartbeats and the awaited reply advance the wait, each by at most a heartbeat interval. So neither a pause of either
+// process nor a large reply makes a link late.
 type requestProgress struct {
 	// awaitedID is the least call ID whose reply ends the wait, or zero if there is no wait. That call is a probe if isProbing.
 	awaitedID uint64
 	isProbing bool
-	// wasLate is set if the last wait ended with a late probe. Probes then continue without other requests.
+	// wasLate is set from a late probe until a timely reply. Probes then continue without other requests.
 	wasLate bool
+	// timelyReplyTime is when a wait last ended within timelyReplyTimeout.
+	timelyReplyTime time.Duration
 	// waitDuration was last advanced at updateTime. replyBytes have arrived since it was zero.
 	waitDuration, updateTime time.Duration
 	replyBytes               int
@@ -70,7 +75,13 @@ func (p *requestProgress) recordReply(id, lastID uint64, bodyBytes int, now time
 	if p.awaitedID == 0 {
 		return
 	}
-	p.wasLate, p.isProbing, p.awaitedID, p.confirmedBytes = p.isProbeOlderThan(lateProbeTimeout), false, 0, p.awaitedBytes
+	p.advanceWait(now)
+	if p.isProbeOlderThan(lateProbeTimeout) {
+		p.wasLate = true
+	} else if p.waitDuration < timelyReplyTimeout || p.isProbing && !p.isProbeOlderThan(timelyReplyTimeout) {
+		p.wasLate, p.timelyReplyTime = false, now
+	}
+	p.isProbing, p.awaitedID, p.confirmedBytes = false, 0, p.awaitedBytes
 	if id == lastID {
 		p.confirmedBytes = p.sentBytes
 	}
@@ -81,12 +92,16 @@ func (p *requestProgress) recordReply(id, lastID uint64, bodyBytes int, now time
 	}
 }
 
+func (p *requestProgress) advanceWait(now time.Duration) {
+	p.waitDuration, p.updateTime = p.waitDuration+min(now-p.updateTime, server.HeartbeatInterval), now
+}
+
 // recordHeartbeat reports whether a probe is due.
 func (p *requestProgress) recordHeartbeat(now time.Duration) (isProbeDue bool) {
 	if p.awaitedID == 0 {
 		return false
 	}
-	p.waitDuration, p.updateTime = p.waitDuration+min(now-p.updateTime, server.HeartbeatInterval), now
+	p.advanceWait(now)
 	return !p.isProbing && p.waitDuration >= linkProbeDelay
 }
 
@@ -111,7 +126,14 @@ func (l *Link) sendProbe() {
 	p.mayPeerAwaitMemory = p.budgetedFrameEnd > p.confirmedBytes
 	l.sendCall(&wire.Read{Timeout: SharedRequestTimeout}, nil)
 	p.isProbing = true
-	p.startWait(l.lastID, l.lastHeard)
+	p.startWait(l.lastID, l.loop.TurnTime())
+}
+
+// probeIfUnmeasured sends a probe unless one is open, or a recent reply was timely.
+func (l *Link) probeIfUnmeasured() {
+	if p := &l.progress; !p.isProbing && l.loop.TurnTime()-p.timelyReplyTime >= linkProbeDelay {
+		l.sendProbe()
+	}
 }
 
 // HandlePartialFrame implements event.PartialFrameHandler. Heartbeats and other replies are queued behind the frame.
@@ -119,6 +141,11 @@ func (l *Link) HandlePartialFrame(byteCount int) {
 	l.lastHeard = max(l.lastHeard, l.loop.TurnTime())
 	if l.partialFrameBytes += byteCount; l.partialFrameBytes >= minProgressBytes {
 		l.partialFrameBytes, l.sampledAt = 0, l.lastHeard
+	}
+	if l.partialFrameTime == 0 {
+		l.partialFrameTime = l.lastHeard
+	} else if l.measurePartialFrameAge() >= suspectSilence {
+		l.observer.handleSlowFrame(l)
 	}
 }
 

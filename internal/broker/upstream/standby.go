@@ -7,6 +7,7 @@ import (
 	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -19,6 +20,9 @@ const (
 	suspectRoundInterval = 20 * time.Millisecond
 	// A relay needs no further rounds to leave a follower that has lost them and sent nothing for stallTimeout.
 	stallTimeout = 150 * time.Millisecond
+	// lateRelayDelay is how long rounds yield no gain over a relay that reports a late link to its own parent. Their
+	// probes make the other relays measure their links, which takes up to lateProbeTimeout and a heartbeat interval.
+	lateRelayDelay = 3 * lateProbeTimeout
 )
 
 // standby is the state of one element of Config.Parents.
@@ -28,6 +32,8 @@ type standby struct {
 	score        flow.Score
 	// latency is of the newest round, and zero without an answer.
 	latency time.Duration
+	// hasLateLink is set if the node refused the newest round's probe because the link to its own parent is late.
+	hasLateLink bool
 	// gain is over the current parent.
 	gain flow.Gain
 	// leaveTime is when this broker last left the node for its latency, or zero.
@@ -45,6 +51,7 @@ type standbySet struct {
 	standbys  []standby // by parent index
 	// newestVersion is the highest that Upstream.ObserveCommit was given.
 	newestVersion uint64
+	frameGrace    frameGracePeriod
 
 	round        *flow.Round // the newest
 	isRoundOpen  bool
@@ -122,7 +129,7 @@ func (s *standbySet) startRound() {
 	}
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
-		candidate.latency = 0
+		candidate.latency, candidate.hasLateLink = 0, false
 		if !s.isCompared(index) {
 			continue
 		}
@@ -131,8 +138,12 @@ func (s *standbySet) startRound() {
 		}
 		candidate.score.StartRound()
 		Call(candidate.link, probe, func(_ *wire.ReadReply, err error) {
-			isStalled := index == parent.parentIndex && parent.hasOverdueFetch()
-			if err != nil || round != s.round || isStalled {
+			isStalled := index == parent.parentIndex && (parent.hasOverdueFetch() || parent.isBlockedByFrame())
+			if round != s.round || isStalled {
+				return
+			}
+			if err != nil {
+				candidate.hasLateLink = s.config.Parents[0].IsRelay && kv.CodeOf(err) == kv.CodeNotFresh
 				return
 			}
 			now := s.loop.Now()
@@ -155,14 +166,19 @@ func (s *standbySet) finishRound() {
 		return
 	}
 	s.isRoundOpen, s.hasRecentLoss, s.suspectTime = false, false, 0
-	if parent == nil {
+	if parent == nil || s.frameGrace.coversPartialFrame(parent) {
 		return
 	}
 	current := s.standbys[parent.parentIndex]
+	if current.hasLateLink && s.round.IsDecided(now) && now-suspectTime < lateRelayDelay {
+		s.suspectTime = suspectTime
+		s.startRound()
+		return
+	}
 	var bestGain flow.Gain
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
-		if !s.isCompared(index) {
+		if !s.isCompared(index) || candidate.hasLateLink {
 			candidate.gain = 0
 			continue
 		}

@@ -205,6 +205,13 @@ func (u *Upstream) GetQuorumAge() time.Duration {
 // IsParentLinkLate reports whether the link to the parent delays every request, whatever the state of the store.
 func (u *Upstream) IsParentLinkLate() bool { return u.parent != nil && u.parent.progress.isLate() }
 
+// MeasureParentLink keeps IsParentLinkLate current on a broker that sends few requests.
+func (u *Upstream) MeasureParentLink() {
+	if u.parent != nil {
+		u.parent.probeIfUnmeasured()
+	}
+}
+
 // GetCounters returns a copy of the counters.
 func (u *Upstream) GetCounters() LinkCounters { return u.counters }
 

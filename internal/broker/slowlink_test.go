@@ -1,0 +1,90 @@
+package broker_test
+
+import (
+	"fmt"
+	"strings"
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/wire"
+)
+
+// wideReplyFixture is a leaf below the relays "first" and "second", and a read whose reply has 4 MB.
+type wideReplyFixture struct {
+	*testWorld
+	leaf    *broker.Broker
+	request *wire.Read
+	values  []string
+}
+
+func newWideReplyFixture(t *testing.T) *wideReplyFixture {
+	f := &wideReplyFixture{testWorld: newTestWorld(t), request: &wire.Read{Timeout: time.Minute}}
+	f.limitBandwidth(1e9, "first", "second", "leaf")
+	var pairs []string
+	for index := range 2000 {
+		key, value := fmt.Sprint("key/", index), strings.Repeat("v", 2000)
+		f.request.Keys, f.values, pairs = append(f.request.Keys, []byte(key)), append(f.values, value), append(pairs, key, value)
+	}
+	f.startMember("member", 1).write(pairs...)
+	f.startBroker("first", broker.Config{Role: role.TopRelay}, "member")
+	f.startBroker("second", broker.Config{Role: role.TopRelay}, "member")
+	f.leaf = f.startBroker("leaf", buildLeafConfig("first", "second"))
+	return f
+}
+
+func TestQuietLeafLeavesRelayThatSendsAWideReplySlowly(t *testing.T) {
+	f := newWideReplyFixture(t)
+	f.Machines["first"].BytesPerSecond = 100e3
+	c := f.connect("leaf")
+	id := c.send(f.request)
+	f.Run(5 * time.Second)
+	f.expectParentState(f.leaf, "second", 2)
+	c.expectValues(id, f.values...)
+}
+
+func TestLeafLeavesRelayWhoseIncompleteFrameBlocksOtherCalls(t *testing.T) {
+	f := newWideReplyFixture(t)
+	// The limit applies only to the open connection, so the probes on standby links are fast.
+	f.Machines["first"].BytesPerSecond = 100e3
+	f.limitBandwidth(1e9, "first")
+	c := f.connect("leaf")
+	c.send(f.request)
+	f.Run(time.Second)
+	f.expectParentState(f.leaf, "first", 1)
+	c.send(&wire.Confirm{Timeout: testTimeout})
+	f.Run(4 * time.Second)
+	f.expectParentState(f.leaf, "second", 2)
+}
+
+func TestWideReplyArrivesWhileEveryRelaySendsSlowly(t *testing.T) {
+	f := newWideReplyFixture(t)
+	f.Machines["first"].BytesPerSecond = 400e3
+	c, busy := f.connect("leaf"), f.connect("leaf")
+	id := c.send(f.request)
+	for index := range 3000 {
+		f.limitBandwidth(400e3, "first", "second") // Each new connection has a limit of its own.
+		busy.sendRead(atLeast(0), fmt.Sprint("absent/", index))
+		f.Run(10 * time.Millisecond)
+	}
+	if moveCount := f.leaf.GetStats().SlowParentMoves; c.frames[id] == nil || moveCount > 2 {
+		t.Fatalf("the reply has %d bytes after %d moves, expected the complete reply after at most 2", len(c.frames[id]), moveCount)
+	}
+	c.expectValues(id, f.values...)
+}
+
+func TestLeafStaysWhileAnIdleRelayHasAnEquallySlowParentLink(t *testing.T) {
+	for _, delay := range []time.Duration{510 * time.Millisecond, 600 * time.Millisecond, 700 * time.Millisecond, 1500 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			f := newRelayPairFixture(t)
+			f.delayRelayInput(delay, "first", "second")
+			for index := range 100 {
+				f.client.send(makeCommit(index))
+				f.client.send(&wire.Confirm{Timeout: testTimeout})
+				f.Run(time.Duration(f.Random.Int64N(int64(2 * time.Second))))
+			}
+			f.expectParentState(f.leaf, "first", 1)
+		})
+	}
+}
