@@ -14,26 +14,32 @@ var errBehindFailure = &redisError{"TRYAGAIN", "the write was not applied, becau
 // can have sent it after reading every earlier reply. A refusal is a failure too, so there is no timeout.
 type pipelineGuard struct {
 	isArmed atomic.Bool
+	// hasCommitted is the account's flag. Like isArmed, it lasts until the next pipeline starts.
+	hasCommitted *atomic.Bool
 	// hasPipelinedInput is set if the socket's next input arrived before a reply was written.
 	hasPipelinedInput atomic.Bool
 }
 
+func (g *pipelineGuard) isTrackingPipeline() bool { return g.isArmed.Load() || g.hasCommitted.Load() }
+
 // recordPipelinedInput precedes each write to the socket, and follows each read. It is safe for concurrent use.
 func (s *socket) recordPipelinedInput() {
-	if s.guard.isArmed.Load() && s.hasUnreadInput() {
+	if s.guard.isTrackingPipeline() && s.hasUnreadInput() {
 		s.guard.hasPipelinedInput.Store(true)
 	}
 }
 
-// updateGuard disarms the guard if the bytes that were just read start a new pipeline. They are not yet in input.buffer.
+// updateGuard clears isArmed and hasCommitted if the bytes that were just read start a new pipeline. They are not yet in input.buffer.
 func (c *connection) updateGuard() {
 	guard := &c.socket.guard
-	if !guard.isArmed.Load() {
+	if !guard.isTrackingPipeline() {
 		return
 	}
 	hasPartialCommand := len(c.input.buffer) > 0 || c.input.isSpilled || c.discarded.refusal != nil
-	guard.isArmed.Store(guard.hasPipelinedInput.Swap(false) || hasPartialCommand || c.output.getQueuedBytes() > 0 || c.socket.hasUnreadOutput())
-	if !guard.isArmed.Load() {
+	isSamePipeline := guard.hasPipelinedInput.Swap(false) || hasPartialCommand || c.output.getQueuedBytes() > 0 || c.socket.hasUnreadOutput()
+	if !isSamePipeline {
+		guard.isArmed.Store(false)
+		guard.hasCommitted.Store(false)
 		c.timeout.pipelineDeadline = time.Time{}
 	}
 	c.socket.recordPipelinedInput()

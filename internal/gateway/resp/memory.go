@@ -14,9 +14,12 @@ import (
 )
 
 const (
-	// poolBytes bounds the reservations of all accounts but the overLimitAccount. See selectPoolLimit.
+	// poolBytes bounds the reservations of all accounts but the overLimitAccount, except for overdraftBytes. See selectPoolLimit.
 	poolBytes            = 8 << 20
 	maxSmallAccountBytes = 128 << 10
+	// Accounts of at most maxOverdraftAccountBytes may exceed poolBytes by overdraftBytes. See addOverdraft.
+	overdraftBytes           = 1 << 20
+	maxOverdraftAccountBytes = 32 << 10
 
 	// While accounts wait, a client is stalled once it has transferred less than
 	// minProgressBytes in each of maxStalledChecks consecutive intervals.
@@ -43,6 +46,8 @@ type memoryPool struct {
 	overLimitAccount *account
 	waiters          []*account
 	isCheckScheduled bool
+	// protectedBytes is what protected accounts held of the pool at the last stall check.
+	protectedBytes int
 	// turnCount counts the accounts that have been the overLimitAccount.
 	turnCount int
 }
@@ -63,7 +68,7 @@ type account struct {
 	isAcquiring atomic.Bool
 	// needsQueue is set while a reply lacks the memory to be queued, and the client is still sending.
 	needsQueue atomic.Bool
-	// hasCommitted is set by the first commit. The protocol does not mark the end of the pipeline that a client would resend.
+	// hasCommitted is set from a commit until updateGuard finds the end of its pipeline, which a client would resend.
 	hasCommitted atomic.Bool
 
 	// Guarded by pool.mutex.
@@ -128,6 +133,31 @@ func selectPoolLimit(accountBytes int, isTransient bool) int {
 	return poolBytes / 2
 }
 
+// addOverdraft raises limit for a small command of a client without unread replies. Protected
+// accounts cannot be evicted for it, and each keeps its memory until it has been the overLimitAccount.
+func (p *memoryPool) addOverdraft(limit int, a *account, request memoryRequest) int {
+	switch {
+	case a.byteCount+request.byteCount > maxOverdraftAccountBytes || a.writerCount.Load() > 0:
+		return limit
+	case request.isTransient:
+		return min(limit+p.protectedBytes, poolBytes+overdraftBytes)
+	}
+	return min(limit+p.protectedBytes, poolBytes+overdraftBytes/2) // queued transactions leave memory for their commits
+}
+
+// updateProtectedBytes grants the requests that fit the new overdraft. The caller holds mutex.
+func (p *memoryPool) updateProtectedBytes() {
+	p.protectedBytes = 0
+	for a := range p.accounts {
+		if a != p.overLimitAccount && a.isProtected() {
+			p.protectedBytes += a.byteCount
+		}
+	}
+	if p.protectedBytes > 0 {
+		p.grantWaiters(func(*account) bool { return true })
+	}
+}
+
 func (p *memoryPool) countPooledBytes() int {
 	if p.overLimitAccount == nil {
 		return p.reservedBytes
@@ -141,7 +171,7 @@ func (p *memoryPool) tryCharge(a *account, request memoryRequest) bool {
 	if p.overLimitAccount != nil && p.overLimitAccount != a && p.accountant.CheckCommand(a.byteCount, request.byteCount) != nil {
 		return false
 	}
-	limit := selectPoolLimit(a.byteCount+request.byteCount, request.isTransient)
+	limit := p.addOverdraft(selectPoolLimit(a.byteCount+request.byteCount, request.isTransient), a, request)
 	if p.overLimitAccount != a && p.countPooledBytes()+request.byteCount > limit {
 		if p.overLimitAccount != nil {
 			return false
@@ -238,9 +268,11 @@ func (p *memoryPool) grantWaiters(isSelected func(*account) bool) {
 func (p *memoryPool) evictStalledAccounts() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
+	p.updateProtectedBytes()
 	p.isCheckScheduled = len(p.waiters) > 0
 	stalled := slices.DeleteFunc(slices.Collect(maps.Keys(p.accounts)), func(a *account) bool { return !a.checkStall() })
 	if !p.isCheckScheduled {
+		p.protectedBytes = 0 // no further check would update it
 		return
 	}
 	time.AfterFunc(stallCheckInterval, p.evictStalledAccounts)

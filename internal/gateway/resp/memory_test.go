@@ -241,12 +241,43 @@ func TestBlockedPipelineIsEvictedOnlyWithoutCommit(t *testing.T) {
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			waiter := reservation{account: openTestAccount(pool, 0)}
-			if err := waiter.growTo(ctx, callBytes); isEvicted.Load() == hasCommitted || (err != nil) != hasCommitted {
+			if err := waiter.growTo(ctx, maxSmallAccountBytes); isEvicted.Load() == hasCommitted || (err != nil) != hasCommitted {
 				t.Errorf("hasCommitted = %t: evicted = %t, and the small command has error %v", hasCommitted, isEvicted.Load(), err)
 			}
 			time.Sleep(stallCheckInterval) // ends the stall checks
 		})
 	}
+}
+
+func TestProtectedPipelinesLeaveBoundedMemoryForSmallCommands(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newTestPool()
+		holdBytes(t, pool, largeReservationBytes)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		for range poolBytes / maxSmallAccountBytes {
+			read := reservation{account: pool.openAccount(0, func() { t.Error("a protected account was evicted") }, func() {}), isTransient: true}
+			if err := read.growTo(ctx, maxSmallAccountBytes); err != nil {
+				t.Fatal(err)
+			}
+			read.account.writerCount.Add(1)
+			read.account.hasCommitted.Store(true)
+			read.account.needsQueue.Store(true)
+		}
+		for _, isTransient := range []bool{false, true} {
+			for range overdraftBytes / 2 / maxOverdraftAccountBytes {
+				small := reservation{account: openTestAccount(pool, 1), isTransient: isTransient}
+				if err := small.growTo(ctx, maxOverdraftAccountBytes); err != nil {
+					t.Fatalf("isTransient = %t: %v", isTransient, err)
+				}
+			}
+		}
+		excess := reservation{account: openTestAccount(pool, 1), isTransient: true}
+		if err := excess.growTo(ctx, 1); !errors.Is(err, client.ErrOverloaded) {
+			t.Errorf("error = %v past overdraftBytes, expected ErrOverloaded", err)
+		}
+		time.Sleep(stallCheckInterval) // ends the stall checks
+	})
 }
 
 func TestCommandWaitsForEvictionOfLargestQueue(t *testing.T) {

@@ -1,0 +1,43 @@
+package resp
+
+import (
+	"testing"
+	"testing/synctest"
+
+	"golang.org/x/sys/unix"
+)
+
+func TestCommitProtectsOnlyItsOwnPipeline(t *testing.T) {
+	for _, test := range []struct {
+		name                     string
+		isSentEarly, isReplyRead bool
+		expected                 bool
+	}{
+		{name: "input after the reply was read", isReplyRead: true},
+		{name: "input before the reply was read", expected: true},
+		{name: "input before the reply was written", isSentEarly: true, isReplyRead: true, expected: true},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, clientDescriptor, _ := openBlockedConnection(t)
+			transfer := func(isSelected bool, call func(int, []byte) (int, error)) {
+				if !isSelected {
+					return
+				}
+				if _, err := call(clientDescriptor, []byte("PING\r\n")); err != nil {
+					t.Fatal(err)
+				}
+			}
+			c.restoreWorkspace()
+			c.tryStartCommit()
+			transfer(test.isSentEarly, unix.Write)
+			c.output.appendStatus("OK")
+			c.output.flush()
+			transfer(test.isReplyRead, unix.Read)
+			transfer(!test.isSentEarly, unix.Write)
+			c.serveInput()
+			if actual := c.account.hasCommitted.Load(); actual != test.expected || c.socket.guard.isArmed.Load() {
+				t.Errorf("%s: hasCommitted = %t, expected %t and a disarmed guard", test.name, actual, test.expected)
+			}
+		})
+	}
+}
