@@ -8,5 +8,4 @@
   After a refusal the gateway frees the command's memory, reads and drops its remaining bytes (`discardedCommand`), and replies `TRYAGAIN` on the open connection.
   The writes behind it are refused, and an open transaction aborts.
 - **Cost:** a large command gets `TRYAGAIN` after waiting 4 s for memory, where it could have succeeded after 13 s.
-- **Not covered:** commands that each wait and then succeed still add up.
 - **Tests:** `TestCommandWithoutMemoryIsDiscardedWithinTimeout` and `TestWaitForInputMemoryCountsTowardItsCommandOnly` in internal/gateway/resp.

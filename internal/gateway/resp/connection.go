@@ -79,7 +79,7 @@ func (g *Gateway) newConnection(socket *socket, user *user, id int64) *connectio
 	c.account, c.input.reservation.account, c.transaction.reservation.account = account, account, account
 	c.output.socket, c.output.reservation = socket, reservation{account: account, isTransient: true}
 	c.cachedRead.run, socket.resume = c.appendCachedValues, func() { g.scheduler.scheduleConnection(c) }
-	socket.guard.hasCommitted = &account.hasCommitted
+	socket.guard.account, account.waitBudget.limit = account, g.options.Timeout
 	account.clientWaitCount.Store(1)
 	return c
 }

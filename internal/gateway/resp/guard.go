@@ -14,13 +14,15 @@ var errBehindFailure = &redisError{"TRYAGAIN", "the write was not applied, becau
 // can have sent it after reading every earlier reply. A refusal is a failure too, so there is no timeout.
 type pipelineGuard struct {
 	isArmed atomic.Bool
-	// hasCommitted is the account's flag. Like isArmed, it lasts until the next pipeline starts.
-	hasCommitted *atomic.Bool
+	// Like isArmed, the hasCommitted and waitBudget of account last until the next pipeline starts.
+	account *account
 	// hasPipelinedInput is set if the socket's next input arrived before a reply was written.
 	hasPipelinedInput atomic.Bool
 }
 
-func (g *pipelineGuard) isTrackingPipeline() bool { return g.isArmed.Load() || g.hasCommitted.Load() }
+func (g *pipelineGuard) isTrackingPipeline() bool {
+	return g.isArmed.Load() || g.account.hasCommitted.Load() || g.account.waitBudget.isUsed.Load()
+}
 
 // recordPipelinedInput precedes each write to the socket, and follows each read. It is safe for concurrent use.
 func (s *socket) recordPipelinedInput() {
@@ -29,7 +31,7 @@ func (s *socket) recordPipelinedInput() {
 	}
 }
 
-// updateGuard clears isArmed and hasCommitted if the bytes that were just read start a new pipeline. They are not yet in input.buffer.
+// updateGuard clears the pipeline's state if the bytes that were just read start a new pipeline. They are not yet in input.buffer.
 func (c *connection) updateGuard() {
 	guard := &c.socket.guard
 	if !guard.isTrackingPipeline() {
@@ -39,7 +41,8 @@ func (c *connection) updateGuard() {
 	isSamePipeline := guard.hasPipelinedInput.Swap(false) || hasPartialCommand || c.output.getQueuedBytes() > 0 || c.socket.hasUnreadOutput()
 	if !isSamePipeline {
 		guard.isArmed.Store(false)
-		guard.hasCommitted.Store(false)
+		c.account.hasCommitted.Store(false)
+		c.account.waitBudget.isUsed.Store(false)
 		c.timeout.pipelineDeadline = time.Time{}
 	}
 	c.socket.recordPipelinedInput()

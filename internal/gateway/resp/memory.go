@@ -70,6 +70,7 @@ type account struct {
 	needsQueue atomic.Bool
 	// hasCommitted is set from a commit until updateGuard finds the end of its pipeline, which a client would resend.
 	hasCommitted atomic.Bool
+	waitBudget   waitBudget
 
 	// Guarded by pool.mutex.
 	byteCount         int
@@ -201,6 +202,16 @@ func (a *account) isOverLimit() bool {
 // waitForGrant releases pool.mutex while it waits.
 func (a *account) waitForGrant(ctx context.Context, request memoryRequest) (isGranted bool) {
 	p := a.pool
+	// A reply cannot be refused, so its wait for the queue has no budget.
+	if a.waitBudget.limit > 0 && !a.needsQueue.Load() {
+		startTime := time.Now()
+		defer a.waitBudget.finishWait(startTime)
+		if remaining := a.waitBudget.startWait(startTime); a.hasCommitted.Load() {
+			var cancel context.CancelFunc
+			ctx, cancel = context.WithTimeout(ctx, remaining)
+			defer cancel()
+		}
+	}
 	request.isGranted = make(chan bool, 1)
 	a.request, p.waiters = request, append(p.waiters, a)
 	if !p.isCheckScheduled {
