@@ -6,6 +6,6 @@
   which also makes a client resend. The earlier writes of the pipeline were already committed.
 - **Fix:** the waits for input memory count toward the command's timeout, and share the deadline of a failed pipeline. The time that the client takes to send does not count.
   After a refusal the gateway frees the command's memory, reads and drops its remaining bytes (`discardedCommand`), and replies `TRYAGAIN` on the open connection.
-  The writes behind it are refused, and an open transaction aborts.
+  The writes behind it are refused, and an open transaction aborts. Later reads precede a large command for at most 1 s, so that they do not use up its timeout.
 - **Cost:** a large command gets `TRYAGAIN` after waiting 4 s for memory, where it could have succeeded after 13 s.
-- **Tests:** `TestCommandWithoutMemoryIsDiscardedWithinTimeout` and `TestWaitForInputMemoryCountsTowardItsCommandOnly` in internal/gateway/resp.
+- **Tests:** `TestCommandWithoutMemoryIsDiscardedWithinTimeout`, `TestWaitForInputMemoryCountsTowardItsCommandOnly` and `TestOverdueLargeCommandPrecedesLaterReads` in internal/gateway/resp.

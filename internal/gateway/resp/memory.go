@@ -30,6 +30,8 @@ const (
 	maxStalledPoolBytes = 1 << 20
 	// One in oldestWaiterPeriod turns as the overLimitAccount goes to the oldest waiter, so that none starves.
 	oldestWaiterPeriod = 16
+	// maxBypassDuration is how long later reads may precede a large command, which fails at its timeout.
+	maxBypassDuration = time.Second
 )
 
 // memoryPool divides the gateway's memory among its connections, and charges it to accountant. See journal/broker-memory.md.
@@ -84,6 +86,7 @@ type memoryRequest struct {
 	// isTransient is set if the broker, and not the client, determines when the bytes are released.
 	isTransient bool
 	isGranted   chan bool // capacity 1
+	startTime   time.Time
 }
 
 func newMemoryPool(accountant *budget.Accountant) *memoryPool {
@@ -212,7 +215,7 @@ func (a *account) waitForGrant(ctx context.Context, request memoryRequest) (isGr
 			defer cancel()
 		}
 	}
-	request.isGranted = make(chan bool, 1)
+	request.isGranted, request.startTime = make(chan bool, 1), time.Now()
 	a.request, p.waiters = request, append(p.waiters, a)
 	if !p.isCheckScheduled {
 		p.isCheckScheduled = true
@@ -254,13 +257,22 @@ func (a *account) release(byteCount int) {
 	}
 	// A read or commit needs no more input, and a started command frees the pool. A new command would
 	// instead make its round trip alone, as the overLimitAccount, while all others wait.
-	if p.overLimitAccount != nil || p.turnCount%oldestWaiterPeriod != 0 {
+	if p.overLimitAccount != nil || p.turnCount%oldestWaiterPeriod != 0 && !p.isOldestWaiterOverdue() {
 		p.grantWaiters(func(waiter *account) bool { return waiter.request.isTransient })
 		p.grantWaiters(func(waiter *account) bool { return waiter.byteCount > 0 })
 	}
 	p.grantWaiters(func(*account) bool { return true })
 	p.mutex.Unlock()
 	p.rebalance(0)
+}
+
+// isOldestWaiterOverdue reports whether a large request has waited for maxBypassDuration. The caller holds mutex.
+func (p *memoryPool) isOldestWaiterOverdue() bool {
+	if len(p.waiters) == 0 {
+		return false
+	}
+	a := p.waiters[0]
+	return !a.request.isTransient && a.byteCount+a.request.byteCount > budget.MaxSmallCommandBytes && time.Since(a.request.startTime) >= maxBypassDuration
 }
 
 // grantWaiters grants, oldest first, the requests of the selected waiters that fit. The caller holds mutex.

@@ -226,6 +226,27 @@ func TestReadsPrecedeNewCommandsWithoutStarvingThem(t *testing.T) {
 	})
 }
 
+func TestOverdueLargeCommandPrecedesLaterReads(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		pool := newTestPool()
+		pool.turnCount = 1 // the next turn is not the oldest waiter's
+		first, _ := holdBytes(t, pool, largeReservationBytes)
+		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
+		defer cancel()
+		var waiters errgroup.Group
+		input, read := reservation{account: openTestAccount(pool, 0)}, reservation{account: openTestAccount(pool, 0), isTransient: true}
+		for _, waiter := range []*reservation{&input, &read} {
+			waiters.Go(func() error { return waiter.growTo(ctx, largeReservationBytes) })
+			time.Sleep(maxBypassDuration)
+		}
+		first.release()
+		if err := waiters.Wait(); input.byteCount == 0 || read.byteCount != 0 {
+			t.Errorf("the command got %d bytes and the later read %d (%v), expected the turn to go to the command", input.byteCount, read.byteCount, err)
+		}
+		time.Sleep(stallCheckInterval) // ends the stall checks
+	})
+}
+
 func TestBlockedPipelineIsEvictedOnlyWithoutCommit(t *testing.T) {
 	for _, hasCommitted := range []bool{false, true} {
 		synctest.Test(t, func(t *testing.T) {
