@@ -14,3 +14,6 @@ A model testing this fix found that with one of three members down, the successo
 The handover now needs a majority of responsive voters without the leader.
 
 **Tests.** `TestLeaderWithHungDiskHandsOverWhileFollowerLags`, `TestLeaderStaysWhileAllDisksHang` (internal/member).
+
+**Open:** the leader cannot tell a follower that is down from one that only it cannot reach. In the second case it stays, as in release 0.5.0, although the followers could
+elect another (hung-leader-with-cut-link-keeps-leading). A fix needs a message by which the leader asks a follower to try a pre-vote.

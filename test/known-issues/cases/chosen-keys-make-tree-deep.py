@@ -1,31 +1,33 @@
-"""50,000 keys that a client chose with the store ID of its token must not split a checkpoint of 100 MB into thousands
-of files.
+"""In a store from an earlier release, 50,000 keys that one job chose with store_id fail another job's listing.
 
 --control writes as many keys of the same sizes without choosing them.
 """
 
 import os
+import shutil
 import subprocess
 import sys
+import tomllib
 
 from lib.programs import build_go_program
-from lib.scenario import MEBIBYTE, Cluster, RedisConnection, check_condition, exit_with_result, wait_until
-
-MAX_FILE_COUNT = 1000
+from lib.scenario import Cluster, check_condition, exit_with_result
 
 with Cluster("--members", "1", "--brokers", "2") as cluster:
-    argv = [build_go_program(cluster.scratch.name), *(broker["endpoint"] for broker in cluster.brokers), *sys.argv[1:]]
-    latency_text = subprocess.run(argv, stdout=subprocess.PIPE, text=True, timeout=200, check=True).stdout.strip()
-    # These writes make a checkpoint due that has all keys.
-    redis = RedisConnection(cluster.brokers[0], 60)
-    for _ in range(10):
-        assert redis.run_command("SET", "job/0/x", bytes(8 * MEBIBYTE)) == b"+OK"
-    member_argv = cluster.members[0]["argv"]
-    data_directory = member_argv[member_argv.index("--data-dir") + 1]
-    wait_until(lambda: len(os.listdir(data_directory)) > MAX_FILE_COUNT, 30)
-    file_count = len(os.listdir(data_directory))
-    message = (
-        f"the data directory has {file_count} files, and another job's put and read take {latency_text} at the median"
-    )
-    check_condition(file_count <= MAX_FILE_COUNT, message)
-exit_with_result(message)
+    member, cluster_file = cluster.members[0], cluster.directory + "/dev.toml"
+    cluster.kill_nodes(member, *cluster.brokers)
+    shutil.rmtree(member["data_dir"])
+    shutil.rmtree(member["witness_dir"])
+    flags = ["--cluster", cluster_file, "--name", member["name"]]
+    flags += ["--data-dir", member["data_dir"], "--witness-dir", member["witness_dir"]]
+    subprocess.run([os.environ["ROOTCAST_PREVIOUS_BINARY"], "member", "bootstrap", *flags], check=True)
+    cluster.start_nodes(member, *cluster.brokers)
+    for index in range(len(cluster.brokers)):
+        cluster.require_success(index, "put", "job/0/ready", "")
+
+    with open(cluster_file, "rb") as file:
+        seed = tomllib.load(file)["store_id"]
+    endpoints = [broker["endpoint"] for broker in cluster.brokers]
+    argv = [build_go_program(cluster.scratch.name), *endpoints, seed, *sys.argv[1:]]
+    result = subprocess.run(argv, stdout=subprocess.PIPE, text=True, timeout=200, check=True).stdout.strip()
+    check_condition(result == "listed", f"another job's listing of one key failed: {result}")
+exit_with_result("another job listed its key")

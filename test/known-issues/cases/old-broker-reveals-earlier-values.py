@@ -1,4 +1,4 @@
-"""On a broker of release 0.3.0, a new grant reveals the deleted values of the prefix's previous user."""
+"""On a broker of release 0.3.0, a new grant reveals a deleted value whose snapshot was pinned there within 1 s."""
 
 import os
 import sys
@@ -8,7 +8,8 @@ from lib.users import prepare_cluster, require_admin, run_as_user
 
 IS_CONTROL = "--control" in sys.argv
 FIRST_USER, SECOND_USER = 218001, 218002
-
+# An attempt shows nothing if its last three commands take over 1 s.
+ATTEMPT_COUNT = 5
 
 with Cluster("--brokers", "1") as cluster:
     prepare_cluster(cluster)
@@ -16,11 +17,16 @@ with Cluster("--brokers", "1") as cluster:
     if not IS_CONTROL:
         cluster.brokers[0]["argv"][0] = os.environ["ROOTCAST_PREVIOUS_BINARY"]
     cluster.restart_nodes(cluster.brokers[0])
-    require_admin(cluster, "job", "start", "job/7/0/", "--user", FIRST_USER)
-    token = run_as_user(cluster, FIRST_USER, 0, "put", "job/7/0/secret", "value of the first job")[1]
-    require_admin(cluster, "job", "end", "job/7/")
-    require_admin(cluster, "job", "start", "job/7/0/", "--user", SECOND_USER)
-    status, output = run_as_user(cluster, SECOND_USER, 0, "get", "job/7/0/secret", "--at", token)
-    print(f"read at {token} by the second user: status {status}: {output}")
-    check_condition(status != 0, "the second user read a value from before its grant")
-exit_with_result("the earlier snapshot was refused")
+    for job in range(ATTEMPT_COUNT):
+        prefix = f"job/{job}/0/"
+        require_admin(cluster, "job", "start", prefix, "--user", FIRST_USER)
+        token = run_as_user(cluster, FIRST_USER, 0, "put", prefix + "secret", "value of the first job")[1]
+        exact_read = ("get", prefix + "secret", "--at", token)
+        run_as_user(cluster, FIRST_USER, 0, *exact_read)
+        require_admin(cluster, "job", "end", f"job/{job}/")
+        require_admin(cluster, "job", "start", prefix, "--user", SECOND_USER)
+        status, output = run_as_user(cluster, SECOND_USER, 0, *exact_read)
+        print(f"read at {token} by the second user: status {status}: {output}")
+        if not check_condition(status != 0, "the second user read a value from before its grant"):
+            break
+exit_with_result("the earlier snapshots were refused")
