@@ -2,6 +2,7 @@ package member
 
 import (
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -248,7 +249,7 @@ func TestTrialRestoreOnRemovedVoterDoesNotStopMember(t *testing.T) {
 		c.members = []*testMember{removed}
 		c.restoreEmptyStore(source, removed)
 		c.waitForLeader()
-		c.members = append(members, removed) // The absent member's cluster file is as old as its log.
+		c.members = slices.Concat(members, []*testMember{removed}) // The absent member's cluster file is as old as its log.
 		added.kill(false)
 		c.world.SetBlocked(holder.name, absent.name, true)
 		absent.start()

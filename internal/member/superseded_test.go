@@ -5,6 +5,8 @@ import (
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holloway.example/rootcast/internal/event"
 )
 
 // The replaced machine returns with its own disk and witness, and reaches only a member that missed the last commit.
@@ -29,6 +31,37 @@ func TestReplacedMachineDoesNotVoteUnderSuccessorsRaftID(t *testing.T) {
 		t.Fatal("the replaced machine helped to elect a leader that lacks a commit")
 	}
 	holder.start()
+	c.requireConvergence()
+}
+
+// The replaced machine keeps running and dials the members, which dial only its successor.
+func TestReplacedMachineDoesNotCloseSuccessorsLinks(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	replaced := c.members[1]
+	replaced.process.SetPaused(true)
+	for _, m := range c.listOthers(replaced) {
+		m.process.ResetConnections(replaced.name)
+	}
+	successor := &testMember{cluster: c, name: replaced.name, disk: vfs.NewCrashableMem(), witness: vfs.NewMem()}
+	c.members[1] = successor
+	successor.start()
+	c.requireConvergence()
+	replaced.process.SetPaused(false)
+	c.waitUntil("the replaced machine stops serving", func() bool { return !replaced.health.IsServing })
+	for _, shouldRestart := range []bool{false, true} {
+		if shouldRestart {
+			replaced.kill(false)
+			replaced.start()
+			successor.loop.Listen(event.ServicePeer, successor.replica.AcceptPeer)
+		}
+		peer := successor.replica.network.Peers[0]
+		c.waitUntil("the successor is connected", func() bool { return peer.Control.Conn != nil && peer.Bulk.Conn != nil })
+		control, bulk := peer.Control.Conn, peer.Bulk.Conn
+		if c.world.RunUntil(10*time.Second, func() bool { return peer.Control.Conn != control || peer.Bulk.Conn != bulk }) {
+			t.Fatalf("shouldRestart=%t: a link of the successor was closed", shouldRestart)
+		}
+	}
 	c.requireConvergence()
 }
 

@@ -23,7 +23,7 @@ const ProtocolVersion = 2
 // FrameType is the first byte of a frame.
 type FrameType uint8
 
-// The values are part of the wire format. Only FramePong, FrameChunkReply and FrameServing travel from acceptor to dialer.
+// The values are part of the wire format. Only FramePong, FrameChunkReply, FrameServing and FrameDuplicate travel from acceptor to dialer.
 const (
 	FrameHello         FrameType = iota + 1 // Hello
 	FramePing                               // announcement
@@ -54,6 +54,8 @@ const (
 	// sent only as the last frame of a refused connection, which a release that does not know it would close too.
 	FrameServing
 	FrameRecoveries // rejoin.RecoveryEpochs, which is empty and not sent below statemachine.LevelAccounting
+	// FrameDuplicate is the last frame of a connection that was refused because of Hello.IsUndialed.
+	FrameDuplicate // DuplicateNotice
 )
 
 // NewFrameError returns the error for a frame that its connection must not carry.
@@ -83,6 +85,9 @@ type Hello struct {
 	Protocol uint8
 	Channel  Channel
 	Identity Identity
+	// IsUndialed means that the sender has no recent ping from the acceptor, which may therefore
+	// dial another process of the same name. It is never set below statemachine.LevelAccounting.
+	IsUndialed bool
 }
 
 // Code implements wire.Layout.
@@ -91,6 +96,21 @@ func (m *Hello) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Channel)
 	wire.Uint(c, &m.Identity.Store)
 	c.Uint64(&m.Identity.RaftID)
+	if c.HasTrailer(m.IsUndialed) {
+		c.Bool(&m.IsUndialed)
+	}
+}
+
+// DuplicateNotice lets a refused process detect that another one has recovered under its Raft ID.
+type DuplicateNotice struct {
+	Store      kv.StoreID
+	Recoveries rejoin.RecoveryEpochs
+}
+
+// Code implements wire.Layout.
+func (m *DuplicateNotice) Code(c *wire.Codec) {
+	wire.Uint(c, &m.Store)
+	m.Recoveries.Code(c)
 }
 
 // Freshness tells a follower how current its leader is.

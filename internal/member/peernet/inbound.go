@@ -124,11 +124,16 @@ func (p *Inbound) handlePing(body []byte) error {
 	p.hasPinged = true
 	p.Conn.Send(p.network.encodeAnnouncement(FramePong))
 	if !wasAttached && !p.attachToPeer() {
+		if known := p.network.Known; p.isDuplicate() {
+			p.Conn.Send(p.network.Codec.Encode(FrameDuplicate, &DuplicateNotice{Store: known.Self.Store, Recoveries: known.Recoveries}))
+			return errDuplicate
+		}
 		if message.Store != p.network.Known.Self.Store && p.network.IsServingWithLeader() {
 			p.Conn.Send([]byte{byte(FrameServing)})
 		}
 		return p.newUnknownMemberError()
 	}
+	p.Peer.recordInbound(p.network.TickCount)
 	p.network.OnPing(p)
 	return nil
 }
@@ -146,12 +151,28 @@ func (p *Inbound) logStoreMismatch(peer *Announcement) {
 	}
 }
 
-// attachToPeer reports whether the hello matches a member.
+// findPeer returns the member that the hello matches, or nil.
+func (p *Inbound) findPeer() *Peer {
+	if peer := p.network.FindName(p.name); peer != nil && peer.RaftID == p.Hello.Identity.RaftID {
+		return peer
+	}
+	return nil
+}
+
+// isDuplicate reports whether this member has a working link to another process than the sender, and a connection that the
+// sender would replace. A restarted peer is a duplicate only until that link fails, or its replacement reaches the peer.
+func (p *Inbound) isDuplicate() bool {
+	peer := p.findPeer()
+	return p.Hello.IsUndialed && peer != nil && peer.Inbound[p.Hello.Channel] != nil && peer.Control.Conn != nil && !peer.Control.HasFailed
+}
+
+// attachToPeer reports whether the hello matches a member, and is no duplicate.
 func (p *Inbound) attachToPeer() bool {
-	peer := p.network.FindName(p.name)
-	if peer == nil || peer.RaftID != p.Hello.Identity.RaftID {
+	peer := p.findPeer()
+	if peer == nil || p.isDuplicate() {
 		return false
 	}
+	peer.recordInbound(p.network.TickCount)
 	if previous := peer.Inbound[p.Hello.Channel]; previous != nil {
 		previous.HandleClose(nil)
 	}

@@ -19,7 +19,10 @@ const (
 	slowLinkBytesPerTick = 16 << 10
 )
 
-var errPingTimeout = errors.New("ping timed out")
+var (
+	errPingTimeout = errors.New("ping timed out")
+	errDuplicate   = errors.New("the acceptor is connected to another process with the dialer's name and Raft ID")
+)
 
 // Link is an outgoing connection to a peer. Pings detect a connection that drops
 // everything silently, which TCP would take minutes to notice or to recover from.
@@ -50,7 +53,10 @@ func (l *Link) Dial() {
 	}
 	l.Conn = l.network.Loop.Dial(event.Endpoint{Name: l.Peer.Name, Address: address, Service: event.ServicePeer}, l)
 	l.idleTicks, l.timeoutTicks, l.bytesSincePing = 0, 0, 0
-	l.SendMessage(FrameHello, &Hello{Protocol: ProtocolVersion, Channel: l.channel, Identity: l.network.Known.Self})
+	l.SendMessage(FrameHello, &Hello{
+		Protocol: ProtocolVersion, Channel: l.channel, Identity: l.network.Known.Self,
+		IsUndialed: !l.Peer.hasRecentInbound(l.network.TickCount) && l.network.SupportsDuplicates(),
+	})
 	l.Send(l.network.encodeAnnouncement(FramePing))
 	l.sendRecoveries()
 }
@@ -87,8 +93,8 @@ func (l *Link) Tick() {
 	l.idleTicks++
 	switch {
 	case l.Conn == nil:
-		// The peers refuse a process that is not a member, and log each attempt.
-		if l.idleTicks >= base.RetryTicks || l.idleTicks >= redialTicks && l.network.Known.IsMember() {
+		// The peers refuse a process that is not a member or is a duplicate, and log each attempt.
+		if l.idleTicks >= base.RetryTicks || l.idleTicks >= redialTicks && l.network.Known.IsMember() && !l.Peer.hasRefusedDuplicate {
 			l.Dial()
 		}
 	case l.timeoutTicks > 0:
@@ -115,6 +121,14 @@ func (l *Link) HandleFrame(frame []byte) {
 		}
 	case kind == FrameServing:
 		l.network.OnServing(l.Peer.Name)
+	case kind == FrameDuplicate:
+		var notice DuplicateNotice
+		err := l.network.Codec.Parse(frame[1:], &notice)
+		if err == nil {
+			l.Peer.hasRefusedDuplicate, err = !l.Peer.hasRecentInbound(l.network.TickCount), errDuplicate
+			l.network.OnDuplicate(notice)
+		}
+		l.HandleClose(err)
 	case kind == FrameChunkReply && l.OnChunkReply != nil:
 		l.OnChunkReply()
 	default:

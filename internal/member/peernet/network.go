@@ -55,8 +55,11 @@ type Network struct {
 	// IsServingWithLeader decides whether to send FrameServing, and OnServing receives it.
 	IsServingWithLeader func() bool
 	OnServing           func(name string)
-	Handlers            [math.MaxUint8 + 1]FrameHandler // by FrameType
-	Consensus           Consensus                       // nil while Raft is stopped
+	// SupportsDuplicates reports whether every member can parse Hello.IsUndialed, and OnDuplicate receives FrameDuplicate.
+	SupportsDuplicates func() bool
+	OnDuplicate        func(DuplicateNotice)
+	Handlers           [math.MaxUint8 + 1]FrameHandler // by FrameType
+	Consensus          Consensus                       // nil while Raft is stopped
 
 	Codec Codec
 	Peers []*Peer // in name order
@@ -72,10 +75,21 @@ type Peer struct {
 	Control, Bulk Link
 	// Inbound holds the newest accepted connection of each channel, or nil.
 	Inbound [channelCount]*Inbound
+	// inboundExpiryTick is the tick from which the peer no longer counts as dialing this process.
+	inboundExpiryTick int
+	// hasRefusedDuplicate is true from a FrameDuplicate until the peer dials this process.
+	hasRefusedDuplicate bool
 }
 
 // IsConnected reports whether the peer's control connection to this member is open.
 func (p *Peer) IsConnected() bool { return p.Inbound[ChannelControl] != nil }
+
+// recordInbound notes that the peer has dialed or pinged this process at tick.
+func (p *Peer) recordInbound(tick int) {
+	p.inboundExpiryTick, p.hasRefusedDuplicate = tick+pingTicks+pongTicks, false
+}
+
+func (p *Peer) hasRecentInbound(tick int) bool { return tick < p.inboundExpiryTick }
 
 func (p *Peer) close() {
 	p.Control.Close()

@@ -22,6 +22,7 @@ func TestNetworkRoutesFramesOnlyFromKnownMembers(t *testing.T) {
 			Known:              &View{Set: members, Name: name, Self: Identity{RaftID: members.FindName(name).RaftID}},
 			BuildAnnouncement:  func() *Announcement { return new(Announcement) },
 			HandleAnnouncement: func(string, FrameType, []byte) (Announcement, error) { return Announcement{}, nil },
+			SupportsDuplicates: func() bool { return true },
 			OnPing:             func(*Inbound) {}, OnPong: func(string, Announcement) {},
 		}
 		n.Handlers[FrameReport] = NewHandler(func(_ *Inbound, message *Freshness) { receivedIndexes = append(receivedIndexes, message.CommitIndex) })

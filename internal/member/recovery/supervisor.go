@@ -62,7 +62,8 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	network.Known, network.OnPong = s.known, s.soleVoter.observePong
 	network.BuildAnnouncement, network.HandleAnnouncement = s.announcer.buildAnnouncement, s.announcer.handleAnnouncement
 	network.IsServingWithLeader = func() bool { return s.IsServing && s.Node.LeaderID != 0 }
-	network.OnServing = s.observeServingMember
+	network.OnServing, network.OnDuplicate = s.observeServingMember, s.observeDuplicate
+	network.SupportsDuplicates = func() bool { return !s.known.Recoveries.IsEmpty() || s.hasAppliedLevel(statemachine.LevelAccounting) }
 	network.Handlers[peernet.FrameRecovery] = peernet.NewHandler(s.handleRecovery)
 	network.Handlers[peernet.FrameRecoveries] = s.handleRecoveries
 	return s
@@ -236,6 +237,13 @@ func (s *Supervisor) handleRecoveries(inbound *peernet.Inbound, body []byte) err
 	}
 	s.reserveKnownEpoch()
 	return nil
+}
+
+// observeDuplicate informs a process that no peer dials. The next tick stops it if it is superseded.
+func (s *Supervisor) observeDuplicate(notice peernet.DuplicateNotice) {
+	if notice.Store == s.known.Self.Store {
+		s.announcer.learnRecoveries(notice.Recoveries)
+	}
 }
 
 // reserveKnownEpoch queues the write of the known epoch and recoveries, ahead of any later write of Raft's.
