@@ -86,7 +86,7 @@ func checkReports(reports []memberReport) error {
 	voterCount := 0
 	for _, report := range reports {
 		if index := slices.IndexFunc(report.rows, func(row kv.MemberStatus) bool { return row.Role == kv.RoleLeader }); index >= 0 {
-			return fmt.Errorf("nothing changed: the store needs no recovery: member %q is its leader", report.rows[index].Name)
+			return newLeaderError(report.rows[index], reports)
 		} else if report.IsLearner {
 			continue
 		}
@@ -100,6 +100,17 @@ func checkReports(reports []memberReport) error {
 			"start the others, with empty data directories if need be\n%w", runningCount, voterCount, errors.Join(failures...))
 	}
 	return nil
+}
+
+// newLeaderError refuses a forced recovery beside leader, whose store may be the newer one even if other members hold another.
+func newLeaderError(leader kv.MemberStatus, reports []memberReport) error {
+	for _, report := range reports {
+		if store := report.findRow(report.Name).LogEnd.StoreID; store != "" && leader.LogEnd.StoreID != "" && store != leader.LogEnd.StoreID {
+			return fmt.Errorf("nothing changed: member %q leads store %s, and member %q holds store %s; if the first store is current, "+
+				"it needs no recovery; otherwise stop its members, and repeat this command", leader.Name, leader.LogEnd.StoreID, report.Name, store)
+		}
+	}
+	return fmt.Errorf("nothing changed: the store needs no recovery: member %q is its leader", leader.Name)
 }
 
 // checkUnreachedLogs compares the log of voter with those of the running members that it does not reach. It compares the others itself.

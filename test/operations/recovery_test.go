@@ -1,0 +1,51 @@
+package operations
+
+import (
+	"os"
+	"slices"
+	"testing"
+
+	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/testcluster"
+)
+
+// Releases up to 0.4.0 do not say in their answers that they have recovered, and one of the five members is down.
+func TestEmptyDiskRecoversDuringUpgrade(t *testing.T) {
+	if *previousBinary == "" {
+		t.Skip("needs -previous-binary")
+	}
+	t.Parallel()
+	d, processIDs := startDevCommand(t, *previousBinary, "--members", "5", "--brokers", "1")
+	d.waitForVoters(d.Members...)
+	replaced := d.Members[3]
+	d.terminateDevProcess(replaced, processIDs[3])
+	d.terminateDevProcess(d.Members[4], processIDs[4])
+	requireNoError(t, os.RemoveAll(replaced.Argv[slices.Index(replaced.Argv, "--data-dir")+1]))
+	replaced.Argv[0] = testcluster.BuildBinary(t)
+	d.StartNodes(replaced)
+	d.waitForLog(replaced, "the member has recovered", 1)
+	d.waitForVoters(d.Members[:4]...)
+}
+
+// kv1 and kv2 are each the sole voter of a store, and kv3 is down, so only the command sees both logs.
+func TestForceRecoverRefusesBesideMemberOfOtherStore(t *testing.T) {
+	d := initDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	members := d.Members
+	for _, node := range members[:2] {
+		d.Members = []*devcluster.Node{node}
+		d.writeClusterFile(d.Members, d.Brokers...)
+		d.bootstrapMembers()
+		d.StartNodes(node)
+		requireNoError(t, d.WaitUntilReady(d.Ctx, node))
+	}
+	d.Members = members
+	d.writeClusterFile(members, d.Brokers...)
+	for index, expected := range []string{`member "kv2" leads store`, `it does not reach member "kv2"`} {
+		node := members[index]
+		d.stopNodes(node)
+		requireNoError(t, os.RemoveAll(node.WitnessDirectory))
+		d.StartNodes(node)
+		d.waitForLog(node, "neither votes nor serves until it has recovered", 1)
+		requireContains(t, d.runAdminCommand(2, "member", "force-recover"), expected)
+	}
+}
