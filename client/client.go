@@ -20,7 +20,7 @@ import (
 // watchPollTimeout is about how often an idle watch repeats its request.
 const watchPollTimeout = 30 * time.Second
 
-// Client multiplexes sessions on at most one connection to each endpoint. It is safe for concurrent use.
+// Client multiplexes sessions on at most two connections to each endpoint. It is safe for concurrent use.
 type Client struct {
 	endpoints []*endpoint
 	core      clientcore.Client
@@ -52,7 +52,10 @@ func DialAsUser(ctx context.Context, uid uint32, endpoints ...string) (*Client, 
 			return nil, kv.Errorf(kv.CodeInvalidArgument,
 				"endpoint %q has %d bytes: expected a Unix socket path of 1 to %d bytes", path, len(path), maxSocketPathBytes)
 		}
-		client.endpoints = append(client.endpoints, &endpoint{client: client, index: int32(index), path: path, user: uid, hasFallback: len(endpoints) > 1})
+		newEndpoint := func(largeCommitEndpoint *endpoint) *endpoint {
+			return &endpoint{client: client, index: int32(index), path: path, user: uid, hasFallback: len(endpoints) > 1, largeCommitEndpoint: largeCommitEndpoint}
+		}
+		client.endpoints = append(client.endpoints, newEndpoint(newEndpoint(nil)))
 	}
 	if token, err := ParseToken(os.Getenv("ROOTCAST_LEASE")); err == nil {
 		client.core.InheritedLease = token
@@ -72,8 +75,10 @@ func DialAsUser(ctx context.Context, uid uint32, endpoints ...string) (*Client, 
 func (c *Client) Close() error {
 	c.cancel()
 	for _, endpoint := range c.endpoints {
-		if connection := endpoint.current.Load(); connection != nil {
-			connection.Close(ErrClosed)
+		for _, connection := range []*connection{endpoint.current.Load(), endpoint.largeCommitEndpoint.current.Load()} {
+			if connection != nil {
+				connection.Close(ErrClosed)
+			}
 		}
 	}
 	return nil

@@ -68,11 +68,14 @@ func (s *Session) Commit(ctx context.Context, txn Txn) (CommitResult, error) {
 
 // runCommit keeps a large commit off a connection on which a barrier call waits. A broker
 // may postpone the commit, and then stops counting the arrivals of its connection.
+// Such commits share a second connection, so that its flow control bounds them.
 func runCommit(ctx context.Context, commit *clientcore.Commit) (CommitResult, error) {
 	return commit.RunAttempts(ctx, func(ctx context.Context, selected *clientcore.Connection, timeout time.Duration) error {
 		shared, _ := selected.Transport.(*connection)
 		if shared.endpoint.client.barrierCount.Load() > 0 && isLargeTxn(&commit.Body.Txn) {
-			if isConnected, err := shared.endpoint.sendStreamedAttempt(ctx, commit, timeout); isConnected || ctx.Err() != nil {
+			if second, err := shared.endpoint.largeCommitEndpoint.connect(ctx); err == nil {
+				selected = &second.Connection
+			} else if ctx.Err() != nil {
 				return err
 			}
 		}
@@ -101,29 +104,23 @@ func (s *Session) StreamCommit(ctx context.Context, txn Txn) (CommitResult, erro
 	defer commit.Release()
 	commit.IsStreamed = true
 	return commit.RunAttempts(ctx, func(ctx context.Context, selected *clientcore.Connection, timeout time.Duration) error {
+		ctx, cancel := context.WithCancel(ctx)
+		defer cancel()
+		defer context.AfterFunc(s.client.lifetime, cancel)()
 		shared, _ := selected.Transport.(*connection)
-		_, err := shared.endpoint.sendStreamedAttempt(ctx, commit, timeout)
-		return err
+		if shared.endpoint.hasFallback {
+			go shared.endpoint.cancelOnSilence(ctx, cancel)
+		}
+		dedicated, err := shared.endpoint.openConnection(ctx)
+		if err != nil {
+			return err
+		}
+		defer dedicated.Close(ErrClosed)
+		if err := commit.PrepareAttempt(ctx, &dedicated.Connection, timeout); err != nil {
+			return err
+		}
+		return commit.FinishAttempt(&dedicated.Connection, dedicated.streamCommit(commit, timeout))
 	})
-}
-
-// sendStreamedAttempt is Commit.SendAttempt on a new connection. isConnected is false if its handshake failed.
-func (e *endpoint) sendStreamedAttempt(ctx context.Context, commit *clientcore.Commit, timeout time.Duration) (isConnected bool, err error) {
-	ctx, cancel := context.WithCancel(ctx)
-	defer cancel()
-	defer context.AfterFunc(e.client.lifetime, cancel)()
-	if e.hasFallback {
-		go e.cancelOnSilence(ctx, cancel)
-	}
-	dedicated, err := e.openConnection(ctx)
-	if err != nil {
-		return false, err
-	}
-	defer dedicated.Close(ErrClosed)
-	if err := commit.PrepareAttempt(ctx, &dedicated.Connection, timeout); err != nil {
-		return true, err
-	}
-	return true, commit.FinishAttempt(&dedicated.Connection, dedicated.streamCommit(commit, timeout))
 }
 
 // RefreshLogIndex implements clientcore.LogIndexRefresher.

@@ -36,6 +36,8 @@ type endpoint struct {
 	current     atomic.Pointer[connection]
 	// silenceCount is how often the broker was found silent.
 	silenceCount atomic.Uint64
+	// largeCommitEndpoint has a second shared connection to the same broker, for runCommit. Its own field is nil.
+	largeCommitEndpoint *endpoint
 
 	mutex               sync.Mutex
 	lastDial, lastProbe *dial

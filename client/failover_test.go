@@ -138,3 +138,23 @@ func TestPostponedLargeCommitDoesNotBlockBarrierConnection(t *testing.T) {
 	_, err := session.Get(ctx, "key", Eventual())
 	expectError(t, err, nil)
 }
+
+func TestLargeCommitsDuringBarrierShareOneConnection(t *testing.T) {
+	t.Parallel()
+	const commitCount = 8
+	ctx, received := newContext(t, testTimeout), make(chan wire.Type, 64)
+	broker := startBroker(t, func(request wire.Message) wire.Message {
+		received <- request.Type()
+		return nil
+	})
+	session := dialSession(t, broker)
+	go func() { _, _ = session.Barrier(ctx, "step", 0, 2) }()
+	<-received
+	for range commitCount {
+		go func() { _, _ = session.Put(ctx, "key", make([]byte, 40<<10)) }()
+		for messageType := <-received; messageType != wire.TypeCommit; {
+			messageType = <-received
+		}
+	}
+	expectEqual(t, "connectionCount", broker.connectionCount.Load(), 2)
+}

@@ -36,7 +36,8 @@ type fakeBroker struct {
 	script    replyScript
 	handshake atomic.Pointer[wire.Message]
 	// handshakeDelay is a time.Duration that precedes each Welcome.
-	handshakeDelay atomic.Int64
+	handshakeDelay  atomic.Int64
+	connectionCount atomic.Int64
 
 	mutex    sync.Mutex
 	requests []wire.Message
@@ -67,6 +68,7 @@ func startBroker(tb testing.TB, script replyScript) *fakeBroker {
 			if err != nil {
 				return
 			}
+			broker.connectionCount.Add(1)
 			go broker.serveConnection(socket)
 		}
 	}()
