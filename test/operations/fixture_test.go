@@ -120,7 +120,14 @@ func TestReleasedBackupsRestore(t *testing.T) {
 			backupPath := filepath.Join(d.Directory, fixtureBackupName)
 			d.writeFile(backupPath, string(contents))
 			d.StartNodes(d.Nodes()...)
+			oldVersion := expected.Status.Version
+			if verified := parseLastToken(t, runRootcast(t, 0, "backup", "--verify", backupPath)); verified.Version != oldVersion {
+				t.Errorf("--verify printed %s, expected version %d", verified, oldVersion)
+			}
 			first := parseLastToken(t, d.runAdminCommand(0, "restore", backupPath))
+			if first.Version <= oldVersion || first.Version >= 1<<53 {
+				t.Errorf("the first restored version is %d, expected one above %d and below 2^53", first.Version, oldVersion)
+			}
 			if status, old := d.waitForEqualRoots(), expected.Status; status.Version != first.Version || status.RootHash != old.RootHash {
 				t.Fatalf("status is %+v, expected the version of %s and the root hash of %+v", status, first, old)
 			}
