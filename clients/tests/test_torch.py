@@ -1,6 +1,5 @@
 """The behaviour that PyTorch requires of a store, with TCPStore as the reference, and real training."""
 
-import contextlib
 import gc
 import os
 import re
@@ -185,12 +184,23 @@ def test_each_rendezvous_has_an_empty_store(
         return next(dist.rendezvous(f"rootcast://{prefix}", rank, size, timeout=timedelta(seconds=seconds)))[0]
 
     monkeypatch.setenv("ROOTCAST_ENDPOINT", cluster.endpoints[0])
-    with contextlib.suppress(dist.DistStoreError):
+    with pytest.raises(dist.DistStoreError):
         join_group(0, 2, 1)  # a start without rank 1
     for size in [2, 2, 1, 2]:
         stores = list(executor.map(join_group, range(size), [size] * size))
         assert stores[0].add("count", 1) == 1
         assert stores[-1].check(["count"])
+
+
+def test_rendezvous_repeats_after_release_by_dead_rank(
+    cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch, executor: Executor
+) -> None:
+    monkeypatch.setattr("rootcast.torch._CONFIRMATION_SECONDS", 2.0)
+    stores = [Store(prefix, cluster.endpoints[0], timedelta(seconds=60)) for _ in range(2)]
+    first_result = executor.submit(stores[0]._agree_on_group_prefix, 0, 2)
+    # The arrival of a rank 1 that does not continue.
+    stores[1]._session.barrier(f"{prefix}groups/2", 1, 2, timeout=60)
+    assert stores[1]._agree_on_group_prefix(1, 2) == first_result.result()
 
 
 def test_pytorch_check_of_python_stores(cluster: Cluster, prefix: str) -> None:

@@ -11,7 +11,7 @@ from urllib.parse import parse_qsl, urlparse
 
 import torch.distributed as dist
 
-from ._errors import ConditionFailedError, Error, InvalidArgumentError, RetryableError
+from ._errors import BarrierAbortedError, ConditionFailedError, Error, InvalidArgumentError, RetryableError
 from ._session import Client
 from ._torch_queue import MIN_REQUEST_SECONDS, QUEUE_MARKER, Queue, get_remaining_seconds, is_queue_key, parse_length
 from ._types import LATEST, Condition, Key, Operation
@@ -23,6 +23,8 @@ _MAX_READ_KEYS = 10_000
 _MAX_KEY_BYTES = 1024
 # How often Store.wait checks whether a missing key has become a queue.
 _QUEUE_POLL_SECONDS = 1.0
+# How long the ranks that a barrier released wait for each other to confirm a group's prefix.
+_CONFIRMATION_SECONDS = 10.0
 
 _Parameters = ParamSpec("_Parameters")
 _Result = TypeVar("_Result")
@@ -250,10 +252,21 @@ class Store(dist.Store):
     def _agree_on_group_prefix(self, rank: int, world_size: int) -> str:
         """Every default process group uses the same keys, so each needs a new prefix.
 
-        A barrier gives all ranks one new version, and does not count a rank that has exited or timed out.
+        A barrier gives all ranks one new version, but can count a rank that died with its broker. A second
+        barrier, which has that version in its name, counts only the ranks that the first one released.
         """
-        name = f"{self.prefix}groups/{world_size}"
-        return f"{name}/{self._session.barrier(name, rank, world_size, timeout=self._get_seconds()).version}/"
+        name, deadline = f"groups/{world_size}", time.monotonic() + self._get_seconds()
+        while True:
+            token = self._session.barrier(self.prefix + name, rank, world_size, timeout=get_remaining_seconds(deadline))
+            group_name, outcome = f"{name}/{token.version}", b"confirmed"
+            seconds = min(get_remaining_seconds(deadline), _CONFIRMATION_SECONDS)
+            try:
+                self._session.barrier(self.prefix + group_name, rank, world_size, timeout=seconds)
+            except (BarrierAbortedError, RetryableError):
+                outcome = b"aborted"
+            # One rank can time out while the others are released, so the first outcome stored holds for all.
+            if self.compare_set(group_name, b"", outcome) == b"confirmed":
+                return f"{self.prefix}{group_name}/"
 
     def clone(self) -> "Store":
         return Store(self.prefix, self._client, self._get_timeout())
