@@ -20,6 +20,8 @@ const (
 	pollInterval = 20 * time.Millisecond
 	// scanInterval is longer, because a scan reads a file for each process of the machine.
 	scanInterval = 500 * time.Millisecond
+	// maxProbeCount bounds the process IDs that one pass probes with waitid(2).
+	maxProbeCount = 4096
 	// signalStatusBase plus a signal's number is a shell's status for a program that the signal killed.
 	signalStatusBase = 128
 )
@@ -178,7 +180,7 @@ func readLastPID() int { return readLastField("/proc/loadavg") }
 // A process that starts its successor and exits can be faster than every scan of /proc.
 func listNewChildren(lastPID int, isListed map[int]bool) (children []procfs.ProcStat) {
 	// Each pass covers the IDs that were allocated during the previous one, and so is shorter.
-	const passCount, maxProbeCount = 3, 4096
+	const passCount = 3
 	for range passCount {
 		previousPID := lastPID
 		lastPID = readLastPID()

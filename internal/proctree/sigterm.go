@@ -1,6 +1,7 @@
 package proctree
 
 import (
+	"bytes"
 	"fmt"
 	"os"
 	"regexp"
@@ -71,11 +72,7 @@ func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsResca
 			isDue[process.PID] = slices.Contains(targets, target)
 			continue
 		}
-		// A group can have members that the scan has missed.
-		if s.cutoff == nil && (target < 0 || maySurviveSIGTERM(target)) {
-			s.cutoff = readCreationCutoff()
-		}
-		needsRescan = signalTarget(target, syscall.SIGTERM) || needsRescan
+		needsRescan = s.sendSIGTERM(target) || needsRescan
 		s.signaled[target], isDue[process.PID], targets = true, true, append(targets, target)
 	}
 	// The job may be suspended. Children continue first, so that no parent finds its child stopped.
@@ -83,6 +80,21 @@ func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsResca
 		_ = syscall.Kill(target, syscall.SIGCONT)
 	}
 	return needsRescan
+}
+
+// sendSIGTERM returns the result of signalTarget. It sets the cutoff at the first target that may survive.
+func (s *sigtermSender) sendSIGTERM(target int) (mayRemain bool) {
+	if s.cutoff != nil {
+		return signalTarget(target, syscall.SIGTERM)
+	}
+	// A group can have members that the scan has missed.
+	maySurvive := target < 0 || maySurviveSIGTERM(target)
+	cutoff := readCreationCutoff()
+	mayRemain = signalTarget(target, syscall.SIGTERM)
+	if maySurvive || mayRemain && hasSurvivedSIGTERM(target) {
+		s.cutoff = cutoff
+	}
+	return mayRemain
 }
 
 // precedesHandlers reports whether process was created before any SIGTERM handler could run.
@@ -97,24 +109,48 @@ func (s *sigtermSender) precedesHandlers(process procfs.ProcStat) bool {
 	return s.cutoff.isAfter(process)
 }
 
-var signalMaskPattern = regexp.MustCompile(`(?m)^(SigBlk|SigIgn|SigCgt):\s*[0-9a-f]*([0-9a-f]{4})$`)
+// signalStateTimeout bounds the wait for a process to leave a transient signal state.
+const signalStateTimeout = 100 * time.Millisecond
+
+var signalMaskPattern = regexp.MustCompile(`(?m)^(SigPnd|ShdPnd|SigBlk|SigIgn|SigCgt):\s*[0-9a-f]*([0-9a-f]{4})$`)
+
+// findSignalMasks returns the names of the masks in the contents of /proc/PID/status that have the signal number, which is at most 16.
+func findSignalMasks(status []byte, number syscall.Signal) map[string]bool {
+	hasSignal := map[string]bool{}
+	for _, match := range signalMaskPattern.FindAllStringSubmatch(string(status), -1) {
+		mask, _ := strconv.ParseUint(match[2], 16, 16)
+		hasSignal[match[1]] = mask&(1<<(number-1)) != 0
+	}
+	return hasSignal
+}
 
 // maySurviveSIGTERM reports whether the process pid blocks, ignores or catches SIGTERM, or is hidden.
 func maySurviveSIGTERM(pid int) bool {
 	// Shells and posix_spawn block signals for the duration of a fork.
-	const blockedTimeout = 100 * time.Millisecond
-	for deadline := time.Now().Add(blockedTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+	for deadline := time.Now().Add(signalStateTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
 		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
 		if err != nil {
 			return syscall.Kill(pid, 0) == nil
 		}
-		hasSIGTERM := map[string]bool{}
-		for _, match := range signalMaskPattern.FindAllStringSubmatch(string(status), -1) {
-			mask, _ := strconv.ParseUint(match[2], 16, 16)
-			hasSIGTERM[match[1]] = mask&(1<<(syscall.SIGTERM-1)) != 0
-		}
+		hasSIGTERM := findSignalMasks(status, syscall.SIGTERM)
 		if maySurvive := hasSIGTERM["SigIgn"] || hasSIGTERM["SigCgt"]; maySurvive || !hasSIGTERM["SigBlk"] {
 			return maySurvive
+		}
+	}
+	return true
+}
+
+// hasSurvivedSIGTERM reports whether the process pid is not exiting, although it has been sent SIGTERM.
+// maySurviveSIGTERM cannot predict that for sigwait(3), which unblocks the signals that it waits for.
+func hasSurvivedSIGTERM(pid int) bool {
+	for deadline := time.Now().Add(signalStateTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+		// The kernel converts a fatal signal to a pending SIGKILL. An exiting process has no address space.
+		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
+		if err != nil || !bytes.Contains(status, []byte("\nVmSize:")) || findSignalMasks(status, syscall.SIGKILL)["SigPnd"] {
+			return false
+		}
+		if !findSignalMasks(status, syscall.SIGTERM)["ShdPnd"] {
+			return true
 		}
 	}
 	return true

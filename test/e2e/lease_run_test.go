@@ -69,6 +69,7 @@ func TestLeaseRunTermination(t *testing.T) {
 		"unrelated daemon":      checkUnrelatedDaemonSurvives,
 		"no stop":               checkProgramIsNotStopped,
 		"respawning descendant": checkRespawningDescendantEnds,
+		"sigwait":               checkSigwaitStepCompletes,
 		"stopped supervisor": func(f *fixture) {
 			holder := f.startProgram(1, "rootcast", "lease", "run", "sh", "-c",
 				`trap 'exit 7' TERM; until [ "$(cut -d ' ' -f 6 /proc/$PPID/stat)" = $PPID ]; do sleep 0.01; done; kill -STOP $PPID; echo started; `+idleShell)
@@ -129,6 +130,25 @@ func checkProgramIsNotStopped(f *fixture) {
 		}
 	}
 	holder.requireExit(0)
+}
+
+// checkSigwaitStepCompletes signals a program whose signal masks in /proc do not show that it survives SIGTERM.
+func checkSigwaitStepCompletes(f *fixture) {
+	requirePackage(f.T, "python3", debianPython, "-c", "import signal")
+	holder := f.startProgram(1, "rootcast", "lease", "run", debianPython, "-c", `import os, signal, subprocess
+signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+print("pids", *[os.getpid()] * 3, "started", flush=True)
+signal.sigwait([signal.SIGTERM])
+signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+print(f"step status {subprocess.call(['sleep', '2'])};")`)
+	statusPath := "/proc/" + strconv.Itoa(holder.readDescendants()[0].PID) + "/status"
+	// sigwait(3) unblocks SIGTERM, which is the bit 0x4000.
+	blockedPattern := regexp.MustCompile(`SigBlk:\s*0*4000\n`)
+	for status, _ := os.ReadFile(statusPath); blockedPattern.Match(status) && f.Ctx.Err() == nil; {
+		status, _ = os.ReadFile(statusPath)
+	}
+	requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
+	holder.requireExit(0, "step status 0;")
 }
 
 // checkRespawningDescendantEnds runs a script that starts its successor and exits, faster than a scan of /proc.
