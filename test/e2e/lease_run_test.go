@@ -156,14 +156,17 @@ func checkRespawningDescendantEnds(f *fixture) {
 	// The idle processes lengthen the scan.
 	f.startProgram(1, "sh", "-c", `for index in $(seq 500); do sleep 600 & done; echo started; read -r line; kill 0`).waitForOutput("started")
 	scriptPath := filepath.Join(f.T.TempDir(), "step")
-	requireNoError(f.T, os.WriteFile(scriptPath, []byte(`sh "$0" &`), 0o600))
-	// Every successor inherits the flock(2) lock on the script.
-	holder := f.startProgram(1, "rootcast", "lease", "run", "--grace-period", "5s", "sh", "-c",
-		`exec 9<"$0"; flock 9; sh "$0" >/dev/null 2>&1; echo started; exec sleep 600`, scriptPath)
-	holder.waitForOutput("started")
-	requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
-	holder.requireExit(143)
-	runCommand(f.T, 0, "flock", "--nonblock", scriptPath, "true")
+	// The second script is faster, because it does not call exec(2), and only SIGKILL ends it.
+	for _, script := range []string{`sh "$0" &`, `exec perl -e '$SIG{TERM} = "IGNORE"; fork and exit while time < $^T + 60'`} {
+		requireNoError(f.T, os.WriteFile(scriptPath, []byte(script), 0o600))
+		// Every successor inherits the flock(2) lock on the script.
+		holder := f.startProgram(1, "rootcast", "lease", "run", "--grace-period", "5s", "sh", "-c",
+			`exec 9<"$0"; flock 9; sh "$0" >/dev/null 2>&1 && echo started; exec sleep 600`, scriptPath)
+		holder.waitForOutput("started")
+		requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
+		holder.requireExit(143)
+		runCommand(f.T, 0, "flock", "--nonblock", scriptPath, "true")
+	}
 }
 
 // checkHiddenProcesses runs an execute-only program as an ordinary user, in a mount namespace whose /proc has hidepid=2.
