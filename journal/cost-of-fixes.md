@@ -43,3 +43,16 @@ go test ./internal/member -run '^$' -bench 'BenchmarkCommit/outstanding=64$/valu
 | Waits for the host's CPUs, s | 90, 44, 11 | 92, 9, 26 |
 
 The members alone committed 2 to 8% less in each pair, and their p99 was about 2 ms higher in each. The cause was not isolated. The other figures follow the waits for the host, and show no cost.
+
+The Redis gateway, at 2e61c03 and 72bdf51, with `rootcast dev --brokers 1` and `redis-benchmark -c 50 -r 10000`. The figures are thousands of commands a second.
+
+| Command | 0.5.0 | With the fixes |
+|---|---|---|
+| `SET`, 100 bytes | 16.2, 20.4, 20.3 | 18.9, 20.2, 20.1 |
+| The same, `-P 16` | 163, 211, 214 | 210, 209, 207 |
+| `GET`, 100 bytes | 47.2, 46.6, 52.4 | 52.1, 51.1, 52.5 |
+| The same, `-P 16` | 678, 727, 771 | 724, 707, 752 |
+| `SET`, 4 KiB | 13.1, 14.5, 15.1 | 14.7, 15.1, 15.0 |
+| `GET`, 4 KiB | 22.4, 23.8, 25.9 | 22.1, 21.9, 22.4 |
+
+Only `GET` of 4 KiB was lower in each pair, by 1 to 13%. Its reply can now be copied once more.
