@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"fmt"
+	"time"
 )
 
 // discardedCommand is the unread rest of a command whose input got no memory. It is read and
@@ -53,6 +54,9 @@ func (c *connection) startDiscard(refusal error) error {
 }
 
 // parseNextCommand is input.parseCommand, after the end and the reply of any discarded command.
+//
+// That reply races with the client's next send, so the socket's queues do not show where the pipeline ends.
+// The connection therefore closes, unless the client would then resend a commit.
 func (c *connection) parseNextCommand() ([][]byte, error) {
 	if refusal := c.discarded.refusal; refusal != nil {
 		if isComplete, err := c.discarded.skipInput(&c.input); !isComplete {
@@ -60,6 +64,11 @@ func (c *connection) parseNextCommand() ([][]byte, error) {
 		}
 		c.discarded, c.timeout.inputWait = discardedCommand{}, 0
 		c.refuseCommand(refusal)
+		if !c.account.hasCommitted.Load() {
+			c.isClosing = true
+			return nil, nil
+		}
+		c.socket.guard.graceDeadline = time.Now().Add(c.gateway.options.Timeout / graceDivisor)
 	}
 	return c.input.parseCommand()
 }

@@ -18,6 +18,8 @@ type pipelineGuard struct {
 	account *account
 	// hasPipelinedInput is set if the socket's next input arrived before a reply was written.
 	hasPipelinedInput atomic.Bool
+	// Input before graceDeadline continues the pipeline of a discarded command. Only the goroutine in serve uses it.
+	graceDeadline time.Time
 }
 
 func (g *pipelineGuard) isTrackingPipeline() bool {
@@ -39,7 +41,7 @@ func (c *connection) updateGuard() {
 	}
 	hasPartialCommand := len(c.input.buffer) > 0 || c.input.isSpilled || c.discarded.refusal != nil
 	isSamePipeline := guard.hasPipelinedInput.Swap(false) || hasPartialCommand || c.output.getQueuedBytes() > 0 || c.socket.hasUnreadOutput()
-	if !isSamePipeline {
+	if !isSamePipeline && !time.Now().Before(guard.graceDeadline) {
 		guard.isArmed.Store(false)
 		c.account.hasCommitted.Store(false)
 		c.account.waitBudget.isUsed.Store(false)

@@ -248,22 +248,25 @@ func TestOverdueLargeCommandPrecedesLaterReads(t *testing.T) {
 }
 
 func TestBlockedPipelineIsEvictedOnlyWithoutCommit(t *testing.T) {
-	for _, hasCommitted := range []bool{false, true} {
+	for _, test := range []struct {
+		hasCommitted bool
+		waiterBytes  int
+	}{{false, maxSmallAccountBytes}, {true, maxSmallAccountBytes}, {false, callBytes}} {
 		synctest.Test(t, func(t *testing.T) {
 			pool := newTestPool()
 			holdBytes(t, pool, largeReservationBytes)
 			pipeline, isEvicted := holdBytes(t, pool, poolBytes/2)
 			pipeline.account.writerCount.Add(1)
 			pipeline.account.needsQueue.Store(true)
-			pipeline.account.hasCommitted.Store(hasCommitted)
+			pipeline.account.hasCommitted.Store(test.hasCommitted)
 			for range poolBytes / 4 / maxSmallAccountBytes {
 				holdBytes(t, pool, maxSmallAccountBytes)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
 			waiter := reservation{account: openTestAccount(pool, 0)}
-			if err := waiter.growTo(ctx, maxSmallAccountBytes); isEvicted.Load() == hasCommitted || (err != nil) != hasCommitted {
-				t.Errorf("hasCommitted = %t: evicted = %t, and the small command has error %v", hasCommitted, isEvicted.Load(), err)
+			if err := waiter.growTo(ctx, test.waiterBytes); isEvicted.Load() == test.hasCommitted || (err != nil) != test.hasCommitted {
+				t.Errorf("%+v: evicted = %t, and the small command has error %v", test, isEvicted.Load(), err)
 			}
 			time.Sleep(stallCheckInterval) // ends the stall checks
 		})
