@@ -36,6 +36,7 @@ func (c *connection) runBarrier(arguments [][]byte) error {
 	if c.socket.guard.isArmed.Load() {
 		return errBehindFailure
 	}
+	c.account.hasCommitted.Store(true) // a resent arrival could join the next round
 	return c.runBlocking(timeout, len(name), func(ctx context.Context) error {
 		defer c.startClientWait()()
 		if err := c.socket.requireOpenInput(); err != nil {

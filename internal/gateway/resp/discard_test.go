@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"bytes"
+	"errors"
 	"regexp"
 	"strings"
 	"testing"
@@ -8,6 +10,8 @@ import (
 	"time"
 
 	"golang.org/x/sys/unix"
+
+	"holloway.example/rootcast/client"
 )
 
 const inputTestTimeout = 4 * time.Second
@@ -110,6 +114,21 @@ func TestWriteBehindDiscardedCommandIsRefusedAfterReplyIsRead(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestBarrierCountsAsCommit(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, clientDescriptor, _ := openBlockedConnection(t)
+		// A half-close ends the barrier before it needs a broker.
+		if err := unix.Shutdown(clientDescriptor, unix.SHUT_WR); err != nil {
+			t.Fatal(err)
+		}
+		c.restoreWorkspace()
+		err := c.runBarrier(bytes.Fields([]byte("name 0 2 1000")))
+		if !errors.Is(err, client.ErrClosed) || !c.account.hasCommitted.Load() {
+			t.Errorf("error = %v, hasCommitted = %t; expected ErrClosed and true", err, c.account.hasCommitted.Load())
+		}
+	})
 }
 
 func TestWaitForInputMemoryCountsTowardItsCommandOnly(t *testing.T) {

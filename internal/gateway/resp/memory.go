@@ -70,7 +70,7 @@ type account struct {
 	isAcquiring atomic.Bool
 	// needsQueue is set while a reply lacks the memory to be queued, and the client is still sending.
 	needsQueue atomic.Bool
-	// hasCommitted is set from a commit until updateGuard finds the end of its pipeline, which a client would resend.
+	// hasCommitted is set from a commit or barrier until updateGuard finds the end of its pipeline, which a client would resend.
 	hasCommitted atomic.Bool
 	waitBudget   waitBudget
 
