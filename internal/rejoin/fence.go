@@ -9,19 +9,19 @@ import (
 // revocableFence records a fence that rests only on the reports of voters. The member may have missed their removal,
 // after which they may hold any store. It is not durable, so a restart leaves the disk marked as damaged.
 type revocableFence struct {
-	reporters     []uint64 // Raft IDs
+	reporters     []string // names, because a member that is added again has a new Raft ID
 	wasRecovered  bool
 	recoveryEpoch uint64 // the member's own entry in State.Recoveries
 }
 
-// fenceStore stops the member, because successor has replaced its store. If reporter is 0, the fence is irrevocable.
-func (m *Machine) fenceStore(successor kv.StoreID, reporter uint64, output *Output) {
+// fenceStore stops the member, because successor has replaced its store. If reporter is empty, the fence is irrevocable.
+func (m *Machine) fenceStore(successor kv.StoreID, reporter string, output *Output) {
 	m.recordRollback(output)
 	fence := m.fence
 	if !m.state.IsDamaged {
 		fence = &revocableFence{wasRecovered: m.IsRecovered(), recoveryEpoch: m.state.Recoveries.GetEpoch(m.config.ID)}
 	}
-	if reporter == 0 {
+	if reporter == "" {
 		fence = nil
 	} else if fence != nil && !slices.Contains(fence.reporters, reporter) {
 		fence.reporters = append(fence.reporters, reporter)
@@ -33,11 +33,11 @@ func (m *Machine) fenceStore(successor kv.StoreID, reporter uint64, output *Outp
 	m.successor, m.fencedTicks, m.fence = successor, answerLifetimeTicks, fence
 }
 
-// revokeFence undoes fenceStore once a committed membership has none of the reporters as a voter. The disk has lost
+// revokeFence undoes fenceStore once a committed membership has none of the reporters' names. The disk has lost
 // nothing meanwhile, unless another process has recovered under this member's Raft ID.
 func (m *Machine) revokeFence(output *Output) {
 	fence := m.fence
-	if fence == nil || slices.ContainsFunc(fence.reporters, func(raftID uint64) bool { return slices.Contains(m.config.Voters, raftID) }) {
+	if fence == nil || slices.ContainsFunc(fence.reporters, m.config.HasMember) {
 		return
 	}
 	m.fence, m.successor, m.fencedTicks = nil, 0, 0

@@ -136,8 +136,8 @@ func (m *Machine) buildLineage(disk Disk) Lineage {
 // ObserveElectedStore handles the news that the store of other has elected a leader. isMember is whether
 // this member, with its Raft ID, belongs to that store. If that store has replaced this member's, the member
 // joins it after a forced recovery. Otherwise it stops, and marks its disk as damaged so that a restart does not resume it.
-// reporter is the Raft ID of the voter on whose word alone the news counts, or 0 if that store lists this member's name.
-func (m *Machine) ObserveElectedStore(other State, isMember bool, reporter uint64) Output {
+// reporter is the name of the voter on whose word alone the news counts, or empty if that store lists this member's name.
+func (m *Machine) ObserveElectedStore(other State, isMember bool, reporter string) Output {
 	var output Output
 	switch {
 	case m.isProvisional || !other.Lineage.ListFenced().Contains(m.state.Store):
@@ -149,10 +149,10 @@ func (m *Machine) ObserveElectedStore(other State, isMember bool, reporter uint6
 	return output
 }
 
-// ObserveServingVoter handles the news that the voter with Raft ID reporter serves the store of other, which has a leader
+// ObserveServingVoter handles the news that the voter called reporter serves the store of other, which has a leader
 // and does not include this member. A restore records only its backup's store, which may be older or newer than
 // the one that it replaces. So the member stops unless its own store is known, or likely, to be the later one.
-func (m *Machine) ObserveServingVoter(other State, reporter uint64) Output {
+func (m *Machine) ObserveServingVoter(other State, reporter string) Output {
 	var output Output
 	isSuperseded := func(store kv.StoreID) bool { return store == m.state.Store || m.state.Lineage.HasReplaced(store) }
 	if m.isProvisional || other.Lineage.ListFenced().Len() == 0 || isSuperseded(other.Store) {

@@ -20,6 +20,8 @@ type Config struct {
 	NeedsOldFormat func() bool
 	// SupportsRecoveries, unless nil, reports whether the log shows that every member supports State.Recoveries.
 	SupportsRecoveries func() bool
+	// HasMember reports whether the newest known membership has a voter or learner called name. Only a stopped member calls it.
+	HasMember func(name string) bool
 }
 
 // listPolled returns the members whose answers count: the voters, and then the learners if there are

@@ -175,7 +175,7 @@ func TestServingVoterStopsOnlyStoreThatItMayHaveReplaced(t *testing.T) {
 		"old disk of a sole voter":      {State{Store: other, Lineage: Lineage{Replaced: kv.NewStoreList(own, ancestor), SoleVoterCount: 1}}, false},
 		"sole voter's disk of ancestor": {State{Store: other, Lineage: Lineage{Replaced: kv.NewStoreList(ancestor, 7), SoleVoterCount: 1}}, false},
 	} {
-		if output := newTestMachine(1, disk).ObserveServingVoter(test.other, 2); output.StopRaft != test.shouldStop {
+		if output := newTestMachine(1, disk).ObserveServingVoter(test.other, "m2"); output.StopRaft != test.shouldStop {
 			t.Errorf("%s: StopRaft is %t, expected %t", name, output.StopRaft, test.shouldStop)
 		}
 	}

@@ -58,7 +58,7 @@ func (m *model) restoreBackup() {
 func (m *model) announceStore(to uint8, disk Disk) {
 	if disk.Lineage != (Lineage{}) && disk.HasElected() {
 		machine := m.loadMachine(to)
-		output := machine.ObserveElectedStore(disk.State, true, 0)
+		output := machine.ObserveElectedStore(disk.State, true, "")
 		m.applyOutput(to, machine, &output)
 	}
 }

@@ -51,10 +51,10 @@ const (
 	FrameEchoReply     // echoMessage
 	FrameWithdraw      // withdrawMessage
 	// FrameServing has no fields. It says that the sender serves, with a leader, the store of the preceding pong. It is
-	// sent only as the last frame of a refused connection, which a release that does not know it would close too.
+	// sent only at the end of a refused connection, which a release that does not know it would close too.
 	FrameServing
 	FrameRecoveries // rejoin.RecoveryEpochs, which is empty and not sent below statemachine.LevelAccounting
-	// FrameDuplicate is the last frame of a connection that was refused because of Hello.IsUndialed.
+	// FrameDuplicate is the last frame of a connection that was refused because the acceptor dials another process of that name.
 	FrameDuplicate // DuplicateNotice
 )
 

@@ -124,12 +124,12 @@ func (p *Inbound) handlePing(body []byte) error {
 	p.hasPinged = true
 	p.Conn.Send(p.network.encodeAnnouncement(FramePong))
 	if !wasAttached && !p.attachToPeer() {
+		if message.Store != p.network.Known.Self.Store && p.network.IsServingWithLeader() {
+			p.Conn.Send([]byte{byte(FrameServing)})
+		}
 		if known := p.network.Known; p.isDuplicate() {
 			p.Conn.Send(p.network.Codec.Encode(FrameDuplicate, &DuplicateNotice{Store: known.Self.Store, Recoveries: known.Recoveries}))
 			return errDuplicate
-		}
-		if message.Store != p.network.Known.Self.Store && p.network.IsServingWithLeader() {
-			p.Conn.Send([]byte{byte(FrameServing)})
 		}
 		return p.newUnknownMemberError()
 	}
@@ -159,11 +159,19 @@ func (p *Inbound) findPeer() *Peer {
 	return nil
 }
 
-// isDuplicate reports whether this member has a working link to another process than the sender, and a connection that the
-// sender would replace. A restarted peer is a duplicate only until that link fails, or its replacement reaches the peer.
+// isDuplicate reports whether this member has a working link to another process than the sender: one that holds the
+// store that this member serves while the sender holds another, or one with a connection that an undialed sender would replace.
+// A restarted peer is a duplicate only until that link fails, or its replacement reaches the peer.
 func (p *Inbound) isDuplicate() bool {
 	peer := p.findPeer()
-	return p.Hello.IsUndialed && peer != nil && peer.Inbound[p.Hello.Channel] != nil && peer.Control.Conn != nil && !peer.Control.HasFailed
+	if peer == nil || peer.Control.Conn == nil || peer.Control.HasFailed {
+		return false
+	}
+	ownStore, senderStore := p.network.Known.Self.Store, p.Hello.Identity.Store
+	if senderStore != 0 && senderStore != ownStore && peer.Control.pongStore == ownStore && p.network.IsServingWithLeader() {
+		return true
+	}
+	return p.Hello.IsUndialed && peer.Inbound[p.Hello.Channel] != nil
 }
 
 // attachToPeer reports whether the hello matches a member, and is no duplicate.

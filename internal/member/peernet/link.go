@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -43,6 +44,11 @@ type Link struct {
 	// timeoutTicks is nonzero while a ping is unanswered.
 	timeoutTicks   int
 	bytesSincePing int
+	// isUndialedPending is true from a control hello with IsUndialed until its pong. The acceptor may hold another store, on
+	// a release that rejects the field. Its pong may stop this member, so the dial after an unanswered one omits the field.
+	isUndialedPending bool
+	// pongStore is the store in the last pong since the dial, or 0.
+	pongStore kv.StoreID
 }
 
 // Dial connects unless the link is connected, or the peer's address is unknown.
@@ -53,10 +59,9 @@ func (l *Link) Dial() {
 	}
 	l.Conn = l.network.Loop.Dial(event.Endpoint{Name: l.Peer.Name, Address: address, Service: event.ServicePeer}, l)
 	l.idleTicks, l.timeoutTicks, l.bytesSincePing = 0, 0, 0
-	l.SendMessage(FrameHello, &Hello{
-		Protocol: ProtocolVersion, Channel: l.channel, Identity: l.network.Known.Self,
-		IsUndialed: !l.Peer.hasRecentInbound(l.network.TickCount) && l.network.SupportsDuplicates(),
-	})
+	isUndialed := !l.isUndialedPending && !l.Peer.hasRecentInbound(l.network.TickCount) && l.network.SupportsDuplicates()
+	l.isUndialedPending, l.pongStore = isUndialed && l.channel == ChannelControl, 0
+	l.SendMessage(FrameHello, &Hello{Protocol: ProtocolVersion, Channel: l.channel, Identity: l.network.Known.Self, IsUndialed: isUndialed})
 	l.Send(l.network.encodeAnnouncement(FramePing))
 	l.sendRecoveries()
 }
@@ -112,11 +117,12 @@ func (l *Link) Tick() {
 func (l *Link) HandleFrame(frame []byte) {
 	switch kind := FrameType(frame[0]); {
 	case kind == FramePong:
-		l.HasFailed = false
+		l.HasFailed, l.isUndialedPending = false, false
 		l.idleTicks, l.timeoutTicks = 0, 0
 		if message, err := l.network.HandleAnnouncement(l.Peer.Name, kind, frame[1:]); err != nil {
 			l.HandleClose(err)
 		} else {
+			l.pongStore = message.Store
 			l.network.OnPong(l.Peer.Name, message)
 		}
 	case kind == FrameServing:

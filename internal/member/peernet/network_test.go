@@ -8,26 +8,86 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
 )
 
+// newTestNetwork returns the Network of the member called name, which serves store with the other one of "a" and "b".
+func newTestNetwork(world *simulated.World, name string, store kv.StoreID) *Network {
+	peers := []base.Peer{{Name: "a", Address: "a"}, {Name: "b", Address: "b"}}
+	loop, members := world.NewProcess(event.Peer{Role: event.RoleMember, Name: name}).NewLoop(), membership.New(peers)
+	return &Network{
+		Env:                 &base.Env{Config: base.Config{Name: name, Members: peers}, Loop: loop, Logger: slog.New(slog.DiscardHandler), Phase: base.PhaseRunning},
+		Known:               &View{Set: members, Name: name, Self: Identity{Store: store, RaftID: members.FindName(name).RaftID}},
+		BuildAnnouncement:   func() *Announcement { return &Announcement{Store: store} },
+		HandleAnnouncement:  func(string, FrameType, []byte) (Announcement, error) { return Announcement{}, nil },
+		SupportsDuplicates:  func() bool { return true },
+		IsServingWithLeader: func() bool { return true },
+		OnPing:              func(*Inbound) {}, OnPong: func(string, Announcement) {}, OnDuplicate: func(DuplicateNotice) {}, OnServing: func(string) {},
+	}
+}
+
+// oldReleaseInbound rejects a hello with IsUndialed, like release 0.5.0.
+type oldReleaseInbound struct{ *Inbound }
+
+func (p oldReleaseInbound) HandleFrame(frame []byte) {
+	var hello Hello
+	if FrameType(frame[0]) == FrameHello && p.network.Codec.Parse(frame[1:], &hello) == nil && hello.IsUndialed {
+		p.HandleClose(nil)
+	} else {
+		p.Inbound.HandleFrame(frame)
+	}
+}
+
+func TestUndialedMemberGetsPongFromOldRelease(t *testing.T) {
+	world, pongCount := simulated.NewWorld(1), 0
+	dialer, acceptor := newTestNetwork(world, "a", 1), newTestNetwork(world, "b", 1)
+	dialer.OnPong = func(string, Announcement) { pongCount++ }
+	acceptor.Loop.(*simulated.Loop).Listen(event.ServicePeer, func(conn event.Conn, remote event.Peer) event.Handler {
+		return oldReleaseInbound{&Inbound{network: acceptor, Conn: conn, name: remote.Name}}
+	})
+	for range 2 {
+		dialer.Loop.Post(dialer.UpdatePeers)
+		world.Run(time.Second)
+	}
+	if pongCount == 0 {
+		t.Error("two dials received no pong")
+	}
+}
+
+func TestMachineOfOtherStoreWithMembersNameIsToldOfServing(t *testing.T) {
+	for _, isUndialed := range []bool{false, true} {
+		world, servingCount := simulated.NewWorld(1), 0
+		successor, acceptor := newTestNetwork(world, "a", 2), newTestNetwork(world, "b", 2)
+		acceptor.HandleAnnouncement = func(_ string, _ FrameType, body []byte) (message Announcement, err error) {
+			err = acceptor.Codec.Parse(body, &message)
+			return message, err
+		}
+		for _, n := range []*Network{successor, acceptor} {
+			n.Loop.(*simulated.Loop).Listen(event.ServicePeer, n.Accept)
+			n.Loop.Post(n.UpdatePeers)
+		}
+		world.Run(time.Second)
+		replaced := newTestNetwork(world, "a", 1)
+		replaced.SupportsDuplicates = func() bool { return isUndialed }
+		replaced.OnServing = func(string) { servingCount++ }
+		replaced.Loop.Post(replaced.UpdatePeers)
+		world.Run(time.Second)
+		if servingCount == 0 {
+			t.Errorf("isUndialed=%t: the replaced machine received no FrameServing", isUndialed)
+		}
+	}
+}
+
 func TestNetworkRoutesFramesOnlyFromKnownMembers(t *testing.T) {
-	world, peers := simulated.NewWorld(1), []base.Peer{{Name: "a", Address: "a"}, {Name: "b", Address: "b"}}
+	world := simulated.NewWorld(1)
 	var receivedIndexes []uint64
 	startNetwork := func(name string) *Network {
-		loop, members := world.NewProcess(event.Peer{Role: event.RoleMember, Name: name}).NewLoop(), membership.New(peers)
-		n := &Network{
-			Env:                &base.Env{Config: base.Config{Name: name, Members: peers}, Loop: loop, Logger: slog.New(slog.DiscardHandler), Phase: base.PhaseRunning},
-			Known:              &View{Set: members, Name: name, Self: Identity{RaftID: members.FindName(name).RaftID}},
-			BuildAnnouncement:  func() *Announcement { return new(Announcement) },
-			HandleAnnouncement: func(string, FrameType, []byte) (Announcement, error) { return Announcement{}, nil },
-			SupportsDuplicates: func() bool { return true },
-			OnPing:             func(*Inbound) {}, OnPong: func(string, Announcement) {},
-		}
+		n := newTestNetwork(world, name, 0)
 		n.Handlers[FrameReport] = NewHandler(func(_ *Inbound, message *Freshness) { receivedIndexes = append(receivedIndexes, message.CommitIndex) })
-		loop.Listen(event.ServicePeer, n.Accept)
-		loop.Post(n.UpdatePeers)
+		n.Loop.(*simulated.Loop).Listen(event.ServicePeer, n.Accept)
+		n.Loop.Post(n.UpdatePeers)
 		return n
 	}
 	sender, receiver := startNetwork("a"), startNetwork("b")

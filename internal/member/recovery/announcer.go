@@ -25,7 +25,7 @@ type announcer struct {
 	onEpoch, onMembers func()
 	// onElectedStore follows each announcement of another store that has elected a leader,
 	// if the sender is a voter of known or that store lists this member. See rejoin.Machine.ObserveElectedStore.
-	onElectedStore func(other rejoin.State, isMember bool, reporter uint64)
+	onElectedStore func(other rejoin.State, isMember bool, reporter string)
 
 	known peernet.View
 	hints storeHints
@@ -78,9 +78,9 @@ func (a *announcer) handleAnnouncement(sender string, kind peernet.FrameType, bo
 		a.followBestHint()
 		// Any other sender may hold a trial restore. That includes a learner, which is added whatever its disk holds.
 		if raftID := a.findOwnID(members); message.HasElected && raftID != 0 {
-			a.onElectedStore(other, raftID == a.known.Self.RaftID, 0)
+			a.onElectedStore(other, raftID == a.known.Self.RaftID, "")
 		} else if message.HasElected && a.isConfirmedVoter(sender) {
-			a.onElectedStore(other, false, a.known.FindName(sender).RaftID)
+			a.onElectedStore(other, false, sender)
 		}
 	}
 	return message, err

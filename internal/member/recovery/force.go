@@ -91,15 +91,14 @@ func (s *Supervisor) describeRefusal(err error, status kv.Status) error {
 		"with an empty data directory, and repeat this command", strings.Join(holders, ", "))
 }
 
-func (s *Supervisor) observeElectedStore(other rejoin.State, isMember bool, reporter uint64) {
+func (s *Supervisor) observeElectedStore(other rejoin.State, isMember bool, reporter string) {
 	s.observeOtherStore(other, func() rejoin.Output { return s.machine.ObserveElectedStore(other, isMember, reporter) })
 }
 
 // observeServingMember handles the news that the member called name serves the store that it has just announced.
 func (s *Supervisor) observeServingMember(name string) {
 	if hint, isOtherStore := s.announcer.hints[name]; isOtherStore && s.announcer.isConfirmedVoter(name) {
-		reporter := s.known.FindName(name).RaftID
-		s.observeOtherStore(hint.State, func() rejoin.Output { return s.machine.ObserveServingVoter(hint.State, reporter) })
+		s.observeOtherStore(hint.State, func() rejoin.Output { return s.machine.ObserveServingVoter(hint.State, name) })
 	}
 }
 

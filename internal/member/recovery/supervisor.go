@@ -85,6 +85,7 @@ func (s *Supervisor) Start(opened datadir.Opened) {
 		Verdict: opened.Verdict, Nonce: s.Config.Random.Uint64(),
 		NeedsOldFormat:     func() bool { return s.applied.Snapshot.Level < statemachine.LevelFencing },
 		SupportsRecoveries: func() bool { return s.hasAppliedLevel(statemachine.LevelAccounting) },
+		HasMember:          func(name string) bool { return s.known.FindName(name).RaftID != 0 },
 	}, s.disk.Durable)
 	if s.interrupted != nil && opened.HasClosedState {
 		s.machine.ResumeRecovery(s.interrupted, s.disk.Durable)
