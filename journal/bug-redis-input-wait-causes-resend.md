@@ -5,7 +5,7 @@
 - **Cause:** a command that does not fit the input buffer waited up to 13 s for each block of memory, outside its timeout. A refusal closed the connection,
   which also makes a client resend. The earlier writes of the pipeline were already committed.
 - **Fix:** the waits for input memory count toward the command's timeout, and share the deadline of a failed pipeline. The time that the client takes to send does not count.
-  After a refusal the gateway frees the command's memory, reads and drops its remaining bytes (`discardedCommand`), and replies `TRYAGAIN`. The connection stays open [if the pipeline has committed](bug-redis-write-behind-discarded-command.md).
+  After a refusal the gateway frees the command's memory, reads and drops its remaining bytes (`discardedCommand`), and replies `TRYAGAIN`. The connection stays open.
   The writes behind it are refused, and an open transaction aborts. Later reads precede a large command for at most 1 s, so that they do not use up its timeout.
 - **Cost:** a large command gets `TRYAGAIN` after waiting 4 s for memory, where it could have succeeded after 13 s.
   A model testing the gateway counted the `SET`s that succeeded, in one run each. With this fix, every failure was a `TRYAGAIN` within 4.4 s.

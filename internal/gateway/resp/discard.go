@@ -56,7 +56,7 @@ func (c *connection) startDiscard(refusal error) error {
 // parseNextCommand is input.parseCommand, after the end and the reply of any discarded command.
 //
 // That reply races with the client's next send, so the socket's queues do not show where the pipeline ends.
-// The connection therefore closes, unless the client would then resend a commit.
+// Closing the connection would not help, because ioredis resends the unanswered commands on a new one.
 func (c *connection) parseNextCommand() ([][]byte, error) {
 	if refusal := c.discarded.refusal; refusal != nil {
 		if isComplete, err := c.discarded.skipInput(&c.input); !isComplete {
@@ -64,10 +64,6 @@ func (c *connection) parseNextCommand() ([][]byte, error) {
 		}
 		c.discarded, c.timeout.inputWait = discardedCommand{}, 0
 		c.refuseCommand(refusal)
-		if !c.account.hasCommitted.Load() {
-			c.isClosing = true
-			return nil, nil
-		}
 		c.socket.guard.graceDeadline = time.Now().Add(c.gateway.options.Timeout / graceDivisor)
 	}
 	return c.input.parseCommand()

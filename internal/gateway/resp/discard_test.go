@@ -77,8 +77,6 @@ func TestCommandWithoutMemoryIsDiscardedWithinTimeout(t *testing.T) {
 		for _, chunkBytes := range []int{1, 4099, len(test.stream)} {
 			synctest.Test(t, func(t *testing.T) {
 				c, clientDescriptor, _ := openBlockedConnection(t)
-				c.account.hasCommitted.Store(true)
-				c.socket.guard.hasPipelinedInput.Store(true) // stream continues the pipeline that committed
 				startTime := time.Now()
 				replies := servePipeline(t, c, clientDescriptor, test.stream, chunkBytes)
 				if elapsed := time.Since(startTime); replies != test.expected || elapsed > inputTestTimeout+inputTestTimeout/graceDivisor {
@@ -99,16 +97,13 @@ func TestWriteBehindDiscardedCommandIsRefusedAfterReplyIsRead(t *testing.T) {
 			c.account.hasCommitted.Store(hasCommitted)
 			c.socket.guard.hasPipelinedInput.Store(true)
 			stream := encodeCommands([]string{"SET", "data", strings.Repeat("v", 72_000)})
-			if replies := servePipeline(t, c, clientDescriptor, stream, len(stream)); replies != "-TRYAGAIN" || c.isClosing == hasCommitted {
+			if replies := servePipeline(t, c, clientDescriptor, stream, len(stream)); replies != "-TRYAGAIN" || c.isClosing {
 				t.Errorf("hasCommitted = %t: replies = %q, isClosing = %t", hasCommitted, replies, c.isClosing)
-			}
-			if !hasCommitted {
-				return
 			}
 			for _, delay := range []time.Duration{0, inputTestTimeout / graceDivisor} {
 				time.Sleep(delay)
 				servePipeline(t, c, clientDescriptor, []byte("PING\n"), 5)
-				if isArmed := c.socket.guard.isArmed.Load(); isArmed != (delay == 0) || c.account.hasCommitted.Load() != isArmed {
+				if isArmed := c.socket.guard.isArmed.Load(); isArmed != (delay == 0) || c.account.hasCommitted.Load() != (isArmed && hasCommitted) {
 					t.Errorf("input after %s: isArmed = %t, hasCommitted = %t", delay, isArmed, c.account.hasCommitted.Load())
 				}
 			}
