@@ -2,6 +2,7 @@
 
 import _thread
 import contextlib
+import signal
 import threading
 import time
 from pathlib import Path
@@ -47,7 +48,9 @@ def test_busy_call_is_canceled(slow_cluster: Cluster, prefix: str) -> None:
     operations = [rootcast.Operation.put(f"{prefix}{index}", b"%04d" % index * 1000) for index in range(300)]
     slow_cluster.new_session(0).commit(operations)
     session, start_time = slow_cluster.new_session(1), time.monotonic()
-    timer = threading.Timer(2, _thread.interrupt_main)
+    # A process that a script starts in the background ignores SIGINT.
+    signal.signal(signal.SIGUSR1, signal.default_int_handler)
+    timer = threading.Timer(2, _thread.interrupt_main, [signal.SIGUSR1])
     timer.start()
     try:
         with pytest.raises(KeyboardInterrupt):
