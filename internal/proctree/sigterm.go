@@ -152,6 +152,10 @@ func hasSurvivedSIGTERM(pid int) bool {
 		if !findSignalMasks(status, syscall.SIGTERM)["ShdPnd"] {
 			return true
 		}
+		// A stopped process keeps the signal pending until SIGCONT, and then takes its default action.
+		if bytes.Contains(status, []byte("\nState:\tT")) {
+			return false
+		}
 	}
 	return true
 }

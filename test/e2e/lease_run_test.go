@@ -156,8 +156,8 @@ func checkRespawningDescendantEnds(f *fixture) {
 	// The idle processes lengthen the scan.
 	f.startProgram(1, "sh", "-c", `for index in $(seq 500); do sleep 600 & done; echo started; read -r line; kill 0`).waitForOutput("started")
 	scriptPath := filepath.Join(f.T.TempDir(), "step")
-	// The second script is faster, because it does not call exec(2), and only SIGKILL ends it.
-	for _, script := range []string{`sh "$0" &`, `exec perl -e '$SIG{TERM} = "IGNORE"; fork and exit while time < $^T + 60'`} {
+	// The second script is faster, because it does not call exec(2), and only SIGKILL or the end of the test ends it.
+	for _, script := range []string{`sh "$0" &`, `exec perl -e '$SIG{TERM} = "IGNORE"; fork and exit while -e $ARGV[0] and time < $^T + 600' "$0"`} {
 		requireNoError(f.T, os.WriteFile(scriptPath, []byte(script), 0o600))
 		// Every successor inherits the flock(2) lock on the script.
 		holder := f.startProgram(1, "rootcast", "lease", "run", "--grace-period", "5s", "sh", "-c",
