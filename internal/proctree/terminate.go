@@ -3,12 +3,10 @@ package proctree
 import (
 	"context"
 	"errors"
-	"slices"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
-	"golang.org/x/sys/unix"
 )
 
 // Terminate sends SIGTERM to every process, and SIGKILL once ctx has ended. It returns
@@ -36,40 +34,9 @@ func (t *Tree) Terminate(ctx context.Context) {
 		case <-time.After(scanInterval):
 		}
 	}
-	for t.killNewestChildren(); t.signalAll(syscall.SIGKILL); t.killNewestChildren() {
+	for t.killNewestProcesses(); t.signalAll(syscall.SIGKILL); t.killNewestProcesses() {
 		time.Sleep(pollInterval)
 	}
-}
-
-// killNewestChildren sends SIGKILL to the children with the most recent IDs, and to the orphans that they leave.
-//
-// A process that forks a successor and exits is shorter-lived than a scan of /proc. So this function only probes the IDs
-// after that of the newest known child, newest first. fork(2) fails once SIGKILL is pending, so one timely signal ends the chain.
-func (t *Tree) killNewestChildren() {
-	t.startMutex.RLock()
-	defer t.startMutex.RUnlock()
-	newestPID, startTime := 0, time.Now()
-	// No child is reaped meanwhile, so the duration is bounded even if new ones keep appearing.
-	for deadline := startTime.Add(pollInterval); hasChildren() && time.Now().Before(deadline) && time.Since(startTime) < scanInterval; {
-		lastPID := readLastPID()
-		if lastPID < newestPID {
-			newestPID = 0 // The IDs have wrapped around.
-		}
-		for pid, previousPID := lastPID, max(newestPID, lastPID-maxProbeCount); pid > previousPID; pid-- {
-			if t.isOwnChild(pid) && syscall.Kill(pid, syscall.SIGKILL) == nil {
-				newestPID, deadline = max(newestPID, pid), time.Now().Add(pollInterval)
-			}
-		}
-		if newestPID == 0 {
-			return
-		}
-	}
-}
-
-// isOwnChild reports whether pid is a child of the caller and in the tree, without reading its stat file. The caller holds startMutex.
-func (t *Tree) isOwnChild(pid int) bool {
-	return matchesChild(unix.P_PID, pid) && !t.isUnrelatedChild(procfs.ProcStat{PID: pid}) &&
-		!slices.ContainsFunc(t.inherited, func(other procfs.ProcStat) bool { return other.PID == pid })
 }
 
 // signalAll reports whether any process may remain that the caller is permitted to signal.
