@@ -42,7 +42,11 @@ func newHiddenProcesses() *hiddenProcesses {
 	}) {
 		return nil
 	}
-	return &hiddenProcesses{candidates: map[int]bool{}, allocator: readPIDAllocator()}
+	allocator := readPIDAllocator()
+	if hasChildren() {
+		allocator.lastPID = os.Getpid() // The first scan must cover their IDs, which follow that of the caller.
+	}
+	return &hiddenProcesses{candidates: map[int]bool{}, allocator: allocator}
 }
 
 func readPIDAllocator() pidAllocator {
@@ -75,7 +79,7 @@ func (a pidAllocator) countAllocatedPIDs(previous pidAllocator) int {
 	return (a.lastPID - previous.lastPID + a.pidMax) % a.pidMax
 }
 
-// listChildren returns the children that are not in isVisible. Only their PID and PGRP are set.
+// listChildren returns the children that are not in isVisible. Only their PID, PPID and PGRP are set.
 func (h *hiddenProcesses) listChildren(isVisible map[int]bool) (children []procfs.ProcStat) {
 	if h == nil {
 		return nil
@@ -97,7 +101,7 @@ func (h *hiddenProcesses) listChildren(isVisible map[int]bool) (children []procf
 		if err != nil {
 			delete(h.candidates, pid)
 		} else if !isVisible[pid] && matchesChild(unix.P_PID, pid) {
-			children = append(children, procfs.ProcStat{PID: pid, PGRP: groupID})
+			children = append(children, procfs.ProcStat{PID: pid, PPID: os.Getpid(), PGRP: groupID})
 		}
 	}
 	return children

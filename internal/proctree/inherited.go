@@ -2,6 +2,7 @@ package proctree
 
 import (
 	"math"
+	"os"
 	"slices"
 
 	"github.com/prometheus/procfs"
@@ -46,11 +47,18 @@ func (m limitMarker) isAbsentFrom(pid int) bool {
 }
 
 // ExcludeChildren removes the caller's current descendants from the tree. It must precede Start.
-func (t *Tree) ExcludeChildren() { t.inherited = append(t.inherited, t.listProcesses()...) }
+func (t *Tree) ExcludeChildren() {
+	processes := t.listProcesses()
+	t.startMutex.Lock()
+	defer t.startMutex.Unlock()
+	t.inherited = append(t.inherited, processes...)
+}
 
-func (t *Tree) isInherited(stat procfs.ProcStat) bool {
+// isInherited takes a child of the caller, whose Starttime is 0 if it is unknown.
+func (t *Tree) isInherited(child procfs.ProcStat) bool {
 	return slices.ContainsFunc(t.inherited, func(other procfs.ProcStat) bool {
-		return other.PID == stat.PID && other.Starttime == stat.Starttime
+		// The ID of a child is not reused before reapChildren has removed it. That of a deeper descendant can be.
+		return other.PID == child.PID && (other.PPID == os.Getpid() || other.Starttime == child.Starttime)
 	})
 }
 
@@ -58,5 +66,5 @@ func (t *Tree) isInherited(stat procfs.ProcStat) bool {
 func (t *Tree) isUnrelatedChild(child procfs.ProcStat) bool {
 	t.exitsMutex.Lock()
 	defer t.exitsMutex.Unlock()
-	return t.exits[child.PID] == nil && t.marker.isAbsentFrom(child.PID)
+	return t.exits[child.PID] == nil && (t.isInherited(child) || t.marker.isAbsentFrom(child.PID))
 }

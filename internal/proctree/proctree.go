@@ -31,7 +31,7 @@ const (
 // The process is a child subreaper (prctl(2)), so neither setsid nor the exit of a parent takes a process out of
 // the tree. The Tree reaps every child from then on: the process must have one Tree, and must not call exec.Cmd.Wait.
 type Tree struct {
-	// inherited holds the children from before New, such as a shell's process substitutions.
+	// inherited holds the children from before New, such as a shell's process substitutions. startMutex guards it.
 	inherited []procfs.ProcStat
 	// marker is set only if the caller had children at New.
 	marker limitMarker
@@ -78,11 +78,11 @@ func New() (*Tree, error) {
 		return nil, fmt.Errorf("become a child subreaper: %w", err)
 	}
 	t := &Tree{exits: map[int]chan<- Exit{}, reaped: make(chan struct{}, 1), initialGroupID: syscall.Getpgrp()}
+	t.hidden = newHiddenProcesses()
 	t.ExcludeChildren()
 	if hasChildren() {
 		t.marker = setLimitMarker()
 	}
-	t.hidden = newHiddenProcesses()
 	childSignals := make(chan os.Signal, 1)
 	signal.Notify(childSignals, syscall.SIGCHLD)
 	go func() {
@@ -120,6 +120,7 @@ func (t *Tree) reapChildren() {
 		if pid <= 0 {
 			break
 		}
+		t.inherited = slices.DeleteFunc(t.inherited, func(other procfs.ProcStat) bool { return other.PID == pid })
 		if exit, isProgram := t.exits[pid]; isProgram {
 			exit <- Exit{status}
 			delete(t.exits, pid)
@@ -162,7 +163,7 @@ func (t *Tree) listProcesses() []procfs.ProcStat {
 		// Stat fails for a process that has been reaped.
 		stat, err := process.Stat()
 		isVisible[process.PID] = err == nil
-		if err == nil && !t.isInherited(stat) {
+		if err == nil {
 			childrenByParent[stat.PPID] = append(childrenByParent[stat.PPID], stat)
 		}
 	}

@@ -111,11 +111,18 @@ func checkUnrelatedDaemonSurvives(f *fixture) {
 		launcher.sendLine("")
 		launcher.requireExit(7)
 		requireReaped(f.T, processes[1:])
-		if status, err := os.ReadFile("/proc/" + strconv.Itoa(processes[0].PID) + "/status"); err != nil || strings.Contains(string(status), "zombie") {
-			f.T.Errorf("%q terminated process %d, which is no descendant of its program", command, processes[0].PID)
-		}
-		_ = syscall.Kill(processes[0].PID, syscall.SIGKILL)
+		requireUnrelatedProcessRuns(f.T, processes[0].PID)
 	}
+}
+
+// requireUnrelatedProcessRuns kills the process pid afterwards.
+func requireUnrelatedProcessRuns(t *testing.T, pid int) {
+	t.Helper()
+	if status, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status"); err != nil || strings.Contains(string(status), "zombie") {
+		t.Errorf("the command terminated process %d, which is no descendant of its program", pid)
+		return
+	}
+	_ = syscall.Kill(pid, syscall.SIGKILL)
 }
 
 // checkProgramIsNotStopped polls the program's state. If it were stopped, the exit of a wrapper would send SIGHUP to their process group.
@@ -188,5 +195,17 @@ func checkHiddenProcesses(f *fixture) {
 		requireNoError(f.T, launcher.command.Process.Signal(syscall.SIGTERM))
 		launcher.waitForOutput("rootcast: ")
 		requireReaped(f.T, descendants)
+	}
+	// An inherited set-group-ID child is hidden, and its limits are unreadable. The second one hides only after the program's start.
+	runCommand(f.T, 0, "install", "-m", "2755", directory+"/sleep", directory+"/setgid")
+	runCommand(f.T, 0, "mkfifo", "-m", "666", directory+"/fifo")
+	launcher := f.startProgram(1, "unshare", "--mount", "sh", "-c", mountScript, "sh", "setpriv", "--reuid", userID, "--regid", userID, "--clear-groups",
+		"sh", "-c", `"$1/setgid" 600 >/dev/null 2>&1 & first=$!; (read -r line <"$1/fifo"; exec "$1/setgid" 600) >/dev/null 2>&1 &
+			while [ -e /proc/$first ]; do sleep 0.01; done; exec "$1/rootcast" lease run sh -c "$0" "$1" $first $!`,
+		`echo >"$0/fifo"; while [ -e /proc/$2 ]; do sleep 0.01; done; echo "pids $1 $2 $$ started"; exit 7`, directory)
+	inherited := launcher.readDescendants()[:2]
+	launcher.requireExit(7)
+	for _, process := range inherited {
+		requireUnrelatedProcessRuns(f.T, process.PID)
 	}
 }
