@@ -9,7 +9,7 @@
 
 ## Not fixed
 
-A forced recovery and a new bootstrap still reuse IDs, so the clients keep their refusal of an ID whose store is unknown.
+A new bootstrap still reuses IDs, as a forced recovery did [until later](bug-lease-id-crosses-forced-recovery.md), so the clients keep their refusal of an ID whose store is unknown.
 
 - A tag of the store in an ID's high bits cannot cover the documented ID, which is the version of the command line's token. It would also
   break the fencing order, and IDs that pass to released clients.

@@ -52,9 +52,7 @@ func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.Store
 	for _, target := range c.cluster.Members {
 		request.Members[target.Name] = !target.IsLearner
 	}
-	// A lease ID is a version, and the replaced store's last version is unknown. No store
-	// averages one version a microsecond, so none has reached this one, which is below 2^53.
-	request.FirstVersion = uint64(max(time.Now().UnixMicro(), 0))
+	request.FirstVersion = kv.ComputeFirstVersion(time.Now())
 	err := c.visitStartingMembers(ctx, func(target config.Member) error {
 		stream, err := c.openStream(ctx, target, admin.StatusRequest{})
 		if err != nil {

@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"strconv"
 	"strings"
+	"time"
 )
 
 // StoreID identifies one history of versions. Anything that can lose history
@@ -21,6 +22,10 @@ type Token struct {
 	Store   StoreID
 	Version uint64
 }
+
+// ComputeFirstVersion returns the version at which a store that replaces another starts. A lease ID is a version, and the replaced
+// store's last version is unknown. No store averages one version a microsecond, so none has reached the result, which is below 2^53.
+func ComputeFirstVersion(now time.Time) uint64 { return uint64(max(now.UnixMicro(), 0)) }
 
 // IsZero reports whether the token names no snapshot.
 func (t Token) IsZero() bool { return t == Token{} }

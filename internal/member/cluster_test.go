@@ -188,7 +188,8 @@ func (m *testMember) buildConfig() ReplicaConfig {
 		Name: m.name, FS: errorfs.Wrap(m.disk, failWrites), DataDirectory: "/data",
 		WitnessFS: m.witness, WitnessDirectory: "/witness",
 		Random: rand.New(rand.NewPCG(c.world.Random.Uint64(), 0)), CheckpointLogBytes: c.checkpointLogBytes,
-		OnFatal: func(err error) { m.fatalErr = err },
+		ReadWallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(c.world.Now()) },
+		OnFatal:       func(err error) { m.fatalErr = err },
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{
 			ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 				if attribute.Key == slog.TimeKey {

@@ -57,6 +57,7 @@ func (h *header) Code(c *wire.Codec) {
 	if h.format > uint64(LevelAccounting) {
 		c.Int64((*int64)(&h.summary.confirmationDeadline))
 		c.Uint64(&h.summary.jobsChecksum)
+		wire.Uint(c, &h.summary.startedStore)
 	}
 }
 
@@ -194,7 +195,7 @@ func (i *Importer) addHeader(body []byte) error {
 	m.leases.extendedAt, m.level = scalars.leasesExtendedAt, FeatureLevel(i.header.format-1)
 	m.commits.horizon = scalars.commitHorizon
 	m.barriers.horizon, m.barriers.sequence = scalars.roundHorizon, scalars.roundHorizon
-	m.barriers.confirmationDeadline = scalars.confirmationDeadline
+	m.barriers.confirmationDeadline, m.startedStore = scalars.confirmationDeadline, scalars.startedStore
 	i.machine, i.nodes = m, tree.NewImporter(scalars.seed)
 	return nil
 }

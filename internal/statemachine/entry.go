@@ -24,6 +24,7 @@ const (
 	commandHolds
 	commandIdentifiedPolicy
 	commandPause
+	commandStart
 )
 
 type command struct {

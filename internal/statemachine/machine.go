@@ -44,6 +44,7 @@ type Machine struct {
 
 	level          FeatureLevel
 	levelIndex     uint64
+	startedStore   kv.StoreID
 	policy         *kv.Policy
 	policyChecksum uint64
 	rulesChecksum  uint64 // the sum over the grants and quotas of policy
@@ -127,6 +128,8 @@ func (m *Machine) applyCommands(batch []byte) {
 			m.applyFragment(next.body)
 		case commandLevel:
 			m.applyLevel(next.body)
+		case commandStart:
+			m.applyStart(next.body)
 		case commandPolicy:
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyPolicyChanges(next.body)})
 		case commandIdentifiedPolicy:

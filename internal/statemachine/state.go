@@ -32,7 +32,10 @@ type State struct {
 // captureState returns a State that lacks its tree. publishState completes it.
 func (m *Machine) captureState() *State {
 	return &State{
-		Snapshot:       Snapshot{Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.policy, StagedBytes: m.staged.size},
+		Snapshot: Snapshot{
+			Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.policy,
+			StagedBytes: m.staged.size, startedStore: m.startedStore,
+		},
 		policyChecksum: m.policyChecksum,
 		Limits:         m.limits,
 		LevelIndex:     m.levelIndex,
@@ -67,6 +70,7 @@ type summary struct {
 	// These follow isolationChecksum from LevelAccounting on.
 	confirmationDeadline time.Duration
 	jobsChecksum         uint64
+	startedStore         kv.StoreID
 	// extension is not part of Code, because LevelInitial has none.
 	extension levelSummary
 }
@@ -106,7 +110,7 @@ func (s *State) buildSummary() summary {
 		leasesExtendedAt: s.leases.extendedAt,
 		leasesChecksum:   s.leases.checksum,
 		extension:        s.buildLevelSummary(), isolationChecksum: isolationChecksum,
-		confirmationDeadline: s.barriers.confirmationDeadline, jobsChecksum: jobsChecksum,
+		confirmationDeadline: s.barriers.confirmationDeadline, jobsChecksum: jobsChecksum, startedStore: s.startedStore,
 	}
 }
 
@@ -122,6 +126,7 @@ func (s *State) computeDigest() Digest {
 	}
 	if s.Level >= LevelAccounting {
 		encoded = binary.AppendUvarint(binary.AppendVarint(encoded, int64(summary.confirmationDeadline)), summary.jobsChecksum)
+		encoded = binary.AppendUvarint(encoded, uint64(summary.startedStore))
 	}
 	return sha256.Sum256(encoded)
 }

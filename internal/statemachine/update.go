@@ -23,6 +23,9 @@ type Snapshot struct {
 	Policy  *kv.Policy
 	// StagedBytes is the size of the applied fragments of an incomplete batch.
 	StagedBytes int
+
+	// startedStore is the last store that the log has started. It is 0 below LevelAccounting.
+	startedStore kv.StoreID
 }
 
 // Update is the effect of the entries between two calls of Publish. It is immutable.
@@ -42,8 +45,8 @@ type Update struct {
 	HasDeadline  bool
 	// ExpiredCount counts the deadlines that passed and the keys that they deleted since PreviousVersion.
 	ExpiredCount int
-	// IsReset marks the first update of a new or imported machine, or of a new
-	// store ID. Events and keys before it may have been skipped.
+	// IsReset marks the first update of a new or imported machine, of a new store ID, or
+	// of a store's first version. Events and keys before it may have been skipped.
 	IsReset bool
 
 	writes []appliedCommit

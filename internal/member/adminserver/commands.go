@@ -82,7 +82,9 @@ func (s *Server) TickFeatureLevel() {
 		}
 		if node.IsLeader() && !node.IsStopped && level > s.Pipeline.Applied.Snapshot.Level {
 			s.Logger.Info("raising the feature level", "level", level)
-			s.Inbox.Propose(statemachine.AppendLevel(nil, level), func(error) {})
+			// The store is running, so it starts in the same entry and keeps its versions.
+			first := kv.Token{Store: s.Pipeline.Applied.Snapshot.Store}
+			s.Inbox.Propose(statemachine.AppendStart(statemachine.AppendLevel(nil, level), first), func(error) {})
 		}
 	})
 }

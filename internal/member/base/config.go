@@ -64,6 +64,8 @@ type Config struct {
 	OnFatal func(error)
 	// GetExpiry, if set, describes the member's credentials for its status.
 	GetExpiry func() kv.Expiry
+	// ReadWallClock defaults to time.Now. It only chooses the first version of a store.
+	ReadWallClock func() time.Time
 
 	// TickInterval is the heartbeat interval. The election timeout is 8 to 16 ticks.
 	TickInterval time.Duration
@@ -94,6 +96,9 @@ func (c *Config) Resolve() error {
 	}
 	if !slices.ContainsFunc(c.Members, func(peer Peer) bool { return !peer.IsLearner }) {
 		return fmt.Errorf("all %d members are learners: expected at least one voter", len(c.Members))
+	}
+	if c.ReadWallClock == nil {
+		c.ReadWallClock = time.Now
 	}
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.TickInterval = cmp.Or(c.TickInterval, DefaultTickInterval)

@@ -110,6 +110,7 @@ func (s *Supervisor) Tick() {
 	s.tickRecovery()
 	switch {
 	case s.Node != nil:
+		s.proposeStart()
 		s.Node.Tick()
 	case s.machine == nil && s.disk.IsReopenDue() && !s.known.IsRemoved():
 		s.ReopenStore()
@@ -363,7 +364,7 @@ func (s *Supervisor) updateServing() {
 		if s.isCatchingUp && s.Node.HasAppliedTerm() && s.disk.Store.HasWitness() {
 			s.isCatchingUp = false
 		}
-		s.IsServing = !s.isCatchingUp
+		s.IsServing = !s.isCatchingUp && !s.needsStart()
 	}
 	s.OnChange()
 }

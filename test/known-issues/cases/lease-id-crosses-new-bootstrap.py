@@ -1,4 +1,4 @@
-"""A lease ID that a forced recovery has lost must not name another holder's lease.
+"""A lease ID from before a new bootstrap must not name another holder's lease.
 
 A late step of the old job reads a key, and then revokes the ID of its old lease. With --control, it first passes the
 lease's token to observe. Needs cc, Python.h and $ROOTCAST_SOURCE.
@@ -6,23 +6,24 @@ lease's token to observe. Needs cc, Python.h and $ROOTCAST_SOURCE.
 
 import contextlib
 import shutil
+import subprocess
 import sys
 
 from lib.programs import import_client_package
-from lib.scenario import Cluster, abort_scenario, check_condition, exit_with_result, wait_until
+from lib.scenario import ROOTCAST, Cluster, check_condition, exit_with_result
 
 with Cluster("--members", "1", "--brokers", "1") as cluster:
     rootcast = import_client_package(cluster.scratch.name)
     [member] = cluster.members
     cluster.require_success(0, "put", "job/0/state", "done")
-    copy_path = shutil.copytree(member["data_dir"], cluster.directory + "/copy")
     old_lease = cluster.require_success(0, "lease", "grant", "--ttl", "10m")
-    cluster.kill_nodes(member)
+    cluster.kill_nodes(member, *cluster.brokers)
     shutil.rmtree(member["data_dir"])
-    shutil.move(copy_path, member["data_dir"])
-    cluster.start_nodes(member)
-    if not wait_until(lambda: cluster.run_admin("member", "force-recover", timeout="30s")[0] == 0, 30):
-        abort_scenario("force-recover failed")
+    shutil.rmtree(member["witness_dir"])
+    argv = [ROOTCAST, "member", "bootstrap", "--cluster", cluster.directory + "/dev.toml", "--name", member["name"]]
+    subprocess.run([*argv, "--data-dir", member["data_dir"], "--witness-dir", member["witness_dir"]], check=True)
+    cluster.start_nodes(member, *cluster.brokers)
+    cluster.require_success(0, "put", "job/0/state", "done")
     new_lease = cluster.require_success(0, "lease", "grant", "--ttl", "10m")
     cluster.require_success(0, "put", "job/2/lock", "held", "--lease", new_lease)
 
