@@ -19,6 +19,7 @@ func TestRedisDiscardedCommands(t *testing.T) {
 	for name, test := range map[string]func(*fixture){
 		"barrier behind failure": checkRedisBarrierBehindFailure, "split pipeline": checkRedisSplitPipeline,
 		"unread failure": checkRedisUnreadFailure, "half-close": checkRedisHalfClose, "hangup": checkRedisHangupBeforeStart,
+		"send before read": checkRedisSendBeforeRead,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t)) })
 	}
@@ -54,18 +55,50 @@ func checkRedisSplitPipeline(f *fixture) {
 	connection.runScript("INCR s/count => :1")
 }
 
+// waitForUnreadReplies returns once the socket holds lineCount lines, and leaves them unread.
+func (c *respConnection) waitForUnreadReplies(f *fixture, lineCount int) {
+	rawSocket, err := c.socket.(*net.UnixConn).SyscallConn()
+	requireNoError(f.T, err)
+	requireNoError(f.T, rawSocket.Read(func(descriptor uintptr) bool {
+		replies := make([]byte, 4096)
+		_, _, _ = unix.Recvfrom(int(descriptor), replies, unix.MSG_PEEK)
+		return strings.Count(string(replies), "\n") >= lineCount
+	}))
+}
+
+// runWithPausedBroker calls action while broker 1 is stopped.
+func (f *fixture) runWithPausedBroker(action func()) {
+	broker := f.getBroker(1)
+	requireNoError(f.T, broker.Pause())
+	waitUntil(f.Ctx, f.T, func() error { return unix.Waitid(unix.P_PID, broker.PID(), nil, unix.WSTOPPED, nil) })
+	action()
+	requireNoError(f.T, broker.Resume())
+}
+
+// The resumed gateway finds the same queues in both rounds: one command, and no unread reply.
+func checkRedisSendBeforeRead(f *fixture) {
+	connection := f.dialRESP(1)
+	send := func() { connection.sendCommands("INCR o/count") }
+	read := func() { requireContains(f.T, connection.readReply(), "-TRYAGAIN") }
+	for _, round := range []struct {
+		first, second func()
+		expected      string
+	}{{send, read, "-TRYAGAIN"}, {read, send, ":1"}} {
+		connection.sendCommands("ROOTCAST.WAITKEY o/never 1")
+		connection.waitForUnreadReplies(f, 1)
+		f.runWithPausedBroker(func() {
+			round.first()
+			round.second()
+		})
+		requireContains(f.T, connection.readReply(), round.expected)
+	}
+}
+
 func checkRedisUnreadFailure(f *fixture) {
 	connection := f.dialRESP(1)
-	rawSocket, err := connection.socket.(*net.UnixConn).SyscallConn()
-	requireNoError(f.T, err)
 	for index, command := range []string{"ROOTCAST.WAITKEY u/never 1", "INCR u/count"} {
 		connection.sendCommands(command)
-		// MSG_PEEK waits for the reply and leaves it unread.
-		requireNoError(f.T, rawSocket.Read(func(descriptor uintptr) bool {
-			replies := make([]byte, 4096)
-			_, _, _ = unix.Recvfrom(int(descriptor), replies, unix.MSG_PEEK)
-			return strings.Count(string(replies), "\n") > index
-		}))
+		connection.waitForUnreadReplies(f, index+1)
 	}
 	for range 2 {
 		requireContains(f.T, connection.readReply(), "-TRYAGAIN")
@@ -88,12 +121,10 @@ func checkRedisHalfClose(f *fixture) {
 func checkRedisHangupBeforeStart(f *fixture) {
 	connection := f.dialRESP(1)
 	connection.runScript("PING => +PONG")
-	broker := f.getBroker(1)
-	requireNoError(f.T, broker.Pause())
-	waitUntil(f.Ctx, f.T, func() error { return unix.Waitid(unix.P_PID, broker.PID(), nil, unix.WSTOPPED, nil) })
-	connection.sendCommands("INCR p/count")
-	requireNoError(f.T, connection.socket.Close())
-	requireNoError(f.T, broker.Resume())
+	f.runWithPausedBroker(func() {
+		connection.sendCommands("INCR p/count")
+		requireNoError(f.T, connection.socket.Close())
+	})
 	second := f.dialRESP(1)
 	second.waitUntilOnlyConnection(f)
 	second.runScript("INCR p/count => :1")

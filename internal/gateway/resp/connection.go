@@ -104,10 +104,7 @@ func (c *connection) serve() {
 // serveInput reads once, answers the complete commands, and frees space for the next read.
 func (c *connection) serveInput() {
 	in := &c.input
-	byteCount, hasEnded := c.socket.read(in.getFreeSpace())
-	if byteCount > 0 {
-		c.updateGuard()
-	}
+	byteCount, hasEnded := c.readInput()
 	in.buffer, c.isClosing = in.buffer[:len(in.buffer)+byteCount], hasEnded
 	c.account.transferredBytes.Add(int64(byteCount))
 	c.isCurrent = false

@@ -3,7 +3,6 @@ package resp
 import (
 	"bytes"
 	"fmt"
-	"time"
 )
 
 // discardedCommand is the unread rest of a command whose input got no memory. It is read and
@@ -54,9 +53,6 @@ func (c *connection) startDiscard(refusal error) error {
 }
 
 // parseNextCommand is input.parseCommand, after the end and the reply of any discarded command.
-//
-// That reply races with the client's next send, so the socket's queues do not show where the pipeline ends.
-// Closing the connection would not help, because ioredis resends the unanswered commands on a new one.
 func (c *connection) parseNextCommand() ([][]byte, error) {
 	if refusal := c.discarded.refusal; refusal != nil {
 		if isComplete, err := c.discarded.skipInput(&c.input); !isComplete {
@@ -64,7 +60,6 @@ func (c *connection) parseNextCommand() ([][]byte, error) {
 		}
 		c.discarded, c.timeout.inputWait = discardedCommand{}, 0
 		c.refuseCommand(refusal)
-		c.socket.guard.graceDeadline = time.Now().Add(c.gateway.options.Timeout / graceDivisor)
 	}
 	return c.input.parseCommand()
 }

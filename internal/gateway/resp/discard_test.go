@@ -36,24 +36,44 @@ func openBlockedConnection(t *testing.T) (c *connection, clientDescriptor int, h
 	}
 	c = g.newConnection(&socket{descriptor: descriptors[0]}, &user{}, 1)
 	c.account.clientWaitCount.Store(0) // as in serve
+	t.Cleanup(c.socket.guard.order.stopRecording)
 	return c, descriptors[1], held
 }
 
-// servePipeline sends stream in writes of at most chunkBytes, and returns the first word of each reply.
+// servePipeline is serveStream and then readReplies.
 func servePipeline(t *testing.T, c *connection, clientDescriptor int, stream []byte, chunkBytes int) string {
+	serveStream(t, c, clientDescriptor, stream, chunkBytes)
+	return readReplies(t, clientDescriptor)
+}
+
+// serveStream sends stream in writes of at most chunkBytes, and serves each.
+func serveStream(t *testing.T, c *connection, clientDescriptor int, stream []byte, chunkBytes int) {
 	for len(stream) > 0 && !c.isClosing {
-		byteCount, err := unix.Write(clientDescriptor, stream[:min(chunkBytes, len(stream))])
-		if err != nil {
-			t.Fatal(err)
-		}
-		stream = stream[byteCount:]
-		c.restoreWorkspace()
-		for c.socket.mayHaveInput = true; c.socket.mayHaveInput && !c.isClosing; {
-			c.serveInput()
-		}
-		c.output.flush() // as in close
-		c.releaseWorkspace()
+		stream = stream[sendText(t, clientDescriptor, string(stream[:min(chunkBytes, len(stream))])):]
+		serveSocket(c)
 	}
+}
+
+func sendText(t *testing.T, clientDescriptor int, text string) (byteCount int) {
+	byteCount, err := unix.Write(clientDescriptor, []byte(text))
+	if err != nil {
+		t.Fatal(err)
+	}
+	return byteCount
+}
+
+// serveSocket serves the input that the socket holds.
+func serveSocket(c *connection) {
+	c.restoreWorkspace()
+	for c.socket.mayHaveInput = true; c.socket.mayHaveInput && !c.isClosing; {
+		c.serveInput()
+	}
+	c.output.flush() // as in close
+	c.releaseWorkspace()
+}
+
+// readReplies returns the first word of each unread reply.
+func readReplies(t *testing.T, clientDescriptor int) string {
 	replies := make([]byte, 4096)
 	byteCount, err := unix.Read(clientDescriptor, replies)
 	if err != nil {
@@ -91,24 +111,36 @@ func TestCommandWithoutMemoryIsDiscardedWithinTimeout(t *testing.T) {
 }
 
 func TestWriteBehindDiscardedCommandIsRefusedAfterReplyIsRead(t *testing.T) {
-	for _, hasCommitted := range []bool{false, true} {
+	for _, pause := range []time.Duration{0, time.Hour} {
 		synctest.Test(t, func(t *testing.T) {
 			c, clientDescriptor, _ := openBlockedConnection(t)
-			c.account.hasCommitted.Store(hasCommitted)
-			c.socket.guard.hasPipelinedInput.Store(true)
-			stream := encodeCommands([]string{"SET", "data", strings.Repeat("v", 72_000)})
-			if replies := servePipeline(t, c, clientDescriptor, stream, len(stream)); replies != "-TRYAGAIN" || c.isClosing {
-				t.Errorf("hasCommitted = %t: replies = %q, isClosing = %t", hasCommitted, replies, c.isClosing)
+			serveStream(t, c, clientDescriptor, encodeCommands([]string{"SET", "data", strings.Repeat("v", 72_000)}), standardBufferBytes)
+			time.Sleep(pause)
+			serveSocket(c) // a wakeup without input
+			sendText(t, clientDescriptor, "PING\n")
+			refusal := readReplies(t, clientDescriptor)
+			serveSocket(c)
+			if replies := refusal + " " + readReplies(t, clientDescriptor); replies != "-TRYAGAIN +PONG" || !c.socket.guard.isArmed.Load() {
+				t.Errorf("input after %s, before the refusal was read: replies = %q, isArmed = %t", pause, replies, c.socket.guard.isArmed.Load())
 			}
-			for _, delay := range []time.Duration{0, inputTestTimeout / graceDivisor} {
-				time.Sleep(delay)
-				servePipeline(t, c, clientDescriptor, []byte("PING\n"), 5)
-				if isArmed := c.socket.guard.isArmed.Load(); isArmed != (delay == 0) || c.account.hasCommitted.Load() != (isArmed && hasCommitted) {
-					t.Errorf("input after %s: isArmed = %t, hasCommitted = %t", delay, isArmed, c.account.hasCommitted.Load())
-				}
+			servePipeline(t, c, clientDescriptor, []byte("PING\n"), minBufferBytes)
+			if c.socket.guard.isArmed.Load() || c.socket.guard.order.isRecording {
+				t.Errorf("input after %s, and after the last reply was read, did not disarm the guard", pause)
 			}
 		})
 	}
+}
+
+func TestRestOfDiscardedCommandContinuesPipeline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, clientDescriptor, _ := openBlockedConnection(t)
+		c.tryStartCommit()
+		c.socket.guard.hasPipelinedInput = true
+		stream := encodeCommands([]string{"SET", "data", strings.Repeat("v", 72_000)})
+		if replies := servePipeline(t, c, clientDescriptor, stream, standardBufferBytes); replies != "-TRYAGAIN" || !c.account.hasCommitted.Load() {
+			t.Errorf("replies = %q, hasCommitted = %t; expected -TRYAGAIN and true", replies, c.account.hasCommitted.Load())
+		}
+	})
 }
 
 func TestBarrierCountsAsCommit(t *testing.T) {

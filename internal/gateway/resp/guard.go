@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"sync"
 	"sync/atomic"
 	"time"
 )
@@ -16,21 +17,58 @@ type pipelineGuard struct {
 	isArmed atomic.Bool
 	// Like isArmed, the hasCommitted and waitBudget of account last until the next pipeline starts.
 	account *account
-	// hasPipelinedInput is set if the socket's next input arrived before a reply was written.
-	hasPipelinedInput atomic.Bool
-	// Input before graceDeadline continues the pipeline of a discarded command. Only the goroutine in serve uses it.
-	graceDeadline time.Time
+
+	// mutex guards the fields below. It makes readInput atomic for prepareWrite, which would miss input that was read but not yet classified.
+	mutex sync.Mutex
+	// hasPipelinedInput is set if the socket's next input arrived before the client had read a reply.
+	hasPipelinedInput bool
+	// order records from each write while isArmed is set, until the client's next event.
+	order eventOrder
 }
 
 func (g *pipelineGuard) isTrackingPipeline() bool {
 	return g.isArmed.Load() || g.account.hasCommitted.Load() || g.account.waitBudget.isUsed.Load()
 }
 
-// recordPipelinedInput precedes each write to the socket, and follows each read. It is safe for concurrent use.
-func (s *socket) recordPipelinedInput() {
-	if s.guard.isTrackingPipeline() && s.hasUnreadInput() {
-		s.guard.hasPipelinedInput.Store(true)
+// prepareWrite precedes each write to the socket. It is safe for concurrent use.
+func (s *socket) prepareWrite() {
+	guard := &s.guard
+	if !guard.isTrackingPipeline() {
+		return
 	}
+	guard.mutex.Lock()
+	defer guard.mutex.Unlock()
+	if !guard.hasPipelinedInput {
+		isOrderUnknown := guard.isArmed.Load() && guard.order.startRecording(s.descriptor) != nil
+		guard.hasPipelinedInput = isOrderUnknown || s.hasUnreadInput()
+	}
+}
+
+// resolveOrder precedes each read, which would remove clientSent from the record. It reports false if there is no input. The caller holds guard.mutex.
+func (s *socket) resolveOrder() (mayHaveInput bool) {
+	guard := &s.guard
+	if !guard.order.isRecording {
+		return true
+	}
+	hasInput := s.hasUnreadInput() // input is queued before its event is recorded
+	event := guard.order.takeFirstEvent()
+	if event == noClientEvent && !hasInput {
+		return false
+	}
+	guard.order.stopRecording()
+	guard.hasPipelinedInput = guard.hasPipelinedInput || event != clientRead
+	return true
+}
+
+// readInput reads into the free space of input.buffer, and updates the guard.
+func (c *connection) readInput() (byteCount int, hasEnded bool) {
+	c.socket.guard.mutex.Lock()
+	defer c.socket.guard.mutex.Unlock()
+	byteCount, hasEnded = c.socket.read(c.input.getFreeSpace())
+	if byteCount > 0 {
+		c.updateGuard()
+	}
+	return byteCount, hasEnded
 }
 
 // updateGuard clears the pipeline's state if the bytes that were just read start a new pipeline. They are not yet in input.buffer.
@@ -40,12 +78,14 @@ func (c *connection) updateGuard() {
 		return
 	}
 	hasPartialCommand := len(c.input.buffer) > 0 || c.input.isSpilled || c.discarded.refusal != nil
-	isSamePipeline := guard.hasPipelinedInput.Swap(false) || hasPartialCommand || c.output.getQueuedBytes() > 0 || c.socket.hasUnreadOutput()
-	if !isSamePipeline && !time.Now().Before(guard.graceDeadline) {
+	// EXEC would apply the writes that were queued behind the failure.
+	hasPartialTransaction := guard.isArmed.Load() && len(c.transaction.steps) > 0 && c.transaction.refusal == nil
+	isSamePipeline := guard.hasPipelinedInput || hasPartialCommand || hasPartialTransaction || c.output.getQueuedBytes() > 0 || c.socket.hasUnreadOutput()
+	if !isSamePipeline {
 		guard.isArmed.Store(false)
 		c.account.hasCommitted.Store(false)
 		c.account.waitBudget.isUsed.Store(false)
 		c.timeout.pipelineDeadline = time.Time{}
 	}
-	c.socket.recordPipelinedInput()
+	guard.hasPipelinedInput = isSamePipeline && c.socket.hasUnreadInput()
 }

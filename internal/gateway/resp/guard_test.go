@@ -41,3 +41,20 @@ func TestCommitProtectsOnlyItsOwnPipeline(t *testing.T) {
 		})
 	}
 }
+
+func TestTransactionQueuedBehindFailureContinuesPipeline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, clientDescriptor, _ := openBlockedConnection(t)
+		c.socket.guard.isArmed.Store(true)
+		c.socket.guard.hasPipelinedInput = true
+		for _, commands := range []string{"MULTI\nSET ready 1\n", "PING\n"} {
+			servePipeline(t, c, clientDescriptor, []byte(commands), minBufferBytes)
+		}
+		if !c.socket.guard.isArmed.Load() {
+			t.Fatal("the guard is disarmed before EXEC")
+		}
+		if replies := servePipeline(t, c, clientDescriptor, []byte("EXEC\n"), minBufferBytes); replies != "-TRYAGAIN" {
+			t.Errorf("EXEC returned %q, expected -TRYAGAIN", replies)
+		}
+	})
+}

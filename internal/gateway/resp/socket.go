@@ -144,14 +144,18 @@ func (s *socket) tryPark() bool {
 }
 
 // read does not block, and clears mayHaveInput once it has emptied the socket. Any failure is the end of the stream.
+// The caller holds guard.mutex.
 func (s *socket) read(buffer []byte) (byteCount int, hasEnded bool) {
 	var isBlocked bool
 	s.readCount++
-	if s.readCount <= maxRawReadCount {
+	switch {
+	case !s.resolveOrder():
+		isBlocked = true
+	case s.readCount <= maxRawReadCount:
 		var errno syscall.Errno
 		byteCount, errno = rawio.Read(uintptr(s.descriptor), buffer)
 		isBlocked = errno == syscall.EAGAIN
-	} else {
+	default:
 		// A leaf has one processor. Only the monitor thread can preempt this goroutine for the broker's loop.
 		count, err := syscall.Read(s.descriptor, buffer)
 		byteCount, isBlocked = max(count, 0), errors.Is(err, syscall.EAGAIN)
@@ -162,7 +166,7 @@ func (s *socket) read(buffer []byte) (byteCount int, hasEnded bool) {
 
 // tryWrite does not block. Any error leaves bytes unwritten, and writeSegments then reports it.
 func (s *socket) tryWrite(data []byte) (writtenBytes int) {
-	s.recordPipelinedInput()
+	s.prepareWrite()
 	writtenBytes, _ = rawio.Write(uintptr(s.descriptor), data)
 	return writtenBytes
 }
@@ -170,7 +174,7 @@ func (s *socket) tryWrite(data []byte) (writtenBytes int) {
 // writeSegments writes the beginning of segments. It returns 0 if the socket has no space within timeout.
 func (s *socket) writeSegments(segments [][]byte, timeout time.Duration) (writtenBytes int, err error) {
 	segments = segments[:min(len(segments), maxWriteSegments)]
-	s.recordPipelinedInput()
+	s.prepareWrite()
 	if writtenBytes, err = unix.Writev(s.descriptor, segments); !errors.Is(err, unix.EAGAIN) {
 		return max(writtenBytes, 0), err
 	}
@@ -180,7 +184,7 @@ func (s *socket) writeSegments(segments [][]byte, timeout time.Duration) (writte
 	for deadline := time.After(timeout); errors.Is(err, unix.EAGAIN); {
 		select {
 		case <-s.writable:
-			s.recordPipelinedInput()
+			s.prepareWrite()
 			writtenBytes, err = unix.Writev(s.descriptor, segments)
 		case <-deadline:
 			err = nil
@@ -208,6 +212,7 @@ func (s *socket) abort() {
 // close follows the last read and write.
 func (s *socket) close() {
 	s.notifier.Unwatch(s.descriptor)
+	s.guard.order.stopRecording()
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.isClosed = true
