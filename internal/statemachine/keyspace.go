@@ -40,13 +40,14 @@ func (k *keyspace) evaluateCondition(condition kv.Condition) bool {
 func (k *keyspace) applyOperations(operations []kv.Operation, version uint64, level FeatureLevel) ([]int64, error) {
 	var sums []int64
 	if putBytes, isBlind := measureBlindWrites(operations); !isBlind || !k.fitsBound(putBytes) || !k.ledger.tryBlindWrites(operations) {
+		hasQuotaMarker := level >= LevelAccounting && kv.HasQuotaMarker(operations)
 		plan, err := planOperations(k.editor, &k.ledger, operations)
 		if err == nil {
-			err = k.checkPlan(&plan)
+			err = k.checkPlan(&plan, hasQuotaMarker)
 		}
-		if level >= LevelAccounting && errors.Is(err, kv.ErrQuotaExceeded) && !plan.deletedPrefixes.IsEmpty() {
+		if level >= LevelAccounting && !hasQuotaMarker && errors.Is(err, kv.ErrQuotaExceeded) && !plan.deletedPrefixes.IsEmpty() {
 			plan.creditPrefixDeletions(k.editor, &k.ledger)
-			err = k.checkPlan(&plan)
+			err = k.checkPlan(&plan, hasQuotaMarker)
 		}
 		k.ledger.endCommit(err == nil)
 		if err != nil {
@@ -58,11 +59,14 @@ func (k *keyspace) applyOperations(operations []kv.Operation, version uint64, le
 	return sums, nil
 }
 
-func (k *keyspace) checkPlan(checked *plan) error {
-	if err := k.ledger.checkGrowth(k.editor); err != nil {
+func (k *keyspace) checkPlan(checked *plan, hasQuotaMarker bool) error {
+	if err := k.ledger.checkGrowth(k.editor, hasQuotaMarker); err != nil {
 		return err
 	}
-	return k.checkQuota(uint64(max(checked.growthBytes, 0)))
+	if growthBytes, needsCheck := checked.peak.selectGrowth(checked.growthBytes, hasQuotaMarker); needsCheck {
+		return k.checkQuota(growthBytes)
+	}
+	return nil
 }
 
 // measureBlindWrites returns the size of the keys and values that operations put,
@@ -83,8 +87,9 @@ func (k *keyspace) fitsBound(growthBytes uint64) bool {
 	return growthBytes == 0 || k.editor.DataBytesBound()+growthBytes <= k.quotaBytes
 }
 
-func (k *keyspace) checkQuota(growthBytes uint64) error {
-	if k.fitsBound(growthBytes) || k.editor.DataBytes()+growthBytes <= k.quotaBytes {
+func (k *keyspace) checkQuota(growthBytes int64) error {
+	fitsQuota := func(dataBytes uint64) bool { return uint64(int64(dataBytes)+growthBytes) <= k.quotaBytes }
+	if fitsQuota(k.editor.DataBytesBound()) || fitsQuota(k.editor.DataBytes()) {
 		return nil
 	}
 	return kv.Errorf(kv.CodeQuotaExceeded, "the commit adds %d bytes to the store's %d, and the quota is %d",

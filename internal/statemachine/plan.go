@@ -19,6 +19,7 @@ type plan struct {
 	// growthBytes is the change in the size of the keys and values. Until creditPrefixDeletions,
 	// it omits prefix deletions, whose size is unknown until the tree is rebuilt.
 	growthBytes int64
+	peak        growthPeak
 	// deletedPrefixes has the 1-based position of each prefix's last deletion.
 	deletedPrefixes kv.PrefixSet
 	written         map[string]plannedValue
@@ -51,6 +52,7 @@ func planOperations(editor *tree.Editor, ledger *quotaLedger, operations []kv.Op
 		}
 		growthBytes := after.measureBytes(operation.Key) - before.measureBytes(operation.Key)
 		p.growthBytes += growthBytes
+		p.peak.recordOperation(growthBytes, p.growthBytes)
 		ledger.addGrowth(operation.Key, growthBytes)
 		after.position = index + 1
 		p.written[operation.Key] = after

@@ -34,9 +34,31 @@ type quotaUsage struct {
 	boundBytes int64
 	isExact    bool
 	epoch      uint64
-	// growthBytes is the current commit's, if isTouched.
+	// growthBytes and peak are the current commit's, if isTouched.
 	growthBytes int64
+	peak        growthPeak
 	isTouched   bool
+}
+
+// growthPeak is a commit's highest growth after any operation that adds bytes. It is negative if earlier operations freed more.
+type growthPeak struct {
+	exists      bool
+	growthBytes int64
+}
+
+// recordOperation follows an operation that added addedBytes, and so made the commit's growth totalBytes.
+func (p *growthPeak) recordOperation(addedBytes, totalBytes int64) {
+	if addedBytes > 0 && (!p.exists || totalBytes > p.growthBytes) {
+		*p = growthPeak{exists: true, growthBytes: totalBytes}
+	}
+}
+
+// selectGrowth returns the growth that must fit a quota: the peak for a commit with kv.HasQuotaMarker, and otherwise netBytes.
+func (p *growthPeak) selectGrowth(netBytes int64, hasQuotaMarker bool) (growthBytes int64, needsCheck bool) {
+	if hasQuotaMarker {
+		return p.growthBytes, p.exists
+	}
+	return netBytes, netBytes > 0
 }
 
 // setPolicy keeps what is known about the prefixes whose quota has not changed.
@@ -51,7 +73,11 @@ func (l *quotaLedger) isExact(usage *quotaUsage) bool { return usage.isExact && 
 
 // fitsQuota reports whether boundBytes plus addedBytes is within the quota.
 func (u *quotaUsage) fitsQuota(addedBytes int64) bool {
-	return addedBytes <= 0 || uint64(u.boundBytes+addedBytes) <= u.quota.Bytes
+	return addedBytes <= 0 || !u.exceedsQuota(addedBytes)
+}
+
+func (u *quotaUsage) exceedsQuota(growthBytes int64) bool {
+	return uint64(u.boundBytes+growthBytes) > u.quota.Bytes
 }
 
 // addGrowth records a change in the size of key by the current commit.
@@ -63,6 +89,7 @@ func (l *quotaLedger) addGrowth(key string, growthBytes int64) {
 			l.usages[quota.Prefix] = usage
 		}
 		usage.growthBytes += growthBytes
+		usage.peak.recordOperation(growthBytes, usage.growthBytes)
 		if !usage.isTouched {
 			usage.isTouched, l.touched = true, append(l.touched, usage)
 		}
@@ -82,7 +109,7 @@ func (l *quotaLedger) endCommit(isApplied bool) {
 		if isApplied {
 			usage.boundBytes += usage.growthBytes
 		}
-		usage.growthBytes, usage.isTouched = 0, false
+		usage.growthBytes, usage.peak, usage.isTouched = 0, growthPeak{}, false
 	}
 	l.touched = l.touched[:0]
 }
@@ -112,15 +139,16 @@ func (l *quotaLedger) tryBlindWrites(operations []kv.Operation) bool {
 }
 
 // checkGrowth checks what a plan has passed to addGrowth.
-func (l *quotaLedger) checkGrowth(editor *tree.Editor) error {
+func (l *quotaLedger) checkGrowth(editor *tree.Editor, hasQuotaMarker bool) error {
 	for _, usage := range l.touched {
 		quota := usage.quota
-		if !usage.fitsQuota(usage.growthBytes) && !l.isExact(usage) {
+		growthBytes, needsCheck := usage.peak.selectGrowth(usage.growthBytes, hasQuotaMarker)
+		if needsCheck && usage.exceedsQuota(growthBytes) && !l.isExact(usage) {
 			usage.boundBytes, usage.isExact, usage.epoch = int64(editor.MeasurePrefix(quota.Prefix)), true, l.epoch
 		}
-		if !usage.fitsQuota(usage.growthBytes) {
+		if needsCheck && usage.exceedsQuota(growthBytes) {
 			return kv.Errorf(kv.CodeQuotaExceeded, "the commit adds %d bytes to the %d of prefix %.128q, and its quota is %d",
-				usage.growthBytes, usage.boundBytes, quota.Prefix, quota.Bytes)
+				growthBytes, usage.boundBytes, quota.Prefix, quota.Bytes)
 		}
 	}
 	return nil

@@ -51,6 +51,16 @@ func TestRedisPipelineReadsItsOwnWrites(t *testing.T) {
 	}
 }
 
+func TestRedisPipelineChecksQuotaForEachCommand(t *testing.T) {
+	f := startFixture(t, addLongRESPTimeout(devcluster.Options{BrokerCount: 1, Quota: "10KiB"}))
+	connection, value := f.dialRESP(1), generateText(6000)
+	connection.runScript("SET a "+value+value+" => -OOM...", "DEL a => :0")
+	connection.runScript("INCR count => :1", "SET job/1/a "+value+" => +OK", "SET b "+value+" => -OOM...", "SET b small => +OK")
+	// One command, like a transaction, counts by its net effect.
+	connection.runScript("MSET job/1/b "+value+" job/1/a small => +OK", "ROOTCAST.DELPREFIX job/1/ => +OK", "SET b "+value+" => +OK")
+	connection.runScript("MULTI => +OK", "SET a "+value+" => +QUEUED", "DEL b => +QUEUED", "EXEC => [+OK :1]")
+}
+
 func TestRedisMixedPipelinesUnderFaults(t *testing.T) {
 	f := startFixture(t, addLongRESPTimeout(describeSmallTree()))
 	const connectionCount = 3

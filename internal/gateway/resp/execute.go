@@ -255,6 +255,9 @@ func (e *execution) describeReplyError(err error) error {
 
 // commit adds the conditions of the watched keys.
 func (e *execution) commit(session *client.Session, conditions []client.Condition, operations []client.Operation) error {
+	if e.isMerged && len(operations) > 1 {
+		kv.SetQuotaMarker(operations)
+	}
 	txn := client.Txn{Operations: operations}
 	for key, watched := range e.watches {
 		txn.Conditions = append(txn.Conditions, watched.buildCondition(key, e.isStoreUpgrading))
