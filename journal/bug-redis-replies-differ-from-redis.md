@@ -6,9 +6,16 @@
 - **Fix:** as in Redis 7.0, the first two get an error and keep the transaction, and the third discards it with `EXECABORT`.
 - **Tests:** `TestRedisGateway/transactions` in test/e2e.
 
+## A pipelined SET past a quota
+
+- **Symptom:** it got `OK` if a later command of its group freed the space.
+- **Cause:** the members checked only the net growth of the commit that the group shares.
+- **Fix:** the gateway marks such a commit (`kv.SetQuotaMarker`). From feature level 5, the members check its highest growth after any operation that adds bytes, for prefixes and for the store.
+  That can refuse a valid `MSET`, or a write behind a prefix deletion. The gateway splits a refused group, and a single command has no marker, so each reply is exact.
+- **Cost:** up to 5 bytes for each merged commit, and one comparison for each operation and quota. A group at its quota takes more commits.
+- **Rejected:** a commit for each write, which outlasts the timeout of go-redis. A flag in the operation's kind, which earlier releases refuse, so that each pipeline would need a second attempt during an upgrade.
+- **Tests:** `TestRedisPipelineChecksQuotaForEachCommand` in test/e2e, and internal/statemachine/quotamarker_test.go.
+
 ## What still differs
 
 - `EXEC` is all or nothing, also for an invalid argument, and `INCR` accepts `01`, `+1` and `-0`. Both follow from the store's commits.
-- A pipelined `SET` past a quota succeeds if a later command of its group frees the space. The quota is never exceeded. The gateway does not know the
-  sizes of the values that a group overwrites, so it would need a commit for each write, and such a pipeline outlasts the timeout after which
-  go-redis resends. A fix needs members that check a quota after each operation of a commit.
