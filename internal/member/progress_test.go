@@ -180,3 +180,54 @@ func TestReceivedCheckpointTakesFewSyncsAndIsDurable(t *testing.T) {
 	lagging.start()
 	c.waitUntil("the checkpoint is loaded", func() bool { return lagging.snapshot.Index >= index })
 }
+
+func (c *testCluster) blockLink(first, second *testMember) {
+	c.world.SetBlocked(first.name, second.name, true)
+	c.world.SetBlocked(second.name, first.name, true)
+}
+
+// The leader reaches no majority without itself, as if the follower behind the blocked link were down.
+func TestFollowersReplaceLeaderWithHungDiskAndBlockedLink(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		for seed := range *seedCount {
+			c := startTestCluster(t, seed, voterCount)
+			leader := c.waitForLeader()
+			c.requireConvergence()
+			followers := c.listOthers(leader)
+			c.blockLink(leader, followers[0])
+			if voterCount == 5 {
+				followers[2].kill(false)
+			}
+			c.world.Run(3 * time.Second)
+			leader.put("key", nil)
+			leader.hangDisk()
+			followers[1].requireCommit(8 * time.Second)
+		}
+	}
+}
+
+func TestFollowersReplaceLeaderWithHungDiskThatReachesOnlyALaggingOne(t *testing.T) {
+	c, leader, lagging := startWithLaggingFollower(t, 3)
+	current := c.listOthers(leader)[1]
+	leader.hangDisk()
+	lagging.start()
+	c.world.Run(time.Second)
+	c.blockLink(leader, current)
+	current.requireCommit(8 * time.Second)
+}
+
+func TestLeaderWithBlockedLinkKeepsItsTermWhileItDelaysNoFollower(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	leader := c.waitForLeader()
+	c.requireConvergence()
+	node := leader.replica.supervisor.Node
+	term := node.HardState.GetTerm()
+	c.blockLink(leader, c.listOthers(leader)[0])
+	c.world.Run(10 * time.Second)
+	leader.putMany("key", 2000)
+	c.listOthers(leader)[1].hangDisk()
+	leader.propose("key", nil)
+	if c.world.Run(20 * time.Second); node.HardState.GetTerm() != term {
+		t.Errorf("the term is %d, expected %d", node.HardState.GetTerm(), term)
+	}
+}

@@ -166,6 +166,9 @@ func (r *Receiver) IsCatchingUp(leader *peernet.Peer) bool {
 	return r.Current != nil && (r.Current.isAccepted || r.Current.inbound.Peer == leader)
 }
 
+// IsWriting reports whether a chunk waits for the disk.
+func (r *Receiver) IsWriting() bool { return r.queuedCount > 0 }
+
 // GetCheckpoint returns the checkpoint that Offer has accepted.
 func (r *Receiver) GetCheckpoint() *storage.CheckpointWriter { return r.Current.writer }
 

@@ -81,6 +81,7 @@ func (n *Node) HandleFrame(inbound *peernet.Inbound, kind peernet.FrameType, bod
 	case peernet.FrameTransferStart:
 		return n.Receiver.Start(inbound, body, n.RaftID, n.HardState.GetTerm())
 	case peernet.FrameChunk:
+		n.stall.resetWait()
 		return n.Receiver.HandleChunk(inbound, body)
 	default:
 		return peernet.NewFrameError(kind)
@@ -97,6 +98,7 @@ func (n *Node) handleRaft(inbound *peernet.Inbound, body []byte) error {
 		return fmt.Errorf("unexpected %s from Raft ID %d on the connection of Raft ID %d",
 			kind, message.GetFrom(), inbound.Hello.Identity.RaftID)
 	}
+	n.stall.observeMessage(inbound.Peer, message)
 	if message.GetTo() != n.RaftID || n.appender.IsFull() || !n.isAdmitted(message) || n.progress.isPartitioned(inbound.Peer) {
 		return nil
 	}
@@ -147,6 +149,7 @@ func (n *Node) observeContact(peer *peernet.Peer, message *raftpb.Message, sende
 		n.election.scheduleCampaign(status.Lead, base.ElectionTicks)
 		n.network.QuorumTime = max(n.network.QuorumTime, n.Loop.Now()-sender.QuorumAge)
 		n.Applies.ObserveCommit(sender.CommitIndex)
+		n.stall.leaderCommitIndex = max(n.stall.leaderCommitIndex, sender.CommitIndex)
 	case kind == raftpb.MsgHeartbeatResp, kind == raftpb.MsgVoteResp:
 		n.contacts.times[peer] = n.Loop.Now()
 	case kind == raftpb.MsgAppResp:
@@ -178,6 +181,7 @@ func (n *Node) RemovePeer(peer *peernet.Peer) {
 	delete(n.monitor.peers, peer)
 	delete(n.progress.failedPeers, peer)
 	delete(n.progress.bulkDownTicks, peer)
+	delete(n.stall.preVoteExpiryTicks, peer)
 	delete(n.reporter.peers, peer)
 	delete(n.timers.followers, peer)
 }

@@ -69,6 +69,7 @@ type Node struct {
 	confirmer    confirmer
 	monitor      leaderMonitor
 	progress     progressMonitor
+	stall        stallMonitor
 	reporter     reporter
 	timers       stageTimers
 }
@@ -139,6 +140,7 @@ func (n *Node) createParts() {
 		raftState: state, election: &n.election, contacts: contacts, log: n.Log, appender: n.appender,
 		failedPeers: map[*peernet.Peer]bool{}, bulkDownTicks: map[*peernet.Peer]int{},
 	}
+	n.stall = stallMonitor{raftState: state, election: &n.election, messages: &n.messages, preVoteExpiryTicks: map[*peernet.Peer]int{}}
 	n.reporter = reporter{raftState: state, getTransfer: n.Sender.GetTransfer, onDivergence: n.options.OnDivergence}
 	n.timers = stageTimers{raftState: state}
 }
@@ -167,6 +169,8 @@ func (n *Node) Tick() {
 		n.election.transferLeadership(base.ReasonStalledDisk)
 	}
 	n.progress.tick(n.Applies.Unapplied.GetLastIndex())
+	isBusy := n.appender.GetWriteTicks() >= base.ElectionTicks || n.Receiver.IsWriting() || n.isApplyBehind()
+	n.stall.tick(n.Log.EndIndex, n.options.Recovery.IsRecovered() && !isBusy)
 	n.proposer.tick()
 	n.confirmer.tick()
 	// A checkpoint follows each new feature level, so that a program that lacks the level refuses the data directory.
@@ -279,6 +283,7 @@ func (n *Node) observeLeaderChange(previousID uint64, wasLeader bool) {
 		state.appends = appendStream{}
 	}
 	n.monitor.observeLeaderChange()
+	n.stall.resetWait()
 	if wasLeader {
 		n.Sender.AbortTransfers()
 		n.election.resetTimer()

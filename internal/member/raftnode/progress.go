@@ -37,9 +37,11 @@ type progressMonitor struct {
 // otherwise keep a leader to which no commit can be forwarded, and that has no evidence of it.
 func (m *progressMonitor) isPartitioned(peer *peernet.Peer) bool {
 	return m.bulkDownTicks[peer] >= stalledCommitTicks && m.isQuorum(func(voter *peernet.Peer) bool {
-		return voter == nil || !voter.Bulk.HasFailed && !voter.Control.HasFailed
+		return voter == nil || hasWorkingLinks(voter)
 	})
 }
+
+func hasWorkingLinks(peer *peernet.Peer) bool { return !peer.Bulk.HasFailed && !peer.Control.HasFailed }
 
 func (m *progressMonitor) observeLinks() {
 	for _, peer := range m.network.Peers {
@@ -78,17 +80,6 @@ func (m *progressMonitor) tick(lastIndex uint64) {
 
 // observeDelivery notes that peer has acknowledged entries or a chunk.
 func (m *progressMonitor) observeDelivery(peer *peernet.Peer) { delete(m.failedPeers, peer) }
-
-// isQuorum reports whether a majority of the voters satisfies isCounted, which gets nil for this member.
-func (m *progressMonitor) isQuorum(isCounted func(voter *peernet.Peer) bool) bool {
-	count := 0
-	for _, raftID := range m.Members.ListVoters() {
-		if peer := m.network.FindID(raftID); (peer != nil || raftID == m.RaftID) && isCounted(peer) {
-			count++
-		}
-	}
-	return count >= m.Members.CountQuorum()
-}
 
 // isVoterAheadOfDisk reports whether a voter has synced an entry that the leader has not.
 func (m *progressMonitor) isVoterAheadOfDisk() (isAhead bool) {

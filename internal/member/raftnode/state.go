@@ -41,6 +41,17 @@ func (s *raftState) HasAppliedTerm() bool { return s.applied.Term == s.HardState
 // findLeader returns nil unless a peer leads.
 func (s *raftState) findLeader() *peernet.Peer { return s.network.FindID(s.LeaderID) }
 
+// isQuorum reports whether a majority of the voters satisfies isCounted, which gets nil for this member.
+func (s *raftState) isQuorum(isCounted func(voter *peernet.Peer) bool) bool {
+	count := 0
+	for _, raftID := range s.Members.ListVoters() {
+		if peer := s.network.FindID(raftID); (peer != nil || raftID == s.RaftID) && isCounted(peer) {
+			count++
+		}
+	}
+	return count >= s.Members.CountQuorum()
+}
+
 func (s *raftState) step(message *raftpb.Message) {
 	if err := s.node.Step(message); err != nil {
 		s.Logger.Debug("Raft ignored a message", "type", message.GetType(), "from", message.GetFrom(), "error", err)
