@@ -88,3 +88,40 @@ func TestLeafStaysWhileAnIdleRelayHasAnEquallySlowParentLink(t *testing.T) {
 		})
 	}
 }
+
+// The reply needs 10 s on every connection, while the probes are fast. It blocks another call from callTime on.
+func TestSlowLeafLinkRestartsAWideReplyAtMostOnceAndOnlyEarly(t *testing.T) {
+	for callTime, timeout := range map[time.Duration]time.Duration{
+		time.Second: 14 * time.Second, 4 * time.Second: 16 * time.Second, 7 * time.Second: 11 * time.Second,
+	} {
+		t.Run(callTime.String(), func(t *testing.T) {
+			f := newWideReplyFixture(t)
+			f.Machines["first"].BytesPerSecond = 400e3
+			c, startTime := f.connect("leaf"), f.Now()
+			id := c.send(f.request)
+			for ; c.frames[id] == nil && f.Now()-startTime < timeout; f.Run(10 * time.Millisecond) {
+				f.limitBandwidth(400e3, "first", "second")
+				if f.Now()-startTime >= callTime {
+					c.send(&wire.Confirm{Timeout: testTimeout})
+				}
+			}
+			if moveCount := f.leaf.GetStats().SlowParentMoves; c.frames[id] == nil || moveCount > 1 {
+				t.Errorf("the reply has %d bytes after %v and %d moves, expected the complete reply after at most 1", len(c.frames[id]), timeout, moveCount)
+			}
+		})
+	}
+}
+
+// The limit applies only to the open connection. The last fifth of the frame needs 40 s.
+func TestLeafLeavesConnectionThatSlowsDownLateInAFrame(t *testing.T) {
+	f := newWideReplyFixture(t)
+	machine := f.Machines["first"]
+	machine.BytesPerSecond = 4e6
+	f.limitBandwidth(1e9, "first")
+	c := f.connect("leaf")
+	c.send(f.request)
+	f.Run(800 * time.Millisecond)
+	machine.BytesPerSecond = 20e3
+	f.Run(4 * time.Second)
+	f.expectParentState(f.leaf, "second", 2)
+}

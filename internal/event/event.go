@@ -141,7 +141,8 @@ type Handler interface {
 // PartialFrameHandler is a Handler that observes the progress of a frame that takes several reads to arrive.
 type PartialFrameHandler interface {
 	// HandlePartialFrame is called when byteCount bytes have arrived and completed no frame. It must not close the connection.
-	HandlePartialFrame(byteCount int)
+	// missingBytes is what the frame still lacks, or zero until its length has arrived.
+	HandlePartialFrame(byteCount, missingBytes int)
 }
 
 // Acceptor is called on a loop with each new, authenticated connection.

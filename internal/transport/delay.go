@@ -99,9 +99,9 @@ func (h *DelayedHandler) HandleFrame(frame []byte) {
 }
 
 // HandlePartialFrame implements event.PartialFrameHandler, without a delay.
-func (h *DelayedHandler) HandlePartialFrame(byteCount int) {
+func (h *DelayedHandler) HandlePartialFrame(byteCount, missingBytes int) {
 	if handler, isObserver := h.handler.(event.PartialFrameHandler); isObserver && !h.isStopped {
-		handler.HandlePartialFrame(byteCount)
+		handler.HandlePartialFrame(byteCount, missingBytes)
 	}
 }
 

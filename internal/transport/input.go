@@ -145,7 +145,7 @@ func (c *conn) readFrames() (needsTurn bool) {
 	}
 	if isStarved && len(rest) == len(data) && len(data) > pendingBytes {
 		if handler, isObserver := c.handler.(event.PartialFrameHandler); isObserver {
-			handler.HandlePartialFrame(len(data) - pendingBytes)
+			handler.HandlePartialFrame(len(data)-pendingBytes, max(wire.PeekTotalBytes(data)-len(data), 0))
 		}
 	}
 	c.retainInput(data, rest)

@@ -7,13 +7,15 @@ import (
 	"holloway.example/rootcast/internal/event"
 )
 
-// partialFrameCounter sums the arguments of HandlePartialFrame.
+// partialFrameCounter sums the byteCount of HandlePartialFrame, and keeps its last missingBytes.
 type partialFrameCounter struct {
 	*recorder
-	byteCount int
+	byteCount, missingBytes int
 }
 
-func (c *partialFrameCounter) HandlePartialFrame(byteCount int) { c.byteCount += byteCount }
+func (c *partialFrameCounter) HandlePartialFrame(byteCount, missingBytes int) {
+	c.byteCount, c.missingBytes = c.byteCount+byteCount, missingBytes
+}
 
 func TestHandlerObservesAnIncompleteFrame(t *testing.T) {
 	loop, counter := startLoop(t, nil, DefaultLimits()), &partialFrameCounter{recorder: newRecorder()}
@@ -23,7 +25,7 @@ func TestHandlerObservesAnIncompleteFrame(t *testing.T) {
 	for _, end := range []int{100, 200 << 10, len(encoded) - 1} {
 		writeBytes(t, stream, encoded[sentBytes:end])
 		sentBytes = end
-		waitUntil(t, loop, "the handler has observed all sent bytes", func() bool { return counter.byteCount == end })
+		waitUntil(t, loop, "the handler has observed all sent bytes", func() bool { return counter.byteCount == end && counter.missingBytes == len(encoded)-end })
 	}
 	writeBytes(t, stream, encoded[sentBytes:])
 	if received := receiveValue(t, counter.frames); !bytes.Equal(received, frame) {

@@ -258,7 +258,7 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		if l == u.faster && u.parent != nil {
 			u.counters.SlowParentMoves++
 			u.delayReturn()
-			u.standbys.frameGrace.recordMove(u.parent)
+			u.standbys.frameGuard.recordMove(&u.parent.partialFrame, u.loop.Now())
 			u.parent.close(errSlow)
 		}
 		for _, replaced := range append([]*Link{u.parent, u.rootless, u.overdueCandidate}, u.candidates...) {

@@ -85,10 +85,7 @@ type Link struct {
 	// lastShortCallID is that of the newest call that is no long poll.
 	lastShortCallID uint64
 	progress        requestProgress
-	// partialFrameBytes counts the bytes of an incomplete frame toward minProgressBytes.
-	partialFrameBytes int
-	// partialFrameTime is when the first part of that frame arrived, or zero if there is none.
-	partialFrameTime time.Duration
+	partialFrame    partialFrame
 
 	// policy is that of the parent's last reported head.
 	policy     *kv.Policy
@@ -212,7 +209,7 @@ func (l *Link) sendCall(request wire.Request, handle ReplyHandler) {
 
 // HandleFrame implements event.Handler.
 func (l *Link) HandleFrame(frame []byte) {
-	l.lastHeard, l.partialFrameBytes, l.partialFrameTime = l.loop.TurnTime(), 0, 0
+	l.lastHeard, l.partialFrame = l.loop.TurnTime(), partialFrame{}
 	messageType, id, body, err := wire.SplitFrame(frame)
 	if err == nil {
 		err = l.dispatch(messageType, id, body)

@@ -137,14 +137,13 @@ func (l *Link) probeIfUnmeasured() {
 }
 
 // HandlePartialFrame implements event.PartialFrameHandler. Heartbeats and other replies are queued behind the frame.
-func (l *Link) HandlePartialFrame(byteCount int) {
+func (l *Link) HandlePartialFrame(byteCount, missingBytes int) {
+	frame := &l.partialFrame
 	l.lastHeard = max(l.lastHeard, l.loop.TurnTime())
-	if l.partialFrameBytes += byteCount; l.partialFrameBytes >= minProgressBytes {
-		l.partialFrameBytes, l.sampledAt = 0, l.lastHeard
+	if frame.progressBytes += byteCount; frame.progressBytes >= minProgressBytes {
+		frame.progressBytes, l.sampledAt = 0, l.lastHeard
 	}
-	if l.partialFrameTime == 0 {
-		l.partialFrameTime = l.lastHeard
-	} else if l.measurePartialFrameAge() >= suspectSilence {
+	if frame.recordPart(missingBytes, l.lastHeard); frame.measureAge(l.lastHeard) >= suspectSilence {
 		l.observer.handleSlowFrame(l)
 	}
 }

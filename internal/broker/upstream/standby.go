@@ -51,7 +51,7 @@ type standbySet struct {
 	standbys  []standby // by parent index
 	// newestVersion is the highest that Upstream.ObserveCommit was given.
 	newestVersion uint64
-	frameGrace    frameGracePeriod
+	frameGuard    frameGuard
 
 	round        *flow.Round // the newest
 	isRoundOpen  bool
@@ -166,7 +166,7 @@ func (s *standbySet) finishRound() {
 		return
 	}
 	s.isRoundOpen, s.hasRecentLoss, s.suspectTime = false, false, 0
-	if parent == nil || s.frameGrace.coversPartialFrame(parent) {
+	if parent == nil || s.frameGuard.protectsFrame(&parent.partialFrame, now) {
 		return
 	}
 	current := s.standbys[parent.parentIndex]

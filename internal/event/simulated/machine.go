@@ -115,12 +115,12 @@ func (c *conn) scheduleWrite() {
 func (c *conn) writePackets() {
 	s, w := c.socket, c.world
 	for len(s.unwritten) > 0 && s.linkQueueBytes < maxLinkQueueBytes {
-		size, count := 0, 0
+		size, count, missingBytes := 0, 0, 0
 		for ; count < len(s.unwritten); count++ {
 			takenBytes := min(s.unwritten[count].remainingBytes, packetBytes-size)
 			size += takenBytes
 			s.unwritten[count].remainingBytes -= takenBytes
-			if s.unwritten[count].remainingBytes > 0 {
+			if missingBytes = s.unwritten[count].remainingBytes; missingBytes > 0 {
 				break
 			}
 		}
@@ -133,7 +133,7 @@ func (c *conn) writePackets() {
 		m.sendEndTime = max(m.sendEndTime, m.packetEndTime) + time.Duration(float64(size)/m.BytesPerSecond*float64(time.Second))
 		w.Schedule(m.sendEndTime-w.now, func() {
 			c.queuedBytes -= size
-			c.propagate(0, c.drawPacketDelay(), func() { c.receivePacket(size, completed) })
+			c.propagate(0, c.drawPacketDelay(), func() { c.receivePacket(size, missingBytes, completed) })
 			if backlog := s.remote.receiveEndTime - w.now; backlog > 0 && size == packetBytes {
 				w.Schedule(backlog, func() { c.releaseLinkQueue(size) })
 			} else {
@@ -163,7 +163,7 @@ func (c *conn) drawPacketDelay() time.Duration {
 	}
 }
 
-func (c *conn) receivePacket(size int, completed []transmission) {
+func (c *conn) receivePacket(size, missingBytes int, completed []transmission) {
 	m, w := c.socket.remote, c.world
 	m.receiveEndTime = max(m.receiveEndTime, w.now) + m.PacketTime
 	if m.ReceiveBytesPerSecond != 0 {
@@ -173,7 +173,7 @@ func (c *conn) receivePacket(size int, completed []transmission) {
 		if handler, isObserver := c.remote.handler.(event.PartialFrameHandler); isObserver && len(completed) == 0 {
 			c.remote.loop.Post(func() {
 				if !c.remote.isClosed {
-					handler.HandlePartialFrame(size)
+					handler.HandlePartialFrame(size, missingBytes)
 				}
 			})
 		}
