@@ -23,11 +23,8 @@ func (f *forwarder) sendPull(message *wire.Read, done func(*wire.ReadReply, erro
 // the children of members connect to it.
 func (f *forwarder) DescribeQuorum() (time.Duration, string) { return f.upstream.GetQuorumAge(), "" }
 
-// IsParentLinkLate implements server.BrokerBackend.
-func (f *forwarder) IsParentLinkLate() bool { return f.upstream.IsParentLinkLate() }
-
 // MeasureParentLink implements server.BrokerBackend.
-func (f *forwarder) MeasureParentLink() { f.upstream.MeasureParentLink() }
+func (f *forwarder) MeasureParentLink() time.Duration { return f.upstream.MeasureParentLink() }
 
 // Confirm implements server.Backend.
 func (f *forwarder) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {

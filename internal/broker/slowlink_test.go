@@ -112,7 +112,7 @@ func TestSlowLeafLinkRestartsAWideReplyAtMostOnceAndOnlyEarly(t *testing.T) {
 	}
 }
 
-// The limit applies only to the open connection. The last fifth of the frame needs 40 s.
+// The limit applies only to the open connection. The last fifth of the frame needs 16 s.
 func TestLeafLeavesConnectionThatSlowsDownLateInAFrame(t *testing.T) {
 	f := newWideReplyFixture(t)
 	machine := f.Machines["first"]
@@ -121,7 +121,48 @@ func TestLeafLeavesConnectionThatSlowsDownLateInAFrame(t *testing.T) {
 	c := f.connect("leaf")
 	c.send(f.request)
 	f.Run(800 * time.Millisecond)
-	machine.BytesPerSecond = 20e3
+	machine.BytesPerSecond = 50e3
+	c.send(&wire.Confirm{Timeout: testTimeout})
 	f.Run(4 * time.Second)
 	f.expectParentState(f.leaf, "second", 2)
+}
+
+// runWithRelayInputDelay delays each frame from the member to a relay by drawDelay(relay), while the client sends two requests a second.
+// The delay takes 10 s to reach that value, so that no link is silent.
+func (f *relayPairFixture) runWithRelayInputDelay(duration time.Duration, drawDelay func(relay string) time.Duration) {
+	startTime, drawLatency := f.Now(), f.NetworkLatency
+	f.NetworkLatency = func(from, to string) time.Duration {
+		if from == "member" && to != "leaf" {
+			return time.Duration(min((f.Now()-startTime).Seconds()/10, 1)*float64(drawDelay(to))) + drawLatency(from, to)
+		}
+		return drawLatency(from, to)
+	}
+	for index := 0; f.Now()-startTime < duration; index++ {
+		f.client.send(makeCommit(index))
+		f.client.send(&wire.Confirm{Timeout: testTimeout})
+		f.Run(f.DrawDuration(0, 2*time.Second))
+	}
+}
+
+func TestLeafStaysWhileAllRelaysHaveEqualJitter(t *testing.T) {
+	for _, bounds := range [][2]int{{80, 720}, {200, 560}, {0, 600}, {100, 1200}} {
+		low, high := time.Duration(bounds[0])*time.Millisecond, time.Duration(bounds[1])*time.Millisecond
+		t.Run(fmt.Sprint(low, "-", high), func(t *testing.T) {
+			f := newRelayPairFixture(t)
+			f.runWithRelayInputDelay(10*time.Minute, func(string) time.Duration { return f.DrawDuration(low, high) })
+			if moveCount := f.leaf.GetStats().SlowParentMoves; moveCount > 0 {
+				t.Errorf("the leaf moved %d times, expected 0", moveCount)
+			}
+		})
+	}
+}
+
+func TestLeafMovesToARelayWithAQuarterOfTheLinkLatency(t *testing.T) {
+	for _, delay := range []time.Duration{150 * time.Millisecond, 300 * time.Millisecond, 450 * time.Millisecond} {
+		t.Run(delay.String(), func(t *testing.T) {
+			f, delays := newRelayPairFixture(t), map[string]time.Duration{"first": 4 * delay, "second": delay}
+			f.runWithRelayInputDelay(30*time.Second, func(relay string) time.Duration { return delays[relay] })
+			f.expectParentState(f.leaf, "second", 2)
+		})
+	}
 }

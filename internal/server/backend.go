@@ -61,10 +61,9 @@ type BrokerBackend interface {
 	SchedulePull()
 	// PaceCommit calls forward, now or later, or fails r. It must copy message.Body to keep it.
 	PaceCommit(r *Request, message *wire.Commit, forward func(*Request, *wire.Commit))
-	// IsParentLinkLate reports whether the broker's own link to its parent delays every request that it forwards.
-	IsParentLinkLate() bool
-	// MeasureParentLink starts a measurement for later calls of IsParentLinkLate, unless there is a recent one.
-	MeasureParentLink()
+	// MeasureParentLink returns the last known delay that the link to the parent adds to every request, whatever the state
+	// of the store. It starts a measurement for later calls, unless there is a recent one.
+	MeasureParentLink() time.Duration
 	// SurveyBrokers answers with a kv.BrokerSurvey.
 	SurveyBrokers(message *wire.Survey, done func(*wire.StatusReply, error))
 }

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"slices"
+	"time"
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
@@ -119,7 +120,7 @@ func (p *pointReader) handleRead(c *connection, id uint64, body []byte) error {
 	}
 	keys := read.message.Keys
 	if c.isStandby && len(keys) == 0 {
-		if err := p.checkProbe(); err != nil {
+		if err := p.checkProbe(read.message.Timeout); err != nil {
 			c.send(id, wire.NewError(err))
 			return nil
 		}
@@ -143,15 +144,12 @@ func (p *pointReader) handleRead(c *connection, id uint64, body []byte) error {
 
 // checkProbe returns the error for a read without keys on a standby link, or nil. The latency of such a probe shows
 // neither packet loss, which delays too few, nor a relay's link to its parent. The prober distinguishes the two by the code.
-func (p *pointReader) checkProbe() error {
+func (p *pointReader) checkProbe(timeout time.Duration) error {
 	if p.loop.IsLosingPackets() {
 		return kv.Errorf(kv.CodeUnavailable, "the server's machine is losing packets")
 	}
-	if p.broker == nil {
-		return nil
-	}
-	if p.broker.MeasureParentLink(); p.broker.IsParentLinkLate() {
-		return kv.Errorf(kv.CodeNotFresh, "the relay's link to its parent is slow")
+	if p.broker != nil && p.broker.MeasureParentLink() >= timeout {
+		return kv.Errorf(kv.CodeNotFresh, "the relay's link to its parent has a latency of at least %v", timeout)
 	}
 	return nil
 }

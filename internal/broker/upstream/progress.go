@@ -11,12 +11,11 @@ import (
 const (
 	// linkProbeDelay is how long the receipt of a request may be unconfirmed before a probe follows it.
 	linkProbeDelay = 500 * time.Millisecond
-	// A link is late once its probe has been open for lateProbeTimeout, and stalled after stalledProbeTimeout.
-	lateProbeTimeout    = 500 * time.Millisecond
+	// A link is stalled once its probe has been open for stalledProbeTimeout.
 	stalledProbeTimeout = 2 * time.Second
-	// A late link stays late until a reply takes less than timelyReplyTimeout, so that a latency near lateProbeTimeout does not toggle it.
-	timelyReplyTimeout = lateProbeTimeout / 2
-	// These timeouts grow by the time that the unconfirmed bytes before the probe take at minUploadBytesPerSecond.
+	// minProbeInterval separates the probes of measureLatency.
+	minProbeInterval = 100 * time.Millisecond
+	// A probe's latency excludes the time that the unconfirmed bytes before it take at minUploadBytesPerSecond.
 	minUploadBytesPerSecond = 128 << 10
 	// inputBudgetTimeout replaces stalledProbeTimeout if those bytes include a frame for which a busy peer may wait for memory.
 	inputBudgetTimeout = 15 * time.Second
@@ -36,10 +35,8 @@ type requestProgress struct {
 	// awaitedID is the least call ID whose reply ends the wait, or zero if there is no wait. That call is a probe if isProbing.
 	awaitedID uint64
 	isProbing bool
-	// wasLate is set from a late probe until a timely reply. Probes then continue without other requests.
-	wasLate bool
-	// timelyReplyTime is when a wait last ended within timelyReplyTimeout.
-	timelyReplyTime time.Duration
+	// latency is that of the last answered probe. probeTime is when the newest was sent.
+	latency, probeTime time.Duration
 	// waitDuration was last advanced at updateTime. replyBytes have arrived since it was zero.
 	waitDuration, updateTime time.Duration
 	replyBytes               int
@@ -68,7 +65,7 @@ func (p *requestProgress) startWait(id uint64, now time.Duration) {
 func (p *requestProgress) recordReply(id, lastID uint64, bodyBytes int, now time.Duration) {
 	if id < p.awaitedID {
 		if p.replyBytes += bodyBytes; p.replyBytes >= minProgressBytes {
-			p.waitDuration, p.replyBytes, p.wasLate = 0, 0, false
+			p.waitDuration, p.replyBytes, p.latency = 0, 0, 0
 		}
 		return
 	}
@@ -76,18 +73,14 @@ func (p *requestProgress) recordReply(id, lastID uint64, bodyBytes int, now time
 		return
 	}
 	p.advanceWait(now)
-	if p.isProbeOlderThan(lateProbeTimeout) {
-		p.wasLate = true
-	} else if p.waitDuration < timelyReplyTimeout || p.isProbing && !p.isProbeOlderThan(timelyReplyTimeout) {
-		p.wasLate, p.timelyReplyTime = false, now
+	if p.isProbing {
+		p.latency = p.measureProbeAge()
 	}
 	p.isProbing, p.awaitedID, p.confirmedBytes = false, 0, p.awaitedBytes
 	if id == lastID {
 		p.confirmedBytes = p.sentBytes
 	}
-	if p.wasLate {
-		p.startWait(lastID+1, now)
-	} else if id < lastID {
+	if id < lastID {
 		p.startWait(lastID, now)
 	}
 }
@@ -105,17 +98,21 @@ func (p *requestProgress) recordHeartbeat(now time.Duration) (isProbeDue bool) {
 	return !p.isProbing && p.waitDuration >= linkProbeDelay
 }
 
-func (p *requestProgress) isProbeOlderThan(timeout time.Duration) bool {
-	return p.isProbing && p.waitDuration >= timeout+p.probeAllowance
+// measureProbeAge returns zero if no probe is open.
+func (p *requestProgress) measureProbeAge() time.Duration {
+	if !p.isProbing {
+		return 0
+	}
+	return max(p.waitDuration-p.probeAllowance, 0)
 }
 
-func (p *requestProgress) isLate() bool { return p.wasLate || p.isProbeOlderThan(lateProbeTimeout) }
+func (p *requestProgress) getLatency() time.Duration { return max(p.latency, p.measureProbeAge()) }
 
 func (p *requestProgress) isStalled() bool {
 	if p.mayPeerAwaitMemory {
-		return p.isProbeOlderThan(inputBudgetTimeout)
+		return p.measureProbeAge() >= inputBudgetTimeout
 	}
-	return p.isProbeOlderThan(stalledProbeTimeout)
+	return p.measureProbeAge() >= stalledProbeTimeout
 }
 
 // sendProbe ignores the bounds of StartCall, which a stalled link may have reached.
@@ -125,15 +122,16 @@ func (l *Link) sendProbe() {
 	p.probeAllowance = l.config.LinkDelay.Base + l.config.LinkDelay.Jitter + time.Duration(unconfirmedBytes)*(time.Second/minUploadBytesPerSecond)
 	p.mayPeerAwaitMemory = p.budgetedFrameEnd > p.confirmedBytes
 	l.sendCall(&wire.Read{Timeout: SharedRequestTimeout}, nil)
-	p.isProbing = true
-	p.startWait(l.lastID, l.loop.TurnTime())
+	p.isProbing, p.probeTime = true, l.loop.TurnTime()
+	p.startWait(l.lastID, p.probeTime)
 }
 
-// probeIfUnmeasured sends a probe unless one is open, or a recent reply was timely.
-func (l *Link) probeIfUnmeasured() {
-	if p := &l.progress; !p.isProbing && l.loop.TurnTime()-p.timelyReplyTime >= linkProbeDelay {
+// measureLatency returns the last known latency. It sends a probe for later calls, unless one is open or recent.
+func (l *Link) measureLatency() time.Duration {
+	if p := &l.progress; !p.isProbing && l.loop.TurnTime()-p.probeTime >= minProbeInterval {
 		l.sendProbe()
 	}
+	return l.progress.getLatency()
 }
 
 // HandlePartialFrame implements event.PartialFrameHandler. Heartbeats and other replies are queued behind the frame.

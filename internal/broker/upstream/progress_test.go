@@ -7,19 +7,20 @@ import (
 	"holloway.example/rootcast/internal/server"
 )
 
-func TestLinkIsLateFromALateProbeUntilATimelyReply(t *testing.T) {
+func TestOnlyAProbeMeasuresTheLatencyOfALink(t *testing.T) {
 	var p requestProgress
 	var now time.Duration
 	for index, step := range []struct {
-		latency                 time.Duration
-		isProbe, isLateExpected bool
+		latency  time.Duration
+		isProbe  bool
+		expected time.Duration
 	}{
-		{490 * time.Millisecond, true, false},
-		{600 * time.Millisecond, false, false},
-		{510 * time.Millisecond, true, true},
-		{490 * time.Millisecond, true, true},
-		{490 * time.Millisecond, false, true},
-		{200 * time.Millisecond, true, false},
+		{490 * time.Millisecond, true, 490 * time.Millisecond},
+		{600 * time.Millisecond, false, 490 * time.Millisecond},
+		{510 * time.Millisecond, true, 510 * time.Millisecond},
+		{490 * time.Millisecond, true, 490 * time.Millisecond},
+		{400 * time.Millisecond, false, 490 * time.Millisecond},
+		{200 * time.Millisecond, true, 200 * time.Millisecond},
 	} {
 		id := uint64(index + 1)
 		p.startWait(id, now)
@@ -28,8 +29,8 @@ func TestLinkIsLateFromALateProbeUntilATimelyReply(t *testing.T) {
 			p.recordHeartbeat(now + offset)
 		}
 		now += step.latency
-		if p.recordReply(id, id, 0, now); p.isLate() != step.isLateExpected {
-			t.Errorf("isLate is %t after reply %d with latency %v, expected %t", p.isLate(), id, step.latency, step.isLateExpected)
+		if p.recordReply(id, id, 0, now); p.getLatency() != step.expected {
+			t.Errorf("getLatency returned %v after reply %d with latency %v, expected %v", p.getLatency(), id, step.latency, step.expected)
 		}
 	}
 }

@@ -20,10 +20,19 @@ const (
 	suspectRoundInterval = 20 * time.Millisecond
 	// A relay needs no further rounds to leave a follower that has lost them and sent nothing for stallTimeout.
 	stallTimeout = 150 * time.Millisecond
-	// lateRelayDelay is how long rounds yield no gain over a relay that reports a late link to its own parent. Their
-	// probes make the other relays measure their links, which takes up to lateProbeTimeout and a heartbeat interval.
-	lateRelayDelay = 3 * lateProbeTimeout
+	// lateLinkLatency is the least timeout of a probe to the parent relay, which refuses it if its own parent link has that latency.
+	lateLinkLatency = 500 * time.Millisecond
+	// A linkComparison lasts minLinkComparison plus its threshold, so that each relay measures its link more than once.
+	minLinkComparison = 1500 * time.Millisecond
 )
+
+// linkComparison runs while the parent is a relay that refuses probes for the latency of its own parent link. It finds a relay
+// whose link stays below half of threshold while the parent's stays above threshold, so equal jitter yields no gain.
+// Once every alternative has refused a probe, the threshold doubles. The comparison ends when the parent accepts one.
+type linkComparison struct {
+	// threshold is zero if no comparison runs.
+	threshold, endTime time.Duration
+}
 
 // standby is the state of one element of Config.Parents.
 type standby struct {
@@ -32,7 +41,8 @@ type standby struct {
 	score        flow.Score
 	// latency is of the newest round, and zero without an answer.
 	latency time.Duration
-	// hasLateLink is set if the node refused the newest round's probe because the link to its own parent is late.
+	// hasLateLink is set if the node refused the newest round's probe for the latency of its own parent link.
+	// On an alternative, it stays set until the linkComparison ends.
 	hasLateLink bool
 	// gain is over the current parent.
 	gain flow.Gain
@@ -52,6 +62,7 @@ type standbySet struct {
 	// newestVersion is the highest that Upstream.ObserveCommit was given.
 	newestVersion uint64
 	frameGuard    frameGuard
+	comparison    linkComparison
 
 	round        *flow.Round // the newest
 	isRoundOpen  bool
@@ -114,7 +125,7 @@ func (s *standbySet) checkSampledFetch(parent *Link) {
 	}
 }
 
-// startRound does nothing while a round is open. A member's probe asks for the newest version, so it measures lag too.
+// startRound does nothing while a round is open.
 func (s *standbySet) startRound() {
 	parent := s.getParent()
 	if s.isRoundOpen || parent == nil || len(s.standbys) < 2 {
@@ -123,22 +134,19 @@ func (s *standbySet) startRound() {
 	round := &flow.Round{StartTime: s.loop.Now()}
 	s.round, s.isRoundOpen, s.requestCount = round, true, 0
 	s.timer.Reset(s.addJitter(suspectRoundInterval))
-	probe := &wire.Read{Timeout: SharedRequestTimeout}
-	if !s.config.Parents[0].IsRelay {
-		probe.Freshness.Version = max(s.newestVersion, s.head.Version())
-	}
 	for index := range s.standbys {
 		candidate := &s.standbys[index]
-		candidate.latency, candidate.hasLateLink = 0, false
-		if !s.isCompared(index) {
+		isParent := index == parent.parentIndex
+		candidate.latency, candidate.hasLateLink = 0, candidate.hasLateLink && !isParent && s.comparison.threshold > 0
+		if !s.isCompared(index) || candidate.hasLateLink {
 			continue
 		}
 		if candidate.link == nil && round.StartTime >= candidate.nextDialTime {
 			candidate.link, candidate.nextDialTime = s.dial(index, standbyLink), round.StartTime+dialTimeout
 		}
 		candidate.score.StartRound()
-		Call(candidate.link, probe, func(_ *wire.ReadReply, err error) {
-			isStalled := index == parent.parentIndex && (parent.hasOverdueFetch() || parent.isBlockedByFrame())
+		Call(candidate.link, s.buildProbe(isParent), func(_ *wire.ReadReply, err error) {
+			isStalled := isParent && (parent.hasOverdueFetch() || parent.isBlockedByFrame())
 			if round != s.round || isStalled {
 				return
 			}
@@ -155,6 +163,31 @@ func (s *standbySet) startRound() {
 	}
 }
 
+// buildProbe asks a member for the newest version, which measures its lag too. The timeout limits the latency of a relay's parent link.
+func (s *standbySet) buildProbe(isParent bool) *wire.Read {
+	switch threshold := s.comparison.threshold; {
+	case !s.config.Parents[0].IsRelay:
+		return &wire.Read{Timeout: SharedRequestTimeout, Freshness: wire.Freshness{Version: max(s.newestVersion, s.head.Version())}}
+	case isParent || threshold == 0:
+		return &wire.Read{Timeout: max(threshold, lateLinkLatency)}
+	default:
+		return &wire.Read{Timeout: threshold / 2}
+	}
+}
+
+// advanceComparison follows a round whose probe the parent has refused. It reports whether the round may yield gains.
+func (s *standbySet) advanceComparison(previous linkComparison, now time.Duration) bool {
+	s.comparison = previous
+	if previous.threshold == 0 || !s.round.IsDecided(now) {
+		threshold := max(2*previous.threshold, lateLinkLatency)
+		s.comparison = linkComparison{threshold: threshold, endTime: now + minLinkComparison + threshold}
+		for index := range s.standbys {
+			s.standbys[index].hasLateLink = false
+		}
+	}
+	return now >= s.comparison.endTime
+}
+
 // finishRound repeats the round while an alternative has a gain, and starts a move once one is decisive.
 func (s *standbySet) finishRound() {
 	parent, now := s.getParent(), s.loop.Now()
@@ -165,12 +198,13 @@ func (s *standbySet) finishRound() {
 		s.timer.Reset(s.addJitter(suspectRoundInterval))
 		return
 	}
-	s.isRoundOpen, s.hasRecentLoss, s.suspectTime = false, false, 0
+	comparison := s.comparison
+	s.isRoundOpen, s.hasRecentLoss, s.suspectTime, s.comparison = false, false, 0, linkComparison{}
 	if parent == nil || s.frameGuard.protectsFrame(&parent.partialFrame, now) {
 		return
 	}
 	current := s.standbys[parent.parentIndex]
-	if current.hasLateLink && s.round.IsDecided(now) && now-suspectTime < lateRelayDelay {
+	if current.hasLateLink && !s.advanceComparison(comparison, now) {
 		s.suspectTime = suspectTime
 		s.startRound()
 		return

@@ -202,14 +202,12 @@ func (u *Upstream) GetQuorumAge() time.Duration {
 	return u.loop.Now() - u.quorumTime
 }
 
-// IsParentLinkLate reports whether the link to the parent delays every request, whatever the state of the store.
-func (u *Upstream) IsParentLinkLate() bool { return u.parent != nil && u.parent.progress.isLate() }
-
-// MeasureParentLink keeps IsParentLinkLate current on a broker that sends few requests.
-func (u *Upstream) MeasureParentLink() {
-	if u.parent != nil {
-		u.parent.probeIfUnmeasured()
+// MeasureParentLink implements server.BrokerBackend.
+func (u *Upstream) MeasureParentLink() time.Duration {
+	if u.parent == nil {
+		return 0
 	}
+	return u.parent.measureLatency()
 }
 
 // GetCounters returns a copy of the counters.
