@@ -1,11 +1,14 @@
 package broker_test
 
 import (
+	"slices"
 	"testing"
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
 )
 
 func TestBrokerWithoutMajorityPrefersTheNewestMember(t *testing.T) {
@@ -98,5 +101,57 @@ func TestBrokerGetsAParentWhileEveryHandshakeIsSlow(t *testing.T) {
 	w.RunUntil(time.Minute, func() bool { return leaf.GetStats().ParentName != "" })
 	if elapsed := w.Now() - startTime; elapsed > 3*time.Second {
 		t.Errorf("the broker had a parent after %v, expected one round trip of 2.4s", elapsed)
+	}
+}
+
+// startBrokersAheadOfSurvivor returns a world whose "relay" and "leaf" have version 2. The only running member has version 1 and no majority.
+// writeLast commits version 2.
+func startBrokersAheadOfSurvivor(t *testing.T, writeLast func(*scriptedMember)) (w *testWorld, survivor *scriptedMember) {
+	w = newTestWorld(t)
+	original, survivor := w.startMember("original", 1), w.startMember("survivor", 1)
+	survivor.quorumAge = time.Minute
+	survivor.write("shared/a", "old")
+	original.write("shared/a", "old")
+	writeLast(original)
+	w.startBroker("relay", broker.Config{Role: role.TopRelay}, "original", "survivor")
+	w.startBroker("leaf", buildLeafConfig("relay"))
+	c := w.connect("leaf")
+	c.expectValues(c.sendRead(atLeast(2), "cached"), "")
+	original.process.Kill(false)
+	w.Run(3 * time.Second)
+	return w, survivor
+}
+
+func TestBrokerAheadOfEveryMemberServesMissesFromTheOlderSnapshot(t *testing.T) {
+	for _, name := range []string{"relay", "leaf"} {
+		w, survivor := startBrokersAheadOfSurvivor(t, func(m *scriptedMember) { m.write("shared/a", "new", "shared/b", "new") })
+		c := w.connect(name)
+		firstID, secondID := c.sendRead(atLeast(0), "shared/a"), c.sendRead(atLeast(1), "cached", "shared/a", "shared/b")
+		versions := []uint64{
+			c.expectValues(firstID, "old"),
+			c.expectValues(secondID, "", "old", ""),
+			c.expectValues(c.sendRead(atLeast(0))),
+			c.expectValues(c.sendRead(atLeast(0), "cached"), ""),
+			c.expectValues(c.sendRead(atLeast(2))),
+		}
+		if expected := []uint64{1, 1, 1, 2, 2}; !slices.Equal(versions, expected) {
+			t.Errorf("%s answered at versions %d, expected %d", name, versions, expected)
+		}
+		if keys := c.listKeys(wire.List{}, func() {}); len(keys) != 1 {
+			t.Errorf("%s listed the keys %q, expected the one of version 1", name, keys)
+		}
+		_ = c.expectError(c.sendRead(atLeast(2), "shared/a"), kv.CodeNotFresh)
+		survivor.write("shared/a", "new", "shared/b", "new")
+		w.Run(time.Second)
+		c.expectValues(c.sendRead(atLeast(0), "shared/a", "shared/b"), "new", "new")
+	}
+}
+
+func TestOlderSnapshotRevealsNothingBeforeAGrant(t *testing.T) {
+	w, _ := startBrokersAheadOfSurvivor(t, func(m *scriptedMember) { m.startReadOnlyGrant() })
+	c := w.connectUser()
+	_ = c.expectError(c.sendRead(atLeast(0), "shared/a"), kv.CodeNotFresh)
+	if version := c.expectValues(c.sendRead(atLeast(0))); version != 2 {
+		t.Errorf("a read without keys returned version %d, expected the grant's start 2", version)
 	}
 }

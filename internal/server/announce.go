@@ -22,6 +22,7 @@ type announcer struct {
 	head           *Head
 	connections    *connectionSet
 	describeQuorum func() (age time.Duration, leader string)
+	broker         BrokerBackend // nil on a member
 	throttle       throttle
 	heartbeatTimer event.Timer
 	hasHeartbeats  bool
@@ -99,6 +100,10 @@ func (a *announcer) announce(c *connection) {
 			a.connections.filters.filterChanges(c, &announce.Changes, a.head.Version())
 		}
 		c.announcedVersion = max(c.announcedVersion, a.head.Version())
+	}
+	if a.broker != nil && c.revision >= 3 {
+		fallback, _ := a.broker.OpenFallback()
+		announce.FallbackRoot = fallback.Root
 	}
 	a.sendNewPolicy(c)
 	c.send(0, announce)

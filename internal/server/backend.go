@@ -57,6 +57,8 @@ type BrokerBackend interface {
 	ReadKeys(r *Request, keys [][]byte, items []kv.Item, missing []int, done func(*wire.ReadReply))
 	// FetchNodes obtains at least one of the missing nodes, so the caller walks again.
 	FetchNodes(version uint64, misses []Miss, readAheadBytes uint32, done func(error))
+	// OpenFallback returns the newest snapshot that can be fetched, if the head cannot be until a majority returns.
+	OpenFallback() (snapshot Snapshot, exists bool)
 	// SchedulePull is called when a request has entered the WaiterTable.
 	SchedulePull()
 	// PaceCommit calls forward, now or later, or fails r. It must copy message.Body to keep it.

@@ -42,6 +42,7 @@ func (h *testHost) TurnTime() time.Duration               { return h.readClock()
 func (h *testHost) Defer(callback func())                 { h.deferred = callback }
 func (*testHost) DescribeQuorum() (time.Duration, string) { return 0, "" }
 func (*testHost) SchedulePull()                           {}
+func (*testHost) OpenFallback() (Snapshot, bool)          { return Snapshot{}, false }
 
 func (h *testHost) LookupKeys(_ [][]byte, _ []kv.Item, missing []int) []int {
 	if h.isCached {

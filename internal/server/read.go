@@ -132,6 +132,8 @@ func (p *pointReader) handleRead(c *connection, id uint64, body []byte) error {
 	// Probes do not count, because a large transfer itself makes them frequent.
 	if len(keys) > 0 {
 		p.background.CountSmallRequest()
+	} else if p.answerWithFallbackVersion(read) {
+		return nil
 	}
 	// A restricted user's grants could change before the batch is answered.
 	if c.account == nil && len(keys) <= MaxNarrowReadKeys && len(body) <= readBatchBytes {
@@ -152,6 +154,21 @@ func (p *pointReader) checkProbe(timeout time.Duration) error {
 		return kv.Errorf(kv.CodeNotFresh, "the relay's link to its parent has a latency of at least %v", timeout)
 	}
 	return nil
+}
+
+// answerWithFallbackVersion reports whether it has answered a ready read without keys. A client pins the
+// version of that reply, so it must be one that can be fetched, and must not precede the user's grants.
+func (p *pointReader) answerWithFallbackVersion(read *receivedRead) bool {
+	c, minVersion := read.connection, read.message.Freshness.Version
+	if c.account != nil {
+		minVersion = max(minVersion, p.head.Policy.Version)
+	}
+	fallback, exists := p.trees.openFallback(c, minVersion)
+	if exists {
+		p.requests.announcer.announceNewHead(c)
+		c.send(read.id, &wire.ReadReply{Version: fallback.Root.Version})
+	}
+	return exists
 }
 
 // isReady reports whether a lookup at the head may answer message now.
@@ -215,10 +232,10 @@ func (p *pointReader) admitRead(received *receivedRead, items []kv.Item, missing
 		read.keys, read.keyBytes = appendKeyCopies(read.keys, slices.Grow(read.keyBytes[:0], keyBytes), message.Keys)
 	}
 	p.requests.insert(r, c, received.id, message, received.sharedBytes+cap(read.keyBytes)+cap(read.keys)*keyOverheadBytes)
-	switch {
+	switch _, hasFallback := p.trees.openFallback(c, read.freshness.Version); {
 	case c.account != nil:
 		p.access.authorizeRead(r, &read.freshness, read.start, read.keys...)
-	case len(missing) == 0:
+	case len(missing) == 0, hasFallback:
 		read.start()
 	default: // This is what read.start would reach, without a second lookup.
 		r.minVersion = read.freshness.Version
@@ -251,13 +268,13 @@ func (r *Request) replyWithItems(reply *wire.ReadReply, keys ...[]byte) {
 // readKeys passes the keys' items in one fresh enough snapshot to done, or fails the request.
 func (p *pointReader) readKeys(r *Request, freshness wire.Freshness, keys [][]byte, done func(*wire.ReadReply)) {
 	if freshness.Mode == wire.ModeExact || p.path == ReadPathTree {
-		p.trees.openSnapshot(r, freshness, func(snapshot Snapshot, retry func(error)) {
-			p.wideReads.admitWalk(r, len(keys), func() { p.trees.walkKeys(r, keys, done)(snapshot, retry) })
-		})
+		p.readKeysFromTree(r, freshness, keys, done)
 		return
 	}
 	p.confirmer.resolveFreshness(r, freshness, func() {
-		switch {
+		switch _, hasFallback := p.trees.openFallback(r.connection, r.minVersion); {
+		case hasFallback && len(new(Lookup).FillReply(p.source, p.head, keys)) > 0: // answerReads may be using p.lookup.
+			p.readKeysFromTree(r, wire.Freshness{Version: r.minVersion}, keys, done)
 		case p.broker == nil:
 			p.waiters.WaitForVersion(r, r.minVersion, func() { p.readHeldKeys(r, keys, done) })
 		case p.path == ReadPathAudit:
@@ -265,6 +282,12 @@ func (p *pointReader) readKeys(r *Request, freshness wire.Freshness, keys [][]by
 		default:
 			p.broker.ReadKeys(r, keys, nil, nil, done)
 		}
+	})
+}
+
+func (p *pointReader) readKeysFromTree(r *Request, freshness wire.Freshness, keys [][]byte, done func(*wire.ReadReply)) {
+	p.trees.openSnapshot(r, freshness, func(snapshot Snapshot, retry func(error)) {
+		p.wideReads.admitWalk(r, len(keys), func() { p.trees.walkKeys(r, keys, done)(snapshot, retry) })
 	})
 }
 

@@ -116,6 +116,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.sender = &sender{counters: &s.counters, wideReads: s.WideReads}
 	s.connections = &connectionSet{memory: s.memory}
 	s.announcer = newAnnouncer(loop, head, s.connections, cmp.Or(options.AnnounceInterval, defaultAnnounceInterval), backend.DescribeQuorum)
+	s.announcer.broker = broker
 	s.requests = newRequestTable(loop, head, s.memory, s.announcer, durationRecorder{counters: &s.counters, logger: options.Logger})
 	s.confirmer = newConfirmer(loop, head, backend.Confirm)
 	s.access = newAuthorizer(loop, head, s.connections, s.confirmer, options.OwnerUID)

@@ -81,9 +81,21 @@ func (c *connection) reservePin(version uint64, now time.Duration) error {
 	return nil
 }
 
+// openFallback returns BrokerBackend.OpenFallback if that satisfies minVersion. A child broker has its own, so c must be a client.
+func (t *treeReader) openFallback(c *connection, minVersion uint64) (snapshot Snapshot, exists bool) {
+	if t.broker == nil || c.isBroker() {
+		return Snapshot{}, false
+	}
+	snapshot, exists = t.broker.OpenFallback()
+	return snapshot, exists && snapshot.Root.Version >= minVersion
+}
+
 func (t *treeReader) walkHead(r *Request, minVersion uint64, walk walkFunc) {
 	t.waiters.WaitForVersion(r, minVersion, func() {
-		head := t.head.Snapshot
+		head, isFallback := t.openFallback(r.connection, minVersion)
+		if !isFallback {
+			head = t.head.Snapshot
+		}
 		walk(head, func(err error) {
 			if kv.CodeOf(err) == kv.CodeSnapshotExpired {
 				t.walkHead(r, head.Root.Version+1, walk)

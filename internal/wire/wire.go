@@ -227,6 +227,8 @@ func (m *Head) Code(c *Codec) {
 type Announce struct {
 	Head    Head
 	Changes Changes
+	// FallbackRoot is of revision 3. Unless zero, it is the root of the branch's member, which is behind Head and has no majority.
+	FallbackRoot Root
 }
 
 // Type implements Message.
@@ -238,6 +240,9 @@ func (m *Announce) Code(c *Codec) {
 	c.Uint64(&m.Changes.From)
 	c.Bytes(&m.Changes.Keys)
 	c.Bytes(&m.Changes.Directories)
+	if c.HasTrailer(m.FallbackRoot.Version != 0) {
+		m.FallbackRoot.Code(c)
+	}
 }
 
 // FingerprintBytes is the size of a little-endian fingerprint in Changes.

@@ -42,6 +42,15 @@ func (n *Nodes) OpenSnapshot(root wire.Root) server.Snapshot {
 	return server.Snapshot{Root: root, View: tree.NewView(root.Hash, n.nodes)}
 }
 
+// OpenFallback implements server.BrokerBackend.
+func (n *Nodes) OpenFallback() (snapshot server.Snapshot, exists bool) {
+	root, exists := n.upstream.GetFallbackRoot()
+	if !exists {
+		return server.Snapshot{}, false
+	}
+	return n.OpenSnapshot(root), true
+}
+
 // DropPins is called when the store changes. Nodes are content-addressed, so the cache is valid in any store.
 func (n *Nodes) DropPins() { clear(n.pins) }
 

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"cmp"
 	"fmt"
 	"maps"
 	"slices"
@@ -100,6 +101,8 @@ type Link struct {
 	// version is the peer's last reported one, which it has had since versionTime.
 	version     uint64
 	versionTime time.Duration
+	// memberRoot is the newest root that the peer can fetch from, as of its last announcement.
+	memberRoot wire.Root
 	// hasBulkDialFailed is set on the parent link from a failed dial of the bulk link until the peer accepts a connection.
 	hasBulkDialFailed bool
 	// sampledCallID, unless zero, is that of an open fetch for a version that this broker had.
@@ -281,9 +284,11 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 }
 
 func (l *Link) handleAnnounce(body []byte) error {
+	l.announce.FallbackRoot = wire.Root{} // Parse keeps an omitted trailer.
 	if err := l.codec.Parse(body, &l.announce); err != nil {
 		return err
 	}
+	l.memberRoot = cmp.Or(l.announce.FallbackRoot, l.announce.Head.Root)
 	hasLeaderChanged := l.announce.Head.Leader != l.leaderName
 	l.quorumAge, l.leaderName = l.announce.Head.QuorumAge, l.announce.Head.Leader
 	if version := l.announce.Head.Root.Version; version != l.version {

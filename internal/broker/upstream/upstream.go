@@ -202,6 +202,14 @@ func (u *Upstream) GetQuorumAge() time.Duration {
 	return u.loop.Now() - u.quorumTime
 }
 
+// GetFallbackRoot returns the root of the branch's member, if that is behind this broker and has no majority from which to catch up.
+func (u *Upstream) GetFallbackRoot() (root wire.Root, exists bool) {
+	if l := u.parent; l != nil && l.quorumAge > MaxQuorumAge && l.memberRoot.Version != 0 && l.memberRoot.Version < u.head.Version() {
+		return l.memberRoot, true
+	}
+	return wire.Root{}, false
+}
+
 // MeasureParentLink implements server.BrokerBackend.
 func (u *Upstream) MeasureParentLink() time.Duration {
 	if u.parent == nil {
