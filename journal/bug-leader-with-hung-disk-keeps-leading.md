@@ -15,5 +15,4 @@ The handover now needs a majority of responsive voters without the leader.
 
 **Tests.** `TestLeaderWithHungDiskHandsOverWhileFollowerLags`, `TestLeaderStaysWhileAllDisksHang` (internal/member).
 
-**Open:** the leader cannot tell a follower that is down from one that only it cannot reach. In the second case it stays, as in release 0.5.0, although the followers could
-elect another (hung-leader-with-cut-link-keeps-leading). A fix needs a message by which the leader asks a follower to try a pre-vote.
+The leader cannot tell a follower that is down from one that only it cannot reach. [The followers decide that case](bug-hung-leader-with-cut-link-keeps-leading.md).
