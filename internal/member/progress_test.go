@@ -16,8 +16,8 @@ func (m *testMember) hangDisk() (background *pausedWorker) {
 }
 
 // startWithLaggingFollower returns a leader, and a killed follower that needs a checkpoint of more chunks than a transfer's window.
-func startWithLaggingFollower(t *testing.T, voterCount int) (c *testCluster, leader, lagging *testMember) {
-	c = startTestCluster(t, 1, voterCount)
+func startWithLaggingFollower(t *testing.T) (c *testCluster, leader, lagging *testMember) {
+	c = startTestCluster(t, 1, 3)
 	leader = c.waitForLeader()
 	lagging = c.listOthers(leader)[0]
 	lagging.kill(false)
@@ -41,7 +41,7 @@ func (m *testMember) requireCommit(timeout time.Duration) {
 }
 
 func TestLeaderWithHungDiskHandsOverWhileFollowerLags(t *testing.T) {
-	c, leader, lagging := startWithLaggingFollower(t, 3)
+	c, leader, lagging := startWithLaggingFollower(t)
 	leader.hangDisk()
 	lagging.start()
 	c.listOthers(leader)[1].requireCommit(10 * time.Second)
@@ -120,7 +120,7 @@ func TestLeaderStaysWhileAllDisksHang(t *testing.T) {
 }
 
 func TestFollowerWithHungDiskRetainsNoLogOrMemory(t *testing.T) {
-	c, leader, lagging := startWithLaggingFollower(t, 3)
+	c, leader, lagging := startWithLaggingFollower(t)
 	lagging.start()
 	c.waitUntil("the start of the transfer", func() bool {
 		return lagging.replica.supervisor.Node != nil && lagging.replica.supervisor.Node.Receiver.Current != nil
@@ -167,7 +167,7 @@ func TestTransferThatFillsTheLinkCausesNoHandover(t *testing.T) {
 }
 
 func TestReceivedCheckpointTakesFewSyncsAndIsDurable(t *testing.T) {
-	c, _, lagging := startWithLaggingFollower(t, 3)
+	c, _, lagging := startWithLaggingFollower(t)
 	lagging.checkpointSyncCount = 0
 	lagging.start()
 	c.waitUntil("the end of the transfer", func() bool { return lagging.replica.Counters().InstalledCheckpoints.Load() > 0 })
@@ -207,7 +207,7 @@ func TestFollowersReplaceLeaderWithHungDiskAndBlockedLink(t *testing.T) {
 }
 
 func TestFollowersReplaceLeaderWithHungDiskThatReachesOnlyALaggingOne(t *testing.T) {
-	c, leader, lagging := startWithLaggingFollower(t, 3)
+	c, leader, lagging := startWithLaggingFollower(t)
 	current := c.listOthers(leader)[1]
 	leader.hangDisk()
 	lagging.start()
