@@ -23,8 +23,10 @@ func (f *forwarder) sendPull(message *wire.Read, done func(*wire.ReadReply, erro
 // the children of members connect to it.
 func (f *forwarder) DescribeQuorum() (time.Duration, string) { return f.upstream.GetQuorumAge(), "" }
 
-// MeasureParentLink implements server.BrokerBackend.
-func (f *forwarder) MeasureParentLink() time.Duration { return f.upstream.MeasureParentLink() }
+// IsParentLinkSlowerThan implements server.BrokerBackend.
+func (f *forwarder) IsParentLinkSlowerThan(limit time.Duration) bool {
+	return f.upstream.IsParentLinkSlowerThan(limit)
+}
 
 // Confirm implements server.Backend.
 func (f *forwarder) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {

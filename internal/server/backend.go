@@ -63,9 +63,9 @@ type BrokerBackend interface {
 	SchedulePull()
 	// PaceCommit calls forward, now or later, or fails r. It must copy message.Body to keep it.
 	PaceCommit(r *Request, message *wire.Commit, forward func(*Request, *wire.Commit))
-	// MeasureParentLink returns the last known delay that the link to the parent adds to every request, whatever the state
+	// IsParentLinkSlowerThan reports whether the link to the parent delays every request by limit or more, whatever the state
 	// of the store. It starts a measurement for later calls, unless there is a recent one.
-	MeasureParentLink() time.Duration
+	IsParentLinkSlowerThan(limit time.Duration) bool
 	// SurveyBrokers answers with a kv.BrokerSurvey.
 	SurveyBrokers(message *wire.Survey, done func(*wire.StatusReply, error))
 }

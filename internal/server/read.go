@@ -150,7 +150,7 @@ func (p *pointReader) checkProbe(timeout time.Duration) error {
 	if p.loop.IsLosingPackets() {
 		return kv.Errorf(kv.CodeUnavailable, "the server's machine is losing packets")
 	}
-	if p.broker != nil && p.broker.MeasureParentLink() >= timeout {
+	if p.broker != nil && p.broker.IsParentLinkSlowerThan(timeout) {
 		return kv.Errorf(kv.CodeNotFresh, "the relay's link to its parent has a latency of at least %v", timeout)
 	}
 	return nil

@@ -13,7 +13,7 @@ const (
 	linkProbeDelay = 500 * time.Millisecond
 	// A link is stalled once its probe has been open for stalledProbeTimeout.
 	stalledProbeTimeout = 2 * time.Second
-	// minProbeInterval separates the probes of measureLatency.
+	// minProbeInterval separates the probes of isSlowerThan.
 	minProbeInterval = 100 * time.Millisecond
 	// A probe's latency excludes the time that the unconfirmed bytes before it take at minUploadBytesPerSecond.
 	minUploadBytesPerSecond = 128 << 10
@@ -37,6 +37,8 @@ type requestProgress struct {
 	isProbing bool
 	// latency is that of the last answered probe. probeTime is when the newest was sent.
 	latency, probeTime time.Duration
+	// timelyReplyTime is when a wait last ended within half of lateLinkLatency.
+	timelyReplyTime time.Duration
 	// waitDuration was last advanced at updateTime. replyBytes have arrived since it was zero.
 	waitDuration, updateTime time.Duration
 	replyBytes               int
@@ -75,6 +77,9 @@ func (p *requestProgress) recordReply(id, lastID uint64, bodyBytes int, now time
 	p.advanceWait(now)
 	if p.isProbing {
 		p.latency = p.measureProbeAge()
+	}
+	if p.waitDuration < lateLinkLatency/2 {
+		p.timelyReplyTime = now
 	}
 	p.isProbing, p.awaitedID, p.confirmedBytes = false, 0, p.awaitedBytes
 	if id == lastID {
@@ -126,12 +131,16 @@ func (l *Link) sendProbe() {
 	p.startWait(l.lastID, p.probeTime)
 }
 
-// measureLatency returns the last known latency. It sends a probe for later calls, unless one is open or recent.
-func (l *Link) measureLatency() time.Duration {
-	if p := &l.progress; !p.isProbing && l.loop.TurnTime()-p.probeTime >= minProbeInterval {
+// isSlowerThan compares the last known latency with limit. It sends a probe for later calls, unless one is open or recent,
+// or timely replies confirm the result. So a busy, healthy link carries probes only during a linkComparison.
+func (l *Link) isSlowerThan(limit time.Duration) bool {
+	p, now := &l.progress, l.loop.TurnTime()
+	isSlower := p.getLatency() >= limit
+	isConfirmed := !isSlower && limit >= lateLinkLatency && now-p.timelyReplyTime < linkProbeDelay
+	if !isConfirmed && !p.isProbing && now-p.probeTime >= minProbeInterval {
 		l.sendProbe()
 	}
-	return l.progress.getLatency()
+	return isSlower
 }
 
 // HandlePartialFrame implements event.PartialFrameHandler. Heartbeats and other replies are queued behind the frame.

@@ -210,12 +210,9 @@ func (u *Upstream) GetFallbackRoot() (root wire.Root, exists bool) {
 	return wire.Root{}, false
 }
 
-// MeasureParentLink implements server.BrokerBackend.
-func (u *Upstream) MeasureParentLink() time.Duration {
-	if u.parent == nil {
-		return 0
-	}
-	return u.parent.measureLatency()
+// IsParentLinkSlowerThan implements server.BrokerBackend.
+func (u *Upstream) IsParentLinkSlowerThan(limit time.Duration) bool {
+	return u.parent != nil && u.parent.isSlowerThan(limit)
 }
 
 // GetCounters returns a copy of the counters.
