@@ -55,6 +55,9 @@ func (c *creationCutoff) isAfter(process procfs.ProcStat) bool {
 
 // signalProcesses takes a result of listProcesses, and reports whether it may have missed successors of those that it signaled.
 func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsRescan bool) {
+	// No child is reaped meanwhile, so hasSurvivedSIGTERM can read its exit status.
+	s.tree.startMutex.RLock()
+	defer s.tree.startMutex.RUnlock()
 	var targets []int
 	isFirstScan, isDue := len(s.signaled) == 0, map[int]bool{}
 	// Parents come first, so that none proceeds to its next step because its child has died.
@@ -90,8 +93,9 @@ func (s *sigtermSender) sendSIGTERM(target int) (mayRemain bool) {
 	// A group can have members that the scan has missed.
 	maySurvive := target < 0 || maySurviveSIGTERM(target)
 	cutoff := readCreationCutoff()
+	hadExited := !maySurvive && isExiting(readProcessFile(target, "status"))
 	mayRemain = signalTarget(target, syscall.SIGTERM)
-	if maySurvive || mayRemain && hasSurvivedSIGTERM(target) {
+	if maySurvive || mayRemain && !hadExited && hasSurvivedSIGTERM(target) {
 		s.cutoff = cutoff
 	}
 	return mayRemain
@@ -124,12 +128,25 @@ func findSignalMasks(status []byte, number syscall.Signal) map[string]bool {
 	return hasSignal
 }
 
-// maySurviveSIGTERM reports whether the process pid blocks, ignores or catches SIGTERM, or is hidden.
+// readProcessFile returns the contents of /proc/PID/NAME, which are empty after an error.
+func readProcessFile(pid int, name string) []byte {
+	contents, _ := os.ReadFile(fmt.Sprintf("/proc/%d/%s", pid, name))
+	return contents
+}
+
+// isExiting reports whether the contents of /proc/PID/status describe no address space.
+func isExiting(status []byte) bool { return !bytes.Contains(status, []byte("\nVmSize:")) }
+
+// maySurviveSIGTERM reports whether the process pid blocks, ignores or catches SIGTERM, sleeps in sigwait(3), or is hidden.
 func maySurviveSIGTERM(pid int) bool {
+	// sigwait unblocks the signals that it waits for, so the masks do not show it.
+	if bytes.Contains(readProcessFile(pid, "wchan"), []byte("sigtimedwait")) {
+		return true
+	}
 	// Shells and posix_spawn block signals for the duration of a fork.
 	for deadline := time.Now().Add(signalStateTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-		if err != nil {
+		status := readProcessFile(pid, "status")
+		if len(status) == 0 {
 			return syscall.Kill(pid, 0) == nil
 		}
 		hasSIGTERM := findSignalMasks(status, syscall.SIGTERM)
@@ -140,20 +157,18 @@ func maySurviveSIGTERM(pid int) bool {
 	return true
 }
 
-// hasSurvivedSIGTERM reports whether the process pid is not exiting, although it has been sent SIGTERM.
-// maySurviveSIGTERM cannot predict that for sigwait(3), which unblocks the signals that it waits for.
+// hasSurvivedSIGTERM reports whether the process pid may have run code in response to SIGTERM. An exit alone does not disprove that.
+// It covers the uses of sigwait(3) that maySurviveSIGTERM cannot see.
 func hasSurvivedSIGTERM(pid int) bool {
 	for deadline := time.Now().Add(signalStateTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
-		// The kernel converts a fatal signal to a pending SIGKILL. An exiting process has no address space.
-		status, err := os.ReadFile(fmt.Sprintf("/proc/%d/status", pid))
-		if err != nil || !bytes.Contains(status, []byte("\nVmSize:")) || findSignalMasks(status, syscall.SIGKILL)["SigPnd"] {
-			return false
+		status := readProcessFile(pid, "status")
+		if isExiting(status) {
+			// The last field is the wait status. No running parent is left that could have reaped a process since its signal.
+			stat := readProcessFile(pid, "stat")
+			return len(stat) > 0 && !bytes.HasSuffix(stat, fmt.Appendf(nil, " %d\n", syscall.SIGTERM))
 		}
-		if !findSignalMasks(status, syscall.SIGTERM)["ShdPnd"] {
-			return true
-		}
-		// A stopped process keeps the signal pending until SIGCONT, and then takes its default action.
-		if bytes.Contains(status, []byte("\nState:\tT")) {
+		// The kernel converts a fatal signal to a pending SIGKILL. A stopped process takes the default action after SIGCONT.
+		if findSignalMasks(status, syscall.SIGKILL)["SigPnd"] || bytes.Contains(status, []byte("\nState:\tT")) {
 			return false
 		}
 	}
