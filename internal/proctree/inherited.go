@@ -29,21 +29,21 @@ func setLimitMarker() limitMarker {
 }
 
 // isAbsentFrom reports whether the process pid is known to lack the marker.
-func (m limitMarker) isAbsentFrom(pid int) bool {
-	if m == 0 {
-		return false
-	}
+func (m limitMarker) isAbsentFrom(pid int) bool { return m != 0 && readLockLimit(pid) > uint64(m) }
+
+// readLockLimit returns the RLIMIT_LOCKS of the process pid, or 0 if it is unknown.
+func readLockLimit(pid int) uint64 {
 	// prlimit(2) fails for a set-group-ID program, and /proc for a hidden process.
 	var limit unix.Rlimit
 	if unix.Prlimit(pid, unix.RLIMIT_LOCKS, nil, &limit) == nil {
-		return limit.Cur > uint64(m)
+		return limit.Cur
 	}
 	process, err := procfs.NewProc(pid)
 	if err != nil {
-		return false
+		return 0
 	}
-	limits, err := process.Limits()
-	return err == nil && limits.FileLocks > uint64(m)
+	limits, _ := process.Limits()
+	return limits.FileLocks
 }
 
 // ExcludeChildren removes the caller's current descendants from the tree. It must precede Start.

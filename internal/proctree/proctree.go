@@ -39,6 +39,8 @@ type Tree struct {
 	initialGroupID int
 	// hidden is nil if /proc shows every process.
 	hidden *hiddenProcesses
+	// stopSentinel returns when the process of StartGroupSentinel died of SIGTERM, or the zero time.
+	stopSentinel func() time.Time
 
 	// startMutex is held for reading during each Start, so that no child is reaped or missed before it is in exits.
 	startMutex    sync.RWMutex
@@ -69,7 +71,7 @@ func (e Exit) String() string {
 	return fmt.Sprint("exit status ", e.ExitStatus())
 }
 
-// New returns the Tree of the calling process.
+// New returns the Tree of the calling process, which must respond to SIGTERM by terminating it.
 func New() (*Tree, error) {
 	if _, err := procfs.Self(); err != nil {
 		return nil, fmt.Errorf("tracking child processes needs /proc: %w", err)
@@ -78,6 +80,8 @@ func New() (*Tree, error) {
 		return nil, fmt.Errorf("become a child subreaper: %w", err)
 	}
 	t := &Tree{exits: map[int]chan<- Exit{}, reaped: make(chan struct{}, 1), initialGroupID: syscall.Getpgrp()}
+	t.stopSentinel = func() time.Time { return time.Time{} }
+	announceTree()
 	t.hidden = newHiddenProcesses()
 	t.ExcludeChildren()
 	if hasChildren() {

@@ -25,6 +25,8 @@ type sigtermSender struct {
 	tree *Tree
 	// signaled has the process IDs, and the negated group IDs, that have had SIGTERM.
 	signaled map[int]bool
+	// nestedTrees has the results of findNestedTree for the signaled processes, by process ID.
+	nestedTrees map[int]limitMarker
 	// hiddenCandidates is the result of getCandidates before the first SIGTERM.
 	hiddenCandidates map[int]bool
 	// cutoff is nil while SIGTERM is fatal to every process that has had it.
@@ -54,18 +56,23 @@ func (c *creationCutoff) isAfter(process procfs.ProcStat) bool {
 }
 
 // signalProcesses takes a result of listProcesses, and reports whether it may have missed successors of those that it signaled.
-func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsRescan bool) {
+func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat, isFirstScan bool) (needsRescan bool) {
 	// No child is reaped meanwhile, so hasSurvivedSIGTERM can read its exit status.
 	s.tree.startMutex.RLock()
 	defer s.tree.startMutex.RUnlock()
 	var targets []int
-	isFirstScan, isDue := len(s.signaled) == 0, map[int]bool{}
+	isDue, isNested := map[int]bool{}, map[int]bool{}
 	// Parents come first, so that none proceeds to its next step because its child has died.
 	for _, process := range processes {
-		if s.signaled[process.PID] || !isFirstScan && !isDue[process.PPID] && !s.precedesHandlers(process) {
+		marker, hasTree := s.nestedTrees[process.PPID]
+		isNested[process.PID] = isNested[process.PPID] || hasTree && !marker.isAbsentFrom(process.PID)
+		if isNested[process.PID] || s.signaled[process.PID] || !isFirstScan && !isDue[process.PPID] && !s.precedesHandlers(process) {
 			continue
 		}
 		s.signaled[process.PID] = true
+		if marker, hasTree := findNestedTree(process.PID); hasTree {
+			s.nestedTrees[process.PID] = marker
+		}
 		// The group may have changed since the scan.
 		if groupID, err := syscall.Getpgid(process.PID); err == nil {
 			process.PGRP = groupID
@@ -75,7 +82,9 @@ func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsResca
 			isDue[process.PID] = slices.Contains(targets, target)
 			continue
 		}
-		needsRescan = s.sendSIGTERM(target) || needsRescan
+		if !s.signaled[-process.PGRP] {
+			needsRescan = s.sendSIGTERM(target) || needsRescan
+		}
 		s.signaled[target], isDue[process.PID], targets = true, true, append(targets, target)
 	}
 	// The job may be suspended. Children continue first, so that no parent finds its child stopped.

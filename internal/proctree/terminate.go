@@ -17,12 +17,15 @@ func (t *Tree) Terminate(ctx context.Context) {
 	t.startMutex.Lock()
 	t.isTerminating = true
 	t.startMutex.Unlock()
-	processes := t.listProcesses()
-	sender := sigtermSender{tree: t, signaled: map[int]bool{}, hiddenCandidates: t.hidden.getCandidates()}
-	sender.signalProcesses(processes)
+	startTime, processes := time.Now(), t.listProcesses()
+	sender := sigtermSender{tree: t, signaled: map[int]bool{}, hiddenCandidates: t.hidden.getCandidates(), nestedTrees: map[int]limitMarker{}}
+	if startTime.Sub(t.stopSentinel()) < groupSignalTimeout {
+		sender.signaled[-t.initialGroupID], sender.cutoff = true, readCreationCutoff()
+	}
+	sender.signalProcesses(processes, true)
 	for ctx.Err() == nil {
 		processes = t.listProcesses()
-		if sender.signalProcesses(processes) {
+		if sender.signalProcesses(processes, false) {
 			continue
 		}
 		if !signalTargets(t.findTargets(processes), 0) {

@@ -69,7 +69,8 @@ func TestLeaseRunTermination(t *testing.T) {
 		"unrelated daemon":      checkUnrelatedDaemonSurvives,
 		"no stop":               checkProgramIsNotStopped,
 		"respawning descendant": checkRespawningDescendantEnds,
-		"sigwait":               checkSigwaitStepCompletes,
+		"sigwait":               func(f *fixture) { checkSigwaitStepCompletes(f, "", 0) },
+		"sigwait and exit":      func(f *fixture) { checkSigwaitStepCompletes(f, "if os.fork(): os._exit(0)", 0) },
 		"stopped supervisor": func(f *fixture) {
 			holder := f.startProgram(1, "rootcast", "lease", "run", "sh", "-c",
 				`trap 'exit 7' TERM; until [ "$(cut -d ' ' -f 6 /proc/$PPID/stat)" = $PPID ]; do sleep 0.01; done; kill -STOP $PPID; echo started; `+idleShell)
@@ -140,13 +141,15 @@ func checkProgramIsNotStopped(f *fixture) {
 }
 
 // checkSigwaitStepCompletes signals a program whose signal masks in /proc do not show that it survives SIGTERM.
-func checkSigwaitStepCompletes(f *fixture) {
+// The Python statement precedes the step.
+func checkSigwaitStepCompletes(f *fixture, statement string, expectedStatus int) {
 	requirePackage(f.T, "python3", debianPython, "-c", "import signal")
 	holder := f.startProgram(1, "rootcast", "lease", "run", debianPython, "-c", `import os, signal, subprocess
 signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
 print("pids", *[os.getpid()] * 3, "started", flush=True)
 signal.sigwait([signal.SIGTERM])
 signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+`+statement+`
 print(f"step status {subprocess.call(['sleep', '2'])};")`)
 	statusPath := "/proc/" + strconv.Itoa(holder.readDescendants()[0].PID) + "/status"
 	// sigwait(3) unblocks SIGTERM, which is the bit 0x4000.
@@ -155,7 +158,7 @@ print(f"step status {subprocess.call(['sleep', '2'])};")`)
 		status, _ = os.ReadFile(statusPath)
 	}
 	requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
-	holder.requireExit(0, "step status 0;")
+	holder.requireExit(expectedStatus, "step status 0;")
 }
 
 // checkRespawningDescendantEnds runs a script that starts its successor and exits, faster than a scan of /proc.
