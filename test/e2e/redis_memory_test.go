@@ -38,7 +38,9 @@ func TestRedisLargestCommandsPassStalledClients(t *testing.T) {
 	requireNoError(t, err)
 
 	connection.runScript(`MGET a b => ["` + first + `" "` + second + `"]`)
-	stalledWriter.requireClosed()
+	_, err = io.WriteString(stalledWriter.socket, first[1<<20:]+"\r\n")
+	requireNoError(t, err)
+	requireContains(t, stalledWriter.readReply(), "-TRYAGAIN")
 	// The whole pipeline is written before a reply is read.
 	connection.runScript(`GET b => "`+second+`"`, "MULTI => +OK", "SET a "+second+" => +QUEUED", "SET b "+second+" => +QUEUED",
 		"APPEND b tail => +QUEUED", "EXEC => [+OK +OK :16777120]", `GET b => "`+second+`tail"`)

@@ -45,6 +45,8 @@ type connection struct {
 	isClosing      bool
 	// isCancelled discards the commands that have not run. Any goroutine may set it.
 	isCancelled atomic.Bool
+	// isEvicted is set by evictWaitingConnection until discardIfEvicted.
+	isEvicted atomic.Bool
 	// cancelTransfer belongs to the last newCancellableContext. Any goroutine may call it.
 	cancelTransfer atomic.Pointer[context.CancelFunc]
 	// isCommitting is set from the start of a commit until a later command needs memory for its input. evictionMutex orders that start and evictCommand.
@@ -75,7 +77,7 @@ type connection struct {
 
 func (g *Gateway) newConnection(socket *socket, user *user, id int64) *connection {
 	c := &connection{gateway: g, user: user, socket: socket, id: id, startTime: time.Now(), timeout: commandTimeout{cancelContext: func() {}}}
-	account := g.memory.openAccount(user.uid, c.cancelCommands, c.evictCommand)
+	account := g.memory.openAccount(user.uid, c.evictWaitingConnection, c.evictCommand)
 	c.account, c.input.reservation.account, c.transaction.reservation.account = account, account, account
 	c.output.socket, c.output.reservation = socket, reservation{account: account, isTransient: true}
 	c.cachedRead.run, socket.resume = c.appendCachedValues, func() { g.scheduler.scheduleConnection(c) }
@@ -104,6 +106,7 @@ func (c *connection) serve() {
 // serveInput reads once, answers the complete commands, and frees space for the next read.
 func (c *connection) serveInput() {
 	in := &c.input
+	c.discardIfEvicted()
 	byteCount, hasEnded := c.readInput()
 	in.buffer, c.isClosing = in.buffer[:len(in.buffer)+byteCount], hasEnded
 	c.account.transferredBytes.Add(int64(byteCount))
@@ -167,14 +170,17 @@ func (c *connection) cancelCommands() {
 	c.cancelLastTransfer() // a large request would hold its memory until its timeout
 }
 
-// evictCommand is cancelCommands, except that a commit in progress gets a reply: a client
+// evictCommand frees the connection's memory in an overload. A commit in progress gets a reply: a client
 // resends after a closed connection, and not after OUTCOMEUNKNOWN. It is safe for concurrent use.
 func (c *connection) evictCommand() {
 	c.evictionMutex.Lock()
 	defer c.evictionMutex.Unlock()
-	if c.isCommitting.Load() && c.account.clientWaitCount.Load() == 0 {
+	switch {
+	case c.account.clientWaitCount.Load() > 0:
+		c.evictWaitingConnection()
+	case c.isCommitting.Load():
 		c.cancelLastTransfer()
-	} else {
+	default:
 		c.cancelCommands()
 	}
 }
@@ -221,7 +227,9 @@ func (c *connection) runBlocking(timeout time.Duration, keyBytes int, wait func(
 	defer cancel()
 	c.socket.setHangupCallback(cancel)
 	defer c.socket.setHangupCallback(nil)
+	resumeTimer := c.socket.guard.timer.suspendTimer()
 	err := wait(ctx)
+	resumeTimer()
 	c.startTimeout() // the client chose this wait, so the commands behind it keep their timeout
 	c.isCurrent = false
 	c.isClosing = c.socket.pollHangup() || c.isClosing

@@ -52,8 +52,10 @@ func (e *execution) executeSteps() error {
 		e.hasWrite, e.hasCondition = e.hasWrite || s.isWrite(), e.hasCondition || s.condition != setAlways
 		e.byteCount += s.measureBytes()
 	}
-	if e.hasWrite && e.connection.socket.guard.isArmed.Load() {
-		return errBehindFailure
+	if e.hasWrite {
+		if err := e.connection.admitWrite(); err != nil {
+			return err
+		}
 	}
 	err := e.runAttempts()
 	if isFeatureRefusal(err) {

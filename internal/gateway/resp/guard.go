@@ -24,10 +24,24 @@ type pipelineGuard struct {
 	hasPipelinedInput bool
 	// order records from each write while isArmed is set, until the client's next event.
 	order eventOrder
+	timer pipelineTimer
 }
 
 func (g *pipelineGuard) isTrackingPipeline() bool {
 	return g.isArmed.Load() || g.account.hasCommitted.Load() || g.account.waitBudget.isUsed.Load()
+}
+
+// admitWrite precedes each write command and barrier. It returns their refusal, or limits their deadline to the pipeline's.
+func (c *connection) admitWrite() error {
+	guard := &c.socket.guard
+	switch {
+	case guard.isArmed.Load():
+		return errBehindFailure
+	case guard.timer.isExpired():
+		return errPipelineTimeout
+	}
+	c.timeout.deadline = guard.timer.limitDeadline(c.timeout.deadline)
+	return nil
 }
 
 // prepareWrite precedes each write to the socket. It is safe for concurrent use.
@@ -38,6 +52,7 @@ func (s *socket) prepareWrite() {
 	}
 	guard.mutex.Lock()
 	defer guard.mutex.Unlock()
+	guard.timer.recordReply(s)
 	if !guard.hasPipelinedInput {
 		isOrderUnknown := guard.isArmed.Load() && guard.order.startRecording(s.descriptor) != nil
 		guard.hasPipelinedInput = isOrderUnknown || s.hasUnreadInput()
@@ -67,6 +82,7 @@ func (c *connection) readInput() (byteCount int, hasEnded bool) {
 	byteCount, hasEnded = c.socket.read(c.input.getFreeSpace())
 	if byteCount > 0 {
 		c.updateGuard()
+		c.updatePipelineTimer(byteCount)
 	}
 	return byteCount, hasEnded
 }

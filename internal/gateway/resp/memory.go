@@ -56,11 +56,10 @@ type memoryPool struct {
 
 // account is the memory of one connection.
 type account struct {
-	pool        *memoryPool
-	uid         uint32
-	abortSocket func()
-	// evictCommand frees the memory of a client that is not stalled.
-	evictCommand func()
+	pool *memoryPool
+	uid  uint32
+	// evictStalled frees the memory of a stalled client, and evictCommand that of any other.
+	evictStalled, evictCommand func()
 	// clientWaitCount is positive while the connection waits for its client, and transferredBytes is the client's progress.
 	clientWaitCount  atomic.Int32
 	transferredBytes atomic.Int64
@@ -93,8 +92,8 @@ func newMemoryPool(accountant *budget.Accountant) *memoryPool {
 	return &memoryPool{accounts: map[*account]struct{}{}, accountant: accountant}
 }
 
-func (p *memoryPool) openAccount(uid uint32, abortSocket, evictCommand func()) *account {
-	a := &account{pool: p, uid: uid, abortSocket: abortSocket, evictCommand: evictCommand}
+func (p *memoryPool) openAccount(uid uint32, evictStalled, evictCommand func()) *account {
+	a := &account{pool: p, uid: uid, evictStalled: evictStalled, evictCommand: evictCommand}
 	p.mutex.Lock()
 	p.accounts[a] = struct{}{}
 	p.mutex.Unlock()
@@ -286,8 +285,8 @@ func (p *memoryPool) grantWaiters(isSelected func(*account) bool) {
 	})
 }
 
-// evictStalledAccounts runs periodically while there are waiters. It closes the connection of a stalled
-// overLimitAccount, and those of the largest stalled accounts in the pool if a waiter would fit there.
+// evictStalledAccounts runs periodically while there are waiters. It evicts a stalled
+// overLimitAccount, and the largest stalled accounts in the pool if a waiter would fit there.
 func (p *memoryPool) evictStalledAccounts() {
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
@@ -323,7 +322,7 @@ func (p *memoryPool) evictStalledAccounts() {
 			excessBytes -= a.byteCount
 		}
 		p.refuseWaiter(a)
-		a.abortSocket()
+		a.evictStalled()
 	}
 }
 

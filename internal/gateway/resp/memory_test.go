@@ -158,6 +158,7 @@ func TestLargestCommandIsRefusedOnlyUnderOverload(t *testing.T) {
 func TestLargeCommandIsEvictedByLaterOverload(t *testing.T) {
 	g := &Gateway{lifetime: t.Context(), memory: newTestPool(), options: Options{Timeout: time.Hour}}
 	c := g.newConnection(&socket{isClosed: true}, &user{}, 1)
+	c.account.clientWaitCount.Store(0) // as in serve
 	if err := c.reserveInput(client.MaxCommitBytes); err != nil {
 		t.Fatal(err)
 	}

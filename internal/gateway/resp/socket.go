@@ -113,13 +113,18 @@ func (s *socket) requireOpenInput() error {
 	return nil
 }
 
-func (s *socket) hasUnreadInput() bool { return s.hasQueuedBytes(unix.SIOCINQ) }
+func (s *socket) hasUnreadInput() bool { return s.countUnreadInput() > 0 }
 
-func (s *socket) hasUnreadOutput() bool { return s.hasQueuedBytes(unix.SIOCOUTQ) }
+func (s *socket) countUnreadInput() int { return s.countQueuedBytes(unix.SIOCINQ) }
 
-func (s *socket) hasQueuedBytes(ioctlRequest uint) bool {
+func (s *socket) hasUnreadOutput() bool { return s.countQueuedBytes(unix.SIOCOUTQ) > 0 }
+
+func (s *socket) countQueuedBytes(ioctlRequest uint) int {
 	byteCount, err := unix.IoctlGetUint32(s.descriptor, ioctlRequest)
-	return err == nil && byteCount > 0
+	if err != nil {
+		return 0
+	}
+	return int(byteCount)
 }
 
 // setHangupCallback sets what is called once the client has disconnected or the socket is aborted. callback may be nil.
@@ -130,6 +135,13 @@ func (s *socket) setHangupCallback(callback func()) {
 	if s.hasHungUp && callback != nil {
 		callback()
 	}
+}
+
+// hasHangupCallback reports whether a command is blocked. It is safe for concurrent use.
+func (s *socket) hasHangupCallback() bool {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.onHangup != nil
 }
 
 // tryPark reports false if input may have arrived. After true, the caller no longer owns the connection.

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 
@@ -36,6 +37,16 @@ type transaction struct {
 func (t *transaction) reset() {
 	t.reservation.release()
 	*t = transaction{reservation: t.reservation}
+}
+
+// discardContents frees the steps and watched keys. EXEC then fails with refusal, or reports a change if MULTI is still to come.
+func (t *transaction) discardContents(refusal error) {
+	previous := *t
+	t.reset()
+	t.hasSeenChange = previous.hasSeenChange || len(previous.watches) > 0
+	if previous.isOpen {
+		t.isOpen, t.refusal = true, cmp.Or(previous.refusal, refusal)
+	}
 }
 
 // recordVersion follows a read of key. A snapshot from before WATCH shows no change.
@@ -94,6 +105,9 @@ func (c *connection) runExec(arguments [][]byte) error {
 		return errors.New("EXEC without MULTI")
 	}
 	defer t.reset()
+	if t.refusal == errEvicted { //nolint:errorlint // errors.Is matches every error with its code.
+		return errEvicted // each command may have got QUEUED
+	}
 	if t.refusal != nil {
 		return &redisError{"EXECABORT", fmt.Sprint("Transaction discarded because of previous errors: ", t.refusal)}
 	}
