@@ -9,6 +9,7 @@ import (
 	"testing"
 	"time"
 
+	"holloway.example/rootcast/internal/clientcore"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -245,4 +246,25 @@ func TestCanceledReaderPassesOnItsRole(t *testing.T) {
 	expectError(t, <-results, context.Canceled)
 	close(resume)
 	expectError(t, <-results, nil)
+}
+
+func TestRevocationIsFinalUnlessItsDialPrecedesTheCall(t *testing.T) {
+	ctx, broker := newContext(t, testTimeout), startBroker(t, echoKeys)
+	client, err := Dial(ctx, broker.path, createSocketPath(t))
+	expectError(t, err, nil)
+	defer client.Close()
+	endpoint := client.endpoints[0]
+	endpoint.current.Load().Close(ErrUnavailable)
+	earlier := &dial{startTime: time.Now(), done: make(chan struct{}), err: clientcore.RevocationError{Denial: ErrPermissionDenied}}
+	endpoint.mutex.Lock()
+	endpoint.lastDial = earlier
+	endpoint.mutex.Unlock()
+	time.AfterFunc(100*time.Millisecond, func() { close(earlier.done) })
+	_, err = client.NewSession().Get(ctx, "a")
+	expectError(t, err, nil)
+
+	broker.setHandshake(newRefusal(kv.CodePermissionDenied))
+	endpoint.current.Load().Close(ErrUnavailable)
+	_, err = client.NewSession().Get(ctx, "a")
+	expectError(t, err, ErrPermissionDenied)
 }

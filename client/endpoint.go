@@ -34,6 +34,7 @@ type endpoint struct {
 	user        uint32 // see DialAsUser
 	hasFallback bool
 	current     atomic.Pointer[connection]
+	wasWelcomed atomic.Bool
 	// silenceCount is how often the broker was found silent.
 	silenceCount atomic.Uint64
 	// largeCommitEndpoint has a second shared connection to the same broker, for runCommit. Its own field is nil.
@@ -66,11 +67,17 @@ func (e *endpoint) connect(ctx context.Context) (*connection, error) {
 	if e.client.lifetime.Err() != nil {
 		return nil, ErrClosed
 	}
-	attempt := e.joinDial()
-	if err := e.awaitDial(ctx, attempt); err != nil {
-		return nil, err
+	for startTime := time.Now(); ; {
+		attempt := e.joinDial()
+		if err := e.awaitDial(ctx, attempt); err != nil {
+			return nil, err
+		}
+		// The denial of a dial that began before the call may precede a grant that the caller knows.
+		if !errors.Is(attempt.err, ErrPermissionDenied) || !attempt.startTime.Before(startTime) {
+			return attempt.connection, attempt.err
+		}
+		time.Sleep(minDialInterval - time.Since(attempt.startTime))
 	}
-	return attempt.connection, attempt.err
 }
 
 // awaitDial returns nil once attempt has its result.
@@ -156,8 +163,12 @@ func (e *endpoint) openConnection(lifetime context.Context) (*connection, error)
 	if err != nil {
 		stopClosing()
 		_ = socket.Close()
+		if errors.Is(err, ErrPermissionDenied) && e.wasWelcomed.Load() {
+			return nil, clientcore.RevocationError{Denial: e.describeDialError(err)}
+		}
 		return nil, e.describeDialError(err)
 	}
+	e.wasWelcomed.Store(true)
 	return connection, nil
 }
 

@@ -129,6 +129,12 @@ static bool prepare_attempt(struct request *request) {
   return request->status == ROOTCAST_OK;
 }
 
+// Reports whether a broker that has welcomed the client before denied the handshake. All brokers share the grants.
+static bool is_user_revoked(const struct request *request) {
+  return request->status == ROOTCAST_PERMISSION_DENIED && request->was_sent &&
+         request->call->session->client->endpoints[get_endpoint_index(request)].was_welcomed;
+}
+
 bool start_attempt(struct request *request) {
   const rootcast_client *client = request->call->session->client;
   if (!request->connection) {
@@ -140,8 +146,9 @@ bool start_attempt(struct request *request) {
   while (!has_call_ended(request->call)) {
     bool is_connected = acquire_connection(request);
     if (is_connected && prepare_attempt(request)) return true;
+    if (is_user_revoked(request)) return finish_attempt(request, true);
     bool is_final = !rootcast_is_retryable(request->status);
-    // A handshake's final error ends the request only once every endpoint has given one.
+    // Any other final error of a handshake ends the request only once every endpoint has given one.
     request->rejection_count = is_final ? request->rejection_count + 1 : 0;
     if (!finish_attempt(request, is_connected ? is_final : request->rejection_count == client->endpoint_count)) return false;
   }

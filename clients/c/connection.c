@@ -220,6 +220,7 @@ static bool exchange_hello(struct request *request) {
     abandon_attempt(request, "the broker has no root from a member yet");
   } else {
     connection->is_reusable = true;
+    connection->endpoint->was_welcomed = true;
   }
   return connection->is_reusable;
 }

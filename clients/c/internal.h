@@ -150,6 +150,7 @@ struct endpoint {
   size_t idle_count;
   // When the first attempt that was abandoned since the broker's last input began to wait, or zero.
   _Atomic int64_t silence_start_time;
+  _Atomic bool was_welcomed;
 };
 
 // Returns an unconnected socket, or NULL with errno.

@@ -143,3 +143,26 @@ def test_fork_during_calls(session: Session, prefix: str, key: str, executor: Ex
         child.join()
         assert child.exitcode == 0
     session.put(key, b"", lease_id=lease.id)
+
+
+@pytest.mark.skipif(os.geteuid() != 0, reason="only root can connect as another user")
+def test_revocation_is_final_without_fallback() -> None:
+    user = 54321
+    with Cluster("--members=1", "--brokers=1") as cluster:
+        cluster.directory.chmod(0o755)
+
+        def change_job(*arguments: str) -> None:
+            os.seteuid(0)
+            subprocess.run(["rootcast", "job", *arguments, f"--cluster={cluster.directory}/dev.toml"], check=True)
+            os.seteuid(user)
+
+        try:
+            change_job("start", "job/1/", f"--user={user}")
+            session = rootcast.Client(f"{cluster.endpoints[0]},{cluster.directory}/absent.sock").new_session()
+            session.put("job/1/key", b"")
+            change_job("end", "job/1/")
+            for _ in range(2):  # The second call needs a new connection.
+                with pytest.raises(rootcast.PermissionDeniedError):
+                    session.get("job/1/key", freshness=LATEST)
+        finally:
+            os.seteuid(0)

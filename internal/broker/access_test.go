@@ -151,7 +151,7 @@ func TestLaggingBrokerNeverPairsOldGrantsWithNewData(t *testing.T) {
 	member.setGrants(writableGrant, readOnlyGrant)
 	c.expectValues(c.sendRead(atLeast(0), "shared/a"), "secret")
 	member.setGrants()
-	_ = c.expectError(c.sendRead(wire.Freshness{Mode: wire.ModeLatest}, "own/a"), kv.CodeUnavailable)
+	_ = c.expectError(c.sendRead(wire.Freshness{Mode: wire.ModeLatest}, "own/a"), kv.CodePermissionDenied)
 	if !w.RunUntil(time.Second, func() bool { return c.isClosed }) {
 		t.Error("the connection of a user without grants is still open")
 	}

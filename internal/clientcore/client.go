@@ -76,6 +76,14 @@ func (c *Client) drawDuration(shortest, longest time.Duration) time.Duration {
 	return shortest + time.Duration(c.DrawBelow(uint64(longest-shortest)))
 }
 
+// RevocationError is the denial of a handshake by a broker that has welcomed the client before.
+// All brokers share the grants, so it is final even if another endpoint does not answer.
+type RevocationError struct{ Denial error }
+
+func (e RevocationError) Error() string { return e.Denial.Error() }
+
+func (e RevocationError) Unwrap() error { return e.Denial }
+
 // errTooLittleTime is returned by an attempt that declines to start. It ends the retries.
 var errTooLittleTime = errors.New("too little time left for another attempt")
 
@@ -129,7 +137,7 @@ func (r *retrier) runAttempts(ctx context.Context, attempt Attempt) error {
 			r.recordError(ctx, err, false)
 		default:
 			rejectionCount++
-			if rejectionCount == client.EndpointCount {
+			if _, isRevoked := errors.AsType[RevocationError](err); isRevoked || rejectionCount == client.EndpointCount {
 				return err
 			}
 		}

@@ -121,7 +121,7 @@ func (a *authorizer) admitUser(c *connection, actingUser uint32, welcome func())
 }
 
 // enforcePolicy applies a new policy to the connections and unanswered requests of the users whose grants were removed or replaced.
-// Its errors are retryable: a lagging broker may apply a policy that was replaced before the request was sent. The retry is checked against the latest.
+// Its own errors are retryable: a lagging broker may apply a policy that was replaced before the request was sent. The retry is checked against the latest.
 func (a *authorizer) enforcePolicy(previous *kv.Policy) {
 	if len(a.accounts) == 0 {
 		return
@@ -142,15 +142,38 @@ func (a *authorizer) enforcePolicy(previous *kv.Policy) {
 		if !isChanged[c.account] {
 			continue
 		}
+		if !c.account.access.HasGrants() {
+			a.closeRevokedConnection(c)
+			continue
+		}
 		for _, r := range slices.Clone(c.requests) {
 			if r.check != nil && r.check(c.account.access) != nil {
 				r.Fail(a.describeGrantChange(c.account))
 			}
 		}
-		if !c.account.access.HasGrants() {
-			a.connections.close(c, a.describeGrantChange(c.account))
+	}
+}
+
+// closeRevokedConnection stops serving c at once, and closes it once the latest policy has decided the error of its requests.
+// A retry would be refused in its handshake, which a client takes as final only if all its endpoints answer.
+func (a *authorizer) closeRevokedConnection(c *connection) {
+	var requestIDs []uint64
+	for _, r := range c.requests {
+		if r.check != nil { // not a forwarded commit, whose outcome is unknown
+			requestIDs = append(requestIDs, r.id)
 		}
 	}
+	reason := a.describeGrantChange(c.account)
+	a.connections.remove(c)
+	a.refreshPolicy(a.loop.Now()+helloTimeout, func(err error) {
+		if denial := a.head.Policy.GetAccess(c.account.user).CheckAnyRead(); err == nil && denial != nil {
+			reason = denial
+		}
+		for _, id := range requestIDs {
+			c.send(id, wire.NewError(reason))
+		}
+		a.connections.close(c, reason)
+	})
 }
 
 func (a *authorizer) describeGrantChange(changed *account) error {

@@ -55,6 +55,11 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		return s.handleHello(c, body)
 	case !c.isWelcomed || id == 0:
 		return wire.ErrMalformed
+	case c.isClosed: // by closeRevokedConnection
+		if messageType != wire.TypeWithdraw {
+			c.send(id, wire.NewError(s.access.describeGrantChange(c.account)))
+		}
+		return nil
 	case messageType == wire.TypeStatus:
 		return startRequest(s, c, id, body, s.serveStatus)
 	case messageType == wire.TypeSurvey:

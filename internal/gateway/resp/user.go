@@ -84,10 +84,10 @@ func (g *Gateway) releaseConnection(uid uint32) {
 func (g *Gateway) getUser(uid uint32) (*user, error) {
 	ctx, cancel := context.WithTimeout(g.lifetime, g.options.Timeout)
 	defer cancel()
-	connected, err := g.getClient(ctx, uid)
-	if err == nil && !transport.HasFullAccess(uid) {
-		// The grants may have been revoked since the client was dialed.
-		err = connected.checkGrants(ctx)
+	connected, err := g.getGrantedClient(ctx, uid)
+	if errors.Is(err, client.ErrPermissionDenied) || connected != nil && connected.granted.Err() != nil {
+		// A shared dial, or the check of watchGrants, may have begun before the user's newest grant.
+		connected, err = g.getGrantedClient(ctx, uid)
 	}
 	if err != nil {
 		return nil, err
@@ -100,6 +100,15 @@ func (g *Gateway) getUser(uid uint32) (*user, error) {
 		return struct{}{}, nil
 	})
 	return g.findOrAddUser(uid, connected), nil
+}
+
+// getGrantedClient also checks the grants, which may have been revoked since the client was dialed.
+func (g *Gateway) getGrantedClient(ctx context.Context, uid uint32) (*userClient, error) {
+	connected, err := g.getClient(ctx, uid)
+	if err == nil && !transport.HasFullAccess(uid) {
+		err = connected.checkGrants(ctx)
+	}
+	return connected, err
 }
 
 func (g *Gateway) findOrAddUser(uid uint32, connected *userClient) *user {
