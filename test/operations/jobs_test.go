@@ -2,9 +2,11 @@ package operations
 
 import (
 	"crypto/tls"
+	"errors"
 	"fmt"
 	"io"
 	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 
@@ -44,6 +46,18 @@ func (d *deployment) waitForNoJobs(jobs *scheduler.Client) {
 	requireContains(d.T, d.runClientCommand(d.Brokers[0], 0, "job", "inspect"), "Open barriers: 0", "Leases: 0")
 }
 
+func (d *deployment) waitForOpenBarrier() {
+	d.T.Helper()
+	connection := testcluster.Dial(d.T, d.Brokers[0])
+	waitUntil(d.Ctx, d.T, func() error {
+		inspection, err := connection.InspectPrefix(d.Ctx, "job/")
+		if err == nil && inspection.BarrierCount == 0 {
+			return client.ErrNotFound
+		}
+		return err
+	})
+}
+
 func TestJobFromStartToEnd(t *testing.T) {
 	requireRoot(t)
 	d := startDeployment(t, chainLayout)
@@ -58,14 +72,7 @@ func TestJobFromStartToEnd(t *testing.T) {
 	user.start("sh", "-ec", `"$0" put job/1/0/alive/0 node7 --lease "$("$0" lease grant --ttl 1h)"`, binary)(0)
 	user.start(binary, "exec", "-n", "2", "--", binary, "get", "job/1/0/alive/0")(0)
 	waitForBarrier := user.start(binary, "barrier", "job/1/0/ready", "--rank", "1", "--size", "6")
-	connection := testcluster.Dial(t, d.Brokers[0])
-	waitUntil(d.Ctx, t, func() error {
-		inspection, err := connection.InspectPrefix(d.Ctx, "job/")
-		if err == nil && inspection.BarrierCount == 0 {
-			return client.ErrNotFound
-		}
-		return err
-	})
+	d.waitForOpenBarrier()
 	requireContains(t, user.start(binary, "job", "inspect")(0), "job/1/0/ready  1 of 6   0,2-5", secondUser+"  1h0m0s", "job/1/0/alive/0")
 	requireContains(t, user.start(binary, "job", "inspect", "job/1/0/", "--json")(0), `"missing_ranks":[0,2,3,4,5]`, `"ttl_ms":3600000`)
 	requireContains(t, user.start(binary, "job", "inspect", "job/")(2), "permission denied")
@@ -82,6 +89,41 @@ func TestJobFromStartToEnd(t *testing.T) {
 	requireContains(t, user.start(binary, "get", "job/10/0/key")(0), "kept")
 	d.runAdminCommand(0, "job", "end", "job/10/")
 	d.waitForNoJobs(jobs)
+}
+
+func TestJobEndFailsOpenCallsWithoutFallbackEndpoint(t *testing.T) {
+	requireRoot(t)
+	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+	user, binary := newUserRunner(d, testcluster.BuildBinary(t))
+	d.runAdminCommand(0, "job", "start", "job/1/", "--user", secondUser)
+	wait := user.start(binary, "barrier", "job/1/ready", "--rank", "0", "--size", "2", "--timeout", "30s",
+		"--endpoint", user.broker.Endpoint+","+d.Directory+"/absent.sock")
+	d.waitForOpenBarrier()
+	d.runAdminCommand(0, "job", "end", "job/1/")
+	requireContains(t, wait(2), "permission denied")
+}
+
+func TestRankThatFailsAfterJobEndIsNotReported(t *testing.T) {
+	requireRoot(t)
+	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+	user, binary := newUserRunner(d, testcluster.BuildBinary(t))
+	flagDirectory := filepath.Join(d.Directory, "flags")
+	requireNoError(t, errors.Join(os.Mkdir(flagDirectory, 0o777), os.Chmod(flagDirectory, 0o777)))
+	d.runAdminCommand(0, "job", "start", "job/1/", "--user", secondUser)
+	// The rank's child shows when the launcher has seen the failure.
+	wait := user.start(binary, "exec", "-n", "1", "--", "sh", "-c", `
+		(trap 'touch flags/stopping; exit' TERM; "$0" put job/1/armed ""; while :; do sleep 0.05; done) &
+		until [ -e flags/fail ]; do sleep 0.05; done; exit 7`, binary)
+	_, err := d.openSession(user.broker).WaitForKey(d.Ctx, "job/1/armed")
+	requireNoError(t, errors.Join(err, user.broker.Pause()))
+	d.runAdminCommand(0, "job", "end", "job/1/")
+	requireNoError(t, os.WriteFile(filepath.Join(flagDirectory, "fail"), nil, 0o644))
+	waitUntil(d.Ctx, t, func() error {
+		_, err := os.Stat(filepath.Join(flagDirectory, "stopping"))
+		return err
+	})
+	requireNoError(t, user.broker.Resume())
+	requireContains(t, wait(2), "the job was canceled")
 }
 
 // isWelcomedByStore reports whether node answers a Hello that is sent with the credentials of name.

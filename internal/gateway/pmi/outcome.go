@@ -124,26 +124,38 @@ func (l *launcher) publishFailure(ctx context.Context) (*JobError, error) {
 	operations := []client.Operation{client.DeleteOperation(reserveKey), l.newPutOperation("abort", encodeFailure(*failure))}
 	for ; ; conditions = membership {
 		_, err := l.session.Commit(ctx, client.Txn{Conditions: conditions, Operations: operations})
+		if err == nil {
+			return failure, nil
+		}
+		// A commit that is in flight at the end of the job's grant has an unknown outcome, so only the read shows that end.
+		entries, readErr := l.session.GetMany(ctx, []string{abortKey, nodeKey, reserveKey})
+		if errors.Is(readErr, client.ErrPermissionDenied) {
+			return l.describeCancellation(failure), errNodeKeyDeleted
+		}
 		isExpired := errors.Is(err, client.ErrLeaseExpired)
 		if !isExpired && !errors.Is(err, client.ErrConditionFailed) {
 			return failure, err
 		}
-		entries, err := l.session.GetMany(ctx, []string{abortKey, nodeKey, reserveKey})
-		if err != nil {
-			return failure, err
+		if readErr != nil {
+			return failure, readErr
 		}
 		switch abort, node, reserve := entries[0], entries[1], entries[2]; {
 		case abort.Found:
 			return l.applyFailure(abort.Value), nil
 		case isExpired || string(node.Value) != l.Layout.formatMapping():
-			if failure.Status != failureStatus {
-				failure = l.convertToJobError(l.describeDeletedNode(l.NodeIndex))
-			}
-			return failure, errNodeKeyDeleted
+			return l.describeCancellation(failure), errNodeKeyDeleted
 		default:
 			l.waitForClaimant(ctx, reserve.Value)
 		}
 	}
+}
+
+// describeCancellation replaces the status of a rank that failed after the job was canceled.
+func (l *launcher) describeCancellation(failure *JobError) *JobError {
+	if failure.Status == failureStatus {
+		return failure
+	}
+	return l.convertToJobError(l.describeDeletedNode(l.NodeIndex))
 }
 
 // waitForClaimant gives another node that reserve names the time to commit pmi/abort. That node may have died.
