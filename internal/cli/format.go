@@ -5,8 +5,11 @@ import (
 	"encoding/json"
 	"fmt"
 	"io"
+	"os"
+	"os/signal"
 	"strconv"
 	"strings"
+	"syscall"
 	"text/tabwriter"
 	"unicode"
 	"unicode/utf8"
@@ -86,7 +89,7 @@ type resultJSON struct {
 // printResult prints the token, or all of result with --json.
 func (f *clientFlags) printResult(result resultJSON) error {
 	if f.isJSON {
-		return describeOutputFailure(result.Token, printJSONLine(f.command.OutOrStdout(), result))
+		return printSuccess(result.Token, func() error { return printJSONLine(f.command.OutOrStdout(), result) })
 	}
 	return printToken(f.command, result.Token)
 }
@@ -101,10 +104,18 @@ func printColumns(output io.Writer, text string) error {
 }
 
 func printToken(command *cobra.Command, token kv.Token) error {
-	_, err := fmt.Fprintln(command.OutOrStdout(), token)
-	return describeOutputFailure(token, err)
+	return printSuccessLine(command, token, token)
 }
 
-func describeOutputFailure(token kv.Token, err error) error {
-	return describeLateFailure(token, "its output was not written", err)
+func printSuccessLine(command *cobra.Command, token kv.Token, fields ...any) error {
+	return printSuccess(token, func() error {
+		_, err := fmt.Fprintln(command.OutOrStdout(), fields...)
+		return err
+	})
+}
+
+// printSuccess writes the output of a command that succeeded at token. A closed pipe then causes an error in place of a fatal SIGPIPE.
+func printSuccess(token kv.Token, writeOutput func() error) error {
+	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
+	return describeLateFailure(token, "its output was not written", writeOutput())
 }

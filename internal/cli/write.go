@@ -244,8 +244,7 @@ key counts as 0, and a retry never adds twice. --json also prints the token.`,
 		if flags.isJSON {
 			return flags.printResult(resultJSON{Token: result.Token, Sums: result.Sums})
 		}
-		_, err = fmt.Fprintln(command.OutOrStdout(), result.Sums[0])
-		return describeOutputFailure(result.Token, err)
+		return printSuccessLine(command, result.Token, result.Sums[0])
 	}
 	return command
 }

@@ -125,3 +125,15 @@ func TestDevRunsWithFaultyOutput(t *testing.T) {
 		requireCleanStop(t, dev.command)
 	})
 }
+
+func TestAppliedWriteReportsClosedOutput(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	reader, writer := openFullPipe(t)
+	requireNoError(t, reader.Close())
+	for _, arguments := range [][]string{{"put", "a", "1"}, {"add", "a", "1"}, {"barrier", "b", "--rank=0", "--size=1", "--json"}} {
+		command := startWithOutput(t, writer, append(append([]string{testcluster.BuildBinary(t)}, arguments...), "--endpoint", f.getBroker(1).Endpoint)...)
+		if err := command.Wait(); command.ProcessState.ExitCode() != 3 {
+			t.Errorf("%q ended with %v, expected exit status 3", arguments, err)
+		}
+	}
+}
