@@ -2,15 +2,13 @@ package simulated
 
 import (
 	"bytes"
-	"errors"
 	"io"
 	"slices"
+	"syscall"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
 )
-
-var errRefused = errors.New("connection refused")
 
 type listenerKey struct {
 	address string
@@ -92,7 +90,7 @@ func (l *Loop) Dial(endpoint event.Endpoint, handler event.Handler) event.Conn {
 		targets := w.listeners[listenerKey{endpoint.Address, endpoint.Service}]
 		if len(targets) == 0 || targets[0].loop.process.isDead {
 			remote.isClosed = true
-			remote.transmit(0, func() { local.fail(errRefused) })
+			remote.transmit(0, func() { local.fail(syscall.ECONNREFUSED) })
 			return
 		}
 		target := targets[0]

@@ -3,7 +3,9 @@
 package peernet
 
 import (
+	"errors"
 	"math"
+	"syscall"
 	"time"
 
 	"holloway.example/rootcast/internal/member/base"
@@ -79,6 +81,8 @@ type Peer struct {
 	inboundExpiryTick int
 	// hasRefusedDuplicate is true from a FrameDuplicate until the peer dials this process.
 	hasRefusedDuplicate bool
+	// HasExited is set if the last dial found no listener at the peer's address, and the peer has not pinged since.
+	HasExited bool
 }
 
 // IsConnected reports whether the peer's control connection to this member is open.
@@ -86,7 +90,7 @@ func (p *Peer) IsConnected() bool { return p.Inbound[ChannelControl] != nil }
 
 // recordInbound notes that the peer has dialed or pinged this process at tick.
 func (p *Peer) recordInbound(tick int) {
-	p.inboundExpiryTick, p.hasRefusedDuplicate = tick+pingTicks+pongTicks, false
+	p.inboundExpiryTick, p.hasRefusedDuplicate, p.HasExited = tick+pingTicks+pongTicks, false, false
 }
 
 func (p *Peer) hasRecentInbound(tick int) bool { return tick < p.inboundExpiryTick }
@@ -149,6 +153,7 @@ func (n *Network) newPeer(raftID uint64) *Peer {
 	})
 	peer.Control = n.NewLink(peer, ChannelControl, func(err error) {
 		n.Logger.Debug("peer connection closed", "peer", peer.Name, "error", err)
+		peer.HasExited = errors.Is(err, syscall.ECONNREFUSED)
 		// The bulk link has a longer timeout, and most likely the same fault.
 		peer.Bulk.HandleClose(err)
 	})
