@@ -135,3 +135,23 @@ func TestRelayChecksStartVersionsForAChildOfRevision0(t *testing.T) {
 		t.Errorf("the member got pins of the users %v, expected 0 and wire.AnyUser", member.pinUsers)
 	}
 }
+
+func TestGrantEndsWaitingWatchOfAChildOfRevision0(t *testing.T) {
+	for _, parent := range []string{"member", "relay"} {
+		w, member, _ := startGrantedChain(t, broker.Config{})
+		member.setGrants(writableGrant)
+		before := member.write("shared/a", "secret")
+		child := w.dial(parent, event.Peer{Role: event.RoleBroker, Name: "child"})
+		child.conn.Send(child.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+		w.Run(time.Second)
+		grantedID := child.send(&wire.Watch{Timeout: testTimeout, Target: kv.WatchTarget{Key: "shared/a"}, Since: before})
+		otherID := child.send(&wire.Watch{Timeout: testTimeout, Target: kv.WatchTarget{Key: "own/a"}, Since: before})
+		w.Run(50 * time.Millisecond)
+		member.startReadOnlyGrant()
+		_ = child.expectError(grantedID, kv.CodeSnapshotExpired)
+		member.write("own/a", "1")
+		if err := child.receive(otherID, &wire.WatchReply{}); err != nil {
+			t.Errorf("a watch outside the new grant returned %v on the %s, expected its change", err, parent)
+		}
+	}
+}

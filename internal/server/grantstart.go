@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"cmp"
 	"iter"
+	"slices"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/tree"
@@ -41,6 +42,21 @@ func describeLaterGrant(grant kv.Grant, version uint64) error {
 // checkWatchForAnyUser refuses a watch from before a grant of its target. A client then reads the target again.
 func checkWatchForAnyUser(policy *kv.Policy, message *wire.Watch) error {
 	return checkNoLaterGrant(policy.FindEnclosingGrants(message.Target.Key), min(message.Since, cmp.Or(message.Until, message.Since)))
+}
+
+// failWatchesForAnyUser applies checkWatchForAnyUser to the waiting watches of such children. Each then
+// drops its feed of the target's earlier changes, which it must do before it receives policy.
+func failWatchesForAnyUser(policy *kv.Policy, connections *connectionSet) {
+	for _, c := range slices.Clone(connections.open) {
+		if !c.lacksStartVersions() {
+			continue
+		}
+		for _, r := range slices.Clone(c.requests) {
+			if r.watcher != nil {
+				r.proceed(checkWatchForAnyUser(policy, r.watcher.message))
+			}
+		}
+	}
 }
 
 // maxCheckSeeks bounds the time of CheckPinForAnyUser, which runs on a member's loop at each renewal.
