@@ -5,6 +5,7 @@ import (
 	"cmp"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/tree"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -18,6 +19,9 @@ const (
 	entryOverheadBytes = 96
 	// maxSkippedKeys is how many keys of a component a one-level listing scans, for about the cost of the seek that it then makes.
 	maxSkippedKeys = 32
+	// maxRescanDepth is far above the depth of a tree whose keys were not chosen by their priorities.
+	// Past it, a scan continues from the missing node, because the whole path may exceed a reply and the cache.
+	maxRescanDepth = 64
 )
 
 // pageWalk builds one page of a listing from one snapshot.
@@ -39,6 +43,9 @@ type pageWalk struct {
 	// skipCount is how many more keys below cursor the scan may skip.
 	skipCount      int
 	readAheadBytes uint32
+	// subtree is the node from which the scan starts, and subtreeEnd the snapshot's first key after it, or nil.
+	subtree    tree.Hash
+	subtreeEnd []byte
 }
 
 func (t *treeReader) serveList(r *Request, message *wire.List) {
@@ -48,7 +55,7 @@ func (t *treeReader) serveList(r *Request, message *wire.List) {
 	}
 	t.openSnapshot(r, message.Freshness, func(snapshot Snapshot, retry func(error)) {
 		walk := &pageWalk{
-			trees: t, request: r, message: message, snapshot: snapshot, retry: retry,
+			trees: t, request: r, message: message, snapshot: snapshot, retry: retry, subtree: snapshot.Root.Hash,
 			reply: wire.ListReply{Version: snapshot.Root.Version}, cursor: message.Prefix, readAheadBytes: minReadAheadBytes,
 		}
 		if bytes.Compare(message.Start, message.Prefix) > 0 {
@@ -61,7 +68,7 @@ func (t *treeReader) serveList(r *Request, message *wire.List) {
 func (w *pageWalk) step() {
 	for {
 		w.mustSeek = false
-		miss, isComplete := w.snapshot.View.Scan(w.cursor, w.visit)
+		miss, isComplete := w.scanSubtree()
 		if !isComplete && bytes.Compare(miss.Key, w.cursor) < 0 {
 			continue // The missing node may hold only skipped keys.
 		} else if !isComplete {
@@ -73,8 +80,14 @@ func (w *pageWalk) step() {
 				w.request.reply(&w.reply)
 				return
 			}
-			// The locator starts at the root, so that read-ahead can pass the missing node's last key.
-			misses := []Miss{{miss.Hash, wire.Locator{Hash: w.snapshot.Root.Hash, Key: w.cursor}}}
+			if miss.Depth > maxRescanDepth {
+				w.subtree = miss.Hash
+				if miss.End != nil {
+					w.subtreeEnd = miss.End
+				}
+			}
+			// The locator starts at the scan's root, so that read-ahead can pass the missing node's last key.
+			misses := []Miss{{miss.Hash, wire.Locator{Hash: w.subtree, Key: w.cursor}}}
 			readAheadBytes := w.readAheadBytes
 			w.readAheadBytes = min(4*readAheadBytes, maxReadAheadBytes)
 			// The partial page is kept during the fetch.
@@ -90,6 +103,25 @@ func (w *pageWalk) step() {
 			return
 		}
 	}
+}
+
+// scanSubtree scans from cursor. After the last key of subtree, it continues from the snapshot's root.
+func (w *pageWalk) scanSubtree() (tree.Miss, bool) {
+	if w.subtree != w.snapshot.Root.Hash && (w.subtreeEnd == nil || bytes.Compare(w.cursor, w.subtreeEnd) < 0) {
+		shouldContinue := true
+		miss, isComplete := w.snapshot.View.OpenSubtree(w.subtree).Scan(w.cursor, func(key []byte, item kv.Item) bool {
+			shouldContinue = w.visit(key, item)
+			return shouldContinue
+		})
+		if !isComplete || !shouldContinue || w.subtreeEnd == nil {
+			return miss, isComplete
+		}
+		if bytes.Compare(w.cursor, w.subtreeEnd) < 0 {
+			w.cursor = w.subtreeEnd
+		}
+	}
+	w.subtree, w.subtreeEnd = w.snapshot.Root.Hash, nil
+	return w.snapshot.View.Scan(w.cursor, w.visit)
 }
 
 // isOverdue reports whether the page should end at cursor in place of another fetch. A timeout would discard its entries.

@@ -113,7 +113,7 @@ func collectNodes(message *wire.Fetch, openView func(wire.Locator) (tree.View, e
 		if err != nil {
 			return wire.FetchReply{}, nil, err
 		}
-		if miss, isComplete := view.Collect(locator.Key, int(readAheadBytes), include); !isComplete {
+		if miss, isComplete := view.Collect(locator.Key, int(readAheadBytes), include); !isComplete && replyBytes < maxFetchPathBytes {
 			if readAheadBytes == 0 {
 				locator.Hash = miss.Hash
 			}

@@ -123,12 +123,21 @@ func (t *treeReader) walkKeys(r *Request, keys [][]byte, done func(*wire.ReadRep
 	return func(snapshot Snapshot, retry func(error)) {
 		reply := &wire.ReadReply{Version: snapshot.Root.Version, Items: make([]kv.Item, len(keys))}
 		resolvedCount := 0 // the length of the prefix of keys whose items are final
+		// nextView is where the lookup of the next key continues, because its whole path may exceed a reply and the cache.
+		nextView := snapshot.View
 		var step func()
 		step = func() {
 			var misses []Miss
 			for index := resolvedCount; index < len(keys) && len(misses) < maxMissesPerFetch; index++ {
-				item, miss, isComplete := snapshot.View.Get(keys[index])
+				view := snapshot.View
+				if len(misses) == 0 {
+					view, nextView = nextView, snapshot.View
+				}
+				item, miss, isComplete := view.Get(keys[index])
 				if !isComplete {
+					if len(misses) == 0 {
+						nextView = view.OpenSubtree(miss.Hash)
+					}
 					misses = append(misses, Miss{miss.Hash, wire.Locator{Hash: miss.Hash, Key: keys[index]}})
 				} else if len(misses) == 0 {
 					if t.broker != nil && len(keys) > MaxNarrowReadKeys {

@@ -19,6 +19,10 @@ type Miss struct {
 	Hash Hash
 	// Key is a key whose path passes through the node. It may alias the read's argument.
 	Key []byte
+	// Only Scan sets these. Depth counts the node's ancestors in the view. End is the
+	// view's first key after the node's keys, or nil if there is none.
+	Depth int
+	End   []byte
 }
 
 // View reads the nodes below one root, which may be a node of any kind. It is as
@@ -35,6 +39,9 @@ type View struct {
 
 // NewView returns a view of the nodes in source below root.
 func NewView(root Hash, source Source) View { return View{root: root, source: source} }
+
+// OpenSubtree returns the view below the node of a Miss of v.
+func (v View) OpenSubtree(hash Hash) View { return NewView(hash, v.source) }
 
 // load returns the encoding of the view's root, or nil if it is not held.
 func (v *View) load() encoding {
@@ -111,14 +118,25 @@ func (s *scanner) scanNode(v View, start []byte) bool {
 		child := v
 		child.descend(e, index)
 		if !s.scanNode(child, start) {
-			if s.hasMiss && start == nil && s.miss.Key == nil {
-				s.miss.Key = e.appendKey(nil, index)
+			if s.hasMiss {
+				s.miss.addAncestor(e, index, start)
 			}
 			return false
 		}
 		start = nil
 	}
 	return true
+}
+
+// addAncestor records that a scan from start missed a node below the child of e at index.
+func (m *Miss) addAncestor(e encoding, index int, start []byte) {
+	m.Depth++
+	if start == nil && m.Key == nil {
+		m.Key = e.appendKey(nil, index)
+	}
+	if m.End == nil && index+1 < e.count() {
+		m.End = e.appendKey(nil, index+1)
+	}
 }
 
 func (s *scanner) scanLeaf(e encoding, start []byte) bool {
