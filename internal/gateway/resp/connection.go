@@ -43,6 +43,8 @@ type connection struct {
 	output         output
 	timeout        commandTimeout
 	isClosing      bool
+	// backlogBytes is the input that was read since the socket was last empty.
+	backlogBytes int
 	// isCancelled discards the commands that have not run. Any goroutine may set it.
 	isCancelled atomic.Bool
 	// isEvicted is set by evictWaitingConnection until discardIfEvicted.
@@ -108,6 +110,7 @@ func (c *connection) serveInput() {
 	in := &c.input
 	c.discardIfEvicted()
 	byteCount, hasEnded := c.readInput()
+	c.waitForBlockedSender(byteCount)
 	in.buffer, c.isClosing = in.buffer[:len(in.buffer)+byteCount], hasEnded
 	c.account.transferredBytes.Add(int64(byteCount))
 	c.isCurrent = false
