@@ -52,11 +52,9 @@ func (c *Cluster) IssueCredentials(directory string, options IssueOptions) (_ in
 	if err := authority.CheckExpiry(); err != nil && !authority.IsRotating() {
 		return 0, err
 	}
-	// A ca.key of another cluster, or from before a rotation, would replace every file by one that the nodes refuse.
-	adminPath := credentials.Path(directory, credentials.AdminName)
-	if administrator, err := credentials.LoadIgnoringExpiry(adminPath); err == nil && !authority.IsTrustedBy(administrator) {
+	if !c.isAuthorityTrusted(authority, directory) {
 		return 0, fmt.Errorf("%q does not trust the authority in %q: restore the right file, or delete the former to issue with this authority",
-			adminPath, credentials.AuthorityPath(directory))
+			credentials.Path(directory, credentials.AdminName), credentials.AuthorityPath(directory))
 	}
 	var writtenCount atomic.Int64
 	var group errgroup.Group
@@ -73,6 +71,25 @@ func (c *Cluster) IssueCredentials(directory string, options IssueOptions) (_ in
 	}
 	err = group.Wait()
 	return int(writtenCount.Load()), err
+}
+
+// isAuthorityTrusted detects a ca.key of another cluster, or from before a rotation, which would replace every file
+// by one that the nodes refuse. It reports true without an administrator's file.
+func (c *Cluster) isAuthorityTrusted(authority *credentials.Authority, directory string) bool {
+	reference, err := credentials.LoadIgnoringExpiry(credentials.Path(directory, credentials.AdminName))
+	if err != nil {
+		return true
+	}
+	if reference.Generation >= c.denials.GetMinGeneration(credentials.AdminName) {
+		return authority.IsTrustedBy(reference)
+	}
+	// A rotation does not update a denied file.
+	for _, name := range slices.Sorted(maps.Keys(c.listRoles())) {
+		if loaded, err := credentials.LoadIgnoringExpiry(credentials.Path(directory, name)); err == nil && loaded.Generation >= c.denials.GetMinGeneration(name) {
+			return authority.IsTrustedBy(loaded)
+		}
+	}
+	return authority.IsTrustedBy(reference)
 }
 
 // updateCredentials returns nil if the file of identity is up to date.

@@ -78,6 +78,14 @@ func TestQuotaWithADecimalCommaIsRefused(t *testing.T) {
 	requireContains(t, d.runAdminCommand(2, "grant", secondUser, "job/1/", "--quota", "1,5GiB"), `quota is "1,5GiB"`)
 }
 
+func TestAuthorityRotatesWhileAdminIsDenied(t *testing.T) {
+	d := initDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+	d.runAdminCommand(0, "cert", "deny", "admin")
+	d.runAdminCommand(0, "cert", "rotate-ca", "trust")
+	d.runAdminCommand(0, "cert", "rotate-ca", "reissue")
+	d.runAdminCommand(0, "cert", "issue", "admin")
+}
+
 func TestCertIssueRefusesOtherAuthorityWhileAdminIsDenied(t *testing.T) {
 	d := initDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
 	d.runAdminCommand(0, "cert", "deny", "admin")
