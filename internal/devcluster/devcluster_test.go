@@ -38,6 +38,15 @@ func TestStartReportsTheLogOfAFailedNodeAndReleasesTheDirectory(t *testing.T) {
 	testcluster.Start(t, options)
 }
 
+func TestStartSucceedsAfterFailedBootstrap(t *testing.T) {
+	options := devcluster.Options{Binary: "/bin/false", Directory: testcluster.CreateDirectory(t), MemberCount: 1, BrokerCount: 1}
+	if _, err := devcluster.Start(t.Context(), options); err == nil || !strings.Contains(err.Error(), "bootstrap") {
+		t.Fatalf("Start = %v, expected a failed bootstrap", err)
+	}
+	options.Binary = testcluster.BuildBinary(t)
+	testcluster.Start(t, options)
+}
+
 func TestWitnessesLastAsLongAsTheDirectory(t *testing.T) {
 	cluster := testcluster.Start(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
 	witnessDirectory := cluster.Members[0].WitnessDirectory

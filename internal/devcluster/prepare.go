@@ -171,10 +171,31 @@ func (c *Cluster) describeBrokers(layout *config.Cluster, options *Options) erro
 	return nil
 }
 
+// archiveIncompleteBootstrap moves the files of a store that never ran to a new subdirectory. It deletes
+// nothing, because existing data can be the reason why that bootstrap failed.
+func (c *Cluster) archiveIncompleteBootstrap(pendingFile string) error {
+	if _, err := os.Lstat(pendingFile); errors.Is(err, fs.ErrNotExist) {
+		return nil
+	}
+	archive, err := os.MkdirTemp(c.Directory, "incomplete-")
+	if err != nil {
+		return err
+	}
+	for _, path := range []string{filepath.Dir(c.Members[0].DataDirectory), config.CredentialsDirectory(pendingFile), pendingFile} {
+		if err := os.Rename(path, filepath.Join(archive, filepath.Base(path))); err != nil && !errors.Is(err, fs.ErrNotExist) {
+			return err
+		}
+	}
+	return nil
+}
+
 // bootstrapStore creates the credentials and the members' data. The cluster file
 // gets its name last, so a directory that has one was bootstrapped completely.
 func (c *Cluster) bootstrapStore(file *config.File, binary string) error {
 	pendingFile := c.ClusterFile + ".pending"
+	if err := c.archiveIncompleteBootstrap(pendingFile); err != nil {
+		return err
+	}
 	if _, err := config.Initialize(pendingFile, file); err != nil {
 		return fmt.Errorf("directory %q is not a dev cluster: %w", c.Directory, err)
 	}
