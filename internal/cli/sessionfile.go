@@ -15,7 +15,6 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
-	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
@@ -56,14 +55,24 @@ func loadSessionFile(ctx context.Context, path string) (*sessionFile, error) {
 		return nil, fmt.Errorf("session file %q is not a regular file of at most %d bytes", path, maxSessionFileBytes)
 	}
 	file := &sessionFile{path: path, lockTimeout: sessionLockTimeout}
-	// A save needs a writable directory, which is checked before the command has any effect.
-	if err := unix.Access(filepath.Dir(path), unix.W_OK); err != nil {
+	// While saves fail, the stored token may be outdated. So that is checked before the command reads or writes.
+	if err := checkDirectoryAcceptsData(filepath.Dir(path)); err != nil {
 		return nil, fmt.Errorf("directory of session file %q: %w", path, err)
 	}
 	return file, file.runLocked(ctx, func(stored client.SessionState) error {
 		file.state = stored
 		return nil
 	})
+}
+
+// checkDirectoryAcceptsData fails for a read-only directory, a full disk and an exhausted disk quota.
+func checkDirectoryAcceptsData(directory string) error {
+	probe, err := os.CreateTemp(directory, ".rootcast")
+	if err != nil {
+		return err
+	}
+	_, err = probe.WriteString("\n")
+	return errors.Join(err, probe.Close(), os.Remove(probe.Name()))
 }
 
 // runLocked calls action with the file's contents while it holds the lock.

@@ -137,3 +137,9 @@ func TestAppliedWriteReportsClosedOutput(t *testing.T) {
 		}
 	}
 }
+
+func TestCommandIsRefusedIfSessionCannotBeSaved(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	f.startProgram(1, "sh", "-c", `ulimit -f 0; exec rootcast put a 1 --session "$0/session"`, t.TempDir()).requireExit(2, "directory of session file")
+	f.startProgram(1, "rootcast", "get", "a", "--latest").requireExit(1, "not found")
+}
