@@ -6,5 +6,5 @@
 - **Fix:** A dialer that has no recent ping from the acceptor sets `Hello.IsUndialed`. While the acceptor's own link to that member works, such a connection replaces none. The refusal, `FrameDuplicate`, carries the recoveries, so the old machine stops serving. It then redials once a second.
 - **Rejected:** Comparing source addresses, which need not be the dialed ones. A process nonce, which needs a new frame on every link.
 - **Cost:** A member that restarts without closing its connections is refused until its peer has dialed it again, which it needs for any answer anyway.
-- **Not covered:** Earlier releases reject a longer hello, so a process sets the flag only once it knows of feature level 5. One with an empty disk does not.
+- **Not covered:** Earlier releases reject a longer hello, so a process sets the flag only once it knows of feature level 5. One with an empty disk does not, and has [its own fix](bug-empty-replaced-machine-breaks-successor-links.md).
 - **Test:** `TestReplacedMachineDoesNotCloseSuccessorsLinks`.

@@ -49,9 +49,12 @@ func TestReplacedMachineDoesNotCloseSuccessorsLinks(t *testing.T) {
 	c.requireConvergence()
 	replaced.process.SetPaused(false)
 	c.waitUntil("the replaced machine stops serving", func() bool { return !replaced.health.IsServing })
-	for _, shouldRestart := range []bool{false, true} {
-		if shouldRestart {
+	for _, step := range []string{"resume", "restart", "empty disk"} {
+		if step != "resume" {
 			replaced.kill(false)
+			if step == "empty disk" {
+				replaced.disk = vfs.NewCrashableMem()
+			}
 			replaced.start()
 			successor.loop.Listen(event.ServicePeer, successor.replica.AcceptPeer)
 		}
@@ -59,7 +62,7 @@ func TestReplacedMachineDoesNotCloseSuccessorsLinks(t *testing.T) {
 		c.waitUntil("the successor is connected", func() bool { return peer.Control.Conn != nil && peer.Bulk.Conn != nil })
 		control, bulk := peer.Control.Conn, peer.Bulk.Conn
 		if c.world.RunUntil(10*time.Second, func() bool { return peer.Control.Conn != control || peer.Bulk.Conn != bulk }) {
-			t.Fatalf("shouldRestart=%t: a link of the successor was closed", shouldRestart)
+			t.Fatalf("%s: a link of the successor was closed", step)
 		}
 	}
 	c.requireConvergence()

@@ -159,8 +159,8 @@ func (p *Inbound) findPeer() *Peer {
 	return nil
 }
 
-// isDuplicate reports whether this member has a working link to another process than the sender: one that holds the
-// store that this member serves while the sender holds another, or one with a connection that an undialed sender would replace.
+// isDuplicate reports whether this member has a working link to another process than the sender: one that holds
+// this member's store while the sender holds another or none, or one with a connection that an undialed sender would replace.
 // A restarted peer is a duplicate only until that link fails, or its replacement reaches the peer.
 func (p *Inbound) isDuplicate() bool {
 	peer := p.findPeer()
@@ -168,7 +168,8 @@ func (p *Inbound) isDuplicate() bool {
 		return false
 	}
 	ownStore, senderStore := p.network.Known.Self.Store, p.Hello.Identity.Store
-	if senderStore != 0 && senderStore != ownStore && peer.Control.pongStore == ownStore && p.network.IsServingWithLeader() {
+	// Without a leader, the dialed process may itself have just changed stores, in a bootstrap or a forced recovery.
+	if senderStore != ownStore && peer.Control.pongStore == ownStore && (senderStore == 0 || p.network.IsServingWithLeader()) {
 		return true
 	}
 	return p.Hello.IsUndialed && peer.Inbound[p.Hello.Channel] != nil

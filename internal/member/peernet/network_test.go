@@ -18,13 +18,42 @@ func newTestNetwork(world *simulated.World, name string, store kv.StoreID) *Netw
 	peers := []base.Peer{{Name: "a", Address: "a"}, {Name: "b", Address: "b"}}
 	loop, members := world.NewProcess(event.Peer{Role: event.RoleMember, Name: name}).NewLoop(), membership.New(peers)
 	return &Network{
-		Env:                 &base.Env{Config: base.Config{Name: name, Members: peers}, Loop: loop, Logger: slog.New(slog.DiscardHandler), Phase: base.PhaseRunning},
-		Known:               &View{Set: members, Name: name, Self: Identity{Store: store, RaftID: members.FindName(name).RaftID}},
-		BuildAnnouncement:   func() *Announcement { return &Announcement{Store: store} },
-		HandleAnnouncement:  func(string, FrameType, []byte) (Announcement, error) { return Announcement{}, nil },
+		Env:               &base.Env{Config: base.Config{Name: name, Members: peers}, Loop: loop, Logger: slog.New(slog.DiscardHandler), Phase: base.PhaseRunning},
+		Known:             &View{Set: members, Name: name, Self: Identity{Store: store, RaftID: members.FindName(name).RaftID}},
+		BuildAnnouncement: func() *Announcement { return &Announcement{Store: store} },
+		HandleAnnouncement: func(_ string, _ FrameType, body []byte) (message Announcement, err error) {
+			err = new(Codec).Parse(body, &message)
+			return message, err
+		},
 		SupportsDuplicates:  func() bool { return true },
 		IsServingWithLeader: func() bool { return true },
 		OnPing:              func(*Inbound) {}, OnPong: func(string, Announcement) {}, OnDuplicate: func(DuplicateNotice) {}, OnServing: func(string) {},
+	}
+}
+
+func connectNetworks(world *simulated.World, networks ...*Network) {
+	for _, n := range networks {
+		n.Loop.(*simulated.Loop).Listen(event.ServicePeer, n.Accept)
+		n.Loop.Post(n.UpdatePeers)
+	}
+	world.Run(time.Second)
+}
+
+func TestHelloMustHaveMembersRaftIDButMayHaveAnyStore(t *testing.T) {
+	for identity, expectsConnection := range map[Identity]bool{
+		{Store: 1, RaftID: 1}: true, {Store: 0, RaftID: 1}: true, {Store: 2, RaftID: 1}: true, {Store: 1, RaftID: 3}: false,
+	} {
+		world := simulated.NewWorld(1)
+		dialer, acceptor := newTestNetwork(world, "a", identity.Store), newTestNetwork(world, "b", 1)
+		dialer.Known.Self = identity
+		connectNetworks(world, dialer, acceptor)
+		// The second hello arrives while the acceptor has a working link to the dialer.
+		dialer.FindName("b").Control.Close()
+		dialer.Loop.Post(dialer.UpdatePeers)
+		world.Run(time.Second)
+		if isConnected := acceptor.FindName("a").IsConnected(); isConnected != expectsConnection {
+			t.Errorf("IsConnected is %t after a hello with %+v, expected %t", isConnected, identity, expectsConnection)
+		}
 	}
 }
 
@@ -59,16 +88,7 @@ func TestUndialedMemberGetsPongFromOldRelease(t *testing.T) {
 func TestMachineOfOtherStoreWithMembersNameIsToldOfServing(t *testing.T) {
 	for _, isUndialed := range []bool{false, true} {
 		world, servingCount := simulated.NewWorld(1), 0
-		successor, acceptor := newTestNetwork(world, "a", 2), newTestNetwork(world, "b", 2)
-		acceptor.HandleAnnouncement = func(_ string, _ FrameType, body []byte) (message Announcement, err error) {
-			err = acceptor.Codec.Parse(body, &message)
-			return message, err
-		}
-		for _, n := range []*Network{successor, acceptor} {
-			n.Loop.(*simulated.Loop).Listen(event.ServicePeer, n.Accept)
-			n.Loop.Post(n.UpdatePeers)
-		}
-		world.Run(time.Second)
+		connectNetworks(world, newTestNetwork(world, "a", 2), newTestNetwork(world, "b", 2))
 		replaced := newTestNetwork(world, "a", 1)
 		replaced.SupportsDuplicates = func() bool { return isUndialed }
 		replaced.OnServing = func(string) { servingCount++ }
