@@ -179,7 +179,64 @@ func TestOmittedMembersStopAfterRestoreOfOtherStoresBackup(t *testing.T) {
 	}
 }
 
-// The voter's disk is from an earlier restore of the same backup, whose other members are gone.
+// New machines take the other two names and fail, so the restored store has no leader when the old machines return.
+func TestOmittedMachinesStopWhileTheirSuccessorsAreDown(t *testing.T) {
+	for _, shouldRestart := range []bool{false, true} {
+		c := startTestCluster(t, 1, 3)
+		c.requireConvergence()
+		kept, omitted := c.members[0], c.members[1:]
+		c.members = []*testMember{kept}
+		for _, m := range omitted {
+			m.kill(false)
+			c.members = append(c.members, &testMember{cluster: c, name: m.name, witness: vfs.NewMem()})
+		}
+		c.restoreEmptyStore(testStore, c.members...)
+		c.requireConvergence()
+		for _, successor := range c.members[1:] {
+			successor.kill(false)
+		}
+		if shouldRestart {
+			kept.kill(false)
+			kept.start()
+		}
+		c.world.Run(5 * time.Second)
+		for _, m := range omitted {
+			m.start()
+		}
+		c.waitUntil("the old machines stop", func() bool {
+			return omitted[0].replica.disk.Durable.IsDamaged && omitted[1].replica.disk.Durable.IsDamaged
+		})
+	}
+}
+
+// The first forced store's only remaining holder returns with its witness, and has never been in the second one.
+func TestHolderOfAbandonedForcedStoreDoesNotStopLaterOne(t *testing.T) {
+	f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
+	first, wiped, second := f.members[0], f.members[1], f.members[2]
+	version := f.waitForLeader().put("key", nil)
+	f.world.Run(time.Second)
+	second.kill(false)
+	for _, holder := range []*testMember{first, second} {
+		if holder == second {
+			first.kill(false)
+		}
+		wiped.cutPower()
+		wiped.disk = vfs.NewCrashableMem()
+		wiped.start()
+		if holder == second {
+			second.start()
+		}
+		f.world.Run(10 * time.Second)
+		f.requireContinuation(holder, wiped, version)
+		f.world.Run(time.Second)
+	}
+	first.start()
+	if f.world.RunUntil(10*time.Second, func() bool { return !wiped.health.IsServing || !second.health.IsServing }) {
+		t.Fatal("a member of the later store stopped serving")
+	}
+}
+
+// The voter's disk is from an earlier restore of the same backup, whose other members are gone. Its witness is not that disk's.
 func TestVoterWithDiskOfEarlierRestoreDoesNotStopStore(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	c.requireConvergence()
@@ -192,7 +249,7 @@ func TestVoterWithDiskOfEarlierRestoreDoesNotStopStore(t *testing.T) {
 	c.restoreEmptyStore(testStore, earlier...)
 	c.requireConvergence()
 	for _, m := range earlier {
-		m.kill(false)
+		m.cutPower()
 	}
 	stale.start()
 	for _, m := range members[1:] {

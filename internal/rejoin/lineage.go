@@ -149,20 +149,33 @@ func (m *Machine) ObserveElectedStore(other State, isMember bool, reporter strin
 	return output
 }
 
-// ObserveServingVoter handles the news that the voter called reporter serves the store of other, which has a leader
-// and does not include this member. A restore records only its backup's store, which may be older or newer than
-// the one that it replaces. So the member stops unless its own store is known, or likely, to be the later one.
-func (m *Machine) ObserveServingVoter(other State, reporter string) Output {
-	var output Output
-	isSuperseded := func(store kv.StoreID) bool { return store == m.state.Store || m.state.Lineage.HasReplaced(store) }
-	if m.isProvisional || other.Lineage.ListFenced().Len() == 0 || isSuperseded(other.Store) {
-		return output
-	}
-	for index := range min(int(other.Lineage.SoleVoterCount), other.Lineage.Replaced.Len()) {
-		if isSuperseded(other.Lineage.Replaced.GetID(index)) {
-			return output // The voter continues a disk from the time when it was the only one.
+// mayHaveReplaced reports whether s comes from a restore or a forced recovery, and other is not known, or likely, to be the later store.
+func (s *State) mayHaveReplaced(other State) bool {
+	isSuperseded := func(store kv.StoreID) bool { return store == other.Store || other.Lineage.HasReplaced(store) }
+	for index := range min(int(s.Lineage.SoleVoterCount), s.Lineage.Replaced.Len()) {
+		if isSuperseded(s.Lineage.Replaced.GetID(index)) {
+			return false // The voter continues a disk from the time when it was the only one.
 		}
 	}
-	m.fenceStore(other.Store, reporter, &output)
+	return s.Lineage.ListFenced().Len() > 0 && !isSuperseded(s.Store)
+}
+
+// ShouldReportServing reports whether a recovered member with d must make a member of other call ObserveServingVoter.
+// That is needless if its Lineage records other, because of ObserveElectedStore.
+//
+// A machine has one witness. So if the member has ever been in other, it has left that store for this one, which needs
+// no leader to show. But a voter can miss a forced recovery, and stay in the store of an earlier, abandoned one.
+func (d Disk) ShouldReportServing(other State, hasLeader bool) bool {
+	areBothForced := d.Generation > 0 && other.Generation > 0
+	return (hasLeader || d.HasElected() && !areBothForced) && !d.Lineage.HasReplaced(other.Store) && d.mayHaveReplaced(other)
+}
+
+// ObserveServingVoter handles the news that the voter called reporter serves the store of other, whose
+// Lineage may lack the store that it has replaced. The member stops if that can be its own.
+func (m *Machine) ObserveServingVoter(other State, reporter string) Output {
+	var output Output
+	if !m.isProvisional && other.mayHaveReplaced(m.state) {
+		m.fenceStore(other.Store, reporter, &output)
+	}
 	return output
 }

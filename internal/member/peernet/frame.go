@@ -50,8 +50,8 @@ const (
 	FrameEcho          // echoMessage
 	FrameEchoReply     // echoMessage
 	FrameWithdraw      // withdrawMessage
-	// FrameServing has no fields. It says that the sender serves, with a leader, the store of the preceding pong. It is
-	// sent only at the end of a refused connection, which a release that does not know it would close too.
+	// FrameServing has no fields. It says that the sender has left the receiver's store, and serves that of the preceding
+	// pong. A release that does not know it closes the connection, which carries no Raft message between two stores.
 	FrameServing
 	FrameRecoveries // rejoin.RecoveryEpochs, which is empty and not sent below statemachine.LevelAccounting
 	// FrameDuplicate is the last frame of a connection that was refused because the acceptor dials another process of that name.

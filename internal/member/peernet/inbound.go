@@ -123,10 +123,10 @@ func (p *Inbound) handlePing(body []byte) error {
 	}
 	p.hasPinged = true
 	p.Conn.Send(p.network.encodeAnnouncement(FramePong))
+	if message.Store != p.network.Known.Self.Store && p.network.ShouldReportServing(message) {
+		p.Conn.Send([]byte{byte(FrameServing)})
+	}
 	if !wasAttached && !p.attachToPeer() {
-		if message.Store != p.network.Known.Self.Store && p.network.IsServingWithLeader() {
-			p.Conn.Send([]byte{byte(FrameServing)})
-		}
 		if known := p.network.Known; p.isDuplicate() {
 			p.Conn.Send(p.network.Codec.Encode(FrameDuplicate, &DuplicateNotice{Store: known.Self.Store, Recoveries: known.Recoveries}))
 			return errDuplicate

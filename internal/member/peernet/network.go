@@ -51,11 +51,12 @@ type Network struct {
 	Known             *View // read-only
 	BuildAnnouncement func() *Announcement
 	// HandleAnnouncement decodes the body of a ping or a pong. It may remove any peer, the sender included.
-	HandleAnnouncement func(sender string, kind FrameType, body []byte) (Announcement, error)
-	OnPing             func(*Inbound)
-	OnPong             func(name string, message Announcement)
-	// IsServingWithLeader decides whether to send FrameServing, and OnServing receives it.
+	HandleAnnouncement  func(sender string, kind FrameType, body []byte) (Announcement, error)
+	OnPing              func(*Inbound)
+	OnPong              func(name string, message Announcement)
 	IsServingWithLeader func() bool
+	// ShouldReportServing decides whether a ping of another store gets FrameServing, and OnServing receives it.
+	ShouldReportServing func(ping Announcement) bool
 	OnServing           func(name string)
 	// SupportsDuplicates reports whether every member can parse Hello.IsUndialed, and OnDuplicate receives FrameDuplicate.
 	SupportsDuplicates func() bool

@@ -27,6 +27,7 @@ func newTestNetwork(world *simulated.World, name string, store kv.StoreID) *Netw
 		},
 		SupportsDuplicates:  func() bool { return true },
 		IsServingWithLeader: func() bool { return true },
+		ShouldReportServing: func(Announcement) bool { return true },
 		OnPing:              func(*Inbound) {}, OnPong: func(string, Announcement) {}, OnDuplicate: func(DuplicateNotice) {}, OnServing: func(string) {},
 	}
 }

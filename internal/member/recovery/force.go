@@ -8,6 +8,7 @@ import (
 	"strings"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/rejoin"
 )
 
@@ -93,6 +94,12 @@ func (s *Supervisor) describeRefusal(err error, status kv.Status) error {
 
 func (s *Supervisor) observeElectedStore(other rejoin.State, isMember bool, reporter string) {
 	s.observeOtherStore(other, func() rejoin.Output { return s.machine.ObserveElectedStore(other, isMember, reporter) })
+}
+
+// shouldReportServing excludes a sender without a confirmed membership, which serves nothing and may need its link to join this store.
+func (s *Supervisor) shouldReportServing(ping peernet.Announcement) bool {
+	other := rejoin.State{Store: ping.Store, Generation: ping.Generation, Lineage: ping.Lineage}
+	return s.IsServing && len(ping.Members) > 0 && s.disk.Durable.ShouldReportServing(other, s.Node.LeaderID != 0)
 }
 
 // observeServingMember handles the news that the member called name serves the store that it has just announced.

@@ -62,7 +62,7 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	network.Known, network.OnPong = s.known, s.soleVoter.observePong
 	network.BuildAnnouncement, network.HandleAnnouncement = s.announcer.buildAnnouncement, s.announcer.handleAnnouncement
 	network.IsServingWithLeader = func() bool { return s.IsServing && s.Node.LeaderID != 0 }
-	network.OnServing, network.OnDuplicate = s.observeServingMember, s.observeDuplicate
+	network.ShouldReportServing, network.OnServing, network.OnDuplicate = s.shouldReportServing, s.observeServingMember, s.observeDuplicate
 	network.SupportsDuplicates = func() bool { return !s.known.Recoveries.IsEmpty() || s.hasAppliedLevel(statemachine.LevelAccounting) }
 	network.Handlers[peernet.FrameRecovery] = peernet.NewHandler(s.handleRecovery)
 	network.Handlers[peernet.FrameRecoveries] = s.handleRecoveries
