@@ -29,7 +29,7 @@ func (BackupRequest) Kind() string { return "backup" }
 // RestoreSourceLevel is the lowest supported feature level of a member that knows RestoreRequest.Source.
 const RestoreSourceLevel = 4
 
-// RestoreFirstVersionLevel is the same for RestoreRequest.FirstVersion.
+// RestoreFirstVersionLevel is the same for RestoreRequest.FirstVersion and RestoreRequest.EarlierStores.
 const RestoreFirstVersionLevel = 5
 
 // RestoreRequest reserves a member whose data directory is empty, until the call ends. RestoreSteps follow it.
@@ -44,6 +44,8 @@ type RestoreRequest struct {
 	Source kv.StoreID `json:"source,omitempty"`
 	// FirstVersion is a lower bound on the new store's version. It is 0 unless every member supports RestoreFirstVersionLevel.
 	FirstVersion uint64 `json:"first_version,omitempty"`
+	// EarlierStores existed before the restore, oldest first, so the new store replaces them too. It has the condition of FirstVersion.
+	EarlierStores []kv.StoreID `json:"earlier_stores,omitempty"`
 }
 
 // Kind implements Request.

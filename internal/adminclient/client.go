@@ -7,6 +7,7 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -34,7 +35,8 @@ type Client struct {
 	// replyTimeout, unless zero, bounds the wait for each frame of a reply. Set it only for requests that are safe to repeat.
 	replyTimeout time.Duration
 	// memberIndex is the member that callLeader asks first. It follows redirects, and advances past each one that fails.
-	memberIndex *atomic.Int32
+	memberIndex  *atomic.Int32
+	storeLogPath string
 }
 
 // New returns a client of the members in cluster.
@@ -57,7 +59,9 @@ func Load(clusterFile, credentialsFile string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	return New(cluster, loaded), nil
+	client := New(cluster, loaded)
+	client.storeLogPath = filepath.Join(filepath.Dir(credentialsFile), storeLogName)
+	return client, nil
 }
 
 // dataReceiver receives the payload of each data frame, which is valid only during the call.

@@ -15,7 +15,8 @@ import (
 
 // ForceRecover asks each voter in turn to continue its log as newStore, and returns the name of the one that accepted
 // once that store serves. It stops at an unknown outcome, because two members must never create a store with the same ID.
-func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID) (string, error) {
+// It calls onCreated once newStore may exist.
+func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID, onCreated func()) (string, error) {
 	reports := c.collectReports(ctx)
 	if err := checkReports(reports); err != nil {
 		return "", err
@@ -30,6 +31,9 @@ func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID) (string,
 			continue
 		}
 		err := c.exchangeFrames(ctx, voter.Member, &admin.ForceFrame{Protocol: admin.ForceProtocolVersion, NewStore: newStore}, nil)
+		if err == nil || errors.Is(err, kv.ErrOutcomeUnknown) {
+			onCreated()
+		}
 		if err == nil {
 			if c.waitForStore(ctx, newStore) != nil {
 				return "", kv.Errorf(kv.CodeOutcomeUnknown, "member %s created store %s, which did not serve before the timeout; "+

@@ -21,11 +21,11 @@ const (
 
 // RestoreBackup creates store from a backup on every member, waits until it serves, and returns its first token.
 // It calls onVerified once all members have verified the backup, before any of them writes it.
-func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, onVerified func()) (kv.Token, error) {
+func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, earlierStores []kv.StoreID, onVerified func()) (kv.Token, error) {
 	var upload restoreUpload
 	defer upload.close()
 	saved := reader.Description.Token
-	request, err := c.buildRestoreRequest(ctx, store, saved.Store)
+	request, err := c.buildRestoreRequest(ctx, store, saved.Store, earlierStores)
 	if err == nil {
 		err = upload.reserveMembers(ctx, c, request)
 	}
@@ -47,8 +47,8 @@ func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store
 }
 
 // buildRestoreRequest sets only the fields that every member supports.
-func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.StoreID) (admin.RestoreRequest, error) {
-	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}, Source: source}
+func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.StoreID, earlierStores []kv.StoreID) (admin.RestoreRequest, error) {
+	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}, Source: source, EarlierStores: earlierStores}
 	for _, target := range c.cluster.Members {
 		request.Members[target.Name] = !target.IsLearner
 	}
@@ -66,7 +66,7 @@ func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.Store
 				request.Source = 0
 			}
 			if member.Name == target.Name && member.SupportedFeatureLevel < admin.RestoreFirstVersionLevel {
-				request.FirstVersion = 0
+				request.FirstVersion, request.EarlierStores = 0, nil
 			}
 		}
 		return err

@@ -30,7 +30,7 @@ The command changes nothing if the store has a leader.`,
 	}
 	configureAdminCommand(command, defaultAdminTimeout, func(ctx context.Context, admin *adminclient.Client, _ []string) error {
 		newStore := config.NewStoreID()
-		name, err := admin.ForceRecover(ctx, newStore)
+		name, err := admin.ForceRecover(ctx, newStore, func() { recordStore(command, admin, newStore) })
 		if err != nil {
 			return err
 		}

@@ -29,7 +29,12 @@ Open barrier rounds are aborted.`,
 	configureAdminCommand(command, defaultBackupTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
 		return readBackupFile(arguments[0], "Restoring", command.ErrOrStderr(), func(reader *backup.Reader) error {
 			store := config.NewStoreID()
-			token, err := admin.RestoreBackup(ctx, reader, store, func() {
+			earlierStores, err := admin.ListRecordedStores()
+			if err != nil {
+				command.PrintErrf("The new store records only that it replaces the backup's store: %v\n", err)
+			}
+			token, err := admin.RestoreBackup(ctx, reader, store, earlierStores, func() {
+				recordStore(command, admin, store)
 				command.PrintErrf("Every member has verified the backup, and is writing it as store %s\n", store)
 			})
 			if err != nil {
@@ -40,6 +45,13 @@ Open barrier rounds are aborted.`,
 		})
 	})
 	return command
+}
+
+// recordStore only warns of a failure, because read-only credentials must not prevent a recovery.
+func recordStore(command *cobra.Command, admin *adminclient.Client, store kv.StoreID) {
+	if err := admin.RecordStore(store); err != nil {
+		command.PrintErrf("A later restore may not know that it replaces store %s: %v\n", store, err)
+	}
 }
 
 // waitForBrokers waits for the brokers to adopt store, and names those that do not.

@@ -11,6 +11,7 @@ import (
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/datadir"
+	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -27,7 +28,7 @@ func (c *testCluster) restoreEmptyStore(source kv.StoreID, members ...*testMembe
 		machine := statemachine.New(restoredStore, 1, statemachine.Limits{})
 		machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.NewestLevel)))
 		machine.Publish()
-		_, err := datadir.CreateRestoredStore(&config, machine, source)
+		_, err := datadir.CreateRestoredStore(&config, machine, rejoin.NewRestoredLineage(source))
 		c.requireNoError(err)
 	}
 	for _, m := range members {

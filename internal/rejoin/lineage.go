@@ -2,6 +2,7 @@ package rejoin
 
 import (
 	"fmt"
+	"slices"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -22,11 +23,19 @@ type Lineage struct {
 }
 
 // NewRestoredLineage returns the Lineage of a store that is restored from a backup of source, which is 0 if unknown.
-func NewRestoredLineage(source kv.StoreID) Lineage {
+// earlierStores, oldest first, are other stores that existed before the restore.
+func NewRestoredLineage(source kv.StoreID, earlierStores ...kv.StoreID) Lineage {
 	if source == 0 {
 		return Lineage{}
 	}
-	return Lineage{Replaced: kv.NewStoreList(source), ForkTerm: InitialTerm, PendingCount: 1}
+	stores := []kv.StoreID{source}
+	for _, store := range slices.Backward(earlierStores) {
+		if store != 0 && store != source {
+			stores = append(stores, store)
+		}
+	}
+	replaced := kv.NewStoreList(stores...)
+	return Lineage{Replaced: replaced, ForkTerm: InitialTerm, PendingCount: uint8(replaced.Len())}
 }
 
 // Code implements wire.Layout for the last field of a message. The zero value has no bytes.

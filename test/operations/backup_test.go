@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"iter"
 	"os"
+	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -171,5 +172,39 @@ func (d *deployment) requireRestoredStore(restored, saved, replaced client.Token
 	requireContains(t, d.runAdminCommand(0, "grants"), "4321", "job/granted/")
 	if status := d.waitForEqualRoots(); status.StoreID != restored.Store.String() || status.Version != restored.Version {
 		t.Fatalf("status is %+v, expected token %s", status, restored)
+	}
+}
+
+// The restored store's only running member has no witness, so its lineage alone can stop the machine with the old disk.
+func TestRestoreRecordsStoresCreatedAfterItsBackup(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	stale, reporter, absent := d.Members[0], d.Members[1], d.Members[2]
+	path := filepath.Join(t.TempDir(), "backup")
+	d.runAdminCommand(0, "backup", path)
+	rebootWithoutQuorum := func() {
+		d.KillNodes(absent, reporter)
+		requireNoError(t, os.RemoveAll(reporter.WitnessDirectory))
+		d.StartNodes(reporter)
+	}
+	for _, origin := range []string{".bootstrap", ".restore", ".force"} {
+		if origin == ".force" {
+			rebootWithoutQuorum()
+			waitUntil(d.Ctx, t, func() error {
+				return exec.CommandContext(d.Ctx, testcluster.BuildBinary(t), "member", "force-recover", "--cluster", d.ClusterFile).Run()
+			})
+		}
+		d.KillNodes(stale)
+		requireNoError(t, os.Rename(stale.DataDirectory, stale.DataDirectory+origin))
+		d.restartMembersEmpty()
+		d.runAdminCommand(0, "restore", path)
+	}
+	d.runClientCommand(d.Brokers[0], 0, "put", "key", "value")
+	d.waitForEqualRoots()
+	rebootWithoutQuorum()
+	for index, origin := range []string{".restore", ".force"} {
+		d.KillNodes(stale)
+		requireNoError(t, errors.Join(os.RemoveAll(stale.DataDirectory), os.Rename(stale.DataDirectory+origin, stale.DataDirectory)))
+		d.StartNodes(stale)
+		d.waitForLog(stale, "the member's store was replaced", index+1)
 	}
 }

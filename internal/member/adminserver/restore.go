@@ -12,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/datadir"
+	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 )
@@ -31,11 +32,12 @@ type restoration struct {
 	isFinished   bool
 
 	// Owned by the apply worker.
-	store, source kv.StoreID
-	firstVersion  uint64
-	importer      *statemachine.Importer
-	machine       *statemachine.Machine // nil until it is verified
-	failure       error
+	store        kv.StoreID
+	lineage      rejoin.Lineage
+	firstVersion uint64
+	importer     *statemachine.Importer
+	machine      *statemachine.Machine // nil until it is verified
+	failure      error
 }
 
 func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
@@ -46,7 +48,7 @@ func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
 	s.Supervisor.AcquireEmptyDisk()
 	restore := &restoration{
 		Env: s.Env, pipeline: s.Pipeline, reopenStore: s.Supervisor.ReopenStore,
-		call: call, lastAction: admin.RestoreImport, store: request.Store, source: request.Source,
+		call: call, lastAction: admin.RestoreImport, store: request.Store, lineage: rejoin.NewRestoredLineage(request.Source, request.EarlierStores...),
 		firstVersion: request.FirstVersion, importer: statemachine.NewImporter(),
 	}
 	restore.timer, call.onFrame = s.Loop.NewTimer(restore.checkProgress), restore.handleStep
@@ -122,7 +124,7 @@ func (s *restoration) executeStep(step admin.RestoreStep) (err error) {
 		}
 	case admin.RestoreCommit:
 		var created apply.Replicated
-		if created, err = datadir.CreateRestoredStore(&s.Config, s.machine, s.source); err == nil {
+		if created, err = datadir.CreateRestoredStore(&s.Config, s.machine, s.lineage); err == nil {
 			// Reopening the directory keeps a machine that its log extends.
 			s.pipeline.Applier.Replace(created)
 		}

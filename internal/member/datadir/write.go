@@ -27,9 +27,9 @@ func CreateStore(config *base.Config, machine *statemachine.Machine, isProvision
 	return createStore(config, machine, isProvisional, rejoin.Lineage{})
 }
 
-// CreateRestoredStore is CreateStore for a backup of the store source, which is 0 if it must not be recorded.
-func CreateRestoredStore(config *base.Config, machine *statemachine.Machine, source kv.StoreID) (apply.Replicated, error) {
-	return createStore(config, machine, false, rejoin.NewRestoredLineage(source))
+// CreateRestoredStore is CreateStore for a backup, with the result of rejoin.NewRestoredLineage.
+func CreateRestoredStore(config *base.Config, machine *statemachine.Machine, lineage rejoin.Lineage) (apply.Replicated, error) {
+	return createStore(config, machine, false, lineage)
 }
 
 func createStore(config *base.Config, machine *statemachine.Machine, isProvisional bool, lineage rejoin.Lineage) (apply.Replicated, error) {
