@@ -292,13 +292,16 @@ func TestTrialRestoreOnNonMemberDoesNotStopStore(t *testing.T) {
 
 // The absent member misses the removal, and then hears the removed voter before any current member.
 func TestTrialRestoreOnRemovedVoterDoesNotStopMember(t *testing.T) {
-	for _, isOwnBackup := range []bool{true, false} {
+	for _, test := range []struct {
+		isOwnBackup  bool
+		restartCount int
+	}{{true, 0}, {false, 0}, {true, 2}, {false, 1}} {
 		c := startTestCluster(t, 1, 3)
 		c.requireConvergence()
 		holder, absent, removed, added := c.members[0], c.members[1], c.members[2], c.startSpare("m4")
 		c.addMember(added, false)
 		c.requireConvergence()
-		source := map[bool]kv.StoreID{true: holder.snapshot.Store, false: testStore}[isOwnBackup]
+		source := map[bool]kv.StoreID{true: holder.snapshot.Store, false: testStore}[test.isOwnBackup]
 		absent.kill(false)
 		c.world.Run(2 * time.Second)
 		c.removeMember(removed)
@@ -313,6 +316,11 @@ func TestTrialRestoreOnRemovedVoterDoesNotStopMember(t *testing.T) {
 		absent.start()
 		c.members = members
 		c.waitUntil("the absent member stops", func() bool { return absent.replica.disk.Durable.IsDamaged })
+		for range test.restartCount {
+			absent.kill(false)
+			absent.start()
+			c.world.Run(time.Second)
+		}
 		c.world.SetBlocked(holder.name, absent.name, false)
 		c.waitUntil("the absent member serves", func() bool { return absent.health.IsServing && absent.health.HasLeader })
 		absent.kill(false)

@@ -25,7 +25,11 @@ func TestFenceIsRevokedOnlyIfAllReportersWereRemoved(t *testing.T) {
 	} {
 		names := []string{"m1", "m2", "m3", "m4"}
 		hasMember := func(name string) bool { return slices.Contains(names, name) }
-		m := New(Config{ID: 1, Voters: []uint64{1, 2, 3, 4}, Verdict: test.verdict, Nonce: testNonce, HasMember: hasMember}, testDisk)
+		version := uint64(0)
+		m := New(Config{
+			ID: 1, Voters: []uint64{1, 2, 3, 4}, Verdict: test.verdict, Nonce: testNonce,
+			HasMember: hasMember, GetMembershipVersion: func() uint64 { return version },
+		}, testDisk)
 		for _, reporter := range test.reporters {
 			m.ObserveElectedStore(restored, false, reporter)
 			for range answerLifetimeTicks + 1 {
@@ -35,11 +39,39 @@ func TestFenceIsRevokedOnlyIfAllReportersWereRemoved(t *testing.T) {
 			}
 		}
 		m.ObserveRecoveries(test.recoveries)
-		names = []string{"m1", "m2", "m4"}
+		names, version = []string{"m1", "m2", "m4"}, 3
 		m.SetMembers(1, []uint64{1, 2, 5}, nil)
 		if output := m.Tick(testDisk, false); m.state.IsDamaged != test.expectsDamage || output.StartRaft == test.expectsRecovery {
 			t.Errorf("%s: IsDamaged is %t and StartRaft is %t, expected %t and %t",
 				name, m.state.IsDamaged, output.StartRaft, test.expectsDamage, !test.expectsRecovery)
+		}
+	}
+}
+
+func TestRestartedMemberRevokesFenceOnlyWithIntactDisk(t *testing.T) {
+	const fenceVersion = 2
+	for name, test := range map[string]struct {
+		verdict                    Verdict
+		version                    uint64
+		isOldLevel                 bool
+		expectsDamage, expectsRaft bool
+	}{
+		"intact witness":    {verdict: VerdictIntact, version: fenceVersion + 1, expectsRaft: true},
+		"lost witness":      {verdict: VerdictUnknown, version: fenceVersion + 1},
+		"rolled-back disk":  {verdict: VerdictRolledBack, version: fenceVersion + 1, expectsDamage: true},
+		"older membership":  {verdict: VerdictIntact, version: fenceVersion - 2, expectsDamage: true},
+		"old feature level": {verdict: VerdictIntact, version: fenceVersion + 1, isOldLevel: true, expectsDamage: true},
+	} {
+		version, disk := uint64(fenceVersion), testDisk
+		config := Config{
+			ID: 1, Voters: []uint64{1, 2, 3}, Verdict: VerdictIntact, SupportsRecoveries: func() bool { return !test.isOldLevel },
+			HasMember: func(string) bool { return version == fenceVersion }, GetMembershipVersion: func() uint64 { return version },
+		}
+		disk.State = *New(config, disk).ObserveElectedStore(State{Store: 20, Lineage: NewRestoredLineage(disk.Store)}, false, "m4").Save
+		config.Verdict, version = test.verdict, test.version
+		m := New(config, disk)
+		if output := m.Tick(disk, false); m.state.IsDamaged != test.expectsDamage || output.StartRaft != test.expectsRaft {
+			t.Errorf("%s: IsDamaged is %t and StartRaft is %t, expected %+v", name, m.state.IsDamaged, output.StartRaft, test)
 		}
 	}
 }

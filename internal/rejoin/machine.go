@@ -22,6 +22,8 @@ type Config struct {
 	SupportsRecoveries func() bool
 	// HasMember reports whether the newest known membership has a voter or learner called name. Only a stopped member calls it.
 	HasMember func(name string) bool
+	// GetMembershipVersion returns the version of that membership.
+	GetMembershipVersion func() uint64
 }
 
 // listPolled returns the members whose answers count: the voters, and then the learners if there are
@@ -76,9 +78,9 @@ type Machine struct {
 	answers       []answer // parallel to polled
 	forced        *forcedRecovery
 	// successor has replaced this member's store. The recovery pauses for fencedTicks after each such report.
-	successor   kv.StoreID
-	fencedTicks int
-	fence       *revocableFence // nil unless in phaseQuery
+	successor    kv.StoreID
+	fencedTicks  int
+	wasRecovered bool // whether the member would be recovered without state.Fence
 	// recoveredNonces holds, by Raft ID, the Config.Nonce that ObserveRecovered has vouched for.
 	recoveredNonces map[uint64]uint64
 
@@ -90,6 +92,7 @@ type Machine struct {
 // New returns the Machine of a member that has just opened its storage. Raft is not running.
 func New(config Config, disk Disk) *Machine {
 	m := &Machine{config: config, state: disk.State, isProvisional: disk.IsProvisional()}
+	m.wasRecovered = disk.Fence.IsSet() && config.Verdict == VerdictIntact
 	m.SetMembers(config.ID, config.Voters, config.Learners)
 	if m.isProvisional {
 		m.bootstrapIDs, m.initialDisks = m.polled, map[uint64]Disk{}
@@ -161,6 +164,7 @@ func (m *Machine) Tick(disk Disk, hasLeader bool) Output {
 		}
 	}
 	var output Output
+	m.recordRollback(&output)
 	m.revokeFence(&output)
 	m.advancePhase(disk, &output)
 	if !m.IsRecovered() || !hasLeader {
@@ -209,6 +213,7 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 // describeDisk returns disk as others must see it: damaged from the moment that this is known.
 func (m *Machine) describeDisk(disk Disk) Disk {
 	disk.IsDamaged = disk.IsDamaged || m.state.IsDamaged || disk.Store == 0 || disk.IsProvisional()
+	disk.Fence = RevocableFence{}
 	if disk.IsProvisional() {
 		disk.Bootstrap = m.state.Bootstrap
 	}
@@ -218,13 +223,18 @@ func (m *Machine) describeDisk(disk Disk) Disk {
 // recordRollback persists VerdictRolledBack, which the witness reports only once.
 func (m *Machine) recordRollback(output *Output) {
 	if m.config.Verdict == VerdictRolledBack && m.state.Store != 0 {
-		m.state.IsDamaged = true
+		m.state.MarkDamaged()
 		m.saveState(output)
 	}
 	m.config.Verdict = VerdictUnknown
 }
 
-func (m *Machine) saveState(output *Output) { output.Save = new(m.state) }
+func (m *Machine) saveState(output *Output) {
+	output.Save = new(m.state)
+	if m.state.Fence.IsSet() && !m.mayRecordRecoveries() {
+		output.Save.MarkDamaged()
+	}
+}
 
 func (m *Machine) buildPoll() Message {
 	poll := Message{Kind: KindPoll, SenderNonce: m.config.Nonce, Store: m.state.Store}
@@ -271,7 +281,8 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 		return
 	}
 	if m.phase == phaseQuery && m.state.Store != 0 && m.fencedTicks == 0 && m.hasQuorum(func(Disk) bool { return true }) {
-		m.phase, m.epoch, m.fence = phaseWriteBack, m.findHighestEpoch()+1, nil
+		m.phase, m.epoch = phaseWriteBack, m.findHighestEpoch()+1
+		m.clearRevocableFence(output)
 	}
 	if m.phase == phaseWriteBack && m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch-1 }) {
 		m.phase = phaseReserve

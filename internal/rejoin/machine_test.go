@@ -18,7 +18,7 @@ var (
 )
 
 func newTestMachine(id uint64, disk Disk) *Machine {
-	m := New(Config{ID: id, Voters: voterIDs[:3], Nonce: testNonce}, disk)
+	m := New(Config{ID: id, Voters: voterIDs[:3], Nonce: testNonce, GetMembershipVersion: func() uint64 { return 0 }}, disk)
 	m.Tick(disk, false)
 	return m
 }

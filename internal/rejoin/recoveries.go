@@ -93,6 +93,9 @@ func (m *Machine) mergeRecoveries(other RecoveryEpochs, output *Output) {
 	merged := m.state.Recoveries.MergeEpochs(other, func(raftID uint64) bool {
 		return slices.Contains(m.config.Voters, raftID) || slices.Contains(m.config.Learners, raftID)
 	})
+	if merged.GetEpoch(m.config.ID) != m.state.Recoveries.GetEpoch(m.config.ID) {
+		m.clearRevocableFence(output) // The disk lacks what the process of that recovery has acknowledged.
+	}
 	if merged != m.state.Recoveries {
 		m.state.Recoveries = merged
 		m.saveState(output)

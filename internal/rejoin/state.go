@@ -35,6 +35,8 @@ type State struct {
 	Bootstrap Bootstrap // zero unless this disk's own bootstrap led to Store
 	// Recoveries is empty until every member supports it.
 	Recoveries RecoveryEpochs
+	// Fence is saved only once every member supports Recoveries, and is zero in a Message.
+	Fence RevocableFence
 }
 
 // Code implements wire.Layout. The enclosing file or connection carries the format version.
@@ -43,14 +45,17 @@ func (s *State) Code(c *wire.Codec) {
 	c.Uint64(&s.Generation)
 	c.Uint64(&s.Epoch)
 	hasBootstrap := s.Bootstrap != Bootstrap{}
-	hasRecoveries := !s.Recoveries.IsEmpty()
-	c.Flags(&s.IsDamaged, &hasBootstrap, &hasRecoveries)
+	hasRecoveries, hasFence := !s.Recoveries.IsEmpty(), s.Fence.IsSet()
+	c.Flags(&s.IsDamaged, &hasBootstrap, &hasRecoveries, &hasFence)
 	if hasBootstrap {
 		wire.Uint(c, &s.Bootstrap.Hash)
 		c.Uint64(&s.Bootstrap.Nonce)
 	}
 	if hasRecoveries {
 		s.Recoveries.Code(c)
+	}
+	if hasFence {
+		s.Fence.Code(c)
 	}
 }
 

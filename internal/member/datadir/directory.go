@@ -99,7 +99,8 @@ func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error
 		opened.Verdict, opened.RecoveryReason = rejoin.VerdictRolledBack, "its data directory does not match its witness"
 	}
 	opened.Disk, err = Describe(store)
-	if err == nil && opened.Disk.IsDamaged {
+	mayResume := opened.Disk.Fence.IsSet() && store.HasWitness()
+	if err == nil && opened.Disk.IsDamaged && !mayResume {
 		// The witness then matches only a disk that has the mark.
 		err = store.RevokeWitness()
 	}

@@ -97,7 +97,7 @@ func recordRollback(config *base.Config, store *storage.Store) error {
 	if err != nil {
 		return err
 	}
-	disk.IsDamaged = true
+	disk.MarkDamaged()
 	return store.SetIdentity(buildIdentity(config, disk.State, store.Identity().RaftID))
 }
 
@@ -130,7 +130,7 @@ func persistOutput(config *base.Config, store *storage.Store, output rejoin.Outp
 		}
 		store, err = storage.Create(config.BuildStorageOptions(), storage.Seed{Identity: buildIdentity(config, *output.Save, raftID)})
 	} else if output.Save != nil {
-		if !output.Save.Recoveries.IsEmpty() {
+		if !output.Save.Recoveries.IsEmpty() || output.Save.Fence.IsSet() {
 			store.RequireNewestFormat()
 		}
 		// A witness vouches for the member's votes in one store only.
