@@ -53,6 +53,8 @@ type memberNode struct {
 	backups   []*simulated.Disk
 	damage    damage
 	hasServed bool
+	// hasLostWitness is true from a power loss until the member serves.
+	hasLostWitness bool
 	// diskFaults holds the faults that see each disk operation.
 	diskFaults []*diskFault
 
@@ -173,6 +175,7 @@ func (m *memberNode) killProcess(isPowerLoss bool) {
 		m.process, m.replica, m.health, m.snapshot = nil, nil, member.Health{}, statemachine.Snapshot{}
 	}
 	if isPowerLoss {
+		m.hasLostWitness = true
 		m.disk.CutPower()
 		m.witness.Restore(m.schedule.world.NewDisk())
 	}
@@ -201,7 +204,7 @@ func (m *memberNode) HealthChanged(health member.Health) {
 	if health.LossCount > m.health.LossCount && m.health.IsServing && m.snapshot.StagedBytes > 0 {
 		m.schedule.coverage["election during a staged commit"]++
 	}
-	m.health = health
+	m.health, m.hasLostWitness = health, m.hasLostWitness && !health.IsServing
 	if health.IsServing && !m.hasServed && m.installationCount == 0 {
 		// A rollback to the provisional disk would not be hidden from the member.
 		m.hasServed, m.backups[0] = true, m.disk.Clone()

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"encoding/json"
+	"errors"
 	"slices"
 	"time"
 
@@ -9,6 +10,7 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/event/simulated"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -178,6 +180,39 @@ func (m *memberNode) reinstall() {
 	m.disk.Restore(m.schedule.world.NewDisk())
 	m.backups, m.damage = []*simulated.Disk{m.disk.Clone()}, damageNone
 	m.installationCount++
+	m.start()
+}
+
+// resumeSoleVoter restarts, with a new witness, a rebooted sole voter that awaits only a forced recovery.
+// Its schedule has no bad disks, and unlike that command this keeps the store ID, so the whole history is still checked.
+func (o *operator) resumeSoleVoter() {
+	for _, m := range o.members {
+		replica := m.replica
+		if replica == nil || !m.hasLostWitness || o.isFinished {
+			continue
+		}
+		m.loop.Post(func() {
+			replica.CollectStatus(func(status kv.Status) {
+				voters := slices.DeleteFunc(slices.Clone(status.Members), func(row kv.MemberStatus) bool { return !row.IsVoter })
+				if len(voters) == 1 && voters[0].Name == m.name && slices.Equal(status.AwaitedMembers, []string{m.name}) {
+					o.world.Schedule(0, m.restartWithNewWitness)
+				}
+			})
+		})
+	}
+}
+
+func (m *memberNode) restartWithNewWitness() {
+	m.kill(false)
+	config := m.buildConfig(m.newProcess())
+	store, err := storage.Open(config.BuildStorageOptions())
+	if err == nil {
+		err = errors.Join(store.CreateWitness(), store.Close())
+	}
+	if err != nil {
+		m.schedule.addFailure("%s cannot create its witness: %v", m.name, err)
+	}
+	m.schedule.coverage["sole voter resumed"]++
 	m.start()
 }
 

@@ -172,6 +172,9 @@ func (s *schedule) runPhases(selected variant) {
 	}
 	// A schedule that has already failed gets only the time that a majority needs for the final listing.
 	timeout := recoveryTimeout / 4
+	if s.operator != nil && s.operator.minVoterCount == 1 {
+		s.world.Schedule(recoveryTimeout/2, s.operator.resumeSoleVoter)
+	}
 	if s.waitUntil("every member serves under a leader", recoveryTimeout, s.isRecovered) {
 		timeout = progressTimeout
 		s.load.markHealed()
