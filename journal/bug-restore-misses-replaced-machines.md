@@ -5,5 +5,5 @@
 - **Cause:** Only a refused dialer received `FrameServing`. The old machines had the names and Raft IDs of members, so they were accepted, or refused as duplicates without that frame.
 - **Fix:** A dialer of another store is a duplicate while the process that the acceptor dials under that name answers with the acceptor's store. Duplicates of another store receive `FrameServing` too.
 - **Cost:** A member that restarts with another store's disk, without closing its connections, is refused until the acceptor's link fails.
-- **Not covered:** An old machine is not told while the acceptor has no working link to its successor.
+- **Later fixes:** An old machine was not told [while its successor was down](bug-restore-misses-machine-of-failed-successor.md), and [an old disk could stop the restored store](bug-old-disk-stops-restored-store.md).
 - **Test:** `TestMachineOfOtherStoreWithMembersNameIsToldOfServing`.

@@ -6,5 +6,5 @@
 - **Fix:** The member remembers which voters reported the replacement. Once a committed membership has none of their names, it clears the mark and resumes. It does not if its disk was already damaged, if the other store lists its name, or if another process has since recovered under its Raft ID.
 - **Rejected:** Waiting for a current member before stopping, which lets omitted members serve a replaced store.
 - **Cost:** None. The member still stops until it reaches a current member.
-- **Not covered:** The reporters are kept in memory. A member that restarts before it learns of the removal needs an ordinary recovery. The model checker does not cover the revocation.
+- **Not covered:** A restart lost the reporters until [a later fix](bug-stopped-member-restarts-before-removal.md). The model checker does not cover the revocation.
 - **Tests:** `TestTrialRestoreOnRemovedVoterDoesNotStopMember` and `TestFenceIsRevokedOnlyIfAllReportersWereRemoved`.
