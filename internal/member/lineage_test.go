@@ -232,6 +232,8 @@ func TestHolderOfAbandonedForcedStoreDoesNotStopLaterOne(t *testing.T) {
 		f.world.Run(time.Second)
 	}
 	first.start()
+	// Otherwise the answer to its own first ping stops it before it serves.
+	first.replica.env.Config.DialAddresses = map[string]string{wiped.name: "unreachable", second.name: "unreachable"}
 	if f.world.RunUntil(10*time.Second, func() bool { return !wiped.health.IsServing || !second.health.IsServing }) {
 		t.Fatal("a member of the later store stopped serving")
 	}

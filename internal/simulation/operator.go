@@ -2,7 +2,6 @@ package simulation
 
 import (
 	"encoding/json"
-	"errors"
 	"slices"
 	"time"
 
@@ -10,7 +9,7 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/event/simulated"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -205,11 +204,7 @@ func (o *operator) resumeSoleVoter() {
 func (m *memberNode) restartWithNewWitness() {
 	m.kill(false)
 	config := m.buildConfig(m.newProcess())
-	store, err := storage.Open(config.BuildStorageOptions())
-	if err == nil {
-		err = errors.Join(store.CreateWitness(), store.Close())
-	}
-	if err != nil {
+	if err := datadir.CreateWitness(&config); err != nil {
 		m.schedule.addFailure("%s cannot create its witness: %v", m.name, err)
 	}
 	m.schedule.coverage["sole voter resumed"]++

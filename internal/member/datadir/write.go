@@ -60,6 +60,15 @@ func createStore(config *base.Config, machine *statemachine.Machine, isProvision
 	return restored, errors.Join(err, created.Close())
 }
 
+// CreateWitness declares a closed data directory current. Only a simulation, which controls the disk, can know that.
+func CreateWitness(config *base.Config) error {
+	store, err := storage.Open(config.BuildStorageOptions())
+	if err != nil {
+		return err
+	}
+	return errors.Join(store.CreateWitness(), store.Close())
+}
+
 // storedState is the layout of storage.Identity.Extra.
 type storedState struct{ state *rejoin.State }
 
