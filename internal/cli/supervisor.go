@@ -77,7 +77,7 @@ func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit,
 	program.SysProcAttr = &syscall.SysProcAttr{Pdeathsig: syscall.SIGKILL}
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
-	exited, err := tree.StartInGroup(program)
+	_, exited, err := tree.Start(program)
 	if err != nil {
 		return exit, err
 	}

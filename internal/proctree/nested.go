@@ -3,6 +3,7 @@ package proctree
 import (
 	"strconv"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -19,6 +20,19 @@ func announceTree() {
 	if descriptor, err := openProcessDirectory("self"); err == nil {
 		_ = unix.FcntlFlock(uintptr(descriptor), unix.F_SETLK, &unix.Flock_t{Type: unix.F_RDLCK})
 	}
+}
+
+// findNestedTargets takes a result of listProcesses, and returns the IDs and negated group IDs of the processes in nested trees.
+func findNestedTargets(processes []procfs.ProcStat) map[int]bool {
+	isNested, markers := map[int]bool{}, map[int]limitMarker{}
+	for _, process := range processes {
+		if marker, hasTree := markers[process.PPID]; isNested[process.PPID] || hasTree && !marker.isAbsentFrom(process.PID) {
+			isNested[process.PID], isNested[-process.PGRP] = true, true
+		} else if marker, hasTree := findNestedTree(process.PID); hasTree {
+			markers[process.PID] = marker
+		}
+	}
+	return isNested
 }
 
 // findNestedTree reports whether the process pid has a Tree. Its children that lack the marker are not in that Tree.

@@ -39,8 +39,6 @@ type Tree struct {
 	initialGroupID int
 	// hidden is nil if /proc shows every process.
 	hidden *hiddenProcesses
-	// stopSentinel returns when the process of StartGroupSentinel died of SIGTERM, or the zero time.
-	stopSentinel func() time.Time
 
 	// startMutex is held for reading during each Start, so that no child is reaped or missed before it is in exits.
 	startMutex    sync.RWMutex
@@ -80,7 +78,6 @@ func New() (*Tree, error) {
 		return nil, fmt.Errorf("become a child subreaper: %w", err)
 	}
 	t := &Tree{exits: map[int]chan<- Exit{}, reaped: make(chan struct{}, 1), initialGroupID: syscall.Getpgrp()}
-	t.stopSentinel = func() time.Time { return time.Time{} }
 	announceTree()
 	t.hidden = newHiddenProcesses()
 	t.ExcludeChildren()

@@ -25,8 +25,6 @@ type sigtermSender struct {
 	tree *Tree
 	// signaled has the process IDs, and the negated group IDs, that have had SIGTERM.
 	signaled map[int]bool
-	// nestedTrees has the results of findNestedTree for the signaled processes, by process ID.
-	nestedTrees map[int]limitMarker
 	// hiddenCandidates is the result of getCandidates before the first SIGTERM.
 	hiddenCandidates map[int]bool
 	// cutoff is nil while SIGTERM is fatal to every process that has had it.
@@ -56,23 +54,19 @@ func (c *creationCutoff) isAfter(process procfs.ProcStat) bool {
 }
 
 // signalProcesses takes a result of listProcesses, and reports whether it may have missed successors of those that it signaled.
-func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat, isFirstScan bool) (needsRescan bool) {
+func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsRescan bool) {
 	// No child is reaped meanwhile, so hasSurvivedSIGTERM can read its exit status.
 	s.tree.startMutex.RLock()
 	defer s.tree.startMutex.RUnlock()
 	var targets []int
-	isDue, isNested := map[int]bool{}, map[int]bool{}
+	isFirstScan, isDue := len(s.signaled) == 0, map[int]bool{}
+	isNested := findNestedTargets(processes)
 	// Parents come first, so that none proceeds to its next step because its child has died.
 	for _, process := range processes {
-		marker, hasTree := s.nestedTrees[process.PPID]
-		isNested[process.PID] = isNested[process.PPID] || hasTree && !marker.isAbsentFrom(process.PID)
 		if isNested[process.PID] || s.signaled[process.PID] || !isFirstScan && !isDue[process.PPID] && !s.precedesHandlers(process) {
 			continue
 		}
 		s.signaled[process.PID] = true
-		if marker, hasTree := findNestedTree(process.PID); hasTree {
-			s.nestedTrees[process.PID] = marker
-		}
 		// The group may have changed since the scan.
 		if groupID, err := syscall.Getpgid(process.PID); err == nil {
 			process.PGRP = groupID
@@ -82,9 +76,10 @@ func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat, isFirstScan
 			isDue[process.PID] = slices.Contains(targets, target)
 			continue
 		}
-		if !s.signaled[-process.PGRP] {
-			needsRescan = s.sendSIGTERM(target) || needsRescan
+		if isNested[target] {
+			target = process.PID
 		}
+		needsRescan = s.sendSIGTERM(target) || needsRescan
 		s.signaled[target], isDue[process.PID], targets = true, true, append(targets, target)
 	}
 	// The job may be suspended. Children continue first, so that no parent finds its child stopped.

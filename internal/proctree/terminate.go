@@ -17,15 +17,12 @@ func (t *Tree) Terminate(ctx context.Context) {
 	t.startMutex.Lock()
 	t.isTerminating = true
 	t.startMutex.Unlock()
-	startTime, processes := time.Now(), t.listProcesses()
-	sender := sigtermSender{tree: t, signaled: map[int]bool{}, hiddenCandidates: t.hidden.getCandidates(), nestedTrees: map[int]limitMarker{}}
-	if startTime.Sub(t.stopSentinel()) < groupSignalTimeout {
-		sender.signaled[-t.initialGroupID], sender.cutoff = true, readCreationCutoff()
-	}
-	sender.signalProcesses(processes, true)
+	processes := t.listProcesses()
+	sender := sigtermSender{tree: t, signaled: map[int]bool{}, hiddenCandidates: t.hidden.getCandidates()}
+	sender.signalProcesses(processes)
 	for ctx.Err() == nil {
 		processes = t.listProcesses()
-		if sender.signalProcesses(processes, false) {
+		if sender.signalProcesses(processes) {
 			continue
 		}
 		if !signalTargets(t.findTargets(processes), 0) {

@@ -12,7 +12,6 @@ const descendantExitTimeout = 5 * time.Second
 // WaitForDescendants lets the processes that outlast a successful program, such as its output filter, exit by themselves.
 // It returns once none is left, ctx has ended, or descendantExitTimeout has passed.
 func (t *Tree) WaitForDescendants(ctx context.Context) {
-	t.stopSentinel()
 	timeout := time.After(descendantExitTimeout)
 	for t.signalAll(0) {
 		select {

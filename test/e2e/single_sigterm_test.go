@@ -32,15 +32,13 @@ func TestProgramGetsOneSIGTERM(t *testing.T) {
 		"lease run in lease run": leaseRun + leaseRun,
 		"three levels":           leaseRun + execCommand + leaseRun,
 	} {
-		for targetName, sign := range map[string]int{"process": 1, "group": -1} {
-			argv := strings.Fields(strings.ReplaceAll(commands, "PREFIX", fmt.Sprintf("single/%d/", len(subtests))))
-			subtests[targetName+" of "+name] = func(f *fixture) {
-				job := f.startProgram(1, append(argv, "perl", "-e", checkpointScript, commands)...)
-				job.waitForOutput("started")
-				requireNoError(f.T, syscall.Kill(sign*job.command.Process.Pid, syscall.SIGTERM))
-				job.waitForExit()
-				requireContains(f.T, job.getOutput(), "signals=1 step=0 worker=15;")
-			}
+		argv := strings.Fields(strings.ReplaceAll(commands, "PREFIX", fmt.Sprintf("single/%d/", len(subtests))))
+		subtests[name] = func(f *fixture) {
+			job := f.startProgram(1, append(argv, "perl", "-e", checkpointScript, commands)...)
+			job.waitForOutput("started")
+			requireNoError(f.T, job.command.Process.Signal(syscall.SIGTERM))
+			job.waitForExit()
+			requireContains(f.T, job.getOutput(), "signals=1 step=0 worker=15;")
 		}
 	}
 	// The inner command spares the child that it has inherited, and its program waits for that child's end.
@@ -50,14 +48,6 @@ func TestProgramGetsOneSIGTERM(t *testing.T) {
 		job.waitForOutput("started")
 		requireNoError(f.T, job.command.Process.Signal(syscall.SIGTERM))
 		job.requireExit(7)
-	}
-	subtests["earlier SIGTERM to the sentinel"] = func(f *fixture) {
-		job := f.startProgram(1, "rootcast", "lease", "run", "sh", "-c",
-			`until pid=$(cat /proc/[0-9]*/stat 2>/dev/null | grep "^[0-9]* (group-sentinel) . $PPID "); do sleep 0.01; done
-			kill "${pid%% *}"; while [ -e "/proc/${pid%% *}" ]; do sleep 0.01; done; sleep 3; echo started; exec sleep 600`)
-		job.waitForOutput("started")
-		requireNoError(f.T, job.command.Process.Signal(syscall.SIGTERM))
-		job.requireExit(143)
 	}
 	startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1}).runParallelSubtests(subtests)
 }
