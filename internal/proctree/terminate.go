@@ -34,7 +34,9 @@ func (t *Tree) Terminate(ctx context.Context) {
 		case <-time.After(scanInterval):
 		}
 	}
-	for t.killNewestProcesses(); t.signalAll(syscall.SIGKILL); t.killNewestProcesses() {
+	// The scan comes first, because it kills parents first: none must proceed to its next step because its child has died.
+	for t.signalAll(syscall.SIGKILL) {
+		t.killNewestProcesses()
 		time.Sleep(pollInterval)
 	}
 }
@@ -44,11 +46,13 @@ func (t *Tree) signalAll(number syscall.Signal) (mayRemain bool) {
 	return signalTargets(t.findTargets(t.listProcesses()), number)
 }
 
-// findTargets returns the arguments of kill(2) that reach processes.
-func (t *Tree) findTargets(processes []procfs.ProcStat) map[int]bool {
-	targets := map[int]bool{}
+// findTargets returns the arguments of kill(2) that reach processes, in their order.
+func (t *Tree) findTargets(processes []procfs.ProcStat) (targets []int) {
+	isListed := map[int]bool{}
 	for _, process := range processes {
-		targets[t.findTarget(process)] = true
+		if target := t.findTarget(process); !isListed[target] {
+			isListed[target], targets = true, append(targets, target)
+		}
 	}
 	return targets
 }
@@ -62,8 +66,8 @@ func (t *Tree) findTarget(process procfs.ProcStat) int {
 	return process.PID
 }
 
-func signalTargets(targets map[int]bool, number syscall.Signal) (mayRemain bool) {
-	for target := range targets {
+func signalTargets(targets []int, number syscall.Signal) (mayRemain bool) {
+	for _, target := range targets {
 		mayRemain = signalTarget(target, number) || mayRemain
 	}
 	return mayRemain

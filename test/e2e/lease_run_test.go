@@ -67,6 +67,7 @@ func TestLeaseRunTermination(t *testing.T) {
 		"new children":          checkNewChildrenGetSIGTERM,
 		"hidden processes":      checkHiddenProcesses,
 		"unrelated daemon":      checkUnrelatedDaemonSurvives,
+		"SIGKILL order":         checkParentGetsSIGKILLFirst,
 		"no stop":               checkProgramIsNotStopped,
 		"respawning descendant": checkRespawningDescendantEnds,
 		"sigwait":               func(f *fixture) { checkSigwaitStepCompletes(f, "", 0) },
@@ -124,6 +125,16 @@ func requireUnrelatedProcessRuns(t *testing.T, pid int) {
 		return
 	}
 	_ = syscall.Kill(pid, syscall.SIGKILL)
+}
+
+// checkParentGetsSIGKILLFirst has a program whose process ID, unlike that of its step, is not among the 4,096 newest.
+func checkParentGetsSIGKILLFirst(f *fixture) {
+	requirePackage(f.T, "python3", debianPython, "-c", "import threading")
+	holder := f.startProgram(1, "rootcast", "lease", "run", "--grace-period", "5s", "sh", "-c", `trap '' TERM; "$0" -c "$1"; echo started; sleep 600; exit 0`,
+		debianPython, "import threading\nfor _ in range(4200): thread = threading.Thread(); thread.start(); thread.join()")
+	holder.waitForOutput("started")
+	requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
+	holder.requireExit(137)
 }
 
 // checkProgramIsNotStopped polls the program's state. If it were stopped, the exit of a wrapper would send SIGHUP to their process group.
