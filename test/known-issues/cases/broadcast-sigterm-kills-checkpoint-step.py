@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
 """A SIGTERM that reaches a command and its program together must not end the step that the program's handler starts.
 
-The signal goes to the rank and the launcher of `exec`, or to the group of a `lease run` whose step has its own group.
+The signal goes to the rank and the launcher of `exec`, or to the group of `lease run`.
 With --control the signal goes only to the command.
 """
 
@@ -22,7 +22,7 @@ PROGRAM = """
 import os, signal, subprocess, sys
 def write_checkpoint(*_):
     signal.signal(signal.SIGTERM, lambda *_: None)
-    print(subprocess.call(["timeout", "10", "sleep", "1"]), flush=True)
+    print(subprocess.call(["sleep", "1"]), flush=True)
     sys.exit(0)
 signal.signal(signal.SIGTERM, write_checkpoint)
 print(os.getpid(), flush=True)
