@@ -54,6 +54,7 @@ type History struct {
 	limits HistoryLimits
 
 	mutex       sync.RWMutex
+	store       kv.StoreID
 	window      []windowEntry
 	windowBytes uint64
 	pins        pinSet
@@ -72,14 +73,16 @@ func NewHistory(limits HistoryLimits) *History {
 }
 
 // Add records the next update. A reset, or an update that does not follow the
-// last one, discards every older snapshot and pin, since they share no memory with it.
+// last one, discards the window, which shares no memory with it. Pins of the same store stay.
 func (h *History) Add(update *Update, now time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	added := windowEntry{version: update.Version, tree: update.Tree}
 	switch {
 	case update.IsReset || len(h.window) == 0 || h.window[len(h.window)-1].version != update.PreviousVersion:
-		h.window, h.windowBytes, h.pins = []windowEntry{added}, 0, nil
+		h.pins = slices.DeleteFunc(h.pins, func(p pin) bool { return update.Store != h.store || p.version > update.Version })
+		added.replacedTotal = h.pins.chargeWholeTrees()
+		h.store, h.window, h.windowBytes = update.Store, []windowEntry{added}, 0
 		h.resetCount++
 	case update.Version != update.PreviousVersion:
 		previous := &h.window[len(h.window)-1]

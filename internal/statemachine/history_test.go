@@ -72,6 +72,20 @@ func TestResetDiscardsHistory(t *testing.T) {
 	requirePinCode(t, history, 1, 0, kv.CodeSnapshotExpired)
 }
 
+func TestPinSurvivesACheckpointIfItsWholeTreeFits(t *testing.T) {
+	for pinBytes, expected := range map[uint64]kv.Code{1 << 20: kv.CodeOK, 1 << 10: kv.CodeSnapshotExpired} {
+		d, history := newDriver(Limits{}), NewHistory(HistoryLimits{PinBytes: pinBytes})
+		history.Add(d.applyOperations(buildPut("large", strings.Repeat("x", 20_000))), 0)
+		requirePinCode(t, history, 1, 0, kv.CodeOK)
+		d.applyOperations(buildPut("a", "1"))
+		d.Machine = restoreState(t, d.State())
+		for range 2 {
+			history.Add(d.applyOperations(buildAdd("a", 1)), 0)
+			requirePinCode(t, history, 1, 0, expected)
+		}
+	}
+}
+
 func TestPinIsChargedForWhatItRetains(t *testing.T) {
 	const keyCount = 20_000
 	value := strings.Repeat("v", 150)

@@ -175,6 +175,20 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 	}
 }
 
+// chargeWholeTrees records that the newest tree shares no node with the pins, and returns its replacedTotal.
+func (s *pinSet) chargeWholeTrees() (replacedTotal uint64) {
+	for index := range *s {
+		p := &(*s)[index]
+		p.generation, p.divergedBytes = 0, p.estimateTreeBytes()
+		replacedTotal = max(replacedTotal, p.replacedTotal+p.divergedBytes)
+	}
+	return replacedTotal
+}
+
+func (p *pin) estimateTreeBytes() uint64 {
+	return p.tree.DataBytes() + keyOverheadBytes*p.tree.KeyCount()
+}
+
 func findLeaf(searched tree.Tree, key []byte) (leaf tree.Hash, pathBytes uint64) {
 	searched.View().Collect(key, 0, func(hash tree.Hash, node []byte) {
 		leaf = hash
@@ -203,7 +217,7 @@ func (s *pinSet) estimateBytes(oldest *windowEntry) uint64 {
 		p := &(*s)[index]
 		total += p.ownBytes
 		if p.replacedTotal < newerTotal {
-			total += min(newerTotal-p.replacedTotal, p.divergedBytes, p.tree.DataBytes()+keyOverheadBytes*p.tree.KeyCount())
+			total += min(newerTotal-p.replacedTotal, p.divergedBytes, p.estimateTreeBytes())
 			newerTotal = p.replacedTotal
 		}
 	}
