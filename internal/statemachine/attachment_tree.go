@@ -139,6 +139,17 @@ func (t *attachmentTree) setChildren(n, left, right *attachmentNode) *attachment
 	return n
 }
 
+// setWriters returns n with the writers that findWriter gives, in linear time.
+func (t *attachmentTree) setWriters(n *attachmentNode, findWriter func(*attachment) uint32) *attachmentNode {
+	if n == nil {
+		return nil
+	}
+	n = t.makeMutable(n)
+	n.writer = findWriter(&n.attachment)
+	n.checksum = n.computeChecksum()
+	return t.setChildren(n, t.setWriters(n.left, findWriter), t.setWriters(n.right, findWriter))
+}
+
 // split divides n into the leading keys, for which isLeft holds, and the others.
 func (t *attachmentTree) split(n *attachmentNode, isLeft func(key string) bool) (left, right *attachmentNode) {
 	switch {

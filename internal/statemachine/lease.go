@@ -137,7 +137,7 @@ func (m *Machine) updateAttachment(operation *kv.Operation) {
 	case m.leases.attachments.root == nil:
 	case isPrefixDeletion(operation.Kind):
 		m.leases.detachPrefix(operation.Key)
-	case operation.Kind == kv.OperationPut || operation.Kind == kv.OperationDelete || m.hasRevokedLifetime(operation.Key):
+	case operation.Kind == kv.OperationPut || operation.Kind == kv.OperationDelete || m.mustRemoveLifetime(operation.Key):
 		m.leases.detachKey(operation.Key)
 	}
 	// operation.Key aliases the log entry, which an attachment must not retain.

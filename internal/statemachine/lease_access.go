@@ -30,31 +30,49 @@ func (m *Machine) encodeWriter(id kv.LeaseID) uint32 {
 	return cmp.Or(m.body.User, fullAccessWriter)
 }
 
-// markFullAccessWriters follows the rise from a level that recorded no writer. A leased key outside the
-// grants of the lease's user may be from a user with full access, and must not end the lease.
-func (m *Machine) markFullAccessWriters() {
-	var marked []attachment
-	m.leases.attachments.root.visitLeased("", func(attached *attachment) bool {
-		if m.leases.live[attached.lease].user != 0 && m.hasRevokedLifetime(attached.key) {
-			marked = append(marked, attachment{key: attached.key, lease: attached.lease, writer: fullAccessWriter})
+// getUnknownWriter returns the attachment.writer of a put by either full access or a user who had lost the grant before
+// writers were recorded. It is the value that zero stands for, which encodeWriter never returns.
+func (m *Machine) getUnknownWriter(id kv.LeaseID) uint32 {
+	return cmp.Or(m.leases.live[id].user, fullAccessWriter)
+}
+
+// inferWriter returns the writer of an attachment from a level that recorded none. A TTL counts as that of the innermost read-write grant.
+func (m *Machine) inferWriter(attached *attachment) uint32 {
+	if attached.lease == 0 {
+		for grant := range m.policy.FindEnclosingGrants(attached.key) {
+			if grant.IsWritable {
+				return grant.User
+			}
 		}
-		return true
-	})
-	for _, attached := range marked {
-		m.leases.detachKey(attached.key)
-		m.leases.attachKey(attached)
+	} else if !m.hasLostGrant(m.leases.live[attached.lease].user, attached.key) {
+		return 0
 	}
+	return m.getUnknownWriter(attached.lease)
+}
+
+func (m *Machine) hasLostGrant(user uint32, key string) bool {
+	_, isWritable := m.policy.GetAccess(user).FindWritablePrefix(key)
+	return user != 0 && !isWritable
+}
+
+// hasRevokedWriter reports whether attached is known to be from a user who may no longer write its key.
+func (m *Machine) hasRevokedWriter(attached attachment) bool {
+	return m.level >= LevelIsolation && attached.writer != fullAccessWriter && attached.writer != m.getUnknownWriter(attached.lease) &&
+		m.hasLostGrant(cmp.Or(attached.writer, m.leases.live[attached.lease].user), attached.key)
+}
+
+// mustRemoveLifetime reports whether an add or append of the current commit removes the lease or TTL of key.
+// Full access keeps a TTL of an unknown writer, which is most likely its own.
+func (m *Machine) mustRemoveLifetime(key string) bool {
+	attached, isAttached := m.leases.attachments.findAttachment(key)
+	return isAttached && (m.hasRevokedWriter(attached) ||
+		attached.writer == m.getUnknownWriter(attached.lease) && (attached.lease != 0 || m.body.User != 0))
 }
 
 // hasRevokedLifetime reports whether key has a lease or a TTL from a user who may no longer write it.
 func (m *Machine) hasRevokedLifetime(key string) bool {
 	attached, isAttached := m.leases.attachments.findAttachment(key)
-	if m.level < LevelIsolation || !isAttached || attached.writer == fullAccessWriter {
-		return false
-	}
-	user := cmp.Or(attached.writer, m.leases.live[attached.lease].user)
-	_, isWritable := m.policy.GetAccess(user).FindWritablePrefix(key)
-	return user != 0 && !isWritable
+	return isAttached && m.hasRevokedWriter(attached)
 }
 
 // authorizeLeasedKeys checks that user may still write every key that it attached to its

@@ -102,3 +102,25 @@ func TestLifetimeOfRevokedUserDeletesNoLaterWrite(t *testing.T) {
 		requireEqual(t, "values outside it", []string{d.readValue("b/leased"), d.readValue("b/timed")}, []string{expected, expected})
 	}
 }
+
+func TestLifetimeFromBeforeAnUpgradeDeletesNoWriteOfTheNextUser(t *testing.T) {
+	for _, isRevokedFirst := range []bool{false, true} {
+		d, _ := startLeaseOfUser(LevelAdministration)
+		for key, user := range map[string]uint32{"a/timed": 1, "b/timed": 1, "root/timed": 0} {
+			d.commitAs(user, kv.Operation{Kind: kv.OperationPut, Key: key, Value: []byte("1"), TTL: time.Minute})
+		}
+		if !isRevokedFirst {
+			d.applyBatch(0, AppendLevel(nil, LevelAccounting))
+		}
+		d.changePolicy(buildChange(kv.ChangeRevoke, 1, "b/"))
+		d.applyBatch(0, AppendLevel(nil, LevelAccounting))
+		d.changePolicy(buildChange(kv.ChangeGrantWrite, 2, "b/"))
+		d.Machine = restoreState(t, d.State())
+		d.commitAs(0, buildAdd("root/timed", 1))
+		d.commitAs(1, buildAdd("a/leased", 1), buildAdd("a/timed", 1))
+		d.commitAs(2, buildAdd("b/leased", 1), buildAdd("b/timed", 1))
+		d.applyBatch(time.Minute, nil)
+		requireEqual(t, "values whose writers kept their access", d.readValue("root/timed")+d.readValue("a/leased")+d.readValue("a/timed"), "")
+		requireEqual(t, "values of the next user", []string{d.readValue("b/leased"), d.readValue("b/timed")}, []string{"2", "2"})
+	}
+}

@@ -52,8 +52,9 @@ func (m *Machine) applyLevel(body []byte) {
 		m.level, m.levelIndex = FeatureLevel(level), m.index
 		m.setPolicy(m.policy) // Its checksum depends on the level.
 		m.requireHoldConfirmations()
-		if lacksIsolation && m.level >= LevelAccounting {
-			m.markFullAccessWriters()
+		if lacksIsolation && m.level >= LevelAccounting && m.policy.Version != 0 {
+			attachments := &m.leases.attachments
+			attachments.root = attachments.setWriters(attachments.root, m.inferWriter)
 		}
 	}
 }
