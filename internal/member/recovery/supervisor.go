@@ -44,6 +44,8 @@ type Supervisor struct {
 	soleVoter    soleVoterCheck
 	isCatchingUp bool // from the start of a recovery until the member may serve again
 	leaderTick   int  // the last tick with a leader, or that at which recovery started
+
+	nextLevelCheckTick int
 }
 
 // NewSupervisor returns a Supervisor that supplies network's membership and announcements.
@@ -260,8 +262,25 @@ func (s *Supervisor) reserveKnownEpoch() {
 }
 
 func (s *Supervisor) handleRecovery(inbound *peernet.Inbound, message *rejoin.Message) {
+	if link := &inbound.Peer.Control; link.Conn == nil && inbound.Hello.Identity.Store == 0 && s.IsServing && s.TickCount >= s.nextLevelCheckTick {
+		s.nextLevelCheckTick = s.TickCount + base.RetryTicks
+		// The peer may have closed the link at the last answer, so only the status request is sent.
+		link.Dial()
+		s.CollectStatus(s.logOutdatedMembers)
+		return
+	}
 	if s.IsReady() {
 		s.performOutput(s.machine.Receive(s.disk.Durable, inbound.Peer.RaftID, *message), nil)
+	}
+}
+
+// logOutdatedMembers reports what an empty member of an earlier release cannot, because it cannot parse the answers to its polls.
+func (s *Supervisor) logOutdatedMembers(status kv.Status) {
+	for _, member := range status.Members {
+		if supported := statemachine.FeatureLevel(member.SupportedFeatureLevel); supported != 0 && supported < s.applied.Snapshot.Level {
+			s.Logger.Error(fmt.Sprintf("the store has feature level %d, and a member supports only level %d; upgrade that member",
+				s.applied.Snapshot.Level, supported), "peer", member.Name)
+		}
 	}
 }
 

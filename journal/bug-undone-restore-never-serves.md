@@ -1,0 +1,8 @@
+# The documents omitted a step of undoing a restore
+
+- **Found by:** a model testing the operator's tools.
+- **Symptom:** After the old data directories were moved back, all members stayed `recovering`.
+- **Cause:** The restore had overwritten the witnesses, so every disk counted as rolled back. That refusal must stay: nothing shows that the directories are the old store's latest copies.
+- **Fix:** The runbook now has the missing `member force-recover`. The code is unchanged.
+- **Cost:** The old store's tokens do not become valid again.
+- **Test:** None in CI. On real processes, the command resumed the old data, including a commit after the backup.
