@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/member/peernet"
 )
 
 // hangDisk stops the member's log writes, log reads, checkpoints and transfers permanently.
@@ -230,4 +231,23 @@ func TestLeaderWithBlockedLinkKeepsItsTermWhileItDelaysNoFollower(t *testing.T) 
 	if c.world.Run(20 * time.Second); node.HardState.GetTerm() != term {
 		t.Errorf("the term is %d, expected %d", node.HardState.GetTerm(), term)
 	}
+}
+
+func TestFollowerThatStillReceivesEntriesKeepsItsLeader(t *testing.T) {
+	c, leader, lagging := startWithLaggingFollower(t)
+	current, node := c.listOthers(leader)[1], leader.replica.supervisor.Node
+	term := node.HardState.GetTerm()
+	leader.hangDisk()
+	lagging.start()
+	c.world.Run(time.Second)
+	c.blockLink(leader, current)
+	// The simulated network cannot slow one connection, so the test reports the parts of a frame that never completes.
+	for range 100 {
+		lagging.replica.network.FindID(node.RaftID).Inbound[peernet.ChannelBulk].HandlePartialFrame(1, 1)
+		c.world.Run(100 * time.Millisecond)
+	}
+	if node.HardState.GetTerm() != term {
+		t.Errorf("the term is %d, expected %d", node.HardState.GetTerm(), term)
+	}
+	current.requireCommit(8 * time.Second)
 }

@@ -84,6 +84,15 @@ type Peer struct {
 	hasRefusedDuplicate bool
 	// HasExited is set if the last dial found no listener at the peer's address, and the peer has not pinged since.
 	HasExited bool
+	// PartialFrameTick is when a part of an incomplete frame last arrived from the peer.
+	PartialFrameTick int
+}
+
+// HandlePartialFrame implements event.PartialFrameHandler.
+func (p *Inbound) HandlePartialFrame(_, _ int) {
+	if p.Peer != nil && p.Hello.Channel == ChannelBulk {
+		p.Peer.PartialFrameTick = p.network.TickCount
+	}
 }
 
 // IsConnected reports whether the peer's control connection to this member is open.

@@ -52,7 +52,9 @@ func (m *stallMonitor) tick(endIndex uint64, isReady bool) {
 		m.commitIndex, m.stalledTicks = commitIndex, 0
 		return
 	}
-	if !isReady || !m.IsVoter() {
+	// A follower that has committed its whole log and still receives entries waits for its own link.
+	isReceiving := commitIndex >= endIndex && m.TickCount-leader.PartialFrameTick < base.ElectionTicks
+	if !isReady || !m.IsVoter() || isReceiving {
 		return
 	}
 	m.stalledTicks++
