@@ -9,4 +9,5 @@
 
 The same model reported that `job end` does not end the grace period of a preempted job, as `delete --prefix` does. That was **not changed**. Slurm's controller starts
 `EpilogSlurmctld`, which runs `job end`, before it asks the nodes to terminate the job (read in its source, `deallocate_nodes`). Ending the grace period would therefore cut
-the checkpoint of every job that Slurm preempts to 3 s. The manual now names the command that ends it.
+a preempted job's checkpoint to 3 s, unless its partition has a `GraceTime`. A second model measured that with Slurm 22.05: `job end` finished 12 to 37 ms after the ranks' SIGTERM.
+The manual now names the command that ends it.

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/server"
@@ -199,4 +200,25 @@ func TestArrivalOfABlockedConnectionStopsCounting(t *testing.T) {
 	_ = c.expectError(id, kv.CodeUnavailable)
 	s.world.Run(10 * time.Millisecond)
 	s.expectMissing("[0 1 2]")
+}
+
+func TestResumedRelayForwardsNoArrivalOfDeadLeaf(t *testing.T) {
+	for _, isLeafDead := range []bool{true, false} {
+		w := newTestWorld(t)
+		member := w.startMember("member", 1)
+		relay, leaf := w.NewProcess(event.Peer{Role: event.RoleBroker, Name: "relay"}), w.NewProcess(event.Peer{Role: event.RoleBroker, Name: "leaf"})
+		w.startBrokerInProcess(relay, broker.Config{Role: role.Relay}, "member")
+		w.startBrokerInProcess(leaf, broker.Config{}, "relay")
+		c := w.connect("leaf")
+		relay.SetPaused(true)
+		c.send(&wire.Arrive{Timeout: time.Hour, Name: "b", Size: 2, Ranks: []uint32{0}, Ticket: 1})
+		w.Run(100 * time.Millisecond)
+		leaf.SetPaused(true)
+		w.Run(20 * time.Second)
+		relay.SetPaused(false)
+		leaf.SetPaused(isLeafDead)
+		if w.Run(5 * time.Second); (len(member.arrivals) == 0) != isLeafDead {
+			t.Errorf("the member got %d arrivals; the leaf is dead: %t", len(member.arrivals), isLeafDead)
+		}
+	}
 }

@@ -15,6 +15,8 @@ const (
 	// maxAnnounceBacklogBytes is the unwritten output past which a child is skipped.
 	// It then receives one coalesced announcement when it has caught up.
 	maxAnnounceBacklogBytes = 256 << 10
+	// A heartbeat that is minPause late shows a pause of the process. The input that waited is read within backlogDuration.
+	minPause, backlogDuration = 2 * time.Second, 500 * time.Millisecond
 )
 
 // announcer sends the head to subscribers when it changes, and to every broker as a heartbeat.
@@ -28,23 +30,34 @@ type announcer struct {
 	hasHeartbeats  bool
 	changes        changeLog
 	message        wire.Announce // scratch space
+	// heartbeatTime is when heartbeatTimer is due.
+	heartbeatTime, backlogEndTime time.Duration
 }
 
 func newAnnouncer(loop event.Loop, head *Head, connections *connectionSet, interval time.Duration, describeQuorum func() (time.Duration, string)) *announcer {
 	a := &announcer{head: head, connections: connections, describeQuorum: describeQuorum}
 	a.throttle.init(loop, interval, func() { a.broadcast(false) })
 	a.heartbeatTimer = loop.NewTimer(func() {
+		a.detectPause(loop.TurnTime())
 		a.hasHeartbeats = false
 		if a.broadcast(true) > 0 {
-			a.startHeartbeats()
+			a.startHeartbeats(loop.TurnTime())
 		}
 	})
 	return a
 }
 
-func (a *announcer) startHeartbeats() {
+// detectPause reports whether a frame from a child broker may have waited through a pause of this process.
+func (a *announcer) detectPause(now time.Duration) bool {
+	if now-a.heartbeatTime >= minPause {
+		a.backlogEndTime = now + backlogDuration
+	}
+	return now < a.backlogEndTime
+}
+
+func (a *announcer) startHeartbeats(now time.Duration) {
 	if !a.hasHeartbeats {
-		a.hasHeartbeats = true
+		a.hasHeartbeats, a.heartbeatTime = true, now+HeartbeatInterval
 		a.heartbeatTimer.Reset(HeartbeatInterval)
 	}
 }

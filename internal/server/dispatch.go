@@ -106,6 +106,11 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		if !c.isBroker() {
 			return wire.ErrMalformed
 		}
+		if s.announcer.detectPause(s.loop.TurnTime()) {
+			// Their broker may have died since. A live one sends them again.
+			c.send(id, wire.NewError(kv.Errorf(kv.CodeUnavailable, "the parent was paused, so the barrier arrivals may be outdated")))
+			return nil
+		}
 		return startRequest(s, c, id, body, s.holds.serveHolds)
 	case wire.TypeWithdraw:
 		c.handleWithdraw(id)
@@ -223,7 +228,7 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 		s.announcer.announceNewHead(c)
 	}
 	if c.isBroker() {
-		s.announcer.startHeartbeats()
+		s.announcer.startHeartbeats(s.loop.TurnTime())
 	}
 }
 

@@ -78,7 +78,7 @@ func (m *Machine) resolveArrival(kind commandKind, arrival *wire.Holds) (wire.Ar
 	} else {
 		open.enableHolds()
 		for index := range arrival.Holds {
-			open.mergeHold(&arrival.Holds[index], m.logTime)
+			open.mergeHold(&arrival.Holds[index], m.logTime, m.level)
 		}
 	}
 	return m.settleRound(open, arrival.Holds), nil

@@ -112,11 +112,14 @@ func (r *round) listHolds() []hold {
 	return holds
 }
 
-func (r *round) mergeHold(received *wire.Hold, now time.Duration) {
-	_, stored, _ := r.holds.byID.Get(received.ID)
+func (r *round) mergeHold(received *wire.Hold, now time.Duration, level FeatureLevel) {
+	_, stored, exists := r.holds.byID.Get(received.ID)
 	if received.Epoch < stored.epoch {
 		return
 	}
+	// A message that revives an expired hold may be older than its broker's death, and so may those behind it.
+	needsChallenge := level >= LevelAccounting && exists && received.Epoch == stored.epoch &&
+		!received.IsConfirmed && (len(stored.callers) == 0 || stored.isProvisional)
 	if received.Epoch > stored.epoch || len(stored.callers) == 0 {
 		stored = hold{id: received.ID, epoch: received.Epoch}
 	}
@@ -126,7 +129,7 @@ func (r *round) mergeHold(received *wire.Hold, now time.Duration) {
 		return
 	}
 	slices.Sort(callers)
-	stored.callers, stored.isProvisional, stored.isConfirmed = slices.Compact(callers), received.IsProvisional, received.IsConfirmed
+	stored.callers, stored.isProvisional, stored.isConfirmed = slices.Compact(callers), received.IsProvisional || needsChallenge, received.IsConfirmed
 	stored.deadline = max(stored.deadline, now+received.TTL)
 	r.storeHold(stored)
 }

@@ -137,6 +137,20 @@ func TestDelayedRenewalCompletesNoRoundAfterInterruption(t *testing.T) {
 	}
 }
 
+func TestDelayedRenewalsDoNotReviveExpiredHold(t *testing.T) {
+	d := newDriverAtLevel(LevelAccounting)
+	d.sendHold("b", 2, buildHold(1, 1, 0))
+	d.applyBatch(2*wire.MaxHoldTTL, nil)
+	for range 2 {
+		d.sendHold("b", 2, buildHold(1, 1, 0))
+	}
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "outcome of rank 1", d.sendHold("b", 2, buildHold(2, 1, 1)).Reply.Outcome, wire.BarrierChallenged)
+	confirmed := buildHold(1, 1, 0)
+	confirmed.IsConfirmed = true
+	requireEqual(t, "outcome of the confirmed hold", d.sendHold("b", 2, confirmed).Reply.Outcome, wire.BarrierReleased)
+}
+
 func TestGrantOfDirectoryDoesNotCoverBarrierWithItsName(t *testing.T) {
 	for level, expectedCount := range map[FeatureLevel]uint32{LevelIsolation: 0, LevelFencing: 1} {
 		d := newDriver(Limits{})
