@@ -1,9 +1,10 @@
-# Two Open MPI 4 programs in turn fail with direct modex (open)
+# A rank's second Open MPI program failed with direct modex
 
-- **Found by** a model testing `rootcast exec`. The second `MPI_Init` fails with the default store, and already the first with `PMIX_MCA_gds=hash`.
-- **Cause.** Two faults add up. The store `ds21` does not accept a rank's second client; with `PMIX_MCA_gds=ds12,hash`, two programs run in the default mode. With direct modex the second program then fails to connect over TCP and hangs, probably because the server answers from the first program's cached data.
-- **Fix.** None yet. `ds12` is not the default, because it would turn this failure into a hang. Two prototypes registered the namespace again, with OpenPMIx 4.2.2:
-  - *Before the replies to the node's finalize requests.* The case passes with both stores. But this changes the end of every job: finalize waits for the node's other ranks, and a finalized rank's data is gone. A node must also defer requests for the next program's data until it has been reset.
-  - *At the next program's first connection,* which leaves jobs of one program alone. The case passes with `ds12`, but not with `ds21`, probably because a client attaches to the store before it connects. That would make `ds12` unsafe too.
-- **Cost and limits.** Use one `exec` for each program, or leave direct modex off.
-- **Test.** The case of this name in test/known-issues.
+- **Found by** a model testing `rootcast exec` with Open MPI 4. Open MPI 5 failed too.
+- **Cause.** The server answered the second program from the data of the first. And the store `ds21`, which Open MPI 4 uses, refuses a rank's second client.
+- **Fix.** After a program without a collecting fence, the helper defers new connections in `accept`, and registers the namespace again once all local ranks have finalized. A request for remote data names its registration. The owner defers a request for a later one, and answers one for an earlier one from a copy. `ds21` is off unless `PMIX_MCA_gds` is set.
+- **Cost and limits.** Open MPI 4 uses the store `ds12`, whose speed was not measured. A job of one program is never reset. A program with direct modex after one without it still gets old data. With OpenPMIx 5, a reset printed a warning of libevent once.
+- **Failed attempts.**
+  - *A reset before the replies to finalize.* A client waits only 2 s for that reply, and OpenPMIx 5 closes the sockets of a deregistered namespace.
+  - *The fix without a second, empty namespace.* 11 of 50 jobs with two ranks a node failed. A client maps the store's lock before it connects, and the store deleted that lock with its last namespace.
+- **Test.** `TestExecWithPMIx/Open_MPI_4_successive_programs` and its twin for Open MPI 5, in test/e2e. Open MPI 5 was also run with OpenPMIx 5.0.8 as the server.
