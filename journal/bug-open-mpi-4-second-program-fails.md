@@ -3,7 +3,7 @@
 - **Found by** a model testing `rootcast exec` with Open MPI 4. Open MPI 5 failed too.
 - **Cause.** The server answered the second program from the data of the first. And the store `ds21`, which Open MPI 4 uses, refuses a rank's second client.
 - **Fix.** After a program without a collecting fence, the helper defers new connections in `accept`, and registers the namespace again once all local ranks have finalized. A request for remote data names its registration. The owner defers a request for a later one, and answers one for an earlier one from a copy. `ds21` is off unless `PMIX_MCA_gds` is set.
-- **Cost and limits.** Open MPI 4 uses the store `ds12`, whose speed was not measured. A job of one program is never reset. A program with direct modex after one without it still gets old data. With OpenPMIx 5, a reset printed a warning of libevent once.
+- **Cost and limits.** Open MPI 4 uses the store `ds12`, whose speed was not measured. A job of one program is never reset. A program with direct modex after one without it still gets old data (`direct-modex-fails-after-default-program`), and under Open MPI 4 it now hangs in place of failing. A reset after every program might fix that, but is untried: it changes jobs that work. With OpenPMIx 5, a reset printed a warning of libevent once.
 - **Failed attempts.**
   - *A reset before the replies to finalize.* A client waits only 2 s for that reply, and OpenPMIx 5 closes the sockets of a deregistered namespace.
   - *The fix without a second, empty namespace.* 11 of 50 jobs with two ranks a node failed. A client maps the store's lock before it connects, and the store deleted that lock with its last namespace.
