@@ -117,39 +117,11 @@ func TestExpiryIsRetryableWhileAPausedPeerMayHaveThePin(t *testing.T) {
 			c.world.Run(time.Millisecond)
 		}
 		c.requireNoError(err)
-	}
-}
 
-func TestExpiryIsFinalOnlyIfACutOffPeerCannotHaveThePin(t *testing.T) {
-	c := startTestCluster(t, 1, 3)
-	leader := c.waitForLeader()
-	holder, asked := c.listOthers(leader)[0], c.listOthers(leader)[1]
-	requireResult := func(description string, version uint64, expected error) {
-		t.Helper()
-		if _, err := asked.forwardFetch(&wire.Fetch{Version: version}); !errors.Is(err, expected) {
-			t.Errorf("the pin of %s returned %v, expected %v", description, err, expected)
+		holder.process.SetPaused(true)
+		c.world.Run(wire.PinDuration)
+		if _, err := asked.forwardFetch(&wire.Fetch{Version: pin.Version + 1}); !errors.Is(err, kv.ErrSnapshotExpired) {
+			t.Errorf("an unpinned version returned %v after a pause of %s, expected %v", err, wire.PinDuration, kv.ErrSnapshotExpired)
 		}
 	}
-	earlierVersion, pinnedVersion := leader.put("key", nil), leader.put("key", nil)
-	c.world.Run(wire.PinDuration)
-	c.setIsolated(holder, true)
-	leader.put("key", nil)
-	holder.renewPin(pinnedVersion, 2*wire.PinDuration)
-	laterVersion := leader.put("key", nil)
-	c.world.Run(time.Second)
-	requireResult("the cut-off peer", pinnedVersion, kv.ErrUnavailable)
-	requireResult("a version that expired before the partition", earlierVersion, kv.ErrSnapshotExpired)
-	requireResult("a version that the peer lacks", laterVersion, kv.ErrSnapshotExpired)
-
-	asked.kill(false)
-	asked.start()
-	holder.renewPin(pinnedVersion, 2*wire.PinDuration)
-	requireResult("a peer that was cut off before the member started", pinnedVersion, kv.ErrUnavailable)
-
-	c.setIsolated(holder, false)
-	holder.renewPin(pinnedVersion, 5*time.Second)
-	requireResult("a reconnected peer", pinnedVersion, nil)
-	holder.kill(false)
-	c.world.Run(wire.PinDuration + time.Second)
-	requireResult("a peer that has exited", pinnedVersion, kv.ErrSnapshotExpired)
 }

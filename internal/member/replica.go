@@ -205,7 +205,6 @@ func (r *Replica) tick() {
 	r.network.Tick()
 	r.status.ExpireQueries()
 	r.applier.History.Expire(r.env.Loop.Now())
-	r.pins.Tick()
 	r.supervisor.Tick()
 	r.admin.TickFeatureLevel()
 	r.publishHealth(r.computeHealth())

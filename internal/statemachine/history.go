@@ -121,16 +121,6 @@ func (h *History) evictSnapshots(now time.Duration) {
 	}
 }
 
-// GetWindowStart returns the oldest version that can get a new pin.
-func (h *History) GetWindowStart() uint64 {
-	h.mutex.RLock()
-	defer h.mutex.RUnlock()
-	if len(h.window) == 0 {
-		return 0
-	}
-	return h.window[0].version
-}
-
 // Lookup returns the tree at version, if it was published and is in the window, or is pinned.
 func (h *History) Lookup(version uint64) (tree.Tree, bool) {
 	h.mutex.RLock()

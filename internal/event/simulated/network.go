@@ -2,13 +2,15 @@ package simulated
 
 import (
 	"bytes"
+	"errors"
 	"io"
 	"slices"
-	"syscall"
 	"time"
 
 	"holloway.example/rootcast/internal/event"
 )
+
+var errRefused = errors.New("connection refused")
 
 type listenerKey struct {
 	address string
@@ -90,7 +92,7 @@ func (l *Loop) Dial(endpoint event.Endpoint, handler event.Handler) event.Conn {
 		targets := w.listeners[listenerKey{endpoint.Address, endpoint.Service}]
 		if len(targets) == 0 || targets[0].loop.process.isDead {
 			remote.isClosed = true
-			remote.transmit(0, func() { local.fail(syscall.ECONNREFUSED) })
+			remote.transmit(0, func() { local.fail(errRefused) })
 			return
 		}
 		target := targets[0]

@@ -3,9 +3,7 @@
 package peernet
 
 import (
-	"errors"
 	"math"
-	"syscall"
 	"time"
 
 	"holloway.example/rootcast/internal/member/base"
@@ -82,8 +80,6 @@ type Peer struct {
 	inboundExpiryTick int
 	// hasRefusedDuplicate is true from a FrameDuplicate until the peer dials this process.
 	hasRefusedDuplicate bool
-	// HasExited is set if the last dial found no listener at the peer's address, and the peer has not pinged since.
-	HasExited bool
 	// PartialFrameTick is when a part of an incomplete frame last arrived from the peer.
 	PartialFrameTick int
 }
@@ -100,7 +96,7 @@ func (p *Peer) IsConnected() bool { return p.Inbound[ChannelControl] != nil }
 
 // recordInbound notes that the peer has dialed or pinged this process at tick.
 func (p *Peer) recordInbound(tick int) {
-	p.inboundExpiryTick, p.hasRefusedDuplicate, p.HasExited = tick+pingTicks+pongTicks, false, false
+	p.inboundExpiryTick, p.hasRefusedDuplicate = tick+pingTicks+pongTicks, false
 }
 
 func (p *Peer) hasRecentInbound(tick int) bool { return tick < p.inboundExpiryTick }
@@ -163,7 +159,6 @@ func (n *Network) newPeer(raftID uint64) *Peer {
 	})
 	peer.Control = n.NewLink(peer, ChannelControl, func(err error) {
 		n.Logger.Debug("peer connection closed", "peer", peer.Name, "error", err)
-		peer.HasExited = errors.Is(err, syscall.ECONNREFUSED)
 		// The bulk link has a longer timeout, and most likely the same fault.
 		peer.Bulk.HandleClose(err)
 	})

@@ -58,9 +58,6 @@ type peerPins struct {
 	reportTime time.Duration
 	// pingTime is that of the last ping on ChannelControl, or zero. reportDeadline follows the ping that ended a silence.
 	pingTime, reportDeadline time.Duration
-	// A pin that the peer has not reported is in [minVersion, maxVersion]: from the start of the
-	// history window at its last ping, to the version that was applied wire.PinDuration later.
-	minVersion, maxVersion uint64
 	// isAdopting is set while the background worker pins the versions of a report. Reports meanwhile are only recorded.
 	isAdopting bool
 	fetches    map[uint64]forwardedFetch
@@ -162,9 +159,6 @@ func (s *Sharer) reportPins(inbound *peernet.Inbound) {
 		state.reportDeadline = now + reportTicks*s.Config.TickInterval
 	}
 	state.pingTime = now
-	if now >= state.reportDeadline {
-		state.minVersion = s.History.GetWindowStart()
-	}
 	if pins := s.History.ListPins(now); len(pins) > 0 && s.checkPeerSupport(inbound) {
 		inbound.Peer.Control.SendMessage(peernet.FramePins, &pinReport{pins})
 	}
@@ -206,21 +200,8 @@ func (s *Sharer) measureSilence(state *peerPins) time.Duration {
 	return s.Loop.Now() - max(state.pingTime, s.StartTime)
 }
 
-// Tick bounds the versions that a silent peer can have. The margin covers this member's own lag.
-func (s *Sharer) Tick() {
-	for _, peer := range s.Network.Peers {
-		if state := s.peers.Get(peer); s.measureSilence(state) < wire.PinDuration {
-			state.maxVersion = s.Applied.Version
-		}
-	}
-}
-
-func (s *peerPins) mayHavePin(version uint64) bool {
-	return s.minVersion <= version && version <= s.maxVersion || slices.ContainsFunc(s.reported, matchPinVersion(version))
-}
-
-// classifyExpiry makes the expiry of a pin retryable while a silent peer may have it. That has no time limit,
-// because the brokers of a peer that is cut off keep renewing its pins. A peer that has exited has none.
+// classifyExpiry makes the expiry of a pin retryable while a peer may have pins that it has not reported. That lasts for
+// at most wire.PinDuration of its silence. A peer that has closed its connection has exited, and lost its pins.
 // A fetch of nodes keeps cause, on which a read at the head starts again.
 func (s *Sharer) classifyExpiry(message *wire.Fetch, cause error) error {
 	if len(message.Locators) > 0 {
@@ -228,8 +209,9 @@ func (s *Sharer) classifyExpiry(message *wire.Fetch, cause error) error {
 	}
 	for _, peer := range s.Network.Peers {
 		state := s.peers.Get(peer)
-		isSilent := state.pingTime == 0 || s.measureSilence(state) > silenceTicks*s.Config.TickInterval
-		if (isSilent && !peer.HasExited || s.Loop.Now() < state.reportDeadline) && state.mayHavePin(message.Version) {
+		silence := s.measureSilence(state)
+		isSilent := state.pingTime == 0 || peer.IsConnected() && silence > silenceTicks*s.Config.TickInterval
+		if isSilent && silence < wire.PinDuration || s.Loop.Now() < state.reportDeadline {
 			return kv.Errorf(kv.CodeUnavailable, "version %d has expired on member %s, and member %s, which may have pinned it, has not reported its pins",
 				message.Version, s.Config.Name, peer.Name)
 		}
