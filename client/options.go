@@ -33,7 +33,7 @@ func MaxStaleness(staleness time.Duration) ReadOption {
 	return ReadOption{kind: clientcore.OptionMaxStaleness, staleness: staleness}
 }
 
-// Eventual reads the newest snapshot that the broker can serve, even if it is older than the session's token.
+// Eventual reads a snapshot that the broker can serve without waiting, even if it is older than the session's token.
 func Eventual() ReadOption { return ReadOption{kind: clientcore.OptionEventual} }
 
 // OneLevel makes List return one entry with IsPrefix for all the keys under each deeper component.

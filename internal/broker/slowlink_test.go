@@ -112,19 +112,23 @@ func TestSlowLeafLinkRestartsAWideReplyAtMostOnceAndOnlyEarly(t *testing.T) {
 	}
 }
 
-// The limit applies only to the open connection. The last fifth of the frame needs 16 s.
+// The limit applies only to the open connection. The last fifth of the frame needs 16 s beside another call, and 40 s alone.
 func TestLeafLeavesConnectionThatSlowsDownLateInAFrame(t *testing.T) {
-	f := newWideReplyFixture(t)
-	machine := f.Machines["first"]
-	machine.BytesPerSecond = 4e6
-	f.limitBandwidth(1e9, "first")
-	c := f.connect("leaf")
-	c.send(f.request)
-	f.Run(800 * time.Millisecond)
-	machine.BytesPerSecond = 50e3
-	c.send(&wire.Confirm{Timeout: testTimeout})
-	f.Run(4 * time.Second)
-	f.expectParentState(f.leaf, "second", 2)
+	for hasOtherCall, bytesPerSecond := range map[bool]float64{true: 50e3, false: 20e3} {
+		f := newWideReplyFixture(t)
+		machine := f.Machines["first"]
+		machine.BytesPerSecond = 4e6
+		f.limitBandwidth(1e9, "first")
+		c := f.connect("leaf")
+		c.send(f.request)
+		f.Run(800 * time.Millisecond)
+		machine.BytesPerSecond = bytesPerSecond
+		if hasOtherCall {
+			c.send(&wire.Confirm{Timeout: testTimeout})
+		}
+		f.Run(4 * time.Second)
+		f.expectParentState(f.leaf, "second", 2)
+	}
 }
 
 // runWithRelayInputDelay delays each frame from the member to a relay by drawDelay(relay), while the client sends two requests a second.
