@@ -56,3 +56,17 @@ The Redis gateway, at 2e61c03 and 72bdf51, with `rootcast dev --brokers 1` and `
 | `GET`, 4 KiB | 22.4, 23.8, 25.9 | 22.1, 21.9, 22.4 |
 
 Only `GET` of 4 KiB was lower in each pair, by 1 to 13%. Its reply can now be copied once more.
+
+2e61c03 and f0917a2, which has the later changes to reads, listings, barriers and the gateway, show no cost either.
+
+| Figure | 0.5.0 | With the fixes |
+|---|---|---|
+| `jobs`: handoff p50, ms | 3.26, 3.28, 3.28 | 3.21, 3.55, 3.29 |
+| `jobs`: handoff p99, ms | 8.16, 6.50, 6.05 | 6.24, 7.33, 6.56 |
+| `saturate`: commits a second | 227,574, 218,567, 220,087 | 249,948, 228,583, 253,248 |
+| `saturate`: reads a second, millions | 1.76, 2.04, 1.90 | 2.03, 1.94, 2.22 |
+| `SET`, 100 bytes, thousands a second | 18.6, 18.9, 18.7 | 18.9, 18.5, 18.9 |
+| The same, `-P 16` | 197, 209, 208 | 201, 199, 215 |
+| `GET`, 100 bytes | 43.6, 47.7, 44.5 | 46.1, 44.6, 43.8 |
+| The same, `-P 16` | 581, 618, 626 | 648, 594, 639 |
+| `rootcast list --latest` of 400,000 keys, s | 0.41, 0.36, 0.38 | 0.41, 0.34, 0.39 |
