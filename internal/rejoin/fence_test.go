@@ -75,3 +75,14 @@ func TestRestartedMemberRevokesFenceOnlyWithIntactDisk(t *testing.T) {
 		}
 	}
 }
+
+// The voter may have missed the forced recovery that undid its restore.
+func TestRestoredVoterNeedsLeaderToStopForcedStore(t *testing.T) {
+	restored := Disk{State: State{Store: 2, Lineage: NewRestoredLineage(1)}, Last: Position{Term: InitialTerm + 1}}
+	forced := State{Store: 3, Generation: 1}
+	for _, hasLeader := range []bool{false, true} {
+		if isReported := restored.ShouldReportServing(forced, hasLeader); isReported != hasLeader {
+			t.Errorf("ShouldReportServing is %t with hasLeader %t", isReported, hasLeader)
+		}
+	}
+}

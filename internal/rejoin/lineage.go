@@ -173,10 +173,9 @@ func (s *State) mayHaveReplaced(other State) bool {
 // That is needless if its Lineage records other, because of ObserveElectedStore.
 //
 // A machine has one witness. So if the member has ever been in other, it has left that store for this one, which needs
-// no leader to show. But a voter can miss a forced recovery, and stay in the store of an earlier, abandoned one.
+// no leader to show. But a voter can miss a forced recovery, and stay in an earlier, abandoned store.
 func (d Disk) ShouldReportServing(other State, hasLeader bool) bool {
-	areBothForced := d.Generation > 0 && other.Generation > 0
-	return (hasLeader || d.HasElected() && !areBothForced) && !d.Lineage.HasReplaced(other.Store) && d.mayHaveReplaced(other)
+	return (hasLeader || d.HasElected() && other.Generation == 0) && !d.Lineage.HasReplaced(other.Store) && d.mayHaveReplaced(other)
 }
 
 // ObserveServingVoter handles the news that the voter called reporter serves the store of other, whose
