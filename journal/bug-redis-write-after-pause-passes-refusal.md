@@ -13,5 +13,5 @@
 - **Rejected:** withholding a failure's last byte until the client has read the rest. A client that expects a reply from one `recv` would lose its framing.
   Writing only once all earlier replies are read would remove the limit below, but the queued refusals would need the memory whose lack caused them.
 - **Limit:** the list shows only the client's first read. If that takes an earlier reply but not the failure, only the queues decide, as before. A proxy that reads for the client hides its order.
-- **Tests:** `TestRedisDiscardedCommands/send_before_read` in test/e2e. `TestWriteBehindDiscardedCommandIsRefusedAfterReplyIsRead`, `TestRestOfDiscardedCommandContinuesPipeline`
+- **Tests:** `TestRedisDiscardedCommands/send_before_read` in test/e2e. `TestDiscardedCommandArmsGuardUntilReplyIsRead`, `TestRestOfDiscardedCommandContinuesPipeline`
   and `TestTransactionQueuedBehindFailureContinuesPipeline` in internal/gateway/resp.

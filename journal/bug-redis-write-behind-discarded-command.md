@@ -9,4 +9,4 @@
 - **Cost:** other commands on that connection get `TRYAGAIN` for 0.5 s, reads included, and each further discard starts that time again. On a go-redis pool that
   large writers shared under contention, 256 of 772 unrelated `INCR`s failed after all retries, against 0 of 1,317 before (one run).
 - **Limit:** the race remains if the client or the gateway pauses for over 0.5 s between the two commands. A [rule without a timer](bug-redis-write-after-pause-passes-refusal.md) has replaced this fix.
-- **Tests:** `TestBarrierCountsAsCommit` and `TestWriteBehindDiscardedCommandIsRefusedAfterReplyIsRead` in internal/gateway/resp.
+- **Tests:** `TestBarrierCountsAsCommit` and `TestDiscardedCommandArmsGuardUntilReplyIsRead` in internal/gateway/resp.

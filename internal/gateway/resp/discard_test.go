@@ -110,22 +110,37 @@ func TestCommandWithoutMemoryIsDiscardedWithinTimeout(t *testing.T) {
 	}
 }
 
-func TestWriteBehindDiscardedCommandIsRefusedAfterReplyIsRead(t *testing.T) {
-	for _, pause := range []time.Duration{0, time.Hour} {
+func TestDiscardedCommandArmsGuardUntilReplyIsRead(t *testing.T) {
+	for _, test := range []struct {
+		pause        time.Duration
+		hasCommitted bool
+	}{{0, false}, {0, true}, {time.Hour, false}, {time.Hour, true}} {
 		synctest.Test(t, func(t *testing.T) {
 			c, clientDescriptor, _ := openBlockedConnection(t)
+			guard := &c.socket.guard
+			c.account.hasCommitted.Store(test.hasCommitted)
+			guard.hasPipelinedInput = test.hasCommitted // the command is in the commit's pipeline
 			serveStream(t, c, clientDescriptor, encodeCommands([]string{"SET", "data", strings.Repeat("v", 72_000)}), standardBufferBytes)
-			time.Sleep(pause)
+			time.Sleep(test.pause)
 			serveSocket(c) // a wakeup without input
 			sendText(t, clientDescriptor, "PING\n")
 			refusal := readReplies(t, clientDescriptor)
 			serveSocket(c)
-			if replies := refusal + " " + readReplies(t, clientDescriptor); replies != "-TRYAGAIN +PONG" || !c.socket.guard.isArmed.Load() {
-				t.Errorf("input after %s, before the refusal was read: replies = %q, isArmed = %t", pause, replies, c.socket.guard.isArmed.Load())
+			replies := refusal + " " + readReplies(t, clientDescriptor)
+			if replies != "-TRYAGAIN +PONG" || !guard.isArmed.Load() || c.account.hasCommitted.Load() != test.hasCommitted {
+				t.Errorf("%+v, input before the refusal was read: replies = %q, isArmed = %t, hasCommitted = %t", test, replies, guard.isArmed.Load(), c.account.hasCommitted.Load())
 			}
 			servePipeline(t, c, clientDescriptor, []byte("PING\n"), minBufferBytes)
-			if c.socket.guard.isArmed.Load() || c.socket.guard.order.isRecording {
-				t.Errorf("input after %s, and after the last reply was read, did not disarm the guard", pause)
+			for field, isSet := range map[string]bool{
+				"isArmed":           guard.isArmed.Load(),
+				"isRecording":       guard.order.isRecording,
+				"hasCommitted":      c.account.hasCommitted.Load(),
+				"waitBudget.isUsed": c.account.waitBudget.isUsed.Load(),
+				"pipelineDeadline":  !c.timeout.pipelineDeadline.IsZero(),
+			} {
+				if isSet {
+					t.Errorf("%+v: input after the last reply was read did not reset %s", test, field)
+				}
 			}
 		})
 	}
