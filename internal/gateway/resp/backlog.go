@@ -1,6 +1,9 @@
 package resp
 
-import "time"
+import (
+	"strings"
+	"time"
+)
 
 const (
 	// minFullBacklogBytes is below what a full socket holds at the kernel's default size.
@@ -8,7 +11,14 @@ const (
 	backlogPollInterval = 5 * time.Millisecond
 	// senderResumeTimeout covers an event loop's work between its last read and its next write.
 	senderResumeTimeout = 250 * time.Millisecond
+	// A client's timeout for a reply is a quarter above Options.Timeout. That covers Options.Timeout/senderResumeDivisor and the grace period.
+	senderResumeDivisor = 16
 )
+
+// mayTimeWholePipeline reports whether any delay could make the client resend its pipeline. go-redis sends no name with DisableIdentity.
+func (c *connection) mayTimeWholePipeline() bool {
+	return c.libraryName == "" || strings.HasPrefix(c.libraryName, "go-redis")
+}
 
 // waitForBlockedSender follows each read of byteCount bytes, and precedes their replies.
 //
@@ -23,12 +33,12 @@ func (c *connection) waitForBlockedSender(byteCount int) {
 	}
 	wasFull := c.backlogBytes >= minFullBacklogBytes
 	c.backlogBytes = 0
-	// A large command fills the socket alone. go-redis sends its whole pipeline first, and times it.
-	if !isArmed || !wasFull || byteCount == 0 || c.input.isSpilled || c.discarded.refusal != nil || !s.guard.timer.deadline.IsZero() {
+	// A large command fills the socket alone.
+	if !isArmed || !wasFull || byteCount == 0 || c.input.isSpilled || c.discarded.refusal != nil || c.mayTimeWholePipeline() {
 		return
 	}
-	startTime := time.Now()
-	for unreadTime := startTime; time.Since(unreadTime) < senderResumeTimeout && time.Since(startTime) < DefaultTimeout; {
+	startTime, resumeTimeout := time.Now(), min(senderResumeTimeout, c.gateway.options.Timeout/senderResumeDivisor)
+	for unreadTime := startTime; time.Since(unreadTime) < resumeTimeout && time.Since(startTime) < DefaultTimeout; {
 		if s.hasUnreadInput() || s.hasInputEnded.Load() || c.isEvicted.Load() {
 			return
 		}

@@ -230,9 +230,7 @@ func (c *connection) runBlocking(timeout time.Duration, keyBytes int, wait func(
 	defer cancel()
 	c.socket.setHangupCallback(cancel)
 	defer c.socket.setHangupCallback(nil)
-	resumeTimer := c.socket.guard.timer.suspendTimer()
 	err := wait(ctx)
-	resumeTimer()
 	c.startTimeout() // the client chose this wait, so the commands behind it keep their timeout
 	c.isCurrent = false
 	c.isClosing = c.socket.pollHangup() || c.isClosing

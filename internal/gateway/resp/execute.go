@@ -52,10 +52,8 @@ func (e *execution) executeSteps() error {
 		e.hasWrite, e.hasCondition = e.hasWrite || s.isWrite(), e.hasCondition || s.condition != setAlways
 		e.byteCount += s.measureBytes()
 	}
-	if e.hasWrite {
-		if err := e.connection.admitWrite(); err != nil {
-			return err
-		}
+	if e.hasWrite && e.connection.socket.guard.isArmed.Load() {
+		return errBehindFailure
 	}
 	err := e.runAttempts()
 	if isFeatureRefusal(err) {

@@ -24,24 +24,18 @@ type pipelineGuard struct {
 	hasPipelinedInput bool
 	// order records from each write while isArmed is set, until the client's next event.
 	order eventOrder
-	timer pipelineTimer
+	// unwrittenBytes is the part of the output's queue that the socket has not accepted. Unlike output.queuedBytes, it falls atomically with the write.
+	unwrittenBytes int
+}
+
+func (g *pipelineGuard) addUnwrittenBytes(byteCount int) {
+	g.mutex.Lock()
+	defer g.mutex.Unlock()
+	g.unwrittenBytes += byteCount
 }
 
 func (g *pipelineGuard) isTrackingPipeline() bool {
 	return g.isArmed.Load() || g.account.hasCommitted.Load() || g.account.waitBudget.isUsed.Load()
-}
-
-// admitWrite precedes each write command and barrier. It returns their refusal, or limits their deadline to the pipeline's.
-func (c *connection) admitWrite() error {
-	guard := &c.socket.guard
-	switch {
-	case guard.isArmed.Load():
-		return errBehindFailure
-	case guard.timer.isExpired():
-		return errPipelineTimeout
-	}
-	c.timeout.deadline = guard.timer.limitDeadline(c.timeout.deadline)
-	return nil
 }
 
 // prepareWrite precedes each write to the socket. It is safe for concurrent use.
@@ -52,7 +46,6 @@ func (s *socket) prepareWrite() {
 	}
 	guard.mutex.Lock()
 	defer guard.mutex.Unlock()
-	guard.timer.recordReply(s)
 	if !guard.hasPipelinedInput {
 		isOrderUnknown := guard.isArmed.Load() && guard.order.startRecording(s.descriptor) != nil
 		guard.hasPipelinedInput = isOrderUnknown || s.hasUnreadInput()
@@ -82,7 +75,6 @@ func (c *connection) readInput() (byteCount int, hasEnded bool) {
 	byteCount, hasEnded = c.socket.read(c.input.getFreeSpace())
 	if byteCount > 0 {
 		c.updateGuard()
-		c.updatePipelineTimer(byteCount)
 	}
 	return byteCount, hasEnded
 }
@@ -96,7 +88,7 @@ func (c *connection) updateGuard() {
 	hasPartialCommand := len(c.input.buffer) > 0 || c.input.isSpilled || c.discarded.refusal != nil
 	// EXEC would apply the writes that were queued behind the failure.
 	hasPartialTransaction := guard.isArmed.Load() && len(c.transaction.steps) > 0 && c.transaction.refusal == nil
-	isSamePipeline := guard.hasPipelinedInput || hasPartialCommand || hasPartialTransaction || c.output.getQueuedBytes() > 0 || c.socket.hasUnreadOutput()
+	isSamePipeline := guard.hasPipelinedInput || hasPartialCommand || hasPartialTransaction || guard.unwrittenBytes > 0 || c.socket.hasUnreadOutput()
 	if !isSamePipeline {
 		guard.isArmed.Store(false)
 		c.account.hasCommitted.Store(false)

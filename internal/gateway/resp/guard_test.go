@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"net"
 	"testing"
 	"testing/synctest"
 
@@ -55,6 +56,29 @@ func TestTransactionQueuedBehindFailureContinuesPipeline(t *testing.T) {
 		}
 		if replies := servePipeline(t, c, clientDescriptor, []byte("EXEC\n"), minBufferBytes); replies != "-TRYAGAIN" {
 			t.Errorf("EXEC returned %q, expected -TRYAGAIN", replies)
+		}
+	})
+}
+
+func TestInputAfterQueuedReplyIsReadDisarmsGuard(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, clientDescriptor, _ := openBlockedConnection(t)
+		c.restoreWorkspace()
+		c.socket.guard.isArmed.Store(true)
+		segments := net.Buffers{[]byte("+OK\r\n")}
+		costBytes, _ := c.output.measureQueueCost(segments)
+		if err := unix.SetNonblock(clientDescriptor, false); err != nil || !c.output.reservation.tryGrowTo(costBytes) {
+			t.Fatalf("SetNonblock returned %v, or %d bytes were not reserved", err, costBytes)
+		}
+		c.gateway.memory.mutex.Lock() // blocks drainQueue after its write
+		c.output.tryQueue(segments)
+		readReplies(t, clientDescriptor)
+		sendText(t, clientDescriptor, "PING\n")
+		c.readInput()
+		c.gateway.memory.mutex.Unlock()
+		c.output.waitUntilDrained()
+		if c.socket.guard.isArmed.Load() {
+			t.Error("input after the queued reply was read did not disarm the guard")
 		}
 	})
 }

@@ -167,6 +167,7 @@ func (o *output) tryQueue(segments net.Buffers) bool {
 	if costBytes, fitsQueue := o.measureQueueCost(segments); !fitsQueue || !o.reservation.tryGrowTo(costBytes) {
 		return false
 	}
+	o.socket.guard.addUnwrittenBytes(countBytes(segments))
 	o.mutex.Lock()
 	defer o.mutex.Unlock()
 	if o.queuedBytes == 0 {

@@ -113,18 +113,13 @@ func (s *socket) requireOpenInput() error {
 	return nil
 }
 
-func (s *socket) hasUnreadInput() bool { return s.countUnreadInput() > 0 }
+func (s *socket) hasUnreadInput() bool { return s.hasQueuedBytes(unix.SIOCINQ) }
 
-func (s *socket) countUnreadInput() int { return s.countQueuedBytes(unix.SIOCINQ) }
+func (s *socket) hasUnreadOutput() bool { return s.hasQueuedBytes(unix.SIOCOUTQ) }
 
-func (s *socket) hasUnreadOutput() bool { return s.countQueuedBytes(unix.SIOCOUTQ) > 0 }
-
-func (s *socket) countQueuedBytes(ioctlRequest uint) int {
+func (s *socket) hasQueuedBytes(ioctlRequest uint) bool {
 	byteCount, err := unix.IoctlGetUint32(s.descriptor, ioctlRequest)
-	if err != nil {
-		return 0
-	}
-	return int(byteCount)
+	return err == nil && byteCount > 0
 }
 
 // setHangupCallback sets what is called once the client has disconnected or the socket is aborted. callback may be nil.
@@ -183,11 +178,21 @@ func (s *socket) tryWrite(data []byte) (writtenBytes int) {
 	return writtenBytes
 }
 
+// tryWriteSegments does not block. segments are from the output's queue, unless that is empty.
+func (s *socket) tryWriteSegments(segments [][]byte) (writtenBytes int, err error) {
+	s.prepareWrite()
+	s.guard.mutex.Lock()
+	defer s.guard.mutex.Unlock()
+	if writtenBytes, err = unix.Writev(s.descriptor, segments); err == nil && s.guard.unwrittenBytes > 0 {
+		s.guard.unwrittenBytes -= writtenBytes
+	}
+	return writtenBytes, err
+}
+
 // writeSegments writes the beginning of segments. It returns 0 if the socket has no space within timeout.
 func (s *socket) writeSegments(segments [][]byte, timeout time.Duration) (writtenBytes int, err error) {
 	segments = segments[:min(len(segments), maxWriteSegments)]
-	s.prepareWrite()
-	if writtenBytes, err = unix.Writev(s.descriptor, segments); !errors.Is(err, unix.EAGAIN) {
+	if writtenBytes, err = s.tryWriteSegments(segments); !errors.Is(err, unix.EAGAIN) {
 		return max(writtenBytes, 0), err
 	}
 	if err := s.notifier.WatchOutput(s.descriptor, true); err != nil {
@@ -196,8 +201,7 @@ func (s *socket) writeSegments(segments [][]byte, timeout time.Duration) (writte
 	for deadline := time.After(timeout); errors.Is(err, unix.EAGAIN); {
 		select {
 		case <-s.writable:
-			s.prepareWrite()
-			writtenBytes, err = unix.Writev(s.descriptor, segments)
+			writtenBytes, err = s.tryWriteSegments(segments)
 		case <-deadline:
 			err = nil
 		}

@@ -33,9 +33,6 @@ type commandTimeout struct {
 func (c *connection) startTimeout() {
 	t, now := &c.timeout, time.Now()
 	t.deadline = c.limitDeadline(now, c.gateway.options.Timeout-t.inputWait)
-	if c.account.hasCommitted.Load() {
-		t.deadline = c.socket.guard.timer.limitDeadline(t.deadline)
-	}
 	t.startTime, t.inputWait = now.Add(-t.inputWait), 0
 }
 
