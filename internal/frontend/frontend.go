@@ -29,7 +29,7 @@ type Frontend struct {
 	server  *server.Server
 
 	health member.Health
-	// applied is the newest snapshot. Its Store is zero before the first update.
+	// applied is the newest snapshot. It is zero before the first update.
 	applied statemachine.Snapshot
 	// changes describes the update that led to applied.
 	changes wire.Changes
@@ -117,9 +117,10 @@ func (s *Frontend) HealthChanged(health member.Health) {
 	})
 }
 
+// publishHead serves a store only once its ID is final, because a token of a replaced ID would be invalid.
 func (s *Frontend) publishHead() {
 	switch {
-	case !s.health.IsServing || s.applied.Store == 0:
+	case !s.health.IsServing || s.applied.Index <= member.BootstrapIndex:
 		if s.server.Store() != 0 {
 			s.server.SetStore(0, server.Snapshot{}, 0)
 		}

@@ -182,7 +182,7 @@ func (c *client) Connect(_ context.Context, index int) (*clientcore.Connection, 
 	switch {
 	case conn.isClosed:
 		return nil, kv.Errorf(kv.CodeUnavailable, "%s is unreachable", name)
-	case conn.Store != 0 && conn.Store != c.schedule.store:
+	case conn.Store != 0 && conn.Store != c.schedule.digests.finalStore:
 		c.schedule.addFailure("%s serves store %s", name, conn.Store)
 	}
 	return &conn.Connection, nil

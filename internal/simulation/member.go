@@ -38,9 +38,6 @@ const (
 	damageLatent         // as damageHidden, and the running process has not read the files since
 )
 
-// digestTable holds the first digest that any member published at each log index.
-type digestTable map[uint64]statemachine.Digest
-
 // memberNode is a member's machine, and the member.Observer of its process.
 type memberNode struct {
 	node
@@ -220,13 +217,8 @@ func (m *memberNode) Applied(update *statemachine.Update) {
 	if !update.IsReset && update.PreviousVersion != m.snapshot.Version {
 		s.addFailure("%s published an update from version %d after version %d", m.name, update.PreviousVersion, m.snapshot.Version)
 	}
-	if s.store == 0 {
-		s.store = update.Store
-	}
-	if expected, isKnown := s.digests[update.Index]; !isKnown {
-		s.digests[update.Index] = update.Digest
-	} else if update.Digest != expected {
-		s.addFailure("%s has digest %.8x at index %d, and an earlier update had %.8x", m.name, update.Digest, update.Index, expected)
+	if err := s.digests.recordSnapshot(&update.Snapshot); err != nil {
+		s.addFailure("%s %v", m.name, err)
 	}
 	m.snapshot = update.Snapshot
 	if update.StagedBytes == 0 {

@@ -18,7 +18,6 @@ import (
 
 	"holloway.example/rootcast/internal/checker"
 	"holloway.example/rootcast/internal/event/simulated"
-	"holloway.example/rootcast/internal/kv"
 )
 
 const (
@@ -61,7 +60,6 @@ type schedule struct {
 	operator *operator
 
 	digests  digestTable
-	store    kv.StoreID // the first that any member published
 	failures []error
 	coverage map[string]int
 
@@ -97,9 +95,13 @@ func RunWithSlowMachines(seed uint64, logOutput io.Writer) Result {
 
 type variant struct{ changesMembers, hasBursts, hasLeaderChurn, hasSlowMachines bool }
 
-func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Result) {
+func runSchedule(seed uint64, logOutput io.Writer, selected variant) Result {
+	return newSchedule(seed, logOutput, selected).runAndCheck(selected)
+}
+
+func newSchedule(seed uint64, logOutput io.Writer, selected variant) *schedule {
 	world := simulated.NewWorld(seed)
-	s := &schedule{world: world, random: world.Random, logOutput: logOutput, digests: digestTable{}, coverage: map[string]int{laterElectionEvent: -1}}
+	s := &schedule{world: world, random: world.Random, logOutput: logOutput, digests: newDigestTable(), coverage: map[string]int{laterElectionEvent: -1}}
 	s.logLevel.Set(slog.LevelDebug)
 	s.logger = s.newLogger("simulation")
 	s.settings = drawSettings(seed, s.random)
@@ -113,9 +115,13 @@ func runSchedule(seed uint64, logOutput io.Writer, selected variant) (result Res
 		s.settings.adaptToSlowMachines()
 	}
 	s.logger.Info("drew the settings", "settings", fmt.Sprintf("%+v", s.settings))
+	return s
+}
+
+func (s *schedule) runAndCheck(selected variant) (result Result) {
 	defer func() {
 		if cause := recover(); cause != nil {
-			s.failures = append(s.failures, fmt.Errorf("panic at %v: %v\n%s", world.Now(), cause, debug.Stack()))
+			s.failures = append(s.failures, fmt.Errorf("panic at %v: %v\n%s", s.world.Now(), cause, debug.Stack()))
 		}
 		s.load.close()
 		result.Err, result.Coverage = errors.Join(s.failures...), s.coverage
