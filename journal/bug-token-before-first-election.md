@@ -7,3 +7,5 @@
   The simulation's `digestTable` allows one digest at that index for each ID. It rejects a new ID after the first entry, an entry under a second ID, and a broker that serves an ID without an entry.
 - **Cost:** A new store answers no eventual read before its first election. `status` still answers.
 - **Tests:** `TestClientsSeeOneStoreDespiteIDRevision` and `TestDigestTableAllowsOnlyIDRevisionBeforeElection`.
+- **The same mistake in the fault model:** The simulation counted a bootstrapped disk as good once its member was healthy at that index. In seed 481 of `TestSchedules`, two of five such disks never got the final ID, and a third was then lost.
+  The store refused writes, as it must with a majority of bad disks. A disk now counts as good only after a later entry.

@@ -23,6 +23,9 @@ func TestClientsSeeOneStoreDespiteIDRevision(t *testing.T) {
 			heal := s.network.blockDirections(paths)
 			s.world.Schedule(3*time.Second, func() {
 				firstStore = s.members[0].snapshot.Store
+				if damage := s.members[0].damage; damage != damageEmptied {
+					t.Errorf("seed %d: a disk without the final store ID has damage %d, expected damageEmptied", seed, damage)
+				}
 				s.members[1].kill(true)
 				s.members[1].start()
 				heal()

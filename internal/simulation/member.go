@@ -202,11 +202,19 @@ func (m *memberNode) HealthChanged(health member.Health) {
 		m.schedule.coverage["election during a staged commit"]++
 	}
 	m.health, m.hasLostWitness = health, m.hasLostWitness && !health.IsServing
-	if health.IsServing && !m.hasServed && m.installationCount == 0 {
+	m.clearDamageIfServing()
+}
+
+// clearDamageIfServing ignores member.BootstrapIndex, at which the disk can still be provisional or have an outdated store ID.
+func (m *memberNode) clearDamageIfServing() {
+	if !m.health.IsServing || m.snapshot.Index <= member.BootstrapIndex {
+		return
+	}
+	if !m.hasServed && m.installationCount == 0 {
 		// A rollback to the provisional disk would not be hidden from the member.
 		m.hasServed, m.backups[0] = true, m.disk.Clone()
 	}
-	if health.IsServing && m.damage != damageLatent {
+	if m.damage != damageLatent {
 		m.damage = damageNone
 	}
 }
@@ -220,7 +228,11 @@ func (m *memberNode) Applied(update *statemachine.Update) {
 	if err := s.digests.recordSnapshot(&update.Snapshot); err != nil {
 		s.addFailure("%s %v", m.name, err)
 	}
+	previousIndex := m.snapshot.Index
 	m.snapshot = update.Snapshot
+	if previousIndex <= member.BootstrapIndex {
+		m.clearDamageIfServing()
+	}
 	if update.StagedBytes == 0 {
 		return
 	}
