@@ -2,9 +2,9 @@
 PREFIX ?= /usr/local
 BUILD_DIRECTORY ?= build
 CFLAGS ?= -O2 -Wall -Wextra
-sources = main.c accept.c channel.c deferral.c requests.c
+sources = main.c accept.c channel.c requests.c
 
-$(BUILD_DIRECTORY)/rootcast-pmix: $(sources) channel.h deferral.h requests.h
+$(BUILD_DIRECTORY)/rootcast-pmix: $(sources) channel.h requests.h
 	pkg-config --print-errors --exists 'pmix >= 4'
 	mkdir -p $(@D)
 	$(CC) -std=gnu11 -D_GNU_SOURCE -pthread $(CFLAGS) $(LDFLAGS) -o $@ $(sources) $$(pkg-config --cflags --libs pmix)

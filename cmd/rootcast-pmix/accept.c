@@ -13,8 +13,6 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
-#include "deferral.h"
-
 union socket_address {
     struct sockaddr generic;
     struct sockaddr_in ipv4;
@@ -60,18 +58,12 @@ static bool is_peer_same_user(int connection) {
     return reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && reply.body.idiag_state == TCP_ESTABLISHED && reply.body.idiag_uid == geteuid();
 }
 
-/* Replaces another user's connection, or a deferred one, with one that has already ended. An error would make some releases stop listening. */
+/* Replaces another user's connection with one that has already ended. An error would make some releases stop listening. */
 int accept(int listener, __SOCKADDR_ARG address, socklen_t *restrict address_size) {
     int connection = accept4(listener, address, address_size, 0);
-    if (connection < 0)
+    if (connection < 0 || is_peer_same_user(connection))
         return connection;
-    if (is_peer_same_user(connection)) {
-        connection = filter_connection(listener, connection);
-        if (connection >= 0)
-            return connection;
-    } else {
-        close(connection);
-    }
+    close(connection);
     int pair[2];
     if (socketpair(AF_UNIX, SOCK_STREAM, 0, pair) != 0)
         return -1;

@@ -19,8 +19,6 @@ enum message_kind {
     MESSAGE_LOG,
     MESSAGE_EXPORT,
     MESSAGE_REPLY,
-    MESSAGE_DEFER,
-    MESSAGE_RESET,
 };
 
 struct message_header {

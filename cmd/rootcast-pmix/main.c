@@ -9,7 +9,6 @@
 #include <unistd.h>
 
 #include "channel.h"
-#include "deferral.h"
 #include "requests.h"
 
 enum { ARGUMENT_COUNT = 8, MAX_OPEN_DIRECTORIES = 16 };
@@ -40,8 +39,6 @@ static pmix_data_array_t convert_list(void *list) {
 static void start_server(const struct job *job) {
     /* A client fails if the server offers a security module that the client was built without, such as munge. */
     setenv("PMIX_MCA_psec", "native", 0);
-    /* The store ds21 refuses a rank's second program. */
-    setenv("PMIX_MCA_gds", "^ds21", 0);
     void *list = PMIx_Info_list_start();
     add_info(list, PMIX_SERVER_TMPDIR, job->directory, PMIX_STRING);
     add_info(list, PMIX_SYSTEM_TMPDIR, job->directory, PMIX_STRING);
@@ -63,7 +60,7 @@ static void receive_map(void *list, const char *key, pmix_status_t (*encode_map)
 }
 
 /* The library derives each rank's node and local rank, and each node's ranks, from the two maps. */
-static pmix_data_array_t receive_job_info(const struct job *job) {
+static void register_job(const struct job *job) {
     void *list = PMIx_Info_list_start();
     add_info(list, PMIX_JOBID, job->namespace, PMIX_STRING);
     add_info(list, PMIX_JOB_SIZE, &job->size, PMIX_UINT32);
@@ -77,38 +74,17 @@ static pmix_data_array_t receive_job_info(const struct job *job) {
     add_info(list, PMIX_TMPDIR, job->directory, PMIX_STRING);
     add_info(list, PMIX_NSDIR, job->directory, PMIX_STRING);
     add_info(list, PMIX_TDIR_RMCLEAN, &(bool){true}, PMIX_BOOL);
-    return convert_list(list);
-}
-
-static void register_job(const struct job *job, pmix_data_array_t info) {
+    pmix_data_array_t info = convert_list(list);
     pmix_nspace_t namespace;
     PMIX_LOAD_NSPACE(namespace, job->namespace);
     check_status(PMIx_server_register_nspace(namespace, (int)job->rank_count, info.array, info.size, NULL, NULL),
                  "PMIx_server_register_nspace");
-    for (uint32_t index = 0; index < job->rank_count; index++) {
-        pmix_proc_t process;
-        PMIX_LOAD_PROCID(&process, job->namespace, job->first_rank + index);
-        check_status(PMIx_server_register_client(&process, geteuid(), getegid(), NULL, NULL, NULL), "PMIx_server_register_client");
-    }
 }
 
-/* The ranks keep their variables. */
-static void reset_job(const struct job *job, pmix_data_array_t info) {
-    /* A client maps the lock of the store ds12 before it connects, and that store deletes the lock with its last namespace. */
-    static bool has_empty_namespace;
-    pmix_nspace_t namespace = "rootcast_empty";
-    if (!has_empty_namespace)
-        check_status(PMIx_server_register_nspace(namespace, 0, NULL, 0, NULL, NULL), "PMIx_server_register_nspace");
-    has_empty_namespace = true;
-    PMIX_LOAD_NSPACE(namespace, job->namespace);
-    PMIx_server_deregister_nspace(namespace, NULL, NULL);
-    register_job(job, info);
-    release_connections();
-}
-
-static void send_variables(const struct job *job, uint32_t rank) {
+static void register_rank(const struct job *job, uint32_t rank) {
     pmix_proc_t process;
     PMIX_LOAD_PROCID(&process, job->namespace, rank);
+    check_status(PMIx_server_register_client(&process, geteuid(), getegid(), NULL, NULL, NULL), "PMIx_server_register_client");
     char **variables = NULL;
     check_status(PMIx_server_setup_fork(&process, &variables), "PMIx_server_setup_fork");
     for (char **variable = variables; *variable != NULL; variable++) {
@@ -143,15 +119,12 @@ int main(int argc, char **argv) {
     job_directory = job.directory;
     if (atexit(remove_job_directory) != 0)
         errx(EXIT_FAILURE, "atexit failed");
-    set_local_rank_count(job.rank_count);
     start_server(&job);
-    pmix_data_array_t info = receive_job_info(&job);
-    register_job(&job, info);
+    register_job(&job);
     for (uint32_t index = 0; index < job.rank_count; index++)
-        send_variables(&job, job.first_rank + index);
+        register_rank(&job, job.first_rank + index);
     send_message((struct message_header){.kind = MESSAGE_READY}, NULL);
-    while (serve_launcher(job.namespace))
-        reset_job(&job, info);
+    serve_launcher(job.namespace);
     remove_job_directory();
     _exit(EXIT_SUCCESS);
 }

@@ -7,7 +7,6 @@
 #include <string.h>
 
 #include "channel.h"
-#include "deferral.h"
 
 #define UNUSED __attribute__((unused))
 
@@ -40,13 +39,11 @@ static void complete_request(struct message_header reply, char *payload) {
 
 static pmix_status_t forward_connect(const pmix_proc_t *process, UNUSED void *object, UNUSED pmix_info_t info[],
                                      UNUSED size_t info_count, UNUSED pmix_op_cbfunc_t callback, UNUSED void *context) {
-    record_connect();
     send_message((struct message_header){.kind = MESSAGE_CONNECT, .rank = process->rank}, NULL);
     return PMIX_OPERATION_SUCCEEDED;
 }
 
 static pmix_status_t forward_finalize(const pmix_proc_t *process, UNUSED void *object, pmix_op_cbfunc_t callback, void *context) {
-    record_finalize();
     struct message_header header = {.kind = MESSAGE_FINALIZE, .rank = process->rank};
     return send_request(header, NULL, (struct request){.status_callback = callback, .context = context});
 }
@@ -73,8 +70,6 @@ static pmix_status_t forward_fence(const pmix_proc_t processes[], size_t process
         if (processes[index].rank == PMIX_RANK_WILDCARD)
             rank_count = 0;
     }
-    if (collected_size > 0 && rank_count == 0)
-        record_collection();
     if (collected_size > 0)
         memcpy(payload + rank_count, data, collected_size);
     struct message_header header = {
@@ -130,7 +125,7 @@ static void export_data(const char *namespace, struct message_header header) {
         send_exported_data(status, NULL, 0, context);
 }
 
-bool serve_launcher(const char *namespace) {
+void serve_launcher(const char *namespace) {
     struct message_header header;
     for (char *payload; (payload = receive_message(&header)) != NULL;) {
         if (header.kind == MESSAGE_REPLY) {
@@ -138,12 +133,8 @@ bool serve_launcher(const char *namespace) {
         } else if (header.kind == MESSAGE_EXPORT) {
             free(payload);
             export_data(namespace, header);
-        } else if (header.kind == MESSAGE_RESET) {
-            free(payload);
-            return true;
         } else {
             errx(EXIT_FAILURE, "the launcher sent a message of the unexpected kind %ju", (uintmax_t)header.kind);
         }
     }
-    return false;
 }

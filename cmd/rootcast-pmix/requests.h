@@ -6,7 +6,7 @@
 
 pmix_server_module_t *get_server_module(void);
 
-/* Returns true at a MESSAGE_RESET, or false once the launcher has closed the socket. */
-bool serve_launcher(const char *namespace);
+/* Returns once the launcher has closed the socket. */
+void serve_launcher(const char *namespace);
 
 #endif

@@ -37,8 +37,6 @@ func TestExecWithPMIx(t *testing.T) {
 		{"Open MPI 4 without helper", openMPI4, checkOpenMPIWithoutHelper},
 		{"Open MPI 5 without helper", openMPI5, checkOpenMPIWithoutHelper},
 		{"direct modex", openMPI5, checkDirectModex},
-		{"Open MPI 4 successive programs", openMPI4, checkSuccessivePrograms},
-		{"Open MPI 5 successive programs", openMPI5, checkSuccessivePrograms},
 		{"skipped program", openMPI5, checkSkippedProgram},
 		{"preemption", openMPI5, checkOpenMPIPreemption},
 		{"killed launcher", openMPI5, checkPMIxCleanup},
@@ -82,15 +80,6 @@ func checkDirectModex(f *fixture, binary string) {
 		launcher.requireExit(0, fmt.Sprintf("rank=%d size=3", rank))
 	}
 	f.requireNoKeys("direct/")
-}
-
-// checkSuccessivePrograms runs three programs in each rank's script, with and without direct modex.
-func checkSuccessivePrograms(f *fixture, binary string) {
-	for isDirect := range 2 {
-		requireOpenMPIResults(f.startOpenMPIJob(fmt.Sprintf("successive/%d/", isDirect), fmt.Sprint("OMPI_MCA_pmix_base_async_modex=", isDirect),
-			fmt.Sprint("OMPI_MCA_pmix_base_collect_data=", 1-isDirect), "sh", "-c", `"$0" && "$0" && "$0"`, binary), 0)
-		f.requireNoKeys("successive/")
-	}
 }
 
 func checkOpenMPIRankFailures(f *fixture, binary string) {

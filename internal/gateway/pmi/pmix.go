@@ -17,7 +17,7 @@ import (
 // of size 1. A variable also reaches programs behind scripts and interpreters. Sites do not set "bml", which has one component.
 const openMPIRefusal = "OMPI_MCA_bml=install_rootcast-pmix_to_run_Open_MPI_under_rootcast_exec"
 
-// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts and registration.
+// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts.
 type pmixServer struct {
 	*launcher
 	helper *helperProcess
@@ -30,8 +30,7 @@ type pmixServer struct {
 	// fenceCounts has the number of fences that were started, by fence.groupName.
 	fenceCounts map[string]uint64
 	// epoch is the number of completed fences of the whole job.
-	epoch        atomic.Uint64
-	registration *registration
+	epoch atomic.Uint64
 
 	// mutex guards the fields below, and each rank's connectionCount.
 	mutex sync.Mutex
@@ -52,7 +51,7 @@ type pmixRank struct {
 func (l *launcher) newPMIxServer(helper *helperProcess) *pmixServer {
 	return &pmixServer{
 		launcher: l, helper: helper, localRanks: make([]pmixRank, l.rankCount),
-		started: make(chan error, 1), fenceCounts: map[string]uint64{}, registration: newRegistration(0),
+		started: make(chan error, 1), fenceCounts: map[string]uint64{},
 	}
 }
 
@@ -128,15 +127,9 @@ func (s *pmixServer) handleNextMessage() error {
 	switch rank := s.findLocalRank(int(header.Rank)); {
 	case header.Kind == messageFence:
 		return s.startFence(header, payload)
-	case header.Kind == messageDefer:
-		s.registration.hasDeferredClient = true
-		s.startResetIfDue()
-	case header.Kind == messageReset:
-		s.completeReset()
 	case header.Kind == messageFetch:
-		requestID := s.registration.index<<registrationShift | s.epoch.Load()
 		go func() {
-			data, err := s.fetchRankData(string(payload), int(header.Rank), requestID)
+			data, err := s.fetchRankData(string(payload), int(header.Rank))
 			s.sendReply(header, data, err)
 		}()
 	case header.Kind == messageLog:
@@ -144,16 +137,13 @@ func (s *pmixServer) handleNextMessage() error {
 		go s.sendReply(header, nil, nil)
 	case rank == nil:
 		return describeUnexpectedMessage(header)
-	case header.Kind == messageExport && header.Argument != 0:
-		s.registration.rankData[header.Rank] = payload
 	case header.Kind == messageExport:
 		go s.publishRankData(header, payload)
 	case header.Kind == messageConnect:
 		s.recordConnection(rank)
 	case header.Kind == messageFinalize:
 		rank.isActive.Store(false)
-		s.registration.finalizeReplies.Go(func() { s.sendReply(header, nil, nil) })
-		s.startResetIfDue()
+		go s.sendReply(header, nil, nil)
 	case header.Kind == messageAbort:
 		s.fail(s.describeAbort(int(header.Rank), strconv.Itoa(int(header.Argument))))
 		go s.sendReply(header, nil, nil)
@@ -193,8 +183,7 @@ func (s *pmixServer) recordConnection(rank *pmixRank) {
 	if rank.connectionCount > 1 || s.connectedCount.Add(1) > 1 {
 		return
 	}
-	first := s.registration
-	go func() { s.fail(s.watchDataRequests(first)) }()
+	go func() { s.fail(s.watchDataRequests()) }()
 	// The helper reports a fence only once all of the node's ranks are in it, so the first barrier's timeout does not cover them.
 	time.AfterFunc(s.Timeout, func() {
 		if count := s.connectedCount.Load(); count < int64(s.rankCount) {

@@ -89,21 +89,21 @@ func (s *pmixServer) waitForFence(f fence) error {
 	return err
 }
 
-// rankDataFormat makes a name from a request ID, which includes the epoch, and a rank. All nodes that ask in one epoch share the key,
+// rankDataFormat makes a name from an epoch and a rank. All nodes that ask in one epoch share the key,
 // which has at least what the rank committed before the last fence of the whole job.
 const rankDataFormat = "rank/%d/%d"
 
 func formatRequestPrefix(nodeIndex int) string { return fmt.Sprintf("request/%d/", nodeIndex) }
 
 // fetchRankData is the direct modex of PMIx: it gets the data of a remote rank that no fence has collected.
-func (s *pmixServer) fetchRankData(namespace string, rank int, requestID uint64) ([]byte, error) {
+func (s *pmixServer) fetchRankData(namespace string, rank int) ([]byte, error) {
 	nodeIndex, isFound := s.Layout.findNode(rank)
 	if !isFound || namespace != s.formatNamespace() {
 		return nil, errRankNotFound
 	}
 	ctx, cancel := s.newRequestContext()
 	defer cancel()
-	name := fmt.Sprintf(rankDataFormat, requestID, rank)
+	name := fmt.Sprintf(rankDataFormat, s.epoch.Load(), rank)
 	entry, err := s.session.Get(ctx, s.formatName(name))
 	if errors.Is(err, client.ErrNotFound) {
 		if err = s.commitOperations(s.newPutOperation(formatRequestPrefix(nodeIndex)+name, nil)); err == nil {
@@ -120,7 +120,7 @@ func (s *pmixServer) fetchRankData(namespace string, rank int, requestID uint64)
 }
 
 // watchDataRequests asks the helper for the data that other nodes request, until the job ends.
-func (s *pmixServer) watchDataRequests(first *registration) error {
+func (s *pmixServer) watchDataRequests() error {
 	prefix := s.formatName(formatRequestPrefix(s.NodeIndex))
 	for batch, err := range s.session.Watch(s.job, client.WatchPrefix(prefix)) {
 		if err != nil {
@@ -129,7 +129,7 @@ func (s *pmixServer) watchDataRequests(first *registration) error {
 		for _, entry := range batch.Entries {
 			request := messageHeader{Kind: messageExport}
 			if _, err := fmt.Sscanf(strings.TrimPrefix(entry.Key, prefix), rankDataFormat, &request.ID, &request.Rank); err == nil && entry.Found {
-				go s.exportRankData(first, request)
+				s.helper.sendMessage(request, nil)
 			}
 		}
 	}

@@ -37,10 +37,8 @@ const (
 	messageFence                           // the payload is Argument ranks (none for the whole job), then the node's data, if it is collected
 	messageFetch                           // asks for the data of the remote Rank; the payload is its namespace
 	messageLog                             // the payload is text for standard error
-	messageExport                          // to the helper: asks for the data of the local Rank; from it: that data, with the same ID and Argument
+	messageExport                          // to the helper: asks for the data of the local Rank; from it: that data, with the same ID
 	messageReply                           // to the helper: Argument is nonzero if a rank or its data was not found
-	messageDefer                           // a connection waits for messageReset
-	messageReset                           // to the helper: discards the data of the namespace; from it: that is done
 )
 
 type messageHeader struct {

@@ -120,7 +120,7 @@ func (s *Supervisor) observeOtherStore(other rejoin.State, observe func() rejoin
 		output := observe()
 		if output.StopRaft && !output.DiscardLog {
 			s.Logger.Error("the member's store was replaced, so it serves nothing; "+
-				"unless it resumes after contact with its peers, stop it, and empty its data directory before it joins the new store",
+				"unless it resumes after contact with its peers, check that new_store is the store in use, and only then stop the member and move its data directory aside",
 				"store", s.disk.Durable.Store, "new_store", other.Store)
 		}
 		s.performOutput(output, nil)

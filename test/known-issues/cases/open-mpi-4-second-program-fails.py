@@ -1,4 +1,4 @@
-"""Unmodified Open MPI 4 programs must run: two in turn in one rank's script, the second with direct modex.
+"""Unmodified Open MPI 4 programs must run: two in turn in one rank's script, each with direct modex.
 
 The script tries the default PMIx store and PMIX_MCA_gds=hash, and fails if neither works. --control runs one program.
 Needs libpmix-dev, make, $ROOTCAST_SOURCE, and Open MPI 4 in $ROOTCAST_OPENMPI4_PREFIX.
@@ -10,8 +10,7 @@ import sys
 
 from lib.scenario import Cluster, check_condition, exit_with_result, wait_for_exit
 
-FIRST_PROGRAM = 'OMPI_MCA_pmix_base_async_modex=0 OMPI_MCA_pmix_base_collect_data=1 "$0"'
-RANK_SCRIPT = '"$0"' if "--control" in sys.argv else FIRST_PROGRAM + ' && "$0"'
+RANK_SCRIPT = '"$0"' if "--control" in sys.argv else '"$0" && "$0"'
 MPI_PREFIX = os.environ.get("ROOTCAST_OPENMPI4_PREFIX", os.path.expanduser("~/.cache/rootcast/openmpi4"))
 SOURCE = os.environ["ROOTCAST_SOURCE"]
 DIRECT_MODEX = {
