@@ -25,6 +25,8 @@ type sigtermSender struct {
 	tree *Tree
 	// signaled has the process IDs, and the negated group IDs, that have had SIGTERM.
 	signaled map[int]bool
+	// splitGroups has the groups of which a member was signaled by its ID, so a signal to the group would be its second.
+	splitGroups map[int]bool
 	// hiddenCandidates is the result of getCandidates before the first SIGTERM.
 	hiddenCandidates map[int]bool
 	// cutoff is nil while SIGTERM is fatal to every process that has had it.
@@ -76,8 +78,8 @@ func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsResca
 			isDue[process.PID] = slices.Contains(targets, target)
 			continue
 		}
-		if isNested[target] {
-			target = process.PID
+		if target > 0 || isNested[target] || s.splitGroups[process.PGRP] {
+			target, s.splitGroups[process.PGRP] = process.PID, true
 		}
 		needsRescan = s.sendSIGTERM(target) || needsRescan
 		s.signaled[target], isDue[process.PID], targets = true, true, append(targets, target)

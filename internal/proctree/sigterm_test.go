@@ -5,6 +5,7 @@ import (
 	"syscall"
 	"testing"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -45,5 +46,31 @@ func TestOnlyDeathBySIGTERMCountsAsFatal(t *testing.T) {
 			t.Errorf("after %q a zombie set the cutoff, so later processes get no SIGTERM", script)
 		}
 		_ = command.Wait()
+	}
+}
+
+// The reason to signal a group's members by ID, such as a nested tree, can end between two scans.
+func TestRescanDoesNotSignalGroupOfSignaledProcess(t *testing.T) {
+	groupID := 0
+	var commands []*exec.Cmd
+	for range 3 {
+		command := exec.CommandContext(t.Context(), "sleep", "600")
+		command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true, Pgid: groupID}
+		if err := command.Start(); err != nil {
+			t.Fatal(err)
+		}
+		commands = append(commands, command)
+		groupID = commands[0].Process.Pid
+	}
+	sender := sigtermSender{tree: &Tree{initialGroupID: groupID}, signaled: map[int]bool{}, splitGroups: map[int]bool{}}
+	for _, command := range commands[:2] {
+		sender.signalProcesses([]procfs.ProcStat{{PID: command.Process.Pid}})
+		sender.tree.initialGroupID, sender.cutoff = 0, nil
+	}
+	for index, expected := range []syscall.Signal{syscall.SIGTERM, syscall.SIGTERM, syscall.SIGKILL} {
+		_ = commands[index].Process.Kill()
+		if err := commands[index].Wait(); err == nil || err.Error() != "signal: "+expected.String() {
+			t.Errorf("process %d ended with %v, expected signal %v", index, err, expected)
+		}
 	}
 }

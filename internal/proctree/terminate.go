@@ -18,7 +18,7 @@ func (t *Tree) Terminate(ctx context.Context) {
 	t.isTerminating = true
 	t.startMutex.Unlock()
 	processes := t.listProcesses()
-	sender := sigtermSender{tree: t, signaled: map[int]bool{}, hiddenCandidates: t.hidden.getCandidates()}
+	sender := sigtermSender{tree: t, signaled: map[int]bool{}, splitGroups: map[int]bool{}, hiddenCandidates: t.hidden.getCandidates()}
 	sender.signalProcesses(processes)
 	for ctx.Err() == nil {
 		processes = t.listProcesses()
