@@ -123,7 +123,9 @@ func checkRedisHangupBeforeStart(f *fixture) {
 	connection.runScript("PING => +PONG")
 	f.runWithPausedBroker(func() {
 		connection.sendCommands("INCR p/count")
-		requireNoError(f.T, connection.socket.Close())
+		// Close alone is no hangup while a parallel test's child, between fork and exec, has the descriptor.
+		socket := connection.socket.(*net.UnixConn)
+		requireNoError(f.T, errors.Join(socket.CloseRead(), socket.CloseWrite(), socket.Close()))
 	})
 	second := f.dialRESP(1)
 	second.waitUntilOnlyConnection(f)
