@@ -123,10 +123,12 @@ func (p *Inbound) handlePing(body []byte) error {
 	}
 	p.hasPinged = true
 	p.Conn.Send(p.network.encodeAnnouncement(FramePong))
-	if message.Store != p.network.Known.Self.Store && p.network.ShouldReportServing(message) {
+	isRefused := !wasAttached && !p.attachToPeer()
+	// A peer with a forced store may have replaced this one while this member, which may still believe that it leads, was paused.
+	if message.Store != p.network.Known.Self.Store && (isRefused || message.Generation == 0) && p.network.ShouldReportServing(message) {
 		p.Conn.Send([]byte{byte(FrameServing)})
 	}
-	if !wasAttached && !p.attachToPeer() {
+	if isRefused {
 		if known := p.network.Known; p.isDuplicate() {
 			p.Conn.Send(p.network.Codec.Encode(FrameDuplicate, &DuplicateNotice{Store: known.Self.Store, Recoveries: known.Recoveries}))
 			return errDuplicate

@@ -101,6 +101,19 @@ func TestMachineOfOtherStoreWithMembersNameIsToldOfServing(t *testing.T) {
 	}
 }
 
+func TestAcceptedPeerWithForcedStoreIsNotToldOfServing(t *testing.T) {
+	for generation, expected := range []bool{true, false} {
+		world, isTold := simulated.NewWorld(1), false
+		peer := newTestNetwork(world, "a", 1)
+		peer.BuildAnnouncement = func() *Announcement { return &Announcement{Store: 1, Generation: uint64(generation)} }
+		peer.OnServing = func(string) { isTold = true }
+		connectNetworks(world, peer, newTestNetwork(world, "b", 2))
+		if isTold != expected {
+			t.Errorf("the receipt of FrameServing at generation %d is %t, expected %t", generation, isTold, expected)
+		}
+	}
+}
+
 func TestNetworkRoutesFramesOnlyFromKnownMembers(t *testing.T) {
 	world := simulated.NewWorld(1)
 	var receivedIndexes []uint64
