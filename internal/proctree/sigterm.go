@@ -64,15 +64,12 @@ func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsResca
 	isFirstScan, isDue := len(s.signaled) == 0, map[int]bool{}
 	isNested := findNestedTargets(processes)
 	// Parents come first, so that none proceeds to its next step because its child has died.
-	for _, process := range processes {
+	for index, process := range processes {
 		if isNested[process.PID] || s.signaled[process.PID] || !isFirstScan && !isDue[process.PPID] && !s.precedesHandlers(process) {
 			continue
 		}
 		s.signaled[process.PID] = true
-		// The group may have changed since the scan.
-		if groupID, err := syscall.Getpgid(process.PID); err == nil {
-			process.PGRP = groupID
-		}
+		s.refreshGroup(&process)
 		target := s.tree.findTarget(process)
 		if target < 0 && s.signaled[target] {
 			isDue[process.PID] = slices.Contains(targets, target)
@@ -80,6 +77,11 @@ func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsResca
 		}
 		if target > 0 || isNested[target] || s.splitGroups[process.PGRP] {
 			target, s.splitGroups[process.PGRP] = process.PID, true
+		}
+		for later := index + 1; target < 0 && later < len(processes); later++ {
+			if processes[later].PGRP == -target {
+				s.refreshGroup(&processes[later])
+			}
 		}
 		needsRescan = s.sendSIGTERM(target) || needsRescan
 		s.signaled[target], isDue[process.PID], targets = true, true, append(targets, target)
@@ -89,6 +91,13 @@ func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsResca
 		_ = syscall.Kill(target, syscall.SIGCONT)
 	}
 	return needsRescan
+}
+
+// refreshGroup covers a change of group since the scan. One that follows the old group's SIGTERM must not cause a second signal.
+func (s *sigtermSender) refreshGroup(process *procfs.ProcStat) {
+	if groupID, err := syscall.Getpgid(process.PID); err == nil && !s.signaled[-process.PGRP] {
+		process.PGRP = groupID
+	}
 }
 
 // sendSIGTERM returns the result of signalTarget. It sets the cutoff at the first target that may survive.

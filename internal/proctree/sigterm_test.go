@@ -74,3 +74,18 @@ func TestRescanDoesNotSignalGroupOfSignaledProcess(t *testing.T) {
 		}
 	}
 }
+
+func TestProcessThatLeftSignaledGroupGetsNoSecondSIGTERM(t *testing.T) {
+	const signaledGroupID = 1 << 30
+	command := exec.CommandContext(t.Context(), "sleep", "600")
+	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
+	if err := command.Start(); err != nil {
+		t.Fatal(err)
+	}
+	sender := sigtermSender{tree: new(Tree), signaled: map[int]bool{-signaledGroupID: true}, splitGroups: map[int]bool{}}
+	sender.signalProcesses([]procfs.ProcStat{{PID: command.Process.Pid, PGRP: signaledGroupID}})
+	_ = command.Process.Kill()
+	if err := command.Wait(); err == nil || err.Error() != "signal: killed" {
+		t.Errorf("the process ended with %v, expected SIGKILL", err)
+	}
+}
