@@ -8,4 +8,5 @@
 - **Cost:** A new store answers no eventual read before its first election. `status` still answers.
 - **Tests:** `TestClientsSeeOneStoreDespiteIDRevision` and `TestDigestTableAllowsOnlyIDRevisionBeforeElection`.
 - **The same mistake in the fault model:** The simulation counted a bootstrapped disk as good once its member was healthy at that index. In seed 481 of `TestSchedules`, two of five such disks never got the final ID, and a third was then lost.
-  The store refused writes, as it must with a majority of bad disks. A disk now counts as good only after a later entry.
+  The store refused writes. A disk now counts as good only after a later entry.
+  A second model found that slightly less strict: one disk was provisional, but another was intact with an outdated ID, so the exemption also hides the open bug `outdated-store-id-blocks-rejoin`.
