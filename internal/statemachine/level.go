@@ -21,9 +21,11 @@ const (
 	LevelFencing
 	// LevelAccounting applies an administrator's command at most once, and limits each user's share of the shared tables.
 	LevelAccounting
+	// LevelProvenance records where state came from, so that outdated state has no effect.
+	LevelProvenance
 
 	// NewestLevel is the highest level that this build applies.
-	NewestLevel = LevelAccounting
+	NewestLevel = LevelProvenance
 )
 
 // AppendLevel appends a command that raises the feature level to batch. Every member must support level.
