@@ -23,6 +23,7 @@ func configureAdminCommand(command *cobra.Command, timeout time.Duration, run fu
 		"credentials `FILE` (default credentials/admin.pem beside the cluster file, or else scheduler.pem)")
 	command.Flags().DurationVar(&timeout, "timeout", timeout, "`TIME` after which the command fails")
 	command.RunE = func(command *cobra.Command, arguments []string) error {
+		command.Root().SetErr(diagnosticWriter{command.ErrOrStderr()})
 		if err := validateTimeout(timeout); err != nil {
 			return err
 		}

@@ -71,8 +71,7 @@ certificates issued for NAME so far, and closes their connections. A later
 			if err := config.DenyCertificates(clusterFile, names); err != nil {
 				return err
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "Updated %s. The denial applies once you copy it to the nodes and reload them.\n", clusterFile)
-			return err
+			return printSuccessMessage(command, "Updated %s. The denial applies once you copy it to the nodes and reload them.", clusterFile)
 		},
 	}
 	addClusterFlag(command, &clusterFile)
@@ -119,6 +118,5 @@ func issueCredentials(command *cobra.Command, cluster *config.Cluster, clusterFi
 	if names := cluster.ListDeniedNames(directory); len(names) > 0 {
 		message += "\nStill denied, until \"rootcast cert issue\" names them: " + strings.Join(names, " ")
 	}
-	_, err = fmt.Fprintln(command.OutOrStdout(), message)
-	return err
+	return printSuccessMessage(command, "%s", message)
 }

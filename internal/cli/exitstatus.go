@@ -25,7 +25,11 @@ func describeLateFailure(token client.Token, consequence string, err error) erro
 	if err == nil {
 		return nil
 	}
-	return fmt.Errorf("%w at token %s, but %s: %s", errSucceeded, token, consequence, err.Error())
+	success := errSucceeded
+	if token != (client.Token{}) {
+		success = fmt.Errorf("%w at token %s", errSucceeded, token)
+	}
+	return fmt.Errorf("%w, but %s: %s", success, consequence, err.Error())
 }
 
 // getExitStatus returns the process's exit status for a command's result.

@@ -2,7 +2,6 @@ package cli
 
 import (
 	"context"
-	"fmt"
 
 	"github.com/spf13/cobra"
 
@@ -35,8 +34,7 @@ The command changes nothing if the store has a leader.`,
 			return err
 		}
 		waitForBrokers(ctx, command, admin, newStore)
-		_, err = fmt.Fprintf(command.OutOrStdout(), "Member %s continues its log as store %s.\n", name, newStore)
-		return err
+		return printSuccessMessage(command, "Member %s continues its log as store %s.", name, newStore)
 	})
 	return command
 }

@@ -114,8 +114,23 @@ func printSuccessLine(command *cobra.Command, token kv.Token, fields ...any) err
 	})
 }
 
+// printSuccessMessage is for a command that has no token.
+func printSuccessMessage(command *cobra.Command, format string, arguments ...any) error {
+	return printSuccessLine(command, kv.Token{}, fmt.Sprintf(format, arguments...))
+}
+
 // printSuccess writes the output of a command that succeeded at token. A closed pipe then causes an error in place of a fatal SIGPIPE.
 func printSuccess(token kv.Token, writeOutput func() error) error {
 	signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE)
 	return describeLateFailure(token, "its output was not written", writeOutput())
+}
+
+// diagnosticWriter catches SIGPIPE during each write, so that a progress message cannot end a command between two steps.
+type diagnosticWriter struct{ output io.Writer }
+
+func (w diagnosticWriter) Write(data []byte) (int, error) {
+	signals := make(chan os.Signal, 1)
+	signal.Notify(signals, syscall.SIGPIPE)
+	defer signal.Stop(signals)
+	return w.output.Write(data)
 }

@@ -48,11 +48,10 @@ admin.pem off the nodes.`,
 			if err != nil {
 				return err
 			}
-			_, err = fmt.Fprintf(command.OutOrStdout(),
+			return printSuccessMessage(command,
 				"Wrote %s and %s with store_id %s (members: %d, brokers: %d).\n"+
-					"Next, run \"rootcast member bootstrap\" once on each member, and then \"rootcast member run\".\n",
+					"Next, run \"rootcast member bootstrap\" once on each member, and then \"rootcast member run\".",
 				path, config.CredentialsDirectory(path), cluster.StoreID, len(cluster.Members), len(cluster.Brokers))
-			return err
 		},
 	}
 	flags := command.Flags()

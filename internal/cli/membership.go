@@ -96,7 +96,6 @@ func printChange(command *cobra.Command, result adminclient.ChangeResult, change
 	if result.HasChanged {
 		message = changedMessage
 	}
-	_, err := fmt.Fprintf(command.OutOrStdout(), "%s\nLeader: %s. Voters: %s. Learners: %s.\n", message, result.Leader,
+	return printSuccessMessage(command, "%s\nLeader: %s. Voters: %s. Learners: %s.", message, result.Leader,
 		strings.Join(result.Voters, ", "), cmp.Or(strings.Join(result.Learners, ", "), "none"))
-	return err
 }

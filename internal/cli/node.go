@@ -46,8 +46,7 @@ from them as it does with an empty data directory.`,
 			if err := node.BootstrapMember(options); err != nil {
 				return err
 			}
-			_, err := fmt.Fprintf(command.OutOrStdout(), "Bootstrapped member %s in %s.\n", options.Name, options.DataDirectory)
-			return err
+			return printSuccessMessage(command, "Bootstrapped member %s in %s.", options.Name, options.DataDirectory)
 		},
 	}
 	addMemberFlags(command, &options)
