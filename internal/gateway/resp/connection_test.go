@@ -22,23 +22,32 @@ func replyInOrder(listener net.Listener, handleLater func(), replies ...wire.Mes
 	defer socket.Close()
 	reader := wire.NewFrameReader(socket)
 	for frame, err := reader.ReadFrame(); err == nil && len(replies) > 0; frame, err = reader.ReadFrame() {
-		_, id, _, _ := wire.SplitFrame(frame)
-		_, _ = socket.Write(wire.AppendWithLength(nil, new(wire.Codec).AppendFrame(nil, id, replies[0])))
+		writeReply(socket, frame, replies[0])
 		replies = replies[1:]
 	}
 	handleLater()
 	_, _ = io.Copy(io.Discard, socket)
 }
 
-// connectToFakeBroker returns a connection whose broker answers its requests with replies.
-func connectToFakeBroker(t *testing.T, handleLater func(), replies ...wire.Message) *connection {
+func writeReply(socket net.Conn, requestFrame []byte, reply wire.Message) {
+	_, id, _, _ := wire.SplitFrame(requestFrame)
+	_, _ = socket.Write(wire.AppendWithLength(nil, new(wire.Codec).AppendFrame(nil, id, reply)))
+}
+
+// listenAsBroker listens on broker.sock in a new working directory.
+func listenAsBroker(t *testing.T) net.Listener {
 	t.Chdir(t.TempDir()) // keeps the socket's path short
 	listener, err := new(net.ListenConfig).Listen(t.Context(), "unix", "broker.sock")
 	if err != nil {
 		t.Fatal(err)
 	}
 	t.Cleanup(func() { _ = listener.Close() })
-	go replyInOrder(listener, handleLater, append([]wire.Message{&wire.Welcome{Store: 1}}, replies...)...)
+	return listener
+}
+
+// connectToFakeBroker returns a connection whose broker answers its requests with replies.
+func connectToFakeBroker(t *testing.T, handleLater func(), replies ...wire.Message) *connection {
+	go replyInOrder(listenAsBroker(t), handleLater, append([]wire.Message{&wire.Welcome{Store: 1}}, replies...)...)
 	connected, err := client.Dial(t.Context(), "broker.sock")
 	if err != nil {
 		t.Fatal(err)

@@ -186,4 +186,14 @@ func TestCursorSurvivesResendAndOtherScans(t *testing.T) {
 	if _, err := table.findStartKey(0, pausedID); err == nil || table.open[0].Len() != maxCursorCount {
 		t.Fatalf("the table has %d open cursors, and the oldest gave error %v", table.open[0].Len(), err)
 	}
+	// An evicted cursor leaves the table too. The long scan's used cursors stay valid, within their own limit.
+	if expected := 3 * maxCursorCount; len(table.cursors) != expected {
+		t.Fatalf("the table has %d cursors, expected %d", len(table.cursors), expected)
+	}
+	for range 2 * maxCursorCount {
+		id = table.advanceCursor(0, id, "key")
+	}
+	if expected := maxCursorCount + maxUsedCursorBytes/(cursorOverheadBytes+len("key")); len(table.cursors) != expected {
+		t.Fatalf("the table has %d cursors at both limits, expected %d", len(table.cursors), expected)
+	}
 }
