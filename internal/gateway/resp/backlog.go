@@ -6,45 +6,40 @@ import (
 )
 
 const (
-	// minFullBacklogBytes is below what a full socket holds at the kernel's default size.
+	// minFullBacklogBytes is below the estimate for a full socket of the kernel's default size. redis-cli --pipe reads after it has sent more than that.
 	minFullBacklogBytes = 128 << 10
-	backlogPollInterval = 5 * time.Millisecond
+	// writeOverheadBytes estimates what the kernel charges for a write besides its data.
+	writeOverheadBytes = 1 << 10
 	// senderResumeTimeout covers an event loop's work between its last read and its next write.
 	senderResumeTimeout = 250 * time.Millisecond
 	// A client's timeout for a reply is a quarter above Options.Timeout. That covers Options.Timeout/senderResumeDivisor and the grace period.
 	senderResumeDivisor = 16
 )
 
-// mayTimeWholePipeline reports whether any delay could make the client resend its pipeline. go-redis sends no name with DisableIdentity.
-func (c *connection) mayTimeWholePipeline() bool {
-	return c.libraryName == "" || strings.HasPrefix(c.libraryName, "go-redis")
+// backlog estimates whether a client was interrupted in sending its pipeline. An event loop
+// reads before it resumes, so the rest would look like a retry if it could read every reply.
+type backlog struct {
+	// byteCount is the input since the client was last seen to have read all output.
+	byteCount int
+	// commandCount counts the commands since the socket was last empty. Each may have been a separate write.
+	commandCount int
+	// idleStartTime is when a client with a full backlog had read all output. It is zero after further input.
+	idleStartTime time.Time
+	// idleDuration sums the pipeline's waits that input has ended.
+	idleDuration time.Duration
 }
 
-// waitForBlockedSender follows each read of byteCount bytes, and precedes their replies.
-//
-// A full socket may have cut a failed pipeline at the end of a command. An event loop reads before it writes, so the rest would look like
-// a retry. The last replies therefore wait for more input, until shortly after the client has read the earlier ones. The wait refuses no retry.
-func (c *connection) waitForBlockedSender(byteCount int) {
-	s := c.socket
-	isArmed := s.guard.isArmed.Load()
-	c.backlogBytes += byteCount
-	if s.mayHaveInput && (!isArmed || s.hasUnreadInput()) {
-		return
+func (b *backlog) addInput(byteCount int) {
+	b.byteCount += byteCount
+	if !b.idleStartTime.IsZero() {
+		b.idleDuration, b.idleStartTime = b.idleDuration+time.Since(b.idleStartTime), time.Time{}
 	}
-	wasFull := c.backlogBytes >= minFullBacklogBytes
-	c.backlogBytes = 0
-	// A large command fills the socket alone.
-	if !isArmed || !wasFull || byteCount == 0 || c.input.isSpilled || c.discarded.refusal != nil || c.mayTimeWholePipeline() {
-		return
-	}
-	startTime, resumeTimeout := time.Now(), min(senderResumeTimeout, c.gateway.options.Timeout/senderResumeDivisor)
-	for unreadTime := startTime; time.Since(unreadTime) < resumeTimeout && time.Since(startTime) < DefaultTimeout; {
-		if s.hasUnreadInput() || s.hasInputEnded.Load() || c.isEvicted.Load() {
-			return
-		}
-		time.Sleep(backlogPollInterval)
-		if s.hasUnreadOutput() {
-			unreadTime = time.Now()
-		}
-	}
+}
+
+// needsSenderWait reports whether the replies of a failed pipeline must wait for the client to resume sending.
+func (c *connection) needsSenderWait() bool {
+	b := &c.backlog
+	return b.byteCount+b.commandCount*writeOverheadBytes >= minFullBacklogBytes &&
+		b.idleDuration < DefaultTimeout && // steady traffic would otherwise prolong the failure forever
+		!strings.HasPrefix(c.libraryName, "go-redis") // it sends a pipeline before it reads, and times the whole of it
 }

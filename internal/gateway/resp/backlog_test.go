@@ -5,33 +5,91 @@ import (
 	"testing"
 	"testing/synctest"
 	"time"
+
+	"golang.org/x/sys/unix"
 )
 
+// openFailedConnection returns a connection whose next input belongs to a failed pipeline.
+func openFailedConnection(t *testing.T) (c *connection, clientDescriptor int) {
+	c, clientDescriptor, _ = openBlockedConnection(t)
+	c.socket.guard.isArmed.Store(true)
+	c.socket.guard.hasPipelinedInput = true
+	return c, clientDescriptor
+}
+
+// fillSocket sends a SET with valueBytes in each write, until the socket is full.
+func fillSocket(clientDescriptor, valueBytes int) (commandCount int) {
+	for command := []byte("SET key " + strings.Repeat("v", valueBytes) + "\n"); ; commandCount++ {
+		if _, err := unix.Write(clientDescriptor, command); err != nil {
+			return commandCount
+		}
+	}
+}
+
+// drainReplies reads until the connection writes nothing more without a timer.
+func drainReplies(c *connection, clientDescriptor int) (lineCount int) {
+	for replies := make([]byte, 1<<20); ; {
+		serveSocket(c)
+		byteCount, err := unix.Read(clientDescriptor, replies)
+		if err != nil {
+			return lineCount
+		}
+		lineCount += strings.Count(string(replies[:byteCount]), "\n")
+	}
+}
+
 func TestRestOfPipelineBehindFullSocketIsRefused(t *testing.T) {
-	command := "SET key " + strings.Repeat("v", 10_000) + "\n"
-	for _, isRetry := range []bool{false, true} {
-		synctest.Test(t, func(t *testing.T) {
-			c, clientDescriptor, _ := openBlockedConnection(t)
-			c.libraryName = "ioredis"
-			c.socket.guard.isArmed.Store(true)
-			c.socket.guard.hasPipelinedInput = true
-			sendText(t, clientDescriptor, strings.Repeat(command, 15))
-			served := make(chan struct{})
-			go func() {
-				defer close(served)
+	for valueBytes := 1; valueBytes < 20_000; valueBytes += 1 + valueBytes/8 {
+		for _, isRetry := range []bool{false, true} {
+			synctest.Test(t, func(t *testing.T) {
+				c, clientDescriptor := openFailedConnection(t)
+				commandCount := fillSocket(clientDescriptor, valueBytes)
 				serveSocket(c)
-			}()
-			time.Sleep(time.Second) // the client's event loop is busy
-			readReplies(t, clientDescriptor)
-			if isRetry {
-				<-served
-				readReplies(t, clientDescriptor)
+				time.Sleep(time.Hour) // the client's event loop is busy
+				replyCount := drainReplies(c, clientDescriptor)
+				time.Sleep(senderResumeTimeout - time.Millisecond)
+				if isRetry {
+					time.Sleep(time.Millisecond)
+				}
+				replyCount += drainReplies(c, clientDescriptor)
+				serveStream(t, c, clientDescriptor, []byte("PING\n"), minBufferBytes)
+				if isArmed := c.socket.guard.isArmed.Load(); isArmed == isRetry || (replyCount == commandCount) != isRetry {
+					t.Errorf("valueBytes = %d, isRetry = %t: isArmed = %t after %d of %d replies", valueBytes, isRetry, isArmed, replyCount, commandCount)
+				}
+			})
+		}
+	}
+}
+
+// redis-cli --pipe reads after every 128 KiB, even if the socket was never full.
+func TestPipelineWithPeriodicReadsStaysRefused(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, clientDescriptor := openFailedConnection(t)
+		command := "SET key " + strings.Repeat("v", 4087) + "\n"
+		for range 3 {
+			serveStream(t, c, clientDescriptor, []byte(strings.Repeat(command, 33)), len(command))
+			drainReplies(c, clientDescriptor)
+			serveStream(t, c, clientDescriptor, []byte("PING\n"), minBufferBytes)
+			if !c.socket.guard.isArmed.Load() {
+				t.Fatal("the input after a read disarmed the guard")
 			}
-			sendText(t, clientDescriptor, "PING\n")
-			<-served
-			serveSocket(c)
-			if isArmed := c.socket.guard.isArmed.Load(); isArmed == isRetry {
-				t.Errorf("isRetry = %t: isArmed = %t", isRetry, isArmed)
+		}
+	})
+}
+
+func TestSteadyTrafficEndsFailedPipeline(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	for commandCount, expected := range map[int]time.Duration{100: 2 * interval, 1000: DefaultTimeout + interval} {
+		synctest.Test(t, func(t *testing.T) {
+			c, clientDescriptor := openFailedConnection(t)
+			startTime := time.Now()
+			fillSocket(clientDescriptor, 1)
+			for drainReplies(c, clientDescriptor); c.socket.guard.isArmed.Load() && time.Since(startTime) <= expected; drainReplies(c, clientDescriptor) {
+				time.Sleep(interval)
+				sendText(t, clientDescriptor, strings.Repeat("PING\n", commandCount))
+			}
+			if elapsed := time.Since(startTime); elapsed != expected {
+				t.Errorf("commandCount = %d: the guard was armed for %s, expected %s", commandCount, elapsed, expected)
 			}
 		})
 	}
@@ -39,15 +97,19 @@ func TestRestOfPipelineBehindFullSocketIsRefused(t *testing.T) {
 
 func TestWaitForBlockedSenderFitsClientTimeout(t *testing.T) {
 	const timeout = 800 * time.Millisecond
-	for libraryName, expected := range map[string]time.Duration{"go-redis(,go1.26)": 0, "": 0, "redis-py": timeout / 16} {
+	for libraryName, expected := range map[string]time.Duration{"go-redis(,go1.26)": 0, "": timeout / 16, "redis-py": timeout / 16} {
 		synctest.Test(t, func(t *testing.T) {
-			c, _, _ := openBlockedConnection(t)
+			c, clientDescriptor := openFailedConnection(t)
 			c.libraryName, c.gateway.options.Timeout = libraryName, timeout
-			c.socket.guard.isArmed.Store(true)
-			startTime := time.Now()
-			c.waitForBlockedSender(minFullBacklogBytes)
-			if elapsed := time.Since(startTime); elapsed != expected {
-				t.Errorf("libraryName = %q: the wait took %s, expected %s", libraryName, elapsed, expected)
+			resumed, startTime := make(chan struct{}), time.Now()
+			c.socket.resume = func() { close(resumed) }
+			missingCount := fillSocket(clientDescriptor, 1) - drainReplies(c, clientDescriptor)
+			if missingCount > 0 && c.socket.tryPark() {
+				<-resumed
+				missingCount -= drainReplies(c, clientDescriptor)
+			}
+			if elapsed := time.Since(startTime); elapsed != expected || missingCount != 0 {
+				t.Errorf("libraryName = %q: %d replies are missing after %s, expected none after %s", libraryName, missingCount, elapsed, expected)
 			}
 		})
 	}

@@ -41,10 +41,10 @@ type connection struct {
 	input          input
 	discarded      discardedCommand
 	output         output
+	held           heldReplies
 	timeout        commandTimeout
 	isClosing      bool
-	// backlogBytes is the input that was read since the socket was last empty.
-	backlogBytes int
+	backlog        backlog
 	// isCancelled discards the commands that have not run. Any goroutine may set it.
 	isCancelled atomic.Bool
 	// isEvicted is set by evictWaitingConnection until discardIfEvicted.
@@ -82,6 +82,7 @@ func (g *Gateway) newConnection(socket *socket, user *user, id int64) *connectio
 	account := g.memory.openAccount(user.uid, c.evictWaitingConnection, c.evictCommand)
 	c.account, c.input.reservation.account, c.transaction.reservation.account = account, account, account
 	c.output.socket, c.output.reservation = socket, reservation{account: account, isTransient: true}
+	c.held.reservation.account = account
 	c.cachedRead.run, socket.resume = c.appendCachedValues, func() { g.scheduler.scheduleConnection(c) }
 	socket.guard.account, account.waitBudget.limit = account, g.options.Timeout
 	account.clientWaitCount.Store(1)
@@ -110,19 +111,19 @@ func (c *connection) serveInput() {
 	in := &c.input
 	c.discardIfEvicted()
 	byteCount, hasEnded := c.readInput()
-	c.waitForBlockedSender(byteCount)
 	in.buffer, c.isClosing = in.buffer[:len(in.buffer)+byteCount], hasEnded
 	c.account.transferredBytes.Add(int64(byteCount))
 	c.isCurrent = false
 	for !c.isClosing {
 		arguments, err := c.parseNextCommand()
 		if arguments != nil {
+			c.backlog.commandCount++
 			c.runCommand(arguments)
 			c.finishCommand()
 			continue
 		}
 		c.finishPending()
-		c.output.flush()
+		c.flushOrHold()
 		if err == nil {
 			err = in.ensureFreeSpace(c.reserveInput)
 		}
@@ -132,14 +133,22 @@ func (c *connection) serveInput() {
 		if err != nil {
 			c.output.appendError(err)
 			c.isClosing = true
+		} else if !c.socket.mayHaveInput {
+			c.releaseHeldReplies()
 		}
 		return
 	}
 }
 
+// hasPartialCommand requires that the complete commands of the input have been parsed.
+func (c *connection) hasPartialCommand() bool {
+	in := &c.input
+	return in.start < len(in.buffer) || in.argumentCount > 0 || c.discarded.refusal != nil
+}
+
 func (c *connection) close() {
 	c.finishPending()
-	c.output.flush()
+	c.flushAll()
 	c.input.arguments = nil
 	c.detachWorkspace()
 	c.input.reservation.release()
@@ -162,7 +171,7 @@ func (c *connection) finishCommand() {
 		}
 		in.releaseBlocks()
 	}
-	c.output.flushIfFull()
+	c.flushIfFull()
 	c.isClosing = c.isClosing || c.isCancelled.Load()
 }
 
@@ -217,7 +226,7 @@ func (c *connection) reserveInput(totalBytes int) error {
 // runBlocking sends the earlier replies, and calls wait with a context that also ends if the client disconnects.
 // That discards the later commands. It invalidates the command's arguments. keyBytes is the size of the key or barrier name.
 func (c *connection) runBlocking(timeout time.Duration, keyBytes int, wait func(context.Context) error) error {
-	c.output.flush()
+	c.flushAll()
 	c.shrinkWorkspace()
 	// A user's connections share one native connection, which may hold half of the request limit.
 	requestBytes := 2 * (blockedRequestBytes + keyBytes)
@@ -301,11 +310,11 @@ func (c *connection) readBatch(ctx context.Context, isLatest bool) error {
 // It also ends a session whose store was replaced. Only the client can
 // tell whether its earlier reads still matter, so it gets the error and must reconnect.
 func (c *connection) replyWithError(err error) {
-	c.output.appendError(err)
 	if client.IsRetryable(err) || errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, client.ErrBarrierAborted) {
-		c.socket.guard.isArmed.Store(true)
+		c.armGuard()
 		c.shareDeadline()
 	}
+	c.output.appendError(err)
 	if !errors.Is(err, client.ErrWrongStore) || c.isClosing {
 		return
 	}

@@ -12,14 +12,18 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/transport"
 )
 
 const inputTestTimeout = 4 * time.Second
 
+// testNotifier starts outside any synctest bubble, whose clock its goroutine would stop. The tests ignore its events.
+var testNotifier, errTestNotifier = transport.NewNotifier()
+
 // openBlockedConnection returns a connection without a broker, its client's descriptor, and the reservations that fill the pool.
 func openBlockedConnection(t *testing.T) (c *connection, clientDescriptor int, held []*reservation) {
 	descriptors, err := unix.Socketpair(unix.AF_UNIX, unix.SOCK_STREAM, 0)
-	if err != nil {
+	if err := errors.Join(err, errTestNotifier); err != nil {
 		t.Fatal(err)
 	}
 	for _, descriptor := range descriptors {
@@ -28,13 +32,16 @@ func openBlockedConnection(t *testing.T) (c *connection, clientDescriptor int, h
 			t.Fatal(err)
 		}
 	}
+	if err := testNotifier.Watch(descriptors[0], func(uint32) {}); err != nil {
+		t.Fatal(err)
+	}
 	t.Cleanup(func() { time.Sleep(stallCheckInterval) }) // ends the stall checks
 	g := &Gateway{options: Options{Timeout: inputTestTimeout}, lifetime: t.Context(), memory: newTestPool()}
 	for _, byteCount := range []int{largeReservationBytes, poolBytes/2 - 1} {
 		other, _ := holdBytes(t, g.memory, byteCount)
 		held = append(held, other)
 	}
-	c = g.newConnection(&socket{descriptor: descriptors[0]}, &user{}, 1)
+	c = g.newConnection(&socket{descriptor: descriptors[0], notifier: testNotifier}, &user{}, 1)
 	c.account.clientWaitCount.Store(0) // as in serve
 	t.Cleanup(c.socket.guard.order.stopRecording)
 	return c, descriptors[1], held
@@ -43,7 +50,12 @@ func openBlockedConnection(t *testing.T) (c *connection, clientDescriptor int, h
 // servePipeline is serveStream and then readReplies.
 func servePipeline(t *testing.T, c *connection, clientDescriptor int, stream []byte, chunkBytes int) string {
 	serveStream(t, c, clientDescriptor, stream, chunkBytes)
-	return readReplies(t, clientDescriptor)
+	replies := readReplies(t, clientDescriptor)
+	if len(c.held.data) > 0 {
+		serveSocket(c) // the event of the client's read
+		replies += " " + readReplies(t, clientDescriptor)
+	}
+	return replies
 }
 
 // serveStream sends stream in writes of at most chunkBytes, and serves each.
@@ -68,7 +80,9 @@ func serveSocket(c *connection) {
 	for c.socket.mayHaveInput = true; c.socket.mayHaveInput && !c.isClosing; {
 		c.serveInput()
 	}
-	c.output.flush() // as in close
+	if c.isClosing {
+		c.output.flush() // as in close
+	}
 	c.releaseWorkspace()
 }
 
@@ -97,6 +111,7 @@ func TestCommandWithoutMemoryIsDiscardedWithinTimeout(t *testing.T) {
 		for _, chunkBytes := range []int{1, 4099, len(test.stream)} {
 			synctest.Test(t, func(t *testing.T) {
 				c, clientDescriptor, _ := openBlockedConnection(t)
+				c.libraryName = "go-redis" // it times the whole pipeline
 				startTime := time.Now()
 				replies := servePipeline(t, c, clientDescriptor, test.stream, chunkBytes)
 				if elapsed := time.Since(startTime); replies != test.expected || elapsed > inputTestTimeout+inputTestTimeout/graceDivisor {

@@ -12,7 +12,8 @@ var errBehindFailure = &redisError{"TRYAGAIN", "the write was not applied, becau
 // depend on it, and go-redis resends a whole pipeline whose first reply is TRYAGAIN or late.
 //
 // The protocol does not mark the end of a pipeline. Input belongs to the failed one unless the client
-// can have sent it after reading every earlier reply. A refusal is a failure too, so there is no timeout.
+// sent it after reading every earlier reply. A refusal is a failure too, so there is no timeout.
+// heldReplies keeps the client from reading every reply too early.
 type pipelineGuard struct {
 	isArmed atomic.Bool
 	// Like isArmed, the hasCommitted and waitBudget of account last until the next pipeline starts.
@@ -36,6 +37,21 @@ func (g *pipelineGuard) addUnwrittenBytes(byteCount int) {
 
 func (g *pipelineGuard) isTrackingPipeline() bool {
 	return g.isArmed.Load() || g.account.hasCommitted.Load() || g.account.waitBudget.isUsed.Load()
+}
+
+// armGuard precedes the reply to a command that did not complete. The pipeline's first failure starts a write of its own.
+func (c *connection) armGuard() {
+	if !c.socket.guard.isArmed.Swap(true) {
+		c.output.flush()
+		c.held.needsEmptySocket = true
+	}
+}
+
+// isOutputRead reports whether the client has read all that was written or queued.
+func (s *socket) isOutputRead() bool {
+	s.guard.mutex.Lock()
+	defer s.guard.mutex.Unlock()
+	return !s.hasUnreadOutput()
 }
 
 // prepareWrite precedes each write to the socket. It is safe for concurrent use.
@@ -75,6 +91,7 @@ func (c *connection) readInput() (byteCount int, hasEnded bool) {
 	byteCount, hasEnded = c.socket.read(c.input.getFreeSpace())
 	if byteCount > 0 {
 		c.updateGuard()
+		c.backlog.addInput(byteCount)
 	}
 	return byteCount, hasEnded
 }
@@ -85,15 +102,14 @@ func (c *connection) updateGuard() {
 	if !guard.isTrackingPipeline() {
 		return
 	}
-	hasPartialCommand := len(c.input.buffer) > 0 || c.input.isSpilled || c.discarded.refusal != nil
 	// EXEC would apply the writes that were queued behind the failure.
 	hasPartialTransaction := guard.isArmed.Load() && len(c.transaction.steps) > 0 && c.transaction.refusal == nil
-	isSamePipeline := guard.hasPipelinedInput || hasPartialCommand || hasPartialTransaction || guard.unwrittenBytes > 0 || c.socket.hasUnreadOutput()
+	isSamePipeline := guard.hasPipelinedInput || c.hasPartialCommand() || hasPartialTransaction || len(c.held.data) > 0 || c.socket.hasUnreadOutput()
 	if !isSamePipeline {
 		guard.isArmed.Store(false)
 		c.account.hasCommitted.Store(false)
 		c.account.waitBudget.isUsed.Store(false)
-		c.timeout.pipelineDeadline = time.Time{}
+		c.timeout.pipelineDeadline, c.backlog = time.Time{}, backlog{}
 	}
 	guard.hasPipelinedInput = isSamePipeline && c.socket.hasUnreadInput()
 }

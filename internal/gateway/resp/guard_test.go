@@ -82,3 +82,18 @@ func TestInputAfterQueuedReplyIsReadDisarmsGuard(t *testing.T) {
 		}
 	})
 }
+
+func TestInputBeforeQueuedReplyIsWrittenContinuesPipeline(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, clientDescriptor, _ := openBlockedConnection(t)
+		c.restoreWorkspace()
+		c.socket.guard.isArmed.Store(true)
+		c.output.queuedBytes = 1 // as if drainQueue had yet to take the queue
+		isQueued := c.output.tryQueue(net.Buffers{[]byte("-TRYAGAIN\r\n")})
+		sendText(t, clientDescriptor, "PING\n")
+		c.readInput()
+		if !isQueued || !c.socket.guard.isArmed.Load() {
+			t.Errorf("isQueued = %t, isArmed = %t; expected both", isQueued, c.socket.guard.isArmed.Load())
+		}
+	})
+}

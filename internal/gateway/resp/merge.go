@@ -56,7 +56,7 @@ func splitIntoRuns(steps []*step) (runs [][]*step) {
 // is refused, so each command gets the reply that it would get if it ran alone.
 func (c *connection) runGroups(groups ...[]*step) {
 	for _, steps := range groups {
-		c.output.flush() // the replies so far do not wait for this group
+		c.flushOrHold() // the replies so far do not wait for this group
 		c.startTimeout()
 		e := &execution{connection: c, steps: steps, isMerged: len(steps) > 1}
 		switch err := e.executeSteps(); {
@@ -67,11 +67,11 @@ func (c *connection) runGroups(groups ...[]*step) {
 		default:
 			for range steps {
 				c.replyWithError(err)
-				c.output.flushIfFull()
+				c.flushIfFull()
 			}
 		}
 	}
-	c.output.flush()
+	c.flushOrHold()
 }
 
 // splitGroup halves steps, unless they have a few runs. A commit for each of many runs could outlast the client's timeout.

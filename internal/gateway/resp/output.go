@@ -55,15 +55,6 @@ func (o *output) getQueuedBytes() int {
 	return o.queuedBytes
 }
 
-// flushIfFull follows each reply.
-func (o *output) flushIfFull() {
-	if len(o.buffer) >= o.bufferLimitBytes || len(o.segments) > 0 {
-		o.flush()
-	} else {
-		o.reservation.release()
-	}
-}
-
 // flush empties the reply and the reservation. A failed write closes the socket.
 func (o *output) flush() {
 	if len(o.segments) > 0 {

@@ -54,7 +54,7 @@ func (c *connection) finishGets() {
 	if err == nil && c.tryCachedRead() {
 		c.pendingGetCount = 0
 		c.resetBatch()
-		c.output.flushIfFull()
+		c.flushIfFull()
 		return
 	}
 	ctx, batch := c.getContext(), c.batch
@@ -75,7 +75,7 @@ func (c *connection) finishGets() {
 			value, _ := batch.Value(ctx, index) // an inline value needs no request
 			c.output.appendValue(value, batch.ModifiedVersion(index) != 0)
 		}
-		c.output.flushIfFull()
+		c.flushIfFull()
 	}
 	c.pendingGetCount = 0
 	c.resetBatch()

@@ -44,6 +44,10 @@ type socket struct {
 	onHangup                      func()
 	// needsOpenInput makes the end of the input a hangup.
 	needsOpenInput bool
+	// resumesOnRead makes each read of the client an event. Only the connection writes it.
+	resumesOnRead bool
+	// needsOutputSpace is set while writeSegments waits.
+	needsOutputSpace bool
 }
 
 // detachSocket takes the descriptor of accepted from the runtime's poller, which would wake for every read of the client.
@@ -70,7 +74,7 @@ func (s *socket) handleEvents(events uint32) {
 	defer s.mutex.Unlock()
 	s.recordHangup(events)
 	switch {
-	case events == unix.EPOLLOUT:
+	case events == unix.EPOLLOUT && !s.resumesOnRead:
 	case s.isParked:
 		s.isParked = false
 		s.resume()
@@ -113,13 +117,30 @@ func (s *socket) requireOpenInput() error {
 	return nil
 }
 
-func (s *socket) hasUnreadInput() bool { return s.hasQueuedBytes(unix.SIOCINQ) }
+func (s *socket) hasUnreadInput() bool { return s.exceedsQueuedBytes(unix.SIOCINQ, 0) }
 
-func (s *socket) hasUnreadOutput() bool { return s.hasQueuedBytes(unix.SIOCOUTQ) }
+// hasUnreadOutput requires guard.mutex. The kernel counts 1 byte of a freed buffer while it reports the read, and hundreds for an unread one.
+func (s *socket) hasUnreadOutput() bool {
+	return s.guard.unwrittenBytes > 0 || s.exceedsQueuedBytes(unix.SIOCOUTQ, 1)
+}
 
-func (s *socket) hasQueuedBytes(ioctlRequest uint) bool {
+func (s *socket) exceedsQueuedBytes(ioctlRequest uint, limitBytes uint32) bool {
 	byteCount, err := unix.IoctlGetUint32(s.descriptor, ioctlRequest)
-	return err == nil && byteCount > 0
+	return err == nil && byteCount > limitBytes
+}
+
+func (s *socket) setResumeOnRead(isSet bool) {
+	if s.resumesOnRead != isSet && s.setOutputInterest(&s.resumesOnRead, isSet) != nil {
+		s.abort()
+	}
+}
+
+// setOutputInterest assigns interest, which is resumesOnRead or needsOutputSpace. The notifier watches the output while either is set.
+func (s *socket) setOutputInterest(interest *bool, isSet bool) error {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	*interest = isSet
+	return s.notifier.WatchOutput(s.descriptor, s.resumesOnRead || s.needsOutputSpace)
 }
 
 // setHangupCallback sets what is called once the client has disconnected or the socket is aborted. callback may be nil.
@@ -195,7 +216,7 @@ func (s *socket) writeSegments(segments [][]byte, timeout time.Duration) (writte
 	if writtenBytes, err = s.tryWriteSegments(segments); !errors.Is(err, unix.EAGAIN) {
 		return max(writtenBytes, 0), err
 	}
-	if err := s.notifier.WatchOutput(s.descriptor, true); err != nil {
+	if err := s.setOutputInterest(&s.needsOutputSpace, true); err != nil {
 		return 0, err
 	}
 	for deadline := time.After(timeout); errors.Is(err, unix.EAGAIN); {
@@ -206,7 +227,7 @@ func (s *socket) writeSegments(segments [][]byte, timeout time.Duration) (writte
 			err = nil
 		}
 	}
-	return max(writtenBytes, 0), cmp.Or(err, s.notifier.WatchOutput(s.descriptor, false))
+	return max(writtenBytes, 0), cmp.Or(err, s.setOutputInterest(&s.needsOutputSpace, false))
 }
 
 // endInput closes the connection after the replies to the commands that it has read. It is safe for concurrent use.

@@ -115,7 +115,7 @@ func (c *connection) runExec(arguments [][]byte) error {
 		c.output.appendNull('*')
 		return nil
 	}
-	c.output.flush()
+	c.flushOrHold()
 	c.startTimeout()
 	e := &execution{connection: c, steps: t.steps, watches: t.watches}
 	switch err := e.executeSteps(); {

@@ -1,0 +1,55 @@
+package resp
+
+import (
+	"testing"
+	"testing/synctest"
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"holloway.example/rootcast/client"
+)
+
+func TestInputBetweenReadsContinuesPipeline(t *testing.T) {
+	for _, test := range []struct {
+		valueBytes, firstReadBytes int
+	}{{1, len("$1\r\nv\r\n")}, {50_000, 45_000}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, clientDescriptor, _ := openBlockedConnection(t)
+			c.restoreWorkspace()
+			c.output.appendBulk(make([]byte, test.valueBytes))
+			c.replyWithError(client.ErrBarrierAborted)
+			c.flushOrHold()
+			_, _ = unix.Read(clientDescriptor, make([]byte, test.firstReadBytes))
+			for _, isRetry := range []bool{false, true} {
+				sendText(t, clientDescriptor, "PING\n")
+				_, _ = unix.Read(clientDescriptor, make([]byte, standardBufferBytes))
+				drainReplies(c, clientDescriptor)
+				if isArmed := c.socket.guard.isArmed.Load(); isArmed == isRetry {
+					t.Errorf("%+v, isRetry = %t: isArmed = %t", test, isRetry, isArmed)
+				}
+			}
+		})
+	}
+}
+
+func TestRefusalsAreHeldUntilReleaseOrEviction(t *testing.T) {
+	for _, isEvicted := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, clientDescriptor := openFailedConnection(t)
+			commandCount, expected := fillSocket(clientDescriptor, 1), 1
+			replyCount := drainReplies(c, clientDescriptor)
+			if isEvicted {
+				c.account.evictStalled()
+				replyCount, expected = replyCount+drainReplies(c, clientDescriptor), commandCount-1
+			}
+			if replyCount != expected || (c.account.byteCount == 0) != isEvicted {
+				t.Errorf("isEvicted = %t: %d replies with %d bytes reserved, expected %d replies", isEvicted, replyCount, c.account.byteCount, expected)
+			}
+			time.Sleep(senderResumeTimeout)
+			if replyCount += drainReplies(c, clientDescriptor); replyCount != commandCount || c.account.byteCount != 0 {
+				t.Errorf("isEvicted = %t: %d of %d replies after the wait, with %d bytes reserved", isEvicted, replyCount, commandCount, c.account.byteCount)
+			}
+		})
+	}
+}
