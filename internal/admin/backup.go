@@ -26,6 +26,13 @@ type BackupRequest struct {
 // Kind implements Request.
 func (BackupRequest) Kind() string { return "backup" }
 
+// StoresRequest asks a member with an empty data directory for the stores that its machine has held or heard of.
+// The answer is a []kv.StoreID that starts with those most likely to have running members. Releases up to 0.6.0 refuse it.
+type StoresRequest struct{}
+
+// Kind implements Request.
+func (StoresRequest) Kind() string { return "list-stores" }
+
 // RestoreSourceLevel is the lowest supported feature level of a member that knows RestoreRequest.Source.
 const RestoreSourceLevel = 4
 

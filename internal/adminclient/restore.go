@@ -21,11 +21,11 @@ const (
 
 // RestoreBackup creates store from a backup on every member, waits until it serves, and returns its first token.
 // It calls onVerified once all members have verified the backup, before any of them writes it.
-func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, earlierStores []kv.StoreID, onVerified func()) (kv.Token, error) {
+func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, recordedStores []kv.StoreID, onVerified func()) (kv.Token, error) {
 	var upload restoreUpload
 	defer upload.close()
 	saved := reader.Description.Token
-	request, err := c.buildRestoreRequest(ctx, store, saved.Store, earlierStores)
+	request, err := c.buildRestoreRequest(ctx, store, saved.Store, recordedStores)
 	if err == nil {
 		err = upload.reserveMembers(ctx, c, request)
 	}
@@ -47,30 +47,33 @@ func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store
 }
 
 // buildRestoreRequest sets only the fields that every member supports.
-func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.StoreID, earlierStores []kv.StoreID) (admin.RestoreRequest, error) {
-	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}, Source: source, EarlierStores: earlierStores}
+func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.StoreID, recordedStores []kv.StoreID) (admin.RestoreRequest, error) {
+	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}, Source: source}
 	for _, target := range c.cluster.Members {
 		request.Members[target.Name] = !target.IsLearner
 	}
 	request.FirstVersion = kv.ComputeFirstVersion(time.Now())
+	var reportedStores [][]kv.StoreID
 	err := c.visitStartingMembers(ctx, func(target config.Member) error {
-		stream, err := c.openStream(ctx, target, admin.StatusRequest{})
-		if err != nil {
+		var status kv.Status
+		if err := c.queryMember(ctx, target, admin.StatusRequest{}, decodeResult(&status)); err != nil {
 			return err
 		}
-		defer stream.close()
-		var status kv.Status
-		err = stream.receiveAll(decodeResult(&status))
 		for _, member := range status.Members {
 			if member.Name == target.Name && member.SupportedFeatureLevel < admin.RestoreSourceLevel {
 				request.Source = 0
 			}
 			if member.Name == target.Name && member.SupportedFeatureLevel < admin.RestoreFirstVersionLevel {
-				request.FirstVersion, request.EarlierStores = 0, nil
+				request.FirstVersion = 0
 			}
 		}
+		stores, err := c.listMachineStores(ctx, target)
+		reportedStores = append(reportedStores, stores)
 		return err
 	})
+	if request.FirstVersion != 0 {
+		request.EarlierStores = mergeStores(recordedStores, reportedStores...)
+	}
 	return request, err
 }
 

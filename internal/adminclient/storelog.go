@@ -12,7 +12,7 @@ import (
 )
 
 // storeLogName is a file beside the administrator's credentials. Each line is the ID of a store that a restore or
-// a forced recovery has created. The members of a restore are empty, so only this file tells it which stores precede it.
+// a forced recovery has created. Unlike the answers to an admin.StoresRequest, it survives the loss of every node.
 const storeLogName = "stores.log"
 
 // RecordStore appends store to the store log. A Client from New has no such file.

@@ -49,6 +49,7 @@ var (
 // New returns a frontend that follows replica. Call it before Replica.Start.
 func New(loop event.Loop, replica *member.Replica, options server.Options, random *rand.Rand) *Frontend {
 	s := &Frontend{loop: loop, replica: replica}
+	options.OnSubscribe = replica.ObserveBrokerStore
 	s.server = server.New(loop, s, options)
 	s.calls.init(loop, replica, random)
 	s.updates.init(loop, s.handleUpdate, s.needsEveryUpdate)

@@ -28,6 +28,15 @@ func (l StoreList) GetID(index int) StoreID {
 	return StoreID(binary.LittleEndian.Uint64([]byte(l.encoded[index*storeIDBytes:][:storeIDBytes])))
 }
 
+// ListIDs is the inverse of NewStoreList.
+func (l StoreList) ListIDs() []StoreID {
+	ids := make([]StoreID, l.Len())
+	for index := range ids {
+		ids[index] = l.GetID(index)
+	}
+	return ids
+}
+
 // Contains reports whether the list includes id.
 func (l StoreList) Contains(id StoreID) bool {
 	for index := range l.Len() {

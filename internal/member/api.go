@@ -76,6 +76,9 @@ func (r *Replica) ResumeBarrier(name string, call wire.Resumption) (uint64, wire
 	return r.applier.GetMachine().ResumeBarrier(name, call)
 }
 
+// ObserveBrokerStore records the store of a broker that connects. It is safe from any goroutine.
+func (r *Replica) ObserveBrokerStore(store kv.StoreID) { r.env.SeenStores.AddID(store) }
+
 // Counters returns the member's counters. It is safe from any goroutine.
 func (r *Replica) Counters() *base.Counters { return &r.env.Counters }
 

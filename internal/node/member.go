@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"os"
 	"runtime"
+	"slices"
 	"syscall"
 	"time"
 
@@ -57,7 +58,7 @@ func BootstrapMember(options MemberOptions) error {
 	}
 	if witnesses, err := os.ReadDir(replicaConfig.WitnessDirectory); err != nil {
 		return err
-	} else if len(witnesses) > 0 {
+	} else if slices.ContainsFunc(witnesses, func(file os.DirEntry) bool { return file.Name() != member.StoreHistoryName }) {
 		return fmt.Errorf("refusing to bootstrap %q: witness directory %q shows that member %s was already bootstrapped; "+
 			`start it with "member run", which recovers from its peers`,
 			options.DataDirectory, replicaConfig.WitnessDirectory, options.Name)

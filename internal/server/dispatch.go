@@ -220,6 +220,9 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 		welcome.ReplacedStores = s.Head.ReplacedStores
 	}
 	c.send(0, &welcome)
+	if hello.Subscribe && s.options.OnSubscribe != nil {
+		s.options.OnSubscribe(hello.Since.Store)
+	}
 	if hello.Subscribe && hello.Filter {
 		c.filter = s.connections.filters.allocateFilter()
 	}

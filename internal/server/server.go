@@ -38,6 +38,8 @@ type Options struct {
 	ReadPath ReadPath
 	// HasPartialChanges refuses subscribers, because Advance is given filtered changes.
 	HasPartialChanges bool
+	// OnSubscribe, unless nil, receives the store of each new subscriber, which is 0 if it has none.
+	OnSubscribe func(kv.StoreID)
 	// Group receives the new server. Nil selects a group of its own.
 	Group *Group
 	// Random is used only by New. Nil selects the global source.

@@ -19,6 +19,7 @@ const (
 	manifestMagic       = "RCSTMANI"
 	witnessMagic        = "RCSTWITN"
 	revokedWitnessMagic = "RCSTWITR"
+	historyMagic        = "RCSTHIST"
 	checkpointMagic     = "RCSTCKPT"
 
 	magicBytes    = 8

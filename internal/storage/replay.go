@@ -20,16 +20,16 @@ type logReplay struct {
 	lastFrameOffset int64
 }
 
+func newLogReplay(d directory, m *manifest) logReplay {
+	return logReplay{directory: d, log: newRaftLog(m.FirstSegment, m.BaseTerm, m.Version)}
+}
+
 // replayLog returns the log that m describes, synced and open for appends.
 func replayLog(d directory, m *manifest, witnessContent []byte) (*raftLog, error) {
-	log := newRaftLog(m.FirstSegment, m.BaseTerm, m.Version)
-	replay := logReplay{directory: d, log: log}
-	for isSealed := true; isSealed; {
-		number := log.tail.Number
-		if err := replay.replaySegment(); err != nil {
-			return nil, err
-		}
-		isSealed = log.tail.Number != number
+	replay := newLogReplay(d, m)
+	log := replay.log
+	if err := replay.replaySegments(); err != nil {
+		return nil, err
 	}
 	if err := replay.checkTail(); err != nil {
 		return nil, err
@@ -51,6 +51,15 @@ func replayLog(d directory, m *manifest, witnessContent []byte) (*raftLog, error
 	}
 	log.file = file
 	return log, nil
+}
+
+func (r *logReplay) replaySegments() error {
+	for {
+		number := r.log.tail.Number
+		if err := r.replaySegment(); err != nil || r.log.tail.Number == number {
+			return err
+		}
+	}
 }
 
 // replaySegment applies the tail's frames, up to its seal or its first invalid frame.

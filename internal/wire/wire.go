@@ -191,10 +191,7 @@ func (m *Welcome) Code(c *Codec) {
 
 // StoreList codes a list that is not empty.
 func (c *Codec) StoreList(list *kv.StoreList) {
-	ids := make([]kv.StoreID, list.Len())
-	for index := range ids {
-		ids[index] = list.GetID(index)
-	}
+	ids := list.ListIDs()
 	Slice(c, &ids, kv.MaxStoreListLength, Uint[kv.StoreID])
 	if c.isDecoding {
 		if *list = kv.NewStoreList(ids...); len(ids) == 0 {

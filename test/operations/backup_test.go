@@ -6,7 +6,6 @@ import (
 	"fmt"
 	"iter"
 	"os"
-	"os/exec"
 	"path/filepath"
 	"slices"
 	"strconv"
@@ -181,17 +180,10 @@ func TestRestoreRecordsStoresCreatedAfterItsBackup(t *testing.T) {
 	stale, reporter, absent := d.Members[0], d.Members[1], d.Members[2]
 	path := filepath.Join(t.TempDir(), "backup")
 	d.runAdminCommand(0, "backup", path)
-	rebootWithoutQuorum := func() {
-		d.KillNodes(absent, reporter)
-		requireNoError(t, os.RemoveAll(reporter.WitnessDirectory))
-		d.StartNodes(reporter)
-	}
 	for _, origin := range []string{".bootstrap", ".restore", ".force"} {
 		if origin == ".force" {
-			rebootWithoutQuorum()
-			waitUntil(d.Ctx, t, func() error {
-				return exec.CommandContext(d.Ctx, testcluster.BuildBinary(t), "member", "force-recover", "--cluster", d.ClusterFile).Run()
-			})
+			d.rebootWithoutQuorum(reporter, absent)
+			d.forceRecovery()
 		}
 		d.KillNodes(stale)
 		requireNoError(t, os.Rename(stale.DataDirectory, stale.DataDirectory+origin))
@@ -200,7 +192,7 @@ func TestRestoreRecordsStoresCreatedAfterItsBackup(t *testing.T) {
 	}
 	d.runClientCommand(d.Brokers[0], 0, "put", "key", "value")
 	d.waitForEqualRoots()
-	rebootWithoutQuorum()
+	d.rebootWithoutQuorum(reporter, absent)
 	for index, origin := range []string{".restore", ".force"} {
 		d.KillNodes(stale)
 		requireNoError(t, errors.Join(os.RemoveAll(stale.DataDirectory), os.Rename(stale.DataDirectory+origin, stale.DataDirectory)))

@@ -40,6 +40,17 @@ type restoration struct {
 	failure      error
 }
 
+func (s *Server) serveStores(call *adminCall, _ admin.StoresRequest) {
+	var held []kv.StoreID
+	if s.Disk.Store != nil {
+		finishWithResult(call, held)
+		return
+	}
+	s.BackgroundWorker.Do(func() { held = storage.ListHeldStores(s.Config.BuildStorageOptions()) }, func() {
+		finishWithResult(call, append(s.SeenStores.ListIDs(), held...))
+	})
+}
+
 func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
 	if err := s.checkRestore(request); err != nil {
 		call.finish(err)

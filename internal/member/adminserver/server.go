@@ -58,6 +58,7 @@ var handlers = []handler{
 	handleOnLeader((*Server).serveReadPolicy).allowSchedulers(),
 	handleOnLeader((*Server).serveDeleteEverything),
 	handleOnAnyMember((*Server).serveBackup),
+	handleOnAnyMember((*Server).serveStores),
 	handleOnAnyMember((*Server).serveRestore),
 	handleChange((*changeStep).addMember),
 	handleChange((*changeStep).removeMember),

@@ -73,6 +73,7 @@ func (a *announcer) handleAnnouncement(sender string, kind peernet.FrameType, bo
 		a.learnMembership(members)
 	default:
 		other := rejoin.State{Store: message.Store, Generation: message.Generation, Lineage: message.Lineage}
+		a.SeenStores.AddID(message.Store)
 		a.hints.removeExpired(a.TickCount)
 		a.hints[sender] = storeHint{State: other, hasElected: message.HasElected, members: members, tick: a.TickCount}
 		a.followBestHint()
