@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/admin"
+	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/poll"
 )
@@ -35,7 +36,29 @@ func (c *Client) AddMember(ctx context.Context, name string, reportWait WaitRepo
 	if err != nil {
 		return ChangeResult{}, fmt.Errorf("%w: add its name and address there first", err)
 	}
-	return c.completeChange(ctx, admin.AddRequest{Name: added.Name, Address: added.Address, IsLearner: added.IsLearner}, reportWait)
+	request := admin.AddRequest{Name: added.Name, Address: added.Address, IsLearner: added.IsLearner}
+	if stores := c.listStoresBeforeAddition(ctx, *added); len(stores) > 0 {
+		leader, err := c.completeChange(ctx, admin.TransferRequest{}, reportWait)
+		if err != nil {
+			return ChangeResult{}, err
+		} else if leader.AcceptsEarlierStores {
+			request.EarlierStores = stores
+		}
+	}
+	return c.completeChange(ctx, request, reportWait)
+}
+
+// listStoresBeforeAddition ignores errors: added need not be running yet, and an unreadable store log must not prevent a repair.
+func (c *Client) listStoresBeforeAddition(ctx context.Context, added config.Member) []kv.StoreID {
+	timeout := statusTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	recorded, _ := c.ListRecordedStores()
+	reported, _ := c.listMachineStores(ctx, added)
+	return mergeStores(recorded, reported)
 }
 
 // RemoveMember removes a voter or a learner.

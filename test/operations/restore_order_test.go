@@ -85,6 +85,25 @@ func (d *deployment) waitForRecoveringMember() {
 	})
 }
 
+func TestMachineOfRunningTrialRestoreCanBeAdded(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	path := filepath.Join(t.TempDir(), "backup")
+	d.runAdminCommand(0, "backup", path)
+	reused, leftover := d.describeMember("kv4"), d.describeMember("kv5")
+	d.writeClusterFile(d.Members[3:])
+	d.runAdminCommand(0, "cert", "issue", reused.Name)
+	d.runAdminCommand(0, "cert", "issue", leftover.Name)
+	d.StartNodes(reused, leftover)
+	d.runAdminCommand(0, "restore", path)
+
+	d.KillNodes(reused)
+	requireNoError(t, os.RemoveAll(reused.DataDirectory))
+	d.writeClusterFile(d.Members[:4], d.Brokers...)
+	d.StartNodes(reused)
+	d.runAdminCommand(0, "member", "add", reused.Name, "--timeout", "1m")
+	d.waitForMembership(d.Members[:4]...)
+}
+
 func TestUndoRestore(t *testing.T) {
 	d := startDeployment(t, chainLayout)
 	path := filepath.Join(t.TempDir(), "backup")

@@ -9,6 +9,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/wire"
@@ -17,7 +18,8 @@ import (
 // The first byte of an encoded membership. Version 0 keeps the format that every release reads.
 const (
 	initialFormat = 1
-	NewestFormat  = 2
+	changedFormat = 2
+	NewestFormat  = 3 // only if a member has EarlierStores
 )
 
 // Member is one element of a Set.
@@ -27,12 +29,17 @@ type Member struct {
 	IsVoter bool
 	// Address is empty if each member takes it from its own cluster file, as at version 0.
 	Address string
+	// EarlierStores existed when the member was added. It has left them for this store, so its part in one of them does not
+	// show that this store was replaced. The list is empty below statemachine.LevelProvenance.
+	EarlierStores kv.StoreList
 }
 
 // FindAddress returns the member's address, or "" if neither its membership nor the cluster file has one.
 func (m Member) FindAddress(config *base.Config) string {
 	return cmp.Or(m.Address, config.FindPeer(m.Name).Address)
 }
+
+func (m Member) hasEarlierStores() bool { return m.EarlierStores.Len() > 0 }
 
 // Set is the set of members after some number of changes. Version 0 comes from the cluster
 // file at bootstrap, and each later one from an entry of the log. Every checkpoint records it. It
@@ -58,19 +65,26 @@ func New(peers []base.Peer) Set {
 // Code implements wire.Layout.
 func (m *Set) Code(c *wire.Codec) {
 	format := uint8(initialFormat)
-	if m.Version > 0 {
+	if slices.ContainsFunc(m.List, Member.hasEarlierStores) {
 		format = NewestFormat
+	} else if m.Version > 0 {
+		format = changedFormat
 	}
 	wire.Uint(c, &format)
 	wire.Slice(c, &m.List, base.MaxMemberCount, func(c *wire.Codec, member *Member) {
 		c.String(&member.Name)
 		c.Uint64(&member.RaftID)
 		c.Bool(&member.IsVoter)
-		if format == NewestFormat {
+		if format >= changedFormat {
 			c.String(&member.Address)
 		}
+		if hasList := member.hasEarlierStores(); format == NewestFormat {
+			if c.Bool(&hasList); hasList {
+				c.StoreList(&member.EarlierStores)
+			}
+		}
 	})
-	if format == NewestFormat {
+	if format >= changedFormat {
 		for _, field := range [...]*uint64{&m.Version, &m.NextID, &m.Position.Term, &m.Position.Index} {
 			c.Uint64(field)
 		}
@@ -82,9 +96,9 @@ func (m Set) Encode() []byte { return new(wire.Codec).Append(nil, &m) }
 
 // Decode is the inverse of Encode. It refuses a Set without voters.
 func Decode(data []byte) (m Set, err error) {
-	isKnownFormat := len(data) > 0 && (data[0] == initialFormat || data[0] == NewestFormat)
+	isKnownFormat := len(data) > 0 && data[0] >= initialFormat && data[0] <= NewestFormat
 	if !isKnownFormat || new(wire.Codec).Parse(data, &m) != nil || m.CountVoters() == 0 {
-		return Set{}, fmt.Errorf("member list %.32q is not in format %d or %d; it may come from a later release",
+		return Set{}, fmt.Errorf("member list %.32q is not in format %d to %d; it may come from a later release",
 			data, initialFormat, NewestFormat)
 	}
 	if m.Version == 0 {

@@ -4,6 +4,7 @@ import (
 	"reflect"
 	"testing"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/rejoin"
 )
@@ -15,7 +16,10 @@ func TestMembershipEncoding(t *testing.T) {
 	}
 	changed := initial.PutMember(Member{Name: "c", RaftID: initial.NextID, Address: "host:1"}).RemoveMember("b")
 	changed.Position = rejoin.Position{Term: 5, Index: 6}
-	for _, expected := range []Set{initial, changed} {
+	if format := changed.Encode()[0]; format != 2 {
+		t.Errorf("a membership without EarlierStores has format %d, expected 2, which earlier releases read", format)
+	}
+	for _, expected := range []Set{initial, changed, changed.PutMember(Member{Name: "b", RaftID: 4, EarlierStores: kv.NewStoreList(7, 8)})} {
 		if actual, err := Decode(expected.Encode()); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
 		}

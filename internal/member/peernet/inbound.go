@@ -122,7 +122,7 @@ func (p *Inbound) handlePing(body []byte) error {
 		p.logStoreMismatch(&message)
 	}
 	p.hasPinged = true
-	p.Conn.Send(p.network.encodeAnnouncement(FramePong))
+	p.Conn.Send(p.network.Codec.Encode(FramePong, p.network.BuildPong(message.Store)))
 	isRefused := !wasAttached && !p.attachToPeer()
 	// A peer with a forced store may have replaced this one while this member, which may still believe that it leads, was paused.
 	if message.Store != p.network.Known.Self.Store && (isRefused || message.Generation == 0) && p.network.ShouldReportServing(message) {

@@ -6,6 +6,7 @@ import (
 	"math"
 	"time"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/rejoin"
@@ -48,6 +49,7 @@ type Network struct {
 	*base.Env
 	Known             *View // read-only
 	BuildAnnouncement func() *Announcement
+	BuildPong         func(dialerStore kv.StoreID) *Announcement
 	// HandleAnnouncement decodes the body of a ping or a pong. It may remove any peer, the sender included.
 	HandleAnnouncement  func(sender string, kind FrameType, body []byte) (Announcement, error)
 	OnPing              func(*Inbound)

@@ -21,6 +21,7 @@ func newTestNetwork(world *simulated.World, name string, store kv.StoreID) *Netw
 		Env:               &base.Env{Config: base.Config{Name: name, Members: peers}, Loop: loop, Logger: slog.New(slog.DiscardHandler), Phase: base.PhaseRunning},
 		Known:             &View{Set: members, Name: name, Self: Identity{Store: store, RaftID: members.FindName(name).RaftID}},
 		BuildAnnouncement: func() *Announcement { return &Announcement{Store: store} },
+		BuildPong:         func(kv.StoreID) *Announcement { return &Announcement{Store: store} },
 		HandleAnnouncement: func(_ string, _ FrameType, body []byte) (message Announcement, err error) {
 			err = new(Codec).Parse(body, &message)
 			return message, err

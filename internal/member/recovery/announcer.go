@@ -27,8 +27,9 @@ type announcer struct {
 	// if the sender is a voter of known or that store lists this member. See rejoin.Machine.ObserveElectedStore.
 	onElectedStore func(other rejoin.State, isMember bool, reporter string)
 
-	known peernet.View
-	hints storeHints
+	known     peernet.View
+	hints     storeHints
+	additions additionTable
 	// hintStore is the store that an unconfirmed known.Set was announced for. It is 0 for the cluster file's.
 	hintStore kv.StoreID
 	// epoch is the highest recovery epoch that any member of this store is known to have reserved.
@@ -37,13 +38,24 @@ type announcer struct {
 	ownAddresses map[string]bool
 }
 
-func (a *announcer) buildAnnouncement() *peernet.Announcement {
+// buildAnnouncement omits membership.Member.EarlierStores, because a receiver in another store may run a release that rejects them.
+func (a *announcer) buildAnnouncement() *peernet.Announcement { return a.describeStore(nil) }
+
+// buildPong includes them for a dialer that is in this store or may join it, whose log need not have reached its own addition.
+func (a *announcer) buildPong(dialerStore kv.StoreID) *peernet.Announcement {
+	if dialerStore == 0 || dialerStore == a.known.Self.Store {
+		return a.describeStore(a.additions)
+	}
+	return a.buildAnnouncement()
+}
+
+func (a *announcer) describeStore(additions additionTable) *peernet.Announcement {
 	message := &peernet.Announcement{Store: a.known.Self.Store, Generation: a.disk.Durable.Generation, Epoch: a.epoch}
 	if durable := &a.disk.Durable; durable.Store == message.Store {
 		message.Lineage, message.HasElected = durable.Lineage, durable.HasElected()
 	}
 	if a.known.IsConfirmed {
-		message.Members = a.known.Encode()
+		message.Members = additions.encodeMembers(message.Store, a.known.Set)
 	}
 	if a.applied.Snapshot.Store == a.known.Self.Store {
 		message.AppliedIndex = a.applied.Snapshot.Index
@@ -74,25 +86,29 @@ func (a *announcer) handleAnnouncement(sender string, kind peernet.FrameType, bo
 	default:
 		other := rejoin.State{Store: message.Store, Generation: message.Generation, Lineage: message.Lineage}
 		a.SeenStores.AddID(message.Store)
+		a.additions.recordMembers(message.Store, members)
 		a.hints.removeExpired(a.TickCount)
 		a.hints[sender] = storeHint{State: other, hasElected: message.HasElected, members: members, tick: a.TickCount}
 		a.followBestHint()
 		// Any other sender may hold a trial restore. That includes a learner, which is added whatever its disk holds.
-		if raftID := a.findOwnID(members); message.HasElected && raftID != 0 {
+		hasLeftOther := a.additions.wasAddedAfter(a.known.Self.Store, a.known.Self.RaftID, other.Store)
+		if raftID := a.findOwnID(members); message.HasElected && raftID != 0 && !hasLeftOther {
 			a.onElectedStore(other, raftID == a.known.Self.RaftID, "")
-		} else if message.HasElected && a.isConfirmedVoter(sender) {
+		} else if message.HasElected && a.hasVoterMoved(sender, other.Store) {
 			a.onElectedStore(other, false, sender)
 		}
 	}
 	return message, err
 }
 
-func (a *announcer) isConfirmedVoter(name string) bool {
-	return a.known.IsConfirmed && a.known.FindName(name).IsVoter
+// hasVoterMoved reports whether name, which holds the store other, is a confirmed voter that was not added after other existed.
+func (a *announcer) hasVoterMoved(name string, other kv.StoreID) bool {
+	member := a.known.FindName(name)
+	return a.known.IsConfirmed && member.IsVoter && !a.additions.wasAddedAfter(a.known.Self.Store, member.RaftID, other)
 }
 
 func (a *announcer) followBestHint() {
-	best := a.hints.findBest(a.Config.Members, a.Config.Name)
+	best := a.hints.findBest(a.Config.Members, a.Config.Name, a.additions)
 	if best.Store != 0 && a.acceptsHint(best) && (best.Store != a.hintStore || best.members.Version > a.known.Version) {
 		a.known.Set, a.hintStore = best.members, best.Store
 		a.updateIdentity()
@@ -146,6 +162,7 @@ func (a *announcer) learnRecoveries(recoveries rejoin.RecoveryEpochs) {
 
 // learnMembership adopts a committed membership of this member's store, unless it is empty or not newer.
 func (a *announcer) learnMembership(members membership.Set) {
+	a.additions.recordMembers(a.known.Self.Store, members)
 	if members.List == nil || a.known.IsConfirmed && members.Version <= a.known.Version {
 		return
 	}

@@ -104,7 +104,7 @@ func (s *Supervisor) shouldReportServing(ping peernet.Announcement) bool {
 
 // observeServingMember handles the news that the member called name serves the store that it has just announced.
 func (s *Supervisor) observeServingMember(name string) {
-	if hint, isOtherStore := s.announcer.hints[name]; isOtherStore && s.announcer.isConfirmedVoter(name) {
+	if hint, isOtherStore := s.announcer.hints[name]; isOtherStore && s.announcer.hasVoterMoved(name, hint.Store) {
 		s.observeOtherStore(hint.State, func() rejoin.Output { return s.machine.ObserveServingVoter(hint.State, name) })
 	}
 }

@@ -29,7 +29,7 @@ func (h storeHints) removeExpired(tick int) {
 
 // findBest returns the hint whose members to ask, or a zero one. It excludes replaced stores, and takes the store that most
 // members of the cluster file announce, at least one. Generations and membership versions only break ties: a restore resets both.
-func (h storeHints) findBest(listed []base.Peer, ownName string) (best storeHint) {
+func (h storeHints) findBest(listed []base.Peer, ownName string, additions additionTable) (best storeHint) {
 	var bestRank []uint64
 	for _, name := range slices.Sorted(maps.Keys(h)) {
 		hint := h[name]
@@ -40,7 +40,7 @@ func (h storeHints) findBest(listed []base.Peer, ownName string) (best storeHint
 			}
 		}
 		rank := []uint64{holderCount, hint.Generation, hint.members.Version}
-		if holderCount > 0 && hint.members.List != nil && !h.isReplaced(hint, ownName) && slices.Compare(rank, bestRank) > 0 {
+		if holderCount > 0 && hint.members.List != nil && !h.isReplaced(hint, ownName, additions) && slices.Compare(rank, bestRank) > 0 {
 			best, bestRank = hint, rank
 		}
 	}
@@ -48,9 +48,12 @@ func (h storeHints) findBest(listed []base.Peer, ownName string) (best storeHint
 }
 
 // isReplaced believes only a voter of candidate, or a store that lists this member. Any other sender may hold a trial restore.
-func (h storeHints) isReplaced(candidate storeHint, ownName string) bool {
+func (h storeHints) isReplaced(candidate storeHint, ownName string, additions additionTable) bool {
 	for sender, hint := range h {
-		isTrusted := candidate.members.FindName(sender).IsVoter || hint.members.FindName(ownName).RaftID != 0
+		isAddedLater := func(name string) bool {
+			return additions.wasAddedAfter(candidate.Store, candidate.members.FindName(name).RaftID, hint.Store)
+		}
+		isTrusted := candidate.members.FindName(sender).IsVoter && !isAddedLater(sender) || hint.members.FindName(ownName).RaftID != 0 && !isAddedLater(ownName)
 		if isTrusted && hint.hasElected && hint.Lineage.ListFenced().Contains(candidate.Store) {
 			return true
 		}

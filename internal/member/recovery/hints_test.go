@@ -27,7 +27,7 @@ func TestOnlyVoterOrOwnStoreRulesOutHint(t *testing.T) {
 				hasElected: true, members: membership.New(test.restoredMembers),
 			},
 		}
-		if store := hints.findBest(listed, "kv1").Store; store != test.expected {
+		if store := hints.findBest(listed, "kv1", nil).Store; store != test.expected {
 			t.Errorf("%s: the best hint has store %s, expected %s", name, store, test.expected)
 		}
 	}

@@ -53,7 +53,7 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	s := &Supervisor{Env: env, network: network, disk: disk, applied: &disk.Pipeline.Applied, inbox: inbox}
 	s.announcer = announcer{
 		Env: env, network: network, disk: disk, applied: s.applied, onEpoch: s.reserveKnownEpoch, onMembers: s.updateMembers,
-		onElectedStore: s.observeElectedStore, hints: storeHints{}, ownAddresses: map[string]bool{},
+		onElectedStore: s.observeElectedStore, hints: storeHints{}, additions: additionTable{}, ownAddresses: map[string]bool{},
 		known: peernet.View{Set: membership.New(env.Config.Members), Name: env.Config.Name},
 	}
 	s.known = &s.announcer.known
@@ -63,6 +63,7 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	}
 	network.Known, network.OnPong = s.known, s.soleVoter.observePong
 	network.BuildAnnouncement, network.HandleAnnouncement = s.announcer.buildAnnouncement, s.announcer.handleAnnouncement
+	network.BuildPong = s.announcer.buildPong
 	network.IsServingWithLeader = func() bool { return s.IsServing && s.Node.LeaderID != 0 }
 	network.ShouldReportServing, network.OnServing, network.OnDuplicate = s.shouldReportServing, s.observeServingMember, s.observeDuplicate
 	network.SupportsDuplicates = func() bool { return !s.known.Recoveries.IsEmpty() || s.hasAppliedLevel(statemachine.LevelAccounting) }

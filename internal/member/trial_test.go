@@ -1,0 +1,59 @@
+package member
+
+import (
+	"slices"
+	"testing"
+	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holloway.example/rootcast/internal/admin"
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/membership"
+)
+
+// Two machines of a trial restore are emptied and added to the live store. The third runs throughout.
+func TestTrialRestoreDoesNotStopMachinesAddedAfterIt(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	live, store := c.members, c.waitForLeader().snapshot.Store
+	trial := []*testMember{c.startSpare("m4"), c.startSpare("m5"), c.startSpare("m6")}
+	c.members = trial
+	c.restoreEmptyStore(store, trial...)
+	c.requireConvergence()
+	c.world.Run(time.Second)
+	trialDisk := trial[0].copyDisk()
+	c.members = slices.Clone(live)
+	reboot := func(m *testMember, disk *vfs.MemFS) {
+		m.cutPower()
+		m.disk = disk
+		m.start()
+	}
+	requireServing := func(step string, members []*testMember) {
+		c.world.Run(10 * time.Second)
+		for _, m := range members {
+			if !m.health.IsServing || m.snapshot.Store != store {
+				t.Fatalf("after %s, %s does not serve store %s", step, m.name, store)
+			}
+		}
+	}
+	for _, m := range trial[:2] {
+		c.members = append(c.members, m)
+		reboot(m, vfs.NewCrashableMem())
+		c.requireNoError(completeChange(c, admin.AddRequest{Name: m.name, Address: m.name, EarlierStores: []kv.StoreID{restoredStore}}))
+	}
+	requireServing("the additions", c.members)
+	for _, m := range c.members {
+		reboot(m, m.copyDisk())
+	}
+	requireServing("a power loss", c.members)
+	reboot(trial[0], trialDisk)
+	requireServing("a voter's start with its trial disk", c.listOthers(trial[0]))
+	reboot(trial[0], vfs.NewCrashableMem())
+	requireServing("the loss of a disk", c.members)
+
+	network := live[0].replica.network
+	if format := max(network.BuildAnnouncement().Members[0], network.BuildPong(restoredStore).Members[0]); format == membership.NewestFormat {
+		t.Errorf("another store receives member list format %d, which release 0.6.0 rejects", format)
+	}
+}
