@@ -202,23 +202,12 @@ func TestCopiesOfUnusedBootstrapsChangeStoreID(t *testing.T) {
 func TestNewStoreStartsAfterRepeatedBootstrapOfVoter(t *testing.T) {
 	for _, test := range []struct{ voterCount, learnerCount int }{{3, 0}, {2, 1}, {5, 1}} {
 		c := newTestCluster(t, 1, test.voterCount, test.learnerCount)
-		setBlocked := func(isBlocked bool) {
-			for _, from := range c.members[1:] {
-				for _, to := range c.members[1:] {
-					c.world.SetBlocked(from.name, to.name, isBlocked)
-				}
-			}
-		}
-		setBlocked(true)
-		for _, m := range c.members {
-			m.start()
-		}
-		c.waitUntil("the first member accepts its disk", func() bool { return c.members[0].replica.disk.Durable.Term > 0 })
+		heal := c.acceptFirstMembersDisk()
 		repeated := c.members[test.voterCount-1]
 		repeated.cutPower()
 		repeated.disk = vfs.NewCrashableMem()
 		c.requireNoError(Bootstrap(repeated.buildConfig(), testStore, statemachine.DefaultLimits()))
-		setBlocked(false)
+		heal()
 		repeated.start()
 		c.requireConvergence()
 	}
@@ -237,6 +226,52 @@ func TestNewStoreStartsDespiteCrashes(t *testing.T) {
 			m.kill(false)
 			m.start()
 		}
+		c.requireConvergence()
+	}
+}
+
+// acceptFirstMembersDisk starts all members, of which only the first reaches all others until heal.
+func (c *testCluster) acceptFirstMembersDisk() (heal func()) {
+	setBlocked := func(isBlocked bool) {
+		for _, from := range c.members[1:] {
+			for _, to := range c.members[1:] {
+				c.world.SetBlocked(from.name, to.name, isBlocked)
+			}
+		}
+	}
+	setBlocked(true)
+	for _, m := range c.members {
+		m.start()
+	}
+	c.waitUntil("the first member accepts its disk", func() bool { return c.members[0].replica.disk.Durable.Term > 0 })
+	return func() { setBlocked(false) }
+}
+
+// Only two of the five voters on the disk remain beside its holder.
+func TestDiskWithOutdatedStoreIDRejoinsAfterRemovals(t *testing.T) {
+	for _, isRolledBack := range []bool{true, false} {
+		c := newTestCluster(t, 1, 5, 0)
+		first, second, heal := c.members[0], c.members[1], c.acceptFirstMembersDisk()
+		c.world.Run(time.Second)
+		first.kill(false)
+		disk, witness := first.copyDisk(), vfs.NewMem()
+		_, err := vfs.Clone(first.witness, witness, "/witness", "/witness")
+		c.requireNoError(err)
+		second.kill(false)
+		heal()
+		first.start()
+		second.start()
+		c.requireConvergence()
+		for _, removed := range c.members[3:] {
+			c.removeMember(removed)
+			removed.kill(false)
+		}
+		c.waitForLeader().put("key", nil)
+		first.kill(false)
+		if first.disk = disk; !isRolledBack {
+			first.witness = witness
+		}
+		first.start()
 		c.requireConvergence()
 	}
 }

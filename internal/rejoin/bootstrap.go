@@ -99,10 +99,26 @@ func (m *Machine) computeStoreID(getDisk func(voter uint64) Disk) kv.StoreID {
 	return max(1, store)
 }
 
+// hasUnusedBootstrap reports whether the member has accepted a store ID, and has seen no election under it.
+func (m *Machine) hasUnusedBootstrap(disk Disk) bool {
+	return !m.isProvisional && m.state.Bootstrap != Bootstrap{} && m.isInitial(disk) && m.term <= InitialTerm
+}
+
+// DiscardUnusedBootstrap handles the news that another store lists this member among changed members, so that reviseBootstrap
+// may wait for voters that are gone. A disk without a vote or an entry is emptied, and the member then finds its store as any empty one does.
+func (m *Machine) DiscardUnusedBootstrap(disk Disk) Output {
+	var output Output
+	if m.hasUnusedBootstrap(disk) {
+		m.changeStore(State{}, &output)
+		output.DiscardLog = true
+	}
+	return output
+}
+
 // reviseBootstrap replaces a store ID that this member accepted before another voter drew a new nonce, and
 // reports whether it has restarted the protocol. The member has seen no election, so it has nothing to lose.
 func (m *Machine) reviseBootstrap(disk Disk, output *Output) bool {
-	if m.state.Bootstrap == (Bootstrap{}) || !m.isInitial(disk) || m.term > InitialTerm {
+	if !m.hasUnusedBootstrap(disk) {
 		return false
 	}
 	answers := m.listVoterAnswers()

@@ -26,7 +26,7 @@
 // election. If one has seen an election, the member discards its disk and recovers as an empty one does.
 // Only if no member retains any trace of an election does a repeated bootstrap start a store, under a new ID.
 // That ID depends on a nonce that each voter draws whenever it opens a provisional disk. A member that accepted
-// an ID with an outdated nonce replaces it, as long as it has seen no election.
+// an ID with an outdated nonce replaces it, as long as it has seen no election. If the members have changed since, it empties its disk.
 //
 // # Fault model
 //

@@ -277,7 +277,7 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 	if index := slices.Index(m.config.Voters, m.config.ID); index >= 0 {
 		m.answers[index] = answer{disk: m.describeDisk(disk), remainingTicks: answerLifetimeTicks, isRecovered: m.IsRecovered()}
 	}
-	if !m.isProvisional && m.reviseBootstrap(disk, output) || m.isProvisional && !m.resolveBootstrap(output) || m.adoptSuccessorStore(output) {
+	if m.reviseBootstrap(disk, output) || m.isProvisional && !m.resolveBootstrap(output) || m.adoptSuccessorStore(output) {
 		return
 	}
 	if m.phase == phaseQuery && m.state.Store != 0 && m.fencedTicks == 0 && m.hasQuorum(func(Disk) bool { return true }) {

@@ -133,7 +133,7 @@ type Envelope struct {
 type Output struct {
 	// StopRaft stops Raft, if it runs, and waits for its writes. It precedes every change of State.Store.
 	StopRaft bool
-	// DiscardLog replaces the data directory by an empty log and Save.
+	// DiscardLog replaces the data directory by an empty log and Save, or leaves it empty if Save has no Store.
 	DiscardLog bool
 	// Save is the State to persist, or nil. The state machine takes its store ID from it.
 	Save *State

@@ -131,10 +131,10 @@ func discardLog(config *base.Config, store *storage.Store, next *rejoin.State) e
 }
 
 // persistOutput performs the writes of output. It returns the open store, which
-// is a new one after DiscardLog. store may be nil if output has no other write.
+// is a new one or nil after DiscardLog. store may be nil if output has no other write.
 func persistOutput(config *base.Config, store *storage.Store, output rejoin.Output, raftID uint64) (_ *storage.Store, err error) {
 	if output.DiscardLog {
-		if err = discardLog(config, store, output.Save); err != nil {
+		if err = discardLog(config, store, output.Save); err != nil || output.Save.Store == 0 {
 			return nil, err
 		}
 		store, err = storage.Create(config.BuildStorageOptions(), storage.Seed{Identity: buildIdentity(config, *output.Save, raftID)})

@@ -26,6 +26,8 @@ type announcer struct {
 	// onElectedStore follows each announcement of another store that has elected a leader,
 	// if the sender is a voter of known or that store lists this member. See rejoin.Machine.ObserveElectedStore.
 	onElectedStore func(other rejoin.State, isMember bool, reporter string)
+	// onChangedStore follows each announcement while most voters of another store list this member in a later membership.
+	onChangedStore func(other rejoin.State)
 
 	known     peernet.View
 	hints     storeHints
@@ -113,6 +115,8 @@ func (a *announcer) followBestHint() {
 		a.known.Set, a.hintStore = best.members, best.Store
 		a.updateIdentity()
 		a.onMembers()
+	} else if a.known.IsConfirmed && best.members.Version > a.known.Version && a.findOwnID(best.members) != 0 && a.hints.isHeldByMajority(best) {
+		a.onChangedStore(best.State)
 	}
 }
 

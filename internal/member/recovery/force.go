@@ -96,6 +96,10 @@ func (s *Supervisor) observeElectedStore(other rejoin.State, isMember bool, repo
 	s.observeOtherStore(other, func() rejoin.Output { return s.machine.ObserveElectedStore(other, isMember, reporter) })
 }
 
+func (s *Supervisor) observeChangedStore(other rejoin.State) {
+	s.observeOtherStore(other, func() rejoin.Output { return s.machine.DiscardUnusedBootstrap(s.disk.Durable) })
+}
+
 // shouldReportServing excludes a sender without a confirmed membership, which serves nothing and may need its link to join this store.
 func (s *Supervisor) shouldReportServing(ping peernet.Announcement) bool {
 	other := rejoin.State{Store: ping.Store, Generation: ping.Generation, Lineage: ping.Lineage}

@@ -60,3 +60,13 @@ func (h storeHints) isReplaced(candidate storeHint, ownName string, additions ad
 	}
 	return false
 }
+
+func (h storeHints) isHeldByMajority(hint storeHint) bool {
+	holderCount := 0
+	for _, member := range hint.members.List {
+		if member.IsVoter && h[member.Name].Store == hint.Store {
+			holderCount++
+		}
+	}
+	return holderCount >= hint.members.CountQuorum()
+}

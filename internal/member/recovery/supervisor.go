@@ -53,7 +53,8 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	s := &Supervisor{Env: env, network: network, disk: disk, applied: &disk.Pipeline.Applied, inbox: inbox}
 	s.announcer = announcer{
 		Env: env, network: network, disk: disk, applied: s.applied, onEpoch: s.reserveKnownEpoch, onMembers: s.updateMembers,
-		onElectedStore: s.observeElectedStore, hints: storeHints{}, additions: additionTable{}, ownAddresses: map[string]bool{},
+		onElectedStore: s.observeElectedStore, onChangedStore: s.observeChangedStore,
+		hints: storeHints{}, additions: additionTable{}, ownAddresses: map[string]bool{},
 		known: peernet.View{Set: membership.New(env.Config.Members), Name: env.Config.Name},
 	}
 	s.known = &s.announcer.known
@@ -336,6 +337,8 @@ func (s *Supervisor) writeOutput(output rejoin.Output, done func(error)) {
 func (s *Supervisor) finishOutput(output rejoin.Output, disk rejoin.Disk) {
 	if s.disk.Durable.IsProvisional() && output.CreateWitness {
 		s.Logger.Info("every member has confirmed that the store is new", "store", disk.Store)
+	} else if disk.Store == 0 && output.DiscardLog {
+		s.Logger.Warn("the member's store ID was never used and its peers have another, so it recovers as an empty member", "store", s.disk.Durable.Store)
 	} else if disk.Store != s.disk.Durable.Store {
 		s.Logger.Warn("the member joined a store", "store", disk.Store, "previous_store", s.disk.Durable.Store, "kept_log", !output.DiscardLog)
 	}
