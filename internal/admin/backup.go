@@ -26,7 +26,7 @@ type BackupRequest struct {
 // Kind implements Request.
 func (BackupRequest) Kind() string { return "backup" }
 
-// StoresRequest asks a member with an empty data directory for the stores that its machine has held or heard of.
+// StoresRequest asks a member without a leader for the stores that its machine has held or heard of.
 // The answer is a []kv.StoreID that starts with those most likely to have running members. Releases up to 0.6.0 refuse it.
 type StoresRequest struct{}
 

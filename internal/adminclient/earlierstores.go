@@ -4,6 +4,8 @@ import (
 	"context"
 	"errors"
 	"slices"
+	"sync"
+	"time"
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/config"
@@ -27,6 +29,25 @@ func (c *Client) listMachineStores(ctx context.Context, target config.Member) (s
 		return nil, nil
 	}
 	return stores, err
+}
+
+// collectEarlierStores returns mergeStores for the store log and targets.
+// It ignores errors: a target need not be running, and an unreadable log must not prevent a repair.
+func (c *Client) collectEarlierStores(ctx context.Context, targets ...config.Member) []kv.StoreID {
+	timeout := statusTimeout
+	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
+		timeout = min(timeout, time.Until(deadline)/2)
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	reported := make([][]kv.StoreID, len(targets))
+	var calls sync.WaitGroup
+	for index, target := range targets {
+		calls.Go(func() { reported[index], _ = c.listMachineStores(ctx, target) })
+	}
+	calls.Wait()
+	recorded, _ := c.ListRecordedStores()
+	return mergeStores(recorded, reported...)
 }
 
 // mergeStores returns the union of the results of ListRecordedStores and listMachineStores, in the order of the former.

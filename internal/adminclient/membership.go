@@ -8,7 +8,6 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/poll"
 )
@@ -37,7 +36,7 @@ func (c *Client) AddMember(ctx context.Context, name string, reportWait WaitRepo
 		return ChangeResult{}, fmt.Errorf("%w: add its name and address there first", err)
 	}
 	request := admin.AddRequest{Name: added.Name, Address: added.Address, IsLearner: added.IsLearner}
-	if stores := c.listStoresBeforeAddition(ctx, *added); len(stores) > 0 {
+	if stores := c.collectEarlierStores(ctx, *added); len(stores) > 0 {
 		leader, err := c.completeChange(ctx, admin.TransferRequest{}, reportWait)
 		if err != nil {
 			return ChangeResult{}, err
@@ -46,19 +45,6 @@ func (c *Client) AddMember(ctx context.Context, name string, reportWait WaitRepo
 		}
 	}
 	return c.completeChange(ctx, request, reportWait)
-}
-
-// listStoresBeforeAddition ignores errors: added need not be running yet, and an unreadable store log must not prevent a repair.
-func (c *Client) listStoresBeforeAddition(ctx context.Context, added config.Member) []kv.StoreID {
-	timeout := statusTimeout
-	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
-		timeout = min(timeout, time.Until(deadline)/2)
-	}
-	ctx, cancel := context.WithTimeout(ctx, timeout)
-	defer cancel()
-	recorded, _ := c.ListRecordedStores()
-	reported, _ := c.listMachineStores(ctx, added)
-	return mergeStores(recorded, reported)
 }
 
 // RemoveMember removes a voter or a learner.

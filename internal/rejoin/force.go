@@ -25,7 +25,8 @@ type forcedRecovery struct {
 //
 // A majority of the voters must answer, with empty disks if need be, and this member's log must provably
 // supersede each of theirs. They join the new store. Every other member discards its log when it returns.
-func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID) (Output, error) {
+// The new store also replaces earlierStores, newest first, which absent members may hold.
+func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID, earlierStores ...kv.StoreID) (Output, error) {
 	if err := m.checkForce(disk, newStore); err != nil {
 		return Output{}, fmt.Errorf("%w: %w", ErrForceRefused, err)
 	}
@@ -36,7 +37,7 @@ func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID) (Output, error) {
 		epoch, generation = max(epoch, ExtractEpoch(a.disk.Term)), max(generation, a.disk.Generation)
 	}
 	var output Output
-	m.changeStore(State{Store: newStore, Generation: generation + 1, Epoch: epoch + 1, Lineage: m.buildLineage(disk)}, &output)
+	m.changeStore(State{Store: newStore, Generation: generation + 1, Epoch: epoch + 1, Lineage: m.buildLineage(disk, earlierStores)}, &output)
 	m.phase, m.epoch, m.forced = phaseCatchUp, epoch+1, forced
 	m.applyPoll(Disk{}, m.buildPoll(), &output)
 	return output, nil

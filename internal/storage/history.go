@@ -46,7 +46,7 @@ func ListHeldStores(options Options) []kv.StoreID {
 	names, _ := parent.fs.List(parent.path)
 	slices.Sort(names)
 	for _, name := range slices.Backward(names) {
-		if strings.HasPrefix(name, parent.fs.PathBase(path)) {
+		if suffix, isMatch := strings.CutPrefix(name, parent.fs.PathBase(path)); isMatch && suffix != "" {
 			if store := (directory{parent.fs, parent.join(name)}).readStoreID(); store != 0 {
 				stores = append(stores, store)
 			}

@@ -104,7 +104,13 @@ func TestMachineOfRunningTrialRestoreCanBeAdded(t *testing.T) {
 	d.waitForMembership(d.Members[:4]...)
 }
 
-func TestUndoRestore(t *testing.T) {
+func TestUndoRestore(t *testing.T) { checkUndoneRestore(t, 3) }
+
+// The member can join only if the forced recovery has recorded the restored store, which no running member held.
+func TestMemberThatMissedUndoOfRestoreJoins(t *testing.T) { checkUndoneRestore(t, 2) }
+
+// checkUndoneRestore follows the runbook on the first undoneCount members. The others return later with the restored store.
+func checkUndoneRestore(t *testing.T, undoneCount int) {
 	d := startDeployment(t, chainLayout)
 	path := filepath.Join(t.TempDir(), "backup")
 	d.runAdminCommand(0, "backup", path)
@@ -119,11 +125,12 @@ func TestUndoRestore(t *testing.T) {
 	restoredToken := d.runClientCommand(d.Brokers[1], 0, "put", "key", "after the restore")
 
 	d.stopNodes(d.Members...)
-	for _, member := range d.Members {
+	for _, member := range d.Members[:undoneCount] {
 		requireNoError(t, errors.Join(os.RemoveAll(member.DataDirectory), os.Rename(member.DataDirectory+".1", member.DataDirectory)))
+		d.StartNodes(member)
 	}
-	d.StartNodes(d.Members...)
 	d.forceRecovery()
+	d.StartNodes(d.Members[undoneCount:]...)
 	for _, broker := range d.Brokers {
 		d.stopNodes(broker)
 		d.StartNodes(broker)

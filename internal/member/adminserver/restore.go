@@ -42,7 +42,7 @@ type restoration struct {
 
 func (s *Server) serveStores(call *adminCall, _ admin.StoresRequest) {
 	var held []kv.StoreID
-	if s.Disk.Store != nil {
+	if s.Network.IsServingWithLeader() { // No command needs the answer, and reading other logs would delay checkpoints.
 		finishWithResult(call, held)
 		return
 	}
