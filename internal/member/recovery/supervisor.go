@@ -335,11 +335,12 @@ func (s *Supervisor) writeOutput(output rejoin.Output, done func(error)) {
 }
 
 func (s *Supervisor) finishOutput(output rejoin.Output, disk rejoin.Disk) {
-	if s.disk.Durable.IsProvisional() && output.CreateWitness {
+	switch {
+	case s.disk.Durable.IsProvisional() && output.CreateWitness:
 		s.Logger.Info("every member has confirmed that the store is new", "store", disk.Store)
-	} else if disk.Store == 0 && output.DiscardLog {
+	case disk.Store == 0 && output.DiscardLog:
 		s.Logger.Warn("the member's store ID was never used and its peers have another, so it recovers as an empty member", "store", s.disk.Durable.Store)
-	} else if disk.Store != s.disk.Durable.Store {
+	case disk.Store != s.disk.Durable.Store:
 		s.Logger.Warn("the member joined a store", "store", disk.Store, "previous_store", s.disk.Durable.Store, "kept_log", !output.DiscardLog)
 	}
 	if s.disk.Durable.IsProvisional() && output.DiscardLog {
