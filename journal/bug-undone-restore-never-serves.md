@@ -5,4 +5,4 @@
 - **Cause:** The restore had overwritten the witnesses, so every disk counted as rolled back. That refusal must stay: nothing shows that the directories are the old store's latest copies.
 - **Fix:** The runbook now has the missing `member force-recover`. The code is unchanged.
 - **Cost:** The old store's tokens do not become valid again.
-- **Test:** None in CI. On real processes, the command resumed the old data, including a commit after the backup.
+- **Test:** `TestUndoRestore`.
