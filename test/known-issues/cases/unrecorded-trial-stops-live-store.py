@@ -1,7 +1,8 @@
 """A trial restore under names that are not members must not stop the live store.
 
 The live store comes from a restore. The same backup is restored as a trial on the spare machines kv4 to kv6, which
-are then stopped. kv4 and kv5 are emptied, and replace kv1 and kv2. kv6 then runs for 3 s with its trial data directory.
+are then stopped, and stores.log is lost. kv4 and kv5 are emptied and rebooted, and replace kv1 and kv2.
+kv6 then runs for 3 s with its trial data directory.
 With --own-backup, the backup is of the live store. With --control, kv6 stays stopped.
 """
 
@@ -42,11 +43,11 @@ with Deployment(3) as store, Deployment(3) as trial:
     require_success(trial.run_admin("restore", backup))
     trial.wait_for_members()
     trial.kill_nodes(*trial.processes)
+    os.remove(store.directory + "/credentials/stores.log")
 
     for spare, name in (("kv4", "kv1"), ("kv5", "kv2")):
         store.members[spare] = trial.members[spare]
         store.append_to_cluster_file(f'\n[[members]]\nname = "{spare}"\naddress = "{store.members[spare]}"\n')
-        os.rename(f"{trial.witness_root}/{spare}", f"{store.witness_root}/{spare}")
         store.start_nodes(spare)
         require_success(store.run_admin("member", "add", spare))
         require_success(store.run_admin("member", "remove", name))

@@ -1,11 +1,13 @@
 """One machine that starts with a disk of the replaced store must not stop the restored store.
 
 A backup from before an earlier restore is restored on kv1 and on new machines called kv2 and kv3, by an administrator
-who lacks stores.log. kv1 then boots from its old disk, with its old cluster file, and the old machines return.
+who lacks stores.log, after kv1 and the brokers have rebooted, and while the old disk of kv1 is detached.
+kv1 then boots from its old disk, with its old cluster file, and the old machines return.
 With --control, the administrator has stores.log.
 """
 
 import os
+import shutil
 import sys
 import time
 
@@ -15,7 +17,7 @@ from lib.scenario import check_condition, exit_with_result
 
 def restore_backup(store: Deployment, suffix: str) -> None:
     for name in store.members:
-        os.rename(f"{store.directory}/{name}", f"{store.directory}/{name}.{suffix}")
+        os.rename(f"{store.directory}/{name}", f"{store.directory}/{suffix}.{name}")
     store.start_nodes(*store.members)
     time.sleep(1)
     require_success(store.run_admin("restore", store.directory + "/backup"))
@@ -37,18 +39,19 @@ with Deployment(3) as store, Deployment(3) as replaced:
         text = file.read()
     for name in ("kv2", "kv3"):
         text = text.replace(store.members[name], allocate_address())
-        os.symlink(f"{store.directory}/{name}.replaced", f"{replaced.directory}/{name}")
+        os.symlink(f"{store.directory}/replaced.{name}", f"{replaced.directory}/{name}")
         os.rename(f"{store.witness_root}/{name}", f"{replaced.witness_root}/{name}")
     with open(store.cluster_file, "w") as file:
         file.write(text)
     if "--control" not in sys.argv:
         os.remove(store.directory + "/credentials/stores.log")
+    shutil.rmtree(store.witness_root + "/kv1")
     store.start_nodes("b1", "b2")
     restore_backup(store, "replaced")
     store_id = require_success(store.run_client("b1", "put", "job/state", "2", timeout="20s")).split(".")[0]
 
     store.kill_nodes("kv1")
-    os.symlink(store.directory + "/kv1.replaced", replaced.directory + "/kv1")
+    os.symlink(store.directory + "/replaced.kv1", replaced.directory + "/kv1")
     replaced.start_nodes("kv2", "kv3", "kv1")
     time.sleep(8)
     status, output = store.run_client("b1", "put", "job/state", "3")
