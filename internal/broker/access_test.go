@@ -133,11 +133,14 @@ func TestLaggingBrokerNeverPairsOldGrantsWithNewData(t *testing.T) {
 	w, member, _ := startGrantedChain(t, broker.Config{AnnounceDelay: transport.Delay{Base: time.Hour}})
 	c := w.connectUser()
 	version := c.expectValues(c.sendRead(atLeast(1), "shared/a"), "")
-	revoked := []uint64{
-		c.send(&wire.WaitKey{Timeout: testTimeout, Key: []byte("shared/a")}),
-		c.send(&wire.Watch{Timeout: testTimeout, Since: version, Target: kv.WatchTarget{Key: "shared/", IsPrefix: true}}),
-		c.sendRead(atLeast(version+2), "shared/a"),
+	sendRevokedRequests := func() []uint64 {
+		return []uint64{
+			c.send(&wire.WaitKey{Timeout: testTimeout, Key: []byte("shared/a")}),
+			c.send(&wire.Watch{Timeout: testTimeout, Since: version, Target: kv.WatchTarget{Key: "shared/", IsPrefix: true}}),
+			c.sendRead(atLeast(version+2), "shared/a"),
+		}
 	}
+	revoked := sendRevokedRequests()
 	kept := c.send(&wire.WaitKey{Timeout: testTimeout, Key: []byte("own/a")})
 	w.Run(50 * time.Millisecond)
 	member.setGrants(writableGrant)
@@ -145,7 +148,9 @@ func TestLaggingBrokerNeverPairsOldGrantsWithNewData(t *testing.T) {
 	for _, id := range revoked {
 		_ = c.expectError(id, kv.CodeUnavailable)
 	}
-	_ = c.expectError(c.sendRead(atLeast(version+2), "shared/a"), kv.CodePermissionDenied)
+	for _, id := range sendRevokedRequests() {
+		_ = c.expectError(id, kv.CodePermissionDenied)
+	}
 	c.expectValues(kept, "1")
 
 	member.setGrants(writableGrant, readOnlyGrant)

@@ -52,8 +52,12 @@ func TestReconfigureKeepsOnlyListedParent(t *testing.T) {
 	for _, test := range []struct {
 		parents                 []string
 		firstCount, secondCount int
-	}{{[]string{"first"}, 1, 0}, {[]string{"absent", "first"}, 1, 0}, {[]string{"second"}, 1, 1}} {
+		connectionCount         uint64
+	}{{[]string{"first"}, 1, 0, 1}, {[]string{"absent", "first"}, 1, 0, 1}, {[]string{"second"}, 1, 1, 2}} {
 		w.reconfigureBroker(b, broker.Config{FilterAnnouncements: true}, test.parents...)
+		// The parent changes without a new version.
+		w.expectParentState(b, test.parents[len(test.parents)-1], test.connectionCount)
+		c.expectValues(c.sendRead(atLeast(1), "key"), "value")
 		first.write("other", "value")
 		version := second.write("other", "value")
 		w.Run(time.Second)

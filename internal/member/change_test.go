@@ -364,6 +364,21 @@ func TestRemovalIsRefusedBesideHungDiskOfIdleStore(t *testing.T) {
 	c.requireNoError(err)
 }
 
+func TestPromotionIsRefusedBesideHungDiskOfIdleStore(t *testing.T) {
+	leader, followers := startIdleCluster(t, 2, 1)
+	c := leader.cluster
+	c.stallWorkers(followers[0])
+	if _, err := requestChange(leader, admin.AddRequest{Name: "m3", Address: "m3"}); !errors.Is(err, kv.ErrConditionFailed) {
+		t.Fatalf("error is %v, expected a refusal because %s is behind", err, followers[0].name)
+	}
+	version := leader.snapshot.Version
+	leader.propose("key", nil)
+	c.world.Run(5 * time.Second)
+	if changeCount := leader.replica.env.Counters.ProposedChanges.Load(); changeCount != 0 || leader.snapshot.Version != version {
+		t.Fatalf("the leader proposed %d changes and has version %d, expected 0 and %d", changeCount, leader.snapshot.Version, version)
+	}
+}
+
 func TestRequestIsIncompleteWhileOppositeChangeIsPending(t *testing.T) {
 	for _, requests := range [][2]admin.Request{
 		{admin.AddRequest{Name: "m9", Address: "m9"}, admin.RemoveRequest{Name: "m9"}},

@@ -40,12 +40,14 @@ func TestRedisWatchAbortsOnlyAfterChange(t *testing.T) {
 		}
 		f := shared.newSubtestFixture(t)
 		requireNoError(t, tryRootcast(f.Ctx, t, "grant", "54321", "job/1/", "--read-only", "--cluster", f.ClusterFile))
-		watcher, writer := f.dialRESPAsUser(1, 54321), f.dialRESP(2)
-		for changedKey, reply := range map[string]string{"job/1/lock": "*-1", "job/1/other": "[]"} {
-			watcher.runScript("WATCH job/2/lock => -NOPERM...", "WATCH job/1/lock => +OK")
-			writer.runScript("SET " + changedKey + " 1 => +OK")
-			writer.runScript("DEL " + changedKey + " => :1")
-			watcher.runScript("MULTI => +OK", "EXEC => "+reply, "SET job/1/lock 1 => -NOPERM...")
+		watcher := f.dialRESPAsUser(1, 54321)
+		for _, writer := range []*respConnection{f.dialRESP(1), f.dialRESP(2)} {
+			for changedKey, reply := range map[string]string{"job/1/lock": "*-1", "job/1/other": "[]"} {
+				watcher.runScript("WATCH job/2/lock => -NOPERM...", "WATCH job/1/lock => +OK")
+				writer.runScript("SET " + changedKey + " 1 => +OK")
+				writer.runScript("DEL " + changedKey + " => :1")
+				watcher.runScript("MULTI => +OK", "EXEC => "+reply, "SET job/1/lock 1 => -NOPERM...")
+			}
 		}
 	})
 }

@@ -76,7 +76,10 @@ func TestReleasedDataDirectoriesOpen(t *testing.T) {
 		t.Run(filepath.Base(archive), func(t *testing.T) {
 			files, expected := openFixture(t, archive)
 			checkStoredRounds(t, files, expected)
+			testcluster.BuildBinary(t)
+			startTime := time.Now()
 			d := startFromFixture(t, files)
+			d.checkServedRounds(expected, startTime)
 			status := d.waitForEqualRoots()
 			if old := expected.Status; status.StoreID != old.StoreID || status.Version != old.Version ||
 				status.RootHash != old.RootHash || status.KeyCount != old.KeyCount {
@@ -233,7 +236,7 @@ func (c fixtureContents) listMissingRanks() []uint32 {
 
 // checkStoredRounds requires each data directory of archive to hold the rounds of openBarrierRound, with their arrivals.
 func checkStoredRounds(t *testing.T, archive fs.FS, expected fixtureContents) {
-	missingRanks, directory := expected.listMissingRanks(), t.TempDir()
+	directory := t.TempDir()
 	requireNoError(t, os.CopyFS(directory, archive))
 	for _, old := range expected.Status.Members {
 		state, err := member.ReadDataDirectory(vfs.Default, filepath.Join(directory, "data", old.Name), slog.New(slog.DiscardHandler))
@@ -241,11 +244,29 @@ func checkStoredRounds(t *testing.T, archive fs.FS, expected fixtureContents) {
 		for _, phase := range expected.Phases {
 			inspection, err := state.InspectPrefix(phase.Prefix, 0)
 			requireNoError(t, err)
-			if rounds := inspection.Barriers; len(rounds) != 1 || rounds[0].Name != phase.Prefix+"open" ||
-				rounds[0].Size != 3 || !slices.Equal(rounds[0].MissingRanks, missingRanks) {
-				t.Errorf("%s has the open rounds %+v under %q, expected one of size 3 that lacks ranks %d", old.Name, rounds, phase.Prefix, missingRanks)
-			}
+			expected.checkOpenRounds(t, old.Name, phase, inspection.Barriers)
 		}
+	}
+}
+
+// checkServedRounds is checkStoredRounds for the members that run since startTime.
+// From LevelIsolation on, the stored arrivals expire, but not within half of their TTL.
+func (d *deployment) checkServedRounds(expected fixtureContents, startTime time.Time) {
+	connection := testcluster.Dial(d.T, d.Brokers[0])
+	for _, phase := range expected.Phases {
+		inspection, err := connection.InspectPrefix(d.Ctx, phase.Prefix)
+		requireNoError(d.T, err)
+		mayHaveExpired := expected.Status.FeatureLevel >= uint32(statemachine.LevelIsolation) && time.Since(startTime) >= wire.MaxHoldTTL/2
+		if len(inspection.Barriers) > 0 || !mayHaveExpired {
+			expected.checkOpenRounds(d.T, "the running store", phase, inspection.Barriers)
+		}
+	}
+}
+
+func (c fixtureContents) checkOpenRounds(t *testing.T, holder string, phase fixturePhase, rounds []kv.OpenBarrier) {
+	missingRanks := c.listMissingRanks()
+	if len(rounds) != 1 || rounds[0].Name != phase.Prefix+"open" || rounds[0].Size != 3 || !slices.Equal(rounds[0].MissingRanks, missingRanks) {
+		t.Errorf("%s has the open rounds %+v under %q, expected one of size 3 that lacks ranks %d", holder, rounds, phase.Prefix, missingRanks)
 	}
 }
 

@@ -4,7 +4,10 @@ import (
 	"testing"
 	"time"
 
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/event/simulated"
 	"holloway.example/rootcast/internal/server"
+	"holloway.example/rootcast/internal/wire"
 )
 
 func TestOnlyAProbeMeasuresTheLatencyOfALink(t *testing.T) {
@@ -34,3 +37,39 @@ func TestOnlyAProbeMeasuresTheLatencyOfALink(t *testing.T) {
 		}
 	}
 }
+
+func TestTimelyReplyReplacesAProbe(t *testing.T) {
+	const step = 10 * time.Millisecond
+	for name, test := range map[string]struct {
+		knownLatency, replyLatency, idleTime, limit time.Duration
+		expectsProbe                                bool
+	}{
+		"timely reply": {0, lateLinkLatency/2 - step, linkProbeDelay - step, lateLinkLatency, false},
+		"late reply":   {0, lateLinkLatency / 2, step, lateLinkLatency, true},
+		"idle link":    {0, step, linkProbeDelay, lateLinkLatency, true},
+		"comparison":   {0, step, step, lateLinkLatency / 2, true},
+		"slow link":    {lateLinkLatency, step, step, lateLinkLatency, true},
+	} {
+		world := simulated.NewWorld(1)
+		loop := world.NewProcess(event.Peer{Name: "relay"}).NewLoop()
+		l := &Link{dialer: &dialer{loop: loop}, conn: discardingConn{}, calls: map[uint64]pendingCall{}}
+		runAfter := func(delay time.Duration, action func()) {
+			world.Run(delay)
+			loop.Post(action)
+			world.Run(time.Millisecond)
+		}
+		l.progress.latency = test.knownLatency
+		runAfter(0, func() { Call(l, &wire.Confirm{}, func(*wire.ConfirmReply, error) {}) })
+		runAfter(test.replyLatency/2, func() { l.progress.recordHeartbeat(loop.TurnTime()) })
+		runAfter(test.replyLatency/2, func() { l.progress.recordReply(l.lastID, l.lastID, 0, loop.TurnTime()) })
+		runAfter(test.idleTime, func() { l.isSlowerThan(test.limit) })
+		if hasProbed := l.lastID > 1; hasProbed != test.expectsProbe {
+			t.Errorf("%s: hasProbed is %t, expected %t", name, hasProbed, test.expectsProbe)
+		}
+	}
+}
+
+type discardingConn struct{ event.Conn }
+
+func (discardingConn) Send([]byte)      {}
+func (discardingConn) QueuedBytes() int { return 0 }
