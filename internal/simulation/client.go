@@ -6,6 +6,7 @@ import (
 	"errors"
 	"fmt"
 	"iter"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/clientcore"
@@ -182,7 +183,7 @@ func (c *client) Connect(_ context.Context, index int) (*clientcore.Connection, 
 	switch {
 	case conn.isClosed:
 		return nil, kv.Errorf(kv.CodeUnavailable, "%s is unreachable", name)
-	case conn.Store != 0 && conn.Store != c.schedule.digests.finalStore:
+	case conn.Store != 0 && conn.Store != c.schedule.digests.finalStore && !slices.Contains(c.schedule.digests.forcedStores, conn.Store):
 		c.schedule.addFailure("%s serves store %s", name, conn.Store)
 	}
 	return &conn.Connection, nil

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"fmt"
+	"slices"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member"
@@ -14,6 +15,8 @@ type digestTable struct {
 	digests    map[digestKey]statemachine.Digest
 	stores     map[kv.StoreID]bool
 	finalStore kv.StoreID // zero until a member has published an index above member.BootstrapIndex
+	// forcedStores holds the IDs that the operator has requested for forced recoveries, in order.
+	forcedStores []kv.StoreID
 }
 
 type digestKey struct {
@@ -28,7 +31,7 @@ func newDigestTable() digestTable {
 // recordSnapshot returns an error if snapshot contradicts an earlier one.
 func (t *digestTable) recordSnapshot(snapshot *statemachine.Snapshot) error {
 	store, index := snapshot.Store, snapshot.Index
-	if t.finalStore != 0 && store != t.finalStore && (index > member.BootstrapIndex || !t.stores[store]) {
+	if t.finalStore != 0 && store != t.finalStore && !slices.Contains(t.forcedStores, store) && (index > member.BootstrapIndex || !t.stores[store]) {
 		return fmt.Errorf("has store %s at index %d, after an election in store %s", store, index, t.finalStore)
 	}
 	key := digestKey{store, index}
@@ -36,7 +39,7 @@ func (t *digestTable) recordSnapshot(snapshot *statemachine.Snapshot) error {
 		return fmt.Errorf("has digest %.8x at index %d, and an earlier update had %.8x", snapshot.Digest, index, expected)
 	}
 	t.digests[key], t.stores[store] = snapshot.Digest, true
-	if index > member.BootstrapIndex {
+	if index > member.BootstrapIndex && !slices.Contains(t.forcedStores, store) {
 		t.finalStore = store
 	}
 	return nil

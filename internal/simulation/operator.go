@@ -18,6 +18,9 @@ const (
 	spareCount           = 2
 	operatorReplyTimeout = time.Second
 	operatorMaxInterval  = 60 * time.Millisecond
+	// soleVoterDelay is the time from the healing until the operator resumes a rebooted sole voter.
+	soleVoterDelay = recoveryTimeout / 2
+	soleVoterEvent = "sole voter resumed"
 )
 
 // operator adds and removes members and transfers leadership during the faults, through the
@@ -182,32 +185,41 @@ func (m *memberNode) reinstall() {
 	m.start()
 }
 
-// resumeSoleVoter restarts, with a new witness, a rebooted sole voter that awaits only a forced recovery.
-// Its schedule has no bad disks, and unlike that command this keeps the store ID, so the whole history is still checked.
-func (o *operator) resumeSoleVoter() {
+// resumeSoleVoter calls resume for a rebooted sole voter that awaits only a forced recovery. Its schedule has no bad disks.
+func (o *operator) resumeSoleVoter(resume func(*memberNode)) {
 	for _, m := range o.members {
-		replica := m.replica
-		if replica == nil || !m.hasLostWitness || o.isFinished {
+		if !m.hasLostWitness || o.isFinished {
 			continue
 		}
-		m.loop.Post(func() {
-			replica.CollectStatus(func(status kv.Status) {
-				voters := slices.DeleteFunc(slices.Clone(status.Members), func(row kv.MemberStatus) bool { return !row.IsVoter })
-				if len(voters) == 1 && voters[0].Name == m.name && slices.Equal(status.AwaitedMembers, []string{m.name}) {
-					o.world.Schedule(0, m.restartWithNewWitness)
-				}
-			})
+		m.collectVoters(func(voters []kv.MemberStatus, awaitedNames []string) {
+			if len(voters) == 1 && voters[0].Name == m.name && slices.Equal(awaitedNames, []string{m.name}) {
+				o.world.Schedule(0, func() { resume(m) })
+			}
 		})
 	}
 }
 
+// collectVoters passes parts of the member's status to done, unless the member is down.
+func (m *memberNode) collectVoters(done func(voters []kv.MemberStatus, awaitedNames []string)) {
+	replica := m.replica
+	if replica == nil {
+		return
+	}
+	m.loop.Post(func() {
+		replica.CollectStatus(func(status kv.Status) {
+			done(slices.DeleteFunc(slices.Clone(status.Members), func(row kv.MemberStatus) bool { return !row.IsVoter }), status.AwaitedMembers)
+		})
+	})
+}
+
+// restartWithNewWitness keeps the store ID, unlike a forced recovery, so package checker can check the whole history.
 func (m *memberNode) restartWithNewWitness() {
 	m.kill(false)
 	config := m.buildConfig(m.newProcess())
 	if err := datadir.CreateWitness(&config); err != nil {
 		m.schedule.addFailure("%s cannot create its witness: %v", m.name, err)
 	}
-	m.schedule.coverage["sole voter resumed"]++
+	m.schedule.coverage[soleVoterEvent]++
 	m.start()
 }
 

@@ -93,10 +93,16 @@ func RunWithSlowMachines(seed uint64, logOutput io.Writer) Result {
 	return runSchedule(seed, logOutput, variant{hasSlowMachines: true, changesMembers: seed%8 >= 6})
 }
 
-type variant struct{ changesMembers, hasBursts, hasLeaderChurn, hasSlowMachines bool }
+type variant struct{ changesMembers, hasBursts, hasLeaderChurn, hasSlowMachines, forcesRecovery bool }
 
+// runSchedule runs a schedule that ends with a rebooted sole voter twice: with a new witness, and with a forced recovery.
 func runSchedule(seed uint64, logOutput io.Writer, selected variant) Result {
-	return newSchedule(seed, logOutput, selected).runAndCheck(selected)
+	result := newSchedule(seed, logOutput, selected).runAndCheck(selected)
+	if result.Err == nil && result.Coverage[soleVoterEvent] > 0 {
+		selected.forcesRecovery = true
+		result.Err = newSchedule(seed, logOutput, selected).runAndCheck(selected).Err
+	}
+	return result
 }
 
 func newSchedule(seed uint64, logOutput io.Writer, selected variant) *schedule {
@@ -134,7 +140,13 @@ func (s *schedule) runAndCheck(selected variant) (result Result) {
 	if selected.hasSlowMachines {
 		s.load.startLargeCommits()
 	}
-	s.runPhases(selected)
+	s.injectAndHealFaults(selected)
+	if selected.forcesRecovery {
+		s.checkForcedRecovery()
+		s.stopReplicas()
+		return result
+	}
+	s.checkRecovery()
 	result.History = s.load.recorder.History()
 	result.Report = checker.Check(result.History, deadlineSlack)
 	s.failures = append(s.failures, result.Report.Err())
@@ -159,7 +171,7 @@ func (s *schedule) stopReplicas() {
 	s.world.Run(recoveryTimeout)
 }
 
-func (s *schedule) runPhases(selected variant) {
+func (s *schedule) injectAndHealFaults(selected variant) {
 	s.world.Run(s.world.DrawDuration(0, 500*time.Millisecond))
 	s.faults.schedule = s
 	if s.operator != nil {
@@ -176,10 +188,13 @@ func (s *schedule) runPhases(selected variant) {
 		// A stalled link still loses commits, and past a small deduplication window their retries end as unknown.
 		s.world.Run(max(s.network.drainTime-s.world.Now(), 0))
 	}
+}
+
+func (s *schedule) checkRecovery() {
 	// A schedule that has already failed gets only the time that a majority needs for the final listing.
 	timeout := recoveryTimeout / 4
 	if s.operator != nil && s.operator.minVoterCount == 1 {
-		s.world.Schedule(recoveryTimeout/2, s.operator.resumeSoleVoter)
+		s.world.Schedule(soleVoterDelay, func() { s.operator.resumeSoleVoter((*memberNode).restartWithNewWitness) })
 	}
 	if s.waitUntil("every member serves under a leader", recoveryTimeout, s.isRecovered) {
 		timeout = progressTimeout
