@@ -148,7 +148,7 @@ func (a *audit) runLoadAndFaults(injectFault func(*rand.Rand), extraLoads ...fun
 	startWorkers(&workers, 2, func(w *worker) {
 		w.runBarrierRounds(load, fmt.Sprint("barrier/", w.random.Uint64()), (*worker).passBarrier)
 	})
-	// Expiries take versions that no client sees, so only the runs without leases prove that there is no gap.
+	// The versions of jobs and of concurrent expiries can only be bounded, so only the runs without them prove that there is no gap.
 	startWorkers(&workers, 4*int(a.seed/2%2), func(w *worker) { w.runLeases(load) })
 	startWorkers(&workers, 2*int(a.seed/2%2), func(w *worker) { w.runJobs(load) })
 	startWorkers(&watchers, 3, func(w *worker) { w.runWatch(dataPrefix+"1/", finalKey, time.Millisecond) })
@@ -160,6 +160,9 @@ func (a *audit) runLoadAndFaults(injectFault func(*rand.Rand), extraLoads ...fun
 			a.reportError("interrupt a broker", a.interruptNode(pickElement(w.random, a.Brokers), w.random.IntN(3) == 0, duration))
 		}
 	})
+	// These have their own seeds, so that a.seed selects the same faults with and without them.
+	workers.Go(func() { a.newWorker(a.seed).runExpiries(load) })
+	workers.Go(func() { a.newWorker(a.seed).runCachedGets(load) })
 	for _, run := range extraLoads {
 		startWorkers(&workers, 1, func(w *worker) { run(w, load) })
 	}

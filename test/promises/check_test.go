@@ -233,6 +233,10 @@ func (v *verifier) checkRead(read *readRecord) {
 	if required := v.findAcknowledged(read.coveredTime); read.version < required {
 		v.reportViolation("real-time", &read.call, fmt.Sprintf("version %d was acknowledged before %s", required, read.coveredTime))
 	}
+	if read.isVersionUpperBound {
+		v.checkCoveredRead(read)
+		return
+	}
 	keys := slices.Collect(maps.Keys(read.keys))
 	for key := range v.changes {
 		if read.prefix != "" && strings.HasPrefix(key, read.prefix) {
@@ -243,6 +247,18 @@ func (v *verifier) checkRead(read *readRecord) {
 		if expected := v.getState(key, read.version); read.keys[key] != expected {
 			v.reportViolation("snapshot", &read.call, fmt.Sprintf("key %q is %+v, expected %+v", key, read.keys[key], expected))
 			return
+		}
+	}
+}
+
+// checkCoveredRead requires that the value is that of some snapshot from read.minVersion to read.version.
+func (v *verifier) checkCoveredRead(read *readRecord) {
+	for key, actual := range read.keys {
+		hasValue := func(state keyState) bool { return state.size == actual.size && state.checksum == actual.checksum }
+		if !hasValue(v.getState(key, read.minVersion)) && !slices.ContainsFunc(v.changes[key], func(change keyChange) bool {
+			return change.version > read.minVersion && change.version <= read.version && hasValue(change.state)
+		}) {
+			v.reportViolation("covered-read", &read.call, fmt.Sprintf("key %q is %+v in no snapshot from minVersion to version", key, actual))
 		}
 	}
 }

@@ -10,6 +10,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/poll"
 )
 
@@ -138,5 +139,31 @@ func (w *worker) runLeases(load context.Context) {
 		}
 		w.checkCallError("a commit or read with a lease", err, client.ErrOutcomeUnknown, client.ErrLeaseExpired)
 		lease.Close()
+	}
+}
+
+// runExpiries lets one key expire at a time, alternately by its TTL and by its lease. Its calls outlast
+// the faults, so their outcomes are known, and it allows exactly one unseen version for each expiry.
+func (w *worker) runExpiries(load context.Context) {
+	for round := 0; load.Err() == nil; round++ {
+		key := fmt.Sprint("expiring/", w.lastCommitID.Add(1))
+		operation := client.PutWithTTLOperation(key, nil, 100*time.Millisecond)
+		isLeased := round%2 == 1
+		if isLeased {
+			operation = client.Operation{Kind: kv.OperationGrantLease, TTL: kv.MinLeaseTTL}
+		}
+		result, err := w.session.Commit(w.Ctx, client.Txn{Operations: []client.Operation{operation}})
+		w.accountForVersions(result.Token.Version, err)
+		if isLeased && err == nil {
+			operation = client.PutWithLeaseOperation(key, nil, client.LeaseID(result.Token.Version))
+			result, err = w.session.Commit(w.Ctx, client.Txn{Operations: []client.Operation{operation}})
+			w.accountForCommit(result.Token.Version, 0, err)
+		}
+		w.checkCallError("a commit of an expiring key", err, client.ErrLeaseExpired)
+		for !errors.Is(err, client.ErrNotFound) && poll.Sleep(w.Ctx, pollInterval) {
+			_, err = w.session.Get(w.Ctx, key, client.Latest())
+			w.checkCallError("a read of an expiring key", err, client.ErrNotFound)
+		}
+		w.countCall("Single expiries")
 	}
 }

@@ -86,6 +86,8 @@ type readRecord struct {
 	keys   map[string]keyState
 	// isVersionUnknown is true for an empty listing, which names no snapshot.
 	isVersionUnknown bool
+	// isVersionUpperBound is true if version is that of a later token, which must cover the read of the one key.
+	isVersionUpperBound bool
 }
 
 func (r *readRecord) addEntries(entries ...client.Entry) {
@@ -119,14 +121,17 @@ func (h *history) updateLocked(update func()) {
 func (h *history) countCall(label string) { h.updateLocked(func() { h.counts[label]++ }) }
 
 // accountForVersions records a commit that has no marker. If it is applied, it causes one expiry, whose version is unseen.
-func (h *history) accountForVersions(version uint64, err error) {
+func (h *history) accountForVersions(version uint64, err error) { h.accountForCommit(version, 1, err) }
+
+// accountForCommit is accountForVersions for a commit that causes expiryCount expiries.
+func (h *history) accountForCommit(version uint64, expiryCount int, err error) {
 	h.updateLocked(func() {
 		switch {
 		case err == nil:
 			h.otherVersions = append(h.otherVersions, version)
-			h.maxUnseenVersions++
+			h.maxUnseenVersions += expiryCount
 		case errors.Is(err, client.ErrOutcomeUnknown):
-			h.maxUnseenVersions += 2
+			h.maxUnseenVersions += 1 + expiryCount
 		}
 	})
 }

@@ -104,3 +104,47 @@ func (w *worker) sendRedisRead(connection *redis.Client, isFirstCommand bool, ke
 	}
 	w.addRead(record)
 }
+
+// runCachedGets repeats a GET in session mode, which the gateway can answer from its broker's cache.
+func (w *worker) runCachedGets(load context.Context) {
+	for poll.Sleep(load, 10*time.Millisecond) {
+		brokerIndex, other := w.random.IntN(len(w.Brokers)), w.newWorker(w.random.Uint64())
+		other.session = w.clients[2*brokerIndex].NewSession()
+		connection, key := dialRedisBroker(w.Brokers[brokerIndex]), w.pickKey()
+		err := convertRedisError(connection.Do(w.Ctx, "ROOTCAST.READMODE", "SESSION").Err(), client.ErrUnavailable)
+		w.checkCallError("ROOTCAST.READMODE", err)
+		for index := 0; err == nil && index < 12 && poll.Sleep(load, 10*time.Millisecond); index++ {
+			switch index % 4 {
+			case 3:
+				other.cacheNewValue(key)
+			case 1:
+				w.sendRedisCommit(connection, write{putKind, key, 24})
+			}
+			w.sendRedisGet(connection, key)
+		}
+		w.reportError("close the Redis client", connection.Close())
+	}
+}
+
+// cacheNewValue leaves a value of key in the broker's cache that is newer than the token of its Redis session.
+func (w *worker) cacheNewValue(key string) {
+	w.sendCommit(&commitRecord{id: w.lastCommitID.Add(1), writes: []write{{putKind, key, 24}}})
+	_, ctx, cancel := w.startCall("Get")
+	defer cancel()
+	w.checkCallError("Get", dropResult(w.session.Get(ctx, key)), client.ErrNotFound)
+}
+
+// sendRedisGet sends GET and then ROOTCAST.TOKEN on one connection. A pipeline of both does not exercise the cache.
+func (w *worker) sendRedisGet(connection *redis.Client, key string) {
+	record := &readRecord{call: call{label: "Redis GET", start: time.Now(), minVersion: w.minVersion}, isVersionUpperBound: true}
+	single := connection.Conn()
+	defer single.Close()
+	value, token := single.Get(w.Ctx, key), redis.NewCmd(w.Ctx, "ROOTCAST.TOKEN")
+	err := value.Err()
+	if err == nil || errors.Is(err, redis.Nil) {
+		err = single.Process(w.Ctx, token)
+	}
+	record.err, record.keys = convertRedisError(err, client.ErrUnavailable), map[string]keyState{key: describeValue(0, []byte(value.Val()))}
+	w.finishRedisCall(&record.call, token.Val())
+	w.addRead(record)
+}
