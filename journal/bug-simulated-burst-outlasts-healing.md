@@ -1,7 +1,7 @@
-# A simulated burst outlasts the healing of the faults (open, in the test)
+# A simulated burst outlasts the healing of the faults
 
 - **Found by:** a model running more seeds. Seeds 212 and 418 of `TestSchedulesWithBursts` failed, of seeds 200 to 529.
 - **Symptom:** A commit that began under 0.1 s after the healing ended as `outcome unknown`, below the deduplication horizon. The checker requires such a call to succeed.
 - **Cause, traced in seed 212:** The last burst still filled the send windows of two brokers, and the commit waited 1 s in each. Its first attempt timed out, and the retry was past the schedule's window of 32 commit records. No commit was lost, and the error is correct.
   `startBursts` stops new bursts at the healing for this reason, but nothing waits for the queued ones.
-- **Not fixed:** `markHealed` should wait for empty send windows in such schedules, which the simulation does not observe. A fixed delay would exempt more calls from the check.
+- **Fix, in the test:** Such a commit [has its whole timeout for its first attempt](restored-test-checks.md#commits-behind-a-burst), and must still succeed.

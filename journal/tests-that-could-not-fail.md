@@ -16,3 +16,4 @@ A model that read the audit listed these. Each repair was tried with a planted b
 - `.ci/audit` ran only seed 1, which has five members and neither leases nor jobs. It now runs seed 2 as well.
 - A cached Redis `GET` that does not raise the session's token is still not detected. By reading, no client can observe it: that session reads only
   through the broker whose cache answered, and `ROOTCAST.TOKEN` returns that broker's current version.
+- Both of the missed bugs [have checks now](restored-test-checks.md).

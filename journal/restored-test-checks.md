@@ -1,0 +1,34 @@
+# Checks that earlier fixes had removed
+
+Models that read the tests changed since release 0.4.0 listed these. Each check now stands beside its replacement, and failed with the planted bug.
+
+| Test | Added check | Planted bug |
+|---|---|---|
+| `TestRedisWatchAbortsOnlyAfterChange` | The writer also uses the watcher's broker | `EXEC` skips its check of absent keys if a local session has the snapshot |
+| `TestLaggingBrokerNeverPairsOldGrantsWithNewData` | A retried watch and wait are denied, like a read | A watch is checked only when a grant changes |
+| `TestReconfigureKeepsOnlyListedParent` | The parent and the connection count, before any new version | A reload takes effect at the next version |
+| `TestPromotionIsRefusedBesideHungDiskOfIdleStore` | The follower stalls first: no change is proposed, and no commit is applied | A promotion ignores its write probe |
+| `TestReleasedDataDirectoriesOpen` | The running store reports the stored rounds | A running member ends all rounds at an election |
+| `TestVoterWithWitnessOfEarlierRestoreDoesNotStopStore` | The holder of an earlier restore keeps its witness | `mayHaveReplaced` ignores the other store's lineage |
+| Simulations that change members | A schedule with a rebooted sole voter runs again, with a forced recovery | The forced voter never starts; the forced store deletes markers |
+| `TestTimelyReplyReplacesAProbe` | Each condition under which a reply replaces a probe | Always probe; never probe |
+| Audit, `runExpiries` | One expiry at a time, with exactly one version allowed for each | Each expiry skips a version |
+| Audit, `runCachedGets` | `covered-read`: a cached value lies between the session's last token and its next | The cache ignores the session's token |
+| `TestCachedGetRaisesSessionToken` | The session's own token | A cached `GET` does not raise it |
+
+- The audit passes with the last bug alone, because `ROOTCAST.TOKEN` returns the broker's version, which covers the read. If that command returns the session's token instead, the audit fails with the bug and passes without it. A first version pipelined `GET` and the token, and caught neither bug.
+- The arrivals in a fixture of release 0.4.0 or later expire within 10 s. If the start takes over 5 s, the test accepts their absence. Older fixtures are always checked.
+- The original state of `TestVoterWithDiskOfEarlierRestoreDoesNotStopStore` cannot return: its "earlier" restore was the later one, which [must stop the old store](bug-restore-misses-machine-of-failed-successor.md).
+- Of the seeds 0 to 999 of `TestMembershipChanges`, 17 forced a recovery, and all passed. Only one of the default 20 does, so a change of timing can remove that coverage.
+
+## Commits behind a burst
+
+Seeds 212 and 418 of `TestSchedulesWithBursts` failed [through the test's fault](bug-simulated-burst-outlasts-healing.md). With 32 deduplication records, a retry cannot learn its outcome, so the simulation gives a healed call a first attempt of 2 s. A commit behind the last burst can wait longer. Now a commit that begins while such a burst is open gets its whole timeout for the first attempt. It must still succeed, so no call is exempt. Delaying `markHealed` would have exempted some.
+
+Both seeds then passed, as did all of 0 to 999 but 898, which also fails without this change. There a broker left its parent 0.1 s after the healing, for a lack of quorum that had just ended. That lost the replies to its open commits, and one retry was below the horizon. The error is correct, and only an exemption would accept it, so the check stays.
+
+## Open findings
+
+- **A forced sole voter can end without a leader** (seed 30 of `TestMembershipChanges` at release 0.6.0). Its log ends with a promotion that nobody knows to be committed. The learner joins the new store and discards its log, the promotion is applied, and two voters of which one is empty cannot recover. No commit is lost. The command's timeout tells the operator to repeat it, which works, so the simulated operator repeats it once, in this state only. A fix would have to make learners founders of the new store. It was not tried.
+- **Without `stores.log`, one old machine can stop a later restore.** The new test of an earlier restore fails if the later lineage lacks the earlier store, because nothing then orders the two.
+- **`TestPromisesHoldWithAbandonedCommits` fails `no-success` at seed 1 on four cores**, also at release 0.6.0. Its streamed commits are canceled within 256 ms, and none of about 90 finished first.
