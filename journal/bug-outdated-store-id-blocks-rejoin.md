@@ -8,3 +8,4 @@
 - **Fix:** Such a disk holds no vote and no entry. If most voters of another store announce a later membership that lists the member, it empties the disk, as the operator had to. The rules for an empty member then choose the store, so neither objection applies.
 - **Cost:** The member counts as damaged until it has recovered, as it does when `reviseBootstrap` joins a store.
 - **Test:** `TestDiskWithOutdatedStoreIDRejoinsAfterRemovals`.
+- **The simulation** again rolls disks back to a copy from before the first election. It still counts a disk with an outdated ID [as an empty one](bug-token-before-first-election.md): its member has never been in the store, and cannot verify the ID of a minority.

@@ -5,7 +5,7 @@
 - **Cause:** That file was the [only source](bug-old-disk-stops-restored-store.md) of the order of the two stores.
 - **Fix:** `restore` asks each member for every store that its machine knows: those that it has held since it booted, those of the directories beside its data directory, and those of the brokers and peers that have dialed it. Whatever exists before a restore precedes it, so no source can give a wrong order. No rule for stopping a member has changed.
 - **Cost:** One file in the witness directory, and one request. Each member reads the logs of the directories that were moved aside, without their checkpoints.
-- **Test:** `TestRestoreFindsReplacedStore`, with each source alone, except the peers.
+- **Test:** `TestRestoreFindsReplacedStore`, with each source alone, and `TestEmptyMemberReportsStoreOfItsPeers`.
 
 ## Still open
 

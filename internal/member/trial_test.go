@@ -1,6 +1,7 @@
 package member
 
 import (
+	"encoding/json"
 	"slices"
 	"testing"
 	"time"
@@ -55,5 +56,19 @@ func TestTrialRestoreDoesNotStopMachinesAddedAfterIt(t *testing.T) {
 	network := live[0].replica.network
 	if format := max(network.BuildAnnouncement().Members[0], network.BuildPong(restoredStore).Members[0]); format == membership.NewestFormat {
 		t.Errorf("another store receives member list format %d, which release 0.6.0 rejects", format)
+	}
+}
+
+func TestEmptyMemberReportsStoreOfItsPeers(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	spare := c.startSpare("m4")
+	c.world.Run(time.Second)
+	stream := openAdminStream(spare, admin.StoresRequest{})
+	c.requireNoError(stream.waitForReply())
+	var stores []kv.StoreID
+	c.requireNoError(json.Unmarshal(stream.data, &stores))
+	if expected := c.waitForLeader().snapshot.Store; !slices.Contains(stores, expected) {
+		t.Errorf("the member reports stores %v, expected %s", stores, expected)
 	}
 }

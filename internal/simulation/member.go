@@ -47,9 +47,9 @@ type memberNode struct {
 	installationCount int
 	disk, witness     *simulated.Disk
 	// backups holds earlier copies of disk.
-	backups   []*simulated.Disk
-	damage    damage
-	hasServed bool
+	backups         []*simulated.Disk
+	damage          damage
+	hasAcceptedDisk bool
 	// hasLostWitness is true from a power loss until the member serves.
 	hasLostWitness bool
 	// diskFaults holds the faults that see each disk operation.
@@ -202,19 +202,16 @@ func (m *memberNode) HealthChanged(health member.Health) {
 		m.schedule.coverage["election during a staged commit"]++
 	}
 	m.health, m.hasLostWitness = health, m.hasLostWitness && !health.IsServing
-	m.clearDamageIfServing()
+	m.updateDiskState()
 }
 
-// clearDamageIfServing ignores member.BootstrapIndex, at which the disk can still be provisional or have an outdated store ID.
-func (m *memberNode) clearDamageIfServing() {
-	if !m.health.IsServing || m.snapshot.Index <= member.BootstrapIndex {
-		return
+// updateDiskState counts a disk without the final store ID as an empty one, because its member must discard it.
+func (m *memberNode) updateDiskState() {
+	if !m.hasAcceptedDisk && m.installationCount == 0 && (m.health.IsServing || m.snapshot.Index == member.BootstrapIndex) {
+		// A rollback to the provisional disk would not be hidden from the member. This copy can have an outdated store ID.
+		m.hasAcceptedDisk, m.backups[0] = true, m.disk.Clone()
 	}
-	if !m.hasServed && m.installationCount == 0 {
-		// A rollback to the provisional disk would not be hidden from the member.
-		m.hasServed, m.backups[0] = true, m.disk.Clone()
-	}
-	if m.damage != damageLatent {
+	if m.health.IsServing && m.damage != damageLatent && m.snapshot.Store == m.schedule.digests.finalStore {
 		m.damage = damageNone
 	}
 }
@@ -231,7 +228,7 @@ func (m *memberNode) Applied(update *statemachine.Update) {
 	previousIndex := m.snapshot.Index
 	m.snapshot = update.Snapshot
 	if previousIndex <= member.BootstrapIndex {
-		m.clearDamageIfServing()
+		m.updateDiskState()
 	}
 	if update.StagedBytes == 0 {
 		return
