@@ -8,6 +8,7 @@ import (
 	"strings"
 	"testing"
 
+	"github.com/redis/go-redis/v9"
 	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/devcluster"
@@ -145,4 +146,22 @@ func TestRedisPipelineSharesOneTimeoutWithoutMajority(t *testing.T) {
 	f.KillNodes(f.Members[1:]...)
 	reads := []string{"GET state => -TRYAGAIN...", "PING => +PONG", "MGET a b => -TRYAGAIN...", "WATCH state => -TRYAGAIN...", "SCAN 0 => -TRYAGAIN..."}
 	connection.runScript(slices.Concat([]string{"INCR count => -...", "ROOTCAST.WAITKEY state 86400000 => -TRYAGAIN..."}, slices.Repeat(reads, 200))...)
+}
+
+// Each pair takes a commit, so the pipeline outlasts the default timeouts of go-redis.
+func TestRedisSlowPipelineIsNotAppliedAgain(t *testing.T) {
+	f := startFixture(t, addLongRESPTimeout(devcluster.Options{BrokerCount: 1}))
+	f.dialRESP(1).runScript("SET first 0 => +OK")
+	store := redis.NewClient(&redis.Options{Network: "unix", Addr: f.getBroker(1).RESPSocket, MaxRetries: 1})
+	defer store.Close()
+	pipeline := store.Pipeline()
+	pipeline.Incr(f.Ctx, "first")
+	for range 100_000 {
+		pipeline.Incr(f.Ctx, "count")
+		pipeline.Ping(f.Ctx)
+	}
+	_, err := pipeline.Exec(f.Ctx)
+	if count := f.dialRESP(1).runCommand("GET first"); count != `"1"` && (err == nil || count != `"0"`) {
+		t.Errorf("the first INCR was applied %s times, and the pipeline returned %v", count, err)
+	}
 }

@@ -1,7 +1,6 @@
 package resp
 
 import (
-	"strings"
 	"time"
 )
 
@@ -41,5 +40,5 @@ func (c *connection) needsSenderWait() bool {
 	b := &c.backlog
 	return b.byteCount+b.commandCount*writeOverheadBytes >= minFullBacklogBytes &&
 		b.idleDuration < DefaultTimeout && // steady traffic would otherwise prolong the failure forever
-		!strings.HasPrefix(c.libraryName, "go-redis") // it sends a pipeline before it reads, and times the whole of it
+		!c.isGoRedis() // it sends a pipeline before it reads, and times the whole of it
 }

@@ -33,8 +33,8 @@ func (c *connection) runBarrier(arguments [][]byte) error {
 	if err := kv.ValidateBarrier(name, int(rank), int(size)); err != nil {
 		return err
 	}
-	if c.socket.guard.isArmed.Load() {
-		return errBehindFailure
+	if err := c.checkGuard(); err != nil {
+		return err
 	}
 	c.account.hasCommitted.Store(true) // a resent arrival could join the next round
 	return c.runBlocking(timeout, len(name), func(ctx context.Context) error {

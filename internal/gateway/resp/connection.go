@@ -3,6 +3,7 @@ package resp
 import (
 	"context"
 	"errors"
+	"strings"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -45,6 +46,9 @@ type connection struct {
 	timeout        commandTimeout
 	isClosing      bool
 	backlog        backlog
+	trace          pipelineTrace
+	// isResend is set by detectResend until the next pipeline.
+	isResend bool
 	// isCancelled discards the commands that have not run. Any goroutine may set it.
 	isCancelled atomic.Bool
 	// isEvicted is set by evictWaitingConnection until discardIfEvicted.
@@ -82,7 +86,7 @@ func (g *Gateway) newConnection(socket *socket, user *user, id int64) *connectio
 	account := g.memory.openAccount(user.uid, c.evictWaitingConnection, c.evictCommand)
 	c.account, c.input.reservation.account, c.transaction.reservation.account = account, account, account
 	c.output.socket, c.output.reservation = socket, reservation{account: account, isTransient: true}
-	c.held.reservation.account = account
+	c.held.reservation.account, socket.markAbandoned = account, c.markAbandoned
 	c.cachedRead.run, socket.resume = c.appendCachedValues, func() { g.scheduler.scheduleConnection(c) }
 	socket.guard.account, account.waitBudget.limit = account, g.options.Timeout
 	account.clientWaitCount.Store(1)
@@ -94,6 +98,7 @@ func (c *connection) serve() {
 	for isParked := false; !isParked; isParked = c.socket.tryPark() {
 		c.account.clientWaitCount.Add(-1)
 		c.restoreWorkspace()
+		c.trace.startClock()
 		for c.socket.mayHaveInput && !c.isClosing {
 			c.serveInput()
 		}
@@ -101,6 +106,7 @@ func (c *connection) serve() {
 			c.close()
 			return
 		}
+		c.trace.stopClock()
 		c.releaseWorkspace()
 		c.account.clientWaitCount.Add(1)
 	}
@@ -149,6 +155,7 @@ func (c *connection) hasPartialCommand() bool {
 func (c *connection) close() {
 	c.finishPending()
 	c.flushAll()
+	hasUnansweredInput := c.hasPartialCommand()
 	c.input.arguments = nil
 	c.detachWorkspace()
 	c.input.reservation.release()
@@ -159,6 +166,7 @@ func (c *connection) close() {
 	c.stopEndingInput()
 	c.gateway.releaseConnection(c.user.uid)
 	c.socket.close()
+	c.finishTrace(hasUnansweredInput)
 	c.account.close()
 	c.gateway.goroutines.Done()
 }
@@ -228,6 +236,8 @@ func (c *connection) reserveInput(totalBytes int) error {
 func (c *connection) runBlocking(timeout time.Duration, keyBytes int, wait func(context.Context) error) error {
 	c.flushAll()
 	c.shrinkWorkspace()
+	c.trace.stopClock()
+	defer c.trace.startClock()
 	// A user's connections share one native connection, which may hold half of the request limit.
 	requestBytes := 2 * (blockedRequestBytes + keyBytes)
 	c.gateway.memory.accountant.AddBlockedCommandBytes(requestBytes)
@@ -254,6 +264,8 @@ func (c *connection) startClientWait() (finish func()) {
 	c.account.clientWaitCount.Add(1)
 	return func() { c.account.clientWaitCount.Add(-1) }
 }
+
+func (c *connection) isGoRedis() bool { return strings.HasPrefix(c.libraryName, "go-redis") }
 
 // markCurrent follows a successful commit or read at Latest.
 func (c *connection) markCurrent() { c.isEstablished, c.isCurrent = true, true }

@@ -52,8 +52,9 @@ func (e *execution) executeSteps() error {
 		e.hasWrite, e.hasCondition = e.hasWrite || s.isWrite(), e.hasCondition || s.condition != setAlways
 		e.byteCount += s.measureBytes()
 	}
-	if e.hasWrite && e.connection.socket.guard.isArmed.Load() {
-		return errBehindFailure
+	e.connection.detectResend(e.steps)
+	if err := e.connection.checkGuard(); err != nil && e.hasWrite {
+		return err
 	}
 	err := e.runAttempts()
 	if isFeatureRefusal(err) {
@@ -263,6 +264,7 @@ func (e *execution) commit(session *client.Session, conditions []client.Conditio
 		txn.Conditions = append(txn.Conditions, watched.buildCondition(key, e.isStoreUpgrading))
 	}
 	txn.Conditions = append(txn.Conditions, conditions...)
+	e.connection.traceFirstWrite(e.steps)
 	result, err := e.connection.commit(session, txn, e.byteCount)
 	if failure, ok := errors.AsType[*client.ConditionError](err); ok && failure.Index < len(e.watches) {
 		return errWatchConflict

@@ -65,6 +65,8 @@ type Gateway struct {
 	// clients maps a Unix user to its *userClient, from its first connection until its last grant is revoked.
 	clients sync.Map
 	dials   singleflight.Group
+	// abandonedWrites maps the firstWriteHash of a pipelineTrace to its expiry.
+	abandonedWrites sync.Map
 
 	mutex            sync.Mutex
 	connectionCount  int

@@ -39,6 +39,17 @@ func (g *pipelineGuard) isTrackingPipeline() bool {
 	return g.isArmed.Load() || g.account.hasCommitted.Load() || g.account.waitBudget.isUsed.Load()
 }
 
+// checkGuard returns the refusal of a write or barrier, or nil.
+func (c *connection) checkGuard() error {
+	switch {
+	case c.isResend:
+		return errResent // TRYAGAIN would deny the effect of the original
+	case c.socket.guard.isArmed.Load():
+		return errBehindFailure
+	}
+	return nil
+}
+
 // armGuard precedes the reply to a command that did not complete. The pipeline's first failure starts a write of its own.
 func (c *connection) armGuard() {
 	if !c.socket.guard.isArmed.Swap(true) {
@@ -105,11 +116,14 @@ func (c *connection) updateGuard() {
 	// EXEC would apply the writes that were queued behind the failure.
 	hasPartialTransaction := guard.isArmed.Load() && len(c.transaction.steps) > 0 && c.transaction.refusal == nil
 	isSamePipeline := guard.hasPipelinedInput || c.hasPartialCommand() || hasPartialTransaction || len(c.held.data) > 0 || c.socket.hasUnreadOutput()
+	// A close also empties the output, and must not reset the trace before markAbandoned.
+	isSamePipeline = isSamePipeline || c.trace.isSlow() && c.socket.pollHangup()
 	if !isSamePipeline {
 		guard.isArmed.Store(false)
 		c.account.hasCommitted.Store(false)
 		c.account.waitBudget.isUsed.Store(false)
-		c.timeout.pipelineDeadline, c.backlog = time.Time{}, backlog{}
+		c.timeout.pipelineDeadline, c.backlog, c.isResend = time.Time{}, backlog{}, false
+		c.trace.resetPipeline()
 	}
 	guard.hasPipelinedInput = isSamePipeline && c.socket.hasUnreadInput()
 }

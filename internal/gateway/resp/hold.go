@@ -128,5 +128,6 @@ func (c *connection) releaseHeldReplies() {
 	b.commandCount, b.idleStartTime = 0, time.Time{}
 	if !s.guard.isTrackingPipeline() && !c.hasPartialCommand() {
 		b.byteCount = 0
+		c.trace.resetPipeline()
 	}
 }

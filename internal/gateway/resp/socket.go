@@ -28,8 +28,10 @@ const (
 type socket struct {
 	descriptor int
 	notifier   *transport.Notifier
-	resume     func()
-	writable   chan struct{} // capacity 1
+	// processID is the client's, or 0 if it is unknown.
+	processID             int32
+	resume, markAbandoned func()
+	writable              chan struct{} // capacity 1
 	// isAborted and isInputRefused end the input. hasInputEnded means that a short read does not precede another event.
 	isAborted, isInputRefused, hasInputEnded atomic.Bool
 	guard                                    pipelineGuard
@@ -57,7 +59,11 @@ func detachSocket(accepted *net.UnixConn, notifier *transport.Notifier) (*socket
 		return nil, err
 	}
 	_ = accepted.Close()
-	return &socket{descriptor: descriptor, notifier: notifier, writable: make(chan struct{}, 1), mayHaveInput: true}, nil
+	s := &socket{descriptor: descriptor, notifier: notifier, writable: make(chan struct{}, 1), mayHaveInput: true}
+	if peer, err := unix.GetsockoptUcred(descriptor, unix.SOL_SOCKET, unix.SO_PEERCRED); err == nil {
+		s.processID = peer.Pid
+	}
+	return s, nil
 }
 
 func (s *socket) handleEvents(events uint32) {
@@ -86,7 +92,11 @@ func (s *socket) handleEvents(events uint32) {
 // recordHangup takes events of epoll or poll, which have the same values. The caller holds mutex.
 func (s *socket) recordHangup(events uint32) {
 	s.hasHungUp = s.hasHungUp || events&(unix.EPOLLHUP|unix.EPOLLERR) != 0 || s.needsOpenInput && events&unix.EPOLLRDHUP != 0
-	if s.hasHungUp && s.onHangup != nil {
+	if !s.hasHungUp {
+		return
+	}
+	s.markAbandoned()
+	if s.onHangup != nil {
 		s.onHangup()
 	}
 }
@@ -174,22 +184,24 @@ func (s *socket) tryPark() bool {
 // read does not block, and clears mayHaveInput once it has emptied the socket. Any failure is the end of the stream.
 // The caller holds guard.mutex.
 func (s *socket) read(buffer []byte) (byteCount int, hasEnded bool) {
-	var isBlocked bool
+	var errno syscall.Errno
 	s.readCount++
 	switch {
 	case !s.resolveOrder():
-		isBlocked = true
+		errno = syscall.EAGAIN
 	case s.readCount <= maxRawReadCount:
-		var errno syscall.Errno
 		byteCount, errno = rawio.Read(uintptr(s.descriptor), buffer)
-		isBlocked = errno == syscall.EAGAIN
 	default:
 		// A leaf has one processor. Only the monitor thread can preempt this goroutine for the broker's loop.
 		count, err := syscall.Read(s.descriptor, buffer)
-		byteCount, isBlocked = max(count, 0), errors.Is(err, syscall.EAGAIN)
+		byteCount = max(count, 0)
+		errno, _ = errors.AsType[syscall.Errno](err)
+	}
+	if errno == syscall.ECONNRESET { // the client has closed the socket with unread replies
+		s.isAborted.Store(true)
 	}
 	s.mayHaveInput = byteCount == len(buffer) || s.hasInputEnded.Load()
-	return byteCount, byteCount == 0 && !isBlocked || s.isAborted.Load() || s.isInputRefused.Load()
+	return byteCount, byteCount == 0 && errno != syscall.EAGAIN || s.isAborted.Load() || s.isInputRefused.Load()
 }
 
 // tryWrite does not block. Any error leaves bytes unwritten, and writeSegments then reports it.
