@@ -1,5 +1,5 @@
 // The program sends os.Args[2] pairs of INCR and PING in one pipeline of go-redis, with
-// default options, to the socket os.Args[1]. It prints the first error.
+// a short timeout, to the socket os.Args[1]. It prints the first error.
 package main
 
 import (
@@ -7,6 +7,7 @@ import (
 	"fmt"
 	"os"
 	"strconv"
+	"time"
 
 	"github.com/redis/go-redis/v9"
 )
@@ -14,7 +15,7 @@ import (
 func main() {
 	ctx := context.Background()
 	pairCount, _ := strconv.Atoi(os.Args[2])
-	pipeline := redis.NewClient(&redis.Options{Network: "unix", Addr: os.Args[1]}).Pipeline()
+	pipeline := redis.NewClient(&redis.Options{Network: "unix", Addr: os.Args[1], ReadTimeout: 500 * time.Millisecond}).Pipeline()
 	pipeline.Incr(ctx, "first")
 	for range pairCount {
 		pipeline.Incr(ctx, "count")

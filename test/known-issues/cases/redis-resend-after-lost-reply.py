@@ -1,4 +1,4 @@
-"""On a healthy store, go-redis with default options must not apply the first write of a long pipeline twice.
+"""A write must not be applied twice if go-redis loses its pipeline's replies to a ReadTimeout of 0.5 s.
 
 With --control, the pipeline ends within the client's ReadTimeout.
 """
@@ -10,7 +10,7 @@ import tempfile
 from lib.programs import build_go_program
 from lib.scenario import Cluster, RedisConnection, check_condition, exit_with_result
 
-PAIR_COUNT = 100 if "--control" in sys.argv else 500_000
+PAIR_COUNT = 1 if "--control" in sys.argv else 50_000
 
 with tempfile.TemporaryDirectory() as directory, Cluster("--members", "3", "--brokers", "1") as cluster:
     [broker] = cluster.brokers
