@@ -222,3 +222,25 @@ func TestResumedRelayForwardsNoArrivalOfDeadLeaf(t *testing.T) {
 		}
 	}
 }
+
+func TestHoldCarriesLastLogTime(t *testing.T) {
+	s := startBarrierStore(t)
+	member := s.members[0]
+	member.onArrival = func(message *wire.Holds, done func(*wire.ArriveReply, error)) {
+		reply := &wire.ArriveReply{Outcome: wire.BarrierChallenged, LogTime: time.Hour}
+		if message.Holds[0].LogTime == reply.LogTime {
+			reply.Outcome = wire.BarrierReleased
+		}
+		done(reply, nil)
+	}
+	c := s.world.connect("leaf")
+	for range 2 {
+		var reply wire.ArriveReply
+		if err := c.receive(c.sendArrival(0), &reply); err != nil || reply.Outcome != wire.BarrierReleased || reply.LogTime != 0 {
+			t.Fatalf("the client got %+v, %v; expected a release without LogTime", reply, err)
+		}
+	}
+	if count := len(member.arrivals); count != 3 {
+		t.Errorf("the member got %d requests, expected two arrivals and one answer", count)
+	}
+}

@@ -48,6 +48,9 @@ func (f *forwarder) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply,
 
 // Arrive implements server.Backend.
 func (f *forwarder) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
+	if !f.upstream.Parent().AcceptsLogTimes() {
+		message.ClearLogTimes()
+	}
 	if f.upstream.Parent().HasRevisionZero() {
 		message.SendAsArrive(func(arrive *wire.Arrive) { upstream.Call(f.upstream.Parent(), arrive, done) }, done)
 	} else {

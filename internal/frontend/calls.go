@@ -130,8 +130,18 @@ func (c *callTable) proposeSharedCommit(tag uint64, body []byte) {
 // Arrive implements server.Backend.
 func (s *Frontend) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
 	now := s.loop.Now()
-	waiter := barrierWaiter{deadline: now + message.Timeout - wire.HoldsReplyMargin, size: message.Size, done: done}
+	waiter := barrierWaiter{deadline: now + message.Timeout - wire.HoldsReplyMargin, size: message.Size}
+	waiter.done = func(reply *wire.ArriveReply, err error) {
+		if err == nil {
+			reply = new(*reply) // It may be part of an immutable update.
+			reply.LogTime = s.applied.LogTime
+		}
+		done(reply, err)
+	}
 	proposal := pendingProposal{deadline: now + arrivalProposalTimeout, arrival: waiter}
+	if s.applied.Level < statemachine.LevelProvenance {
+		message.ClearLogTimes()
+	}
 	if s.applied.Level >= statemachine.LevelIsolation {
 		tag := s.calls.addProposal(proposal)
 		s.calls.batch = statemachine.AppendHolds(s.calls.batch, tag, message)
@@ -161,6 +171,9 @@ func (s *Frontend) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, 
 			reply.Round, reply.Outcome = s.replica.ResumeBarrier(message.Barrier, message.Resumption)
 		default:
 			reply.Round, reply.Missing = s.replica.DescribeBarrier(message.Barrier, message.ListMissing)
+		}
+		if message.Barrier != "" {
+			reply.LogTime = s.applied.LogTime
 		}
 		done(reply, err)
 	}

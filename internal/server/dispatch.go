@@ -91,7 +91,7 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		}
 		return startRequest(s, c, id, body, s.commits.serveCommit)
 	case wire.TypeConfirm:
-		return startRequest(s, c, id, body, s.confirmer.serveConfirm)
+		return startRequest(s, c, id, body, func(r *Request, message *wire.Confirm) { s.confirmer.serveConfirm(r, message, s.holds) })
 	case wire.TypeWatch:
 		return startRequest(s, c, id, body, s.watches.serveWatch)
 	case wire.TypeInspect:

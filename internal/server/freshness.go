@@ -94,18 +94,18 @@ type resumptionKey struct {
 
 // serveConfirm serves a Confirm with or without a Resumption. The ranks that resume one
 // round first share a request without a ticket, and ask one by one only if the round has ended.
-func (c *confirmer) serveConfirm(r *Request, message *wire.Confirm) {
+func (c *confirmer) serveConfirm(r *Request, message *wire.Confirm, holds *holdTable) {
 	call := message.Resumption
 	if call.Kind == 0 {
 		if r.proceed(kv.CheckLimit("barrier name size in bytes", len(message.Barrier), kv.MaxKeyBytes)) {
-			c.confirmations.join(confirmKey{message.Barrier, message.ListMissing}, r.deadline, forwardReply[*wire.ConfirmReply](r))
+			c.confirmations.join(confirmKey{message.Barrier, message.ListMissing}, r.deadline, holds.forwardRoundReply(r))
 		}
 		return
 	}
 	if !r.proceed(kv.ValidateBarrier(message.Barrier, int(call.Rank), kv.MaxBarrierSize)) {
 		return
 	}
-	key, answer := resumptionKey{message.Barrier, call}, forwardReply[*wire.ConfirmReply](r)
+	key, answer := resumptionKey{message.Barrier, call}, holds.forwardRoundReply(r)
 	if call.Kind != wire.ResumeRound || r.connection.isBroker() {
 		c.resumptions.join(key, r.deadline, answer)
 		return

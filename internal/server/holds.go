@@ -53,6 +53,8 @@ type holdTable struct {
 	// baseID is random, so that no two processes share a wire.Hold.ID.
 	baseID    uint64
 	lastEpoch uint64
+	// logTime is the last that a reply carried. It is not their maximum, which a late reply of another store could set.
+	logTime   time.Duration
 	byKey     map[arrivalKey]*hold
 	scheduled []*hold
 	throttle  throttle
@@ -111,6 +113,7 @@ func newHoldTable(loop event.Loop, random *rand.Rand, arrive func(*wire.Holds, f
 }
 
 func (t *holdTable) reset() {
+	t.logTime = 0
 	t.forwarded.discard()
 	for _, h := range t.byKey {
 		h.remove()
@@ -236,7 +239,7 @@ func (h *hold) sendCall() {
 		h.prepareRenewal(now)
 	}
 	// Keys that differ in round or size can meet in one round of the store. A size has at most 23 bits.
-	message := wire.Hold{ID: h.table.baseID + h.key.round<<23 + uint64(h.key.size), Epoch: h.epoch}
+	message := wire.Hold{ID: h.table.baseID + h.key.round<<23 + uint64(h.key.size), Epoch: h.epoch, LogTime: h.table.logTime}
 	for _, unsent := range h.arrivals[h.sentCount:] {
 		h.earliestDeadline, h.latestDeadline = min(h.earliestDeadline, unsent.deadline), max(h.latestDeadline, unsent.deadline)
 		h.lastListingCall = call
@@ -262,6 +265,8 @@ func (h *hold) sendCall() {
 }
 
 func (h *hold) handleReply(call uint64, reply *wire.ArriveReply) {
+	reply = new(*reply)
+	h.table.logTime, reply.LogTime = reply.LogTime, 0
 	switch {
 	case reply.Outcome == wire.BarrierReleased || reply.Outcome == wire.BarrierDeleted:
 		// The outcome depends only on the key, so it also answers the arrivals that call did not list.
@@ -357,7 +362,7 @@ func (t *holdTable) serveHolds(r *Request, message *wire.Holds) {
 	if !r.proceed(message.Validate()) {
 		return
 	}
-	key, reply, callerCount := arrivalKey{message.Name, message.Round, message.Size}, forwardReply[*wire.ArriveReply](r), 0
+	key, answer, callerCount := arrivalKey{message.Name, message.Round, message.Size}, forwardReply[*wire.ArriveReply](r), 0
 	for index := range message.Holds {
 		callerCount += len(message.Holds[index].Callers)
 	}
@@ -365,8 +370,29 @@ func (t *holdTable) serveHolds(r *Request, message *wire.Holds) {
 		t.forwardHolds(key, group)
 		t.forwarded.groups[key] = new(mergedGroup[wire.ArriveReply])
 	}
-	group := t.forwarded.join(key, r.deadline, reply)
+	acceptsLogTime := r.connection.acceptsLogTime()
+	group := t.forwarded.join(key, r.deadline, func(reply *wire.ArriveReply, err error) {
+		if err == nil && !acceptsLogTime {
+			reply = new(*reply)
+			reply.LogTime = 0
+		}
+		answer(reply, err)
+	})
 	group.holds, group.callerCount = append(group.holds, message.Holds...), group.callerCount+callerCount
+}
+
+func (c *connection) acceptsLogTime() bool { return c.isBroker() && c.revision >= 4 }
+
+// forwardRoundReply is forwardReply for a Confirm. It records the log time, because the caller's arrival follows.
+func (t *holdTable) forwardRoundReply(r *Request) func(*wire.ConfirmReply, error) {
+	answer, acceptsLogTime := forwardReply[*wire.ConfirmReply](r), r.connection.acceptsLogTime()
+	return func(reply *wire.ConfirmReply, err error) {
+		if err == nil && reply.LogTime != 0 && !acceptsLogTime {
+			reply = new(*reply)
+			t.logTime, reply.LogTime = reply.LogTime, 0
+		}
+		answer(reply, err)
+	}
 }
 
 func (t *holdTable) forwardHolds(key arrivalKey, group *mergedGroup[wire.ArriveReply]) {

@@ -33,7 +33,7 @@ func (m *Machine) applyArrival(next command) BarrierEvent {
 // It returns a commandArrival, which stays in m.arrive, as the hold with ID 0.
 func (m *Machine) parseArrival(next command) (*wire.Holds, error) {
 	if next.kind == commandHolds {
-		if m.level < LevelIsolation || m.codec.Parse(next.body, &m.holds) != nil {
+		if m.level < LevelIsolation || m.codec.Parse(next.body, &m.holds) != nil || m.level < LevelProvenance && m.holds.HasLogTimes() {
 			return nil, wire.ErrMalformed
 		}
 		return &m.holds, m.holds.Validate()
@@ -88,7 +88,7 @@ func (m *Machine) resolveArrival(kind commandKind, arrival *wire.Holds) (wire.Ar
 func (m *Machine) settleRound(open round, holds []wire.Hold) (reply wire.ArriveReply) {
 	isComplete := open.arrivedCount == open.size
 	switch {
-	case isComplete && open.hasHolds() && open.challengeHolds(m.logTime, m.barriers.confirmationDeadline):
+	case isComplete && open.hasHolds() && open.challengeHolds(m.logTime, m.barriers.confirmationDeadline, m.level):
 		reply = wire.ArriveReply{Outcome: wire.BarrierChallenged, Version: m.version, Size: open.size}
 		m.pending.Barriers = append(m.pending.Barriers, BarrierEvent{Name: open.name, Reply: reply})
 	case isComplete:

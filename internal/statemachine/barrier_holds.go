@@ -25,6 +25,8 @@ type hold struct {
 	deadline                   time.Duration // in log time
 	isProvisional, isConfirmed bool
 	callers                    []wire.Caller // sorted, distinct and immutable
+	// livenessTime is a log time after which the callers are known to have waited. It is zero below LevelProvenance. holdRecord encodes it.
+	livenessTime time.Duration
 }
 
 // Code implements wire.Layout.
@@ -45,7 +47,7 @@ func (h *hold) computeChecksum() uint64 {
 	if h.isConfirmed {
 		flags |= 2
 	}
-	return hashNumbers(h.id, h.epoch, uint64(h.deadline), flags)
+	return hashNumbers(h.id, h.epoch, uint64(h.deadline), uint64(h.livenessTime)<<2|flags)
 }
 
 type holdDeadline struct {
@@ -121,7 +123,7 @@ func (r *round) mergeHold(received *wire.Hold, now time.Duration, level FeatureL
 	needsChallenge := level >= LevelAccounting && exists && received.Epoch == stored.epoch &&
 		!received.IsConfirmed && (len(stored.callers) == 0 || stored.isProvisional)
 	if received.Epoch > stored.epoch || len(stored.callers) == 0 {
-		stored = hold{id: received.ID, epoch: received.Epoch}
+		stored = hold{id: received.ID, epoch: received.Epoch, livenessTime: stored.livenessTime}
 	}
 	callers := slices.Concat(stored.callers, received.Callers)
 	if len(callers) == 0 {
@@ -131,6 +133,13 @@ func (r *round) mergeHold(received *wire.Hold, now time.Duration, level FeatureL
 	slices.Sort(callers)
 	stored.callers, stored.isProvisional, stored.isConfirmed = slices.Compact(callers), received.IsProvisional || needsChallenge, received.IsConfirmed
 	stored.deadline = max(stored.deadline, now+received.TTL)
+	switch {
+	case level < LevelProvenance, received.LogTime > now: // A later time is another store's.
+	case received.LogTime == 0 && received.IsConfirmed:
+		stored.livenessTime = now // A node below revision 4 is on the path.
+	default:
+		stored.livenessTime = max(stored.livenessTime, received.LogTime)
+	}
 	r.storeHold(stored)
 }
 
@@ -214,11 +223,17 @@ func (r *round) expireHolds(now time.Duration) bool {
 
 // challengeHolds empties all provisional holds if one of them is not confirmed, and reports whether it did.
 // Before confirmationDeadline, every hold with callers counts as provisional.
-func (r *round) challengeHolds(now, confirmationDeadline time.Duration) bool {
+//
+// From LevelProvenance on, a hold is provisional and not confirmed unless its broker is known to have sent it within
+// wire.MaxHoldTTL, and after the start of the last confirmation period. No delay on its path therefore extends an arrival.
+func (r *round) challengeHolds(now, confirmationDeadline time.Duration, level FeatureLevel) bool {
+	isStale := func(stored hold) bool {
+		return level >= LevelProvenance && stored.livenessTime+wire.MaxHoldTTL <= max(now, confirmationDeadline)
+	}
 	provisional := slices.DeleteFunc(r.listHolds(), func(stored hold) bool {
-		return !stored.isProvisional && (now >= confirmationDeadline || len(stored.callers) == 0)
+		return !stored.isProvisional && (now >= confirmationDeadline && !isStale(stored) || len(stored.callers) == 0)
 	})
-	if !slices.ContainsFunc(provisional, func(stored hold) bool { return !stored.isConfirmed }) {
+	if !slices.ContainsFunc(provisional, func(stored hold) bool { return !stored.isConfirmed || isStale(stored) }) {
 		return false
 	}
 	for _, stored := range provisional {
@@ -269,9 +284,10 @@ type holdRecord struct {
 func (h *holdRecord) Code(c *wire.Codec) {
 	h.round.Code(c)
 	h.hold.Code(c)
-	if c.HasTrailer(h.owner != 0) {
+	if c.HasTrailer(h.owner != 0 || h.hold.livenessTime != 0) {
 		c.Uint64(&h.owner)
 	}
+	c.OptionalLogTime(&h.hold.livenessTime)
 }
 
 func (t *barrierTable) importHold(decoded holdRecord) error {

@@ -151,6 +151,46 @@ func TestDelayedRenewalsDoNotReviveExpiredHold(t *testing.T) {
 	requireEqual(t, "outcome of the confirmed hold", d.sendHold("b", 2, confirmed).Reply.Outcome, wire.BarrierReleased)
 }
 
+func TestHoldCompletesRoundOnlyWithRecentLogTime(t *testing.T) {
+	const sendTime = time.Minute
+	for name, test := range map[string]struct {
+		logTime, delay           time.Duration
+		isConfirmed, hasElection bool
+		expected                 wire.BarrierOutcome
+	}{
+		"recent arrival":            {logTime: sendTime, delay: 8 * time.Second, expected: wire.BarrierReleased},
+		"delayed arrival":           {logTime: sendTime, delay: 9 * time.Second, expected: wire.BarrierChallenged},
+		"delayed answer":            {logTime: sendTime, delay: 9 * time.Second, isConfirmed: true, expected: wire.BarrierChallenged},
+		"answer before an election": {logTime: sendTime, isConfirmed: true, hasElection: true, expected: wire.BarrierChallenged},
+		"time of another store":     {logTime: time.Hour, isConfirmed: true, expected: wire.BarrierChallenged},
+		"arrival of revision 3":     {expected: wire.BarrierChallenged},
+		"answer of revision 3":      {isConfirmed: true, expected: wire.BarrierReleased},
+	} {
+		t.Run(name, func(t *testing.T) {
+			d := newDriverAtLevel(LevelProvenance)
+			sendHold := func(rank uint32, logTime time.Duration, isConfirmed bool) wire.BarrierOutcome {
+				sent := buildHold(uint64(rank)+1, 1, rank)
+				sent.LogTime, sent.IsConfirmed = logTime, isConfirmed
+				return d.sendHold("b", 2, sent).Reply.Outcome
+			}
+			d.applyBatch(sendTime, nil)
+			if test.hasElection {
+				d.Apply(d.index+1, nil)
+			}
+			d.applyBatch(test.delay, nil)
+			sendHold(0, test.logTime, test.isConfirmed)
+			d.applyBatch(time.Second, nil)
+			d.Machine = restoreState(t, d.State())
+			requireEqual(t, "outcome of rank 1", sendHold(1, d.logTime, true), test.expected)
+			if test.expected == wire.BarrierChallenged {
+				d.applyBatch(time.Millisecond, nil)
+				sendHold(1, d.logTime, true)
+				requireEqual(t, "outcome of the answers", sendHold(0, d.logTime, true), wire.BarrierReleased)
+			}
+		})
+	}
+}
+
 func TestGrantOfDirectoryDoesNotCoverBarrierWithItsName(t *testing.T) {
 	for level, expectedCount := range map[FeatureLevel]uint32{LevelIsolation: 0, LevelFencing: 1} {
 		d := newDriver(Limits{})

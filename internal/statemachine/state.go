@@ -20,7 +20,6 @@ type State struct {
 	// LevelIndex is the log index that raised the feature level, or zero if that precedes the import. It is not replicated.
 	LevelIndex uint64
 
-	logTime        time.Duration
 	commits        commitLog
 	barriers       barrierState
 	leases         leaseState
@@ -33,13 +32,12 @@ type State struct {
 func (m *Machine) captureState() *State {
 	return &State{
 		Snapshot: Snapshot{
-			Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.policy,
+			Store: m.store, Index: m.index, Version: m.version, LogTime: m.logTime, Level: m.level, Policy: m.policy,
 			StagedBytes: m.staged.size, startedStore: m.startedStore,
 		},
 		policyChecksum: m.policyChecksum,
 		Limits:         m.limits,
 		LevelIndex:     m.levelIndex,
-		logTime:        m.logTime,
 		commits:        m.commits.commitLog,
 		barriers:       m.barriers.captureState(),
 		leases:         m.leases.captureState(),
@@ -102,7 +100,7 @@ func (s *State) buildSummary() summary {
 	}
 	return summary{
 		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,
-		logTime: s.logTime, limits: s.Limits, root: s.Tree.Root(),
+		logTime: s.LogTime, limits: s.Limits, root: s.Tree.Root(),
 		commitHorizon:    s.commits.horizon,
 		commitsChecksum:  hashNumbers(s.commits.sealedChecksum, s.commits.active.computeChecksum()),
 		roundHorizon:     s.barriers.horizon,

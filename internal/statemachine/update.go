@@ -17,6 +17,7 @@ type Snapshot struct {
 	Store   kv.StoreID
 	Index   uint64
 	Version uint64
+	LogTime time.Duration
 	Tree    tree.Tree
 	Digest  Digest
 	Level   FeatureLevel

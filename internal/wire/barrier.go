@@ -111,9 +111,11 @@ type ConfirmReply struct {
 	Round uint64
 	// Missing is zero if the barrier has no open round.
 	Missing Missing
-	// Outcome is that of the call in Confirm.Resumption. It is zero, and not encoded, if that call
+	// Outcome is that of the call in Confirm.Resumption. It is zero if that call
 	// has none. BarrierForgotten is final: the caller must not arrive.
 	Outcome BarrierOutcome
+	// LogTime is the member's, for Hold.LogTime. Only a broker of revision 4 that names a barrier receives it.
+	LogTime time.Duration
 }
 
 // Type implements Message.
@@ -124,7 +126,16 @@ func (m *ConfirmReply) Code(c *Codec) {
 	c.Uint64(&m.Version)
 	c.Uint64(&m.Round)
 	m.Missing.Code(c)
-	c.OptionalUint32((*uint32)(&m.Outcome))
+	if c.isDecoding {
+		m.Outcome, m.LogTime = 0, 0
+	}
+	if c.HasTrailer(m.Outcome != 0 || m.LogTime != 0) {
+		Uint(c, &m.Outcome)
+		c.OptionalLogTime(&m.LogTime)
+		if m.Outcome == 0 && m.LogTime == 0 {
+			c.fail()
+		}
+	}
 }
 
 // KeepRound completes the reply of a peer of revision 0, to which call could not be sent.
@@ -232,6 +243,8 @@ type ArriveReply struct {
 	// Size is the size of the round.
 	Size    uint32
 	Missing Missing
+	// LogTime is the member's, for Hold.LogTime. Only a broker of revision 4 receives it.
+	LogTime time.Duration
 }
 
 // Type implements Message.
@@ -243,4 +256,5 @@ func (m *ArriveReply) Code(c *Codec) {
 	c.Uint64(&m.Version)
 	Uint(c, &m.Size)
 	m.Missing.Code(c)
+	c.OptionalLogTime(&m.LogTime)
 }

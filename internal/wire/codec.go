@@ -151,7 +151,7 @@ func (c *Codec) Bool(value *bool) {
 	}
 }
 
-// Flags codes up to seven flags as the bits of one byte, lowest first. Decoding ignores further bits.
+// Flags codes up to eight flags as the bits of a varint, lowest first. Decoding ignores further bits.
 func (c *Codec) Flags(flags ...*bool) {
 	var bits uint8
 	for index, flag := range flags {
@@ -174,6 +174,19 @@ func (c *Codec) OptionalUint32(value *uint32) {
 	}
 	if c.isDecoding && len(c.buffer) > 0 || *value != 0 {
 		Uint(c, value)
+		if *value == 0 {
+			c.fail()
+		}
+	}
+}
+
+// OptionalLogTime codes a last field, in nanoseconds, that is omitted if it is zero.
+func (c *Codec) OptionalLogTime(value *time.Duration) {
+	if c.isDecoding {
+		*value = 0
+	}
+	if c.HasTrailer(*value != 0) {
+		c.Int64((*int64)(value))
 		if *value == 0 {
 			c.fail()
 		}

@@ -70,6 +70,23 @@ func TestLayoutsRoundTripAndRejectTruncation(t *testing.T) {
 	}
 }
 
+func TestLogTimesAreOptional(t *testing.T) {
+	var codec Codec
+	for _, build := range []func(time.Duration) Message{
+		func(logTime time.Duration) Message { return &ConfirmReply{LogTime: logTime} },
+		func(logTime time.Duration) Message { return &ConfirmReply{Outcome: BarrierReleased, LogTime: logTime} },
+		func(logTime time.Duration) Message { return &ArriveReply{LogTime: logTime} },
+		func(logTime time.Duration) Message { return &Holds{Holds: []Hold{{}, {LogTime: logTime}}} },
+	} {
+		decoded := build(0)
+		for _, sample := range []Message{build(time.Hour + 1), build(0)} {
+			if err := codec.Parse(codec.Append(nil, sample), decoded); err != nil || !reflect.DeepEqual(decoded, sample) {
+				t.Errorf("%+v decoded as %+v, %v", sample, decoded, err)
+			}
+		}
+	}
+}
+
 func FuzzParse(f *testing.F) {
 	var codec Codec
 	for index, sample := range makeSamples() {

@@ -46,6 +46,9 @@ type Hold struct {
 	// round, unless IsConfirmed is set: this Hold then answers such a challenge.
 	IsProvisional, IsConfirmed bool
 	Callers                    []Caller
+	// LogTime is one that the broker had received when it sent this Hold, so Callers still waited after it.
+	// It is zero if unknown. Holds encodes it, from revision 4.
+	LogTime time.Duration
 }
 
 // Code implements Layout.
@@ -80,6 +83,30 @@ func (m *Holds) Code(c *Codec) {
 	c.Uint64(&m.Round)
 	Uint(c, &m.Size)
 	Slice(c, &m.Holds, kv.MaxBarrierSize, func(c *Codec, hold *Hold) { hold.Code(c) })
+	if !c.HasTrailer(m.HasLogTimes()) {
+		if c.isDecoding {
+			m.ClearLogTimes()
+		}
+		return
+	}
+	for index := range m.Holds {
+		c.Int64((*int64)(&m.Holds[index].LogTime))
+	}
+	if !m.HasLogTimes() {
+		c.fail()
+	}
+}
+
+// HasLogTimes reports whether the message needs revision 4.
+func (m *Holds) HasLogTimes() bool {
+	return slices.ContainsFunc(m.Holds, func(hold Hold) bool { return hold.LogTime != 0 })
+}
+
+// ClearLogTimes converts the message for a peer or a log that knows no Hold.LogTime.
+func (m *Holds) ClearLogTimes() {
+	for index := range m.Holds {
+		m.Holds[index].LogTime = 0
+	}
 }
 
 // Validate checks the name, the size and the ranks.

@@ -23,7 +23,7 @@ const ProtocolVersion = 1
 
 // Revision counts the additions to ProtocolVersion. A message or field of a revision is sent only to a peer that has it.
 // Release 0.3.0 has revision 0, and release 0.4.0 has revision 1.
-const Revision = 3
+const Revision = 4
 
 // Type identifies the message in a frame.
 type Type uint8
@@ -126,6 +126,8 @@ type Hello struct {
 	HasRevision2 bool
 	// HasRevision3 means that the dialer has at least revision 3. It needs HasRevision2.
 	HasRevision3 bool
+	// HasRevision4 means that the dialer has at least revision 4. It needs HasRevision3.
+	HasRevision4 bool
 	// IsStandby declines heartbeats.
 	IsStandby bool
 	// Since is the subscriber's snapshot, from which announcements continue if it is of the server's store.
@@ -143,7 +145,7 @@ func (*Hello) Type() Type { return TypeHello }
 // Code implements Layout.
 func (m *Hello) Code(c *Codec) {
 	Uint(c, &m.Protocol)
-	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersSurveys, &m.HasRevision, &m.IsStandby, &m.HasRevision2, &m.HasRevision3)
+	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersSurveys, &m.HasRevision, &m.IsStandby, &m.HasRevision2, &m.HasRevision3, &m.HasRevision4)
 	Uint(c, &m.Since.Store)
 	c.Uint64(&m.Since.Version)
 	c.Bool(&m.Filter)
@@ -159,6 +161,8 @@ func (m *Hello) GetRevision() uint32 {
 		return 1
 	case !m.HasRevision3:
 		return 2
+	case !m.HasRevision4:
+		return 3
 	}
 	return Revision
 }

@@ -147,7 +147,8 @@ func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
 	l.dialVersion = since.Version
 	l.send(0, &wire.Hello{
 		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink, AnswersSurveys: shouldSubscribe,
-		HasRevision: true, HasRevision2: true, HasRevision3: true, IsStandby: kind == standbyLink, Since: since, Filter: d.config.FilterAnnouncements,
+		HasRevision: true, HasRevision2: true, HasRevision3: true, HasRevision4: true,
+		IsStandby: kind == standbyLink, Since: since, Filter: d.config.FilterAnnouncements,
 	})
 	return l
 }
@@ -353,6 +354,9 @@ func (l *Link) HasRevisionZero() bool { return l != nil && l.revision == 0 }
 
 // AcceptsPinUser reports whether l, which may be nil, can carry wire.Pin.User.
 func (l *Link) AcceptsPinUser() bool { return l != nil && l.revision >= 3 }
+
+// AcceptsLogTimes reports whether l, which may be nil, can carry wire.Hold.LogTime.
+func (l *Link) AcceptsLogTimes() bool { return l != nil && l.revision >= 4 }
 
 // GetLastCallID returns the ID of the call that was started last.
 func (l *Link) GetLastCallID() uint64 { return l.lastID }
