@@ -9,6 +9,7 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/prefetch"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -252,6 +253,23 @@ func (t *commitTable) evictSegment() {
 	t.totalBytes -= uint64(len(oldest.data))
 	t.firstNumber += oldest.count
 	t.horizon = oldest.lastIndex
+}
+
+// commitAuthor describes a successful commit.
+type commitAuthor struct {
+	version uint64
+	user    uint32
+}
+
+// listAuthors returns the recorded commits that succeeded, in order of version.
+func (t *commitTable) listAuthors() (authors []commitAuthor) {
+	for number := t.firstNumber; number < t.nextNumber; number++ {
+		record := t.readRecord(number, t.links[number&uint64(len(t.links)-1)].offset)
+		if record.reply.Result == kv.CodeOK {
+			authors = append(authors, commitAuthor{record.reply.Version, record.user})
+		}
+	}
+	return authors
 }
 
 // importSegment makes an exported segment the active one.

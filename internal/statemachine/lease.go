@@ -66,6 +66,9 @@ func (m *Machine) checkAttachments(operations []kv.Operation) error {
 	totalBytes := initialBytes
 	for index := range operations {
 		operation := &operations[index]
+		if err := m.checkTTLWriter(operation); err != nil {
+			return err
+		}
 		put := leasedKey{operation.Lease, operation.Key}
 		if !operation.HasLifetime() || isCounted[put] {
 			continue

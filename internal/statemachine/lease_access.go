@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"cmp"
+	"slices"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
@@ -48,6 +49,41 @@ func (m *Machine) inferWriter(attached *attachment) uint32 {
 		return 0
 	}
 	return m.getUnknownWriter(attached.lease)
+}
+
+// buildWriterFinder returns inferWriter below LevelProvenance. From that level, a TTL belongs to the last writer of its key, whom a
+// deduplication record names: that user set the TTL, or kept it. Without a record, the grants are evidence only if they are older than that write.
+func (m *Machine) buildWriterFinder() func(*attachment) uint32 {
+	if m.level < LevelProvenance {
+		return m.inferWriter
+	}
+	authors := m.commits.listAuthors()
+	return func(attached *attachment) uint32 {
+		if attached.lease != 0 {
+			return m.inferWriter(attached)
+		}
+		version := m.keys.editor.Item(attached.key).Version
+		index, isFound := slices.BinarySearchFunc(authors, version, func(author commitAuthor, target uint64) int { return cmp.Compare(author.version, target) })
+		switch {
+		case isFound && authors[index].user != 0:
+			return authors[index].user
+		case isFound, version > m.policy.Version: // Full access may only have appended.
+			return m.inferWriter(attached)
+		}
+		return m.getUnknownWriter(0)
+	}
+}
+
+// checkTTLWriter refuses a restricted user's add or append if it is unknown whether that must keep or remove the key's TTL.
+func (m *Machine) checkTTLWriter(operation *kv.Operation) error {
+	if m.level < LevelProvenance || m.body.User == 0 || operation.Kind != kv.OperationAdd && operation.Kind != kv.OperationAppend {
+		return nil
+	}
+	if attached, _ := m.leases.attachments.findAttachment(operation.Key); attached.lease == 0 && attached.writer == m.getUnknownWriter(0) {
+		return kv.Errorf(kv.CodeInvalidArgument,
+			"key %q has a TTL that an unknown user set under release 0.3.0: put or delete the key in an earlier commit", operation.Key)
+	}
+	return nil
 }
 
 func (m *Machine) hasLostGrant(user uint32, key string) bool {

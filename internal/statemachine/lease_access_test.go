@@ -124,3 +124,30 @@ func TestLifetimeFromBeforeAnUpgradeDeletesNoWriteOfTheNextUser(t *testing.T) {
 		requireEqual(t, "values of the next user", []string{d.readValue("b/leased"), d.readValue("b/timed")}, []string{"2", "2"})
 	}
 }
+
+func TestTTLFromBeforeAnUpgradeBelongsToItsLastWriter(t *testing.T) {
+	const recordCount = 16
+	d := newDriver(Limits{CommitRecordCount: recordCount})
+	d.applyBatch(0, AppendLevel(nil, LevelAdministration))
+	d.changePolicy(buildChange(kv.ChangeGrantWrite, 1, "a/"), buildChange(kv.ChangeGrantWrite, 2, "a/"))
+	putWithTTL := func(user uint32, key string) {
+		d.commitAs(user, kv.Operation{Kind: kv.OperationPut, Key: key, Value: []byte("1"), TTL: time.Minute})
+	}
+	putWithTTL(1, "a/unknown")
+	for range recordCount {
+		putWithTTL(0, "a/root")
+	}
+	putWithTTL(1, "a/revoked")
+	putWithTTL(2, "a/own")
+	d.commitAs(2, buildAdd("a/own", 1))
+	d.changePolicy(buildChange(kv.ChangeRevoke, 1, "a/"))
+	d.Machine = restoreState(t, d.State())
+	d.applyBatch(0, AppendLevel(nil, LevelProvenance))
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "add with an unknown writer", d.commitAs(2, buildAdd("a/unknown", 1)).Result, kv.CodeInvalidArgument)
+	putWithTTL(2, "a/unknown")
+	requireEqual(t, "adds with known writers",
+		d.commitAs(2, buildAdd("a/unknown", 1), buildAdd("a/root", 1), buildAdd("a/revoked", 1), buildAdd("a/own", 1)).Result, kv.CodeOK)
+	d.applyBatch(time.Minute, nil)
+	requireEqual(t, "values", []string{d.readValue("a/root"), d.readValue("a/own"), d.readValue("a/revoked")}, []string{"", "", "2"})
+}

@@ -56,7 +56,7 @@ func (m *Machine) applyLevel(body []byte) {
 		m.requireHoldConfirmations()
 		if lacksIsolation && m.level >= LevelAccounting && m.policy.Version != 0 {
 			attachments := &m.leases.attachments
-			attachments.root = attachments.setWriters(attachments.root, m.inferWriter)
+			attachments.root = attachments.setWriters(attachments.root, m.buildWriterFinder())
 		}
 	}
 }
