@@ -1,7 +1,7 @@
 """From feature level 3, a write after a revocation must remove the TTL that the revoked user had set.
 
-Under release 0.3.0, the first user sets a TTL, and its prefix passes to the second user. After the upgrade, the second
-user appends to the key. With --control, the prefix changes users after the upgrade.
+Under release 0.3.0, the first user sets a TTL, and its prefix passes to the second user, who appends to the key both
+before and after the upgrade. With --control, the prefix changes users after the upgrade.
 """
 
 import json
@@ -42,9 +42,10 @@ with Cluster("--brokers", "1") as cluster:
         upgrade_cluster()
     require_admin(cluster, "revoke", FIRST_USER, "job/1/")
     require_admin(cluster, "grant", SECOND_USER, "job/1/")
+    require_user_success(SECOND_USER, "append", "job/1/log", ",")
     if "--control" not in sys.argv:
         upgrade_cluster()
-    require_user_success(SECOND_USER, "append", "job/1/log", ",second")
+    require_user_success(SECOND_USER, "append", "job/1/log", "second")
     if require_user_success(SECOND_USER, "get", "job/1/log") != "first,second":
         abort_scenario("the TTL ended before the append")
     if not wait_until(lambda: cluster.run_client(0, "get", "job/1/clock")[0] == 1, 3 * TTL_SECONDS):
