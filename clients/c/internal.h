@@ -308,6 +308,10 @@ struct items {
   rootcast_token snapshot;
   struct item *elements;
   size_t count, capacity;
+  // The progress of fetch_chunked_values: partial_value belongs to the item at fetched_count.
+  size_t fetched_count;
+  struct buffer partial_value;
+  int64_t pin_time;
 };
 
 void push_item(struct items *items, struct item item);
@@ -340,7 +344,8 @@ struct cursor {
 
 // Decodes and accepts a wire.ListReply, or a wire.WatchReply if watch_base is not NULL. A failure changes no output.
 bool accept_page(struct request *request, bool has_values, struct cursor *cursor, struct items *items, uint64_t *watch_base);
+// Continues from cursor. After a failure, cursor and items hold the received pages.
 rootcast_status list_items(struct call *call, struct freshness freshness, rootcast_bytes prefix, unsigned flags,
-                           struct items *items);
+                           struct cursor *cursor, struct items *items);
 
 #endif

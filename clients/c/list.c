@@ -27,25 +27,24 @@ bool accept_page(struct request *request, bool has_values, struct cursor *cursor
 }
 
 rootcast_status list_items(struct call *call, struct freshness freshness, rootcast_bytes prefix, unsigned flags,
-                           struct items *items) {
-  struct cursor cursor = {0};
+                           struct cursor *cursor, struct items *items) {
   bool has_values = !(flags & ROOTCAST_KEYS_ONLY);
   do {
+    // Each later page also pins the snapshot.
+    if (cursor->size > 0) freshness = (struct freshness){MODE_EXACT, items->snapshot.version, 0};
     struct request request = {.call = call};
     while (start_attempt(&request)) {
       struct buffer *frame = begin_frame(&request, TYPE_LIST, TYPE_LIST_REPLY);
       append_freshness(frame, freshness);
       append_bytes(frame, prefix);
-      append_bytes(frame, (rootcast_bytes){cursor.data, cursor.size});
+      append_bytes(frame, (rootcast_bytes){cursor->data, cursor->size});
       append_uint(frame, (flags & ROOTCAST_ONE_LEVEL) != 0);
       append_uint(frame, !has_values);
       append_uint(frame, 0); // MaxEntries
-      if (exchange_frames(&request)) accept_page(&request, has_values, &cursor, items, NULL);
+      if (exchange_frames(&request)) accept_page(&request, has_values, cursor, items, NULL);
     }
     RETURN_IF_ERROR(request.status);
-    // Each later page also pins the snapshot.
-    freshness = (struct freshness){MODE_EXACT, items->snapshot.version, 0};
-  } while (cursor.size > 0);
+  } while (cursor->size > 0);
   return ROOTCAST_OK;
 }
 
@@ -60,7 +59,7 @@ rootcast_status rootcast_list(rootcast_session *session, rootcast_bytes prefix, 
   struct items items = {0};
   rootcast_status status;
   do {
-    status = list_items(&call, freshness, prefix, flags, &items);
+    status = list_items(&call, freshness, prefix, flags, &(struct cursor){0}, &items);
     if (status == ROOTCAST_OK) status = fetch_chunked_values(&call, &items);
   } while (should_restart(&call, status, &items));
   return finish_read(&call, freshness, status, &items, result);

@@ -26,6 +26,7 @@ void truncate_items(struct items *items, size_t count) {
 void free_items(struct items *items) {
   truncate_items(items, 0);
   free(items->elements);
+  free(items->partial_value.data);
   *items = (struct items){0};
 }
 
@@ -70,26 +71,24 @@ static rootcast_status fetch_value_page(struct call *call, uint64_t version, con
 }
 
 rootcast_status fetch_chunked_values(struct call *call, struct items *items) {
-  int64_t pin_time = read_clock() + PIN_INTERVAL;
-  rootcast_status status = ROOTCAST_OK;
-  for (size_t index = 0; index < items->count && status == ROOTCAST_OK; index++) {
-    struct item *item = &items->elements[index];
+  if (items->pin_time == 0) items->pin_time = read_clock() + PIN_INTERVAL;
+  for (struct buffer *value = &items->partial_value; items->fetched_count < items->count; items->fetched_count++) {
+    struct item *item = &items->elements[items->fetched_count];
     if (item->size <= MAX_INLINE_BYTES) continue;
-    struct buffer value = {0};
-    reserve_capacity(&value, item->size + 1);
-    while (value.size < item->size && status == ROOTCAST_OK) {
-      if (read_clock() < pin_time) {
-        status = fetch_value_page(call, items->snapshot.version, item, &value);
-      } else {
-        status = pin_snapshot(call, items->snapshot.version);
-        pin_time = read_clock() + PIN_INTERVAL;
+    reserve_capacity(value, item->size + 1);
+    while (value->size < item->size) {
+      if (read_clock() >= items->pin_time) {
+        RETURN_IF_ERROR(pin_snapshot(call, items->snapshot.version));
+        items->pin_time = read_clock() + PIN_INTERVAL;
       }
+      RETURN_IF_ERROR(fetch_value_page(call, items->snapshot.version, item, value));
     }
-    value.data[value.size] = '\0';
+    value->data[value->size] = '\0';
     free((void *)item->entry.value.data);
-    item->entry.value = (rootcast_bytes){value.data, value.size};
+    item->entry.value = (rootcast_bytes){value->data, value->size};
+    *value = (struct buffer){0};
   }
-  return status;
+  return ROOTCAST_OK;
 }
 
 rootcast_status start_read(struct call *call, rootcast_session *session, const rootcast_options *options,

@@ -4,6 +4,14 @@
 // About how often an idle watch repeats its request.
 #define POLL_TIMEOUT (30 * SECOND)
 
+// An incomplete batch. It outlives a timeout, so that short calls complete a long transfer.
+struct transfer {
+  bool is_state, has_all_keys;
+  struct cursor cursor;
+  uint64_t base_version;
+  struct items items;
+};
+
 struct rootcast_watch {
   rootcast_session *session;
   rootcast_bytes key;
@@ -15,25 +23,31 @@ struct rootcast_watch {
   // After a reset, the target's keys and versions in snapshot, in order and without values.
   bool has_reset;
   struct items known;
+  struct transfer transfer;
 };
 
-static rootcast_status poll_changes(struct call *call, const rootcast_watch *watch, struct items *changes) {
-  struct cursor cursor = {0};
-  uint64_t since = watch->snapshot.version;
+static void reset_transfer(struct transfer *transfer) {
+  free_items(&transfer->items);
+  *transfer = (struct transfer){0};
+}
+
+static rootcast_status poll_changes(struct call *call, const rootcast_watch *watch, struct transfer *transfer) {
+  struct cursor *cursor = &transfer->cursor;
+  if (cursor->size == 0) transfer->base_version = watch->snapshot.version;
   do {
     // The jitter spreads the requests of watches that started together.
-    struct request request = {.call = call, .extra_timeout = cursor.size > 0 ? 0 : POLL_TIMEOUT - draw_below(POLL_TIMEOUT / 2)};
+    struct request request = {.call = call, .extra_timeout = cursor->size > 0 ? 0 : POLL_TIMEOUT - draw_below(POLL_TIMEOUT / 2)};
     while (start_attempt(&request)) {
       struct buffer *frame = begin_frame(&request, TYPE_WATCH, TYPE_WATCH_REPLY);
       append_bytes(frame, watch->key);
       append_uint(frame, watch->is_prefix);
-      append_uint(frame, since);
-      append_uint(frame, changes->snapshot.version); // Until
-      append_bytes(frame, (rootcast_bytes){cursor.data, cursor.size});
-      if (exchange_frames(&request)) accept_page(&request, true, &cursor, changes, &since);
+      append_uint(frame, transfer->base_version);
+      append_uint(frame, transfer->items.snapshot.version); // Until
+      append_bytes(frame, (rootcast_bytes){cursor->data, cursor->size});
+      if (exchange_frames(&request)) accept_page(&request, true, cursor, &transfer->items, &transfer->base_version);
     }
     RETURN_IF_ERROR(request.status);
-  } while (cursor.size > 0);
+  } while (cursor->size > 0);
   return ROOTCAST_OK;
 }
 
@@ -49,9 +63,9 @@ static uint64_t find_version(const struct items *items, const struct item *item)
 
 // Reads the target's whole state, and adds a deletion for each known key that it lacks.
 static rootcast_status read_state(struct call *call, const rootcast_watch *watch, struct freshness freshness,
-                                  struct items *state) {
+                                  struct cursor *cursor, struct items *state) {
   if (!watch->is_prefix) return read_items(call, TYPE_READ, freshness, &watch->key, 1, state);
-  RETURN_IF_ERROR(list_items(call, freshness, watch->key, 0, state));
+  RETURN_IF_ERROR(list_items(call, freshness, watch->key, 0, cursor, state));
   size_t present_count = state->count;
   for (size_t index = 0; index < watch->known.count; index++) {
     const struct item *known = &watch->known.elements[index];
@@ -94,22 +108,33 @@ static void merge_changes(struct items *known, const struct items *changes) {
   *known = merged;
 }
 
-// Reads the changes after the watch's snapshot, which may be none, and advances the watch past them.
-static rootcast_status advance_watch(struct call *call, rootcast_watch *watch, struct freshness first, struct items *changes,
-                                     bool *is_reset) {
-  bool is_state = watch->snapshot.store == 0;
-  rootcast_status status = is_state ? read_state(call, watch, first, changes) : poll_changes(call, watch, changes);
-  if (status == ROOTCAST_SNAPSHOT_EXPIRED && !is_state) {
-    // The store could not compare with the snapshot, so a newer one exists.
-    is_state = true;
-    free_items(changes);
-    status = read_state(call, watch, (struct freshness){MODE_AT_LEAST, watch->snapshot.version + 1, 0}, changes);
+// Completes the transfer, except for its chunked values.
+static rootcast_status read_changed_keys(struct call *call, rootcast_watch *watch, struct freshness first) {
+  struct transfer *transfer = &watch->transfer;
+  bool is_first = watch->snapshot.store == 0;
+  if (!is_first && !transfer->is_state) {
+    rootcast_status status = poll_changes(call, watch, transfer);
+    if (status != ROOTCAST_SNAPSHOT_EXPIRED) return status;
+    reset_transfer(transfer);
   }
-  RETURN_IF_ERROR(status);
-  if (is_state || watch->has_reset) remove_known_items(&watch->known, changes);
+  transfer->is_state = true;
+  // If the store could not compare with the snapshot, a newer one exists.
+  struct freshness freshness = is_first ? first : (struct freshness){MODE_AT_LEAST, watch->snapshot.version + 1, 0};
+  return read_state(call, watch, freshness, &transfer->cursor, &transfer->items);
+}
+
+// Reads the changes after the watch's snapshot, which may be none, and advances the watch past them.
+static rootcast_status advance_watch(struct call *call, rootcast_watch *watch, struct freshness first, bool *is_reset) {
+  struct transfer *transfer = &watch->transfer;
+  struct items *changes = &transfer->items;
+  if (!transfer->has_all_keys) {
+    RETURN_IF_ERROR(read_changed_keys(call, watch, first));
+    if (transfer->is_state || watch->has_reset) remove_known_items(&watch->known, changes);
+    transfer->has_all_keys = true;
+  }
   RETURN_IF_ERROR(fetch_chunked_values(call, changes));
-  *is_reset = is_state && !watch->has_reset;
-  watch->has_reset |= is_state;
+  *is_reset = transfer->is_state && !watch->has_reset;
+  watch->has_reset |= transfer->is_state;
   watch->snapshot = changes->snapshot;
   if (watch->has_reset) merge_changes(&watch->known, changes);
   return ROOTCAST_OK;
@@ -125,17 +150,23 @@ rootcast_status rootcast_read_watch(rootcast_watch *watch, const rootcast_option
   struct freshness first = select_freshness(watch->session, &watch->start);
   call.options.freshness = ROOTCAST_AT_LEAST; // every watch survives an expired snapshot
   call.options.token = watch->start.token;
-  struct items changes = {0};
+  struct transfer *transfer = &watch->transfer;
   rootcast_status status;
   for (;;) {
-    status = advance_watch(&call, watch, first, &changes, &result->is_reset);
-    if (should_restart(&call, status, &changes)) continue;
-    if (status != ROOTCAST_OK || result->is_reset || changes.count > 0) break;
-    free_items(&changes);
+    status = advance_watch(&call, watch, first, &result->is_reset);
+    if (should_restart(&call, status, &transfer->items)) {
+      reset_transfer(transfer);
+      continue;
+    }
+    if (status != ROOTCAST_OK || result->is_reset || transfer->items.count > 0) break;
+    reset_transfer(transfer);
     record_failure(&call, set_error(ROOTCAST_NOT_FRESH, "%s has no change after version %" PRIu64, quote_bytes(watch->key).text,
                                     watch->snapshot.version));
   }
-  status = finish_read(&call, first, status, &changes, result);
+  struct items no_items = {0};
+  bool can_resume = rootcast_is_retryable(status) || status == ROOTCAST_CANCELED;
+  status = finish_read(&call, first, status, can_resume ? &no_items : &transfer->items, result);
+  if (!can_resume) reset_transfer(transfer);
   watch->has_reader = false;
   return status;
 }
@@ -159,6 +190,7 @@ rootcast_status rootcast_open_watch(rootcast_session *session, rootcast_bytes ke
 void rootcast_free_watch(rootcast_watch *watch) {
   if (!watch) return;
   free_items(&watch->known);
+  reset_transfer(&watch->transfer);
   free((void *)watch->key.data);
   free(watch);
 }

@@ -2,11 +2,13 @@
 
 import builtins
 import os
+import threading
 from collections.abc import Iterable
 from typing import TypeVar
 
 from . import _native
 from ._lease import Lease
+from ._results import call_once
 from ._token import Token
 from ._types import (
     INT32_RANGE,
@@ -51,6 +53,7 @@ class Session:
     def __init__(self, handle: "_native.SessionHandle", timeout: float) -> None:
         self._handle = handle
         self._timeout = timeout
+        self._unreturned_releases: dict[tuple[int, Key, int, int], tuple[int, int]] = {}
 
     def _select_timeout(self, timeout: float | None) -> float:
         return self._timeout if timeout is None else timeout
@@ -146,7 +149,11 @@ class Session:
     def barrier(self, name: Key, rank: int, size: int, *, timeout: float | None = None) -> Token:
         """Wait for ranks 0 to size-1, or raise BarrierAbortedError. The token covers their earlier writes."""
         rank, size = convert_integer("rank", rank, INT32_RANGE), convert_integer("size", size, INT32_RANGE)
-        return Token(*_native.barrier(self._handle, self._select_timeout(timeout), name, rank, size))
+        # A forked child has another native thread ID.
+        key, seconds = (threading.get_native_id(), name, rank, size), self._select_timeout(timeout)
+        token = Token(*call_once(self._unreturned_releases, key, _native.barrier, self._handle, seconds, *key[1:]))
+        del self._unreturned_releases[key]
+        return token
 
     def watch(self, key: Key, freshness: Freshness = SESSION) -> Watch:
         """Yield the state of key, then its changes. With Freshness.exactly(token), yield only changes after token."""

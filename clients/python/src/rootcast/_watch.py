@@ -5,6 +5,7 @@ from collections.abc import Iterator
 from typing import NamedTuple
 
 from . import _native
+from ._results import call_once
 from ._token import Token
 from ._types import Entry, build_entries
 
@@ -22,11 +23,14 @@ class Watch(Iterator[WatchBatch]):
 
     def __init__(self, handle: "_native.WatchHandle") -> None:
         self._handle = handle
+        self._unreturned_results: dict[None, _native.Result] = {}
 
     def __next__(self) -> WatchBatch:
         return self.read_batch()
 
     def read_batch(self, timeout: float = math.inf) -> WatchBatch:
         """Wait for the next batch. After timeout seconds, raise a RetryableError and lose no change."""
-        result = _native.read_watch(self._handle, timeout)
-        return WatchBatch(Token(*result[0]), build_entries(result), result[2])
+        result = call_once(self._unreturned_results, None, _native.read_watch, self._handle, timeout)
+        batch = WatchBatch(Token(*result[0]), build_entries(result), result[2])
+        del self._unreturned_results[None]
+        return batch
