@@ -71,7 +71,7 @@ func (e Exit) String() string {
 
 // New returns the Tree of the calling process, which must respond to SIGTERM by terminating it.
 func New() (*Tree, error) {
-	if _, err := procfs.Self(); err != nil {
+	if err := checkProcMount(); err != nil {
 		return nil, fmt.Errorf("tracking child processes needs /proc: %w", err)
 	}
 	if err := unix.Prctl(unix.PR_SET_CHILD_SUBREAPER, 1, 0, 0, 0); err != nil {
@@ -92,6 +92,19 @@ func New() (*Tree, error) {
 		}
 	}()
 	return t, nil
+}
+
+// checkProcMount fails unless the process IDs in /proc are those that kill(2) takes.
+func checkProcMount() error {
+	self, err := procfs.Self()
+	if err != nil {
+		return err
+	}
+	status, err := self.NewStatus()
+	if err == nil && len(status.NSpids) > 1 {
+		return errors.New("it is mounted for another PID namespace; mount it again, as unshare --mount-proc does")
+	}
+	return err
 }
 
 // Start starts command, whose standard streams should be files or nil.
