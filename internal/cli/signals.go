@@ -19,8 +19,12 @@ func addGracePeriodFlag(command *cobra.Command, gracePeriod *time.Duration) {
 	command.Flags().DurationVar(gracePeriod, "grace-period", defaultGracePeriod, "`time` that the program has to exit after this command gets SIGTERM")
 }
 
+// catchSIGPIPE makes every later write to a closed pipe return an error. Child processes would inherit signal.Ignore.
+func catchSIGPIPE() { signal.Notify(make(chan os.Signal, 1), syscall.SIGPIPE) }
+
 // catchJobSignals catches the signals that a scheduler or a terminal sends to a job, and extraSignals, until stop is called.
 func catchJobSignals(extraSignals ...os.Signal) (received <-chan os.Signal, stop func()) {
+	catchSIGPIPE()
 	caught := append([]os.Signal{syscall.SIGINT, syscall.SIGTERM, syscall.SIGUSR1, syscall.SIGUSR2}, extraSignals...)
 	// Catching SIGHUP would undo nohup, for child processes too.
 	if !signal.Ignored(syscall.SIGHUP) {

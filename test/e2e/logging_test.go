@@ -12,6 +12,7 @@ import (
 	"regexp"
 	"syscall"
 	"testing"
+	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -142,4 +143,29 @@ func TestCommandIsRefusedIfSessionCannotBeSaved(t *testing.T) {
 	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
 	f.startProgram(1, "sh", "-c", `ulimit -f 0; exec rootcast put a 1 --session "$0/session"`, t.TempDir()).requireExit(2, "directory of session file")
 	f.startProgram(1, "rootcast", "get", "a", "--latest").requireExit(1, "not found")
+}
+
+func TestProgramStatusSurvivesClosedOutput(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	reader, writer := openFullPipe(t)
+	requireNoError(t, reader.Close())
+	for _, arguments := range [][]string{{"exec", "-n1"}, {"lease", "run"}} {
+		command := startWithOutput(t, writer, testcluster.BuildBinary(t), arguments[0], arguments[1], "--endpoint", f.getBroker(1).Endpoint, "--", "sh", "-c", "exit 7")
+		if err := command.Wait(); command.ProcessState.ExitCode() != 7 {
+			t.Errorf("%q ended with %v, expected exit status 7", arguments, err)
+		}
+	}
+}
+
+func TestBarrierKeepsRoundWhileOutputBlocks(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	_, writer := openFullPipe(t)
+	argv := []string{testcluster.BuildBinary(t), "barrier", "b", "--size=2", "--rank=0", "--session", filepath.Join(t.TempDir(), "session"), "--endpoint", f.getBroker(1).Endpoint}
+	command := startWithOutput(t, writer, argv...)
+	f.startProgram(1, "rootcast", "barrier", "b", "--size=2", "--rank=1").requireExit(0, "")
+	// A command that removes the round too early has this long to do so.
+	time.Sleep(time.Second)
+	requireNoError(t, command.Process.Kill())
+	_ = command.Wait()
+	f.startProgram(1, append(argv, "--timeout=20s")...).requireExit(0, "")
 }
