@@ -27,7 +27,10 @@ func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID, onCreate
 			running = append(running, report.Member)
 		}
 	}
-	earlierStores := c.collectEarlierStores(ctx, running...)
+	earlierStores, err := c.collectEarlierStores(ctx, running...)
+	if err != nil {
+		return "", errors.New(err.Error()) // A refusal is not retryable.
+	}
 	slices.Reverse(earlierStores)
 	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
 	for _, voter := range reports {

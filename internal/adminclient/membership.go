@@ -36,7 +36,9 @@ func (c *Client) AddMember(ctx context.Context, name string, reportWait WaitRepo
 		return ChangeResult{}, fmt.Errorf("%w: add its name and address there first", err)
 	}
 	request := admin.AddRequest{Name: added.Name, Address: added.Address, IsLearner: added.IsLearner}
-	if stores := c.collectEarlierStores(ctx, *added); len(stores) > 0 {
+	if stores, err := c.collectEarlierStores(ctx, *added); err != nil {
+		return ChangeResult{}, err
+	} else if len(stores) > 0 {
 		leader, err := c.completeChange(ctx, admin.TransferRequest{}, reportWait)
 		if err != nil {
 			return ChangeResult{}, err

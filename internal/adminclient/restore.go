@@ -55,8 +55,13 @@ func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.Store
 	request.FirstVersion = kv.ComputeFirstVersion(time.Now())
 	var reportedStores [][]kv.StoreID
 	err := c.visitStartingMembers(ctx, func(target config.Member) error {
+		stream, err := c.openStream(ctx, target, admin.StatusRequest{})
+		if err != nil {
+			return err
+		}
+		defer stream.close()
 		var status kv.Status
-		if err := c.queryMember(ctx, target, admin.StatusRequest{}, decodeResult(&status)); err != nil {
+		if err := stream.receiveAll(decodeResult(&status)); err != nil {
 			return err
 		}
 		for _, member := range status.Members {
@@ -67,7 +72,11 @@ func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.Store
 				request.FirstVersion = 0
 			}
 		}
-		stores, err := c.listMachineStores(ctx, target)
+		storesStream, err := c.openStream(ctx, target, admin.StoresRequest{})
+		if err != nil {
+			return err
+		}
+		stores, err := storesStream.receiveStores()
 		reportedStores = append(reportedStores, stores)
 		return err
 	})

@@ -7,6 +7,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"strings"
+	"syscall"
 	"testing"
 
 	"holloway.example/rootcast/internal/devcluster"
@@ -102,6 +103,19 @@ func TestMachineOfRunningTrialRestoreCanBeAdded(t *testing.T) {
 	d.StartNodes(reused)
 	d.runAdminCommand(0, "member", "add", reused.Name, "--timeout", "1m")
 	d.waitForMembership(d.Members[:4]...)
+}
+
+func TestMemberIsNotAddedUntilItHasListedItsStores(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+	added := d.describeMember("kv2")
+	d.writeClusterFile(d.Members, d.Brokers...)
+	d.runAdminCommand(0, "cert", "issue", added.Name)
+	requireNoError(t, os.Mkdir(added.DataDirectory+".1", 0o700))
+	requireNoError(t, syscall.Mkfifo(added.DataDirectory+".1/MANIFEST", 0o600)) // Its read blocks.
+	d.StartNodes(added)
+	defer d.KillNodes(added)
+	d.waitForLog(added, "not a member yet", 1)
+	requireContains(t, d.runAdminCommand(retryableStatus, "member", "add", added.Name, "--timeout", "6s"), "nothing changed", "moved aside")
 }
 
 func TestUndoRestore(t *testing.T) { checkUndoneRestore(t, 3) }
