@@ -18,3 +18,5 @@ The old broker reuses a pin for 1 s from its request, and only a change of store
 | Answer each of its pins after 1 s, so that none is reused | Built, and the case passed. A listing of 60,000 keys took 34 s in place of 0.14 s, because each page pins. That would time out jobs throughout the upgrade |
 | Withhold a new grant until the pins that this parent served are 1 s old | Unsound: the broker also gets the policy from the leader and from its next parent, and neither knows those pins |
 | Every node withholds every new grant from it for 1 s for each old hop | It then answers a new job with the final "permission denied". Delaying its confirmations prevents that, but delays all Latest reads and barriers by seconds at each start of a job. The number of old hops is also unknown |
+| Delay or refuse a grant for some time after the prefix's previous grant ended | Unsound, and not built. The reuse starts at the last request of the pin, not at the end of the grant. The old broker keys its pins by version alone, so any user's exact read of any key renews one for as long as the grant waits |
+| The same, and members refuse such pins during the wait | Not built. It needs a replicated record of pending grants, and so a feature level that is off while any member runs 0.3.0. A cut-off member would keep serving the pin, and each old hop adds 1 s |
