@@ -115,6 +115,78 @@ func TestAcceptedPeerWithForcedStoreIsNotToldOfServing(t *testing.T) {
 	}
 }
 
+// bulkLinkFixture has one ticking bulk link, whose acceptor gets only the input that the test passes to it.
+type bulkLinkFixture struct {
+	world   *simulated.World
+	link    *Link
+	inbound *Inbound
+	isHeld  bool
+}
+
+func (f *bulkLinkFixture) HandleClose(error) {}
+
+func (f *bulkLinkFixture) HandleFrame(frame []byte) {
+	if !f.isHeld {
+		f.inbound.HandleFrame(frame)
+	}
+}
+
+func newBulkLinkFixture() *bulkLinkFixture {
+	f := &bulkLinkFixture{world: simulated.NewWorld(1)}
+	dialer, acceptor := newTestNetwork(f.world, "a", 1), newTestNetwork(f.world, "b", 1)
+	acceptor.Loop.(*simulated.Loop).Listen(event.ServicePeer, func(conn event.Conn, remote event.Peer) event.Handler {
+		f.inbound = &Inbound{network: acceptor, Conn: conn, name: remote.Name}
+		return f
+	})
+	acceptor.Loop.Post(acceptor.UpdatePeers)
+	f.link = new(dialer.NewLink(&Peer{Peer: dialer.Config.FindPeer("b")}, ChannelBulk, func(error) {}))
+	dialer.Loop.Post(f.link.Dial)
+	f.world.Run(time.Second)
+	return f
+}
+
+// countOpenTicks calls onTick at each tick, until the link closes or maxTicks have passed.
+func (f *bulkLinkFixture) countOpenTicks(maxTicks int, onTick func(*Inbound)) (tickCount int) {
+	for ; tickCount < maxTicks && f.link.Conn != nil; tickCount++ {
+		f.inbound.network.TickCount++
+		f.link.Tick()
+		onTick(f.inbound)
+		f.world.Run(base.DefaultTickInterval)
+	}
+	return tickCount
+}
+
+func TestLinkStaysOpenOnlyWhileInputPrecedesItsPing(t *testing.T) {
+	for name, deliverInput := range map[string]func(*Inbound){
+		"one large frame":   func(p *Inbound) { p.HandlePartialFrame(1, 1) },
+		"many small frames": func(p *Inbound) { p.HandleFrame([]byte{byte(FrameRaft)}) },
+	} {
+		f := newBulkLinkFixture()
+		f.isHeld = true
+		if tickCount := f.countOpenTicks(1000, deliverInput); tickCount < 1000 {
+			t.Errorf("%s: the link closed after %d ticks with input", name, tickCount)
+		}
+		if tickCount := f.countOpenTicks(1000, func(*Inbound) {}); tickCount > pingTicks+pongTicks {
+			t.Errorf("%s: the link stayed open for %d ticks without input", name, tickCount)
+		}
+	}
+}
+
+func TestOnlyAPromptPongEndsTheTimeoutOfALargeFrame(t *testing.T) {
+	const frameTicks = 200
+	for _, isSlow := range []bool{false, true} {
+		f := newBulkLinkFixture()
+		f.isHeld = isSlow
+		f.link.SendShared([]byte{byte(FrameRaft)}, make([]byte, frameTicks*slowLinkBytesPerTick))
+		f.countOpenTicks(pongTicks, func(p *Inbound) { p.HandlePartialFrame(1, 1) })
+		f.isHeld = true
+		tickCount := f.countOpenTicks(1000, func(*Inbound) {})
+		if isSlow && (tickCount < frameTicks || tickCount > frameTicks+pongTicks) || !isSlow && tickCount > pingTicks+pongTicks {
+			t.Errorf("isSlow=%t: the link closed after %d ticks without input", isSlow, tickCount)
+		}
+	}
+}
+
 func TestNetworkRoutesFramesOnlyFromKnownMembers(t *testing.T) {
 	world := simulated.NewWorld(1)
 	var receivedIndexes []uint64
