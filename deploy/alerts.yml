@@ -9,6 +9,12 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: No member reports being the leader, so writes are refused.
+      - alert: RootcastCommitsStalled
+        expr: max(rootcast_member_commit_lag_seconds) >= 5
+        for: 30s
+        labels: {severity: critical}
+        annotations:
+          summary: Writes have waited {{ $value | humanizeDuration }} for a majority of the disks. Run "rootcast status".
       - alert: RootcastMemberDisconnected
         expr: rootcast_member_connected_peers < rootcast_member_peers and rootcast_member_is_leader == 1
         for: 2m

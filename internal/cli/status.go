@@ -27,7 +27,8 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the store's version and the state of its members",
 		Long: `Show the store's version and the state of its members, and name the slow ones.
-Without a majority, it prints what it knows and exits with status 75.
+Without a majority, or if commits have stalled for 5 s,
+it prints what it knows and exits with status 75.
 
 --brokers also surveys every broker through the tree, and lists the worst first:
   silent   connected to its parent, and did not answer within 3 s
@@ -55,10 +56,11 @@ It names the brokers that answer clearly later than their siblings.`,
 		}
 		majorityErr := checkMajority(status.Members)
 		status.HasMajority = majorityErr == nil
+		outageErr := cmp.Or(majorityErr, checkCommitProgress(status.Members))
 		if flags.isJSON {
-			return cmp.Or(printJSONLine(command.OutOrStdout(), status), majorityErr)
+			return cmp.Or(printJSONLine(command.OutOrStdout(), status), outageErr)
 		}
-		return cmp.Or(printStatusTable(command.OutOrStdout(), status), majorityErr)
+		return cmp.Or(printStatusTable(command.OutOrStdout(), status), outageErr)
 	}
 	return command
 }
@@ -77,6 +79,17 @@ func checkMajority(members []kv.MemberStatus) error {
 	}
 	if servingCount <= voterCount/2 {
 		return kv.Errorf(kv.CodeUnavailable, "no majority: %d of %d voters are reachable and serving", servingCount, voterCount)
+	}
+	return nil
+}
+
+// checkCommitProgress returns a retryable error if an entry of the leader has been uncommitted for kv.StallSeconds.
+func checkCommitProgress(members []kv.MemberStatus) error {
+	for _, member := range members {
+		if member.Role == kv.RoleLeader && member.CommitLagSeconds >= kv.StallSeconds {
+			return kv.Errorf(kv.CodeUnavailable, "commits have stalled: leader %q has waited %s for a majority to sync an entry; check the members' disks and links",
+				member.Name, formatSeconds(member.CommitLagSeconds))
+		}
 	}
 	return nil
 }

@@ -14,9 +14,13 @@ const (
 	// SlowEchoes means that most other followers list the member in SlowPeers.
 	SlowEchoes = "echoes"
 	// SlowLag and SlowAcknowledgments mean that this field of its FollowerStatus is clearly above the best follower's.
+	// SlowLag also applies to a lag of StallSeconds behind the leader's durable log.
 	SlowLag             = "lag"
 	SlowAcknowledgments = "acknowledgments"
 )
+
+// StallSeconds is the wait of a log entry that counts as an outage. It exceeds the time that the replacement of a stalled leader takes.
+const StallSeconds = 5
 
 // Status describes the store, as seen by the member that answered.
 type Status struct {
@@ -58,6 +62,8 @@ type MemberStatus struct {
 	SlowPeers []string `json:"slow_peers,omitempty"`
 	// Followers is set for the leader.
 	Followers []FollowerStatus `json:"followers,omitempty"`
+	// CommitLagSeconds is, for the leader, the age of its oldest entry that a majority has not synced.
+	CommitLagSeconds float64 `json:"commit_lag_seconds,omitempty"`
 }
 
 // FollowerStatus describes the leader's replication to one other member.

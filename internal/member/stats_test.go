@@ -112,3 +112,27 @@ func TestPausedPeerDoesNotCountAsConnected(t *testing.T) {
 		}
 	}
 }
+
+func TestStatusReportsHungDisks(t *testing.T) {
+	for hungCount := range 4 {
+		c := startTestCluster(t, 1, 3)
+		leader := c.waitForLeader()
+		c.requireConvergence()
+		expectedReasons := map[string]string{}
+		for _, m := range append(c.listOthers(leader), leader)[:hungCount] {
+			m.hangDisk()
+			if hungCount < len(c.members) {
+				expectedReasons[m.name] = kv.SlowLag
+			}
+		}
+		leader.propose("key", nil)
+		c.world.Run(2 * kv.StallSeconds * time.Second)
+		for _, member := range c.listOthers(leader)[0].collectStatus().Members {
+			expectsStall := hungCount >= 2 && member.Name == leader.name
+			if member.SlowReason != expectedReasons[member.Name] || (member.CommitLagSeconds >= kv.StallSeconds) != expectsStall {
+				t.Errorf("with %d hung disks, %s has slow reason %q and commit lag %v s, expected %q and stall %t",
+					hungCount, member.Name, member.SlowReason, member.CommitLagSeconds, expectedReasons[member.Name], expectsStall)
+			}
+		}
+	}
+}

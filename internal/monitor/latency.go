@@ -32,6 +32,7 @@ func (w metricWriter) addReplicationMetrics(stats *member.Stats) {
 	} {
 		w.addMetric("member_queue_bytes", "Size of the commits in a queue.", float64(byteCount), prometheus.Labels{"queue": queue})
 	}
+	w.addValue("member_commit_lag_seconds", "Age of the leader's oldest entry that a majority has not synced.", stats.CommitLag.Seconds())
 	w.addValue("member_credit_bytes", "What the leader lets each background stream have in flight.", float64(stats.CreditBytes))
 	for reason, count := range stats.LeaderChanges {
 		w.addMetric("member_leader_changes_total", "New leaders that this member saw, by reason.", float64(count),

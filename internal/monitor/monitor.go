@@ -135,7 +135,7 @@ func (n *Node) collectStats(ctx context.Context) (*nodeStats, error) {
 	return stats, nil
 }
 
-// checkReadiness returns why the node cannot serve commits and Latest reads, or nil.
+// checkReadiness returns why the node cannot serve Latest reads, or nil. It ignores stalled commits, since reads then still work.
 func (s *nodeStats) checkReadiness() error {
 	if s.broker != nil && s.broker.ParentName == "" {
 		return errors.New("the broker has no parent")

@@ -139,6 +139,8 @@ type Stats struct {
 	LogBytes, CheckpointBytes           int64
 	// The bytes that wait for an entry, for the credit, for a majority, and for the leader's answer.
 	ProposalBytes, StagedBytes, UncommittedBytes, ForwardedBytes int
+	// CommitLag is the age of the oldest uncommitted entry on the leader, and zero on a follower.
+	CommitLag time.Duration
 	// CreditBytes and Followers are set on the leader, and EchoScores, by member name, on a follower.
 	CreditBytes int
 	Followers   []FollowerStats
@@ -160,19 +162,19 @@ func (n *Node) GetStats() Stats {
 		ApplyLag: n.Applies.MeasureLag(), LogBytes: n.Store.LogBytes(), CheckpointBytes: n.Store.CheckpointBytes(),
 		ProposalBytes: proposal.MeasureBatches(n.proposer.queue), StagedBytes: n.proposer.stager.ByteCount,
 		UncommittedBytes: n.Applies.Unapplied.MeasureUncommitted(n.HardState.GetCommit()), ForwardedBytes: n.Forwarder.ByteCount,
-		Followers: n.collectFollowerStats(), EchoScores: n.monitor.collectEchoScores(),
+		EchoScores: n.monitor.collectEchoScores(),
 	}
 	if n.IsLeader() {
 		stats.CreditBytes = n.messages.credit.GetLimit(n.Loop.Now())
 	}
+	if n.IsLeader() && n.timers.leaderTerm == n.HardState.GetTerm() {
+		stats.CommitLag, stats.Followers = n.timers.replication.measureOldestAge(n.Loop.Now()), n.collectFollowerStats()
+	}
 	return stats
 }
 
-// collectFollowerStats returns nil unless this member is the leader.
+// collectFollowerStats requires that this member leads the term of its timers.
 func (n *Node) collectFollowerStats() (followers []FollowerStats) {
-	if !n.IsLeader() || n.timers.leaderTerm != n.HardState.GetTerm() {
-		return nil
-	}
 	now, commitIndex := n.Loop.Now(), n.HardState.GetCommit()
 	n.node.WithProgress(func(raftID uint64, _ raft.ProgressType, progress tracker.Progress) {
 		peer := n.network.FindID(raftID)

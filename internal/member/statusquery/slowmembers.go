@@ -15,6 +15,7 @@ const minSlowLagSeconds = 0.5
 
 // describePeers adds what this member has measured of the others to its own status.
 func describePeers(status *kv.MemberStatus, stats raftnode.Stats) {
+	status.CommitLagSeconds = stats.CommitLag.Seconds()
 	for _, follower := range stats.Followers {
 		status.Followers = append(status.Followers, follower.FollowerStatus)
 	}
@@ -33,16 +34,16 @@ func describePeers(status *kv.MemberStatus, stats raftnode.Stats) {
 func markSlowMembers(members []kv.MemberStatus) {
 	for index := range members {
 		if member := &members[index]; member.Role != kv.RoleUnreachable && member.Role != kv.RoleRecovering {
-			member.SlowReason = findSlowReason(member.Name, members)
+			member.SlowReason = findSlowReason(member.Name, member.LogEnd.Index, members)
 		}
 	}
 }
 
-func findSlowReason(name string, members []kv.MemberStatus) (reason string) {
+func findSlowReason(name string, durableIndex uint64, members []kv.MemberStatus) (reason string) {
 	observerCount, complaintCount := 0, 0
 	for _, observer := range members {
 		if observer.Role == kv.RoleLeader {
-			reason = compareFollowers(name, observer.Followers)
+			reason = compareFollowers(name, observer.Followers, durableIndex < observer.LogEnd.Index)
 		} else if observer.Role == kv.RoleFollower && observer.Name != name {
 			observerCount++
 			if slices.Contains(observer.SlowPeers, name) {
@@ -56,8 +57,8 @@ func findSlowReason(name string, members []kv.MemberStatus) (reason string) {
 	return reason
 }
 
-// compareFollowers returns why the follower with name is slower than the best one, or the empty string.
-func compareFollowers(name string, followers []kv.FollowerStatus) string {
+// compareFollowers returns why the follower with name is slower than the best one or the leader, or the empty string.
+func compareFollowers(name string, followers []kv.FollowerStatus, isBehindLeaderDisk bool) string {
 	var own kv.FollowerStatus
 	leastLag, leastAcknowledgment := math.Inf(1), math.Inf(1)
 	for _, follower := range followers {
@@ -73,7 +74,7 @@ func compareFollowers(name string, followers []kv.FollowerStatus) string {
 		return seconds > referenceSeconds && seconds > flow.AddMargin(time.Duration(referenceSeconds*float64(time.Second))).Seconds()
 	}
 	switch {
-	case own.LagSeconds >= minSlowLagSeconds && isSlower(own.LagSeconds, leastLag):
+	case own.LagSeconds >= minSlowLagSeconds && isSlower(own.LagSeconds, leastLag), own.LagSeconds >= kv.StallSeconds && isBehindLeaderDisk:
 		return kv.SlowLag
 	case isSlower(own.AcknowledgmentSeconds, leastAcknowledgment):
 		return kv.SlowAcknowledgments
