@@ -3,6 +3,7 @@ package statemachine
 import (
 	"cmp"
 	"slices"
+	"sort"
 	"strings"
 
 	"github.com/zeebo/xxh3"
@@ -11,8 +12,15 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// maxJobRecordCount bounds a jobLog.
-const maxJobRecordCount = 4096
+const (
+	// maxJobRecordCount bounds a jobLog below LevelProvenance.
+	maxJobRecordCount = 4096
+	// jobRecordOverheadBytes is what a record counts for beside its prefix.
+	jobRecordOverheadBytes = 20
+	// maxJobLogBytes bounds a jobLog from LevelProvenance. It is the largest size at the lower levels, and
+	// holds several starts and ends of as many jobs as fit in a policy.
+	maxJobLogBytes = maxJobRecordCount * (jobRecordOverheadBytes + kv.MaxKeyBytes)
+)
 
 // CommandTime is when an administrator's command first reached a leader.
 type CommandTime struct {
@@ -36,7 +44,11 @@ type jobRecord struct {
 	time   CommandTime
 	kind   kv.PolicyChangeKind
 	prefix string
+	// latestTime is an upper bound on time in this record and all earlier ones. It is not encoded.
+	latestTime CommandTime
 }
+
+func (r *jobRecord) measureBytes() int { return jobRecordOverheadBytes + len(r.prefix) }
 
 // Code implements wire.Layout.
 func (r *jobRecord) Code(c *wire.Codec) {
@@ -56,12 +68,13 @@ type jobLog struct {
 	// horizon is the latest time of an evicted record.
 	horizon         CommandTime
 	recordsChecksum uint64
+	byteCount       int
 }
 
 // Code implements wire.Layout.
 func (l *jobLog) Code(c *wire.Codec) {
 	l.horizon.Code(c)
-	wire.Slice(c, &l.records, maxJobRecordCount, func(c *wire.Codec, record *jobRecord) { record.Code(c) })
+	wire.Slice(c, &l.records, maxJobLogBytes/jobRecordOverheadBytes, func(c *wire.Codec, record *jobRecord) { record.Code(c) })
 }
 
 func (l *jobLog) computeChecksum() uint64 {
@@ -70,8 +83,10 @@ func (l *jobLog) computeChecksum() uint64 {
 
 func (l *jobLog) importRecord(codec *wire.Codec, body []byte) error {
 	err := codec.Parse(body, l)
-	for index := range l.records {
-		l.recordsChecksum += l.records[index].computeChecksum()
+	decoded := l.records
+	*l = jobLog{horizon: l.horizon}
+	for _, record := range decoded {
+		l.appendRecord(record)
 	}
 	return err
 }
@@ -79,27 +94,38 @@ func (l *jobLog) importRecord(codec *wire.Codec, body []byte) error {
 // checkOrder refuses a start that precedes an applied end of an overlapping prefix, and an end that precedes such a start.
 func (l *jobLog) checkOrder(change jobRecord) error {
 	if l.horizon.isAfter(change.time) {
-		return kv.Errorf(kv.CodeSnapshotExpired, "more than %d later job commands were applied first", maxJobRecordCount)
+		return kv.Errorf(kv.CodeSnapshotExpired, "more than %d later job commands were applied first", len(l.records))
 	}
-	index := slices.IndexFunc(l.records, func(applied jobRecord) bool {
+	// The records before these are not later than change.
+	candidates := l.records[sort.Search(len(l.records), func(index int) bool { return l.records[index].latestTime.isAfter(change.time) }):]
+	index := slices.IndexFunc(candidates, func(applied jobRecord) bool {
 		return applied.time.isAfter(change.time) && applied.kind != change.kind &&
 			(strings.HasPrefix(applied.prefix, change.prefix) || strings.HasPrefix(change.prefix, applied.prefix))
 	})
 	if index >= 0 {
-		return kv.Errorf(kv.CodeConditionFailed, "the command would undo a later one on prefix %.128q, which was applied first", l.records[index].prefix)
+		return kv.Errorf(kv.CodeConditionFailed, "the command would undo a later one on prefix %.128q, which was applied first", candidates[index].prefix)
 	}
 	return nil
 }
 
-func (l *jobLog) addRecord(added jobRecord) {
-	if len(l.records) == maxJobRecordCount {
+func (l *jobLog) appendRecord(added jobRecord) {
+	added.latestTime = added.time
+	if count := len(l.records); count > 0 && l.records[count-1].latestTime.isAfter(added.time) {
+		added.latestTime = l.records[count-1].latestTime
+	}
+	l.records, l.recordsChecksum = append(l.records, added), l.recordsChecksum+added.computeChecksum()
+	l.byteCount += added.measureBytes()
+}
+
+func (l *jobLog) evictRecords(level FeatureLevel) {
+	for len(l.records) > maxJobRecordCount && (level < LevelProvenance || l.byteCount > maxJobLogBytes) {
 		oldest := l.records[0]
 		if oldest.time.isAfter(l.horizon) {
 			l.horizon = oldest.time
 		}
 		l.records, l.recordsChecksum = l.records[1:], l.recordsChecksum-oldest.computeChecksum()
+		l.byteCount -= oldest.measureBytes()
 	}
-	l.records, l.recordsChecksum = append(l.records, added), l.recordsChecksum+added.computeChecksum()
 }
 
 // executeInOrder is executePolicyChanges with the rule of jobLog.
@@ -114,7 +140,8 @@ func (m *Machine) executeInOrder(identified *IdentifiedChanges) wire.CommitReply
 	}
 	reply := m.executePolicyChanges(changes)
 	if reply.Result == kv.CodeOK {
-		m.commits.jobs.addRecord(record)
+		m.commits.jobs.appendRecord(record)
+		m.commits.jobs.evictRecords(m.level)
 	}
 	return reply
 }

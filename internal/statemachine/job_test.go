@@ -115,13 +115,14 @@ func TestJobOfRootReservesItsPrefix(t *testing.T) {
 	}
 }
 
+func (d *driver) applyTimedJobChange(time CommandTime, kind kv.PolicyChangeKind, prefix string) kv.Code {
+	identified := IdentifiedChanges{RecentIndex: d.index, Time: time, Changes: wire.PolicyChanges{buildChange(kind, 1, prefix)}}
+	binary.LittleEndian.PutUint64(identified.ID[:], d.index)
+	return d.applyBatch(0, AppendIdentifiedChanges(nil, 1, identified)).Commits[0].Reply.Result
+}
+
 func TestJobCommandDoesNotUndoALaterOne(t *testing.T) {
 	d := newDriverAtLevel(LevelAccounting)
-	changeJob := func(time CommandTime, kind kv.PolicyChangeKind, prefix string) kv.Code {
-		identified := IdentifiedChanges{RecentIndex: d.index, Time: time, Changes: wire.PolicyChanges{buildChange(kind, 1, prefix)}}
-		binary.LittleEndian.PutUint64(identified.ID[:], d.index)
-		return d.applyBatch(0, AppendIdentifiedChanges(nil, 1, identified)).Commits[0].Reply.Result
-	}
 	for _, step := range []struct {
 		time     CommandTime
 		kind     kv.PolicyChangeKind
@@ -136,12 +137,35 @@ func TestJobCommandDoesNotUndoALaterOne(t *testing.T) {
 		{CommandTime{2, 7}, kv.ChangeEndJob, "job/1/", kv.CodeOK},
 		{CommandTime{2, 6}, kv.ChangeStartJob, "job/1/2/", kv.CodeConditionFailed},
 	} {
-		requireEqual(t, fmt.Sprint("result of ", step), changeJob(step.time, step.kind, step.prefix), step.expected)
+		requireEqual(t, fmt.Sprint("result of ", step), d.applyTimedJobChange(step.time, step.kind, step.prefix), step.expected)
 		d.Machine = restoreState(t, d.State())
 	}
 	for range maxJobRecordCount {
-		changeJob(CommandTime{3, 0}, kv.ChangeEndJob, "job/2/")
+		d.applyTimedJobChange(CommandTime{3, 0}, kv.ChangeEndJob, "job/2/")
 	}
 	d.Machine = restoreState(t, d.State())
-	requireEqual(t, "result after the eviction", changeJob(CommandTime{2, 6}, kv.ChangeStartJob, "job/1/2/"), kv.CodeSnapshotExpired)
+	requireEqual(t, "result after the eviction", d.applyTimedJobChange(CommandTime{2, 6}, kv.ChangeStartJob, "job/1/2/"), kv.CodeSnapshotExpired)
+}
+
+func TestDelayedJobCommandOutlastsReplacementOfAllJobs(t *testing.T) {
+	const jobCount = 19000
+	d := newDriverAtLevel(LevelProvenance)
+	for index := range jobCount {
+		for _, kind := range []kv.PolicyChangeKind{kv.ChangeStartJob, kv.ChangeEndJob} {
+			d.applyTimedJobChange(CommandTime{2, int64(index)}, kind, fmt.Sprintf("job/%d/0/", index))
+		}
+	}
+	d.Machine = restoreState(t, d.State())
+	delayed := CommandTime{1, 0}
+	requireEqual(t, "unrelated end", d.applyTimedJobChange(delayed, kv.ChangeEndJob, "job/a/"), kv.CodeOK)
+	requireEqual(t, "unrelated start", d.applyTimedJobChange(delayed, kv.ChangeStartJob, "job/b/"), kv.CodeOK)
+	requireEqual(t, "conflicting end", d.applyTimedJobChange(delayed, kv.ChangeEndJob, "job/0/"), kv.CodeConditionFailed)
+
+	for index := range maxJobRecordCount {
+		d.applyTimedJobChange(CommandTime{3, 0}, kv.ChangeEndJob, fmt.Sprintf("job/%01000d/", index))
+	}
+	byteCount := d.commits.jobs.byteCount
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "restored size", d.commits.jobs.byteCount, min(byteCount, maxJobLogBytes))
+	requireEqual(t, "end after the eviction", d.applyTimedJobChange(delayed, kv.ChangeEndJob, "job/0/"), kv.CodeSnapshotExpired)
 }
