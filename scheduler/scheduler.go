@@ -24,12 +24,12 @@ type Job struct {
 // A call takes effect at most once. It can be repeated after any error, client.ErrOutcomeUnknown included,
 // unless another call has changed its prefix since. A start fails with client.ErrConditionFailed if an end of an
 // overlapping prefix began later and was applied first, and so does an end after such a start.
-type Client struct{ members *adminclient.Reloader }
+type Client struct{ members *adminclient.Client }
 
 // NewClient reads a cluster file, and credentials from "rootcast cert issue NAME --scheduler-prefix PREFIX".
-// The client reads both again when certificates are refused or no member answers.
+// If they have changed, a call reads both again as soon as a member does not answer or refuses the certificate.
 func NewClient(clusterFile, credentialsFile string) (*Client, error) {
-	members, err := adminclient.NewReloader(clusterFile, credentialsFile)
+	members, err := adminclient.LoadWithReload(clusterFile, credentialsFile)
 	if err != nil {
 		return nil, err
 	}
@@ -39,28 +39,18 @@ func NewClient(clusterFile, credentialsFile string) (*Client, error) {
 // StartJob creates the job's grant and quota at one version. They are usable on every broker when it returns.
 // It fails with client.ErrConditionFailed if another user's job within the prefix has not ended.
 func (c *Client) StartJob(ctx context.Context, job Job) (client.Token, error) {
-	return c.changeJob(ctx, kv.PolicyChange{Kind: kv.ChangeStartJob, Prefix: []byte(job.Prefix), User: job.User, Bytes: job.QuotaBytes})
+	return c.members.ChangeJob(ctx, kv.PolicyChange{Kind: kv.ChangeStartJob, Prefix: []byte(job.Prefix), User: job.User, Bytes: job.QuotaBytes})
 }
 
 // EndJob removes the keys, barriers, grants and quotas under prefix at one version, and the leases whose keys are all under it.
 func (c *Client) EndJob(ctx context.Context, prefix string) (client.Token, error) {
-	return c.changeJob(ctx, kv.PolicyChange{Kind: kv.ChangeEndJob, Prefix: []byte(prefix)})
-}
-
-func (c *Client) changeJob(ctx context.Context, change kv.PolicyChange) (client.Token, error) {
-	return adminclient.CallWithReload(c.members, func(members *adminclient.Client) (client.Token, error) {
-		return members.ChangeJob(ctx, change)
-	})
+	return c.members.ChangeJob(ctx, kv.PolicyChange{Kind: kv.ChangeEndJob, Prefix: []byte(prefix)})
 }
 
 // ListJobs returns a job for each read-write grant below the credentials' prefix, in order of user and then prefix.
 // A scheduler that has restarted ends those that no longer run.
-func (c *Client) ListJobs(ctx context.Context) ([]Job, error) {
-	return adminclient.CallWithReload(c.members, func(members *adminclient.Client) ([]Job, error) { return listJobs(ctx, members) })
-}
-
-func listJobs(ctx context.Context, members *adminclient.Client) (jobs []Job, err error) {
-	report, err := members.ReadPolicy(ctx)
+func (c *Client) ListJobs(ctx context.Context) (jobs []Job, err error) {
+	report, err := c.members.ReadPolicy(ctx)
 	quotaBytes := map[string]uint64{}
 	for _, usage := range report.Usages {
 		quotaBytes[usage.GetPrefix()] = usage.Bytes

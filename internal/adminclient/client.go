@@ -37,6 +37,7 @@ type Client struct {
 	// memberIndex is the member that callLeader asks first. It follows redirects, and advances past each one that fails.
 	memberIndex  *atomic.Int32
 	storeLogPath string
+	reloader     *reloader // nil unless the client is from LoadWithReload
 }
 
 // New returns a client of the members in cluster.
@@ -101,26 +102,23 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 	failures := make([]string, len(c.cluster.Members))
 	incompatibleIndexes := map[int]bool{}
 	for attempt := 1; ; attempt++ {
+		if reloaded := c.findReloaded(); reloaded != nil {
+			return reloaded.callLeader(ctx, request, receive)
+		}
 		index := int(c.memberIndex.Load())
-		target := c.cluster.Members[index]
-		err := c.callMember(ctx, target, request, recordData)
-		if redirect, ok := errors.AsType[*redirectError](err); ok {
-			target = redirect.leader
-			err = c.callMember(ctx, target, request, recordData)
+		target, err := c.callWithRedirect(ctx, index, request, recordData)
+		if _, isRedirected := errors.AsType[*redirectError](err); !isRedirected && !isIncompatible(err) && (hasData || !kv.IsRetryable(err)) {
+			return err
 		}
-		_, isRedirected := errors.AsType[*redirectError](err)
-		if err != nil {
-			c.memberIndex.CompareAndSwap(int32(index), int32((index+1)%len(failures)))
-		} else if leaderIndex := slices.IndexFunc(c.cluster.Members, func(member config.Member) bool { return member.Name == target.Name }); leaderIndex >= 0 {
-			c.memberIndex.Store(int32(leaderIndex))
+		if loadErr := c.reloader.loadChangedFiles(); loadErr != nil {
+			// Not wrapped: the class of the error describes the request.
+			err = fmt.Errorf("%w; reloading failed: %s", err, loadErr.Error())
 		}
-		if isIncompatible(err) {
+		if isIncompatible(err) && c.findReloaded() == nil {
 			incompatibleIndexes[index] = true
 			if attempt >= len(failures) && len(incompatibleIndexes) > len(failures)/2 {
 				return err
 			}
-		} else if !isRedirected && (hasData || !kv.IsRetryable(err)) {
-			return err
 		}
 		if ctx.Err() == nil || failures[index] == "" {
 			failures[index] = fmt.Sprintf("\n  member %s: %v", target.Name, err)
@@ -132,6 +130,23 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 			return kv.Errorf(kv.CodeUnavailable, "no member executed request %q before the timeout:%s", request.Kind(), strings.Join(failures, ""))
 		}
 	}
+}
+
+// callWithRedirect is callMember on the listed member at index, and then on the leader that it names.
+// It updates memberIndex, and returns the member that it called last.
+func (c *Client) callWithRedirect(ctx context.Context, index int, request admin.Request, receive dataReceiver) (config.Member, error) {
+	target := c.cluster.Members[index]
+	err := c.callMember(ctx, target, request, receive)
+	if redirect, ok := errors.AsType[*redirectError](err); ok {
+		target = redirect.leader
+		err = c.callMember(ctx, target, request, receive)
+	}
+	if err != nil {
+		c.memberIndex.CompareAndSwap(int32(index), int32((index+1)%len(c.cluster.Members)))
+	} else if leaderIndex := slices.IndexFunc(c.cluster.Members, func(member config.Member) bool { return member.Name == target.Name }); leaderIndex >= 0 {
+		c.memberIndex.Store(int32(leaderIndex))
+	}
+	return target, err
 }
 
 // callMember sends request, as JSON, to target once. receive may be nil. The error

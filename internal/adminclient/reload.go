@@ -1,44 +1,65 @@
 package adminclient
 
 import (
-	"fmt"
+	"os"
+	"slices"
+	"sync"
 	"sync/atomic"
-
-	"holloway.example/rootcast/internal/kv"
 )
 
-// Reloader is a Client that follows a rotation of its certificates, and a replacement of all members. It is safe for concurrent use.
-type Reloader struct {
+// reloader holds the Client of the latest valid contents of a cluster file and a credentials file. It is safe for concurrent use.
+type reloader struct {
 	clusterFile, credentialsFile string
-	client                       atomic.Pointer[Client]
+	current                      atomic.Pointer[Client]
+
+	mutex sync.Mutex
+	// fileInfos describes the files as they were before current was read from them.
+	fileInfos []os.FileInfo
 }
 
-// NewReloader reads the files as Load does.
-func NewReloader(clusterFile, credentialsFile string) (*Reloader, error) {
-	r := &Reloader{clusterFile: clusterFile, credentialsFile: credentialsFile}
-	return r, r.loadFiles()
+// LoadWithReload is Load for a client that follows a rotation of its certificates, and a replacement of all members.
+// After each failed attempt of a request to the leader, it reads the files again if they have changed.
+func LoadWithReload(clusterFile, credentialsFile string) (*Client, error) {
+	r := &reloader{clusterFile: clusterFile, credentialsFile: credentialsFile}
+	err := r.loadChangedFiles()
+	return r.current.Load(), err
 }
 
-func (r *Reloader) loadFiles() error {
+// loadChangedFiles does nothing if r is nil. After an error, current is unchanged.
+func (r *reloader) loadChangedFiles() error {
+	if r == nil {
+		return nil
+	}
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	var fileInfos []os.FileInfo
+	for _, path := range []string{r.clusterFile, r.credentialsFile} {
+		info, err := os.Stat(path)
+		if err != nil {
+			return err
+		}
+		fileInfos = append(fileInfos, info)
+	}
+	if slices.EqualFunc(fileInfos, r.fileInfos, func(a, b os.FileInfo) bool {
+		return os.SameFile(a, b) && a.Size() == b.Size() && a.ModTime().Equal(b.ModTime())
+	}) {
+		return nil
+	}
 	loaded, err := Load(r.clusterFile, r.credentialsFile)
-	if err == nil {
-		r.client.Store(loaded)
+	if err != nil {
+		return err
 	}
-	return err
+	loaded.reloader, r.fileInfos = r, fileInfos
+	r.current.Store(loaded)
+	return nil
 }
 
-// CallWithReload reads the files again if call reached no member that executed it. If certificates were the cause, it repeats call once.
-func CallWithReload[Result any](r *Reloader, call func(*Client) (Result, error)) (Result, error) {
-	result, err := call(r.client.Load())
-	if !isIncompatible(err) && !kv.IsRetryable(err) {
-		return result, err
+// findReloaded returns a copy of c with the contents of newer files, or nil if none have been loaded.
+func (c *Client) findReloaded() *Client {
+	if c.reloader == nil || c.reloader.current.Load().cluster == c.cluster {
+		return nil
 	}
-	if loadErr := r.loadFiles(); loadErr != nil {
-		// Not wrapped: the class of the error describes the call.
-		return result, fmt.Errorf("%w; reloading failed: %s", err, loadErr.Error())
-	}
-	if isIncompatible(err) {
-		return call(r.client.Load())
-	}
-	return result, err
+	reloaded := *c.reloader.current.Load()
+	reloaded.replyTimeout = c.replyTimeout
+	return &reloaded
 }
