@@ -7,24 +7,29 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/admin"
+	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/poll"
 )
 
+// firstByteTimeout is the time after which the request for a backup goes to the next member.
+const firstByteTimeout = 3 * time.Second
+
 // OpenBackup returns the backup file from the first member that sends data. The first round excludes the leader.
+// The last round, which starts after startTimeout, waits admin.StallTimeout for each member, in case all are slow.
 func (c *Client) OpenBackup(ctx context.Context) (*BackupSource, error) {
 	deadline := time.Now().Add(startTimeout)
 	for request := (admin.BackupRequest{}); ; request.AllowLeader = true {
 		var failures strings.Builder
-		incompatibleCount := 0
+		incompatibleCount, timeout := 0, firstByteTimeout
+		isLastRound := request.AllowLeader && time.Now().After(deadline)
+		if isLastRound {
+			timeout = admin.StallTimeout
+		}
 		for _, target := range c.cluster.Members {
-			stream, err := c.openStream(ctx, target, request)
+			source, err := c.requestBackup(ctx, target, request, timeout)
 			if err == nil {
-				source := &BackupSource{stream: stream}
-				if err = source.receiveChunk(); err == nil {
-					return source, nil
-				}
-				stream.close()
+				return source, nil
 			}
 			if isIncompatible(err) {
 				incompatibleCount++
@@ -35,11 +40,25 @@ func (c *Client) OpenBackup(ctx context.Context) (*BackupSource, error) {
 		}
 		if request.AllowLeader && incompatibleCount > len(c.cluster.Members)/2 {
 			return nil, fmt.Errorf("no member can send a backup:%s", failures.String())
-		} else if ctx.Err() != nil || request.AllowLeader && time.Now().After(deadline) {
+		} else if ctx.Err() != nil || isLastRound {
 			return nil, kv.Errorf(kv.CodeUnavailable, "no member can send a backup:%s", failures.String())
 		}
 		poll.Sleep(ctx, retryInterval)
 	}
+}
+
+// requestBackup waits timeout for the first byte of target's reply, and then reads the first chunk.
+func (c *Client) requestBackup(ctx context.Context, target config.Member, request admin.BackupRequest, timeout time.Duration) (*BackupSource, error) {
+	stream, err := c.openStream(ctx, target, request)
+	if err != nil {
+		return nil, err
+	}
+	source := &BackupSource{stream: stream, err: stream.waitForFirstByte(timeout)}
+	if err := source.receiveChunk(); err != nil {
+		stream.close()
+		return nil, err
+	}
+	return source, nil
 }
 
 // BackupSource reads a backup file from the data frames of a stream.

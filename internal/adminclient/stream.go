@@ -1,6 +1,7 @@
 package adminclient
 
 import (
+	"bufio"
 	"cmp"
 	"context"
 	"crypto/tls"
@@ -9,6 +10,7 @@ import (
 	"fmt"
 	"io"
 	"net"
+	"os"
 	"strings"
 	"syscall"
 	"time"
@@ -99,6 +101,17 @@ func encodeFrame(buffer []byte, message wire.Layout) []byte {
 func (s *callStream) sendFrame(frame []byte) {
 	s.resetDeadline()
 	_, _ = s.conn.Write(frame)
+}
+
+// waitForFirstByte must precede receiveData. It leaves any failure but the timeout to that, since a TLS connection repeats it.
+func (s *callStream) waitForFirstByte(timeout time.Duration) error {
+	buffered := bufio.NewReader(s.conn)
+	s.reader = wire.NewFrameReader(buffered)
+	_ = s.conn.SetReadDeadline(time.Now().Add(timeout))
+	if _, err := buffered.Peek(1); errors.Is(err, os.ErrDeadlineExceeded) {
+		return kv.Errorf(s.disconnectCode, "member %q sent no reply within %s", s.target.Name, timeout)
+	}
+	return nil
 }
 
 // receiveData returns the payload of the next data frame, which is valid until the next call, or io.EOF

@@ -36,9 +36,8 @@ func (c *delayingConn) Write(data []byte) (int, error) {
 	return c.Conn.Write(data)
 }
 
-// startJobProxy relays each request of a scheduler to member, and returns its own address. It calls
-// shouldDropReply once the member has answered a request.
-func (d *deployment) startJobProxy(member *devcluster.Node, shouldDropReply func(admin.RequestFrame) bool) string {
+// listenAsMember accepts the connections of administrators at a new address, with the certificate of member.
+func (d *deployment) listenAsMember(member *devcluster.Node) net.Listener {
 	memberCredentials, err := credentials.Load(d.getCredentialsPath(member.Name))
 	requireNoError(d.T, err)
 	listener, err := tls.Listen("tcp", d.reserveAddress(), &tls.Config{
@@ -46,6 +45,13 @@ func (d *deployment) startJobProxy(member *devcluster.Node, shouldDropReply func
 	})
 	requireNoError(d.T, err)
 	d.T.Cleanup(func() { _ = listener.Close() })
+	return listener
+}
+
+// startJobProxy relays each request of a scheduler to member, and returns its own address. It calls
+// shouldDropReply once the member has answered a request.
+func (d *deployment) startJobProxy(member *devcluster.Node, shouldDropReply func(admin.RequestFrame) bool) string {
+	listener := d.listenAsMember(member)
 	config := d.loadSchedulerTLSConfig(member)
 	relayRequest := func(caller net.Conn) {
 		defer caller.Close()
@@ -154,4 +160,17 @@ func TestRepeatedPreparationKeepsTheOrderOfAJobEnd(t *testing.T) {
 	if _, err := d.openProxiedScheduler(proxyAddress).EndJob(d.Ctx, "job/1/"); !errors.Is(err, client.ErrConditionFailed) {
 		t.Errorf("the job end that began first returned %v, expected %v", err, client.ErrConditionFailed)
 	}
+}
+
+func TestBackupSkipsMemberThatSendsNoData(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	listener := d.listenAsMember(d.Members[0])
+	go func() {
+		for caller, err := listener.Accept(); err == nil; caller, err = listener.Accept() {
+			_, _ = io.Copy(io.Discard, caller)
+			_ = caller.Close()
+		}
+	}()
+	d.writeFile(d.ClusterFile, strings.ReplaceAll(d.readFile(d.ClusterFile), d.Members[0].Address, listener.Addr().String()))
+	d.runAdminCommand(0, "backup", filepath.Join(t.TempDir(), "backup"), "--timeout", "45s")
 }
