@@ -116,7 +116,7 @@ func runLauncher(flags *clientFlags, options pmi.Options) error {
 		if err := finishConnecting(); err != nil {
 			return err
 		}
-		return pmi.Run(command.Context(), current.session, options)
+		return pmi.Run(command.Context(), current.client, current.session, options)
 	})
 	return cmp.Or(finishConnecting(), err)
 }

@@ -1,6 +1,7 @@
 package e2e
 
 import (
+	"errors"
 	"fmt"
 	"path/filepath"
 	"strings"
@@ -192,4 +193,30 @@ func TestExecSignaledWithoutMajority(t *testing.T) {
 	launcher.waitForOutput("rootcast_")
 	launcher.sendSignal(syscall.SIGTERM)
 	launcher.requireExit(2, "terminated signal received")
+}
+
+// The test acts as node 1, whose key is deleted after the exit of all ranks.
+func TestExecDetectsNodeDeathAfterLastExit(t *testing.T) {
+	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
+	const prefix = "finished/1/"
+	launcher := f.startLaunchers(1, prefix, "-n", "2", "--ranks-per-node", "1", "--timeout", "1h", "true")[0]
+	session, inspector := f.openSession(1), f.dialBrokers(1)
+	layout, err := session.WaitForKey(f.Ctx, prefix+"pmi/node/0")
+	requireNoError(t, err)
+	_, err = session.Put(f.Ctx, prefix+"pmi/node/1", layout.Value)
+	requireNoError(t, err)
+	for _, name := range []string{"pmi/start", "pmi/exchange"} {
+		_, err = session.Barrier(f.Ctx, prefix+name, 1, 2)
+		requireNoError(t, err)
+	}
+	waitUntil(f.Ctx, t, func() error {
+		inspection, err := inspector.InspectPrefix(f.Ctx, prefix)
+		if err == nil && len(inspection.Barriers) == 0 {
+			return errors.New("node 0 has not arrived at pmi/done")
+		}
+		return err
+	})
+	_, err = session.Delete(f.Ctx, prefix+"pmi/node/1")
+	requireNoError(t, err)
+	launcher.requireExit(2, "the launcher of node 1 has ended")
 }

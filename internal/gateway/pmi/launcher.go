@@ -92,6 +92,7 @@ func (e *JobError) Error() string {
 // launcher is the state of Run. Its fields are constant once ranks run, except for exchange, mpich and those of a preemption.
 type launcher struct {
 	Options
+	storeClient          *client.Client
 	session              *client.Session
 	firstRank, rankCount int
 	leaseID              client.LeaseID
@@ -132,11 +133,11 @@ type launcher struct {
 // Run returns once the ranks of all nodes have exited, or with a *JobError once the job has
 // failed and this node's ranks have ended. Any other error means that it did not join the job.
 // Run reaps all children of the calling process, which may call it only once.
-func Run(ctx context.Context, session *client.Session, options Options) error {
+func Run(ctx context.Context, storeClient *client.Client, session *client.Session, options Options) error {
 	if err := kv.ValidatePrefix(options.Prefix); err != nil {
 		return err
 	}
-	l := &launcher{Options: options, session: session}
+	l := &launcher{Options: options, storeClient: storeClient, session: session}
 	if err := kv.CheckLimit("prefix size in bytes", len(options.Prefix), kv.MaxKeyBytes-len("pmi/kvs/")-maxKeyBytes); err != nil {
 		return err
 	}
@@ -207,6 +208,8 @@ func (l *launcher) formatNodeKey(nodeIndex int) string {
 	return l.formatName("node/" + strconv.Itoa(nodeIndex))
 }
 
+func (l *launcher) getNextNodeIndex() int { return (l.NodeIndex + 1) % l.Layout.nodeCount }
+
 func (l *launcher) newRequestContext() (context.Context, context.CancelFunc) {
 	return context.WithTimeout(l.job, l.Timeout)
 }
@@ -276,7 +279,7 @@ func (l *launcher) runJob() error {
 		return fmt.Errorf("start-up: %w", err)
 	}
 	// The ring of watches covers every launcher with one watch each.
-	stopWatch = l.startNodeWatch((l.NodeIndex + 1) % l.Layout.nodeCount)
+	stopWatch = l.startNodeWatch(l.getNextNodeIndex())
 	defer stopWatch()
 	l.exchange.events = make(chan rankEvent, 2*l.rankCount)
 	if l.pmix != nil {

@@ -15,11 +15,17 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
+	"slices"
 	"strconv"
 	"strings"
+	"sync/atomic"
+	"time"
 
 	"holloway.example/rootcast/client"
 )
+
+// nodePollInterval is how often a launcher that waits at pmi/done checks the next node.
+const nodePollInterval = time.Second
 
 // errNodeKeyDeleted means that the launcher is no longer part of the job.
 var errNodeKeyDeleted = errors.New("the launcher's node key was deleted")
@@ -75,9 +81,7 @@ func (l *launcher) agreeOnOutcome() error {
 	if l.preemptionErr != nil {
 		return l.preemptionErr
 	}
-	ctx, cancel := l.newRequestContext()
-	defer cancel()
-	if err := l.waitForNodes(ctx, "done"); err != nil {
+	if err := l.waitAtLastBarrier(); err != nil {
 		return err
 	}
 	value, isFound, err := l.readKey(l.formatName("abort"))
@@ -88,6 +92,42 @@ func (l *launcher) agreeOnOutcome() error {
 		return l.preemption
 	}
 	return err
+}
+
+// waitAtLastBarrier waits at pmi/done, unless the next node has died without arriving. A release takes precedence.
+func (l *launcher) waitAtLastBarrier() error {
+	ctx, cancel := l.newRequestContext()
+	defer cancel()
+	nodeIndex := l.getNextNodeIndex()
+	var isLost atomic.Bool
+	l.monitors.Go(func() {
+		defer cancel()
+		for !isLost.Load() {
+			select {
+			case <-ctx.Done():
+				return
+			case <-time.After(nodePollInterval):
+				isLost.Store(l.hasLeftBeforeLastBarrier(ctx, nodeIndex))
+			}
+		}
+	})
+	err := l.waitForNodes(ctx, "done")
+	if err != nil && isLost.Load() {
+		return l.describeDeletedNode(nodeIndex)
+	}
+	return err
+}
+
+// hasLeftBeforeLastBarrier returns false if the store does not answer. The absence of the node's key alone proves
+// nothing: a released launcher deletes it, and an outage can delay this launcher's release for any time.
+func (l *launcher) hasLeftBeforeLastBarrier(ctx context.Context, nodeIndex int) bool {
+	if _, err := l.session.Get(ctx, l.formatNodeKey(nodeIndex)); !errors.Is(err, client.ErrNotFound) {
+		return false
+	}
+	inspection, err := l.storeClient.InspectPrefix(ctx, l.formatName(""))
+	return err == nil && slices.ContainsFunc(inspection.Barriers, func(barrier client.OpenBarrier) bool {
+		return barrier.Name == l.formatName("done") && slices.Contains(barrier.MissingRanks, uint32(nodeIndex))
+	})
 }
 
 // claimFailure writes this node's index to pmi/reserve. If that fails, the first commit of pmi/abort counts.
