@@ -8,4 +8,4 @@
 - **Cost:** Member list format 3. Only pongs to the same store or an empty member carry it, because [another store may run an earlier release](bug-downgrade-restore-misses-omitted-members.md). `member add` sends up to two more requests, and takes up to 3 s longer if the new machine does not answer, so a shorter `--timeout` then adds nothing.
 - **Failed attempt:** A limit of 3 s on that machine's answer. Reading a log of 1.1 GiB took 2.7 s, so its stores could be dropped silently. The command now waits for a connected member, or fails.
 - **Still open:** An addition below level 6, or one that finds no record of the trial. The case is `unrecorded-trial-stops-live-store`.
-- **Tests:** `TestTrialRestoreDoesNotStopMachinesAddedAfterIt`, `TestMemberIsNotAddedUntilItHasListedItsStores` and `TestMachineOfRunningTrialRestoreCanBeAdded`.
+- **Tests:** `TestTrialRestoreDoesNotStopMachinesAddedAfterIt` and `TestMachineOfRunningTrialRestoreCanBeAdded`.

@@ -2,8 +2,10 @@ package storage
 
 import (
 	"errors"
+	"log/slog"
 	"slices"
 	"strings"
+	"time"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -11,6 +13,9 @@ import (
 
 // HistoryName is the file in the witness directory that lists the stores that the machine has held since it booted.
 const HistoryName = "stores"
+
+// fileReadTimeout separates a slow disk from an unresponsive file system, for a file of at most one segment.
+const fileReadTimeout = 10 * time.Second
 
 type storeHistory struct{ stores kv.StoreList }
 
@@ -39,7 +44,7 @@ func RecordHeldStore(options Options, store kv.StoreID) error {
 
 // ListHeldStores returns the stores of RecordHeldStore, and then those of the data directories that were moved aside, whose
 // paths start with options.Directory. It changes nothing, and skips what it cannot read: those directories may be damaged.
-func ListHeldStores(options Options) []kv.StoreID {
+func ListHeldStores(options Options, logger *slog.Logger) []kv.StoreID {
 	stores := directory{options.WitnessFS, options.WitnessDirectory}.readHistory().ListIDs()
 	path := options.FS.PathJoin(options.Directory)
 	parent := directory{options.FS, options.FS.PathDir(path)}
@@ -47,7 +52,7 @@ func ListHeldStores(options Options) []kv.StoreID {
 	slices.Sort(names)
 	for _, name := range slices.Backward(names) {
 		if suffix, isMatch := strings.CutPrefix(name, parent.fs.PathBase(path)); isMatch && suffix != "" {
-			if store := (directory{parent.fs, parent.join(name)}).readStoreID(); store != 0 {
+			if store := (directory{parent.fs, parent.join(name)}).readStoreID(logger); store != 0 {
 				stores = append(stores, store)
 			}
 		}
@@ -56,12 +61,34 @@ func ListHeldStores(options Options) []kv.StoreID {
 }
 
 // readStoreID returns the store of the last readable frame of the log, or 0.
-func (d directory) readStoreID() kv.StoreID {
-	m, err := d.readManifest()
-	if err != nil {
-		return 0
+// A blocked system call cannot be canceled, so its goroutine is abandoned until the call returns.
+func (d directory) readStoreID(logger *slog.Logger) (store kv.StoreID) {
+	progress, abandoned := make(chan kv.StoreID), make(chan struct{})
+	defer close(abandoned)
+	go func() {
+		defer close(progress)
+		m, err := d.readManifest()
+		if err != nil {
+			return
+		}
+		replay := newLogReplay(d, m)
+		_ = replay.replaySegments(func() {
+			select {
+			case progress <- replay.log.state.Identity.Store:
+			case <-abandoned:
+			}
+		})
+	}()
+	for {
+		select {
+		case next, isOpen := <-progress:
+			if !isOpen {
+				return store
+			}
+			store = next
+		case <-time.After(fileReadTimeout):
+			logger.Warn("a directory does not respond, so a store that it holds may not be recorded", "directory", d.path)
+			return store
+		}
 	}
-	replay := newLogReplay(d, m)
-	_ = replay.replaySegments()
-	return replay.log.state.Identity.Store
 }

@@ -28,7 +28,7 @@ func newLogReplay(d directory, m *manifest) logReplay {
 func replayLog(d directory, m *manifest, witnessContent []byte) (*raftLog, error) {
 	replay := newLogReplay(d, m)
 	log := replay.log
-	if err := replay.replaySegments(); err != nil {
+	if err := replay.replaySegments(func() {}); err != nil {
 		return nil, err
 	}
 	if err := replay.checkTail(); err != nil {
@@ -53,10 +53,12 @@ func replayLog(d directory, m *manifest, witnessContent []byte) (*raftLog, error
 	return log, nil
 }
 
-func (r *logReplay) replaySegments() error {
+func (r *logReplay) replaySegments(onSegment func()) error {
 	for {
 		number := r.log.tail.Number
-		if err := r.replaySegment(); err != nil || r.log.tail.Number == number {
+		err := r.replaySegment()
+		onSegment()
+		if err != nil || r.log.tail.Number == number {
 			return err
 		}
 	}

@@ -105,7 +105,7 @@ func TestMachineOfRunningTrialRestoreCanBeAdded(t *testing.T) {
 	d.waitForMembership(d.Members[:4]...)
 }
 
-func TestMemberIsNotAddedUntilItHasListedItsStores(t *testing.T) {
+func TestMemberIsAddedBesideUnresponsiveDirectory(t *testing.T) {
 	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
 	added := d.describeMember("kv2")
 	d.writeClusterFile(d.Members, d.Brokers...)
@@ -115,7 +115,9 @@ func TestMemberIsNotAddedUntilItHasListedItsStores(t *testing.T) {
 	d.StartNodes(added)
 	defer d.KillNodes(added)
 	d.waitForLog(added, "not a member yet", 1)
-	requireContains(t, d.runAdminCommand(retryableStatus, "member", "add", added.Name, "--timeout", "6s"), "nothing changed", "moved aside")
+	d.runAdminCommand(0, "member", "add", added.Name, "--timeout", "2m")
+	logBeforeJoin, _, _ := strings.Cut(d.readLog(added), "the member has recovered")
+	requireContains(t, logBeforeJoin, "does not respond", added.DataDirectory+".1")
 }
 
 func TestUndoRestore(t *testing.T) { checkUndoneRestore(t, 3) }

@@ -46,7 +46,7 @@ func (s *Server) serveStores(call *adminCall, _ admin.StoresRequest) {
 		finishWithResult(call, held)
 		return
 	}
-	s.BackgroundWorker.Do(func() { held = storage.ListHeldStores(s.Config.BuildStorageOptions()) }, func() {
+	s.BackgroundWorker.Do(func() { held = storage.ListHeldStores(s.Config.BuildStorageOptions(), s.Logger) }, func() {
 		finishWithResult(call, append(s.SeenStores.ListIDs(), held...))
 	})
 }
