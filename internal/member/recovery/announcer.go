@@ -93,7 +93,7 @@ func (a *announcer) handleAnnouncement(sender string, kind peernet.FrameType, bo
 		a.hints[sender] = storeHint{State: other, hasElected: message.HasElected, members: members, tick: a.TickCount}
 		a.followBestHint()
 		// Any other sender may hold a trial restore. That includes a learner, which is added whatever its disk holds.
-		hasLeftOther := a.additions.wasAddedAfter(a.known.Self.Store, a.known.Self.RaftID, other.Store)
+		hasLeftOther := a.additions.wasListedEarlier(a.known.Self.Store, a.known.Self.RaftID, other)
 		if raftID := a.findOwnID(members); message.HasElected && raftID != 0 && !hasLeftOther {
 			a.onElectedStore(other, raftID == a.known.Self.RaftID, "")
 		} else if message.HasElected && a.hasVoterMoved(sender, other.Store) {

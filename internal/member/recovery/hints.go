@@ -50,10 +50,9 @@ func (h storeHints) findBest(listed []base.Peer, ownName string, additions addit
 // isReplaced believes only a voter of candidate, or a store that lists this member. Any other sender may hold a trial restore.
 func (h storeHints) isReplaced(candidate storeHint, ownName string, additions additionTable) bool {
 	for sender, hint := range h {
-		isAddedLater := func(name string) bool {
-			return additions.wasAddedAfter(candidate.Store, candidate.members.FindName(name).RaftID, hint.Store)
-		}
-		isTrusted := candidate.members.FindName(sender).IsVoter && !isAddedLater(sender) || hint.members.FindName(ownName).RaftID != 0 && !isAddedLater(ownName)
+		reporter, self := candidate.members.FindName(sender), candidate.members.FindName(ownName)
+		isTrusted := reporter.IsVoter && !additions.wasAddedAfter(candidate.Store, reporter.RaftID, hint.Store) ||
+			hint.members.FindName(ownName).RaftID != 0 && !additions.wasListedEarlier(candidate.Store, self.RaftID, hint.State)
 		if isTrusted && hint.hasElected && hint.Lineage.ListFenced().Contains(candidate.Store) {
 			return true
 		}

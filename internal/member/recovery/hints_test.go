@@ -32,3 +32,21 @@ func TestOnlyVoterOrOwnStoreRulesOutHint(t *testing.T) {
 		}
 	}
 }
+
+func TestForcedTrialDoesNotRuleOutStoreOfAddedMember(t *testing.T) {
+	const production, trial, forced = 1, 2, 3
+	listed := []base.Peer{{Name: "kv1"}, {Name: "kv2"}}
+	additions := additionTable{{Store: production, RaftID: 1}: kv.NewStoreList(trial)}
+	for origin, expected := range map[kv.StoreID]kv.StoreID{trial: production, production: 0} {
+		hints := storeHints{
+			"kv2": {State: rejoin.State{Store: production}, members: membership.New(listed)},
+			"spare": {
+				State:      rejoin.State{Store: forced, Lineage: rejoin.Lineage{Replaced: kv.NewStoreList(trial, production), Origin: origin}},
+				hasElected: true, members: membership.New([]base.Peer{{Name: "kv1"}, {Name: "spare"}}),
+			},
+		}
+		if store := hints.findBest(listed, "kv1", additions).Store; store != expected {
+			t.Errorf("origin %s: the best hint has store %s, expected %s", origin, store, expected)
+		}
+	}
+}
