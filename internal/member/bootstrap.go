@@ -32,7 +32,9 @@ func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *sta
 	if err != nil {
 		return nil, err
 	}
-	const advice = "so the backup may lack commits that this member acknowledged; compare it with one of another member before you restore it"
+	// Tokens do not order two logs: a deposed leader's can be the longer one.
+	logger.Info("read the end of the log", "term", disk.Last.Term, "index", disk.Last.Index)
+	const advice = "so the backup may lack commits that this member acknowledged; restore that of the member with the highest term, and then index"
 	if store.HasDroppedFrame() {
 		logger.Warn("the last write of the log is torn or damaged, "+advice, "term", disk.Last.Term, "index", disk.Last.Index)
 	} else if disk.IsDamaged {

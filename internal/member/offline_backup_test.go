@@ -2,6 +2,7 @@ package member
 
 import (
 	"bytes"
+	"fmt"
 	"io"
 	"log/slog"
 	"strings"
@@ -38,5 +39,18 @@ func TestBackupOfDataDirectoryReportsDamagedLastFrame(t *testing.T) {
 	}
 	if warnings := readWarnings(); !strings.Contains(warnings, "torn or damaged") {
 		t.Errorf("the warnings are %q, expected one about the last write", warnings)
+	}
+}
+
+func TestBackupOfDataDirectoryReportsLogEnd(t *testing.T) {
+	c := startTestCluster(t, 1, 1)
+	m := c.members[0]
+	m.put("key", nil)
+	last := m.replica.disk.Durable.Last
+	m.cutPower()
+	var output strings.Builder
+	_, err := ReadDataDirectory(m.disk, "/data", slog.New(slog.NewTextHandler(&output, nil)))
+	if expected := fmt.Sprintf("term=%d index=%d", last.Term, last.Index); err != nil || !strings.Contains(output.String(), expected) {
+		t.Errorf("the error is %v and the output %q, expected %q", err, output.String(), expected)
 	}
 }
