@@ -9,5 +9,6 @@
   On a member that starts meanwhile, that covers all earlier versions. A second model showed the result: with one hung follower, a watch or a large `Get` that had been suspended for 20 s
   retried its expired version forever, because clients restart only at the final error. That is worse than an early expiry. The attempt had also replaced the assertion that guards it, which is back.
 - **Rejected:** Keeping a silent peer's snapshots on the majority would hold a whole history window for the outage. Ending the pins of a member without a majority would break its reads.
-- **Left to try:** a flag by which a caller that cannot restart asks for the retryable error.
+- **Left to try:** a flag by which a caller that cannot restart asks for the retryable error. It was not built. It needs a wire revision on every hop, and protects only the client's own restarts:
+  a program that retries retryable errors, and takes a new snapshot at `ErrSnapshotExpired`, would still stall beside one powered-off member.
 - **Test:** the expected failure `partition-expires-pin-on-other-broker`.
