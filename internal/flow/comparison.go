@@ -96,6 +96,33 @@ func (g Gain) IsSufficient() bool { return g >= sufficientGain }
 // IsDecisive reports whether a broker should move to the alternative.
 func (g Gain) IsDecisive() bool { return g == decisiveGain }
 
+const (
+	// A Jitter moves by 1/jitterSteps of its distance to each sample.
+	jitterSteps = 32
+	// The noise of a comparison is jitterFactor times the jitter, from schedulingNoise to maxNoise.
+	jitterFactor = 6
+	maxNoise     = 3 * schedulingNoise
+)
+
+// Jitter is the mean difference between the consecutive latencies of an alternative. On contended hosts, the node in use
+// has bursts of steal time that a fixed margin would count as a gain. The zero value has no sample.
+type Jitter struct {
+	mean, lastLatency time.Duration
+}
+
+// AddLatency ignores zero, which is a missing answer.
+func (j *Jitter) AddLatency(latency time.Duration) {
+	if latency != 0 && j.lastLatency != 0 {
+		j.mean += (min((latency-j.lastLatency).Abs(), maxNoise) - j.mean) / jitterSteps
+	}
+	j.lastLatency = latency
+}
+
+// ComputeExcessNoise returns the noise above the schedulingNoise that Gain allows for. It is zero on quiet hosts.
+func (j *Jitter) ComputeExcessNoise() time.Duration {
+	return min(max(jitterFactor*j.mean, schedulingNoise), maxNoise) - schedulingNoise
+}
+
 // The bounds of a Backoff's delay.
 const (
 	minLeaderBackoff = 5 * time.Second

@@ -51,6 +51,28 @@ func TestChildWithSufficientGainFollowsItsSiblings(t *testing.T) {
 	}
 }
 
+func TestJitterOfAlternativeHidesOnlyASmallGain(t *testing.T) {
+	for _, test := range []struct {
+		current, deviation time.Duration
+		isDecisive         bool
+	}{
+		{11 * millisecond, millisecond / 10, true},
+		{11 * millisecond, millisecond, false},
+		{15 * millisecond, 2 * millisecond, true},
+	} {
+		var gain flow.Gain
+		var jitter flow.Jitter
+		for round := range 1000 {
+			alternative := 3*millisecond + time.Duration(round%2*2-1)*test.deviation
+			jitter.AddLatency(alternative)
+			gain.AddChildRound(test.current-jitter.ComputeExcessNoise(), alternative)
+		}
+		if gain.IsDecisive() != test.isDecisive {
+			t.Errorf("the gain is %v, expected %+v", time.Duration(gain), test)
+		}
+	}
+}
+
 func TestHedgeGateIsLateWhileATimedCommitIs(t *testing.T) {
 	var gate flow.HedgeGate
 	now, wasLate := time.Hour, false

@@ -45,7 +45,8 @@ type standby struct {
 	// On an alternative, it stays set until the linkComparison ends.
 	hasLateLink bool
 	// gain is over the current parent.
-	gain flow.Gain
+	gain   flow.Gain
+	jitter flow.Jitter
 	// leaveTime is when this broker last left the node for its latency, or zero.
 	leaveTime time.Duration
 }
@@ -217,7 +218,8 @@ func (s *standbySet) finishRound() {
 			continue
 		}
 		s.hasRecentLoss = s.hasRecentLoss || current.score.HasRecentLoss(candidate.score)
-		candidate.gain.AddChildRound(cmp.Or(current.latency, duration), cmp.Or(candidate.latency, duration))
+		candidate.jitter.AddLatency(candidate.latency)
+		candidate.gain.AddChildRound(cmp.Or(current.latency, duration)-candidate.jitter.ComputeExcessNoise(), cmp.Or(candidate.latency, duration))
 		bestGain = max(bestGain, candidate.gain)
 	}
 	switch {
