@@ -93,3 +93,22 @@ func TestHedgeGateIsLateWhileATimedCommitIs(t *testing.T) {
 		wasLate = isLate
 	}
 }
+
+func TestCatchUpAfterAPauseIsDetectedBeforeFollowersComplain(t *testing.T) {
+	const load, complaintTicks = 1000, 12
+	var leadership flow.Leadership
+	runTicks := func(tickCount int, delivery float64) {
+		for range tickCount {
+			leadership.ObserveLoad(load, false)
+			leadership.ObserveDelivery(delivery)
+		}
+	}
+	runTicks(400, load/2)
+	if !leadership.ShouldHandOver(4, 5, time.Hour) {
+		t.Error("a slow leader stays without a catch-up")
+	}
+	runTicks(complaintTicks, 1.15*load)
+	if leadership.ShouldHandOver(4, 5, time.Hour) {
+		t.Errorf("the leader hands over %d ticks into a catch-up", complaintTicks)
+	}
+}

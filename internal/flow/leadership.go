@@ -11,6 +11,10 @@ const burstFactor = 1.25
 // A leader that delivers catchUpFactor times the usual load has spare bandwidth.
 const catchUpFactor = 1.05
 
+// minDeliveryFactor times the recent load is the floor of the recent delivery. From the low rate during a pause of
+// followers, that would reach catchUpFactor later than the complaints about their catch-up arrive.
+const minDeliveryFactor = 0.9
+
 // Leadership decides whether a slow leader hands over. Every member keeps one. The zero value is ready for use.
 type Leadership struct {
 	backoff                               Backoff
@@ -33,6 +37,7 @@ func (l *Leadership) ObserveLoad(bytesPerSecond float64, hasComplaint bool) {
 // ObserveDelivery takes the mean rate at which the followers acknowledged the log in the last tick.
 func (l *Leadership) ObserveDelivery(bytesPerSecond float64) {
 	l.recentDelivery += (bytesPerSecond - l.recentDelivery) / recentLoadTicks
+	l.recentDelivery = max(l.recentDelivery, minDeliveryFactor*l.recentLoad)
 }
 
 // ShouldHandOver takes the number of voters that find another voter decisively better than the leader. The leader stays
