@@ -13,6 +13,8 @@ const (
 	senderResumeTimeout = 250 * time.Millisecond
 	// A client's timeout for a reply is a quarter above Options.Timeout. That covers Options.Timeout/senderResumeDivisor and the grace period.
 	senderResumeDivisor = 16
+	// estimateTimeout ends the waits for a socket that is only estimated to be full. Steady traffic would otherwise prolong the failure forever.
+	estimateTimeout = DefaultTimeout
 )
 
 // backlog estimates whether a client was interrupted in sending its pipeline. An event loop
@@ -24,21 +26,44 @@ type backlog struct {
 	commandCount int
 	// idleStartTime is when a client with a full backlog had read all output. It is zero after further input.
 	idleStartTime time.Time
-	// idleDuration sums the pipeline's waits that input has ended.
-	idleDuration time.Duration
+	// firstReadTime is when the client was first seen to have read a line of the held replies.
+	firstReadTime time.Time
+	// hasReleasedLine is set once such a line is written.
+	hasReleasedLine bool
+	// burstBytes is the input since the socket was last empty.
+	burstBytes int
+	// wasSocketFull is set if burstBytes reached minFullBacklogBytes with the last read, outside a large command, which fills the socket alone.
+	wasSocketFull   bool
+	hasLargeCommand bool
 }
 
-func (b *backlog) addInput(byteCount int) {
+func (b *backlog) addInput(byteCount int, isLargeCommand bool) {
 	b.byteCount += byteCount
-	if !b.idleStartTime.IsZero() {
-		b.idleDuration, b.idleStartTime = b.idleDuration+time.Since(b.idleStartTime), time.Time{}
+	b.burstBytes += byteCount
+	b.wasSocketFull = b.burstBytes >= minFullBacklogBytes && !isLargeCommand
+	b.hasLargeCommand = b.hasLargeCommand || isLargeCommand
+	b.idleStartTime = time.Time{}
+}
+
+// recordOutputRead follows each observation that the client has read all output.
+func (b *backlog) recordOutputRead() {
+	if b.hasReleasedLine && b.firstReadTime.IsZero() {
+		b.firstReadTime = time.Now()
 	}
 }
 
 // needsSenderWait reports whether the replies of a failed pipeline must wait for the client to resume sending.
 func (c *connection) needsSenderWait() bool {
-	b := &c.backlog
-	return b.byteCount+b.commandCount*writeOverheadBytes >= minFullBacklogBytes &&
-		b.idleDuration < DefaultTimeout && // steady traffic would otherwise prolong the failure forever
-		!c.isGoRedis() // it sends a pipeline before it reads, and times the whole of it
+	switch b := &c.backlog; {
+	case c.isGoRedis(): // it sends a pipeline before it reads, and times the whole of it
+		return false
+	case b.wasSocketFull && c.libraryName != "": // go-redis sends no name with DisableIdentity
+		return true
+	case b.hasLargeCommand && !c.timeout.pipelineDeadline.IsZero(): // timeoutPerByte may have used the margin of the client's timeout
+		return false
+	case !b.firstReadTime.IsZero() && time.Since(b.firstReadTime) >= estimateTimeout:
+		return false
+	default:
+		return b.byteCount+b.commandCount*writeOverheadBytes >= minFullBacklogBytes
+	}
 }

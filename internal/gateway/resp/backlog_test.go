@@ -114,3 +114,41 @@ func TestWaitForBlockedSenderFitsClientTimeout(t *testing.T) {
 		})
 	}
 }
+
+// An event loop sends directly after its read, and computes before the next one.
+func TestOnlyFullSocketProlongsFailurePastEstimateTimeout(t *testing.T) {
+	const interval = 100 * time.Millisecond
+	for _, test := range []struct {
+		libraryName     string
+		valueBytes      int
+		isArmedExpected bool
+	}{{"ioredis", 1, false}, {"ioredis", 500, false}, {"ioredis", 700, true}, {"", 700, false}} {
+		synctest.Test(t, func(t *testing.T) {
+			c, clientDescriptor := openFailedConnection(t)
+			c.libraryName = test.libraryName
+			for elapsed := time.Duration(0); elapsed < DefaultTimeout+5*interval; elapsed += interval {
+				_, _ = unix.Read(clientDescriptor, make([]byte, 1<<20))
+				sendText(t, clientDescriptor, strings.Repeat("PING"+strings.Repeat(" ", test.valueBytes)+"\n", 200))
+				serveSocket(c)
+				if elapsed < DefaultTimeout && !c.socket.guard.isArmed.Load() {
+					t.Fatalf("%+v: the guard was disarmed after %s", test, elapsed)
+				}
+				time.Sleep(interval)
+			}
+			if isArmed := c.socket.guard.isArmed.Load(); isArmed != test.isArmedExpected {
+				t.Errorf("%+v: isArmed = %t", test, isArmed)
+			}
+		})
+	}
+}
+
+func TestTimeoutOfLargeCommandIsNotHeld(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, clientDescriptor, _ := openBlockedConnection(t)
+		c.libraryName = "redis-py"
+		serveStream(t, c, clientDescriptor, encodeCommands([]string{"APPEND", "log", strings.Repeat("v", 2_500_000)}), standardBufferBytes)
+		if replyCount := drainReplies(c, clientDescriptor); replyCount != 1 {
+			t.Errorf("replyCount = %d directly after the timeout, expected 1", replyCount)
+		}
+	})
+}

@@ -183,6 +183,17 @@ func (c *connection) finishCommand() {
 	c.isClosing = c.isClosing || c.isCancelled.Load()
 }
 
+// stopServing closes the connection when the gateway stops. It is safe for concurrent use.
+func (c *connection) stopServing() {
+	if !c.socket.guard.isArmed.Load() {
+		c.socket.abort()
+		return
+	}
+	// ioredis would resend the writes whose refusals are held, without the command that failed.
+	c.socket.endInput()
+	time.AfterFunc(stopFlushTimeout, c.socket.abort)
+}
+
 // cancelCommands closes the connection without a further reply or commit. It is safe for concurrent use.
 func (c *connection) cancelCommands() {
 	c.isCancelled.Store(true)

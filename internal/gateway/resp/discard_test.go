@@ -81,7 +81,7 @@ func serveSocket(c *connection) {
 		c.serveInput()
 	}
 	if c.isClosing {
-		c.output.flush() // as in close
+		c.flushAll() // as in close
 	}
 	c.releaseWorkspace()
 }
@@ -111,7 +111,6 @@ func TestCommandWithoutMemoryIsDiscardedWithinTimeout(t *testing.T) {
 		for _, chunkBytes := range []int{1, 4099, len(test.stream)} {
 			synctest.Test(t, func(t *testing.T) {
 				c, clientDescriptor, _ := openBlockedConnection(t)
-				c.libraryName = "go-redis" // it times the whole pipeline
 				startTime := time.Now()
 				replies := servePipeline(t, c, clientDescriptor, test.stream, chunkBytes)
 				if elapsed := time.Since(startTime); replies != test.expected || elapsed > inputTestTimeout+inputTestTimeout/graceDivisor {

@@ -28,6 +28,8 @@ const (
 
 	maxConnectionCount = 4096
 	acceptBackoff      = 100 * time.Millisecond
+	// stopFlushTimeout bounds how long Close waits for a socket to accept the replies of a failed pipeline.
+	stopFlushTimeout = 500 * time.Millisecond
 )
 
 // Options configures a Gateway.
@@ -144,7 +146,7 @@ func (g *Gateway) startConnection(accepted *net.UnixConn, id int64) {
 		return
 	}
 	g.goroutines.Add(1)
-	c.stopAborting = context.AfterFunc(g.lifetime, c.socket.abort)
+	c.stopAborting = context.AfterFunc(g.lifetime, c.stopServing)
 	c.stopEndingInput = context.AfterFunc(c.user.client.granted, c.socket.endInput)
 	if err := g.notifier.Watch(c.socket.descriptor, c.socket.handleEvents); err != nil {
 		c.output.appendError(err)

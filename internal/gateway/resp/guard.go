@@ -102,7 +102,10 @@ func (c *connection) readInput() (byteCount int, hasEnded bool) {
 	byteCount, hasEnded = c.socket.read(c.input.getFreeSpace())
 	if byteCount > 0 {
 		c.updateGuard()
-		c.backlog.addInput(byteCount)
+		c.backlog.addInput(byteCount, c.input.isSpilled || c.discarded.refusal != nil)
+	}
+	if !c.socket.mayHaveInput {
+		c.backlog.burstBytes = 0
 	}
 	return byteCount, hasEnded
 }

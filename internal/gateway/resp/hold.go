@@ -43,8 +43,7 @@ func (c *connection) flushOrHold() {
 		o.flush()
 		return
 	}
-	isOutputRead := c.socket.isOutputRead()
-	held.needsEmptySocket = held.needsEmptySocket && !isOutputRead
+	isOutputRead := c.pollOutputRead()
 	switch {
 	case !held.needsEmptySocket && !c.needsSenderWait():
 		c.flushAll()
@@ -54,9 +53,20 @@ func (c *connection) flushOrHold() {
 		// The read of one line shows that the client's event loop runs.
 		if end := bytes.IndexByte(held.data, '\n') + 1; end < len(held.data) {
 			o.buffer, held.data = append(o.buffer, held.data[:end]...), held.data[end:]
+			c.backlog.hasReleasedLine = true
 			o.flush()
 		}
 	}
+}
+
+// pollOutputRead reports and records whether the client has read all output that is not held.
+func (c *connection) pollOutputRead() bool {
+	if !c.socket.isOutputRead() {
+		return false
+	}
+	c.held.needsEmptySocket = false
+	c.backlog.recordOutputRead()
+	return true
 }
 
 func (c *connection) tryHoldReply() bool {
@@ -110,13 +120,12 @@ func (c *connection) releaseHeldReplies() {
 	s, b := c.socket, &c.backlog
 	if len(c.held.data) > 0 {
 		s.setResumeOnRead(true)
-		if !s.isOutputRead() || s.hasUnreadInput() {
+		if !c.pollOutputRead() || s.hasUnreadInput() {
 			return
 		}
-		c.held.needsEmptySocket = false
 		resumeTimeout := min(senderResumeTimeout, c.gateway.options.Timeout/senderResumeDivisor)
 		if c.needsSenderWait() {
-			b.byteCount, b.commandCount, b.idleStartTime = 0, 0, time.Now()
+			b.byteCount, b.commandCount, b.wasSocketFull, b.idleStartTime = 0, 0, false, time.Now()
 			time.AfterFunc(resumeTimeout, func() { s.handleEvents(unix.EPOLLIN) })
 		}
 		if time.Since(b.idleStartTime) < resumeTimeout {
@@ -127,7 +136,7 @@ func (c *connection) releaseHeldReplies() {
 	s.setResumeOnRead(false)
 	b.commandCount, b.idleStartTime = 0, time.Time{}
 	if !s.guard.isTrackingPipeline() && !c.hasPartialCommand() {
-		b.byteCount = 0
+		*b = backlog{}
 		c.trace.resetPipeline()
 	}
 }

@@ -1,6 +1,8 @@
 package resp
 
 import (
+	"bytes"
+	"context"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -49,6 +51,32 @@ func TestRefusalsAreHeldUntilReleaseOrEviction(t *testing.T) {
 			time.Sleep(senderResumeTimeout)
 			if replyCount += drainReplies(c, clientDescriptor); replyCount != commandCount || c.account.byteCount != 0 {
 				t.Errorf("isEvicted = %t: %d of %d replies after the wait, with %d bytes reserved", isEvicted, replyCount, commandCount, c.account.byteCount)
+			}
+		})
+	}
+}
+
+func TestHeldRepliesPrecedeStopAndBlockingCommand(t *testing.T) {
+	for _, isStopped := range []bool{false, true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, clientDescriptor := openFailedConnection(t)
+			heldCount := fillSocket(clientDescriptor, 1) - drainReplies(c, clientDescriptor)
+			if isStopped {
+				c.stopAborting, c.stopEndingInput = func() bool { return false }, func() bool { return false }
+				c.gateway.connectionCounts = map[uint32]int{c.user.uid: 1}
+				c.gateway.goroutines.Add(1)
+				c.socket.descriptor, _ = unix.Dup(c.socket.descriptor) // the test's cleanup closes the original
+				c.stopServing()
+				c.socket.mayHaveInput = true
+				c.serve()
+			} else {
+				c.restoreWorkspace()
+				_ = c.runBlocking(time.Second, 0, func(context.Context) error { return nil })
+			}
+			replies := make([]byte, 1<<20)
+			_, _ = unix.Read(clientDescriptor, replies)
+			if replyCount := bytes.Count(replies, []byte("\n")); replyCount != heldCount || heldCount == 0 {
+				t.Errorf("isStopped = %t: %d of %d held replies were written", isStopped, replyCount, heldCount)
 			}
 		})
 	}
