@@ -6,7 +6,7 @@
 - **First fix, in 0.6.0:** if a failed pipeline had 128 KiB in the socket, the gateway delayed its last replies. That covered ioredis, but `redis-cli --pipe` also reads when the socket is not full.
 - **Fix:** `backlog` counts the bytes since the client was last seen to have read all output, however often the socket was empty. From 128 KiB on, the gateway
   [holds the replies](bug-redis-small-writes-pass-failure.md) until the client has read and then sent nothing for 250 ms. The case, which failed in its first trial, passed 40 of 40.
-- **Cost:** such a pipeline ends 250 ms later. Steady traffic of long pipelines on one connection is refused until these waits total 4 s, after which the pipeline has no more of them.
+- **Cost:** such a pipeline ends 250 ms later. Steady traffic of long pipelines on one connection [prolongs the refusals](bug-redis-steady-pipelines-stay-refused.md).
 - **Rejected:** waiting in every failed pipeline, which never disarms a shared connection with steady traffic. Refusing the input that follows a full socket, which would refuse each retry of a large pipeline forever.
 - **Tests:** `TestPipelineWithPeriodicReadsStaysRefused` and `TestWaitForBlockedSenderFitsClientTimeout` in internal/gateway/resp.
 
