@@ -118,7 +118,7 @@ func (c *checker) checkVersions(barriers []*barrierGroup) {
 	claims = append(claims, claim{version: c.final.Token.Version + 1})
 	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(a.version, b.version) })
 	var gapCount, firstGap uint64
-	var previous claim
+	previous := claim{version: kv.InferFirstVersion(claims[0].version)}
 	for _, next := range claims {
 		if next.owner == nil && next.version <= previous.version {
 			continue

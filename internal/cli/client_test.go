@@ -131,8 +131,8 @@ func checkGet(_ *testing.T, first, second commandRunner) {
 	second.expectOutput("2\n", "get", "get/a")
 	second.expectOutput("1\n", "get", "get/a", "--at", token.String())
 	second.expectOutput("2\n", "get", "get/a", "--max-staleness", "1h")
-	future := client.Token{Store: token.Store, Version: 999999}
-	second.expectFailure(exitRetryable, "999999", "get", "get/a", "--token", future.String(), "--timeout", "2s")
+	future := client.Token{Store: token.Store, Version: token.Version + 999999}
+	second.expectFailure(exitRetryable, fmt.Sprint(future.Version), "get", "get/a", "--token", future.String(), "--timeout", "2s")
 	second.expectFailure(exitFinalError, "wrong store", "get", "get/a", "--token", client.Token{Store: ^token.Store}.String())
 
 	var group sync.WaitGroup

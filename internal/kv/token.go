@@ -23,9 +23,19 @@ type Token struct {
 	Version uint64
 }
 
-// ComputeFirstVersion returns the version at which a store that replaces another starts. A lease ID is a version, and the replaced
-// store's last version is unknown. No store averages one version a microsecond, so none has reached the result, which is below 2^53.
-func ComputeFirstVersion(now time.Time) uint64 { return uint64(max(now.UnixMicro(), 0)) }
+// firstVersionAlignment divides the version of every empty store, so a history shows whether its first versions are missing.
+const firstVersionAlignment = 1000
+
+// ComputeFirstVersion returns the version at which a store starts. A lease ID is a version, and the last version of an earlier
+// store is unknown. No store averages one version a microsecond, so none has reached the result, which is below 2^53.
+func ComputeFirstVersion(now time.Time) uint64 {
+	return uint64(max(now.UnixMicro(), 0)) / firstVersionAlignment * firstVersionAlignment
+}
+
+// InferFirstVersion returns the version of the empty store, given that of one of its first 1,000 commits.
+func InferFirstVersion(earlyVersion uint64) uint64 {
+	return (max(earlyVersion, 1) - 1) / firstVersionAlignment * firstVersionAlignment
+}
 
 // IsZero reports whether the token names no snapshot.
 func (t Token) IsZero() bool { return t == Token{} }

@@ -169,7 +169,7 @@ func (c *Cluster) startMembers(topology *config.Cluster) {
 			return nil
 		}))
 		replicaConfig := member.ReplicaConfig{
-			Name: n.Name, Members: peers, Random: c.newRandom(), Logger: c.logger.With("node", n.Name),
+			Name: n.Name, Members: peers, Random: c.newRandom(), Logger: c.logger.With("node", n.Name), ReadWallClock: c.ReadWallClock,
 			FS: disk, DataDirectory: "/data", WitnessFS: vfs.NewMem(), WitnessDirectory: "/witness",
 			// As in a store of 50M keys, a follower catches up from the log.
 			CheckpointLogBytes: 1 << 40,

@@ -106,7 +106,8 @@ func (c *testCluster) startAll() {
 	for _, m := range c.members {
 		m.start()
 	}
-	c.waitForLeader()
+	leader := c.waitForLeader()
+	c.waitUntil("the leader serves", func() bool { return leader.health.IsServing })
 }
 
 func (c *testCluster) requireNoError(err error) {
@@ -188,7 +189,7 @@ func (m *testMember) buildConfig() ReplicaConfig {
 		Name: m.name, FS: errorfs.Wrap(m.disk, failWrites), DataDirectory: "/data",
 		WitnessFS: m.witness, WitnessDirectory: "/witness",
 		Random: rand.New(rand.NewPCG(c.world.Random.Uint64(), 0)), CheckpointLogBytes: c.checkpointLogBytes,
-		ReadWallClock: func() time.Time { return time.Unix(1_800_000_000, 0).Add(c.world.Now()) },
+		ReadWallClock: c.world.ReadWallClock,
 		OnFatal:       func(err error) { m.fatalErr = err },
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{
 			ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {

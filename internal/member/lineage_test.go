@@ -27,7 +27,7 @@ func (c *testCluster) restoreEmptyStore(source kv.StoreID, members ...*testMembe
 		c.requireNoError(config.Resolve())
 		machine := statemachine.New(restoredStore, 1, statemachine.Limits{})
 		machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.NewestLevel)))
-		machine.Publish()
+		machine.StartRestoredStore(restoredStore, 0)
 		_, err := datadir.CreateRestoredStore(&config, machine, rejoin.NewRestoredLineage(source))
 		c.requireNoError(err)
 	}

@@ -57,6 +57,14 @@ func TestRestartedMemberForwardsToAHolder(t *testing.T) {
 	restarted.kill(false)
 	restarted.start()
 	c.waitUntil("the member serves", func() bool { return restarted.health.IsServing })
+	// A broker retries its pin until the holder has reported it, and then fetches nodes.
+	for {
+		if _, err := restarted.forwardFetch(&wire.Fetch{Version: version}); !errors.Is(err, kv.ErrUnavailable) {
+			c.requireNoError(err)
+			break
+		}
+		c.world.Run(DefaultTickInterval)
+	}
 
 	fetch := &wire.Fetch{Version: version, Locators: []wire.Locator{{Hash: content.Root(), Key: []byte("key")}}}
 	reply, err := restarted.forwardFetch(fetch)

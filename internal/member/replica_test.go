@@ -22,9 +22,11 @@ func TestEveryMemberCommitsGapFreeVersions(t *testing.T) {
 	for _, voterCount := range []int{1, 3, 5} {
 		c := newTestCluster(t, 1, voterCount, 1)
 		c.startAll()
-		for index, m := range c.members {
-			if version := m.put(m.name, []byte("value")); version != uint64(index+1) {
-				t.Errorf("write through %s has version %d, expected %d", m.name, version, index+1)
+		expected := c.waitForLeader().snapshot.Version
+		for _, m := range c.members {
+			expected++
+			if version := m.put(m.name, []byte("value")); version != expected {
+				t.Errorf("write through %s has version %d, expected %d", m.name, version, expected)
 			}
 		}
 		c.requireConvergence()

@@ -5,13 +5,22 @@ import (
 	"time"
 )
 
+func TestNewBootstrapReusesNoVersion(t *testing.T) {
+	c := startTestCluster(t, 1, 1)
+	sole := c.waitForLeader()
+	lostVersion := sole.put("lost", nil)
+	sole.bootstrapAgain()
+	c.waitUntil("the member serves", func() bool { return sole.health.IsServing })
+	if sole.snapshot.Version < lostVersion {
+		t.Errorf("the new store serves version %d, expected at least the lost version %d", sole.snapshot.Version, lostVersion)
+	}
+}
+
 // The second recovery continues the same disk as the first, and the third replays the second's start.
 func TestForcedRecoveryReusesNoVersion(t *testing.T) {
 	f := &faultRun{testCluster: startTestCluster(t, 1, 1)}
 	sole := f.waitForLeader()
-	if version := sole.put("kept", nil); version != 1 {
-		t.Fatalf("the first commit after a bootstrap has version %d, expected 1", version)
-	}
+	sole.put("kept", nil)
 	oldDisk := sole.copyDisk()
 	for round := range 3 {
 		if round == 2 {

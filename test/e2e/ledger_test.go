@@ -19,10 +19,12 @@ const (
 
 // ledger is a load of concurrent sessions whose results can be checked exactly.
 // It must be the store's only writer. Every commit increments one counter and
-// adds one key, so the snapshot at version V has counter V and V entries.
+// adds one key, so the snapshot at version firstVersion+N has counter N and N entries.
 type ledger struct {
 	fixture *fixture
 	writers sync.WaitGroup
+	// firstVersion is that of the empty store.
+	firstVersion uint64
 	// isStopping lets each writer finish its commit, so that every outcome is known.
 	isStopping atomic.Bool
 
@@ -32,10 +34,18 @@ type ledger struct {
 	newestToken   client.Token
 }
 
+func (f *fixture) readLatestToken() client.Token {
+	f.T.Helper()
+	entries, err := f.openSession(1).GetMany(f.Ctx, []string{ledgerCountKey}, client.Latest())
+	requireNoError(f.T, err)
+	return entries[0].Snapshot
+}
+
 // startLedger runs writers on the numbered brokers until stopAndVerify.
 func (f *fixture) startLedger(brokerNumbers ...int) *ledger {
 	f.T.Helper()
-	l := &ledger{fixture: f, keysByVersion: map[uint64]string{}}
+	first := f.readLatestToken()
+	l := &ledger{fixture: f, firstVersion: first.Version, newestToken: first, keysByVersion: map[uint64]string{}}
 	for _, number := range brokerNumbers {
 		connection := f.dialBrokers(number)
 		f.T.Cleanup(l.writers.Wait) // before the client closes
@@ -66,7 +76,7 @@ func (l *ledger) commitAndRead(ctx context.Context, session *client.Session, key
 		return err
 	}
 	version := result.Token.Version
-	if uint64(result.Sums[0]) != version || version <= previous.Version {
+	if uint64(result.Sums[0]) != version-l.firstVersion || version <= previous.Version {
 		return fmt.Errorf("commit number %d has version %d, in a session at version %d", result.Sums[0], version, previous.Version)
 	}
 	l.mutex.Lock()
@@ -83,7 +93,7 @@ func (l *ledger) commitAndRead(ctx context.Context, session *client.Session, key
 	}
 	count, last, own := entries[0], entries[1], entries[2]
 	if snapshot := count.Snapshot.Version; snapshot < version || own.ModifiedVersion != version ||
-		string(count.Value) != strconv.FormatUint(snapshot, 10) || last.ModifiedVersion != snapshot {
+		string(count.Value) != strconv.FormatUint(snapshot-l.firstVersion, 10) || last.ModifiedVersion != snapshot {
 		return fmt.Errorf("stale or torn read after version %d: %+v", version, entries)
 	}
 	return nil
@@ -118,7 +128,7 @@ func (l *ledger) stopAndVerify() client.Token {
 	f.T.Helper()
 	l.isStopping.Store(true)
 	l.writers.Wait()
-	if commitCount := uint64(len(l.keysByVersion)); commitCount != l.newestToken.Version {
+	if commitCount := uint64(len(l.keysByVersion)); commitCount != l.newestToken.Version-l.firstVersion {
 		f.T.Fatalf("%d commits were acknowledged, and the newest has version %d", commitCount, l.newestToken.Version)
 	}
 	entries := f.ListEntries(f.openSession(len(f.Brokers)), ledgerEntryPrefix, client.Latest())
@@ -126,11 +136,11 @@ func (l *ledger) stopAndVerify() client.Token {
 	return l.newestToken
 }
 
-// requirePrefixOfHistory checks that entries are those of the commits 1 to version. The writers must have stopped.
+// requirePrefixOfHistory checks that entries are those of the commits up to version. The writers must have stopped.
 func (l *ledger) requirePrefixOfHistory(entries []client.Entry, version uint64) {
 	t := l.fixture.T
 	t.Helper()
-	if uint64(len(entries)) != version {
+	if uint64(len(entries)) != version-l.firstVersion {
 		t.Fatalf("snapshot at version %d has %d entries", version, len(entries))
 	}
 	for _, entry := range entries {

@@ -109,7 +109,7 @@ func TestRestartedBrokerServesNoOlderSnapshot(t *testing.T) {
 // Promise 3: a reader that was handed a token sees a snapshot at least that new, whole.
 func TestHandedTokenIsHonoredOnEveryBroker(t *testing.T) {
 	f := startFixture(t, describeDeepTree())
-	keys := []string{"a/first", "m/middle", "z/last"}
+	keys, firstVersion := []string{"a/first", "m/middle", "z/last"}, f.readLatestToken().Version
 	var readerClients []*client.Client
 	for index := range f.Brokers {
 		readerClients = append(readerClients, f.dialBrokers(index+1))
@@ -130,7 +130,7 @@ func TestHandedTokenIsHonoredOnEveryBroker(t *testing.T) {
 				entries, err := connection.NewSession().GetMany(f.Ctx, keys, client.AtLeast(token))
 				for _, entry := range entries {
 					snapshot := entries[0].Snapshot.Version
-					if snapshot < token.Version || entry.Snapshot.Version != snapshot || string(entry.Value) != strconv.FormatUint(snapshot, 10) {
+					if snapshot < token.Version || entry.Snapshot.Version != snapshot || string(entry.Value) != strconv.FormatUint(snapshot-firstVersion, 10) {
 						return fmt.Errorf("broker%d answered token %s with %+v", index+1, token, entries)
 					}
 				}

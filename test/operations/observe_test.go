@@ -75,7 +75,7 @@ func TestMetricsAndReadinessFollowTheCluster(t *testing.T) {
 		requireNoError(t, err)
 	}
 	go func() {
-		_, _ = session.Get(d.Ctx, secret, client.AtLeast(client.Token{Store: token.Store, Version: 1 << 40}))
+		_, _ = session.Get(d.Ctx, secret, client.AtLeast(client.Token{Store: token.Store, Version: token.Version + 1<<40}))
 	}()
 	for series, minimum := range map[string]float64{
 		"rootcast_version": float64(token.Version), "rootcast_reads_total": 3, "rootcast_read_misses_total": 1,

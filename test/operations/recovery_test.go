@@ -36,7 +36,7 @@ func TestForceRecoverRefusesBesideMemberOfOtherStore(t *testing.T) {
 		d.writeClusterFile(d.Members, d.Brokers...)
 		d.bootstrapMembers()
 		d.StartNodes(node)
-		requireNoError(t, d.WaitUntilReady(d.Ctx, node))
+		d.runAdminCommand(0, "grant", "54321", "job/1/") // waits until the member serves
 	}
 	d.Members = members
 	d.writeClusterFile(members, d.Brokers...)

@@ -12,6 +12,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/kv"
 )
 
 // deadlineSlack is how late a call may return on a loaded machine.
@@ -150,9 +151,9 @@ func (v *verifier) findAppliedCommits(markers map[string]keyState) map[uint64]*c
 func (v *verifier) checkVersionsAreGapFree(applied map[uint64]*commitRecord, finalVersion uint64) {
 	versions := slices.AppendSeq(slices.Clone(v.otherVersions), maps.Keys(applied))
 	slices.Sort(versions)
-	usedCount := len(versions)
+	usedCount, firstVersion := len(versions), kv.InferFirstVersion(versions[0])
 	distinctCount := len(slices.Compact(versions))
-	if unseenCount := int(finalVersion) - usedCount; distinctCount != usedCount || unseenCount < 0 || unseenCount > v.maxUnseenVersions {
+	if unseenCount := int(finalVersion-firstVersion) - usedCount; distinctCount != usedCount || unseenCount < 0 || unseenCount > v.maxUnseenVersions {
 		v.violations = append(v.violations, fmt.Sprintf("version-gap: %d versions, %d of them distinct, and at most %d unseen ones end at version %d",
 			usedCount, distinctCount, v.maxUnseenVersions, finalVersion))
 	}

@@ -93,7 +93,7 @@ func listReadLoads() map[string]greedyLoad {
 			return nil
 		}},
 		"future tokens": {30_000, func(ctx context.Context, session *client.Session, sequence int64) error {
-			_, err := session.Get(ctx, "key", client.AtLeast(client.Token{Store: session.Token().Store, Version: 1<<40 - uint64(sequence)}))
+			_, err := session.Get(ctx, "key", client.AtLeast(client.Token{Store: session.Token().Store, Version: 1<<60 - uint64(sequence)}))
 			return err
 		}},
 		"key waits": {30_000, func(ctx context.Context, session *client.Session, sequence int64) error {

@@ -51,6 +51,9 @@ func (w *World) DrawDuration(low, high time.Duration) time.Duration {
 // Now returns the world's time.
 func (w *World) Now() time.Duration { return w.now }
 
+// ReadWallClock returns the world's time as a date, which is the same in every run.
+func (w *World) ReadWallClock() time.Time { return time.Unix(1_800_000_000, 0).Add(w.now) }
+
 // ReplaceLogTime is a slog.HandlerOptions.ReplaceAttr that gives records the world's time.
 func (w *World) ReplaceLogTime(_ []string, attribute slog.Attr) slog.Attr {
 	if attribute.Key == slog.TimeKey {

@@ -80,9 +80,9 @@ func (s *Server) TickFeatureLevel() {
 		for _, member := range status.Members {
 			level = min(level, statemachine.FeatureLevel(member.SupportedFeatureLevel))
 		}
-		if node.IsLeader() && !node.IsStopped && level > s.Pipeline.Applied.Snapshot.Level {
+		if node.IsLeader() && !node.IsStopped && s.Supervisor.IsServing && level > s.Pipeline.Applied.Snapshot.Level {
 			s.Logger.Info("raising the feature level", "level", level)
-			// The store is running, so it starts in the same entry and keeps its versions.
+			// The store serves, so it starts in the same entry and keeps its versions.
 			first := kv.Token{Store: s.Pipeline.Applied.Snapshot.Store}
 			s.Inbox.Propose(statemachine.AppendStart(statemachine.AppendLevel(nil, level), first), func(error) {})
 		}

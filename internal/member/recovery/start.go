@@ -5,10 +5,11 @@ import (
 	"holloway.example/rootcast/internal/statemachine"
 )
 
-// needsStart reports whether a forced recovery created the store, and has not yet skipped the versions that it lost.
-// Programs may still hold those as lease IDs. No member serves until then, so the store's versions have no gap.
+// needsStart reports whether the store has yet to skip the versions of earlier stores, which programs may still hold
+// as lease IDs. No member serves until then, so the store's versions have no gap.
+// Below LevelProvenance, a bootstrapped or restored store serves without a start command.
 func (s *Supervisor) needsStart() bool {
-	return s.disk.Durable.Generation > 0 && s.applied.Snapshot.AcceptsStart()
+	return (s.disk.Durable.Generation > 0 || s.applied.Snapshot.Level >= statemachine.LevelProvenance) && s.applied.Snapshot.AcceptsStart()
 }
 
 // proposeStart runs at each tick, which also repeats a refused or lost proposal.
