@@ -78,6 +78,7 @@ func TestRestartedMemberForwardsToAHolder(t *testing.T) {
 			t.Errorf("the fetch returned %v, expected %v", err, expected)
 		}
 	}
+	c.world.Run(time.Second) // Every peer has reported its pins.
 	requireFailure(&wire.Fetch{Version: unpinnedVersion}, kv.ErrSnapshotExpired)
 	requireFailure(&wire.Fetch{Version: version, Locators: []wire.Locator{{Key: []byte("key")}}}, kv.ErrInvalidArgument)
 	c.setIsolated(restarted, true)

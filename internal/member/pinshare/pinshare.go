@@ -56,7 +56,7 @@ type Sharer struct {
 type peerPins struct {
 	reported   []statemachine.PinStatus
 	reportTime time.Duration
-	// pingTime is that of the last ping on ChannelControl, or zero. reportDeadline follows the ping that ended a silence.
+	// pingTime is that of the last ping on ChannelControl, or zero. reportDeadline follows the first ping, and each that ended a silence.
 	pingTime, reportDeadline time.Duration
 	// isAdopting is set while the background worker pins the versions of a report. Reports meanwhile are only recorded.
 	isAdopting bool
@@ -155,7 +155,7 @@ func (s *Sharer) reportPins(inbound *peernet.Inbound) {
 		return
 	}
 	state, now := s.peers.Get(inbound.Peer), s.Loop.Now()
-	if s.measureSilence(state) > silenceTicks*s.Config.TickInterval {
+	if state.pingTime == 0 || s.measureSilence(state) > silenceTicks*s.Config.TickInterval {
 		state.reportDeadline = now + reportTicks*s.Config.TickInterval
 	}
 	state.pingTime = now
