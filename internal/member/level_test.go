@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/statemachine"
 )
@@ -74,4 +75,16 @@ func TestMemberStopsAtANewerLevel(t *testing.T) {
 		loop.Post(replica.Start)
 		requireStop()
 	}
+}
+
+func TestJobCommandIsRetryableWhileTheLevelMayRise(t *testing.T) {
+	c, learner := startInitialLevelCluster(t)
+	leader, request := c.waitForLeader(), buildPolicyRequest(kv.ChangeEndJob, "job/1/")
+	c.world.Run(time.Second)
+	if err := openAdminStream(leader, request).waitForReply(); !kv.IsRetryable(err) {
+		t.Fatalf("the command returned %v before the level rose, expected a retryable error", err)
+	}
+	learner.start()
+	c.waitUntil("the level rises", func() bool { return leader.snapshot.Level == statemachine.NewestLevel })
+	c.requireNoError(openAdminStream(leader, request).waitForReply())
 }

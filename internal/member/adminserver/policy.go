@@ -28,6 +28,10 @@ func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRe
 			return
 		}
 	}
+	if len(request.Changes) == 1 && request.Changes[0].Kind.IsJobChange() && s.Pipeline.Applied.Snapshot.Level < statemachine.LevelIsolation {
+		s.CollectStatus(func(status kv.Status) { call.finish(buildJobRefusal(status)) })
+		return
+	}
 	if level := s.Pipeline.Applied.Snapshot.Level; request.ID != nil && level < statemachine.LevelAccounting {
 		call.finish(kv.Errorf(kv.CodeSnapshotExpired, "the store has feature level %d, and a request with an ID needs level %d", level, statemachine.LevelAccounting))
 		return
@@ -42,6 +46,16 @@ func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRe
 		}
 		return statemachine.AppendPolicyChanges(nil, tag, request.Changes)
 	})
+}
+
+// buildJobRefusal is for a store below statemachine.LevelIsolation. It is retryable unless a member is known to keep the level from rising.
+func buildJobRefusal(status kv.Status) error {
+	for _, member := range status.Members {
+		if level := statemachine.FeatureLevel(member.SupportedFeatureLevel); level != 0 && level < statemachine.LevelIsolation {
+			return kv.Errorf(kv.CodeInvalidArgument, "the release of member %q has no jobs: upgrade every member first", member.Name)
+		}
+	}
+	return kv.Errorf(kv.CodeUnavailable, "the store's feature level has no jobs, and rises once every member runs and is upgraded")
 }
 
 // servePrepareChange gives a later time than that of every command that had returned when the caller's command began.
