@@ -15,7 +15,7 @@
 - A fixed jump, such as 2^40, needs no clock. But two recoveries from one old disk then share IDs, and the versions overtake the clock that a later restore uses.
 - A first version in the lineage is lost to the replay after a second recovery, which has another lineage.
 
-## Not fixed: a new bootstrap
+## A new bootstrap, which was [fixed later](bug-lease-id-crosses-new-bootstrap.md)
 
 The same command could start a bootstrapped store, by omitting the test of the generation. That was not built. Nothing tells a second bootstrap from a first,
 because all disks are empty. So every store would start at 16 digits, and would break each program that accounts for all versions from 0, as the
