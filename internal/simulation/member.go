@@ -105,7 +105,7 @@ func (m *memberNode) buildConfig(process *simulated.Process) member.ReplicaConfi
 	config := member.ReplicaConfig{
 		Name: m.name, Random: s.newRandom(), Logger: s.newLogger(m.name), CheckpointLogBytes: s.settings.CheckpointLogBytes,
 		FS: m.disk.Mount(process), DataDirectory: dataDirectory, WitnessFS: m.witness.Mount(process), WitnessDirectory: witnessDirectory,
-		OnFatal: func(err error) { s.addFailure("%s stopped: %v", m.name, err) },
+		OnFatal:       func(err error) { s.addFailure("%s stopped: %v", m.name, err) },
 		ReadWallClock: s.world.ReadWallClock,
 	}
 	// A bootstrapped member's cluster file never lists the spare machines.
