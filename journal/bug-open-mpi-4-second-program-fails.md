@@ -10,4 +10,6 @@
 - **Why it was undone.** It passed about 1,700 successive programs, but two models found four regressions, and a hang is worse than the clear failure that it removed:
   a deferral without a timeout after an exit without finalize; a late rank's first program deferred, because connections were counted in place of ranks;
   a hang with `async_modex` alone; and a failure of a single program that sets `PMIX_MCA_gds=^ds12`.
+- **A refusal was rejected.** The launcher would have to decide at the second connection, because the library answers later reads from its cache. It cannot know then whether the program will use the old addresses:
+  one that sends nothing to another node does not. Measured on two nodes with direct modex, Open MPI 5 exits with 14, Open MPI 4 exits with 1, and Open MPI 4 with `PMIX_MCA_gds=^ds21` hangs. On one node, the first and the last succeed.
 - **Test.** The expected failure `open-mpi-4-second-program-fails`.

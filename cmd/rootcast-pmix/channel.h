@@ -19,6 +19,7 @@ enum message_kind {
     MESSAGE_LOG,
     MESSAGE_EXPORT,
     MESSAGE_REPLY,
+    MESSAGE_LOST_CLIENT,
 };
 
 struct message_header {

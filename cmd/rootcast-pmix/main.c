@@ -45,6 +45,7 @@ static void start_server(const struct job *job) {
     add_info(list, PMIX_HOSTNAME, job->host_name, PMIX_STRING);
     pmix_data_array_t info = convert_list(list);
     check_status(PMIx_server_init(get_server_module(), info.array, info.size), "PMIx_server_init");
+    check_status(watch_lost_clients(), "PMIx_Register_event_handler");
 }
 
 /* Adds the launcher's next MESSAGE_LAYOUT to list. */

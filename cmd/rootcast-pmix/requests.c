@@ -108,6 +108,21 @@ pmix_server_module_t *get_server_module(void) {
     return &storage.module;
 }
 
+static void forward_lost_client(UNUSED size_t handler_id, UNUSED pmix_status_t status, UNUSED const pmix_proc_t *source,
+                                UNUSED pmix_info_t info[], UNUSED size_t info_count, UNUSED pmix_info_t results[],
+                                UNUSED size_t result_count, pmix_event_notification_cbfunc_fn_t callback, void *context) {
+    send_message((struct message_header){.kind = MESSAGE_LOST_CLIENT}, NULL);
+    if (callback != NULL)
+        callback(PMIX_SUCCESS, NULL, 0, NULL, NULL, context);
+}
+
+pmix_status_t watch_lost_clients(void) {
+    static pmix_status_t code = PMIX_ERR_LOST_CONNECTION;
+    /* Without a callback, the result is the handler's ID or a negative status. */
+    pmix_status_t result = PMIx_Register_event_handler(&code, 1, NULL, 0, forward_lost_client, NULL, NULL);
+    return result < 0 ? result : PMIX_SUCCESS;
+}
+
 /* context is a copy of the header of the launcher's request. */
 static void send_exported_data(pmix_status_t status, char *data, size_t size, void *context) {
     struct message_header *header = context;

@@ -38,6 +38,7 @@ func TestExecWithPMIx(t *testing.T) {
 		{"Open MPI 5 without helper", openMPI5, checkOpenMPIWithoutHelper},
 		{"direct modex", openMPI5, checkDirectModex},
 		{"skipped program", openMPI5, checkSkippedProgram},
+		{"retry after a crash", openMPI5, checkRetryAfterCrash},
 		{"preemption", openMPI5, checkOpenMPIPreemption},
 		{"killed launcher", openMPI5, checkPMIxCleanup},
 		{"other user", openMPI5, checkPMIxRefusesOtherUser},
@@ -106,6 +107,15 @@ func checkOpenMPIRankFailures(f *fixture, binary string) {
 func checkSkippedProgram(f *fixture, binary string) {
 	f.startProgram(1, slices.Concat([]string{"rootcast", "exec", "-n", "2"}, openMPIEnvironment,
 		[]string{"sh", "-c", `"$0" && { [ "$PMI_RANK" = 1 ] || "$0"; }`, binary})...).requireExit(2, "rank 1 exited without initializing PMIx for program 2")
+}
+
+func checkRetryAfterCrash(f *fixture, binary string) {
+	for _, launcher := range f.startOpenMPIJob("retry/1/", "sh", "-c", `"$0" kill || "$0"`, binary) {
+		launcher.requireExit(2, "exited without finalizing PMIx, so the next program of rank 4 cannot run")
+	}
+	// A script that starts no other program keeps its own status. OpenPMIx reports the lost connection after 1 s.
+	f.startProgram(1, slices.Concat([]string{"rootcast", "exec", "-n", "1"}, openMPIEnvironment,
+		[]string{"sh", "-c", `"$0" kill; sleep 2; exit 7`, binary})...).requireExit(7)
 }
 
 // checkOpenMPIPreemption has the programs communicate and finalize after SIGTERM.

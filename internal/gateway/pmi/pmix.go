@@ -17,7 +17,7 @@ import (
 // of size 1. A variable also reaches programs behind scripts and interpreters. Sites do not set "bml", which has one component.
 const openMPIRefusal = "OMPI_MCA_bml=install_rootcast-pmix_to_run_Open_MPI_under_rootcast_exec"
 
-// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts.
+// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts, hasLostClient and reconnectionErr.
 type pmixServer struct {
 	*launcher
 	helper *helperProcess
@@ -29,6 +29,10 @@ type pmixServer struct {
 	connectedCount atomic.Int64
 	// fenceCounts has the number of fences that were started, by fence.groupName.
 	fenceCounts map[string]uint64
+	// hasLostClient is set once a program has disconnected without finalizing.
+	hasLostClient bool
+	// reconnectionErr is set once a rank has connected before its previous program finalized. Alone, that may be two concurrent programs.
+	reconnectionErr error
 	// epoch is the number of completed fences of the whole job.
 	epoch atomic.Uint64
 
@@ -135,11 +139,19 @@ func (s *pmixServer) handleNextMessage() error {
 	case header.Kind == messageLog:
 		_, _ = s.Stderr.Write(payload)
 		go s.sendReply(header, nil, nil)
+	case header.Kind == messageLostClient:
+		s.hasLostClient = true
+		s.checkReconnection()
 	case rank == nil:
 		return describeUnexpectedMessage(header)
 	case header.Kind == messageExport:
 		go s.publishRankData(header, payload)
 	case header.Kind == messageConnect:
+		if rank.isActive.Swap(true) {
+			s.reconnectionErr = fmt.Errorf("a program exited without finalizing PMIx, so the next program of rank %d cannot run: "+
+				"retry with a new \"rootcast exec\"", header.Rank)
+			s.checkReconnection()
+		}
 		s.recordConnection(rank)
 	case header.Kind == messageFinalize:
 		rank.isActive.Store(false)
@@ -169,8 +181,15 @@ func (s *pmixServer) sendReply(request messageHeader, data []byte, err error) {
 	s.helper.sendMessage(reply, data)
 }
 
+// checkReconnection fails the job if a program follows one that did not finalize. OpenPMIx removes a lost client from its
+// count of the node's ranks, so a later fence would hang or complete early. A script that only cleans up keeps its own status.
+func (s *pmixServer) checkReconnection() {
+	if s.hasLostClient && s.reconnectionErr != nil && !s.isPreempted.Load() {
+		s.fail(s.reconnectionErr)
+	}
+}
+
 func (s *pmixServer) recordConnection(rank *pmixRank) {
-	rank.isActive.Store(true)
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	rank.connectionCount++

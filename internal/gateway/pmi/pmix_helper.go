@@ -28,17 +28,18 @@ type messageKind uint64
 
 // The helper sends these, unless noted. Finalize, abort, fence, fetch and log each get one reply with the same ID.
 const (
-	messageLayout   messageKind = iota + 1 // to the helper, twice: the results of formatPMIxMaps
-	messageVariable                        // the payload is NAME=VALUE, for the environment of Rank
-	messageReady                           // all variables are sent, and ranks may connect
-	messageConnect                         // Rank has called PMIx_Init
-	messageFinalize                        // Rank waits in PMIx_Finalize
-	messageAbort                           // Rank aborts the job with the exit code in Argument
-	messageFence                           // the payload is Argument ranks (none for the whole job), then the node's data, if it is collected
-	messageFetch                           // asks for the data of the remote Rank; the payload is its namespace
-	messageLog                             // the payload is text for standard error
-	messageExport                          // to the helper: asks for the data of the local Rank; from it: that data, with the same ID
-	messageReply                           // to the helper: Argument is nonzero if a rank or its data was not found
+	messageLayout     messageKind = iota + 1 // to the helper, twice: the results of formatPMIxMaps
+	messageVariable                          // the payload is NAME=VALUE, for the environment of Rank
+	messageReady                             // all variables are sent, and ranks may connect
+	messageConnect                           // Rank has called PMIx_Init
+	messageFinalize                          // Rank waits in PMIx_Finalize
+	messageAbort                             // Rank aborts the job with the exit code in Argument
+	messageFence                             // the payload is Argument ranks (none for the whole job), then the node's data, if it is collected
+	messageFetch                             // asks for the data of the remote Rank; the payload is its namespace
+	messageLog                               // the payload is text for standard error
+	messageExport                            // to the helper: asks for the data of the local Rank; from it: that data, with the same ID
+	messageReply                             // to the helper: Argument is nonzero if a rank or its data was not found
+	messageLostClient                        // one or more programs have disconnected without PMIx_Finalize, at least 1 s earlier
 )
 
 type messageHeader struct {
