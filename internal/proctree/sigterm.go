@@ -29,6 +29,9 @@ type sigtermSender struct {
 	splitGroups map[int]bool
 	// hiddenCandidates is the result of getCandidates before the first SIGTERM.
 	hiddenCandidates map[int]bool
+	// lacksHandler has the group members to which SIGTERM was fatal at the first scan. A second SIGTERM is harmless
+	// to them, even if they have installed a handler since: a signal at the time of that scan would have killed them.
+	lacksHandler map[int]bool
 	// cutoff is nil while SIGTERM is fatal to every process that has had it.
 	cutoff *creationCutoff
 }
@@ -63,6 +66,9 @@ func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsResca
 	var targets []int
 	isFirstScan, isDue := len(s.signaled) == 0, map[int]bool{}
 	isNested := findNestedTargets(processes)
+	if isFirstScan {
+		s.lacksHandler = s.findMembersWithoutHandler(processes)
+	}
 	// Parents come first, so that none proceeds to its next step because its child has died.
 	for index, process := range processes {
 		if isNested[process.PID] || s.signaled[process.PID] || !isFirstScan && !isDue[process.PPID] && !s.precedesHandlers(process) {
@@ -78,12 +84,12 @@ func (s *sigtermSender) signalProcesses(processes []procfs.ProcStat) (needsResca
 		if target > 0 || isNested[target] || s.splitGroups[process.PGRP] {
 			target, s.splitGroups[process.PGRP] = process.PID, true
 		}
-		for later := index + 1; target < 0 && later < len(processes); later++ {
-			if processes[later].PGRP == -target {
-				s.refreshGroup(&processes[later])
-			}
+		if target > 0 {
+			needsRescan = s.sendSIGTERM(target) || needsRescan
+		} else {
+			processes[index] = process
+			needsRescan = s.signalGroup(-target, s.findMembers(-target, processes[index:])) || needsRescan
 		}
-		needsRescan = s.sendSIGTERM(target) || needsRescan
 		s.signaled[target], isDue[process.PID], targets = true, true, append(targets, target)
 	}
 	// The job may be suspended. Children continue first, so that no parent finds its child stopped.
@@ -100,13 +106,58 @@ func (s *sigtermSender) refreshGroup(process *procfs.ProcStat) {
 	}
 }
 
-// sendSIGTERM returns the result of signalTarget. It sets the cutoff at the first target that may survive.
+// findMembersWithoutHandler returns nil if /proc hides processes, because a hidden member may have a handler.
+func (s *sigtermSender) findMembersWithoutHandler(processes []procfs.ProcStat) map[int]bool {
+	if s.tree.hidden != nil {
+		return nil
+	}
+	lacksHandler, deadline := map[int]bool{}, time.Now().Add(signalStateTimeout)
+	for _, process := range processes {
+		lacksHandler[process.PID] = s.tree.findTarget(process) < 0 && !maySurviveSIGTERM(process.PID, deadline)
+	}
+	return lacksHandler
+}
+
+// findMembers returns the processes that the scan found in the group, and that are still in it.
+func (s *sigtermSender) findMembers(groupID int, processes []procfs.ProcStat) (members []*procfs.ProcStat) {
+	for index := range processes {
+		if process := &processes[index]; process.PGRP == groupID && !s.requeueIfMoved(process) {
+			members = append(members, process)
+		}
+	}
+	return members
+}
+
+// requeueIfMoved reports whether process has changed its group. It then gets SIGTERM in its turn, or after the next scan.
+func (s *sigtermSender) requeueIfMoved(process *procfs.ProcStat) bool {
+	groupID := process.PGRP
+	if s.refreshGroup(process); process.PGRP == groupID {
+		return false
+	}
+	delete(s.signaled, process.PID)
+	return true
+}
+
+// signalGroup is sendSIGTERM for a group. A member that is not listed is newer than the scan, and has its parent's disposition.
+func (s *sigtermSender) signalGroup(groupID int, members []*procfs.ProcStat) (mayRemain bool) {
+	cutoff := readCreationCutoff()
+	mayRemain = signalTarget(-groupID, syscall.SIGTERM)
+	// Only a handler can change the group in response to the signal, so any other member has left before it.
+	members = slices.DeleteFunc(members, func(member *procfs.ProcStat) bool { return s.lacksHandler[member.PID] && s.requeueIfMoved(member) })
+	mayHaveHandler := func(member *procfs.ProcStat) bool { return !s.lacksHandler[member.PID] }
+	hasSurvived := func(member *procfs.ProcStat) bool { return hasSurvivedSIGTERM(member.PID) }
+	if s.cutoff == nil && (slices.ContainsFunc(members, mayHaveHandler) || slices.ContainsFunc(members, hasSurvived)) {
+		s.cutoff = cutoff
+	}
+	return mayRemain
+}
+
+// sendSIGTERM returns the result of signalTarget for the process ID target. It sets the cutoff at the first process that may survive.
 func (s *sigtermSender) sendSIGTERM(target int) (mayRemain bool) {
 	if s.cutoff != nil {
 		return signalTarget(target, syscall.SIGTERM)
 	}
-	// A group can have members that the scan has missed.
-	maySurvive := target < 0 || maySurviveSIGTERM(target)
+	maySurvive := maySurviveSIGTERM(target, time.Now().Add(signalStateTimeout))
 	cutoff := readCreationCutoff()
 	hadExited := !maySurvive && isExiting(readProcessFile(target, "status"))
 	mayRemain = signalTarget(target, syscall.SIGTERM)
@@ -153,13 +204,13 @@ func readProcessFile(pid int, name string) []byte {
 func isExiting(status []byte) bool { return !bytes.Contains(status, []byte("\nVmSize:")) }
 
 // maySurviveSIGTERM reports whether the process pid blocks, ignores or catches SIGTERM, sleeps in sigwait(3), or is hidden.
-func maySurviveSIGTERM(pid int) bool {
+func maySurviveSIGTERM(pid int, deadline time.Time) bool {
 	// sigwait unblocks the signals that it waits for, so the masks do not show it.
 	if bytes.Contains(readProcessFile(pid, "wchan"), []byte("sigtimedwait")) {
 		return true
 	}
 	// Shells and posix_spawn block signals for the duration of a fork.
-	for deadline := time.Now().Add(signalStateTimeout); time.Now().Before(deadline); time.Sleep(time.Millisecond) {
+	for ; ; time.Sleep(time.Millisecond) {
 		status := readProcessFile(pid, "status")
 		if len(status) == 0 {
 			return syscall.Kill(pid, 0) == nil
@@ -168,8 +219,10 @@ func maySurviveSIGTERM(pid int) bool {
 		if maySurvive := hasSIGTERM["SigIgn"] || hasSIGTERM["SigCgt"]; maySurvive || !hasSIGTERM["SigBlk"] {
 			return maySurvive
 		}
+		if time.Now().After(deadline) {
+			return true
+		}
 	}
-	return true
 }
 
 // hasSurvivedSIGTERM reports whether the process pid may have run code in response to SIGTERM. An exit alone does not disprove that.

@@ -1,6 +1,7 @@
 package proctree
 
 import (
+	"errors"
 	"os/exec"
 	"syscall"
 	"testing"
@@ -87,5 +88,51 @@ func TestProcessThatLeftSignaledGroupGetsNoSecondSIGTERM(t *testing.T) {
 	_ = command.Process.Kill()
 	if err := command.Wait(); err == nil || err.Error() != "signal: killed" {
 		t.Errorf("the process ended with %v, expected SIGKILL", err)
+	}
+}
+
+// startGroupLeader returns once a shell in a new group has run script. The shell then waits for a signal.
+func startGroupLeader(t *testing.T, script string) *exec.Cmd {
+	socket, childSocket, err := CreateSocketPair()
+	if err != nil {
+		t.Fatal(err)
+	}
+	command := exec.CommandContext(t.Context(), "sh", "-c", script+"; echo; read -r line")
+	command.Stdin, command.Stdout, command.SysProcAttr = childSocket, childSocket, &syscall.SysProcAttr{Setpgid: true}
+	t.Cleanup(func() { _, _ = command.Wait(), socket.Close() })
+	if err = errors.Join(command.Start(), childSocket.Close()); err == nil {
+		_, err = socket.Read(make([]byte, 1))
+	}
+	if err != nil {
+		t.Fatal(err)
+	}
+	return command
+}
+
+func TestOnlyGroupWithHandlerSetsCutoff(t *testing.T) {
+	for script, expected := range map[string]bool{":": false, "trap : TERM": true} {
+		sender := sigtermSender{tree: new(Tree), signaled: map[int]bool{}}
+		pid := startGroupLeader(t, script).Process.Pid
+		sender.signalProcesses([]procfs.ProcStat{{PID: pid, PGRP: pid}})
+		if hasCutoff := sender.cutoff != nil; hasCutoff != expected {
+			t.Errorf("after %q hasCutoff is %t, expected %t", script, hasCutoff, expected)
+		}
+	}
+}
+
+// The member changes its group between findMembers and the end of the signal.
+func TestMovedMemberIsSignaledUnlessItHasHandler(t *testing.T) {
+	const oldGroupID = 1 << 30
+	for lacksHandler, expected := range map[bool]syscall.Signal{true: syscall.SIGTERM, false: syscall.SIGKILL} {
+		command := startGroupLeader(t, ":")
+		pid := command.Process.Pid
+		sender := sigtermSender{tree: new(Tree), signaled: map[int]bool{pid: true}, lacksHandler: map[int]bool{pid: lacksHandler}}
+		sender.signalGroup(oldGroupID, []*procfs.ProcStat{{PID: pid, PGRP: oldGroupID}})
+		sender.signaled[-oldGroupID] = true
+		sender.signalProcesses([]procfs.ProcStat{{PID: pid, PGRP: pid}})
+		_ = command.Process.Kill()
+		if err := command.Wait(); err == nil || err.Error() != "signal: "+expected.String() {
+			t.Errorf("with lacksHandler=%t the process ended with %v, expected signal %v", lacksHandler, err, expected)
+		}
 	}
 }
