@@ -216,7 +216,7 @@ typedef struct rootcast_watch rootcast_watch;
 rootcast_status rootcast_open_watch(rootcast_session *session, rootcast_bytes key, bool is_prefix,
                                     const rootcast_options *options, rootcast_watch **watch);
 // Waits for the next batch. An error loses no change. One thread at a time may read a watch.
-// After a timeout, the next call continues an incomplete batch, at the same snapshot.
+// After a timeout, the next call continues an incomplete batch.
 rootcast_status rootcast_read_watch(rootcast_watch *watch, const rootcast_options *options, rootcast_result *result);
 void rootcast_free_watch(rootcast_watch *watch);
 

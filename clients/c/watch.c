@@ -24,6 +24,10 @@ struct rootcast_watch {
   bool has_reset;
   struct items known;
   struct transfer transfer;
+  // A first batch that an earlier call began can be too old for the call that completes it.
+  // It is then withheld, and receives the later changes until it is fresh enough.
+  bool is_withholding;
+  struct items withheld;
 };
 
 static void reset_transfer(struct transfer *transfer) {
@@ -36,7 +40,8 @@ static rootcast_status poll_changes(struct call *call, const rootcast_watch *wat
   if (cursor->size == 0) transfer->base_version = watch->snapshot.version;
   do {
     // The jitter spreads the requests of watches that started together.
-    struct request request = {.call = call, .extra_timeout = cursor->size > 0 ? 0 : POLL_TIMEOUT - draw_below(POLL_TIMEOUT / 2)};
+    struct request request = {.call = call};
+    if (cursor->size == 0 && !watch->is_withholding) request.extra_timeout = POLL_TIMEOUT - draw_below(POLL_TIMEOUT / 2);
     while (start_attempt(&request)) {
       struct buffer *frame = begin_frame(&request, TYPE_WATCH, TYPE_WATCH_REPLY);
       append_bytes(frame, watch->key);
@@ -89,7 +94,7 @@ static void remove_known_items(const struct items *known, struct items *changes)
   changes->count = kept_count;
 }
 
-static void merge_changes(struct items *known, const struct items *changes) {
+static void merge_changes(struct items *known, const struct items *changes, bool has_values) {
   struct items merged = {0};
   size_t known_index = 0;
   for (size_t index = 0; index < changes->count; index++) {
@@ -100,8 +105,10 @@ static void merge_changes(struct items *known, const struct items *changes) {
       if (order == 0) free_entry(known->elements[known_index].entry);
     }
     uint64_t version = change->entry.modified_version;
-    if (version != 0)
-      push_item(&merged, (struct item){.entry = {.key = copy_bytes(change->entry.key), .modified_version = version}});
+    if (version == 0) continue;
+    rootcast_entry entry = {.key = copy_bytes(change->entry.key), .modified_version = version};
+    if (has_values) entry.value = copy_bytes(change->entry.value);
+    push_item(&merged, (struct item){.entry = entry});
   }
   while (known_index < known->count) push_item(&merged, known->elements[known_index++]);
   free(known->elements);
@@ -136,7 +143,32 @@ static rootcast_status advance_watch(struct call *call, rootcast_watch *watch, s
   *is_reset = transfer->is_state && !watch->has_reset;
   watch->has_reset |= transfer->is_state;
   watch->snapshot = changes->snapshot;
-  if (watch->has_reset) merge_changes(&watch->known, changes);
+  if (watch->has_reset) merge_changes(&watch->known, changes, false);
+  return ROOTCAST_OK;
+}
+
+// advance_watch for a first batch that an earlier call began. The result satisfies first, which is the current call's.
+static rootcast_status resume_first_batch(struct call *call, rootcast_watch *watch, struct freshness first, bool *is_reset) {
+  struct transfer *transfer = &watch->transfer;
+  struct items required = {.snapshot.version = first.version};
+  if (first.mode != MODE_AT_LEAST) RETURN_IF_ERROR(read_items(call, TYPE_READ, first, NULL, 0, &required));
+  do {
+    bool is_state;
+    RETURN_IF_ERROR(advance_watch(call, watch, first, &is_state));
+    if (is_state) {
+      watch->withheld = transfer->items;
+      transfer->items = (struct items){0};
+    } else {
+      merge_changes(&watch->withheld, &transfer->items, true);
+    }
+    watch->is_withholding = true;
+    reset_transfer(transfer);
+  } while (watch->snapshot.version < required.snapshot.version);
+  transfer->items = watch->withheld;
+  transfer->items.snapshot = watch->snapshot;
+  watch->withheld = (struct items){0};
+  watch->is_withholding = false;
+  *is_reset = true;
   return ROOTCAST_OK;
 }
 
@@ -151,9 +183,10 @@ rootcast_status rootcast_read_watch(rootcast_watch *watch, const rootcast_option
   call.options.freshness = ROOTCAST_AT_LEAST; // every watch survives an expired snapshot
   call.options.token = watch->start.token;
   struct transfer *transfer = &watch->transfer;
+  bool is_resumed = watch->is_withholding || (watch->snapshot.store == 0 && transfer->items.snapshot.store != 0);
   rootcast_status status;
   for (;;) {
-    status = advance_watch(&call, watch, first, &result->is_reset);
+    status = (is_resumed ? resume_first_batch : advance_watch)(&call, watch, first, &result->is_reset);
     if (should_restart(&call, status, &transfer->items)) {
       reset_transfer(transfer);
       continue;
@@ -190,6 +223,7 @@ rootcast_status rootcast_open_watch(rootcast_session *session, rootcast_bytes ke
 void rootcast_free_watch(rootcast_watch *watch) {
   if (!watch) return;
   free_items(&watch->known);
+  free_items(&watch->withheld);
   reset_transfer(&watch->transfer);
   free((void *)watch->key.data);
   free(watch);

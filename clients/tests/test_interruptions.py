@@ -73,3 +73,40 @@ def test_polled_watch_completes_batch(session: Session, prefix: str, key_count: 
         is_equal = [entry[:2] for entry in batch.entries] == list(expected.items())
         assert is_equal
     session.delete_prefix(prefix)
+
+
+@pytest.mark.parametrize("freshness", [rootcast.SESSION, rootcast.LATEST])
+def test_resumed_first_batch_is_fresh(session: Session, peer: Session, prefix: str, freshness: Freshness) -> None:
+    writer = peer if freshness == rootcast.LATEST else session
+    expected = {f"{prefix}{index:06}".encode(): bytes(200) for index in range(250_000)}
+    keys = list(expected)
+    for start in range(0, len(keys), 50_000):
+        writer.commit(Operation.put(key, expected[key]) for key in keys[start : start + 50_000])
+    watch, batch = session.watch_prefix(prefix, freshness), None
+    for index in range(600):
+        del expected[keys[2 * index]]
+        expected[keys[2 * index + 1]] = b"new" * 1000
+        writer.commit([Operation.delete(keys[2 * index]), Operation.put(keys[2 * index + 1], b"new" * 1000)])
+        with contextlib.suppress(rootcast.RetryableError):
+            batch = watch.read_batch(0.1)
+            break
+    assert batch is not None
+    is_equal = batch.is_reset and [entry[:2] for entry in batch.entries] == list(expected.items())
+    assert is_equal
+    writer.delete_prefix(prefix)
+
+
+def test_concurrent_read_of_watch_is_refused(session: Session, key: str, executor: Executor) -> None:
+    watch = session.watch(key)
+    errors: list[BaseException | None] = []
+
+    def read_in_other_thread(frame: FrameType, event: str, _: object) -> None:
+        if event == "call" and frame.f_code.co_name == "build_entries":
+            errors.append(executor.submit(watch.read_batch, 1).exception())
+
+    sys.setprofile(read_in_other_thread)
+    try:
+        assert next(watch).is_reset
+    finally:
+        sys.setprofile(None)
+    assert [type(error) for error in errors] == [rootcast.InvalidArgumentError]

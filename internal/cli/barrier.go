@@ -64,12 +64,7 @@ func (f *clientFlags) runBarrier(name string, rank, size int) error {
 			return client.Token{}, err
 		}
 		file, joinedRounds = current.file, current.session.State().Barriers
-		token, err := current.session.Barrier(ctx, name, rank, size)
-		if err == nil && file != nil {
-			// The round stays in the file while the output would block.
-			waitUntilWritable(f.command.OutOrStdout())
-		}
-		return token, err
+		return current.session.Barrier(ctx, name, rank, size)
 	})
 	if aborted, ok := errors.AsType[*client.BarrierError](err); ok && f.isJSON {
 		result := abortedBarrierJSON{MissingCount: aborted.MissingCount, MissingRanks: append([]int{}, aborted.Missing...)}
