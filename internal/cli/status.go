@@ -27,7 +27,7 @@ func newStatusCommand() *cobra.Command {
 		Use:   "status",
 		Short: "Show the store's version and the state of its members",
 		Long: `Show the store's version and the state of its members, and name the slow ones.
-Without a majority, or if commits have stalled for 5 s,
+Without a majority or a leader, or if commits have stalled for 5 s,
 it prints what it knows and exits with status 75.
 
 --brokers also surveys every broker through the tree, and lists the worst first:
@@ -44,7 +44,7 @@ It names the brokers that answer clearly later than their siblings.`,
 	shouldSurvey := command.Flags().Bool("brokers", false, "also find the slowest and the missing brokers")
 	command.RunE = func(*cobra.Command, []string) error {
 		status, err := queryInSession(flags, func(ctx context.Context, current *invocation) (status statusOutput, err error) {
-			status.Status, err = current.client.Status(ctx)
+			status.Status, err = readStatusAfterElection(ctx, current.client, flags.timeout)
 			if err == nil && *shouldSurvey {
 				status.BrokerSurvey = new(client.BrokerSurvey)
 				*status.BrokerSurvey, err = current.client.SurveyBrokers(ctx)
@@ -65,6 +65,21 @@ It names the brokers that answer clearly later than their siblings.`,
 	return command
 }
 
+// readStatusAfterElection repeats the request while a majority has no leader, for at most kv.StallSeconds and half of timeout.
+func readStatusAfterElection(ctx context.Context, storeClient *client.Client, timeout time.Duration) (client.Status, error) {
+	const pollInterval = 100 * time.Millisecond
+	for deadline := time.Now().Add(min(kv.StallSeconds*time.Second, timeout/2)); ; time.Sleep(pollInterval) {
+		status, err := storeClient.Status(ctx)
+		if err != nil || hasLeader(status.Members) || checkMajority(status.Members) != nil || time.Now().After(deadline) {
+			return status, err
+		}
+	}
+}
+
+func hasLeader(members []kv.MemberStatus) bool {
+	return slices.ContainsFunc(members, func(member kv.MemberStatus) bool { return member.Role == kv.RoleLeader })
+}
+
 // checkMajority returns a retryable error unless most voters answered as the leader or as followers.
 func checkMajority(members []kv.MemberStatus) error {
 	voterCount, servingCount := 0, 0
@@ -83,8 +98,11 @@ func checkMajority(members []kv.MemberStatus) error {
 	return nil
 }
 
-// checkCommitProgress returns a retryable error if an entry of the leader has been uncommitted for kv.StallSeconds.
+// checkCommitProgress returns a retryable error if there is no leader, or one of its entries has been uncommitted for kv.StallSeconds.
 func checkCommitProgress(members []kv.MemberStatus) error {
+	if !hasLeader(members) {
+		return kv.Errorf(kv.CodeUnavailable, "no reachable member is the leader; check the members' disks and links")
+	}
 	for _, member := range members {
 		if member.Role == kv.RoleLeader && member.CommitLagSeconds >= kv.StallSeconds {
 			return kv.Errorf(kv.CodeUnavailable, "commits have stalled: leader %q has waited %s for a majority to sync an entry; check the members' disks and links",

@@ -14,3 +14,9 @@ func TestStalledCommitsAreRetryableError(t *testing.T) {
 		}
 	}
 }
+
+func TestMissingLeaderIsRetryableError(t *testing.T) {
+	if err := checkCommitProgress([]kv.MemberStatus{{Role: kv.RoleFollower}, {Role: kv.RoleFollower}}); !kv.IsRetryable(err) {
+		t.Errorf("two followers without a leader give error %v, expected a retryable one", err)
+	}
+}
