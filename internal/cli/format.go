@@ -3,7 +3,6 @@ package cli
 import (
 	"bytes"
 	"encoding/json"
-	"errors"
 	"fmt"
 	"io"
 	"os"
@@ -16,7 +15,6 @@ import (
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
@@ -125,15 +123,6 @@ func printSuccessMessage(command *cobra.Command, format string, arguments ...any
 func printSuccess(token kv.Token, writeOutput func() error) error {
 	catchSIGPIPE()
 	return describeLateFailure(token, "its output was not written", writeOutput())
-}
-
-// waitUntilWritable returns once a short write to output would succeed or fail at once.
-func waitUntilWritable(output io.Writer) {
-	file, isFile := output.(*os.File)
-	for isWaiting := isFile; isWaiting; {
-		_, err := unix.Poll([]unix.PollFd{{Fd: int32(file.Fd()), Events: unix.POLLOUT}}, -1)
-		isWaiting = errors.Is(err, unix.EINTR)
-	}
 }
 
 // diagnosticWriter catches SIGPIPE during each write, so that a progress message cannot end a command between two steps.

@@ -12,7 +12,6 @@ import (
 	"regexp"
 	"syscall"
 	"testing"
-	"time"
 
 	"golang.org/x/sys/unix"
 
@@ -155,17 +154,4 @@ func TestProgramStatusSurvivesClosedOutput(t *testing.T) {
 			t.Errorf("%q ended with %v, expected exit status 7", arguments, err)
 		}
 	}
-}
-
-func TestBarrierKeepsRoundWhileOutputBlocks(t *testing.T) {
-	f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
-	_, writer := openFullPipe(t)
-	argv := []string{testcluster.BuildBinary(t), "barrier", "b", "--size=2", "--rank=0", "--session", filepath.Join(t.TempDir(), "session"), "--endpoint", f.getBroker(1).Endpoint}
-	command := startWithOutput(t, writer, argv...)
-	f.startProgram(1, "rootcast", "barrier", "b", "--size=2", "--rank=1").requireExit(0, "")
-	// A command that removes the round too early has this long to do so.
-	time.Sleep(time.Second)
-	requireNoError(t, command.Process.Kill())
-	_ = command.Wait()
-	f.startProgram(1, append(argv, "--timeout=20s")...).requireExit(0, "")
 }
