@@ -1,8 +1,8 @@
-# A member that had just restarted reported a live pin as expired
+# A restarted member reported a live pin as expired
 
-- **Found by:** `TestRestartedMemberForwardsToAHolder`, when a change moved its timing. It was not shown on real processes.
-- **Symptom:** The member answered a pin with `ErrSnapshotExpired`, although the leader held it.
-- **Cause:** A peer's first ping ended the doubt about its pins. But a peer reports them in answer to this member's ping, which can be later.
-- **Fix:** The first ping starts the same wait for a report as one that ends a silence.
-- **Cost:** A true expiry stays retryable for 0.5 s after a restart.
-- **Test:** `TestRestartedMemberForwardsToAHolder`.
+- **Found by:** a model testing snapshots under faults.
+- **Symptom:** Two members restarted while the third, which had the pin, was paused. A read at that version got the final `ErrSnapshotExpired`, and succeeded 3 s later.
+- **Cause:** A member knows only the pins of the peers that have reported since its start.
+- **Fix:** A broker makes an expiry retryable for 15 s after its own last renewal of that pin through an earlier parent. Waiting for every silent member was rejected: one dead member would then turn every real expiry into a timeout.
+- **Cost:** After a change of parent, a real loss of a pin is reported up to 15 s later. The member's own rule for [other brokers](bug-paused-member-pin-expires-on-other-broker.md) has the same bound.
+- **Tests:** `TestExpiryIsRetryableWhileAnEarlierParentMayHaveThePin`.
