@@ -27,9 +27,6 @@ class Watch(Iterator[WatchBatch]):
         self._unreturned_results: dict[None, _native.Result] = {}
         self._has_reader = False
 
-    def __next__(self) -> WatchBatch:
-        return self.read_batch()
-
     def read_batch(self, timeout: float = math.inf) -> WatchBatch:
         """Wait for the next batch. After timeout seconds, raise a RetryableError and lose no change."""
         # This exchange is atomic under the GIL. The release of a lock would be a call after the del statement.
@@ -44,3 +41,6 @@ class Watch(Iterator[WatchBatch]):
         finally:
             if not has_other_reader:
                 self._has_reader = False
+
+    # A wrapper could run a signal handler after read_batch has returned.
+    __next__ = read_batch
