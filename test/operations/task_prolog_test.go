@@ -46,3 +46,12 @@ func TestTaskPrologAsksSlurmUnlessInheritedPrefixConfirmsAttempt(t *testing.T) {
 		requireContains(t, output, "ROOTCAST_JOB_PREFIX="+test.expected+"\n")
 	}
 }
+
+func TestTaskPrologWorksWithAnyJobPath(t *testing.T) {
+	directory := t.TempDir()
+	requireNoError(t, os.Symlink("/bin/false", directory+"/awk"))
+	const scontrol = `printf 'JobId=%s JobName=a\n   Requeue=1 Restarts=%s BatchFlag=1\n\n' 21 3 2 17 4 5`
+	for _, path := range []string{"", directory} {
+		requireContains(t, runTaskProlog(t, scontrol, "PATH="+path), "ROOTCAST_JOB_PREFIX=job/2/17/\n")
+	}
+}
