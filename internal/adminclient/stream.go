@@ -103,15 +103,14 @@ func (s *callStream) sendFrame(frame []byte) {
 	_, _ = s.conn.Write(frame)
 }
 
-// waitForFirstByte must precede receiveData. It leaves any failure but the timeout to that, since a TLS connection repeats it.
-func (s *callStream) waitForFirstByte(timeout time.Duration) error {
+// waitForFirstByte must precede receiveData. It reports false after timeout, and can then be called again.
+// It leaves any other failure to receiveData, since a TLS connection repeats it.
+func (s *callStream) waitForFirstByte(timeout time.Duration) bool {
 	buffered := bufio.NewReader(s.conn)
 	s.reader = wire.NewFrameReader(buffered)
 	_ = s.conn.SetReadDeadline(time.Now().Add(timeout))
-	if _, err := buffered.Peek(1); errors.Is(err, os.ErrDeadlineExceeded) {
-		return kv.Errorf(s.disconnectCode, "member %q sent no reply within %s", s.target.Name, timeout)
-	}
-	return nil
+	_, err := buffered.Peek(1)
+	return !errors.Is(err, os.ErrDeadlineExceeded)
 }
 
 // receiveData returns the payload of the next data frame, which is valid until the next call, or io.EOF

@@ -174,3 +174,33 @@ func TestBackupSkipsMemberThatSendsNoData(t *testing.T) {
 	d.writeFile(d.ClusterFile, strings.ReplaceAll(d.readFile(d.ClusterFile), d.Members[0].Address, listener.Addr().String()))
 	d.runAdminCommand(0, "backup", filepath.Join(t.TempDir(), "backup"), "--timeout", "45s")
 }
+
+// A blocked member refuses further requests until it has served the first.
+func TestBackupKeepsItsRequestToSlowMember(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	var listeners []net.Listener
+	for _, member := range d.Members {
+		listener := d.listenAsMember(member)
+		listeners = append(listeners, listener)
+		d.writeFile(d.ClusterFile, strings.ReplaceAll(d.readFile(d.ClusterFile), member.Address, listener.Addr().String()))
+	}
+	requireNoError(t, listeners[2].Close())
+	const message = "reply to the first request"
+	go func() {
+		firstCaller, err := listeners[0].Accept()
+		if err != nil {
+			return
+		}
+		defer firstCaller.Close()
+		_ = listeners[0].Close()
+		_, _ = wire.NewFrameReader(firstCaller).ReadFrame()
+		if nextCaller, err := listeners[1].Accept(); err == nil {
+			_ = nextCaller.Close()
+		}
+		_ = listeners[1].Close()
+		reply := new(wire.Codec).Append(nil, &wire.Error{Cause: kv.Error{Code: kv.CodeInvalidArgument, Message: message}})
+		_, _ = firstCaller.Write(append(wire.AppendLength(nil, len(reply)), reply...))
+		_, _ = io.Copy(io.Discard, firstCaller)
+	}()
+	requireContains(t, d.runAdminCommand(2, "backup", filepath.Join(t.TempDir(), "backup")), message)
+}
