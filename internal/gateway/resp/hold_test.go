@@ -81,3 +81,25 @@ func TestHeldRepliesPrecedeStopAndBlockingCommand(t *testing.T) {
 		})
 	}
 }
+
+func TestStopSendsNoFirstFailure(t *testing.T) {
+	for isArmed, expected := range map[bool]int{false: 1, true: 2} {
+		synctest.Test(t, func(t *testing.T) {
+			c, clientDescriptor, _ := openBlockedConnection(t)
+			c.socket.guard.isArmed.Store(isArmed)
+			c.gateway.lifetime, c.gateway.cancel = context.WithCancel(t.Context())
+			c.restoreWorkspace()
+			c.output.appendError(client.ErrInvalidArgument) // the reply to a completed command
+			c.gateway.cancel()
+			c.replyWithError(client.ErrUnavailable) // before stopServing runs
+			c.flushAll()
+			c.output.waitUntilDrained() // as in close
+			c.releaseWorkspace()
+			replies := make([]byte, 1<<10)
+			_, _ = unix.Read(clientDescriptor, replies)
+			if replyCount := bytes.Count(replies, []byte("\n")); replyCount != expected {
+				t.Errorf("isArmed = %t: replyCount = %d, expected %d", isArmed, replyCount, expected)
+			}
+		})
+	}
+}
