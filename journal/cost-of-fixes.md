@@ -70,3 +70,23 @@ Only `GET` of 4 KiB was lower in each pair, by 1 to 13%. Its reply can now be co
 | `GET`, 100 bytes | 43.6, 47.7, 44.5 | 46.1, 44.6, 43.8 |
 | The same, `-P 16` | 581, 618, 626 | 648, 594, 639 |
 | `rootcast list --latest` of 400,000 keys, s | 0.41, 0.36, 0.38 | 0.41, 0.34, 0.39 |
+
+## The fixes of release 0.7.0
+
+6027d1d (0.6.0) and 89b2d3d ran the same commands in turn. The host was busy, so a cost below about 15% would not show.
+
+| Figure | 0.6.0 | With the fixes |
+|---|---|---|
+| Waits for the host's CPUs, s | 218, 173, 125 | 69, 72, 285 |
+| `jobs`: handoff p50, ms | 28.0, 8.2, 5.9 | 3.7, 4.3, 10.1 |
+| `jobs`: handoff p99, ms | 532, 20.9, 14.9 | 12.9, 11.2, 35.3 |
+| `saturate`: commits a second | 89,589, 146,418, 162,114 | 166,400, 213,877, 100,497 |
+| `saturate`: reads a second, millions | 1.38, 1.13, 1.32 | 1.01, 1.18, 0.73 |
+| Members alone, 64 outstanding: commits a second | 25,968, 25,653, 28,950 | 28,385, 26,644, 17,255 |
+| A large barrier in the state machine, ms | 35.5, 35.1, 40.1 | 36.2, 37.1, 40.5 |
+| `SET`, 100 bytes, thousands a second | 17.7, 17.2, 17.1 | 16.5, 16.3, 9.1 |
+| The same, `-P 16` | 194, 190, 160 | 164, 177, 86 |
+| `GET`, 100 bytes | 41.5, 42.9, 35.8 | 35.8, 37.4, 18.0 |
+| The same, `-P 16` | 579, 503, 477 | 458, 532, 356 |
+
+In the first two pairs, the gateway was 5 to 21% slower in seven of eight figures, although its host was quieter. It now reads the clock and takes a lock at each wakeup.
