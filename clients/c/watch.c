@@ -152,7 +152,10 @@ static rootcast_status resume_first_batch(struct call *call, rootcast_watch *wat
   struct transfer *transfer = &watch->transfer;
   struct items required = {.snapshot.version = first.version};
   if (first.mode != MODE_AT_LEAST) RETURN_IF_ERROR(read_items(call, TYPE_READ, first, NULL, 0, &required));
-  do {
+  while (!watch->is_withholding || watch->snapshot.version < required.snapshot.version) {
+    // A request with Until is answered at once, even if the target has no change.
+    if (watch->is_withholding && transfer->items.snapshot.store == 0)
+      transfer->items.snapshot.version = required.snapshot.version;
     bool is_state;
     RETURN_IF_ERROR(advance_watch(call, watch, first, &is_state));
     if (is_state) {
@@ -163,7 +166,8 @@ static rootcast_status resume_first_batch(struct call *call, rootcast_watch *wat
     }
     watch->is_withholding = true;
     reset_transfer(transfer);
-  } while (watch->snapshot.version < required.snapshot.version);
+  }
+  reset_transfer(transfer);
   transfer->items = watch->withheld;
   transfer->items.snapshot = watch->snapshot;
   watch->withheld = (struct items){0};

@@ -110,3 +110,21 @@ def test_concurrent_read_of_watch_is_refused(session: Session, key: str, executo
     finally:
         sys.setprofile(None)
     assert [type(error) for error in errors] == [rootcast.InvalidArgumentError]
+
+
+def test_resumed_first_batch_needs_no_change(session: Session, prefix: str, executor: Executor) -> None:
+    target = prefix + "target/"
+    for node in range(5):
+        token, _ = session.commit(Operation.put(f"{target}{node}/{rank}", bytes(200)) for rank in range(50_000))
+    # Another watcher keeps the broker's feed of the target at an old version for 30 s.
+    other_read = executor.submit(session.watch_prefix(target, Freshness.exactly(token)).read_batch, 120)
+    watch, batch, deadline = session.watch_prefix(target), None, time.monotonic() + 25
+    while batch is None and time.monotonic() < deadline:
+        token = session.put(prefix + "unrelated", b"")
+        with contextlib.suppress(rootcast.RetryableError):
+            batch = watch.read_batch(0.1)
+    session.delete(target + "0/0")
+    other_read.result()
+    session.delete_prefix(prefix)
+    assert batch is not None
+    assert (batch.snapshot >= token, len(batch.entries)) == (True, 250_000)
