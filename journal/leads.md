@@ -9,7 +9,7 @@ comes from the code or the journal alone. Timings are from a machine with a load
 | Suspicion | Verdict |
 |---|---|
 | A million leaves overflow `shape.level` | Tried in the builder, and [fixed](bug-tree-level-overflows.md) |
-| A resumed leader with a live link to an omitted machine stops that machine's replacement | Tried, and [fixed](bug-omitted-majority-stops-forced-store.md) |
+| A resumed leader with a live link to an omitted machine stops that machine's replacement | Tried, and [open](bug-omitted-majority-stops-forced-store.md) |
 | `force-recover` keeps failing with "needs no recovery", with one voter absent and one wiped | Tried in 8 variants, in a loop: only until the leader stepped down, which took at most 0.72 s and 37 attempts. The command then succeeded within 12 s in each |
 | `backup --data-dir` only warns about a directory that lacks writes | Read: true, and no bug. The backup is one snapshot with a correct token. A lagging member's directory lacks writes without any sign, so a refusal could promise nothing more. It would block the last resort after a torn write, and the backup of a replaced store |
 | A read error at start ends the member | Tried, and [fixed](bug-unreadable-file-stops-member.md) |

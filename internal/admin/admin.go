@@ -66,18 +66,10 @@ func (m *RequestFrame) Code(c *wire.Codec) {
 type ForceFrame struct {
 	Protocol uint8
 	NewStore kv.StoreID
-	// EarlierStores existed before the request. It is empty unless the member supports ForceEarlierStoresLevel.
-	EarlierStores kv.StoreList
 }
-
-// ForceEarlierStoresLevel is the lowest supported feature level of a member that knows ForceFrame.EarlierStores.
-const ForceEarlierStoresLevel = 6
 
 // Code implements wire.Layout.
 func (m *ForceFrame) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Protocol)
 	wire.Uint(c, &m.NewStore)
-	if c.HasTrailer(m.EarlierStores.Len() > 0) {
-		c.StoreList(&m.EarlierStores)
-	}
 }

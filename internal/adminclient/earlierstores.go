@@ -5,7 +5,6 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"sync"
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/config"
@@ -24,24 +23,17 @@ func (s *callStream) receiveStores() (stores []kv.StoreID, err error) {
 	return stores, err
 }
 
-// collectEarlierStores returns mergeStores for the store log and the targets that accept a connection.
+// collectEarlierStores returns mergeStores for the store log and for target, if that accepts a connection.
 // It ignores an unreadable log, which must not prevent a repair.
-func (c *Client) collectEarlierStores(ctx context.Context, targets ...config.Member) ([]kv.StoreID, error) {
-	reported, failures := make([][]kv.StoreID, len(targets)), make([]error, len(targets))
-	var calls sync.WaitGroup
-	for index, target := range targets {
-		calls.Go(func() {
-			if stream, err := c.openStream(ctx, target, admin.StoresRequest{}); err == nil {
-				reported[index], failures[index] = stream.receiveStores()
-			}
-		})
-	}
-	calls.Wait()
-	if err := errors.Join(slices.DeleteFunc(failures, isIncompatible)...); err != nil {
-		return nil, fmt.Errorf("nothing changed: %w", err)
+func (c *Client) collectEarlierStores(ctx context.Context, target config.Member) ([]kv.StoreID, error) {
+	var reported []kv.StoreID
+	if stream, err := c.openStream(ctx, target, admin.StoresRequest{}); err == nil {
+		if reported, err = stream.receiveStores(); err != nil && !isIncompatible(err) {
+			return nil, fmt.Errorf("nothing changed: %w", err)
+		}
 	}
 	recorded, _ := c.ListRecordedStores()
-	return mergeStores(recorded, reported...), nil
+	return mergeStores(recorded, reported), nil
 }
 
 // mergeStores returns the union of the results of ListRecordedStores and receiveStores, in the order of the former.

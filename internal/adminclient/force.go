@@ -21,17 +21,6 @@ func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID, onCreate
 	if err := checkReports(reports); err != nil {
 		return "", err
 	}
-	var running []config.Member
-	for _, report := range reports {
-		if report.err == nil {
-			running = append(running, report.Member)
-		}
-	}
-	earlierStores, err := c.collectEarlierStores(ctx, running...)
-	if err != nil {
-		return "", errors.New(err.Error()) // A refusal is not retryable.
-	}
-	slices.Reverse(earlierStores)
 	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
 	for _, voter := range reports {
 		if voter.IsLearner {
@@ -41,11 +30,7 @@ func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID, onCreate
 			refusals = append(refusals, errors.New("  member "+voter.Name+": "+err.Error()))
 			continue
 		}
-		request := &admin.ForceFrame{Protocol: admin.ForceProtocolVersion, NewStore: newStore}
-		if voter.findRow(voter.Name).SupportedFeatureLevel >= admin.ForceEarlierStoresLevel {
-			request.EarlierStores = kv.NewStoreList(earlierStores...)
-		}
-		err := c.exchangeFrames(ctx, voter.Member, request, nil)
+		err := c.exchangeFrames(ctx, voter.Member, &admin.ForceFrame{Protocol: admin.ForceProtocolVersion, NewStore: newStore}, nil)
 		if err == nil || errors.Is(err, kv.ErrOutcomeUnknown) {
 			onCreated()
 		}

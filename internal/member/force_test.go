@@ -42,7 +42,7 @@ func (f *faultRun) forceRecover(m *testMember) error {
 	result := errNoResult
 	storeID := kv.StoreID(f.world.Random.Uint64())
 	m.replica.CollectStatus(func(status kv.Status) {
-		m.replica.supervisor.ForceRecover(status, storeID, kv.StoreList{}, func(err error) { result = err })
+		m.replica.supervisor.ForceRecover(status, storeID, func(err error) { result = err })
 	})
 	f.waitUntil("forceRecover returns", func() bool { return !errors.Is(result, errNoResult) })
 	refusal, isLearnerAhead := errors.AsType[*recovery.LearnerAheadError](result)

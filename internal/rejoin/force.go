@@ -25,8 +25,7 @@ type forcedRecovery struct {
 //
 // A majority of the voters must answer, with empty disks if need be, and this member's log must provably
 // supersede each of theirs. They join the new store. Every other member discards its log when it returns.
-// The new store also replaces earlierStores, newest first, which absent members may hold.
-func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID, earlierStores ...kv.StoreID) (Output, error) {
+func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID) (Output, error) {
 	if err := m.checkForce(disk, newStore); err != nil {
 		return Output{}, fmt.Errorf("%w: %w", ErrForceRefused, err)
 	}
@@ -37,7 +36,7 @@ func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID, earlierStores ...
 		epoch, generation = max(epoch, ExtractEpoch(a.disk.Term)), max(generation, a.disk.Generation)
 	}
 	var output Output
-	m.changeStore(State{Store: newStore, Generation: generation + 1, Epoch: epoch + 1, Lineage: m.buildLineage(disk, earlierStores)}, &output)
+	m.changeStore(State{Store: newStore, Generation: generation + 1, Epoch: epoch + 1, Lineage: m.buildLineage(disk)}, &output)
 	m.phase, m.epoch, m.forced = phaseCatchUp, epoch+1, forced
 	m.applyPoll(Disk{}, m.buildPoll(), &output)
 	return output, nil

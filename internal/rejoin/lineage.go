@@ -122,28 +122,17 @@ func (e *UnorderedLogError) Error() string {
 	return fmt.Sprintf("the member with Raft ID %d holds store %s, which may be the newer one", e.Holder, e.Store)
 }
 
-// buildLineage returns the Lineage of a store that continues disk, and replaces earlierStores and the stores of all answers.
-func (m *Machine) buildLineage(disk Disk, earlierStores []kv.StoreID) Lineage {
+// buildLineage returns the Lineage of a store that continues disk, and replaces the stores of all answers.
+func (m *Machine) buildLineage(disk Disk) Lineage {
 	if disk.Lineage == (Lineage{}) && m.config.NeedsOldFormat != nil && m.config.NeedsOldFormat() {
 		return Lineage{}
 	}
 	lineage := Lineage{Replaced: disk.Lineage.Replaced.PrependID(disk.Store), Origin: disk.findLogStore(), ForkTerm: disk.Last.Term}
 	addedCount := 1
-	addStore := func(store kv.StoreID) {
-		if store != 0 && !lineage.HasReplaced(store) {
-			lineage.Replaced = lineage.Replaced.PrependID(store)
-			addedCount++
-		}
-	}
-	// A sole voter is forced after every reboot, which is no decision against a later store. Half of the list stays for the disk's own.
-	if len(m.config.Voters) > 1 {
-		for _, store := range slices.Backward(earlierStores[:min(len(earlierStores), kv.MaxStoreListLength/2)]) {
-			addStore(store)
-		}
-	}
 	for _, a := range m.answers {
-		if !a.disk.IsProvisional() {
-			addStore(a.disk.Store)
+		if a.disk.Store != 0 && !a.disk.IsProvisional() && !lineage.HasReplaced(a.disk.Store) {
+			lineage.Replaced = lineage.Replaced.PrependID(a.disk.Store)
+			addedCount++
 		}
 	}
 	lineage.PendingCount = uint8(min(addedCount+disk.countPending(), lineage.Replaced.Len()))

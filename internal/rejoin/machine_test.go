@@ -145,21 +145,6 @@ func TestForceRecoverRefusals(t *testing.T) {
 	}
 }
 
-func TestOnlySeveralVotersReplaceEarlierStores(t *testing.T) {
-	const earlierStore = 99
-	for _, voters := range [][]uint64{{1}, {1, 2, 3}} {
-		m := New(Config{ID: 1, Voters: voters, Nonce: buildAnswer(testDisk).ReceiverNonce}, testDisk)
-		m.Receive(testDisk, 2, buildAnswer(Disk{}))
-		output, err := m.ForceRecover(testDisk, 100, earlierStore)
-		if err != nil {
-			t.Fatal(err)
-		}
-		if lineage := output.Save.Lineage; lineage.HasReplaced(earlierStore) != (len(voters) > 1) || int(lineage.PendingCount) != lineage.Replaced.Len() {
-			t.Errorf("voters %v: the lineage has stores %v, of which %d are pending", voters, lineage.Replaced.ListIDs(), lineage.PendingCount)
-		}
-	}
-}
-
 func TestMessageEncodingKeepsEveryField(t *testing.T) {
 	disk := Disk{State{Store: 6, Generation: 7, Epoch: 8, IsDamaged: true, Bootstrap: Bootstrap{12, 13}}, 9, Position{10, 11}}
 	for _, expected := range []Message{

@@ -120,13 +120,35 @@ func TestMemberIsAddedBesideUnresponsiveDirectory(t *testing.T) {
 	requireContains(t, logBeforeJoin, "does not respond", added.DataDirectory+".1")
 }
 
-func TestUndoRestore(t *testing.T) { checkUndoneRestore(t, 3) }
+func TestForcedRecoveryDoesNotReplaceLaterStore(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	reused := d.Members[2]
+	path := filepath.Join(t.TempDir(), "backup")
+	d.runAdminCommand(0, "backup", path)
+	d.waitForEqualRoots()
+	d.KillNodes(d.Brokers...)
+	d.KillNodes(d.Members...)
+	requireNoError(t, os.RemoveAll(reused.DataDirectory))
+	d.writeClusterFile(d.Members[2:])
+	d.StartNodes(reused)
+	d.runAdminCommand(0, "restore", path)
+	d.stopNodes(reused)
 
-// The member can join only if the forced recovery has recorded the restored store, which no running member held.
-func TestMemberThatMissedUndoOfRestoreJoins(t *testing.T) { checkUndoneRestore(t, 2) }
+	d.writeClusterFile(d.Members)
+	for _, member := range d.Members[:2] {
+		requireNoError(t, os.RemoveAll(member.WitnessDirectory))
+		d.StartNodes(member)
+	}
+	d.forceRecovery()
+	d.writeClusterFile(d.Members[2:], d.Brokers...)
+	d.StartNodes(reused)
+	d.waitForLog(reused, "peer belongs to another store", 1)
+	d.StartNodes(d.Brokers...)
+	d.waitForBrokers(d.Brokers...)
+	d.runClientCommand(d.Brokers[0], 0, "put", "key", "value")
+}
 
-// checkUndoneRestore follows the runbook on the first undoneCount members. The others return later with the restored store.
-func checkUndoneRestore(t *testing.T, undoneCount int) {
+func TestUndoRestore(t *testing.T) {
 	d := startDeployment(t, chainLayout)
 	path := filepath.Join(t.TempDir(), "backup")
 	d.runAdminCommand(0, "backup", path)
@@ -141,12 +163,11 @@ func checkUndoneRestore(t *testing.T, undoneCount int) {
 	restoredToken := d.runClientCommand(d.Brokers[1], 0, "put", "key", "after the restore")
 
 	d.stopNodes(d.Members...)
-	for _, member := range d.Members[:undoneCount] {
+	for _, member := range d.Members {
 		requireNoError(t, errors.Join(os.RemoveAll(member.DataDirectory), os.Rename(member.DataDirectory+".1", member.DataDirectory)))
-		d.StartNodes(member)
 	}
+	d.StartNodes(d.Members...)
 	d.forceRecovery()
-	d.StartNodes(d.Members[undoneCount:]...)
 	for _, broker := range d.Brokers {
 		d.stopNodes(broker)
 		d.StartNodes(broker)

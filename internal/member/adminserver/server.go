@@ -121,9 +121,7 @@ func (s *Server) dispatchRequest(call *adminCall, frame []byte) {
 	case isRequest:
 		call.finish(kv.Errorf(kv.CodeInvalidArgument, "member %q does not know request %.32q, and may run an older release", s.Config.Name, request.Kind))
 	case frame[0] == admin.ForceProtocolVersion && call.codec.Parse(frame, &force) == nil:
-		s.CollectStatus(func(status kv.Status) {
-			s.Supervisor.ForceRecover(status, force.NewStore, force.EarlierStores, call.finish)
-		})
+		s.CollectStatus(func(status kv.Status) { s.Supervisor.ForceRecover(status, force.NewStore, call.finish) })
 	default:
 		call.finish(kv.Errorf(kv.CodeInvalidArgument, "request %.32q is not in protocol version %d", frame, admin.ProtocolVersion))
 	}

@@ -20,11 +20,11 @@ const minLeaderlessTicks = 60
 // few members answer for an automatic recovery. Commits that only the absent
 // members hold are lost. done is called on the loop. Unless its error matches
 // kv.ErrOutcomeUnknown, an error means that nothing changed.
-func (s *Supervisor) ForceRecover(status kv.Status, newStore kv.StoreID, earlierStores kv.StoreList, done func(error)) {
+func (s *Supervisor) ForceRecover(status kv.Status, newStore kv.StoreID, done func(error)) {
 	var output rejoin.Output
 	err := s.checkForce(status)
 	if err == nil {
-		output, err = s.machine.ForceRecover(s.disk.Durable, newStore, earlierStores.ListIDs()...)
+		output, err = s.machine.ForceRecover(s.disk.Durable, newStore)
 	}
 	if err != nil {
 		done(s.describeRefusal(err, status))
