@@ -47,12 +47,6 @@ func (l *load) runBursts(c *client, interval time.Duration, stopsAtHealing bool,
 			return
 		}
 		c.preferBroker(int(l.world.Now() / interval))
-		if stopsAtHealing {
-			l.openBurstCount++
-		}
 		l.runCall(current, drawRequest())
-		if stopsAtHealing {
-			l.openBurstCount--
-		}
 	}
 }

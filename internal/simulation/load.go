@@ -38,8 +38,6 @@ type load struct {
 	hasCommitted, hasReleased bool
 	runningCount              int
 	finalVersion              uint64
-	// openBurstCount is the number of calls in progress whose bursts stop at the healing.
-	openBurstCount int
 }
 
 func (l *load) start(s *schedule) {
@@ -121,10 +119,6 @@ func (l *load) runCall(caller *session, request checker.Request) *checker.Operat
 	// Past a small deduplication window, a retry's outcome is unknown even in a healthy store.
 	if l.isHealed && l.settings.Limits.CommitRecordCount != 0 {
 		c.core.FirstAttemptTimeout = retry.FirstAttemptTimeout
-		// Send windows can hold a commit behind the last burst for longer than that. It must still succeed.
-		if l.openBurstCount > 0 && (request.Kind == checker.KindCommit || request.Kind == checker.KindLeaseCommit) {
-			c.core.FirstAttemptTimeout = healedCallTimeout
-		}
 	}
 	l.recorder.Finish(operation, caller.executeRequest(callContext{context.Background(), c}, &request))
 	l.workload.Learn(operation)

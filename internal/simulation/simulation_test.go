@@ -82,6 +82,21 @@ func TestMembershipChanges(t *testing.T) {
 		"member added", "member removed", "leadership transferred", "change refused", "fault: rolled-back disk", "fault: wiped disk")
 }
 
+// About 2% of the schedules end with a rebooted sole voter, so the default seeds can lack one.
+func TestForcedRecoveryOfSoleVoter(t *testing.T) {
+	hasForced := false
+	runSchedules(simulation.RunWithMembershipChanges, 0, 5*defaultScheduleCount, nil, func(seed uint64, result simulation.Result) bool {
+		if result.Err != nil {
+			t.Errorf("seed %d of TestMembershipChanges failed: %v", seed, result.Err)
+		}
+		hasForced = hasForced || result.Coverage["sole voter resumed"] > 0
+		return !hasForced
+	})
+	if !hasForced {
+		t.Errorf("none of %d schedules forced a recovery", 5*defaultScheduleCount)
+	}
+}
+
 func TestInterruptedChanges(t *testing.T) {
 	checkSchedules(t, simulation.RunWithInterruptedChanges, (*scheduleCount+9)/10, "member added", "member removed", "sync stalled during an interrupted change")
 }
