@@ -119,6 +119,12 @@ func (c *checker) checkVersions(barriers []*barrierGroup) {
 	slices.SortStableFunc(claims, func(a, b claim) int { return cmp.Compare(a.version, b.version) })
 	var gapCount, firstGap uint64
 	previous := claim{version: kv.InferFirstVersion(claims[0].version)}
+	// A snapshot that was served below the inferred version exposes a gap before the first claim.
+	for _, operation := range c.history.Operations {
+		if operation.hasSucceeded() && !operation.Token.IsZero() && operation.Token.Store == c.final.Token.Store {
+			previous.version = min(previous.version, operation.Token.Version)
+		}
+	}
 	for _, next := range claims {
 		if next.owner == nil && next.version <= previous.version {
 			continue
