@@ -58,8 +58,9 @@ func TestRestartedMemberForwardsToAHolder(t *testing.T) {
 	restarted.start()
 	c.waitUntil("the member serves", func() bool { return restarted.health.IsServing })
 	// A broker retries its pin until the holder has reported it, and then fetches nodes.
+	reportDeadline := c.world.Now() + 500*time.Millisecond
 	for {
-		if _, err := restarted.forwardFetch(&wire.Fetch{Version: version}); !errors.Is(err, kv.ErrUnavailable) {
+		if _, err := restarted.forwardFetch(&wire.Fetch{Version: version}); !errors.Is(err, kv.ErrUnavailable) || c.world.Now() >= reportDeadline {
 			c.requireNoError(err)
 			break
 		}
@@ -78,7 +79,7 @@ func TestRestartedMemberForwardsToAHolder(t *testing.T) {
 			t.Errorf("the fetch returned %v, expected %v", err, expected)
 		}
 	}
-	c.world.Run(time.Second) // Every peer has reported its pins.
+	c.world.Run(max(reportDeadline-c.world.Now(), 0)) // Every peer has reported its pins.
 	requireFailure(&wire.Fetch{Version: unpinnedVersion}, kv.ErrSnapshotExpired)
 	requireFailure(&wire.Fetch{Version: version, Locators: []wire.Locator{{Key: []byte("key")}}}, kv.ErrInvalidArgument)
 	c.setIsolated(restarted, true)
