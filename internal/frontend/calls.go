@@ -134,7 +134,7 @@ func (s *Frontend) Arrive(message *wire.Holds, done func(*wire.ArriveReply, erro
 	waiter.done = func(reply *wire.ArriveReply, err error) {
 		if err == nil {
 			reply = new(*reply) // It may be part of an immutable update.
-			reply.LogTime = s.applied.LogTime
+			reply.LogTime = s.applied.BarrierTime
 		}
 		done(reply, err)
 	}
@@ -173,7 +173,7 @@ func (s *Frontend) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, 
 			reply.Round, reply.Missing = s.replica.DescribeBarrier(message.Barrier, message.ListMissing)
 		}
 		if message.Barrier != "" {
-			reply.LogTime = s.applied.LogTime
+			reply.LogTime = s.applied.BarrierTime
 		}
 		done(reply, err)
 	}

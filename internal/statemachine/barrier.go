@@ -78,7 +78,7 @@ func (m *Machine) resolveArrival(kind commandKind, arrival *wire.Holds) (wire.Ar
 	} else {
 		open.enableHolds()
 		for index := range arrival.Holds {
-			open.mergeHold(&arrival.Holds[index], m.logTime, m.level)
+			open.mergeHold(&arrival.Holds[index], m.logTime, m.getBarrierTime(), m.level)
 		}
 	}
 	return m.settleRound(open, arrival.Holds), nil
@@ -88,7 +88,7 @@ func (m *Machine) resolveArrival(kind commandKind, arrival *wire.Holds) (wire.Ar
 func (m *Machine) settleRound(open round, holds []wire.Hold) (reply wire.ArriveReply) {
 	isComplete := open.arrivedCount == open.size
 	switch {
-	case isComplete && open.hasHolds() && open.challengeHolds(m.logTime, m.barriers.confirmationDeadline, m.level):
+	case isComplete && open.hasHolds() && open.challengeHolds(m.logTime, m.getBarrierTime(), m.barriers.confirmationDeadline, m.level):
 		reply = wire.ArriveReply{Outcome: wire.BarrierChallenged, Version: m.version, Size: open.size}
 		m.pending.Barriers = append(m.pending.Barriers, BarrierEvent{Name: open.name, Reply: reply})
 	case isComplete:

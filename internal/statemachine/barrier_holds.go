@@ -25,7 +25,7 @@ type hold struct {
 	deadline                   time.Duration // in log time
 	isProvisional, isConfirmed bool
 	callers                    []wire.Caller // sorted, distinct and immutable
-	// livenessTime is a log time after which the callers are known to have waited. It is zero below LevelProvenance. holdRecord encodes it.
+	// livenessTime is a barrier time after which the callers are known to have waited. It is zero below LevelProvenance. holdRecord encodes it.
 	livenessTime time.Duration
 }
 
@@ -114,7 +114,7 @@ func (r *round) listHolds() []hold {
 	return holds
 }
 
-func (r *round) mergeHold(received *wire.Hold, now time.Duration, level FeatureLevel) {
+func (r *round) mergeHold(received *wire.Hold, now, barrierTime time.Duration, level FeatureLevel) {
 	_, stored, exists := r.holds.byID.Get(received.ID)
 	if received.Epoch < stored.epoch {
 		return
@@ -134,9 +134,9 @@ func (r *round) mergeHold(received *wire.Hold, now time.Duration, level FeatureL
 	stored.callers, stored.isProvisional, stored.isConfirmed = slices.Compact(callers), received.IsProvisional || needsChallenge, received.IsConfirmed
 	stored.deadline = max(stored.deadline, now+received.TTL)
 	switch {
-	case level < LevelProvenance, received.LogTime > now: // A later time is another store's.
+	case level < LevelProvenance, received.LogTime > barrierTime: // A later time is another store's.
 	case received.LogTime == 0 && received.IsConfirmed:
-		stored.livenessTime = now // A node below revision 4 is on the path.
+		stored.livenessTime = barrierTime // A node below revision 4 is on the path.
 	default:
 		stored.livenessTime = max(stored.livenessTime, received.LogTime)
 	}
@@ -225,10 +225,10 @@ func (r *round) expireHolds(now time.Duration) bool {
 // Before confirmationDeadline, every hold with callers counts as provisional.
 //
 // From LevelProvenance on, a hold is provisional and not confirmed unless its broker is known to have sent it within
-// wire.MaxHoldTTL, and after the start of the last confirmation period. No delay on its path therefore extends an arrival.
-func (r *round) challengeHolds(now, confirmationDeadline time.Duration, level FeatureLevel) bool {
+// wire.MaxHoldTTL of barrierTime. No delay on its path therefore extends an arrival.
+func (r *round) challengeHolds(now, barrierTime, confirmationDeadline time.Duration, level FeatureLevel) bool {
 	isStale := func(stored hold) bool {
-		return level >= LevelProvenance && stored.livenessTime+wire.MaxHoldTTL <= max(now, confirmationDeadline)
+		return level >= LevelProvenance && stored.livenessTime+wire.MaxHoldTTL <= barrierTime
 	}
 	provisional := slices.DeleteFunc(r.listHolds(), func(stored hold) bool {
 		return !stored.isProvisional && (now >= confirmationDeadline && !isStale(stored) || len(stored.callers) == 0)
@@ -267,11 +267,26 @@ func (m *Machine) requireHoldConfirmations() {
 // startConfirmationPeriod follows an election or a pause of the leader. Holds that were sent during it may still be
 // applied, before their withdrawals, so no hold completes a round without a challenge until those have expired.
 // A store whose log time is zero has not served a barrier yet.
-func (m *Machine) startConfirmationPeriod() {
+func (m *Machine) startConfirmationPeriod(omittedTime time.Duration) {
 	if m.level >= LevelAccounting && m.logTime > 0 {
 		m.barriers.confirmationDeadline = m.logTime + wire.MaxHoldTTL
+		if m.level >= LevelProvenance {
+			m.barriers.omittedTime += omittedTime
+		}
 	}
 }
+
+// applyPause counts a pause of unknown duration as wire.MaxHoldTTL, which outdates every hold.
+func (m *Machine) applyPause(body []byte) {
+	omittedTime := wire.MaxHoldTTL
+	if nanoseconds, _, ok := splitUvarint(body); ok && nanoseconds < uint64(omittedTime) {
+		omittedTime = time.Duration(nanoseconds)
+	}
+	m.startConfirmationPeriod(omittedTime)
+}
+
+// getBarrierTime returns the clock that dates holds. Unlike log time, it counts pauses and elections, in which callers can die.
+func (m *Machine) getBarrierTime() time.Duration { return m.logTime + m.barriers.omittedTime }
 
 // holdRecord is a hold in a checkpoint. A round with holds has no record of its own.
 type holdRecord struct {

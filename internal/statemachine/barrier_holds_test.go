@@ -118,7 +118,7 @@ func TestOnlyResentHoldCompletesRoundAfterInterruption(t *testing.T) {
 }
 
 func TestDelayedRenewalCompletesNoRoundAfterInterruption(t *testing.T) {
-	for name, entry := range map[string][]byte{"election": nil, "pause": EncodeEntry(0, AppendPause(nil))} {
+	for name, entry := range map[string][]byte{"election": nil, "pause": EncodeEntry(0, AppendPause(nil, time.Second))} {
 		t.Run(name, func(t *testing.T) {
 			d := newDriverAtLevel(LevelAccounting)
 			d.applyBatch(time.Second, nil)
@@ -156,15 +156,19 @@ func TestHoldCompletesRoundOnlyWithRecentLogTime(t *testing.T) {
 	for name, test := range map[string]struct {
 		logTime, delay           time.Duration
 		isConfirmed, hasElection bool
+		pauseCount               int
 		expected                 wire.BarrierOutcome
 	}{
-		"recent arrival":            {logTime: sendTime, delay: 8 * time.Second, expected: wire.BarrierReleased},
-		"delayed arrival":           {logTime: sendTime, delay: 9 * time.Second, expected: wire.BarrierChallenged},
-		"delayed answer":            {logTime: sendTime, delay: 9 * time.Second, isConfirmed: true, expected: wire.BarrierChallenged},
-		"answer before an election": {logTime: sendTime, isConfirmed: true, hasElection: true, expected: wire.BarrierChallenged},
-		"time of another store":     {logTime: time.Hour, isConfirmed: true, expected: wire.BarrierChallenged},
-		"arrival of revision 3":     {expected: wire.BarrierChallenged},
-		"answer of revision 3":      {isConfirmed: true, expected: wire.BarrierReleased},
+		"recent arrival":             {logTime: sendTime, delay: 8 * time.Second, expected: wire.BarrierReleased},
+		"delayed arrival":            {logTime: sendTime, delay: 9 * time.Second, expected: wire.BarrierChallenged},
+		"delayed answer":             {logTime: sendTime, delay: 9 * time.Second, isConfirmed: true, expected: wire.BarrierChallenged},
+		"answer before an election":  {logTime: sendTime, isConfirmed: true, hasElection: true, expected: wire.BarrierChallenged},
+		"answer before short pauses": {logTime: sendTime, isConfirmed: true, pauseCount: 8, expected: wire.BarrierReleased},
+		"answer before long pauses":  {logTime: sendTime, isConfirmed: true, pauseCount: 9, expected: wire.BarrierChallenged},
+		"arrival before a pause":     {logTime: sendTime, pauseCount: 1, expected: wire.BarrierChallenged},
+		"time of another store":      {logTime: time.Hour, isConfirmed: true, expected: wire.BarrierChallenged},
+		"arrival of revision 3":      {expected: wire.BarrierChallenged},
+		"answer of revision 3":       {isConfirmed: true, expected: wire.BarrierReleased},
 	} {
 		t.Run(name, func(t *testing.T) {
 			d := newDriverAtLevel(LevelProvenance)
@@ -177,15 +181,18 @@ func TestHoldCompletesRoundOnlyWithRecentLogTime(t *testing.T) {
 			if test.hasElection {
 				d.Apply(d.index+1, nil)
 			}
+			for range test.pauseCount {
+				d.applyBatch(0, AppendPause(nil, time.Second))
+			}
 			d.applyBatch(test.delay, nil)
 			sendHold(0, test.logTime, test.isConfirmed)
 			d.applyBatch(time.Second, nil)
 			d.Machine = restoreState(t, d.State())
-			requireEqual(t, "outcome of rank 1", sendHold(1, d.logTime, true), test.expected)
+			requireEqual(t, "outcome of rank 1", sendHold(1, d.State().BarrierTime, true), test.expected)
 			if test.expected == wire.BarrierChallenged {
 				d.applyBatch(time.Millisecond, nil)
-				sendHold(1, d.logTime, true)
-				requireEqual(t, "outcome of the answers", sendHold(0, d.logTime, true), wire.BarrierReleased)
+				sendHold(1, d.State().BarrierTime, true)
+				requireEqual(t, "outcome of the answers", sendHold(0, d.State().BarrierTime, true), wire.BarrierReleased)
 			}
 		})
 	}

@@ -47,6 +47,8 @@ type barrierState struct {
 	horizon, sequence uint64
 	// confirmationDeadline is the log time at which the last startConfirmationPeriod ends.
 	confirmationDeadline time.Duration
+	// omittedTime is the sum of the interruptions that log time has not counted, from LevelProvenance on.
+	omittedTime time.Duration
 	// checksum is the sum of the checksums of the rounds, the outcomes and the caller records.
 	checksum uint64
 }

@@ -53,7 +53,10 @@ func AppendHolds(batch []byte, tag uint64, holds *wire.Holds) []byte {
 }
 
 // AppendPause appends a report that log time omits a pause of the leader. It needs LevelAccounting.
-func AppendPause(batch []byte) []byte { return appendCommand(batch, command{kind: commandPause}) }
+// Every release ignores omittedTime below LevelProvenance.
+func AppendPause(batch []byte, omittedTime time.Duration) []byte {
+	return appendCommand(batch, command{kind: commandPause, body: binary.AppendUvarint(nil, uint64(omittedTime))})
+}
 
 func appendCommand(batch []byte, c command) []byte {
 	batch = binary.AppendUvarint(append(batch, byte(c.kind)), c.tag)

@@ -32,7 +32,7 @@ func (s *State) InspectPrefix(prefix string, user uint32) (kv.Inspection, error)
 		summary := &result.Leases[index]
 		_, granted, _ := s.leases.leases.Get(summary.ID)
 		summary.User, summary.TTL, summary.KeyCount = granted.user, granted.ttl, keyCounts[summary.ID]
-		summary.RenewalAge = s.LogTime - s.leases.renewals.getTime(granted.slot)
+		summary.RenewalAge = s.logTime - s.leases.renewals.getTime(granted.slot)
 	}
 	return result, nil
 }

@@ -89,7 +89,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 		m.leases.extendedAt = m.logTime
 		m.staged = stagedBatch{}
 		m.requireHoldConfirmations()
-		m.startConfirmationPeriod()
+		m.startConfirmationPeriod(wire.MaxHoldTTL)
 	}
 	if len(data) > 0 && data[0] > entryFormat {
 		m.err = fmt.Errorf("%w: log entry %d has format %d, and this build reads format %d", ErrNewerFormat, index, data[0], entryFormat)
@@ -135,7 +135,7 @@ func (m *Machine) applyCommands(batch []byte) {
 		case commandIdentifiedPolicy:
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyIdentifiedChanges(next.body)})
 		case commandPause:
-			m.startConfirmationPeriod()
+			m.applyPause(next.body)
 		case commandRenewal:
 			m.applyRenewal(next.tag, next.body)
 		case commandArrival, commandHolds:

@@ -20,6 +20,7 @@ type State struct {
 	// LevelIndex is the log index that raised the feature level, or zero if that precedes the import. It is not replicated.
 	LevelIndex uint64
 
+	logTime        time.Duration
 	commits        commitLog
 	barriers       barrierState
 	leases         leaseState
@@ -32,12 +33,13 @@ type State struct {
 func (m *Machine) captureState() *State {
 	return &State{
 		Snapshot: Snapshot{
-			Store: m.store, Index: m.index, Version: m.version, LogTime: m.logTime, Level: m.level, Policy: m.policy,
-			StagedBytes: m.staged.size, startedStore: m.startedStore,
+			Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.policy,
+			StagedBytes: m.staged.size, startedStore: m.startedStore, BarrierTime: m.getBarrierTime(),
 		},
 		policyChecksum: m.policyChecksum,
 		Limits:         m.limits,
 		LevelIndex:     m.levelIndex,
+		logTime:        m.logTime,
 		commits:        m.commits.commitLog,
 		barriers:       m.barriers.captureState(),
 		leases:         m.leases.captureState(),
@@ -69,6 +71,8 @@ type summary struct {
 	confirmationDeadline time.Duration
 	jobsChecksum         uint64
 	startedStore         kv.StoreID
+	// omittedTime follows those unless it is zero, as it is below LevelProvenance.
+	omittedTime time.Duration
 	// extension is not part of Code, because LevelInitial has none.
 	extension levelSummary
 }
@@ -100,7 +104,7 @@ func (s *State) buildSummary() summary {
 	}
 	return summary{
 		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,
-		logTime: s.LogTime, limits: s.Limits, root: s.Tree.Root(),
+		logTime: s.logTime, limits: s.Limits, root: s.Tree.Root(),
 		commitHorizon:    s.commits.horizon,
 		commitsChecksum:  hashNumbers(s.commits.sealedChecksum, s.commits.active.computeChecksum()),
 		roundHorizon:     s.barriers.horizon,
@@ -109,6 +113,7 @@ func (s *State) buildSummary() summary {
 		leasesChecksum:   s.leases.checksum,
 		extension:        s.buildLevelSummary(), isolationChecksum: isolationChecksum,
 		confirmationDeadline: s.barriers.confirmationDeadline, jobsChecksum: jobsChecksum, startedStore: s.startedStore,
+		omittedTime: s.barriers.omittedTime,
 	}
 }
 
@@ -125,6 +130,9 @@ func (s *State) computeDigest() Digest {
 	if s.Level >= LevelAccounting {
 		encoded = binary.AppendUvarint(binary.AppendVarint(encoded, int64(summary.confirmationDeadline)), summary.jobsChecksum)
 		encoded = binary.AppendUvarint(encoded, uint64(summary.startedStore))
+	}
+	if summary.omittedTime != 0 {
+		encoded = binary.AppendVarint(encoded, int64(summary.omittedTime))
 	}
 	return sha256.Sum256(encoded)
 }

@@ -17,11 +17,12 @@ type Snapshot struct {
 	Store   kv.StoreID
 	Index   uint64
 	Version uint64
-	LogTime time.Duration
-	Tree    tree.Tree
-	Digest  Digest
-	Level   FeatureLevel
-	Policy  *kv.Policy
+	// BarrierTime is log time plus the pauses and elections that it omits. It is the clock of wire.Hold.LogTime.
+	BarrierTime time.Duration
+	Tree        tree.Tree
+	Digest      Digest
+	Level       FeatureLevel
+	Policy      *kv.Policy
 	// StagedBytes is the size of the applied fragments of an incomplete batch.
 	StagedBytes int
 

@@ -47,6 +47,7 @@ type Hold struct {
 	IsProvisional, IsConfirmed bool
 	Callers                    []Caller
 	// LogTime is one that the broker had received when it sent this Hold, so Callers still waited after it.
+	// It includes pauses and elections: see statemachine.Snapshot.BarrierTime.
 	// It is zero if unknown. Holds encodes it, from revision 4.
 	LogTime time.Duration
 }

@@ -208,7 +208,7 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 	header := statemachine.EncodeEntry(now-p.stampTime, nil)
 	reportsPause := p.omittedTime >= minReportedPause && p.applied.Snapshot.Level >= statemachine.LevelAccounting
 	if reportsPause {
-		header = statemachine.AppendPause(header)
+		header = statemachine.AppendPause(header, p.omittedTime)
 	}
 	// Raft clones the entry, which is the only copy that the leader allocates.
 	if p.node.Propose(p.joinBatches(header, group)) != nil {
