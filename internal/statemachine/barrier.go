@@ -59,7 +59,7 @@ func (m *Machine) resolveArrival(kind commandKind, arrival *wire.Holds) (wire.Ar
 	if !isOpen {
 		open.roundIdentity = roundIdentity{name: arrival.Name, floor: table.findFloor(arrival.Name)}
 	}
-	if open.arrivedCount == 0 && open.size != arrival.Size {
+	if open.size != arrival.Size && !open.isSizeFixed(m.logTime) {
 		open.size, open.bitset = arrival.Size, nil
 	}
 	if reply, isRejected := m.checkArrival(arrival, open.roundIdentity); isRejected {

@@ -143,8 +143,9 @@ func (r *round) mergeHold(received *wire.Hold, now, barrierTime time.Duration, l
 	r.storeHold(stored)
 }
 
-func (r *round) emptyHold(stored hold, now time.Duration) {
-	r.storeHold(hold{id: stored.id, epoch: stored.epoch, deadline: now + emptyHoldTTL})
+// emptyHold drops the callers of stored. They fix the round's size until the log time endTime.
+func (r *round) emptyHold(stored hold, endTime time.Duration) {
+	r.storeHold(hold{id: stored.id, epoch: stored.epoch, deadline: endTime + emptyHoldTTL})
 }
 
 func (r *round) storeHold(next hold) {
@@ -237,9 +238,22 @@ func (r *round) challengeHolds(now, barrierTime, confirmationDeadline time.Durat
 		return false
 	}
 	for _, stored := range provisional {
-		r.emptyHold(stored, now)
+		endTime := now
+		if level >= LevelProvenance {
+			endTime = min(stored.deadline, now+wire.MaxHoldTTL)
+		}
+		r.emptyHold(stored, endTime)
 	}
 	return true
+}
+
+// isSizeFixed reports whether the round has a rank, or a challenged hold that has neither expired nor been withdrawn.
+func (r *round) isSizeFixed(now time.Duration) bool {
+	if r.arrivedCount > 0 || !r.hasHolds() {
+		return r.arrivedCount > 0
+	}
+	latest, _, _ := r.holds.deadlines.Max()
+	return now < latest.deadline-emptyHoldTTL
 }
 
 // requireHoldConfirmations makes each hold with callers provisional until its broker sends it again. It follows a period in which
