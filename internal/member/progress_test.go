@@ -69,30 +69,6 @@ func TestLeaderThatCannotReplicateStepsDown(t *testing.T) {
 	c.listOthers(leader)[0].requireCommit(6 * time.Second)
 }
 
-// throttleBulkOutput keeps the bulk link from m to target open, with a frame that never completes.
-func (m *testMember) throttleBulkOutput(target *testMember) {
-	var reportInput func()
-	reportInput = func() {
-		if inbound := target.replica.network.FindID(m.replica.supervisor.Node.RaftID).Inbound[peernet.ChannelBulk]; inbound != nil {
-			inbound.HandlePartialFrame(1, 1)
-		}
-		m.cluster.world.Schedule(100*time.Millisecond, reportInput)
-	}
-	m.dropBulkOutput(target)
-	reportInput()
-}
-
-func TestLeaderThatIsTooSlowForAHandoverStepsDown(t *testing.T) {
-	c := startTestCluster(t, 1, 3)
-	leader := c.waitForLeader()
-	c.requireConvergence()
-	c.world.Run(15 * time.Second)
-	for _, follower := range c.listOthers(leader) {
-		leader.throttleBulkOutput(follower)
-	}
-	c.listOthers(leader)[0].requireCommit(8 * time.Second)
-}
-
 // The control links stay, and no new connection reaches the leader. It has no uncommitted entry.
 func TestFollowersReplaceLeaderThatNoCommitReaches(t *testing.T) {
 	c := startTestCluster(t, 1, 3)

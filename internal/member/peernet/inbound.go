@@ -6,7 +6,6 @@ import (
 	"slices"
 
 	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -51,9 +50,6 @@ type Inbound struct {
 	Peer      *Peer // nil until the hello matches a member
 	Hello     Hello // zero until the first frame
 	hasPinged bool
-	// pingStore is the store in the last ping, and pongTick the time of the last pong.
-	pingStore kv.StoreID
-	pongTick  int
 }
 
 // HandleFrame implements event.Handler.
@@ -63,22 +59,7 @@ func (p *Inbound) HandleFrame(frame []byte) {
 	} else if err := p.dispatch(FrameType(frame[0]), frame[1:]); err != nil {
 		p.network.Logger.Warn("closed a peer connection", "peer", p.name, "frame_type", frame[0], "error", err)
 		p.HandleClose(err)
-	} else {
-		p.reportProgress()
 	}
-}
-
-// reportProgress is called after all input, so that the dialer's ping times out only if no byte arrives.
-func (p *Inbound) reportProgress() {
-	isOpen := p.Peer != nil && p.Peer.Inbound[p.Hello.Channel] == p && p.network.Phase < base.PhaseClosing
-	if isOpen && p.hasPinged && p.network.TickCount-p.pongTick >= progressTicks {
-		p.sendPong()
-	}
-}
-
-func (p *Inbound) sendPong() {
-	p.pongTick = p.network.TickCount
-	p.Conn.Send(p.network.Codec.Encode(FramePong, p.network.BuildPong(p.pingStore)))
 }
 
 // HandleClose implements event.Handler.
@@ -140,8 +121,8 @@ func (p *Inbound) handlePing(body []byte) error {
 	if !p.hasPinged && p.Hello.Channel == ChannelControl {
 		p.logStoreMismatch(&message)
 	}
-	p.hasPinged, p.pingStore = true, message.Store
-	p.sendPong()
+	p.hasPinged = true
+	p.Conn.Send(p.network.Codec.Encode(FramePong, p.network.BuildPong(message.Store)))
 	isRefused := !wasAttached && !p.attachToPeer()
 	// A peer with a forced store may have replaced this one while this member, which may still believe that it leads, was paused.
 	if message.Store != p.network.Known.Self.Store && (isRefused || message.Generation == 0) && p.network.ShouldReportServing(message) {

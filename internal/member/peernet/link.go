@@ -18,8 +18,6 @@ const (
 	// A ping times out after pongTicks, plus one tick for each slowLinkBytesPerTick that were sent before it.
 	pongTicks            = 30
 	slowLinkBytesPerTick = 16 << 10
-	// An acceptor that receives input sends a pong at least every progressTicks, since a ping may be queued behind that input.
-	progressTicks = pongTicks / 2
 )
 
 var (
@@ -46,8 +44,6 @@ type Link struct {
 	// timeoutTicks is nonzero while a ping is unanswered.
 	timeoutTicks   int
 	bytesSincePing int
-	// backlogTicks is the remaining time for the bytes that preceded the pings. It lets a large frame outlast a retransmission timeout.
-	backlogTicks int
 	// isUndialedPending is true from a control hello with IsUndialed until its pong. The acceptor may hold another store, on
 	// a release that rejects the field. Its pong may stop this member, so the dial after an unanswered one omits the field.
 	isUndialedPending bool
@@ -62,7 +58,7 @@ func (l *Link) Dial() {
 		return
 	}
 	l.Conn = l.network.Loop.Dial(event.Endpoint{Name: l.Peer.Name, Address: address, Service: event.ServicePeer}, l)
-	l.idleTicks, l.timeoutTicks, l.bytesSincePing, l.backlogTicks = 0, 0, 0, 0
+	l.idleTicks, l.timeoutTicks, l.bytesSincePing = 0, 0, 0
 	isUndialed := !l.isUndialedPending && !l.Peer.hasRecentInbound(l.network.TickCount) && l.network.SupportsDuplicates()
 	l.isUndialedPending, l.pongStore = isUndialed && l.channel == ChannelControl, 0
 	l.SendMessage(FrameHello, &Hello{Protocol: ProtocolVersion, Channel: l.channel, Identity: l.network.Known.Self, IsUndialed: isUndialed})
@@ -100,7 +96,6 @@ func (l *Link) Close() {
 // Tick redials, pings, or detects a ping timeout.
 func (l *Link) Tick() {
 	l.idleTicks++
-	l.backlogTicks = max(l.backlogTicks-1, 0)
 	switch {
 	case l.Conn == nil:
 		// The peers refuse a process that is not a member or is a duplicate, and log each attempt.
@@ -112,8 +107,7 @@ func (l *Link) Tick() {
 			l.HandleClose(errPingTimeout)
 		}
 	case l.idleTicks >= pingTicks:
-		l.backlogTicks = max(l.backlogTicks, l.bytesSincePing/slowLinkBytesPerTick)
-		l.timeoutTicks = pongTicks + l.backlogTicks
+		l.timeoutTicks = pongTicks + l.bytesSincePing/slowLinkBytesPerTick
 		l.idleTicks, l.bytesSincePing = 0, 0
 		l.Conn.Send(l.network.encodeAnnouncement(FramePing))
 	}
@@ -124,10 +118,6 @@ func (l *Link) HandleFrame(frame []byte) {
 	switch kind := FrameType(frame[0]); {
 	case kind == FramePong:
 		l.HasFailed, l.isUndialedPending = false, false
-		// A later pong may only report progress.
-		if l.idleTicks < pingTicks {
-			l.backlogTicks = 0
-		}
 		l.idleTicks, l.timeoutTicks = 0, 0
 		if message, err := l.network.HandleAnnouncement(l.Peer.Name, kind, frame[1:]); err != nil {
 			l.HandleClose(err)

@@ -91,7 +91,6 @@ func (p *Inbound) HandlePartialFrame(_, _ int) {
 	if p.Peer != nil && p.Hello.Channel == ChannelBulk {
 		p.Peer.PartialFrameTick = p.network.TickCount
 	}
-	p.reportProgress()
 }
 
 // IsConnected reports whether the peer's control connection to this member is open.

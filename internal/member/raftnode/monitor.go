@@ -50,18 +50,9 @@ type leaderMonitor struct {
 	hasSeenLeader bool
 	// successorID is the target of this slow leader's handover, or raft.None.
 	successorID uint64
-	// handover is the last one that this member started because it was slow.
-	handover     slowHandover
-	getLastIndex func() uint64
 	// appliedBytes and deliveredBytes, which is the sum over the peers, count from tickTime.
 	appliedBytes, deliveredBytes int
 	tickTime                     time.Duration
-}
-
-// slowHandover expects the leader of term to commit lastIndex by deadlineTick.
-type slowHandover struct {
-	term, lastIndex uint64
-	deadlineTick    int
 }
 
 // echoState is what a member knows about one peer.
@@ -86,10 +77,6 @@ func (m *leaderMonitor) tick(stagingTime time.Duration) {
 	m.ObserveDelivery(float64(m.deliveredBytes) / float64(max(len(m.network.Peers), 1)) / seconds)
 	m.appliedBytes, m.deliveredBytes, m.tickTime = 0, 0, now
 	switch {
-	case m.isHandoverOverdue() && len(complaints) > 0 && m.election.hasQuorumWithoutSelf():
-		m.Logger.Warn("giving up leadership", "reason", "the log reaches the followers too slowly for a handover")
-		m.successorID = raft.None
-		m.election.stepDown(base.ReasonSlow, stalledCommitTicks)
 	case m.successorID != raft.None:
 		m.continueHandover()
 	case m.IsLeader():
@@ -194,7 +181,6 @@ func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.D
 		m.Logger.Warn("handing over leadership", "reason", "another member answers sooner", "successor", best.Name, "complaint_count", len(complaints))
 		m.Counters.SlowLeaderHandovers.Add(1)
 		m.RecordMove(m.Loop.Now())
-		m.handover = slowHandover{m.HardState.GetTerm(), m.getLastIndex(), m.TickCount + stalledCommitTicks}
 		m.startSlowHandover(best.RaftID)
 	}
 }
@@ -202,12 +188,6 @@ func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.D
 func (m *leaderMonitor) startSlowHandover(successorID uint64) {
 	m.successorID = successorID
 	m.election.startHandover(successorID, base.ReasonSlow)
-}
-
-// isHandoverOverdue reports whether the log that a successor needs is still queued on the slow link. An election needs none of it.
-func (m *leaderMonitor) isHandoverOverdue() bool {
-	return m.TickCount == m.handover.deadlineTick && m.IsLeader() &&
-		m.HardState.GetTerm() == m.handover.term && m.HardState.GetCommit() < m.handover.lastIndex
 }
 
 // continueHandover restarts a handover that Raft has just abandoned, if the successor is still acknowledging

@@ -134,10 +134,10 @@ func (n *Node) createParts() {
 	n.confirmer = confirmer{raftState: state, answeredID: firstID, nextID: firstID}
 	n.monitor = leaderMonitor{
 		raftState: state, election: &n.election, contacts: contacts, getStream: n.messages.getStream, getTransfer: n.Sender.GetTransfer,
-		credit: credit, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes), getLastIndex: n.Applies.Unapplied.GetLastIndex,
+		credit: credit, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes),
 	}
 	n.progress = progressMonitor{
-		raftState: state, election: &n.election, log: n.Log, appender: n.appender,
+		raftState: state, election: &n.election, contacts: contacts, log: n.Log, appender: n.appender,
 		failedPeers: map[*peernet.Peer]bool{}, bulkDownTicks: map[*peernet.Peer]int{},
 	}
 	n.stall = stallMonitor{raftState: state, election: &n.election, messages: &n.messages, preVoteExpiryTicks: map[*peernet.Peer]int{}}
