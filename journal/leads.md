@@ -90,3 +90,11 @@ A rank's script cannot run MPICH 4 twice, under `exec` or under MPICH's `mpiexec
 were unclear wording or a missing condition, and are corrected. These stay, and are documented: a write in flight at the loss of the majority has an unknown outcome;
 a barrier's timeout and an expired snapshot are final errors; a broker's memory bound is soft; and the resends of Redis clients
 [cannot be recognized](bug-redis-go-client-resend-applies-twice.md). operation-costs.md names the release of its figures.
+
+## Open leads of release 0.7.0
+
+- In 2 of 21 additions beside a running trial member, the joining member logged "store was replaced", and recovered within 5 s. The cause was not traced.
+- `TestPromisesHoldWithAbandonedCommits` fails its `no-success` rule on four cores, also at 0.6.0: no canceled `StreamCommit` succeeds there.
+- `TestFollowersCatchUpWithSpareBandwidth/1.2` missed its latency bound at seed 2 after new stores began to skip versions.
+- A signal leaves the temporary file of `backup --data-dir`, and SIGHUP that of any backup.
+- `cert rotate-ca drop` once gave a scheduler's calls in flight an unknown outcome.
