@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/pinshare"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -47,6 +48,9 @@ func TestPinOutlivesItsMemberAndEndsWithItsRenewals(t *testing.T) {
 }
 
 func TestRestartedMemberForwardsToAHolder(t *testing.T) {
+	// The report that answers the first ping is lost if the holder still has a link to the previous process.
+	// The member sends its second ping at the fifth tick at the latest, and a round trip takes less than a tick.
+	const reportTimeout = 6 * DefaultTickInterval
 	c := startTestCluster(t, 1, 3)
 	leader := c.waitForLeader()
 	restarted := c.listOthers(leader)[0]
@@ -56,23 +60,33 @@ func TestRestartedMemberForwardsToAHolder(t *testing.T) {
 	unpinnedVersion := leader.put("key", []byte("new"))
 	restarted.kill(false)
 	restarted.start()
+	startTime, isReported := c.world.Now(), false
+	handleReport := restarted.replica.network.Handlers[peernet.FramePins]
+	restarted.replica.network.Handlers[peernet.FramePins] = func(inbound *peernet.Inbound, body []byte) error {
+		isReported = true
+		return handleReport(inbound, body)
+	}
 	c.waitUntil("the member serves", func() bool { return restarted.health.IsServing })
-	// A broker retries its pin until the holder has reported it, and then fetches nodes.
 	reportDeadline := c.world.Now() + 500*time.Millisecond
-	for {
-		if _, err := restarted.forwardFetch(&wire.Fetch{Version: version}); !errors.Is(err, kv.ErrUnavailable) || c.world.Now() >= reportDeadline {
+	for !isReported && c.world.Now()-startTime < reportTimeout {
+		if _, err := restarted.forwardFetch(&wire.Fetch{Version: version}); !errors.Is(err, kv.ErrUnavailable) {
 			c.requireNoError(err)
-			break
 		}
-		c.world.Run(DefaultTickInterval)
+		c.world.RunUntil(time.Millisecond, func() bool { return isReported })
+	}
+	if !isReported {
+		t.Fatalf("no peer reported its pins within %s of the restart", reportTimeout)
 	}
 
+	// From the first report on, neither a fetch of nodes nor a pin needs a retry.
 	fetch := &wire.Fetch{Version: version, Locators: []wire.Locator{{Hash: content.Root(), Key: []byte("key")}}}
 	reply, err := restarted.forwardFetch(fetch)
 	c.requireNoError(err)
 	if reply.Pin.Root.Hash != content.Root() || len(reply.Fetch.Nodes) != 1 {
 		t.Errorf("the reply has root %x and %d nodes, expected root %x and 1 node", reply.Pin.Root.Hash, len(reply.Fetch.Nodes), content.Root())
 	}
+	_, err = restarted.forwardFetch(&wire.Fetch{Version: version})
+	c.requireNoError(err)
 	requireFailure := func(message *wire.Fetch, expected error) {
 		t.Helper()
 		if _, err := restarted.forwardFetch(message); !errors.Is(err, expected) {
