@@ -86,6 +86,11 @@ func startAudit(t *testing.T, seed uint64) *audit {
 	for index, broker := range a.Brokers {
 		a.clients = append(a.clients, testcluster.Dial(t, broker), testcluster.Dial(t, slices.Concat(a.Brokers[index:], a.Brokers[:index])...))
 	}
+	entry, err := a.clients[1].NewSession().Get(a.Ctx, anchorKey)
+	if !errors.Is(err, client.ErrNotFound) {
+		t.Fatalf("a read of the empty store returned %v, expected %v", err, client.ErrNotFound)
+	}
+	a.emptyVersion = entry.Snapshot.Version
 	return a
 }
 

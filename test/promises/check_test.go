@@ -152,6 +152,9 @@ func (v *verifier) checkVersionsAreGapFree(applied map[uint64]*commitRecord, fin
 	versions := slices.AppendSeq(slices.Clone(v.otherVersions), maps.Keys(applied))
 	slices.Sort(versions)
 	usedCount, firstVersion := len(versions), kv.InferFirstVersion(versions[0])
+	if firstVersion != v.emptyVersion {
+		v.violations = append(v.violations, fmt.Sprintf("version-gap: the empty store had version %d, and the first commit has %d", v.emptyVersion, versions[0]))
+	}
 	distinctCount := len(slices.Compact(versions))
 	if unseenCount := int(finalVersion-firstVersion) - usedCount; distinctCount != usedCount || unseenCount < 0 || unseenCount > v.maxUnseenVersions {
 		v.violations = append(v.violations, fmt.Sprintf("version-gap: %d versions, %d of them distinct, and at most %d unseen ones end at version %d",

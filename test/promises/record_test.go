@@ -104,6 +104,8 @@ type history struct {
 	mutex   sync.Mutex
 	commits []*commitRecord
 	reads   []*readRecord
+	// emptyVersion is that of a read before the first commit.
+	emptyVersion uint64
 	// otherVersions holds the versions of barrier rounds, policy changes and commits without a marker.
 	otherVersions []uint64
 	// maxUnseenVersions bounds the versions that no client can observe: expiries and unacknowledged grants.
