@@ -1,6 +1,7 @@
 """A call that a timeout or a signal handler ends keeps its progress for the next call."""
 
 import contextlib
+import inspect
 import sys
 import time
 from collections.abc import Iterator
@@ -42,6 +43,23 @@ def test_interrupted_watch_keeps_batch(session: Session, key: str) -> None:
     assert [entry.value for entry in watch.read_batch(10).entries] == [b"value"]
     with pytest.raises(rootcast.RetryableError):
         watch.read_batch(0.1)
+
+
+def test_watch_returns_batch_directly_to_caller(session: Session, key: str) -> None:
+    """A handler could raise in a frame between the caller and read_batch, which has then discarded the batch."""
+    watch = session.watch(key)
+    caller_frames: list[FrameType | None] = []
+
+    def record_caller(frame: FrameType, event: str, _: object) -> None:
+        if event == "return" and frame.f_code is rootcast.Watch.read_batch.__code__:
+            caller_frames.append(frame.f_back)
+
+    sys.setprofile(record_caller)
+    try:
+        next(iter(watch))
+    finally:
+        sys.setprofile(None)
+    assert caller_frames == [inspect.currentframe()]
 
 
 def test_interrupted_barrier_keeps_round(session: Session, peer: Session, key: str, executor: Executor) -> None:
