@@ -9,5 +9,5 @@
 - **Rejected:** IDs that differ from versions break the documented `Token.version`, and released clients. A first version from the store ID needs no clock,
   but loses the order of fencing tokens. Version 0 for `dev` alone would keep the bug there, and test versions of another size than production has.
 - **Cost:** A new store serves one tick and one commit later. Its versions take 8 bytes as varints. It relies on the first leader's clock.
-- **Limit:** A forced recovery of a log that never reached level 5 still continues its versions.
+- **Limit:** A forced recovery of a log that never reached level 5 continued its versions until [a later fix](bug-lease-id-crosses-forced-recovery-of-old-store.md).
 - **Test:** `TestNewBootstrapReusesNoVersion`.

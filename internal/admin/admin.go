@@ -6,6 +6,7 @@ package admin
 
 import (
 	"encoding/json"
+	"fmt"
 
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
@@ -72,4 +73,16 @@ type ForceFrame struct {
 func (m *ForceFrame) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Protocol)
 	wire.Uint(c, &m.NewStore)
+}
+
+// ForcedStartLevel is the lowest feature level of a log whose forced recovery needs no kv.MemberStatus.SupportsForcedUpgrade.
+const ForcedStartLevel = 5
+
+// CheckForcedUpgrade refuses the forced recovery of a log with featureLevel if member, which runs, would reuse the lost versions.
+func CheckForcedUpgrade(featureLevel uint32, member kv.MemberStatus) error {
+	if featureLevel >= ForcedStartLevel || member.SupportsForcedUpgrade {
+		return nil
+	}
+	return fmt.Errorf("the log has feature level %d, and member %q does not report release 0.8.0 or later, so it could reuse lost lease IDs; "+
+		"upgrade or stop that member, and repeat this command", featureLevel, member.Name)
 }

@@ -26,7 +26,7 @@ func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID, onCreate
 		if voter.IsLearner {
 			continue
 		}
-		if err := cmp.Or(voter.err, checkUnreachedLogs(&voter, reports)); err != nil {
+		if err := cmp.Or(voter.err, checkUnreachedLogs(&voter, reports), voter.checkRelease()); err != nil {
 			refusals = append(refusals, errors.New("  member "+voter.Name+": "+err.Error()))
 			continue
 		}
@@ -56,6 +56,17 @@ type memberReport struct {
 	config.Member
 	rows []kv.MemberStatus // the members that it knows; nil if err is set
 	err  error
+	// featureLevel is that of the member's log.
+	featureLevel uint32
+}
+
+// checkRelease keeps the request from a member of an earlier release, which would accept it. Any other checks its peers itself.
+func (r *memberReport) checkRelease() error {
+	own := r.findRow(r.Name)
+	if own.LogEnd.StoreID == "" {
+		return nil // The member refuses.
+	}
+	return admin.CheckForcedUpgrade(r.featureLevel, own)
 }
 
 // findRow returns what the member knows about the one called name.
@@ -77,7 +88,7 @@ func (c *Client) collectReports(ctx context.Context) []memberReport {
 		calls.Go(func() {
 			var status kv.Status
 			err := c.callMember(ctx, member, admin.StatusRequest{}, decodeResult(&status))
-			reports[index] = memberReport{Member: member, rows: status.Members, err: err}
+			reports[index] = memberReport{Member: member, rows: status.Members, err: err, featureLevel: status.FeatureLevel}
 		})
 	}
 	calls.Wait()

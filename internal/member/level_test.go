@@ -16,7 +16,11 @@ import (
 
 // startInitialLevelCluster returns a cluster whose level cannot rise until learner starts.
 func startInitialLevelCluster(t *testing.T) (c *testCluster, learner *testMember) {
-	c = newTestCluster(t, 1, 3, 1)
+	return startInitialLevelVoters(t, 1, 3)
+}
+
+func startInitialLevelVoters(t *testing.T, seed uint64, voterCount int) (c *testCluster, learner *testMember) {
+	c = newTestCluster(t, seed, voterCount, 1)
 	for _, m := range c.members {
 		m.disk, m.witness = vfs.NewCrashableMem(), vfs.NewMem()
 		config, machine := m.buildConfig(), statemachine.New(testStore, 1, statemachine.DefaultLimits())
@@ -26,7 +30,7 @@ func startInitialLevelCluster(t *testing.T) (c *testCluster, learner *testMember
 		_, err := datadir.CreateStore(&config, machine, false)
 		c.requireNoError(err)
 	}
-	learner = c.members[3]
+	learner = c.members[voterCount]
 	for _, m := range c.listOthers(learner) {
 		m.start()
 	}

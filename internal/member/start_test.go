@@ -1,8 +1,16 @@
 package member
 
 import (
+	"fmt"
+	"slices"
+	"strings"
 	"testing"
 	"time"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/member/peernet"
 )
 
 func TestNewBootstrapReusesNoVersion(t *testing.T) {
@@ -42,6 +50,83 @@ func TestForcedRecoveryReusesNoVersion(t *testing.T) {
 		sole.start()
 		if version := f.waitForLeader().put("new", nil); version != firstVersion+1 {
 			t.Fatalf("the first commit after recovery %d has version %d, expected %d", round, version, firstVersion+1)
+		}
+	}
+}
+
+// rebootInitialLevelMajority returns the running voters of a store that needs a forced recovery, and a version that their disks lack.
+func rebootInitialLevelMajority(t *testing.T, seed uint64, voterCount int) (founders []*testMember, lostVersion uint64) {
+	c, _ := startInitialLevelVoters(t, seed, voterCount)
+	c.waitForLeader().put("kept", nil)
+	c.world.Run(time.Second)
+	voters := c.members[:voterCount]
+	founders = voters[:voterCount/2+1]
+	var oldDisks []*vfs.MemFS
+	for _, m := range founders {
+		oldDisks = append(oldDisks, m.copyDisk())
+	}
+	lostVersion = c.waitForLeader().put("lost", nil)
+	delete(c.acknowledged, "lost")
+	for _, m := range voters {
+		m.cutPower()
+	}
+	for index, m := range founders {
+		m.disk = oldDisks[index]
+		m.start()
+	}
+	c.world.Run(4 * time.Second)
+	return founders, lostVersion
+}
+
+// The founders crash at each stage between the command and the start entry. One without a witness needs another command.
+func TestForcedRecoveryOfInitialLevelReusesNoVersion(t *testing.T) {
+	for _, voterCount := range []int{1, 3} {
+		for step := range uint64(100) {
+			delay := time.Duration(step) * 4 * time.Millisecond
+			t.Run(fmt.Sprintf("voters=%d/delay=%v", voterCount, delay), func(t *testing.T) {
+				t.Parallel()
+				founders, lostVersion := rebootInitialLevelMajority(t, step, voterCount)
+				f := &faultRun{testCluster: founders[0].cluster}
+				isServing := func(m *testMember) bool {
+					if m.health.IsServing && m.snapshot.Version < lostVersion {
+						t.Fatalf("%s serves version %d, expected at least the lost version %d", m.name, m.snapshot.Version, lostVersion)
+					}
+					return m.health.IsServing
+				}
+				areAllServing := func() bool { return len(slices.DeleteFunc(slices.Clone(founders), isServing)) == 0 }
+				f.requireNoError(f.forceRecover(founders[0]))
+				f.world.RunUntil(delay, areAllServing)
+				for _, m := range founders {
+					m.kill(false)
+					if m.replica.network.Known.Self.Store == testStore {
+						m.disk = vfs.NewCrashableMem() // Without a lineage, another command would refuse this disk.
+					}
+					m.start()
+				}
+				if !f.world.RunUntil(5*time.Second, areAllServing) {
+					f.tryForcedRecovery()
+				}
+				f.waitUntil("the founders serve", areAllServing)
+				for _, m := range f.members[len(founders):] {
+					m.start()
+					f.waitUntil("the absent member joins", func() bool { return m.snapshot.Store == founders[0].snapshot.Store })
+				}
+				f.requireConvergence()
+			})
+		}
+	}
+}
+
+func TestForcedRecoveryOfInitialLevelRefusesFounderOfEarlierRelease(t *testing.T) {
+	for _, reportsStatus := range []bool{true, false} {
+		founders, _ := rebootInitialLevelMajority(t, 1, 3)
+		founders[1].replica.network.Handlers[peernet.FrameStatus] = peernet.NewHandler(func(inbound *peernet.Inbound, request *peerStatus) {
+			if reportsStatus {
+				inbound.Peer.Control.SendMessage(peernet.FrameStatusReply, &peerStatus{request.id, `{"name":"m2","supported_feature_level":6}`})
+			}
+		})
+		if err := founders[0].requestForce(event.RoleAdmin); err == nil || !strings.Contains(err.Error(), `"m2" does not report release 0.8.0`) {
+			t.Errorf("with reportsStatus %t, the command returned %v, expected a refusal that names m2", reportsStatus, err)
 		}
 	}
 }

@@ -35,11 +35,21 @@ func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID) (Output, error) {
 	for _, a := range m.answers {
 		epoch, generation = max(epoch, ExtractEpoch(a.disk.Term)), max(generation, a.disk.Generation)
 	}
+	step := uint64(1)
+	if m.config.NeedsUpgrade != nil && m.config.NeedsUpgrade() {
+		step = upgradeGenerationStep - generation%upgradeGenerationStep
+	}
 	var output Output
-	m.changeStore(State{Store: newStore, Generation: generation + 1, Epoch: epoch + 1, Lineage: m.buildLineage(disk)}, &output)
+	m.changeStore(State{Store: newStore, Generation: generation + step, Epoch: epoch + 1, Lineage: m.buildLineage(disk)}, &output)
 	m.phase, m.epoch, m.forced = phaseCatchUp, epoch+1, forced
 	m.applyPoll(Disk{}, m.buildPoll(), &output)
 	return output, nil
+}
+
+// HasAnswered reports whether the member with raftID has recently answered a poll. ForceRecover makes such a voter a founder.
+func (m *Machine) HasAnswered(raftID uint64) bool {
+	index := slices.Index(m.polled, raftID)
+	return index >= 0 && m.answers[index].remainingTicks > 0
 }
 
 func (m *Machine) checkForce(disk Disk, newStore kv.StoreID) error {

@@ -18,6 +18,8 @@ type Config struct {
 	Nonce            uint64 // random, and different for each Machine
 	// NeedsOldFormat, unless nil, reports whether a member may still run a release that cannot read a Lineage.
 	NeedsOldFormat func() bool
+	// NeedsUpgrade, unless nil, reports whether a store that continues the log must raise its feature level before it serves.
+	NeedsUpgrade func() bool
 	// SupportsRecoveries, unless nil, reports whether the log shows that every member supports State.Recoveries.
 	SupportsRecoveries func() bool
 	// HasMember reports whether the newest known membership has a voter or learner called name. Only a stopped member calls it.

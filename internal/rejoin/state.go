@@ -11,6 +11,8 @@ const (
 	epochShift = 32
 	// maxEpoch keeps every term of an epoch, and of the next one, within a uint64.
 	maxEpoch = 1 << 31
+	// upgradeGenerationStep is more forced recoveries than a store ever has. See State.IsForcedUpgrade.
+	upgradeGenerationStep = 1 << 20
 )
 
 // ExtractEpoch returns the epoch of a Raft term.
@@ -27,7 +29,7 @@ func (p Position) Compare(other Position) int {
 // State is what the protocol keeps on a member's disk. A bootstrap sets only Store and Bootstrap.
 type State struct {
 	Store      kv.StoreID // 0 on an empty disk
-	Generation uint64     // the number of forced recoveries that led to Store
+	Generation uint64     // 0 after a bootstrap or a restore; each forced recovery raises it
 	Epoch      uint64     // the highest epoch reserved here
 	IsDamaged  bool       // the log is known to have lost entries, and has not reached a floor since
 	// Lineage is not part of Code, because it must be the last field of the enclosing message.
@@ -37,6 +39,12 @@ type State struct {
 	Recoveries RecoveryEpochs
 	// Fence is saved only once every member supports Recoveries, and is zero in a Message.
 	Fence RevocableFence
+}
+
+// IsForcedUpgrade reports whether Config.NeedsUpgrade held for the forced recovery that created Store. Only such a recovery
+// raises Generation to a multiple of upgradeGenerationStep. So the mark is written and sent with the store ID, and every release parses it.
+func (s *State) IsForcedUpgrade() bool {
+	return s.Generation > 0 && s.Generation%upgradeGenerationStep == 0
 }
 
 // Code implements wire.Layout. The enclosing file or connection carries the format version.

@@ -1,11 +1,16 @@
 package operations
 
 import (
+	"errors"
 	"os"
 	"slices"
+	"strings"
 	"testing"
+	"time"
 
+	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/testcluster"
 )
 
@@ -47,5 +52,40 @@ func TestForceRecoverRefusesBesideMemberOfOtherStore(t *testing.T) {
 		d.StartNodes(node)
 		d.waitForLog(node, "neither votes nor serves until it has recovered", 1)
 		requireContains(t, d.runAdminCommand(2, "member", "force-recover"), expected)
+	}
+}
+
+// kv1 is upgraded, kv2 reboots into the previous release, and kv3 is down.
+func TestForcedRecoveryDuringUpgradeReusesNoVersion(t *testing.T) {
+	if *previousBinary == "" {
+		t.Skip("needs -previous-binary")
+	}
+	t.Parallel()
+	d, processIDs := startDevCommand(t, *previousBinary, "--brokers", "1")
+	level := d.waitForVoters(d.Members...).FeatureLevel
+	for index, member := range d.Members {
+		d.terminateDevProcess(member, processIDs[index])
+	}
+	upgraded, rebooted, absent := d.Members[0], d.Members[1], d.Members[2]
+	requireNoError(t, os.RemoveAll(rebooted.Argv[slices.Index(rebooted.Argv, "--witness-dir")+1]))
+	upgraded.Argv[0] = testcluster.BuildBinary(t)
+	d.StartNodes(upgraded, rebooted)
+	if level < admin.ForcedStartLevel {
+		waitUntil(d.Ctx, t, func() error {
+			if output := d.runAdminCommand(2, "member", "force-recover"); !strings.Contains(output, "upgrade or stop that member") {
+				return errors.New(output)
+			}
+			return nil
+		})
+		d.stopNodes(rebooted)
+		rebooted.Argv[0] = upgraded.Argv[0]
+		d.StartNodes(rebooted)
+	}
+	minVersion := kv.ComputeFirstVersion(time.Now())
+	d.forceRecovery()
+	absent.Argv[0] = upgraded.Argv[0]
+	d.StartNodes(absent)
+	if version := d.waitForVoters(d.Members...).Version; version < minVersion {
+		t.Errorf("the forced store has version %d, expected at least %d", version, minVersion)
 	}
 }

@@ -67,7 +67,7 @@ func (s *Supervisor) checkForce(status kv.Status) error {
 			return err
 		}
 	}
-	return nil
+	return s.checkForcedUpgrade(status)
 }
 
 // describeRefusal replaces the Raft IDs in err by names.

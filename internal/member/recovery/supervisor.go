@@ -88,6 +88,7 @@ func (s *Supervisor) Start(opened datadir.Opened) {
 		ID: s.known.Self.RaftID, Voters: s.known.ListVoters(), Learners: s.known.ListLearners(),
 		Verdict: opened.Verdict, Nonce: s.Config.Random.Uint64(),
 		NeedsOldFormat:       func() bool { return s.applied.Snapshot.Level < statemachine.LevelFencing },
+		NeedsUpgrade:         s.lacksStartCommand,
 		SupportsRecoveries:   func() bool { return s.hasAppliedLevel(statemachine.LevelAccounting) },
 		HasMember:            func(name string) bool { return s.known.FindName(name).RaftID != 0 },
 		GetMembershipVersion: func() uint64 { return s.known.Version },

@@ -91,7 +91,7 @@ func (c *Collector) describeMember() kv.MemberStatus {
 	root := c.applied.Snapshot.Tree.Root()
 	status := kv.MemberStatus{
 		Name: c.Config.Name, Version: c.applied.Snapshot.Version, RootHash: hex.EncodeToString(root[:]),
-		Counters: c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel),
+		Counters: c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel), SupportsForcedUpgrade: true,
 	}
 	if last := c.disk.Durable.Last; last.Index > 0 && !c.disk.Durable.IsProvisional() {
 		status.LogEnd = kv.LogEnd{StoreID: c.disk.Durable.Store.String(), Term: last.Term, Index: last.Index}
