@@ -5,6 +5,7 @@ import (
 	"os"
 	"slices"
 	"strings"
+	"syscall"
 	"testing"
 
 	"holloway.example/rootcast/internal/devcluster"
@@ -109,4 +110,21 @@ func TestRedisErrorsWithoutMajorityAndAfterForcedRecovery(t *testing.T) {
 	waitForReply(getEstablished, "ROOTCAST.SYNC", "-WRONGSTORE")
 	established.requireClosed()
 	waitForReply(dialNew, "GET key", `"value"`)
+}
+
+// A client would resend the INCR if the connection closed without its reply.
+func TestRedisStopAnswersWriteInProgress(t *testing.T) {
+	f := startFixture(t, addLongRESPTimeout(devcluster.Options{MemberCount: 1, BrokerCount: 1}))
+	writer, waiter := f.dialRESP(1), f.dialRESP(1)
+	writer.runScript("INCR count => :1")
+	waiter.runScript("PING => +PONG")
+	waiter.sendCommands("ROOTCAST.WAITKEY absent 86400000")
+	requireNoError(t, f.Members[0].Pause())
+	writer.sendCommands("PING", "INCR count")
+	requireContains(t, writer.readReply(), "+PONG")
+	requireNoError(t, f.getBroker(1).Signal(syscall.SIGTERM))
+	waiter.requireClosed()
+	requireNoError(t, f.Members[0].Resume())
+	requireContains(t, writer.readReply(), ":2")
+	writer.requireClosed()
 }

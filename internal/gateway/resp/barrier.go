@@ -2,6 +2,7 @@ package resp
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"time"
 
@@ -39,17 +40,13 @@ func (c *connection) runBarrier(arguments [][]byte) error {
 	c.account.hasCommitted.Store(true) // a resent arrival could join the next round
 	return c.runBlocking(timeout, len(name), func(ctx context.Context) error {
 		defer c.startClientWait()()
-		if err := c.socket.requireOpenInput(); err != nil {
+		if err := cmp.Or(c.gateway.lifetime.Err(), c.socket.requireOpenInput()); err != nil {
 			return err
 		}
 		// All of a user's jobs share the session, so it must not keep an unresolved round.
 		token, err := c.user.session.BarrierWithHistory(ctx, name, int(rank), int(size), callID, &c.barrierHistory)
 		if err == nil {
 			c.output.appendString(token.String())
-		} else if c.gateway.lifetime.Err() != nil {
-			// The broker is stopping. A client resends after a closed connection, and gives up after an error.
-			c.isClosing = true
-			return nil
 		}
 		return err
 	})

@@ -32,7 +32,7 @@ type connection struct {
 	gateway *Gateway
 	user    *user
 	socket  *socket
-	// These cancel the abort of socket at the end of the gateway's lifetime, and the end of its input at the user's last revocation.
+	// These cancel stopServing at the end of the gateway's lifetime, and the end of the input at the user's last revocation.
 	stopAborting, stopEndingInput func() bool
 	account                       *account
 	// workspace is nil while the connection is idle. input, output and batch use its buffers.
@@ -58,6 +58,12 @@ type connection struct {
 	// isCommitting is set from the start of a commit until a later command needs memory for its input. evictionMutex orders that start and evictCommand.
 	isCommitting  atomic.Bool
 	evictionMutex sync.Mutex
+	// lifetime is the parent context of the commands that do not block. It outlasts the gateway's, until interruptCommands.
+	lifetime    context.Context
+	endLifetime context.CancelFunc
+	// isInterrupted refuses further writes. writeMutex is held during a write's reads and commit.
+	isInterrupted atomic.Bool
+	writeMutex    sync.Mutex
 
 	// isEstablished is set once the connection has read at Latest or committed. The
 	// user's session then covers what an earlier connection saw, even on another broker.
@@ -83,6 +89,7 @@ type connection struct {
 
 func (g *Gateway) newConnection(socket *socket, user *user, id int64) *connection {
 	c := &connection{gateway: g, user: user, socket: socket, id: id, startTime: time.Now(), timeout: commandTimeout{cancelContext: func() {}}}
+	c.lifetime, c.endLifetime = context.WithCancel(context.Background())
 	account := g.memory.openAccount(user.uid, c.evictWaitingConnection, c.evictCommand)
 	c.account, c.input.reservation.account, c.transaction.reservation.account = account, account, account
 	c.output.socket, c.output.reservation = socket, reservation{account: account, isTransient: true}
@@ -102,7 +109,7 @@ func (c *connection) serve() {
 		for c.socket.mayHaveInput && !c.isClosing {
 			c.serveInput()
 		}
-		if c.isClosing {
+		if c.isClosing || c.gateway.isStopping() && !c.hasPartialCommand() {
 			c.close()
 			return
 		}
@@ -162,6 +169,9 @@ func (c *connection) close() {
 	c.transaction.reset()
 	c.timeout.cancelContext()
 	c.output.waitUntilDrained()
+	if c.gateway.isStopping() && c.account.hasCommitted.Load() {
+		c.socket.waitUntilOutputRead() // ioredis discards its unread replies if a send fails
+	}
 	c.stopAborting()
 	c.stopEndingInput()
 	c.gateway.releaseConnection(c.user.uid)
@@ -181,17 +191,6 @@ func (c *connection) finishCommand() {
 	}
 	c.flushIfFull()
 	c.isClosing = c.isClosing || c.isCancelled.Load()
-}
-
-// stopServing closes the connection when the gateway stops. It is safe for concurrent use.
-func (c *connection) stopServing() {
-	if !c.socket.guard.isArmed.Load() {
-		c.socket.abort()
-		return
-	}
-	// ioredis would resend the writes whose refusals are held, without the command that failed.
-	c.socket.endInput()
-	time.AfterFunc(stopFlushTimeout, c.socket.abort)
 }
 
 // cancelCommands closes the connection without a further reply or commit. It is safe for concurrent use.
@@ -264,7 +263,9 @@ func (c *connection) runBlocking(timeout time.Duration, keyBytes int, wait func(
 	c.startTimeout() // the client chose this wait, so the commands behind it keep their timeout
 	c.isCurrent = false
 	c.isClosing = c.socket.pollHangup() || c.isClosing
-	if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+	if err != nil && c.gateway.isStopping() {
+		c.endReplies() // a client resends after a closed connection, and gives up after an error
+	} else if err != nil && errors.Is(ctx.Err(), context.Canceled) {
 		c.cancelCommands()
 	}
 	return err

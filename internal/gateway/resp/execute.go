@@ -53,8 +53,11 @@ func (e *execution) executeSteps() error {
 		e.byteCount += s.measureBytes()
 	}
 	e.connection.detectResend(e.steps)
-	if err := e.connection.checkGuard(); err != nil && e.hasWrite {
-		return err
+	if e.hasWrite {
+		if err := e.connection.startWrite(); err != nil {
+			return err
+		}
+		defer e.connection.finishWrite()
 	}
 	err := e.runAttempts()
 	if isFeatureRefusal(err) {

@@ -28,8 +28,6 @@ const (
 
 	maxConnectionCount = 4096
 	acceptBackoff      = 100 * time.Millisecond
-	// stopFlushTimeout bounds how long Close waits for a socket to accept the replies of a failed pipeline.
-	stopFlushTimeout = 500 * time.Millisecond
 )
 
 // Options configures a Gateway.
@@ -103,7 +101,7 @@ func Listen(broker Broker, options Options) (*Gateway, error) {
 	return g, nil
 }
 
-// Close removes the socket, closes the connections and waits for them.
+// Close removes the socket, and waits for the connections, which close as stopServing describes.
 func (g *Gateway) Close() error {
 	g.cancel()
 	err := g.listener.Close()

@@ -55,9 +55,9 @@ func (c *connection) armGuard() {
 	if !c.socket.guard.isArmed.Swap(true) {
 		c.output.flush()
 		c.held.needsEmptySocket = true
-		// A stop leaves the socket's input unanswered. ioredis would resend that without the failed command.
-		if c.gateway.lifetime.Err() != nil {
-			c.cancelCommands()
+		// A stop can leave input unanswered. ioredis would resend that without the failed command.
+		if c.gateway.isStopping() {
+			c.endReplies()
 		}
 	}
 }

@@ -62,12 +62,7 @@ func TestHeldRepliesPrecedeStopAndBlockingCommand(t *testing.T) {
 			c, clientDescriptor := openFailedConnection(t)
 			heldCount := fillSocket(clientDescriptor, 1) - drainReplies(c, clientDescriptor)
 			if isStopped {
-				c.stopAborting, c.stopEndingInput = func() bool { return false }, func() bool { return false }
-				c.gateway.connectionCounts = map[uint32]int{c.user.uid: 1}
-				c.gateway.goroutines.Add(1)
-				c.socket.descriptor, _ = unix.Dup(c.socket.descriptor) // the test's cleanup closes the original
-				c.stopServing()
-				c.socket.mayHaveInput = true
+				stopGateway(t, c)
 				c.serve()
 			} else {
 				c.restoreWorkspace()

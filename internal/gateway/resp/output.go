@@ -40,6 +40,8 @@ type output struct {
 	drained chan struct{}
 	// hasWritten is set by each write that makes progress. It is cleared before a wait for the client.
 	hasWritten atomic.Bool
+	// discardsReplies is set by endReplies.
+	discardsReplies bool
 
 	mutex sync.Mutex
 	queue net.Buffers
@@ -57,6 +59,9 @@ func (o *output) getQueuedBytes() int {
 
 // flush empties the reply and the reservation. A failed write closes the socket.
 func (o *output) flush() {
+	if o.discardsReplies {
+		o.segments, o.buffer = nil, nil
+	}
 	if len(o.segments) > 0 {
 		o.writeOrQueue(append(o.segments, o.buffer))
 		o.segments, o.buffer = nil, nil

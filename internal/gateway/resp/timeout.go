@@ -65,7 +65,7 @@ func (c *connection) getContext() context.Context {
 	t := &c.timeout
 	if difference := t.deadline.Sub(t.contextDeadline); difference < 0 || difference >= c.gateway.options.Timeout/toleranceDivisor {
 		t.cancelContext()
-		t.context, t.cancelContext = context.WithDeadline(c.gateway.lifetime, t.deadline)
+		t.context, t.cancelContext = context.WithDeadline(c.lifetime, t.deadline)
 		t.contextDeadline = t.deadline
 	}
 	return t.context
@@ -86,7 +86,7 @@ func (c *connection) newTransferContext(byteCount int, minTimeout time.Duration)
 
 // newCancellableContext returns a context that cancelCommands also ends.
 func (c *connection) newCancellableContext(timeout time.Duration) (context.Context, context.CancelFunc) {
-	ctx, cancel := context.WithTimeout(c.gateway.lifetime, timeout)
+	ctx, cancel := context.WithTimeout(c.lifetime, timeout)
 	c.cancelTransfer.Store(&cancel)
 	return ctx, cancel
 }

@@ -1,0 +1,68 @@
+package resp
+
+import (
+	"time"
+
+	"golang.org/x/sys/unix"
+
+	"holloway.example/rootcast/client"
+)
+
+const (
+	// stopFlushTimeout bounds how long Close waits for a connection to finish its input, and then for the client to read the replies.
+	stopFlushTimeout = 500 * time.Millisecond
+	// stopWriteTimeout bounds the wait for a write in progress between those two, even if Options.Timeout is longer.
+	stopWriteTimeout = DefaultTimeout
+)
+
+// isStopping reports whether Close was called.
+func (g *Gateway) isStopping() bool { return g.lifetime.Err() != nil }
+
+// stopServing closes the connection when the gateway stops. It is safe for concurrent use.
+//
+// Clients resend what a closed connection left unanswered, so each write that has started needs its reply.
+// go-redis and redis-py resend the whole pipeline, so serve first finishes the input that the socket holds.
+func (c *connection) stopServing() {
+	c.socket.handleEvents(unix.EPOLLIN)
+	time.AfterFunc(stopFlushTimeout, c.interruptCommands)
+}
+
+// interruptCommands ends the commands after the write in progress. It is safe for concurrent use.
+func (c *connection) interruptCommands() {
+	c.isInterrupted.Store(true)
+	c.socket.endInput()
+	defer time.AfterFunc(stopWriteTimeout, c.endLifetime).Stop()
+	c.writeMutex.Lock()
+	defer c.writeMutex.Unlock()
+	c.endLifetime()
+	time.AfterFunc(stopFlushTimeout, c.socket.abort)
+}
+
+// startWrite returns the refusal of a write, or nil. After nil, interruptCommands waits for finishWrite.
+func (c *connection) startWrite() error {
+	if err := c.checkGuard(); err != nil {
+		return err
+	}
+	c.writeMutex.Lock()
+	if c.isInterrupted.Load() {
+		c.writeMutex.Unlock()
+		return client.ErrUnavailable
+	}
+	return nil
+}
+
+func (c *connection) finishWrite() { c.writeMutex.Unlock() }
+
+// endReplies closes the connection after the replies so far. Unlike cancelCommands, it keeps those that are queued.
+func (c *connection) endReplies() {
+	c.flushAll()
+	c.output.discardsReplies, c.isClosing = true, true
+}
+
+// waitUntilOutputRead also returns after a hangup or abort.
+func (s *socket) waitUntilOutputRead() {
+	s.setResumeOnRead(true)
+	for !s.isOutputRead() && !s.pollHangup() {
+		<-s.writable
+	}
+}
