@@ -35,6 +35,10 @@ type backlog struct {
 	// wasSocketFull is set if burstBytes reached minFullBacklogBytes with the last read, outside a large command, which fills the socket alone.
 	wasSocketFull   bool
 	hasLargeCommand bool
+	// isOverdue is set once a client that reads has prolonged the hold past pipelineDeadline.
+	isOverdue bool
+	// probeResult is not nil from the start of probeStore's read until its result is taken.
+	probeResult chan error
 }
 
 func (b *backlog) addInput(byteCount int, isLargeCommand bool) {

@@ -127,6 +127,9 @@ func (c *connection) serveInput() {
 	in.buffer, c.isClosing = in.buffer[:len(in.buffer)+byteCount], hasEnded
 	c.account.transferredBytes.Add(int64(byteCount))
 	c.isCurrent = false
+	if byteCount > 0 && len(c.held.data) > 0 {
+		c.releaseOverdueReplies()
+	}
 	for !c.isClosing {
 		arguments, err := c.parseNextCommand()
 		if arguments != nil {

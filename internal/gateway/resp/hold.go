@@ -94,6 +94,19 @@ func (c *connection) holdOnlyLastLine() {
 	o.flush()
 }
 
+// releaseOverdueReplies follows input that prolongs a hold. Past pipelineDeadline, the
+// earlier replies would miss the client's timeout. Their last line suffices to keep the guard armed.
+func (c *connection) releaseOverdueReplies() {
+	b, deadline := &c.backlog, c.timeout.pipelineDeadline
+	if !b.firstReadTime.IsZero() && !deadline.IsZero() && time.Now().After(deadline) {
+		b.isOverdue = true
+		c.probeStore()
+	}
+	if b.isOverdue {
+		c.holdOnlyLastLine()
+	}
+}
+
 // flushAll also writes the held replies, which is safe if another reply or the close follows.
 func (c *connection) flushAll() {
 	c.restoreHeldReplies()

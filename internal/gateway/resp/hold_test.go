@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"context"
+	"strings"
 	"testing"
 	"testing/synctest"
 	"time"
@@ -54,6 +55,32 @@ func TestRefusalsAreHeldUntilReleaseOrEviction(t *testing.T) {
 			}
 		})
 	}
+}
+
+func TestRenewedHoldReleasesOverdueReplies(t *testing.T) {
+	const interval, commandCount = 200 * time.Millisecond, 150
+	synctest.Test(t, func(t *testing.T) {
+		c, clientDescriptor := openFailedConnection(t)
+		deadline := time.Now().Add(DefaultTimeout / graceDivisor)
+		c.timeout.pipelineDeadline, c.backlog.probeResult = deadline, make(chan error, 1)
+		heldCount := 0
+		for _, isOutage := range []bool{true, false} {
+			if !isOutage {
+				c.backlog.probeResult <- nil
+			}
+			for range 6 {
+				sendText(t, clientDescriptor, strings.Repeat("SET key value\n", commandCount))
+				heldCount += commandCount - drainReplies(c, clientDescriptor)
+				if heldCount < commandCount-1 || time.Now().After(deadline) && heldCount > commandCount+1 {
+					t.Fatalf("heldCount = %d at %s from pipelineDeadline", heldCount, time.Since(deadline))
+				}
+				if hasDeadline := !c.timeout.pipelineDeadline.IsZero(); hasDeadline != isOutage {
+					t.Fatalf("isOutage = %t: hasDeadline = %t", isOutage, hasDeadline)
+				}
+				time.Sleep(interval)
+			}
+		}
+	})
 }
 
 func TestHeldRepliesPrecedeStopAndBlockingCommand(t *testing.T) {
