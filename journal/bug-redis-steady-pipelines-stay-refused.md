@@ -8,5 +8,5 @@
 - **Cost:** that program's writes are refused for 4.2 s, with replies up to 2.9 s late, where 0.6.0 refused one pipeline. 20,000 tasks with a backoff of 100 ms take 4.9 s, against 0.3 s (one run each).
   The gateway cannot tell their input from the rest of the failed pipeline.
 - **Rejected:** counting from the failure. A program that computes for 4 s before its first read would have its queued writes applied.
-- **Still open:** steady pipelines of 128 KiB or more stay refused, as in 0.6.0 (`redis-large-pipelines-stay-refused` in test/known-issues). A bound would apply the rest of one long pipeline.
+- **Still open:** steady pipelines of 128 KiB or more [stay refused](bug-redis-large-pipelines-stay-refused.md), as in 0.6.0. A bound would apply the rest of one long pipeline.
 - **Test:** `TestOnlyFullSocketProlongsFailurePastEstimateTimeout` in internal/gateway/resp.
