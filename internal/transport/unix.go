@@ -6,6 +6,7 @@ import (
 	"fmt"
 	"net"
 	"os"
+	"sync"
 
 	"golang.org/x/sys/unix"
 
@@ -22,7 +23,7 @@ func OpenUnixSocket(path string) (*net.UnixListener, error) {
 	if err := removeStaleSocket(path); err != nil {
 		return nil, err
 	}
-	listener, err := new(net.ListenConfig).Listen(context.Background(), "unix", path)
+	listener, err := listenWithoutUmask(path)
 	if err != nil {
 		return nil, err
 	}
@@ -30,6 +31,17 @@ func OpenUnixSocket(path string) (*net.UnixListener, error) {
 		return nil, errors.Join(err, listener.Close())
 	}
 	return listener.(*net.UnixListener), nil
+}
+
+var umaskMutex sync.Mutex
+
+// listenWithoutUmask makes the socket writable for every user from its creation, because EACCES is final for a client.
+// The umask is the whole process's, but a broker creates no other files.
+func listenWithoutUmask(path string) (net.Listener, error) {
+	umaskMutex.Lock()
+	defer umaskMutex.Unlock()
+	defer unix.Umask(unix.Umask(0))
+	return new(net.ListenConfig).Listen(context.Background(), "unix", path)
 }
 
 // ReadPeerUID returns the user of the process that connected a Unix socket, or kv.UnmappedUser if its ID is ambiguous.
