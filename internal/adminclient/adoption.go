@@ -25,21 +25,30 @@ const (
 
 // waitForStore waits until store has a leader, and a majority of its voters serves.
 func (c *Client) waitForStore(ctx context.Context, store kv.StoreID) error {
+	if !c.pollMembers(ctx, func(_ string, status kv.Status) bool { return isStoreServing(status.Members, store) }) {
+		return kv.Errorf(kv.CodeUnavailable, "store %s did not serve before the timeout", store)
+	}
+	return nil
+}
+
+// pollMembers asks the members in turn for their status, and reports whether one has satisfied isMet before ctx ended.
+func (c *Client) pollMembers(ctx context.Context, isMet func(name string, status kv.Status) bool) bool {
 	for attempt := 0; ; attempt++ {
 		var status kv.Status
+		member := c.cluster.Members[attempt%len(c.cluster.Members)]
 		attemptCtx, cancel := context.WithTimeout(ctx, statusTimeout)
-		err := c.callMember(attemptCtx, c.cluster.Members[attempt%len(c.cluster.Members)], admin.StatusRequest{}, decodeResult(&status))
+		err := c.callMember(attemptCtx, member, admin.StatusRequest{}, decodeResult(&status))
 		cancel()
-		if err == nil && isStoreServing(status.Members, store) {
-			return nil
+		if err == nil && isMet(member.Name, status) {
+			return true
 		} else if !poll.Sleep(ctx, retryInterval) {
-			return kv.Errorf(kv.CodeUnavailable, "store %s did not serve before the timeout", store)
+			return false
 		}
 	}
 }
 
 func isStoreServing(members []kv.MemberStatus, store kv.StoreID) bool {
-	voters := slices.DeleteFunc(members, func(member kv.MemberStatus) bool { return !member.IsVoter })
+	voters := slices.DeleteFunc(slices.Clone(members), func(member kv.MemberStatus) bool { return !member.IsVoter })
 	servingCount, hasLeader := 0, false
 	for _, voter := range voters {
 		if voter.LogEnd.StoreID == store.String() && (voter.Role == kv.RoleLeader || voter.Role == kv.RoleFollower) {

@@ -13,14 +13,56 @@ import (
 	"holloway.example/rootcast/internal/kv"
 )
 
-// ForceRecover asks each voter in turn to continue its log as newStore, and returns the name of the one that accepted
-// once that store serves. It stops at an unknown outcome, because two members must never create a store with the same ID.
-// It calls onCreated once newStore may exist.
-func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID, onCreated func()) (string, error) {
+// ForceRecover continues a voter's log as a new store, and returns the voter's name and the store once that serves.
+// It calls onCreated for each store that may exist.
+//
+// The log may end with a promotion, which only the new store applies. The promoted member is no founder, and cannot
+// recover unless the founders are a majority of the larger group too. Otherwise another request, which includes it, replaces that store.
+func (c *Client) ForceRecover(ctx context.Context, onCreated func(kv.StoreID)) (string, kv.StoreID, error) {
+	forced, err := c.requestForce(ctx, onCreated)
+	if err != nil {
+		return "", 0, err
+	}
+	hasEnded := c.pollMembers(ctx, func(name string, status kv.Status) bool {
+		if isStoreServing(status.Members, forced.store) {
+			return true
+		}
+		// Any other member may have no log, and report the voters of its cluster file.
+		if name == forced.voter.Name && forced.hasGainedVoter(status) {
+			if next, nextErr := c.requestForce(ctx, onCreated); nextErr == nil {
+				forced = next
+			} else if errors.Is(nextErr, kv.ErrOutcomeUnknown) {
+				err = nextErr
+			}
+		}
+		return err != nil
+	})
+	if !hasEnded {
+		err = kv.Errorf(kv.CodeOutcomeUnknown, "member %s created store %s, which did not serve before the timeout; "+
+			`unless "rootcast status" shows a leader, repeat this command`, forced.voter.Name, forced.store)
+	}
+	return forced.voter.Name, forced.store, err
+}
+
+// forcedStore is the result of an accepted admin.ForceFrame.
+type forcedStore struct {
+	store kv.StoreID
+	voter memberReport // of the member that accepted, from before it did
+}
+
+func (f *forcedStore) hasGainedVoter(status kv.Status) bool {
+	return status.StoreID == f.store.String() &&
+		slices.ContainsFunc(status.Members, func(row kv.MemberStatus) bool { return row.IsVoter && !f.voter.findRow(row.Name).IsVoter })
+}
+
+// requestForce asks each voter in turn to continue its log as a new store.
+// It stops at an unknown outcome, because two members must never create a store with the same ID.
+func (c *Client) requestForce(ctx context.Context, onCreated func(kv.StoreID)) (*forcedStore, error) {
 	reports := c.collectReports(ctx)
 	if err := checkReports(reports); err != nil {
-		return "", err
+		return nil, err
 	}
+	newStore := config.NewStoreID()
 	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
 	for _, voter := range reports {
 		if voter.IsLearner {
@@ -32,23 +74,19 @@ func (c *Client) ForceRecover(ctx context.Context, newStore kv.StoreID, onCreate
 		}
 		err := c.exchangeFrames(ctx, voter.Member, &admin.ForceFrame{Protocol: admin.ForceProtocolVersion, NewStore: newStore}, nil)
 		if err == nil || errors.Is(err, kv.ErrOutcomeUnknown) {
-			onCreated()
+			onCreated(newStore)
 		}
 		if err == nil {
-			if c.waitForStore(ctx, newStore) != nil {
-				return "", kv.Errorf(kv.CodeOutcomeUnknown, "member %s created store %s, which did not serve before the timeout; "+
-					`unless "rootcast status" shows a leader, repeat this command`, voter.Name, newStore)
-			}
-			return voter.Name, nil
+			return &forcedStore{newStore, voter}, nil
 		} else if errors.Is(err, kv.ErrOutcomeUnknown) {
-			return "", fmt.Errorf("member %s: %w", voter.Name, err)
+			return nil, fmt.Errorf("member %s: %w", voter.Name, err)
 		}
 		if refusal, ok := errors.AsType[*kv.Error](err); ok && refusal.Code == kv.CodeUnavailable {
 			err = errors.New(refusal.Message) // A refusal is final: only an operator should repeat this command.
 		}
 		refusals = append(refusals, fmt.Errorf("  member %s: %w", voter.Name, err))
 	}
-	return "", errors.Join(refusals...)
+	return nil, errors.Join(refusals...)
 }
 
 // memberReport is the answer of one member of the cluster file to a status request.

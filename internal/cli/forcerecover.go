@@ -6,7 +6,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/internal/adminclient"
-	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/kv"
 )
 
 func newForceRecoverCommand() *cobra.Command {
@@ -28,8 +28,7 @@ The command changes nothing if the store has a leader.`,
 		Args:    requireArguments(0, 0),
 	}
 	configureAdminCommand(command, defaultAdminTimeout, func(ctx context.Context, admin *adminclient.Client, _ []string) error {
-		newStore := config.NewStoreID()
-		name, err := admin.ForceRecover(ctx, newStore, func() { recordStore(command, admin, newStore) })
+		name, newStore, err := admin.ForceRecover(ctx, func(store kv.StoreID) { recordStore(command, admin, store) })
 		if err != nil {
 			return err
 		}

@@ -23,7 +23,7 @@ func (o *operator) forceRecovery(voter *memberNode) {
 	(&forceCall{operator: o, voter: voter}).sendRequest()
 }
 
-// forceSoleVoter repeats the command, as its error says to, if the first one has left two voters without a leader.
+// forceSoleVoter repeats the request, as adminclient does, if the first one has left two voters without a leader.
 // That happens if the log ends with a promotion, whose learner has discarded its own log.
 func (o *operator) forceSoleVoter(voter *memberNode) {
 	o.forceRecovery(voter)

@@ -10,17 +10,37 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/testcluster"
 )
+
+func (d *deployment) addLearner(name string) *devcluster.Node {
+	learner := d.describeMember(name)
+	d.writeFile(d.ClusterFile, d.readFile(d.ClusterFile)+fmt.Sprintf("\n[[members]]\nname = %q\naddress = %q\nlearner = true\n", name, learner.Address))
+	d.runAdminCommand(0, "cert", "issue", learner.Name)
+	d.StartNodes(learner)
+	d.runAdminCommand(0, "member", "add", learner.Name)
+	return learner
+}
+
+func (d *deployment) waitForEqualLogs() {
+	d.WaitForStatus(testcluster.Dial(d.T, d.Brokers[0]), func(status client.Status) error {
+		if len(status.Members) != len(d.Members) {
+			return fmt.Errorf("the status has %d members, expected %d", len(status.Members), len(d.Members))
+		}
+		for _, member := range status.Members {
+			if expected := status.Members[0].LogEnd; member.LogEnd != expected {
+				return fmt.Errorf("the log of %s ends at %+v, expected %+v", member.Name, member.LogEnd, expected)
+			}
+		}
+		return nil
+	})
+}
 
 // The only voter returns with an old disk, so only the learner has the last commit.
 func TestStoreIsRecoveredFromLearner(t *testing.T) {
 	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
-	voter, learner := d.Members[0], d.describeMember("kv2")
-	d.writeFile(d.ClusterFile, d.readFile(d.ClusterFile)+fmt.Sprintf("\n[[members]]\nname = \"kv2\"\naddress = %q\nlearner = true\n", learner.Address))
-	d.runAdminCommand(0, "cert", "issue", learner.Name)
-	d.StartNodes(learner)
-	d.runAdminCommand(0, "member", "add", learner.Name)
+	voter, learner := d.Members[0], d.addLearner("kv2")
 	oldDisk := filepath.Join(d.Directory, "old")
 	d.stopNodes(voter)
 	requireNoError(t, os.CopyFS(oldDisk, os.DirFS(voter.DataDirectory)))
@@ -28,12 +48,7 @@ func TestStoreIsRecoveredFromLearner(t *testing.T) {
 	session := d.openSession(d.Brokers[0])
 	last := d.CommitOperations(session, client.PutOperation("key", []byte("last")))
 	expected := d.listStore(session)
-	d.WaitForStatus(testcluster.Dial(t, d.Brokers[0]), func(status client.Status) error {
-		if voterEnd, learnerEnd := status.Members[0].LogEnd, status.Members[1].LogEnd; voterEnd != learnerEnd {
-			return errors.New("the learner's log is behind")
-		}
-		return nil
-	})
+	d.waitForEqualLogs()
 	d.KillNodes(voter)
 	requireNoError(t, errors.Join(os.RemoveAll(voter.DataDirectory), os.Rename(oldDisk, voter.DataDirectory)))
 	d.StartNodes(voter)
