@@ -1,8 +1,11 @@
 package member
 
 import (
+	"bytes"
 	"encoding/json"
+	"log/slog"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -11,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/member/peernet"
 )
 
 // Two machines of a trial restore are emptied and added to the live store. The third runs throughout.
@@ -52,6 +56,30 @@ func TestTrialRestoreDoesNotStopMachinesAddedAfterIt(t *testing.T) {
 	requireServing("a voter's start with its trial disk", c.listOthers(trial[0]))
 	reboot(trial[0], vfs.NewCrashableMem())
 	requireServing("the loss of a disk", c.members)
+
+	// The trial's announcement arrives just before the completion of the write that joins the live store.
+	var log bytes.Buffer
+	joiner := trial[0]
+	joiner.editConfig = func(config *ReplicaConfig) { config.Logger = slog.New(slog.NewTextHandler(&log, nil)) }
+	reboot(joiner, vfs.NewCrashableMem())
+	c.waitUntil("the member begins to join", func() bool { return joiner.replica.disk.IsBusy })
+	paused, trialNetwork := &pausedWorker{}, trial[2].replica.network
+	joiner.interceptor = paused
+	for joiner.replica.disk.IsBusy {
+		c.waitUntil("a worker has a task", func() bool { return len(paused.tasks) > 0 })
+		work, done := paused.tasks[0][0], paused.tasks[0][1]
+		paused.tasks = paused.tasks[1:]
+		work()
+		_, err := joiner.replica.network.HandleAnnouncement(trial[2].name, peernet.FramePing,
+			trialNetwork.Codec.Encode(peernet.FramePing, trialNetwork.BuildAnnouncement())[1:])
+		c.requireNoError(err)
+		done()
+	}
+	joiner.interceptor = nil
+	requireServing("an announcement during a join", c.members)
+	if strings.Contains(log.String(), "store was replaced") {
+		t.Errorf("the trial stopped the joining member:\n%s", &log)
+	}
 
 	network := live[0].replica.network
 	if format := max(network.BuildAnnouncement().Members[0], network.BuildPong(restoredStore).Members[0]); format == membership.NewestFormat {

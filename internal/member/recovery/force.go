@@ -114,11 +114,12 @@ func (s *Supervisor) observeServingMember(name string) {
 }
 
 // observeOtherStore performs the output of observe. It drops the news while the disk is busy, because every announcement repeats it.
+// It also does so after a change of the member's identity, on which the announcer's decision to trust the sender depends.
 func (s *Supervisor) observeOtherStore(other rejoin.State, observe func() rejoin.Output) {
-	machine := s.machine
+	machine, identity := s.machine, s.known.Self
 	// Stopping Raft closes connections, so it must not run within the handler of a frame.
 	s.Loop.Post(func() {
-		if s.machine != machine || !s.IsReady() {
+		if s.machine != machine || s.known.Self != identity || !s.IsReady() {
 			return
 		}
 		output := observe()
