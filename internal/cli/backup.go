@@ -43,7 +43,7 @@ its root hash. That needs no cluster and no credentials.`,
 		Args: requireArguments(1, 1),
 	}
 	configureAdminCommand(command, defaultBackupTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
-		ctx, stop := notifyOnStopSignal(ctx)
+		ctx, stop := notifyOnStopSignalOrHangup(ctx)
 		defer stop()
 		var description backup.Description
 		err := createFileAtomically(arguments[0], moveWithoutReplacing, func(output io.Writer) (err error) {
@@ -76,10 +76,24 @@ its root hash. That needs no cluster and no credentials.`,
 }
 
 func backUpDataDirectory(command *cobra.Command, dataDirectory, path string) error {
+	catchSIGPIPE()
+	ctx, stop := notifyOnStopSignalOrHangup(command.Context())
+	defer stop()
 	var token kv.Token
-	err := createFileAtomically(path, moveWithoutReplacing, func(output io.Writer) (err error) {
-		token, err = node.BackUpDataDirectory(dataDirectory, output)
-		return err
+	err := createFileAtomically(path, moveWithoutReplacing, func(output io.Writer) error {
+		// The replay of the log cannot be canceled, so after a signal it ends with the process.
+		result := make(chan error, 1)
+		go func() {
+			var err error
+			token, err = node.BackUpDataDirectory(dataDirectory, output)
+			result <- err
+		}()
+		select {
+		case err := <-result:
+			return err
+		case <-ctx.Done():
+			return context.Cause(ctx)
+		}
 	})
 	if err != nil {
 		return fmt.Errorf("backup %q: %w", path, err)

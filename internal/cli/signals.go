@@ -35,6 +35,20 @@ func catchJobSignals(extraSignals ...os.Signal) (received <-chan os.Signal, stop
 	return signals, func() { signal.Stop(signals) }
 }
 
+// notifyOnStopSignalOrHangup is notifyOnStopSignal with SIGHUP, except under nohup.
+// A second SIGHUP does not terminate the process, since a closed terminal causes two.
+func notifyOnStopSignalOrHangup(parent context.Context) (context.Context, context.CancelFunc) {
+	ctx, stop := notifyOnStopSignal(parent)
+	if signal.Ignored(syscall.SIGHUP) {
+		return ctx, stop
+	}
+	ctx, stopHangup := signal.NotifyContext(ctx, syscall.SIGHUP)
+	return ctx, func() {
+		stopHangup()
+		stop()
+	}
+}
+
 // cancelOnStopSignal consumes signals until finish is called, and cancels ctx at any but SIGUSR1 and SIGUSR2.
 // Each call of finish returns the error that describes that signal, or nil.
 func cancelOnStopSignal(parent context.Context, signals <-chan os.Signal) (ctx context.Context, finish func() error) {
