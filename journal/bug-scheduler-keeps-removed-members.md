@@ -7,3 +7,5 @@
 - **Cost:** Two `stat` calls for each failed attempt.
 - **Rejected:** Parsing the files after every round, which thousands of concurrent calls would do five times a second.
 - **Tests:** `TestRunningSchedulerFollowsReplacementOfAllMembers`.
+- **Same cause:** `cert rotate-ca drop` gave calls in flight an unknown outcome, because their retry used the old certificate.
+  `TestSchedulerCallsInFlightSucceedDuringAuthorityRotation` failed 5 of 5 runs on 0.6.0, and passed 60 of 60 with this fix.
