@@ -96,5 +96,5 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 - In 2 of 21 additions beside a running trial member, the joining member logged "store was replaced", and recovered within 5 s. The cause was not traced.
 - `TestPromisesHoldWithAbandonedCommits` fails its `no-success` rule on four cores, also at 0.6.0: no canceled `StreamCommit` succeeds there.
 - `TestFollowersCatchUpWithSpareBandwidth/1.2` missed its latency bound at seed 2 after new stores began to skip versions.
-- A signal leaves the temporary file of `backup --data-dir`, and SIGHUP that of any backup.
-- `cert rotate-ca drop` once gave a scheduler's calls in flight an unknown outcome.
+- A signal left the temporary file of a backup: [fixed](bug-signal-leaves-temporary-backup.md).
+- `cert rotate-ca drop` once gave a scheduler's calls in flight an unknown outcome. That was a bug of 0.6.0, which [0.7.0 had already fixed](bug-scheduler-keeps-removed-members.md). It now has a test.

@@ -67,6 +67,7 @@ type testMember struct {
 	checkpointSyncCount int
 	// interceptor, unless nil, receives the tasks of every worker.
 	interceptor *pausedWorker
+	throttle    *inputThrottle // may be nil
 
 	process  *simulated.Process // nil while killed
 	loop     *simulated.Loop
@@ -222,7 +223,7 @@ func (m *testMember) start() {
 		return pinshare.Reply(reply), err
 	})
 	m.loop.Post(m.replica.Start)
-	m.loop.Listen(event.ServicePeer, m.replica.AcceptPeer)
+	m.loop.Listen(event.ServicePeer, m.acceptPeer)
 	m.loop.Listen(event.ServiceAdmin, m.replica.AcceptAdmin)
 }
 

@@ -108,6 +108,7 @@ func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
 func (s *Sender) continueTransfer(t *Transfer) {
 	if t.hasSentLast && t.UnansweredCount == 0 {
 		s.Counters.SentCheckpoints.Add(1)
+		t.Link.RecordDelivery()
 		s.Report(t.Link.Peer, t.Index, raft.SnapshotFinish)
 		s.EndTransfer(t.Link.Peer)
 		return

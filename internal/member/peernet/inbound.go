@@ -50,6 +50,8 @@ type Inbound struct {
 	Peer      *Peer // nil until the hello matches a member
 	Hello     Hello // zero until the first frame
 	hasPinged bool
+	// progressTick is the tick of the last ping, or of a later FrameProgress.
+	progressTick int
 }
 
 // HandleFrame implements event.Handler.
@@ -121,7 +123,7 @@ func (p *Inbound) handlePing(body []byte) error {
 	if !p.hasPinged && p.Hello.Channel == ChannelControl {
 		p.logStoreMismatch(&message)
 	}
-	p.hasPinged = true
+	p.hasPinged, p.progressTick = true, p.network.TickCount
 	p.Conn.Send(p.network.Codec.Encode(FramePong, p.network.BuildPong(message.Store)))
 	isRefused := !wasAttached && !p.attachToPeer()
 	// A peer with a forced store may have replaced this one while this member, which may still believe that it leads, was paused.

@@ -104,7 +104,7 @@ func (l *Link) Tick() {
 		}
 	case l.timeoutTicks > 0:
 		if l.idleTicks >= l.timeoutTicks {
-			l.HandleClose(errPingTimeout)
+			l.handleOverduePing()
 		}
 	case l.idleTicks >= pingTicks:
 		l.timeoutTicks = pongTicks + l.bytesSincePing/slowLinkBytesPerTick

@@ -38,6 +38,10 @@ type Consensus interface {
 	HandleFrame(inbound *Inbound, kind FrameType, body []byte) error
 	// HandleBulkLoss means that frames on peer.Bulk may have been lost.
 	HandleBulkLoss(peer *Peer)
+	// HandleBulkDelay means that the ping on peer.Bulk is overdue, although bytes arrive. It reports whether the link stays open.
+	HandleBulkDelay(peer *Peer) bool
+	// SupportsProgress reports whether every member accepts FrameProgress.
+	SupportsProgress() bool
 	HandleInboundLoss(inbound *Inbound)
 	AddPeer(peer *Peer)
 	// RemovePeer is called while Network.Peers still includes peer.
@@ -84,6 +88,7 @@ type Peer struct {
 	hasRefusedDuplicate bool
 	// PartialFrameTick is when a part of an incomplete frame last arrived from the peer.
 	PartialFrameTick int
+	retries          [channelCount]retryState
 }
 
 // HandlePartialFrame implements event.PartialFrameHandler.
@@ -91,6 +96,7 @@ func (p *Inbound) HandlePartialFrame(_, _ int) {
 	if p.Peer != nil && p.Hello.Channel == ChannelBulk {
 		p.Peer.PartialFrameTick = p.network.TickCount
 	}
+	p.reportProgress()
 }
 
 // IsConnected reports whether the peer's control connection to this member is open.

@@ -12,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/statemachine"
 )
 
 // DrainInbox takes the requests of other goroutines.
@@ -70,8 +71,11 @@ func (n *Node) HandleFrame(inbound *peernet.Inbound, kind peernet.FrameType, bod
 		return n.Forwarder.HandleReply(body)
 	case peernet.FrameWithdraw:
 		return peernet.Deliver(inbound, body, n.proposer.handleWithdraw)
-	case peernet.FrameElectionDelay:
-		return nil
+	case peernet.FrameProgress:
+		if !n.SupportsProgress() {
+			return nil
+		}
+		return peernet.Deliver(inbound, body, (*peernet.Inbound).HandleProgress)
 	case peernet.FrameEcho:
 		return peernet.Deliver(inbound, body, n.monitor.handleEcho)
 	case peernet.FrameEchoReply:
@@ -158,6 +162,9 @@ func (n *Node) observeContact(peer *peernet.Peer, message *raftpb.Message, sende
 		if byteCount := n.messages.getStream(peer).recordResponse(message); byteCount > 0 {
 			n.monitor.deliveredBytes += byteCount
 			n.progress.observeDelivery(peer)
+			if !message.GetReject() {
+				peer.Bulk.RecordDelivery()
+			}
 		}
 		n.timers.followers.Get(peer).recordResponse(message, now)
 	}
@@ -195,6 +202,18 @@ func (n *Node) HandleBulkLoss(peer *peernet.Peer) {
 	n.progress.failedPeers[peer] = true
 	n.Forwarder.HandleBulkLoss(peer)
 	n.ScheduleFlush()
+}
+
+// HandleBulkDelay implements peernet.Consensus. The link counts as failed, so that a slow leader steps down.
+// Only a leader's link stays open: a follower's would delay small commits behind a large one, or behind the appends of its former term.
+func (n *Node) HandleBulkDelay(peer *peernet.Peer) bool {
+	n.progress.failedPeers[peer] = true
+	return n.IsLeader()
+}
+
+// SupportsProgress implements peernet.Consensus.
+func (n *Node) SupportsProgress() bool {
+	return n.applied.Snapshot.Level >= statemachine.LevelIsolation
 }
 
 // HandleInboundLoss implements peernet.Consensus.

@@ -25,7 +25,7 @@ type progressMonitor struct {
 
 	commitIndex  uint64
 	stalledTicks int
-	// failedPeers holds those whose bulk link has failed in this stall, and that have acknowledged nothing since.
+	// failedPeers holds those whose bulk link has failed or was overdue in this stall, and that have acknowledged nothing since.
 	failedPeers map[*peernet.Peer]bool
 	// backoff spaces the member's resignations, in case no other leader does better.
 	backoff flow.Backoff

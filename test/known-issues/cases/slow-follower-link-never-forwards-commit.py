@@ -1,4 +1,4 @@
-"""One commit of 1.2 MB stops all writes for as long as the link to the only running follower has 150 kB/s.
+"""A commit of 1.2 MB never completes if it enters through a follower whose link to the leader has 150 kB/s.
 
 The commit needs 8 s at that rate. With --control, the rate is 300 kB/s.
 """
@@ -44,18 +44,18 @@ class RateLimitingProxy:
             destination.shutdown(socket.SHUT_RDWR)
 
 
-with Cluster("--brokers", "1") as cluster:
-    leader, slow, stopped = cluster.members
-    proxy = RateLimitingProxy(slow)
-    cluster.restart_nodes(leader, flags=(proxy.flag,))
+with Cluster("--brokers", "3") as cluster:
+    leader, slow, _ = cluster.members
+    proxy = RateLimitingProxy(leader)
+    cluster.restart_nodes(slow, flags=(proxy.flag,))
     if not cluster.wait_for_members(20) or cluster.run_admin("member", "transfer-leader", leader["name"])[0]:
         abort_scenario("the members did not start")
-    cluster.kill_nodes(stopped)
+    cluster.restart_nodes(*cluster.brokers)  # The second broker prefers the second member.
     proxy.is_limited = True
-    cluster.require_success(0, "put", "job/1/state", "1")
-    start_time = time.monotonic()
-    cluster.run_client(0, "txn", input_text=f"put job/1/data {os.urandom(VALUE_BYTES // 2).hex()}\n", timeout="2s")
-    status, _ = cluster.run_client(0, "put", "job/1/state", "2", timeout=f"{OBSERVATION_SECONDS}s")
-    progress = f"{time.monotonic() - start_time:.0f} s, in which the follower received {proxy.limited_bytes} bytes"
-    check_condition(status == 0, f"no write succeeded in {progress}")
-exit_with_result(f"writes resumed after {progress}")
+    cluster.require_success(1, "put", "job/1/state", "1")
+    transaction = f"put job/1/data {os.urandom(VALUE_BYTES // 2).hex()}\n"
+    status, _ = cluster.run_client(1, "txn", input_text=transaction, timeout=f"{OBSERVATION_SECONDS}s")
+    if proxy.limited_bytes < VALUE_BYTES:
+        abort_scenario("the commit did not take the slow link")
+    check_condition(status == 0, f"the commit failed, although the follower forwarded {proxy.limited_bytes} bytes")
+exit_with_result("the commit succeeded")
