@@ -11,7 +11,7 @@ OBJECTS := $(patsubst %.c,$(BUILD_DIRECTORY)/%.o,$(wildcard *.c))
 .PHONY: all install
 all: $(BUILD_DIRECTORY)/$(SONAME) $(BUILD_DIRECTORY)/librootcast.a
 
-$(BUILD_DIRECTORY)/%.o: %.c internal.h rootcast.h
+$(BUILD_DIRECTORY)/%.o: %.c bindings.h internal.h rootcast.h
 	@mkdir -p $(@D)
 	$(CC) -std=c11 -Wall -Wextra -fPIC -fvisibility=hidden -pthread $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
 

@@ -1,11 +1,13 @@
 // Transactions, applied at most once by the rules of internal/clientcore/commit.go.
 #include "internal.h"
 
+#include "bindings.h"
+
 #define MAX_TTL_MS (INT64_C(49) * 24 * 3600 * 1000)
 #define MAX_REFUSAL_MARGIN (500 * MILLISECOND)
 #define MAX_REFUSAL_RESERVE (2 * SECOND)
 
-enum { MAX_INDEX_AGE = 2048, LIFETIME_FLAG = 0x40, NANOSECONDS_PER_BYTE = 250 };
+enum { MAX_INDEX_AGE = 2048, REPORTS_SIZE_FLAG = 0x20, LIFETIME_FLAG = 0x40, NANOSECONDS_PER_BYTE = 250 };
 
 // Once an attempt may be in the log, body never changes, it is sent to no other store,
 // and only a CommitReply, which is the recorded outcome of all attempts, is conclusive.
@@ -90,7 +92,8 @@ static void encode_body(struct buffer *body, rootcast_txn txn, uint64_t log_inde
 static void take_sums(struct decoder *reply, const struct commit *commit) {
   uint64_t sum_count = take_uint(reply), expected_count = 0;
   for (size_t index = 0; index < commit->txn.operation_count; index++) {
-    if (commit->txn.operations[index].kind != ROOTCAST_ADD) continue;
+    rootcast_operation_kind kind = commit->txn.operations[index].kind;
+    if (kind != ROOTCAST_ADD && !(kind & REPORTS_SIZE_FLAG)) continue;
     int64_t sum = take_int(reply);
     if (commit->sums) commit->sums[expected_count] = sum;
     expected_count++;
@@ -195,6 +198,14 @@ rootcast_status rootcast_put(rootcast_session *session, rootcast_bytes key, root
 rootcast_status rootcast_delete(rootcast_session *session, rootcast_bytes key, const rootcast_options *options,
                                 rootcast_token *token) {
   return rootcast_commit(session, SINGLE_OPERATION(ROOTCAST_DELETE, .key = key), options, token, NULL);
+}
+
+rootcast_status delete_and_report_size(rootcast_session *session, rootcast_bytes key, const rootcast_options *options,
+                                       int64_t *size) {
+  struct call call;
+  RETURN_IF_ERROR(start_call(&call, session, options));
+  RETURN_IF_ERROR(check_key("key", key));
+  return run_commit(&call, SINGLE_OPERATION(ROOTCAST_DELETE | REPORTS_SIZE_FLAG, .key = key), NULL, size);
 }
 
 rootcast_status rootcast_delete_prefix(rootcast_session *session, rootcast_bytes prefix, const rootcast_options *options,

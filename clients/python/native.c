@@ -5,7 +5,7 @@
 #define Py_LIMITED_API 0x030A0000
 #include <Python.h>
 
-#include "librootcast/rootcast.h"
+#include "librootcast/bindings.h"
 
 #include <sys/syscall.h>
 
@@ -237,6 +237,14 @@ DEFINE_FUNCTION(commit) {
   return sum_list ? Py_BuildValue("(KK)N", token.store, token.version, sum_list) : NULL;
 }
 
+DEFINE_FUNCTION(delete_key) {
+  rootcast_bytes key;
+  int64_t size = 0;
+  PARSE_CALL("O&", convert_key, &key);
+  RAISE_IF_ERROR(delete_and_report_size(session, key, &options, &size));
+  return PyBool_FromLong(size >= 0);
+}
+
 DEFINE_FUNCTION(get) {
   rootcast_bytes key;
   int should_wait;
@@ -341,12 +349,13 @@ DEFINE_FUNCTION(check_lease) {
 #define LIST_FUNCTION(name) \
   { #name, python_##name, METH_VARARGS, NULL }
 
-static PyMethodDef functions[] = {
-    LIST_FUNCTION(dial),         LIST_FUNCTION(close_client), LIST_FUNCTION(new_session), LIST_FUNCTION(get_token),
-    LIST_FUNCTION(parse_token),  LIST_FUNCTION(observe),      LIST_FUNCTION(commit),      LIST_FUNCTION(get),
-    LIST_FUNCTION(get_many),     LIST_FUNCTION(get_values),   LIST_FUNCTION(list_prefix), LIST_FUNCTION(barrier),
-    LIST_FUNCTION(open_watch),   LIST_FUNCTION(read_watch),   LIST_FUNCTION(grant_lease), LIST_FUNCTION(resume_lease),
-    LIST_FUNCTION(revoke_lease), LIST_FUNCTION(get_lease_id), LIST_FUNCTION(check_lease), {0}};
+static PyMethodDef functions[] = {LIST_FUNCTION(dial),         LIST_FUNCTION(close_client), LIST_FUNCTION(new_session),
+                                  LIST_FUNCTION(get_token),    LIST_FUNCTION(parse_token),  LIST_FUNCTION(observe),
+                                  LIST_FUNCTION(commit),       LIST_FUNCTION(get),          LIST_FUNCTION(get_many),
+                                  LIST_FUNCTION(get_values),   LIST_FUNCTION(list_prefix),  LIST_FUNCTION(barrier),
+                                  LIST_FUNCTION(open_watch),   LIST_FUNCTION(read_watch),   LIST_FUNCTION(grant_lease),
+                                  LIST_FUNCTION(resume_lease), LIST_FUNCTION(revoke_lease), LIST_FUNCTION(get_lease_id),
+                                  LIST_FUNCTION(check_lease),  LIST_FUNCTION(delete_key),   {0}};
 
 PyMODINIT_FUNC PyInit__native(void) {
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "rootcast._native", .m_methods = functions};

@@ -1,6 +1,8 @@
 """The behaviour that PyTorch requires of a store, with TCPStore as the reference, and real training."""
 
+import functools
 import gc
+import itertools
 import os
 import re
 import signal
@@ -13,6 +15,7 @@ from datetime import timedelta
 from pathlib import Path
 from subprocess import Popen
 from typing import Any
+from unittest.mock import Mock
 
 import pytest
 import torch.distributed as dist
@@ -25,6 +28,7 @@ from cluster import Cluster, read_output, start_process, wait_until
 from rootcast.torch import Store
 
 TRAINING_SCRIPT = Path(__file__).parents[2] / "examples/pytorch/train.py"
+READ_METHODS = ["get_values", "get_many"]
 StoreFactory = Callable[[int], Store]
 
 
@@ -160,6 +164,63 @@ def test_pushes_do_not_fail_pop(cluster: Cluster, prefix: str, monkeypatch: pyte
 
     monkeypatch.setattr(consumer._session, "commit", commit_after_push)
     assert [consumer.queue_pop("work", block=False), producer.queue_pop("work")] == [b"first", b"second"]
+
+
+def run_after_calls(monkeypatch: pytest.MonkeyPatch, store: Store, names: list[str], hook: Callable[[], Any]) -> None:
+    """Call hook after each successful call of the named methods of store's session."""
+
+    def call_with_hook(method: Callable[..., Any], *arguments: Any, **keywords: Any) -> Any:
+        result = method(*arguments, **keywords)
+        hook()
+        return result
+
+    for name in names:
+        monkeypatch.setattr(store._session, name, functools.partial(call_with_hook, getattr(store._session, name)))
+
+
+@pytest.mark.parametrize(("key_count", "present_count"), [(2, 1), (10_001, 10_000), (10_001, 10_001)])
+def test_multi_get_reads_one_snapshot(
+    cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch, key_count: int, present_count: int
+) -> None:
+    writer, reader = Store(prefix, cluster.endpoints[0]), Store(prefix, cluster.endpoints[1])
+    keys = [str(index) for index in range(key_count)]
+    writer.multi_set(keys[:present_count], ["old"] * present_count)
+    run_after_calls(
+        monkeypatch, reader, READ_METHODS, lambda: writer.multi_set([keys[0], keys[-1]], [uuid.uuid4().hex] * 2)
+    )
+    values = reader.multi_get(keys)
+    assert (len(values), values[0]) == (key_count, values[-1])
+
+
+def test_check_reads_one_snapshot(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    writer, reader = Store(prefix, cluster.endpoints[0]), Store(prefix, cluster.endpoints[1])
+    writer.set("idle", "")
+    run_after_calls(monkeypatch, reader, READ_METHODS, lambda: (writer.delete_key("idle"), writer.queue_push("q", "")))
+    assert not reader.check(["idle", "q"])
+
+
+def test_writes_do_not_fail_delete_key(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    writer, deleter = Store(prefix, cluster.endpoints[0]), Store(prefix, cluster.endpoints[1])
+
+    def increment_counter() -> None:
+        assert writer.add("counter", 1) < 3, "delete_key repeated its read"
+
+    increment_counter()
+    run_after_calls(monkeypatch, deleter, READ_METHODS, increment_counter)
+    assert (deleter.delete_key("counter"), writer.check(["counter"])) == (True, False)
+
+
+def test_delete_key_below_feature_level_3(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    writer, deleter = Store(prefix, cluster.endpoints[0]), Store(prefix, cluster.endpoints[1])
+    refusal = rootcast.InvalidArgumentError("unknown operation kind 34")
+    monkeypatch.setattr(deleter._session, "_delete_key", Mock(side_effect=refusal))
+    writer.add("counter", 1)
+    assert [deleter.delete_key("counter"), deleter.delete_key("counter")] == [True, False]
+    writer.add("counter", 1)
+    run_after_calls(monkeypatch, deleter, READ_METHODS, lambda: writer.add("counter", 1))
+    monkeypatch.setattr("rootcast.torch.time", Mock(monotonic=itertools.count(step=100).__next__))
+    with pytest.raises(dist.DistStoreError, match="timeout after 300 s"):
+        deleter.delete_key("counter")
 
 
 def test_consumers_take_each_element_once(cluster: Cluster, prefix: str, executor: Executor) -> None:

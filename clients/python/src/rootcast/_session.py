@@ -95,6 +95,10 @@ class Session:
         """Delete keys in one commit. Deleting an absent key succeeds."""
         return self.commit(map(Operation.delete, keys), timeout=timeout).token
 
+    def _delete_key(self, key: Key, timeout: float) -> bool:
+        """Delete key, and return whether it existed. Below feature level 3, raise InvalidArgumentError."""
+        return _native.delete_key(self._handle, timeout, key)
+
     def delete_prefix(self, prefix: Key, *, raw: bool = False, timeout: float | None = None) -> Token:
         """Commit one Operation.delete_prefix."""
         return self.commit([Operation.delete_prefix(prefix, raw=raw)], timeout=timeout).token

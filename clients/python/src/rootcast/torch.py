@@ -14,7 +14,7 @@ import torch.distributed as dist
 from ._errors import BarrierAbortedError, ConditionFailedError, Error, InvalidArgumentError, RetryableError
 from ._session import Client
 from ._torch_queue import MIN_REQUEST_SECONDS, QUEUE_MARKER, Queue, get_remaining_seconds, is_queue_key, parse_length
-from ._types import LATEST, Condition, Key, Operation
+from ._types import LATEST, Condition, Freshness, Key, Operation
 
 PREFIX_VARIABLE = "ROOTCAST_TORCH_PREFIX"
 # Under this prefix, a torchrun agent keeps its workers' prefix in the key of its run ID.
@@ -62,6 +62,12 @@ def _encode_value(value: str | bytes) -> bytes:
 
 def _convert_timeout(timeout: timedelta) -> float:
     return timeout.total_seconds() or math.inf  # zero is PyTorch's "no timeout"
+
+
+def _raise_if_expired(deadline: float, seconds: float) -> None:
+    """End the retries of a call that conflicts with other writes. seconds is the timeout that gave deadline."""
+    if time.monotonic() >= deadline + max(MIN_REQUEST_SECONDS - seconds, 0):
+        raise dist.DistStoreError(f"timeout after {seconds:g} s: other clients kept changing the call's keys")
 
 
 class Store(dist.Store):
@@ -114,20 +120,40 @@ class Store(dist.Store):
             values += self._session.get_values(batch, LATEST, timeout=max(seconds, MIN_REQUEST_SECONDS))
         return values
 
-    def _read_values(self, keys: Sequence[Key], seconds: float, *, includes_queues: bool = False) -> list[bytes | None]:
+    def _read_snapshot(self, full_keys: Sequence[bytes], seconds: float) -> list[bytes | None]:
+        """Like _read_full_keys, but all values come from one snapshot. A None may come from a later one.
+
+        If keys beyond the first batch are being written, this pins the snapshot. A user has few pins, so a caller with
+        several batches first makes sure that its keys exist.
+        """
+        if len(full_keys) <= _MAX_READ_KEYS:
+            return self._read_full_keys(full_keys, seconds)
+        read_entries = functools.partial(self._session.get_many, timeout=max(seconds, MIN_REQUEST_SECONDS))
+        entries = read_entries(full_keys[:_MAX_READ_KEYS], LATEST)
+        snapshot = entries[0].snapshot
+        while batch := full_keys[len(entries) : len(entries) + _MAX_READ_KEYS]:
+            batch_entries = read_entries(batch, Freshness.at_least(snapshot))
+            has_changed = any(entry.modified_version > snapshot.version for entry in batch_entries)
+            entries += read_entries(batch, Freshness.exactly(snapshot)) if has_changed else batch_entries
+        return [entry.value if entry.found else None for entry in entries]
+
+    def _read_values(
+        self, keys: Sequence[Key], seconds: float, *, includes_queues: bool = False, is_atomic: bool = False
+    ) -> list[bytes | None]:
         """With includes_queues, an absent key whose queue has an element has the value b""."""
         if isinstance(keys, Key):
             raise TypeError(f"keys is {keys!r}: expected a list of keys")
-        values = self._read_full_keys([self._encode_key(key) for key in keys], seconds)
-        if includes_queues:
-            length_keys = {
-                index: length_key
-                for index, value in enumerate(values)
-                if value is None and len(length_key := self._get_queue(keys[index]).length_key) <= _MAX_KEY_BYTES
-            }
-            for index, length in zip(length_keys, self._read_full_keys([*length_keys.values()], seconds), strict=True):
-                values[index] = b"" if parse_length(length) else None
-        return values
+        length_keys = {
+            index: length_key
+            for index, key in enumerate(keys if includes_queues else [])
+            if len(length_key := self._get_queue(key).length_key) <= _MAX_KEY_BYTES
+        }
+        read_keys = self._read_snapshot if is_atomic else self._read_full_keys
+        values = read_keys([*map(self._encode_key, keys), *length_keys.values()], seconds)
+        for index, length in zip(length_keys, values[len(keys) :], strict=True):
+            if values[index] is None and parse_length(length):
+                values[index] = b""
+        return values[: len(keys)]
 
     def _wait_for_value(self, key: Key, deadline: float, *, includes_queues: bool) -> bytes:
         """Poll only the broker, and only for key: thousands of ranks may wait for thousands of keys."""
@@ -144,9 +170,10 @@ class Store(dist.Store):
             if value is not None or parse_length(length):
                 return value or b""
 
-    def _wait_for_values(self, keys: Sequence[Key], seconds: float, *, includes_queues: bool = False) -> list[bytes]:
-        deadline = time.monotonic() + seconds
-        values = self._read_values(keys, seconds, includes_queues=includes_queues)
+    def _fill_missing_values(
+        self, keys: Sequence[Key], values: list[bytes | None], deadline: float, seconds: float, *, includes_queues: bool
+    ) -> None:
+        """Wait for each key whose element of values is None, and store its value there."""
         while missing := [index for index, value in enumerate(values) if value is None]:
             # Later keys tend to be written later, so few waits are needed.
             last_index = missing.pop()
@@ -159,7 +186,6 @@ class Store(dist.Store):
             new_values = self._read_values(missing_keys, deadline - time.monotonic(), includes_queues=includes_queues)
             for index, value in zip(missing, new_values, strict=True):
                 values[index] = value
-        return [value for value in values if value is not None]
 
     def set(self, key: Key, value: str | bytes) -> None:
         self.multi_set([key], [value])
@@ -177,16 +203,31 @@ class Store(dist.Store):
 
     @_translate_errors
     def multi_get(self, keys: Sequence[Key]) -> list[bytes]:
-        return self._wait_for_values(keys, self._get_seconds())
+        """Wait until one snapshot has all keys, and return their values in it."""
+        seconds = self._get_seconds()
+        deadline = time.monotonic() + seconds
+        values = self._read_values(keys, seconds)
+        is_complete = len(keys) <= _MAX_READ_KEYS and None not in values
+        while not is_complete:
+            self._fill_missing_values(keys, values, deadline, seconds, includes_queues=False)
+            if len(keys) > 1:
+                values = self._read_values(keys, deadline - time.monotonic(), is_atomic=True)
+            if not (is_complete := None not in values):
+                _raise_if_expired(deadline, seconds)
+        return [value for value in values if value is not None]
 
     @_translate_errors
     def wait(self, keys: Sequence[Key], timeout: timedelta | None = None) -> None:
         seconds = self._get_seconds() if timeout is None else _convert_timeout(timeout)
-        self._wait_for_values(keys, seconds, includes_queues=True)
+        deadline = time.monotonic() + seconds
+        values = self._read_values(keys, seconds, includes_queues=True)
+        self._fill_missing_values(keys, values, deadline, seconds, includes_queues=True)
 
     @_translate_errors
     def check(self, keys: Sequence[Key]) -> bool:
-        return None not in self._read_values(keys, self._get_seconds(), includes_queues=True)
+        read_values = functools.partial(self._read_values, keys, self._get_seconds(), includes_queues=True)
+        is_one_batch = 2 * len(keys) <= _MAX_READ_KEYS  # each key also has a queue
+        return None not in read_values() and (is_one_batch or None not in read_values(is_atomic=True))
 
     @_translate_errors
     def add(self, key: Key, value: int) -> int:
@@ -201,8 +242,9 @@ class Store(dist.Store):
         """Return the key's value afterwards, or expected_value if it stays absent. "" also matches an absent key."""
         full_key = self._encode_key(key)
         expected, desired = _encode_value(expected_value), _encode_value(desired_value)
-        current = expected or None
+        current, deadline = expected or None, time.monotonic() + self._get_seconds()
         while (current or b"") == expected:
+            _raise_if_expired(deadline, self._get_seconds())
             condition = Condition.absent(full_key) if current is None else Condition.value_equals(full_key, expected)
             if self._commit_if(condition, Operation.put(full_key, desired)):
                 return desired
@@ -211,11 +253,19 @@ class Store(dist.Store):
 
     @_translate_errors
     def delete_key(self, key: Key) -> bool:
+        deadline = time.monotonic() + self._get_seconds()
+        try:
+            return self._session._delete_key(self._encode_key(key), self._get_seconds())
+        except InvalidArgumentError as error:
+            if "unknown operation kind" not in str(error):
+                raise
+        # Below feature level 3, only a condition can show that the key existed.
         while True:
             [entry] = self._session.get_many([self._encode_key(key)], LATEST, timeout=self._get_seconds())
             condition = Condition.version_equals(entry.key, entry.modified_version)
             if not entry.found or self._commit_if(condition, Operation.delete(entry.key)):
                 return entry.found
+            _raise_if_expired(deadline, self._get_seconds())
 
     def _list_value_keys(self) -> list[bytes]:
         entries = self._session.list(self.prefix, LATEST, keys_only=True, timeout=self._get_seconds())
