@@ -7,6 +7,7 @@ import (
 	"net"
 	"path/filepath"
 	"slices"
+	"sync"
 	"testing"
 	"time"
 
@@ -28,6 +29,15 @@ func TestPromisesHoldWithAbandonedCommits(t *testing.T) {
 		loads := slices.Repeat([]func(*worker, context.Context){
 			(*worker).runCanceledCommits, (*worker).runDisconnectedCommits, (*worker).runLargeReads, (*worker).runOverwrites,
 		}, 3)
+		// A further element of loads would change the faults that a.seed selects.
+		loads[0] = func(w *worker, load context.Context) {
+			var workers sync.WaitGroup
+			for _, isStreamed := range []bool{false, true} {
+				workers.Go(func() { a.newWorker(a.seed).completeLargeCommit(load, isStreamed) })
+			}
+			w.runCanceledCommits(load)
+			workers.Wait()
+		}
 		a.runLoadAndFaults(func(random *rand.Rand) {
 			if random.IntN(3) == 0 {
 				a.injectDutyCycle(random)
@@ -54,14 +64,31 @@ func drawAbandonDelay(random *rand.Rand) time.Duration {
 	return time.Duration(random.Int64N(int64(time.Millisecond) << random.IntN(9)))
 }
 
+func (w *worker) selectCommitMethod(isStreamed bool) (label string, commit func(context.Context, client.Txn) (client.CommitResult, error)) {
+	if isStreamed {
+		return "Cancelable StreamCommit", w.session.StreamCommit
+	}
+	return "Cancelable Commit", w.session.Commit
+}
+
+// completeLargeCommit requires one success during load. On a slow machine, runCanceledCommits cancels every call before its reply.
+func (w *worker) completeLargeCommit(load context.Context, isStreamed bool) {
+	for poll.Sleep(load, 50*time.Millisecond) {
+		w = w.newWorker(w.random.Uint64())
+		label, commit := w.selectCommitMethod(isStreamed)
+		record := w.generateLargeCommit()
+		if w.sendCommitWith(label, commit, record); record.err == nil {
+			return
+		}
+	}
+	w.T.Errorf("no large commit with isStreamed=%t succeeded without a cancellation", isStreamed)
+}
+
 func (w *worker) runCanceledCommits(load context.Context) {
 	for poll.Sleep(load, 50*time.Millisecond) {
 		w = w.newWorker(w.random.Uint64())
 		w.allowedError = context.Canceled
-		label, commit := "Canceled Commit", w.session.Commit
-		if w.random.IntN(3) == 0 {
-			label, commit = "Canceled StreamCommit", w.session.StreamCommit
-		}
+		label, commit := w.selectCommitMethod(w.random.IntN(3) == 0)
 		w.sendCommitWith(label, func(ctx context.Context, txn client.Txn) (client.CommitResult, error) {
 			ctx, cancel := context.WithCancel(ctx)
 			defer cancel()
