@@ -6,5 +6,5 @@
 - **Fix:** The first ping starts the same wait for a report as one that ends a silence.
 - **Cost:** A true expiry stays retryable for 0.5 s after a restart.
 - **Test:** `TestRestartedMemberForwardsToAHolder`.
-- **Change of the test:** It fetched nodes without a pin, and passed only if the holder's report came first. A member keeps `ErrSnapshotExpired` for such a fetch, so that a read at the head starts again. Every exact read pins first, and a broker whose parent changed since that pin makes the expiry retryable. The test now pins first too, and allows 0.5 s in all for the pin and for a true expiry. A second model checked this, and added that bound.
+- **Change of the test:** It fetched nodes without a pin, and passed only if the holder's report came first. A member keeps `ErrSnapshotExpired` for such a fetch, so that a read at the head starts again. Every exact read pins first, and a broker whose parent changed since that pin makes the expiry retryable. The test now pins first too, and allows 0.5 s in all for the pin and for a true expiry. A second model checked this, and added that bound. It has since become [stricter](restored-test-checks.md).
 - **Lead, from reading only:** A fetch can still get a final expiry if its forwarded pin's holder restarts between the two, while the only other holder has been paused since before the parent started.

@@ -93,8 +93,9 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 
 ## Open leads of release 0.7.0
 
-- In 2 of 21 additions beside a running trial member, the joining member logged "store was replaced", and recovered within 5 s. The cause was not traced.
-- `TestPromisesHoldWithAbandonedCommits` fails its `no-success` rule on four cores, also at 0.6.0: no canceled `StreamCommit` succeeds there.
-- `TestFollowersCatchUpWithSpareBandwidth/1.2` missed its latency bound at seed 2 after new stores began to skip versions.
+- In 2 of 21 additions beside a running trial member, the joining member logged "store was replaced". [Fixed](bug-joining-member-believes-trial.md).
+- `TestPromisesHoldWithAbandonedCommits` failed its `no-success` rule on four cores. No bug of the product: [the test was wrong](restored-test-checks.md#canceled-commits-that-had-to-succeed).
+- `TestFollowersCatchUpWithSpareBandwidth/1.2` misses its latency bound at seed 2, of seeds 1 to 6. No bug of the catch-up: the bound, 26.9 ms there, is within the noise of a link at 83% load.
+  Without any pause, the handoff p99 of 15 periods was 22.8 to 36.7 ms, and 7 were above the bound. After the pause it was 23.2 to 36.2 ms, and 5 were. The test is unchanged, so any change of the traffic can fail it.
 - A signal left the temporary file of a backup: [fixed](bug-signal-leaves-temporary-backup.md).
 - `cert rotate-ca drop` once gave a scheduler's calls in flight an unknown outcome. That was a bug of 0.6.0, which [0.7.0 had already fixed](bug-scheduler-keeps-removed-members.md). It now has a test.

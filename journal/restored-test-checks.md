@@ -15,6 +15,8 @@ Models that read the tests changed since release 0.4.0 listed these. Each check 
 | Audit, `runExpiries` | One expiry at a time, with exactly one version allowed for each | Each expiry skips a version |
 | Audit, `runCachedGets` | `covered-read`: a cached value lies between the session's last token and its next | The cache ignores the session's token |
 | `TestCachedGetRaisesSessionToken` | The session's own token | A cached `GET` does not raise it |
+| Audit, `version-gap` | A read before the first commit gives the empty store's version | The first commit skips 1,000 versions |
+| `TestRestartedMemberForwardsToAHolder` | The report arrives within 0.3 s of the start, and from then on no fetch needs a retry | A member ignores a peer's first report |
 
 - The audit passes with the last bug alone, because `ROOTCAST.TOKEN` returns the broker's version, which covers the read. If that command returns the session's token instead, the audit fails with the bug and passes without it. A first version pipelined `GET` and the token, and caught neither bug.
 - The arrivals in a fixture of release 0.4.0 or later expire within 10 s. If the start takes over 5 s, the test accepts their absence. Older fixtures are always checked.
@@ -27,8 +29,17 @@ Seeds 212 and 418 of `TestSchedulesWithBursts` failed [through the test's fault]
 
 Of 0 to 999, only seed 898 failed both with and without that change. There a broker left its parent 0.1 s after the healing, for a lack of quorum that had just ended. That lost the replies to its open commits, and one retry was below the horizon. The error is correct, and only an exemption would accept it, so the check stays.
 
+These seeds have [moved since](bug-simulated-burst-outlasts-healing.md).
+
+## Canceled commits that had to succeed
+
+`TestPromisesHoldWithAbandonedCommits` cancels its large commits within 256 ms, and `no-success` required one streamed commit to finish first. At seed 1 on four cores none of about 90 did, in six of six runs, two of them on tmpfs.
+Uncanceled ones succeeded there, in 0.05 to 1.9 s. Without the 32 ordinary sessions only 4 and 6 finished first, so the rule could also fail by chance on a fast machine.
+
+The rule, the cancellations and the faults are unchanged. Two more clients repeat an uncanceled large `Commit` and `StreamCommit` until one succeeds, which must happen during the load. Those count for the rule.
+So no success within 256 ms is required any more, and a success of each method is required whatever the number of refusals. Seeds 1 to 4 passed twice on four cores. A planted refusal of every large streamed commit fails both checks.
+
 ## Open findings
 
 - **A forced sole voter can end without a leader** (seed 30 of `TestMembershipChanges` at release 0.6.0). Its log ends with a promotion that nobody knows to be committed. The learner joins the new store and discards its log, the promotion is applied, and two voters of which one is empty cannot recover. No commit is lost. The command's timeout tells the operator to repeat it, which works, so the simulated operator repeats it once, in this state only. A fix would have to make learners founders of the new store. It was not tried.
 - **Without `stores.log`, one old machine can stop a later restore.** The new test of an earlier restore fails if the later lineage lacks the earlier store, because nothing then orders the two.
-- **`TestPromisesHoldWithAbandonedCommits` fails `no-success` at seed 1 on four cores**, also at release 0.6.0. Its streamed commits are canceled within 256 ms, and none of about 90 finished first.
