@@ -29,6 +29,8 @@ func TestExecWithMPILibraries(t *testing.T) {
 		"deferred finalize": checkDeferredFinalize,
 		"MPICH 5 abort":     checkMPICH5Abort,
 		"second program":    checkSecondProgram,
+		"repeated init":     checkRepeatedInit,
+		"MPICH 5 sequence":  checkMPICH5Sequence,
 		"missing init":      checkMissingInit,
 		"late barrier":      checkLateFirstBarrier,
 	} {
@@ -75,6 +77,32 @@ func checkSecondProgram(f *fixture) {
 	for script, fragment := range map[string]string{mpich5Shell: "rank 1 exited without finalizing", "": "rank 1 exited without initializing PMI for program 2"} {
 		f.startProgram(1, "rootcast", "exec", "-n", "2", "--finalize-timeout", "1ms", "sh", "-c", mpich5Shell+"pmi cmd=barrier_in; pmi cmd=finalize\n"+
 			`if [ "$PMI_RANK" = 0 ]; then `+mpich5Shell+"exec sleep 600; fi\n"+script).requireExit(2, fragment)
+	}
+}
+
+// checkRepeatedInit has rank 1 start a program after one that did not finalize, while rank 0 waits outside PMI.
+func checkRepeatedInit(f *fixture) {
+	for script, finalizeTimeout := range map[string]string{pmiShell + "init\n": "1h", mpich5Shell: "1ms"} {
+		f.startProgram(1, "rootcast", "exec", "-n", "2", "--finalize-timeout", finalizeTimeout, "sh", "-c",
+			script+`[ "$PMI_RANK" = 1 ] || exec sleep 600`+"\n"+script+"exit 9").requireExit(2, "program 1 of rank 1 exited without finalizing")
+	}
+	// In a preempted job, the next program may write the checkpoint.
+	launcher := f.startProgram(1, "rootcast", "exec", "-n", "1", "sh", "-c", pmiShell+`trap 'init; pmi cmd=barrier_in; exit' TERM; init; echo started; `+idleShell)
+	launcher.waitForOutput("started")
+	launcher.sendSignal(syscall.SIGTERM)
+	launcher.requireExit(2, "cmd=barrier_out rc=0")
+}
+
+// checkMPICH5Sequence runs a program after one that aborted, and after one that called _exit after MPI_Finalize.
+func checkMPICH5Sequence(f *fixture) {
+	succeeding := compileMPIProgram(f.T, "ROOTCAST_MPICH5_PREFIX", "testdata/immediate_exit.c")
+	failing := compileMPIProgram(f.T, "ROOTCAST_MPICH5_PREFIX", "testdata/abort_self.c")
+	for _, network := range []string{"ucx", "ofi"} {
+		script := "export MPIR_CVAR_CH4_NETMOD=" + network + `; "$0"; "$1" && "$1"`
+		f.startProgram(1, "rootcast", "exec", "-n", "1", "sh", "-c", script, failing, succeeding).requireExit(2, "program 1 of rank 0", "called MPI_Abort")
+		for _, launcher := range f.startLaunchers(2, "sequence/"+network+"/", "-n", "3", "--ranks-per-node", "2", "sh", "-c", script, succeeding, succeeding) {
+			launcher.requireExit(0)
+		}
 	}
 }
 

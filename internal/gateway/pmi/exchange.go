@@ -144,6 +144,8 @@ func (l *launcher) completeRound(round int, first rankEvent) error {
 	}
 	if isExit {
 		l.exchange.hasNodeExited.Store(true)
+	}
+	if isExit && l.mpich.hasAmbiguousExit.Load() {
 		if err := l.checkSharedMemoryReleased(); err != nil {
 			return err
 		}

@@ -169,6 +169,7 @@ func Run(ctx context.Context, storeClient *client.Client, session *client.Sessio
 	l.gracePeriod, l.kill = context.WithCancel(context.Background())
 	defer l.kill()
 	l.preemptionPublished, l.processesEnded, l.exchange.allExited = make(chan struct{}), make(chan struct{}), make(chan struct{})
+	l.mpich.anyExited = make(chan struct{})
 	l.ranks.Go(l.superviseProcesses)
 	lease, err := l.register()
 	if lease != nil {

@@ -25,6 +25,20 @@ type mpichState struct {
 	programCount int64
 	// firstExit is the exited rank with the fewest init requests, or nil.
 	firstExit *rankExit
+	// anyExited is closed when firstExit is first set.
+	anyExited chan struct{}
+	// pendingEnd is nil unless some, but not all, of the node's ranks have ended the current program.
+	pendingEnd *programEnd
+}
+
+// programEnd is the end of one MPICH 5 program on all of the node's ranks. No rank starts its next program before it,
+// because all programs of a job use one name for their shared memory. mpichState.mutex guards the fields until done is closed.
+type programEnd struct {
+	rankCount   int
+	isAmbiguous bool
+	// err is set if a rank has not called MPI_Finalize.
+	err  error
+	done chan struct{}
 }
 
 type rankExit struct {
@@ -57,6 +71,9 @@ func (l *launcher) recordMPICHStart(programCount int64) error {
 func (l *launcher) recordExit(rank int, programCount int64) error {
 	l.mpich.mutex.Lock()
 	defer l.mpich.mutex.Unlock()
+	if l.mpich.firstExit == nil {
+		close(l.mpich.anyExited)
+	}
 	if l.mpich.firstExit == nil || programCount < l.mpich.firstExit.programCount {
 		l.mpich.firstExit = &rankExit{rank: rank, programCount: programCount}
 	}
@@ -67,6 +84,62 @@ func (l *launcher) recordExit(rank int, programCount int64) error {
 func (m *mpichState) checkFirstExit() error {
 	if exit := m.firstExit; exit != nil && exit.programCount < m.programCount {
 		return fmt.Errorf("rank %d exited without initializing PMI for program %d, which other ranks of the node run", exit.rank, exit.programCount+1)
+	}
+	return nil
+}
+
+// recordProgramEnd sets previousEnd. The node's last rank completes it.
+func (c *rankConnection) recordProgramEnd(isAmbiguous bool) {
+	c.previousEnd = nil
+	if !c.defersFinalize.Load() {
+		return
+	}
+	c.mpich.mutex.Lock()
+	defer c.mpich.mutex.Unlock()
+	if c.mpich.pendingEnd == nil {
+		c.mpich.pendingEnd = &programEnd{done: make(chan struct{})}
+	}
+	end := c.mpich.pendingEnd
+	c.previousEnd, end.rankCount, end.isAmbiguous = end, end.rankCount+1, end.isAmbiguous || isAmbiguous
+	if end.rankCount < c.rankCount {
+		return
+	}
+	// In a preempted job, ranks do not wait for end, so the file may belong to the next program.
+	if end.isAmbiguous && c.running.Err() == nil {
+		end.err = c.checkSharedMemoryReleased()
+	}
+	c.mpich.pendingEnd = nil
+	close(end.done)
+}
+
+// checkPreviousProgram is the equivalent of checkExit for a program whose end shows only by the next init request.
+// It waits for previousEnd, as MPI_Init would.
+func (c *rankConnection) checkPreviousProgram() error {
+	program := fmt.Sprintf("program %d of rank %d", c.programCount.Load(), c.rank)
+	var timeout <-chan time.Time
+	switch c.inferFinalization() {
+	case finalizationMissing:
+		return fmt.Errorf("%s exited without finalizing PMI", program)
+	case finalizationAmbiguous:
+		timeout = time.After(c.FinalizeTimeout)
+		c.recordProgramEnd(true)
+	case finalizationComplete:
+		if c.isActive.Load() {
+			c.recordProgramEnd(false)
+		}
+	}
+	if c.previousEnd == nil {
+		return nil
+	}
+	select {
+	case <-c.previousEnd.done:
+		if err := c.previousEnd.err; err != nil {
+			return fmt.Errorf("after %s: %w", program, err)
+		}
+	case <-timeout:
+		return fmt.Errorf("%s exited without finalizing PMI, and the node's other ranks did not end it within --finalize-timeout %s", program, c.FinalizeTimeout)
+	case <-c.mpich.anyExited: // recordMPICHStart fails the job if the next program needs that rank.
+	case <-c.running.Done():
 	}
 	return nil
 }
@@ -113,12 +186,9 @@ func (l *launcher) watchOverdueExit() {
 	}
 }
 
-// checkSharedMemoryReleased resolves the ambiguous exits once all of the node's ranks have exited.
+// checkSharedMemoryReleased resolves the ambiguous exits once all of the node's ranks have ended a program.
 // The last of them to call MPI_Finalize removes the file, so it remains if any has not. Its absence proves nothing.
 func (l *launcher) checkSharedMemoryReleased() error {
-	if !l.mpich.hasAmbiguousExit.Load() {
-		return nil
-	}
 	hash := fnv.New32a()
 	_, _ = hash.Write([]byte(l.formatKeySpaceName()))
 	path := fmt.Sprintf("/dev/shm/mpich_shm_%x_%d", hash.Sum32(), l.NodeIndex)

@@ -30,8 +30,10 @@ type rankConnection struct {
 	programCount atomic.Int64
 	// isAfterEmptyBarrier is exchange.isLatestBarrierEmpty of the current program's latest barrier.
 	isAfterEmptyBarrier atomic.Bool
-	// defersFinalize is set once the rank has read a key that only those releases of MPICH read that send finalize from an atexit handler.
+	// defersFinalize is set once the current program has read a key that only those releases of MPICH read that send finalize from an atexit handler.
 	defersFinalize atomic.Bool
+	// previousEnd is nil unless the rank's latest ended program was of MPICH 5. Only serve accesses it.
+	previousEnd *programEnd
 }
 
 // parseRequest returns the fields of a line. "value" extends to the end of the line.
@@ -73,6 +75,11 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 	case command == "init" && request["pmi_version"] != "1":
 		return "cmd=response_to_init rc=-1 pmi_version=1 pmi_subversion=1", nil
 	case command == "init":
+		// After a preemption any exit is expected.
+		if err := c.checkPreviousProgram(); err != nil && !c.isPreempted.Load() {
+			return "", err
+		}
+		c.defersFinalize.Store(false)
 		c.isActive.Store(true)
 		c.isAfterEmptyBarrier.Store(false)
 		if c.programCount.Add(1) == 1 {
@@ -104,6 +111,7 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 		return "cmd=barrier_out rc=0", err
 	case "finalize":
 		c.isActive.Store(false)
+		c.recordProgramEnd(false)
 		return "cmd=finalize_ack rc=0", nil
 	case "publish_name", "unpublish_name", "lookup_name":
 		return "cmd=" + strings.TrimSuffix(command, "_name") + "_result rc=-1 msg=not_supported", nil

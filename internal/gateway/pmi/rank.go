@@ -95,9 +95,6 @@ func (c *rankConnection) describeExit(exit proctree.Exit) *JobError {
 }
 
 // checkExit returns an error if the rank's exit fails the job.
-//
-// The peers of a rank that exits before MPI_Finalize may wait for it forever, outside PMI. But MPICH 5 sends "finalize"
-// from an atexit handler, which _exit skips, so its absence proves nothing. See journal/process-supervision.md.
 func (c *rankConnection) checkExit(exit proctree.Exit) error {
 	if exit.GetStatus() != 0 {
 		return c.describeExit(exit)
@@ -111,16 +108,39 @@ func (c *rankConnection) checkExit(exit proctree.Exit) error {
 		return err
 	}
 	unfinalizedErr := fmt.Errorf("rank %d exited without finalizing PMI", c.rank)
-	switch defersFinalize, isAfterEmptyBarrier := c.defersFinalize.Load(), c.isAfterEmptyBarrier.Load(); {
-	case !c.isActive.Load(), defersFinalize && isAfterEmptyBarrier:
-		return nil
-	case defersFinalize:
-		// The exit is ambiguous. If the other ranks end, none has waited for this one.
+	switch c.inferFinalization() {
+	case finalizationMissing:
+		return unfinalizedErr
+	case finalizationAmbiguous:
+		// If the other ranks end, none has waited for this one.
 		if !c.mpich.hasAmbiguousExit.Swap(true) {
 			c.ranks.Go(func() { c.enforceFinalizeTimeout(unfinalizedErr) })
 		}
-		return nil
+	case finalizationComplete:
+	}
+	return nil
+}
+
+// finalization is whether a program that has ended called MPI_Finalize.
+type finalization int
+
+const (
+	finalizationComplete finalization = iota
+	finalizationAmbiguous
+	finalizationMissing
+)
+
+// inferFinalization classifies the rank's latest program, which has ended.
+//
+// The peers of a rank that exits before MPI_Finalize may wait for it forever, outside PMI. But MPICH 5 sends "finalize"
+// from an atexit handler, which _exit skips, so its absence proves nothing. See journal/process-supervision.md.
+func (c *rankConnection) inferFinalization() finalization {
+	switch defersFinalize, isAfterEmptyBarrier := c.defersFinalize.Load(), c.isAfterEmptyBarrier.Load(); {
+	case !c.isActive.Load(), defersFinalize && isAfterEmptyBarrier:
+		return finalizationComplete
+	case defersFinalize:
+		return finalizationAmbiguous
 	default:
-		return unfinalizedErr
+		return finalizationMissing
 	}
 }
