@@ -48,6 +48,16 @@ static void start_server(const struct job *job) {
     check_status(watch_lost_clients(), "PMIx_Register_event_handler");
 }
 
+/* The library's encoder for the format "pmix[...]" truncates the number in a host name to an int.
+   That format also accepts a list of literal names. */
+static pmix_status_t encode_node_map(const char *names, char **map) {
+    pmix_status_t status = PMIx_generate_regex(names, map);
+    if (status != PMIX_SUCCESS || strncmp(*map, "pmix[", strlen("pmix[")) != 0)
+        return status;
+    free(*map);
+    return asprintf(map, "pmix[%s]", names) < 0 ? PMIX_ERR_NOMEM : PMIX_SUCCESS;
+}
+
 /* Adds the launcher's next MESSAGE_LAYOUT to list. */
 static void receive_map(void *list, const char *key, pmix_status_t (*encode_map)(const char *, char **)) {
     struct message_header header;
@@ -69,7 +79,7 @@ static void register_job(const struct job *job) {
     add_info(list, PMIX_MAX_PROCS, &job->size, PMIX_UINT32);
     add_info(list, PMIX_JOB_NUM_APPS, &(uint32_t){1}, PMIX_UINT32);
     add_info(list, PMIX_APPNUM, &(uint32_t){0}, PMIX_UINT32);
-    receive_map(list, PMIX_NODE_MAP, PMIx_generate_regex);
+    receive_map(list, PMIX_NODE_MAP, encode_node_map);
     receive_map(list, PMIX_PROC_MAP, PMIx_generate_ppn);
     add_info(list, PMIX_LOCAL_SIZE, &job->rank_count, PMIX_UINT32);
     add_info(list, PMIX_TMPDIR, job->directory, PMIX_STRING);

@@ -36,6 +36,8 @@ func TestExecWithPMIx(t *testing.T) {
 		{"Open MPI 5 rank failures", openMPI5, checkOpenMPIRankFailures},
 		{"Open MPI 4 without helper", openMPI4, checkOpenMPIWithoutHelper},
 		{"Open MPI 5 without helper", openMPI5, checkOpenMPIWithoutHelper},
+		{"Open MPI 4 host names", openMPI4, checkOpenMPIHostNames},
+		{"Open MPI 5 host names", openMPI5, checkOpenMPIHostNames},
 		{"direct modex", openMPI5, checkDirectModex},
 		{"skipped program", openMPI5, checkSkippedProgram},
 		{"retry after a crash", openMPI5, checkRetryAfterCrash},
@@ -67,6 +69,21 @@ func requireOpenMPIResults(launchers []*program, expectedStatus int) {
 func checkOpenMPICommunication(f *fixture, binary string) {
 	requireOpenMPIResults(f.startOpenMPIJob("communication/1/", binary), 0)
 	f.requireNoKeys("communication/")
+}
+
+// checkOpenMPIHostNames uses a host name whose number overflows an int, and the generated name of another node.
+func checkOpenMPIHostNames(f *fixture, binary string) {
+	if output, status := testcluster.TryCommand(f.T, "unshare", "--uts", "true"); status != 0 {
+		f.T.Skipf("UTS namespaces are unavailable: %s", output)
+	}
+	for _, hostName := range []string{"ip010020030040", "rootcast-node-1"} {
+		launchers := make([]*program, 3)
+		for index := range launchers {
+			script := fmt.Sprintf(`hostname %[1]s && exec rootcast exec --prefix %[1]s/1/ --node-index %d -n 5 --ranks-per-node 2 "$@"`, hostName, index)
+			launchers[index] = f.startProgram(1, slices.Concat([]string{"unshare", "--uts", "sh", "-c", script, "sh"}, openMPIEnvironment, []string{binary})...)
+		}
+		requireOpenMPIResults(launchers, 0)
+	}
 }
 
 // checkDirectModex has one rank a node, so that every address comes from the store.

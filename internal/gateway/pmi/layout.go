@@ -3,6 +3,7 @@ package pmi
 import (
 	"fmt"
 	"regexp"
+	"slices"
 	"strconv"
 	"strings"
 
@@ -115,6 +116,9 @@ func (l *Layout) formatPMIxMaps(ownNodeIndex int, hostName string) (nodeMap, pro
 			nodeNames = append(nodeNames, "rootcast-node-"+strconv.Itoa(len(nodeNames)))
 			rankLists = append(rankLists, strings.Join(ranks, ","))
 		}
+	}
+	if index := slices.Index(nodeNames, hostName); index >= 0 {
+		nodeNames[index] += "-remote"
 	}
 	nodeNames[ownNodeIndex] = hostName
 	return strings.Join(nodeNames, ","), strings.Join(rankLists, ";")
