@@ -15,5 +15,34 @@ func CreateSocketPair() (socket, childSocket *os.File, err error) {
 	if err != nil {
 		return nil, nil, err
 	}
-	return os.NewFile(uintptr(descriptors[0]), "socket pair"), os.NewFile(uintptr(descriptors[1]), "socket pair"), nil
+	if childSocket, err = newChildFile(descriptors[1], "socket pair"); err != nil {
+		_ = unix.Close(descriptors[0])
+		return nil, nil, err
+	}
+	return os.NewFile(uintptr(descriptors[0]), "socket pair"), childSocket, nil
+}
+
+// OpenNullDevice returns an empty standard input for a child. Unlike a nil exec.Cmd.Stdin, it preserves all inherited descriptors.
+func OpenNullDevice() (*os.File, error) {
+	descriptor, err := unix.Open(os.DevNull, unix.O_RDONLY|unix.O_CLOEXEC, 0)
+	if err != nil {
+		return nil, err
+	}
+	return newChildFile(descriptor, os.DevNull)
+}
+
+// newChildFile takes ownership of descriptor, and renumbers it until the next number is not an inheritable descriptor.
+// In the child, syscall.ForkExec may overwrite the number after the highest of its files with its error pipe.
+func newChildFile(descriptor int, name string) (*os.File, error) {
+	for {
+		if flags, err := unix.FcntlInt(uintptr(descriptor+1), unix.F_GETFD, 0); err != nil || flags&unix.FD_CLOEXEC != 0 {
+			return os.NewFile(uintptr(descriptor), name), nil
+		}
+		duplicate, err := unix.FcntlInt(uintptr(descriptor), unix.F_DUPFD_CLOEXEC, descriptor+1)
+		_ = unix.Close(descriptor)
+		if err != nil {
+			return nil, err
+		}
+		descriptor = duplicate
+	}
 }

@@ -100,6 +100,8 @@ type launcher struct {
 	exchange             exchange
 	mpich                mpichState
 	processes            *proctree.Tree
+	// nullDevice is the standard input of every rank but 0.
+	nullDevice *os.File
 	// pmix is nil if PMIx is not served.
 	pmix *pmixServer
 	// guards has capacity for one guard of each rank.
@@ -150,6 +152,10 @@ func Run(ctx context.Context, storeClient *client.Client, session *client.Sessio
 	if err != nil {
 		return err
 	}
+	if l.nullDevice, err = proctree.OpenNullDevice(); err != nil {
+		return fmt.Errorf("open %s: %w", os.DevNull, err)
+	}
+	defer l.nullDevice.Close()
 	if l.PMIxHelper != "" {
 		if helper, err := l.startHelper(); err != nil {
 			l.disablePMIx(err)

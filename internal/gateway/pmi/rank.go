@@ -72,7 +72,7 @@ func (l *launcher) runRank(rank int) error {
 
 func (l *launcher) buildCommand(rank int, socket *os.File) *exec.Cmd {
 	command := exec.Command(l.Argv[0], l.Argv[1:]...)
-	command.Stdout, command.Stderr, command.ExtraFiles = l.Stdout, l.Stderr, []*os.File{socket}
+	command.Stdin, command.Stdout, command.Stderr, command.ExtraFiles = l.nullDevice, l.Stdout, l.Stderr, []*os.File{socket}
 	if rank == 0 {
 		command.Stdin = l.Stdin
 	}
