@@ -61,10 +61,22 @@ func (b *Batch) Read(ctx context.Context, options ...ReadOption) error {
 
 // ReadAt reads the keys at exactly the version of token, or fails with ErrSnapshotExpired.
 func (b *Batch) ReadAt(ctx context.Context, token Token) error {
+	return b.readExactVersion(ctx, token, false)
+}
+
+// ReadRecent is ReadAt for a version that is still in the history window, as is the one before a commit that has just returned.
+// It counts against no limit on pins, and does not keep the version for a later read. It needs a broker of release 0.8.0.
+func (b *Batch) ReadRecent(ctx context.Context, token Token) error {
+	return b.readExactVersion(ctx, token, true)
+}
+
+func (b *Batch) readExactVersion(ctx context.Context, token Token, isTransient bool) error {
 	if err := clientcore.ValidateToken(token); err != nil {
 		return err
 	}
-	return b.readKeys(ctx, clientcore.NewExactRequirement(token))
+	required := clientcore.NewExactRequirement(token)
+	required.Freshness.IsTransient = isTransient
+	return b.readKeys(ctx, required)
 }
 
 // WaitForKey makes key the only key, and reads it like Session.WaitForKey.
@@ -91,7 +103,9 @@ func (b *Batch) readKeys(ctx context.Context, required clientcore.Requirement) e
 		err := b.readSegment(ctx, required, keys, reply)
 		for err == nil && len(reply.Items) < len(keys) {
 			var segment wire.ReadReply
-			err = b.readSegment(ctx, clientcore.NewExactRequirement(b.snapshot), keys[len(reply.Items):], &segment)
+			exact := clientcore.NewExactRequirement(b.snapshot)
+			exact.Freshness.IsTransient = required.Freshness.IsTransient
+			err = b.readSegment(ctx, exact, keys[len(reply.Items):], &segment)
 			reply.Items = append(reply.Items, segment.Items...)
 		}
 		return err

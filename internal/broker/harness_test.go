@@ -142,8 +142,11 @@ func (m *scriptedMember) OpenView(version uint64, locator wire.Locator) (tree.Vi
 
 func (m *scriptedMember) CountFetch(nodeCount int) { m.fetchedNodeCount += nodeCount }
 
-func (m *scriptedMember) Pin(version uint64, user uint32, done func(server.Snapshot, error)) {
-	m.pinUsers = append(m.pinUsers, user)
+func (m *scriptedMember) Pin(request wire.Pin, done func(server.Snapshot, error)) {
+	version := request.Version
+	if !request.IsTransient {
+		m.pinUsers = append(m.pinUsers, request.User)
+	}
 	if version < m.oldestVersion {
 		done(server.Snapshot{}, kv.ErrSnapshotExpired)
 		return

@@ -1,7 +1,9 @@
 package broker_test
 
 import (
+	"errors"
 	"slices"
+	"strings"
 	"testing"
 	"time"
 
@@ -43,5 +45,23 @@ func TestConcurrentPinsOfAUserReachTheMemberOnceWithThatUser(t *testing.T) {
 	}
 	if !slices.Equal(member.pinUsers, []uint32{testUser}) {
 		t.Errorf("the member got pins of the users %v, expected one of user %d", member.pinUsers, testUser)
+	}
+}
+
+func TestReadOfOverwrittenValueTakesOnlyATransientPin(t *testing.T) {
+	w, member, _ := startGrantedChain(t, broker.Config{})
+	c := w.connectUser()
+	key := []byte("own/a")
+	version := member.write("own/a", strings.Repeat("o", 2*kv.MaxInlineBytes))
+	_, item := member.history[version].Value(key)
+	readNewest := &wire.Read{Timeout: testTimeout, Freshness: wire.Freshness{Version: member.write("own/a", "new")}, Keys: [][]byte{key}}
+	readValue := &wire.ReadValue{Timeout: testTimeout, Version: version, Key: key, Manifest: wire.Hash(item.Data)}
+	err := errors.Join(c.receive(c.send(readNewest), &wire.ReadReply{}), c.receive(c.send(readValue), &wire.ValueReply{}))
+	if err != nil || len(member.pinUsers) > 0 {
+		t.Fatalf("the read returned %v and took pins of the users %v, expected no error and no pin", err, member.pinUsers)
+	}
+	err = c.receive(c.send(&wire.Pin{Timeout: testTimeout, Version: version}), &wire.PinReply{})
+	if err != nil || len(member.pinUsers) != 1 {
+		t.Errorf("a later Pin returned %v and took pins of the users %v, expected no error and one pin", err, member.pinUsers)
 	}
 }

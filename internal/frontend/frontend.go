@@ -186,13 +186,21 @@ func (s *Frontend) CountFetch(nodeCount int) {
 }
 
 // Pin implements server.Backend.
-func (s *Frontend) Pin(version uint64, user uint32, done func(server.Snapshot, error)) {
-	isForAnyUser := user == wire.AnyUser
-	if isForAnyUser {
-		user = 0
+func (s *Frontend) Pin(request wire.Pin, done func(server.Snapshot, error)) {
+	var (
+		content tree.Tree
+		err     error
+	)
+	version, history := request.Version, s.replica.History()
+	switch {
+	case request.IsTransient:
+		content, err = history.PinTransiently(version, s.loop.Now())
+	case request.User == wire.AnyUser:
+		content, err = history.Pin(version, s.loop.Now())
+	default:
+		content, err = history.PinForUser(version, request.User, s.loop.Now())
 	}
-	content, err := s.replica.History().PinForUser(version, user, s.loop.Now())
-	if err == nil && isForAnyUser {
+	if err == nil && request.User == wire.AnyUser {
 		err = server.CheckPinForAnyUser(s.applied.Policy, version, content, s.applied.Tree)
 	}
 	if err != nil {

@@ -84,6 +84,6 @@ type TreeSource interface {
 	OpenView(version uint64, locator wire.Locator) (tree.View, error)
 	// CountFetch records that nodeCount nodes were sent to a child.
 	CountFetch(nodeCount int)
-	// Pin retains the snapshot at a version that the server has reached. user is wire.Pin.User.
-	Pin(version uint64, user uint32, done func(Snapshot, error))
+	// Pin retains the snapshot at a version that the server has reached. It ignores request.Timeout.
+	Pin(request wire.Pin, done func(Snapshot, error))
 }

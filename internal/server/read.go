@@ -331,7 +331,8 @@ func (p *pointReader) verifyManifest(r *Request, message *wire.ReadValue, mode w
 	if !r.proceed(kv.ValidateKey(message.Key)) {
 		return
 	}
-	p.readKeys(r, wire.Freshness{Mode: mode, Version: message.Version}, [][]byte{message.Key}, func(reply *wire.ReadReply) {
+	freshness := wire.Freshness{Mode: mode, Version: message.Version, IsTransient: mode == wire.ModeExact}
+	p.readKeys(r, freshness, [][]byte{message.Key}, func(reply *wire.ReadReply) {
 		switch item := reply.Items[0]; {
 		case r.isFinished:
 		case item.IsChunked() && slices.Equal(item.Data, message.Manifest[:]):

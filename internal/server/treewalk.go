@@ -41,13 +41,14 @@ func (t *treeReader) openSnapshot(r *Request, freshness wire.Freshness, walk wal
 			t.walkHead(r, r.minVersion, walk)
 			return
 		}
-		if !r.proceed(r.connection.reservePin(freshness.Version, t.loop.Now())) {
+		if !freshness.IsTransient && !r.proceed(r.connection.reservePin(freshness.Version, t.loop.Now())) {
 			return
 		}
 		t.waiters.WaitForVersion(r, freshness.Version, func() {
 			r.enterStage(stagePin)
 			r.retain()
-			t.backend.Pin(freshness.Version, cmp.Or(r.GetRestrictedUser(), r.forwardedUser), func(snapshot Snapshot, err error) {
+			pin := wire.Pin{Version: freshness.Version, User: cmp.Or(r.GetRestrictedUser(), r.forwardedUser), IsTransient: freshness.IsTransient}
+			t.backend.Pin(pin, func(snapshot Snapshot, err error) {
 				r.Release()
 				switch {
 				case r.isFinished:
@@ -112,7 +113,7 @@ func (t *treeReader) servePin(r *Request, message *wire.Pin) {
 	} else if r.connection.isBroker() {
 		r.forwardedUser = message.User
 	}
-	t.openSnapshot(r, wire.Freshness{Mode: wire.ModeExact, Version: message.Version}, func(snapshot Snapshot, _ func(error)) {
+	t.openSnapshot(r, wire.Freshness{Mode: wire.ModeExact, Version: message.Version, IsTransient: message.IsTransient}, func(snapshot Snapshot, _ func(error)) {
 		r.reply(&wire.PinReply{Root: snapshot.Root})
 	})
 }

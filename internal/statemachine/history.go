@@ -163,6 +163,11 @@ func (h *History) PinLocally(version uint64, now time.Duration) (tree.Tree, erro
 	return h.pinUntil(version, pinExpiry{expiresAt: now + wire.PinDuration}, now)
 }
 
+// PinTransiently is PinLocally for wire.Pin.IsTransient. Once the pin is evicted, its reader depends on the window.
+func (h *History) PinTransiently(version uint64, now time.Duration) (tree.Tree, error) {
+	return h.pinUntil(version, pinExpiry{transientUntil: now + wire.TransientPinDuration}, now)
+}
+
 func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) (tree.Tree, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()

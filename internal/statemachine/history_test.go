@@ -205,6 +205,29 @@ func TestPinIsNotChargedForDeletionsOfNewerData(t *testing.T) {
 	}
 }
 
+func TestTransientPinsDisplaceNoOtherPin(t *testing.T) {
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{Window: time.Hour, PinCount: 4})
+	pinNewVersions := func(now time.Duration) {
+		for range 8 {
+			update := d.applyOperations(buildAdd("counter", 1))
+			history.Add(update, now)
+			_, err := history.PinTransiently(update.Version, now)
+			requireEqual(t, "code of PinTransiently", kv.CodeOf(err), kv.CodeOK)
+		}
+	}
+	pinNewVersions(0)
+	_, err := history.PinForUser(1, 1001, 0)
+	requireEqual(t, "code of PinForUser", kv.CodeOf(err), kv.CodeOK)
+	history.AdoptPins(history.ExtendPins([]PinStatus{{Version: 2, RequestedFor: wire.PinDuration}}, 0), 0)
+	now := wire.PinDuration - time.Second
+	pinNewVersions(now)
+	pins := history.ListPins(now)
+	requireEqual(t, "oldest pinned versions", [2]uint64{pins[0].Version, pins[1].Version}, [2]uint64{1, 2})
+	now += wire.TransientPinDuration
+	history.Expire(now)
+	requireEqual(t, "pin count after TransientPinDuration", len(history.ListPins(now)), 0)
+}
+
 func TestUserCannotEvictThePinsOfOthers(t *testing.T) {
 	const user, otherUser = 1001, 1002
 	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{Window: time.Hour, PinCount: 8})

@@ -35,7 +35,8 @@ type pin struct {
 }
 
 type pinExpiry struct {
-	expiresAt time.Duration
+	// expiresAt omits transient requests. Past it, the pin stays until transientUntil, and is evicted before all others.
+	expiresAt, transientUntil time.Duration
 	// requestedUntil is the expiry that History.Pin alone would give. Only it is reported to
 	// other members, so that they cannot renew each other's pins without a reader.
 	requestedUntil time.Duration
@@ -46,6 +47,7 @@ type pinExpiry struct {
 
 func (e *pinExpiry) extend(other pinExpiry) {
 	e.expiresAt, e.requestedUntil = max(e.expiresAt, other.expiresAt), max(e.requestedUntil, other.requestedUntil)
+	e.transientUntil = max(e.transientUntil, other.transientUntil)
 	// The first user that renews the pin after ownedUntil becomes its owner.
 	if other.owner != 0 && (other.owner == e.owner || e.ownedUntil <= other.ownedUntil-wire.PinDuration) {
 		e.owner, e.ownedUntil = other.owner, other.ownedUntil
@@ -74,12 +76,18 @@ func (h *History) ListPins(now time.Duration) []PinStatus {
 func (h *History) ExtendPins(reported []PinStatus, now time.Duration) (missing []PinStatus) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
+	freeCount := h.limits.PinCount
+	for index := range h.pins {
+		if h.pins[index].expiresAt > now {
+			freeCount--
+		}
+	}
 	for _, status := range reported {
 		switch index, isPinned := h.pins.searchVersion(status.Version); {
 		case status.RequestedFor == 0:
 		case isPinned:
 			h.pins[index].extend(pinExpiry{expiresAt: now + status.RequestedFor})
-		case len(h.window) > 0 && status.Version >= h.window[0].version && len(h.pins)+len(missing) < h.limits.PinCount:
+		case len(h.window) > 0 && status.Version >= h.window[0].version && len(missing) < freeCount:
 			missing = append(missing, status)
 		}
 	}
@@ -200,7 +208,7 @@ func findLeaf(searched tree.Tree, key []byte) (leaf tree.Hash, pathBytes uint64)
 // evictPins removes the expired pins, and then the least recently requested or renewed ones until the set is within
 // its limits. So a pin that was adopted never displaces one of this member's readers. oldest is the first entry of the window.
 func (s *pinSet) evictPins(now time.Duration, limits HistoryLimits, oldest *windowEntry) {
-	*s = slices.DeleteFunc(*s, func(p pin) bool { return p.expiresAt <= now })
+	*s = slices.DeleteFunc(*s, func(p pin) bool { return max(p.expiresAt, p.transientUntil) <= now })
 	for len(*s) > limits.PinCount || s.estimateBytes(oldest) > limits.PinBytes {
 		victim := slices.MinFunc(*s, func(a, b pin) int {
 			return cmp.Or(cmp.Compare(max(a.requestedUntil, now), max(b.requestedUntil, now)), cmp.Compare(a.expiresAt, b.expiresAt))

@@ -20,6 +20,7 @@ func makeSamples() []Layout {
 		&Announce{Head: head, Changes: Changes{From: 8, Keys: key, Directories: key}},
 		&Error{Cause: kv.Error{Code: kv.CodeNotFresh, Message: "message"}},
 		&Read{Timeout: time.Second, Freshness: freshness, Keys: [][]byte{key, key}},
+		&Read{Freshness: Freshness{Mode: ModeExact, IsTransient: true, Version: 9}, Keys: [][]byte{key}},
 		&ReadReply{Version: 9, Items: []kv.Item{item}},
 		&WaitKey{Timeout: time.Second, Freshness: freshness, Key: key},
 		&List{Timeout: time.Second, Prefix: key, Start: key, OneLevel: true, KeysOnly: true},
@@ -83,6 +84,16 @@ func TestLogTimesAreOptional(t *testing.T) {
 			if err := codec.Parse(codec.Append(nil, sample), decoded); err != nil || !reflect.DeepEqual(decoded, sample) {
 				t.Errorf("%+v decoded as %+v, %v", sample, decoded, err)
 			}
+		}
+	}
+}
+
+func TestPinFieldsAreOptional(t *testing.T) {
+	var codec Codec
+	for trailer, sample := range map[string]Pin{"": {}, "\x07": {User: 7}, "\x00\x01": {IsTransient: true}, "\x07\x01": {User: 7, IsTransient: true}} {
+		encoded, decoded := codec.Append(nil, &sample), Pin{User: 1, IsTransient: true}
+		if err := codec.Parse(encoded, &decoded); err != nil || decoded != sample || string(encoded) != "\x00\x00"+trailer {
+			t.Errorf("%+v was encoded as %x and decoded as %+v, %v; expected the trailer %x", sample, encoded, decoded, err, trailer)
 		}
 	}
 }

@@ -26,16 +26,30 @@ const (
 	ModeExact                    // exactly Version, whose pin is renewed
 )
 
+// modeTransient encodes ModeExact with Freshness.IsTransient.
+const modeTransient = ModeExact + 1
+
 // Freshness is the requirement on the snapshot of a read.
 type Freshness struct {
-	Mode      Mode
-	Version   uint64
-	Staleness time.Duration
+	Mode Mode
+	// IsTransient sets Pin.IsTransient for the pin of ModeExact. It needs revision 5.
+	IsTransient bool
+	Version     uint64
+	Staleness   time.Duration
 }
 
 // Code implements Layout.
 func (m *Freshness) Code(c *Codec) {
-	Uint(c, &m.Mode)
+	mode := m.Mode
+	if m.IsTransient {
+		mode = modeTransient
+	}
+	Uint(c, &mode)
+	if c.isDecoding {
+		if m.Mode, m.IsTransient = mode, mode == modeTransient; m.IsTransient {
+			m.Mode = ModeExact
+		}
+	}
 	c.Uint64(&m.Version)
 	if m.Mode == ModeMaxStaleness {
 		c.Duration(&m.Staleness)
@@ -214,12 +228,18 @@ func (m *ValueReply) Code(c *Codec) {
 // PinDuration is how long a pin lasts without renewal, memory permitting.
 const PinDuration = 15 * time.Second
 
+// TransientPinDuration is how long a transient pin lasts without renewal, unless another pin needs its space.
+const TransientPinDuration = 5 * time.Second
+
 // Pin asks a member to keep the snapshot at exactly Version for PinDuration.
 type Pin struct {
 	Timeout time.Duration
 	Version uint64
 	// User is the restricted user against whose share the pin counts, or zero. It needs revision 3, and is ignored unless a broker sends it.
 	User uint32
+	// IsTransient asks for a pin that serves one read of a recent version. It counts against no share, displaces
+	// no other pin, and lasts for TransientPinDuration. It needs revision 5.
+	IsTransient bool
 }
 
 // Type implements Message.
@@ -229,7 +249,19 @@ func (*Pin) Type() Type { return TypePin }
 func (m *Pin) Code(c *Codec) {
 	c.Duration(&m.Timeout)
 	c.Uint64(&m.Version)
-	c.OptionalUint32(&m.User)
+	if c.isDecoding {
+		m.User, m.IsTransient = 0, false
+	}
+	if !c.HasTrailer(m.User != 0 || m.IsTransient) {
+		return
+	}
+	Uint(c, &m.User)
+	if c.HasTrailer(m.IsTransient) {
+		c.Bool(&m.IsTransient)
+	}
+	if m.User == 0 && !m.IsTransient {
+		c.fail()
+	}
 }
 
 // AnyUser is the Pin.User for a broker of revision 0. That knows no start versions, and so reads a pinned snapshot for every user that has a grant.

@@ -23,7 +23,7 @@ const ProtocolVersion = 1
 
 // Revision counts the additions to ProtocolVersion. A message or field of a revision is sent only to a peer that has it.
 // Release 0.3.0 has revision 0, and release 0.4.0 has revision 1.
-const Revision = 4
+const Revision = 5
 
 // Type identifies the message in a frame.
 type Type uint8
@@ -153,6 +153,7 @@ func (m *Hello) Code(c *Codec) {
 }
 
 // GetRevision returns the highest revision that both the dialer and this build have.
+// Revision 5 adds only to requests, so it needs no flag: a dialer of revision 4 treats it as 4.
 func (m *Hello) GetRevision() uint32 {
 	switch {
 	case !m.HasRevision:

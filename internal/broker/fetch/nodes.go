@@ -24,7 +24,8 @@ type Nodes struct {
 	upstream *upstream.Upstream
 	counters *Counters
 	fetches  map[tree.Hash]*nodeFetch
-	pins     map[uint64]pinnedRoot
+	// A transient pin must not satisfy a request for an ordinary one, so each kind has its table.
+	pins, transientPins pinTable
 	// pinCalls holds the callbacks of each open wire.Pin.
 	pinCalls map[wire.Pin][]func(server.Snapshot, error)
 }
@@ -33,7 +34,8 @@ type Nodes struct {
 func NewNodes(loop event.Loop, nodes *cache.Nodes, links *upstream.Upstream, counters *Counters) *Nodes {
 	return &Nodes{
 		loop: loop, nodes: nodes, upstream: links, counters: counters,
-		fetches: map[tree.Hash]*nodeFetch{}, pins: map[uint64]pinnedRoot{}, pinCalls: map[wire.Pin][]func(server.Snapshot, error){},
+		fetches: map[tree.Hash]*nodeFetch{}, pins: pinTable{}, transientPins: pinTable{},
+		pinCalls: map[wire.Pin][]func(server.Snapshot, error){},
 	}
 }
 
@@ -52,7 +54,10 @@ func (n *Nodes) OpenFallback() (snapshot server.Snapshot, exists bool) {
 }
 
 // DropPins is called when the store changes. Nodes are content-addressed, so the cache is valid in any store.
-func (n *Nodes) DropPins() { clear(n.pins) }
+func (n *Nodes) DropPins() {
+	clear(n.pins)
+	clear(n.transientPins)
+}
 
 // OpenView implements server.Backend. A node's hash determines its subtree in every version.
 func (n *Nodes) OpenView(_ uint64, locator wire.Locator) (tree.View, error) {

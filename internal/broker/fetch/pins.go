@@ -25,16 +25,22 @@ type pinnedRoot struct {
 	parentNumber uint64
 }
 
-// Pin implements server.Backend. Concurrent calls for one version and user share a request.
-func (n *Nodes) Pin(version uint64, user uint32, done func(server.Snapshot, error)) {
-	now := n.loop.Now()
-	if pin, isKnown := n.pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval && user != wire.AnyUser {
-		done(n.OpenSnapshot(pin.root), nil)
-		return
-	}
+// pinTable holds up to maxPins roots by version.
+type pinTable map[uint64]pinnedRoot
+
+// Pin implements server.Backend. Concurrent calls for one version, user and kind of pin share a request.
+func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
+	now, version, pins := n.loop.Now(), requested.Version, n.pins
 	request := wire.Pin{Timeout: upstream.SharedRequestTimeout, Version: version}
 	if n.upstream.Parent().AcceptsPinUser() {
-		request.User = user
+		request.User = requested.User
+	}
+	if requested.IsTransient && n.upstream.Parent().AcceptsTransientPins() {
+		request.IsTransient, pins = true, n.transientPins
+	}
+	if pin, isKnown := pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval && requested.User != wire.AnyUser {
+		done(n.OpenSnapshot(pin.root), nil)
+		return
 	}
 	n.pinCalls[request] = append(n.pinCalls[request], done)
 	if len(n.pinCalls[request]) > 1 {
@@ -43,7 +49,7 @@ func (n *Nodes) Pin(version uint64, user uint32, done func(server.Snapshot, erro
 	upstream.Call(n.upstream.Parent(), &request, func(reply *wire.PinReply, err error) {
 		var snapshot server.Snapshot
 		if err == nil {
-			n.recordPin(pinnedRoot{reply.Root, now, n.upstream.GetCounters().ParentConnections})
+			pins.recordPin(pinnedRoot{reply.Root, now, n.upstream.GetCounters().ParentConnections})
 			snapshot = n.OpenSnapshot(reply.Root)
 		}
 		callbacks := n.pinCalls[request]
@@ -55,14 +61,14 @@ func (n *Nodes) Pin(version uint64, user uint32, done func(server.Snapshot, erro
 	})
 }
 
-func (n *Nodes) recordPin(pin pinnedRoot) {
-	if len(n.pins) >= maxPins {
-		maps.DeleteFunc(n.pins, func(_ uint64, old pinnedRoot) bool { return pin.renewedAt-old.renewedAt >= wire.PinDuration })
-		if len(n.pins) > maxPins*3/4 {
-			clear(n.pins)
+func (t pinTable) recordPin(pin pinnedRoot) {
+	if len(t) >= maxPins {
+		maps.DeleteFunc(t, func(_ uint64, old pinnedRoot) bool { return pin.renewedAt-old.renewedAt >= wire.PinDuration })
+		if len(t) > maxPins*3/4 {
+			clear(t)
 		}
 	}
-	n.pins[pin.root.Version] = pin
+	t[pin.root.Version] = pin
 }
 
 // classifyExpiry makes the expiry of version retryable while an earlier parent may still have its pin. The current

@@ -358,6 +358,9 @@ func (l *Link) AcceptsPinUser() bool { return l != nil && l.revision >= 3 }
 // AcceptsLogTimes reports whether l, which may be nil, can carry wire.Hold.LogTime.
 func (l *Link) AcceptsLogTimes() bool { return l != nil && l.revision >= 4 }
 
+// AcceptsTransientPins reports whether l, which may be nil, can carry wire.Pin.IsTransient.
+func (l *Link) AcceptsTransientPins() bool { return l != nil && l.revision >= 5 }
+
 // GetLastCallID returns the ID of the call that was started last.
 func (l *Link) GetLastCallID() uint64 { return l.lastID }
 

@@ -27,7 +27,7 @@ var errUnmergeable = errors.New("the commands cannot share a commit")
 // A commit returns sums and sizes, but some replies also depend on other earlier state of keys.
 // So it reads those keys, and commits on the condition that they are unchanged. After a conflict,
 // steps whose effect does not depend on the state commit without that condition, and read the
-// version before their own. That pins the version, so past user.pinBudget they start again instead.
+// version before their own. A member may have to rebuild that version, so past user.pinBudget they start again instead.
 type execution struct {
 	connection *connection
 	steps      []*step
@@ -233,7 +233,7 @@ func (e *execution) commitThenRead() error {
 	// Versions are gap-free, so this is the state that the commit applied to.
 	c, token := e.connection, e.result.Token
 	// The first attempt has reserved the memory of this read.
-	err := c.batch.ReadAt(c.getContext(), client.Token{Store: token.Store, Version: token.Version - 1})
+	err := c.batch.ReadRecent(c.getContext(), client.Token{Store: token.Store, Version: token.Version - 1})
 	if err == nil {
 		_, err = e.loadStates(false)
 	}

@@ -14,7 +14,8 @@ import (
 	"holloway.example/rootcast/internal/transport"
 )
 
-// The pins for replies number at most 1,536 in any minute. A broker allows a client 2,048 within wire.PinDuration.
+// The transient pins for replies number at most 1,536 in any minute. That bounds the members' work. Below a node
+// without wire.Revision 5 they are ordinary pins, of which a restricted user gets 2,048 within wire.PinDuration.
 const (
 	maxPinBurst = 1024
 	pinInterval = time.Minute / 512
@@ -41,7 +42,7 @@ type user struct {
 	uid     uint32
 	session *client.Session
 	client  *userClient
-	// pinBudget limits execution.commitThenRead, whose read must not be refused after its commit.
+	// pinBudget limits execution.commitThenRead.
 	pinBudget  *rate.Limiter
 	retryLocks keyLocks
 	// storeChecks lets a burst of new connections share one call of isStoreReplaced.
