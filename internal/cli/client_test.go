@@ -109,6 +109,7 @@ func TestClientCommands(t *testing.T) {
 		run  func(t *testing.T, first, second commandRunner)
 	}{
 		{"get", checkGet}, {"bytes", checkArbitraryBytes}, {"list and delete", checkListAndDelete},
+		{"list without pin", checkListWithoutPin},
 		{"transactions", checkTransactions}, {"session file", checkSessionFile}, {"barrier", checkBarrier}, {"status", checkStatus},
 		{"timeouts", checkTimeoutMessages}, {"terminal", checkTerminalOutput},
 		{"full output", checkFullOutput}, {"future token", checkFutureTokenIsNotSaved}, {"failed save", checkFailedSaveKeepsStatus},

@@ -1,7 +1,6 @@
 package cli
 
 import (
-	"context"
 	"errors"
 	"fmt"
 	"time"
@@ -23,6 +22,7 @@ type freshnessFlags struct {
 type snapshotChoice struct {
 	exactToken client.Token
 	options    []client.ReadOption
+	isEventual bool
 }
 
 func addFreshnessFlags(command *cobra.Command) *freshnessFlags {
@@ -40,6 +40,7 @@ func (f *freshnessFlags) resolveChoice() (choice snapshotChoice, err error) {
 		choice.options = append(choice.options, client.Latest())
 	}
 	if f.isEventual {
+		choice.isEventual = true
 		choice.options = append(choice.options, client.Eventual())
 	}
 	if f.command.Flags().Changed("max-staleness") {
@@ -56,11 +57,4 @@ func (f *freshnessFlags) resolveChoice() (choice snapshotChoice, err error) {
 		choice.exactToken, err = parseTokenSetting("--at", f.exactToken)
 	}
 	return choice, err
-}
-
-func (c snapshotChoice) openSnapshot(ctx context.Context, session *client.Session) (*client.Snapshot, error) {
-	if c.exactToken.IsZero() {
-		return session.Snapshot(ctx, c.options...)
-	}
-	return session.SnapshotAt(ctx, c.exactToken)
 }

@@ -96,7 +96,7 @@ func (g *getCommand) run(keys []string) error {
 
 func (g *getCommand) readEntries(ctx context.Context, session *client.Session, choice snapshotChoice, keys []string) ([]client.Entry, error) {
 	if !choice.exactToken.IsZero() {
-		snapshot, err := choice.openSnapshot(ctx, session)
+		snapshot, err := session.SnapshotAt(ctx, choice.exactToken)
 		if err != nil {
 			return nil, err
 		}

@@ -5,6 +5,8 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"iter"
+	"sync"
 	"time"
 
 	"github.com/spf13/cobra"
@@ -43,17 +45,8 @@ whole listing.`,
 			return err
 		}
 		return list.runInSession(func(ctx context.Context, current *invocation) error {
-			snapshot, err := choice.openSnapshot(ctx, current.session)
-			if err != nil {
-				return err
-			}
-			defer snapshot.Close()
-			// The output may end the process with SIGPIPE, after it has revealed the snapshot.
-			if err := current.saveSession(ctx); err != nil {
-				return err
-			}
 			output := bufio.NewWriter(command.OutOrStdout())
-			if err := list.printListing(output, snapshot, arguments[0]); err != nil {
+			if err := list.listPrefix(ctx, output, current, choice, arguments[0]); err != nil {
 				return errors.Join(err, output.Flush())
 			}
 			return output.Flush()
@@ -62,9 +55,46 @@ whole listing.`,
 	return command
 }
 
-// printListing streams the entries. The timeout does not run while the consumer blocks the output.
-func (l *listCommand) printListing(output *bufio.Writer, snapshot *client.Snapshot, prefix string) error {
-	var options []client.ReadOption
+// listFunc is the method List of a client.Session or a client.Snapshot.
+type listFunc func(context.Context, string, ...client.ReadOption) iter.Seq2[client.Entry, error]
+
+// listPrefix opens a client.Snapshot only for an exact version, because that always takes one of the user's pins.
+func (l *listCommand) listPrefix(ctx context.Context, output *bufio.Writer, current *invocation, choice snapshotChoice, prefix string) error {
+	// The token of current.session may be above the snapshot's, which an empty listing could then not report.
+	session, options := current.client.NewSession(), choice.options
+	listEntries, getToken := session.List, session.Token
+	if choice.exactToken.IsZero() {
+		// Only ctx has a deadline, at which the broker reports what the read was waiting for.
+		if _, err := current.session.GetMany(ctx, nil, options...); err != nil {
+			return err
+		}
+		if !choice.isEventual {
+			options = []client.ReadOption{client.AtLeast(current.session.Token())}
+		}
+	} else {
+		snapshot, err := current.session.SnapshotAt(ctx, choice.exactToken)
+		if err != nil {
+			return err
+		}
+		defer snapshot.Close()
+		listEntries, getToken = snapshot.List, snapshot.Token
+	}
+	return l.printListing(output, listEntries, prefix, options, func() error {
+		if err := current.session.Restore(client.SessionState{Token: getToken()}); err != nil {
+			return err
+		}
+		// The output may end the process with SIGPIPE, after it has revealed the snapshot.
+		if err := current.saveSession(ctx); err != nil || !l.isJSON {
+			return err
+		}
+		_, err := fmt.Fprintf(output, `{"token":%q,"entries":[`, getToken())
+		return err
+	})
+}
+
+// printListing streams the entries, and calls startOutput once their snapshot is known.
+// The timeout does not run while the consumer blocks the output.
+func (l *listCommand) printListing(output *bufio.Writer, listEntries listFunc, prefix string, options []client.ReadOption, startOutput func() error) error {
 	if l.isOneLevel {
 		options = append(options, client.OneLevel())
 	}
@@ -76,23 +106,24 @@ func (l *listCommand) printListing(output *bufio.Writer, snapshot *client.Snapsh
 	timer := time.AfterFunc(l.timeout, cancel)
 	defer timer.Stop()
 
-	if l.isJSON {
-		_, _ = fmt.Fprintf(output, `{"token":%q,"entries":[`, snapshot.Token()) // later writes return the error
-	}
+	startOutput = sync.OnceValue(startOutput)
 	isFirst := true
-	for entry, err := range snapshot.List(ctx, prefix, options...) {
+	for entry, err := range listEntries(ctx, prefix, options...) {
 		if err != nil {
 			return err
 		}
 		timer.Stop()
+		if err := startOutput(); err != nil {
+			return err
+		}
 		if err := l.printEntry(output, entry, isFirst); err != nil {
 			return err
 		}
 		isFirst = false
 		timer.Reset(l.timeout)
 	}
-	if !l.isJSON {
-		return nil
+	if err := startOutput(); err != nil || !l.isJSON {
+		return err
 	}
 	_, err := output.WriteString("]}\n")
 	return err
