@@ -5,6 +5,7 @@ import (
 	"context"
 	"fmt"
 	"math"
+	"os"
 	"syscall"
 	"time"
 
@@ -33,16 +34,19 @@ that outlive PROGRAM are terminated before the lease is revoked. The lease lasts
 	var gracePeriod time.Duration
 	addGracePeriodFlag(command, &gracePeriod)
 	command.RunE = func(_ *cobra.Command, argv []string) error {
+		// Signals stay caught until the lease is revoked and the session is saved.
+		stopCatching := func() {}
+		defer func() { stopCatching() }()
 		return flags.runInSession(func(ctx context.Context, current *invocation) error {
 			lease, err := grantProgramLease(ctx, current.session, *ttl)
 			if err != nil {
 				return err
 			}
 			environment := append(flags.buildEnvironment(), leaseVariable+"="+formatLease(current.session, lease.Lease).String())
-			runErr := runWithLease(command, argv, environment, lease, gracePeriod)
-			ctx, cancel := context.WithTimeout(context.WithoutCancel(ctx), flags.timeout)
-			defer cancel()
-			if _, err := lease.Revoke(ctx); err != nil {
+			var signals <-chan os.Signal
+			signals, stopCatching = catchJobSignals()
+			runErr := runWithLease(command, argv, environment, lease, gracePeriod, signals)
+			if err := revokeProgramLease(context.WithoutCancel(ctx), lease, flags.timeout, signals); err != nil {
 				// The program's status stands: a retryable one would make a script run it again.
 				command.PrintErrf("rootcast: lease %d was not revoked, and will expire: %v\n", lease.ID(), err)
 			}
@@ -52,10 +56,19 @@ that outlive PROGRAM are terminated before the lease is revoked. The lease lasts
 	return command
 }
 
+// revokeProgramLease waits for at most timeout, and at most terminationTimeout after a stop signal.
+func revokeProgramLease(parent context.Context, lease *programLease, timeout time.Duration, signals <-chan os.Signal) error {
+	ctx, cancel := context.WithTimeout(parent, timeout)
+	defer cancel()
+	signaled, finish := cancelOnStopSignal(parent, signals)
+	defer context.AfterFunc(signaled, func() { time.AfterFunc(terminationTimeout, cancel) })()
+	_, err := lease.Revoke(ctx)
+	_ = finish()
+	return err
+}
+
 // runWithLease returns once a program and its descendants have ended. It stops them if the lease may be lost or the command is interrupted.
-func runWithLease(command *cobra.Command, argv, environment []string, lease *programLease, gracePeriod time.Duration) error {
-	signals, stop := catchJobSignals()
-	defer stop()
+func runWithLease(command *cobra.Command, argv, environment []string, lease *programLease, gracePeriod time.Duration, signals <-chan os.Signal) error {
 	// This process adopts the program's descendants if the supervisor dies.
 	tree, err := proctree.New()
 	if err != nil {
