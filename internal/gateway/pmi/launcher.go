@@ -13,7 +13,7 @@
 //	pmi/exit          the round of pmi/exchange at which a node had no ranks left
 //	pmi/abort         the first failure; every launcher watches it
 //	pmi/reserve       padding, which the commit of pmi/abort deletes; or the node that has the first claim to pmi/abort;
-//	                  or an exit without finalize whose timeout has passed
+//	                  or an exit without finalize whose timeout has passed; or a SIGTERM to a launcher whose ranks have exited
 //	pmi/start         barrier: every launcher has registered
 //	pmi/exchange      barrier: each PMI barrier or PMIx fence of the whole job, and then the exit of all ranks
 //	pmi/fence/G       barrier: each PMIx fence of a list of ranks
@@ -288,6 +288,9 @@ func (l *launcher) runJob() error {
 	// The ring of watches covers every launcher with one watch each.
 	stopWatch = l.startNodeWatch(l.getNextNodeIndex())
 	defer stopWatch()
+	if l.Layout.nodeCount > 1 {
+		l.monitors.Go(l.watchExitedNodes)
+	}
 	l.exchange.events = make(chan rankEvent, 2*l.rankCount)
 	if l.pmix != nil {
 		if err := l.pmix.startServing(); err != nil {

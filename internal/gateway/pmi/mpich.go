@@ -5,13 +5,10 @@ import (
 	"fmt"
 	"hash/fnv"
 	"os"
-	"strings"
 	"sync"
 	"sync/atomic"
 	"syscall"
 	"time"
-
-	"holloway.example/rootcast/client"
 )
 
 // mpichState covers what MPICH 5 does in the node's shared memory and not through PMI: it waits there in MPI_Init,
@@ -59,9 +56,6 @@ func (l *launcher) recordMPICHStart(programCount int64) error {
 				l.fail(fmt.Errorf("start-up: only %d of the node's %d ranks initialized PMI within %s", count, l.rankCount, l.Timeout))
 			}
 		})
-		if l.Layout.nodeCount > 1 {
-			l.monitors.Go(l.watchOverdueExit)
-		}
 	}
 	l.mpich.programCount = max(l.mpich.programCount, programCount)
 	return l.mpich.checkFirstExit()
@@ -170,20 +164,6 @@ func (l *launcher) waitForAllExits(timeout time.Duration) bool {
 		return false
 	}
 	return true
-}
-
-// watchOverdueExit applies another node's enforceFinalizeTimeout to this node's ranks.
-func (l *launcher) watchOverdueExit() {
-	for batch, err := range l.session.Watch(l.running, client.WatchKey(l.formatName("reserve"))) {
-		if err != nil || l.exchange.hasNodeExited.Load() {
-			return
-		}
-		for _, entry := range batch.Entries {
-			if reason, isOverdue := strings.CutPrefix(strings.TrimSpace(string(entry.Value)), overdueExitPrefix); isOverdue {
-				l.fail(fmt.Errorf("on another node: %q", reason))
-			}
-		}
-	}
 }
 
 // checkSharedMemoryReleased resolves the ambiguous exits once all of the node's ranks have ended a program.

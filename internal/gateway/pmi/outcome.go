@@ -6,6 +6,7 @@ package pmi
 //   - Only a launcher whose node key exists can commit it. Any failure after a cancellation is a consequence of that.
 //   - A launcher whose rank died of SIGTERM waits for a preemption. Meanwhile its claim in pmi/reserve makes the others wait for its commit.
 //   - A preempted launcher commits the key before the barrier pmi/done. The job has succeeded if the key is absent after it.
+//   - A launcher whose ranks have exited only requests a preemption, in pmi/reserve. One that still has ranks commits it.
 //   - A launcher deletes its node key once it knows the failure. The author of pmi/abort keeps it until no node key is left.
 //     So a node key that is gone while its lease lives means that the job was canceled, which also ends a grace period.
 
@@ -26,6 +27,9 @@ import (
 
 // nodePollInterval is how often a launcher that waits at pmi/done checks the next node.
 const nodePollInterval = time.Second
+
+// preemptionRequestPrefix starts a value of pmi/reserve that gives the reason for a requested preemption.
+const preemptionRequestPrefix = "preempt: "
 
 // errNodeKeyDeleted means that the launcher is no longer part of the job.
 var errNodeKeyDeleted = errors.New("the launcher's node key was deleted")
@@ -72,6 +76,35 @@ func (l *launcher) publishPreemption() {
 		ctx, cancel := l.newRequestContext()
 		defer cancel()
 		l.preemption, l.preemptionErr = l.publishFailure(ctx)
+	}
+}
+
+// requestPreemption handles a SIGTERM after the exit of the node's ranks. It fails the job only if another node still has ranks.
+func (l *launcher) requestPreemption(failure *JobError) {
+	request := fmt.Sprintf("%s%s on node %d", preemptionRequestPrefix, failure.Reason, l.NodeIndex)
+	if l.writeReserve(request, l.requireNodeKey()) == nil {
+		select {
+		case <-l.preemptionPublished: // From now on, preemptJob affects only this node's processes.
+		case <-time.After(l.Timeout): // Launchers of release 0.7.0 and earlier ignore the request.
+		}
+	}
+	l.preemptJob(failure)
+}
+
+// watchExitedNodes applies another node's enforceFinalizeTimeout or requestPreemption, if this node still has ranks.
+func (l *launcher) watchExitedNodes() {
+	for batch, err := range l.session.Watch(l.running, client.WatchKey(l.formatName("reserve"))) {
+		if err != nil || l.exchange.hasNodeExited.Load() {
+			return
+		}
+		for _, entry := range batch.Entries {
+			text := strings.TrimSpace(string(entry.Value))
+			if reason, isOverdue := strings.CutPrefix(text, overdueExitPrefix); isOverdue {
+				l.fail(fmt.Errorf("on another node: %q", reason))
+			} else if reason, isRequest := strings.CutPrefix(text, preemptionRequestPrefix); isRequest {
+				l.preemptJob(&JobError{Status: failureStatus, NodeIndex: l.NodeIndex, Reason: reason, IsPreemption: true})
+			}
+		}
 	}
 }
 
@@ -134,13 +167,20 @@ func (l *launcher) hasLeftBeforeLastBarrier(ctx context.Context, nodeIndex int) 
 func (l *launcher) claimFailure() { l.replacePadding(strconv.Itoa(l.NodeIndex)) }
 
 // replacePadding writes text to pmi/reserve and keeps its size. It does nothing if another text is there, or the store does not answer.
-func (l *launcher) replacePadding(text string) {
+func (l *launcher) replacePadding(text string) { _ = l.writeReserve(text, l.requireNoClaim()) }
+
+func (l *launcher) writeReserve(text string, condition client.Condition) error {
 	ctx, cancel := context.WithTimeout(l.running, l.Timeout)
 	defer cancel()
-	_, _ = l.session.Commit(ctx, client.Txn{
-		Conditions: []client.Condition{l.requireNoClaim()},
+	_, err := l.session.Commit(ctx, client.Txn{
+		Conditions: []client.Condition{condition},
 		Operations: []client.Operation{l.newPutOperation("reserve", fmt.Appendf(nil, "%*s", maxFailureBytes, text))},
 	})
+	return err
+}
+
+func (l *launcher) requireNodeKey() client.Condition {
+	return client.IfValue(l.formatNodeKey(l.NodeIndex), []byte(l.Layout.formatMapping()))
 }
 
 func (l *launcher) requireNoClaim() client.Condition {
@@ -155,7 +195,7 @@ func (l *launcher) publishFailure(ctx context.Context) (*JobError, error) {
 		return failure, nil
 	}
 	abortKey, nodeKey, reserveKey := l.formatName("abort"), l.formatNodeKey(l.NodeIndex), l.formatName("reserve")
-	membership := []client.Condition{client.IfAbsent(abortKey), client.IfValue(nodeKey, []byte(l.Layout.formatMapping()))}
+	membership := []client.Condition{client.IfAbsent(abortKey), l.requireNodeKey()}
 	conditions := membership
 	if !failure.IsPreemption {
 		failure = cmp.Or(l.terminatedRank.Load(), failure)

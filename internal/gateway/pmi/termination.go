@@ -37,7 +37,11 @@ func (l *launcher) handleSignals() {
 				l.processes.SignalPrograms(number)
 			case syscall.SIGTERM:
 				failure.IsPreemption = true
-				l.preemptJob(failure)
+				if l.exchange.hasNodeExited.Load() {
+					go l.requestPreemption(failure)
+				} else {
+					l.preemptJob(failure)
+				}
 			default:
 				l.isInterrupted.Store(true)
 				l.fail(failure)
