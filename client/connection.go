@@ -18,6 +18,9 @@ const (
 	// maxInFlightBytes bounds the unanswered requests of a connection, and its
 	// unwritten output. One request may pass it. At the limit, calls back off.
 	maxInFlightBytes = 64 << 20
+	// maxRenewalBytes replaces maxInFlightBytes for the requests that keep a lease or pin alive.
+	// It exceeds that by more than a largest request, so that other calls cannot starve them.
+	maxRenewalBytes = 2 * maxInFlightBytes
 	// callOverheadBytes is charged for each request, which also bounds their count.
 	callOverheadBytes = 128
 )
@@ -142,15 +145,20 @@ func (c *connection) awaitCall(ctx context.Context, call *call) {
 
 // sendRequest reports whether the caller has become the reader.
 func (c *connection) sendRequest(call *call, request wire.Message, timeout time.Duration) (isReader bool, err error) {
+	limitBytes := maxInFlightBytes
+	switch request.(type) {
+	case *wire.Renew, *wire.Pin:
+		limitBytes = maxRenewalBytes
+	}
 	c.mutex.Lock()
 	if c.isClosed.Load() {
 		c.mutex.Unlock()
 		return false, kv.Errorf(kv.CodeUnavailable, "the connection to endpoint %q was closed", c.endpoint.path)
 	}
-	if max(c.inFlightBytes, len(c.output.queue)) >= maxInFlightBytes {
+	if max(c.inFlightBytes, len(c.output.queue)) >= limitBytes {
 		c.mutex.Unlock()
 		return false, kv.Errorf(kv.CodeOverloaded, "requests in flight to endpoint %q reached the limit of %d bytes",
-			c.endpoint.path, maxInFlightBytes)
+			c.endpoint.path, limitBytes)
 	}
 	call.costBytes = c.queueRequest(request) + callOverheadBytes
 	call.id = c.lastID
