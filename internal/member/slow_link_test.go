@@ -177,3 +177,46 @@ func TestLeaderCountsOpenSlowLinkAsFailed(t *testing.T) {
 	leader.dropBulkOutput(fast)
 	fast.requireCommit(7 * time.Second)
 }
+
+// startSlowHandover limits the leader's output under a steady load of large and small commits, and returns at the start of its handover.
+func startSlowHandover(t *testing.T, voterCount int, bytesPerSecond float64) (c *testCluster, leader *testMember) {
+	c = newTestCluster(t, 1, voterCount, 0)
+	c.checkpointLogBytes = 1 << 30
+	c.addMachines()
+	c.startAll()
+	leader = c.waitForLeader()
+	var proposeCommit func(index int)
+	proposeCommit = func(index int) {
+		leader.propose("small", nil)
+		if index%10 == 0 {
+			leader.propose("large", make([]byte, largeValueBytes))
+		}
+		c.world.Schedule(150*time.Millisecond, func() { proposeCommit(index + 1) })
+	}
+	proposeCommit(0)
+	c.world.Run(8 * time.Second)
+	c.world.Machines[leader.name].BytesPerSecond = bytesPerSecond
+	c.waitUntil("the start of a handover", func() bool { return leader.replica.Counters().SlowLeaderHandovers.Load() > 0 })
+	return c, leader
+}
+
+func TestSlowLeaderIsReplacedBehindLargeAppends(t *testing.T) {
+	for _, voterCount := range []int{3, 5} {
+		c, leader := startSlowHandover(t, voterCount, float64(voterCount-1)*400_000)
+		c.world.Run(2 * time.Second)
+		if !slices.ContainsFunc(c.listOthers(leader), func(m *testMember) bool { return m.replica.supervisor.Node.IsLeader() }) {
+			t.Errorf("voterCount=%d: no other member leads 2 s after the start of the handover", voterCount)
+		}
+	}
+}
+
+func TestSlowLeaderStaysWithoutAnotherMajority(t *testing.T) {
+	for index := range 2 {
+		c, leader := startSlowHandover(t, 3, 800_000)
+		c.listOthers(leader)[index].kill(false)
+		c.world.Run(time.Second)
+		if !leader.replica.supervisor.Node.IsLeader() {
+			t.Errorf("the leader stepped down while follower %d was down", index)
+		}
+	}
+}
