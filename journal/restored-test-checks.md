@@ -39,6 +39,8 @@ Uncanceled ones succeeded there, in 0.05 to 1.9 s. Without the 32 ordinary sessi
 The rule, the cancellations and the faults are unchanged. Two more clients repeat an uncanceled large `Commit` and `StreamCommit` until one succeeds, which must happen during the load. Those count for the rule.
 So no success within 256 ms is required any more, and a success of each method is required whatever the number of refusals. Seeds 1 to 4 passed twice on four cores. A planted refusal of every large streamed commit fails both checks.
 
+Those successes could precede every cancellation: a planted refusal of all streamed commits after the first canceled one passed. Each method must now succeed again after the load, which that bug fails.
+
 ## Open findings
 
 - **A forced sole voter can end without a leader** (seed 30 of `TestMembershipChanges` at release 0.6.0). Its log ends with a promotion that nobody knows to be committed. The learner joins the new store and discards its log, the promotion is applied, and two voters of which one is empty cannot recover. No commit is lost. The command's timeout tells the operator to repeat it, which works, so the simulated operator repeats it once, in this state only. A fix would have to make learners founders of the new store. It was not tried.

@@ -33,7 +33,15 @@ func TestPromisesHoldWithAbandonedCommits(t *testing.T) {
 		loads[0] = func(w *worker, load context.Context) {
 			var workers sync.WaitGroup
 			for _, isStreamed := range []bool{false, true} {
-				workers.Go(func() { a.newWorker(a.seed).completeLargeCommit(load, isStreamed) })
+				workers.Go(func() {
+					uncanceled := a.newWorker(a.seed)
+					uncanceled.completeLargeCommit(load, isStreamed)
+					// That success may precede every cancellation, so it does not show that they leave the store usable.
+					<-load.Done()
+					ctx, cancel := context.WithTimeout(a.Ctx, time.Minute)
+					defer cancel()
+					uncanceled.completeLargeCommit(ctx, isStreamed)
+				})
 			}
 			w.runCanceledCommits(load)
 			workers.Wait()
@@ -71,9 +79,9 @@ func (w *worker) selectCommitMethod(isStreamed bool) (label string, commit func(
 	return "Cancelable Commit", w.session.Commit
 }
 
-// completeLargeCommit requires one success during load. On a slow machine, runCanceledCommits cancels every call before its reply.
-func (w *worker) completeLargeCommit(load context.Context, isStreamed bool) {
-	for poll.Sleep(load, 50*time.Millisecond) {
+// completeLargeCommit requires one success before ctx ends. On a slow machine, runCanceledCommits cancels every call before its reply.
+func (w *worker) completeLargeCommit(ctx context.Context, isStreamed bool) {
+	for poll.Sleep(ctx, 50*time.Millisecond) {
 		w = w.newWorker(w.random.Uint64())
 		label, commit := w.selectCommitMethod(isStreamed)
 		record := w.generateLargeCommit()
