@@ -29,6 +29,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	binary := testcluster.BuildBinary(t)
 	d, processIDs := startDevCommand(t, *previousBinary, "--brokers", "3", "--fanout", "1")
+	previousLevel := d.waitForVoters(d.Members...).Members[0].SupportedFeatureLevel
 	background := d.startLoad(d.Brokers...)
 	for index, node := range d.Nodes() {
 		d.terminateDevProcess(node, processIDs[index])
@@ -58,7 +59,12 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	before := d.waitForEqualRoots()
 	d.stopNodes(d.Members...)
 	previousArgv := append([]string{*previousBinary}, d.Members[0].Argv[1:]...)
-	requireContains(t, testcluster.RunCommand(t, 2, previousArgv...), "newer format")
+	if previousLevel == uint32(statemachine.NewestLevel) {
+		// Formats change only with the level, so a member can still return to that release.
+		d.Members[0].Argv = previousArgv
+	} else {
+		requireContains(t, testcluster.RunCommand(t, 2, previousArgv...), "newer format")
+	}
 	d.StartNodes(d.Members...)
 	after := d.waitForEqualRoots()
 	if after.RootHash != before.RootHash || after.Version != before.Version {
