@@ -82,6 +82,14 @@ def test_extended_api(connect_store: StoreFactory) -> None:
     assert connect_store(1).multi_get(["c", "a", "b"]) == [b"\x00\xff", b"potato", b"tato"]
 
 
+def test_generator_arguments(connect_store: StoreFactory) -> None:
+    store: Any = connect_store(0)
+    store.multi_set((key for key in "ab"), (value for value in "12"))
+    store.wait(key for key in "ab")
+    assert store.multi_get(key for key in "ab") == [b"1", b"2"]
+    assert (store.check(key for key in "ab"), store.check(key for key in "abc")) == (True, False)
+
+
 def test_waits_and_timeouts(connect_store: StoreFactory, executor: Executor) -> None:
     store = connect_store(0)
     waiter = executor.submit(connect_store(1).multi_get, ["a", "b", "c"])

@@ -4,7 +4,7 @@ import functools
 import math
 import os
 import time
-from collections.abc import Callable, Iterator, Sequence
+from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import timedelta
 from typing import ParamSpec, TypeVar
 from urllib.parse import parse_qsl, urlparse
@@ -58,6 +58,12 @@ def _get_shared_client(endpoint: str | None, seconds: float) -> Client:
 
 def _encode_value(value: str | bytes) -> bytes:
     return value.encode() if isinstance(value, str) else value
+
+
+def _convert_keys(keys: Iterable[Key]) -> list[Key]:
+    if isinstance(keys, Key):
+        raise TypeError(f"keys is {keys!r}: expected a list of keys")
+    return list(keys)
 
 
 def _convert_timeout(timeout: timedelta) -> float:
@@ -141,8 +147,6 @@ class Store(dist.Store):
         self, keys: Sequence[Key], seconds: float, *, includes_queues: bool = False, is_atomic: bool = False
     ) -> list[bytes | None]:
         """With includes_queues, an absent key whose queue has an element has the value b""."""
-        if isinstance(keys, Key):
-            raise TypeError(f"keys is {keys!r}: expected a list of keys")
         length_keys = {
             index: length_key
             for index, key in enumerate(keys if includes_queues else [])
@@ -191,7 +195,8 @@ class Store(dist.Store):
         self.multi_set([key], [value])
 
     @_translate_errors
-    def multi_set(self, keys: Sequence[Key], values: Sequence[str | bytes]) -> None:
+    def multi_set(self, keys: Iterable[Key], values: Iterable[str | bytes]) -> None:
+        keys, values = list(keys), list(values)
         if len(keys) != len(values):
             raise ValueError(f"multi_set has {len(keys)} keys and {len(values)} values: expected equal counts")
         pairs = zip(keys, values, strict=True)
@@ -202,9 +207,9 @@ class Store(dist.Store):
         return self.multi_get([key])[0]
 
     @_translate_errors
-    def multi_get(self, keys: Sequence[Key]) -> list[bytes]:
+    def multi_get(self, keys: Iterable[Key]) -> list[bytes]:
         """Wait until one snapshot has all keys, and return their values in it."""
-        seconds = self._get_seconds()
+        keys, seconds = _convert_keys(keys), self._get_seconds()
         deadline = time.monotonic() + seconds
         values = self._read_values(keys, seconds)
         is_complete = len(keys) <= _MAX_READ_KEYS and None not in values
@@ -217,14 +222,16 @@ class Store(dist.Store):
         return [value for value in values if value is not None]
 
     @_translate_errors
-    def wait(self, keys: Sequence[Key], timeout: timedelta | None = None) -> None:
+    def wait(self, keys: Iterable[Key], timeout: timedelta | None = None) -> None:
+        keys = _convert_keys(keys)
         seconds = self._get_seconds() if timeout is None else _convert_timeout(timeout)
         deadline = time.monotonic() + seconds
         values = self._read_values(keys, seconds, includes_queues=True)
         self._fill_missing_values(keys, values, deadline, seconds, includes_queues=True)
 
     @_translate_errors
-    def check(self, keys: Sequence[Key]) -> bool:
+    def check(self, keys: Iterable[Key]) -> bool:
+        keys = _convert_keys(keys)
         read_values = functools.partial(self._read_values, keys, self._get_seconds(), includes_queues=True)
         is_one_batch = 2 * len(keys) <= _MAX_READ_KEYS  # each key also has a queue
         return None not in read_values() and (is_one_batch or None not in read_values(is_atomic=True))
