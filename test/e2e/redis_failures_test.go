@@ -112,7 +112,7 @@ func TestRedisErrorsWithoutMajorityAndAfterForcedRecovery(t *testing.T) {
 	waitForReply(dialNew, "GET key", `"value"`)
 }
 
-// A client would resend the INCR if the connection closed without its reply.
+// A client would resend the INCR if the connection closed without its reply, and go-redis also without a later one.
 func TestRedisStopAnswersWriteInProgress(t *testing.T) {
 	f := startFixture(t, addLongRESPTimeout(devcluster.Options{MemberCount: 1, BrokerCount: 1}))
 	writer, waiter := f.dialRESP(1), f.dialRESP(1)
@@ -120,11 +120,13 @@ func TestRedisStopAnswersWriteInProgress(t *testing.T) {
 	waiter.runScript("PING => +PONG")
 	waiter.sendCommands("ROOTCAST.WAITKEY absent 86400000")
 	requireNoError(t, f.Members[0].Pause())
-	writer.sendCommands("PING", "INCR count")
+	writer.sendCommands("PING", "INCR count", "ROOTCAST.WAITKEY count 86400000", "INCR count")
 	requireContains(t, writer.readReply(), "+PONG")
 	requireNoError(t, f.getBroker(1).Signal(syscall.SIGTERM))
 	waiter.requireClosed()
 	requireNoError(t, f.Members[0].Resume())
 	requireContains(t, writer.readReply(), ":2")
+	requireContains(t, writer.readReply(), "2")
+	requireContains(t, writer.readReply(), ":3")
 	writer.requireClosed()
 }

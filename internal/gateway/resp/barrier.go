@@ -38,7 +38,7 @@ func (c *connection) runBarrier(arguments [][]byte) error {
 		return err
 	}
 	c.account.hasCommitted.Store(true) // a resent arrival could join the next round
-	return c.runBlocking(timeout, len(name), func(ctx context.Context) error {
+	return c.runBlocking(c.gateway.lifetime, timeout, len(name), func(ctx context.Context) error {
 		defer c.startClientWait()()
 		if err := cmp.Or(c.gateway.lifetime.Err(), c.socket.requireOpenInput()); err != nil {
 			return err

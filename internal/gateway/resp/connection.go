@@ -58,7 +58,7 @@ type connection struct {
 	// isCommitting is set from the start of a commit until a later command needs memory for its input. evictionMutex orders that start and evictCommand.
 	isCommitting  atomic.Bool
 	evictionMutex sync.Mutex
-	// lifetime is the parent context of the commands that do not block. It outlasts the gateway's, until interruptCommands.
+	// lifetime is the parent context of the commands that a stop lets finish. It outlasts the gateway's, until interruptCommands.
 	lifetime    context.Context
 	endLifetime context.CancelFunc
 	// isInterrupted refuses further writes. writeMutex is held during a write's reads and commit.
@@ -244,9 +244,9 @@ func (c *connection) reserveInput(totalBytes int) error {
 	return err
 }
 
-// runBlocking sends the earlier replies, and calls wait with a context that also ends if the client disconnects.
+// runBlocking sends the earlier replies, and calls wait with a child of lifetime that also ends if the client disconnects.
 // That discards the later commands. It invalidates the command's arguments. keyBytes is the size of the key or barrier name.
-func (c *connection) runBlocking(timeout time.Duration, keyBytes int, wait func(context.Context) error) error {
+func (c *connection) runBlocking(lifetime context.Context, timeout time.Duration, keyBytes int, wait func(context.Context) error) error {
 	c.flushAll()
 	c.shrinkWorkspace()
 	c.trace.stopClock()
@@ -258,7 +258,7 @@ func (c *connection) runBlocking(timeout time.Duration, keyBytes int, wait func(
 	c.gateway.memory.accountant.AddGatewayBytes(callBytes)
 	defer c.gateway.memory.accountant.AddGatewayBytes(-callBytes)
 	c.gateway.memory.rebalance(0)
-	ctx, cancel := context.WithDeadline(c.gateway.lifetime, c.limitDeadline(time.Now(), timeout))
+	ctx, cancel := context.WithDeadline(lifetime, c.limitDeadline(time.Now(), timeout))
 	defer cancel()
 	c.socket.setHangupCallback(cancel)
 	defer c.socket.setHangupCallback(nil)

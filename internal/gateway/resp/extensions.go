@@ -168,7 +168,11 @@ func (c *connection) runWaitKey(arguments [][]byte) error {
 		return err
 	}
 	key := bytes.Clone(arguments[0])
-	return c.runBlocking(timeout, len(key), func(ctx context.Context) error {
+	lifetime := c.gateway.lifetime
+	if c.account.hasCommitted.Load() {
+		lifetime = c.lifetime // if a stop cancelled the wait, go-redis would resend the pipeline's applied writes
+	}
+	return c.runBlocking(lifetime, timeout, len(key), func(ctx context.Context) error {
 		// The value waits for memory until timeout. One fetch has the gateway's timeout, which bounds how long it holds that memory.
 		read := func(ctx context.Context) error {
 			if err := c.waitForKey(ctx, key); err != nil {

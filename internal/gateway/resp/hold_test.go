@@ -93,7 +93,7 @@ func TestHeldRepliesPrecedeStopAndBlockingCommand(t *testing.T) {
 				c.serve()
 			} else {
 				c.restoreWorkspace()
-				_ = c.runBlocking(time.Second, 0, func(context.Context) error { return nil })
+				_ = c.runBlocking(t.Context(), time.Second, 0, func(context.Context) error { return nil })
 			}
 			replies := make([]byte, 1<<20)
 			_, _ = unix.Read(clientDescriptor, replies)

@@ -9,10 +9,13 @@ import (
 )
 
 const (
-	// stopFlushTimeout bounds how long Close waits for a connection to finish its input, and then for the client to read the replies.
-	stopFlushTimeout = 500 * time.Millisecond
-	// stopWriteTimeout bounds the wait for a write in progress between those two, even if Options.Timeout is longer.
+	// stopDrainTimeout bounds how long Close waits for a connection to finish its input. It exceeds
+	// DefaultTimeout, and equals go-redis's read timeout, after which that resends the pipeline even without a stop.
+	stopDrainTimeout = 5 * time.Second
+	// stopWriteTimeout then bounds the wait for a write in progress, even if Options.Timeout is longer.
 	stopWriteTimeout = DefaultTimeout
+	// stopFlushTimeout then bounds the wait for the client to read the replies.
+	stopFlushTimeout = 500 * time.Millisecond
 )
 
 // isStopping reports whether Close was called.
@@ -24,7 +27,7 @@ func (g *Gateway) isStopping() bool { return g.lifetime.Err() != nil }
 // go-redis and redis-py resend the whole pipeline, so serve first finishes the input that the socket holds.
 func (c *connection) stopServing() {
 	c.socket.handleEvents(unix.EPOLLIN)
-	time.AfterFunc(stopFlushTimeout, c.interruptCommands)
+	time.AfterFunc(stopDrainTimeout, c.interruptCommands)
 }
 
 // interruptCommands ends the commands after the write in progress. It is safe for concurrent use.

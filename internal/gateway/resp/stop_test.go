@@ -38,7 +38,7 @@ func TestStopAnswersInputAndWaitsForClientRead(t *testing.T) {
 			synctest.Wait()
 			sendText(t, clientDescriptor, "PING\n") // EPIPE after a close
 			if !isRead {
-				time.Sleep(2 * stopFlushTimeout)
+				time.Sleep(stopDrainTimeout + stopFlushTimeout)
 				synctest.Wait()
 			} else if replies := readReplies(t, clientDescriptor); replies != ":1 +PONG" {
 				t.Errorf("replies = %q, expected :1 +PONG", replies)
@@ -47,6 +47,22 @@ func TestStopAnswersInputAndWaitsForClientRead(t *testing.T) {
 			c.gateway.goroutines.Wait()
 		})
 	}
+}
+
+func TestStopFinishesPipelineBehindSlowWrite(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		c, clientDescriptor, _ := openBlockedConnection(t)
+		sendText(t, clientDescriptor, "PING\n")
+		stopGateway(t, c)
+		time.Sleep(DefaultTimeout + DefaultTimeout/graceDivisor) // the longest duration of a small write
+		if c.lifetime.Err() != nil || c.isInterrupted.Load() {
+			t.Error("the commands behind the write were interrupted")
+		}
+		c.serve()
+		if replies := readReplies(t, clientDescriptor); replies != "+PONG" {
+			t.Errorf("replies = %q, expected +PONG", replies)
+		}
+	})
 }
 
 func TestInterruptionWaitsForStartedWrite(t *testing.T) {
