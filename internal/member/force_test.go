@@ -177,3 +177,40 @@ func TestLearnerWithoutLogJoinsAfterForcedRecovery(t *testing.T) {
 	learner.start()
 	c.requireConvergence()
 }
+
+// The removed member is a founder, and does not append the last entry of the forced log.
+func TestForcedRecoveryCompletesPendingRemovalOfFounder(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			c := startTestCluster(t, seed, 3)
+			c.requireConvergence()
+			leader := c.waitForLeader()
+			removed, absent := c.listOthers(leader)[0], c.listOthers(leader)[1]
+			for leader.replica.Counters().ProposedChanges.Load() == 0 {
+				openAdminStream(leader, admin.RemoveRequest{Name: removed.name})
+				c.world.RunUntil(time.Second, func() bool { return leader.replica.Counters().ProposedChanges.Load() > 0 })
+			}
+			absent.cutPower()
+			c.world.Run(100 * time.Millisecond)
+			leader.cutPower()
+			removed.cutPower()
+			for bit, m := range []*testMember{removed, absent} {
+				if seed>>bit&1 != 0 {
+					m.disk = vfs.NewCrashableMem()
+				}
+			}
+			leader.start()
+			removed.start()
+			c.requireNoServiceFor(5*time.Second, leader)
+			c.requireNoError(leader.requestForce(event.RoleAdmin))
+			if c.world.RunUntil(5*time.Second, func() bool { return removed.replica.network.Known.IsRemoved() }) {
+				t.Fatalf("the removal was committed without %s, expected it to need both remaining voters", absent.name)
+			}
+			absent.start()
+			c.waitUntil("the removal is applied", func() bool { return removed.replica.network.Known.IsRemoved() })
+			removed.kill(false)
+			c.requireConvergence()
+		})
+	}
+}

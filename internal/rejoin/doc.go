@@ -63,7 +63,7 @@
 //   - Do not call Tick for an unrecovered sole voter, unless its disk is provisional or it was forced.
 //   - Propose a change only after the previous one is applied. While there are two voters, propose
 //     nothing after a change or an election until that entry is applied.
-//   - Do not append the member's own removal if it leaves two voters.
+//   - Do not append the member's own removal if it leaves two voters. Call ObserveOwnRemoval instead.
 //   - Drop MsgVote and MsgPreVote unless AllowsVote. Until IsRecovered, do not campaign, drop
 //     MsgTimeoutNow, and serve no reads.
 //   - A leader that steps down because its term's epoch rose should campaign at once.

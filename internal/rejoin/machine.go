@@ -126,6 +126,14 @@ func (m *Machine) ObserveEpoch(epoch uint64) Output {
 	return output
 }
 
+// ObserveOwnRemoval lowers the floor to previous, which precedes a removal that this member does not append, in the log
+// of a leader of its term or a later one. The member has acknowledged no later entry of that log, and could reach no higher floor.
+func (m *Machine) ObserveOwnRemoval(previous Position) {
+	if m.phase == phaseCatchUp && previous.Compare(m.floor) < 0 {
+		m.floor = previous
+	}
+}
+
 // IsRecovered reports whether the member is a full participant in Raft.
 func (m *Machine) IsRecovered() bool { return m.phase == phaseRecovered }
 

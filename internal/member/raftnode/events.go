@@ -120,9 +120,23 @@ func (n *Node) handleRaft(inbound *peernet.Inbound, body []byte) error {
 }
 
 func (n *Node) stepPeerMessage(message *raftpb.Message) {
-	message.Entries = n.Changer.dropOwnRemoval(message.Entries)
+	if kept := n.Changer.dropOwnRemoval(message.Entries); len(kept) < len(message.Entries) {
+		message.Entries = kept
+		n.limitRecoveryFloor(message)
+	}
 	n.election.detectHandover(message)
 	n.step(message)
+}
+
+// limitRecoveryFloor handles an append that ends before this member's own removal. A deposed leader's log may lack committed entries.
+func (n *Node) limitRecoveryFloor(message *raftpb.Message) {
+	last := rejoin.Position{Term: message.GetLogTerm(), Index: message.GetIndex() + uint64(len(message.Entries))}
+	if count := len(message.Entries); count > 0 {
+		last.Term = message.Entries[count-1].GetTerm()
+	}
+	if message.GetTerm() >= n.HardState.GetTerm() {
+		n.options.Recovery.ObserveOwnRemoval(last)
+	}
 }
 
 // isAdmitted reports whether the state of the recovery lets Raft see message.
