@@ -9,6 +9,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
@@ -29,11 +30,23 @@ func TestEmptyMemberOfEarlierReleaseIsReportedWithBothLevels(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	c.requireConvergence()
 	leader := c.waitForLeader()
-	var log strings.Builder
-	leader.replica.env.Logger = slog.New(slog.NewTextHandler(&log, nil))
 	outdated := c.listOthers(leader)[0]
 	outdated.kill(false)
 	outdated.disk = vfs.NewCrashableMem()
+	requireOutdatedReport(leader, outdated)
+}
+
+func TestAbsentMemberOfEarlierReleaseIsReportedAfterForcedUpgrade(t *testing.T) {
+	founders, _ := rebootInitialLevelMajority(t, 1, 3)
+	c := founders[0].cluster
+	c.requireNoError(founders[0].requestForce(event.RoleAdmin))
+	requireOutdatedReport(c.waitForLeader(), c.members[2])
+}
+
+// requireOutdatedReport starts outdated as a release of feature level 2 that parses no answer to its polls.
+func requireOutdatedReport(leader, outdated *testMember) {
+	var log strings.Builder
+	leader.replica.env.Logger = slog.New(slog.NewTextHandler(&log, nil))
 	outdated.start()
 	handlers := &outdated.replica.network.Handlers
 	handlers[peernet.FrameRecovery] = func(*peernet.Inbound, []byte) error { return errors.New("malformed encoding") }
@@ -42,5 +55,5 @@ func TestEmptyMemberOfEarlierReleaseIsReportedWithBothLevels(t *testing.T) {
 		inbound.Peer.Control.SendMessage(peernet.FrameStatusReply, request)
 	})
 	expected := fmt.Sprintf("feature level %d, and a member supports only level 2", statemachine.NewestLevel)
-	c.waitUntil("the leader logs both levels", func() bool { return strings.Contains(log.String(), expected) })
+	leader.cluster.waitUntil("the leader logs both levels", func() bool { return strings.Contains(log.String(), expected) })
 }

@@ -46,6 +46,10 @@ type Supervisor struct {
 	leaderTick   int  // the last tick with a leader, or that at which recovery started
 
 	nextLevelCheckTick int
+	// firstServed is the lowest version that a peer has reported serving while the store lacked the start command.
+	firstServed kv.Token
+	// isQueryingVersions is set while the status query of tickStart runs.
+	isQueryingVersions bool
 }
 
 // NewSupervisor returns a Supervisor that supplies network's membership and announcements.
@@ -116,7 +120,7 @@ func (s *Supervisor) Tick() {
 	s.tickRecovery()
 	switch {
 	case s.Node != nil:
-		s.proposeStart()
+		s.tickStart()
 		s.Node.Tick()
 	case s.machine == nil && s.disk.IsReopenDue() && !s.known.IsRemoved():
 		s.ReopenStore()
@@ -265,7 +269,7 @@ func (s *Supervisor) reserveKnownEpoch() {
 }
 
 func (s *Supervisor) handleRecovery(inbound *peernet.Inbound, message *rejoin.Message) {
-	if link := &inbound.Peer.Control; link.Conn == nil && inbound.Hello.Identity.Store == 0 && s.IsServing && s.TickCount >= s.nextLevelCheckTick {
+	if link := &inbound.Peer.Control; link.Conn == nil && s.IsServing && s.TickCount >= s.nextLevelCheckTick {
 		s.nextLevelCheckTick = s.TickCount + base.RetryTicks
 		// The peer may have closed the link at the last answer, so only the status request is sent.
 		link.Dial()
@@ -277,7 +281,7 @@ func (s *Supervisor) handleRecovery(inbound *peernet.Inbound, message *rejoin.Me
 	}
 }
 
-// logOutdatedMembers reports what an empty member of an earlier release cannot, because it cannot parse the answers to its polls.
+// logOutdatedMembers reports what a recovering member of an earlier release cannot, because it cannot parse the answers to its polls.
 func (s *Supervisor) logOutdatedMembers(status kv.Status) {
 	for _, member := range status.Members {
 		if supported := statemachine.FeatureLevel(member.SupportedFeatureLevel); supported != 0 && supported < s.applied.Snapshot.Level {
