@@ -10,3 +10,10 @@
 - **Cost:** None. As before, the store needs both remaining voters, so the command times out while kv3 is down.
 - **Rejected on review:** Letting a founder append its removal. It would then commit later entries with kv1 alone, and leave two voters of which one is not in the store.
 - **Test:** `TestForcedRecoveryCompletesPendingRemovalOfFounder`, with intact and empty disks. The model checker does not include the new step.
+
+## With two voters
+
+- **Symptom:** The log ended with the removal of its only holder, and the other disk was empty. The command timed out, and each repetition was refused with "the commit group has a leader".
+- **Cause:** The empty founder became the sole voter before it had recovered. Such a member's recovery gets no ticks, so it kept the last tick's report of a leader.
+- **Fix:** That change of the membership clears the report. The first command can still time out, and its repetition succeeds.
+- **Test:** `TestForcedRecoveryCompletesPendingRemovalOfLogHolder`.

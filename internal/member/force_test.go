@@ -178,6 +178,46 @@ func TestLearnerWithoutLogJoinsAfterForcedRecovery(t *testing.T) {
 	c.requireConvergence()
 }
 
+// proposeRemoval returns as soon as leader has proposed its first membership change.
+func proposeRemoval(leader, removed *testMember) {
+	hasProposed := func() bool { return leader.replica.Counters().ProposedChanges.Load() > 0 }
+	for range 10 {
+		openAdminStream(leader, admin.RemoveRequest{Name: removed.name})
+		if leader.cluster.world.RunUntil(time.Second, hasProposed) {
+			return
+		}
+	}
+	leader.cluster.t.Fatalf("%s did not propose the removal of %s", leader.name, removed.name)
+}
+
+// The empty founder can become the sole voter before it has recovered, and then needs another command.
+func TestForcedRecoveryCompletesPendingRemovalOfLogHolder(t *testing.T) {
+	for seed := range uint64(16) {
+		t.Run(fmt.Sprintf("seed=%d", seed), func(t *testing.T) {
+			t.Parallel()
+			f := &faultRun{testCluster: startTestCluster(t, seed, 2)}
+			f.requireConvergence()
+			leader := f.waitForLeader()
+			removed := f.listOthers(leader)[0]
+			proposeRemoval(leader, removed)
+			f.waitUntil("the leader applies the removal", func() bool { return leader.replica.network.Known.CountVoters() == 1 })
+			removed.cutPower()
+			leader.cutPower()
+			leader.disk = vfs.NewCrashableMem()
+			leader.start()
+			removed.start()
+			f.world.Run(4 * time.Second)
+			// The latency varies the step of the catch-up at which the founder's last tick occurs.
+			f.world.WorkLatency = func(string) time.Duration { return time.Duration(seed+1) * time.Millisecond }
+			f.requireNoError(f.forceRecover(removed))
+			f.world.Run(5 * time.Second)
+			f.tryForcedRecovery()
+			removed.kill(false)
+			f.requireConvergence()
+		})
+	}
+}
+
 // The removed member is a founder, and does not append the last entry of the forced log.
 func TestForcedRecoveryCompletesPendingRemovalOfFounder(t *testing.T) {
 	for seed := range uint64(16) {
@@ -187,10 +227,7 @@ func TestForcedRecoveryCompletesPendingRemovalOfFounder(t *testing.T) {
 			c.requireConvergence()
 			leader := c.waitForLeader()
 			removed, absent := c.listOthers(leader)[0], c.listOthers(leader)[1]
-			for leader.replica.Counters().ProposedChanges.Load() == 0 {
-				openAdminStream(leader, admin.RemoveRequest{Name: removed.name})
-				c.world.RunUntil(time.Second, func() bool { return leader.replica.Counters().ProposedChanges.Load() > 0 })
-			}
+			proposeRemoval(leader, removed)
 			absent.cutPower()
 			c.world.Run(100 * time.Millisecond)
 			leader.cutPower()

@@ -130,3 +130,21 @@ func TestForcedRecoveryOfInitialLevelRefusesFounderOfEarlierRelease(t *testing.T
 		}
 	}
 }
+
+// The first forced store has no lineage, so that of the second lacks the absent member's store.
+func TestAbsentMemberOfInitialLevelJoinsAfterTwoForcedRecoveries(t *testing.T) {
+	founders, _ := rebootInitialLevelMajority(t, 1, 3)
+	f := &faultRun{testCluster: founders[0].cluster}
+	f.tryForcedRecovery()
+	f.requireConvergence()
+	for _, m := range founders {
+		m.cutPower()
+		m.start()
+	}
+	f.world.Run(4 * time.Second)
+	f.tryForcedRecovery()
+	store, absent := f.waitForLeader().snapshot.Store, f.members[2]
+	absent.start()
+	f.waitUntil("the absent member joins", func() bool { return absent.snapshot.Store == store })
+	f.requireConvergence()
+}

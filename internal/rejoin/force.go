@@ -155,10 +155,12 @@ func (m *Machine) adoptSuccessorStore(output *Output) bool {
 }
 
 // isSuccessor reports whether forced recoveries have led from this member's store to other.
-// Only two stores without a Lineage are ordered by their generations alone.
+// Generations alone decide only if this store has no Lineage, and that of other cannot record it: other has none,
+// or descends from a forced upgrade, which writes none if Config.NeedsOldFormat holds.
 func (m *Machine) isSuccessor(other State) bool {
-	return other.Generation > m.state.Generation &&
-		(other.Lineage.HasReplaced(m.state.Store) || other.Lineage == Lineage{} && m.state.Lineage == Lineage{})
+	followsUpgrade := other.Generation/upgradeGenerationStep > m.state.Generation/upgradeGenerationStep
+	isUnrecorded := other.Lineage == Lineage{} || followsUpgrade && m.config.NeedsOldFormat != nil && m.config.NeedsOldFormat()
+	return other.Generation > m.state.Generation && (other.Lineage.HasReplaced(m.state.Store) || isUnrecorded && m.state.Lineage == Lineage{})
 }
 
 // joinStore discards the log, and starts a recovery in the store of other.

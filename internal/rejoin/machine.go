@@ -114,6 +114,9 @@ func (m *Machine) SetMembers(id uint64, voters, learners []uint64) {
 	m.config.ID, m.config.Voters, m.config.Learners = id, voters, learners
 	m.polled = m.config.listPolled(m.isProvisional)
 	m.answers = make([]answer, len(m.polled))
+	if !m.IsRecovered() && slices.Equal(voters, []uint64{id}) {
+		m.hasLeader = false // No member can lead, and no Tick follows to report that.
+	}
 }
 
 // ObserveEpoch reserves an epoch that another member of the same store has reserved.
