@@ -6,6 +6,8 @@ import (
 	"testing"
 	"time"
 
+	"github.com/cockroachdb/pebble/v2/vfs"
+
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/statemachine"
 )
@@ -133,9 +135,16 @@ func TestSlowLinkDeliversLargeAppends(t *testing.T) {
 	}
 }
 
-func TestSlowLinkDeliversCheckpoint(t *testing.T) {
+func TestSlowLinkDeliversCheckpoint(t *testing.T) { checkSlowCheckpoint(t, false) }
+
+func TestSlowLinkDeliversCheckpointToEmptyMember(t *testing.T) { checkSlowCheckpoint(t, true) }
+
+func checkSlowCheckpoint(t *testing.T, isDiskEmpty bool) {
 	c, leader, slow, _ := startWithSlowLink(t)
 	slow.kill(false)
+	if isDiskEmpty {
+		slow.disk = vfs.NewCrashableMem()
+	}
 	for index := range 40 {
 		leader.put(fmt.Sprint("key/", index%2), make([]byte, largeValueBytes))
 		c.world.Run(time.Second)

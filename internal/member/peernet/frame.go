@@ -37,7 +37,7 @@ const (
 	FrameTransferStart                      // raftMessage with a MsgSnap
 	FrameChunk                              // chunkMessage
 	FrameChunkReply                         // no fields
-	FrameProgress                           // Progress, from statemachine.LevelIsolation on; release 0.3.0 sends another message of this type
+	FrameProgress                           // Progress, ignored below statemachine.LevelIsolation; release 0.3.0 sends another message of this type
 	FrameRecovery                           // rejoin.Message
 	// Release 0.3.0 has three more types, which it sends only to a peer that asks for them.
 	_

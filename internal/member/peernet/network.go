@@ -40,8 +40,6 @@ type Consensus interface {
 	HandleBulkLoss(peer *Peer)
 	// HandleBulkDelay means that the ping on peer.Bulk is overdue, although bytes arrive. It reports whether the link stays open.
 	HandleBulkDelay(peer *Peer) bool
-	// SupportsProgress reports whether every member accepts FrameProgress.
-	SupportsProgress() bool
 	HandleInboundLoss(inbound *Inbound)
 	AddPeer(peer *Peer)
 	// RemovePeer is called while Network.Peers still includes peer.

@@ -72,7 +72,7 @@ func (n *Node) HandleFrame(inbound *peernet.Inbound, kind peernet.FrameType, bod
 	case peernet.FrameWithdraw:
 		return peernet.Deliver(inbound, body, n.proposer.handleWithdraw)
 	case peernet.FrameProgress:
-		if !n.SupportsProgress() {
+		if !n.supportsProgress() {
 			return nil
 		}
 		return peernet.Deliver(inbound, body, (*peernet.Inbound).HandleProgress)
@@ -225,8 +225,8 @@ func (n *Node) HandleBulkDelay(peer *peernet.Peer) bool {
 	return n.IsLeader()
 }
 
-// SupportsProgress implements peernet.Consensus.
-func (n *Node) SupportsProgress() bool {
+// supportsProgress reports whether no member runs release 0.3.0, whose FrameProgress has another meaning.
+func (n *Node) supportsProgress() bool {
 	return n.applied.Snapshot.Level >= statemachine.LevelIsolation
 }
 
