@@ -31,6 +31,9 @@ func TestExecWithMPILibraries(t *testing.T) {
 		"second program":    checkSecondProgram,
 		"repeated init":     checkRepeatedInit,
 		"MPICH 5 sequence":  checkMPICH5Sequence,
+		"serial step":       checkSerialStep,
+		"preempted script":  checkPreemptedScript,
+		"preempted peer":    checkPreemptedPeerExit,
 		"missing init":      checkMissingInit,
 		"late barrier":      checkLateFirstBarrier,
 	} {
@@ -82,10 +85,8 @@ func checkSecondProgram(f *fixture) {
 
 // checkRepeatedInit has rank 1 start a program after one that did not finalize, while rank 0 waits outside PMI.
 func checkRepeatedInit(f *fixture) {
-	for script, finalizeTimeout := range map[string]string{pmiShell + "init\n": "1h", mpich5Shell: "1ms"} {
-		f.startProgram(1, "rootcast", "exec", "-n", "2", "--finalize-timeout", finalizeTimeout, "sh", "-c",
-			script+`[ "$PMI_RANK" = 1 ] || exec sleep 600`+"\n"+script+"exit 9").requireExit(2, "program 1 of rank 1 exited without finalizing")
-	}
+	f.startProgram(1, "rootcast", "exec", "-n", "2", "--finalize-timeout", "1h", "sh", "-c",
+		pmiShell+`init; [ "$PMI_RANK" = 1 ] || exec sleep 600; init; exit 9`).requireExit(2, "program 1 of rank 1 exited without finalizing")
 	// In a preempted job, the next program may write the checkpoint.
 	launcher := f.startProgram(1, "rootcast", "exec", "-n", "1", "sh", "-c", pmiShell+`trap 'init; pmi cmd=barrier_in; exit' TERM; init; echo started; `+idleShell)
 	launcher.waitForOutput("started")
@@ -93,17 +94,50 @@ func checkRepeatedInit(f *fixture) {
 	launcher.requireExit(2, "cmd=barrier_out rc=0")
 }
 
-// checkMPICH5Sequence runs a program after one that aborted, and after one that called _exit after MPI_Finalize.
+// checkMPICH5Sequence runs a program after one that aborted or skipped MPI_Finalize, and after one that called _exit after MPI_Finalize.
 func checkMPICH5Sequence(f *fixture) {
 	succeeding := compileMPIProgram(f.T, "ROOTCAST_MPICH5_PREFIX", "testdata/immediate_exit.c")
 	failing := compileMPIProgram(f.T, "ROOTCAST_MPICH5_PREFIX", "testdata/abort_self.c")
 	for _, network := range []string{"ucx", "ofi"} {
 		script := "export MPIR_CVAR_CH4_NETMOD=" + network + `; "$0"; "$1" && "$1"`
 		f.startProgram(1, "rootcast", "exec", "-n", "1", "sh", "-c", script, failing, succeeding).requireExit(2, "program 1 of rank 0", "called MPI_Abort")
+		f.startProgram(1, "rootcast", "exec", "-n", "2", "--finalize-timeout", "1ms", "env", "MPIR_CVAR_CH4_NETMOD="+network,
+			"sh", "-c", `"$0" early; "$0"; exit 9`, succeeding).requireExit(2, "program 1 of rank 1 exited without finalizing")
 		for _, launcher := range f.startLaunchers(2, "sequence/"+network+"/", "-n", "3", "--ranks-per-node", "2", "sh", "-c", script, succeeding, succeeding) {
 			launcher.requireExit(0)
 		}
 	}
+}
+
+// checkSerialStep has rank 0 run a step between two programs that is longer than --finalize-timeout.
+// Rank 1 waits for the start of that step, so both have called MPI_Finalize before the timeout starts.
+func checkSerialStep(f *fixture) {
+	binary := compileMPIProgram(f.T, "ROOTCAST_MPICH5_PREFIX", "testdata/immediate_exit.c")
+	f.startProgram(1, "rootcast", "exec", "-n", "2", "--finalize-timeout", "1ms", "env", "MPIR_CVAR_CH4_NETMOD=ofi", "sh", "-ec", pmiShell+`"$0"
+		if [ "$PMI_RANK" = 0 ]; then touch "$0.ended"; sleep 3; fi
+		until [ -e "$0.ended" ]; do sleep 0.1; done
+		"$0"; pmi cmd=finalize # The timeout would also apply to an ambiguous exit of the script.`, binary).requireExit(0)
+}
+
+// checkPreemptedScript has rank 0 end its first program later than --finalize-timeout. The next init of rank 1 must wait for that.
+func checkPreemptedScript(f *fixture) {
+	f.preemptMPICH5Ranks(`if [ "$PMI_RANK" = 0 ]; then sleep 1; touch "$0"; fi
+		init; [ -e "$0" ] && echo "ordered$PMI_RANK"`).requireExit(2, "ordered0", "ordered1")
+}
+
+// checkPreemptedPeerExit has rank 0 exit with a nonzero status. The next init of rank 1 must not wait for it.
+func checkPreemptedPeerExit(f *fixture) {
+	f.preemptMPICH5Ranks(`[ "$PMI_RANK" = 1 ] || exit 143; init; echo admitted`).requireExit(2, "admitted")
+}
+
+// preemptMPICH5Ranks preempts two ranks in their first program. They then run handler, in which $0 is an unused path.
+func (f *fixture) preemptMPICH5Ranks(handler string) *program {
+	launcher := f.startProgram(1, "rootcast", "exec", "-n", "2", "--finalize-timeout", "1ms", "--grace-period", "1h", "sh", "-c",
+		mpich5Shell+"trap '"+handler+`; exit' TERM; echo "started$PMI_RANK"; `+idleShell, filepath.Join(f.T.TempDir(), "ended"))
+	launcher.waitForOutput("started0")
+	launcher.waitForOutput("started1")
+	launcher.sendSignal(syscall.SIGTERM)
+	return launcher
 }
 
 func TestExecFinalizeTimeoutJudgesOnlyRanks(t *testing.T) {

@@ -46,6 +46,9 @@ type rankExit struct {
 // overdueExitPrefix starts a value of pmi/reserve that describes an ambiguous exit whose timeout has passed.
 const overdueExitPrefix = "overdue: "
 
+// sharedMemoryPollInterval applies after FinalizeTimeout. A rank that is late for a program may yet create the program's shared memory.
+const sharedMemoryPollInterval = time.Second
+
 // recordMPICHStart returns an error if a rank would wait in MPI_Init for one that has exited.
 func (l *launcher) recordMPICHStart(programCount int64) error {
 	l.mpich.mutex.Lock()
@@ -98,8 +101,7 @@ func (c *rankConnection) recordProgramEnd(isAmbiguous bool) {
 	if end.rankCount < c.rankCount {
 		return
 	}
-	// In a preempted job, ranks do not wait for end, so the file may belong to the next program.
-	if end.isAmbiguous && c.running.Err() == nil {
+	if end.isAmbiguous {
 		end.err = c.checkSharedMemoryReleased()
 	}
 	c.mpich.pendingEnd = nil
@@ -125,17 +127,32 @@ func (c *rankConnection) checkPreviousProgram() error {
 	if c.previousEnd == nil {
 		return nil
 	}
-	select {
-	case <-c.previousEnd.done:
-		if err := c.previousEnd.err; err != nil {
-			return fmt.Errorf("after %s: %w", program, err)
+	for {
+		select {
+		case <-c.previousEnd.done:
+			if err := c.previousEnd.err; err != nil {
+				return fmt.Errorf("after %s: %w", program, err)
+			}
+			return nil
+		case <-timeout:
+			if !c.isPreempted.Load() && c.hasUnfinalizedRank(c.previousEnd) {
+				return fmt.Errorf("%s exited without finalizing PMI, and the node's ranks did not all call MPI_Finalize within --finalize-timeout %s", program, c.FinalizeTimeout)
+			}
+			timeout = time.After(sharedMemoryPollInterval)
+		case <-c.mpich.anyExited:
+			return nil // recordMPICHStart fails the job if the next program needs that rank.
+		case <-c.job.Done():
+			return nil
 		}
-	case <-timeout:
-		return fmt.Errorf("%s exited without finalizing PMI, and the node's other ranks did not end it within --finalize-timeout %s", program, c.FinalizeTimeout)
-	case <-c.mpich.anyExited: // recordMPICHStart fails the job if the next program needs that rank.
-	case <-c.running.Done():
 	}
-	return nil
+}
+
+// hasUnfinalizedRank reports whether end is pending and its program has not released its shared memory.
+// That end is pending proves nothing by itself: a rank's script may run other steps before its next init request.
+func (l *launcher) hasUnfinalizedRank(end *programEnd) bool {
+	l.mpich.mutex.Lock() // Once end completes, the file may belong to the next program.
+	defer l.mpich.mutex.Unlock()
+	return l.mpich.pendingEnd == end && l.findSharedMemory() != ""
 }
 
 // enforceFinalizeTimeout fails the job if a rank still runs FinalizeTimeout after an ambiguous exit.
@@ -167,15 +184,24 @@ func (l *launcher) waitForAllExits(timeout time.Duration) bool {
 }
 
 // checkSharedMemoryReleased resolves the ambiguous exits once all of the node's ranks have ended a program.
-// The last of them to call MPI_Finalize removes the file, so it remains if any has not. Its absence proves nothing.
 func (l *launcher) checkSharedMemoryReleased() error {
+	path := l.findSharedMemory()
+	if path == "" {
+		return nil
+	}
+	_ = os.Remove(path) // No rank is left to use it.
+	return fmt.Errorf("a rank called MPI_Abort or exited without finalizing MPI: it did not release %s", path)
+}
+
+// findSharedMemory returns the path of the node's shared memory file, or "" if it does not exist.
+// The last rank to call MPI_Finalize removes the file, so it remains if any has not. Its absence proves nothing.
+func (l *launcher) findSharedMemory() string {
 	hash := fnv.New32a()
 	_, _ = hash.Write([]byte(l.formatKeySpaceName()))
 	path := fmt.Sprintf("/dev/shm/mpich_shm_%x_%d", hash.Sum32(), l.NodeIndex)
 	var status syscall.Stat_t
 	if syscall.Lstat(path, &status) != nil || int(status.Uid) != os.Geteuid() {
-		return nil
+		return ""
 	}
-	_ = os.Remove(path) // No rank is left to use it.
-	return fmt.Errorf("a rank called MPI_Abort or exited without finalizing MPI: it did not release %s", path)
+	return path
 }

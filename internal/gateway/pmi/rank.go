@@ -66,6 +66,8 @@ func (l *launcher) runRank(rank int) error {
 		case <-streamEnded:
 		case <-l.processesEnded:
 		}
+		// A nonzero status does not end a preempted job, so the other ranks must not wait for this one.
+		_ = l.recordExit(rank, connection.programCount.Load())
 	}
 	return connection.checkExit(exit)
 }
