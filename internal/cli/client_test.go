@@ -88,6 +88,7 @@ func TestClientCommandsRejectBadInputBeforeDialing(t *testing.T) {
 		{"--force", "delete", "--prefix", "job/", "--raw"},
 		{`delta "x"`, "add", "key", "x"},
 		{"unknown flag", "add", "key", "-1", "--unknown"},
+		{"put -- before", "add", "-5", "3"},
 		{"no operations", "txn"},
 		{"--rank is required", "barrier", "name", "--size", "2"},
 		{`--rank is "x"`, "barrier", "name", "--rank", "x", "--size", "2"},

@@ -219,9 +219,11 @@ key counts as 0, and a retry never adds twice. --json also prints the token.`,
 	}
 	flags := addClientFlags(command, defaultTimeout)
 	command.RunE = func(_ *cobra.Command, words []string) error {
-		var negativeDelta []string
+		// The placeholder keeps the position of a negative integer. No real argument contains NUL.
+		const placeholder = "\x00"
+		var negativeDelta string
 		if index := slices.IndexFunc(words, negativeIntegerPattern.MatchString); index >= 0 && !slices.Contains(words, "--") {
-			negativeDelta, words = []string{words[index]}, slices.Concat(words[:index], words[index+1:])
+			negativeDelta, words = words[index], slices.Concat(words[:index], []string{placeholder}, words[index+1:])
 		}
 		if err := command.Flags().Parse(words); err != nil {
 			return command.FlagErrorFunc()(command, err)
@@ -229,9 +231,14 @@ key counts as 0, and a retry never adds twice. --json also prints the token.`,
 		if command.Flags().Changed("help") {
 			return command.Help()
 		}
-		arguments := slices.Concat(command.Flags().Args(), negativeDelta)
+		arguments := command.Flags().Args()
 		if err := requireArguments(2, 2)(command, arguments); err != nil {
 			return err
+		}
+		if arguments[1] == placeholder {
+			arguments[1] = negativeDelta
+		} else if negativeDelta != "" {
+			return newUsageError(command, negativeDelta+" is not in the position of DELTA: put -- before a key that starts with a dash")
 		}
 		operation, err := parseAddition(arguments[0], arguments[1])
 		if err != nil {
