@@ -15,6 +15,7 @@ import (
 
 	"github.com/gofrs/flock"
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
@@ -56,6 +57,9 @@ func loadSessionFile(ctx context.Context, path string) (*sessionFile, error) {
 	}
 	file := &sessionFile{path: path, lockTimeout: sessionLockTimeout}
 	// While saves fail, the stored token may be outdated. So that is checked before the command reads or writes.
+	if isMountPoint(path) {
+		return nil, fmt.Errorf("session file %q is a mount point, which cannot be replaced: mount its directory instead", path)
+	}
 	if err := checkDirectoryAcceptsData(filepath.Dir(path)); err != nil {
 		return nil, fmt.Errorf("directory of session file %q: %w", path, err)
 	}
@@ -63,6 +67,12 @@ func loadSessionFile(ctx context.Context, path string) (*sessionFile, error) {
 		file.state = stored
 		return nil
 	})
+}
+
+// isMountPoint reports false if the kernel does not provide the attribute, as before Linux 5.8.
+func isMountPoint(path string) bool {
+	var status unix.Statx_t
+	return unix.Statx(unix.AT_FDCWD, path, 0, 0, &status) == nil && status.Attributes&unix.STATX_ATTR_MOUNT_ROOT != 0
 }
 
 // checkDirectoryAcceptsData fails for a read-only directory, a full disk and an exhausted disk quota.

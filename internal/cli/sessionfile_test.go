@@ -4,7 +4,10 @@ import (
 	"errors"
 	"os"
 	"path/filepath"
+	"runtime"
+	"strings"
 	"sync"
+	"syscall"
 	"testing"
 	"time"
 
@@ -85,4 +88,27 @@ func TestSessionFileIgnoresAnotherUsersLock(t *testing.T) {
 	}
 	_, err := loadSessionFile(testcluster.NewContext(t, sessionLockTimeout), path)
 	testcluster.RequireNoError(t, err)
+}
+
+func TestBindMountedSessionFileIsRejected(t *testing.T) {
+	path := filepath.Join(t.TempDir(), "session")
+	if _, err := loadSessionFile(t.Context(), path); err != nil {
+		t.Fatal(err)
+	}
+	runtime.LockOSThread() // The thread and its mount namespace end with the test.
+	if err := syscall.Unshare(syscall.CLONE_NEWNS); err != nil {
+		t.Skipf("cannot create a mount namespace: %v", err)
+	}
+	if err := syscall.Mount("", "/", "", syscall.MS_REC|syscall.MS_PRIVATE, ""); err != nil {
+		t.Skipf("cannot make the mounts private: %v", err)
+	}
+	if err := syscall.Mount(path, path, "", syscall.MS_BIND, ""); err != nil {
+		t.Fatal(err)
+	}
+	if _, err := loadSessionFile(t.Context(), path); err == nil || !strings.Contains(err.Error(), "is a mount point") {
+		t.Errorf("error is %v, expected a refusal of the mount point", err)
+	}
+	if err := syscall.Unmount(path, syscall.MNT_DETACH); err != nil {
+		t.Error(err)
+	}
 }
