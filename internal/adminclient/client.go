@@ -127,7 +127,11 @@ func (c *Client) callLeader(ctx context.Context, request admin.Request, receive 
 			poll.Sleep(ctx, retryInterval)
 		}
 		if ctx.Err() != nil {
-			return kv.Errorf(kv.CodeUnavailable, "no member executed request %q before the timeout:%s", request.Kind(), strings.Join(failures, ""))
+			problem := fmt.Sprintf("no member executed request %q", request.Kind())
+			if request == (admin.TransferRequest{}) { // It only asks for the leader.
+				problem = "no leader answered"
+			}
+			return kv.Errorf(kv.CodeUnavailable, "%s before the timeout:%s", problem, strings.Join(failures, ""))
 		}
 	}
 }
