@@ -99,3 +99,12 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
   Without any pause, the handoff p99 of 15 periods was 22.8 to 36.7 ms, and 7 were above the bound. After the pause it was 23.2 to 36.2 ms, and 5 were. The test is unchanged, so any change of the traffic can fail it.
 - A signal left the temporary file of a backup: [fixed](bug-signal-leaves-temporary-backup.md).
 - `cert rotate-ca drop` once gave a scheduler's calls in flight an unknown outcome. That was a bug of 0.6.0, which [0.7.0 had already fixed](bug-scheduler-keeps-removed-members.md). It now has a test.
+
+## Leads of release 0.8.0 that are no bugs
+
+- After `lease renew` with a new session file, `get` can return a stale value. The lease's name is a token, and the file is the same as after `--token` with it.
+  A session that was handed a token no longer reads at Latest. command-line.md now says so.
+- `cert rotate-ca drop` does not check that `reissue` finished. It issues the remaining certificates itself: after a `reissue` that failed on one broker's file,
+  `drop` and a reload, that broker served writes. Whether the nodes have received their files is the operator's check.
+- MPICH 5's `MPI_Comm_create_from_group` hangs for 2 of a node's 3 ranks in a program without `MPI_Init`. It also hangs under MPICH's own `mpiexec`.
+  With all ranks, or after `MPI_Init`, it works under both. mpi.md now says so.
