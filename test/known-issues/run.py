@@ -38,6 +38,7 @@ REQUIREMENT_PROBES = {
     "veth": "ip netns add probe && ip link add probe type veth"
     " && tc qdisc add dev probe root tbf rate 1mbit burst 128k latency 20ms",
     "previous-release": 'test -x "$ROOTCAST_PREVIOUS_BINARY"',
+    "strace": "strace -o /dev/null true",
     "torch": 'ls -d "$ROOTCAST_PYTHON_PREFIX"/lib/python*/site-packages/torch',
     "mpich": 'command -v mpicc && test -d "$ROOTCAST_MPICH5_PREFIX"',
     "openmpi": 'test -d "$ROOTCAST_OPENMPI_PREFIX" && test -d "$ROOTCAST_OPENMPI4_PREFIX"',
