@@ -44,6 +44,11 @@ func openBlockedConnection(t *testing.T) (c *connection, clientDescriptor int, h
 	c = g.newConnection(&socket{descriptor: descriptors[0], notifier: testNotifier}, &user{}, 1)
 	c.account.clientWaitCount.Store(0) // as in serve
 	t.Cleanup(c.socket.guard.order.stopRecording)
+	t.Cleanup(func() { // as in socket.close: a later abort must not shut down a reused descriptor
+		c.socket.mutex.Lock()
+		defer c.socket.mutex.Unlock()
+		c.socket.isClosed = true
+	})
 	return c, descriptors[1], held
 }
 
