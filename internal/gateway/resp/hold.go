@@ -72,8 +72,10 @@ func (c *connection) pollOutputRead() bool {
 func (c *connection) tryHoldReply() bool {
 	o, held := &c.output, &c.held
 	totalBytes := len(held.data) + countBytes(o.segments) + len(o.buffer)
+	// Behind a queue, an eviction frees held replies by a close, which loses the refusals of a failure that was sent.
+	isBehindQueue := !held.needsEmptySocket && o.getQueuedBytes() > 0
 	// append can double the capacity.
-	if totalBytes > maxHeldReplyBytes || totalBytes > maxUnreservedHeldBytes && !held.reservation.tryGrowTo(2*totalBytes) {
+	if totalBytes > maxHeldReplyBytes || totalBytes > maxUnreservedHeldBytes && (isBehindQueue || !held.reservation.tryGrowTo(2*totalBytes)) {
 		return false
 	}
 	for _, segment := range append(o.segments, o.buffer) {

@@ -105,6 +105,9 @@ func (o *output) writeOrQueue(unwritten net.Buffers) {
 		}
 	}
 	unwritten = o.compactSegments(unwritten)
+	if o.socket.guard.isArmed.Load() {
+		unwritten = o.compactRefusals(unwritten)
+	}
 	for progressTime := time.Now(); len(unwritten) > 0 && !o.tryQueue(unwritten); {
 		// A client that is blocked in sending reads nothing until the gateway has read its whole pipeline.
 		costBytes, fitsQueue := o.measureQueueCost(unwritten)
@@ -153,6 +156,11 @@ func (o *output) reserveQueue(costBytes int) bool {
 func (o *output) measureQueueCost(segments net.Buffers) (costBytes int, fitsQueue bool) {
 	byteCount, queuedBytes := countBytes(segments), o.getQueuedBytes()
 	costBytes = byteCount + len(segments)*segmentOverheadBytes
+	for _, segment := range segments {
+		if isSharedRefusal(segment) {
+			costBytes -= len(segment)
+		}
+	}
 	if queuedBytes == 0 {
 		costBytes += drainerBytes
 	}
