@@ -8,15 +8,10 @@ import (
 	"testing"
 	"time"
 
-	"github.com/cockroachdb/pebble/v2/vfs"
-
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/member/datadir"
-	"holloway.example/rootcast/internal/storage"
 	"holloway.example/rootcast/internal/testcluster"
-	"holloway.example/rootcast/internal/wire"
 )
 
 // Releases up to 0.4.0 do not say in their answers that they have recovered, and one of the five members is down.
@@ -92,44 +87,5 @@ func TestForcedRecoveryDuringUpgradeReusesNoVersion(t *testing.T) {
 	d.StartNodes(absent)
 	if version := d.waitForVoters(d.Members...).Version; version < minVersion {
 		t.Errorf("the forced store has version %d, expected at least %d", version, minVersion)
-	}
-}
-
-// markForcedUpgrade gives the stopped member the generation of a forced recovery below feature level 5.
-func markForcedUpgrade(t *testing.T, member *devcluster.Node) {
-	store, err := storage.Open(storage.Options{FS: vfs.Default, Directory: member.Argv[slices.Index(member.Argv, "--data-dir")+1], WitnessFS: vfs.NewMem()})
-	requireNoError(t, err)
-	disk, err := datadir.Describe(store)
-	disk.Generation = 1 << 20
-	identity := store.Identity()
-	identity.Extra = new(wire.Codec).Append(nil, &disk.State)
-	requireNoError(t, errors.Join(err, store.SetIdentity(identity), store.Close()))
-}
-
-// The previous release serves a store whose forced recovery was interrupted before its first entry.
-func TestDowngradedForcedStoreKeepsVersionsDuringUpgrade(t *testing.T) {
-	if *previousBinary == "" {
-		t.Skip("needs -previous-binary")
-	}
-	t.Parallel()
-	d, processIDs := startDevCommand(t, *previousBinary, "--brokers", "1")
-	d.runClientCommand(d.Brokers[0], 0, "put", "job/state", "kept")
-	if level := d.waitForVoters(d.Members...).FeatureLevel; level >= admin.ForcedStartLevel {
-		t.Skipf("a store of feature level %d needs no forced upgrade", level)
-	}
-	for index, member := range d.Members {
-		d.terminateDevProcess(member, processIDs[index])
-		markForcedUpgrade(t, member)
-	}
-	d.StartNodes(d.Members...)
-	d.waitForVoters(d.Members...)
-	for _, member := range d.Members {
-		d.stopNodes(member)
-		member.Argv[0] = testcluster.BuildBinary(t)
-		d.StartNodes(member)
-		d.waitForVoters(d.Members...)
-	}
-	if token := d.runClientCommand(d.Brokers[0], 0, "put", "job/next", "1"); !strings.HasSuffix(token, ".2") {
-		t.Errorf("the second commit has token %s, expected version 2", token)
 	}
 }

@@ -9,11 +9,10 @@ import (
 // needsStart reports whether the store has yet to skip the versions of earlier stores, which programs may still hold
 // as lease IDs. No member serves until then, so the store's versions have no gap.
 // Below LevelProvenance, a bootstrapped or restored store serves without a start command.
-// So does one that a release before 0.8.0 has forced or served below LevelAccounting.
+// So does one that a release before 0.8.0 has forced below LevelAccounting.
 func (s *Supervisor) needsStart() bool {
 	if s.lacksStartCommand() {
-		hasServed := s.firstServed.Store == s.applied.Snapshot.Store && s.firstServed.Version <= s.applied.Snapshot.Version
-		return s.disk.Durable.IsForcedUpgrade() && !hasServed
+		return s.disk.Durable.IsForcedUpgrade()
 	}
 	return (s.disk.Durable.Generation > 0 || s.applied.Snapshot.Level >= statemachine.LevelProvenance) && s.applied.Snapshot.AcceptsStart()
 }
@@ -28,33 +27,6 @@ func (s *Supervisor) proposeStart() {
 			batch = statemachine.AppendLevel(batch, statemachine.LevelProvenance)
 		}
 		s.Node.ProposeInTerm(statemachine.AppendStart(batch, first), func(error) {})
-	}
-}
-
-// tickStart calls proposeStart. In a forced upgrade it first asks the peers which versions they serve, because
-// a release before 0.8.0 ignores the mark. A start command would then leave a gap, and stop the members of that release.
-func (s *Supervisor) tickStart() {
-	if !s.lacksStartCommand() {
-		s.proposeStart()
-	} else if node := s.Node; s.needsStart() && node.LeaderID != 0 && !s.isQueryingVersions {
-		s.isQueryingVersions = true
-		s.CollectStatus(func(status kv.Status) {
-			s.isQueryingVersions = false
-			if s.Node == node {
-				s.recordServedVersions(status)
-				s.proposeStart()
-			}
-		})
-	}
-}
-
-func (s *Supervisor) recordServedVersions(status kv.Status) {
-	store := s.applied.Snapshot.Store
-	for _, member := range status.Members {
-		isServing := member.LogEnd.StoreID == store.String() && member.Role != kv.RoleRecovering
-		if isServing && (s.firstServed.Store != store || member.Version < s.firstServed.Version) {
-			s.firstServed = kv.Token{Store: store, Version: member.Version}
-		}
 	}
 }
 

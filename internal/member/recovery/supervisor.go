@@ -46,10 +46,6 @@ type Supervisor struct {
 	leaderTick   int  // the last tick with a leader, or that at which recovery started
 
 	nextLevelCheckTick int
-	// firstServed is the lowest version that a peer has reported serving while the store lacked the start command.
-	firstServed kv.Token
-	// isQueryingVersions is set while the status query of tickStart runs.
-	isQueryingVersions bool
 }
 
 // NewSupervisor returns a Supervisor that supplies network's membership and announcements.
@@ -120,7 +116,7 @@ func (s *Supervisor) Tick() {
 	s.tickRecovery()
 	switch {
 	case s.Node != nil:
-		s.tickStart()
+		s.proposeStart()
 		s.Node.Tick()
 	case s.machine == nil && s.disk.IsReopenDue() && !s.known.IsRemoved():
 		s.ReopenStore()
