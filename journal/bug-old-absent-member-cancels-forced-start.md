@@ -4,4 +4,4 @@
 - **Symptom:** The founders of a store below level 5 rebooted before their election, while a paused member of an earlier release resumed. In 7 of 16 attempts, a lost lease's ID was granted again.
 - **Cause:** That member served as soon as it had the leader's empty entry. The founders took that for [a downgrade](bug-downgraded-forced-store-stalls-upgrade.md), and dropped the start command.
 - **Fix:** That part of c593473 is undone, with its test. What a peer serves no longer affects the command.
-- **Test:** The race was rerun on real processes. CI has no test of it.
+- **Test:** `TestForcedUpgradeStartsBesideServingPeer`. On real processes, 14 of 14 attempts then passed.

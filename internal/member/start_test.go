@@ -148,3 +148,20 @@ func TestAbsentMemberOfInitialLevelJoinsAfterTwoForcedRecoveries(t *testing.T) {
 	f.waitUntil("the absent member joins", func() bool { return absent.snapshot.Store == store })
 	f.requireConvergence()
 }
+
+// A returning member of an earlier release serves before the start entry.
+func TestForcedUpgradeStartsBesideServingPeer(t *testing.T) {
+	founders, lostVersion := rebootInitialLevelMajority(t, 1, 3)
+	c := founders[0].cluster
+	c.requireNoError(founders[0].requestForce(event.RoleAdmin))
+	for _, m := range founders {
+		m.replica.network.Handlers[peernet.FrameStatus] = peernet.NewHandler(func(inbound *peernet.Inbound, request *peerStatus) {
+			request.json = fmt.Sprintf(`{"name":%q,"role":"follower","log_end":{"store_id":%q}}`, m.name, m.replica.network.Known.Self.Store)
+			inbound.Peer.Control.SendMessage(peernet.FrameStatusReply, request)
+		})
+	}
+	c.waitUntil("a founder serves", func() bool { return founders[0].health.IsServing })
+	if version := founders[0].snapshot.Version; version < lostVersion {
+		t.Errorf("the forced store serves version %d, expected at least the lost version %d", version, lostVersion)
+	}
+}
