@@ -21,6 +21,7 @@ func TestExecOutcome(t *testing.T) {
 		"terminated rank":       checkTerminatedRankIsFirstFailure,
 		"grace period ended":    checkGracePeriodEndsOnAllNodes,
 		"exited node signaled":  checkExitedNodePreemptsOthers,
+		"earlier launcher":      checkExitedNodePreemptsEarlierLauncher,
 		"output filter":         checkOutputFilter,
 		"exit after a barrier":  checkExitAfterEmptyBarrier,
 	})
@@ -137,58 +138,6 @@ func TestExecOutcomeAcrossBrokerRestart(t *testing.T) {
 		failed[index].requireExit(7, "rank 0 ended with exit status 7")
 	}
 	f.requireNoKeys("failed/")
-}
-
-// endProgram ends the program pidShell, and returns once the command has had time to process its exit.
-func (f *fixture) endProgram(command *program) {
-	var pid int
-	_, err := fmt.Sscanf(command.getOutput(), "%d;", &pid)
-	requireNoError(f.T, err)
-	requireNoError(f.T, syscall.Kill(pid, syscall.SIGUSR1))
-	waitUntil(f.Ctx, f.T, func() error { return checkRemoved(fmt.Sprint("/proc/", pid)) })
-	time.Sleep(2 * time.Second)
-}
-
-// pidShell prints its process ID, and exits with 0 on SIGUSR1 or SIGTERM.
-const pidShell = `trap 'exit 0' USR1 TERM; echo "$$;"; ` + idleShell
-
-func TestSIGTERMAfterLastExitKeepsStatus(t *testing.T) {
-	for name, nodeCount := range map[string]int{"lease run": 0, "one node": 1, "two nodes": 2} {
-		t.Run(name, func(t *testing.T) {
-			f := startFixture(t, devcluster.Options{MemberCount: 1, BrokerCount: 1})
-			commands := f.startLaunchers(nodeCount, "late/1/", "-n", fmt.Sprint(nodeCount), "--ranks-per-node", "1", "sh", "-c", pidShell)
-			if nodeCount == 0 {
-				commands = append(commands, f.startProgram(1, "rootcast", "lease", "run", "--ttl", "1m", "--timeout", "1m", "sh", "-c", pidShell))
-			}
-			for _, command := range commands {
-				command.waitForOutput(";")
-			}
-			requireNoError(t, f.getBroker(1).Pause())
-			for _, command := range commands {
-				f.endProgram(command)
-				command.sendSignal(syscall.SIGTERM)
-			}
-			time.Sleep(time.Second) // The signal must be handled during the outage.
-			requireNoError(t, f.getBroker(1).Resume())
-			for _, command := range commands {
-				command.requireExit(0)
-			}
-			f.requireNoKeys("late/")
-		})
-	}
-}
-
-func checkExitedNodePreemptsOthers(f *fixture) {
-	launchers := f.startLaunchers(2, "exited/1/", "-n", "2", "--ranks-per-node", "1", "--timeout", "1h", "sh", "-c", pidShell)
-	for _, launcher := range launchers {
-		launcher.waitForOutput(";")
-	}
-	f.endProgram(launchers[1])
-	launchers[1].sendSignal(syscall.SIGTERM)
-	for _, launcher := range launchers {
-		launcher.requireExit(2, "terminated signal received")
-	}
-	f.requireNoKeys("exited/")
 }
 
 // failRank makes rank 0 of a job that runs failingRankShell exit with 7, and returns once its launcher has begun to end the job.

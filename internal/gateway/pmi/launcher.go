@@ -5,6 +5,7 @@
 // the lease of the launcher that wrote it, so none outlives the job even if all are killed.
 //
 //	pmi/node/INDEX    the launcher's layout; each launcher watches the next one's
+//	pmi/watcher/INDEX empty: the launcher applies a request for preemption in pmi/reserve, unlike those of 0.7.0 and earlier
 //	pmi/nonce         random text, from which the PMI key space gets its name
 //	pmi/kvs/KEY       the ranks' puts
 //	pmi/fence/G/S/N   the PMIx data of node N, for fence number S of the group of ranks G
@@ -236,7 +237,10 @@ func (l *launcher) register() (*client.Lease, error) {
 	}
 	l.leaseID = lease.ID()
 	key := l.formatNodeKey(l.NodeIndex)
-	operations := []client.Operation{client.PutWithLeaseOperation(key, []byte(l.Layout.formatMapping()), l.leaseID)}
+	operations := []client.Operation{
+		client.PutWithLeaseOperation(key, []byte(l.Layout.formatMapping()), l.leaseID),
+		l.newPutOperation("watcher/"+strconv.Itoa(l.NodeIndex), nil),
+	}
 	if l.NodeIndex == 0 {
 		operations = append(operations,
 			l.newPutOperation("nonce", []byte(rand.Text())), l.reserveBytes("exit", maxRoundBytes), l.reserveBytes("reserve", maxFailureBytes))

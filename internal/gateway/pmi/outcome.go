@@ -79,16 +79,31 @@ func (l *launcher) publishPreemption() {
 	}
 }
 
-// requestPreemption handles a SIGTERM after the exit of the node's ranks. It fails the job only if another node still has ranks.
+// requestPreemption handles a SIGTERM after the exit of the node's ranks. It fails the job only if another node still has ranks,
+// or would ignore the request.
 func (l *launcher) requestPreemption(failure *JobError) {
 	request := fmt.Sprintf("%s%s on node %d", preemptionRequestPrefix, failure.Reason, l.NodeIndex)
-	if l.writeReserve(request, l.requireNodeKey()) == nil {
+	if l.writeReserve(request, l.requireNodeKey()) == nil && !l.isWatcherMissing() {
 		select {
 		case <-l.preemptionPublished: // From now on, preemptJob affects only this node's processes.
-		case <-time.After(l.Timeout): // Launchers of release 0.7.0 and earlier ignore the request.
+		case <-time.After(l.Timeout):
 		}
 	}
 	l.preemptJob(failure)
+}
+
+// isWatcherMissing reports whether a node has no key under pmi/watcher/. It returns false if the store does not answer.
+func (l *launcher) isWatcherMissing() bool {
+	ctx, cancel := l.newRequestContext()
+	defer cancel()
+	watcherCount := 0
+	for _, err := range l.session.List(ctx, l.formatName("watcher/")) {
+		if err != nil {
+			return false
+		}
+		watcherCount++
+	}
+	return watcherCount < l.Layout.nodeCount
 }
 
 // watchExitedNodes applies another node's enforceFinalizeTimeout or requestPreemption, if this node still has ranks.
