@@ -8,3 +8,4 @@
   - A delay before the preemption: it would miss an outage of another node's broker.
 - **Cost and limits.** Every launcher of a job on several nodes watches `pmi/reserve`, as only those of MPICH 5 jobs did. Such a preemption takes one more commit. If only launchers of earlier releases still have ranks, and they get no SIGTERM themselves, it starts `--timeout` later.
 - **Test.** `TestSIGTERMAfterLastExitKeepsStatus` and `TestExecOutcome/exited_node_signaled` in test/e2e.
+- **A regression, fixed.** A model testing the fix sent SIGINT just after such a SIGTERM. It became the first failure, so it did not end the grace period that the request had begun on other nodes. The requested preemption now counts first. Test: `TestExecOutcome/request_interrupted`.

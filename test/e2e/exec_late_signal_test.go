@@ -126,13 +126,7 @@ func checkLateSIGTERMToLeaseRun(f *fixture) {
 func (f *fixture) signalExitedNode(launcher *program, prefix string) {
 	launcher.waitForOutput(";")
 	launcher.sendSignal(syscall.SIGUSR1)
-	session := f.openSession(1)
-	waitUntil(f.Ctx, f.T, func() error {
-		if entry, err := session.Get(f.Ctx, prefix+"pmi/exit"); string(entry.Value) != "0" {
-			return errors.Join(err, fmt.Errorf("pmi/exit is %q: expected round 0", entry.Value))
-		}
-		return nil
-	})
+	f.waitForValue(prefix+"pmi/exit", "0")
 	launcher.sendSignal(syscall.SIGTERM)
 }
 
@@ -162,4 +156,30 @@ func checkExitedNodePreemptsEarlierLauncher(f *fixture) {
 		launcher.requireExit(2, "terminated signal received")
 	}
 	f.requireNoKeys("earlier/")
+}
+
+// checkInterruptAfterPreemptionRequest sends SIGINT before node 0 can publish the requested preemption. That must remain the first failure.
+func checkInterruptAfterPreemptionRequest(f *fixture) {
+	launchers := f.startLaunchers(2, "requested/1/", "-n", "2", "--ranks-per-node", "1", "--grace-period", "1h", "--ttl", "1h",
+		"sh", "-c", `trap 'exit 0' USR1; trap '' TERM; echo ";"; `+idleShell)
+	launchers[0].waitForOutput(";")
+	launchers[0].sendSignal(syscall.SIGSTOP)
+	f.signalExitedNode(launchers[1], "requested/1/")
+	f.waitForValue("requested/1/pmi/reserve", "preempt:")
+	launchers[1].sendSignal(syscall.SIGINT)
+	launchers[1].waitForExit()
+	launchers[0].sendSignal(syscall.SIGCONT)
+	launchers[1].requireExit(2, "terminated signal received")
+	launchers[0].requireExit(2)
+}
+
+// waitForValue returns once the value of key contains fragment.
+func (f *fixture) waitForValue(key, fragment string) {
+	session := f.openSession(1)
+	waitUntil(f.Ctx, f.T, func() error {
+		if entry, err := session.Get(f.Ctx, key); !strings.Contains(string(entry.Value), fragment) {
+			return errors.Join(err, fmt.Errorf("key %q has the value %q: expected %q in it", key, entry.Value, fragment))
+		}
+		return nil
+	})
 }

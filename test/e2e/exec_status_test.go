@@ -22,6 +22,7 @@ func TestExecOutcome(t *testing.T) {
 		"grace period ended":    checkGracePeriodEndsOnAllNodes,
 		"exited node signaled":  checkExitedNodePreemptsOthers,
 		"earlier launcher":      checkExitedNodePreemptsEarlierLauncher,
+		"request interrupted":   checkInterruptAfterPreemptionRequest,
 		"output filter":         checkOutputFilter,
 		"exit after a barrier":  checkExitAfterEmptyBarrier,
 	})

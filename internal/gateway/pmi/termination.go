@@ -26,6 +26,7 @@ func (l *launcher) superviseProcesses() {
 
 // handleSignals outlasts the processes, because the launcher may then still wait for the store.
 func (l *launcher) handleSignals() {
+	var requestedPreemption *JobError
 	for {
 		select {
 		case <-l.cleanup.Done():
@@ -38,12 +39,17 @@ func (l *launcher) handleSignals() {
 			case syscall.SIGTERM:
 				failure.IsPreemption = true
 				if l.exchange.hasNodeExited.Load() {
+					requestedPreemption = failure
 					go l.requestPreemption(failure)
 				} else {
 					l.preemptJob(failure)
 				}
 			default:
 				l.isInterrupted.Store(true)
+				if requestedPreemption != nil {
+					// Other nodes may have begun their grace period, which abortJob ends only for a preemption.
+					l.preemptJob(requestedPreemption)
+				}
 				l.fail(failure)
 				l.endGracePeriod()
 				time.AfterFunc(cleanupTimeout, l.stopCleanup)
