@@ -53,6 +53,32 @@ func (m *model) refusesEntries(index, last uint8) bool {
 	return !m.isMember(change, index) && bits.OnesCount8(voters) == 2 && m.defect != acknowledgesRemoval
 }
 
+// observeOwnRemoval reports the entry before a member's removal, the newest change in the log that ends at last, to its Machine.
+func (m *model) observeOwnRemoval(index, last uint8) {
+	previous := m.entries[m.findChange(last)].parent
+	switch m.defect {
+	case lowersFloorToZero:
+		previous = noEntry
+	case lowersFloorTooFar:
+		previous = m.entries[previous].parent
+	default:
+	}
+	machine := m.loadMachine(index)
+	floor := machine.floor
+	if m.defect != ignoresOwnRemoval {
+		machine.ObserveOwnRemoval(m.entries[previous].position.unpack())
+	}
+	if machine.floor != floor {
+		m.hasLoweredFloor = true
+		m.storeMachine(index, machine)
+	}
+}
+
+// acceptsTerm reports whether a member takes the messages of term.
+func (m *model) acceptsTerm(index uint8, term packedTerm) bool {
+	return term.unpack() >= m.members[index].disk.term.unpack()
+}
+
 func (m *model) canCampaign(index uint8) bool {
 	voters, _ := m.getMembership(m.members[index].disk.applied)
 	return m.isRecovered(index) && voters&(1<<index) != 0 && !m.isRemoved(index)
@@ -98,7 +124,8 @@ func (m *model) deliverAnnouncement(index uint8, sender announcement) {
 // learnChange has the effect of Machine.SetMembers.
 func (m *model) learnChange(index, change uint8) {
 	if member := &m.members[index]; change > member.known {
-		member.known, m.answers[index] = change, [maxMembers]packedAnswer{}
+		member.known = change
+		m.clearAnswers(index)
 	}
 }
 
@@ -146,6 +173,11 @@ func (m *model) listChangeSteps(steps []step, index uint8) []step {
 	disk := &m.members[index].disk
 	if !m.runsRaftIn(index, disk.store) {
 		return steps
+	}
+	for leader := uint8(firstWrite); m.defect == trustsDeposedLeader && leader < m.entryCount; leader++ {
+		if entry := &m.entries[leader]; entry.isElected && !m.acceptsTerm(index, entry.position.term) && m.refusesEntries(index, leader) {
+			steps = append(steps, step{action: actionAppend, member: index, argument: leader, last: leader})
+		}
 	}
 	if change := m.findChange(disk.lastEntry); change > disk.applied {
 		if m.entries[change].isApplicable {

@@ -24,6 +24,10 @@ const (
 	ignoresLearners              // two voters are a quorum without their learners
 	acknowledgesRemoval          // a member acknowledges its own removal, which leaves two voters
 	ordersByGeneration           // a forced recovery ignores the log of another store, unless its generation is higher
+	ignoresOwnRemoval            // the floor stays at or above a removal that the member does not append
+	lowersFloorToZero            // the member's own removal cancels its floor
+	lowersFloorTooFar            // the floor ends two entries before the member's own removal
+	trustsDeposedLeader          // the member's own removal lowers its floor in an append of an earlier term too
 )
 
 // scenario bounds a search.
@@ -38,6 +42,7 @@ type scenario struct {
 	allowsRollback bool
 	// pollsAtomically makes a poll of a whole quorum one step, instead of one step for each voter.
 	pollsAtomically bool
+	mustLowerFloor  bool // the search must reach a step in which ObserveOwnRemoval lowers a floor
 	defect          defect
 }
 
@@ -71,6 +76,7 @@ type model struct {
 	violation string
 	// crashesInOutput reboots the next member that saves its State, before the rest of that Output.
 	crashesInOutput bool
+	hasLoweredFloor bool // by ObserveOwnRemoval, since the start of the last step
 
 	machine           Machine
 	forced            forcedRecovery
@@ -151,8 +157,10 @@ func (m *model) storeMachine(index uint8, machine *Machine) {
 			// With fewer members a voter's quorum is all voters, recovered or not.
 			held.isRecovered = a.isRecovered && held.nonce != 0 && m.memberCount == maxMembers
 		}
-		if machine.forced != nil {
-			held.founderNonce = uint8(machine.forced.founders[voter].nonce)
+	}
+	if machine.forced != nil {
+		for position, id := range machine.forced.voters {
+			m.answers[index][id-1].founderNonce = uint8(machine.forced.founders[position].nonce)
 		}
 	}
 }
@@ -290,6 +298,10 @@ func countTrue(isSet bool) int {
 
 func (m *model) expireAnswers(index uint8) {
 	m.members[index].machine.isFenced = false
+	m.clearAnswers(index)
+}
+
+func (m *model) clearAnswers(index uint8) {
 	for voter := range m.answers[index] {
 		m.answers[index][voter] = packedAnswer{founderNonce: m.answers[index][voter].founderNonce}
 	}

@@ -51,13 +51,32 @@ func (m *model) requestVote(index, entry uint8) {
 }
 
 // appendEntries gives a member the log of leader's term up to last, which is leader or one of its ancestors.
+// If that log has the member's removal, it stands for an append that Raft rejects. One that Raft accepts is followed by a shorter one.
 func (m *model) appendEntries(index, leader, last uint8) {
 	member, entry := &m.members[index], &m.entries[leader]
-	if !m.runsRaftIn(index, entry.store) || member.disk.term.unpack() > entry.position.term.unpack() || m.refusesEntries(index, last) {
+	if !m.runsRaftIn(index, entry.store) {
+		return
+	}
+	if !m.acceptsTerm(index, entry.position.term) {
+		if m.defect == trustsDeposedLeader && m.refusesEntries(index, last) {
+			m.observeOwnRemoval(index, last)
+		}
 		return
 	}
 	m.deliverAnnouncement(index, announcement{epoch: entry.sentEpoch})
 	member.disk.raiseTerm(entry.position.term)
+	if m.refusesEntries(index, last) {
+		m.observeOwnRemoval(index, last)
+	} else {
+		m.acceptEntries(index, leader, last)
+	}
+	if !m.isRecovered(index) {
+		m.tickMember(index)
+	}
+}
+
+func (m *model) acceptEntries(index, leader, last uint8) {
+	member, entry := &m.members[index], &m.entries[leader]
 	if !m.containsEntry(member.disk.lastEntry, last) {
 		for lost := member.disk.lastEntry; !m.containsEntry(last, lost); lost = m.entries[lost].parent {
 			if m.entries[lost].isCommitted {
@@ -72,9 +91,6 @@ func (m *model) appendEntries(index, leader, last uint8) {
 		if !entry.isCommitted {
 			m.countAcknowledgment(index, leader)
 		}
-	}
-	if !m.isRecovered(index) {
-		m.tickMember(index)
 	}
 }
 
@@ -200,6 +216,9 @@ func (m *model) commitNewEntry(connected uint8) bool {
 		for index := range m.memberCount {
 			if connected&(1<<index) != 0 && m.entries[entry].isElected && m.isMember(m.entries[entry].applied, index) {
 				m.appendEntries(index, entry, entry)
+				if m.refusesEntries(index, entry) {
+					m.appendEntries(index, entry, m.entries[m.findChange(entry)].parent)
+				}
 			}
 		}
 		if m.entries[entry].isCommitted {

@@ -49,11 +49,18 @@ type edge struct {
 
 // search checks the worlds of one scenario.
 type search struct {
-	scenario       *scenario
-	visited        hashTable[edge]
-	live           hashTable[struct{}] // worlds and connected sets from which the fair schedule succeeds
-	stateCount     atomic.Int64
-	counterexample atomic.Pointer[string]
+	scenario          *scenario
+	visited           hashTable[edge]
+	live              hashTable[struct{}] // worlds and connected sets from which the fair schedule succeeds
+	stateCount        atomic.Int64
+	loweredFloorCount atomic.Int64 // the steps in which ObserveOwnRemoval lowered a floor
+	counterexample    atomic.Pointer[string]
+}
+
+func (s *search) countLoweredFloor(m *model) {
+	if m.hasLoweredFloor {
+		s.loweredFloorCount.Add(1)
+	}
 }
 
 // checkLiveness checks m's world with each set of connected members that is promised to serve.
@@ -135,6 +142,7 @@ func (s *search) expandBatch(m *model, batch []world, successors [][]world) [][]
 			if !m.applyStep(next) || m.world == batch[index] {
 				continue
 			}
+			s.countLoweredFloor(m)
 			m.sortMembers(m.memberCount)
 			if s.visited.insertValue(hashValue(&m.world), edge{parent, next}) {
 				s.checkLiveness(m)
@@ -232,6 +240,7 @@ func (s *search) runSchedule(seed uint64) {
 		}
 		path = append(path, chosen)
 		s.stateCount.Add(1)
+		s.countLoweredFloor(m)
 		if len(path)%stepsPerPhase == 0 {
 			s.checkLiveness(m)
 		}

@@ -146,7 +146,7 @@ func (m *model) listRaftSteps(steps []step, index uint8) []step {
 	}
 	for leader := uint8(firstWrite); leader < m.entryCount; leader++ {
 		switch entry := &m.entries[leader]; {
-		case !m.runsRaftIn(index, entry.store) || disk.term.unpack() > entry.position.term.unpack():
+		case !m.runsRaftIn(index, entry.store) || !m.acceptsTerm(index, entry.position.term):
 		case !entry.isElected:
 			steps = append(steps, step{action: actionVote, member: index, argument: leader})
 		case !m.isMember(entry.applied, index):
@@ -197,6 +197,7 @@ func (m *model) listFaults(steps []step, index uint8) []step {
 // applyStep reports whether the step was possible.
 func (m *model) applyStep(s step) bool {
 	member := &m.members[s.member]
+	m.hasLoweredFloor = false
 	switch s.action {
 	case actionExchange, actionCrashInExchange:
 		m.crashesInOutput = s.action == actionCrashInExchange

@@ -20,6 +20,7 @@ var smallScenarios = []scenario{
 	{memberCount: 5, bounds: budget{reboots: 2}, pollsAtomically: true},
 	{memberCount: 5, bounds: budget{diskLosses: 2}, extraBadCount: 1, allowsRollback: true, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{changes: 2, diskLosses: 1}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{changes: 1, diskLosses: 1, elections: 1}, pollsAtomically: true, mustLowerFloor: true},
 }
 
 var largeScenarios = []scenario{
@@ -46,6 +47,8 @@ var largeScenarios = []scenario{
 	{memberCount: 4, learnerCount: 1, bounds: budget{changes: 1, diskLosses: 1, elections: 1}, pollsAtomically: true},
 	{memberCount: 4, learnerCount: 1, bounds: budget{changes: 1, powerLosses: 1}, pollsAtomically: true},
 	{memberCount: 4, bounds: budget{changes: 2, diskLosses: 1, elections: 1}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{changes: 1, diskLosses: 1, elections: 2}, pollsAtomically: true, mustLowerFloor: true},
+	{memberCount: 3, bounds: budget{changes: 1, elections: 1, forces: 1}, pollsAtomically: true, mustLowerFloor: true},
 }
 
 func TestModelExhaustively(t *testing.T) {
@@ -94,15 +97,19 @@ func TestModelRandomly(t *testing.T) {
 }
 
 func reportSearch(t *testing.T, s *search) {
-	t.Logf("%d states", s.stateCount.Load())
+	t.Logf("%d states, %d floors lowered by a removal", s.stateCount.Load(), s.loweredFloorCount.Load())
 	if counterexample := s.counterexample.Load(); counterexample != nil {
 		t.Fatal(*counterexample)
+	}
+	if s.scenario.mustLowerFloor && s.loweredFloorCount.Load() == 0 {
+		t.Error("loweredFloorCount is 0, expected the search to reach ObserveOwnRemoval")
 	}
 }
 
 func TestModelDetectsDefects(t *testing.T) {
 	oneLoss, twoLosses := budget{diskLosses: 1, elections: 1}, budget{diskLosses: 2, elections: 1}
-	for name, defective := range map[string]scenario{
+	removal := budget{changes: 1, diskLosses: 1, elections: 1}
+	scenarios := map[string]scenario{
 		"voting with any disk":   {memberCount: 3, bounds: oneLoss, defect: trustsAnyDisk},
 		"comparing only":         {memberCount: 3, bounds: oneLoss, defect: ignoresFloor},
 		"2 of 3 answers":         {memberCount: 3, bounds: oneLoss, defect: acceptsMajority},
@@ -112,16 +119,20 @@ func TestModelDetectsDefects(t *testing.T) {
 		"counting a rolled-back disk beside an empty one": {
 			memberCount: 5, bounds: twoLosses, extraBadCount: 1, allowsRollback: true, pollsAtomically: true, defect: trustsUnrecoveredDisk,
 		},
-		"acknowledging the own removal": {
-			memberCount: 3, bounds: budget{changes: 1, diskLosses: 1, elections: 1}, pollsAtomically: true, defect: acknowledgesRemoval,
-		},
+		"acknowledging the own removal": {memberCount: 3, bounds: removal, pollsAtomically: true, defect: acknowledgesRemoval},
+		"zero floor at the own removal": {memberCount: 3, bounds: removal, pollsAtomically: true, defect: lowersFloorToZero},
 		"two voters without their learner": {
 			memberCount: 3, learnerCount: 1, bounds: budget{changes: 2, diskLosses: 1}, pollsAtomically: true, defect: ignoresLearners,
 		},
 		"keeping the first floor": {
 			memberCount: 3, bounds: budget{reboots: 1, diskLosses: 1, elections: 1}, pollsAtomically: true, defect: keepsFirstFloor,
 		},
-	} {
+	}
+	if *isLarge {
+		scenarios["floor one entry too low"] = scenario{memberCount: 3, bounds: removal, pollsAtomically: true, defect: lowersFloorTooFar}
+		scenarios["floor from a deposed leader"] = scenario{memberCount: 3, bounds: removal, pollsAtomically: true, defect: trustsDeposedLeader}
+	}
+	for name, defective := range scenarios {
 		t.Run(name, func(t *testing.T) {
 			s := &search{scenario: &defective}
 			s.exploreAll()
@@ -259,6 +270,25 @@ func TestModelNeedsNewestMembership(t *testing.T) {
 		s.campaign(memberB, memberA, memberC)
 		if violation, _, _ := strings.Cut(s.violation, ":"); violation != expected || !s.entries[firstWrite+3].isCommitted {
 			t.Errorf("defect %d: violation is %q, expected %q after three committed changes", variant, s.violation, expected)
+		}
+	}
+}
+
+// A forces a recovery with B, and its log ends with the removal of B. C can join only after B has recovered.
+func TestModelNeedsFloorBeforeOwnRemoval(t *testing.T) {
+	for variant, expected := range map[defect]bool{noDefect: true, ignoresOwnRemoval: false} {
+		s := script{newModel(&scenario{memberCount: 3, bounds: budget{changes: 1, powerLosses: 1, forces: 1, elections: 1}, defect: variant})}
+		s.applyIfEnabled(step{action: actionAppend, member: memberB, argument: firstWrite, last: firstWrite})
+		s.applyIfEnabled(step{action: actionChange, member: memberA, argument: memberB})
+		s.applyIfEnabled(step{action: actionPowerLoss})
+		s.applyIfEnabled(step{action: actionForce, member: memberA, argument: 1 << memberB})
+		s.pollMembers(memberA, memberB)
+		s.commitEntry(memberA, memberB)
+		for range phaseRecovered {
+			s.pollMembers(memberC, memberA, memberB)
+		}
+		if hasJoined := s.runsRaftIn(memberC, 2); hasJoined != expected || s.violation != "" {
+			t.Errorf("defect %d: hasJoined is %t with violation %q, expected %t without one", variant, hasJoined, s.violation, expected)
 		}
 	}
 }
