@@ -71,12 +71,12 @@ func checkOpenMPICommunication(f *fixture, binary string) {
 	f.requireNoKeys("communication/")
 }
 
-// checkOpenMPIHostNames uses a host name whose number overflows an int, and the generated name of another node.
+// checkOpenMPIHostNames uses a host name whose number overflows an int, the generated name of another node, and a long name.
 func checkOpenMPIHostNames(f *fixture, binary string) {
 	if output, status := testcluster.TryCommand(f.T, "unshare", "--uts", "true"); status != 0 {
 		f.T.Skipf("UTS namespaces are unavailable: %s", output)
 	}
-	for _, hostName := range []string{"ip010020030040", "rootcast-node-1"} {
+	for _, hostName := range []string{"ip010020030040", "rootcast-node-1", strings.Repeat("n", 60) + "12"} {
 		launchers := make([]*program, 3)
 		for index := range launchers {
 			script := fmt.Sprintf(`hostname %[1]s && exec rootcast exec --prefix %[1]s/1/ --node-index %d -n 5 --ranks-per-node 2 "$@"`, hostName, index)
