@@ -89,6 +89,7 @@ func TestClientCommandsRejectBadInputBeforeDialing(t *testing.T) {
 		{`delta "x"`, "add", "key", "x"},
 		{"unknown flag", "add", "key", "-1", "--unknown"},
 		{"put -- before", "add", "-5", "3"},
+		{`"-1" for --timeout`, "add", "key", "1", "--timeout", "-1"},
 		{"no operations", "txn"},
 		{"--rank is required", "barrier", "name", "--size", "2"},
 		{`--rank is "x"`, "barrier", "name", "--rank", "x", "--size", "2"},

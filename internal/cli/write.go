@@ -13,6 +13,7 @@ import (
 	"strings"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
@@ -226,6 +227,9 @@ key counts as 0, and a retry never adds twice. --json also prints the token.`,
 			negativeDelta, words = words[index], slices.Concat(words[:index], []string{placeholder}, words[index+1:])
 		}
 		if err := command.Flags().Parse(words); err != nil {
+			if invalid, ok := errors.AsType[*pflag.InvalidValueError](err); ok && invalid.GetValue() == placeholder {
+				err = fmt.Errorf("invalid argument %q for --%s", negativeDelta, invalid.GetFlag().Name)
+			}
 			return command.FlagErrorFunc()(command, err)
 		}
 		if command.Flags().Changed("help") {
