@@ -142,18 +142,12 @@ func TestFollowerWithHungDiskRetainsNoLogOrMemory(t *testing.T) {
 	}
 }
 
-// addMachines gives each member a link of 1 GB/s, whose rate the test may change.
-func (c *testCluster) addMachines() {
-	c.world.Machines = map[string]*simulated.Machine{}
+func TestTransferThatFillsTheLinkCausesNoHandover(t *testing.T) {
+	c := newTestCluster(t, 1, 5, 0)
+	c.checkpointLogBytes, c.world.Machines = 256<<10, map[string]*simulated.Machine{}
 	for _, m := range c.members {
 		c.world.Machines[m.name] = &simulated.Machine{BytesPerSecond: 1e9}
 	}
-}
-
-func TestTransferThatFillsTheLinkCausesNoHandover(t *testing.T) {
-	c := newTestCluster(t, 1, 5, 0)
-	c.checkpointLogBytes = 256 << 10
-	c.addMachines()
 	c.startAll()
 	leader := c.waitForLeader()
 	lagging := c.listOthers(leader)[0]

@@ -6,7 +6,6 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/rejoin"
 )
 
@@ -109,15 +108,10 @@ func (e *election) raiseTerm(term uint64) {
 	e.step(&raftpb.Message{Type: raftpb.MsgForgetLeader.Enum(), Term: &term})
 }
 
-// hasQuorumWithoutSelf reports whether the voters that respond to this leader could elect another.
-func (e *election) hasQuorumWithoutSelf() bool {
-	return e.isQuorum(func(voter *peernet.Peer) bool { return voter != nil && e.contacts.isResponsive(voter.RaftID) })
-}
-
 // stepDown ends the leader's term without a handover, which would need a successor with the whole log.
 // The leader has the longest log and would win again, so it does not campaign for waitTicks.
-func (e *election) stepDown(reason base.LeaderChangeReason, waitTicks int) {
-	e.expectLeaderChange(reason)
+func (e *election) stepDown(waitTicks int) {
+	e.expectLeaderChange(base.ReasonNoQuorum)
 	e.campaignTick = e.TickCount + waitTicks
 	e.raiseTerm(e.HardState.GetTerm() + 1)
 }

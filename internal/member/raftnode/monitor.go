@@ -192,7 +192,6 @@ func (m *leaderMonitor) startSlowHandover(successorID uint64) {
 
 // continueHandover restarts a handover that Raft has just abandoned, if the successor is still acknowledging
 // the leader's queued log. New proposals would refill that queue, so that no handover could succeed.
-// If a large append delays the acknowledgments, the queue would stop all writes for seconds. The leader then steps down, since an election needs none of it.
 func (m *leaderMonitor) continueHandover() {
 	if m.election.isHandingOver() {
 		return
@@ -202,13 +201,8 @@ func (m *leaderMonitor) continueHandover() {
 	if successor == nil || !m.IsLeader() {
 		return
 	}
-	switch appends := m.getStream(successor); {
-	case appends.sentBytes == 0:
-	case appends.stalledTicks < base.ElectionTicks/2:
+	if appends := m.getStream(successor); appends.sentBytes > 0 && appends.stalledTicks < base.ElectionTicks/2 {
 		m.startSlowHandover(successor.RaftID)
-	case m.election.hasQuorumWithoutSelf():
-		m.Logger.Warn("giving up leadership", "reason", "the log reaches the successor too slowly for a handover")
-		m.election.stepDown(base.ReasonSlow, stalledCommitTicks)
 	}
 }
 

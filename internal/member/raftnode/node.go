@@ -137,7 +137,7 @@ func (n *Node) createParts() {
 		credit: credit, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes),
 	}
 	n.progress = progressMonitor{
-		raftState: state, election: &n.election, log: n.Log, appender: n.appender,
+		raftState: state, election: &n.election, contacts: contacts, log: n.Log, appender: n.appender,
 		failedPeers: map[*peernet.Peer]bool{}, bulkDownTicks: map[*peernet.Peer]int{},
 	}
 	n.stall = stallMonitor{raftState: state, election: &n.election, messages: &n.messages, preVoteExpiryTicks: map[*peernet.Peer]int{}}

@@ -19,6 +19,7 @@ const stalledCommitTicks = 60
 type progressMonitor struct {
 	*raftState
 	election *election
+	contacts *contactTracker
 	log      *raftlog.Log
 	appender *raftlog.Appender
 
@@ -66,11 +67,11 @@ func (m *progressMonitor) tick(lastIndex uint64) {
 	m.stalledTicks++
 	switch {
 	case m.stalledTicks < stalledCommitTicks, !m.backoff.HasEnded(m.Loop.Now()):
-	case !m.election.hasQuorumWithoutSelf():
+	case !m.isQuorum(func(voter *peernet.Peer) bool { return voter != nil && m.contacts.isResponsive(voter.RaftID) }):
 	case !m.isQuorum(func(voter *peernet.Peer) bool { return !m.failedPeers[voter] }):
 		m.backoff.RecordMove(stalledCommitTicks*m.Config.TickInterval, m.Loop.Now())
 		m.Logger.Warn("giving up leadership", "reason", "the connections that carry entries to a majority keep failing")
-		m.election.stepDown(base.ReasonNoQuorum, stalledCommitTicks)
+		m.election.stepDown(stalledCommitTicks)
 	case m.stalledTicks%base.RetryTicks == 0 && m.appender.GetWriteTicks() >= stalledCommitTicks && m.isVoterAheadOfDisk():
 		m.Logger.Warn("handing over leadership", "reason", "a log write is stalled, and no entry commits")
 		m.election.transferLeadership(base.ReasonStalledDisk)
