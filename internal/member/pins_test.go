@@ -149,3 +149,26 @@ func TestExpiryIsRetryableWhileAPausedPeerMayHaveThePin(t *testing.T) {
 		}
 	}
 }
+
+func TestForwardedFetchDoesNotPromoteATransientPin(t *testing.T) {
+	for _, wasReported := range []bool{false, true} {
+		c := startTestCluster(t, 1, 3)
+		holder := c.waitForLeader()
+		version := holder.put("key", []byte("old"))
+		holder.put("key", []byte("new"))
+		if wasReported { // The last report outlasts the ordinary pin.
+			holder.renewPin(version, time.Second)
+		}
+		for range wire.PinDuration/time.Second + 2 {
+			_, err := holder.replica.History().PinTransiently(version, holder.loop.Now())
+			c.requireNoError(err)
+			c.world.Run(time.Second)
+		}
+		if _, err := c.listOthers(holder)[0].forwardFetch(&wire.Fetch{Version: version}); !errors.Is(err, kv.ErrSnapshotExpired) {
+			t.Errorf("wasReported=%t: the fetch returned %v, expected %v", wasReported, err, kv.ErrSnapshotExpired)
+		}
+		if pins := holder.replica.History().ListPins(holder.loop.Now()); len(pins) > 0 {
+			t.Errorf("wasReported=%t: the holder reports the pins %v, expected none", wasReported, pins)
+		}
+	}
+}

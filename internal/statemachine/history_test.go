@@ -225,7 +225,7 @@ func TestTransientPinsDisplaceNoOtherPin(t *testing.T) {
 	requireEqual(t, "oldest pinned versions", [2]uint64{pins[0].Version, pins[1].Version}, [2]uint64{1, 2})
 	now += wire.TransientPinDuration
 	history.Expire(now)
-	requireEqual(t, "pin count after TransientPinDuration", len(history.ListPins(now)), 0)
+	requireEqual(t, "pin count after TransientPinDuration", len(history.pins), 0)
 }
 
 func TestUserCannotEvictThePinsOfOthers(t *testing.T) {

@@ -54,6 +54,12 @@ func (e *pinExpiry) extend(other pinExpiry) {
 	}
 }
 
+// isTransient reports whether only transient requests keep the pin. Other members must not use such a pin:
+// their requests name no user, and would make it an ordinary pin outside every share.
+func (e *pinExpiry) isTransient(now time.Duration) bool {
+	return e.expiresAt <= now && e.expiresAt < e.transientUntil
+}
+
 // PinStatus describes a pin to other members.
 type PinStatus struct {
 	Version uint64
@@ -61,15 +67,29 @@ type PinStatus struct {
 	RequestedFor time.Duration
 }
 
-// ListPins returns the pins in version order.
+// ListPins returns the pins that are not transient, in version order.
 func (h *History) ListPins(now time.Duration) []PinStatus {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
-	listed := make([]PinStatus, len(h.pins))
-	for index, p := range h.pins {
-		listed[index] = PinStatus{p.version, max(p.requestedUntil-now, 0)}
+	listed := make([]PinStatus, 0, len(h.pins))
+	for _, p := range h.pins {
+		if !p.isTransient(now) {
+			listed = append(listed, PinStatus{p.version, max(p.requestedUntil-now, 0)})
+		}
 	}
 	return listed
+}
+
+// PinForPeer is Pin for another member, whose copy of ListPins may be outdated. A transient pin gets kv.ErrSnapshotExpired.
+func (h *History) PinForPeer(version uint64, now time.Duration) (tree.Tree, error) {
+	h.mutex.RLock()
+	index, isPinned := h.pins.searchVersion(version)
+	isTransient := isPinned && h.pins[index].isTransient(now)
+	h.mutex.RUnlock()
+	if isTransient {
+		return tree.Tree{}, kv.Errorf(kv.CodeSnapshotExpired, "version %d has only a transient pin", version)
+	}
+	return h.Pin(version, now)
 }
 
 // ExtendPins renews the pins that another member's readers need, and returns those that this member could add.

@@ -280,7 +280,7 @@ func (s *Sharer) handleFetch(inbound *peernet.Inbound, request *snapshotFetch) {
 	var err error
 	s.BackgroundWorker.Do(func() {
 		var content tree.Tree
-		content, err = s.History.Pin(request.fetch.Version, now)
+		content, err = s.History.PinForPeer(request.fetch.Version, now)
 		if err == nil {
 			answer.reply, err = s.Answer(&request.fetch, content)
 		}
