@@ -108,3 +108,5 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
   `drop` and a reload, that broker served writes. Whether the nodes have received their files is the operator's check.
 - MPICH 5's `MPI_Comm_create_from_group` hangs for 2 of a node's 3 ranks in a program without `MPI_Init`. It also hangs under MPICH's own `mpiexec`.
   With all ranks, or after `MPI_Init`, it works under both. mpi.md now says so.
+- `list` now pins only after its first page, which was suspected to outlast the history window. A broker ends a page that has entries at half of the request's timeout.
+  With link delays of 300 to 600 ms, and overwrites of up to about 75 MB/s, four listings of 4 to 59 s completed, none slower than with 0.7.0. A higher write rate, which shortens the window further, was not reached.
