@@ -3,7 +3,7 @@
 ## Problem
 
 Release 0.3.0 had two slow periods at full scale that nobody could explain. Six controllers reacted to commit latency and also changed it, and the fault simulation has no
-bandwidth, so no test could see them. These are the measurements of 0.3.0 from which this round started. Handoffs are p50 / p99 in milliseconds, from single runs.
+bandwidth, so no test could see them. These are the measurements of 0.3.0 from which the work on 0.4.0 started. Handoffs are p50 / p99 in milliseconds, from single runs.
 
 | Where | Condition | Result |
 |---|---|---|

@@ -39,7 +39,7 @@ The workload's own plans for one of 16 brokers, replayed against the real cache 
 - The price is a second miss for each key of a new working set, once the cache is full. A large reply bypasses probation, because its read
   would find its first keys evicted and fetch everything again.
 - No gain: renewing entries in the last half of their life, not the last quarter (1 point worse); a probation ring of twice the size (0.3 worse).
-- Not done in this round: a larger default. A leaf under overload was within 2 MiB of its bound ([broker-memory.md](broker-memory.md)).
+- Not done at first: a larger default. A leaf under overload was within 2 MiB of its bound ([broker-memory.md](broker-memory.md)).
 
 ## Other changes, each by itself
 

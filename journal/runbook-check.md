@@ -1,6 +1,6 @@
 # Runbook check
 
-The operator features were written separately. This check, by a tester who wrote none of them, followed docs/operations.md
+The operator features were written separately. This check, by a model that wrote none of them, followed docs/operations.md
 from start to finish, and then combined its procedures with faults.
 
 ## Method
