@@ -2,6 +2,27 @@
 
 Each bug's entry records its cost in availability, space and formats. This one has the timings.
 
+## All fixes, up to release 0.8.0
+
+80d6c7f (0.4.0) and c9e5284 ran alternately, three times each, on a fresh virtual machine with 32 cores of an AMD EPYC. Nothing was tuned. The figures are in the order of the runs.
+
+```sh
+rootcast-bench run --workload jobs --scale local --warmup 3s --duration 10s    # and saturate
+```
+
+| Figure | 0.4.0 | With the fixes |
+|---|---|---|
+| Waits for the host's CPUs, s | 34.7, 3.3, 1.7 | 3.6, 1.1, 0.6 |
+| `jobs`: handoff p50, ms | 3.29, 3.01, 3.07 | 3.26, 3.13, 3.02 |
+| `jobs`: handoff p99, ms | 7.39, 6.01, 6.46 | 6.40, 6.50, 6.21 |
+| `saturate`: commits a second | 203,185, 250,229, 243,844 | 245,338, 259,907, 252,790 |
+| `saturate`: reads a second, millions | 1.78, 2.21, 2.41 | 2.16, 2.43, 2.53 |
+| `saturate`: handoff p50, ms | 34.6, 30.7, 30.9 | 31.0, 29.6, 29.1 |
+| `saturate`: handoff p99, ms | 89.1, 70.1, 69.6 | 74.2, 84.5, 80.4 |
+
+`jobs` and the rates show no cost. In the two pairs with a quiet host, the handoff p99 of `saturate` was 20% and 15% higher. Each of those runs has only about 480 handoffs.
+No run had a failed call or a wrong answer. These workloads do not use the Redis gateway.
+
 ## Padded log frames, and the barriers' records
 
 80d6c7f (0.4.0) and 5bc4123 ran alternately, three times each, on a fresh virtual machine with 32 cores of an AMD EPYC. The figures are in the order of the runs.
