@@ -34,6 +34,7 @@ func TestExecWithMPILibraries(t *testing.T) {
 		"serial step":       checkSerialStep,
 		"preempted script":  checkPreemptedScript,
 		"preempted peer":    checkPreemptedPeerExit,
+		"preempted init":    checkPreemptedInit,
 		"missing init":      checkMissingInit,
 		"late barrier":      checkLateFirstBarrier,
 	} {
@@ -128,6 +129,13 @@ func checkPreemptedScript(f *fixture) {
 // checkPreemptedPeerExit has rank 0 exit with a nonzero status. The next init of rank 1 must not wait for it.
 func checkPreemptedPeerExit(f *fixture) {
 	f.preemptMPICH5Ranks(`[ "$PMI_RANK" = 1 ] || exit 143; init; echo admitted`).requireExit(2, "admitted")
+}
+
+// checkPreemptedInit has rank 1 leave the response to an init unread, as a program does that SIGTERM ends while it waits.
+// The next program must read the responses to its own requests.
+func checkPreemptedInit(f *fixture) {
+	f.preemptMPICH5Ranks(`[ "$PMI_RANK" = 0 ] || echo cmd=init pmi_version=1 pmi_subversion=1 >&3
+		init; echo "rank$PMI_RANK $(pmi cmd=get_appnum | grep -o cmd=appnum)"`).requireExit(2, "rank0 cmd=appnum", "rank1 cmd=appnum")
 }
 
 // preemptMPICH5Ranks preempts two ranks in their first program. They then run handler, in which $0 is an unused path.

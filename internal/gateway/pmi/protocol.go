@@ -53,6 +53,9 @@ func parseRequest(line string) map[string]string {
 // serve returns nil when the stream ends. The rank's exit status tells whether that was a failure.
 func (c *rankConnection) serve(stream io.ReadWriter) error {
 	reader := bufio.NewReaderSize(stream, maxLineBytes)
+	// SIGTERM may end a program whose init waits for previousEnd. The next program then reads that response as its own,
+	// so its init gets no second one. A program that has read the response sends get_maxes next, never init.
+	mayHaveUnreadInitResponse := false
 	for {
 		line, err := reader.ReadSlice('\n')
 		if errors.Is(err, bufio.ErrBufferFull) {
@@ -60,10 +63,16 @@ func (c *rankConnection) serve(stream io.ReadWriter) error {
 		} else if err != nil {
 			return nil
 		}
-		response, err := c.handleRequest(string(line[:len(line)-1]))
+		request := string(line[:len(line)-1])
+		isInit := strings.HasPrefix(request, "cmd=init pmi_version=1 ")
+		if isInit && mayHaveUnreadInitResponse {
+			continue
+		}
+		response, err := c.handleRequest(request)
 		if err != nil {
 			return err
 		}
+		mayHaveUnreadInitResponse = isInit && c.previousEnd != nil && c.isPreempted.Load()
 		// After a failed write, the next read ends the stream.
 		_, _ = io.WriteString(stream, response+"\n")
 	}
