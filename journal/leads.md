@@ -91,7 +91,7 @@ were unclear wording or a missing condition, and are corrected. These stay, and 
 a barrier's timeout and an expired snapshot are final errors; a broker's memory bound is soft; and the resends of Redis clients
 [cannot be recognized](bug-redis-go-client-resend-applies-twice.md). operation-costs.md names the release of its figures.
 
-## Open leads of release 0.7.0
+## Leads of release 0.7.0
 
 - In 2 of 21 additions beside a running trial member, the joining member logged "store was replaced". [Fixed](bug-joining-member-believes-trial.md).
 - `TestPromisesHoldWithAbandonedCommits` failed its `no-success` rule on four cores. No bug of the product: [the test was wrong](restored-test-checks.md#canceled-commits-that-had-to-succeed).
@@ -110,3 +110,12 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
   With all ranks, or after `MPI_Init`, it works under both. mpi.md now says so.
 - `list` now pins only after its first page, which was suspected to outlast the history window. A broker ends a page that has entries at half of the request's timeout.
   With link delays of 300 to 600 ms, and overwrites of up to about 75 MB/s, four listings of 4 to 59 s completed, none slower than with 0.7.0. A higher write rate, which shortens the window further, was not reached.
+
+## Open leads of release 0.8.0
+
+- A renewal of a pin that one member forwards to another names no user, so it counts against no share (read only).
+- One restricted user's thousands of concurrent commits and exact reads delayed another's put by up to 3.3 s, and 0.3 to 0.4 s at the median. With 0.7.0 and `ReadAt`, that was 5.1 s and about 0.1 s.
+- If every member's link carries 300 kB/s, a commit of 1.2 MB failed after 59 s, as leaders stepped down in turn. 0.7.0 does the same.
+- MPICH 5 ranks with a private `/dev/shm` may wait without a timeout for the next program after a crash (read only).
+- A saturated ioredis process lost a connection in 2 of 5 runs, against 0 of 5 with 0.7.0. That was before the [fix for evictions](bug-redis-eviction-loses-refusals.md).
+- No test covers the term check of `limitRecoveryFloor`. The model checker has a copy of it.
