@@ -1,6 +1,6 @@
-"""A write that starts long after the loss of the majority has an unknown outcome if its leaf sent it through two relays.
+"""A write that starts without a majority has an unknown outcome if its leaf sent it through two relays.
 
-The relays pause for moments, to cause hedges. The bug is rare, so most runs pass.
+The relays pause for moments, to cause hedges. The bug is rare, so a pass proves nothing.
 With --control, each leaf's parent is a member.
 """
 
