@@ -43,6 +43,8 @@ faults before the duration passes, or before you send SIGINT or SIGTERM. The com
 then waits until every member serves, and continues briefly with calls that must succeed.`,
 		Args: cobra.NoArgs,
 		RunE: func(command *cobra.Command, _ []string) error {
+			watchdog := startWatchdog("the recording", duration+watchdogTimeout)
+			defer watchdog.Stop()
 			load, err := faults.DialLoad(command.Context(), faults.LoadConfig{Endpoints: endpoints, Seed: uint64(id), Clock: checker.ClockID(id)})
 			if err != nil {
 				return err
@@ -54,6 +56,7 @@ then waits until every member serves, and continues briefly with calls that must
 			case <-command.Context().Done():
 			}
 			_, err = load.Finish(context.WithoutCancel(command.Context()))
+			watchdog.Stop() // The time to write the history grows with its length.
 			return errors.Join(err, faults.WriteHistory(outputPath, load.History()))
 		},
 	}
@@ -67,6 +70,7 @@ then waits until every member serves, and continues briefly with calls that must
 
 // recordFinalListing also returns the history if the members do not agree.
 func recordFinalListing(ctx context.Context, endpoints []string) (checker.History, error) {
+	defer startWatchdog("the final listing", watchdogTimeout).Stop()
 	load, err := faults.DialLoad(ctx, faults.LoadConfig{Endpoints: endpoints, Clock: finalClock})
 	if err != nil {
 		return checker.History{}, err

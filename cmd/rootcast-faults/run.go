@@ -90,6 +90,7 @@ func (o *runOptions) runSeeds(ctx context.Context, output *log.Logger) error {
 
 // runSeed prints the result of one run, and reports whether it passed.
 func (o *runOptions) runSeed(ctx context.Context, seed uint64, parentDirectory string, output *log.Logger) bool {
+	defer startWatchdog(fmt.Sprintf("seed %d", seed), watchdogTimeout).Stop()
 	plan, directory, startTime := faults.NewPlan(seed), filepath.Join(parentDirectory, fmt.Sprint(seed)), time.Now()
 	result, err := faults.Run(ctx, plan, faults.Options{
 		Binary: o.binary, PreviousBinary: o.previousBinary, Directory: directory, Mutation: mutation.Fault(o.mutation), KeepsFiles: o.keepsFiles,
