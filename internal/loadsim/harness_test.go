@@ -42,6 +42,9 @@ type run struct {
 type latencies struct{ handoffP50, handoffP99, readP99 time.Duration }
 
 func startRun(t *testing.T, seed uint64) *run {
+	if testing.Short() {
+		t.Skip("-short omits the load simulation")
+	}
 	t.Parallel()
 	scale := Small
 	if *isPeak {

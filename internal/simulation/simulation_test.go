@@ -19,7 +19,10 @@ import (
 	"holloway.example/rootcast/internal/slab"
 )
 
-const defaultScheduleCount = 200
+const (
+	defaultScheduleCount = 200
+	shortScheduleCount   = 10
+)
 
 var (
 	firstSeed     = flag.Uint64("seed", 0, "seed of the first schedule")
@@ -29,6 +32,14 @@ var (
 
 // A tree node that is read after it was freed then has no valid contents.
 func init() { slab.ClearOnFree.Store(true) }
+
+func TestMain(m *testing.M) {
+	flag.Parse()
+	if testing.Short() {
+		*scheduleCount = min(*scheduleCount, shortScheduleCount)
+	}
+	m.Run()
+}
 
 type scheduleRunner func(seed uint64, logOutput io.Writer) simulation.Result
 
@@ -84,6 +95,9 @@ func TestMembershipChanges(t *testing.T) {
 
 // About 2% of the schedules end with a rebooted sole voter, so the default seeds can lack one.
 func TestForcedRecoveryOfSoleVoter(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the search for a rare schedule")
+	}
 	hasForced := false
 	runSchedules(simulation.RunWithMembershipChanges, 0, 5*defaultScheduleCount, nil, func(seed uint64, result simulation.Result) bool {
 		if result.Err != nil {

@@ -11,6 +11,9 @@ import (
 
 // TestMutationBuildPasses runs the tests that need the build tag, so that a plain "go test" covers them.
 func TestMutationBuildPasses(t *testing.T) {
+	if testing.Short() {
+		t.Skip("-short omits the build with deliberate bugs")
+	}
 	names := []string{"TestSchedulesCatchMutations", "TestInterruptedChangesCatchMutation", "TestSlowMachinesCatchMutations"}
 	output, err := exec.CommandContext(t.Context(), "go", "test", "-tags=mutation", "-v", "-run="+strings.Join(names, "|"), ".").CombinedOutput()
 	t.Logf("%s", output)

@@ -30,8 +30,10 @@ var binaries sync.Map
 
 // BuildBinary returns the path of a rootcast executable with the test's own
 // -race setting and build tags, plus extraTags. It builds once in each test process.
+// With -short, it skips the test.
 func BuildBinary(tb testing.TB, extraTags ...string) string {
 	tb.Helper()
+	SkipIfShort(tb)
 	build, _ := binaries.LoadOrStore(strings.Join(extraTags, ","), sync.OnceValues(func() (string, error) {
 		return runGoBuild(extraTags)
 	}))
@@ -40,6 +42,14 @@ func BuildBinary(tb testing.TB, extraTags ...string) string {
 		tb.Fatalf("build rootcast: %v", err)
 	}
 	return path
+}
+
+// SkipIfShort skips a test that starts real processes, if go test has -short.
+func SkipIfShort(tb testing.TB) {
+	tb.Helper()
+	if testing.Short() {
+		tb.Skip("-short omits the tests on real processes")
+	}
 }
 
 func runGoBuild(extraTags []string) (string, error) {
