@@ -11,7 +11,6 @@ import (
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -54,6 +53,7 @@ func requireOutdatedReport(leader, outdated *testMember) {
 		request.json = fmt.Sprintf(`{"name":%q,"supported_feature_level":2}`, outdated.name)
 		inbound.Peer.Control.SendMessage(peernet.FrameStatusReply, request)
 	})
-	expected := fmt.Sprintf("feature level %d, and a member supports only level 2", statemachine.NewestLevel)
-	leader.cluster.waitUntil("the leader logs both levels", func() bool { return strings.Contains(log.String(), expected) })
+	leader.cluster.waitUntil("the leader logs both levels", func() bool {
+		return strings.Contains(log.String(), fmt.Sprintf("feature level %d, and a member supports only level 2", leader.snapshot.Level))
+	})
 }

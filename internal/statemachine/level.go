@@ -23,9 +23,11 @@ const (
 	LevelAccounting
 	// LevelProvenance records where state came from, so that outdated state has no effect.
 	LevelProvenance
+	// LevelCapacity adds conditional puts, bounds the store by its members' memory, and distrusts the writers of older TTLs.
+	LevelCapacity
 
 	// NewestLevel is the highest level that this build applies.
-	NewestLevel = LevelProvenance
+	NewestLevel = LevelCapacity
 )
 
 // AppendLevel appends a command that raises the feature level to batch. Every member must support level.

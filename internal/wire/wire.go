@@ -22,8 +22,8 @@ import (
 const ProtocolVersion = 1
 
 // Revision counts the additions to ProtocolVersion. A message or field of a revision is sent only to a peer that has it.
-// Release 0.3.0 has revision 0, and release 0.4.0 has revision 1.
-const Revision = 5
+// Release 0.8.0 has revision 5.
+const Revision = 6
 
 // Type identifies the message in a frame.
 type Type uint8
