@@ -13,7 +13,8 @@ import (
 	"holloway.example/rootcast/internal/kv"
 )
 
-// LeaseID names a lease. It is the version of the grant, so a later lease has a higher ID.
+// LeaseID names a lease. It is the version of the grant, and no fencing token: a later leader can hold an earlier lease.
+// Use the version of the commit that created the leader's key for that.
 // A forced recovery or a bootstrap reuses IDs, so a session must Observe a token of the lease's store before it uses an ID from another client.
 type LeaseID = kv.LeaseID
 

@@ -63,6 +63,9 @@ func runScheduler(ctx context.Context, endpoint, name string) error {
 
 // waitForLeadership returns a condition that holds only while this process is the leader. A paused
 // process can lose its lease between checking it and writing, so every write carries the condition.
+//
+// The condition's Version is the fencing token for writes to other systems. The lease's ID is not,
+// because a standby's lease can be older than that of the leader it replaces.
 func waitForLeadership(ctx context.Context, session *client.Session, lease *client.Lease, name string) (client.Condition, error) {
 	for batch, err := range session.Watch(ctx, client.WatchKey(leaderKey)) {
 		if err != nil {

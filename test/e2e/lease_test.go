@@ -149,3 +149,43 @@ func TestLeaseRunEndsAllDescendants(t *testing.T) {
 		},
 	})
 }
+
+// The second leader holds the earlier lease, so only the version of the leader's key orders the leaders.
+func TestLeaderKeyVersionIsFencingToken(t *testing.T) {
+	const leaderKey = "leader"
+	f := startFixture(t, describeSmallTree())
+	standby, leader := f.openSession(1), f.openSession(2)
+	earlierLease, err := standby.GrantLease(f.Ctx, time.Hour)
+	requireNoError(t, err)
+	laterLease, err := leader.GrantLease(f.Ctx, time.Hour)
+	requireNoError(t, err)
+	electLeader := func(session *client.Session, lease *client.Lease) (fencingToken uint64) {
+		result, err := session.Commit(f.Ctx, client.Txn{
+			Conditions: []client.Condition{client.IfAbsent(leaderKey)},
+			Operations: []client.Operation{client.PutWithLeaseOperation(leaderKey, nil, lease.ID())},
+		})
+		requireNoError(t, err)
+		return result.Token.Version
+	}
+	writeAsLeader := func(session *client.Session, fencingToken uint64) error {
+		_, err := session.Commit(f.Ctx, client.Txn{
+			Conditions: []client.Condition{client.IfVersion(leaderKey, fencingToken)},
+			Operations: []client.Operation{client.PutOperation("state", nil)},
+		})
+		return err
+	}
+
+	deposedToken := electLeader(leader, laterLease)
+	requireNoError(t, writeAsLeader(leader, deposedToken))
+	_, err = laterLease.Revoke(f.Ctx)
+	requireNoError(t, err)
+	currentToken := electLeader(standby, earlierLease)
+	if earlierLease.ID() >= laterLease.ID() {
+		t.Fatalf("the new leader has lease %d, expected a lower ID than the deposed leader's %d", earlierLease.ID(), laterLease.ID())
+	}
+	if currentToken <= deposedToken {
+		t.Errorf("the new leader has fencing token %d, expected more than the deposed leader's %d", currentToken, deposedToken)
+	}
+	requireError(t, writeAsLeader(leader, deposedToken), client.ErrConditionFailed)
+	requireNoError(t, writeAsLeader(standby, currentToken))
+}
