@@ -273,12 +273,14 @@ func (b *builder) patchChildren(parent subtree, replacements []replacement, shap
 	e, links := inner.encoding(), inner.links()
 	copy(links, parent.node.links())
 	copy(inner.shapes(), shapes)
-	sum := e.totals()
+	sum, footprint := e.totals(), *parent.node.footprint()
 	for replacementIndex := range replacements {
 		index, child := replacements[replacementIndex].index, &replacements[replacementIndex].tree
 		sum = sum.subtract(links[index].encoding().totals()).add(child.node.encoding().totals())
+		footprint += *child.node.footprint() - *links[index].footprint()
 		links[index], *e.childHash(index) = child.node, child.hash
 	}
 	e.setTotals(sum)
+	*inner.footprint() = footprint
 	return subtree{node: inner, hash: inner.computeHash(), shape: parent.shape}
 }

@@ -36,13 +36,13 @@ type Editor struct {
 	lastWrites   map[string]int
 	indexedCount int
 	arena        []byte      // backs the keys and payloads of writes
-	addedBytes   uint64      // the sizes of the keys and values of the puts in writes
+	added        Size        // a bound on the growth by writes
 	replaced     Replacement // by flushes since the last Seal
 	chunkHashes  ChunkHashes
 
-	// From Seal until waitForBase, base is zero, buildBase returns it, and sealedBytes bounds its DataBytes.
+	// From Seal until waitForBase, base is zero, buildBase returns it, and sealedBound bounds its Size.
 	buildBase   func() Tree
-	sealedBytes uint64
+	sealedBound Size
 	// The buffers of the last sealed batch, which the one after the current batch reuses.
 	spareWrites []write
 	spareArena  []byte
@@ -125,18 +125,24 @@ func (e *Editor) Put(key string, value []byte, version uint64) {
 // batch's first append to a key takes time beyond that for suffix.
 func (e *Editor) Append(key string, suffix []byte, version uint64) {
 	if last := e.findWrite(key); last != nil && last.pending != nil {
+		e.chargeAppend(key, last.pending.keptBytes+len(last.pending.tail), len(suffix))
 		last.pending.version, last.pending.tail = version, append(last.pending.tail, suffix...)
-		e.addedBytes += uint64(len(suffix))
 	} else if item := e.Item(key); item.IsChunked() {
-		e.addPending(key, &pendingValue{version: version, keptBytes: int(item.Size), tail: slices.Clone(suffix)})
+		e.chargeAppend(key, int(item.Size), len(suffix))
+		e.addWrite(key, kv.Item{}, &pendingValue{version: version, keptBytes: int(item.Size), tail: slices.Clone(suffix)})
 	} else {
 		e.addPending(key, &pendingValue{version: version, tail: append(item.Data, suffix...)})
 	}
 }
 
+func (e *Editor) chargeAppend(key string, oldBytes, suffixBytes int) {
+	before, after := ComputeFootprint(len(key), oldBytes), ComputeFootprint(len(key), oldBytes+suffixBytes)
+	e.added = e.added.add(Size{uint64(suffixBytes), after - min(before, after)})
+}
+
 func (e *Editor) addPending(key string, value *pendingValue) {
 	e.addWrite(key, kv.Item{}, value)
-	e.addedBytes += uint64(len(key) + len(value.tail))
+	e.added = e.added.add(computeEntrySize(len(key), len(value.tail)))
 }
 
 // Delete removes key, if it is present.
@@ -153,7 +159,7 @@ func (e *Editor) addWrite(key string, item kv.Item, pending *pendingValue) {
 	if item.Exists() {
 		e.arena = appendPayload(e.arena, item)
 		next.payload = slices.Clip(e.arena[keyEnd:])
-		e.addedBytes += uint64(len(key)) + uint64(item.Size)
+		e.added = e.added.add(computeEntrySize(len(key), int(item.Size)))
 	}
 	e.writes = append(e.writes, next)
 }
@@ -163,13 +169,19 @@ func (e *Editor) DeletePrefix(prefix string) { e.deletedPrefixes.Add(prefix, len
 
 // DataBytesBound returns an upper bound on DataBytes in constant time. The bound
 // depends on batching, so a replicated decision may use it only to skip DataBytes.
-func (e *Editor) DataBytesBound() uint64 { return e.base.DataBytes() + e.sealedBytes + e.addedBytes }
+func (e *Editor) DataBytesBound() uint64 { return e.SizeBound().DataBytes }
+
+// SizeBound is DataBytesBound for Size.
+func (e *Editor) SizeBound() Size { return e.base.Size().add(e.sealedBound).add(e.added) }
 
 // DataBytes returns the exact total size of the keys and values. It applies the
 // buffered writes, which then no longer share work with later ones.
-func (e *Editor) DataBytes() uint64 {
+func (e *Editor) DataBytes() uint64 { return e.Size().DataBytes }
+
+// Size returns the exact size of all entries, at the same cost as DataBytes.
+func (e *Editor) Size() Size {
 	e.flush()
-	return e.base.DataBytes()
+	return e.base.Size()
 }
 
 // Finish returns the tree with every write applied, and an estimate of the
@@ -194,20 +206,20 @@ func (e *Editor) Seal(done func(tree Tree, replaced Replacement)) (build func() 
 		done(built.tree, replaced)
 		return built.tree
 	})
-	e.base, e.sealedBytes = Tree{}, e.DataBytesBound()
+	e.base, e.sealedBound = Tree{}, e.SizeBound()
 	e.writes, e.spareWrites = e.spareWrites, writes[:0]
 	e.arena, e.spareArena = e.spareArena, e.arena[:0]
 	// Consecutive batches have similar sizes, so a buffer is kept unless it is far too large.
 	if cap(writes) > max(4*len(writes), minKeptWrites) {
 		e.spareWrites = nil
 	}
-	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.addedBytes, e.replaced = kv.PrefixSet{}, nil, 0, 0, Replacement{}
+	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.added, e.replaced = kv.PrefixSet{}, nil, 0, Size{}, Replacement{}
 	return e.buildBase
 }
 
 func (e *Editor) waitForBase() {
 	if e.buildBase != nil {
-		e.base, e.buildBase, e.sealedBytes = e.buildBase(), nil, 0
+		e.base, e.buildBase, e.sealedBound = e.buildBase(), nil, Size{}
 	}
 }
 

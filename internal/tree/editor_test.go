@@ -23,6 +23,9 @@ func TestEditorReadsBufferedWrites(t *testing.T) {
 			value, item := w.editor.Value(key)
 			w.model.checkValue(t, key, value, item)
 			w.model.checkValue(t, key, value, w.editor.Item(key))
+			if bound, footprint := w.editor.SizeBound().Footprint, w.model.computeFootprint(); bound < footprint {
+				t.Fatalf("the bound on the footprint is %d, expected at least %d", bound, footprint)
+			}
 			if step%100 != 99 {
 				continue
 			}

@@ -244,16 +244,19 @@ func (e encoding) writeKeys(records []record, prefixBytes int) int {
 func (b *builder) encodeLeaf(entries []record) *node {
 	prefixBytes, size := measureKeys(entries)
 	size += computeTableBytes(len(entries))
-	sum, hasLinks := totals{keyCount: uint64(len(entries))}, false
+	sum, footprint, hasLinks := totals{keyCount: uint64(len(entries))}, uint64(0), false
 	for index := range entries {
 		entry := &entries[index]
 		size += len(entry.payload)
-		sum.dataBytes += uint64(len(entry.key)) + uint64(decodePayload(entry.payload).Size)
+		valueBytes := int(decodePayload(entry.payload).Size)
+		sum.dataBytes += uint64(len(entry.key) + valueBytes)
+		footprint += ComputeFootprint(len(entry.key), valueBytes)
 		hasLinks = hasLinks || entry.link != nil
 	}
 	leaf := b.newNode(kindLeaf, len(entries), size, hasLinks)
 	e := leaf.encoding()
 	e.setTotals(sum)
+	*leaf.footprint() = footprint
 	tableOffset := e.writeKeys(entries, prefixBytes)
 	offset := tableOffset + computeTableBytes(len(entries))
 	e.writeUint16(tableOffset, offset)
@@ -275,12 +278,15 @@ func (b *builder) encodeInner(children []record) *node {
 	e, links, shapes := inner.encoding(), inner.links(), inner.shapes()
 	offset := e.writeKeys(children, prefixBytes)
 	var sum totals
+	var footprint uint64
 	for index := range children {
 		child := &children[index]
 		offset += copy(e[offset:], child.payload)
 		links[index], shapes[index] = child.link, child.shape
 		sum = sum.add(child.link.encoding().totals())
+		footprint += *child.link.footprint()
 	}
 	e.setTotals(sum)
+	*inner.footprint() = footprint
 	return inner
 }

@@ -35,7 +35,7 @@ func (t Tree) Split(maxDataBytes uint64) []Tree {
 	for index := range t.root.node.count() {
 		part := t
 		part.root = t.root.node.getChild(index)
-		part.totals = part.root.node.encoding().totals()
+		part.totals, part.footprint = part.root.node.encoding().totals(), *part.root.node.footprint()
 		parts = append(parts, part.Split(maxDataBytes)...)
 	}
 	return parts
@@ -194,7 +194,7 @@ func verifyImported(e encoding) (Hash, error) {
 		return hash, err
 	case e.kind() == kindInner || e.kind() == kindLeaf && e.count() == 0:
 		return hash, fmt.Errorf("imported node %x is an inner node or an empty leaf", hash)
-	case e.count()*pointerBytes+allocationBytes+len(e) > slab.MaxBytes:
+	case e.count()*pointerBytes+metadataBytes+len(e) > slab.MaxBytes:
 		return hash, fmt.Errorf("imported node %x has %d bytes and %d entries, more than any valid leaf", hash, len(e), e.count())
 	}
 	return hash, nil
@@ -249,10 +249,11 @@ func resolveLinks(parent subtree, unlinked []subtree) ([]subtree, error) {
 	return unlinked, nil
 }
 
-// computeLeafShape sets the shape of a leaf that is not empty. The builder must be empty.
+// computeLeafShape sets the shape and the footprint of a leaf that is not empty. The builder must be empty.
 func (b *builder) computeLeafShape(leaf *subtree) error {
-	weight := 0
+	weight, footprint := 0, uint64(0)
 	for index := range leaf.node.count() {
+		footprint += leaf.node.encoding().measureEntry(index).Footprint
 		entry := b.readRecord(leaf.node, index).shape
 		if index == 0 {
 			leaf.shape.firstPriority = entry.firstPriority
@@ -265,6 +266,6 @@ func (b *builder) computeLeafShape(leaf *subtree) error {
 	if weight > maxLeafWeight && leaf.node.count() > 1 {
 		return fmt.Errorf("imported leaf %x has weight %d, and the limit is %d", leaf.hash, weight, maxLeafWeight)
 	}
-	leaf.shape.weight = uint16(weight)
+	leaf.shape.weight, *leaf.node.footprint() = uint16(weight), footprint
 	return nil
 }

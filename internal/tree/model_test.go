@@ -187,6 +187,13 @@ func (m model) computeDataBytes() (dataBytes uint64) {
 	return dataBytes
 }
 
+func (m model) computeFootprint() (footprint uint64) {
+	for key, entry := range m {
+		footprint += ComputeFootprint(len(key), len(entry.value))
+	}
+	return footprint
+}
+
 func (m model) checkValue(t rapid.TB, key string, value []byte, item kv.Item) {
 	if expected := m[key]; item.Version != expected.version || int(item.Size) != len(value) || !bytes.Equal(value, expected.value) {
 		t.Fatalf("key %.20q has version %d, size %d and value %.20q, expected version %d and value %.20q",
@@ -207,6 +214,9 @@ func (m model) checkTree(t rapid.TB, tree Tree) {
 	}
 	if tree.KeyCount() != uint64(len(m)) || tree.DataBytes() != m.computeDataBytes() {
 		t.Fatalf("KeyCount = %d and DataBytes = %d, expected %d and %d", tree.KeyCount(), tree.DataBytes(), len(m), m.computeDataBytes())
+	}
+	if expected := m.computeFootprint(); tree.Size().Footprint != expected {
+		t.Fatalf("Footprint = %d, expected %d", tree.Size().Footprint, expected)
 	}
 	if expected := m.computeRoot(tree.Seed()); tree.Root() != expected {
 		t.Fatalf("Root = %x, expected %x", tree.Root(), expected)

@@ -13,6 +13,7 @@ import (
 //
 //	links       count pointers, if hasLinks
 //	allocation
+//	footprint   the sum over the entries below a leaf or an inner node
 //	encoding    starts where the *node points
 //	shapes      one for each child of an inner node
 //
@@ -32,10 +33,12 @@ type allocation struct {
 }
 
 const (
-	pointerBytes    = int(unsafe.Sizeof(uintptr(0)))
-	allocationBytes = int(unsafe.Sizeof(allocation{}))
-	shapeBytes      = int(unsafe.Sizeof(shape{}))
-	shapeAlign      = int(unsafe.Alignof(shape{}))
+	pointerBytes   = int(unsafe.Sizeof(uintptr(0)))
+	footprintBytes = int(unsafe.Sizeof(uint64(0)))
+	// metadataBytes is the size of the allocation and the footprint.
+	metadataBytes = int(unsafe.Sizeof(allocation{})) + footprintBytes
+	shapeBytes    = int(unsafe.Sizeof(shape{}))
+	shapeAlign    = int(unsafe.Alignof(shape{}))
 )
 
 // newNode allocates a node whose encoding has size bytes, and writes its header.
@@ -48,10 +51,10 @@ func (b *builder) newNode(nodeKind kind, count, size int, hasLinks bool) *node {
 	if nodeKind == kindInner {
 		bodyBytes = roundUp(size, shapeAlign) + count*shapeBytes
 	}
-	memory, block := b.allocator.Allocate(linksBytes + allocationBytes + bodyBytes)
+	memory, block := b.allocator.Allocate(linksBytes + metadataBytes + bodyBytes)
 	// The write barrier reads a link before it is set, and would take arbitrary bytes for a pointer.
 	clear(memory[:linksBytes])
-	result := (*node)(memory[linksBytes+allocationBytes:])
+	result := (*node)(memory[linksBytes+metadataBytes:])
 	*result.allocation() = allocation{birth: b.build.number, block: block}
 	valuehash.WriteHeader(result[:], byte(nodeKind), count, size, hasLinks)
 	return result
@@ -75,14 +78,16 @@ func (n *node) encoding() encoding { return unsafe.Slice(&n[0], n.size()) }
 func (n *node) computeHash() Hash { return sha256.Sum256(n.encoding()) }
 
 func (n *node) allocation() *allocation {
-	return (*allocation)(unsafe.Add(unsafe.Pointer(n), -allocationBytes))
+	return (*allocation)(unsafe.Add(unsafe.Pointer(n), -metadataBytes))
 }
+
+func (n *node) footprint() *uint64 { return (*uint64)(unsafe.Add(unsafe.Pointer(n), -footprintBytes)) }
 
 func (n *node) links() []*node {
 	if n[hasLinksOffset] == 0 {
 		return nil
 	}
-	return unsafe.Slice((**node)(unsafe.Add(unsafe.Pointer(n), -allocationBytes-n.count()*pointerBytes)), n.count())
+	return unsafe.Slice((**node)(unsafe.Add(unsafe.Pointer(n), -metadataBytes-n.count()*pointerBytes)), n.count())
 }
 
 // shapes returns the shapes of an inner node's children.

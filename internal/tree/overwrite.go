@@ -11,7 +11,7 @@ func (b *builder) overwriteEntries(leaf subtree, writes []write) (result subtree
 		return subtree{}, false
 	}
 	var indexes [maxOverwriteCount]int
-	sum, growthBytes := old.totals(), 0
+	sum, footprint, growthBytes := old.totals(), *leaf.node.footprint(), 0
 	for position := range writes {
 		next := &writes[position]
 		index, found := leaf.node.findEntry(next.key)
@@ -21,7 +21,9 @@ func (b *builder) overwriteEntries(leaf subtree, writes []write) (result subtree
 		replaced := old.payload(index)
 		indexes[position] = index
 		growthBytes += len(next.payload) - len(replaced)
-		sum.dataBytes += uint64(decodePayload(next.payload).Size) - uint64(decodePayload(replaced).Size)
+		oldBytes, newBytes := int(decodePayload(replaced).Size), int(decodePayload(next.payload).Size)
+		sum.dataBytes += uint64(newBytes - oldBytes)
+		footprint += ComputeFootprint(len(next.key), newBytes) - ComputeFootprint(len(next.key), oldBytes)
 	}
 	weight := int(leaf.shape.weight) + growthBytes
 	if weight > maxLeafWeight {
@@ -43,6 +45,7 @@ func (b *builder) overwriteEntries(leaf subtree, writes []write) (result subtree
 	}
 	copy(e[target:], old[source:])
 	e.setTotals(sum)
+	*result.node.footprint() = footprint
 	result.hash, result.shape.weight = result.node.computeHash(), uint16(weight)
 	return result, true
 }

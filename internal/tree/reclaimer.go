@@ -2,6 +2,8 @@ package tree
 
 import (
 	"cmp"
+	"runtime"
+	"runtime/metrics"
 	"slices"
 	"sync"
 	"time"
@@ -13,6 +15,9 @@ import (
 // oldest first: in the opposite order, a node would be passed on once for each generation that has it.
 const reclaimDelay = 5 * time.Millisecond
 
+// cleanupPollInterval separates the checks of Reclaim: the runtime offers no way to wait for its cleanups.
+const cleanupPollInterval = 100 * time.Microsecond
+
 // generationQueue releases generations whose handles are unreachable, in the background.
 type generationQueue struct {
 	queueMutex  sync.Mutex
@@ -22,6 +27,17 @@ type generationQueue struct {
 }
 
 var reclaimer generationQueue
+
+// Reclaim runs a garbage collection, and returns once the nodes of the trees that it found unreachable are freed.
+func Reclaim() {
+	runtime.GC()
+	samples := []metrics.Sample{{Name: "/gc/cleanups/queued:cleanups"}, {Name: "/gc/cleanups/executed:cleanups"}}
+	metrics.Read(samples)
+	for queuedCount := samples[0].Value.Uint64(); samples[1].Value.Uint64() < queuedCount; metrics.Read(samples) {
+		time.Sleep(cleanupPollInterval)
+	}
+	reclaimer.releaseUnreachable()
+}
 
 func (q *generationQueue) addUnreachable(g *generation) {
 	q.queueMutex.Lock()

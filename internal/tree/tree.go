@@ -24,10 +24,11 @@ type Hash = [sha256.Size]byte
 // Tree is an immutable set of entries, safe for concurrent use. The zero Tree
 // is not usable: call New.
 type Tree struct {
-	seed   uint64
-	root   subtree
-	totals totals
-	handle *handle
+	seed      uint64
+	root      subtree
+	totals    totals
+	footprint uint64
+	handle    *handle
 }
 
 // subtree is the canonical tree of a run of entries. Its node is nil if the run is empty.
