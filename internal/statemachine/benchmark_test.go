@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"syscall"
 	"testing"
 	"time"
@@ -75,6 +76,34 @@ func BenchmarkBatch(b *testing.B) {
 			keyCount := float64(len(entries) * batchKeyCount)
 			b.ReportMetric(float64(b.Elapsed())/keyCount, "ns/op")
 			b.ReportMetric(float64(readProcessorTime(b)-startTime)/keyCount, "cpu-ns/op")
+		})
+	}
+}
+
+// BenchmarkOperations applies and publishes batches of 100 commits on 1,000 keys under a quota.
+func BenchmarkOperations(b *testing.B) {
+	for name, operations := range map[string][]kv.Operation{
+		"put":    {buildPut("", "value")},
+		"add":    {buildAdd("", 1)},
+		"append": {{Kind: kv.OperationDelete, ReportsSize: true}, {Kind: kv.OperationAppend, Value: []byte("value")}},
+		"mixed":  slices.Repeat([]kv.Operation{buildPut("", "1"), buildAdd("", 1)}, 10),
+	} {
+		b.Run(name, func(b *testing.B) {
+			d := newDriverAtLevel(LevelProvenance)
+			d.changePolicy(buildQuota("job/", 1<<30))
+			b.ReportAllocs()
+			for b.Loop() {
+				b.StopTimer()
+				var batch []byte
+				for range 100 {
+					for index := range operations {
+						operations[index].Key = fmt.Sprint("job/", (d.sequence*7+uint64(index/2))%1000)
+					}
+					batch = AppendCommit(batch, 1, d.buildBody(operations...))
+				}
+				b.StartTimer()
+				d.applyBatch(0, batch)
+			}
 		})
 	}
 }
