@@ -18,8 +18,11 @@ const (
 
 type (
 	// CommitResult is the result of an applied transaction: the Token of the snapshot that it created,
-	// and in Sums the new value of each AddOperation and each size of Operation.ReportsSize, in order.
+	// and Results, which has the OperationResult of each operation, or is nil if none has one.
+	// Sums lists each Sum and each PreviousSize of Results, in order.
 	CommitResult = clientcore.CommitResult
+	// OperationResult is what an operation reports: the Sum of an add, or the PreviousSize for Operation.ReportsSize.
+	OperationResult = kv.Result
 	// ConditionError reports the first false Condition of a transaction, its Index in Txn.Conditions,
 	// and the Token of the snapshot in which it was false. It matches ErrConditionFailed.
 	ConditionError = clientcore.ConditionError

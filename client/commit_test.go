@@ -116,7 +116,7 @@ func TestSlowRefusalsStayRetryable(t *testing.T) {
 func TestCommitResults(t *testing.T) {
 	broker := startBroker(t, replyInOrder(
 		&wire.CommitReply{Result: kv.CodeConditionFailed, Version: 8, FailedCondition: 1},
-		&wire.CommitReply{Version: 9, Sums: []int64{-4}}))
+		&wire.CommitReply{Version: 9, Results: []int64{-4}}))
 	ctx, session := newContext(t, testTimeout), dialSession(t, broker)
 	txn := Txn{Conditions: []Condition{IfAbsent("a"), IfVersion("b", 3)}, Operations: []Operation{AddOperation("count", -4)}}
 	_, err := session.Commit(ctx, txn)

@@ -68,7 +68,7 @@ func TestOutcomeRecordedBeforeAGrantIsWithheld(t *testing.T) {
 	for version, expected := range map[uint64]kv.Code{1: kv.CodeOutcomeUnknown, 2: kv.CodeOK} {
 		id := c.send(buildWrite(kv.OperationAdd, "own/counter"))
 		w.Run(50 * time.Millisecond)
-		member.loop.Post(func() { member.finishCommit(&wire.CommitReply{Version: version, Sums: []int64{7}}, nil) })
+		member.loop.Post(func() { member.finishCommit(&wire.CommitReply{Version: version, Results: []int64{7}}, nil) })
 		if err := c.receive(id, &wire.CommitReply{}); kv.CodeOf(err) != expected {
 			t.Errorf("the outcome of version %d returned %v, expected %s", version, err, expected)
 		}

@@ -145,7 +145,7 @@ func (s *simulation) executeCommit(txn kv.Txn) Response {
 			return NewErrorResponse(kv.ErrOutcomeUnknown)
 		}
 	}
-	response := Response{Code: reply.Result, Token: buildToken(reply.Version), Sums: reply.Sums, FailedCondition: int(reply.FailedCondition)}
+	response := Response{Code: reply.Result, Token: buildToken(reply.Version), Sums: reply.Results, FailedCondition: int(reply.FailedCondition)}
 	if reply.Result != kv.CodeOK {
 		response.Error = reply.Result.String()
 	}

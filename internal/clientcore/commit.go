@@ -30,8 +30,10 @@ var errOldIndex = fmt.Errorf("%w: the commit's log index is too old for deduplic
 type CommitResult struct {
 	// Token names the snapshot that the transaction created.
 	Token kv.Token
-	// Sums holds the new value of each AddOperation and each size of Operation.ReportsSize, in order.
+	// Sums holds each Sum and each PreviousSize of Results, in order.
 	Sums []int64
+	// Results has the result of each of Txn.Operations, or is nil if none of them has one.
+	Results []kv.Result
 }
 
 // ConditionError reports the first false condition of a transaction. It matches ErrConditionFailed.
@@ -71,6 +73,7 @@ type Commit struct {
 	session *Session
 	retrier retrier
 	codec   wire.Codec
+	results []kv.Result // of Reply
 	// bodyStore is the store whose log index is in Body, or 0 if the next attempt needs a new ID and log index.
 	bodyStore kv.StoreID
 	// uncertainty is the error of the first attempt that may be in the log, or nil if none is.
@@ -202,14 +205,11 @@ func (c *Commit) RecordError(ctx context.Context, err error) {
 // checkReply returns nil if Reply is valid, and is the transaction's outcome in the session's store.
 func (c *Commit) checkReply(connection *Connection) error {
 	reply := &c.Reply
-	expectedSumCount := 0
-	for _, operation := range c.Body.Txn.Operations {
-		if operation.HasResult() {
-			expectedSumCount++
-		}
+	isValid := reply.Result != kv.CodeConditionFailed || int(reply.FailedCondition) < len(c.Body.Txn.Conditions)
+	if reply.Result == kv.CodeOK {
+		c.results, isValid = reply.Results.Unpack(c.Body.Txn.Operations)
 	}
-	if reply.Result == kv.CodeOK && len(reply.Sums) != expectedSumCount ||
-		reply.Result == kv.CodeConditionFailed && int(reply.FailedCondition) >= len(c.Body.Txn.Conditions) {
+	if !isValid {
 		return connection.rejectReply(fmt.Errorf("%w: commit reply does not match the transaction", wire.ErrMalformed))
 	}
 	connection.RecordLogIndex(reply.LogIndex, c.attemptStartTime)
@@ -249,7 +249,7 @@ func (c *Commit) convertReply() (CommitResult, error) {
 	token := c.session.raiseToken(reply.Version, reply.Result == kv.CodeOK)
 	switch reply.Result {
 	case kv.CodeOK:
-		return CommitResult{Token: token, Sums: reply.Sums}, nil
+		return CommitResult{Token: token, Sums: kv.AppendSums(reply.Results[:0], c.results), Results: c.results}, nil
 	case kv.CodeConditionFailed:
 		index := int(reply.FailedCondition)
 		return CommitResult{}, &ConditionError{Index: index, Condition: c.Body.Txn.Conditions[index], Token: token}

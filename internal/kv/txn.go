@@ -10,6 +10,9 @@ import (
 type Txn struct {
 	Conditions []Condition
 	Operations []Operation
+	// ChecksQuotasStepwise makes the commit fail unless it fits the quotas after each operation that adds
+	// bytes, without credit for prefix deletions. It is for separate writes that share a commit.
+	ChecksQuotasStepwise bool
 }
 
 // ConditionKind selects what a Condition compares. The values are part of the wire and disk formats.
@@ -62,17 +65,13 @@ const (
 	OperationRevokeLease                   // ends Lease and deletes its keys; revoking an absent lease succeeds
 )
 
-const (
-	// ReportsSizeFlag is added to the encoded kind of an operation with ReportsSize.
-	ReportsSizeFlag OperationKind = 0x20
-	// AbsentSize is the size that is reported for an absent key.
-	AbsentSize = -1
-)
+// ReportsSizeFlag is added to the encoded kind of an operation with ReportsSize.
+const ReportsSizeFlag OperationKind = 0x20
 
 // Operation is one write of a transaction.
 type Operation struct {
 	Kind OperationKind
-	// ReportsSize gives a delete or an append a result among the commit's sums: the value's size before it, or AbsentSize.
+	// ReportsSize gives a delete or an append the result Result.PreviousSize.
 	ReportsSize bool
 	Key         string
 	Value       []byte
@@ -81,9 +80,6 @@ type Operation struct {
 	Lease LeaseID
 	TTL   time.Duration
 }
-
-// HasResult reports whether the operation has an element in its commit's sums.
-func (o *Operation) HasResult() bool { return o.Kind == OperationAdd || o.ReportsSize }
 
 // NewestConditionKind is the highest kind of condition that this release knows.
 const NewestConditionKind = ConditionUnchangedSince

@@ -1,12 +1,10 @@
 package statemachine
 
 import (
-	"cmp"
 	"strings"
 
 	"github.com/zeebo/xxh3"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -111,47 +109,20 @@ func (t *deletionTable) mayHaveDeletedUntagged(key string, afterVersion uint64) 
 	return newestVersion > afterVersion
 }
 
-// recordDeletions is called with the operations of the commit at m.version. Below LevelAccounting, a raw prefix counts as its directory.
-func (m *Machine) recordDeletions(operations []kv.Operation) {
-	if m.level < LevelIsolation {
-		return
-	}
-	for index := range operations {
-		switch key, kind := operations[index].Key, operations[index].Kind; {
-		case kind == kv.OperationDelete && m.level >= LevelAccounting:
-			m.deletions.addRecord(deletion{hashWithTag(key, keyTag), m.version})
-		case kind == kv.OperationDelete:
-			m.deletions.addRecord(deletion{xxh3.HashStringSeed(key, keySeed), m.version})
-		case isPrefixDeletion(kind) && m.level >= LevelAccounting:
-			m.deletions.addRecord(deletion{hashWithTag(key, len(key)), m.version})
-		case isPrefixDeletion(kind):
-			m.deletions.addRecord(deletion{xxh3.HashStringSeed(key[:strings.LastIndexByte(key, '/')+1], directorySeed), m.version})
-		}
+// recordKeyDeletion records a deletion at m.version.
+func (m *Machine) recordKeyDeletion(key string) {
+	if m.level >= LevelAccounting {
+		m.deletions.addRecord(deletion{hashWithTag(key, keyTag), m.version})
+	} else if m.level >= LevelIsolation {
+		m.deletions.addRecord(deletion{xxh3.HashStringSeed(key, keySeed), m.version})
 	}
 }
 
-// checkConditions returns the reply to a transaction whose conditions do not all hold.
-func (m *Machine) checkConditions(conditions []kv.Condition) (reply wire.CommitReply, areMet bool) {
-	for index, condition := range conditions {
-		var isMet bool
-		if condition.Kind != kv.ConditionUnchangedSince {
-			isMet = m.keys.evaluateCondition(condition)
-		} else if item := m.keys.editor.Item(condition.Key); item.Exists() {
-			isMet = item.Version <= condition.Version
-		} else {
-			isMet = !m.deletions.mayHaveDeleted(condition.Key, condition.Version, m.level)
-		}
-		if !isMet {
-			return wire.CommitReply{Result: kv.CodeConditionFailed, Version: m.version, FailedCondition: uint32(index)}, false
-		}
+// recordPrefixDeletion records a deletion at m.version. Below LevelAccounting, a raw prefix counts as its directory.
+func (m *Machine) recordPrefixDeletion(prefix string) {
+	if m.level >= LevelAccounting {
+		m.deletions.addRecord(deletion{hashWithTag(prefix, len(prefix)), m.version})
+	} else if m.level >= LevelIsolation {
+		m.deletions.addRecord(deletion{xxh3.HashStringSeed(prefix[:strings.LastIndexByte(prefix, '/')+1], directorySeed), m.version})
 	}
-	return wire.CommitReply{}, true
-}
-
-// validateTxn refuses a condition that the feature level lacks exactly as a release without that level does.
-func (m *Machine) validateTxn(txn *kv.Txn) error {
-	if m.level < LevelIsolation {
-		return cmp.Or(txn.ValidateUpTo(kv.ConditionAbsent), refuseSizeReports(txn.Operations))
-	}
-	return txn.Validate()
 }

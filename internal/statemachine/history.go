@@ -14,7 +14,7 @@ import (
 // Estimates of the memory that History's own records take.
 const (
 	windowEntryBytes   = 256
-	appliedCommitBytes = 64
+	appliedCommitBytes = 32
 )
 
 // HistoryLimits bounds the old snapshots of one member. A zero field selects the default.
@@ -214,17 +214,18 @@ func replayWrites(base windowEntry, version uint64) (tree.Tree, uint64) {
 		codec     wire.Codec
 		body      wire.CommitBody
 		bodyBytes uint64
+		set       writeSet
 	)
 	editor := base.tree.Edit()
-	for _, write := range base.successorWrites {
-		if write.version > version {
+	for _, commit := range base.successorWrites {
+		if commit.version > version {
 			break
 		}
-		if err := codec.Parse(write.body, &body); err != nil {
+		if err := codec.Parse(commit.body, &body); err != nil {
 			panic("statemachine: the data of an applied entry changed in memory")
 		}
-		writeOperations(editor, body.Txn.Operations, write.sums, write.version)
-		bodyBytes += uint64(len(write.body))
+		set.replayOperations(editor, body.Txn.Operations, commit.version)
+		bodyBytes += uint64(len(commit.body))
 	}
 	computed, replacedBytes := editor.Finish()
 	// Deleted data is replaced, but is no part of the computed tree.

@@ -10,8 +10,8 @@ import (
 // deleteJob deletes the keys, barriers and leases under a valid prefix, at the next version.
 func (m *Machine) deleteJob(prefix string) wire.CommitReply {
 	m.leases.removeLeasesWithin(prefix)
-	m.body = wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationDeletePrefix, Key: prefix}}}}
-	return m.executeCommit(m.codec.Append(nil, &m.body))
+	commit := wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationDeletePrefix, Key: prefix}}}}
+	return m.executeTxn(0, &commit.Txn, m.codec.Append(nil, &commit))
 }
 
 // removeLeasesWithin removes the leases that have keys under prefix and none elsewhere. The caller then deletes prefix.

@@ -24,10 +24,10 @@ func TestMergedAppendsWriteTheSameTree(t *testing.T) {
 		}), 1, 60).Draw(t, "operations")
 		separate, merged := tree.New(1).Edit(), tree.New(1).Edit()
 		for single := range slices.Chunk(operations, 1) {
-			writeOperations(separate, single, nil, 1)
+			new(writeSet).replayOperations(separate, single, 1)
 			separate.Finish()
 		}
-		writeOperations(merged, operations, nil, 1)
+		new(writeSet).replayOperations(merged, operations, 1)
 		expected, _ := separate.Finish()
 		actual, _ := merged.Finish()
 		requireEqual(t, "root", actual.Root(), expected.Root())

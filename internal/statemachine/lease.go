@@ -45,76 +45,78 @@ func (m *Machine) applyRenewal(tag uint64, body []byte) {
 }
 
 // executeLeaseOperation commits a valid grant or revocation.
-func (m *Machine) executeLeaseOperation(operation *kv.Operation) wire.CommitReply {
+func (m *Machine) executeLeaseOperation(user uint32, operation *kv.Operation) wire.CommitReply {
 	if operation.Kind == kv.OperationRevokeLease {
 		m.commitDeletions(m.leases.removeLease(operation.Lease, nil))
-	} else if err := m.checkLeaseCount(m.body.User); err != nil {
+	} else if err := m.checkLeaseCount(user); err != nil {
 		return m.buildRefusal(err)
 	} else {
 		m.version++
-		m.leases.addLease(leaseRecord{id: kv.LeaseID(m.version), ttl: operation.TTL, renewedAt: m.logTime, user: m.body.User})
+		m.leases.addLease(leaseRecord{id: kv.LeaseID(m.version), ttl: operation.TTL, renewedAt: m.logTime, user: user})
 	}
 	return wire.CommitReply{Version: m.version}
 }
 
 // checkAttachments returns an error if a put names a lease that has ended, or would pass a limit.
 // It gives no credit for the keys that the transaction detaches.
-func (m *Machine) checkAttachments(operations []kv.Operation) error {
+func (m *Machine) checkAttachments(user uint32, writes []write) error {
 	var addedCounts map[kv.LeaseID]int
 	isCounted := map[leasedKey]bool{}
 	initialBytes := m.leases.summarizeAttachments().totalBytes
 	totalBytes := initialBytes
-	for index := range operations {
-		operation := &operations[index]
-		if err := m.checkTTLWriter(operation); err != nil {
-			return err
+	for index := range writes {
+		next := &writes[index]
+		if next.keepsLifetime {
+			if err := m.checkTTLWriter(user, next.key); err != nil {
+				return err
+			}
 		}
-		put := leasedKey{operation.Lease, operation.Key}
-		if !operation.HasLifetime() || isCounted[put] {
+		put := leasedKey{next.lease, next.key}
+		if !next.hasLifetime() || isCounted[put] {
 			continue
 		}
 		if m.level >= LevelAccounting {
 			isCounted[put] = true
 		}
-		previous, isAttached := m.leases.attachments.findAttachment(operation.Key)
+		previous, isAttached := m.leases.attachments.findAttachment(next.key)
 		if !isAttached {
-			totalBytes += measureAttachment(operation.Key)
+			totalBytes += measureAttachment(next.key)
 		}
-		if operation.Lease == 0 || operation.Lease == previous.lease {
+		if next.lease == 0 || next.lease == previous.lease {
 			continue
 		}
-		if _, ok := m.leases.live[operation.Lease]; !ok {
-			return kv.Errorf(kv.CodeLeaseExpired, "lease %d of key %q does not exist at version %d", operation.Lease, operation.Key, m.version)
+		if _, ok := m.leases.live[next.lease]; !ok {
+			return kv.Errorf(kv.CodeLeaseExpired, "lease %d of key %q does not exist at version %d", next.lease, next.key, m.version)
 		}
 		if addedCounts == nil {
 			addedCounts = map[kv.LeaseID]int{}
 		}
-		addedCounts[operation.Lease]++
-		if err := m.leases.checkKeyCount(operation.Lease, addedCounts[operation.Lease]); err != nil {
+		addedCounts[next.lease]++
+		if err := m.leases.checkKeyCount(next.lease, addedCounts[next.lease]); err != nil {
 			return err
 		}
 	}
 	limitBytes := m.limits.LeasedKeyBytes
-	if m.body.User != 0 && totalBytes > initialBytes {
+	if user != 0 && totalBytes > initialBytes {
 		limitBytes -= limitBytes / 4 // reserved for users with full access
 	}
 	if totalBytes > limitBytes {
 		return kv.Errorf(kv.CodeQuotaExceeded, "keys with a lease or a TTL would take %d bytes, and the limit is %d", totalBytes, limitBytes)
 	}
 	// No grant has more than is free while the table is at most half full.
-	if freeBytes := limitBytes - totalBytes; m.level >= LevelAccounting && m.body.User != 0 && totalBytes > freeBytes {
-		return m.checkAttachmentShares(operations, freeBytes)
+	if freeBytes := limitBytes - totalBytes; m.level >= LevelAccounting && user != 0 && totalBytes > freeBytes {
+		return m.checkAttachmentShares(user, writes, freeBytes)
 	}
 	return nil
 }
 
 // checkAttachmentShares lets the keys with a lifetime under one grant take no more than
-// freeBytes, which remain after operations, so that a job always leaves room for others.
-func (m *Machine) checkAttachmentShares(operations []kv.Operation, freeBytes uint64) error {
-	access, grantBytes, isCounted := m.policy.GetAccess(m.body.User), map[string]uint64{}, map[string]bool{}
-	for index := range operations {
-		key := operations[index].Key
-		if !operations[index].HasLifetime() || isCounted[key] {
+// freeBytes, which remain after writes, so that a job always leaves room for others.
+func (m *Machine) checkAttachmentShares(user uint32, writes []write, freeBytes uint64) error {
+	access, grantBytes, isCounted := m.policy.GetAccess(user), map[string]uint64{}, map[string]bool{}
+	for index := range writes {
+		key := writes[index].key
+		if !writes[index].hasLifetime() || isCounted[key] {
 			continue
 		}
 		isCounted[key] = true
@@ -133,22 +135,22 @@ func (m *Machine) checkAttachmentShares(operations []kv.Operation, freeBytes uin
 	return nil
 }
 
-// updateAttachment follows an applied operation. An add or an append keeps the key's
+// updateAttachment follows an applied write. An add or an append keeps the key's
 // lease or deadline, unless the user who set that has lost its grant.
-func (m *Machine) updateAttachment(operation *kv.Operation) {
+func (m *Machine) updateAttachment(user uint32, applied *write) {
 	switch {
 	case m.leases.attachments.root == nil:
-	case isPrefixDeletion(operation.Kind):
-		m.leases.detachPrefix(operation.Key)
-	case operation.Kind == kv.OperationPut || operation.Kind == kv.OperationDelete || m.mustRemoveLifetime(operation.Key):
-		m.leases.detachKey(operation.Key)
+	case applied.kind == writeDeletePrefix:
+		m.leases.detachPrefix(applied.key)
+	case !applied.keepsLifetime || m.mustRemoveLifetime(user, applied.key):
+		m.leases.detachKey(applied.key)
 	}
-	// operation.Key aliases the log entry, which an attachment must not retain.
+	// applied.key aliases the log entry, which an attachment must not retain.
 	switch {
-	case operation.Lease != 0:
-		m.leases.attachKey(attachment{key: strings.Clone(operation.Key), lease: operation.Lease, writer: m.encodeWriter(operation.Lease)})
-	case operation.TTL != 0:
-		m.leases.attachKey(attachment{key: strings.Clone(operation.Key), deadline: m.logTime + operation.TTL, writer: m.encodeWriter(0)})
+	case applied.lease != 0:
+		m.leases.attachKey(attachment{key: strings.Clone(applied.key), lease: applied.lease, writer: m.encodeWriter(user, applied.lease)})
+	case applied.ttl != 0:
+		m.leases.attachKey(attachment{key: strings.Clone(applied.key), deadline: m.logTime + applied.ttl, writer: m.encodeWriter(user, 0)})
 	}
 }
 
@@ -172,20 +174,17 @@ func (m *Machine) expireLeases() {
 	}
 }
 
-// commitDeletions deletes keys at the next version, and records that as a transaction for History.
+// commitDeletions deletes detached keys at the next version. No quota is consulted.
 func (m *Machine) commitDeletions(keys []string) {
-	m.version++
 	var commit wire.CommitBody
 	for _, key := range keys {
 		commit.Txn.Operations = append(commit.Txn.Operations, kv.Operation{Kind: kv.OperationDelete, Key: key})
 	}
-	writeOperations(m.keys.editor, commit.Txn.Operations, nil, m.version)
-	m.recordDeletions(commit.Txn.Operations)
-	m.keys.ledger.epoch++
 	body := m.codec.Append(nil, &commit)
-	m.pending.writes = append(m.pending.writes, appliedCommit{version: m.version, body: body})
+	m.writeSet.evaluateOperations(m.keys.editor, commit.Txn.Operations)
+	m.commitWrites(m.writeSet.writes, body)
+	m.keys.ledger.epoch++
 	m.pending.entryBytes += uint64(len(body))
-	m.pending.Keys = append(m.pending.Keys, keys...)
 }
 
 // addLeaseDeadline lowers the update's NextDeadline to a lower bound on that of the leases and expiring keys.

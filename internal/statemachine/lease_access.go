@@ -22,13 +22,13 @@ import (
 // fullAccessWriter is the attachment.writer of a key that a user with full access attached to a restricted user's lease.
 const fullAccessWriter = kv.UnmappedUser
 
-// encodeWriter returns the attachment.writer of a put by the current commit. Zero stands
+// encodeWriter returns the attachment.writer of a put by user. Zero stands
 // for the user of the lease, or for full access if id is zero.
-func (m *Machine) encodeWriter(id kv.LeaseID) uint32 {
-	if m.level < LevelIsolation || m.body.User == m.leases.live[id].user {
+func (m *Machine) encodeWriter(user uint32, id kv.LeaseID) uint32 {
+	if m.level < LevelIsolation || user == m.leases.live[id].user {
 		return 0
 	}
-	return cmp.Or(m.body.User, fullAccessWriter)
+	return cmp.Or(user, fullAccessWriter)
 }
 
 // getUnknownWriter returns the attachment.writer of a put by either full access or a user who had lost the grant before
@@ -75,13 +75,13 @@ func (m *Machine) buildWriterFinder() func(*attachment) uint32 {
 }
 
 // checkTTLWriter refuses a restricted user's add or append if it is unknown whether that must keep or remove the key's TTL.
-func (m *Machine) checkTTLWriter(operation *kv.Operation) error {
-	if m.level < LevelProvenance || m.body.User == 0 || operation.Kind != kv.OperationAdd && operation.Kind != kv.OperationAppend {
+func (m *Machine) checkTTLWriter(user uint32, key string) error {
+	if m.level < LevelProvenance || user == 0 {
 		return nil
 	}
-	if attached, _ := m.leases.attachments.findAttachment(operation.Key); attached.lease == 0 && attached.writer == m.getUnknownWriter(0) {
+	if attached, _ := m.leases.attachments.findAttachment(key); attached.lease == 0 && attached.writer == m.getUnknownWriter(0) {
 		return kv.Errorf(kv.CodeInvalidArgument,
-			"key %q has a TTL that an unknown user set under release 0.3.0: put or delete the key in an earlier commit", operation.Key)
+			"key %q has a TTL that an unknown user set under release 0.3.0: put or delete the key in an earlier commit", key)
 	}
 	return nil
 }
@@ -97,12 +97,12 @@ func (m *Machine) hasRevokedWriter(attached attachment) bool {
 		m.hasLostGrant(cmp.Or(attached.writer, m.leases.live[attached.lease].user), attached.key)
 }
 
-// mustRemoveLifetime reports whether an add or append of the current commit removes the lease or TTL of key.
+// mustRemoveLifetime reports whether an add or append by user removes the lease or TTL of key.
 // Full access keeps a TTL of an unknown writer, which is most likely its own.
-func (m *Machine) mustRemoveLifetime(key string) bool {
+func (m *Machine) mustRemoveLifetime(user uint32, key string) bool {
 	attached, isAttached := m.leases.attachments.findAttachment(key)
 	return isAttached && (m.hasRevokedWriter(attached) ||
-		attached.writer == m.getUnknownWriter(attached.lease) && (attached.lease != 0 || m.body.User != 0))
+		attached.writer == m.getUnknownWriter(attached.lease) && (attached.lease != 0 || user != 0))
 }
 
 // hasRevokedLifetime reports whether key has a lease or a TTL from a user who may no longer write it.

@@ -96,7 +96,7 @@ func TestLifetimeOfRevokedUserDeletesNoLaterWrite(t *testing.T) {
 		d.changePolicy(buildChange(kv.ChangeRevoke, 1, "b/"), buildGrant(2), buildChange(kv.ChangeGrantWrite, 2, "b/"))
 		d.Machine = restoreState(t, d.State())
 		reply := d.commitAs(2, buildAdd("a/leased", 1), buildAdd("a/timed", 1), buildAdd("b/leased", 1), buildAdd("b/timed", 1))
-		requireEqual(t, "sums", reply.Sums, []int64{2, 2, 2, 2})
+		requireEqual(t, "sums", reply.Results, []int64{2, 2, 2, 2})
 		d.applyBatch(time.Minute, nil)
 		requireEqual(t, "values within the first user's grant", d.readValue("a/leased")+d.readValue("a/timed"), "")
 		requireEqual(t, "values outside it", []string{d.readValue("b/leased"), d.readValue("b/timed")}, []string{expected, expected})

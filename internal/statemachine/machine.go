@@ -54,10 +54,11 @@ type Machine struct {
 	published atomic.Pointer[State]
 
 	// Reused for each command.
-	codec  wire.Codec
-	body   wire.CommitBody
-	arrive wire.Arrive
-	holds  wire.Holds
+	codec    wire.Codec
+	body     wire.CommitBody
+	arrive   wire.Arrive
+	holds    wire.Holds
+	writeSet writeSet
 }
 
 // New returns an empty store at index 0, version 0 and LevelInitial. seed selects the tree's node boundaries.
@@ -167,45 +168,12 @@ func (m *Machine) applyCommit(body []byte) wire.CommitReply {
 }
 
 func (m *Machine) executeCommit(body []byte) wire.CommitReply {
-	txn := &m.body.Txn
 	// The horizon only protects a commit whose record is newer than its RecentIndex.
 	if m.body.RecentIndex >= m.index {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument,
 			"the commit's recent log index %d is not below its own log index %d", m.body.RecentIndex, m.index))
 	}
-	if err := m.validateTxn(txn); err != nil {
-		return m.buildRefusal(err)
-	}
-	if err := m.authorizeTxn(m.body.User, txn); err != nil {
-		return m.buildRefusal(err)
-	}
-	if reply, areMet := m.checkConditions(txn.Conditions); !areMet {
-		return reply
-	}
-	if first := &txn.Operations[0]; first.Kind.IsLeaseOperation() {
-		return m.executeLeaseOperation(first)
-	}
-	if err := m.checkAttachments(txn.Operations); err != nil {
-		return m.buildRefusal(err)
-	}
-	sums, err := m.keys.applyOperations(txn.Operations, m.version+1, m.level)
-	if err != nil {
-		return m.buildRefusal(err)
-	}
-	m.version++
-	m.recordDeletions(omitAbsentDeletions(txn.Operations, sums))
-	m.pending.writes = append(m.pending.writes, appliedCommit{version: m.version, body: body, sums: sums})
-	for _, operation := range txn.Operations {
-		m.updateAttachment(&operation)
-		if isPrefixDeletion(operation.Kind) {
-			m.pending.Prefixes = append(m.pending.Prefixes, operation.Key)
-			m.abortRounds(operation.Key, m.body.User)
-			m.keys.ledger.epoch++
-		} else {
-			m.pending.Keys = append(m.pending.Keys, operation.Key)
-		}
-	}
-	return wire.CommitReply{Version: m.version, Sums: sums}
+	return m.executeTxn(m.body.User, &m.body.Txn, body)
 }
 
 func (m *Machine) buildRefusal(err error) wire.CommitReply {

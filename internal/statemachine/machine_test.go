@@ -90,7 +90,7 @@ func TestRetryNeverAppliesTwiceAcrossEviction(t *testing.T) {
 			recordedCount := 0
 			for index, body := range bodies {
 				if reply := d.commitBody(body); reply.Result != kv.CodeOutcomeUnknown || recordedCount > 0 {
-					requireEqual(t, "sums of the duplicate", reply.Sums, []int64{int64(index + 1)})
+					requireEqual(t, "sums of the duplicate", reply.Results, []int64{int64(index + 1)})
 					recordedCount++
 				}
 			}

@@ -17,6 +17,10 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
+func isPrefixDeletion(kind kv.OperationKind) bool {
+	return kind == kv.OperationDeletePrefix || kind == kv.OperationDeleteRawPrefix
+}
+
 type modelItem struct {
 	value   string
 	version uint64
@@ -116,7 +120,7 @@ func (keys modelKeys) applyOperation(operation kv.Operation, reply *wire.CommitR
 		}
 		sum.Add(sum, big.NewInt(operation.Delta))
 		keys[operation.Key] = modelItem{sum.String(), reply.Version}
-		reply.Sums = append(reply.Sums, sum.Int64())
+		reply.Results = append(reply.Results, sum.Int64())
 		return sum.IsInt64()
 	default:
 		maps.DeleteFunc(keys, func(key string, _ modelItem) bool { return strings.HasPrefix(key, operation.Key) })

@@ -13,5 +13,5 @@ func TestSkipDeduplicationAppliesRetryTwice(t *testing.T) {
 	d := newDriver(Limits{})
 	body := d.buildBody(buildAdd("counter", 1))
 	d.commitBody(body)
-	requireEqual(t, "sums of the retry", d.commitBody(body).Sums, []int64{2})
+	requireEqual(t, "sums of the retry", d.commitBody(body).Results, []int64{2})
 }

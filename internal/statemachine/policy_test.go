@@ -96,7 +96,7 @@ func TestCommitIDsOfRestrictedUsersAreDistinct(t *testing.T) {
 	for attempt := range 2 {
 		for _, user := range []uint32{1, 2} {
 			d.sequence = 0
-			requireEqual(t, fmt.Sprintf("sums of attempt %d of user %d", attempt, user), d.commitAs(user, buildAdd("a/n", 1)).Sums, []int64{int64(user)})
+			requireEqual(t, fmt.Sprintf("sums of attempt %d of user %d", attempt, user), d.commitAs(user, buildAdd("a/n", 1)).Results, []int64{int64(user)})
 		}
 		// A retry gets the recorded outcome, even after a revocation and a checkpoint.
 		d.changePolicy(kv.PolicyChange{Kind: kv.ChangeRevokeUser, User: 1})
@@ -110,7 +110,7 @@ func TestRetryThroughOwnedAndRestrictingBrokersAppliesOnce(t *testing.T) {
 		d.changePolicy(buildGrant(1))
 		for attempt, user := range users {
 			d.sequence = 0
-			requireEqual(t, fmt.Sprintf("sums of attempt %d of users %v", attempt, users), d.commitAs(user, buildAdd("a/n", 1)).Sums, []int64{1})
+			requireEqual(t, fmt.Sprintf("sums of attempt %d of users %v", attempt, users), d.commitAs(user, buildAdd("a/n", 1)).Results, []int64{1})
 			d.Machine = restoreState(t, d.State())
 		}
 		requireEqual(t, "counter", d.readValue("a/n"), "1")
@@ -302,7 +302,7 @@ func TestCommitIDMatchesAcrossUsersOnlyWithTheSameBody(t *testing.T) {
 		commitAddition := func(user uint32, key string, delta int64) []int64 {
 			d.Machine = restoreState(t, d.State())
 			body := wire.CommitBody{RecentIndex: recentIndex, Txn: kv.Txn{Operations: []kv.Operation{buildAdd(key, delta)}}, User: user}
-			return d.commitBody(new(wire.Codec).Append(nil, &body)).Sums
+			return d.commitBody(new(wire.Codec).Append(nil, &body)).Results
 		}
 		commitAddition(users[0], "a/first", 41)
 		requireEqual(t, "sums of a retry through another broker", commitAddition(users[1], "a/first", 41), []int64{41})

@@ -17,7 +17,7 @@ const (
 
 // quotaLedger enforces the quotas of prefixes. See journal/users-and-quotas.md.
 //
-// A commit is refused exactly if its plan grows a prefix past its quota. The ledger is not replicated:
+// A commit is refused exactly if its write set grows a prefix past its quota. The ledger is not replicated:
 // its bounds depend on when the member started, so they only ever accept a commit, or skip a measurement.
 type quotaLedger struct {
 	policy *kv.Policy
@@ -34,31 +34,32 @@ type quotaUsage struct {
 	boundBytes int64
 	isExact    bool
 	epoch      uint64
-	// growthBytes and peak are the current commit's, if isTouched.
-	growthBytes int64
-	peak        growthPeak
-	isTouched   bool
+	// total is the current commit's, if isTouched.
+	total     growthTotal
+	isTouched bool
 }
 
-// growthPeak is a commit's highest growth after any operation that adds bytes. It is negative if earlier operations freed more.
-type growthPeak struct {
-	exists      bool
-	growthBytes int64
+// growthTotal sums the growth of a commit's writes.
+type growthTotal struct {
+	net growth
+	// peak, if hasPeak, is the highest net after any write that adds bytes. It is negative if earlier writes freed more.
+	peak    growth
+	hasPeak bool
 }
 
-// recordOperation follows an operation that added addedBytes, and so made the commit's growth totalBytes.
-func (p *growthPeak) recordOperation(addedBytes, totalBytes int64) {
-	if addedBytes > 0 && (!p.exists || totalBytes > p.growthBytes) {
-		*p = growthPeak{exists: true, growthBytes: totalBytes}
+func (t *growthTotal) addStep(step growth) {
+	t.net = t.net.add(step)
+	if step.dataBytes > 0 && (!t.hasPeak || t.net.dataBytes > t.peak.dataBytes) {
+		t.peak, t.hasPeak = t.net, true
 	}
 }
 
-// selectGrowth returns the growth that must fit a quota: the peak for a commit with kv.HasQuotaMarker, and otherwise netBytes.
-func (p *growthPeak) selectGrowth(netBytes int64, hasQuotaMarker bool) (growthBytes int64, needsCheck bool) {
-	if hasQuotaMarker {
-		return p.growthBytes, p.exists
+// selectDataBytes returns the growth that must fit a quota. isStepwise is kv.Txn.ChecksQuotasStepwise.
+func (t *growthTotal) selectDataBytes(isStepwise bool) (growthBytes int64, needsCheck bool) {
+	if isStepwise {
+		return t.peak.dataBytes, t.hasPeak
 	}
-	return netBytes, netBytes > 0
+	return t.net.dataBytes, t.net.dataBytes > 0
 }
 
 // setPolicy keeps what is known about the prefixes whose quota has not changed.
@@ -81,15 +82,14 @@ func (u *quotaUsage) exceedsQuota(growthBytes int64) bool {
 }
 
 // addGrowth records a change in the size of key by the current commit.
-func (l *quotaLedger) addGrowth(key string, growthBytes int64) {
+func (l *quotaLedger) addGrowth(key string, step growth) {
 	for quota := range l.policy.FindEnclosingQuotas(key) {
 		usage := l.usages[quota.Prefix]
 		if usage == nil {
 			usage = &quotaUsage{quota: quota, boundBytes: unmeasuredBytes}
 			l.usages[quota.Prefix] = usage
 		}
-		usage.growthBytes += growthBytes
-		usage.peak.recordOperation(growthBytes, usage.growthBytes)
+		usage.total.addStep(step)
 		if !usage.isTouched {
 			usage.isTouched, l.touched = true, append(l.touched, usage)
 		}
@@ -97,9 +97,9 @@ func (l *quotaLedger) addGrowth(key string, growthBytes int64) {
 }
 
 // resetGrowth sets the growth of each quota that the current commit has touched to computeGrowth of its prefix.
-func (l *quotaLedger) resetGrowth(computeGrowth func(prefix string) int64) {
+func (l *quotaLedger) resetGrowth(computeGrowth func(prefix string) growth) {
 	for _, usage := range l.touched {
-		usage.growthBytes = computeGrowth(usage.quota.Prefix)
+		usage.total.net = computeGrowth(usage.quota.Prefix)
 	}
 }
 
@@ -107,42 +107,38 @@ func (l *quotaLedger) resetGrowth(computeGrowth func(prefix string) int64) {
 func (l *quotaLedger) endCommit(isApplied bool) {
 	for _, usage := range l.touched {
 		if isApplied {
-			usage.boundBytes += usage.growthBytes
+			usage.boundBytes += usage.total.net.dataBytes
 		}
-		usage.growthBytes, usage.peak, usage.isTouched = 0, growthPeak{}, false
+		usage.total, usage.isTouched = growthTotal{}, false
 	}
 	l.touched = l.touched[:0]
 }
 
-// tryBlindWrites charges puts and deletions as if every key were new, and reports whether that fits.
-func (l *quotaLedger) tryBlindWrites(operations []kv.Operation) bool {
+// tryBlindWrites charges unmeasured writes as if every key were new, and reports whether that fits.
+func (l *quotaLedger) tryBlindWrites(writes []write) bool {
 	if !l.policy.HasQuotas() {
 		return true
 	}
-	for index := range operations {
-		if operation := &operations[index]; operation.Kind == kv.OperationPut {
-			l.addGrowth(operation.Key, int64(len(operation.Key)+len(operation.Value)))
-		} else {
-			l.addGrowth(operation.Key, 0)
-		}
+	for index := range writes {
+		l.addGrowth(writes[index].key, writes[index].growth)
 	}
-	needsPlan := slices.ContainsFunc(l.touched, func(usage *quotaUsage) bool {
-		return !usage.fitsQuota(usage.growthBytes) || l.isExact(usage) && !usage.fitsQuota(minBlindHeadroomBytes)
+	needsMeasurement := slices.ContainsFunc(l.touched, func(usage *quotaUsage) bool {
+		return !usage.fitsQuota(usage.total.net.dataBytes) || l.isExact(usage) && !usage.fitsQuota(minBlindHeadroomBytes)
 	})
-	if !needsPlan {
+	if !needsMeasurement {
 		for _, usage := range l.touched {
 			usage.isExact = false
 		}
 	}
-	l.endCommit(!needsPlan)
-	return !needsPlan
+	l.endCommit(!needsMeasurement)
+	return !needsMeasurement
 }
 
-// checkGrowth checks what a plan has passed to addGrowth.
-func (l *quotaLedger) checkGrowth(editor *tree.Editor, hasQuotaMarker bool) error {
+// checkGrowth checks what the current commit has passed to addGrowth.
+func (l *quotaLedger) checkGrowth(editor *tree.Editor, isStepwise bool) error {
 	for _, usage := range l.touched {
 		quota := usage.quota
-		growthBytes, needsCheck := usage.peak.selectGrowth(usage.growthBytes, hasQuotaMarker)
+		growthBytes, needsCheck := usage.total.selectDataBytes(isStepwise)
 		if needsCheck && usage.exceedsQuota(growthBytes) && !l.isExact(usage) {
 			usage.boundBytes, usage.isExact, usage.epoch = int64(editor.MeasurePrefix(quota.Prefix)), true, l.epoch
 		}

@@ -8,7 +8,13 @@ import (
 	"pgregory.net/rapid"
 
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
 )
+
+func (d *driver) commitStepwise(operations []kv.Operation) wire.CommitReply {
+	d.sequence++
+	return d.commitBody(encodeBody(d.sequence, d.index, kv.Txn{Operations: operations, ChecksQuotasStepwise: true}))
+}
 
 func TestCommitWithQuotaMarkerSucceedsOnlyIfEachOperationDoes(t *testing.T) {
 	quotas := []kv.PolicyChange{buildQuota("a/", 12), {Kind: kv.ChangeSetStoreQuota, Bytes: 12}}
@@ -28,8 +34,7 @@ func TestCommitWithQuotaMarkerSucceedsOnlyIfEachOperationDoes(t *testing.T) {
 		if slices.ContainsFunc(operations, func(operation kv.Operation) bool { return separate.commitOperations(operation).Result != kv.CodeOK }) {
 			expected = kv.CodeQuotaExceeded
 		}
-		kv.SetQuotaMarker(operations)
-		requireEqual(t, "result", merged.commitOperations(operations...).Result, expected)
+		requireEqual(t, "result", merged.commitStepwise(operations).Result, expected)
 	})
 }
 
@@ -39,7 +44,6 @@ func TestQuotaMarkerAppliesFromLevelAccounting(t *testing.T) {
 		d.changePolicy(buildQuota("a/", 8))
 		operations := []kv.Operation{buildPut("a/key", "oversized"), buildPut("a/key", "1")}
 		requireEqual(t, "result without the marker", d.commitOperations(operations...).Result, kv.CodeOK)
-		kv.SetQuotaMarker(operations)
-		requireEqual(t, "result with the marker", d.commitOperations(operations...).Result, expected)
+		requireEqual(t, "result with the marker", d.commitStepwise(operations).Result, expected)
 	}
 }

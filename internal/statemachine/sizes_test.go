@@ -15,7 +15,7 @@ func TestCommitReportsSizesFromLevelIsolation(t *testing.T) {
 
 	d.applyBatch(0, AppendLevel(nil, LevelIsolation))
 	reply := d.commitOperations(deletion, buildPut("key", ""), deletion, appendDigit, buildAdd("key", 6), appendDigit)
-	requireEqual(t, "sums", reply.Sums, []int64{kv.AbsentSize, 0, kv.AbsentSize, 10, 2})
+	requireEqual(t, "sums", reply.Results, []int64{kv.AbsentSize, 0, kv.AbsentSize, 10, 2})
 	requireEqual(t, "value", d.readValue("key"), "104")
-	requireEqual(t, "sums of a single deletion", d.commitOperations(deletion).Sums, []int64{3})
+	requireEqual(t, "sums of a single deletion", d.commitOperations(deletion).Results, []int64{3})
 }

@@ -81,7 +81,6 @@ type BarrierEvent struct {
 type appliedCommit struct {
 	version uint64
 	body    []byte
-	sums    []int64
 }
 
 // CountPendingWrites returns the number of keys and prefixes that were written since the last Publish, with repetitions.

@@ -36,7 +36,7 @@ func makeSamples() []Layout {
 			Conditions: []kv.Condition{{Kind: kv.ConditionValueEquals, Key: "key", Version: 1, Value: key}},
 			Operations: []kv.Operation{{Kind: kv.OperationAdd, Key: "key", Value: key, Delta: -1 << 63}},
 		}},
-		&CommitReply{Result: kv.CodeConditionFailed, Message: "message", Version: 9, LogIndex: 4, FailedCondition: 1, Sums: []int64{-1}},
+		&CommitReply{Result: kv.CodeConditionFailed, Message: "message", Version: 9, LogIndex: 4, FailedCondition: 1, Results: []int64{-1}},
 		&Confirm{Timeout: time.Second, Barrier: "barrier", ListMissing: true},
 		&ConfirmReply{Version: 9, Round: 2, Missing: missing},
 		&Arrive{Timeout: time.Second, Name: "barrier", Round: 2, Size: 400, Ranks: missing.Ranks},

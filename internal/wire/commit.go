@@ -66,8 +66,43 @@ func (m *CommitBody) Code(c *Codec) {
 	reserveElements(c, m.Txn.Conditions, func(value *kv.Condition) int { return len(value.Key) + len(value.Value) + elementOverheadBytes })
 	Slice(c, &m.Txn.Conditions, kv.MaxCommitOperations, codeCondition)
 	reserveElements(c, m.Txn.Operations, func(value *kv.Operation) int { return len(value.Key) + len(value.Value) + elementOverheadBytes })
-	Slice(c, &m.Txn.Operations, kv.MaxCommitOperations, codeOperation)
+	codeOperations(c, &m.Txn)
 	c.OptionalUint32(&m.User)
+}
+
+// The quota marker encodes kv.Txn.ChecksQuotasStepwise in a field that the first operation's kind does not use.
+// Decoding leaves it there, because its bytes count against kv.MaxCommitBytes.
+const (
+	quotaMarkerValue = "QUOTA"
+	quotaMarkerDelta = -0x51554f5441
+)
+
+func codeOperations(c *Codec, txn *kv.Txn) {
+	if c.isDecoding || !txn.ChecksQuotasStepwise || len(txn.Operations) == 0 {
+		Slice(c, &txn.Operations, kv.MaxCommitOperations, codeOperation)
+		if c.isDecoding {
+			txn.ChecksQuotasStepwise = len(txn.Operations) > 0 && hasQuotaMarker(&txn.Operations[0])
+		}
+		return
+	}
+	first := txn.Operations[0]
+	if first.Kind == kv.OperationAdd {
+		first.Value = []byte(quotaMarkerValue)
+	} else {
+		first.Delta = quotaMarkerDelta
+	}
+	c.Uint64(new(uint64(len(txn.Operations))))
+	codeOperation(c, &first)
+	for index := 1; index < len(txn.Operations); index++ {
+		codeOperation(c, &txn.Operations[index])
+	}
+}
+
+func hasQuotaMarker(first *kv.Operation) bool {
+	if first.Kind == kv.OperationAdd {
+		return string(first.Value) == quotaMarkerValue
+	}
+	return first.Delta == quotaMarkerDelta
 }
 
 func codeCondition(c *Codec, condition *kv.Condition) {
@@ -118,8 +153,8 @@ type CommitReply struct {
 	LogIndex uint64
 	// FailedCondition is the index of the first false condition, for CodeConditionFailed.
 	FailedCondition uint32
-	// Sums holds the new value of each OperationAdd and each size of Operation.ReportsSize, in order.
-	Sums []int64
+	// Results is empty unless Result is CodeOK.
+	Results kv.PackedResults
 }
 
 // Type implements Message.
@@ -132,7 +167,7 @@ func (m *CommitReply) Code(c *Codec) {
 	c.Uint64(&m.Version)
 	c.Uint64(&m.LogIndex)
 	Uint(c, &m.FailedCondition)
-	Slice(c, &m.Sums, kv.MaxCommitOperations, (*Codec).Int64)
+	Slice(c, (*[]int64)(&m.Results), kv.MaxCommitOperations, (*Codec).Int64)
 }
 
 // MaxSmallCommitBytes is the size of a CommitBody above which it is background traffic: it takes the bulk links, and the leader stages it.

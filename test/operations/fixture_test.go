@@ -307,7 +307,7 @@ func (d *deployment) checkFixturePhase(phase fixturePhase) {
 	if token, err := session.Barrier(d.Ctx, phase.Prefix+"released", 0, 1); err != nil || token != phase.BarrierToken {
 		t.Errorf("a retry of the released barrier under %q returned %s, %v; expected %s", phase.Prefix, token, err, phase.BarrierToken)
 	}
-	if reply := d.sendCommitBody(phase.CommitBody); reply.Version != phase.CommitVersion || !slices.Equal(reply.Sums, []int64{1}) {
+	if reply := d.sendCommitBody(phase.CommitBody); reply.Version != phase.CommitVersion || !slices.Equal(reply.Results, []int64{1}) {
 		t.Errorf("a retry of the commit at version %d returned %+v", phase.CommitVersion, reply)
 	}
 	_, err := session.RevokeLease(d.Ctx, phase.Lease)

@@ -259,10 +259,7 @@ func (e *execution) describeReplyError(err error) error {
 
 // commit adds the conditions of the watched keys.
 func (e *execution) commit(session *client.Session, conditions []client.Condition, operations []client.Operation) error {
-	if e.isMerged && len(operations) > 1 {
-		kv.SetQuotaMarker(operations)
-	}
-	txn := client.Txn{Operations: operations}
+	txn := client.Txn{Operations: operations, ChecksQuotasStepwise: e.isMerged && len(operations) > 1}
 	for key, watched := range e.watches {
 		txn.Conditions = append(txn.Conditions, watched.buildCondition(key, e.isStoreUpgrading))
 	}
