@@ -21,7 +21,8 @@ type (
 	// and Results, which has the OperationResult of each operation, or is nil if none has one.
 	// Sums lists each Sum and each PreviousSize of Results, in order.
 	CommitResult = clientcore.CommitResult
-	// OperationResult is what an operation reports: the Sum of an add, or the PreviousSize for Operation.ReportsSize.
+	// OperationResult is what an operation reports: the Sum of an add, whether a conditional put IsApplied,
+	// or the PreviousSize for Operation.ReportsSize.
 	OperationResult = kv.Result
 	// ConditionError reports the first false Condition of a transaction, its Index in Txn.Conditions,
 	// and the Token of the snapshot in which it was false. It matches ErrConditionFailed.

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"errors"
+	"fmt"
 	"testing"
 	"time"
 
@@ -129,4 +130,41 @@ func TestCommitResults(t *testing.T) {
 	expectError(t, err, nil)
 	expectEqual(t, "token", result.Token, newToken(9))
 	expectEqual(t, "sum", result.Sums[0], -4)
+}
+
+func TestResultsBelongToTheirOperations(t *testing.T) {
+	broker := startBroker(t, replyInOrder(&wire.CommitReply{Version: 9, Results: []int64{0, 5, 1, -1}}))
+	deletion := DeleteOperation("d")
+	deletion.ReportsSize = true
+	result, err := dialSession(t, broker).Commit(newContext(t, testTimeout), Txn{Operations: []Operation{
+		PutIfAbsentOperation("a", nil), PutOperation("b", nil), AddOperation("c", 5), PutIfPresentOperation("a", nil), deletion,
+	}})
+	expectError(t, err, nil)
+	expectEqual(t, "results", [5]OperationResult(result.Results), [5]OperationResult{
+		{Kind: kv.ResultIsApplied}, {}, {Kind: kv.ResultSum, Sum: 5},
+		{Kind: kv.ResultIsApplied, IsApplied: true}, {Kind: kv.ResultPreviousSize, PreviousSize: kv.AbsentSize},
+	})
+	expectEqual(t, "sums", fmt.Sprint(result.Sums), "[5 -1]")
+}
+
+func TestRefusalOfConditionalPutNamesTheUpgrade(t *testing.T) {
+	expiring := PutIfAbsentOperation("key", nil)
+	expiring.TTL = time.Second
+	for message, operation := range map[string]Operation{
+		"unknown operation kind 10": PutIfPresentOperation("key", nil),
+		`write of key "key" has lease 0 and TTL 1s: only a put takes one of them`: expiring,
+	} {
+		broker := startBroker(t, replyInOrder(
+			wire.NewError(kv.Errorf(kv.CodeInvalidArgument, "%s", message)),     // of a broker
+			&wire.CommitReply{Result: kv.CodeInvalidArgument, Message: message}, // of the store
+			&wire.CommitReply{Result: kv.CodeInvalidArgument, Message: "another operation failed"}))
+		ctx, session, txn := newContext(t, testTimeout), dialSession(t, broker), Txn{Operations: []Operation{operation}}
+		for range 2 {
+			_, err := session.Commit(ctx, txn)
+			expectError(t, err, ErrUnsupported, "feature level 7")
+			expectError(t, err, ErrInvalidArgument)
+		}
+		_, err := session.Commit(ctx, txn)
+		expectError(t, err, ErrInvalidArgument, "another operation failed")
+	}
 }

@@ -67,6 +67,8 @@ var (
 	ErrPermissionDenied = kv.ErrPermissionDenied
 	// ErrInvalidArgument means that the input is malformed.
 	ErrInvalidArgument = kv.ErrInvalidArgument
+	// ErrUnsupported means that the store or the broker needs an upgrade for the call. The error also matches ErrInvalidArgument.
+	ErrUnsupported = errors.ErrUnsupported
 	// ErrClosed means that Client.Close was called.
 	ErrClosed = errors.New("client is closed")
 )
@@ -80,6 +82,17 @@ func ParseToken(text string) (Token, error) { return kv.ParseToken(text) }
 // PutOperation sets key to value.
 func PutOperation(key string, value []byte) Operation {
 	return Operation{Kind: kv.OperationPut, Key: key, Value: value}
+}
+
+// PutIfAbsentOperation sets key to value if the earlier operations leave it absent. Otherwise it is skipped,
+// and the commit still succeeds. OperationResult.IsApplied tells which. It takes a Lease or a TTL like any put.
+func PutIfAbsentOperation(key string, value []byte) Operation {
+	return Operation{Kind: kv.OperationPutIfAbsent, Key: key, Value: value}
+}
+
+// PutIfPresentOperation is PutIfAbsentOperation for a key that must be present.
+func PutIfPresentOperation(key string, value []byte) Operation {
+	return Operation{Kind: kv.OperationPutIfPresent, Key: key, Value: value}
 }
 
 // DeleteOperation deletes key. Deleting an absent key succeeds.

@@ -230,7 +230,7 @@ func (c *Commit) BuildResult(ctx context.Context, lastErr error) (CommitResult, 
 		return c.convertReply()
 	}
 	if !c.IsUncertain() {
-		return CommitResult{}, lastErr
+		return CommitResult{}, c.explainRefusal(lastErr)
 	}
 	return CommitResult{}, NewOutcomeUnknownError(ctx, "the commit was applied once or not at all: %v; last error: %v", c.uncertainty, lastErr)
 }
@@ -254,6 +254,20 @@ func (c *Commit) convertReply() (CommitResult, error) {
 		index := int(reply.FailedCondition)
 		return CommitResult{}, &ConditionError{Index: index, Condition: c.Body.Txn.Conditions[index], Token: token}
 	default:
-		return CommitResult{}, &kv.Error{Code: reply.Result, Message: reply.Message}
+		return CommitResult{}, c.explainRefusal(&kv.Error{Code: reply.Result, Message: reply.Message})
 	}
+}
+
+// explainRefusal replaces the error by which feature level 6, or a broker of release 0.8.0, refuses
+// a kind that it does not know. That text is fixed, and blames the transaction.
+func (c *Commit) explainRefusal(err error) error {
+	refusal, _ := errors.AsType[*kv.Error](err)
+	if refusal == nil || refusal.Code != kv.CodeInvalidArgument {
+		return err
+	}
+	if expected, _ := errors.AsType[*kv.Error](c.Body.Txn.ValidateUpTo(kv.KindsAtLevel6)); expected == nil || *expected != *refusal {
+		return err
+	}
+	return fmt.Errorf("%w: %w: a conditional put needs feature level 7 and a broker of release 0.9.0 or later: finish the upgrade",
+		kv.ErrInvalidArgument, errors.ErrUnsupported)
 }

@@ -8,6 +8,7 @@ const (
 	ResultNone ResultKind = iota
 	ResultSum
 	ResultPreviousSize
+	ResultIsApplied
 )
 
 // AbsentSize is the size that is reported for an absent key.
@@ -16,6 +17,8 @@ const AbsentSize = -1
 // Result is what one operation of an applied transaction reports.
 type Result struct {
 	Kind ResultKind
+	// IsApplied is false if a conditional put was skipped.
+	IsApplied bool
 	// Sum is the new value of an add.
 	Sum int64
 	// PreviousSize is the size of the value before an operation with ReportsSize, or AbsentSize.
@@ -29,6 +32,8 @@ func (o *Operation) GetResultKind() ResultKind {
 		return ResultSum
 	case o.ReportsSize:
 		return ResultPreviousSize
+	case o.Kind.IsConditionalPut():
+		return ResultIsApplied
 	}
 	return ResultNone
 }
@@ -44,6 +49,12 @@ func (p *PackedResults) Append(result Result) {
 		*p = append(*p, result.Sum)
 	case ResultPreviousSize:
 		*p = append(*p, int64(result.PreviousSize))
+	case ResultIsApplied:
+		var packed int64
+		if result.IsApplied {
+			packed = 1
+		}
+		*p = append(*p, packed)
 	}
 }
 
@@ -63,6 +74,8 @@ func (p PackedResults) Unpack(operations []Operation) (results []Result, isValid
 			result.Sum = p[0]
 		case result.Kind == ResultPreviousSize:
 			result.PreviousSize = int(p[0])
+		case result.Kind == ResultIsApplied:
+			result.IsApplied = p[0] != 0
 		}
 		results[index], p = result, p[1:]
 	}

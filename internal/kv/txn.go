@@ -63,7 +63,17 @@ const (
 	OperationAppend                        // appends Value; an absent key counts as empty
 	OperationGrantLease                    // creates a lease with TTL, whose ID is the commit's version
 	OperationRevokeLease                   // ends Lease and deletes its keys; revoking an absent lease succeeds
+	OperationPutIfAbsent                   // a put that is skipped if the earlier operations leave the key present
+	OperationPutIfPresent                  // a put that is skipped if they leave it absent
 )
+
+// IsPut reports whether the kind is a put, conditional or not.
+func (k OperationKind) IsPut() bool { return k == OperationPut || k.IsConditionalPut() }
+
+// IsConditionalPut reports whether the kind is a put that may be skipped.
+func (k OperationKind) IsConditionalPut() bool {
+	return k == OperationPutIfAbsent || k == OperationPutIfPresent
+}
 
 // ReportsSizeFlag is added to the encoded kind of an operation with ReportsSize.
 const ReportsSizeFlag OperationKind = 0x20
@@ -81,26 +91,40 @@ type Operation struct {
 	TTL   time.Duration
 }
 
-// NewestConditionKind is the highest kind of condition that this release knows.
-const NewestConditionKind = ConditionUnchangedSince
+// The highest kinds that this release knows.
+const (
+	NewestConditionKind = ConditionUnchangedSince
+	NewestOperationKind = OperationPutIfPresent
+)
+
+// KnownKinds is the highest kinds that a store or a broker accepts.
+type KnownKinds struct {
+	NewestCondition ConditionKind
+	NewestOperation OperationKind
+}
+
+// KindsAtLevel6 is what a store knows from feature level 3 to 6, and a broker of release 0.8.0.
+var KindsAtLevel6 = KnownKinds{ConditionUnchangedSince, OperationRevokeLease}
 
 // Validate checks the transaction's form and limits.
-func (t *Txn) Validate() error { return t.ValidateUpTo(NewestConditionKind) }
+func (t *Txn) Validate() error {
+	return t.ValidateUpTo(KnownKinds{NewestConditionKind, NewestOperationKind})
+}
 
-// ValidateUpTo is Validate for a store that knows no kind of condition above newestKind.
-func (t *Txn) ValidateUpTo(newestKind ConditionKind) error {
+// ValidateUpTo is Validate with exactly the errors of a release that knows no further kinds.
+func (t *Txn) ValidateUpTo(known KnownKinds) error {
 	if err := CheckTxnCounts(len(t.Conditions), len(t.Operations)); err != nil {
 		return err
 	}
 	totalBytes := 0
 	for _, condition := range t.Conditions {
-		if err := ValidateCondition(&condition, newestKind); err != nil {
+		if err := ValidateCondition(&condition, known.NewestCondition); err != nil {
 			return err
 		}
 		totalBytes += len(condition.Key) + len(condition.Value)
 	}
 	for _, operation := range t.Operations {
-		if err := ValidateOperation(&operation, len(t.Operations)); err != nil {
+		if err := ValidateOperation(&operation, len(t.Operations), known.NewestOperation); err != nil {
 			return err
 		}
 		totalBytes += len(operation.Key) + len(operation.Value)
@@ -129,8 +153,8 @@ func ValidateCondition(condition *Condition, newestKind ConditionKind) error {
 	return validatePair(condition.Key, condition.Value)
 }
 
-// ValidateOperation checks one operation of a transaction that has operationCount.
-func ValidateOperation(o *Operation, operationCount int) error {
+// ValidateOperation checks one operation of a transaction that has operationCount, for a store that knows no kind above newestKind.
+func ValidateOperation(o *Operation, operationCount int, newestKind OperationKind) error {
 	if o.ReportsSize && o.Kind != OperationDelete && o.Kind != OperationAppend {
 		return Errorf(CodeInvalidArgument, "operation of kind %d has ReportsSize: only a delete or an append takes it", o.Kind)
 	}
@@ -138,11 +162,11 @@ func ValidateOperation(o *Operation, operationCount int) error {
 		return o.validateLeaseOperation(operationCount)
 	}
 	if o.HasLifetime() {
-		if err := o.validateLifetime(); err != nil {
+		if err := o.validateLifetime(newestKind); err != nil {
 			return err
 		}
 	}
-	if o.Kind < OperationPut || o.Kind > OperationAppend {
+	if o.Kind < OperationPut || o.Kind > newestKind {
 		return Errorf(CodeInvalidArgument, "unknown operation kind %d", o.Kind)
 	}
 	if o.Kind == OperationDeletePrefix {

@@ -18,6 +18,8 @@ func (s *writeSet) evaluateOperations(editor *tree.Editor, operations []kv.Opera
 		switch operation := &operations[index]; operation.Kind {
 		case kv.OperationPut:
 			s.addBlindWrite(convertPut(operation))
+		case kv.OperationPutIfAbsent, kv.OperationPutIfPresent:
+			s.evaluateConditionalPut(operation)
 		case kv.OperationDelete:
 			s.evaluateDelete(operation)
 		case kv.OperationDeletePrefix, kv.OperationDeleteRawPrefix:
@@ -40,6 +42,15 @@ func (s *writeSet) replayOperations(editor *tree.Editor, operations []kv.Operati
 
 func convertPut(put *kv.Operation) write {
 	return write{kind: writePut, key: put.Key, value: put.Value, lease: put.Lease, ttl: put.TTL}
+}
+
+func (s *writeSet) evaluateConditionalPut(operation *kv.Operation) {
+	before := s.readKey(operation.Key)
+	isApplied := before.exists == (operation.Kind == kv.OperationPutIfPresent)
+	s.results.Append(kv.Result{Kind: kv.ResultIsApplied, IsApplied: isApplied})
+	if isApplied {
+		s.addWrite(convertPut(operation), before)
+	}
 }
 
 func (s *writeSet) evaluateDelete(operation *kv.Operation) {

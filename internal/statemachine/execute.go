@@ -8,7 +8,8 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// executeTxn applies all of txn at the next version, or none of it. body is an encoded wire.CommitBody that has txn.
+// executeTxn applies all of txn at the next version, or none of it. A transaction without
+// writes also takes a version, so the one before is always the state that it saw. body is an encoded wire.CommitBody that has txn.
 //
 // Refusals are replicated state, so their messages and the order of the checks are fixed for each feature level.
 func (m *Machine) executeTxn(user uint32, txn *kv.Txn, body []byte) wire.CommitReply {
@@ -90,8 +91,12 @@ func (m *Machine) evaluateCondition(condition *kv.Condition) bool {
 
 // validateTxn refuses what the feature level lacks exactly as a release without that level does.
 func (m *Machine) validateTxn(txn *kv.Txn) error {
-	if m.level < LevelIsolation {
-		return cmp.Or(txn.ValidateUpTo(kv.ConditionAbsent), refuseSizeReports(txn.Operations))
+	switch {
+	case m.level < LevelIsolation:
+		known := kv.KnownKinds{NewestCondition: kv.ConditionAbsent, NewestOperation: kv.OperationRevokeLease}
+		return cmp.Or(txn.ValidateUpTo(known), refuseSizeReports(txn.Operations))
+	case m.level < LevelCapacity:
+		return txn.ValidateUpTo(kv.KindsAtLevel6)
 	}
 	return txn.Validate()
 }

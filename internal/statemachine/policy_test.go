@@ -170,6 +170,10 @@ func (m *quotaModel) applyOperations(operations []kv.Operation) kv.Code {
 		switch operation.Kind {
 		case kv.OperationPut:
 			next.sizes[operation.Key] = len(operation.Value)
+		case kv.OperationPutIfAbsent, kv.OperationPutIfPresent:
+			if _, exists := next.sizes[operation.Key]; exists == (operation.Kind == kv.OperationPutIfPresent) {
+				next.sizes[operation.Key] = len(operation.Value)
+			}
 		case kv.OperationAppend:
 			next.sizes[operation.Key] += len(operation.Value)
 		case kv.OperationDelete:
@@ -196,7 +200,7 @@ func (m *quotaModel) applyOperations(operations []kv.Operation) kv.Code {
 
 // One machine publishes each entry. The other publishes at random, and restarts from checkpoints.
 func TestQuotasAgreeWithModelWhateverTheBatching(t *testing.T) {
-	for _, level := range []FeatureLevel{LevelAdministration, LevelAccounting} {
+	for _, level := range []FeatureLevel{LevelAdministration, LevelAccounting, LevelCapacity} {
 		t.Run(fmt.Sprint("level ", level), func(t *testing.T) { checkQuotasAgainstModel(t, level) })
 	}
 }
@@ -204,6 +208,9 @@ func TestQuotasAgreeWithModelWhateverTheBatching(t *testing.T) {
 func checkQuotasAgainstModel(t *testing.T, level FeatureLevel) {
 	keys := rapid.StringMatching(`[ab]{1,3}`)
 	kinds := []kv.OperationKind{kv.OperationPut, kv.OperationPut, kv.OperationAppend, kv.OperationDelete, kv.OperationDeleteRawPrefix}
+	if level >= LevelCapacity {
+		kinds = append(kinds, kv.OperationPutIfAbsent, kv.OperationPutIfPresent)
+	}
 	rapid.Check(t, func(t *rapid.T) {
 		// The larger unit leaves more headroom than minBlindHeadroomBytes.
 		unitBytes := rapid.SampledFrom([]int{1, 1, minBlindHeadroomBytes / 8}).Draw(t, "unit")

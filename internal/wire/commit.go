@@ -205,7 +205,7 @@ func ValidateCommit(body []byte) (recentIndex uint64, err error) {
 	}, func(operation kv.Operation, count int) {
 		operationCount, totalBytes = count, totalBytes+len(operation.Key)+len(operation.Value)
 		if err == nil {
-			err = kv.ValidateOperation(&operation, count)
+			err = kv.ValidateOperation(&operation, count, kv.NewestOperationKind)
 		}
 	})
 	if parseErr != nil {
