@@ -25,7 +25,11 @@ func startBarrierBroker(t *testing.T, replies ...wire.Message) *fakeBroker {
 			if request.ListMissing {
 				return &wire.ConfirmReply{Version: 5, Missing: wire.Missing{Count: 2, Ranks: []uint32{1, 3}}}
 			}
-			return &wire.ConfirmReply{Version: 5, Round: round.Add(1)}
+			reply := &wire.ConfirmReply{Version: 5, Round: round.Add(1)}
+			if request.Resumption.Kind == wire.ResumeRound {
+				reply.Round = request.Resumption.Round
+			}
+			return reply
 		case *wire.Arrive:
 			return answerArrival(request)
 		}
@@ -74,7 +78,7 @@ func TestBarrierTimeoutNamesMissingRanksAndKeepsTheRound(t *testing.T) {
 		_, err = successor.Barrier(newContext(t, testTimeout), name, rank, 4)
 		expectError(t, err, nil)
 	}
-	expectEqual(t, "rounds", formatArrivalRounds(broker), "[1 2 1 4]") // the resumed call reads round 3, and keeps its own
+	expectEqual(t, "rounds", formatArrivalRounds(broker), "[1 2 1 4]") // the resumed call keeps its round
 }
 
 func TestBarrierFinalOutcomesResolveTheRound(t *testing.T) {

@@ -120,7 +120,7 @@ func (c *connection) RoundTrip(ctx context.Context, request wire.Request, reply 
 
 // withdrawRequest ends the abandoned request with id. Its reply is still due, so there is a reader.
 func (c *connection) withdrawRequest(id uint64) {
-	if c.Revision == 0 || c.isClosed.Load() {
+	if c.isClosed.Load() {
 		return
 	}
 	c.mutex.Lock()

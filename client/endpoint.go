@@ -1,6 +1,7 @@
 package client
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"io/fs"
@@ -194,7 +195,7 @@ func exchangeHello(socket *net.UnixConn, reader *wire.FrameReader, user uint32) 
 		return welcome, err
 	}
 	// A broker may refuse and close before it reads Hello, so the read reports every failure.
-	_, _ = socket.Write(appendRequest(nil, &codec, 0, &wire.Hello{Protocol: wire.ProtocolVersion, HasRevision: true, HasRevision2: true, User: user}))
+	_, _ = socket.Write(appendRequest(nil, &codec, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion, User: user}))
 	frame, err := reader.ReadFrame()
 	if errors.Is(err, wire.ErrFrameLength) {
 		return welcome, kv.Errorf(kv.CodeInvalidArgument, "the server speaks another protocol: expected a broker's --socket, not its --resp-socket")
@@ -209,5 +210,5 @@ func exchangeHello(socket *net.UnixConn, reader *wire.FrameReader, user uint32) 
 	if err := clientcore.DecodeReply(&codec, messageType, body, &welcome); err != nil {
 		return welcome, err
 	}
-	return welcome, socket.SetDeadline(time.Time{})
+	return welcome, cmp.Or(welcome.CheckRevision("the broker"), socket.SetDeadline(time.Time{}))
 }

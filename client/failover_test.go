@@ -93,7 +93,7 @@ func TestCommitAfterIdleTimeHasRecentLogIndex(t *testing.T) {
 	for _, connection := range []*clientcore.Connection{&session.client.getPreferredConnection().Connection, pipeline.getLink(session.client).connection} {
 		connection.RecordLogIndex(0, time.Now().Add(-time.Minute))
 	}
-	broker.setHandshake(&wire.Welcome{Store: testStore, Head: wire.Head{LogIndex: 5000}})
+	broker.setHandshake(&wire.Welcome{Revision: wire.Revision, Store: testStore, Head: wire.Head{LogIndex: 5000}})
 	for range 2 { // the first continues as a blocking call
 		expectError(t, commitInPipeline(ctx, pipeline, session), nil)
 		commits := getRequests[*wire.Commit](broker)

@@ -77,7 +77,7 @@ func startBroker(tb testing.TB, script replyScript) *fakeBroker {
 
 // setStore sets the Welcome of later connections.
 func (b *fakeBroker) setStore(store StoreID) {
-	b.setHandshake(&wire.Welcome{Store: store, Head: wire.Head{Root: wire.Root{Version: 3}, LogIndex: 100}})
+	b.setHandshake(&wire.Welcome{Revision: wire.Revision, Store: store, Head: wire.Head{Root: wire.Root{Version: 3}, LogIndex: 100}})
 }
 
 func (b *fakeBroker) setHandshake(reply wire.Message) { b.handshake.Store(&reply) }
@@ -117,7 +117,7 @@ func (b *fakeBroker) serveConnection(socket net.Conn) {
 func newRequest(messageType wire.Type) wire.Message {
 	requests := []wire.Message{
 		new(wire.Read), new(wire.WaitKey), new(wire.List), new(wire.ReadValue), new(wire.Pin),
-		new(wire.Commit), new(wire.Confirm), new(wire.Arrive), new(wire.Status), new(wire.Renew),
+		new(wire.Commit), new(wire.Confirm), new(wire.Arrive), new(wire.Status), new(wire.Renew), new(wire.Withdraw),
 	}
 	return requests[slices.IndexFunc(requests, func(request wire.Message) bool { return request.Type() == messageType })]
 }

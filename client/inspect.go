@@ -60,25 +60,21 @@ func fetchStatus[Result Status | BrokerSurvey](
 // keys under it. It reads the latest state, so it needs a majority.
 func (c *Client) InspectPrefix(ctx context.Context, prefix string) (Inspection, error) {
 	var reply wire.InspectReply
-	err := c.queryRevisedBroker(ctx, &reply, func(timeout time.Duration) wire.Request { return &wire.Inspect{Timeout: timeout, Prefix: prefix} })
+	err := c.queryBroker(ctx, &reply, func(timeout time.Duration) wire.Request { return &wire.Inspect{Timeout: timeout, Prefix: prefix} })
 	return reply.Inspection, err
 }
 
 // ListGrants returns the caller's latest grants in prefix order, or none if it has full access.
 func (c *Client) ListGrants(ctx context.Context) ([]Grant, error) {
 	var reply wire.GrantsReply
-	err := c.queryRevisedBroker(ctx, &reply, func(timeout time.Duration) wire.Request {
+	err := c.queryBroker(ctx, &reply, func(timeout time.Duration) wire.Request {
 		return &wire.ListGrants{Status: wire.Status{Timeout: timeout}}
 	})
 	return reply.Grants, err
 }
 
-// queryRevisedBroker sends a request that needs wire.Revision 1. An older broker causes ErrInvalidArgument.
-func (c *Client) queryRevisedBroker(ctx context.Context, reply wire.Message, buildRequest func(timeout time.Duration) wire.Request) error {
+func (c *Client) queryBroker(ctx context.Context, reply wire.Message, buildRequest func(timeout time.Duration) wire.Request) error {
 	return c.core.RunAttempts(ctx, 0, func(connection *clientcore.Connection, timeout time.Duration) error {
-		if connection.Revision == 0 {
-			return kv.Errorf(kv.CodeInvalidArgument, "the broker runs a release before 0.4.0, which does not know this request")
-		}
 		return connection.RoundTrip(ctx, buildRequest(timeout), reply)
 	})
 }

@@ -38,7 +38,7 @@ func (p *Pipeline) sendBarrierRequest(call *pipelinedCall) {
 	}
 	now := time.Now()
 	timeout := link.client.core.GetPipelinedTimeout(call.ctx, now)
-	p.queueCall(link, call, barrier.PrepareAttempt(call.ctx, link.connection, now, timeout), now)
+	p.queueCall(link, call, barrier.PrepareAttempt(call.ctx, now, timeout), now)
 	if barrier.Phase == clientcore.PhaseArrival {
 		barrier.link, barrier.connection, barrier.arrivalID = link, link.connection, link.getLastID()
 		// A longer wait arrives again as a blocking call, which notices a paused broker and reads the missing ranks.
@@ -59,7 +59,7 @@ func (p *Pipeline) finishBarrierAttempt(call *pipelinedCall, connection *clientc
 
 // withdrawArrival ends the first attempt's arrival. It counts until the blocking call has ended, so that the rank is never absent in between.
 func (p *Pipeline) withdrawArrival(barrier *pipelinedBarrier) {
-	if l := barrier.link; l != nil && l.connection == barrier.connection && l.connection.Revision > 0 {
+	if l := barrier.link; l != nil && l.connection == barrier.connection {
 		p.activateLink(l)
 		l.output = appendRequest(l.output, &p.codec, barrier.arrivalID, &wire.Withdraw{})
 	}

@@ -12,7 +12,9 @@
 
 enum {
   PROTOCOL_VERSION = 1,
-  HELLO_HAS_REVISION = 1 << 3,
+  OLDEST_REVISION = 5, // of release 0.8.0
+  REVISION = 6,
+  HELLO_REVISION_FLAGS = 0xe8,
   LENGTH_BYTES = 4,
   MIN_READ_BYTES = 4096,
   PROBE_ID = 1,
@@ -85,11 +87,11 @@ static bool wait_for_socket(struct request *request, short events, int64_t until
   return false;
 }
 
-static struct buffer *begin_header(struct request *request, message_type type, message_type reply_type) {
+static struct buffer *begin_header(struct request *request, message_type type, uint64_t id, message_type reply_type) {
   struct buffer *output = &request->connection->output;
   output->size = LENGTH_BYTES;
   append_uint(output, type);
-  append_uint(output, request->connection->request_id);
+  append_uint(output, id);
   request->reply_type = reply_type;
   request->was_sent = request->was_refused = false;
   return output;
@@ -99,7 +101,7 @@ struct buffer *begin_frame(struct request *request, message_type type, message_t
   // A broker remembers an arrival's ID for a while after its reply, so no request repeats one.
   struct connection *connection = request->connection;
   connection->request_id = MAX(connection->request_id, PROBE_ID) + 1;
-  struct buffer *output = begin_header(request, type, reply_type);
+  struct buffer *output = begin_header(request, type, connection->request_id, reply_type);
   append_uint(output, (request->timeout + MILLISECOND - 1) / MILLISECOND);
   return output;
 }
@@ -199,8 +201,11 @@ bool exchange_frames(struct request *request) {
 }
 
 static bool exchange_hello(struct request *request) {
-  static const char hello[] = {PROTOCOL_VERSION, HELLO_HAS_REVISION, 0, 0, 0}; // no Since and no Filter
-  append_raw(begin_header(request, TYPE_HELLO, TYPE_WELCOME), hello, sizeof hello);
+  // The ID of Hello is the client's revision, and that of its reply is 0.
+  struct buffer *hello = begin_header(request, TYPE_HELLO, REVISION, TYPE_WELCOME);
+  append_uint(hello, PROTOCOL_VERSION);
+  append_uint(hello, HELLO_REVISION_FLAGS);
+  append_raw(hello, (const char[3]){0}, 3); // no Since and no Filter
   // A broker may refuse and close before it reads Hello, so the read reports every failure.
   send_frame(request);
   await_reply(request, NEVER);
@@ -214,8 +219,10 @@ static bool exchange_hello(struct request *request) {
   connection->log_index_time = read_clock();
   take_uint(reply);  // QuorumAge
   take_bytes(reply); // Leader
-  if (take_uint(reply) == 0) {
-    fail_attempt(request, ROOTCAST_INVALID_ARGUMENT, "the broker has protocol revision 0: expected release 0.4.0 or later");
+  if (take_uint(reply) < OLDEST_REVISION) {
+    fail_attempt(request, ROOTCAST_INVALID_ARGUMENT,
+                 "the broker runs a release before 0.8.0: stop every member and broker, "
+                 "install release 0.9.0 or later on all of them, and start them again");
   } else if (connection->store == 0) {
     abandon_attempt(request, "the broker has no root from a member yet");
   } else {

@@ -56,7 +56,7 @@ func TestPointReadsDoNotAllocate(t *testing.T) {
 		frame = codec.AppendFrame(frame[:0], id, message)
 		handler.HandleFrame(frame)
 	}
-	deliverMessage(loop.parentHandler, 0, &wire.Welcome{Store: 1})
+	deliverMessage(loop.parentHandler, 0, &wire.Welcome{Revision: wire.Revision, Store: 1})
 	client := b.Accept(clientConn, event.Peer{Role: event.RoleLocal})
 	deliverMessage(client, 0, &wire.Hello{Protocol: wire.ProtocolVersion})
 

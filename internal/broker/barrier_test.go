@@ -143,21 +143,6 @@ func TestWithdrawalIsRepeatedUntilTheStoreAnswers(t *testing.T) {
 	}
 }
 
-func TestSplitWaitOfRevision0CountsWithoutGap(t *testing.T) {
-	s := startBarrierStore(t)
-	c := s.world.connect("leaf")
-	for range 2 {
-		id := c.send(&wire.Arrive{Timeout: time.Minute, Name: "b", Size: 2, Ranks: []uint32{0}})
-		s.world.Run(30 * time.Second)
-		s.expectMissing("[1]")
-		c.expectOutcome(id, wire.BarrierTimedOut)
-		s.world.Run(500 * time.Millisecond)
-		s.expectMissing("[1]")
-	}
-	s.world.Run(time.Second)
-	s.expectMissing("[0 1]")
-}
-
 func TestWithdrawalThatAFullStoreRefusesEnds(t *testing.T) {
 	s := startBarrierStore(t)
 	c, member := s.world.connect("leaf"), s.members[0]

@@ -234,9 +234,6 @@ func (f *forwardedCommit) buildWithdrawal() func() {
 	}
 	callID := f.link.GetLastCallID()
 	return func() {
-		if f.link.HasRevisionZero() {
-			return
-		}
 		f.preventTakeover()
 		f.link.WithdrawCall(callID)
 	}

@@ -30,32 +30,12 @@ func (f *forwarder) IsParentLinkSlowerThan(limit time.Duration) bool {
 
 // Confirm implements server.Backend.
 func (f *forwarder) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
-	if message.Resumption.Kind == 0 || !f.upstream.Parent().HasRevisionZero() {
-		upstream.Call(f.upstream.Parent(), message, done)
-		return
-	}
-	if message.Resumption.NeedsRecordedTickets() {
-		done(nil, wire.ErrTicketsUnsupported)
-		return
-	}
-	f.Confirm(&wire.Confirm{Timeout: message.Timeout, Barrier: message.Barrier}, func(reply *wire.ConfirmReply, err error) {
-		if err == nil {
-			reply.KeepRound(message.Resumption)
-		}
-		done(reply, err)
-	})
+	upstream.Call(f.upstream.Parent(), message, done)
 }
 
 // Arrive implements server.Backend.
 func (f *forwarder) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
-	if !f.upstream.Parent().AcceptsLogTimes() {
-		message.ClearLogTimes()
-	}
-	if f.upstream.Parent().HasRevisionZero() {
-		message.SendAsArrive(func(arrive *wire.Arrive) { upstream.Call(f.upstream.Parent(), arrive, done) }, done)
-	} else {
-		upstream.Call(f.upstream.Parent(), message, done)
-	}
+	upstream.Call(f.upstream.Parent(), message, done)
 }
 
 // Watch implements server.Backend. The later pages of a large batch do not delay other requests.
@@ -74,10 +54,6 @@ func (f *forwarder) Renew(message *wire.Renew, done func(*wire.RenewReply, error
 
 // Inspect implements server.Inspector.
 func (f *forwarder) Inspect(message *wire.Inspect, done func(*wire.InspectReply, error)) {
-	if f.upstream.Parent().HasRevisionZero() {
-		done(nil, kv.Errorf(kv.CodeInvalidArgument, "the broker's parent runs a release that cannot inspect a prefix"))
-		return
-	}
 	upstream.Call(f.upstream.Parent(), message, done)
 }
 

@@ -1,7 +1,6 @@
 package broker_test
 
 import (
-	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -101,57 +100,15 @@ func (r *policyRecorder) HandleFrame(frame []byte) {
 
 func (r *policyRecorder) HandleClose(err error) { r.err = err }
 
-func TestStartVersionsGoOnlyToBrokersWithTheRevision(t *testing.T) {
+func TestStartVersionsReachChildBrokers(t *testing.T) {
 	w, member, _ := startGrantedChain(t, broker.Config{})
 	start := member.startReadOnlyGrant()
 	w.Run(50 * time.Millisecond)
-	for hasRevision, expected := range map[bool]uint64{false: 0, true: start} {
-		recorder, loop := &policyRecorder{}, w.NewProcess(event.Peer{Role: event.RoleBroker, Name: "child"}).NewLoop()
-		hello := &wire.Hello{Protocol: wire.ProtocolVersion, WithPolicy: true, HasRevision: hasRevision}
-		loop.Dial(event.Endpoint{Address: "member", Service: event.ServiceStore}, recorder).Send(new(wire.Codec).AppendFrame(nil, 0, hello))
-		w.Run(50 * time.Millisecond)
-		if added := recorder.delta.Added; recorder.err != nil || len(added) != 2 || added[1].StartVersion != expected {
-			t.Errorf("with HasRevision %t, the grants are %v (%v), expected StartVersion %d", hasRevision, added, recorder.err, expected)
-		}
-	}
-}
-
-func TestRelayChecksStartVersionsForAChildOfRevision0(t *testing.T) {
-	w, member, _ := startGrantedChain(t, broker.Config{})
-	before := member.write("shared/a", "secret")
-	start := member.startReadOnlyGrant()
-	w.Run(time.Second)
-	child := w.dial("relay", event.Peer{Role: event.RoleBroker, Name: "child"})
-	child.conn.Send(child.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
-	watch := &wire.Watch{Timeout: testTimeout, Target: kv.WatchTarget{Key: "shared/a"}, Since: start, Until: before}
-	_ = child.expectError(child.send(watch), kv.CodeSnapshotExpired)
-	// The relay must not answer the child from the pin of a client with full access.
-	for _, c := range []*testClient{w.connect("relay"), child} {
-		if err := c.receive(c.send(&wire.Pin{Timeout: testTimeout, Version: before}), &wire.PinReply{}); err != nil {
-			t.Fatal(err)
-		}
-	}
-	if !slices.Equal(member.pinUsers, []uint32{0, wire.AnyUser}) {
-		t.Errorf("the member got pins of the users %v, expected 0 and wire.AnyUser", member.pinUsers)
-	}
-}
-
-func TestGrantEndsWaitingWatchOfAChildOfRevision0(t *testing.T) {
-	for _, parent := range []string{"member", "relay"} {
-		w, member, _ := startGrantedChain(t, broker.Config{})
-		member.setGrants(writableGrant)
-		before := member.write("shared/a", "secret")
-		child := w.dial(parent, event.Peer{Role: event.RoleBroker, Name: "child"})
-		child.conn.Send(child.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
-		w.Run(time.Second)
-		grantedID := child.send(&wire.Watch{Timeout: testTimeout, Target: kv.WatchTarget{Key: "shared/a"}, Since: before})
-		otherID := child.send(&wire.Watch{Timeout: testTimeout, Target: kv.WatchTarget{Key: "own/a"}, Since: before})
-		w.Run(50 * time.Millisecond)
-		member.startReadOnlyGrant()
-		_ = child.expectError(grantedID, kv.CodeSnapshotExpired)
-		member.write("own/a", "1")
-		if err := child.receive(otherID, &wire.WatchReply{}); err != nil {
-			t.Errorf("a watch outside the new grant returned %v on the %s, expected its change", err, parent)
-		}
+	recorder, loop := &policyRecorder{}, w.NewProcess(event.Peer{Role: event.RoleBroker, Name: "child"}).NewLoop()
+	hello := &wire.Hello{Protocol: wire.ProtocolVersion, WithPolicy: true}
+	loop.Dial(event.Endpoint{Address: "member", Service: event.ServiceStore}, recorder).Send(new(wire.Codec).AppendFrame(nil, 0, hello))
+	w.Run(50 * time.Millisecond)
+	if added := recorder.delta.Added; recorder.err != nil || len(added) != 2 || added[1].StartVersion != start {
+		t.Errorf("the grants are %v (%v), expected StartVersion %d", added, recorder.err, start)
 	}
 }

@@ -21,8 +21,6 @@ const (
 	maxUnresolvedRounds = 1 << 18
 	// maxArrivalTimeout bounds the timeout of one Arrive. A longer wait arrives again.
 	maxArrivalTimeout = 30 * 24 * time.Hour
-	// maxIrrevocableArrivalTimeout replaces it for a broker of revision 0, which cannot withdraw an arrival.
-	maxIrrevocableArrivalTimeout = time.Minute
 	// maxTicket keeps a ticket within the bits of a wire.Caller, and exact in any JSON parser.
 	maxTicket = 1<<40 - 1
 	// maxPrintedRanks bounds the ranks in the message of a BarrierError.
@@ -207,36 +205,22 @@ func (b *Barrier) WaitForOutcome(ctx context.Context) (kv.Token, error) {
 }
 
 func (b *Barrier) runPhase(ctx context.Context) error {
-	client := b.session.Client
 	return b.session.runAttempts(ctx, func(connection *Connection, timeout time.Duration) error {
-		for {
-			startTime := client.Now()
-			if err := connection.RoundTrip(ctx, b.PrepareAttempt(ctx, connection, startTime, timeout), b.GetReplyBuffer()); err != nil {
-				return err
-			}
-			err := b.ApplyReply(connection)
-			// After a full wait the broker is healthy: arrive again without a failover or a backoff.
-			if b.reply.Outcome != wire.BarrierTimedOut || client.Now().Sub(startTime) < maxIrrevocableArrivalTimeout/2 || ctx.Err() != nil {
-				return err
-			}
+		if err := connection.RoundTrip(ctx, b.PrepareAttempt(ctx, b.session.Client.Now(), timeout), b.GetReplyBuffer()); err != nil {
+			return err
 		}
+		return b.ApplyReply(connection)
 	})
 }
 
-// PrepareAttempt returns the request of the current phase, which the caller then sends on connection.
-func (b *Barrier) PrepareAttempt(ctx context.Context, connection *Connection, now time.Time, lookupTimeout time.Duration) wire.Request {
+// PrepareAttempt returns the request of the current phase.
+func (b *Barrier) PrepareAttempt(ctx context.Context, now time.Time, lookupTimeout time.Duration) wire.Request {
 	if b.Phase == PhaseLookup {
-		b.lookup = wire.Confirm{Timeout: lookupTimeout, Barrier: b.key.name}
-		if connection.Revision > 0 {
-			b.lookup.Resumption = b.resumption
-		}
+		b.lookup = wire.Confirm{Timeout: lookupTimeout, Barrier: b.key.name, Resumption: b.resumption}
 		return &b.lookup
 	}
 	arrival := &b.arrival
 	arrival.Timeout, arrival.Round, arrival.Ticket, arrival.IsProvisional = maxArrivalTimeout, b.round.position, b.round.ticket, b.isProvisional
-	if connection.Revision == 0 {
-		arrival.Timeout, arrival.Ticket = maxIrrevocableArrivalTimeout, 0
-	}
 	// The arrival counts until the deadline itself, so that QueryMissingRanks does not list it.
 	if deadline, hasDeadline := ctx.Deadline(); hasDeadline {
 		arrival.Timeout = min(max(deadline.Sub(now), time.Millisecond), arrival.Timeout)
@@ -259,7 +243,7 @@ func (b *Barrier) ApplyReply(connection *Connection) error {
 		return err
 	}
 	if b.Phase == PhaseLookup {
-		b.joinRound(connection)
+		b.joinRound()
 		return nil
 	}
 	if b.reply.Outcome < wire.BarrierReleased || b.reply.Outcome > wire.BarrierSizeMismatch {
@@ -289,16 +273,11 @@ func (b *Barrier) ApplyReply(connection *Connection) error {
 }
 
 // joinRound applies lookupReply.
-func (b *Barrier) joinRound(connection *Connection) {
+func (b *Barrier) joinRound() {
 	reply, resumed := &b.lookupReply, joinedRound{b.resumption.Round, b.resumption.Ticket}
-	if connection.Revision == 0 {
-		reply.KeepRound(b.resumption)
-	}
 	b.session.raiseToken(reply.Version, true)
 	b.Phase, b.round = PhaseArrival, joinedRound{reply.Round, cmp.Or(resumed.ticket, b.round.ticket)}
 	switch {
-	case connection.Revision == 0 && b.resumption.NeedsRecordedTickets():
-		b.Err = wire.ErrTicketsUnsupported
 	case b.isProvisional && reply.Outcome != 0:
 		b.Err = kv.Errorf(kv.CodeInvalidArgument, "rank %d counted in an earlier round of barrier %q, and this call may be a resend of that one, "+
 			"so it did not arrive: give each call a unique ID, or use each name once", b.key.rank, b.key.name)

@@ -65,19 +65,3 @@ func TestTimeoutsDoubleAcrossEndpoints(t *testing.T) {
 	environment.expectAttempts(t,
 		"*wire.Read at 0 for 5s", "*wire.Read at 1 for 10s", "*wire.Read at 0 for 16s", "*wire.Read at 1 for 16s", "*wire.Read at 1 for 5s")
 }
-
-func TestBarrierArrivesAgainAtTheSameEndpointAfterAFullWait(t *testing.T) {
-	session, environment := newScriptedSession(&wire.ConfirmReply{Round: 3},
-		&wire.ArriveReply{Outcome: wire.BarrierTimedOut}, &wire.ArriveReply{Outcome: wire.BarrierReleased, Version: 9})
-	barrier, err := session.NewBarrier("barrier", 0, 2)
-	if err == nil {
-		err = barrier.FindRound(t.Context())
-	}
-	if err != nil {
-		t.Fatal(err)
-	}
-	if token, err := barrier.WaitForOutcome(t.Context()); err != nil || token.Version != 9 {
-		t.Errorf("result is %v, %v, expected version 9", token, err)
-	}
-	environment.expectAttempts(t, "*wire.Confirm at 0 for 5s", "*wire.Arrive at 0 for 1m0s", "*wire.Arrive at 0 for 1m0s")
-}

@@ -35,7 +35,7 @@ type Connection struct {
 	Transport
 	path     string
 	Store    kv.StoreID // zero if the broker has no root
-	Revision uint32     // the broker's wire.Revision
+	Revision uint32     // wire.Welcome.Revision
 	// headVersion and logIndex are the highest values that the broker has reported.
 	headVersion, logIndex atomic.Uint64
 	// logIndexTime is when logIndex was reported, in Unix seconds, which also advance while the machine is suspended.

@@ -2,7 +2,6 @@ package clientcore
 
 import (
 	"context"
-	"errors"
 	"fmt"
 
 	"holloway.example/rootcast/internal/kv"
@@ -79,13 +78,10 @@ func (s *Session) hashPrefix(ctx context.Context, entry kv.Entry, item kv.Item, 
 	if size >= valuehash.ChunkBytes {
 		request := newValueRequest(entry, item, wire.ManifestOffset)
 		manifest := make([]byte, valuehash.ComputeManifestBytes(int(item.Size)))
-		if err = s.fetchPage(ctx, &request, manifest); err == nil {
-			hasher = valuehash.New(manifest, size)
-		}
-		// A broker of revision 0 refuses the request, so the whole prefix is transferred.
-		if err != nil && !errors.Is(err, kv.ErrInvalidArgument) {
+		if err = s.fetchPage(ctx, &request, manifest); err != nil {
 			return hasher, err
 		}
+		hasher = valuehash.New(manifest, size)
 	}
 	rest, err := s.fetchRange(ctx, entry, item, hasher.Size(), size)
 	hasher.Append(rest)

@@ -160,7 +160,7 @@ func (c *Cluster) fetchWelcome(ctx context.Context, member *Node) (welcome wire.
 	defer connection.Close()
 	defer context.AfterFunc(ctx, func() { _ = connection.Close() })()
 	var codec wire.Codec
-	hello := codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion})
+	hello := codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion})
 	if _, err := connection.Write(wire.AppendWithLength(nil, hello)); err != nil {
 		return welcome, err
 	}

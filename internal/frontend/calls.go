@@ -138,19 +138,8 @@ func (s *Frontend) Arrive(message *wire.Holds, done func(*wire.ArriveReply, erro
 		}
 		done(reply, err)
 	}
-	proposal := pendingProposal{deadline: now + arrivalProposalTimeout, arrival: waiter}
-	if s.applied.Level < statemachine.LevelProvenance {
-		message.ClearLogTimes()
-	}
-	if s.applied.Level >= statemachine.LevelIsolation {
-		tag := s.calls.addProposal(proposal)
-		s.calls.batch = statemachine.AppendHolds(s.calls.batch, tag, message)
-		return
-	}
-	message.SendAsArrive(func(arrive *wire.Arrive) {
-		tag := s.calls.addProposal(proposal)
-		s.calls.batch = statemachine.AppendArrival(s.calls.batch, tag, arrive)
-	}, done)
+	tag := s.calls.addProposal(pendingProposal{deadline: now + arrivalProposalTimeout, arrival: waiter})
+	s.calls.batch = statemachine.AppendHolds(s.calls.batch, tag, message)
 }
 
 // Renew implements server.Backend.
@@ -165,8 +154,6 @@ func (s *Frontend) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, 
 		reply := &wire.ConfirmReply{Version: s.applied.Version}
 		switch {
 		case err != nil || message.Barrier == "":
-		case message.Resumption.NeedsRecordedTickets() && s.applied.Level < statemachine.LevelIsolation:
-			err = buildCallIDRefusal(s.applied.Level)
 		case message.Resumption.Kind != 0:
 			reply.Round, reply.Outcome = s.replica.ResumeBarrier(message.Barrier, message.Resumption)
 		default:
@@ -189,16 +176,6 @@ func (s *Frontend) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, 
 			s.calls.scheduleSweep()
 		})
 	})
-}
-
-// buildCallIDRefusal is retryable at LevelInitial, which a new store leaves by itself.
-func buildCallIDRefusal(level statemachine.FeatureLevel) error {
-	code := kv.CodeInvalidArgument
-	if level == statemachine.LevelInitial {
-		code = kv.CodeUnavailable
-	}
-	return kv.Errorf(code, "the store has feature level %d, and a barrier's call ID needs level %d: upgrade every member first, or omit the ID and use each name once",
-		level, statemachine.LevelIsolation)
 }
 
 // WaitForKey implements server.Backend.

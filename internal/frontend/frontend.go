@@ -192,16 +192,10 @@ func (s *Frontend) Pin(request wire.Pin, done func(server.Snapshot, error)) {
 		err     error
 	)
 	version, history := request.Version, s.replica.History()
-	switch {
-	case request.IsTransient:
+	if request.IsTransient {
 		content, err = history.PinTransiently(version, s.loop.Now())
-	case request.User == wire.AnyUser:
-		content, err = history.Pin(version, s.loop.Now())
-	default:
+	} else {
 		content, err = history.PinForUser(version, request.User, s.loop.Now())
-	}
-	if err == nil && request.User == wire.AnyUser {
-		err = server.CheckPinForAnyUser(s.applied.Policy, version, content, s.applied.Tree)
 	}
 	if err != nil {
 		done(server.Snapshot{}, err)

@@ -51,12 +51,3 @@ func (p *Policy) IsUnrevokedAt(next *Policy, keys [][]byte) bool {
 	}
 	return true
 }
-
-// ClearStartVersions makes d the delta between the same grants without their StartVersion.
-func (d *GrantDelta) ClearStartVersions() {
-	for _, grants := range [][]Grant{d.Removed, d.Added} {
-		for index := range grants {
-			grants[index].StartVersion = 0
-		}
-	}
-}

@@ -48,7 +48,7 @@ type MemberStatus struct {
 	IsVoter bool   `json:"voter"`
 	// SupportedFeatureLevel is the highest level of the member's release.
 	SupportedFeatureLevel uint32 `json:"supported_feature_level,omitempty"`
-	// SupportsForcedUpgrade is set from release 0.8.0, whose forced recoveries skip the lost versions at every feature level.
+	// SupportsForcedUpgrade is set from release 0.8.0. It is all that tells a member of that release from one of 0.7.0.
 	SupportsForcedUpgrade bool `json:"supports_forced_upgrade,omitempty"`
 	// LogEnd is zero for a member that is unreachable or has no log.
 	LogEnd LogEnd `json:"log_end,omitzero"`

@@ -57,7 +57,7 @@ func (l *load) start(c *Cluster) {
 	for _, leaf := range c.Leaves {
 		connected := &client{load: l, calls: map[uint64]func(wire.Type, []byte){}}
 		connected.conn = loop.Dial(event.Endpoint{Address: leaf.Name, Service: event.ServiceStore}, connected)
-		connected.conn.Send(l.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+		connected.conn.Send(l.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
 		l.clients = append(l.clients, connected)
 	}
 	l.repeatCalls(c.scale.CommitsPerSecond/4, l.startHandoff)

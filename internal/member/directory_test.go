@@ -7,7 +7,6 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
@@ -102,18 +101,9 @@ func TestLateMountIsOpenedAndNotWiped(t *testing.T) {
 	}
 }
 
+// Release 0.8.0 reads version 3, so it can return to a member until the level rises.
 func TestManifestVersionFollowsFeatureLevel(t *testing.T) {
-	c := newTestCluster(t, 1, 3, 1)
-	for _, m := range c.members {
-		m.disk = vfs.NewCrashableMem()
-		config := m.buildConfig()
-		c.requireNoError(config.Resolve())
-		machine := statemachine.New(testStore, 1, statemachine.DefaultLimits())
-		machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.LevelIsolation)))
-		machine.Publish()
-		_, err := datadir.CreateStore(&config, machine, false)
-		c.requireNoError(err)
-	}
+	c := newClusterAtLevel(t, 1, 3, statemachine.OldestServingLevel)
 	for index, started := range [][]*testMember{c.members[:3], c.members[3:]} {
 		for _, m := range started {
 			m.start()
@@ -122,8 +112,8 @@ func TestManifestVersionFollowsFeatureLevel(t *testing.T) {
 		c.requireConvergence()
 		content, err := c.members[0].disk.UnsafeGetFileDataBuffer("/data/MANIFEST")
 		c.requireNoError(err)
-		if version := int(content[8]); version != index+1 {
-			t.Errorf("the manifest has version %d at feature level %d, expected %d", version, c.members[0].snapshot.Level, index+1)
+		if version := int(content[8]); version != index+3 {
+			t.Errorf("the manifest has version %d at feature level %d, expected %d", version, c.members[0].snapshot.Level, index+3)
 		}
 	}
 }

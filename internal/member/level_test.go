@@ -7,47 +7,64 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
-// startInitialLevelCluster returns a cluster whose level cannot rise until learner starts.
-func startInitialLevelCluster(t *testing.T) (c *testCluster, learner *testMember) {
-	return startInitialLevelVoters(t, 1, 3)
-}
-
-func startInitialLevelVoters(t *testing.T, seed uint64, voterCount int) (c *testCluster, learner *testMember) {
-	c = newTestCluster(t, seed, voterCount, 1)
+// newClusterAtLevel returns the stopped voters and the one learner of a store that an earlier release has left at level.
+func newClusterAtLevel(t *testing.T, seed uint64, voterCount int, level statemachine.FeatureLevel) *testCluster {
+	c := newTestCluster(t, seed, voterCount, 1)
 	for _, m := range c.members {
 		m.disk, m.witness = vfs.NewCrashableMem(), vfs.NewMem()
 		config, machine := m.buildConfig(), statemachine.New(testStore, 1, statemachine.DefaultLimits())
-		machine.Apply(1, nil)
+		machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, level)))
 		machine.Publish()
 		c.requireNoError(config.Resolve())
 		_, err := datadir.CreateStore(&config, machine, false)
 		c.requireNoError(err)
 	}
-	learner = c.members[voterCount]
-	for _, m := range c.listOthers(learner) {
+	return c
+}
+
+// startVotersAtLevel is newClusterAtLevel, and starts every member but learner.
+func startVotersAtLevel(t *testing.T, seed uint64, voterCount int, level statemachine.FeatureLevel) (c *testCluster, learner *testMember) {
+	c = newClusterAtLevel(t, seed, voterCount, level)
+	for _, m := range c.members[:voterCount] {
 		m.start()
 	}
-	return c, learner
+	return c, c.members[voterCount]
+}
+
+func TestReplayedLevelServesOnlyAfterItsRise(t *testing.T) {
+	for level := statemachine.LevelInitial; level < statemachine.OldestServingLevel; level++ {
+		c, _ := startVotersAtLevel(t, uint64(level), 3, level)
+		c.waitUntil("every voter serves", func() bool {
+			areAllServing := true
+			for _, m := range c.members[:3] {
+				if m.health.IsServing && m.snapshot.Level != statemachine.NewestLevel {
+					t.Fatalf("%s serves at level %d, expected level %d", m.name, m.snapshot.Level, statemachine.NewestLevel)
+				}
+				areAllServing = areAllServing && m.health.IsServing
+			}
+			return areAllServing
+		})
+		if version := c.waitForLeader().put("key", nil); version != 1 {
+			t.Errorf("the first commit after level %d has version %d, expected 1", level, version)
+		}
+	}
 }
 
 func TestLevelRisesOnlyOnceEveryMemberHasReported(t *testing.T) {
-	c, learner := startInitialLevelCluster(t)
+	c, learner := startVotersAtLevel(t, 1, 3, statemachine.OldestServingLevel)
 	leader := c.waitForLeader()
+	leader.put("key", nil)
 	c.world.Run(10 * time.Second)
-	if level := leader.collectStatus().FeatureLevel; level != uint32(statemachine.LevelInitial) {
-		t.Fatalf("feature level is %d while the learner is unreachable, expected %d", level, statemachine.LevelInitial)
+	if level := leader.collectStatus().FeatureLevel; level != uint32(statemachine.OldestServingLevel) {
+		t.Fatalf("feature level is %d while the learner is unreachable, expected %d", level, statemachine.OldestServingLevel)
 	}
-	requireRefusal(t, completeChange(c, admin.RemoveRequest{Name: learner.name}), "run this release on every member first")
 	learner.start()
 	for _, m := range c.members {
-		// The first release would skip the command in the log, but it refuses the checkpoint.
 		c.waitUntil("the member has a checkpoint of the newest level", func() bool {
 			return m.snapshot.Level == statemachine.NewestLevel && m.replica.Counters().Checkpoints.Load() > 0
 		})
@@ -79,16 +96,4 @@ func TestMemberStopsAtANewerLevel(t *testing.T) {
 		loop.Post(replica.Start)
 		requireStop()
 	}
-}
-
-func TestJobCommandIsRetryableWhileTheLevelMayRise(t *testing.T) {
-	c, learner := startInitialLevelCluster(t)
-	leader, request := c.waitForLeader(), buildPolicyRequest(kv.ChangeEndJob, "job/1/")
-	c.world.Run(time.Second)
-	if err := openAdminStream(leader, request).waitForReply(); !kv.IsRetryable(err) {
-		t.Fatalf("the command returned %v before the level rose, expected a retryable error", err)
-	}
-	learner.start()
-	c.waitUntil("the level rises", func() bool { return leader.snapshot.Level == statemachine.NewestLevel })
-	c.requireNoError(openAdminStream(leader, request).waitForReply())
 }

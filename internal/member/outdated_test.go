@@ -1,59 +1,102 @@
 package member
 
 import (
-	"errors"
-	"fmt"
 	"log/slog"
+	"slices"
 	"strings"
 	"testing"
-
-	"github.com/cockroachdb/pebble/v2/vfs"
+	"time"
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/wire"
 )
 
-// peerStatus is the body of peernet.FrameStatus and of its reply.
-type peerStatus struct {
-	id   uint64
-	json string
+// earlierPeer is a member of a release up to 0.8.0: it declares no revision, and answers each FrameStatus on its own control link.
+type earlierPeer struct {
+	closeRecorder
+	codec   peernet.Codec
+	control event.Conn
+	// statusJSON is empty for a peer that never answers.
+	statusJSON  string
+	answeredIDs []uint64
 }
 
-func (m *peerStatus) Code(c *wire.Codec) {
-	c.Uint64(&m.id)
-	c.String(&m.json)
+type earlierPeerInbound struct{ *earlierPeer }
+
+func (p earlierPeerInbound) HandleClose(error) {}
+
+func (p earlierPeerInbound) HandleFrame(frame []byte) {
+	var message peernet.StatusMessage
+	switch kind := peernet.FrameType(frame[0]); {
+	case p.codec.Parse(frame[1:], &message) != nil:
+	case kind == peernet.FrameStatusReply:
+		p.answeredIDs = append(p.answeredIDs, message.ID)
+	case kind == peernet.FrameStatus && p.statusJSON != "" && !p.isClosed:
+		message.Content = []byte(p.statusJSON)
+		p.control.Send(p.codec.Encode(peernet.FrameStatusReply, &message))
+	}
 }
 
-func TestEmptyMemberOfEarlierReleaseIsReportedWithBothLevels(t *testing.T) {
+func TestPeerWithoutRevisionIsAdmittedOnlyWithTheStatusOfRelease8(t *testing.T) {
+	for name, test := range map[string]struct {
+		statusJSON string
+		isAdmitted bool
+	}{
+		"0.3.0":     {`{"name":"m3","supported_feature_level":2}`, false},
+		"0.7.0":     {`{"name":"m3","supported_feature_level":6}`, false},
+		"0.8.0":     {`{"name":"m3","supported_feature_level":6,"supports_forced_upgrade":true}`, true},
+		"no status": {"", false},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := startTestCluster(t, 1, 3)
+			c.requireConvergence()
+			acceptor, replaced, peer := c.members[0], c.members[2], &earlierPeer{statusJSON: test.statusJSON}
+			var log strings.Builder
+			acceptor.replica.env.Logger = slog.New(slog.NewTextHandler(&log, nil))
+			hello := &peernet.Hello{Protocol: peernet.ProtocolVersion, Identity: replaced.replica.network.Known.Self}
+			ping := slices.Clone(peer.codec.Encode(peernet.FramePing, replaced.replica.network.BuildAnnouncement()))
+			replaced.kill(false)
+			c.world.Run(time.Second)
+
+			loop := c.world.NewProcess(event.Peer{Role: event.RoleMember, Name: replaced.name}).NewLoop()
+			loop.Listen(event.ServicePeer, func(_ event.Conn, remote event.Peer) event.Handler {
+				if remote.Name != acceptor.name {
+					return new(closeRecorder)
+				}
+				return earlierPeerInbound{peer}
+			})
+			peer.control = loop.Dial(event.Endpoint{Name: acceptor.name, Address: acceptor.name, Service: event.ServicePeer}, peer)
+			peer.control.Send(peer.codec.Encode(peernet.FrameHello, hello))
+			peer.control.Send(ping)
+			for id := range uint64(2) {
+				peer.control.Send(peer.codec.Encode(peernet.FrameStatus, &peernet.StatusMessage{ID: id + 1}))
+			}
+			for step := 0; step < 25 && !peer.isClosed; step++ {
+				peer.control.Send(ping)
+				c.world.Run(200 * time.Millisecond)
+			}
+
+			var expectedIDs []uint64
+			if test.isAdmitted {
+				expectedIDs = []uint64{1, 2}
+			}
+			if peer.isClosed == test.isAdmitted || !slices.Equal(peer.answeredIDs, expectedIDs) {
+				t.Errorf("isClosed is %t and the requests %v were answered, expected %t and %v", peer.isClosed, peer.answeredIDs, !test.isAdmitted, expectedIDs)
+			}
+			if strings.Contains(log.String(), wire.UpgradeStep) == test.isAdmitted {
+				t.Errorf("the log is %q, expected the upgrade step only for a refusal", log.String())
+			}
+		})
+	}
+}
+
+func TestPeersNegotiateTheNewestRevision(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	c.requireConvergence()
-	leader := c.waitForLeader()
-	outdated := c.listOthers(leader)[0]
-	outdated.kill(false)
-	outdated.disk = vfs.NewCrashableMem()
-	requireOutdatedReport(leader, outdated)
-}
-
-func TestAbsentMemberOfEarlierReleaseIsReportedAfterForcedUpgrade(t *testing.T) {
-	founders, _ := rebootInitialLevelMajority(t, 1, 3)
-	c := founders[0].cluster
-	c.requireNoError(founders[0].requestForce(event.RoleAdmin))
-	requireOutdatedReport(c.waitForLeader(), c.members[2])
-}
-
-// requireOutdatedReport starts outdated as a release of feature level 2 that parses no answer to its polls.
-func requireOutdatedReport(leader, outdated *testMember) {
-	var log strings.Builder
-	leader.replica.env.Logger = slog.New(slog.NewTextHandler(&log, nil))
-	outdated.start()
-	handlers := &outdated.replica.network.Handlers
-	handlers[peernet.FrameRecovery] = func(*peernet.Inbound, []byte) error { return errors.New("malformed encoding") }
-	handlers[peernet.FrameStatus] = peernet.NewHandler(func(inbound *peernet.Inbound, request *peerStatus) {
-		request.json = fmt.Sprintf(`{"name":%q,"supported_feature_level":2}`, outdated.name)
-		inbound.Peer.Control.SendMessage(peernet.FrameStatusReply, request)
-	})
-	leader.cluster.waitUntil("the leader logs both levels", func() bool {
-		return strings.Contains(log.String(), fmt.Sprintf("feature level %d, and a member supports only level 2", leader.snapshot.Level))
-	})
+	for _, peer := range c.members[0].replica.network.Peers {
+		if revision := peer.GetRevision(); revision != wire.Revision {
+			t.Errorf("peer %s has revision %d, expected %d", peer.Name, revision, wire.Revision)
+		}
+	}
 }

@@ -104,19 +104,6 @@ func TestRestartedMemberForwardsToAHolder(t *testing.T) {
 	requireFailure(fetch, kv.ErrSnapshotExpired)
 }
 
-func TestUpgradedMembersSharePinsBeforeTheLevelRises(t *testing.T) {
-	c, learner := startInitialLevelCluster(t)
-	leader := c.waitForLeader()
-	version := leader.put("key", []byte("old"))
-	leader.put("key", []byte("new"))
-	leader.renewPin(version, wire.PinDuration)
-	for _, m := range c.listOthers(learner) {
-		if _, isRetained := m.replica.History().Lookup(version); !isRetained {
-			t.Errorf("%s does not retain version %d at level %d, expected it to adopt the pin", m.name, version, m.snapshot.Level)
-		}
-	}
-}
-
 func TestExpiryIsRetryableWhileAPausedPeerMayHaveThePin(t *testing.T) {
 	for _, shouldRestart := range []bool{false, true} {
 		c := startTestCluster(t, 1, 3)

@@ -89,7 +89,7 @@ func newReplica(loop event.Loop, config ReplicaConfig) *Replica {
 	r.supervisor.CollectStatus = r.status.CollectStatus
 	r.pins = &pinshare.Sharer{
 		Env: env, Network: r.network, History: r.applier.History, Applied: &r.pipeline.Applied.Snapshot,
-		IsServing: func() bool { return r.health.IsServing }, CollectStatus: r.status.CollectStatus,
+		IsServing: func() bool { return r.health.IsServing },
 	}
 	r.pins.RegisterHandlers()
 	r.admin = &adminserver.Server{

@@ -320,6 +320,7 @@ func TestPeerConnectionsAreValidated(t *testing.T) {
 	hello := slices.Clone(new(peernet.Codec).Encode(peernet.FrameHello, &peernet.Hello{
 		Protocol: peernet.ProtocolVersion, Identity: peernet.Identity{Store: store, RaftID: 3},
 	}))
+	revision := []byte{byte(peernet.FrameStatus), 0, 1, wire.Revision}
 	member := event.Peer{Role: event.RoleMember, Name: "m3"}
 	cases := map[string]struct {
 		peer   event.Peer
@@ -330,9 +331,9 @@ func TestPeerConnectionsAreValidated(t *testing.T) {
 		"unknown name without a ping": {event.Peer{Role: event.RoleMember, Name: "m9"}, [][]byte{hello, {byte(peernet.FrameStatus), 0, 0}}},
 		"no hello":                    {member, [][]byte{{byte(peernet.FramePing)}}},
 		"other protocol":              {member, [][]byte{{byte(peernet.FrameHello), peernet.ProtocolVersion + 1}}},
-		"unknown frame":               {member, [][]byte{hello, {0xff}}},
-		"garbage":                     {member, [][]byte{hello, {byte(peernet.FrameRaft), 0, 0, 2, 0xff, 0xff}}},
-		"stray chunk":                 {member, [][]byte{hello, {byte(peernet.FrameChunk), 0, 1}}},
+		"unknown frame":               {member, [][]byte{hello, revision, {0xff}}},
+		"garbage":                     {member, [][]byte{hello, revision, {byte(peernet.FrameRaft), 0, 0, 2, 0xff, 0xff}}},
+		"stray chunk":                 {member, [][]byte{hello, revision, {byte(peernet.FrameChunk), 0, 1}}},
 	}
 	for name, testCase := range cases {
 		t.Run(name, func(t *testing.T) {

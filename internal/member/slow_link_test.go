@@ -169,7 +169,10 @@ func TestSlowConnectionIsReplacedAgainAfterADelivery(t *testing.T) {
 func TestSlowLinkIsClosedOnceNoBytesArrive(t *testing.T) {
 	c, leader, slow, _ := startWithSlowLink(t)
 	leader.put("key", make([]byte, largeValueBytes))
-	c.world.Run(12 * time.Second)
+	c.world.Run(10 * time.Second)
+	if (backpressureConn{throttle: slow.throttle}).QueuedBytes() < throttledPartBytes {
+		t.Fatal("the transfer has ended, expected it to be in progress")
+	}
 	slow.throttle.isStalled = true
 	previousCount := len(slow.throttle.conns)
 	c.world.Run(2 * time.Second)

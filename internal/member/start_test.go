@@ -3,14 +3,12 @@ package member
 import (
 	"fmt"
 	"slices"
-	"strings"
 	"testing"
 	"time"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/statemachine"
 )
 
 func TestNewBootstrapReusesNoVersion(t *testing.T) {
@@ -56,7 +54,7 @@ func TestForcedRecoveryReusesNoVersion(t *testing.T) {
 
 // rebootInitialLevelMajority returns the running voters of a store that needs a forced recovery, and a version that their disks lack.
 func rebootInitialLevelMajority(t *testing.T, seed uint64, voterCount int) (founders []*testMember, lostVersion uint64) {
-	c, _ := startInitialLevelVoters(t, seed, voterCount)
+	c, _ := startVotersAtLevel(t, seed, voterCount, statemachine.LevelInitial)
 	c.waitForLeader().put("kept", nil)
 	c.world.Run(time.Second)
 	voters := c.members[:voterCount]
@@ -117,20 +115,6 @@ func TestForcedRecoveryOfInitialLevelReusesNoVersion(t *testing.T) {
 	}
 }
 
-func TestForcedRecoveryOfInitialLevelRefusesFounderOfEarlierRelease(t *testing.T) {
-	for _, reportsStatus := range []bool{true, false} {
-		founders, _ := rebootInitialLevelMajority(t, 1, 3)
-		founders[1].replica.network.Handlers[peernet.FrameStatus] = peernet.NewHandler(func(inbound *peernet.Inbound, request *peerStatus) {
-			if reportsStatus {
-				inbound.Peer.Control.SendMessage(peernet.FrameStatusReply, &peerStatus{request.id, `{"name":"m2","supported_feature_level":6}`})
-			}
-		})
-		if err := founders[0].requestForce(event.RoleAdmin); err == nil || !strings.Contains(err.Error(), `"m2" does not report release 0.8.0`) {
-			t.Errorf("with reportsStatus %t, the command returned %v, expected a refusal that names m2", reportsStatus, err)
-		}
-	}
-}
-
 // The first forced store has no lineage, so that of the second lacks the absent member's store.
 func TestAbsentMemberOfInitialLevelJoinsAfterTwoForcedRecoveries(t *testing.T) {
 	founders, _ := rebootInitialLevelMajority(t, 1, 3)
@@ -147,21 +131,4 @@ func TestAbsentMemberOfInitialLevelJoinsAfterTwoForcedRecoveries(t *testing.T) {
 	absent.start()
 	f.waitUntil("the absent member joins", func() bool { return absent.snapshot.Store == store })
 	f.requireConvergence()
-}
-
-// A returning member of an earlier release serves before the start entry.
-func TestForcedUpgradeStartsBesideServingPeer(t *testing.T) {
-	founders, lostVersion := rebootInitialLevelMajority(t, 1, 3)
-	c := founders[0].cluster
-	c.requireNoError(founders[0].requestForce(event.RoleAdmin))
-	for _, m := range founders {
-		m.replica.network.Handlers[peernet.FrameStatus] = peernet.NewHandler(func(inbound *peernet.Inbound, request *peerStatus) {
-			request.json = fmt.Sprintf(`{"name":%q,"role":"follower","log_end":{"store_id":%q}}`, m.name, m.replica.network.Known.Self.Store)
-			inbound.Peer.Control.SendMessage(peernet.FrameStatusReply, request)
-		})
-	}
-	c.waitUntil("a founder serves", func() bool { return founders[0].health.IsServing })
-	if version := founders[0].snapshot.Version; version < lostVersion {
-		t.Errorf("the forced store serves version %d, expected at least the lost version %d", version, lostVersion)
-	}
 }

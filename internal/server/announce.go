@@ -114,7 +114,7 @@ func (a *announcer) announce(c *connection) {
 		}
 		c.announcedVersion = max(c.announcedVersion, a.head.Version())
 	}
-	if a.broker != nil && c.revision >= 3 {
+	if a.broker != nil && c.isBroker() {
 		fallback, _ := a.broker.OpenFallback()
 		announce.FallbackRoot = fallback.Root
 	}
@@ -126,9 +126,6 @@ func (a *announcer) announce(c *connection) {
 func (a *announcer) sendNewPolicy(c *connection) {
 	if policy := a.head.Policy; c.hasPolicySubscription && c.sentPolicy != policy {
 		delta := cmp.Or(c.sentPolicy, &kv.Policy{}).DiffGrants(policy)
-		if c.revision == 0 {
-			delta.ClearStartVersions()
-		}
 		c.send(0, &wire.PolicyDelta{GrantDelta: delta})
 		c.sentPolicy = policy
 	}

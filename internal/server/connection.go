@@ -23,7 +23,7 @@ type connection struct {
 	isWelcomed   bool
 	isSubscribed bool
 	isClosed     bool
-	// revision is the wire.Revision that both ends have.
+	// revision is the result of wire.Hello.NegotiateRevision.
 	revision uint32
 	// announcedVersion is the version that a subscriber has once it has read what was sent.
 	announcedVersion      uint64

@@ -52,7 +52,7 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 	switch {
 	case !c.hasHello && messageType == wire.TypeHello:
 		c.hasHello = true
-		return s.handleHello(c, body)
+		return s.handleHello(c, id, body)
 	case !c.isWelcomed || id == 0:
 		return wire.ErrMalformed
 	case c.isClosed: // by closeRevokedConnection
@@ -68,6 +68,9 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		return s.handleSurveyQuery(c, id)
 	case messageType == wire.TypeSurveyReport:
 		return s.surveys.handleReport(c, id, body)
+	case c.revision == 0:
+		c.send(id, wire.NewError(kv.Errorf(kv.CodeInvalidArgument, "the client is of release 0.3.0: build it with release 0.8.0 or later")))
+		return nil
 	case s.Store() == 0:
 		c.send(id, wire.NewError(kv.Errorf(kv.CodeUnavailable, "the server has no root yet")))
 		return nil
@@ -186,10 +189,13 @@ func (s *Server) serveRestricted(r *Request, message wire.Request, serve func())
 	}
 }
 
-func (s *Server) handleHello(c *connection, body []byte) error {
+func (s *Server) handleHello(c *connection, id uint64, body []byte) error {
 	var hello wire.Hello
 	// Protocol is decoded even if the fields after it belong to another version.
 	err := s.codec.Parse(body, &hello)
+	if err == nil {
+		c.revision, err = hello.NegotiateRevision(id, c.isBroker())
+	}
 	switch {
 	case hello.Protocol != wire.ProtocolVersion:
 		return kv.Errorf(kv.CodeInvalidArgument, "protocol version %d is not supported: the server speaks version %d",
@@ -210,13 +216,12 @@ func (s *Server) handleHello(c *connection, body []byte) error {
 func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 	c.isWelcomed, c.isSubscribed, c.announcedVersion = true, hello.Subscribe, s.Version()
 	c.hasPolicySubscription, c.isStandby = c.isBroker() && hello.WithPolicy, hello.IsStandby
-	c.revision = hello.GetRevision()
 	if !c.isBroker() {
 		c.usage = s.usage.addConnection(strconv.FormatUint(uint64(cmp.Or(hello.User, c.peer.UID)), 10))
 	}
 	s.announcer.sendNewPolicy(c)
 	welcome := wire.Welcome{Store: s.Store(), Head: s.announcer.describeHead(), Revision: c.revision}
-	if c.isBroker() && c.revision >= 2 && s.Store() != 0 {
+	if c.isBroker() && c.revision != 0 && s.Store() != 0 {
 		welcome.ReplacedStores = s.Head.ReplacedStores
 	}
 	c.send(0, &welcome)

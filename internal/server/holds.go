@@ -26,10 +26,6 @@ const (
 	// maxRefusedWithdrawalDuration bounds the repetitions of a withdrawal that gets kv.ErrOverloaded. A full barrier table
 	// refuses each one in a log entry, so log time advances, and the hold's callers have expired by then.
 	maxRefusedWithdrawalDuration = 2 * wire.MaxHoldTTL
-
-	// A client of revision 0 splits a long wait into arrivals of one minute. Such an arrival counts for
-	// splitWaitExtension after its timeout, or some rank of a large barrier would always be between two of them.
-	minSplitWaitTimeout, splitWaitExtension = 59 * time.Second, time.Second
 )
 
 // arrival is a wire.Arrive that this server holds.
@@ -39,9 +35,7 @@ type arrival struct {
 	hold    *hold
 	// firstCall is the number of the hold's first call that lists the arrival.
 	firstCall uint64
-	// deadline is when the arrival times out or, if isExtended, when it stops counting.
-	deadline   time.Duration
-	isExtended bool
+	deadline  time.Duration
 }
 
 // holdTable turns the arrivals that this server receives into wire.Holds.
@@ -166,11 +160,9 @@ func (a *arrival) release() {
 func (a *arrival) enforceDeadline(now time.Duration) bool {
 	r := a.request
 	if a.deadline <= now {
-		a.isExtended = !r.isFinished && a.message.Ticket == 0 && a.message.Timeout >= minSplitWaitTimeout
-		a.deadline = now + splitWaitExtension
 		r.reply(&wire.ArriveReply{Outcome: wire.BarrierTimedOut, Version: r.table.head.Version(), Size: a.message.Size})
 	}
-	return !r.isFinished || a.isExtended && !r.connection.isClosed
+	return !r.isFinished
 }
 
 func (h *hold) raiseEpoch() {
@@ -370,24 +362,15 @@ func (t *holdTable) serveHolds(r *Request, message *wire.Holds) {
 		t.forwardHolds(key, group)
 		t.forwarded.groups[key] = new(mergedGroup[wire.ArriveReply])
 	}
-	acceptsLogTime := r.connection.acceptsLogTime()
-	group := t.forwarded.join(key, r.deadline, func(reply *wire.ArriveReply, err error) {
-		if err == nil && !acceptsLogTime {
-			reply = new(*reply)
-			reply.LogTime = 0
-		}
-		answer(reply, err)
-	})
+	group := t.forwarded.join(key, r.deadline, answer)
 	group.holds, group.callerCount = append(group.holds, message.Holds...), group.callerCount+callerCount
 }
 
-func (c *connection) acceptsLogTime() bool { return c.isBroker() && c.revision >= 4 }
-
 // forwardRoundReply is forwardReply for a Confirm. It records the log time, because the caller's arrival follows.
 func (t *holdTable) forwardRoundReply(r *Request) func(*wire.ConfirmReply, error) {
-	answer, acceptsLogTime := forwardReply[*wire.ConfirmReply](r), r.connection.acceptsLogTime()
+	answer, isBroker := forwardReply[*wire.ConfirmReply](r), r.connection.isBroker()
 	return func(reply *wire.ConfirmReply, err error) {
-		if err == nil && reply.LogTime != 0 && !acceptsLogTime {
+		if err == nil && reply.LogTime != 0 && !isBroker {
 			reply = new(*reply)
 			t.logTime, reply.LogTime = reply.LogTime, 0
 		}

@@ -180,7 +180,6 @@ func (s *Server) Advance(head Snapshot, logIndex uint64, changes *wire.Changes) 
 // SetPolicy adopts the policy of the head that the next Advance or SetStore is given, or of the current one.
 func (s *Server) SetPolicy(policy *kv.Policy) {
 	if previous := s.Head.Policy; policy != previous {
-		failWatchesForAnyUser(policy, s.connections)
 		s.Head.Policy = policy
 		s.access.enforcePolicy(previous)
 	}

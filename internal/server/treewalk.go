@@ -52,8 +52,6 @@ func (t *treeReader) openSnapshot(r *Request, freshness wire.Freshness, walk wal
 				r.Release()
 				switch {
 				case r.isFinished:
-				case err != nil && r.forwardedUser == wire.AnyUser && checkNoLaterGrant(t.head.Policy.FindGrantsWithin(""), freshness.Version) != nil:
-					r.Fail(err) // A peer would answer without CheckPinForAnyUser.
 				case err != nil:
 					t.forwardOrFail(r, &wire.Fetch{Version: freshness.Version}, err)
 				default:
@@ -108,9 +106,7 @@ func (t *treeReader) walkHead(r *Request, minVersion uint64, walk walkFunc) {
 }
 
 func (t *treeReader) servePin(r *Request, message *wire.Pin) {
-	if r.connection.lacksStartVersions() {
-		r.forwardedUser = wire.AnyUser
-	} else if r.connection.isBroker() {
+	if r.connection.isBroker() {
 		r.forwardedUser = message.User
 	}
 	t.openSnapshot(r, wire.Freshness{Mode: wire.ModeExact, Version: message.Version, IsTransient: message.IsTransient}, func(snapshot Snapshot, _ func(error)) {

@@ -112,9 +112,6 @@ func (t *watchTable) serveWatch(r *Request, message *wire.Watch) {
 	if !r.proceed(message.Target.Validate()) || !r.proceed(kv.CheckLimit("start key size in bytes", len(message.Start), kv.MaxKeyBytes)) {
 		return
 	}
-	if c.lacksStartVersions() && !r.proceed(checkWatchForAnyUser(t.head.Policy, message)) {
-		return
-	}
 	if limit := t.memory.limitBytes; !isWithinShare(c.watchBytes+r.cost, t.memory.watchBytes, limit) {
 		r.Fail(kv.Errorf(kv.CodeOverloaded, "watches take %d of %d bytes, %d of them from this connection", t.memory.watchBytes, limit, c.watchBytes))
 		return

@@ -174,7 +174,7 @@ func (c *client) Connect(_ context.Context, index int) (*clientcore.Connection, 
 	if conn == nil || conn.isClosed {
 		conn = &connection{client: c, brokerName: name}
 		conn.conn = c.loop.Dial(event.Endpoint{Name: name, Address: name, Service: event.ServiceStore}, conn)
-		conn.conn.Send(c.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion, HasRevision: true, HasRevision2: true}))
+		conn.conn.Send(c.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
 		c.connections[index] = conn
 	}
 	if !c.waitUntil(handshakeTimeout, func() bool { return conn.Transport != nil || conn.isClosed }) {

@@ -26,6 +26,8 @@ const (
 	// LevelCapacity adds conditional puts, bounds the store by its members' memory, and distrusts the writers of older TTLs.
 	LevelCapacity
 
+	// OldestServingLevel is that of release 0.8.0. The lower levels only replay what earlier releases have logged.
+	OldestServingLevel = LevelProvenance
 	// NewestLevel is the highest level that this build applies.
 	NewestLevel = LevelCapacity
 )

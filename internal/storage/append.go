@@ -79,12 +79,12 @@ func (s *Store) appendToCurrentLog(state frameState, entries []*raftpb.Entry) er
 // appendFrame writes one frame to log, in a new segment if it does not fit in the tail.
 func (s *Store) appendFrame(log *raftLog, state frameState, entries []*raftpb.Entry) error {
 	frame := encodeFrame(s.frameBuffer, state, entries)
-	if log.computeFrameEnd(log.tailOffset, frame)+maxSealBytes > log.tail.Bytes {
-		if err := s.rotateSegment(log, log.computeFrameEnd(0, frame)+maxSealBytes); err != nil {
+	if computeFrameEnd(log.tailOffset, frame)+maxSealBytes > log.tail.Bytes {
+		if err := s.rotateSegment(log, computeFrameEnd(0, frame)+maxSealBytes); err != nil {
 			return err
 		}
 	}
-	paddingBytes := log.computeFrameEnd(log.tailOffset, frame) - log.tailOffset - int64(len(frame))
+	paddingBytes := computeFrameEnd(log.tailOffset, frame) - log.tailOffset - int64(len(frame))
 	frame = append(frame, zeroPage[:paddingBytes]...)
 	if cap(frame) <= maxRetainedBufferBytes {
 		s.frameBuffer = frame

@@ -26,12 +26,12 @@ type corruptionFixture struct {
 func newCorruptionFixture(t *testing.T) corruptionFixture {
 	f := corruptionFixture{dataFS: vfs.NewCrashableMem(), witnessFS: vfs.NewCrashableMem(), files: map[string][]byte{}}
 	options := newOptions(f.dataFS, f.witnessFS)
-	options.SegmentBytes = 512
+	options.SegmentBytes = 3 * pageBytes
 	s, _ := createStore(t, options)
 	for _, texts := range []string{"head shared replaced", "head new shared"} {
 		requireNoError(t, commitParts(s, texts))
 	}
-	for index := range 12 {
+	for index := range 6 {
 		f.lastFrameOffset = int(s.log.tailOffset)
 		requireNoError(t, appendText(s, fmt.Sprint("value ", index)))
 	}
@@ -133,7 +133,7 @@ func TestSubstitutedCheckpoint(t *testing.T) {
 func TestCorruptionAfterOpen(t *testing.T) {
 	s, _ := createStore(t, newOptions(vfs.NewMem(), vfs.NewMem()))
 	requireNoError(t, appendText(s, "value"))
-	requireNoError(t, writeAndSync(s.log.file, []byte("V"), s.log.tailOffset-5))
+	requireNoError(t, writeAndSync(s.log.file, []byte("V"), s.log.locations[len(s.log.locations)-1].offset+lengthBytes))
 	_, err := s.Entries(2, 3, 100)
 	requireError(t, err, ErrCorrupt)
 	requireNoError(t, s.directory.remove(s.log.tail.getFileName()))

@@ -56,7 +56,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 			generator := newWorkload(seed)
 			for stepIndex := range 60 {
 				if seed >= 6 && stepIndex == 10 {
-					s.EnablePadding()
+					s.ExcludeEarlierReleases()
 				}
 				current = generator.generateStep(m)
 				candidates = []model{m, current.after}
@@ -88,7 +88,7 @@ func TestRecoveryAfterWriteErrors(t *testing.T) {
 		failureCount := 0
 		for stepIndex := range 150 {
 			if seed >= 20 && stepIndex >= 10 {
-				s.EnablePadding()
+				s.ExcludeEarlierReleases()
 			}
 			current := generator.generateStep(m)
 			err := current.run(s)

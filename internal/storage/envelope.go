@@ -10,11 +10,12 @@ import (
 )
 
 const (
+	// Only a manifest has a later version than initialFormatVersion. Its log may then have padded frames.
 	initialFormatVersion = 1
-	// Only a manifest has a later version. From paddedFormatVersion, its log may have padded frames.
-	paddedFormatVersion = 2
-	// formatVersion is the newest version. Its Identity.Extra may have fields that release 0.5.0 takes for corruption.
-	formatVersion = 3
+	// sharedFormatVersion is the newest that release 0.8.0 reads, and the oldest under which this build writes a frame.
+	sharedFormatVersion = 3
+	// formatVersion is the newest version.
+	formatVersion = 4
 
 	manifestMagic       = "RCSTMANI"
 	witnessMagic        = "RCSTWITN"

@@ -60,7 +60,7 @@ func (s *Store) replaceLog(checkpoint checkpoint, start logState, entries []*raf
 	if err != nil {
 		return err
 	}
-	log := newRaftLog(segment{Number: number, Bytes: size, Start: start}, checkpoint.Info.Term, max(old.version, initialFormatVersion))
+	log := newRaftLog(segment{Number: number, Bytes: size, Start: start}, checkpoint.Info.Term, s.selectFormatVersion())
 	log.file = file
 	if err := s.appendInBatches(log, entries); err != nil {
 		return errors.Join(err, log.closeFile())

@@ -11,25 +11,24 @@ const maxUncountedPaddingBytes = 256 << 20
 
 var zeroPage [pageBytes]byte
 
-// EnablePadding makes every later frame end at a page boundary, so that the next one rewrites none of its pages.
-// The next write records that in the manifest, after which releases up to 0.4.0 refuse the directory.
-func (s *Store) EnablePadding() {
-	if !s.isPaddingEnabled.Load() {
-		s.isPaddingEnabled.Store(true)
+// ExcludeEarlierReleases makes the next write record formatVersion in the manifest, after which release 0.8.0 refuses the directory.
+func (s *Store) ExcludeEarlierReleases() {
+	if !s.needsNewestFormat.Load() {
+		s.needsNewestFormat.Store(true)
 	}
 }
 
-// RequireNewestFormat makes the next write record formatVersion, which implies padding. It is a writer method.
-func (s *Store) RequireNewestFormat() { s.needsNewestFormat = true }
-
-// upgradeManifest precedes the first frame that an earlier release would take for corruption.
-func (s *Store) upgradeManifest() error {
-	version := s.log.version
-	if s.needsNewestFormat {
-		version = formatVersion
-	} else if s.isPaddingEnabled.Load() {
-		version = max(version, paddedFormatVersion)
+// selectFormatVersion returns the manifest's version for the next frame.
+func (s *Store) selectFormatVersion() uint32 {
+	if s.needsNewestFormat.Load() {
+		return formatVersion
 	}
+	return max(s.log.version, sharedFormatVersion)
+}
+
+// upgradeManifest precedes each frame, which an earlier release could take for corruption.
+func (s *Store) upgradeManifest() error {
+	version := s.selectFormatVersion()
 	if version == s.log.version {
 		return nil
 	}
@@ -43,12 +42,9 @@ func (s *Store) upgradeManifest() error {
 	return s.directory.writeManifest(m)
 }
 
-// computeFrameEnd returns the offset after frame and its padding, if it is written at offset.
-func (l *raftLog) computeFrameEnd(offset int64, frame []byte) int64 {
+// computeFrameEnd returns the offset after frame and its padding, if it is written at offset. The next frame rewrites none of its pages.
+func computeFrameEnd(offset int64, frame []byte) int64 {
 	end := offset + int64(len(frame))
-	if l.version == initialFormatVersion {
-		return end
-	}
 	return (end + pageBytes - 1) / pageBytes * pageBytes
 }
 

@@ -17,8 +17,6 @@ func TestGarbledPageLosesNoAcknowledgedFrame(t *testing.T) {
 	world := simulated.NewWorld(1)
 	disk := world.NewDisk()
 	s, _ := createStore(t, newOptions(disk.Mount(world.NewProcess(event.Peer{Name: "creator"})), vfs.NewMem()))
-	requireNoError(t, appendText(s, "not padded"))
-	s.EnablePadding()
 	requireNoError(t, appendText(s, "padded"))
 	acknowledgedIndex := s.LastIndex()
 	for range 200 {
@@ -50,7 +48,6 @@ func TestGarbledPageLosesNoAcknowledgedFrame(t *testing.T) {
 func TestPaddingShorterThanAnItemLength(t *testing.T) {
 	options := newOptions(vfs.NewMem(), vfs.NewMem())
 	s, _ := createStore(t, options)
-	s.EnablePadding()
 	for size := pageBytes - 100; size < pageBytes; size++ {
 		requireNoError(t, appendText(s, strings.Repeat("\x00", size)))
 	}
@@ -86,12 +83,11 @@ func TestOpenRewritesFrameWhoseSyncFailedWithoutWitness(t *testing.T) {
 func TestNewestFormatIsRecordedByNextWriteAndKept(t *testing.T) {
 	options := newOptions(vfs.NewCrashableMem(), vfs.NewCrashableMem())
 	s, _ := createStore(t, options)
-	s.RequireNewestFormat()
+	s.ExcludeEarlierReleases()
 	requireNoError(t, appendText(s, "first"))
 	requireNoError(t, s.Close())
 	s, err := Open(options)
 	requireNoError(t, err)
-	s.EnablePadding()
 	requireNoError(t, appendText(s, "second"))
 	m, err := s.directory.readManifest()
 	requireNoError(t, err)

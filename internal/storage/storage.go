@@ -87,13 +87,12 @@ type Store struct {
 	lock      io.Closer
 	pool      segmentPool
 	// lastFileNumber is the highest number of any checkpoint file.
-	lastFileNumber   atomic.Uint64
-	isPaddingEnabled atomic.Bool
+	lastFileNumber    atomic.Uint64
+	needsNewestFormat atomic.Bool
 
 	// Owned by the writer.
-	witness           witness
-	frameBuffer       []byte
-	needsNewestFormat bool
+	witness     witness
+	frameBuffer []byte
 
 	// manifestMutex serializes changes of the manifest. It is taken before mutex
 	// and held during I/O, so appends never take it.

@@ -186,7 +186,7 @@ func TestFileCountStaysFlat(t *testing.T) {
 	options := newOptions(vfs.NewMem(), vfs.NewMem())
 	s, _ := createStore(t, options)
 	for range 50 {
-		for range 40 {
+		for range 8 {
 			requireNoError(t, appendText(s, strings.Repeat("x", 1000)))
 			requireNoError(t, s.PrepareSegment())
 		}

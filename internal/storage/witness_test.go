@@ -14,12 +14,13 @@ func runMember(t *testing.T, dataFS, witnessFS vfs.FS, expectsWitness bool, text
 	if s.HasWitness() != expectsWitness {
 		t.Fatalf("HasWitness is %v, expected %v", s.HasWitness(), expectsWitness)
 	}
-	initialCount := s.log.state.Position.SyncCount
+	// Each new segment adds the sync of a seal.
+	initialCount := s.log.state.Position.SyncCount - s.log.tail.Number
 	for _, text := range texts {
 		requireNoError(t, appendText(s, text))
 	}
-	if s.log.state.Position.SyncCount != initialCount+uint64(len(texts)) {
-		t.Fatalf("SyncCount went from %d to %d in %d appends", initialCount, s.log.state.Position.SyncCount, len(texts))
+	if count := s.log.state.Position.SyncCount - s.log.tail.Number - initialCount; count != uint64(len(texts)) {
+		t.Fatalf("SyncCount rose by %d in %d appends", count, len(texts))
 	}
 	requireNoError(t, s.Close())
 }

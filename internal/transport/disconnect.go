@@ -17,7 +17,7 @@ func WaitForDisconnect(ctx context.Context, path string, uid uint32) {
 	}
 	defer socket.Close()
 	defer context.AfterFunc(ctx, func() { _ = socket.Close() })()
-	hello := new(wire.Codec).AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion, User: uid})
+	hello := new(wire.Codec).AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion, User: uid})
 	if _, err := socket.Write(wire.AppendWithLength(nil, hello)); err == nil {
 		_, _ = io.Copy(io.Discard, socket)
 	}

@@ -14,16 +14,10 @@ import (
 //  3. After a retryable Error, a lost connection or BarrierTimedOut, repeat step 2 on any broker. Any other outcome is final.
 //  4. To stop waiting, send Withdraw or close the connection. The round may have completed meanwhile, so keep
 //     Round and the ticket. The next call for that name and rank keeps the ticket, and adds a Resumption to step 1.
-//
-// A broker of revision 0 knows no ticket, Resumption or Withdraw.
 
 // RoundAlignment divides each ConfirmReply.Round for a new call that is not the position of its name's last outcome.
 // Concurrent callers then get the same Round, and their arrivals merge, while other barriers complete.
 const RoundAlignment = 1024
-
-// ErrTicketsUnsupported refuses a Resumption that NeedsRecordedTickets on a path with a peer of revision 0.
-var ErrTicketsUnsupported = kv.Errorf(kv.CodeInvalidArgument,
-	"a node on the path to the members runs release 0.3.0, which cannot record a barrier's call ID: upgrade it, or omit the ID and use each name once")
 
 // MaxMissingRanks bounds the ranks that a Missing lists.
 const MaxMissingRanks = 1024
@@ -66,9 +60,6 @@ type Resumption struct {
 	// Ticket is zero to match any call of Round.
 	Ticket uint64
 }
-
-// NeedsRecordedTickets reports whether only the store's record of tickets can tell the call from a repetition.
-func (m *Resumption) NeedsRecordedTickets() bool { return m.Kind == ResumeRecent && m.Ticket != 0 }
 
 // Code implements Layout.
 func (m *Resumption) Code(c *Codec) {
@@ -114,7 +105,7 @@ type ConfirmReply struct {
 	// Outcome is that of the call in Confirm.Resumption. It is zero if that call
 	// has none. BarrierForgotten is final: the caller must not arrive.
 	Outcome BarrierOutcome
-	// LogTime is the member's, for Hold.LogTime. Only a broker of revision 4 that names a barrier receives it.
+	// LogTime is the member's, for Hold.LogTime. Only a broker that names a barrier receives it.
 	LogTime time.Duration
 }
 
@@ -135,16 +126,6 @@ func (m *ConfirmReply) Code(c *Codec) {
 		if m.Outcome == 0 && m.LogTime == 0 {
 			c.fail()
 		}
-	}
-}
-
-// KeepRound completes the reply of a peer of revision 0, to which call could not be sent.
-func (m *ConfirmReply) KeepRound(call Resumption) {
-	switch {
-	case call.Kind == ResumeRound:
-		m.Round = call.Round
-	case call.Kind == ResumeRecent && call.Round == 0 && m.Round%RoundAlignment != 0:
-		m.Round, m.Outcome = m.Round-1, BarrierReleased // The name has an outcome, in which the rank may have counted.
 	}
 }
 
@@ -243,7 +224,7 @@ type ArriveReply struct {
 	// Size is the size of the round.
 	Size    uint32
 	Missing Missing
-	// LogTime is the member's, for Hold.LogTime. Only a broker of revision 4 receives it.
+	// LogTime is the member's, for Hold.LogTime. Only a broker receives it.
 	LogTime time.Duration
 }
 

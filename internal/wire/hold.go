@@ -48,7 +48,7 @@ type Hold struct {
 	Callers                    []Caller
 	// LogTime is one that the broker had received when it sent this Hold, so Callers still waited after it.
 	// It includes pauses and elections: see statemachine.Snapshot.BarrierTime.
-	// It is zero if unknown. Holds encodes it, from revision 4.
+	// It is zero if unknown. Holds encodes it.
 	LogTime time.Duration
 }
 
@@ -59,9 +59,12 @@ func (h *Hold) Code(c *Codec) {
 	c.Duration(&h.TTL)
 	c.Flags(&h.IsProvisional, &h.IsConfirmed)
 	Slice(c, &h.Callers, math.MaxInt32, Uint)
+	if c.isDecoding {
+		h.LogTime = 0
+	}
 }
 
-// Holds is the form in which brokers forward, renew and withdraw arrivals, from revision 1. Each hop
+// Holds is the form in which brokers forward, renew and withdraw arrivals. Each hop
 // concatenates those of one Name, Round and Size. The reply is an ArriveReply. The end of the request withdraws nothing.
 type Holds struct {
 	Timeout time.Duration
@@ -85,9 +88,6 @@ func (m *Holds) Code(c *Codec) {
 	Uint(c, &m.Size)
 	Slice(c, &m.Holds, kv.MaxBarrierSize, func(c *Codec, hold *Hold) { hold.Code(c) })
 	if !c.HasTrailer(m.HasLogTimes()) {
-		if c.isDecoding {
-			m.ClearLogTimes()
-		}
 		return
 	}
 	for index := range m.Holds {
@@ -98,16 +98,9 @@ func (m *Holds) Code(c *Codec) {
 	}
 }
 
-// HasLogTimes reports whether the message needs revision 4.
+// HasLogTimes reports whether any hold has a LogTime.
 func (m *Holds) HasLogTimes() bool {
 	return slices.ContainsFunc(m.Holds, func(hold Hold) bool { return hold.LogTime != 0 })
-}
-
-// ClearLogTimes converts the message for a peer or a log that knows no Hold.LogTime.
-func (m *Holds) ClearLogTimes() {
-	for index := range m.Holds {
-		m.Holds[index].LogTime = 0
-	}
 }
 
 // Validate checks the name, the size and the ranks.
@@ -122,20 +115,4 @@ func (m *Holds) Validate() error {
 		}
 	}
 	return kv.ValidateBarrier(m.Name, int(highest.Rank()), int(m.Size))
-}
-
-// SendAsArrive passes the callers to a peer or a log that knows only Arrive, and cannot withdraw any.
-func (m *Holds) SendAsArrive(send func(*Arrive), done func(*ArriveReply, error)) {
-	arrive := &Arrive{Name: m.Name, Round: m.Round, Size: m.Size}
-	for _, hold := range m.Holds {
-		arrive.Timeout = max(arrive.Timeout, hold.TTL)
-		for _, caller := range hold.Callers {
-			arrive.Ranks = append(arrive.Ranks, caller.Rank())
-		}
-	}
-	if len(arrive.Ranks) == 0 {
-		done(&ArriveReply{Outcome: BarrierTimedOut, Size: m.Size}, nil)
-	} else {
-		send(arrive)
-	}
 }

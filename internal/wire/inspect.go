@@ -6,7 +6,7 @@ import (
 	"holloway.example/rootcast/internal/kv"
 )
 
-// Inspect asks a member for the latest barriers and leases under Prefix. It needs revision 1.
+// Inspect asks a member for the latest barriers and leases under Prefix.
 type Inspect struct {
 	Timeout time.Duration
 	Prefix  string
@@ -55,7 +55,7 @@ func (m *InspectReply) Code(c *Codec) {
 	})
 }
 
-// ListGrants asks the first server for the latest grants of the connection's user. It needs revision 1.
+// ListGrants asks the first server for the latest grants of the connection's user.
 type ListGrants struct{ Status }
 
 // Type implements Message.

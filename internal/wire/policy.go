@@ -8,7 +8,6 @@ import (
 
 // PolicyDelta has ID 0, and goes to a broker that set Hello.WithPolicy. A connection starts with no grants.
 // The result holds for the head of each later Welcome or Announce, until the next PolicyDelta.
-// A nonzero StartVersion needs revision 1.
 type PolicyDelta struct{ kv.GrantDelta }
 
 // Type implements Message.

@@ -32,7 +32,7 @@ const modeTransient = ModeExact + 1
 // Freshness is the requirement on the snapshot of a read.
 type Freshness struct {
 	Mode Mode
-	// IsTransient sets Pin.IsTransient for the pin of ModeExact. It needs revision 5.
+	// IsTransient sets Pin.IsTransient for the pin of ModeExact.
 	IsTransient bool
 	Version     uint64
 	Staleness   time.Duration
@@ -206,7 +206,6 @@ func (m *ReadValue) Code(c *Codec) {
 }
 
 // ManifestOffset is the ReadValue.Offset that asks for the encoded manifest in place of the value's bytes.
-// A server of revision 0 answers CodeInvalidArgument, as for any offset past the end.
 const ManifestOffset = math.MaxUint32
 
 // ValuePageBytes is the size of a ValueReply, unless the value ends sooner.
@@ -235,10 +234,10 @@ const TransientPinDuration = 5 * time.Second
 type Pin struct {
 	Timeout time.Duration
 	Version uint64
-	// User is the restricted user against whose share the pin counts, or zero. It needs revision 3, and is ignored unless a broker sends it.
+	// User is the restricted user against whose share the pin counts, or zero. It is ignored unless a broker sends it.
 	User uint32
 	// IsTransient asks for a pin that serves one read of a recent version. It counts against no share, displaces
-	// no other pin, and lasts for TransientPinDuration. It needs revision 5.
+	// no other pin, and lasts for TransientPinDuration.
 	IsTransient bool
 }
 
@@ -263,9 +262,6 @@ func (m *Pin) Code(c *Codec) {
 		c.fail()
 	}
 }
-
-// AnyUser is the Pin.User for a broker of revision 0. That knows no start versions, and so reads a pinned snapshot for every user that has a grant.
-const AnyUser = kv.UnmappedUser
 
 // PinReply names the pinned snapshot.
 type PinReply struct {

@@ -13,6 +13,7 @@ package wire
 import (
 	"encoding/binary"
 	"errors"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/kv"
@@ -20,10 +21,6 @@ import (
 
 // ProtocolVersion is the version of the frames in this package.
 const ProtocolVersion = 1
-
-// Revision counts the additions to ProtocolVersion. A message or field of a revision is sent only to a peer that has it.
-// Release 0.8.0 has revision 5.
-const Revision = 6
 
 // Type identifies the message in a frame.
 type Type uint8
@@ -111,23 +108,15 @@ func (m *Root) Code(c *Codec) {
 	c.Array(m.Hash[:])
 }
 
-// Hello opens a connection, with ID 0. Protocol is the first field in every protocol version.
+// Hello opens a connection. Its frame's ID is the dialer's Revision, and the reply has ID 0. Protocol is the first field in every protocol version.
 type Hello struct {
 	Protocol uint32
 	// Subscribe asks for announcements. Only brokers may set it.
 	Subscribe bool
 	// WithPolicy asks for Policy messages. Only brokers receive them.
 	WithPolicy bool
-	// AnswersSurveys equals Subscribe. A server of revision 0 sends no SurveyQuery without it.
-	AnswersSurveys bool
-	// HasRevision means that the dialer has at least revision 1, and asks for Welcome.Revision.
-	HasRevision bool
-	// HasRevision2 means that the dialer has at least revision 2. It needs HasRevision.
-	HasRevision2 bool
-	// HasRevision3 means that the dialer has at least revision 3. It needs HasRevision2.
-	HasRevision3 bool
-	// HasRevision4 means that the dialer has at least revision 4. It needs HasRevision3.
-	HasRevision4 bool
+	// OmittedFlagCount is the number of unset revision flags. It is zero except in a Hello of release 0.8.0 or earlier.
+	OmittedFlagCount uint8
 	// IsStandby declines heartbeats.
 	IsStandby bool
 	// Since is the subscriber's snapshot, from which announcements continue if it is of the server's store.
@@ -145,27 +134,18 @@ func (*Hello) Type() Type { return TypeHello }
 // Code implements Layout.
 func (m *Hello) Code(c *Codec) {
 	Uint(c, &m.Protocol)
-	c.Flags(&m.Subscribe, &m.WithPolicy, &m.AnswersSurveys, &m.HasRevision, &m.IsStandby, &m.HasRevision2, &m.HasRevision3, &m.HasRevision4)
+	var flags [revisionFlagCount]bool
+	for index := range flags {
+		flags[index] = index+int(m.OmittedFlagCount) < revisionFlagCount
+	}
+	c.Flags(&m.Subscribe, &m.WithPolicy, new(bool), &flags[0], &m.IsStandby, &flags[1], &flags[2], &flags[3])
+	if c.isDecoding {
+		m.OmittedFlagCount = uint8(revisionFlagCount - slices.Index(append(flags[:], false), false))
+	}
 	Uint(c, &m.Since.Store)
 	c.Uint64(&m.Since.Version)
 	c.Bool(&m.Filter)
 	c.OptionalUint32(&m.User)
-}
-
-// GetRevision returns the highest revision that both the dialer and this build have.
-// Revision 5 adds only to requests, so it needs no flag: a dialer of revision 4 treats it as 4.
-func (m *Hello) GetRevision() uint32 {
-	switch {
-	case !m.HasRevision:
-		return 0
-	case !m.HasRevision2:
-		return 1
-	case !m.HasRevision3:
-		return 2
-	case !m.HasRevision4:
-		return 3
-	}
-	return Revision
 }
 
 // Welcome accepts a connection. Store is zero while the server has no root; the
@@ -175,7 +155,7 @@ type Welcome struct {
 	Head  Head
 	// Revision is the highest that both the server and the dialer have.
 	Revision uint32
-	// ReplacedStores are those that Store has replaced. Only a broker of revision 2 receives them.
+	// ReplacedStores are those that Store has replaced. Only a broker receives them.
 	ReplacedStores kv.StoreList
 }
 
@@ -229,7 +209,7 @@ func (m *Head) Code(c *Codec) {
 type Announce struct {
 	Head    Head
 	Changes Changes
-	// FallbackRoot is of revision 3. Unless zero, it is the root of the branch's member, which is behind Head and has no majority.
+	// FallbackRoot, unless zero, is the root of the branch's member, which is behind Head and has no majority.
 	FallbackRoot Root
 }
 

@@ -31,14 +31,11 @@ type pinTable map[uint64]pinnedRoot
 // Pin implements server.Backend. Concurrent calls for one version, user and kind of pin share a request.
 func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 	now, version, pins := n.loop.Now(), requested.Version, n.pins
-	request := wire.Pin{Timeout: upstream.SharedRequestTimeout, Version: version}
-	if n.upstream.Parent().AcceptsPinUser() {
-		request.User = requested.User
+	request := wire.Pin{Timeout: upstream.SharedRequestTimeout, Version: version, User: requested.User, IsTransient: requested.IsTransient}
+	if requested.IsTransient {
+		pins = n.transientPins
 	}
-	if requested.IsTransient && n.upstream.Parent().AcceptsTransientPins() {
-		request.IsTransient, pins = true, n.transientPins
-	}
-	if pin, isKnown := pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval && requested.User != wire.AnyUser {
+	if pin, isKnown := pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval {
 		done(n.OpenSnapshot(pin.root), nil)
 		return
 	}

@@ -118,7 +118,7 @@ func (s *survey) start(topology Topology, duration time.Duration) {
 func (s *survey) dialMember(member event.Endpoint) {
 	s.results.memberErrors[member.Name] = errMemberSilent
 	conn := s.loop.Dial(member, surveyHandler{s, member.Name})
-	conn.Send(s.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	conn.Send(s.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
 	s.conns = append(s.conns, conn)
 }
 

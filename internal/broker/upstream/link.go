@@ -91,7 +91,7 @@ type Link struct {
 	// policy is that of the parent's last reported head.
 	policy     *kv.Policy
 	store      kv.StoreID
-	revision   uint32 // the parent's wire.Revision, and zero before its Welcome
+	revision   uint32 // wire.Welcome.Revision
 	isWelcomed bool
 	isClosed   bool
 	quorumAge  time.Duration // as last reported
@@ -145,9 +145,8 @@ func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
 	}
 	since := kv.Token{Store: d.head.Store, Version: d.head.Version()}
 	l.dialVersion = since.Version
-	l.send(0, &wire.Hello{
-		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink, AnswersSurveys: shouldSubscribe,
-		HasRevision: true, HasRevision2: true, HasRevision3: true, HasRevision4: true,
+	l.send(wire.Revision, &wire.Hello{
+		Protocol: wire.ProtocolVersion, Subscribe: shouldSubscribe, WithPolicy: kind != bulkLink,
 		IsStandby: kind == standbyLink, Since: since, Filter: d.config.FilterAnnouncements,
 	})
 	return l
@@ -239,6 +238,9 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 	case messageType == wire.TypeWelcome && !l.isWelcomed:
 		var welcome wire.Welcome
 		if err := l.codec.Parse(body, &welcome); err != nil {
+			return err
+		}
+		if err := welcome.CheckRevision("the parent"); err != nil {
 			return err
 		}
 		l.isWelcomed, l.store, l.quorumAge = true, welcome.Store, welcome.Head.QuorumAge
@@ -349,17 +351,13 @@ func (l *Link) IsToRelay() bool { return l.config.Parents[l.parentIndex].IsRelay
 // IsClosed reports whether the link has closed.
 func (l *Link) IsClosed() bool { return l.isClosed }
 
-// HasRevisionZero reports whether l, which may be nil, must carry only messages of wire.Revision 0.
-func (l *Link) HasRevisionZero() bool { return l != nil && l.revision == 0 }
-
-// AcceptsPinUser reports whether l, which may be nil, can carry wire.Pin.User.
-func (l *Link) AcceptsPinUser() bool { return l != nil && l.revision >= 3 }
-
-// AcceptsLogTimes reports whether l, which may be nil, can carry wire.Hold.LogTime.
-func (l *Link) AcceptsLogTimes() bool { return l != nil && l.revision >= 4 }
-
-// AcceptsTransientPins reports whether l, which may be nil, can carry wire.Pin.IsTransient.
-func (l *Link) AcceptsTransientPins() bool { return l != nil && l.revision >= 5 }
+// GetRevision returns the highest wire.Revision of both ends. It is 0 before the Welcome, and for a nil link.
+func (l *Link) GetRevision() uint32 {
+	if l == nil {
+		return 0
+	}
+	return l.revision
+}
 
 // GetLastCallID returns the ID of the call that was started last.
 func (l *Link) GetLastCallID() uint64 { return l.lastID }

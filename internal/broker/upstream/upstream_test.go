@@ -18,7 +18,7 @@ import (
 type welcomeHandler struct{ conn event.Conn }
 
 func (h welcomeHandler) HandleFrame([]byte) {
-	h.conn.Send(new(wire.Codec).AppendFrame(nil, 0, &wire.Welcome{Store: 1, Head: wire.Head{Leader: "leader"}}))
+	h.conn.Send(new(wire.Codec).AppendFrame(nil, 0, &wire.Welcome{Revision: wire.Revision, Store: 1, Head: wire.Head{Leader: "leader"}}))
 }
 
 func (welcomeHandler) HandleClose(error) {}

@@ -47,7 +47,7 @@ func listenAsBroker(t *testing.T) net.Listener {
 
 // connectToFakeBroker returns a connection whose broker answers its requests with replies.
 func connectToFakeBroker(t *testing.T, handleLater func(), replies ...wire.Message) *connection {
-	go replyInOrder(listenAsBroker(t), handleLater, append([]wire.Message{&wire.Welcome{Store: 1}}, replies...)...)
+	go replyInOrder(listenAsBroker(t), handleLater, append([]wire.Message{&wire.Welcome{Revision: wire.Revision, Store: 1}}, replies...)...)
 	connected, err := client.Dial(t.Context(), "broker.sock")
 	if err != nil {
 		t.Fatal(err)

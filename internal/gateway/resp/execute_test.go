@@ -31,7 +31,7 @@ func buildContendedReply(frame []byte) wire.Message {
 	)
 	switch messageType, _, payload, _ := wire.SplitFrame(frame); {
 	case messageType == wire.TypeHello:
-		return &wire.Welcome{Store: 1}
+		return &wire.Welcome{Revision: wire.Revision, Store: 1}
 	case messageType == wire.TypeRead && codec.Parse(payload, &read) == nil:
 		if read.Freshness.Mode == wire.ModeExact && !read.Freshness.IsTransient {
 			// A member answers kv.CodeOverloaded, and the retries end with this code.

@@ -37,7 +37,7 @@ func TestGetUserRepeatsCheckThatMayPrecedeGrant(t *testing.T) {
 			revoked := new(userClient)
 			revoked.granted, revoked.markRevoked = context.WithCancel(t.Context())
 			go func() {
-				var handshakeReply wire.Message = &wire.Welcome{Store: 1}
+				var handshakeReply wire.Message = &wire.Welcome{Revision: wire.Revision, Store: 1}
 				if isDialDenied {
 					handshakeReply = &wire.Error{Cause: kv.Error{Code: kv.CodePermissionDenied}}
 				}
@@ -46,7 +46,7 @@ func TestGetUserRepeatsCheckThatMayPrecedeGrant(t *testing.T) {
 						g.clients.CompareAndDelete(uint32(uid), revoked)
 						revoked.markRevoked()
 					})
-					handshakeReply = &wire.Welcome{Store: 1}
+					handshakeReply = &wire.Welcome{Revision: wire.Revision, Store: 1}
 				}
 			}()
 			if !isDialDenied {

@@ -82,9 +82,7 @@ func (s *Server) TickFeatureLevel() {
 		}
 		if node.IsLeader() && !node.IsStopped && s.Supervisor.IsServing && level > s.Pipeline.Applied.Snapshot.Level {
 			s.Logger.Info("raising the feature level", "level", level)
-			// The store serves, so it starts in the same entry and keeps its versions.
-			first := kv.Token{Store: s.Pipeline.Applied.Snapshot.Store}
-			s.Inbox.Propose(statemachine.AppendStart(statemachine.AppendLevel(nil, level), first), func(error) {})
+			s.Inbox.Propose(statemachine.AppendLevel(nil, level), func(error) {})
 		}
 	})
 }

@@ -29,7 +29,7 @@ func (q *Queue) Push(message *raftpb.Message) { q.messages = append(q.messages, 
 
 // StartJob gives the pipeline the entries up to commitIndex that it lacks.
 func (q *Queue) StartJob(commitIndex uint64) {
-	UpgradeFormat(q.Store, q.pipeline.Applied.Snapshot.Level)
+	UpgradeFormat(q.Store, &q.pipeline.Applied.Snapshot)
 	messages := q.messages
 	q.messages = nil
 	var durable []*raftpb.Entry

@@ -117,7 +117,7 @@ func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error
 	}
 	if err == nil {
 		opened.Applied, err = d.Pipeline.Applier.ReplayLog(store)
-		apply.UpgradeFormat(store, opened.Applied.Snapshot.Level)
+		apply.UpgradeFormat(store, &opened.Applied.Snapshot)
 	}
 	return opened, err
 }

@@ -139,9 +139,6 @@ func persistOutput(config *base.Config, store *storage.Store, output rejoin.Outp
 		}
 		store, err = storage.Create(config.BuildStorageOptions(), storage.Seed{Identity: buildIdentity(config, *output.Save, raftID)})
 	} else if output.Save != nil {
-		if !output.Save.Recoveries.IsEmpty() || output.Save.Fence.IsSet() {
-			store.RequireNewestFormat()
-		}
 		// A witness vouches for the member's votes in one store only.
 		if store.Identity().Store != output.Save.Store {
 			err = store.RevokeWitness()

@@ -32,18 +32,16 @@ const (
 	FrameForward                            // forwardMessage
 	FrameForwardReply                       // forwardReply
 	FrameReport                             // reportMessage
-	FrameStatus                             // statusMessage without JSON
-	FrameStatusReply                        // statusMessage
+	FrameStatus                             // StatusMessage
+	FrameStatusReply                        // StatusMessage
 	FrameTransferStart                      // raftMessage with a MsgSnap
 	FrameChunk                              // chunkMessage
 	FrameChunkReply                         // no fields
-	FrameProgress                           // Progress, ignored below statemachine.LevelIsolation; release 0.3.0 sends another message of this type
+	FrameProgress                           // Progress
 	FrameRecovery                           // rejoin.Message
-	// Release 0.3.0 has three more types, which it sends only to a peer that asks for them.
 	_
 	_
 	_
-	// The following ones are sent from statemachine.LevelIsolation on.
 	FramePins          // pinReport
 	FrameSnapshotFetch // snapshotFetch
 	FrameSnapshotReply // snapshotReply

@@ -39,7 +39,7 @@ func (n *Network) Accept(conn event.Conn, remote event.Peer) event.Handler {
 		n.Logger.Warn("refused a peer connection: expected another member", "peer", remote.Name, "role", remote.Role)
 		conn.Close()
 	}
-	return &Inbound{network: n, Conn: conn, name: remote.Name}
+	return &Inbound{network: n, Conn: conn, name: remote.Name, acceptTick: n.TickCount}
 }
 
 // Inbound is an accepted connection from a peer.
@@ -52,6 +52,11 @@ type Inbound struct {
 	hasPinged bool
 	// progressTick is the tick of the last ping, or of a later FrameProgress.
 	progressTick int
+	// Revision is the highest wire.Revision of both ends. While it is 0, every frame but a ping is added to deferredFrames.
+	Revision       uint32
+	deferredFrames [][]byte
+	deferredBytes  int
+	acceptTick     int
 }
 
 // HandleFrame implements event.Handler.
@@ -59,7 +64,7 @@ func (p *Inbound) HandleFrame(frame []byte) {
 	if p.network.Phase != base.PhaseRunning && p.network.Phase != base.PhaseHandingOver {
 		p.HandleClose(nil)
 	} else if err := p.dispatch(FrameType(frame[0]), frame[1:]); err != nil {
-		p.network.Logger.Warn("closed a peer connection", "peer", p.name, "frame_type", frame[0], "error", err)
+		p.logClose(FrameType(frame[0]), err)
 		p.HandleClose(err)
 	}
 }
@@ -86,6 +91,10 @@ func (p *Inbound) dispatch(kind FrameType, body []byte) error {
 		return p.handlePing(body)
 	case p.Peer == nil:
 		return p.newUnknownMemberError()
+	case isRevisionFrame(kind, body):
+		return p.handleRevisionFrame(kind, body)
+	case p.Revision == 0:
+		return p.deferFrame(kind, body)
 	case n.Handlers[kind] != nil:
 		return n.Handlers[kind](p, body)
 	case n.Consensus != nil && p.Hello.Identity.Store == n.Known.Self.Store:
@@ -115,6 +124,9 @@ func (p *Inbound) handleHello(body []byte) error {
 
 // handlePing also serves an unknown sender: it may have been added, or have to learn that it was removed.
 func (p *Inbound) handlePing(body []byte) error {
+	if err := p.repeatStatusRequest(); err != nil {
+		return err
+	}
 	wasAttached := p.Peer != nil
 	message, err := p.network.HandleAnnouncement(p.name, FramePing, body)
 	if err != nil {

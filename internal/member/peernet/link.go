@@ -63,6 +63,7 @@ func (l *Link) Dial() {
 	l.isUndialedPending, l.pongStore = isUndialed && l.channel == ChannelControl, 0
 	l.SendMessage(FrameHello, &Hello{Protocol: ProtocolVersion, Channel: l.channel, Identity: l.network.Known.Self, IsUndialed: isUndialed})
 	l.Send(l.network.encodeAnnouncement(FramePing))
+	l.declareRevision()
 	l.sendRecoveries()
 }
 

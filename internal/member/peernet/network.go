@@ -84,6 +84,7 @@ type Peer struct {
 	inboundExpiryTick int
 	// hasRefusedDuplicate is true from a FrameDuplicate until the peer dials this process.
 	hasRefusedDuplicate bool
+	nextRefusalLogTick  int
 	// PartialFrameTick is when a part of an incomplete frame last arrived from the peer.
 	PartialFrameTick int
 	retries          [channelCount]retryState

@@ -20,7 +20,6 @@ type retryState struct {
 }
 
 // reportProgress is called for each part of a frame, behind which a ping may be queued.
-// It ignores the feature level, which an empty member does not know. Release 0.3.0 reads the channel as an election delay of at most 2 ticks.
 func (p *Inbound) reportProgress() {
 	n := p.network
 	if p.Peer != nil && n.TickCount-p.progressTick >= progressTicks && n.Consensus != nil {

@@ -44,9 +44,7 @@ type Sharer struct {
 	History   *statemachine.History
 	Applied   *statemachine.Snapshot // read-only
 	IsServing func() bool
-	// CollectStatus is statusquery.Collector.CollectStatus.
-	CollectStatus func(done func(kv.Status))
-	Answer        AnswerFunc
+	Answer    AnswerFunc
 	// StartTime is when the member began to accept connections.
 	StartTime time.Duration
 	peers     peernet.States[peerPins]
@@ -63,10 +61,6 @@ type peerPins struct {
 	fetches    map[uint64]forwardedFetch
 	// servedCount is the number of the peer's requests in the background worker.
 	servedCount int
-	// supportedLevel is that of the peer's process that opened levelSource, or zero if it is unknown.
-	supportedLevel  statemachine.FeatureLevel
-	levelSource     *peernet.Inbound
-	isQueryingLevel bool
 }
 
 type forwardedFetch struct {
@@ -125,29 +119,6 @@ func (s *Sharer) sharesPins(inbound *peernet.Inbound) bool {
 	return s.Applied.Store == inbound.Hello.Identity.Store
 }
 
-// checkPeerSupport reports whether the peer is known to accept the frames of this package. During
-// an upgrade to statemachine.LevelIsolation, it queries the level of each new control connection.
-func (s *Sharer) checkPeerSupport(inbound *peernet.Inbound) bool {
-	state := s.peers.Get(inbound.Peer)
-	switch {
-	case s.Applied.Level >= statemachine.LevelIsolation:
-		return true
-	case state.levelSource == inbound && state.supportedLevel != 0:
-		return state.supportedLevel >= statemachine.LevelIsolation
-	case !state.isQueryingLevel:
-		state.isQueryingLevel = true
-		s.CollectStatus(func(status kv.Status) {
-			state.isQueryingLevel = false
-			for _, member := range status.Members {
-				if member.Name == inbound.Peer.Name {
-					state.supportedLevel, state.levelSource = statemachine.FeatureLevel(member.SupportedFeatureLevel), inbound
-				}
-			}
-		})
-	}
-	return false
-}
-
 // reportPins also releases the state of removed peers.
 func (s *Sharer) reportPins(inbound *peernet.Inbound) {
 	maps.DeleteFunc(s.peers, func(peer *peernet.Peer, _ *peerPins) bool { return !slices.Contains(s.Network.Peers, peer) })
@@ -159,7 +130,7 @@ func (s *Sharer) reportPins(inbound *peernet.Inbound) {
 		state.reportDeadline = now + reportTicks*s.Config.TickInterval
 	}
 	state.pingTime = now
-	if pins := s.History.ListPins(now); len(pins) > 0 && s.checkPeerSupport(inbound) {
+	if pins := s.History.ListPins(now); len(pins) > 0 {
 		inbound.Peer.Control.SendMessage(peernet.FramePins, &pinReport{pins})
 	}
 }

@@ -12,7 +12,6 @@ import (
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/rejoin"
-	"holloway.example/rootcast/internal/statemachine"
 )
 
 // DrainInbox takes the requests of other goroutines.
@@ -72,9 +71,6 @@ func (n *Node) HandleFrame(inbound *peernet.Inbound, kind peernet.FrameType, bod
 	case peernet.FrameWithdraw:
 		return peernet.Deliver(inbound, body, n.proposer.handleWithdraw)
 	case peernet.FrameProgress:
-		if !n.supportsProgress() {
-			return nil
-		}
 		return peernet.Deliver(inbound, body, (*peernet.Inbound).HandleProgress)
 	case peernet.FrameEcho:
 		return peernet.Deliver(inbound, body, n.monitor.handleEcho)
@@ -223,11 +219,6 @@ func (n *Node) HandleBulkLoss(peer *peernet.Peer) {
 func (n *Node) HandleBulkDelay(peer *peernet.Peer) bool {
 	n.progress.failedPeers[peer] = true
 	return n.IsLeader()
-}
-
-// supportsProgress reports whether no member runs release 0.3.0, whose FrameProgress has another meaning.
-func (n *Node) supportsProgress() bool {
-	return n.applied.Snapshot.Level >= statemachine.LevelIsolation
 }
 
 // HandleInboundLoss implements peernet.Consensus.

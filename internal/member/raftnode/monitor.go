@@ -12,7 +12,6 @@ import (
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/checkpoint"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -81,7 +80,7 @@ func (m *leaderMonitor) tick(stagingTime time.Duration) {
 		m.continueHandover()
 	case m.IsLeader():
 		m.handOverIfSlow(complaints, stagingTime)
-	case m.applied.Snapshot.Level < statemachine.LevelIsolation || !m.IsVoter():
+	case !m.IsVoter():
 	case m.round.IsDecided(m.Loop.Now()) || m.TickCount-m.roundTick >= base.ElectionTicks:
 		// At a fixed interval, the echoes could keep missing the stalls of a leader that runs periodically.
 		m.echoTimer.Reset(time.Duration(m.Config.Random.Int64N(int64(m.Config.TickInterval / 2))))

@@ -113,7 +113,7 @@ func (p *proposer) flushProposals() {
 		if isStale {
 			proposed.Refused(base.ErrNoLeader)
 		}
-		return isStale || p.applied.Snapshot.Level >= statemachine.LevelIsolation && p.stager.Stage(proposed)
+		return isStale || p.stager.Stage(proposed)
 	})
 	if p.shouldHoldProposals() {
 		return
@@ -206,7 +206,7 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 	}
 	now := p.readLogClock()
 	header := statemachine.EncodeEntry(now-p.stampTime, nil)
-	reportsPause := p.omittedTime >= minReportedPause && p.applied.Snapshot.Level >= statemachine.LevelAccounting
+	reportsPause := p.omittedTime >= minReportedPause
 	if reportsPause {
 		header = statemachine.AppendPause(header, p.omittedTime)
 	}
@@ -301,7 +301,7 @@ func (p *proposer) flushWithdrawals() {
 		leader := p.findLeader()
 		if p.stager.WithdrawCommit(tag) {
 			p.Counters.WithdrawnCommits.Add(1)
-		} else if leader != nil && p.applied.Snapshot.Level >= statemachine.LevelIsolation {
+		} else if leader != nil {
 			leader.Bulk.SendMessage(peernet.FrameWithdraw, &withdrawMessage{tag})
 		}
 	}

@@ -6,28 +6,26 @@ import (
 	"holloway.example/rootcast/internal/statemachine"
 )
 
-// needsStart reports whether the store has yet to skip the versions of earlier stores, which programs may still hold
-// as lease IDs. No member serves until then, so the store's versions have no gap.
-// Below LevelProvenance, a bootstrapped or restored store serves without a start command.
-// So does one that a release before 0.8.0 has forced below LevelAccounting.
+// needsStart reports whether the log lacks an entry without which no member serves: the rise from a level that is only
+// replayed, or the start of this store. That skips the versions of earlier stores, which programs may still hold as lease IDs.
 func (s *Supervisor) needsStart() bool {
-	if s.lacksStartCommand() {
-		return s.disk.Durable.IsForcedUpgrade()
-	}
-	return (s.disk.Durable.Generation > 0 || s.applied.Snapshot.Level >= statemachine.LevelProvenance) && s.applied.Snapshot.AcceptsStart()
+	return s.applied.Snapshot.Level < statemachine.OldestServingLevel || s.applied.Snapshot.AcceptsStart()
 }
 
 // proposeStart runs at each tick, which also repeats a refused or lost proposal.
 func (s *Supervisor) proposeStart() {
-	if s.Node.IsLeader() && s.needsStart() {
-		first := kv.Token{Store: s.applied.Snapshot.Store, Version: kv.ComputeFirstVersion(s.Config.ReadWallClock())}
-		var batch []byte
-		if s.disk.Durable.IsForcedUpgrade() {
-			// A rise to LevelAccounting alone would only guess the users of old TTLs.
-			batch = statemachine.AppendLevel(batch, statemachine.LevelProvenance)
-		}
-		s.Node.ProposeInTerm(statemachine.AppendStart(batch, first), func(error) {})
+	if !s.Node.IsLeader() || !s.needsStart() {
+		return
 	}
+	first := kv.Token{Store: s.applied.Snapshot.Store, Version: kv.ComputeFirstVersion(s.Config.ReadWallClock())}
+	var batch []byte
+	if s.applied.Snapshot.Level < statemachine.OldestServingLevel {
+		batch = statemachine.AppendLevel(batch, statemachine.NewestLevel)
+		if s.disk.Durable.Generation == 0 {
+			first.Version = 0 // The store has served, and has replaced no other, so it keeps its versions.
+		}
+	}
+	s.Node.ProposeInTerm(statemachine.AppendStart(batch, first), func(error) {})
 }
 
 func (s *Supervisor) lacksStartCommand() bool {

@@ -13,7 +13,6 @@ import (
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/recovery"
 	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
 )
 
 const (
@@ -42,17 +41,6 @@ type statusQuery struct {
 	callbacks []func(kv.Status)
 }
 
-type statusMessage struct {
-	id   uint64
-	json []byte // a kv.MemberStatus
-}
-
-// Code implements wire.Layout.
-func (m *statusMessage) Code(c *wire.Codec) {
-	c.Uint64(&m.id)
-	c.Bytes(&m.json)
-}
-
 // NewCollector returns a Collector that handles network's status frames. It only reads disk and supervisor.
 func NewCollector(env *base.Env, network *peernet.Network, disk *datadir.Directory, supervisor *recovery.Supervisor) *Collector {
 	c := &Collector{Env: env, network: network, disk: disk, applied: &disk.Pipeline.Applied, supervisor: supervisor}
@@ -79,7 +67,7 @@ func (c *Collector) startQuery() {
 	for _, peer := range c.network.Peers {
 		if peer.IsConnected() {
 			query.awaited = append(query.awaited, peer)
-			peer.Control.SendMessage(peernet.FrameStatus, &statusMessage{id: query.id})
+			peer.Control.SendMessage(peernet.FrameStatus, &peernet.StatusMessage{ID: query.id})
 		}
 	}
 	if len(query.awaited) == 0 {
@@ -116,11 +104,11 @@ func (c *Collector) describeMember() kv.MemberStatus {
 }
 
 func (c *Collector) answerStatus(inbound *peernet.Inbound, body []byte) (err error) {
-	var message statusMessage
+	var message peernet.StatusMessage
 	if err = c.network.Codec.Parse(body, &message); err != nil {
 		return err
 	}
-	message.json, err = json.Marshal(c.describeMember())
+	message.Content, err = json.Marshal(c.describeMember())
 	if err == nil {
 		inbound.Peer.Control.SendMessage(peernet.FrameStatusReply, &message)
 	}
@@ -128,15 +116,15 @@ func (c *Collector) answerStatus(inbound *peernet.Inbound, body []byte) (err err
 }
 
 func (c *Collector) handleStatusReply(inbound *peernet.Inbound, body []byte) error {
-	var message statusMessage
+	var message peernet.StatusMessage
 	if err := c.network.Codec.Parse(body, &message); err != nil {
 		return err
 	}
 	var answer kv.MemberStatus
-	if err := json.Unmarshal(message.json, &answer); err != nil {
+	if err := json.Unmarshal(message.Content, &answer); err != nil {
 		return err
 	}
-	position := slices.IndexFunc(c.queries, func(query *statusQuery) bool { return query.id == message.id })
+	position := slices.IndexFunc(c.queries, func(query *statusQuery) bool { return query.id == message.ID })
 	if position < 0 {
 		return nil
 	}
