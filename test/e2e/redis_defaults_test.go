@@ -117,7 +117,7 @@ func checkRedisFailedCommand(f *fixture) {
 	if _, err := pipeline.Exec(f.Ctx); !redis.HasErrorPrefix(err, "TRYAGAIN") {
 		f.T.Fatalf("the pipeline gave %v, expected TRYAGAIN", err)
 	}
-	connection := f.dialRESP(1)
+	connection := f.dialAsGoRedis(1)
 	connection.runScript("ROOTCAST.BARRIER f/round 0 2 100 => -...", "INCR f/count => -TRYAGAIN...", "GET f/count => $-1")
 	connection.runScript("INCR f/count => :1")
 }
@@ -189,6 +189,12 @@ func checkRedisInfoAndInline(f *fixture) {
 	connection := f.dialRESP(1)
 	requireContains(f.T, connection.runCommand("INFO"), "redis_version:7.0.0\r\n", "loading:0\r\n")
 	connection.runScript("INFO replication => \"# Replication\r\nrole:master\r\n\"", `INFO unknown => ""`)
+	connection.runScript("HELLO x => -ERR...", "HELLO 4 => -NOPROTO...")
+	modern := f.dialRESP(1)
+	modern.runScript("HELLO 3 => [...", "INFO cluster => =34")
+	modern = f.dialRESP(1)
+	modern.runScript("HELLO 3 => [...", "CLIENT INFO => =...")
+	requireContains(f.T, modern.readReply(), "txt:id=")
 	_, err := io.WriteString(connection.socket, "PING\r\nSET i/a \"b c\"\nGET i/a\r\n")
 	requireNoError(f.T, err)
 	requireContains(f.T, connection.readReply()+connection.readReply()+connection.readReply(), `+PONG+OK"b c"`)

@@ -20,10 +20,18 @@ func TestRedisDiscardedCommands(t *testing.T) {
 	for name, test := range map[string]func(*fixture){
 		"barrier behind failure": checkRedisBarrierBehindFailure, "split pipeline": checkRedisSplitPipeline,
 		"unread failure": checkRedisUnreadFailure, "half-close": checkRedisHalfClose, "hangup": checkRedisHangupBeforeStart,
-		"send before read": checkRedisSendBeforeRead,
+		"send before read": checkRedisSendBeforeRead, "ended connection": checkRedisEndedConnection, "lone failure": checkRedisLoneFailure,
+		"long failed pipelines": checkRedisLongFailedPipelines,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t)) })
 	}
+}
+
+// dialAsGoRedis returns a connection that a failure does not end, because its client sends a whole pipeline before it reads.
+func (f *fixture) dialAsGoRedis(brokerNumber int) *respConnection {
+	connection := f.dialRESP(brokerNumber)
+	connection.runScript("CLIENT SETINFO LIB-NAME go-redis => +OK")
+	return connection
 }
 
 // waitUntilOnlyConnection returns once the last command of every other connection has ended.
@@ -38,13 +46,70 @@ func (c *respConnection) waitUntilOnlyConnection(f *fixture) {
 
 func checkRedisBarrierBehindFailure(f *fixture) {
 	const barrier = "ROOTCAST.BARRIER b/round 0 1 60000"
-	connection := f.dialRESP(1)
+	connection := f.dialAsGoRedis(1)
 	connection.runScript("ROOTCAST.WAITKEY b/never 1 => -TRYAGAIN...", barrier+" => -TRYAGAIN...")
 	connection.runScript(barrier + ` => "...`)
 }
 
-func checkRedisSplitPipeline(f *fixture) {
+func checkRedisEndedConnection(f *fixture) {
 	connection := f.dialRESP(1)
+	connection.runScript("INCR e/count => :1", "ROOTCAST.WAITKEY e/never 1 => -TRYAGAIN...", "INCR e/count => -TRYAGAIN...",
+		"GET e/count => -TRYAGAIN...", "ROOTCAST.BARRIER e/round 0 1 60000 => -TRYAGAIN...")
+	requireContains(f.T, connection.readReply(), "?reconnect", "TRYAGAIN")
+	connection.sendCommands(slices.Repeat([]string{"INCR e/count"}, 100_000)...)
+	connection.requireClosed()
+	f.dialRESP(1).runScript("INCR e/count => :2")
+}
+
+func checkRedisLoneFailure(f *fixture) {
+	connection := f.dialRESP(1)
+	connection.runScript("ROOTCAST.WAITKEY l/never 1 => -TRYAGAIN...")
+	connection.runScript("INCR l/count => :1")
+}
+
+// failedPipelineScript prints the error of a failed pipeline, and the count that a retry gives, for each client of redis-py and length.
+const failedPipelineScript = `
+import asyncio, inspect, sys, redis, redis.asyncio
+
+async def resolve(result):
+    return await result if inspect.isawaitable(result) else result
+
+async def run_pipelines():
+    for module in redis, redis.asyncio:
+        for write_count in 10, 50_000:
+            key, store = f"p/{module.__name__}/{write_count}", module.Redis(unix_socket_path=sys.argv[1])
+            pipeline = store.pipeline(transaction=False).execute_command("ROOTCAST.WAITKEY", "p/never", 20)
+            for _ in range(write_count):
+                pipeline.incr(key)
+            try:
+                await resolve(pipeline.execute())
+            except redis.RedisError as error:
+                print("TRYAGAIN" in str(error), await resolve(store.incr(key)), end=",")
+
+asyncio.run(run_pipelines())
+`
+
+func checkRedisLongFailedPipelines(f *fixture) {
+	for _, disablesIdentity := range []bool{false, true} {
+		store := redis.NewClient(&redis.Options{Network: "unix", Addr: f.getBroker(1).RESPSocket, DisableIdentity: disablesIdentity})
+		defer store.Close()
+		key, pipeline := fmt.Sprint("g/", disablesIdentity), store.Pipeline()
+		pipeline.Do(f.Ctx, "ROOTCAST.WAITKEY", "g/never", 20)
+		for range 50_000 {
+			pipeline.Incr(f.Ctx, key)
+		}
+		_, err := pipeline.Exec(f.Ctx)
+		requireContains(f.T, fmt.Sprint(err), "TRYAGAIN")
+		if count, err := store.Incr(f.Ctx, key).Result(); count != 1 {
+			f.T.Errorf("DisableIdentity = %t: the retry gave %d, %v; expected 1", disablesIdentity, count, err)
+		}
+	}
+	requireRedisPy(f.T)
+	f.startProgram(1, debianPython, "-c", failedPipelineScript, f.getBroker(1).RESPSocket).requireExit(0, strings.Repeat("True 1,", 4))
+}
+
+func checkRedisSplitPipeline(f *fixture) {
+	connection := f.dialAsGoRedis(1)
 	// The reply to PING shows that the gateway has read the first segment.
 	connection.sendCommands("PING", "ROOTCAST.WAITKEY s/start 60000", "ROOTCAST.WAITKEY s/never 1")
 	connection.readReply()
@@ -78,7 +143,7 @@ func (f *fixture) runWithPausedBroker(action func()) {
 
 // The resumed gateway finds the same queues in both rounds: one command, and no unread reply.
 func checkRedisSendBeforeRead(f *fixture) {
-	connection := f.dialRESP(1)
+	connection := f.dialAsGoRedis(1)
 	send := func() { connection.sendCommands("INCR o/count") }
 	read := func() { requireContains(f.T, connection.readReply(), "-TRYAGAIN") }
 	for _, round := range []struct {
@@ -96,7 +161,7 @@ func checkRedisSendBeforeRead(f *fixture) {
 }
 
 func checkRedisUnreadFailure(f *fixture) {
-	connection := f.dialRESP(1)
+	connection := f.dialAsGoRedis(1)
 	for index, command := range []string{"ROOTCAST.WAITKEY u/never 1", "INCR u/count"} {
 		connection.sendCommands(command)
 		connection.waitForUnreadReplies(f, index+1)
@@ -138,7 +203,7 @@ func TestRedisPipelineSharesOneTimeoutWithoutMajority(t *testing.T) {
 	f := startFixture(t, devcluster.Options{BrokerCount: 1})
 	var connection *respConnection
 	waitUntil(f.Ctx, t, func() error {
-		if connection = f.dialRESP(1); connection.runCommand("SET count 0") != "+OK" {
+		if connection = f.dialAsGoRedis(1); connection.runCommand("SET count 0") != "+OK" {
 			return errors.New("SET failed")
 		}
 		return nil

@@ -73,7 +73,7 @@ func TestRedisMixedPipelinesUnderFaults(t *testing.T) {
 				defer func() { finished <- struct{}{} }()
 				t.Run(fmt.Sprint(node.Name, "/", index), func(t *testing.T) {
 					started <- struct{}{}
-					connection := f.newSubtestFixture(t).dialRESP(2)
+					connection := f.newSubtestFixture(t).dialAsGoRedis(2)
 					for position := range thresholdValueSizes {
 						valueBytes := thresholdValueSizes[(position+3*index)%len(thresholdValueSizes)]
 						checkedCount.Add(int64(connection.checkMixedPipeline(fmt.Sprint(round, "/", index), valueBytes, true)))

@@ -230,7 +230,7 @@ func checkRedisTokens(f *fixture) {
 }
 
 func checkRedisWaits(f *fixture) {
-	first, second := f.dialRESP(1), f.dialRESP(2)
+	first, second := f.dialAsGoRedis(1), f.dialRESP(2)
 	// The reply to PING must not wait for the command behind it.
 	first.sendCommands("PING", "ROOTCAST.WAITKEY b/ready 120000", "ROOTCAST.BARRIER b/round 0 2 120000", "GET b/address")
 	requireContains(f.T, first.readReply(), "+PONG")

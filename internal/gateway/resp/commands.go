@@ -65,10 +65,11 @@ var commands = map[string]command{
 
 // runCommand appends the command's reply, defers the command, or queues it in the transaction.
 func (c *connection) runCommand(arguments [][]byte) {
-	if c.tryDeferGet(arguments) {
-		return
+	err := c.checkEnding()
+	if err == nil && !c.tryDeferGet(arguments) {
+		err = c.dispatchCommand(arguments[0], arguments[1:])
 	}
-	if err := c.dispatchCommand(arguments[0], arguments[1:]); err != nil {
+	if err != nil {
 		c.refuseCommand(err)
 	}
 }
@@ -92,6 +93,9 @@ func (c *connection) dispatchCommand(rawName []byte, arguments [][]byte) error {
 		return fmt.Errorf("wrong number of arguments for '%s' command", strings.ToLower(name))
 	case definition.run != nil && (!c.transaction.isOpen || definition.endsTransaction):
 		c.finishPending()
+		if err := c.checkEnding(); err != nil {
+			return err
+		}
 		c.startTimeout()
 		return definition.run(c, arguments)
 	case definition.keepsTransaction:

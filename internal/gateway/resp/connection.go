@@ -42,11 +42,13 @@ type connection struct {
 	input          input
 	discarded      discardedCommand
 	output         output
-	held           heldReplies
 	timeout        commandTimeout
 	isClosing      bool
-	backlog        backlog
-	trace          pipelineTrace
+	state          connectionState
+	burst          inputBurst
+	// failure is the first failure of the last pipeline that had one.
+	failure error
+	trace   pipelineTrace
 	// isResend is set by detectResend until the next pipeline.
 	isResend bool
 	// isCancelled discards the commands that have not run. Any goroutine may set it.
@@ -93,7 +95,7 @@ func (g *Gateway) newConnection(socket *socket, user *user, id int64) *connectio
 	account := g.memory.openAccount(user.uid, c.evictWaitingConnection, c.evictCommand)
 	c.account, c.input.reservation.account, c.transaction.reservation.account = account, account, account
 	c.output.socket, c.output.reservation = socket, reservation{account: account, isTransient: true}
-	c.held.reservation.account, socket.markAbandoned = account, c.markAbandoned
+	socket.markAbandoned = c.markAbandoned
 	c.cachedRead.run, socket.resume = c.appendCachedValues, func() { g.scheduler.scheduleConnection(c) }
 	socket.guard.account, account.waitBudget.limit = account, g.options.Timeout
 	account.clientWaitCount.Store(1)
@@ -127,19 +129,26 @@ func (c *connection) serveInput() {
 	in.buffer, c.isClosing = in.buffer[:len(in.buffer)+byteCount], hasEnded
 	c.account.transferredBytes.Add(int64(byteCount))
 	c.isCurrent = false
-	if byteCount > 0 && len(c.held.data) > 0 {
-		c.releaseOverdueReplies()
+	if byteCount > 0 {
+		c.updateState()
 	}
-	for !c.isClosing {
+	c.runBufferedCommands()
+	c.finishInput()
+}
+
+// runBufferedCommands returns once the input has no complete command, or the connection is closing or has ended.
+func (c *connection) runBufferedCommands() {
+	in := &c.input
+	for !c.isClosing && c.state != stateEnded {
 		arguments, err := c.parseNextCommand()
 		if arguments != nil {
-			c.backlog.commandCount++
+			c.burst.commandCount++
 			c.runCommand(arguments)
 			c.finishCommand()
 			continue
 		}
 		c.finishPending()
-		c.flushOrHold()
+		c.flushReplies()
 		if err == nil {
 			err = in.ensureFreeSpace(c.reserveInput)
 		}
@@ -149,8 +158,6 @@ func (c *connection) serveInput() {
 		if err != nil {
 			c.output.appendError(err)
 			c.isClosing = true
-		} else if !c.socket.mayHaveInput {
-			c.releaseHeldReplies()
 		}
 		return
 	}
@@ -164,7 +171,7 @@ func (c *connection) hasPartialCommand() bool {
 
 func (c *connection) close() {
 	c.finishPending()
-	c.flushAll()
+	c.endReplies()
 	hasUnansweredInput := c.hasPartialCommand()
 	c.input.arguments = nil
 	c.detachWorkspace()
@@ -193,7 +200,31 @@ func (c *connection) finishCommand() {
 		in.releaseBlocks()
 	}
 	c.flushIfFull()
+	if c.state == stateRefusing {
+		c.updateState() // the command may have ended the transaction
+	}
 	c.isClosing = c.isClosing || c.isCancelled.Load()
+}
+
+// flushReplies writes the replies so far, unless they are part of the final reply.
+func (c *connection) flushReplies() {
+	if c.state != stateEnding {
+		c.output.flush()
+	}
+}
+
+// flushIfFull follows each reply.
+func (c *connection) flushIfFull() {
+	switch o := &c.output; {
+	case c.state == stateEnding:
+		if len(o.buffer) >= maxFinalReplyBytes || len(o.buffer) >= o.bufferLimitBytes && !o.reservation.tryGrowTo(2*maxFinalReplyBytes) {
+			c.sendFinalReply()
+		}
+	case len(o.buffer) >= o.bufferLimitBytes || len(o.segments) > 0:
+		o.flush()
+	default:
+		o.reservation.release()
+	}
 }
 
 // cancelCommands closes the connection without a further reply or commit. It is safe for concurrent use.
@@ -235,6 +266,9 @@ func (c *connection) cancelLastTransfer() {
 
 // reserveInput waits within the timeout of the command that is being received.
 func (c *connection) reserveInput(totalBytes int) error {
+	if c.state >= stateEnding {
+		return errInputBehindFailure
+	}
 	c.isCommitting.Store(false)
 	c.startTimeout()
 	ctx, cancel := c.newCancellableContext(time.Until(c.timeout.deadline))
@@ -247,7 +281,7 @@ func (c *connection) reserveInput(totalBytes int) error {
 // runBlocking sends the earlier replies, and calls wait with a child of lifetime that also ends if the client disconnects.
 // That discards the later commands. It invalidates the command's arguments. keyBytes is the size of the key or barrier name.
 func (c *connection) runBlocking(lifetime context.Context, timeout time.Duration, keyBytes int, wait func(context.Context) error) error {
-	c.flushAll()
+	c.flushReplies()
 	c.shrinkWorkspace()
 	c.trace.stopClock()
 	defer c.trace.startClock()
@@ -281,6 +315,7 @@ func (c *connection) startClientWait() (finish func()) {
 }
 
 func (c *connection) isGoRedis() bool { return strings.HasPrefix(c.libraryName, "go-redis") }
+func (c *connection) isRedisPy() bool { return strings.HasPrefix(c.libraryName, "redis-py") }
 
 // markCurrent follows a successful commit or read at Latest.
 func (c *connection) markCurrent() { c.isEstablished, c.isCurrent = true, true }
@@ -332,13 +367,13 @@ func (c *connection) readBatch(ctx context.Context, isLatest bool) error {
 	return err
 }
 
-// replyWithError arms the pipelineGuard if the command did not complete.
+// replyWithError applies connectionState's rule if the command did not complete.
 //
 // It also ends a session whose store was replaced. Only the client can
 // tell whether its earlier reads still matter, so it gets the error and must reconnect.
 func (c *connection) replyWithError(err error) {
 	if client.IsRetryable(err) || errors.Is(err, client.ErrOutcomeUnknown) || errors.Is(err, client.ErrBarrierAborted) {
-		c.armGuard()
+		c.recordFailure(err)
 		c.shareDeadline()
 	}
 	c.output.appendError(err)

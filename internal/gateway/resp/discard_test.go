@@ -43,6 +43,7 @@ func openBlockedConnection(t *testing.T) (c *connection, clientDescriptor int, h
 	}
 	c = g.newConnection(&socket{descriptor: descriptors[0], notifier: testNotifier}, &user{}, 1)
 	c.account.clientWaitCount.Store(0) // as in serve
+	c.libraryName = "go-redis"         // a failure does not end its connection
 	t.Cleanup(c.socket.guard.order.stopRecording)
 	t.Cleanup(func() { // as in socket.close: a later abort must not shut down a reused descriptor
 		c.socket.mutex.Lock()
@@ -55,12 +56,7 @@ func openBlockedConnection(t *testing.T) (c *connection, clientDescriptor int, h
 // servePipeline is serveStream and then readReplies.
 func servePipeline(t *testing.T, c *connection, clientDescriptor int, stream []byte, chunkBytes int) string {
 	serveStream(t, c, clientDescriptor, stream, chunkBytes)
-	replies := readReplies(t, clientDescriptor)
-	if len(c.held.data) > 0 {
-		serveSocket(c) // the event of the client's read
-		replies += " " + readReplies(t, clientDescriptor)
-	}
-	return replies
+	return readReplies(t, clientDescriptor)
 }
 
 // serveStream sends stream in writes of at most chunkBytes, and serves each.
@@ -86,7 +82,7 @@ func serveSocket(c *connection) {
 		c.serveInput()
 	}
 	if c.isClosing {
-		c.flushAll() // as in close
+		c.endReplies() // as in close
 	}
 	c.releaseWorkspace()
 }

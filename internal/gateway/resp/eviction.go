@@ -26,9 +26,6 @@ func (c *connection) discardIfEvicted() {
 	if !c.isEvicted.Swap(false) {
 		return
 	}
-	if len(c.held.data) > 0 {
-		c.holdOnlyLastLine()
-	}
 	c.transaction.discardContents(errEvicted)
 	if c.input.isSpilled {
 		_ = c.startDiscard(errEvicted) // the parser has accepted these bytes

@@ -101,17 +101,18 @@ func Listen(broker Broker, options Options) (*Gateway, error) {
 	return g, nil
 }
 
-// Close removes the socket, and waits for the connections, which close as stopServing describes.
+// Close waits for the connections, which close as stopServing describes, and then removes the socket.
+// New connections wait in the kernel's backlog meanwhile: a client's retries of a refused dial end before the slowest drain.
 func (g *Gateway) Close() error {
 	g.cancel()
-	err := g.listener.Close()
+	err := g.listener.SetDeadline(time.Now())
 	g.goroutines.Wait()
 	g.notifier.Close()
 	g.scheduler.close()
 	for _, connected := range g.clients.Range {
 		err = errors.Join(err, connected.(*userClient).Close())
 	}
-	return err
+	return errors.Join(err, g.listener.Close())
 }
 
 func (g *Gateway) acceptConnections() {
@@ -139,6 +140,10 @@ func (g *Gateway) countConnections() int {
 // startConnection consumes accepted.
 func (g *Gateway) startConnection(accepted *net.UnixConn, id int64) {
 	c, err := g.admitConnection(accepted, id)
+	if err != nil && g.isStopping() {
+		_ = accepted.Close() // a client resends after a closed connection, and gives up after an error
+		return
+	}
 	if err != nil {
 		refuseSocket(accepted, err)
 		return

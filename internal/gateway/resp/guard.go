@@ -6,15 +6,10 @@ import (
 	"time"
 )
 
-var errBehindFailure = &redisError{"TRYAGAIN", "the write was not applied, because an earlier command of its pipeline did not complete"}
-
-// pipelineGuard refuses the writes and barriers behind a command that did not complete. They may
-// depend on it, and go-redis resends a whole pipeline whose first reply is TRYAGAIN or late.
-//
-// The protocol does not mark the end of a pipeline. Input belongs to the failed one unless the client
-// sent it after reading every earlier reply. A refusal is a failure too, so there is no timeout.
-// heldReplies keeps the client from reading every reply too early.
+// pipelineGuard finds the end of a pipeline, which the protocol does not mark: input continues the pipeline unless the
+// client sent it after reading every earlier reply. That is exact if the client had no unsent command when it read. See connectionState.
 type pipelineGuard struct {
+	// isArmed is set from a failure until the next pipeline starts.
 	isArmed atomic.Bool
 	// Like isArmed, the hasCommitted and waitBudget of account last until the next pipeline starts.
 	account *account
@@ -37,29 +32,6 @@ func (g *pipelineGuard) addUnwrittenBytes(byteCount int) {
 
 func (g *pipelineGuard) isTrackingPipeline() bool {
 	return g.isArmed.Load() || g.account.hasCommitted.Load() || g.account.waitBudget.isUsed.Load()
-}
-
-// checkGuard returns the refusal of a write or barrier, or nil.
-func (c *connection) checkGuard() error {
-	switch {
-	case c.isResend:
-		return errResent // TRYAGAIN would deny the effect of the original
-	case c.socket.guard.isArmed.Load():
-		return errBehindFailure
-	}
-	return nil
-}
-
-// armGuard precedes the reply to a command that did not complete. The pipeline's first failure starts a write of its own.
-func (c *connection) armGuard() {
-	if !c.socket.guard.isArmed.Swap(true) {
-		c.output.flush()
-		c.held.needsEmptySocket = true
-		// A stop can leave input unanswered. ioredis would resend that without the failed command.
-		if c.gateway.isStopping() {
-			c.endReplies()
-		}
-	}
 }
 
 // isOutputRead reports whether the client has read all that was written or queued.
@@ -106,10 +78,7 @@ func (c *connection) readInput() (byteCount int, hasEnded bool) {
 	byteCount, hasEnded = c.socket.read(c.input.getFreeSpace())
 	if byteCount > 0 {
 		c.updateGuard()
-		c.backlog.addInput(byteCount, c.input.isSpilled || c.discarded.refusal != nil)
-	}
-	if !c.socket.mayHaveInput {
-		c.backlog.burstBytes = 0
+		c.burst.byteCount += byteCount
 	}
 	return byteCount, hasEnded
 }
@@ -122,14 +91,16 @@ func (c *connection) updateGuard() {
 	}
 	// EXEC would apply the writes that were queued behind the failure.
 	hasPartialTransaction := guard.isArmed.Load() && len(c.transaction.steps) > 0 && c.transaction.refusal == nil
-	isSamePipeline := guard.hasPipelinedInput || c.hasPartialCommand() || hasPartialTransaction || len(c.held.data) > 0 || c.socket.hasUnreadOutput()
+	isSamePipeline := guard.hasPipelinedInput || c.hasPartialCommand() || hasPartialTransaction || c.socket.hasUnreadOutput()
 	// A close also empties the output, and must not reset the trace before markAbandoned.
 	isSamePipeline = isSamePipeline || c.trace.isSlow() && c.socket.pollHangup()
 	if !isSamePipeline {
-		guard.isArmed.Store(false)
+		if guard.isArmed.Swap(false) {
+			c.burst = inputBurst{}
+		}
 		c.account.hasCommitted.Store(false)
 		c.account.waitBudget.isUsed.Store(false)
-		c.timeout.pipelineDeadline, c.backlog, c.isResend = time.Time{}, backlog{}, false
+		c.timeout.pipelineDeadline, c.isResend = time.Time{}, false
 		c.trace.resetPipeline()
 	}
 	guard.hasPipelinedInput = isSamePipeline && c.socket.hasUnreadInput()

@@ -3,6 +3,7 @@ package resp
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"slices"
 	"strings"
 	"time"
@@ -56,11 +57,14 @@ func setLabel(label *string, text []byte) error {
 func (c *connection) runHello(arguments [][]byte) error {
 	output := &c.output
 	if len(arguments) > 0 {
-		version, options := string(arguments[0]), arguments[1:]
-		if version != "2" && version != "3" {
-			return &redisError{"NOPROTO", fmt.Sprintf("protocol version %.64q is unsupported: expected 2 or 3", version)}
+		version, err := parseInteger("the protocol version", arguments[0], math.MinInt64, math.MaxInt64)
+		if err != nil {
+			return fmt.Errorf("protocol version %.64q is not an integer: expected 2 or 3", arguments[0])
 		}
-		if len(options) > 0 {
+		if version != 2 && version != 3 {
+			return &redisError{"NOPROTO", fmt.Sprintf("protocol version %d is unsupported: expected 2 or 3", version)}
+		}
+		if options := arguments[1:]; len(options) > 0 {
 			if len(options) != 2 || parseKeyword(options[0]) != "SETNAME" {
 				return newOptionError(options[0], "[SETNAME name], and no AUTH: the socket identifies the user")
 			}
@@ -68,7 +72,7 @@ func (c *connection) runHello(arguments [][]byte) error {
 				return err
 			}
 		}
-		output.isRESP3 = version == "3"
+		output.isRESP3 = version == 3
 	}
 	protocol := int64(2)
 	if output.isRESP3 {
@@ -105,7 +109,7 @@ func (c *connection) runInfo(arguments [][]byte) error {
 			sections = append(sections, "# "+section.name+"\r\n"+section.fields+"\r\n")
 		}
 	}
-	c.output.appendString(strings.Join(sections, "\r\n"))
+	c.output.appendVerbatim(strings.Join(sections, "\r\n"))
 	return nil
 }
 
@@ -127,7 +131,7 @@ func (c *connection) runClient(arguments [][]byte) error {
 		c.output.appendValue([]byte(c.name), c.name != "")
 		return nil
 	case subcommand == "INFO" && count == 0:
-		c.output.appendString(c.formatInfo())
+		c.output.appendVerbatim(c.formatInfo())
 		return nil
 	case subcommand == "SETNAME" && count == 1:
 		label = &c.name

@@ -160,6 +160,12 @@ func (in *input) addBlock(reserve func(totalBytes int) error) error {
 	return nil
 }
 
+// discardAll drops the buffered input, and frees any blocks.
+func (in *input) discardAll() {
+	in.start = len(in.buffer)
+	in.releaseBlocks()
+}
+
 // isLastSpilledCommand reports whether the input after the command that was just parsed fits base.
 func (in *input) isLastSpilledCommand() bool { return len(in.buffer)-in.start < cap(in.base) }
 

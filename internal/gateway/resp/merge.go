@@ -56,10 +56,14 @@ func splitIntoRuns(steps []*step) (runs [][]*step) {
 // is refused, so each command gets the reply that it would get if it ran alone.
 func (c *connection) runGroups(groups ...[]*step) {
 	for _, steps := range groups {
-		c.flushOrHold() // the replies so far do not wait for this group
+		c.flushReplies() // the replies so far do not wait for this group
 		c.startTimeout()
 		e := &execution{connection: c, steps: steps, isMerged: len(steps) > 1}
-		switch err := e.executeSteps(); {
+		err := c.checkEnding()
+		if err == nil {
+			err = e.executeSteps()
+		}
+		switch {
 		case err == nil:
 			e.appendReplies()
 		case e.isMerged && isSpecificToCommand(err):
@@ -71,7 +75,7 @@ func (c *connection) runGroups(groups ...[]*step) {
 			}
 		}
 	}
-	c.flushOrHold()
+	c.flushReplies()
 }
 
 // splitGroup halves steps, unless they have a few runs. A commit for each of many runs could outlast the client's timeout.

@@ -40,8 +40,10 @@ type output struct {
 	drained chan struct{}
 	// hasWritten is set by each write that makes progress. It is cleared before a wait for the client.
 	hasWritten atomic.Bool
-	// discardsReplies is set by endReplies.
+	// discardsReplies is set after the connection's last reply.
 	discardsReplies bool
+	// isolatesLastSegment gives the last segment of the queue a write of its own, so that the kernel does not split it.
+	isolatesLastSegment atomic.Bool
 
 	mutex sync.Mutex
 	queue net.Buffers
@@ -105,9 +107,6 @@ func (o *output) writeOrQueue(unwritten net.Buffers) {
 		}
 	}
 	unwritten = o.compactSegments(unwritten)
-	if o.socket.guard.isArmed.Load() {
-		unwritten = o.compactRefusals(unwritten)
-	}
 	for progressTime := time.Now(); len(unwritten) > 0 && !o.tryQueue(unwritten); {
 		// A client that is blocked in sending reads nothing until the gateway has read its whole pipeline.
 		costBytes, fitsQueue := o.measureQueueCost(unwritten)
@@ -156,11 +155,6 @@ func (o *output) reserveQueue(costBytes int) bool {
 func (o *output) measureQueueCost(segments net.Buffers) (costBytes int, fitsQueue bool) {
 	byteCount, queuedBytes := countBytes(segments), o.getQueuedBytes()
 	costBytes = byteCount + len(segments)*segmentOverheadBytes
-	for _, segment := range segments {
-		if isSharedRefusal(segment) {
-			costBytes -= len(segment)
-		}
-	}
 	if queuedBytes == 0 {
 		costBytes += drainerBytes
 	}
@@ -223,7 +217,11 @@ func (o *output) writeWithTimeout(unwritten *net.Buffers, progressTime *time.Tim
 
 // writeSegments blocks for at most writeInterval, and consumes what it wrote. A failure closes the socket and consumes everything.
 func (o *output) writeSegments(unwritten *net.Buffers) int {
-	writtenBytes, err := o.socket.writeSegments(*unwritten, writeInterval)
+	segments := *unwritten
+	if len(segments) > 1 && o.isolatesLastSegment.Load() {
+		segments = segments[:len(segments)-1]
+	}
+	writtenBytes, err := o.socket.writeSegments(segments, writeInterval)
 	o.reservation.account.transferredBytes.Add(int64(writtenBytes))
 	if writtenBytes > 0 {
 		o.hasWritten.Store(true)

@@ -47,8 +47,8 @@ func (c *connection) finishPending() {
 
 func (c *connection) finishGets() {
 	c.startTimeout()
-	var err error
-	if c.needsLatest() && c.pendingGetCount >= minConfirmedGets {
+	err := c.checkEnding()
+	if err == nil && c.needsLatest() && c.pendingGetCount >= minConfirmedGets {
 		err = c.confirmLatest(c.getContext())
 	}
 	if err == nil && c.tryCachedRead() {
@@ -86,6 +86,9 @@ func (c *connection) finishGets() {
 
 // tryAnswerLargeGet appends the value at index of batch, or the error of a fetch that did not complete.
 func (c *connection) tryAnswerLargeGet(index int) bool {
+	if c.checkEnding() != nil {
+		return false
+	}
 	c.startTimeout()
 	switch values, err := c.fetchValues([]int{index}); {
 	case err == nil:

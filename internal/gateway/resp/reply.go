@@ -48,6 +48,17 @@ func (r *reply) appendBulk(value []byte) {
 
 func (r *reply) appendString(value string) { r.appendBulk([]byte(value)) }
 
+// appendVerbatim appends text for people to read, which RESP3 marks as such.
+func (r *reply) appendVerbatim(text string) {
+	if !r.isRESP3 {
+		r.appendString(text)
+		return
+	}
+	text = "txt:" + text
+	r.appendHeader('=', int64(len(text)))
+	r.buffer = append(append(r.buffer, text...), '\r', '\n')
+}
+
 // appendNull appends a null, which in RESP2 has the marker of the type that it replaces.
 func (r *reply) appendNull(marker byte) {
 	if r.isRESP3 {

@@ -248,6 +248,15 @@ func (s *socket) endInput() {
 	s.handleEvents(unix.EPOLLIN)
 }
 
+// endOutput follows the last write. The client can still send. It is safe for concurrent use.
+func (s *socket) endOutput() {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if !s.isClosed {
+		_ = unix.Shutdown(s.descriptor, unix.SHUT_WR)
+	}
+}
+
 // abort fails all reads and writes, and causes a hangup event. It is safe for concurrent use.
 func (s *socket) abort() {
 	s.mutex.Lock()

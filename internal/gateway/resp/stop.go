@@ -58,7 +58,10 @@ func (c *connection) finishWrite() { c.writeMutex.Unlock() }
 
 // endReplies closes the connection after the replies so far. Unlike cancelCommands, it keeps those that are queued.
 func (c *connection) endReplies() {
-	c.flushAll()
+	if c.state == stateRefusing || c.state == stateEnding {
+		c.sendFinalReply()
+	}
+	c.output.flush()
 	c.output.discardsReplies, c.isClosing = true, true
 }
 

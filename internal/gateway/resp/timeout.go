@@ -3,8 +3,6 @@ package resp
 import (
 	"context"
 	"time"
-
-	"holloway.example/rootcast/client"
 )
 
 const (
@@ -58,31 +56,6 @@ func (c *connection) shareDeadline() {
 	t, timeout := &c.timeout, c.gateway.options.Timeout
 	if t.pipelineDeadline.IsZero() && time.Since(t.startTime) > timeout/toleranceDivisor {
 		t.pipelineDeadline = t.deadline.Add(timeout / graceDivisor)
-	}
-}
-
-// probeStore clears an expired pipelineDeadline once a read at Latest has succeeded.
-// That read runs in the background, so that an outage which continues delays no reply.
-func (c *connection) probeStore() {
-	g, b := c.gateway, &c.backlog
-	if b.probeResult == nil {
-		result := make(chan error, 1)
-		b.probeResult = result
-		g.goroutines.Go(func() {
-			g.memory.accountant.AddGatewayBytes(callBytes)
-			defer g.memory.accountant.AddGatewayBytes(-callBytes)
-			ctx, cancel := context.WithTimeout(g.lifetime, g.options.Timeout)
-			defer cancel()
-			_, err := c.user.session.GetMany(ctx, nil, client.Latest())
-			result <- err
-		})
-	}
-	select {
-	case err := <-b.probeResult:
-		if b.probeResult = nil; err == nil {
-			c.timeout.pipelineDeadline = time.Time{}
-		}
-	default:
 	}
 }
 

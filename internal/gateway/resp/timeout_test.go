@@ -12,6 +12,7 @@ import (
 func newTestConnection(t *testing.T) *connection {
 	g := &Gateway{lifetime: t.Context(), memory: newTestPool(), options: Options{Timeout: DefaultTimeout}}
 	c := g.newConnection(&socket{isClosed: true}, &user{}, 1)
+	c.libraryName = "go-redis"
 	c.startTimeout()
 	return c
 }

@@ -34,6 +34,9 @@ type transaction struct {
 	hasSeenChange bool
 }
 
+// isActive reports whether a later command relies on the connection's WATCH or MULTI.
+func (t *transaction) isActive() bool { return t.isOpen || len(t.watches) > 0 || t.hasSeenChange }
+
 func (t *transaction) reset() {
 	t.reservation.release()
 	*t = transaction{reservation: t.reservation}
@@ -115,7 +118,7 @@ func (c *connection) runExec(arguments [][]byte) error {
 		c.output.appendNull('*')
 		return nil
 	}
-	c.flushOrHold()
+	c.flushReplies()
 	c.startTimeout()
 	e := &execution{connection: c, steps: t.steps, watches: t.watches}
 	switch err := e.executeSteps(); {

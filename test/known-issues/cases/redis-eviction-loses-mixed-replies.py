@@ -2,7 +2,7 @@
 
 Each connection sends SET data and 10,000 alternating PINGs and SETs during an outage of 5 s.
 The client reads the first failure, and then nothing for 4 s.
-Like ioredis, it resends the unanswered commands of a closed connection.
+Like ioredis, it resends the unanswered commands of a closed connection, unless it has read a line that is not RESP.
 Meanwhile another client writes values of 500 kB. With --control, the first client reads without that pause.
 """
 
@@ -31,7 +31,9 @@ def run_pipeline(broker: Node, index: int) -> None:
     time.sleep(PAUSE_SECONDS)
     reply_count = 0
     with contextlib.suppress(ConnectionResetError):
-        while reply_count < COMMAND_COUNT and connection.reader.readline().endswith(b"\n"):
+        while reply_count < COMMAND_COUNT and (line := connection.reader.readline()).endswith(b"\n"):
+            if line.startswith(b"?"):
+                return
             reply_count += 1
     connection = RedisConnection(broker)
     connection.socket.sendall(b"".join(commands[reply_count:]))

@@ -19,8 +19,9 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
     connection.socket.setblocking(False)
     commands = [b"ROOTCAST.BARRIER job/1/ready 0 2 50\r\n"]
     commands += [b"SET job/1/%d value\r\n" % index for index in range(WRITE_COUNT)]
-    reply_count = 0
-    while reply_count <= WRITE_COUNT:
+    replies = b""
+    # Unlike ioredis, the client sends its remaining commands even after the line that ends the connection.
+    while commands or (replies.count(b"\n") <= WRITE_COUNT and b"\n?" not in replies):
         with contextlib.suppress(BlockingIOError):
             while commands:
                 connection.socket.send(commands[0])
@@ -28,7 +29,8 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
         for _ in range(READS_PER_PAUSE):
             time.sleep(0.1)
             with contextlib.suppress(BlockingIOError):
-                reply_count += connection.socket.recv(1 << 20).count(b"\n")
+                replies += connection.socket.recv(1 << 20)
+    time.sleep(0.5)  # A write that was sent last would commit meanwhile.
     applied_count = len(cluster.require_success(0, "list", "job/1/").splitlines())
     message = f"{applied_count} of {WRITE_COUNT} writes behind the aborted barrier were applied"
     check_condition(applied_count == 0, message)

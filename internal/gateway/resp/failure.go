@@ -1,0 +1,167 @@
+package resp
+
+import (
+	"bytes"
+	"fmt"
+
+	"holloway.example/rootcast/internal/kv"
+)
+
+const (
+	// maxFinalReplyBytes, with one more reply and the end line, fits one buffer of the kernel, which a write queues whole or not at all.
+	maxFinalReplyBytes = 30 << 10
+	// A full socket has at least minFullSocketBytes at the smallest SO_SNDBUF, unless it has
+	// several writes. At the default size, one long write fills it with over minDefaultFullSocketBytes.
+	minFullSocketBytes        = 2 << 10
+	minDefaultFullSocketBytes = 64 << 10
+	// endLineFormat is invalid RESP. Clients report it for every command of the pipeline, so it must not deny that any was applied.
+	endLineFormat = "?reconnect: no command ran after this failure: %.512s\r\n"
+)
+
+var (
+	errBehindFailure      = &redisError{"TRYAGAIN", "not run, because an earlier command of its pipeline failed"}
+	errFailedTransaction  = &redisError{"TRYAGAIN", "not run, because a pipeline failed during WATCH or MULTI: end the transaction, and reconnect"}
+	errInputBehindFailure = kv.Errorf(kv.CodeOverloaded, "%v", errBehindFailure)
+)
+
+// connectionState enforces that no write or barrier runs behind a failure, which is a command that did not complete.
+// They may depend on it, and go-redis resends a whole pipeline whose first reply is TRYAGAIN or late.
+//
+// The pipelineGuard tells a retry from the rest of the failed pipeline, unless the client reads replies while it still has
+// commands to send. If it may do so, only a new connection proves a retry, and the gateway ends this one. It sends a line that no
+// client can parse, because ioredis then rejects its unanswered commands, and resends them after a plain close. See journal/redis-failed-pipelines.md.
+type connectionState uint8
+
+// The state only rises.
+const (
+	// stateServing refuses writes only while the pipelineGuard is armed.
+	stateServing connectionState = iota
+	// stateRefusing refuses all writes, and runs the other commands until the connection can end.
+	stateRefusing
+	// stateEnding runs nothing, and collects refusals in the output's buffer. They and the end line are the final reply, which is
+	// one write: a client that read a failure and lost the end line, in a crash or an eviction, would resend the commands behind it.
+	stateEnding
+	// stateEnded discards input until the client closes, so that a client which is still sending can read the final reply.
+	stateEnded
+)
+
+// inputBurst is the input since the socket was last empty between commands. It also continues while the pipelineGuard is armed.
+type inputBurst struct{ byteCount, commandCount int }
+
+// checkGuard returns the refusal of a write or barrier, or nil.
+func (c *connection) checkGuard() error {
+	switch {
+	case c.isResend:
+		return errResent // TRYAGAIN would deny the effect of the original
+	case c.socket.guard.isArmed.Load():
+		return errBehindFailure
+	case c.state != stateServing:
+		return errFailedTransaction
+	}
+	return nil
+}
+
+// checkEnding returns the refusal of any command, or nil.
+func (c *connection) checkEnding() error {
+	switch {
+	case c.state < stateEnding:
+		return nil
+	case c.isResend:
+		return errResent
+	}
+	return errBehindFailure
+}
+
+// recordFailure precedes the reply to a command that did not complete.
+func (c *connection) recordFailure(err error) {
+	if c.socket.guard.isArmed.Swap(true) || c.state != stateServing {
+		return
+	}
+	c.failure = err
+	c.output.flush()
+	// A stop leaves later input unanswered, and ioredis would resend that without the failed command.
+	if !c.isGoRedis() && !c.isRedisPy() && (c.socket.hasUnreadInput() || !c.socket.isOutputRead() || c.gateway.isStopping()) {
+		c.state = stateRefusing
+	}
+	c.updateState()
+}
+
+// mayHaveUnsentCommands reports whether a full socket may have interrupted a client that reads before it resumes.
+func (c *connection) mayHaveUnsentCommands() bool {
+	switch {
+	case c.isGoRedis(): // it blocks until it has sent its pipeline
+		return false
+	case c.isRedisPy(): // redis.asyncio has the same name, and reads during a pipeline's write
+		return c.burst.byteCount >= minDefaultFullSocketBytes
+	}
+	return c.burst.commandCount > 1 || c.burst.byteCount >= minFullSocketBytes || c.hasPartialCommand()
+}
+
+// updateState follows a failure, and any later input or command.
+func (c *connection) updateState() {
+	isArmed := c.socket.guard.isArmed.Load()
+	if c.state == stateServing && isArmed && c.mayHaveUnsentCommands() {
+		c.state = stateRefusing
+	}
+	// ioredis reconnects silently, and would continue a transaction without its WATCH or MULTI.
+	// redis-py drops the replies of a pipeline that has the end line, and resends no part of one.
+	if c.state == stateRefusing && !c.transaction.isActive() && (!c.isRedisPy() || !isArmed) {
+		c.output.flush()
+		c.state = stateEnding
+	}
+}
+
+// finishInput follows the replies to the commands of one read.
+func (c *connection) finishInput() {
+	s := c.socket
+	switch {
+	case c.isClosing:
+		return
+	case c.state == stateEnding && s.hasUnreadInput():
+		s.mayHaveInput = true // the connection must not park with part of the final reply
+	case c.state == stateEnding:
+		c.sendFinalReply()
+	case c.state == stateRefusing && !c.transaction.isActive():
+		// A pool drops a connection that has unread data, so the end line follows redis-py's last read, and its retry succeeds.
+		s.setResumeOnRead(true)
+		if s.isOutputRead() && !s.hasUnreadInput() && !c.hasPartialCommand() {
+			c.sendFinalReply()
+		}
+	}
+	if c.state == stateEnded {
+		c.finishPending()
+		c.output.flush()
+		c.discarded = discardedCommand{}
+		c.input.discardAll()
+	}
+	if !s.mayHaveInput && !c.hasPartialCommand() && !s.guard.isArmed.Load() {
+		c.burst = inputBurst{}
+		if !s.guard.isTrackingPipeline() {
+			c.trace.resetPipeline()
+		}
+	}
+}
+
+// sendFinalReply writes the output's reply and the end line.
+func (c *connection) sendFinalReply() {
+	var failure reply
+	failure.appendError(c.failure)
+	o := &c.output
+	o.buffer = fmt.Appendf(o.buffer, endLineFormat, bytes.TrimSpace(failure.buffer[1:]))
+	o.isolatesLastSegment.Store(true)
+	o.flush()
+	c.state, o.discardsReplies = stateEnded, true
+	c.socket.setResumeOnRead(false)
+	// A client that is still connected will read the failure, so its next pipeline is a retry and not a resend.
+	if !c.socket.pollHangup() {
+		c.trace.resetPipeline()
+	}
+	if o.getQueuedBytes() == 0 {
+		c.socket.endOutput()
+		return
+	}
+	go func() {
+		<-o.drained
+		c.socket.endOutput()
+	}()
+}
