@@ -1,8 +1,12 @@
 package cli
 
 import (
+	"bytes"
+	"cmp"
 	"context"
 	"errors"
+	"fmt"
+	"slices"
 
 	"github.com/spf13/cobra"
 
@@ -25,7 +29,8 @@ every participant's earlier writes. A name can be used again for the next round.
 
 A rank counts only while its command waits. A timeout names the missing ranks and
 exits with status 2. With a session file, running the command again after a timeout
-or a crash prints the token of a round that completed with the first command.`,
+or a crash prints the token of a round that completed with the first command. If that
+was killed while it printed, the status is 3 until --previous-output is given.`,
 		Example: `  rootcast put "job/42/1/address/$rank" "$HOSTNAME:5000"
   token=$(rootcast barrier job/42/1/published --rank "$rank" --size 64)
   rootcast list job/42/1/address/ --values --token "$token"`,
@@ -35,6 +40,8 @@ or a crash prints the token of a round that completed with the first command.`,
 	// Strings, because the integer flags would read a zero-padded rank such as 010 as octal.
 	rankText := command.Flags().String("rank", "", "this process's `rank`, from 0 to size-1")
 	sizeText := command.Flags().String("size", "", "the `count` of ranks")
+	previousOutput := command.Flags().String("previous-output", "",
+		"`outcome` of the output of a command that was killed while it printed: \"lost\" prints its token, and \"received\" joins the next round")
 	requireFlags(command, "rank", "size")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		rank, err := parseCountFlag("--rank", *rankText)
@@ -45,17 +52,19 @@ or a crash prints the token of a round that completed with the first command.`,
 		if err != nil {
 			return err
 		}
-		return flags.runBarrier(arguments[0], rank, size)
+		return flags.runBarrier(arguments[0], rank, size, *previousOutput)
 	}
 	return command
 }
 
-func (f *clientFlags) runBarrier(name string, rank, size int) error {
-	if err := kv.ValidateBarrier(name, rank, size); err != nil {
+func (f *clientFlags) runBarrier(name string, rank, size int, previousOutput string) error {
+	if err := cmp.Or(kv.ValidateBarrier(name, rank, size), validateTimeout(f.timeout)); err != nil {
 		return err
 	}
-	var file *sessionFile
-	var joinedRounds []client.BarrierRound
+	if err := f.resolvePreviousOutput(name, rank, previousOutput); err != nil {
+		return err
+	}
+	var mark *outputMark
 	token, err := queryInSession(f, func(ctx context.Context, current *invocation) (client.Token, error) {
 		if err := current.session.PrepareBarrier(ctx, name, rank, size); err != nil {
 			return client.Token{}, err
@@ -63,8 +72,13 @@ func (f *clientFlags) runBarrier(name string, rank, size int) error {
 		if err := current.saveSession(ctx); err != nil {
 			return client.Token{}, err
 		}
-		file, joinedRounds = current.file, current.session.State().Barriers
-		return current.session.Barrier(ctx, name, rank, size)
+		mark = findOutputMark(current.file, name, rank)
+		token, err := current.session.Barrier(ctx, name, rank, size)
+		if err != nil || mark == nil {
+			return token, err
+		}
+		// The round stays in the session file until its token is printed.
+		return token, current.session.Restore(client.SessionState{Token: token, Barriers: []client.BarrierRound{mark.round}})
 	})
 	if aborted, ok := errors.AsType[*client.BarrierError](err); ok && f.isJSON {
 		result := abortedBarrierJSON{MissingCount: aborted.MissingCount, MissingRanks: append([]int{}, aborted.Missing...)}
@@ -73,12 +87,28 @@ func (f *clientFlags) runBarrier(name string, rank, size int) error {
 	if err != nil {
 		return err
 	}
-	// The round leaves the file before the output, because a reader of the output may start the next round at once.
-	err = f.printResult(resultJSON{Token: token})
-	if err != nil && file != nil {
-		state := file.state
-		state.Barriers = joinedRounds
-		err = errors.Join(err, file.save(f.command.Context(), state))
+	if mark == nil {
+		return f.printResult(resultJSON{Token: token})
 	}
-	return err
+	var line bytes.Buffer
+	if err := f.writeResult(&line, resultJSON{Token: token}); err != nil {
+		return err
+	}
+	return mark.printAndRemoveRound(f.command.Context(), f.command.OutOrStdout(), line.Bytes(), token)
+}
+
+func (f *clientFlags) resolvePreviousOutput(name string, rank int, previousOutput string) error {
+	if !slices.Contains([]string{"", outputLost, outputReceived}, previousOutput) {
+		return fmt.Errorf("--previous-output is %q: expected %q or %q", previousOutput, outputLost, outputReceived)
+	}
+	ctx, cancel := context.WithTimeout(f.command.Context(), f.timeout)
+	defer cancel()
+	file, err := f.openSessionFile(ctx)
+	if err != nil {
+		return err
+	}
+	if mark := findOutputMark(file, name, rank); mark != nil {
+		return mark.resolvePreviousOutput(ctx, previousOutput)
+	}
+	return nil
 }

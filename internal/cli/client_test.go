@@ -113,6 +113,7 @@ func TestClientCommands(t *testing.T) {
 		{"get", checkGet}, {"bytes", checkArbitraryBytes}, {"list and delete", checkListAndDelete},
 		{"list without pin", checkListWithoutPin},
 		{"transactions", checkTransactions}, {"session file", checkSessionFile}, {"barrier", checkBarrier}, {"status", checkStatus},
+		{"barrier killed during output", checkBarrierKilledDuringOutput}, {"next barrier during output", checkNextBarrierDuringOutput},
 		{"timeouts", checkTimeoutMessages}, {"terminal", checkTerminalOutput},
 		{"full output", checkFullOutput}, {"future token", checkFutureTokenIsNotSaved}, {"failed save", checkFailedSaveKeepsStatus},
 	} {

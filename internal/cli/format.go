@@ -88,10 +88,15 @@ type resultJSON struct {
 
 // printResult prints the token, or all of result with --json.
 func (f *clientFlags) printResult(result resultJSON) error {
+	return printSuccess(result.Token, func() error { return f.writeResult(f.command.OutOrStdout(), result) })
+}
+
+func (f *clientFlags) writeResult(output io.Writer, result resultJSON) error {
 	if f.isJSON {
-		return printSuccess(result.Token, func() error { return printJSONLine(f.command.OutOrStdout(), result) })
+		return printJSONLine(output, result)
 	}
-	return printToken(f.command, result.Token)
+	_, err := fmt.Fprintln(output, result.Token)
+	return err
 }
 
 // printColumns aligns the tab-separated cells of text.

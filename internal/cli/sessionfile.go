@@ -135,10 +135,7 @@ func createOwnFile(path string) bool {
 func lockFile(ctx context.Context, path string) (*flock.Flock, error) {
 	for {
 		lock := flock.New(path, flock.SetFlag(os.O_CREATE|os.O_RDWR|syscall.O_NOFOLLOW))
-		if _, err := lock.TryLockContext(ctx, sessionLockInterval); err != nil {
-			if ctx.Err() != nil {
-				return nil, kv.Errorf(kv.CodeUnavailable, "another process holds the lock of %q", path)
-			}
+		if err := waitForLock(ctx, lock); err != nil {
 			return nil, err
 		}
 		locked, err := lock.Stat()
@@ -149,6 +146,14 @@ func lockFile(ctx context.Context, path string) (*flock.Flock, error) {
 			return nil, err
 		}
 	}
+}
+
+func waitForLock(ctx context.Context, lock *flock.Flock) error {
+	_, err := lock.TryLockContext(ctx, sessionLockInterval)
+	if err != nil && ctx.Err() != nil {
+		return kv.Errorf(kv.CodeUnavailable, "another process holds the lock of %q", lock.Path())
+	}
+	return err
 }
 
 // save merges state into the file. It runs even if ctx has ended.
