@@ -13,7 +13,7 @@ enum { MAX_INDEX_AGE = 2048, REPORTS_SIZE_FLAG = 0x20, LIFETIME_FLAG = 0x40, NAN
 // and only a CommitReply, which is the recorded outcome of all attempts, is conclusive.
 struct commit {
   rootcast_txn txn;
-  int64_t *sums;
+  int64_t *sums, *results; // the outputs of rootcast_commit and rootcast_commit_with_results
   struct buffer body;
   uint64_t body_store; // zero if the next attempt needs a new body
   bool is_uncertain, has_outcome;
@@ -35,6 +35,10 @@ static size_t measure_txn(rootcast_txn txn) {
   return size;
 }
 
+static bool is_conditional_put(rootcast_operation_kind kind) {
+  return kind == ROOTCAST_PUT_IF_ABSENT || kind == ROOTCAST_PUT_IF_PRESENT;
+}
+
 static rootcast_status check_element(const char *name, int kind, int max_kind, rootcast_bytes key, rootcast_bytes value) {
   if (kind < 1 || kind > max_kind) return set_error(ROOTCAST_INVALID_ARGUMENT, "unknown %s kind %d", name, kind);
   RETURN_IF_ERROR(check_key("key", key));
@@ -52,8 +56,14 @@ static rootcast_status check_txn(rootcast_txn txn) {
   }
   for (size_t index = 0; index < txn.operation_count; index++) {
     const rootcast_operation *operation = &txn.operations[index];
-    RETURN_IF_ERROR(check_element("operation", operation->kind, ROOTCAST_APPEND, operation->key, operation->value));
+    int max_kind = is_conditional_put(operation->kind) ? ROOTCAST_PUT_IF_PRESENT : ROOTCAST_APPEND;
+    RETURN_IF_ERROR(check_element("operation", operation->kind, max_kind, operation->key, operation->value));
     if (operation->ttl_ms != 0) RETURN_IF_ERROR(check_ttl(operation->ttl_ms, 1));
+    int max_lifetime_count = operation->kind == ROOTCAST_PUT || is_conditional_put(operation->kind);
+    if ((operation->lease_id != 0) + (operation->ttl_ms != 0) > max_lifetime_count)
+      return set_error(ROOTCAST_INVALID_ARGUMENT,
+                       "write of key %s has lease %" PRIu64 " and TTL %" PRId64 " ms: only a put takes one of them",
+                       quote_bytes(operation->key).text, operation->lease_id, operation->ttl_ms);
   }
   return check_limit("commit size in bytes", measure_txn(txn), MAX_COMMIT_BYTES);
 }
@@ -89,16 +99,32 @@ static void encode_body(struct buffer *body, rootcast_txn txn, uint64_t log_inde
   }
 }
 
-static void take_sums(struct decoder *reply, const struct commit *commit) {
-  uint64_t sum_count = take_uint(reply), expected_count = 0;
+static void take_results(struct decoder *reply, const struct commit *commit) {
+  uint64_t result_count = take_uint(reply), expected_count = 0, sum_count = 0;
   for (size_t index = 0; index < commit->txn.operation_count; index++) {
     rootcast_operation_kind kind = commit->txn.operations[index].kind;
-    if (kind != ROOTCAST_ADD && !(kind & REPORTS_SIZE_FLAG)) continue;
-    int64_t sum = take_int(reply);
-    if (commit->sums) commit->sums[expected_count] = sum;
-    expected_count++;
+    bool has_sum = kind == ROOTCAST_ADD || kind & REPORTS_SIZE_FLAG, has_result = has_sum || is_conditional_put(kind);
+    int64_t result = has_result ? take_int(reply) : 0;
+    expected_count += has_result;
+    if (commit->results) commit->results[index] = result;
+    if (commit->sums && has_sum) commit->sums[sum_count++] = result;
   }
-  require_valid(reply, sum_count == expected_count);
+  require_valid(reply, result_count == expected_count);
+}
+
+static bool has_error_suffix(const char *suffix) {
+  size_t size = strlen(last_error.message), suffix_size = strlen(suffix);
+  return size >= suffix_size && strcmp(last_error.message + size - suffix_size, suffix) == 0;
+}
+
+// Replaces the error by which feature level 6, or a broker of release 0.8.0, refuses a conditional put. check_txn excludes
+// the other causes of these texts.
+static rootcast_status explain_refusal(rootcast_status status) {
+  if (status != ROOTCAST_INVALID_ARGUMENT ||
+      !(has_error_suffix("unknown operation kind 9") || has_error_suffix("unknown operation kind 10") ||
+        has_error_suffix("only a put takes one of them")))
+    return status;
+  return set_error(status, "a conditional put needs feature level 7 and a broker of release 0.9.0 or later: finish the upgrade");
 }
 
 static void handle_commit_reply(struct request *request, struct commit *commit) {
@@ -106,7 +132,7 @@ static void handle_commit_reply(struct request *request, struct commit *commit) 
   rootcast_status outcome = (rootcast_status)take_uint(reply);
   rootcast_bytes message = take_bytes(reply);
   uint64_t version = take_uint(reply), log_index = take_uint(reply), failed_condition = take_uint(reply);
-  if (outcome == ROOTCAST_OK) take_sums(reply, commit);
+  if (outcome == ROOTCAST_OK) take_results(reply, commit);
   require_valid(reply, outcome != ROOTCAST_CONDITION_FAILED || failed_condition < commit->txn.condition_count);
   if (!accept_reply(request, version)) return;
   request->connection->log_index = MAX(request->connection->log_index, log_index);
@@ -155,11 +181,11 @@ static void send_commit(struct request *request, struct commit *commit) {
   if (request->was_sent && !request->was_refused) commit->is_uncertain = true;
 }
 
-rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums) {
+static rootcast_status run_attempts(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums, int64_t *results) {
   for (size_t index = 0; index < txn.operation_count; index++) {
     if (txn.operations[index].lease_id != 0) RETURN_IF_ERROR(bind_lease_store(call->session, txn.operations[index].lease_id));
   }
-  struct commit commit = {.txn = txn, .sums = sums};
+  struct commit commit = {.txn = txn, .sums = sums, .results = results};
   struct request request = {
       .call = call, .needs_log_index = true, .extra_timeout = (int64_t)measure_txn(txn) * NANOSECONDS_PER_BYTE};
   int64_t start_time = read_clock(), deadline = call->deadline;
@@ -182,12 +208,26 @@ rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *
   return set_error(ROOTCAST_OUTCOME_UNKNOWN, "the commit was applied once or not at all; last error: %s", last_error.message);
 }
 
-rootcast_status rootcast_commit(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
-                                rootcast_token *token, int64_t *sums) {
+rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums) {
+  return run_attempts(call, txn, token, sums, NULL);
+}
+
+static rootcast_status commit_txn(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
+                                  rootcast_token *token, int64_t *sums, int64_t *results) {
   struct call call;
   RETURN_IF_ERROR(start_call(&call, session, options));
   RETURN_IF_ERROR(check_txn(txn));
-  return run_commit(&call, txn, token, sums);
+  return explain_refusal(run_attempts(&call, txn, token, sums, results));
+}
+
+rootcast_status rootcast_commit(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
+                                rootcast_token *token, int64_t *sums) {
+  return commit_txn(session, txn, options, token, sums, NULL);
+}
+
+rootcast_status rootcast_commit_with_results(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
+                                             rootcast_token *token, int64_t *results) {
+  return commit_txn(session, txn, options, token, NULL, results);
 }
 
 rootcast_status rootcast_put(rootcast_session *session, rootcast_bytes key, rootcast_bytes value, const rootcast_options *options,

@@ -2,7 +2,7 @@
 //
 // A call blocks, and reconnects, fails over and retries until its timeout. Clients, sessions and
 // leases are safe for concurrent use, and clients and sessions remain usable in a forked child.
-// options may always be NULL, and so may the outputs named token, sum and sums of a write or barrier.
+// options may always be NULL, and so may the outputs named token, sum, sums and results of a write or barrier.
 #ifndef ROOTCAST_H
 #define ROOTCAST_H
 
@@ -137,7 +137,10 @@ typedef enum {
   ROOTCAST_DELETE_PREFIX,     // key ends in "/" and has no empty component
   ROOTCAST_DELETE_RAW_PREFIX, // "job/1" also deletes "job/10"
   ROOTCAST_ADD,               // adds delta to a decimal value; an absent key counts as 0
-  ROOTCAST_APPEND
+  ROOTCAST_APPEND,
+  // Puts that are skipped unless the earlier operations leave the key absent, or present. They need feature level 7.
+  ROOTCAST_PUT_IF_ABSENT = 9,
+  ROOTCAST_PUT_IF_PRESENT
 } rootcast_operation_kind;
 
 typedef struct {
@@ -159,6 +162,10 @@ typedef struct {
 // Applies txn atomically and at most once. sums receives the new value of each ROOTCAST_ADD, in order.
 rootcast_status rootcast_commit(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
                                 rootcast_token *token, int64_t *sums);
+// Like rootcast_commit, but results receives one element for each operation: the new value of a ROOTCAST_ADD,
+// 1 for a conditional put that was applied, and otherwise 0.
+rootcast_status rootcast_commit_with_results(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
+                                             rootcast_token *token, int64_t *results);
 rootcast_status rootcast_put(rootcast_session *session, rootcast_bytes key, rootcast_bytes value, const rootcast_options *options,
                              rootcast_token *token);
 rootcast_status rootcast_delete(rootcast_session *session, rootcast_bytes key, const rootcast_options *options,

@@ -209,32 +209,36 @@ DEFINE_FUNCTION(observe) {
   return raise_error(rootcast_observe(session, token)) ? NULL : Py_NewRef(Py_None);
 }
 
+static PyObject *build_operation_result(rootcast_operation_kind kind, int64_t result) {
+  if (kind == ROOTCAST_PUT_IF_ABSENT || kind == ROOTCAST_PUT_IF_PRESENT) return PyBool_FromLong(result != 0);
+  return kind == ROOTCAST_ADD ? PyLong_FromLongLong(result) : Py_NewRef(Py_None);
+}
+
 DEFINE_FUNCTION(commit) {
   PyObject *condition_tuple, *operation_tuple;
   PARSE_CALL("O!O!", &PyTuple_Type, &condition_tuple, &PyTuple_Type, &operation_tuple);
-  size_t condition_count = PyTuple_Size(condition_tuple), operation_count = PyTuple_Size(operation_tuple), sum_count = 0;
+  size_t condition_count = PyTuple_Size(condition_tuple), operation_count = PyTuple_Size(operation_tuple);
   rootcast_condition *conditions = PyMem_Calloc(condition_count, sizeof *conditions);
   rootcast_operation *operations = PyMem_Calloc(operation_count, sizeof *operations);
-  int64_t *sums = PyMem_Calloc(operation_count, sizeof *sums);
-  bool is_valid = (conditions && operations && sums) || PyErr_NoMemory();
+  int64_t *results = PyMem_Calloc(operation_count, sizeof *results);
+  bool is_valid = (conditions && operations && results) || PyErr_NoMemory();
   for (size_t index = 0; is_valid && index < condition_count; index++)
     is_valid = convert_condition(PyTuple_GetItem(condition_tuple, index), &conditions[index]);
-  for (size_t index = 0; is_valid && index < operation_count; index++) {
+  for (size_t index = 0; is_valid && index < operation_count; index++)
     is_valid = convert_operation(PyTuple_GetItem(operation_tuple, index), &operations[index]);
-    sum_count += operations[index].kind == ROOTCAST_ADD;
-  }
   rootcast_txn txn = {conditions, condition_count, operations, operation_count};
   rootcast_token token = {0};
   rootcast_status status = ROOTCAST_OK;
-  if (is_valid) RUN_WITHOUT_GIL(status = rootcast_commit(session, txn, &options, &token, sums));
-  PyObject *sum_list = is_valid && !raise_error(status) ? PyList_New(sum_count) : NULL;
-  for (size_t index = 0; sum_list && index < sum_count; index++) {
-    if (!set_item(sum_list, index, PyLong_FromLongLong(sums[index]))) Py_CLEAR(sum_list);
+  if (is_valid) RUN_WITHOUT_GIL(status = rootcast_commit_with_results(session, txn, &options, &token, results));
+  PyObject *result_list = is_valid && !raise_error(status) ? PyList_New(operation_count) : NULL;
+  for (size_t index = 0; result_list && index < operation_count; index++) {
+    PyObject *result = build_operation_result(operations[index].kind, results[index]);
+    if (!set_item(result_list, index, result)) Py_CLEAR(result_list);
   }
   PyMem_Free(conditions);
   PyMem_Free(operations);
-  PyMem_Free(sums);
-  return sum_list ? Py_BuildValue("(KK)N", token.store, token.version, sum_list) : NULL;
+  PyMem_Free(results);
+  return result_list ? Py_BuildValue("(KK)N", token.store, token.version, result_list) : NULL;
 }
 
 DEFINE_FUNCTION(delete_key) {

@@ -42,6 +42,18 @@ def test_transaction_is_atomic(session: Session, prefix: str, key: str) -> None:
     assert session.get_values([log_key, prefix + "absent"]) == [b"\x00", None]
 
 
+def test_conditional_puts_report_whether_they_applied(session: Session, key: str) -> None:
+    first, second = Operation.put_if_absent(key, b"1", ttl=60), Operation.put_if_absent(key, b"2")
+    commit = session.commit(
+        [Operation.put_if_present(key, b"0"), first, second, Operation.add(key, 4), Operation.append(key, b"!")]
+    )
+    assert str(pickle.loads(pickle.dumps(commit)).results) == "[False, True, False, 5, None]"
+    assert commit == (session.token, [5])
+    assert session.get(key).value == b"5!"
+    with pytest.raises(InvalidArgumentError, match="only a put takes one of them"):
+        session.commit([Operation.put_if_absent(key, b"", lease_id=1, ttl=1)])
+
+
 def test_largest_value_and_paged_listing(session: Session, peer: Session, prefix: str) -> None:
     expected = {f"{prefix}a/{index:05}".encode(): b"%d" % index for index in range(9000)}
     expected[f"{prefix}b".encode()] = (bytes(range(251)) * 70_000)[: 16 * MEBIBYTE]

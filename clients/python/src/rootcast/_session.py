@@ -71,13 +71,15 @@ class Session:
         self, operations: Iterable[Operation], conditions: Iterable[Condition] = (), *, timeout: float | None = None
     ) -> CommitResult:
         """Apply operations atomically and at most once, or raise ConditionFailedError."""
-        token, sums = _native.commit(
+        token, results = _native.commit(
             self._handle,
             self._select_timeout(timeout),
             _convert_elements(conditions, Condition),
             _convert_elements(operations, Operation),
         )
-        return CommitResult(Token(*token), sums)
+        commit = CommitResult(Token(*token), [result for result in results if type(result) is int])
+        commit.results = results
+        return commit
 
     def put(
         self,

@@ -2,6 +2,7 @@
 
 import math
 import operator
+from collections.abc import Sequence
 from typing import NamedTuple, TypeAlias
 
 from . import _native
@@ -124,6 +125,16 @@ class Operation(NamedTuple):
         return Operation(1, key, convert_value(value), 0, lease_id, 0 if ttl is None else convert_ttl(ttl))
 
     @staticmethod
+    def put_if_absent(key: Key, value: Value, *, lease_id: int | None = None, ttl: float | None = None) -> "Operation":
+        """A put that is skipped if the earlier operations leave key present."""
+        return Operation.put(key, value, lease_id=lease_id, ttl=ttl)._replace(kind=9)
+
+    @staticmethod
+    def put_if_present(key: Key, value: Value, *, lease_id: int | None = None, ttl: float | None = None) -> "Operation":
+        """A put that is skipped if the earlier operations leave key absent."""
+        return Operation.put(key, value, lease_id=lease_id, ttl=ttl)._replace(kind=10)
+
+    @staticmethod
     def delete(key: Key) -> "Operation":
         return Operation(2, key)
 
@@ -142,11 +153,16 @@ class Operation(NamedTuple):
         return Operation(6, key, convert_value(value))
 
 
-class CommitResult(NamedTuple):
-    """A commit's token, and the new value of each Operation.add, in order."""
-
+class _CommitFields(NamedTuple):
     token: Token
     sums: list[int]
+
+
+class CommitResult(_CommitFields):
+    """A commit's token, and the new value of each Operation.add, in order. It unpacks as these two."""
+
+    results: Sequence[int | bool | None] = ()
+    """For each operation: the sum of an add, whether a conditional put was applied, or None."""
 
 
 class Entry(NamedTuple):
