@@ -16,8 +16,8 @@ static char *unread_words;
 
 struct response {
   rootcast_result result;
-  int64_t sums[MAX_ELEMENTS];
-  size_t sum_count;
+  int64_t results[MAX_ELEMENTS];
+  size_t result_count;
 };
 
 static char *take_word(void) { return strsep(&unread_words, " \n"); }
@@ -63,10 +63,15 @@ static rootcast_status run_commit(const rootcast_options *options, struct respon
     operations[index].value = take_bytes();
     operations[index].delta = (int64_t)take_number();
     operations[index].lease_id = take_number();
-    response->sum_count += operations[index].kind == ROOTCAST_ADD;
   }
   rootcast_txn txn = {conditions, condition_count, operations, operation_count};
-  return rootcast_commit(session, txn, options, &response->result.snapshot, response->sums);
+  int64_t results[MAX_ELEMENTS] = {0};
+  rootcast_status status = rootcast_commit_with_results(session, txn, options, &response->result.snapshot, results);
+  for (size_t index = 0; index < operation_count; index++) {
+    rootcast_operation_kind kind = operations[index].kind;
+    if (kind == ROOTCAST_ADD || kind >= ROOTCAST_PUT_IF_ABSENT) response->results[response->result_count++] = results[index];
+  }
+  return status;
 }
 
 static rootcast_status run_read(const char *kind, const rootcast_options *options, rootcast_result *result) {
@@ -119,8 +124,8 @@ static void print_response(rootcast_status status, struct response response) {
   printf("%d", status);
   print_bytes(rootcast_wrap_string(status == ROOTCAST_OK ? "" : error->message));
   printf(" %" PRIu64 " %" PRIu64 " %zu %d %zu %zu", result->snapshot.store, result->snapshot.version,
-         has_failed_condition ? error->failed_condition : 0, result->is_reset, response.sum_count, result->entry_count);
-  for (size_t index = 0; index < response.sum_count; index++) printf(" %" PRId64, response.sums[index]);
+         has_failed_condition ? error->failed_condition : 0, result->is_reset, response.result_count, result->entry_count);
+  for (size_t index = 0; index < response.result_count; index++) printf(" %" PRId64, response.results[index]);
   for (size_t index = 0; index < result->entry_count; index++) {
     print_bytes(result->entries[index].key);
     print_bytes(result->entries[index].value);

@@ -12,14 +12,14 @@ class Response(NamedTuple):
     token: Token = Token(0, 0)
     entries: Sequence[Entry] = ()
     is_reset: bool = False
-    sums: Sequence[int] = ()
+    results: Sequence[int] = ()
     code: int = 0
     message: str = ""
     failed_condition: int = 0
 
     def print_line(self) -> None:
         entries = [f"x{entry.key.hex()} x{entry.value.hex()} {entry.modified_version}" for entry in self.entries]
-        numbers = *self.token, self.failed_condition, int(self.is_reset), len(self.sums), len(entries), *self.sums
+        numbers = *self.token, self.failed_condition, int(self.is_reset), len(self.results), len(entries), *self.results
         print(self.code, "x" + self.message.encode().hex(), *numbers, *entries, flush=True)
 
 
@@ -56,14 +56,16 @@ class Driver:
 
     def take_operation(self) -> Operation:
         kind, key, value, delta = self.take_number(), self.take_bytes(), self.take_bytes(), self.take_number()
-        return [
-            Operation.put(key, value, lease_id=self.take_number() or None),
-            Operation.delete(key),
-            Operation.delete_prefix(key),
-            Operation.delete_prefix(key, raw=True),
-            Operation.add(key, delta),
-            Operation.append(key, value),
-        ][kind - 1]
+        return {
+            1: Operation.put(key, value, lease_id=self.take_number() or None),
+            2: Operation.delete(key),
+            3: Operation.delete_prefix(key),
+            4: Operation.delete_prefix(key, raw=True),
+            5: Operation.add(key, delta),
+            6: Operation.append(key, value),
+            9: Operation.put_if_absent(key, value),
+            10: Operation.put_if_present(key, value),
+        }[kind]
 
     def read_entries(self, kind: str, freshness: Freshness, timeout: float) -> list[Entry]:
         if kind == "list":
@@ -88,8 +90,8 @@ class Driver:
                 condition_count, operation_count = self.take_number(), self.take_number()
                 conditions = [self.take_condition() for _ in range(condition_count)]
                 operations = [self.take_operation() for _ in range(operation_count)]
-                token, sums = session.commit(operations, conditions, timeout=timeout)
-                return Response(token, sums=sums)
+                commit = session.commit(operations, conditions, timeout=timeout)
+                return Response(commit.token, results=[int(result) for result in commit.results if result is not None])
             case "observe":
                 session.observe(str(token))
                 return Response()

@@ -47,7 +47,7 @@ const (
 	RuleVersionReused     Rule = "version-reused"     // commits and barrier completions have distinct versions
 	RuleVersionGap        Rule = "version-gap"        // every version belongs to one of them
 	RuleCommitOrder       Rule = "commit-order"       // a commit is ordered after everything that ended before it began
-	RuleCondition         Rule = "condition"          // conditions hold, or first fail, where the response says
+	RuleCondition         Rule = "condition"          // conditions hold, or first fail, and conditional puts apply, where the response says
 	RuleSum               Rule = "sum"                // adds return the model's sums
 	RuleSnapshot          Rule = "snapshot"           // reads, listings and watches equal the model at their version
 	RulePlainRead         Rule = "plain-read"         // GETs equal the model at fresh enough versions that do not decrease

@@ -76,14 +76,19 @@ func (m *model) findFalseCondition(conditions []kv.Condition) int {
 	})
 }
 
-// applyOperations returns the sums of the adds. Its error means that an add met a value that is no integer.
-func (m *model) applyOperations(operations []kv.Operation, version uint64) (sums []int64, err error) {
+// applyOperations returns a response with the results. Its error means that an add met a value that is no integer.
+func (m *model) applyOperations(operations []kv.Operation, version uint64) (results Response, err error) {
 	for _, operation := range operations {
 		item := &m.items[m.indexes[operation.Key]]
 		switch operation.Kind {
 		case kv.OperationPut:
 			// Clipping keeps a later append from writing into the history.
 			*item = modelItem{slices.Clip(operation.Value), version}
+		case kv.OperationPutIfAbsent, kv.OperationPutIfPresent:
+			isApplied := (item.version == 0) == (operation.Kind == kv.OperationPutIfAbsent)
+			if results.Applied = append(results.Applied, isApplied); isApplied {
+				*item = modelItem{slices.Clip(operation.Value), version}
+			}
 		case kv.OperationAppend:
 			*item = modelItem{append(item.value, operation.Value...), version}
 		case kv.OperationDelete:
@@ -92,11 +97,11 @@ func (m *model) applyOperations(operations []kv.Operation, version uint64) (sums
 			var sum int64
 			if item.version != 0 {
 				if sum, err = strconv.ParseInt(string(item.value), 10, 64); err != nil {
-					return nil, err
+					return Response{}, err
 				}
 			}
 			sum += operation.Delta
-			sums = append(sums, sum)
+			results.Sums = append(results.Sums, sum)
 			*item = modelItem{strconv.AppendInt(nil, sum, 10), version}
 		default:
 			for index := range m.scanPrefix(operation.Key) {
@@ -104,7 +109,7 @@ func (m *model) applyOperations(operations []kv.Operation, version uint64) (sums
 			}
 		}
 	}
-	return sums, nil
+	return results, nil
 }
 
 // appendEntries appends the entries that a read or a listing must return, without their Snapshot.

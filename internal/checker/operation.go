@@ -81,14 +81,21 @@ type Response struct {
 	// may be zero for an empty listing, of which the client reports no snapshot.
 	Token kv.Token `json:",omitzero"`
 	// Entries has one element for each key of a read, or for each entry of a listing.
-	Entries         []kv.Entry `json:",omitzero"`
-	Sums            []int64    `json:",omitzero"`
-	FailedCondition int        `json:",omitzero"`
+	Entries []kv.Entry `json:",omitzero"`
+	Sums    []int64    `json:",omitzero"`
+	// Applied tells for each conditional put of a commit whether it applied.
+	Applied         []bool `json:",omitzero"`
+	FailedCondition int    `json:",omitzero"`
 }
 
 // NewErrorResponse returns the response of a call that returned err. For a failed
 // condition, the caller also sets Token and FailedCondition.
 func NewErrorResponse(err error) Response { return Response{Error: err.Error(), Code: kv.CodeOf(err)} }
+
+// NewCommitResponse returns the response of a successful commit.
+func NewCommitResponse(token kv.Token, results []kv.Result) Response {
+	return Response{Token: token, Sums: kv.AppendSums(nil, results), Applied: kv.ListApplied(results)}
+}
 
 // NewReadResponse returns the response of a successful read or listing, with the
 // snapshot of its first entry. It retains entries.

@@ -83,11 +83,13 @@ func (r *replay) applyCommit(next *commit) {
 		r.addViolation(RuleCondition, next.Operation, "it applied at version %d, although condition %d was false: %v",
 			next.version, index, next.Txn.Conditions[index])
 	}
-	sums, err := r.model.applyOperations(next.Txn.Operations, next.version)
+	expected, err := r.model.applyOperations(next.Txn.Operations, next.version)
 	if err != nil {
 		r.addViolation(RuleSum, next.Operation, "it applied at version %d, although an add must fail: %v", next.version, err)
-	} else if next.hasSucceeded() && !slices.Equal(next.Sums, sums) {
-		r.addViolation(RuleSum, next.Operation, "the sums are %v, expected %v", next.Sums, sums)
+	} else if next.hasSucceeded() && !slices.Equal(next.Sums, expected.Sums) {
+		r.addViolation(RuleSum, next.Operation, "the sums are %v, expected %v", next.Sums, expected.Sums)
+	} else if next.hasSucceeded() && !slices.Equal(next.Applied, expected.Applied) {
+		r.addViolation(RuleCondition, next.Operation, "the conditional puts report %v, expected %v", next.Applied, expected.Applied)
 	}
 }
 

@@ -188,6 +188,14 @@ var commitCases = []ruleCase{
 		s.recordCommit(0, "a", 1).Txn.Conditions = []kv.Condition{{Kind: kv.ConditionValueEquals, Key: "k"}}
 		s.recordFinal(1, buildMarker("a", 1))
 	}},
+	{"skipped put reported as applied", []Rule{RuleCondition}, func(s *script) {
+		s.recordCommit(0, "a", 1, kv.Operation{Kind: kv.OperationPutIfPresent, Key: "k"}).Applied = []bool{true}
+		s.recordFinal(1, buildMarker("a", 1))
+	}},
+	{"skipped put took effect", []Rule{RuleSnapshot}, func(s *script) {
+		s.recordCommit(0, "a", 1, kv.Operation{Kind: kv.OperationPutIfPresent, Key: "k"}).Applied = []bool{false}
+		s.recordFinal(1, buildMarker("a", 1), buildEntry("k", "", 1))
+	}},
 	{"wrong sum", []Rule{RuleSum}, func(s *script) {
 		s.recordCommit(0, "a", 1, kv.Operation{Kind: kv.OperationAdd, Key: "n", Delta: 5}).Sums = []int64{10}
 		s.recordFinal(1, buildMarker("a", 1), buildEntry("n", "5", 1))

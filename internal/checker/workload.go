@@ -39,6 +39,8 @@ type WorkloadConfig struct {
 	// SessionCount is the number of sessions, whose IDs start at 0. Only they call
 	// barriers. Next also accepts higher IDs, for short-lived sessions.
 	SessionCount int
+	// OmitsConditionalPuts is for a store or a broker that does not support them.
+	OmitsConditionalPuts bool
 }
 
 // Workload generates requests that follow the package's convention, in every
@@ -190,6 +192,10 @@ func (w *Workload) drawTxn() kv.Txn {
 	}
 	for range 1 + w.random.IntN(3) {
 		txn.Operations = append(txn.Operations, w.drawBlindWrite())
+	}
+	for count := 0; count < 2 && !w.config.OmitsConditionalPuts && txn.Operations[0].Kind == kv.OperationAdd && w.drawChance(2); count++ {
+		kind := kv.OperationPutIfAbsent + kv.OperationKind(w.random.IntN(2))
+		txn.Operations = append(txn.Operations, kv.Operation{Kind: kind, Key: w.drawDataKey(), Value: w.drawValue()})
 	}
 	for len(txn.Conditions) < 2 && w.drawChance(4) {
 		txn.Conditions = append(txn.Conditions, w.drawCondition())

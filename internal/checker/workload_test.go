@@ -64,6 +64,7 @@ func runSimulation(seed uint64, operationCount int, bug storeBug) History {
 	}
 	s.recorder = NewRecorder(0, func() time.Duration { return s.now })
 	s.trees[0] = s.machine.State().Tree
+	s.applyBatch(statemachine.AppendLevel(nil, statemachine.NewestLevel))
 	for startedCount, runningCount := 0, 0; startedCount < operationCount || runningCount > 0; s.now += 10 * time.Millisecond {
 		id := SessionID(s.random.IntN(sessionCount))
 		switch session := &s.sessions[id]; {
@@ -145,7 +146,9 @@ func (s *simulation) executeCommit(txn kv.Txn) Response {
 			return NewErrorResponse(kv.ErrOutcomeUnknown)
 		}
 	}
-	response := Response{Code: reply.Result, Token: buildToken(reply.Version), Sums: reply.Results, FailedCondition: int(reply.FailedCondition)}
+	results, _ := reply.Results.Unpack(txn.Operations)
+	response := NewCommitResponse(buildToken(reply.Version), results)
+	response.Code, response.FailedCondition = reply.Result, int(reply.FailedCondition)
 	if reply.Result != kv.CodeOK {
 		response.Error = reply.Result.String()
 	}

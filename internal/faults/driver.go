@@ -20,7 +20,9 @@ import (
 // Each is a line of decimal numbers and byte strings, which are "x" and hexadecimal digits:
 //
 //	request:  KIND TIMEOUT_MS FRESHNESS STORE VERSION STALENESS_MS, and the fields in encodeRequest
-//	response: CODE MESSAGE STORE VERSION FAILED_CONDITION IS_RESET SUM_COUNT ENTRY_COUNT SUM... (KEY VALUE VERSION)...
+//	response: CODE MESSAGE STORE VERSION FAILED_CONDITION IS_RESET RESULT_COUNT ENTRY_COUNT RESULT... (KEY VALUE VERSION)...
+//
+// The results are kv.PackedResults.
 type driver struct {
 	process *exec.Cmd
 	input   io.WriteCloser
@@ -60,7 +62,7 @@ func (d *driver) executeRequest(request checker.Request, timeout time.Duration) 
 	if _, err := d.input.Write(append(encodeRequest(request, timeout), '\n')); err != nil {
 		return response, false, err
 	}
-	response, isReset, err = d.readResponse(timeout)
+	response, isReset, err = d.readResponse(request.Txn.Operations, timeout)
 	if request.Kind == checker.KindList {
 		for index := range response.Entries {
 			entry := &response.Entries[index]
@@ -126,18 +128,19 @@ func (b *hexBytes) Scan(state fmt.ScanState, _ rune) error {
 }
 
 // readResponse kills a driver that is far past timeout. The checker reports a shorter delay.
-func (d *driver) readResponse(timeout time.Duration) (response checker.Response, isReset bool, err error) {
+func (d *driver) readResponse(operations []kv.Operation, timeout time.Duration) (response checker.Response, isReset bool, err error) {
 	defer time.AfterFunc(timeout+defaultRecoveryTimeout, func() { _ = d.process.Process.Kill() }).Stop()
 	var message hexBytes
-	var sumCount, entryCount int
+	var resultCount, entryCount int
 	_, err = fmt.Fscan(d.output, &response.Code, &message, &response.Token.Store, &response.Token.Version,
-		&response.FailedCondition, &isReset, &sumCount, &entryCount)
+		&response.FailedCondition, &isReset, &resultCount, &entryCount)
 	response.Error = string(message)
-	for ; err == nil && sumCount > 0; sumCount-- {
-		var sum int64
-		_, err = fmt.Fscan(d.output, &sum)
-		response.Sums = append(response.Sums, sum)
+	packed := make(kv.PackedResults, resultCount)
+	for index := 0; err == nil && index < len(packed); index++ {
+		_, err = fmt.Fscan(d.output, &packed[index])
 	}
+	results, _ := packed.Unpack(operations) // The checker reports missing results.
+	response.Sums, response.Applied = kv.AppendSums(nil, results), kv.ListApplied(results)
 	for ; err == nil && entryCount > 0; entryCount-- {
 		var key, value hexBytes
 		var version uint64

@@ -72,7 +72,7 @@ func (s *driverSession) runProcess(command string, reportStart func(), run func(
 		reportStart()
 		return err
 	}
-	_, _, err = s.driver.readResponse(s.config.RecoveryTimeout)
+	_, _, err = s.driver.readResponse(nil, s.config.RecoveryTimeout)
 	if reportStart(); err == nil {
 		err = run(s)
 	}

@@ -19,7 +19,7 @@ func executeRequest(ctx context.Context, session *client.Session, request checke
 	case checker.KindCommit, checker.KindLeaseCommit:
 		var result client.CommitResult
 		result, err = session.Commit(ctx, request.Txn)
-		response = checker.Response{Token: result.Token, Sums: result.Sums}
+		response = checker.NewCommitResponse(result.Token, result.Results)
 	case checker.KindBarrier:
 		response.Token, err = session.Barrier(ctx, request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size)
 	case checker.KindObserve:

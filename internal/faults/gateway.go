@@ -157,10 +157,15 @@ func (s *gatewaySession) executeRequest(ctx context.Context, request checker.Req
 func (s *gatewaySession) commit(ctx context.Context, txn kv.Txn) (response checker.Response, err error) {
 	pipeline := s.store.TxPipeline()
 	var sums []*redis.IntCmd
+	var conditionalPuts []*redis.BoolCmd
 	for _, operation := range txn.Operations {
 		switch operation.Kind {
 		case kv.OperationPut:
 			pipeline.Set(ctx, operation.Key, operation.Value, 0)
+		case kv.OperationPutIfAbsent:
+			conditionalPuts = append(conditionalPuts, pipeline.SetNX(ctx, operation.Key, operation.Value, 0))
+		case kv.OperationPutIfPresent:
+			conditionalPuts = append(conditionalPuts, pipeline.SetXX(ctx, operation.Key, operation.Value, 0))
 		case kv.OperationAdd:
 			sums = append(sums, pipeline.IncrBy(ctx, operation.Key, operation.Delta))
 		case kv.OperationAppend:
@@ -181,6 +186,9 @@ func (s *gatewaySession) commit(ctx context.Context, txn kv.Txn) (response check
 	}
 	for _, sum := range sums {
 		response.Sums = append(response.Sums, sum.Val())
+	}
+	for _, put := range conditionalPuts {
+		response.Applied = append(response.Applied, put.Val())
 	}
 	response.Token, err = client.ParseToken(fmt.Sprint(token.Val()))
 	return response, err

@@ -52,6 +52,8 @@ type LoadConfig struct {
 	Drivers []string
 	// AbandonsArrivals adds barrier calls that end early after the faults have healed, which takes about 6 s.
 	AbandonsArrivals bool
+	// HasPreviousRelease limits the load to the operations that the previous release has.
+	HasPreviousRelease bool
 }
 
 // Load runs the checker's workload through the public client, and records it.
@@ -89,7 +91,7 @@ func DialLoad(ctx context.Context, config LoadConfig) (*Load, error) {
 		config: config, startTime: time.Now(),
 		workload: checker.NewWorkload(checker.WorkloadConfig{
 			Seed: config.Seed, Prefix: keyPrefix, Clock: config.Clock,
-			SessionCount: longSessionCount,
+			SessionCount: longSessionCount, OmitsConditionalPuts: config.HasPreviousRelease,
 		}),
 	}
 	load.recorder = checker.NewRecorder(config.Clock, load.readTime)

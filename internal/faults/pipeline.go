@@ -125,7 +125,7 @@ func (p *pipelineLoad) submitRequest(ctx context.Context, session *client.Sessio
 	switch request.Kind {
 	case checker.KindCommit:
 		p.pipeline.Commit(ctx, session, request.Txn, func(result client.CommitResult, err error) {
-			finish(applyError(checker.Response{Token: result.Token, Sums: result.Sums}, err))
+			finish(applyError(checker.NewCommitResponse(result.Token, result.Results), err))
 		})
 	case checker.KindRead:
 		p.pipeline.GetMany(ctx, session, request.Keys, func(borrowed []client.Entry, err error) {

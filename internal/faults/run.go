@@ -119,7 +119,7 @@ func (r *runner) runCluster(parent context.Context) (result Result, err error) {
 		return result, fmt.Errorf("start cluster: %w", err)
 	}
 	loadConfig := LoadConfig{Endpoints: r.listEndpoints(), Seed: r.plan.Seed, RecoveryTimeout: r.options.RecoveryTimeout, Drivers: r.options.Drivers}
-	loadConfig.AbandonsArrivals = r.plan.AbandonsArrivals
+	loadConfig.AbandonsArrivals, loadConfig.HasPreviousRelease = r.plan.AbandonsArrivals, r.options.PreviousBinary != ""
 	if r.load, err = DialLoad(ctx, loadConfig); err != nil {
 		r.reportFailure(err)
 		return result, r.stopCluster()

@@ -94,3 +94,13 @@ func AppendSums(sums []int64, results []Result) []int64 {
 	}
 	return sums
 }
+
+// ListApplied returns the IsApplied of each conditional put in results, in order.
+func ListApplied(results []Result) (applied []bool) {
+	for _, result := range results {
+		if result.Kind == ResultIsApplied {
+			applied = append(applied, result.IsApplied)
+		}
+	}
+	return applied
+}

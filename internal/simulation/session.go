@@ -48,7 +48,7 @@ func (s *session) executeRequest(ctx context.Context, request *checker.Request) 
 	case checker.KindCommit, checker.KindLeaseCommit:
 		var result clientcore.CommitResult
 		result, err = s.commitTxn(ctx, request.Txn)
-		response = checker.Response{Token: result.Token, Sums: result.Sums}
+		response = checker.NewCommitResponse(result.Token, result.Results)
 	case checker.KindBarrier:
 		response.Token, err = s.waitAtBarrier(ctx, request.Barrier)
 	default:
