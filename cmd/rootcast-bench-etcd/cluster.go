@@ -162,6 +162,13 @@ func (c *cluster) Dial(context.Context, int) (target.Connection, error) {
 	return session{client: c.clients[c.dialCount.Add(1)%clientCount]}, nil
 }
 
+var emulations = map[target.Call]string{
+	target.CallFence:     target.FenceEmulation,
+	target.CallAllgather: target.AllgatherEmulation,
+}
+
+func (*cluster) DescribeEmulation(call target.Call) string { return emulations[call] }
+
 func (c *cluster) FetchStatus(ctx context.Context) (kv.Status, error) {
 	var status kv.Status
 	for _, member := range c.members {

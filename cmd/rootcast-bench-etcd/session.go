@@ -1,10 +1,12 @@
 package main
 
 import (
+	"bytes"
 	"context"
 	"errors"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"sync/atomic"
 	"time"
 
@@ -16,7 +18,12 @@ import (
 	"holloway.example/rootcast/internal/kv"
 )
 
-const maxRetryDelay = 20 * time.Millisecond
+const (
+	maxRetryDelay = 20 * time.Millisecond
+	// These end the keys of a barrier, which a listing omits.
+	arrivalsSuffix = "/arrivals"
+	releaseSuffix  = "/released"
+)
 
 // session is both a connection and a session. A version is an etcd revision.
 type session struct {
@@ -135,7 +142,9 @@ func (s session) List(ctx context.Context, prefix string, _ uint64) ([]kv.Entry,
 	if err != nil {
 		return nil, err
 	}
-	matches := response.Get().Kvs
+	matches := slices.DeleteFunc(response.Get().Kvs, func(match *mvccpb.KeyValue) bool {
+		return bytes.HasSuffix(match.Key, []byte(arrivalsSuffix)) || bytes.HasSuffix(match.Key, []byte(releaseSuffix))
+	})
 	entries := make([]kv.Entry, len(matches))
 	for index, match := range matches {
 		entries[index] = s.convertEntry(string(match.Key), matches[index:], response.Get().Header.Revision)
@@ -146,7 +155,7 @@ func (s session) List(ctx context.Context, prefix string, _ uint64) ([]kv.Entry,
 // Barrier counts arrivals in the version of one key, so that an arrival costs one
 // write whatever the size. The last rank writes a second key, which the others watch.
 func (s session) Barrier(ctx context.Context, name string, _, size int) (uint64, error) {
-	arrivalsKey, releaseKey := name+"/arrivals", name+"/released"
+	arrivalsKey, releaseKey := name+arrivalsSuffix, name+releaseSuffix
 	response, err := s.execute(ctx, clientv3.OpPut(arrivalsKey, "", clientv3.WithPrevKV()))
 	if err != nil {
 		return 0, err
@@ -168,4 +177,12 @@ func (s session) Barrier(ctx context.Context, name string, _, size int) (uint64,
 		}
 	}
 	return 0, fmt.Errorf("watch of barrier %q ended: %w", name, context.Cause(ctx))
+}
+
+func (s session) Fence(ctx context.Context, name string, rank, size int, operations []kv.Operation) (uint64, error) {
+	return target.EmulateFence(ctx, s, name, rank, size, operations)
+}
+
+func (s session) Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {
+	return target.EmulateAllgather(ctx, s, name, rank, size, value)
 }

@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/bench/report"
 	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/testcluster"
 )
 
 // runsMainVariable makes the test executable act as rootcast-bench, and so as its nodes too.
@@ -22,6 +23,7 @@ func TestMain(m *testing.M) {
 }
 
 func TestFaultWorkloadsRunFromOneExecutable(t *testing.T) {
+	testcluster.SkipIfShort(t)
 	for workload, expectedPhases := range map[string][]string{
 		"lag":     {"no_delay", "announce_delay", "link_delay", "relay_paused", "relay_resumed"},
 		"restart": {"restarted", "resumed"},

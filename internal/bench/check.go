@@ -29,6 +29,9 @@ func (r *request) checkEntries(entries []kv.Entry, floor uint64, expected presen
 				r.keys[0], snapshot.Version, key, entry.Snapshot.Version)
 		case entry.Found != bool(expected):
 			return fmt.Errorf("key %q has found=%t at snapshot %d, expected found=%t", key, entry.Found, snapshot.Version, expected)
+		case r.call.maxModifiedVersion != 0 && entry.ModifiedVersion > r.call.maxModifiedVersion:
+			return fmt.Errorf("a barrier released a rank at version %d, before a participant's write of %q at version %d",
+				r.call.maxModifiedVersion, key, entry.ModifiedVersion)
 		case entry.Found:
 			if err := r.checkValue(key, entry); err != nil {
 				return err
@@ -104,6 +107,9 @@ func (r *request) addSpan(span ledger.Span) error {
 // checkBarrier checks that each rank's token covers the write that every rank
 // made before it arrived. Both slices hold 0 for a call that failed or was not made.
 func (g *generator) checkBarrier(name string, written, released []uint64) {
+	if len(written) == 0 {
+		return
+	}
 	lastWrite, missingRank := slices.Max(written), slices.Index(written, 0)
 	for rank, version := range released {
 		switch {

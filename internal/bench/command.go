@@ -67,7 +67,7 @@ func (p *Program) Run(ctx context.Context, arguments []string) int {
 		summary.Timeline = result.SummarizeTimeline(int(cmp.Or(timelineInterval, defaultInterval)/time.Second), includesNodes)
 		return p.printSummary(summary, printsJSON)
 	}
-	root.AddCommand(p.newRunCommand(printResult), newMergeCommand(printResult))
+	root.AddCommand(p.newRunCommand(printResult), newMergeCommand(printResult), p.newRankCommand())
 	root.SetArgs(arguments)
 	root.SetOut(p.Output)
 	root.SetErr(p.ErrorOutput)

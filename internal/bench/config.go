@@ -22,6 +22,8 @@ const (
 	// minSessionCount is the fewest sessions of one generator with which every workload can form its jobs.
 	minSessionCount = 20
 	maxRate         = 1e9
+	// maxRankProcessCount keeps the write IDs of all rank processes distinct.
+	maxRankProcessCount = 1024
 )
 
 // scaleDefaults maps each scale to the flags that it sets.
@@ -46,6 +48,10 @@ var scaleDefaults = map[string]map[string]string{
 		"members": "5", "brokers": "4000", "sessions": "250000", "keys": "50000000",
 		"commit-rate": "40000", "read-rate": "2000000", "duration": "60s", "warmup": "10s", "metrics-interval": "10s",
 	},
+	"exascale": {
+		"members": "5", "brokers": "12000", "sessions": "1000000", "keys": "200000000",
+		"commit-rate": "160000", "read-rate": "8000000", "duration": "60s", "warmup": "10s", "metrics-interval": "10s",
+	},
 }
 
 // config holds the flags of the run command. Flags keep their names and meanings,
@@ -54,18 +60,21 @@ type config struct {
 	report.Parameters
 	cluster target.Options
 
-	duration, warmup, timeout, hopDelay time.Duration
-	connectionsPerBroker, concurrency   int
-	generatorIndex                      int
-	watchCount, leaseCount              int
-	leaseTTL                            time.Duration
-	startTime                           time.Time
-	outputPath, profileDirectory        string
-	summaryPath                         string
-	phases, metricsEndpoints            []string
-	metricsInterval                     time.Duration
-	heavyConnectionCount                int
-	reusesKeys                          bool
+	duration, warmup, timeout, hopDelay    time.Duration
+	connectionsPerBroker, concurrency      int
+	generatorIndex                         int
+	watchCount, leaseCount                 int
+	leaseTTL                               time.Duration
+	startTime                              time.Time
+	outputPath, profileDirectory           string
+	summaryPath                            string
+	phases, metricsEndpoints               []string
+	metricsInterval                        time.Duration
+	heavyConnectionCount                   int
+	reusesKeys                             bool
+	deadline                               time.Duration
+	exchangePlacement                      string
+	rankProcessCount, allgatherCallerCount int
 }
 
 func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
@@ -78,6 +87,7 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.StringSliceVar(&c.phases, "phases", nil, "slowdowns of degraded or activities of noisy, by name or by one word of it, such as leader_delay,relay,cpu (default: all)")
 	flags.DurationVar(&c.warmup, "warmup", 0, "unmeasured time before it (default: the scale's)")
 	flags.DurationVar(&c.timeout, "timeout", 10*time.Second, "time after which a request fails")
+	flags.DurationVar(&c.deadline, "deadline", 0, "time after which the whole run writes all stacks and fails (default: 20m, plus a multiple of --duration)")
 
 	flags.IntVar(&c.MemberCount, "members", 0, "members (default: the scale's)")
 	flags.IntVar(&c.BrokerCount, "brokers", 0, "brokers (default: the scale's)")
@@ -87,6 +97,12 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.Float64Var(&c.OfferedCommitRate, "commit-rate", 0, "commits a second (default: the scale's)")
 	flags.Float64Var(&c.OfferedReadRate, "read-rate", 0, "keys read a second (default: the scale's)")
 	flags.IntVar(&c.concurrency, "concurrency", 0, "requests in flight from each generator in saturate (default: its sessions, up to 4096)")
+	flags.StringVar(&c.ExchangeMode, "exchange-mode", string(modePut), "calls with which ranks publish their addresses: put, fence or allgather")
+	flags.IntVar(&c.RankCount, "ranks", 0, "ranks of the large job in exchange and restart-job (default: 80% of --sessions)")
+	flags.StringVar(&c.ExchangeReads, "exchange-reads", readsSparse, "its reads: sparse (16 peers for each rank), or all (every address, once on each broker)")
+	flags.StringVar(&c.exchangePlacement, "exchange-placement", placementAll, "its brokers: all, or relay (the children of the first relay)")
+	flags.IntVar(&c.allgatherCallerCount, "allgather-callers", 1, "its callers of allgather on each broker, each for an equal share of the ranks")
+	flags.IntVar(&c.rankProcessCount, "rank-processes", automaticProcessCount, "its processes, at most one for each broker; 0 for the generator's own, or -1 for one for each 12,500 ranks")
 	flags.IntVar(&c.heavyConnectionCount, "heavy-connections", 200, "connections that send the largest commits in noisy")
 	flags.DurationVar(&c.hopDelay, "hop-delay", 50*time.Millisecond, "delay that lag and restart inject at each hop")
 	flags.IntVar(&c.watchCount, "watches", 100_000, "idle watches in the second half of watch")
@@ -108,7 +124,7 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.StringVar(&c.outputPath, "output", "", "write a result file for the merge command")
 	flags.StringVar(&c.summaryPath, "output-summary", "", "write a small result file, with which merge cannot check reads against other generators' writes")
 	flags.StringSliceVar(&c.metricsEndpoints, "metrics-endpoints", nil, "HOST:PORT of each node whose metrics this generator adds to the timeline (default: the members and relays that it starts)")
-	flags.DurationVar(&c.metricsInterval, "metrics-interval", time.Second, "time between scrapes of a node's metrics; 10s at full")
+	flags.DurationVar(&c.metricsInterval, "metrics-interval", time.Second, "time between scrapes of a node's metrics; 10s at full and exascale")
 }
 
 // resolve gives the flags that were not set their defaults for the scale and the workload, and validates the result.
@@ -139,7 +155,46 @@ func (c *config) resolve(flags *pflag.FlagSet) error {
 	}
 	c.cluster.MemberCount, c.cluster.BrokerCount, c.cluster.Fanout = c.MemberCount, c.BrokerCount, c.Fanout
 	c.cluster.EnablePprof = c.profileDirectory != ""
-	return c.validate(selected)
+	if !flags.Changed("deadline") {
+		c.deadline = c.computeDefaultDeadline(selected)
+	}
+	if err := c.validate(selected); err != nil {
+		return err
+	}
+	return c.resolveExchangeFlags(flags, selected)
+}
+
+// resolveExchangeFlags validates the flags of address exchanges, and clears the parameters that the workload does not have.
+func (c *config) resolveExchangeFlags(flags *pflag.FlagSet, selected workload) error {
+	for name, isUsed := range map[string]bool{
+		"exchange-mode": selected.exchangesAddresses, "ranks": selected.hasLargeJob, "exchange-reads": selected.hasLargeJob,
+		"exchange-placement": selected.hasLargeJob, "allgather-callers": selected.hasLargeJob, "rank-processes": selected.hasLargeJob,
+	} {
+		if !isUsed && flags.Changed(name) {
+			return fmt.Errorf("--workload %s does not take --%s", c.Workload, name)
+		}
+	}
+	if !flags.Changed("ranks") {
+		c.RankCount = c.getSessionShare() * exchangeSessionPercent / 100 * c.GeneratorCount
+	}
+	err := errors.Join(
+		checkChoice("exchange-mode", exchangeMode(c.ExchangeMode), modePut, modeFence, modeAllgather),
+		checkChoice("exchange-reads", c.ExchangeReads, readsSparse, readsAll),
+		checkChoice("exchange-placement", c.exchangePlacement, placementAll, placementRelay),
+		checkRange("ranks", c.RankCount, 2*c.GeneratorCount, keyspace.RankLimit),
+		checkRange("allgather-callers", c.allgatherCallerCount, 1, keyspace.RankLimit),
+		checkRange("rank-processes", c.rankProcessCount, automaticProcessCount, maxRankProcessCount),
+	)
+	if exchangeMode(c.ExchangeMode) == modeAllgather {
+		c.ExchangeReads = readsAll
+	}
+	if !selected.hasLargeJob {
+		c.RankCount, c.ExchangeReads = 0, ""
+	}
+	if !selected.exchangesAddresses {
+		c.ExchangeMode = ""
+	}
+	return err
 }
 
 func (c *config) expandEndpoints() error {
@@ -176,6 +231,7 @@ func (c *config) validate(selected workload) error {
 		checkRange("duration", c.duration, 100*time.Millisecond, 1000*time.Hour),
 		checkRange("warmup", c.warmup, 0, time.Hour),
 		checkRange("timeout", c.timeout, time.Millisecond, report.MaxLatency),
+		checkRange("deadline", c.deadline, time.Millisecond, math.MaxInt64),
 		checkRange("watches", c.watchCount, 0, keyspace.IndexLimit),
 		checkRange("leases", c.leaseCount, 0, keyspace.IndexLimit),
 		checkRange("heavy-connections", c.heavyConnectionCount, 1, maxInFlightCount),
@@ -190,8 +246,8 @@ func (c *config) validate(selected workload) error {
 		return fmt.Errorf("--endpoints has only %q: a handoff needs two brokers", c.cluster.Endpoints[0])
 	case c.isAttached() && selected.controlsProcesses:
 		return fmt.Errorf("--workload %s stops and starts nodes, so it cannot use --endpoints", c.Workload)
-	case !c.isAttached() && c.Scale == "full":
-		return errors.New("--scale full needs --endpoints of a cluster on many machines")
+	case !c.isAttached() && (c.Scale == "full" || c.Scale == "exascale"):
+		return fmt.Errorf("--scale %s needs --endpoints of a cluster on many machines", c.Scale)
 	case c.GeneratorCount > 1 && (!c.isAttached() || c.outputPath+c.summaryPath == ""):
 		return fmt.Errorf("--generator-count %d needs --endpoints and --output or --output-summary", c.GeneratorCount)
 	case c.outputPath != "" && c.outputPath == c.summaryPath:
@@ -218,6 +274,13 @@ func (c *config) selectPhases(names []string) []string {
 	return slices.DeleteFunc(slices.Clone(names), func(name string) bool {
 		return len(c.phases) > 0 && !slices.ContainsFunc(c.phases, func(selector string) bool { return matchPhase(selector, name) })
 	})
+}
+
+func checkChoice[Name ~string](flagName string, value Name, choices ...Name) error {
+	if slices.Contains(choices, value) {
+		return nil
+	}
+	return fmt.Errorf("--%s is %q: expected one of %q", flagName, value, choices)
 }
 
 func checkRange[Number int | float64 | time.Duration](flagName string, value, minimum, maximum Number) error {

@@ -34,6 +34,8 @@ type workload struct {
 	controlsProcesses bool
 	// slowsNodes is true if the workload needs a proxy on each link.
 	slowsNodes bool
+	// hasLargeJob is true if the workload takes --ranks, and exchangesAddresses if it takes --exchange-mode.
+	hasLargeJob, exchangesAddresses bool
 	// phaseNames holds the names that --phases selects from.
 	phaseNames []string
 	// garbageFactor, unless it is zero, is the generator's rate of garbage as a multiple of that in jobs.
@@ -41,17 +43,18 @@ type workload struct {
 }
 
 var workloads = map[string]workload{
-	"jobs":     {run: (*generator).runJobs},
-	"zipf":     {run: (*generator).runZipf, writesData: true},
-	"exchange": {run: (*generator).runExchange},
-	"saturate": {run: (*generator).runSaturate, writesData: true, flagDefaults: map[string]string{"duration": "40s"}},
-	"soak":     {run: (*generator).runSoak, flagDefaults: map[string]string{"duration": "30m"}},
-	"watch":    {run: (*generator).runWatch},
-	"lease":    {run: (*generator).runLease},
-	"storm":    {run: (*generator).runStorm, needsRelays: true},
-	"lag":      {run: (*generator).runLag, needsRelays: true, controlsProcesses: true},
-	"failover": {run: (*generator).runFailover, needsRelays: true, controlsProcesses: true},
-	"cold":     {run: (*generator).runCold, needsRelays: true, flagDefaults: map[string]string{"warmup": "0s", "duration": "30s"}},
+	"jobs":        {run: (*generator).runJobs},
+	"zipf":        {run: (*generator).runZipf, writesData: true},
+	"exchange":    {run: (*generator).runExchange, hasLargeJob: true, exchangesAddresses: true},
+	"saturate":    {run: (*generator).runSaturate, writesData: true, flagDefaults: map[string]string{"duration": "40s"}},
+	"soak":        {run: (*generator).runSoak, flagDefaults: map[string]string{"duration": "30m"}},
+	"watch":       {run: (*generator).runWatch},
+	"lease":       {run: (*generator).runLease},
+	"storm":       {run: (*generator).runStorm, needsRelays: true},
+	"lag":         {run: (*generator).runLag, needsRelays: true, controlsProcesses: true},
+	"failover":    {run: (*generator).runFailover, needsRelays: true, controlsProcesses: true},
+	"cold":        {run: (*generator).runCold, needsRelays: true, flagDefaults: map[string]string{"warmup": "0s", "duration": "30s"}},
+	"restart-job": {run: (*generator).runRestartJob, hasLargeJob: true, exchangesAddresses: true},
 	"noisy": {
 		run: (*generator).runNoisy, needsRelays: true, garbageFactor: 32,
 		phaseNames: heavyActivityNames, flagDefaults: map[string]string{"duration": "15s"},
@@ -73,12 +76,14 @@ var workloads = map[string]workload{
 // has a goroutine of its own, and takes only sharded locks unless it goes wrong.
 type generator struct {
 	// These are immutable once traffic starts.
-	config     *config
-	cluster    target.Cluster
-	logger     *slog.Logger
-	values     keyspace.Values
-	writesData bool
-	ledger     *ledger.Ledger
+	config  *config
+	cluster target.Cluster
+	logger  *slog.Logger
+	// errorOutput is the logger's output. It is safe for concurrent use.
+	errorOutput io.Writer
+	values      keyspace.Values
+	writesData  bool
+	ledger      *ledger.Ledger
 	// loadVersions holds the version of each batch of the bulk load, or 0 if this process did not load it.
 	loadVersions []uint64
 	// control is the controller's session, on endpoint 0.
@@ -90,13 +95,14 @@ type generator struct {
 	roundDrivers []*pipelineDriver
 
 	// These are safe for concurrent use.
-	monitor       *monitor
-	phase         atomic.Pointer[phase]
-	timelineStart atomic.Pointer[time.Time]
-	requests      sync.Pool
-	_             [64]byte // keeps the counters off the cache lines that every request reads
-	writeSequence atomic.Uint64
-	jobSequence   atomic.Uint64
+	monitor           *monitor
+	phase             atomic.Pointer[phase]
+	timelineStart     atomic.Pointer[time.Time]
+	hasMissedDeadline atomic.Bool
+	requests          sync.Pool
+	_                 [64]byte // keeps the counters off the cache lines that every request reads
+	writeSequence     atomic.Uint64
+	jobSequence       atomic.Uint64
 
 	// These belong to the controller.
 	random       *rand.Rand
@@ -111,17 +117,24 @@ type generator struct {
 	result        report.Report
 }
 
-func runBenchmark(ctx context.Context, settings *config, open target.Opener, progress io.Writer) (*report.Report, error) {
+func newGenerator(settings *config, errorOutput io.Writer) *generator {
 	g := &generator{
+		errorOutput:  errorOutput,
 		config:       settings,
 		stopTimeline: func() {},
-		logger:       slog.New(slog.NewTextHandler(progress, nil)),
+		logger:       slog.New(slog.NewTextHandler(errorOutput, nil)),
 		values:       keyspace.Values{Seed: settings.Seed},
 		writesData:   workloads[settings.Workload].writesData,
 		random:       rand.New(rand.NewPCG(settings.Seed, uint64(settings.generatorIndex))),
 		result:       report.Report{Parameters: settings.Parameters, GeneratorIndex: settings.generatorIndex},
 	}
+	g.monitor = newMonitor(settings.generatorIndex == 0, g.logger)
 	g.phase.Store(newUnmeasuredPhase())
+	return g
+}
+
+func runBenchmark(ctx context.Context, settings *config, open target.Opener, progress io.Writer) (*report.Report, error) {
+	g := newGenerator(settings, progress)
 	defer prepareHeap(settings.getReadShare() * max(1, workloads[settings.Workload].garbageFactor))()
 
 	// A path that cannot be written is reported before the run, not after it.
@@ -142,7 +155,7 @@ func runBenchmark(ctx context.Context, settings *config, open target.Opener, pro
 		defer output.Close()
 		outputs[flag] = output
 	}
-	if err := g.runOnCluster(ctx, open); err != nil {
+	if err := g.runWithinDeadline(ctx, open); err != nil {
 		return nil, err
 	}
 
@@ -171,7 +184,11 @@ func (g *generator) runOnCluster(ctx context.Context, open target.Opener) (err e
 			if err != nil {
 				return err
 			}
-			defer func() { err = errors.Join(err, os.RemoveAll(options.Directory)) }()
+			defer func() {
+				if !g.hasMissedDeadline.Load() {
+					err = errors.Join(err, os.RemoveAll(options.Directory))
+				}
+			}()
 		}
 		g.logger.Info("starting the cluster", "members", options.MemberCount, "brokers", options.BrokerCount, "directory", options.Directory)
 	}
@@ -186,18 +203,13 @@ func (g *generator) runOnCluster(ctx context.Context, open target.Opener) (err e
 	if err != nil {
 		return err
 	}
-	defer func() {
-		for _, connection := range g.connections {
-			err = errors.Join(err, connection.Close())
-		}
-		err = errors.Join(err, g.cluster.Close())
-	}()
+	defer func() { err = errors.Join(err, g.closeConnections(), g.cluster.Close()) }()
 	var filesystem unix.Statfs_t
 	if unix.Statfs(options.Directory, &filesystem) == nil && filesystem.Type == unix.TMPFS_MAGIC {
 		g.logger.Warn("the data directory is in memory, so fsync is free: set --directory", "directory", options.Directory)
 	}
 
-	g.monitor = newMonitor(g.cluster, g.config.generatorIndex == 0, g.logger)
+	g.monitor.addCluster(g.cluster)
 	var background sync.WaitGroup
 	defer background.Wait()
 	ctx, stop := context.WithCancel(ctx)
@@ -220,6 +232,13 @@ func (g *generator) addNote(note string) {
 	g.result.Notes = append(g.result.Notes, note)
 }
 
+// noteEmulation adds a note if the target lacks call.
+func (g *generator) noteEmulation(call target.Call) {
+	if description := g.cluster.DescribeEmulation(call); description != "" {
+		g.addNote(fmt.Sprintf("%s is emulated by %s", call, description))
+	}
+}
+
 func (g *generator) recordViolation(err error) {
 	g.findingsMutex.Lock()
 	defer g.findingsMutex.Unlock()
@@ -233,6 +252,9 @@ func (g *generator) recordFailure(scheduledPhase *phase, scheduled time.Time, me
 	second := g.findSecond(scheduled)
 	shard := scheduledPhase.lockShard(rand.Uint32())
 	shard.traffic.FailedCount++
+	if errors.Is(err, errBacklog) {
+		shard.traffic.UnsentCount++
+	}
 	shard.timeline.GetSecond(second).FailedCount++
 	shard.recordInfiniteLatency(second, metric)
 	shard.mutex.Unlock()

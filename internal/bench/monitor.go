@@ -7,6 +7,7 @@ import (
 	"os"
 	"path/filepath"
 	"sync"
+	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
@@ -47,26 +48,49 @@ type monitoredProcess struct {
 	cpuSeconds float64
 }
 
-func newMonitor(cluster target.Cluster, collectsCounters bool, logger *slog.Logger) *monitor {
-	m := &monitor{cluster: cluster, logger: logger, collectsCounters: collectsCounters, counters: map[string]map[string]uint64{}}
-	m.processes = []monitoredProcess{{role: report.RoleGenerator, getPID: os.Getpid}}
+func newMonitor(collectsCounters bool, logger *slog.Logger) *monitor {
+	m := &monitor{logger: logger, collectsCounters: collectsCounters, counters: map[string]map[string]uint64{}}
+	m.addProcess(report.RoleGenerator, os.Getpid)
+	return m
+}
+
+// addCluster must precede the first sample.
+func (m *monitor) addCluster(cluster target.Cluster) {
+	m.cluster = cluster
 	for _, member := range cluster.Members() {
-		m.processes = append(m.processes, monitoredProcess{role: report.RoleMember, getPID: member.PID})
+		m.addProcess(report.RoleMember, member.PID)
 	}
 	for _, broker := range cluster.Brokers() {
 		role := report.RoleBroker
 		if broker.IsRelay {
 			role = report.RoleRelay
 		}
-		m.processes = append(m.processes, monitoredProcess{role: role, getPID: broker.PID})
+		m.addProcess(role, broker.PID)
 	}
-	return m
+}
+
+func (m *monitor) addProcess(role report.Role, getPID func() int) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	m.processes = append(m.processes, monitoredProcess{role: role, getPID: getPID})
+}
+
+// signalChildren signals the monitored processes that are still children of this one.
+func (m *monitor) signalChildren(signal syscall.Signal) {
+	m.mutex.Lock()
+	defer m.mutex.Unlock()
+	for _, process := range m.processes {
+		if stat, err := readProcessStat(process.getPID()); err == nil && stat.PPID == os.Getpid() {
+			// It fails only if the process has exited since.
+			_ = syscall.Kill(stat.PID, signal)
+		}
+	}
 }
 
 func (m *monitor) samplePeriodically(ctx context.Context) {
-	period := max(minSamplePeriod, time.Duration(len(m.processes))*samplePeriodPerProcess)
-	for sleep(ctx, period) == nil {
+	for period := minSamplePeriod; sleep(ctx, period) == nil; {
 		m.mutex.Lock()
+		period = max(minSamplePeriod, time.Duration(len(m.processes))*samplePeriodPerProcess)
 		m.sampleProcesses()
 		m.mutex.Unlock()
 	}

@@ -26,9 +26,9 @@ const (
 	pollInterval = 500 * time.Microsecond
 	// handoffPollInterval is the same for the pipeline of the handoffs.
 	handoffPollInterval = 100 * time.Microsecond
-	// maxPipelinedCount bounds the calls in flight on one pipeline of an open loop. Further ones start late.
-	// Calls that do not fit the CPU cache cost so much more that the generator would not catch up.
-	maxPipelinedCount = 2048
+	// maxStartsPerPoll bounds the calls of a stream that a pipeline starts before it takes the answers. After a stall of the generator,
+	// the calls in flight thus stay in the CPU cache, while unanswered calls never delay a start.
+	maxStartsPerPoll = 1024
 	// procsPerPipeline is the number of cores for which a closed loop gets one pipeline.
 	procsPerPipeline = 2
 )
@@ -53,8 +53,6 @@ type pipelineDriver struct {
 	index, count int
 	free         []*pipelinedRequest
 	hotSpans     [hotKeyCount]ledger.Span
-	// rankCount is the number of calls in flight that belong to rounds.
-	rankCount int
 
 	// inbox holds the ranks that other goroutines have queued.
 	inboxMutex sync.Mutex
@@ -247,17 +245,15 @@ func (d *pipelineDriver) runOpenLoop(ctx context.Context, schedules []*callSched
 }
 
 func (d *pipelineDriver) startDueCalls(schedule *callSchedule, now time.Time, running *traffic) {
-	for ; schedule.next.Before(now) && !running.hasEndedBy(schedule.next); schedule.next = schedule.next.Add(drawInterval(d.random, schedule.rate, 1)) {
-		switch inFlightCount := d.pipeline.Len() - d.rankCount; {
-		case inFlightCount < maxPipelinedCount:
+	for count := 0; count < maxStartsPerPoll && schedule.next.Before(now) && !running.hasEndedBy(schedule.next); count++ {
+		if d.pipeline.Len() < maxInFlightCount {
 			r := d.newRequest(d.deadlines.getContext(schedule.next), schedule.next)
 			r.recordLateness(selectLatenessMetric(schedule.metric))
 			d.startCall(r, &schedule.callShare)
-		case float64(inFlightCount)+now.Sub(schedule.next).Seconds()*schedule.rate > maxInFlightCount:
+		} else {
 			d.generator.recordFailure(d.generator.findPhase(schedule.next), schedule.next, schedule.metric, errBacklog)
-		default:
-			return
 		}
+		schedule.next = schedule.next.Add(drawInterval(d.random, schedule.rate, 1))
 	}
 }
 

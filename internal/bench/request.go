@@ -54,6 +54,8 @@ type call struct {
 	// isLatest makes a read linearizable. It must then reach handedVersion without being passed it.
 	isLatest bool
 	expected presence
+	// maxModifiedVersion, unless it is 0, is the version of a barrier that covers the last write of each key that is read.
+	maxModifiedVersion uint64
 	// receiver, unless it is nil, makes a write a handoff: it reads the keys with the write's token.
 	receiver *session
 	// job, unless it is nil, is released after the call.
@@ -170,8 +172,12 @@ func (r *request) beginCall(next call) {
 // beginWrite sets r.call, and returns the operations that give the keys new values.
 func (r *request) beginWrite(next call) []kv.Operation {
 	r.beginCall(next)
-	r.call.write = keyspace.NewWriteID(r.generator.config.generatorIndex, r.generator.writeSequence.Add(1))
+	r.call.write = r.generator.newWriteID()
 	return r.buildPuts(r.call.write)
+}
+
+func (g *generator) newWriteID() keyspace.WriteID {
+	return keyspace.NewWriteID(g.config.generatorIndex, g.writeSequence.Add(1))
 }
 
 // finishWrite is finishCommit for beginWrite's operations.
@@ -259,9 +265,13 @@ func (r *request) runRead(next call) bool {
 
 // listKeys is readKeys for a prefix that holds exactly the keys, which must be in name order.
 func (r *request) listKeys(reader *session, handedVersion uint64, prefix string) bool {
-	r.beginCall(call{session: reader, handedVersion: handedVersion, expected: expectPresent})
+	return r.runListing(call{session: reader, handedVersion: handedVersion, expected: expectPresent}, prefix)
+}
+
+func (r *request) runListing(next call, prefix string) bool {
+	r.beginCall(next)
 	r.buildNames()
-	return r.finishRead(reader.List(r.ctx, prefix, handedVersion))
+	return r.finishRead(next.session.List(r.ctx, prefix, next.handedVersion))
 }
 
 // finishRead records and checks the answer to r.call.

@@ -93,12 +93,10 @@ func (d *pipelineDriver) startQueuedRanks() {
 func (d *pipelineDriver) startRank(o *round, rank int) {
 	caller, child := o.sessions[rank], d.newRequest(o.parent.ctx, o.parent.callStart)
 	child.phase = o.parent.phase
-	d.rankCount++
 	finishRank := func(hasSucceeded bool) {
 		if !hasSucceeded {
 			o.hasFailed.Store(true)
 		}
-		d.rankCount--
 		d.finishRequest(child, hasSucceeded)
 		o.unfinishedRanks.Done()
 	}

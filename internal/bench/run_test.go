@@ -23,7 +23,7 @@ import (
 // lightArguments suit two loaded cores under the race detector. No test asserts on speed.
 var lightArguments = []string{
 	"run", "--json", "--scale=small", "--keys=5000", "--commit-rate=200", "--read-rate=1000",
-	"--duration=1s", "--warmup=100ms", "--timeout=2m",
+	"--duration=1s", "--warmup=100ms", "--timeout=2m", "--deadline=5m",
 }
 
 // runCommand returns the exit status and the summary of a command that is expected to print one.
@@ -152,6 +152,11 @@ func TestInvalidFlagsAreRejectedBeforeAClusterStarts(t *testing.T) {
 		"--generator-index=1":               "--generator-index is 1",
 		"--generator-count=2":               "needs --endpoints and --output",
 		"--scale=full":                      "needs --endpoints",
+		"--scale=exascale":                  "needs --endpoints",
+		"--deadline=0s":                     "--deadline is 0s",
+		"--ranks=10":                        "does not take --ranks",
+		"--workload=exchange --exchange-mode=gather":                      `--exchange-mode is "gather"`,
+		"--workload=exchange --ranks=5000000":                             "--ranks is 5000000",
 		"--output=" + filepath.Join(t.TempDir(), "missing", "result.bin"): "--output",
 		"--workload=failover --endpoints=first.sock,second.sock":          "cannot use --endpoints",
 	} {

@@ -2,6 +2,7 @@ package bench
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math/rand/v2"
 	"runtime"
@@ -211,4 +212,12 @@ func (g *generator) dialSessions(ctx context.Context, endpointIndexes []int, cou
 		sessions[index] = created
 	}
 	return sessions, nil
+}
+
+func (g *generator) closeConnections() (err error) {
+	for _, connection := range g.connections {
+		err = errors.Join(err, connection.Close())
+	}
+	g.connections = nil
+	return err
 }

@@ -20,7 +20,7 @@ const (
 	fastWorkerCount = 1024
 )
 
-var errBacklog = fmt.Errorf("request was not sent: %d requests of its stream are in flight", maxInFlightCount)
+var errBacklog = fmt.Errorf("request was not sent: %d requests of its stream or pipeline are in flight", maxInFlightCount)
 
 type task struct {
 	ctx       context.Context

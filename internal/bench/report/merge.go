@@ -19,7 +19,7 @@ import (
 
 // A result file is a gzipped gob stream: fileFormat, a fileHeader, then batches of spans, of which only the last is empty.
 const (
-	fileFormat     = "rootcast-bench result 2"
+	fileFormat     = "rootcast-bench result 3"
 	spansPerRecord = 1 << 16
 )
 
@@ -204,8 +204,9 @@ func (m *merger) addReport(other *Report, path string) error {
 	maps.Copy(r.Timelines, other.Timelines)
 	r.NodeSamples = append(r.NodeSamples, other.NodeSamples...)
 	r.Unmeasured.Add(&other.Unmeasured)
-	r.Violations.add(other.Violations)
-	r.Failures.add(other.Failures)
+	r.Ranks.Add(&other.Ranks)
+	r.Violations.Add(other.Violations)
+	r.Failures.Add(other.Failures)
 	for index, phase := range r.Phases {
 		// The phases ran concurrently. Only generator 0 collects the members' counters.
 		concurrent := other.Phases[index]
@@ -214,12 +215,7 @@ func (m *merger) addReport(other *Report, path string) error {
 		phase.Duration = longest
 	}
 	for index, exchange := range other.Exchanges {
-		merged := &r.Exchanges[index]
-		merged.Published = max(merged.Published, exchange.Published)
-		merged.Released = max(merged.Released, exchange.Released)
-		merged.Read = max(merged.Read, exchange.Read)
-		merged.Deleted = max(merged.Deleted, exchange.Deleted)
-		merged.HasFailed = merged.HasFailed || exchange.HasFailed
+		r.Exchanges[index].Extend(exchange)
 	}
 	return nil
 }

@@ -30,6 +30,7 @@ const (
 
 // Names of the phases from which Summarize derives a workload's own figures.
 const (
+	PhaseExchange    = "exchange"
 	PhaseCommits     = "commits"
 	PhaseReads       = "reads"
 	PhaseLatestReads = "latest_reads"
@@ -65,6 +66,9 @@ type Parameters struct {
 	OfferedCommitRate float64 `json:"offered_commits_per_s"`
 	OfferedReadRate   float64 `json:"offered_reads_per_s"`
 	GeneratorCount    int     `json:"generator_count"`
+	ExchangeMode      string  `json:"exchange_mode,omitempty"`
+	ExchangeReads     string  `json:"exchange_reads,omitempty"`
+	RankCount         int     `json:"ranks,omitempty"`
 }
 
 // Report holds everything that one generator, or all of them, measured.
@@ -78,6 +82,8 @@ type Report struct {
 	TopLevelBrokerCount int
 	// Unmeasured counts the requests of the setup, the warm-up and the cleanup.
 	Unmeasured Traffic
+	// Ranks counts the calls of the large job, which are in no phase.
+	Ranks      Traffic
 	Phases     []*Phase
 	Exchanges  []Exchange
 	Violations Findings
@@ -103,16 +109,38 @@ func (f *Findings) Record(err error) {
 	}
 }
 
-func (f *Findings) add(other Findings) {
+// Add adds other's events.
+func (f *Findings) Add(other Findings) {
 	f.Count += other.Count
 	f.Examples = append(f.Examples, other.Examples...)
 	f.Examples = f.Examples[:min(len(f.Examples), MaxExampleCount)]
 }
 
 // Exchange holds the times from the start of one address exchange until the last rank finished each step.
+// A step that the mode cannot observe has 0. A rank has started when it makes its first call.
 type Exchange struct {
-	Published, Released, Read, Deleted time.Duration
-	HasFailed                          bool
+	Started, Published, Released, Read, Deleted time.Duration
+	// Deletion is the duration of that call alone.
+	Deletion  time.Duration
+	HasFailed bool
+}
+
+// Extend includes the ranks of other, which ran concurrently.
+func (e *Exchange) Extend(other Exchange) {
+	*e = Exchange{
+		Started: max(e.Started, other.Started), Published: max(e.Published, other.Published), Released: max(e.Released, other.Released),
+		Read: max(e.Read, other.Read), Deleted: max(e.Deleted, other.Deleted), Deletion: max(e.Deletion, other.Deletion),
+		HasFailed: e.HasFailed || other.HasFailed,
+	}
+}
+
+// Delay adds offset to the time of each of the ranks' steps that was observed.
+func (e *Exchange) Delay(offset time.Duration) {
+	for _, step := range []*time.Duration{&e.Started, &e.Published, &e.Released, &e.Read} {
+		if *step != 0 {
+			*step += offset
+		}
+	}
 }
 
 // Traffic describes the requests of a phase. Latencies and failures belong to the
@@ -120,6 +148,8 @@ type Exchange struct {
 type Traffic struct {
 	Latencies                                         [metricCount]Latency
 	CommitCount, ReadCount, CheckedCount, FailedCount int64
+	// UnsentCount is the part of FailedCount that the generator did not send.
+	UnsentCount int64
 }
 
 // Add adds other's samples and counts.
@@ -131,6 +161,7 @@ func (t *Traffic) Add(other *Traffic) {
 	t.ReadCount += other.ReadCount
 	t.CheckedCount += other.CheckedCount
 	t.FailedCount += other.FailedCount
+	t.UnsentCount += other.UnsentCount
 }
 
 // Role classifies a process.
@@ -142,6 +173,8 @@ const (
 	RoleRelay
 	RoleBroker
 	RoleGenerator
+	// RoleRanks is a process that runs ranks of the large job.
+	RoleRanks
 	roleCount
 )
 

@@ -16,6 +16,7 @@ type Figures struct {
 	CommitRate   float64 `json:"commits_per_s"`
 	ReadRate     float64 `json:"reads_per_s"`
 	FailedCount  int64   `json:"failed_count"`
+	UnsentCount  int64   `json:"unsent_count"`
 	CheckedCount int64   `json:"checked_count"`
 
 	CommitP50  float64 `json:"commit_p50_ms"`
@@ -39,6 +40,7 @@ type Figures struct {
 	MemberCPUCores    float64 `json:"member_cpu_cores"`
 	BrokerCPUCores    float64 `json:"broker_cpu_cores"`
 	GeneratorCPUCores float64 `json:"generator_cpu_cores"`
+	RankCPUCores      float64 `json:"rank_cpu_cores,omitempty"`
 	BrokerRSS         float64 `json:"broker_rss_max_mib"`
 	RelayRSS          float64 `json:"relay_rss_max_mib"`
 	MemberRSS         float64 `json:"member_rss_max_mib"`
@@ -84,16 +86,21 @@ type Summary struct {
 	WarmupFailedCount int64   `json:"warmup_failed_count"`
 	LoadSeconds       float64 `json:"load_s"`
 
-	ExchangeSeconds        float64 `json:"exchange_s,omitempty"`
-	ExchangeMaxSeconds     float64 `json:"exchange_max_s,omitempty"`
-	ExchangePublishSeconds float64 `json:"exchange_published_s,omitempty"`
-	ExchangeReleaseSeconds float64 `json:"exchange_released_s,omitempty"`
-	ExchangeReadSeconds    float64 `json:"exchange_read_s,omitempty"`
-	ExchangeCount          int     `json:"exchange_count,omitempty"`
-	RecoverySeconds        float64 `json:"recovery_s,omitempty"`
-	MemberFetchRatio       float64 `json:"member_fetch_ratio,omitempty"`
-	LatestReadRate         float64 `json:"latest_reads_per_s,omitempty"`
-	CachedReadCPUSeconds   float64 `json:"cached_read_cpu_s_per_million,omitempty"`
+	ExchangeSeconds         float64 `json:"exchange_s,omitempty"`
+	ExchangeMaxSeconds      float64 `json:"exchange_max_s,omitempty"`
+	ExchangeStartSeconds    float64 `json:"exchange_started_s,omitempty"`
+	ExchangePublishSeconds  float64 `json:"exchange_published_s,omitempty"`
+	ExchangeReleaseSeconds  float64 `json:"exchange_released_s,omitempty"`
+	ExchangeReadSeconds     float64 `json:"exchange_read_s,omitempty"`
+	ExchangeDeletionSeconds float64 `json:"exchange_deletion_s,omitempty"`
+	ExchangeCount           int     `json:"exchange_count,omitempty"`
+	// These count failed calls: the large job's, and those that other jobs scheduled during an exchange.
+	RankFailedCount      *int64  `json:"rank_failed_count,omitempty"`
+	OtherJobsFailedCount *int64  `json:"other_jobs_failed_count,omitempty"`
+	RecoverySeconds      float64 `json:"recovery_s,omitempty"`
+	MemberFetchRatio     float64 `json:"member_fetch_ratio,omitempty"`
+	LatestReadRate       float64 `json:"latest_reads_per_s,omitempty"`
+	CachedReadCPUSeconds float64 `json:"cached_read_cpu_s_per_million,omitempty"`
 
 	// Phases is omitted if there is only one.
 	Phases            []PhaseSummary `json:"phases,omitempty"`
@@ -134,8 +141,10 @@ func (r *Report) Summarize() *Summary {
 	}
 	headline.Usage.MaxRSSBytes = all.Usage.MaxRSSBytes
 	summary.Figures = headline.ComputeFigures()
-	summary.FailedCount = all.Traffic.FailedCount + r.Unmeasured.FailedCount
-	summary.CheckedCount = all.Traffic.CheckedCount + r.Unmeasured.CheckedCount + all.HeavyUser.CheckedCount
+	all.Traffic.Add(&r.Unmeasured)
+	all.Traffic.Add(&r.Ranks)
+	summary.FailedCount, summary.UnsentCount = all.Traffic.FailedCount, all.Traffic.UnsentCount
+	summary.CheckedCount = all.Traffic.CheckedCount + all.HeavyUser.CheckedCount
 	r.summarizeExchanges(summary)
 	r.summarizeSaturation(summary)
 	r.summarizeStorm(summary)
@@ -177,6 +186,7 @@ func (p *Phase) ComputeFigures() Figures {
 		CommitRate:   math.Round(perSecond(float64(p.Traffic.CommitCount))),
 		ReadRate:     math.Round(perSecond(float64(p.Traffic.ReadCount))),
 		FailedCount:  p.Traffic.FailedCount,
+		UnsentCount:  p.Traffic.UnsentCount,
 		CheckedCount: p.Traffic.CheckedCount,
 
 		CommitP50:  quantile(MetricCommit, 0.5),
@@ -200,6 +210,7 @@ func (p *Phase) ComputeFigures() Figures {
 		MemberCPUCores:    perSecond(cpu[RoleMember]),
 		BrokerCPUCores:    perSecond(cpu[RoleRelay] + cpu[RoleBroker]),
 		GeneratorCPUCores: perSecond(cpu[RoleGenerator]),
+		RankCPUCores:      perSecond(cpu[RoleRanks]),
 		BrokerRSS:         toMiB(rss[RoleBroker]),
 		RelayRSS:          toMiB(rss[RoleRelay]),
 		MemberRSS:         toMiB(rss[RoleMember]),
@@ -243,6 +254,11 @@ func (r *Report) summarizeExchanges(summary *Summary) {
 	summary.ExchangePublishSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Published })[middle]
 	summary.ExchangeReleaseSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Released })[middle]
 	summary.ExchangeReadSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Read })[middle]
+	summary.ExchangeStartSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Started })[middle]
+	summary.ExchangeDeletionSeconds = sortSeconds(func(e Exchange) time.Duration { return e.Deletion })[middle]
+	if phase := r.findPhase(PhaseExchange); phase != nil {
+		summary.RankFailedCount, summary.OtherJobsFailedCount = new(r.Ranks.FailedCount), new(phase.Traffic.FailedCount)
+	}
 }
 
 // summarizeSaturation takes each rate from the phase that saturates it.

@@ -39,11 +39,22 @@ func (s *Summary) String() string {
 	addLine("throughput", "%.0f commits/s, %.0f reads/s", s.CommitRate, s.ReadRate)
 	addOptional("Latest", "%s reads/s", s.LatestReadRate)
 	addOptional("watch", "p99 %s ms", s.WatchP99)
-	addOptional("exchange", "%s s", s.ExchangeSeconds)
+	if s.RankFailedCount != nil && s.OtherJobsFailedCount != nil {
+		addLine("exchange", "%s s (max %s s) for %d ranks with %s; %d of their calls failed",
+			FormatFigure(s.ExchangeSeconds), FormatFigure(s.ExchangeMaxSeconds), s.RankCount, s.ExchangeMode, *s.RankFailedCount)
+		addOptional("  started", "after %s s", s.ExchangeStartSeconds)
+		addOptional("  published", "after %s s", s.ExchangePublishSeconds)
+		addOptional("  released", "after %s s", s.ExchangeReleaseSeconds)
+		addOptional("  read", "after %s s", s.ExchangeReadSeconds)
+		addOptional("  deletion", "took %s s", s.ExchangeDeletionSeconds)
+		addLine("other jobs", "handoff p99 %s ms, its lateness p99 %s ms; %d calls failed during the exchanges",
+			FormatFigure(s.HandoffP99), FormatFigure(s.HandoffLatenessP99), *s.OtherJobsFailedCount)
+	}
 	addOptional("recovery", "%s s", s.RecoverySeconds)
 	addOptional("fetch ratio", "%s copies for each top-level broker", s.MemberFetchRatio)
 	addOptional("cached read", "%s broker CPU seconds per million", s.CachedReadCPUSeconds)
 	addLine("CPU cores", "members %.2f, brokers %.2f, generator %.2f", s.MemberCPUCores, s.BrokerCPUCores, s.GeneratorCPUCores)
+	addOptional("", "rank processes %s", s.RankCPUCores)
 	addLine("max RSS", "member %.0f MiB, relay %.0f MiB, broker %.0f MiB", s.MemberRSS, s.RelayRSS, s.BrokerRSS)
 	addLine("members", "%d nodes and entries sent, %d elections, %d checkpoints", s.MemberFetchCount, s.ElectionCount, s.CheckpointCount)
 	writeTable(&text, phaseHeader, s.Phases)

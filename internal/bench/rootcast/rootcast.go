@@ -71,6 +71,13 @@ func (c *cluster) Members() []*devcluster.Node { return c.members }
 func (c *cluster) Brokers() []*devcluster.Node { return c.brokers }
 func (c *cluster) EndpointCount() int          { return len(c.endpoints) }
 
+var emulations = map[target.Call]string{
+	target.CallFence:     target.FenceEmulation,
+	target.CallAllgather: target.AllgatherEmulation,
+}
+
+func (*cluster) DescribeEmulation(call target.Call) string { return emulations[call] }
+
 func (c *cluster) FetchStatus(ctx context.Context) (kv.Status, error) {
 	return c.statusClient.Status(ctx)
 }
@@ -141,4 +148,12 @@ func (s session) List(ctx context.Context, prefix string, handedVersion uint64) 
 func (s session) Barrier(ctx context.Context, name string, rank, size int) (uint64, error) {
 	token, err := s.inner.Barrier(ctx, name, rank, size)
 	return token.Version, err
+}
+
+func (s session) Fence(ctx context.Context, name string, rank, size int, operations []kv.Operation) (uint64, error) {
+	return target.EmulateFence(ctx, s, name, rank, size, operations)
+}
+
+func (s session) Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {
+	return target.EmulateAllgather(ctx, s, name, rank, size, value)
 }

@@ -1,5 +1,5 @@
 // Package target defines what the benchmark needs from a store, so that
-// Rootcast and etcd run the same workload code.
+// Rootcast and its peers run the same workload code.
 package target
 
 import (
@@ -43,6 +43,8 @@ type Cluster interface {
 	Dial(ctx context.Context, endpointIndex int) (Connection, error)
 	// FetchStatus returns the store's version, and the members' roles and counters.
 	FetchStatus(ctx context.Context) (kv.Status, error)
+	// DescribeEmulation returns the calls that take the place of one that the store lacks, or "" if it has the call.
+	DescribeEmulation(call Call) string
 	Close() error
 }
 
@@ -66,6 +68,10 @@ type Session interface {
 	List(ctx context.Context, prefix string, handedVersion uint64) ([]kv.Entry, error)
 	// Barrier waits for all ranks, and returns a version that covers their earlier writes.
 	Barrier(ctx context.Context, name string, rank, size int) (uint64, error)
+	// Fence is Commit and then Barrier, whose version it returns.
+	Fence(ctx context.Context, name string, rank, size int, operations []kv.Operation) (uint64, error)
+	// Allgather returns the values of all ranks in rank order. A name is used once. Any keys that it leaves start with name.
+	Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error)
 }
 
 // PipelineOpener is what a Cluster implements if its client can keep many calls in flight from one goroutine.
