@@ -26,6 +26,7 @@ const maxTxnLineBytes = 4*(client.MaxKeyBytes+client.MaxValueBytes) + 64
 var txnParameters = map[string]string{
 	"if-absent": "KEY", "if-version": "KEY VERSION", "if-value": "KEY VALUE",
 	"put": "KEY VALUE", "append": "KEY VALUE", "add": "KEY DELTA",
+	"put-if-absent": "KEY VALUE", "put-if-present": "KEY VALUE",
 	"delete": "KEY", "delete-prefix": "PREFIX", "delete-raw-prefix": "PREFIX",
 }
 
@@ -42,6 +43,10 @@ Each line is one statement. Blank lines and lines that start with # are ignored.
   if-absent KEY              put KEY VALUE        delete KEY
   if-version KEY VERSION     append KEY VALUE     delete-prefix PREFIX
   if-value KEY VALUE         add KEY DELTA        delete-raw-prefix PREFIX
+
+  put-if-absent KEY VALUE    put-if-present KEY VALUE
+
+The last two fail no transaction: each is applied or skipped, and --json tells which.
 
 Put a field in double quotes if it is empty or contains spaces. Inside the quotes,
 escapes such as \" \\ \n \t and \xff apply.`,
@@ -170,6 +175,10 @@ func (p *txnParser) addStatement(statement, key, operand string) (err error) {
 		condition = client.IfVersion(key, version)
 	case "put":
 		operation = client.PutOperation(key, []byte(operand))
+	case "put-if-absent":
+		operation = client.PutIfAbsentOperation(key, []byte(operand))
+	case "put-if-present":
+		operation = client.PutIfPresentOperation(key, []byte(operand))
 	case "append":
 		operation = client.AppendOperation(key, []byte(operand))
 	case "add":
