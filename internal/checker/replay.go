@@ -84,11 +84,13 @@ func (r *replay) applyCommit(next *commit) {
 			next.version, index, next.Txn.Conditions[index])
 	}
 	expected, err := r.model.applyOperations(next.Txn.Operations, next.version)
-	if err != nil {
+	switch {
+	case err != nil:
 		r.addViolation(RuleSum, next.Operation, "it applied at version %d, although an add must fail: %v", next.version, err)
-	} else if next.hasSucceeded() && !slices.Equal(next.Sums, expected.Sums) {
+	case !next.hasSucceeded():
+	case !slices.Equal(next.Sums, expected.Sums):
 		r.addViolation(RuleSum, next.Operation, "the sums are %v, expected %v", next.Sums, expected.Sums)
-	} else if next.hasSucceeded() && !slices.Equal(next.Applied, expected.Applied) {
+	case !slices.Equal(next.Applied, expected.Applied):
 		r.addViolation(RuleCondition, next.Operation, "the conditional puts report %v, expected %v", next.Applied, expected.Applied)
 	}
 }
