@@ -157,7 +157,7 @@ func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, 
 // selectCommitLink returns nil without a parent.
 func (t *commitTable) selectCommitLink(bodyBytes int) *upstream.Link {
 	if bodyBytes > wire.MaxSmallCommitBytes {
-		return t.upstream.GetBulkLink()
+		return t.upstream.GetUploadLink()
 	}
 	return cmp.Or(t.upstream.GetLeaderLink(), t.upstream.Parent())
 }

@@ -208,12 +208,12 @@ func (u *Upstream) closeDeadLinks(now time.Duration) {
 	if u.leader != nil && now-u.leader.lastHeard >= deadLeaderSilence {
 		u.leader.close(errSilent)
 	}
-	for _, l := range []*Link{u.parent, u.bulk, u.rootless, u.overdueCandidate} {
+	for _, l := range []*Link{u.parent, u.bulk, u.upload, u.rootless, u.overdueCandidate} {
 		if l != nil && now-l.lastHeard >= deadSilence {
 			l.close(errSilent)
 		}
 	}
-	for _, l := range []*Link{u.bulk, u.leader} {
+	for _, l := range []*Link{u.bulk, u.upload, u.leader} {
 		if l != nil && l.progress.isStalled() {
 			l.close(errStalled)
 		} else if l != nil && len(l.calls) == 0 && now-l.lastUsed >= idleLinkTimeout {
@@ -367,21 +367,30 @@ func (u *Upstream) removeLink(l *Link, reason error) {
 		u.lossReason = classifyParentLoss(reason)
 		u.announcements.discard()
 		u.bulk.close(reason)
+		u.upload.close(reason)
 		u.leader.close(reason)
 	case u.leader:
 		u.leader = nil
 	case u.bulk:
 		u.bulk = nil
-		if !l.isWelcomed && u.parent != nil && !u.parent.hasBulkDialFailed {
-			logger.Warn("cannot open a second connection to parent", "parent", l.GetParentName(), "error", reason)
-			u.parent.hasBulkDialFailed = true
-		}
+		u.recordBulkLoss(l, reason)
+	case u.upload:
+		u.upload = nil
+		u.recordBulkLoss(l, reason)
 	case u.standbys.standbys[l.parentIndex].link:
 		u.standbys.standbys[l.parentIndex].link = nil
 	case u.rootless:
 		u.rootless = nil
 	default:
 		u.dropFailedCandidate(l, reason)
+	}
+}
+
+// recordBulkLoss marks the parent if l, a bulkLink, has closed before its Welcome.
+func (u *Upstream) recordBulkLoss(l *Link, reason error) {
+	if !l.isWelcomed && u.parent != nil && !u.parent.hasBulkDialFailed {
+		u.config.Logger.Warn("cannot open a second connection to parent", "parent", l.GetParentName(), "error", reason)
+		u.parent.hasBulkDialFailed = true
 	}
 }
 

@@ -103,10 +103,10 @@ type Upstream struct {
 	counters      LinkCounters
 	stores        storeHistory
 
-	// parent carries announcements and small requests, and bulk carries nodes and
-	// large commits to the same server. Each may be nil.
-	parent, bulk *Link
-	candidates   []*Link // oldest first
+	// parent carries announcements and small requests. To the same server, bulk carries nodes,
+	// and upload carries large commits, which would delay the requests for nodes. Each may be nil.
+	parent, bulk, upload *Link
+	candidates           []*Link // oldest first
 	// overdueCandidate, which may be nil, has timed out and stays open until deadSilence, while the pass continues.
 	// Without it, handshakes that all take longer than dialTimeout would all be abandoned for several passes.
 	overdueCandidate *Link
@@ -166,7 +166,7 @@ func (u *Upstream) Parent() *Link { return u.parent }
 // GetStatusLink may return nil. Without a parent it returns a server that has no root, since that is when an operator most needs a status.
 func (u *Upstream) GetStatusLink() *Link { return cmp.Or(u.parent, u.rootless) }
 
-// GetBulkLink returns the link for bulk transfers, or nil without a parent.
+// GetBulkLink returns the link for large replies, or nil without a parent.
 func (u *Upstream) GetBulkLink() *Link {
 	if u.bulk == nil && u.parent != nil {
 		u.bulk = u.dial(u.parent.parentIndex, bulkLink)
@@ -175,6 +175,14 @@ func (u *Upstream) GetBulkLink() *Link {
 		}
 	}
 	return u.bulk
+}
+
+// GetUploadLink returns the link for large commits, or nil without a parent.
+func (u *Upstream) GetUploadLink() *Link {
+	if u.upload == nil && u.parent != nil {
+		u.upload = u.dial(u.parent.parentIndex, bulkLink)
+	}
+	return u.upload
 }
 
 // GetLeaderLink returns the link to the leader if it works. Otherwise it returns nil, and may dial.
@@ -238,7 +246,7 @@ func (u *Upstream) Reconfigure(config Config) {
 }
 
 func (u *Upstream) listLinks() []*Link {
-	return slices.DeleteFunc(append([]*Link{u.parent, u.bulk, u.leader, u.rootless, u.overdueCandidate}, u.candidates...), func(l *Link) bool { return l == nil })
+	return slices.DeleteFunc(append([]*Link{u.parent, u.bulk, u.upload, u.leader, u.rootless, u.overdueCandidate}, u.candidates...), func(l *Link) bool { return l == nil })
 }
 
 // CloseLinksExcept closes the links to other endpoints. The callbacks of their calls can open links, so it repeats.
