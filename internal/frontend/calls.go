@@ -7,11 +7,12 @@ import (
 	"slices"
 	"time"
 
+	"github.com/zeebo/xxh3"
+
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member"
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -23,8 +24,6 @@ const (
 	// maxBatchBytes is the size at which a batch is proposed without waiting for the end of the events.
 	// With one more small commit, Propose still copies it, so its buffer is reused.
 	maxBatchBytes = base.MaxCopiedBatchBytes - wire.MaxSmallCommitBytes
-	// arrivalProposalTimeout bounds the wait for an arrival's entry.
-	arrivalProposalTimeout = 3 * time.Second
 )
 
 // pendingProposal is a command that was proposed and is not applied yet. Exactly one callback is set.
@@ -33,8 +32,8 @@ type pendingProposal struct {
 	onCommit  func(*wire.CommitReply, error)
 	onRenewal func(*wire.RenewReply, error)
 	arrival   barrierWaiter
-	// isLarge is set for a commit that is withdrawn from the replica when its call fails.
-	isLarge bool
+	// large is nil unless the command is a large commit.
+	large *largeCommit
 }
 
 // barrierWaiter is an arrival that waits for the end of its round.
@@ -76,10 +75,12 @@ type callTable struct {
 	proposedTag, lastTag uint64
 	copyWorker           event.Worker // nil until it is needed
 
-	proposals    map[uint64]pendingProposal
-	barriers     map[string][]barrierWaiter
-	indexWaiters []indexWaiter
-	keyWaiters   map[string]keyWaiter
+	proposals map[uint64]pendingProposal
+	// abandonedTags indexes, by largeCommit.bodyHash, the proposals that no call waits for.
+	abandonedTags map[xxh3.Uint128]uint64
+	barriers      map[string][]barrierWaiter
+	indexWaiters  []indexWaiter
+	keyWaiters    map[string]keyWaiter
 
 	sweepTimer       event.Timer
 	isSweepScheduled bool
@@ -90,41 +91,19 @@ func (c *callTable) init(loop event.Loop, replica *member.Replica, random *rand.
 	*c = callTable{
 		loop: loop, replica: replica, firstTag: firstTag, proposedTag: firstTag, lastTag: firstTag, sweepTimer: loop.NewTimer(c.sweep),
 		proposals: map[uint64]pendingProposal{}, barriers: map[string][]barrierWaiter{}, keyWaiters: map[string]keyWaiter{},
+		abandonedTags: map[xxh3.Uint128]uint64{},
 	}
 }
 
 // Commit implements server.Backend.
 func (s *Frontend) Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func()) {
-	isLarge := len(message.Body) > wire.MaxSmallCommitBytes
-	if isLarge {
-		s.calls.proposeBatch()
+	proposal := pendingProposal{deadline: s.loop.Now() + message.Timeout, onCommit: done}
+	if len(message.Body) > wire.MaxSmallCommitBytes {
+		return s.calls.addLargeCommit(proposal, message.Body)
 	}
-	tag := s.calls.addProposal(pendingProposal{deadline: s.loop.Now() + message.Timeout, onCommit: done, isLarge: isLarge})
-	if len(message.Body) > event.MaxCopiedFrameBytes {
-		s.calls.proposeSharedCommit(tag, message.Body)
-	} else {
-		s.calls.batch = statemachine.AppendCommit(s.calls.batch, tag, message.Body)
-	}
-	if !isLarge {
-		return nil
-	}
-	s.calls.proposeBatch()
-	return func() { s.calls.failProposal(tag, server.ErrWithdrawn, server.ErrWithdrawn) }
-}
-
-// proposeSharedCommit copies body, which is part of a shared frame, off the loop. tag must be the only one that is not proposed.
-func (c *callTable) proposeSharedCommit(tag uint64, body []byte) {
-	if c.copyWorker == nil {
-		c.copyWorker = c.loop.NewWorker()
-	}
-	c.proposedTag = tag
-	var batch []byte
-	c.copyWorker.Do(func() { batch = statemachine.EncodeLargeCommit(tag, body) }, func() {
-		// A withdrawal, or a change of the leader or of the store, has failed the call otherwise.
-		if _, isOpen := c.proposals[tag]; isOpen {
-			c.proposeCommands(batch, tag, tag)
-		}
-	})
+	tag := s.calls.addProposal(proposal)
+	s.calls.batch = statemachine.AppendCommit(s.calls.batch, tag, message.Body)
+	return nil
 }
 
 // Arrive implements server.Backend.
@@ -138,7 +117,7 @@ func (s *Frontend) Arrive(message *wire.Holds, done func(*wire.ArriveReply, erro
 		}
 		done(reply, err)
 	}
-	tag := s.calls.addProposal(pendingProposal{deadline: now + arrivalProposalTimeout, arrival: waiter})
+	tag := s.calls.addProposal(pendingProposal{deadline: now + message.Timeout, arrival: waiter})
 	s.calls.batch = statemachine.AppendHolds(s.calls.batch, tag, message)
 }
 
@@ -226,6 +205,9 @@ func (c *callTable) proposeCommands(batch []byte, firstTag, lastTag uint64) {
 func (c *callTable) takeProposal(tag uint64) (proposal pendingProposal, isKnown bool) {
 	if proposal, isKnown = c.proposals[tag]; isKnown {
 		delete(c.proposals, tag)
+		if proposal.large != nil && c.abandonedTags[proposal.large.bodyHash] == tag {
+			delete(c.abandonedTags, proposal.large.bodyHash)
+		}
 	}
 	return proposal, isKnown
 }
@@ -234,7 +216,7 @@ func (c *callTable) failProposal(tag uint64, commitErr, idempotentErr error) {
 	switch proposal, isKnown := c.takeProposal(tag); {
 	case !isKnown:
 	case proposal.onCommit != nil:
-		if proposal.isLarge {
+		if proposal.large != nil {
 			c.replica.Withdraw(tag)
 		}
 		proposal.onCommit(nil, commitErr)
@@ -257,7 +239,11 @@ func (c *callTable) failProposals(deadline time.Duration, reason string) {
 	commitErr := kv.Errorf(kv.CodeOutcomeUnknown, "the commit was proposed, and %s", reason)
 	idempotentErr := kv.Errorf(kv.CodeUnavailable, "the request was proposed, and %s", reason)
 	for _, tag := range tags {
-		c.failProposal(tag, commitErr, idempotentErr)
+		if c.proposals[tag].large != nil && deadline != noDeadline {
+			c.abandonLargeCommit(tag, commitErr)
+		} else {
+			c.failProposal(tag, commitErr, idempotentErr)
+		}
 	}
 }
 
