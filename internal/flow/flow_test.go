@@ -166,7 +166,7 @@ func TestLeaderHandsOverOnlyWithoutAMajorityABurstOrARecentMove(t *testing.T) {
 	inBurst, afterMove := leadership, leadership
 	inBurst.ObserveLoad(10_000, false)
 	afterMove.RecordMove(0)
-	if inBurst.ShouldHandOver(2, 3, 0) || afterMove.ShouldHandOver(2, 3, time.Second) || !afterMove.ShouldHandOver(2, 3, time.Hour) {
+	if leadership.IsBusy() || !inBurst.IsBusy() || afterMove.ShouldHandOver(2, 3, time.Second) || !afterMove.ShouldHandOver(2, 3, time.Hour) {
 		t.Error("expected no handover in a burst or 1 s after a move, and one an hour after it")
 	}
 }

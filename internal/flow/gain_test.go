@@ -104,11 +104,11 @@ func TestCatchUpAfterAPauseIsDetectedBeforeFollowersComplain(t *testing.T) {
 		}
 	}
 	runTicks(400, load/2)
-	if !leadership.ShouldHandOver(4, 5, time.Hour) {
+	if leadership.IsBusy() {
 		t.Error("a slow leader stays without a catch-up")
 	}
 	runTicks(complaintTicks, 1.15*load)
-	if leadership.ShouldHandOver(4, 5, time.Hour) {
+	if !leadership.IsBusy() {
 		t.Errorf("the leader hands over %d ticks into a catch-up", complaintTicks)
 	}
 }

@@ -41,10 +41,14 @@ func (l *Leadership) ObserveDelivery(bytesPerSecond float64) {
 }
 
 // ShouldHandOver takes the number of voters that find another voter decisively better than the leader. The leader stays
-// while the others form a majority with it, and while a burst of load or a catch-up explains its latency.
+// while the others form a majority with it.
 func (l *Leadership) ShouldHandOver(complaintCount, voterCount int, now time.Duration) bool {
-	isBusy := l.recentLoad > burstFactor*l.usualLoad || l.recentDelivery > catchUpFactor*max(l.recentLoad, l.usualLoad)
-	return voterCount-complaintCount <= voterCount/2 && !isBusy && l.backoff.HasEnded(now)
+	return voterCount-complaintCount <= voterCount/2 && l.backoff.HasEnded(now)
+}
+
+// IsBusy reports whether a burst of load or a catch-up explains the leader's latency.
+func (l *Leadership) IsBusy() bool {
+	return l.recentLoad > burstFactor*l.usualLoad || l.recentDelivery > catchUpFactor*max(l.recentLoad, l.usualLoad)
 }
 
 // IsTimelyForLeader applies the margin twice, because any member is somewhat slower while it leads. The round must have an answer.

@@ -9,6 +9,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/statemachine"
 )
 
@@ -23,7 +25,9 @@ type inputThrottle struct {
 	source *testMember
 	// isStalled stops large frames.
 	isStalled bool
-	conns     []*throttledConn
+	// slowdown, unless zero, divides the rate.
+	slowdown int
+	conns    []*throttledConn
 }
 
 // Dial makes the frames that a throttle holds count as unwritten, as full socket buffers would.
@@ -99,7 +103,7 @@ func (c *throttledConn) schedulePart(missingBytes int) {
 			c.schedulePart(missingBytes - partBytes)
 		}
 	}
-	m.cluster.world.Schedule(time.Duration(partBytes)*throttledByteTime, func() { m.loop.Post(deliverPart) })
+	m.cluster.world.Schedule(time.Duration(partBytes*max(c.throttle.slowdown, 1))*throttledByteTime, func() { m.loop.Post(deliverPart) })
 }
 
 // startWithSlowLink starts three members, and throttles the link from the leader to slow.
@@ -108,7 +112,7 @@ func startWithSlowLink(t *testing.T) (c *testCluster, leader, slow, fast *testMe
 	c.checkpointLogBytes = 4 * largeValueBytes
 	c.startAll()
 	leader = c.waitForLeader()
-	c.waitUntil("the feature level has risen", func() bool { return leader.snapshot.Level >= statemachine.LevelIsolation })
+	c.waitUntil("the feature level has risen", func() bool { return leader.snapshot.Level == statemachine.NewestLevel })
 	c.requireConvergence()
 	slow, fast = c.listOthers(leader)[0], c.listOthers(leader)[1]
 	slow.kill(false)
@@ -135,12 +139,15 @@ func TestSlowLinkDeliversLargeAppends(t *testing.T) {
 	}
 }
 
-func TestSlowLinkDeliversCheckpoint(t *testing.T) { checkSlowCheckpoint(t, false) }
+func TestSlowLinkDeliversCheckpoint(t *testing.T) { checkSlowCheckpoint(t, false, 1) }
 
-func TestSlowLinkDeliversCheckpointToEmptyMember(t *testing.T) { checkSlowCheckpoint(t, true) }
+func TestSlowLinkDeliversCheckpointToEmptyMember(t *testing.T) { checkSlowCheckpoint(t, true, 1) }
 
-func checkSlowCheckpoint(t *testing.T, isDiskEmpty bool) {
+func TestSlowLinkDeliversChunkThatOutlastsItsTimeout(t *testing.T) { checkSlowCheckpoint(t, true, 4) }
+
+func checkSlowCheckpoint(t *testing.T, isDiskEmpty bool, slowdown int) {
 	c, leader, slow, _ := startWithSlowLink(t)
+	slow.throttle.slowdown = slowdown
 	slow.kill(false)
 	if isDiskEmpty {
 		slow.disk = vfs.NewCrashableMem()
@@ -150,26 +157,144 @@ func checkSlowCheckpoint(t *testing.T, isDiskEmpty bool) {
 		c.world.Run(time.Second)
 	}
 	slow.start()
+	c.world.Run(time.Duration(slowdown-1) * 20 * time.Second)
 	c.waitUntil("the end of the transfer", func() bool { return slow.replica.Counters().InstalledCheckpoints.Load() > 0 })
 }
 
-func TestSlowConnectionIsReplacedAgainAfterADelivery(t *testing.T) {
-	c, leader, slow, fast := startWithSlowLink(t)
+// checkSmallCommitsPass commits a large value through m, which takes throttle's link, beside a small commit each second.
+func checkSmallCommitsPass(t *testing.T, m *testMember, throttle *inputThrottle) {
+	t.Helper()
+	c, connCount := m.cluster, len(throttle.conns)
+	large, startTime := m.propose("large", make([]byte, 2*largeValueBytes)), c.world.Now()
+	for range 15 {
+		c.world.Run(time.Second)
+		smallTime := c.world.Now()
+		if m.put("small", nil); c.world.Now()-smallTime > 500*time.Millisecond {
+			t.Errorf("a small commit took %s, expected at most 500ms", c.world.Now()-smallTime)
+		}
+	}
+	_, err := large.waitForResult()
+	c.requireNoError(err)
+	if duration, limit := c.world.Now()-startTime, 2*largeValueBytes*throttledByteTime*5/4; duration > limit {
+		t.Errorf("the large commit took %s, expected at most %s", duration, limit)
+	}
+	if dialCount := len(throttle.conns) - connCount; dialCount != 0 {
+		t.Errorf("the slow link was dialed %d times, expected 0", dialCount)
+	}
+}
+
+func TestSmallCommitsPassLargeCommitOnSlowLinkFromLeader(t *testing.T) {
+	_, leader, slow, fast := startWithSlowLink(t)
 	fast.kill(false)
-	leader.put("first", make([]byte, largeValueBytes))
-	leader.put("second", nil)
-	slow.throttle = nil
-	startTime := c.world.Now()
-	leader.put("third", make([]byte, largeValueBytes))
-	if duration, slowDuration := c.world.Now()-startTime, largeValueBytes*throttledByteTime; duration >= slowDuration {
-		t.Errorf("the commit took %s, expected less than the %s of the slow connection", duration, slowDuration)
+	checkSmallCommitsPass(t, leader, slow.throttle)
+}
+
+// startWithSlowForwards starts three members, and throttles the link from follower to the leader.
+func startWithSlowForwards(t *testing.T) (c *testCluster, leader, follower *testMember) {
+	c, leader = startStagingCluster(t)
+	follower = c.listOthers(leader)[0]
+	follower.kill(false)
+	leader.throttle = &inputThrottle{source: follower}
+	follower.start()
+	c.requireConvergence()
+	follower.put("first", nil)
+	return c, leader, follower
+}
+
+func TestSmallCommitsPassLargeCommitOnSlowLinkToLeader(t *testing.T) {
+	_, leader, follower := startWithSlowForwards(t)
+	checkSmallCommitsPass(t, follower, leader.throttle)
+}
+
+func TestFollowerRefusesSmallCommitsBeyondRateOfLink(t *testing.T) {
+	c, _, follower := startWithSlowForwards(t)
+	var proposals []*testProposal
+	for range 200 { // At twice the link's rate.
+		proposals = append(proposals, follower.propose("key", make([]byte, 20_000)))
+		c.world.Run(100 * time.Millisecond)
+	}
+	c.world.Run(4 * time.Second)
+	for index, proposed := range proposals {
+		if _, err := proposed.getResult(); err != nil && kv.CodeOf(err) != kv.CodeOverloaded {
+			t.Fatalf("commit %d has error %v 4 s after the load, expected success or an overload", index, err)
+		}
+	}
+}
+
+func TestForwardIsAbandonedOnceNoBytesArrive(t *testing.T) {
+	for name, injectFault := range map[string]func(leader, follower *testMember){
+		"to the leader":   func(leader, follower *testMember) { follower.dropBulkOutput(leader) },
+		"from the leader": func(leader, follower *testMember) { leader.dropBulkOutput(follower) },
+	} {
+		c, leader := startStagingCluster(t)
+		follower := c.listOthers(leader)[0]
+		injectFault(leader, follower)
+		startTime := c.world.Now()
+		_, err := follower.propose("key", make([]byte, largeValueBytes)).waitForResult()
+		if duration := c.world.Now() - startTime; err == nil || duration > 2*time.Second {
+			t.Errorf("without bytes %s, the commit returned %v after %s, expected a failure within 2s", name, err, duration)
+		}
+	}
+}
+
+// startWithLimitedMachines limits the output of the leader and that of the followers.
+func startWithLimitedMachines(t *testing.T, leaderBytesPerSecond, followerBytesPerSecond float64) (c *testCluster, leader *testMember) {
+	c = newTestCluster(t, 1, 3, 0)
+	c.checkpointLogBytes, c.world.Machines = 0, map[string]*simulated.Machine{}
+	for _, m := range c.members {
+		c.world.Machines[m.name] = &simulated.Machine{BytesPerSecond: followerBytesPerSecond}
+	}
+	c.startAll()
+	c.world.Run(10 * time.Second)
+	leader = c.waitForLeader()
+	c.world.Machines[leader.name].BytesPerSecond = leaderBytesPerSecond
+	return c, leader
+}
+
+func TestLeaderWithSlowLinkHandsOverDuringLargeCommit(t *testing.T) {
+	for _, bytesPerSecond := range []float64{60e3, 800e3} {
+		c, leader := startWithLimitedMachines(t, bytesPerSecond, 1e9)
+		startTime := c.world.Now()
+		c.listOthers(leader)[0].put("key", make([]byte, 8*largeValueBytes))
+		if duration := c.world.Now() - startTime; duration > 8*time.Second || leader.health.IsLeader {
+			t.Errorf("at %.0f bytes/s, the commit took %s and IsLeader is %t, expected at most 8s and false", bytesPerSecond, duration, leader.health.IsLeader)
+		}
+	}
+}
+
+func TestLeaderStaysIfAllLinksAreEquallySlow(t *testing.T) {
+	for _, bytesPerSecond := range []float64{400e3, 800e3, 4e6} {
+		c, leader := startWithLimitedMachines(t, bytesPerSecond, bytesPerSecond)
+		large := leader.propose("key", make([]byte, 4*int(bytesPerSecond)))
+		for range 100 {
+			leader.put("small", nil)
+			c.world.Run(50 * time.Millisecond)
+		}
+		if _, err := large.waitForResult(); err != nil || leader.health.LossCount != large.lossCount {
+			t.Errorf("at %.0f bytes/s, the commit returned %v, expected success in the same term", bytesPerSecond, err)
+		}
+	}
+}
+
+// The window of the fast link is in flight when that slows down.
+func TestLeaderWhoseLinkSlowsDownAbruptlyIsReplaced(t *testing.T) {
+	for _, bytesPerSecond := range []float64{60e3, 800e3} {
+		c, leader := startWithLimitedMachines(t, 1e9, 1e9)
+		leader.put("first", make([]byte, 4*largeValueBytes))
+		c.world.Machines[leader.name].BytesPerSecond = bytesPerSecond
+		leader.propose("second", make([]byte, 8*largeValueBytes))
+		c.world.Run(9 * time.Second)
+		if leader.health.IsLeader {
+			t.Errorf("the leader still leads after 9 s at %.0f bytes/s", bytesPerSecond)
+		}
+		c.listOthers(leader)[0].requireCommit(time.Second)
 	}
 }
 
 func TestSlowLinkIsClosedOnceNoBytesArrive(t *testing.T) {
 	c, leader, slow, _ := startWithSlowLink(t)
 	leader.put("key", make([]byte, largeValueBytes))
-	c.world.Run(10 * time.Second)
+	c.world.Run(6 * time.Second)
 	if (backpressureConn{throttle: slow.throttle}).QueuedBytes() < throttledPartBytes {
 		t.Fatal("the transfer has ended, expected it to be in progress")
 	}
@@ -181,11 +306,13 @@ func TestSlowLinkIsClosedOnceNoBytesArrive(t *testing.T) {
 	}
 }
 
-// The slow link is already on its second connection when commits stall, so it is not closed during the stall.
 func TestLeaderCountsOpenSlowLinkAsFailed(t *testing.T) {
-	c, leader, _, fast := startWithSlowLink(t)
-	leader.put("key", make([]byte, largeValueBytes))
+	c, leader, slow, fast := startWithSlowLink(t)
+	leader.put("key", make([]byte, 2*largeValueBytes))
 	c.world.Run(6 * time.Second)
 	leader.dropBulkOutput(fast)
 	fast.requireCommit(7 * time.Second)
+	if byteCount := (backpressureConn{throttle: slow.throttle}).QueuedBytes(); byteCount > throttledPartBytes {
+		t.Errorf("the former leader's link still holds %d bytes, expected its appends to be discarded", byteCount)
+	}
 }

@@ -17,7 +17,7 @@ import (
 const (
 	// transferWindow bounds the chunks of a transfer that are being built, sent or written.
 	transferWindow = 8
-	// chunkTimeoutTicks bounds the wait for the next FrameChunkReply. A receiver whose disk hangs still answers pings.
+	// chunkTimeoutTicks bounds the wait for the next FrameChunkReply, while no chunk is arriving. A receiver whose disk hangs still answers pings.
 	chunkTimeoutTicks = 600
 	// A transfer advances while its replies are less than advancingTicks apart.
 	advancingTicks = 60
@@ -46,10 +46,10 @@ type Transfer struct {
 	cursor Cursor
 
 	UnansweredCount int
-	// waitTicks counts the ticks with an unanswered chunk since the last reply.
-	waitTicks   int
-	isExporting bool
-	hasSentLast bool
+	// waitTicks counts the ticks with an unanswered chunk since the last reply. The link was backlogged in backlogTicks of them.
+	waitTicks, backlogTicks int
+	isExporting             bool
+	hasSentLast             bool
 	// hasFailed is set while the failure waits for reportTick, which spaces Raft's retries.
 	hasFailed  bool
 	reportTick int
@@ -87,7 +87,7 @@ func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
 		t.hasFailed, t.reportTick = true, s.TickCount+base.RetryTicks
 	})
 	t.Link.OnChunkReply = func() {
-		t.UnansweredCount, t.waitTicks = t.UnansweredCount-1, 0
+		t.UnansweredCount, t.waitTicks, t.backlogTicks = t.UnansweredCount-1, 0, 0
 		s.OnDelivery(peer)
 		s.continueTransfer(t)
 	}
@@ -108,7 +108,6 @@ func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
 func (s *Sender) continueTransfer(t *Transfer) {
 	if t.hasSentLast && t.UnansweredCount == 0 {
 		s.Counters.SentCheckpoints.Add(1)
-		t.Link.RecordDelivery()
 		s.Report(t.Link.Peer, t.Index, raft.SnapshotFinish)
 		s.EndTransfer(t.Link.Peer)
 		return
@@ -149,10 +148,13 @@ func (s *Sender) Tick() {
 	for _, peer := range s.Network.Peers {
 		switch t := s.transfers[peer]; {
 		case t == nil:
-		case t.Link.Conn != nil && t.waitTicks >= chunkTimeoutTicks:
+		case t.Link.Conn != nil && t.waitTicks-t.backlogTicks >= chunkTimeoutTicks:
 			t.Link.HandleClose(errChunkTimeout)
 		case t.Link.Conn != nil:
 			t.waitTicks += min(t.UnansweredCount, 1)
+			if t.Link.IsBacklogged() {
+				t.backlogTicks++
+			}
 			t.Link.Tick()
 		case t.hasFailed && s.TickCount >= t.reportTick:
 			s.Report(peer, t.Index, raft.SnapshotFailure)

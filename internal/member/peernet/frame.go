@@ -54,6 +54,11 @@ const (
 	FrameRecoveries // rejoin.RecoveryEpochs, which is empty and not sent below statemachine.LevelAccounting
 	// FrameDuplicate is the last frame of a connection that was refused because the acceptor dials another process of that name.
 	FrameDuplicate // DuplicateNotice
+	// The following ones are sent from statemachine.LevelCapacity on.
+	FrameForwardFragment // forwardFragment
+	FramePadding         // any bytes, which are ignored
+	FrameRateQuery       // no fields
+	FrameRateReply       // rateReply
 )
 
 // NewFrameError returns the error for a frame that its connection must not carry.

@@ -50,8 +50,8 @@ type Inbound struct {
 	Peer      *Peer // nil until the hello matches a member
 	Hello     Hello // zero until the first frame
 	hasPinged bool
-	// progressTick is the tick of the last ping, or of a later FrameProgress.
-	progressTick int
+	// receiveTick is the tick of the last input, and progressTick that of the last ping or of a later FrameProgress.
+	receiveTick, progressTick int
 	// Revision is the highest wire.Revision of both ends. While it is 0, every frame but a ping is added to deferredFrames.
 	Revision       uint32
 	deferredFrames [][]byte
@@ -66,6 +66,8 @@ func (p *Inbound) HandleFrame(frame []byte) {
 	} else if err := p.dispatch(FrameType(frame[0]), frame[1:]); err != nil {
 		p.logClose(FrameType(frame[0]), err)
 		p.HandleClose(err)
+	} else {
+		p.reportProgress()
 	}
 }
 
@@ -117,7 +119,7 @@ func (p *Inbound) handleHello(body []byte) error {
 	if hello.Channel >= channelCount {
 		return fmt.Errorf("unknown channel %d", hello.Channel)
 	}
-	p.Hello = hello
+	p.Hello, p.progressTick = hello, n.TickCount
 	p.attachToPeer()
 	return nil
 }

@@ -7,6 +7,7 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/wire"
@@ -15,9 +16,9 @@ import (
 const (
 	redialTicks = 2
 	pingTicks   = 4
-	// A ping times out after pongTicks, plus one tick for each slowLinkBytesPerTick that were sent before it.
-	pongTicks            = 30
-	slowLinkBytesPerTick = 16 << 10
+	pongTicks   = 30
+	// silenceTicks without a pong or a FrameProgress close a link.
+	silenceTicks = pingTicks + pongTicks
 )
 
 var (
@@ -26,7 +27,7 @@ var (
 )
 
 // Link is an outgoing connection to a peer. Pings detect a connection that drops
-// everything silently, which TCP would take minutes to notice or to recover from.
+// everything silently, which TCP would take minutes to notice or to recover from. A slow one stays open.
 type Link struct {
 	network *Network
 	Peer    *Peer
@@ -39,11 +40,9 @@ type Link struct {
 	Conn event.Conn // nil while disconnected
 	// HasFailed is true from a failure until the next pong.
 	HasFailed bool
-	// idleTicks counts from the last dial, failure, ping or pong.
-	idleTicks int
-	// timeoutTicks is nonzero while a ping is unanswered.
-	timeoutTicks   int
-	bytesSincePing int
+	// idleTicks counts from the last dial, failure or pong, and unpingedTicks from the last ping.
+	idleTicks, unpingedTicks int
+	pacer                    flow.Pacer
 	// isUndialedPending is true from a control hello with IsUndialed until its pong. The acceptor may hold another store, on
 	// a release that rejects the field. Its pong may stop this member, so the dial after an unanswered one omits the field.
 	isUndialedPending bool
@@ -58,11 +57,11 @@ func (l *Link) Dial() {
 		return
 	}
 	l.Conn = l.network.Loop.Dial(event.Endpoint{Name: l.Peer.Name, Address: address, Service: event.ServicePeer}, l)
-	l.idleTicks, l.timeoutTicks, l.bytesSincePing = 0, 0, 0
+	l.idleTicks = 0
 	isUndialed := !l.isUndialedPending && !l.Peer.hasRecentInbound(l.network.TickCount) && l.network.SupportsDuplicates()
 	l.isUndialedPending, l.pongStore = isUndialed && l.channel == ChannelControl, 0
 	l.SendMessage(FrameHello, &Hello{Protocol: ProtocolVersion, Channel: l.channel, Identity: l.network.Known.Self, IsUndialed: isUndialed})
-	l.Send(l.network.encodeAnnouncement(FramePing))
+	l.sendPing(0)
 	l.declareRevision()
 	l.sendRecoveries()
 }
@@ -73,10 +72,19 @@ func (l *Link) sendRecoveries() {
 	}
 }
 
+// sendPing takes the size of the fragment that the ping follows, or zero. It does nothing on a disconnected link.
+func (l *Link) sendPing(fragmentBytes int) {
+	if l.Conn != nil {
+		l.unpingedTicks = 0
+		l.pacer.RecordPing(fragmentBytes, l.network.Loop.Now())
+		l.Conn.Send(l.network.encodeAnnouncement(FramePing))
+	}
+}
+
 // Send drops frame if the link is disconnected.
 func (l *Link) Send(frame []byte) {
 	if l.Conn != nil {
-		l.bytesSincePing += len(frame)
+		l.pacer.RecordFrame(len(frame))
 		l.Conn.Send(frame)
 	}
 }
@@ -90,27 +98,25 @@ func (l *Link) SendMessage(kind FrameType, message wire.Layout) {
 func (l *Link) Close() {
 	if l.Conn != nil {
 		l.Conn.Close()
-		l.Conn, l.idleTicks = nil, 0
+		l.Conn, l.idleTicks, l.pacer = nil, 0, flow.Pacer{}
 	}
 }
 
 // Tick redials, pings, or detects a ping timeout.
 func (l *Link) Tick() {
 	l.idleTicks++
+	l.unpingedTicks++
 	switch {
 	case l.Conn == nil:
 		// The peers refuse a process that is not a member or is a duplicate, and log each attempt.
 		if l.idleTicks >= base.RetryTicks || l.idleTicks >= redialTicks && l.network.Known.IsMember() && !l.Peer.hasRefusedDuplicate {
 			l.Dial()
 		}
-	case l.timeoutTicks > 0:
-		if l.idleTicks >= l.timeoutTicks {
-			l.handleOverduePing()
-		}
-	case l.idleTicks >= pingTicks:
-		l.timeoutTicks = pongTicks + l.bytesSincePing/slowLinkBytesPerTick
-		l.idleTicks, l.bytesSincePing = 0, 0
-		l.Conn.Send(l.network.encodeAnnouncement(FramePing))
+	case l.idleTicks >= silenceTicks && l.network.TickCount >= l.Peer.progressExpiryTicks[l.channel]:
+		l.HandleClose(errPingTimeout)
+	case l.unpingedTicks >= pingTicks:
+		// A peer that receives pings reports no progress, so a link that loses only its pongs times out.
+		l.sendPing(0)
 	}
 }
 
@@ -119,7 +125,10 @@ func (l *Link) HandleFrame(frame []byte) {
 	switch kind := FrameType(frame[0]); {
 	case kind == FramePong:
 		l.HasFailed, l.isUndialedPending = false, false
-		l.idleTicks, l.timeoutTicks = 0, 0
+		l.idleTicks = 0
+		if l.pacer.RecordPong(l.network.Loop.Now()) && l.network.Consensus != nil {
+			l.network.Consensus.HandleFragmentDelivery()
+		}
 		if message, err := l.network.HandleAnnouncement(l.Peer.Name, kind, frame[1:]); err != nil {
 			l.HandleClose(err)
 		} else {
@@ -163,6 +172,6 @@ func (l *Link) SendRaft(message *raftpb.Message, sender Freshness) {
 
 // SendShared sends one frame on a connected link. Nobody may modify shared afterwards.
 func (l *Link) SendShared(head, shared []byte) {
-	l.bytesSincePing += len(shared)
+	l.pacer.RecordFrame(len(shared))
 	l.Conn.SendParts(head, shared, nil)
 }

@@ -38,8 +38,8 @@ type Consensus interface {
 	HandleFrame(inbound *Inbound, kind FrameType, body []byte) error
 	// HandleBulkLoss means that frames on peer.Bulk may have been lost.
 	HandleBulkLoss(peer *Peer)
-	// HandleBulkDelay means that the ping on peer.Bulk is overdue, although bytes arrive. It reports whether the link stays open.
-	HandleBulkDelay(peer *Peer) bool
+	// HandleFragmentDelivery means that the window of a link may have room.
+	HandleFragmentDelivery()
 	HandleInboundLoss(inbound *Inbound)
 	AddPeer(peer *Peer)
 	// RemovePeer is called while Network.Peers still includes peer.
@@ -87,7 +87,8 @@ type Peer struct {
 	nextRefusalLogTick  int
 	// PartialFrameTick is when a part of an incomplete frame last arrived from the peer.
 	PartialFrameTick int
-	retries          [channelCount]retryState
+	// progressExpiryTicks holds, for each channel, the tick from which the peer's last Progress no longer counts.
+	progressExpiryTicks [channelCount]int
 }
 
 // HandlePartialFrame implements event.PartialFrameHandler.
@@ -103,7 +104,7 @@ func (p *Peer) IsConnected() bool { return p.Inbound[ChannelControl] != nil }
 
 // recordInbound notes that the peer has dialed or pinged this process at tick.
 func (p *Peer) recordInbound(tick int) {
-	p.inboundExpiryTick, p.hasRefusedDuplicate = tick+pingTicks+pongTicks, false
+	p.inboundExpiryTick, p.hasRefusedDuplicate = tick+silenceTicks, false
 }
 
 func (p *Peer) hasRecentInbound(tick int) bool { return tick < p.inboundExpiryTick }
@@ -166,7 +167,7 @@ func (n *Network) newPeer(raftID uint64) *Peer {
 	})
 	peer.Control = n.NewLink(peer, ChannelControl, func(err error) {
 		n.Logger.Debug("peer connection closed", "peer", peer.Name, "error", err)
-		// The bulk link has a longer timeout, and most likely the same fault.
+		// The bulk link most likely has the same fault.
 		peer.Bulk.HandleClose(err)
 	})
 	return peer
@@ -214,10 +215,9 @@ func (n *Network) encodeAnnouncement(kind FrameType) []byte {
 
 // BroadcastAnnouncement pings every peer on both links.
 func (n *Network) BroadcastAnnouncement() {
-	frame := n.encodeAnnouncement(FramePing)
 	for _, peer := range n.Peers {
-		peer.Control.Send(frame)
-		peer.Bulk.Send(frame)
+		peer.Control.sendPing(0)
+		peer.Bulk.sendPing(0)
 	}
 }
 

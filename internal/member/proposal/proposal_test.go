@@ -10,7 +10,9 @@ import (
 	"holloway.example/rootcast/internal/event/simulated"
 	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
 )
 
 func TestPolledInboxWakesLoopOnlyForConfirmations(t *testing.T) {
@@ -35,12 +37,12 @@ func TestPolledInboxWakesLoopOnlyForConfirmations(t *testing.T) {
 // recordingLog commits each entry at once.
 type recordingLog struct{ entryBytes []int }
 
-func (l *recordingLog) ProposeBatch(batch Batch) (uint64, error) {
+func (l *recordingLog) ProposeFragment(batch Batch) (uint64, error) {
 	l.entryBytes = append(l.entryBytes, len(batch.Data))
 	return uint64(len(l.entryBytes)), nil
 }
 
-func (*recordingLog) MeasureUncommitted(uint64) int { return 0 }
+func (*recordingLog) GetFragmentBytes() int { return base.MaxEntryBytes }
 
 func TestStagerWithdrawsOnlyUnstartedCommits(t *testing.T) {
 	stager, log := Stager{Credit: new(flow.Credit)}, new(recordingLog)
@@ -81,5 +83,27 @@ func TestStallOfLeaderDoesNotDelayLaterLargeCommits(t *testing.T) {
 	}
 	if stager.ByteCount != 0 {
 		t.Errorf("%d bytes are staged 1 s after the stall, expected 0", stager.ByteCount)
+	}
+}
+
+func TestLeaderAssemblesOnlyConsecutiveFragments(t *testing.T) {
+	forwarder, follower := Forwarder{Codec: new(peernet.Codec)}, new(peernet.Peer)
+	assemble := func(start, totalBytes uint32, data string) (string, error) {
+		body := new(wire.Codec).Append(nil, &forwardFragment{start, totalBytes, forwardMessage{batch: []byte(data)}})
+		batch, _, err := forwarder.AssembleBatch(follower, body)
+		return string(batch.Data), err
+	}
+	for index, step := range []struct {
+		start, totalBytes uint32
+		data, expected    string
+		isInvalid         bool
+	}{
+		{0, 6, "xx", "", false}, {0, 6, "ab", "", false}, {2, 6, "cd", "", false}, {4, 6, "ef", "abcdef", false},
+		{0, 6, "ab", "", false}, {3, 6, "d", "", false}, {2, 6, "cd", "", false}, {0, 6, "ab", "", false}, {2, 5, "cd", "", false},
+		{0, 1, "ab", "", true}, {0, MaxBatchBytes + 1, "ab", "", true},
+	} {
+		if data, err := assemble(step.start, step.totalBytes, step.data); data != step.expected || (err != nil) != step.isInvalid {
+			t.Errorf("fragment %d gave %q and error %v, expected %q and isInvalid=%t", index, data, err, step.expected, step.isInvalid)
+		}
 	}
 }

@@ -24,15 +24,15 @@ var ErrWithdrawn = kv.Errorf(kv.CodeUnavailable, "the commit was withdrawn befor
 
 // Log is the leader's log.
 type Log interface {
-	// ProposeBatch appends batch as one entry, and returns its index.
-	ProposeBatch(batch Batch) (uint64, error)
-	// MeasureUncommitted returns the size of the entries above commitIndex.
-	MeasureUncommitted(commitIndex uint64) int
+	// ProposeFragment appends batch as one entry, and returns its index.
+	ProposeFragment(batch Batch) (uint64, error)
+	// GetFragmentBytes returns the size of the fragment that the links to a majority may carry next, or zero.
+	GetFragmentBytes() int
 }
 
-// Stager holds the leader's large commits, and proposes one at a time, in fragments within the credit. No step of the Raft
-// loop then handles much more than MaxEntryBytes, and small commits pass a large one.
-// A follower's stager forwards further commits only as the leader takes the earlier ones. See journal/staging.md.
+// Stager holds the leader's large commits, and proposes one at a time, in fragments within the credit and the links' windows.
+// No step of the Raft loop then handles much more than MaxEntryBytes, and small commits pass a large one.
+// A follower's stager forwards fragments in the same way, and further commits only as the leader takes the earlier ones. See journal/staging.md.
 type Stager struct {
 	Loop   event.Loop
 	Credit *flow.Credit
@@ -158,7 +158,7 @@ func (s *Stager) RefuseCommits(err error) {
 	s.unapplied, s.unappliedCost = nil, 0
 }
 
-// WithdrawCommit reports whether it has refused the commit. One with fragments in the log is completed, so that they are not wasted.
+// WithdrawCommit reports whether it has refused the commit. One with fragments in the log or at the leader is completed, so that they are not wasted.
 func (s *Stager) WithdrawCommit(tag uint64) bool {
 	staged := s.commitsByTag[tag]
 	if staged == nil || staged.proposedBytes > 0 {
@@ -192,30 +192,39 @@ func (s *Stager) observeProgress(commitIndex, appliedIndex uint64, now time.Dura
 	}
 }
 
-// ForwardCommit passes a follower's next commit to forward, and reports whether there was one.
-func (s *Stager) ForwardCommit(forward func(group []Batch) error) bool {
-	if s.selectCommit() == nil {
+// ForwardFragment passes up to maxBytes of a follower's next commit to forward, and reports whether there were any.
+func (s *Stager) ForwardFragment(maxBytes int, forward func(batch Batch, start, end int) error) bool {
+	if maxBytes == 0 || s.selectCommit() == nil {
 		return false
 	}
-	group := []Batch{s.current.Batch}
-	if err := forward(group); err != nil {
-		RefuseAll(group, err)
+	staged, start := s.current, s.current.proposedBytes
+	staged.proposedBytes += min(maxBytes, len(staged.Data)-start)
+	err := forward(staged.Batch, start, staged.proposedBytes)
+	if err != nil {
+		staged.Refused(err)
 	}
-	s.removeCommit(s.current)
-	group[0].Release()
+	if err != nil || staged.proposedBytes == len(staged.Data) {
+		batch := staged.Batch
+		s.removeCommit(staged)
+		batch.Release()
+	}
 	return true
 }
 
-// ProposeFragments proposes what the credit allows. It keeps at most two full entries uncommitted, which bounds its own time.
+// ProposeFragments proposes what the credit and the links allow.
 func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now time.Duration) {
 	s.observeProgress(commitIndex, appliedIndex, now)
-	for s.selectCommit() != nil && log.MeasureUncommitted(commitIndex) < 2*base.MaxEntryBytes {
+	for s.selectCommit() != nil {
+		maxBytes := log.GetFragmentBytes()
+		if maxBytes == 0 {
+			return
+		}
 		staged := s.current
 		if s.Credit.RequestStagedBytes(s.unappliedCost, now) == 0 {
 			return
 		}
 		// Two fragments in flight keep the network busy while one is synced.
-		end := min(staged.proposedBytes+min(s.Credit.GetLimit(now)/2, base.MaxEntryBytes), len(staged.Data))
+		end := min(staged.proposedBytes+min(s.Credit.GetLimit(now)/2, maxBytes), len(staged.Data))
 		entry := stagedEntry{cost: end - staged.proposedBytes, isLast: end == len(staged.Data)}
 		if entry.isLast && !s.Credit.MayApplyLarge(now) {
 			return
@@ -228,7 +237,7 @@ func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now
 		if entry.isLast {
 			part.Accepted, entry.cost = staged.Accepted, len(staged.Data)
 		}
-		index, err := log.ProposeBatch(part)
+		index, err := log.ProposeFragment(part)
 		if err != nil {
 			staged.Refused(err)
 			s.removeCommit(s.current)

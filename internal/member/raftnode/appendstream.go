@@ -16,6 +16,8 @@ type appendStream struct {
 	// sent lists the appends with entries that the follower has not acknowledged, and sentBytes is their size.
 	sent      []sentAppend
 	sentBytes int
+	// sentIndex is the last index of the newest append that was sent.
+	sentIndex uint64
 	// guaranteedBytes may be released whatever the credit. It grows faster than the log, so the follower catches up.
 	guaranteedBytes int
 	// stalledTicks counts from the last acknowledgment.
@@ -48,6 +50,7 @@ func (s *appendStream) holdAppend(message *raftpb.Message, lagIndex uint64) bool
 
 func (s *appendStream) recordSent(message *raftpb.Message) {
 	byteCount := base.MeasureEntries(message.GetEntries())
+	s.sentIndex = getLastIndex(message)
 	if byteCount > 0 && (len(s.sent) == 0 || s.sent[len(s.sent)-1].lastIndex < getLastIndex(message)) {
 		s.sent, s.sentBytes = append(s.sent, sentAppend{getLastIndex(message), byteCount}), s.sentBytes+byteCount
 	}

@@ -66,6 +66,15 @@ func (n *Node) HandleFrame(inbound *peernet.Inbound, kind peernet.FrameType, bod
 		return n.handleRaft(inbound, body)
 	case peernet.FrameForward:
 		return n.proposer.handleForward(inbound.Peer, body)
+	case peernet.FrameForwardFragment:
+		return n.proposer.handleForwardFragment(inbound.Peer, body)
+	case peernet.FramePadding:
+		return nil
+	case peernet.FrameRateQuery:
+		n.monitor.rates.handleQuery(inbound.Peer)
+		return nil
+	case peernet.FrameRateReply:
+		return peernet.Deliver(inbound, body, n.monitor.rates.handleReply)
 	case peernet.FrameForwardReply:
 		return n.Forwarder.HandleReply(body)
 	case peernet.FrameWithdraw:
@@ -172,9 +181,6 @@ func (n *Node) observeContact(peer *peernet.Peer, message *raftpb.Message, sende
 		if byteCount := n.messages.getStream(peer).recordResponse(message); byteCount > 0 {
 			n.monitor.deliveredBytes += byteCount
 			n.progress.observeDelivery(peer)
-			if !message.GetReject() {
-				peer.Bulk.RecordDelivery()
-			}
 		}
 		n.timers.followers.Get(peer).recordResponse(message, now)
 	}
@@ -207,6 +213,7 @@ func (n *Node) RemovePeer(peer *peernet.Peer) {
 func (n *Node) HandleBulkLoss(peer *peernet.Peer) {
 	if n.findLeader() == peer {
 		n.Counters.LossCount++
+		n.proposer.stager.RefuseCommits(base.ErrNoQuorum)
 	}
 	*n.messages.getStream(peer) = appendStream{}
 	n.progress.failedPeers[peer] = true
@@ -214,12 +221,8 @@ func (n *Node) HandleBulkLoss(peer *peernet.Peer) {
 	n.ScheduleFlush()
 }
 
-// HandleBulkDelay implements peernet.Consensus. The link counts as failed, so that a slow leader steps down.
-// Only a leader's link stays open: a follower's would delay small commits behind a large one, or behind the appends of its former term.
-func (n *Node) HandleBulkDelay(peer *peernet.Peer) bool {
-	n.progress.failedPeers[peer] = true
-	return n.IsLeader()
-}
+// HandleFragmentDelivery implements peernet.Consensus.
+func (n *Node) HandleFragmentDelivery() { n.ScheduleFlush() }
 
 // HandleInboundLoss implements peernet.Consensus.
 func (n *Node) HandleInboundLoss(inbound *peernet.Inbound) {

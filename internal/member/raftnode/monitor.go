@@ -43,6 +43,7 @@ type leaderMonitor struct {
 
 	peers peernet.States[echoState]
 	flow.Leadership
+	rates         rateComparison
 	round         flow.Round
 	roundTick     int
 	echoTimer     event.Timer
@@ -154,9 +155,13 @@ func (m *leaderMonitor) listComplaints() (complaints [][]uint64) {
 
 // handOverIfSlow chooses the current voter that the most followers name.
 func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.Duration) {
-	// Large commits fill the link of any leader, if no small ones limit their credit.
+	if len(complaints) == 0 || !m.ShouldHandOver(len(complaints), len(m.Members.ListVoters()), m.Loop.Now()) {
+		return
+	}
+	// Large commits fill the link of any leader, if no small ones limit their credit. Where that is slow, the rates decide.
 	isBulkLoading := m.IsRecent(stagingTime, m.Config.GetElectionTimeout()) && m.credit.GetLimit(m.Loop.Now()) == flow.MaxCreditBytes
-	if len(complaints) == 0 || isBulkLoading || !m.ShouldHandOver(len(complaints), len(m.Members.ListVoters()), m.Loop.Now()) {
+	isSlow := m.rates.isSlow()
+	if (isBulkLoading || m.IsBusy()) && (!isSlow || !m.rates.isSaturated()) {
 		return
 	}
 	// A transfer fills the link of any leader too, and a successor would send it again from its start.
@@ -176,7 +181,8 @@ func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.D
 			best, bestCount = peer, count
 		}
 	}
-	if best != nil && !m.election.isHandingOver() {
+	// An overfilled link would outlast the handover, which would still start the backoff.
+	if best != nil && !m.election.isHandingOver() && (!isSlow || !best.Bulk.IsOverfilled() && m.rates.isFaster(best)) {
 		m.Logger.Warn("handing over leadership", "reason", "another member answers sooner", "successor", best.Name, "complaint_count", len(complaints))
 		m.Counters.SlowLeaderHandovers.Add(1)
 		m.RecordMove(m.Loop.Now())
@@ -189,7 +195,7 @@ func (m *leaderMonitor) startSlowHandover(successorID uint64) {
 	m.election.startHandover(successorID, base.ReasonSlow)
 }
 
-// continueHandover restarts a handover that Raft has just abandoned, if the successor is still acknowledging
+// continueHandover restarts a handover that Raft has just abandoned, if the successor is still receiving
 // the leader's queued log. New proposals would refill that queue, so that no handover could succeed.
 func (m *leaderMonitor) continueHandover() {
 	if m.election.isHandingOver() {
@@ -200,7 +206,8 @@ func (m *leaderMonitor) continueHandover() {
 	if successor == nil || !m.IsLeader() {
 		return
 	}
-	if appends := m.getStream(successor); appends.sentBytes > 0 && appends.stalledTicks < base.ElectionTicks/2 {
+	if appends := m.getStream(successor); appends.sentBytes > 0 && appends.stalledTicks < base.ElectionTicks/2 ||
+		successor.Bulk.HasFragments() && !successor.Bulk.IsBacklogged() && m.contacts.isResponsive(successor.RaftID) {
 		m.startSlowHandover(successor.RaftID)
 	}
 }

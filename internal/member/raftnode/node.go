@@ -134,7 +134,7 @@ func (n *Node) createParts() {
 	n.confirmer = confirmer{raftState: state, answeredID: firstID, nextID: firstID}
 	n.monitor = leaderMonitor{
 		raftState: state, election: &n.election, contacts: contacts, getStream: n.messages.getStream, getTransfer: n.Sender.GetTransfer,
-		credit: credit, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes),
+		credit: credit, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes), rates: rateComparison{raftState: state},
 	}
 	n.progress = progressMonitor{
 		raftState: state, election: &n.election, contacts: contacts, log: n.Log, appender: n.appender,
@@ -260,6 +260,7 @@ func (n *Node) observeState(soft *raft.SoftState, hard *raftpb.HardState) {
 		n.HardState = hard
 		if hard.GetTerm() != previous.GetTerm() {
 			n.Counters.LossCount++
+			n.Forwarder.HandleNewTerm()
 			n.election.termCount++
 			n.Sender.AbortTransfers()
 		}
@@ -287,12 +288,22 @@ func (n *Node) observeLeaderChange(previousID uint64, wasLeader bool) {
 	if wasLeader {
 		n.Sender.AbortTransfers()
 		n.election.resetTimer()
+		n.closeBackloggedLinks()
 	}
 	if n.IsLeader() {
 		n.Counters.Elections.Add(1)
 		n.ElectionTime = n.Loop.Now()
 		n.proposer.stampTime = n.ElectionTime
 		n.contacts.updateQuorumTime()
+	}
+}
+
+// closeBackloggedLinks discards the appends of an ended term, behind which forwards would wait.
+func (n *Node) closeBackloggedLinks() {
+	for _, peer := range n.network.Peers {
+		if peer.Bulk.IsBacklogged() || peer.Bulk.IsOverfilled() {
+			peer.Bulk.HandleClose(base.ErrNoLeader)
+		}
 	}
 }
 

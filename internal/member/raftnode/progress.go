@@ -25,7 +25,7 @@ type progressMonitor struct {
 
 	commitIndex  uint64
 	stalledTicks int
-	// failedPeers holds those whose bulk link has failed or was overdue in this stall, and that have acknowledged nothing since.
+	// failedPeers holds those whose bulk link has failed or was backlogged in this stall, and that have acknowledged nothing since.
 	failedPeers map[*peernet.Peer]bool
 	// backoff spaces the member's resignations, in case no other leader does better.
 	backoff flow.Backoff
@@ -45,6 +45,9 @@ func hasWorkingLinks(peer *peernet.Peer) bool { return !peer.Bulk.HasFailed && !
 
 func (m *progressMonitor) observeLinks() {
 	for _, peer := range m.network.Peers {
+		if peer.Bulk.IsBacklogged() {
+			m.failedPeers[peer] = true
+		}
 		if !peer.Bulk.HasFailed || peer.Control.HasFailed {
 			delete(m.bulkDownTicks, peer)
 			continue

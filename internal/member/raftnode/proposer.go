@@ -8,6 +8,7 @@ import (
 	"go.etcd.io/raft/v3"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
@@ -31,7 +32,8 @@ const (
 const MinMassExpiryCount = 1024
 
 var (
-	errHandingOver = kv.Errorf(kv.CodeUnavailable, "the leader is handing over")
+	errHandingOver    = kv.Errorf(kv.CodeUnavailable, "the leader is handing over")
+	errLinkBacklogged = kv.Errorf(kv.CodeOverloaded, "the member's link to the leader is too slow for the commits that it forwards")
 	// ErrCatchingUp refuses a batch whose entry a checkpoint could skip.
 	ErrCatchingUp = kv.Errorf(kv.CodeUnavailable, "the member is receiving a checkpoint")
 )
@@ -176,8 +178,8 @@ func (p *proposer) flushStaged(now time.Duration) {
 	if p.IsLeader() {
 		p.stager.ProposeFragments(p, p.HardState.GetCommit(), p.applied.Snapshot.Index, now)
 	}
-	for !p.IsLeader() && p.forwarder.ByteCount < 2*base.MaxEntryBytes {
-		if !p.stager.ForwardCommit(p.forwardGroup) {
+	for !p.IsLeader() && p.stager.ByteCount > 0 && p.forwarder.ByteCount < flow.MaxWindowBytes {
+		if !p.forwardFragment() {
 			break
 		}
 	}
@@ -236,27 +238,62 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 	return nil
 }
 
-// ProposeBatch implements proposal.Log.
-func (p *proposer) ProposeBatch(batch proposal.Batch) (uint64, error) {
+// ProposeFragment implements proposal.Log.
+func (p *proposer) ProposeFragment(batch proposal.Batch) (uint64, error) {
 	err := p.proposeGroup([]proposal.Batch{batch})
+	for _, peer := range p.network.Peers {
+		if err == nil && p.hasSentLog(peer) {
+			peer.Bulk.RecordFragment(len(batch.Data))
+		}
+	}
 	return p.unapplied.GetLastIndex(), err
 }
 
-// MeasureUncommitted implements proposal.Log.
-func (p *proposer) MeasureUncommitted(commitIndex uint64) int {
-	return p.unapplied.MeasureUncommitted(commitIndex)
+func (p *proposer) hasSentLog(peer *peernet.Peer) bool {
+	return p.messages.getStream(peer).sentIndex >= p.unapplied.GetLastIndex()
 }
 
-func (p *proposer) forwardGroup(group []proposal.Batch) error {
+// GetFragmentBytes implements proposal.Log. It keeps at most two full entries uncommitted, which bounds the time of a flush and of a sync.
+func (p *proposer) GetFragmentBytes() int {
+	uncommittedBytes := p.unapplied.MeasureUncommitted(p.HardState.GetCommit())
+	if uncommittedBytes >= 2*base.MaxEntryBytes {
+		return 0
+	}
+	byteCount := p.findQuorumValue(func(voter *peernet.Peer) int {
+		if !p.hasSentLog(voter) {
+			return 0
+		}
+		return voter.Bulk.GetFragmentBytes()
+	})
+	if uncommittedBytes == 0 {
+		// Only an entry that does not commit shows that the links have failed.
+		byteCount = max(byteCount, flow.MinFragmentBytes)
+	}
+	return min(byteCount, base.MaxEntryBytes)
+}
+
+// findForwardTarget returns the leader, or the error that refuses a forward.
+func (p *proposer) findForwardTarget() (*peernet.Peer, error) {
 	leader := p.findLeader()
 	switch {
 	case leader == nil:
-		return base.ErrNoLeader
+		return nil, base.ErrNoLeader
 	case p.isCatchingUp(leader):
 		// The checkpoint could skip the entry, and so turn a known outcome into an unknown one.
-		return ErrCatchingUp
-	case leader.Bulk.Conn == nil, !p.IsRecent(p.network.QuorumTime, 2*p.Config.GetElectionTimeout()):
-		return base.ErrNoQuorum
+		return nil, ErrCatchingUp
+	case leader.Bulk.Conn == nil, !leader.Inbound[peernet.ChannelBulk].IsReceiving(), !p.IsRecent(p.network.QuorumTime, 2*p.Config.GetElectionTimeout()):
+		return nil, base.ErrNoQuorum
+	}
+	return leader, nil
+}
+
+func (p *proposer) forwardGroup(group []proposal.Batch) error {
+	leader, err := p.findForwardTarget()
+	if err != nil {
+		return err
+	} else if leader.Bulk.IsBacklogged() {
+		// The retries of the commits that time out would lengthen the queue without bound.
+		return errLinkBacklogged
 	}
 	data := group[0].Data
 	if len(group) > 1 {
@@ -265,17 +302,45 @@ func (p *proposer) forwardGroup(group []proposal.Batch) error {
 	return p.forwarder.Send(leader, p.HardState.GetTerm(), group, data)
 }
 
+// forwardFragment reports whether it has taken a fragment from the stager.
+func (p *proposer) forwardFragment() bool {
+	leader, err := p.findForwardTarget()
+	if err != nil {
+		p.stager.RefuseCommits(err)
+		return false
+	}
+	maxBytes := proposal.MaxBatchBytes
+	if p.applied.Snapshot.Level >= statemachine.LevelCapacity {
+		maxBytes = leader.Bulk.GetFragmentBytes()
+	}
+	return p.stager.ForwardFragment(maxBytes, func(batch proposal.Batch, start, end int) error {
+		return p.forwarder.SendFragment(leader, p.HardState.GetTerm(), batch, start, end)
+	})
+}
+
 func (p *proposer) handleForward(follower *peernet.Peer, body []byte) error {
 	proposed, err := p.forwarder.DecodeBatch(follower, body)
-	switch {
-	case err != nil:
-	case p.getTransfer(follower).IsActive():
-		// The follower had not seen the transfer yet. Installing it would make the outcome unknown.
-		proposed.Refused(ErrCatchingUp)
-	default:
-		p.addBatches(p.Loop.Now(), proposed)
+	if err == nil {
+		p.addForwardedBatch(follower, proposed)
 	}
 	return err
+}
+
+func (p *proposer) handleForwardFragment(follower *peernet.Peer, body []byte) error {
+	proposed, isComplete, err := p.forwarder.AssembleBatch(follower, body)
+	if isComplete {
+		p.addForwardedBatch(follower, proposed)
+	}
+	return err
+}
+
+func (p *proposer) addForwardedBatch(follower *peernet.Peer, proposed proposal.Batch) {
+	if p.getTransfer(follower).IsActive() {
+		// The follower had not seen the transfer yet. Installing it would make the outcome unknown.
+		proposed.Refused(ErrCatchingUp)
+	} else {
+		p.addBatches(p.Loop.Now(), proposed)
+	}
 }
 
 // withdrawMessage follows the forwardMessage of a large commit on the bulk link. It has no reply of its own.

@@ -1,6 +1,7 @@
 package raftnode
 
 import (
+	"math"
 	"slices"
 	"time"
 
@@ -50,6 +51,23 @@ func (s *raftState) isQuorum(isCounted func(voter *peernet.Peer) bool) bool {
 		}
 	}
 	return count >= s.Members.CountQuorum()
+}
+
+// findQuorumValue returns the highest value that a majority of the voters reaches. This member's is unlimited, and an unknown voter's is zero.
+func (s *raftState) findQuorumValue(measure func(voter *peernet.Peer) int) int {
+	values := make([]int, 0, base.MaxMemberCount)
+	for _, member := range s.Members.List {
+		if peer := s.network.FindID(member.RaftID); member.IsVoter && peer != nil {
+			values = append(values, measure(peer))
+		} else if member.IsVoter && member.RaftID == s.RaftID {
+			values = append(values, math.MaxInt)
+		}
+	}
+	slices.Sort(values)
+	if position := len(values) - s.Members.CountQuorum(); position >= 0 {
+		return values[position]
+	}
+	return 0
 }
 
 func (s *raftState) step(message *raftpb.Message) {

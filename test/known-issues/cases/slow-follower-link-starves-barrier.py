@@ -9,7 +9,7 @@ import threading
 import time
 
 from lib.proxy import limit_follower_link
-from lib.scenario import Cluster, abort_scenario, check_condition, exit_with_result
+from lib.scenario import Cluster, abort_scenario, check_condition, exit_with_result, wait_until
 
 VALUE_BYTES = 30_000 if "--control" in sys.argv else 2_000_000
 BYTES_PER_SECOND, WRITER_COUNT = 600_000, 4
@@ -26,13 +26,12 @@ with Cluster("--brokers", "2") as cluster:
     proxy = limit_follower_link(cluster, BYTES_PER_SECOND)
     for index in range(WRITER_COUNT):
         threading.Thread(target=repeat_writes, args=(cluster, f"job/1/{index}"), daemon=True).start()
-    time.sleep(2)
+    if not wait_until(lambda: proxy.limited_bytes >= VALUE_BYTES, 20):
+        abort_scenario("the commits did not take the slow link")
     ranks = [
         cluster.start_client(rank, "barrier", "job/2/step", "--rank", str(rank), "--size", "2", "--timeout", "20s")
         for rank in range(2)
     ]
     statuses = [process.wait() for process in ranks]
-    if proxy.limited_bytes < VALUE_BYTES:
-        abort_scenario("the commits did not take the slow link")
     check_condition(statuses == [0, 0], f"the barrier beside slow forwards exited with {statuses}")
 exit_with_result("the barrier completed")
