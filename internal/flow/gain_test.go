@@ -111,4 +111,11 @@ func TestCatchUpAfterAPauseIsDetectedBeforeFollowersComplain(t *testing.T) {
 	if !leadership.IsBusy() {
 		t.Errorf("the leader hands over %d ticks into a catch-up", complaintTicks)
 	}
+	runTicks(100, 1.15*load)
+	if runTicks(30, load); !leadership.IsBusy() {
+		t.Error("the leader hands over while the followers' scores include the catch-up")
+	}
+	if runTicks(20, load); leadership.IsBusy() {
+		t.Error("the leader stays 50 ticks after a catch-up")
+	}
 }

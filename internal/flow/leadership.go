@@ -15,10 +15,15 @@ const catchUpFactor = 1.05
 // followers, that would reach catchUpFactor later than the complaints about their catch-up arrive.
 const minDeliveryFactor = 0.9
 
+// maxCatchUpTicks is how long a Score remembers the late rounds of a catch-up, at one round a tick.
+const maxCatchUpTicks = 32
+
 // Leadership decides whether a slow leader hands over. Every member keeps one. The zero value is ready for use.
 type Leadership struct {
 	backoff                               Backoff
 	recentLoad, usualLoad, recentDelivery float64
+	// catchUpTicks rises in each tick of a catch-up, and falls in each other one.
+	catchUpTicks int
 }
 
 // RecordMove counts a change of leader, whatever its cause.
@@ -38,6 +43,11 @@ func (l *Leadership) ObserveLoad(bytesPerSecond float64, hasComplaint bool) {
 func (l *Leadership) ObserveDelivery(bytesPerSecond float64) {
 	l.recentDelivery += (bytesPerSecond - l.recentDelivery) / recentLoadTicks
 	l.recentDelivery = max(l.recentDelivery, minDeliveryFactor*l.recentLoad)
+	if l.recentDelivery > catchUpFactor*max(l.recentLoad, l.usualLoad) {
+		l.catchUpTicks = min(l.catchUpTicks+1, maxCatchUpTicks)
+	} else {
+		l.catchUpTicks = max(l.catchUpTicks-1, 0)
+	}
 }
 
 // ShouldHandOver takes the number of voters that find another voter decisively better than the leader. The leader stays
@@ -46,9 +56,9 @@ func (l *Leadership) ShouldHandOver(complaintCount, voterCount int, now time.Dur
 	return voterCount-complaintCount <= voterCount/2 && l.backoff.HasEnded(now)
 }
 
-// IsBusy reports whether a burst of load or a catch-up explains the leader's latency.
+// IsBusy reports whether a burst of load or a recent catch-up explains the complaints about the leader.
 func (l *Leadership) IsBusy() bool {
-	return l.recentLoad > burstFactor*l.usualLoad || l.recentDelivery > catchUpFactor*max(l.recentLoad, l.usualLoad)
+	return l.recentLoad > burstFactor*l.usualLoad || l.catchUpTicks > 0
 }
 
 // IsTimelyForLeader applies the margin twice, because any member is somewhat slower while it leads. The round must have an answer.
