@@ -5,15 +5,17 @@
 set -eu
 (($$ == 1)) || { echo "$0 must be process 1 of a new PID namespace: use run.py" >&2; exit 2; }
 
-# SIGKILL cannot end a process that writes to a frozen file system.
-unfreeze_file_systems() {
-  findmnt --raw --noheadings --types ext4 --output TARGET | while read -r mount_point; do
-    if [[ $mount_point == "$TMPDIR"/* ]]; then fsfreeze --unfreeze "$mount_point" 2>/dev/null || true; fi
-  done
-}
-
 mount -t tmpfs none /dev/shm
 mount -t tmpfs none /run # "ip netns" creates its files here.
 ip link set lo up
-trap unfreeze_file_systems EXIT
-timeout --foreground --signal INT --kill-after 5 "$@"
+status=0
+# Python prints the stacks of its threads at SIGABRT, and Go those of its goroutines at SIGQUIT.
+timeout --foreground --signal ABRT "$@" || status=$?
+if ((status == 124)); then
+  echo "timeout after $1 s"
+  kill -QUIT -1 || true # This reaches only the namespace's processes.
+  kill -CONT -1 || true
+  sleep 1
+  find "$TMPDIR" -name '*.log' -exec tail --verbose --lines 400 {} +
+fi
+exit $status

@@ -1,7 +1,7 @@
 #!/usr/bin/env python3
-"""Runs the cases of expected-failures.toml against this checkout, and prints one line for each.
+"""Runs the cases of cases.toml against this checkout, and prints one line for each.
 
-Exits with 1 only if a strict case passes, or fails with an unexpected message. See docs/testing.md.
+Exits with 1 if a case fails, or if a known issue does not fail with its own message. See docs/testing.md.
 """
 
 import argparse
@@ -27,16 +27,10 @@ SUITE_DIRECTORY = Path(__file__).resolve().parent
 SOURCE_DIRECTORY = SUITE_DIRECTORY.parents[1]
 CASE_DIRECTORY = SUITE_DIRECTORY / "cases"
 RELEASE_0_3_0_COMMIT = "2220273838bcbacfb59cb9ee56722aeaa4274175"
-TIMEOUT_STATUSES = (124, 137)  # Of timeout(1), after SIGINT and after SIGKILL.
-MAX_CONCURRENT_LARGE_CASES = 2
 # For each requirement, a shell command that succeeds in a case's namespaces if the requirement is met.
 REQUIREMENT_PROBES = {
     "namespaces": "true",
     "root": "setpriv --reuid 218001 --regid 218001 --clear-groups $ROOTCAST_BIN/rootcast --help",
-    "fsfreeze": "cd $TMPDIR && mkdir mount && truncate -s 16M image && mkfs.ext4 -q image"
-    " && mount -o loop image mount && fsfreeze --freeze mount && fsfreeze --unfreeze mount",
-    "veth": "ip netns add probe && ip link add probe type veth"
-    " && tc qdisc add dev probe root tbf rate 1mbit burst 128k latency 20ms",
     "previous-release": 'test -x "$ROOTCAST_PREVIOUS_BINARY"',
     "strace": "strace -o /dev/null true",
     "torch": 'ls -d "$ROOTCAST_PYTHON_PREFIX"/lib/python*/site-packages/torch',
@@ -46,27 +40,26 @@ REQUIREMENT_PROBES = {
 
 
 class Outcome(enum.StrEnum):
-    EXPECTED = "expected"
-    NOT_SHOWN = "not shown"
-    OTHER_FAILURE = "other failure"
-    TIMEOUT = "timeout"
+    PASSED = "passed"
+    FAILED = "failed"
+    KNOWN_ISSUE = "known issue"
+    UNEXPECTED_PASS = "unexpected pass"
     SKIPPED = "skipped"
 
 
 @dataclass(frozen=True)
 class Case:
-    """An entry of expected-failures.toml, which describes the fields."""
+    """An entry of cases.toml, which describes the fields."""
 
     name: str
-    pattern: str
     seconds: int
     requires: Sequence[str] = ()
-    strict: bool = False
-    large: bool = False
+    known_issue: str | None = None
+    attempts: int = 1
 
 
 def load_cases() -> list[Case]:
-    entries = tomllib.loads((SUITE_DIRECTORY / "expected-failures.toml").read_text())
+    entries = tomllib.loads((SUITE_DIRECTORY / "cases.toml").read_text())
     return [Case(name, **fields) for name, fields in entries.items()]
 
 
@@ -75,31 +68,33 @@ def find_list_errors(cases: list[Case]) -> list[str]:
     listed_names = {case.name for case in cases}
     comments = re.findall(r"<!-- cases?: (.*?) -->", (SOURCE_DIRECTORY / "README.md").read_text())
     errors = []
-    for description, names in (
-        ("script in cases/", {script.stem for script in CASE_DIRECTORY.glob("*.py")}),
-        ("mention in README.md", set(" ".join(comments).split())),
+    for description, expected_names, names in (
+        ("script in cases/", listed_names, {script.stem for script in CASE_DIRECTORY.glob("*.py")}),
+        (
+            "known issue in README.md",
+            {case.name for case in cases if case.known_issue},
+            set(" ".join(comments).split()),
+        ),
     ):
-        errors += [f"{name} is in expected-failures.toml, but has no {description}" for name in listed_names - names]
-        errors += [f"{name} has a {description}, but is not in expected-failures.toml" for name in names - listed_names]
+        errors += [f"{name} has no {description}, which cases.toml expects" for name in expected_names - names]
+        errors += [f"{name} has a {description}, which cases.toml does not expect" for name in names - expected_names]
     program_names = {path.parent.name for path in CASE_DIRECTORY.glob("*/*")} - {"lib", "__pycache__"}
-    errors += [f"cases/{name}/ belongs to no case of expected-failures.toml" for name in program_names - listed_names]
+    errors += [f"cases/{name}/ belongs to no case of cases.toml" for name in program_names - listed_names]
     for case in cases:
-        if re.search(case.pattern, ""):
-            errors.append(f"{case.name} has pattern {case.pattern!r}, which matches every message")
+        if case.known_issue is not None and re.search(case.known_issue, ""):
+            errors.append(f"{case.name} has known_issue {case.known_issue!r}, which matches every message")
         if unknown_names := set(case.requires) - set(REQUIREMENT_PROBES):
             errors.append(f"{case.name} has unknown requirements {sorted(unknown_names)}")
     return sorted(errors)
 
 
-def classify_result(case: Case, exit_status: int, output: str) -> Outcome:
+def classify_result(known_issue: str | None, exit_status: int, output: str) -> Outcome:
     if exit_status == 0:
-        return Outcome.NOT_SHOWN
-    if exit_status in TIMEOUT_STATUSES:
-        return Outcome.TIMEOUT
+        return Outcome.UNEXPECTED_PASS if known_issue else Outcome.PASSED
     failure_messages = output.split("FAIL: ")[1:]
-    if exit_status == 1 and any(re.search(case.pattern, message) for message in failure_messages):
-        return Outcome.EXPECTED
-    return Outcome.OTHER_FAILURE
+    if known_issue and exit_status == 1 and any(re.search(known_issue, message) for message in failure_messages):
+        return Outcome.KNOWN_ISSUE
+    return Outcome.FAILED
 
 
 def build_executables(work_directory: Path, cases: list[Case]) -> dict[str, str]:
@@ -111,6 +106,7 @@ def build_executables(work_directory: Path, cases: list[Case]) -> dict[str, str]
         **os.environ,
         "PATH": os.environ["PATH"] + ":/usr/local/go/bin:/usr/sbin:/sbin",
         "PYTHONDONTWRITEBYTECODE": "1",
+        "PYTHONFAULTHANDLER": "1",
         "ROOTCAST_SOURCE": str(SOURCE_DIRECTORY),
         "ROOTCAST_BIN": str(work_directory / "bin"),
         "ROOTCAST_PREVIOUS_BINARY": str(work_directory / "rootcast-0.3.0"),
@@ -133,10 +129,11 @@ def build_executables(work_directory: Path, cases: list[Case]) -> dict[str, str]
 
 
 class Runner:
-    """Runs cases concurrently, each in its own namespaces, until deadline on the monotonic clock."""
+    """Runs cases concurrently, each in its own namespaces."""
 
-    def __init__(self, environment: dict[str, str], deadline: float, log_directory: Path | None) -> None:
-        self.environment, self.deadline, self.log_directory = environment, deadline, log_directory
+    def __init__(self, environment: dict[str, str], is_control: bool, log_directory: Path | None) -> None:
+        self.environment, self.is_control, self.log_directory = environment, is_control, log_directory
+        self.is_interrupted = False
         self.process_groups: set[int] = set()
         self.met_requirements = {
             name for name, probe in REQUIREMENT_PROBES.items() if self.run_isolated(["sh", "-c", probe], 20)[0] == 0
@@ -171,58 +168,49 @@ class Runner:
         return process.returncode, output
 
     def interrupt_cases(self, *_: object) -> None:
-        self.deadline = 0
+        self.is_interrupted = True
         for process_group in list(self.process_groups):
             with contextlib.suppress(ProcessLookupError):
-                os.killpg(process_group, signal.SIGINT)
+                os.killpg(process_group, signal.SIGKILL)
         sys.exit("interrupted by a signal")
 
-    def run_case(self, case: Case, is_control: bool) -> Outcome:
+    def run_case(self, case: Case) -> Outcome:
         start_time = time.monotonic()
+        if self.is_interrupted:
+            return Outcome.SKIPPED
         if missing_names := {"namespaces", *case.requires} - self.met_requirements:
-            outcome, output = Outcome.SKIPPED, "requires " + ", ".join(sorted(missing_names))
-        elif self.deadline - start_time < case.seconds:
-            outcome, output = Outcome.SKIPPED, f"takes {case.seconds} s, which is more than remains of --timeout"
+            outcome = Outcome.FAILED if os.environ.get("ROOTCAST_REQUIRE_PACKAGES") else Outcome.SKIPPED
+            output = "requires " + ", ".join(sorted(missing_names))
         else:
-            argv = [sys.executable, str(CASE_DIRECTORY / f"{case.name}.py"), *(["--control"] if is_control else [])]
-            exit_status, output = self.run_isolated(argv, self.deadline - start_time)
-            outcome = classify_result(case, exit_status, output)
+            argv = [sys.executable, str(CASE_DIRECTORY / f"{case.name}.py"), *["--control"] * self.is_control]
+            for _ in range(case.attempts):
+                exit_status, output = self.run_isolated(argv, 3 * case.seconds + 120)
+                outcome = classify_result(None if self.is_control else case.known_issue, exit_status, output)
+                if outcome != Outcome.UNEXPECTED_PASS:
+                    break
         if self.log_directory:
             (self.log_directory / f"{case.name}.log").write_text(output)
-        last_lines = [] if outcome == Outcome.EXPECTED else output.splitlines()[-8:]
-        details = "".join(f"    {line[:300]}\n" for line in last_lines)
-        print(f"{outcome:13} {case.name} ({time.monotonic() - start_time:.0f} s)\n{details}", end="", flush=True)
+        lines = [] if outcome in (Outcome.PASSED, Outcome.KNOWN_ISSUE) else output.splitlines()
+        details = "".join(f"    {line[:300]}\n" for line in lines)
+        print(f"{outcome:15} {case.name} ({time.monotonic() - start_time:.0f} s)\n{details}", end="", flush=True)
         return outcome
-
-    def run_cases(self, cases: list[Case], worker_count: int, is_control: bool) -> list[Outcome]:
-        """Run the longest cases first. Large cases have their own workers, which bounds their total memory."""
-        large_worker_count = min(worker_count, MAX_CONCURRENT_LARGE_CASES)
-        with ThreadPoolExecutor(worker_count) as pool, ThreadPoolExecutor(large_worker_count) as large_pool:
-            futures = [
-                (large_pool if case.large else pool).submit(self.run_case, case, is_control)
-                for case in sorted(cases, key=lambda case: -case.seconds)
-            ]
-            return [future.result() for future in futures]
 
 
 def main() -> None:
     parser = argparse.ArgumentParser(description=__doc__)
     parser.add_argument("names", nargs="*", help="names of cases, with shell wildcards; default: all")
-    parser.add_argument("--check-list", action="store_true", help="only compare the list, the scripts and the README")
-    parser.add_argument("--control", action="store_true", help="omit each trigger, and exit with 1 if a case fails")
+    parser.add_argument("--control", action="store_true", help="omit each trigger, so that known issues pass too")
     parser.add_argument(
         "--parallel",
         type=int,
         default=min(14, (len(os.sched_getaffinity(0)) + 1) // 2),
-        help="number of concurrent cases, besides the large ones",
+        help="number of concurrent cases",
     )
-    parser.add_argument("--timeout", type=float, default=1800, help="seconds after which unfinished cases are stopped")
     parser.add_argument("--log-directory", type=Path, help="directory for each case's full output")
     arguments = parser.parse_args()
-    deadline = time.monotonic() + arguments.timeout
     cases = load_cases()
-    if arguments.check_list:
-        sys.exit("\n".join(find_list_errors(cases)) or 0)
+    if errors := find_list_errors(cases):
+        sys.exit("\n".join(errors))
     if arguments.parallel < 1:
         parser.error(f"--parallel is {arguments.parallel}: expected at least 1")
     for name in arguments.names:
@@ -231,25 +219,17 @@ def main() -> None:
     cases = [case for case in cases if any(fnmatch.fnmatch(case.name, name) for name in arguments.names or ["*"])]
     if arguments.log_directory:
         arguments.log_directory.mkdir(parents=True, exist_ok=True)
-    with tempfile.TemporaryDirectory(prefix="rootcast-known-issues-") as work_directory:
+    with tempfile.TemporaryDirectory(prefix="rootcast-scenarios-") as work_directory:
         os.chmod(work_directory, 0o755)  # Some cases run the executable as another user.
-        runner = Runner(build_executables(Path(work_directory), cases), deadline, arguments.log_directory)
+        runner = Runner(build_executables(Path(work_directory), cases), arguments.control, arguments.log_directory)
         for signal_number in (signal.SIGINT, signal.SIGTERM):
             signal.signal(signal_number, runner.interrupt_cases)
-        # Strict cases run first, so that the load of the others cannot affect them.
-        strict_outcomes = runner.run_cases(
-            [case for case in cases if case.strict], arguments.parallel, arguments.control
-        )
-        other_outcomes = runner.run_cases(
-            [case for case in cases if not case.strict], arguments.parallel, arguments.control
-        )
-    counts = collections.Counter(strict_outcomes + other_outcomes)
-    print(f"{len(cases)} known issues: " + ", ".join(f"{counts[outcome]} {outcome}" for outcome in Outcome))
-    if arguments.control:
-        if set(counts) - {Outcome.NOT_SHOWN, Outcome.SKIPPED}:
-            sys.exit("a case failed with --control")
-    elif {Outcome.NOT_SHOWN, Outcome.OTHER_FAILURE} & set(strict_outcomes):
-        sys.exit("a strict case did not fail as expected: if its bug is fixed, remove it as docs/testing.md describes")
+        with ThreadPoolExecutor(arguments.parallel) as pool:
+            counts = collections.Counter(pool.map(runner.run_case, sorted(cases, key=lambda case: -case.seconds)))
+    print(f"{len(cases)} scenarios: " + ", ".join(f"{counts[outcome]} {outcome}" for outcome in Outcome))
+    if counts[Outcome.UNEXPECTED_PASS]:
+        sys.exit("a known issue passed: if it is fixed, delete its known_issue in cases.toml and its line in README.md")
+    sys.exit(1 if counts[Outcome.FAILED] else 0)
 
 
 if __name__ == "__main__":
