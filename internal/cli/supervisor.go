@@ -82,8 +82,8 @@ func superviseProgram(argv []string, control controlSocket) (exit proctree.Exit,
 		return exit, err
 	}
 	// The program stays in the caller's process group, and so keeps the terminal. A signal that stops or kills that group must not reach the supervisor.
-	if _, err := syscall.Setsid(); err != nil {
-		return exit, fmt.Errorf("create the supervisor's session: %w", err)
+	if err := proctree.LeaveGroup(); err != nil {
+		return exit, fmt.Errorf("create the supervisor's process group: %w", err)
 	}
 	var isPreempted atomic.Bool
 	go applyCommands(control, tree, termination, &isPreempted)

@@ -3,28 +3,28 @@ package proctree
 import (
 	"context"
 	"errors"
+	"os/signal"
 	"syscall"
 	"time"
 
 	"github.com/prometheus/procfs"
+	"golang.org/x/sys/unix"
 )
 
 // Terminate sends SIGTERM to every process, and SIGKILL once ctx has ended. It returns
 // when no process is left that the caller is permitted to signal. Start fails afterwards.
 //
-// A process that a SIGTERM handler may have created, such as a step of a checkpoint, gets only SIGKILL.
+// A process that is created after the SIGTERM, such as a step of a checkpoint, gets only SIGKILL.
+// The processes are stopped for a moment. If they share a group with others, the caller must keep it from becoming orphaned: see LeaveGroup.
 func (t *Tree) Terminate(ctx context.Context) {
 	t.startMutex.Lock()
 	t.isTerminating = true
 	t.startMutex.Unlock()
-	processes := t.listProcesses()
-	sender := sigtermSender{tree: t, signaled: map[int]bool{}, splitGroups: map[int]bool{}, hiddenCandidates: t.hidden.getCandidates()}
-	sender.signalProcesses(processes)
+	sender := sigtermSender{tree: t, signaled: map[int]bool{}}
+	sender.signalTree(ctx)
 	for ctx.Err() == nil {
-		processes = t.listProcesses()
-		if sender.signalProcesses(processes) {
-			continue
-		}
+		processes := t.listProcesses()
+		sender.signalRevealedProcesses(processes)
 		if !signalTargets(t.findTargets(processes), 0) {
 			break
 		}
@@ -76,4 +76,18 @@ func signalTargets(targets []int, number syscall.Signal) (mayRemain bool) {
 // signalTarget also returns true for a target that has been reaped since the scan, because it may have left a child.
 func signalTarget(target int, number syscall.Signal) (mayRemain bool) {
 	return !errors.Is(syscall.Kill(target, number), syscall.EPERM)
+}
+
+// LeaveGroup moves the caller out of the process group in which it has started its programs, so that signals to that group miss it.
+//
+// The kernel sends SIGHUP to a group that becomes orphaned while a member is stopped, as during Terminate. A member's parent in
+// another group of the same session prevents that. A session leader's group is orphaned from the start, and must stay so.
+func LeaveGroup() error {
+	if sessionID, _ := unix.Getsid(0); sessionID == syscall.Getpgrp() {
+		_, err := syscall.Setsid()
+		return err
+	}
+	// With "stty tostop", a background group's warning would stop it.
+	signal.Ignore(syscall.SIGTTOU)
+	return syscall.Setpgid(0, 0)
 }

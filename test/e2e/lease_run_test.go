@@ -1,6 +1,8 @@
 package e2e
 
 import (
+	"errors"
+	"fmt"
 	"os"
 	"path/filepath"
 	"regexp"
@@ -12,6 +14,9 @@ import (
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/testcluster"
 )
+
+// waitForSupervisorShell waits until the supervisor has its own process group.
+const waitForSupervisorShell = `until [ "$(cut -d ' ' -f 5 /proc/$PPID/stat)" = $PPID ]; do sleep 0.01; done; `
 
 // startLockHolder runs descendantsShell under a lease that holds the key named after the test. It returns once the key exists.
 func (f *fixture) startLockHolder(brokerNumber int) (holder *program, supervisorPID int, descendants []manifestNode) {
@@ -68,13 +73,15 @@ func TestLeaseRunTermination(t *testing.T) {
 		"hidden processes":      checkHiddenProcesses,
 		"unrelated daemon":      checkUnrelatedDaemonSurvives,
 		"SIGKILL order":         checkParentGetsSIGKILLFirst,
-		"no stop":               checkProgramIsNotStopped,
+		"wrapper exit":          checkWrapperExitWhileStopped,
+		"orphaned group":        checkOrphanedGroupGetsNoSIGHUP,
+		"detaching workers":     checkDetachingWorkersGetSIGTERM,
 		"respawning descendant": checkRespawningDescendantEnds,
 		"sigwait":               func(f *fixture) { checkSigwaitStepCompletes(f, "", 0) },
 		"sigwait and exit":      func(f *fixture) { checkSigwaitStepCompletes(f, "if os.fork(): os._exit(0)", 0) },
 		"stopped supervisor": func(f *fixture) {
 			holder := f.startProgram(1, "rootcast", "lease", "run", "sh", "-c",
-				`trap 'exit 7' TERM; until [ "$(cut -d ' ' -f 6 /proc/$PPID/stat)" = $PPID ]; do sleep 0.01; done; kill -STOP $PPID; echo started; `+idleShell)
+				`trap 'exit 7' TERM; `+waitForSupervisorShell+`kill -STOP $PPID; echo started; `+idleShell)
 			holder.waitForOutput("started")
 			requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
 			holder.requireExit(7)
@@ -137,18 +144,56 @@ func checkParentGetsSIGKILLFirst(f *fixture) {
 	holder.requireExit(137)
 }
 
-// checkProgramIsNotStopped polls the program's state. If it were stopped, the exit of a wrapper would send SIGHUP to their process group.
-func checkProgramIsNotStopped(f *fixture) {
-	holder := f.startProgram(1, "rootcast", "lease", "run", "sh", "-c",
-		`trap 'sleep 0.5 && exit 0; exit 1' TERM; echo "pids $$ $$ $$ started"; `+idleShell)
-	statusPath := "/proc/" + strconv.Itoa(holder.readDescendants()[0].PID) + "/status"
-	requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
-	for status, err := os.ReadFile(statusPath); err == nil && f.Ctx.Err() == nil; status, err = os.ReadFile(statusPath) {
-		if strings.Contains(string(status), "(stopped)") {
-			f.T.Fatal("the program was stopped in its caller's process group")
+// checkWrapperExitWhileStopped ends the leader of the program's process group while the program is stopped, as it is just before its SIGTERM.
+// If that orphaned the group, the kernel would send SIGHUP to it.
+func checkWrapperExitWhileStopped(f *fixture) {
+	wrapper := f.startProgram(1, "sh", "-c", `rootcast lease run sh -c "$0" & read -r line`,
+		`trap 'sleep 0.5 && echo checkpointed; exit' TERM; `+waitForSupervisorShell+`echo "pids $$ $PPID $(cut -d ' ' -f 4 /proc/$PPID/stat) started"; sleep 600 & wait`)
+	processes := wrapper.readDescendants()
+	requireNoError(f.T, syscall.Kill(processes[0].PID, syscall.SIGSTOP))
+	f.waitForProcessState(processes[0].PID, "stopped")
+	wrapper.sendLine("")
+	f.waitForProcessState(wrapper.command.Process.Pid, "zombie")
+	requireNoError(f.T, syscall.Kill(processes[2].PID, syscall.SIGTERM))
+	wrapper.requireExit(0, "checkpointed")
+}
+
+// checkOrphanedGroupGetsNoSIGHUP runs in a session leader's group that has a stopped member. The program's exit must not orphan it anew.
+func checkOrphanedGroupGetsNoSIGHUP(f *fixture) {
+	f.startProgram(1, "setsid", "--wait", "sh", "-c", `sleep 600 & trap 'kill -KILL $!' EXIT; kill -STOP $!; rootcast lease run sh -c "$0"; echo survived`,
+		waitForSupervisorShell).requireExit(0, "survived")
+}
+
+func (f *fixture) waitForProcessState(pid int, state string) {
+	waitUntil(f.Ctx, f.T, func() error {
+		if status, err := os.ReadFile("/proc/" + strconv.Itoa(pid) + "/status"); !strings.Contains(string(status), "("+state+")") {
+			return errors.Join(err, fmt.Errorf("process %d is not in the state %q", pid, state))
+		}
+		return nil
+	})
+}
+
+// checkDetachingWorkersGetSIGTERM has a process with a handler, and workers that change their group as the signal is sent.
+// The second program spends half of its time just before a fork, with SIGTERM blocked. A worker without SIGTERM would run for an hour.
+func checkDetachingWorkersGetSIGTERM(f *fixture) {
+	requirePackage(f.T, "python3", debianPython, "-c", "import signal")
+	const blockingProgram = `import os, signal, time
+for index in range(1000):
+    signal.pthread_sigmask(signal.SIG_BLOCK, [signal.SIGTERM])
+    time.sleep(0.005)
+    os.posix_spawnp("sleep", ["sleep", "600"], {}, setsid=True, setsigmask=[])
+    signal.pthread_sigmask(signal.SIG_UNBLOCK, [signal.SIGTERM])
+    if index == 5: print("started", flush=True)
+    time.sleep(0.005)`
+	for _, script := range []string{`for index in $(seq 300); do setsid sleep 600 & [ "$index" != 20 ] || echo started; done; wait`, `exec "$0" -c "$1"`} {
+		for range 5 {
+			holder := f.startProgram(1, "rootcast", "lease", "run", "--grace-period", "1h", "sh", "-c",
+				`{ sh -c 'trap exit TERM; echo; sleep 600 & wait' & } | read -r line; `+script, debianPython, blockingProgram)
+			holder.waitForOutput("started")
+			requireNoError(f.T, holder.command.Process.Signal(syscall.SIGTERM))
+			holder.requireExit(143)
 		}
 	}
-	holder.requireExit(0)
 }
 
 // checkSigwaitStepCompletes signals a program whose signal masks in /proc do not show that it survives SIGTERM.

@@ -13,8 +13,8 @@ import (
 const checkpointScript = `use POSIX; $| = 1;
 	open(my $worker, "-|", "setsid", "sh", "-c", "echo; exec sleep 600"); <$worker>;
 	$SIG{TERM} = sub { $count++ };
-	# The supervisor creates its session once it has finished its start-up.
-	sub has_ready_parent { open(my $stat, "/proc/" . getppid . "/stat"); $ARGV[0] !~ /run$/ or (split " ", <$stat>)[5] == getppid }
+	# The supervisor creates its process group once it has finished its start-up.
+	sub has_ready_parent { open(my $stat, "/proc/" . getppid . "/stat"); $ARGV[0] !~ /run$/ or (split " ", <$stat>)[4] == getppid }
 	select(undef, undef, undef, 0.01) until has_ready_parent;
 	print "started\n";
 	select(undef, undef, undef, 0.01) until $count;
