@@ -13,3 +13,5 @@
 - **A refusal was rejected.** The launcher would have to decide at the second connection, because the library answers later reads from its cache. It cannot know then whether the program will use the old addresses:
   one that sends nothing to another node does not. Measured on two nodes with direct modex, Open MPI 5 exits with 14, Open MPI 4 exits with 1, and Open MPI 4 with `PMIX_MCA_gds=^ds21` hangs. On one node, the first and the last succeed.
 - **Test.** The expected failure `open-mpi-4-second-program-fails`.
+
+This has since been [fixed or turned into a refusal](later-mpi-programs.md).

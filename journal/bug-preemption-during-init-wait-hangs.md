@@ -10,3 +10,5 @@ Partly fixed. The case stays listed.
 - **Test.** `TestExecWithMPILibraries/preempted_init` in test/e2e.
 - **Second cause, open.** If `prepare` sent `finalize`, a trace of the requests shows that `solve` passes `init` and waits outside PMI. `save` is then program 2 of rank 0 and program 3 of rank 1, whose `init` waits for rank 0 to end program 2.
 - **Why it is open.** The launcher would have to renumber rank 0's program. At its `init`, the launcher cannot tell whether rank 1's program has died, or has caught SIGTERM and still waits for it. No such change was tried.
+
+This has since been [fixed or turned into a refusal](later-mpi-programs.md).

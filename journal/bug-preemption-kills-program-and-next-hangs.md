@@ -7,3 +7,5 @@
   - Registering the namespace again would reset the count. The last attempt at that, c620509, caused four regressions and was undone.
   - Killing the job at the next connection would also end the grace period of ranks that write a checkpoint.
 - **Test.** The expected failure `preemption-kills-program-and-next-hangs`.
+
+This has since been [fixed or turned into a refusal](later-mpi-programs.md).

@@ -13,6 +13,8 @@
 #include <sys/socket.h>
 #include <unistd.h>
 
+#include "channel.h"
+
 union socket_address {
     struct sockaddr generic;
     struct sockaddr_in ipv4;
@@ -29,8 +31,8 @@ static void split_address(const union socket_address *address, __be32 host[4], _
     }
 }
 
-/* Asks the kernel for the owner of the socket at the other end of connection. */
-static bool is_peer_same_user(int connection) {
+/* Asks the kernel for the owner and the inode of the socket at the other end of connection. */
+static bool is_peer_same_user(int connection, uint64_t *inode) {
     union socket_address local = {0}, peer = {0};
     if (getsockname(connection, &local.generic, &(socklen_t){sizeof local}) != 0 ||
         getpeername(connection, &peer.generic, &(socklen_t){sizeof peer}) != 0)
@@ -54,6 +56,7 @@ static bool is_peer_same_user(int connection) {
         warn("refusing a PMIx client, because sock_diag cannot report its user");
     if (diagnostics >= 0)
         close(diagnostics);
+    *inode = reply.body.idiag_inode;
     /* A socket that its process has closed may report user 0. */
     return reply.header.nlmsg_type == SOCK_DIAG_BY_FAMILY && reply.body.idiag_state == TCP_ESTABLISHED && reply.body.idiag_uid == geteuid();
 }
@@ -61,8 +64,13 @@ static bool is_peer_same_user(int connection) {
 /* Replaces another user's connection with one that has already ended. An error would make some releases stop listening. */
 int accept(int listener, __SOCKADDR_ARG address, socklen_t *restrict address_size) {
     int connection = accept4(listener, address, address_size, 0);
-    if (connection < 0 || is_peer_same_user(connection))
+    if (connection < 0)
         return connection;
+    struct message_header header = {.kind = MESSAGE_ACCEPT};
+    if (is_peer_same_user(connection, &header.id)) {
+        send_message(header, NULL);
+        return connection;
+    }
     close(connection);
     int pair[2];
     if (socketpair(AF_UNIX, SOCK_STREAM, 0, pair) != 0)

@@ -5,7 +5,7 @@
 #include <stddef.h>
 #include <stdint.h>
 
-#define PROTOCOL_VERSION "1"
+#define PROTOCOL_VERSION "2"
 
 enum message_kind {
     MESSAGE_LAYOUT = 1,
@@ -20,6 +20,7 @@ enum message_kind {
     MESSAGE_EXPORT,
     MESSAGE_REPLY,
     MESSAGE_LOST_CLIENT,
+    MESSAGE_ACCEPT,
 };
 
 struct message_header {

@@ -9,6 +9,7 @@ import (
 	"os/signal"
 	"slices"
 	"sync"
+	"sync/atomic"
 	"syscall"
 	"time"
 
@@ -46,7 +47,8 @@ type Tree struct {
 	// exitsMutex orders the accesses to exits by those who hold startMutex only for reading.
 	exitsMutex sync.Mutex
 	// exits has the started programs that are not reaped, by process ID.
-	exits map[int]chan<- Exit
+	exits          map[int]chan<- Exit
+	hasSentSIGTERM atomic.Bool
 	// reaped wakes Terminate when the last child has been reaped.
 	reaped chan struct{}
 }

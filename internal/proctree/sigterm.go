@@ -18,6 +18,9 @@ type sigtermSender struct {
 	hiddenCandidates map[int]bool
 }
 
+// HasSentSIGTERM changes to true while Terminate has the tree stopped, so it orders the processes' actions and their SIGTERM.
+func (t *Tree) HasSentSIGTERM() bool { return t.hasSentSIGTERM.Load() }
+
 func (s *sigtermSender) signalTree(ctx context.Context) {
 	stopper := treeStopper{states: map[int]*stopState{}}
 	defer stopper.continueProcesses()
@@ -28,6 +31,7 @@ func (s *sigtermSender) signalTree(ctx context.Context) {
 		return slices.DeleteFunc(processes, func(process procfs.ProcStat) bool { return isNested[process.PID] })
 	})
 	s.hiddenCandidates = s.tree.hidden.getCandidates()
+	s.tree.hasSentSIGTERM.Store(true)
 	var targets []int
 	for _, process := range processes {
 		target := s.tree.findTarget(process)

@@ -1,8 +1,12 @@
 package proctree
 
 import (
+	"fmt"
 	"os"
+	"slices"
+	"syscall"
 
+	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
 )
 
@@ -44,5 +48,23 @@ func newChildFile(descriptor int, name string) (*os.File, error) {
 			return nil, err
 		}
 		descriptor = duplicate
+	}
+}
+
+// KillSocketHolders sends SIGKILL to the processes that have one of the sockets with these inodes open, unless they are not dumpable.
+func (t *Tree) KillSocketHolders(inodes []uint64) {
+	if len(inodes) == 0 {
+		return
+	}
+	isTarget := map[string]bool{}
+	for _, inode := range inodes {
+		isTarget[fmt.Sprintf("socket:[%d]", inode)] = true
+	}
+	for _, stat := range t.listProcesses() {
+		if process, err := procfs.NewProc(stat.PID); err == nil {
+			if files, _ := process.FileDescriptorTargets(); slices.ContainsFunc(files, func(file string) bool { return isTarget[file] }) {
+				_ = syscall.Kill(stat.PID, syscall.SIGKILL)
+			}
+		}
 	}
 }

@@ -19,11 +19,16 @@ var openMPIEnvironment = []string{
 	"env", "OMPI_MCA_pml=ob1", "OMPI_MCA_osc=sm", "OMPI_MCA_btl=self,vader,tcp", "OMPI_MCA_btl_tcp_if_include=lo", "OMPI_MCA_mpi_yield_when_idle=1",
 }
 
-func TestExecWithPMIx(t *testing.T) {
+// installPMIxHelper changes PATH, so the test cannot be parallel.
+func installPMIxHelper(t *testing.T) {
 	requirePackage(t, "libpmix-dev", "pkg-config", "--exists", "pmix")
 	prefix := t.TempDir()
 	runCommand(t, 0, "make", "-C", "../../cmd/rootcast-pmix", "install", "PREFIX="+prefix, "BUILD_DIRECTORY="+t.TempDir())
 	t.Setenv("PATH", prefix+"/bin:"+os.Getenv("PATH"))
+}
+
+func TestExecWithPMIx(t *testing.T) {
+	installPMIxHelper(t)
 	shared := &fixture{testcluster.NewFixture(t, testcluster.Start(t, devcluster.Options{MemberCount: 1, BrokerCount: 3}))}
 	const openMPI4, openMPI5 = "ROOTCAST_OPENMPI4_PREFIX", "ROOTCAST_OPENMPI_PREFIX"
 	for _, test := range []struct {
@@ -39,6 +44,7 @@ func TestExecWithPMIx(t *testing.T) {
 		{"Open MPI 4 host names", openMPI4, checkOpenMPIHostNames},
 		{"Open MPI 5 host names", openMPI5, checkOpenMPIHostNames},
 		{"direct modex", openMPI5, checkDirectModex},
+		{"program after direct modex", openMPI5, checkProgramAfterDirectModex},
 		{"skipped program", openMPI5, checkSkippedProgram},
 		{"retry after a crash", openMPI5, checkRetryAfterCrash},
 		{"preemption", openMPI5, checkOpenMPIPreemption},

@@ -13,6 +13,7 @@
 //	pmi/request/N/K   asks node N to publish pmi/K
 //	pmi/exit          the round of pmi/exchange at which a node had no ranks left
 //	pmi/abort         the first failure; every launcher watches it
+//	pmi/refusal       why no more MPI programs can start in a preempted job
 //	pmi/reserve       padding, which the commit of pmi/abort deletes; or the node that has the first claim to pmi/abort;
 //	                  or an exit without finalize whose timeout has passed; or a SIGTERM to a launcher whose ranks have exited
 //	pmi/start         barrier: every launcher has registered
@@ -100,6 +101,7 @@ type launcher struct {
 	nonce                string
 	exchange             exchange
 	mpich                mpichState
+	refusal              *programRefusal
 	processes            *proctree.Tree
 	// nullDevice is the standard input of every rank but 0.
 	nullDevice *os.File
@@ -177,7 +179,9 @@ func Run(ctx context.Context, storeClient *client.Client, session *client.Sessio
 	defer l.kill()
 	l.preemptionPublished, l.processesEnded, l.exchange.allExited = make(chan struct{}), make(chan struct{}), make(chan struct{})
 	l.mpich.anyExited = make(chan struct{})
+	l.refusal = newProgramRefusal(l.rankCount)
 	l.ranks.Go(l.superviseProcesses)
+	l.ranks.Go(l.killRefusedPrograms)
 	lease, err := l.register()
 	if lease != nil {
 		defer l.revokeLease(lease)
@@ -294,6 +298,7 @@ func (l *launcher) runJob() error {
 	defer stopWatch()
 	if l.Layout.nodeCount > 1 {
 		l.monitors.Go(l.watchExitedNodes)
+		l.monitors.Go(l.shareRefusal)
 	}
 	l.exchange.events = make(chan rankEvent, 2*l.rankCount)
 	if l.pmix != nil {

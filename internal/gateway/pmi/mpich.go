@@ -28,8 +28,9 @@ type mpichState struct {
 	pendingEnd *programEnd
 }
 
-// programEnd is the end of one MPICH 5 program on all of the node's ranks. No rank starts its next program before it,
-// because all programs of a job use one name for their shared memory. mpichState.mutex guards the fields until done is closed.
+// programEnd completes when all of the node's ranks have sent an init request after one MPICH 5 program. No rank starts its next program before it,
+// because all programs of a job use one name for their shared memory, and one that dies while it waits must leave nothing there.
+// mpichState.mutex guards the fields until done is closed.
 type programEnd struct {
 	rankCount   int
 	isAmbiguous bool
@@ -120,9 +121,7 @@ func (c *rankConnection) checkPreviousProgram() error {
 		timeout = time.After(c.FinalizeTimeout)
 		c.recordProgramEnd(true)
 	case finalizationComplete:
-		if c.isActive.Load() {
-			c.recordProgramEnd(false)
-		}
+		c.recordProgramEnd(false)
 	}
 	if c.previousEnd == nil {
 		return nil
@@ -141,6 +140,8 @@ func (c *rankConnection) checkPreviousProgram() error {
 			timeout = time.After(sharedMemoryPollInterval)
 		case <-c.mpich.anyExited:
 			return nil // recordMPICHStart fails the job if the next program needs that rank.
+		case <-c.refusal.refused:
+			return nil
 		case <-c.job.Done():
 			return nil
 		}

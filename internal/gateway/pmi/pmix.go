@@ -17,7 +17,7 @@ import (
 // of size 1. A variable also reaches programs behind scripts and interpreters. Sites do not set "bml", which has one component.
 const openMPIRefusal = "OMPI_MCA_bml=install_rootcast-pmix_to_run_Open_MPI_under_rootcast_exec"
 
-// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts, hasLostClient and reconnectionErr.
+// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts, hasCollectedData, hasLostClient and reconnectionErr.
 type pmixServer struct {
 	*launcher
 	helper *helperProcess
@@ -29,6 +29,9 @@ type pmixServer struct {
 	connectedCount atomic.Int64
 	// fenceCounts has the number of fences that were started, by fence.groupName.
 	fenceCounts map[string]uint64
+	// hasCollectedData and hasFetchedData tell how the node's latest program got the data of other nodes.
+	hasCollectedData bool
+	hasFetchedData   atomic.Bool
 	// hasLostClient is set once a program has disconnected without finalizing.
 	hasLostClient bool
 	// reconnectionErr is set once a rank has connected before its previous program finalized. Alone, that may be two concurrent programs.
@@ -40,7 +43,7 @@ type pmixServer struct {
 	mutex sync.Mutex
 	// maxConnectionCount is the highest connectionCount of the node's ranks.
 	maxConnectionCount int
-	// exitedRanks has the ranks that have exited with status 0.
+	// exitedRanks has the ranks that have exited without failing the job.
 	exitedRanks []int
 }
 
@@ -48,6 +51,8 @@ type pmixRank struct {
 	// variables is constant once the helper has started.
 	variables []string
 	isActive  atomic.Bool
+	// isLate is set if the rank's latest program connected after the node's SIGTERM.
+	isLate atomic.Bool
 	// connectionCount is the number of the rank's programs that have initialized PMIx.
 	connectionCount int
 }
@@ -142,6 +147,10 @@ func (s *pmixServer) handleNextMessage() error {
 	case header.Kind == messageLostClient:
 		s.hasLostClient = true
 		s.checkReconnection()
+	case header.Kind == messageAccept:
+		if s.processes.HasSentSIGTERM() {
+			s.refusal.addLateSocket(header.ID)
+		}
 	case rank == nil:
 		return describeUnexpectedMessage(header)
 	case header.Kind == messageExport:
@@ -152,6 +161,7 @@ func (s *pmixServer) handleNextMessage() error {
 				"retry with a new \"rootcast exec\"", header.Rank)
 			s.checkReconnection()
 		}
+		rank.isLate.Store(s.processes.HasSentSIGTERM())
 		s.recordConnection(rank)
 	case header.Kind == messageFinalize:
 		rank.isActive.Store(false)
@@ -181,11 +191,11 @@ func (s *pmixServer) sendReply(request messageHeader, data []byte, err error) {
 	s.helper.sendMessage(reply, data)
 }
 
-// checkReconnection fails the job if a program follows one that did not finalize. OpenPMIx removes a lost client from its
+// checkReconnection refuses a program that follows one that did not finalize. OpenPMIx removes a lost client from its
 // count of the node's ranks, so a later fence would hang or complete early. A script that only cleans up keeps its own status.
 func (s *pmixServer) checkReconnection() {
-	if s.hasLostClient && s.reconnectionErr != nil && !s.isPreempted.Load() {
-		s.fail(s.reconnectionErr)
+	if s.hasLostClient {
+		s.refusePrograms(s.reconnectionErr)
 	}
 }
 
@@ -193,11 +203,15 @@ func (s *pmixServer) recordConnection(rank *pmixRank) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	rank.connectionCount++
-	s.maxConnectionCount = max(s.maxConnectionCount, rank.connectionCount)
-	for _, exitedRank := range s.exitedRanks {
-		if err := s.checkConnectionCount(exitedRank); err != nil && !s.isPreempted.Load() {
-			s.fail(err)
+	if rank.connectionCount > s.maxConnectionCount {
+		// OpenPMIx would answer from its copy of the previous program's addresses. Only a fence replaces that.
+		if s.hasFetchedData.Swap(false) && !s.hasCollectedData {
+			s.refusePrograms(fmt.Errorf("program %d cannot run after one that used direct modex across nodes: use one \"rootcast exec\" for each", rank.connectionCount))
 		}
+		s.maxConnectionCount, s.hasCollectedData = rank.connectionCount, false
+	}
+	for _, exitedRank := range s.exitedRanks {
+		s.refusePrograms(s.checkConnectionCount(exitedRank))
 	}
 	if rank.connectionCount > 1 || s.connectedCount.Add(1) > 1 {
 		return
@@ -213,10 +227,21 @@ func (s *pmixServer) recordConnection(rank *pmixRank) {
 
 // checkExit returns an error if a rank's exit with status 0 fails the job.
 func (s *pmixServer) checkExit(rank int) error {
-	state := s.findLocalRank(rank)
-	if state.isActive.Load() {
+	if s.findLocalRank(rank).isActive.Load() {
 		return fmt.Errorf("rank %d exited without finalizing PMIx", rank)
 	}
+	return s.recordExitedRank(rank)
+}
+
+// checkPreemptedExit returns an error if a late program would wait for rank. The peers of a late program that has died may go on.
+func (s *pmixServer) checkPreemptedExit(rank int) error {
+	if s.findLocalRank(rank).isLate.Load() {
+		return s.recordExitedRank(rank)
+	}
+	return s.checkExit(rank)
+}
+
+func (s *pmixServer) recordExitedRank(rank int) error {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	s.exitedRanks = append(s.exitedRanks, rank)

@@ -50,6 +50,7 @@ func (s *pmixServer) startFence(request messageHeader, payload []byte) error {
 	}
 	f.nodeIndexes, f.sequence = slices.Compact(f.nodeIndexes), s.fenceCounts[f.groupName]
 	s.fenceCounts[f.groupName]++
+	s.hasCollectedData = s.hasCollectedData || len(f.data) > 0
 	go func() {
 		data, err := s.runFence(f)
 		s.sendReply(request, data, err)
@@ -103,6 +104,7 @@ func (s *pmixServer) fetchRankData(namespace string, rank int) ([]byte, error) {
 	}
 	ctx, cancel := s.newRequestContext()
 	defer cancel()
+	s.hasFetchedData.Store(true)
 	name := fmt.Sprintf(rankDataFormat, s.epoch.Load(), rank)
 	entry, err := s.session.Get(ctx, s.formatName(name))
 	if errors.Is(err, client.ErrNotFound) {

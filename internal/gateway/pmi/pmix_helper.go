@@ -18,7 +18,7 @@ import (
 
 const (
 	helperName            = "rootcast-pmix"
-	helperProtocolVersion = "1"
+	helperProtocolVersion = "2"
 	rankBytes             = 4
 	maxHelperPayloadBytes = client.MaxValueBytes + rankBytes*client.MaxBarrierSize
 )
@@ -40,6 +40,7 @@ const (
 	messageExport                            // to the helper: asks for the data of the local Rank; from it: that data, with the same ID
 	messageReply                             // to the helper: Argument is nonzero if a rank or its data was not found
 	messageLostClient                        // one or more programs have disconnected without PMIx_Finalize, at least 1 s earlier
+	messageAccept                            // a program has opened a connection, and ID is the inode of its socket
 )
 
 type messageHeader struct {

@@ -1,10 +1,7 @@
 package pmi
 
 import (
-	"bufio"
-	"errors"
 	"fmt"
-	"io"
 	"strconv"
 	"strings"
 	"sync/atomic"
@@ -32,6 +29,8 @@ type rankConnection struct {
 	isAfterEmptyBarrier atomic.Bool
 	// defersFinalize is set once the current program has read a key that only those releases of MPICH read that send finalize from an atexit handler.
 	defersFinalize atomic.Bool
+	// hasOpenBarrier is set during a barrier. After one of MPI_Init that spanned the node's SIGTERM, it stays set until the next request.
+	hasOpenBarrier atomic.Bool
 	// previousEnd is nil unless the rank's latest ended program was of MPICH 5. Only serve accesses it.
 	previousEnd *programEnd
 }
@@ -50,36 +49,9 @@ func parseRequest(line string) map[string]string {
 	return fields
 }
 
-// serve returns nil when the stream ends. The rank's exit status tells whether that was a failure.
-func (c *rankConnection) serve(stream io.ReadWriter) error {
-	reader := bufio.NewReaderSize(stream, maxLineBytes)
-	// SIGTERM may end a program whose init waits for previousEnd. The next program then reads that response as its own,
-	// so its init gets no second one. A program that has read the response sends get_maxes next, never init.
-	mayHaveUnreadInitResponse := false
-	for {
-		line, err := reader.ReadSlice('\n')
-		if errors.Is(err, bufio.ErrBufferFull) {
-			return fmt.Errorf("rank %d sent a PMI request of more than %d bytes", c.rank, maxLineBytes)
-		} else if err != nil {
-			return nil
-		}
-		request := string(line[:len(line)-1])
-		isInit := strings.HasPrefix(request, "cmd=init pmi_version=1 ")
-		if isInit && mayHaveUnreadInitResponse {
-			continue
-		}
-		response, err := c.handleRequest(request)
-		if err != nil {
-			return err
-		}
-		mayHaveUnreadInitResponse = isInit && c.previousEnd != nil && c.isPreempted.Load()
-		// After a failed write, the next read ends the stream.
-		_, _ = io.WriteString(stream, response+"\n")
-	}
-}
-
 func (c *rankConnection) handleRequest(line string) (response string, err error) {
 	request := parseRequest(line)
+	c.hasOpenBarrier.Store(false)
 	switch command := request["cmd"]; {
 	case command == "init" && request["pmi_version"] != "1":
 		return "cmd=response_to_init rc=-1 pmi_version=1 pmi_subversion=1", nil
@@ -91,6 +63,9 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 		c.defersFinalize.Store(false)
 		c.isActive.Store(true)
 		c.isAfterEmptyBarrier.Store(false)
+		if !c.processes.HasSentSIGTERM() {
+			c.refusal.countEarlyProgram(c.rank - c.firstRank)
+		}
 		if c.programCount.Add(1) == 1 {
 			c.exchange.initializedCount.Add(1)
 		}
@@ -115,18 +90,26 @@ func (c *rankConnection) handleRequest(line string) (response string, err error)
 		result, err := c.handleGet(request)
 		return "cmd=get_result " + result, err
 	case "barrier_in":
-		err := c.enterBarrier(rankEvent{rank: c.rank, rankCount: 1})
-		c.isAfterEmptyBarrier.Store(c.exchange.isLatestBarrierEmpty.Load())
-		return "cmd=barrier_out rc=0", err
+		return "cmd=barrier_out rc=0", c.handleBarrier()
 	case "finalize":
 		c.isActive.Store(false)
-		c.recordProgramEnd(false)
+		c.refusal.removeLateProcess(c.rank)
 		return "cmd=finalize_ack rc=0", nil
 	case "publish_name", "unpublish_name", "lookup_name":
 		return "cmd=" + strings.TrimSuffix(command, "_name") + "_result rc=-1 msg=not_supported", nil
 	default:
 		return "", fmt.Errorf("rank %d sent the unsupported PMI request %.128q", c.rank, line)
 	}
+}
+
+func (c *rankConnection) handleBarrier() error {
+	isEarly := !c.processes.HasSentSIGTERM()
+	c.hasOpenBarrier.Store(true)
+	err := c.enterBarrier(rankEvent{rank: c.rank, rankCount: 1})
+	isEmpty := c.exchange.isLatestBarrierEmpty.Load()
+	c.isAfterEmptyBarrier.Store(isEmpty)
+	c.hasOpenBarrier.Store(isEarly && c.processes.HasSentSIGTERM() && !isEmpty)
+	return err
 }
 
 func (l *launcher) describeAbort(rank int, exitCode string) error {
@@ -180,9 +163,7 @@ func (c *rankConnection) handleGet(request map[string]string) (string, error) {
 	}
 	if key := request["key"]; key == "PMI_hwloc_xmlfile" || key == "PMI_mpi_memory_alloc_kinds" {
 		c.defersFinalize.Store(true)
-		if err := c.recordMPICHStart(c.programCount.Load()); err != nil {
-			return "", err
-		}
+		c.refusePrograms(c.recordMPICHStart(c.programCount.Load()))
 	}
 	switch value, isFound, err := c.getValue(request["key"]); {
 	case err != nil:

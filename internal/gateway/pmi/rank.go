@@ -18,17 +18,17 @@ const preemptionSignalTimeout = time.Second
 
 // runRank returns once the rank's process has been reaped and, in a preempted job, its descendants have closed the PMI socket.
 func (l *launcher) runRank(rank int) error {
-	socket, rankSocket, err := proctree.CreateSocketPair()
+	socket, childSocket, err := createRankSocket()
 	if err != nil {
 		return fmt.Errorf("create the PMI socket of rank %d: %w", rank, err)
 	}
 	defer socket.Close()
-	command := l.buildCommand(rank, rankSocket)
+	command := l.buildCommand(rank, childSocket)
 	// Pdeathsig covers the time until the guard exists. It is sent when the thread that started the process ends.
 	runtime.LockOSThread()
 	defer runtime.UnlockOSThread()
 	pid, exited, err := l.processes.Start(command)
-	_ = rankSocket.Close()
+	_ = childSocket.Close()
 	if err != nil {
 		return fmt.Errorf("start rank %d: %w", rank, err)
 	}
@@ -67,7 +67,10 @@ func (l *launcher) runRank(rank int) error {
 		case <-l.processesEnded:
 		}
 		// A nonzero status does not end a preempted job, so the other ranks must not wait for this one.
-		_ = l.recordExit(rank, connection.programCount.Load())
+		l.refusePrograms(l.recordExit(rank, connection.programCount.Load()))
+		if l.pmix != nil {
+			l.refusePrograms(l.pmix.checkPreemptedExit(rank))
+		}
 	}
 	return connection.checkExit(exit)
 }

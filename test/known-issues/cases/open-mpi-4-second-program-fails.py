@@ -1,6 +1,6 @@
-"""Unmodified Open MPI 4 programs must run: two in turn in one rank's script, each with direct modex.
+"""A rank's second Open MPI program must be refused at once if the first used direct modex across nodes.
 
-The script tries the default PMIx store and PMIX_MCA_gds=hash, and fails if neither works. --control runs one program.
+The first program must succeed, and every launcher must name the cause. --control runs one program.
 Needs libpmix-dev, make, $ROOTCAST_SOURCE, and Open MPI 4 in $ROOTCAST_OPENMPI4_PREFIX.
 """
 
@@ -10,7 +10,8 @@ import sys
 
 from lib.scenario import Cluster, check_condition, exit_with_result, wait_for_exit
 
-RANK_SCRIPT = '"$0"' if "--control" in sys.argv else '"$0" && "$0"'
+IS_CONTROL = "--control" in sys.argv
+RANK_SCRIPT = '"$0" && echo completed' + ("" if IS_CONTROL else ' && "$0" && echo completed')
 MPI_PREFIX = os.environ.get("ROOTCAST_OPENMPI4_PREFIX", os.path.expanduser("~/.cache/rootcast/openmpi4"))
 SOURCE = os.environ["ROOTCAST_SOURCE"]
 DIRECT_MODEX = {
@@ -37,8 +38,7 @@ with Cluster("--members", "1", "--brokers", "2") as cluster:
         ],
         check=True,
     )
-    statuses = {}
-    for store_name, variables in (("default", {}), ("hash", {"PMIX_MCA_gds": "hash"})):
+    for store_name, variables in (("default", {}), ("ds12", {"PMIX_MCA_gds": "^ds21"})):
         launchers = [
             cluster.start_client(
                 node_index,
@@ -61,11 +61,15 @@ with Cluster("--members", "1", "--brokers", "2") as cluster:
                 RANK_SCRIPT,
                 build_directory + "/allreduce",
                 env={**cluster.build_environment(node_index), **DIRECT_MODEX, **variables},
+                stderr=subprocess.STDOUT,
             )
             for node_index in range(2)
         ]
-        statuses[store_name] = [wait_for_exit(launcher, 20) for launcher in launchers]
-    check_condition(
-        [0, 0] in statuses.values(), f"exit statuses by PMIx store: {statuses}; expected [0, 0] for at least one"
-    )
-exit_with_result(f"exit statuses by PMIx store: {statuses}")
+        statuses = [wait_for_exit(launcher, 20) for launcher in launchers]
+        if not check_condition(statuses == [0 if IS_CONTROL else 2] * 2, f"{store_name}: exit statuses {statuses}"):
+            continue
+        outputs = [launcher.stdout.read() for launcher in launchers]
+        check_condition("completed" in "".join(outputs), f"{store_name}: the first program failed: {outputs}")
+        is_refused = all("used direct modex" in output for output in outputs)
+        check_condition(IS_CONTROL or is_refused, f"{store_name}: a launcher did not name the cause: {outputs}")
+exit_with_result("the first program ran, and no second one hung")

@@ -1,5 +1,6 @@
-"""If a preemption's SIGTERM ends an MPI program, the rank's script must be able to run another in the grace period.
+"""If a preemption's SIGTERM ends an MPI program, the next one must run (MPICH 5) or be refused at once (Open MPI).
 
+The rank's script must keep the rest of the grace period.
 With --control, the first program catches SIGTERM and finalizes. Needs libpmix-dev, make, $ROOTCAST_SOURCE, MPICH 5
 in $ROOTCAST_MPICH5_PREFIX, and Open MPI in $ROOTCAST_OPENMPI_PREFIX.
 """
@@ -10,7 +11,8 @@ import sys
 
 from lib.scenario import Cluster, check_condition, exit_with_result
 
-RANK_SCRIPT = f'trap : TERM; "$0" {"catch" if "--control" in sys.argv else "default"}; "$0" save'
+IS_CONTROL = "--control" in sys.argv
+RANK_SCRIPT = f'trap : TERM; "$0" {"catch" if IS_CONTROL else "default"}; "$0" save; echo "status $?"'
 PROGRAM_SOURCE = r"""
 #include <mpi.h>
 #include <signal.h>
@@ -46,6 +48,11 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
         for _ in range(2):
             launcher.stdout.readline()
         launcher.terminate()
-        saved_count = launcher.communicate(timeout=60)[0].splitlines().count("save")
-        check_condition(saved_count == 2, f"with {library}, {saved_count} of 2 ranks completed the next MPI_Init")
-exit_with_result("the next program ran in the grace period")
+        output = "".join(launcher.communicate(timeout=60))
+        lines = output.splitlines()
+        if library == "mpich5" or IS_CONTROL:
+            is_expected = lines.count("save") == lines.count("status 0") == 2
+        else:
+            is_expected = lines.count("status 137") == 2 and "without finalizing PMIx" in output
+        check_condition(is_expected, f"with {library}, the next program neither ran nor was refused: {output!r}")
+exit_with_result("the next program ran or was refused in the grace period")
