@@ -145,6 +145,31 @@ def test_queue_of_nested_store_with_long_name(cluster: Cluster, prefix: str) -> 
     assert (inner.check([name]), inner.queue_pop(name)) == (True, b"first")
 
 
+@pytest.mark.parametrize("keys", [["queue"], ["queue", "value"], ["value", "queue"]])
+@pytest.mark.parametrize("seconds", [0.5, 60])
+def test_wait_sees_only_elements_popped_after_its_start(
+    cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch, keys: list[str], seconds: float
+) -> None:
+    waiter, other = Store(prefix, cluster.endpoints[0]), Store(prefix, cluster.endpoints[1])
+    other.queue_push("queue", "earlier")
+    other.queue_pop("queue")
+    with pytest.raises(dist.DistStoreError, match="timeout"):
+        waiter.wait(["queue"], timedelta(seconds=1.5))
+    wait_for_key = waiter._session.wait_for_key
+
+    def write_and_wait(key: bytes, timeout: float) -> rootcast.Entry:
+        monkeypatch.undo()
+        other.queue_push("queue", "later")
+        other.queue_pop("queue")
+        other.set("value", "")
+        waiter._session.observe(other._session.token)
+        return wait_for_key(key, timeout=timeout)
+
+    monkeypatch.setattr(waiter._session, "wait_for_key", write_and_wait)
+    waiter.wait(keys, timedelta(seconds=seconds))
+    assert not waiter.check(["queue"])
+
+
 def test_wait_polls_one_key_at_its_broker(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
     store, key_counts = Store(prefix, cluster.endpoints[0]), []
     get_values = store._session.get_values

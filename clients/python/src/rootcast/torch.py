@@ -143,51 +143,65 @@ class Store(dist.Store):
             entries += read_entries(batch, Freshness.exactly(snapshot)) if has_changed else batch_entries
         return [entry.value if entry.found else None for entry in entries]
 
+    def _was_queue_used(self, length_key: bytes, length: bytes | None, start_version: float, seconds: float) -> bool:
+        """Return whether a queue has an element, or had one after start_version. length is the value of length_key."""
+        if length is None or parse_length(length) or start_version == math.inf:
+            return parse_length(length) > 0
+        return self._session.get(length_key, timeout=max(seconds, MIN_REQUEST_SECONDS)).modified_version > start_version
+
     def _read_values(
-        self, keys: Sequence[Key], seconds: float, *, includes_queues: bool = False, is_atomic: bool = False
+        self, keys: Sequence[Key], seconds: float, *, queues_since: float | None = None, is_atomic: bool = False
     ) -> list[bytes | None]:
-        """With includes_queues, an absent key whose queue has an element has the value b""."""
+        """With queues_since, an absent key has the value b"" if _was_queue_used since that version."""
         length_keys = {
             index: length_key
-            for index, key in enumerate(keys if includes_queues else [])
+            for index, key in enumerate([] if queues_since is None else keys)
             if len(length_key := self._get_queue(key).length_key) <= _MAX_KEY_BYTES
         }
         read_keys = self._read_snapshot if is_atomic else self._read_full_keys
         values = read_keys([*map(self._encode_key, keys), *length_keys.values()], seconds)
-        for index, length in zip(length_keys, values[len(keys) :], strict=True):
-            if values[index] is None and parse_length(length):
+        for (index, length_key), length in zip(length_keys.items(), values[len(keys) :], strict=True):
+            if values[index] is None and self._was_queue_used(length_key, length, queues_since or 0, seconds):
                 values[index] = b""
         return values[: len(keys)]
 
-    def _wait_for_value(self, key: Key, deadline: float, *, includes_queues: bool) -> bytes:
+    def _wait_for_value(self, key: Key, deadline: float, *, queues_since: float | None) -> bytes:
         """Poll only the broker, and only for key: thousands of ranks may wait for thousands of keys."""
         full_key, length_key = self._encode_key(key), self._get_queue(key).length_key
-        poll_seconds = _QUEUE_POLL_SECONDS if includes_queues and len(length_key) <= _MAX_KEY_BYTES else math.inf
+        if queues_since is None or len(length_key) > _MAX_KEY_BYTES:
+            return self._session.wait_for_key(full_key, timeout=get_remaining_seconds(deadline)).value
         while True:
             remaining = get_remaining_seconds(deadline)
             try:
-                return self._session.wait_for_key(full_key, timeout=min(remaining, poll_seconds)).value
+                return self._session.wait_for_key(full_key, timeout=min(remaining, _QUEUE_POLL_SECONDS)).value
             except RetryableError:
-                if remaining <= poll_seconds:
+                seconds = max(get_remaining_seconds(deadline), MIN_REQUEST_SECONDS)
+                value, length = self._session.get_values([full_key, length_key], timeout=seconds)
+                if value is not None or self._was_queue_used(length_key, length, queues_since, seconds):
+                    return value or b""
+                if remaining <= _QUEUE_POLL_SECONDS:
                     raise
-            value, length = self._session.get_values([full_key, length_key], timeout=get_remaining_seconds(deadline))
-            if value is not None or parse_length(length):
-                return value or b""
 
     def _fill_missing_values(
-        self, keys: Sequence[Key], values: list[bytes | None], deadline: float, seconds: float, *, includes_queues: bool
+        self,
+        keys: Sequence[Key],
+        values: list[bytes | None],
+        deadline: float,
+        seconds: float,
+        *,
+        queues_since: float | None,
     ) -> None:
         """Wait for each key whose element of values is None, and store its value there."""
         while missing := [index for index, value in enumerate(values) if value is None]:
             # Later keys tend to be written later, so few waits are needed.
             last_index = missing.pop()
             try:
-                values[last_index] = self._wait_for_value(keys[last_index], deadline, includes_queues=includes_queues)
+                values[last_index] = self._wait_for_value(keys[last_index], deadline, queues_since=queues_since)
             except RetryableError as error:
                 key = self._encode_key(keys[last_index])
                 raise dist.DistStoreError(f"wait timeout after {seconds:g} s for key {key!r}: {error}") from error
             missing_keys = [keys[index] for index in missing]
-            new_values = self._read_values(missing_keys, deadline - time.monotonic(), includes_queues=includes_queues)
+            new_values = self._read_values(missing_keys, deadline - time.monotonic(), queues_since=queues_since)
             for index, value in zip(missing, new_values, strict=True):
                 values[index] = value
 
@@ -214,7 +228,7 @@ class Store(dist.Store):
         values = self._read_values(keys, seconds)
         is_complete = len(keys) <= _MAX_READ_KEYS and None not in values
         while not is_complete:
-            self._fill_missing_values(keys, values, deadline, seconds, includes_queues=False)
+            self._fill_missing_values(keys, values, deadline, seconds, queues_since=None)
             if len(keys) > 1:
                 values = self._read_values(keys, deadline - time.monotonic(), is_atomic=True)
             if not (is_complete := None not in values):
@@ -226,13 +240,14 @@ class Store(dist.Store):
         keys = _convert_keys(keys)
         seconds = self._get_seconds() if timeout is None else _convert_timeout(timeout)
         deadline = time.monotonic() + seconds
-        values = self._read_values(keys, seconds, includes_queues=True)
-        self._fill_missing_values(keys, values, deadline, seconds, includes_queues=True)
+        values = self._read_values(keys, seconds, queues_since=math.inf)
+        # As in a TCPStore, a push from now on counts even if its element is popped before the next poll.
+        self._fill_missing_values(keys, values, deadline, seconds, queues_since=self._session.token.version)
 
     @_translate_errors
     def check(self, keys: Iterable[Key]) -> bool:
         keys = _convert_keys(keys)
-        read_values = functools.partial(self._read_values, keys, self._get_seconds(), includes_queues=True)
+        read_values = functools.partial(self._read_values, keys, self._get_seconds(), queues_since=math.inf)
         is_one_batch = 2 * len(keys) <= _MAX_READ_KEYS  # each key also has a queue
         return None not in read_values() and (is_one_batch or None not in read_values(is_atomic=True))
 
