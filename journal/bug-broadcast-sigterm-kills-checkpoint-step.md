@@ -1,4 +1,4 @@
-# SIGTERM to every process of a job ends the step of its checkpoint (open)
+# SIGTERM to every process of a job ends the step of its checkpoint
 
 - **Found by** a model testing the fixes of `lease run`.
 - **Cause.** The command and its program get SIGTERM together. The handler starts a step before the command forwards its own signal, which then reaches both.
@@ -8,3 +8,5 @@
 - **Failed attempt** (c7f9981). An [idle process in the group](bug-second-sigterm-kills-checkpoint-step.md) proves only that it got the signal itself. Processes that the sender omitted then got none.
 - **Rejected.** `ptrace` sees each delivery, but excludes debuggers and set-user-ID programs. Kernel tracing needs privileges. Sparing recent processes leaves new workers running until SIGKILL.
 - **Test.** The expected failure `broadcast-sigterm-kills-checkpoint-step`.
+
+This is now [a stated limit](inherent-limits.md).

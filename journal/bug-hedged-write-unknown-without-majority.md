@@ -1,4 +1,4 @@
-# A hedged write has an unknown outcome long after the loss of the majority (open)
+# A hedged write has an unknown outcome long after the loss of the majority
 
 - **Found by:** a model checking records of requests against the promises.
 - **Symptom:** Two of three members were killed, below 40 writers on 10 brokers in three levels, on an overloaded machine. Of 1,120 puts that started seconds later,
@@ -7,3 +7,5 @@
   [A related case](bug-hedge-turns-refusal-into-unknown.md) is fixed.
 - **Fix:** None was tried.
 - **Test:** The case `hedged-write-unknown-without-majority` sets up that fault, and checks for that error. **It has not shown the bug yet**, in ten runs with various pauses.
+
+This is now [a stated limit](inherent-limits.md).

@@ -12,3 +12,5 @@
 - **Left to try:** a flag by which a caller that cannot restart asks for the retryable error. It was not built. It needs a wire revision on every hop, and protects only the client's own restarts:
   a program that retries retryable errors, and takes a new snapshot at `ErrSnapshotExpired`, would still stall beside one powered-off member.
 - **Test:** the expected failure `partition-expires-pin-on-other-broker`.
+
+This is now [a stated limit](inherent-limits.md).

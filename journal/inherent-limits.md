@@ -1,0 +1,40 @@
+# Three known issues that are limits
+
+In each, a process would have to tell apart two situations that look the same to it and need opposite answers. None gives a wrong read or loses a write.
+
+## A SIGTERM to every process can end a checkpoint step
+
+Stated in docs/mpi.md and docs/command-line.md. Its script is `broadcast-sigterm-kills-checkpoint-step` in test/known-issues of 6c69ff6.
+
+| The command has SIGTERM, and its program has a young child | The child must |
+|---|---|
+| Only the command was signaled, and the child is a worker | Get SIGTERM |
+| The program was signaled too, and its handler started the child | Not get it |
+
+`siginfo` does not name a signal's other targets, schedulers signal processes one by one with any delay, and Linux keeps no record of a handled signal.
+[Stopping the tree](sigterm-to-a-stopped-tree.md) does not help, because the handler has run before the command acts.
+
+- [An idle process that detects the broadcast](bug-second-sigterm-kills-checkpoint-step.md) (c7f9981) left the processes that the sender omitted without any SIGTERM.
+- A prototype that signaled only direct children passed the case. But `trap : TERM; solve; save` then never saved, because the shell waits for `solve`.
+
+## A pin that is renewed on a cut-off member expires on the others
+
+Stated in docs/consistency.md. Its script is `partition-expires-pin-on-other-broker` in test/known-issues of 6c69ff6.
+
+The majority hears nothing from a member, whether it is cut off and renews a pin, or is dead. It has three choices for a version that only that member may have:
+
+| Choice | Result |
+|---|---|
+| Keep every such version | Memory grows with an outage of any length |
+| A retryable error | [Built and undone](bug-partition-expires-pin-on-other-broker.md) (8ec402c): beside one hung member, a watch or a large read retried its expired version forever |
+| `ErrSnapshotExpired` (kept) | The reader starts again, and sees no wrong data |
+
+## A hedged write can have an unknown outcome without a majority
+
+Stated in docs/consistency.md. Its script is `hedged-write-unknown-without-majority` in test/known-issues of 6c69ff6.
+
+One relay has refused the write, and the other has not. That one may be about to refuse it, or may hold it until a majority returns and then pass it on.
+`ErrUnavailable` promises that no attempt is applied, so it would be a wrong answer in the second situation. `TestRefusalOfHedgedCommitAwaitsTheHedge` has a hedge that is applied after the first refusal.
+
+A longer wait for the second relay would lower the frequency, and delay every retry; a paused relay outlasts any wait. Without hedges, a write to a paused relay has an unknown outcome too.
+[The observed frequency](bug-hedged-write-unknown-without-majority.md) was 3 of 1,120 writes on an overloaded machine. Why those three had no second refusal was not traced, so some occurrences may be avoidable.
