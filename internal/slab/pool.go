@@ -63,6 +63,9 @@ type slabPool struct {
 	resident, absent []*slab
 	// mapped is the part of the last mapping that is in no region yet.
 	mapped []byte
+	// excessBytes is the size of the slabs that were taken past the limit since exceededLimit was last set.
+	excessBytes   uint64
+	exceededLimit atomic.Pointer[Limit]
 }
 
 var pool slabPool
@@ -75,13 +78,14 @@ func (p *slabPool) takeSlab() *slab {
 	stack := &p.resident
 	if len(p.resident) == 0 {
 		// Adding a region early lets page faults finish in the background. A large process grows in larger steps.
-		if len(p.absent) < slabsPerRegion/2 || len(p.absent) < min(len(*p.slabs.Load())/32, maxEarlySlabs) {
+		if len(p.absent) < slabsPerRegion/2 || len(p.absent) < min(p.countSlabs()/32, maxEarlySlabs) {
 			p.addRegion()
 		}
 		stack = &p.absent
 	}
 	s := popLast(stack)
 	s.setReleased(false)
+	p.chargeSlab()
 	return s
 }
 
@@ -154,7 +158,11 @@ func (p *slabPool) addRegion() {
 // A process that needs only the first region keeps only the pages that it touches.
 func (p *slabPool) takeRegionMemory(regionCount int) []byte {
 	if len(p.mapped) == 0 {
-		size := min(max(3*regionCount, 1), maxMappingRegions) * regionBytes
+		addedCount := min(3*regionCount, maxMappingRegions)
+		if current := limit.Load(); current != nil {
+			addedCount = min(addedCount, int(current.StepBytes/regionBytes)) // An rlimit counts pages that were never touched.
+		}
+		size := max(addedCount, 1) * regionBytes
 		mapping, err := unix.Mmap(-1, 0, size, unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANONYMOUS|unix.MAP_NORESERVE)
 		if err != nil {
 			panic(fmt.Sprintf("slab: out of memory: mapping %d bytes: %v", size, err))

@@ -50,6 +50,8 @@ type class struct {
 
 	mutex   sync.Mutex
 	partial []*slab
+	// slabCount is the number of slabs that have this class, and usedCount that of their reserved or allocated slots.
+	slabCount, usedCount int
 	// freeCount is the number of blocks freed since the process started.
 	freeCount uint64
 	// residentFreeCount is the sum over partial.
@@ -91,6 +93,7 @@ func (c *class) reserveSlots() reservation {
 	}
 	reserved := reservation{slab: s, firstSlot: word * 64, slots: s.freeSlots[word] &^ remaining}
 	s.freeSlots[word] = remaining
+	c.usedCount += bits.OnesCount64(reserved.slots)
 	c.setResidentFreeCount(s, max(s.residentFreeCount-bits.OnesCount64(reserved.slots), 0))
 	if s.freeCount == 0 {
 		c.removePartial(s)
@@ -116,6 +119,7 @@ func Free(block Block) {
 	}
 	s.freeSlots[word] |= bit
 	c.freeCount++
+	c.usedCount--
 	s.freeCount++
 	c.setResidentFreeCount(s, s.residentFreeCount+1)
 	switch s.freeCount {
@@ -124,6 +128,7 @@ func Free(block Block) {
 	case c.slotCount:
 		c.removePartial(s)
 		c.setResidentFreeCount(s, 0)
+		c.slabCount--
 		s.class, s.isTrimmed = nil, false
 		pool.returnSlab(s)
 	}
@@ -133,6 +138,7 @@ func Free(block Block) {
 var ClearOnFree atomic.Bool
 
 func (c *class) addSlab(s *slab) {
+	c.slabCount++
 	s.class, s.freeCount = c, c.slotCount
 	c.setResidentFreeCount(s, c.slotCount)
 	for word := range s.freeSlots {
