@@ -81,6 +81,7 @@ linters:
             - holloway.example/rootcast/internal/kv
             - holloway.example/rootcast/internal/mutation
             - holloway.example/rootcast/internal/prefetch
+            - holloway.example/rootcast/internal/rejoin
             - holloway.example/rootcast/internal/slab
             - holloway.example/rootcast/internal/wire
         state:
@@ -185,6 +186,7 @@ linters:
             - holloway.example/rootcast/internal/event$
             - holloway.example/rootcast/internal/kv
             - holloway.example/rootcast/internal/poll
+            - holloway.example/rootcast/internal/rejoin
             - holloway.example/rootcast/internal/wire
         scheduler:
           list-mode: lax
@@ -209,6 +211,15 @@ linters:
             - holloway.example/rootcast/internal/server
             - holloway.example/rootcast/internal/slab
             - holloway.example/rootcast/internal/transport
+        memory:
+          list-mode: lax
+          files: ["**/internal/memory/*.go", "!$test"]
+          deny: *module
+          allow:
+            - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/slab
+            - holloway.example/rootcast/internal/statemachine
+            - holloway.example/rootcast/internal/tree
         node:
           list-mode: lax
           files: ["**/internal/node/*.go", "!$test"]
@@ -223,6 +234,7 @@ linters:
             - holloway.example/rootcast/internal/gateway/resp
             - holloway.example/rootcast/internal/kv
             - holloway.example/rootcast/internal/member
+            - holloway.example/rootcast/internal/memory
             - holloway.example/rootcast/internal/monitor
             - holloway.example/rootcast/internal/mutation
             - holloway.example/rootcast/internal/server

@@ -80,6 +80,18 @@ groups:
         labels: {severity: warning}
         annotations:
           summary: The store uses {{ $value | humanizePercentage }} of its quota.
+      - alert: RootcastMemoryNearlyUsed
+        expr: max(rootcast_member_memory_used_bytes / rootcast_member_memory_capacity_bytes) > 0.85
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: The store uses {{ $value | humanizePercentage }} of what its smallest member has memory for. "rootcast status" names the smallest voter.
+      - alert: RootcastLeaseMemoryNearlyUsed
+        expr: max(rootcast_member_lease_memory_used_bytes / rootcast_member_lease_memory_quota_bytes) > 0.85
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: Leases and TTLs use {{ $value | humanizePercentage }} of the memory that the smallest voter has for them.
   # One failure can affect thousands of nodes, so each of these rules raises one alert.
   - name: rootcast-nodes
     rules:

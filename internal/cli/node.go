@@ -13,6 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/gateway/resp"
 	"holloway.example/rootcast/internal/node"
 	"holloway.example/rootcast/internal/server"
@@ -68,7 +69,14 @@ cluster file and its credentials.`,
 	addMemberFlags(command, &options)
 	command.Flags().Var(newDecimalFlag(&options.CheckpointBytes, 0), "checkpoint-bytes",
 		"least log size in `BYTES` that triggers a checkpoint (for tests)")
-	configureNodeCommand(command, &options.Options, func(ctx context.Context) error {
+	memoryLimit := command.Flags().String("memory-limit", "",
+		"`SIZE` of the memory that the member may use, such as 48GiB (default its rlimit, or its share of its cgroup or of the RAM)")
+	configureNodeCommand(command, &options.Options, func(ctx context.Context) (err error) {
+		if command.Flags().Changed("memory-limit") {
+			if options.MemoryLimitBytes, err = config.ParseQuota(*memoryLimit); err != nil || options.MemoryLimitBytes < node.MinMemoryLimitBytes {
+				return fmt.Errorf("--memory-limit is %q: expected a size of at least %d MiB, such as 48GiB", *memoryLimit, node.MinMemoryLimitBytes>>20)
+			}
+		}
 		if options.CheckpointBytes < 0 {
 			return fmt.Errorf("--checkpoint-bytes is %d: expected a positive size", options.CheckpointBytes)
 		}

@@ -141,6 +141,7 @@ func formatSlowMembers(members []kv.MemberStatus) string {
 func printStatusTable(output io.Writer, status statusOutput) error {
 	text := fmt.Sprintf("store\t%s\nversion\t%d\nroot hash\t%s\nkeys\t%d\n", status.StoreID, status.Version, status.RootHash, status.KeyCount)
 	text += fmt.Sprintf("feature level\t%d\n", max(status.FeatureLevel, 1))
+	text += formatMemory(status.Memory)
 	if len(status.AwaitedMembers) > 0 {
 		text += "recovery awaits\t" + strings.Join(status.AwaitedMembers, ", ") + "\n"
 	}
@@ -168,6 +169,15 @@ func printStatusTable(output io.Writer, status statusOutput) error {
 		text += formatBrokerSurvey(*status.BrokerSurvey)
 	}
 	return printColumns(output, text)
+}
+
+// formatMemory returns tab-separated lines, or none for a store without a memory limit.
+func formatMemory(usage kv.MemoryUsage) string {
+	if !usage.Limit.IsSet() {
+		return ""
+	}
+	return fmt.Sprintf("memory\t%d of %d MiB for keys and values, %d of %d MiB for leases and TTLs\nsmallest voter\t%s\n",
+		usage.UsedBytes>>20, usage.Limit.QuotaBytes>>20, usage.LeaseBytes>>20, usage.Limit.LeaseQuotaBytes>>20, usage.Limit)
 }
 
 // formatMembership returns the last columns of a member's row in the status table.

@@ -30,7 +30,8 @@ type Status struct {
 	KeyCount uint64         `json:"key_count"`
 	Members  []MemberStatus `json:"members"`
 	// FeatureLevel is the level at which the log is applied.
-	FeatureLevel uint32 `json:"feature_level"`
+	FeatureLevel uint32      `json:"feature_level"`
+	Memory       MemoryUsage `json:"memory,omitzero"`
 	// Broker describes the credentials of the last broker that forwarded the status.
 	Broker *Expiry `json:"broker_credentials,omitempty"`
 	// AwaitedMembers names the members that recovery needs before writes resume.
@@ -54,6 +55,8 @@ type MemberStatus struct {
 	LogEnd LogEnd `json:"log_end,omitzero"`
 	// OtherStoreID is set if the member's log is not of the store that the other rows describe. Its role is then RoleRecovering.
 	OtherStoreID string `json:"other_store_id,omitempty"`
+	// MemoryLimit is the member's own. It is zero for an unreachable member, and for one of release 0.8.0.
+	MemoryLimit MemoryLimit `json:"memory_limit,omitzero"`
 	// Credentials is nil for an unreachable member.
 	Credentials *Expiry `json:"credentials,omitempty"`
 	// Counters holds totals since the process started, such as "fetched_nodes".

@@ -14,6 +14,8 @@ import (
 type (
 	// ReplicaConfig configures a Replica.
 	ReplicaConfig = base.Config
+	// Memory is the memory of the member's process.
+	Memory = base.Memory
 	// Peer is a member in the cluster file.
 	Peer = base.Peer
 	// LeaderChangeReason indexes Stats.LeaderChanges.
@@ -101,8 +103,11 @@ type Stats struct {
 	LeaderChanges [base.LeaderChangeReasonCount]uint64
 
 	KeyCount, DataBytes, QuotaBytes uint64
-	PeerCount, ConnectedPeerCount   int
-	raftnode.Stats                  // zero while Raft is stopped
+	Memory                          kv.MemoryUsage
+	// MemoryLimit is this member's own.
+	MemoryLimit                   kv.MemoryLimit
+	PeerCount, ConnectedPeerCount int
+	raftnode.Stats                // zero while Raft is stopped
 }
 
 // GetStats runs on the Replica's loop.
@@ -111,6 +116,7 @@ func (r *Replica) GetStats() Stats {
 	stats := Stats{
 		Health: r.health, Counters: r.env.Counters.Collect(), LogSyncDurations: r.env.Counters.LogSyncDurations,
 		KeyCount: snapshot.Tree.KeyCount(), DataBytes: snapshot.Tree.DataBytes(), QuotaBytes: r.applier.GetMachine().State().Limits.QuotaBytes,
+		Memory: r.applier.GetMachine().State().GetMemoryUsage(), MemoryLimit: r.env.Config.Memory.GetLimit(),
 		PeerCount: len(r.network.Peers), StageDurations: r.env.Counters.StageDurations, LeaderChanges: r.env.Counters.LeaderChanges,
 	}
 	for _, peer := range r.network.Peers {

@@ -207,6 +207,7 @@ func (r *Replica) tick() {
 	r.applier.History.Expire(r.env.Loop.Now())
 	r.supervisor.Tick()
 	r.admin.TickFeatureLevel()
+	r.admin.TickMemoryLimit()
 	r.publishHealth(r.computeHealth())
 }
 

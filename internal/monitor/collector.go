@@ -199,8 +199,22 @@ func (w metricWriter) addMemberMetrics(stats *member.Stats) {
 	w.addValue("member_keys", "Keys in the store.", float64(stats.KeyCount))
 	w.addValue("member_data_bytes", "Size of the keys and values.", float64(stats.DataBytes))
 	w.addValue("member_quota_bytes", "Limit on the size of the keys and values.", float64(stats.QuotaBytes))
+	w.addMemoryMetrics(stats)
 	w.addValue("member_tree_memory_bytes", "Memory of the tree nodes of all retained snapshots, outside the Go heap.", float64(slab.ReadStats().LiveBytes))
 	for name, count := range stats.Counters {
 		w.addValue("member_"+name+"_total", "Count of "+strings.ReplaceAll(name, "_", " ")+".", float64(count))
+	}
+}
+
+func (w metricWriter) addMemoryMetrics(stats *member.Stats) {
+	w.addValue("member_memory_limit_bytes", "The memory that this member may use.", float64(stats.MemoryLimit.Bytes))
+	w.addValue("member_memory_capacity_bytes", "The memory quota that this member alone would allow.", float64(stats.MemoryLimit.QuotaBytes))
+	w.addValue("member_memory_used_bytes", "Estimated memory of the keys and values.", float64(stats.Memory.UsedBytes))
+	w.addValue("member_lease_memory_used_bytes", "Estimated memory of the leases and TTLs.", float64(stats.Memory.LeaseBytes))
+	if limit := stats.Memory.Limit; limit.IsSet() {
+		w.addValue("member_memory_quota_bytes", "Limit on the estimated memory of the keys and values.", float64(limit.QuotaBytes))
+		w.addValue("member_lease_memory_quota_bytes", "Limit on the estimated memory of the leases and TTLs.", float64(limit.LeaseQuotaBytes))
+		w.addMetric("member_memory_quota_info", "The voter whose memory limit sets the quotas, and the cause of that limit.", 1,
+			prometheus.Labels{"smallest_voter": limit.Member, "cause": limit.Cause})
 	}
 }

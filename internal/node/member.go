@@ -19,6 +19,7 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/frontend"
 	"holloway.example/rootcast/internal/member"
+	"holloway.example/rootcast/internal/memory"
 	"holloway.example/rootcast/internal/monitor"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
@@ -41,6 +42,8 @@ type MemberOptions struct {
 	WitnessDirectory string
 	// CheckpointBytes is the least size of the log that triggers a checkpoint. Zero selects the default.
 	CheckpointBytes int64
+	// MemoryLimitBytes is memory.Options.LimitBytes.
+	MemoryLimitBytes uint64
 }
 
 // BootstrapMember creates the initial state of a member of a new store in an empty data directory.
@@ -80,6 +83,23 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 	if err != nil || options.ShouldOnlyCheck {
 		return err
 	}
+	result := make(chan error, 1)
+	governor, err := memory.StartGovernor(ctx, memory.Options{
+		MemberName: options.Name, LimitBytes: options.MemoryLimitBytes, LocalMemberCount: countLocalMembers(settings.cluster.Members, options.Name),
+		// A graceful stop would wait for the goroutine that has no memory. Exiting without one is safe.
+		OnExhausted: func(err error) {
+			result <- fmt.Errorf("member %s failed: %w", options.Name, err)
+			select {}
+		},
+	})
+	if err != nil {
+		return err
+	}
+	go func() { result <- serveMember(ctx, options, settings, governor) }()
+	return <-result
+}
+
+func serveMember(ctx context.Context, options MemberOptions, settings *memberSettings, governor *memory.Governor) error {
 	authenticator := transport.NewAuthenticator(settings.credentials, 0)
 	replicaConfig, err := options.buildReplicaConfig(settings.cluster)
 	if err != nil {
@@ -99,7 +119,7 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 
 	failure, reportFailure := context.WithCancelCause(context.Background())
 	defer reportFailure(nil)
-	replicaConfig.OnFatal, replicaConfig.GetExpiry = reportFailure, authenticator.GetExpiry
+	replicaConfig.OnFatal, replicaConfig.GetExpiry, replicaConfig.Memory = reportFailure, authenticator.GetExpiry, governor
 	raftLoop, err := transport.NewLoop(authenticator, transport.DefaultLimits())
 	if err != nil {
 		return err
@@ -109,6 +129,7 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 		raftLoop.Close()
 		return err
 	}
+	governor.SetHistory(replica.History())
 	servers := new(server.Group)
 	frontendRoutes, err := startFrontends(replica, server.Options{Group: servers, AnnounceInterval: options.AnnounceInterval})
 	for _, route := range frontendRoutes {

@@ -59,6 +59,9 @@ func (h *header) Code(c *wire.Codec) {
 		c.Uint64(&h.summary.jobsChecksum)
 		wire.Uint(c, &h.summary.startedStore)
 	}
+	if h.format > uint64(LevelCapacity) {
+		h.summary.memoryLimit.Code(c)
+	}
 	if h.format > uint64(LevelProvenance) {
 		c.OptionalLogTime(&h.summary.omittedTime)
 	}
@@ -199,7 +202,7 @@ func (i *Importer) addHeader(body []byte) error {
 	m.commits.horizon = scalars.commitHorizon
 	m.barriers.horizon, m.barriers.sequence = scalars.roundHorizon, scalars.roundHorizon
 	m.barriers.confirmationDeadline, m.startedStore = scalars.confirmationDeadline, scalars.startedStore
-	m.barriers.omittedTime = scalars.omittedTime
+	m.barriers.omittedTime, m.keys.memoryLimit = scalars.omittedTime, kv.MemoryLimit(scalars.memoryLimit)
 	i.machine, i.nodes = m, tree.NewImporter(scalars.seed)
 	return nil
 }

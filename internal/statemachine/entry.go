@@ -25,6 +25,7 @@ const (
 	commandIdentifiedPolicy
 	commandPause
 	commandStart
+	commandMemoryLimit
 )
 
 type command struct {

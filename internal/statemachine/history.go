@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"cmp"
+	"math"
 	"slices"
 	"sync"
 	"time"
@@ -53,11 +54,13 @@ type windowEntry struct {
 type History struct {
 	limits HistoryLimits
 
-	mutex       sync.RWMutex
-	store       kv.StoreID
-	window      []windowEntry
-	windowBytes uint64
-	pins        pinSet
+	mutex sync.RWMutex
+	// maxWindowBytes and maxPinBytes are what the member's memory allows, whatever limits says.
+	maxWindowBytes, maxPinBytes uint64
+	store                       kv.StoreID
+	window                      []windowEntry
+	windowBytes                 uint64
+	pins                        pinSet
 	// resetCount tells a Pin that its computed tree belongs to a discarded history.
 	resetCount uint64
 }
@@ -69,7 +72,26 @@ func NewHistory(limits HistoryLimits) *History {
 		WindowBytes: limits.WindowBytes,
 		PinBytes:    cmp.Or(limits.PinBytes, 1<<30),
 		PinCount:    cmp.Or(limits.PinCount, 4096),
-	}}
+	}, maxWindowBytes: math.MaxUint64, maxPinBytes: math.MaxUint64}
+}
+
+// SetMaxBytes caps HistoryLimits.WindowBytes and PinBytes, from the next Add or Expire on.
+func (h *History) SetMaxBytes(windowBytes, pinBytes uint64) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	h.maxWindowBytes, h.maxPinBytes = windowBytes, pinBytes
+}
+
+// ReleaseSnapshots drops all pins, and all snapshots but the newest. It reports whether there were any.
+func (h *History) ReleaseSnapshots() bool {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	hadSnapshots := len(h.window) > 1 || len(h.pins) > 0
+	for len(h.window) > 1 {
+		h.evictOldestSnapshot()
+	}
+	h.pins = nil
+	return hadSnapshots
 }
 
 // Add records the next update. A reset, or an update that does not follow the
@@ -107,17 +129,23 @@ func (h *History) Expire(now time.Duration) {
 
 // computeWindowLimit returns the bound on windowBytes. The window must not be empty.
 func (h *History) computeWindowLimit() uint64 {
-	return cmp.Or(h.limits.WindowBytes, 256<<20+h.window[len(h.window)-1].tree.DataBytes()/16)
+	return min(cmp.Or(h.limits.WindowBytes, 256<<20+h.window[len(h.window)-1].tree.DataBytes()/16), h.maxWindowBytes)
+}
+
+func (h *History) evictOldestSnapshot() {
+	h.windowBytes -= h.window[0].retainedBytes
+	h.window[0] = windowEntry{}
+	h.window = h.window[1:]
 }
 
 func (h *History) evictSnapshots(now time.Duration) {
 	for len(h.window) > 1 && (h.windowBytes > h.computeWindowLimit() || now-h.window[0].supersededAt >= h.limits.Window) {
-		h.windowBytes -= h.window[0].retainedBytes
-		h.window[0] = windowEntry{}
-		h.window = h.window[1:]
+		h.evictOldestSnapshot()
 	}
 	if len(h.pins) > 0 {
-		h.pins.evictPins(now, h.limits, &h.window[0])
+		limits := h.limits
+		limits.PinBytes = min(limits.PinBytes, h.maxPinBytes)
+		h.pins.evictPins(now, limits, &h.window[0])
 	}
 }
 

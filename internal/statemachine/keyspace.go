@@ -12,9 +12,10 @@ import (
 // The editor's bound on its size depends on batching, so the bound may only accept
 // a commit. A refusal always rests on the exact size.
 type keyspace struct {
-	editor     *tree.Editor
-	quotaBytes uint64
-	ledger     quotaLedger
+	editor      *tree.Editor
+	quotaBytes  uint64
+	memoryLimit kv.MemoryLimit
+	ledger      quotaLedger
 }
 
 // chargeQuotas returns an error if set exceeds a quota. Otherwise it counts set as applied, which the caller must then do.
@@ -70,12 +71,15 @@ func (k *keyspace) checkQuotas(total *growthTotal, isStepwise bool) error {
 	if err := k.ledger.checkGrowth(k.editor, isStepwise); err != nil {
 		return err
 	}
-	return k.checkStoreQuota(total, isStepwise)
+	if err := k.checkStoreQuota(total, isStepwise); err != nil {
+		return err
+	}
+	return k.checkMemoryQuota(total, isStepwise)
 }
 
 // fitsStoreBound reports whether the store certainly has room for bound. It reads no key.
 func (k *keyspace) fitsStoreBound(bound growth) bool {
-	return bound.dataBytes == 0 || k.editor.DataBytesBound()+uint64(bound.dataBytes) <= k.quotaBytes
+	return bound.dataBytes == 0 || k.editor.DataBytesBound()+uint64(bound.dataBytes) <= k.quotaBytes && k.fitsMemoryQuota(k.editor.SizeBound(), bound.footprint)
 }
 
 // checkStoreQuota decides a commit by its exact growth.

@@ -96,12 +96,15 @@ func (m *Machine) checkAttachments(user uint32, writes []write) error {
 			return err
 		}
 	}
-	limitBytes := m.limits.LeasedKeyBytes
+	limitBytes, explanation := m.limits.LeasedKeyBytes, leaseLimitCause{}
+	if totalBytes > initialBytes {
+		limitBytes, explanation = m.limitByLeaseQuota(limitBytes, 1, m.measureLeaseBytes()-initialBytes)
+	}
 	if user != 0 && totalBytes > initialBytes {
 		limitBytes -= limitBytes / 4 // reserved for users with full access
 	}
 	if totalBytes > limitBytes {
-		return kv.Errorf(kv.CodeQuotaExceeded, "keys with a lease or a TTL would take %d bytes, and the limit is %d", totalBytes, limitBytes)
+		return kv.Errorf(kv.CodeQuotaExceeded, "keys with a lease or a TTL would take %d bytes, and the limit is %d%s", totalBytes, limitBytes, explanation)
 	}
 	// No grant has more than is free while the table is at most half full.
 	if freeBytes := limitBytes - totalBytes; m.level >= LevelAccounting && user != 0 && totalBytes > freeBytes {

@@ -72,7 +72,7 @@ func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
 }
 
 func (m *Machine) start(base tree.Tree) {
-	m.keys = keyspace{editor: base.Edit(), quotaBytes: m.limits.QuotaBytes}
+	m.keys = keyspace{editor: base.Edit(), quotaBytes: m.limits.QuotaBytes, memoryLimit: m.keys.memoryLimit}
 	m.keys.ledger = quotaLedger{policy: m.policy, usages: map[string]*quotaUsage{}}
 	m.pending = &Update{PreviousVersion: m.version, IsReset: true}
 	m.publishState(m.captureState(), base)
@@ -135,6 +135,8 @@ func (m *Machine) applyCommands(batch []byte) {
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyPolicyChanges(next.body)})
 		case commandIdentifiedPolicy:
 			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyIdentifiedChanges(next.body)})
+		case commandMemoryLimit:
+			m.applyMemoryLimit(next.body)
 		case commandPause:
 			m.applyPause(next.body)
 		case commandRenewal:

@@ -27,6 +27,8 @@ type State struct {
 	deletions      deletionLog
 	staged         stagedBatch
 	policyChecksum uint64
+	memoryLimit    kv.MemoryLimit
+	leaseBytes     uint64
 }
 
 // captureState returns a State that lacks its tree. publishState completes it.
@@ -45,6 +47,8 @@ func (m *Machine) captureState() *State {
 		leases:         m.leases.captureState(),
 		deletions:      m.deletions.deletionLog,
 		staged:         m.staged,
+		memoryLimit:    m.keys.memoryLimit,
+		leaseBytes:     m.measureLeaseBytes(),
 	}
 }
 
@@ -73,6 +77,8 @@ type summary struct {
 	startedStore         kv.StoreID
 	// omittedTime follows those unless it is zero, as it is below LevelProvenance.
 	omittedTime time.Duration
+	// memoryLimit precedes omittedTime from LevelCapacity on.
+	memoryLimit memoryLimitRecord
 	// extension is not part of Code, because LevelInitial has none.
 	extension levelSummary
 }
@@ -113,7 +119,7 @@ func (s *State) buildSummary() summary {
 		leasesChecksum:   s.leases.checksum,
 		extension:        s.buildLevelSummary(), isolationChecksum: isolationChecksum,
 		confirmationDeadline: s.barriers.confirmationDeadline, jobsChecksum: jobsChecksum, startedStore: s.startedStore,
-		omittedTime: s.barriers.omittedTime,
+		omittedTime: s.barriers.omittedTime, memoryLimit: memoryLimitRecord(s.memoryLimit),
 	}
 }
 
@@ -130,6 +136,9 @@ func (s *State) computeDigest() Digest {
 	if s.Level >= LevelAccounting {
 		encoded = binary.AppendUvarint(binary.AppendVarint(encoded, int64(summary.confirmationDeadline)), summary.jobsChecksum)
 		encoded = binary.AppendUvarint(encoded, uint64(summary.startedStore))
+	}
+	if s.Level >= LevelCapacity {
+		encoded = codec.Append(encoded, &summary.memoryLimit)
 	}
 	if summary.omittedTime != 0 {
 		encoded = binary.AppendVarint(encoded, int64(summary.omittedTime))

@@ -65,9 +65,10 @@ func (t *leaseTable) isForeign(id kv.LeaseID, user uint32) bool {
 
 // checkLeaseCount lets a user hold no more leases than remain free, so that it always leaves room for others.
 func (m *Machine) checkLeaseCount(user uint32) error {
-	count, limit := uint64(m.leases.leases.Len()), m.limits.LeaseCount
+	count := uint64(m.leases.leases.Len())
+	limit, explanation := m.limitByLeaseQuota(m.limits.LeaseCount, leaseOverheadBytes, m.leases.summarizeAttachments().totalBytes)
 	if count >= limit {
-		return kv.Errorf(kv.CodeQuotaExceeded, "the store has %d leases, and the limit is %d", count, limit)
+		return kv.Errorf(kv.CodeQuotaExceeded, "the store has %d leases, and the limit is %d%s", count, limit, explanation)
 	}
 	if userCount := m.leases.userCounts[user]; userCount >= limit-count {
 		return kv.Errorf(kv.CodeQuotaExceeded, "user %d has %d leases, and only %d of the store's %d are free", user, userCount, limit-count, limit)

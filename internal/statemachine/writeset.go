@@ -55,17 +55,25 @@ func (w *write) applyTo(editor *tree.Editor, version uint64) {
 // growth is a change in the size of the store, by each measure that has a limit.
 type growth struct {
 	dataBytes int64 // of keys and values
+	footprint int64 // see tree.ComputeFootprint
 }
 
-func (g growth) add(other growth) growth { return growth{g.dataBytes + other.dataBytes} }
+func (g growth) add(other growth) growth {
+	return growth{g.dataBytes + other.dataBytes, g.footprint + other.footprint}
+}
 
-func (g growth) subtract(other growth) growth { return growth{g.dataBytes - other.dataBytes} }
+func (g growth) subtract(other growth) growth {
+	return growth{g.dataBytes - other.dataBytes, g.footprint - other.footprint}
+}
 
-func measureEntry(key string, valueSize int) growth { return growth{int64(len(key) + valueSize)} }
+func measureEntry(key string, valueSize int) growth {
+	return growth{int64(len(key) + valueSize), int64(tree.ComputeFootprint(len(key), valueSize))}
+}
 
 // measurePrefix rebuilds the tree.
 func measurePrefix(editor *tree.Editor, prefix string) growth {
-	return growth{int64(editor.MeasurePrefix(prefix))}
+	size := editor.MeasurePrefixSize(prefix)
+	return growth{int64(size.DataBytes), int64(size.Footprint)}
 }
 
 // keyState is what evaluation knows of a key.

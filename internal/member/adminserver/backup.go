@@ -40,7 +40,7 @@ type backupStream struct {
 	hasSentLast  bool
 
 	// Owned by the background worker, once the state is captured.
-	cursor checkpoint.Cursor
+	cursor *checkpoint.Cursor
 	writer *storage.StreamWriter
 	output bytes.Buffer
 	state  *statemachine.State // nil once writer exists

@@ -123,6 +123,8 @@ func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
 		return "", newChangeRefusal("member %q is a voter: remove it, and add it again as a learner with an empty data directory", member.Name)
 	case member.IsVoter:
 		return s.pollDurableCommit(request.Name), nil
+	case !request.IsLearner && s.checkMemory(member.Name) != nil:
+		return "", s.checkMemory(member.Name)
 	case !s.isCaughtUp(member):
 		return fmt.Sprintf("the learner at %s to start and catch up (%s)", address, s.describeLag(member)), nil
 	case request.IsLearner:

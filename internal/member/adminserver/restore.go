@@ -128,6 +128,9 @@ func (s *restoration) executeStep(step admin.RestoreStep) (err error) {
 		for index := 0; index < len(step.Records) && err == nil; index++ {
 			err = s.importer.Add(step.Records[index])
 		}
+		if err == nil {
+			err = s.Config.Memory.CheckImport()
+		}
 	case admin.RestoreVerify:
 		s.machine, err = s.importer.Finish()
 		if err == nil {

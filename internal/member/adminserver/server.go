@@ -31,10 +31,11 @@ type Server struct {
 	CollectStatus func(done func(kv.Status))
 
 	// pending holds the proposed commands by tag. hasPending keeps the apply worker from waking the loop while it is empty.
-	pending         map[uint64]pendingCommand
-	hasPending      atomic.Bool
-	leaderName      string
-	isSendingBackup bool
+	pending             map[uint64]pendingCommand
+	hasPending          atomic.Bool
+	leaderName          string
+	isSendingBackup     bool
+	nextMemoryCheckTick int
 
 	commandFences, membershipFences fenceTable
 	// termIndex is the statemachine.CommandTime.TermIndex of the term that began at termElectionTime.

@@ -80,7 +80,7 @@ func TestReplayEndsBatchOfSmallOperations(t *testing.T) {
 	var codec wire.Codec
 	var entries []*raftpb.Entry
 	commit := wire.CommitBody{Txn: kv.Txn{Operations: slices.Repeat([]kv.Operation{{Kind: kv.OperationPut, Key: "k"}}, operationCount)}}
-	for index := range uint64(replayBatchWrites/operationCount + 1) {
+	for index := range uint64(replayBatchBytes/replayWriteBytes/operationCount + 1) {
 		commit.ID.Sequence = index + 1
 		data := statemachine.EncodeEntry(0, statemachine.AppendCommit(nil, 0, codec.Append(nil, &commit)))
 		entries = append(entries, &raftpb.Entry{Index: new(index + 1), Data: data})

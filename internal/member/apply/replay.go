@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"io"
 	"math"
+	"runtime/debug"
 	"sync"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -21,8 +22,10 @@ const (
 	// replayBatchBytes is the size of the entries that a replay applies to the tree at
 	// once. A larger batch shares more of its paths, and needs more memory.
 	replayBatchBytes = 128 << 20
-	// replayBatchWrites also ends a batch, because a write takes about 170 bytes of memory, however short it is in the log.
-	replayBatchWrites = 1 << 20
+	// replayHeapDivisor bounds a batch by the Go runtime's memory limit too. Several batches are in memory, beside their garbage.
+	replayHeapDivisor = 24
+	// replayWriteBytes makes a batch's writes count too, because each takes about this much memory, however short it is in the log.
+	replayWriteBytes = 128
 )
 
 // Clear replaces the state by that of an empty log, which is never served.
@@ -91,10 +94,11 @@ func (a *Applier) replayEntries(store *storage.Store) error {
 func (a *Applier) executeRuns(runs <-chan []*raftpb.Entry) {
 	batchBytes := 0
 	for entries := range runs {
+		maxBatchBytes := int(min(replayBatchBytes, debug.SetMemoryLimit(-1)/replayHeapDivisor))
 		for _, entry := range entries {
 			a.applyEntry(entry)
 			batchBytes += len(entry.GetData())
-			if batchBytes >= replayBatchBytes || a.Machine.CountPendingWrites() >= replayBatchWrites {
+			if max(batchBytes, a.Machine.CountPendingWrites()*replayWriteBytes) >= maxBatchBytes {
 				a.Machine.SkipPublish()
 				batchBytes = 0
 			}

@@ -64,6 +64,8 @@ type Config struct {
 	OnFatal func(error)
 	// GetExpiry, if set, describes the member's credentials for its status.
 	GetExpiry func() kv.Expiry
+	// Memory defaults to UnlimitedMemory.
+	Memory Memory
 	// ReadWallClock defaults to time.Now. It only chooses the first version of a store.
 	ReadWallClock func() time.Time
 
@@ -100,6 +102,7 @@ func (c *Config) Resolve() error {
 	if c.ReadWallClock == nil {
 		c.ReadWallClock = time.Now
 	}
+	c.Memory = cmp.Or[Memory](c.Memory, UnlimitedMemory{})
 	c.Logger = cmp.Or(c.Logger, slog.Default())
 	c.TickInterval = cmp.Or(c.TickInterval, DefaultTickInterval)
 	c.CheckpointLogBytes = cmp.Or(c.CheckpointLogBytes, DefaultCheckpointLogBytes)

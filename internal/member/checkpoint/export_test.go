@@ -33,7 +33,7 @@ func buildDeepState(keyCount int) *statemachine.State {
 
 func TestDeepTreeHasFewParts(t *testing.T) {
 	state, importer, partIDs := buildDeepState(maxSubtreePartCount+512), statemachine.NewImporter(), map[tree.Hash]bool{}
-	cursor := NewPartCursor(&base.Config{}, state, func(id tree.Hash) (bool, error) {
+	cursor := NewPartCursor(&base.Config{Memory: base.UnlimitedMemory{}}, state, func(id tree.Hash) (bool, error) {
 		partIDs[id] = true
 		return false, nil
 	})

@@ -43,7 +43,7 @@ func (m *chunkMessage) Code(c *wire.Codec) {
 type Transfer struct {
 	Link   peernet.Link
 	Index  uint64 // a lower bound until the state is captured
-	cursor Cursor
+	cursor *Cursor
 
 	UnansweredCount int
 	// waitTicks counts the ticks with an unanswered chunk since the last reply. The link was backlogged in backlogTicks of them.
@@ -97,7 +97,7 @@ func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
 		}
 		s.Logger.Info("sending a checkpoint", "peer", peer.Name, "index", captured.Index)
 		info := captured.DescribeCheckpoint()
-		t.Index, t.cursor.export = captured.Index, captured.State.Export
+		t.Index, t.cursor = captured.Index, NewCursor(&s.Config, captured.State.Export)
 		message.Snapshot = &raftpb.Snapshot{Metadata: info.Metadata, Data: info.Extra}
 		t.Link.Dial()
 		t.Link.Send(s.Network.Codec.EncodeRaft(peernet.FrameTransferStart, message, peernet.Freshness{}))

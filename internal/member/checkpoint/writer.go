@@ -52,7 +52,7 @@ type Writer struct {
 // writeJob belongs to the background worker, once it has its state.
 type writeJob struct {
 	info   storage.CheckpointInfo
-	cursor Cursor
+	cursor *Cursor
 	writer *storage.CheckpointWriter
 }
 
@@ -120,6 +120,9 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 	w.job = job
 	w.timer = w.Loop.NewTimer(w.continueCheckpoint)
 	w.Capture(func(captured apply.Captured) {
+		if w.job != job {
+			return
+		}
 		job.info = captured.DescribeCheckpoint()
 		job.cursor = NewPartCursor(&w.Config, captured.State, func(root tree.Hash) (bool, error) { return job.writer.StartPart(root) })
 		w.continueCheckpoint()

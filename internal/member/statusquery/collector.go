@@ -79,7 +79,8 @@ func (c *Collector) describeMember() kv.MemberStatus {
 	root := c.applied.Snapshot.Tree.Root()
 	status := kv.MemberStatus{
 		Name: c.Config.Name, Version: c.applied.Snapshot.Version, RootHash: hex.EncodeToString(root[:]),
-		Counters: c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel), SupportsForcedUpgrade: true,
+		MemoryLimit: c.Config.Memory.GetLimit(),
+		Counters:    c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel), SupportsForcedUpgrade: true,
 	}
 	if last := c.disk.Durable.Last; last.Index > 0 && !c.disk.Durable.IsProvisional() {
 		status.LogEnd = kv.LogEnd{StoreID: c.disk.Durable.Store.String(), Term: last.Term, Index: last.Index}
@@ -150,6 +151,7 @@ func (c *Collector) finishStatus(query *statusQuery) {
 	query.answers[own.Name] = own
 	status := kv.Status{
 		StoreID: c.network.Known.Self.Store.String(), Version: own.Version, RootHash: own.RootHash,
+		Memory:   c.disk.Pipeline.Applier.GetMachine().State().GetMemoryUsage(),
 		KeyCount: c.applied.Snapshot.Tree.KeyCount(), AwaitedMembers: c.supervisor.ListAwaited(), FeatureLevel: uint32(c.applied.Snapshot.Level),
 	}
 	for _, member := range c.network.Known.List {

@@ -1,0 +1,26 @@
+package base
+
+import "holloway.example/rootcast/internal/kv"
+
+// Memory is the memory of the member's process. Its methods are safe from any goroutine.
+type Memory interface {
+	// GetLimit returns the member's own limit.
+	GetLimit() kv.MemoryLimit
+	// AddExport registers a reader that retains a snapshot. If memory runs short before remove,
+	// abort is called on any goroutine. It must release the snapshot, and must not block.
+	AddExport(abort func()) (remove func())
+	// CheckImport returns an error if the nodes that were imported so far leave too little memory to serve them.
+	CheckImport() error
+}
+
+// UnlimitedMemory is the default of Config.Memory.
+type UnlimitedMemory struct{}
+
+// GetLimit implements Memory.
+func (UnlimitedMemory) GetLimit() kv.MemoryLimit { return kv.MemoryLimit{} }
+
+// AddExport implements Memory.
+func (UnlimitedMemory) AddExport(func()) (remove func()) { return func() {} }
+
+// CheckImport implements Memory.
+func (UnlimitedMemory) CheckImport() error { return nil }

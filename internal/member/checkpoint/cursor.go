@@ -1,0 +1,98 @@
+package checkpoint
+
+import (
+	"errors"
+	"iter"
+	"sync"
+	"sync/atomic"
+
+	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
+)
+
+const maxChunkRecords = 1 << 16
+
+var (
+	errExportStopped = errors.New("export stopped")
+	errExportAborted = kv.Errorf(kv.CodeOverloaded, "the member released the exported snapshot, because it is at its memory limit")
+)
+
+// Cursor reads the records of a State a chunk at a time, so that no worker waits for the pace or for a peer.
+// It belongs to the background worker, except that a shortage of memory aborts it from any goroutine.
+type Cursor struct {
+	unregister func()
+	isAborted  atomic.Bool
+
+	mutex sync.Mutex
+	// export retains the snapshot. It is nil once that is released.
+	export func(visit func(record []byte) error) error
+	next   func() ([]byte, bool)
+	stop   func()
+	err    error
+}
+
+// NewCursor returns a Cursor for the records that export visits.
+func NewCursor(config *base.Config, export func(visit func(record []byte) error) error) *Cursor {
+	c := &Cursor{export: export}
+	c.unregister = config.Memory.AddExport(c.abort)
+	return c
+}
+
+// VisitChunk visits about maxBytes of records, each valid only during its call.
+func (c *Cursor) VisitChunk(maxBytes int, visit func(record []byte) error) (isLast bool, err error) {
+	c.mutex.Lock()
+	defer c.mutex.Unlock()
+	if c.isAborted.Load() {
+		return false, errExportAborted
+	}
+	if c.next == nil {
+		c.next, c.stop = iter.Pull(func(yield func([]byte) bool) {
+			c.err = c.export(func(record []byte) error {
+				if !yield(record) {
+					return errExportStopped
+				}
+				return nil
+			})
+		})
+	}
+	for count, byteCount := 0, 0; count < maxChunkRecords && byteCount < maxBytes; count++ {
+		record, hasRecord := c.next()
+		if !hasRecord {
+			c.releaseSnapshot()
+			return true, c.err
+		}
+		if err := visit(record); err != nil {
+			return false, err
+		}
+		byteCount += len(record)
+	}
+	return false, nil
+}
+
+// abort does not wait for a chunk in progress, whose disk may be slow.
+func (c *Cursor) abort() {
+	c.isAborted.Store(true)
+	if !c.mutex.TryLock() {
+		go c.Close()
+		return
+	}
+	defer c.mutex.Unlock()
+	c.releaseSnapshot()
+}
+
+func (c *Cursor) releaseSnapshot() {
+	if c.stop != nil {
+		c.stop()
+	}
+	c.export, c.next, c.stop = nil, nil, nil
+}
+
+// Close releases the snapshot, and ends the export's coroutine. c may be nil.
+func (c *Cursor) Close() {
+	if c != nil {
+		c.mutex.Lock()
+		defer c.mutex.Unlock()
+		c.unregister()
+		c.releaseSnapshot()
+	}
+}

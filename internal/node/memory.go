@@ -1,0 +1,30 @@
+package node
+
+import (
+	"net"
+	"net/netip"
+
+	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/memory"
+)
+
+// MinMemoryLimitBytes is the smallest MemberOptions.MemoryLimitBytes.
+const MinMemoryLimitBytes = memory.MinLimitBytes
+
+// countLocalMembers returns the number of members whose addresses name the same machine as that of the member called name.
+func countLocalMembers(members []config.Member, name string) (count int) {
+	hosts := map[string]string{}
+	for _, member := range members {
+		host, _, _ := net.SplitHostPort(member.Address)
+		if address, err := netip.ParseAddr(host); err == nil && address.IsLoopback() {
+			host = "localhost"
+		}
+		hosts[member.Name] = host
+	}
+	for _, host := range hosts {
+		if host == hosts[name] {
+			count++
+		}
+	}
+	return count
+}
