@@ -20,8 +20,8 @@
 // without a search, and replays it once on a model.
 //
 // The history must hold every write since version 0, its keys must start
-// absent, and the final listing must cover them. Its requests must be valid and
-// within the quota. All calls of one barrier name must have the same size.
+// absent, and the final listing must cover them. Its requests must be valid and,
+// without History.MayExceedQuota, within the quota. All calls of one barrier name must have the same size.
 package checker
 
 import (

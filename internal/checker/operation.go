@@ -181,6 +181,8 @@ type History struct {
 	// end of the last fault, plus the time allowed for recovery. Progress is not
 	// checked on a clock that has no element.
 	HealedAt map[ClockID]time.Duration
+	// MayExceedQuota permits kv.CodeQuotaExceeded for commits until HealedAt. Such a commit must not have applied.
+	MayExceedQuota bool `json:",omitempty"`
 }
 
 // Merge adds the history of another process, which must have used other clock IDs.

@@ -55,7 +55,7 @@ func (c *checker) checkResponseForm(operation *Operation) {
 	} else {
 		c.report.FailureCounts[operation.Kind]++
 	}
-	if operation.hasFailed() && !isAllowedError(operation) {
+	if operation.hasFailed() && !c.isAllowedError(operation) {
 		c.addViolation(RuleErrorClass, operation, "a %s must not fail with the class %q", operation.Kind, operation.Code)
 	}
 	for _, entry := range operation.Entries {
@@ -66,12 +66,14 @@ func (c *checker) checkResponseForm(operation *Operation) {
 	}
 }
 
-func isAllowedError(operation *Operation) bool {
+func (c *checker) isAllowedError(operation *Operation) bool {
 	switch operation.Code {
 	case kv.CodeNotFresh, kv.CodeUnavailable, kv.CodeOverloaded:
 		return operation.Kind != KindObserve
 	case kv.CodeConditionFailed, kv.CodeOutcomeUnknown:
 		return operation.Kind == KindCommit || operation.Kind == KindLeaseCommit
+	case kv.CodeQuotaExceeded:
+		return c.history.MayExceedQuota && (operation.Kind == KindCommit || operation.Kind == KindLeaseCommit)
 	case kv.CodeLeaseExpired:
 		return operation.Kind == KindRenew || operation.isLeaseOperation(kv.OperationPut)
 	case kv.CodeSnapshotExpired:

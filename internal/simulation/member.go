@@ -54,6 +54,7 @@ type memberNode struct {
 	hasLostWitness bool
 	// diskFaults holds the faults that see each disk operation.
 	diskFaults []*diskFault
+	memory     machineMemory
 
 	// These belong to the current process.
 	loop     *simulated.Loop
@@ -106,7 +107,7 @@ func (m *memberNode) buildConfig(process *simulated.Process) member.ReplicaConfi
 		Name: m.name, Random: s.newRandom(), Logger: s.newLogger(m.name), CheckpointLogBytes: s.settings.CheckpointLogBytes,
 		FS: m.disk.Mount(process), DataDirectory: dataDirectory, WitnessFS: m.witness.Mount(process), WitnessDirectory: witnessDirectory,
 		OnFatal:       func(err error) { s.addFailure("%s stopped: %v", m.name, err) },
-		ReadWallClock: s.world.ReadWallClock,
+		ReadWallClock: s.world.ReadWallClock, Memory: &m.memory,
 	}
 	// A bootstrapped member's cluster file never lists the spare machines.
 	for index, peer := range s.members {

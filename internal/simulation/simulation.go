@@ -93,7 +93,7 @@ func RunWithSlowMachines(seed uint64, logOutput io.Writer) Result {
 	return runSchedule(seed, logOutput, variant{hasSlowMachines: true, changesMembers: seed%8 >= 6})
 }
 
-type variant struct{ changesMembers, hasBursts, hasLeaderChurn, hasSlowMachines, forcesRecovery bool }
+type variant struct{ changesMembers, hasBursts, hasLeaderChurn, hasSlowMachines, limitsMemory, forcesRecovery bool }
 
 // runSchedule runs a schedule that ends with a rebooted sole voter twice: with a new witness, and with a forced recovery.
 func runSchedule(seed uint64, logOutput io.Writer, selected variant) Result {
@@ -146,8 +146,9 @@ func (s *schedule) runAndCheck(selected variant) (result Result) {
 		s.stopReplicas()
 		return result
 	}
-	s.checkRecovery()
+	s.checkRecovery(selected)
 	result.History = s.load.recorder.History()
+	result.History.MayExceedQuota = selected.limitsMemory
 	result.Report = checker.Check(result.History, deadlineSlack)
 	s.failures = append(s.failures, result.Report.Err())
 	s.coverage["unknown outcome, applied"] = result.Report.UnknownAppliedCount
@@ -177,6 +178,9 @@ func (s *schedule) injectAndHealFaults(selected variant) {
 	if s.operator != nil {
 		s.operator.start()
 	}
+	if selected.limitsMemory {
+		s.changeMemoryLimits()
+	}
 	if selected.hasLeaderChurn {
 		newLeaderChurn(s).injectFaults(s.settings.FaultDuration)
 	} else {
@@ -190,7 +194,7 @@ func (s *schedule) injectAndHealFaults(selected variant) {
 	}
 }
 
-func (s *schedule) checkRecovery() {
+func (s *schedule) checkRecovery(selected variant) {
 	// A schedule that has already failed gets only the time that a majority needs for the final listing.
 	timeout := recoveryTimeout / 4
 	if s.operator != nil && s.operator.minVoterCount == 1 {
@@ -198,6 +202,9 @@ func (s *schedule) checkRecovery() {
 	}
 	if s.waitUntil("every member serves under a leader", recoveryTimeout, s.isRecovered) {
 		timeout = progressTimeout
+		if selected.limitsMemory {
+			s.waitUntil("the memory limit is that of the smallest voter", recoveryTimeout, s.hasFinalMemoryLimit)
+		}
 		s.load.markHealed()
 		s.waitUntil("every client has made progress", progressTimeout, s.load.hasProgressed)
 	}

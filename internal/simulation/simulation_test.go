@@ -88,6 +88,10 @@ func TestSchedulesWithSlowMachines(t *testing.T) {
 		"large commit dropped by a withdrawal")
 }
 
+func TestSchedulesWithMemoryLimits(t *testing.T) {
+	checkSchedules(t, simulation.RunWithMemoryLimits, (*scheduleCount+4)/5, "call: commit, quota exceeded", "export aborted for memory", "checkpoint installed")
+}
+
 func TestMembershipChanges(t *testing.T) {
 	checkSchedules(t, simulation.RunWithMembershipChanges, (*scheduleCount+9)/10,
 		"member added", "member removed", "leadership transferred", "change refused", "fault: rolled-back disk", "fault: wiped disk")
