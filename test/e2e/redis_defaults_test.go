@@ -22,6 +22,7 @@ func TestRedisDefaults(t *testing.T) {
 		"cancelled command": checkRedisCancelledCommand, "failed command": checkRedisFailedCommand, "absent watch": checkRedisAbsentWatch,
 		"contended append": checkRedisContendedAppend, "contended swap": checkRedisContendedSwap, "forced deletion": checkRedisForcedDeletion,
 		"largest read": checkRedisLargestRead, "info and inline": checkRedisInfoAndInline, "merged large values": checkRedisMergedLargeValues,
+		"contended conditions": checkRedisContendedConditions,
 	} {
 		t.Run(name, func(t *testing.T) { test(shared.newSubtestFixture(t)) })
 	}
@@ -165,6 +166,35 @@ func checkRedisContendedSwap(f *fixture) {
 	requireDistinctReplies(f, 2500, func(store *redis.Client, index int) *redis.Cmd {
 		return store.Do(f.Ctx, "SET", "n/owner", index, "GET")
 	})
+}
+
+// Every transaction conflicts with others, so its read and its commit see different states unless the gateway reads again.
+func checkRedisContendedConditions(f *fixture) {
+	var clients errgroup.Group
+	for index := range 8 {
+		store := f.openGoRedis(1 + index%2).WithTimeout(testTimeout)
+		clients.Go(func() error {
+			for round := range 150 {
+				value, commands := fmt.Sprint(index, "/", round), store.TxPipeline()
+				before := commands.Get(f.Ctx, "y/key")
+				isReplaced, isCreated := commands.SetXX(f.Ctx, "y/key", "replaced "+value, 0), commands.SetNX(f.Ctx, "y/key", "created "+value, 0)
+				after := commands.Get(f.Ctx, "y/key")
+				if round%2 == 0 {
+					commands.Del(f.Ctx, "y/key")
+				}
+				_, _ = commands.Exec(f.Ctx)
+				existed, expected := before.Err() == nil, "created "+value
+				if existed {
+					expected = "replaced " + value
+				}
+				if isReplaced.Val() != existed || isCreated.Val() == existed || after.Val() != expected {
+					return fmt.Errorf("the replies of one transaction disagree: %v; %v; %v; %v", before, isReplaced, isCreated, after)
+				}
+			}
+			return nil
+		})
+	}
+	requireNoError(f.T, clients.Wait())
 }
 
 func checkRedisForcedDeletion(f *fixture) {

@@ -78,18 +78,6 @@ func TestWideReadConfirmsBeforeItReservesMemory(t *testing.T) {
 	}
 }
 
-func TestAccountOverLimitDoesNotWaitForKeyLock(t *testing.T) {
-	c := connectToFakeBroker(t, func() {}, &wire.ReadReply{Version: 1, Items: make([]kv.Item, 1)})
-	defer c.user.retryLocks.lockKey(t.Context(), "key")()
-	if err := c.reserveInput(largeReservationBytes); err != nil {
-		t.Fatal(err)
-	}
-	e := &execution{connection: c, steps: []*step{{kind: stepSet, condition: setIfPresent, keys: []string{"key"}, values: [][]byte{nil}}}}
-	if err := e.executeSteps(); err != nil {
-		t.Errorf("SET XX of a locked, absent key returned %v", err)
-	}
-}
-
 func TestEvictedCommitGetsReply(t *testing.T) {
 	isSent := make(chan struct{})
 	c := connectToFakeBroker(t, func() { close(isSent) })

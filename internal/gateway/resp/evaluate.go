@@ -63,31 +63,20 @@ func evaluateSteps(steps []*step, states map[string]keyState, result client.Comm
 	return e
 }
 
-func (e *evaluation) addOperation(operation client.Operation) {
+// addOperation returns the operation's result, which is zero before the commit.
+func (e *evaluation) addOperation(operation client.Operation) (result client.OperationResult) {
 	if e.reply == nil {
 		e.operations = append(e.operations, operation)
-	}
-}
-
-// takeResult returns the next of the commit's sums, or 0 before the commit.
-func (e *evaluation) takeResult() (result int64) {
-	if len(e.result.Sums) > 0 {
-		result, e.result.Sums = e.result.Sums[0], e.result.Sums[1:]
+	} else if len(e.result.Results) > 0 {
+		result, e.result.Results = e.result.Results[0], e.result.Results[1:]
 	}
 	return result
 }
 
-// addMeasuredOperation adds an operation of s, and returns the size of its key's value before it, or kv.AbsentSize.
-func (e *evaluation) addMeasuredOperation(s *step, operation client.Operation) int64 {
-	operation.ReportsSize = s.reportsSize
-	e.addOperation(operation)
-	if s.reportsSize {
-		return e.takeResult()
-	}
-	if state := e.getState(operation.Key); state.exists {
-		return int64(state.size)
-	}
-	return kv.AbsentSize
+// addMeasuredOperation returns the size of the key's value before operation, or kv.AbsentSize.
+func (e *evaluation) addMeasuredOperation(operation client.Operation) int64 {
+	operation.ReportsSize = true
+	return int64(e.addOperation(operation).PreviousSize)
 }
 
 // encode appends to the reply, if there is one.
@@ -159,7 +148,7 @@ func (e *evaluation) applyWrite(s *step) {
 	case stepDelete:
 		var count int64
 		for _, key := range s.keys {
-			if e.addMeasuredOperation(s, client.DeleteOperation(key)) != kv.AbsentSize {
+			if e.addMeasuredOperation(client.DeleteOperation(key)) != kv.AbsentSize {
 				count++
 			}
 			e.setState(key, keyState{})
@@ -171,13 +160,12 @@ func (e *evaluation) applyWrite(s *step) {
 		e.addOperation(client.DeletePrefixOperation(key))
 		e.encode(func(r *reply) { r.appendStatus("OK") })
 	case stepAdd:
-		sum := e.takeResult()
+		sum := e.addOperation(client.AddOperation(key, s.delta)).Sum
 		value := strconv.AppendInt(nil, sum, 10)
 		e.setState(key, keyState{exists: true, size: len(value), value: value})
-		e.addOperation(client.AddOperation(key, s.delta))
 		e.encodeInteger(sum)
 	case stepAppend:
-		previousSize := e.addMeasuredOperation(s, client.AppendOperation(key, s.values[0]))
+		previousSize := e.addMeasuredOperation(client.AppendOperation(key, s.values[0]))
 		state := e.getState(key)
 		state.exists, state.size = true, state.size+len(s.values[0])
 		if e.reply != nil && e.neededValueKeys[key] {
@@ -193,9 +181,14 @@ func (e *evaluation) applyWrite(s *step) {
 func (e *evaluation) applySet(s *step) {
 	old := e.getState(s.keys[0])
 	isApplied := s.condition == setAlways || old.exists == (s.condition == setIfPresent)
-	for index := 0; isApplied && index < len(s.keys); index++ {
-		e.setState(s.keys[index], keyState{exists: true, size: len(s.values[index]), value: slices.Clip(s.values[index])})
-		e.addOperation(s.buildPut(index))
+	for index := 0; (isApplied || !s.isDecidedByRead) && index < len(s.keys); index++ {
+		// old is known only if a reply depends on it. Before the commit, isApplied only sizes such replies.
+		if result := e.addOperation(s.buildPut(index)); result.Kind == kv.ResultIsApplied {
+			isApplied = result.IsApplied
+		}
+		if isApplied {
+			e.setState(s.keys[index], keyState{exists: true, size: len(s.values[index]), value: slices.Clip(s.values[index])})
+		}
 	}
 	switch {
 	case s.returnsOldValue:

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"slices"
-	"strings"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
@@ -24,21 +23,19 @@ var errUnmergeable = errors.New("the commands cannot share a commit")
 
 // execution runs steps atomically, with at most one commit.
 //
-// A commit returns sums and sizes, but some replies also depend on other earlier state of keys.
-// So it reads those keys, and commits on the condition that they are unchanged. After a conflict,
-// steps whose effect does not depend on the state commit without that condition, and read the
-// version before their own. A member may have to rebuild that version, so past user.pinBudget they start again instead.
+// A commit returns sums, sizes and the outcomes of conditional puts, but some replies also depend on other earlier state of keys.
+// So it reads those keys, which also finds a refusal while nothing is applied, and commits on the condition that they are unchanged.
+// No step's effect depends on that state. After a conflict it therefore commits without the condition, which cannot
+// starve, and reads the version before its own. A member may have to rebuild that version. See journal/redis-conditional-set.md.
 type execution struct {
 	connection *connection
 	steps      []*step
 	watches    map[string]watchedKey
 	// isMerged is set if steps are separate commands, which can also run in smaller groups.
 	isMerged bool
-	// isStoreUpgrading is set once the store has refused a feature that its level lacks.
-	isStoreUpgrading bool
 
-	hasWrite, hasCondition bool
-	byteCount              int
+	hasWrite  bool
+	byteCount int
 	// keys holds the keys that steps depend on, and then the other watched keys, as in the connection's batch.
 	keys         []string
 	valueIndexes []int
@@ -49,7 +46,7 @@ type execution struct {
 // executeSteps sets states and result, which determine the replies.
 func (e *execution) executeSteps() error {
 	for _, s := range e.steps {
-		e.hasWrite, e.hasCondition = e.hasWrite || s.isWrite(), e.hasCondition || s.condition != setAlways
+		e.hasWrite = e.hasWrite || s.isWrite()
 		e.byteCount += s.measureBytes()
 	}
 	e.connection.detectResend(e.steps)
@@ -59,10 +56,21 @@ func (e *execution) executeSteps() error {
 		}
 		defer e.connection.finishWrite()
 	}
-	err := e.runAttempts()
-	if isFeatureRefusal(err) {
-		e.isStoreUpgrading = true
-		err = e.runAttempts()
+	defer e.connection.resetBatch()
+	if err := e.collectKeys(); err != nil {
+		return err
+	}
+	ctx, finish := e.connection.newTransferContext(0, 0)
+	defer finish()
+	if !e.hasWrite {
+		return e.runUntilConsistent(ctx)
+	}
+	err := e.readThenCommit(ctx)
+	if isConflict(err) {
+		err = e.commitThenRead()
+	}
+	if errors.Is(err, client.ErrUnsupported) {
+		return e.emulateConditionalPuts(ctx)
 	}
 	return err
 }
@@ -71,42 +79,25 @@ func (e *execution) appendReplies() {
 	evaluateSteps(e.steps, e.states, e.result, &e.connection.output.reply)
 }
 
-// isFeatureRefusal recognizes a store below feature level 3. The messages are replicated state, so they cannot change.
-func isFeatureRefusal(err error) bool {
-	return errors.Is(err, client.ErrInvalidArgument) &&
-		(strings.Contains(err.Error(), "unknown condition kind") || strings.Contains(err.Error(), "unknown operation kind"))
-}
-
-func (e *execution) runAttempts() error {
-	c := e.connection
-	defer c.resetBatch()
+// emulateConditionalPuts serves a store below feature level 7, during a rolling upgrade. The read decides each condition, so a conflict restarts it.
+func (e *execution) emulateConditionalPuts(ctx context.Context) error {
+	for _, s := range e.steps {
+		s.isDecidedByRead = s.condition != setAlways
+	}
 	if err := e.collectKeys(); err != nil {
 		return err
 	}
-	ctx, finish := c.newTransferContext(0, 0)
-	defer finish()
-	// SET NX ends with a read once the key exists, so its retries need no order.
-	mayLock := !e.isMerged && e.hasWrite && len(e.keys) > 0 && !slices.ContainsFunc(e.steps, func(s *step) bool { return s.condition == setIfAbsent })
-	if !mayLock || !c.user.retryLocks.isLocked(e.keys[0]) {
-		switch err := e.readThenCommit(ctx); {
-		case !isConflict(err):
-			return err
-		case e.hasWrite && !e.hasCondition && c.user.pinBudget.Allow():
-			return e.commitThenRead()
-		case e.isMerged:
-			return errUnmergeable
-		}
-	}
-	// The holder of the lock may be waiting for the overLimitAccount's memory.
-	if mayLock && !c.account.isOverLimit() {
-		defer c.user.retryLocks.lockKey(ctx, e.keys[0])()
-	}
+	return e.runUntilConsistent(ctx)
+}
+
+// runUntilConsistent starts again if the snapshot expires during a fetch, or the commit's conditions fail.
+func (e *execution) runUntilConsistent(ctx context.Context) error {
 	for ctx.Err() == nil {
 		if err := e.readThenCommit(ctx); !isConflict(err) {
 			return err
 		}
 	}
-	return kv.Errorf(kv.CodeOverloaded, "the command conflicted with other writes until its timeout of %s", c.gateway.options.Timeout)
+	return kv.Errorf(kv.CodeOverloaded, "the command conflicted with other writes until its timeout of %s", e.connection.gateway.options.Timeout)
 }
 
 func isConflict(err error) bool {
@@ -115,9 +106,9 @@ func isConflict(err error) bool {
 
 // collectKeys selects the keys to read. A key that a step overwrites before any depends on it only gets an entry in states.
 func (e *execution) collectKeys() error {
+	e.connection.resetBatch()
 	e.keys, e.valueIndexes, e.states = nil, nil, map[string]keyState{}
 	for _, s := range e.steps {
-		s.reportsSize = !e.isStoreUpgrading && (s.kind == stepAppend || s.kind == stepDelete)
 		for position := 0; s.needsState() && position < len(s.keys); position++ {
 			e.states[s.keys[position]] = keyState{}
 			if err := kv.CheckLimit("key count of the read", len(e.states), client.MaxReadKeys); err != nil {
@@ -152,7 +143,7 @@ func (e *execution) collectKeys() error {
 	slices.Sort(e.valueIndexes)
 	e.valueIndexes = slices.Compact(e.valueIndexes)
 	// The commit checks watched keys itself, so they are read only if there may be no commit.
-	if !e.hasWrite || e.hasCondition {
+	if !e.hasWrite || slices.ContainsFunc(e.steps, func(s *step) bool { return s.isDecidedByRead }) {
 		for key := range e.watches {
 			addKey(key)
 		}
@@ -201,7 +192,6 @@ func (e *execution) readThenCommit(ctx context.Context) error {
 	var conditions []client.Condition
 	for index, key := range e.keys {
 		version := c.batch.ModifiedVersion(index)
-		c.transaction.recordVersion(key, version, c.batch.Snapshot().Version)
 		if watched, isWatched := e.watches[key]; isWatched && watched.modifiedVersion != version {
 			return errWatchConflict
 		}
@@ -261,7 +251,7 @@ func (e *execution) describeReplyError(err error) error {
 func (e *execution) commit(session *client.Session, conditions []client.Condition, operations []client.Operation) error {
 	txn := client.Txn{Operations: operations, ChecksQuotasStepwise: e.isMerged && len(operations) > 1}
 	for key, watched := range e.watches {
-		txn.Conditions = append(txn.Conditions, watched.buildCondition(key, e.isStoreUpgrading))
+		txn.Conditions = append(txn.Conditions, watched.buildCondition(key))
 	}
 	txn.Conditions = append(txn.Conditions, conditions...)
 	e.connection.traceFirstWrite(e.steps)

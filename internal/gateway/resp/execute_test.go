@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"errors"
 	"net"
 	"testing"
 	"time"
@@ -62,5 +63,38 @@ func TestContendedWriteNeedsNoPinOfItsUser(t *testing.T) {
 	swap := &step{kind: stepSet, keys: []string{"key"}, values: [][]byte{nil}, returnsOldValue: true}
 	if err := (&execution{connection: c, steps: []*step{swap}}).executeSteps(); err != nil {
 		t.Errorf("SET GET returned %v after a conflict, expected no error", err)
+	}
+}
+
+func TestConditionalSetReplies(t *testing.T) {
+	newReadReply := func(version uint64, items ...kv.Item) wire.Message {
+		return &wire.ReadReply{Version: version, Items: items}
+	}
+	var applied, skipped kv.PackedResults
+	applied.Append(kv.Result{Kind: kv.ResultIsApplied, IsApplied: true})
+	skipped.Append(kv.Result{Kind: kv.ResultIsApplied})
+	txn := kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPutIfAbsent, Key: "key"}}}
+	levelError, _ := errors.AsType[*kv.Error](txn.ValidateUpTo(kv.KindsAtLevel6))
+	unsupported := &wire.CommitReply{Result: levelError.Code, Message: levelError.Message, Version: 1}
+	conflict, present := &wire.CommitReply{Result: kv.CodeConditionFailed, Version: 2}, kv.Item{Version: 2}
+	for name, test := range map[string]struct {
+		brokerReplies []wire.Message
+		expected      string
+	}{
+		"applied in one commit": {[]wire.Message{&wire.CommitReply{Version: 1, Results: applied}}, "+OK\r\n"},
+		"skipped in one commit": {[]wire.Message{&wire.CommitReply{Version: 1, Results: skipped}}, "$-1\r\n"},
+		"applied at level 6":    {[]wire.Message{unsupported, newReadReply(1, kv.Item{}), &wire.CommitReply{Version: 2}}, "+OK\r\n"},
+		"lost race at level 6":  {[]wire.Message{unsupported, newReadReply(1, kv.Item{}), conflict, newReadReply(2, present)}, "$-1\r\n"},
+	} {
+		t.Run(name, func(t *testing.T) {
+			c := connectToFakeBroker(t, func() {}, test.brokerReplies...)
+			e := &execution{connection: c, steps: []*step{{kind: stepSet, condition: setIfAbsent, keys: []string{"key"}, values: [][]byte{nil}}}}
+			if err := e.executeSteps(); err != nil {
+				t.Fatal(err)
+			}
+			if e.appendReplies(); string(c.output.buffer) != test.expected {
+				t.Errorf("the reply to SET NX is %q, expected %q", c.output.buffer, test.expected)
+			}
+		})
 	}
 }

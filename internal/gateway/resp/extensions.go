@@ -103,7 +103,6 @@ func (c *connection) readValues(ctx context.Context, read func(context.Context) 
 		indexes := make([]int, c.batch.Len())
 		for index := range indexes {
 			indexes[index] = index
-			c.transaction.recordVersion(string(c.batch.Keys()[index]), c.batch.ModifiedVersion(index), c.batch.Snapshot().Version)
 		}
 		if values, err := c.fetchValues(indexes); isExact || !errors.Is(err, client.ErrSnapshotExpired) {
 			return values, err

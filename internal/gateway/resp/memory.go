@@ -195,12 +195,6 @@ func (p *memoryPool) addBytes(a *account, byteCount int) {
 	}
 }
 
-func (a *account) isOverLimit() bool {
-	a.pool.mutex.Lock()
-	defer a.pool.mutex.Unlock()
-	return a.pool.overLimitAccount == a
-}
-
 // waitForGrant releases pool.mutex while it waits.
 func (a *account) waitForGrant(ctx context.Context, request memoryRequest) (isGranted bool) {
 	p := a.pool

@@ -19,8 +19,7 @@ func (c *connection) deferStep(s *step) {
 	}
 	c.pendingSteps = append(c.pendingSteps, s)
 	c.pendingStepBytes += byteCount
-	// transaction.recordVersion must see each read of a watched key.
-	if len(c.pendingSteps) == maxPendingCommands || c.pendingStepBytes >= maxPendingStepBytes || len(c.transaction.watches) > 0 {
+	if len(c.pendingSteps) == maxPendingCommands || c.pendingStepBytes >= maxPendingStepBytes {
 		c.finishSteps()
 	}
 }

@@ -22,7 +22,7 @@ const (
 func (c *connection) tryDeferGet(arguments [][]byte) bool {
 	name := arguments[0]
 	isGet := len(arguments) == 2 && len(name) == 3 && name[0]|0x20 == 'g' && name[1]|0x20 == 'e' && name[2]|0x20 == 't'
-	if !isGet || len(c.pendingSteps) > 0 || c.transaction.isOpen || len(c.transaction.watches) > 0 {
+	if !isGet || len(c.pendingSteps) > 0 || c.transaction.isOpen {
 		return false
 	}
 	if c.pendingGetCount == maxPendingCommands {

@@ -40,6 +40,8 @@ const (
 	setIfPresent
 )
 
+var putKinds = [...]kv.OperationKind{setAlways: kv.OperationPut, setIfAbsent: kv.OperationPutIfAbsent, setIfPresent: kv.OperationPutIfPresent}
+
 // stepOverheadBytes is charged for each key of a step, which also bounds their count.
 const stepOverheadBytes = 64
 
@@ -49,13 +51,13 @@ type step struct {
 	keys   []string
 	values [][]byte
 	delta  int64
-	// reportsSize is set if the commit returns the sizes that the reply needs, so that the keys are not read.
-	reportsSize bool
 
 	// Options of SET.
 	condition       setCondition
 	ttl             time.Duration
 	returnsOldValue bool
+	// isDecidedByRead is set if the gateway, and not the store, evaluates condition.
+	isDecidedByRead bool
 }
 
 func (s *step) isWrite() bool { return s.kind >= stepSet }
@@ -67,10 +69,7 @@ func (s *step) needsValues() bool {
 
 // needsState reports whether the step's reply or effect depends on the earlier state of its keys.
 func (s *step) needsState() bool {
-	if s.kind == stepSet {
-		return s.condition != setAlways || s.returnsOldValue
-	}
-	return s.kind != stepToken && s.kind != stepAdd && s.kind != stepDeletePrefix && !s.reportsSize
+	return !s.isWrite() && s.kind != stepToken || s.returnsOldValue || s.isDecidedByRead
 }
 
 // overwritesState reports whether the step and the commit's result alone determine the later state of its keys.
@@ -105,10 +104,11 @@ func (s *step) copyValues() {
 }
 
 func (s *step) buildPut(index int) client.Operation {
-	if s.ttl > 0 {
-		return client.PutWithTTLOperation(s.keys[index], s.values[index], s.ttl)
+	put := client.Operation{Kind: putKinds[s.condition], Key: s.keys[index], Value: s.values[index], TTL: s.ttl}
+	if s.isDecidedByRead {
+		put.Kind = kv.OperationPut
 	}
-	return client.PutOperation(s.keys[index], s.values[index])
+	return put
 }
 
 // stepParser converts the arguments that follow a command's name.

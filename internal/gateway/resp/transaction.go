@@ -29,13 +29,12 @@ type transaction struct {
 	reservation reservation // for steps and watched keys
 
 	watches map[string]watchedKey
-	// hasSeenChange is set if the connection read another version of a watched key. The key
-	// may be absent again at EXEC, which a store that is upgrading could not tell from never having changed.
-	hasSeenChange bool
+	// hasLostWatches is set if an eviction freed watches. Their keys count as changed.
+	hasLostWatches bool
 }
 
 // isActive reports whether a later command relies on the connection's WATCH or MULTI.
-func (t *transaction) isActive() bool { return t.isOpen || len(t.watches) > 0 || t.hasSeenChange }
+func (t *transaction) isActive() bool { return t.isOpen || len(t.watches) > 0 || t.hasLostWatches }
 
 func (t *transaction) reset() {
 	t.reservation.release()
@@ -46,16 +45,9 @@ func (t *transaction) reset() {
 func (t *transaction) discardContents(refusal error) {
 	previous := *t
 	t.reset()
-	t.hasSeenChange = previous.hasSeenChange || len(previous.watches) > 0
+	t.hasLostWatches = previous.hasLostWatches || len(previous.watches) > 0
 	if previous.isOpen {
 		t.isOpen, t.refusal = true, cmp.Or(previous.refusal, refusal)
-	}
-}
-
-// recordVersion follows a read of key. A snapshot from before WATCH shows no change.
-func (t *transaction) recordVersion(key string, modifiedVersion, snapshotVersion uint64) {
-	if watched, isWatched := t.watches[key]; isWatched && watched.modifiedVersion != modifiedVersion && snapshotVersion > watched.snapshotVersion {
-		t.hasSeenChange = true
 	}
 }
 
@@ -114,7 +106,7 @@ func (c *connection) runExec(arguments [][]byte) error {
 	if t.refusal != nil {
 		return &redisError{"EXECABORT", fmt.Sprint("Transaction discarded because of previous errors: ", t.refusal)}
 	}
-	if t.hasSeenChange {
+	if t.hasLostWatches {
 		c.output.appendNull('*')
 		return nil
 	}

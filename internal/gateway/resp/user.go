@@ -4,21 +4,12 @@ import (
 	"context"
 	"errors"
 	"strconv"
-	"time"
 
 	"golang.org/x/sync/singleflight"
-	"golang.org/x/time/rate"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/transport"
-)
-
-// The transient pins for replies number at most 1,536 in any minute. That bounds the members' work. Below a node
-// without wire.Revision 5 they are ordinary pins, of which a restricted user gets 2,048 within wire.PinDuration.
-const (
-	maxPinBurst = 1024
-	pinInterval = time.Minute / 512
 )
 
 // userClient is a client that the broker restricts to the access of one Unix user.
@@ -42,9 +33,6 @@ type user struct {
 	uid     uint32
 	session *client.Session
 	client  *userClient
-	// pinBudget limits execution.commitThenRead.
-	pinBudget  *rate.Limiter
-	retryLocks keyLocks
 	// storeChecks lets a burst of new connections share one call of isStoreReplaced.
 	storeChecks singleflight.Group
 }
@@ -116,7 +104,7 @@ func (g *Gateway) findOrAddUser(uid uint32, connected *userClient) *user {
 	g.mutex.Lock()
 	defer g.mutex.Unlock()
 	if connected.user == nil {
-		connected.user = &user{uid: uid, client: connected, session: connected.NewSession(), pinBudget: rate.NewLimiter(rate.Every(pinInterval), maxPinBurst)}
+		connected.user = &user{uid: uid, client: connected, session: connected.NewSession()}
 	}
 	return connected.user
 }

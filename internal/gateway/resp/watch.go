@@ -13,10 +13,9 @@ import (
 // watchedKey is what WATCH read of a key. modifiedVersion is 0 if the key was absent.
 type watchedKey struct{ modifiedVersion, snapshotVersion uint64 }
 
-// buildCondition returns the condition that key has not changed. A store that is upgrading keeps no
-// record of deletions, so there it also holds for a key that was created and deleted.
-func (w watchedKey) buildCondition(key string, isStoreUpgrading bool) client.Condition {
-	if w.modifiedVersion != 0 || isStoreUpgrading {
+// buildCondition returns the condition that key has not changed.
+func (w watchedKey) buildCondition(key string) client.Condition {
+	if w.modifiedVersion != 0 {
 		return client.IfVersion(key, w.modifiedVersion)
 	}
 	return client.IfUnchangedSince(key, w.snapshotVersion)
@@ -58,7 +57,7 @@ func (c *connection) runWatch(arguments [][]byte) error {
 // an absent key has existed meanwhile, so it asks them with a commit whose last condition is always false.
 func (e *execution) verifyAbsentWatches() error {
 	for key, watched := range e.watches {
-		if watched.modifiedVersion != 0 || watched.snapshotVersion == e.result.Token.Version || e.isStoreUpgrading {
+		if watched.modifiedVersion != 0 || watched.snapshotVersion == e.result.Token.Version {
 			continue
 		}
 		// The user may lack write access, so the gateway asks as its own user. The commit
