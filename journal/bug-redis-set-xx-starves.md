@@ -1,4 +1,4 @@
-# `SET ... XX` gets `TRYAGAIN` while others write its key (open)
+# `SET ... XX` gets `TRYAGAIN` while others write its key
 
 - **Found by:** a model testing the Redis gateway.
 - **Symptom:** with 16 writers of the key and 2 to 4 ms to the parent, the command times out on a healthy store. Nothing is applied.
@@ -9,3 +9,4 @@
   - An unconditional put can recreate a deleted key, and readers would see it before a second commit removed it.
   - Replying `OK` without a write, as if the conflicting commit had overwritten it, is wrong if that was an add, an append or a conditional write.
 - **Test:** the known issue `redis-set-xx-starves`.
+- **Fixed in 0.9.0:** see [conditional SET](redis-conditional-set.md).

@@ -1,0 +1,49 @@
+# A failure ends a Redis connection that may have unsent commands
+
+## Problem
+
+No write may run behind a failed command. That is Rootcast's own promise: Redis 8.8 applied all 1,000 `INCR`s behind an error, but its commands do not fail for want of a majority.
+RESP does not mark the end of a pipeline. The guard takes input for a retry if the client sent it after reading every reply, which is wrong for an event loop that reads while a full socket delays its sends.
+0.8.0 held the last replies until such a client had been silent for 0.25 s, and estimated from bytes and commands whether to. Each patch of that estimate bred a case in one of two directions:
+the tail was applied (952 of 1,000 writes with a small send buffer, 702 with a pause of 1 s), or retries stayed refused (200 of 200 steady pipelines). A crash or an eviction also lost the held refusals, and ioredis resent those writes.
+
+## Options
+
+| Option | Result |
+|---|---|
+| Tune the hold | No bound separates a slow pipeline from steady retries: they are the same bytes |
+| Close after the failure | ioredis resends the unanswered commands, without the failed one. go-redis resends the applied ones too |
+| Refuse writes until the client reconnects | No client reconnects after an error reply |
+| End with an invalid line, for every client | ioredis rejects its queue and reconnects. But each timeout of a lone `ROOTCAST.WAITKEY` would cost it a reconnect and a logged error, and would break `redis-cli` and hiredis loops. go-redis and redis-py would lose the replies of long pipelines |
+| **End with an invalid line, unless the guard is exact** | Chosen |
+
+The guard is exact if the client had no unsent command when it read. That holds for go-redis, which blocks until it has sent its pipeline, and for any client whose only command in flight cannot have filled its socket.
+
+## Details, and wrong guesses
+
+- **The failure and the line are one write,** of at most about 32 KiB, which the kernel queues whole. Otherwise a crash between them leaves ioredis a failure and a closed connection. The write also has the refusals of the commands that have arrived, 437 at most, so that short pipelines get `TRYAGAIN` and no protocol error.
+  A first version limited it to twice the workspace's buffer, which gave 56 refusals behind a blocking command. It now reserves the memory.
+- **Wrong guess: redis-py sends a pipeline before it reads.** `redis.asyncio` has the same library name, and its transport reads during the write. An immediate line would cost the synchronous client every reply of a long pipeline, so it could not tell which writes were applied.
+  So redis-py keeps the guard below 64 KiB. Above, it gets every refusal, and the line after its last read, which makes its pool drop the connection.
+- **`WATCH` and `MULTI` delay the line,** because ioredis would continue on a new connection without them. A program that abandons a `WATCH` therefore gets `TRYAGAIN` for writes until it ends the transaction. The message says so.
+  Ending at a plain write was rejected: another task of that connection would run its `EXEC` unguarded.
+- **The output is shut down after the line,** so that a client which ignores it does not hang. Input is discarded, not closed: a client that is still sending would get EPIPE and resend.
+- **The end line resets the pipeline's trace.** A pool that closes with the line unread would otherwise count as abandoning a slow pipeline, and its retry would be refused for 11 s.
+- **Left:** a lone failure has no line. If ioredis sends a write before it reads that failure, and the broker crashes before it refuses the write, that is a [resend after a lost reply](bug-redis-resend-after-lost-reply.md).
+- **A stop** keeps its listener until the drain ends, so a dial waits in the backlog and does not use up go-redis's retries. It also sends a failure, which it used to hide by closing.
+
+The hold, the backlog, the store's probe and the shared block of refusals are deleted.
+
+## Results
+
+With ioredis 5 and 6.2 at their defaults, behind a `ROOTCAST.WAITKEY` that times out, one run each:
+
+| Test | Result |
+|---|---|
+| 1 to 100,000 writes: as one pipeline, as separate calls, and with a busy event loop | None applied. The retry succeeded after 53 to 255 ms, which is the client's reconnect delay |
+| No write behind it | The connection stays, and the retry took 1 to 6 ms |
+| 20,000 tasks that retry on one connection without a backoff | Each applied once, after one retry, in 0.4 s |
+| 60 steady pipelines of 200 kB | 59 succeeded: all but the one with the failure |
+| A failure during `WATCH`, and another client's write | `EXEC` was refused, and its retry succeeded |
+
+`TestRedisDiscardedCommands` runs go-redis with and without its name, and both clients of redis-py 4.3, which sends no name. A release of redis-py that sends one was not available, so the unit tests model it.
