@@ -26,7 +26,8 @@ def run_pipeline(broker: Node, index: int) -> None:
     commands[-1] = b"SET job/%d/ready 1\r\n" % index
     connection = RedisConnection(broker)
     connection.run_command("CLIENT", "SETINFO", "LIB-NAME", "ioredis")
-    connection.socket.sendall(b"SET job/%d/data 1 NX\r\n" % index + b"".join(commands))
+    # GET makes the command read first, so it fails without a commit.
+    connection.socket.sendall(b"SET job/%d/data 1 GET\r\n" % index + b"".join(commands))
     check_condition(connection.reader.readline().startswith(b"-TRYAGAIN"), "SET data did not get TRYAGAIN")
     time.sleep(PAUSE_SECONDS)
     reply_count = 0
