@@ -74,16 +74,37 @@ func (m *Machine) buildWriterFinder() func(*attachment) uint32 {
 	}
 }
 
-// checkTTLWriter refuses a restricted user's add or append if it is unknown whether that must keep or remove the key's TTL.
+// forgetTTLWriters is part of the rise to LevelCapacity. Below LevelIsolation no writer was recorded, and what later levels inferred
+// or left at zero cannot be told from a record. A TTL keeps its writer only if it provably follows the rise to LevelIsolation.
+func (m *Machine) forgetTTLWriters() {
+	// The horizon is at least the version of that rise, and each recorded deletion follows it.
+	horizon := m.deletions.horizon
+	if m.policy.Version == 0 || horizon == 0 {
+		return
+	}
+	attachments := &m.leases.attachments
+	attachments.root = attachments.setWriters(attachments.root, func(attached *attachment) uint32 {
+		if attached.lease != 0 || m.deletions.mayHaveDeleted(attached.key, horizon, m.level) {
+			return attached.writer
+		}
+		return m.getUnknownWriter(0)
+	})
+}
+
+// checkTTLWriter refuses an add or append if it is unknown whether that must keep or remove the key's TTL.
+// LevelProvenance exempts full access.
 func (m *Machine) checkTTLWriter(user uint32, key string) error {
-	if m.level < LevelProvenance || user == 0 {
+	if m.level < LevelProvenance || m.level == LevelProvenance && user == 0 {
 		return nil
 	}
-	if attached, _ := m.leases.attachments.findAttachment(key); attached.lease == 0 && attached.writer == m.getUnknownWriter(0) {
-		return kv.Errorf(kv.CodeInvalidArgument,
-			"key %q has a TTL that an unknown user set under release 0.3.0: put or delete the key in an earlier commit", key)
+	if attached, _ := m.leases.attachments.findAttachment(key); attached.lease != 0 || attached.writer != m.getUnknownWriter(0) {
+		return nil
 	}
-	return nil
+	origin := "before feature level 7"
+	if m.level == LevelProvenance {
+		origin = "under release 0.3.0" // The message is part of the deduplication record.
+	}
+	return kv.Errorf(kv.CodeInvalidArgument, "key %q has a TTL that an unknown user set %s: put or delete the key in an earlier commit", key, origin)
 }
 
 func (m *Machine) hasLostGrant(user uint32, key string) bool {
@@ -98,7 +119,7 @@ func (m *Machine) hasRevokedWriter(attached attachment) bool {
 }
 
 // mustRemoveLifetime reports whether an add or append by user removes the lease or TTL of key.
-// Full access keeps a TTL of an unknown writer, which is most likely its own.
+// Below LevelCapacity, full access keeps a TTL of an unknown writer.
 func (m *Machine) mustRemoveLifetime(user uint32, key string) bool {
 	attached, isAttached := m.leases.attachments.findAttachment(key)
 	return isAttached && (m.hasRevokedWriter(attached) ||

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"fmt"
 	"testing"
 	"time"
 
@@ -150,4 +151,53 @@ func TestTTLFromBeforeAnUpgradeBelongsToItsLastWriter(t *testing.T) {
 		d.commitAs(2, buildAdd("a/unknown", 1), buildAdd("a/root", 1), buildAdd("a/revoked", 1), buildAdd("a/own", 1)).Result, kv.CodeOK)
 	d.applyBatch(time.Minute, nil)
 	requireEqual(t, "values", []string{d.readValue("a/root"), d.readValue("a/own"), d.readValue("a/revoked")}, []string{"", "", "2"})
+}
+
+// Each path is the levels of the releases through which the store passes. User 1 sets the TTL at the first of them.
+func TestTTLOfUnrecordedUserDeletesNoLaterWrite(t *testing.T) {
+	for _, path := range [][]FeatureLevel{{}, {LevelIsolation}, {LevelFencing, LevelProvenance}, {LevelAccounting}, {LevelProvenance}} {
+		d := newDriverAtLevel(LevelAdministration)
+		d.changePolicy(buildChange(kv.ChangeGrantWrite, 1, "a/"))
+		d.commitAs(1, kv.Operation{Kind: kv.OperationPut, Key: "a/log", Value: []byte("1"), TTL: time.Minute},
+			kv.Operation{Kind: kv.OperationPut, Key: "a/clock", TTL: time.Minute})
+		d.changePolicy(buildChange(kv.ChangeRevoke, 1, "a/"), buildChange(kv.ChangeGrantWrite, 2, "a/"))
+		d.commitAs(2, buildAdd("a/log", 1))
+		for _, level := range append(path, LevelCapacity) {
+			d.applyBatch(0, AppendLevel(nil, level))
+			d.Machine = restoreState(t, d.State())
+		}
+		for _, user := range []uint32{0, 2} {
+			requireEqual(t, fmt.Sprint("add of user ", user, " after ", path), d.commitAs(user, buildAdd("a/log", 1)).Result, kv.CodeInvalidArgument)
+		}
+		d.commitAs(2, kv.Operation{Kind: kv.OperationPut, Key: "a/log", Value: []byte("5")})
+		requireEqual(t, "add after a put", d.commitAs(2, buildAdd("a/log", 1)).Result, kv.CodeOK)
+		d.applyBatch(time.Minute, nil)
+		requireEqual(t, "value", d.readValue("a/log"), "6")
+		requireEqual(t, "add after the expiry", d.commitAs(2, buildAdd("a/clock", 1)).Result, kv.CodeOK)
+	}
+}
+
+func TestTTLThatProvablyHasItsWriterSurvivesTheRiseToCapacity(t *testing.T) {
+	for name, test := range map[string]struct {
+		firstLevel FeatureLevel
+		user       uint32
+		earlier    kv.Operation
+	}{
+		"store without a policy":       {LevelAdministration, 0, buildAdd("a/other", 1)},
+		"store that always recorded":   {LevelProvenance, 1, buildAdd("a/other", 1)},
+		"key with a recorded deletion": {LevelAdministration, 1, kv.Operation{Kind: kv.OperationDeletePrefix, Key: "a/"}},
+	} {
+		d := newDriverAtLevel(test.firstLevel)
+		if test.user != 0 {
+			d.changePolicy(buildChange(kv.ChangeGrantWrite, test.user, "a/"))
+		}
+		d.commitAs(test.user, buildAdd("a/counter", 1))
+		d.applyBatch(0, AppendLevel(nil, LevelProvenance))
+		d.commitAs(test.user, test.earlier)
+		d.commitAs(test.user, kv.Operation{Kind: kv.OperationPut, Key: "a/counter", Value: []byte("1"), TTL: time.Minute})
+		d.applyBatch(0, AppendLevel(nil, LevelCapacity))
+		requireEqual(t, name+": add", d.commitAs(test.user, buildAdd("a/counter", 1)).Result, kv.CodeOK)
+		d.applyBatch(time.Minute, nil)
+		requireEqual(t, name+": value after the TTL", d.readValue("a/counter"), "")
+	}
 }

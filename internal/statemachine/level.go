@@ -49,7 +49,7 @@ func (m *Machine) applyLevel(body []byte) {
 	level, _, _ := splitUvarint(body)
 	m.err = checkLevel(level)
 	if m.err == nil && FeatureLevel(level) > m.level {
-		lacksIsolation := m.level < LevelIsolation
+		lacksIsolation, lacksCapacity := m.level < LevelIsolation, m.level < LevelCapacity
 		if lacksIsolation {
 			m.deletions.horizon = m.version
 		} else if m.level < LevelAccounting && FeatureLevel(level) >= LevelAccounting {
@@ -61,6 +61,9 @@ func (m *Machine) applyLevel(body []byte) {
 		if lacksIsolation && m.level >= LevelAccounting && m.policy.Version != 0 {
 			attachments := &m.leases.attachments
 			attachments.root = attachments.setWriters(attachments.root, m.buildWriterFinder())
+		}
+		if lacksCapacity && m.level >= LevelCapacity {
+			m.forgetTTLWriters()
 		}
 	}
 }
