@@ -22,6 +22,7 @@ const (
 	maxScratchBytes = 128 << 10
 	// leaderWriteInterval separates the writes of all relays together to the leader, on a network that is slow enough.
 	leaderWriteInterval = 100 * time.Microsecond
+	refusalLogInterval  = 10 * time.Second
 	// A link refuses requests past these bounds.
 	maxCallsPerLink = 1 << 19
 	maxBacklogBytes = 8 << 20
@@ -58,7 +59,8 @@ type dialer struct {
 	head     *server.Head
 	observer linkObserver
 	// answerSurvey is Callbacks.AnswerSurvey.
-	answerSurvey func(send func(*wire.SurveyReport))
+	answerSurvey       func(send func(*wire.SurveyReport))
+	nextRefusalLogTime time.Duration
 	// The remaining fields are scratch space.
 	codec    wire.Codec
 	frame    []byte
@@ -241,6 +243,7 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 			return err
 		}
 		if err := welcome.CheckRevision("the parent"); err != nil {
+			l.logRefusal(err)
 			return err
 		}
 		l.isWelcomed, l.store, l.quorumAge = true, welcome.Store, welcome.Head.QuorumAge
@@ -284,6 +287,14 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 		pending.handle(messageType, body, cause)
 	}
 	return nil
+}
+
+// logRefusal reports a parent of an old release also while the broker has another parent, and during a long outage.
+func (l *Link) logRefusal(err error) {
+	if now := l.loop.Now(); now >= l.nextRefusalLogTime {
+		l.nextRefusalLogTime = now + refusalLogInterval
+		l.config.Logger.Error("refused a parent", "parent", l.GetParentName(), "error", err)
+	}
 }
 
 func (l *Link) handleAnnounce(body []byte) error {
