@@ -1,4 +1,4 @@
-"""An absent member of release 0.3.0 must join a forced store, or exit with status 2.
+"""A forced store must refuse an absent member of release 0.3.0 with the upgrade step, and admit it after its upgrade.
 
 Three of five voters are upgraded and force-recovered. kv4 returns upgraded, and then kv5 returns with release 0.3.0.
 With --control, kv4 stays down.
@@ -10,6 +10,7 @@ import sys
 
 from lib import deployment
 from lib.deployment import Deployment, require_success
+from lib.releases import UPGRADE_STEP
 from lib.scenario import ROOTCAST, abort_scenario, check_condition, exit_with_result, wait_until
 
 PREVIOUS = os.environ["ROOTCAST_PREVIOUS_BINARY"]
@@ -23,7 +24,8 @@ with Deployment(5) as store:
     for name in store.members:
         shutil.rmtree(f"{store.witness_root}/{name}")
     deployment.ROOTCAST = ROOTCAST
-    store.start_nodes("kv1", "kv2", "kv3")
+    store.kill_nodes(*store.brokers)
+    store.start_nodes("kv1", "kv2", "kv3", *store.brokers)
     if not wait_until(lambda: store.run_admin("member", "force-recover")[0] == 0, 30):
         abort_scenario("force-recover was refused")
     if "--control" not in sys.argv:
@@ -34,7 +36,11 @@ with Deployment(5) as store:
     store.start_nodes("kv5")
     deployment.ROOTCAST = ROOTCAST
     check_condition(
-        wait_until(lambda: store.processes["kv5"].poll() == 2 or store.get_roles().get("kv5") == "follower", 12),
-        f"kv5 neither joined nor exited, and logged {len(store.read_log('kv5'))} lines: {store.read_log('kv5')[-1]}",
+        wait_until(lambda: any(UPGRADE_STEP in line and "peer=kv5" in line for line in store.read_log("kv1")), 12),
+        f"kv1 did not log the refusal of kv5: {store.read_log('kv1')[-1]}",
     )
-exit_with_result("kv5 joined, or exited with status 2")
+    check_condition((role := store.get_roles().get("kv5")) != "follower", f"kv5 has role {role} with release 0.3.0")
+    store.kill_nodes("kv5")
+    store.start_nodes("kv5")
+    check_condition(store.wait_for_members(), f"kv5 did not join after its upgrade: {store.get_roles()}")
+exit_with_result("kv5 was refused with the upgrade step, and joined after it")

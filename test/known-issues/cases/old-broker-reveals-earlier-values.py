@@ -1,32 +1,40 @@
-"""On a broker of release 0.3.0, a new grant reveals a deleted value whose snapshot was pinned there within 1 s."""
+"""A broker of release 0.3.0 cannot enforce the start of a grant, so members must refuse it.
+
+The broker keeps running while the members are upgraded, and has pinned a snapshot of the first user's job.
+"""
 
 import os
-import sys
 
-from lib.scenario import Cluster, check_condition, exit_with_result
-from lib.users import prepare_cluster, require_admin, run_as_user
+from lib import scenario
+from lib.releases import require_members, upgrade_nodes, wait_for_refusal
+from lib.scenario import ROOTCAST, Cluster, abort_scenario, check_condition, exit_with_result
+from lib.users import require_admin, run_as_user
 
-IS_CONTROL = "--control" in sys.argv
 FIRST_USER, SECOND_USER = 218001, 218002
-# An attempt shows nothing if its last three commands take over 1 s.
-ATTEMPT_COUNT = 5
+OLD_BROKER = 1
+PREVIOUS = os.environ["ROOTCAST_PREVIOUS_BINARY"]
 
-with Cluster("--brokers", "1") as cluster:
-    prepare_cluster(cluster)
-    # The trigger is the broker's release.
-    if not IS_CONTROL:
-        cluster.brokers[0]["argv"][0] = os.environ["ROOTCAST_PREVIOUS_BINARY"]
-    cluster.restart_nodes(cluster.brokers[0])
-    for job in range(ATTEMPT_COUNT):
-        prefix = f"job/{job}/0/"
-        require_admin(cluster, "job", "start", prefix, "--user", FIRST_USER)
-        token = run_as_user(cluster, FIRST_USER, 0, "put", prefix + "secret", "value of the first job")[1]
-        exact_read = ("get", prefix + "secret", "--at", token)
-        run_as_user(cluster, FIRST_USER, 0, *exact_read)
-        require_admin(cluster, "job", "end", f"job/{job}/")
-        require_admin(cluster, "job", "start", prefix, "--user", SECOND_USER)
-        status, output = run_as_user(cluster, SECOND_USER, 0, *exact_read)
-        print(f"read at {token} by the second user: status {status}: {output}")
-        if not check_condition(status != 0, "the second user read a value from before its grant"):
-            break
-exit_with_result("the earlier snapshots were refused")
+scenario.ROOTCAST = PREVIOUS
+with Cluster("--brokers", "2") as cluster:
+    for directory in (cluster.scratch.name, cluster.directory):
+        os.chmod(directory, 0o755)
+    require_admin(cluster, "grant", FIRST_USER, "job/1/")
+    token = run_as_user(cluster, FIRST_USER, OLD_BROKER, "put", "job/1/secret", "value of the first job")[1]
+    exact_read = ("get", "job/1/secret", "--at", token, "--timeout", "2s")
+    if run_as_user(cluster, FIRST_USER, OLD_BROKER, *exact_read)[0]:
+        abort_scenario("the first user could not pin its snapshot")
+
+    scenario.ROOTCAST = ROOTCAST
+    upgrade_nodes(cluster, *cluster.members, cluster.brokers[0])
+    require_members(cluster)
+    require_admin(cluster, "job", "end", "job/1/")
+    require_admin(cluster, "job", "start", "job/1/", "--user", SECOND_USER)
+    check_condition(wait_for_refusal(cluster, cluster.members[0], "broker2"), "member1 did not log the upgrade step")
+    for binary, broker in ((PREVIOUS, OLD_BROKER), (ROOTCAST, OLD_BROKER), (ROOTCAST, 0)):
+        scenario.ROOTCAST = binary
+        status, output = run_as_user(cluster, SECOND_USER, broker, *exact_read)
+        check_condition(status != 0, f"the second user read a value from before its grant: {output}")
+    scenario.ROOTCAST = PREVIOUS
+    status, output = cluster.run_client(OLD_BROKER, "put", "job/2/probe", "1", timeout="2s")
+    check_condition(status != 0, f"the members accepted a write through the broker of release 0.3.0: {output}")
+exit_with_result("the broker was refused, and revealed nothing")

@@ -1,19 +1,19 @@
-"""From feature level 3, a write after a revocation must remove the TTL that the revoked user had set.
+"""A TTL that a revoked user set under release 0.3.0 must delete nothing that is written after the upgrade.
 
-Under release 0.3.0, the first user sets a TTL, and its prefix passes to the second user, who appends to the key both
-before and after the upgrade. With --control, the prefix changes users after the upgrade.
+The first user sets a TTL, and its prefix passes to the second user, who appends to the key before the upgrade. An
+append after the upgrade must stay, or be refused with the remedy.
 """
 
-import json
 import os
-import sys
 
 from lib import scenario
+from lib.releases import require_members, upgrade_nodes
 from lib.scenario import ROOTCAST, Cluster, abort_scenario, check_condition, exit_with_result, wait_until
 from lib.users import require_admin, run_as_user
 
-FIRST_USER, SECOND_USER = 218001, 218002
+FIRST_USER, SECOND_USER, FULL_ACCESS_USER = 218001, 218002, 0
 TTL_SECONDS = 15
+LOG_KEYS = {SECOND_USER: "job/1/log", FULL_ACCESS_USER: "job/1/audit"}
 
 scenario.ROOTCAST = os.environ["ROOTCAST_PREVIOUS_BINARY"]
 with Cluster("--brokers", "1") as cluster:
@@ -24,32 +24,30 @@ with Cluster("--brokers", "1") as cluster:
             abort_scenario(f"{arguments} exited with status {status}: {output}")
         return output
 
-    def upgrade_cluster() -> None:
-        for node in cluster.members + cluster.brokers:
-            node["argv"][0] = ROOTCAST
-            cluster.restart_nodes(node)
-            cluster.wait_for_members(20)
-        if not wait_until(lambda: json.loads(cluster.require_success(0, "status", "--json"))["feature_level"] > 2, 15):
-            abort_scenario("the feature level did not rise")
-
-    scenario.ROOTCAST = ROOTCAST
     for directory in (cluster.scratch.name, cluster.directory):
         os.chmod(directory, 0o755)
     require_admin(cluster, "grant", FIRST_USER, "job/1/")
-    for key in ("job/1/log", "job/1/clock"):
+    for key in (*LOG_KEYS.values(), "job/1/clock"):
         require_user_success(FIRST_USER, "put", key, "first", "--ttl", f"{TTL_SECONDS}s")
-    if "--control" in sys.argv:
-        upgrade_cluster()
     require_admin(cluster, "revoke", FIRST_USER, "job/1/")
     require_admin(cluster, "grant", SECOND_USER, "job/1/")
-    require_user_success(SECOND_USER, "append", "job/1/log", ",")
-    if "--control" not in sys.argv:
-        upgrade_cluster()
-    require_user_success(SECOND_USER, "append", "job/1/log", "second")
-    if require_user_success(SECOND_USER, "get", "job/1/log") != "first,second":
-        abort_scenario("the TTL ended before the append")
+    for user, key in LOG_KEYS.items():
+        require_user_success(user, "append", key, ",")
+    scenario.ROOTCAST = ROOTCAST
+    upgrade_nodes(cluster, *cluster.members, *cluster.brokers)
+    require_members(cluster)
+    for user, key in LOG_KEYS.items():
+        status, output = run_as_user(cluster, user, 0, "append", key, "second")
+        if status:
+            check_condition("put or delete the key" in output, f"the append exited with status {status}: {output}")
+            check_condition(require_user_success(user, "get", key) == "first,", "the refused append was applied")
+            require_user_success(user, "put", key, "first,")
+            require_user_success(user, "append", key, "second")
+        if require_user_success(user, "get", key) != "first,second":
+            abort_scenario("the TTL ended before the append")
     if not wait_until(lambda: cluster.run_client(0, "get", "job/1/clock")[0] == 1, 3 * TTL_SECONDS):
         abort_scenario("job/1/clock did not expire")
-    result = cluster.run_client(0, "get", "job/1/log", "--latest")
-    check_condition(result == (0, "first,second"), f"the earlier user's TTL deleted another user's write: {result}")
-exit_with_result("the second user's write stayed")
+    for key in LOG_KEYS.values():
+        result = cluster.run_client(0, "get", key, "--latest")
+        check_condition(result == (0, "first,second"), f"the earlier user's TTL deleted another user's write: {result}")
+exit_with_result("the later writes stayed")

@@ -1,21 +1,24 @@
 """A listing that runs during a rolling upgrade must see only a delay.
 
-Two members and the broker run the current release, and the two members are restarted one at a time. With --control, the
-third runs the current release too.
+The store runs release 0.8.0, the oldest that may join a running cluster. Two members and the broker are upgraded, and
+the two members are then restarted one at a time. With --control, the third is upgraded too.
 """
 
 import os
 import signal
 import sys
+import tempfile
 import time
 
 from lib import scenario
+from lib.releases import build_release
 from lib.scenario import ROOTCAST, Cluster, Node, check_condition, exit_with_result
 
 KEY_COUNT = 60000
 
-scenario.ROOTCAST = os.environ["ROOTCAST_PREVIOUS_BINARY"]
-with Cluster("--brokers", "1") as cluster:
+release_directory = tempfile.TemporaryDirectory(prefix="release")
+scenario.ROOTCAST = build_release("0.8.0", release_directory.name)
+with release_directory, Cluster("--brokers", "1") as cluster:
 
     def write_keys(value: str) -> None:
         cluster.require_success(
