@@ -9,7 +9,6 @@ import (
 
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/gateway/resp"
-	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/testcluster"
 )
 
@@ -21,8 +20,8 @@ func (d *deployment) callRedisBarrier(broker *devcluster.Node, name string, opti
 	return connection.Do(d.Ctx, append([]any{"ROOTCAST.BARRIER", name, 0, 1, 60_000}, options...)...).Text()
 }
 
-// checkResentBarriers requires that no resend passes a second round, and reports whether broker accepted an ID.
-func (d *deployment) checkResentBarriers(broker *devcluster.Node) (acceptsID bool) {
+// checkResentBarriers requires that no resend passes a second round.
+func (d *deployment) checkResentBarriers(broker *devcluster.Node) {
 	d.T.Helper()
 	unique := rand.Text()
 	_, err := d.callRedisBarrier(broker, unique)
@@ -30,29 +29,23 @@ func (d *deployment) checkResentBarriers(broker *devcluster.Node) (acceptsID boo
 	requireContains(d.T, fmt.Sprint(d.callRedisBarrier(broker, unique)), "give each call a unique ID")
 
 	token, err := d.callRedisBarrier(broker, unique, "ID", unique)
-	if err != nil {
-		requireContains(d.T, err.Error(), "ERR invalid argument", "omit the ID")
-		return false
-	}
+	requireNoError(d.T, err)
 	if resent, err := d.callRedisBarrier(broker, unique, "ID", unique); resent != token {
 		d.T.Errorf("the resent call on %s got %q, %v; expected %q", broker.Name, resent, err, token)
 	}
 	if next, err := d.callRedisBarrier(broker, unique, "ID", rand.Text()); err != nil || next == token {
 		d.T.Errorf("a new ID on %s got %q, %v; expected another token than %q", broker.Name, next, err, token)
 	}
-	return true
 }
 
 // The nodes are upgraded against the documented order, so that each new node has an old one on its path.
-func TestBarrierIDIsHonoredOrRefusedDuringUpgrade(t *testing.T) {
+func TestBarrierIDIsHonoredDuringUpgrade(t *testing.T) {
 	if *previousBinary == "" {
 		t.Skip("needs -previous-binary")
 	}
 	t.Parallel()
 	d, processIDs := startDevCommand(t, *previousBinary, "--brokers", "2", "--fanout", "1")
-	if level := d.waitForVoters(d.Members...).FeatureLevel; level >= uint32(statemachine.LevelIsolation) {
-		t.Skipf("the previous release has feature level %d, at which every ID is recorded", level)
-	}
+	d.waitForVoters(d.Members...)
 	nodes, leaf := d.Nodes(), d.Brokers[1]
 	for index := len(nodes) - 1; index >= 0; index-- {
 		node := nodes[index]
@@ -61,15 +54,6 @@ func TestBarrierIDIsHonoredOrRefusedDuringUpgrade(t *testing.T) {
 		d.StartNodes(node)
 		requireNoError(t, d.WaitUntilReady(d.Ctx, node))
 		d.waitForVoters(d.Members...)
-		if index > 0 && d.checkResentBarriers(leaf) {
-			t.Errorf("an ID was accepted after the upgrade of %s, below the feature level that records it", node.Name)
-		}
-	}
-	waitUntil(d.Ctx, t, func() error {
-		_, err := d.callRedisBarrier(leaf, "probe", "ID", rand.Text())
-		return err
-	})
-	if !d.checkResentBarriers(leaf) {
-		t.Error("an ID was refused after the upgrade")
+		d.checkResentBarriers(leaf)
 	}
 }

@@ -14,7 +14,7 @@ import (
 	"holloway.example/rootcast/internal/testcluster"
 )
 
-// Releases up to 0.4.0 do not say in their answers that they have recovered, and one of the five members is down.
+// The member recovers from three peers of the previous release, and the fifth member is down.
 func TestEmptyDiskRecoversDuringUpgrade(t *testing.T) {
 	if *previousBinary == "" {
 		t.Skip("needs -previous-binary")

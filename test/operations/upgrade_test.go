@@ -29,8 +29,8 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	t.Parallel()
 	binary := testcluster.BuildBinary(t)
 	d, processIDs := startDevCommand(t, *previousBinary, "--brokers", "3", "--fanout", "1")
-	previousLevel := d.waitForVoters(d.Members...).Members[0].SupportedFeatureLevel
-	background := d.startLoad(d.Brokers...)
+	d.waitForVoters(d.Members...)
+	background, job := d.startLoad(d.Brokers...), d.startCoordinatedJob()
 	for index, node := range d.Nodes() {
 		d.terminateDevProcess(node, processIDs[index])
 		if index == 0 {
@@ -41,15 +41,13 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 		requireNoError(t, d.WaitUntilReady(d.Ctx, node))
 		d.waitForVoters(d.Members...)
 		background.waitForProgress()
+		job.waitForProgress()
 		d.runJob(*previousBinary, binary, "job/"+node.Name+"/1/")
 		d.runJob(binary, *previousBinary, "job/"+node.Name+"/2/")
 	}
-	waitUntil(d.Ctx, t, func() error {
-		if level := d.waitForVoters(d.Members...).FeatureLevel; level != uint32(statemachine.NewestLevel) {
-			return fmt.Errorf("the feature level is %d, expected %d", level, statemachine.NewestLevel)
-		}
-		return nil
-	})
+	d.waitForNewestLevel()
+	job.waitForProgress()
+	job.stop()
 	background.waitForProgress()
 	background.stop()
 	d.waitForEqualRoots()
@@ -58,13 +56,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	// The upgraded members read what both releases wrote.
 	before := d.waitForEqualRoots()
 	d.stopNodes(d.Members...)
-	previousArgv := append([]string{*previousBinary}, d.Members[0].Argv[1:]...)
-	if previousLevel == uint32(statemachine.NewestLevel) {
-		// Formats change only with the level, so a member can still return to that release.
-		d.Members[0].Argv = previousArgv
-	} else {
-		requireContains(t, testcluster.RunCommand(t, 2, previousArgv...), "newer format")
-	}
+	d.requireDirectoryRefusal(*previousBinary, d.Members[0])
 	d.StartNodes(d.Members...)
 	after := d.waitForEqualRoots()
 	if after.RootHash != before.RootHash || after.Version != before.Version {
@@ -79,6 +71,21 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if expected := strconv.FormatInt(background.roundCount.Load(), 10); err != nil || string(entry.Value) != expected {
 		t.Errorf("the load's counter is %q, %v; expected %s", entry.Value, err, expected)
 	}
+}
+
+func (d *deployment) waitForNewestLevel() {
+	waitUntil(d.Ctx, d.T, func() error {
+		if level := d.waitForVoters(d.Members...).FeatureLevel; level != uint32(statemachine.NewestLevel) {
+			return fmt.Errorf("the feature level is %d, expected %d", level, statemachine.NewestLevel)
+		}
+		return nil
+	})
+}
+
+// requireDirectoryRefusal runs the stopped member with binary, which is of an earlier release.
+func (d *deployment) requireDirectoryRefusal(binary string, member *devcluster.Node) {
+	d.T.Helper()
+	requireContains(d.T, testcluster.RunCommand(d.T, 2, append([]string{binary}, member.Argv[1:]...)...), "newer format")
 }
 
 // terminateDevProcess stops a process that startDevCommand returned.

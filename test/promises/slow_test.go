@@ -22,9 +22,6 @@ var flowCounterPattern = regexp.MustCompile(`(?m)^rootcast_(\w+(?:hedges_total|w
 
 // The audit's load and faults run beside duty cycles of SIGSTOP, staged commits, wide reads, Redis pipelines and abandoned barrier calls.
 func TestPromisesHoldOnSlowMachines(t *testing.T) {
-	if *previousBinary != "" {
-		t.Skip("withdrawn arrivals and barrier IDs need feature level 3, which members of release 0.3.0 prevent")
-	}
 	runAudits(t, func(a *audit) {
 		counters := map[string]int{}
 		loads := slices.Concat(
