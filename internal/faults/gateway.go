@@ -48,8 +48,6 @@ type gatewaySession struct {
 	endpoints []string
 	readKind  gatewayReadKind
 	store     *redis.Client // nil while disconnected; has one connection
-	// isOldRelease is set for a gateway of release 0.3.0, which reads only at the session and has no FORCE option.
-	isOldRelease bool
 }
 
 // runGatewaySession runs the workload's commits and point reads through Redis gateways until the load stops.
@@ -117,9 +115,7 @@ func (s *gatewaySession) connect(ctx context.Context) error {
 		// A command that the client resends would be a new command.
 		MaxRetries: -1, PoolSize: 1, Protocol: 2, ContextTimeoutEnabled: true, ReadTimeout: -1,
 	})
-	// Without an argument, the command fails and changes no mode.
-	s.isOldRelease = redis.HasErrorPrefix(s.store.Do(ctx, "ROOTCAST.READMODE").Err(), "unknown command")
-	if s.readKind == sessionGets && !s.isOldRelease {
+	if s.readKind == sessionGets {
 		return s.store.Do(ctx, "ROOTCAST.READMODE", "SESSION").Err()
 	}
 	return s.store.Ping(ctx).Err()
@@ -173,11 +169,7 @@ func (s *gatewaySession) commit(ctx context.Context, txn kv.Txn) (response check
 		case kv.OperationDelete:
 			pipeline.Del(ctx, operation.Key)
 		default:
-			if s.isOldRelease {
-				pipeline.Do(ctx, "ROOTCAST.DELPREFIX", operation.Key)
-			} else {
-				pipeline.Do(ctx, "ROOTCAST.DELPREFIX", operation.Key, "FORCE")
-			}
+			pipeline.Do(ctx, "ROOTCAST.DELPREFIX", operation.Key, "FORCE")
 		}
 	}
 	token := pipeline.Do(ctx, "ROOTCAST.TOKEN")
@@ -196,9 +188,6 @@ func (s *gatewaySession) commit(ctx context.Context, txn kv.Txn) (response check
 
 func (s *gatewaySession) pipelineGets(ctx context.Context, keys []string) (response checker.Response, err error) {
 	pipeline := s.store.Pipeline()
-	if s.isOldRelease && s.readKind == latestGets {
-		pipeline.Do(ctx, "ROOTCAST.SYNC")
-	}
 	replies := make([]*redis.StringCmd, len(keys))
 	for index, key := range keys {
 		replies[index] = pipeline.Get(ctx, key)
