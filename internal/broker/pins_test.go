@@ -8,6 +8,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
@@ -64,4 +65,12 @@ func TestReadOfOverwrittenValueTakesOnlyATransientPin(t *testing.T) {
 	if err != nil || len(member.pinUsers) != 1 {
 		t.Errorf("a later Pin returned %v and took pins of the users %v, expected no error and one pin", err, member.pinUsers)
 	}
+}
+
+func TestPinForGrandchildOfRelease3IsRefused(t *testing.T) {
+	w, member, _ := startGrantedChain(t, broker.Config{})
+	version := member.write("shared/a", "secret")
+	child := w.dial("relay", event.Peer{Role: event.RoleBroker, Name: "child"})
+	child.conn.Send(child.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	_ = child.expectError(child.send(&wire.Pin{Timeout: testTimeout, Version: version, User: kv.UnmappedUser}), kv.CodeInvalidArgument)
 }

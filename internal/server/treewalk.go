@@ -107,6 +107,11 @@ func (t *treeReader) walkHead(r *Request, minVersion uint64, walk walkFunc) {
 
 func (t *treeReader) servePin(r *Request, message *wire.Pin) {
 	if r.connection.isBroker() {
+		// A relay of release 0.8.0 names this user for a child of 0.3.0, which would show the snapshot to later users of a prefix.
+		if message.User == kv.UnmappedUser {
+			r.Fail(wire.NewOldReleaseError("a broker below the child"))
+			return
+		}
 		r.forwardedUser = message.User
 	}
 	t.openSnapshot(r, wire.Freshness{Mode: wire.ModeExact, Version: message.Version, IsTransient: message.IsTransient}, func(snapshot Snapshot, _ func(error)) {

@@ -135,8 +135,8 @@ func (r *round) mergeHold(received *wire.Hold, now, barrierTime time.Duration, l
 	stored.deadline = max(stored.deadline, now+received.TTL)
 	switch {
 	case level < LevelProvenance, received.LogTime > barrierTime: // A later time is another store's.
-	case received.LogTime == 0 && received.IsConfirmed:
-		stored.livenessTime = barrierTime // A node below revision 4 is on the path.
+	case level == LevelProvenance && received.LogTime == 0 && received.IsConfirmed:
+		stored.livenessTime = barrierTime // A node of release 0.6.0 or earlier is on the path.
 	default:
 		stored.livenessTime = max(stored.livenessTime, received.LogTime)
 	}

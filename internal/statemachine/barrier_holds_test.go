@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"cmp"
 	"maps"
 	"slices"
 	"testing"
@@ -158,6 +159,7 @@ func TestHoldCompletesRoundOnlyWithRecentLogTime(t *testing.T) {
 		isConfirmed, hasElection bool
 		pauseCount               int
 		expected                 wire.BarrierOutcome
+		level                    FeatureLevel
 	}{
 		"recent arrival":             {logTime: sendTime, delay: 8 * time.Second, expected: wire.BarrierReleased},
 		"delayed arrival":            {logTime: sendTime, delay: 9 * time.Second, expected: wire.BarrierChallenged},
@@ -168,10 +170,11 @@ func TestHoldCompletesRoundOnlyWithRecentLogTime(t *testing.T) {
 		"arrival before a pause":     {logTime: sendTime, pauseCount: 1, expected: wire.BarrierChallenged},
 		"time of another store":      {logTime: time.Hour, isConfirmed: true, expected: wire.BarrierChallenged},
 		"arrival of revision 3":      {expected: wire.BarrierChallenged},
-		"answer of revision 3":       {isConfirmed: true, expected: wire.BarrierReleased},
+		"answer of revision 3":       {isConfirmed: true, expected: wire.BarrierReleased, level: LevelProvenance},
+		"answer without a time":      {isConfirmed: true, expected: wire.BarrierChallenged},
 	} {
 		t.Run(name, func(t *testing.T) {
-			d := newDriverAtLevel(LevelProvenance)
+			d := newDriverAtLevel(cmp.Or(test.level, NewestLevel))
 			sendHold := func(rank uint32, logTime time.Duration, isConfirmed bool) wire.BarrierOutcome {
 				sent := buildHold(uint64(rank)+1, 1, rank)
 				sent.LogTime, sent.IsConfirmed = logTime, isConfirmed
