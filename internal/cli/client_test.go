@@ -186,6 +186,12 @@ func checkTransactions(t *testing.T, first, second commandRunner) {
 	}
 	second.expectStatus(exitFinalError, "add", "txn/leader", "1")
 	second.expectOutput("node1\n-1\n", "get", "txn/leader", "txn/count")
+
+	puts := first.withInput("put-if-absent txn/leader node2\nput-if-present txn/count 7\nadd txn/count 1\n")
+	if output, _ := puts.expectStatus(0, "txn", "--json"); !strings.HasSuffix(output, `"sums":[8],"applied":[false,true]}`+"\n") {
+		t.Errorf("output of conditional puts is %q", output)
+	}
+	second.expectOutput("node1\n8\n", "get", "txn/leader", "txn/count")
 }
 
 func checkSessionFile(t *testing.T, first, second commandRunner) {

@@ -83,6 +83,7 @@ func quoteIfNeeded(text string) string {
 type resultJSON struct {
 	Token           client.Token `json:"token"`
 	Sums            []int64      `json:"sums,omitempty"`
+	Applied         []bool       `json:"applied,omitempty"`
 	FailedCondition *int         `json:"failed_condition,omitempty"`
 }
 

@@ -286,5 +286,5 @@ func (f *clientFlags) commitAndPrint(txn client.Txn) error {
 	if err != nil {
 		return err
 	}
-	return f.printResult(resultJSON{Token: result.Token, Sums: result.Sums})
+	return f.printResult(resultJSON{Token: result.Token, Sums: result.Sums, Applied: kv.ListApplied(result.Results)})
 }
