@@ -8,8 +8,8 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// executeTxn applies all of txn at the next version, or none of it. A transaction without
-// writes also takes a version, so the one before is always the state that it saw. body is an encoded wire.CommitBody that has txn.
+// executeTxn applies all of txn at the next version, or none of it. body is an encoded wire.CommitBody that has txn.
+// A transaction without writes also takes a version, so the one before is always the state that it saw.
 //
 // Refusals are replicated state, so their messages and the order of the checks are fixed for each feature level.
 func (m *Machine) executeTxn(user uint32, txn *kv.Txn, body []byte) wire.CommitReply {
