@@ -30,7 +30,7 @@ const (
 var scaleDefaults = map[string]map[string]string{
 	"small": {
 		"members": "3", "brokers": "8", "sessions": "500", "keys": "100000",
-		"commit-rate": "1000", "read-rate": "20000", "duration": "10s", "warmup": "2s",
+		"commit-rate": "1000", "read-rate": "20000", "duration": "10s", "warmup": "2s", "job-rate": "100",
 	},
 	"local": {
 		"members": "3", "brokers": "64", "sessions": "4000", "keys": "2000000",
@@ -97,6 +97,7 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.Float64Var(&c.OfferedCommitRate, "commit-rate", 0, "commits a second (default: the scale's)")
 	flags.Float64Var(&c.OfferedReadRate, "read-rate", 0, "keys read a second (default: the scale's)")
 	flags.IntVar(&c.concurrency, "concurrency", 0, "requests in flight from each generator in saturate (default: its sessions, up to 4096)")
+	flags.Float64Var(&c.OfferedJobRate, "job-rate", 2000, "job starts a second in ensemble; 100 at small")
 	flags.StringVar(&c.ExchangeMode, "exchange-mode", string(modePut), "calls with which ranks publish their addresses: put, fence or allgather")
 	flags.IntVar(&c.RankCount, "ranks", 0, "ranks of the large job in exchange and restart-job (default: 80% of --sessions)")
 	flags.StringVar(&c.ExchangeReads, "exchange-reads", readsSparse, "its reads: sparse (16 peers for each rank), or all (every address, once on each broker)")
@@ -168,6 +169,7 @@ func (c *config) resolve(flags *pflag.FlagSet) error {
 func (c *config) resolveExchangeFlags(flags *pflag.FlagSet, selected workload) error {
 	for name, isUsed := range map[string]bool{
 		"exchange-mode": selected.exchangesAddresses, "ranks": selected.hasLargeJob, "exchange-reads": selected.hasLargeJob,
+		"job-rate":           c.Workload == "ensemble",
 		"exchange-placement": selected.hasLargeJob, "allgather-callers": selected.hasLargeJob, "rank-processes": selected.hasLargeJob,
 	} {
 		if !isUsed && flags.Changed(name) {
@@ -181,6 +183,7 @@ func (c *config) resolveExchangeFlags(flags *pflag.FlagSet, selected workload) e
 		checkChoice("exchange-mode", exchangeMode(c.ExchangeMode), modePut, modeFence, modeAllgather),
 		checkChoice("exchange-reads", c.ExchangeReads, readsSparse, readsAll),
 		checkChoice("exchange-placement", c.exchangePlacement, placementAll, placementRelay),
+		checkRange("job-rate", c.OfferedJobRate, 1, maxPacerRate),
 		checkRange("ranks", c.RankCount, 2*c.GeneratorCount, keyspace.RankLimit),
 		checkRange("allgather-callers", c.allgatherCallerCount, 1, keyspace.RankLimit),
 		checkRange("rank-processes", c.rankProcessCount, automaticProcessCount, maxRankProcessCount),
@@ -190,6 +193,9 @@ func (c *config) resolveExchangeFlags(flags *pflag.FlagSet, selected workload) e
 	}
 	if !selected.hasLargeJob {
 		c.RankCount, c.ExchangeReads = 0, ""
+	}
+	if c.Workload != "ensemble" {
+		c.OfferedJobRate = 0
 	}
 	if !selected.exchangesAddresses {
 		c.ExchangeMode = ""

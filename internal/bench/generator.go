@@ -55,6 +55,7 @@ var workloads = map[string]workload{
 	"failover":    {run: (*generator).runFailover, needsRelays: true, controlsProcesses: true},
 	"cold":        {run: (*generator).runCold, needsRelays: true, flagDefaults: map[string]string{"warmup": "0s", "duration": "30s"}},
 	"restart-job": {run: (*generator).runRestartJob, hasLargeJob: true, exchangesAddresses: true},
+	"ensemble":    {run: (*generator).runEnsemble, exchangesAddresses: true, garbageFactor: 8},
 	"noisy": {
 		run: (*generator).runNoisy, needsRelays: true, garbageFactor: 32,
 		phaseNames: heavyActivityNames, flagDefaults: map[string]string{"duration": "15s"},

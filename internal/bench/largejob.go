@@ -219,7 +219,7 @@ func (j *largeJob) exchangeAddresses(ctx context.Context, start time.Time, argum
 		times.Extend(reply.Outcome.Times)
 		written, released = append(written, reply.Outcome.Written...), append(released, reply.Outcome.Released...)
 	}
-	j.generator.checkBarrier(arguments.Job.Prefix()+"addresses", written, released)
+	j.generator.checkBarrier(arguments.Job.Prefix()+exchangeBarrierName, written, released)
 	return times, nil
 }
 

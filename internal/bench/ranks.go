@@ -11,7 +11,11 @@ import (
 	"holloway.example/rootcast/internal/kv"
 )
 
-const exchangePeerCount = 16
+const (
+	exchangePeerCount = 16
+	// exchangeBarrierName follows the prefix of the job.
+	exchangeBarrierName = "addresses"
+)
 
 // exchangeMode selects the calls with which ranks publish their addresses.
 type exchangeMode string
@@ -73,7 +77,7 @@ func sortRanksByKey(size int) []int {
 
 // runCallers starts all callers at once, each on its element of sessions. The times run from r.scheduled.
 func (e exchange) runCallers(r *request, sessions []*session) exchangeOutcome {
-	e.barrierName = e.job.Prefix() + "addresses"
+	e.barrierName = e.job.Prefix() + exchangeBarrierName
 	if e.Mode == modeFence {
 		// A fence does not return the version of its writes.
 		e.fenceWrite = r.generator.newWriteID()

@@ -88,9 +88,12 @@ func (r *request) reset(ctx context.Context, scheduled time.Time, seed uint64) {
 func (r *request) release() { r.generator.requests.Put(r) }
 
 func (r *request) recordLateness(metric report.Metric) {
-	lateness := time.Since(r.scheduled)
+	r.recordLatency(metric, time.Since(r.scheduled))
+}
+
+func (r *request) recordLatency(metric report.Metric, latency time.Duration) {
 	shard := r.phase.lockShard(r.shardHint)
-	shard.recordLatency(r.generator.findSecond(r.scheduled), metric, lateness)
+	shard.recordLatency(r.generator.findSecond(r.scheduled), metric, latency)
 	shard.mutex.Unlock()
 }
 
@@ -304,13 +307,17 @@ func (r *request) finishBarrier(version uint64, err error) uint64 {
 	return version
 }
 
-// finishHandoff records the time from the scheduled start to the end of the last call.
 func (r *request) finishHandoff(hasSucceeded bool) {
+	r.finishRequest(report.MetricHandoff, hasSucceeded)
+}
+
+// finishRequest records the time from the scheduled start to the end of the last call.
+func (r *request) finishRequest(metric report.Metric, hasSucceeded bool) {
 	shard := r.phase.lockShard(r.shardHint)
 	defer shard.mutex.Unlock()
 	if second := r.generator.findSecond(r.scheduled); hasSucceeded {
-		shard.recordLatency(second, report.MetricHandoff, r.callStart.Sub(r.scheduled))
+		shard.recordLatency(second, metric, r.callStart.Sub(r.scheduled))
 	} else {
-		shard.recordInfiniteLatency(second, report.MetricHandoff)
+		shard.recordInfiniteLatency(second, metric)
 	}
 }

@@ -15,7 +15,7 @@ import (
 
 const (
 	maxDefaultConcurrency = 4096
-	// sampleHandoffRate is the rate, over all generators, of the handoffs that run beside the closed loop.
+	// sampleHandoffRate is the rate, over all generators, of the handoffs that run beside a closed loop or an ensemble.
 	sampleHandoffRate = 100
 	// pipelineDepth is the number of cached reads in flight on one connection.
 	pipelineDepth = 1024
@@ -34,7 +34,7 @@ func (g *generator) runSaturate(ctx context.Context) error {
 	}
 	g.ledger.Reserve(len(jobs.sessions)*keyspace.RankSlotCount + min(g.config.KeyCount, maxReservedDataKeys))
 	concurrency := cmp.Or(g.config.concurrency, min(len(jobs.sessions), maxDefaultConcurrency))
-	sampleHandoffs := []stream{newStream(report.MetricHandoff, sampleHandoffRate/float64(g.config.GeneratorCount), callSource{jobs.sessions, jobs.planHandoff}.runBlocking)}
+	sampleHandoffs := []stream{jobs.newHandoffSample()}
 	stages := []struct {
 		description report.Phase
 		concurrency int
@@ -78,6 +78,11 @@ func (g *generator) runSaturate(ctx context.Context) error {
 		}
 	}
 	return nil
+}
+
+func (s *jobSet) newHandoffSample() stream {
+	rate := sampleHandoffRate / float64(s.generator.config.GeneratorCount)
+	return newStream(report.MetricHandoff, rate, callSource{s.sessions, s.planHandoff}.runBlocking)
 }
 
 // planLatestRead is planRead without a token. The answer must cover all that another session has seen.

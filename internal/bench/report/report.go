@@ -25,6 +25,10 @@ const (
 	MetricWatch
 	// MetricRenewal has only failures: the leases that may have been lost.
 	MetricRenewal
+	// MetricJobStart runs from the scheduled start of a job of ensemble until its last rank has read the addresses.
+	MetricJobStart
+	// MetricJobLateness runs from then until its last rank makes its first call.
+	MetricJobLateness
 	metricCount
 )
 
@@ -68,6 +72,7 @@ type Parameters struct {
 	GeneratorCount    int     `json:"generator_count"`
 	ExchangeMode      string  `json:"exchange_mode,omitempty"`
 	ExchangeReads     string  `json:"exchange_reads,omitempty"`
+	OfferedJobRate    float64 `json:"offered_job_starts_per_s,omitempty"`
 	RankCount         int     `json:"ranks,omitempty"`
 }
 
@@ -149,7 +154,8 @@ type Traffic struct {
 	Latencies                                         [metricCount]Latency
 	CommitCount, ReadCount, CheckedCount, FailedCount int64
 	// UnsentCount is the part of FailedCount that the generator did not send.
-	UnsentCount int64
+	UnsentCount   int64
+	JobStartCount int64
 }
 
 // Add adds other's samples and counts.
@@ -161,6 +167,7 @@ func (t *Traffic) Add(other *Traffic) {
 	t.ReadCount += other.ReadCount
 	t.CheckedCount += other.CheckedCount
 	t.FailedCount += other.FailedCount
+	t.JobStartCount += other.JobStartCount
 	t.UnsentCount += other.UnsentCount
 }
 

@@ -30,6 +30,11 @@ type Figures struct {
 	WatchP50   float64 `json:"watch_p50_ms,omitempty"`
 	WatchP99   float64 `json:"watch_p99_ms,omitempty"`
 
+	JobStartP50    float64 `json:"job_start_p50_ms,omitempty"`
+	JobStartP99    float64 `json:"job_start_p99_ms,omitempty"`
+	JobLatenessP99 float64 `json:"job_lateness_p99_ms,omitempty"`
+	JobStartRate   float64 `json:"job_starts_per_s,omitempty"`
+
 	LatenessP50        float64 `json:"lateness_p50_ms"`
 	LatenessP99        float64 `json:"lateness_p99_ms"`
 	LatenessMax        float64 `json:"lateness_max_ms"`
@@ -199,6 +204,11 @@ func (p *Phase) ComputeFigures() Figures {
 		BarrierP99: quantile(MetricBarrier, 0.99),
 		WatchP50:   quantile(MetricWatch, 0.5),
 		WatchP99:   quantile(MetricWatch, 0.99),
+
+		JobStartP50:    quantile(MetricJobStart, 0.5),
+		JobStartP99:    quantile(MetricJobStart, 0.99),
+		JobLatenessP99: quantile(MetricJobLateness, 0.99),
+		JobStartRate:   math.Round(perSecond(float64(p.Traffic.JobStartCount))),
 
 		LatenessP50:        quantile(MetricLateness, 0.5),
 		LatenessP99:        quantile(MetricLateness, 0.99),

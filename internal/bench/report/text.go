@@ -50,6 +50,10 @@ func (s *Summary) String() string {
 		addLine("other jobs", "handoff p99 %s ms, its lateness p99 %s ms; %d calls failed during the exchanges",
 			FormatFigure(s.HandoffP99), FormatFigure(s.HandoffLatenessP99), *s.OtherJobsFailedCount)
 	}
+	if s.JobStartP50 != 0 {
+		addLine("job start", "p50 %s ms, p99 %s ms, lateness p99 %s ms, %.0f jobs/s",
+			FormatFigure(s.JobStartP50), FormatFigure(s.JobStartP99), FormatFigure(s.JobLatenessP99), s.JobStartRate)
+	}
 	addOptional("recovery", "%s s", s.RecoverySeconds)
 	addOptional("fetch ratio", "%s copies for each top-level broker", s.MemberFetchRatio)
 	addOptional("cached read", "%s broker CPU seconds per million", s.CachedReadCPUSeconds)
