@@ -163,8 +163,10 @@ func (c *cluster) Dial(context.Context, int) (target.Connection, error) {
 }
 
 var emulations = map[target.Call]string{
-	target.CallFence:     target.FenceEmulation,
-	target.CallAllgather: target.AllgatherEmulation,
+	target.CallFence:      target.FenceEmulation,
+	target.CallAllgather:  target.AllgatherEmulation,
+	target.CallMoveFirst:  "a range and nested conditional transactions, repeated if all their keys are gone",
+	target.CallMovePrefix: "a listing and a transaction that compares the whole prefix, repeated after each conflict",
 }
 
 func (*cluster) DescribeEmulation(call target.Call) string { return emulations[call] }

@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/bench"
 	"holloway.example/rootcast/internal/bench/report"
+	"holloway.example/rootcast/internal/testcluster"
 )
 
 // TestMain lets the test executable act as the etcd servers that it starts.
@@ -20,13 +21,15 @@ func TestMain(m *testing.M) {
 }
 
 func TestWorkloadsHaveNoViolation(t *testing.T) {
-	for _, workload := range []string{"jobs", "exchange", "storm", "saturate"} {
+	testcluster.SkipIfShort(t)
+	for _, workload := range []string{"jobs", "exchange", "ensemble", "scheduler", "storm", "saturate"} {
 		t.Run(workload, func(t *testing.T) {
 			var output bytes.Buffer
 			program := bench.Program{TargetName: "etcd", Open: openCluster, Output: &output, ErrorOutput: t.Output()}
 			status := program.Run(t.Context(), []string{
 				"run", "--json", "--workload", workload, "--brokers=2", "--sessions=40", "--keys=1000",
-				"--commit-rate=100", "--read-rate=500", "--duration=1s", "--warmup=0s", "--timeout=2m",
+				"--commit-rate=100", "--read-rate=500", "--duration=1s", "--warmup=0s", "--timeout=2m", "--deadline=5m",
+				"--queue-length=200", "--workers=80", "--contenders=20",
 			})
 			var summary report.Summary
 			if err := json.Unmarshal(output.Bytes(), &summary); err != nil || status != 0 || summary.ReadRate == 0 {

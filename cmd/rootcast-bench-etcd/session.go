@@ -145,11 +145,15 @@ func (s session) List(ctx context.Context, prefix string, _ uint64) ([]kv.Entry,
 	matches := slices.DeleteFunc(response.Get().Kvs, func(match *mvccpb.KeyValue) bool {
 		return bytes.HasSuffix(match.Key, []byte(arrivalsSuffix)) || bytes.HasSuffix(match.Key, []byte(releaseSuffix))
 	})
+	return s.convertEntries(matches, response.Get().Header.Revision), nil
+}
+
+func (s session) convertEntries(matches []*mvccpb.KeyValue, revision int64) []kv.Entry {
 	entries := make([]kv.Entry, len(matches))
 	for index, match := range matches {
-		entries[index] = s.convertEntry(string(match.Key), matches[index:], response.Get().Header.Revision)
+		entries[index] = s.convertEntry(string(match.Key), matches[index:], revision)
 	}
-	return entries, nil
+	return entries
 }
 
 // Barrier counts arrivals in the version of one key, so that an arrival costs one

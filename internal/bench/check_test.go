@@ -22,6 +22,7 @@ type fault struct {
 	alterPipelinedEntry func(entry *kv.Entry)
 	alterBarrier        func(version uint64) uint64
 	alterGather         func(values [][]byte)
+	wrapScheduler       func(target.Session, target.Scheduler) target.Scheduler
 	// skipsBarrier, if it returns true, makes that barrier release its callers at once.
 	skipsBarrier func(name string) bool
 	// alterCommit applies only to commits of one key.

@@ -60,21 +60,22 @@ type config struct {
 	report.Parameters
 	cluster target.Options
 
-	duration, warmup, timeout, hopDelay    time.Duration
-	connectionsPerBroker, concurrency      int
-	generatorIndex                         int
-	watchCount, leaseCount                 int
-	leaseTTL                               time.Duration
-	startTime                              time.Time
-	outputPath, profileDirectory           string
-	summaryPath                            string
-	phases, metricsEndpoints               []string
-	metricsInterval                        time.Duration
-	heavyConnectionCount                   int
-	reusesKeys                             bool
-	deadline                               time.Duration
-	exchangePlacement                      string
-	rankProcessCount, allgatherCallerCount int
+	duration, warmup, timeout, hopDelay      time.Duration
+	connectionsPerBroker, concurrency        int
+	generatorIndex                           int
+	watchCount, leaseCount                   int
+	leaseTTL                                 time.Duration
+	startTime                                time.Time
+	outputPath, profileDirectory             string
+	summaryPath                              string
+	phases, metricsEndpoints                 []string
+	metricsInterval                          time.Duration
+	heavyConnectionCount                     int
+	reusesKeys                               bool
+	deadline                                 time.Duration
+	queueLength, workerCount, contenderCount int
+	exchangePlacement                        string
+	rankProcessCount, allgatherCallerCount   int
 }
 
 func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
@@ -83,8 +84,8 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.StringVar(&c.Target, "target", defaultTarget, "store to measure: rootcast or etcd")
 	flags.Uint64Var(&c.Seed, "seed", 1, "seed of the values and the request schedule")
 	flags.IntVar(&c.KeyCount, "keys", 0, "keys to load (default: the scale's)")
-	flags.DurationVar(&c.duration, "duration", 0, "measured time, or that of each slowdown of degraded and each activity of noisy (default: the workload's or the scale's)")
-	flags.StringSliceVar(&c.phases, "phases", nil, "slowdowns of degraded or activities of noisy, by name or by one word of it, such as leader_delay,relay,cpu (default: all)")
+	flags.DurationVar(&c.duration, "duration", 0, "measured time, or that of each of --phases (default: the workload's or the scale's)")
+	flags.StringSliceVar(&c.phases, "phases", nil, "slowdowns of degraded, activities of noisy or operations of scheduler, by name or by one word of it, such as leader_delay,relay,cpu (default: all)")
 	flags.DurationVar(&c.warmup, "warmup", 0, "unmeasured time before it (default: the scale's)")
 	flags.DurationVar(&c.timeout, "timeout", 10*time.Second, "time after which a request fails")
 	flags.DurationVar(&c.deadline, "deadline", 0, "time after which the whole run writes all stacks and fails (default: 20m, plus a multiple of --duration)")
@@ -104,6 +105,9 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.StringVar(&c.exchangePlacement, "exchange-placement", placementAll, "its brokers: all, or relay (the children of the first relay)")
 	flags.IntVar(&c.allgatherCallerCount, "allgather-callers", 1, "its callers of allgather on each broker, each for an equal share of the ranks")
 	flags.IntVar(&c.rankProcessCount, "rank-processes", automaticProcessCount, "its processes, at most one for each broker; 0 for the generator's own, or -1 for one for each 12,500 ranks")
+	flags.IntVar(&c.queueLength, "queue-length", 100_000, "jobs in the queue of scheduler")
+	flags.IntVar(&c.workerCount, "workers", 200, "workers that claim them")
+	flags.IntVar(&c.contenderCount, "contenders", 1000, "contenders for the lock in its phase lock_many")
 	flags.IntVar(&c.heavyConnectionCount, "heavy-connections", 200, "connections that send the largest commits in noisy")
 	flags.DurationVar(&c.hopDelay, "hop-delay", 50*time.Millisecond, "delay that lag and restart inject at each hop")
 	flags.IntVar(&c.watchCount, "watches", 100_000, "idle watches in the second half of watch")
@@ -238,6 +242,9 @@ func (c *config) validate(selected workload) error {
 		checkRange("warmup", c.warmup, 0, time.Hour),
 		checkRange("timeout", c.timeout, time.Millisecond, report.MaxLatency),
 		checkRange("deadline", c.deadline, time.Millisecond, math.MaxInt64),
+		checkRange("queue-length", c.queueLength, newestJobCount, keyspace.IndexLimit),
+		checkRange("workers", c.workerCount, 1, maxInFlightCount),
+		checkRange("contenders", c.contenderCount, 1, maxInFlightCount),
 		checkRange("watches", c.watchCount, 0, keyspace.IndexLimit),
 		checkRange("leases", c.leaseCount, 0, keyspace.IndexLimit),
 		checkRange("heavy-connections", c.heavyConnectionCount, 1, maxInFlightCount),
@@ -254,6 +261,8 @@ func (c *config) validate(selected workload) error {
 		return fmt.Errorf("--workload %s stops and starts nodes, so it cannot use --endpoints", c.Workload)
 	case !c.isAttached() && (c.Scale == "full" || c.Scale == "exascale"):
 		return fmt.Errorf("--scale %s needs --endpoints of a cluster on many machines", c.Scale)
+	case c.GeneratorCount > 1 && c.Workload == "scheduler":
+		return errors.New("--workload scheduler checks its claims and locks in one process, so it needs --generator-count 1")
 	case c.GeneratorCount > 1 && (!c.isAttached() || c.outputPath+c.summaryPath == ""):
 		return fmt.Errorf("--generator-count %d needs --endpoints and --output or --output-summary", c.GeneratorCount)
 	case c.outputPath != "" && c.outputPath == c.summaryPath:

@@ -59,15 +59,8 @@ func (s *ensembleSlot) runJob(r *request) bool {
 	g.checkBarrier(started.Prefix()+exchangeBarrierName, outcome.Written, outcome.Released)
 	if hasStarted {
 		started.startVersion = s.sessions[0].floor.Load()
-		r.countJobStart()
+		r.countCompletion(func(traffic *report.Traffic) { traffic.JobStartCount++ })
 	}
 	s.deleteJob(r, started)
 	return hasStarted
-}
-
-// countJobStart counts a completion, which belongs to the current phase.
-func (r *request) countJobStart() {
-	shard := r.generator.phase.Load().lockShard(r.shardHint)
-	defer shard.mutex.Unlock()
-	shard.traffic.JobStartCount++
 }

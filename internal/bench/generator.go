@@ -8,6 +8,7 @@ import (
 	"log/slog"
 	"math/rand/v2"
 	"os"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -56,6 +57,10 @@ var workloads = map[string]workload{
 	"cold":        {run: (*generator).runCold, needsRelays: true, flagDefaults: map[string]string{"warmup": "0s", "duration": "30s"}},
 	"restart-job": {run: (*generator).runRestartJob, hasLargeJob: true, exchangesAddresses: true},
 	"ensemble":    {run: (*generator).runEnsemble, exchangesAddresses: true, garbageFactor: 8},
+	"scheduler": {
+		run: (*generator).runScheduler, garbageFactor: 8,
+		phaseNames: listSchedulerPhaseNames(), flagDefaults: map[string]string{"duration": "10s", "warmup": "2s"},
+	},
 	"noisy": {
 		run: (*generator).runNoisy, needsRelays: true, garbageFactor: 32,
 		phaseNames: heavyActivityNames, flagDefaults: map[string]string{"duration": "15s"},
@@ -235,8 +240,9 @@ func (g *generator) addNote(note string) {
 
 // noteEmulation adds a note if the target lacks call.
 func (g *generator) noteEmulation(call target.Call) {
-	if description := g.cluster.DescribeEmulation(call); description != "" {
-		g.addNote(fmt.Sprintf("%s is emulated by %s", call, description))
+	description := g.cluster.DescribeEmulation(call)
+	if note := fmt.Sprintf("%s is emulated by %s", call, description); description != "" && !slices.Contains(g.result.Notes, note) {
+		g.addNote(note)
 	}
 }
 

@@ -145,10 +145,19 @@ func (r *request) finishCall(metric report.Metric, answerCount int, err error) b
 		shard.traffic.CommitCount++
 	case report.MetricRead:
 		shard.traffic.ReadCount += int64(answerCount)
+	case report.MetricOperation:
+		shard.traffic.OperationCount++
 	default:
 	}
 	shard.mutex.Unlock()
 	return true
+}
+
+// countCompletion applies add to the counts of the current phase.
+func (r *request) countCompletion(add func(*report.Traffic)) {
+	shard := r.generator.phase.Load().lockShard(r.shardHint)
+	defer shard.mutex.Unlock()
+	add(&shard.traffic)
 }
 
 // finishCommit records the outcome of r.call, and checks that its version is above the

@@ -29,6 +29,8 @@ const (
 	MetricJobStart
 	// MetricJobLateness runs from then until its last rank makes its first call.
 	MetricJobLateness
+	// MetricOperation is the operation that a phase of scheduler measures.
+	MetricOperation
 	metricCount
 )
 
@@ -154,8 +156,10 @@ type Traffic struct {
 	Latencies                                         [metricCount]Latency
 	CommitCount, ReadCount, CheckedCount, FailedCount int64
 	// UnsentCount is the part of FailedCount that the generator did not send.
-	UnsentCount   int64
-	JobStartCount int64
+	UnsentCount int64
+	// ConflictCount is the commits that failed before the OperationCount operations succeeded.
+	OperationCount, ConflictCount int64
+	JobStartCount                 int64
 }
 
 // Add adds other's samples and counts.
@@ -168,6 +172,8 @@ func (t *Traffic) Add(other *Traffic) {
 	t.CheckedCount += other.CheckedCount
 	t.FailedCount += other.FailedCount
 	t.JobStartCount += other.JobStartCount
+	t.OperationCount += other.OperationCount
+	t.ConflictCount += other.ConflictCount
 	t.UnsentCount += other.UnsentCount
 }
 

@@ -35,6 +35,11 @@ type Figures struct {
 	JobLatenessP99 float64 `json:"job_lateness_p99_ms,omitempty"`
 	JobStartRate   float64 `json:"job_starts_per_s,omitempty"`
 
+	OperationP50          float64 `json:"operation_p50_ms,omitempty"`
+	OperationP99          float64 `json:"operation_p99_ms,omitempty"`
+	OperationRate         float64 `json:"operations_per_s,omitempty"`
+	ConflictsPerOperation float64 `json:"conflicts_per_operation,omitempty"`
+
 	LatenessP50        float64 `json:"lateness_p50_ms"`
 	LatenessP99        float64 `json:"lateness_p99_ms"`
 	LatenessMax        float64 `json:"lateness_max_ms"`
@@ -209,6 +214,11 @@ func (p *Phase) ComputeFigures() Figures {
 		JobStartP99:    quantile(MetricJobStart, 0.99),
 		JobLatenessP99: quantile(MetricJobLateness, 0.99),
 		JobStartRate:   math.Round(perSecond(float64(p.Traffic.JobStartCount))),
+
+		OperationP50:          quantile(MetricOperation, 0.5),
+		OperationP99:          quantile(MetricOperation, 0.99),
+		OperationRate:         perSecond(float64(p.Traffic.OperationCount)),
+		ConflictsPerOperation: divide(float64(p.Traffic.ConflictCount), float64(p.Traffic.OperationCount)),
 
 		LatenessP50:        quantile(MetricLateness, 0.5),
 		LatenessP99:        quantile(MetricLateness, 0.99),

@@ -54,6 +54,9 @@ func (s *Summary) String() string {
 		addLine("job start", "p50 %s ms, p99 %s ms, lateness p99 %s ms, %.0f jobs/s",
 			FormatFigure(s.JobStartP50), FormatFigure(s.JobStartP99), FormatFigure(s.JobLatenessP99), s.JobStartRate)
 	}
+	if len(s.Phases) == 0 && s.OperationP50 != 0 {
+		addLine("operation", "%s", s.formatOperations())
+	}
 	addOptional("recovery", "%s s", s.RecoverySeconds)
 	addOptional("fetch ratio", "%s copies for each top-level broker", s.MemberFetchRatio)
 	addOptional("cached read", "%s broker CPU seconds per million", s.CachedReadCPUSeconds)
@@ -103,10 +106,24 @@ func formatWithRatio(value, ratio float64) string {
 	return fmt.Sprintf("%s (%.1fx)", FormatFigure(value), ratio)
 }
 
+func (f *Figures) formatOperations() string {
+	text := fmt.Sprintf("%.0f operations/s, p50 %s ms, p99 %s ms", f.OperationRate, FormatFigure(f.OperationP50), FormatFigure(f.OperationP99))
+	if f.ConflictsPerOperation != 0 {
+		text += fmt.Sprintf(", %.1f conflicts each", f.ConflictsPerOperation)
+	}
+	if f.WatchP99 != 0 {
+		text += fmt.Sprintf(", delivery p99 %s ms", FormatFigure(f.WatchP99))
+	}
+	return text
+}
+
 func (p PhaseSummary) formatRow() string {
 	var details []string
 	if p.Note != "" {
 		details = append(details, p.Note)
+	}
+	if p.OperationP50 != 0 {
+		details = append(details, p.formatOperations())
 	}
 	if slowed := p.SlowedSessions; slowed != nil {
 		details = append(details, fmt.Sprintf("its sessions: handoff p99 %s, read p99 %s, %d failed",
