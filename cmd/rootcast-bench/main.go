@@ -16,8 +16,6 @@ import (
 	"holloway.example/rootcast/internal/devcluster"
 )
 
-const etcdProgramName = "rootcast-bench-etcd"
-
 func main() {
 	ctx, arguments := context.Background(), os.Args[1:]
 	// The benchmark starts its cluster's nodes from this executable.
@@ -26,7 +24,7 @@ func main() {
 	}
 	program := bench.Program{
 		TargetName: "rootcast", Open: rootcast.Open,
-		Delegates: map[string]func(context.Context) error{"etcd": executeEtcdProgram},
+		Delegates: map[string]func(context.Context, string) error{"etcd": executePeerProgram, "valkey": executePeerProgram},
 		Output:    os.Stdout, ErrorOutput: os.Stderr,
 	}
 	status := program.Run(ctx, arguments)
@@ -34,17 +32,18 @@ func main() {
 	os.Exit(status)
 }
 
-// executeEtcdProgram builds the etcd target, which is a module of its own, from
+// executePeerProgram builds the target of a peer, which is a module of its own, from
 // the checkout that this program was built from, and replaces this process with it.
-func executeEtcdProgram(ctx context.Context) error {
+func executePeerProgram(ctx context.Context, targetName string) error {
+	programName := "rootcast-bench-" + targetName
 	_, sourcePath, _, _ := runtime.Caller(0)
-	moduleDirectory := filepath.Join(filepath.Dir(sourcePath), "..", etcdProgramName)
-	binary := filepath.Join(moduleDirectory, etcdProgramName)
+	moduleDirectory := filepath.Join(filepath.Dir(sourcePath), "..", programName)
+	binary := filepath.Join(moduleDirectory, programName)
 	fmt.Fprintln(os.Stderr, "building", binary)
 	build := exec.CommandContext(ctx, "go", "build", "-C", moduleDirectory, "-buildvcs=false", "-o", binary)
 	build.Stdout, build.Stderr = os.Stderr, os.Stderr
 	if err := build.Run(); err != nil {
-		return fmt.Errorf("--target etcd needs Go and the source directory %q: %w", moduleDirectory, err)
+		return fmt.Errorf("--target %s needs Go and the source directory %q: %w", targetName, moduleDirectory, err)
 	}
 	return syscall.Exec(binary, append([]string{binary}, os.Args[1:]...), os.Environ())
 }

@@ -33,7 +33,7 @@ type Program struct {
 	TargetName string
 	Open       target.Opener
 	// Delegates maps other targets to functions that run the same command line in their executable.
-	Delegates map[string]func(ctx context.Context) error
+	Delegates map[string]func(ctx context.Context, targetName string) error
 	// Output receives the result, and ErrorOutput the progress and errors.
 	Output, ErrorOutput io.Writer
 }
@@ -97,7 +97,7 @@ func (p *Program) newRunCommand(printResult func(*report.Report) error) *cobra.C
 				return err
 			}
 			if delegate := p.Delegates[settings.Target]; delegate != nil {
-				return delegate(command.Context())
+				return delegate(command.Context(), settings.Target)
 			}
 			if settings.Target != p.TargetName {
 				return fmt.Errorf("--target is %q, which this program does not support", settings.Target)

@@ -81,7 +81,7 @@ type config struct {
 func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 	flags.StringVar(&c.Workload, "workload", "jobs", fmt.Sprint("traffic, one of ", slices.Sorted(maps.Keys(workloads))))
 	flags.StringVar(&c.Scale, "scale", "small", fmt.Sprint("sizes and rates, one of ", slices.Sorted(maps.Keys(scaleDefaults))))
-	flags.StringVar(&c.Target, "target", defaultTarget, "store to measure: rootcast or etcd")
+	flags.StringVar(&c.Target, "target", defaultTarget, "store to measure: rootcast, etcd or valkey")
 	flags.Uint64Var(&c.Seed, "seed", 1, "seed of the values and the request schedule")
 	flags.IntVar(&c.KeyCount, "keys", 0, "keys to load (default: the scale's)")
 	flags.DurationVar(&c.duration, "duration", 0, "measured time, or that of each of --phases (default: the workload's or the scale's)")
