@@ -2,7 +2,9 @@ package bench_test
 
 import (
 	"bytes"
+	"context"
 	"encoding/json"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -116,7 +118,10 @@ func TestGeneratorsMerge(t *testing.T) {
 	const generatorCount = 2
 	common := []string{startCluster(t), "--sessions=100", fmt.Sprint("--generator-count=", generatorCount)}
 	// The second run reads keys that the first one overwrote.
-	for _, arguments := range [][]string{{"--workload=zipf"}, {"--workload=exchange", "--reuse-keys"}, {"--workload=storm"}} {
+	for _, arguments := range [][]string{
+		{"--workload=zipf"}, {"--workload=exchange", "--reuse-keys"}, {"--workload=storm"}, {"--workload=ensemble"},
+		{"--workload=exchange", "--exchange-mode=allgather"}, {"--workload=restart-job", "--exchange-mode=fence", "--rank-processes=2"},
+	} {
 		var paths [generatorCount]string
 		var summaries [generatorCount]report.Summary
 		var generators sync.WaitGroup
@@ -131,9 +136,25 @@ func TestGeneratorsMerge(t *testing.T) {
 		if merged.HandoffCount != summaries[0].HandoffCount+summaries[1].HandoffCount ||
 			merged.CheckedCount != summaries[0].CheckedCount+summaries[1].CheckedCount ||
 			merged.ExchangeSeconds != max(summaries[0].ExchangeSeconds, summaries[1].ExchangeSeconds) ||
-			(merged.ExchangeCount == 1) != (merged.Workload == "exchange") {
+			(merged.ExchangeCount == 1) != (merged.RankCount > 0) {
 			t.Errorf("the merge of\n%s\nand\n%s\nis\n%s", &summaries[0], &summaries[1], &merged)
 		}
+	}
+}
+
+func TestExascaleIsValidForAGeneratorOnEachOf1000Machines(t *testing.T) {
+	var opened target.Options
+	open := func(_ context.Context, options target.Options) (target.Cluster, error) {
+		opened = options
+		return nil, errors.ErrUnsupported
+	}
+	program := bench.Program{TargetName: "rootcast", Open: open, Output: t.Output(), ErrorOutput: t.Output()}
+	program.Run(t.Context(), []string{
+		"run", "--scale=exascale", "--workload=exchange", "--ranks=1000000", "--generator-count=1000", "--generator-index=999",
+		"--endpoints", strings.Repeat("broker.sock,", 11) + "broker.sock", "--output", filepath.Join(t.TempDir(), "result.bin"),
+	})
+	if opened.MemberCount != 5 || opened.BrokerCount != 12_000 {
+		t.Errorf("the cluster was opened with %+v, expected 5 members and 12000 brokers", opened)
 	}
 }
 
