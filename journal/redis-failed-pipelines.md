@@ -46,4 +46,5 @@ With ioredis 5 and 6.2 at their defaults, behind a `ROOTCAST.WAITKEY` that times
 | 60 steady pipelines of 200 kB | 59 succeeded: all but the one with the failure |
 | A failure during `WATCH`, and another client's write | `EXEC` was refused, and its retry succeeded |
 
-`TestRedisDiscardedCommands` runs go-redis with and without its name, and both clients of redis-py 4.3, which sends no name. A release of redis-py that sends one was not available, so the unit tests model it.
+`TestRedisDiscardedCommands` runs go-redis with and without its name, and both clients of redis-py 4.3, which sends no name. A release of redis-py that sends one was not available, so 4.3 was given the name by a connection hook. In 10 runs each of 10 to 50,000 writes, both clients got every reply, and no write was applied.
+The synchronous client's immediate retry always succeeded. From 3,000 writes on, that of `redis.asyncio` failed once, because its pool had not yet seen the end line, and the next succeeded.
