@@ -6,18 +6,12 @@ package admin
 
 import (
 	"encoding/json"
-	"fmt"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
-const (
-	// ProtocolVersion is the first byte of a RequestFrame.
-	ProtocolVersion = 2
-	// ForceProtocolVersion is the version of the protocol that has only ForceFrame.
-	ForceProtocolVersion = 1
-)
+// ProtocolVersion is the first byte of a RequestFrame.
+const ProtocolVersion = 2
 
 // The first byte of a reply frame that is not a wire.Error. No kv.Code has these values.
 const (
@@ -60,29 +54,4 @@ func (m *RequestFrame) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Protocol)
 	c.String(&m.Kind)
 	c.Bytes(&m.Body)
-}
-
-// ForceFrame asks a member to continue its log as the store NewStore. It is sent instead of
-// a RequestFrame, so that members of every release understand it. The reply is the same.
-type ForceFrame struct {
-	Protocol uint8
-	NewStore kv.StoreID
-}
-
-// Code implements wire.Layout.
-func (m *ForceFrame) Code(c *wire.Codec) {
-	wire.Uint(c, &m.Protocol)
-	wire.Uint(c, &m.NewStore)
-}
-
-// ForcedStartLevel is the lowest feature level of a log whose forced recovery needs no kv.MemberStatus.SupportsForcedUpgrade.
-const ForcedStartLevel = 5
-
-// CheckForcedUpgrade refuses the forced recovery of a log with featureLevel if member, which runs, would reuse the lost versions.
-func CheckForcedUpgrade(featureLevel uint32, member kv.MemberStatus) error {
-	if featureLevel >= ForcedStartLevel || member.SupportsForcedUpgrade {
-		return nil
-	}
-	return fmt.Errorf("the log has feature level %d, and member %q does not report release 0.8.0 or later, so it could reuse lost lease IDs; "+
-		"upgrade or stop that member, and repeat this command", featureLevel, member.Name)
 }

@@ -26,19 +26,6 @@ type BackupRequest struct {
 // Kind implements Request.
 func (BackupRequest) Kind() string { return "backup" }
 
-// StoresRequest asks a member without a leader for the stores that its machine has held or heard of.
-// The answer is a []kv.StoreID that starts with those most likely to have running members. Releases up to 0.6.0 refuse it.
-type StoresRequest struct{}
-
-// Kind implements Request.
-func (StoresRequest) Kind() string { return "list-stores" }
-
-// RestoreSourceLevel is the lowest supported feature level of a member that knows RestoreRequest.Source.
-const RestoreSourceLevel = 4
-
-// RestoreFirstVersionLevel is the same for RestoreRequest.FirstVersion and RestoreRequest.EarlierStores.
-const RestoreFirstVersionLevel = 5
-
 // RestoreRequest reserves a member whose data directory is empty, until the call ends. RestoreSteps follow it.
 // An empty data frame acknowledges the request and each step but RestoreCommit, which ends the call.
 type RestoreRequest struct {
@@ -47,12 +34,10 @@ type RestoreRequest struct {
 	Store kv.StoreID `json:"store"`
 	// Members tells, for the name of each member that receives this restore, whether it votes.
 	Members map[string]bool `json:"members"`
-	// Source is the backup's store, which the new one replaces. It is 0 unless every member supports RestoreSourceLevel.
-	Source kv.StoreID `json:"source,omitempty"`
-	// FirstVersion is a lower bound on the new store's version. It is 0 unless every member supports RestoreFirstVersionLevel.
-	FirstVersion uint64 `json:"first_version,omitempty"`
-	// EarlierStores existed before the restore, oldest first, so the new store replaces them too. It has the condition of FirstVersion.
-	EarlierStores []kv.StoreID `json:"earlier_stores,omitempty"`
+	// Generation is the new store's. It must exceed every kv.MemberStatus.CurrentGeneration.
+	Generation uint64 `json:"generation"`
+	// FirstVersion is a lower bound on the new store's version.
+	FirstVersion uint64 `json:"first_version"`
 }
 
 // Kind implements Request.

@@ -1,7 +1,5 @@
 package admin
 
-import "holloway.example/rootcast/internal/kv"
-
 // ChangeProgress is the leader's answer to an AddRequest, RemoveRequest or TransferRequest that it did not refuse.
 //
 // Each of those states a goal, and the leader takes at most one step towards it. The administrator repeats
@@ -13,8 +11,6 @@ type ChangeProgress struct {
 	Leader   string   `json:"leader"`
 	Voters   []string `json:"voters"`
 	Learners []string `json:"learners"`
-	// AcceptsEarlierStores means that the store's feature level allows AddRequest.EarlierStores.
-	AcceptsEarlierStores bool `json:"accepts_earlier_stores,omitempty"`
 }
 
 // AddRequest adds a learner and, unless IsLearner, promotes it once it has caught up.
@@ -22,8 +18,6 @@ type AddRequest struct {
 	Name      string `json:"name"`
 	Address   string `json:"address"`
 	IsLearner bool   `json:"is_learner"`
-	// EarlierStores existed before the request, oldest first.
-	EarlierStores []kv.StoreID `json:"earlier_stores,omitempty"`
 }
 
 // Kind implements Request.

@@ -7,7 +7,6 @@ import (
 	"encoding/json"
 	"errors"
 	"fmt"
-	"path/filepath"
 	"slices"
 	"strings"
 	"sync/atomic"
@@ -19,7 +18,6 @@ import (
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/poll"
-	"holloway.example/rootcast/internal/wire"
 )
 
 const (
@@ -35,9 +33,8 @@ type Client struct {
 	// replyTimeout, unless zero, bounds the wait for each frame of a reply. Set it only for requests that are safe to repeat.
 	replyTimeout time.Duration
 	// memberIndex is the member that callLeader asks first. It follows redirects, and advances past each one that fails.
-	memberIndex  *atomic.Int32
-	storeLogPath string
-	reloader     *reloader // nil unless the client is from LoadWithReload
+	memberIndex *atomic.Int32
+	reloader    *reloader // nil unless the client is from LoadWithReload
 }
 
 // New returns a client of the members in cluster.
@@ -60,9 +57,7 @@ func Load(clusterFile, credentialsFile string) (*Client, error) {
 	if err != nil {
 		return nil, err
 	}
-	client := New(cluster, loaded)
-	client.storeLogPath = filepath.Join(filepath.Dir(credentialsFile), storeLogName)
-	return client, nil
+	return New(cluster, loaded), nil
 }
 
 // dataReceiver receives the payload of each data frame, which is valid only during the call.
@@ -160,17 +155,12 @@ func (c *Client) callMember(ctx context.Context, target config.Member, request a
 	if err != nil {
 		return err
 	}
-	return c.exchangeFrames(ctx, target, frame, receive)
-}
-
-// exchangeFrames sends one frame on a new connection, and reads the reply frames.
-func (c *Client) exchangeFrames(ctx context.Context, target config.Member, request wire.Layout, receive dataReceiver) error {
 	stream, err := c.dialMember(ctx, target)
 	if err != nil {
 		return err
 	}
 	defer stream.close()
 	stream.stallTimeout = c.replyTimeout
-	stream.sendFrame(encodeFrame(nil, request))
+	stream.sendFrame(encodeFrame(nil, frame))
 	return stream.receiveAll(receive)
 }

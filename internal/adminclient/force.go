@@ -6,30 +6,44 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"strings"
 	"sync"
+	"time"
 
 	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/rejoin"
 )
 
-// ForceRecover continues a voter's log as a new store, and returns the voter's name and the store once that serves.
-// It calls onCreated for each store that may exist.
+// ForcedStore is the result of ForceRecover.
+type ForcedStore struct {
+	Store      kv.StoreID
+	Generation uint64
+	// VoterName is the member whose log the store continues.
+	VoterName string
+}
+
+// ForceRecover continues a voter's log as a new store, and returns once that serves.
+// selectedStore, unless 0, is the store to continue, in place of the one that the cluster file names.
 //
 // The log may end with a promotion, which only the new store applies. The promoted member is no founder, and cannot
 // recover unless the founders are a majority of the larger group too. Otherwise another request, which includes it, replaces that store.
-func (c *Client) ForceRecover(ctx context.Context, onCreated func(kv.StoreID)) (string, kv.StoreID, error) {
-	forced, err := c.requestForce(ctx, onCreated)
+func (c *Client) ForceRecover(ctx context.Context, selectedStore kv.StoreID) (ForcedStore, error) {
+	forced, err := c.requestForce(ctx, selectedStore)
 	if err != nil {
-		return "", 0, err
+		return ForcedStore{}, err
 	}
+	var generation uint64
 	hasEnded := c.pollMembers(ctx, func(name string, status kv.Status) bool {
 		if isStoreServing(status.Members, forced.store) {
+			index := slices.IndexFunc(status.Members, func(row kv.MemberStatus) bool { return row.LogEnd.StoreID == forced.store.String() })
+			generation = status.Members[index].LogEnd.Generation
 			return true
 		}
 		// Any other member may have no log, and report the voters of its cluster file.
 		if name == forced.voter.Name && forced.hasGainedVoter(status) {
-			if next, nextErr := c.requestForce(ctx, onCreated); nextErr == nil {
+			if next, nextErr := c.requestForce(ctx, selectedStore); nextErr == nil {
 				forced = next
 			} else if errors.Is(nextErr, kv.ErrOutcomeUnknown) {
 				err = nextErr
@@ -41,43 +55,49 @@ func (c *Client) ForceRecover(ctx context.Context, onCreated func(kv.StoreID)) (
 		err = kv.Errorf(kv.CodeOutcomeUnknown, "member %s created store %s, which did not serve before the timeout; "+
 			`unless "rootcast status" shows a leader, repeat this command`, forced.voter.Name, forced.store)
 	}
-	return forced.voter.Name, forced.store, err
+	return ForcedStore{Store: forced.store, Generation: generation, VoterName: forced.voter.Name}, err
 }
 
-// forcedStore is the result of an accepted admin.ForceFrame.
-type forcedStore struct {
+// forceAttempt is an accepted admin.ForceRequest.
+type forceAttempt struct {
 	store kv.StoreID
 	voter memberReport // of the member that accepted, from before it did
 }
 
-func (f *forcedStore) hasGainedVoter(status kv.Status) bool {
+func (f *forceAttempt) hasGainedVoter(status kv.Status) bool {
 	return status.StoreID == f.store.String() &&
 		slices.ContainsFunc(status.Members, func(row kv.MemberStatus) bool { return row.IsVoter && !f.voter.findRow(row.Name).IsVoter })
 }
 
 // requestForce asks each voter in turn to continue its log as a new store.
 // It stops at an unknown outcome, because two members must never create a store with the same ID.
-func (c *Client) requestForce(ctx context.Context, onCreated func(kv.StoreID)) (*forcedStore, error) {
+func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*forceAttempt, error) {
 	reports := c.collectReports(ctx)
-	if err := checkReports(reports); err != nil {
+	if err := checkReports(reports, c.cluster.StoreGeneration); err != nil {
 		return nil, err
 	}
-	newStore := config.NewStoreID()
+	selection := rejoin.Selection{Store: selectedStore, Generation: c.cluster.StoreGeneration}
+	for _, report := range reports {
+		selection.Generation = max(selection.Generation, report.findRow(report.Name).CurrentGeneration)
+	}
+	if err := checkSelection(selection, reports); err != nil {
+		return nil, err
+	}
+	request := admin.ForceRequest{
+		NewStore: config.NewStoreID(), NewGeneration: config.ComputeNextGeneration(selection.Generation, time.Now()), Selection: selection,
+	}
 	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
 	for _, voter := range reports {
 		if voter.IsLearner {
 			continue
 		}
-		if err := cmp.Or(voter.err, checkUnreachedLogs(&voter, reports), voter.checkRelease()); err != nil {
+		if err := cmp.Or(voter.err, checkUnreachedLogs(selection, &voter, reports)); err != nil {
 			refusals = append(refusals, errors.New("  member "+voter.Name+": "+err.Error()))
 			continue
 		}
-		err := c.exchangeFrames(ctx, voter.Member, &admin.ForceFrame{Protocol: admin.ForceProtocolVersion, NewStore: newStore}, nil)
-		if err == nil || errors.Is(err, kv.ErrOutcomeUnknown) {
-			onCreated(newStore)
-		}
+		err := c.callMember(ctx, voter.Member, request, nil)
 		if err == nil {
-			return &forcedStore{newStore, voter}, nil
+			return &forceAttempt{request.NewStore, voter}, nil
 		} else if errors.Is(err, kv.ErrOutcomeUnknown) {
 			return nil, fmt.Errorf("member %s: %w", voter.Name, err)
 		}
@@ -94,17 +114,6 @@ type memberReport struct {
 	config.Member
 	rows []kv.MemberStatus // the members that it knows; nil if err is set
 	err  error
-	// featureLevel is that of the member's log.
-	featureLevel uint32
-}
-
-// checkRelease keeps the request from a member of an earlier release, which would accept it. Any other checks its peers itself.
-func (r *memberReport) checkRelease() error {
-	own := r.findRow(r.Name)
-	if own.LogEnd.StoreID == "" {
-		return nil // The member refuses.
-	}
-	return admin.CheckForcedUpgrade(r.featureLevel, own)
 }
 
 // findRow returns what the member knows about the one called name.
@@ -126,20 +135,22 @@ func (c *Client) collectReports(ctx context.Context) []memberReport {
 		calls.Go(func() {
 			var status kv.Status
 			err := c.callMember(ctx, member, admin.StatusRequest{}, decodeResult(&status))
-			reports[index] = memberReport{Member: member, rows: status.Members, err: err, featureLevel: status.FeatureLevel}
+			reports[index] = memberReport{Member: member, rows: status.Members, err: err}
 		})
 	}
 	calls.Wait()
 	return reports
 }
 
-// checkReports requires that no member knows a leader, and that a majority of the voters has answered.
-func checkReports(reports []memberReport) error {
+// checkReports requires that no member knows a leader or runs an earlier release, and that a majority of the voters has answered.
+func checkReports(reports []memberReport, fileGeneration uint64) error {
 	var failures []error
 	voterCount := 0
 	for _, report := range reports {
 		if index := slices.IndexFunc(report.rows, func(row kv.MemberStatus) bool { return row.Role == kv.RoleLeader }); index >= 0 {
-			return newLeaderError(report.rows[index], reports)
+			return newLeaderError(report.rows[index], reports, fileGeneration)
+		} else if err := admin.CheckGenerationSupport(report.findRow(report.Name)); err != nil {
+			return fmt.Errorf("nothing changed: %w", err)
 		} else if report.IsLearner {
 			continue
 		}
@@ -156,25 +167,60 @@ func checkReports(reports []memberReport) error {
 }
 
 // newLeaderError refuses a forced recovery beside leader, whose store may be the newer one even if other members hold another.
-func newLeaderError(leader kv.MemberStatus, reports []memberReport) error {
+func newLeaderError(leader kv.MemberStatus, reports []memberReport, fileGeneration uint64) error {
+	if generation := leader.LogEnd.Generation; generation < fileGeneration {
+		return fmt.Errorf("nothing changed: member %q leads store %s of generation %d, and the cluster file names generation %d; "+
+			"copy the file to the members and reload them, which stops that store, and repeat this command",
+			leader.Name, leader.LogEnd.StoreID, generation, fileGeneration)
+	}
 	for _, report := range reports {
 		if store := report.findRow(report.Name).LogEnd.StoreID; store != "" && leader.LogEnd.StoreID != "" && store != leader.LogEnd.StoreID {
 			return fmt.Errorf("nothing changed: member %q leads store %s, and member %q holds store %s; if the first store is current, "+
 				"it needs no recovery; otherwise stop its members, and repeat this command", leader.Name, leader.LogEnd.StoreID, report.Name, store)
 		}
 	}
-	return fmt.Errorf("nothing changed: the store needs no recovery: member %q is its leader", leader.Name)
+	err := fmt.Errorf("nothing changed: the store needs no recovery: member %q is its leader", leader.Name)
+	if generation := leader.LogEnd.Generation; generation > fileGeneration {
+		err = fmt.Errorf("%w; to name that store, set %q at the top of the cluster file", err, config.FormatStoreGeneration(generation))
+	}
+	return err
+}
+
+// checkSelection requires that selection singles out the store of a running member, if any has a log.
+func checkSelection(selection rejoin.Selection, reports []memberReport) error {
+	var holders []string
+	for _, report := range reports {
+		row := report.findRow(report.Name)
+		own := admin.DescribeLog(row)
+		if own == (rejoin.Log{}) {
+			continue
+		} else if !slices.ContainsFunc(reports, func(other memberReport) bool {
+			return errors.Is(selection.CheckLogs(own, admin.DescribeLog(other.findRow(other.Name)), 0), rejoin.ErrStoreNotSelected)
+		}) {
+			return nil
+		}
+		holders = append(holders, fmt.Sprintf("\n  member %s holds store %s of generation %d, at version %d", row.Name, own.Origin.Store, own.Origin.Generation, row.Version))
+	}
+	switch {
+	case holders == nil:
+		return errors.New(`nothing changed: no running member has a log; start one that has, or run "rootcast restore"`)
+	case selection.Store != 0:
+		return fmt.Errorf("nothing changed: no running member holds store %s:%s", selection.Store, strings.Join(holders, ""))
+	}
+	return fmt.Errorf("nothing changed: the current store has generation %d, which does not single out a running member's store:%s\n"+
+		"If a member with the current store is down, start it. Otherwise repeat this command with --store STORE, which gives up the commits of all other stores",
+		selection.Generation, strings.Join(holders, ""))
 }
 
 // checkUnreachedLogs compares the log of voter with those of the running members that it does not reach. It compares the others itself.
-func checkUnreachedLogs(voter *memberReport, reports []memberReport) error {
-	own := voter.findRow(voter.Name).LogEnd
+func checkUnreachedLogs(selection rejoin.Selection, voter *memberReport, reports []memberReport) error {
+	own := admin.DescribeLog(voter.findRow(voter.Name))
 	for _, report := range reports {
-		other := report.findRow(report.Name).LogEnd
-		isCovered := other.StoreID == own.StoreID && cmp.Or(cmp.Compare(own.Term, other.Term), cmp.Compare(own.Index, other.Index)) >= 0
-		if other.StoreID != "" && !isCovered && voter.findRow(report.Name).Role == kv.RoleUnreachable {
+		other := admin.DescribeLog(report.findRow(report.Name))
+		isUnreached := voter.findRow(report.Name).Role == kv.RoleUnreachable
+		if isUnreached && other != (rejoin.Log{}) && selection.CheckLogs(own, other, 0) != nil {
 			return fmt.Errorf("it does not reach member %q, which is running and may have a more recent log (store %s, term %d, index %d); "+
-				"connect the two, or stop that member to give up its commits", report.Name, other.StoreID, other.Term, other.Index)
+				"connect the two, or stop that member to give up its commits", report.Name, other.Origin.Store, other.Last.Term, other.Last.Index)
 		}
 	}
 	return nil

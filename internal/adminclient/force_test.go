@@ -7,10 +7,15 @@ import (
 
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/statemachine"
 )
 
 func buildRow(name, role, store string, index uint64) kv.MemberStatus {
-	return kv.MemberStatus{Name: name, Role: role, LogEnd: kv.LogEnd{StoreID: store, Term: 2, Index: index}}
+	return kv.MemberStatus{
+		Name: name, Role: role, SupportedFeatureLevel: uint32(statemachine.NewestLevel),
+		LogEnd: kv.LogEnd{StoreID: store, OriginStoreID: store, Term: min(index, 1) * 2, Index: index},
+	}
 }
 
 // buildReport returns the report of the member of the first row.
@@ -22,10 +27,10 @@ func TestForceRecoverRefusesLeaderThatAnyMemberReports(t *testing.T) {
 	isolated := buildReport(buildRow("kv1", kv.RoleFollower, "a", 5))
 	absent := memberReport{Member: config.Member{Name: "kv3"}, err: errors.New("connection refused")}
 	follower := buildRow("kv2", kv.RoleFollower, "a", 5)
-	if err := checkReports([]memberReport{isolated, buildReport(follower), absent}); err != nil {
+	if err := checkReports([]memberReport{isolated, buildReport(follower), absent}, 0); err != nil {
 		t.Errorf("without a leader, the error is %v", err)
 	}
-	err := checkReports([]memberReport{isolated, buildReport(follower, buildRow("kv3", kv.RoleLeader, "a", 5)), absent})
+	err := checkReports([]memberReport{isolated, buildReport(follower, buildRow("kv3", kv.RoleLeader, "a", 5)), absent}, 0)
 	if err == nil || !strings.Contains(err.Error(), `"kv3" is its leader`) {
 		t.Errorf("error is %v, expected one that names the leader", err)
 	}
@@ -47,7 +52,7 @@ func TestForceRecoverComparesLogsThatVoterDoesNotReach(t *testing.T) {
 		if test.isReached {
 			voter = buildReport(own, test.other)
 		}
-		if err := checkUnreachedLogs(&voter, []memberReport{voter, buildReport(test.other)}); (err != nil) != test.isRefused {
+		if err := checkUnreachedLogs(rejoin.Selection{}, &voter, []memberReport{voter, buildReport(test.other)}); (err != nil) != test.isRefused {
 			t.Errorf("%s: error is %v, expected a refusal: %t", name, err, test.isRefused)
 		}
 	}

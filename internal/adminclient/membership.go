@@ -35,18 +35,7 @@ func (c *Client) AddMember(ctx context.Context, name string, reportWait WaitRepo
 	if err != nil {
 		return ChangeResult{}, fmt.Errorf("%w: add its name and address there first", err)
 	}
-	request := admin.AddRequest{Name: added.Name, Address: added.Address, IsLearner: added.IsLearner}
-	if stores, err := c.collectEarlierStores(ctx, *added); err != nil {
-		return ChangeResult{}, err
-	} else if len(stores) > 0 {
-		leader, err := c.completeChange(ctx, admin.TransferRequest{}, reportWait)
-		if err != nil {
-			return ChangeResult{}, err
-		} else if leader.AcceptsEarlierStores {
-			request.EarlierStores = stores
-		}
-	}
-	return c.completeChange(ctx, request, reportWait)
+	return c.completeChange(ctx, admin.AddRequest{Name: added.Name, Address: added.Address, IsLearner: added.IsLearner}, reportWait)
 }
 
 // RemoveMember removes a voter or a learner.

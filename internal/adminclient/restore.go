@@ -19,13 +19,12 @@ const (
 	restoreStepRecordCount = 1 << 14
 )
 
-// RestoreBackup creates store from a backup on every member, waits until it serves, and returns its first token.
+// RestoreBackup creates store from a backup on every member, waits until it serves, and returns its first token and its generation.
 // It calls onVerified once all members have verified the backup, before any of them writes it.
-func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, recordedStores []kv.StoreID, onVerified func()) (kv.Token, error) {
+func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, onVerified func()) (kv.Token, uint64, error) {
 	var upload restoreUpload
 	defer upload.close()
-	saved := reader.Description.Token
-	request, err := c.buildRestoreRequest(ctx, store, saved.Store, recordedStores)
+	request, err := c.buildRestoreRequest(ctx, store)
 	if err == nil {
 		err = upload.reserveMembers(ctx, c, request)
 	}
@@ -33,27 +32,25 @@ func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store
 		err = upload.sendBackup(reader)
 	}
 	if err != nil {
-		return kv.Token{}, fmt.Errorf("nothing was restored: %w", err)
+		return kv.Token{}, 0, fmt.Errorf("nothing was restored: %w", err)
 	}
 	onVerified()
 	if err = upload.commit(); err == nil {
 		err = c.waitForStore(ctx, store)
 	}
 	if err != nil {
-		return kv.Token{}, kv.Errorf(kv.CodeOutcomeUnknown, `%v; unless "rootcast status" shows a leader of store %s, `+
+		return kv.Token{}, 0, kv.Errorf(kv.CodeOutcomeUnknown, `%v; unless "rootcast status" shows a leader of store %s, `+
 			"empty the data directories of all members and restore again", err, store)
 	}
-	return kv.Token{Store: store, Version: max(saved.Version, request.FirstVersion)}, nil
+	return kv.Token{Store: store, Version: max(reader.Description.Token.Version, request.FirstVersion)}, request.Generation, nil
 }
 
-// buildRestoreRequest sets only the fields that every member supports.
-func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.StoreID, recordedStores []kv.StoreID) (admin.RestoreRequest, error) {
-	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}, Source: source}
+func (c *Client) buildRestoreRequest(ctx context.Context, store kv.StoreID) (admin.RestoreRequest, error) {
+	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}, FirstVersion: kv.ComputeFirstVersion(time.Now())}
 	for _, target := range c.cluster.Members {
 		request.Members[target.Name] = !target.IsLearner
 	}
-	request.FirstVersion = kv.ComputeFirstVersion(time.Now())
-	var reportedStores [][]kv.StoreID
+	generation := c.cluster.StoreGeneration
 	err := c.visitStartingMembers(ctx, func(target config.Member) error {
 		stream, err := c.openStream(ctx, target, admin.StatusRequest{})
 		if err != nil {
@@ -64,25 +61,11 @@ func (c *Client) buildRestoreRequest(ctx context.Context, store, source kv.Store
 		if err := stream.receiveAll(decodeResult(&status)); err != nil {
 			return err
 		}
-		for _, member := range status.Members {
-			if member.Name == target.Name && member.SupportedFeatureLevel < admin.RestoreSourceLevel {
-				request.Source = 0
-			}
-			if member.Name == target.Name && member.SupportedFeatureLevel < admin.RestoreFirstVersionLevel {
-				request.FirstVersion = 0
-			}
-		}
-		storesStream, err := c.openStream(ctx, target, admin.StoresRequest{})
-		if err != nil {
-			return err
-		}
-		stores, err := storesStream.receiveStores()
-		reportedStores = append(reportedStores, stores)
-		return err
+		generation = max(generation, status.FindCurrentGeneration())
+		report := memberReport{rows: status.Members}
+		return admin.CheckGenerationSupport(report.findRow(target.Name))
 	})
-	if request.FirstVersion != 0 {
-		request.EarlierStores = mergeStores(recordedStores, reportedStores...)
-	}
+	request.Generation = config.ComputeNextGeneration(generation, time.Now())
 	return request, err
 }
 

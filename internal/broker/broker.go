@@ -29,9 +29,11 @@ const leafPendingBytes = event.MaxFrameBytes + 4<<20
 type Config struct {
 	// Parents lists the parent and its fallbacks, in order of preference.
 	Parents []event.Endpoint
-	Server  server.Options
-	Random  *rand.Rand
-	Role    role.Role
+	// StoreGeneration is that of the cluster file. The broker adopts no lower one.
+	StoreGeneration uint64
+	Server          server.Options
+	Random          *rand.Rand
+	Role            role.Role
 	// MemberChildCount is the number of brokers that send commits to the leader, and so share its packet rate.
 	MemberChildCount int
 	// MinCommitWindow scales the least limits of both send windows. Zero selects the default, and a small value exercises their queues.
@@ -133,7 +135,8 @@ func (b *Broker) adoptParent(welcome *wire.Welcome, policy *kv.Policy, isFaster 
 	} else if b.config.FilterAnnouncements && !keepsEntries {
 		b.hasUncoveredEntries = true
 	}
-	b.server.Head.ReplacedStores = welcome.ReplacedStores
+	// A relay of release 0.8.0 omits the generation.
+	b.server.Head.Succession.Generation = max(b.server.Head.Succession.Generation, welcome.Succession.Generation)
 	if welcome.Store == previousStore {
 		// The announcement that follows has the changes since this broker's version.
 		return

@@ -7,6 +7,7 @@ import (
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/wire"
 )
 
 func (w *testWorld) expectLeafStore(expected kv.StoreID) {
@@ -17,12 +18,21 @@ func (w *testWorld) expectLeafStore(expected kv.StoreID) {
 	}
 }
 
-func TestBrokerNeverReturnsToStoreThatItLeft(t *testing.T) {
+// startSuccessor starts a member of a store that has generation and members.
+func (w *testWorld) startSuccessor(name string, store kv.StoreID, generation uint64, members string) *scriptedMember {
+	member := w.startMember(name, store)
+	member.server.Head.Succession = wire.Succession{Generation: generation, Members: members}
+	return member
+}
+
+func TestBrokerNeverReturnsToLowerGeneration(t *testing.T) {
 	w := newTestWorld(t)
-	old, restored := w.startMember("old", 1), w.startMember("restored", 2)
+	old, restored := w.startMember("old", 1), w.startSuccessor("restored", 2, 1, "old restored")
+	restored.process.SetPaused(true)
 	w.startBroker("leaf", broker.Config{}, "old", "restored")
 	w.expectLeafStore(1)
 	old.process.SetPaused(true)
+	restored.process.SetPaused(false)
 	w.expectLeafStore(2)
 	old.process.SetPaused(false)
 	restored.process.Kill(false)
@@ -32,14 +42,36 @@ func TestBrokerNeverReturnsToStoreThatItLeft(t *testing.T) {
 func TestNewBrokerRefusesReplacedStore(t *testing.T) {
 	w := newTestWorld(t)
 	w.startMember("old", 1)
-	restored := w.startMember("restored", 2)
-	restored.server.Head.ReplacedStores = kv.NewStoreList(1)
+	restored := w.startSuccessor("restored", 2, 1, "restored")
 	w.startBroker("relay", broker.Config{}, "restored")
 	w.Run(time.Second)
 	w.startBroker("leaf", broker.Config{}, "relay", "old")
 	w.expectLeafStore(2)
 	restored.process.Kill(false)
 	w.expectLeafStore(2)
+}
+
+func TestBrokerAdoptsNoStoreBelowItsClusterFile(t *testing.T) {
+	w := newTestWorld(t)
+	w.startSuccessor("old", 1, 4, "old")
+	restored := w.startSuccessor("restored", 2, 5, "restored")
+	restored.process.SetPaused(true)
+	w.startBroker("leaf", broker.Config{StoreGeneration: 5}, "old", "restored")
+	w.expectLeafStore(0)
+	restored.process.SetPaused(false)
+	w.expectLeafStore(2)
+}
+
+func TestBrokerFollowsHigherGenerationOnlyWithMostMembersOfItsFile(t *testing.T) {
+	for members, expected := range map[string]kv.StoreID{"kv3 spare1 spare2": 1, "kv2 kv3 spare1": 2} {
+		w := newTestWorld(t)
+		live := w.startMember("kv1", 1)
+		w.startBroker("leaf", broker.Config{}, "kv1", "kv2", "kv3")
+		w.expectLeafStore(1)
+		w.startSuccessor("kv3", 2, 1, members)
+		live.process.Kill(false)
+		w.expectLeafStore(expected)
+	}
 }
 
 func TestResumedRelayMovesNoLeafToItsFormerStore(t *testing.T) {

@@ -1,7 +1,10 @@
 package cli
 
 import (
+	"cmp"
 	"context"
+	"fmt"
+	"strconv"
 
 	"github.com/spf13/cobra"
 
@@ -10,17 +13,19 @@ import (
 )
 
 func newForceRecoverCommand() *cobra.Command {
+	var selectedStore string
 	command := &cobra.Command{
 		Use:   "force-recover",
 		Short: "Resume a store whose members cannot recover automatically; may lose commits",
 		Long: `Resume writes without the members that "status" lists as awaited. The running voter
 with the most recent log continues it under a new store ID, which is printed.
 The command returns once that store serves and the running brokers have adopted it.
+It writes the store's generation to the cluster file: copy that to the members.
 
 Commits that only absent members hold are lost, and all tokens become invalid.
 An absent member moves its data to a quarantine directory when it returns. The command
-refuses if the running members hold stores in no known order, or if a running learner
-has a more recent log: see "backup --data-dir".
+continues the store that the cluster file names, and needs --store for another. It
+refuses if a running learner has a more recent log: see "backup --data-dir".
 
 A majority of the voters must be running, with empty data directories if need be.
 The command changes nothing if the store has a leader.`,
@@ -28,12 +33,18 @@ The command changes nothing if the store has a leader.`,
 		Args:    requireArguments(0, 0),
 	}
 	configureAdminCommand(command, defaultAdminTimeout, func(ctx context.Context, admin *adminclient.Client, _ []string) error {
-		name, newStore, err := admin.ForceRecover(ctx, func(store kv.StoreID) { recordStore(command, admin, store) })
+		store, err := strconv.ParseUint(cmp.Or(selectedStore, "0"), 16, 64)
+		if err != nil || store == 0 && command.Flags().Changed("store") {
+			return fmt.Errorf("--store is %q: expected a store ID of 16 hexadecimal digits", selectedStore)
+		}
+		forced, err := admin.ForceRecover(ctx, kv.StoreID(store))
 		if err != nil {
 			return err
 		}
-		waitForBrokers(ctx, command, admin, newStore)
-		return printSuccessMessage(command, "Member %s continues its log as store %s.", name, newStore)
+		completeReplacement(ctx, command, admin, forced.Store, forced.Generation)
+		return printSuccessMessage(command, "Member %s continues its log as store %s.", forced.VoterName, forced.Store)
 	})
+	command.Flags().StringVar(&selectedStore, "store", "", "`ID` of the store to continue; the commits of all other stores are given up")
+	addStoppedFlag(command)
 	return command
 }

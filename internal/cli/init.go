@@ -41,7 +41,7 @@ admin.pem off the nodes.`,
 				return err
 			}
 			path := filepath.Join(directory, "cluster.toml")
-			cluster, err := config.Initialize(path, &file)
+			cluster, err := config.Initialize(path, &file, config.IssueOptions{})
 			if err == nil {
 				err = syncDirectories(config.CredentialsDirectory(path), filepath.Dir(path))
 			}

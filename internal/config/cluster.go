@@ -17,10 +17,12 @@ import (
 
 // Cluster is a validated cluster file with its ranges expanded. It is immutable.
 type Cluster struct {
-	StoreID    kv.StoreID
-	QuotaBytes uint64 // 0 selects the default
-	Members    []Member
-	Brokers    []Broker // in file order
+	StoreID kv.StoreID
+	// StoreGeneration is that of the current store. No node serves a lower one.
+	StoreGeneration uint64
+	QuotaBytes      uint64 // 0 selects the default
+	Members         []Member
+	Brokers         []Broker // in file order
 
 	relaysByDepth    [][]*Broker
 	memberChildCount int
@@ -56,7 +58,7 @@ func (f *File) Resolve() (*Cluster, error) {
 	if fanout < 1 || fanout > MaxBrokerCount {
 		return nil, fmt.Errorf("fanout is %d: expected 1 to %d", fanout, MaxBrokerCount)
 	}
-	cluster := &Cluster{StoreID: kv.StoreID(storeID), Members: f.Members}
+	cluster := &Cluster{StoreID: kv.StoreID(storeID), StoreGeneration: f.StoreGeneration, Members: f.Members}
 	if f.Quota != "" {
 		cluster.QuotaBytes, err = ParseQuota(f.Quota)
 		if err != nil {

@@ -195,17 +195,17 @@ func TestGroupIsTheSubtreeOfItsFirstBroker(t *testing.T) {
 
 func TestInitializeNeverOverwrites(t *testing.T) {
 	path := filepath.Join(t.TempDir(), "new", "cluster.toml")
-	if _, err := config.Initialize(path, newFile(2, 64)); err == nil {
+	if _, err := config.Initialize(path, newFile(2, 64), config.IssueOptions{}); err == nil {
 		t.Error("accepted 2 members")
 	}
 	if _, err := os.Stat(filepath.Dir(path)); err == nil {
 		t.Error("an invalid file created the output directory")
 	}
-	created, err := config.Initialize(path, newFile(3, 64, config.BrokerRange{Names: "compute[1-2]"}))
+	created, err := config.Initialize(path, newFile(3, 64, config.BrokerRange{Names: "compute[1-2]"}), config.IssueOptions{})
 	if err != nil {
 		t.Fatal(err)
 	}
-	if _, err := config.Initialize(path, newFile(3, 64)); err == nil || !strings.Contains(err.Error(), "already exists") {
+	if _, err := config.Initialize(path, newFile(3, 64), config.IssueOptions{}); err == nil || !strings.Contains(err.Error(), "already exists") {
 		t.Errorf("second Initialize = %v", err)
 	}
 	if loaded, err := config.Load(path); err != nil || !reflect.DeepEqual(loaded, created) {

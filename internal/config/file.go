@@ -29,7 +29,9 @@ type File struct {
 	Format int `toml:"format"`
 	// StoreID names the cluster. The members derive the store's own ID when they first start.
 	StoreID string `toml:"store_id"`
-	Fanout  *int   `toml:"fanout"`
+	// StoreGeneration names the current store. See SetStoreGeneration.
+	StoreGeneration uint64 `toml:"store_generation,omitzero"`
+	Fanout          *int   `toml:"fanout"`
 	// Quota limits the size of all keys and values, such as "16GiB". Only bootstrap reads it.
 	Quota   string        `toml:"quota,omitempty"`
 	Members []Member      `toml:"members"`

@@ -11,7 +11,7 @@ import (
 // Initialize validates file and writes it to path, with a new certificate
 // authority and all credentials in CredentialsDirectory(path). It changes
 // nothing if file is invalid, or if path or that directory exists.
-func Initialize(path string, file *File) (*Cluster, error) {
+func Initialize(path string, file *File, options IssueOptions) (*Cluster, error) {
 	cluster, err := file.Resolve()
 	if err != nil {
 		return nil, err
@@ -39,7 +39,7 @@ func Initialize(path string, file *File) (*Cluster, error) {
 	if err := authority.Save(directory); err != nil {
 		return nil, err
 	}
-	if _, err := cluster.IssueCredentials(directory, IssueOptions{}); err != nil {
+	if _, err := cluster.IssueCredentials(directory, options); err != nil {
 		return nil, err
 	}
 	return cluster, file.Save(path)

@@ -1,6 +1,7 @@
 package config
 
 import (
+	"cmp"
 	"errors"
 	"fmt"
 	"io/fs"
@@ -25,6 +26,8 @@ type IssueOptions struct {
 	ShouldRenew bool
 	// SchedulerPrefix, unless nil, makes each of Names a scheduler of the jobs below it.
 	SchedulerPrefix *string
+	// AreAddressesTemporary keeps the members' addresses out of their certificates.
+	AreAddressesTemporary bool
 }
 
 // IssueCredentials brings the credentials in directory up to date with its authority, and returns
@@ -114,7 +117,15 @@ func (c *Cluster) updateCredentials(
 			return authority.UpdateTrust(current)
 		}
 	}
-	return authority.IssueIdentity(identity, max(generation, minGeneration))
+	// Until a denial, the machine of the previous certificate can still act as the member.
+	var address string
+	if err == nil && generation >= minGeneration {
+		address = current.GetMemberAddress()
+	}
+	if member, err := c.FindMember(identity.Name); err == nil && !options.AreAddressesTemporary {
+		address = cmp.Or(address, member.Address)
+	}
+	return authority.IssueIdentity(identity, max(generation, minGeneration), address)
 }
 
 // ListDeniedNames returns, in order, the names that have a denial and no accepted credentials in directory.

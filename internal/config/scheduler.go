@@ -18,17 +18,27 @@ func (c *Cluster) listIdentities(directory string) map[string]event.Peer {
 	for name, role := range c.listRoles() {
 		identities[name] = event.Peer{Role: role, Name: name}
 	}
-	files, _ := os.ReadDir(directory) // An unreadable directory fails when its authority is loaded.
-	for _, file := range files {
-		name, isCredentials := strings.CutSuffix(file.Name(), ".pem")
-		if _, isKnown := identities[name]; isKnown || !isCredentials {
-			continue
-		}
-		if loaded, err := credentials.LoadIgnoringExpiry(credentials.Path(directory, name)); err == nil && loaded.Identity.Role == event.RoleScheduler && loaded.Identity.Name == name {
-			identities[name] = loaded.Identity
+	for _, loaded := range loadCredentialsExcept(directory, func(name string) bool { return identities[name].Role != "" }) {
+		if loaded.Identity.Role == event.RoleScheduler {
+			identities[loaded.Identity.Name] = loaded.Identity
 		}
 	}
 	return identities
+}
+
+// loadCredentialsExcept returns, in name order, the readable credentials in directory whose names fail isSkipped.
+func loadCredentialsExcept(directory string, isSkipped func(name string) bool) (all []*credentials.Credentials) {
+	files, _ := os.ReadDir(directory) // An unreadable directory fails when its authority is loaded.
+	for _, file := range files {
+		name, isCredentials := strings.CutSuffix(file.Name(), ".pem")
+		if !isCredentials || isSkipped(name) {
+			continue
+		}
+		if loaded, err := credentials.LoadIgnoringExpiry(credentials.Path(directory, name)); err == nil && loaded.Identity.Name == name {
+			all = append(all, loaded)
+		}
+	}
+	return all
 }
 
 // describeScheduler returns the identity of a scheduler that manages the jobs below prefix.

@@ -136,11 +136,11 @@ func (a *Authority) attachTrust(key ed25519.PrivateKey, certificate *x509.Certif
 
 // Issue generates a key and a certificate for name, which must be a valid host name.
 func (a *Authority) Issue(name string, role event.Role, generation uint32) (*Credentials, error) {
-	return a.IssueIdentity(event.Peer{Name: name, Role: role}, generation)
+	return a.IssueIdentity(event.Peer{Name: name, Role: role}, generation, "")
 }
 
-// IssueIdentity is Issue for an identity that may have a prefix.
-func (a *Authority) IssueIdentity(identity event.Peer, generation uint32) (*Credentials, error) {
+// IssueIdentity is Issue for an identity that may have a prefix. memberAddress may be empty.
+func (a *Authority) IssueIdentity(identity event.Peer, generation uint32, memberAddress string) (*Credentials, error) {
 	if err := a.CheckExpiry(); err != nil {
 		return nil, err
 	}
@@ -152,6 +152,9 @@ func (a *Authority) IssueIdentity(identity event.Peer, generation uint32) (*Cred
 	template := newTemplate(pkix.Name{CommonName: name, OrganizationalUnit: []string{string(identity.Role)}})
 	if identity.Prefix != "" {
 		template.Subject.Organization = []string{identity.Prefix}
+	}
+	if memberAddress != "" {
+		template.Subject.Locality = []string{memberAddress}
 	}
 	if generation > 0 {
 		template.Subject.SerialNumber = strconv.FormatUint(uint64(generation), 10)

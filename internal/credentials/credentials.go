@@ -106,6 +106,11 @@ func (d Denials) check(identity event.Peer, generation uint32) error {
 	return nil
 }
 
+// GetMemberAddress returns the address of the machine for which a member's certificate was issued, or "". No handshake checks it.
+func (c *Credentials) GetMemberAddress() string {
+	return strings.Join(c.file.certificates[0].Subject.Locality, "")
+}
+
 // GetExpiry returns when the node's certificate and its issuer's expire.
 func (c *Credentials) GetExpiry() kv.Expiry {
 	issuer := c.file.certificates[1]

@@ -18,6 +18,9 @@ import (
 	"holloway.example/rootcast/internal/gateway/resp"
 )
 
+// issueOptions reflects that each start chooses new ports.
+var issueOptions = config.IssueOptions{AreAddressesTemporary: true}
+
 // prepareDirectory writes the cluster file and the credentials, describes the
 // nodes, and bootstraps the store unless the directory has one.
 func (c *Cluster) prepareDirectory(options *Options) error {
@@ -32,7 +35,10 @@ func (c *Cluster) prepareDirectory(options *Options) error {
 		return fmt.Errorf("directory %q holds a store of %d members, not %d: use the same member count or another directory",
 			c.Directory, len(previous.Members), options.MemberCount)
 	}
-	file := &config.File{Format: config.Format, StoreID: previous.StoreID.String(), Fanout: &options.Fanout, Quota: options.Quota}
+	file := &config.File{
+		Format: config.Format, StoreID: previous.StoreID.String(), StoreGeneration: previous.StoreGeneration,
+		Fanout: &options.Fanout, Quota: options.Quota,
+	}
 	if err := c.assignAddresses(file, options); err != nil {
 		return err
 	}
@@ -51,7 +57,7 @@ func (c *Cluster) prepareDirectory(options *Options) error {
 	if isNewStore {
 		return c.bootstrapStore(file, options.Binary)
 	}
-	if _, err := layout.IssueCredentials(config.CredentialsDirectory(c.ClusterFile), config.IssueOptions{}); err != nil {
+	if _, err := layout.IssueCredentials(config.CredentialsDirectory(c.ClusterFile), issueOptions); err != nil {
 		return err
 	}
 	return file.Save(c.ClusterFile)
@@ -196,7 +202,7 @@ func (c *Cluster) bootstrapStore(file *config.File, binary string) error {
 	if err := c.archiveIncompleteBootstrap(pendingFile); err != nil {
 		return err
 	}
-	if _, err := config.Initialize(pendingFile, file); err != nil {
+	if _, err := config.Initialize(pendingFile, file, issueOptions); err != nil {
 		return fmt.Errorf("directory %q is not a dev cluster: %w", c.Directory, err)
 	}
 	var group errgroup.Group

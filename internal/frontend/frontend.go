@@ -49,7 +49,6 @@ var (
 // New returns a frontend that follows replica. Call it before Replica.Start.
 func New(loop event.Loop, replica *member.Replica, options server.Options, random *rand.Rand) *Frontend {
 	s := &Frontend{loop: loop, replica: replica}
-	options.OnSubscribe = replica.ObserveBrokerStore
 	s.server = server.New(loop, s, options)
 	s.calls.init(loop, replica, random)
 	s.updates.init(loop, s.handleUpdate, s.needsEveryUpdate)
@@ -107,7 +106,7 @@ func (s *Frontend) HealthChanged(health member.Health) {
 	s.loop.Post(func() {
 		s.updates.drainOncePerBatch()
 		previous := s.health
-		s.health, s.server.Head.ReplacedStores = health, health.ReplacedStores
+		s.health, s.server.Head.Succession = health, health.Succession
 		if health.LossCount != previous.LossCount || health.IsServing != previous.IsServing {
 			s.calls.failProposals(noDeadline, "the leader changed")
 			s.publishHead()

@@ -38,6 +38,14 @@ type Status struct {
 	AwaitedMembers []string `json:"awaited_members,omitempty"`
 }
 
+// FindCurrentGeneration returns the highest MemberStatus.CurrentGeneration.
+func (s *Status) FindCurrentGeneration() (generation uint64) {
+	for index := range s.Members {
+		generation = max(generation, s.Members[index].CurrentGeneration)
+	}
+	return generation
+}
+
 // MemberStatus describes one member of the commit group.
 type MemberStatus struct {
 	Name     string `json:"name"`
@@ -53,6 +61,8 @@ type MemberStatus struct {
 	SupportsForcedUpgrade bool `json:"supports_forced_upgrade,omitempty"`
 	// LogEnd is zero for a member that is unreachable or has no log.
 	LogEnd LogEnd `json:"log_end,omitzero"`
+	// CurrentGeneration is the highest generation of a store that the member knows to have been in use.
+	CurrentGeneration uint64 `json:"current_generation,omitempty"`
 	// OtherStoreID is set if the member's log is not of the store that the other rows describe. Its role is then RoleRecovering.
 	OtherStoreID string `json:"other_store_id,omitempty"`
 	// MemoryLimit is the member's own. It is zero for an unreachable member, and for one of release 0.8.0.
@@ -87,4 +97,9 @@ type LogEnd struct {
 	StoreID string `json:"store_id"`
 	Term    uint64 `json:"term"`
 	Index   uint64 `json:"index"`
+	// Generation is that of StoreID.
+	Generation uint64 `json:"generation,omitempty"`
+	// OriginStoreID and OriginGeneration describe the store that wrote the entry. It differs until StoreID has elected a leader.
+	OriginStoreID    string `json:"origin_store_id,omitempty"`
+	OriginGeneration uint64 `json:"origin_generation,omitempty"`
 }

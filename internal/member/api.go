@@ -78,8 +78,10 @@ func (r *Replica) ResumeBarrier(name string, call wire.Resumption) (uint64, wire
 	return r.applier.GetMachine().ResumeBarrier(name, call)
 }
 
-// ObserveBrokerStore records the store of a broker that connects. It is safe from any goroutine.
-func (r *Replica) ObserveBrokerStore(store kv.StoreID) { r.env.SeenStores.AddID(store) }
+// SetStoreGeneration follows a reload of the cluster file. It is safe from any goroutine.
+func (r *Replica) SetStoreGeneration(generation uint64) {
+	r.env.Loop.Post(func() { r.supervisor.SetStoreGeneration(generation) })
+}
 
 // Counters returns the member's counters. It is safe from any goroutine.
 func (r *Replica) Counters() *base.Counters { return &r.env.Counters }

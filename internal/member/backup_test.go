@@ -131,7 +131,7 @@ func prepareRestore(t *testing.T) (c *testCluster, records [][]byte) {
 // uploadRecords returns once the member has verified records, or has ended the call.
 func (m *testMember) uploadRecords(records [][]byte) *streamRecorder {
 	m.cluster.world.Run(time.Second)
-	s := openAdminStream(m, admin.RestoreRequest{Store: restoredStore, Members: map[string]bool{"m1": true, "m2": true, "m3": true}})
+	s := openAdminStream(m, admin.RestoreRequest{Store: restoredStore, Generation: 1, Members: map[string]bool{"m1": true, "m2": true, "m3": true}})
 	s.sendFrame(&admin.RestoreStep{Action: admin.RestoreImport, Records: records})
 	s.sendFrame(&admin.RestoreStep{Action: admin.RestoreVerify})
 	m.cluster.waitUntil("the records are verified", func() bool { return s.dataFrameCount == 3 || s.isClosed })
@@ -164,7 +164,7 @@ func TestAbandonedRestoreReleasesTheMember(t *testing.T) {
 	if err := m.uploadRecords(records[:len(records)-1]).waitForReply(); !errors.Is(err, kv.ErrInvalidArgument) {
 		t.Errorf("a restore that lacks a leaf returned %v, expected %v", err, kv.ErrInvalidArgument)
 	}
-	otherVoters := admin.RestoreRequest{Store: restoredStore, Members: map[string]bool{"m1": true, "m2": false, "m3": false}}
+	otherVoters := admin.RestoreRequest{Store: restoredStore, Generation: 1, Members: map[string]bool{"m1": true, "m2": false, "m3": false}}
 	if err := openAdminStream(m, otherVoters).waitForReply(); !errors.Is(err, kv.ErrInvalidArgument) {
 		t.Errorf("a restore with other voters returned %v, expected %v", err, kv.ErrInvalidArgument)
 	}

@@ -44,9 +44,6 @@ func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *sta
 	return apply.NewApplier(logger).ReplayWholeLog(store)
 }
 
-// StoreHistoryName is the only file of a witness directory that is no witness.
-const StoreHistoryName = storage.HistoryName
-
 // BootstrapIndex is the log index of a new store's first checkpoint. Package rejoin can
 // replace the store's ID until the first election, which every later entry follows.
 const BootstrapIndex = 1

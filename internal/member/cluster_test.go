@@ -20,6 +20,7 @@ import (
 	"holloway.example/rootcast/internal/event/simulated"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/pinshare"
+	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/server"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/tree"
@@ -44,6 +45,9 @@ type testCluster struct {
 	checkpointLogBytes int64
 	lastTag            uint64
 	firstStore         kv.StoreID // the first that any member published
+	// generation is the last of drawGeneration, and selection applies to forceRecover.
+	generation uint64
+	selection  rejoin.Selection
 	// publishedIndex is the highest index at which any member published a new version.
 	publishedIndex uint64
 	// acknowledged holds the version of each key's last acknowledged write.
@@ -58,8 +62,10 @@ type testMember struct {
 	name          string
 	isLearner     bool
 	disk, witness *vfs.MemFS
-	isDiskFull    bool
-	failsRenames  bool
+	// fileGeneration is the generation that the machine's cluster file names.
+	fileGeneration uint64
+	isDiskFull     bool
+	failsRenames   bool
 	// editConfig, unless nil, changes the configuration of each process.
 	editConfig func(*ReplicaConfig)
 	mayDiverge bool
@@ -187,7 +193,7 @@ func (m *testMember) buildConfig() ReplicaConfig {
 		return nil
 	})
 	config := ReplicaConfig{
-		Name: m.name, FS: errorfs.Wrap(m.disk, failWrites), DataDirectory: "/data",
+		Name: m.name, StoreGeneration: m.fileGeneration, FS: errorfs.Wrap(m.disk, failWrites), DataDirectory: "/data",
 		WitnessFS: m.witness, WitnessDirectory: "/witness",
 		Random: rand.New(rand.NewPCG(c.world.Random.Uint64(), 0)), CheckpointLogBytes: c.checkpointLogBytes,
 		ReadWallClock: c.world.ReadWallClock,

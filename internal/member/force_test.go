@@ -40,9 +40,9 @@ func (f *faultRun) hasLeader() bool {
 // forceRecover stops each learner that m names as being ahead, as the refusal says, and restarts it afterwards.
 func (f *faultRun) forceRecover(m *testMember) error {
 	result := errNoResult
-	storeID := kv.StoreID(f.world.Random.Uint64())
+	request := rejoin.ForceRequest{NewStore: kv.StoreID(f.world.Random.Uint64()), NewGeneration: f.drawGeneration(), Selection: f.selection}
 	m.replica.CollectStatus(func(status kv.Status) {
-		m.replica.supervisor.ForceRecover(status, storeID, func(err error) { result = err })
+		m.replica.supervisor.ForceRecover(status, request, func(err error) { result = err })
 	})
 	f.waitUntil("forceRecover returns", func() bool { return !errors.Is(result, errNoResult) })
 	refusal, isLearnerAhead := errors.AsType[*recovery.LearnerAheadError](result)

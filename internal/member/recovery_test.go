@@ -202,9 +202,11 @@ func (r *replyRecorder) HandleFrame(frame []byte) {
 func (m *testMember) requestForce(role event.Role) error {
 	loop := m.cluster.world.NewProcess(event.Peer{Role: role, Name: "operator"}).NewLoop()
 	recorder := &replyRecorder{reply: *wire.NewError(errNoResult)}
+	request, err := admin.NewRequestFrame(admin.ForceRequest{NewStore: newStore})
+	m.cluster.requireNoError(err)
 	loop.Post(func() {
 		loop.Dial(event.Endpoint{Name: m.name, Address: m.name, Service: event.ServiceAdmin}, recorder).
-			Send(new(wire.Codec).Append(nil, &admin.ForceFrame{Protocol: admin.ForceProtocolVersion, NewStore: newStore}))
+			Send(new(wire.Codec).Append(nil, request))
 	})
 	m.cluster.waitUntil("the member replies", func() bool { return recorder.isClosed })
 	if recorder.reply.Cause.Code == kv.CodeOK {

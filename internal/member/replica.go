@@ -5,7 +5,6 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/adminserver"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
@@ -15,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/member/recovery"
 	"holloway.example/rootcast/internal/member/statusquery"
+	"holloway.example/rootcast/internal/wire"
 )
 
 // Observer follows a Replica. Its methods are called from the apply worker or
@@ -39,8 +39,8 @@ type Health struct {
 	// QuorumAge is the time since the last contact with a majority, directly or through the leader,
 	// or the time that a committed entry has been waiting to be applied, whichever is longer.
 	QuorumAge time.Duration
-	// ReplacedStores are those that no broker of this member may return to.
-	ReplacedStores kv.StoreList
+	// Succession is sent to brokers.
+	Succession wire.Succession
 }
 
 // initialQuorumAge is the QuorumAge of a member that has had no contact since it started.
@@ -86,7 +86,6 @@ func newReplica(loop event.Loop, config ReplicaConfig) *Replica {
 	r.supervisor.OnChange, r.supervisor.OnClosed = r.updateHealth, r.finishShutdown
 	env.Suspend, env.Halt = r.supervisor.HandleDiskFailure, r.halt
 	r.status = statusquery.NewCollector(env, r.network, r.disk, r.supervisor)
-	r.supervisor.CollectStatus = r.status.CollectStatus
 	r.pins = &pinshare.Sharer{
 		Env: env, Network: r.network, History: r.applier.History, Applied: &r.pipeline.Applied.Snapshot,
 		IsServing: func() bool { return r.health.IsServing },
@@ -213,7 +212,9 @@ func (r *Replica) tick() {
 
 func (r *Replica) computeHealth() Health {
 	health := Health{LossCount: r.env.Counters.LossCount, QuorumAge: r.env.Loop.Now() - r.network.QuorumTime}
-	health.ReplacedStores = r.disk.Durable.Lineage.ListFenced()
+	if generation := r.disk.Durable.Generation; generation > 0 {
+		health.Succession = wire.Succession{Generation: generation, Members: r.supervisor.GetMemberNames()}
+	}
 	if node := r.supervisor.Node; node != nil {
 		health.IsServing, health.IsLeader, health.HasLeader = r.supervisor.IsServing, node.IsLeader(), node.LeaderID != 0
 		if !node.IsHandingOver() {

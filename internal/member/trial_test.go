@@ -2,7 +2,6 @@ package member
 
 import (
 	"bytes"
-	"encoding/json"
 	"log/slog"
 	"slices"
 	"strings"
@@ -12,8 +11,6 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/peernet"
 )
 
@@ -24,8 +21,9 @@ func TestTrialRestoreDoesNotStopMachinesAddedAfterIt(t *testing.T) {
 	live, store := c.members, c.waitForLeader().snapshot.Store
 	trial := []*testMember{c.startSpare("m4"), c.startSpare("m5"), c.startSpare("m6")}
 	c.members = trial
-	c.restoreEmptyStore(store, trial...)
+	c.restoreEmptyStore(trial...)
 	c.requireConvergence()
+	c.pushClusterFile(trial[2])
 	c.world.Run(time.Second)
 	trialDisk := trial[0].copyDisk()
 	c.members = slices.Clone(live)
@@ -45,7 +43,7 @@ func TestTrialRestoreDoesNotStopMachinesAddedAfterIt(t *testing.T) {
 	for _, m := range trial[:2] {
 		c.members = append(c.members, m)
 		reboot(m, vfs.NewCrashableMem())
-		c.requireNoError(completeChange(c, admin.AddRequest{Name: m.name, Address: m.name, EarlierStores: []kv.StoreID{restoredStore}}))
+		c.requireNoError(completeChange(c, admin.AddRequest{Name: m.name, Address: m.name}))
 	}
 	requireServing("the additions", c.members)
 	for _, m := range c.members {
@@ -79,24 +77,5 @@ func TestTrialRestoreDoesNotStopMachinesAddedAfterIt(t *testing.T) {
 	requireServing("an announcement during a join", c.members)
 	if strings.Contains(log.String(), "store was replaced") {
 		t.Errorf("the trial stopped the joining member:\n%s", &log)
-	}
-
-	network := live[0].replica.network
-	if format := max(network.BuildAnnouncement().Members[0], network.BuildPong(restoredStore).Members[0]); format == membership.NewestFormat {
-		t.Errorf("another store receives member list format %d, which release 0.6.0 rejects", format)
-	}
-}
-
-func TestEmptyMemberReportsStoreOfItsPeers(t *testing.T) {
-	c := startTestCluster(t, 1, 3)
-	c.requireConvergence()
-	spare := c.startSpare("m4")
-	c.world.Run(time.Second)
-	stream := openAdminStream(spare, admin.StoresRequest{})
-	c.requireNoError(stream.waitForReply())
-	var stores []kv.StoreID
-	c.requireNoError(json.Unmarshal(stream.data, &stores))
-	if expected := c.waitForLeader().snapshot.Store; !slices.Contains(stores, expected) {
-		t.Errorf("the member reports stores %v, expected %s", stores, expected)
 	}
 }

@@ -32,6 +32,8 @@ const (
 	maxFrontendCount = 8
 	// stopTimeout bounds a graceful stop, which a stalled disk can block. Exiting without one is safe.
 	stopTimeout = 30 * time.Second
+	// obsoleteHistoryName is a file that releases 0.7.0 and 0.8.0 left in the witness directory.
+	obsoleteHistoryName = "stores"
 )
 
 // MemberOptions configures BootstrapMember and RunMember.
@@ -61,7 +63,7 @@ func BootstrapMember(options MemberOptions) error {
 	}
 	if witnesses, err := os.ReadDir(replicaConfig.WitnessDirectory); err != nil {
 		return err
-	} else if slices.ContainsFunc(witnesses, func(file os.DirEntry) bool { return file.Name() != member.StoreHistoryName }) {
+	} else if slices.ContainsFunc(witnesses, func(file os.DirEntry) bool { return file.Name() != obsoleteHistoryName }) {
 		return fmt.Errorf("refusing to bootstrap %q: witness directory %q shows that member %s was already bootstrapped; "+
 			`start it with "member run", which recovers from its peers`,
 			options.DataDirectory, replicaConfig.WitnessDirectory, options.Name)
@@ -155,7 +157,7 @@ func serveMember(ctx context.Context, options MemberOptions, settings *memberSet
 	running, stopRunning := context.WithCancel(failure)
 	defer stopRunning()
 	defer context.AfterFunc(ctx, stopRunning)()
-	options.serveReloads(running, func() (*credentials.Credentials, error) { return options.reload(authenticator) })
+	options.serveReloads(running, func() (*credentials.Credentials, error) { return options.reload(authenticator, replica) })
 	if failure.Err() != nil {
 		return fmt.Errorf("member %s failed: %w", options.Name, context.Cause(failure))
 	}
@@ -184,12 +186,13 @@ func (o *MemberOptions) loadSettings(isReload bool) (*memberSettings, error) {
 	return &memberSettings{cluster: cluster, credentials: loaded, listenAddress: o.getListenAddress(self.Address)}, err
 }
 
-func (o *MemberOptions) reload(authenticator *transport.Authenticator) (*credentials.Credentials, error) {
+func (o *MemberOptions) reload(authenticator *transport.Authenticator, replica *member.Replica) (*credentials.Credentials, error) {
 	settings, err := o.loadSettings(true)
 	if err != nil {
 		return nil, err
 	}
 	authenticator.Update(settings.credentials, 0)
+	replica.SetStoreGeneration(settings.cluster.StoreGeneration)
 	return settings.credentials, nil
 }
 
@@ -238,6 +241,6 @@ func (o *MemberOptions) buildReplicaConfig(cluster *config.Cluster) (member.Repl
 		Name: o.Name, Members: peers, DialAddresses: o.PeerAddresses, Random: newRandom(), Logger: slog.Default(),
 		FS: newDataFS(), DataDirectory: o.DataDirectory,
 		WitnessFS: vfs.Default, WitnessDirectory: witnessDirectory,
-		CheckpointLogBytes: o.CheckpointBytes,
+		CheckpointLogBytes: o.CheckpointBytes, StoreGeneration: cluster.StoreGeneration,
 	}, nil
 }

@@ -104,17 +104,6 @@ func (m *Machine) hasUnusedBootstrap(disk Disk) bool {
 	return !m.isProvisional && m.state.Bootstrap != Bootstrap{} && m.isInitial(disk) && m.term <= InitialTerm
 }
 
-// DiscardUnusedBootstrap handles the news that another store lists this member among changed members, so that reviseBootstrap
-// may wait for voters that are gone. A disk without a vote or an entry is emptied, and the member then finds its store as any empty one does.
-func (m *Machine) DiscardUnusedBootstrap(disk Disk) Output {
-	var output Output
-	if m.hasUnusedBootstrap(disk) {
-		m.changeStore(State{}, &output)
-		output.DiscardLog = true
-	}
-	return output
-}
-
 // reviseBootstrap replaces a store ID that this member accepted before another voter drew a new nonce, and
 // reports whether it has restarted the protocol. The member has seen no election, so it has nothing to lose.
 func (m *Machine) reviseBootstrap(disk Disk, output *Output) bool {

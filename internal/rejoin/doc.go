@@ -48,6 +48,13 @@
 //
 // A sole voter is its own quorum, so nothing shows that its disk is current. It recovers only by ForceRecover.
 //
+// # Generations
+//
+// A restore or a forced recovery creates a store of a higher generation, which the cluster file then names. A store is current on
+// a member whose file names it, or on which it has served. A member serves no store below the generation of its own file, or below
+// that of a current store on a voter that it dials. It discards its log only for a higher generation that a majority holds.
+// Nothing else orders two stores: where generations do not single out a log, the operator selects it.
+//
 // # Driver contract
 //
 //   - Create a Machine each time storage is opened. Call Tick at once and then every 100 ms
@@ -60,6 +67,7 @@
 //   - Before a Message from the same store, pass its sender's membership to SetMembers if that is newer.
 //     Before a Message or a Raft message, pass its sender's highest reserved epoch to ObserveEpoch.
 //     Likewise pass its sender's State.Recoveries to ObserveRecoveries, and drop the message if IsSuperseded.
+//   - Pass the generation of each confirmed voter that answers a dial with a current store to ObserveGeneration.
 //   - Do not call Tick for an unrecovered sole voter, unless its disk is provisional or it was forced.
 //   - Propose a change only after the previous one is applied. While there are two voters, propose
 //     nothing after a change or an election until that entry is applied.

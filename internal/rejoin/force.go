@@ -20,54 +20,57 @@ type forcedRecovery struct {
 	disk     Disk // the first disk of the new store; zero until it is durable
 }
 
-// ForceRecover continues this member's log as the store newStore, without waiting for a quorum.
+// ForceRequest describes a forced recovery.
+type ForceRequest struct {
+	// NewStore must be random, and never be sent to a second member unless the first has refused it.
+	NewStore kv.StoreID
+	// NewGeneration is a lower bound. The new store also exceeds every generation that the member knows.
+	NewGeneration uint64
+	Selection     Selection
+}
+
+// ForceRecover continues this member's log as a new store, without waiting for a quorum.
 // Acknowledged entries that no answering voter holds are lost.
 //
-// A majority of the voters must answer, with empty disks if need be, and this member's log must provably
-// supersede each of theirs. They join the new store. Every other member discards its log when it returns.
-func (m *Machine) ForceRecover(disk Disk, newStore kv.StoreID) (Output, error) {
-	if err := m.checkForce(disk, newStore); err != nil {
+// A majority of the voters must answer, with empty disks if need be, and this member's log must pass
+// Selection.CheckLogs with each of theirs. They join the new store. Every other member discards its log when it returns.
+func (m *Machine) ForceRecover(disk Disk, request ForceRequest) (Output, error) {
+	request.Selection.Generation = max(request.Selection.Generation, m.GetMinGeneration())
+	if err := m.checkForce(disk, request); err != nil {
 		return Output{}, fmt.Errorf("%w: %w", ErrForceRefused, err)
 	}
 	forced := &forcedRecovery{previousStore: m.state.Store, voters: m.config.Voters, founders: slices.Clone(m.listVoterAnswers())}
 	// The founders may include no member that reserved the epoch of their terms, so the terms count too.
-	epoch, generation := max(m.findHighestEpoch(), ExtractEpoch(max(m.term, disk.Term))), m.state.Generation
+	epoch, generation := max(m.findHighestEpoch(), ExtractEpoch(max(m.term, disk.Term))), max(m.state.Generation, request.Selection.Generation)
 	for _, a := range m.answers {
 		epoch, generation = max(epoch, ExtractEpoch(a.disk.Term)), max(generation, a.disk.Generation)
 	}
-	step := uint64(1)
-	if m.config.NeedsUpgrade != nil && m.config.NeedsUpgrade() {
-		step = upgradeGenerationStep - generation%upgradeGenerationStep
-	}
 	var output Output
-	m.changeStore(State{Store: newStore, Generation: generation + step, Epoch: epoch + 1, Lineage: m.buildLineage(disk)}, &output)
+	m.changeStore(State{
+		Store: request.NewStore, Generation: max(generation+1, request.NewGeneration),
+		Origin: disk.FindOrigin(), OriginTerm: disk.Last.Term, Epoch: epoch + 1,
+	}, &output)
 	m.phase, m.epoch, m.forced = phaseCatchUp, epoch+1, forced
 	m.applyPoll(Disk{}, m.buildPoll(), &output)
 	return output, nil
 }
 
-// HasAnswered reports whether the member with raftID has recently answered a poll. ForceRecover makes such a voter a founder.
-func (m *Machine) HasAnswered(raftID uint64) bool {
-	index := slices.Index(m.polled, raftID)
-	return index >= 0 && m.answers[index].remainingTicks > 0
-}
-
-func (m *Machine) checkForce(disk Disk, newStore kv.StoreID) error {
+func (m *Machine) checkForce(disk Disk, request ForceRequest) error {
 	switch {
-	case newStore == 0 || newStore == m.state.Store:
-		return fmt.Errorf("new store ID %v must differ from 0 and from the current one", newStore)
+	case request.NewStore == 0 || request.NewStore == m.state.Store:
+		return fmt.Errorf("new store ID %v must differ from 0 and from the current one", request.NewStore)
 	case !slices.Contains(m.config.Voters, m.config.ID):
 		return errors.New("this member is a learner; run it on a voter")
 	case m.hasLeader:
 		return errors.New("the commit group has a leader")
-	case m.fencedTicks > 0:
-		return fmt.Errorf("store %s has replaced this member's store %s; run it on a member of the newer one", m.successor, m.state.Store)
 	case !disk.HasLog():
 		return errors.New("this member has no log; run it on a member that has one")
-	case m.hasQuorum(func(Disk) bool { return true }):
+	case !request.Selection.Includes(disk.FindOrigin()):
+		return ErrStoreNotSelected
+	case !m.IsReplaced() && m.hasQuorum(func(Disk) bool { return true }):
 		return errors.New("enough members answer for automatic recovery")
 	}
-	if other, isFound := m.findMajorityStore(); isFound && other.Store != disk.Store {
+	if other, isFound := m.findMajorityStore(); isFound && other.Store != disk.Store && request.Selection.Includes(Origin{other.Store, other.Generation}) {
 		return fmt.Errorf("a majority of the voters holds store %v, and this member holds store %v; "+
 			"restart the holders of the obsolete one with empty data directories", other.Store, disk.Store)
 	}
@@ -78,7 +81,7 @@ func (m *Machine) checkForce(disk Disk, newStore kv.StoreID) error {
 			continue
 		}
 		answerCount++
-		if err := CheckLogOrder(disk, a.disk, voter); err != nil {
+		if err := request.Selection.CheckLogs(disk.DescribeLog(), a.disk.DescribeLog(), voter); err != nil {
 			return err
 		}
 	}
@@ -92,7 +95,7 @@ func (m *Machine) checkForce(disk Disk, newStore kv.StoreID) error {
 // changeStore restarts the protocol with state.
 func (m *Machine) changeStore(state State, output *Output) {
 	m.config.Verdict = VerdictUnknown
-	*m = Machine{config: m.config, state: state}
+	*m = Machine{config: m.config, state: state, reportedGeneration: m.reportedGeneration, reportTicks: m.reportTicks}
 	m.SetMembers(m.config.ID, m.config.Voters, m.config.Learners)
 	output.StopRaft = true
 	m.saveState(output)
@@ -112,7 +115,7 @@ func (m *Machine) sendForce(output *Output) {
 	for index, voter := range m.forced.voters {
 		if founder := m.forced.founders[index]; founder.remainingTicks > 0 && voter != m.config.ID {
 			output.Messages = append(output.Messages, Envelope{To: voter, Message: Message{
-				Kind: KindForce, ReceiverNonce: founder.nonce, Store: m.forced.previousStore, Disk: m.forced.disk,
+				Kind: KindForce, ReceiverNonce: founder.nonce, Store: m.forced.previousStore, Disk: m.forced.disk, AnsweredLast: founder.disk.Last,
 			}})
 		}
 	}
@@ -124,10 +127,10 @@ func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 	first := message.Disk
 	keepsLog := m.state.Store == message.Store && !m.isProvisional
 	switch {
-	case first.Generation <= m.state.Generation:
+	case first.Generation <= m.state.Generation || !m.canJoin(first.Generation):
 	case m.hasLeader:
 		// Only the sender is cut off from the leader.
-	case !keepsLog && !first.supersedes(disk):
+	case !keepsLog && disk.HasLog() && disk.Last != message.AnsweredLast:
 		// This member's store has advanced since it answered.
 	case keepsLog && (disk.Last.Compare(first.Last) > 0 || ExtractEpoch(disk.Term) >= first.Epoch):
 		// The old store has advanced since this member answered.
@@ -135,37 +138,29 @@ func (m *Machine) receiveForce(disk Disk, message Message, output *Output) {
 		// The log can still grow. The next copy of message finds it final.
 		m.changeStore(m.state, output)
 	default:
-		m.changeStore(State{Store: first.Store, Generation: first.Generation, Epoch: first.Epoch, IsDamaged: true, Lineage: first.Lineage}, output)
+		state := first.copyStore()
+		state.Epoch = first.Epoch
+		m.changeStore(state, output)
 		m.phase, m.epoch, m.floor = phaseCatchUp, first.Epoch, first.Last
 		output.DiscardLog = !keepsLog
 		m.applyPoll(Disk{}, m.buildPoll(), output)
 	}
 }
 
-// adoptSuccessorStore discards the log once a majority of undamaged voters reports one store that
-// succeeds this member's. Any store succeeds an empty or provisional disk, and none succeeds an unrelated store.
+// adoptSuccessorStore discards the log once a majority of undamaged voters reports one store that the member can join.
 func (m *Machine) adoptSuccessorStore(output *Output) bool {
 	successor, isFound := m.findMajorityStore()
 	// A Raft ID of 0 means that the store has no such member.
-	if !isFound || m.config.ID == 0 || m.state.Store != 0 && !m.isProvisional && !m.isSuccessor(successor) {
+	if !isFound || m.config.ID == 0 || !m.canJoin(successor.Generation) {
 		return false
 	}
 	m.joinStore(successor, output)
 	return true
 }
 
-// isSuccessor reports whether forced recoveries have led from this member's store to other.
-// Generations alone decide only if this store has no Lineage, and that of other cannot record it: other has none,
-// or descends from a forced upgrade, which writes none if Config.NeedsOldFormat holds.
-func (m *Machine) isSuccessor(other State) bool {
-	followsUpgrade := other.Generation/upgradeGenerationStep > m.state.Generation/upgradeGenerationStep
-	isUnrecorded := other.Lineage == Lineage{} || followsUpgrade && m.config.NeedsOldFormat != nil && m.config.NeedsOldFormat()
-	return other.Generation > m.state.Generation && (other.Lineage.HasReplaced(m.state.Store) || isUnrecorded && m.state.Lineage == Lineage{})
-}
-
 // joinStore discards the log, and starts a recovery in the store of other.
 func (m *Machine) joinStore(other State, output *Output) {
-	m.changeStore(State{Store: other.Store, Generation: other.Generation, IsDamaged: true, Lineage: other.Lineage}, output)
+	m.changeStore(other.copyStore(), output)
 	output.DiscardLog = true
 }
 

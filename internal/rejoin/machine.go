@@ -2,8 +2,6 @@ package rejoin
 
 import (
 	"slices"
-
-	"holloway.example/rootcast/internal/kv"
 )
 
 // answerLifetimeTicks is how long a voter counts as reachable after its answer. Safety does not depend on it.
@@ -16,16 +14,8 @@ type Config struct {
 	Voters, Learners []uint64
 	Verdict          Verdict
 	Nonce            uint64 // random, and different for each Machine
-	// NeedsOldFormat, unless nil, reports whether a member may still run a release that cannot read a Lineage.
-	NeedsOldFormat func() bool
-	// NeedsUpgrade, unless nil, reports whether a store that continues the log must raise its feature level before it serves.
-	NeedsUpgrade func() bool
-	// SupportsRecoveries, unless nil, reports whether the log shows that every member supports State.Recoveries.
-	SupportsRecoveries func() bool
-	// HasMember reports whether the newest known membership has a voter or learner called name. Only a stopped member calls it.
-	HasMember func(name string) bool
-	// GetMembershipVersion returns the version of that membership.
-	GetMembershipVersion func() uint64
+	// MinGeneration is the generation that the cluster file names.
+	MinGeneration uint64
 }
 
 // listPolled returns the members whose answers count: the voters, and then the learners if there are
@@ -51,11 +41,10 @@ const (
 
 // answer is a member's latest report to this Machine.
 type answer struct {
-	disk              Disk
-	nonce             uint64
-	remainingTicks    int  // 0 if there is no answer
-	isRecovered       bool // Message.IsRecovered
-	recordsRecoveries bool // Message.RecordsRecoveries
+	disk           Disk
+	nonce          uint64
+	remainingTicks int  // 0 if there is no answer
+	isRecovered    bool // Message.IsRecovered
 }
 
 // Machine is one member's side of the protocol. It is not safe for concurrent use.
@@ -79,12 +68,9 @@ type Machine struct {
 	polled        []uint64 // config.listPolled
 	answers       []answer // parallel to polled
 	forced        *forcedRecovery
-	// successor has replaced this member's store. The recovery pauses for fencedTicks after each such report.
-	successor    kv.StoreID
-	fencedTicks  int
-	wasRecovered bool // whether the member would be recovered without state.Fence
-	// recoveredNonces holds, by Raft ID, the Config.Nonce that ObserveRecovered has vouched for.
-	recoveredNonces map[uint64]uint64
+	// reportedGeneration counts for reportTicks after each ObserveGeneration. Safety rests on State.IsDamaged alone.
+	reportedGeneration uint64
+	reportTicks        int
 
 	isProvisional bool            // Disk.IsProvisional, as last requested from the driver
 	bootstrapIDs  []uint64        // the members that a provisional Machine polled first
@@ -94,7 +80,6 @@ type Machine struct {
 // New returns the Machine of a member that has just opened its storage. Raft is not running.
 func New(config Config, disk Disk) *Machine {
 	m := &Machine{config: config, state: disk.State, isProvisional: disk.IsProvisional()}
-	m.wasRecovered = disk.Fence.IsSet() && config.Verdict == VerdictIntact
 	m.SetMembers(config.ID, config.Voters, config.Learners)
 	if m.isProvisional {
 		m.bootstrapIDs, m.initialDisks = m.polled, map[uint64]Disk{}
@@ -147,9 +132,13 @@ func (m *Machine) AllowsVote(candidate Position) bool {
 
 // ListAwaited returns, while the member knows no leader, the members that do not answer, or that hold another
 // store. If a recovery has all the answers and too many disks are damaged, it returns those voters instead.
+// A member of a replaced store awaits itself.
 func (m *Machine) ListAwaited() []uint64 {
 	if m.hasLeader {
 		return nil
+	}
+	if m.IsReplaced() {
+		return []uint64{m.config.ID}
 	}
 	var silent, damaged []uint64
 	for index, member := range m.polled {
@@ -168,7 +157,7 @@ func (m *Machine) ListAwaited() []uint64 {
 // Tick advances the recovery and repeats its polls. hasLeader is whether Raft runs and knows a leader.
 // A recovered member polls only without a leader, to detect a forced recovery that it missed.
 func (m *Machine) Tick(disk Disk, hasLeader bool) Output {
-	m.hasLeader, m.fencedTicks = hasLeader, max(m.fencedTicks-1, 0)
+	m.hasLeader, m.reportTicks = hasLeader, max(m.reportTicks-1, 0)
 	for index := range m.answers {
 		if a := &m.answers[index]; a.remainingTicks > 1 {
 			a.remainingTicks--
@@ -178,7 +167,6 @@ func (m *Machine) Tick(disk Disk, hasLeader bool) Output {
 	}
 	var output Output
 	m.recordRollback(&output)
-	m.revokeFence(&output)
 	m.advancePhase(disk, &output)
 	if !m.IsRecovered() || !hasLeader {
 		m.sendPolls(&output)
@@ -207,14 +195,10 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 		}
 		output.Messages = append(output.Messages, Envelope{To: from, Message: Message{
 			Kind: KindAnswer, SenderNonce: m.config.Nonce, ReceiverNonce: message.SenderNonce, Disk: m.describeDisk(disk),
-			IsRecovered: m.IsRecovered(), RecordsRecoveries: m.mayRecordRecoveries(),
+			IsRecovered: m.IsRecovered(),
 		}})
 	case message.Kind == KindAnswer && isAddressed:
-		nonce, isVouchedFor := m.recoveredNonces[from]
-		m.answers[senderIndex] = answer{
-			disk: message.Disk, nonce: message.SenderNonce, remainingTicks: answerLifetimeTicks,
-			isRecovered: message.IsRecovered || isVouchedFor && nonce == message.SenderNonce, recordsRecoveries: message.RecordsRecoveries,
-		}
+		m.answers[senderIndex] = answer{disk: message.Disk, nonce: message.SenderNonce, remainingTicks: answerLifetimeTicks, isRecovered: message.IsRecovered}
 		m.recordInitialAnswer(from, message.Disk)
 		m.advancePhase(disk, &output)
 	case message.Kind == KindForce && isAddressed:
@@ -223,10 +207,9 @@ func (m *Machine) Receive(disk Disk, from uint64, message Message) Output {
 	return output
 }
 
-// describeDisk returns disk as others must see it: damaged from the moment that this is known.
+// describeDisk returns disk as others must see it: damaged from the moment that this is known, and while its store is replaced.
 func (m *Machine) describeDisk(disk Disk) Disk {
-	disk.IsDamaged = disk.IsDamaged || m.state.IsDamaged || disk.Store == 0 || disk.IsProvisional()
-	disk.Fence = RevocableFence{}
+	disk.IsDamaged = disk.IsDamaged || m.state.IsDamaged || disk.Store == 0 || disk.IsProvisional() || m.IsReplaced()
 	if disk.IsProvisional() {
 		disk.Bootstrap = m.state.Bootstrap
 	}
@@ -236,18 +219,13 @@ func (m *Machine) describeDisk(disk Disk) Disk {
 // recordRollback persists VerdictRolledBack, which the witness reports only once.
 func (m *Machine) recordRollback(output *Output) {
 	if m.config.Verdict == VerdictRolledBack && m.state.Store != 0 {
-		m.state.MarkDamaged()
+		m.state.IsDamaged = true
 		m.saveState(output)
 	}
 	m.config.Verdict = VerdictUnknown
 }
 
-func (m *Machine) saveState(output *Output) {
-	output.Save = new(m.state)
-	if m.state.Fence.IsSet() && !m.mayRecordRecoveries() {
-		output.Save.MarkDamaged()
-	}
-}
+func (m *Machine) saveState(output *Output) { output.Save = new(m.state) }
 
 func (m *Machine) buildPoll() Message {
 	poll := Message{Kind: KindPoll, SenderNonce: m.config.Nonce, Store: m.state.Store}
@@ -290,16 +268,21 @@ func (m *Machine) advancePhase(disk Disk, output *Output) {
 	if index := slices.Index(m.config.Voters, m.config.ID); index >= 0 {
 		m.answers[index] = answer{disk: m.describeDisk(disk), remainingTicks: answerLifetimeTicks, isRecovered: m.IsRecovered()}
 	}
+	if m.IsReplaced() {
+		if !m.adoptSuccessorStore(output) && m.phase != phaseQuery {
+			m.changeStore(m.state, output)
+		}
+		return
+	}
 	if m.reviseBootstrap(disk, output) || m.isProvisional && !m.resolveBootstrap(output) || m.adoptSuccessorStore(output) {
 		return
 	}
-	if m.phase == phaseQuery && m.state.Store != 0 && m.fencedTicks == 0 && m.hasQuorum(func(Disk) bool { return true }) {
+	if m.phase == phaseQuery && m.state.Store != 0 && m.hasQuorum(func(Disk) bool { return true }) {
 		m.phase, m.epoch = phaseWriteBack, m.findHighestEpoch()+1
-		m.clearRevocableFence(output)
 	}
 	if m.phase == phaseWriteBack && m.hasQuorum(func(d Disk) bool { return d.Epoch >= m.epoch-1 }) {
 		m.phase = phaseReserve
-		m.recordOwnRecovery(output)
+		m.mergeRecoveries(newRecoveryEpochs(m.config.ID, m.epoch), output)
 	}
 	if m.phase == phaseReserve && m.hasQuorum(m.hasReservation) {
 		m.phase = phaseFence
@@ -389,4 +372,13 @@ func (m *Machine) findHighestEpoch() uint64 {
 		}
 	}
 	return epoch
+}
+
+// ResumeRecovery keeps the completed steps of previous, which a failed write has ended, so that the next attempt costs
+// no election. It must directly follow New, and disk must hold every vote, entry and epoch that previous made durable.
+func (m *Machine) ResumeRecovery(previous *Machine, disk Disk) {
+	lacksFence := previous.phase == phaseCatchUp && ExtractEpoch(disk.Term) < previous.epoch
+	if m.phase == phaseQuery && m.config.Verdict == VerdictUnknown && !m.isProvisional && disk.Store == previous.state.Store && !lacksFence {
+		m.phase, m.epoch, m.floor = min(previous.phase, phaseCatchUp), previous.epoch, previous.floor
+	}
 }

@@ -6,7 +6,6 @@ import (
 	"strings"
 	"testing"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -18,7 +17,7 @@ var (
 )
 
 func newTestMachine(id uint64, disk Disk) *Machine {
-	m := New(Config{ID: id, Voters: voterIDs[:3], Nonce: testNonce, GetMembershipVersion: func() uint64 { return 0 }}, disk)
+	m := New(Config{ID: id, Voters: voterIDs[:3], Nonce: testNonce}, disk)
 	m.Tick(disk, false)
 	return m
 }
@@ -42,6 +41,7 @@ func recoverAlone(t *testing.T, m *Machine, disk Disk, peers ...uint64) {
 		for _, poll := range applyOutput(m.Tick(disk, false)) {
 			if slices.Contains(peers, poll.To) {
 				peerDisk := testDisk
+				peerDisk.Recoveries = disk.Recoveries
 				peerDisk.Epoch, peerDisk.Term = poll.Message.ReserveEpoch, poll.Message.FenceEpoch<<epochShift
 				applyOutput(m.Receive(disk, poll.To, buildAnswer(peerDisk)))
 			}
@@ -139,69 +139,23 @@ func TestForceRecoverRefusals(t *testing.T) {
 		for index, disk := range test.peers {
 			m.Receive(test.own, uint64(index+2), buildAnswer(disk))
 		}
-		if _, err := m.ForceRecover(test.own, 100); !errors.Is(err, ErrForceRefused) || !strings.Contains(err.Error(), expected) {
+		if _, err := m.ForceRecover(test.own, ForceRequest{NewStore: 100}); !errors.Is(err, ErrForceRefused) || !strings.Contains(err.Error(), expected) {
 			t.Errorf("error is %v, expected %q", err, expected)
 		}
 	}
 }
 
 func TestMessageEncodingKeepsEveryField(t *testing.T) {
-	disk := Disk{State{Store: 6, Generation: 7, Epoch: 8, IsDamaged: true, Bootstrap: Bootstrap{12, 13}}, 9, Position{10, 11}}
+	disk := Disk{State{Store: 6, Generation: 7, Origin: Origin{14, 15}, OriginTerm: 16, Epoch: 8, IsDamaged: true, Bootstrap: Bootstrap{12, 13}}, 9, Position{10, 11}}
 	for _, expected := range []Message{
-		{Kind: KindForce, SenderNonce: 1, ReceiverNonce: 2, Store: 3, ReserveEpoch: 4, FenceEpoch: 5, Disk: disk},
+		{Kind: KindPoll, SenderNonce: 1, Store: 3, ReserveEpoch: 4, FenceEpoch: 5},
+		{Kind: KindForce, SenderNonce: 1, ReceiverNonce: 2, Store: 3, AnsweredLast: Position{4, 5}, Disk: disk},
 		{Kind: KindAnswer, SenderNonce: 1, ReceiverNonce: 2, IsRecovered: true, Disk: disk},
 	} {
 		var codec wire.Codec
 		var decoded Message
 		if err := codec.Parse(codec.Append(nil, &expected), &decoded); err != nil || decoded != expected {
 			t.Errorf("decoded %+v, %v; expected %+v", decoded, err, expected)
-		}
-	}
-}
-
-func TestServingVoterStopsOnlyStoreThatItMayHaveReplaced(t *testing.T) {
-	const own, ancestor, other = 9, 8, 20
-	disk := testDisk
-	disk.Lineage = NewRestoredLineage(ancestor)
-	for name, test := range map[string]struct {
-		other      State
-		shouldStop bool
-	}{
-		"restore of an ancestor":        {State{Store: other, Lineage: NewRestoredLineage(ancestor)}, true},
-		"restore of an unknown store":   {State{Store: other, Lineage: NewRestoredLineage(7)}, true},
-		"restored sole voter":           {State{Store: other, Lineage: Lineage{Replaced: kv.NewStoreList(19, ancestor), SoleVoterCount: 1}}, true},
-		"bootstrapped store":            {State{Store: other}, false},
-		"ancestor":                      {State{Store: ancestor, Lineage: NewRestoredLineage(7)}, false},
-		"old disk of a sole voter":      {State{Store: other, Lineage: Lineage{Replaced: kv.NewStoreList(own, ancestor), SoleVoterCount: 1}}, false},
-		"sole voter's disk of ancestor": {State{Store: other, Lineage: Lineage{Replaced: kv.NewStoreList(ancestor, 7), SoleVoterCount: 1}}, false},
-	} {
-		if output := newTestMachine(1, disk).ObserveServingVoter(test.other, "m2"); output.StopRaft != test.shouldStop {
-			t.Errorf("%s: StopRaft is %t, expected %t", name, output.StopRaft, test.shouldStop)
-		}
-	}
-}
-
-// Three voters answer as releases up to 0.4.0 do, and the fifth is down.
-func TestEmptyDiskRecoversOnceVotersAreKnownToServe(t *testing.T) {
-	own := Disk{State: State{Store: testDisk.Store, IsDamaged: true}}
-	for answerNonce, shouldAdvance := range map[uint64]bool{1: true, 2: false} {
-		m := New(Config{ID: 1, Voters: voterIDs[:5], Nonce: testNonce}, own)
-		receiveAnswers := func(nonce uint64) {
-			answer := buildAnswer(testDisk)
-			answer.SenderNonce = nonce
-			for _, voter := range voterIDs[1:4] {
-				m.Receive(own, voter, answer)
-			}
-		}
-		receiveAnswers(1)
-		for voter, nonce := range m.ListUnverifiedVoters() {
-			m.ObserveRecovered(voter, nonce)
-		}
-		if m.Tick(own, false); m.phase != phaseQuery {
-			t.Fatal("answers from before the news counted as recovered")
-		}
-		if receiveAnswers(answerNonce); (m.phase != phaseQuery) != shouldAdvance {
-			t.Errorf("after answers with nonce %d, the phase is %d", answerNonce, m.phase)
 		}
 	}
 }

@@ -23,7 +23,8 @@ const (
 	ignoresMembership            // a peer's newer membership is not adopted
 	ignoresLearners              // two voters are a quorum without their learners
 	acknowledgesRemoval          // a member acknowledges its own removal, which leaves two voters
-	ordersByGeneration           // a forced recovery ignores the log of another store, unless its generation is higher
+	ordersByGeneration           // a log has the generation of its store, even if that has elected no leader
+	believesAnyDisk              // a store counts as current on a member whose cluster file does not name it
 	ignoresOwnRemoval            // the floor stays at or above a removal that the member does not append
 	lowersFloorToZero            // the member's own removal cancels its floor
 	lowersFloorTooFar            // the floor ends two entries before the member's own removal
@@ -50,9 +51,9 @@ func (s *scenario) String() string {
 	name := fmt.Sprintf("members=%d", s.memberCount)
 	counts := []uint8{s.bounds.reboots, s.bounds.powerLosses, s.bounds.diskLosses, s.bounds.backups,
 		s.bounds.elections, s.bounds.delays, s.bounds.forces, uint8(s.extraBadCount), s.learnerCount, s.bounds.changes,
-		s.bounds.restores, s.bounds.bootstraps}
+		s.bounds.restores, s.bounds.bootstraps, s.bounds.pushes}
 	for index, label := range []string{
-		"reboots", "powerLosses", "diskLosses", "backups", "elections", "delays", "forces", "extraBad", "learners", "changes", "restores", "bootstraps",
+		"reboots", "powerLosses", "diskLosses", "backups", "elections", "delays", "forces", "extraBad", "learners", "changes", "restores", "bootstraps", "pushes",
 	} {
 		if counts[index] > 0 {
 			name += fmt.Sprintf(",%s=%d", label, counts[index])
@@ -96,7 +97,8 @@ func (m *model) buildConfig(index uint8, verdict Verdict) Config {
 	if m.defect == ignoresLearners {
 		learners = 0
 	}
-	return Config{ID: voterIDs[index], Voters: idsBySet[voters], Learners: idsBySet[learners], Verdict: verdict, Nonce: currentNonce}
+	return Config{ID: voterIDs[index], Voters: idsBySet[voters], Learners: idsBySet[learners], Verdict: verdict, Nonce: currentNonce,
+		MinGeneration: uint64(m.members[index].fileGeneration)}
 }
 
 func (m *model) readDisk(index uint8) Disk { return m.members[index].disk.unpack() }
@@ -107,7 +109,7 @@ func (m *model) loadMachine(index uint8) *Machine {
 	m.machine = Machine{
 		config: m.buildConfig(index, VerdictUnknown), state: m.readDisk(index).State,
 		phase: packed.phase, epoch: uint64(packed.epoch), floor: packed.floor.unpack(),
-		isRaftRunning: packed.isRaftRunning, fencedTicks: countTrue(packed.isFenced) * answerLifetimeTicks,
+		isRaftRunning: packed.isRaftRunning, reportedGeneration: uint64(packed.reportedGeneration), reportTicks: answerLifetimeTicks,
 	}
 	if m.bounds.bootstraps > 0 && m.readDisk(index).IsProvisional() {
 		m.machine = *New(m.machine.config, m.readDisk(index))
@@ -117,12 +119,12 @@ func (m *model) loadMachine(index uint8) *Machine {
 	for position, id := range m.machine.polled {
 		m.scratch[position] = answer{}
 		if held := &m.answers[index][id-1]; held.nonce != 0 {
-			m.scratch[position] = answer{held.disk.unpack(), uint64(held.nonce), answerLifetimeTicks, held.isRecovered, false}
+			m.scratch[position] = answer{held.disk.unpack(), uint64(held.nonce), answerLifetimeTicks, held.isRecovered}
 		}
 	}
 	if packed.forcedStore != 0 {
 		for voter, held := range m.answers[index] {
-			m.founders[voter] = answer{nonce: uint64(held.founderNonce), remainingTicks: int(held.founderNonce)}
+			m.founders[voter] = answer{nonce: uint64(held.founderNonce), remainingTicks: int(held.founderNonce), disk: Disk{Last: held.founderLast.unpack()}}
 		}
 		m.forced = forcedRecovery{kv.StoreID(packed.forcedStore), voterIDs[:m.memberCount], m.founders[:m.memberCount], packed.forcedDisk.unpack()}
 		m.machine.forced = &m.forced
@@ -143,7 +145,7 @@ func (m *model) storeMachine(index uint8, machine *Machine) {
 	}
 	*packed = packedMachine{
 		phase: machine.phase, epoch: uint8(machine.epoch), floor: packPosition(machine.floor), isRaftRunning: machine.isRaftRunning,
-		isFenced: machine.fencedTicks > 0,
+		reportedGeneration: uint8(machine.reportedGeneration),
 	}
 	if machine.forced != nil {
 		packed.forcedStore, packed.forcedDisk = uint8(machine.forced.previousStore), packDisk(machine.forced.disk)
@@ -160,7 +162,8 @@ func (m *model) storeMachine(index uint8, machine *Machine) {
 	}
 	if machine.forced != nil {
 		for position, id := range machine.forced.voters {
-			m.answers[index][id-1].founderNonce = uint8(machine.forced.founders[position].nonce)
+			held, founder := &m.answers[index][id-1], &machine.forced.founders[position]
+			held.founderNonce, held.founderLast = uint8(founder.nonce), packPosition(founder.disk.Last)
 		}
 	}
 }
@@ -240,7 +243,7 @@ func (m *model) deliverMessage(from, to uint8, message Message, sender announcem
 	}
 	message.IsRecovered = message.IsRecovered || m.defect == trustsUnrecoveredDisk || m.defect == ignoresDamage
 	if message.Kind == KindAnswer {
-		m.announceStore(to, message.Disk)
+		m.announceStore(from, to, message.Disk)
 	}
 	machine := m.loadMachine(to)
 	output := machine.Receive(m.readDisk(to), voterIDs[from], message)
@@ -297,13 +300,14 @@ func countTrue(isSet bool) int {
 }
 
 func (m *model) expireAnswers(index uint8) {
-	m.members[index].machine.isFenced = false
+	m.members[index].machine.reportedGeneration = 0
 	m.clearAnswers(index)
 }
 
 func (m *model) clearAnswers(index uint8) {
 	for voter := range m.answers[index] {
-		m.answers[index][voter] = packedAnswer{founderNonce: m.answers[index][voter].founderNonce}
+		held := &m.answers[index][voter]
+		*held = packedAnswer{founderNonce: held.founderNonce, founderLast: held.founderLast}
 	}
 }
 
@@ -347,18 +351,22 @@ func (m *model) restartMember(index uint8, verdict Verdict) {
 	}
 }
 
-// forceRecovery reports whether the member accepted the command.
-func (m *model) forceRecovery(index uint8) bool {
+// forceRecovery reports whether the member accepted the command. The administrator's cluster file names no generation, as if it
+// were an old copy. A store's number stands for the clock. selectedStore, unless 0, is the operator's choice.
+func (m *model) forceRecovery(index, selectedStore uint8) bool {
 	machine := m.loadMachine(index)
 	disk := m.readDisk(index)
 	if m.defect == ordersByGeneration {
-		disk = hideUnorderedLogs(machine, disk)
+		disk.OriginTerm, selectedStore = 0, m.selectHighestGeneration(index)
 	}
-	output, err := machine.ForceRecover(disk, kv.StoreID(m.storeCount+1))
+	next := m.storeCount + 1
+	output, err := machine.ForceRecover(disk, ForceRequest{kv.StoreID(next), uint64(next), Selection{Store: kv.StoreID(selectedStore)}})
 	if err != nil {
 		return false
 	}
-	m.checkForcedLog(index)
+	if selectedStore == 0 || m.defect == ordersByGeneration {
+		m.checkForcedLog(index)
+	}
 	m.storeCount++
 	if m.applyOutput(index, machine, &output) {
 		m.tickMember(index)

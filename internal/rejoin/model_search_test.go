@@ -86,7 +86,8 @@ func (s *search) isLive(m *model, connected uint8) bool {
 	m.budget, m.delayed = budget{}, [maxDelayed]delayedMessage{}
 	for index := range m.memberCount {
 		m.expireAnswers(index)
-		m.members[index] = modelMember{disk: m.members[index].disk, machine: m.members[index].machine, known: m.members[index].known}
+		m.members[index] = modelMember{disk: m.members[index].disk, machine: m.members[index].machine, known: m.members[index].known,
+			fileGeneration: m.members[index].fileGeneration}
 		if connected&(1<<index) == 0 {
 			m.members[index] = modelMember{}
 		}
@@ -206,7 +207,7 @@ func (s *search) runSchedule(seed uint64) {
 	var path, steps []step
 	var weights [len(actionNames)]float64
 	var speeds [maxMembers]float64
-	weights[actionRestore], weights[actionBootstrap] = 0.1, 0.02
+	weights[actionRestore], weights[actionBootstrap], weights[actionPush] = 0.1, 0.02, 0.1
 	for action := range weights[:actionRestore] {
 		weights[action] = random.Float64() * 0.1
 	}

@@ -43,19 +43,22 @@ func packPosition(p Position) packedPosition { return packedPosition{packTerm(p.
 func (p packedPosition) unpack() Position { return Position{p.term.unpack(), uint64(p.index)} }
 
 type packedDisk struct {
-	store, generation, epoch uint8
-	isDamaged                bool
-	term                     packedTerm
-	last                     packedPosition
-	lineage                  packedLineage
+	store, generation, epoch      uint8
+	isDamaged                     bool
+	term                          packedTerm
+	last                          packedPosition
+	originStore, originGeneration uint8
+	originTerm                    packedTerm
 }
 
 func packDisk(d Disk) packedDisk {
-	return packedDisk{uint8(d.Store), uint8(d.Generation), uint8(d.Epoch), d.IsDamaged, packTerm(d.Term), packPosition(d.Last), packLineage(d.Lineage)}
+	return packedDisk{uint8(d.Store), uint8(d.Generation), uint8(d.Epoch), d.IsDamaged, packTerm(d.Term), packPosition(d.Last),
+		uint8(d.Origin.Store), uint8(d.Origin.Generation), packTerm(d.OriginTerm)}
 }
 
 func (d packedDisk) unpack() Disk {
-	state := State{Store: kv.StoreID(d.store), Generation: uint64(d.generation), Epoch: uint64(d.epoch), IsDamaged: d.isDamaged, Lineage: d.lineage.unpack()}
+	state := State{Store: kv.StoreID(d.store), Generation: uint64(d.generation), Epoch: uint64(d.epoch), IsDamaged: d.isDamaged}
+	state.Origin, state.OriginTerm = Origin{kv.StoreID(d.originStore), uint64(d.originGeneration)}, d.originTerm.unpack()
 	return Disk{state, d.term.unpack(), d.last.unpack()}
 }
 
@@ -78,25 +81,28 @@ type packedAnswer struct {
 	disk         packedDisk
 	nonce        uint8 // 0 if there is no answer
 	founderNonce uint8 // 0 if the voter is no founder
+	founderLast  packedPosition
 	isRecovered  bool
 }
 
 // packedMachine holds a Machine between calls. Its requested state and term are omitted,
 // because the model completes an Output's writes, or crashes, before the next call.
 type packedMachine struct {
-	phase         phase
-	epoch         uint8
-	floor         packedPosition
-	isRaftRunning bool
-	isFenced      bool  // until the answers expire
-	forcedStore   uint8 // forcedRecovery.previousStore; 0 if there is none
-	forcedDisk    packedDisk
+	phase              phase
+	epoch              uint8
+	floor              packedPosition
+	isRaftRunning      bool
+	reportedGeneration uint8 // until the answers expire
+	forcedStore        uint8 // forcedRecovery.previousStore; 0 if there is none
+	forcedDisk         packedDisk
 }
 
 type modelMember struct {
 	disk, backup dataDirectory
 	machine      packedMachine
 	hasWitness   bool
+	// fileGeneration is the generation that the member's cluster file names.
+	fileGeneration uint8
 	// known is the newest change that the process knows to be committed. It is the Machine's membership.
 	known uint8
 	isBad bool // the disk was rolled back or emptied, and the member has not recovered since
@@ -135,6 +141,7 @@ type delayedMessage struct {
 	disk                       packedDisk
 	sender                     announcement
 	isRecovered                bool
+	answeredLast               packedPosition
 }
 
 // announcement is what precedes each message of a member.
@@ -142,13 +149,14 @@ type announcement struct{ known, epoch uint8 }
 
 func packMessage(from, to uint8, m Message, sender announcement) delayedMessage {
 	return delayedMessage{m.Kind, from, to, uint8(m.SenderNonce), uint8(m.ReceiverNonce),
-		uint8(m.Store), uint8(m.ReserveEpoch), uint8(m.FenceEpoch), packDisk(m.Disk), sender, m.IsRecovered}
+		uint8(m.Store), uint8(m.ReserveEpoch), uint8(m.FenceEpoch), packDisk(m.Disk), sender, m.IsRecovered, packPosition(m.AnsweredLast)}
 }
 
 func (d delayedMessage) unpack() Message {
 	return Message{
 		Kind: d.kind, SenderNonce: uint64(d.senderNonce), ReceiverNonce: uint64(d.receiverNonce), Store: kv.StoreID(d.store),
 		ReserveEpoch: uint64(d.reserve), FenceEpoch: uint64(d.fence), Disk: d.disk.unpack(), IsRecovered: d.isRecovered,
+		AnsweredLast: d.answeredLast.unpack(),
 	}
 }
 
@@ -160,6 +168,7 @@ type budget struct {
 	elections, delays, forces uint8
 	changes                   uint8 // promotions and removals
 	restores, bootstraps      uint8 // of all members, and of one member after that
+	pushes                    uint8 // of the cluster file to one member
 }
 
 type world struct {

@@ -29,6 +29,7 @@ const (
 	actionApply  // argument: a committed change in the member's log
 	actionRestore
 	actionBootstrap
+	actionPush
 )
 
 var actionNames = [...]string{
@@ -36,6 +37,7 @@ var actionNames = [...]string{
 	"receives delayed message", "campaigns", "gets the vote request of entry", "appends from the leader of entry",
 	"reboots", "and all others reboot", "restarts", "is backed up", "reboots with its backup", "restarts with its backup", "restarts empty",
 	"runs force-recover after polling", "proposes to promote or remove", "applies change", "and all others are restored", "is bootstrapped again",
+	"gets the current cluster file",
 }
 
 // step is one transition of the model.
@@ -185,6 +187,9 @@ func (m *model) listFaults(steps []step, index uint8) []step {
 	if m.budget.bootstraps > 0 && m.budget.restores < m.bounds.restores && otherBadCount <= m.extraBadCount {
 		actions = append(actions, actionBootstrap)
 	}
+	if m.budget.pushes > 0 && member.fileGeneration < m.findCurrentGeneration() {
+		actions = append(actions, actionPush)
+	}
 	if m.budget.backups > 0 && m.budget.diskLosses > 0 && !member.isBad {
 		actions = append(actions, actionBackUp)
 	}
@@ -250,6 +255,9 @@ func (m *model) applyStep(s step) bool {
 		m.budget.bootstraps--
 		member.disk, member.isBad = m.buildProvisionalDisk(), true
 		m.restartMember(s.member, VerdictUnknown)
+	case actionPush:
+		m.budget.pushes--
+		m.pushClusterFile(s.member)
 	case actionChange:
 		m.proposeChange(s.member, s.argument)
 	case actionApply:
@@ -257,11 +265,12 @@ func (m *model) applyStep(s step) bool {
 	case actionForce:
 		m.budget.forces--
 		m.exchangeMessages(s.member, s.argument)
-		if !m.forceRecovery(s.member) {
+		if !m.forceRecovery(s.member, 0) {
 			return false
 		}
 	}
 	m.checkSafety()
+	m.checkReplacements()
 	return true
 }
 

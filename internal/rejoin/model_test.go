@@ -15,7 +15,7 @@ var smallScenarios = []scenario{
 	{memberCount: 3, bounds: budget{diskLosses: 1, delays: 1}},
 	{memberCount: 3, bounds: budget{powerLosses: 1, diskLosses: 1}, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{reboots: 2, elections: 1}, pollsAtomically: true},
-	{memberCount: 3, bounds: budget{elections: 1, forces: 1}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{elections: 1, forces: 1, pushes: 1}, pollsAtomically: true},
 	{memberCount: 5, bounds: budget{diskLosses: 1}},
 	{memberCount: 5, bounds: budget{reboots: 2}, pollsAtomically: true},
 	{memberCount: 5, bounds: budget{diskLosses: 2}, extraBadCount: 1, allowsRollback: true, pollsAtomically: true},
@@ -32,7 +32,10 @@ var largeScenarios = []scenario{
 	{memberCount: 3, bounds: budget{powerLosses: 2, diskLosses: 1}, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{reboots: 1, diskLosses: 1, elections: 1, forces: 1}, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{diskLosses: 2, elections: 1, forces: 1}, extraBadCount: 1, pollsAtomically: true},
-	{memberCount: 3, bounds: budget{reboots: 1, elections: 1, forces: 2}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{reboots: 1, elections: 1, forces: 2, pushes: 1}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{forces: 2}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{restores: 1, elections: 1, diskLosses: 1, forces: 1, pushes: 1}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{restores: 1, elections: 1, bootstraps: 1, forces: 1, pushes: 1}, pollsAtomically: true},
 	{memberCount: 5, bounds: budget{diskLosses: 1, elections: 1}},
 	{memberCount: 5, bounds: budget{reboots: 1, diskLosses: 1}},
 	{memberCount: 5, bounds: budget{diskLosses: 1, backups: 1, elections: 2}, pollsAtomically: true},
@@ -71,8 +74,8 @@ func TestModelRandomly(t *testing.T) {
 		seedCount = 100_000
 	}
 	faults := budget{reboots: 5, powerLosses: 2, diskLosses: 3, backups: 3, elections: 6, delays: 2}
-	forced := budget{reboots: 4, powerLosses: 1, diskLosses: 4, backups: 2, elections: 5, delays: 2, forces: 2}
-	restored := budget{reboots: 2, diskLosses: 3, backups: 1, elections: 5, delays: 2, forces: 2, restores: 1, bootstraps: 1}
+	forced := budget{reboots: 4, powerLosses: 1, diskLosses: 4, backups: 2, elections: 5, delays: 2, forces: 2, pushes: 3}
+	restored := budget{reboots: 2, diskLosses: 3, backups: 1, elections: 5, delays: 2, forces: 2, restores: 1, bootstraps: 1, pushes: 3}
 	changing := budget{reboots: 3, powerLosses: 1, diskLosses: 3, backups: 3, elections: 6, delays: 2, changes: 4}
 	for _, bounded := range []scenario{
 		{memberCount: 3, bounds: faults},

@@ -93,24 +93,9 @@ func (m *Machine) mergeRecoveries(other RecoveryEpochs, output *Output) {
 	merged := m.state.Recoveries.MergeEpochs(other, func(raftID uint64) bool {
 		return slices.Contains(m.config.Voters, raftID) || slices.Contains(m.config.Learners, raftID)
 	})
-	if merged.GetEpoch(m.config.ID) != m.state.Recoveries.GetEpoch(m.config.ID) {
-		m.clearRevocableFence(output) // The disk lacks what the process of that recovery has acknowledged.
-	}
 	if merged != m.state.Recoveries {
 		m.state.Recoveries = merged
 		m.saveState(output)
-	}
-}
-
-// mayRecordRecoveries reports whether every member of the store is known to support State.Recoveries.
-func (m *Machine) mayRecordRecoveries() bool {
-	return !m.state.Recoveries.IsEmpty() || m.config.SupportsRecoveries != nil && m.config.SupportsRecoveries()
-}
-
-// recordOwnRecovery adds the entry of this recovery, if this member or one that has answered may do so.
-func (m *Machine) recordOwnRecovery(output *Output) {
-	if m.mayRecordRecoveries() || slices.ContainsFunc(m.answers, func(a answer) bool { return a.recordsRecoveries && a.disk.Store == m.state.Store }) {
-		m.mergeRecoveries(newRecoveryEpochs(m.config.ID, m.epoch), output)
 	}
 }
 

@@ -11,8 +11,6 @@ const (
 	epochShift = 32
 	// maxEpoch keeps every term of an epoch, and of the next one, within a uint64.
 	maxEpoch = 1 << 31
-	// upgradeGenerationStep is more forced recoveries than a store ever has. See State.IsForcedUpgrade.
-	upgradeGenerationStep = 1 << 20
 )
 
 // ExtractEpoch returns the epoch of a Raft term.
@@ -26,35 +24,33 @@ func (p Position) Compare(other Position) int {
 	return cmp.Or(cmp.Compare(p.Term, other.Term), cmp.Compare(p.Index, other.Index))
 }
 
-// State is what the protocol keeps on a member's disk. A bootstrap sets only Store and Bootstrap.
+// State is what the protocol keeps on a member's disk.
 type State struct {
-	Store      kv.StoreID // 0 on an empty disk
-	Generation uint64     // 0 after a bootstrap or a restore; each forced recovery raises it
-	Epoch      uint64     // the highest epoch reserved here
-	IsDamaged  bool       // the log is known to have lost entries, and has not reached a floor since
-	// Lineage is not part of Code, because it must be the last field of the enclosing message.
-	Lineage   Lineage
-	Bootstrap Bootstrap // zero unless this disk's own bootstrap led to Store
-	// Recoveries is empty until every member supports it.
+	Store kv.StoreID // 0 on an empty disk
+	// Generation is equal on all members of Store. A restore or a forced recovery raises it. It is 0 in a store of release 0.8.0 or earlier.
+	Generation uint64
+	// Origin and OriginTerm describe the end of the log that a restored or forced Store started with.
+	Origin     Origin
+	OriginTerm uint64
+	Epoch      uint64    // the highest epoch reserved here
+	IsDamaged  bool      // the log is known to have lost entries, and has not reached a floor since
+	Bootstrap  Bootstrap // zero unless this disk's own bootstrap led to Store
 	Recoveries RecoveryEpochs
-	// Fence is saved only once every member supports Recoveries, and is zero in a Message.
-	Fence RevocableFence
 }
 
-// IsForcedUpgrade reports whether Config.NeedsUpgrade held for the forced recovery that created Store. Only such a recovery
-// raises Generation to a multiple of upgradeGenerationStep. So the mark is written and sent with the store ID, and every release parses it.
-func (s *State) IsForcedUpgrade() bool {
-	return s.Generation > 0 && s.Generation%upgradeGenerationStep == 0
+// copyStore returns the State of a member that has no log of s.Store yet.
+func (s *State) copyStore() State {
+	return State{Store: s.Store, Generation: s.Generation, Origin: s.Origin, OriginTerm: s.OriginTerm, IsDamaged: true}
 }
 
 // Code implements wire.Layout. The enclosing file or connection carries the format version.
+// Release 0.8.0 can parse a State of generation 0. Its count of forced recoveries and its revocable fence are dropped.
 func (s *State) Code(c *wire.Codec) {
 	wire.Uint(c, &s.Store)
-	c.Uint64(&s.Generation)
+	c.Uint64(new(uint64))
 	c.Uint64(&s.Epoch)
-	hasBootstrap := s.Bootstrap != Bootstrap{}
-	hasRecoveries, hasFence := !s.Recoveries.IsEmpty(), s.Fence.IsSet()
-	c.Flags(&s.IsDamaged, &hasBootstrap, &hasRecoveries, &hasFence)
+	hasBootstrap, hasRecoveries, hasFence, hasGeneration := s.Bootstrap != Bootstrap{}, !s.Recoveries.IsEmpty(), false, s.Generation > 0
+	c.Flags(&s.IsDamaged, &hasBootstrap, &hasRecoveries, &hasFence, &hasGeneration)
 	if hasBootstrap {
 		wire.Uint(c, &s.Bootstrap.Hash)
 		c.Uint64(&s.Bootstrap.Nonce)
@@ -63,7 +59,14 @@ func (s *State) Code(c *wire.Codec) {
 		s.Recoveries.Code(c)
 	}
 	if hasFence {
-		s.Fence.Code(c)
+		c.String(new(string))
+		c.Uint64(new(uint64))
+	}
+	if hasGeneration {
+		c.Uint64(&s.Generation)
+		wire.Uint(c, &s.Origin.Store)
+		c.Uint64(&s.Origin.Generation)
+		c.Uint64(&s.OriginTerm)
 	}
 }
 
@@ -105,10 +108,10 @@ type Message struct {
 	ReserveEpoch, FenceEpoch uint64
 	// Disk is the sender's: the current one in an answer, and the first of the new store in KindForce.
 	Disk Disk
-	// IsRecovered means that the sender of an answer cannot have a rolled-back disk. Releases up to 0.4.0 never set it.
+	// IsRecovered means that the sender of an answer cannot have a rolled-back disk.
 	IsRecovered bool
-	// RecordsRecoveries means that the sender of an answer knows every member to support State.Recoveries.
-	RecordsRecoveries bool
+	// AnsweredLast is, in KindForce, the end of the receiver's log in the answer that made it a founder.
+	AnsweredLast Position
 }
 
 // Code implements wire.Layout.
@@ -117,10 +120,14 @@ func (m *Message) Code(c *wire.Codec) {
 	c.Uint64(&m.SenderNonce)
 	c.Uint64(&m.ReceiverNonce)
 	wire.Uint(c, &m.Store)
-	if m.Kind == KindAnswer { // Its own fields replace those of a poll, so every release can parse it.
+	switch m.Kind {
+	case KindAnswer:
 		c.Bool(&m.IsRecovered)
-		c.Bool(&m.RecordsRecoveries)
-	} else {
+		c.Bool(new(true)) // Release 0.8.0 records State.Recoveries if this is set.
+	case KindForce:
+		c.Uint64(&m.AnsweredLast.Term)
+		c.Uint64(&m.AnsweredLast.Index)
+	default:
 		c.Uint64(&m.ReserveEpoch)
 		c.Uint64(&m.FenceEpoch)
 	}
@@ -128,7 +135,7 @@ func (m *Message) Code(c *wire.Codec) {
 	c.Uint64(&m.Disk.Term)
 	c.Uint64(&m.Disk.Last.Term)
 	c.Uint64(&m.Disk.Last.Index)
-	m.Disk.Lineage.Code(c)
+	SkipLineage(c, false)
 }
 
 // Envelope addresses a Message by Raft ID.

@@ -221,13 +221,10 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 	}
 	s.announcer.sendNewPolicy(c)
 	welcome := wire.Welcome{Store: s.Store(), Head: s.announcer.describeHead(), Revision: c.revision}
-	if c.isBroker() && c.revision != 0 && s.Store() != 0 {
-		welcome.ReplacedStores = s.Head.ReplacedStores
+	if c.isBroker() && c.revision >= wire.RevisionCapacity && s.Store() != 0 {
+		welcome.Succession = s.Head.Succession
 	}
 	c.send(0, &welcome)
-	if hello.Subscribe && s.options.OnSubscribe != nil {
-		s.options.OnSubscribe(hello.Since.Store)
-	}
 	if hello.Subscribe && hello.Filter {
 		c.filter = s.connections.filters.allocateFilter()
 	}

@@ -38,8 +38,6 @@ type Options struct {
 	ReadPath ReadPath
 	// HasPartialChanges refuses subscribers, because Advance is given filtered changes.
 	HasPartialChanges bool
-	// OnSubscribe, unless nil, receives the store of each new subscriber, which is 0 if it has none.
-	OnSubscribe func(kv.StoreID)
 	// Group receives the new server. Nil selects a group of its own.
 	Group *Group
 	// Random is used only by New. Nil selects the global source.
@@ -53,8 +51,8 @@ type Head struct {
 	Store    kv.StoreID
 	Policy   *kv.Policy
 	logIndex uint64
-	// ReplacedStores are those that Store has replaced. The server's owner sets them.
-	ReplacedStores kv.StoreList
+	// Succession describes Store. The server's owner sets it.
+	Succession wire.Succession
 }
 
 // Version returns the version of the snapshot.

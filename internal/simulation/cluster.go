@@ -32,6 +32,8 @@ type brokerNode struct {
 	// These belong to the current process.
 	instance *broker.Broker
 	servers  *server.Group
+	// setStoreGeneration reloads the current process.
+	setStoreGeneration func(uint64)
 }
 
 // startCluster bootstraps the members, and starts them and the brokers.
@@ -97,6 +99,10 @@ func (b *brokerNode) startProcess() {
 	b.instance = broker.New(loop, config)
 	loop.Listen(event.ServiceStore, b.instance.Accept)
 	loop.Post(b.instance.Start)
+	b.setStoreGeneration = func(generation uint64) {
+		config.StoreGeneration = generation
+		loop.Post(func() { b.instance.Reconfigure(config) })
+	}
 }
 
 // collectCounters adds the counters of the current process to the coverage.

@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"slices"
 	"strings"
 	"time"
 
@@ -8,6 +9,7 @@ import (
 	"holloway.example/rootcast/internal/checker"
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/recovery"
 	"holloway.example/rootcast/internal/retry"
 	"holloway.example/rootcast/internal/wire"
@@ -48,6 +50,7 @@ func (s *schedule) checkForcedRecovery() {
 	if !s.waitUntil("every member serves the forced store", recoveryTimeout, s.isRecovered) {
 		return
 	}
+	s.updateOutdatedBrokers()
 	s.load.markHealed()
 	s.settings.FirstAttemptTimeout = retry.FirstAttemptTimeout // A retry would go to another broker.
 	history, isListed := s.load.recorder.History(), false
@@ -59,6 +62,16 @@ func (s *schedule) checkForcedRecovery() {
 	}))
 	s.waitUntil("every broker serves the forced store", recoveryTimeout, func() bool { return isListed })
 	s.waitUntil("all members of the forced store have the same digest", progressTimeout, s.hasConverged)
+}
+
+// updateOutdatedBrokers gives the brokers the new cluster file if the store lacks most members of theirs, which lists every machine.
+func (s *schedule) updateOutdatedBrokers() {
+	index := slices.IndexFunc(s.members, func(m *memberNode) bool { return m.process != nil && m.health.IsLeader })
+	if succession := s.members[index].health.Succession; len(strings.Fields(succession.Members)) <= len(s.members)/2 {
+		for _, b := range s.brokers {
+			b.setStoreGeneration(succession.Generation)
+		}
+	}
 }
 
 // checkForcedStore commits through the broker with brokerIndex once that has adopted the new store, and compares a listing with history.
@@ -101,7 +114,9 @@ type forceCall struct {
 func (c *forceCall) sendRequest() {
 	c.operator.loop.Post(func() {
 		c.conn = c.operator.loop.Dial(event.Endpoint{Name: c.voter.name, Address: c.voter.name, Service: event.ServiceAdmin}, c)
-		c.conn.Send(new(wire.Codec).Append(nil, &admin.ForceFrame{Protocol: admin.ForceProtocolVersion, NewStore: c.operator.getForcedStore()}))
+		request, err := admin.NewRequestFrame(admin.ForceRequest{NewStore: c.operator.getForcedStore()})
+		base.MustSucceed(err)
+		c.conn.Send(new(wire.Codec).Append(nil, request))
 	})
 }
 

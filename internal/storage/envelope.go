@@ -20,7 +20,6 @@ const (
 	manifestMagic       = "RCSTMANI"
 	witnessMagic        = "RCSTWITN"
 	revokedWitnessMagic = "RCSTWITR"
-	historyMagic        = "RCSTHIST"
 	checkpointMagic     = "RCSTCKPT"
 
 	magicBytes    = 8

@@ -155,8 +155,8 @@ type Welcome struct {
 	Head  Head
 	// Revision is the highest that both the server and the dialer have.
 	Revision uint32
-	// ReplacedStores are those that Store has replaced. Only a broker receives them.
-	ReplacedStores kv.StoreList
+	// Succession is sent only to a broker of RevisionCapacity.
+	Succession Succession
 }
 
 // Type implements Message.
@@ -167,22 +167,19 @@ func (m *Welcome) Code(c *Codec) {
 	Uint(c, &m.Store)
 	m.Head.Code(c)
 	c.OptionalUint32(&m.Revision)
-	if c.HasTrailer(m.ReplacedStores.Len() > 0) {
-		c.StoreList(&m.ReplacedStores)
+	if c.HasTrailer(m.Succession.Generation > 0) && !c.SkipStoreList() {
+		c.Uint64(&m.Succession.Generation)
+		c.String(&m.Succession.Members)
 	} else if c.isDecoding {
-		m.ReplacedStores = kv.StoreList{}
+		m.Succession = Succession{}
 	}
 }
 
-// StoreList codes a list that is not empty.
-func (c *Codec) StoreList(list *kv.StoreList) {
-	ids := list.ListIDs()
-	Slice(c, &ids, kv.MaxStoreListLength, Uint[kv.StoreID])
-	if c.isDecoding {
-		if *list = kv.NewStoreList(ids...); len(ids) == 0 {
-			c.fail()
-		}
-	}
+// Succession lets a broker decide whether a store replaces its own. It is zero for a store of generation 0.
+type Succession struct {
+	Generation uint64
+	// Members holds the names of the store's members, separated by spaces. A relay omits it.
+	Members string
 }
 
 // Head is the newest state that a server knows.

@@ -94,10 +94,3 @@ func TestCertIssueRefusesOtherAuthorityWhileAdminIsDenied(t *testing.T) {
 	d.writeFile(filepath.Join(filepath.Dir(d.getCredentialsPath("admin")), "ca.key"), d.readFile(filepath.Join(otherDirectory, "credentials", "ca.key")))
 	requireContains(t, d.runAdminCommand(2, "cert", "issue", "--renew"), "does not trust the authority")
 }
-
-func TestMemberAddWithoutLeaderReportsNoTransfer(t *testing.T) {
-	d := initDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
-	// With a recorded store, the command first asks for the leader.
-	d.writeFile(filepath.Join(filepath.Dir(d.getCredentialsPath("admin")), "stores.log"), "284252498796a1ff\n")
-	requireContains(t, d.runAdminCommand(retryableStatus, "member", "add", "kv1", "--timeout", "1s"), "no leader answered")
-}

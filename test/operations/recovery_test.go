@@ -8,7 +8,6 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/testcluster"
@@ -45,7 +44,7 @@ func TestForceRecoverRefusesBesideMemberOfOtherStore(t *testing.T) {
 	}
 	d.Members = members
 	d.writeClusterFile(members, d.Brokers...)
-	for index, expected := range []string{`member "kv2" leads store`, `it does not reach member "kv2"`} {
+	for index, expected := range []string{`member "kv2" leads store`, "member kv2 holds store"} {
 		node := members[index]
 		d.stopNodes(node)
 		requireNoError(t, os.RemoveAll(node.WitnessDirectory))
@@ -62,7 +61,7 @@ func TestForcedRecoveryDuringUpgradeReusesNoVersion(t *testing.T) {
 	}
 	t.Parallel()
 	d, processIDs := startDevCommand(t, *previousBinary, "--brokers", "1")
-	level := d.waitForVoters(d.Members...).FeatureLevel
+	d.waitForVoters(d.Members...)
 	for index, member := range d.Members {
 		d.terminateDevProcess(member, processIDs[index])
 	}
@@ -70,17 +69,15 @@ func TestForcedRecoveryDuringUpgradeReusesNoVersion(t *testing.T) {
 	requireNoError(t, os.RemoveAll(rebooted.Argv[slices.Index(rebooted.Argv, "--witness-dir")+1]))
 	upgraded.Argv[0] = testcluster.BuildBinary(t)
 	d.StartNodes(upgraded, rebooted)
-	if level < admin.ForcedStartLevel {
-		waitUntil(d.Ctx, t, func() error {
-			if output := d.runAdminCommand(2, "member", "force-recover"); !strings.Contains(output, "upgrade or stop that member") {
-				return errors.New(output)
-			}
-			return nil
-		})
-		d.stopNodes(rebooted)
-		rebooted.Argv[0] = upgraded.Argv[0]
-		d.StartNodes(rebooted)
-	}
+	waitUntil(d.Ctx, t, func() error {
+		if output := d.runAdminCommand(2, "member", "force-recover"); !strings.Contains(output, "upgrade and restart it") {
+			return errors.New(output)
+		}
+		return nil
+	})
+	d.stopNodes(rebooted)
+	rebooted.Argv[0] = upgraded.Argv[0]
+	d.StartNodes(rebooted)
 	minVersion := kv.ComputeFirstVersion(time.Now())
 	d.forceRecovery()
 	absent.Argv[0] = upgraded.Argv[0]

@@ -2,14 +2,13 @@ package operations
 
 import (
 	"errors"
-	"fmt"
 	"os"
 	"os/exec"
 	"path/filepath"
-	"strings"
-	"syscall"
 	"testing"
+	"time"
 
+	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/devcluster"
 	"holloway.example/rootcast/internal/testcluster"
 )
@@ -22,68 +21,90 @@ func (d *deployment) rebootWithoutQuorum(rebooted, absent *devcluster.Node) {
 }
 
 // forceRecovery repeats the command, which members refuse while an election may still succeed.
-func (d *deployment) forceRecovery() {
+func (d *deployment) forceRecovery(flags ...string) {
+	arguments := append([]string{"member", "force-recover", "--cluster", d.ClusterFile}, flags...)
 	waitUntil(d.Ctx, d.T, func() error {
-		return exec.CommandContext(d.Ctx, testcluster.BuildBinary(d.T), "member", "force-recover", "--cluster", d.ClusterFile).Run()
+		return exec.CommandContext(d.Ctx, testcluster.BuildBinary(d.T), arguments...).Run()
 	})
 }
 
-// The replaced store is not the backup's, and all records of it but one are lost.
-func TestRestoreFindsReplacedStore(t *testing.T) {
-	for _, record := range []string{"store log", "witness directory", "moved data directory", "broker"} {
-		t.Run(record, func(t *testing.T) {
-			d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
-			stale, reporter, absent := d.Members[0], d.Members[1], d.Members[2]
-			path := filepath.Join(t.TempDir(), "backup")
-			d.runAdminCommand(0, "backup", path)
-			d.waitForEqualRoots()
-			d.rebootWithoutQuorum(reporter, absent)
-			d.forceRecovery()
-			d.waitForBrokers(d.Brokers...)
+// The replaced store is not the backup's. The restore uses a copy of the cluster file from before that store, after every node has rebooted.
+func TestRestoreWithOldClusterFileOutranksReplacedStore(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	stale, reporter, absent := d.Members[0], d.Members[1], d.Members[2]
+	path := filepath.Join(t.TempDir(), "backup")
+	d.runAdminCommand(0, "backup", path)
+	d.waitForEqualRoots()
+	d.rebootWithoutQuorum(reporter, absent)
+	d.forceRecovery()
+	forcedGeneration := d.readStoreGeneration()
 
-			d.KillNodes(d.Members...)
-			oldDirectory := filepath.Join(d.Directory, "detached")
-			if record == "moved data directory" {
-				oldDirectory = stale.DataDirectory + ".1"
-			}
-			requireNoError(t, os.Rename(stale.DataDirectory, oldDirectory))
-			if record != "store log" {
-				requireNoError(t, os.Remove(filepath.Join(d.Directory, "credentials", "stores.log")))
-			}
-			if record != "broker" {
-				d.KillNodes(d.Brokers...)
-				d.StartNodes(d.Brokers...)
-			}
-			for _, member := range d.Members {
-				if record != "witness directory" {
-					requireNoError(t, os.RemoveAll(member.WitnessDirectory))
-				}
-			}
-			d.restartMembersEmpty()
-			d.waitForRecoveringMember()
-			d.runAdminCommand(0, "restore", path)
-			d.runClientCommand(d.Brokers[0], 0, "put", "key", "value")
-			d.waitForEqualRoots()
-
-			// Without its witness, only the lineage of reporter can stop another member.
-			d.rebootWithoutQuorum(reporter, absent)
-			d.KillNodes(stale)
-			requireNoError(t, errors.Join(os.RemoveAll(stale.DataDirectory), os.Rename(oldDirectory, stale.DataDirectory)))
-			d.StartNodes(stale)
-			d.waitForLog(stale, "the member's store was replaced", 1)
-		})
+	d.KillNodes(d.Members...)
+	d.KillNodes(d.Brokers...)
+	oldDirectory := filepath.Join(d.Directory, "detached")
+	requireNoError(t, os.Rename(stale.DataDirectory, oldDirectory))
+	for _, member := range d.Members {
+		requireNoError(t, os.RemoveAll(member.WitnessDirectory))
 	}
-}
-
-// waitForRecoveringMember waits until the first broker has connected to a member that reports that role.
-func (d *deployment) waitForRecoveringMember() {
-	waitUntil(d.Ctx, d.T, func() error {
-		output, _ := exec.CommandContext(d.Ctx, testcluster.BuildBinary(d.T), "status", "--endpoint", d.Brokers[0].Endpoint).CombinedOutput()
-		if !strings.Contains(string(output), "recovering") {
-			return fmt.Errorf("status printed %q, expected a recovering member", output)
+	d.writeClusterFile(d.Members, d.Brokers...)
+	d.StartNodes(d.Brokers...)
+	d.restartMembersEmpty()
+	waitUntil(d.Ctx, t, func() error {
+		if uint64(time.Now().Unix()) <= forcedGeneration {
+			return errors.New("the clock has not passed the forced store's generation")
 		}
 		return nil
 	})
+	requireContains(t, d.runAdminCommand(0, "restore", path), "store_generation = ")
+	if generation := d.readStoreGeneration(); forcedGeneration == 0 || generation <= forcedGeneration {
+		t.Fatalf("the restored store has generation %d, expected one above the forced store's %d", generation, forcedGeneration)
+	}
+	token := d.runClientCommand(d.Brokers[0], 0, "put", "key", "value")
+	d.waitForEqualRoots()
+
+	d.KillNodes(stale)
+	requireNoError(t, errors.Join(os.RemoveAll(stale.DataDirectory), os.Rename(oldDirectory, stale.DataDirectory)))
+	d.StartNodes(stale)
+	d.waitForLog(stale, "the member's store was replaced", 1)
+	d.waitForLog(stale, "the discarded log stays in quarantine", 1)
+	d.waitForVoters(d.Members...)
+	d.runClientCommand(d.Brokers[0], 0, "get", "key", "--token", token)
+}
+
+func (d *deployment) readStoreGeneration() uint64 {
+	cluster, err := config.Load(d.ClusterFile)
+	requireNoError(d.T, err)
+	return cluster.StoreGeneration
+}
+
+func TestRestoreRefusesUntilOmittedMembersAreStopped(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	kept := d.Members[0]
+	path := filepath.Join(t.TempDir(), "backup")
+	d.runAdminCommand(0, "backup", path)
+	d.KillNodes(d.Members...)
+	requireNoError(t, os.RemoveAll(kept.DataDirectory))
+	d.writeClusterFile(d.Members[:1], d.Brokers...)
+	d.StartNodes(kept)
+	requireContains(t, d.runAdminCommand(2, "restore", path), "kv2 at "+d.Members[1].Address, "--stopped kv2,kv3")
+	requireContains(t, d.runAdminCommand(2, "restore", path, "--stopped", "kv2"), "--stopped kv2,kv3")
+	requireContains(t, d.runAdminCommand(2, "restore", path, "--stopped", "kv2,kv3,kv9"), `no node "kv9"`)
+	requireContains(t, d.runAdminCommand(0, "restore", path, "--stopped", "kv2,kv3"), "Denied the certificates of kv2, kv3", "1 brokers have not reported")
+	cluster, err := config.Load(d.ClusterFile)
+	requireNoError(t, err)
+	if !cluster.HasDenial("kv2") || !cluster.HasDenial("kv3") || cluster.HasDenial("kv1") {
+		t.Error("the cluster file does not deny exactly kv2 and kv3")
+	}
+	d.reloadNodes(d.Brokers...)
+	d.waitForBrokers(d.Brokers...)
+	d.runClientCommand(d.Brokers[0], 0, "put", "key", "value")
+}
+
+// restoreWithCopyOfClusterFile leaves neither the generation nor the denials in d.ClusterFile.
+func (d *deployment) restoreWithCopyOfClusterFile(backupPath, stoppedNames string) {
+	original := d.readFile(d.ClusterFile)
+	d.runAdminCommand(0, "restore", backupPath, "--stopped", stoppedNames)
+	d.writeFile(d.ClusterFile, original)
 }
 
 func TestMachineOfRunningTrialRestoreCanBeAdded(t *testing.T) {
@@ -95,7 +116,7 @@ func TestMachineOfRunningTrialRestoreCanBeAdded(t *testing.T) {
 	d.runAdminCommand(0, "cert", "issue", reused.Name)
 	d.runAdminCommand(0, "cert", "issue", leftover.Name)
 	d.StartNodes(reused, leftover)
-	d.runAdminCommand(0, "restore", path)
+	d.restoreWithCopyOfClusterFile(path, "kv1,kv2,kv3")
 
 	d.KillNodes(reused)
 	requireNoError(t, os.RemoveAll(reused.DataDirectory))
@@ -103,21 +124,6 @@ func TestMachineOfRunningTrialRestoreCanBeAdded(t *testing.T) {
 	d.StartNodes(reused)
 	d.runAdminCommand(0, "member", "add", reused.Name, "--timeout", "1m")
 	d.waitForMembership(d.Members[:4]...)
-}
-
-func TestMemberIsAddedBesideUnresponsiveDirectory(t *testing.T) {
-	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
-	added := d.describeMember("kv2")
-	d.writeClusterFile(d.Members, d.Brokers...)
-	d.runAdminCommand(0, "cert", "issue", added.Name)
-	requireNoError(t, os.Mkdir(added.DataDirectory+".1", 0o700))
-	requireNoError(t, syscall.Mkfifo(added.DataDirectory+".1/MANIFEST", 0o600)) // Its read blocks.
-	d.StartNodes(added)
-	defer d.KillNodes(added)
-	d.waitForLog(added, "not a member yet", 1)
-	d.runAdminCommand(0, "member", "add", added.Name, "--timeout", "2m")
-	logBeforeJoin, _, _ := strings.Cut(d.readLog(added), "the member has recovered")
-	requireContains(t, logBeforeJoin, "does not respond", added.DataDirectory+".1")
 }
 
 func TestForcedRecoveryDoesNotReplaceLaterStore(t *testing.T) {
@@ -131,8 +137,9 @@ func TestForcedRecoveryDoesNotReplaceLaterStore(t *testing.T) {
 	requireNoError(t, os.RemoveAll(reused.DataDirectory))
 	d.writeClusterFile(d.Members[2:])
 	d.StartNodes(reused)
-	d.runAdminCommand(0, "restore", path)
+	d.restoreWithCopyOfClusterFile(path, "kv1,kv2")
 	d.stopNodes(reused)
+	restoredFile := d.readFile(d.ClusterFile)
 
 	d.writeClusterFile(d.Members)
 	for _, member := range d.Members[:2] {
@@ -140,6 +147,7 @@ func TestForcedRecoveryDoesNotReplaceLaterStore(t *testing.T) {
 		d.StartNodes(member)
 	}
 	d.forceRecovery()
+	d.writeFile(d.ClusterFile, restoredFile)
 	d.writeClusterFile(d.Members[2:], d.Brokers...)
 	d.StartNodes(reused)
 	d.waitForLog(reused, "peer belongs to another store", 1)
@@ -167,10 +175,11 @@ func TestUndoRestore(t *testing.T) {
 		requireNoError(t, errors.Join(os.RemoveAll(member.DataDirectory), os.Rename(member.DataDirectory+".1", member.DataDirectory)))
 	}
 	d.StartNodes(d.Members...)
-	d.forceRecovery()
+	oldStore := parseLastToken(t, oldToken).Store.String()
+	d.waitForLog(d.Members[2], "the member's store was replaced", 1)
+	requireContains(t, d.runAdminCommand(2, "member", "force-recover"), "holds store "+oldStore, "--store STORE")
+	d.forceRecovery("--store", oldStore)
 	for _, broker := range d.Brokers {
-		d.stopNodes(broker)
-		d.StartNodes(broker)
 		if value := d.runClientCommand(broker, 0, "get", "key"); value != "after the backup" {
 			t.Errorf("%s returned %q, expected the last value before the restore", broker.Name, value)
 		}

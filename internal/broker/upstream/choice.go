@@ -237,18 +237,17 @@ func (u *Upstream) handleWelcome(l *Link, welcome *wire.Welcome) {
 		return
 	}
 	u.removeCandidate(l)
-	switch {
+	switch storeErr := u.checkStore(l, welcome.Succession); {
 	case l.store == 0 && u.parent == nil && (u.rootless == nil || len(u.rootless.calls) == 0):
 		u.rootless.close(errReplaced)
 		u.rootless = l
-	case u.stores.isObsolete(welcome):
-		u.refuseObsoleteStore(l)
+	case l.store != 0 && storeErr != nil:
+		u.refuseStore(l, storeErr)
 	case !u.isBetterParent(l, welcome):
 		l.close(errReplaced)
-	case u.stores.isUnrelated(welcome) && l.confirmedStore != l.store:
+	case u.isUnordered(welcome) && l.confirmedStore != l.store:
 		u.confirmStore(l)
 	default:
-		u.stores.recordAdoption(welcome)
 		reason := u.countParentChange(l)
 		// The commits in flight to the leader do not depend on the parent.
 		var leader *Link
@@ -326,7 +325,7 @@ func (u *Upstream) isBetterParent(candidate *Link, welcome *wire.Welcome) bool {
 		return false
 	case store != 0 && candidate.store != store:
 		// Only a group that has a majority may replace the store.
-		return health <= lagging && (currentHealth > lagging || u.stores.isSuccessor(welcome))
+		return health <= lagging && (currentHealth > lagging || u.isSuccessor(welcome))
 	case currentHealth == withoutQuorum && health == withoutQuorum:
 		return u.hasBetterVersion(candidate)
 	case currentHealth == withoutQuorum:

@@ -1,56 +1,62 @@
 package upstream
 
 import (
-	"errors"
+	"fmt"
+	"slices"
+	"strings"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/wire"
 )
 
-var errObsoleteStore = errors.New("it serves a store that was replaced; only a restart lets this broker return to that store")
-
-// storeHistory orders the stores that parents offer. The zero value belongs to a broker without a store.
-type storeHistory struct {
-	current kv.StoreID
-	// replaced is what current records. That may lack a store that the broker has left, such as one created after a backup.
-	replaced, left kv.StoreList
-	// lastRefused is the last store whose refusal was logged.
-	lastRefused kv.StoreID
-}
-
-// recordAdoption follows each change of the parent.
-func (h *storeHistory) recordAdoption(welcome *wire.Welcome) {
-	if h.current != 0 && h.current != welcome.Store {
-		h.left = h.left.PrependID(h.current)
+// checkStore returns an error if the broker must not adopt the store that l offers.
+//
+// The broker never goes below the generation of its cluster file or of its store. It follows a higher one with an
+// outdated file, but only if that store has most members of the file: any other may be a trial on a former member.
+// A relay has made that check, and omits the members.
+func (u *Upstream) checkStore(l *Link, offered wire.Succession) error {
+	if l.store == u.head.Store {
+		offered.Generation = max(offered.Generation, u.head.Succession.Generation)
 	}
-	// A relay of an earlier release omits the list.
-	if h.current != welcome.Store || welcome.ReplacedStores.Len() > 0 {
-		h.current, h.replaced = welcome.Store, welcome.ReplacedStores
+	minGeneration := max(u.config.StoreGeneration, u.head.Succession.Generation)
+	if offered.Generation < minGeneration {
+		return fmt.Errorf(`its store has generation %d, and was replaced by one of generation %d; to return to it, run "rootcast member force-recover --store %s"`,
+			offered.Generation, minGeneration, l.store)
+	} else if offered.Generation == minGeneration || offered.Members == "" {
+		return nil
 	}
-}
-
-// isSuccessor reports whether the store of welcome has replaced the current one.
-func (h *storeHistory) isSuccessor(welcome *wire.Welcome) bool {
-	return welcome.ReplacedStores.Contains(h.current)
-}
-
-// isObsolete reports whether the broker must not adopt the store of welcome.
-func (h *storeHistory) isObsolete(welcome *wire.Welcome) bool {
-	return welcome.Store != h.current && !h.isSuccessor(welcome) && (h.replaced.Contains(welcome.Store) || h.left.Contains(welcome.Store))
-}
-
-func (u *Upstream) refuseObsoleteStore(l *Link) {
-	if u.stores.lastRefused != l.store {
-		u.stores.lastRefused = l.store
-		u.config.Logger.Warn("refused a parent", "parent", l.GetParentName(), "parent_store", l.store.String(), "error", errObsoleteStore)
+	names, listedCount, sharedCount := strings.Fields(offered.Members), 0, 0
+	for _, parent := range u.config.Parents {
+		if !parent.IsRelay {
+			listedCount++
+			if slices.Contains(names, parent.Name) {
+				sharedCount++
+			}
+		}
 	}
-	l.close(errObsoleteStore)
+	if sharedCount <= listedCount/2 {
+		return fmt.Errorf("its store of generation %d has only %d of the %d members in the cluster file; copy the current file to this broker, and reload it",
+			offered.Generation, sharedCount, listedCount)
+	}
+	return nil
 }
 
-// isUnrelated reports whether the store of welcome differs from the current one, and has no record of replacing it.
-func (h *storeHistory) isUnrelated(welcome *wire.Welcome) bool {
-	return h.current != 0 && welcome.Store != h.current && !h.isSuccessor(welcome)
+func (u *Upstream) refuseStore(l *Link, reason error) {
+	if u.refusedStore != l.store {
+		u.refusedStore = l.store
+		u.config.Logger.Warn("refused a parent", "parent", l.GetParentName(), "parent_store", l.store.String(), "error", reason)
+	}
+	l.close(reason)
+}
+
+// isSuccessor reports whether the store of welcome has replaced the broker's.
+func (u *Upstream) isSuccessor(welcome *wire.Welcome) bool {
+	return welcome.Succession.Generation > u.head.Succession.Generation
+}
+
+// isUnordered reports whether the store of welcome differs from the broker's, and is no successor, as after a second bootstrap.
+func (u *Upstream) isUnordered(welcome *wire.Welcome) bool {
+	return u.head.Store != 0 && welcome.Store != u.head.Store && !u.isSuccessor(welcome)
 }
 
 // confirmStore keeps l as a candidate until a majority of its store has answered a request. The quorum age is no

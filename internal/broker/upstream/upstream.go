@@ -22,6 +22,7 @@ import (
 // Config holds the fields of broker.Config that have the same names.
 type Config struct {
 	Parents                  []event.Endpoint
+	StoreGeneration          uint64
 	Role                     role.Role
 	MemberChildCount         int
 	AnnounceDelay, LinkDelay transport.Delay
@@ -101,7 +102,8 @@ type Upstream struct {
 	standbys      *standbySet
 	announcements announcementQueue
 	counters      LinkCounters
-	stores        storeHistory
+	// refusedStore is the last store whose refusal was logged.
+	refusedStore kv.StoreID
 
 	// parent carries announcements and small requests. To the same server, bulk carries nodes,
 	// and upload carries large commits, which would delay the requests for nodes. Each may be nil.
@@ -234,6 +236,9 @@ func (u *Upstream) ObserveCommit(version uint64) {
 // Reconfigure adopts config, and keeps the links to the parents that it still lists.
 func (u *Upstream) Reconfigure(config Config) {
 	u.CloseLinksExcept(config.Parents)
+	if config.StoreGeneration > u.head.Succession.Generation {
+		u.CloseLinksExcept(nil)
+	}
 	if !slices.Equal(config.Parents, u.config.Parents) {
 		u.standbys.reset(len(config.Parents), errReconfigured)
 	}

@@ -76,7 +76,7 @@ func (s *Server) evaluateChange(call *adminCall, status kv.Status, probe *writeP
 		call.finish(err)
 	default:
 		finishWithResult(call, admin.ChangeProgress{
-			Waiting: waiting, Leader: s.Config.Name, AcceptsEarlierStores: step.acceptsEarlierStores(),
+			Waiting: waiting, Leader: s.Config.Name,
 			Voters: node.Members.ListNames(node.Members.ListVoters()), Learners: node.Members.ListNames(node.Members.ListLearners()),
 		})
 	}
@@ -134,10 +134,6 @@ func (s *changeStep) addMember(request admin.AddRequest) (string, error) {
 	return s.startChange(raftpb.ConfChangeAddNode, member, s.Members.PutMember(member))
 }
 
-func (s *changeStep) acceptsEarlierStores() bool {
-	return s.applied.Level >= statemachine.LevelProvenance
-}
-
 func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
 	other := s.Members.FindMember(func(member membership.Member) bool {
 		return strings.EqualFold(member.Name, request.Name) || strings.EqualFold(member.FindAddress(&s.Config), request.Address)
@@ -151,11 +147,6 @@ func (s *changeStep) addLearner(request admin.AddRequest) (string, error) {
 		return "", newChangeRefusal("member count is %d, which is the limit", len(s.Members.List))
 	}
 	learner := membership.Member{Name: request.Name, RaftID: s.Members.NextID, Address: request.Address}
-	for _, store := range request.EarlierStores {
-		if s.acceptsEarlierStores() && store != s.applied.Store {
-			learner.EarlierStores = learner.EarlierStores.PrependID(store)
-		}
-	}
 	return s.startChange(raftpb.ConfChangeAddLearnerNode, learner, s.Members.PutMember(learner))
 }
 

@@ -12,7 +12,6 @@ import (
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/datadir"
-	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
 	"holloway.example/rootcast/internal/storage"
 )
@@ -33,22 +32,11 @@ type restoration struct {
 
 	// Owned by the apply worker.
 	store        kv.StoreID
-	lineage      rejoin.Lineage
+	generation   uint64
 	firstVersion uint64
 	importer     *statemachine.Importer
 	machine      *statemachine.Machine // nil until it is verified
 	failure      error
-}
-
-func (s *Server) serveStores(call *adminCall, _ admin.StoresRequest) {
-	var held []kv.StoreID
-	if s.Network.IsServingWithLeader() { // No command needs the answer, and reading other logs would delay checkpoints.
-		finishWithResult(call, held)
-		return
-	}
-	s.BackgroundWorker.Do(func() { held = storage.ListHeldStores(s.Config.BuildStorageOptions(), s.Logger) }, func() {
-		finishWithResult(call, append(s.SeenStores.ListIDs(), held...))
-	})
 }
 
 func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
@@ -59,7 +47,7 @@ func (s *Server) serveRestore(call *adminCall, request admin.RestoreRequest) {
 	s.Supervisor.AcquireEmptyDisk()
 	restore := &restoration{
 		Env: s.Env, pipeline: s.Pipeline, reopenStore: s.Supervisor.ReopenStore,
-		call: call, lastAction: admin.RestoreImport, store: request.Store, lineage: rejoin.NewRestoredLineage(request.Source, request.EarlierStores...),
+		call: call, lastAction: admin.RestoreImport, store: request.Store, generation: request.Generation,
 		firstVersion: request.FirstVersion, importer: statemachine.NewImporter(),
 	}
 	restore.timer, call.onFrame = s.Loop.NewTimer(restore.checkProgress), restore.handleStep
@@ -75,6 +63,9 @@ func (s *Server) checkRestore(request admin.RestoreRequest) error {
 	switch {
 	case request.Store == 0:
 		return kv.Errorf(kv.CodeInvalidArgument, "store ID is 0, expected a nonzero value")
+	case request.Generation <= s.Supervisor.GetCurrentGeneration() && s.Disk.Store == nil:
+		return kv.Errorf(kv.CodeInvalidArgument, "generation is %d, expected one above %d; use the command of release 0.9.0 or later",
+			request.Generation, s.Supervisor.GetCurrentGeneration())
 	case s.Disk.Store != nil || s.Network.Known.IsRemoved():
 		return kv.Errorf(kv.CodeInvalidArgument, "data directory %q is not empty: it holds store %s", s.Config.DataDirectory, s.Disk.Durable.Store)
 	case !maps.Equal(members, request.Members):
@@ -138,7 +129,7 @@ func (s *restoration) executeStep(step admin.RestoreStep) (err error) {
 		}
 	case admin.RestoreCommit:
 		var created apply.Replicated
-		if created, err = datadir.CreateRestoredStore(&s.Config, s.machine, s.lineage); err == nil {
+		if created, err = datadir.CreateRestoredStore(&s.Config, s.machine, s.generation); err == nil {
 			// Reopening the directory keeps a machine that its log extends.
 			s.pipeline.Applier.Replace(created)
 		}

@@ -17,6 +17,7 @@ import (
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/member/recovery"
+	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/wire"
 )
 
@@ -59,7 +60,7 @@ var handlers = []handler{
 	handleOnLeader((*Server).serveReadPolicy).allowSchedulers(),
 	handleOnLeader((*Server).serveDeleteEverything),
 	handleOnAnyMember((*Server).serveBackup),
-	handleOnAnyMember((*Server).serveStores),
+	handleOnAnyMember((*Server).serveForce),
 	handleOnAnyMember((*Server).serveRestore),
 	handleChange((*changeStep).addMember),
 	handleChange((*changeStep).removeMember),
@@ -109,7 +110,6 @@ func (s *Server) Accept(conn event.Conn, peer event.Peer) event.Handler {
 
 func (s *Server) dispatchRequest(call *adminCall, frame []byte) {
 	call.onFrame = func([]byte) { call.close() }
-	var force admin.ForceFrame
 	var request admin.RequestFrame
 	isRequest := frame[0] == admin.ProtocolVersion && call.codec.Parse(frame, &request) == nil
 	index := slices.IndexFunc(handlers, func(h handler) bool { return isRequest && h.kind == request.Kind })
@@ -121,15 +121,17 @@ func (s *Server) dispatchRequest(call *adminCall, frame []byte) {
 		handlers[index].serve(s, call, request.Body)
 	case isRequest:
 		call.finish(kv.Errorf(kv.CodeInvalidArgument, "member %q does not know request %.32q, and may run an older release", s.Config.Name, request.Kind))
-	case frame[0] == admin.ForceProtocolVersion && call.codec.Parse(frame, &force) == nil:
-		s.CollectStatus(func(status kv.Status) { s.Supervisor.ForceRecover(status, force.NewStore, call.finish) })
 	default:
-		call.finish(kv.Errorf(kv.CodeInvalidArgument, "request %.32q is not in protocol version %d", frame, admin.ProtocolVersion))
+		call.finish(kv.Errorf(kv.CodeInvalidArgument, "request %.32q is not in protocol version %d; use the command of release 0.9.0 or later", frame, admin.ProtocolVersion))
 	}
 }
 
 func (s *Server) serveAdminStatus(call *adminCall, _ admin.StatusRequest) {
 	s.CollectStatus(func(status kv.Status) { finishWithResult(call, status) })
+}
+
+func (s *Server) serveForce(call *adminCall, request admin.ForceRequest) {
+	s.CollectStatus(func(status kv.Status) { s.Supervisor.ForceRecover(status, rejoin.ForceRequest(request), call.finish) })
 }
 
 // adminCall is one request and its connection.

@@ -46,6 +46,8 @@ type Config struct {
 	// Members lists the members in the cluster file, this one included. Bootstrap makes them the
 	// first membership. Later they only supply its addresses, and say whom an empty member asks first.
 	Members []Peer
+	// StoreGeneration is that of the cluster file. A bootstrap gives it to its store, and the member serves no lower one.
+	StoreGeneration uint64
 	// DialAddresses overrides, by name, the addresses at which this member dials its peers.
 	DialAddresses map[string]string
 

@@ -58,7 +58,6 @@ type Env struct {
 	// Suspend reports a disk error, after which Raft restarts. Halt reports an error that stops the member permanently.
 	Suspend, Halt func(error)
 	Counters      Counters
-	SeenStores    SeenStores
 }
 
 // IsRecent reports whether contactTime is at most maxAge old.

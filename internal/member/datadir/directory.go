@@ -78,18 +78,7 @@ func (d *Directory) Open() (Opened, error) {
 		return Opened{}, err
 	}
 	opened.HasClosedState, d.closed = d.closed.isHeldBy(opened.Disk, store.HardState().GetVote()), closedState{}
-	d.recordHeldStore(opened.Disk)
 	return opened, nil
-}
-
-// recordHeldStore only logs a failure, because the member itself never needs the record.
-func (d *Directory) recordHeldStore(disk rejoin.Disk) {
-	if disk.Store == 0 || disk.IsProvisional() {
-		return
-	}
-	if err := storage.RecordHeldStore(d.Config.BuildStorageOptions(), disk.Store); err != nil {
-		d.Logger.Warn("recording the store ID failed, so a restore may not know that it replaces this store", "error", err)
-	}
 }
 
 func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error) {
@@ -110,8 +99,8 @@ func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error
 		opened.Verdict, opened.RecoveryReason = rejoin.VerdictRolledBack, "its data directory does not match its witness"
 	}
 	opened.Disk, err = Describe(store)
-	mayResume := opened.Disk.Fence.IsSet() && store.HasWitness()
-	if err == nil && opened.Disk.IsDamaged && !mayResume {
+	excludeEarlierReleases(store, &opened.Disk.State)
+	if err == nil && opened.Disk.IsDamaged {
 		// The witness then matches only a disk that has the mark.
 		err = store.RevokeWitness()
 	}
@@ -203,9 +192,6 @@ func (d *Directory) Write(output rejoin.Output, raftID uint64, isCanceled bool, 
 		}
 		if store, err = persistOutput(&d.Config, store, output, raftID); err == nil && store != nil {
 			disk, err = Describe(store)
-		}
-		if output.StopRaft {
-			d.recordHeldStore(disk)
 		}
 	}, func() {
 		if output.StopRaft || output.StartRaft {

@@ -24,21 +24,20 @@ import (
 // CreateStore writes machine as the first checkpoint of a store. Unless isProvisional,
 // it creates the witness, so the store ID must be one under which no member has voted.
 func CreateStore(config *base.Config, machine *statemachine.Machine, isProvisional bool) (apply.Replicated, error) {
-	return createStore(config, machine, isProvisional, rejoin.Lineage{})
+	return createStore(config, machine, isProvisional, rejoin.State{Store: machine.State().Store, Generation: config.StoreGeneration})
 }
 
-// CreateRestoredStore is CreateStore for a backup, with the result of rejoin.NewRestoredLineage.
-func CreateRestoredStore(config *base.Config, machine *statemachine.Machine, lineage rejoin.Lineage) (apply.Replicated, error) {
-	return createStore(config, machine, false, lineage)
+// CreateRestoredStore is CreateStore for a backup.
+func CreateRestoredStore(config *base.Config, machine *statemachine.Machine, generation uint64) (apply.Replicated, error) {
+	return createStore(config, machine, false, rejoin.NewRestoredState(machine.State().Store, generation))
 }
 
-func createStore(config *base.Config, machine *statemachine.Machine, isProvisional bool, lineage rejoin.Lineage) (apply.Replicated, error) {
+func createStore(config *base.Config, machine *statemachine.Machine, isProvisional bool, recovery rejoin.State) (apply.Replicated, error) {
 	state := machine.State()
 	initial := apply.Captured{State: state, Index: state.Index, Term: rejoin.InitialTerm, Members: membership.New(config.Members)}
 	hardState := &raftpb.HardState{Commit: new(initial.Index)}
-	recovery := rejoin.State{Store: state.Store, Lineage: lineage}
 	if isProvisional {
-		hash := sha256.Sum256(slices.Concat(state.Digest[:], initial.Members.Encode()))
+		hash := sha256.Sum256(binary.AppendUvarint(slices.Concat(state.Digest[:], initial.Members.Encode()), recovery.Generation))
 		recovery.Store = max(1, kv.StoreID(binary.LittleEndian.Uint64(hash[:])))
 		recovery.Bootstrap = rejoin.Bootstrap{Hash: recovery.Store, Nonce: config.Random.Uint64()}
 	} else {
@@ -75,7 +74,7 @@ type storedState struct{ state *rejoin.State }
 // Code implements wire.Layout.
 func (s storedState) Code(c *wire.Codec) {
 	s.state.Code(c)
-	s.state.Lineage.Code(c)
+	rejoin.SkipLineage(c, false)
 }
 
 func buildIdentity(config *base.Config, state rejoin.State, raftID uint64) storage.Identity {
@@ -106,7 +105,7 @@ func recordRollback(config *base.Config, store *storage.Store) error {
 	if err != nil {
 		return err
 	}
-	disk.MarkDamaged()
+	disk.IsDamaged = true
 	return store.SetIdentity(buildIdentity(config, disk.State, store.Identity().RaftID))
 }
 
@@ -130,6 +129,13 @@ func discardLog(config *base.Config, store *storage.Store, next *rejoin.State) e
 	return err
 }
 
+// excludeEarlierReleases keeps release 0.8.0 from taking a State with a generation for corruption.
+func excludeEarlierReleases(store *storage.Store, state *rejoin.State) {
+	if state.Generation > 0 {
+		store.ExcludeEarlierReleases()
+	}
+}
+
 // persistOutput performs the writes of output. It returns the open store, which
 // is a new one or nil after DiscardLog. store may be nil if output has no other write.
 func persistOutput(config *base.Config, store *storage.Store, output rejoin.Output, raftID uint64) (_ *storage.Store, err error) {
@@ -139,6 +145,7 @@ func persistOutput(config *base.Config, store *storage.Store, output rejoin.Outp
 		}
 		store, err = storage.Create(config.BuildStorageOptions(), storage.Seed{Identity: buildIdentity(config, *output.Save, raftID)})
 	} else if output.Save != nil {
+		excludeEarlierReleases(store, output.Save)
 		// A witness vouches for the member's votes in one store only.
 		if store.Identity().Store != output.Save.Store {
 			err = store.RevokeWitness()

@@ -9,7 +9,6 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/wire"
@@ -19,7 +18,7 @@ import (
 const (
 	initialFormat = 1
 	changedFormat = 2
-	NewestFormat  = 3 // only if a member has EarlierStores
+	NewestFormat  = 3 // release 0.7.0 and 0.8.0 wrote it, with a list of stores for some members
 )
 
 // Member is one element of a Set.
@@ -29,17 +28,12 @@ type Member struct {
 	IsVoter bool
 	// Address is empty if each member takes it from its own cluster file, as at version 0.
 	Address string
-	// EarlierStores existed when the member was added. It has left them for this store, so its part in one of them does not
-	// show that this store was replaced. The list is empty below statemachine.LevelProvenance.
-	EarlierStores kv.StoreList
 }
 
 // FindAddress returns the member's address, or "" if neither its membership nor the cluster file has one.
 func (m Member) FindAddress(config *base.Config) string {
 	return cmp.Or(m.Address, config.FindPeer(m.Name).Address)
 }
-
-func (m Member) hasEarlierStores() bool { return m.EarlierStores.Len() > 0 }
 
 // Set is the set of members after some number of changes. Version 0 comes from the cluster
 // file at bootstrap, and each later one from an entry of the log. Every checkpoint records it. It
@@ -65,9 +59,7 @@ func New(peers []base.Peer) Set {
 // Code implements wire.Layout.
 func (m *Set) Code(c *wire.Codec) {
 	format := uint8(initialFormat)
-	if slices.ContainsFunc(m.List, Member.hasEarlierStores) {
-		format = NewestFormat
-	} else if m.Version > 0 {
+	if m.Version > 0 {
 		format = changedFormat
 	}
 	wire.Uint(c, &format)
@@ -78,9 +70,9 @@ func (m *Set) Code(c *wire.Codec) {
 		if format >= changedFormat {
 			c.String(&member.Address)
 		}
-		if hasList := member.hasEarlierStores(); format == NewestFormat {
+		if hasList := false; format == NewestFormat {
 			if c.Bool(&hasList); hasList {
-				c.StoreList(&member.EarlierStores)
+				c.SkipStoreList()
 			}
 		}
 	})

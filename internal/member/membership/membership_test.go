@@ -4,7 +4,6 @@ import (
 	"reflect"
 	"testing"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/rejoin"
 )
@@ -17,9 +16,9 @@ func TestMembershipEncoding(t *testing.T) {
 	changed := initial.PutMember(Member{Name: "c", RaftID: initial.NextID, Address: "host:1"}).RemoveMember("b")
 	changed.Position = rejoin.Position{Term: 5, Index: 6}
 	if format := changed.Encode()[0]; format != 2 {
-		t.Errorf("a membership without EarlierStores has format %d, expected 2, which earlier releases read", format)
+		t.Errorf("a changed membership has format %d, expected 2, which earlier releases read", format)
 	}
-	for _, expected := range []Set{initial, changed, changed.PutMember(Member{Name: "b", RaftID: 4, EarlierStores: kv.NewStoreList(7, 8)})} {
+	for _, expected := range []Set{initial, changed} {
 		if actual, err := Decode(expected.Encode()); err != nil || !reflect.DeepEqual(actual, expected) {
 			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
 		}
@@ -28,5 +27,16 @@ func TestMembershipEncoding(t *testing.T) {
 		if _, err := Decode(data); err == nil {
 			t.Errorf("decoding %q succeeded", data)
 		}
+	}
+}
+
+func TestMembershipWithListsOfStoresDecodes(t *testing.T) {
+	const encoded = "\x03\x02\x01a\x01\x01\x00\x00\x01b\x02\x00\x01h\x01\x02\x07\x08\x01\x03\x05\x06"
+	expected := Set{
+		List:    []Member{{Name: "a", RaftID: 1, IsVoter: true}, {Name: "b", RaftID: 2, Address: "h"}},
+		Version: 1, NextID: 3, Position: rejoin.Position{Term: 5, Index: 6},
+	}
+	if actual, err := Decode([]byte(encoded)); err != nil || !reflect.DeepEqual(actual, expected) {
+		t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
 	}
 }

@@ -23,7 +23,7 @@ const ProtocolVersion = 2
 // FrameType is the first byte of a frame.
 type FrameType uint8
 
-// The values are part of the wire format. Only FramePong, FrameChunkReply, FrameServing and FrameDuplicate travel from acceptor to dialer.
+// The values are part of the wire format. Only FramePong, FrameChunkReply and FrameDuplicate travel from acceptor to dialer.
 const (
 	FrameHello         FrameType = iota + 1 // Hello
 	FramePing                               // announcement
@@ -48,10 +48,8 @@ const (
 	FrameEcho          // echoMessage
 	FrameEchoReply     // echoMessage
 	FrameWithdraw      // withdrawMessage
-	// FrameServing has no fields. It says that the sender has left the receiver's store, and serves that of the preceding
-	// pong. A release that does not know it closes the connection, which carries no Raft message between two stores.
-	FrameServing
-	FrameRecoveries // rejoin.RecoveryEpochs, which is empty and not sent below statemachine.LevelAccounting
+	_                  // Release 0.8.0 sends it only to a member of another store.
+	FrameRecoveries    // rejoin.RecoveryEpochs, unless empty
 	// FrameDuplicate is the last frame of a connection that was refused because the acceptor dials another process of that name.
 	FrameDuplicate // DuplicateNotice
 	// The following ones are sent from statemachine.LevelCapacity on.
@@ -89,7 +87,7 @@ type Hello struct {
 	Channel  Channel
 	Identity Identity
 	// IsUndialed means that the sender has no recent ping from the acceptor, which may therefore
-	// dial another process of the same name. It is never set below statemachine.LevelAccounting.
+	// dial another process of the same name.
 	IsUndialed bool
 }
 
@@ -202,23 +200,26 @@ func (f *Codec) DecodeRaft(body []byte) (*raftpb.Message, Freshness, error) {
 
 // Announcement is the body of every ping and pong.
 type Announcement struct {
-	Store             kv.StoreID
-	Generation, Epoch uint64
-	Members           []byte // empty unless confirmed
-	AppliedIndex      uint64
-	Lineage           rejoin.Lineage
-	HasElected        bool // rejoin.Disk.HasElected; sent only with a Lineage
+	Store        kv.StoreID
+	Epoch        uint64
+	Members      []byte // empty unless confirmed
+	AppliedIndex uint64
+	Generation   uint64
+	// IsCurrent means that the sender's cluster file names Generation, or that the sender's process has served Store.
+	IsCurrent bool
 }
 
-// Code implements wire.Layout.
+// Code implements wire.Layout. Release 0.8.0 can parse an Announcement of generation 0, and takes part in no other store.
 func (m *Announcement) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Store)
-	c.Uint64(&m.Generation)
+	c.Uint64(new(uint64)) // release 0.8.0's count of forced recoveries
 	c.Uint64(&m.Epoch)
 	c.Bytes(&m.Members)
 	c.Uint64(&m.AppliedIndex)
-	m.Lineage.Code(c)
-	if m.Lineage != (rejoin.Lineage{}) {
-		c.Bool(&m.HasElected)
+	if hasLineage, hasMark := rejoin.SkipLineage(c, m.Generation > 0); hasLineage {
+		c.Bool(new(bool))
+	} else if hasMark {
+		c.Uint64(&m.Generation)
+		c.Bool(&m.IsCurrent)
 	}
 }

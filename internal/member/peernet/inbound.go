@@ -138,13 +138,8 @@ func (p *Inbound) handlePing(body []byte) error {
 		p.logStoreMismatch(&message)
 	}
 	p.hasPinged, p.progressTick = true, p.network.TickCount
-	p.Conn.Send(p.network.Codec.Encode(FramePong, p.network.BuildPong(message.Store)))
-	isRefused := !wasAttached && !p.attachToPeer()
-	// A peer with a forced store may have replaced this one while this member, which may still believe that it leads, was paused.
-	if message.Store != p.network.Known.Self.Store && (isRefused || message.Generation == 0) && p.network.ShouldReportServing(message) {
-		p.Conn.Send([]byte{byte(FrameServing)})
-	}
-	if isRefused {
+	p.Conn.Send(p.network.Codec.Encode(FramePong, p.network.BuildAnnouncement()))
+	if !wasAttached && !p.attachToPeer() {
 		if known := p.network.Known; p.isDuplicate() {
 			p.Conn.Send(p.network.Codec.Encode(FrameDuplicate, &DuplicateNotice{Store: known.Self.Store, Recoveries: known.Recoveries}))
 			return errDuplicate
@@ -162,10 +157,11 @@ func (p *Inbound) logStoreMismatch(peer *Announcement) {
 	switch own := p.network.BuildAnnouncement(); {
 	case peer.Store == own.Store || min(peer.Store, own.Store) == 0 || isProvisional(own) != isProvisional(peer):
 	case isProvisional(own):
-		p.network.Logger.Error("peer was bootstrapped with other members, another quota, store_id or certificate authority, or another release, so no store can start; "+
+		p.network.Logger.Error("peer was bootstrapped with other members, another quota, store_id, store_generation or certificate authority, or another release, so no store can start; "+
 			"empty the data directories, and bootstrap all members from one cluster file", "peer", p.name)
 	default:
-		p.network.Logger.Warn("peer belongs to another store", "peer", p.name, "peer_store", peer.Store, "store", own.Store)
+		p.network.Logger.Warn("peer belongs to another store", "peer", p.name,
+			"peer_store", peer.Store, "peer_generation", peer.Generation, "store", own.Store, "generation", own.Generation)
 	}
 }
 

@@ -43,9 +43,6 @@ type Link struct {
 	// idleTicks counts from the last dial, failure or pong, and unpingedTicks from the last ping.
 	idleTicks, unpingedTicks int
 	pacer                    flow.Pacer
-	// isUndialedPending is true from a control hello with IsUndialed until its pong. The acceptor may hold another store, on
-	// a release that rejects the field. Its pong may stop this member, so the dial after an unanswered one omits the field.
-	isUndialedPending bool
 	// pongStore is the store in the last pong since the dial, or 0.
 	pongStore kv.StoreID
 }
@@ -58,8 +55,8 @@ func (l *Link) Dial() {
 	}
 	l.Conn = l.network.Loop.Dial(event.Endpoint{Name: l.Peer.Name, Address: address, Service: event.ServicePeer}, l)
 	l.idleTicks = 0
-	isUndialed := !l.isUndialedPending && !l.Peer.hasRecentInbound(l.network.TickCount) && l.network.SupportsDuplicates()
-	l.isUndialedPending, l.pongStore = isUndialed && l.channel == ChannelControl, 0
+	isUndialed := !l.Peer.hasRecentInbound(l.network.TickCount)
+	l.pongStore = 0
 	l.SendMessage(FrameHello, &Hello{Protocol: ProtocolVersion, Channel: l.channel, Identity: l.network.Known.Self, IsUndialed: isUndialed})
 	l.sendPing(0)
 	l.declareRevision()
@@ -124,7 +121,7 @@ func (l *Link) Tick() {
 func (l *Link) HandleFrame(frame []byte) {
 	switch kind := FrameType(frame[0]); {
 	case kind == FramePong:
-		l.HasFailed, l.isUndialedPending = false, false
+		l.HasFailed = false
 		l.idleTicks = 0
 		if l.pacer.RecordPong(l.network.Loop.Now()) && l.network.Consensus != nil {
 			l.network.Consensus.HandleFragmentDelivery()
@@ -135,8 +132,6 @@ func (l *Link) HandleFrame(frame []byte) {
 			l.pongStore = message.Store
 			l.network.OnPong(l.Peer.Name, message)
 		}
-	case kind == FrameServing:
-		l.network.OnServing(l.Peer.Name)
 	case kind == FrameDuplicate:
 		var notice DuplicateNotice
 		err := l.network.Codec.Parse(frame[1:], &notice)

@@ -6,7 +6,6 @@ import (
 	"math"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/rejoin"
@@ -51,20 +50,15 @@ type Network struct {
 	*base.Env
 	Known             *View // read-only
 	BuildAnnouncement func() *Announcement
-	BuildPong         func(dialerStore kv.StoreID) *Announcement
 	// HandleAnnouncement decodes the body of a ping or a pong. It may remove any peer, the sender included.
 	HandleAnnouncement  func(sender string, kind FrameType, body []byte) (Announcement, error)
 	OnPing              func(*Inbound)
 	OnPong              func(name string, message Announcement)
 	IsServingWithLeader func() bool
-	// ShouldReportServing decides whether a ping of another store gets FrameServing, and OnServing receives it.
-	ShouldReportServing func(ping Announcement) bool
-	OnServing           func(name string)
-	// SupportsDuplicates reports whether every member can parse Hello.IsUndialed, and OnDuplicate receives FrameDuplicate.
-	SupportsDuplicates func() bool
-	OnDuplicate        func(DuplicateNotice)
-	Handlers           [math.MaxUint8 + 1]FrameHandler // by FrameType
-	Consensus          Consensus                       // nil while Raft is stopped
+	// OnDuplicate receives FrameDuplicate.
+	OnDuplicate func(DuplicateNotice)
+	Handlers    [math.MaxUint8 + 1]FrameHandler // by FrameType
+	Consensus   Consensus                       // nil while Raft is stopped
 
 	Codec Codec
 	Peers []*Peer // in name order

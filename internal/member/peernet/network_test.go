@@ -21,15 +21,12 @@ func newTestNetwork(world *simulated.World, name string, store kv.StoreID) *Netw
 		Env:               &base.Env{Config: base.Config{Name: name, Members: peers}, Loop: loop, Logger: slog.New(slog.DiscardHandler), Phase: base.PhaseRunning},
 		Known:             &View{Set: members, Name: name, Self: Identity{Store: store, RaftID: members.FindName(name).RaftID}},
 		BuildAnnouncement: func() *Announcement { return &Announcement{Store: store} },
-		BuildPong:         func(kv.StoreID) *Announcement { return &Announcement{Store: store} },
 		HandleAnnouncement: func(_ string, _ FrameType, body []byte) (message Announcement, err error) {
 			err = new(Codec).Parse(body, &message)
 			return message, err
 		},
-		SupportsDuplicates:  func() bool { return true },
 		IsServingWithLeader: func() bool { return true },
-		ShouldReportServing: func(Announcement) bool { return true },
-		OnPing:              func(*Inbound) {}, OnPong: func(string, Announcement) {}, OnDuplicate: func(DuplicateNotice) {}, OnServing: func(string) {},
+		OnPing:              func(*Inbound) {}, OnPong: func(string, Announcement) {}, OnDuplicate: func(DuplicateNotice) {},
 	}
 }
 
@@ -55,62 +52,6 @@ func TestHelloMustHaveMembersRaftIDButMayHaveAnyStore(t *testing.T) {
 		world.Run(time.Second)
 		if isConnected := acceptor.FindName("a").IsConnected(); isConnected != expectsConnection {
 			t.Errorf("IsConnected is %t after a hello with %+v, expected %t", isConnected, identity, expectsConnection)
-		}
-	}
-}
-
-// oldReleaseInbound rejects a hello with IsUndialed, like release 0.5.0.
-type oldReleaseInbound struct{ *Inbound }
-
-func (p oldReleaseInbound) HandleFrame(frame []byte) {
-	var hello Hello
-	if FrameType(frame[0]) == FrameHello && p.network.Codec.Parse(frame[1:], &hello) == nil && hello.IsUndialed {
-		p.HandleClose(nil)
-	} else {
-		p.Inbound.HandleFrame(frame)
-	}
-}
-
-func TestUndialedMemberGetsPongFromOldRelease(t *testing.T) {
-	world, pongCount := simulated.NewWorld(1), 0
-	dialer, acceptor := newTestNetwork(world, "a", 1), newTestNetwork(world, "b", 1)
-	dialer.OnPong = func(string, Announcement) { pongCount++ }
-	acceptor.Loop.(*simulated.Loop).Listen(event.ServicePeer, func(conn event.Conn, remote event.Peer) event.Handler {
-		return oldReleaseInbound{&Inbound{network: acceptor, Conn: conn, name: remote.Name}}
-	})
-	for range 2 {
-		dialer.Loop.Post(dialer.UpdatePeers)
-		world.Run(time.Second)
-	}
-	if pongCount == 0 {
-		t.Error("two dials received no pong")
-	}
-}
-
-func TestMachineOfOtherStoreWithMembersNameIsToldOfServing(t *testing.T) {
-	for _, isUndialed := range []bool{false, true} {
-		world, servingCount := simulated.NewWorld(1), 0
-		connectNetworks(world, newTestNetwork(world, "a", 2), newTestNetwork(world, "b", 2))
-		replaced := newTestNetwork(world, "a", 1)
-		replaced.SupportsDuplicates = func() bool { return isUndialed }
-		replaced.OnServing = func(string) { servingCount++ }
-		replaced.Loop.Post(replaced.UpdatePeers)
-		world.Run(time.Second)
-		if servingCount == 0 {
-			t.Errorf("isUndialed=%t: the replaced machine received no FrameServing", isUndialed)
-		}
-	}
-}
-
-func TestAcceptedPeerWithForcedStoreIsNotToldOfServing(t *testing.T) {
-	for generation, expected := range []bool{true, false} {
-		world, isTold := simulated.NewWorld(1), false
-		peer := newTestNetwork(world, "a", 1)
-		peer.BuildAnnouncement = func() *Announcement { return &Announcement{Store: 1, Generation: uint64(generation)} }
-		peer.OnServing = func(string) { isTold = true }
-		connectNetworks(world, peer, newTestNetwork(world, "b", 2))
-		if isTold != expected {
-			t.Errorf("the receipt of FrameServing at generation %d is %t, expected %t", generation, isTold, expected)
 		}
 	}
 }

@@ -1,6 +1,9 @@
 package recovery
 
 import (
+	"slices"
+	"strings"
+
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
@@ -23,41 +26,39 @@ type announcer struct {
 	applied *apply.State
 	// onEpoch follows each announcement of an epoch, and onMembers each change of known.Set.
 	onEpoch, onMembers func()
-	// onElectedStore follows each announcement of another store that has elected a leader,
-	// if the sender is a voter of known or that store lists this member. See rejoin.Machine.ObserveElectedStore.
-	onElectedStore func(other rejoin.State, isMember bool, reporter string)
-	// onChangedStore follows each announcement while most voters of another store list this member in a later membership.
-	onChangedStore func(other rejoin.State)
+	// onCurrentStore follows each pong in which a confirmed voter announces another store as current.
+	onCurrentStore func(voter string, other storeHint)
+	// onListingStore follows each announcement while most voters of another store list this member.
+	onListingStore   func(other storeHint)
+	getMinGeneration func() uint64
 
-	known     peernet.View
-	hints     storeHints
-	additions additionTable
+	known peernet.View
+	hints storeHints
 	// hintStore is the store that an unconfirmed known.Set was announced for. It is 0 for the cluster file's.
 	hintStore kv.StoreID
+	// servedStore is the last store that this process has served while it knew a leader.
+	servedStore kv.StoreID
+	// memberNames holds the names of the last confirmed known.Set, separated by spaces.
+	memberNames string
 	// epoch is the highest recovery epoch that any member of this store is known to have reserved.
 	epoch uint64
 	// ownAddresses holds the addresses at which a peer has reached this process. Its cluster file may spell them differently.
 	ownAddresses map[string]bool
 }
 
-// buildAnnouncement omits membership.Member.EarlierStores, because a receiver in another store may run a release that rejects them.
-func (a *announcer) buildAnnouncement() *peernet.Announcement { return a.describeStore(nil) }
-
-// buildPong includes them for a dialer that is in this store or may join it, whose log need not have reached its own addition.
-func (a *announcer) buildPong(dialerStore kv.StoreID) *peernet.Announcement {
-	if dialerStore == 0 || dialerStore == a.known.Self.Store {
-		return a.describeStore(a.additions)
-	}
-	return a.buildAnnouncement()
+// holdsCurrentStore tells a store that is in use from the disk of a trial, or of an interrupted restore or forced recovery.
+func (a *announcer) holdsCurrentStore() bool {
+	durable := &a.disk.Durable
+	return durable.HasLog() && (durable.Generation == a.Config.StoreGeneration || durable.Store == a.servedStore)
 }
 
-func (a *announcer) describeStore(additions additionTable) *peernet.Announcement {
-	message := &peernet.Announcement{Store: a.known.Self.Store, Generation: a.disk.Durable.Generation, Epoch: a.epoch}
-	if durable := &a.disk.Durable; durable.Store == message.Store {
-		message.Lineage, message.HasElected = durable.Lineage, durable.HasElected()
+func (a *announcer) buildAnnouncement() *peernet.Announcement {
+	message := &peernet.Announcement{Store: a.known.Self.Store, Epoch: a.epoch}
+	if a.disk.Durable.Store == message.Store {
+		message.Generation, message.IsCurrent = a.disk.Durable.Generation, a.holdsCurrentStore()
 	}
 	if a.known.IsConfirmed {
-		message.Members = additions.encodeMembers(message.Store, a.known.Set)
+		message.Members = a.known.Encode()
 	}
 	if a.applied.Snapshot.Store == a.known.Self.Store {
 		message.AppliedIndex = a.applied.Snapshot.Index
@@ -86,37 +87,27 @@ func (a *announcer) handleAnnouncement(sender string, kind peernet.FrameType, bo
 		a.onEpoch()
 		a.learnMembership(members)
 	default:
-		other := rejoin.State{Store: message.Store, Generation: message.Generation, Lineage: message.Lineage}
-		a.SeenStores.AddID(message.Store)
-		a.additions.recordMembers(message.Store, members)
+		other := storeHint{store: message.Store, generation: message.Generation, members: members, tick: a.TickCount}
 		a.hints.removeExpired(a.TickCount)
-		a.hints[sender] = storeHint{State: other, hasElected: message.HasElected, members: members, tick: a.TickCount}
-		a.followBestHint()
-		// Any other sender may hold a trial restore. That includes a learner, which is added whatever its disk holds.
-		hasLeftOther := a.additions.wasListedEarlier(a.known.Self.Store, a.known.Self.RaftID, other)
-		if raftID := a.findOwnID(members); message.HasElected && raftID != 0 && !hasLeftOther {
-			a.onElectedStore(other, raftID == a.known.Self.RaftID, "")
-		} else if message.HasElected && a.hasVoterMoved(sender, other.Store) {
-			a.onElectedStore(other, false, sender)
+		a.hints[sender] = other
+		// Any machine can dial, and a learner is added whatever it holds.
+		if message.IsCurrent && kind == peernet.FramePong && a.known.IsConfirmed && a.known.FindName(sender).IsVoter {
+			a.onCurrentStore(sender, other)
 		}
+		a.followBestHint()
 	}
 	return message, err
 }
 
-// hasVoterMoved reports whether name, which holds the store other, is a confirmed voter that was not added after other existed.
-func (a *announcer) hasVoterMoved(name string, other kv.StoreID) bool {
-	member := a.known.FindName(name)
-	return a.known.IsConfirmed && member.IsVoter && !a.additions.wasAddedAfter(a.known.Self.Store, member.RaftID, other)
-}
-
 func (a *announcer) followBestHint() {
-	best := a.hints.findBest(a.Config.Members, a.Config.Name, a.additions)
-	if best.Store != 0 && a.acceptsHint(best) && (best.Store != a.hintStore || best.members.Version > a.known.Version) {
-		a.known.Set, a.hintStore = best.members, best.Store
+	switch best := a.hints.findBest(a.Config.Members, a.getMinGeneration()); {
+	case best.store == 0:
+	case a.acceptsHint(best) && (best.store != a.hintStore || best.members.Version > a.known.Version):
+		a.known.Set, a.hintStore = best.members, best.store
 		a.updateIdentity()
 		a.onMembers()
-	} else if a.known.IsConfirmed && best.members.Version > a.known.Version && a.findOwnID(best.members) != 0 && a.hints.isHeldByMajority(best) {
-		a.onChangedStore(best.State)
+	case a.findOwnID(best.members) != 0 && a.hints.isHeldByMajority(best):
+		a.onListingStore(best)
 	}
 }
 
@@ -141,10 +132,10 @@ func (a *announcer) findOwnID(members membership.Set) uint64 {
 }
 
 // acceptsHint reports whether the member has only a guess of its peers, which hint can improve:
-// its disk is empty or provisional, or its log is empty and a forced recovery has replaced its store.
+// its disk is empty or provisional, or its log is empty and hint has a higher generation.
 func (a *announcer) acceptsHint(hint storeHint) bool {
 	return !a.disk.IsBusy && (a.known.Self.Store == 0 ||
-		!a.known.IsConfirmed && (a.disk.Durable.IsProvisional() || hint.Generation > a.disk.Durable.Generation))
+		!a.known.IsConfirmed && (a.disk.Durable.IsProvisional() || hint.generation > a.disk.Durable.Generation))
 }
 
 func (a *announcer) learnEpoch(epoch uint64) {
@@ -166,11 +157,11 @@ func (a *announcer) learnRecoveries(recoveries rejoin.RecoveryEpochs) {
 
 // learnMembership adopts a committed membership of this member's store, unless it is empty or not newer.
 func (a *announcer) learnMembership(members membership.Set) {
-	a.additions.recordMembers(a.known.Self.Store, members)
 	if members.List == nil || a.known.IsConfirmed && members.Version <= a.known.Version {
 		return
 	}
 	a.known.Set, a.known.IsConfirmed = members, true
+	a.memberNames = strings.Join(members.ListNames(slices.Concat(members.ListVoters(), members.ListLearners())), " ")
 	a.Logger.Info("using a membership", "version", members.Version,
 		"voters", members.ListNames(members.ListVoters()), "learners", members.ListNames(members.ListLearners()))
 	if a.disk.Durable.IsProvisional() && !a.disk.IsBusy {

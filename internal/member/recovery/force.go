@@ -4,11 +4,9 @@ import (
 	"errors"
 	"fmt"
 	"slices"
-	"strconv"
-	"strings"
 
+	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/rejoin"
 )
 
@@ -16,22 +14,23 @@ import (
 // forced recovery, so that an election or an automatic recovery can finish first.
 const minLeaderlessTicks = 60
 
-// ForceRecover continues this member's log as the store newStore, although too
+// ForceRecover continues this member's log as a new store, although too
 // few members answer for an automatic recovery. Commits that only the absent
 // members hold are lost. done is called on the loop. Unless its error matches
 // kv.ErrOutcomeUnknown, an error means that nothing changed.
-func (s *Supervisor) ForceRecover(status kv.Status, newStore kv.StoreID, done func(error)) {
+func (s *Supervisor) ForceRecover(status kv.Status, request rejoin.ForceRequest, done func(error)) {
 	var output rejoin.Output
-	err := s.checkForce(status)
+	request.Selection.Generation = max(request.Selection.Generation, status.FindCurrentGeneration())
+	err := s.checkForce(status, request.Selection)
 	if err == nil {
-		output, err = s.machine.ForceRecover(s.disk.Durable, newStore)
+		output, err = s.machine.ForceRecover(s.disk.Durable, request)
 	}
 	if err != nil {
-		done(s.describeRefusal(err, status))
+		done(s.describeRefusal(err))
 		return
 	}
 	s.soleVoter.isForced = true
-	s.Logger.Warn("forcing a recovery", "new_store", newStore, "awaited_members", status.AwaitedMembers)
+	s.Logger.Warn("forcing a recovery", "new_store", request.NewStore, "generation", output.Save.Generation, "awaited_members", status.AwaitedMembers)
 	s.performOutput(output, func(err error) {
 		if err != nil {
 			err = kv.Errorf(kv.CodeOutcomeUnknown, "writing the new store ID failed: %v", err)
@@ -40,7 +39,7 @@ func (s *Supervisor) ForceRecover(status kv.Status, newStore kv.StoreID, done fu
 	})
 }
 
-func (s *Supervisor) checkForce(status kv.Status) error {
+func (s *Supervisor) checkForce(status kv.Status, selection rejoin.Selection) error {
 	leaderIndex := slices.IndexFunc(status.Members, func(member kv.MemberStatus) bool { return member.Role == kv.RoleLeader })
 	switch {
 	case leaderIndex >= 0:
@@ -54,24 +53,20 @@ func (s *Supervisor) checkForce(status kv.Status) error {
 	}
 	// The status includes the members that answer no poll: learners, and voters that are out of service.
 	for _, member := range status.Members {
-		store, err := strconv.ParseUint(member.LogEnd.StoreID, 16, 64)
-		if err != nil || member.Name == s.Config.Name {
+		if err := admin.CheckGenerationSupport(member); err != nil {
+			return err
+		} else if member.Name == s.Config.Name || !s.disk.Durable.HasLog() {
 			continue
 		}
-		disk := rejoin.Disk{State: rejoin.State{Store: kv.StoreID(store)}, Term: member.LogEnd.Term}
-		disk.Last = rejoin.Position{Term: member.LogEnd.Term, Index: member.LogEnd.Index}
-		if hint := s.announcer.hints[member.Name]; hint.Store == disk.Store {
-			disk.State = hint.State
-		}
-		if err := rejoin.CheckLogOrder(s.disk.Durable, disk, s.known.FindName(member.Name).RaftID); err != nil {
+		if err := selection.CheckLogs(s.disk.Durable.DescribeLog(), admin.DescribeLog(member), s.known.FindName(member.Name).RaftID); err != nil {
 			return err
 		}
 	}
-	return s.checkForcedUpgrade(status)
+	return nil
 }
 
 // describeRefusal replaces the Raft IDs in err by names.
-func (s *Supervisor) describeRefusal(err error, status kv.Status) error {
+func (s *Supervisor) describeRefusal(err error) error {
 	if better, ok := errors.AsType[*rejoin.BetterLogError](err); ok {
 		holder := s.known.FindID(better.Voter)
 		if !holder.IsVoter {
@@ -79,57 +74,7 @@ func (s *Supervisor) describeRefusal(err error, status kv.Status) error {
 		}
 		return fmt.Errorf("member %q has a more recent log", holder.Name)
 	}
-	if _, ok := errors.AsType[*rejoin.UnorderedLogError](err); !ok {
-		return err
-	}
-	var holders []string
-	for _, member := range status.Members {
-		if member.LogEnd.StoreID != "" {
-			holders = append(holders, fmt.Sprintf("%q holds store %s at version %d", member.Name, member.LogEnd.StoreID, member.Version))
-		}
-	}
-	return fmt.Errorf("the members' stores are in no known order: %s; restart each holder of an obsolete store "+
-		"with an empty data directory, and repeat this command", strings.Join(holders, ", "))
-}
-
-func (s *Supervisor) observeElectedStore(other rejoin.State, isMember bool, reporter string) {
-	s.observeOtherStore(other, func() rejoin.Output { return s.machine.ObserveElectedStore(other, isMember, reporter) })
-}
-
-func (s *Supervisor) observeChangedStore(other rejoin.State) {
-	s.observeOtherStore(other, func() rejoin.Output { return s.machine.DiscardUnusedBootstrap(s.disk.Durable) })
-}
-
-// shouldReportServing excludes a sender without a confirmed membership, which serves nothing and may need its link to join this store.
-func (s *Supervisor) shouldReportServing(ping peernet.Announcement) bool {
-	other := rejoin.State{Store: ping.Store, Generation: ping.Generation, Lineage: ping.Lineage}
-	return s.IsServing && len(ping.Members) > 0 && s.disk.Durable.ShouldReportServing(other, s.Node.LeaderID != 0)
-}
-
-// observeServingMember handles the news that the member called name serves the store that it has just announced.
-func (s *Supervisor) observeServingMember(name string) {
-	if hint, isOtherStore := s.announcer.hints[name]; isOtherStore && s.announcer.hasVoterMoved(name, hint.Store) {
-		s.observeOtherStore(hint.State, func() rejoin.Output { return s.machine.ObserveServingVoter(hint.State, name) })
-	}
-}
-
-// observeOtherStore performs the output of observe. It drops the news while the disk is busy, because every announcement repeats it.
-// It also does so after a change of the member's identity, on which the announcer's decision to trust the sender depends.
-func (s *Supervisor) observeOtherStore(other rejoin.State, observe func() rejoin.Output) {
-	machine, identity := s.machine, s.known.Self
-	// Stopping Raft closes connections, so it must not run within the handler of a frame.
-	s.Loop.Post(func() {
-		if s.machine != machine || s.known.Self != identity || !s.IsReady() {
-			return
-		}
-		output := observe()
-		if output.StopRaft && !output.DiscardLog {
-			s.Logger.Error("the member's store was replaced, so it serves nothing; "+
-				"unless it resumes after contact with its peers, check that new_store is the store in use, and only then stop the member and move its data directory aside",
-				"store", s.disk.Durable.Store, "new_store", other.Store)
-		}
-		s.performOutput(output, nil)
-	})
+	return err
 }
 
 // LearnerAheadError refuses a forced recovery that would make a learner discard the most recent log. A learner cannot lead.

@@ -6,47 +6,26 @@ import (
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
-	"holloway.example/rootcast/internal/rejoin"
 )
 
-func TestOnlyVoterOrOwnStoreRulesOutHint(t *testing.T) {
+func TestBestHintIsOfListedMembersAndNotReplaced(t *testing.T) {
 	const production, restored = 1, 2
 	listed := []base.Peer{{Name: "kv1"}, {Name: "kv2"}, {Name: "kv3"}}
 	for name, test := range map[string]struct {
-		restoredMembers []base.Peer // the first one announces that store
-		expected        kv.StoreID
+		holder        string // of the restored store
+		minGeneration uint64
+		expected      kv.StoreID
 	}{
-		"trial restore on a spare": {[]base.Peer{{Name: "spare"}}, production},
-		"restore with this member": {[]base.Peer{{Name: "spare"}, {Name: "kv1"}}, 0},
-		"restore on a voter":       {[]base.Peer{{Name: "kv3"}}, restored},
+		"trial on a spare":         {"spare", 0, production},
+		"restore on a voter":       {"kv3", 0, restored},
+		"restore on other members": {"spare", 1, 0},
 	} {
 		hints := storeHints{
-			"kv2": {State: rejoin.State{Store: production}, members: membership.New(listed)},
-			test.restoredMembers[0].Name: {
-				State:      rejoin.State{Store: restored, Lineage: rejoin.NewRestoredLineage(production)},
-				hasElected: true, members: membership.New(test.restoredMembers),
-			},
+			"kv2":       {store: production, members: membership.New(listed)},
+			test.holder: {store: restored, generation: 1, members: membership.New([]base.Peer{{Name: test.holder}})},
 		}
-		if store := hints.findBest(listed, "kv1", nil).Store; store != test.expected {
+		if store := hints.findBest(listed, test.minGeneration).store; store != test.expected {
 			t.Errorf("%s: the best hint has store %s, expected %s", name, store, test.expected)
-		}
-	}
-}
-
-func TestForcedTrialDoesNotRuleOutStoreOfAddedMember(t *testing.T) {
-	const production, trial, forced = 1, 2, 3
-	listed := []base.Peer{{Name: "kv1"}, {Name: "kv2"}}
-	additions := additionTable{{Store: production, RaftID: 1}: kv.NewStoreList(trial)}
-	for origin, expected := range map[kv.StoreID]kv.StoreID{trial: production, production: 0} {
-		hints := storeHints{
-			"kv2": {State: rejoin.State{Store: production}, members: membership.New(listed)},
-			"spare": {
-				State:      rejoin.State{Store: forced, Lineage: rejoin.Lineage{Replaced: kv.NewStoreList(trial, production), Origin: origin}},
-				hasElected: true, members: membership.New([]base.Peer{{Name: "kv1"}, {Name: "spare"}}),
-			},
-		}
-		if store := hints.findBest(listed, "kv1", additions).Store; store != expected {
-			t.Errorf("origin %s: the best hint has store %s, expected %s", origin, store, expected)
 		}
 	}
 }

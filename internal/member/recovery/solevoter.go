@@ -65,7 +65,7 @@ func (c *soleVoterCheck) observePong(name string, message peernet.Announcement) 
 	if !c.isRecoveringAlone() || c.isAhead[name] {
 		return
 	}
-	// A sole voter's log is durable before any member applies it. A restore does not raise Generation.
+	// A sole voter's log is durable before any member applies it.
 	hasOtherLog := message.Store != c.known.Self.Store && len(message.Members) > 0 && !c.durable.IsProvisional()
 	isAhead := hasOtherLog || message.Generation > c.durable.Generation ||
 		message.Store == c.known.Self.Store && message.AppliedIndex > c.durable.Last.Index

@@ -1,7 +1,6 @@
 package recovery
 
 import (
-	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/statemachine"
 )
@@ -21,28 +20,9 @@ func (s *Supervisor) proposeStart() {
 	var batch []byte
 	if s.applied.Snapshot.Level < statemachine.OldestServingLevel {
 		batch = statemachine.AppendLevel(batch, statemachine.NewestLevel)
-		if s.disk.Durable.Generation == 0 {
-			first.Version = 0 // The store has served, and has replaced no other, so it keeps its versions.
+		if durable := &s.disk.Durable; durable.Generation == 0 || durable.Origin.Store == durable.Store {
+			first.Version = 0 // The store has replaced no other, or its restore has skipped their versions.
 		}
 	}
 	s.Node.ProposeInTerm(statemachine.AppendStart(batch, first), func(error) {})
-}
-
-func (s *Supervisor) lacksStartCommand() bool {
-	return s.applied.Snapshot.Level < statemachine.LevelAccounting
-}
-
-// checkForcedUpgrade refuses to force a log without the start command beside a running member that would serve it at once.
-// An absent member gets its log from the new store's leader, and stops at a level that it lacks.
-func (s *Supervisor) checkForcedUpgrade(status kv.Status) error {
-	if !s.disk.Durable.HasLog() {
-		return nil // The machine refuses.
-	}
-	for _, member := range status.Members {
-		isRunning := member.Role != kv.RoleUnreachable || s.machine.HasAnswered(s.known.FindName(member.Name).RaftID)
-		if err := admin.CheckForcedUpgrade(status.FeatureLevel, member); err != nil && isRunning {
-			return err
-		}
-	}
-	return nil
 }

@@ -8,7 +8,6 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/datadir"
@@ -33,8 +32,6 @@ type Supervisor struct {
 	inbox   *proposal.Inbox
 	// OnChange is called whenever Node or IsServing may have changed, and OnClosed when releaseStore has closed the store.
 	OnChange, OnClosed func()
-	// CollectStatus is statusquery.Collector.CollectStatus.
-	CollectStatus func(done func(kv.Status))
 
 	Node         *raftnode.Node  // nil while Raft is stopped; implies machine
 	IsServing    bool            // implies Node
@@ -45,7 +42,6 @@ type Supervisor struct {
 	isCatchingUp bool // from the start of a recovery until the member may serve again
 	leaderTick   int  // the last tick with a leader, or that at which recovery started
 
-	nextLevelCheckTick int
 }
 
 // NewSupervisor returns a Supervisor that supplies network's membership and announcements.
@@ -53,8 +49,8 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	s := &Supervisor{Env: env, network: network, disk: disk, applied: &disk.Pipeline.Applied, inbox: inbox}
 	s.announcer = announcer{
 		Env: env, network: network, disk: disk, applied: s.applied, onEpoch: s.reserveKnownEpoch, onMembers: s.updateMembers,
-		onElectedStore: s.observeElectedStore, onChangedStore: s.observeChangedStore,
-		hints: storeHints{}, additions: additionTable{}, ownAddresses: map[string]bool{},
+		onCurrentStore: s.observeCurrentStore, onListingStore: s.observeListingStore, getMinGeneration: s.getMinGeneration,
+		hints: storeHints{}, ownAddresses: map[string]bool{},
 		known: peernet.View{Set: membership.New(env.Config.Members), Name: env.Config.Name},
 	}
 	s.known = &s.announcer.known
@@ -64,10 +60,8 @@ func NewSupervisor(env *base.Env, network *peernet.Network, disk *datadir.Direct
 	}
 	network.Known, network.OnPong = s.known, s.soleVoter.observePong
 	network.BuildAnnouncement, network.HandleAnnouncement = s.announcer.buildAnnouncement, s.announcer.handleAnnouncement
-	network.BuildPong = s.announcer.buildPong
 	network.IsServingWithLeader = func() bool { return s.IsServing && s.Node.LeaderID != 0 }
-	network.ShouldReportServing, network.OnServing, network.OnDuplicate = s.shouldReportServing, s.observeServingMember, s.observeDuplicate
-	network.SupportsDuplicates = func() bool { return !s.known.Recoveries.IsEmpty() || s.hasAppliedLevel(statemachine.LevelAccounting) }
+	network.OnDuplicate = s.observeDuplicate
 	network.Handlers[peernet.FrameRecovery] = peernet.NewHandler(s.handleRecovery)
 	network.Handlers[peernet.FrameRecoveries] = s.handleRecoveries
 	return s
@@ -86,12 +80,7 @@ func (s *Supervisor) Start(opened datadir.Opened) {
 	}
 	s.machine = rejoin.New(rejoin.Config{
 		ID: s.known.Self.RaftID, Voters: s.known.ListVoters(), Learners: s.known.ListLearners(),
-		Verdict: opened.Verdict, Nonce: s.Config.Random.Uint64(),
-		NeedsOldFormat:       func() bool { return s.applied.Snapshot.Level < statemachine.LevelFencing },
-		NeedsUpgrade:         s.lacksStartCommand,
-		SupportsRecoveries:   func() bool { return s.hasAppliedLevel(statemachine.LevelAccounting) },
-		HasMember:            func(name string) bool { return s.known.FindName(name).RaftID != 0 },
-		GetMembershipVersion: func() uint64 { return s.known.Version },
+		Verdict: opened.Verdict, Nonce: s.Config.Random.Uint64(), MinGeneration: s.Config.StoreGeneration,
 	}, s.disk.Durable)
 	if s.interrupted != nil && opened.HasClosedState {
 		s.machine.ResumeRecovery(s.interrupted, s.disk.Durable)
@@ -175,42 +164,18 @@ func (s *Supervisor) tickRecovery() {
 	hasLeader := s.Node != nil && s.Node.LeaderID != 0
 	if hasLeader {
 		s.leaderTick = s.TickCount
-	} else if (s.TickCount-s.leaderTick)%warningTicks == warningTicks-1 {
+	}
+	switch leaderlessTicks := (s.TickCount - s.leaderTick) % warningTicks; {
+	case s.machine.IsReplaced():
+		if leaderlessTicks == 0 {
+			s.logReplacedStore()
+		}
+	case leaderlessTicks == warningTicks-1:
 		s.Logger.Warn("the commit group has no leader", "awaited_members", s.ListAwaited())
 	}
 	if len(s.soleVoter.listBlockers()) == 0 {
-		wasFenced := s.machine.IsFenced()
-		output := s.machine.Tick(s.disk.Durable, hasLeader)
-		if wasFenced && !s.machine.IsFenced() && output.Save != nil && !output.Save.IsDamaged {
-			s.Logger.Warn("the member resumes: its store was not replaced, because only removed members reported that")
-		}
-		s.performOutput(output, nil)
+		s.performOutput(s.machine.Tick(s.disk.Durable, hasLeader), nil)
 	}
-	if s.TickCount%base.RetryTicks == 0 && !s.hasAppliedLevel(statemachine.LevelFencing) {
-		s.verifyVoters()
-	}
-}
-
-// hasAppliedLevel ignores the state of a discarded log or bootstrap, which stays in memory until Raft starts.
-func (s *Supervisor) hasAppliedLevel(level statemachine.FeatureLevel) bool {
-	return s.applied.Snapshot.Store == s.disk.Durable.Store && s.applied.Snapshot.Level >= level
-}
-
-// verifyVoters asks for the roles of voters whose release may not say that they have recovered. In every release, only a recovered member serves.
-func (s *Supervisor) verifyVoters() {
-	machine := s.machine
-	nonces := machine.ListUnverifiedVoters()
-	if len(nonces) == 0 {
-		return
-	}
-	s.CollectStatus(func(status kv.Status) {
-		for _, member := range status.Members {
-			voter := s.known.FindName(member.Name).RaftID
-			if nonce, isUnverified := nonces[voter]; isUnverified && (member.Role == kv.RoleLeader || member.Role == kv.RoleFollower) {
-				machine.ObserveRecovered(voter, nonce)
-			}
-		}
-	})
 }
 
 // ListAwaited names the members without which no leader can be elected.
@@ -265,25 +230,8 @@ func (s *Supervisor) reserveKnownEpoch() {
 }
 
 func (s *Supervisor) handleRecovery(inbound *peernet.Inbound, message *rejoin.Message) {
-	if link := &inbound.Peer.Control; link.Conn == nil && s.IsServing && s.TickCount >= s.nextLevelCheckTick {
-		s.nextLevelCheckTick = s.TickCount + base.RetryTicks
-		// The peer may have closed the link at the last answer, so only the status request is sent.
-		link.Dial()
-		s.CollectStatus(s.logOutdatedMembers)
-		return
-	}
 	if s.IsReady() {
 		s.performOutput(s.machine.Receive(s.disk.Durable, inbound.Peer.RaftID, *message), nil)
-	}
-}
-
-// logOutdatedMembers reports what a recovering member of an earlier release cannot, because it cannot parse the answers to its polls.
-func (s *Supervisor) logOutdatedMembers(status kv.Status) {
-	for _, member := range status.Members {
-		if supported := statemachine.FeatureLevel(member.SupportedFeatureLevel); supported != 0 && supported < s.applied.Snapshot.Level {
-			s.Logger.Error(fmt.Sprintf("the store has feature level %d, and a member supports only level %d; upgrade that member",
-				s.applied.Snapshot.Level, supported), "peer", member.Name)
-		}
 	}
 }
 
@@ -340,7 +288,7 @@ func (s *Supervisor) finishOutput(output rejoin.Output, disk rejoin.Disk) {
 	case s.disk.Durable.IsProvisional() && output.CreateWitness:
 		s.Logger.Info("every member has confirmed that the store is new", "store", disk.Store)
 	case disk.Store == 0 && output.DiscardLog:
-		s.Logger.Warn("the member's store ID was never used and its peers have another, so it recovers as an empty member", "store", s.disk.Durable.Store)
+		s.Logger.Warn("the member's store was replaced or never used, and its peers have another, so it recovers as an empty member", "store", s.disk.Durable.Store)
 	case disk.Store != s.disk.Durable.Store:
 		s.Logger.Warn("the member joined a store", "store", disk.Store, "previous_store", s.disk.Durable.Store, "kept_log", !output.DiscardLog)
 	}
@@ -391,6 +339,9 @@ func (s *Supervisor) updateServing() {
 			s.isCatchingUp = false
 		}
 		s.IsServing = !s.isCatchingUp && !s.needsStart()
+		if s.IsServing && s.Node.LeaderID != 0 {
+			s.announcer.servedStore = s.disk.Durable.Store
+		}
 	}
 	s.OnChange()
 }

@@ -82,8 +82,13 @@ func (c *Collector) describeMember() kv.MemberStatus {
 		MemoryLimit: c.Config.Memory.GetLimit(),
 		Counters:    c.Counters.Collect(), SupportedFeatureLevel: uint32(statemachine.NewestLevel), SupportsForcedUpgrade: true,
 	}
+	status.CurrentGeneration = c.supervisor.GetCurrentGeneration()
 	if last := c.disk.Durable.Last; last.Index > 0 && !c.disk.Durable.IsProvisional() {
-		status.LogEnd = kv.LogEnd{StoreID: c.disk.Durable.Store.String(), Term: last.Term, Index: last.Index}
+		origin := c.disk.Durable.FindOrigin()
+		status.LogEnd = kv.LogEnd{
+			StoreID: c.disk.Durable.Store.String(), Generation: c.disk.Durable.Generation, Term: last.Term, Index: last.Index,
+			OriginStoreID: origin.Store.String(), OriginGeneration: origin.Generation,
+		}
 	}
 	if c.Config.GetExpiry != nil {
 		status.Credentials = new(c.Config.GetExpiry())

@@ -1,12 +1,11 @@
 """A trial restore under names that are not members must not stop the live store.
 
 The live store comes from a restore. The same backup is restored as a trial on the spare machines kv4 to kv6, which
-are then stopped, and stores.log is lost. kv4 and kv5 are emptied and rebooted, and replace kv1 and kv2.
-kv6 then runs for 3 s with its trial data directory.
+are then stopped. Their copy of the cluster file must first deny the live members. kv4 and kv5 are emptied and rebooted,
+and replace kv1 and kv2. kv6 then runs for 3 s with its trial data directory.
 With --own-backup, the backup is of the live store. With --control, kv6 stays stopped.
 """
 
-import os
 import shutil
 import sys
 import time
@@ -40,10 +39,11 @@ with Deployment(3) as store, Deployment(3) as trial:
     for name in trial.members:
         require_success(trial.run_admin("cert", "issue", name))
     trial.start_nodes(*trial.members, "b1", "b2")
-    require_success(trial.run_admin("restore", backup))
+    status, output = trial.run_admin("restore", backup)
+    check_condition(status == 2 and "--stopped kv1,kv2,kv3" in output, f"restore exited with status {status}: {output}")
+    require_success(trial.run_admin("restore", backup, "--stopped", "kv1,kv2,kv3"))
     trial.wait_for_members()
     trial.kill_nodes(*trial.processes)
-    os.remove(store.directory + "/credentials/stores.log")
 
     for spare, name in (("kv4", "kv1"), ("kv5", "kv2")):
         store.members[spare] = trial.members[spare]

@@ -13,10 +13,29 @@ import (
 	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
 )
 
-// restoreEmptyStore restarts members with the disks of a restore from source, which is 0 if unknown.
-func (c *testCluster) restoreEmptyStore(source kv.StoreID, members ...*testMember) {
+// drawGeneration stands for the administrator's clock.
+func (c *testCluster) drawGeneration() uint64 {
+	c.generation += 10
+	return c.generation
+}
+
+// pushClusterFile gives members a cluster file that names the last generation.
+func (c *testCluster) pushClusterFile(members ...*testMember) {
+	for _, m := range members {
+		if m.fileGeneration = c.generation; m.process != nil {
+			m.replica.SetStoreGeneration(c.generation)
+		}
+	}
+	c.world.Run(100 * time.Millisecond)
+}
+
+// restoreEmptyStore restarts members with the disks of a restore, and returns its store. It changes no cluster file.
+func (c *testCluster) restoreEmptyStore(members ...*testMember) kv.StoreID {
+	generation := c.drawGeneration()
+	store := restoredStore + kv.StoreID(generation)
 	clear(c.acknowledged)
 	for _, m := range members {
 		if m.process != nil {
@@ -25,15 +44,16 @@ func (c *testCluster) restoreEmptyStore(source kv.StoreID, members ...*testMembe
 		m.disk = vfs.NewCrashableMem()
 		config := m.buildConfig()
 		c.requireNoError(config.Resolve())
-		machine := statemachine.New(restoredStore, 1, statemachine.Limits{})
+		machine := statemachine.New(store, 1, statemachine.Limits{})
 		machine.Apply(1, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.NewestLevel)))
-		machine.StartRestoredStore(restoredStore, 0)
-		_, err := datadir.CreateRestoredStore(&config, machine, rejoin.NewRestoredLineage(source))
+		machine.StartRestoredStore(store, 0)
+		_, err := datadir.CreateRestoredStore(&config, machine, generation)
 		c.requireNoError(err)
 	}
 	for _, m := range members {
 		m.start()
 	}
+	return store
 }
 
 func (f *faultRun) requireRefusal(m *testMember, expected ...string) {
@@ -56,34 +76,34 @@ func (f *faultRun) requireContinuation(holder, founder *testMember, version uint
 }
 
 func TestForcedRecoveryDoesNotResumeStoreFromBeforeRestore(t *testing.T) {
-	for _, isSourceKnown := range []bool{true, false} {
+	for _, isNamed := range []bool{true, false} {
 		f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
 		stale, holder, absent := f.members[0], f.members[1], f.members[2]
 		f.waitForLeader().putMany("old", 20)
 		f.requireConvergence()
 		f.world.Run(time.Second)
 		old, oldDisk := stale.snapshot, stale.copyDisk()
-		f.restoreEmptyStore(map[bool]kv.StoreID{true: old.Store}[isSourceKnown], f.members...)
+		store := f.restoreEmptyStore(f.members...)
 		version := f.waitForLeader().put("new", nil)
 		f.requireConvergence()
 		absent.kill(false)
 		stale.cutPower()
+		if !isNamed { // No cluster file names the store, and no process has served it.
+			holder.kill(false)
+			holder.start()
+		}
 		stale.disk = oldDisk
 		stale.start()
 		f.world.Run(5 * time.Second)
-		if !isSourceKnown {
-			for _, m := range []*testMember{stale, holder} {
-				f.requireRefusal(m, `"m1" holds store `+old.Store.String(), `"m2" holds store `+restoredStore.String(), "empty data directory")
-			}
-			if row := holder.collectStatus().Members[0]; row.Role != kv.RoleRecovering || row.OtherStoreID != old.Store.String() {
-				t.Errorf("the status of the member of another store is %+v", row)
-			}
-			if row := stale.collectStatus().Members[1]; row.Role != kv.RoleRecovering {
-				t.Errorf("the follower of another store has role %q", row.Role)
-			}
-			continue
+		if row := holder.collectStatus().Members[0]; row.Role != kv.RoleRecovering || row.OtherStoreID != old.Store.String() {
+			t.Errorf("the status of the member of another store is %+v", row)
 		}
-		f.requireRefusal(stale, `"m2" has a more recent log`)
+		f.requireRefusal(stale, rejoin.ErrStoreNotSelected.Error())
+		if !isNamed {
+			f.requireRefusal(holder, rejoin.ErrStoreNotSelected.Error())
+			f.selection.Store = store
+			f.requireRefusal(stale, rejoin.ErrStoreNotSelected.Error())
+		}
 		f.requireContinuation(holder, stale, version)
 		f.world.Run(5 * time.Second)
 		state, err := ReadDataDirectory(stale.disk, "/data/quarantine-1", slog.New(slog.DiscardHandler))
@@ -93,10 +113,92 @@ func TestForcedRecoveryDoesNotResumeStoreFromBeforeRestore(t *testing.T) {
 	}
 }
 
+// The third member misses the undoing, and returns with the restored store, its witness and a cluster file that names it.
+func TestUndoneRestoreNeedsSelectionAndStopsNobody(t *testing.T) {
+	f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
+	holder, founder, absent := f.members[0], f.members[1], f.members[2]
+	version := f.waitForLeader().put("old", nil)
+	f.world.Run(time.Second)
+	oldStore, oldDisks := holder.snapshot.Store, []*vfs.MemFS{holder.copyDisk(), founder.copyDisk()}
+	f.restoreEmptyStore(f.members...)
+	f.requireConvergence()
+	f.pushClusterFile(f.members...)
+	absent.kill(false)
+	clear(f.acknowledged)
+	for index, m := range f.members[:2] {
+		m.cutPower()
+		m.disk = oldDisks[index]
+	}
+	holder.start()
+	founder.start()
+	f.requireNoServiceFor(5*time.Second, holder)
+	f.requireRefusal(holder, rejoin.ErrStoreNotSelected.Error())
+	f.selection.Store = oldStore
+	f.requireContinuation(holder, founder, version)
+	f.world.Run(time.Second)
+	absent.start()
+	f.waitUntil("the absent member joins", func() bool {
+		if holder.replica.disk.Durable.IsDamaged || !holder.health.IsServing {
+			t.Fatal("the member of the undone restore stopped the current store")
+		}
+		return absent.health.IsServing && absent.snapshot.Store == holder.snapshot.Store
+	})
+}
+
+// Every member reboots with its disk from before the restore, which is a quorum.
+func TestClusterFileKeepsReplacedStoreFromResuming(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	c.drawGeneration()
+	c.pushClusterFile(c.members...)
+	for _, m := range c.members {
+		if m.health.IsServing {
+			t.Errorf("%s serves after the reload", m.name)
+		}
+		m.cutPower()
+		m.start()
+	}
+	c.requireNoServiceFor(10*time.Second, c.members[0])
+	c.generation = 0
+	c.pushClusterFile(c.members...)
+	c.requireConvergence()
+}
+
+func TestWrongClusterFileStopsOnlyItsMember(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	misconfigured := c.listOthers(c.waitForLeader())[0]
+	c.drawGeneration()
+	c.pushClusterFile(misconfigured)
+	c.requireContinuousService(c.listOthers(misconfigured)...)
+}
+
+func (c *testCluster) requireContinuousService(members ...*testMember) {
+	c.t.Helper()
+	if c.world.RunUntil(10*time.Second, func() bool {
+		return slices.ContainsFunc(members, func(m *testMember) bool { return !m.health.IsServing })
+	}) {
+		c.t.Fatal("a member of the current store stopped serving")
+	}
+}
+
+func TestBootstrapTakesGenerationOfClusterFile(t *testing.T) {
+	c := newTestCluster(t, 1, 3, 0)
+	for _, m := range c.members {
+		m.disk, m.fileGeneration = vfs.NewCrashableMem(), 7
+		c.requireNoError(Bootstrap(m.buildConfig(), testStore, statemachine.DefaultLimits()))
+	}
+	c.startAll()
+	c.requireConvergence()
+	if generation := c.members[0].health.Succession.Generation; generation != 7 {
+		t.Errorf("the store has generation %d, expected 7", generation)
+	}
+}
+
 func TestForcedRecoveryDoesNotResumeProvisionalDisk(t *testing.T) {
 	f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
 	provisional, holder, absent := f.members[0], f.members[1], f.members[2]
-	f.restoreEmptyStore(f.waitForLeader().snapshot.Store, f.members...)
+	f.restoreEmptyStore(f.members...)
 	version := f.waitForLeader().put("new", nil)
 	f.requireConvergence()
 	absent.kill(false)
@@ -105,7 +207,7 @@ func TestForcedRecoveryDoesNotResumeProvisionalDisk(t *testing.T) {
 	f.requireNoError(Bootstrap(provisional.buildConfig(), testStore, statemachine.Limits{}))
 	provisional.start()
 	f.world.Run(5 * time.Second)
-	f.requireRefusal(provisional, `"m2" has a more recent log`)
+	f.requireRefusal(provisional, "has no log")
 	f.requireContinuation(holder, provisional, version)
 }
 
@@ -133,51 +235,36 @@ func TestInterruptedForcedRecoveryDoesNotOutrankContinuedStore(t *testing.T) {
 
 // The restore omits two members, which are cut off and later form a majority of the replaced store.
 func TestOmittedMembersStopAndMisleadNoEmptyMember(t *testing.T) {
-	for _, isSourceKnown := range []bool{true, false} {
-		c := startTestCluster(t, 1, 4)
-		c.waitForLeader()
-		c.members[3].kill(false)
-		c.removeMember(c.members[3]) // The old store has the higher membership version.
-		kept, omitted, oldStore := c.members[0], []*testMember{c.members[1], c.members[2]}, c.waitForLeader().snapshot.Store
-		current := []*testMember{kept, c.startSpare("m5"), c.startSpare("m6")}
-		c.members = current
-		c.restoreEmptyStore(map[bool]kv.StoreID{true: oldStore}[isSourceKnown], current...)
-		c.waitForLeader().put("new", nil)
-		if isSourceKnown {
-			c.waitUntil("the omitted members stop", func() bool { return !omitted[0].health.IsServing && !omitted[1].health.IsServing })
-			if !kept.health.ReplacedStores.Contains(oldStore) {
-				t.Errorf("the member does not tell its brokers that store %s was replaced", oldStore)
-			}
-		}
-		kept.cutPower()
-		if isSourceKnown && c.world.RunUntil(10*time.Second, func() bool { return omitted[0].health.IsServing }) {
-			t.Fatal("an omitted member serves again while it reaches no member of the restored store")
-		}
-		kept.disk = vfs.NewCrashableMem()
-		kept.start()
-		for _, isIsolated := range []bool{true, false} {
-			c.setIsolated(current[1], isIsolated)
-			c.setIsolated(current[2], isIsolated)
-			c.world.Run(time.Second)
-		}
-		c.waitUntil("the empty member serves the restored store", func() bool { return kept.health.IsServing && kept.snapshot.Store == restoredStore })
-	}
-}
-
-// The backup is of neither the running store nor one that it records, as if that store had itself been restored from it.
-func TestOmittedMembersStopAfterRestoreOfOtherStoresBackup(t *testing.T) {
-	c := startTestCluster(t, 1, 3)
-	c.requireConvergence()
-	kept, omitted := c.members[0], c.members[1:]
-	current := []*testMember{kept, c.startSpare("m4"), c.startSpare("m5")}
+	c := startTestCluster(t, 1, 4)
+	c.waitForLeader()
+	c.members[3].kill(false)
+	c.removeMember(c.members[3]) // The old store has the higher membership version.
+	kept, omitted := c.members[0], []*testMember{c.members[1], c.members[2]}
+	current := []*testMember{kept, c.startSpare("m5"), c.startSpare("m6")}
 	c.members = current
-	c.restoreEmptyStore(testStore, current...)
+	store := c.restoreEmptyStore(current...)
+	c.waitForLeader().put("new", nil)
 	c.waitUntil("the omitted members stop", func() bool { return !omitted[0].health.IsServing && !omitted[1].health.IsServing })
-	c.requireConvergence()
-	kept.kill(false)
+	if expected := (wire.Succession{Generation: c.generation, Members: "m1 m5 m6"}); kept.health.Succession != expected {
+		t.Errorf("the member tells its brokers %+v, expected %+v", kept.health.Succession, expected)
+	}
+	c.world.Run(time.Second)
+	kept.cutPower()
+	omitted[0].kill(false)
+	c.members = append([]*testMember{kept}, omitted...)
+	omitted[0].start()
+	c.members = current
 	if c.world.RunUntil(10*time.Second, func() bool { return omitted[0].health.IsServing || omitted[1].health.IsServing }) {
 		t.Fatal("an omitted member serves again while it reaches no member of the restored store")
 	}
+	kept.disk = vfs.NewCrashableMem()
+	kept.start()
+	for _, isIsolated := range []bool{true, false} {
+		c.setIsolated(current[1], isIsolated)
+		c.setIsolated(current[2], isIsolated)
+		c.world.Run(time.Second)
+	}
+	c.waitUntil("the empty member serves the restored store", func() bool { return kept.health.IsServing && kept.snapshot.Store == store })
 }
 
 // New machines take the other two names and fail, so the restored store has no leader when the old machines return.
@@ -191,12 +278,13 @@ func TestOmittedMachinesStopWhileTheirSuccessorsAreDown(t *testing.T) {
 			m.kill(false)
 			c.members = append(c.members, &testMember{cluster: c, name: m.name, witness: vfs.NewMem()})
 		}
-		c.restoreEmptyStore(testStore, c.members...)
+		c.restoreEmptyStore(c.members...)
 		c.requireConvergence()
 		for _, successor := range c.members[1:] {
 			successor.kill(false)
 		}
 		if shouldRestart {
+			c.pushClusterFile(kept)
 			kept.kill(false)
 			kept.start()
 		}
@@ -234,13 +322,11 @@ func TestHolderOfAbandonedForcedStoreDoesNotStopLaterOne(t *testing.T) {
 	first.start()
 	// Otherwise the answer to its own first ping stops it before it serves.
 	first.replica.env.Config.DialAddresses = map[string]string{wiped.name: "unreachable", second.name: "unreachable"}
-	if f.world.RunUntil(10*time.Second, func() bool { return !wiped.health.IsServing || !second.health.IsServing }) {
-		t.Fatal("a member of the later store stopped serving")
-	}
+	f.requireContinuousService(wiped, second)
 }
 
-// The voter's disk is from an earlier restore of the same backup, whose other members are gone. Its witness is not that disk's.
-func TestVoterWithDiskOfEarlierRestoreDoesNotStopStore(t *testing.T) {
+// The voter's disk is from a trial of a higher generation, whose other members are gone. Its cluster file is the live store's.
+func TestVoterWithDiskOfTrialDoesNotStopStore(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	c.requireConvergence()
 	members, stale := c.members, c.members[0]
@@ -249,7 +335,7 @@ func TestVoterWithDiskOfEarlierRestoreDoesNotStopStore(t *testing.T) {
 	for _, m := range members[1:] {
 		c.world.SetBlocked(m.name, stale.name, true)
 	}
-	c.restoreEmptyStore(testStore, earlier...)
+	c.restoreEmptyStore(earlier...)
 	c.requireConvergence()
 	for _, m := range earlier {
 		m.cutPower()
@@ -258,19 +344,40 @@ func TestVoterWithDiskOfEarlierRestoreDoesNotStopStore(t *testing.T) {
 	for _, m := range members[1:] {
 		c.world.SetBlocked(m.name, stale.name, false)
 	}
-	if c.world.RunUntil(10*time.Second, func() bool { return !members[1].health.IsServing || !members[2].health.IsServing }) {
-		t.Fatal("a member stopped serving after the announcement of a store without a leader")
-	}
+	c.requireContinuousService(members[1:]...)
+}
+
+// A second restore gives one voter's name to a new machine. That fails, and the old one returns with its witness and its cluster file.
+func TestVoterWithWitnessOfEarlierRestoreDoesNotStopStore(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.restoreEmptyStore(c.members...)
+	c.requireConvergence()
+	c.pushClusterFile(c.members...)
+	stale, successor, others := c.members[0], &testMember{cluster: c, name: "m1", witness: vfs.NewMem()}, c.members[1:]
+	stale.kill(false)
+	c.members[0] = successor
+	c.restoreEmptyStore(c.members...)
+	c.requireConvergence()
+	c.waitUntil("another member leads", func() bool {
+		if successor.process != nil {
+			successor.kill(false)
+		}
+		return others[0].health.IsLeader || others[1].health.IsLeader
+	})
+	stale.start()
+	// Otherwise the answer to its own first ping stops it before it serves.
+	stale.replica.env.Config.DialAddresses = map[string]string{"m2": "unreachable", "m3": "unreachable"}
+	c.requireContinuousService(others...)
 }
 
 // The spare restores a backup by itself, and then starts with a cluster file that also lists the members.
 func TestTrialRestoreOnNonMemberDoesNotStopStore(t *testing.T) {
 	for _, isForced := range []bool{false, true} {
 		f := &faultRun{testCluster: startTestCluster(t, 1, 3)}
-		members, store := f.members, f.waitForLeader().snapshot.Store
+		members := f.members
 		spare := f.startSpare("m4")
 		f.members = []*testMember{spare}
-		f.restoreEmptyStore(store, spare)
+		f.restoreEmptyStore(spare)
 		version := f.waitForLeader().put("trial", nil)
 		if isForced {
 			f.world.Run(time.Second)
@@ -292,25 +399,21 @@ func TestTrialRestoreOnNonMemberDoesNotStopStore(t *testing.T) {
 	}
 }
 
-// The absent member misses the removal, and then hears the removed voter before any current member.
-func TestTrialRestoreOnRemovedVoterDoesNotStopMember(t *testing.T) {
-	for _, test := range []struct {
-		isOwnBackup  bool
-		restartCount int
-	}{{true, 0}, {false, 0}, {true, 2}, {false, 1}} {
+// The absent member misses the removal, and then hears the removed voter before any current member. It recovers as after a lost disk.
+func TestTrialRestoreOnRemovedVoterStopsMemberOnlyUntilItRecovers(t *testing.T) {
+	for restartCount := range 3 {
 		c := startTestCluster(t, 1, 3)
 		c.requireConvergence()
 		holder, absent, removed, added := c.members[0], c.members[1], c.members[2], c.startSpare("m4")
 		c.addMember(added, false)
 		c.requireConvergence()
-		source := map[bool]kv.StoreID{true: holder.snapshot.Store, false: testStore}[test.isOwnBackup]
 		absent.kill(false)
 		c.world.Run(2 * time.Second)
 		c.removeMember(removed)
 		c.world.Run(time.Second)
 		members := c.members
 		c.members = []*testMember{removed}
-		c.restoreEmptyStore(source, removed)
+		c.restoreEmptyStore(removed)
 		c.waitForLeader()
 		c.members = slices.Concat(members, []*testMember{removed}) // The absent member's cluster file is as old as its log.
 		added.kill(false)
@@ -318,12 +421,13 @@ func TestTrialRestoreOnRemovedVoterDoesNotStopMember(t *testing.T) {
 		absent.start()
 		c.members = members
 		c.waitUntil("the absent member stops", func() bool { return absent.replica.disk.Durable.IsDamaged })
-		for range test.restartCount {
+		for range restartCount {
 			absent.kill(false)
 			absent.start()
 			c.world.Run(time.Second)
 		}
 		c.world.SetBlocked(holder.name, absent.name, false)
+		added.start()
 		c.waitUntil("the absent member serves", func() bool { return absent.health.IsServing && absent.health.HasLeader })
 		absent.kill(false)
 		absent.start()

@@ -1,0 +1,72 @@
+package config
+
+import (
+	"bytes"
+	"fmt"
+	"os"
+	"path/filepath"
+	"regexp"
+	"slices"
+	"time"
+
+	"github.com/google/renameio/v2"
+
+	"holloway.example/rootcast/internal/event"
+)
+
+var storeGenerationPattern = regexp.MustCompile(`(?im)^[ \t]*["']?store_generation["']?[ \t]*=[^#\r\n]*\w`)
+
+// ComputeNextGeneration returns the generation of a store that is created at now, and replaces one of generation previous.
+// The clock keeps the order if the cluster file is an old copy, and previous keeps it if the clock is behind.
+func ComputeNextGeneration(previous uint64, now time.Time) uint64 {
+	return max(previous+1, uint64(max(now.Unix(), 0)))
+}
+
+// FormatStoreGeneration returns the line of a cluster file that names generation.
+func FormatStoreGeneration(generation uint64) string {
+	return fmt.Sprintf("store_generation = %d", generation)
+}
+
+// SetStoreGeneration atomically makes the cluster file at path name generation, and keeps all its other text.
+func SetStoreGeneration(path string, generation uint64) error {
+	path, err := filepath.EvalSymlinks(path)
+	if err != nil {
+		return err
+	}
+	contents, err := os.ReadFile(path)
+	if err != nil {
+		return err
+	}
+	line := FormatStoreGeneration(generation)
+	const byteOrderMark = "\ufeff"
+	text := bytes.TrimPrefix(contents, []byte(byteOrderMark))
+	switch {
+	case storeGenerationPattern.Match(text):
+		text = storeGenerationPattern.ReplaceAllLiteral(text, []byte(line))
+	case bytes.Contains(text, []byte("\r\n")):
+		text = slices.Concat([]byte(line+"\r\n"), text)
+	default:
+		text = slices.Concat([]byte(line+"\n"), text)
+	}
+	if _, err := Parse(text); err != nil {
+		return fmt.Errorf("cluster file %q: %w", path, err)
+	}
+	return renameio.WriteFile(path, text, 0o644)
+}
+
+// ListOmittedMembers returns the machines that can act as members, and that the cluster file lacks: each has
+// a certificate in directory that is not denied, for a name that is no member or for another address.
+// An address is empty if its certificate is from release 0.8.0 or earlier.
+func (c *Cluster) ListOmittedMembers(directory string) (omitted []Member) {
+	roles := c.listRoles()
+	for _, loaded := range loadCredentialsExcept(directory, func(name string) bool { return roles[name] == event.RoleBroker }) {
+		machine := Member{Name: loaded.Identity.Name, Address: loaded.GetMemberAddress()}
+		if loaded.Identity.Role != event.RoleMember || loaded.Generation < c.denials.GetMinGeneration(machine.Name) {
+			continue
+		}
+		if listed, err := c.FindMember(machine.Name); err != nil || machine.Address != "" && normalizeAddress(machine.Address) != normalizeAddress(listed.Address) {
+			omitted = append(omitted, machine)
+		}
+	}
+	return omitted
+}
