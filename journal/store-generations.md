@@ -1,0 +1,55 @@
+# The cluster file names the store's generation
+
+## Problem
+
+A restore or a forced recovery creates a second store, while disks and processes of the first may survive. Up to release 0.8.0, nodes inferred which one was later:
+from a lineage of up to 32 store IDs, filled from `stores.log`, the witness directory, sibling directories and brokers, with revocable fences and a report that a voter serves.
+Four rounds of fixes added about twenty journal entries, and three known issues remained, one of which lost commits.
+The inference cannot be completed: for two restores of one backup, the disks are the same in both orders.
+
+## Rule
+
+1. A restore or a forced recovery creates a store of a higher generation, and writes that to the cluster file once the store serves.
+2. No node serves a store below the generation of its file, a broker none below one that it has adopted, and a member none below that of a current store on a voter that it dials.
+3. A store is current on a member whose file names it, or whose process has served it.
+4. A member discards its log only for a higher generation that a majority holds, and a forced recovery continues the named generation or the store that the operator selects.
+5. Both commands refuse while an undenied member certificate belongs to a machine that the file omits.
+
+## Options
+
+| Question | Chosen | Rejected, and why |
+|---|---|---|
+| When does a store serve? | At once. The file only sets a minimum | Only after the file has reached the members. The command would wait for another tool, and a sole voter would need a copy after each reboot |
+| What does the file name? | The generation | Also the store ID. A second bootstrap could then never serve, and equal generations are rare enough to leave to the operator |
+| Which number? | The clock's seconds, or the highest known plus one | A counter. A disaster restore uses the copy of the file that was saved with the backup, whose counter is old. A counter also needs a reservation before each attempt |
+| When is the file written? | After the store serves | Before the attempt. A refused attempt and a later, unrelated copy of the file would stop the healthy store |
+| Whose word stops a member? | A voter that it dials, whose disk and file agree | Any disk of a higher generation: the model finds in 1 step that an interrupted attempt stops the live store, and a trial's disk does the same. Any file: one wrong file would stop all members |
+| Which log does a repeated forced recovery continue? | A store without an elected leader has the origin of the log that it continues | The highest generation: the model finds a discarded commit in 4 steps |
+| Stores of earlier releases | Generation 0 | Their count of forced recoveries, which a restore reset, or the length of their lineage, which has the gaps that caused the bugs. With either, a leftover can outrank the live store |
+| Which machines are omitted? | Those with an undenied certificate for another name or address | The backup's members, which can be old and have no addresses. A list in the cluster file, which every change of members would have to maintain. Every empty member, which is all of them in a restore |
+| How many may be omitted? | None without `--stopped` | A minority. Nothing records how many voters the old store had, and one machine can have been its only voter |
+| When does a broker with an old file follow? | If the store has most members of its file | Always: a trial on a former member would capture it during an election. Never: 12,000 brokers would need the file before jobs could restart |
+
+## Model checker
+
+The model has a cluster file for each member, and a step that updates one. The administrator's file is always an old copy. It adds two properties:
+no member counts as replaced unless a later store has committed, and none runs a store below its file's generation.
+
+| Bounds, with 3 members | States |
+|---|---|
+| 1 reboot, 1 disk loss, 1 election, 1 forced recovery | 3,230,937 |
+| 1 reboot, 1 election, 2 forced recoveries, 1 new file | 1,298,329 |
+| 1 restore, 1 disk loss, 1 election, 1 forced recovery, 1 new file | 661,498 |
+| 1 restore, 1 bootstrap, 1 election, 1 forced recovery, 1 new file | 154,196 |
+
+It found one error in the design, in 9 steps. A member that its file had stopped still answered polls as an undamaged disk. With one rolled-back disk, it formed a majority
+of the replaced store, which blocked the forced recovery of the current one. Exempting that majority from the refusal was not enough: the replaced store could still recover. Such a member now answers as damaged.
+Brokers are not in the model. Their rule has no state but one number, and simulated tests cover it.
+
+## Costs
+
+- A member that a trial on a removed voter has stopped needs an ordinary recovery, because the fence is no longer revoked. That takes a trial with the live authority, whose file does not deny that member.
+- A member that has restarted since a recovery stops no omitted machine until it has the new file, or has served again.
+- A denied machine completes no handshake, so it never hears of the new store. If it runs after all, brokers that start with an old file can reach it.
+- A member that missed a forced recovery of release 0.8.0 or earlier no longer joins by itself, and needs an empty data directory.
+- Beside a running member of release 0.8.0, both commands refuse.
