@@ -22,7 +22,7 @@ func (ChangePolicyRequest) Kind() string { return "change-policy" }
 type ChangeID struct {
 	// Nonce is the caller's choice. The other fields are the answer to a PrepareChangeRequest before the first attempt.
 	Nonce [16]byte
-	// RecentIndex is the applied log index, or 0 if the store's feature level accepts no ChangeID.
+	// RecentIndex is the applied log index.
 	RecentIndex uint64
 	// TermIndex and Nanoseconds are a statemachine.CommandTime.
 	TermIndex   uint64

@@ -15,8 +15,7 @@ import (
 // jobReplyTimeout is the time after which the change of a job goes to the next member.
 const jobReplyTimeout = 5 * time.Second
 
-// ChangeJob starts or ends a job, at most once. If the store deduplicates the change,
-// it repeats an attempt whose outcome is unknown until ctx ends.
+// ChangeJob starts or ends a job, at most once. It repeats an attempt whose outcome is unknown until ctx ends.
 func (c *Client) ChangeJob(ctx context.Context, change kv.PolicyChange) (kv.Token, error) {
 	if err := change.Validate(); err != nil {
 		return kv.Token{}, err
@@ -48,24 +47,19 @@ func (p timedPreparation) MarshalJSON() ([]byte, error) {
 	return json.Marshal(admin.PrepareChangeRequest{Age: time.Since(p.startTime)})
 }
 
-// prepareChange returns nil if the store deduplicates no change.
 func (c *Client) prepareChange(ctx context.Context, preparation timedPreparation) (*admin.ChangeID, error) {
 	id := new(admin.ChangeID)
 	err := c.callLeader(ctx, preparation, decodeResult(id))
-	// A member that does not know the request refuses an administrator with the first error, and a scheduler with the second.
-	if errors.Is(err, kv.ErrInvalidArgument) || errors.Is(err, kv.ErrPermissionDenied) || err == nil && id.RecentIndex == 0 {
-		return nil, nil
-	}
 	_, _ = rand.Read(id.Nonce[:]) // It never fails.
 	return id, err
 }
 
-// resolveChange repeats a request that has an ID until it learns the outcome.
+// resolveChange repeats request until it learns the outcome.
 func (c *Client) resolveChange(ctx context.Context, request admin.ChangePolicyRequest) (kv.Token, error) {
 	token, firstErr := c.sendPolicyChanges(ctx, request)
 	if errors.Is(firstErr, kv.ErrSnapshotExpired) {
 		return token, kv.Errorf(kv.CodeUnavailable, "%s was delayed, and not executed: %v", request.Changes[0], firstErr)
-	} else if request.ID == nil || !errors.Is(firstErr, kv.ErrOutcomeUnknown) {
+	} else if !errors.Is(firstErr, kv.ErrOutcomeUnknown) {
 		return token, firstErr
 	}
 	for poll.Sleep(ctx, retryInterval) {

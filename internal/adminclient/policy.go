@@ -25,12 +25,8 @@ func (c *Client) sendPolicyChanges(ctx context.Context, request admin.ChangePoli
 // ReadPolicy returns the grants and the quotas, with every acknowledged change.
 func (c *Client) ReadPolicy(ctx context.Context) (report admin.PolicyReport, err error) {
 	err = c.callLeader(ctx, admin.ReadPolicyRequest{}, decodeResult(&report))
-	// A member of release 0.3.0 sends a lossy Text beside Exact.
-	for index, grant := range report.Policy.Grants {
-		report.Policy.Grants[index].Prefix = admin.NewPrefix(grant.GetPrefix())
-	}
-	for index, usage := range report.Usages {
-		report.Usages[index].Prefix = admin.NewPrefix(usage.GetPrefix())
+	if len(report.Usages) > 0 {
+		report.Usages[0].Prefix = admin.NewPrefix("") // A member omits that of the store's quota.
 	}
 	return report, err
 }

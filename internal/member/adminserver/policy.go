@@ -28,14 +28,6 @@ func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRe
 			return
 		}
 	}
-	if len(request.Changes) == 1 && request.Changes[0].Kind.IsJobChange() && s.Pipeline.Applied.Snapshot.Level < statemachine.LevelIsolation {
-		s.CollectStatus(func(status kv.Status) { call.finish(buildJobRefusal(status)) })
-		return
-	}
-	if level := s.Pipeline.Applied.Snapshot.Level; request.ID != nil && level < statemachine.LevelAccounting {
-		call.finish(kv.Errorf(kv.CodeSnapshotExpired, "the store has feature level %d, and a request with an ID needs level %d", level, statemachine.LevelAccounting))
-		return
-	}
 	s.propose(call, findChangedPrefix(request.Changes), func(tag uint64) []byte {
 		s.Logger.Info("changing the policy", "administrator", call.peer.Name, "changes", fmt.Sprint(request.Changes))
 		if id := request.ID; id != nil {
@@ -48,27 +40,14 @@ func (s *Server) serveChangePolicy(call *adminCall, request admin.ChangePolicyRe
 	})
 }
 
-// buildJobRefusal is for a store below statemachine.LevelIsolation. It is retryable unless a member is known to keep the level from rising.
-func buildJobRefusal(status kv.Status) error {
-	for _, member := range status.Members {
-		if level := statemachine.FeatureLevel(member.SupportedFeatureLevel); level != 0 && level < statemachine.LevelIsolation {
-			return kv.Errorf(kv.CodeInvalidArgument, "the release of member %q has no jobs: upgrade every member first", member.Name)
-		}
-	}
-	return kv.Errorf(kv.CodeUnavailable, "the store's feature level has no jobs, and rises once every member runs and is upgraded")
-}
-
 // servePrepareChange gives a later time than that of every command that had returned when the caller's command began.
 func (s *Server) servePrepareChange(call *adminCall, request admin.PrepareChangeRequest) {
 	s.confirmLeadership(call, func() {
-		var id admin.ChangeID
-		if applied := &s.Pipeline.Applied.Snapshot; applied.Level >= statemachine.LevelAccounting {
-			if electionTime := s.Supervisor.Node.ElectionTime; s.termIndex == 0 || s.termElectionTime != electionTime {
-				s.termIndex, s.termElectionTime = applied.Index, electionTime
-			}
-			id = admin.ChangeID{RecentIndex: applied.Index, TermIndex: s.termIndex, Nanoseconds: int64(call.connectTime - max(request.Age, 0))}
+		index := s.Pipeline.Applied.Snapshot.Index
+		if electionTime := s.Supervisor.Node.ElectionTime; s.termIndex == 0 || s.termElectionTime != electionTime {
+			s.termIndex, s.termElectionTime = index, electionTime
 		}
-		finishWithResult(call, id)
+		finishWithResult(call, admin.ChangeID{RecentIndex: index, TermIndex: s.termIndex, Nanoseconds: int64(call.connectTime - max(request.Age, 0))})
 	})
 }
 
