@@ -54,6 +54,9 @@ func (f *File) Resolve() (*Cluster, error) {
 	if err != nil || len(f.StoreID) != 16 || storeID == 0 {
 		return nil, fmt.Errorf("store_id is %q: expected 16 hexadecimal digits, not all zero", f.StoreID)
 	}
+	if f.StoreGeneration > maxStoreGeneration {
+		return nil, fmt.Errorf("store_generation is %d: expected at most %d", f.StoreGeneration, maxStoreGeneration)
+	}
 	fanout := *cmp.Or(f.Fanout, new(DefaultFanout))
 	if fanout < 1 || fanout > MaxBrokerCount {
 		return nil, fmt.Errorf("fanout is %d: expected 1 to %d", fanout, MaxBrokerCount)

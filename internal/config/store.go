@@ -14,6 +14,9 @@ import (
 	"holloway.example/rootcast/internal/event"
 )
 
+// maxStoreGeneration is exact in JSON, and leaves room for every later generation.
+const maxStoreGeneration = 1 << 53
+
 var storeGenerationPattern = regexp.MustCompile(`(?im)^[ \t]*["']?store_generation["']?[ \t]*=[^#\r\n]*\w`)
 
 // ComputeNextGeneration returns the generation of a store that is created at now, and replaces one of generation previous.

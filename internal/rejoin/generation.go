@@ -134,16 +134,14 @@ func (e *BetterLogError) Error() string {
 	return fmt.Sprintf("the member with Raft ID %d has a more recent log; run it there", e.Voter)
 }
 
-// SkipLineage decodes and drops the lineage with which releases 0.5.0 to 0.8.0 end a State's enclosing message, and
-// reports whether there was one. If isMarked, it encodes a mark in its place, behind which the caller may add fields.
-func SkipLineage(c *wire.Codec, isMarked bool) (hasLineage, hasMark bool) {
-	if !c.HasTrailer(isMarked) {
-		return false, false
-	} else if !c.SkipStoreList() {
-		return false, true
+// SkipLineage decodes and drops the lineage with which releases 0.5.0 to 0.8.0 end a State's enclosing message, and reports whether there was one.
+func SkipLineage(c *wire.Codec) bool {
+	if !c.HasTrailer(false) {
+		return false
 	}
+	c.SkipStoreList()
 	for range 4 { // the origin, its term, and two counts
 		c.Uint64(new(uint64))
 	}
-	return true, false
+	return true
 }

@@ -135,7 +135,7 @@ func (m *Message) Code(c *wire.Codec) {
 	c.Uint64(&m.Disk.Term)
 	c.Uint64(&m.Disk.Last.Term)
 	c.Uint64(&m.Disk.Last.Index)
-	SkipLineage(c, false)
+	SkipLineage(c)
 }
 
 // Envelope addresses a Message by Raft ID.

@@ -74,7 +74,7 @@ type storedState struct{ state *rejoin.State }
 // Code implements wire.Layout.
 func (s storedState) Code(c *wire.Codec) {
 	s.state.Code(c)
-	rejoin.SkipLineage(c, false)
+	rejoin.SkipLineage(c)
 }
 
 func buildIdentity(config *base.Config, state rejoin.State, raftID uint64) storage.Identity {

@@ -209,17 +209,30 @@ type Announcement struct {
 	IsCurrent bool
 }
 
-// Code implements wire.Layout. Release 0.8.0 can parse an Announcement of generation 0, and takes part in no other store.
+// The second field of an Announcement holds the generation below these flags. Every earlier
+// release parses it as a count of forced recoveries, so such a peer stays connected, and can be told to upgrade.
+const (
+	hasGenerationFlag = 1 << 63
+	isCurrentFlag     = 1 << 62
+)
+
+// Code implements wire.Layout.
 func (m *Announcement) Code(c *wire.Codec) {
 	wire.Uint(c, &m.Store)
-	c.Uint64(new(uint64)) // release 0.8.0's count of forced recoveries
+	field := m.Generation
+	if field > 0 {
+		field |= hasGenerationFlag
+	}
+	if m.IsCurrent && field > 0 {
+		field |= isCurrentFlag
+	}
+	if c.Uint64(&field); field&hasGenerationFlag != 0 {
+		m.Generation, m.IsCurrent = field&(isCurrentFlag-1), field&isCurrentFlag != 0
+	}
 	c.Uint64(&m.Epoch)
 	c.Bytes(&m.Members)
 	c.Uint64(&m.AppliedIndex)
-	if hasLineage, hasMark := rejoin.SkipLineage(c, m.Generation > 0); hasLineage {
+	if rejoin.SkipLineage(c) {
 		c.Bool(new(bool))
-	} else if hasMark {
-		c.Uint64(&m.Generation)
-		c.Bool(&m.IsCurrent)
 	}
 }

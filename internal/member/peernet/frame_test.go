@@ -22,3 +22,19 @@ func TestAppendHeadAndDataDecodeAsTheMessage(t *testing.T) {
 		t.Errorf("an entry has %d fields, and encodeAppendHead encodes 4", fieldCount)
 	}
 }
+
+func TestAnnouncementHasGenerationOnlyFromThisRelease(t *testing.T) {
+	var codec Codec
+	current := Announcement{Store: 9, Epoch: 4, AppliedIndex: 6, Generation: 1 << 53, IsCurrent: true}
+	for encoded, expected := range map[string]Announcement{
+		string(codec.Append(nil, &current)): current,
+		// Release 0.8.0, after three forced recoveries, with a lineage.
+		"\x09\x03\x04\x00\x06\x01\x08\x08\x02\x01\x00\x01": {Store: 9},
+	} {
+		var actual Announcement
+		err := codec.Parse([]byte(encoded), &actual)
+		if err != nil || actual.Store != expected.Store || actual.Generation != expected.Generation || actual.IsCurrent != expected.IsCurrent {
+			t.Errorf("decoded %+v, %v; expected %+v", actual, err, expected)
+		}
+	}
+}

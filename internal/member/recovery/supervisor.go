@@ -17,6 +17,7 @@ import (
 	"holloway.example/rootcast/internal/member/raftnode"
 	"holloway.example/rootcast/internal/rejoin"
 	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/wire"
 )
 
 // warningTicks separates the log messages of a recovery that cannot proceed, and of a process that is not a member.
@@ -42,6 +43,7 @@ type Supervisor struct {
 	isCatchingUp bool // from the start of a recovery until the member may serve again
 	leaderTick   int  // the last tick with a leader, or that at which recovery started
 
+	nextUpgradeLogTick int
 }
 
 // NewSupervisor returns a Supervisor that supplies network's membership and announcements.
@@ -230,7 +232,13 @@ func (s *Supervisor) reserveKnownEpoch() {
 }
 
 func (s *Supervisor) handleRecovery(inbound *peernet.Inbound, message *rejoin.Message) {
-	if s.IsReady() {
+	if s.disk.Durable.Generation > 0 && inbound.Revision < wire.RevisionCapacity {
+		// The sender could not parse an answer.
+		if s.TickCount >= s.nextUpgradeLogTick {
+			s.nextUpgradeLogTick = s.TickCount + warningTicks
+			s.Logger.Error("a member of release 0.8.0 cannot join a store that has a generation; upgrade and restart it", "peer", inbound.Peer.Name)
+		}
+	} else if s.IsReady() {
 		s.performOutput(s.machine.Receive(s.disk.Durable, inbound.Peer.RaftID, *message), nil)
 	}
 }

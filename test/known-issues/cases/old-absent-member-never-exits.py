@@ -21,6 +21,7 @@ with Deployment(5) as store:
     require_success(store.run_client("b1", "put", "job/state", "1", timeout="20s"))
     store.wait_for_members()
     store.kill_nodes(*store.members)
+    old_cluster_file = shutil.copy(store.cluster_file, store.directory + "/old.toml")
     for name in store.members:
         shutil.rmtree(f"{store.witness_root}/{name}")
     deployment.ROOTCAST = ROOTCAST
@@ -33,6 +34,7 @@ with Deployment(5) as store:
         if not wait_until(lambda: store.get_roles().get("kv4") == "follower", 20):
             abort_scenario("kv4 did not join the forced store")
     deployment.ROOTCAST = PREVIOUS
+    store.cluster_file = old_cluster_file  # The earlier release refuses store_generation.
     store.start_nodes("kv5")
     deployment.ROOTCAST = ROOTCAST
     check_condition(
