@@ -27,7 +27,9 @@ and a PMIx program after one that fetched another node's data without a collecti
 ## Costs and limits
 
 - A program after direct modex is refused even if it would send nothing to another node.
-- Direct modex after a collecting program is not detected: OpenPMIx answers from its copy, and the launcher gets no request.
+- Direct modex after a collecting program sends the launcher no request, because OpenPMIx answers from its copy. It was first left undetected.
+  It shows as a first fence without data, at the end of MPI_Init. With `async_mpi_init` that fence is skipped too, so the program may fail on a stale address, or is refused after `--timeout`.
+  The same rules refuse a later PMIx program that is not MPI and collects no data.
 - OpenPMIx reports a lost client after 1 s, so that refusal takes as long.
 - A PMIx program that is not dumpable hides its descriptors, and waits until the grace period ends.
 - An MPICH 5 program that survives SIGTERM, is joined by a late peer and then exits without `finalize` also causes a refusal.

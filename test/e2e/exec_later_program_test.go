@@ -77,4 +77,15 @@ func checkProgramAfterDirectModex(f *fixture, binary string) {
 	for _, launcher := range f.startOpenMPIJob("fetched/1/", "OMPI_MCA_pmix_base_async_modex=1", "OMPI_MCA_pmix_base_collect_data=0", "sh", "-c", script, binary) {
 		launcher.requireExit(2, "program 2 cannot run after one that used direct modex")
 	}
+	// The second variant has no fence in MPI_Init. It sends nothing, so it does not fail on a stale address first.
+	const directModex = `"$0" prepare && OMPI_MCA_pmix_base_async_modex=1 OMPI_MCA_pmix_base_collect_data=0 `
+	steps := compileMPIProgram(f.T, "ROOTCAST_OPENMPI_PREFIX", "testdata/steps.c")
+	for index, test := range []struct{ timeout, script string }{
+		{"1h", directModex + `"$0" solve`}, {"10s", directModex + `OMPI_MCA_async_mpi_init=1 "$0" idle`},
+	} {
+		for _, launcher := range f.startLaunchers(2, fmt.Sprintf("stale/%d/", index), slices.Concat(
+			[]string{"-n", "4", "--ranks-per-node", "2", "--timeout", test.timeout}, openMPIEnvironment, []string{"sh", "-c", test.script, steps})...) {
+			launcher.requireExit(2, "running prepare", "program 2 uses direct modex")
+		}
+	}
 }

@@ -17,7 +17,7 @@ import (
 // of size 1. A variable also reaches programs behind scripts and interpreters. Sites do not set "bml", which has one component.
 const openMPIRefusal = "OMPI_MCA_bml=install_rootcast-pmix_to_run_Open_MPI_under_rootcast_exec"
 
-// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts, hasCollectedData, hasLostClient and reconnectionErr.
+// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts, hasLostClient and reconnectionErr.
 type pmixServer struct {
 	*launcher
 	helper *helperProcess
@@ -29,9 +29,7 @@ type pmixServer struct {
 	connectedCount atomic.Int64
 	// fenceCounts has the number of fences that were started, by fence.groupName.
 	fenceCounts map[string]uint64
-	// hasCollectedData and hasFetchedData tell how the node's latest program got the data of other nodes.
-	hasCollectedData bool
-	hasFetchedData   atomic.Bool
+	modex       modexHistory
 	// hasLostClient is set once a program has disconnected without finalizing.
 	hasLostClient bool
 	// reconnectionErr is set once a rank has connected before its previous program finalized. Alone, that may be two concurrent programs.
@@ -43,6 +41,8 @@ type pmixServer struct {
 	mutex sync.Mutex
 	// maxConnectionCount is the highest connectionCount of the node's ranks.
 	maxConnectionCount int
+	// latestProgramRankCount is the number of ranks that have that count.
+	latestProgramRankCount int
 	// exitedRanks has the ranks that have exited without failing the job.
 	exitedRanks []int
 }
@@ -204,11 +204,14 @@ func (s *pmixServer) recordConnection(rank *pmixRank) {
 	defer s.mutex.Unlock()
 	rank.connectionCount++
 	if rank.connectionCount > s.maxConnectionCount {
-		// OpenPMIx would answer from its copy of the previous program's addresses. Only a fence replaces that.
-		if s.hasFetchedData.Swap(false) && !s.hasCollectedData {
-			s.refusePrograms(fmt.Errorf("program %d cannot run after one that used direct modex across nodes: use one \"rootcast exec\" for each", rank.connectionCount))
+		s.maxConnectionCount, s.latestProgramRankCount = rank.connectionCount, 0
+		s.refusePrograms(s.modex.recordProgramStart(rank.connectionCount))
+	}
+	if program := rank.connectionCount; program == s.maxConnectionCount {
+		// Open MPI can skip all fences of MPI_Init, and then only a timeout shows that it collects no data.
+		if s.latestProgramRankCount++; s.latestProgramRankCount == s.rankCount {
+			time.AfterFunc(s.Timeout, func() { s.refusePrograms(s.modex.checkCollection(program)) })
 		}
-		s.maxConnectionCount, s.hasCollectedData = rank.connectionCount, false
 	}
 	for _, exitedRank := range s.exitedRanks {
 		s.refusePrograms(s.checkConnectionCount(exitedRank))

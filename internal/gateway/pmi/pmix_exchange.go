@@ -50,7 +50,11 @@ func (s *pmixServer) startFence(request messageHeader, payload []byte) error {
 	}
 	f.nodeIndexes, f.sequence = slices.Compact(f.nodeIndexes), s.fenceCounts[f.groupName]
 	s.fenceCounts[f.groupName]++
-	s.hasCollectedData = s.hasCollectedData || len(f.data) > 0
+	// The data of a single node is never stale. A refused program must not pass its fence.
+	if err := s.modex.checkCollection(s.modex.recordFence(len(f.data) > 0 && s.Layout.nodeCount > 1)); err != nil {
+		s.refusePrograms(err)
+		return nil
+	}
 	go func() {
 		data, err := s.runFence(f)
 		s.sendReply(request, data, err)
@@ -104,7 +108,7 @@ func (s *pmixServer) fetchRankData(namespace string, rank int) ([]byte, error) {
 	}
 	ctx, cancel := s.newRequestContext()
 	defer cancel()
-	s.hasFetchedData.Store(true)
+	s.modex.recordFetch()
 	name := fmt.Sprintf(rankDataFormat, s.epoch.Load(), rank)
 	entry, err := s.session.Get(ctx, s.formatName(name))
 	if errors.Is(err, client.ErrNotFound) {
