@@ -4,7 +4,6 @@ import (
 	"fmt"
 	"os"
 	"slices"
-	"syscall"
 
 	"github.com/prometheus/procfs"
 	"golang.org/x/sys/unix"
@@ -51,10 +50,10 @@ func newChildFile(descriptor int, name string) (*os.File, error) {
 	}
 }
 
-// KillSocketHolders sends SIGKILL to the processes that have one of the sockets with these inodes open, unless they are not dumpable.
-func (t *Tree) KillSocketHolders(inodes []uint64) {
+// FindSocketHolders returns the processes that have one of the sockets with these inodes open, unless they are not dumpable.
+func (t *Tree) FindSocketHolders(inodes ...uint64) (holders []procfs.Proc) {
 	if len(inodes) == 0 {
-		return
+		return nil
 	}
 	isTarget := map[string]bool{}
 	for _, inode := range inodes {
@@ -63,8 +62,9 @@ func (t *Tree) KillSocketHolders(inodes []uint64) {
 	for _, stat := range t.listProcesses() {
 		if process, err := procfs.NewProc(stat.PID); err == nil {
 			if files, _ := process.FileDescriptorTargets(); slices.ContainsFunc(files, func(file string) bool { return isTarget[file] }) {
-				_ = syscall.Kill(stat.PID, syscall.SIGKILL)
+				holders = append(holders, process)
 			}
 		}
 	}
+	return holders
 }

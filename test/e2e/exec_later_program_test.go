@@ -2,6 +2,7 @@ package e2e
 
 import (
 	"fmt"
+	"os"
 	"slices"
 	"strings"
 	"syscall"
@@ -77,14 +78,17 @@ func checkProgramAfterDirectModex(f *fixture, binary string) {
 	for _, launcher := range f.startOpenMPIJob("fetched/1/", "OMPI_MCA_pmix_base_async_modex=1", "OMPI_MCA_pmix_base_collect_data=0", "sh", "-c", script, binary) {
 		launcher.requireExit(2, "program 2 cannot run after one that used direct modex")
 	}
-	// The second variant has no fence in MPI_Init. It sends nothing, so it does not fail on a stale address first.
-	const directModex = `"$0" prepare && OMPI_MCA_pmix_base_async_modex=1 OMPI_MCA_pmix_base_collect_data=0 `
+	// The environment, the first fence and the timeout each reveal one variant. "idle" sends nothing, so it cannot fail on a stale address first.
 	steps := compileMPIProgram(f.T, "ROOTCAST_OPENMPI_PREFIX", "testdata/steps.c")
-	for index, test := range []struct{ timeout, script string }{
-		{"1h", directModex + `"$0" solve`}, {"10s", directModex + `OMPI_MCA_async_mpi_init=1 "$0" idle`},
+	requireNoError(f.T, os.WriteFile(steps+".conf", []byte("pmix_base_async_modex=1\npmix_base_collect_data=0\n"), 0o600))
+	for index, test := range []struct{ timeout, variables string }{
+		{"1h", "OMPI_MCA_pmix_base_async_modex=1 OMPI_MCA_async_mpi_init=1"},
+		{"1h", `OMPI_MCA_mca_base_param_files="$0.conf"`},
+		{"10s", `OMPI_MCA_mca_base_param_files="$0.conf" OMPI_MCA_async_mpi_init=1`},
 	} {
+		script := `"$0" prepare && ` + test.variables + ` "$0" idle`
 		for _, launcher := range f.startLaunchers(2, fmt.Sprintf("stale/%d/", index), slices.Concat(
-			[]string{"-n", "4", "--ranks-per-node", "2", "--timeout", test.timeout}, openMPIEnvironment, []string{"sh", "-c", test.script, steps})...) {
+			[]string{"-n", "4", "--ranks-per-node", "2", "--timeout", test.timeout}, openMPIEnvironment, []string{"sh", "-c", script, steps})...) {
 			launcher.requireExit(2, "running prepare", "program 2 uses direct modex")
 		}
 	}

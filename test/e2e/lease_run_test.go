@@ -160,8 +160,8 @@ func checkWrapperExitWhileStopped(f *fixture) {
 
 // checkOrphanedGroupGetsNoSIGHUP runs in a session leader's group that has a stopped member. The program's exit must not orphan it anew.
 func checkOrphanedGroupGetsNoSIGHUP(f *fixture) {
-	f.startProgram(1, "setsid", "--wait", "sh", "-c", `sleep 600 & trap 'kill -KILL $!' EXIT; kill -STOP $!; rootcast lease run sh -c "$0"; echo survived`,
-		waitForSupervisorShell).requireExit(0, "survived")
+	f.startProgram(1, "setsid", "--wait", "sh", "-c", `sleep 600 & trap 'kill -KILL $!' EXIT; kill -STOP $!; rootcast lease run sh -c "$0"; grep State: /proc/$!/status`,
+		waitForSupervisorShell).requireExit(0, "(stopped)")
 }
 
 func (f *fixture) waitForProcessState(pid int, state string) {

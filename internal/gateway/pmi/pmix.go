@@ -17,7 +17,7 @@ import (
 // of size 1. A variable also reaches programs behind scripts and interpreters. Sites do not set "bml", which has one component.
 const openMPIRefusal = "OMPI_MCA_bml=install_rootcast-pmix_to_run_Open_MPI_under_rootcast_exec"
 
-// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts, hasLostClient and reconnectionErr.
+// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts, latestSocket, hasLostClient and reconnectionErr.
 type pmixServer struct {
 	*launcher
 	helper *helperProcess
@@ -30,6 +30,8 @@ type pmixServer struct {
 	// fenceCounts has the number of fences that were started, by fence.groupName.
 	fenceCounts map[string]uint64
 	modex       modexHistory
+	// latestSocket is the ID of the latest messageAccept.
+	latestSocket uint64
 	// hasLostClient is set once a program has disconnected without finalizing.
 	hasLostClient bool
 	// reconnectionErr is set once a rank has connected before its previous program finalized. Alone, that may be two concurrent programs.
@@ -148,6 +150,7 @@ func (s *pmixServer) handleNextMessage() error {
 		s.hasLostClient = true
 		s.checkReconnection()
 	case header.Kind == messageAccept:
+		s.latestSocket = header.ID
 		if s.processes.HasSentSIGTERM() {
 			s.refusal.addLateSocket(header.ID)
 		}
@@ -206,6 +209,7 @@ func (s *pmixServer) recordConnection(rank *pmixRank) {
 	if rank.connectionCount > s.maxConnectionCount {
 		s.maxConnectionCount, s.latestProgramRankCount = rank.connectionCount, 0
 		s.refusePrograms(s.modex.recordProgramStart(rank.connectionCount))
+		s.refusePrograms(s.checkAsyncModex(rank.connectionCount))
 	}
 	if program := rank.connectionCount; program == s.maxConnectionCount {
 		// Open MPI can skip all fences of MPI_Init, and then only a timeout shows that it collects no data.

@@ -2,8 +2,13 @@ package pmi
 
 import (
 	"fmt"
+	"slices"
+	"strings"
 	"sync"
 )
+
+// asyncModexVariable makes Open MPI read other ranks' data without waiting for a fence.
+const asyncModexVariable = "OMPI_MCA_pmix_base_async_modex"
 
 // modexHistory records how the node's programs got the data of other nodes. OpenPMIx keeps that data for the whole job, and only
 // a fence that collects data replaces it. So a later program with direct modex would get the addresses of an earlier one.
@@ -48,4 +53,22 @@ func (h *modexHistory) checkCollection(program int) error {
 		return fmt.Errorf("program %d uses direct modex across nodes, and would get an earlier program's addresses: use one \"rootcast exec\" for each", program)
 	}
 	return nil
+}
+
+// checkAsyncModex returns an error if the latest client, which starts program, could read stale data before its fence replaces it.
+// No request shows that, because the fence does collect data.
+func (s *pmixServer) checkAsyncModex(program int) error {
+	if err := s.modex.checkCollection(program); err != nil {
+		for _, process := range s.processes.FindSocketHolders(s.latestSocket) {
+			if environment, _ := process.Environ(); slices.ContainsFunc(environment, enablesAsyncModex) {
+				return err
+			}
+		}
+	}
+	return nil
+}
+
+func enablesAsyncModex(variable string) bool {
+	value, isFound := strings.CutPrefix(variable, asyncModexVariable+"=")
+	return isFound && !slices.Contains([]string{"", "0", "f", "false", "n", "no", "disabled"}, strings.ToLower(value))
 }

@@ -8,6 +8,7 @@ import (
 	"os"
 	"slices"
 	"sync"
+	"syscall"
 
 	"holloway.example/rootcast/client"
 )
@@ -117,7 +118,9 @@ func (l *launcher) killRefusedPrograms() {
 		for _, process := range processes {
 			_ = process.Kill()
 		}
-		l.processes.KillSocketHolders(sockets)
+		for _, process := range l.processes.FindSocketHolders(sockets...) {
+			_ = syscall.Kill(process.PID, syscall.SIGKILL)
+		}
 		// Standard error can block.
 		l.monitors.Go(func() { slog.Warn("killed the MPI programs that started after the preemption", "reason", reason) })
 	}
