@@ -25,8 +25,9 @@ func (c *Client) sendPolicyChanges(ctx context.Context, request admin.ChangePoli
 // ReadPolicy returns the grants and the quotas, with every acknowledged change.
 func (c *Client) ReadPolicy(ctx context.Context) (report admin.PolicyReport, err error) {
 	err = c.callLeader(ctx, admin.ReadPolicyRequest{}, decodeResult(&report))
-	if len(report.Usages) > 0 {
-		report.Usages[0].Prefix = admin.NewPrefix("") // A member omits that of the store's quota.
+	// A member omits the empty prefix of the store's quota.
+	for index, usage := range report.Usages {
+		report.Usages[index].Prefix = admin.NewPrefix(usage.GetPrefix())
 	}
 	return report, err
 }
