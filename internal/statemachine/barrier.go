@@ -30,20 +30,14 @@ func (m *Machine) applyArrival(next command) BarrierEvent {
 }
 
 // parseArrival returns nil for a malformed command, and otherwise the error of its validation.
-// It returns a commandArrival, which stays in m.arrive, as the hold with ID 0.
 func (m *Machine) parseArrival(next command) (*wire.Holds, error) {
-	if next.kind == commandHolds {
-		if m.level < LevelIsolation || m.codec.Parse(next.body, &m.holds) != nil || m.level < LevelProvenance && m.holds.HasLogTimes() {
-			return nil, wire.ErrMalformed
-		}
-		return &m.holds, m.holds.Validate()
+	if next.kind == commandArrival {
+		return m.parseOldArrival(next.body)
 	}
-	arrive := &m.arrive
-	if err := m.codec.Parse(next.body, arrive); err != nil {
-		return nil, err
+	if m.level.lacksHolds() || m.codec.Parse(next.body, &m.holds) != nil || m.level.lacksBarrierTime() && m.holds.HasLogTimes() {
+		return nil, wire.ErrMalformed
 	}
-	holds := []wire.Hold{{TTL: arrive.Timeout, Callers: convertRanks(arrive.Ranks)}}
-	return &wire.Holds{Name: arrive.Name, Round: arrive.Round, Size: arrive.Size, Holds: holds}, arrive.Validate()
+	return &m.holds, m.holds.Validate()
 }
 
 // resolveArrival returns the zero reply if the arrival joined a round that stays open.
@@ -161,7 +155,7 @@ func (m *Machine) addRoundDeadline(update *Update) {
 // without its last "/", so a nonzero user ends only the rounds at which it may arrive.
 func (m *Machine) abortRounds(prefix string, user uint32) {
 	for _, open := range m.barriers.listRoundsWithin(prefix) {
-		if user == 0 || m.level < LevelFencing || m.policy.GetAccess(user).CheckWrite(open.name) == nil {
+		if user == 0 || m.level.abortsUngrantedRounds() || m.policy.GetAccess(user).CheckWrite(open.name) == nil {
 			m.endRound(open, wire.BarrierDeleted)
 		}
 	}

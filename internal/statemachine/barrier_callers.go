@@ -66,7 +66,7 @@ func (r *round) listCallers() []wire.Caller {
 // recordRoundCallers follows the recordOutcome of open, which has holds.
 func (m *Machine) recordRoundCallers(open round) {
 	record := callerRecord{sequence: m.barriers.sequence, callers: open.listCallers()}
-	if m.level >= LevelFencing {
+	if !m.level.lacksHoldConfirmations() {
 		m.barriers.markUnrecordedOutcomes()
 		if !slices.ContainsFunc(open.listHolds(), func(stored hold) bool { return stored.isProvisional }) {
 			record.callers = slices.Concat(record.callers, []wire.Caller{noProvisionalHolds})

@@ -120,7 +120,7 @@ func (r *round) mergeHold(received *wire.Hold, now, barrierTime time.Duration, l
 		return
 	}
 	// A message that revives an expired hold may be older than its broker's death, and so may those behind it.
-	needsChallenge := level >= LevelAccounting && exists && received.Epoch == stored.epoch &&
+	needsChallenge := !level.trustsDelayedHolds() && exists && received.Epoch == stored.epoch &&
 		!received.IsConfirmed && (len(stored.callers) == 0 || stored.isProvisional)
 	if received.Epoch > stored.epoch || len(stored.callers) == 0 {
 		stored = hold{id: received.ID, epoch: received.Epoch, livenessTime: stored.livenessTime}
@@ -134,7 +134,7 @@ func (r *round) mergeHold(received *wire.Hold, now, barrierTime time.Duration, l
 	stored.callers, stored.isProvisional, stored.isConfirmed = slices.Compact(callers), received.IsProvisional || needsChallenge, received.IsConfirmed
 	stored.deadline = max(stored.deadline, now+received.TTL)
 	switch {
-	case level < LevelProvenance, received.LogTime > barrierTime: // A later time is another store's.
+	case level.lacksBarrierTime(), received.LogTime > barrierTime: // A later time is another store's.
 	case level == LevelProvenance && received.LogTime == 0 && received.IsConfirmed:
 		stored.livenessTime = barrierTime // A node of release 0.6.0 or earlier is on the path.
 	default:
@@ -225,11 +225,11 @@ func (r *round) expireHolds(now time.Duration) bool {
 // challengeHolds empties all provisional holds if one of them is not confirmed, and reports whether it did.
 // Before confirmationDeadline, every hold with callers counts as provisional.
 //
-// From LevelProvenance on, a hold is provisional and not confirmed unless its broker is known to have sent it within
+// A hold is provisional and not confirmed unless its broker is known to have sent it within
 // wire.MaxHoldTTL of barrierTime. No delay on its path therefore extends an arrival.
 func (r *round) challengeHolds(now, barrierTime, confirmationDeadline time.Duration, level FeatureLevel) bool {
 	isStale := func(stored hold) bool {
-		return level >= LevelProvenance && stored.livenessTime+wire.MaxHoldTTL <= barrierTime
+		return !level.lacksBarrierTime() && stored.livenessTime+wire.MaxHoldTTL <= barrierTime
 	}
 	provisional := slices.DeleteFunc(r.listHolds(), func(stored hold) bool {
 		return !stored.isProvisional && (now >= confirmationDeadline && !isStale(stored) || len(stored.callers) == 0)
@@ -239,7 +239,7 @@ func (r *round) challengeHolds(now, barrierTime, confirmationDeadline time.Durat
 	}
 	for _, stored := range provisional {
 		endTime := now
-		if level >= LevelProvenance {
+		if !level.lacksBarrierTime() {
 			endTime = min(stored.deadline, now+wire.MaxHoldTTL)
 		}
 		r.emptyHold(stored, endTime)
@@ -259,7 +259,7 @@ func (r *round) isSizeFixed(now time.Duration) bool {
 // requireHoldConfirmations makes each hold with callers provisional until its broker sends it again. It follows a period in which
 // no withdrawal could be logged: one without a leader, or below LevelIsolation. A caller that left then cannot complete a round.
 func (m *Machine) requireHoldConfirmations() {
-	if m.level < LevelFencing {
+	if m.level.lacksHoldConfirmations() {
 		return
 	}
 	for _, open := range m.barriers.listRoundsWithin("") {
@@ -282,9 +282,9 @@ func (m *Machine) requireHoldConfirmations() {
 // applied, before their withdrawals, so no hold completes a round without a challenge until those have expired.
 // A store whose log time is zero has not served a barrier yet.
 func (m *Machine) startConfirmationPeriod(omittedTime time.Duration) {
-	if m.level >= LevelAccounting && m.logTime > 0 {
+	if !m.level.trustsDelayedHolds() && m.logTime > 0 {
 		m.barriers.confirmationDeadline = m.logTime + wire.MaxHoldTTL
-		if m.level >= LevelProvenance {
+		if !m.level.lacksBarrierTime() {
 			m.barriers.omittedTime += omittedTime
 		}
 	}

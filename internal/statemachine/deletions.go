@@ -1,8 +1,6 @@
 package statemachine
 
 import (
-	"strings"
-
 	"github.com/zeebo/xxh3"
 
 	"holloway.example/rootcast/internal/wire"
@@ -11,10 +9,7 @@ import (
 // maxDeletionCount bounds the deletions that kv.ConditionUnchangedSince can see.
 const maxDeletionCount = 1 << 16
 
-// The seeds keep the hash of a key apart from that of a directory with the same name.
-const keySeed, directorySeed = 0, 1
-
-// From LevelAccounting on, the high bits of a record's hash are a tag: the length of a deleted prefix, or keyTag.
+// The high bits of a record's hash are a tag: the length of a deleted prefix, or keyTag.
 // A lookup therefore hashes only those prefixes of its key whose length a newer deletion had.
 const (
 	tagShift = 53
@@ -70,13 +65,6 @@ func (t *deletionTable) addRecord(record deletion) {
 	t.newestVersions[record.hash], t.tagVersions[record.hash>>tagShift] = record.version, record.version
 }
 
-// discardRecords moves the horizon past all records.
-func (t *deletionTable) discardRecords() {
-	if count := len(t.records); count > 0 {
-		*t = deletionTable{deletionLog: deletionLog{horizon: t.records[count-1].version}}
-	}
-}
-
 func (t *deletionTable) importLog(codec *wire.Codec, body []byte) error {
 	var decoded deletionLog
 	err := codec.Parse(body, &decoded)
@@ -88,7 +76,7 @@ func (t *deletionTable) importLog(codec *wire.Codec, body []byte) error {
 }
 
 func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64, level FeatureLevel) bool {
-	if level < LevelAccounting {
+	if level.lacksDeletionTags() {
 		return t.mayHaveDeletedUntagged(key, afterVersion)
 	}
 	for length := range len(key) + 1 {
@@ -99,30 +87,20 @@ func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64, level Fe
 	return max(t.horizon, t.newestVersions[hashWithTag(key, keyTag)]) > afterVersion
 }
 
-func (t *deletionTable) mayHaveDeletedUntagged(key string, afterVersion uint64) bool {
-	newestVersion := max(t.horizon, t.newestVersions[xxh3.HashStringSeed(key, keySeed)])
-	for end := range len(key) + 1 {
-		if end == 0 || key[end-1] == '/' {
-			newestVersion = max(newestVersion, t.newestVersions[xxh3.HashStringSeed(key[:end], directorySeed)])
-		}
-	}
-	return newestVersion > afterVersion
-}
-
 // recordKeyDeletion records a deletion at m.version.
 func (m *Machine) recordKeyDeletion(key string) {
-	if m.level >= LevelAccounting {
+	if m.level.lacksDeletionTags() {
+		m.recordUntaggedDeletion(key, keySeed)
+	} else {
 		m.deletions.addRecord(deletion{hashWithTag(key, keyTag), m.version})
-	} else if m.level >= LevelIsolation {
-		m.deletions.addRecord(deletion{xxh3.HashStringSeed(key, keySeed), m.version})
 	}
 }
 
-// recordPrefixDeletion records a deletion at m.version. Below LevelAccounting, a raw prefix counts as its directory.
+// recordPrefixDeletion records a deletion at m.version.
 func (m *Machine) recordPrefixDeletion(prefix string) {
-	if m.level >= LevelAccounting {
+	if m.level.lacksDeletionTags() {
+		m.recordUntaggedDeletion(prefix, directorySeed)
+	} else {
 		m.deletions.addRecord(deletion{hashWithTag(prefix, len(prefix)), m.version})
-	} else if m.level >= LevelIsolation {
-		m.deletions.addRecord(deletion{xxh3.HashStringSeed(prefix[:strings.LastIndexByte(prefix, '/')+1], directorySeed), m.version})
 	}
 }

@@ -40,21 +40,14 @@ func AppendCommit(batch []byte, tag uint64, body []byte) []byte {
 	return appendCommand(batch, command{kind: commandCommit, tag: tag, body: body})
 }
 
-// AppendArrival appends a barrier arrival to batch, for a store below LevelIsolation. tag is echoed in the
+// AppendHolds appends a barrier arrival to batch. tag is echoed in the
 // BarrierEvent; an arrival with tag 0 counts, but gets no event of its own.
-func AppendArrival(batch []byte, tag uint64, arrive *wire.Arrive) []byte {
-	var codec wire.Codec
-	return appendCommand(batch, command{kind: commandArrival, tag: tag, body: codec.Append(nil, arrive)})
-}
-
-// AppendHolds is AppendArrival for a store that has reached LevelIsolation.
 func AppendHolds(batch []byte, tag uint64, holds *wire.Holds) []byte {
 	var codec wire.Codec
 	return appendCommand(batch, command{kind: commandHolds, tag: tag, body: codec.Append(nil, holds)})
 }
 
-// AppendPause appends a report that log time omits a pause of the leader. It needs LevelAccounting.
-// Every release ignores omittedTime below LevelProvenance.
+// AppendPause appends a report that log time omits a pause of the leader.
 func AppendPause(batch []byte, omittedTime time.Duration) []byte {
 	return appendCommand(batch, command{kind: commandPause, body: binary.AppendUvarint(nil, uint64(omittedTime))})
 }

@@ -92,21 +92,10 @@ func (m *Machine) evaluateCondition(condition *kv.Condition) bool {
 // validateTxn refuses what the feature level lacks exactly as a release without that level does.
 func (m *Machine) validateTxn(txn *kv.Txn) error {
 	switch {
-	case m.level < LevelIsolation:
-		known := kv.KnownKinds{NewestCondition: kv.ConditionAbsent, NewestOperation: kv.OperationRevokeLease}
-		return cmp.Or(txn.ValidateUpTo(known), refuseSizeReports(txn.Operations))
+	case m.level.lacksDeletionLog():
+		return validateOldTxn(txn)
 	case m.level < LevelCapacity:
 		return txn.ValidateUpTo(kv.KindsAtLevel6)
 	}
 	return txn.Validate()
-}
-
-// refuseSizeReports returns the error of a release below LevelIsolation, which takes the flag for a part of the kind.
-func refuseSizeReports(operations []kv.Operation) error {
-	for index := range operations {
-		if operation := &operations[index]; operation.ReportsSize {
-			return kv.Errorf(kv.CodeInvalidArgument, "unknown operation kind %d", operation.Kind|kv.ReportsSizeFlag)
-		}
-	}
-	return nil
 }

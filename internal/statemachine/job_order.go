@@ -118,7 +118,7 @@ func (l *jobLog) appendRecord(added jobRecord) {
 }
 
 func (l *jobLog) evictRecords(level FeatureLevel) {
-	for len(l.records) > maxJobRecordCount && (level < LevelProvenance || l.byteCount > maxJobLogBytes) {
+	for len(l.records) > maxJobRecordCount && (level.boundsJobLogByCount() || l.byteCount > maxJobLogBytes) {
 		oldest := l.records[0]
 		if oldest.time.isAfter(l.horizon) {
 			l.horizon = oldest.time

@@ -32,9 +32,9 @@ func (k *keyspace) chargeQuotas(set *writeSet, level FeatureLevel, isStepwise bo
 			k.ledger.addGrowth(next.key, next.growth)
 		}
 	}
-	isStepwise = isStepwise && level >= LevelAccounting
+	isStepwise = isStepwise && !level.chargesNetGrowthOnly()
 	err := k.checkQuotas(&total, isStepwise)
-	if level >= LevelAccounting && !isStepwise && errors.Is(err, kv.ErrQuotaExceeded) && !set.deletedPrefixes.IsEmpty() {
+	if !level.chargesNetGrowthOnly() && !isStepwise && errors.Is(err, kv.ErrQuotaExceeded) && !set.deletedPrefixes.IsEmpty() {
 		total = growthTotal{net: k.creditPrefixDeletions(set)}
 		err = k.checkQuotas(&total, false)
 	}

@@ -31,7 +31,7 @@ func AppendRenewal(batch []byte, tag uint64, renew *wire.Renew) []byte {
 
 func (m *Machine) applyRenewal(tag uint64, body []byte) {
 	var renew wire.Renew
-	if m.codec.Parse(body, &renew) != nil || len(renew.Users) > 0 && m.level < LevelAdministration {
+	if m.codec.Parse(body, &renew) != nil || len(renew.Users) > 0 && m.level.lacksUsers() {
 		return
 	}
 	ttls := make([]time.Duration, len(renew.Leases))
@@ -75,7 +75,7 @@ func (m *Machine) checkAttachments(user uint32, writes []write) error {
 		if !next.hasLifetime() || isCounted[put] {
 			continue
 		}
-		if m.level >= LevelAccounting {
+		if !m.level.countsRepeatedPuts() {
 			isCounted[put] = true
 		}
 		previous, isAttached := m.leases.attachments.findAttachment(next.key)
@@ -107,7 +107,7 @@ func (m *Machine) checkAttachments(user uint32, writes []write) error {
 		return kv.Errorf(kv.CodeQuotaExceeded, "keys with a lease or a TTL would take %d bytes, and the limit is %d%s", totalBytes, limitBytes, explanation)
 	}
 	// No grant has more than is free while the table is at most half full.
-	if freeBytes := limitBytes - totalBytes; m.level >= LevelAccounting && user != 0 && totalBytes > freeBytes {
+	if freeBytes := limitBytes - totalBytes; !m.level.lacksUserShares() && user != 0 && totalBytes > freeBytes {
 		return m.checkAttachmentShares(user, writes, freeBytes)
 	}
 	return nil

@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"cmp"
-	"slices"
 	"strings"
 
 	"github.com/RaduBerinde/btreemap"
@@ -10,11 +9,11 @@ import (
 	"holloway.example/rootcast/internal/kv"
 )
 
-// From LevelIsolation on, a user who has lost the grant for a key has no control over the lease or TTL that it gave the key:
+// A user who has lost the grant for a key has no control over the lease or TTL that it gave the key:
 //   - It cannot renew or revoke the lease, so the key expires at the deadline that it had.
 //   - Any later write removes the lifetime, so the expiry deletes no data of another user.
 //
-// From LevelAccounting on, a lease that also has a key under a remaining grant is not refused. Its
+// A lease that also has a key under a remaining grant is not refused. Its
 // revoked keys leave it, with its current deadline as their own.
 //
 // These rules are evaluated on use, so a policy change visits no key. See journal/grant-lifetimes.md.
@@ -25,7 +24,7 @@ const fullAccessWriter = kv.UnmappedUser
 // encodeWriter returns the attachment.writer of a put by user. Zero stands
 // for the user of the lease, or for full access if id is zero.
 func (m *Machine) encodeWriter(user uint32, id kv.LeaseID) uint32 {
-	if m.level < LevelIsolation || user == m.leases.live[id].user {
+	if m.level.lacksGrantLifetimes() || user == m.leases.live[id].user {
 		return 0
 	}
 	return cmp.Or(user, fullAccessWriter)
@@ -35,43 +34,6 @@ func (m *Machine) encodeWriter(user uint32, id kv.LeaseID) uint32 {
 // writers were recorded. It is the value that zero stands for, which encodeWriter never returns.
 func (m *Machine) getUnknownWriter(id kv.LeaseID) uint32 {
 	return cmp.Or(m.leases.live[id].user, fullAccessWriter)
-}
-
-// inferWriter returns the writer of an attachment from a level that recorded none. A TTL counts as that of the innermost read-write grant.
-func (m *Machine) inferWriter(attached *attachment) uint32 {
-	if attached.lease == 0 {
-		for grant := range m.policy.FindEnclosingGrants(attached.key) {
-			if grant.IsWritable {
-				return grant.User
-			}
-		}
-	} else if !m.hasLostGrant(m.leases.live[attached.lease].user, attached.key) {
-		return 0
-	}
-	return m.getUnknownWriter(attached.lease)
-}
-
-// buildWriterFinder returns inferWriter below LevelProvenance. From that level, a TTL belongs to the last writer of its key, whom a
-// deduplication record names: that user set the TTL, or kept it. Without a record, the grants are evidence only if they are older than that write.
-func (m *Machine) buildWriterFinder() func(*attachment) uint32 {
-	if m.level < LevelProvenance {
-		return m.inferWriter
-	}
-	authors := m.commits.listAuthors()
-	return func(attached *attachment) uint32 {
-		if attached.lease != 0 {
-			return m.inferWriter(attached)
-		}
-		version := m.keys.editor.Item(attached.key).Version
-		index, isFound := slices.BinarySearchFunc(authors, version, func(author commitAuthor, target uint64) int { return cmp.Compare(author.version, target) })
-		switch {
-		case isFound && authors[index].user != 0:
-			return authors[index].user
-		case isFound, version > m.policy.Version: // Full access may only have appended.
-			return m.inferWriter(attached)
-		}
-		return m.getUnknownWriter(0)
-	}
 }
 
 // forgetTTLWriters is part of the rise to LevelCapacity. Below LevelIsolation no writer was recorded, and what later levels inferred
@@ -94,7 +56,7 @@ func (m *Machine) forgetTTLWriters() {
 // checkTTLWriter refuses an add or append if it is unknown whether that must keep or remove the key's TTL.
 // LevelProvenance exempts full access.
 func (m *Machine) checkTTLWriter(user uint32, key string) error {
-	if m.level < LevelProvenance || m.level == LevelProvenance && user == 0 {
+	if m.level.guessesTTLWriters() || m.level == LevelProvenance && user == 0 {
 		return nil
 	}
 	if attached, _ := m.leases.attachments.findAttachment(key); attached.lease != 0 || attached.writer != m.getUnknownWriter(0) {
@@ -114,7 +76,7 @@ func (m *Machine) hasLostGrant(user uint32, key string) bool {
 
 // hasRevokedWriter reports whether attached is known to be from a user who may no longer write its key.
 func (m *Machine) hasRevokedWriter(attached attachment) bool {
-	return m.level >= LevelIsolation && attached.writer != fullAccessWriter && attached.writer != m.getUnknownWriter(attached.lease) &&
+	return !m.level.lacksGrantLifetimes() && attached.writer != fullAccessWriter && attached.writer != m.getUnknownWriter(attached.lease) &&
 		m.hasLostGrant(cmp.Or(attached.writer, m.leases.live[attached.lease].user), attached.key)
 }
 
@@ -135,7 +97,7 @@ func (m *Machine) hasRevokedLifetime(key string) bool {
 // authorizeLeasedKeys checks that user may still write every key that it attached to its
 // lease, or splits off the others. It takes one seek for each grant that holds such keys, however many they are.
 func (m *Machine) authorizeLeasedKeys(user uint32, id kv.LeaseID) error {
-	if m.level < LevelIsolation || m.leases.live[id].keyCount == 0 {
+	if m.level.lacksGrantLifetimes() || m.leases.live[id].keyCount == 0 {
 		return nil
 	}
 	access := m.policy.GetAccess(user)
@@ -154,7 +116,7 @@ func (m *Machine) authorizeLeasedKeys(user uint32, id kv.LeaseID) error {
 		case !m.leases.isAttached(leased):
 			m.leases.removeLeasedKey(leased)
 		case !m.hasRevokedLifetime(leased.key):
-		case m.level >= LevelAccounting && m.hasWritableKey(access, id):
+		case !m.level.refusesPartlyRevokedLease() && m.hasWritableKey(access, id):
 			m.splitOffRevokedKeys(user, id)
 			return nil
 		default:

@@ -49,20 +49,11 @@ func (m *Machine) applyLevel(body []byte) {
 	level, _, _ := splitUvarint(body)
 	m.err = checkLevel(level)
 	if m.err == nil && FeatureLevel(level) > m.level {
-		lacksIsolation, lacksCapacity := m.level < LevelIsolation, m.level < LevelCapacity
-		if lacksIsolation {
-			m.deletions.horizon = m.version
-		} else if m.level < LevelAccounting && FeatureLevel(level) >= LevelAccounting {
-			m.deletions.discardRecords() // Their hashes have no tags.
-		}
+		previous := m.level
 		m.level, m.levelIndex = FeatureLevel(level), m.index
-		m.setPolicy(m.policy) // Its checksum depends on the level.
+		m.convertOldState(previous)
 		m.requireHoldConfirmations()
-		if lacksIsolation && m.level >= LevelAccounting && m.policy.Version != 0 {
-			attachments := &m.leases.attachments
-			attachments.root = attachments.setWriters(attachments.root, m.buildWriterFinder())
-		}
-		if lacksCapacity && m.level >= LevelCapacity {
+		if previous < LevelCapacity && m.level >= LevelCapacity {
 			m.forgetTTLWriters()
 		}
 	}

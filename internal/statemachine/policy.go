@@ -13,7 +13,7 @@ func AppendPolicyChanges(batch []byte, tag uint64, changes wire.PolicyChanges) [
 	return appendCommand(batch, command{kind: commandPolicy, tag: tag, body: codec.Append(nil, &changes)})
 }
 
-// IdentifiedChanges is policy changes that apply at most once, however often they are proposed. They need LevelAccounting.
+// IdentifiedChanges is policy changes that apply at most once, however often they are proposed.
 type IdentifiedChanges struct {
 	ID [16]byte // random
 	// RecentIndex is a log index that was applied before the first attempt.
@@ -57,7 +57,7 @@ func (m *Machine) applyIdentifiedChanges(body []byte) wire.CommitReply {
 }
 
 func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
-	if m.level < LevelAdministration {
+	if m.level.lacksUsers() {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument,
 			"the store has feature level %d, and a policy needs level %d: upgrade every member first", m.level, LevelAdministration))
 	}
@@ -70,7 +70,7 @@ func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
 
 // executePolicyChanges takes a version, so that a server has the policy as soon as it has that version.
 func (m *Machine) executePolicyChanges(changes wire.PolicyChanges) wire.CommitReply {
-	features := kv.PolicyFeatures{HasLifetimes: m.level >= LevelIsolation, HasRootJobs: m.level >= LevelFencing}
+	features := m.level.getPolicyFeatures()
 	policy, err := m.policy.ApplyChanges(changes, m.version+1, features)
 	if err != nil {
 		return m.buildRefusal(err)

@@ -9,7 +9,7 @@ import "holloway.example/rootcast/internal/kv"
 func (m *Machine) StartRestoredStore(store kv.StoreID, firstVersion uint64) {
 	m.SetStoreID(store)
 	m.version = max(m.version, firstVersion)
-	if m.level >= LevelProvenance {
+	if m.level >= OldestServingLevel {
 		m.startedStore = store
 	}
 	m.abortRounds("", 0)

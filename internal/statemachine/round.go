@@ -94,17 +94,6 @@ func (r *round) prepareWrite(generation uint64) {
 	}
 }
 
-// addRanks is for a round without holds.
-func (r *round) addRanks(ranks []uint32) {
-	for _, rank := range ranks {
-		if !r.hasRank(rank) {
-			r.toggleRank(rank)
-			r.arrivedCount++
-			r.ranksChecksum += hashNumbers(uint64(rank))
-		}
-	}
-}
-
 func (r *round) listMissing() wire.Missing {
 	missing := wire.Missing{Count: r.size - r.arrivedCount}
 	listedCount := int(min(missing.Count, wire.MaxMissingRanks))

@@ -47,7 +47,7 @@ func (s *stagedBatch) appendFragment(fragment []byte, totalBytes int) {
 	go s.waitForAssembly()
 }
 
-// AppendFragment appends a command that carries staged[start:end] to batch. It needs LevelIsolation.
+// AppendFragment appends a command that carries staged[start:end] to batch.
 func AppendFragment(batch, staged []byte, start, end int) []byte {
 	head := binary.AppendUvarint(binary.AppendUvarint(nil, uint64(start)), uint64(len(staged)))
 	batch = binary.AppendUvarint(append(batch, byte(commandFragment), 0), uint64(len(head)+end-start))
@@ -82,7 +82,7 @@ func FindFirstCommit(batch []byte) (body []byte, soleTag uint64) {
 func (m *Machine) applyFragment(body []byte) {
 	start, body, hasStart := splitUvarint(body)
 	totalBytes, fragment, hasTotal := splitUvarint(body)
-	if m.level < LevelIsolation || !hasStart || !hasTotal || totalBytes > event.MaxFrameBytes {
+	if m.level.lacksFragments() || !hasStart || !hasTotal || totalBytes > event.MaxFrameBytes {
 		return
 	}
 	if start == 0 {

@@ -17,7 +17,7 @@ func AppendStart(batch []byte, first kv.Token) []byte {
 func (m *Machine) applyStart(body []byte) {
 	store, rest, _ := splitUvarint(body)
 	firstVersion, _, ok := splitUvarint(rest)
-	if !ok || m.level < LevelAccounting || kv.StoreID(store) == m.startedStore {
+	if !ok || m.level.lacksStartCommand() || kv.StoreID(store) == m.startedStore {
 		return
 	}
 	m.startedStore = kv.StoreID(store)
@@ -28,5 +28,5 @@ func (m *Machine) applyStart(body []byte) {
 
 // AcceptsStart reports whether an AppendStart of the snapshot's store would take effect.
 func (s *Snapshot) AcceptsStart() bool {
-	return s.Level >= LevelAccounting && s.startedStore != s.Store
+	return !s.Level.lacksStartCommand() && s.startedStore != s.Store
 }
