@@ -65,7 +65,7 @@ func (b *Batch) ReadAt(ctx context.Context, token Token) error {
 }
 
 // ReadRecent is ReadAt for a version that is still in the history window, as is the one before a commit that has just returned.
-// It counts against no limit on pins, and does not keep the version for a later read. It needs a broker of release 0.8.0.
+// It counts against no limit on pins, and does not keep the version for a later read.
 func (b *Batch) ReadRecent(ctx context.Context, token Token) error {
 	return b.readExactVersion(ctx, token, true)
 }

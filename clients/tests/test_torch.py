@@ -2,7 +2,6 @@
 
 import functools
 import gc
-import itertools
 import os
 import re
 import signal
@@ -15,7 +14,6 @@ from datetime import timedelta
 from pathlib import Path
 from subprocess import Popen
 from typing import Any
-from unittest.mock import Mock
 
 import pytest
 import torch.distributed as dist
@@ -241,19 +239,6 @@ def test_writes_do_not_fail_delete_key(cluster: Cluster, prefix: str, monkeypatc
     increment_counter()
     run_after_calls(monkeypatch, deleter, READ_METHODS, increment_counter)
     assert (deleter.delete_key("counter"), writer.check(["counter"])) == (True, False)
-
-
-def test_delete_key_below_feature_level_3(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
-    writer, deleter = Store(prefix, cluster.endpoints[0]), Store(prefix, cluster.endpoints[1])
-    refusal = rootcast.InvalidArgumentError("unknown operation kind 34")
-    monkeypatch.setattr(deleter._session, "_delete_key", Mock(side_effect=refusal))
-    writer.add("counter", 1)
-    assert [deleter.delete_key("counter"), deleter.delete_key("counter")] == [True, False]
-    writer.add("counter", 1)
-    run_after_calls(monkeypatch, deleter, READ_METHODS, lambda: writer.add("counter", 1))
-    monkeypatch.setattr("rootcast.torch.time", Mock(monotonic=itertools.count(step=100).__next__))
-    with pytest.raises(dist.DistStoreError, match="timeout after 300 s"):
-        deleter.delete_key("counter")
 
 
 def test_consumers_take_each_element_once(cluster: Cluster, prefix: str, executor: Executor) -> None:

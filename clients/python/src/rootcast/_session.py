@@ -98,7 +98,7 @@ class Session:
         return self.commit(map(Operation.delete, keys), timeout=timeout).token
 
     def _delete_key(self, key: Key, timeout: float) -> bool:
-        """Delete key, and return whether it existed. Below feature level 3, raise InvalidArgumentError."""
+        """Delete key, and return whether it existed."""
         return _native.delete_key(self._handle, timeout, key)
 
     def delete_prefix(self, prefix: Key, *, raw: bool = False, timeout: float | None = None) -> Token:

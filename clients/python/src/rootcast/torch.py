@@ -275,19 +275,7 @@ class Store(dist.Store):
 
     @_translate_errors
     def delete_key(self, key: Key) -> bool:
-        deadline = time.monotonic() + self._get_seconds()
-        try:
-            return self._session._delete_key(self._encode_key(key), self._get_seconds())
-        except InvalidArgumentError as error:
-            if "unknown operation kind" not in str(error):
-                raise
-        # Below feature level 3, only a condition can show that the key existed.
-        while True:
-            [entry] = self._session.get_many([self._encode_key(key)], LATEST, timeout=self._get_seconds())
-            condition = Condition.version_equals(entry.key, entry.modified_version)
-            if not entry.found or self._commit_if(condition, Operation.delete(entry.key)):
-                return entry.found
-            _raise_if_expired(deadline, self._get_seconds())
+        return self._session._delete_key(self._encode_key(key), self._get_seconds())
 
     def _list_value_keys(self) -> list[bytes]:
         entries = self._session.list(self.prefix, LATEST, keys_only=True, timeout=self._get_seconds())
