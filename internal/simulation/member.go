@@ -125,7 +125,7 @@ func (m *memberNode) newProcess() *simulated.Process {
 // bootstrap leaves a provisional disk, which counts as an empty one until the member serves.
 func (m *memberNode) bootstrap() {
 	m.damage = damageEmptied
-	if err := member.Bootstrap(m.buildConfig(m.newProcess()), storeID, m.schedule.settings.Limits); err != nil {
+	if err := m.schedule.settings.bootstrapStore(m.buildConfig(m.newProcess())); err != nil {
 		m.schedule.addFailure("%s cannot bootstrap: %v", m.name, err)
 	}
 }
@@ -204,6 +204,7 @@ func (m *memberNode) HealthChanged(health member.Health) {
 		m.schedule.coverage["election during a staged commit"]++
 	}
 	m.health, m.hasLostWitness = health, m.hasLostWitness && !health.IsServing
+	m.checkServingLevel()
 	m.updateDiskState()
 }
 
@@ -229,6 +230,7 @@ func (m *memberNode) Applied(update *statemachine.Update) {
 	}
 	previousIndex := m.snapshot.Index
 	m.snapshot = update.Snapshot
+	m.checkServingLevel()
 	if previousIndex <= member.BootstrapIndex {
 		m.updateDiskState()
 	}

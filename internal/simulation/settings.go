@@ -20,6 +20,7 @@ type settings struct {
 	TreeDepth          int
 	CheckpointLogBytes int64
 	Limits             statemachine.Limits
+	FirstLevel         statemachine.FeatureLevel
 	AnnounceInterval   time.Duration
 	// ReadPaths holds the read paths from which each broker draws one.
 	ReadPaths                []server.ReadPath
@@ -50,6 +51,7 @@ func drawSettings(seed uint64, random *rand.Rand) settings {
 		Limits: statemachine.Limits{
 			CommitRecordCount: choose[uint64](random, 0, 0, 32), OutcomeCount: choose[uint64](random, 0, 0, 2),
 		},
+		FirstLevel:       selectFirstLevel(seed),
 		AnnounceInterval: choose(random, 0, millisecond, 200*millisecond),
 		ReadPaths:        choose(random, [][]server.ReadPath{{entries}, {entries}, {tree}, {audit}, {entries, tree, audit}}...),
 		AnnounceDelay: choose(random, []transport.Delay{
