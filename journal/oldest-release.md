@@ -46,12 +46,15 @@ At an add or append, keeping such a TTL may delete the write, and removing it ma
 | Evidence that a TTL follows level 3 | Verdict |
 |---|---|
 | The store never had a policy | Used |
+| The tree's seed is the HMAC that a bootstrap derives from the issuer and `store_id` | Used. Releases up to 0.5.0 took `store_id` itself, and restores and forced recoveries keep the seed. The leader computes it, and logs the result |
 | The record of deletions starts at version 0 | Used. It holds until the 65,537th deletion |
 | That record has a deletion of the key or of a prefix of it | Used. It covers counters that have expired before |
 | The store's versions start at a wall-clock time | Unsound: so do those of a restored or forced store of 0.3.0 |
+| A deadline more than the longest TTL after the rise to level 3 | The time of that rise is not recorded |
 | The key was written after the rise, or its user's grant has a start version | Unsound: an append keeps the TTL, and a guessed user can be granted again |
 
-So a large store that never ran 0.3.0 also refuses, once, adds to the TTL keys that span the rise.
+The first version had no proof by seed, because it looked only at replicated state. It would have refused the counters of nearly every busy store.
+A needless refusal remains for a busy store that 0.4.0 or 0.5.0 bootstrapped, or whose issuer or `store_id` has changed since.
 
 ## Failures on the way
 

@@ -201,3 +201,17 @@ func TestTTLThatProvablyHasItsWriterSurvivesTheRiseToCapacity(t *testing.T) {
 		requireEqual(t, name+": value after the TTL", d.readValue("a/counter"), "")
 	}
 }
+
+func TestOnlyTheDerivedTreeSeedProvesThatWritersWereRecorded(t *testing.T) {
+	for seedOffset, expected := range map[uint64]kv.Code{0: kv.CodeOK, 1: kv.CodeInvalidArgument} {
+		d := newDriverAtLevel(LevelProvenance)
+		d.changePolicy(buildChange(kv.ChangeGrantWrite, 1, "a/"))
+		d.commitAs(1, kv.Operation{Kind: kv.OperationPut, Key: "a/counter", Value: []byte("1"), TTL: time.Minute})
+		for range maxDeletionCount + 1 {
+			d.recordPrefixDeletion("b/")
+		}
+		snapshot := &d.State().Snapshot
+		d.applyBatch(0, snapshot.AppendRise(nil, LevelCapacity, snapshot.Tree.Seed()+seedOffset))
+		requireEqual(t, "add", d.commitAs(1, buildAdd("a/counter", 1)).Result, expected)
+	}
+}

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"bytes"
 	"encoding/binary"
 	"fmt"
 )
@@ -32,9 +33,22 @@ const (
 	NewestLevel = LevelCapacity
 )
 
+// hasRecordedWriters may follow the level in a commandLevel. See AppendRise.
+const hasRecordedWriters = 1
+
 // AppendLevel appends a command that raises the feature level to batch. Every member must support level.
 func AppendLevel(batch []byte, level FeatureLevel) []byte {
 	return appendCommand(batch, command{kind: commandLevel, body: binary.AppendUvarint(nil, uint64(level))})
+}
+
+// AppendRise is AppendLevel for the store of s. derivedSeed is the tree seed that a bootstrap would now give it, or zero. Only
+// releases from 0.6.0 derive one, so a tree with that seed proves that the store has always recorded the writers of TTLs.
+func (s *Snapshot) AppendRise(batch []byte, level FeatureLevel, derivedSeed uint64) []byte {
+	body := binary.AppendUvarint(nil, uint64(level))
+	if derivedSeed != 0 && derivedSeed == s.Tree.Seed() {
+		body = append(body, hasRecordedWriters)
+	}
+	return appendCommand(batch, command{kind: commandLevel, body: body})
 }
 
 func checkLevel(level uint64) error {
@@ -46,14 +60,14 @@ func checkLevel(level uint64) error {
 }
 
 func (m *Machine) applyLevel(body []byte) {
-	level, _, _ := splitUvarint(body)
+	level, proof, _ := splitUvarint(body)
 	m.err = checkLevel(level)
 	if m.err == nil && FeatureLevel(level) > m.level {
 		previous := m.level
 		m.level, m.levelIndex = FeatureLevel(level), m.index
 		m.convertOldState(previous)
 		m.requireHoldConfirmations()
-		if previous < LevelCapacity && m.level >= LevelCapacity {
+		if previous < LevelCapacity && m.level >= LevelCapacity && !bytes.Equal(proof, []byte{hasRecordedWriters}) {
 			m.forgetTTLWriters()
 		}
 	}

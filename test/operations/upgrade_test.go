@@ -12,6 +12,7 @@ import (
 	"strings"
 	"syscall"
 	"testing"
+	"time"
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/config"
@@ -30,6 +31,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	binary := testcluster.BuildBinary(t)
 	d, processIDs := startDevCommand(t, *previousBinary, "--brokers", "3", "--fanout", "1")
 	d.waitForVoters(d.Members...)
+	counter := d.createExpiringCounter(*previousBinary)
 	background, job := d.startLoad(d.Brokers...), d.startCoordinatedJob()
 	for index, node := range d.Nodes() {
 		d.terminateDevProcess(node, processIDs[index])
@@ -48,6 +50,7 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	d.waitForNewestLevel()
 	job.waitForProgress()
 	job.stop()
+	d.CommitOperations(d.openSession(d.Brokers[0]), client.AddOperation(counter, 1))
 	background.waitForProgress()
 	background.stop()
 	d.waitForEqualRoots()
@@ -71,6 +74,23 @@ func TestRollingUpgradeUnderLoad(t *testing.T) {
 	if expected := strconv.FormatInt(background.roundCount.Load(), 10); err != nil || string(entry.Value) != expected {
 		t.Errorf("the load's counter is %q, %v; expected %s", entry.Value, err, expected)
 	}
+}
+
+// createExpiringCounter returns a key with a TTL in a store with a quota, and with more deletions than it records.
+// Only the tree's seed then proves that release 0.3.0 did not set the TTL.
+func (d *deployment) createExpiringCounter(binary string) string {
+	const key, deletionCount = "counter", 1<<16 + 1
+	testcluster.RunCommand(d.T, 0, binary, "quota", "set", "limited/", "1MiB", "--cluster", d.ClusterFile)
+	session := d.openSession(d.Brokers[0])
+	puts, deletions := make([]client.Operation, deletionCount), make([]client.Operation, deletionCount)
+	for index := range puts {
+		deleted := fmt.Sprint("deleted/", index)
+		puts[index], deletions[index] = client.PutOperation(deleted, nil), client.DeleteOperation(deleted)
+	}
+	d.CommitOperations(session, puts...)
+	d.CommitOperations(session, deletions...)
+	d.CommitOperations(session, client.PutWithTTLOperation(key, []byte("1"), time.Hour))
+	return key
 }
 
 func (d *deployment) waitForNewestLevel() {

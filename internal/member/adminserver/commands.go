@@ -82,7 +82,7 @@ func (s *Server) TickFeatureLevel() {
 		}
 		if node.IsLeader() && !node.IsStopped && s.Supervisor.IsServing && level > s.Pipeline.Applied.Snapshot.Level {
 			s.Logger.Info("raising the feature level", "level", level)
-			s.Inbox.Propose(statemachine.AppendLevel(nil, level), func(error) {})
+			s.Inbox.Propose(s.Pipeline.Applied.Snapshot.AppendRise(nil, level, s.Config.TreeSeed), func(error) {})
 		}
 	})
 }
