@@ -121,6 +121,7 @@ func serveMember(ctx context.Context, options MemberOptions, settings *memberSet
 
 	failure, reportFailure := context.WithCancelCause(context.Background())
 	defer reportFailure(nil)
+	replicaConfig.TreeSeed = settings.credentials.DeriveTreeSeed(settings.cluster.StoreID)
 	replicaConfig.OnFatal, replicaConfig.GetExpiry, replicaConfig.Memory = reportFailure, authenticator.GetExpiry, governor
 	raftLoop, err := transport.NewLoop(authenticator, transport.DefaultLimits())
 	if err != nil {

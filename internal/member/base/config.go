@@ -80,7 +80,8 @@ type Config struct {
 	// CheckpointBytesPerSecond paces checkpoints, so that they do not delay log syncs. One that
 	// would take more than about a minute is written faster.
 	CheckpointBytesPerSecond int64
-	// TreeSeed is read only by a bootstrap, and zero selects the store's ID. A user who knows it can make the tree deep.
+	// TreeSeed is that of a bootstrap, for which zero selects the store's ID. A user who knows it can make the tree deep.
+	// A running member passes it to statemachine.Snapshot.AppendRise.
 	TreeSeed uint64
 }
 

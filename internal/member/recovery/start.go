@@ -19,7 +19,7 @@ func (s *Supervisor) proposeStart() {
 	first := kv.Token{Store: s.applied.Snapshot.Store, Version: kv.ComputeFirstVersion(s.Config.ReadWallClock())}
 	var batch []byte
 	if s.applied.Snapshot.Level < statemachine.OldestServingLevel {
-		batch = statemachine.AppendLevel(batch, statemachine.NewestLevel)
+		batch = s.applied.Snapshot.AppendRise(batch, statemachine.NewestLevel, s.Config.TreeSeed)
 		if durable := &s.disk.Durable; durable.Generation == 0 || durable.Origin.Store == durable.Store {
 			first.Version = 0 // The store has replaced no other, or its restore has skipped their versions.
 		}
