@@ -1,24 +1,19 @@
 """Real processes for tests and benchmarks, from the rootcast executable on PATH and the installed librootcast."""
 
-import json
 import os
 import signal
 import subprocess
 import sys
-import tempfile
-import time
 from collections.abc import Callable, Iterator
-from contextlib import ExitStack, contextmanager
+from contextlib import contextmanager
 from pathlib import Path
 
+import launcher
 import rootcast
 
 
 def wait_until(predicate: Callable[[], object]) -> None:
-    deadline = time.monotonic() + 60
-    while not predicate():
-        assert time.monotonic() < deadline, "the predicate was false for 60 s"
-        time.sleep(0.01)
+    assert launcher.wait_until(predicate, 60), "the predicate was false for 60 s"
 
 
 @contextmanager
@@ -54,41 +49,29 @@ def compile_sanitized_program(source: Path, output_directory: Path, sanitizer: s
     return compile_program(source, output_directory, f"-fsanitize={sanitizer}", "-fno-sanitize-recover=all", library)
 
 
-class Cluster(ExitStack):
-    """Runs `rootcast dev` with arguments until the end of a with block."""
+class Cluster(launcher.Cluster):
+    """Adds sessions, and faults that last for a with block."""
 
-    def __init__(self, *arguments: str) -> None:
-        super().__init__()
-        self.directory = Path(self.enter_context(tempfile.TemporaryDirectory()))
-        process = self.enter_context(start_process("rootcast", "dev", "--dir", self.directory, *arguments))
-        assert process.stdout
-        assert process.stdout.readline().startswith("ready")
-        brokers = json.loads((self.directory / "dev.json").read_text())["brokers"]
-        self.endpoints: list[str] = [broker["endpoint"] for broker in brokers]
-        self._process_ids: list[int] = [broker["pid"] for broker in brokers]
-        self._commands: list[list[str]] = [broker["argv"] for broker in brokers]
+    @property
+    def endpoints(self) -> list[str]:
+        return [broker["endpoint"] for broker in self.brokers]
 
     def new_session(self, *indexes: int) -> rootcast.Session:
         return rootcast.Client(",".join(self.endpoints[index] for index in indexes)).new_session()
 
     @contextmanager
     def pause_broker(self, index: int) -> Iterator[None]:
-        os.kill(self._process_ids[index], signal.SIGSTOP)
+        broker = self.brokers[index]
+        self.signal_nodes(signal.SIGSTOP, broker)
         try:
-            self._wait_for_state(index, "T")
+            wait_until(lambda: launcher.get_thread_states(broker["pid"]) <= {"T"})
             yield
         finally:
-            os.kill(self._process_ids[index], signal.SIGCONT)
+            self.signal_nodes(signal.SIGCONT, broker)
 
     @contextmanager
     def kill_broker(self, index: int) -> Iterator[None]:
         """Keep the broker dead during the block, and then restart it."""
-        os.kill(self._process_ids[index], signal.SIGKILL)
-        self._wait_for_state(index, "Z")
+        self.kill_nodes(self.brokers[index])
         yield
-        self._process_ids[index] = self.enter_context(start_process(*self._commands[index])).pid
-
-    def _wait_for_state(self, index: int, state: str) -> None:
-        """Wait until every remaining thread of the broker has state."""
-        command = ["ps", "-L", "-o", "state=", str(self._process_ids[index])]
-        wait_until(lambda: set(subprocess.run(command, capture_output=True, text=True).stdout.split()) <= {state})
+        self.start_nodes(self.brokers[index])

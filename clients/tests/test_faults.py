@@ -149,11 +149,12 @@ def test_fork_during_calls(session: Session, prefix: str, key: str, executor: Ex
 def test_revocation_is_final_without_fallback() -> None:
     user = 54321
     with Cluster("--members=1", "--brokers=1") as cluster:
-        cluster.directory.chmod(0o755)
+        for directory in (cluster.scratch_directory, cluster.directory):
+            os.chmod(directory, 0o755)
 
         def change_job(*arguments: str) -> None:
             os.seteuid(0)
-            subprocess.run(["rootcast", "job", *arguments, f"--cluster={cluster.directory}/dev.toml"], check=True)
+            subprocess.run(["rootcast", "job", *arguments, f"--cluster={cluster.cluster_file}"], check=True)
             os.seteuid(user)
 
         try:

@@ -3,6 +3,7 @@ import pickle
 import uuid
 from collections.abc import Callable
 from concurrent.futures import Executor
+from pathlib import Path
 
 import pytest
 
@@ -236,11 +237,11 @@ def test_bad_endpoints(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Non
     for endpoint, expected_message in [
         (None, "set ROOTCAST_ENDPOINT"),
         ("", "has 0 bytes"),
-        (str(cluster.directory / ("x" * 108)), "1 to 107 bytes"),
-        (str(cluster.directory), "not a socket"),
+        (cluster.directory + "/" + "x" * 108, "1 to 107 bytes"),
+        (cluster.directory, "not a socket"),
         (cluster.endpoints[0].replace(".sock", ".resp.sock"), "not its --resp-socket"),
     ]:
         with pytest.raises(InvalidArgumentError, match=expected_message):
             rootcast.Client(endpoint)
     with pytest.raises(rootcast.UnavailableError, match=r"absent\.sock.*No such file"):
-        rootcast.Client(cluster.directory / "absent.sock", timeout=0.3)
+        rootcast.Client(Path(cluster.directory, "absent.sock"), timeout=0.3)
