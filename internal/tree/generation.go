@@ -2,6 +2,7 @@ package tree
 
 import (
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
 
@@ -53,6 +54,9 @@ type build struct {
 	replaced Replacement
 }
 
+// maxSpareFactor bounds the ratio of a retained list's capacity to its length.
+const maxSpareFactor = 4
+
 // firstNumber is the number of a generation that has no predecessor.
 const firstNumber = 1
 
@@ -78,6 +82,10 @@ func (t Tree) buildSuccessor(nodeCount int, change func(*builder) subtree) built
 	// Nodes that the build both allocated and retired were never visible.
 	kept := retiredNodes{nodes: next.retired.nodes[:0]}
 	next.retired.freeNodes(current.number, &kept)
+	// History retains the list, and charges only for its nodes. Adjacent writes retire far fewer than nodeCount.
+	if cap(kept.nodes) > maxSpareFactor*len(kept.nodes) {
+		kept.nodes = slices.Clone(kept.nodes)
+	}
 	successor := &generation{number: next.number, base: t.handle}
 	// A part from Split has its generation's handle, but not all of its nodes.
 	if t.root.node == current.root && current.isClaimed.CompareAndSwap(false, true) {

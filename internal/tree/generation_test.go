@@ -5,6 +5,7 @@ import (
 	"math/rand/v2"
 	"runtime"
 	"slices"
+	"strconv"
 	"testing"
 	"time"
 
@@ -89,4 +90,16 @@ func TestNodesAreFreedExactlyWhenNoTreeHasThem(t *testing.T) {
 		}
 	}
 	waitForExactNodes(t, nil)
+}
+
+func TestAdjacentWritesLeaveShortListOfRetiredNodes(t *testing.T) {
+	base := New(1)
+	editor := base.Edit()
+	for index := range 5000 {
+		editor.Put(strconv.Itoa(index), nil, 1)
+	}
+	editor.Finish()
+	if retired := base.handle.generation.retired.nodes; cap(retired) > maxSpareFactor*len(retired) {
+		t.Errorf("the list of %d retired nodes has capacity %d", len(retired), cap(retired))
+	}
 }
