@@ -55,7 +55,7 @@ func (s *schedule) changeMemoryLimits() {
 	}
 	m := choose(s.random, s.members...)
 	usedBytes := m.snapshot.Tree.Size().Footprint
-	m.setMemoryQuotas(choose(s.random, usedBytes/2, usedBytes+s.random.Uint64N(4096), ampleBytes), choose[uint64](s.random, 0, 512, ampleBytes))
+	m.setMemoryQuotas(choose(s.random, usedBytes/2, usedBytes+s.random.Uint64N(4096), ampleBytes), choose[uint64](s.random, 0, 1024, ampleBytes))
 	s.world.Schedule(s.world.DrawDuration(0, 2*time.Second), s.changeMemoryLimits)
 }
 

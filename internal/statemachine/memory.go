@@ -7,7 +7,7 @@ import (
 )
 
 // leaseOverheadBytes estimates the memory of a lease besides its keys.
-const leaseOverheadBytes = 256
+const leaseOverheadBytes = 448
 
 // memoryLimitRecord is the replicated limit: that of the smallest voter, as the leader last reported it.
 type memoryLimitRecord kv.MemoryLimit

@@ -110,7 +110,7 @@ func TestFullStoreRefusesGrowthAndKeepsServing(t *testing.T) {
 	requireNoError(t, unix.Prlimit(kv3.PID(), unix.RLIMIT_DATA, &unix.Rlimit{Cur: 2048 << 20, Max: 2048 << 20}, nil))
 	d.waitForMemoryLimit(1280)
 	largerCount := d.fillStore(session, 1000, "1280 MiB") - 1000
-	if largerCount < 30 {
+	if largerCount < 20 {
 		t.Errorf("only %d more batches fit under the higher limit", largerCount)
 	}
 
