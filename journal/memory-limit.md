@@ -1,0 +1,81 @@
+# A store that outgrows its members' memory
+
+All figures are single runs on three cores of a shared virtual machine. Byte counts can be trusted, and times only roughly.
+
+## Problem
+
+Release 0.8.0, three members under `prlimit --data` of 3 GiB with `GOMEMLIMIT=2GiB`, values of 1,000 B: all three panicked at 1,779,168 keys with
+`slab: out of memory: mapping 1073741824 bytes`, and again at each restart. Nothing could be deleted. Every member applies the same log, so
+they fail together. The only guard was a quota of 16 GiB on the keys and values, which knew nothing of the machine.
+
+## What the state machine counts
+
+A refusal must be the same on every member, so it can rest only on replicated numbers.
+
+| Option | Result |
+|---|---|
+| Lower the quota on keys and values | Memory is 1.03 to 4.5 times that size, by shape. A safe factor wastes three quarters |
+| Bytes plus a constant for each key | Misses long keys: a key of 1,024 B takes 2,400 B, because its leaf's parent has a copy |
+| The exact size of the tree's nodes | Known only after a build, and members build at different entries. An insertion or a deletion can split any number of nodes, so no cheap bound exists |
+| The leader measures, and moves a quota on bytes each second | Needs the worst factor between two reports, so it refuses a bulk load early and then accepts it again |
+| **A *footprint* for each entry, summed in the nodes** | Chosen. It is additive, so a commit's growth is exact before the build, and a prefix costs two paths |
+
+The first two were rejected from the measurements below, and the next two on paper. The sum takes 8 bytes in each node's header, outside the hash.
+`BenchmarkCommit` at 1M keys, three alternating runs: 3.17 to 3.37 ms for 1,000 keys before, and 3.16 to 3.19 ms after. The other sizes also differ by no more than their noise.
+
+Memory for each entry with random keys, from `TestFootprintCoversTheMemoryOfEachShape`, and as a part of the footprint:
+
+| Key | Value 0 B | 110 B | 1,030 B | 2,049 B | 16 KiB | 1 MiB |
+|---|---|---|---|---|---|---|
+| 4 B | 18, 0.90 | 145, 0.94 | 1,230, 0.97 | 2,337, 0.97 | 17,571, 1.01 | 1,083,099, 0.98 |
+| 40 B | 62, 0.93 | 192, 0.94 | 1,270, 0.94 | 2,381, 0.97 | 17,614, 1.01 | 1,083,138, 0.98 |
+| 1,024 B | 2,400, 0.97 | 2,464, 0.95 | 3,421, 0.96 | 4,670, 0.96 | 19,899, 1.00 | 1,085,280, 0.98 |
+
+Keys that share long prefixes take less than they are charged: 154 B against 205 B for sequential keys of 40 B with values of 110 B.
+That is the largest waste. A member could report the difference as extra quota, but needs a second sum in each node for it. Not built.
+
+Leases and TTLs are on the Go heap. They have a quota of their own, because an rlimit counts what either allocator has ever mapped:
+memory that the tree has given back does not serve the heap. A lease was guessed at 256 B and measured at 413 B. A TTL on a key of 40 B measured 152 B, and is charged 168 B.
+
+## How a member divides its limit
+
+`internal/memory/model.go` has the whole division. The log carries only the resulting quotas, so it can change in any release.
+
+The quota is half of what remains for nodes. A received checkpoint is verified beside the old tree, and an export retains its snapshot while commits replace it.
+Releasing each part of `Tree.Split` once it is written would lower the usual peak but not the bound, since overwrites can outrun a paced checkpoint. So it was left alone.
+200M keys of 150 B therefore need a limit of about 84 GiB. With 1.5 copies, or with credit for shared prefixes, they would need about 64 GiB.
+
+Checkpoints, transfers, backups, pins and the window can each retain a tree. A reserve for each would waste most of the limit.
+They share the second half instead, and `slab` calls the governor from within the allocation that passes the budget. It collects, drops the history,
+and aborts the newest export, until the nodes fit. A timer was not enough: only a collection frees nodes, and a replay or an import has no tick.
+The oldest export is aborted last, so that none starves.
+
+## Fragmentation
+
+Blocks never move. A member reports as *stranded* the free slots that even a second copy of each class would leave free, and its quota falls by half of them.
+Charging all free slots was rejected: deleting every other key would then free no quota. Compaction needs a rebuild of the tree under its readers, and was not tried.
+After 19 of 20 keys of 1,024 B were deleted, the quota fell from 904 to 568 MiB during a refill with values of 2,049 B.
+
+The report can come late. In one run the deleted nodes were still retained during the refill, probably by a checkpoint. The store filled its whole quota of 709 MiB, which then fell to 389 MiB.
+The members stayed at 2.7 of 3 GiB. In that state a member may abort its exports under heavy overwrites, or exit while it receives a checkpoint. A restart ends it.
+
+## Results
+
+| Run, with a limit of 3 GiB | Result |
+|---|---|
+| The problem's load | Refused at about 700,000 keys |
+| One member under `RLIMIT_DATA`, filled and emptied with six shapes, appends, TTLs and leases in turn | At most 2,890 MiB mapped and 2,124 MiB resident |
+| Three full members with `--memory-limit`, keys of 1,024 B: scattered overwrites, a new pin each second, continuous backups, a catch-up, deletion and refill | No commit failed but for the quota. At most 2,425 MiB resident. 18 checkpoints, 14 backups and 3 transfers were aborted, and each kind also completed |
+| The directories that 0.8.0 had left, under the same rlimit | Opened with 2,532 MiB mapped. Read, deleted and refilled |
+
+No run used a cgroup limit. The library `automemlimit` reads it, and resident memory under `--memory-limit` stood in for it.
+
+## Failures and wrong guesses
+
+- **The heap's reserve of 3/8 was too small below 2 GiB.** At 1 GiB a member reached 992 MiB, and at 512 MiB it died. It is now 5/8 there, and 1 GiB is the stated minimum.
+  The deduplication table and the queues do not shrink with the limit.
+- **History retained 420 MiB that nothing counted.** Each generation kept a list of retired nodes, sized for scattered writes. Trimming it lowered the heap from 843 to 378 MiB in a load of tiny keys.
+- **A replay's batches of 128 MiB took the memory that the tree needed later.** They now follow the Go runtime's limit.
+- **The repaired store of 0.8.0 died during its refill.** A checkpoint retained the deleted tree, the slabs grew, and the Go heap then could not. Under a limit that the kernel enforces,
+  the last export is now aborted at the budget, and under an rlimit the heap yields to the mapped slabs, not to the occupied ones.
+- **A steady load strands 3% of the nodes' budget,** which made the quota of a full store fall. The first steps are now free.
