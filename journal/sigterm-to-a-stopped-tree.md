@@ -30,6 +30,16 @@ counted as stopped, and its child was not in the list. The first guess, a fork u
 The first version gave the stop 1 s. With six copies of the case on three cores, scans alone took longer, so the signal went to a stale list, and 20 of 37 `bash` jobs missed workers.
 Now only a process that is not runnable has a timeout, and scans are bounded by their count. In a tight `bash` loop, a shell needed up to 16 resumptions in the traces read.
 
+## Result
+
+| Jobs with a missed worker, on three cores | First prototype | This design |
+|---|---|---|
+| `sh`, one copy of the case | 0 of 324 | 0 of 404 |
+| `sh`, three copies | 3 of 176 | 0 of 420 |
+| `bash`, three copies | 3 of 90 | 0 of 197 |
+
+With three copies, stopping about 600 processes that were still starting took 0.9 to 1.4 s.
+
 ## Rejected
 
 - **A process group for the program of `lease run`.** The terminal would have to be handed over, and Ctrl-Z, pipelines and `kill %1` proxied. Keeping the supervisor in the session is two system calls.
