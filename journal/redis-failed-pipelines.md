@@ -24,7 +24,14 @@ The guard is exact if the client had no unsent command when it read. That holds 
 - **The failure and the line are one write,** of at most about 32 KiB, which the kernel queues whole. Otherwise a crash between them leaves ioredis a failure and a closed connection. The write also has the refusals of the commands that have arrived, 437 at most, so that short pipelines get `TRYAGAIN` and no protocol error.
   A first version limited it to twice the workspace's buffer, which gave 56 refusals behind a blocking command. It now reserves the memory.
 - **Wrong guess: redis-py sends a pipeline before it reads.** `redis.asyncio` has the same library name, and its transport reads during the write. An immediate line would cost the synchronous client every reply of a long pipeline, so it could not tell which writes were applied.
-  So redis-py keeps the guard below 64 KiB. Above, it gets every refusal, and the line after its last read, which makes its pool drop the connection.
+  The first design gave it every refusal of a pipeline of 64 KiB or more, and then the line, for its pool to find. That failed: an immediate retry of `redis.asyncio` met the line 20 of 20 times, and with hiredis see the next item.
+  redis-py now never gets the line. The gateway withholds the last CRLF of a failed pipeline, and writes one byte after each read that finds the socket empty. An event loop sends between two reads, so the guard is exact, without a timer.
+  That does not suit a connection that tasks share, where retries keep the socket from being empty.
+- **Wrong guess: a pool drops any connection with unread data.** With hiredis, redis-py's check parses that data, raises `InvalidResponse` and keeps the connection, so every later command fails. redis-py 4 sends no name and does get the line.
+  So a line that may answer no command is an array header that ends in a bare CR, followed by the invalid element and LF. hiredis finds it incomplete and then sees the end of the stream. ioredis 5 and 6 reach the invalid element.
+  A valid extra reply would not do: with no command pending, ioredis emits an error that ends a program without a listener.
+- **Limit: node-redis** 4.7 and 6.4 stop writing at a full socket, reject only the written commands, and send the rest after the reconnect: 744 of 1,000 writes of 1 kB were applied, and 45,601 of 50,000 `INCR`s.
+  The hold of 0.8.0 stopped the second, but not the first. Those commands are the same bytes as a retry on a new connection, and refusing without an end gives no progress. With `disableOfflineQueue: true`, both releases applied none of the 1,000.
 - **`WATCH` and `MULTI` delay the line,** because ioredis would continue on a new connection without them. A program that abandons a `WATCH` therefore gets `TRYAGAIN` for writes until it ends the transaction. The message says so.
   Ending at a plain write was rejected: another task of that connection would run its `EXEC` unguarded.
 - **The output is shut down after the line,** so that a client which ignores it does not hang. Input is discarded, not closed: a client that is still sending would get EPIPE and resend.
@@ -46,5 +53,5 @@ With ioredis 5 and 6.2 at their defaults, behind a `ROOTCAST.WAITKEY` that times
 | 60 steady pipelines of 200 kB | 59 succeeded: all but the one with the failure |
 | A failure during `WATCH`, and another client's write | `EXEC` was refused, and its retry succeeded |
 
-`TestRedisDiscardedCommands` runs go-redis with and without its name, and both clients of redis-py 4.3, which sends no name. A release of redis-py that sends one was not available, so 4.3 was given the name by a connection hook. In 10 runs each of 10 to 50,000 writes, both clients got every reply, and no write was applied.
-The synchronous client's immediate retry always succeeded. From 3,000 writes on, that of `redis.asyncio` failed once, because its pool had not yet seen the end line, and the next succeeded.
+`TestRedisDiscardedCommands` runs go-redis with and without its name, and both clients of redis-py 4.3, which sends no name. With a name from a connection hook, in 10 runs each of 10 to 50,000 writes, both got every reply, no write was applied, and the immediate retry succeeded.
+Retries also succeed with redis-py 5 and 7.4, with hiredis, and with or without a name. Only the unnamed `redis.asyncio` 5 first got a `ConnectionError`.

@@ -55,7 +55,9 @@ func checkRedisEndedConnection(f *fixture) {
 	connection := f.dialRESP(1)
 	connection.runScript("INCR e/count => :1", "ROOTCAST.WAITKEY e/never 1 => -TRYAGAIN...", "INCR e/count => -TRYAGAIN...",
 		"GET e/count => -TRYAGAIN...", "ROOTCAST.BARRIER e/round 0 1 60000 => -TRYAGAIN...")
-	requireContains(f.T, connection.readReply(), "?reconnect", "TRYAGAIN")
+	endLine, err := connection.reader.ReadString('\n')
+	requireNoError(f.T, err)
+	requireContains(f.T, endLine, "?reconnect", "TRYAGAIN")
 	connection.sendCommands(slices.Repeat([]string{"INCR e/count"}, 100_000)...)
 	connection.requireClosed()
 	f.dialRESP(1).runScript("INCR e/count => :2")

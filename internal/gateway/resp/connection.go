@@ -315,7 +315,11 @@ func (c *connection) startClientWait() (finish func()) {
 }
 
 func (c *connection) isGoRedis() bool { return strings.HasPrefix(c.libraryName, "go-redis") }
-func (c *connection) isRedisPy() bool { return strings.HasPrefix(c.libraryName, "redis-py") }
+
+// isRedisPy includes its fork.
+func (c *connection) isRedisPy() bool {
+	return strings.HasPrefix(c.libraryName, "redis-py") || strings.HasPrefix(c.libraryName, "valkey-py")
+}
 
 // markCurrent follows a successful commit or read at Latest.
 func (c *connection) markCurrent() { c.isEstablished, c.isCurrent = true, true }

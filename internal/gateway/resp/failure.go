@@ -10,12 +10,13 @@ import (
 const (
 	// maxFinalReplyBytes, with one more reply and the end line, fits one buffer of the kernel, which a write queues whole or not at all.
 	maxFinalReplyBytes = 30 << 10
-	// A full socket has at least minFullSocketBytes at the smallest SO_SNDBUF, unless it has
-	// several writes. At the default size, one long write fills it with over minDefaultFullSocketBytes.
-	minFullSocketBytes        = 2 << 10
-	minDefaultFullSocketBytes = 64 << 10
+	// A full socket has at least minFullSocketBytes at the smallest SO_SNDBUF, unless it has several writes.
+	minFullSocketBytes = 2 << 10
 	// endLineFormat is invalid RESP. Clients report it for every command of the pipeline, so it must not deny that any was applied.
 	endLineFormat = "?reconnect: no command ran after this failure: %.512s\r\n"
+	// unsolicitedEndLineFormat may answer no command. hiredis must find it incomplete: a pool of redis-py keeps a connection whose
+	// unread data is invalid, and fails on it forever. The parsers of ioredis end a line at CR, and so reach the invalid element.
+	unsolicitedEndLineFormat = "*1\r ?reconnect: no command ran after this failure: %.512s\n"
 )
 
 var (
@@ -79,33 +80,30 @@ func (c *connection) recordFailure(err error) {
 	}
 	c.failure = err
 	c.output.flush()
+	c.output.withholdsLineEnd = c.isRedisPy()
 	// A stop leaves later input unanswered, and ioredis would resend that without the failed command.
-	if !c.isGoRedis() && !c.isRedisPy() && (c.socket.hasUnreadInput() || !c.socket.isOutputRead() || c.gateway.isStopping()) {
+	if !c.isGuardExact() && (c.socket.hasUnreadInput() || !c.socket.isOutputRead() || c.gateway.isStopping()) {
 		c.state = stateRefusing
 	}
 	c.updateState()
 }
 
-// mayHaveUnsentCommands reports whether a full socket may have interrupted a client that reads before it resumes.
+// isGuardExact reports whether the client sends its whole pipeline before it reads the last reply, and no other meanwhile.
+// go-redis blocks until it has sent. redis-py does too, except that redis.asyncio has the same name and needs releaseLineEnd.
+func (c *connection) isGuardExact() bool { return c.isGoRedis() || c.isRedisPy() }
+
+// mayHaveUnsentCommands reports whether a full socket may have interrupted the client.
 func (c *connection) mayHaveUnsentCommands() bool {
-	switch {
-	case c.isGoRedis(): // it blocks until it has sent its pipeline
-		return false
-	case c.isRedisPy(): // redis.asyncio has the same name, and reads during a pipeline's write
-		return c.burst.byteCount >= minDefaultFullSocketBytes
-	}
 	return c.burst.commandCount > 1 || c.burst.byteCount >= minFullSocketBytes || c.hasPartialCommand()
 }
 
 // updateState follows a failure, and any later input or command.
 func (c *connection) updateState() {
-	isArmed := c.socket.guard.isArmed.Load()
-	if c.state == stateServing && isArmed && c.mayHaveUnsentCommands() {
+	if c.state == stateServing && c.socket.guard.isArmed.Load() && !c.isGuardExact() && c.mayHaveUnsentCommands() {
 		c.state = stateRefusing
 	}
 	// ioredis reconnects silently, and would continue a transaction without its WATCH or MULTI.
-	// redis-py drops the replies of a pipeline that has the end line, and resends no part of one.
-	if c.state == stateRefusing && !c.transaction.isActive() && (!c.isRedisPy() || !isArmed) {
+	if c.state == stateRefusing && !c.transaction.isActive() {
 		c.output.flush()
 		c.state = stateEnding
 	}
@@ -121,12 +119,8 @@ func (c *connection) finishInput() {
 		s.mayHaveInput = true // the connection must not park with part of the final reply
 	case c.state == stateEnding:
 		c.sendFinalReply()
-	case c.state == stateRefusing && !c.transaction.isActive():
-		// A pool drops a connection that has unread data, so the end line follows redis-py's last read, and its retry succeeds.
-		s.setResumeOnRead(true)
-		if s.isOutputRead() && !s.hasUnreadInput() && !c.hasPartialCommand() {
-			c.sendFinalReply()
-		}
+	case c.output.withheld != "":
+		c.releaseLineEnd()
 	}
 	if c.state == stateEnded {
 		c.finishPending()
@@ -142,16 +136,34 @@ func (c *connection) finishInput() {
 	}
 }
 
+// releaseLineEnd writes the next withheld byte once the client has read all output and has sent nothing more.
+//
+// redis.asyncio reads once in each iteration of its event loop, and then sends if the socket was writable. It may have polled
+// before the socket was empty for its first read, but not for its second. So it sends any rest of its pipeline before it can read the last byte.
+func (c *connection) releaseLineEnd() {
+	s, o := c.socket, &c.output
+	s.setResumeOnRead(true)
+	if !s.isOutputRead() || s.hasUnreadInput() || c.hasPartialCommand() {
+		return
+	}
+	o.withheld = o.withheld[s.tryWrite([]byte(o.withheld[:1])):]
+	s.setResumeOnRead(o.withheld != "")
+}
+
 // sendFinalReply writes the output's reply and the end line.
 func (c *connection) sendFinalReply() {
 	var failure reply
 	failure.appendError(c.failure)
 	o := &c.output
-	o.buffer = fmt.Appendf(o.buffer, endLineFormat, bytes.TrimSpace(failure.buffer[1:]))
+	format := unsolicitedEndLineFormat
+	if c.hasPartialCommand() {
+		format = endLineFormat
+	}
+	o.buffer = fmt.Appendf(o.buffer, format, bytes.TrimSpace(failure.buffer[1:]))
+	o.withholdsLineEnd = false
 	o.isolatesLastSegment.Store(true)
 	o.flush()
 	c.state, o.discardsReplies = stateEnded, true
-	c.socket.setResumeOnRead(false)
 	// A client that is still connected will read the failure, so its next pipeline is a retry and not a resend.
 	if !c.socket.pollHangup() {
 		c.trace.resetPipeline()

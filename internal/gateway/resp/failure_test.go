@@ -57,7 +57,7 @@ func TestFailedPipelineEndsConnection(t *testing.T) {
 		synctest.Test(t, func(t *testing.T) {
 			c, clientDescriptor := openNamedConnection(t, libraryName)
 			requireReplies(t, c, clientDescriptor, "PING\n"+failingCommand+"SET a 1\nGET a\n"+failingCommand+"PING\n",
-				"+PONG -TRYAGAIN -TRYAGAIN -TRYAGAIN -TRYAGAIN -TRYAGAIN ?reconnect:")
+				"+PONG -TRYAGAIN -TRYAGAIN -TRYAGAIN -TRYAGAIN -TRYAGAIN *1")
 			serveStream(t, c, clientDescriptor, []byte(strings.Repeat("SET a 1\n*x\n", 100_000)+failingCommand), standardBufferBytes)
 			if output, hasEnded := readOutput(clientDescriptor); output != "" || !hasEnded || c.isClosing || c.account.byteCount != 0 {
 				t.Errorf("later input gave %q, hasEnded = %t, isClosing = %t and %d reserved bytes", output, hasEnded, c.isClosing, c.account.byteCount)
@@ -98,7 +98,7 @@ func TestOtherCommandInFlightEndsConnection(t *testing.T) {
 			c, clientDescriptor := openNamedConnection(t, "")
 			run(c, func(text string) { sendText(t, clientDescriptor, text) })
 			serveSocket(c)
-			if output, hasEnded := readOutput(clientDescriptor); !strings.Contains(output, "\r\n?reconnect") || !hasEnded {
+			if output, hasEnded := readOutput(clientDescriptor); !strings.Contains(output, "?reconnect") || !hasEnded {
 				t.Errorf("%s: output = %q, hasEnded = %t; expected a failure, the end line and the end", name, output, hasEnded)
 			}
 		})
@@ -134,7 +134,7 @@ func TestFinalReplyIsOneWriteBehindAnyQueue(t *testing.T) {
 }
 
 func TestEndLineFollowsTransaction(t *testing.T) {
-	for last, expected := range map[string]string{"MULTI\nSET a 1\nEXEC\nPING\n": "+OK +QUEUED -TRYAGAIN -TRYAGAIN ?reconnect:", "UNWATCH\n": "+OK ?reconnect:"} {
+	for last, expected := range map[string]string{"MULTI\nSET a 1\nEXEC\nPING\n": "+OK +QUEUED -TRYAGAIN -TRYAGAIN *1", "UNWATCH\n": "+OK *1"} {
 		synctest.Test(t, func(t *testing.T) {
 			c, clientDescriptor := openNamedConnection(t, "ioredis")
 			c.transaction.watches = map[string]watchedKey{"watched": {}}
@@ -148,27 +148,48 @@ func TestEndLineFollowsTransaction(t *testing.T) {
 func TestCloseDuringTransactionSendsEndLine(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		c, clientDescriptor := openNamedConnection(t, "ioredis")
-		requireReplies(t, c, clientDescriptor, "MULTI\n"+failingCommand+"QUIT\n", "+OK -TRYAGAIN +OK ?reconnect:")
+		requireReplies(t, c, clientDescriptor, "MULTI\n"+failingCommand+"QUIT\n", "+OK -TRYAGAIN +OK *1")
 	})
 }
 
-func TestRedisPyGetsEveryReplyBeforeEndLine(t *testing.T) {
-	const writeCount = 1000
-	for _, isStillSending := range []bool{false, true} {
+// Like redis.asyncio, the client reads once before each send.
+func TestRedisPySendsItsPipelineBeforeItReadsLastByte(t *testing.T) {
+	for readCount := range 4 {
 		synctest.Test(t, func(t *testing.T) {
 			c, clientDescriptor := openNamedConnection(t, "redis-py")
-			serveStream(t, c, clientDescriptor, []byte(failingCommand+strings.Repeat("SET a 1\n", writeCount)), 1<<20)
-			if output, hasEnded := readOutput(clientDescriptor); strings.Count(output, "\n") != 1+writeCount || hasEnded {
-				t.Fatalf("got %d lines and hasEnded = %t, expected %d and false", strings.Count(output, "\n"), hasEnded, 1+writeCount)
+			serveStream(t, c, clientDescriptor, []byte(failingCommand+"PING\n"), 1<<20)
+			var replies string
+			readOnce := func() {
+				output, _ := readOutput(clientDescriptor)
+				replies += output
+				serveSocket(c)
 			}
-			expected := "?reconnect:"
-			if isStillSending {
-				sendText(t, clientDescriptor, "SET a 1\n")
-				expected = "-TRYAGAIN " + expected
+			for range readCount {
+				readOnce()
 			}
+			isRetry := strings.HasSuffix(replies, "+PONG\r\n")
+			sendText(t, clientDescriptor, "PING\n")
 			serveSocket(c)
-			if replies := readReplies(t, clientDescriptor); replies != expected {
-				t.Errorf("isStillSending = %t: replies = %q, expected %q", isStillSending, replies, expected)
+			if isArmed := c.socket.guard.isArmed.Load(); isRetry != (readCount == 3) || isArmed == isRetry {
+				t.Errorf("after %d reads, isRetry = %t and isArmed = %t", readCount, isRetry, isArmed)
+			}
+			for range 3 {
+				readOnce()
+			}
+			if expected := "\r\n+PONG\r\n+PONG\r\n"; !strings.HasSuffix(replies, expected) || c.state != stateServing {
+				t.Errorf("after %d reads, replies = %q and state = %d", readCount, replies, c.state)
+			}
+		})
+	}
+}
+
+func TestEndLineHasCRLFOnlyIfItAnswersCommand(t *testing.T) {
+	for incomplete, expected := range map[string]bool{"": false, "SET a": true} {
+		synctest.Test(t, func(t *testing.T) {
+			c, clientDescriptor := openNamedConnection(t, "")
+			serveStream(t, c, clientDescriptor, []byte(failingCommand+"PING\n"+incomplete), 1<<20)
+			if output, _ := readOutput(clientDescriptor); strings.HasSuffix(output, "\r\n") != expected || !strings.Contains(output, "?reconnect") {
+				t.Errorf("with the incomplete command %q, output = %q", incomplete, output)
 			}
 		})
 	}

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"net"
+	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -42,6 +43,9 @@ type output struct {
 	hasWritten atomic.Bool
 	// discardsReplies is set after the connection's last reply.
 	discardsReplies bool
+	// withholdsLineEnd makes flush keep the last CRLF in withheld, which precedes the next reply.
+	withholdsLineEnd bool
+	withheld         string
 	// isolatesLastSegment gives the last segment of the queue a write of its own, so that the kernel does not split it.
 	isolatesLastSegment atomic.Bool
 
@@ -61,6 +65,7 @@ func (o *output) getQueuedBytes() int {
 
 // flush empties the reply and the reservation. A failed write closes the socket.
 func (o *output) flush() {
+	o.moveWithheldBytes()
 	if o.discardsReplies {
 		o.segments, o.buffer = nil, nil
 	}
@@ -83,6 +88,25 @@ func (o *output) flush() {
 		o.buffer = nil
 	}
 	o.reservation.release()
+}
+
+// moveWithheldBytes precedes a flush. No reply ends in segments.
+func (o *output) moveWithheldBytes() {
+	if o.withholdsLineEnd && len(o.buffer) == 0 {
+		return
+	}
+	switch {
+	case o.withheld == "":
+	case len(o.segments) > 0:
+		o.segments = slices.Insert(o.segments, 0, []byte(o.withheld))
+	default:
+		o.buffer = slices.Insert(o.buffer, 0, []byte(o.withheld)...)
+	}
+	o.withheld = ""
+	if o.withholdsLineEnd {
+		o.withheld = "\r\n"
+		o.buffer = o.buffer[:len(o.buffer)-len(o.withheld)]
+	}
 }
 
 func countBytes(segments net.Buffers) (totalBytes int) {

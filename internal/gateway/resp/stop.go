@@ -58,6 +58,7 @@ func (c *connection) finishWrite() { c.writeMutex.Unlock() }
 
 // endReplies closes the connection after the replies so far. Unlike cancelCommands, it keeps those that are queued.
 func (c *connection) endReplies() {
+	c.output.withholdsLineEnd = false
 	if c.state == stateRefusing || c.state == stateEnding {
 		c.sendFinalReply()
 	}

@@ -34,7 +34,7 @@ def run_pipeline(broker: Node, index: int) -> None:
     reply_count = 0
     with contextlib.suppress(ConnectionResetError):
         while reply_count < COMMAND_COUNT and (line := connection.reader.readline()).endswith(b"\n"):
-            if line.startswith(b"?"):
+            if b"?reconnect" in line:
                 return
             reply_count += 1
     connection = RedisConnection(broker)

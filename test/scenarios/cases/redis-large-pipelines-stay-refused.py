@@ -33,7 +33,7 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
             while len(chunk := connection.socket.recv(65536)) == 65536:  # libuv stops after a short read.
                 replies += chunk
             replies += chunk
-        if b"\n?" in replies:
+        if b"?reconnect" in replies:
             connection.close()
             connection = open_connection(cluster.brokers[0])
         failing_command = b"" if index else b"ROOTCAST.WAITKEY absent 5\r\n"

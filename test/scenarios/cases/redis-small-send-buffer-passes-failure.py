@@ -23,7 +23,7 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
     commands += [b"SET job/1/%d value\r\n" % index for index in range(WRITE_COUNT)]
     replies = b""
     # Unlike ioredis, the client sends its remaining commands even after the line that ends the connection.
-    while commands or (replies.count(b"\n") <= WRITE_COUNT and b"\n?" not in replies):
+    while commands or (replies.count(b"\n") <= WRITE_COUNT and b"?reconnect" not in replies):
         with contextlib.suppress(BlockingIOError):
             while commands:
                 connection.socket.send(commands[0])
