@@ -44,7 +44,8 @@ no member counts as replaced unless a later store has committed, and none runs a
 
 It found one error in the design, in 9 steps. A member that its file had stopped still answered polls as an undamaged disk. With one rolled-back disk, it formed a majority
 of the replaced store, which blocked the forced recovery of the current one. Exempting that majority from the refusal was not enough: the replaced store could still recover. Such a member now answers as damaged.
-Brokers are not in the model. Their rule has no state but one number, and simulated tests cover it.
+Brokers are not in the model, and simulated tests cover their rule. What they rely on is checked: with unchanged members, no leader that is elected after a later store
+has committed can commit, whichever files are updated. So a broker that restarts with an old file finds no majority of the replaced store.
 
 ## Costs
 

@@ -68,7 +68,7 @@ certificates issued for NAME so far, and closes their connections. A later
 		Example: "  rootcast cert deny compute0042",
 		Args:    requireArguments(1, math.MaxInt),
 		RunE: func(command *cobra.Command, names []string) error {
-			if err := config.DenyCertificates(clusterFile, names); err != nil {
+			if err := config.DenyCertificates(clusterFile, config.CredentialsDirectory(clusterFile), names); err != nil {
 				return err
 			}
 			return printSuccessMessage(command, "Updated %s. The denial applies once you copy it to the nodes and reload them.", clusterFile)

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"fmt"
 	"path/filepath"
@@ -32,7 +33,7 @@ func excludeOmittedMembers(command *cobra.Command, stoppedNames []string) error 
 	if err != nil {
 		return err
 	}
-	directory := config.CredentialsDirectory(clusterFile)
+	directory := filepath.Dir(cmp.Or(command.Flag("credentials").Value.String(), findDefaultCredentials(clusterFile)))
 	omitted := cluster.ListOmittedMembers(directory)
 	if slices.ContainsFunc(omitted, func(machine config.Member) bool { return !slices.Contains(stoppedNames, machine.Name) }) {
 		return newOmissionError(omitted)
@@ -44,12 +45,12 @@ func excludeOmittedMembers(command *cobra.Command, stoppedNames []string) error 
 	if len(deniedNames) == 0 {
 		return nil
 	}
-	if err := config.DenyCertificates(clusterFile, deniedNames); err != nil {
+	if err := config.DenyCertificates(clusterFile, directory, deniedNames); err != nil {
 		return err
 	}
 	command.PrintErrf("Denied the certificates of %s in %s. Copy that file to every node, brokers included, and reload them.\n",
 		strings.Join(deniedNames, ", "), clusterFile)
-	return reissueMemberCredentials(clusterFile, deniedNames)
+	return reissueMemberCredentials(clusterFile, directory, deniedNames)
 }
 
 func newOmissionError(omitted []config.Member) error {
@@ -64,7 +65,7 @@ func newOmissionError(omitted []config.Member) error {
 }
 
 // reissueMemberCredentials returns an error if a new machine has taken one of deniedNames, because that machine first needs its new certificate.
-func reissueMemberCredentials(clusterFile string, deniedNames []string) error {
+func reissueMemberCredentials(clusterFile, directory string, deniedNames []string) error {
 	cluster, err := config.Load(clusterFile)
 	if err != nil {
 		return err
@@ -76,7 +77,7 @@ func reissueMemberCredentials(clusterFile string, deniedNames []string) error {
 	if len(names) == 0 {
 		return nil
 	}
-	directory, nameList := config.CredentialsDirectory(clusterFile), strings.Join(names, " ")
+	nameList := strings.Join(names, " ")
 	if _, err = cluster.IssueCredentials(directory, config.IssueOptions{Names: names}); err == nil {
 		err = syncDirectories(directory)
 	}

@@ -150,7 +150,7 @@ func printStatusTable(output io.Writer, status statusOutput) error {
 		text += "next step\trun \"rootcast member force-recover\"\n"
 	}
 	for _, member := range status.Members {
-		if generation := status.FindCurrentGeneration(); member.LogEnd.StoreID != "" && member.LogEnd.Generation < generation {
+		if generation := status.FindCurrentGeneration(); member.Role == kv.RoleRecovering && member.LogEnd.StoreID != "" && member.LogEnd.Generation < generation {
 			text += fmt.Sprintf("replaced store\t%s holds store %s of generation %d, below %d\n", member.Name, member.LogEnd.StoreID, member.LogEnd.Generation, generation)
 		} else if member.OtherStoreID != "" {
 			text += fmt.Sprintf("other store\t%s holds store %s\n", member.Name, member.OtherStoreID)

@@ -43,14 +43,14 @@ func (c *Cluster) LoadCredentials(path string) (*credentials.Credentials, error)
 // HasDenial reports whether the cluster file denies any certificate of name.
 func (c *Cluster) HasDenial(name string) bool { return c.denials.GetMinGeneration(name) > 0 }
 
-// DenyCertificates denies every certificate that has been issued for names. It appends to the
+// DenyCertificates denies every certificate that has been issued for names in directory. It appends to the
 // cluster file at path, which keeps the file's comments. A name may be of a node that was removed from it.
-func DenyCertificates(path string, names []string) error {
+func DenyCertificates(path, directory string, names []string) error {
 	cluster, err := Load(path)
 	if err != nil {
 		return err
 	}
-	roles, directory := cluster.listRoles(), CredentialsDirectory(path)
+	roles := cluster.listRoles()
 	var addition []byte
 	for _, name := range names {
 		generation := cluster.denials.GetMinGeneration(name)

@@ -48,7 +48,7 @@ func TestExpiredCredentialsAreReplaced(t *testing.T) {
 	directory := config.CredentialsDirectory(path)
 	authority, err := credentials.NewAuthority()
 	requireNoError(t, err, os.WriteFile(path, []byte(sampleFile), 0o600), os.Mkdir(directory, 0o700))
-	requireNoError(t, authority.Save(directory), config.DenyCertificates(path, []string{"kv2"}))
+	requireNoError(t, authority.Save(directory), config.DenyCertificates(path, directory, []string{"kv2"}))
 	cluster, err := config.Load(path)
 	requireNoError(t, err)
 	issueCredentials := func(options config.IssueOptions) error {

@@ -2,6 +2,7 @@ package config
 
 import (
 	"bytes"
+	"errors"
 	"fmt"
 	"os"
 	"path/filepath"
@@ -10,6 +11,7 @@ import (
 	"time"
 
 	"github.com/google/renameio/v2"
+	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/event"
 )
@@ -54,7 +56,25 @@ func SetStoreGeneration(path string, generation uint64) error {
 	if _, err := Parse(text); err != nil {
 		return fmt.Errorf("cluster file %q: %w", path, err)
 	}
-	return renameio.WriteFile(path, text, 0o644)
+	return replaceFile(path, text)
+}
+
+// replaceFile keeps the mode and the owner of the file at path, which may be all that lets a node on this machine read it.
+func replaceFile(path string, contents []byte) error {
+	var previous unix.Stat_t
+	if err := unix.Stat(path, &previous); err != nil {
+		return err
+	}
+	file, err := renameio.NewPendingFile(path, renameio.WithTempDir(filepath.Dir(path)), renameio.WithExistingPermissions())
+	if err != nil {
+		return err
+	}
+	defer func() { _ = file.Cleanup() }() // It only removes the temporary file after an error.
+	_, err = file.Write(contents)
+	if err = errors.Join(err, file.Chown(int(previous.Uid), int(previous.Gid))); err != nil {
+		return err
+	}
+	return file.CloseAtomicallyReplace()
 }
 
 // ListOmittedMembers returns the machines that can act as members, and that the cluster file lacks: each has

@@ -59,6 +59,6 @@ func TestMachineIsOmittedUntilItsCertificateIsDenied(t *testing.T) {
 		}
 	}
 	requireOmitted(expected[0].Name, expected)
-	requireNoError(t, config.DenyCertificates(path, []string{expected[0].Name, expected[1].Name}))
+	requireNoError(t, config.DenyCertificates(path, directory, []string{expected[0].Name, expected[1].Name}))
 	requireOmitted(expected[0].Name, nil)
 }

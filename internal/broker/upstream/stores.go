@@ -20,8 +20,8 @@ func (u *Upstream) checkStore(l *Link, offered wire.Succession) error {
 	}
 	minGeneration := max(u.config.StoreGeneration, u.head.Succession.Generation)
 	if offered.Generation < minGeneration {
-		return fmt.Errorf(`its store has generation %d, and was replaced by one of generation %d; to return to it, run "rootcast member force-recover --store %s"`,
-			offered.Generation, minGeneration, l.store)
+		return fmt.Errorf("its store has generation %d, and was replaced by one of generation %d; "+
+			"if it is the store in use, give this broker the members' cluster file, and restart it", offered.Generation, minGeneration)
 	} else if offered.Generation == minGeneration || offered.Members == "" {
 		return nil
 	}
