@@ -42,6 +42,8 @@ no member counts as replaced unless a later store has committed, and none runs a
 | 1 restore, 1 disk loss, 1 election, 1 forced recovery, 1 new file | 661,498 |
 | 1 restore, 1 bootstrap, 1 election, 1 forced recovery, 1 new file | 154,196 |
 
+400,000 random schedules with larger budgets, for 3 and 5 members, visited 44.7 million states without a violation.
+
 It found one error in the design, in 9 steps. A member that its file had stopped still answered polls as an undamaged disk. With one rolled-back disk, it formed a majority
 of the replaced store, which blocked the forced recovery of the current one. Exempting that majority from the refusal was not enough: the replaced store could still recover. Such a member now answers as damaged.
 Brokers are not in the model, and simulated tests cover their rule. What they rely on is checked: with unchanged members, no leader that is elected after a later store
