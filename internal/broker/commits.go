@@ -31,7 +31,6 @@ const commitUnitBytes = 1 << 10
 
 var (
 	errUselessHedge = kv.Errorf(kv.CodeUnavailable, "the relay takes no hedged commit while its own commits are late")
-	errRetried      = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
 	errHedged       = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was sent through two relays, and one did not report its outcome")
 )
 
@@ -126,7 +125,7 @@ func (t *commitTable) Commit(message *wire.Commit, done func(*wire.CommitReply, 
 	if open := t.commits[bodyHash]; open != nil && open.link == selected {
 		superseded := open.commitAttempt
 		open.commitAttempt = attempt
-		t.finishAttempt(superseded, nil, errRetried)
+		t.finishAttempt(superseded, nil, server.ErrRetried)
 		return open.withdraw
 	}
 	forwarded := &forwardedCommit{table: t, bodyHash: bodyHash, link: selected, commitAttempt: attempt}

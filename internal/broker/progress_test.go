@@ -127,20 +127,50 @@ func TestSlowStoreAndLongPollsChangeNoParent(t *testing.T) {
 	f.expectParentState(f.first, "member", 1)
 }
 
+func makeLargeCommit(valueBytes int, timeout time.Duration) *wire.Commit {
+	body := &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "key", Value: make([]byte, valueBytes)}}}}
+	return &wire.Commit{Timeout: timeout, Body: new(wire.Codec).Append(nil, body)}
+}
+
 func TestSlowUploadKeepsItsLink(t *testing.T) {
-	w := newTestWorld(t)
-	w.limitBandwidth(200e3, "member", "leaf")
-	member := w.startMember("member", 1)
-	w.startBroker("leaf", broker.Config{}, "member")
-	c := w.connect("leaf")
-	body := &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{{Kind: kv.OperationPut, Key: "key", Value: make([]byte, 6<<20)}}}}
-	id := c.send(&wire.Commit{Timeout: time.Minute, Body: c.codec.Append(nil, body)})
-	if !w.RunUntil(time.Minute, func() bool { return member.commitCount == 1 }) {
-		t.Fatal("the commit did not reach the member")
+	for _, bytesPerSecond := range []int{200e3} {
+		w := newTestWorld(t)
+		w.limitBandwidth(float64(bytesPerSecond), "member", "leaf")
+		member := w.startMember("member", 1)
+		w.startBroker("leaf", broker.Config{}, "member")
+		c := w.connect("leaf")
+		id := c.send(makeLargeCommit(45*bytesPerSecond, time.Minute))
+		if !w.RunUntil(time.Minute, func() bool { return member.commitCount == 1 }) {
+			t.Fatalf("at %d bytes/s, the commit did not reach the member", bytesPerSecond)
+		}
+		w.answerCommit(member, &wire.CommitReply{Version: 1}, nil)
+		if err := c.receive(id, &wire.CommitReply{}); err != nil {
+			t.Errorf("at %d bytes/s, the commit failed: %v", bytesPerSecond, err)
+		}
 	}
+}
+
+// The upload takes 30 s, and each call of the leaf times out after 15 s.
+func TestRetriesWaitForSlowUploadOfRelay(t *testing.T) {
+	w := newTestWorld(t)
+	w.limitBandwidth(1e9, "member", "relay", "leaf")
+	w.Machines["member"].ReceiveBytesPerSecond = 200e3
+	member := w.startMember("member", 1)
+	w.startBroker("relay", broker.Config{Role: role.Relay}, "member")
+	w.startBroker("leaf", broker.Config{}, "relay")
+	c, commit := w.connect("leaf"), makeLargeCommit(6e6, testTimeout)
+	var id uint64
+	for endTime := w.Now() + time.Minute; w.Now() < endTime && member.commitCount == 0; {
+		id = c.send(commit)
+		w.RunUntil(time.Second, func() bool { return member.commitCount > 0 })
+	}
+	w.Run(time.Millisecond)
 	w.answerCommit(member, &wire.CommitReply{Version: 1}, nil)
 	if err := c.receive(id, &wire.CommitReply{}); err != nil {
-		t.Error(err)
+		t.Errorf("the last attempt failed: %v", err)
+	}
+	if w.Run(time.Minute); member.commitCount != 1 || member.withdrawalCount != 0 {
+		t.Errorf("the member has %d commits and %d withdrawals, expected 1 and 0", member.commitCount, member.withdrawalCount)
 	}
 }
 

@@ -76,11 +76,11 @@ type callTable struct {
 	copyWorker           event.Worker // nil until it is needed
 
 	proposals map[uint64]pendingProposal
-	// abandonedTags indexes, by largeCommit.bodyHash, the proposals that no call waits for.
-	abandonedTags map[xxh3.Uint128]uint64
-	barriers      map[string][]barrierWaiter
-	indexWaiters  []indexWaiter
-	keyWaiters    map[string]keyWaiter
+	// largeTags indexes proposals by largeCommit.bodyHash.
+	largeTags    map[xxh3.Uint128]uint64
+	barriers     map[string][]barrierWaiter
+	indexWaiters []indexWaiter
+	keyWaiters   map[string]keyWaiter
 
 	sweepTimer       event.Timer
 	isSweepScheduled bool
@@ -91,7 +91,7 @@ func (c *callTable) init(loop event.Loop, replica *member.Replica, random *rand.
 	*c = callTable{
 		loop: loop, replica: replica, firstTag: firstTag, proposedTag: firstTag, lastTag: firstTag, sweepTimer: loop.NewTimer(c.sweep),
 		proposals: map[uint64]pendingProposal{}, barriers: map[string][]barrierWaiter{}, keyWaiters: map[string]keyWaiter{},
-		abandonedTags: map[xxh3.Uint128]uint64{},
+		largeTags: map[xxh3.Uint128]uint64{},
 	}
 }
 
@@ -205,8 +205,8 @@ func (c *callTable) proposeCommands(batch []byte, firstTag, lastTag uint64) {
 func (c *callTable) takeProposal(tag uint64) (proposal pendingProposal, isKnown bool) {
 	if proposal, isKnown = c.proposals[tag]; isKnown {
 		delete(c.proposals, tag)
-		if proposal.large != nil && c.abandonedTags[proposal.large.bodyHash] == tag {
-			delete(c.abandonedTags, proposal.large.bodyHash)
+		if proposal.large != nil {
+			delete(c.largeTags, proposal.large.bodyHash)
 		}
 	}
 	return proposal, isKnown

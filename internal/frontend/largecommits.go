@@ -20,21 +20,21 @@ type largeCommit struct {
 
 // addLargeCommit returns the function that withdraws the commit.
 func (c *callTable) addLargeCommit(proposal pendingProposal, body []byte) (withdraw func()) {
-	proposal.large = &largeCommit{bodyHash: xxh3.Hash128(body)}
-	tag, isRetry := c.abandonedTags[proposal.large.bodyHash]
+	bodyHash := xxh3.Hash128(body)
+	tag, isRetry := c.largeTags[bodyHash]
 	if isRetry {
-		delete(c.abandonedTags, proposal.large.bodyHash)
+		superseded := c.proposals[tag]
+		proposal.large = superseded.large
 		c.proposals[tag] = proposal
+		superseded.onCommit(nil, server.ErrRetried)
 	} else {
 		c.proposeBatch()
+		proposal.large = &largeCommit{bodyHash: bodyHash}
 		tag = c.addProposal(proposal)
+		c.largeTags[bodyHash] = tag
 		c.proposeLargeCommit(tag, proposal.large, body)
 	}
-	return func() {
-		if c.proposals[tag].large == proposal.large {
-			c.abandonLargeCommit(tag, server.ErrWithdrawn)
-		}
-	}
+	return func() { c.abandonLargeCommit(tag, server.ErrWithdrawn) }
 }
 
 // proposeLargeCommit copies a body that is part of a shared frame off the loop. tag must be the only one that is not proposed.
@@ -61,12 +61,11 @@ func (c *callTable) proposeLargeCommit(tag uint64, commit *largeCommit, body []b
 // abandonLargeCommit ends the call of the commit with tag, and withdraws the commit unless it has started.
 func (c *callTable) abandonLargeCommit(tag uint64, err error) {
 	proposal := c.proposals[tag]
-	if proposal.large.isCopying {
+	if proposal.large == nil || proposal.large.isCopying {
 		c.failProposal(tag, err, err)
 		return
 	}
 	c.proposals[tag] = pendingProposal{deadline: noDeadline, onCommit: func(*wire.CommitReply, error) {}, large: proposal.large}
-	c.abandonedTags[proposal.large.bodyHash] = tag
 	c.replica.Withdraw(tag)
 	proposal.onCommit(nil, err)
 }

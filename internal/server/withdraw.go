@@ -10,10 +10,14 @@ import (
 )
 
 // withdrawalDelay covers a client's backoff and the transfer of its next attempt, which then keeps the commit's position in the queues.
+// It applies at every hop, because a commit on a slow link outlasts the calls of brokers too.
 const withdrawalDelay = 2 * time.Second
 
 // ErrWithdrawn ends the call of a withdrawn commit.
 var ErrWithdrawn = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was withdrawn, and may have entered the log before that")
+
+// ErrRetried ends the call of a commit whose next attempt has taken it over.
+var ErrRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
 
 // handleWithdraw ends the Arrive or Commit with id, unless it was answered.
 func (c *connection) handleWithdraw(id uint64) {
@@ -52,7 +56,7 @@ func (h *connectionHandler) HandleBlockedInput() {
 func (r *Request) withdrawCommit() {
 	loop := r.table.loop
 	delay := time.Duration(0)
-	if !r.connection.isBroker() && loop.Now() >= r.deadline {
+	if loop.Now() >= r.deadline {
 		delay = withdrawalDelay
 	}
 	loop.NewTimer(func() {
