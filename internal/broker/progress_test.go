@@ -133,7 +133,7 @@ func makeLargeCommit(valueBytes int, timeout time.Duration) *wire.Commit {
 }
 
 func TestSlowUploadKeepsItsLink(t *testing.T) {
-	for _, bytesPerSecond := range []int{200e3} {
+	for _, bytesPerSecond := range []int{200e3, 30e3} {
 		w := newTestWorld(t)
 		w.limitBandwidth(float64(bytesPerSecond), "member", "leaf")
 		member := w.startMember("member", 1)

@@ -73,6 +73,11 @@ func (c connection) HandleFrame(frame []byte) {
 	c.Handler.HandleFrame(frame)
 }
 
+// HandlePartialFrame implements event.PartialFrameHandler.
+func (c connection) HandlePartialFrame(byteCount, missingBytes int) {
+	c.Handler.(event.PartialFrameHandler).HandlePartialFrame(byteCount, missingBytes)
+}
+
 // Applied implements member.Observer.
 func (s *Frontend) Applied(update *statemachine.Update) { s.updates.add(update) }
 

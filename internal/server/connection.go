@@ -3,6 +3,7 @@ package server
 import (
 	"maps"
 	"slices"
+	"time"
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/kv"
@@ -31,6 +32,8 @@ type connection struct {
 	hasPolicySubscription bool
 	isStandby             bool
 	sentPolicy            *kv.Policy
+	// nextProgressTime is the earliest time for another wire.Progress.
+	nextProgressTime time.Duration
 
 	requests []*Request          // unanswered
 	arrivals map[uint64]*arrival // by request ID
@@ -44,6 +47,18 @@ type connection struct {
 }
 
 func (c *connection) isBroker() bool { return c.peer.Role == event.RoleBroker }
+
+// HandlePartialFrame implements event.PartialFrameHandler. A broker's probe waits behind a large commit, however slow the link is.
+func (h *connectionHandler) HandlePartialFrame(_, _ int) {
+	c := h.connection
+	if !c.isBroker() || c.isSubscribed || !c.isWelcomed || c.revision < wire.RevisionCapacity {
+		return
+	}
+	if now := h.server.loop.TurnTime(); now >= c.nextProgressTime {
+		c.nextProgressTime = now + HeartbeatInterval
+		c.send(0, &wire.Progress{})
+	}
+}
 
 // sender holds what the connections of a server share to encode and count their messages.
 type sender struct {

@@ -64,6 +64,7 @@ const (
 	TypeInspectReply
 	TypeListGrants
 	TypeGrantsReply
+	TypeProgress
 )
 
 // Message is the content of a frame.

@@ -259,6 +259,11 @@ func (l *Link) dispatch(messageType wire.Type, id uint64, body []byte) error {
 				}
 			})
 		}
+	case messageType == wire.TypeProgress:
+		// The other links carry small requests, so their latency counts.
+		if l.kind == bulkLink {
+			l.progress.waitDuration = 0
+		}
 	case messageType == wire.TypePolicy:
 		var message wire.PolicyDelta
 		if err := l.codec.Parse(body, &message); err != nil {
