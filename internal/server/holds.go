@@ -17,6 +17,8 @@ const (
 	holdRenewalInterval = 3 * time.Second
 	// holdCallTimeout keeps a call open, to receive the round's outcome, until the next renewal has replaced it.
 	holdCallTimeout = holdRenewalInterval + time.Second + wire.HoldsReplyMargin
+	// slowHoldCallTimeout lets a call wait for its entry for as long as that can count. It doubles the open calls, so it needs a cause.
+	slowHoldCallTimeout = wire.MaxHoldTTL + wire.HoldsReplyMargin
 	// A failed call is repeated after the duration of the failures so far, within these bounds.
 	minHoldRetryDelay, maxHoldRetryDelay = 5 * time.Millisecond, 200 * time.Millisecond
 	// Arrivals get a retryable error, so that their clients can fail over, once calls have
@@ -79,6 +81,8 @@ type hold struct {
 	lastListingCall uint64
 	timer           event.Timer
 	nextRenewalTime time.Duration
+	// callTimeout becomes slowHoldCallTimeout once a call has failed later than the next renewal.
+	callTimeout time.Duration
 	// lastAnswerTime is when a call last ended.
 	lastAnswerTime time.Duration
 	// These delimit the latest series of failed calls.
@@ -118,7 +122,10 @@ func (t *holdTable) addArrival(r *Request, message *wire.Arrive) {
 	key, c := arrivalKey{message.Name, message.Round, message.Size}, r.connection
 	h := t.byKey[key]
 	if h == nil {
-		h = &hold{table: t, key: key, firstRequest: r, needsRenewal: true, lastAnswerTime: t.loop.Now(), lastFailureTime: math.MinInt64}
+		h = &hold{
+			table: t, key: key, firstRequest: r, needsRenewal: true, callTimeout: holdCallTimeout,
+			lastAnswerTime: t.loop.Now(), lastFailureTime: math.MinInt64,
+		}
 		h.timer = t.loop.NewTimer(h.scheduleRenewal)
 		h.raiseEpoch()
 		r.retain()
@@ -244,7 +251,7 @@ func (h *hold) sendCall() {
 	message.TTL, message.IsProvisional, message.IsConfirmed = min(h.latestDeadline-now, wire.MaxHoldTTL), h.isProvisional, h.isChallenged
 	h.sentCount, h.isChallenged = len(h.arrivals), false
 	h.timer.Reset(max(min(h.nextRenewalTime, h.earliestDeadline)-now, 0))
-	h.table.arrive(h.key.buildMessage(holdCallTimeout, message), func(reply *wire.ArriveReply, err error) {
+	h.table.arrive(h.key.buildMessage(h.callTimeout, message), func(reply *wire.ArriveReply, err error) {
 		h.lastAnswerTime = h.table.loop.Now()
 		switch {
 		case h.isRemoved:
@@ -252,6 +259,8 @@ func (h *hold) sendCall() {
 			h.handleReply(call, reply)
 		case call >= h.lastRenewalCall:
 			h.handleFailure(err)
+		default:
+			h.callTimeout = slowHoldCallTimeout
 		}
 	})
 }
