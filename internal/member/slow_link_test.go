@@ -276,6 +276,18 @@ func TestLeaderStaysIfAllLinksAreEquallySlow(t *testing.T) {
 	}
 }
 
+func TestSlowLeaderStartsNoHandoverToVoterWithHungDisk(t *testing.T) {
+	for index := range 2 {
+		c, leader := startWithLimitedMachines(t, 800e3, 1e9)
+		hung, healthy := c.listOthers(leader)[index], c.listOthers(leader)[1-index]
+		hung.hangDisk()
+		c.world.Machines[healthy.name].BytesPerSecond = 800e3
+		if _, err := leader.propose("key", make([]byte, 8*largeValueBytes)).waitForResult(); err != nil {
+			t.Errorf("beside the hung disk of %s, the commit failed: %v", hung.name, err)
+		}
+	}
+}
+
 // The window of the fast link is in flight when that slows down.
 func TestLeaderWhoseLinkSlowsDownAbruptlyIsReplaced(t *testing.T) {
 	for _, bytesPerSecond := range []float64{60e3, 800e3} {

@@ -69,6 +69,11 @@ func (s *appendStream) recordResponse(response *raftpb.Message) int {
 	return previousBytes - s.sentBytes
 }
 
+// isCurrent reports whether the follower is sent the whole log, and keeps acknowledging it.
+func (s *appendStream) isCurrent() bool {
+	return len(s.held) == 0 && (s.sentBytes == 0 || s.stalledTicks < base.ElectionTicks)
+}
+
 func (s *appendStream) observeLogGrowth(byteCount int) {
 	s.guaranteedBytes = min(s.guaranteedBytes, base.MeasureEntries(s.held[0].GetEntries())) + byteCount + byteCount/4
 }

@@ -177,12 +177,12 @@ func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.D
 				count++
 			}
 		}
-		if count > bestCount && m.contacts.isResponsive(peer.RaftID) && len(m.getStream(peer).held) == 0 && m.getTransfer(peer) == nil {
+		if count > bestCount && m.contacts.isResponsive(peer.RaftID) && m.getStream(peer).isCurrent() && m.getTransfer(peer) == nil {
 			best, bestCount = peer, count
 		}
 	}
 	// An overfilled link would outlast the handover, which would still start the backoff.
-	if best != nil && !m.election.isHandingOver() && (!isSlow || !best.Bulk.IsOverfilled() && m.rates.isFaster(best)) {
+	if best != nil && !m.election.isHandingOver() && !best.Bulk.IsOverfilled() && (!isSlow || m.rates.isFaster(best)) {
 		m.Logger.Warn("handing over leadership", "reason", "another member answers sooner", "successor", best.Name, "complaint_count", len(complaints))
 		m.Counters.SlowLeaderHandovers.Add(1)
 		m.RecordMove(m.Loop.Now())
