@@ -1,4 +1,4 @@
-# A leader with a slow link abandons each handover (open)
+# A leader with a slow link abandons each handover
 
 - **Found by:** a model testing slow links under a load of large and small commits. Release 0.7.0 has the bug.
 - **Symptom:** At 800 kB/s and with values of 2 MB, the slow leader still led after 40 s. Barriers timed out, and leases were not renewed.
@@ -8,4 +8,5 @@
 - **Why it was undone:** It failed commits that release 0.7.0 completes, with [equally slow links](bug-equal-slow-links-time-out-commit.md) or [a hung successor](bug-step-down-with-hung-successor-stops-writes.md).
   [f13b6df](bug-slow-leader-link-keeps-leadership.md) also stepped down, and was undone too.
 - **Rejected on paper:** Scaling the 200 ms by the append's size. A leader refuses proposals during a handover, and over 2 MiB may be uncommitted, so all writes would stop for 5 s or more at this rate.
-- **Test:** The case `slow-leader-abandons-handover` is expected to fail.
+- **Fix:** [slow-links.md](slow-links.md).
+- **Test:** The scenario `slow-leader-abandons-handover`.
