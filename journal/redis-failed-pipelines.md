@@ -25,13 +25,11 @@ The guard is exact if the client had no unsent command when it read. That holds 
   A first version limited it to twice the workspace's buffer, which gave 56 refusals behind a blocking command. It now reserves the memory.
 - **Wrong guess: redis-py sends a pipeline before it reads.** `redis.asyncio` has the same library name, and its transport reads during the write. An immediate line would cost the synchronous client every reply of a long pipeline, so it could not tell which writes were applied.
   The first design gave it every refusal of a pipeline of 64 KiB or more, and then the line, for its pool to find. That failed: an immediate retry of `redis.asyncio` met the line 20 of 20 times, and with hiredis see the next item.
-  redis-py now never gets the line. The gateway withholds the last CRLF of a failed pipeline, and writes one byte after each read that finds the socket empty. An event loop sends between two reads, so the guard is exact, without a timer.
-  That does not suit a connection that tasks share, where retries keep the socket from being empty.
+  redis-py now never gets the line. The gateway withholds the last three bytes of a failed pipeline of 16 KiB or more, and writes them in two steps, each after a read that finds the socket empty. An event loop sends between two reads, so the guard is exact, without a timer.
 - **Wrong guess: a pool drops any connection with unread data.** With hiredis, redis-py's check parses that data, raises `InvalidResponse` and keeps the connection, so every later command fails. redis-py 4 sends no name and does get the line.
   So a line that may answer no command is an array header that ends in a bare CR, followed by the invalid element and LF. hiredis finds it incomplete and then sees the end of the stream. ioredis 5 and 6 reach the invalid element.
   A valid extra reply would not do: with no command pending, ioredis emits an error that ends a program without a listener.
-- **Limit: node-redis** 4.7 and 6.4 stop writing at a full socket, reject only the written commands, and send the rest after the reconnect: 744 of 1,000 writes of 1 kB were applied, and 45,601 of 50,000 `INCR`s.
-  The hold of 0.8.0 stopped the second, but not the first. Those commands are the same bytes as a retry on a new connection, and refusing without an end gives no progress. With `disableOfflineQueue: true`, both releases applied none of the 1,000.
+- **Wrong guess: the line stops every event loop.** node-redis 4.7 and 6.4 stop writing at a full socket, reject only the written commands, and send the rest after the reconnect. See [below](#node-redis).
 - **`WATCH` and `MULTI` delay the line,** because ioredis would continue on a new connection without them. A program that abandons a `WATCH` therefore gets `TRYAGAIN` for writes until it ends the transaction. The message says so.
   Ending at a plain write was rejected: another task of that connection would run its `EXEC` unguarded.
 - **The output is shut down after the line,** so that a client which ignores it does not hang. Input is discarded, not closed: a client that is still sending would get EPIPE and resend.
@@ -55,3 +53,28 @@ With ioredis 5 and 6.2 at their defaults, behind a `ROOTCAST.WAITKEY` that times
 
 `TestRedisDiscardedCommands` runs go-redis with and without its name, and both clients of redis-py 4.3, which sends no name. With a name from a connection hook, in 10 runs each of 10 to 50,000 writes, both got every reply, no write was applied, and the immediate retry succeeded.
 Retries also succeed with redis-py 5 and 7.4, with hiredis, and with or without a name. Only the unnamed `redis.asyncio` 5 first got a `ConnectionError`.
+
+## node-redis
+
+With the end line, it applied 744 of 1,000 writes of 1 kB, and 45,601 of 50,000 `INCR`s. `disableOfflineQueue: true` prevents that, but is no default. It names itself, so it gets the guard of redis-py.
+Withholding only CRLF refused every awaited retry, because node-redis takes CR for the end of a reply and sends before it reads LF. Hence three bytes.
+
+One run each, with release 6.4. Release 4.7 gave the same results on the new design.
+
+| Test | 0.8.0 | Now |
+|---|---|---|
+| Writes applied in 10 pipelines of up to 5 MB, half with a busy event loop | 984 of 1,000 in one, and 49 of 50 in another | None. Each awaited retry succeeded |
+| 200 tasks that retry without a backoff | 279 ms | 25 ms |
+| 2,000 tasks, with a backoff of 100 ms | 257 ms | 152 ms |
+| 2,000 tasks, with a backoff of 0 or 10 ms | 81 and 87 ms | **Refused for all 3 s** |
+| 20,000 tasks | Refused for all 3 s | Refused for all 3 s |
+| Of 40 unawaited pipelines of 200 small writes, 25 ms apart | 0 succeeded | 39 |
+| The same with 200 kB, and an idle event loop between them | 21 | 39 |
+| The same with 200 kB in every iteration of the loop | 39 | **0** |
+
+Starvation remains an open bug. In the last row it is inherent: those are the bytes of one long pipeline, which is why 0.8.0 applied writes in the first row. Two remedies for the tasks were examined, and not built:
+
+- Send the line once two reads have shown an empty queue. A pipeline that the program issues between that proof and its read of the line is split, and its tail is applied on the next connection.
+- Withhold every refusal until then, so that no task retries. That is the hold without its timers, and helps only while the refusals fit the socket.
+
+A node-redis that sends no name looks like an ioredis that sends none, and they need opposite treatment. Unnamed clients get the line, because ioredis would otherwise resend refused writes after a crash or an eviction. That is the second open bug.

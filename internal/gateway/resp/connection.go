@@ -316,6 +316,8 @@ func (c *connection) startClientWait() (finish func()) {
 
 func (c *connection) isGoRedis() bool { return strings.HasPrefix(c.libraryName, "go-redis") }
 
+func (c *connection) isNodeRedis() bool { return strings.HasPrefix(c.libraryName, "node-redis") }
+
 // isRedisPy includes its fork.
 func (c *connection) isRedisPy() bool {
 	return strings.HasPrefix(c.libraryName, "redis-py") || strings.HasPrefix(c.libraryName, "valkey-py")

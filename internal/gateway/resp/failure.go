@@ -12,6 +12,8 @@ const (
 	maxFinalReplyBytes = 30 << 10
 	// A full socket has at least minFullSocketBytes at the smallest SO_SNDBUF, unless it has several writes.
 	minFullSocketBytes = 2 << 10
+	// redis.asyncio and node-redis delay a command only behind at least minInterruptedWriteBytes, the smallest high-water mark of a Node.js socket.
+	minInterruptedWriteBytes = 16 << 10
 	// endLineFormat is invalid RESP. Clients report it for every command of the pipeline, so it must not deny that any was applied.
 	endLineFormat = "?reconnect: no command ran after this failure: %.512s\r\n"
 	// unsolicitedEndLineFormat may answer no command. hiredis must find it incomplete: a pool of redis-py keeps a connection whose
@@ -80,7 +82,6 @@ func (c *connection) recordFailure(err error) {
 	}
 	c.failure = err
 	c.output.flush()
-	c.output.withholdsLineEnd = c.isRedisPy()
 	// A stop leaves later input unanswered, and ioredis would resend that without the failed command.
 	if !c.isGuardExact() && (c.socket.hasUnreadInput() || !c.socket.isOutputRead() || c.gateway.isStopping()) {
 		c.state = stateRefusing
@@ -88,9 +89,9 @@ func (c *connection) recordFailure(err error) {
 	c.updateState()
 }
 
-// isGuardExact reports whether the client sends its whole pipeline before it reads the last reply, and no other meanwhile.
-// go-redis blocks until it has sent. redis-py does too, except that redis.asyncio has the same name and needs releaseLineEnd.
-func (c *connection) isGuardExact() bool { return c.isGoRedis() || c.isRedisPy() }
+// isGuardExact reports whether the client sends all its commands before it reads the last reply. go-redis blocks until it has sent.
+// redis.asyncio and node-redis need releaseLineEnd. The end line would break redis-py's pool, and node-redis would send its unsent commands after it.
+func (c *connection) isGuardExact() bool { return c.isGoRedis() || c.isRedisPy() || c.isNodeRedis() }
 
 // mayHaveUnsentCommands reports whether a full socket may have interrupted the client.
 func (c *connection) mayHaveUnsentCommands() bool {
@@ -99,7 +100,11 @@ func (c *connection) mayHaveUnsentCommands() bool {
 
 // updateState follows a failure, and any later input or command.
 func (c *connection) updateState() {
-	if c.state == stateServing && c.socket.guard.isArmed.Load() && !c.isGuardExact() && c.mayHaveUnsentCommands() {
+	switch {
+	case c.state != stateServing || !c.socket.guard.isArmed.Load() || c.isGoRedis():
+	case c.isGuardExact():
+		c.output.withholdsLineEnd = c.burst.byteCount >= minInterruptedWriteBytes
+	case c.mayHaveUnsentCommands():
 		c.state = stateRefusing
 	}
 	// ioredis reconnects silently, and would continue a transaction without its WATCH or MULTI.
@@ -136,17 +141,21 @@ func (c *connection) finishInput() {
 	}
 }
 
-// releaseLineEnd writes the next withheld byte once the client has read all output and has sent nothing more.
+// releaseLineEnd writes the withheld bytes in two steps, each once the client has read all output and has sent nothing more.
 //
-// redis.asyncio reads once in each iteration of its event loop, and then sends if the socket was writable. It may have polled
-// before the socket was empty for its first read, but not for its second. So it sends any rest of its pipeline before it can read the last byte.
+// An event loop reads a short input once in each iteration, and then sends if the socket was writable. It may have polled before
+// the socket was empty for its first read, but not for its second. So it sends any rest of its pipeline before it can read the CRLF.
 func (c *connection) releaseLineEnd() {
 	s, o := c.socket, &c.output
 	s.setResumeOnRead(true)
 	if !s.isOutputRead() || s.hasUnreadInput() || c.hasPartialCommand() {
 		return
 	}
-	o.withheld = o.withheld[s.tryWrite([]byte(o.withheld[:1])):]
+	released := o.withheld // node-redis takes a CR for the end of a reply, so LF must not follow alone
+	if len(released) == withheldByteCount {
+		released = released[:1]
+	}
+	o.withheld = o.withheld[s.tryWrite([]byte(released)):]
 	s.setResumeOnRead(o.withheld != "")
 }
 

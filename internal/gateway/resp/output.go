@@ -24,6 +24,8 @@ const (
 	// The memory of a queued segment's slice header, and of the goroutine that writes the queue.
 	segmentOverheadBytes = 64
 	drainerBytes         = 4 << 10
+	// withheldByteCount is a reply's CRLF and the byte before it.
+	withheldByteCount = 3
 	// minLargeReplyBytes is the size from which the next command waits for a reply to be read.
 	minLargeReplyBytes = 1 << 20
 )
@@ -43,7 +45,7 @@ type output struct {
 	hasWritten atomic.Bool
 	// discardsReplies is set after the connection's last reply.
 	discardsReplies bool
-	// withholdsLineEnd makes flush keep the last CRLF in withheld, which precedes the next reply.
+	// withholdsLineEnd makes flush keep the last withheldByteCount bytes in withheld, which precedes the next reply.
 	withholdsLineEnd bool
 	withheld         string
 	// isolatesLastSegment gives the last segment of the queue a write of its own, so that the kernel does not split it.
@@ -90,7 +92,7 @@ func (o *output) flush() {
 	o.reservation.release()
 }
 
-// moveWithheldBytes precedes a flush. No reply ends in segments.
+// moveWithheldBytes precedes a flush.
 func (o *output) moveWithheldBytes() {
 	if o.withholdsLineEnd && len(o.buffer) == 0 {
 		return
@@ -104,8 +106,12 @@ func (o *output) moveWithheldBytes() {
 	}
 	o.withheld = ""
 	if o.withholdsLineEnd {
-		o.withheld = "\r\n"
-		o.buffer = o.buffer[:len(o.buffer)-len(o.withheld)]
+		if len(o.buffer) < withheldByteCount { // only the CRLF follows a shared value
+			value := &o.segments[len(o.segments)-1]
+			*value, o.buffer = (*value)[:len(*value)-1], append([]byte{(*value)[len(*value)-1]}, o.buffer...)
+		}
+		end := len(o.buffer) - withheldByteCount
+		o.buffer, o.withheld = o.buffer[:end], string(o.buffer[end:])
 	}
 }
 
