@@ -6,6 +6,7 @@ With --control, each pipeline has 20 kB.
 """
 
 import contextlib
+import socket
 import sys
 import time
 
@@ -20,7 +21,7 @@ PIPELINE_COUNT, COMPUTE_SECONDS = 200, 0.05
 def open_connection(broker: Node) -> RedisConnection:
     connection = RedisConnection(broker)
     connection.run_command("CLIENT", "SETINFO", "LIB-NAME", "ioredis")
-    connection.socket.setblocking(False)
+    connection.socket.setblocking(True)
     return connection
 
 
@@ -30,7 +31,7 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
     for index in range(PIPELINE_COUNT):
         replies = b""
         with contextlib.suppress(BlockingIOError):
-            while len(chunk := connection.socket.recv(65536)) == 65536:  # libuv stops after a short read.
+            while len(chunk := connection.socket.recv(65536, socket.MSG_DONTWAIT)) == 65536:  # libuv stops after a short read.
                 replies += chunk
             replies += chunk
         if b"?reconnect" in replies:

@@ -5,6 +5,7 @@ commands after a reconnect. It sends no library name. With --control, it names i
 """
 
 import contextlib
+import socket
 import sys
 import time
 
@@ -20,13 +21,13 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
         connection, replies = RedisConnection(cluster.brokers[0]), b""
         if "--control" in sys.argv:
             connection.run_command("CLIENT", "SETINFO", "LIB-NAME", "node-redis")
-        connection.socket.setblocking(False)
+        connection.socket.setblocking(True)
         while commands and b"?reconnect" not in replies:
             connection.socket.sendall(b"".join(commands[: BATCH_COUNT]))
             del commands[: BATCH_COUNT]
             time.sleep(0.05)
             with contextlib.suppress(BlockingIOError):
-                replies = connection.socket.recv(1 << 20)
+                replies = connection.socket.recv(1 << 20, socket.MSG_DONTWAIT)
     applied_count = len(cluster.require_success(0, "list", "job/1/").splitlines())
     check_condition(applied_count == 0, f"{applied_count} of {WRITE_COUNT} writes behind the failure were applied")
 exit_with_result("every write behind the failure was refused")
