@@ -19,7 +19,7 @@ const (
 	// versionKey counts the commits.
 	versionKey = "bench/version"
 	// writerCount is the number of connections that each have one batch in flight, since WAITAOF blocks its connection.
-	writerCount = 4
+	writerCount = 1
 	// A batch takes no further commit once it has this many operations.
 	maxBatchOperationCount = 4096
 	// A stored value ends with a tag of tagBytes: the ID of its batch, above commitIndexBits that have the index of its commit.
@@ -107,8 +107,11 @@ func (c *committer) sendBatch(ctx context.Context, connection valkey.DedicatedCl
 		}
 	}
 	flushPuts()
-	replies := connection.DoMulti(ctx, append(commands, builder.Exec().Build(), buildWaitCommand(connection, c.replicaCount))...)
-	lastVersion, err := parseTransactionReply(replies[len(replies)-2])
+	// A replica answers the first request for its offsets before it syncs, and reports unasked only once a second.
+	// WAIT makes that request, so that the one of WAITAOF follows the sync.
+	waitForReceipt := builder.Wait().Numreplicas(int64(c.replicaCount)).Timeout(0).Build()
+	replies := connection.DoMulti(ctx, append(commands, builder.Exec().Build(), waitForReceipt, buildWaitCommand(connection, c.replicaCount))...)
+	lastVersion, err := parseTransactionReply(replies[len(commands)])
 	sent.firstVersion = lastVersion + 1 - uint64(len(commits))
 	sent.err = errors.Join(err, checkSyncCounts(replies[len(replies)-1], c.replicaCount))
 	close(sent.finished)
