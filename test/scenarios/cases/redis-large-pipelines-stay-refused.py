@@ -31,7 +31,9 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
     for index in range(PIPELINE_COUNT):
         replies = b""
         with contextlib.suppress(BlockingIOError):
-            while len(chunk := connection.socket.recv(65536, socket.MSG_DONTWAIT)) == 65536:  # libuv stops after a short read.
+            while (
+                len(chunk := connection.socket.recv(65536, socket.MSG_DONTWAIT)) == 65536
+            ):  # libuv stops after a short read.
                 replies += chunk
             replies += chunk
         if b"?reconnect" in replies:

@@ -23,8 +23,8 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
             connection.run_command("CLIENT", "SETINFO", "LIB-NAME", "node-redis")
         connection.socket.setblocking(True)
         while commands and b"?reconnect" not in replies:
-            connection.socket.sendall(b"".join(commands[: BATCH_COUNT]))
-            del commands[: BATCH_COUNT]
+            connection.socket.sendall(b"".join(commands[:BATCH_COUNT]))
+            del commands[:BATCH_COUNT]
             time.sleep(0.05)
             with contextlib.suppress(BlockingIOError):
                 replies = connection.socket.recv(1 << 20, socket.MSG_DONTWAIT)
