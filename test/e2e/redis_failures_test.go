@@ -115,7 +115,8 @@ func TestRedisErrorsWithoutMajorityAndAfterForcedRecovery(t *testing.T) {
 // A client would resend the INCR if the connection closed without its reply, and go-redis also without a later one.
 func TestRedisStopAnswersWriteInProgress(t *testing.T) {
 	f := startFixture(t, addLongRESPTimeout(devcluster.Options{MemberCount: 1, BrokerCount: 1}))
-	writer, waiter := f.dialRESP(1), f.dialRESP(1)
+	writer, waiter, watcher := f.dialRESP(1), f.dialRESP(1), f.dialRESP(1)
+	watcher.runScript("WATCH state => +OK")
 	writer.runScript("INCR count => :1")
 	waiter.runScript("PING => +PONG")
 	waiter.sendCommands("ROOTCAST.WAITKEY absent 86400000")
@@ -129,4 +130,7 @@ func TestRedisStopAnswersWriteInProgress(t *testing.T) {
 	requireContains(t, writer.readReply(), "2")
 	requireContains(t, writer.readReply(), ":3")
 	writer.requireClosed()
+	// ioredis would send these on its next connection, without the WATCH.
+	watcher.runScript("MULTI => +OK", "SET state 1 => +QUEUED", "EXEC => [+OK]")
+	watcher.requireClosed()
 }

@@ -111,7 +111,7 @@ func (c *connection) serve() {
 		for c.socket.mayHaveInput && !c.isClosing {
 			c.serveInput()
 		}
-		if c.isClosing || c.gateway.isStopping() && !c.hasPartialCommand() {
+		if c.isClosing || c.gateway.isStopping() && !c.hasPartialCommand() && !c.transaction.isActive() {
 			c.close()
 			return
 		}

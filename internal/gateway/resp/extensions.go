@@ -168,8 +168,9 @@ func (c *connection) runWaitKey(arguments [][]byte) error {
 	}
 	key := bytes.Clone(arguments[0])
 	lifetime := c.gateway.lifetime
-	if c.account.hasCommitted.Load() {
-		lifetime = c.lifetime // if a stop cancelled the wait, go-redis would resend the pipeline's applied writes
+	// If a stop cancelled the wait, go-redis would resend the pipeline's applied writes, and ioredis would lose its WATCH.
+	if c.account.hasCommitted.Load() || c.transaction.isActive() {
+		lifetime = c.lifetime
 	}
 	return c.runBlocking(lifetime, timeout, len(key), func(ctx context.Context) error {
 		// The value waits for memory until timeout. One fetch has the gateway's timeout, which bounds how long it holds that memory.

@@ -165,7 +165,7 @@ func (c *connection) sendFinalReply() {
 	failure.appendError(c.failure)
 	o := &c.output
 	format := unsolicitedEndLineFormat
-	if c.hasPartialCommand() {
+	if c.hasPartialCommand() || c.socket.hasUnreadInput() {
 		format = endLineFormat
 	}
 	o.buffer = fmt.Appendf(o.buffer, format, bytes.TrimSpace(failure.buffer[1:]))

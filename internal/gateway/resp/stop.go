@@ -25,6 +25,7 @@ func (g *Gateway) isStopping() bool { return g.lifetime.Err() != nil }
 //
 // Clients resend what a closed connection left unanswered, so each write that has started needs its reply.
 // go-redis and redis-py resend the whole pipeline, so serve first finishes the input that the socket holds.
+// It also waits for the end of a transaction, which ioredis would continue on its next connection without the WATCH or MULTI.
 func (c *connection) stopServing() {
 	c.socket.handleEvents(unix.EPOLLIN)
 	time.AfterFunc(stopDrainTimeout, c.interruptCommands)
