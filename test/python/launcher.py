@@ -46,9 +46,10 @@ def wait_until(predicate: Callable[[], Result], timeout_seconds: float) -> Resul
 def get_thread_states(pid: int) -> set[str]:
     """Return the state letters of the threads of a process that have not exited."""
     states = set()
-    for path in Path(f"/proc/{pid}/task").glob("*/stat"):
-        with contextlib.suppress(FileNotFoundError, ProcessLookupError):
-            states.add(path.read_text().rpartition(")")[2].split()[0])
+    with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+        for thread_directory in Path(f"/proc/{pid}/task").iterdir():
+            with contextlib.suppress(FileNotFoundError, ProcessLookupError):
+                states.add((thread_directory / "stat").read_text().rpartition(")")[2].split()[0])
     return states - {"Z", "X"}
 
 
