@@ -35,7 +35,8 @@ confirmation without a log time does not count.
 Members stop at different indexes, so a local migration would diverge: the rise is a log entry, and no member serves before it. It goes straight to level 7.
 A stop at 6 would admit 0.8.0, but would keep the old TTLs' bug for as long as one member is absent.
 
-The manifest cannot always have the newest version, because 0.8.0's manual promises a way back until the level rises. It has version 3 at level 6 and 4 at every other.
+The manifest cannot always have the newest version, because 0.8.0's manual promises a way back until the level rises. It has version 3, and 4 from level 7.
+Version 4 below level 6 was a mistake: a follower that had not yet stored the commit index of the rise to 6 lost its way back. It protected nothing, since a forced store has version 4 by its generation.
 Frames are now always padded, which removed the switch.
 
 ## TTLs without a recorded user

@@ -18,6 +18,8 @@ type AddRequest struct {
 	Name      string `json:"name"`
 	Address   string `json:"address"`
 	IsLearner bool   `json:"is_learner"`
+	// EarlierStores is ignored. The command of release 0.8.0 sends it to any member once a leader of that release has answered.
+	EarlierStores []uint64 `json:"earlier_stores,omitempty"`
 }
 
 // Kind implements Request.

@@ -117,3 +117,21 @@ func TestManifestVersionFollowsFeatureLevel(t *testing.T) {
 		}
 	}
 }
+
+// The member cannot know that the level has not risen to 6 on its peers.
+func TestManifestBelowServingLevelStaysReadableByRelease8(t *testing.T) {
+	c := newClusterAtLevel(t, 1, 3, statemachine.LevelAccounting)
+	lagging := c.members[0]
+	lagging.start()
+	c.world.Run(time.Second)
+	lagging.loop.Post(func() {
+		store := lagging.replica.disk.Store
+		c.requireNoError(store.SetIdentity(store.Identity()))
+	})
+	c.world.Run(time.Second)
+	content, err := lagging.disk.UnsafeGetFileDataBuffer("/data/MANIFEST")
+	c.requireNoError(err)
+	if version := content[8]; version != 3 {
+		t.Errorf("the manifest has version %d, expected 3", version)
+	}
+}

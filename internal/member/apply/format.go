@@ -5,10 +5,10 @@ import (
 	"holloway.example/rootcast/internal/storage"
 )
 
-// UpgradeFormat makes earlier releases refuse store, unless applied is of a cluster that release 0.8.0 may still join.
-// They would serve a lower level without the entry that raises it.
+// UpgradeFormat makes release 0.8.0 refuse store once it lacks the applied level. A lower level
+// must not do that, because this member may only lag behind a cluster to which that release can return.
 func UpgradeFormat(store *storage.Store, applied *statemachine.Snapshot) {
-	if applied.Index > 0 && applied.Level != statemachine.LevelProvenance {
+	if applied.Level >= statemachine.LevelCapacity {
 		store.ExcludeEarlierReleases()
 	}
 }
