@@ -25,7 +25,7 @@ The guard is exact if the client had no unsent command when it read. That holds 
   A first version limited it to twice the workspace's buffer, which gave 56 refusals behind a blocking command. It now reserves the memory.
 - **Wrong guess: redis-py sends a pipeline before it reads.** `redis.asyncio` has the same library name, and its transport reads during the write. An immediate line would cost the synchronous client every reply of a long pipeline, so it could not tell which writes were applied.
   The first design gave it every refusal of a pipeline of 64 KiB or more, and then the line, for its pool to find. That failed: an immediate retry of `redis.asyncio` met the line 20 of 20 times, and with hiredis see the next item.
-  redis-py now never gets the line. The gateway withholds the last three bytes of a failed pipeline of 16 KiB or more, and writes them in two steps, each after a read that finds the socket empty. An event loop sends between two reads, so the guard is exact, without a timer.
+  redis-py now never gets the line. The gateway [withholds its replies](#node-redis) until its event loop has had nothing more to send.
 - **Wrong guess: a pool drops any connection with unread data.** With hiredis, redis-py's check parses that data, raises `InvalidResponse` and keeps the connection, so every later command fails. redis-py 4 sends no name and does get the line.
   So a line that may answer no command is an array header that ends in a bare CR, followed by the invalid element and LF. hiredis finds it incomplete and then sees the end of the stream. ioredis 5 and 6 reach the invalid element.
   A valid extra reply would not do: with no command pending, ioredis emits an error that ends a program without a listener.
@@ -38,7 +38,7 @@ The guard is exact if the client had no unsent command when it read. That holds 
 - **A stop** keeps its listener until the drain ends, so a dial waits in the backlog and does not use up go-redis's retries. It also sends a failure, which it used to hide by closing.
   It lets an open `WATCH` finish within the drain: ioredis sent the `EXEC` unguarded to the next broker, and lost 5 of 773 updates in three stops. A crash still does that, as a restart of any server does.
 
-The hold, the backlog, the store's probe and the shared block of refusals are deleted.
+The timed hold, the backlog, the store's probe and the shared block of refusals are deleted.
 
 ## Results
 
@@ -58,24 +58,27 @@ Retries also succeed with redis-py 5 and 7.4, with hiredis, and with or without 
 ## node-redis
 
 With the end line, it applied 744 of 1,000 writes of 1 kB, and 45,601 of 50,000 `INCR`s. `disableOfflineQueue: true` prevents that, but is no default. It names itself, so it gets the guard of redis-py.
-Withholding only CRLF refused every awaited retry, because node-redis takes CR for the end of a reply and sends before it reads LF. Hence three bytes.
+Withholding only CRLF refused every awaited retry, because node-redis takes CR for the end of a reply and sends before it reads LF. 
+Withholding the last three bytes fixed that, but two tasks that awaited writes of 10 kB never wrote again: each reply caused a retry, so the socket was never empty.
 
-One run each, with release 6.4. Release 4.7 gave the same results on the new design.
+So after 16 KiB of input, all replies are withheld, up to 1 MiB, which stops the retries. The gateway writes them one byte at a time, each once the socket is empty in both directions. An event loop sends between two reads,
+so three such reads without another 16 KiB prove that its queue has drained, and the rest follows. That is a hold again, but it counts the client's own reads where 0.8.0 counted 0.25 s, so no pause or slowness defeats it.
+A crash can lose these replies. redis-py then resends the failed command too, and node-redis resends nothing that it wrote.
+
+One run each, with release 6.4. Release 4.7 gave nearly the same results on the new design.
 
 | Test | 0.8.0 | Now |
 |---|---|---|
 | Writes applied in 10 pipelines of up to 5 MB, half with a busy event loop | 984 of 1,000 in one, and 49 of 50 in another | None. Each awaited retry succeeded |
-| 200 tasks that retry without a backoff | 279 ms | 25 ms |
-| 2,000 tasks, with a backoff of 100 ms | 257 ms | 152 ms |
-| 2,000 tasks, with a backoff of 0 or 10 ms | 81 and 87 ms | **Refused for all 3 s** |
+| 200 tasks that retry without a backoff | 279 ms | 29 ms |
+| 2,000 tasks, with a backoff of 100 ms | 257 ms | 182 ms |
+| 2,000 tasks, with a backoff of 0 or 10 ms | 81 and 87 ms | 74 and 93 ms |
 | 20,000 tasks | Refused for all 3 s | Refused for all 3 s |
 | Of 40 unawaited pipelines of 200 small writes, 25 ms apart | 0 succeeded | 39 |
-| The same with 200 kB, and an idle event loop between them | 21 | 39 |
+| The same with 200 kB, and an idle event loop between them | 21 | 38 |
 | The same with 200 kB in every iteration of the loop | 39 | **0** |
 
-Starvation remains an open bug. In the last row it is inherent: those are the bytes of one long pipeline, which is why 0.8.0 applied writes in the first row. Two remedies for the tasks were examined, and not built:
+The last row is inherent: those are the bytes of one long pipeline, which is why 0.8.0 applied writes in the first row. Sending the end line after the proof was rejected without a trial:
+a pipeline that the program issues between the proof and its read of the line is split, and its tail is applied on the next connection.
 
-- Send the line once two reads have shown an empty queue. A pipeline that the program issues between that proof and its read of the line is split, and its tail is applied on the next connection.
-- Withhold every refusal until then, so that no task retries. That is the hold without its timers, and helps only while the refusals fit the socket.
-
-A node-redis that sends no name looks like an ioredis that sends none, and they need opposite treatment. Unnamed clients get the line, because ioredis would otherwise resend refused writes after a crash or an eviction. That is the second open bug.
+A node-redis that sends no name looks like an ioredis that sends none, and they need opposite treatment. Unnamed clients get the line, because ioredis would otherwise resend refused writes after a crash or an eviction. That remains an open bug.

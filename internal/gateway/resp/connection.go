@@ -95,7 +95,7 @@ func (g *Gateway) newConnection(socket *socket, user *user, id int64) *connectio
 	account := g.memory.openAccount(user.uid, c.evictWaitingConnection, c.evictCommand)
 	c.account, c.input.reservation.account, c.transaction.reservation.account = account, account, account
 	c.output.socket, c.output.reservation = socket, reservation{account: account, isTransient: true}
-	socket.markAbandoned = c.markAbandoned
+	c.output.withheld.reservation.account, socket.markAbandoned = account, c.markAbandoned
 	c.cachedRead.run, socket.resume = c.appendCachedValues, func() { g.scheduler.scheduleConnection(c) }
 	socket.guard.account, account.waitBudget.limit = account, g.options.Timeout
 	account.clientWaitCount.Store(1)
@@ -281,7 +281,7 @@ func (c *connection) reserveInput(totalBytes int) error {
 // runBlocking sends the earlier replies, and calls wait with a child of lifetime that also ends if the client disconnects.
 // That discards the later commands. It invalidates the command's arguments. keyBytes is the size of the key or barrier name.
 func (c *connection) runBlocking(lifetime context.Context, timeout time.Duration, keyBytes int, wait func(context.Context) error) error {
-	c.flushReplies()
+	c.output.flushWithheld(0)
 	c.shrinkWorkspace()
 	c.trace.stopClock()
 	defer c.trace.startClock()

@@ -26,6 +26,9 @@ func (c *connection) discardIfEvicted() {
 	if !c.isEvicted.Swap(false) {
 		return
 	}
+	if c.output.withheld.reservation.byteCount > 0 {
+		c.output.flushWithheld(requiredProbeCount)
+	}
 	c.transaction.discardContents(errEvicted)
 	if c.input.isSpilled {
 		_ = c.startDiscard(errEvicted) // the parser has accepted these bytes

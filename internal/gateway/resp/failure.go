@@ -12,8 +12,6 @@ const (
 	maxFinalReplyBytes = 30 << 10
 	// A full socket has at least minFullSocketBytes at the smallest SO_SNDBUF, unless it has several writes.
 	minFullSocketBytes = 2 << 10
-	// redis.asyncio and node-redis delay a command only behind at least minInterruptedWriteBytes, the smallest high-water mark of a Node.js socket.
-	minInterruptedWriteBytes = 16 << 10
 	// endLineFormat is invalid RESP. Clients report it for every command of the pipeline, so it must not deny that any was applied.
 	endLineFormat = "?reconnect: no command ran after this failure: %.512s\r\n"
 	// unsolicitedEndLineFormat may answer no command. hiredis must find it incomplete: a pool of redis-py keeps a connection whose
@@ -90,7 +88,7 @@ func (c *connection) recordFailure(err error) {
 }
 
 // isGuardExact reports whether the client sends all its commands before it reads the last reply. go-redis blocks until it has sent.
-// redis.asyncio and node-redis need releaseLineEnd. The end line would break redis-py's pool, and node-redis would send its unsent commands after it.
+// redis.asyncio and node-redis need withheldReplies. The end line would break redis-py's pool, and node-redis would send its unsent commands after it.
 func (c *connection) isGuardExact() bool { return c.isGoRedis() || c.isRedisPy() || c.isNodeRedis() }
 
 // mayHaveUnsentCommands reports whether a full socket may have interrupted the client.
@@ -103,7 +101,7 @@ func (c *connection) updateState() {
 	switch {
 	case c.state != stateServing || !c.socket.guard.isArmed.Load() || c.isGoRedis():
 	case c.isGuardExact():
-		c.output.withholdsLineEnd = c.burst.byteCount >= minInterruptedWriteBytes
+		c.restartProbes()
 	case c.mayHaveUnsentCommands():
 		c.state = stateRefusing
 	}
@@ -124,8 +122,8 @@ func (c *connection) finishInput() {
 		s.mayHaveInput = true // the connection must not park with part of the final reply
 	case c.state == stateEnding:
 		c.sendFinalReply()
-	case c.output.withheld != "":
-		c.releaseLineEnd()
+	case c.output.withheld.isActive:
+		c.probeClient()
 	}
 	if c.state == stateEnded {
 		c.finishPending()
@@ -141,24 +139,6 @@ func (c *connection) finishInput() {
 	}
 }
 
-// releaseLineEnd writes the withheld bytes in two steps, each once the client has read all output and has sent nothing more.
-//
-// An event loop reads a short input once in each iteration, and then sends if the socket was writable. It may have polled before
-// the socket was empty for its first read, but not for its second. So it sends any rest of its pipeline before it can read the CRLF.
-func (c *connection) releaseLineEnd() {
-	s, o := c.socket, &c.output
-	s.setResumeOnRead(true)
-	if !s.isOutputRead() || s.hasUnreadInput() || c.hasPartialCommand() {
-		return
-	}
-	released := o.withheld // node-redis takes a CR for the end of a reply, so LF must not follow alone
-	if len(released) == withheldByteCount {
-		released = released[:1]
-	}
-	o.withheld = o.withheld[s.tryWrite([]byte(released)):]
-	s.setResumeOnRead(o.withheld != "")
-}
-
 // sendFinalReply writes the output's reply and the end line.
 func (c *connection) sendFinalReply() {
 	var failure reply
@@ -169,7 +149,7 @@ func (c *connection) sendFinalReply() {
 		format = endLineFormat
 	}
 	o.buffer = fmt.Appendf(o.buffer, format, bytes.TrimSpace(failure.buffer[1:]))
-	o.withholdsLineEnd = false
+	o.withheld.isActive = false
 	o.isolatesLastSegment.Store(true)
 	o.flush()
 	c.state, o.discardsReplies = stateEnded, true

@@ -152,59 +152,6 @@ func TestCloseDuringTransactionSendsEndLine(t *testing.T) {
 	})
 }
 
-// Like redis.asyncio and node-redis, the client reads once before each send.
-func TestEventLoopSendsItsPipelineBeforeItReadsLastByte(t *testing.T) {
-	for index := range 8 {
-		libraryName, readCount := []string{"redis-py", "node-redis"}[index%2], index/2
-		synctest.Test(t, func(t *testing.T) {
-			c, clientDescriptor := openNamedConnection(t, libraryName)
-			serveStream(t, c, clientDescriptor, []byte(failingCommand+"PING\n"), 1<<20)
-			var replies string
-			readOnce := func() {
-				output, _ := readOutput(clientDescriptor)
-				replies += output
-				serveSocket(c)
-			}
-			for range readCount {
-				readOnce()
-			}
-			isRetry := strings.Contains(replies, "+PONG\r")
-			sendText(t, clientDescriptor, "PING\n")
-			serveSocket(c)
-			if isArmed := c.socket.guard.isArmed.Load(); isRetry != (readCount == 3) || isArmed == isRetry {
-				t.Errorf("after %d reads, isRetry = %t and isArmed = %t", readCount, isRetry, isArmed)
-			}
-			for range 3 {
-				readOnce()
-			}
-			if expected := "\r\n+PONG\r\n+PONG\r\n"; !strings.HasSuffix(replies, expected) || c.state != stateServing {
-				t.Errorf("after %d reads, replies = %q and state = %d", readCount, replies, c.state)
-			}
-		})
-	}
-}
-
-func TestWithheldBytesKeepTheirOrderAroundSharedValues(t *testing.T) {
-	synctest.Test(t, func(t *testing.T) {
-		c, clientDescriptor := openNamedConnection(t, "redis-py")
-		value, expected := []byte(strings.Repeat("v", minSharedValueBytes)+"w"), reply{}
-		c.output.withholdsLineEnd = true
-		for _, exists := range []bool{true, true, false, true} {
-			expected.appendValue(value, exists)
-			if exists {
-				c.output.appendSharedValue(value, true)
-			} else {
-				c.output.appendNull('$')
-			}
-			c.output.flush()
-			c.output.waitUntilDrained()
-		}
-		if output, _ := readOutput(clientDescriptor); output+c.output.withheld != string(expected.buffer) || c.output.withheld != "w\r\n" {
-			t.Errorf("output = %q and withheld = %q, expected %q", output, c.output.withheld, expected.buffer)
-		}
-	})
-}
-
 func TestEndLineHasCRLFOnlyIfItAnswersCommand(t *testing.T) {
 	for incomplete, expected := range map[string]bool{"": false, "SET a": true} {
 		synctest.Test(t, func(t *testing.T) {

@@ -91,12 +91,12 @@ func (c *connection) updateGuard() {
 	}
 	// EXEC would apply the writes that were queued behind the failure.
 	hasPartialTransaction := guard.isArmed.Load() && len(c.transaction.steps) > 0 && c.transaction.refusal == nil
-	isSamePipeline := guard.hasPipelinedInput || c.hasPartialCommand() || hasPartialTransaction || c.output.withheld != "" || c.socket.hasUnreadOutput()
+	isSamePipeline := guard.hasPipelinedInput || c.hasPartialCommand() || hasPartialTransaction || c.output.withheld.isActive || c.socket.hasUnreadOutput()
 	// A close also empties the output, and must not reset the trace before markAbandoned.
 	isSamePipeline = isSamePipeline || c.trace.isSlow() && c.socket.pollHangup()
 	if !isSamePipeline {
 		if guard.isArmed.Swap(false) {
-			c.burst, c.output.withholdsLineEnd = inputBurst{}, false
+			c.burst = inputBurst{}
 		}
 		c.account.hasCommitted.Store(false)
 		c.account.waitBudget.isUsed.Store(false)

@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"net"
-	"slices"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -24,8 +23,6 @@ const (
 	// The memory of a queued segment's slice header, and of the goroutine that writes the queue.
 	segmentOverheadBytes = 64
 	drainerBytes         = 4 << 10
-	// withheldByteCount is a reply's CRLF and the byte before it.
-	withheldByteCount = 3
 	// minLargeReplyBytes is the size from which the next command waits for a reply to be read.
 	minLargeReplyBytes = 1 << 20
 )
@@ -45,9 +42,7 @@ type output struct {
 	hasWritten atomic.Bool
 	// discardsReplies is set after the connection's last reply.
 	discardsReplies bool
-	// withholdsLineEnd makes flush keep the last withheldByteCount bytes in withheld, which precedes the next reply.
-	withholdsLineEnd bool
-	withheld         string
+	withheld        withheldReplies
 	// isolatesLastSegment gives the last segment of the queue a write of its own, so that the kernel does not split it.
 	isolatesLastSegment atomic.Bool
 
@@ -67,7 +62,11 @@ func (o *output) getQueuedBytes() int {
 
 // flush empties the reply and the reservation. A failed write closes the socket.
 func (o *output) flush() {
-	o.moveWithheldBytes()
+	o.withholdReply()
+	o.writeReply()
+}
+
+func (o *output) writeReply() {
 	if o.discardsReplies {
 		o.segments, o.buffer = nil, nil
 	}
@@ -90,29 +89,6 @@ func (o *output) flush() {
 		o.buffer = nil
 	}
 	o.reservation.release()
-}
-
-// moveWithheldBytes precedes a flush.
-func (o *output) moveWithheldBytes() {
-	if o.withholdsLineEnd && len(o.buffer) == 0 {
-		return
-	}
-	switch {
-	case o.withheld == "":
-	case len(o.segments) > 0:
-		o.segments = slices.Insert(o.segments, 0, []byte(o.withheld))
-	default:
-		o.buffer = slices.Insert(o.buffer, 0, []byte(o.withheld)...)
-	}
-	o.withheld = ""
-	if o.withholdsLineEnd {
-		if len(o.buffer) < withheldByteCount { // only the CRLF follows a shared value
-			value := &o.segments[len(o.segments)-1]
-			*value, o.buffer = (*value)[:len(*value)-1], append([]byte{(*value)[len(*value)-1]}, o.buffer...)
-		}
-		end := len(o.buffer) - withheldByteCount
-		o.buffer, o.withheld = o.buffer[:end], string(o.buffer[end:])
-	}
 }
 
 func countBytes(segments net.Buffers) (totalBytes int) {

@@ -59,7 +59,7 @@ func (c *connection) finishWrite() { c.writeMutex.Unlock() }
 
 // endReplies closes the connection after the replies so far. Unlike cancelCommands, it keeps those that are queued.
 func (c *connection) endReplies() {
-	c.output.withholdsLineEnd = false
+	c.output.withheld.isActive = false
 	if c.state == stateRefusing || c.state == stateEnding {
 		c.sendFinalReply()
 	}
