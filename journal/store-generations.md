@@ -11,7 +11,7 @@ The inference cannot be completed: for two restores of one backup, the disks are
 
 1. A restore or a forced recovery creates a store of a higher generation, and writes that to the cluster file once the store serves.
 2. No node serves a store below the generation of its file, a broker none below one that it has adopted, and a member none below that of a current store on a voter that it dials.
-3. A store is current on a member whose file names it, or whose process has served it.
+3. A store is current on a member whose file names it, or whose process has served it after a restore or a forced recovery.
 4. A member discards its log only for a higher generation that a majority holds, and a forced recovery continues the named generation or the store that the operator selects.
 5. Both commands refuse while an undenied member certificate belongs to a machine that the file omits.
 
@@ -21,7 +21,7 @@ The inference cannot be completed: for two restores of one backup, the disks are
 |---|---|---|
 | When does a store serve? | At once. The file only sets a minimum | Only after the file has reached the members. The command would wait for another tool, and a sole voter would need a copy after each reboot |
 | What does the file name? | The generation | Also the store ID. A second bootstrap could then never serve, and equal generations are rare enough to leave to the operator |
-| Which number? | The clock's seconds, or the highest known plus one | A counter. A disaster restore uses the copy of the file that was saved with the backup, whose counter is old. A counter also needs a reservation before each attempt |
+| Which number? | The clock's milliseconds, or the highest known plus one | A counter. A disaster restore uses the copy of the file that was saved with the backup, whose counter is old. A counter also needs a reservation before each attempt |
 | When is the file written? | After the store serves | Before the attempt. A refused attempt and a later, unrelated copy of the file would stop the healthy store |
 | Whose word stops a member? | A voter that it dials, whose disk and file agree | Any disk of a higher generation: the model finds in 1 step that an interrupted attempt stops the live store, and a trial's disk does the same. Any file: one wrong file would stop all members |
 | Which log does a repeated forced recovery continue? | A store without an elected leader has the origin of the log that it continues | The highest generation: the model finds a discarded commit in 4 steps |
@@ -48,6 +48,17 @@ It found one error in the design, in 9 steps. A member that its file had stopped
 of the replaced store, which blocked the forced recovery of the current one. Exempting that majority from the refusal was not enough: the replaced store could still recover. Such a member now answers as damaged.
 Brokers are not in the model, and simulated tests cover their rule. What they rely on is checked: with unchanged members, no leader that is elected after a later store
 has committed can commit, whichever files are updated. So a broker that restarts with an old file finds no majority of the replaced store.
+
+## Wrong guesses
+
+Tests on real processes, with a cluster file for each machine, found these in the first version.
+
+- A bootstrap took the generation of its file. With an old copy of the file, an old disk then outranked the new store, and a forced recovery discarded the running voters' logs.
+  With equal generations, a broker returned to the first store. Each voter now proposes a generation from its clock, and the store takes the highest. Such a store stops no
+  member unless a file names it, because a bootstrap does not check which machines it omits. Seconds became milliseconds, because a restore can follow within one.
+- A starting broker also required most members of its file, and so refused the store that it had followed until its restart. Only a broker that has a store to lose requires that now.
+- A reload closed a broker's links, but left it answering from the replaced store.
+- `--stopped` skipped a name that had any denial, so that the command could be repeated. It then denied nothing for a name that was replaced twice. It also changed the file beside a leader.
 
 ## Costs
 

@@ -84,7 +84,7 @@ func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*f
 		return nil, err
 	}
 	request := admin.ForceRequest{
-		NewStore: config.NewStoreID(), NewGeneration: config.ComputeNextGeneration(selection.Generation, time.Now()), Selection: selection,
+		NewStore: config.NewStoreID(), NewGeneration: kv.ComputeNextGeneration(selection.Generation, time.Now()), Selection: selection,
 	}
 	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
 	for _, voter := range reports {
@@ -142,14 +142,29 @@ func (c *Client) collectReports(ctx context.Context) []memberReport {
 	return reports
 }
 
-// checkReports requires that no member knows a leader or runs an earlier release, and that a majority of the voters has answered.
-func checkReports(reports []memberReport, fileGeneration uint64) error {
-	var failures []error
-	voterCount := 0
+// CheckNoLeader returns an error if any member of the cluster file knows a leader.
+func (c *Client) CheckNoLeader(ctx context.Context) error {
+	return checkNoLeader(c.collectReports(ctx), c.cluster.StoreGeneration)
+}
+
+func checkNoLeader(reports []memberReport, fileGeneration uint64) error {
 	for _, report := range reports {
 		if index := slices.IndexFunc(report.rows, func(row kv.MemberStatus) bool { return row.Role == kv.RoleLeader }); index >= 0 {
 			return newLeaderError(report.rows[index], reports, fileGeneration)
-		} else if err := admin.CheckGenerationSupport(report.findRow(report.Name)); err != nil {
+		}
+	}
+	return nil
+}
+
+// checkReports requires that no member knows a leader or runs an earlier release, and that a majority of the voters has answered.
+func checkReports(reports []memberReport, fileGeneration uint64) error {
+	if err := checkNoLeader(reports, fileGeneration); err != nil {
+		return err
+	}
+	var failures []error
+	voterCount := 0
+	for _, report := range reports {
+		if err := admin.CheckGenerationSupport(report.findRow(report.Name)); err != nil {
 			return fmt.Errorf("nothing changed: %w", err)
 		} else if report.IsLearner {
 			continue
@@ -189,6 +204,7 @@ func newLeaderError(leader kv.MemberStatus, reports []memberReport, fileGenerati
 // checkSelection requires that selection singles out the store of a running member, if any has a log.
 func checkSelection(selection rejoin.Selection, reports []memberReport) error {
 	var holders []string
+	var learnerName string
 	for _, report := range reports {
 		row := report.findRow(report.Name)
 		own := admin.DescribeLog(row)
@@ -197,11 +213,17 @@ func checkSelection(selection rejoin.Selection, reports []memberReport) error {
 		} else if !slices.ContainsFunc(reports, func(other memberReport) bool {
 			return errors.Is(selection.CheckLogs(own, admin.DescribeLog(other.findRow(other.Name)), 0), rejoin.ErrStoreNotSelected)
 		}) {
-			return nil
+			if !report.IsLearner {
+				return nil
+			}
+			learnerName = report.Name
 		}
 		holders = append(holders, fmt.Sprintf("\n  member %s holds store %s of generation %d, at version %d", row.Name, own.Origin.Store, own.Origin.Generation, row.Version))
 	}
 	switch {
+	case learnerName != "":
+		return fmt.Errorf(`nothing changed: only learner %q holds the store, and a learner's log cannot be continued; `+
+			`stop it, run "rootcast backup FILE --data-dir DIR" on its machine, and restore that backup`, learnerName)
 	case holders == nil:
 		return errors.New(`nothing changed: no running member has a log; start one that has, or run "rootcast restore"`)
 	case selection.Store != 0:

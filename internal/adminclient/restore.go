@@ -65,7 +65,7 @@ func (c *Client) buildRestoreRequest(ctx context.Context, store kv.StoreID) (adm
 		report := memberReport{rows: status.Members}
 		return admin.CheckGenerationSupport(report.findRow(target.Name))
 	})
-	request.Generation = config.ComputeNextGeneration(generation, time.Now())
+	request.Generation = kv.ComputeNextGeneration(generation, time.Now())
 	return request, err
 }
 

@@ -49,7 +49,7 @@ type Config struct {
 	// broker has not read. At peak that saves a leaf over a quarter of its CPU time, and it costs the
 	// cache on each change of parents. A relay ignores it. See journal/fingerprint-filter.md.
 	FilterAnnouncements bool
-	// OnReady, if set, is called on the loop when the broker gets its first root.
+	// OnReady, if set, is called on the loop when the broker gets a root after having none.
 	OnReady func()
 	// GetExpiry, if set, describes the broker's credentials for a status reply.
 	GetExpiry func() kv.Expiry

@@ -57,6 +57,9 @@ func (b *Broker) Reconfigure(config Config) {
 	config.resolveDefaults()
 	hasNewRole := config.Role != b.config.Role || config.FilterAnnouncements != b.config.FilterAnnouncements
 	b.config = config
+	if b.server.Store() != 0 && b.server.Head.Succession.Generation < config.StoreGeneration {
+		b.dropStore()
+	}
 	if hasNewRole {
 		// A subscription's filter is fixed by its Hello.
 		b.upstream.CloseLinksExcept(nil)
@@ -69,6 +72,14 @@ func (b *Broker) Reconfigure(config Config) {
 		b.configureWindows()
 	}
 	b.upstream.Reconfigure(config.buildUpstreamConfig())
+}
+
+// dropStore returns the broker to its state before the first root, because its store was replaced.
+func (b *Broker) dropStore() {
+	b.upstream.CloseLinksExcept(nil)
+	b.resetEntries(0)
+	b.backend.DropPins()
+	b.server.SetStore(0, server.Snapshot{}, 0)
 }
 
 // newCaches gives nodes half of CacheBytes. Where point reads use only

@@ -74,6 +74,29 @@ func TestBrokerFollowsHigherGenerationOnlyWithMostMembersOfItsFile(t *testing.T)
 	}
 }
 
+func TestStartingBrokerAcceptsStoreWithFewMembersOfItsFile(t *testing.T) {
+	w := newTestWorld(t)
+	w.startSuccessor("kv3", 2, 1, "kv3 kv4 kv5")
+	w.startBroker("leaf", broker.Config{}, "kv1", "kv2", "kv3")
+	w.expectLeafStore(2)
+}
+
+func TestReloadEndsServiceOfReplacedStore(t *testing.T) {
+	w := newTestWorld(t)
+	w.startMember("kv1", 1)
+	leaf := w.startBroker("leaf", broker.Config{}, "kv1", "kv2")
+	w.expectLeafStore(1)
+	config := broker.Config{StoreGeneration: 1, Random: w.Random}
+	for _, name := range []string{"kv1", "kv2"} {
+		config.Parents = append(config.Parents, event.Endpoint{Name: name, Address: name, Service: event.ServiceStore})
+	}
+	config.Server.Logger = discardLogger
+	leaf.Reconfigure(config)
+	w.expectLeafStore(0)
+	w.startSuccessor("kv2", 2, 1, "kv2")
+	w.expectLeafStore(2)
+}
+
 func TestResumedRelayMovesNoLeafToItsFormerStore(t *testing.T) {
 	w := newTestWorld(t)
 	old, current := w.startMember("old", 1), w.startMember("current", 2)

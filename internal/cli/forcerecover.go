@@ -14,6 +14,7 @@ import (
 
 func newForceRecoverCommand() *cobra.Command {
 	var selectedStore string
+	var stoppedNames []string
 	command := &cobra.Command{
 		Use:   "force-recover",
 		Short: "Resume a store whose members cannot recover automatically; may lose commits",
@@ -37,6 +38,9 @@ The command changes nothing if the store has a leader.`,
 		if err != nil || store == 0 && command.Flags().Changed("store") {
 			return fmt.Errorf("--store is %q: expected a store ID of 16 hexadecimal digits", selectedStore)
 		}
+		if err := excludeOmittedMembers(ctx, command, admin, stoppedNames); err != nil {
+			return err
+		}
 		forced, err := admin.ForceRecover(ctx, kv.StoreID(store))
 		if err != nil {
 			return err
@@ -45,6 +49,6 @@ The command changes nothing if the store has a leader.`,
 		return printSuccessMessage(command, "Member %s continues its log as store %s.", forced.VoterName, forced.Store)
 	})
 	command.Flags().StringVar(&selectedStore, "store", "", "`ID` of the store to continue; the commits of all other stores are given up")
-	addStoppedFlag(command)
+	addStoppedFlag(command, &stoppedNames)
 	return command
 }

@@ -19,15 +19,13 @@ import (
 
 func getClusterFile(command *cobra.Command) string { return command.Flag("cluster").Value.String() }
 
-// addStoppedFlag makes command call excludeOmittedMembers first.
-func addStoppedFlag(command *cobra.Command) {
-	stoppedNames := command.Flags().StringSlice("stopped", nil, "`NAMES` of former members whose machines are stopped; their certificates are denied")
-	command.PreRunE = func(*cobra.Command, []string) error { return excludeOmittedMembers(command, *stoppedNames) }
+func addStoppedFlag(command *cobra.Command, stoppedNames *[]string) {
+	command.Flags().StringSliceVar(stoppedNames, "stopped", nil, "`NAMES` of former members whose machines are stopped; their certificates are denied")
 }
 
 // excludeOmittedMembers requires that stoppedNames has every machine that could continue the replaced store, and denies their certificates.
 // To such machines the new store looks like a partition, so no protocol can stop them. Even one may have been a sole voter.
-func excludeOmittedMembers(command *cobra.Command, stoppedNames []string) error {
+func excludeOmittedMembers(ctx context.Context, command *cobra.Command, admin *adminclient.Client, stoppedNames []string) error {
 	clusterFile := getClusterFile(command)
 	cluster, err := config.Load(clusterFile)
 	if err != nil {
@@ -38,12 +36,14 @@ func excludeOmittedMembers(command *cobra.Command, stoppedNames []string) error 
 	if slices.ContainsFunc(omitted, func(machine config.Member) bool { return !slices.Contains(stoppedNames, machine.Name) }) {
 		return newOmissionError(omitted)
 	}
-	// A repeated command finds its names denied.
-	deniedNames := slices.DeleteFunc(slices.Clone(stoppedNames), func(name string) bool {
-		return cluster.HasDenial(name) && !slices.ContainsFunc(omitted, func(machine config.Member) bool { return machine.Name == name })
-	})
-	if len(deniedNames) == 0 {
+	deniedNames, err := cluster.ListUndeniedMembers(directory, stoppedNames)
+	if err != nil {
+		return fmt.Errorf("nothing changed: --stopped: %w", err)
+	} else if len(deniedNames) == 0 {
 		return nil
+	}
+	if err := admin.CheckNoLeader(ctx); err != nil {
+		return err
 	}
 	if err := config.DenyCertificates(clusterFile, directory, deniedNames); err != nil {
 		return err
@@ -82,9 +82,10 @@ func reissueMemberCredentials(clusterFile, directory string, deniedNames []strin
 		err = syncDirectories(directory)
 	}
 	if err != nil {
-		return fmt.Errorf(`the store is unchanged: %w; run "rootcast cert issue %s", copy the credentials to the new machines, and repeat this command`, err, nameList)
+		return fmt.Errorf(`the store is unchanged: %w; run "rootcast cert issue %s", copy the credentials to the new machines, and repeat this command without --stopped`, err, nameList)
 	}
-	return fmt.Errorf("the store is unchanged: issued new credentials for %s; copy them to the new machines with the cluster file, reload those, and repeat this command", nameList)
+	return fmt.Errorf("the store is unchanged: issued new credentials for %s; "+
+		"copy them to the new machines with the cluster file, reload those, and repeat this command without --stopped", nameList)
 }
 
 // completeReplacement names store, which serves, in the cluster file, and waits for the brokers to adopt it.

@@ -11,6 +11,7 @@ import (
 )
 
 func newRestoreCommand() *cobra.Command {
+	var stoppedNames []string
 	command := &cobra.Command{
 		Use:   "restore FILE",
 		Short: "Create the store from a backup, on running members with empty data directories",
@@ -27,6 +28,9 @@ Open barrier rounds are aborted.`,
 	}
 	configureAdminCommand(command, defaultBackupTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
 		return readBackupFile(arguments[0], "Restoring", command.ErrOrStderr(), func(reader *backup.Reader) error {
+			if err := excludeOmittedMembers(ctx, command, admin, stoppedNames); err != nil {
+				return err
+			}
 			store := config.NewStoreID()
 			token, generation, err := admin.RestoreBackup(ctx, reader, store, func() {
 				command.PrintErrf("Every member has verified the backup, and is writing it as store %s\n", store)
@@ -38,6 +42,6 @@ Open barrier rounds are aborted.`,
 			return printToken(command, token)
 		})
 	})
-	addStoppedFlag(command)
+	addStoppedFlag(command, &stoppedNames)
 	return command
 }

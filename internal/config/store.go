@@ -8,11 +8,11 @@ import (
 	"path/filepath"
 	"regexp"
 	"slices"
-	"time"
 
 	"github.com/google/renameio/v2"
 	"golang.org/x/sys/unix"
 
+	"holloway.example/rootcast/internal/credentials"
 	"holloway.example/rootcast/internal/event"
 )
 
@@ -20,12 +20,6 @@ import (
 const maxStoreGeneration = 1 << 53
 
 var storeGenerationPattern = regexp.MustCompile(`(?im)^[ \t]*["']?store_generation["']?[ \t]*=[^#\r\n]*\w`)
-
-// ComputeNextGeneration returns the generation of a store that is created at now, and replaces one of generation previous.
-// The clock keeps the order if the cluster file is an old copy, and previous keeps it if the clock is behind.
-func ComputeNextGeneration(previous uint64, now time.Time) uint64 {
-	return max(previous+1, uint64(max(now.Unix(), 0)))
-}
 
 // FormatStoreGeneration returns the line of a cluster file that names generation.
 func FormatStoreGeneration(generation uint64) string {
@@ -92,4 +86,21 @@ func (c *Cluster) ListOmittedMembers(directory string) (omitted []Member) {
 		}
 	}
 	return omitted
+}
+
+// ListUndeniedMembers returns those of names whose newest certificate is not denied. Each must be, or have been, a member's name.
+func (c *Cluster) ListUndeniedMembers(directory string, names []string) (undenied []string, err error) {
+	roles := c.listRoles()
+	for _, name := range names {
+		role, generation := roles[name], uint32(0)
+		if loaded, err := credentials.LoadIgnoringExpiry(credentials.Path(directory, name)); err == nil {
+			role, generation = loaded.Identity.Role, loaded.Generation
+		}
+		if role != event.RoleMember && (role != "" || !c.HasDenial(name)) {
+			return nil, fmt.Errorf("the cluster file has no member %q, and %q has no member's credentials of that name", name, directory)
+		} else if generation >= c.denials.GetMinGeneration(name) {
+			undenied = append(undenied, name)
+		}
+	}
+	return undenied, nil
 }

@@ -6,7 +6,6 @@ import (
 	"slices"
 	"strings"
 	"testing"
-	"time"
 
 	"holloway.example/rootcast/internal/config"
 )
@@ -29,14 +28,6 @@ func TestSetStoreGenerationKeepsOtherText(t *testing.T) {
 		}
 		if info, err := os.Stat(path); err != nil || info.Mode().Perm() != 0o640 {
 			t.Errorf("the file has %v with error %v, expected mode 0640", info, err)
-		}
-	}
-}
-
-func TestNextGenerationExceedsPreviousWithAnyClock(t *testing.T) {
-	for unixSeconds, expected := range map[int64]uint64{-5: 101, 100: 101, 500: 500} {
-		if actual := config.ComputeNextGeneration(100, time.Unix(unixSeconds, 0)); actual != expected {
-			t.Errorf("at time %d the generation is %d, expected %d", unixSeconds, actual, expected)
 		}
 	}
 }

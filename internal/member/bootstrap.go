@@ -62,6 +62,7 @@ func Bootstrap(config ReplicaConfig, store kv.StoreID, limits statemachine.Limit
 	machine := statemachine.New(store, cmp.Or(config.TreeSeed, uint64(store)), limits)
 	machine.Apply(BootstrapIndex, statemachine.EncodeEntry(0, statemachine.AppendLevel(nil, statemachine.NewestLevel)))
 	machine.Publish()
+	config.StoreGeneration = kv.ComputeNextGeneration(config.StoreGeneration, config.ReadWallClock())
 	_, err := datadir.CreateStore(&config, machine, true)
 	return err
 }

@@ -18,7 +18,8 @@ import (
 
 // drawGeneration stands for the administrator's clock.
 func (c *testCluster) drawGeneration() uint64 {
-	c.generation += 10
+	c.world.Run(time.Millisecond)
+	c.generation = kv.ComputeNextGeneration(c.generation, c.world.ReadWallClock())
 	return c.generation
 }
 
@@ -182,17 +183,38 @@ func (c *testCluster) requireContinuousService(members ...*testMember) {
 	}
 }
 
-func TestBootstrapTakesGenerationOfClusterFile(t *testing.T) {
-	c := newTestCluster(t, 1, 3, 0)
+// The members lose their disks, and are bootstrapped with a cluster file from before the restore. One then boots from an old image.
+func TestSecondBootstrapOutranksRestoredStore(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.restoreEmptyStore(c.members...)
+	c.requireConvergence()
+	stale, image := c.members[0], c.members[0].copyDisk()
+	clear(c.acknowledged)
 	for _, m := range c.members {
-		m.disk, m.fileGeneration = vfs.NewCrashableMem(), 7
+		m.cutPower()
+		m.disk = vfs.NewCrashableMem()
+		c.world.Run(time.Second)
 		c.requireNoError(Bootstrap(m.buildConfig(), testStore, statemachine.DefaultLimits()))
 	}
 	c.startAll()
 	c.requireConvergence()
-	if generation := c.members[0].health.Succession.Generation; generation != 7 {
-		t.Errorf("the store has generation %d, expected 7", generation)
-	}
+	stale.cutPower()
+	stale.disk, stale.fileGeneration = image, c.generation
+	stale.start()
+	c.requireContinuousService(c.members[1:]...)
+	c.requireConvergence()
+}
+
+// A voter is bootstrapped again with a cluster file from the time when it was the only one.
+func TestBootstrapOfOneVoterStopsNoOther(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	c.requireConvergence()
+	stray, others := c.members[0], c.members[1:]
+	stray.cutPower()
+	c.members, stray.disk = c.members[:1], vfs.NewCrashableMem()
+	c.requireNoError(Bootstrap(stray.buildConfig(), testStore, statemachine.DefaultLimits()))
+	c.startAll()
+	c.requireContinuousService(others...)
 }
 
 func TestForcedRecoveryDoesNotResumeProvisionalDisk(t *testing.T) {

@@ -16,6 +16,8 @@ type Bootstrap struct {
 	Hash kv.StoreID
 	// Nonce is Config.Nonce of the Machine that accepted the disk. Only release 0.5.0 uses that of a provisional disk.
 	Nonce uint64
+	// Generation is this member's proposal. The store has the highest among its voters.
+	Generation uint64
 }
 
 // IsProvisional reports whether the disk comes from a bootstrap that is not yet known to be the member's first.
@@ -44,9 +46,9 @@ func (m *Machine) needsInitialAnswer(member uint64) bool {
 // A vote or an acknowledgment leaves a durable term above InitialTerm on another voter. So if no voter had one
 // at some time after this Machine was created, the member has lost nothing, and needs no fence and no floor.
 func (m *Machine) resolveBootstrap(output *Output) bool {
-	if store, isAgreed := m.deriveStoreID(); isAgreed {
-		if store != m.state.Store {
-			m.state.Store, output.StopRaft = store, true
+	if store, isAgreed := m.deriveStore(); isAgreed {
+		if store != (Origin{m.state.Store, m.state.Generation}) {
+			m.state.Store, m.state.Generation, output.StopRaft = store.Store, store.Generation, true
 			m.saveState(output)
 		}
 		m.isProvisional, m.phase = false, phaseCatchUp
@@ -60,43 +62,44 @@ func (m *Machine) resolveBootstrap(output *Output) bool {
 	return false
 }
 
-// deriveStoreID returns the ID of the new store, once every member has given an initial answer and none holds another store.
-func (m *Machine) deriveStoreID() (store kv.StoreID, isAgreed bool) {
+// deriveStore returns the new store, once every member has given an initial answer and none holds another store.
+func (m *Machine) deriveStore() (store Origin, isAgreed bool) {
 	if slices.ContainsFunc(slices.Concat(m.bootstrapIDs, m.polled), m.needsInitialAnswer) {
-		return 0, false
+		return Origin{}, false
 	}
-	own, store := m.state.Bootstrap, m.state.Store
+	own, store := m.state.Bootstrap, Origin{Store: m.state.Store}
 	if own != (Bootstrap{}) {
-		store = m.computeStoreID(func(voter uint64) Disk { return m.initialDisks[voter] })
+		store = m.computeStore(func(voter uint64) Disk { return m.initialDisks[voter] })
 	}
 	isConflicting := func(member uint64, disk Disk) bool {
 		// A crash can leave a derived ID on a disk that is still provisional. A learner revises its ID once the voters have one.
 		isUndecided := own != Bootstrap{} && m.isInitial(disk) && (disk.IsProvisional() || slices.Contains(m.config.Learners, member))
-		return disk.Store != 0 && disk.Store != store && !isUndecided
+		return disk.Store != 0 && disk.Store != store.Store && !isUndecided
 	}
 	for member, disk := range m.initialDisks {
 		if isConflicting(member, disk) {
-			return 0, false
+			return Origin{}, false
 		}
 	}
 	for index, member := range m.polled {
 		if isConflicting(member, m.answers[index].disk) {
-			return 0, false
+			return Origin{}, false
 		}
 	}
 	return store, true
 }
 
-func (m *Machine) computeStoreID(getDisk func(voter uint64) Disk) kv.StoreID {
-	store := m.state.Bootstrap.Hash
+func (m *Machine) computeStore(getDisk func(voter uint64) Disk) Origin {
+	store := Origin{Store: m.state.Bootstrap.Hash}
 	for _, voter := range m.config.Voters {
-		if voter == m.config.ID {
-			store += kv.StoreID(m.state.Bootstrap.Nonce)
-		} else {
-			store += kv.StoreID(getDisk(voter).Bootstrap.Nonce)
+		bootstrap := m.state.Bootstrap
+		if voter != m.config.ID {
+			bootstrap = getDisk(voter).Bootstrap
 		}
+		store.Store, store.Generation = store.Store+kv.StoreID(bootstrap.Nonce), max(store.Generation, bootstrap.Generation)
 	}
-	return max(1, store)
+	store.Store = max(1, store.Store)
+	return store
 }
 
 // hasUnusedBootstrap reports whether the member has accepted a store ID, and has seen no election under it.
@@ -119,7 +122,8 @@ func (m *Machine) reviseBootstrap(disk Disk, output *Output) bool {
 	}
 	state := m.state
 	state.Recoveries = RecoveryEpochs{}
-	state.Store = m.computeStoreID(func(voter uint64) Disk { return answers[slices.Index(m.config.Voters, voter)].disk })
+	store := m.computeStore(func(voter uint64) Disk { return answers[slices.Index(m.config.Voters, voter)].disk })
+	state.Store, state.Generation = store.Store, store.Generation
 	holderCount := 0
 	for _, a := range answers {
 		if !m.isInitial(a.disk) {

@@ -11,7 +11,7 @@ func TestBootstrapAcceptsOnlyStoreDerivedFromItsNonce(t *testing.T) {
 	buildDisk := func(store kv.StoreID, term uint64, bootstrap Bootstrap) Disk {
 		return Disk{State{Store: store, Bootstrap: bootstrap}, term, Position{InitialTerm, 1}}
 	}
-	first, second, third := Bootstrap{hash, 1}, Bootstrap{hash, 10}, Bootstrap{hash, 100}
+	first, second, third := Bootstrap{hash, 1, 5}, Bootstrap{hash, 10, 7}, Bootstrap{hash, 100, 6}
 	previousRelease := buildDisk(7, 0, Bootstrap{})
 	for name, test := range map[string]struct {
 		disks    [3]Disk
@@ -31,13 +31,16 @@ func TestBootstrapAcceptsOnlyStoreDerivedFromItsNonce(t *testing.T) {
 		if output.StartRaft != (test.expected != 0) || output.StartRaft && m.state.Store != test.expected {
 			t.Errorf("%s: StartRaft is %t with store %s, expected store %s", name, output.StartRaft, m.state.Store, test.expected)
 		}
+		if test.expected == derived && m.state.Generation != second.Generation {
+			t.Errorf("%s: the generation is %d, expected the highest proposal, %d", name, m.state.Generation, second.Generation)
+		}
 	}
 }
 
 // The learner cannot revise its ID first, because a voter that has not recovered does not answer it.
 func TestBootstrapDoesNotWaitForLearnerWithOutdatedStoreID(t *testing.T) {
 	const hash = 1000
-	own := Disk{State: State{Store: hash, Bootstrap: Bootstrap{hash, 1}}, Last: Position{InitialTerm, 1}}
+	own := Disk{State: State{Store: hash, Bootstrap: Bootstrap{hash, 1, 5}}, Last: Position{InitialTerm, 1}}
 	for learnerTerm, shouldStart := range map[uint64]bool{InitialTerm: true, InitialTerm + 1: false} {
 		learner := own
 		learner.Store, learner.Term = hash+1, learnerTerm

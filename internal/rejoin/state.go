@@ -27,7 +27,7 @@ func (p Position) Compare(other Position) int {
 // State is what the protocol keeps on a member's disk.
 type State struct {
 	Store kv.StoreID // 0 on an empty disk
-	// Generation is equal on all members of Store. A restore or a forced recovery raises it. It is 0 in a store of release 0.8.0 or earlier.
+	// Generation is equal on all members of Store. Each new store has a higher one. It is 0 in a store of release 0.8.0 or earlier.
 	Generation uint64
 	// Origin and OriginTerm describe the end of the log that a restored or forced Store started with.
 	Origin     Origin
@@ -67,6 +67,7 @@ func (s *State) Code(c *wire.Codec) {
 		wire.Uint(c, &s.Origin.Store)
 		c.Uint64(&s.Origin.Generation)
 		c.Uint64(&s.OriginTerm)
+		c.Uint64(&s.Bootstrap.Generation)
 	}
 }
 

@@ -6,7 +6,6 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
-	"time"
 
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/devcluster"
@@ -49,12 +48,6 @@ func TestRestoreWithOldClusterFileOutranksReplacedStore(t *testing.T) {
 	d.writeClusterFile(d.Members, d.Brokers...)
 	d.StartNodes(d.Brokers...)
 	d.restartMembersEmpty()
-	waitUntil(d.Ctx, t, func() error {
-		if uint64(time.Now().Unix()) <= forcedGeneration {
-			return errors.New("the clock has not passed the forced store's generation")
-		}
-		return nil
-	})
 	requireContains(t, d.runAdminCommand(0, "restore", path), "store_generation = ")
 	if generation := d.readStoreGeneration(); forcedGeneration == 0 || generation <= forcedGeneration {
 		t.Fatalf("the restored store has generation %d, expected one above the forced store's %d", generation, forcedGeneration)
@@ -91,7 +84,9 @@ func TestRestoreRefusesUntilOmittedMembersAreStopped(t *testing.T) {
 	d.writeFile(copiedFile, d.readFile(d.ClusterFile))
 	requireContains(t, runRootcast(t, 2, "restore", path, "--cluster", copiedFile, "--credentials", d.getCredentialsPath("admin")), "--stopped kv2,kv3")
 	requireContains(t, d.runAdminCommand(2, "restore", path, "--stopped", "kv2"), "--stopped kv2,kv3")
-	requireContains(t, d.runAdminCommand(2, "restore", path, "--stopped", "kv2,kv3,kv9"), `no node "kv9"`)
+	requireContains(t, d.runAdminCommand(2, "restore", path, "--stopped", "kv2,kv3,kv9"), `no member "kv9"`)
+	requireContains(t, d.runAdminCommand(2, "restore", path, "--stopped", "kv2,kv3,admin"), `no member "admin"`)
+	d.runAdminCommand(2, "restore", path+".missing", "--stopped", "kv2,kv3")
 	requireContains(t, d.runAdminCommand(0, "restore", path, "--stopped", "kv2,kv3"), "Denied the certificates of kv2, kv3", "1 brokers have not reported")
 	cluster, err := config.Load(d.ClusterFile)
 	requireNoError(t, err)
@@ -101,6 +96,20 @@ func TestRestoreRefusesUntilOmittedMembersAreStopped(t *testing.T) {
 	d.reloadNodes(d.Brokers...)
 	d.waitForBrokers(d.Brokers...)
 	d.runClientCommand(d.Brokers[0], 0, "put", "key", "value")
+}
+
+func TestStoppedFlagDeniesListedMemberAgainButNotBesideLeader(t *testing.T) {
+	d := startDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+	original := d.readFile(d.ClusterFile)
+	requireContains(t, d.runAdminCommand(2, "member", "force-recover", "--stopped", "kv3"), "needs no recovery")
+	if text := d.readFile(d.ClusterFile); text != original {
+		t.Fatalf("the refused command changed the cluster file to %q", text)
+	}
+	d.KillNodes(d.Members...)
+	for _, expected := range []string{"min_generation = 1", "min_generation = 2"} {
+		requireContains(t, d.runAdminCommand(2, "member", "force-recover", "--stopped", "kv3"), "issued new credentials for kv3")
+		requireContains(t, d.readFile(d.ClusterFile), expected)
+	}
 }
 
 // restoreWithCopyOfClusterFile leaves neither the generation nor the denials in d.ClusterFile.

@@ -1,6 +1,7 @@
 package upstream
 
 import (
+	"errors"
 	"fmt"
 	"slices"
 	"strings"
@@ -11,18 +12,21 @@ import (
 
 // checkStore returns an error if the broker must not adopt the store that l offers.
 //
-// The broker never goes below the generation of its cluster file or of its store. It follows a higher one with an
-// outdated file, but only if that store has most members of the file: any other may be a trial on a former member.
+// The broker never goes below the generation of its cluster file or of its store. It leaves its store for a higher one
+// with an outdated file, but only if that store has most members of the file: any other may be a trial on a former member.
 // A relay has made that check, and omits the members.
 func (u *Upstream) checkStore(l *Link, offered wire.Succession) error {
 	if l.store == u.head.Store {
 		offered.Generation = max(offered.Generation, u.head.Succession.Generation)
 	}
 	minGeneration := max(u.config.StoreGeneration, u.head.Succession.Generation)
-	if offered.Generation < minGeneration {
+	switch {
+	case offered.Generation < minGeneration && l.GetRevision() < wire.RevisionCapacity:
+		return errors.New("it runs release 0.8.0, which reports no generation; upgrade it")
+	case offered.Generation < minGeneration:
 		return fmt.Errorf("its store has generation %d, and was replaced by one of generation %d; "+
 			"if it is the store in use, give this broker the members' cluster file, and restart it", offered.Generation, minGeneration)
-	} else if offered.Generation == minGeneration || offered.Members == "" {
+	case offered.Generation == minGeneration, offered.Members == "", u.head.Store == 0:
 		return nil
 	}
 	names, listedCount, sharedCount := strings.Fields(offered.Members), 0, 0

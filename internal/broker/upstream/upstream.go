@@ -236,9 +236,6 @@ func (u *Upstream) ObserveCommit(version uint64) {
 // Reconfigure adopts config, and keeps the links to the parents that it still lists.
 func (u *Upstream) Reconfigure(config Config) {
 	u.CloseLinksExcept(config.Parents)
-	if config.StoreGeneration > u.head.Succession.Generation {
-		u.CloseLinksExcept(nil)
-	}
 	if !slices.Equal(config.Parents, u.config.Parents) {
 		u.standbys.reset(len(config.Parents), errReconfigured)
 	}

@@ -46,7 +46,7 @@ type Config struct {
 	// Members lists the members in the cluster file, this one included. Bootstrap makes them the
 	// first membership. Later they only supply its addresses, and say whom an empty member asks first.
 	Members []Peer
-	// StoreGeneration is that of the cluster file. A bootstrap gives it to its store, and the member serves no lower one.
+	// StoreGeneration is that of the cluster file. The member serves no lower one.
 	StoreGeneration uint64
 	// DialAddresses overrides, by name, the addresses at which this member dials its peers.
 	DialAddresses map[string]string
@@ -68,7 +68,7 @@ type Config struct {
 	GetExpiry func() kv.Expiry
 	// Memory defaults to UnlimitedMemory.
 	Memory Memory
-	// ReadWallClock defaults to time.Now. It only chooses the first version of a store.
+	// ReadWallClock defaults to time.Now. It only chooses the first version of a store, and the generation of a bootstrap.
 	ReadWallClock func() time.Time
 
 	// TickInterval is the heartbeat interval. The election timeout is 8 to 16 ticks.

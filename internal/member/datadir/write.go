@@ -21,7 +21,7 @@ import (
 	"holloway.example/rootcast/internal/wire"
 )
 
-// CreateStore writes machine as the first checkpoint of a store. Unless isProvisional,
+// CreateStore writes machine as the first checkpoint of a store of config.StoreGeneration. Unless isProvisional,
 // it creates the witness, so the store ID must be one under which no member has voted.
 func CreateStore(config *base.Config, machine *statemachine.Machine, isProvisional bool) (apply.Replicated, error) {
 	return createStore(config, machine, isProvisional, rejoin.State{Store: machine.State().Store, Generation: config.StoreGeneration})
@@ -37,9 +37,9 @@ func createStore(config *base.Config, machine *statemachine.Machine, isProvision
 	initial := apply.Captured{State: state, Index: state.Index, Term: rejoin.InitialTerm, Members: membership.New(config.Members)}
 	hardState := &raftpb.HardState{Commit: new(initial.Index)}
 	if isProvisional {
-		hash := sha256.Sum256(binary.AppendUvarint(slices.Concat(state.Digest[:], initial.Members.Encode()), recovery.Generation))
+		hash := sha256.Sum256(slices.Concat(state.Digest[:], initial.Members.Encode()))
 		recovery.Store = max(1, kv.StoreID(binary.LittleEndian.Uint64(hash[:])))
-		recovery.Bootstrap = rejoin.Bootstrap{Hash: recovery.Store, Nonce: config.Random.Uint64()}
+		recovery.Bootstrap = rejoin.Bootstrap{Hash: recovery.Store, Nonce: config.Random.Uint64(), Generation: recovery.Generation}
 	} else {
 		hardState.Term = new(initial.Term)
 	}
@@ -110,9 +110,9 @@ func recordRollback(config *base.Config, store *storage.Store) error {
 }
 
 // discardLog closes store, unless it is nil, and empties the data directory for the store next. It retains the
-// files of a log for the operator, and after a forced recovery also those that could not be opened.
+// files of a log for the operator, and after a restore or a forced recovery also those that could not be opened.
 func discardLog(config *base.Config, store *storage.Store, next *rejoin.State) error {
-	shouldRetain := next.Generation > 0
+	shouldRetain := next.OriginTerm > 0
 	if store != nil {
 		disk, err := Describe(store)
 		shouldRetain = err != nil || disk.HasLog()

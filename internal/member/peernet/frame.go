@@ -205,7 +205,7 @@ type Announcement struct {
 	Members      []byte // empty unless confirmed
 	AppliedIndex uint64
 	Generation   uint64
-	// IsCurrent means that the sender's cluster file names Generation, or that the sender's process has served Store.
+	// IsCurrent means that the sender's cluster file names Generation, or that the sender's process has served the restored or forced Store.
 	IsCurrent bool
 }
 

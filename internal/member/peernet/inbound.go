@@ -157,7 +157,7 @@ func (p *Inbound) logStoreMismatch(peer *Announcement) {
 	switch own := p.network.BuildAnnouncement(); {
 	case peer.Store == own.Store || min(peer.Store, own.Store) == 0 || isProvisional(own) != isProvisional(peer):
 	case isProvisional(own):
-		p.network.Logger.Error("peer was bootstrapped with other members, another quota, store_id, store_generation or certificate authority, or another release, so no store can start; "+
+		p.network.Logger.Error("peer was bootstrapped with other members, another quota, store_id or certificate authority, or another release, so no store can start; "+
 			"empty the data directories, and bootstrap all members from one cluster file", "peer", p.name)
 	default:
 		p.network.Logger.Warn("peer belongs to another store", "peer", p.name,

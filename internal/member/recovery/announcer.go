@@ -47,9 +47,10 @@ type announcer struct {
 }
 
 // holdsCurrentStore tells a store that is in use from the disk of a trial, or of an interrupted restore or forced recovery.
+// Serving shows that only after those two commands: a bootstrap does not check which machines it omits.
 func (a *announcer) holdsCurrentStore() bool {
 	durable := &a.disk.Durable
-	return durable.HasLog() && (durable.Generation == a.Config.StoreGeneration || durable.Store == a.servedStore)
+	return durable.HasLog() && (durable.Generation == a.Config.StoreGeneration || durable.Store == a.servedStore && durable.OriginTerm > 0)
 }
 
 func (a *announcer) buildAnnouncement() *peernet.Announcement {

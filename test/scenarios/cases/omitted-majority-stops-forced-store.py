@@ -42,7 +42,7 @@ with Deployment("kv1", "kv2", "kv3") as store, Deployment("kv2") as new:
     for flags, expected in (
         ((), "--stopped kv2"),
         (("--stopped", "kv2"), "issued new credentials for kv2"),
-        (("--stopped", "kv2"), f"kv1 holds store {old_store_id}"),
+        ((), f"kv1 holds store {old_store_id}"),
     ):
         status, output = store.run_admin("member", "force-recover", *flags)
         check_condition(status == 2 and expected in output, f"force-recover {flags} exited with {status}: {output}")

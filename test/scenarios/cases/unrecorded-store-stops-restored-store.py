@@ -53,7 +53,7 @@ with Deployment("kv1", "kv2", "kv3") as store, Deployment("kv1", "kv2", "kv3") a
         check_condition(status == 2 and expected in output, f"restore {flags} exited with status {status}: {output}")
     store.signal_nodes(signal.SIGHUP, kv2, kv3)
     time.sleep(1)
-    require_success(store.run_admin("restore", store.directory + "/backup", "--stopped", "kv2,kv3"))
+    require_success(store.run_admin("restore", store.directory + "/backup"))
     store_id = require_success(store.run_client(0, "put", "job/state", "2", timeout="20s")).split(".")[0]
 
     store.kill_nodes(kv1)
