@@ -38,7 +38,7 @@ no member counts as replaced unless a later store has committed, and none runs a
 | Bounds, with 3 members | States |
 |---|---|
 | 1 reboot, 1 disk loss, 1 election, 1 forced recovery | 3,230,937 |
-| 1 reboot, 1 election, 2 forced recoveries, 1 new file | 1,298,329 |
+| 1 reboot, 1 election, 2 forced recoveries, 1 new file | 1,311,125 |
 | 1 restore, 1 disk loss, 1 election, 1 forced recovery, 1 new file | 661,498 |
 | 1 restore, 1 bootstrap, 1 election, 1 forced recovery, 1 new file | 154,196 |
 
@@ -57,6 +57,7 @@ Tests on real processes, with a cluster file for each machine, found these in th
   With equal generations, a broker returned to the first store. Each voter now proposes a generation from its clock, and the store takes the highest. Such a store stops no
   member unless a file names it, because a bootstrap does not check which machines it omits. Seconds became milliseconds, because a restore can follow within one.
 - A starting broker also required most members of its file, and so refused the store that it had followed until its restart. Only a broker that has a store to lose requires that now.
+- A forced recovery refused beside a majority of another store. That blocked its own repetition if the interrupted attempt had the longest log. The selection makes that refusal needless.
 - A reload closed a broker's links, but left it answering from the replaced store.
 - `--stopped` skipped a name that had any denial, so that the command could be repeated. It then denied nothing for a name that was replaced twice. It also changed the file beside a leader.
 

@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 
 	"github.com/spf13/cobra"
@@ -27,9 +28,10 @@ Open barrier rounds are aborted.`,
 		Args:    requireArguments(1, 1),
 	}
 	configureAdminCommand(command, defaultBackupTimeout, func(ctx context.Context, admin *adminclient.Client, arguments []string) error {
-		return readBackupFile(arguments[0], "Restoring", command.ErrOrStderr(), func(reader *backup.Reader) error {
-			if err := excludeOmittedMembers(ctx, command, admin, stoppedNames); err != nil {
-				return err
+		var refusal error // It is not about the file.
+		err := readBackupFile(arguments[0], "Restoring", command.ErrOrStderr(), func(reader *backup.Reader) error {
+			if refusal = excludeOmittedMembers(ctx, command, admin, stoppedNames); refusal != nil {
+				return refusal
 			}
 			store := config.NewStoreID()
 			token, generation, err := admin.RestoreBackup(ctx, reader, store, func() {
@@ -41,6 +43,7 @@ Open barrier rounds are aborted.`,
 			completeReplacement(ctx, command, admin, token.Store, generation)
 			return printToken(command, token)
 		})
+		return cmp.Or(refusal, err)
 	})
 	addStoppedFlag(command, &stoppedNames)
 	return command

@@ -70,10 +70,6 @@ func (m *Machine) checkForce(disk Disk, request ForceRequest) error {
 	case !m.IsReplaced() && m.hasQuorum(func(Disk) bool { return true }):
 		return errors.New("enough members answer for automatic recovery")
 	}
-	if other, isFound := m.findMajorityStore(); isFound && other.Store != disk.Store && request.Selection.Includes(Origin{other.Store, other.Generation}) {
-		return fmt.Errorf("a majority of the voters holds store %v, and this member holds store %v; "+
-			"restart the holders of the obsolete one with empty data directories", other.Store, disk.Store)
-	}
 	answerCount := 1
 	for index, voter := range m.config.Voters {
 		a := m.answers[index]

@@ -89,3 +89,16 @@ func TestAnswerOfRelease080HasGenerationZero(t *testing.T) {
 		t.Errorf("decoded %+v, %v; expected %+v", message.Disk, err, expected)
 	}
 }
+
+// The attempt has the longest log, and the other two voters cannot recover without a third answer from their store.
+func TestInterruptedForcedRecoveryIsRepeatedBesideMajorityOfItsOrigin(t *testing.T) {
+	origin, attempt := buildDisk(1, 4), buildDisk(2, 5)
+	attempt.Origin, attempt.OriginTerm = origin.FindOrigin(), origin.Last.Term
+	attempt.Last.Index++
+	m := newTestMachine(1, attempt)
+	m.Receive(attempt, 2, buildAnswer(origin))
+	m.Receive(attempt, 3, buildAnswer(origin))
+	if _, err := m.ForceRecover(attempt, ForceRequest{NewStore: 3}); err != nil {
+		t.Error(err)
+	}
+}

@@ -133,7 +133,7 @@ func TestForceRecoverRefusals(t *testing.T) {
 		"Raft ID 2 has a more recent log": {testDisk, []Disk{better}},
 		"no log":                          {Disk{}, []Disk{testDisk}},
 		"automatic recovery":              {testDisk, []Disk{testDisk, testDisk}},
-		"majority of the voters holds":    {testDisk, []Disk{unrelated, unrelated}},
+		"not known to be the current one": {testDisk, []Disk{unrelated, unrelated}},
 	} {
 		m := newTestMachine(1, test.own)
 		for index, disk := range test.peers {

@@ -182,7 +182,7 @@ func (m *model) runWithoutFaults(connected uint8, isKnownLive func() bool) bool 
 }
 
 // wipeOrphans empties the members that an interrupted forced recovery left outside the majority's
-// store, as the error of ForceRecover tells the operator to. It reports whether there were any.
+// store, as the runbook tells the operator to. It reports whether there were any.
 func (m *model) wipeOrphans() (hasWiped bool) {
 	for index := range m.memberCount {
 		majority, isFound := m.loadMachine(index).findMajorityStore()
