@@ -63,3 +63,5 @@ A needless refusal remains for a busy store that 0.4.0 or 0.5.0 bootstrapped, or
   Eleven more gave 23.5 and 23.4 ms: the frame only shifts the random stream.
 - The refusal of a parent was missing from the log, because a broker logs failed dials only in its first pass without a parent. It has its own message now.
   An old broker has the same rule, so its refusal is certain only in its parent's log.
+- A new leader whose log had an unapplied rise to 6 took the store for an old one, and raised it to 7 beside members of 0.8.0, which exited.
+  It now decides only after it has applied an entry of its own term.

@@ -19,6 +19,9 @@ func (s *Supervisor) proposeStart() {
 	first := kv.Token{Store: s.applied.Snapshot.Store, Version: kv.ComputeFirstVersion(s.Config.ReadWallClock())}
 	var batch []byte
 	if s.applied.Snapshot.Level < statemachine.OldestServingLevel {
+		if !s.Node.HasAppliedTerm() {
+			return // The log may already have a rise, after which members of release 0.8.0 serve.
+		}
 		batch = s.applied.Snapshot.AppendRise(batch, statemachine.NewestLevel, s.Config.TreeSeed)
 		if durable := &s.disk.Durable; durable.Generation == 0 || durable.Origin.Store == durable.Store {
 			first.Version = 0 // The store has replaced no other, or its restore has skipped their versions.
