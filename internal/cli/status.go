@@ -178,7 +178,7 @@ func formatMemory(usage kv.MemoryUsage) string {
 	if !usage.Limit.IsSet() {
 		return ""
 	}
-	return fmt.Sprintf("memory\t%d of %d MiB for keys and values, %d of %d MiB for leases and TTLs\nsmallest voter\t%s\n",
+	return fmt.Sprintf("memory\t%d of %d MiB for keys and values, %d of %d MiB for leases and TTLs\nmemory limit\t%s\n",
 		usage.UsedBytes>>20, usage.Limit.QuotaBytes>>20, usage.LeaseBytes>>20, usage.Limit.LeaseQuotaBytes>>20, usage.Limit)
 }
 
