@@ -32,7 +32,8 @@ and a PMIx program after one that fetched another node's data without a collecti
   With `async_modex` alone, Open MPI 4 collects data in the background and can read the old copy first: three programs in turn crashed, hung or passed, and crashed on 0.8.0 too.
   No request shows that mode, so the launcher reads the environment of a later program's first client. That mode is not detected if only a parameter file sets it.
   The same rules refuse a later PMIx program that is not MPI and collects no data.
-- OpenPMIx reports a lost client after 1 s, so that refusal takes as long.
+- OpenPMIx reports a lost client after 1 s. Waiting for that let a short program finish on one rank and be killed on another, on a loaded machine.
+  So at a rank's second connection, the launcher also compares its count of active clients with the processes that still hold their sockets.
 - A PMIx program that is not dumpable hides its descriptors, and waits until the grace period ends.
 - An MPICH 5 program that survives SIGTERM, is joined by a late peer and then exits without `finalize` also causes a refusal.
 - Launchers of 0.8.0 ignore `pmi/refusal`.

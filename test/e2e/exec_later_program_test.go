@@ -41,6 +41,7 @@ func TestProgramAfterPreemptedOne(t *testing.T) {
 		{"Open MPI 4 running", openMPI4, `export PMIX_MCA_gds=hash; "$0" solve; `, 1, 137},
 		{"Open MPI 5 running", openMPI5, `"$0" solve; `, 1, 137},
 		{"Open MPI 5 skipped", openMPI5, prepare + skipped + delayRank1, 1, 137},
+		{"Open MPI 5 skipped, before the report of the lost client", openMPI5, prepare + skipped, 1, 137},
 		{"Open MPI 5 exited peer", openMPI5, skipped + exitOfRank1, 1, 137},
 		{"Open MPI 5 skipped on another node", openMPI5, skipped + delayRank0 + delayRank0, 2, 137},
 	} {

@@ -17,7 +17,7 @@ import (
 // of size 1. A variable also reaches programs behind scripts and interpreters. Sites do not set "bml", which has one component.
 const openMPIRefusal = "OMPI_MCA_bml=install_rootcast-pmix_to_run_Open_MPI_under_rootcast_exec"
 
-// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts, latestSocket, hasLostClient and reconnectionErr.
+// pmixServer answers the helper's requests. Only the goroutine of serveHelper uses fenceCounts, sockets, activeCount, hasLostClient and reconnectionErr.
 type pmixServer struct {
 	*launcher
 	helper *helperProcess
@@ -30,8 +30,10 @@ type pmixServer struct {
 	// fenceCounts has the number of fences that were started, by fence.groupName.
 	fenceCounts map[string]uint64
 	modex       modexHistory
-	// latestSocket is the ID of the latest messageAccept.
-	latestSocket uint64
+	// sockets has the ID of each messageAccept, in order.
+	sockets []uint64
+	// activeCount is the number of programs that have connected and not finalized. Each holds one of sockets until it dies.
+	activeCount int
 	// hasLostClient is set once a program has disconnected without finalizing.
 	hasLostClient bool
 	// reconnectionErr is set once a rank has connected before its previous program finalized. Alone, that may be two concurrent programs.
@@ -150,7 +152,7 @@ func (s *pmixServer) handleNextMessage() error {
 		s.hasLostClient = true
 		s.checkReconnection()
 	case header.Kind == messageAccept:
-		s.latestSocket = header.ID
+		s.sockets = append(s.sockets, header.ID)
 		if s.processes.HasSentSIGTERM() {
 			s.refusal.addLateSocket(header.ID)
 		}
@@ -159,7 +161,10 @@ func (s *pmixServer) handleNextMessage() error {
 	case header.Kind == messageExport:
 		go s.publishRankData(header, payload)
 	case header.Kind == messageConnect:
+		s.activeCount++
 		if rank.isActive.Swap(true) {
+			// messageLostClient takes 1 s, within which the program could get past MPI_Init.
+			s.hasLostClient = s.hasLostClient || len(s.processes.FindSocketHolders(s.sockets...)) < s.activeCount
 			s.reconnectionErr = fmt.Errorf("a program exited without finalizing PMIx, so the next program of rank %d cannot run: "+
 				"retry with a new \"rootcast exec\"", header.Rank)
 			s.checkReconnection()
@@ -167,6 +172,7 @@ func (s *pmixServer) handleNextMessage() error {
 		rank.isLate.Store(s.processes.HasSentSIGTERM())
 		s.recordConnection(rank)
 	case header.Kind == messageFinalize:
+		s.activeCount--
 		rank.isActive.Store(false)
 		go s.sendReply(header, nil, nil)
 	case header.Kind == messageAbort:

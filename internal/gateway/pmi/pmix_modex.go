@@ -59,7 +59,7 @@ func (h *modexHistory) checkCollection(program int) error {
 // No request shows that, because the fence does collect data.
 func (s *pmixServer) checkAsyncModex(program int) error {
 	if err := s.modex.checkCollection(program); err != nil {
-		for _, process := range s.processes.FindSocketHolders(s.latestSocket) {
+		for _, process := range s.processes.FindSocketHolders(s.sockets[max(len(s.sockets)-1, 0):]...) {
 			if environment, _ := process.Environ(); slices.ContainsFunc(environment, enablesAsyncModex) {
 				return err
 			}
