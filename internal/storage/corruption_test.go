@@ -23,15 +23,36 @@ type corruptionFixture struct {
 	lastFrameOffset   int
 }
 
-func newCorruptionFixture(t *testing.T) corruptionFixture {
+// logShape gives the frames of a corruptionFixture.
+type logShape struct {
+	segmentBytes               int64
+	unpaddedCount, paddedCount int
+}
+
+var logShapes = map[string]logShape{"padded": {3 * pageBytes, 0, 6}, "unpadded": {512, 12, 0}, "upgraded": {3 * pageBytes, 3, 6}}
+
+func runWithEachFixture(t *testing.T, test func(*testing.T, corruptionFixture)) {
+	for name, shape := range logShapes {
+		t.Run(name, func(t *testing.T) {
+			t.Parallel()
+			test(t, newCorruptionFixture(t, shape))
+		})
+	}
+}
+
+func newCorruptionFixture(t *testing.T, shape logShape) corruptionFixture {
 	f := corruptionFixture{dataFS: vfs.NewCrashableMem(), witnessFS: vfs.NewCrashableMem(), files: map[string][]byte{}}
 	options := newOptions(f.dataFS, f.witnessFS)
-	options.SegmentBytes = 3 * pageBytes
+	options.SegmentBytes = shape.segmentBytes
 	s, _ := createStore(t, options)
 	for _, texts := range []string{"head shared replaced", "head new shared"} {
 		requireNoError(t, commitParts(s, texts))
 	}
-	for index := range 6 {
+	for range shape.unpaddedCount {
+		f.lastFrameOffset = int(s.log.tailOffset)
+		appendUnpadded(t, s, new(model), 1)
+	}
+	for index := range shape.paddedCount {
 		f.lastFrameOffset = int(s.log.tailOffset)
 		requireNoError(t, appendText(s, fmt.Sprint("value ", index)))
 	}
@@ -60,8 +81,9 @@ func (f corruptionFixture) openModified(t *testing.T, name string, content []byt
 	return openModel(options)
 }
 
-func TestBitFlipInEveryByte(t *testing.T) {
-	f := newCorruptionFixture(t)
+func TestBitFlipInEveryByte(t *testing.T) { runWithEachFixture(t, checkBitFlips) }
+
+func checkBitFlips(t *testing.T, f corruptionFixture) {
 	withoutLastEntry := f.expected
 	withoutLastEntry.entries = f.expected.entries[:len(f.expected.entries)-1]
 	for name, original := range f.files {
@@ -82,8 +104,9 @@ func TestBitFlipInEveryByte(t *testing.T) {
 	}
 }
 
-func TestTruncatedOrMissingFile(t *testing.T) {
-	f := newCorruptionFixture(t)
+func TestTruncatedOrMissingFile(t *testing.T) { runWithEachFixture(t, checkTruncations) }
+
+func checkTruncations(t *testing.T, f corruptionFixture) {
 	for name, original := range f.files {
 		_, _, err := f.openModified(t, name, nil)
 		requireError(t, err, ErrCorrupt)
@@ -94,8 +117,9 @@ func TestTruncatedOrMissingFile(t *testing.T) {
 	}
 }
 
-func TestZeroedRangeInLog(t *testing.T) {
-	f := newCorruptionFixture(t)
+func TestZeroedRangeInLog(t *testing.T) { runWithEachFixture(t, checkZeroedRanges) }
+
+func checkZeroedRanges(t *testing.T, f corruptionFixture) {
 	for number := range uint64(3) {
 		name := formatFileName(segmentPrefix, 2+number)
 		content := bytes.Clone(f.files[name])
@@ -110,7 +134,7 @@ func TestZeroedRangeInLog(t *testing.T) {
 }
 
 func TestNewerFormat(t *testing.T) {
-	f := newCorruptionFixture(t)
+	f := newCorruptionFixture(t, logShapes["padded"])
 	content := bytes.Clone(f.files[manifestName])
 	end := len(content) - checksumBytes
 	binary.LittleEndian.PutUint32(content[magicBytes:], formatVersion+1)
@@ -120,7 +144,7 @@ func TestNewerFormat(t *testing.T) {
 }
 
 func TestSubstitutedCheckpoint(t *testing.T) {
-	f := newCorruptionFixture(t)
+	f := newCorruptionFixture(t, logShapes["padded"])
 	content := encodeStream(t, newInfo(1, 1), [][]byte{[]byte("same")})
 	for name := range f.files {
 		if strings.HasPrefix(name, checkpointPrefix) {

@@ -33,7 +33,7 @@ func requireRecovery(t *testing.T, options Options, description string, candidat
 }
 
 func TestCrashAtEveryOperation(t *testing.T) {
-	for seed := range uint64(9) {
+	for seed := range uint64(15) {
 		t.Run(fmt.Sprint("seed=", seed), func(t *testing.T) {
 			t.Parallel()
 			dataFS, witnessFS := vfs.NewCrashableMem(), vfs.NewCrashableMem()
@@ -53,6 +53,13 @@ func TestCrashAtEveryOperation(t *testing.T) {
 				return nil
 			}
 			s, m := createStore(t, wrapOptions(dataFS, witnessFS, checkCrash))
+			if seed >= 9 {
+				// The first write upgrades the manifest, within a segment or at its end.
+				appendUnpadded(t, s, &m, []int{3, 200}[seed%2])
+				if seed >= 13 {
+					s.ExcludeEarlierReleases()
+				}
+			}
 			generator := newWorkload(seed)
 			for stepIndex := range 60 {
 				if seed >= 6 && stepIndex == 10 {
@@ -74,7 +81,7 @@ func TestCrashAtEveryOperation(t *testing.T) {
 // Each failure is followed by a reopen that may itself fail, and then by a power
 // loss, which exposes anything that the reopen trusted without syncing it.
 func TestRecoveryAfterWriteErrors(t *testing.T) {
-	for seed := range uint64(30) {
+	for seed := range uint64(60) {
 		dataFS, witnessFS := vfs.NewCrashableMem(), vfs.NewCrashableMem()
 		generator, failurePeriod := newWorkload(seed), 0
 		options := wrapOptions(dataFS, witnessFS, func(errorfs.Op) error {
@@ -84,6 +91,9 @@ func TestRecoveryAfterWriteErrors(t *testing.T) {
 			return nil
 		})
 		s, m := createStore(t, options)
+		if seed >= 30 {
+			appendUnpadded(t, s, &m, 3)
+		}
 		failurePeriod = 40
 		failureCount := 0
 		for stepIndex := range 150 {

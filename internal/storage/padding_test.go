@@ -7,16 +7,39 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
+	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/event/simulated"
 )
 
+// appendUnpadded writes count frames under manifest version 1, as releases up to 0.4.0 did. s must have no padded frame, and m is its model.
+func appendUnpadded(t *testing.T, s *Store, m *model, count int) {
+	t.Helper()
+	manifest, err := s.directory.readManifest()
+	requireNoError(t, err)
+	manifest.Version, s.log.version = initialFormatVersion, initialFormatVersion
+	requireNoError(t, s.directory.writeManifest(manifest))
+	for range count {
+		entry := &raftpb.Entry{Term: new(uint64(1)), Index: new(s.LastIndex() + 1), Type: raftpb.EntryNormal.Enum(), Data: []byte("unpadded")}
+		frame := encodeFrame(nil, frameState{HardState: s.hardState}, []*raftpb.Entry{entry})
+		if s.log.tailOffset+int64(len(frame))+maxSealBytes > s.log.tail.Bytes {
+			requireNoError(t, s.rotateSegment(s.log, int64(len(frame))+maxSealBytes))
+		}
+		requireNoError(t, s.writeFrame(s.log, frame))
+		m.entries = append(m.entries, entry)
+	}
+	if s.log.tailOffset%pageBytes == 0 {
+		t.Fatalf("the log ends at offset %d, expected the inside of a page", s.log.tailOffset)
+	}
+}
+
 // Power fails at a random sync of a segment, including that of Open. The witness is lost with it.
 func TestGarbledPageLosesNoAcknowledgedFrame(t *testing.T) {
 	world := simulated.NewWorld(1)
 	disk := world.NewDisk()
-	s, _ := createStore(t, newOptions(disk.Mount(world.NewProcess(event.Peer{Name: "creator"})), vfs.NewMem()))
+	s, m := createStore(t, newOptions(disk.Mount(world.NewProcess(event.Peer{Name: "creator"})), vfs.NewMem()))
+	appendUnpadded(t, s, &m, 1)
 	requireNoError(t, appendText(s, "padded"))
 	acknowledgedIndex := s.LastIndex()
 	for range 200 {
