@@ -21,5 +21,9 @@ with Cluster("--members", "1", "--brokers", "3", "--fanout", "2", executable=PRE
     live_rank = cluster.start_client(1, *arguments, "--rank", "1")
     cluster.executable = PREVIOUS
     cluster.start_client(0, *arguments, "--rank", "0")
-    check_condition(live_rank.wait() != 0, "the barrier completed with an arrival through the relay of release 0.6.0")
+    message = live_rank.communicate()[1].strip()
+    check_condition(
+        live_rank.returncode != 0 and message.endswith("timed out; missing ranks: 0"),
+        f"rank 1 exited with status {live_rank.returncode}: {message!r}; expected a timeout that names rank 0",
+    )
 exit_with_result("the relay was refused, and carried no arrival")
