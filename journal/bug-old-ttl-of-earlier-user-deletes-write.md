@@ -15,4 +15,4 @@
 
 A record does not tell a put from an append. So the result is wrong if another user appended under 0.3.0, and remains a guess if full access wrote last.
 A store that left level 2 under 0.4.0 to 0.6.0 has TTLs that look recorded. Such a TTL lasts at most 49 days, and a put or a delete removes it.
-See `test/known-issues/cases/old-ttl-of-unrecorded-user-deletes-write.py`.
+See `test/scenarios/cases/old-ttl-of-unrecorded-user-deletes-write.py`.

@@ -1,9 +1,9 @@
-# A TTL whose user release 0.3.0 did not record deletes a write (open)
+# A TTL whose user release 0.3.0 did not record deletes a write
 
 - **Found by:** models testing upgrades. It is what two fixes have left.
 - **Symptom:** Under 0.3.0, one user sets a TTL, its prefix passes to a second user, and that one appends to the key. After the upgrade, the TTL still deletes the second user's appends.
 - **Cause:** Feature level 2 records no user with a TTL, so the rise of the level infers one. A store that rose under 0.4.0 to 0.6.0 does not even mark its TTLs as inferred.
-- **Test:** `test/known-issues/cases/old-ttl-of-unrecorded-user-deletes-write.py`.
+- **Test:** `test/scenarios/cases/old-ttl-of-unrecorded-user-deletes-write.py`.
 
 ## Attempts
 
@@ -25,3 +25,4 @@ So any rule over the replicated state fails in one of them. These were rejected 
 | Do either only if another user has committed, or the policy has changed | Neither fact names a prefix, so both hold in any store with several jobs |
 | Detect an add by the sums in its record | They do not name their keys, and an append has none |
 | The leader searches its log for the put | The log reaches back only to the previous checkpoint, and a TTL lasts up to 49 days |
+- **Fix:** [oldest-release.md](oldest-release.md).

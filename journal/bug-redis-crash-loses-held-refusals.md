@@ -3,7 +3,7 @@
 - **Found by:** a model testing the Redis gateway. It is the remainder of the [same bug at a stop](bug-redis-restart-loses-held-refusals.md). 0.6.0 had written the refusals of a short pipeline.
 - **Symptom:** a program issued a barrier and 200 `SET`s, and computed while the broker was killed. It got `BARRIERABORTED`, and all writes were applied.
 - **Cause:** the failure is in the socket, and the refusals are only in the broker's memory. Without the hold, writes [pass a failure](bug-redis-small-writes-pass-failure.md) with no fault at all.
-- **Test:** the case `redis-crash-loses-held-refusals` in test/known-issues, which is expected to fail.
+- **Test:** the case `redis-crash-loses-held-refusals` in test/scenarios.
 
 ## Failed attempts
 

@@ -5,5 +5,5 @@
 - **Cause:** `backlog` assumes the kernel's default size. The gateway's descriptor does not show the size at the client's end.
 - **Failed attempt:** a threshold of 4 KiB, because a few writes fill the smallest buffer. The case passed, but after one failure, 200 of 200 steady pipelines of 20 kB [stayed refused](bug-redis-large-pipelines-stay-refused.md).
 - **Rejected:** reading the client's size with `sock_diag`. The broker's unit does not allow `AF_NETLINK`, and that interface omits other network namespaces.
-- **Test:** the case `redis-small-send-buffer-passes-failure` in test/known-issues, which is expected to fail.
+- **Test:** the case `redis-small-send-buffer-passes-failure` in test/scenarios.
 - **Fixed in 0.9.0:** see [failed pipelines](redis-failed-pipelines.md).

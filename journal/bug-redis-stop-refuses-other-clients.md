@@ -5,5 +5,5 @@
 - **Cause:** `Gateway.Close` removes the socket, cancels barriers and closes idle connections before it waits for the slowest connection.
 - **Rejected without a trial:** a shorter drain, which would again apply writes twice.
 - **Not tried, for lack of time:** closing the other connections and the listener only after the drain. They can start writes meanwhile, so their input would have to be suspended.
-- **Test:** the case `redis-stop-refuses-other-clients` in test/known-issues, which is expected to fail.
+- **Test:** the case `redis-stop-refuses-other-clients` in test/scenarios.
 - **Fixed in 0.9.0:** see [failed pipelines](redis-failed-pipelines.md).

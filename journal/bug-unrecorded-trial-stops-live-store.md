@@ -1,10 +1,10 @@
-# A trial restore of which nothing has a record stops the live store (open)
+# A trial restore of which nothing has a record stops the live store
 
 - **Found by:** models testing restores on real processes. It is what two fixes have left.
 - **Symptom:** Two machines of a trial are emptied, rebooted and added to the live store, after `stores.log` was lost. The third starts with its trial directory, and both stop.
 - **Cause:** The trial's lineage has the live store as replaced, and its member list has both names. Only a record made by `member add` shows that they moved the other way.
   There is none if the command finds no trace of the trial, or runs below feature level 6. It does not match a trial that was force-recovered twice since.
-- **Test:** `test/known-issues/cases/unrecorded-trial-stops-live-store.py`.
+- **Test:** `test/scenarios/cases/unrecorded-trial-stops-live-store.py`.
 
 ## Attempts
 
@@ -25,3 +25,4 @@ In that history they must stop, or they acknowledge commits that are lost. Stopp
 | Compare the time of the addition with the trial's first version | A wrong clock would turn a stop into lost commits, and no release sends that version in a ping |
 | Keep every origin in the lineage | It covers only repeated forced recoveries of a trial, and changes pings that omitted machines of earlier releases must parse |
 | A flag of `restore` that marks a trial | It helps only an operator who uses it, as emptying the trial's directories does |
+- **Fix:** [store-generations.md](store-generations.md).
