@@ -81,4 +81,7 @@ One run each, with release 6.4. Release 4.7 gave nearly the same results on the 
 The last row is inherent: those are the bytes of one long pipeline, which is why 0.8.0 applied writes in the first row. Sending the end line after the proof was rejected without a trial:
 a pipeline that the program issues between the proof and its read of the line is split, and its tail is applied on the next connection.
 
+A stop used to close the connection of a waiting barrier, so that its client would resend. node-redis sent only its unsent commands, and 760 of 1,000 writes passed the barrier. It now gets `TRYAGAIN`, and the stop waits for its queue.
+A crash still does that. Four tasks that keep reading values of 300 kB overflow the withheld replies, and keep that connection's writes refused.
+
 A node-redis that sends no name looks like an ioredis that sends none, and they need opposite treatment. Unnamed clients get the line, because ioredis would otherwise resend refused writes after a crash or an eviction. That remains an open bug.

@@ -111,7 +111,7 @@ func (c *connection) serve() {
 		for c.socket.mayHaveInput && !c.isClosing {
 			c.serveInput()
 		}
-		if c.isClosing || c.gateway.isStopping() && !c.hasPartialCommand() && !c.transaction.isActive() {
+		if c.isClosing || c.gateway.isStopping() && c.isDrained() {
 			c.close()
 			return
 		}
@@ -300,9 +300,14 @@ func (c *connection) runBlocking(lifetime context.Context, timeout time.Duration
 	c.startTimeout() // the client chose this wait, so the commands behind it keep their timeout
 	c.isCurrent = false
 	c.isClosing = c.socket.pollHangup() || c.isClosing
-	if err != nil && c.gateway.isStopping() {
+	switch {
+	case err == nil:
+	case c.gateway.isStopping() && c.isNodeRedis():
+		// After a close it would not resend this command, but would send its unsent ones.
+		return kv.Errorf(kv.CodeUnavailable, "the broker is stopping: %v", err)
+	case c.gateway.isStopping():
 		c.endReplies() // a client resends after a closed connection, and gives up after an error
-	} else if err != nil && errors.Is(ctx.Err(), context.Canceled) {
+	case errors.Is(ctx.Err(), context.Canceled):
 		c.cancelCommands()
 	}
 	return err

@@ -31,6 +31,12 @@ func (c *connection) stopServing() {
 	time.AfterFunc(stopDrainTimeout, c.interruptCommands)
 }
 
+// isDrained reports whether a stop may close the connection, whose complete commands have been answered.
+func (c *connection) isDrained() bool {
+	hasFailedInput := c.output.withheld.isActive || c.socket.guard.isArmed.Load() && c.socket.hasUnreadInput()
+	return !hasFailedInput && !c.hasPartialCommand() && !c.transaction.isActive()
+}
+
 // interruptCommands ends the commands after the write in progress. It is safe for concurrent use.
 func (c *connection) interruptCommands() {
 	c.isInterrupted.Store(true)
