@@ -14,8 +14,9 @@ import (
 var thresholdValueSizes = []int{511, 512, 2047, 2048, 2049, 16 << 10, 16<<10 + 1, 65_000, 64<<10 + 1, 255 << 10, 257 << 10}
 
 // checkMixedPipeline reads each key in the pipeline that writes it, and reads no reply before it has sent every command.
-// With mayFail, it checks a key's replies up to the first error. It returns the number of keys without an error.
-func (c *respConnection) checkMixedPipeline(prefix string, valueBytes int, mayFail bool) (checkedCount int) {
+// With mayFail, it checks a key's replies up to the first error. It returns the number of keys without an error,
+// and whether the connection may have ended.
+func (c *respConnection) checkMixedPipeline(prefix string, valueBytes int, mayFail bool) (checkedCount int, hasAnyFailure bool) {
 	c.t.Helper()
 	var commands, expectedReplies []string
 	keyCount := max(3, 100_000/valueBytes)
@@ -30,8 +31,12 @@ func (c *respConnection) checkMixedPipeline(prefix string, valueBytes int, mayFa
 	for start := 0; start < len(commands); start += commandsPerKey {
 		hasFailed := false
 		for index := start; index < start+commandsPerKey; index++ {
+			if hasAnyFailure && c.hasEndLine() {
+				return checkedCount, true
+			}
 			reply := c.readReply()
 			hasFailed = hasFailed || mayFail && (strings.HasPrefix(reply, "-TRYAGAIN") || strings.HasPrefix(reply, "-OUTCOMEUNKNOWN"))
+			hasAnyFailure = hasAnyFailure || hasFailed
 			if !hasFailed && reply != expectedReplies[index] {
 				c.t.Fatalf("%.60q gave %.200q, expected %.200q", commands[index], reply, expectedReplies[index])
 			}
@@ -40,7 +45,15 @@ func (c *respConnection) checkMixedPipeline(prefix string, valueBytes int, mayFa
 			checkedCount++
 		}
 	}
-	return checkedCount
+	return checkedCount, hasAnyFailure
+}
+
+// hasEndLine waits for the next reply, and leaves it unread.
+func (c *respConnection) hasEndLine() bool {
+	c.t.Helper()
+	start, err := c.reader.Peek(len("+OK\r"))
+	requireNoError(c.t, err)
+	return start[0] == '?' || string(start) == "*1\r "
 }
 
 func TestRedisPipelineReadsItsOwnWrites(t *testing.T) {
@@ -63,7 +76,7 @@ func TestRedisPipelineChecksQuotaForEachCommand(t *testing.T) {
 
 func TestRedisMixedPipelinesUnderFaults(t *testing.T) {
 	f := startFixture(t, addLongRESPTimeout(describeSmallTree()))
-	const connectionCount = 3
+	const connectionCount = 4
 	var checkedCount atomic.Int64
 	// Each fault starts while the connections, which share the gateway's buffers, have pipelines in flight.
 	for round, selectNode := range []func() *devcluster.Node{f.FindLeader, func() *devcluster.Node { return f.getBroker(1) }} {
@@ -73,10 +86,19 @@ func TestRedisMixedPipelinesUnderFaults(t *testing.T) {
 				defer func() { finished <- struct{}{} }()
 				t.Run(fmt.Sprint(node.Name, "/", index), func(t *testing.T) {
 					started <- struct{}{}
-					connection := f.newSubtestFixture(t).dialAsGoRedis(2)
+					f, isNamed := f.newSubtestFixture(t), index == 0
+					dial := f.dialRESP
+					if isNamed {
+						dial = f.dialAsGoRedis
+					}
+					connection := dial(2)
 					for position := range thresholdValueSizes {
 						valueBytes := thresholdValueSizes[(position+3*index)%len(thresholdValueSizes)]
-						checkedCount.Add(int64(connection.checkMixedPipeline(fmt.Sprint(round, "/", index), valueBytes, true)))
+						count, hasFailed := connection.checkMixedPipeline(fmt.Sprint(round, "/", index), valueBytes, true)
+						checkedCount.Add(int64(count))
+						if hasFailed && !isNamed {
+							connection = dial(2)
+						}
 					}
 				})
 			}()

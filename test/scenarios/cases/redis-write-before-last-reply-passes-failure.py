@@ -19,9 +19,9 @@ FIRST_READ_BYTES = 0 if "--control" in sys.argv else 90_000
 
 with Cluster("--members", "1", "--brokers", "1") as cluster:
     [broker] = cluster.brokers
-    connection = RedisConnection(broker)
-    connection.run_command("SET", "value", "x" * VALUE_BYTES)
+    RedisConnection(broker).run_command("SET", "value", "x" * VALUE_BYTES)
     for index in range(TRIAL_COUNT):
+        connection = RedisConnection(broker)  # The failure ends it.
         connection.socket.sendall(b"ROOTCAST.BARRIER job/ready/%d 0 2 10\r\nGET value\r\n" % index)
         time.sleep(0.7)
         os.kill(broker["pid"], signal.SIGSTOP)
@@ -32,6 +32,7 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
         connection.reader.read(REPLY_BYTES - FIRST_READ_BYTES)
         os.kill(broker["pid"], signal.SIGCONT)
         connection.reader.readline()
+    time.sleep(0.5)  # The last write would commit meanwhile.
     applied_count = len(cluster.require_success(0, "list", "job/done/").splitlines())
     message = f"{applied_count} of {TRIAL_COUNT} writes behind the aborted barrier were applied"
     check_condition(applied_count == 0, message)
