@@ -49,6 +49,14 @@ func (p *Pipeline) Do(work, done func()) {
 	p.startJobs()
 }
 
+// ClearState gives Applier and Applied the state of an empty log, and then calls done.
+func (p *Pipeline) ClearState(done func()) {
+	p.Do(p.Applier.Clear, func() {
+		p.Applied = p.Applier.DescribeState()
+		done()
+	})
+}
+
 // applyEntries calls done once entries and all earlier ones are published, which may be before it returns.
 func (p *Pipeline) applyEntries(entries []*raftpb.Entry, done func()) {
 	start := 0

@@ -177,7 +177,16 @@ func (d *Directory) Acquire(done func()) {
 
 // Write performs the writes of output, or fails with base.ErrStopped if isCanceled.
 // An output that stops or starts Raft must follow Acquire, and clears IsBusy.
+// One that discards the log first discards the applied state, which must never be attributed to the next store.
 func (d *Directory) Write(output rejoin.Output, raftID uint64, isCanceled bool, done func(rejoin.Disk, error)) {
+	if output.DiscardLog {
+		d.Pipeline.ClearState(func() { d.writeFiles(output, raftID, isCanceled, done) })
+	} else {
+		d.writeFiles(output, raftID, isCanceled, done)
+	}
+}
+
+func (d *Directory) writeFiles(output rejoin.Output, raftID uint64, isCanceled bool, done func(rejoin.Disk, error)) {
 	store, unusable := d.Store, d.unusable
 	var disk rejoin.Disk
 	var err error

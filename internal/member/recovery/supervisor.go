@@ -309,7 +309,7 @@ func (s *Supervisor) finishOutput(output rejoin.Output, disk rejoin.Disk) {
 	}
 	s.disk.Durable = disk
 	s.announcer.updateIdentity()
-	if !output.DiscardLog && output.StopRaft {
+	if output.StopRaft {
 		s.announcer.learnMembership(s.applied.Members) // A forced recovery keeps only the changes in its log.
 	}
 	if output.StartRaft {
