@@ -119,3 +119,9 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 - MPICH 5 ranks with a private `/dev/shm` may wait without a timeout for the next program after a crash (read only).
 - A saturated ioredis process lost a connection in 2 of 5 runs, against 0 of 5 with 0.7.0. That was before the [fix for evictions](bug-redis-eviction-loses-refusals.md).
 - No test covers the term check of `limitRecoveryFloor`. The model checker has a copy of it.
+
+## Open leads of release 0.9.0
+
+- With the leader's output at 300 kB/s, commits of 1 MB on half the brokers timed out in 4 of 4 runs, against 1 of 4 with 0.8.0. The cause was not traced.
+- Under `lease run`, a program behind `script` or `runuser` got two SIGTERMs, and one with 0.8.0. One run each.
+- One run of the slow-link scenarios ended with "the members did not start", and 80 further starts did not repeat it.

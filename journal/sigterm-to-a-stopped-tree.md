@@ -51,3 +51,11 @@ With three copies, stopping about 600 processes that were still starting took 0.
 - A program that always blocks SIGTERM, as for `sigwait`, gets it after all the resumptions. A process in uninterruptible sleep delays the signal by `stopTimeout`.
 - A process that blocks SIGTERM through all resumptions counts as handling it, so what it forks afterwards is a step.
 - Processes that `hidepid` hides below another are not stopped. They get their group's signal, or their own once their parent has exited.
+
+## Cost: SIGCHLD
+
+The stop gives each parent without `SA_NOCLDSTOP` a SIGCHLD, whose handler runs before that of SIGTERM. A test program that reaps with a blocking `wait` there,
+and ends its worker from the SIGTERM handler, then runs until SIGKILL. It works on 0.8.0. The changelog lists this as a break. Two remedies were examined, and not built:
+
+- Leave running the children of a parent that catches SIGCHLD. Shells catch it too, and the race is in their children, so that needs a list of program names.
+- Stop with `PTRACE_INTERRUPT`, which notifies no parent. It needs SIGSTOP as a fallback wherever ptrace is refused, and the reaper's `wait4` could swallow a tracee's pending signal.
