@@ -58,6 +58,11 @@ Tests on real processes, with a cluster file for each machine, found these in th
   member unless a file names it, because a bootstrap does not check which machines it omits. Seconds became milliseconds, because a restore can follow within one.
 - A starting broker also required most members of its file, and so refused the store that it had followed until its restart. Only a broker that has a store to lose requires that now.
 - A forced recovery refused beside a majority of another store. That blocked its own repetition if the interrupted attempt had the longest log. The selection makes that refusal needless.
+- A member kept the applied state of a discarded log until Raft started. As a founder, it announced that log's membership as the new store's, and current voters took themselves for removed.
+  The data directory now clears all applied state before it discards a log. Clearing only the membership would have left the old keys in the status.
+- No file names a bootstrap's generation, so one clock that was ahead outranked a later restore. A backup now holds its store's generation, in a field that earlier releases ignore.
+  For another store's backup, only the clocks remain. A forced recovery therefore no longer takes a generation above the file's for a later store: the model finds in 9 steps that it continued the replaced one,
+  and no violation in 798,618 states now. Strict equality would have refused to repeat an attempt that had elected a leader, so a direct successor counts too.
 - A reload closed a broker's links, but left it answering from the replaced store.
 - `--stopped` skipped a name that had any denial, so that the command could be repeated. It then denied nothing for a name that was replaced twice. It also changed the file beside a leader.
 
@@ -65,6 +70,6 @@ Tests on real processes, with a cluster file for each machine, found these in th
 
 - A member that a trial on a removed voter has stopped needs an ordinary recovery, because the fence is no longer revoked. That takes a trial with the live authority, whose file does not deny that member.
 - A member that has restarted since a recovery stops no omitted machine until it has the new file, or has served again.
-- A denied machine completes no handshake, so it never hears of the new store. If it runs after all, brokers that start with an old file can reach it.
+- A denied machine completes no handshake, so it never hears of the new store. If it runs after all, brokers with an old file can reach it.
 - A member that missed a forced recovery of release 0.8.0 or earlier no longer joins by itself, and needs an empty data directory.
 - Beside a running member of release 0.8.0, both commands refuse.

@@ -30,7 +30,8 @@ func DescribeLog(member kv.MemberStatus) rejoin.Log {
 	end := &member.LogEnd
 	store, _ := strconv.ParseUint(end.OriginStoreID, 16, 64)
 	return rejoin.Log{
-		Origin: rejoin.Origin{Store: kv.StoreID(store), Generation: end.OriginGeneration},
-		Last:   rejoin.Position{Term: end.Term, Index: end.Index},
+		Origin:           rejoin.Origin{Store: kv.StoreID(store), Generation: end.OriginGeneration},
+		ParentGeneration: end.ParentGeneration,
+		Last:             rejoin.Position{Term: end.Term, Index: end.Index},
 	}
 }

@@ -24,7 +24,7 @@ const (
 func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store kv.StoreID, onVerified func()) (kv.Token, uint64, error) {
 	var upload restoreUpload
 	defer upload.close()
-	request, err := c.buildRestoreRequest(ctx, store)
+	request, err := c.buildRestoreRequest(ctx, store, reader.Description.Generation)
 	if err == nil {
 		err = upload.reserveMembers(ctx, c, request)
 	}
@@ -45,12 +45,13 @@ func (c *Client) RestoreBackup(ctx context.Context, reader *backup.Reader, store
 	return kv.Token{Store: store, Version: max(reader.Description.Token.Version, request.FirstVersion)}, request.Generation, nil
 }
 
-func (c *Client) buildRestoreRequest(ctx context.Context, store kv.StoreID) (admin.RestoreRequest, error) {
+// buildRestoreRequest also exceeds backupGeneration, because no cluster file names that of a bootstrap.
+func (c *Client) buildRestoreRequest(ctx context.Context, store kv.StoreID, backupGeneration uint64) (admin.RestoreRequest, error) {
 	request := admin.RestoreRequest{Store: store, Members: map[string]bool{}, FirstVersion: kv.ComputeFirstVersion(time.Now())}
 	for _, target := range c.cluster.Members {
 		request.Members[target.Name] = !target.IsLearner
 	}
-	generation := c.cluster.StoreGeneration
+	generation := max(c.cluster.StoreGeneration, backupGeneration)
 	err := c.visitStartingMembers(ctx, func(target config.Member) error {
 		stream, err := c.openStream(ctx, target, admin.StatusRequest{})
 		if err != nil {

@@ -27,18 +27,20 @@ type Description struct {
 	KeyCount uint64   `json:"key_count"`
 	// DataBytes is the total size of the keys and values.
 	DataBytes uint64 `json:"data_bytes"`
+	// Generation is that of the token's store, which a restore exceeds. Release 0.8.0 and earlier omit and ignore it.
+	Generation uint64 `json:"generation,omitempty"`
 }
 
-func describeState(state *statemachine.State) Description {
+func describeState(state *statemachine.State, generation uint64) Description {
 	return Description{
-		Format: format, Token: kv.Token{Store: state.Store, Version: state.Version},
+		Format: format, Token: kv.Token{Store: state.Store, Version: state.Version}, Generation: generation,
 		RootHash: fmt.Sprintf("%x", state.Tree.Root()), KeyCount: state.Tree.KeyCount(), DataBytes: state.Tree.DataBytes(),
 	}
 }
 
-// NewWriter writes the header of a backup of state. The caller adds the records of state.Export, and calls Finish.
-func NewWriter(output io.Writer, state *statemachine.State) (*storage.StreamWriter, error) {
-	description, err := json.Marshal(describeState(state))
+// NewWriter writes the header of a backup of state, whose store has generation. The caller adds the records of state.Export, and calls Finish.
+func NewWriter(output io.Writer, state *statemachine.State, generation uint64) (*storage.StreamWriter, error) {
+	description, err := json.Marshal(describeState(state, generation))
 	if err != nil {
 		return nil, err
 	}
@@ -111,7 +113,7 @@ func (r *Reader) Verify() error {
 	if err != nil {
 		return err
 	}
-	if actual := describeState(machine.State()); actual != r.Description {
+	if actual := describeState(machine.State(), r.Description.Generation); actual != r.Description {
 		return fmt.Errorf("%w: the records hold %+v, and the header describes %+v", storage.ErrCorrupt, actual, r.Description)
 	}
 	return nil

@@ -24,7 +24,7 @@ func buildState(value string) *statemachine.State {
 func encodeBackup(t *testing.T, described, exported *statemachine.State) []byte {
 	t.Helper()
 	var output bytes.Buffer
-	writer, err := NewWriter(&output, described)
+	writer, err := NewWriter(&output, described, 7)
 	if err := errors.Join(err, exported.Export(writer.Add), writer.Finish()); err != nil {
 		t.Fatal(err)
 	}

@@ -102,4 +102,6 @@ type LogEnd struct {
 	// OriginStoreID and OriginGeneration describe the store that wrote the entry. It differs until StoreID has elected a leader.
 	OriginStoreID    string `json:"origin_store_id,omitempty"`
 	OriginGeneration uint64 `json:"origin_generation,omitempty"`
+	// ParentGeneration is that of the log which a forced recovery continued as StoreID.
+	ParentGeneration uint64 `json:"parent_generation,omitempty"`
 }

@@ -14,23 +14,29 @@ import (
 	"holloway.example/rootcast/internal/storage"
 )
 
+// StoredState is the content of a data directory.
+type StoredState struct {
+	*statemachine.State
+	Generation uint64
+}
+
 // ReadDataDirectory returns the state at the end of the log of a stopped member. As in a forced recovery, that
 // includes the entries that the member did not know to be committed, because clients may have had replies to them.
 // The member's witness stays valid.
-func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *statemachine.State, err error) {
+func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ StoredState, err error) {
 	options := storage.Options{FS: fs, Directory: directory, WitnessFS: vfs.NewMem()}
 	// A lock file of another user would keep a member from using an empty directory.
 	if err := storage.CheckHasData(options); err != nil {
-		return nil, err
+		return StoredState{}, err
 	}
 	store, err := storage.Open(options)
 	if err != nil {
-		return nil, err
+		return StoredState{}, err
 	}
 	defer func() { err = errors.Join(err, store.Close()) }()
 	disk, err := datadir.Describe(store)
 	if err != nil {
-		return nil, err
+		return StoredState{}, err
 	}
 	// Tokens do not order two logs: a deposed leader's can be the longer one.
 	logger.Info("read the end of the log", "term", disk.Last.Term, "index", disk.Last.Index)
@@ -41,7 +47,8 @@ func ReadDataDirectory(fs vfs.FS, directory string, logger *slog.Logger) (_ *sta
 		logger.Warn("the member had not recovered from a lost or rolled-back disk, or its store was replaced, "+advice,
 			"term", disk.Last.Term, "index", disk.Last.Index)
 	}
-	return apply.NewApplier(logger).ReplayWholeLog(store)
+	state, err := apply.NewApplier(logger).ReplayWholeLog(store)
+	return StoredState{state, disk.Generation}, err
 }
 
 // BootstrapIndex is the log index of a new store's first checkpoint. Package rejoin can

@@ -15,7 +15,7 @@ func BackUpDataDirectory(directory string, output io.Writer) (kv.Token, error) {
 	if err != nil {
 		return kv.Token{}, err
 	}
-	writer, err := backup.NewWriter(output, state)
+	writer, err := backup.NewWriter(output, state.State, state.Generation)
 	if err == nil {
 		err = state.Export(writer.Add)
 	}

@@ -65,7 +65,7 @@ func (m *Machine) checkForce(disk Disk, request ForceRequest) error {
 		return errors.New("the commit group has a leader")
 	case !disk.HasLog():
 		return errors.New("this member has no log; run it on a member that has one")
-	case !request.Selection.Includes(disk.FindOrigin()):
+	case !request.Selection.Includes(disk.DescribeLog()):
 		return ErrStoreNotSelected
 	case !m.IsReplaced() && m.hasQuorum(func(Disk) bool { return true }):
 		return errors.New("enough members answer for automatic recovery")

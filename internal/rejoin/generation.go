@@ -83,19 +83,26 @@ func (m *Machine) ObserveListingStore(disk Disk, generation uint64, hasNewerMemb
 type Selection struct {
 	// Store, unless 0, is the operator's choice. The logs of all other stores are then given up.
 	Store kv.StoreID
-	// Generation is the highest that any cluster file is known to name. Without Store, it selects the log.
+	// Generation is the highest that any cluster file is known to name. Without Store, it selects the log, unless it is 0.
+	// A higher generation does not prove a later store, because a bootstrap takes its own from a clock.
 	Generation uint64
 }
 
-// Includes reports whether s allows a forced recovery to continue a log of origin.
-func (s Selection) Includes(origin Origin) bool {
-	return s.Store == origin.Store || s.Store == 0 && origin.Generation >= s.Generation
+// Includes reports whether s allows a forced recovery to continue log. Without Store, that is a log of
+// the named store, or of an interrupted forced recovery of it.
+func (s Selection) Includes(log Log) bool {
+	if s.Store != 0 {
+		return s.Store == log.Origin.Store
+	}
+	return s.Generation == 0 || s.Generation == log.Origin.Generation || s.Generation == log.ParentGeneration
 }
 
 // Log describes the log of a member.
 type Log struct {
 	Origin Origin
 	Last   Position
+	// ParentGeneration is that of the log which the disk's store was forced to continue, or 0.
+	ParentGeneration uint64
 }
 
 // DescribeLog returns the zero value unless HasLog.
@@ -103,19 +110,19 @@ func (d Disk) DescribeLog() Log {
 	if !d.HasLog() {
 		return Log{}
 	}
-	return Log{d.FindOrigin(), d.Last}
+	return Log{d.FindOrigin(), d.Last, d.Origin.Generation}
 }
 
 // CheckLogs returns a *BetterLogError or ErrStoreNotSelected unless a
 // forced recovery may continue own although the member with Raft ID holder has other.
 func (s Selection) CheckLogs(own, other Log, holder uint64) error {
 	switch {
-	case !s.Includes(own.Origin):
+	case !s.Includes(own):
 		return ErrStoreNotSelected
 	case other == Log{}:
 		return nil
 	case other.Origin.Store != own.Origin.Store:
-		if s.Store == 0 && (s.Includes(other.Origin) || own.Origin.Generation != s.Generation) {
+		if s.Store == 0 && (other.Origin.Generation >= s.Generation || own.Origin.Generation != s.Generation) {
 			return ErrStoreNotSelected
 		}
 	case own.Last.Compare(other.Last) < 0:

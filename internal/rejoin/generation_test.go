@@ -53,6 +53,8 @@ func TestSelectionSinglesOutOneStore(t *testing.T) {
 	older, named, newer, twin := buildDisk(1, 4), buildDisk(2, 5), buildDisk(3, 6), buildDisk(4, 5)
 	attempt, unservedRestore := newer, Disk{NewRestoredState(5, 7), InitialTerm, Position{InitialTerm, 99}}
 	attempt.Origin, attempt.OriginTerm = named.FindOrigin(), named.Last.Term
+	electedAttempt := attempt
+	electedAttempt.Last.Term++
 	byFile := Selection{Generation: 5}
 	for name, test := range map[string]struct {
 		selection  Selection
@@ -64,9 +66,13 @@ func TestSelectionSinglesOutOneStore(t *testing.T) {
 		"named beside newer":            {byFile, named, newer, false},
 		"newer beside named":            {byFile, newer, named, false},
 		"newer beside older":            {byFile, newer, older, false},
-		"newer beside empty":            {byFile, newer, Disk{}, true},
+		"newer beside empty":            {byFile, newer, Disk{}, false},
+		"unnamed beside empty":          {Selection{}, newer, Disk{}, true},
+		"unnamed beside older":          {Selection{}, newer, older, false},
 		"equal generations":             {byFile, named, twin, false},
 		"named beside its attempt":      {byFile, named, attempt, true},
+		"elected attempt beside empty":  {byFile, electedAttempt, Disk{}, true},
+		"elected attempt beside named":  {byFile, electedAttempt, named, false},
 		"attempt beside named":          {byFile, attempt, named, true},
 		"named beside unserved restore": {byFile, named, unservedRestore, true},
 		"unserved restore beside named": {byFile, unservedRestore, named, false},

@@ -44,6 +44,9 @@ type scenario struct {
 	// pollsAtomically makes a poll of a whole quorum one step, instead of one step for each voter.
 	pollsAtomically bool
 	mustLowerFloor  bool // the search must reach a step in which ObserveOwnRemoval lowers a floor
+	// firstGeneration is that of the first store. A high one stands for a clock that was ahead, and a restore of another store's backup.
+	// Disks are then lost only after the restore: within one store, a rollback beside another bad disk of three can remove every copy of an entry.
+	firstGeneration uint8
 	defect          defect
 }
 
@@ -51,9 +54,10 @@ func (s *scenario) String() string {
 	name := fmt.Sprintf("members=%d", s.memberCount)
 	counts := []uint8{s.bounds.reboots, s.bounds.powerLosses, s.bounds.diskLosses, s.bounds.backups,
 		s.bounds.elections, s.bounds.delays, s.bounds.forces, uint8(s.extraBadCount), s.learnerCount, s.bounds.changes,
-		s.bounds.restores, s.bounds.bootstraps, s.bounds.pushes}
+		s.bounds.restores, s.bounds.bootstraps, s.bounds.pushes, s.firstGeneration}
 	for index, label := range []string{
 		"reboots", "powerLosses", "diskLosses", "backups", "elections", "delays", "forces", "extraBad", "learners", "changes", "restores", "bootstraps", "pushes",
+		"firstGeneration",
 	} {
 		if counts[index] > 0 {
 			name += fmt.Sprintf(",%s=%d", label, counts[index])

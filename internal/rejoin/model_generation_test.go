@@ -8,7 +8,7 @@ import (
 )
 
 // This file adds restores, cluster files and provisional disks to the model, and the properties of generations.
-// The first store has generation 0, and any other its own number.
+// The first store has scenario.firstGeneration, and any other its own number.
 
 // buildProvisionalDisk returns the disk of a repeated bootstrap.
 func (m *model) buildProvisionalDisk() dataDirectory {
@@ -80,7 +80,11 @@ func (m *model) selectHighestGeneration(index uint8) uint8 {
 
 // checkForcedLog requires that a member that forces a recovery has each committed entry of the logs
 // that were reported to it, unless a later store, up to its own, has elected a leader.
+// Its log must also not be from before the store that its cluster file names.
 func (m *model) checkForcedLog(index uint8) {
+	if origin, named := m.readDisk(index).FindOrigin().Store, m.members[index].fileGeneration; origin < kv.StoreID(named) {
+		m.reportViolation("forced recovery continues store %d, which store %d of the cluster file has replaced", origin, named)
+	}
 	own, electedStore := m.members[index].disk.lastEntry, uint8(0)
 	for _, entry := range m.entries[:m.entryCount] {
 		if entry.isElected && entry.store <= m.members[index].disk.store {

@@ -79,7 +79,7 @@ func newModel(s *scenario) *model {
 		first.learners = (1<<s.memberCount - 1) &^ first.voters
 	}
 	for index := range s.memberCount {
-		disk := dataDirectory{packedDisk{store: 1, term: term, last: m.entries[bootstrapEntry].position}, bootstrapEntry, firstWrite, noEntry}
+		disk := dataDirectory{packedDisk{store: 1, generation: s.firstGeneration, term: term, last: m.entries[bootstrapEntry].position}, bootstrapEntry, firstWrite, noEntry}
 		m.members[index] = modelMember{disk: disk, backup: disk}
 		m.restartMember(index, VerdictIntact)
 	}
@@ -175,7 +175,7 @@ func (m *model) listFaults(steps []step, index uint8) []step {
 		otherBadCount += countTrue(other != index && m.members[other].isBad)
 		otherRollbackCount += countTrue(other != index && m.members[other].isBad && m.isUndamaged(other))
 	}
-	if m.budget.diskLosses > 0 && otherBadCount <= m.extraBadCount {
+	if m.budget.diskLosses > 0 && otherBadCount <= m.extraBadCount && (m.firstGeneration == 0 || m.budget.restores == 0) {
 		actions = append(actions, actionWipe)
 		if m.extraBadCount == 0 || m.allowsRollback && otherRollbackCount == 0 || m.defect == rollsBackManyDisks {
 			actions = append(actions, actionRollBack)

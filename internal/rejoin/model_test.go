@@ -16,6 +16,7 @@ var smallScenarios = []scenario{
 	{memberCount: 3, bounds: budget{powerLosses: 1, diskLosses: 1}, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{reboots: 2, elections: 1}, pollsAtomically: true},
 	{memberCount: 3, bounds: budget{elections: 1, forces: 1, pushes: 1}, pollsAtomically: true},
+	{memberCount: 3, bounds: budget{restores: 1, elections: 1, diskLosses: 2, forces: 1, pushes: 1}, extraBadCount: 1, allowsRollback: true, pollsAtomically: true, firstGeneration: 100},
 	{memberCount: 5, bounds: budget{diskLosses: 1}},
 	{memberCount: 5, bounds: budget{reboots: 2}, pollsAtomically: true},
 	{memberCount: 5, bounds: budget{diskLosses: 2}, extraBadCount: 1, allowsRollback: true, pollsAtomically: true},

@@ -6,6 +6,7 @@ import (
 	"os/exec"
 	"path/filepath"
 	"testing"
+	"time"
 
 	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/devcluster"
@@ -62,6 +63,36 @@ func TestRestoreWithOldClusterFileOutranksReplacedStore(t *testing.T) {
 	d.waitForLog(stale, "the discarded log stays in quarantine", 1)
 	d.waitForVoters(d.Members...)
 	d.runClientCommand(d.Brokers[0], 0, "get", "key", "--token", token)
+}
+
+// A store_generation that only the bootstrap sees has the effect of a clock that is a day ahead.
+func TestRestoreOutranksStoreOfItsBackup(t *testing.T) {
+	for name, isOffline := range map[string]bool{"online": false, "offline": true} {
+		t.Run(name, func(t *testing.T) {
+			d := initDeployment(t, layout{memberCount: 3, brokerCount: 1, fanout: 1})
+			original, firstGeneration := d.readFile(d.ClusterFile), uint64(time.Now().Add(24*time.Hour).UnixMilli())
+			requireNoError(t, config.SetStoreGeneration(d.ClusterFile, firstGeneration))
+			d.bootstrapMembers()
+			d.writeFile(d.ClusterFile, original)
+			d.StartNodes(d.Members...)
+			d.StartNodes(d.Brokers...)
+			d.waitForBrokers(d.Brokers...)
+			d.waitForEqualRoots()
+			path := filepath.Join(t.TempDir(), "backup")
+			if isOffline {
+				d.KillNodes(d.Members[0])
+				runRootcast(t, 0, "backup", path, "--data-dir", d.Members[0].DataDirectory)
+			} else {
+				d.runAdminCommand(0, "backup", path)
+			}
+			d.restartMembersEmpty()
+			d.runAdminCommand(0, "restore", path)
+			if generation := d.readStoreGeneration(); generation <= firstGeneration {
+				t.Fatalf("the restored store has generation %d, expected one above %d", generation, firstGeneration)
+			}
+			d.runClientCommand(d.Brokers[0], 0, "put", "key", "value")
+		})
+	}
 }
 
 func (d *deployment) readStoreGeneration() uint64 {

@@ -33,6 +33,7 @@ type backupStream struct {
 	onFinished   func()
 	call         *adminCall
 	timer        event.Timer
+	generation   uint64 // constant, because a change of the store stops Instance
 	minIndex     uint64
 	hasCaptured  bool
 	dataBytes    int64
@@ -57,7 +58,7 @@ func (s *Server) serveBackup(call *adminCall, request admin.BackupRequest) {
 	default:
 		stream := &backupStream{
 			Instance: node.Instance, applier: s.Pipeline.Applier, call: call, progressTime: s.Loop.Now(),
-			onFinished: func() { s.isSendingBackup = false },
+			generation: s.Disk.Durable.Generation, onFinished: func() { s.isSendingBackup = false },
 		}
 		stream.timer, s.isSendingBackup = s.Loop.NewTimer(stream.advance), true
 		s.Inbox.Confirm(func(index uint64, err error) {
@@ -128,7 +129,7 @@ func (s *backupStream) finish(err error) {
 func (s *backupStream) encodeChunk() (isLast bool, err error) {
 	s.output.Reset()
 	if s.state != nil {
-		s.writer, err = backup.NewWriter(&s.output, s.state)
+		s.writer, err = backup.NewWriter(&s.output, s.state, s.generation)
 		s.state = nil
 	}
 	if err == nil {

@@ -87,7 +87,7 @@ func (c *Collector) describeMember() kv.MemberStatus {
 		origin := c.disk.Durable.FindOrigin()
 		status.LogEnd = kv.LogEnd{
 			StoreID: c.disk.Durable.Store.String(), Generation: c.disk.Durable.Generation, Term: last.Term, Index: last.Index,
-			OriginStoreID: origin.Store.String(), OriginGeneration: origin.Generation,
+			OriginStoreID: origin.Store.String(), OriginGeneration: origin.Generation, ParentGeneration: c.disk.Durable.Origin.Generation,
 		}
 	}
 	if c.Config.GetExpiry != nil {
