@@ -91,7 +91,7 @@ func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*f
 		if voter.IsLearner {
 			continue
 		}
-		if err := cmp.Or(voter.err, checkUnreachedLogs(selection, &voter, reports)); err != nil {
+		if err := cmp.Or(voter.err, checkOwnStore(selection, &voter), checkUnreachedLogs(selection, &voter, reports)); err != nil {
 			refusals = append(refusals, errors.New("  member "+voter.Name+": "+err.Error()))
 			continue
 		}
@@ -232,6 +232,15 @@ func checkSelection(selection rejoin.Selection, reports []memberReport) error {
 	return fmt.Errorf("nothing changed: the current store has generation %d, which does not single out a running member's store:%s\n"+
 		"If a member with the current store is down, start it. Otherwise repeat this command with --store STORE, which gives up the commits of all other stores",
 		selection.Generation, strings.Join(holders, ""))
+}
+
+// checkOwnStore refuses a voter that holds another store than the selected one. Its Raft IDs may differ, so that it answers no poll.
+func checkOwnStore(selection rejoin.Selection, voter *memberReport) error {
+	if own := admin.DescribeLog(voter.findRow(voter.Name)); own != (rejoin.Log{}) && !selection.Includes(own) {
+		return fmt.Errorf("it holds store %s, which is not the one to continue; if too few voters answer, "+
+			"stop it, move its data directory aside, and start it with an empty one", own.Origin.Store)
+	}
+	return nil
 }
 
 // checkUnreachedLogs compares the log of voter with those of the running members that it does not reach. It compares the others itself.

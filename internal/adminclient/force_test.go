@@ -57,3 +57,12 @@ func TestForceRecoverComparesLogsThatVoterDoesNotReach(t *testing.T) {
 		}
 	}
 }
+
+func TestForceRecoverAdvisesEmptyingOnlyVoterOfOtherStore(t *testing.T) {
+	for store, isRefused := range map[string]bool{"a": false, "b": true, "": false} {
+		voter := buildReport(buildRow("kv1", kv.RoleRecovering, store, uint64(len(store))))
+		if err := checkOwnStore(rejoin.Selection{Store: 0xa}, &voter); (err != nil) != isRefused {
+			t.Errorf("store %q: error is %v, expected a refusal: %t", store, err, isRefused)
+		}
+	}
+}
