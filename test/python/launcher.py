@@ -21,7 +21,10 @@ ROOTCAST = shutil.which("rootcast") or "rootcast"
 
 
 class Node(TypedDict, total=False):
-    """A member or a broker, with the fields of dev.json. process is set once this module has started it."""
+    """A member or a broker, with the fields of dev.json. process is set once this module has started it.
+
+    cluster_file is set only for a node with its own copy of that file.
+    """
 
     name: str
     address: str
@@ -33,6 +36,7 @@ class Node(TypedDict, total=False):
     endpoint: str
     resp_socket: str
     metrics_address: str
+    cluster_file: str
 
 
 def wait_until(predicate: Callable[[], Result], timeout_seconds: float) -> Result:
@@ -166,10 +170,10 @@ class Cluster(contextlib.ExitStack):
         assert wait_until(lambda: not any(get_thread_states(node["pid"]) for node in nodes), 60), "a node did not exit"
 
     def start_nodes(self, *nodes: Node, flags: Sequence[str] = (), stderr: int | IO[Any] | None = None) -> None:
-        """Start each node with the current executable and cluster_file."""
+        """Start each node with the current executable, and with its own or else the current cluster_file."""
         for node in nodes:
             argv = [self.executable, *node["argv"][1:], *flags]
-            argv[argv.index("--cluster") + 1] = self.cluster_file
+            argv[argv.index("--cluster") + 1] = node.get("cluster_file", self.cluster_file)
             with open(f"{self.directory}/logs/{node['name']}.log", "ab") as log:
                 node["process"] = self.start_process(argv, stdout=log, stderr=log if stderr is None else stderr)
             node["pid"] = node["process"].pid
@@ -203,11 +207,14 @@ class Deployment(Cluster):
         argv = self._build_argv(name, "member", "run", "--data-dir", data_directory, "--witness-dir", witness_directory)
         return Node(name=name, address=address, data_dir=data_directory, witness_dir=witness_directory, argv=argv)
 
-    def start_store(self) -> None:
-        """Bootstrap the members, and start all nodes."""
+    def bootstrap_members(self) -> None:
         for member in self.members:
             flags = ["--name", member["name"], "--data-dir", member["data_dir"], "--witness-dir", member["witness_dir"]]
             require_success(self.run_admin("member", "bootstrap", *flags))
+
+    def start_store(self) -> None:
+        """Bootstrap the members, and start all nodes."""
+        self.bootstrap_members()
         self.start_nodes(*self.members, *self.brokers)
         assert self.wait_for_members(20), f"the members have the roles {self.get_roles()}"
 
