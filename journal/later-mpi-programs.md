@@ -34,6 +34,8 @@ and a PMIx program after one that fetched another node's data without a collecti
   The same rules refuse a later PMIx program that is not MPI and collects no data.
 - OpenPMIx reports a lost client after 1 s. Waiting for that let a short program finish on one rank and be killed on another, on a loaded machine.
   So at a rank's second connection, the launcher also compares its count of active clients with the processes that still hold their sockets.
+  That alone lost the race again under load, because the program ran on meanwhile. The helper now serves nobody until the launcher has judged a connection.
+  Another rank's program could still join the dead one's fence first, and crashed, so after a SIGTERM every connection is judged.
 - A PMIx program that is not dumpable hides its descriptors, and waits until the grace period ends.
 - An MPICH 5 program that survives SIGTERM, is joined by a late peer and then exits without `finalize` also causes a refusal.
 - Launchers of 0.8.0 ignore `pmi/refusal`.

@@ -2,6 +2,8 @@
 
 #include <err.h>
 #include <pmix.h>
+#include <pthread.h>
+#include <stdbool.h>
 #include <stdio.h>
 #include <stdlib.h>
 #include <string.h>
@@ -37,9 +39,31 @@ static void complete_request(struct message_header reply, char *payload) {
     free(request);
 }
 
+/* The state of the one connection that waits for the launcher's reply. */
+static struct {
+    pthread_mutex_t mutex;
+    pthread_cond_t changed;
+    bool is_waiting, has_launcher_ended;
+} admission = {PTHREAD_MUTEX_INITIALIZER, PTHREAD_COND_INITIALIZER, false, false};
+
+static void set_admission_flag(bool *flag, bool value) {
+    pthread_mutex_lock(&admission.mutex);
+    *flag = value;
+    pthread_cond_signal(&admission.changed);
+    pthread_mutex_unlock(&admission.mutex);
+}
+
+static void admit_client(UNUSED pmix_status_t status, UNUSED void *context) { set_admission_flag(&admission.is_waiting, false); }
+
+/* The library waits for no callback here. Blocking its thread lets the launcher end a refused program before that gets any answer. */
 static pmix_status_t forward_connect(const pmix_proc_t *process, UNUSED void *object, UNUSED pmix_info_t info[],
                                      UNUSED size_t info_count, UNUSED pmix_op_cbfunc_t callback, UNUSED void *context) {
-    send_message((struct message_header){.kind = MESSAGE_CONNECT, .rank = process->rank}, NULL);
+    set_admission_flag(&admission.is_waiting, true);
+    send_request((struct message_header){.kind = MESSAGE_CONNECT, .rank = process->rank}, NULL, (struct request){.status_callback = admit_client});
+    pthread_mutex_lock(&admission.mutex);
+    while (admission.is_waiting && !admission.has_launcher_ended)
+        pthread_cond_wait(&admission.changed, &admission.mutex);
+    pthread_mutex_unlock(&admission.mutex);
     return PMIX_OPERATION_SUCCEEDED;
 }
 
@@ -152,4 +176,5 @@ void serve_launcher(const char *namespace) {
             errx(EXIT_FAILURE, "the launcher sent a message of the unexpected kind %ju", (uintmax_t)header.kind);
         }
     }
+    set_admission_flag(&admission.has_launcher_ended, true);
 }

@@ -36,7 +36,7 @@ type pmixServer struct {
 	activeCount int
 	// hasLostClient is set once a program has disconnected without finalizing.
 	hasLostClient bool
-	// reconnectionErr is set once a rank has connected before its previous program finalized. Alone, that may be two concurrent programs.
+	// reconnectionErr is set once a program has connected before an earlier one finalized. Alone, that may be two concurrent programs.
 	reconnectionErr error
 	// epoch is the number of completed fences of the whole job.
 	epoch atomic.Uint64
@@ -161,16 +161,10 @@ func (s *pmixServer) handleNextMessage() error {
 	case header.Kind == messageExport:
 		go s.publishRankData(header, payload)
 	case header.Kind == messageConnect:
-		s.activeCount++
-		if rank.isActive.Swap(true) {
-			// messageLostClient takes 1 s, within which the program could get past MPI_Init.
-			s.hasLostClient = s.hasLostClient || len(s.processes.FindSocketHolders(s.sockets...)) < s.activeCount
-			s.reconnectionErr = fmt.Errorf("a program exited without finalizing PMIx, so the next program of rank %d cannot run: "+
-				"retry with a new \"rootcast exec\"", header.Rank)
-			s.checkReconnection()
-		}
-		rank.isLate.Store(s.processes.HasSentSIGTERM())
+		s.checkNewClient(rank, header.Rank)
 		s.recordConnection(rank)
+		s.killLatePrograms()
+		go s.sendReply(header, nil, nil)
 	case header.Kind == messageFinalize:
 		s.activeCount--
 		rank.isActive.Store(false)
@@ -198,6 +192,26 @@ func (s *pmixServer) sendReply(request messageHeader, data []byte, err error) {
 		}
 	}
 	s.helper.sendMessage(reply, data)
+}
+
+// checkNewClient refuses a program of state's rank if it would meet a dead one: the rank's own, or one that the preemption has ended.
+func (s *pmixServer) checkNewClient(state *pmixRank, rank uint32) {
+	// A socket whose messageConnect is still due hides a lost one, so the check repeats at each later connection.
+	isLate, mayFollowLostClient := s.processes.HasSentSIGTERM(), state.isActive.Load() || s.reconnectionErr != nil
+	for index := range s.localRanks {
+		other := &s.localRanks[index]
+		mayFollowLostClient = mayFollowLostClient || isLate && other.isActive.Load() && !other.isLate.Load()
+	}
+	s.activeCount++
+	state.isActive.Store(true)
+	state.isLate.Store(isLate)
+	if mayFollowLostClient {
+		// messageLostClient takes 1 s, within which the program could get past MPI_Init.
+		s.hasLostClient = s.hasLostClient || len(s.processes.FindSocketHolders(s.sockets...)) < s.activeCount
+		s.reconnectionErr = fmt.Errorf("a program exited without finalizing PMIx, so the next program of rank %d cannot run: "+
+			"retry with a new \"rootcast exec\"", rank)
+		s.checkReconnection()
+	}
 }
 
 // checkReconnection refuses a program that follows one that did not finalize. OpenPMIx removes a lost client from its

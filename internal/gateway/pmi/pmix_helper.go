@@ -31,7 +31,7 @@ const (
 	messageLayout     messageKind = iota + 1 // to the helper, twice: the results of formatPMIxMaps
 	messageVariable                          // the payload is NAME=VALUE, for the environment of Rank
 	messageReady                             // all variables are sent, and ranks may connect
-	messageConnect                           // Rank has called PMIx_Init
+	messageConnect                           // Rank has called PMIx_Init, and the helper serves no client until the reply
 	messageFinalize                          // Rank waits in PMIx_Finalize
 	messageAbort                             // Rank aborts the job with the exit code in Argument
 	messageFence                             // the payload is Argument ranks (none for the whole job), then the node's data, if it is collected

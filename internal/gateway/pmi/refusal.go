@@ -102,28 +102,33 @@ func (r *programRefusal) wasSkipped(localRank int, programCount int64) bool {
 
 // killRefusedPrograms returns once the node's processes have ended.
 func (l *launcher) killRefusedPrograms() {
-	for r := l.refusal; ; {
+	for {
 		select {
 		case <-l.processesEnded:
 			return
-		case <-r.changed:
+		case <-l.refusal.changed:
+			l.killLatePrograms()
 		}
-		r.mutex.Lock()
-		reason, processes, sockets := r.reason, r.lateProcesses, r.lateSockets
-		r.lateProcesses, r.lateSockets = map[int]*os.Process{}, nil
-		r.mutex.Unlock()
-		if len(processes)+len(sockets) == 0 {
-			continue
-		}
-		for _, process := range processes {
-			_ = process.Kill()
-		}
-		for _, process := range l.processes.FindSocketHolders(sockets...) {
-			_ = syscall.Kill(process.PID, syscall.SIGKILL)
-		}
-		// Standard error can block.
-		l.monitors.Go(func() { slog.Warn("killed the MPI programs that started after the preemption", "reason", reason) })
 	}
+}
+
+// killLatePrograms returns once all late programs so far have had SIGKILL. It does nothing without a refusal.
+func (l *launcher) killLatePrograms() {
+	r := l.refusal
+	r.mutex.Lock()
+	defer r.mutex.Unlock()
+	if r.reason == nil || len(r.lateProcesses)+len(r.lateSockets) == 0 {
+		return
+	}
+	for _, process := range r.lateProcesses {
+		_ = process.Kill()
+	}
+	for _, process := range l.processes.FindSocketHolders(r.lateSockets...) {
+		_ = syscall.Kill(process.PID, syscall.SIGKILL)
+	}
+	r.lateProcesses, r.lateSockets = map[int]*os.Process{}, nil
+	// Standard error can block.
+	l.monitors.Go(func() { slog.Warn("killed the MPI programs that started after the preemption", "reason", r.reason) })
 }
 
 // shareRefusal applies one node's refusal on all nodes of a preempted job. Errors are dropped: the grace period ends the wait.
