@@ -50,6 +50,32 @@ They share the second half instead, and `slab` calls the governor from within th
 and aborts the newest export, until the nodes fit. A timer was not enough: only a collection frees nodes, and a replay or an import has no tick.
 The oldest export is aborted last, so that none starves.
 
+## A store above its quota
+
+A member under an `RLIMIT_DATA` of 1 GiB with 480,000 values of 1,000 B panicked after 12 to 28 s of scattered overwrites of the same size, and one of 3 GiB
+with 1,750,000 after 55 s. There were two causes:
+
+- **Each abort added a step to the slabs.** The callback ran after each step of *new slabs*. An abort frees scattered slots and no slab, so the next attempt
+  used those slots and then another step: 21 aborts took 480 MiB. The callback now runs *before* a slab is taken, once a step has been *allocated*,
+  and the allocation then uses the freed slots. An abort waits for its chunk, and all allocators wait for the callback, or they would take a step meanwhile.
+- **No checkpoint completed,** so the log reached 5 GB.
+
+| Option for the second | Result |
+|---|---|
+| Refuse every put while the store is above its quota | Rejected on paper. It stops running jobs, and covers neither learners nor levels below 7. Fragmentation can halve the quota of a store that is merely full |
+| Write one part for each shortage | Frees nothing: each part of `Tree.Split` retains the whole tree |
+| Never abort a checkpoint | A full store would stall whenever a checkpoint overlaps a backup |
+| **After an abort, retry without pacing, and let a shortage write the remainder within the allocation** | Chosen. It is local, and needs no replicated rule. The allocator writes by itself, because it may be the background worker |
+
+| Scattered overwrites, 500 in each commit | Checkpoints written, aborted | Mapped at the end | Slowest commit |
+|---|---|---|---|
+| One member, 1 GiB, 480,000 keys, 60 s | 5, 5 | 941 MiB | not measured |
+| One member, 3 GiB, 1,750,000 keys, 90 s | 2, 3 | 2,550 MiB | 7.6 s |
+| Three members, 1 GiB, 400,000 keys, 45 s | 11, 11 | 881 to 926 MiB | 1.7 s |
+
+Three members of 1 GiB with 480,000 keys have 925 to 973 MiB mapped once they have opened the store. One then exits with the governor's message within 100 commits,
+before and after this change. The heap has about 430 MiB of that. A lower limit for it during the replay would only move this boundary, and was not tried.
+
 ## Fragmentation
 
 Blocks never move. A member reports as *stranded* the free slots that even a second copy of each class would leave free, and its quota falls by half of them.

@@ -45,8 +45,9 @@ type Governor struct {
 	current      atomic.Pointer[assessment]
 	history      atomic.Pointer[statemachine.History]
 
-	// reliefMutex makes every allocator that finds the budget exceeded wait for the relief.
-	reliefMutex  sync.Mutex
+	// checkedBytes is the size of the slabs at the last check for exhaustion. It belongs to relieveShortage.
+	checkedBytes uint64
+
 	exportsMutex sync.Mutex
 	exports      []*func() // oldest first
 }
@@ -102,7 +103,7 @@ func (g *Governor) applyLimits(limits []limit) {
 		}
 	}
 	g.limitHeap(next)
-	slab.SetLimit(&slab.Limit{Bytes: next.nodeBytes, StepBytes: next.stepBytes, OnExceeded: g.relieveShortage})
+	slab.SetLimit(&slab.Limit{Bytes: next.nodeBytes + next.stepBytes, StepBytes: next.stepBytes, OnExceeded: g.relieveShortage})
 	if history := g.history.Load(); history != nil {
 		history.SetMaxBytes(next.windowBytes, next.pinBytes)
 	}
@@ -170,10 +171,8 @@ func (b budget) fitsAfterCollection() bool {
 	return slab.ReadUsage().OccupiedBytes <= b.nodeBytes
 }
 
-// relieveShortage runs within the allocation of a node.
+// relieveShortage runs within the allocation of a node, one call at a time.
 func (g *Governor) relieveShortage() {
-	g.reliefMutex.Lock()
-	defer g.reliefMutex.Unlock()
 	current := g.current.Load()
 	if current.fitsAfterCollection() {
 		return
@@ -188,17 +187,27 @@ func (g *Governor) relieveShortage() {
 		}
 	}
 	g.limitHeap(current)
-	if _, isShort := findShortLimit(abortSteps * current.stepBytes); (isShort || !current.selected.isAdvisory) && g.abortNewestExport(0) {
+	_, isShort := findShortLimit(abortSteps * current.stepBytes)
+	if (isShort || !current.selected.isAdvisory) && g.abortNewestExport(0) {
 		tree.Reclaim()
-		return
-	} else if !isShort {
+	}
+	if isShort {
+		g.checkExhaustion(current)
+	}
+}
+
+// checkExhaustion ends the member if its slabs still grow near a limit of the kernel. Reusing their slots needs no memory.
+func (g *Governor) checkExhaustion(current *assessment) {
+	occupiedBytes := slab.ReadUsage().OccupiedBytes
+	if g.checkedBytes = min(g.checkedBytes, occupiedBytes); occupiedBytes < g.checkedBytes+current.stepBytes/2 {
 		return
 	}
+	g.checkedBytes = occupiedBytes
 	debug.FreeOSMemory()
 	if short, isShort := findShortLimit(exitSteps * current.stepBytes); isShort {
 		g.options.OnExhausted(fmt.Errorf("out of memory: the store's data has taken %d MiB so far, and %s. Nothing was lost: "+
 			"start the member with a higher limit. If the other members serve, you can instead delete data, "+
-			"and then start it with an empty data directory", slab.ReadUsage().OccupiedBytes>>20,
+			"and then start it with an empty data directory", occupiedBytes>>20,
 			kv.MemoryLimit{Member: g.options.MemberName, Cause: short.cause, Bytes: short.totalBytes}))
 	}
 }

@@ -61,7 +61,6 @@ func (a *Allocator) Allocate(size int) ([]byte, Block) {
 	reserved := &a.reservations[c.index]
 	if reserved.slots == 0 {
 		*reserved = c.reserveSlots()
-		pool.reportExcess()
 	}
 	s, slot := reserved.slab, reserved.firstSlot+bits.TrailingZeros64(reserved.slots)
 	reserved.slots &= reserved.slots - 1

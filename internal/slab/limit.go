@@ -3,11 +3,15 @@ package slab
 import "sync/atomic"
 
 // Limit is a soft limit on Usage.OccupiedBytes.
+//
+// OnExceeded runs before a slab is taken past Bytes, so that the slots that it frees serve instead. Its interval
+// counts allocations, and not new slabs: scattered frees empty no slab, so each interval would add to the last.
 type Limit struct {
 	Bytes uint64
-	// StepBytes is the growth past Bytes between two calls of OnExceeded. It also bounds what is mapped ahead of its use.
+	// StepBytes is the least that is allocated between two calls of OnExceeded. It also bounds what is mapped ahead of its use.
 	StepBytes uint64
-	// OnExceeded runs within an Allocate, which waits for it. It may free blocks, and must not allocate any.
+	// OnExceeded runs within an Allocate, and every Allocate that needs a slab waits for it.
+	// It may free blocks, and must not allocate any.
 	OnExceeded func()
 }
 
@@ -16,24 +20,27 @@ var limit atomic.Pointer[Limit]
 // SetLimit replaces the limit of the process. Initially there is none.
 func SetLimit(next *Limit) { limit.Store(next) }
 
-// chargeSlab records that a class has taken a slab. p.mutex is held.
-func (p *slabPool) chargeSlab() {
+// findExceededLimit returns the limit if its callback must run before a class takes a slab.
+func (p *slabPool) findExceededLimit() *Limit {
 	current := limit.Load()
-	if current == nil || p.measureOccupiedBytes() <= current.Bytes {
-		return
+	if current == nil || p.reservedBytes.Load() < current.StepBytes {
+		return nil
 	}
-	if p.excessBytes += slabBytes; p.excessBytes >= current.StepBytes {
-		p.excessBytes = 0
-		p.exceededLimit.Store(current)
+	p.mutex.Lock()
+	defer p.mutex.Unlock()
+	if p.measureOccupiedBytes() < current.Bytes {
+		return nil
 	}
+	return current
 }
 
-// reportExcess runs the callback that chargeSlab has made due. The caller holds no lock, because the callback frees blocks.
+// reportExcess runs the callback, or waits for the running one. The caller holds no lock, because the callback frees blocks.
 func (p *slabPool) reportExcess() {
-	if p.exceededLimit.Load() != nil {
-		if exceeded := p.exceededLimit.Swap(nil); exceeded != nil {
-			exceeded.OnExceeded()
-		}
+	p.callbackMutex.Lock()
+	defer p.callbackMutex.Unlock()
+	if exceeded := p.findExceededLimit(); exceeded != nil {
+		exceeded.OnExceeded()
+		p.reservedBytes.Store(0)
 	}
 }
 

@@ -13,7 +13,7 @@ func TestLimitCallbackCanStopGrowth(t *testing.T) {
 	}
 	limitBytes, callCount := ReadUsage().OccupiedBytes+20*slabBytes, 0
 	SetLimit(&Limit{Bytes: limitBytes, StepBytes: stepBytes, OnExceeded: func() {
-		if occupiedBytes := ReadUsage().OccupiedBytes; occupiedBytes <= limitBytes {
+		if occupiedBytes := ReadUsage().OccupiedBytes; occupiedBytes < limitBytes {
 			t.Errorf("the callback ran at %d bytes, within the limit of %d", occupiedBytes, limitBytes)
 		}
 		callCount++
@@ -29,7 +29,37 @@ func TestLimitCallbackCanStopGrowth(t *testing.T) {
 		}
 	}
 	if callCount < 5 || callCount > 15 {
-		t.Errorf("the callback ran %d times, expected about once for every 24 of 250 slabs", callCount)
+		t.Errorf("the callback ran %d times, expected about once for every 20 of 250 slabs", callCount)
+	}
+}
+
+// The callback leaves a block in each slab, and so empties no slab.
+func TestScatteredFreesStopGrowthPastTheLimit(t *testing.T) {
+	const stepBytes, size = 4 * slabBytes, 1024
+	var retained, garbage []Block
+	freeGarbage := func() {
+		for _, block := range garbage {
+			Free(block)
+		}
+		garbage = nil
+	}
+	defer func() {
+		garbage = append(garbage, retained...)
+		freeGarbage()
+	}()
+	initialBytes := ReadUsage().OccupiedBytes
+	SetLimit(&Limit{StepBytes: stepBytes, OnExceeded: freeGarbage})
+	defer SetLimit(nil)
+	for index := range 100 * stepBytes / size {
+		if _, block := allocateBlock(size); index%100 == 0 {
+			retained = append(retained, block)
+		} else {
+			garbage = append(garbage, block)
+		}
+	}
+	// The retained blocks take one step.
+	if addedBytes := ReadUsage().OccupiedBytes - initialBytes; addedBytes > 3*stepBytes {
+		t.Errorf("the slabs grew by %d bytes, expected at most %d", addedBytes, 3*stepBytes)
 	}
 }
 

@@ -63,9 +63,10 @@ type slabPool struct {
 	resident, absent []*slab
 	// mapped is the part of the last mapping that is in no region yet.
 	mapped []byte
-	// excessBytes is the size of the slabs that were taken past the limit since exceededLimit was last set.
-	excessBytes   uint64
-	exceededLimit atomic.Pointer[Limit]
+	// reservedBytes is the size of the slots that were reserved since the last call of Limit.OnExceeded.
+	reservedBytes atomic.Uint64
+	// callbackMutex is held during that call.
+	callbackMutex sync.Mutex
 }
 
 var pool slabPool
@@ -85,7 +86,6 @@ func (p *slabPool) takeSlab() *slab {
 	}
 	s := popLast(stack)
 	s.setReleased(false)
-	p.chargeSlab()
 	return s
 }
 

@@ -79,6 +79,11 @@ func buildClasses() (list []*class, bySize [MaxBytes/classStep + 1]*class) {
 func (c *class) reserveSlots() reservation {
 	c.mutex.Lock()
 	defer c.mutex.Unlock()
+	if len(c.partial) == 0 && pool.findExceededLimit() != nil {
+		c.mutex.Unlock()
+		pool.reportExcess()
+		c.mutex.Lock()
+	}
 	if len(c.partial) == 0 {
 		c.addSlab(pool.takeSlab())
 	}
@@ -94,6 +99,7 @@ func (c *class) reserveSlots() reservation {
 	reserved := reservation{slab: s, firstSlot: word * 64, slots: s.freeSlots[word] &^ remaining}
 	s.freeSlots[word] = remaining
 	c.usedCount += bits.OnesCount64(reserved.slots)
+	pool.reservedBytes.Add(uint64(bits.OnesCount64(reserved.slots) * c.size))
 	c.setResidentFreeCount(s, max(s.residentFreeCount-bits.OnesCount64(reserved.slots), 0))
 	if s.freeCount == 0 {
 		c.removePartial(s)

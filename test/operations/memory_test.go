@@ -8,9 +8,11 @@ import (
 	"bytes"
 	"errors"
 	"fmt"
+	"math/rand/v2"
 	"path/filepath"
 	"slices"
 	"strconv"
+	"strings"
 	"testing"
 
 	"golang.org/x/sys/unix"
@@ -164,4 +166,39 @@ func TestMemberWithLessMemoryThanTheDataLosesNothing(t *testing.T) {
 	d.restartMembersEmpty()
 	d.runAdminCommand(0, "restore", path)
 	d.waitForMemoryLimit(2048)
+}
+
+// The limit has no room for a checkpoint's snapshot, and scattered overwrites empty no slab.
+func TestStoreAboveItsQuotaServesOverwritesAndWritesCheckpoints(t *testing.T) {
+	const batchCount, overwriteCount, checkpointMessage = 480, 500, "wrote a checkpoint"
+	d := startDeployment(t, layout{memberCount: 1, brokerCount: 1, fanout: 1})
+	kv1, session := d.Members[0], d.openSession(d.Brokers[0])
+	for batchIndex := range batchCount {
+		requireNoError(t, d.putBatch(session, batchIndex, 'a'))
+	}
+	d.KillNodes(kv1)
+	setMemoryRlimit(1024, kv1)
+	d.StartNodes(kv1)
+	d.waitForMemoryLimit(1024)
+
+	initialCount, value := strings.Count(d.readLog(kv1), checkpointMessage), bytes.Repeat([]byte{'b'}, batchValueBytes)
+	for commitCount := 0; strings.Count(d.readLog(kv1), checkpointMessage) < initialCount+2; commitCount++ {
+		if commitCount*overwriteCount > 8*batchCount*batchKeyCount {
+			t.Fatalf("fewer than 2 checkpoints completed during %d commits", commitCount)
+		}
+		operations := make([]client.Operation, overwriteCount)
+		for index := range operations {
+			operations[index] = client.PutOperation(fmt.Sprintf("batch/%d/%d", rand.IntN(batchCount), rand.IntN(batchKeyCount)), value)
+		}
+		d.CommitOperations(session, operations...)
+	}
+	requireContains(t, d.readLog(kv1), "because it is at its memory limit")
+	d.fillStore(session, batchCount, "1024 MiB")
+
+	// A checkpoint that a shortage completed must open.
+	d.KillNodes(kv1)
+	d.StartNodes(kv1)
+	if count := len(d.ListEntries(session, "batch/7/", client.Latest())); count != batchKeyCount {
+		t.Errorf("batch 7 has %d keys, expected %d", count, batchKeyCount)
+	}
 }

@@ -7,7 +7,8 @@ type Memory interface {
 	// GetLimit returns the member's own limit.
 	GetLimit() kv.MemoryLimit
 	// AddExport registers a reader that retains a snapshot. If memory runs short before remove,
-	// abort is called on any goroutine. It must release the snapshot, and must not block.
+	// abort is called on any goroutine. It must release the snapshot before it returns, and the allocation of
+	// nodes waits meanwhile. It may wait for the disk, but not for a loop, a worker or a peer.
 	AddExport(abort func()) (remove func())
 	// CheckImport returns an error if the nodes that were imported so far leave too little memory to serve them.
 	CheckImport() error

@@ -69,15 +69,18 @@ func (c *Cursor) VisitChunk(maxBytes int, visit func(record []byte) error) (isLa
 	return false, nil
 }
 
-// abort does not wait for a chunk in progress, whose disk may be slow.
+// abort waits for a chunk in progress. Otherwise the slabs would grow until the snapshot is released.
 func (c *Cursor) abort() {
 	c.isAborted.Store(true)
-	if !c.mutex.TryLock() {
-		go c.Close()
-		return
-	}
+	c.mutex.Lock()
 	defer c.mutex.Unlock()
 	c.releaseSnapshot()
+}
+
+// replaceAbort makes a shortage of memory call release, which must end the export. It precedes the first chunk.
+func (c *Cursor) replaceAbort(memory base.Memory, release func()) {
+	c.unregister()
+	c.unregister = memory.AddExport(release)
 }
 
 func (c *Cursor) releaseSnapshot() {

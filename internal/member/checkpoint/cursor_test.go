@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"errors"
+	"runtime"
 	"testing"
 
 	"holloway.example/rootcast/internal/kv"
@@ -20,7 +21,16 @@ func (m *recordingMemory) AddExport(abort func()) (remove func()) {
 
 func TestAbortEndsTheExportAndFailsTheNextChunk(t *testing.T) {
 	for _, isDuringChunk := range []bool{false, true} {
-		memory, ended := new(recordingMemory), make(chan struct{})
+		memory, ended, aborted := new(recordingMemory), make(chan struct{}), make(chan struct{})
+		abortExport := func() {
+			defer close(aborted)
+			memory.abort()
+			select {
+			case <-ended:
+			default:
+				t.Errorf("isDuringChunk=%t: abort returned before the export ended", isDuringChunk)
+			}
+		}
 		cursor := NewCursor(&base.Config{Memory: memory}, func(visit func([]byte) error) (err error) {
 			defer close(ended)
 			for err == nil {
@@ -30,7 +40,10 @@ func TestAbortEndsTheExportAndFailsTheNextChunk(t *testing.T) {
 		})
 		isLast, err := cursor.VisitChunk(1, func([]byte) error {
 			if isDuringChunk {
-				memory.abort()
+				go abortExport()
+				for !cursor.isAborted.Load() {
+					runtime.Gosched()
+				}
 			}
 			return nil
 		})
@@ -38,9 +51,9 @@ func TestAbortEndsTheExportAndFailsTheNextChunk(t *testing.T) {
 			t.Fatalf("the first chunk has isLast %t and error %v", isLast, err)
 		}
 		if !isDuringChunk {
-			memory.abort()
+			abortExport()
 		}
-		<-ended
+		<-aborted
 		if isLast, err := cursor.VisitChunk(1, func([]byte) error { return nil }); isLast || !errors.Is(err, kv.ErrOverloaded) {
 			t.Errorf("the chunk after the abort has isLast %t and error %v, expected ErrOverloaded", isLast, err)
 		}

@@ -4,8 +4,10 @@ import (
 	"errors"
 	"fmt"
 	"slices"
+	"sync"
 
 	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/statemachine"
@@ -45,31 +47,53 @@ type Writer struct {
 	job       *writeJob   // nil unless one is being written
 	timer     event.Timer // paces job
 	RetryTick int         // no checkpoint starts before it
+	// isRequired is set from an abort for lack of memory until a checkpoint succeeds. A required checkpoint is not
+	// paced, and a shortage completes it while commits wait: the log is bounded even if no second tree fits.
+	isRequired bool
 	// changedBytes is the data that a checkpoint had to write when the log had measuredLogBytes.
 	changedBytes, measuredLogBytes int64
 }
 
-// writeJob belongs to the background worker, once it has its state.
+// writeJob belongs to the background worker, once it has its state, except that a shortage of memory completes it from any goroutine.
 type writeJob struct {
 	info   storage.CheckpointInfo
 	cursor *Cursor
+
+	mutex  sync.Mutex
 	writer *storage.CheckpointWriter
+	// isLast and err are the result of the last chunk. Either ends the job.
+	isLast bool
+	err    error
 }
 
 func (j *writeJob) writeChunk(store *storage.Store, maxBytes int) (isLast bool, err error) {
-	if j.writer == nil {
-		j.writer, err = store.NewCheckpoint(j.info)
-		if err != nil {
-			return false, err
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	if j.writer == nil && j.err == nil {
+		j.writer, j.err = store.NewCheckpoint(j.info)
+	}
+	if !j.isLast && j.err == nil {
+		if j.isLast, j.err = j.cursor.VisitChunk(maxBytes, j.writer.Add); j.isLast && j.err == nil {
+			j.err = j.writer.Finish()
 		}
 	}
-	if isLast, err = j.cursor.VisitChunk(maxBytes, j.writer.Add); isLast && err == nil {
-		err = j.writer.Finish()
+	return j.isLast, j.err
+}
+
+// writeRemainder releases the snapshot. The worker's next writeChunk returns the result.
+func (j *writeJob) writeRemainder(store *storage.Store) {
+	for {
+		if isLast, err := j.writeChunk(store, checkpointStepBytes); isLast || err != nil {
+			j.cursor.abort()
+			return
+		}
 	}
-	return isLast, err
 }
 
 func (j *writeJob) close() {
+	j.mutex.Lock()
+	defer j.mutex.Unlock()
+	j.err = errExportStopped
 	j.cursor.Close()
 	if j.writer != nil {
 		j.writer.Abort()
@@ -125,6 +149,9 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 		}
 		job.info = captured.DescribeCheckpoint()
 		job.cursor = NewPartCursor(&w.Config, captured.State, func(root tree.Hash) (bool, error) { return job.writer.StartPart(root) })
+		if store := w.Store; w.isRequired {
+			job.cursor.replaceAbort(w.Config.Memory, func() { job.writeRemainder(store) })
+		}
 		w.continueCheckpoint()
 	})
 	return true
@@ -140,7 +167,7 @@ func (w *Writer) continueCheckpoint() {
 			w.finishCheckpoint(err)
 		case isLast:
 			w.commitCheckpoint()
-		case w.Store.LogBytes() >= 3*w.computeThreshold(): // The log has grown too far for pacing.
+		case w.isRequired, w.Store.LogBytes() >= 3*w.computeThreshold(): // The log has grown too far for pacing.
 			w.continueCheckpoint()
 		default:
 			interval := ComputeInterval(&w.Config, chunkBytes, w.changedBytes)
@@ -172,10 +199,11 @@ func (w *Writer) finishCheckpoint(err error) {
 		w.Counters.Checkpoints.Add(1)
 		w.Logger.Info("wrote a checkpoint", "index", w.job.info.Metadata.GetIndex(), "bytes", w.Store.CheckpointBytes(),
 			"changed_bytes", w.changedBytes)
-		w.changedBytes, w.measuredLogBytes = 0, 0
+		w.changedBytes, w.measuredLogBytes, w.isRequired = 0, 0, false
 	} else if !errors.Is(err, storage.ErrStaleCheckpoint) {
 		w.Logger.Error("writing a checkpoint failed", "error", err)
 		w.RetryTick = w.TickCount + base.RetryTicks
+		w.isRequired = w.isRequired || errors.Is(err, kv.ErrOverloaded)
 	}
 	w.Abort()
 }

@@ -16,7 +16,8 @@ import (
 	"holloway.example/rootcast/internal/storage"
 )
 
-func TestWriterCommitsOnlyOnceLogIsDurable(t *testing.T) {
+// newWriter returns the Writer of a store with one entry.
+func newWriter(t *testing.T, memory base.Memory, isDurable *bool) (*Writer, *simulated.World) {
 	store, err := storage.Create(storage.Options{FS: vfs.NewMem(), Directory: "/data", WitnessFS: vfs.NewMem()}, storage.Seed{})
 	if err == nil {
 		err = store.Append(nil, []*raftpb.Entry{{Index: new(uint64(1)), Term: new(uint64(1))}})
@@ -26,23 +27,48 @@ func TestWriterCommitsOnlyOnceLogIsDurable(t *testing.T) {
 	}
 	machine := statemachine.New(1, 1, statemachine.DefaultLimits())
 	machine.Apply(1, nil)
-	world, isDurable := simulated.NewWorld(1), false
+	world := simulated.NewWorld(1)
 	loop := world.NewProcess(event.Peer{}).NewLoop()
-	env := &base.Env{Config: base.Config{Members: []base.Peer{{}}}, Loop: loop, Logger: slog.New(slog.DiscardHandler), BackgroundWorker: loop.NewWorker()}
+	env := &base.Env{Config: base.Config{Members: []base.Peer{{}}, Memory: memory}, Loop: loop, Logger: slog.New(slog.DiscardHandler), BackgroundWorker: loop.NewWorker()}
 	base.MustSucceed(env.Config.Resolve())
-	writer := Writer{
+	return &Writer{
 		Instance: &base.Instance{Env: env, Store: store}, Applied: &machine.Publish().Snapshot,
 		Capture:           func(done func(apply.Captured)) { done(apply.Captured{State: machine.State(), Index: 1, Term: 1}) },
-		FindTruncateIndex: func(index uint64) (uint64, bool) { return index, isDurable },
-	}
+		FindTruncateIndex: func(index uint64) (uint64, bool) { return index, *isDurable },
+	}, world
+}
+
+func TestWriterCommitsOnlyOnceLogIsDurable(t *testing.T) {
+	isDurable := false
+	writer, world := newWriter(t, nil, &isDurable)
 	if writer.StartIfDue(false, 0) || !writer.StartIfDue(false, 1) {
 		t.Fatal("expected a checkpoint of a short log to start only for minIndex 1")
 	}
 	for expectedIndex := range uint64(2) {
 		world.Run(time.Second)
-		if index := store.Checkpoint().Metadata.GetIndex(); index != expectedIndex || writer.IsWriting() == isDurable {
+		if index := writer.Store.Checkpoint().Metadata.GetIndex(); index != expectedIndex || writer.IsWriting() == isDurable {
 			t.Fatalf("isDurable=%t: the checkpoint has index %d, expected %d; IsWriting is %t", isDurable, index, expectedIndex, writer.IsWriting())
 		}
 		isDurable = true
+	}
+}
+
+func TestShortageAbortsOneCheckpointAndCompletesTheNext(t *testing.T) {
+	memory := new(recordingMemory)
+	writer, world := newWriter(t, memory, new(true))
+	for expectedIndex := range uint64(2) {
+		if writer.TickCount = writer.RetryTick; !writer.StartIfDue(false, 1) {
+			t.Fatalf("attempt %d did not start", expectedIndex)
+		}
+		if memory.abort(); writer.job.cursor.export != nil {
+			t.Errorf("attempt %d retains its snapshot after the shortage", expectedIndex)
+		}
+		world.Run(time.Second)
+		if index := writer.Store.Checkpoint().Metadata.GetIndex(); index != expectedIndex || writer.IsWriting() {
+			t.Fatalf("the checkpoint has index %d, expected %d; IsWriting is %t", index, expectedIndex, writer.IsWriting())
+		}
+	}
+	if writer.isRequired {
+		t.Error("isRequired is set after a checkpoint succeeded")
 	}
 }
