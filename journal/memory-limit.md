@@ -73,14 +73,20 @@ with 1,750,000 after 55 s. There were two causes:
 | One member, 3 GiB, 1,750,000 keys, 90 s | 2, 3 | 2,550 MiB | 7.6 s |
 | Three members, 1 GiB, 400,000 keys, 45 s | 11, 11 | 881 to 926 MiB | 1.7 s |
 
-Three members of 1 GiB with 480,000 keys have 925 to 973 MiB mapped once they have opened the store. One then exits with the governor's message within 100 commits,
-before and after this change. The heap has about 430 MiB of that. A lower limit for it during the replay would only move this boundary, and was not tried.
+Three members of 1 GiB with 480,000 keys had 925 to 973 MiB mapped once they had opened the store, about 430 MiB of it for the heap. One then exited with the governor's
+message within 100 commits, before and after this change. Under an rlimit, the heap now has its lowest limit until the store is open: they mapped 889 to 913 MiB,
+and served 1,122 commits in 30 s. That only moves the boundary. The cost in replay time was not measured.
+
+A voter above its quota still cannot receive a checkpoint, since it keeps its own tree until the new one is verified. It exits, and its message says to start it empty.
 
 ## Fragmentation
 
 Blocks never move. A member reports as *stranded* the free slots that even a second copy of each class would leave free, and its quota falls by half of them.
 Charging all free slots was rejected: deleting every other key would then free no quota. Compaction needs a rebuild of the tree under its readers, and was not tried.
 After 19 of 20 keys of 1,024 B were deleted, the quota fell from 904 to 568 MiB during a refill with values of 2,049 B.
+
+An emptied store kept its low quota for 120 s, until the runtime's periodic collection. A member whose quota is lowered now collects every few seconds,
+and the quota returned from 128 to 496 MiB after 16 s.
 
 The report can come late. In one run the deleted nodes were still retained during the refill, probably by a checkpoint. The store filled its whole quota of 709 MiB, which then fell to 389 MiB.
 The members stayed at 2.7 of 3 GiB. In that state a member may abort its exports under heavy overwrites, or exit while it receives a checkpoint. A restart ends it.

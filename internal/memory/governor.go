@@ -19,6 +19,10 @@ import (
 // refreshInterval separates the readings of the limits, which can change while the member runs.
 const refreshInterval = time.Second
 
+// fragmentedRefreshCount separates the collections of a member whose quota fragmentation has lowered.
+// Only a collection frees deleted nodes, and deletions allocate too little to start one.
+const fragmentedRefreshCount = 5
+
 // Under an advisory limit, the last export is aborted only once a limit of the kernel has fewer than abortSteps steps free.
 // The member exits below exitSteps.
 const abortSteps, exitSteps = 8, 4
@@ -59,6 +63,8 @@ type assessment struct {
 	limit    kv.MemoryLimit
 }
 
+func (a *assessment) isFragmented() bool { return a.limit.QuotaBytes < a.computeQuota(0) }
+
 // StartGovernor returns a Governor that follows the limits until ctx ends.
 func StartGovernor(ctx context.Context, options Options) (*Governor, error) {
 	limits, err := readLimits()
@@ -76,11 +82,15 @@ func StartGovernor(ctx context.Context, options Options) (*Governor, error) {
 func (g *Governor) followLimits(ctx context.Context, hasStartedWithError bool) {
 	ticker := time.NewTicker(refreshInterval)
 	defer ticker.Stop()
-	for ; ctx.Err() == nil; <-ticker.C {
+	for refreshCount := 1; ctx.Err() == nil; refreshCount++ {
+		if refreshCount%fragmentedRefreshCount == 0 && g.current.Load().isFragmented() {
+			tree.Reclaim()
+		}
 		// A new error, such as a lack of file descriptors, must not lift a limit.
 		if limits, err := readLimits(); err == nil || hasStartedWithError && len(limits) > 0 {
 			g.applyLimits(limits)
 		}
+		<-ticker.C
 	}
 }
 
@@ -93,7 +103,7 @@ func (g *Governor) applyLimits(limits []limit) {
 		Member: g.options.MemberName, Cause: selected.cause, Bytes: max(selected.totalBytes, 1),
 		QuotaBytes: next.computeQuota(slab.ReadUsage().StrandedBytes), LeaseQuotaBytes: next.leaseQuotaBytes,
 	}
-	if next.limit.QuotaBytes < next.computeQuota(0) {
+	if next.isFragmented() {
 		next.limit.Cause += ", partly lost to fragmentation, which a restart ends"
 	}
 	if previous := g.current.Swap(next); previous == nil || previous.limit.Bytes != next.limit.Bytes {
@@ -117,16 +127,21 @@ func (g *Governor) limitHeap(current *assessment) {
 		slabBytes = usage.MappedBytes
 	}
 	excessBytes := slabBytes - min(current.nodeBytes, slabBytes)
+	if current.selected.isRlimit && g.history.Load() == nil {
+		// The size of a store that is being opened is unknown, and what its replay maps for the heap never serves the slabs.
+		excessBytes = current.heapBytes
+	}
 	heapBytes := current.heapBytes - min(excessBytes, current.heapBytes*3/4)
 	// The runtime's limit is soft, and large objects fragment its address space.
 	debug.SetMemoryLimit(int64(min(heapBytes*3/4, g.maxHeapBytes)))
 }
 
-// SetHistory names the history to bound.
+// SetHistory names the history to bound, once the store is open.
 func (g *Governor) SetHistory(history *statemachine.History) {
 	current := g.current.Load()
 	history.SetMaxBytes(current.windowBytes, current.pinBytes)
 	g.history.Store(history)
+	g.limitHeap(current)
 }
 
 // GetLimit implements member.Memory.
@@ -206,8 +221,8 @@ func (g *Governor) checkExhaustion(current *assessment) {
 	debug.FreeOSMemory()
 	if short, isShort := findShortLimit(exitSteps * current.stepBytes); isShort {
 		g.options.OnExhausted(fmt.Errorf("out of memory: the store's data has taken %d MiB so far, and %s. Nothing was lost: "+
-			"start the member with a higher limit. If the other members serve, you can instead delete data, "+
-			"and then start it with an empty data directory", occupiedBytes>>20,
+			"start the member with a higher limit. If the other members serve, you can instead start it with an empty data directory. "+
+			"That suffices if it was receiving a checkpoint, which needs room beside its own data; otherwise delete data first", occupiedBytes>>20,
 			kv.MemoryLimit{Member: g.options.MemberName, Cause: short.cause, Bytes: short.totalBytes}))
 	}
 }
