@@ -211,7 +211,10 @@ func checkSelection(selection rejoin.Selection, reports []memberReport) error {
 		if own == (rejoin.Log{}) {
 			continue
 		} else if !slices.ContainsFunc(reports, func(other memberReport) bool {
-			return errors.Is(selection.CheckLogs(own, admin.DescribeLog(other.findRow(other.Name)), 0), rejoin.ErrStoreNotSelected)
+			// A more recent log that selection excludes also leaves no member that accepts.
+			otherLog := admin.DescribeLog(other.findRow(other.Name))
+			err := selection.CheckLogs(own, otherLog, 0)
+			return errors.Is(err, rejoin.ErrStoreNotSelected) || err != nil && !selection.Includes(otherLog)
 		}) {
 			if !report.IsLearner {
 				return nil
