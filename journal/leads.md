@@ -125,3 +125,4 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 - With the leader's output at 300 kB/s, commits of 1 MB on half the brokers timed out in 4 of 4 runs, against 1 of 4 with 0.8.0. The cause was not traced.
 - Under `lease run`, a program behind `script` or `runuser` got two SIGTERMs, and one with 0.8.0. One run each.
 - One run of the slow-link scenarios ended with "the members did not start", and 80 further starts did not repeat it.
+- One of six rounds of concurrent `member force-recover` commands left no leader. It was not investigated.
