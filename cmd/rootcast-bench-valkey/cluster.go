@@ -42,6 +42,8 @@ const (
 var serverArguments = []string{
 	"--bind", "127.0.0.1", "--port", "0", "--tls-replication", "yes", "--tls-auth-clients", "yes", "--tls-protocols", "TLSv1.3",
 	"--appendonly", "yes", "--appendfsync", "always", "--save", "", "--repl-diskless-sync-delay", "0",
+	// An idle server notices the timeout of WAITAOF only this often.
+	"--hz", "500",
 	"--client-output-buffer-limit", "replica 0 0 0", "--client-output-buffer-limit", "pubsub 0 0 0",
 }
 
@@ -156,8 +158,7 @@ func (c *cluster) waitForReplicas(ctx context.Context) error {
 		if err := connection.Do(ctx, connection.B().Incr().Key(versionKey).Build()).Error(); err != nil {
 			return err
 		}
-		replicaCount := len(c.members) - 1
-		return checkSyncCounts(connection.Do(ctx, buildWaitCommand(connection, replicaCount)), replicaCount)
+		return waitForSyncs(ctx, connection, len(c.members)-1)
 	})
 }
 

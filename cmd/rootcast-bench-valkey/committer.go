@@ -19,7 +19,8 @@ const (
 	// versionKey counts the commits.
 	versionKey = "bench/version"
 	// writerCount is the number of connections that each have one batch in flight, since WAITAOF blocks its connection.
-	writerCount = 1
+	writerCount             = 1
+	waitTimeoutMilliseconds = 1
 	// A batch takes no further commit once it has this many operations.
 	maxBatchOperationCount = 4096
 	// A stored value ends with a tag of tagBytes: the ID of its batch, above commitIndexBits that have the index of its commit.
@@ -107,13 +108,10 @@ func (c *committer) sendBatch(ctx context.Context, connection valkey.DedicatedCl
 		}
 	}
 	flushPuts()
-	// A replica answers the first request for its offsets before it syncs, and reports unasked only once a second.
-	// WAIT makes that request, so that the one of WAITAOF follows the sync.
-	waitForReceipt := builder.Wait().Numreplicas(int64(c.replicaCount)).Timeout(0).Build()
-	replies := connection.DoMulti(ctx, append(commands, builder.Exec().Build(), waitForReceipt, buildWaitCommand(connection, c.replicaCount))...)
+	replies := connection.DoMulti(ctx, append(commands, builder.Exec().Build(), buildReceiptWait(connection, c.replicaCount))...)
 	lastVersion, err := parseTransactionReply(replies[len(commands)])
 	sent.firstVersion = lastVersion + 1 - uint64(len(commits))
-	sent.err = errors.Join(err, checkSyncCounts(replies[len(replies)-1], c.replicaCount))
+	sent.err = errors.Join(err, waitForSyncs(ctx, connection, c.replicaCount))
 	close(sent.finished)
 	for index, next := range commits {
 		next.finished <- id<<commitIndexBits | uint64(index)
@@ -132,16 +130,21 @@ func parseTransactionReply(reply valkey.ValkeyResult) (uint64, error) {
 	return results[0].AsUint64()
 }
 
-func buildWaitCommand(connection valkey.DedicatedClient, replicaCount int) valkey.Completed {
-	return connection.B().Waitaof().Numlocal(1).Numreplicas(int64(replicaCount)).Timeout(0).Build()
+// buildReceiptWait returns the WAIT that precedes waitForSyncs. A replica answers the first request for its offsets before it syncs.
+func buildReceiptWait(connection valkey.DedicatedClient, replicaCount int) valkey.Completed {
+	return connection.B().Wait().Numreplicas(int64(replicaCount)).Timeout(waitTimeoutMilliseconds).Build()
 }
 
-func checkSyncCounts(reply valkey.ValkeyResult, replicaCount int) error {
-	counts, err := reply.AsIntSlice()
-	if err == nil && (len(counts) != 2 || counts[0] < 1 || counts[1] < int64(replicaCount)) {
-		return fmt.Errorf("WAITAOF returned %v, expected the primary and %d replicas", counts, replicaCount)
+// waitForSyncs returns when the primary and replicaCount replicas have synced the connection's writes.
+// Each WAITAOF requests the replicas' offsets, which they otherwise report only once a second.
+func waitForSyncs(ctx context.Context, connection valkey.DedicatedClient, replicaCount int) error {
+	for {
+		command := connection.B().Waitaof().Numlocal(1).Numreplicas(int64(replicaCount)).Timeout(waitTimeoutMilliseconds).Build()
+		counts, err := connection.Do(ctx, command).AsIntSlice()
+		if err != nil || len(counts) == 2 && counts[0] >= 1 && counts[1] >= int64(replicaCount) {
+			return err
+		}
 	}
-	return err
 }
 
 // commitOperations implements target.Session.Commit.
