@@ -19,7 +19,9 @@ const (
 	// versionKey counts the commits.
 	versionKey = "bench/version"
 	// writerCount is the number of connections that each have one batch in flight, since WAITAOF blocks its connection.
-	writerCount             = 1
+	// One has the lowest latency, and more have a higher rate, so all but the first wait for a queue of backlogCommitCount.
+	writerCount             = 8
+	backlogCommitCount      = 512
 	waitTimeoutMilliseconds = 1
 	// A batch takes no further commit once it has this many operations.
 	maxBatchOperationCount = 4096
@@ -32,6 +34,8 @@ const (
 // It is safe for concurrent use.
 type committer struct {
 	queue chan *commit
+	// backlog wakes a writer other than the first.
+	backlog chan struct{}
 	// replicaCount replicas form a majority with the primary.
 	replicaCount int
 	keys         keyIndex
@@ -54,27 +58,34 @@ type batch struct {
 }
 
 func (c *committer) start(ctx context.Context, writers *sync.WaitGroup, client valkey.Client, replicaCount int) {
-	c.queue, c.replicaCount = make(chan *commit, maxBatchOperationCount), replicaCount
-	for range writerCount {
+	c.queue, c.backlog, c.replicaCount = make(chan *commit, maxBatchOperationCount), make(chan struct{}), replicaCount
+	for index := range writerCount {
 		writers.Go(func() {
 			connection, release := client.Dedicate()
 			defer release()
-			for commits := c.takeCommits(ctx); len(commits) > 0; commits = c.takeCommits(ctx) {
-				c.sendBatch(ctx, connection, commits)
+			for ctx.Err() == nil {
+				if commits := c.takeCommits(ctx, index == 0); len(commits) > 0 {
+					c.sendBatch(ctx, connection, commits)
+				}
 			}
 		})
 	}
 }
 
-// takeCommits waits for a commit, and returns it with those behind it. It returns none after ctx ends.
-func (c *committer) takeCommits(ctx context.Context) (commits []*commit) {
+// takeCommits waits for a commit or a backlog, and returns the queued commits, which may be none.
+func (c *committer) takeCommits(ctx context.Context, isFirstWriter bool) (commits []*commit) {
+	queue, operationCount := c.queue, 0
+	if !isFirstWriter {
+		queue = nil
+	}
 	select {
-	case first := <-c.queue:
-		commits = append(commits, first)
+	case first := <-queue:
+		commits, operationCount = append(commits, first), len(first.operations)
+	case <-c.backlog:
 	case <-ctx.Done():
 		return nil
 	}
-	for operationCount := len(commits[0].operations); operationCount < maxBatchOperationCount; {
+	for operationCount < maxBatchOperationCount {
 		select {
 		case next := <-c.queue:
 			commits, operationCount = append(commits, next), operationCount+len(next.operations)
@@ -161,6 +172,12 @@ func (c *committer) commitOperations(ctx context.Context, operations []kv.Operat
 	case c.queue <- queued:
 	case <-ctx.Done():
 		return 0, context.Cause(ctx)
+	}
+	if len(c.queue) >= backlogCommitCount {
+		select {
+		case c.backlog <- struct{}{}:
+		default:
+		}
 	}
 	select {
 	case tag := <-queued.finished:
