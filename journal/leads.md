@@ -126,3 +126,4 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 - Under `lease run`, a program behind `script` or `runuser` got two SIGTERMs, and one with 0.8.0. One run each.
 - One run of the slow-link scenarios ended with "the members did not start", and 80 further starts did not repeat it.
 - One of six rounds of concurrent `member force-recover` commands left no leader. It was not investigated.
+- In `exchange` on 0.8.0, 62,500 ranks on each broker all failed with `overloaded`, from its memory for requests. [baselines-0.8.0.md](baselines-0.8.0.md) has the command.
