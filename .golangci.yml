@@ -67,274 +67,266 @@ linters:
       rules:
         foundation:
           list-mode: lax
-          files: ["**/internal/{budget,kv,event,fingerprint,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release}/*.go", "!$test"]
+          files: ["**/internal/platform/{budget,event,histogram,logqueue,mutation,poll,prefetch,proctree,rawio,release}/*.go", "**/internal/model/{kv,fingerprint}/*.go", "!$test"]
           deny: &module
             - pkg: holloway.example/rootcast
               desc: a package may import only the layers below it
         data:
           list-mode: lax
-          files: ["**/internal/{slab,tree,wire,admin,storage,credentials,rejoin,retry}/*.go", "!$test"]
+          files: ["**/internal/{platform/slab,model/tree,model/wire,model/admin,member/storage,member/recovery/rejoin,node/credentials,client/retry}/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/tree/valuehash
-            - holloway.example/rootcast/internal/event$
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/mutation
-            - holloway.example/rootcast/internal/prefetch
-            - holloway.example/rootcast/internal/rejoin
-            - holloway.example/rootcast/internal/slab
-            - holloway.example/rootcast/internal/wire
+            - holloway.example/rootcast/internal/model/tree/valuehash
+            - holloway.example/rootcast/internal/platform/event$
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/mutation
+            - holloway.example/rootcast/internal/platform/prefetch
+            - holloway.example/rootcast/internal/member/recovery/rejoin
+            - holloway.example/rootcast/internal/platform/slab
+            - holloway.example/rootcast/internal/model/wire
         state:
           list-mode: lax
-          files: ["**/internal/{statemachine,cache,flow,server}/*.go", "!$test"]
+          files: ["**/internal/state/**", "**/internal/{broker/cache,platform/flow,server}/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/budget
-            - holloway.example/rootcast/internal/histogram
-            - holloway.example/rootcast/internal/flow
-            - holloway.example/rootcast/internal/event$
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/mutation
-            - holloway.example/rootcast/internal/fingerprint
-            - holloway.example/rootcast/internal/prefetch
-            - holloway.example/rootcast/internal/tree
-            - holloway.example/rootcast/internal/wire
+            - holloway.example/rootcast/internal/platform/budget
+            - holloway.example/rootcast/internal/state/
+            - holloway.example/rootcast/internal/platform/histogram
+            - holloway.example/rootcast/internal/platform/flow
+            - holloway.example/rootcast/internal/platform/event$
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/mutation
+            - holloway.example/rootcast/internal/model/fingerprint
+            - holloway.example/rootcast/internal/platform/prefetch
+            - holloway.example/rootcast/internal/model/tree
+            - holloway.example/rootcast/internal/model/wire
         network:
           list-mode: lax
-          files: ["**/internal/{transport,config,clientcore}/*.go", "**/client/*.go", "!$test"]
+          files: ["**/internal/{platform/transport,node/config,client/clientcore}/*.go", "${config-path}/client/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/budget
-            - holloway.example/rootcast/internal/clientcore
-            - holloway.example/rootcast/internal/credentials
-            - holloway.example/rootcast/internal/event$
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/mutation
-            - holloway.example/rootcast/internal/prefetch
-            - holloway.example/rootcast/internal/rawio
-            - holloway.example/rootcast/internal/retry
-            - holloway.example/rootcast/internal/tree/valuehash
-            - holloway.example/rootcast/internal/wire
+            - holloway.example/rootcast/internal/platform/budget
+            - holloway.example/rootcast/internal/client/clientcore
+            - holloway.example/rootcast/internal/node/credentials
+            - holloway.example/rootcast/internal/platform/event$
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/mutation
+            - holloway.example/rootcast/internal/platform/prefetch
+            - holloway.example/rootcast/internal/platform/rawio
+            - holloway.example/rootcast/internal/client/retry
+            - holloway.example/rootcast/internal/model/tree/valuehash
+            - holloway.example/rootcast/internal/model/wire
         member:
           list-mode: lax
-          files: ["**/internal/member/**", "**/internal/backup/*.go", "!$test"]
+          files: ["**/internal/member/**", "!**/internal/member/{frontend,memory}/**", "!$test"]
           deny: *module
           allow:
             - holloway.example/rootcast/internal/member/
-            - holloway.example/rootcast/internal/histogram
-            - holloway.example/rootcast/internal/flow
-            - holloway.example/rootcast/internal/admin$
-            - holloway.example/rootcast/internal/backup
-            - holloway.example/rootcast/internal/event$
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/mutation
-            - holloway.example/rootcast/internal/rejoin
-            - holloway.example/rootcast/internal/statemachine
-            - holloway.example/rootcast/internal/storage
-            - holloway.example/rootcast/internal/tree
-            - holloway.example/rootcast/internal/wire
+            - holloway.example/rootcast/internal/platform/histogram
+            - holloway.example/rootcast/internal/platform/flow
+            - holloway.example/rootcast/internal/model/admin$
+            - holloway.example/rootcast/internal/platform/event$
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/mutation
+            - holloway.example/rootcast/internal/state/
+            - holloway.example/rootcast/internal/model/tree
+            - holloway.example/rootcast/internal/model/wire
         frontend:
           list-mode: lax
-          files: ["**/internal/frontend/*.go", "!$test"]
+          files: ["**/internal/member/frontend/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/event$
-            - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/platform/event$
+            - holloway.example/rootcast/internal/model/kv
             - holloway.example/rootcast/internal/member
             - holloway.example/rootcast/internal/server
-            - holloway.example/rootcast/internal/statemachine
-            - holloway.example/rootcast/internal/tree
-            - holloway.example/rootcast/internal/wire
+            - holloway.example/rootcast/internal/state/
+            - holloway.example/rootcast/internal/model/tree
+            - holloway.example/rootcast/internal/model/wire
         broker:
           list-mode: lax
           files: ["**/internal/broker/**", "!$test"]
           deny: *module
           allow:
             - holloway.example/rootcast/internal/broker/
-            - holloway.example/rootcast/internal/budget
-            - holloway.example/rootcast/internal/flow
-            - holloway.example/rootcast/internal/cache
-            - holloway.example/rootcast/internal/event$
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/mutation
+            - holloway.example/rootcast/internal/platform/prefetch
+            - holloway.example/rootcast/internal/platform/budget
+            - holloway.example/rootcast/internal/platform/flow
+            - holloway.example/rootcast/internal/platform/event$
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/mutation
             - holloway.example/rootcast/internal/server
-            - holloway.example/rootcast/internal/transport
-            - holloway.example/rootcast/internal/fingerprint
-            - holloway.example/rootcast/internal/tree
-            - holloway.example/rootcast/internal/wire
+            - holloway.example/rootcast/internal/platform/transport
+            - holloway.example/rootcast/internal/model/fingerprint
+            - holloway.example/rootcast/internal/model/tree
+            - holloway.example/rootcast/internal/model/wire
         gateway:
           list-mode: lax
           files: ["**/internal/gateway/*/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/budget
+            - holloway.example/rootcast/internal/platform/budget
             - holloway.example/rootcast/client
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/poll
-            - holloway.example/rootcast/internal/proctree
-            - holloway.example/rootcast/internal/rawio
-            - holloway.example/rootcast/internal/transport
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/poll
+            - holloway.example/rootcast/internal/platform/proctree
+            - holloway.example/rootcast/internal/platform/rawio
+            - holloway.example/rootcast/internal/platform/transport
         adminclient:
           list-mode: lax
-          files: ["**/internal/adminclient/*.go", "!$test"]
+          files: ["**/internal/client/adminclient/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/admin$
-            - holloway.example/rootcast/internal/backup
-            - holloway.example/rootcast/internal/config
-            - holloway.example/rootcast/internal/credentials
-            - holloway.example/rootcast/internal/event$
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/poll
-            - holloway.example/rootcast/internal/rejoin
-            - holloway.example/rootcast/internal/wire
+            - holloway.example/rootcast/internal/model/admin$
+            - holloway.example/rootcast/internal/member/backup
+            - holloway.example/rootcast/internal/node/config
+            - holloway.example/rootcast/internal/node/credentials
+            - holloway.example/rootcast/internal/platform/event$
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/poll
+            - holloway.example/rootcast/internal/member/recovery/rejoin
+            - holloway.example/rootcast/internal/model/wire
         scheduler:
           list-mode: lax
           files: ["${config-path}/scheduler/*.go", "!$test"]
           deny: *module
           allow:
             - holloway.example/rootcast/client
-            - holloway.example/rootcast/internal/adminclient
-            - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/client/adminclient
+            - holloway.example/rootcast/internal/model/kv
         monitor:
           list-mode: lax
-          files: ["**/internal/monitor/*.go", "!$test"]
+          files: ["**/internal/node/monitor/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/histogram
+            - holloway.example/rootcast/internal/platform/histogram
             - holloway.example/rootcast/internal/broker
-            - holloway.example/rootcast/internal/event$
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/logqueue
+            - holloway.example/rootcast/internal/platform/event$
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/logqueue
             - holloway.example/rootcast/internal/member
-            - holloway.example/rootcast/internal/release
+            - holloway.example/rootcast/internal/platform/release
             - holloway.example/rootcast/internal/server
-            - holloway.example/rootcast/internal/slab
-            - holloway.example/rootcast/internal/transport
+            - holloway.example/rootcast/internal/platform/slab
+            - holloway.example/rootcast/internal/platform/transport
         memory:
           list-mode: lax
-          files: ["**/internal/memory/*.go", "!$test"]
+          files: ["**/internal/member/memory/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/slab
-            - holloway.example/rootcast/internal/statemachine
-            - holloway.example/rootcast/internal/tree
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/slab
+            - holloway.example/rootcast/internal/state/
+            - holloway.example/rootcast/internal/model/tree
         node:
           list-mode: lax
           files: ["**/internal/node/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/budget
-            - holloway.example/rootcast/internal/backup
+            - holloway.example/rootcast/internal/platform/budget
             - holloway.example/rootcast/internal/broker
-            - holloway.example/rootcast/internal/config
-            - holloway.example/rootcast/internal/credentials
-            - holloway.example/rootcast/internal/event$
+            - holloway.example/rootcast/internal/node/config
+            - holloway.example/rootcast/internal/node/credentials
+            - holloway.example/rootcast/internal/platform/event$
             - holloway.example/rootcast/internal/gateway/resp
-            - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/model/kv
             - holloway.example/rootcast/internal/member
-            - holloway.example/rootcast/internal/memory
-            - holloway.example/rootcast/internal/monitor
-            - holloway.example/rootcast/internal/mutation
+            - holloway.example/rootcast/internal/node/monitor
+            - holloway.example/rootcast/internal/platform/mutation
             - holloway.example/rootcast/internal/server
-            - holloway.example/rootcast/internal/frontend
-            - holloway.example/rootcast/internal/slab
-            - holloway.example/rootcast/internal/statemachine
-            - holloway.example/rootcast/internal/transport
+            - holloway.example/rootcast/internal/platform/slab
+            - holloway.example/rootcast/internal/state/
+            - holloway.example/rootcast/internal/platform/transport
         devcluster:
           list-mode: lax
-          files: ["**/internal/devcluster/*.go", "!$test"]
+          files: ["**/internal/cli/devcluster/*.go", "!$test"]
           deny: *module
           allow:
             - holloway.example/rootcast/client
-            - holloway.example/rootcast/internal/config
-            - holloway.example/rootcast/internal/credentials
-            - holloway.example/rootcast/internal/event$
+            - holloway.example/rootcast/internal/node/config
+            - holloway.example/rootcast/internal/node/credentials
+            - holloway.example/rootcast/internal/platform/event$
             - holloway.example/rootcast/internal/gateway/resp
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/poll
-            - holloway.example/rootcast/internal/wire
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/poll
+            - holloway.example/rootcast/internal/model/wire
         cli:
           list-mode: lax
           files: ["**/internal/cli/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/admin$
+            - holloway.example/rootcast/internal/model/admin$
             - holloway.example/rootcast/client
-            - holloway.example/rootcast/internal/adminclient
-            - holloway.example/rootcast/internal/backup
+            - holloway.example/rootcast/internal/client/adminclient
+            - holloway.example/rootcast/internal/member/backup
             - holloway.example/rootcast/internal/broker
-            - holloway.example/rootcast/internal/config
-            - holloway.example/rootcast/internal/credentials
-            - holloway.example/rootcast/internal/devcluster
+            - holloway.example/rootcast/internal/cli/devcluster
             - holloway.example/rootcast/internal/gateway/
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/logqueue
-            - holloway.example/rootcast/internal/proctree
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/logqueue
+            - holloway.example/rootcast/internal/platform/proctree
             - holloway.example/rootcast/internal/node
-            - holloway.example/rootcast/internal/release
+            - holloway.example/rootcast/internal/platform/release
             - holloway.example/rootcast/internal/server
-            - holloway.example/rootcast/internal/transport
+            - holloway.example/rootcast/internal/platform/transport
         # The rest is test equipment, which no rule above allows.
         simulated-loop:
           list-mode: lax
-          files: ["**/internal/event/simulated/*.go", "!$test"]
+          files: ["**/internal/platform/event/simulated/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/event$
+            - holloway.example/rootcast/internal/platform/event$
         checker:
           list-mode: lax
-          files: ["**/internal/checker/*.go", "!$test"]
+          files: ["**/internal/harness/checker/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/model/kv
         simulation:
           list-mode: lax
-          files: ["**/internal/simulation/*.go", "!$test"]
+          files: ["**/internal/harness/simulation/*.go", "!$test"]
           deny: *module
           allow:
-            - holloway.example/rootcast/internal/clientcore
-            - holloway.example/rootcast/internal/admin$
+            - holloway.example/rootcast/internal/client/clientcore
+            - holloway.example/rootcast/internal/model/admin$
             - holloway.example/rootcast/internal/broker
-            - holloway.example/rootcast/internal/checker
-            - holloway.example/rootcast/internal/event
-            - holloway.example/rootcast/internal/kv
+            - holloway.example/rootcast/internal/harness/checker
+            - holloway.example/rootcast/internal/platform/event
+            - holloway.example/rootcast/internal/model/kv
             - holloway.example/rootcast/internal/member
-            - holloway.example/rootcast/internal/retry
+            - holloway.example/rootcast/internal/client/retry
             - holloway.example/rootcast/internal/server
-            - holloway.example/rootcast/internal/frontend
-            - holloway.example/rootcast/internal/statemachine
-            - holloway.example/rootcast/internal/transport
-            - holloway.example/rootcast/internal/wire
+            - holloway.example/rootcast/internal/state/
+            - holloway.example/rootcast/internal/platform/transport
+            - holloway.example/rootcast/internal/model/wire
         real-processes:
           list-mode: lax
-          files: ["**/internal/{faults,testcluster}/*.go", "!$test"]
+          files: ["**/internal/harness/{faults,testcluster}/*.go", "!$test"]
           deny: *module
           allow:
             - holloway.example/rootcast/client
-            - holloway.example/rootcast/internal/checker
-            - holloway.example/rootcast/internal/devcluster
+            - holloway.example/rootcast/internal/harness/checker
+            - holloway.example/rootcast/internal/cli/devcluster
             - holloway.example/rootcast/internal/gateway/resp
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/mutation
-            - holloway.example/rootcast/internal/poll
-            - holloway.example/rootcast/internal/tree
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/mutation
+            - holloway.example/rootcast/internal/platform/poll
+            - holloway.example/rootcast/internal/model/tree
         bench:
           list-mode: lax
-          files: ["**/internal/bench/**", "!$test"]
+          files: ["**/internal/harness/bench/**", "!$test"]
           deny: *module
           allow:
             - holloway.example/rootcast/client
-            - holloway.example/rootcast/internal/bench/
-            - holloway.example/rootcast/internal/devcluster
-            - holloway.example/rootcast/internal/kv
-            - holloway.example/rootcast/internal/mutation
-            - holloway.example/rootcast/internal/poll
-            - holloway.example/rootcast/internal/prefetch
+            - holloway.example/rootcast/internal/harness/bench/
+            - holloway.example/rootcast/internal/cli/devcluster
+            - holloway.example/rootcast/internal/model/kv
+            - holloway.example/rootcast/internal/platform/mutation
+            - holloway.example/rootcast/internal/platform/poll
+            - holloway.example/rootcast/internal/platform/prefetch
         no-io:
           list-mode: lax
-          files: ["**/internal/{kv,admin,tree,statemachine,rejoin,cache,server,broker,member,frontend,clientcore}/**", "!$test"]
+          files: ["**/internal/{model,state,server,broker,member,client/clientcore}/**", "!**/internal/member/{storage,backup,memory}/**", "!$test"]
           deny:
             - {pkg: net$, desc: "use event.Loop, so that the simulator can run this code"}
             - {pkg: os$, desc: "use vfs.FS, so that the simulator can run this code"}
@@ -342,4 +334,4 @@ linters:
           list-mode: lax
           files: ["$all", "!$test"]
           deny:
-            - {pkg: holloway.example/rootcast/internal/testcluster, desc: only tests may import it}
+            - {pkg: holloway.example/rootcast/internal/harness/testcluster, desc: only tests may import it}

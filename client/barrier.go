@@ -4,7 +4,7 @@ import (
 	"context"
 	"time"
 
-	"holloway.example/rootcast/internal/clientcore"
+	"holloway.example/rootcast/internal/client/clientcore"
 )
 
 // maxQueryMargin bounds how long before its deadline a waiter first asks for the missing ranks.

@@ -9,8 +9,8 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 var released = &wire.ArriveReply{Outcome: wire.BarrierReleased, Version: 40, Size: 4}
@@ -21,11 +21,11 @@ func startBarrierBroker(t *testing.T, replies ...wire.Message) *fakeBroker {
 	answerArrival := replyInOrder(replies...)
 	return startBroker(t, func(request wire.Message) wire.Message {
 		switch request := request.(type) {
-		case *wire.Confirm:
+		case *wire.ReadIndex:
 			if request.ListMissing {
-				return &wire.ConfirmReply{Version: 5, Missing: wire.Missing{Count: 2, Ranks: []uint32{1, 3}}}
+				return &wire.ReadIndexReply{Version: 5, Missing: wire.Missing{Count: 2, Ranks: []uint32{1, 3}}}
 			}
-			reply := &wire.ConfirmReply{Version: 5, Round: round.Add(1)}
+			reply := &wire.ReadIndexReply{Version: 5, Round: round.Add(1)}
 			if request.Resumption.Kind == wire.ResumeRound {
 				reply.Round = request.Resumption.Round
 			}
@@ -108,7 +108,7 @@ func TestBarrierWithoutMajorityIsRetryable(t *testing.T) {
 
 func TestBarrierWaitLeavesPausedBroker(t *testing.T) {
 	t.Parallel()
-	paused := startBroker(t, replyInOrder(&wire.ConfirmReply{Round: 77}, nil))
+	paused := startBroker(t, replyInOrder(&wire.ReadIndexReply{Round: 77}, nil))
 	fallback := startBarrierBroker(t, released)
 	_, err := dialSession(t, paused, fallback).Barrier(newContext(t, testTimeout), "barrier", 0, 4)
 	expectError(t, err, nil)

@@ -3,9 +3,9 @@ package client
 import (
 	"context"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // maxRequestKeyBytes bounds the keys in one request of a Batch. A leaf that is short of memory admits 4 MiB of requests.

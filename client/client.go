@@ -12,9 +12,9 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/retry"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/client/retry"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // watchPollTimeout is about how often an idle watch repeats its request.

@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 func openTestSessions(t *testing.T) (ctx context.Context, writer, reader *client.Session) {

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/retry"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/client/retry"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 func decodeCommitBodies(t *testing.T, broker *fakeBroker) (bodies []wire.CommitBody) {

@@ -9,9 +9,9 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // startPausedBroker answers the handshake, and then reads no more than one request.

@@ -7,7 +7,7 @@ import (
 
 	"golang.org/x/sync/errgroup"
 
-	"holloway.example/rootcast/internal/clientcore"
+	"holloway.example/rootcast/internal/client/clientcore"
 )
 
 // maxPipelinedPages bounds the ReadValue requests that one call has in flight.

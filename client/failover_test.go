@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 func answerReadsAndCommits(request wire.Message) wire.Message {

@@ -13,8 +13,8 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 const (
@@ -117,7 +117,7 @@ func (b *fakeBroker) serveConnection(socket net.Conn) {
 func newRequest(messageType wire.Type) wire.Message {
 	requests := []wire.Message{
 		new(wire.Read), new(wire.WaitKey), new(wire.List), new(wire.ReadValue), new(wire.Pin),
-		new(wire.Commit), new(wire.Confirm), new(wire.Arrive), new(wire.Status), new(wire.Renew), new(wire.Withdraw),
+		new(wire.Commit), new(wire.ReadIndex), new(wire.Arrive), new(wire.Status), new(wire.Renew), new(wire.Withdraw),
 	}
 	return requests[slices.IndexFunc(requests, func(request wire.Message) bool { return request.Type() == messageType })]
 }

@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 func TestRenewalsPassTheLimitOfRequestsInFlight(t *testing.T) {

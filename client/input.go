@@ -10,9 +10,9 @@ import (
 	"syscall"
 	"time"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/rawio"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/rawio"
 )
 
 const (

@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // LeaseID names a lease. It is the version of the grant, and no fencing token: a later leader can hold an earlier lease.

@@ -8,8 +8,8 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 func newChunkedItem(size int) kv.Item {

@@ -3,8 +3,8 @@ package client
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // ReadOption changes the freshness of a read, or the shape of a listing. AtLeast

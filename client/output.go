@@ -4,7 +4,7 @@ import (
 	"slices"
 	"syscall"
 
-	"holloway.example/rootcast/internal/rawio"
+	"holloway.example/rootcast/internal/platform/rawio"
 )
 
 const (

@@ -8,9 +8,9 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/rawio"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/rawio"
 )
 
 // sweepInterval is how often a Pipeline looks for ended contexts, overdue replies and closed clients.

@@ -11,8 +11,8 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // openPipeline returns a pipeline whose link for session is open, so that the next call uses it.

@@ -4,8 +4,8 @@ import (
 	"context"
 	"time"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // pipelinedBarrier sends the first attempt of each phase on a link.

@@ -12,11 +12,11 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/prefetch"
-	"holloway.example/rootcast/internal/rawio"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/prefetch"
+	"holloway.example/rootcast/internal/platform/rawio"
 )
 
 const (

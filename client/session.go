@@ -1,7 +1,7 @@
 package client
 
 import (
-	"holloway.example/rootcast/internal/clientcore"
+	"holloway.example/rootcast/internal/client/clientcore"
 )
 
 // Session orders reads after everything that it wrote, read or was handed. It

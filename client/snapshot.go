@@ -6,8 +6,8 @@ import (
 	"runtime"
 	"sync/atomic"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // Snapshot reads at exactly one version, or fails with ErrSnapshotExpired. It

@@ -3,7 +3,7 @@ package client
 import (
 	"errors"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 type (

@@ -4,8 +4,8 @@ import (
 	"context"
 	"iter"
 
-	"holloway.example/rootcast/internal/clientcore"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // WatchTarget is what a watch covers. See WatchKey and WatchPrefix.

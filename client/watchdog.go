@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 const (

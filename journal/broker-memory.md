@@ -117,7 +117,7 @@ Recovery after every load at once took 0.05 to 1.5 s in 11 of the last 12 runs, 
 ## One accountant
 
 The loop, the server, the broker, the gateway, the heap check and the node each had totals and limits of their own, and passed them on through
-four callbacks (last in e61866b). `internal/budget` now has the totals, and the rules by which one part shrinks for another. A part still chooses what to
+four callbacks (last in e61866b). `internal/platform/budget` now has the totals, and the rules by which one part shrinks for another. A part still chooses what to
 evict and keeps its own queue of waiters. The collection before a large Redis allocation runs on the connection's goroutine, and no longer stops the loop.
 
 The audit now fails past the bound, so its margin mattered. The leaf peaked at 124 MiB. A sampler in the leaf showed 16 MiB of the executable's

@@ -9,4 +9,4 @@ member gave that outcome to every pending call of the name. The broker passed it
 
 **Fix.** The member answers a pending call of another size with a size mismatch, as the state machine answers a new arrival for that round. The log is applied as before.
 
-**Test.** `TestRoundOfAnotherSizeDoesNotEndWait` (internal/frontend).
+**Test.** `TestRoundOfAnotherSizeDoesNotEndWait` (internal/member/frontend).

@@ -8,4 +8,4 @@
 
 **Fix.** A full buffer is followed by a new one of fixed size. The same restart now peaks at 1.5 GiB. A received checkpoint, `restore` and `backup --verify` use the same importer.
 
-**Test.** `TestImportOfLargeValuesAllocatesTheirSizeOnce` (internal/tree).
+**Test.** `TestImportOfLargeValuesAllocatesTheirSizeOnce` (internal/model/tree).

@@ -15,4 +15,4 @@
 
 A member whose disk is full for another reason still drops log only after a new checkpoint, for which it needs room.
 
-**Tests.** `TestFollowerWithHungDiskRetainsNoLogOrMemory` (internal/member), `TestSmallSpareDoesNotBlockReuse` (internal/storage).
+**Tests.** `TestFollowerWithHungDiskRetainsNoLogOrMemory` (internal/member), `TestSmallSpareDoesNotBlockReuse` (internal/member/storage).

@@ -6,4 +6,4 @@
 - **Fix.** That disk is indistinguishable from a single-member store after a reboot, so both now wait for `member force-recover`. `rootcast dev` runs it itself.
 - **Rejected.** Resuming automatically under a new ID reuses no token, but lets a second store accept writes beside the real one.
 - **Cost.** A store of one voter needs one command after each reboot, which invalidates its tokens and makes its learners copy the store again.
-- **Tests.** `TestOldDiskAndClusterFileOfSoleVoterStartNoSecondHistory` in `internal/member`, and `TestSingleMemberKeepsDataAfterReboot` in `internal/devcluster`.
+- **Tests.** `TestOldDiskAndClusterFileOfSoleVoterStartNoSecondHistory` in `internal/member`, and `TestSingleMemberKeepsDataAfterReboot` in `internal/cli/devcluster`.

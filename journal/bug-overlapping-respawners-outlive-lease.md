@@ -5,4 +5,4 @@
 - **Fix.** The probe follows each new ID's parents, with a cache, so it kills descendants at any depth. On 4 cores the chains ended 0.1 s after the time for SIGKILL, in place of 1.3 to 2.9 s (three runs each, with and without a pidfd).
 - **Cost and limits.** Each signal is still a race, which the supervisor wins if it probes faster than the machine forks. Before Linux 6.13 it cannot read the parent of a process that `hidepid` hides.
 - **Rejected.** A cgroup or a PID namespace needs privileges. A unique resource limit would identify a descendant in one call, but would change every program's limits, and is unreadable in a set-group-ID program.
-- **Test.** `TestKillNewestProcessesReachesGrandchild` in internal/proctree.
+- **Test.** `TestKillNewestProcessesReachesGrandchild` in internal/platform/proctree.

@@ -5,4 +5,4 @@
 - **Fix.** The launcher opens both itself, and renumbers each until its successor is not inheritable. `lease run` passes only descriptors 0 to 2, and is not affected.
 - **Rejected.** A number above all inherited descriptors: there may be none below `RLIMIT_NOFILE`.
 - **Cost and limits.** One `fcntl` for each rank. Descriptor 3 is still `PMI_FD`.
-- **Test.** `TestChildKeepsInheritedDescriptors` in internal/proctree.
+- **Test.** `TestChildKeepsInheritedDescriptors` in internal/platform/proctree.

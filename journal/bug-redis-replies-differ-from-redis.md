@@ -14,7 +14,7 @@
   That can refuse a valid `MSET`, or a write behind a prefix deletion. The gateway splits a refused group, and a single command has no marker, so each reply is exact.
 - **Cost:** up to 5 bytes for each merged commit, and one comparison for each operation and quota. A group at its quota takes more commits.
 - **Rejected:** a commit for each write, which outlasts the timeout of go-redis. A flag in the operation's kind, which earlier releases refuse, so that each pipeline would need a second attempt during an upgrade.
-- **Tests:** `TestRedisPipelineChecksQuotaForEachCommand` in test/e2e, and internal/statemachine/quotamarker_test.go.
+- **Tests:** `TestRedisPipelineChecksQuotaForEachCommand` in test/e2e, and internal/state/statemachine/quotamarker_test.go.
 
 ## What still differs
 

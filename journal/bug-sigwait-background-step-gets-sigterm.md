@@ -7,4 +7,4 @@
 - **Rejected.** Both simpler rules leave the [new children](bug-lease-run-sigterm-misses-new-children.md) of a program without a handler running for the grace period:
   - One cutoff before the first signal misses what a later target forks meanwhile.
   - An inheritable marker, set on each process before its signal, is also inherited from a shell, which blocks SIGTERM while it forks.
-- **Test.** `TestOnlyDeathBySIGTERMCountsAsFatal` in internal/proctree, and `TestLeaseRunTermination/sigwait_and_exit` in test/e2e.
+- **Test.** `TestOnlyDeathBySIGTERMCountsAsFatal` in internal/platform/proctree, and `TestLeaseRunTermination/sigwait_and_exit` in test/e2e.

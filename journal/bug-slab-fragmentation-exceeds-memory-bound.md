@@ -13,6 +13,6 @@ A surviving block still keeps the one or two pages that it touches. By calculati
 keeps about four times its remaining data, which is far below its earlier size. Moving blocks would remove that, but needs a rebuild of the tree
 under its readers, and was not tried.
 
-**Test.** `TestSparseSlabsReleaseTheirFreePages` (internal/slab).
+**Test.** `TestSparseSlabsReleaseTheirFreePages` (internal/platform/slab).
 
 **Cost.** A region with a trimmed slab gets no huge pages until that slab is full or reused.

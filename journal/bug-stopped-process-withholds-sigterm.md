@@ -4,6 +4,6 @@
 - **Symptom:** the children that a job forked during its termination got no SIGTERM, and held the lease for the whole grace period.
 - **Cause:** SIGTERM stays pending in a stopped process, so `hasSurvivedSIGTERM` timed out, and later processes counted as steps of a checkpoint.
 - **Fix:** a stopped process that neither blocks nor catches SIGTERM does not count as a survivor.
-- **Test:** `TestStoppedProcessDoesNotCountAsSurvivor` (internal/proctree).
+- **Test:** `TestStoppedProcessDoesNotCountAsSurvivor` (internal/platform/proctree).
 
 The same model found that the Perl chain of `TestLeaseRunTermination/respawning_descendant` ended by itself before the test's timeout, so the test passed without any SIGKILL. The chain now outlasts that timeout.

@@ -19,13 +19,13 @@ two steps, which prepare the request and apply the reply. Blocking commits and b
 `ApplyReadReply`, which a quarter of the simulation's point reads use.
 
 Sockets, the watchdog, the timers of leases and of the missing-ranks query, option validation and the segments of a `Batch` stay in `client/`.
-`internal/retry` keeps backoff and timeouts, which `internal/loadsim` also uses.
+`internal/client/retry` keeps backoff and timeouts, which `internal/harness/loadsim` also uses.
 
 The simulator's variations need no switch in the core. Its transport shortens listing pages and marks arrivals as provisional, and its `Sleep` cancels retries.
 
 ## Planted bugs
 
-Each was one edit in `internal/clientcore`. The counts are failed schedules among the 200 of `TestSchedules`, or for values among 244, with bursts and slow machines.
+Each was one edit in `internal/client/clientcore`. The counts are failed schedules among the 200 of `TestSchedules`, or for values among 244, with bursts and slow machines.
 
 | Bug | Failed schedules |
 |---|---|

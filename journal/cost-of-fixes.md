@@ -30,7 +30,7 @@ No run had a failed call or a wrong answer. These workloads do not use the Redis
 ```sh
 rootcast-bench run --workload jobs --scale local --warmup 2s --duration 6s
 go test ./internal/member -run '^$' -bench 'BenchmarkCommit/outstanding=(1|64)$/value=75/leader' -benchtime 3s
-go test ./internal/statemachine -run '^$' -bench LargeBarrier
+go test ./internal/state/statemachine -run '^$' -bench LargeBarrier
 ```
 
 | Figure | 0.4.0 | With the fixes |

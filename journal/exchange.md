@@ -119,7 +119,7 @@ With a release at 2.1 s, even this roofline misses the goal of 3 s. Two learners
 
 There were two test beds:
 
-- **Simulation:** `go test ./internal/loadsim -run '^$' -bench Exchange -benchtime 1x`. The scale `leaves` has 4 relays of 62 leaves, and followers with those relays' share of the bandwidth.
+- **Simulation:** `go test ./internal/harness/loadsim -run '^$' -bench Exchange -benchtime 1x`. The scale `leaves` has 4 relays of 62 leaves, and followers with those relays' share of the bandwidth.
   `relays` has 64 relays of 4 leaves. Other jobs add only 1,000 commits/s, so its roofline is 1.0 s. Each figure is of seed 1.
 - **Loopback:** one relay, 62 leaves and the modified generator, on a busy machine. It gave the CPU times above, and is not in the repository.
 

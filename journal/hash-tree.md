@@ -8,7 +8,7 @@ All figures come from a 32-core AMD EPYC virtual machine that other builds and t
 single runs unless stated, and timings repeat only to about 20%. Byte counts do not depend on load. Keys are 27 B and
 values 20 to 280 B; a commit writes uniformly random keys, half of them new.
 
-    go test ./internal/tree -run '^$' -bench . -keys 50000000
+    go test ./internal/model/tree -run '^$' -bench . -keys 50000000
 
 The machine's limits, from microbenchmarks:
 
@@ -89,7 +89,7 @@ instructions 12%, other reads of cold nodes 8%, copying 6%, and executing the co
 
 Large batches are sorted in parallel, on 16 bytes after the keys' common prefix. That was not timed by itself.
 
-    go test ./internal/statemachine -run '^$' -bench Batch -keys 10000000
+    go test ./internal/state/statemachine -run '^$' -bench Batch -keys 10000000
 
 ## Result at 50M keys
 Measured before the change to GetMany's decoding.

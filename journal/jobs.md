@@ -50,7 +50,7 @@ Not measured by themselves, and left: each call makes a TLS handshake, and the f
 
 ## A million jobs
 
-`go test ./internal/statemachine -run TestEndedJobsLeaveNoState -job-count 1000000 -v` gives each job a user, a quota, a lease, three keys and an open barrier, with 10,000 running.
+`go test ./internal/state/statemachine -run TestEndedJobsLeaveNoState -job-count 1000000 -v` gives each job a user, a quota, a lease, three keys and an open barrier, with 10,000 running.
 Every table of jobs ends empty. What stays are the bounded records of recent commits, barrier outcomes and deletions. The heap grew until the
 first of those was full, at 700,000 jobs, and then stayed between 212 and 215 MiB.
 

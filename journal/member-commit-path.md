@@ -109,7 +109,7 @@ alone took 29 s, and that run was cut off. The checkpoint is bound by its one re
 [dense-tail.md](dense-tail.md) continues from here, and refutes the guesses about collections and send windows.
 
 - **The tail is the start of a large job**, 4,000 commits of five keys at once. Executing them takes 7 ms and building their tree 12 ms
-  (`go test ./internal/statemachine -run '^$' -bench Jobs -cpu 8`). Smaller sort and leaf tasks gained under a tenth, within the noise.
+  (`go test ./internal/state/statemachine -run '^$' -bench Jobs -cpu 8`). Smaller sort and leaf tasks gained under a tenth, within the noise.
 - With the older generator most of that tail preceded the broker: commit p99 was 7.3 ms at the leader's shard and 36 ms at the generator. With the newer one it is
   15 to 27 ms and 41 to 74 ms. A handoff that arrives behind such a start waits for one or two batches of 10 to 15 ms.
 - Not built: executing one batch while the previous one's tree is built. Execution is a sixth of a steady batch but a third of such a start, so this

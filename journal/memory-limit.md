@@ -39,7 +39,7 @@ memory that the tree has given back does not serve the heap. A lease was guessed
 
 ## How a member divides its limit
 
-`internal/memory/model.go` has the whole division. The log carries only the resulting quotas, so it can change in any release.
+`internal/member/memory/model.go` has the whole division. The log carries only the resulting quotas, so it can change in any release.
 
 The quota is half of what remains for nodes. A received checkpoint is verified beside the old tree, and an export retains its snapshot while commits replace it.
 Releasing each part of `Tree.Split` once it is written would lower the usual peak but not the bound, since overwrites can outrun a paced checkpoint. So it was left alone.

@@ -29,7 +29,7 @@ that is read, whose cache miss the reply's encoding would have had anyway.
 
 ## Results
 
-`go test ./internal/tree -bench . -keys 10000000 -cpu 4`, single runs on a shared machine, at 2a92eaf and its parent:
+`go test ./internal/model/tree -bench . -keys 10000000 -cpu 4`, single runs on a shared machine, at 2a92eaf and its parent:
 
 | | Go heap | Slabs |
 |---|---|---|

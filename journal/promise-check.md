@@ -1,7 +1,7 @@
 # Independent check of the promises
 
 The check was done by a model that wrote none of the product, its checker or its fault runner. `test/promises` shares no
-code with `internal/checker` or `internal/faults`. Repeat it with:
+code with `internal/harness/checker` or `internal/harness/faults`. Repeat it with:
 
 ```sh
 go test ./test/promises -audit -parallel 3 -timeout 30m
@@ -54,7 +54,7 @@ No fault run showed a wrong value, a stale read or a lost write. After the fixes
 | Finding | Cause | Fix and test |
 |---|---|---|
 | A leader without acknowledged commits was elected after two detected rollbacks, if each member's first start was interrupted | `storage.Open` deleted the witness, and the damage was recorded only after the checkpoint had loaded | Open overwrites the witness with a position that matches nothing. The member marks its disk, and then deletes it. Marking earlier alone would leave a window. `TestDetectedRollbackSurvivesInterruptedStart` |
-| A listing that had yielded nothing failed with the final `ErrSnapshotExpired` when a member restarted | It could restart only until its pin, not during the transfer of its first large values. `internal/checker` allows expiry for every listing | `TestListRestartsIfItsFirstValueExpires`. After the first entry, expiry remains possible, and the documentation now says so |
+| A listing that had yielded nothing failed with the final `ErrSnapshotExpired` when a member restarted | It could restart only until its pin, not during the transfer of its first large values. `internal/harness/checker` allows expiry for every listing | `TestListRestartsIfItsFirstValueExpires`. After the first entry, expiry remains possible, and the documentation now says so |
 | 32 concurrent reads of 10,000 values of 2 KB took a leaf off the tree for 20 s, and failed all its clients' calls | Requests were charged for their own size, not their replies'. Each lookup grew one buffer to 14 MB, while its items kept every smaller copy alive | Wide reads queue for a budget of keys, lookups use blocks, and the reply is allocated once. `TestWideReadsAreFetchedInTurn` |
 | When 32 ranks of one node each read 10 MB, more than half had no answer after 30 s | All replies were queued at once. The transport closed connections to bound its output, and their retries did the same | Wide reads also wait for unwritten replies: 2.5 s for all. `TestWideReadsWaitForUnwrittenReplies`, `TestRanksOfOneNodeCompleteLargeReads` |
 | One commit of 100,000 appends to a key stalled every commit for 2.5 s | Each append copied and hashed a chunk | A commit's appends are merged by key: 0.1 s. `TestMergedAppendsWriteTheSameTree` |
@@ -225,7 +225,7 @@ no members, and neither it nor the simulation has grants or entries above 4 MiB.
 | A denied or over-quota commit was applied by none of its attempts; a policy change takes one version | `applied-after-refusal`, `version-gap` | |
 | No snapshot exceeds a quota; deletions succeed | `quota`, `error-kind` | No false refusal: `TestQuotasAgreeWithModelWhateverTheBatching` |
 | Values of up to 16 MiB are whole through `Commit`, `StreamCommit` and Redis | `snapshot`, `applied-twice` | |
-| A backup is one snapshot with every acknowledged commit; a restore has its keys and versions, and a new store ID | `real-time`; `snapshot` on the restored listings | Corrupt files, leases and barriers after a restore: internal/backup, test/operations |
+| A backup is one snapshot with every acknowledged commit; a restore has its keys and versions, and a new store ID | `real-time`; `snapshot` on the restored listings | Corrupt files, leases and barriers after a restore: internal/member/backup, test/operations |
 | `Pipeline` calls have the session's guarantees; hedged reads and off-heap nodes change no answer | The fault runner, and for the last two the simulation | |
 | Certificates are renewed, denied and rotated, and files reloaded, without failed calls | | test/operations, under load and without other faults |
 | A rolling upgrade from 0.1.0 only delays clients | | `TestRollingUpgradeUnderLoad` |

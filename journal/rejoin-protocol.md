@@ -29,7 +29,7 @@ in a term that only one candidate, outside the answering quorum, has reached.
   log's *position*. Raft then moves the entries, and resets the leader's record of the follower, because the term is new.
 
 A rebooted member keeps its log, and nobody coordinates. The price is one election for each rejoin, which option 1
-avoids. The old leader campaigns at once to keep it short. The steps are in `internal/rejoin/doc.go`.
+avoids. The old leader campaigns at once to keep it short. The steps are in `internal/member/recovery/rejoin/doc.go`.
 
 ## Fault model
 
@@ -57,7 +57,7 @@ Call an epoch *established* when every later query finds it or a higher one.
 
 ## The model checker
 
-`internal/rejoin/model_*_test.go` drives the real `Machine` by breadth-first search.
+`internal/member/recovery/rejoin/model_*_test.go` drives the real `Machine` by breadth-first search.
 
 - **Raft is abstract.** Each election appends one entry. A candidate or leader outlives its member, so its requests can
   arrive after any delay, and an entry counts as committed as soon as a majority has ever acknowledged it.
@@ -72,8 +72,8 @@ Call an epoch *established* when every later query finds it or a higher one.
   64-bit hashes. `atomic` makes the poll of a whole quorum one step, which omits the interleavings inside it.
 - **Not modelled:** the driver's asynchronous writes, checkpoints and PreVote. `internal/member/recovery_test.go` runs the protocol on real Raft.
 
-`go test ./internal/rejoin` covers about 72,000 states exhaustively, in 20 s with `-race` on two cores.
-`go test ./internal/rejoin -timeout 0 -v -large` adds the following. No run found a violation.
+`go test ./internal/member/recovery/rejoin` covers about 72,000 states exhaustively, in 20 s with `-race` on two cores.
+`go test ./internal/member/recovery/rejoin -timeout 0 -v -large` adds the following. No run found a violation.
 
 | Members | Bounds | States |
 |---|---|---|

@@ -7,7 +7,7 @@ removed. A simulated burst of 200,000 commits then took 2.0 s in place of 0.8 s,
 
 ## Method
 
-All figures are simulated: `go test ./internal/loadsim -v -run NAME -peak -jobs`, one run with seed 1 unless stated. No variant ran on real machines for this entry.
+All figures are simulated: `go test ./internal/harness/loadsim -v -run NAME -peak -jobs`, one run with seed 1 unless stated. No variant ran on real machines for this entry.
 `-jobs` takes the benchmark's key names and incompressible values. Latencies are other jobs' handoff p50 / p99 in ms. Each option's commit is followed by its revert.
 `6176ce8` is on top of `5848750`, and the others on top of `4cd0c5a`.
 

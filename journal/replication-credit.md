@@ -32,7 +32,7 @@ Jitter was only part of the 27%. Fragments and small commits pass the same link,
 to the latency. The credit settles where 30% of the samples are late. A margin of 1.5 therefore leaves about a third, and jitter uses up some of that.
 
 Large commits now get a margin of 3, unless a follower is catching up. Replication is only a part of a handoff, so its p99 rises less. Four writers of 16 MiB values
-in the simulation, one seed: their commits in 3.2 s, and other jobs' handoff p99 as a multiple of their own. `BenchmarkLargeValues` in `internal/loadsim` has these networks.
+in the simulation, one seed: their commits in 3.2 s, and other jobs' handoff p99 as a multiple of their own. `BenchmarkLargeValues` in `internal/harness/loadsim` has these networks.
 
 | Links | Alone | Margin of 1.5 | Margin of 3 |
 |---|---|---|---|

@@ -16,7 +16,7 @@ The three Python launchers became one. Its first version listed a process's thre
 
 ## `go test -short`
 
-On two cores, `internal/simulation` alone took over 15 minutes with the race detector. With `-short`, `testcluster.BuildBinary` skips its test, so a new test on
+On two cores, `internal/harness/simulation` alone took over 15 minutes with the race detector. With `-short`, `testcluster.BuildBinary` skips its test, so a new test on
 real processes needs no mark. The simulation runs a twentieth of its schedules, and the load simulation none.
 
 | Two cores of a busy machine, one run each | Time | CPU |

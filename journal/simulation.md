@@ -5,8 +5,8 @@ Tests on real processes run a few schedules a minute and cannot be replayed. Bug
 one election need tens of thousands of schedules, and a way to see the same one again.
 
 ## Design
-`internal/simulation` runs the real replica, shards, servers and brokers on `internal/event/simulated`. A seed selects the
-configuration, the workload and the faults. `internal/checker` judges the history. A panic, a fatal stop, or two digests
+`internal/harness/simulation` runs the real replica, shards, servers and brokers on `internal/platform/event/simulated`. A seed selects the
+configuration, the workload and the faults. `internal/harness/checker` judges the history. A panic, a fatal stop, or two digests
 at one log index also fails the schedule. [docs/simulation.md](../docs/simulation.md) has the commands.
 
 | Decision | Alternative | Reason |

@@ -15,7 +15,7 @@ rewrites only what changed.
 
 Both engines and the harness are in commit `db0e9af8e06b90f8cca2ac471968e7b25a556d10`:
 
-    go run ./internal/storage/comparison -engine files     # or pebble; -h lists the other flags
+    go run ./internal/member/storage/comparison -engine files     # or pebble; -h lists the other flags
 
 - Open loop with group commit: 80 writes every millisecond to uniformly random keys, each a 40-byte key and 150 random
   bytes (15 MB/s). Latency runs from a write's scheduled time, so a stall counts for every write behind it.

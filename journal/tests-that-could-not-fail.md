@@ -9,7 +9,7 @@ A model that read the audit listed these. Each repair was tried with a planted b
 | An abandoned barrier call gets `ErrInvalidArgument` | Passed | Only documented errors are accepted |
 | A commit without a majority gets `ErrQuotaExceeded` | Passed | The same |
 | `GrantLease` gets `ErrInvalidArgument` | Failed only through `exec` | The same |
-| Each expiry skips a version | Passed | **None in the audit.** A test of internal/statemachine fails |
+| Each expiry skips a version | Passed | **None in the audit.** A test of internal/state/statemachine fails |
 
 - The allowance for unseen versions is smaller: acknowledged grants and leased puts now count exactly, and a pipeline's reads not at all. It still
   hides gaps in a run with jobs, because `exec` does not report its versions. Runs without leases, jobs or pipelines have no allowance.

@@ -6,8 +6,8 @@ import (
 	"context"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/adminclient"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // Job is one attempt of a job.

@@ -1,4 +1,4 @@
-// Barriers, by the steps of internal/wire/barrier.go.
+// Barriers, by the steps of internal/model/wire/barrier.go.
 #include "internal.h"
 
 #define MAX_TICKET ((INT64_C(1) << 40) - 1)
@@ -94,7 +94,7 @@ static void take_missing_ranks(struct decoder *reply, struct barrier *barrier) {
   for (size_t index = 0; index < listed_count; index++) barrier->missing_ranks[index] = take_uint(reply);
 }
 
-// Sends a Confirm, which lists the missing ranks if position is NULL. Otherwise it finds the round to join.
+// Sends a ReadIndex, which lists the missing ranks if position is NULL. Otherwise it finds the round to join.
 static rootcast_status confirm_barrier(struct barrier *barrier, uint64_t *position) {
   struct request request = {.call = barrier->call};
   while (start_attempt(&request)) {

@@ -1,4 +1,4 @@
-// Deadlines, retries and failover, by the rules of internal/retry.
+// Deadlines, retries and failover, by the rules of internal/client/retry.
 #include "internal.h"
 
 #include <poll.h>
@@ -8,7 +8,7 @@
 #define FIRST_ATTEMPT_TIMEOUT (2 * SECOND)
 #define MAX_ATTEMPT_TIMEOUT (16 * SECOND)
 #define HANDSHAKE_TIMEOUT (10 * SECOND)
-// See maxLogIndexTime in internal/clientcore.
+// See maxLogIndexTime in internal/client/clientcore.
 #define MAX_LOG_INDEX_TIME (5 * SECOND)
 // Bounds how long before a call's deadline a broker is asked to give up.
 #define MAX_REPLY_MARGIN (100 * MILLISECOND)

@@ -1,4 +1,4 @@
-// The encoding of fields, as in internal/wire/codec.go.
+// The encoding of fields, as in internal/model/wire/codec.go.
 #include "internal.h"
 
 // A NULL string gets a size, so that check_bytes refuses it and no call takes it for an empty value.

@@ -1,4 +1,4 @@
-// Transactions, applied at most once by the rules of internal/clientcore/commit.go.
+// Transactions, applied at most once by the rules of internal/client/clientcore/commit.go.
 #include "internal.h"
 
 #include "bindings.h"

@@ -32,7 +32,7 @@
     if (!(pointer)) return set_error(ROOTCAST_INVALID_ARGUMENT, #pointer " is NULL"); \
   } while (0)
 
-// The limits of internal/kv and internal/wire. The broker validates everything else.
+// The limits of internal/model/kv and internal/model/wire. The broker validates everything else.
 enum {
   MAX_KEY_BYTES = 1 << 10,
   MAX_INLINE_BYTES = 2 << 10,

@@ -1,4 +1,4 @@
-// Runs one session for the fault runner. internal/faults/driver.go describes the protocol.
+// Runs one session for the fault runner. internal/harness/faults/driver.go describes the protocol.
 #define _GNU_SOURCE
 #include <rootcast.h>
 

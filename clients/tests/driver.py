@@ -1,4 +1,4 @@
-"""Runs one session for the fault runner. internal/faults/driver.go describes the protocol."""
+"""Runs one session for the fault runner. internal/harness/faults/driver.go describes the protocol."""
 
 import sys
 from collections.abc import Iterator, Sequence

@@ -17,9 +17,9 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.uber.org/zap"
 
-	"holloway.example/rootcast/internal/bench/target"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/bench/target"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 const (

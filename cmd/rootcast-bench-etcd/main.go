@@ -7,7 +7,7 @@ import (
 
 	"go.etcd.io/etcd/server/v3/etcdmain"
 
-	"holloway.example/rootcast/internal/bench"
+	"holloway.example/rootcast/internal/harness/bench"
 )
 
 // serverCommand makes this executable an etcd server, so that the server has the version in go.mod.

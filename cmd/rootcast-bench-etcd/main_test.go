@@ -6,9 +6,9 @@ import (
 	"os"
 	"testing"
 
-	"holloway.example/rootcast/internal/bench"
-	"holloway.example/rootcast/internal/bench/report"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/bench"
+	"holloway.example/rootcast/internal/harness/bench/report"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 // TestMain lets the test executable act as the etcd servers that it starts.

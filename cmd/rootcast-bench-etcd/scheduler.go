@@ -12,8 +12,8 @@ import (
 	clientv3 "go.etcd.io/etcd/client/v3"
 	"go.etcd.io/etcd/client/v3/concurrency"
 
-	"holloway.example/rootcast/internal/bench/target"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/harness/bench/target"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // candidateCount is the number of a queue's keys of which one transaction moves the first that remains.

@@ -14,8 +14,8 @@ import (
 	"go.etcd.io/etcd/api/v3/v3rpc/rpctypes"
 	clientv3 "go.etcd.io/etcd/client/v3"
 
-	"holloway.example/rootcast/internal/bench/target"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/harness/bench/target"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 const (

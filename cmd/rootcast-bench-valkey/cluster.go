@@ -17,12 +17,12 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
-	"holloway.example/rootcast/internal/bench/target"
-	"holloway.example/rootcast/internal/credentials"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/bench/target"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/credentials"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 const (

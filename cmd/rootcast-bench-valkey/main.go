@@ -5,7 +5,7 @@ import (
 	"context"
 	"os"
 
-	"holloway.example/rootcast/internal/bench"
+	"holloway.example/rootcast/internal/harness/bench"
 )
 
 func main() {

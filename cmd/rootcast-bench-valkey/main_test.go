@@ -10,11 +10,11 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/bench"
-	"holloway.example/rootcast/internal/bench/report"
-	"holloway.example/rootcast/internal/bench/target"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/bench"
+	"holloway.example/rootcast/internal/harness/bench/report"
+	"holloway.example/rootcast/internal/harness/bench/target"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 func skipWithoutServer(t *testing.T) {

@@ -12,8 +12,8 @@ import (
 
 	"github.com/valkey-io/valkey-go"
 
-	"holloway.example/rootcast/internal/bench/target"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/harness/bench/target"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 const (

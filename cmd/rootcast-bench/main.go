@@ -10,10 +10,10 @@ import (
 	"runtime"
 	"syscall"
 
-	"holloway.example/rootcast/internal/bench"
-	"holloway.example/rootcast/internal/bench/rootcast"
 	"holloway.example/rootcast/internal/cli"
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/bench"
+	"holloway.example/rootcast/internal/harness/bench/rootcast"
 )
 
 func main() {

@@ -7,9 +7,9 @@ import (
 	"slices"
 	"testing"
 
-	"holloway.example/rootcast/internal/bench/report"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/bench/report"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 // runsMainVariable makes the test executable act as rootcast-bench, and so as its nodes too.

@@ -9,8 +9,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/checker"
-	"holloway.example/rootcast/internal/faults"
+	"holloway.example/rootcast/internal/harness/checker"
+	"holloway.example/rootcast/internal/harness/faults"
 )
 
 // finalClock is the clock ID of the final listing. The ID of a recording is 16 bits, so it is never the same.

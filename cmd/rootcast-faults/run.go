@@ -14,8 +14,8 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sync/errgroup"
 
-	"holloway.example/rootcast/internal/faults"
-	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/harness/faults"
+	"holloway.example/rootcast/internal/platform/mutation"
 )
 
 type runOptions struct {

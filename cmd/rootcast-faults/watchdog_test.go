@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 func TestWatchdogPrintsTheBlockedGoroutine(t *testing.T) {

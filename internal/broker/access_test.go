@@ -10,11 +10,11 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/transport"
-	"holloway.example/rootcast/internal/wire"
 )
 
 const testUser = 1001
@@ -83,7 +83,7 @@ func TestRequestsOutsideTheGrantsAreDenied(t *testing.T) {
 		"watch of all":       &wire.Watch{Timeout: testTimeout, Target: kv.WatchTarget{IsPrefix: true}},
 		"value":              &wire.ReadValue{Timeout: testTimeout, Version: version, Key: secret},
 		"tree node":          &wire.Fetch{Timeout: testTimeout, Version: version, Locators: []wire.Locator{{Key: []byte("own/a")}}},
-		"missing ranks":      &wire.Confirm{Timeout: testTimeout, Barrier: "secret/b", ListMissing: true},
+		"missing ranks":      &wire.ReadIndex{Timeout: testTimeout, Barrier: "secret/b", ListMissing: true},
 		"arrival":            &wire.Arrive{Timeout: testTimeout, Name: "shared/b", Size: 1, Ranks: []uint32{0}},
 		"survey":             &wire.Survey{Timeout: testTimeout},
 		"put":                buildWrite(kv.OperationPut, "shared/a"),

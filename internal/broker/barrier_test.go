@@ -7,11 +7,11 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const barrierOutcomeCount = 4
@@ -32,8 +32,8 @@ func startBarrierStore(t *testing.T) *barrierStore {
 	s := &barrierStore{world: w, machine: statemachine.New(1, 1, statemachine.Limits{OutcomeCount: barrierOutcomeCount})}
 	s.members = []*scriptedMember{w.startMember("first", 1), w.startMember("second", 1)}
 	for _, member := range s.members {
-		member.onArrival = func(message *wire.Holds, done func(*wire.ArriveReply, error)) {
-			s.applyBatch(statemachine.AppendHolds(nil, 1, message), done)
+		member.onArrival = func(message *wire.ArrivalSets, done func(*wire.ArriveReply, error)) {
+			s.applyBatch(statemachine.AppendArrivalSets(nil, 1, message), done)
 		}
 	}
 	s.applyBatch(statemachine.AppendLevel(nil, statemachine.LevelIsolation), nil)
@@ -108,7 +108,7 @@ func TestArrivalDependsOnItsCallerAndNotOnThePath(t *testing.T) {
 	s.world.Run(time.Second)
 	s.members[0].process.SetPaused(true)
 	for range 200 {
-		s.world.Run(wire.MaxHoldTTL / 100)
+		s.world.Run(wire.MaxArrivalSetTTL / 100)
 		s.expectMissing("[2]")
 	}
 	closing.conn.Close()
@@ -118,7 +118,7 @@ func TestArrivalDependsOnItsCallerAndNotOnThePath(t *testing.T) {
 	withdrawing.expectOutcome(id, wire.BarrierTimedOut)
 	s.world.Run(10 * time.Millisecond)
 	s.expectMissing("[0 1 2]")
-	s.applyBatch(statemachine.AppendHolds(nil, 0, s.members[0].arrivals[0]), nil) // delayed on the old path
+	s.applyBatch(statemachine.AppendArrivalSets(nil, 0, s.members[0].arrivals[0]), nil) // delayed on the old path
 	s.expectMissing("[0 1 2]")
 }
 
@@ -129,7 +129,7 @@ func TestWithdrawalIsRepeatedUntilTheStoreAnswers(t *testing.T) {
 	s.world.Run(time.Second)
 	s.expectMissing("[1 2]")
 	applyArrival := member.onArrival
-	member.onArrival = func(_ *wire.Holds, done func(*wire.ArriveReply, error)) { done(nil, kv.ErrUnavailable) }
+	member.onArrival = func(_ *wire.ArrivalSets, done func(*wire.ArriveReply, error)) { done(nil, kv.ErrUnavailable) }
 	c.conn.Close()
 	s.world.Run(time.Minute)
 	s.appliedTime += time.Minute // An outage stops log time.
@@ -146,12 +146,12 @@ func TestWithdrawalIsRepeatedUntilTheStoreAnswers(t *testing.T) {
 func TestWithdrawalThatAFullStoreRefusesEnds(t *testing.T) {
 	s := startBarrierStore(t)
 	c, member := s.world.connect("leaf"), s.members[0]
-	member.onArrival = func(_ *wire.Holds, done func(*wire.ArriveReply, error)) { done(nil, kv.ErrOverloaded) }
+	member.onArrival = func(_ *wire.ArrivalSets, done func(*wire.ArriveReply, error)) { done(nil, kv.ErrOverloaded) }
 	_ = c.expectError(c.sendArrival(0), kv.CodeOverloaded)
 	for _, test := range []struct {
 		delay      time.Duration
 		isRepeated bool
-	}{{wire.MaxHoldTTL, true}, {2 * wire.MaxHoldTTL, false}} {
+	}{{wire.MaxArrivalSetTTL, true}, {2 * wire.MaxArrivalSetTTL, false}} {
 		s.world.Run(test.delay)
 		requestCount := len(member.arrivals)
 		s.world.Run(time.Second)
@@ -208,12 +208,12 @@ func TestResumedRelayForwardsNoArrivalOfDeadLeaf(t *testing.T) {
 	}
 }
 
-func TestHoldCarriesLastLogTime(t *testing.T) {
+func TestArrivalSetCarriesLastLogTime(t *testing.T) {
 	s := startBarrierStore(t)
 	member := s.members[0]
-	member.onArrival = func(message *wire.Holds, done func(*wire.ArriveReply, error)) {
+	member.onArrival = func(message *wire.ArrivalSets, done func(*wire.ArriveReply, error)) {
 		reply := &wire.ArriveReply{Outcome: wire.BarrierChallenged, LogTime: time.Hour}
-		if message.Holds[0].LogTime == reply.LogTime {
+		if message.ArrivalSets[0].LogTime == reply.LogTime {
 			reply.Outcome = wire.BarrierReleased
 		}
 		done(reply, nil)

@@ -7,19 +7,19 @@ import (
 
 	"github.com/zeebo/xxh3"
 
+	"holloway.example/rootcast/internal/broker/cache"
 	"holloway.example/rootcast/internal/broker/fetch"
 	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/broker/survey"
 	"holloway.example/rootcast/internal/broker/upstream"
-	"holloway.example/rootcast/internal/budget"
-	"holloway.example/rootcast/internal/cache"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/fingerprint"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/model/fingerprint"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/budget"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/mutation"
+	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/transport"
-	"holloway.example/rootcast/internal/wire"
 )
 
 // leafPendingBytes is a leaf's default of server.Options.PendingBytes.
@@ -81,7 +81,7 @@ type Broker struct {
 	counters fetch.Counters
 
 	nodes  *cache.Nodes
-	memory *budget.Accountant
+	memory *budget.MemoryBudget
 	// restoreTimer is set while the entry cache has minimalEntryCacheBytes.
 	restoreTimer event.Timer
 	// hasUncoveredEntries is set while the cache has entries that the parent's filter omits. They are valid until the head advances.
@@ -93,7 +93,7 @@ func New(loop event.Loop, config Config) *Broker {
 	config.resolveDefaults()
 	nodes, entries := config.newCaches()
 	b := &Broker{loop: loop, config: config, nodes: nodes}
-	b.attachAccountant()
+	b.attachMemoryBudget()
 	config.Server.Memory, config.Server.Random = b.memory, config.Random
 	parts := &b.backend
 	b.server = server.New(loop, parts, config.Server)

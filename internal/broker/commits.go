@@ -9,12 +9,12 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"holloway.example/rootcast/internal/broker/upstream"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/flow"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
+	"holloway.example/rootcast/internal/platform/mutation"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/wire"
 )
 
 // minCommitTimeout is the least timeout of a forwarded commit. It covers a client's first three attempts.

@@ -6,7 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 func TestReadsOfAConstantlyWrittenKeyTakeOneFetch(t *testing.T) {

@@ -9,9 +9,9 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // truncatingConn ends each FetchReply after maxNodeCount nodes, as a server does at its limit in bytes.

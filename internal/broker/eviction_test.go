@@ -7,9 +7,9 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/transport"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 // Each read's chunks evict the other reads' manifests and chunks.

@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker/upstream"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // forwarder passes on the requests for which a broker keeps no state.
@@ -28,13 +28,13 @@ func (f *forwarder) IsParentLinkSlowerThan(limit time.Duration) bool {
 	return f.upstream.IsParentLinkSlowerThan(limit)
 }
 
-// Confirm implements server.Backend.
-func (f *forwarder) Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error)) {
+// ReadIndex implements server.Backend.
+func (f *forwarder) ReadIndex(message *wire.ReadIndex, done func(*wire.ReadIndexReply, error)) {
 	upstream.Call(f.upstream.Parent(), message, done)
 }
 
 // Arrive implements server.Backend.
-func (f *forwarder) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
+func (f *forwarder) Arrive(message *wire.ArrivalSets, done func(*wire.ArriveReply, error)) {
 	upstream.Call(f.upstream.Parent(), message, done)
 }
 

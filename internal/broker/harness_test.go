@@ -8,12 +8,12 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
 )
 
 const testTimeout = 5 * time.Second
@@ -51,9 +51,9 @@ type scriptedMember struct {
 	renewCount, watchCount int
 
 	fetchedNodeCount, readKeyCount, keyWaitCount, commitCount, confirmCount int
-	arrivals                                                                []*wire.Holds
+	arrivals                                                                []*wire.ArrivalSets
 	// onArrival, if set, answers arrivals in place of an immediate release.
-	onArrival func(*wire.Holds, func(*wire.ArriveReply, error))
+	onArrival func(*wire.ArrivalSets, func(*wire.ArriveReply, error))
 }
 
 func (w *testWorld) startMember(name string, store kv.StoreID) *scriptedMember {
@@ -154,9 +154,9 @@ func (m *scriptedMember) Pin(request wire.Pin, done func(server.Snapshot, error)
 	done(m.getSnapshot(version), nil)
 }
 
-func (m *scriptedMember) Confirm(_ *wire.Confirm, done func(*wire.ConfirmReply, error)) {
+func (m *scriptedMember) ReadIndex(_ *wire.ReadIndex, done func(*wire.ReadIndexReply, error)) {
 	m.confirmCount++
-	done(&wire.ConfirmReply{Version: uint64(len(m.history) - 1)}, nil)
+	done(&wire.ReadIndexReply{Version: uint64(len(m.history) - 1)}, nil)
 }
 
 // Commit never completes, like a commit whose leader has died.
@@ -166,7 +166,7 @@ func (m *scriptedMember) Commit(message *wire.Commit, done func(*wire.CommitRepl
 	return func() { m.withdrawalCount++ }
 }
 
-func (m *scriptedMember) Arrive(message *wire.Holds, done func(*wire.ArriveReply, error)) {
+func (m *scriptedMember) Arrive(message *wire.ArrivalSets, done func(*wire.ArriveReply, error)) {
 	m.arrivals = append(m.arrivals, message)
 	if m.onArrival != nil {
 		m.onArrival(message, done)

@@ -6,16 +6,16 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
-const maxHoldRanks = 1 << 20
+const maxArrivalSetRanks = 1 << 20
 
 func TestOversizedArrivalIsRefused(t *testing.T) {
 	w, member, _ := startGrantedChain(t, broker.Config{})
-	member.onArrival = func(*wire.Holds, func(*wire.ArriveReply, error)) {}
+	member.onArrival = func(*wire.ArrivalSets, func(*wire.ArriveReply, error)) {}
 	buildArrival := func(rankCount int) *wire.Arrive {
 		return &wire.Arrive{Timeout: time.Second, Name: "own/b", Size: 2, Ranks: make([]uint32, rankCount), Ticket: 1}
 	}
@@ -27,7 +27,7 @@ func TestOversizedArrivalIsRefused(t *testing.T) {
 	user.send(&wire.Arrive{Timeout: time.Hour, Name: "own/b", Size: 2, Ranks: []uint32{0}, Ticket: 2})
 	w.Run(time.Second)
 	for range 2 {
-		accepted := root.send(buildArrival(maxHoldRanks - 1))
+		accepted := root.send(buildArrival(maxArrivalSetRanks - 1))
 		if err := root.receive(root.send(buildArrival(1)), new(wire.ArriveReply)); kv.CodeOf(err) != kv.CodeTooLarge {
 			t.Errorf("an arrival at a full hold returned %v, expected %v", err, kv.ErrTooLarge)
 		}
@@ -35,11 +35,11 @@ func TestOversizedArrivalIsRefused(t *testing.T) {
 	}
 }
 
-func TestRelayMergesNoOversizedHolds(t *testing.T) {
+func TestRelayMergesNoOversizedArrivalSets(t *testing.T) {
 	w, member, _ := startGrantedChain(t, broker.Config{})
 	var callerCounts []int
-	member.onArrival = func(message *wire.Holds, done func(*wire.ArriveReply, error)) {
-		callerCounts = append(callerCounts, len(message.Holds)*len(message.Holds[0].Callers))
+	member.onArrival = func(message *wire.ArrivalSets, done func(*wire.ArriveReply, error)) {
+		callerCounts = append(callerCounts, len(message.ArrivalSets)*len(message.ArrivalSets[0].Callers))
 		done(&wire.ArriveReply{Outcome: wire.BarrierReleased}, nil)
 	}
 	child := w.dial("relay", event.Peer{Role: event.RoleBroker, Name: "child"})
@@ -49,12 +49,12 @@ func TestRelayMergesNoOversizedHolds(t *testing.T) {
 	}
 	var ids []uint64
 	for range 5 {
-		ids = append(ids, child.send(&wire.Holds{Timeout: testTimeout, Name: "b", Size: 2, Holds: []wire.Hold{{Callers: make([]wire.Caller, maxHoldRanks/2)}}}))
+		ids = append(ids, child.send(&wire.ArrivalSets{Timeout: testTimeout, Name: "b", Size: 2, ArrivalSets: []wire.ArrivalSet{{Callers: make([]wire.Caller, maxArrivalSetRanks/2)}}}))
 	}
 	for _, id := range ids {
 		child.expectOutcome(id, wire.BarrierReleased)
 	}
-	if slices.Max(callerCounts) > maxHoldRanks {
-		t.Errorf("the member got messages of %d callers, expected at most %d in each", callerCounts, maxHoldRanks)
+	if slices.Max(callerCounts) > maxArrivalSetRanks {
+		t.Errorf("the member got messages of %d callers, expected at most %d in each", callerCounts, maxArrivalSetRanks)
 	}
 }

@@ -8,9 +8,9 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/transport"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 // TestOneLevelListingOfComponentsOfEverySize makes the scan meet missing nodes both while it skips keys and after a seek.

@@ -4,7 +4,7 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 func TestReadCachedRefusesWhatItCannotServe(t *testing.T) {

@@ -4,18 +4,18 @@ import (
 	"cmp"
 	"time"
 
-	"holloway.example/rootcast/internal/budget"
-	"holloway.example/rootcast/internal/cache"
+	"holloway.example/rootcast/internal/broker/cache"
+	"holloway.example/rootcast/internal/platform/budget"
 )
 
 const (
-	// minimalEntryCacheBytes is the entry cache's size until the accountant has not needed its memory for entryCacheRestoreDelay.
+	// minimalEntryCacheBytes is the entry cache's size until the memory budget has not needed its memory for entryCacheRestoreDelay.
 	minimalEntryCacheBytes = 2 << 20
 	entryCacheRestoreDelay = 5 * time.Second
 )
 
-// attachAccountant sets b.memory to the configured accountant, or else to a new one, and gives it the limits of the broker's role.
-func (b *Broker) attachAccountant() {
+// attachMemoryBudget sets b.memory to the configured memory budget, or else to a new one, and gives it the limits of the broker's role.
+func (b *Broker) attachMemoryBudget() {
 	b.memory = cmp.Or(b.config.Server.Memory, budget.New(nil))
 	b.memory.SetLimits(budget.BrokerLimits(b.config.Role.IsRelay()))
 	b.memory.AttachBroker(b)

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/budget"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/budget"
+	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/transport"
-	"holloway.example/rootcast/internal/wire"
 )
 
 // startSmallLeaf returns a member, and a function that returns the retained memory at the leaf's last admission.
@@ -30,7 +30,7 @@ type inlineLoop struct{}
 func (inlineLoop) PostAndWait(callback func()) { callback() }
 func (inlineLoop) ShrinkBuffers(int)           {}
 
-func setGatewayBytes(memory *budget.Accountant, byteCount int) {
+func setGatewayBytes(memory *budget.MemoryBudget, byteCount int) {
 	memory.AddGatewayBytes(byteCount - memory.GetGatewayBytes())
 	memory.Rebalance(0)
 }

@@ -9,10 +9,10 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
 // expectParentState checks the broker's parent, and how many parents it has had.
@@ -72,7 +72,7 @@ func TestFetchWithoutWaitersIsNotResent(t *testing.T) {
 func TestBrokerLeavesParentThatReceivesNoRequests(t *testing.T) {
 	for _, request := range []wire.Request{
 		&wire.Read{Timeout: time.Minute, Keys: [][]byte{[]byte("key")}},
-		&wire.Confirm{Timeout: time.Minute},
+		&wire.ReadIndex{Timeout: time.Minute},
 		&wire.Arrive{Timeout: time.Minute, Name: "barrier", Size: 2, Ranks: []uint32{0}},
 		makeCommit(1),
 	} {
@@ -204,7 +204,7 @@ func (f *relayPairFixture) delayRelayInput(delay time.Duration, relays ...string
 		return drawLatency(from, to)
 	}
 	for range 20 {
-		f.client.send(&wire.Confirm{Timeout: testTimeout})
+		f.client.send(&wire.ReadIndex{Timeout: testTimeout})
 		f.Run(time.Second)
 	}
 }
@@ -219,12 +219,12 @@ func TestLeafLeavesRelayWithASlowParentLink(t *testing.T) {
 func TestLeafStaysWhileEveryRelayHasASlowParentLink(t *testing.T) {
 	f := newRelayPairFixture(t)
 	busy := f.connect("second")
-	var sendConfirm func()
-	sendConfirm = func() {
-		busy.send(&wire.Confirm{Timeout: testTimeout})
-		f.Schedule(time.Second, sendConfirm)
+	var sendReadIndex func()
+	sendReadIndex = func() {
+		busy.send(&wire.ReadIndex{Timeout: testTimeout})
+		f.Schedule(time.Second, sendReadIndex)
 	}
-	sendConfirm()
+	sendReadIndex()
 	f.delayRelayInput(1500*time.Millisecond, "first", "second")
 	f.expectParentState(f.leaf, "first", 1)
 }

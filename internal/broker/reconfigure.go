@@ -5,11 +5,11 @@ import (
 	"log/slog"
 	"time"
 
+	"holloway.example/rootcast/internal/broker/cache"
 	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/broker/upstream"
-	"holloway.example/rootcast/internal/budget"
-	"holloway.example/rootcast/internal/cache"
-	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/platform/budget"
+	"holloway.example/rootcast/internal/platform/flow"
 	"holloway.example/rootcast/internal/server"
 )
 

@@ -6,8 +6,8 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/budget"
-	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/platform/budget"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/server"
 )
 

@@ -6,7 +6,7 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // fillFetchWindow sends reads of one key each, which need several round trips.

@@ -8,7 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // wideReplyFixture is a leaf below the relays "first" and "second", and a read whose reply has 4 MB.
@@ -53,7 +53,7 @@ func TestLeafLeavesRelayWhoseIncompleteFrameBlocksOtherCalls(t *testing.T) {
 	c.send(f.request)
 	f.Run(time.Second)
 	f.expectParentState(f.leaf, "first", 1)
-	c.send(&wire.Confirm{Timeout: testTimeout})
+	c.send(&wire.ReadIndex{Timeout: testTimeout})
 	f.Run(4 * time.Second)
 	f.expectParentState(f.leaf, "second", 2)
 }
@@ -81,7 +81,7 @@ func TestLeafStaysWhileAnIdleRelayHasAnEquallySlowParentLink(t *testing.T) {
 			f.delayRelayInput(delay, "first", "second")
 			for index := range 100 {
 				f.client.send(makeCommit(index))
-				f.client.send(&wire.Confirm{Timeout: testTimeout})
+				f.client.send(&wire.ReadIndex{Timeout: testTimeout})
 				f.Run(time.Duration(f.Random.Int64N(int64(2 * time.Second))))
 			}
 			f.expectParentState(f.leaf, "first", 1)
@@ -102,7 +102,7 @@ func TestSlowLeafLinkRestartsAWideReplyAtMostOnceAndOnlyEarly(t *testing.T) {
 			for ; c.frames[id] == nil && f.Now()-startTime < timeout; f.Run(10 * time.Millisecond) {
 				f.limitBandwidth(400e3, "first", "second")
 				if f.Now()-startTime >= callTime {
-					c.send(&wire.Confirm{Timeout: testTimeout})
+					c.send(&wire.ReadIndex{Timeout: testTimeout})
 				}
 			}
 			if moveCount := f.leaf.GetStats().SlowParentMoves; c.frames[id] == nil || moveCount > 1 {
@@ -124,7 +124,7 @@ func TestLeafLeavesConnectionThatSlowsDownLateInAFrame(t *testing.T) {
 		f.Run(800 * time.Millisecond)
 		machine.BytesPerSecond = bytesPerSecond
 		if hasOtherCall {
-			c.send(&wire.Confirm{Timeout: testTimeout})
+			c.send(&wire.ReadIndex{Timeout: testTimeout})
 		}
 		f.Run(4 * time.Second)
 		f.expectParentState(f.leaf, "second", 2)
@@ -143,7 +143,7 @@ func (f *relayPairFixture) runWithRelayInputDelay(duration time.Duration, drawDe
 	}
 	for index := 0; f.Now()-startTime < duration; index++ {
 		f.client.send(makeCommit(index))
-		f.client.send(&wire.Confirm{Timeout: testTimeout})
+		f.client.send(&wire.ReadIndex{Timeout: testTimeout})
 		f.Run(f.DrawDuration(0, 2*time.Second))
 	}
 }

@@ -6,9 +6,9 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/survey"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // requireHealthySurvey starts the broker "local", whose cluster file has only the member "first", and surveys it and the broker "other".

@@ -8,9 +8,9 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 func TestBrokerWithoutRootRefusesEventualReads(t *testing.T) {
@@ -229,7 +229,7 @@ func TestArrivalsAreMergedAtEachHop(t *testing.T) {
 	}
 	rankCount := 0
 	for _, arrival := range member.arrivals {
-		for _, hold := range arrival.Holds {
+		for _, hold := range arrival.ArrivalSets {
 			rankCount += len(hold.Callers)
 		}
 	}
@@ -301,7 +301,7 @@ func FuzzClientFrame(f *testing.F) {
 		&wire.ReadValue{Timeout: time.Second, Key: []byte("key")},
 		&wire.Pin{Timeout: time.Second, Version: 1},
 		&wire.Fetch{Timeout: time.Second, Locators: []wire.Locator{{}}},
-		&wire.Confirm{Timeout: time.Second, Barrier: "barrier"},
+		&wire.ReadIndex{Timeout: time.Second, Barrier: "barrier"},
 		&wire.Arrive{Timeout: time.Second, Name: "barrier", Size: 2, Ranks: []uint32{1}},
 		&wire.Commit{Timeout: time.Second},
 	} {

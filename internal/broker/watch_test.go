@@ -9,9 +9,9 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/wire"
 )
 
 func (w *testWorld) startChain(leafOptions server.Options) (*scriptedMember, *testClient) {

@@ -8,11 +8,11 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/transport"
-	"holloway.example/rootcast/internal/wire"
 )
 
 func TestWideReadsAreFetchedInTurn(t *testing.T) {

@@ -6,8 +6,8 @@ import (
 
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 func TestAbandonedLargeCommitIsWithdrawnAtEveryHop(t *testing.T) {

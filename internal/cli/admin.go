@@ -8,9 +8,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/adminclient"
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/credentials"
+	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/node/credentials"
 )
 
 const defaultAdminTimeout = time.Minute

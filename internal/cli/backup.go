@@ -14,9 +14,9 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"holloway.example/rootcast/internal/adminclient"
-	"holloway.example/rootcast/internal/backup"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/member/backup"
+	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/node"
 )
 

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // abortedBarrierJSON is the output of an aborted barrier with --json.

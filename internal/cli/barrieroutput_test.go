@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 // hookWriter calls its function at each write, and discards the data.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/credentials"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/node/credentials"
 )
 
 func newCertCommand() *cobra.Command {

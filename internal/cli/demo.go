@@ -12,7 +12,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 const (

@@ -6,7 +6,7 @@ import (
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/gateway/pmi"
-	"holloway.example/rootcast/internal/proctree"
+	"holloway.example/rootcast/internal/platform/proctree"
 )
 
 // The exit statuses of a failed command.

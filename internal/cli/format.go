@@ -17,7 +17,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // entryJSON is an entry in the output of get and list. Bytes that are not UTF-8 use the base64 fields.

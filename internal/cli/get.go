@@ -13,7 +13,7 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // getCommand holds the flags of get.

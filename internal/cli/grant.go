@@ -8,10 +8,10 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/adminclient"
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/config"
 )
 
 func newGrantCommand() *cobra.Command {

@@ -8,7 +8,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/node/config"
 )
 
 func newInitCommand() *cobra.Command {

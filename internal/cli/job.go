@@ -10,9 +10,9 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/adminclient"
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/config"
 )
 
 const jobPrefixVariable = "ROOTCAST_JOB_PREFIX"

@@ -11,7 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/proctree"
+	"holloway.example/rootcast/internal/platform/proctree"
 )
 
 const leaseVariable = "ROOTCAST_LEASE"

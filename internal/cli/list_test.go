@@ -7,7 +7,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // forwardUnlessPin forwards one connection of listener to endpoint, and fails the test at a wire.Pin.

@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/logqueue"
+	"holloway.example/rootcast/internal/platform/logqueue"
 )
 
 // flushTimeout bounds how long a blocked output delays the exit of the process.

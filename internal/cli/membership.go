@@ -10,7 +10,7 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/adminclient"
+	"holloway.example/rootcast/internal/client/adminclient"
 )
 
 // addMemberTimeout covers the transfer of a large store.

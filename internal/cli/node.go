@@ -13,11 +13,11 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/config"
 	"holloway.example/rootcast/internal/gateway/resp"
 	"holloway.example/rootcast/internal/node"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/transport"
 )
 
 const (

@@ -11,8 +11,8 @@ import (
 	"github.com/spf13/cobra"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 func checkFullOutput(t *testing.T, first, second commandRunner) {

@@ -5,8 +5,8 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/adminclient"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 func changePolicyAndPrint(ctx context.Context, command *cobra.Command, admin *adminclient.Client, changes ...kv.PolicyChange) error {

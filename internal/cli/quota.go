@@ -7,9 +7,9 @@ import (
 	"github.com/dustin/go-humanize"
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/adminclient"
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/config"
 )
 
 func newQuotaCommand() *cobra.Command {

@@ -10,9 +10,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/adminclient"
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/config"
 )
 
 // This file holds the steps that "restore" and "member force-recover" share. Both replace the store.

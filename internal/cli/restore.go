@@ -6,9 +6,9 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/internal/adminclient"
-	"holloway.example/rootcast/internal/backup"
-	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/client/adminclient"
+	"holloway.example/rootcast/internal/member/backup"
+	"holloway.example/rootcast/internal/node/config"
 )
 
 func newRestoreCommand() *cobra.Command {

@@ -11,7 +11,7 @@ import (
 	"github.com/spf13/cobra"
 	"github.com/spf13/pflag"
 
-	"holloway.example/rootcast/internal/release"
+	"holloway.example/rootcast/internal/platform/release"
 )
 
 // Run executes the command line, without the program's name, and returns the exit status.

@@ -18,7 +18,7 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 const (

@@ -14,7 +14,7 @@ import (
 	"github.com/gofrs/flock"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 func TestConcurrentSavesMerge(t *testing.T) {

@@ -3,7 +3,7 @@ package cli
 import (
 	"testing"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 func TestStalledCommitsAreRetryableError(t *testing.T) {

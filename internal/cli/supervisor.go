@@ -14,7 +14,7 @@ import (
 	"github.com/spf13/cobra"
 	"golang.org/x/sys/unix"
 
-	"holloway.example/rootcast/internal/proctree"
+	"holloway.example/rootcast/internal/platform/proctree"
 )
 
 // newSuperviseCommand returns the process between "lease run" and its program. It outlives a killed or stopped "lease run",

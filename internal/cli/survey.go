@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // maxRowsPerState bounds the brokers of one state in the table. The JSON output has all.

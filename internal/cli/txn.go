@@ -16,7 +16,7 @@ import (
 	"golang.org/x/text/transform"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // maxTxnLineBytes fits the largest key and value with every byte escaped as \xNN.

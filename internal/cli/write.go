@@ -16,7 +16,7 @@ import (
 	"github.com/spf13/pflag"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // standardStreamPath stands for standard input or output where a flag takes a file.

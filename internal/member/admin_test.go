@@ -4,9 +4,9 @@ import (
 	"encoding/json"
 	"testing"
 
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 type laterRequest struct{}

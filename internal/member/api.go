@@ -1,14 +1,14 @@
 package member
 
 import (
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/histogram"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/pinshare"
 	"holloway.example/rootcast/internal/member/raftnode"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/histogram"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 type (
@@ -45,10 +45,10 @@ func (r *Replica) ForwardFetch(message *wire.Fetch, cause error, done func(*pins
 // before either happens, the outcome is unknown. Propose is safe from any goroutine.
 func (r *Replica) Propose(batch []byte, refused func(error)) { r.inbox.Propose(batch, refused) }
 
-// Confirm calls done, on the Replica's loop, with a log index that covers every
+// ReadIndex calls done, on the Replica's loop, with a log index that covers every
 // commit acknowledged before the call, or with a retryable error after at most two
-// election timeouts. Confirm is safe from any goroutine.
-func (r *Replica) Confirm(done func(index uint64, err error)) { r.inbox.Confirm(done) }
+// election timeouts. ReadIndex is safe from any goroutine.
+func (r *Replica) ReadIndex(done func(index uint64, err error)) { r.inbox.ReadIndex(done) }
 
 // Withdraw refuses the proposed batch that consists of the large commit with tag, unless a part of it is in a log.
 // It is safe from any goroutine.

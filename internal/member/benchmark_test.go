@@ -13,13 +13,13 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/credentials"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/transport"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/node/credentials"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/transport"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // benchmarkMember is a Replica on a real loop, with TLS and fsync, and its Observer.

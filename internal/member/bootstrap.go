@@ -7,11 +7,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/datadir"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // StoredState is the content of a data directory.

@@ -8,8 +8,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // bootstrapAgain loses the disk and the witness, and restarts m after a bootstrap with the current members and another quota.

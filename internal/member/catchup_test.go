@@ -94,8 +94,8 @@ func TestFollowerWithApplyBacklogReceivesEachEntryOnce(t *testing.T) {
 	c.requireConvergence()
 }
 
-// The follower's acknowledgments take roundTrip, so the least credit needs several round trips for its backlog.
-func TestCatchUpStaysWithinTheCredit(t *testing.T) {
+// The follower's acknowledgments take roundTrip, so the least congestion window needs several round trips for its backlog.
+func TestCatchUpStaysWithinTheCongestionWindow(t *testing.T) {
 	const roundTrip = 200 * time.Millisecond
 	for name, transferCount := range map[string]uint64{"log": 0, "checkpoint": 1} {
 		t.Run(name, func(t *testing.T) {
@@ -125,7 +125,7 @@ func TestCatchUpStaysWithinTheCredit(t *testing.T) {
 					unitBytes = sender.Config.GetChunkBytes()
 					inFlightBytes = transfer.UnansweredCount * unitBytes
 				}
-				if limit := sender.Sender.Credit.GetLimit(c.world.Now()) + 2*unitBytes; inFlightBytes > limit {
+				if limit := sender.Sender.CongestionWindow.GetLimit(c.world.Now()) + 2*unitBytes; inFlightBytes > limit {
 					t.Fatalf("%d bytes are in flight, expected at most %d", inFlightBytes, limit)
 				}
 				peakBytes = max(peakBytes, inFlightBytes)
@@ -172,8 +172,8 @@ func TestRecoveryOfOneMemberSendsNoCheckpointToOthers(t *testing.T) {
 	}
 }
 
-// The least credit would need 50 round trips for the backlog.
-func TestCreditDoesNotDelayAFollowerThatCommitsNeed(t *testing.T) {
+// The least congestion window would need 50 round trips for the backlog.
+func TestCongestionWindowDoesNotDelayAFollowerThatCommitsNeed(t *testing.T) {
 	for name, disable := range map[string]func(other *testMember){
 		"killed":       func(other *testMember) { other.kill(false) },
 		"stalled disk": func(other *testMember) { other.cluster.stallWorkers(other) },

@@ -12,9 +12,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // requestChange sends one request to m.

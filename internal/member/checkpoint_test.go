@@ -6,10 +6,10 @@ import (
 	"strings"
 	"testing"
 
-	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/membership"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 func (m *testMember) listCheckpointFiles() []string {

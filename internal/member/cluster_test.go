@@ -16,15 +16,15 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/pinshare"
-	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (
@@ -354,8 +354,8 @@ func (m *testMember) putMany(prefix string, count int) {
 func (m *testMember) confirm() (index uint64, err error) {
 	m.cluster.t.Helper()
 	isDone := false
-	m.replica.Confirm(func(confirmed uint64, confirmErr error) { index, err, isDone = confirmed, confirmErr, true })
-	m.cluster.waitUntil("Confirm returns", func() bool { return isDone })
+	m.replica.ReadIndex(func(confirmed uint64, confirmErr error) { index, err, isDone = confirmed, confirmErr, true })
+	m.cluster.waitUntil("ReadIndex returns", func() bool { return isDone })
 	return index, err
 }
 

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/rejoin"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 func TestRepeatedRollbackIsDetected(t *testing.T) {
@@ -46,8 +46,8 @@ func TestRefusedDirectoryLeavesWitnessIntact(t *testing.T) {
 		t.Fatalf("%s opened the data directory of %s", m.name, c.members[1].name)
 	}
 	m.start()
-	if verdict := m.replica.opened.Verdict; verdict != rejoin.VerdictIntact {
-		t.Errorf("the verdict on the member's own disk is %d, expected %d", verdict, rejoin.VerdictIntact)
+	if diskStatus := m.replica.opened.DiskStatus; diskStatus != rejoin.DiskIntact {
+		t.Errorf("the disk status on the member's own disk is %d, expected %d", diskStatus, rejoin.DiskIntact)
 	}
 }
 

@@ -8,8 +8,8 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 func requireBackupAdvice(t *testing.T, err error) {

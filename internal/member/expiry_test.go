@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/raftnode"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 func TestLeaderHasOneUnappliedEntryDuringMassExpiry(t *testing.T) {

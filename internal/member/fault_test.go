@@ -30,7 +30,7 @@ func (f *faultRun) runLoad(duration time.Duration) {
 		}
 		f.proposals = append(f.proposals, m.propose(fmt.Sprintf("key/%d", f.lastTag), make([]byte, f.world.Random.IntN(400))))
 		expected := f.publishedIndex
-		m.replica.Confirm(func(index uint64, err error) {
+		m.replica.ReadIndex(func(index uint64, err error) {
 			if err == nil && index < expected {
 				f.t.Errorf("%s confirmed index %d after index %d was published", m.name, index, expected)
 			}

@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 func buildPolicyRequest(kind kv.PolicyChangeKind, prefix string) admin.ChangePolicyRequest {

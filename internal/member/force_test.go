@@ -9,11 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/recovery"
-	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // maxForceRounds bounds how often an operator tries a forced recovery on every member.
@@ -145,8 +145,8 @@ func TestReadDataDirectoryHasEveryAcknowledgedCommit(t *testing.T) {
 			t.Errorf("%s has store %s at version %d, expected store %s at version %d with the leader's root", m.name, state.Store, state.Version, c.firstStore, version)
 		}
 		m.start()
-		if m.replica.opened.Verdict != rejoin.VerdictIntact {
-			t.Errorf("the witness of %s has verdict %d after the read, expected %d", m.name, m.replica.opened.Verdict, rejoin.VerdictIntact)
+		if m.replica.opened.DiskStatus != rejoin.DiskIntact {
+			t.Errorf("the witness of %s has disk status %d after the read, expected %d", m.name, m.replica.opened.DiskStatus, rejoin.DiskIntact)
 		}
 	}
 	c.requireConvergence()

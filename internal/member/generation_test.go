@@ -9,11 +9,11 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/datadir"
-	"holloway.example/rootcast/internal/rejoin"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // drawGeneration stands for the administrator's clock.

@@ -7,9 +7,9 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/datadir"
-	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // newClusterAtLevel returns the stopped voters and the one learner of a store that an earlier release has left at level.

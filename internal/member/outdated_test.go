@@ -7,9 +7,9 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // earlierPeer is a member of a release up to 0.8.0: it declares no revision, and answers each FrameStatus on its own control link.

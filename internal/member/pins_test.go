@@ -5,10 +5,10 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/pinshare"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // renewPin keeps version pinned for duration, as a client would.

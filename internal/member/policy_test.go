@@ -3,8 +3,8 @@ package member
 import (
 	"testing"
 
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 func TestIsolatedLeaderReportsNoPolicy(t *testing.T) {

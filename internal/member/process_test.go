@@ -11,10 +11,10 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/poll"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 const processTimeout = 2 * time.Minute

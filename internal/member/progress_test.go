@@ -5,8 +5,8 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/event/simulated"
 	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
 // hangDisk stops the member's log writes, log reads, checkpoints and transfers permanently.

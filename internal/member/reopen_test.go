@@ -8,7 +8,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
 )
 
 // rebootWithFullWitness restarts m so that it cannot write a witness, until the returned function is called.

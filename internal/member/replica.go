@@ -4,7 +4,6 @@ package member
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/adminserver"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
@@ -14,7 +13,8 @@ import (
 	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/member/recovery"
 	"holloway.example/rootcast/internal/member/statusquery"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // Observer follows a Replica. Its methods are called from the apply worker or

@@ -8,14 +8,14 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/proposal"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/storage"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 func TestEveryMemberCommitsGapFreeVersions(t *testing.T) {
@@ -119,7 +119,7 @@ func TestBacklogIsBounded(t *testing.T) {
 	}
 }
 
-func TestConfirmCoversAcknowledgedCommits(t *testing.T) {
+func TestReadIndexCoversAcknowledgedCommits(t *testing.T) {
 	c := startTestCluster(t, 1, 3)
 	deposed := c.waitForLeader()
 	deposed.put("key", nil)
@@ -129,11 +129,11 @@ func TestConfirmCoversAcknowledgedCommits(t *testing.T) {
 	writer.put("key", nil)
 	expected := writer.snapshot.Index
 	if index, err := reader.confirm(); err != nil || index < expected {
-		t.Errorf("Confirm returned (%d, %v), expected at least index %d", index, err, expected)
+		t.Errorf("ReadIndex returned (%d, %v), expected at least index %d", index, err, expected)
 	}
 	deposed.process.SetPaused(false)
 	if index, err := deposed.confirm(); !errors.Is(err, kv.ErrUnavailable) {
-		t.Errorf("Confirm on a deposed leader returned (%d, %v), expected ErrUnavailable", index, err)
+		t.Errorf("ReadIndex on a deposed leader returned (%d, %v), expected ErrUnavailable", index, err)
 	}
 	if deposed.health.QuorumAge < time.Second {
 		t.Errorf("QuorumAge of a deposed leader is %v, expected at least 1s", deposed.health.QuorumAge)
@@ -150,7 +150,7 @@ func TestSoleVoterConfirmsOnlyAfterReplay(t *testing.T) {
 		m.start()
 		c.waitUntil("the member serves", func() bool { return m.health.IsServing })
 		if index, err := m.confirm(); err != nil || index < expected {
-			t.Errorf("Confirm returned (%d, %v), expected at least index %d", index, err, expected)
+			t.Errorf("ReadIndex returned (%d, %v), expected at least index %d", index, err, expected)
 		}
 	}
 }

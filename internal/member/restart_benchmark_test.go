@@ -14,11 +14,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/datadir"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/storage"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 var (

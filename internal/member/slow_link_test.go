@@ -8,10 +8,10 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (

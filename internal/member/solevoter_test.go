@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 func requireAwaitedMembers(t *testing.T, m *testMember, expected ...string) {

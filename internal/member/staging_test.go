@@ -8,7 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/proposal"
-	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 func startStagingCluster(t *testing.T) (*testCluster, *testMember) {

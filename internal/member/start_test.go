@@ -8,7 +8,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 func TestNewBootstrapReusesNoVersion(t *testing.T) {

@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/histogram"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/histogram"
 )
 
 func TestLeaderChangesAreCountedByReason(t *testing.T) {

@@ -6,7 +6,7 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // The replaced machine returns with its own disk and witness, and reaches only a member that missed the last commit.

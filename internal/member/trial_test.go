@@ -10,8 +10,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/admin"
 	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/model/admin"
 )
 
 // Two machines of a trial restore are emptied and added to the live store. The third runs throughout.

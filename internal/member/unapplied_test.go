@@ -4,7 +4,7 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // pausedWorker queues its tasks until resume.

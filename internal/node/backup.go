@@ -4,9 +4,9 @@ import (
 	"io"
 	"log/slog"
 
-	"holloway.example/rootcast/internal/backup"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member"
+	"holloway.example/rootcast/internal/member/backup"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // BackUpDataDirectory writes a backup of a stopped member's data directory, and returns its token.

@@ -6,13 +6,13 @@ import (
 	"runtime/debug"
 
 	"holloway.example/rootcast/internal/broker"
-	"holloway.example/rootcast/internal/credentials"
-	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/gateway/resp"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/monitor"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/credentials"
+	"holloway.example/rootcast/internal/node/monitor"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/transport"
 )
 
 // BrokerOptions configures RunBroker.
@@ -78,7 +78,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 		return err
 	}
 	defer p.loop.Close()
-	settings.config.Server.Memory = p.loop.GetAccountant()
+	settings.config.Server.Memory = p.loop.GetMemoryBudget()
 	p.instance = broker.New(p.loop, settings.config)
 	p.loop.Post(p.instance.Start)
 	p.listener.listen = p.listenForChildren
@@ -92,7 +92,7 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	}
 	defer localListener.Close()
 	gateway, err := resp.Listen(resp.Broker{
-		Endpoint: options.SocketPath, Cache: p.instance, Post: p.loop.PostAndRun, Memory: p.loop.GetAccountant(),
+		Endpoint: options.SocketPath, Cache: p.instance, Post: p.loop.PostAndRun, Memory: p.loop.GetMemoryBudget(),
 	}, options.Gateway)
 	if err != nil {
 		return err

@@ -8,8 +8,8 @@ import (
 	"holloway.example/rootcast/internal/broker"
 	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/broker/survey"
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // BuildBrokerConfig completes o.Broker with the position of self in the tree.

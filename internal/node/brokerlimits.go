@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"runtime/debug"
 
-	"holloway.example/rootcast/internal/budget"
-	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/platform/budget"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 // applyBrokerLimits restricts the runtime of a broker, which shares its machine with jobs, and returns the limits for its loop.

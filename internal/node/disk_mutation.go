@@ -10,7 +10,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
-	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/platform/mutation"
 )
 
 // newDataFS returns the real file system, with the disk faults of mutation.Injection.

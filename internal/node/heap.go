@@ -8,7 +8,7 @@ import (
 	"runtime/metrics"
 	"time"
 
-	"holloway.example/rootcast/internal/slab"
+	"holloway.example/rootcast/internal/platform/slab"
 )
 
 // The settings of a member's heap. journal/member-memory.md has the measurements.

@@ -14,16 +14,16 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/credentials"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/frontend"
 	"holloway.example/rootcast/internal/member"
-	"holloway.example/rootcast/internal/memory"
-	"holloway.example/rootcast/internal/monitor"
+	"holloway.example/rootcast/internal/member/frontend"
+	"holloway.example/rootcast/internal/member/memory"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/node/credentials"
+	"holloway.example/rootcast/internal/node/monitor"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (

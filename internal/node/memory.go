@@ -4,8 +4,8 @@ import (
 	"net"
 	"net/netip"
 
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/memory"
+	"holloway.example/rootcast/internal/member/memory"
+	"holloway.example/rootcast/internal/node/config"
 )
 
 // MinMemoryLimitBytes is the smallest MemberOptions.MemoryLimitBytes.

@@ -3,7 +3,7 @@ package node
 import (
 	"testing"
 
-	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/node/config"
 )
 
 func TestMembersOfOneMachineAreCounted(t *testing.T) {

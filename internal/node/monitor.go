@@ -6,7 +6,7 @@ import (
 	"log/slog"
 	"net"
 
-	"holloway.example/rootcast/internal/monitor"
+	"holloway.example/rootcast/internal/node/monitor"
 )
 
 // The default ports are below those that a cluster file assigns by default, which count up from config.DefaultBrokerPort.

@@ -13,9 +13,9 @@ import (
 	"slices"
 	"time"
 
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/credentials"
-	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/node/credentials"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // Options holds the settings that members and brokers share.

@@ -5,7 +5,7 @@ import (
 	"log/slog"
 	"time"
 
-	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 const (

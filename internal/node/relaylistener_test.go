@@ -4,7 +4,7 @@ import (
 	"net"
 	"testing"
 
-	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 func TestRelayListenerRebindsItsOwnPort(t *testing.T) {

@@ -8,7 +8,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"holloway.example/rootcast/internal/credentials"
+	"holloway.example/rootcast/internal/node/credentials"
 )
 
 // serveReloads reports readiness, and calls reload for each request until ctx ends.

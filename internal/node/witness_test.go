@@ -6,7 +6,7 @@ import (
 	"strings"
 	"testing"
 
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 func TestWitnessInsideDataDirectoryIsRefusedThroughLinks(t *testing.T) {

@@ -4,9 +4,9 @@ import (
 	"slices"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 const (
@@ -41,21 +41,21 @@ type authorizer struct {
 	connections     *connectionSet
 	ownerUID        uint32
 	accounts        map[uint32]*account
-	policyRefreshes merger[confirmKey, wire.ConfirmReply]
+	policyRefreshes merger[readIndexKey, wire.ReadIndexReply]
 }
 
 func newAuthorizer(loop event.Loop, head *Head, connections *connectionSet, confirmer *confirmer, ownerUID uint32) *authorizer {
 	a := &authorizer{loop: loop, head: head, connections: connections, ownerUID: ownerUID, accounts: map[uint32]*account{}}
-	a.policyRefreshes.init(loop, policyRefreshInterval, confirmer.forwardConfirm)
+	a.policyRefreshes.init(loop, policyRefreshInterval, confirmer.forwardReadIndex)
 	return a
 }
 
 func (a *authorizer) isRestricted(user uint32) bool { return user != 0 && user != a.ownerUID }
 
 // refreshPolicy calls done when the policy covers every change that was acknowledged before the
-// call. That needs no wait of its own, because an announcement precedes the reply to a Confirm.
+// call. That needs no wait of its own, because an announcement precedes the reply to a ReadIndex.
 func (a *authorizer) refreshPolicy(deadline time.Duration, done func(error)) {
-	a.policyRefreshes.join(confirmKey{}, deadline, func(_ *wire.ConfirmReply, err error) {
+	a.policyRefreshes.join(readIndexKey{}, deadline, func(_ *wire.ReadIndexReply, err error) {
 		if err != nil {
 			err = kv.Errorf(kv.CodeUnavailable, "the broker knows no such grant at version %d, and cannot learn the latest: %v", a.head.Version(), err)
 		}

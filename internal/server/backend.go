@@ -3,9 +3,9 @@ package server
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // Snapshot is a root and the locally held part of its tree.
@@ -34,13 +34,13 @@ type Backend interface {
 	// WaitForKey answers with a snapshot in which a key that was just absent is
 	// present. It fails with kv.ErrNotFresh when the timeout has passed.
 	WaitForKey(message *wire.WaitKey, done func(*wire.ReadReply, error))
-	// Confirm answers with state that reflects every commit acknowledged before the call.
-	Confirm(message *wire.Confirm, done func(*wire.ConfirmReply, error))
+	// ReadIndex answers with state that reflects every commit acknowledged before the call.
+	ReadIndex(message *wire.ReadIndex, done func(*wire.ReadIndexReply, error))
 	// Commit forwards one attempt, and must not retain message. See wire.Error for the meaning of its errors.
 	// withdraw is nil unless the commit is large and done is still due. Until then, it drops the commit if that is in no log.
 	Commit(message *wire.Commit, done func(*wire.CommitReply, error)) (withdraw func())
 	// Arrive forwards merged barrier arrivals, renewals and withdrawals.
-	Arrive(message *wire.Holds, done func(*wire.ArriveReply, error))
+	Arrive(message *wire.ArrivalSets, done func(*wire.ArriveReply, error))
 	// Watch answers with the changes after a version that the server has reached. A member compares
 	// snapshots at once, and reports later changes through Server.PublishChanges. A broker asks its parent.
 	Watch(message *wire.Watch, done func(*wire.WatchReply, error))

@@ -5,10 +5,10 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"holloway.example/rootcast/internal/fingerprint"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/mutation"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/fingerprint"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/mutation"
 )
 
 // maxChangeBytes bounds the fingerprints that a server keeps, and so the size of

@@ -5,7 +5,7 @@ import (
 	"math/rand/v2"
 	"testing"
 
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 func TestChangeLogReusesStorageAndKeepsItsSuffix(t *testing.T) {

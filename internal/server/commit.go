@@ -3,8 +3,8 @@ package server
 import (
 	"encoding/binary"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // committer validates and authorizes commits at the first server, and passes them to the backend.

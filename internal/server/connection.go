@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // maxScratchBytes is the largest encoding buffer that a server keeps for reuse.
@@ -128,7 +128,7 @@ func (s *connectionSet) remove(c *connection) {
 		c.requests[0].finish()
 	}
 	for _, id := range slices.Sorted(maps.Keys(c.arrivals)) {
-		c.arrivals[id].hold.scheduleRenewal()
+		c.arrivals[id].arrivalSet.scheduleRenewal()
 	}
 	s.filters.releaseFilter(c.filter)
 	c.filter = nil

@@ -6,9 +6,9 @@ import (
 	"slices"
 	"strconv"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // Accept implements event.Acceptor.
@@ -93,8 +93,8 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 			s.Background.CountSmallRequest()
 		}
 		return startRequest(s, c, id, body, s.commits.serveCommit)
-	case wire.TypeConfirm:
-		return startRequest(s, c, id, body, func(r *Request, message *wire.Confirm) { s.confirmer.serveConfirm(r, message, s.holds) })
+	case wire.TypeReadIndex:
+		return startRequest(s, c, id, body, func(r *Request, message *wire.ReadIndex) { s.confirmer.serveReadIndex(r, message, s.arrivalSets) })
 	case wire.TypeWatch:
 		return startRequest(s, c, id, body, s.watches.serveWatch)
 	case wire.TypeInspect:
@@ -104,8 +104,8 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 	case wire.TypeRenew:
 		return startRequest(s, c, id, body, s.renewals.serveRenew)
 	case wire.TypeArrive:
-		return startRequest(s, c, id, body, s.holds.serveArrive)
-	case wire.TypeHolds:
+		return startRequest(s, c, id, body, s.arrivalSets.serveArrive)
+	case wire.TypeArrivalSets:
 		if !c.isBroker() {
 			return wire.ErrMalformed
 		}
@@ -114,7 +114,7 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 			c.send(id, wire.NewError(kv.Errorf(kv.CodeUnavailable, "the parent was paused, so the barrier arrivals may be outdated")))
 			return nil
 		}
-		return startRequest(s, c, id, body, s.holds.serveHolds)
+		return startRequest(s, c, id, body, s.arrivalSets.serveArrivalSets)
 	case wire.TypeWithdraw:
 		c.handleWithdraw(id)
 		return nil
@@ -169,7 +169,7 @@ func (s *Server) serveRestricted(r *Request, message wire.Request, serve func())
 		s.access.authorizeSnapshot(r, min(message.Since, cmp.Or(message.Until, message.Since)), serve, []byte(message.Target.Key))
 	case *wire.ReadValue:
 		s.access.authorizeSnapshot(r, message.Version, func() { s.reads.verifyManifest(r, message, wire.ModeAtLeast, serve) }, message.Key)
-	case *wire.Confirm:
+	case *wire.ReadIndex:
 		if message.Barrier == "" {
 			serve()
 		} else {

@@ -6,9 +6,9 @@ import (
 	"math/bits"
 	"slices"
 
-	"holloway.example/rootcast/internal/fingerprint"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/fingerprint"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 const (

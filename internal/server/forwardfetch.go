@@ -1,9 +1,9 @@
 package server
 
 import (
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // FetchForwarder is what a Backend also implements if its peers may hold a pinned snapshot that it lacks.

@@ -3,14 +3,14 @@ package server
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/mutation"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/mutation"
 )
 
-// confirmKey is the part of a wire.Confirm that merged requests share.
-type confirmKey struct {
+// readIndexKey is the part of a wire.ReadIndex that merged requests share.
+type readIndexKey struct {
 	barrier     string
 	listMissing bool
 }
@@ -26,16 +26,16 @@ type confirmedVersion struct {
 type confirmer struct {
 	loop          event.Loop
 	head          *Head
-	confirm       func(*wire.Confirm, func(*wire.ConfirmReply, error))
-	confirmations merger[confirmKey, wire.ConfirmReply]
-	resumptions   merger[resumptionKey, wire.ConfirmReply]
+	confirm       func(*wire.ReadIndex, func(*wire.ReadIndexReply, error))
+	confirmations merger[readIndexKey, wire.ReadIndexReply]
+	resumptions   merger[resumptionKey, wire.ReadIndexReply]
 	// lastConfirmed serves ModeMaxStaleness.
 	lastConfirmed confirmedVersion
 }
 
-func newConfirmer(loop event.Loop, head *Head, confirm func(*wire.Confirm, func(*wire.ConfirmReply, error))) *confirmer {
+func newConfirmer(loop event.Loop, head *Head, confirm func(*wire.ReadIndex, func(*wire.ReadIndexReply, error))) *confirmer {
 	c := &confirmer{loop: loop, head: head, confirm: confirm}
-	c.confirmations.init(loop, 0, c.forwardConfirm)
+	c.confirmations.init(loop, 0, c.forwardReadIndex)
 	c.resumptions.init(loop, 0, c.forwardResumption)
 	return c
 }
@@ -63,7 +63,7 @@ func (c *confirmer) resolveFreshness(r *Request, freshness wire.Freshness, resum
 	case freshness.Mode == wire.ModeMaxStaleness || freshness.Mode == wire.ModeLatest:
 		r.enterStage(stageConfirmation)
 		r.retain()
-		c.confirmations.join(confirmKey{}, r.deadline, func(reply *wire.ConfirmReply, err error) {
+		c.confirmations.join(readIndexKey{}, r.deadline, func(reply *wire.ReadIndexReply, err error) {
 			r.Release()
 			if r.proceed(err) {
 				r.minVersion = max(r.minVersion, reply.Version)
@@ -75,10 +75,10 @@ func (c *confirmer) resolveFreshness(r *Request, freshness wire.Freshness, resum
 	}
 }
 
-func (c *confirmer) forwardConfirm(key confirmKey, group *mergedGroup[wire.ConfirmReply]) {
+func (c *confirmer) forwardReadIndex(key readIndexKey, group *mergedGroup[wire.ReadIndexReply]) {
 	sentAt, store := c.loop.Now(), c.head.Store
-	message := &wire.Confirm{Timeout: group.deadline - sentAt, Barrier: key.barrier, ListMissing: key.listMissing}
-	c.confirm(message, func(reply *wire.ConfirmReply, err error) {
+	message := &wire.ReadIndex{Timeout: group.deadline - sentAt, Barrier: key.barrier, ListMissing: key.listMissing}
+	c.confirm(message, func(reply *wire.ReadIndexReply, err error) {
 		if err == nil && store == c.head.Store && sentAt >= c.lastConfirmed.sentAt {
 			c.lastConfirmed = confirmedVersion{version: reply.Version, sentAt: sentAt, isValid: true}
 		}
@@ -86,32 +86,32 @@ func (c *confirmer) forwardConfirm(key confirmKey, group *mergedGroup[wire.Confi
 	})
 }
 
-// resumptionKey is the part of a wire.Confirm with a Resumption that merged requests share.
+// resumptionKey is the part of a wire.ReadIndex with a Resumption that merged requests share.
 type resumptionKey struct {
 	barrier string
 	call    wire.Resumption
 }
 
-// serveConfirm serves a Confirm with or without a Resumption. The ranks that resume one
+// serveReadIndex serves a ReadIndex with or without a Resumption. The ranks that resume one
 // round first share a request without a ticket, and ask one by one only if the round has ended.
-func (c *confirmer) serveConfirm(r *Request, message *wire.Confirm, holds *holdTable) {
+func (c *confirmer) serveReadIndex(r *Request, message *wire.ReadIndex, arrivalSets *arrivalSetTable) {
 	call := message.Resumption
 	if call.Kind == 0 {
 		if r.proceed(kv.CheckLimit("barrier name size in bytes", len(message.Barrier), kv.MaxKeyBytes)) {
-			c.confirmations.join(confirmKey{message.Barrier, message.ListMissing}, r.deadline, holds.forwardRoundReply(r))
+			c.confirmations.join(readIndexKey{message.Barrier, message.ListMissing}, r.deadline, arrivalSets.forwardRoundReply(r))
 		}
 		return
 	}
 	if !r.proceed(kv.ValidateBarrier(message.Barrier, int(call.Rank), kv.MaxBarrierSize)) {
 		return
 	}
-	key, answer := resumptionKey{message.Barrier, call}, holds.forwardRoundReply(r)
+	key, answer := resumptionKey{message.Barrier, call}, arrivalSets.forwardRoundReply(r)
 	if call.Kind != wire.ResumeRound || r.connection.isBroker() {
 		c.resumptions.join(key, r.deadline, answer)
 		return
 	}
 	sharedKey := resumptionKey{message.Barrier, wire.Resumption{Kind: wire.ResumeRound, Round: call.Round}}
-	c.resumptions.join(sharedKey, r.deadline, func(reply *wire.ConfirmReply, err error) {
+	c.resumptions.join(sharedKey, r.deadline, func(reply *wire.ReadIndexReply, err error) {
 		if err != nil || reply.Outcome == 0 || r.isFinished {
 			answer(reply, err)
 		} else {
@@ -120,6 +120,6 @@ func (c *confirmer) serveConfirm(r *Request, message *wire.Confirm, holds *holdT
 	})
 }
 
-func (c *confirmer) forwardResumption(key resumptionKey, group *mergedGroup[wire.ConfirmReply]) {
-	c.confirm(&wire.Confirm{Timeout: group.deadline - c.loop.Now(), Barrier: key.barrier, Resumption: key.call}, group.complete)
+func (c *confirmer) forwardResumption(key resumptionKey, group *mergedGroup[wire.ReadIndexReply]) {
+	c.confirm(&wire.ReadIndex{Timeout: group.deadline - c.loop.Now(), Barrier: key.barrier, Resumption: key.call}, group.complete)
 }

@@ -5,16 +5,16 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
 func TestLatestReadsShareOnlyAnUnsentConfirmation(t *testing.T) {
 	world := simulated.NewWorld(1)
 	loop := world.NewProcess(event.Peer{}).NewLoop()
-	var calls []func(*wire.ConfirmReply, error)
-	c := newConfirmer(loop, new(Head), func(_ *wire.Confirm, done func(*wire.ConfirmReply, error)) { calls = append(calls, done) })
+	var calls []func(*wire.ReadIndexReply, error)
+	c := newConfirmer(loop, new(Head), func(_ *wire.ReadIndex, done func(*wire.ReadIndexReply, error)) { calls = append(calls, done) })
 	var versions []uint64
 	resolveBatch := func(modes ...wire.Mode) {
 		loop.Post(func() {
@@ -28,7 +28,7 @@ func TestLatestReadsShareOnlyAnUnsentConfirmation(t *testing.T) {
 	resolveBatch(wire.ModeLatest, wire.ModeMaxStaleness)
 	resolveBatch(wire.ModeLatest)
 	for index, done := range calls {
-		done(&wire.ConfirmReply{Version: uint64(index + 1)}, nil)
+		done(&wire.ReadIndexReply{Version: uint64(index + 1)}, nil)
 	}
 	resolveBatch(wire.ModeMaxStaleness)
 	c.reset()

@@ -4,9 +4,9 @@ import (
 	"bytes"
 	"cmp"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 const (

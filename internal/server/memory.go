@@ -3,17 +3,17 @@ package server
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/budget"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/budget"
 )
 
 // connectionOverheadBytes estimates the memory of a connection besides its buffers.
 const connectionOverheadBytes = 1024
 
-// memoryLedger holds the sizes of a server's tables, and reports their sum to the accountant. Each table updates its own fields.
+// memoryLedger holds the sizes of a server's tables, and reports their sum to the memory budget. Each table updates its own fields.
 type memoryLedger struct {
-	accountant *budget.Accountant
+	memoryBudget *budget.MemoryBudget
 	// limitBytes is Options.PendingBytes, from which each table derives its own bound.
 	limitBytes int
 	// pendingBytes is the cost of the requests other than watches, and includes commitBodyBytes.
@@ -89,7 +89,7 @@ func (m *memoryLedger) checkCapacity(holder *share, messageType wire.Type, bodyB
 // checkMemory applies the budget that all tables share to a request of holder that would retain addedBytes.
 // See journal/broker-memory.md.
 func (m *memoryLedger) checkMemory(holder *share, messageType wire.Type, addedBytes int) error {
-	heldBytes, totalBytes, limit := holder.pendingBytes-holder.largeCommitBytes, m.countBytes(), m.accountant.GetRequestLimit()
+	heldBytes, totalBytes, limit := holder.pendingBytes-holder.largeCommitBytes, m.countBytes(), m.memoryBudget.GetRequestLimit()
 	if messageType == wire.TypeWatch || messageType == wire.TypeWaitKey {
 		// Watches and key waits are long-lived, so they leave an eighth of limit to reads and commits, even of their own connection.
 		heldBytes, limit = holder.measureLongLivedBytes(), limit-limit/8
@@ -98,7 +98,7 @@ func (m *memoryLedger) checkMemory(holder *share, messageType wire.Type, addedBy
 		return kv.Errorf(kv.CodeOverloaded, "requests, watches and connections take %d of %d bytes, %d of them from this connection",
 			totalBytes, limit, heldBytes)
 	}
-	m.accountant.SetRequestBytes(totalBytes + addedBytes)
+	m.memoryBudget.SetRequestBytes(totalBytes + addedBytes)
 	return nil
 }
 

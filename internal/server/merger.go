@@ -3,9 +3,9 @@ package server
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // mergedGroup is the requests that share one call to the backend.
@@ -14,7 +14,7 @@ type mergedGroup[Reply any] struct {
 	// deadline is the latest of the requests' deadlines.
 	deadline time.Duration
 	// These are for arrivals.
-	holds       []wire.Hold
+	arrivalSets []wire.ArrivalSet
 	callerCount int
 }
 
@@ -25,7 +25,7 @@ func (g *mergedGroup[Reply]) complete(reply *Reply, err error) {
 }
 
 // merger groups requests by key until they are forwarded. A request never joins
-// a group that was already forwarded, which is what makes a merged Confirm linearizable.
+// a group that was already forwarded, which is what makes a merged ReadIndex linearizable.
 type merger[Key comparable, Reply any] struct {
 	groups   map[Key]*mergedGroup[Reply]
 	keys     []Key // of groups, in order of creation

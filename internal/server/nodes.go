@@ -1,9 +1,9 @@
 package server
 
 import (
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // maxFetchReplyBytes is the size at which a reply stops taking further locators.

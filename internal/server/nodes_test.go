@@ -6,9 +6,9 @@ import (
 	"fmt"
 	"testing"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // chainSource returns remainingCount copies of inner, each with another hash in place of childHash, and then leaf.

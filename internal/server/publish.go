@@ -7,9 +7,9 @@ import (
 
 	"github.com/RaduBerinde/btreemap"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // Transition is the step between two snapshots of a member.

@@ -1,6 +1,6 @@
 package server
 
-import "holloway.example/rootcast/internal/event"
+import "holloway.example/rootcast/internal/platform/event"
 
 const (
 	// readBatchKeyCount is the number of keys at which a batch is answered without waiting for the end of the events.

@@ -3,10 +3,10 @@ package server
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 const (
@@ -211,7 +211,7 @@ func (r *Request) describeTimeout() error {
 	switch r.messageType {
 	case wire.TypeCommit:
 		return kv.Errorf(kv.CodeOutcomeUnknown, "the commit was forwarded, and its outcome did not arrive in time")
-	case wire.TypeArrive, wire.TypeRenew, wire.TypeConfirm, wire.TypeStatus:
+	case wire.TypeArrive, wire.TypeRenew, wire.TypeReadIndex, wire.TypeStatus:
 		return kv.Errorf(kv.CodeUnavailable, "the commit group did not answer in time")
 	default:
 		return r.describeReadTimeout()

@@ -9,10 +9,10 @@ import (
 	"slices"
 	"time"
 
-	"holloway.example/rootcast/internal/budget"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/budget"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 const (
@@ -32,8 +32,8 @@ type Options struct {
 	AnnounceInterval time.Duration
 	// PendingBytes bounds the memory of unanswered requests. Zero selects the default.
 	PendingBytes int
-	// Memory is the accountant of the server's loop. Nil selects one of its own.
-	Memory *budget.Accountant
+	// Memory is the memory budget of the server's loop. Nil selects one of its own.
+	Memory *budget.MemoryBudget
 	// ReadPath selects how point reads are answered. Empty selects ReadPathEntries.
 	ReadPath ReadPath
 	// HasPartialChanges refuses subscribers, because Advance is given filtered changes.
@@ -93,7 +93,7 @@ type Server struct {
 	reads       *pointReader
 	keyWaits    *keyWaitTable
 	commits     *committer
-	holds       *holdTable
+	arrivalSets *arrivalSetTable
 	renewals    *renewalMerger
 	watches     *watchTable
 	surveys     *surveyTable
@@ -107,7 +107,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	broker, _ := backend.(BrokerBackend)
 	s := &Server{Head: head, Background: event.NewBackgroundQueue(loop), loop: loop, backend: backend, broker: broker, options: options}
 	options.Group.servers = append(options.Group.servers, s)
-	s.memory = &memoryLedger{accountant: cmp.Or(options.Memory, budget.New(nil)), limitBytes: cmp.Or(options.PendingBytes, DefaultPendingBytes)}
+	s.memory = &memoryLedger{memoryBudget: cmp.Or(options.Memory, budget.New(nil)), limitBytes: cmp.Or(options.PendingBytes, DefaultPendingBytes)}
 	s.Waiters = newWaiterTable(head, s.memory)
 	if broker != nil {
 		s.Waiters.onWait = broker.SchedulePull
@@ -118,7 +118,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.announcer = newAnnouncer(loop, head, s.connections, cmp.Or(options.AnnounceInterval, defaultAnnounceInterval), backend.DescribeQuorum)
 	s.announcer.broker = broker
 	s.requests = newRequestTable(loop, head, s.memory, s.announcer, durationRecorder{counters: &s.counters, logger: options.Logger})
-	s.confirmer = newConfirmer(loop, head, backend.Confirm)
+	s.confirmer = newConfirmer(loop, head, backend.ReadIndex)
 	s.access = newAuthorizer(loop, head, s.connections, s.confirmer, options.OwnerUID)
 	s.trees = &treeReader{loop: loop, head: head, backend: backend, broker: broker, confirmer: s.confirmer, waiters: s.Waiters, background: s.Background}
 	s.reads = &pointReader{
@@ -129,7 +129,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.reads.batch.init(loop, s.reads.answerReads)
 	s.keyWaits = &keyWaitTable{loop: loop, head: head, memory: s.memory, reads: s.reads, waitForKey: backend.WaitForKey, byKey: map[string]*keyWait{}}
 	s.commits = newCommitter(head, s.access, broker, backend.Commit)
-	s.holds = newHoldTable(loop, options.Random, backend.Arrive)
+	s.arrivalSets = newArrivalSetTable(loop, options.Random, backend.Arrive)
 	s.renewals = newRenewalMerger(loop, backend.Renew)
 	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, broker != nil, backend.Watch)
 	s.surveys = &surveyTable{loop: loop, head: head, connections: s.connections}
@@ -159,7 +159,7 @@ func (s *Server) SetStore(store kv.StoreID, head Snapshot, logIndex uint64) {
 	s.announcer.changes.reset()
 	s.confirmer.reset()
 	s.access.policyRefreshes.discard()
-	s.holds.reset()
+	s.arrivalSets.reset()
 	s.watches.reset()
 }
 

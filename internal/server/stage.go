@@ -1,6 +1,6 @@
 package server
 
-import "holloway.example/rootcast/internal/kv"
+import "holloway.example/rootcast/internal/model/kv"
 
 // stage is what a request currently waits for.
 type stage uint8

@@ -3,8 +3,8 @@ package server
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // maxCountedCode is above every kv.Code. A code from a newer parent is counted there.
@@ -80,7 +80,7 @@ func (s *Server) MeasureLag(timeout time.Duration, done func(Lag, error)) {
 		return
 	}
 	version, startTime := s.Version(), s.loop.Now()
-	s.confirmer.confirmations.join(confirmKey{}, startTime+timeout, func(reply *wire.ConfirmReply, err error) {
+	s.confirmer.confirmations.join(readIndexKey{}, startTime+timeout, func(reply *wire.ReadIndexReply, err error) {
 		if err != nil {
 			done(Lag{}, err)
 			return

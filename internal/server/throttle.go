@@ -3,7 +3,7 @@ package server
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // throttle coalesces triggers into runs of an action that are at least an interval

@@ -5,9 +5,9 @@ import (
 	"log/slog"
 	"time"
 
-	"holloway.example/rootcast/internal/histogram"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/histogram"
 )
 
 const (

@@ -6,9 +6,9 @@ import (
 	"maps"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // maxMissesPerFetch bounds one fetch to about what one reply can hold.

@@ -3,7 +3,7 @@ package server
 import (
 	"slices"
 
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 const (

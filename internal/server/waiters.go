@@ -1,6 +1,6 @@
 package server
 
-import "holloway.example/rootcast/internal/kv"
+import "holloway.example/rootcast/internal/model/kv"
 
 // WaiterTable holds the requests that need a newer head, ordered by version, within a quarter of Options.PendingBytes.
 // When it is full, the waiter for the highest version is refused, so that

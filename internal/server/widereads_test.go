@@ -4,8 +4,8 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
 // drainingConn writes one byte of its output in each millisecond.

@@ -5,8 +5,8 @@ import (
 	"slices"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // withdrawalDelay covers a client's backoff and the transfer of its next attempt, which then keeps the commit's position in the queues.
@@ -24,7 +24,7 @@ func (c *connection) handleWithdraw(id uint64) {
 	arriveReply := &wire.ArriveReply{Outcome: wire.BarrierTimedOut}
 	if waiting := c.arrivals[id]; waiting != nil {
 		waiting.request.reply(arriveReply)
-		waiting.hold.scheduleRenewal()
+		waiting.arrivalSet.scheduleRenewal()
 		return
 	}
 	for _, r := range c.requests {
@@ -48,7 +48,7 @@ func (h *connectionHandler) HandleBlockedInput() {
 	arrivals := h.connection.arrivals
 	for _, id := range slices.Sorted(maps.Keys(arrivals)) {
 		arrivals[id].request.Fail(kv.Errorf(kv.CodeUnavailable, "a large request on the arrival's connection waits for the broker's memory"))
-		arrivals[id].hold.scheduleRenewal()
+		arrivals[id].arrivalSet.scheduleRenewal()
 	}
 }
 

@@ -15,7 +15,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 var runsLongBarrier = flag.Bool("long-barrier", false, "also wait at a barrier for 65 s while 270,000 other rounds end")
@@ -31,7 +31,7 @@ func (f *fixture) readMissingRanks(name string) ([]uint32, error) {
 	var frame []byte
 	reader := wire.NewFrameReader(socket)
 	for id, message := range []wire.Message{
-		&wire.Hello{Protocol: wire.ProtocolVersion}, &wire.Confirm{Timeout: refusalTimeout, Barrier: name, ListMissing: true},
+		&wire.Hello{Protocol: wire.ProtocolVersion}, &wire.ReadIndex{Timeout: refusalTimeout, Barrier: name, ListMissing: true},
 	} {
 		request := codec.AppendFrame(nil, uint64(id), message)
 		_, writeErr := socket.Write(append(wire.AppendLength(nil, len(request)), request...))
@@ -39,7 +39,7 @@ func (f *fixture) readMissingRanks(name string) ([]uint32, error) {
 			return nil, errors.Join(writeErr, err)
 		}
 	}
-	var reply wire.ConfirmReply
+	var reply wire.ReadIndexReply
 	_, _, body, _ := wire.SplitFrame(frame)
 	err = codec.Parse(body, &reply)
 	return reply.Missing.Ranks, err

@@ -15,8 +15,8 @@ import (
 	"syscall"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 // manifestNode declares the names of dev.json apart from the code that writes them.

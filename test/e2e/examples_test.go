@@ -5,7 +5,7 @@ import (
 	"syscall"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 func TestExamples(t *testing.T) {

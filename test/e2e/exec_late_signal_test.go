@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 // parentPIDShell prints its parent's process ID, and exits with 0 on SIGUSR1 or SIGTERM.

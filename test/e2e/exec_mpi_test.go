@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 // compileMPIProgram skips the test unless the environment variable prefixVariable names the directory of an MPI installation.

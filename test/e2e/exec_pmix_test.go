@@ -10,8 +10,8 @@ import (
 	"syscall"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 // openMPIEnvironment selects shared memory within a launcher and loopback TCP between launchers, and makes idle ranks yield the CPU.

@@ -13,8 +13,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // describeRelayChain returns the options of three brokers in a chain, with a short delay on each link.

@@ -7,7 +7,7 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 func TestStaleKeyWaitDoesNotEstablishSessionFile(t *testing.T) {

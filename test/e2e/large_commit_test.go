@@ -10,8 +10,8 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 func TestLeaseSurvivesLeaderPauseDuringLargeCommit(t *testing.T) {

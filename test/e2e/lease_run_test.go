@@ -11,8 +11,8 @@ import (
 	"syscall"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 // waitForSupervisorShell waits until the supervisor has its own process group.

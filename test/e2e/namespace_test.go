@@ -3,8 +3,8 @@ package e2e
 import (
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 func TestProgramIsRefusedWithProcOfAnotherNamespace(t *testing.T) {

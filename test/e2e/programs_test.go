@@ -12,8 +12,8 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 // debianPython is the interpreter for which Debian installs modules.

@@ -12,8 +12,8 @@ import (
 	"strings"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 // Redis is one executable that selects its function by argv[0], so Debian's redis-tools has the server too.

@@ -8,7 +8,7 @@ import (
 	"syscall"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 // redisPyScript writes its key, and reads it after a line on stdin.

@@ -6,7 +6,7 @@ import (
 	"sync/atomic"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 // thresholdValueSizes are on both sides of each size at which the gateway changes how it holds a value:

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 func TestRedisCursorsOutlastCompletedScans(t *testing.T) {

@@ -16,7 +16,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 // respConnection sends raw commands. Its methods fail the test on an I/O error.

@@ -6,7 +6,7 @@ import (
 	"syscall"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 // checkpointScript starts a step at its first SIGTERM. Its worker has its own session, and must get SIGTERM too.

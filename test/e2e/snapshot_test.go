@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 func TestPinSurvivesChangesOfLeaderAndParent(t *testing.T) {

@@ -7,8 +7,8 @@ import (
 
 	"github.com/cockroachdb/pebble/v2/vfs"
 
+	"holloway.example/rootcast/internal/harness/testcluster"
 	"holloway.example/rootcast/internal/member"
-	"holloway.example/rootcast/internal/testcluster"
 )
 
 func TestTreeSeedDependsOnTheAuthority(t *testing.T) {

@@ -15,9 +15,9 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
-	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/tree"
 )
 
 // mirror applies a watch's batches to a map. The watch is stalled between calls.

@@ -9,11 +9,11 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/checker"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/faults"
-	"holloway.example/rootcast/internal/mutation"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/checker"
+	"holloway.example/rootcast/internal/harness/faults"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/platform/mutation"
 )
 
 const maxMutationAttempts = 5

@@ -9,12 +9,12 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/checker"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/faults"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/mutation"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/checker"
+	"holloway.example/rootcast/internal/harness/faults"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/mutation"
 )
 
 var nonzeroBrokerCounter = regexp.MustCompile(`(?m)^rootcast_broker_(\w+)_total(\S*) [1-9]`)

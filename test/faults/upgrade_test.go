@@ -5,7 +5,7 @@ import (
 	"fmt"
 	"testing"
 
-	"holloway.example/rootcast/internal/faults"
+	"holloway.example/rootcast/internal/harness/faults"
 )
 
 var previousBinary = flag.String("previous-binary", "", "absolute `PATH` of the rootcast executable of an earlier release")

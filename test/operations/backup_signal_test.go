@@ -9,7 +9,7 @@ import (
 	"syscall"
 	"testing"
 
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 func TestInterruptedBackupLeavesNoFile(t *testing.T) {

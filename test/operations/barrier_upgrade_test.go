@@ -7,9 +7,9 @@ import (
 
 	"github.com/redis/go-redis/v9"
 
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 	"holloway.example/rootcast/internal/gateway/resp"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 // callRedisBarrier passes a barrier of size 1 on a new connection.

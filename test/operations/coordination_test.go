@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 const (

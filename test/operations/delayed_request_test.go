@@ -13,12 +13,12 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/credentials"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/node/credentials"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/scheduler"
 )
 

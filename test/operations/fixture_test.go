@@ -21,13 +21,13 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 	"holloway.example/rootcast/internal/member"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/testcluster"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // A fixture is a ZIP archive of the data directories and witnesses that a release's three members
@@ -256,7 +256,7 @@ func (d *deployment) checkServedRounds(expected fixtureContents, startTime time.
 	for _, phase := range expected.Phases {
 		inspection, err := connection.InspectPrefix(d.Ctx, phase.Prefix)
 		requireNoError(d.T, err)
-		mayHaveExpired := expected.Status.FeatureLevel >= uint32(statemachine.LevelIsolation) && time.Since(startTime) >= wire.MaxHoldTTL/2
+		mayHaveExpired := expected.Status.FeatureLevel >= uint32(statemachine.LevelIsolation) && time.Since(startTime) >= wire.MaxArrivalSetTTL/2
 		if len(inspection.Barriers) > 0 || !mayHaveExpired {
 			expected.checkOpenRounds(d.T, "the running store", phase, inspection.Barriers)
 		}

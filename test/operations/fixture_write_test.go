@@ -15,9 +15,9 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 var fixtureOutput = flag.String("write-fixture", "", "`FILE` to which TestWriteFixture archives a store of -previous-binary")

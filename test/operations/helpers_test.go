@@ -13,12 +13,12 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/credentials"
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 	"holloway.example/rootcast/internal/gateway/resp"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/node/credentials"
 )
 
 var (

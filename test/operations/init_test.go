@@ -6,7 +6,7 @@ import (
 	"slices"
 	"testing"
 
-	"holloway.example/rootcast/internal/config"
+	"holloway.example/rootcast/internal/node/config"
 )
 
 func TestInitReadsHostListsAndOverwritesNothing(t *testing.T) {

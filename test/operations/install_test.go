@@ -14,9 +14,9 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/release"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/platform/release"
 )
 
 var shouldTestPackages = flag.Bool("packages", false, "build and test the release's packages, which takes minutes on a small machine")

@@ -13,11 +13,11 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/credentials"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/testcluster"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/node/credentials"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/scheduler"
 )
 

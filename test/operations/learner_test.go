@@ -10,8 +10,8 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 func (d *deployment) addLearner(name string) *devcluster.Node {

@@ -9,8 +9,8 @@ import (
 	"strings"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/event"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 func TestAdminCommandsSkipFaultyFirstMember(t *testing.T) {

@@ -14,7 +14,7 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 var metricNamePattern = regexp.MustCompile(`\brootcast_[a-z_]+`)

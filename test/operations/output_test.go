@@ -6,7 +6,7 @@ import (
 	"path/filepath"
 	"testing"
 
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 func TestAdminCommandCompletesWithClosedOutput(t *testing.T) {

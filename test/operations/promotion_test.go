@@ -13,10 +13,10 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"google.golang.org/protobuf/proto"
 
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 	"holloway.example/rootcast/internal/member/apply"
-	"holloway.example/rootcast/internal/storage"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/member/storage"
 )
 
 // appendPromotion leaves the log of the stopped voter as a power loss does just after it has received the promotion of learner.

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // The member recovers from three peers of the previous release, and the fifth member is down.

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"testing"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 var refusedBinary = flag.String("refused-binary", "", "absolute `PATH` of the rootcast executable of a release before 0.8.0")

@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
 )
 
 func TestRestoreWaitsForBrokers(t *testing.T) {

@@ -8,9 +8,9 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/node/config"
 )
 
 // rebootWithoutQuorum leaves a store of three voters without a leader.

@@ -15,10 +15,10 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/config"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 var previousBinary = flag.String("previous-binary", "", "absolute `PATH` of the rootcast executable of the previous release")

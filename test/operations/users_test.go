@@ -18,10 +18,10 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 	"holloway.example/rootcast/internal/gateway/resp"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (

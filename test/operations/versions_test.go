@@ -12,11 +12,11 @@ import (
 
 	"github.com/zeebo/xxh3"
 
-	"holloway.example/rootcast/internal/credentials"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/testcluster"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/node/credentials"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // newerVersion is above the version of every format, and is one byte in each encoding.

@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // deadlineSlack is how late a call may return on a loaded machine.

@@ -10,7 +10,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 // commandOutput is the union of the JSON outputs that the audit reads.

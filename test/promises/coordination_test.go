@@ -10,8 +10,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 // runBarrierRounds reuses one name. In each round every rank commits, and then calls Barrier until it is released.

@@ -14,8 +14,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 // refusalTimeout is the deadline of a call that is expected to run out of time. It spans several elections.

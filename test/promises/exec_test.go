@@ -7,7 +7,7 @@ import (
 	"sync"
 	"time"
 
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 // rankScript publishes a value through PMI-1, and requires its neighbour's after the barrier.

@@ -11,7 +11,7 @@ import (
 	"syscall"
 	"time"
 
-	"holloway.example/rootcast/internal/devcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
 )
 
 // partition forwards the links between members, and holds the data on those of one member.

@@ -10,9 +10,9 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/poll"
-	"holloway.example/rootcast/internal/testcluster"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 // The subtests share one cluster, and use distinct prefixes.

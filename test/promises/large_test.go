@@ -12,7 +12,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 const (

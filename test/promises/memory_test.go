@@ -16,11 +16,11 @@ import (
 	"github.com/prometheus/procfs"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/poll"
-	"holloway.example/rootcast/internal/testcluster"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/harness/testcluster"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 const (

@@ -12,7 +12,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 // redisModel holds the keys of one pipeline, which nothing else writes.

@@ -11,7 +11,7 @@ import (
 	"github.com/redis/go-redis/v9"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 // startRedisClients repeats each of calls on clientCount connections.

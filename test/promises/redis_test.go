@@ -12,8 +12,8 @@ import (
 	"github.com/redis/go-redis/v9/logging"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 // The library would log each failed dial to a killed broker.

@@ -14,8 +14,8 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/devcluster"
-	"holloway.example/rootcast/internal/poll"
+	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/platform/poll"
 )
 
 var flowCounterPattern = regexp.MustCompile(`(?m)^rootcast_(\w+(?:hedges_total|withdrawn_commits_total|handovers_total|parent_changes_total\S+)) (\d+)$`)

@@ -7,14 +7,14 @@ import (
 	"slices"
 	"time"
 
+	"holloway.example/rootcast/internal/broker/cache"
 	"holloway.example/rootcast/internal/broker/upstream"
-	"holloway.example/rootcast/internal/cache"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/fingerprint"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/model/fingerprint"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/mutation"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/wire"
 )
 
 // maxFreeKeyCount bounds the keys of a keyFetch or an entryRead that is reused.

@@ -3,13 +3,13 @@ package fetch
 import (
 	"bytes"
 
+	"holloway.example/rootcast/internal/broker/cache"
 	"holloway.example/rootcast/internal/broker/upstream"
-	"holloway.example/rootcast/internal/cache"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
 )
 
 // nodeFetch is a fetch in flight, with the walks that joined it.

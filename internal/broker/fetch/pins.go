@@ -5,9 +5,9 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker/upstream"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/wire"
 )
 
 const (

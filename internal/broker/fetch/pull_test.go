@@ -5,11 +5,11 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/wire"
 )
 
 func TestPullerAddsOnlyLowerVersionsAndRetries(t *testing.T) {

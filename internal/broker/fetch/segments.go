@@ -3,8 +3,8 @@ package fetch
 import (
 	"slices"
 
+	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/wire"
 )
 
 const (

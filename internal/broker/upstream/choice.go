@@ -7,16 +7,16 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/flow"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/wire"
 )
 
 const (
 	// suspectSilence is the silence after which another parent is tried, and
-	// deadSilence the silence after which a link is closed even without one.
-	suspectSilence = 5 * server.HeartbeatInterval / 2
-	deadSilence    = 5 * time.Second
+	// heartbeatTimeout the silence after which a link is closed even without one.
+	suspectSilence   = 5 * server.HeartbeatInterval / 2
+	heartbeatTimeout = 5 * time.Second
 	// deadLeaderSilence is shorter, since the retries of commits on that link wait for it to close.
 	deadLeaderSilence = 2 * time.Second
 	// MaxQuorumAge is the time without a majority after which a broker looks for another parent: about two election timeouts.
@@ -209,7 +209,7 @@ func (u *Upstream) closeDeadLinks(now time.Duration) {
 		u.leader.close(errSilent)
 	}
 	for _, l := range []*Link{u.parent, u.bulk, u.upload, u.rootless, u.overdueCandidate} {
-		if l != nil && now-l.lastHeard >= deadSilence {
+		if l != nil && now-l.lastHeard >= heartbeatTimeout {
 			l.close(errSilent)
 		}
 	}

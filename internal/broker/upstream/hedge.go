@@ -5,8 +5,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/flow"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
 )
 
 // MaxHedgedKeys keeps wide reads on the tree, where the brokers of a job share them.

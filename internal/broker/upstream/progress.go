@@ -3,9 +3,9 @@ package upstream
 import (
 	"time"
 
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/transport"
-	"holloway.example/rootcast/internal/wire"
 )
 
 const (
@@ -157,5 +157,5 @@ func (l *Link) HandlePartialFrame(byteCount, missingBytes int) {
 
 // isLongPoll reports whether a request of messageType waits for other clients, so that its latency is no symptom.
 func isLongPoll(messageType wire.Type) bool {
-	return messageType == wire.TypeWaitKey || messageType == wire.TypeWatch || messageType == wire.TypeHolds || messageType == wire.TypeArrive
+	return messageType == wire.TypeWaitKey || messageType == wire.TypeWatch || messageType == wire.TypeArrivalSets || messageType == wire.TypeArrive
 }

@@ -4,10 +4,10 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/wire"
 )
 
 func TestOnlyAProbeMeasuresTheLatencyOfALink(t *testing.T) {
@@ -59,7 +59,7 @@ func TestTimelyReplyReplacesAProbe(t *testing.T) {
 			world.Run(time.Millisecond)
 		}
 		l.progress.latency = test.knownLatency
-		runAfter(0, func() { Call(l, &wire.Confirm{}, func(*wire.ConfirmReply, error) {}) })
+		runAfter(0, func() { Call(l, &wire.ReadIndex{}, func(*wire.ReadIndexReply, error) {}) })
 		runAfter(test.replyLatency/2, func() { l.progress.recordHeartbeat(loop.TurnTime()) })
 		runAfter(test.replyLatency/2, func() { l.progress.recordReply(l.lastID, l.lastID, 0, loop.TurnTime()) })
 		runAfter(test.idleTime, func() { l.isSlowerThan(test.limit) })

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"time"
 
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // checkStore returns an error if the broker must not adopt the store that l offers.
@@ -68,7 +68,7 @@ func (u *Upstream) isUnordered(welcome *wire.Welcome) bool {
 // A candidate discards its announcements, so a second connection to the same peer becomes the parent.
 func (u *Upstream) confirmStore(l *Link) {
 	u.candidates = append(u.candidates, l)
-	Call(l, &wire.Confirm{Timeout: time.Duration(u.getPass()) * dialTimeout}, func(_ *wire.ConfirmReply, err error) {
+	Call(l, &wire.ReadIndex{Timeout: time.Duration(u.getPass()) * dialTimeout}, func(_ *wire.ReadIndexReply, err error) {
 		switch {
 		case l.isClosed:
 			return

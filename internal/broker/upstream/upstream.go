@@ -11,12 +11,12 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/flow"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
+	"holloway.example/rootcast/internal/platform/transport"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/transport"
-	"holloway.example/rootcast/internal/wire"
 )
 
 // Config holds the fields of broker.Config that have the same names.
@@ -109,7 +109,7 @@ type Upstream struct {
 	// and upload carries large commits, which would delay the requests for nodes. Each may be nil.
 	parent, bulk, upload *Link
 	candidates           []*Link // oldest first
-	// overdueCandidate, which may be nil, has timed out and stays open until deadSilence, while the pass continues.
+	// overdueCandidate, which may be nil, has timed out and stays open until heartbeatTimeout, while the pass continues.
 	// Without it, handshakes that all take longer than dialTimeout would all be abandoned for several passes.
 	overdueCandidate *Link
 	// faster is the last element of candidates that was dialed for its latency.

@@ -7,11 +7,11 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker/role"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 	"holloway.example/rootcast/internal/server"
-	"holloway.example/rootcast/internal/wire"
 )
 
 // welcomeHandler answers a Hello with a Welcome that names the leader.

@@ -9,7 +9,7 @@ import (
 	"sync/atomic"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // maxPendingPuts keeps one commit below the limit on its size, at the longest keys and values.

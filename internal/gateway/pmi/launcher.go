@@ -39,8 +39,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/proctree"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/proctree"
 )
 
 const (

@@ -13,7 +13,7 @@ import (
 	"syscall"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/proctree"
+	"holloway.example/rootcast/internal/platform/proctree"
 )
 
 const (

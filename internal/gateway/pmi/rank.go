@@ -10,7 +10,7 @@ import (
 	"syscall"
 	"time"
 
-	"holloway.example/rootcast/internal/proctree"
+	"holloway.example/rootcast/internal/platform/proctree"
 )
 
 // preemptionSignalTimeout is how long after a rank's death by SIGTERM a launcher's own SIGTERM still makes it a preemption.

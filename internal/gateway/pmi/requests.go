@@ -11,7 +11,7 @@ import (
 
 	"golang.org/x/sys/unix"
 
-	"holloway.example/rootcast/internal/proctree"
+	"holloway.example/rootcast/internal/platform/proctree"
 )
 
 // rankSocket is the launcher's end of a PMI socket, which a rank's programs share in turn.

@@ -7,7 +7,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // minBarrierIDBytes refuses a bare step number as a call ID. A restarted job would repeat it, and get the earlier job's token.

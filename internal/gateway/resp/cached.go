@@ -4,7 +4,7 @@ import (
 	"slices"
 	"sync"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // valueHeaderBytes is the most that a reply adds to an inline value.

@@ -3,7 +3,7 @@ package resp
 import (
 	"testing"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // absentKeyCache reports every key as absent in snapshot.

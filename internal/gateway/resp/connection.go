@@ -9,7 +9,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 const (
@@ -287,10 +287,10 @@ func (c *connection) runBlocking(lifetime context.Context, timeout time.Duration
 	defer c.trace.startClock()
 	// A user's connections share one native connection, which may hold half of the request limit.
 	requestBytes := 2 * (blockedRequestBytes + keyBytes)
-	c.gateway.memory.accountant.AddBlockedCommandBytes(requestBytes)
-	defer c.gateway.memory.accountant.AddBlockedCommandBytes(-requestBytes)
-	c.gateway.memory.accountant.AddGatewayBytes(callBytes)
-	defer c.gateway.memory.accountant.AddGatewayBytes(-callBytes)
+	c.gateway.memory.memoryBudget.AddBlockedCommandBytes(requestBytes)
+	defer c.gateway.memory.memoryBudget.AddBlockedCommandBytes(-requestBytes)
+	c.gateway.memory.memoryBudget.AddGatewayBytes(callBytes)
+	defer c.gateway.memory.memoryBudget.AddGatewayBytes(-callBytes)
 	c.gateway.memory.rebalance(0)
 	ctx, cancel := context.WithDeadline(lifetime, c.limitDeadline(time.Now(), timeout))
 	defer cancel()

@@ -9,8 +9,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // replyInOrder answers the requests of listener's first connection with replies, and calls handleLater for a further one.
@@ -87,7 +87,7 @@ func TestEvictedCommitGetsReply(t *testing.T) {
 	}
 	go func() {
 		<-isSent
-		c.gateway.memory.accountant.AddGatewayBytes(maxConnectionCount * 2 * callBytes)
+		c.gateway.memory.memoryBudget.AddGatewayBytes(maxConnectionCount * 2 * callBytes)
 		c.gateway.memory.rebalance(0)
 	}()
 	_, err := c.commit(c.user.session, client.Txn{Operations: []client.Operation{client.AddOperation("count", 1)}}, 0)

@@ -7,7 +7,7 @@ import (
 	"strings"
 	"sync"
 
-	"holloway.example/rootcast/internal/budget"
+	"holloway.example/rootcast/internal/platform/budget"
 )
 
 const (
@@ -28,7 +28,7 @@ const (
 // A cursor is open until its page has been returned, and used afterwards. A used cursor serves a
 // resend or a saved position, and never displaces an open one. The table is safe for concurrent use.
 type cursorTable struct {
-	accountant *budget.Accountant
+	memoryBudget *budget.MemoryBudget
 
 	mutex   sync.Mutex
 	cursors map[int64]*cursor
@@ -52,8 +52,8 @@ type cursor struct {
 	element  *list.Element
 }
 
-func newCursorTable(accountant *budget.Accountant) *cursorTable {
-	return &cursorTable{accountant: accountant, cursors: map[int64]*cursor{}, open: map[uint32]*cursorQueue{}}
+func newCursorTable(memoryBudget *budget.MemoryBudget) *cursorTable {
+	return &cursorTable{memoryBudget: memoryBudget, cursors: map[int64]*cursor{}, open: map[uint32]*cursorQueue{}}
 }
 
 func (c *cursor) measureBytes() int { return cursorOverheadBytes + len(c.startKey) }
@@ -140,5 +140,5 @@ func (t *cursorTable) addBytes(queue *cursorQueue, byteCount int) {
 	if queue != &t.used {
 		t.openBytes += byteCount
 	}
-	t.accountant.AddGatewayBytes(byteCount)
+	t.memoryBudget.AddGatewayBytes(byteCount)
 }

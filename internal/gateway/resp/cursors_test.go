@@ -16,7 +16,7 @@ func requireStartKey(t *testing.T, table *cursorTable, uid uint32, id int64, exp
 
 func TestCursorsOfAllUsersAreBoundedAndCharged(t *testing.T) {
 	const userCount = 8
-	table, key := newCursorTable(newTestPool().accountant), strings.Repeat("k", client.MaxKeyBytes)
+	table, key := newCursorTable(newTestPool().memoryBudget), strings.Repeat("k", client.MaxKeyBytes)
 	otherID, firstID := table.advanceCursor(userCount, 0, "other"), table.advanceCursor(0, 0, key)
 	for uid := range uint32(userCount) {
 		for range maxCursorCount - 1 {
@@ -30,13 +30,13 @@ func TestCursorsOfAllUsersAreBoundedAndCharged(t *testing.T) {
 	}
 	requireStartKey(t, table, userCount, otherID, "other")
 	requireStartKey(t, table, 0, otherID, "")
-	if byteCount := table.accountant.GetGatewayBytes(); byteCount < len(key)*(len(table.cursors)-1) || byteCount > maxOpenCursorBytes+maxUsedCursorBytes {
+	if byteCount := table.memoryBudget.GetGatewayBytes(); byteCount < len(key)*(len(table.cursors)-1) || byteCount > maxOpenCursorBytes+maxUsedCursorBytes {
 		t.Errorf("%d cursors are charged as %d bytes, expected at least their keys and at most the bounds", len(table.cursors), byteCount)
 	}
 	for uid := range uint32(userCount + 1) {
 		table.removeUserCursors(uid)
 	}
-	if byteCount := table.accountant.GetGatewayBytes(); byteCount != 0 || len(table.cursors) != 0 || len(table.open) != 0 {
+	if byteCount := table.memoryBudget.GetGatewayBytes(); byteCount != 0 || len(table.cursors) != 0 || len(table.open) != 0 {
 		t.Errorf("%d bytes, %d cursors and %d queues remain without users", byteCount, len(table.cursors), len(table.open))
 	}
 }

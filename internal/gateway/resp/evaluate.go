@@ -6,7 +6,7 @@ import (
 	"strconv"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // keyState is a key's state before or during a transaction. value is complete only if a step needs it.

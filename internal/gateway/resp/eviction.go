@@ -3,7 +3,7 @@ package resp
 import (
 	"golang.org/x/sys/unix"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 var errEvicted = kv.Errorf(kv.CodeOverloaded, "the command was not applied, because other Redis connections needed its memory while the client was still sending it")

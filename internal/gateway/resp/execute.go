@@ -6,7 +6,7 @@ import (
 	"slices"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // minKeyCostBytes relates the keys for which a workspace keeps buffers to the size of its input.

@@ -6,8 +6,8 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // serveContendedKey acts as the broker of a user that has no pin left. Each commit with a condition fails.
@@ -48,7 +48,7 @@ func buildContendedReply(frame []byte) wire.Message {
 
 func TestContendedWriteNeedsNoPinOfItsUser(t *testing.T) {
 	go serveContendedKey(listenAsBroker(t))
-	g, err := Listen(Broker{Endpoint: "broker.sock", Memory: newTestPool().accountant}, Options{Timeout: time.Minute})
+	g, err := Listen(Broker{Endpoint: "broker.sock", Memory: newTestPool().memoryBudget}, Options{Timeout: time.Minute})
 	if err != nil {
 		t.Fatal(err)
 	}

@@ -4,7 +4,7 @@ import (
 	"bytes"
 	"fmt"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 const (

@@ -18,8 +18,8 @@ import (
 	"golang.org/x/sync/singleflight"
 	"golang.org/x/time/rate"
 
-	"holloway.example/rootcast/internal/budget"
-	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/platform/budget"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 const (
@@ -45,7 +45,7 @@ type Broker struct {
 	Cache    Cache
 	// Post runs callback in a batch of the broker's loop, before or after it returns. The loop must outlive the gateway.
 	Post   func(callback func())
-	Memory *budget.Accountant
+	Memory *budget.MemoryBudget
 }
 
 // Gateway accepts Redis clients. Until the first one connects, it has two goroutines and no buffers.

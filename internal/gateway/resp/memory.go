@@ -9,8 +9,8 @@ import (
 	"sync/atomic"
 	"time"
 
-	"holloway.example/rootcast/internal/budget"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/budget"
 )
 
 const (
@@ -34,13 +34,13 @@ const (
 	maxBypassDuration = time.Second
 )
 
-// memoryPool divides the gateway's memory among its connections, and charges it to accountant. See journal/broker-memory.md.
+// memoryPool divides the gateway's memory among its connections, and charges it to memoryBudget. See journal/broker-memory.md.
 //
 // Accounts grow in steps, so they could all wait with half a command each. Therefore one at a time, the
 // overLimitAccount, is outside the pool, and is bounded only by the limits of one connection. It never waits for
 // another account, so there is no deadlock. While there are waiters there is an overLimitAccount.
 type memoryPool struct {
-	accountant *budget.Accountant
+	memoryBudget *budget.MemoryBudget
 
 	mutex            sync.Mutex
 	reservedBytes    int // the sum over accounts
@@ -88,8 +88,8 @@ type memoryRequest struct {
 	startTime   time.Time
 }
 
-func newMemoryPool(accountant *budget.Accountant) *memoryPool {
-	return &memoryPool{accounts: map[*account]struct{}{}, accountant: accountant}
+func newMemoryPool(memoryBudget *budget.MemoryBudget) *memoryPool {
+	return &memoryPool{accounts: map[*account]struct{}{}, memoryBudget: memoryBudget}
 }
 
 func (p *memoryPool) openAccount(uid uint32, evictStalled, evictCommand func()) *account {
@@ -97,7 +97,7 @@ func (p *memoryPool) openAccount(uid uint32, evictStalled, evictCommand func()) 
 	p.mutex.Lock()
 	p.accounts[a] = struct{}{}
 	p.mutex.Unlock()
-	p.accountant.AddGatewayBytes(connectionBytes)
+	p.memoryBudget.AddGatewayBytes(connectionBytes)
 	p.rebalance(0)
 	return a
 }
@@ -108,19 +108,19 @@ func (a *account) close() {
 	p.mutex.Lock()
 	delete(p.accounts, a)
 	p.mutex.Unlock()
-	p.accountant.AddGatewayBytes(-connectionBytes)
+	p.memoryBudget.AddGatewayBytes(-connectionBytes)
 	p.rebalance(0)
 }
 
-// rebalance calls Accountant.Rebalance. It can evict the overLimitAccount, because connections and workspaces need no reservation.
+// rebalance calls MemoryBudget.Rebalance. It can evict the overLimitAccount, because connections and workspaces need no reservation.
 func (p *memoryPool) rebalance(allocationBytes int) {
-	if !p.accountant.Rebalance(allocationBytes) {
+	if !p.memoryBudget.Rebalance(allocationBytes) {
 		return
 	}
 	p.mutex.Lock()
 	defer p.mutex.Unlock()
 	large := p.overLimitAccount
-	if large != nil && !large.isAcquiring.Load() && p.accountant.MustEvictLargeCommand(large.byteCount) {
+	if large != nil && !large.isAcquiring.Load() && p.memoryBudget.MustEvictLargeCommand(large.byteCount) {
 		large.evictCommand()
 	}
 }
@@ -171,7 +171,7 @@ func (p *memoryPool) countPooledBytes() int {
 // tryCharge makes a the overLimitAccount if that is necessary and possible. The caller holds mutex.
 func (p *memoryPool) tryCharge(a *account, request memoryRequest) bool {
 	// A command that the overLimitAccount leaves no memory waits, so that a stalled one is evicted.
-	if p.overLimitAccount != nil && p.overLimitAccount != a && p.accountant.CheckCommand(a.byteCount, request.byteCount) != nil {
+	if p.overLimitAccount != nil && p.overLimitAccount != a && p.memoryBudget.CheckCommand(a.byteCount, request.byteCount) != nil {
 		return false
 	}
 	limit := p.addOverdraft(selectPoolLimit(a.byteCount+request.byteCount, request.isTransient), a, request)
@@ -189,9 +189,9 @@ func (p *memoryPool) tryCharge(a *account, request memoryRequest) bool {
 func (p *memoryPool) addBytes(a *account, byteCount int) {
 	a.byteCount += byteCount
 	p.reservedBytes += byteCount
-	p.accountant.AddGatewayBytes(byteCount)
+	p.memoryBudget.AddGatewayBytes(byteCount)
 	if a == p.overLimitAccount {
-		p.accountant.SetLargeCommandBytes(a.byteCount)
+		p.memoryBudget.SetLargeCommandBytes(a.byteCount)
 	}
 }
 
@@ -216,8 +216,8 @@ func (a *account) waitForGrant(ctx context.Context, request memoryRequest) (isGr
 	}
 	p.mutex.Unlock()
 	// The waiting goroutine has a stack.
-	p.accountant.AddGatewayBytes(callBytes)
-	defer p.accountant.AddGatewayBytes(-callBytes)
+	p.memoryBudget.AddGatewayBytes(callBytes)
+	defer p.memoryBudget.AddGatewayBytes(-callBytes)
 	p.rebalance(0)
 	select {
 	case isGranted = <-request.isGranted:
@@ -243,7 +243,7 @@ func (a *account) release(byteCount int) {
 	p.addBytes(a, -byteCount)
 	if last := p.overLimitAccount; last != nil && (last.byteCount == 0 || p.reservedBytes <= selectPoolLimit(last.byteCount, false)) {
 		p.overLimitAccount = nil
-		p.accountant.SetLargeCommandBytes(0)
+		p.memoryBudget.SetLargeCommandBytes(0)
 		// Users take turns, however many connections each has.
 		p.grantWaiters(func(waiter *account) bool { return waiter.uid != last.uid })
 		p.turnCount++
@@ -365,7 +365,7 @@ func (r *reservation) growTo(ctx context.Context, totalBytes int) error {
 	}
 	// The check follows rebalance, which counts the broker's requests.
 	p.rebalance(0)
-	if err := p.accountant.CheckCommand(heldBytes, 0); err != nil {
+	if err := p.memoryBudget.CheckCommand(heldBytes, 0); err != nil {
 		a.release(addedBytes)
 		return kv.Errorf(kv.CodeOverloaded, "%v", err)
 	}
@@ -380,7 +380,7 @@ func (r *reservation) tryGrowTo(totalBytes int) (isGranted bool) {
 		return true
 	}
 	p.mutex.Lock()
-	isAllowed := (p.overLimitAccount != a || len(p.waiters) == 0) && p.accountant.CheckCommand(a.byteCount, addedBytes) == nil
+	isAllowed := (p.overLimitAccount != a || len(p.waiters) == 0) && p.memoryBudget.CheckCommand(a.byteCount, addedBytes) == nil
 	if isAllowed && p.tryCharge(a, memoryRequest{byteCount: addedBytes}) {
 		r.byteCount = totalBytes
 	}

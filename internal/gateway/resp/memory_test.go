@@ -11,7 +11,7 @@ import (
 	"golang.org/x/sync/errgroup"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/budget"
+	"holloway.example/rootcast/internal/platform/budget"
 )
 
 const largeReservationBytes = 16 << 20
@@ -26,9 +26,9 @@ func (b *stubBroker) ShrinkCaches(byteCount int) { b.peakBytes = max(b.peakBytes
 func (b *stubBroker) CountRequestBytes() int     { return b.requestBytes }
 
 func (b *stubBroker) newPool() *memoryPool {
-	accountant := budget.New(b)
-	accountant.AttachBroker(b)
-	return newMemoryPool(accountant)
+	memoryBudget := budget.New(b)
+	memoryBudget.AttachBroker(b)
+	return newMemoryPool(memoryBudget)
 }
 
 func newTestPool() *memoryPool { return new(stubBroker).newPool() }
@@ -37,8 +37,8 @@ func openTestAccount(pool *memoryPool, uid uint32) *account {
 	return pool.openAccount(uid, func() {}, func() {})
 }
 
-// holdBytes returns a reservation of a new account, which is released if the account is evicted.
-func holdBytes(t *testing.T, pool *memoryPool, byteCount int) (held *reservation, isEvicted *atomic.Bool) {
+// arrivalSetBytes returns a reservation of a new account, which is released if the account is evicted.
+func arrivalSetBytes(t *testing.T, pool *memoryPool, byteCount int) (held *reservation, isEvicted *atomic.Bool) {
 	held, isEvicted = new(reservation), new(atomic.Bool)
 	evict := func() {
 		if !isEvicted.Swap(true) {
@@ -72,7 +72,7 @@ func TestGrowingAccountsDoNotDeadlockAndStayBounded(t *testing.T) {
 	if err := accounts.Wait(); err != nil || broker.peakBytes < largeReservationBytes-1<<20 || broker.peakBytes > largeReservationBytes+poolBytes {
 		t.Errorf("the reported peak is %d bytes, error %v; expected one account's %d and at most the pool", broker.peakBytes, err, largeReservationBytes)
 	}
-	if totalBytes := pool.accountant.GetGatewayBytes(); totalBytes != 0 || pool.overLimitAccount != nil {
+	if totalBytes := pool.memoryBudget.GetGatewayBytes(); totalBytes != 0 || pool.overLimitAccount != nil {
 		t.Errorf("%d bytes remain after every account closed", totalBytes)
 	}
 }
@@ -80,9 +80,9 @@ func TestGrowingAccountsDoNotDeadlockAndStayBounded(t *testing.T) {
 func TestOnlyStalledAccountOverLimitIsEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
-		idle, isIdleEvicted := holdBytes(t, pool, 100)
+		idle, isIdleEvicted := arrivalSetBytes(t, pool, 100)
 		idle.account.clientWaitCount.Add(1)
-		large, isLargeEvicted := holdBytes(t, pool, largeReservationBytes)
+		large, isLargeEvicted := arrivalSetBytes(t, pool, largeReservationBytes)
 		waiter := reservation{account: openTestAccount(pool, 0)}
 		// The overLimitAccount waits for the broker, and not for its client.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -102,9 +102,9 @@ func TestOnlyStalledAccountOverLimitIsEvicted(t *testing.T) {
 func TestStalledAccountsLeaveThePoolForSmallCommands(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
-		holdBytes(t, pool, largeReservationBytes)
+		arrivalSetBytes(t, pool, largeReservationBytes)
 		for range selectPoolLimit(0, false) / maxSmallAccountBytes {
-			held, _ := holdBytes(t, pool, maxSmallAccountBytes)
+			held, _ := arrivalSetBytes(t, pool, maxSmallAccountBytes)
 			held.account.clientWaitCount.Add(1)
 		}
 		read := reservation{account: openTestAccount(pool, 0), isTransient: true}
@@ -121,10 +121,10 @@ func TestStalledAccountsLeaveThePoolForSmallCommands(t *testing.T) {
 func TestIdleTransactionSurvivesBusyPool(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
-		idle, isIdleEvicted := holdBytes(t, pool, 100)
+		idle, isIdleEvicted := arrivalSetBytes(t, pool, 100)
 		idle.account.clientWaitCount.Add(1)
-		holdBytes(t, pool, largeReservationBytes)
-		holdBytes(t, pool, poolBytes/2-100)
+		arrivalSetBytes(t, pool, largeReservationBytes)
+		arrivalSetBytes(t, pool, poolBytes/2-100)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		waiter := reservation{account: openTestAccount(pool, 0)}
@@ -166,7 +166,7 @@ func TestLargeCommandIsEvictedByLaterOverload(t *testing.T) {
 	transfer, cancel := c.newTransferContext(client.MaxCommitBytes, 0)
 	defer cancel()
 	for count := 1; count < maxConnectionCount; count++ {
-		g.memory.accountant.AddGatewayBytes(workspaceBufferCount*minBufferBytes + callBytes)
+		g.memory.memoryBudget.AddGatewayBytes(workspaceBufferCount*minBufferBytes + callBytes)
 		openTestAccount(g.memory, 0)
 		if count <= maxConnectionCount/4 && transfer.Err() != nil {
 			t.Fatalf("the command was evicted by only %d busy connections", count)
@@ -185,7 +185,7 @@ func TestLargeCommandIsEvictedByLaterOverload(t *testing.T) {
 func TestUsersTakeTurnsOverLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, grantedUIDs := newTestPool(), make(chan uint32, 3)
-		first, _ := holdBytes(t, pool, largeReservationBytes)
+		first, _ := arrivalSetBytes(t, pool, largeReservationBytes)
 		for _, uid := range []uint32{0, 0, 1} {
 			go func() {
 				held := reservation{account: openTestAccount(pool, uid)}
@@ -207,7 +207,7 @@ func TestReadsPrecedeNewCommandsWithoutStarvingThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readCount = 2 * oldestWaiterPeriod
 		pool, grantedIndexes := newTestPool(), make(chan int, 1+readCount)
-		first, _ := holdBytes(t, pool, largeReservationBytes)
+		first, _ := arrivalSetBytes(t, pool, largeReservationBytes)
 		for index := range 1 + readCount {
 			go func() {
 				held := reservation{account: openTestAccount(pool, 0), isTransient: index > 0}
@@ -231,7 +231,7 @@ func TestOverdueLargeCommandPrecedesLaterReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
 		pool.turnCount = 1 // the next turn is not the oldest waiter's
-		first, _ := holdBytes(t, pool, largeReservationBytes)
+		first, _ := arrivalSetBytes(t, pool, largeReservationBytes)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var waiters errgroup.Group
@@ -255,13 +255,13 @@ func TestBlockedPipelineIsEvictedOnlyWithoutCommit(t *testing.T) {
 	}{{false, maxSmallAccountBytes}, {true, maxSmallAccountBytes}, {false, callBytes}} {
 		synctest.Test(t, func(t *testing.T) {
 			pool := newTestPool()
-			holdBytes(t, pool, largeReservationBytes)
-			pipeline, isEvicted := holdBytes(t, pool, poolBytes/2)
+			arrivalSetBytes(t, pool, largeReservationBytes)
+			pipeline, isEvicted := arrivalSetBytes(t, pool, poolBytes/2)
 			pipeline.account.writerCount.Add(1)
 			pipeline.account.needsQueue.Store(true)
 			pipeline.account.hasCommitted.Store(test.hasCommitted)
 			for range poolBytes / 4 / maxSmallAccountBytes {
-				holdBytes(t, pool, maxSmallAccountBytes)
+				arrivalSetBytes(t, pool, maxSmallAccountBytes)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
@@ -277,7 +277,7 @@ func TestBlockedPipelineIsEvictedOnlyWithoutCommit(t *testing.T) {
 func TestProtectedPipelinesLeaveBoundedMemoryForSmallCommands(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
-		holdBytes(t, pool, largeReservationBytes)
+		arrivalSetBytes(t, pool, largeReservationBytes)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for range poolBytes / maxSmallAccountBytes {
@@ -308,7 +308,7 @@ func TestProtectedPipelinesLeaveBoundedMemoryForSmallCommands(t *testing.T) {
 func TestCommandWaitsForEvictionOfLargestQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
-		queue, isEvicted := holdBytes(t, pool, maxQueuedBytes+maxReplyBytes)
+		queue, isEvicted := arrivalSetBytes(t, pool, maxQueuedBytes+maxReplyBytes)
 		queue.account.clientWaitCount.Add(1)
 		read := reservation{account: openTestAccount(pool, 0), isTransient: true}
 		if err := read.growTo(t.Context(), budget.MaxSmallCommandBytes+1); err != nil || !isEvicted.Load() {

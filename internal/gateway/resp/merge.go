@@ -4,7 +4,7 @@ import (
 	"errors"
 	"slices"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // minMergedRuns is the number of alternations between reads and writes from which they share a commit.

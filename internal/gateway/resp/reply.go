@@ -6,7 +6,7 @@ import (
 	"strings"
 	"unicode"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // minSharedValueBytes is the size from which a segment costs less than a copy.

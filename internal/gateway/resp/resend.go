@@ -6,7 +6,7 @@ import (
 	"sync"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 const (

@@ -166,7 +166,7 @@ func TestGlobAgreesWithPathMatch(t *testing.T) {
 }
 
 func TestCursorSurvivesResendAndOtherScans(t *testing.T) {
-	table := newCursorTable(newTestPool().accountant)
+	table := newCursorTable(newTestPool().memoryBudget)
 	pausedID := table.advanceCursor(0, 0, "paused")
 	id := table.advanceCursor(0, 0, "key")
 	for range 2 * maxCursorCount {

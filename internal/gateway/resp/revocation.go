@@ -6,8 +6,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/poll"
-	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/platform/poll"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 // grantCheckInterval bounds the dials of watchGrants while the broker closes connections for another reason.

@@ -12,8 +12,8 @@ import (
 	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/rawio"
-	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/platform/rawio"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 const (

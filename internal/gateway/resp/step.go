@@ -10,7 +10,7 @@ import (
 	"unsafe"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 type stepKind uint8

@@ -6,7 +6,7 @@ import (
 	"fmt"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // maxQueuedStepBytes fits the steps of a transaction at the limits of a commit.

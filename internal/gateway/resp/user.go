@@ -8,8 +8,8 @@ import (
 	"golang.org/x/sync/singleflight"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/transport"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/transport"
 )
 
 // userClient is a client that the broker restricts to the access of one Unix user.

@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // answerRequests answers the handshake of socket with handshakeReply. It calls beforeRead for each later request, which it answers as a read.
@@ -29,7 +29,7 @@ func TestGetUserRepeatsCheckThatMayPrecedeGrant(t *testing.T) {
 	for name, isDialDenied := range map[string]bool{"denied dial": true, "revoked during the check": false} {
 		t.Run(name, func(t *testing.T) {
 			listener := listenAsBroker(t)
-			g, err := Listen(Broker{Endpoint: "broker.sock", Memory: newTestPool().accountant}, Options{Timeout: time.Minute})
+			g, err := Listen(Broker{Endpoint: "broker.sock", Memory: newTestPool().memoryBudget}, Options{Timeout: time.Minute})
 			if err != nil {
 				t.Fatal(err)
 			}

@@ -7,7 +7,7 @@ import (
 	"strings"
 
 	"holloway.example/rootcast/client"
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // watchedKey is what WATCH read of a key. modifiedVersion is 0 if the key was absent.

@@ -65,7 +65,7 @@ func (c *connection) attachWorkspace(isStandardPreferred bool, pending []byte) {
 	if w.session != c.user.session {
 		w.session, w.batch = c.user.session, c.user.session.NewBatch()
 	}
-	c.gateway.memory.accountant.AddGatewayBytes(workspaceBufferCount * cap(w.input))
+	c.gateway.memory.memoryBudget.AddGatewayBytes(workspaceBufferCount * cap(w.input))
 	c.workspace, c.batch, c.output.buffer, c.output.bufferLimitBytes = w, w.batch, w.output, cap(w.input)
 	c.input = input{reservation: c.input.reservation, base: w.input, buffer: buffer, arguments: w.arguments}
 	w.output, w.arguments = nil, nil // so that the connection can drop them
@@ -79,7 +79,7 @@ func (c *connection) detachWorkspace() {
 	}
 	w.output, w.arguments = c.output.buffer, c.input.arguments[:0]
 	c.workspace, c.batch, c.output.buffer, c.input = nil, nil, nil, input{reservation: c.input.reservation}
-	c.gateway.memory.accountant.AddGatewayBytes(-workspaceBufferCount * cap(w.input))
+	c.gateway.memory.memoryBudget.AddGatewayBytes(-workspaceBufferCount * cap(w.input))
 	c.gateway.workspaces.returnWorkspace(w)
 }
 

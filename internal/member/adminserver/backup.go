@@ -4,16 +4,16 @@ import (
 	"bytes"
 	"time"
 
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/backup"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
+	"holloway.example/rootcast/internal/member/backup"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/checkpoint"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/storage"
-	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (
@@ -61,7 +61,7 @@ func (s *Server) serveBackup(call *adminCall, request admin.BackupRequest) {
 			generation: s.Disk.Durable.Generation, onFinished: func() { s.isSendingBackup = false },
 		}
 		stream.timer, s.isSendingBackup = s.Loop.NewTimer(stream.advance), true
-		s.Inbox.Confirm(func(index uint64, err error) {
+		s.Inbox.ReadIndex(func(index uint64, err error) {
 			stream.minIndex = index
 			if err != nil {
 				stream.finish(err)

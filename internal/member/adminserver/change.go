@@ -9,12 +9,12 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/raftnode"
-	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // levelCheckTicks separates the leader's attempts to raise the feature level.

@@ -5,7 +5,7 @@ import (
 	"strings"
 	"time"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 const (

@@ -4,8 +4,8 @@ import (
 	"cmp"
 	"slices"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // memoryCheckTicks separates the leader's comparisons of the voters' memory limits with the replicated one.

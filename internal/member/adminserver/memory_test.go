@@ -3,7 +3,7 @@ package adminserver
 import (
 	"testing"
 
-	"holloway.example/rootcast/internal/kv"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 func TestMemoryLimitFollowsTheSmallestVoter(t *testing.T) {

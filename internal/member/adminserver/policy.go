@@ -7,12 +7,12 @@ import (
 	"slices"
 	"strings"
 
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // isInScope reports whether prefix is below the caller's. A scheduler cannot remove the rules of its own prefix, which bound all its jobs.
@@ -58,7 +58,7 @@ func (s *Server) serveReadPolicy(call *adminCall, _ admin.ReadPolicyRequest) {
 // confirmLeadership calls serve once every acknowledged change is applied, or else ends call. A confirmed leader
 // has applied those of its own term, and those of earlier terms once it has applied an entry of its own.
 func (s *Server) confirmLeadership(call *adminCall, serve func()) {
-	s.Inbox.Confirm(func(_ uint64, err error) {
+	s.Inbox.ReadIndex(func(_ uint64, err error) {
 		if node := s.Supervisor.Node; err != nil || node == nil || !node.IsLeader() || !node.HasAppliedTerm() {
 			call.finish(cmp.Or(err, base.ErrNoLeader))
 		} else {

@@ -12,8 +12,8 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 
 	"holloway.example/rootcast/internal/member/membership"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // Observer receives every update, in order, after it was added to the History. It runs on a worker, and must not block.

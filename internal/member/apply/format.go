@@ -1,8 +1,8 @@
 package apply
 
 import (
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // UpgradeFormat makes release 0.8.0 refuse store once it lacks the applied level. A lower level

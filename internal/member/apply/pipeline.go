@@ -5,8 +5,8 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // Pipeline applies entries in two stages, which overlap: it executes the next entries, and answers their

@@ -3,7 +3,7 @@ package base
 import (
 	"sync/atomic"
 
-	"holloway.example/rootcast/internal/histogram"
+	"holloway.example/rootcast/internal/platform/histogram"
 )
 
 // Counters holds totals since the process started.
@@ -15,7 +15,7 @@ type Counters struct {
 	DiskFailures, DigestMismatches, Recoveries         atomic.Uint64
 	// SlowLeaderHandovers counts the handovers that this member started because it was slow.
 	SlowLeaderHandovers atomic.Uint64
-	// AppendWaits counts the times at which a lagging follower's next append had no credit.
+	// AppendWaits counts the times at which a lagging follower's next append had no congestion window.
 	AppendWaits atomic.Uint64
 	// WithdrawnCommits counts the large commits that were dropped because their callers had given up.
 	WithdrawnCommits atomic.Uint64

@@ -1,6 +1,6 @@
 package base
 
-import "holloway.example/rootcast/internal/kv"
+import "holloway.example/rootcast/internal/model/kv"
 
 // Memory is the memory of the member's process. Its methods are safe from any goroutine.
 type Memory interface {

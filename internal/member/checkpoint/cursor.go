@@ -6,8 +6,8 @@ import (
 	"sync"
 	"sync/atomic"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 const maxChunkRecords = 1 << 16

@@ -5,8 +5,8 @@ import (
 	"runtime"
 	"testing"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 type recordingMemory struct {

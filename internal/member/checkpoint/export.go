@@ -7,8 +7,8 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/tree"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // maxSubtreePartCount is exceeded only by a tree that chosen keys have made deep.

@@ -11,8 +11,8 @@ import (
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // receivedSyncBytes is as much as one log sync of a follower can cover. So a disk with slow syncs takes a checkpoint as fast

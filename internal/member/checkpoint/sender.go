@@ -7,11 +7,11 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/flow"
 )
 
 const (
@@ -58,9 +58,9 @@ type Transfer struct {
 // Sender runs at most one Transfer to each peer.
 type Sender struct {
 	*base.Instance
-	Network *peernet.Network
-	Credit  *flow.Credit
-	Capture CaptureFunc
+	Network          *peernet.Network
+	CongestionWindow *flow.CongestionWindow
+	Capture          CaptureFunc
 	// Report receives the outcome of each transfer that EndTransfer has not aborted.
 	Report func(peer *peernet.Peer, index uint64, status raft.SnapshotStatus)
 	// OnDelivery is called for each acknowledged chunk.
@@ -115,7 +115,7 @@ func (s *Sender) continueTransfer(t *Transfer) {
 	if t.isExporting || t.hasSentLast || t.UnansweredCount >= transferWindow {
 		return
 	}
-	if s.Credit.RequestBytes(t.UnansweredCount*s.Config.GetChunkBytes(), s.Loop.Now()) == 0 {
+	if s.CongestionWindow.RequestBytes(t.UnansweredCount*s.Config.GetChunkBytes(), s.Loop.Now()) == 0 {
 		return
 	}
 	t.isExporting = true
@@ -138,7 +138,7 @@ func (s *Sender) continueTransfer(t *Transfer) {
 		t.isExporting, t.hasSentLast = false, chunk.isLast
 		t.UnansweredCount++
 		t.Link.Send(frame)
-		s.Credit.RecordSent(len(frame))
+		s.CongestionWindow.RecordSent(len(frame))
 		s.continueTransfer(t)
 	})
 }

@@ -9,7 +9,7 @@ import (
 	"syscall"
 
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/storage"
 )
 
 // unusableFiles describes a data directory that is corrupt. The zero value describes an empty one.

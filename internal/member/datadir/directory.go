@@ -8,8 +8,8 @@ import (
 
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/rejoin"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/member/storage"
 )
 
 // Directory belongs to the loop. Raft is stopped whenever IsBusy is set.
@@ -39,9 +39,9 @@ func (c *closedState) isHeldBy(disk rejoin.Disk, vote uint64) bool {
 
 // Opened is a data directory whose committed entries are applied.
 type Opened struct {
-	Store   *storage.Store // nil if the directory is empty or corrupt
-	Disk    rejoin.Disk
-	Verdict rejoin.Verdict
+	Store      *storage.Store // nil if the directory is empty or corrupt
+	Disk       rejoin.Disk
+	DiskStatus rejoin.DiskStatus
 	// RecoveryReason says why the disk cannot be trusted, if it cannot.
 	RecoveryReason string
 	Applied        apply.State
@@ -94,9 +94,9 @@ func (d *Directory) inspectStore(store *storage.Store) (opened Opened, err error
 	}
 	opened = Opened{Store: store, RecoveryReason: "its last recovery did not finish, or a reboot removed its witness"}
 	if store.HasWitness() {
-		opened.Verdict = rejoin.VerdictIntact
+		opened.DiskStatus = rejoin.DiskIntact
 	} else if store.WasRolledBack() {
-		opened.Verdict, opened.RecoveryReason = rejoin.VerdictRolledBack, "its data directory does not match its witness"
+		opened.DiskStatus, opened.RecoveryReason = rejoin.DiskRolledBack, "its data directory does not match its witness"
 	}
 	opened.Disk, err = Describe(store)
 	excludeEarlierReleases(store, &opened.Disk.State)

@@ -10,8 +10,8 @@ import (
 	"google.golang.org/protobuf/proto"
 
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/rejoin"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // The first byte of an encoded membership. Version 0 keeps the format that every release reads.

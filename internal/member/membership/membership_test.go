@@ -5,7 +5,7 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
 )
 
 func TestMembershipEncoding(t *testing.T) {

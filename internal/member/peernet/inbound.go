@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // FrameHandler handles the body of a frame, which is valid only during the call. An error closes the connection.

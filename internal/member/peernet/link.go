@@ -6,11 +6,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/flow"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
 )
 
 const (

@@ -1,8 +1,8 @@
 package peernet
 
 import (
-	"holloway.example/rootcast/internal/flow"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/flow"
 )
 
 // progressTicks is the least time from a ping or a FrameProgress to the next FrameProgress. A healthy link therefore causes none.

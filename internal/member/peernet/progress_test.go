@@ -5,9 +5,9 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
 // progressConsensus only receives FrameProgress.

@@ -7,8 +7,8 @@ import (
 	"fmt"
 	"slices"
 
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // Every release up to 0.8.0 sends the same hello, and rejects an addition to it. So a dialer declares its wire.Revision after

@@ -8,13 +8,13 @@ import (
 	"slices"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/tree"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (

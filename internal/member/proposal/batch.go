@@ -5,10 +5,10 @@ package proposal
 import (
 	"sync"
 
-	"holloway.example/rootcast/internal/event"
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // MaxBatchBytes leaves room in a frame for the headers around one batch.

@@ -6,11 +6,11 @@ import (
 	"encoding/binary"
 	"slices"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // maxForwards bounds the forwarded batches that the leader has not answered.

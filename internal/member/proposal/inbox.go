@@ -4,16 +4,16 @@ import (
 	"sync"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 // MaxHeldBytes of proposals do not wait for the sync in progress, so copying and sending
 // them overlaps it. Pacing still applies. See journal/build-cost.md.
 const MaxHeldBytes = 64 << 10
 
-// MaxConfirmations bounds the callers of Confirm that wait in each queue.
+// MaxConfirmations bounds the callers of ReadIndex that wait in each queue.
 const MaxConfirmations = 1 << 16
 
 // ErrConfirmationLimit refuses a caller beyond MaxConfirmations.
@@ -58,8 +58,8 @@ func (i *Inbox) Propose(batch []byte, refused func(error)) {
 	}
 }
 
-// Confirm queues a request for a read index, or fails it on the loop.
-func (i *Inbox) Confirm(done func(index uint64, err error)) {
+// ReadIndex queues a request for a read index, or fails it on the loop.
+func (i *Inbox) ReadIndex(done func(index uint64, err error)) {
 	i.mutex.Lock()
 	isFull := len(i.confirmations) >= MaxConfirmations
 	if !isFull {

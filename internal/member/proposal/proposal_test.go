@@ -6,13 +6,13 @@ import (
 	"testing"
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
-	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
+	"holloway.example/rootcast/internal/platform/flow"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 func TestPolledInboxWakesLoopOnlyForConfirmations(t *testing.T) {
@@ -26,7 +26,7 @@ func TestPolledInboxWakesLoopOnlyForConfirmations(t *testing.T) {
 	inbox.SetPolled(true)
 	inbox.Propose([]byte("first"), nil)
 	world.Run(time.Second)
-	inbox.Confirm(nil)
+	inbox.ReadIndex(nil)
 	inbox.Propose([]byte("second"), nil)
 	world.Run(time.Second)
 	if !slices.Equal(requestCounts, []int{3}) {
@@ -45,7 +45,7 @@ func (l *recordingLog) ProposeFragment(batch Batch) (uint64, error) {
 func (*recordingLog) GetFragmentBytes() int { return base.MaxEntryBytes }
 
 func TestStagerWithdrawsOnlyUnstartedCommits(t *testing.T) {
-	stager, log := Stager{Credit: new(flow.Credit)}, new(recordingLog)
+	stager, log := Stager{CongestionWindow: new(flow.CongestionWindow)}, new(recordingLog)
 	stager.SetRole(1, true)
 	refusals := map[uint64]error{}
 	for _, tag := range []uint64{1, 2} {
@@ -64,14 +64,14 @@ func TestStagerWithdrawsOnlyUnstartedCommits(t *testing.T) {
 }
 
 func TestStallOfLeaderDoesNotDelayLaterLargeCommits(t *testing.T) {
-	stager := Stager{Credit: new(flow.Credit)}
+	stager := Stager{CongestionWindow: new(flow.CongestionWindow)}
 	log, now := new(recordingLog), time.Hour
 	// advanceLog passes duration beside small commits, and then applies every entry.
 	advanceLog := func(duration time.Duration) {
 		index := uint64(len(log.entryBytes))
 		stager.observeProgress(index, 0, now)
 		now += duration
-		stager.Credit.ObserveProposal(now)
+		stager.CongestionWindow.ObserveProposal(now)
 		stager.ProposeFragments(log, index, index, now)
 	}
 	stager.Stage(Batch{Data: statemachine.AppendCommit(nil, 1, make([]byte, 64<<10))})

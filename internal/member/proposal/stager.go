@@ -3,12 +3,12 @@ package proposal
 import (
 	"time"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/flow"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (
@@ -30,12 +30,12 @@ type Log interface {
 	GetFragmentBytes() int
 }
 
-// Stager holds the leader's large commits, and proposes one at a time, in fragments within the credit and the links' windows.
+// Stager holds the leader's large commits, and proposes one at a time, in fragments within the congestion window and the links' windows.
 // No step of the Raft loop then handles much more than MaxEntryBytes, and small commits pass a large one.
 // A follower's stager forwards fragments in the same way, and further commits only as the leader takes the earlier ones. See journal/staging.md.
 type Stager struct {
-	Loop   event.Loop
-	Credit *flow.Credit
+	Loop             event.Loop
+	CongestionWindow *flow.CongestionWindow
 
 	// The commits were added in term, while this member was the leader if isLeader.
 	term      uint64
@@ -187,7 +187,7 @@ func (s *Stager) observeProgress(commitIndex, appliedIndex uint64, now time.Dura
 		entry := s.unapplied[0]
 		s.unapplied, s.unappliedCost = s.unapplied[1:], s.unappliedCost-entry.cost
 		if entry.isLast {
-			s.Credit.ObserveLargeApply(min(now-entry.commitTime, time.Duration(entry.cost)*maxApplyTimePerByte, maxApplyTime), now)
+			s.CongestionWindow.ObserveLargeApply(min(now-entry.commitTime, time.Duration(entry.cost)*maxApplyTimePerByte, maxApplyTime), now)
 		}
 	}
 }
@@ -211,7 +211,7 @@ func (s *Stager) ForwardFragment(maxBytes int, forward func(batch Batch, start, 
 	return true
 }
 
-// ProposeFragments proposes what the credit and the links allow.
+// ProposeFragments proposes what the congestion window and the links allow.
 func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now time.Duration) {
 	s.observeProgress(commitIndex, appliedIndex, now)
 	for s.selectCommit() != nil {
@@ -220,13 +220,13 @@ func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now
 			return
 		}
 		staged := s.current
-		if s.Credit.RequestStagedBytes(s.unappliedCost, now) == 0 {
+		if s.CongestionWindow.RequestStagedBytes(s.unappliedCost, now) == 0 {
 			return
 		}
 		// Two fragments in flight keep the network busy while one is synced.
-		end := min(staged.proposedBytes+min(s.Credit.GetLimit(now)/2, maxBytes), len(staged.Data))
+		end := min(staged.proposedBytes+min(s.CongestionWindow.GetLimit(now)/2, maxBytes), len(staged.Data))
 		entry := stagedEntry{cost: end - staged.proposedBytes, isLast: end == len(staged.Data)}
-		if entry.isLast && !s.Credit.MayApplyLarge(now) {
+		if entry.isLast && !s.CongestionWindow.MayApplyLarge(now) {
 			return
 		}
 		part := Batch{Data: staged.Data}
@@ -243,7 +243,7 @@ func (s *Stager) ProposeFragments(log Log, commitIndex, appliedIndex uint64, now
 			s.removeCommit(s.current)
 			continue
 		}
-		s.Credit.RecordSent(len(part.Data))
+		s.CongestionWindow.RecordSent(len(part.Data))
 		staged.proposedBytes, entry.index = end, index
 		s.unapplied, s.unappliedCost = append(s.unapplied, entry), s.unappliedCost+entry.cost
 		if entry.isLast {

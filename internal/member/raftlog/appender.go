@@ -9,9 +9,9 @@ import (
 
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/datadir"
-	"holloway.example/rootcast/internal/mutation"
-	"holloway.example/rootcast/internal/rejoin"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/platform/mutation"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/event/simulated"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/rejoin"
-	"holloway.example/rootcast/internal/storage"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
 func TestQueuedMessagesShareOneSyncBeforeDelivery(t *testing.T) {

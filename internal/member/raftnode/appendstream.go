@@ -5,11 +5,11 @@ import (
 
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/member/base"
+	"holloway.example/rootcast/internal/platform/flow"
 )
 
-// appendStream holds the leader's appends for a lagging follower, and releases them within the credit. To Raft,
+// appendStream holds the leader's appends for a lagging follower, and releases them within the congestion window. To Raft,
 // that is a delay in the network. A current follower's appends pass it. See journal/replication-credit.md.
 type appendStream struct {
 	held []*raftpb.Message
@@ -18,7 +18,7 @@ type appendStream struct {
 	sentBytes int
 	// sentIndex is the last index of the newest append that was sent.
 	sentIndex uint64
-	// guaranteedBytes may be released whatever the credit. It grows faster than the log, so the follower catches up.
+	// guaranteedBytes may be released whatever the congestion window. It grows faster than the log, so the follower catches up.
 	guaranteedBytes int
 	// stalledTicks counts from the last acknowledgment.
 	stalledTicks int
@@ -78,8 +78,8 @@ func (s *appendStream) observeLogGrowth(byteCount int) {
 	s.guaranteedBytes = min(s.guaranteedBytes, base.MeasureEntries(s.held[0].GetEntries())) + byteCount + byteCount/4
 }
 
-func (s *appendStream) mayRelease(credit *flow.Credit, now time.Duration) bool {
-	return credit.RequestBytes(s.sentBytes, now) > 0 || s.guaranteedBytes >= base.MeasureEntries(s.held[0].GetEntries())
+func (s *appendStream) mayRelease(congestionWindow *flow.CongestionWindow, now time.Duration) bool {
+	return congestionWindow.RequestBytes(s.sentBytes, now) > 0 || s.guaranteedBytes >= base.MeasureEntries(s.held[0].GetEntries())
 }
 
 func (s *appendStream) popAppend() *raftpb.Message {
@@ -89,9 +89,9 @@ func (s *appendStream) popAppend() *raftpb.Message {
 	return message
 }
 
-// creditMeter feeds the leader's flow.Credit.
-type creditMeter struct {
-	flow.Credit
+// congestionWindowMeter feeds the leader's flow.CongestionWindow.
+type congestionWindowMeter struct {
+	flow.CongestionWindow
 	// sampleIndex, unless it is zero, is an entry of small commits that was proposed at sampleTime.
 	sampleIndex uint64
 	sampleTime  time.Duration
@@ -99,14 +99,14 @@ type creditMeter struct {
 	lagIndex, tickCommitIndex uint64
 }
 
-func (m *creditMeter) startSample(index uint64, now time.Duration) {
+func (m *congestionWindowMeter) startSample(index uint64, now time.Duration) {
 	m.ObserveProposal(now)
 	if m.sampleIndex == 0 {
 		m.sampleIndex, m.sampleTime = index, now
 	}
 }
 
-func (m *creditMeter) observeCommitIndex(commitIndex uint64, now time.Duration) {
+func (m *congestionWindowMeter) observeCommitIndex(commitIndex uint64, now time.Duration) {
 	if m.sampleIndex != 0 && m.sampleIndex <= commitIndex {
 		m.sampleIndex = 0
 		m.ObserveCommit(now-m.sampleTime, now)

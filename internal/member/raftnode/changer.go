@@ -7,11 +7,11 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/raftlog"
-	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/mutation"
 )
 
 var errChangingVoters = kv.Errorf(kv.CodeUnavailable, "the commit group is changing its voters or its leader")

@@ -8,7 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/proposal"
-	"holloway.example/rootcast/internal/mutation"
+	"holloway.example/rootcast/internal/platform/mutation"
 )
 
 const (
@@ -18,7 +18,7 @@ const (
 	readTimeoutTicks = 2 * base.ElectionTicks
 )
 
-// confirmer batches callers of Confirm into ReadIndex requests. Every request has
+// confirmer batches callers of ReadIndex into ReadIndex requests. Every request has
 // a new, higher ID, and an answer serves exactly the callers that arrived before
 // its request was sent. Raft drops requests silently, so they are retried.
 type confirmer struct {

@@ -6,7 +6,7 @@ import (
 	"go.etcd.io/raft/v3/tracker"
 
 	"holloway.example/rootcast/internal/member/base"
-	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
 )
 
 // maxElectionBackoff bounds the doublings of the election timeout after elections without a winner.

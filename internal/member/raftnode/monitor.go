@@ -7,12 +7,12 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/checkpoint"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
 )
 
 // echoMessage asks for a FrameEchoReply with the same round, which takes the bulk link and so waits behind appends.
@@ -35,11 +35,11 @@ func (m *echoMessage) Code(c *wire.Codec) {
 // which of them answer decisively sooner. See journal/slow-leader.md.
 type leaderMonitor struct {
 	*raftState
-	election    *election
-	contacts    *contactTracker
-	credit      *flow.Credit
-	getStream   func(*peernet.Peer) *appendStream
-	getTransfer func(*peernet.Peer) *checkpoint.Transfer
+	election         *election
+	contacts         *contactTracker
+	congestionWindow *flow.CongestionWindow
+	getStream        func(*peernet.Peer) *appendStream
+	getTransfer      func(*peernet.Peer) *checkpoint.Transfer
 
 	peers peernet.States[echoState]
 	flow.Leadership
@@ -158,8 +158,8 @@ func (m *leaderMonitor) handOverIfSlow(complaints [][]uint64, stagingTime time.D
 	if len(complaints) == 0 || !m.ShouldHandOver(len(complaints), len(m.Members.ListVoters()), m.Loop.Now()) {
 		return
 	}
-	// Large commits fill the link of any leader, if no small ones limit their credit. Where that is slow, the rates decide.
-	isBulkLoading := m.IsRecent(stagingTime, m.Config.GetElectionTimeout()) && m.credit.GetLimit(m.Loop.Now()) == flow.MaxCreditBytes
+	// Large commits fill the link of any leader, if no small ones limit their congestion window. Where that is slow, the rates decide.
+	isBulkLoading := m.IsRecent(stagingTime, m.Config.GetElectionTimeout()) && m.congestionWindow.GetLimit(m.Loop.Now()) == flow.MaxCongestionWindowBytes
 	isSlow := m.rates.isSlow()
 	if (isBulkLoading || m.IsBusy()) && (!isSlow || !m.rates.isSaturated()) {
 		return

@@ -16,11 +16,11 @@ import (
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/member/raftlog"
-	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
 )
 
 const (
-	// MaxAppendBytes bounds an append made of several entries, which is the unit of a lagging follower's credit.
+	// MaxAppendBytes bounds an append made of several entries, which is the unit of a lagging follower's congestion window.
 	MaxAppendBytes = 16 << 10
 	// maxInflightBytes and maxInflightAppends bound what a follower has not acknowledged.
 	maxInflightBytes   = 16 << 20
@@ -107,7 +107,7 @@ func Start(env *base.Env, options Options, unapplied []*raftpb.Entry) *Node {
 
 // createParts gives each part its dependencies.
 func (n *Node) createParts() {
-	state, contacts, credit := n.raftState, &n.contacts, &n.messages.credit.Credit
+	state, contacts, congestionWindow := n.raftState, &n.contacts, &n.messages.congestionWindow.CongestionWindow
 	n.appender = raftlog.NewAppender(n.Log, &n.options.Disk.Durable,
 		raftlog.Callbacks{Deliver: n.deliverResponses, GetCheckpoint: n.Receiver.GetCheckpoint, OnInstalled: n.adoptCheckpoint})
 	n.Applies = apply.NewQueue(n.Instance, n.options.Disk.Pipeline, n.finishApply)
@@ -115,7 +115,7 @@ func (n *Node) createParts() {
 		Instance: n.Instance, Applied: &n.applied.Snapshot, Capture: n.Applies.CaptureState, FindTruncateIndex: n.reporter.findTruncateIndex,
 	}
 	n.Sender = checkpoint.Sender{
-		Instance: n.Instance, Network: n.network, Credit: credit, Capture: n.Applies.CaptureState,
+		Instance: n.Instance, Network: n.network, CongestionWindow: congestionWindow, Capture: n.Applies.CaptureState,
 		Report: n.reporter.reportTransfer, OnDelivery: n.progress.observeDelivery,
 	}
 	n.Receiver = checkpoint.Receiver{Instance: n.Instance, Codec: &n.network.Codec, Offer: n.offerCheckpoint}
@@ -128,13 +128,13 @@ func (n *Node) createParts() {
 		raftState: state, contacts: contacts, messages: &n.messages, unapplied: &n.Applies.Unapplied, forwarder: &n.Forwarder,
 		hasRecentWrite: n.appender.HasRecentWrite, mustPause: n.Changer.mustPauseProposals, drainReady: n.drainReady,
 		isCatchingUp: n.Receiver.IsCatchingUp, getTransfer: n.Sender.GetTransfer,
-		stager: proposal.Stager{Loop: n.Loop, Credit: credit}, paceTimer: n.Loop.NewTimer(n.proposer.finishPacing),
+		stager: proposal.Stager{Loop: n.Loop, CongestionWindow: congestionWindow}, paceTimer: n.Loop.NewTimer(n.proposer.finishPacing),
 	}
 	firstID := n.Config.Random.Uint64() >> 1
 	n.confirmer = confirmer{raftState: state, answeredID: firstID, nextID: firstID}
 	n.monitor = leaderMonitor{
 		raftState: state, election: &n.election, contacts: contacts, getStream: n.messages.getStream, getTransfer: n.Sender.GetTransfer,
-		credit: credit, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes), rates: rateComparison{raftState: state},
+		congestionWindow: congestionWindow, echoTimer: n.Loop.NewTimer(n.monitor.sendEchoes), rates: rateComparison{raftState: state},
 	}
 	n.progress = progressMonitor{
 		raftState: state, election: &n.election, contacts: contacts, log: n.Log, appender: n.appender,

@@ -4,10 +4,10 @@ import (
 	"go.etcd.io/raft/v3"
 	"go.etcd.io/raft/v3/tracker"
 
-	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/raftlog"
+	"holloway.example/rootcast/internal/platform/flow"
 )
 
 // stalledCommitTicks is how long a leader may have uncommitted entries and commit none, and how long a bulk link may be down alone.

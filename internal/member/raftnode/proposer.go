@@ -7,16 +7,16 @@ import (
 
 	"go.etcd.io/raft/v3"
 
-	"holloway.example/rootcast/internal/event"
-	"holloway.example/rootcast/internal/flow"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/checkpoint"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/proposal"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // Each entry costs every member a sync, a tree build and several wakeups (journal/member-commit-path.md).
@@ -97,7 +97,7 @@ func (p *proposer) refuseProposals(err error) {
 // flush passes on the batches that need not wait.
 func (p *proposer) flush(now time.Duration) {
 	p.stager.SetRole(p.HardState.GetTerm(), p.IsLeader())
-	p.messages.credit.observeCommitIndex(p.HardState.GetCommit(), now)
+	p.messages.congestionWindow.observeCommitIndex(p.HardState.GetCommit(), now)
 	p.flushProposals()
 	p.flushStaged(now)
 	if len(p.queue) > 0 {
@@ -135,7 +135,7 @@ func (p *proposer) flushProposals() {
 		if err := submit(group); err != nil {
 			proposal.RefuseAll(group, err)
 		} else if p.IsLeader() {
-			p.messages.credit.startSample(p.unapplied.GetLastIndex(), p.stampTime)
+			p.messages.congestionWindow.startSample(p.unapplied.GetLastIndex(), p.stampTime)
 		}
 		for index := range group {
 			group[index].Release()

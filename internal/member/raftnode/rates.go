@@ -1,10 +1,10 @@
 package raftnode
 
 import (
-	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/flow"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (
@@ -42,7 +42,7 @@ func (c *rateComparison) isSlow() bool {
 		c.applied.Snapshot.Level >= statemachine.LevelCapacity
 }
 
-// isSaturated reports whether the links, and not the credit, limit the fragments to any majority.
+// isSaturated reports whether the links, and not the congestion window, limit the fragments to any majority.
 func (c *rateComparison) isSaturated() bool {
 	return !c.isQuorum(func(voter *peernet.Peer) bool {
 		if voter == nil {

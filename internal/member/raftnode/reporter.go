@@ -12,7 +12,7 @@ import (
 	"holloway.example/rootcast/internal/member/checkpoint"
 	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 const reportTicks = 5

@@ -12,11 +12,11 @@ import (
 // messageSender sends Raft's messages. It may delay or drop any of them, as the network may.
 type messageSender struct {
 	*raftState
-	contacts      *contactTracker
-	log           *raftlog.Log
-	startTransfer func(peer *peernet.Peer, snapshot *raftpb.Message)
-	credit        creditMeter
-	peers         peernet.States[outboundState]
+	contacts         *contactTracker
+	log              *raftlog.Log
+	startTransfer    func(peer *peernet.Peer, snapshot *raftpb.Message)
+	congestionWindow congestionWindowMeter
+	peers            peernet.States[outboundState]
 }
 
 // outboundState describes what was sent to one peer.
@@ -41,12 +41,12 @@ func (m *messageSender) getStream(peer *peernet.Peer) *appendStream {
 
 func (m *messageSender) send(message *raftpb.Message) {
 	peer := m.network.FindID(message.GetTo())
-	if peer != nil && (message.GetType() != raftpb.MsgApp || !m.getStream(peer).holdAppend(message, m.credit.lagIndex)) {
+	if peer != nil && (message.GetType() != raftpb.MsgApp || !m.getStream(peer).holdAppend(message, m.congestionWindow.lagIndex)) {
 		m.transmit(peer, message)
 	}
 }
 
-// transmit is send without the credit.
+// transmit is send without the congestion window.
 func (m *messageSender) transmit(peer *peernet.Peer, message *raftpb.Message) {
 	outbound := &peer.Control
 	switch kind := message.GetType(); {
@@ -108,15 +108,15 @@ func (m *messageSender) admitAcknowledgment(peer *peernet.Peer, message *raftpb.
 	return *last != previous
 }
 
-// releaseAppends sends the held appends that the credit allows, or all if commits wait for a lagging voter.
+// releaseAppends sends the held appends that the congestion window allows, or all if commits wait for a lagging voter.
 func (m *messageSender) releaseAppends() {
 	for _, peer := range m.network.Peers {
 		for s := m.getStream(peer); len(s.held) > 0; {
-			if !s.mayRelease(&m.credit.Credit, m.Loop.Now()) && (peer.IsLearner || m.hasCurrentQuorum()) {
+			if !s.mayRelease(&m.congestionWindow.CongestionWindow, m.Loop.Now()) && (peer.IsLearner || m.hasCurrentQuorum()) {
 				m.Counters.AppendWaits.Add(1)
 				break
 			}
-			m.credit.RecordSent(base.MeasureEntries(s.held[0].GetEntries()))
+			m.congestionWindow.RecordSent(base.MeasureEntries(s.held[0].GetEntries()))
 			m.transmit(peer, s.popAppend())
 		}
 	}
@@ -124,7 +124,7 @@ func (m *messageSender) releaseAppends() {
 
 func (m *messageSender) hasCurrentQuorum() bool {
 	// A voter answers heartbeats while its disk is stalled or it receives a checkpoint. Only a late commit shows that.
-	if m.credit.sampleIndex != 0 && !m.IsRecent(m.credit.sampleTime, m.Config.GetElectionTimeout()/2) {
+	if m.congestionWindow.sampleIndex != 0 && !m.IsRecent(m.congestionWindow.sampleTime, m.Config.GetElectionTimeout()/2) {
 		return false
 	}
 	currentCount := 1
@@ -146,7 +146,7 @@ func (m *messageSender) observeLogGrowth(group []proposal.Batch) {
 }
 
 func (m *messageSender) tick() {
-	m.credit.lagIndex, m.credit.tickCommitIndex = m.credit.tickCommitIndex, m.HardState.GetCommit()
+	m.congestionWindow.lagIndex, m.congestionWindow.tickCommitIndex = m.congestionWindow.tickCommitIndex, m.HardState.GetCommit()
 	for _, peer := range m.network.Peers {
 		s := m.getStream(peer)
 		s.stalledTicks++

@@ -3,9 +3,9 @@ package raftnode
 import (
 	"go.etcd.io/raft/v3/raftpb"
 
-	"holloway.example/rootcast/internal/flow"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
+	"holloway.example/rootcast/internal/platform/flow"
 )
 
 const (

@@ -8,12 +8,12 @@ import (
 	"go.etcd.io/raft/v3/raftpb"
 	"go.etcd.io/raft/v3/tracker"
 
-	"holloway.example/rootcast/internal/flow"
-	"holloway.example/rootcast/internal/histogram"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/proposal"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/flow"
+	"holloway.example/rootcast/internal/platform/histogram"
 )
 
 const (
@@ -137,20 +137,20 @@ type Stats struct {
 	RaftTerm, CommitIndex, AppliedIndex uint64
 	ApplyLag                            time.Duration
 	LogBytes, CheckpointBytes           int64
-	// The bytes that wait for an entry, for the credit, for a majority, and for the leader's answer.
+	// The bytes that wait for an entry, for the congestion window, for a majority, and for the leader's answer.
 	ProposalBytes, StagedBytes, UncommittedBytes, ForwardedBytes int
 	// CommitLag is the age of the oldest uncommitted entry on the leader, and zero on a follower.
 	CommitLag time.Duration
-	// CreditBytes and Followers are set on the leader, and EchoScores, by member name, on a follower.
-	CreditBytes int
-	Followers   []FollowerStats
-	EchoScores  map[string]flow.Score
+	// CongestionWindowBytes and Followers are set on the leader, and EchoScores, by member name, on a follower.
+	CongestionWindowBytes int
+	Followers             []FollowerStats
+	EchoScores            map[string]flow.Score
 }
 
 // FollowerStats describes the leader's replication to one other member.
 type FollowerStats struct {
 	kv.FollowerStatus
-	// HeldBytes wait for the credit, and InFlightBytes for an acknowledgment.
+	// HeldBytes wait for the congestion window, and InFlightBytes for an acknowledgment.
 	HeldBytes, InFlightBytes int
 	AcknowledgmentDurations  histogram.Histogram
 }
@@ -165,7 +165,7 @@ func (n *Node) GetStats() Stats {
 		EchoScores: n.monitor.collectEchoScores(),
 	}
 	if n.IsLeader() {
-		stats.CreditBytes = n.messages.credit.GetLimit(n.Loop.Now())
+		stats.CongestionWindowBytes = n.messages.congestionWindow.GetLimit(n.Loop.Now())
 	}
 	if n.IsLeader() && n.timers.leaderTerm == n.HardState.GetTerm() {
 		stats.CommitLag, stats.Followers = n.timers.replication.measureOldestAge(n.Loop.Now()), n.collectFollowerStats()

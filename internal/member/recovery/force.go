@@ -5,9 +5,9 @@ import (
 	"fmt"
 	"slices"
 
-	"holloway.example/rootcast/internal/admin"
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // minLeaderlessTicks is how long a member must have had no leader before it accepts a

@@ -1,6 +1,6 @@
 package recovery
 
-import "holloway.example/rootcast/internal/rejoin"
+import "holloway.example/rootcast/internal/member/recovery/rejoin"
 
 // SetStoreGeneration follows a reload of the cluster file.
 func (s *Supervisor) SetStoreGeneration(generation uint64) {

@@ -4,9 +4,9 @@ import (
 	"maps"
 	"slices"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 // hintLifetimeTicks outlasts the interval between the dials of a running member.

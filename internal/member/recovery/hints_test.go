@@ -3,9 +3,9 @@ package recovery
 import (
 	"testing"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
+	"holloway.example/rootcast/internal/model/kv"
 )
 
 func TestBestHintIsOfListedMembersAndNotReplaced(t *testing.T) {

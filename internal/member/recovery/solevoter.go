@@ -6,7 +6,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/peernet"
-	"holloway.example/rootcast/internal/rejoin"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
 )
 
 // soleVoterCheck keeps an old disk of a sole voter from recovering alone. It belongs to the loop.

@@ -1,8 +1,8 @@
 package recovery
 
 import (
-	"holloway.example/rootcast/internal/kv"
-	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // needsStart reports whether the log lacks an entry without which no member serves: the rise from a level that is only

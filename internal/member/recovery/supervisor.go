@@ -15,9 +15,9 @@ import (
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/member/raftnode"
-	"holloway.example/rootcast/internal/rejoin"
-	"holloway.example/rootcast/internal/statemachine"
-	"holloway.example/rootcast/internal/wire"
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 // warningTicks separates the log messages of a recovery that cannot proceed, and of a process that is not a member.
@@ -82,7 +82,7 @@ func (s *Supervisor) Start(opened datadir.Opened) {
 	}
 	s.machine = rejoin.New(rejoin.Config{
 		ID: s.known.Self.RaftID, Voters: s.known.ListVoters(), Learners: s.known.ListLearners(),
-		Verdict: opened.Verdict, Nonce: s.Config.Random.Uint64(), MinGeneration: s.Config.StoreGeneration,
+		DiskStatus: opened.DiskStatus, Nonce: s.Config.Random.Uint64(), MinGeneration: s.Config.StoreGeneration,
 	}, s.disk.Durable)
 	if s.interrupted != nil && opened.HasClosedState {
 		s.machine.ResumeRecovery(s.interrupted, s.disk.Durable)

@@ -6,13 +6,13 @@ import (
 	"encoding/json"
 	"slices"
 
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/member/peernet"
 	"holloway.example/rootcast/internal/member/recovery"
-	"holloway.example/rootcast/internal/statemachine"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/statemachine"
 )
 
 const (

@@ -5,9 +5,9 @@ import (
 	"slices"
 	"time"
 
-	"holloway.example/rootcast/internal/flow"
-	"holloway.example/rootcast/internal/kv"
 	"holloway.example/rootcast/internal/member/raftnode"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/flow"
 )
 
 // minSlowLagSeconds exceeds the outliers of a healthy disk, because a follower's lag is a single sample.

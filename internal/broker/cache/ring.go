@@ -1,0 +1,186 @@
+package cache
+
+import (
+	"bytes"
+	"encoding/binary"
+	"math/bits"
+
+	"holloway.example/rootcast/internal/model/fingerprint"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/prefetch"
+)
+
+const (
+	// bytesPerBucket sizes the index for records of about 96 bytes at 60% occupancy.
+	bytesPerBucket = 1024
+	// A deletionSlot holds the high bits of a fingerprint, its tag, above a position of positionBits bits.
+	positionBits = 44
+	positionMask = 1<<positionBits - 1
+	// A record is its item's version, size and data length, its key's length, the key and the data.
+	headerBytes    = 16
+	maxRecordBytes = headerBytes + kv.MaxKeyBytes + kv.MaxInlineBytes
+	// maxBatchBytes bounds the positions that one call of Entries uses, with the padding of segments.
+	maxBatchBytes = 2 * maxRecordBytes * kv.MaxReadKeys
+)
+
+// entryRing is a first-in, first-out cache of items by key.
+//
+// Records are appended to a ring, which overwrites the oldest, and are addressed
+// by a position that grows until it would overflow, which empties the cache.
+// The index holds at most one position for each fingerprint, so invalidation is
+// one index lookup. Neither has pointers for the garbage collector to follow.
+//
+// A record is valid if the index has it, its position is at least validFrom, and
+// no directory of its key was deleted after it was appended.
+type entryRing struct {
+	recordLog
+	buckets []bucket
+	// deletions is indexed by the low bits of a directory's fingerprint.
+	deletions     []deletionSlot
+	lastDeletedAt uint64
+}
+
+// deletionSlot holds the values of entryRing.end at deletions of the directories that share it. One deletion
+// invalidates only its own directory. Two invalidate the older records of all, which is more than they must.
+type deletionSlot struct {
+	// newest is the tag and the position of the last deletion, and otherPosition that of the last one with another tag.
+	newest, otherPosition uint64
+}
+
+// getTag returns deletionSlot.newest for position 0.
+func getTag(directoryFingerprint uint32) uint64 {
+	return uint64(directoryFingerprint) << 32 &^ positionMask
+}
+
+// newEntryRing returns an empty ring, whose index suits a cache of indexedBytes.
+func newEntryRing(records recordLog, indexedBytes int) entryRing {
+	bucketCount := 1 << (bits.Len(uint(indexedBytes/bytesPerBucket)|1) - 1)
+	return entryRing{recordLog: records, buckets: make([]bucket, bucketCount), deletions: make([]deletionSlot, bucketCount)}
+}
+
+func (r *entryRing) getBucket(keyFingerprint uint32) *bucket {
+	return &r.buckets[int(keyFingerprint)&(len(r.buckets)-1)]
+}
+
+// invalidateKey drops the entry of any key with the given fingerprint. Its slot stays, with an invalid position.
+func (r *entryRing) invalidateKey(keyFingerprint uint32) {
+	if r.isEmpty() {
+		return
+	}
+	b := r.getBucket(keyFingerprint)
+	if index := b.findSlot(keyFingerprint); index < bucketSlots {
+		b.setSlot(index, keyFingerprint, r.validFrom-1)
+	}
+}
+
+// invalidateDirectory drops, in constant time, the entries under any directory with the given fingerprint.
+func (r *entryRing) invalidateDirectory(directoryFingerprint uint32) {
+	if r.isEmpty() {
+		return
+	}
+	slot, tag := r.getDeletionSlot(directoryFingerprint), getTag(directoryFingerprint)
+	if slot.newest^tag > positionMask {
+		slot.otherPosition = slot.newest & positionMask
+	}
+	slot.newest, r.lastDeletedAt = tag|r.end, r.end
+}
+
+func (r *entryRing) getDeletionSlot(directoryFingerprint uint32) *deletionSlot {
+	return &r.deletions[int(directoryFingerprint)&(len(r.deletions)-1)]
+}
+
+// findPosition returns the position that the index has for a fingerprint, or 0.
+func (r *entryRing) findPosition(keyFingerprint uint32) uint64 {
+	b := r.getBucket(keyFingerprint)
+	if index := b.findSlot(keyFingerprint); index < bucketSlots {
+		return b.getPosition(index)
+	}
+	return 0
+}
+
+// findItem is readItem at the position that the index has.
+func (r *entryRing) findItem(hasher fingerprint.Hasher, key []byte, keyFingerprint uint32, item *kv.Item) bool {
+	return !r.isEmpty() && r.readItem(hasher, key, r.findPosition(keyFingerprint), item)
+}
+
+// appendBucketAddress appends nothing if the ring is empty.
+func (r *entryRing) appendBucketAddress(addresses []prefetch.Address, keyFingerprint uint32) []prefetch.Address {
+	if r.isEmpty() {
+		return addresses
+	}
+	return append(addresses, prefetch.Locate(r.getBucket(keyFingerprint), 0))
+}
+
+// readItem reports whether a valid record of key is at position, which the index had. It then sets item, whose data aliases the ring.
+func (r *entryRing) readItem(hasher fingerprint.Hasher, key []byte, position uint64, item *kv.Item) bool {
+	if position < r.validFrom {
+		return false
+	}
+	record := r.getBytes(position)
+	dataOffset, size := measureRecord(record)
+	version := binary.LittleEndian.Uint64(record)
+	if !bytes.Equal(record[headerBytes:dataOffset], key) || (version != 0 && r.isDeleted(hasher, key, position)) {
+		return false
+	}
+	item.Version, item.Size, item.Data = version, binary.LittleEndian.Uint32(record[8:]), record[dataOffset:size]
+	return true
+}
+
+func measureRecord(record []byte) (dataOffset, size int) {
+	dataOffset = headerBytes + int(binary.LittleEndian.Uint16(record[14:]))
+	return dataOffset, dataOffset + int(binary.LittleEndian.Uint16(record[12:]))
+}
+
+// renewRecord appends a copy of the valid record at position, and returns the copy's data.
+func (r *entryRing) renewRecord(keyFingerprint uint32, position uint64) []byte {
+	source := r.getBytes(position)
+	dataOffset, size := measureRecord(source)
+	position, record := r.append(size)
+	copy(record, source)
+	r.setPosition(keyFingerprint, position)
+	return record[dataOffset:]
+}
+
+func (r *entryRing) isDeleted(hasher fingerprint.Hasher, key []byte, position uint64) bool {
+	if position >= r.lastDeletedAt {
+		return false
+	}
+	for directoryFingerprint := range hasher.HashDirectories(key) {
+		slot := r.getDeletionSlot(directoryFingerprint)
+		if deletedAt := slot.newest ^ getTag(directoryFingerprint); position < slot.otherPosition || deletedAt <= positionMask && position < deletedAt {
+			return true
+		}
+	}
+	return false
+}
+
+// putItem appends a copy of item, which replaces the entry of any key with the same fingerprint.
+func (r *entryRing) putItem(key []byte, keyFingerprint uint32, item *kv.Item) {
+	position, record := r.append(headerBytes + len(key) + len(item.Data))
+	binary.LittleEndian.PutUint64(record, item.Version)
+	binary.LittleEndian.PutUint32(record[8:], item.Size)
+	binary.LittleEndian.PutUint16(record[12:], uint16(len(item.Data)))
+	binary.LittleEndian.PutUint16(record[14:], uint16(len(key)))
+	copy(record[headerBytes+copy(record[headerBytes:], key):], item.Data)
+	r.setPosition(keyFingerprint, position)
+}
+
+// setPosition writes the fingerprint's slot, or else the one with the lowest position in its bucket.
+func (r *entryRing) setPosition(keyFingerprint uint32, position uint64) {
+	b := r.getBucket(keyFingerprint)
+	index := b.findSlot(keyFingerprint)
+	if index == bucketSlots {
+		index = b.findOldestSlot()
+	}
+	b.setSlot(index, keyFingerprint, position)
+}
+
+// preventOverflow empties the ring, after 16 TiB of records, unless it has the positions for a whole batch.
+func (r *entryRing) preventOverflow() {
+	if r.end+maxBatchBytes > positionMask {
+		clear(r.buckets)
+		clear(r.deletions)
+		r.lastDeletedAt = 0
+		r.restart()
+	}
+}

@@ -1,0 +1,142 @@
+package adminclient
+
+import (
+	"context"
+	"crypto/tls"
+	"net"
+	"slices"
+	"sync"
+	"time"
+
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/poll"
+)
+
+const (
+	// statusTimeout outlasts a member's wait for the status of its peers.
+	statusTimeout = 3 * time.Second
+	// adoptionTimeout outlasts a broker's backoff between passes over its parents, and its dial of a silent one.
+	adoptionTimeout = 8 * time.Second
+)
+
+// waitForStore waits until store has a leader, and a majority of its voters serves.
+func (c *Client) waitForStore(ctx context.Context, store kv.StoreID) error {
+	if !c.pollMembers(ctx, func(_ string, status kv.Status) bool { return isStoreServing(status.Members, store) }) {
+		return kv.Errorf(kv.CodeUnavailable, "store %s did not serve before the timeout", store)
+	}
+	return nil
+}
+
+// pollMembers asks the members in turn for their status, and reports whether one has satisfied isMet before ctx ended.
+func (c *Client) pollMembers(ctx context.Context, isMet func(name string, status kv.Status) bool) bool {
+	for attempt := 0; ; attempt++ {
+		var status kv.Status
+		member := c.cluster.Members[attempt%len(c.cluster.Members)]
+		attemptCtx, cancel := context.WithTimeout(ctx, statusTimeout)
+		err := c.callMember(attemptCtx, member, admin.StatusRequest{}, decodeResult(&status))
+		cancel()
+		if err == nil && isMet(member.Name, status) {
+			return true
+		} else if !poll.Sleep(ctx, retryInterval) {
+			return false
+		}
+	}
+}
+
+func isStoreServing(members []kv.MemberStatus, store kv.StoreID) bool {
+	voters := slices.DeleteFunc(slices.Clone(members), func(member kv.MemberStatus) bool { return !member.IsVoter })
+	servingCount, hasLeader := 0, false
+	for _, voter := range voters {
+		if voter.LogEnd.StoreID == store.String() && (voter.Role == kv.RoleLeader || voter.Role == kv.RoleFollower) {
+			servingCount, hasLeader = servingCount+1, hasLeader || voter.Role == kv.RoleLeader
+		}
+	}
+	return hasLeader && servingCount > len(voters)/2
+}
+
+// WaitForBrokers waits until every broker of the cluster file has adopted store, or until
+// no further one has for adoptionTimeout. It returns the names of the others, in file order.
+func (c *Client) WaitForBrokers(ctx context.Context, store kv.StoreID) (missing []string) {
+	isMissing := map[string]bool{}
+	for index := range c.cluster.Brokers {
+		name := c.cluster.Brokers[index].Name
+		missing, isMissing[name] = append(missing, name), true
+	}
+	var surveys sync.WaitGroup
+	defer surveys.Wait()
+	ctx, cancel := context.WithCancel(ctx)
+	defer cancel()
+	adopters := make(chan string)
+	for _, member := range c.cluster.Members {
+		surveys.Go(func() {
+			for ctx.Err() == nil {
+				c.surveyMember(ctx, member, store, adopters)
+				poll.Sleep(ctx, retryInterval)
+			}
+		})
+	}
+	timer := time.AfterFunc(adoptionTimeout, cancel)
+	defer timer.Stop()
+	for len(isMissing) > 0 && ctx.Err() == nil {
+		select {
+		case name := <-adopters:
+			if isMissing[name] {
+				delete(isMissing, name)
+				timer.Reset(adoptionTimeout)
+			}
+		case <-ctx.Done():
+		}
+	}
+	return slices.DeleteFunc(missing, func(name string) bool { return !isMissing[name] })
+}
+
+// surveyMember repeatedly sends the names of the brokers below member to adopters, while member serves store.
+// A broker answers only its parent, and a server closes all connections when its store changes.
+func (c *Client) surveyMember(ctx context.Context, member config.Member, store kv.StoreID, adopters chan<- string) {
+	dialer := tls.Dialer{NetDialer: &net.Dialer{Timeout: dialTimeout}, Config: c.tlsConfig.Clone()}
+	dialer.Config.ServerName, dialer.Config.NextProtos = member.Name, []string{string(event.ServiceStore)}
+	conn, err := dialer.DialContext(ctx, "tcp", member.Address)
+	if err != nil {
+		return
+	}
+	defer conn.Close()
+	defer context.AfterFunc(ctx, func() { conn.Close() })()
+	sendMessage := func(id uint64, message wire.Message) error {
+		_, err := conn.Write(wire.AppendWithLength(nil, new(wire.Codec).AppendFrame(nil, id, message)))
+		return err
+	}
+	go func() {
+		err := sendMessage(0, &wire.Hello{Protocol: wire.ProtocolVersion})
+		for id := uint64(1); err == nil; id++ {
+			err = sendMessage(id, &wire.SurveyQuery{})
+			if !poll.Sleep(ctx, retryInterval) {
+				return
+			}
+		}
+	}()
+	for reader := wire.NewFrameReader(conn); ; {
+		frame, err := reader.ReadFrame()
+		if err != nil {
+			return
+		}
+		var welcome wire.Welcome
+		var report wire.SurveyReport
+		messageType, _, body, err := wire.SplitFrame(frame)
+		if err != nil || messageType == wire.TypeWelcome && (new(wire.Codec).Parse(body, &welcome) != nil || welcome.Store != store) ||
+			messageType == wire.TypeSurveyReport && new(wire.Codec).Parse(body, &report) != nil {
+			return
+		}
+		for _, result := range report.Results {
+			if result.State == wire.SurveyAnswered {
+				select {
+				case adopters <- result.Name:
+				case <-ctx.Done():
+				}
+			}
+		}
+	}
+}

@@ -1,0 +1,166 @@
+// Package adminclient sends an administrator's requests to members, in the protocol of package admin.
+package adminclient
+
+import (
+	"context"
+	"crypto/tls"
+	"encoding/json"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync/atomic"
+	"time"
+
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/config"
+	"holloway.example/rootcast/internal/node/credentials"
+	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/poll"
+)
+
+const (
+	retryInterval = 200 * time.Millisecond
+	// startTimeout bounds the wait for the members at the start of a backup or a restore. It outlasts an election or a restart.
+	startTimeout = 20 * time.Second
+)
+
+// Client opens one connection for each attempt of a request. Only requests about the policy may run concurrently.
+type Client struct {
+	cluster   *config.Cluster
+	tlsConfig *tls.Config
+	// replyTimeout, unless zero, bounds the wait for each frame of a reply. Set it only for requests that are safe to repeat.
+	replyTimeout time.Duration
+	// memberIndex is the member that callLeader asks first. It follows redirects, and advances past each one that fails.
+	memberIndex *atomic.Int32
+	reloader    *reloader // nil unless the client is from LoadWithReload
+}
+
+// New returns a client of the members in cluster.
+func New(cluster *config.Cluster, administrator *credentials.Credentials) *Client {
+	tlsConfig := administrator.TLSConfig()
+	tlsConfig.VerifyConnection = func(state tls.ConnectionState) error {
+		_, err := administrator.VerifyPeer(state, event.RoleMember)
+		return err
+	}
+	return &Client{cluster: cluster, tlsConfig: tlsConfig, memberIndex: new(atomic.Int32)}
+}
+
+// Load is New for a cluster file and a credentials file.
+func Load(clusterFile, credentialsFile string) (*Client, error) {
+	cluster, err := config.Load(clusterFile)
+	if err != nil {
+		return nil, err
+	}
+	loaded, err := cluster.LoadCredentials(credentialsFile)
+	if err != nil {
+		return nil, err
+	}
+	return New(cluster, loaded), nil
+}
+
+// dataReceiver receives the payload of each data frame, which is valid only during the call.
+type dataReceiver func(data []byte) error
+
+// decodeResult returns a dataReceiver for a handler that answers with JSON.
+func decodeResult[Result any](result *Result) dataReceiver {
+	return func(data []byte) error { return json.Unmarshal(data, result) }
+}
+
+// redirectError names the leader. The request was not executed.
+type redirectError struct{ leader config.Member }
+
+func (e *redirectError) Error() string { return fmt.Sprintf("the leader is member %q", e.leader.Name) }
+
+// incompatibleError means that one member and this command do not accept each other's certificates.
+// The request was not executed, and another member may accept it.
+type incompatibleError struct{ error }
+
+func isIncompatible(err error) bool {
+	_, isMatch := errors.AsType[incompatibleError](err)
+	return isMatch
+}
+
+// callLeader is callMember on the leader, which need not be in the cluster file. It repeats
+// the request after a retryable error until ctx ends, unless data has been received.
+// It fails early if most members are incompatible. A request that any member executes goes to the first that accepts it.
+func (c *Client) callLeader(ctx context.Context, request admin.Request, receive dataReceiver) error {
+	hasData := false
+	recordData := func(data []byte) error {
+		hasData = true
+		if receive == nil {
+			return nil
+		}
+		return receive(data)
+	}
+	failures := make([]string, len(c.cluster.Members))
+	incompatibleIndexes := map[int]bool{}
+	for attempt := 1; ; attempt++ {
+		if reloaded := c.findReloaded(); reloaded != nil {
+			return reloaded.callLeader(ctx, request, receive)
+		}
+		index := int(c.memberIndex.Load())
+		target, err := c.callWithRedirect(ctx, index, request, recordData)
+		if _, isRedirected := errors.AsType[*redirectError](err); !isRedirected && !isIncompatible(err) && (hasData || !kv.IsRetryable(err)) {
+			return err
+		}
+		if loadErr := c.reloader.loadChangedFiles(); loadErr != nil {
+			// Not wrapped: the class of the error describes the request.
+			err = fmt.Errorf("%w; reloading failed: %s", err, loadErr.Error())
+		}
+		if isIncompatible(err) && c.findReloaded() == nil {
+			incompatibleIndexes[index] = true
+			if attempt >= len(failures) && len(incompatibleIndexes) > len(failures)/2 {
+				return err
+			}
+		}
+		if ctx.Err() == nil || failures[index] == "" {
+			failures[index] = fmt.Sprintf("\n  member %s: %v", target.Name, err)
+		}
+		if attempt%len(failures) == 0 {
+			poll.Sleep(ctx, retryInterval)
+		}
+		if ctx.Err() != nil {
+			problem := fmt.Sprintf("no member executed request %q", request.Kind())
+			if request == (admin.TransferRequest{}) { // It only asks for the leader.
+				problem = "no leader answered"
+			}
+			return kv.Errorf(kv.CodeUnavailable, "%s before the timeout:%s", problem, strings.Join(failures, ""))
+		}
+	}
+}
+
+// callWithRedirect is callMember on the listed member at index, and then on the leader that it names.
+// It updates memberIndex, and returns the member that it called last.
+func (c *Client) callWithRedirect(ctx context.Context, index int, request admin.Request, receive dataReceiver) (config.Member, error) {
+	target := c.cluster.Members[index]
+	err := c.callMember(ctx, target, request, receive)
+	if redirect, ok := errors.AsType[*redirectError](err); ok {
+		target = redirect.leader
+		err = c.callMember(ctx, target, request, receive)
+	}
+	if err != nil {
+		c.memberIndex.CompareAndSwap(int32(index), int32((index+1)%len(c.cluster.Members)))
+	} else if leaderIndex := slices.IndexFunc(c.cluster.Members, func(member config.Member) bool { return member.Name == target.Name }); leaderIndex >= 0 {
+		c.memberIndex.Store(int32(leaderIndex))
+	}
+	return target, err
+}
+
+// callMember sends request, as JSON, to target once. receive may be nil. The error
+// matches kv.ErrOutcomeUnknown if the connection failed after the request was sent.
+func (c *Client) callMember(ctx context.Context, target config.Member, request admin.Request, receive dataReceiver) error {
+	frame, err := admin.NewRequestFrame(request)
+	if err != nil {
+		return err
+	}
+	stream, err := c.dialMember(ctx, target)
+	if err != nil {
+		return err
+	}
+	defer stream.close()
+	stream.stallTimeout = c.replyTimeout
+	stream.sendFrame(encodeFrame(nil, frame))
+	return stream.receiveAll(receive)
+}

@@ -1,0 +1,261 @@
+package adminclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"slices"
+	"strings"
+	"sync"
+	"time"
+
+	"holloway.example/rootcast/internal/member/recovery/rejoin"
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/node/config"
+)
+
+// ForcedStore is the result of ForceRecover.
+type ForcedStore struct {
+	Store      kv.StoreID
+	Generation uint64
+	// VoterName is the member whose log the store continues.
+	VoterName string
+}
+
+// ForceRecover continues a voter's log as a new store, and returns once that serves.
+// selectedStore, unless 0, is the store to continue, in place of the one that the cluster file names.
+//
+// The log may end with a promotion, which only the new store applies. The promoted member is no founder, and cannot
+// recover unless the founders are a majority of the larger group too. Otherwise another request, which includes it, replaces that store.
+func (c *Client) ForceRecover(ctx context.Context, selectedStore kv.StoreID) (ForcedStore, error) {
+	forced, err := c.requestForce(ctx, selectedStore)
+	if err != nil {
+		return ForcedStore{}, err
+	}
+	var generation uint64
+	hasEnded := c.pollMembers(ctx, func(name string, status kv.Status) bool {
+		if isStoreServing(status.Members, forced.store) {
+			index := slices.IndexFunc(status.Members, func(row kv.MemberStatus) bool { return row.LogEnd.StoreID == forced.store.String() })
+			generation = status.Members[index].LogEnd.Generation
+			return true
+		}
+		// Any other member may have no log, and report the voters of its cluster file.
+		if name == forced.voter.Name && forced.hasGainedVoter(status) {
+			if next, nextErr := c.requestForce(ctx, selectedStore); nextErr == nil {
+				forced = next
+			} else if errors.Is(nextErr, kv.ErrOutcomeUnknown) {
+				err = nextErr
+			}
+		}
+		return err != nil
+	})
+	if !hasEnded {
+		err = kv.Errorf(kv.CodeOutcomeUnknown, "member %s created store %s, which did not serve before the timeout; "+
+			`unless "rootcast status" shows a leader, repeat this command`, forced.voter.Name, forced.store)
+	}
+	return ForcedStore{Store: forced.store, Generation: generation, VoterName: forced.voter.Name}, err
+}
+
+// forceAttempt is an accepted admin.ForceRequest.
+type forceAttempt struct {
+	store kv.StoreID
+	voter memberReport // of the member that accepted, from before it did
+}
+
+func (f *forceAttempt) hasGainedVoter(status kv.Status) bool {
+	return status.StoreID == f.store.String() &&
+		slices.ContainsFunc(status.Members, func(row kv.MemberStatus) bool { return row.IsVoter && !f.voter.findRow(row.Name).IsVoter })
+}
+
+// requestForce asks each voter in turn to continue its log as a new store.
+// It stops at an unknown outcome, because two members must never create a store with the same ID.
+func (c *Client) requestForce(ctx context.Context, selectedStore kv.StoreID) (*forceAttempt, error) {
+	reports := c.collectReports(ctx)
+	if err := checkReports(reports, c.cluster.StoreGeneration); err != nil {
+		return nil, err
+	}
+	selection := rejoin.Selection{Store: selectedStore, Generation: c.cluster.StoreGeneration}
+	for _, report := range reports {
+		selection.Generation = max(selection.Generation, report.findRow(report.Name).CurrentGeneration)
+	}
+	if err := checkSelection(selection, reports); err != nil {
+		return nil, err
+	}
+	request := admin.ForceRequest{
+		NewStore: config.NewStoreID(), NewGeneration: kv.ComputeNextGeneration(selection.Generation, time.Now()), Selection: selection,
+	}
+	refusals := []error{errors.New("no member accepted the forced recovery, and nothing changed")}
+	for _, voter := range reports {
+		if voter.IsLearner {
+			continue
+		}
+		if err := cmp.Or(voter.err, checkOwnStore(selection, &voter), checkUnreachedLogs(selection, &voter, reports)); err != nil {
+			refusals = append(refusals, errors.New("  member "+voter.Name+": "+err.Error()))
+			continue
+		}
+		err := c.callMember(ctx, voter.Member, request, nil)
+		if err == nil {
+			return &forceAttempt{request.NewStore, voter}, nil
+		} else if errors.Is(err, kv.ErrOutcomeUnknown) {
+			return nil, fmt.Errorf("member %s: %w", voter.Name, err)
+		}
+		if refusal, ok := errors.AsType[*kv.Error](err); ok && refusal.Code == kv.CodeUnavailable {
+			err = errors.New(refusal.Message) // A refusal is final: only an operator should repeat this command.
+		}
+		refusals = append(refusals, fmt.Errorf("  member %s: %w", voter.Name, err))
+	}
+	return nil, errors.Join(refusals...)
+}
+
+// memberReport is the answer of one member of the cluster file to a status request.
+type memberReport struct {
+	config.Member
+	rows []kv.MemberStatus // the members that it knows; nil if err is set
+	err  error
+}
+
+// findRow returns what the member knows about the one called name.
+func (r *memberReport) findRow(name string) kv.MemberStatus {
+	if index := slices.IndexFunc(r.rows, func(row kv.MemberStatus) bool { return row.Name == name }); index >= 0 {
+		return r.rows[index]
+	}
+	return kv.MemberStatus{Name: name, Role: kv.RoleUnreachable}
+}
+
+// collectReports asks all members at once. One member knows only the peers that it reaches, and only those of
+// its own disk, which may be so old that a majority of them can run beside a majority of the current ones.
+func (c *Client) collectReports(ctx context.Context) []memberReport {
+	ctx, cancel := context.WithTimeout(ctx, dialTimeout+statusTimeout)
+	defer cancel()
+	reports := make([]memberReport, len(c.cluster.Members))
+	var calls sync.WaitGroup
+	for index, member := range c.cluster.Members {
+		calls.Go(func() {
+			var status kv.Status
+			err := c.callMember(ctx, member, admin.StatusRequest{}, decodeResult(&status))
+			reports[index] = memberReport{Member: member, rows: status.Members, err: err}
+		})
+	}
+	calls.Wait()
+	return reports
+}
+
+// CheckNoLeader returns an error if any member of the cluster file knows a leader.
+func (c *Client) CheckNoLeader(ctx context.Context) error {
+	return checkNoLeader(c.collectReports(ctx), c.cluster.StoreGeneration)
+}
+
+func checkNoLeader(reports []memberReport, fileGeneration uint64) error {
+	for _, report := range reports {
+		if index := slices.IndexFunc(report.rows, func(row kv.MemberStatus) bool { return row.Role == kv.RoleLeader }); index >= 0 {
+			return newLeaderError(report.rows[index], reports, fileGeneration)
+		}
+	}
+	return nil
+}
+
+// checkReports requires that no member knows a leader or runs an earlier release, and that a majority of the voters has answered.
+func checkReports(reports []memberReport, fileGeneration uint64) error {
+	if err := checkNoLeader(reports, fileGeneration); err != nil {
+		return err
+	}
+	var failures []error
+	voterCount := 0
+	for _, report := range reports {
+		if err := admin.CheckGenerationSupport(report.findRow(report.Name)); err != nil {
+			return fmt.Errorf("nothing changed: %w", err)
+		} else if report.IsLearner {
+			continue
+		}
+		voterCount++
+		if report.err != nil {
+			failures = append(failures, errors.New("  member "+report.Name+": "+report.err.Error())) // A refusal is not retryable.
+		}
+	}
+	if runningCount := voterCount - len(failures); runningCount <= voterCount/2 {
+		return fmt.Errorf("nothing changed: %d of %d voters answer, and a majority of those in the cluster file is required; "+
+			"start the others, with empty data directories if need be\n%w", runningCount, voterCount, errors.Join(failures...))
+	}
+	return nil
+}
+
+// newLeaderError refuses a forced recovery beside leader, whose store may be the newer one even if other members hold another.
+func newLeaderError(leader kv.MemberStatus, reports []memberReport, fileGeneration uint64) error {
+	if generation := leader.LogEnd.Generation; generation < fileGeneration {
+		return fmt.Errorf("nothing changed: member %q leads store %s of generation %d, and the cluster file names generation %d; "+
+			"copy the file to the members and reload them, which stops that store, and repeat this command",
+			leader.Name, leader.LogEnd.StoreID, generation, fileGeneration)
+	}
+	for _, report := range reports {
+		if store := report.findRow(report.Name).LogEnd.StoreID; store != "" && leader.LogEnd.StoreID != "" && store != leader.LogEnd.StoreID {
+			return fmt.Errorf("nothing changed: member %q leads store %s, and member %q holds store %s; if the first store is current, "+
+				"it needs no recovery; otherwise stop its members, and repeat this command", leader.Name, leader.LogEnd.StoreID, report.Name, store)
+		}
+	}
+	err := fmt.Errorf("nothing changed: the store needs no recovery: member %q is its leader", leader.Name)
+	if generation := leader.LogEnd.Generation; generation > fileGeneration {
+		err = fmt.Errorf("%w; to name that store, set %q at the top of the cluster file", err, config.FormatStoreGeneration(generation))
+	}
+	return err
+}
+
+// checkSelection requires that selection singles out the store of a running member, if any has a log.
+func checkSelection(selection rejoin.Selection, reports []memberReport) error {
+	var holders []string
+	var learnerName string
+	for _, report := range reports {
+		row := report.findRow(report.Name)
+		own := admin.DescribeLog(row)
+		if own == (rejoin.Log{}) {
+			continue
+		} else if !slices.ContainsFunc(reports, func(other memberReport) bool {
+			// A more recent log that selection excludes also leaves no member that accepts.
+			otherLog := admin.DescribeLog(other.findRow(other.Name))
+			err := selection.CheckLogs(own, otherLog, 0)
+			return errors.Is(err, rejoin.ErrStoreNotSelected) || err != nil && !selection.Includes(otherLog)
+		}) {
+			if !report.IsLearner {
+				return nil
+			}
+			learnerName = report.Name
+		}
+		holders = append(holders, fmt.Sprintf("\n  member %s holds store %s of generation %d, at version %d", row.Name, own.Origin.Store, own.Origin.Generation, row.Version))
+	}
+	switch {
+	case learnerName != "":
+		return fmt.Errorf(`nothing changed: only learner %q holds the store, and a learner's log cannot be continued; `+
+			`stop it, run "rootcast backup FILE --data-dir DIR" on its machine, and restore that backup`, learnerName)
+	case holders == nil:
+		return errors.New(`nothing changed: no running member has a log; start one that has, or run "rootcast restore"`)
+	case selection.Store != 0:
+		return fmt.Errorf("nothing changed: no running member holds store %s:%s", selection.Store, strings.Join(holders, ""))
+	}
+	return fmt.Errorf("nothing changed: the current store has generation %d, which does not single out a running member's store:%s\n"+
+		"If a member with the current store is down, start it. Otherwise repeat this command with --store STORE, which gives up the commits of all other stores",
+		selection.Generation, strings.Join(holders, ""))
+}
+
+// checkOwnStore refuses a voter that holds another store than the selected one. Its Raft IDs may differ, so that it answers no poll.
+func checkOwnStore(selection rejoin.Selection, voter *memberReport) error {
+	if own := admin.DescribeLog(voter.findRow(voter.Name)); own != (rejoin.Log{}) && !selection.Includes(own) {
+		return fmt.Errorf("it holds store %s, which is not the one to continue; if too few voters answer, "+
+			"stop it, move its data directory aside, and start it with an empty one", own.Origin.Store)
+	}
+	return nil
+}
+
+// checkUnreachedLogs compares the log of voter with those of the running members that it does not reach. It compares the others itself.
+func checkUnreachedLogs(selection rejoin.Selection, voter *memberReport, reports []memberReport) error {
+	own := admin.DescribeLog(voter.findRow(voter.Name))
+	for _, report := range reports {
+		other := admin.DescribeLog(report.findRow(report.Name))
+		isUnreached := voter.findRow(report.Name).Role == kv.RoleUnreachable
+		if isUnreached && other != (rejoin.Log{}) && selection.CheckLogs(own, other, 0) != nil {
+			return fmt.Errorf("it does not reach member %q, which is running and may have a more recent log (store %s, term %d, index %d); "+
+				"connect the two, or stop that member to give up its commits", report.Name, other.Origin.Store, other.Last.Term, other.Last.Index)
+		}
+	}
+	return nil
+}

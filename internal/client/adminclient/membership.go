@@ -1,0 +1,90 @@
+package adminclient
+
+import (
+	"cmp"
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"holloway.example/rootcast/internal/model/admin"
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/platform/poll"
+)
+
+const (
+	// maxLagRefusals is the number of consecutive answers, over about 3 s, after which a lagging member fails a change.
+	maxLagRefusals = 15
+	// changeReplyTimeout abandons a member that stalls after the handshake. A working one answers within a second.
+	changeReplyTimeout = 5 * time.Second
+)
+
+// ChangeResult is the membership after a complete change.
+type ChangeResult struct {
+	admin.ChangeProgress
+	// HasChanged is false if the first attempt found the request complete.
+	HasChanged bool
+}
+
+// WaitReporter receives each new condition that a change waits for.
+type WaitReporter func(condition string)
+
+// AddMember adds the member that the cluster file lists as name, and waits until it has caught up.
+func (c *Client) AddMember(ctx context.Context, name string, reportWait WaitReporter) (ChangeResult, error) {
+	added, err := c.cluster.FindMember(name)
+	if err != nil {
+		return ChangeResult{}, fmt.Errorf("%w: add its name and address there first", err)
+	}
+	return c.completeChange(ctx, admin.AddRequest{Name: added.Name, Address: added.Address, IsLearner: added.IsLearner}, reportWait)
+}
+
+// RemoveMember removes a voter or a learner.
+func (c *Client) RemoveMember(ctx context.Context, name string, reportWait WaitReporter) (ChangeResult, error) {
+	return c.completeChange(ctx, admin.RemoveRequest{Name: name}, reportWait)
+}
+
+// TransferLeader makes name the leader or, if name is empty, any voter but the current leader.
+func (c *Client) TransferLeader(ctx context.Context, name string, reportWait WaitReporter) (ChangeResult, error) {
+	request := admin.TransferRequest{To: name}
+	if name == "" {
+		// The empty request is complete under any leader, and its answer names that leader.
+		var progress admin.ChangeProgress
+		if err := c.callLeader(ctx, request, decodeResult(&progress)); err != nil {
+			return ChangeResult{}, err
+		}
+		request.From = progress.Leader
+	}
+	return c.completeChange(ctx, request, reportWait)
+}
+
+// completeChange repeats request until it is complete.
+func (c *Client) completeChange(ctx context.Context, request admin.Request, reportWait WaitReporter) (ChangeResult, error) {
+	c.replyTimeout = changeReplyTimeout
+	defer func() { c.replyTimeout = 0 }()
+	lastWaiting, refusalCount := "", 0
+	for hasChanged := false; ; hasChanged = true {
+		var progress admin.ChangeProgress
+		err := c.callLeader(ctx, request, decodeResult(&progress))
+		refusalCount++
+		if !errors.Is(err, kv.ErrConditionFailed) {
+			refusalCount = 0
+		}
+		switch refusal, _ := errors.AsType[*kv.Error](err); {
+		case refusalCount >= maxLagRefusals:
+			return ChangeResult{}, errors.New(refusal.Message)
+		case err == nil && progress.Waiting == "":
+			return ChangeResult{ChangeProgress: progress, HasChanged: hasChanged}, nil
+		case err == nil && progress.Waiting != lastWaiting:
+			lastWaiting = progress.Waiting
+			reportWait(lastWaiting)
+		case err != nil && ctx.Err() != nil:
+			return ChangeResult{}, kv.Errorf(kv.CodeUnavailable, "timed out waiting for %s; repeat the command to continue. Last attempt: %v",
+				cmp.Or(lastWaiting, "the leader"), err)
+		case err != nil && refusalCount == 0 && !errors.Is(err, kv.ErrOutcomeUnknown):
+			return ChangeResult{}, err
+		}
+		if !poll.Sleep(ctx, retryInterval) {
+			return ChangeResult{}, kv.Errorf(kv.CodeUnavailable, "timed out waiting for %s; repeat the command to continue", cmp.Or(lastWaiting, "the leader"))
+		}
+	}
+}

@@ -1,0 +1,47 @@
+package clientcore
+
+import (
+	"sync/atomic"
+
+	"holloway.example/rootcast/internal/model/kv"
+)
+
+// grantHistory records the store in which a client's sessions were granted leases, or resumed them.
+type grantHistory struct {
+	firstStore       atomic.Uint64
+	hasSeveralStores atomic.Bool
+	// isInheritedIDReused is set once another store has granted the ID of Client.InheritedLease to this client.
+	isInheritedIDReused atomic.Bool
+}
+
+// RecordLease follows the session's grant or resumption of id.
+func (s *Session) RecordLease(id kv.LeaseID) {
+	grants, store := &s.Client.grants, s.store.Load()
+	if !grants.firstStore.CompareAndSwap(0, store) && grants.firstStore.Load() != store {
+		grants.hasSeveralStores.Store(true)
+	}
+	if inherited := s.Client.InheritedLease; inherited.Version == uint64(id) && uint64(inherited.Store) != store {
+		grants.isInheritedIDReused.Store(true)
+	}
+}
+
+// bindLeaseStore must succeed before the session sends id. A forced recovery or a bootstrap reuses lease IDs, so a session without
+// a token must not adopt the broker's store. It takes the store of the inherited lease, or of the client's leases if there is exactly one.
+func (s *Session) bindLeaseStore(id kv.LeaseID) error {
+	grants := &s.Client.grants
+	if inherited := s.Client.InheritedLease; inherited.Store != 0 && inherited.Version == uint64(id) && !grants.isInheritedIDReused.Load() {
+		if !s.bindStore(inherited.Store) {
+			return kv.Errorf(kv.CodeWrongStore, "lease %s of ROOTCAST_LEASE does not belong to the store of session token %s", inherited, s.Token())
+		}
+		return nil
+	}
+	if s.store.Load() != 0 {
+		return nil
+	}
+	store := grants.firstStore.Load()
+	if store == 0 || grants.hasSeveralStores.Load() {
+		return kv.Errorf(kv.CodeInvalidArgument, "the store of lease %d is unknown: expected a session that has observed a token of that store", id)
+	}
+	s.bindStore(kv.StoreID(store))
+	return nil
+}

@@ -1,0 +1,152 @@
+package faults
+
+import (
+	"bufio"
+	"encoding/hex"
+	"fmt"
+	"io"
+	"os"
+	"os/exec"
+	"slices"
+	"strings"
+	"time"
+
+	"holloway.example/rootcast/internal/harness/checker"
+	"holloway.example/rootcast/internal/model/kv"
+)
+
+// A driver is a process that runs one session of another language's client. Its endpoints are in
+// ROOTCAST_ENDPOINT. It prints a response once it has connected, and then one for each request, until its input ends.
+// Each is a line of decimal numbers and byte strings, which are "x" and hexadecimal digits:
+//
+//	request:  KIND TIMEOUT_MS FRESHNESS STORE VERSION STALENESS_MS, and the fields in encodeRequest
+//	response: CODE MESSAGE STORE VERSION FAILED_CONDITION IS_RESET RESULT_COUNT ENTRY_COUNT RESULT... (KEY VALUE VERSION)...
+//
+// The results are kv.PackedResults.
+type driver struct {
+	process *exec.Cmd
+	input   io.WriteCloser
+	output  *bufio.Reader
+}
+
+// driverModes is in the order of rootcast_freshness.
+var driverModes = []checker.Mode{
+	checker.ModeSession, checker.ModeAtLeast, checker.ModeLatest, checker.ModeMaxStaleness, checker.ModeEventual, checker.ModeExact,
+}
+
+// startDriver runs command, whose words are separated by spaces.
+func startDriver(command string, endpoints []string) (*driver, error) {
+	program, arguments, _ := strings.Cut(command, " ")
+	d := &driver{process: exec.Command(program, strings.Fields(arguments)...)}
+	d.process.Env, d.process.Stderr = append(os.Environ(), "ROOTCAST_ENDPOINT="+strings.Join(endpoints, ",")), os.Stderr
+	input, err := d.process.StdinPipe()
+	if err != nil {
+		return nil, err
+	}
+	output, err := d.process.StdoutPipe()
+	if err != nil {
+		return nil, err
+	}
+	d.input, d.output = input, bufio.NewReader(output)
+	return d, d.process.Start()
+}
+
+// stop returns an error unless the driver exits with status 0.
+func (d *driver) stop() error {
+	_ = d.input.Close()
+	return d.process.Wait()
+}
+
+// executeRequest returns an error if the driver failed, and not if the call did.
+func (d *driver) executeRequest(request checker.Request, timeout time.Duration) (response checker.Response, isReset bool, err error) {
+	if _, err := d.input.Write(append(encodeRequest(request, timeout), '\n')); err != nil {
+		return response, false, err
+	}
+	response, isReset, err = d.readResponse(request.Txn.Operations, timeout)
+	if request.Kind == checker.KindList {
+		for index := range response.Entries {
+			entry := &response.Entries[index]
+			entry.Found, entry.IsPrefix = true, !entry.Found
+		}
+	}
+	return response, isReset, err
+}
+
+func encodeRequest(request checker.Request, timeout time.Duration) []byte {
+	kind, freshness, fields := "read", request.Freshness, fmt.Append(nil, len(request.Keys))
+	for _, key := range request.Keys {
+		fields = fmt.Appendf(fields, " x%x", key)
+	}
+	switch request.Kind {
+	case checker.KindWaitKey, checker.KindObserve:
+		kind = string(request.Kind)
+	case checker.KindCommit, checker.KindLeaseCommit:
+		kind, fields = encodeTxn(request.Txn)
+	case checker.KindRenew:
+		kind, fields = "renew", fmt.Append(nil, request.Lease)
+	case checker.KindList:
+		kind, fields = "list", fmt.Appendf(nil, "x%x %d %d", request.Prefix, encodeBool(request.OneLevel), encodeBool(request.KeysOnly))
+	case checker.KindBarrier:
+		kind, fields = "barrier", fmt.Appendf(nil, "x%x %d %d", request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size)
+	case checker.KindWatch:
+		freshness.Token = kv.Token{} // the watch keeps its own position
+		kind, fields = "watch", fmt.Appendf(nil, "x%x %d", request.Prefix+strings.Join(request.Keys, ""), encodeBool(request.Keys == nil))
+	default:
+	}
+	return fmt.Appendf(nil, "%s %d %d %d %d %d %s", kind, timeout.Milliseconds(), slices.Index(driverModes, freshness.Mode),
+		freshness.Token.Store, freshness.Token.Version, freshness.Staleness.Milliseconds(), fields)
+}
+
+func encodeBool(value bool) int { return slices.Index([]bool{false, true}, value) }
+
+func encodeTxn(txn kv.Txn) (kind string, fields []byte) {
+	if first := txn.Operations[0]; first.Kind == kv.OperationGrantLease {
+		return "grant", fmt.Append(nil, first.TTL.Milliseconds())
+	} else if first.Kind == kv.OperationRevokeLease {
+		return "revoke", fmt.Append(nil, first.Lease)
+	}
+	fields = fmt.Append(nil, len(txn.Conditions), len(txn.Operations))
+	for _, condition := range txn.Conditions {
+		fields = fmt.Appendf(fields, " %d x%x x%x %d", condition.Kind, condition.Key, condition.Value, condition.Version)
+	}
+	for _, operation := range txn.Operations {
+		fields = fmt.Appendf(fields, " %d x%x x%x %d %d", operation.Kind, operation.Key, operation.Value, operation.Delta, operation.Lease)
+	}
+	return "commit", fields
+}
+
+// hexBytes scans a byte string of the driver protocol.
+type hexBytes []byte
+
+// Scan implements fmt.Scanner.
+func (b *hexBytes) Scan(state fmt.ScanState, _ rune) error {
+	word, err := state.Token(true, nil)
+	if err == nil {
+		*b, err = hex.DecodeString(strings.TrimPrefix(string(word), "x"))
+	}
+	return err
+}
+
+// readResponse kills a driver that is far past timeout. The checker reports a shorter delay.
+func (d *driver) readResponse(operations []kv.Operation, timeout time.Duration) (response checker.Response, isReset bool, err error) {
+	defer time.AfterFunc(timeout+defaultRecoveryTimeout, func() { _ = d.process.Process.Kill() }).Stop()
+	var message hexBytes
+	var resultCount, entryCount int
+	_, err = fmt.Fscan(d.output, &response.Code, &message, &response.Token.Store, &response.Token.Version,
+		&response.FailedCondition, &isReset, &resultCount, &entryCount)
+	response.Error = string(message)
+	packed := make(kv.PackedResults, resultCount)
+	for index := 0; err == nil && index < len(packed); index++ {
+		_, err = fmt.Fscan(d.output, &packed[index])
+	}
+	results, _ := packed.Unpack(operations) // The checker reports missing results.
+	response.Sums, response.Applied = kv.AppendSums(nil, results), kv.ListApplied(results)
+	for ; err == nil && entryCount > 0; entryCount-- {
+		var key, value hexBytes
+		var version uint64
+		_, err = fmt.Fscan(d.output, &key, &value, &version)
+		response.Entries = append(response.Entries,
+			kv.Entry{Key: string(key), Value: value, Found: version != 0, ModifiedVersion: version, Snapshot: response.Token})
+	}
+	return response, isReset, err
+}

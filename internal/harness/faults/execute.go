@@ -1,0 +1,105 @@
+package faults
+
+import (
+	"context"
+	"errors"
+	"iter"
+
+	"holloway.example/rootcast/client"
+	"holloway.example/rootcast/internal/harness/checker"
+)
+
+// executeRequest makes the client call that request describes.
+func executeRequest(ctx context.Context, session *client.Session, request checker.Request) checker.Response {
+	var response checker.Response
+	var err error
+	switch request.Kind {
+	case checker.KindRenew:
+		err = renewLease(ctx, session, request.Lease)
+	case checker.KindCommit, checker.KindLeaseCommit:
+		var result client.CommitResult
+		result, err = session.Commit(ctx, request.Txn)
+		response = checker.NewCommitResponse(result.Token, result.Results)
+	case checker.KindBarrier:
+		response.Token, err = session.Barrier(ctx, request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size)
+	case checker.KindObserve:
+		err = session.Observe(request.Freshness.Token)
+	default:
+		var entries []client.Entry
+		entries, err = readEntries(ctx, session, request)
+		response = checker.NewReadResponse(entries)
+	}
+	return applyError(response, err)
+}
+
+// applyError returns the response of a call that returned err, which may be nil.
+func applyError(response checker.Response, err error) checker.Response {
+	if err != nil {
+		response = checker.NewErrorResponse(err)
+	}
+	if failure, ok := errors.AsType[*client.ConditionError](err); ok {
+		response.Token, response.FailedCondition = failure.Token, failure.Index
+	}
+	return response
+}
+
+func readEntries(ctx context.Context, session *client.Session, request checker.Request) ([]client.Entry, error) {
+	options := buildReadOptions(request)
+	switch {
+	case request.Freshness.Mode == checker.ModeExact:
+		snapshot, err := session.SnapshotAt(ctx, request.Freshness.Token)
+		if err != nil {
+			return nil, err
+		}
+		defer snapshot.Close()
+		if request.Kind == checker.KindList {
+			return collectEntries(snapshot.List(ctx, request.Prefix, options...))
+		}
+		return snapshot.GetMany(ctx, request.Keys)
+	case request.Kind == checker.KindList:
+		return collectEntries(session.List(ctx, request.Prefix, options...))
+	case request.Kind == checker.KindWaitKey:
+		entry, err := session.WaitForKey(ctx, request.Keys[0], options...)
+		return []client.Entry{entry}, err
+	case len(request.Keys) == 1:
+		entry, err := session.Get(ctx, request.Keys[0], options...)
+		if errors.Is(err, client.ErrNotFound) {
+			err = nil
+		}
+		return []client.Entry{entry}, err
+	default:
+		return session.GetMany(ctx, request.Keys, options...)
+	}
+}
+
+func buildReadOptions(request checker.Request) []client.ReadOption {
+	var options []client.ReadOption
+	switch request.Freshness.Mode {
+	case checker.ModeAtLeast:
+		options = append(options, client.AtLeast(request.Freshness.Token))
+	case checker.ModeLatest:
+		options = append(options, client.Latest())
+	case checker.ModeMaxStaleness:
+		options = append(options, client.MaxStaleness(request.Freshness.Staleness))
+	case checker.ModeEventual:
+		options = append(options, client.Eventual())
+	}
+	if request.OneLevel {
+		options = append(options, client.OneLevel())
+	}
+	if request.KeysOnly {
+		options = append(options, client.KeysOnly())
+	}
+	return options
+}
+
+func collectEntries(listing iter.Seq2[client.Entry, error]) ([]client.Entry, error) {
+	var entries []client.Entry
+	for entry, err := range listing {
+		if err != nil {
+			return nil, err
+		}
+		entries = append(entries, entry)
+	}
+	return entries, nil
+}

@@ -1,0 +1,132 @@
+package simulation
+
+import (
+	"context"
+	"errors"
+
+	"holloway.example/rootcast/internal/client/clientcore"
+	"holloway.example/rootcast/internal/harness/checker"
+	"holloway.example/rootcast/internal/model/kv"
+)
+
+// One in pipelinedRatio point reads starts like one of a client.Pipeline.
+const pipelinedRatio = 4
+
+var optionsByMode = map[checker.Mode]clientcore.OptionKind{
+	checker.ModeAtLeast: clientcore.OptionAtLeast, checker.ModeLatest: clientcore.OptionLatest,
+	checker.ModeMaxStaleness: clientcore.OptionMaxStaleness, checker.ModeEventual: clientcore.OptionEventual,
+}
+
+// session converts the workload's requests to calls of a clientcore.Session.
+type session struct {
+	clientcore.Session
+	client *client
+	id     checker.SessionID
+	// watch and mirror are set if the session watches.
+	watch  clientcore.Watch
+	mirror *checker.Mirror
+}
+
+func (c *client) newSession(id checker.SessionID) *session {
+	return &session{Session: clientcore.Session{Client: &c.core}, client: c, id: id}
+}
+
+func (s *session) executeRequest(ctx context.Context, request *checker.Request) checker.Response {
+	var response checker.Response
+	var err error
+	switch request.Kind {
+	case checker.KindObserve:
+		err = s.Restore(clientcore.SessionState{Token: request.Freshness.Token, IsEstablished: true}, nil)
+	case checker.KindWatch:
+		// A batch without content is recorded too, so that the checker sees a snapshot that omits a change.
+		var batch clientcore.WatchBatch
+		if batch, _, err = s.watch.ReadBatch(ctx); err == nil {
+			response = s.mirror.ApplyBatch(batch.Snapshot, batch.IsReset, batch.Entries)
+		}
+	case checker.KindRenew:
+		_, _, err = s.RenewLease(ctx, request.Lease)
+	case checker.KindCommit, checker.KindLeaseCommit:
+		var result clientcore.CommitResult
+		result, err = s.commitTxn(ctx, request.Txn)
+		response = checker.NewCommitResponse(result.Token, result.Results)
+	case checker.KindBarrier:
+		response.Token, err = s.waitAtBarrier(ctx, request.Barrier)
+	default:
+		response, err = s.readEntries(ctx, request)
+	}
+	if err != nil {
+		response = checker.NewErrorResponse(err)
+	}
+	if failure, ok := errors.AsType[*clientcore.ConditionError](err); ok {
+		response.Token, response.FailedCondition = failure.Token, failure.Index
+	}
+	return response
+}
+
+func (s *session) commitTxn(ctx context.Context, txn kv.Txn) (clientcore.CommitResult, error) {
+	commit, err := s.NewCommit(txn)
+	if err != nil {
+		return clientcore.CommitResult{}, err
+	}
+	defer commit.Release()
+	result, err := commit.RunAttempts(ctx, commit.SendAttempt)
+	s.client.schedule.countEvent("commit resolved by a retry", commit.IsUncertain() && !errors.Is(err, kv.ErrOutcomeUnknown))
+	return result, err
+}
+
+func (s *session) waitAtBarrier(ctx context.Context, request checker.Barrier) (kv.Token, error) {
+	barrier, err := s.NewBarrier(request.Name, request.Rank, request.Size)
+	if err == nil {
+		err = barrier.FindRound(ctx)
+	}
+	if err != nil {
+		return kv.Token{}, err
+	}
+	return barrier.WaitForOutcome(ctx)
+}
+
+// readEntries performs a point read, a wait for a key or a listing.
+func (s *session) readEntries(ctx context.Context, request *checker.Request) (response checker.Response, err error) {
+	freshness := request.Freshness
+	options := clientcore.ReadOptions{Kind: optionsByMode[freshness.Mode], Token: freshness.Token, Staleness: freshness.Staleness}
+	if request.OneLevel {
+		options.Kind |= clientcore.OptionOneLevel
+	}
+	if request.KeysOnly {
+		options.Kind |= clientcore.OptionKeysOnly
+	}
+	required := s.BuildRequirement(options)
+	if freshness.Mode == checker.ModeExact {
+		unpin, err := s.PinVersion(ctx, freshness.Token)
+		if err != nil {
+			return response, err
+		}
+		defer unpin()
+		required = clientcore.NewExactRequirement(freshness.Token)
+	}
+	entries := make([]kv.Entry, len(request.Keys))
+	switch {
+	case request.Kind == checker.KindList:
+		response.Token, err = s.ListPrefix(ctx, required, request.Prefix, options, func(entry kv.Entry, _ error) bool {
+			response.Entries = append(response.Entries, entry)
+			return true
+		})
+		return response, err
+	case request.Kind == checker.KindWaitKey:
+		entries[0], err = s.WaitForKey(ctx, required, request.Keys[0])
+	case !s.client.schedule.drawChance(pipelinedRatio) || !s.sendPipelinedRead(ctx, required, request.Keys, entries):
+		entries, err = s.ReadKeys(ctx, required, request.Keys)
+	}
+	return checker.NewReadResponse(entries), err
+}
+
+// sendPipelinedRead sends one request to the preferred broker, and reports whether its reply has set entries.
+func (s *session) sendPipelinedRead(ctx context.Context, required clientcore.Requirement, keys []string, entries []kv.Entry) bool {
+	conn := s.client.connections[s.Client.PreferredIndex.Load()]
+	if conn == nil || conn.isClosed || s.CheckConnection(&conn.Connection, required.Token) != nil {
+		return false
+	}
+	var buffers clientcore.ReadBuffers
+	request := buffers.PrepareRequest(&required, keys, s.Client.GetPipelinedTimeout(ctx, s.Client.Now()))
+	return conn.RoundTrip(ctx, request, &buffers.Reply) == nil && s.ApplyReadReply(&conn.Connection, &required, keys, entries, &buffers.Reply)
+}

@@ -1,0 +1,239 @@
+package memory
+
+import (
+	"context"
+	"fmt"
+	"log/slog"
+	"runtime/debug"
+	"slices"
+	"sync"
+	"sync/atomic"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/platform/slab"
+	"holloway.example/rootcast/internal/state/statemachine"
+)
+
+// refreshInterval separates the readings of the limits, which can change while the member runs.
+const refreshInterval = time.Second
+
+// fragmentedRefreshCount separates the collections of a member whose quota fragmentation has lowered.
+// Only a collection frees deleted nodes, and deletions allocate too little to start one.
+const fragmentedRefreshCount = 5
+
+// Under an advisory limit, the last export is aborted only once a limit of the kernel has fewer than abortSteps steps free.
+// The member exits below exitSteps.
+const abortSteps, exitSteps = 8, 4
+
+// Options configures a Governor.
+type Options struct {
+	MemberName string
+	// LimitBytes is the operator's limit, or zero.
+	LimitBytes uint64
+	// LocalMemberCount is the number of members on this machine.
+	LocalMemberCount int
+	// OnExhausted is called if the current state alone does not fit. It must end the process.
+	OnExhausted func(error)
+}
+
+// Governor applies the limit to the Go runtime, the slabs and the history. A process has one. It is safe for concurrent use.
+//
+// The quota leaves room for one more tree. Whatever else retains nodes is given up when they pass
+// their budget: first garbage, then the history, and then the newest export.
+type Governor struct {
+	options Options
+	// maxHeapBytes is GOMEMLIMIT.
+	maxHeapBytes uint64
+	current      atomic.Pointer[assessment]
+	history      atomic.Pointer[statemachine.History]
+
+	// checkedBytes is the size of the slabs at the last check for exhaustion. It belongs to relieveShortage.
+	checkedBytes uint64
+
+	exportsMutex sync.Mutex
+	exports      []*func() // oldest first
+}
+
+// assessment is the result of one reading of the limits.
+type assessment struct {
+	budget
+	selected limit
+	limit    kv.MemoryLimit
+}
+
+func (a *assessment) isFragmented() bool { return a.limit.QuotaBytes < a.computeQuota(0) }
+
+// StartGovernor returns a Governor that follows the limits until ctx ends.
+func StartGovernor(ctx context.Context, options Options) (*Governor, error) {
+	limits, err := readLimits()
+	if len(limits) == 0 {
+		return nil, fmt.Errorf("read the memory limit: %w", err)
+	} else if err != nil {
+		slog.Warn("a memory limit is unreadable; set --memory-limit if it is the smallest", "error", err)
+	}
+	g := &Governor{options: options, maxHeapBytes: uint64(debug.SetMemoryLimit(-1))}
+	g.applyLimits(limits)
+	go g.followLimits(ctx, err != nil)
+	return g, nil
+}
+
+func (g *Governor) followLimits(ctx context.Context, hasStartedWithError bool) {
+	ticker := time.NewTicker(refreshInterval)
+	defer ticker.Stop()
+	for refreshCount := 1; ctx.Err() == nil; refreshCount++ {
+		if refreshCount%fragmentedRefreshCount == 0 && g.current.Load().isFragmented() {
+			tree.Reclaim()
+		}
+		// A new error, such as a lack of file descriptors, must not lift a limit.
+		if limits, err := readLimits(); err == nil || hasStartedWithError && len(limits) > 0 {
+			g.applyLimits(limits)
+		}
+		<-ticker.C
+	}
+}
+
+func (g *Governor) applyLimits(limits []limit) {
+	selected := selectLimit(limits, g.options)
+	// Threads come and go, and each change of the quota takes a log entry.
+	availableBytes := selected.getAvailableBytes()
+	next := &assessment{selected: selected, budget: divideLimit(availableBytes - availableBytes%max(selected.totalBytes/64, 1))}
+	next.limit = kv.MemoryLimit{
+		Member: g.options.MemberName, Cause: selected.cause, Bytes: max(selected.totalBytes, 1),
+		QuotaBytes: next.computeQuota(slab.ReadUsage().StrandedBytes), LeaseQuotaBytes: next.leaseQuotaBytes,
+	}
+	if next.isFragmented() {
+		next.limit.Cause += ", partly lost to fragmentation, which a restart ends"
+	}
+	if previous := g.current.Swap(next); previous == nil || previous.limit.Bytes != next.limit.Bytes {
+		slog.Info("found the memory limit", "bytes", next.limit.Bytes, "cause", selected.cause, "quota_bytes", next.limit.QuotaBytes)
+		if next.limit.Bytes < MinLimitBytes {
+			slog.Warn("the memory limit is too small for large commits and for heavy load", "bytes", next.limit.Bytes, "min_bytes", MinLimitBytes)
+		}
+	}
+	g.limitHeap(next)
+	slab.SetLimit(&slab.Limit{Bytes: next.nodeBytes + next.stepBytes, StepBytes: next.stepBytes, OnExceeded: g.relieveShortage})
+	if history := g.history.Load(); history != nil {
+		history.SetMaxBytes(next.windowBytes, next.pinBytes)
+	}
+}
+
+// limitHeap makes the heap yield to a store that is larger than the quota, so that it can still be opened and reduced.
+func (g *Governor) limitHeap(current *assessment) {
+	usage := slab.ReadUsage()
+	slabBytes := usage.OccupiedBytes
+	if current.selected.isRlimit {
+		slabBytes = usage.MappedBytes
+	}
+	excessBytes := slabBytes - min(current.nodeBytes, slabBytes)
+	if current.selected.isRlimit && g.history.Load() == nil {
+		// The size of a store that is being opened is unknown, and what its replay maps for the heap never serves the slabs.
+		excessBytes = current.heapBytes
+	}
+	heapBytes := current.heapBytes - min(excessBytes, current.heapBytes*3/4)
+	// The runtime's limit is soft, and large objects fragment its address space.
+	debug.SetMemoryLimit(int64(min(heapBytes*3/4, g.maxHeapBytes)))
+}
+
+// SetHistory names the history to bound, once the store is open.
+func (g *Governor) SetHistory(history *statemachine.History) {
+	current := g.current.Load()
+	history.SetMaxBytes(current.windowBytes, current.pinBytes)
+	g.history.Store(history)
+	g.limitHeap(current)
+}
+
+// GetLimit implements member.Memory.
+func (g *Governor) GetLimit() kv.MemoryLimit { return g.current.Load().limit }
+
+// AddExport implements member.Memory.
+func (g *Governor) AddExport(abort func()) (remove func()) {
+	g.exportsMutex.Lock()
+	defer g.exportsMutex.Unlock()
+	g.exports = append(g.exports, &abort)
+	return func() {
+		g.exportsMutex.Lock()
+		defer g.exportsMutex.Unlock()
+		g.exports = slices.DeleteFunc(g.exports, func(export *func()) bool { return export == &abort })
+	}
+}
+
+// abortNewestExport reports whether there were more than keptCount exports.
+func (g *Governor) abortNewestExport(keptCount int) bool {
+	g.exportsMutex.Lock()
+	if len(g.exports) <= keptCount {
+		g.exportsMutex.Unlock()
+		return false
+	}
+	abort := *g.exports[len(g.exports)-1]
+	g.exports = slices.Delete(g.exports, len(g.exports)-1, len(g.exports))
+	g.exportsMutex.Unlock()
+	abort()
+	return true
+}
+
+// CheckImport implements member.Memory.
+func (g *Governor) CheckImport() error {
+	if current := g.current.Load(); slab.ReadUsage().OccupiedBytes > current.nodeBytes && !current.fitsAfterCollection() {
+		return fmt.Errorf("the data does not fit: %s, which has room for %d MiB", current.limit, current.nodeBytes>>20)
+	}
+	return nil
+}
+
+func (b budget) fitsAfterCollection() bool {
+	tree.Reclaim()
+	return slab.ReadUsage().OccupiedBytes <= b.nodeBytes
+}
+
+// relieveShortage runs within the allocation of a node, one call at a time.
+func (g *Governor) relieveShortage() {
+	current := g.current.Load()
+	if current.fitsAfterCollection() {
+		return
+	}
+	if history := g.history.Load(); history != nil && history.ReleaseSnapshots() && current.fitsAfterCollection() {
+		return
+	}
+	// The oldest export continues while it can, so that exports do not starve each other.
+	for g.abortNewestExport(1) {
+		if current.fitsAfterCollection() {
+			return
+		}
+	}
+	g.limitHeap(current)
+	_, isShort := findShortLimit(abortSteps * current.stepBytes)
+	if (isShort || !current.selected.isAdvisory) && g.abortNewestExport(0) {
+		tree.Reclaim()
+	}
+	if isShort {
+		g.checkExhaustion(current)
+	}
+}
+
+// checkExhaustion ends the member if its slabs still grow near a limit of the kernel. Reusing their slots needs no memory.
+func (g *Governor) checkExhaustion(current *assessment) {
+	occupiedBytes := slab.ReadUsage().OccupiedBytes
+	if g.checkedBytes = min(g.checkedBytes, occupiedBytes); occupiedBytes < g.checkedBytes+current.stepBytes/2 {
+		return
+	}
+	g.checkedBytes = occupiedBytes
+	debug.FreeOSMemory()
+	if short, isShort := findShortLimit(exitSteps * current.stepBytes); isShort {
+		g.options.OnExhausted(fmt.Errorf("out of memory: the store's data has taken %d MiB so far, and %s. Nothing was lost: "+
+			"start the member with a higher limit. If the other members serve, you can instead start it with an empty data directory. "+
+			"That suffices if it was receiving a checkpoint, which needs room beside its own data; otherwise delete data first", occupiedBytes>>20,
+			kv.MemoryLimit{Member: g.options.MemberName, Cause: short.cause, Bytes: short.totalBytes}))
+	}
+}
+
+// findShortLimit returns a limit of the kernel that has less than freeBytes free.
+func findShortLimit(freeBytes uint64) (limit, bool) {
+	limits, _ := readLimits()
+	for _, candidate := range limits {
+		if candidate.usedBytes+freeBytes > candidate.totalBytes {
+			return candidate, true
+		}
+	}
+	return limit{}, false
+}

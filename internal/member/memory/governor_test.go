@@ -1,0 +1,106 @@
+package memory
+
+import (
+	"fmt"
+	"math"
+	"runtime/debug"
+	"slices"
+	"strings"
+	"testing"
+
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/platform/slab"
+	"holloway.example/rootcast/internal/state/statemachine"
+)
+
+// newGovernor changes the settings of the process until the test ends.
+func newGovernor(t *testing.T, isAdvisory bool) *Governor {
+	g := &Governor{options: Options{MemberName: "kv1", OnExhausted: func(err error) { t.Error(err) }}, maxHeapBytes: math.MaxInt64}
+	tree.Reclaim()
+	g.applyLimits([]limit{{cause: "cgroup", totalBytes: 512 << 20, isAdvisory: isAdvisory}})
+	t.Cleanup(func() {
+		slab.SetLimit(nil)
+		debug.SetMemoryLimit(math.MaxInt64)
+	})
+	return g
+}
+
+// overwriteTree gives about footprint bytes of editor's entries new values, a MiB at a time.
+func overwriteTree(editor *tree.Editor, footprint, version uint64) (built tree.Tree) {
+	const keyBytes, valueBytes = 8, 1000
+	for index := range footprint / tree.ComputeFootprint(keyBytes, valueBytes) {
+		if editor.Put(fmt.Sprintf("%0*d", keyBytes, index), make([]byte, valueBytes), version); index%1000 == 0 {
+			editor.Finish()
+		}
+	}
+	built, _ = editor.Finish()
+	return built
+}
+
+func TestShortageReleasesHistoryAndThenAllButTheOldestExport(t *testing.T) {
+	g, editor, history := newGovernor(t, true), tree.New(1).Edit(), statemachine.NewHistory(statemachine.HistoryLimits{})
+	g.SetHistory(history)
+	current := g.current.Load()
+	var exported [3]tree.Tree
+	var abortedIndexes []int
+	for index := range exported {
+		version := uint64(index + 1)
+		exported[index] = overwriteTree(editor, current.limit.QuotaBytes, version)
+		g.AddExport(func() { exported[index], abortedIndexes = tree.Tree{}, append(abortedIndexes, index) })
+		if index == 0 {
+			history.Add(&statemachine.Update{Snapshot: statemachine.Snapshot{Version: version, Tree: exported[0]}}, 0)
+			if _, err := history.Pin(version, 0); err != nil {
+				t.Fatal(err)
+			}
+		}
+	}
+	if occupiedBytes := slab.ReadUsage().OccupiedBytes; occupiedBytes > current.nodeBytes+2*current.stepBytes {
+		t.Errorf("%d bytes are occupied, and the budget is %d", occupiedBytes, current.nodeBytes)
+	}
+	if pins := history.ListPins(0); !slices.Equal(abortedIndexes, []int{1}) || len(pins) != 0 {
+		t.Errorf("exports %v were aborted and pins %v remain, expected only export 1 and no pin", abortedIndexes, pins)
+	}
+}
+
+func TestGarbageAbortsNoExport(t *testing.T) {
+	g, editor := newGovernor(t, true), tree.New(1).Edit()
+	quotaBytes := g.GetLimit().QuotaBytes
+	exported := overwriteTree(editor, quotaBytes, 1)
+	for range 2 {
+		g.AddExport(func() { t.Errorf("the export of %d keys was aborted", exported.KeyCount()) })
+	}
+	for version := range uint64(3) {
+		overwriteTree(editor, quotaBytes, version+2)
+	}
+	if current, usage := g.current.Load(), slab.ReadUsage(); usage.OccupiedBytes > current.nodeBytes+2*current.stepBytes {
+		t.Errorf("%d bytes are occupied, and the budget is %d", usage.OccupiedBytes, current.nodeBytes)
+	}
+}
+
+func TestOnlyAnEnforcedLimitAbortsTheLastExport(t *testing.T) {
+	for _, isAdvisory := range []bool{false, true} {
+		g, editor := newGovernor(t, isAdvisory), tree.New(1).Edit()
+		footprint := g.GetLimit().QuotaBytes * 3 / 2
+		exported := overwriteTree(editor, footprint, 1)
+		remove := g.AddExport(func() { exported = tree.Tree{} })
+		overwriteTree(editor, footprint, 2)
+		if remove(); (exported.KeyCount() > 0) != isAdvisory {
+			t.Errorf("with isAdvisory %t, the export retains %d keys", isAdvisory, exported.KeyCount())
+		}
+		slab.SetLimit(nil)
+	}
+}
+
+func TestImportMayExceedTheQuotaButNotTheBudget(t *testing.T) {
+	g, editor := newGovernor(t, false), tree.New(1).Edit()
+	quotaBytes := g.GetLimit().QuotaBytes
+	overwriteTree(editor, quotaBytes*3/2, 1)
+	if err := g.CheckImport(); err != nil {
+		t.Error(err)
+	}
+	overwriteTree(editor, quotaBytes*5/2, 1)
+	if err := g.CheckImport(); err == nil || !strings.Contains(err.Error(), `member "kv1" has a memory limit of 512 MiB (cgroup`) {
+		t.Errorf("an import of %d bytes has error %v, expected the limit", editor.DataBytes(), err)
+	}
+	editor.Finish()
+}

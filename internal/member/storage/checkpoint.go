@@ -1,0 +1,217 @@
+package storage
+
+import (
+	"errors"
+	"fmt"
+	"io"
+	"slices"
+
+	"github.com/cockroachdb/pebble/v2/vfs"
+
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+const maxCheckpointFileCount = 1 << 20
+
+// PartID identifies a run of records by its content. The zero PartID identifies none.
+type PartID = [32]byte
+
+// checkpointFile is the manifest's reference to one immutable file of a checkpoint.
+type checkpointFile struct {
+	Number   uint64
+	Bytes    int64
+	Checksum uint64 // of the end block, which covers the whole stream
+	ID       PartID
+}
+
+// Code implements wire.Layout.
+func (f *checkpointFile) Code(c *wire.Codec) {
+	c.Uint64(&f.Number)
+	c.Int64(&f.Bytes)
+	c.Uint64(&f.Checksum)
+	c.Array(f.ID[:])
+}
+
+func (f *checkpointFile) getFileName() string { return formatFileName(checkpointPrefix, f.Number) }
+
+// checkpoint is a sequence of files, whose records concatenate. It may share files
+// with its predecessor. It has none if the store has no checkpoint.
+type checkpoint struct {
+	Files []checkpointFile
+	Info  infoRecord
+}
+
+// Code implements wire.Layout.
+func (k *checkpoint) Code(c *wire.Codec) {
+	wire.Slice(c, &k.Files, maxCheckpointFileCount, func(c *wire.Codec, file *checkpointFile) { file.Code(c) })
+	k.Info.Code(c)
+}
+
+func (k checkpoint) findPart(id PartID) (checkpointFile, bool) {
+	index := slices.IndexFunc(k.Files, func(file checkpointFile) bool { return file.ID == id })
+	if index < 0 || id == (PartID{}) {
+		return checkpointFile{}, false
+	}
+	return k.Files[index], true
+}
+
+// Checkpoint describes the current checkpoint. Its index is zero if there is none.
+func (s *Store) Checkpoint() CheckpointInfo {
+	current := s.getCheckpoint()
+	return current.Info.buildInfo()
+}
+
+// CheckpointBytes returns the size of the current checkpoint's files.
+func (s *Store) CheckpointBytes() (size int64) {
+	for _, file := range s.getCheckpoint().Files {
+		size += file.Bytes
+	}
+	return size
+}
+
+// HasPart reports whether the current checkpoint holds the part with id.
+func (s *Store) HasPart(id PartID) bool {
+	_, isStored := s.getCheckpoint().findPart(id)
+	return isStored
+}
+
+func (s *Store) getCheckpoint() checkpoint {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	return s.checkpoint
+}
+
+// CheckpointReader reads a checkpoint, even after a newer one has replaced it.
+type CheckpointReader struct {
+	Info CheckpointInfo
+
+	store  *Store           // nil once closed
+	unread []checkpointFile // file and stream, if they are open, read the first
+	file   vfs.File
+	stream *StreamReader
+}
+
+// OpenCheckpoint opens the current checkpoint, or returns ErrEmpty if there is none.
+func (s *Store) OpenCheckpoint() (*CheckpointReader, error) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if len(s.checkpoint.Files) == 0 {
+		return nil, fmt.Errorf("%w: %q has no checkpoint", ErrEmpty, s.directory.path)
+	}
+	s.readerCount++
+	return &CheckpointReader{Info: s.checkpoint.Info.buildInfo(), store: s, unread: s.checkpoint.Files}, nil
+}
+
+// Next is StreamReader.Next over all files, and also checks that each is the one that the manifest names.
+func (r *CheckpointReader) Next() ([]byte, error) {
+	for ; len(r.unread) > 0; r.unread, r.stream = r.unread[1:], nil {
+		expected := &r.unread[0]
+		if r.stream == nil {
+			var err error
+			r.file, r.stream, err = r.store.directory.openStream(expected)
+			if err != nil {
+				return nil, err
+			}
+		}
+		if record, err := r.stream.Next(); err == nil {
+			return record, nil
+		} else if !errors.Is(err, io.EOF) {
+			return nil, fmt.Errorf("file %q: %w", expected.getFileName(), err)
+		}
+		if r.stream.checksum != expected.Checksum {
+			return nil, newCorruptionError("file %q has checksum %x, but the manifest expects %x",
+				expected.getFileName(), r.stream.checksum, expected.Checksum)
+		}
+		if err := closeOnce(&r.file); err != nil {
+			return nil, err
+		}
+	}
+	return nil, io.EOF
+}
+
+// Close releases the checkpoint. Next must not be called after it.
+func (r *CheckpointReader) Close() error {
+	if s := r.store; s != nil {
+		s.mutex.Lock()
+		s.readerCount--
+		s.mutex.Unlock()
+	}
+	r.store = nil
+	return closeOnce(&r.file)
+}
+
+// openStream opens a checkpoint file, and checks its size and its header.
+func (d directory) openStream(expected *checkpointFile) (vfs.File, *StreamReader, error) {
+	file, err := d.openExpected(expected.getFileName(), expected.Bytes)
+	if err != nil {
+		return nil, nil, err
+	}
+	stream, err := NewStreamReader(file)
+	if err != nil {
+		return nil, nil, errors.Join(fmt.Errorf("file %q: %w", expected.getFileName(), err), file.Close())
+	}
+	return file, stream, nil
+}
+
+// CommitCheckpoint makes the finished checkpoint of w current, and drops the log
+// entries up to truncateIndex or the checkpoint's index, whichever is lower. The
+// checkpoint's last entry must be committed and in the log. Appends continue meanwhile.
+func (s *Store) CommitCheckpoint(w *CheckpointWriter, truncateIndex uint64) error {
+	s.manifestMutex.Lock()
+	defer s.manifestMutex.Unlock()
+	next, err := s.planCommit(w, truncateIndex)
+	if err != nil {
+		return err
+	}
+	w.isReleased = true // even a failed manifest write may have taken effect
+	if err := s.directory.writeManifest(next); err != nil {
+		return s.recordFailure(err)
+	}
+	s.mutex.Lock()
+	replaced, dropped := s.checkpoint, s.log.dropPrefix(next)
+	s.checkpoint = next.Checkpoint
+	s.mutex.Unlock()
+	return s.recordFailure(s.releaseFiles(replaced, dropped))
+}
+
+func (s *Store) planCommit(w *CheckpointWriter, truncateIndex uint64) (*manifest, error) {
+	if err := w.validateFinished(); err != nil {
+		return nil, err
+	}
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	index, term := w.result.Info.Index, w.result.Info.Term
+	switch {
+	case s.failure != nil:
+		return nil, s.failure
+	case w.installCount != s.installCount || index < s.checkpoint.Info.Index:
+		return nil, fmt.Errorf("%w: its index is %d, and the current one's is %d",
+			ErrStaleCheckpoint, index, s.checkpoint.Info.Index)
+	case index > s.log.state.LastIndex || s.log.getTerm(index) != term:
+		return nil, fmt.Errorf("checkpoint at index %d and term %d is not in the log, whose last index is %d",
+			index, term, s.log.state.LastIndex)
+	}
+	return buildManifest(w.result, s.log, max(s.log.baseIndex, min(truncateIndex, index))), nil
+}
+
+// releaseFiles disposes of the files that the durable manifest no longer references. While a
+// reader is open, checkpoint files wait for a later call. The caller holds manifestMutex.
+func (s *Store) releaseFiles(replaced checkpoint, segments []segment) error {
+	s.mutex.Lock()
+	current, hasReader := s.checkpoint, s.readerCount > 0
+	s.mutex.Unlock()
+	for _, file := range replaced.Files {
+		if !slices.Contains(current.Files, file) {
+			s.obsoleteFiles = append(s.obsoleteFiles, file)
+		}
+	}
+	if err := s.pool.recycleSegments(segments); err != nil || hasReader {
+		return err
+	}
+	for ; len(s.obsoleteFiles) > 0; s.obsoleteFiles = s.obsoleteFiles[1:] {
+		if err := s.directory.removeGradually(s.obsoleteFiles[0].getFileName()); err != nil {
+			return err
+		}
+	}
+	return nil
+}

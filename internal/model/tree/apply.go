@@ -1,0 +1,286 @@
+package tree
+
+import (
+	"bytes"
+	"runtime"
+	"slices"
+	"sort"
+	"sync"
+	"sync/atomic"
+
+	"holloway.example/rootcast/internal/platform/prefetch"
+)
+
+// write is a buffered put of payload or of pending, or a deletion if it has neither.
+type write struct {
+	key     []byte
+	payload []byte
+	pending *pendingValue
+}
+
+// replacement is the new content of the child at index of an inner node.
+type replacement struct {
+	index  int
+	writes []write // the writes that produce tree, if any do
+	tree   subtree
+}
+
+const (
+	// minTaskWrites is the least number of scattered writes that pays for one more goroutine, and its wakeup.
+	minTaskWrites = 48
+	// minLeafTaskWrites is the same for writes into one leaf, which cost far less each.
+	minLeafTaskWrites = 1024
+	// tasksPerProcessor evens out tasks of unequal cost.
+	tasksPerProcessor = 2
+)
+
+// computeTaskWrites returns the number of writes that one goroutine takes from a batch.
+func computeTaskWrites(writeCount int) int {
+	return max(minTaskWrites, writeCount/(tasksPerProcessor*runtime.GOMAXPROCS(0)))
+}
+
+// runTasks calls task for each index below taskCount, concurrently, and waits for all.
+//
+// The caller and its helpers claim tasks from one counter. A helper whose thread
+// is slow to wake therefore delays nothing: the caller runs that task itself.
+func runTasks(taskCount int, task func(index int)) {
+	if taskCount == 1 {
+		task(0)
+		return
+	}
+	var claimedCount atomic.Int64
+	var tasks sync.WaitGroup
+	tasks.Add(taskCount)
+	claimTasks := func() {
+		for index := int(claimedCount.Add(1)) - 1; index < taskCount; index = int(claimedCount.Add(1)) - 1 {
+			task(index)
+			tasks.Done()
+		}
+	}
+	for range min(taskCount, runtime.GOMAXPROCS(0)) - 1 {
+		go claimTasks()
+	}
+	claimTasks()
+	tasks.Wait()
+}
+
+// fork is runTasks with a builder for each task.
+func (b *builder) fork(taskCount int, task func(worker *builder, index int)) {
+	runTasks(taskCount, func(index int) {
+		worker := acquireBuilder(b.build)
+		task(worker, index)
+		worker.release()
+	})
+}
+
+func (n *node) getChild(index int) subtree {
+	return subtree{node: n.links()[index], hash: *n.encoding().childHash(index), shape: n.shapes()[index]}
+}
+
+// prefetchChild prefetches about the whole of a child that is to be rewritten, without reading it.
+func (n *node) prefetchChild(index int) {
+	const typicalBytesPerChild = hashBytes + shapeBytes + 16
+	if child, childShape := n.links()[index], n.shapes()[index]; childShape.level == 0 {
+		prefetch.Range(child, 0, int(childShape.weight))
+	} else {
+		prefetch.Range(child, -int(childShape.weight)*pointerBytes, int(childShape.weight)*(pointerBytes+typicalBytesPerChild))
+	}
+}
+
+// prefetchChildHeads prefetches the totals and the first key of each child, which a new parent needs.
+func (n *node) prefetchChildHeads() {
+	const headLineCount = 2
+	addresses := make([]prefetch.Address, 0, maxChildCount)
+	for _, child := range n.links() {
+		addresses = append(addresses, prefetch.Locate(child, 0))
+	}
+	prefetch.Each(addresses, headLineCount)
+}
+
+// applyWrites returns tree with the writes applied. They are sorted, have
+// distinct keys, and are divided among goroutines in runs of about taskWrites.
+func (b *builder) applyWrites(tree subtree, writes []write, taskWrites int) subtree {
+	if tree.shape.level == 0 {
+		b.retire(tree.node)
+		if result, isApplicable := b.overwriteEntries(tree, writes); isApplicable {
+			return result
+		}
+		return b.applyToLeaf(tree.node, writes, max(taskWrites, minLeafTaskWrites))
+	}
+	var buffer [4]replacement
+	replacements := partitionWrites(buffer[:0], tree.node, writes)
+	if len(replacements) > 1 && len(writes) >= 2*taskWrites {
+		return b.replaceChildren(tree, b.applyInParallel(tree.node, slices.Clone(replacements), taskWrites))
+	}
+	b.applyToChildren(tree.node, replacements, taskWrites)
+	return b.replaceChildren(tree, replacements)
+}
+
+// partitionWrites appends a replacement for each child of parent that has writes.
+func partitionWrites(replacements []replacement, parent *node, writes []write) []replacement {
+	inner := parent.encoding()
+	for len(writes) > 0 {
+		index := parent.findChildIndex(writes[0].key)
+		count := len(writes)
+		if count > 1 && index+1 < inner.count() {
+			prefix, suffix := inner.prefix(), inner.suffix(index+1)
+			count = sort.Search(count, func(i int) bool { return compareSplitKey(prefix, suffix, writes[i].key) <= 0 })
+		}
+		replacements = append(replacements, replacement{index: index, writes: writes[:count]})
+		writes = writes[count:]
+	}
+	return replacements
+}
+
+// compareSplitKey compares the concatenation of prefix and suffix with key.
+func compareSplitKey(prefix, suffix, key []byte) int {
+	if !bytes.HasPrefix(key, prefix) {
+		return bytes.Compare(prefix, key)
+	}
+	return bytes.Compare(suffix, key[len(prefix):])
+}
+
+func (b *builder) applyToChildren(parent *node, replacements []replacement, taskWrites int) {
+	parent.prefetchChild(replacements[0].index)
+	for index := range replacements {
+		if index+1 < len(replacements) {
+			parent.prefetchChild(replacements[index+1].index)
+		}
+		next := &replacements[index]
+		next.tree = b.applyWrites(parent.getChild(next.index), next.writes, taskWrites)
+	}
+}
+
+// applyInParallel is applyToChildren on several goroutines. It returns replacements.
+func (b *builder) applyInParallel(parent *node, replacements []replacement, taskWrites int) []replacement {
+	var tasks [][]replacement
+	start, writeCount := 0, 0
+	for index := range replacements {
+		writeCount += len(replacements[index].writes)
+		if writeCount >= taskWrites || index == len(replacements)-1 {
+			tasks = append(tasks, replacements[start:index+1])
+			start, writeCount = index+1, 0
+		}
+	}
+	b.fork(len(tasks), func(worker *builder, index int) { worker.applyToChildren(parent, tasks[index], taskWrites) })
+	return replacements
+}
+
+func (b *builder) applyToLeaf(leaf *node, writes []write, taskWrites int) subtree {
+	taskCount := len(writes) / taskWrites
+	if taskCount < 2 {
+		return b.mergeWrites(leaf, 0, leaf.count(), writes)
+	}
+	parts := make([]subtree, taskCount)
+	b.fork(taskCount, func(worker *builder, index int) {
+		first, last := index*len(writes)/taskCount, (index+1)*len(writes)/taskCount
+		start, end := 0, leaf.count()
+		if first > 0 {
+			start, _ = leaf.encoding().search(writes[first].key)
+		}
+		if last < len(writes) {
+			end, _ = leaf.encoding().search(writes[last].key)
+		}
+		parts[index] = worker.mergeWrites(leaf, start, end, writes[first:last])
+	})
+	return b.concatenate(parts)
+}
+
+// mergeWrites returns the tree of leaf's entries in [start, end) with the writes applied.
+func (b *builder) mergeWrites(leaf *node, start, end int, writes []write) subtree {
+	for _, next := range writes {
+		var oldManifest, manifest *node
+		if start < end {
+			index, found := leaf.encoding().search(next.key)
+			b.addEntries(leaf, start, index)
+			start = index
+			if found {
+				oldManifest = leaf.getManifest(index)
+				start++
+			}
+		}
+		if next.pending != nil {
+			next.payload, manifest = b.encodeValue(oldManifest, next.pending)
+		}
+		b.retireValue(oldManifest, manifest)
+		if len(next.payload) > 0 {
+			b.addEntry(record{next.key, next.payload, manifest, computeEntryShape(b.build.seed, next.key, next.payload)})
+		}
+	}
+	b.addEntries(leaf, start, end)
+	return b.finish()
+}
+
+func (b *builder) addEntries(leaf *node, start, end int) {
+	for index := start; index < end; index++ {
+		b.addEntry(b.readRecord(leaf, index))
+	}
+}
+
+// getManifest returns the manifest of a leaf's entry, or nil if its value is inline.
+func (n *node) getManifest(index int) *node {
+	if !n.encoding().hasLinks() {
+		return nil
+	}
+	return n.links()[index]
+}
+
+// replaceChildren returns the canonical tree of parent's children after the replacements, which are in order.
+func (b *builder) replaceChildren(parent subtree, replacements []replacement) subtree {
+	b.retire(parent.node)
+	var shapeBuffer [maxChildCount]shape
+	shapes := append(shapeBuffer[:0], parent.node.shapes()...)
+	for index := range replacements {
+		shapes[replacements[index].index] = replacements[index].tree.shape
+	}
+	if keepsStructure(parent, replacements, shapes) {
+		return b.patchChildren(parent, replacements, shapes)
+	}
+	parent.node.prefetchChildHeads()
+	var childBuffer [maxChildCount]subtree
+	children := childBuffer[:len(shapes)]
+	for index := range children {
+		children[index] = parent.node.getChild(index)
+	}
+	for index := range replacements {
+		children[replacements[index].index] = replacements[index].tree
+	}
+	return b.concatenate(children)
+}
+
+// keepsStructure reports whether parent stays canonical, with the same keys, if
+// its children are merely replaced. shapes are the children's new shapes.
+func keepsStructure(parent subtree, replacements []replacement, shapes []shape) bool {
+	e := parent.node.encoding()
+	for replacementIndex := range replacements {
+		index, child := replacements[replacementIndex].index, &replacements[replacementIndex].tree
+		if child.node == nil || child.shape.level >= parent.shape.level ||
+			!child.shape.isIntact(getBoundaryPriority(shapes, index), getBoundaryPriority(shapes, index+1)) ||
+			!keepsBoundary(shapes, index, parent.shape.level) || !keepsBoundary(shapes, index+1, parent.shape.level) {
+			return false
+		}
+		var keyBuffer [128]byte
+		if compareSplitKey(e.prefix(), e.suffix(index), child.node.encoding().appendKey(keyBuffer[:0], 0)) != 0 {
+			return false
+		}
+	}
+	return true
+}
+
+// patchChildren returns a copy of parent with the replaced children.
+func (b *builder) patchChildren(parent subtree, replacements []replacement, shapes []shape) subtree {
+	inner := b.copyEncoding(parent.node.encoding())
+	e, links := inner.encoding(), inner.links()
+	copy(links, parent.node.links())
+	copy(inner.shapes(), shapes)
+	sum, footprint := e.totals(), *parent.node.footprint()
+	for replacementIndex := range replacements {
+		index, child := replacements[replacementIndex].index, &replacements[replacementIndex].tree
+		sum = sum.subtract(links[index].encoding().totals()).add(child.node.encoding().totals())
+		footprint += *child.node.footprint() - *links[index].footprint()
+		links[index], *e.childHash(index) = child.node, child.hash
+	}
+	e.setTotals(sum)
+	*inner.footprint() = footprint
+	return subtree{node: inner, hash: inner.computeHash(), shape: parent.shape}
+}

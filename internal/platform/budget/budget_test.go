@@ -1,0 +1,91 @@
+package budget
+
+import (
+	"sync"
+	"testing"
+	"time"
+)
+
+// recordingParts is a Loop and a Broker that records what the memory budget asks of them.
+type recordingParts struct {
+	requestBytes, spareShrinkBytes, cacheShrinkBytes int
+	allocations                                      []int
+}
+
+func (*recordingParts) PostAndWait(callback func()) { callback() }
+func (p *recordingParts) ShrinkBuffers(byteCount int) {
+	p.allocations = append(p.allocations, byteCount)
+}
+func (p *recordingParts) CountRequestBytes() int           { return p.requestBytes }
+func (p *recordingParts) ShrinkSpareEntries(byteCount int) { p.spareShrinkBytes = byteCount }
+func (p *recordingParts) ShrinkCaches(byteCount int)       { p.cacheShrinkBytes = byteCount }
+
+func newLeafMemoryBudget() (*MemoryBudget, *recordingParts) {
+	parts := new(recordingParts)
+	a := New(parts)
+	a.SetLimits(BrokerLimits(false))
+	a.AttachBroker(parts)
+	return a, parts
+}
+
+func TestEveryPartShrinksForTheGatewayAndRecovers(t *testing.T) {
+	a, parts := newLeafMemoryBudget()
+	parts.requestBytes = 1 << 20
+	// The sizes are in MiB.
+	type shares struct {
+		requestLimit, bufferLimit, spareShrink, cacheShrink int
+		isEntryCacheMinimal                                 bool
+	}
+	for _, test := range []struct {
+		gatewayMebibytes int
+		expected         shares
+	}{
+		{9, shares{20, 44, 24, 10, false}},
+		{30, shares{10, 38, 87, 31, true}},
+		{50, shares{4, 31, 147, 51, true}},
+		{0, shares{20, 53, 0, 1, false}},
+	} {
+		a.AddGatewayBytes(test.gatewayMebibytes<<20 - a.GetGatewayBytes())
+		a.Rebalance(0)
+		limitBytes := a.SetBufferBytes(2 << 20)
+		actual := shares{a.GetRequestLimit() >> 20, limitBytes >> 20, parts.spareShrinkBytes >> 20, parts.cacheShrinkBytes >> 20, a.NeedsMinimalEntryCache()}
+		if actual != test.expected {
+			t.Errorf("beside a gateway of %d MiB the shares are %+v, expected %+v", test.gatewayMebibytes, actual, test.expected)
+		}
+	}
+}
+
+func TestBuffersShrinkBelowOneFrameOnlyUnderOverload(t *testing.T) {
+	limits := BrokerLimits(false)
+	for _, test := range []struct{ gatewayBytes, largeCommandBytes, expectedBytes int }{
+		{limits.OverloadBytes, 0, limits.ForwardBytes},
+		{limits.OverloadBytes + 1000, 0, limits.ForwardBytes - 1000},
+		{limits.OverloadBytes + 1000, 1000, limits.ForwardBytes},
+		{10 * limits.OverloadBytes, 0, limits.ForwardBytes / 4},
+	} {
+		a, _ := newLeafMemoryBudget()
+		a.AddGatewayBytes(test.gatewayBytes)
+		a.SetLargeCommandBytes(test.largeCommandBytes)
+		a.Rebalance(0)
+		if limitBytes := a.SetBufferBytes(0); limitBytes != test.expectedBytes {
+			t.Errorf("%+v: the buffers have %d bytes", test, limitBytes)
+		}
+	}
+}
+
+func TestWaitingCallersShareARebalance(t *testing.T) {
+	a, parts := newLeafMemoryBudget()
+	a.gateway.rebalanceMutex.Lock()
+	a.AddGatewayBytes(stepBytes)
+	var callers sync.WaitGroup
+	for range 100 {
+		callers.Go(func() { a.Rebalance(0) })
+	}
+	// The sleep only makes the callers likely to wait together.
+	time.Sleep(10 * time.Millisecond)
+	a.gateway.rebalanceMutex.Unlock()
+	callers.Wait()
+	if len(parts.allocations) != 1 {
+		t.Errorf("one change caused %d runs, expected 1", len(parts.allocations))
+	}
+}

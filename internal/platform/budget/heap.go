@@ -1,0 +1,78 @@
+package budget
+
+import (
+	"math"
+	"runtime"
+	"runtime/metrics"
+	"time"
+)
+
+const (
+	// minMeasuredBytes is the sum of demand and buffers from which MeasureHeap reads the runtime's statistics.
+	minMeasuredBytes = 12 << 20
+	// minBufferBytes of input and output remain whatever MeasureHeap finds.
+	minBufferBytes = 4 << 20
+	// maxUncollectedBytes is the largest allocation that no collection precedes.
+	maxUncollectedBytes = 4 << 20
+	// minGarbageBytes is what makes a collection worth its pause.
+	minGarbageBytes = 4 << 20
+	// toleratedBytes is by how much the memory in use may pass the runtime's soft limit before load is shed.
+	// A limit below leafHeapBytes counts as that, because the largest frames need it.
+	toleratedBytes = 6 << 20
+	leafHeapBytes  = 96 << 20
+	// memoryPollInterval is the delay of WaitForMemory.
+	memoryPollInterval = 100 * time.Millisecond
+)
+
+// NeedsCollection reports whether a collection must precede an allocation of byteCount.
+// The runtime collects only afterwards, so the previous large buffer would still be resident.
+func (a *MemoryBudget) NeedsCollection(byteCount int) bool {
+	return a.limits.MeasuresHeap && byteCount > maxUncollectedBytes
+}
+
+// MeasureHeap checks the estimates, which omit stacks and fragmentation, when the loop holds bufferBytes and allocationBytes
+// are about to be allocated. Until the next call, what is still too much after a collection comes off the limit of the buffers.
+func (a *MemoryBudget) MeasureHeap(bufferBytes, allocationBytes int) {
+	a.measuredLimitBytes = math.MaxInt
+	if !a.limits.MeasuresHeap || bufferBytes+a.GetDemandBytes() < minMeasuredBytes {
+		return
+	}
+	if excessBytes := measureExcessMemory() + allocationBytes; excessBytes > 0 {
+		a.measuredLimitBytes = max(bufferBytes-excessBytes, minBufferBytes)
+	}
+}
+
+// measureExcessMemory returns by how much the memory in use exceeds the soft limit plus toleratedBytes.
+// It collects if the process is past the runtime's soft limit, which the runtime itself gives up when collecting takes
+// half of the CPU time. It is safe for concurrent use.
+func measureExcessMemory() int {
+	usedBytes, garbageBytes, limitBytes := readHeap()
+	if usedBytes > limitBytes && garbageBytes > minGarbageBytes {
+		runtime.GC()
+		usedBytes, _, _ = readHeap()
+	}
+	return usedBytes - max(limitBytes, leafHeapBytes) - toleratedBytes
+}
+
+// readHeap returns the runtime's memory in use, how much of it was allocated since the last collection, and its soft limit.
+func readHeap() (usedBytes, garbageBytes, limitBytes int) {
+	samples := []metrics.Sample{
+		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
+		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+	}
+	metrics.Read(samples)
+	get := func(index int) int { return int(samples[index].Value.Uint64()) }
+	// Without a limit, the runtime reports the largest integer.
+	return get(0) - get(1) - get(2), max(get(4)-get(5), 0), min(get(3), math.MaxInt/2)
+}
+
+// WaitForMemory reports at once whether the process has memory for more work. If it has none, it
+// returns false after a delay and a collection, which finds what was released meanwhile.
+func WaitForMemory() (isAvailable bool) {
+	if measureExcessMemory() <= 0 {
+		return true
+	}
+	time.Sleep(memoryPollInterval)
+	runtime.GC()
+	return false
+}

@@ -1,0 +1,103 @@
+package flow
+
+import "holloway.example/rootcast/internal/model/fingerprint"
+
+// maxFairDepth bounds the directory levels that a FairQueue distinguishes, and so its memory for each item.
+const maxFairDepth = 6
+
+// FairQueue shares cost equally among users, and then at each level among the directories of a user's keys. So a job's
+// burst does not delay other jobs, wherever their prefixes diverge. The zero value is empty.
+//
+// Invariant: every class but the root holds an item, at some depth.
+type FairQueue[Item any] struct {
+	root    queueClass[Item]
+	classes map[classKey[Item]]*queueClass[Item]
+}
+
+type classKey[Item any] struct {
+	parent *queueClass[Item]
+	// id is a user or a directory's fingerprint. It is zero for the child that holds a directory's own items.
+	id uint32
+}
+
+// queueClass has either children or items.
+type queueClass[Item any] struct {
+	key classKey[Item]
+	// The children form a circular list through next, in which the successor of lastChild has the next turn.
+	next, lastChild *queueClass[Item]
+	items           []queuedItem[Item]
+	// owedTurns is the number of turns that the class skips for the cost of its last item.
+	owedTurns int
+}
+
+type queuedItem[Item any] struct {
+	item Item
+	cost int
+}
+
+// IsEmpty reports whether the queue has no item.
+func (q *FairQueue[Item]) IsEmpty() bool { return q.root.lastChild == nil }
+
+// Push adds an item that takes cost turns. Its Pop takes time in proportion to that.
+func (q *FairQueue[Item]) Push(user uint32, key []byte, cost int, item Item) {
+	if q.classes == nil {
+		q.classes = map[classKey[Item]]*queueClass[Item]{}
+	}
+	class, depth := q.openChild(&q.root, user), 0
+	for directoryFingerprint := range fingerprint.Hasher(0).HashDirectories(key) {
+		class = q.openChild(class, directoryFingerprint|1)
+		depth++
+		if depth == maxFairDepth {
+			break
+		}
+	}
+	class = q.openChild(class, 0)
+	class.items = append(class.items, queuedItem[Item]{item, cost})
+}
+
+func (q *FairQueue[Item]) openChild(parent *queueClass[Item], id uint32) *queueClass[Item] {
+	key := classKey[Item]{parent, id}
+	child := q.classes[key]
+	if child == nil {
+		child = &queueClass[Item]{key: key}
+		child.next = child
+		if parent.lastChild != nil {
+			child.next, parent.lastChild.next = parent.lastChild.next, child
+		}
+		parent.lastChild, q.classes[key] = child, child
+	}
+	return child
+}
+
+// Pop removes the next item of a queue that is not empty.
+func (q *FairQueue[Item]) Pop() Item {
+	popped := q.popBelow(&q.root)
+	if q.IsEmpty() {
+		q.classes = nil
+	}
+	return popped.item
+}
+
+func (q *FairQueue[Item]) popBelow(class *queueClass[Item]) (popped queuedItem[Item]) {
+	if class.lastChild == nil {
+		popped, class.items[0] = class.items[0], popped
+		class.items = class.items[1:]
+		return popped
+	}
+	child := class.lastChild.next
+	for ; child.owedTurns > 0; child = child.next {
+		child.owedTurns--
+		class.lastChild = child
+	}
+	popped = q.popBelow(child)
+	if child.lastChild != nil || len(child.items) > 0 {
+		class.lastChild, child.owedTurns = child, popped.cost-1
+		return popped
+	}
+	delete(q.classes, child.key)
+	class.lastChild.next = child.next
+	if class.lastChild == child {
+		class.lastChild = nil
+	}
+	return popped
+}

@@ -1,0 +1,75 @@
+package slab
+
+import (
+	"math/bits"
+	"sync"
+
+	"holloway.example/rootcast/internal/platform/prefetch"
+)
+
+const (
+	// reservedBytes is what an Allocator takes from a class at a time.
+	reservedBytes = 8 << 10
+	// maxPrefetchedBytes covers a leaf of the tree.
+	maxPrefetchedBytes = 2 << 10
+)
+
+// Allocator allocates from slots that it has reserved, so most blocks need no lock. One goroutine owns it.
+type Allocator struct {
+	reservations []reservation // by class.index
+	// blockCount and byteCount cover the allocations since AcquireAllocator.
+	blockCount, byteCount uint64
+}
+
+// reservation holds slots of one word of slab.freeSlots, in which they count as allocated.
+type reservation struct {
+	slab      *slab
+	firstSlot int
+	slots     uint64
+}
+
+// allocators holds the idle allocators, and the totals of their allocations. A sync.Pool would drop their reservations.
+var allocators struct {
+	mutex                 sync.Mutex
+	idle                  []*Allocator
+	blockCount, byteCount uint64
+}
+
+// AcquireAllocator returns an allocator, which the caller must release.
+func AcquireAllocator() *Allocator {
+	allocators.mutex.Lock()
+	defer allocators.mutex.Unlock()
+	if len(allocators.idle) == 0 {
+		return &Allocator{reservations: make([]reservation, len(classes))}
+	}
+	return popLast(&allocators.idle)
+}
+
+// Release ends the use of a. Its blocks stay valid.
+func (a *Allocator) Release() {
+	allocators.mutex.Lock()
+	defer allocators.mutex.Unlock()
+	allocators.blockCount += a.blockCount
+	allocators.byteCount += a.byteCount
+	a.blockCount, a.byteCount = 0, 0
+	allocators.idle = append(allocators.idle, a)
+}
+
+// Allocate returns size bytes, at most MaxBytes, with arbitrary content and aligned to 32 bytes.
+func (a *Allocator) Allocate(size int) ([]byte, Block) {
+	c := classBySize[(size+classStep-1)/classStep]
+	reserved := &a.reservations[c.index]
+	if reserved.slots == 0 {
+		*reserved = c.reserveSlots()
+	}
+	s, slot := reserved.slab, reserved.firstSlot+bits.TrailingZeros64(reserved.slots)
+	reserved.slots &= reserved.slots - 1
+	// A free block has left the CPU cache. The next one loads while the caller fills this one.
+	if reserved.slots != 0 {
+		next := reserved.firstSlot + bits.TrailingZeros64(reserved.slots)
+		prefetch.Range(&s.memory[next*c.size], 0, min(c.size, maxPrefetchedBytes))
+	}
+	a.blockCount++
+	a.byteCount += uint64(c.size)
+	return s.memory[slot*c.size:][:size:size], Block{s.index, uint32(slot)}
+}

@@ -1,0 +1,336 @@
+package statemachine
+
+import (
+	"cmp"
+	"math"
+	"slices"
+	"time"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+const (
+	// emptyArrivalSetTTL is how long an arrival set without callers is kept. It rejects delayed arrival sets of lower epochs,
+	// and keeps its round's floor for callers that return after an outage.
+	emptyArrivalSetTTL = 30 * time.Minute
+	// These estimate the memory of an arrival set and of a caller.
+	arrivalSetBytes, callerBytes = 96, 8
+)
+
+// hold is the merged state of the wire.ArrivalSet messages of one ID.
+type arrivalSet struct {
+	id, epoch                  uint64
+	deadline                   time.Duration // in log time
+	isProvisional, isConfirmed bool
+	callers                    []wire.Caller // sorted, distinct and immutable
+	// livenessTime is a barrier time after which the callers are known to have waited. It is zero below LevelProvenance. arrivalSetRecord encodes it.
+	livenessTime time.Duration
+}
+
+// Code implements wire.Layout.
+func (h *arrivalSet) Code(c *wire.Codec) {
+	c.Uint64(&h.id)
+	c.Uint64(&h.epoch)
+	c.Int64((*int64)(&h.deadline))
+	c.Flags(&h.isProvisional, &h.isConfirmed)
+	wire.Slice(c, &h.callers, math.MaxInt32, wire.Uint)
+}
+
+// computeChecksum omits the callers, which round.countCaller adds one at a time.
+func (h *arrivalSet) computeChecksum() uint64 {
+	var flags uint64
+	if h.isProvisional {
+		flags |= 1
+	}
+	if h.isConfirmed {
+		flags |= 2
+	}
+	return hashNumbers(h.id, h.epoch, uint64(h.deadline), uint64(h.livenessTime)<<2|flags)
+}
+
+type arrivalSetDeadline struct {
+	deadline time.Duration
+	id       uint64
+}
+
+func compareArrivalSetDeadlines(a, b arrivalSetDeadline) int {
+	return cmp.Or(cmp.Compare(a.deadline, b.deadline), cmp.Compare(a.id, b.id))
+}
+
+// roundArrivals is the arrival sets of one round. Published states may read only byID, which is copied on write.
+//
+// Invariant: the round's bitset has exactly the ranks of the arrival sets' callers.
+type roundArrivals struct {
+	byID      *btreemap.BTreeMap[uint64, arrivalSet]
+	deadlines *btreemap.BTreeMap[arrivalSetDeadline, struct{}]
+	// duplicateCounts holds, by rank, the number of callers beyond the first.
+	duplicateCounts     map[uint32]int
+	checksum, byteCount uint64
+}
+
+// All rounds share these, because a free list of its own would be most of a small round's memory.
+var (
+	arrivalSetFreeList         = btreemap.NewFreeList[uint64, arrivalSet](0)
+	arrivalSetDeadlineFreeList = btreemap.NewFreeList[arrivalSetDeadline, struct{}](0)
+)
+
+// hasArrivalSets is false for a round whose ranks all came from commandArrival.
+func (r *round) hasArrivalSets() bool { return r.arrivalSets.byID != nil }
+
+// enableArrivalSets moves the ranks of a round without arrival sets to the arrival set with ID 0.
+func (r *round) enableArrivalSets() {
+	if r.hasArrivalSets() {
+		return
+	}
+	r.arrivalSets = roundArrivals{
+		byID:            btreemap.NewWithFreeList(btreeDegree, cmp.Compare[uint64], arrivalSetFreeList),
+		deadlines:       btreemap.NewWithFreeList(btreeDegree, compareArrivalSetDeadlines, arrivalSetDeadlineFreeList),
+		duplicateCounts: map[uint32]int{},
+	}
+	if r.arrivedCount > 0 {
+		callers := convertRanks(r.listRanks())
+		clear(r.bitset)
+		r.arrivedCount, r.ranksChecksum = 0, 0
+		r.storeArrivalSet(arrivalSet{deadline: r.deadline, callers: callers})
+	}
+}
+
+// convertRanks returns callers without tickets.
+func convertRanks(ranks []uint32) []wire.Caller {
+	callers := make([]wire.Caller, len(ranks))
+	for index, rank := range ranks {
+		callers[index] = wire.NewCaller(rank, 0)
+	}
+	return callers
+}
+
+func (r *round) listArrivalSets() []arrivalSet {
+	arrivalSets := make([]arrivalSet, 0, r.arrivalSets.byID.Len())
+	for _, stored := range r.arrivalSets.byID.Ascend(btreemap.Min[uint64](), btreemap.Max[uint64]()) {
+		arrivalSets = append(arrivalSets, stored)
+	}
+	return arrivalSets
+}
+
+func (r *round) mergeArrivalSet(received *wire.ArrivalSet, now, barrierTime time.Duration, level FeatureLevel) {
+	_, stored, exists := r.arrivalSets.byID.Get(received.ID)
+	if received.Epoch < stored.epoch {
+		return
+	}
+	// A message that revives an expired arrival set may be older than its broker's death, and so may those behind it.
+	needsChallenge := !level.trustsDelayedArrivalSets() && exists && received.Epoch == stored.epoch &&
+		!received.IsConfirmed && (len(stored.callers) == 0 || stored.isProvisional)
+	if received.Epoch > stored.epoch || len(stored.callers) == 0 {
+		stored = arrivalSet{id: received.ID, epoch: received.Epoch, livenessTime: stored.livenessTime}
+	}
+	callers := slices.Concat(stored.callers, received.Callers)
+	if len(callers) == 0 {
+		r.emptyArrivalSet(stored, now)
+		return
+	}
+	slices.Sort(callers)
+	stored.callers, stored.isProvisional, stored.isConfirmed = slices.Compact(callers), received.IsProvisional || needsChallenge, received.IsConfirmed
+	stored.deadline = max(stored.deadline, now+received.TTL)
+	switch {
+	case level.lacksBarrierTime(), received.LogTime > barrierTime: // A later time is another store's.
+	case level == LevelProvenance && received.LogTime == 0 && received.IsConfirmed:
+		stored.livenessTime = barrierTime // A node of release 0.6.0 or earlier is on the path.
+	default:
+		stored.livenessTime = max(stored.livenessTime, received.LogTime)
+	}
+	r.storeArrivalSet(stored)
+}
+
+// emptyArrivalSet drops the callers of stored. They fix the round's size until the log time endTime.
+func (r *round) emptyArrivalSet(stored arrivalSet, endTime time.Duration) {
+	r.storeArrivalSet(arrivalSet{id: stored.id, epoch: stored.epoch, deadline: endTime + emptyArrivalSetTTL})
+}
+
+func (r *round) storeArrivalSet(next arrivalSet) {
+	_, previous, isReplaced := r.arrivalSets.byID.ReplaceOrInsert(next.id, next)
+	if isReplaced {
+		r.unindexArrivalSet(previous)
+	}
+	r.arrivalSets.deadlines.ReplaceOrInsert(arrivalSetDeadline{next.deadline, next.id}, struct{}{})
+	r.arrivalSets.checksum += next.computeChecksum()
+	r.arrivalSets.byteCount += arrivalSetBytes
+	for removed, added := previous.callers, next.callers; len(removed)+len(added) > 0; {
+		switch {
+		case len(added) == 0 || len(removed) > 0 && removed[0] < added[0]:
+			r.uncountCaller(next.id, removed[0])
+			removed = removed[1:]
+		case len(removed) == 0 || added[0] < removed[0]:
+			r.countCaller(next.id, added[0])
+			added = added[1:]
+		default:
+			removed, added = removed[1:], added[1:]
+		}
+	}
+	r.updateDeadline()
+}
+
+func (r *round) unindexArrivalSet(previous arrivalSet) {
+	r.arrivalSets.deadlines.Delete(arrivalSetDeadline{previous.deadline, previous.id})
+	r.arrivalSets.checksum -= previous.computeChecksum()
+	r.arrivalSets.byteCount -= arrivalSetBytes
+}
+
+func (r *round) updateDeadline() {
+	earliest, _, _ := r.arrivalSets.deadlines.Min()
+	r.deadline = earliest.deadline
+}
+
+func (r *round) countCaller(arrivalSetID uint64, caller wire.Caller) {
+	r.arrivalSets.checksum += hashNumbers(arrivalSetID, uint64(caller))
+	r.arrivalSets.byteCount += callerBytes
+	if rank := caller.Rank(); r.hasRank(rank) {
+		r.arrivalSets.duplicateCounts[rank]++
+	} else {
+		r.toggleRank(rank)
+		r.arrivedCount++
+	}
+}
+
+func (r *round) uncountCaller(arrivalSetID uint64, caller wire.Caller) {
+	r.arrivalSets.checksum -= hashNumbers(arrivalSetID, uint64(caller))
+	r.arrivalSets.byteCount -= callerBytes
+	switch rank := caller.Rank(); r.arrivalSets.duplicateCounts[rank] {
+	case 0:
+		r.toggleRank(rank)
+		r.arrivedCount--
+	case 1:
+		delete(r.arrivalSets.duplicateCounts, rank)
+	default:
+		r.arrivalSets.duplicateCounts[rank]--
+	}
+}
+
+// expireArrivalSets empties the arrival sets that are due, deletes those that were empty, and reports whether any remains.
+func (r *round) expireArrivalSets(now time.Duration) bool {
+	for r.arrivalSets.byID.Len() > 0 && r.deadline <= now {
+		earliest, _, _ := r.arrivalSets.deadlines.Min()
+		if _, due, _ := r.arrivalSets.byID.Get(earliest.id); len(due.callers) > 0 {
+			r.emptyArrivalSet(due, now)
+		} else {
+			r.arrivalSets.byID.Delete(due.id)
+			r.unindexArrivalSet(due)
+			r.updateDeadline()
+		}
+	}
+	return r.arrivalSets.byID.Len() > 0
+}
+
+// challengeArrivalSets empties all provisional arrival sets if one of them is not confirmed, and reports whether it did.
+// Before confirmationDeadline, every arrival set with callers counts as provisional.
+//
+// An arrival set is provisional and not confirmed unless its broker is known to have sent it within
+// wire.MaxArrivalSetTTL of barrierTime. No delay on its path therefore extends an arrival.
+func (r *round) challengeArrivalSets(now, barrierTime, confirmationDeadline time.Duration, level FeatureLevel) bool {
+	isStale := func(stored arrivalSet) bool {
+		return !level.lacksBarrierTime() && stored.livenessTime+wire.MaxArrivalSetTTL <= barrierTime
+	}
+	provisional := slices.DeleteFunc(r.listArrivalSets(), func(stored arrivalSet) bool {
+		return !stored.isProvisional && (now >= confirmationDeadline && !isStale(stored) || len(stored.callers) == 0)
+	})
+	if !slices.ContainsFunc(provisional, func(stored arrivalSet) bool { return !stored.isConfirmed || isStale(stored) }) {
+		return false
+	}
+	for _, stored := range provisional {
+		endTime := now
+		if !level.lacksBarrierTime() {
+			endTime = min(stored.deadline, now+wire.MaxArrivalSetTTL)
+		}
+		r.emptyArrivalSet(stored, endTime)
+	}
+	return true
+}
+
+// isSizeFixed reports whether the round has a rank, or a challenged hold that has neither expired nor been withdrawn.
+func (r *round) isSizeFixed(now time.Duration) bool {
+	if r.arrivedCount > 0 || !r.hasArrivalSets() {
+		return r.arrivedCount > 0
+	}
+	latest, _, _ := r.arrivalSets.deadlines.Max()
+	return now < latest.deadline-emptyArrivalSetTTL
+}
+
+// requireArrivalSetConfirmations makes each arrival set with callers provisional until its broker sends it again. It follows a period in which
+// no withdrawal could be logged: one without a leader, or below LevelIsolation. A caller that left then cannot complete a round.
+func (m *Machine) requireArrivalSetConfirmations() {
+	if m.level.lacksArrivalSetConfirmations() {
+		return
+	}
+	for _, open := range m.barriers.listRoundsWithin("") {
+		if open.arrivedCount == 0 {
+			continue
+		}
+		open.prepareWrite(m.barriers.generation)
+		open.enableArrivalSets()
+		for _, stored := range open.listArrivalSets() {
+			if len(stored.callers) > 0 {
+				stored.isProvisional, stored.isConfirmed = true, false
+				open.storeArrivalSet(stored)
+			}
+		}
+		m.barriers.storeRound(open)
+	}
+}
+
+// startConfirmationPeriod follows an election or a pause of the leader. ArrivalSets that were sent during it may still be
+// applied, before their withdrawals, so no arrival set completes a round without a challenge until those have expired.
+// A store whose log time is zero has not served a barrier yet.
+func (m *Machine) startConfirmationPeriod(omittedTime time.Duration) {
+	if !m.level.trustsDelayedArrivalSets() && m.logTime > 0 {
+		m.barriers.confirmationDeadline = m.logTime + wire.MaxArrivalSetTTL
+		if !m.level.lacksBarrierTime() {
+			m.barriers.omittedTime += omittedTime
+		}
+	}
+}
+
+// applyPause counts a pause of unknown duration as wire.MaxArrivalSetTTL, which outdates every arrival set.
+func (m *Machine) applyPause(body []byte) {
+	omittedTime := wire.MaxArrivalSetTTL
+	if nanoseconds, _, ok := splitUvarint(body); ok && nanoseconds < uint64(omittedTime) {
+		omittedTime = time.Duration(nanoseconds)
+	}
+	m.startConfirmationPeriod(omittedTime)
+}
+
+// getBarrierTime returns the clock that dates holds. Unlike log time, it counts pauses and elections, in which callers can die.
+func (m *Machine) getBarrierTime() time.Duration { return m.logTime + m.barriers.omittedTime }
+
+// arrivalSetRecord is an arrival set in a checkpoint. A round with arrival sets has no record of its own.
+type arrivalSetRecord struct {
+	round      roundIdentity
+	arrivalSet arrivalSet
+	owner      uint64
+}
+
+// Code implements wire.Layout.
+func (h *arrivalSetRecord) Code(c *wire.Codec) {
+	h.round.Code(c)
+	h.arrivalSet.Code(c)
+	if c.HasTrailer(h.owner != 0 || h.arrivalSet.livenessTime != 0) {
+		c.Uint64(&h.owner)
+	}
+	c.OptionalLogTime(&h.arrivalSet.livenessTime)
+}
+
+func (t *barrierTable) importArrivalSet(decoded arrivalSetRecord) error {
+	open, isOpen := t.findRound(decoded.round.name)
+	if !isOpen {
+		open.roundIdentity, open.owner = decoded.round, decoded.owner
+	}
+	message := wire.ArrivalSets{Name: open.name, Size: open.size, ArrivalSets: []wire.ArrivalSet{{Callers: decoded.arrivalSet.callers}}}
+	if message.Validate() != nil || !slices.IsSorted(decoded.arrivalSet.callers) || open.roundIdentity != decoded.round {
+		return wire.ErrMalformed
+	}
+	open.prepareWrite(t.generation)
+	open.enableArrivalSets()
+	open.storeArrivalSet(decoded.arrivalSet)
+	t.storeRound(open)
+	return nil
+}

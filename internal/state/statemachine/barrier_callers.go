@@ -1,0 +1,206 @@
+package statemachine
+
+import (
+	"iter"
+	"math"
+	"slices"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// recentOutcomeCount is how many outcomes of a name wire.ResumeRecent searches for a ticket's first wire.Caller alone, which
+// is all that a broker of revision 1 records. Among all outcomes, those 40 bits would too often match another call's.
+const recentOutcomeCount = 2
+
+// noProvisionalArrivalSets is the last caller of a record whose round had no provisional arrival set, from LevelFencing on. Its rank is above every size.
+const noProvisionalArrivalSets wire.Caller = math.MaxUint64
+
+// callerRecord lists the callers that waited when the round with an outcome's sequence number ended. These
+// records have a budget of their own, so that large barriers do not evict outcomes.
+type callerRecord struct {
+	sequence uint64
+	callers  []wire.Caller // sorted
+	checksum uint64
+}
+
+// Code implements wire.Layout, for the fields that cannot be derived.
+func (r *callerRecord) Code(c *wire.Codec) {
+	c.Uint64(&r.sequence)
+	wire.Slice(c, &r.callers, math.MaxInt32, wire.Uint)
+}
+
+func (r *callerRecord) measureBytes() uint64 {
+	return arrivalSetBytes + callerBytes*uint64(len(r.callers))
+}
+
+func (r *callerRecord) hasCallers(callers ...wire.Caller) bool {
+	for _, caller := range callers {
+		if _, isFound := slices.BinarySearch(r.callers, caller); !isFound {
+			return false
+		}
+	}
+	return true
+}
+
+// mayHaveUnresumableCall reports whether rank may have counted with a call whose resend has no ticket.
+func (r *callerRecord) mayHaveUnresumableCall(rank uint32) bool {
+	if r.hasCallers(noProvisionalArrivalSets) {
+		return r.hasCallers(wire.NewCaller(rank, 0))
+	}
+	index, _ := slices.BinarySearch(r.callers, wire.NewCaller(rank, 0))
+	return index < len(r.callers) && r.callers[index].Rank() == rank
+}
+
+// listCallers returns the sorted callers of all arrival sets, in linear time if each arrival set has consecutive ranks.
+func (r *round) listCallers() []wire.Caller {
+	var lists [][]wire.Caller
+	for _, stored := range r.listArrivalSets() {
+		lists = append(lists, stored.callers)
+	}
+	slices.SortFunc(lists, slices.Compare)
+	callers := slices.Concat(lists...)
+	slices.Sort(callers)
+	return callers
+}
+
+// recordRoundCallers follows the recordOutcome of open, which has holds.
+func (m *Machine) recordRoundCallers(open round) {
+	record := callerRecord{sequence: m.barriers.sequence, callers: open.listCallers()}
+	if !m.level.lacksArrivalSetConfirmations() {
+		m.barriers.markUnrecordedOutcomes()
+		if !slices.ContainsFunc(open.listArrivalSets(), func(stored arrivalSet) bool { return stored.isProvisional }) {
+			record.callers = slices.Concat(record.callers, []wire.Caller{noProvisionalArrivalSets})
+		}
+	}
+	m.barriers.recordCallers(record)
+	m.barriers.evictCallers()
+}
+
+// recordCallers adds a complete record, whose sequence number is above all others.
+func (t *barrierTable) recordCallers(record callerRecord) {
+	record.checksum = hashNumbers(record.sequence)
+	for _, caller := range record.callers {
+		record.checksum += hashNumbers(record.sequence, uint64(caller))
+	}
+	t.callers.ReplaceOrInsert(record.sequence, record)
+	t.callerIndex.addRecord(t.callers, record)
+	t.callerRecordBytes += record.measureBytes()
+	t.checksum += record.checksum
+}
+
+// markUnrecordedOutcomes precedes recordCallers. If the first record follows outcomes without one, it adds an empty
+// record with sequence number 0. Until the first eviction, isEvicted is then false for those outcomes.
+func (t *barrierTable) markUnrecordedOutcomes() {
+	if t.callers.Len() == 0 && len(t.queue) > 1 {
+		t.recordCallers(callerRecord{})
+	}
+}
+
+// evictCallers keeps the newest record, by which isEvicted tells an evicted record from one that never existed.
+func (t *barrierTable) evictCallers() {
+	for t.callers.Len() > 1 && (t.callerRecordBytes > t.limits.OutcomeBytes || t.hasRecordOfEvictedOutcome()) {
+		_, oldest, _ := t.callers.DeleteMin()
+		t.callerRecordBytes -= oldest.measureBytes()
+		t.checksum -= oldest.checksum
+	}
+}
+
+func (s *barrierState) hasRecordOfEvictedOutcome() bool {
+	for sequence := range s.callers.Ascend(btreemap.GT[uint64](0), btreemap.Max[uint64]()) {
+		return sequence <= s.horizon
+	}
+	return false
+}
+
+// isEvicted reports whether ended may have had a caller record that was evicted.
+func (s *barrierState) isEvicted(ended *outcome) bool {
+	oldestSequence, _, _ := s.callers.Min()
+	return ended.sequence < oldestSequence
+}
+
+// ResumeBarrier returns the Round and Outcome of the wire.ReadIndexReply for call. It is safe from any goroutine.
+func (m *Machine) ResumeBarrier(name string, call wire.Resumption) (uint64, wire.BarrierOutcome) {
+	barriers := &m.State().barriers
+	var counted *outcome
+	switch {
+	case call.Kind == wire.ResumeRecent && call.Ticket == 0:
+		counted = barriers.findUnreceivedOutcome(name, call)
+	case call.Kind == wire.ResumeRecent:
+		counted = barriers.findIdentifiedCall(name, call)
+	case call.Ticket != 0:
+		// The call may have moved to a later round after its caller saved call.Round.
+		counted = barriers.findTicket(name, call.Round, []wire.Caller{wire.NewCaller(call.Rank, call.Ticket)})
+	}
+	if counted != nil {
+		return counted.sequence - 1, counted.kind
+	}
+	if call.Kind != wire.ResumeRecent {
+		if kind := barriers.resumeWithoutTicket(name, call); kind != 0 {
+			return call.Round, kind
+		}
+	}
+	return barriers.chooseRound(name), 0
+}
+
+// resumeWithoutTicket returns the outcome of call.Round for a call whose ticket is in no
+// record: zero if it did not count, and wire.BarrierForgotten if that is unknown.
+func (s *barrierState) resumeWithoutTicket(name string, call wire.Resumption) wire.BarrierOutcome {
+	ended, hasEnded := s.findOutcome(name, call.Round)
+	if !hasEnded {
+		if open, isOpen := s.findRound(name); call.Round < s.findFloor(name) && (!isOpen || call.Round < open.floor) {
+			return wire.BarrierForgotten
+		}
+		return 0
+	}
+	_, record, isRecorded := s.callers.Get(ended.sequence)
+	switch {
+	case call.Round < ended.floor, call.Ticket != 0 && s.isEvicted(ended):
+		return wire.BarrierForgotten
+	case call.Ticket == 0, !isRecorded, record.hasCallers(wire.NewCaller(call.Rank, 0)):
+		// A round without arrival sets, and a peer of revision 0, neither keep a ticket nor withdraw an arrival.
+		return ended.kind
+	}
+	return 0
+}
+
+func (s *barrierState) descendOutcomes(name string) iter.Seq2[outcomeKey, *outcome] {
+	return s.outcomes.Descend(btreemap.LE(outcomeKey{name, math.MaxUint64}), btreemap.GE(outcomeKey{name, 0}))
+}
+
+// findIdentifiedCall returns the outcome in which call.Ticket counted, or nil. Such a call may be a
+// first attempt, so a caller without a ticket never matches it.
+func (s *barrierState) findIdentifiedCall(name string, call wire.Resumption) *outcome {
+	callers, searchedCount := wire.AppendCallers(nil, call.Rank, call.Ticket), 0
+	for _, ended := range s.descendOutcomes(name) {
+		if _, record, _ := s.callers.Get(ended.sequence); record.hasCallers(callers[0]) {
+			return ended
+		}
+		searchedCount++
+		if searchedCount == recentOutcomeCount {
+			break
+		}
+	}
+	if len(callers) == 1 {
+		return nil
+	}
+	return s.findTicket(name, 0, callers)
+}
+
+// findUnreceivedOutcome returns the newest outcome after the one that the caller got last
+// in which call.Rank may have counted with a call that cannot be resumed, or nil.
+func (s *barrierState) findUnreceivedOutcome(name string, call wire.Resumption) *outcome {
+	for _, ended := range s.descendOutcomes(name) {
+		if ended.floor < call.Round {
+			break
+		}
+		if call.Rank >= ended.size {
+			continue
+		}
+		if _, record, isRecorded := s.callers.Get(ended.sequence); !isRecorded || record.mayHaveUnresumableCall(call.Rank) {
+			return ended
+		}
+	}
+	return nil
+}

@@ -1,0 +1,106 @@
+package statemachine
+
+import (
+	"fmt"
+	"testing"
+
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// requireResumption checks the Round and the Outcome with which the barrier "b" answers call.
+func (d *driver) requireResumption(t *testing.T, call wire.Resumption, expectedRound uint64, expectedKind wire.BarrierOutcome) {
+	t.Helper()
+	if round, kind := d.ResumeBarrier("b", call); round != expectedRound || kind != expectedKind {
+		t.Fatalf("resumption %+v got round %d and outcome %d, expected %d and %d", call, round, kind, expectedRound, expectedKind)
+	}
+}
+
+// completeRound passes the barrier "b" of size 1 with ticket.
+func (d *driver) completeRound(ticket uint64) {
+	d.sendArrivalSet("b", 1, wire.ArrivalSet{ID: 1, TTL: wire.MaxArrivalSetTTL, Callers: wire.AppendCallers(nil, 0, ticket)})
+}
+
+func TestNewCallIDDoesNotMatchCallerWithoutTicket(t *testing.T) {
+	d := newArrivalSetDriver(Limits{})
+	d.completeRound(0)
+	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent, Ticket: 7}, 1, 0)
+	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRound, Ticket: 7}, 0, wire.BarrierReleased)
+}
+
+func TestResumedCallIsFoundAfterItsSavedRound(t *testing.T) {
+	d := newArrivalSetDriver(Limits{})
+	for ticket := range uint64(5) {
+		d.completeRound(ticket + 1)
+	}
+	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRound, Ticket: 3}, 2, wire.BarrierReleased)
+	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRound, Round: 3, Ticket: 3}, 5, 0)
+}
+
+func TestCallIDIsFoundInEveryRecordedRound(t *testing.T) {
+	const roundCount, evictedCount = 3*filterRecordCount + 10, filterRecordCount + 5
+	d := newArrivalSetDriver(Limits{OutcomeCount: roundCount - evictedCount})
+	buildTicket := func(round uint64) uint64 { return hashNumbers(round) | 1<<63 }
+	for round := range uint64(roundCount) {
+		d.completeRound(buildTicket(round))
+	}
+	for range 2 {
+		for round := uint64(evictedCount); round < roundCount; round++ {
+			call := wire.Resumption{Kind: wire.ResumeRecent, Ticket: buildTicket(round)}
+			d.requireResumption(t, call, round, wire.BarrierReleased)
+			if round < roundCount-recentOutcomeCount {
+				call.Ticket ^= 1 << 50 // another call with the same low 40 bits
+				d.requireResumption(t, call, roundCount, 0)
+			}
+		}
+		d.Machine = restoreState(t, d.State())
+	}
+}
+
+func TestRoundOfLowerLevelIsNotMistakenForEvictedOne(t *testing.T) {
+	d, call := newDriver(Limits{OutcomeBytes: 1200}), wire.Resumption{Kind: wire.ResumeRound, Ticket: 7}
+	d.sendArrival("b", 0, 1, 0)
+	d.applyBatch(0, AppendLevel(nil, LevelFencing))
+	d.completeRound(1)
+	d.Machine = restoreState(t, d.State())
+	d.requireResumption(t, call, 0, wire.BarrierReleased)
+
+	var ranks []uint32
+	for rank := range uint32(100) {
+		ranks = append(ranks, rank)
+	}
+	for index := range 2 {
+		d.sendArrivalSet(fmt.Sprint(index), 100, buildArrivalSet(1, 1, ranks...))
+	}
+	call.Round = 1
+	d.requireResumption(t, call, 1, wire.BarrierForgotten)
+}
+
+func TestCallWithoutTicketFindsOnlyUnreceivedOutcomesOfItsRank(t *testing.T) {
+	d := newArrivalSetDriver(Limits{})
+	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent}, 0, 0)
+	d.completeRound(1)
+	d.completeRound(2)
+	for range recentOutcomeCount {
+		d.sendArrivalSet("b", 3, buildArrivalSet(1, 1, 2))
+		d.commitOperations(buildPrefixDeletion("b"))
+	}
+	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent}, 1, wire.BarrierReleased)
+	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent, Round: 1}, 1, wire.BarrierReleased)
+	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent, Round: 2}, 4, 0)
+	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent, Rank: 1}, 4, 0)
+	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent, Rank: 2}, 3, wire.BarrierDeleted)
+}
+
+func TestCallWithoutTicketIgnoresRoundsOfResumableCalls(t *testing.T) {
+	d, call := newDriver(Limits{}), wire.Resumption{Kind: wire.ResumeRecent}
+	d.applyBatch(0, AppendLevel(nil, LevelFencing))
+	d.completeRound(1)
+	d.requireResumption(t, call, 1, 0)
+	d.completeRound(0)
+	d.requireResumption(t, call, 1, wire.BarrierReleased)
+	provisional := buildArrivalSet(1, 1, 0)
+	provisional.IsProvisional, provisional.IsConfirmed = true, true
+	d.sendArrivalSet("b", 1, provisional)
+	d.completeRound(2)
+	d.requireResumption(t, call, 2, wire.BarrierReleased)
+}

@@ -1,0 +1,48 @@
+package statemachine
+
+import (
+	"fmt"
+	"testing"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+func TestUserLeavesRoomForBarriersOfOthers(t *testing.T) {
+	for name, limits := range map[string]Limits{"rounds": {OpenRoundCount: 16}, "bytes": {OpenRoundBytes: 16 << 10}} {
+		t.Run(name, func(t *testing.T) {
+			d := newDriver(limits)
+			d.applyBatch(0, AppendLevel(nil, LevelAccounting))
+			d.changePolicy(buildChange(kv.ChangeGrantWrite, 3, "job/"), buildChange(kv.ChangeGrantWrite, 1, "job/1/"),
+				buildChange(kv.ChangeGrantWrite, 1, "job/2/"), buildChange(kv.ChangeGrantWrite, 2, "job/3/"))
+			for size, index := uint32(16<<10), 0; size > 1; index++ {
+				if d.sendArrivalSet(fmt.Sprint("job/1/", index), size, buildArrivalSet(1, 1, 0)).Err != nil {
+					size /= 2
+				}
+			}
+			d.Machine = restoreState(t, d.State())
+			requireEqual(t, "refusal of the user's other job", kv.CodeOf(d.sendArrivalSet("job/2/ready", 2, buildArrivalSet(1, 1, 0)).Err), kv.CodeOverloaded)
+			for _, barrierName := range []string{"job/3/ready", "ungranted"} {
+				d.sendArrivalSet(barrierName, 2, buildArrivalSet(1, 1, 0))
+				requireEqual(t, "outcome of "+barrierName, d.sendArrivalSet(barrierName, 2, buildArrivalSet(2, 1, 1)).Reply.Outcome, wire.BarrierReleased)
+			}
+			d.commitOperations(buildPrefixDeletion("job/"))
+			requireEqual(t, "count of owners after the deletion", len(d.barriers.usages), 0)
+		})
+	}
+}
+
+func TestCheckpointRecordsOfLargeBarriersAreBounded(t *testing.T) {
+	d, ranks := newDriverAtLevel(LevelAccounting), make([]uint32, 2*maxChunkCallers+1)
+	for index := range ranks {
+		ranks[index] = uint32(index)
+	}
+	requireEqual(t, "outcome", d.sendArrivalSet("ended", uint32(len(ranks)), buildArrivalSet(1, 1, ranks...)).Reply.Outcome, wire.BarrierReleased)
+	requireEqual(t, "IsPending", d.sendArrivalSet("open", kv.MaxBarrierSize, buildArrivalSet(1, 1, ranks...)).IsPending, true)
+	for _, record := range exportRecords(t, d.State()) {
+		if limitBytes := maxChunkCallers*9 + 128; len(record) > limitBytes {
+			t.Errorf("a record of kind %d has %d bytes, expected at most %d", record[0], len(record), limitBytes)
+		}
+	}
+	restoreState(t, d.State())
+}

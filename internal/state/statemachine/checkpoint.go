@@ -1,0 +1,228 @@
+package statemachine
+
+import (
+	"errors"
+	"fmt"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// The version of the exported records is one above the feature level, so a build refuses what it could not apply.
+const (
+	oldestFormat = uint64(LevelInitial) + 1
+	newestFormat = uint64(NewestLevel) + 1
+)
+
+// ErrNewerFormat reports a checkpoint or a log that needs a later build.
+var ErrNewerFormat = errors.New("replicated state has a newer format")
+
+// The first byte of an exported record. The values are part of the disk format.
+const (
+	recordHeader byte = iota + 1
+	recordSegment
+	recordOutcome
+	recordRound
+	recordNode
+	recordLease
+	recordAttachment
+	recordPolicy
+	recordDeletions
+	recordStaged
+	recordArrivalSet
+	recordCallers
+	recordCallerChunk
+	recordJobs
+)
+
+// header is the first record. format is its first field in every version.
+type header struct {
+	format  uint64
+	summary summary
+	digest  Digest
+}
+
+// Code implements wire.Layout.
+func (h *header) Code(c *wire.Codec) {
+	c.Uint64(&h.format)
+	h.summary.Code(c)
+	c.Array(h.digest[:])
+	if h.format > oldestFormat {
+		h.summary.extension.Code(c)
+	}
+	if h.format > uint64(LevelIsolation) {
+		c.Uint64(&h.summary.isolationChecksum)
+	}
+	if h.format > uint64(LevelAccounting) {
+		c.Int64((*int64)(&h.summary.confirmationDeadline))
+		c.Uint64(&h.summary.jobsChecksum)
+		wire.Uint(c, &h.summary.startedStore)
+	}
+	if h.format > uint64(LevelCapacity) {
+		h.summary.memoryLimit.Code(c)
+	}
+	if h.format > uint64(LevelProvenance) {
+		c.OptionalLogTime(&h.summary.omittedTime)
+	}
+}
+
+// Export calls visit with records that an Importer turns into an equal machine,
+// and stops at its first error. A record is valid only during the call.
+func (s *State) Export(visit func(record []byte) error) error {
+	if err := s.ExportHead(visit); err != nil {
+		return err
+	}
+	return ExportTree(s.Tree, visit)
+}
+
+// ExportHead visits the first records of Export: those of all state but the tree.
+func (s *State) ExportHead(visit func(record []byte) error) error {
+	var (
+		codec  wire.Codec
+		buffer []byte
+		err    error
+	)
+	emitRecord := func(kind byte, value wire.Layout) {
+		if err == nil {
+			buffer = codec.Append(append(buffer[:0], kind), value)
+			err = visit(buffer)
+		}
+	}
+	emitRecord(recordHeader, &header{format: uint64(s.Level) + 1, summary: s.buildSummary(), digest: s.Digest})
+	if s.Level >= LevelAdministration {
+		emitRecord(recordPolicy, wire.NewPolicy(s.Policy))
+	}
+	if s.Level >= LevelIsolation {
+		emitRecord(recordDeletions, &s.deletions)
+		emitRecord(recordStaged, s.staged.buildRecord())
+	}
+	if s.Level >= LevelAccounting {
+		emitRecord(recordJobs, &s.commits.jobs)
+	}
+	for index := range s.commits.sealed {
+		emitRecord(recordSegment, &s.commits.sealed[index])
+	}
+	emitRecord(recordSegment, &s.commits.active)
+	s.barriers.exportRecords(s.Level, emitRecord)
+	s.leases.exportRecords(emitRecord)
+	return err
+}
+
+// ExportTree visits the records of Export that follow the head, for a State's tree or for one part of its Split.
+func ExportTree(exported tree.Tree, visit func(record []byte) error) error {
+	var buffer []byte
+	return exported.Export(func(node []byte) error {
+		buffer = append(append(buffer[:0], recordNode), node...)
+		return visit(buffer)
+	})
+}
+
+// Importer rebuilds a machine from the records of State.Export. It must not be
+// used after an error or after Finish.
+type Importer struct {
+	codec  wire.Codec
+	header header
+	// machine and nodes are nil until the header is added.
+	machine *Machine
+	nodes   *tree.Importer
+	// leadingCallers holds the callerChunk records that the next record completes.
+	leadingCallers []wire.Caller
+}
+
+// NewImporter returns an Importer that has no records.
+func NewImporter() *Importer { return &Importer{} }
+
+// Add adds the next record. It does not retain record.
+func (i *Importer) Add(record []byte) error {
+	if len(record) == 0 {
+		return errors.New("checkpoint record is empty")
+	}
+	if err := i.addRecord(record[0], record[1:]); err != nil {
+		return fmt.Errorf("checkpoint record of kind %d: %w", record[0], err)
+	}
+	return nil
+}
+
+func (i *Importer) addRecord(kind byte, body []byte) error {
+	if (kind == recordHeader) != (i.machine == nil) {
+		return errors.New("expected exactly one header, as the first record")
+	}
+	switch kind {
+	case recordHeader:
+		return i.addHeader(body)
+	case recordSegment:
+		var decoded segment
+		if err := i.codec.Parse(body, &decoded); err != nil {
+			return err
+		}
+		return i.machine.commits.importSegment(&decoded)
+	case recordCallerChunk:
+		var decoded callerChunk
+		err := i.codec.Parse(body, &decoded)
+		i.leadingCallers = append(i.leadingCallers, decoded...)
+		return err
+	case recordOutcome, recordRound, recordArrivalSet, recordCallers:
+		leadingCallers := i.leadingCallers
+		i.leadingCallers = nil
+		return i.machine.barriers.importRecord(&i.codec, kind, body, leadingCallers)
+	case recordLease, recordAttachment:
+		return i.machine.leases.importRecord(&i.codec, kind, body)
+	case recordPolicy:
+		var decoded wire.Policy
+		err := i.codec.Parse(body, &decoded)
+		i.machine.setPolicy(kv.NewPolicy(decoded.Version, decoded.Grants, decoded.Quotas))
+		return err
+	case recordDeletions:
+		return i.machine.deletions.importLog(&i.codec, body)
+	case recordJobs:
+		return i.machine.commits.jobs.importRecord(&i.codec, body)
+	case recordStaged:
+		return i.machine.staged.importRecord(&i.codec, body)
+	case recordNode:
+		return i.nodes.Add(body)
+	default:
+		return errors.New("unknown kind")
+	}
+}
+
+func (i *Importer) addHeader(body []byte) error {
+	if format, _, _ := splitUvarint(body); format < oldestFormat {
+		return fmt.Errorf("format is %d, and this build reads formats %d to %d", format, oldestFormat, newestFormat)
+	} else if err := checkLevel(format - 1); err != nil {
+		return err
+	}
+	if err := i.codec.Parse(body, &i.header); err != nil {
+		return err
+	}
+	scalars := &i.header.summary
+	m := New(scalars.store, scalars.seed, scalars.limits)
+	m.index, m.version, m.logTime = scalars.index, scalars.version, scalars.logTime
+	m.leases.extendedAt, m.level = scalars.leasesExtendedAt, FeatureLevel(i.header.format-1)
+	m.commits.horizon = scalars.commitHorizon
+	m.barriers.horizon, m.barriers.sequence = scalars.roundHorizon, scalars.roundHorizon
+	m.barriers.confirmationDeadline, m.startedStore = scalars.confirmationDeadline, scalars.startedStore
+	m.barriers.omittedTime, m.keys.memoryLimit = scalars.omittedTime, kv.MemoryLimit(scalars.memoryLimit)
+	i.machine, i.nodes = m, tree.NewImporter(scalars.seed)
+	return nil
+}
+
+// Finish returns the machine, after it has checked the root and the other records
+// against the header. The machine's first Update is a reset.
+func (i *Importer) Finish() (*Machine, error) {
+	if i.machine == nil {
+		return nil, errors.New("checkpoint has no records")
+	}
+	rebuilt, err := i.nodes.Finish()
+	if err != nil {
+		return nil, fmt.Errorf("checkpoint tree: %w", err)
+	}
+	if rebuilt.Root() != i.header.summary.root {
+		return nil, fmt.Errorf("checkpoint root is %x, expected %x", rebuilt.Root(), i.header.summary.root)
+	}
+	i.machine.start(rebuilt)
+	if state := i.machine.State(); state.buildSummary() != i.header.summary || state.Digest != i.header.digest {
+		return nil, errors.New("checkpoint records do not match the digest in its header")
+	}
+	return i.machine, nil
+}

@@ -1,0 +1,291 @@
+package statemachine
+
+import (
+	"hash/maphash"
+	"math/bits"
+	"slices"
+	"sort"
+	"unsafe"
+
+	"github.com/zeebo/xxh3"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/prefetch"
+)
+
+// A segment is sealed at these sizes, or at an eighth of the table's limits if that is less.
+const (
+	maxSegmentRecords = 4096
+	maxSegmentBytes   = 256 << 10
+	minSegmentCount   = 8
+)
+
+// Growth rebuilds the index on the apply path, at a page fault for each record. So the
+// index takes its final size after maxRebuiltRecords, and only a small store has a small one.
+const (
+	minIndexSize      = 64
+	maxRebuiltRecords = 2048
+)
+
+// maxPrefetchedChains keeps the prefetched part of the index within a processor's first cache and its TLB.
+const maxPrefetchedChains = 32
+
+// batchPrefetchBytes is how far prefetchChains loads a batch ahead of its parsing. Another core wrote it.
+const batchPrefetchBytes = 2 << 10
+
+type commitRecord struct {
+	id    wire.CommitID
+	reply wire.CommitReply
+	// user is the wire.CommitBody.User of the first attempt.
+	user uint32
+	// bodyHash is that of hashCommitBody, or zero below LevelAccounting.
+	bodyHash uint64
+}
+
+// matchesAttempt reports whether attempt repeats the recorded commit. A broker that the client's user owns forwards an attempt
+// without a user, so user 0 matches every user, but only with the same body. Two restricted users never match.
+func (r *commitRecord) matchesAttempt(attempt *commitRecord) bool {
+	isSameBody := r.bodyHash == attempt.bodyHash || r.bodyHash == 0
+	return r.id == attempt.id && (r.user == attempt.user || (r.user == 0 || attempt.user == 0) && isSameBody)
+}
+
+// Code implements wire.Layout.
+func (r *commitRecord) Code(c *wire.Codec) {
+	c.Array(r.id.Client[:])
+	c.Uint64(&r.id.Sequence)
+	r.reply.Code(c)
+	if c.HasTrailer(r.user != 0 || r.bodyHash != 0) {
+		wire.Uint(c, &r.user)
+	}
+	if c.HasTrailer(r.bodyHash != 0) {
+		c.Uint64(&r.bodyHash)
+	}
+}
+
+// segment holds consecutive records, each preceded by its size. data only grows,
+// so a copy of a segment is immutable.
+type segment struct {
+	data []byte
+	// lastIndex is the log index of the last record.
+	lastIndex uint64
+	// firstNumber is the number of the first record. Numbers are local to a process.
+	firstNumber uint64
+	count       uint64
+	recordsHash uint64
+}
+
+// Code implements wire.Layout, for the fields that cannot be derived.
+func (s *segment) Code(c *wire.Codec) {
+	c.Uint64(&s.lastIndex)
+	c.Bytes(&s.data)
+}
+
+func (s *segment) computeChecksum() uint64 { return hashNumbers(s.recordsHash, s.lastIndex) }
+
+// commitLog is the replicated part of a commitTable. A copy is immutable: sealed
+// is appended to or replaced, and its elements never change.
+type commitLog struct {
+	sealed []segment
+	active segment
+	// horizon is the log index of the last evicted record.
+	horizon uint64
+	// sealedChecksum is the sum of the sealed segments' checksums.
+	sealedChecksum uint64
+	// jobs orders the policy changes that have a record.
+	jobs jobLog
+}
+
+// commitTable records the outcome of each commit, and evicts whole segments in log order.
+//
+// Invariant: every commit decided at a log index above horizon has a record.
+//
+// The index is a chained hash table whose chains run from newer records to older
+// ones. A lookup stops at the first evicted record, so eviction never touches the
+// index. Neither the records nor the index hold pointers.
+type commitTable struct {
+	commitLog
+	limits     Limits
+	totalBytes uint64
+	// The records numbered in [firstNumber, nextNumber) are present. Number 0 is never used.
+	firstNumber, nextNumber uint64
+
+	seed maphash.Seed
+	// heads maps a hash to the number of its newest record, and links is a ring by
+	// record number. Their common length is a power of two, at least the record count.
+	heads []uint64
+	links []link
+
+	codec   wire.Codec
+	record  commitRecord
+	encoded []byte
+	cursors []uint64 // reused by prefetchChains
+}
+
+type link struct {
+	previousNumber uint64
+	hash           uint32
+	offset         uint32
+}
+
+func newCommitTable(limits Limits) commitTable {
+	return commitTable{
+		commitLog: commitLog{active: segment{firstNumber: 1}},
+		limits:    limits, firstNumber: 1, nextNumber: 1, seed: maphash.MakeSeed(),
+		heads: make([]uint64, minIndexSize), links: make([]link, minIndexSize),
+	}
+}
+
+func (t *commitTable) hashID(id wire.CommitID) uint32 { return uint32(maphash.Comparable(t.seed, id)) }
+
+// findReply returns the reply of the newest record that matches attempt.
+func (t *commitTable) findReply(attempt *commitRecord) (wire.CommitReply, bool) {
+	hash, mask := t.hashID(attempt.id), uint64(len(t.heads)-1)
+	for number := t.heads[uint64(hash)&mask]; number >= t.firstNumber; number = t.links[number&mask].previousNumber {
+		if candidate := t.links[number&mask]; candidate.hash == hash {
+			if record := t.readRecord(number, candidate.offset); record.matchesAttempt(attempt) {
+				return record.reply, true
+			}
+		}
+	}
+	return wire.CommitReply{}, false
+}
+
+// prefetchChains reads the parts of the index that the first maxPrefetchedChains commits in batch will need. Each pass advances
+// all chains by one link, so that their cache misses overlap. It has no other effect.
+func (t *commitTable) prefetchChains(batch []byte) {
+	cursors, mask := t.cursors[:0], uint64(len(t.heads)-1)
+	for next, rest, ok := splitCommand(batch); ok && len(cursors) < maxPrefetchedChains; next, rest, ok = splitCommand(rest) {
+		prefetch.Range(unsafe.SliceData(next.body), batchPrefetchBytes, min(len(next.body), batchPrefetchBytes))
+		// A wire.CommitBody starts with its ID.
+		var id wire.CommitID
+		if next.kind == commandCommit {
+			id.Sequence, _, _ = splitUvarint(next.body[copy(id.Client[:], next.body):])
+			cursors = append(cursors, uint64(t.hashID(id)))
+		}
+	}
+	t.cursors = cursors
+	for index, hash := range cursors {
+		cursors[index] = t.heads[hash&mask]
+	}
+	for len(cursors) > 0 {
+		cursors = slices.DeleteFunc(cursors, func(number uint64) bool { return number < t.firstNumber })
+		for index, number := range cursors {
+			cursors[index] = t.links[number&mask].previousNumber
+		}
+	}
+}
+
+func (t *commitTable) readRecord(number uint64, offset uint32) *commitRecord {
+	holder := &t.active
+	if number < holder.firstNumber {
+		holder = &t.sealed[sort.Search(len(t.sealed), func(i int) bool { return t.sealed[i].firstNumber > number })-1]
+	}
+	encoded, _, _ := splitSized(holder.data[offset:])
+	record := new(commitRecord)
+	if err := t.codec.Parse(encoded, record); err != nil {
+		panic("statemachine: a deduplication record changed in memory")
+	}
+	return record
+}
+
+// recordReply records the outcome of the commit that was decided at logIndex.
+func (t *commitTable) recordReply(record commitRecord, logIndex uint64) {
+	if t.active.count > min(maxSegmentRecords-1, t.limits.CommitRecordCount/minSegmentCount) ||
+		uint64(len(t.active.data)) > min(maxSegmentBytes, t.limits.CommitRecordBytes/minSegmentCount) {
+		t.sealSegment()
+	}
+	t.record = record
+	t.encoded = t.codec.Append(t.encoded[:0], &t.record)
+	for len(t.sealed) > 0 && (t.nextNumber-t.firstNumber >= t.limits.CommitRecordCount ||
+		t.totalBytes+uint64(len(t.encoded)) > t.limits.CommitRecordBytes) {
+		t.evictSegment()
+	}
+	t.appendRecord(record.id, t.encoded)
+	t.active.lastIndex = logIndex
+}
+
+func (t *commitTable) appendRecord(id wire.CommitID, encoded []byte) {
+	if t.nextNumber-t.firstNumber == uint64(len(t.links)) {
+		t.growIndex()
+	}
+	offset := len(t.active.data)
+	t.insertLink(t.nextNumber, link{hash: t.hashID(id), offset: uint32(offset)})
+	t.nextNumber++
+	t.active.data = appendSized(t.active.data, encoded)
+	t.active.count++
+	t.active.recordsHash = xxh3.HashSeed(encoded, t.active.recordsHash)
+	t.totalBytes += uint64(len(t.active.data) - offset)
+}
+
+func (t *commitTable) insertLink(number uint64, inserted link) {
+	mask := uint64(len(t.heads) - 1)
+	head := &t.heads[uint64(inserted.hash)&mask]
+	inserted.previousNumber, *head = *head, number
+	t.links[number&mask] = inserted
+}
+
+func (t *commitTable) growIndex() {
+	old := t.links
+	recordCount := t.limits.CommitRecordCount
+	if len(old) < maxRebuiltRecords {
+		recordCount = min(recordCount, maxRebuiltRecords)
+	}
+	size := max(2*len(old), 1<<bits.Len64(recordCount-1))
+	t.heads, t.links = make([]uint64, size), make([]link, size)
+	for number := t.firstNumber; number < t.nextNumber; number++ {
+		t.insertLink(number, old[number&uint64(len(old)-1)])
+	}
+}
+
+func (t *commitTable) sealSegment() {
+	t.sealed = append(t.sealed, t.active)
+	t.sealedChecksum += t.active.computeChecksum()
+	size := min(len(t.active.data), maxSegmentBytes)
+	t.active = segment{firstNumber: t.nextNumber, data: make([]byte, 0, size+size/16)}
+}
+
+func (t *commitTable) evictSegment() {
+	oldest := t.sealed[0]
+	// Reslicing would keep the evicted data reachable.
+	t.sealed = slices.Clone(t.sealed[1:])
+	t.sealedChecksum -= oldest.computeChecksum()
+	t.totalBytes -= uint64(len(oldest.data))
+	t.firstNumber += oldest.count
+	t.horizon = oldest.lastIndex
+}
+
+// commitAuthor describes a successful commit.
+type commitAuthor struct {
+	version uint64
+	user    uint32
+}
+
+// listAuthors returns the recorded commits that succeeded, in order of version.
+func (t *commitTable) listAuthors() (authors []commitAuthor) {
+	for number := t.firstNumber; number < t.nextNumber; number++ {
+		record := t.readRecord(number, t.links[number&uint64(len(t.links)-1)].offset)
+		if record.reply.Result == kv.CodeOK {
+			authors = append(authors, commitAuthor{record.reply.Version, record.user})
+		}
+	}
+	return authors
+}
+
+// importSegment makes an exported segment the active one.
+func (t *commitTable) importSegment(imported *segment) error {
+	if t.active.count > 0 {
+		t.sealSegment()
+	}
+	for rest := imported.data; len(rest) > 0; {
+		var encoded []byte
+		encoded, rest, _ = splitSized(rest)
+		t.record = commitRecord{}
+		if err := t.codec.Parse(encoded, &t.record); err != nil {
+			return err
+		}
+		t.appendRecord(t.record.id, encoded)
+	}
+	t.active.lastIndex = imported.lastIndex
+	return nil
+}

@@ -1,0 +1,57 @@
+package statemachine
+
+import (
+	"cmp"
+
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// Limits bounds the replicated state, and is itself replicated. A zero field
+// selects the default.
+type Limits struct {
+	// QuotaBytes bounds the keys and values. Past it, a commit that grows them is refused.
+	QuotaBytes uint64
+	// CommitRecordCount and CommitRecordBytes bound the deduplication records.
+	// Past either, the oldest are evicted.
+	CommitRecordCount, CommitRecordBytes uint64
+	// OpenRoundCount and OpenRoundBytes bound the open barrier rounds, by the rules of hasCapacity. Past either,
+	// an arrival that would open one is refused with a retryable error.
+	OpenRoundCount, OpenRoundBytes uint64
+	// OutcomeCount and OutcomeBytes bound the outcomes of barrier rounds. Past
+	// either, the oldest are evicted.
+	OutcomeCount, OutcomeBytes uint64
+	// LeaseCount bounds the leases, and LeasedKeyBytes the records of the keys that have
+	// a lease or a TTL. Past either, a commit that adds one is refused.
+	LeaseCount, LeasedKeyBytes uint64
+}
+
+// DefaultLimits returns the limits of a new store. At 40,000 commits a second,
+// they deduplicate a commit for 52 seconds.
+func DefaultLimits() Limits { return Limits{}.fillDefaults() }
+
+func (l Limits) fillDefaults() Limits {
+	return Limits{
+		QuotaBytes:        cmp.Or(l.QuotaBytes, 16<<30),
+		CommitRecordCount: cmp.Or(l.CommitRecordCount, 1<<21),
+		CommitRecordBytes: cmp.Or(l.CommitRecordBytes, 128<<20),
+		OpenRoundCount:    cmp.Or(l.OpenRoundCount, 1<<17),
+		OpenRoundBytes:    cmp.Or(l.OpenRoundBytes, 64<<20),
+		OutcomeCount:      cmp.Or(l.OutcomeCount, 1<<18),
+		OutcomeBytes:      cmp.Or(l.OutcomeBytes, 64<<20),
+		LeaseCount:        cmp.Or(l.LeaseCount, 1<<20),
+		LeasedKeyBytes:    cmp.Or(l.LeasedKeyBytes, 512<<20),
+	}
+}
+
+// Code implements wire.Layout.
+func (l *Limits) Code(c *wire.Codec) {
+	c.Uint64(&l.QuotaBytes)
+	c.Uint64(&l.CommitRecordCount)
+	c.Uint64(&l.CommitRecordBytes)
+	c.Uint64(&l.OpenRoundCount)
+	c.Uint64(&l.OpenRoundBytes)
+	c.Uint64(&l.OutcomeCount)
+	c.Uint64(&l.OutcomeBytes)
+	c.Uint64(&l.LeaseCount)
+	c.Uint64(&l.LeasedKeyBytes)
+}

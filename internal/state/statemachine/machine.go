@@ -1,0 +1,250 @@
+// Package statemachine turns the Raft log into numbered snapshots: transactions,
+// deduplication, barriers and leases. It performs no I/O and reads no clock.
+//
+// Each successful commit, completed barrier round, expiry and policy change takes the next version.
+// Failed commits, duplicates and renewals take none.
+package statemachine
+
+import (
+	"fmt"
+	"math"
+	"slices"
+	"sync/atomic"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/mutation"
+)
+
+// maxLogTime is where log time saturates, so that no deadline overflows.
+const maxLogTime = math.MaxInt64 / 2
+
+// Machine is the replicated state machine.
+//
+// Invariant: replies, events and state depend only on the entries applied, never
+// on where Publish was called, because members batch differently.
+//
+// One goroutine at a time owns it. State and DescribeBarrier are safe from any
+// goroutine, because they read only the immutable published State.
+type Machine struct {
+	store    kv.StoreID
+	limits   Limits
+	index    uint64
+	version  uint64
+	logTime  time.Duration
+	keys     keyspace
+	commits  commitTable
+	barriers barrierTable
+	leases   leaseTable
+
+	deletions deletionTable
+	staged    stagedBatch
+
+	level          FeatureLevel
+	levelIndex     uint64
+	startedStore   kv.StoreID
+	policy         *kv.Policy
+	policyChecksum uint64
+	rulesChecksum  uint64 // the sum over the grants and quotas of policy
+	err            error
+
+	pending   *Update
+	published atomic.Pointer[State]
+
+	// Reused for each command.
+	codec       wire.Codec
+	body        wire.CommitBody
+	arrive      wire.Arrive
+	arrivalSets wire.ArrivalSets
+	writeSet    writeSet
+}
+
+// New returns an empty store at index 0, version 0 and LevelInitial. seed selects the tree's node boundaries.
+func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
+	limits = limits.fillDefaults()
+	m := &Machine{store: store, limits: limits, commits: newCommitTable(limits), barriers: newBarrierTable(limits)}
+	m.leases, m.level, m.policy = newLeaseTable(), LevelInitial, &kv.Policy{}
+	m.setPolicy(m.policy)
+	m.start(tree.New(seed))
+	return m
+}
+
+func (m *Machine) start(base tree.Tree) {
+	m.keys = keyspace{editor: base.Edit(), quotaBytes: m.limits.QuotaBytes, memoryLimit: m.keys.memoryLimit}
+	m.keys.ledger = quotaLedger{policy: m.policy, usages: map[string]*quotaUsage{}}
+	m.pending = &Update{PreviousVersion: m.version, IsReset: true}
+	m.publishState(m.captureState(), base)
+}
+
+// Apply applies the Raft entry at index. It retains data, which must not change.
+// Empty data is the first entry of a new leader, and extends every lease. Malformed
+// data is skipped from the first command that cannot be delimited.
+func (m *Machine) Apply(index uint64, data []byte) {
+	if m.err != nil {
+		return
+	}
+	m.index = index
+	if len(data) == 0 {
+		m.leases.extendedAt = m.logTime
+		m.staged = stagedBatch{}
+		m.requireArrivalSetConfirmations()
+		m.startConfirmationPeriod(wire.MaxArrivalSetTTL)
+	}
+	if len(data) > 0 && data[0] > entryFormat {
+		m.err = fmt.Errorf("%w: log entry %d has format %d, and this build reads format %d", ErrNewerFormat, index, data[0], entryFormat)
+	}
+	elapsed, batch, ok := splitEntry(data)
+	if !ok {
+		return
+	}
+	m.pending.entryBytes += uint64(len(data))
+	m.logTime += time.Duration(min(elapsed, uint64(maxLogTime-m.logTime)))
+	m.expireRounds()
+	m.expireLeases()
+	m.leases.sweepDetached(sweptKeysPerEntry)
+	m.applyCommands(batch)
+}
+
+func (m *Machine) applyCommands(batch []byte) {
+	for commitCount := 0; m.err == nil; {
+		next, rest, ok := splitCommand(batch)
+		if !ok {
+			return
+		}
+		if next.kind == commandCommit {
+			if commitCount%maxPrefetchedChains == 0 {
+				m.commits.prefetchChains(batch)
+			}
+			commitCount++
+		}
+		batch = rest
+		switch next.kind {
+		case commandCommit:
+			reply := m.applyCommit(next.body)
+			reply.LogIndex = m.index
+			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: reply})
+		case commandFragment:
+			m.applyFragment(next.body)
+		case commandLevel:
+			m.applyLevel(next.body)
+		case commandStart:
+			m.applyStart(next.body)
+		case commandPolicy:
+			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyPolicyChanges(next.body)})
+		case commandIdentifiedPolicy:
+			m.pending.Commits = append(m.pending.Commits, CommitEvent{Tag: next.tag, Reply: m.applyIdentifiedChanges(next.body)})
+		case commandMemoryLimit:
+			m.applyMemoryLimit(next.body)
+		case commandPause:
+			m.applyPause(next.body)
+		case commandRenewal:
+			m.applyRenewal(next.tag, next.body)
+		case commandArrival, commandArrivalSets:
+			if event := m.applyArrival(next); next.tag != 0 {
+				event.Tag = next.tag
+				m.pending.Barriers = append(m.pending.Barriers, event)
+			}
+		}
+	}
+}
+
+// applyCommit decides an attempt. The first attempt's outcome is recorded, failures
+// included, so that a later attempt cannot succeed after a client saw a refusal.
+func (m *Machine) applyCommit(body []byte) wire.CommitReply {
+	if err := m.parseCommit(body); err != nil {
+		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument, "commit body of %d bytes: %v", len(body), err))
+	}
+	attempt := commitRecord{id: m.body.ID, user: m.body.User, bodyHash: m.hashCommitBody(body, m.body.User)}
+	if reply, ok := m.commits.findReply(&attempt); ok && !mutation.Enabled(mutation.SkipDeduplication) {
+		return reply
+	}
+	if m.body.RecentIndex < m.commits.horizon {
+		return m.buildRefusal(kv.Errorf(kv.CodeOutcomeUnknown,
+			"the commit's recent log index %d is below the deduplication horizon %d", m.body.RecentIndex, m.commits.horizon))
+	}
+	attempt.reply = m.executeCommit(body)
+	m.commits.recordReply(attempt, m.index)
+	return attempt.reply
+}
+
+func (m *Machine) executeCommit(body []byte) wire.CommitReply {
+	// The horizon only protects a commit whose record is newer than its RecentIndex.
+	if m.body.RecentIndex >= m.index {
+		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument,
+			"the commit's recent log index %d is not below its own log index %d", m.body.RecentIndex, m.index))
+	}
+	return m.executeTxn(m.body.User, &m.body.Txn, body)
+}
+
+func (m *Machine) buildRefusal(err error) wire.CommitReply {
+	cause := wire.NewError(err).Cause
+	return wire.CommitReply{Result: cause.Code, Message: cause.Message, Version: m.version}
+}
+
+// GetPendingCommits returns the Commits of the next Update so far. They are final and immutable: Publish
+// cannot fail, and changes no outcome.
+func (m *Machine) GetPendingCommits() []CommitEvent { return slices.Clip(m.pending.Commits) }
+
+// Publish hashes the tree once for all entries since the last call, and returns their effect.
+func (m *Machine) Publish() *Update { return m.StartPublish()() }
+
+// StartPublish is the part of Publish that needs the machine. It takes constant time if the previous
+// finish has returned. finish builds the tree, and may run on any goroutine while further entries are applied.
+func (m *Machine) StartPublish() (finish func() *Update) {
+	update, state := m.pending, m.captureState()
+	m.addRoundDeadline(update)
+	m.addLeaseDeadline(update)
+	// Consecutive batches have similar sizes, so this avoids most regrowth.
+	m.pending = &Update{
+		PreviousVersion: m.version,
+		Keys:            make([]string, 0, len(update.Keys)*5/4),
+		Commits:         make([]CommitEvent, 0, len(update.Commits)*5/4),
+		writes:          make([]appliedCommit, 0, len(update.writes)),
+	}
+	build := m.keys.editor.Seal(func(built tree.Tree, replaced tree.Replacement) {
+		m.publishState(state, built)
+		update.Snapshot, update.replaced = state.Snapshot, replaced
+	})
+	return func() *Update {
+		build()
+		return update
+	}
+}
+
+// SkipPublish is Publish for a replay, which needs no Update. It builds the tree in the
+// background while further entries are applied, and State advances when that ends.
+// The next Update is a reset. SetStoreID must not be called before the next Publish.
+func (m *Machine) SkipPublish() {
+	// A State that stayed behind would retain every node that the replay replaces.
+	go m.StartPublish()()
+	m.pending.IsReset = true
+}
+
+// State returns all replicated state as of the last Publish, or as of creation.
+func (m *Machine) State() *State { return m.published.Load() }
+
+// SetStoreID starts a new history after a forced recovery or a restore. State
+// has the new ID at once, and the next Update is a reset.
+func (m *Machine) SetStoreID(store kv.StoreID) {
+	if store == m.store {
+		return
+	}
+	m.store, m.pending.IsReset = store, true
+	state := *m.State()
+	state.Store = store
+	m.publishState(&state, state.Tree)
+}
+
+// DescribeBarrier returns the wire.Arrive.Round for a call that starts now and,
+// if listMissing, the ranks that the open round of name lacks.
+func (m *Machine) DescribeBarrier(name string, listMissing bool) (round uint64, missing wire.Missing) {
+	barriers := &m.State().barriers
+	if listMissing {
+		if open, ok := barriers.findRound(name); ok {
+			missing = open.listMissing()
+		}
+	}
+	return barriers.chooseRound(name), missing
+}

@@ -1,0 +1,155 @@
+package statemachine
+
+import (
+	"crypto/sha256"
+	"encoding/binary"
+	"time"
+
+	"github.com/zeebo/xxh3"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// State is all replicated state after one Raft entry. It is immutable, and shares
+// its memory with the machine.
+type State struct {
+	Snapshot
+	Limits Limits
+	// LevelIndex is the log index that raised the feature level, or zero if that precedes the import. It is not replicated.
+	LevelIndex uint64
+
+	logTime        time.Duration
+	commits        commitLog
+	barriers       barrierState
+	leases         leaseState
+	deletions      deletionLog
+	staged         stagedBatch
+	policyChecksum uint64
+	memoryLimit    kv.MemoryLimit
+	leaseBytes     uint64
+}
+
+// captureState returns a State that lacks its tree. publishState completes it.
+func (m *Machine) captureState() *State {
+	return &State{
+		Snapshot: Snapshot{
+			Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.policy,
+			StagedBytes: m.staged.size, startedStore: m.startedStore, BarrierTime: m.getBarrierTime(),
+		},
+		policyChecksum: m.policyChecksum,
+		Limits:         m.limits,
+		LevelIndex:     m.levelIndex,
+		logTime:        m.logTime,
+		commits:        m.commits.commitLog,
+		barriers:       m.barriers.captureState(),
+		leases:         m.leases.captureState(),
+		deletions:      m.deletions.deletionLog,
+		staged:         m.staged,
+		memoryLimit:    m.keys.memoryLimit,
+		leaseBytes:     m.measureLeaseBytes(),
+	}
+}
+
+func (m *Machine) publishState(state *State, content tree.Tree) {
+	state.Tree = content
+	state.Digest = state.computeDigest()
+	m.published.Store(state)
+}
+
+// summary holds the scalars of a State, and a hash of each of its collections.
+type summary struct {
+	store                          kv.StoreID
+	seed, index, version           uint64
+	logTime                        time.Duration
+	limits                         Limits
+	root                           tree.Hash
+	commitHorizon, commitsChecksum uint64
+	roundHorizon, barriersChecksum uint64
+	leasesExtendedAt               time.Duration
+	leasesChecksum                 uint64
+	// isolationChecksum covers the deletions and the staged batch. It follows extension from LevelIsolation on.
+	isolationChecksum uint64
+	// These follow isolationChecksum from LevelAccounting on.
+	confirmationDeadline time.Duration
+	jobsChecksum         uint64
+	startedStore         kv.StoreID
+	// omittedTime follows those unless it is zero, as it is below LevelProvenance.
+	omittedTime time.Duration
+	// memoryLimit precedes omittedTime from LevelCapacity on.
+	memoryLimit memoryLimitRecord
+	// extension is not part of Code, because LevelInitial has none.
+	extension levelSummary
+}
+
+// Code implements wire.Layout.
+func (s *summary) Code(c *wire.Codec) {
+	wire.Uint(c, &s.store)
+	c.Uint64(&s.seed)
+	c.Uint64(&s.index)
+	c.Uint64(&s.version)
+	c.Int64((*int64)(&s.logTime))
+	s.limits.Code(c)
+	c.Array(s.root[:])
+	c.Uint64(&s.commitHorizon)
+	c.Uint64(&s.commitsChecksum)
+	c.Uint64(&s.roundHorizon)
+	c.Uint64(&s.barriersChecksum)
+	c.Int64((*int64)(&s.leasesExtendedAt))
+	c.Uint64(&s.leasesChecksum)
+}
+
+func (s *State) buildSummary() summary {
+	var isolationChecksum, jobsChecksum uint64
+	if s.Level >= LevelAccounting {
+		jobsChecksum = s.commits.jobs.computeChecksum()
+	}
+	if s.Level >= LevelIsolation {
+		isolationChecksum = hashNumbers(s.deletions.horizon, s.deletions.checksum, s.staged.checksum)
+	}
+	return summary{
+		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,
+		logTime: s.logTime, limits: s.Limits, root: s.Tree.Root(),
+		commitHorizon:    s.commits.horizon,
+		commitsChecksum:  hashNumbers(s.commits.sealedChecksum, s.commits.active.computeChecksum()),
+		roundHorizon:     s.barriers.horizon,
+		barriersChecksum: s.barriers.checksum,
+		leasesExtendedAt: s.leases.extendedAt,
+		leasesChecksum:   s.leases.checksum,
+		extension:        s.buildLevelSummary(), isolationChecksum: isolationChecksum,
+		confirmationDeadline: s.barriers.confirmationDeadline, jobsChecksum: jobsChecksum, startedStore: s.startedStore,
+		omittedTime: s.barriers.omittedTime, memoryLimit: memoryLimitRecord(s.memoryLimit),
+	}
+}
+
+func (s *State) computeDigest() Digest {
+	var codec wire.Codec
+	summary := s.buildSummary()
+	encoded := codec.Append(make([]byte, 0, 208), &summary)
+	if s.Level > LevelInitial {
+		encoded = codec.Append(encoded, &summary.extension)
+	}
+	if s.Level >= LevelIsolation {
+		encoded = binary.AppendUvarint(encoded, summary.isolationChecksum)
+	}
+	if s.Level >= LevelAccounting {
+		encoded = binary.AppendUvarint(binary.AppendVarint(encoded, int64(summary.confirmationDeadline)), summary.jobsChecksum)
+		encoded = binary.AppendUvarint(encoded, uint64(summary.startedStore))
+	}
+	if s.Level >= LevelCapacity {
+		encoded = codec.Append(encoded, &summary.memoryLimit)
+	}
+	if summary.omittedTime != 0 {
+		encoded = binary.AppendVarint(encoded, int64(summary.omittedTime))
+	}
+	return sha256.Sum256(encoded)
+}
+
+func hashNumbers(numbers ...uint64) uint64 {
+	encoded := make([]byte, 0, 32)
+	for _, number := range numbers {
+		encoded = binary.LittleEndian.AppendUint64(encoded, number)
+	}
+	return xxh3.Hash(encoded)
+}

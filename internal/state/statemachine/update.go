@@ -1,0 +1,87 @@
+package statemachine
+
+import (
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// Digest summarizes all replicated state. It detects divergence and corruption, not forgery.
+type Digest = [32]byte
+
+// Snapshot is the store after the Raft entry at Index. Every field is a function
+// of the log up to Index, wherever Publish was called.
+type Snapshot struct {
+	Store   kv.StoreID
+	Index   uint64
+	Version uint64
+	// BarrierTime is log time plus the pauses and elections that it omits. It is the clock of wire.Hold.LogTime.
+	BarrierTime time.Duration
+	Tree        tree.Tree
+	Digest      Digest
+	Level       FeatureLevel
+	Policy      *kv.Policy
+	// StagedBytes is the size of the applied fragments of an incomplete batch.
+	StagedBytes int
+
+	// startedStore is the last store that the log has started. It is 0 below LevelAccounting.
+	startedStore kv.StoreID
+}
+
+// Update is the effect of the entries between two calls of Publish. It is immutable.
+type Update struct {
+	Snapshot
+	PreviousVersion uint64
+	// Keys and Prefixes were written or deleted since PreviousVersion. They may repeat, and alias log entries.
+	Keys     []string
+	Prefixes []string
+	// Commits, Barriers and Renewals are in log order.
+	Commits  []CommitEvent
+	Barriers []BarrierEvent
+	Renewals []RenewalEvent
+	// NextDeadline is the log time until a round, lease or key may expire, if HasDeadline.
+	// The leader then proposes an entry, so that log time advances.
+	NextDeadline time.Duration
+	HasDeadline  bool
+	// ExpiredCount counts the deadlines that passed and the keys that they deleted since PreviousVersion.
+	ExpiredCount int
+	// IsReset marks the first update of a new or imported machine, of a new store ID, or
+	// of a store's first version. Events and keys before it may have been skipped.
+	IsReset bool
+
+	writes []appliedCommit
+	// entryBytes is the size of the entries that writes refers to.
+	entryBytes uint64
+	// replaced describes the previous tree's nodes that Tree does not share.
+	replaced tree.Replacement
+}
+
+// CommitEvent is the result of one attempt of a commit.
+type CommitEvent struct {
+	Tag   uint64
+	Reply wire.CommitReply
+}
+
+// BarrierEvent is the result of the arrival with Tag. If Tag is 0, it is the end
+// of the open round of Name, and Reply answers every arrival that is pending in it.
+type BarrierEvent struct {
+	Tag  uint64
+	Name string
+	// IsPending means that the arrival joined the open round, and has no Reply yet.
+	IsPending bool
+	Reply     wire.ArriveReply
+	// Err means that the arrival did not count, and has no Reply. It matches
+	// kv.ErrOverloaded, kv.ErrInvalidArgument or kv.ErrTooLarge.
+	Err error
+}
+
+// appliedCommit is what History needs to repeat a successful commit.
+type appliedCommit struct {
+	version uint64
+	body    []byte
+}
+
+// CountPendingWrites returns the number of keys and prefixes that were written since the last Publish, with repetitions.
+func (m *Machine) CountPendingWrites() int { return len(m.pending.Keys) + len(m.pending.Prefixes) }
