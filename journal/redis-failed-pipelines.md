@@ -78,10 +78,25 @@ One run each, with release 6.4. Release 4.7 gave nearly the same results on the 
 | The same with 200 kB, and an idle event loop between them | 21 | 38 |
 | The same with 200 kB in every iteration of the loop | 39 | **0** |
 
-The last row is inherent: those are the bytes of one long pipeline, which is why 0.8.0 applied writes in the first row. Sending the end line after the proof was rejected without a trial:
+The last row is inherent: those are the bytes of one long pipeline, which is why 0.8.0 applied writes in the first row. For a named client, sending the end line after the proof was rejected without a trial:
 a pipeline that the program issues between the proof and its read of the line is split, and its tail is applied on the next connection.
 
 A stop used to close the connection of a waiting barrier, so that its client would resend. node-redis sent only its unsent commands, and 760 of 1,000 writes passed the barrier. It now gets `TRYAGAIN`, and the stop waits for its queue.
 A crash still does that. Four tasks that keep reading values of 300 kB overflow the withheld replies, and keep that connection's writes refused.
 
-A node-redis that sends no name looks like an ioredis that sends none, and they need opposite treatment. Unnamed clients get the line, because ioredis would otherwise resend refused writes after a crash or an eviction. That remains an open bug.
+## Clients without a name
+
+A node-redis that sends no name looks like an ioredis that sends none. The first must not get the line while it has unsent commands, and the second needs the line, or it resends refused writes after a crash.
+The wrong guess was that these needs are opposite. An unnamed client now gets both: after 16 KiB of input, the first three bytes of its final reply are probes, and the rest follows in one write with the line.
+Three bytes are no complete reply, so after a crash ioredis resends the failed command too. Without memory, the withheld reply shrinks to one refusal and the line.
+
+Telling them apart by the case of their command names was rejected, because `sendCommand` and `call` pass any case.
+
+| Writes applied behind the failure, without a name, one run each | Before | Now |
+|---|---|---|
+| node-redis 6.4 and 4.7: 1,000 of 1 kB, with an idle and a busy event loop | 744 to 968 | 0 |
+| 50,000 of 10 B | 48,129 to 48,924 | 0 |
+| 3 of 2 MB | 1 or 2 | 0 |
+| ioredis 5 and 6.2, in all of these | 0 | 0 |
+
+The objection above still holds for a *new* pipeline that the program issues between the last probe and its read of the line. node-redis splits that one as at any lost connection, which redis.md states.

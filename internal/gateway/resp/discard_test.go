@@ -38,7 +38,7 @@ func openBlockedConnection(t *testing.T) (c *connection, clientDescriptor int, h
 	t.Cleanup(func() { time.Sleep(stallCheckInterval) }) // ends the stall checks
 	g := &Gateway{options: Options{Timeout: inputTestTimeout}, lifetime: t.Context(), memory: newTestPool()}
 	for _, byteCount := range []int{largeReservationBytes, poolBytes/2 - 1} {
-		other, _ := arrivalSetBytes(t, g.memory, byteCount)
+		other, _ := reserveBytes(t, g.memory, byteCount)
 		held = append(held, other)
 	}
 	c = g.newConnection(&socket{descriptor: descriptors[0], notifier: testNotifier}, &user{}, 1)

@@ -26,7 +26,9 @@ func (c *connection) discardIfEvicted() {
 	if !c.isEvicted.Swap(false) {
 		return
 	}
-	if c.output.withheld.reservation.byteCount > 0 {
+	if c.isFinalReplyWithheld() {
+		c.output.withheld.shortenFinalReply()
+	} else if c.output.withheld.reservation.byteCount > 0 {
 		c.output.flushWithheld(requiredProbeCount)
 	}
 	c.transaction.discardContents(errEvicted)

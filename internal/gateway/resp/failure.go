@@ -99,6 +99,8 @@ func (c *connection) mayHaveUnsentCommands() bool {
 // updateState follows a failure, and any later input or command.
 func (c *connection) updateState() {
 	switch {
+	case c.isFinalReplyWithheld():
+		c.restartProbes()
 	case c.state != stateServing || !c.socket.guard.isArmed.Load() || c.isGoRedis():
 	case c.isGuardExact():
 		c.restartProbes()
@@ -122,8 +124,6 @@ func (c *connection) finishInput() {
 		s.mayHaveInput = true // the connection must not park with part of the final reply
 	case c.state == stateEnding:
 		c.sendFinalReply()
-	case c.output.withheld.isActive:
-		c.probeClient()
 	}
 	if c.state == stateEnded {
 		c.finishPending()
@@ -131,7 +131,10 @@ func (c *connection) finishInput() {
 		c.discarded = discardedCommand{}
 		c.input.discardAll()
 	}
-	if !s.mayHaveInput && !c.hasPartialCommand() && !s.guard.isArmed.Load() {
+	if c.output.withheld.isActive {
+		c.probeClient()
+	}
+	if !s.mayHaveInput && !c.hasPartialCommand() && !s.guard.isArmed.Load() && !c.isFinalReplyWithheld() {
 		c.burst = inputBurst{}
 		if !s.guard.isTrackingPipeline() {
 			c.trace.resetPipeline()
@@ -139,20 +142,36 @@ func (c *connection) finishInput() {
 	}
 }
 
-// sendFinalReply writes the output's reply and the end line.
+// sendFinalReply ends the output's reply with the end line, and writes it. A client without a name may be node-redis,
+// which would send its unsent commands on its next connection. So it first has to prove that it has none, by reading probes.
 func (c *connection) sendFinalReply() {
 	var failure reply
 	failure.appendError(c.failure)
 	o := &c.output
 	format := unsolicitedEndLineFormat
-	if c.hasPartialCommand() || c.socket.hasUnreadInput() {
+	needsProbes := c.libraryName == "" && !o.discardsReplies && (c.burst.byteCount >= minInterruptedWriteBytes || c.socket.hasUnreadInput())
+	// The probes must be the start of a valid reply.
+	if (c.hasPartialCommand() || c.socket.hasUnreadInput()) && (!needsProbes || len(o.buffer) > 0) {
 		format = endLineFormat
 	}
 	o.buffer = fmt.Appendf(o.buffer, format, bytes.TrimSpace(failure.buffer[1:]))
-	o.withheld.isActive = false
+	c.state = stateEnded
+	if needsProbes {
+		c.withholdFinalReply()
+	} else {
+		c.writeFinalReply()
+	}
+}
+
+// writeFinalReply ends the output.
+func (c *connection) writeFinalReply() {
+	o := &c.output
+	if c.isFinalReplyWithheld() {
+		o.segments, o.buffer, o.withheld.isActive, o.discardsReplies = nil, nil, false, false
+	}
 	o.isolatesLastSegment.Store(true)
 	o.flush()
-	c.state, o.discardsReplies = stateEnded, true
+	o.discardsReplies = true
 	// A client that is still connected will read the failure, so its next pipeline is a retry and not a resend.
 	if !c.socket.pollHangup() {
 		c.trace.resetPipeline()

@@ -53,7 +53,7 @@ func requireReplies(t *testing.T, c *connection, clientDescriptor int, commands,
 }
 
 func TestFailedPipelineEndsConnection(t *testing.T) {
-	for _, libraryName := range []string{"", "ioredis"} {
+	for _, libraryName := range []string{"ioredis", "Lettuce"} {
 		synctest.Test(t, func(t *testing.T) {
 			c, clientDescriptor := openNamedConnection(t, libraryName)
 			requireReplies(t, c, clientDescriptor, "PING\n"+failingCommand+"SET a 1\nGET a\n"+failingCommand+"PING\n",
@@ -95,7 +95,7 @@ func TestOtherCommandInFlightEndsConnection(t *testing.T) {
 		},
 	} {
 		synctest.Test(t, func(t *testing.T) {
-			c, clientDescriptor := openNamedConnection(t, "")
+			c, clientDescriptor := openNamedConnection(t, "ioredis")
 			run(c, func(text string) { sendText(t, clientDescriptor, text) })
 			serveSocket(c)
 			if output, hasEnded := readOutput(clientDescriptor); !strings.Contains(output, "?reconnect") || !hasEnded {
@@ -112,7 +112,7 @@ func TestFinalReplyIsOneWriteBehindAnyQueue(t *testing.T) {
 			c, clientDescriptor, held := openBlockedConnection(t)
 			held[0].release()
 			held[1].release()
-			c.libraryName = ""
+			c.libraryName = "ioredis"
 			c.output.queuedBytes, c.output.drained = 1, make(chan struct{}) // as if drainQueue had yet to take the queue
 			c.output.tryQueue(net.Buffers{bytes.Repeat([]byte("+"), unreadBytes)})
 			sendText(t, clientDescriptor, strings.Repeat("SET a 1\n", 5000))
@@ -155,7 +155,7 @@ func TestCloseDuringTransactionSendsEndLine(t *testing.T) {
 func TestEndLineHasCRLFOnlyIfItAnswersCommand(t *testing.T) {
 	for incomplete, expected := range map[string]bool{"": false, "SET a": true} {
 		synctest.Test(t, func(t *testing.T) {
-			c, clientDescriptor := openNamedConnection(t, "")
+			c, clientDescriptor := openNamedConnection(t, "ioredis")
 			serveStream(t, c, clientDescriptor, []byte(failingCommand+"PING\n"+incomplete), 1<<20)
 			if output, _ := readOutput(clientDescriptor); strings.HasSuffix(output, "\r\n") != expected || !strings.Contains(output, "?reconnect") {
 				t.Errorf("with the incomplete command %q, output = %q", incomplete, output)

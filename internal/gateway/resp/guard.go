@@ -95,7 +95,7 @@ func (c *connection) updateGuard() {
 	// A close also empties the output, and must not reset the trace before markAbandoned.
 	isSamePipeline = isSamePipeline || c.trace.isSlow() && c.socket.pollHangup()
 	if !isSamePipeline {
-		if guard.isArmed.Swap(false) {
+		if guard.isArmed.Swap(false) && c.state < stateEnding {
 			c.burst = inputBurst{}
 		}
 		c.account.hasCommitted.Store(false)

@@ -37,8 +37,8 @@ func openTestAccount(pool *memoryPool, uid uint32) *account {
 	return pool.openAccount(uid, func() {}, func() {})
 }
 
-// arrivalSetBytes returns a reservation of a new account, which is released if the account is evicted.
-func arrivalSetBytes(t *testing.T, pool *memoryPool, byteCount int) (held *reservation, isEvicted *atomic.Bool) {
+// reserveBytes returns a reservation of a new account, which is released if the account is evicted.
+func reserveBytes(t *testing.T, pool *memoryPool, byteCount int) (held *reservation, isEvicted *atomic.Bool) {
 	held, isEvicted = new(reservation), new(atomic.Bool)
 	evict := func() {
 		if !isEvicted.Swap(true) {
@@ -80,9 +80,9 @@ func TestGrowingAccountsDoNotDeadlockAndStayBounded(t *testing.T) {
 func TestOnlyStalledAccountOverLimitIsEvicted(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
-		idle, isIdleEvicted := arrivalSetBytes(t, pool, 100)
+		idle, isIdleEvicted := reserveBytes(t, pool, 100)
 		idle.account.clientWaitCount.Add(1)
-		large, isLargeEvicted := arrivalSetBytes(t, pool, largeReservationBytes)
+		large, isLargeEvicted := reserveBytes(t, pool, largeReservationBytes)
 		waiter := reservation{account: openTestAccount(pool, 0)}
 		// The overLimitAccount waits for the broker, and not for its client.
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
@@ -102,9 +102,9 @@ func TestOnlyStalledAccountOverLimitIsEvicted(t *testing.T) {
 func TestStalledAccountsLeaveThePoolForSmallCommands(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
-		arrivalSetBytes(t, pool, largeReservationBytes)
+		reserveBytes(t, pool, largeReservationBytes)
 		for range selectPoolLimit(0, false) / maxSmallAccountBytes {
-			held, _ := arrivalSetBytes(t, pool, maxSmallAccountBytes)
+			held, _ := reserveBytes(t, pool, maxSmallAccountBytes)
 			held.account.clientWaitCount.Add(1)
 		}
 		read := reservation{account: openTestAccount(pool, 0), isTransient: true}
@@ -121,10 +121,10 @@ func TestStalledAccountsLeaveThePoolForSmallCommands(t *testing.T) {
 func TestIdleTransactionSurvivesBusyPool(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
-		idle, isIdleEvicted := arrivalSetBytes(t, pool, 100)
+		idle, isIdleEvicted := reserveBytes(t, pool, 100)
 		idle.account.clientWaitCount.Add(1)
-		arrivalSetBytes(t, pool, largeReservationBytes)
-		arrivalSetBytes(t, pool, poolBytes/2-100)
+		reserveBytes(t, pool, largeReservationBytes)
+		reserveBytes(t, pool, poolBytes/2-100)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		waiter := reservation{account: openTestAccount(pool, 0)}
@@ -185,7 +185,7 @@ func TestLargeCommandIsEvictedByLaterOverload(t *testing.T) {
 func TestUsersTakeTurnsOverLimit(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool, grantedUIDs := newTestPool(), make(chan uint32, 3)
-		first, _ := arrivalSetBytes(t, pool, largeReservationBytes)
+		first, _ := reserveBytes(t, pool, largeReservationBytes)
 		for _, uid := range []uint32{0, 0, 1} {
 			go func() {
 				held := reservation{account: openTestAccount(pool, uid)}
@@ -207,7 +207,7 @@ func TestReadsPrecedeNewCommandsWithoutStarvingThem(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		const readCount = 2 * oldestWaiterPeriod
 		pool, grantedIndexes := newTestPool(), make(chan int, 1+readCount)
-		first, _ := arrivalSetBytes(t, pool, largeReservationBytes)
+		first, _ := reserveBytes(t, pool, largeReservationBytes)
 		for index := range 1 + readCount {
 			go func() {
 				held := reservation{account: openTestAccount(pool, 0), isTransient: index > 0}
@@ -231,7 +231,7 @@ func TestOverdueLargeCommandPrecedesLaterReads(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
 		pool.turnCount = 1 // the next turn is not the oldest waiter's
-		first, _ := arrivalSetBytes(t, pool, largeReservationBytes)
+		first, _ := reserveBytes(t, pool, largeReservationBytes)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		var waiters errgroup.Group
@@ -255,13 +255,13 @@ func TestBlockedPipelineIsEvictedOnlyWithoutCommit(t *testing.T) {
 	}{{false, maxSmallAccountBytes}, {true, maxSmallAccountBytes}, {false, callBytes}} {
 		synctest.Test(t, func(t *testing.T) {
 			pool := newTestPool()
-			arrivalSetBytes(t, pool, largeReservationBytes)
-			pipeline, isEvicted := arrivalSetBytes(t, pool, poolBytes/2)
+			reserveBytes(t, pool, largeReservationBytes)
+			pipeline, isEvicted := reserveBytes(t, pool, poolBytes/2)
 			pipeline.account.writerCount.Add(1)
 			pipeline.account.needsQueue.Store(true)
 			pipeline.account.hasCommitted.Store(test.hasCommitted)
 			for range poolBytes / 4 / maxSmallAccountBytes {
-				arrivalSetBytes(t, pool, maxSmallAccountBytes)
+				reserveBytes(t, pool, maxSmallAccountBytes)
 			}
 			ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 			defer cancel()
@@ -277,7 +277,7 @@ func TestBlockedPipelineIsEvictedOnlyWithoutCommit(t *testing.T) {
 func TestProtectedPipelinesLeaveBoundedMemoryForSmallCommands(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
-		arrivalSetBytes(t, pool, largeReservationBytes)
+		reserveBytes(t, pool, largeReservationBytes)
 		ctx, cancel := context.WithTimeout(t.Context(), time.Minute)
 		defer cancel()
 		for range poolBytes / maxSmallAccountBytes {
@@ -308,7 +308,7 @@ func TestProtectedPipelinesLeaveBoundedMemoryForSmallCommands(t *testing.T) {
 func TestCommandWaitsForEvictionOfLargestQueue(t *testing.T) {
 	synctest.Test(t, func(t *testing.T) {
 		pool := newTestPool()
-		queue, isEvicted := arrivalSetBytes(t, pool, maxQueuedBytes+maxReplyBytes)
+		queue, isEvicted := reserveBytes(t, pool, maxQueuedBytes+maxReplyBytes)
 		queue.account.clientWaitCount.Add(1)
 		read := reservation{account: openTestAccount(pool, 0), isTransient: true}
 		if err := read.growTo(t.Context(), budget.MaxSmallCommandBytes+1); err != nil || !isEvicted.Load() {

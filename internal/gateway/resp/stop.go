@@ -65,10 +65,13 @@ func (c *connection) finishWrite() { c.writeMutex.Unlock() }
 
 // endReplies closes the connection after the replies so far. Unlike cancelCommands, it keeps those that are queued.
 func (c *connection) endReplies() {
-	c.output.withheld.isActive = false
 	if c.state == stateRefusing || c.state == stateEnding {
 		c.sendFinalReply()
 	}
+	if c.isFinalReplyWithheld() {
+		c.writeFinalReply()
+	}
+	c.output.withheld.isActive = false
 	c.output.flush()
 	c.output.discardsReplies, c.isClosing = true, true
 }

@@ -35,7 +35,7 @@ func TestPipelineWithCommitSharesOneTimeoutForMemory(t *testing.T) {
 			if test.hasCommit {
 				c.tryStartCommit()
 			}
-			next, _ := arrivalSetBytes(t, c.gateway.memory, largeReservationBytes)
+			next, _ := reserveBytes(t, c.gateway.memory, largeReservationBytes)
 			time.AfterFunc(memoryWait, next.release)
 			err := c.output.reservation.growTo(t.Context(), poolBytes)
 			if elapsed := time.Since(startTime); errors.Is(err, client.ErrOverloaded) != test.isRefused || test.isRefused && elapsed != inputTestTimeout {

@@ -1,6 +1,7 @@
 package resp
 
 import (
+	"bytes"
 	"net"
 	"slices"
 )
@@ -49,13 +50,42 @@ func (c *connection) probeClient() {
 		return
 	}
 	s.setResumeOnRead(false)
+	if c.state == stateEnded {
+		c.writeFinalReply()
+		return
+	}
 	w.isActive, c.burst.byteCount = false, 0
 	c.output.flush()
+}
+
+func (c *connection) isFinalReplyWithheld() bool {
+	return c.state == stateEnded && c.output.withheld.isActive
+}
+
+// withholdFinalReply moves the output's buffer to withheld, and discards all later replies.
+func (c *connection) withholdFinalReply() {
+	o, w := &c.output, &c.output.withheld
+	w.data, o.buffer, o.discardsReplies = bytes.Clone(o.buffer), o.buffer[:0], true
+	w.isActive, w.probeCount, c.burst.byteCount = true, 0, 0
+	o.reservation.release()
+	if !w.reservation.tryGrowTo(len(w.data)) {
+		w.shortenFinalReply()
+	}
+}
+
+// shortenFinalReply frees the reservation, and keeps only the first refusal and the end line. Each of them is one line.
+func (w *withheldReplies) shortenFinalReply() {
+	lastLineIndex := bytes.LastIndexByte(w.data[:len(w.data)-1], '\n') + 1
+	w.data = slices.Concat(w.data[:bytes.IndexByte(w.data[:lastLineIndex], '\n')+1], w.data[lastLineIndex:])
+	w.reservation.release()
 }
 
 // withholdReply precedes a flush. It moves the reply to withheld, or else moves withheld before the reply.
 func (o *output) withholdReply() {
 	w := &o.withheld
+	if o.discardsReplies {
+		return
+	}
 	if !w.isActive {
 		o.restoreWithheld(0)
 		return

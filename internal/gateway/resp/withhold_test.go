@@ -4,6 +4,8 @@ import (
 	"strings"
 	"testing"
 	"testing/synctest"
+
+	"holloway.example/rootcast/client"
 )
 
 // readOnce is the read of one iteration of an event loop.
@@ -68,6 +70,53 @@ func TestWithheldRepliesKeepTheirOrderWithoutMemory(t *testing.T) {
 			}
 			if output != string(expected.buffer) {
 				t.Errorf("hasMemory = %t: output = %q, expected %q", hasMemory, output, expected.buffer)
+			}
+		})
+	}
+}
+
+func TestUnnamedClientGetsFinalReplyAfterProbes(t *testing.T) {
+	largeWrite := "PING" + strings.Repeat(" ", minInterruptedWriteBytes) + "\n"
+	for _, test := range []struct {
+		name                                    string
+		isEvicted, sendsMore                    bool
+		expectedReadCount, expectedRefusalCount int
+	}{
+		{"no unsent command", false, false, 4, 21},
+		{"eviction", true, false, 4, 1},
+		{"unsent commands", false, true, 6, 21},
+	} {
+		synctest.Test(t, func(t *testing.T) {
+			c, clientDescriptor, held := openBlockedConnection(t)
+			held[0].release()
+			c.libraryName = ""
+			// The failure follows the read of the first half of the input.
+			sendText(t, clientDescriptor, strings.Repeat("SET a "+strings.Repeat("1", minInterruptedWriteBytes/40)+"\n", 20))
+			c.restoreWorkspace()
+			c.burst.byteCount = minInterruptedWriteBytes / 2
+			c.replyWithError(client.ErrUnavailable)
+			for c.state != stateEnded {
+				c.serveInput()
+			}
+			c.releaseWorkspace()
+			replies, readCount, hasEnded := "", 0, false
+			for ; !hasEnded && readCount < 10; readCount++ {
+				if len(replies) > readCount {
+					t.Fatalf("%s: %d reads gave %q, expected one probe for each", test.name, readCount, replies)
+				}
+				var output string
+				output, hasEnded = readOutput(clientDescriptor)
+				if replies += output; readCount == 1 && test.sendsMore {
+					sendText(t, clientDescriptor, largeWrite)
+				}
+				c.isEvicted.Store(test.isEvicted)
+				serveSocket(c)
+				synctest.Wait() // a goroutine writes the final reply
+			}
+			if readCount != test.expectedReadCount || strings.Count(replies, "-TRYAGAIN") != test.expectedRefusalCount ||
+				!strings.Contains(replies, "\r\n*1\r ?reconnect") || c.account.byteCount != 0 {
+				t.Errorf("%s: %d reads gave %q, with %d bytes reserved; expected %d reads and %d refusals",
+					test.name, readCount, replies, c.account.byteCount, test.expectedReadCount, test.expectedRefusalCount)
 			}
 		})
 	}
