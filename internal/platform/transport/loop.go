@@ -19,8 +19,8 @@ import (
 // Loop implements event.Loop.
 //
 // Callbacks run in batches, one batch at a time. A batch runs posted callbacks, input and timers, and
-// ends with the deferred callbacks and a flush. The loop's goroutine parks after every batch, which
-// lets other goroutines run; it wakes itself first if work remains. A caller of PostAndRun that finds
+// ends with the deferred callbacks and a flush. The loop's goroutine waits after every batch, as its
+// WaitMode selects; it wakes itself first if work remains. A caller of PostAndRun that finds
 // the loop idle runs the batch itself.
 type Loop struct {
 	limits        Limits
@@ -158,7 +158,7 @@ func (l *Loop) PostAndRun(callback func()) {
 		return
 	}
 	defer l.wakers.Done()
-	if !l.batchMutex.TryLock() {
+	if l.poller.waiter.holdsThread.Load() || !l.batchMutex.TryLock() {
 		l.poller.wake()
 		return
 	}

@@ -18,13 +18,12 @@ const maxPollEvents = 256
 //
 // The instance is itself registered with Go's network poller, so its goroutine parks like any
 // other, and holds neither a thread nor a P while idle. Every system call on the request path
-// is non-blocking and raw. An ordinary one wakes the runtime's monitor thread, which costs more
+// is raw. An ordinary one wakes the runtime's monitor thread, which costs more
 // than the request (journal/wakeups.md).
 type poller struct {
-	file                             *os.File
-	raw                              syscall.RawConn
 	epollFD, wakeupFD, expirationsFD int
 	events                           [maxPollEvents]unix.EpollEvent
+	waiter                           waiter
 }
 
 func newPoller() (*poller, error) {
@@ -39,10 +38,6 @@ func newPoller() (*poller, error) {
 		// the timerfd are never read: each write or expiration is a new edge.
 		err = errors.Join(unix.SetNonblock(p.epollFD, true), p.addDescriptor(p.wakeupFD), p.addDescriptor(p.expirationsFD))
 	}
-	p.file = os.NewFile(uintptr(p.epollFD), "epoll")
-	if err == nil {
-		p.raw, err = p.file.SyscallConn()
-	}
 	if err != nil {
 		p.close()
 		return nil, fmt.Errorf("create an epoll instance: %w", err)
@@ -51,14 +46,7 @@ func newPoller() (*poller, error) {
 }
 
 func (p *poller) close() {
-	_, _, _ = p.file.Close(), unix.Close(p.wakeupFD), unix.Close(p.expirationsFD)
-}
-
-// run calls handleEvents at once and after each wakeup, until it returns false. handleEvents must call pollEvents.
-func (p *poller) run(handleEvents func() bool) {
-	if err := p.raw.Read(func(uintptr) (isDone bool) { return !handleEvents() }); err != nil {
-		panic(fmt.Errorf("wait for the epoll instance: %w", err))
-	}
+	_, _, _ = unix.Close(p.epollFD), unix.Close(p.wakeupFD), unix.Close(p.expirationsFD)
 }
 
 // pollEvents returns the pending events without blocking. They are valid until the next call.
