@@ -111,20 +111,20 @@ func (c *connection) RoundTrip(ctx context.Context, request wire.Request, reply 
 	c.awaitCall(ctx, call)
 	if call.err != nil {
 		if wire.IsWithdrawable(request) {
-			c.withdrawRequest(call.id)
+			c.sendOneWay(call.id, &wire.Withdraw{}) // The request's reply is still due, so there is a reader.
 		}
 		return c.NewNoReplyError(call.err)
 	}
 	return c.ParseReply(&call.codec, call.replyType, call.body, reply)
 }
 
-// withdrawRequest ends the abandoned request with id. Its reply is still due, so there is a reader.
-func (c *connection) withdrawRequest(id uint64) {
+// sendOneWay sends a message that has no reply.
+func (c *connection) sendOneWay(id uint64, message wire.Message) {
 	if c.isClosed.Load() {
 		return
 	}
 	c.mutex.Lock()
-	c.output.queue = appendRequest(c.output.queue, &c.codec, id, &wire.Withdraw{})
+	c.output.queue = appendRequest(c.output.queue, &c.codec, id, message)
 	c.flushAndUnlock()
 }
 

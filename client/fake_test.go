@@ -92,6 +92,9 @@ func (b *fakeBroker) serveConnection(socket net.Conn) {
 			return
 		}
 		messageType, id, body, _ := wire.SplitFrame(slices.Clone(frame))
+		if messageType == wire.TypeUnpin {
+			continue
+		}
 		reply := *b.handshake.Load()
 		if messageType != wire.TypeHello {
 			request := newRequest(messageType)

@@ -8,15 +8,16 @@ import (
 
 	"holloway.example/rootcast/internal/client/clientcore"
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // Snapshot reads at exactly one version, or fails with ErrSnapshotExpired. It
 // renews a pin on that version until Close. It is safe for concurrent use.
 type Snapshot struct {
-	session     *clientcore.Session
-	token       Token
-	isClosed    atomic.Bool
-	stopRenewal func()
+	session  *clientcore.Session
+	token    Token
+	isClosed atomic.Bool
+	unpin    func()
 }
 
 // Snapshot pins a snapshot that is as fresh as options require. The caller must Close it.
@@ -43,7 +44,7 @@ func (s *Session) SnapshotAt(ctx context.Context, token Token) (*Snapshot, error
 }
 
 func (s *Session) newSnapshot(token Token, unpin func()) *Snapshot {
-	snapshot := &Snapshot{session: &s.core, token: token, stopRenewal: unpin}
+	snapshot := &Snapshot{session: &s.core, token: token, unpin: unpin}
 	// A handle that is dropped without Close must not hold a member's memory forever.
 	runtime.AddCleanup(snapshot, func(unpin func()) { unpin() }, unpin)
 	return snapshot
@@ -52,10 +53,10 @@ func (s *Session) newSnapshot(token Token, unpin func()) *Snapshot {
 // Token names the snapshot.
 func (s *Snapshot) Token() Token { return s.token }
 
-// Close stops renewing the pin. Later reads fail with ErrSnapshotExpired.
+// Close releases the pin. Later reads fail with ErrSnapshotExpired.
 func (s *Snapshot) Close() {
 	s.isClosed.Store(true)
-	s.stopRenewal()
+	s.unpin()
 }
 
 func (s *Snapshot) checkOpen() error {
@@ -96,4 +97,9 @@ func (s *Snapshot) List(ctx context.Context, prefix string, options ...ReadOptio
 			yield(Entry{}, err)
 		}
 	}
+}
+
+// SendUnpin implements clientcore.Unpinner.
+func (c *connection) SendUnpin(version uint64) {
+	c.sendOneWay(wire.UnpinID, &wire.Unpin{Version: version})
 }

@@ -47,6 +47,7 @@ type scriptedMember struct {
 	withdrawalCount int
 
 	pinUsers               []uint32
+	unpinnedVersions       []uint64
 	omitsFingerprints      bool
 	renewCount, watchCount int
 
@@ -152,6 +153,10 @@ func (m *scriptedMember) Pin(request wire.Pin, done func(server.Snapshot, error)
 		return
 	}
 	done(m.getSnapshot(version), nil)
+}
+
+func (m *scriptedMember) Unpin(version uint64) {
+	m.unpinnedVersions = append(m.unpinnedVersions, version)
 }
 
 func (m *scriptedMember) ReadIndex(_ *wire.ReadIndex, done func(*wire.ReadIndexReply, error)) {

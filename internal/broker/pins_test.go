@@ -74,3 +74,68 @@ func TestPinForGrandchildOfRelease3IsRefused(t *testing.T) {
 	child.conn.Send(child.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
 	_ = child.expectError(child.send(&wire.Pin{Timeout: testTimeout, Version: version, User: kv.UnmappedUser}), kv.CodeInvalidArgument)
 }
+
+func (c *testClient) pinVersion(version uint64) error {
+	return c.receive(c.send(&wire.Pin{Timeout: testTimeout, Version: version}), &wire.PinReply{})
+}
+
+func (c *testClient) sendUnpin(version uint64) {
+	c.conn.Send(c.codec.AppendFrame(nil, wire.UnpinID, &wire.Unpin{Version: version}))
+}
+
+func TestPinIsReleasedByItsLastHolder(t *testing.T) {
+	w, member, _ := startGrantedChain(t, broker.Config{})
+	version := member.write("own/a", "1")
+	first, second, onRelay, bystander := w.connectUser(), w.connect("leaf"), w.connect("relay"), w.connect("leaf")
+	if err := errors.Join(first.pinVersion(version), second.pinVersion(version), onRelay.pinVersion(version)); err != nil {
+		t.Fatal(err)
+	}
+	for _, c := range []*testClient{bystander, first, first, onRelay, second} {
+		if len(member.unpinnedVersions) > 0 {
+			t.Fatalf("the member released the versions %v while a connection held its pin", member.unpinnedVersions)
+		}
+		c.sendUnpin(version)
+		w.Run(10 * time.Millisecond)
+	}
+	if !slices.Equal(member.unpinnedVersions, []uint64{version}) {
+		t.Errorf("the member released the versions %v, expected %d", member.unpinnedVersions, version)
+	}
+	if err := second.pinVersion(version); err != nil || len(member.pinUsers) != 2 {
+		t.Errorf("a Pin after the release returned %v, and the member got %d pins, expected 2", err, len(member.pinUsers))
+	}
+}
+
+func TestClosedConnectionHoldsItsPinUntilItExpires(t *testing.T) {
+	w, member, _ := startGrantedChain(t, broker.Config{})
+	version := member.write("own/a", "1")
+	closed, c := w.connect("leaf"), w.connect("leaf")
+	if err := closed.pinVersion(version); err != nil {
+		t.Fatal(err)
+	}
+	closed.conn.Close()
+	for expectedCount := range 2 {
+		if err := c.pinVersion(version); err != nil {
+			t.Fatal(err)
+		}
+		c.sendUnpin(version)
+		w.Run(wire.PinDuration)
+		if len(member.unpinnedVersions) != expectedCount {
+			t.Errorf("the member released %d pins, expected %d", len(member.unpinnedVersions), expectedCount)
+		}
+	}
+}
+
+func TestExactReadHoldsAPinOnlyIfItIsRepeated(t *testing.T) {
+	w, member, _ := startGrantedChain(t, broker.Config{})
+	c := w.connectUser()
+	exact := wire.Freshness{Mode: wire.ModeExact, Version: member.write("own/a", "1")}
+	for expectedCount := range 2 {
+		for range 2 {
+			c.expectValues(c.sendRead(exact, "own/a"), "1")
+		}
+		if len(member.pinUsers) != expectedCount {
+			t.Errorf("the member got %d ordinary pins, expected %d", len(member.pinUsers), expectedCount)
+		}
+		w.Run(2 * time.Second)
+	}
+}

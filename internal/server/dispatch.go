@@ -55,6 +55,8 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		return s.handleHello(c, id, body)
 	case !c.isWelcomed || id == 0:
 		return wire.ErrMalformed
+	case messageType == wire.TypeUnpin:
+		return s.trees.handleUnpin(c, &s.codec, body)
 	case c.isClosed: // by closeRevokedConnection
 		if messageType != wire.TypeWithdraw {
 			c.send(id, wire.NewError(s.access.describeGrantChange(c.account)))

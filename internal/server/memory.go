@@ -1,8 +1,6 @@
 package server
 
 import (
-	"time"
-
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/budget"
@@ -38,8 +36,7 @@ type share struct {
 	accountConnectionCount int
 	// arrivalCounts holds, by barrier name, the arrivals that the backend has not answered.
 	arrivalCounts map[string]int
-	// pinExpiries holds, by version, when each of a client's pins expires.
-	pinExpiries map[uint64]time.Duration
+	pins          clientPins
 }
 
 // measureLongLivedBytes returns what counts against a new watch or key wait. Feeds and backend calls outlive their

@@ -2,9 +2,6 @@ package server
 
 import (
 	"bytes"
-	"cmp"
-	"maps"
-	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -24,11 +21,9 @@ type treeReader struct {
 	confirmer  *confirmer
 	waiters    *WaiterTable
 	background *event.BackgroundQueue
+	pins       pinHolders
 	valuePage  []byte // scratch space
 }
-
-// maxClientPins keeps one client to half of a member's pins, so that it cannot evict the others'.
-const maxClientPins = 2048
 
 // walkFunc reads a snapshot. It calls retry with an error from the backend that stops it.
 type walkFunc func(snapshot Snapshot, retry func(error))
@@ -37,47 +32,12 @@ type walkFunc func(snapshot Snapshot, retry func(error))
 // version is exact, a snapshot that expires under the walk is replaced by a newer one.
 func (t *treeReader) openSnapshot(r *Request, freshness wire.Freshness, walk walkFunc) {
 	t.confirmer.resolveFreshness(r, freshness, func() {
-		if freshness.Mode != wire.ModeExact {
+		if freshness.Mode == wire.ModeExact {
+			t.walkVersion(r, freshness, walk)
+		} else {
 			t.walkHead(r, r.minVersion, walk)
-			return
 		}
-		if !freshness.IsTransient && !r.proceed(r.connection.reservePin(freshness.Version, t.loop.Now())) {
-			return
-		}
-		t.waiters.WaitForVersion(r, freshness.Version, func() {
-			r.enterStage(stagePin)
-			r.retain()
-			pin := wire.Pin{Version: freshness.Version, User: cmp.Or(r.GetRestrictedUser(), r.forwardedUser), IsTransient: freshness.IsTransient}
-			t.backend.Pin(pin, func(snapshot Snapshot, err error) {
-				r.Release()
-				switch {
-				case r.isFinished:
-				case err != nil:
-					t.forwardOrFail(r, &wire.Fetch{Version: freshness.Version}, err)
-				default:
-					walk(snapshot, r.Fail)
-				}
-			})
-		})
 	})
-}
-
-// reservePin counts version against a client's share of the pins, until the pin would expire.
-func (c *connection) reservePin(version uint64, now time.Duration) error {
-	if c.isBroker() {
-		return nil
-	}
-	if c.pinExpiries == nil {
-		c.pinExpiries = map[uint64]time.Duration{}
-	}
-	if _, isPinned := c.pinExpiries[version]; !isPinned && len(c.pinExpiries) >= maxClientPins {
-		maps.DeleteFunc(c.pinExpiries, func(_ uint64, expiry time.Duration) bool { return expiry <= now })
-		if len(c.pinExpiries) >= maxClientPins {
-			return kv.Errorf(kv.CodeOverloaded, "this connection has pinned %d versions within %s", maxClientPins, wire.PinDuration)
-		}
-	}
-	c.pinExpiries[version] = now + wire.PinDuration
-	return nil
 }
 
 // openFallback returns BrokerBackend.OpenFallback if that satisfies minVersion. A child broker has its own, so c must be a client.
@@ -102,20 +62,6 @@ func (t *treeReader) walkHead(r *Request, minVersion uint64, walk walkFunc) {
 				r.Fail(err)
 			}
 		})
-	})
-}
-
-func (t *treeReader) servePin(r *Request, message *wire.Pin) {
-	if r.connection.isBroker() {
-		// A relay of release 0.8.0 names this user for a child of 0.3.0, which would show the snapshot to later users of a prefix.
-		if message.User == kv.UnmappedUser {
-			r.Fail(wire.NewOldReleaseError("a broker below the child"))
-			return
-		}
-		r.forwardedUser = message.User
-	}
-	t.openSnapshot(r, wire.Freshness{Mode: wire.ModeExact, Version: message.Version, IsTransient: message.IsTransient}, func(snapshot Snapshot, _ func(error)) {
-		r.reply(&wire.PinReply{Root: snapshot.Root})
 	})
 }
 

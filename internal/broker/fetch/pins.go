@@ -13,7 +13,7 @@ import (
 const (
 	// pinReuseInterval is how long a pin is served without renewing it upstream.
 	pinReuseInterval = wire.PinDuration / 15
-	// maxPins is twice the pins that a member keeps.
+	// maxPins is twice the pins that every member keeps.
 	maxPins = 8192
 )
 
@@ -56,6 +56,14 @@ func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 			callback(snapshot, err)
 		}
 	})
+}
+
+// Unpin implements server.PinReleaser. The pin at an earlier parent, or at one of release 0.8.0, lasts until it expires.
+func (n *Nodes) Unpin(version uint64) {
+	if parent := n.upstream.Parent(); parent.GetRevision() >= wire.RevisionCapacity {
+		delete(n.pins, version)
+		parent.SendUnpin(version)
+	}
 }
 
 func (t pinTable) recordPin(pin pinnedRoot) {

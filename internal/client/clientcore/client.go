@@ -55,6 +55,7 @@ type Client struct {
 
 	commitSequence atomic.Uint64
 	grants         grantHistory
+	pins           pinTable
 }
 
 // Attempt sends one request, whose Timeout field is timeout, on connection.

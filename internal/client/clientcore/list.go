@@ -5,7 +5,6 @@ import (
 	"context"
 	"fmt"
 	"slices"
-	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -13,65 +12,6 @@ import (
 
 // maxListPrefetchBytes bounds the chunked values that a listing fetches ahead of its consumer.
 const maxListPrefetchBytes = 8 << 20
-
-const (
-	pinRenewalInterval = wire.PinDuration / 3
-	// transferPinDelay is how long a transfer of values lasts before it pins their snapshot.
-	transferPinDelay = time.Second
-)
-
-// PinSnapshot pins a snapshot that satisfies required, until unpin is called.
-func (s *Session) PinSnapshot(ctx context.Context, required Requirement) (token kv.Token, unpin func(), err error) {
-	err = s.RunRead(ctx, required, func() (err error) {
-		token, err = s.readVersion(ctx, required)
-		if err == nil {
-			unpin, err = s.startPin(ctx, token)
-		}
-		return err
-	})
-	return token, unpin, err
-}
-
-// PinVersion waits until the broker has the version of token, and pins exactly that one until unpin is called.
-func (s *Session) PinVersion(ctx context.Context, token kv.Token) (unpin func(), err error) {
-	if err := ValidateToken(token); err != nil {
-		return nil, err
-	}
-	required := Requirement{Freshness: wire.Freshness{Version: token.Version}, Token: token}
-	if _, err := s.readVersion(ctx, required); err != nil {
-		return nil, err
-	}
-	return s.startPin(ctx, token)
-}
-
-// readVersion returns the token of a snapshot that satisfies required.
-func (s *Session) readVersion(ctx context.Context, required Requirement) (kv.Token, error) {
-	var buffers ReadBuffers
-	return s.ReadItems(ctx, required, &buffers.Request, &buffers.Reply)
-}
-
-func (s *Session) startPin(ctx context.Context, token kv.Token) (unpin func(), err error) {
-	if err := s.sendPin(ctx, token); err != nil {
-		return nil, err
-	}
-	return s.schedulePins(token, pinRenewalInterval), nil
-}
-
-// schedulePins keeps the snapshot of token pinned from firstDelay on, until unpin is called.
-func (s *Session) schedulePins(token kv.Token, firstDelay time.Duration) (unpin func()) {
-	return s.Client.StartTask(func(ctx context.Context) {
-		for delay := firstDelay; s.Client.Sleep(ctx, delay); delay = pinRenewalInterval {
-			// Reads report a lost pin. A refusal does not end the renewals, because the broker's next parent may have the version.
-			_ = s.sendPin(ctx, token)
-		}
-	})
-}
-
-func (s *Session) sendPin(ctx context.Context, token kv.Token) error {
-	request := &wire.Pin{Version: token.Version}
-	_, err := s.sendRead(ctx, NewExactRequirement(token), exchange{request, &request.Timeout, new(wire.PinReply)}, &request.Version, skipValidation)
-	return err
-}
 
 // listing is the state of one iteration.
 type listing struct {

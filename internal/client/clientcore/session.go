@@ -154,6 +154,9 @@ func (s *Session) sendRequest(
 			return err
 		}
 		lastConnection, *e.timeout = connection, timeout
+		if pin, isPin := e.request.(*wire.Pin); isPin {
+			s.Client.pins.recordRequest(connection, pin.Version)
+		}
 		if err := connection.RoundTrip(ctx, e.request, e.reply); err != nil {
 			return err
 		}

@@ -234,6 +234,13 @@ func (n *connection) exchangeFrames(request wire.Request, reply wire.Message) er
 	return n.ParseReply(&c.codec, messageType, body, reply)
 }
 
+// SendUnpin implements clientcore.Unpinner.
+func (n *connection) SendUnpin(version uint64) {
+	if !n.isClosed {
+		n.conn.Send(n.client.codec.AppendFrame(nil, wire.UnpinID, &wire.Unpin{Version: version}))
+	}
+}
+
 // Close implements clientcore.Transport.
 func (n *connection) Close(cause error) {
 	n.client.schedule.addFailure("%s sent a malformed reply: %v", n.brokerName, cause)

@@ -44,6 +44,7 @@ type Frontend struct {
 var (
 	_ apply.ResultObserver  = (*Frontend)(nil)
 	_ server.FetchForwarder = (*Frontend)(nil)
+	_ server.PinReleaser    = (*Frontend)(nil)
 )
 
 // New returns a frontend that follows replica. Call it before Replica.Start.
@@ -199,7 +200,7 @@ func (s *Frontend) Pin(request wire.Pin, done func(server.Snapshot, error)) {
 	if request.IsTransient {
 		content, err = history.PinTransiently(version, s.loop.Now())
 	} else {
-		content, err = history.PinForUser(version, request.User, s.loop.Now())
+		content, err = history.PinForHolder(version, s, request.User, s.loop.Now())
 	}
 	if err != nil {
 		done(server.Snapshot{}, err)
@@ -207,6 +208,9 @@ func (s *Frontend) Pin(request wire.Pin, done func(server.Snapshot, error)) {
 	}
 	done(newSnapshot(version, content), nil)
 }
+
+// Unpin implements server.PinReleaser.
+func (s *Frontend) Unpin(version uint64) { s.replica.History().Unpin(version, s, s.loop.Now()) }
 
 // CollectStatus implements server.Backend.
 func (s *Frontend) CollectStatus(_ *wire.Status, done func(*wire.StatusReply, error)) {

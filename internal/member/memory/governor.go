@@ -115,7 +115,7 @@ func (g *Governor) applyLimits(limits []limit) {
 	g.limitHeap(next)
 	slab.SetLimit(&slab.Limit{Bytes: next.nodeBytes + next.stepBytes, StepBytes: next.stepBytes, OnExceeded: g.relieveShortage})
 	if history := g.history.Load(); history != nil {
-		history.SetMaxBytes(next.windowBytes, next.pinBytes)
+		history.SetMemory(next.describeHistoryMemory())
 	}
 }
 
@@ -139,7 +139,7 @@ func (g *Governor) limitHeap(current *assessment) {
 // SetHistory names the history to bound, once the store is open.
 func (g *Governor) SetHistory(history *statemachine.History) {
 	current := g.current.Load()
-	history.SetMaxBytes(current.windowBytes, current.pinBytes)
+	history.SetMemory(current.describeHistoryMemory())
 	g.history.Store(history)
 	g.limitHeap(current)
 }
@@ -192,7 +192,8 @@ func (g *Governor) relieveShortage() {
 	if current.fitsAfterCollection() {
 		return
 	}
-	if history := g.history.Load(); history != nil && history.ReleaseSnapshots() && current.fitsAfterCollection() {
+	if history := g.history.Load(); history != nil &&
+		(history.ReleaseWindow() && current.fitsAfterCollection() || history.ReleaseSnapshots() && current.fitsAfterCollection()) {
 		return
 	}
 	// The oldest export continues while it can, so that exports do not starve each other.

@@ -29,6 +29,7 @@ func makeSamples() []Layout {
 		&ValueReply{Data: key},
 		&Pin{Timeout: time.Second, Version: 9},
 		&PinReply{Root: head.Root},
+		&Unpin{Version: 9},
 		&Fetch{Timeout: time.Second, Version: 9, Locators: []Locator{{Hash{3}, key}}, ReadAheadBytes: 1},
 		&FetchReply{Nodes: [][]byte{key}},
 		&Commit{Timeout: time.Second, Body: key},

@@ -227,17 +227,14 @@ func (m *ValueReply) Code(c *Codec) {
 // PinDuration is how long a pin lasts without renewal, memory permitting.
 const PinDuration = 15 * time.Second
 
-// TransientPinDuration is how long a transient pin lasts without renewal, unless another pin needs its space.
-const TransientPinDuration = 5 * time.Second
-
 // Pin asks a member to keep the snapshot at exactly Version for PinDuration.
 type Pin struct {
 	Timeout time.Duration
 	Version uint64
 	// User is the restricted user against whose share the pin counts, or zero. It is ignored unless a broker sends it.
 	User uint32
-	// IsTransient asks for a pin that serves one read of a recent version. It counts against no share, displaces
-	// no other pin, and lasts for TransientPinDuration.
+	// IsTransient asks for a pin that serves one read of a recent version. It counts against no share, and displaces
+	// no pin of another kind.
 	IsTransient bool
 }
 

@@ -65,6 +65,7 @@ const (
 	TypeListGrants
 	TypeGrantsReply
 	TypeProgress
+	TypeUnpin
 )
 
 // Message is the content of a frame.

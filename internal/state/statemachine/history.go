@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"cmp"
-	"math"
 	"slices"
 	"sync"
 	"time"
@@ -12,26 +11,14 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 )
 
+// pinCheckDivisor sets the part of HistoryLimits.PinBytes that updates may replace between two comparisons of the pins with it.
+const pinCheckDivisor = 64
+
 // Estimates of the memory that History's own records take.
 const (
 	windowEntryBytes   = 256
 	appliedCommitBytes = 32
 )
-
-// HistoryLimits bounds the old snapshots of one member. A zero field selects the default.
-type HistoryLimits struct {
-	// Window is how long a snapshot stays after it was superseded. The default is 10 s.
-	Window time.Duration
-	// WindowBytes bounds the memory that only the window retains. Past it, the
-	// oldest snapshots leave early. The default is 256 MiB plus a sixteenth of the data.
-	WindowBytes uint64
-	// PinBytes bounds the estimated memory that only pins retain. Past it, the
-	// least recently renewed pins end early. The default is 1 GiB.
-	PinBytes uint64
-	// PinCount bounds the pinned versions in the same way, and so the work that
-	// they add to each update. The default is 4,096.
-	PinCount int
-}
 
 // windowEntry is a published snapshot. The fields about its successor are zero in the newest.
 type windowEntry struct {
@@ -54,44 +41,50 @@ type windowEntry struct {
 type History struct {
 	limits HistoryLimits
 
-	mutex sync.RWMutex
-	// maxWindowBytes and maxPinBytes are what the member's memory allows, whatever limits says.
-	maxWindowBytes, maxPinBytes uint64
-	store                       kv.StoreID
-	window                      []windowEntry
-	windowBytes                 uint64
-	pins                        pinSet
+	mutex       sync.RWMutex
+	memory      HistoryMemory
+	store       kv.StoreID
+	window      []windowEntry
+	windowBytes uint64
+	pins        pinSet
+	// uncheckedBytes is what updates and new pins have added since the pins were last compared with their limits.
+	uncheckedBytes uint64
 	// resetCount tells a Pin that its computed tree belongs to a discarded history.
 	resetCount uint64
 }
 
 // NewHistory returns a History that has no snapshot.
 func NewHistory(limits HistoryLimits) *History {
-	return &History{limits: HistoryLimits{
-		Window:      cmp.Or(limits.Window, 10*time.Second),
-		WindowBytes: limits.WindowBytes,
-		PinBytes:    cmp.Or(limits.PinBytes, 1<<30),
-		PinCount:    cmp.Or(limits.PinCount, 4096),
-	}, maxWindowBytes: math.MaxUint64, maxPinBytes: math.MaxUint64}
+	limits.Window = cmp.Or(limits.Window, 10*time.Second)
+	return &History{limits: limits, memory: defaultHistoryMemory}
 }
 
-// SetMaxBytes caps HistoryLimits.WindowBytes and PinBytes, from the next Add or Expire on.
-func (h *History) SetMaxBytes(windowBytes, pinBytes uint64) {
+// SetMemory changes the default limits, from the next Add or Expire on.
+func (h *History) SetMemory(memory HistoryMemory) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.maxWindowBytes, h.maxPinBytes = windowBytes, pinBytes
+	h.memory = memory
 }
 
-// ReleaseSnapshots drops all pins, and all snapshots but the newest. It reports whether there were any.
-func (h *History) ReleaseSnapshots() bool {
+// ReleaseWindow drops all snapshots but the newest and the pinned ones. It reports whether there were any.
+func (h *History) ReleaseWindow() bool {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	hadSnapshots := len(h.window) > 1 || len(h.pins) > 0
+	hadSnapshots := len(h.window) > 1
 	for len(h.window) > 1 {
 		h.evictOldestSnapshot()
 	}
-	h.pins = nil
 	return hadSnapshots
+}
+
+// ReleaseSnapshots is ReleaseWindow for the pins too.
+func (h *History) ReleaseSnapshots() bool {
+	hadSnapshots := h.ReleaseWindow()
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	hadPins := len(h.pins) > 0
+	h.pins = nil
+	return hadSnapshots || hadPins
 }
 
 // Add records the next update. A reset, or an update that does not follow the
@@ -106,12 +99,14 @@ func (h *History) Add(update *Update, now time.Duration) {
 		added.replacedTotal = h.pins.chargeWholeTrees()
 		h.store, h.window, h.windowBytes = update.Store, []windowEntry{added}, 0
 		h.resetCount++
+		h.evictPins(now)
 	case update.Version != update.PreviousVersion:
 		previous := &h.window[len(h.window)-1]
 		previous.supersededAt, previous.successorWrites = now, update.writes
 		previous.retainedBytes = windowEntryBytes + update.replaced.Bytes + update.entryBytes +
 			appliedCommitBytes*uint64(cap(update.writes))
 		h.windowBytes += previous.retainedBytes
+		h.uncheckedBytes += previous.retainedBytes
 		h.pins.chargeUpdate(previous.tree, update)
 		added.replacedTotal = previous.replacedTotal + update.replaced.Bytes
 		h.window = append(h.window, added)
@@ -119,17 +114,14 @@ func (h *History) Add(update *Update, now time.Duration) {
 	h.evictSnapshots(now)
 }
 
-// Expire releases the snapshots and pins whose time has passed. Add does so too,
-// so only an idle store needs it.
+// Expire releases the snapshots and pins whose time has passed. The caller repeats it several times a second.
 func (h *History) Expire(now time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	h.evictSnapshots(now)
-}
-
-// computeWindowLimit returns the bound on windowBytes. The window must not be empty.
-func (h *History) computeWindowLimit() uint64 {
-	return min(cmp.Or(h.limits.WindowBytes, 256<<20+h.window[len(h.window)-1].tree.DataBytes()/16), h.maxWindowBytes)
+	if len(h.window) > 0 {
+		h.evictSnapshots(now)
+		h.evictPins(now)
+	}
 }
 
 func (h *History) evictOldestSnapshot() {
@@ -138,15 +130,19 @@ func (h *History) evictOldestSnapshot() {
 	h.window = h.window[1:]
 }
 
+// evictSnapshots visits the pins only if they may have passed their limit in bytes, so that their number adds little to an update.
 func (h *History) evictSnapshots(now time.Duration) {
-	for len(h.window) > 1 && (h.windowBytes > h.computeWindowLimit() || now-h.window[0].supersededAt >= h.limits.Window) {
+	for maxBytes := h.computeLimits().WindowBytes; len(h.window) > 1 && (h.windowBytes > maxBytes || now-h.window[0].supersededAt >= h.limits.Window); {
 		h.evictOldestSnapshot()
 	}
-	if len(h.pins) > 0 {
-		limits := h.limits
-		limits.PinBytes = min(limits.PinBytes, h.maxPinBytes)
-		h.pins.evictPins(now, limits, &h.window[0])
+	if h.uncheckedBytes > h.computeLimits().PinBytes/pinCheckDivisor {
+		h.evictPins(now)
 	}
+}
+
+func (h *History) evictPins(now time.Duration) {
+	h.uncheckedBytes = 0
+	h.pins.evictPins(now, h.computeLimits(), &h.window[0])
 }
 
 // Lookup returns the tree at version, if it was published and is in the window, or is pinned.
@@ -173,35 +169,45 @@ func (h *History) searchWindow(version uint64) (int, bool) {
 // writes, and holds no lock. The error matches kv.ErrSnapshotExpired, or
 // kv.ErrNotFresh if version is above the newest.
 func (h *History) Pin(version uint64, now time.Duration) (tree.Tree, error) {
-	return h.PinForUser(version, 0, now)
+	return h.PinForHolder(version, nil, 0, now)
 }
 
-// PinForUser is Pin for a restricted user, or for full access if user is zero. A new pin beyond the user's share gets kv.ErrOverloaded.
-func (h *History) PinForUser(version uint64, user uint32, now time.Duration) (tree.Tree, error) {
+// PinForHolder is Pin until holder calls Unpin. user is a restricted user, or zero for full access.
+// A new pin beyond the user's share gets kv.ErrOverloaded.
+func (h *History) PinForHolder(version uint64, holder PinHolder, user uint32, now time.Duration) (tree.Tree, error) {
 	end := now + wire.PinDuration
-	expiry := pinExpiry{expiresAt: end, requestedUntil: end}
+	expiry := pinExpiry{requests: []pinRequest{{holder, end}}, requestedUntil: end}
 	if user != 0 {
 		expiry.owner, expiry.ownedUntil = user, end
 	}
 	return h.pinUntil(version, expiry, now)
 }
 
+// Unpin turns the request of holder into a transient one.
+func (h *History) Unpin(version uint64, holder PinHolder, now time.Duration) {
+	h.mutex.Lock()
+	defer h.mutex.Unlock()
+	if index, isPinned := h.pins.searchVersion(version); isPinned {
+		h.pins[index].releaseRequest(holder, now)
+	}
+}
+
 // PinLocally is Pin for a read that can restart at a newer version. Other members do not adopt the pin.
 func (h *History) PinLocally(version uint64, now time.Duration) (tree.Tree, error) {
-	return h.pinUntil(version, pinExpiry{expiresAt: now + wire.PinDuration}, now)
+	return h.pinUntil(version, pinExpiry{keptUntil: now + wire.PinDuration}, now)
 }
 
 // PinTransiently is PinLocally for wire.Pin.IsTransient. Once the pin is evicted, its reader depends on the window.
 func (h *History) PinTransiently(version uint64, now time.Duration) (tree.Tree, error) {
-	return h.pinUntil(version, pinExpiry{transientUntil: now + wire.TransientPinDuration}, now)
+	return h.pinUntil(version, pinExpiry{transientUntil: now + wire.PinDuration}, now)
 }
 
 func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) (tree.Tree, error) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	pinIndex, isPinned := h.pins.searchVersion(version)
-	if expiry.owner != 0 && (!isPinned || h.pins[pinIndex].requestedUntil <= now) {
-		if err := h.pins.checkShare(expiry.owner, now, h.limits.PinCount); err != nil {
+	if expiry.owner != 0 && len(h.window) > 0 && (!isPinned || h.pins[pinIndex].requestedUntil <= now) {
+		if err := h.pins.checkShare(expiry.owner, now, h.computeLimits().PinCount); err != nil {
 			return tree.Tree{}, err
 		}
 	}
@@ -231,7 +237,11 @@ func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) 
 	}
 	// The updates since version were not sampled for this pin, so it is charged for all of them.
 	added.divergedBytes = h.window[len(h.window)-1].replacedTotal - base.replacedTotal
+	h.uncheckedBytes += added.ownBytes
 	h.pins.insertPin(added)
+	if len(h.pins) > h.computeLimits().getTransientPinCount() {
+		h.evictPins(now)
+	}
 	h.evictSnapshots(now)
 	return added.tree, nil
 }

@@ -216,16 +216,16 @@ func TestTransientPinsDisplaceNoOtherPin(t *testing.T) {
 		}
 	}
 	pinNewVersions(0)
-	_, err := history.PinForUser(1, 1001, 0)
-	requireEqual(t, "code of PinForUser", kv.CodeOf(err), kv.CodeOK)
+	_, err := history.PinForHolder(1, nil, 1001, 0)
+	requireEqual(t, "code of PinForHolder", kv.CodeOf(err), kv.CodeOK)
 	history.AdoptPins(history.ExtendPins([]PinStatus{{Version: 2, RequestedFor: wire.PinDuration}}, 0), 0)
 	now := wire.PinDuration - time.Second
 	pinNewVersions(now)
 	pins := history.ListPins(now)
 	requireEqual(t, "oldest pinned versions", [2]uint64{pins[0].Version, pins[1].Version}, [2]uint64{1, 2})
-	now += wire.TransientPinDuration
+	now += wire.PinDuration
 	history.Expire(now)
-	requireEqual(t, "pin count after TransientPinDuration", len(history.pins), 0)
+	requireEqual(t, "pin count after PinDuration", len(history.pins), 0)
 }
 
 func TestUserCannotEvictThePinsOfOthers(t *testing.T) {
@@ -236,8 +236,8 @@ func TestUserCannotEvictThePinsOfOthers(t *testing.T) {
 	}
 	requireCode := func(version uint64, user uint32, now time.Duration, expected kv.Code) {
 		t.Helper()
-		_, err := history.PinForUser(version, user, now)
-		requireEqual(t, fmt.Sprintf("code of PinForUser(%d, %d)", version, user), kv.CodeOf(err), expected)
+		_, err := history.PinForHolder(version, nil, user, now)
+		requireEqual(t, fmt.Sprintf("code of PinForHolder(%d, %d)", version, user), kv.CodeOf(err), expected)
 	}
 	requireCode(1, otherUser, 0, kv.CodeOK)
 	for version := uint64(2); version <= 5; version++ {
@@ -247,4 +247,37 @@ func TestUserCannotEvictThePinsOfOthers(t *testing.T) {
 	requireCode(5, user, 2*time.Second, kv.CodeOK)
 	requireCode(7, otherUser, 2*time.Second, kv.CodeOK)
 	requireCode(6, user, time.Second+wire.PinDuration, kv.CodeOK)
+}
+
+func TestPinBecomesTransientWhenItsLastHolderEnds(t *testing.T) {
+	const user = 1001
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{WindowBytes: 1, PinCount: 8})
+	pinNewVersion := func(holders ...PinHolder) uint64 {
+		t.Helper()
+		update := d.applyOperations(buildAdd("counter", 1))
+		history.Add(update, 0)
+		for _, holder := range holders {
+			_, err := history.PinForHolder(update.Version, holder, user, 0)
+			requireEqual(t, "code of PinForHolder", kv.CodeOf(err), kv.CodeOK)
+		}
+		history.Unpin(update.Version, "first", 0)
+		return update.Version
+	}
+	held := pinNewVersion("first", "second")
+	var released uint64
+	for range 100 {
+		released = pinNewVersion("first")
+	}
+	history.Add(d.applyOperations(buildAdd("counter", 1)), 0)
+	requireEqual(t, "ordinary pins", history.ListPins(0), []PinStatus{{held, wire.PinDuration}})
+	requireEqual(t, "last released version is retained", isRetained(history, released), true)
+}
+
+func TestDefaultLimitsFollowTheMemory(t *testing.T) {
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{})
+	history.Add(d.Publish(), 0)
+	history.SetMemory(HistoryMemory{LimitBytes: 128 << 30, NodeBytes: 512 << 20})
+	requireEqual(t, "limits", history.computeLimits(), HistoryLimits{10 * time.Second, 8 << 30, 1 << 30, 16384})
+	history.SetMemory(HistoryMemory{LimitBytes: 1 << 30, NodeBytes: 512 << 20})
+	requireEqual(t, "limits", history.computeLimits(), HistoryLimits{10 * time.Second, 64 << 20, 448 << 20, 4096})
 }

@@ -135,8 +135,8 @@ func TestHistoryStaysWithinTheMembersMemory(t *testing.T) {
 		return versions
 	}
 	requireEqual(t, "versions by default", listRetained(), []uint64{pinned, recent, newest})
-	history.SetMaxBytes(1<<10, 1<<30)
+	history.SetMemory(HistoryMemory{LimitBytes: 16 << 10, NodeBytes: 1 << 30})
 	requireEqual(t, "versions with a small window", listRetained(), []uint64{pinned, newest})
-	history.SetMaxBytes(1<<10, 1<<10)
+	history.SetMemory(HistoryMemory{LimitBytes: 16 << 10, NodeBytes: 1 << 10})
 	requireEqual(t, "versions with little memory for pins", listRetained(), []uint64{newest})
 }

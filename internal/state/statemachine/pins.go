@@ -14,10 +14,10 @@ import (
 const (
 	// sampleCount is how many of an update's keys estimate what the pins retain.
 	sampleCount = 4
-	// keyOverheadBytes is an upper estimate of a tree's memory for each key, apart from its data.
-	keyOverheadBytes = 64
 	// minShareDivisor sets the part of HistoryLimits.PinCount that a restricted user gets even if no pin is free.
 	minShareDivisor = 64
+	// evictedShareDivisor sets the part of the transient pins that is evicted at once, so that each eviction serves many new pins.
+	evictedShareDivisor = 16
 )
 
 type pin struct {
@@ -34,19 +34,33 @@ type pin struct {
 	divergedBytes uint64
 }
 
+// PinHolder identifies a caller that releases its pins. It must be comparable.
+type PinHolder any
+
+type pinRequest struct {
+	holder    PinHolder
+	expiresAt time.Duration
+}
+
 type pinExpiry struct {
-	// expiresAt omits transient requests. Past it, the pin stays until transientUntil, and is evicted before all others.
-	expiresAt, transientUntil time.Duration
-	// requestedUntil is the expiry that History.Pin alone would give. Only it is reported to
-	// other members, so that they cannot renew each other's pins without a reader.
+	// requests has at most one for each holder, and requestedUntil is their last expiry. Only
+	// that is reported to other members, so that they cannot renew each other's pins without a reader.
+	requests       []pinRequest
 	requestedUntil time.Duration
+	// keptUntil is the expiry from other members' reports and from History.PinLocally.
+	keptUntil time.Duration
+	// Past both, the pin stays until transientUntil, and is evicted before all others.
+	transientUntil time.Duration
 	// The pin counts against the share of the restricted user owner until ownedUntil.
 	owner      uint32
 	ownedUntil time.Duration
 }
 
 func (e *pinExpiry) extend(other pinExpiry) {
-	e.expiresAt, e.requestedUntil = max(e.expiresAt, other.expiresAt), max(e.requestedUntil, other.requestedUntil)
+	for _, request := range other.requests {
+		e.requests = append(slices.DeleteFunc(e.requests, func(old pinRequest) bool { return old.holder == request.holder }), request)
+	}
+	e.keptUntil, e.requestedUntil = max(e.keptUntil, other.keptUntil), max(e.requestedUntil, other.requestedUntil)
 	e.transientUntil = max(e.transientUntil, other.transientUntil)
 	// The first user that renews the pin after ownedUntil becomes its owner.
 	if other.owner != 0 && (other.owner == e.owner || e.ownedUntil <= other.ownedUntil-wire.PinDuration) {
@@ -54,10 +68,24 @@ func (e *pinExpiry) extend(other pinExpiry) {
 	}
 }
 
+func (e *pinExpiry) releaseRequest(holder PinHolder, now time.Duration) {
+	e.transientUntil, e.requestedUntil = max(e.transientUntil, e.requestedUntil), 0
+	e.requests = slices.DeleteFunc(e.requests, func(request pinRequest) bool { return request.holder == holder })
+	for _, request := range e.requests {
+		e.requestedUntil = max(e.requestedUntil, request.expiresAt)
+	}
+	if e.requestedUntil <= now {
+		e.owner, e.ownedUntil = 0, 0
+	}
+}
+
+// getExpiry omits transient requests.
+func (e *pinExpiry) getExpiry() time.Duration { return max(e.requestedUntil, e.keptUntil) }
+
 // isTransient reports whether only transient requests keep the pin. Other members must not use such a pin:
 // their requests name no user, and would make it an ordinary pin outside every share.
 func (e *pinExpiry) isTransient(now time.Duration) bool {
-	return e.expiresAt <= now && e.expiresAt < e.transientUntil
+	return e.getExpiry() <= now && e.getExpiry() < e.transientUntil
 }
 
 // PinStatus describes a pin to other members.
@@ -96,9 +124,12 @@ func (h *History) PinForPeer(version uint64, now time.Duration) (tree.Tree, erro
 func (h *History) ExtendPins(reported []PinStatus, now time.Duration) (missing []PinStatus) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
-	freeCount := h.limits.PinCount
+	if len(h.window) == 0 {
+		return nil
+	}
+	freeCount := h.computeLimits().PinCount
 	for index := range h.pins {
-		if h.pins[index].expiresAt > now {
+		if h.pins[index].getExpiry() > now {
 			freeCount--
 		}
 	}
@@ -106,8 +137,8 @@ func (h *History) ExtendPins(reported []PinStatus, now time.Duration) (missing [
 		switch index, isPinned := h.pins.searchVersion(status.Version); {
 		case status.RequestedFor == 0:
 		case isPinned:
-			h.pins[index].extend(pinExpiry{expiresAt: now + status.RequestedFor})
-		case len(h.window) > 0 && status.Version >= h.window[0].version && len(missing) < freeCount:
+			h.pins[index].extend(pinExpiry{keptUntil: now + status.RequestedFor})
+		case status.Version >= h.window[0].version && len(missing) < freeCount:
 			missing = append(missing, status)
 		}
 	}
@@ -118,7 +149,7 @@ func (h *History) ExtendPins(reported []PinStatus, now time.Duration) (missing [
 func (h *History) AdoptPins(missing []PinStatus, now time.Duration) {
 	for _, status := range missing {
 		// The next report repeats a version that is not applied yet, and requests for an expired one are forwarded.
-		_, _ = h.pinUntil(status.Version, pinExpiry{expiresAt: now + status.RequestedFor}, now)
+		_, _ = h.pinUntil(status.Version, pinExpiry{keptUntil: now + status.RequestedFor}, now)
 	}
 }
 
@@ -162,8 +193,8 @@ func (s *pinSet) checkShare(user uint32, now time.Duration, maxCount int) error 
 	return nil
 }
 
-// chargeUpdate raises divergedBytes by what update replaces of each pin. For paths, it samples the written keys, and tests which
-// pins still share their leaves with previous. Large values and prefix deletions are too uneven to sample, and are charged by their births.
+// chargeUpdate raises divergedBytes by what update replaces of each pin. A node is charged to the pins from its birth on.
+// For paths, it samples the written keys. Large values and prefix deletions are too uneven to sample.
 func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 	pins := *s
 	if len(pins) == 0 {
@@ -172,19 +203,16 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 	// charges[i] applies to pins[i:], because a node that an older pin shares
 	// with previous is in every snapshot between them.
 	charges := make([]struct{ nodeBytes, valueBytes uint64 }, len(pins)+1)
+	findOldestHolder := func(nodes tree.NodeGroup) int {
+		return sort.Search(len(pins), func(i int) bool { return pins[i].generation >= nodes.Birth })
+	}
 	keyCount := uint64(len(update.Keys))
 	sampledCount := min(keyCount, sampleCount)
 	for sample := range sampledCount {
 		key := []byte(update.Keys[(hashNumbers(update.Version)%keyCount+sample*keyCount/sampledCount)%keyCount])
-		leaf, pathBytes := findLeaf(previous, key)
-		oldest := sort.Search(len(pins), func(i int) bool {
-			pinnedLeaf, _ := findLeaf(pins[i].tree, key)
-			return pinnedLeaf == leaf
+		previous.VisitPath(key, func(nodes tree.NodeGroup) {
+			charges[findOldestHolder(nodes)].nodeBytes += nodes.Bytes * keyCount / sampledCount
 		})
-		charges[oldest].nodeBytes += pathBytes * keyCount / sampledCount
-	}
-	findOldestHolder := func(nodes tree.NodeGroup) int {
-		return sort.Search(len(pins), func(i int) bool { return pins[i].generation >= nodes.Birth })
 	}
 	for _, nodes := range update.replaced.Values {
 		charges[findOldestHolder(nodes)].valueBytes += nodes.Bytes
@@ -207,35 +235,49 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 func (s *pinSet) chargeWholeTrees() (replacedTotal uint64) {
 	for index := range *s {
 		p := &(*s)[index]
-		p.generation, p.divergedBytes = 0, p.estimateTreeBytes()
+		p.generation, p.divergedBytes = 0, p.tree.Size().Footprint
 		replacedTotal = max(replacedTotal, p.replacedTotal+p.divergedBytes)
 	}
 	return replacedTotal
 }
 
-func (p *pin) estimateTreeBytes() uint64 {
-	return p.tree.DataBytes() + keyOverheadBytes*p.tree.KeyCount()
-}
-
-func findLeaf(searched tree.Tree, key []byte) (leaf tree.Hash, pathBytes uint64) {
-	searched.View().Collect(key, 0, func(hash tree.Hash, node []byte) {
-		leaf = hash
-		pathBytes += uint64(len(node))
-	})
-	return leaf, pathBytes
+func (s *pinSet) removeExpired(now time.Duration) {
+	*s = slices.DeleteFunc(*s, func(p pin) bool { return max(p.getExpiry(), p.transientUntil) <= now })
 }
 
 // evictPins removes the expired pins, and then the least recently requested or renewed ones until the set is within
 // its limits. So a pin that was adopted never displaces one of this member's readers. oldest is the first entry of the window.
 func (s *pinSet) evictPins(now time.Duration, limits HistoryLimits, oldest *windowEntry) {
-	*s = slices.DeleteFunc(*s, func(p pin) bool { return max(p.expiresAt, p.transientUntil) <= now })
+	s.removeExpired(now)
+	if maxCount := limits.getTransientPinCount(); len(*s) > maxCount {
+		s.evictTransientPins(now, len(*s)-maxCount+maxCount/evictedShareDivisor)
+	}
 	for len(*s) > limits.PinCount || s.estimateBytes(oldest) > limits.PinBytes {
+		if s.evictTransientPins(now, 1+len(*s)/evictedShareDivisor) {
+			continue
+		}
 		victim := slices.MinFunc(*s, func(a, b pin) int {
-			return cmp.Or(cmp.Compare(max(a.requestedUntil, now), max(b.requestedUntil, now)), cmp.Compare(a.expiresAt, b.expiresAt))
+			return cmp.Or(cmp.Compare(max(a.requestedUntil, now), max(b.requestedUntil, now)), cmp.Compare(a.getExpiry(), b.getExpiry()))
 		})
 		index, _ := s.searchVersion(victim.version)
 		*s = slices.Delete(*s, index, index+1)
 	}
+}
+
+// evictTransientPins removes the maxCount least recently used transient pins, and reports whether there were any.
+func (s *pinSet) evictTransientPins(now time.Duration, maxCount int) bool {
+	var candidates []*pin
+	for index := range *s {
+		if p := &(*s)[index]; p.isTransient(now) {
+			candidates = append(candidates, p)
+		}
+	}
+	slices.SortStableFunc(candidates, func(a, b *pin) int { return cmp.Compare(a.transientUntil, b.transientUntil) })
+	for _, victim := range candidates[:min(maxCount, len(candidates))] {
+		victim.transientUntil = now
+	}
+	s.removeExpired(now)
+	return len(candidates) > 0
 }
 
 func (s *pinSet) estimateBytes(oldest *windowEntry) uint64 {
@@ -245,7 +287,7 @@ func (s *pinSet) estimateBytes(oldest *windowEntry) uint64 {
 		p := &(*s)[index]
 		total += p.ownBytes
 		if p.replacedTotal < newerTotal {
-			total += min(newerTotal-p.replacedTotal, p.divergedBytes, p.estimateTreeBytes())
+			total += min(newerTotal-p.replacedTotal, p.divergedBytes, p.tree.Size().Footprint)
 			newerTotal = p.replacedTotal
 		}
 	}

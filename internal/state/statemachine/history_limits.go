@@ -1,0 +1,57 @@
+package statemachine
+
+import (
+	"cmp"
+	"time"
+)
+
+const (
+	// minPinCount is the default HistoryLimits.PinCount of the smallest member, and the most transient pins of any.
+	minPinCount = 4096
+	// A larger member keeps a pin for each memoryBytesPerPin. All of them must fit in a report to its peers.
+	maxPinCount       = 1 << 16
+	memoryBytesPerPin = 8 << 20
+	// basePinBytes is what pins may retain besides pinnedTreeCount copies of the store.
+	basePinBytes    = 1 << 30
+	pinnedTreeCount = 2
+)
+
+// HistoryLimits bounds the old snapshots of one member. A zero field selects
+// the default, which follows the size of the store and HistoryMemory. See journal/history-budget.md.
+type HistoryLimits struct {
+	// Window is how long a snapshot stays after it was superseded. The default is 10 s.
+	Window time.Duration
+	// WindowBytes bounds the memory that only the window retains. Past it, the oldest snapshots leave early.
+	WindowBytes uint64
+	// PinBytes bounds the estimated memory that only pins retain. Past it, the least recently renewed pins end early.
+	PinBytes uint64
+	// PinCount bounds the pinned versions in the same way, and so the work that they add to each update.
+	PinCount int
+}
+
+// getTransientPinCount returns the number of pins above which the transient ones are evicted.
+func (l HistoryLimits) getTransientPinCount() int { return min(l.PinCount, minPinCount) }
+
+// HistoryMemory describes the memory of a member.
+type HistoryMemory struct {
+	LimitBytes uint64
+	// NodeBytes is the part of LimitBytes that is for the nodes of all trees.
+	NodeBytes uint64
+}
+
+// defaultHistoryMemory is for a process that does not know its limit.
+var defaultHistoryMemory = HistoryMemory{LimitBytes: 4 << 30, NodeBytes: 1 << 62}
+
+// computeLimits returns h.limits with its defaults. The window must not be empty.
+//
+// No memory is reserved for pins. They use what the newest tree and the window leave of NodeBytes, less a margin for garbage.
+func (h *History) computeLimits() HistoryLimits {
+	treeBytes, memory := h.window[len(h.window)-1].tree.Size().Footprint, h.memory
+	freeBytes := memory.NodeBytes - min(treeBytes+h.windowBytes, memory.NodeBytes)
+	return HistoryLimits{
+		Window:      h.limits.Window,
+		WindowBytes: cmp.Or(h.limits.WindowBytes, (memory.LimitBytes+treeBytes)/16),
+		PinBytes:    cmp.Or(h.limits.PinBytes, min(basePinBytes+pinnedTreeCount*treeBytes, max(freeBytes-freeBytes/8, memory.LimitBytes/16))),
+		PinCount:    cmp.Or(h.limits.PinCount, int(min(max(memory.LimitBytes/memoryBytesPerPin, minPinCount), maxPinCount))),
+	}
+}
