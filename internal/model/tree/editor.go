@@ -39,6 +39,7 @@ type Editor struct {
 	added        Size        // a bound on the growth by writes
 	replaced     Replacement // by flushes since the last Seal
 	chunkHashes  ChunkHashes
+	scans        scanState
 
 	// From Seal until waitForBase, base is zero, buildBase returns it, and sealedBound bounds its Size.
 	buildBase   func() Tree
@@ -214,6 +215,7 @@ func (e *Editor) Seal(done func(tree Tree, replaced Replacement)) (build func() 
 		e.spareWrites = nil
 	}
 	e.deletedPrefixes, e.lastWrites, e.indexedCount, e.added, e.replaced = kv.PrefixSet{}, nil, 0, Size{}, Replacement{}
+	e.scans = scanState{}
 	return e.buildBase
 }
 
