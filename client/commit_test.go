@@ -140,10 +140,10 @@ func TestResultsBelongToTheirOperations(t *testing.T) {
 		PutIfAbsentOperation("a", nil), PutOperation("b", nil), AddOperation("c", 5), PutIfPresentOperation("a", nil), deletion,
 	}})
 	expectError(t, err, nil)
-	expectEqual(t, "results", [5]OperationResult(result.Results), [5]OperationResult{
+	expectEqual(t, "results", fmt.Sprint(result.Results), fmt.Sprint([]OperationResult{
 		{Kind: kv.ResultIsApplied}, {}, {Kind: kv.ResultSum, Sum: 5},
 		{Kind: kv.ResultIsApplied, IsApplied: true}, {Kind: kv.ResultPreviousSize, PreviousSize: kv.AbsentSize},
-	})
+	}))
 	expectEqual(t, "sums", fmt.Sprint(result.Sums), "[5 -1]")
 }
 

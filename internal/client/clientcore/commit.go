@@ -207,7 +207,7 @@ func (c *Commit) checkReply(connection *Connection) error {
 	reply := &c.Reply
 	isValid := reply.Result != kv.CodeConditionFailed || int(reply.FailedCondition) < len(c.Body.Txn.Conditions)
 	if reply.Result == kv.CodeOK {
-		c.results, isValid = reply.Results.Unpack(c.Body.Txn.Operations)
+		c.results, isValid = reply.Results.Unpack(c.Body.Txn.Operations, reply.Version)
 	}
 	if !isValid {
 		return connection.rejectReply(fmt.Errorf("%w: commit reply does not match the transaction", wire.ErrMalformed))
@@ -268,6 +268,6 @@ func (c *Commit) explainRefusal(err error) error {
 	if expected, _ := errors.AsType[*kv.Error](c.Body.Txn.ValidateUpTo(kv.KindsAtLevel6)); expected == nil || *expected != *refusal {
 		return err
 	}
-	return fmt.Errorf("%w: %w: a conditional put needs feature level 7 and a broker of release 0.9.0 or later: finish the upgrade",
+	return fmt.Errorf("%w: %w: a conditional or sequential put, a move, a copy, a range deletion or a prefix condition needs feature level 7 and a broker of release 0.9.0 or later: finish the upgrade",
 		kv.ErrInvalidArgument, errors.ErrUnsupported)
 }

@@ -49,6 +49,7 @@ const (
 	RuleCommitOrder       Rule = "commit-order"       // a commit is ordered after everything that ended before it began
 	RuleCondition         Rule = "condition"          // conditions hold, or first fail, and conditional puts apply, where the response says
 	RuleSum               Rule = "sum"                // adds return the model's sums
+	RuleMove              Rule = "move"               // moves, copies and sequential puts report the model's keys, and overwrite none unasked
 	RuleSnapshot          Rule = "snapshot"           // reads, listings and watches equal the model at their version
 	RulePlainRead         Rule = "plain-read"         // GETs equal the model at fresh enough versions that do not decrease
 	RuleTornRead          Rule = "torn-read"          // the entries of a read or listing name one snapshot

@@ -2,23 +2,26 @@ package checker
 
 import (
 	"bytes"
+	"cmp"
 	"iter"
-	"maps"
 	"slices"
 	"strconv"
 	"strings"
 
+	"github.com/RaduBerinde/btreemap"
+
 	"holloway.example/rootcast/internal/model/kv"
 )
 
+const modelDegree = 32
+
 // model is one snapshot of the store. It shares no code with the real state machine.
-//
-// Every key that will ever exist is known in advance, so a sorted slice gives order.
 type model struct {
-	keys  []string
-	items []modelItem // parallel to keys
-	// indexes maps a key to its index in keys.
-	indexes map[string]int
+	items *btreemap.BTreeMap[string, modelItem]
+	// By directory, the last version that changed a key under it, and the last whose deletion named a key or prefix there.
+	changesUnder, deletionsUnder map[string]uint64
+	// prefixDeletions has the last version that deleted each prefix.
+	prefixDeletions map[string]uint64
 }
 
 // modelItem is an absent key if version is 0.
@@ -27,37 +30,50 @@ type modelItem struct {
 	version uint64
 }
 
-func newModel(commits []*commit) *model {
-	m := &model{indexes: make(map[string]int, len(commits))}
-	for _, next := range commits {
-		for _, operation := range next.Txn.Operations {
-			m.indexes[operation.Key] = 0
-		}
+func newModel() *model {
+	return &model{
+		items:        btreemap.New[string, modelItem](modelDegree, strings.Compare),
+		changesUnder: map[string]uint64{}, deletionsUnder: map[string]uint64{}, prefixDeletions: map[string]uint64{},
 	}
-	m.keys = slices.Sorted(maps.Keys(m.indexes))
-	m.items = make([]modelItem, len(m.keys))
-	for index, key := range m.keys {
-		m.indexes[key] = index
-	}
-	return m
 }
 
 func (m *model) getItem(key string) modelItem {
-	if index, ok := m.indexes[key]; ok {
-		return m.items[index]
-	}
-	return modelItem{}
+	_, item, _ := m.items.Get(key)
+	return item
 }
 
-// scanPrefix yields the index of each present key that starts with prefix, in order.
-func (m *model) scanPrefix(prefix string) iter.Seq[int] {
-	return func(yield func(int) bool) {
-		index, _ := slices.BinarySearch(m.keys, prefix)
-		for ; index < len(m.keys) && strings.HasPrefix(m.keys[index], prefix); index++ {
-			if m.items[index].version != 0 && !yield(index) {
-				return
-			}
-		}
+func (m *model) putKey(key string, value []byte, version uint64) {
+	// Clipping keeps a later append from writing into the history.
+	m.items.ReplaceOrInsert(key, modelItem{slices.Clip(value), version})
+	recordInDirectories(m.changesUnder, key, version)
+}
+
+func (m *model) deleteKey(key string, version uint64) {
+	if _, _, wasPresent := m.items.Delete(key); wasPresent {
+		recordInDirectories(m.changesUnder, key, version)
+	}
+	recordInDirectories(m.deletionsUnder, key, version)
+}
+
+// scanPrefix yields the present keys that start with prefix, in order.
+func (m *model) scanPrefix(prefix string) iter.Seq2[string, modelItem] {
+	return func(yield func(string, modelItem) bool) {
+		m.items.AscendFunc(btreemap.GE(prefix), btreemap.Max[string](), func(key string, item modelItem) bool {
+			return strings.HasPrefix(key, prefix) && yield(key, item)
+		})
+	}
+}
+
+func (m *model) listKeys(start, end string) (keys []string) {
+	for key := range m.items.Ascend(btreemap.GE(start), btreemap.LT(end)) {
+		keys = append(keys, key)
+	}
+	return keys
+}
+
+func (m *model) deleteRange(start, end string, version uint64) {
+	for _, key := range m.listKeys(start, end) {
+		m.deleteKey(key, version)
 	}
 }
 
@@ -70,46 +86,58 @@ func (m *model) findFalseCondition(conditions []kv.Condition) int {
 			return item.version != condition.Version
 		case kv.ConditionValueEquals:
 			return item.version == 0 || !bytes.Equal(item.value, condition.Value)
+		case kv.ConditionPrefixUnchangedSince:
+			return m.changesUnder[condition.Key] > condition.Version
 		default:
 			return item.version != 0
 		}
 	})
 }
 
-// applyOperations returns a response with the results. Its error means that an add met a value that is no integer.
+// applyOperations returns a response with the results. Its error means that an add met a value that is no integer, or matches errKeyExists.
 func (m *model) applyOperations(operations []kv.Operation, version uint64) (results Response, err error) {
-	for _, operation := range operations {
-		item := &m.items[m.indexes[operation.Key]]
+	for index, operation := range operations {
+		item := m.getItem(operation.Key)
 		switch operation.Kind {
 		case kv.OperationPut:
-			// Clipping keeps a later append from writing into the history.
-			*item = modelItem{slices.Clip(operation.Value), version}
+			m.putKey(operation.Key, operation.Value, version)
 		case kv.OperationPutIfAbsent, kv.OperationPutIfPresent:
 			isApplied := (item.version == 0) == (operation.Kind == kv.OperationPutIfAbsent)
 			if results.Applied = append(results.Applied, isApplied); isApplied {
-				*item = modelItem{slices.Clip(operation.Value), version}
+				m.putKey(operation.Key, operation.Value, version)
 			}
 		case kv.OperationAppend:
-			*item = modelItem{append(item.value, operation.Value...), version}
+			m.putKey(operation.Key, append(item.value, operation.Value...), version)
 		case kv.OperationDelete:
-			*item = modelItem{}
+			m.deleteKey(operation.Key, version)
 		case kv.OperationAdd:
-			var sum int64
-			if item.version != 0 {
-				if sum, err = strconv.ParseInt(string(item.value), 10, 64); err != nil {
-					return Response{}, err
-				}
+			sum, parseErr := strconv.ParseInt(string(item.value), 10, 64)
+			if item.version != 0 && parseErr != nil {
+				return Response{}, parseErr
 			}
 			sum += operation.Delta
 			results.Sums = append(results.Sums, sum)
-			*item = modelItem{strconv.AppendInt(nil, sum, 10), version}
-		default:
-			for index := range m.scanPrefix(operation.Key) {
-				m.items[index] = modelItem{}
+			m.putKey(operation.Key, strconv.AppendInt(nil, sum, 10), version)
+		case kv.OperationPutSequential:
+			results.Created = append(results.Created, []string{m.putSequential(operations, index, version)})
+		case kv.OperationDeleteRange:
+			m.deleteRange(operation.Key, string(operation.Value), version)
+			// The store may delete the directories within the range as prefixes.
+			for directory := range m.changesUnder {
+				if directory >= operation.Key && directory < string(operation.Value) {
+					m.prefixDeletions[directory] = version
+				}
 			}
+		case kv.OperationMove, kv.OperationMoveOverwriting, kv.OperationCopy, kv.OperationCopyOverwriting:
+			created, transferErr := m.applyTransfer(&operation, version)
+			results.Created, err = append(results.Created, created), cmp.Or(err, transferErr)
+		default:
+			m.deleteRange(operation.Key, string(kv.PrefixEnd([]byte(operation.Key))), version)
+			m.prefixDeletions[operation.Key] = version
+			recordInDirectories(m.deletionsUnder, operation.Key, version)
 		}
 	}
-	return results, nil
+	return results, err
 }
 
 // appendEntries appends the entries that a read or a listing must return, without their Snapshot.
@@ -121,8 +149,8 @@ func (m *model) appendEntries(entries []kv.Entry, request *Request) []kv.Entry {
 		}
 		return entries
 	}
-	for index := range m.scanPrefix(request.Prefix) {
-		entry := kv.Entry{Key: m.keys[index], Value: m.items[index].value, Found: true, ModifiedVersion: m.items[index].version}
+	for key, item := range m.scanPrefix(request.Prefix) {
+		entry := kv.Entry{Key: key, Value: item.value, Found: true, ModifiedVersion: item.version}
 		if request.KeysOnly {
 			entry.Value = nil
 		}

@@ -84,8 +84,10 @@ type Response struct {
 	Entries []kv.Entry `json:",omitzero"`
 	Sums    []int64    `json:",omitzero"`
 	// Applied tells for each conditional put of a commit whether it applied.
-	Applied         []bool `json:",omitzero"`
-	FailedCondition int    `json:",omitzero"`
+	Applied []bool `json:",omitzero"`
+	// Created has the keys that each sequential put, move and copy of a commit wrote.
+	Created         [][]string `json:",omitzero"`
+	FailedCondition int        `json:",omitzero"`
 }
 
 // NewErrorResponse returns the response of a call that returned err. For a failed
@@ -94,7 +96,7 @@ func NewErrorResponse(err error) Response { return Response{Error: err.Error(), 
 
 // NewCommitResponse returns the response of a successful commit.
 func NewCommitResponse(token kv.Token, results []kv.Result) Response {
-	return Response{Token: token, Sums: kv.AppendSums(nil, results), Applied: kv.ListApplied(results)}
+	return Response{Token: token, Sums: kv.AppendSums(nil, results), Applied: kv.ListApplied(results), Created: listCreatedKeys(results)}
 }
 
 // NewReadResponse returns the response of a successful read or listing, with the

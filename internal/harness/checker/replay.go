@@ -3,6 +3,7 @@ package checker
 import (
 	"bytes"
 	"cmp"
+	"errors"
 	"fmt"
 	"math"
 	"slices"
@@ -36,7 +37,7 @@ type replay struct {
 // replayCommits compares every response with the model at its version. It returns
 // copies of the plain reads, each with the lowest version that explains it as its token.
 func (c *checker) replayCommits() []*Operation {
-	r := replay{checker: c, model: newModel(c.applied), plainReads: newPlainReads(c.history.Operations)}
+	r := replay{checker: c, model: newModel(), plainReads: newPlainReads(c.history.Operations)}
 	observations := c.listObservations()
 	checkObservationsBelow := func(version uint64) {
 		for ; len(observations) > 0 && observations[0].version < version; observations = observations[1:] {
@@ -85,6 +86,8 @@ func (r *replay) applyCommit(next *commit) {
 	}
 	expected, err := r.model.applyOperations(next.Txn.Operations, next.version)
 	switch {
+	case errors.Is(err, errKeyExists):
+		r.addViolation(RuleMove, next.Operation, "it applied at version %d, although %v", next.version, err)
 	case err != nil:
 		r.addViolation(RuleSum, next.Operation, "it applied at version %d, although an add must fail: %v", next.version, err)
 	case !next.hasSucceeded():
@@ -92,13 +95,17 @@ func (r *replay) applyCommit(next *commit) {
 		r.addViolation(RuleSum, next.Operation, "the sums are %v, expected %v", next.Sums, expected.Sums)
 	case !slices.Equal(next.Applied, expected.Applied):
 		r.addViolation(RuleCondition, next.Operation, "the conditional puts report %v, expected %v", next.Applied, expected.Applied)
+	case !slices.EqualFunc(next.Created, expected.Created, slices.Equal):
+		r.addViolation(RuleMove, next.Operation, "the created keys are %q, expected %q", next.Created, expected.Created)
 	}
 }
 
 func (r *replay) checkObservation(seen observation) {
 	switch {
 	case seen.Kind == KindCommit:
-		if index := r.model.findFalseCondition(seen.Txn.Conditions); index != seen.FailedCondition {
+		index := r.model.findFalseCondition(seen.Txn.Conditions)
+		isEarly := (index < 0 || seen.FailedCondition < index) && seen.FailedCondition < len(seen.Txn.Conditions)
+		if index != seen.FailedCondition && (!isEarly || !r.model.mayFail(seen.Txn.Conditions[seen.FailedCondition])) {
 			r.addViolation(RuleCondition, seen.Operation, "condition %d failed at version %d, where the first false one is %d (-1 is none)",
 				seen.FailedCondition, seen.version, index)
 		}
@@ -129,12 +136,12 @@ func (r *replay) checkEntries(seen observation) {
 // those that ended before the next commit began, or all others if next is nil.
 func (r *replay) resolveEmptyListings(next *Operation) {
 	r.emptyListings = slices.DeleteFunc(r.emptyListings, func(seen observation) bool {
-		for index := range r.model.scanPrefix(seen.Prefix) {
+		for key := range r.model.scanPrefix(seen.Prefix) {
 			if seen.mayFollow(next) {
 				return false
 			}
 			r.addViolation(RuleSnapshot, seen.Operation, "the listing is empty, and no snapshot from version %d until its end is; the last has key %q",
-				seen.version, r.model.keys[index])
+				seen.version, key)
 			break
 		}
 		return true

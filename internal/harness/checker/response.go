@@ -74,6 +74,8 @@ func (c *checker) isAllowedError(operation *Operation) bool {
 		return operation.Kind == KindCommit || operation.Kind == KindLeaseCommit
 	case kv.CodeQuotaExceeded:
 		return c.history.MayExceedQuota && (operation.Kind == KindCommit || operation.Kind == KindLeaseCommit)
+	case kv.CodeKeyExists:
+		return operation.mayFindExistingKey()
 	case kv.CodeLeaseExpired:
 		return operation.Kind == KindRenew || operation.isLeaseOperation(kv.OperationPut)
 	case kv.CodeSnapshotExpired:
@@ -94,7 +96,7 @@ func (c *checker) isAfterHealing(operation *Operation) bool {
 func (c *checker) checkProgress(operation *Operation) {
 	// A healthy store also gives these answers. checkBarriers finds the rounds that should have completed.
 	isAnswer := operation.Code == kv.CodeConditionFailed || operation.Code == kv.CodeBarrierAborted || operation.Code == kv.CodeLeaseExpired ||
-		operation.Code == kv.CodeSnapshotExpired && operation.Freshness.Mode == ModeExact
+		operation.Code == kv.CodeKeyExists || operation.Code == kv.CodeSnapshotExpired && operation.Freshness.Mode == ModeExact
 	if operation.hasFailed() && !isAnswer && c.isAfterHealing(operation) {
 		c.addViolation(RuleProgress, operation, "the call began after the faults healed at %v, and failed", c.history.HealedAt[operation.Clock])
 	}

@@ -196,6 +196,26 @@ var commitCases = []ruleCase{
 		s.recordCommit(0, "a", 1, kv.Operation{Kind: kv.OperationPutIfPresent, Key: "k"}).Applied = []bool{false}
 		s.recordFinal(1, buildMarker("a", 1), buildEntry("k", "", 1))
 	}},
+	{"move reported the wrong key", []Rule{RuleMove}, func(s *script) {
+		move := kv.Operation{Kind: kv.OperationMove, Key: "q/", Value: []byte("r/"), Delta: 1}
+		s.recordCommit(0, "a", 1, buildPut("q/1", ""), buildPut("q/2", ""), move).Created = [][]string{{"r/2"}}
+		s.recordFinal(1, buildMarker("a", 1), buildEntry("q/2", "", 1), buildEntry("r/1", "", 1))
+	}},
+	{"copy overwrote a key", []Rule{RuleMove}, func(s *script) {
+		copyAll := kv.Operation{Kind: kv.OperationCopy, Key: "q/", Value: []byte("r/"), Delta: kv.AllKeys}
+		s.recordCommit(0, "a", 1, buildPut("q/1", ""), buildPut("r/1", "old"), copyAll).Created = [][]string{{"r/1"}}
+		s.recordFinal(1, buildMarker("a", 1), buildEntry("q/1", "", 1), buildEntry("r/1", "", 1))
+	}},
+	{"prefix condition missed a deleted key", []Rule{RuleCondition}, func(s *script) {
+		s.recordCommit(0, "a", 1, buildPut("q/1", ""), kv.Operation{Kind: kv.OperationDelete, Key: "q/1"})
+		s.recordCommit(0, "b", 2).Txn.Conditions = []kv.Condition{{Kind: kv.ConditionPrefixUnchangedSince, Key: "q/"}}
+		s.recordFinal(2, buildMarker("a", 1), buildMarker("b", 2))
+	}},
+	{"prefix condition failed without a change", []Rule{RuleCondition}, func(s *script) {
+		s.recordCommit(0, "a", 1, kv.Operation{Kind: kv.OperationDelete, Key: "r/1"})
+		s.recordFailedCondition(1, kv.Condition{Kind: kv.ConditionPrefixUnchangedSince, Key: "q/"})
+		s.recordFinal(1, buildMarker("a", 1))
+	}},
 	{"wrong sum", []Rule{RuleSum}, func(s *script) {
 		s.recordCommit(0, "a", 1, kv.Operation{Kind: kv.OperationAdd, Key: "n", Delta: 5}).Sums = []int64{10}
 		s.recordFinal(1, buildMarker("a", 1), buildEntry("n", "5", 1))

@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"fmt"
 	"math/rand/v2"
+	"slices"
 	"strings"
 	"sync"
 	"time"
@@ -39,8 +40,8 @@ type WorkloadConfig struct {
 	// SessionCount is the number of sessions, whose IDs start at 0. Only they call
 	// barriers. Next also accepts higher IDs, for short-lived sessions.
 	SessionCount int
-	// OmitsConditionalPuts is for a store or a broker that does not support them.
-	OmitsConditionalPuts bool
+	// OmitsLevel7Kinds is for a store or a broker that knows only kv.KindsAtLevel6.
+	OmitsLevel7Kinds bool
 }
 
 // Workload generates requests that follow the package's convention, in every
@@ -193,9 +194,12 @@ func (w *Workload) drawTxn() kv.Txn {
 	for range 1 + w.random.IntN(3) {
 		txn.Operations = append(txn.Operations, w.drawBlindWrite())
 	}
-	for count := 0; count < 2 && !w.config.OmitsConditionalPuts && txn.Operations[0].Kind == kv.OperationAdd && w.drawChance(2); count++ {
+	for count := 0; count < 2 && !w.config.OmitsLevel7Kinds && txn.Operations[0].Kind == kv.OperationAdd && w.drawChance(2); count++ {
 		kind := kv.OperationPutIfAbsent + kv.OperationKind(w.random.IntN(2))
 		txn.Operations = append(txn.Operations, kv.Operation{Kind: kind, Key: w.drawDataKey(), Value: w.drawValue()})
+	}
+	for count := 0; count < 3 && !w.config.OmitsLevel7Kinds && w.drawChance(4); count++ {
+		txn.Operations = slices.Insert(txn.Operations, 1+w.random.IntN(len(txn.Operations)), w.drawRangeOperation())
 	}
 	for len(txn.Conditions) < 2 && w.drawChance(4) {
 		txn.Conditions = append(txn.Conditions, w.drawCondition())
@@ -222,6 +226,8 @@ func (w *Workload) drawBlindWrite() kv.Operation {
 func (w *Workload) drawCondition() kv.Condition {
 	key := w.drawDataKey()
 	switch seen := w.lastSeen[key]; {
+	case w.lastCommit != nil && !w.config.OmitsLevel7Kinds && w.drawChance(4):
+		return w.drawPrefixCondition()
 	case w.drawChance(2):
 		return kv.Condition{Kind: kv.ConditionVersionEquals, Key: key, Version: seen.ModifiedVersion}
 	case seen.Found:

@@ -146,7 +146,7 @@ func (s *simulation) executeCommit(txn kv.Txn) Response {
 			return NewErrorResponse(kv.ErrOutcomeUnknown)
 		}
 	}
-	results, _ := reply.Results.Unpack(txn.Operations)
+	results, _ := reply.Results.Unpack(txn.Operations, reply.Version)
 	response := NewCommitResponse(buildToken(reply.Version), results)
 	response.Code, response.FailedCondition = reply.Result, int(reply.FailedCondition)
 	if reply.Result != kv.CodeOK {

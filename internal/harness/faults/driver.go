@@ -139,7 +139,7 @@ func (d *driver) readResponse(operations []kv.Operation, timeout time.Duration) 
 	for index := 0; err == nil && index < len(packed); index++ {
 		_, err = fmt.Fscan(d.output, &packed[index])
 	}
-	results, _ := packed.Unpack(operations) // The checker reports missing results.
+	results, _ := packed.Unpack(operations, response.Token.Version) // The checker reports missing results.
 	response.Sums, response.Applied = kv.AppendSums(nil, results), kv.ListApplied(results)
 	for ; err == nil && entryCount > 0; entryCount-- {
 		var key, value hexBytes

@@ -86,10 +86,10 @@ func (l *Load) runGatewaySession(id checker.SessionID, readKind gatewayReadKind)
 	}
 }
 
-// adaptRequest removes what the Redis protocol cannot express: conditions and raw prefixes.
+// adaptRequest removes what the Redis protocol cannot express: conditions, raw prefixes and operations on ranges.
 func adaptRequest(request checker.Request) (adapted checker.Request, isSupported bool) {
 	request.Txn = kv.Txn{Operations: slices.DeleteFunc(slices.Clone(request.Txn.Operations), func(operation kv.Operation) bool {
-		return operation.Kind == kv.OperationDeleteRawPrefix
+		return operation.Kind == kv.OperationDeleteRawPrefix || operation.Kind > kv.OperationPutIfPresent
 	})}
 	return request, request.Kind == checker.KindRead || request.Kind == checker.KindCommit
 }

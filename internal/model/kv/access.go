@@ -87,13 +87,20 @@ func (a Access) FindStartVersion(keys ...[]byte) (startVersion uint64) {
 	return startVersion
 }
 
-// FindTxnStartVersion is FindStartVersion for the keys that a valid transaction writes.
+// FindTxnStartVersion is FindStartVersion for the keys that a valid transaction writes or copies.
 func (a Access) FindTxnStartVersion(txn *Txn) (startVersion uint64) {
 	if txn.Operations[0].Kind.IsLeaseOperation() {
 		return a.FindStartVersion()
 	}
 	for index := range txn.Operations {
-		startVersion = max(startVersion, findKeyStartVersion(a, txn.Operations[index].Key))
+		switch operation := &txn.Operations[index]; {
+		case operation.Kind == OperationDeleteRange:
+			startVersion = max(startVersion, findKeyStartVersion(a, findRangePrefix(operation.Key, operation.Value)))
+		case operation.Kind.IsTransfer():
+			startVersion = max(startVersion, findKeyStartVersion(a, operation.Key), findKeyStartVersion(a, operation.Value))
+		default:
+			startVersion = max(startVersion, findKeyStartVersion(a, operation.Key))
+		}
 	}
 	return startVersion
 }
@@ -127,18 +134,28 @@ func (a Access) FindWritablePrefix(key string) (prefix string, isFound bool) {
 // CheckTxn checks the conditions and operations of a transaction, but not who owns its leases.
 func (a Access) CheckTxn(txn *Txn) (err error) {
 	for index := 0; index < len(txn.Conditions) && err == nil; index++ {
-		if condition := &txn.Conditions[index]; condition.Kind == ConditionUnchangedSince {
+		if condition := &txn.Conditions[index]; condition.Kind == ConditionUnchangedSince || condition.Kind == ConditionPrefixUnchangedSince {
 			err = a.CheckReadsAt(condition.Version, []byte(condition.Key))
 		} else {
 			err = a.CheckRead(condition.Key)
 		}
 	}
 	for index := 0; index < len(txn.Operations) && err == nil; index++ {
-		if operation := &txn.Operations[index]; operation.Kind.IsLeaseOperation() {
-			err = a.CheckAnyWrite()
-		} else {
-			err = a.CheckWrite(operation.Key)
-		}
+		err = a.checkOperation(&txn.Operations[index])
 	}
 	return err
+}
+
+func (a Access) checkOperation(operation *Operation) error {
+	switch kind := operation.Kind; {
+	case kind.IsLeaseOperation():
+		return a.CheckAnyWrite()
+	case kind == OperationDeleteRange:
+		return a.CheckWrite(findRangePrefix(operation.Key, operation.Value))
+	case kind.IsMove():
+		return cmp.Or(a.CheckWrite(operation.Key), a.CheckWrite(string(operation.Value)))
+	case kind.IsTransfer():
+		return cmp.Or(a.CheckRead(operation.Key), a.CheckWrite(string(operation.Value)))
+	}
+	return a.CheckWrite(operation.Key)
 }

@@ -25,6 +25,7 @@ const (
 	CodePermissionDenied
 	CodeInvalidArgument
 	CodeLeaseExpired
+	CodeKeyExists
 )
 
 // Sentinel errors, for errors.Is. The first three are retryable.
@@ -57,12 +58,14 @@ var (
 	ErrInvalidArgument error = &Error{Code: CodeInvalidArgument}
 	// ErrLeaseExpired means that a lease expired or was revoked. A write that named it was not applied.
 	ErrLeaseExpired error = &Error{Code: CodeLeaseExpired}
+	// ErrKeyExists means that a destination key of a move or a copy exists, and nothing was applied.
+	ErrKeyExists error = &Error{Code: CodeKeyExists}
 )
 
 var codeNames = [...]string{
 	"ok", "not fresh", "unavailable", "overloaded", "not found", "condition failed", "outcome unknown",
 	"wrong store", "snapshot expired", "barrier aborted", "too large", "quota exceeded",
-	"permission denied", "invalid argument", "lease expired",
+	"permission denied", "invalid argument", "lease expired", "key exists",
 }
 
 // String returns the code's name.

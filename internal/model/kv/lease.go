@@ -45,7 +45,7 @@ func (o *Operation) validateLeaseOperation(operationCount int) error {
 // validateLifetime checks the lease or TTL of a write.
 func (o *Operation) validateLifetime(newestKind OperationKind) error {
 	switch {
-	case !o.Kind.IsPut() || o.Kind > newestKind || o.Lease != 0 && o.TTL != 0:
+	case !o.Kind.IsPut() && !o.Kind.IsTransfer() || o.Kind > newestKind || o.Lease != 0 && o.TTL != 0:
 		return Errorf(CodeInvalidArgument, "write of key %.64q has lease %d and TTL %s: only a put takes one of them", o.Key, o.Lease, o.TTL)
 	case o.TTL == UnsetLifetime:
 		return Errorf(CodeInvalidArgument, "put of key %.64q has a lease ID or TTL of 0", o.Key)

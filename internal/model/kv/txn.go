@@ -26,9 +26,12 @@ const (
 	// ConditionUnchangedSince is false if the key was written or deleted after Version. For an absent key it is also
 	// false if a deletion after Version named it or its directory, or if the store no longer records the deletions since then.
 	ConditionUnchangedSince
+	// ConditionPrefixUnchangedSince is false if a key under the prefix Key was written or deleted after Version. It is also
+	// false if a later deletion named an absent key there, or if the store no longer records the deletions since then.
+	ConditionPrefixUnchangedSince
 )
 
-// Condition is a predicate on one key, evaluated before the transaction's operations.
+// Condition is a predicate on one key or prefix, evaluated before the transaction's operations.
 type Condition struct {
 	Kind    ConditionKind
 	Key     string
@@ -45,6 +48,8 @@ func (c Condition) String() string {
 		return fmt.Sprintf("value of %q equals the given %d bytes", c.Key, len(c.Value))
 	case ConditionUnchangedSince:
 		return fmt.Sprintf("%q is unchanged since version %d", c.Key, c.Version)
+	case ConditionPrefixUnchangedSince:
+		return fmt.Sprintf("prefix %q is unchanged since version %d", c.Key, c.Version)
 	default:
 		return fmt.Sprintf("%q is absent", c.Key)
 	}
@@ -65,10 +70,18 @@ const (
 	OperationRevokeLease                   // ends Lease and deletes its keys; revoking an absent lease succeeds
 	OperationPutIfAbsent                   // a put that is skipped if the earlier operations leave the key present
 	OperationPutIfPresent                  // a put that is skipped if they leave it absent
+	OperationPutSequential                 // a put of a new key under the prefix Key; see SequentialKeys
+	OperationDeleteRange                   // deletes the keys in [Key, Value)
+	OperationMove                          // moves the first Delta keys under the prefix Key to the prefix Value, with their lifetimes
+	OperationMoveOverwriting               // a move that replaces existing keys instead of failing
+	OperationCopy                          // puts the first Delta keys under the prefix Key under the prefix Value too
+	OperationCopyOverwriting               // a copy that replaces existing keys instead of failing
 )
 
-// IsPut reports whether the kind is a put, conditional or not.
-func (k OperationKind) IsPut() bool { return k == OperationPut || k.IsConditionalPut() }
+// IsPut reports whether the kind is a put: plain, conditional or sequential.
+func (k OperationKind) IsPut() bool {
+	return k == OperationPut || k.IsConditionalPut() || k == OperationPutSequential
+}
 
 // IsConditionalPut reports whether the kind is a put that may be skipped.
 func (k OperationKind) IsConditionalPut() bool {
@@ -86,15 +99,15 @@ type Operation struct {
 	Key         string
 	Value       []byte
 	Delta       int64
-	// Lease or TTL, unless it is zero, limits the life of the key of a put.
+	// Lease or TTL, unless it is zero, limits the life of the key of a put, or of the destination keys of a move or a copy.
 	Lease LeaseID
 	TTL   time.Duration
 }
 
 // The highest kinds that this release knows.
 const (
-	NewestConditionKind = ConditionUnchangedSince
-	NewestOperationKind = OperationPutIfPresent
+	NewestConditionKind = ConditionPrefixUnchangedSince
+	NewestOperationKind = OperationCopyOverwriting
 )
 
 // KnownKinds is the highest kinds that a store or a broker accepts.
@@ -150,6 +163,11 @@ func ValidateCondition(condition *Condition, newestKind ConditionKind) error {
 	if condition.Kind < ConditionVersionEquals || condition.Kind > newestKind {
 		return Errorf(CodeInvalidArgument, "unknown condition kind %d", condition.Kind)
 	}
+	if condition.Kind == ConditionPrefixUnchangedSince {
+		if err := ValidatePrefix(condition.Key); err != nil {
+			return err
+		}
+	}
 	return validatePair(condition.Key, condition.Value)
 }
 
@@ -169,10 +187,19 @@ func ValidateOperation(o *Operation, operationCount int, newestKind OperationKin
 	if o.Kind < OperationPut || o.Kind > newestKind {
 		return Errorf(CodeInvalidArgument, "unknown operation kind %d", o.Kind)
 	}
-	if o.Kind == OperationDeletePrefix {
-		if err := ValidatePrefix(o.Key); err != nil {
-			return err
-		}
+	var err error
+	switch {
+	case o.Kind == OperationDeletePrefix:
+		err = ValidatePrefix(o.Key)
+	case o.Kind == OperationPutSequential:
+		err = o.validateSequentialPut()
+	case o.Kind == OperationDeleteRange:
+		err = o.validateRange()
+	case o.Kind.IsTransfer():
+		err = o.validateTransfer()
+	}
+	if err != nil {
+		return err
 	}
 	return validatePair(o.Key, o.Value)
 }

@@ -34,6 +34,7 @@ const (
 	recordCallers
 	recordCallerChunk
 	recordJobs
+	recordDirectories
 )
 
 // header is the first record. format is its first field in every version.
@@ -99,6 +100,9 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	}
 	if s.Level >= LevelAccounting {
 		emitRecord(recordJobs, &s.commits.jobs)
+	}
+	if s.Level >= LevelCapacity {
+		emitRecord(recordDirectories, &s.directories)
 	}
 	for index := range s.commits.sealed {
 		emitRecord(recordSegment, &s.commits.sealed[index])
@@ -175,6 +179,8 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 		return err
 	case recordDeletions:
 		return i.machine.deletions.importLog(&i.codec, body)
+	case recordDirectories:
+		return i.machine.directories.importLog(&i.codec, body)
 	case recordJobs:
 		return i.machine.commits.jobs.importRecord(&i.codec, body)
 	case recordStaged:

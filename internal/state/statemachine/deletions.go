@@ -34,7 +34,7 @@ type deletionLog struct {
 // Code implements wire.Layout.
 func (l *deletionLog) Code(c *wire.Codec) {
 	c.Uint64(&l.horizon)
-	wire.Slice(c, &l.records, maxDeletionCount, func(c *wire.Codec, record *deletion) {
+	wire.Slice(c, &l.records, maxDirectoryRecords, func(c *wire.Codec, record *deletion) {
 		c.Uint64(&record.hash)
 		c.Uint64(&record.version)
 	})
@@ -49,9 +49,6 @@ type deletionTable struct {
 }
 
 func (t *deletionTable) addRecord(record deletion) {
-	if t.newestVersions == nil {
-		t.newestVersions = map[uint64]uint64{}
-	}
 	if len(t.records) == maxDeletionCount {
 		oldest := t.records[0]
 		t.records, t.horizon = t.records[1:], oldest.version
@@ -59,6 +56,13 @@ func (t *deletionTable) addRecord(record deletion) {
 		if t.newestVersions[oldest.hash] == oldest.version {
 			delete(t.newestVersions, oldest.hash)
 		}
+	}
+	t.appendRecord(record)
+}
+
+func (t *deletionTable) appendRecord(record deletion) {
+	if t.newestVersions == nil {
+		t.newestVersions = map[uint64]uint64{}
 	}
 	t.records = append(t.records, record)
 	t.checksum += hashNumbers(record.hash, record.version)
@@ -70,7 +74,7 @@ func (t *deletionTable) importLog(codec *wire.Codec, body []byte) error {
 	err := codec.Parse(body, &decoded)
 	t.horizon = decoded.horizon
 	for _, record := range decoded.records {
-		t.addRecord(record)
+		t.appendRecord(record)
 	}
 	return err
 }
@@ -94,6 +98,9 @@ func (m *Machine) recordKeyDeletion(key string) {
 	} else {
 		m.deletions.addRecord(deletion{hashWithTag(key, keyTag), m.version})
 	}
+	if m.level >= LevelCapacity {
+		m.directories.recordDeletion(key, false, m.version)
+	}
 }
 
 // recordPrefixDeletion records a deletion at m.version.
@@ -102,5 +109,8 @@ func (m *Machine) recordPrefixDeletion(prefix string) {
 		m.recordUntaggedDeletion(prefix, directorySeed)
 	} else {
 		m.deletions.addRecord(deletion{hashWithTag(prefix, len(prefix)), m.version})
+	}
+	if m.level >= LevelCapacity {
+		m.directories.recordDeletion(prefix, true, m.version)
 	}
 }

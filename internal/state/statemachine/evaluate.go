@@ -10,10 +10,11 @@ import (
 // maxIntegerBytes is the length of the longest decimal int64, sign included.
 const maxIntegerBytes = 20
 
-// evaluateOperations replaces the set by the writes and results of valid operations on the keys of editor.
+// evaluateOperations replaces the set by the writes and results of valid operations on the keys of editor, for a commit with version.
 // They depend on nothing else, so History can repeat a commit from its body.
-func (s *writeSet) evaluateOperations(editor *tree.Editor, operations []kv.Operation) {
+func (s *writeSet) evaluateOperations(editor *tree.Editor, operations []kv.Operation, version uint64) {
 	s.reset(editor, len(operations))
+	sequence := kv.SequentialKeys{Version: version}
 	for index := range operations {
 		switch operation := &operations[index]; operation.Kind {
 		case kv.OperationPut:
@@ -28,13 +29,21 @@ func (s *writeSet) evaluateOperations(editor *tree.Editor, operations []kv.Opera
 			s.evaluateAdd(operation)
 		case kv.OperationAppend:
 			s.evaluateAppend(operation)
+		case kv.OperationPutSequential:
+			put := convertPut(operation)
+			put.key = sequence.GenerateKey(operation.Key)
+			s.addBlindWrite(put)
+		case kv.OperationDeleteRange:
+			s.evaluateRangeDeletion(operation.Key, string(operation.Value))
+		case kv.OperationMove, kv.OperationMoveOverwriting, kv.OperationCopy, kv.OperationCopyOverwriting:
+			s.evaluateTransfer(operation)
 		}
 	}
 }
 
 // replayOperations repeats on editor the operations of the commit that succeeded at version.
 func (s *writeSet) replayOperations(editor *tree.Editor, operations []kv.Operation, version uint64) {
-	s.evaluateOperations(editor, operations)
+	s.evaluateOperations(editor, operations, version)
 	for index := range s.writes {
 		s.writes[index].applyTo(editor, version)
 	}
@@ -83,7 +92,11 @@ func (s *writeSet) evaluateAppend(operation *kv.Operation) {
 	if s.err == nil {
 		s.err = kv.CheckLimit("value size in bytes after the append", before.size+len(operation.Value), kv.MaxValueBytes)
 	}
-	s.addWrite(write{kind: writeAppend, key: operation.Key, value: operation.Value, keepsLifetime: true}, before)
+	basePosition := int32(before.position)
+	if !before.exists {
+		basePosition = -1
+	}
+	s.addWrite(write{kind: writeAppend, key: operation.Key, value: operation.Value, keepsLifetime: true, basePosition: basePosition}, before)
 }
 
 func (s *writeSet) reportSize(before keyState) {

@@ -20,8 +20,11 @@ func (m *Machine) executeTxn(user uint32, txn *kv.Txn, body []byte) wire.CommitR
 	if err := m.authorizeTxn(user, txn); err != nil {
 		return m.buildRefusal(err)
 	}
+	scannedCount := 0
 	for index := range txn.Conditions {
-		if !m.evaluateCondition(&txn.Conditions[index]) {
+		if isTrue, err := m.evaluateCondition(&txn.Conditions[index], &scannedCount); err != nil {
+			return m.buildRefusal(err)
+		} else if !isTrue {
 			return wire.CommitReply{Result: kv.CodeConditionFailed, Version: m.version, FailedCondition: uint32(index)}
 		}
 	}
@@ -29,7 +32,10 @@ func (m *Machine) executeTxn(user uint32, txn *kv.Txn, body []byte) wire.CommitR
 		return m.executeLeaseOperation(user, first)
 	}
 	set := &m.writeSet
-	set.evaluateOperations(m.keys.editor, txn.Operations)
+	set.evaluateOperations(m.keys.editor, txn.Operations, m.version+1)
+	if set.ranges.transferredBytes > 0 && set.err == nil {
+		set.err = m.inheritLifetimes(user, set.writes)
+	}
 	if err := cmp.Or(m.checkAttachments(user, set.writes), set.err); err != nil {
 		return m.buildRefusal(err)
 	}
@@ -40,7 +46,7 @@ func (m *Machine) executeTxn(user uint32, txn *kv.Txn, body []byte) wire.CommitR
 	for index := range set.writes {
 		applied := &set.writes[index]
 		m.updateAttachment(user, applied)
-		if applied.kind == writeDeletePrefix {
+		if applied.kind == writeDeletePrefix && applied.origin != originRange {
 			m.abortRounds(applied.key, user)
 		}
 	}
@@ -68,7 +74,14 @@ func (m *Machine) commitWrites(writes []write, body []byte) {
 	}
 }
 
-func (m *Machine) evaluateCondition(condition *kv.Condition) bool {
+func (m *Machine) evaluateCondition(condition *kv.Condition, scannedCount *int) (isTrue bool, err error) {
+	if condition.Kind == kv.ConditionPrefixUnchangedSince {
+		return m.isPrefixUnchanged(condition, scannedCount)
+	}
+	return m.evaluateKeyCondition(condition), nil
+}
+
+func (m *Machine) evaluateKeyCondition(condition *kv.Condition) bool {
 	item := m.keys.editor.Item(condition.Key)
 	switch condition.Kind {
 	case kv.ConditionVersionEquals:

@@ -82,7 +82,7 @@ func (m *Machine) checkAttachments(user uint32, writes []write) error {
 		if !isAttached {
 			totalBytes += measureAttachment(next.key)
 		}
-		if next.lease == 0 || next.lease == previous.lease {
+		if next.lease == 0 || next.lease == previous.lease || next.origin == originMove {
 			continue
 		}
 		if _, ok := m.leases.live[next.lease]; !ok {
@@ -184,7 +184,7 @@ func (m *Machine) commitDeletions(keys []string) {
 		commit.Txn.Operations = append(commit.Txn.Operations, kv.Operation{Kind: kv.OperationDelete, Key: key})
 	}
 	body := m.codec.Append(nil, &commit)
-	m.writeSet.evaluateOperations(m.keys.editor, commit.Txn.Operations)
+	m.writeSet.evaluateOperations(m.keys.editor, commit.Txn.Operations, m.version+1)
 	m.commitWrites(m.writeSet.writes, body)
 	m.keys.ledger.epoch++
 	m.pending.entryBytes += uint64(len(body))

@@ -67,6 +67,9 @@ func (m *Machine) applyLevel(body []byte) {
 		m.level, m.levelIndex = FeatureLevel(level), m.index
 		m.convertOldState(previous)
 		m.requireArrivalSetConfirmations()
+		if previous < LevelCapacity && m.level >= LevelCapacity {
+			m.directories.horizon = m.version
+		}
 		if previous < LevelCapacity && m.level >= LevelCapacity && !bytes.Equal(proof, []byte{hasRecordedWriters}) {
 			m.forgetTTLWriters()
 		}

@@ -39,8 +39,9 @@ type Machine struct {
 	barriers barrierTable
 	leases   leaseTable
 
-	deletions deletionTable
-	staged    stagedBatch
+	deletions   deletionTable
+	directories directoryTable
+	staged      stagedBatch
 
 	level          FeatureLevel
 	levelIndex     uint64

@@ -62,7 +62,7 @@ func TestMemoryQuotaRefusesExactlyTheGrowthPastIt(t *testing.T) {
 			txn, before := rapid.SliceOfN(operations, 1, 4).Draw(t, "operations"), published.State().Tree
 			var set writeSet
 			editor := before.Edit()
-			set.evaluateOperations(editor, txn)
+			set.evaluateOperations(editor, txn, 1)
 			for index := range set.writes {
 				set.writes[index].applyTo(editor, 1)
 			}

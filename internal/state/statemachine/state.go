@@ -25,6 +25,7 @@ type State struct {
 	barriers       barrierState
 	leases         leaseState
 	deletions      deletionLog
+	directories    deletionLog
 	staged         stagedBatch
 	policyChecksum uint64
 	memoryLimit    kv.MemoryLimit
@@ -46,6 +47,7 @@ func (m *Machine) captureState() *State {
 		barriers:       m.barriers.captureState(),
 		leases:         m.leases.captureState(),
 		deletions:      m.deletions.deletionLog,
+		directories:    m.directories.deletionLog,
 		staged:         m.staged,
 		memoryLimit:    m.keys.memoryLimit,
 		leaseBytes:     m.measureLeaseBytes(),
@@ -69,7 +71,7 @@ type summary struct {
 	roundHorizon, barriersChecksum uint64
 	leasesExtendedAt               time.Duration
 	leasesChecksum                 uint64
-	// isolationChecksum covers the deletions and the staged batch. It follows extension from LevelIsolation on.
+	// isolationChecksum covers both tables of deletions and the staged batch. It follows extension from LevelIsolation on.
 	isolationChecksum uint64
 	// These follow isolationChecksum from LevelAccounting on.
 	confirmationDeadline time.Duration
@@ -107,6 +109,9 @@ func (s *State) buildSummary() summary {
 	}
 	if s.Level >= LevelIsolation {
 		isolationChecksum = hashNumbers(s.deletions.horizon, s.deletions.checksum, s.staged.checksum)
+	}
+	if s.Level >= LevelCapacity {
+		isolationChecksum = hashNumbers(isolationChecksum, s.directories.horizon, s.directories.checksum)
 	}
 	return summary{
 		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,

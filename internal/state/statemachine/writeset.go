@@ -21,6 +21,17 @@ const (
 	writeDeletePrefix
 )
 
+// writeOrigin marks the writes whose side effects differ from those of the plain operation.
+type writeOrigin uint8
+
+const (
+	originOperation writeOrigin = iota
+	// originMove is a put that takes the lifetime of the key that the previous write deletes. It adds no key to that lease.
+	originMove
+	// originRange is a prefix deletion that covers a part of a range. It aborts no barrier.
+	originRange
+)
+
 // write is a change of the tree that cannot fail. key and value may alias a log entry.
 type write struct {
 	kind writeKind
@@ -28,8 +39,11 @@ type write struct {
 	keepsLifetime bool
 	// wasAbsent is set if a deletion has told its client that the key was absent. It then counts as no change of the key.
 	wasAbsent bool
-	key       string
-	value     []byte
+	origin    writeOrigin
+	// basePosition is the keyState.position of the value that an append extends, or -1 if the key is absent.
+	basePosition int32
+	key          string
+	value        []byte
 	// lease or ttl, unless it is zero, is the key's new lifetime.
 	lease kv.LeaseID
 	ttl   time.Duration
@@ -114,6 +128,7 @@ type writeSet struct {
 	deletedPrefixes kv.PrefixSet
 	// digits backs the values of adds.
 	digits []byte
+	ranges rangeState
 }
 
 // reset empties the set for about expectedCount writes over editor. It reuses all memory but that of results.
@@ -127,7 +142,7 @@ func (s *writeSet) reset(editor *tree.Editor, expectedCount int) {
 		clear(s.written)
 		s.measuredCount, s.deletedPrefixes, s.digits = 0, kv.PrefixSet{}, s.digits[:0]
 	}
-	s.expectedCount = expectedCount
+	s.expectedCount, s.ranges = expectedCount, rangeState{freeNameWords: kv.ComputeNameWords(expectedCount)}
 }
 
 // addBlindWrite adds a put or a deletion without reading its key.

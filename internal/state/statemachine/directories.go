@@ -1,0 +1,70 @@
+package statemachine
+
+import (
+	"slices"
+	"strings"
+)
+
+const (
+	// maxDirectoryRecords bounds a directoryTable. Compaction keeps half as many distinct records.
+	maxDirectoryRecords = 2 * maxDeletionCount
+	// maxDirectoryDepth bounds the records of one deletion. A deeper directory counts as its ancestor at this depth.
+	maxDirectoryDepth = 12
+)
+
+// directoryTable tells whether a key under a directory may have been deleted after a version. It is empty below LevelCapacity.
+//
+// It has a record with keyTag for each directory that encloses a deleted key or prefix, and one for each deleted prefix.
+// Only the newest record of a hash takes room for long, so the deletions in a busy directory do not move the horizon.
+type directoryTable struct{ deletionTable }
+
+// findRecordedDirectory returns the longest directory of at most maxDirectoryDepth components that is a prefix of name.
+func findRecordedDirectory(name string) string {
+	size := 0
+	for range maxDirectoryDepth {
+		size += strings.IndexByte(name[size:], '/') + 1
+	}
+	return name[:size]
+}
+
+// recordDeletion records the deletion of a key or a prefix at version.
+func (t *directoryTable) recordDeletion(name string, isPrefix bool, version uint64) {
+	if isPrefix {
+		t.addDistinctRecord(deletion{hashWithTag(name, len(name)), version})
+	}
+	for directory := findRecordedDirectory(name); directory != ""; {
+		t.addDistinctRecord(deletion{hashWithTag(directory, keyTag), version})
+		directory = directory[:strings.LastIndexByte(directory[:len(directory)-1], '/')+1]
+	}
+}
+
+func (t *directoryTable) addDistinctRecord(record deletion) {
+	if t.newestVersions[record.hash] == record.version {
+		return
+	}
+	if len(t.records) == maxDirectoryRecords {
+		t.compactRecords()
+	}
+	t.appendRecord(record)
+}
+
+// compactRecords drops the superseded records, and then the oldest ones until the table is half full.
+func (t *directoryTable) compactRecords() {
+	// Published states share t.records.
+	kept := slices.DeleteFunc(slices.Clone(t.records), func(record deletion) bool { return t.newestVersions[record.hash] != record.version })
+	if excess := len(kept) - maxDirectoryRecords/2; excess > 0 {
+		for _, record := range kept[:excess] {
+			delete(t.newestVersions, record.hash)
+		}
+		t.horizon, kept = kept[excess-1].version, slices.Delete(kept, 0, excess)
+	}
+	t.records, t.checksum = kept, 0
+	for _, record := range kept {
+		t.checksum += hashNumbers(record.hash, record.version)
+	}
+}
+
+func (t *directoryTable) mayHaveDeletedUnder(directory string, afterVersion uint64) bool {
+	// A deleted prefix that is longer than the recorded directory has a record there too.
+	return t.mayHaveDeleted(findRecordedDirectory(directory), afterVersion, LevelCapacity)
+}
