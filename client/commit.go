@@ -70,11 +70,15 @@ func (s *Session) Commit(ctx context.Context, txn Txn) (CommitResult, error) {
 	return runCommit(ctx, commit)
 }
 
-// runCommit keeps a large commit off a connection on which a barrier call waits. A broker
+func runCommit(ctx context.Context, commit *clientcore.Commit) (CommitResult, error) {
+	return commit.RunAttempts(ctx, newCommitSender(commit))
+}
+
+// newCommitSender keeps a large commit off a connection on which a barrier call waits. A broker
 // may postpone the commit, and then stops counting the arrivals of its connection.
 // Such commits share a second connection, so that its flow control bounds them.
-func runCommit(ctx context.Context, commit *clientcore.Commit) (CommitResult, error) {
-	return commit.RunAttempts(ctx, func(ctx context.Context, selected *clientcore.Connection, timeout time.Duration) error {
+func newCommitSender(commit *clientcore.Commit) func(context.Context, *clientcore.Connection, time.Duration) error {
+	return func(ctx context.Context, selected *clientcore.Connection, timeout time.Duration) error {
 		shared, _ := selected.Transport.(*connection)
 		if shared.endpoint.client.barrierCount.Load() > 0 && isLargeTxn(&commit.Body.Txn) {
 			if second, err := shared.endpoint.largeCommitEndpoint.connect(ctx); err == nil {
@@ -84,7 +88,7 @@ func runCommit(ctx context.Context, commit *clientcore.Commit) (CommitResult, er
 			}
 		}
 		return commit.SendAttempt(ctx, selected, timeout)
-	})
+	}
 }
 
 func isLargeTxn(txn *Txn) bool {

@@ -66,8 +66,12 @@ func (p *Pipeline) withdrawArrival(barrier *pipelinedBarrier) {
 }
 
 func (p *Pipeline) continueBarrier(call *pipelinedCall) {
+	p.finishWaitInBackground(call, func() (Token, error) { return call.session.client.waitAtBarrier(call.ctx, call.barrier.Barrier) })
+}
+
+func (p *Pipeline) finishWaitInBackground(call *pipelinedCall, wait func() (Token, error)) {
 	p.runInBackground(func() func() {
-		token, err := call.session.client.waitAtBarrier(call.ctx, call.barrier.Barrier)
+		token, err := wait()
 		return func() {
 			if err != nil {
 				p.withdrawArrival(call.barrier)

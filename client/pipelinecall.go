@@ -12,7 +12,7 @@ import (
 // maxFreeCallCount bounds the calls that a Pipeline keeps for reuse.
 const maxFreeCallCount = 4096
 
-// pipelinedCall is a read, a commit or a barrier of a Pipeline.
+// pipelinedCall is a read, a commit, a barrier or a fence of a Pipeline.
 type pipelinedCall struct {
 	ctx context.Context
 	// overdueTime is when the first attempt is abandoned.
@@ -28,8 +28,9 @@ type pipelinedCall struct {
 	commit       *clientcore.Commit
 	finishCommit func(CommitResult, error)
 
-	// barrier is set for a barrier.
+	// A barrier has the first of these, and a fence both.
 	barrier *pipelinedBarrier
+	fence   *clientcore.Fence
 }
 
 func (p *Pipeline) newCall(ctx context.Context) *pipelinedCall {
@@ -98,6 +99,8 @@ func (p *Pipeline) getReplyBuffer(call *pipelinedCall) wire.Message {
 	switch {
 	case call.commit != nil:
 		return &call.commit.Reply
+	case call.fence != nil:
+		return &call.fence.Reply
 	case call.barrier != nil:
 		return call.barrier.GetReplyBuffer()
 	}
@@ -107,6 +110,8 @@ func (p *Pipeline) getReplyBuffer(call *pipelinedCall) wire.Message {
 // finishAttempt completes or continues call. err has the meaning of connection.RoundTrip's.
 func (p *Pipeline) finishAttempt(call *pipelinedCall, connection *clientcore.Connection, err error) {
 	switch {
+	case call.fence != nil:
+		p.finishFenceAttempt(call, connection, err)
 	case call.barrier != nil:
 		p.finishBarrierAttempt(call, connection, err)
 	case call.commit != nil:

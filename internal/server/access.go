@@ -159,7 +159,7 @@ func (a *authorizer) enforcePolicy(previous *kv.Policy) {
 func (a *authorizer) closeRevokedConnection(c *connection) {
 	var requestIDs []uint64
 	for _, r := range c.requests {
-		if r.check != nil { // not a forwarded commit, whose outcome is unknown
+		if r.check != nil && r.convertReply == nil { // not a forwarded commit or fence, whose outcome is unknown
 			requestIDs = append(requestIDs, r.id)
 		}
 	}

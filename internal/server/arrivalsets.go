@@ -74,6 +74,8 @@ type arrivalSet struct {
 	isProvisional, isChallenged bool
 	// These bound the deadlines of arrivals.
 	earliestDeadline, latestDeadline time.Duration
+	// fenceDeadline is shared by the arrivals of fences, so that one renewal withdraws them all.
+	fenceDeadline time.Duration
 
 	// Calls are numbered from 1. lastRenewalCall listed every arrival, so the failure of an earlier call loses nothing.
 	lastCall, lastRenewalCall uint64
@@ -132,6 +134,13 @@ func (t *arrivalSetTable) addArrival(r *Request, message *wire.Arrive) {
 		t.byKey[key] = h
 	}
 	added := &arrival{request: r, message: message, arrivalSet: h, firstCall: h.lastCall + 1, deadline: r.deadline - arrivalReplyMargin}
+	if r.messageType == wire.TypeFence {
+		now := t.loop.TurnTime()
+		if h.fenceDeadline <= now {
+			h.fenceDeadline = now + message.Timeout
+		}
+		added.deadline = min(now+message.Timeout, h.fenceDeadline)
+	}
 	if c.arrivals == nil {
 		c.arrivals = map[uint64]*arrival{}
 	}

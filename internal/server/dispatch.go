@@ -107,6 +107,9 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		return startRequest(s, c, id, body, s.renewals.serveRenew)
 	case wire.TypeArrive:
 		return startRequest(s, c, id, body, s.arrivalSets.serveArrive)
+	case wire.TypeFence:
+		s.Background.CountSmallRequest()
+		return startRequest(s, c, id, body, s.fences.serveFence)
 	case wire.TypeArrivalSets:
 		if !c.isBroker() {
 			return wire.ErrMalformed
@@ -156,7 +159,7 @@ func startRequest[M any, P interface {
 // pointReader.admitRead has the rule of a wire.Read.
 func (s *Server) serveRestricted(r *Request, message wire.Request, serve func()) {
 	switch message := message.(type) {
-	case *wire.Status, *wire.ListGrants:
+	case *wire.Status, *wire.ListGrants, *wire.Fence: // fenceTable.authorizePart has the rule of a wire.Fence.
 		serve()
 	case *wire.Inspect:
 		s.access.authorize(r, func(access kv.Access) error { return access.CheckRead(message.Prefix) }, serve)
@@ -225,6 +228,9 @@ func (s *Server) sendWelcome(c *connection, hello *wire.Hello) {
 	welcome := wire.Welcome{Store: s.Store(), Head: s.announcer.describeHead(), Revision: c.revision}
 	if c.isBroker() && c.revision >= wire.RevisionCapacity && s.Store() != 0 {
 		welcome.Succession = s.Head.Succession
+	}
+	if !c.isBroker() && c.revision >= wire.RevisionCapacity {
+		welcome.MergerID = s.fences.mergerID
 	}
 	c.send(0, &welcome)
 	if hello.Subscribe && hello.Filter {

@@ -52,6 +52,8 @@ type Request struct {
 	check accessCheck
 	// withdraw is set while the backend's call of a large commit is open.
 	withdraw func()
+	// convertReply, if set, returns the message to send in place of the reply or error, or nil for none.
+	convertReply func(wire.Message) wire.Message
 	// recycle, if set, is called when referenceCount has reached zero.
 	recycle func()
 
@@ -80,8 +82,14 @@ func (r *Request) GetRestrictedUser() uint32 {
 }
 
 func (r *Request) reply(message wire.Message) {
-	if !r.isFinished {
-		r.finish()
+	if r.isFinished {
+		return
+	}
+	r.finish()
+	if r.convertReply != nil {
+		message = r.convertReply(message)
+	}
+	if message != nil {
 		r.table.announcer.announceNewHead(r.connection)
 		r.connection.send(r.id, message)
 	}
@@ -209,7 +217,7 @@ func (r *Request) describeTimeout() error {
 		return r.describeReadTimeout()
 	}
 	switch r.messageType {
-	case wire.TypeCommit:
+	case wire.TypeCommit, wire.TypeFence:
 		return kv.Errorf(kv.CodeOutcomeUnknown, "the commit was forwarded, and its outcome did not arrive in time")
 	case wire.TypeArrive, wire.TypeRenew, wire.TypeReadIndex, wire.TypeStatus:
 		return kv.Errorf(kv.CodeUnavailable, "the commit group did not answer in time")

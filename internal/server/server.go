@@ -94,6 +94,7 @@ type Server struct {
 	keyWaits    *keyWaitTable
 	commits     *committer
 	arrivalSets *arrivalSetTable
+	fences      *fenceTable
 	renewals    *renewalMerger
 	watches     *watchTable
 	surveys     *surveyTable
@@ -130,6 +131,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.keyWaits = &keyWaitTable{loop: loop, head: head, memory: s.memory, reads: s.reads, waitForKey: backend.WaitForKey, byKey: map[string]*keyWait{}}
 	s.commits = newCommitter(head, s.access, broker, backend.Commit)
 	s.arrivalSets = newArrivalSetTable(loop, options.Random, backend.Arrive)
+	s.fences = newFenceTable(s.requests, s.commits, s.arrivalSets)
 	s.renewals = newRenewalMerger(loop, backend.Renew)
 	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, broker != nil, backend.Watch)
 	s.surveys = &surveyTable{loop: loop, head: head, connections: s.connections}
@@ -159,6 +161,7 @@ func (s *Server) SetStore(store kv.StoreID, head Snapshot, logIndex uint64) {
 	s.announcer.changes.reset()
 	s.confirmer.reset()
 	s.access.policyRefreshes.discard()
+	s.fences.reset()
 	s.arrivalSets.reset()
 	s.watches.reset()
 }

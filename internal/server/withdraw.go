@@ -19,7 +19,7 @@ var ErrWithdrawn = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was withdrawn, a
 // ErrRetried ends the call of a commit whose next attempt has taken it over.
 var ErrRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
 
-// handleWithdraw ends the Arrive or Commit with id, unless it was answered.
+// handleWithdraw ends the Arrive, Commit or Fence with id, unless it was answered.
 func (c *connection) handleWithdraw(id uint64) {
 	arriveReply := &wire.ArriveReply{Outcome: wire.BarrierTimedOut}
 	if waiting := c.arrivals[id]; waiting != nil {
@@ -34,7 +34,7 @@ func (c *connection) handleWithdraw(id uint64) {
 		switch r.messageType {
 		case wire.TypeArrive: // It waits for its authorization.
 			r.reply(arriveReply)
-		case wire.TypeCommit:
+		case wire.TypeCommit, wire.TypeFence:
 			r.Fail(ErrWithdrawn)
 		default:
 		}
@@ -49,6 +49,11 @@ func (h *connectionHandler) HandleBlockedInput() {
 	for _, id := range slices.Sorted(maps.Keys(arrivals)) {
 		arrivals[id].request.Fail(kv.Errorf(kv.CodeUnavailable, "a large request on the arrival's connection waits for the broker's memory"))
 		arrivals[id].arrivalSet.scheduleRenewal()
+	}
+	for _, r := range slices.Clone(h.connection.requests) {
+		if r.messageType == wire.TypeFence {
+			r.Fail(ErrWithdrawn)
+		}
 	}
 }
 

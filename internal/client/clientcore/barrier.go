@@ -37,6 +37,8 @@ type barrierKey struct {
 // joinedRound holds the Round and Ticket of a call's wire.Arrive.
 type joinedRound struct {
 	position, ticket uint64
+	// isSince makes position the version of a wire.ResumeSince.
+	isSince bool
 }
 
 // BarrierRound is the round that a rank joined and whose outcome it has not learned.
@@ -47,6 +49,8 @@ type BarrierRound struct {
 	Round uint64 `json:"round"`
 	// Ticket tells the call from others of its rank. It is zero in the state of release 0.3.0.
 	Ticket uint64 `json:"ticket,omitempty"`
+	// IsSince is set for a fence that has not learned its round. Round is then a version that preceded the call.
+	IsSince bool `json:"is_since,omitempty"`
 }
 
 // BarrierError reports a barrier that did not release the caller. It matches ErrBarrierAborted.
@@ -98,6 +102,9 @@ func (s *Session) recordRound(key barrierKey, replaced, round joinedRound) (join
 	defer s.mutex.Unlock()
 	kept, isUnresolved := s.rounds[key]
 	if isUnresolved && kept != replaced {
+		if kept.isSince {
+			return round, nil // kept has no position to share.
+		}
 		return kept, nil
 	}
 	if err := kv.CheckLimit("count of the session's unresolved barrier rounds", len(s.rounds)+1, maxUnresolvedRounds); err != nil && !isUnresolved {
@@ -167,9 +174,22 @@ func (s *Session) NewBarrier(name string, rank, size int) (*Barrier, error) {
 	s.mutex.Lock()
 	defer s.mutex.Unlock()
 	if round, isUnresolved := s.rounds[b.key]; isUnresolved {
-		b.resumption = wire.Resumption{Kind: wire.ResumeRound, Round: round.position, Rank: uint32(rank), Ticket: round.ticket}
+		b.setResumption(round)
 	}
 	return b, kv.ValidateBarrier(name, rank, size)
+}
+
+func (b *Barrier) setResumption(round joinedRound) {
+	b.resumption = wire.Resumption{Kind: wire.ResumeRound, Round: round.position, Rank: uint32(b.key.rank), Ticket: round.ticket}
+	if round.isSince {
+		b.resumption.Kind = wire.ResumeSince
+	}
+}
+
+// resumeRound makes the lookup ask whether round's call counted, and the session's next call too.
+func (b *Barrier) resumeRound(round joinedRound) {
+	b.setResumption(round)
+	_, _ = b.session.recordRound(b.key, joinedRound{}, round) // joinRound reports a full table.
 }
 
 // NewProxiedBarrier returns a call of client.Session.BarrierWithHistory.
@@ -274,9 +294,9 @@ func (b *Barrier) ApplyReply(connection *Connection) error {
 
 // joinRound applies lookupReply.
 func (b *Barrier) joinRound() {
-	reply, resumed := &b.lookupReply, joinedRound{b.resumption.Round, b.resumption.Ticket}
+	reply, resumed := &b.lookupReply, joinedRound{b.resumption.Round, b.resumption.Ticket, b.resumption.Kind == wire.ResumeSince}
 	b.session.raiseToken(reply.Version, true)
-	b.Phase, b.round = PhaseArrival, joinedRound{reply.Round, cmp.Or(resumed.ticket, b.round.ticket)}
+	b.Phase, b.round = PhaseArrival, joinedRound{position: reply.Round, ticket: cmp.Or(resumed.ticket, b.round.ticket)}
 	switch {
 	case b.isProvisional && reply.Outcome != 0:
 		b.Err = kv.Errorf(kv.CodeInvalidArgument, "rank %d counted in an earlier round of barrier %q, and this call may be a resend of that one, "+

@@ -74,6 +74,9 @@ type Commit struct {
 	retrier retrier
 	codec   wire.Codec
 	results []kv.Result // of Reply
+	// A Fence sets these. mergeGroup, unless zero, makes the next new ID a part's, whose retry may get a reply without results.
+	mergeGroup     uint64
+	ignoresResults bool
 	// bodyStore is the store whose log index is in Body, or 0 if the next attempt needs a new ID and log index.
 	bodyStore kv.StoreID
 	// uncertainty is the error of the first attempt that may be in the log, or nil if none is.
@@ -133,17 +136,24 @@ func (c *Commit) RunAttempts(ctx context.Context, sendAttempt func(context.Conte
 
 // SendAttempt returns nil if Reply holds the transaction's outcome.
 func (c *Commit) SendAttempt(ctx context.Context, connection *Connection, timeout time.Duration) error {
-	client := c.session.Client
-	if refresher, ok := connection.Transport.(LogIndexRefresher); ok && c.bodyStore == 0 && !connection.HasRecentLogIndex(client.Now()) {
-		if err := refresher.RefreshLogIndex(ctx); err != nil {
-			return err
-		}
-		timeout = limitTimeout(ctx, client.Now(), timeout)
+	if hasWaited, err := c.refreshLogIndex(ctx, connection); err != nil {
+		return err
+	} else if hasWaited {
+		timeout = limitTimeout(ctx, c.session.Client.Now(), timeout)
 	}
 	if err := c.PrepareAttempt(ctx, connection, timeout); err != nil {
 		return err
 	}
 	return c.FinishAttempt(connection, connection.RoundTrip(ctx, &c.Request, &c.Reply))
+}
+
+// refreshLogIndex gets a recent log index for connection, if the next attempt needs one.
+func (c *Commit) refreshLogIndex(ctx context.Context, connection *Connection) (hasWaited bool, err error) {
+	refresher, canRefresh := connection.Transport.(LogIndexRefresher)
+	if !canRefresh || c.bodyStore != 0 || connection.HasRecentLogIndex(c.session.Client.Now()) {
+		return false, nil
+	}
+	return true, refresher.RefreshLogIndex(ctx)
 }
 
 // PrepareAttempt sets Request for connection.
@@ -167,6 +177,9 @@ func (c *Commit) PrepareAttempt(ctx context.Context, connection *Connection, tim
 	if connection.Store != c.bodyStore {
 		c.bodyStore, c.Request.MaxIndexAge = connection.Store, client.MaxIndexAge
 		c.Body.ID = wire.CommitID{Client: client.ID, Sequence: client.commitSequence.Add(1)}
+		if c.mergeGroup != 0 {
+			c.Body.ID = wire.NewPartID(c.mergeGroup, c.Body.ID)
+		}
 		c.Body.RecentIndex = connection.logIndex.Load()
 		if !c.IsStreamed {
 			c.Request.Body = c.codec.Append(c.Request.Body[:0], &c.Body)
@@ -206,7 +219,7 @@ func (c *Commit) RecordError(ctx context.Context, err error) {
 func (c *Commit) checkReply(connection *Connection) error {
 	reply := &c.Reply
 	isValid := reply.Result != kv.CodeConditionFailed || int(reply.FailedCondition) < len(c.Body.Txn.Conditions)
-	if reply.Result == kv.CodeOK {
+	if reply.Result == kv.CodeOK && !c.ignoresResults {
 		c.results, isValid = reply.Results.Unpack(c.Body.Txn.Operations, reply.Version)
 	}
 	if !isValid {

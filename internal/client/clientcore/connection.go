@@ -36,6 +36,7 @@ type Connection struct {
 	path     string
 	Store    kv.StoreID // zero if the broker has no root
 	Revision uint32     // wire.Welcome.Revision
+	mergerID uint64     // wire.Welcome.MergerID
 	// headVersion and logIndex are the highest values that the broker has reported.
 	headVersion, logIndex atomic.Uint64
 	// logIndexTime is when logIndex was reported, in Unix seconds, which also advance while the machine is suspended.
@@ -66,6 +67,7 @@ func (c *Connection) HasRecentLogIndex(now time.Time) bool {
 // Init sets the connection's state from the handshake with the endpoint at path.
 func (c *Connection) Init(transport Transport, path string, welcome *wire.Welcome) {
 	c.Transport, c.path, c.Store, c.Revision = transport, path, welcome.Store, welcome.Revision
+	c.mergerID = welcome.MergerID
 	c.headVersion.Store(welcome.Head.Root.Version)
 	c.logIndex.Store(welcome.Head.LogIndex)
 }

@@ -52,7 +52,7 @@ func (s *Session) State() SessionState {
 	state := SessionState{IsEstablished: s.isEstablished.Load()}
 	state.Token = s.Token()
 	for key, round := range s.rounds {
-		state.Barriers = append(state.Barriers, BarrierRound{Name: []byte(key.name), Rank: key.rank, Round: round.position, Ticket: round.ticket})
+		state.Barriers = append(state.Barriers, BarrierRound{Name: []byte(key.name), Rank: key.rank, Round: round.position, Ticket: round.ticket, IsSince: round.isSince})
 	}
 	slices.SortFunc(state.Barriers, func(left, right BarrierRound) int {
 		return cmp.Or(slices.Compare(left.Name, right.Name), cmp.Compare(left.Rank, right.Rank))
@@ -76,7 +76,7 @@ func (s *Session) Restore(state SessionState, connection *Connection) error {
 	s.raiseToken(state.Token.Version, state.IsEstablished)
 	for _, barrier := range state.Barriers {
 		key := barrierKey{name: string(barrier.Name), rank: barrier.Rank}
-		if _, err := s.recordRound(key, joinedRound{}, joinedRound{barrier.Round, barrier.Ticket}); err != nil {
+		if _, err := s.recordRound(key, joinedRound{}, joinedRound{barrier.Round, barrier.Ticket, barrier.IsSince}); err != nil {
 			return err
 		}
 	}

@@ -79,7 +79,7 @@ func (c *checker) matchArrivals(group *barrierGroup, rank int) int {
 	// A call began before the completion at version only if that version was not yet known.
 	findKnownVersion := func(call *Operation) uint64 {
 		version, _ := c.times.findCommitted(call, 0)
-		return version
+		return max(version, call.writeVersion)
 	}
 	failed := group.failed[rank]
 	slices.SortStableFunc(failed, func(a, b *Operation) int { return cmp.Compare(findKnownVersion(a), findKnownVersion(b)) })
@@ -151,6 +151,10 @@ func (c *checker) findWithdrawnVersion(call *Operation, withdrawalDelay time.Dur
 
 // explainLateArrival reports a call that was released by a completion that preceded it.
 func (c *checker) explainLateArrival(call *Operation) {
+	if call.writeVersion >= call.Token.Version {
+		c.addViolation(RuleBarrierToken, call, "the token does not cover the fence's writes at version %d", call.writeVersion)
+		return
+	}
 	if version, source := c.times.findSessionVersion(call); version >= call.Token.Version && source.Kind == KindCommit {
 		c.addViolation(RuleBarrierToken, call, "the token does not cover the rank's earlier %v", source)
 		return

@@ -137,6 +137,8 @@ func Check(history History, deadlineSlack time.Duration) *Report {
 	c := &checker{history: history, report: Report{
 		ViolationCounts: map[Rule]int{}, SuccessCounts: map[Kind]int{}, FailureCounts: map[Kind]int{},
 	}}
+	c.splitFences()
+	history = c.history
 	isValid := c.validateHistory()
 	c.times, c.firstReads = buildTimelines(history.Operations), findFirstReads(history.Operations)
 	c.checkResponses(deadlineSlack)
@@ -162,13 +164,18 @@ func (c *checker) addViolation(rule Rule, operation *Operation, format string, a
 	}
 }
 
-// validateHistory sets final and commits, and reports whether the order of commits can be rebuilt.
-func (c *checker) validateHistory() bool {
-	for _, operation := range c.history.Operations {
-		if operation.IsFinal && operation.hasSucceeded() && (c.final == nil || operation.Token.Version > c.final.Token.Version) {
-			c.final = operation
+func findFinalListing(operations []*Operation) (final *Operation) {
+	for _, operation := range operations {
+		if operation.IsFinal && operation.hasSucceeded() && (final == nil || operation.Token.Version > final.Token.Version) {
+			final = operation
 		}
 	}
+	return final
+}
+
+// validateHistory sets final and commits, and reports whether the order of commits can be rebuilt.
+func (c *checker) validateHistory() bool {
+	c.final = findFinalListing(c.history.Operations)
 	if c.final == nil || c.final.Kind != KindList || c.final.OneLevel || c.final.KeysOnly {
 		c.addViolation(RuleInvalidHistory, c.final, "there is no successful final listing that is recursive and has values")
 		return false

@@ -1,6 +1,7 @@
 package checker
 
 import (
+	"errors"
 	"fmt"
 	"maps"
 	"time"
@@ -17,7 +18,7 @@ const (
 	KindRead    Kind = "read"     // Get or GetMany of Keys; an absent key is no error
 	KindWaitKey Kind = "wait-key" // WaitForKey(Keys[0])
 	KindList    Kind = "list"     // a whole List of Prefix
-	KindBarrier Kind = "barrier"  // Barrier(Barrier.Name, Barrier.Rank, Barrier.Size)
+	KindBarrier Kind = "barrier"  // Barrier(Barrier.Name, Barrier.Rank, Barrier.Size), or Fence with the operations of Txn
 	KindObserve Kind = "observe"  // Observe(Freshness.Token)
 	KindWatch   Kind = "watch"    // the next batch of a watch of Prefix or Keys[0], after Freshness.Token; see Mirror
 
@@ -88,11 +89,15 @@ type Response struct {
 	// Created has the keys that each sequential put, move and copy of a commit wrote.
 	Created         [][]string `json:",omitzero"`
 	FailedCondition int        `json:",omitzero"`
+	// AreWritesApplied is set if a fence's error says so.
+	AreWritesApplied bool `json:",omitzero"`
 }
 
 // NewErrorResponse returns the response of a call that returned err. For a failed
 // condition, the caller also sets Token and FailedCondition.
-func NewErrorResponse(err error) Response { return Response{Error: err.Error(), Code: kv.CodeOf(err)} }
+func NewErrorResponse(err error) Response {
+	return Response{Error: err.Error(), Code: kv.CodeOf(err), AreWritesApplied: errors.Is(err, kv.ErrWritesApplied)}
+}
 
 // NewCommitResponse returns the response of a successful commit.
 func NewCommitResponse(token kv.Token, results []kv.Result) Response {
@@ -125,6 +130,8 @@ type Operation struct {
 	Start, End, Deadline time.Duration
 	Request
 	Response
+	// writeVersion is a version after which the arrival of a fence began. See splitFences.
+	writeVersion uint64
 }
 
 func (o *Operation) hasReturned() bool  { return o.End != 0 }

@@ -42,6 +42,8 @@ type WorkloadConfig struct {
 	SessionCount int
 	// OmitsLevel7Kinds is for a store or a broker that knows only kv.KindsAtLevel6.
 	OmitsLevel7Kinds bool
+	// HasFences turns half of the barrier calls, and some commits, into fences.
+	HasFences bool
 }
 
 // Workload generates requests that follow the package's convention, in every
@@ -111,9 +113,16 @@ func (w *Workload) Next(id SessionID) Request {
 	}
 	session.requestCount++
 	if group := int(id) / barrierSize; session.requestCount%barrierInterval == 0 && group%2 == 0 && (group+1)*barrierSize <= w.config.SessionCount {
-		return Request{Kind: KindBarrier, Barrier: Barrier{Name: w.formatBarrier(group), Rank: int(id) % barrierSize, Size: barrierSize}}
+		barrier := Barrier{Name: w.formatBarrier(group), Rank: int(id) % barrierSize, Size: barrierSize}
+		if w.config.HasFences && w.drawChance(2) {
+			return w.drawFence(barrier)
+		}
+		return Request{Kind: KindBarrier, Barrier: barrier}
 	}
 	switch percent := w.random.IntN(100); {
+	case percent < 35 && w.config.HasFences && w.drawChance(fenceRatio):
+		// All sessions share the name, so that their brokers merge the writes.
+		return w.drawFence(Barrier{Name: w.formatBarrier(-1), Size: 1})
 	case percent < 35 || w.lastCommit == nil:
 		return Request{Kind: KindCommit, Txn: w.drawTxn()}
 	case percent < 45:

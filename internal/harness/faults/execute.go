@@ -21,7 +21,7 @@ func executeRequest(ctx context.Context, session *client.Session, request checke
 		result, err = session.Commit(ctx, request.Txn)
 		response = checker.NewCommitResponse(result.Token, result.Results)
 	case checker.KindBarrier:
-		response.Token, err = session.Barrier(ctx, request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size)
+		response.Token, err = session.Fence(ctx, request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size, request.Txn.Operations...)
 	case checker.KindObserve:
 		err = session.Observe(request.Freshness.Token)
 	default:

@@ -136,7 +136,8 @@ func (p *pipelineLoad) submitRequest(ctx context.Context, session *client.Sessio
 			finish(applyError(checker.NewReadResponse(entries), err))
 		}, buildReadOptions(request)...)
 	case checker.KindBarrier:
-		p.pipeline.Barrier(ctx, session, request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size, func(token client.Token, err error) {
+		barrier := request.Barrier
+		p.pipeline.Fence(ctx, session, barrier.Name, barrier.Rank, barrier.Size, request.Txn.Operations, func(token client.Token, err error) {
 			finish(applyError(checker.Response{Token: token}, err))
 		})
 	default:

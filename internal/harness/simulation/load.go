@@ -42,7 +42,7 @@ type load struct {
 
 func (l *load) start(s *schedule) {
 	l.schedule, l.lastSession = s, sessionCount
-	l.workload = checker.NewWorkload(checker.WorkloadConfig{Seed: s.random.Uint64(), Prefix: "job/", SessionCount: sessionCount})
+	l.workload = checker.NewWorkload(checker.WorkloadConfig{Seed: s.random.Uint64(), Prefix: "job/", SessionCount: sessionCount, HasFences: true})
 	l.recorder = checker.NewRecorder(0, s.world.Now)
 	l.healedCallCounts, l.runningCount = make([]int, sessionCount+1), sessionCount+1
 	for index := range sessionCount + 1 {
@@ -75,7 +75,7 @@ func (l *load) runClient(c *client, index int) {
 		if isHealed {
 			l.healedCallCounts[index]++
 			l.hasCommitted = l.hasCommitted || operation.Kind == checker.KindCommit && operation.Code == kv.CodeOK
-			l.hasReleased = l.hasReleased || operation.Kind == checker.KindBarrier && operation.Code == kv.CodeOK
+			l.hasReleased = l.hasReleased || operation.Barrier.Size > 1 && operation.Code == kv.CodeOK
 		}
 		// Calls come in simultaneous bursts, so that a low rate still causes races.
 		if interval := l.settings.BurstInterval; l.drawChance(3) && (!l.makesRapidCalls() || l.drawChance(10)) {

@@ -50,7 +50,7 @@ func (s *session) executeRequest(ctx context.Context, request *checker.Request) 
 		result, err = s.commitTxn(ctx, request.Txn)
 		response = checker.NewCommitResponse(result.Token, result.Results)
 	case checker.KindBarrier:
-		response.Token, err = s.waitAtBarrier(ctx, request.Barrier)
+		response.Token, err = s.runFence(ctx, request.Barrier, request.Txn.Operations)
 	default:
 		response, err = s.readEntries(ctx, request)
 	}
@@ -74,15 +74,23 @@ func (s *session) commitTxn(ctx context.Context, txn kv.Txn) (clientcore.CommitR
 	return result, err
 }
 
-func (s *session) waitAtBarrier(ctx context.Context, request checker.Barrier) (kv.Token, error) {
-	barrier, err := s.NewBarrier(request.Name, request.Rank, request.Size)
+// runFence is a barrier call if there are no operations.
+func (s *session) runFence(ctx context.Context, request checker.Barrier, operations []kv.Operation) (kv.Token, error) {
+	fence, err := s.NewFence(request.Name, request.Rank, request.Size, operations)
 	if err == nil {
-		err = barrier.FindRound(ctx)
+		err = fence.RunWrites(ctx, fence.GetCommit().SendAttempt)
 	}
 	if err != nil {
 		return kv.Token{}, err
 	}
-	return barrier.WaitForOutcome(ctx)
+	barrier := fence.Barrier
+	s.client.schedule.countEvent("fence in one request", barrier.Phase == clientcore.PhaseEnded)
+	s.client.schedule.countEvent("fence resolved by a retry", fence.Request.Ticket != 0 && barrier.Phase == clientcore.PhaseLookup)
+	token, err := barrier.Token, barrier.FindRound(ctx)
+	if err == nil && barrier.Phase != clientcore.PhaseEnded {
+		token, err = barrier.WaitForOutcome(ctx)
+	}
+	return fence.BuildResult(ctx, token, err)
 }
 
 // readEntries performs a point read, a wait for a key or a listing.

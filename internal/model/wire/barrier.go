@@ -48,6 +48,8 @@ const (
 	// With Ticket 0, it asks whether the rank counted in a round after the last one whose outcome
 	// the caller got. Round is then one more than the Arrive.Round of that call, or zero.
 	ResumeRecent
+	// ResumeSince is ResumeRound for a Fence, whose Round the caller has not learned. Resumption.Round is a version that preceded that call.
+	ResumeSince
 )
 
 // Resumption identifies an earlier call whose outcome the caller has not learned. If that call waited
@@ -179,7 +181,7 @@ func (m *Arrive) Validate() error {
 	return kv.ValidateBarrier(m.Name, int(slices.Max(m.Ranks)), int(m.Size))
 }
 
-// Withdraw has the request ID of an Arrive or a Commit, and no reply of its own. An unanswered Arrive gets BarrierTimedOut.
+// Withdraw has the request ID of an Arrive, a Commit or a Fence, and no reply of its own. An unanswered Arrive gets BarrierTimedOut.
 // An unanswered Commit gets CodeOutcomeUnknown, and a large one is dropped if it is in no log.
 type Withdraw struct{}
 
@@ -192,7 +194,7 @@ func (*Withdraw) Code(*Codec) {}
 // IsWithdrawable reports whether a caller that abandons request should send a Withdraw.
 func IsWithdrawable(request Message) bool {
 	commit, isCommit := request.(*Commit)
-	return isCommit && len(commit.Body) > MaxSmallCommitBytes || request.Type() == TypeArrive
+	return isCommit && len(commit.Body) > MaxSmallCommitBytes || request.Type() == TypeArrive || request.Type() == TypeFence
 }
 
 // BarrierOutcome says how a round ended for an arrival. The values are part of the wire and disk formats.

@@ -66,6 +66,8 @@ const (
 	TypeGrantsReply
 	TypeProgress
 	TypeUnpin
+	TypeFence
+	TypeFenceReply
 )
 
 // Message is the content of a frame.
@@ -159,6 +161,8 @@ type Welcome struct {
 	Revision uint32
 	// Succession is sent only to a broker of RevisionCapacity.
 	Succession Succession
+	// MergerID is random for each process. It is sent only to a client of RevisionCapacity, which may then send Fence.
+	MergerID uint64
 }
 
 // Type implements Message.
@@ -169,11 +173,15 @@ func (m *Welcome) Code(c *Codec) {
 	Uint(c, &m.Store)
 	m.Head.Code(c)
 	c.OptionalUint32(&m.Revision)
-	if c.HasTrailer(m.Succession.Generation > 0) && !c.SkipStoreList() {
+	if c.isDecoding {
+		m.Succession, m.MergerID = Succession{}, 0
+	}
+	if c.HasTrailer(m.Succession.Generation > 0 || m.MergerID != 0) && !c.SkipStoreList() {
 		c.Uint64(&m.Succession.Generation)
 		c.String(&m.Succession.Members)
-	} else if c.isDecoding {
-		m.Succession = Succession{}
+		if c.HasTrailer(m.MergerID != 0) {
+			c.Uint64(&m.MergerID)
+		}
 	}
 }
 

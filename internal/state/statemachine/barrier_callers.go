@@ -123,6 +123,9 @@ func (s *barrierState) isEvicted(ended *outcome) bool {
 // ResumeBarrier returns the Round and Outcome of the wire.ReadIndexReply for call. It is safe from any goroutine.
 func (m *Machine) ResumeBarrier(name string, call wire.Resumption) (uint64, wire.BarrierOutcome) {
 	barriers := &m.State().barriers
+	if call.Kind == wire.ResumeSince {
+		call.Round = barriers.findPosition(call.Round)
+	}
 	var counted *outcome
 	switch {
 	case call.Kind == wire.ResumeRecent && call.Ticket == 0:

@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"hash/maphash"
+	"iter"
 	"math/bits"
 	"slices"
 	"sort"
@@ -109,6 +110,8 @@ type commitTable struct {
 	totalBytes uint64
 	// The records numbered in [firstNumber, nextNumber) are present. Number 0 is never used.
 	firstNumber, nextNumber uint64
+	// lastPartIndex is at least the log index of every record whose ID is a part's. It only spares lookups, so it may differ between members.
+	lastPartIndex uint64
 
 	seed maphash.Seed
 	// heads maps a hash to the number of its newest record, and links is a ring by
@@ -140,15 +143,26 @@ func (t *commitTable) hashID(id wire.CommitID) uint32 { return uint32(maphash.Co
 
 // findReply returns the reply of the newest record that matches attempt.
 func (t *commitTable) findReply(attempt *commitRecord) (wire.CommitReply, bool) {
-	hash, mask := t.hashID(attempt.id), uint64(len(t.heads)-1)
-	for number := t.heads[uint64(hash)&mask]; number >= t.firstNumber; number = t.links[number&mask].previousNumber {
-		if candidate := t.links[number&mask]; candidate.hash == hash {
-			if record := t.readRecord(number, candidate.offset); record.matchesAttempt(attempt) {
-				return record.reply, true
-			}
+	for record := range t.findRecords(attempt.id) {
+		if record.matchesAttempt(attempt) {
+			return record.reply, true
 		}
 	}
 	return wire.CommitReply{}, false
+}
+
+// findRecords yields the records with id, the newest first.
+func (t *commitTable) findRecords(id wire.CommitID) iter.Seq[*commitRecord] {
+	return func(yield func(*commitRecord) bool) {
+		hash, mask := t.hashID(id), uint64(len(t.heads)-1)
+		for number := t.heads[uint64(hash)&mask]; number >= t.firstNumber; number = t.links[number&mask].previousNumber {
+			if candidate := t.links[number&mask]; candidate.hash == hash {
+				if record := t.readRecord(number, candidate.offset); record.id == id && !yield(record) {
+					return
+				}
+			}
+		}
+	}
 }
 
 // prefetchChains reads the parts of the index that the first maxPrefetchedChains commits in batch will need. Each pass advances
@@ -203,6 +217,9 @@ func (t *commitTable) recordReply(record commitRecord, logIndex uint64) {
 	}
 	t.appendRecord(record.id, t.encoded)
 	t.active.lastIndex = logIndex
+	if record.id.IsPart() {
+		t.lastPartIndex = logIndex
+	}
 }
 
 func (t *commitTable) appendRecord(id wire.CommitID, encoded []byte) {
@@ -286,6 +303,6 @@ func (t *commitTable) importSegment(imported *segment) error {
 		}
 		t.appendRecord(t.record.id, encoded)
 	}
-	t.active.lastIndex = imported.lastIndex
+	t.active.lastIndex, t.lastPartIndex = imported.lastIndex, max(t.lastPartIndex, imported.lastIndex)
 	return nil
 }

@@ -56,7 +56,7 @@ type Machine struct {
 
 	// Reused for each command.
 	codec       wire.Codec
-	body        wire.CommitBody
+	body, part  wire.CommitBody
 	arrive      wire.Arrive
 	arrivalSets wire.ArrivalSets
 	writeSet    writeSet
@@ -161,6 +161,9 @@ func (m *Machine) applyCommit(body []byte) wire.CommitReply {
 	if reply, ok := m.commits.findReply(&attempt); ok && !mutation.Enabled(mutation.SkipDeduplication) {
 		return reply
 	}
+	if reply, ok := m.commits.findMergedReply(&attempt, m.body.RecentIndex); ok && !mutation.Enabled(mutation.SkipDeduplication) {
+		return reply
+	}
 	if m.body.RecentIndex < m.commits.horizon {
 		return m.buildRefusal(kv.Errorf(kv.CodeOutcomeUnknown,
 			"the commit's recent log index %d is below the deduplication horizon %d", m.body.RecentIndex, m.commits.horizon))
@@ -175,6 +178,9 @@ func (m *Machine) executeCommit(body []byte) wire.CommitReply {
 	if m.body.RecentIndex >= m.index {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument,
 			"the commit's recent log index %d is not below its own log index %d", m.body.RecentIndex, m.index))
+	}
+	if m.level >= LevelCapacity && wire.IsMergedTxn(&m.body.Txn) {
+		return m.executeMergedCommit()
 	}
 	return m.executeTxn(m.body.User, &m.body.Txn, body)
 }

@@ -72,7 +72,6 @@ func (c *cluster) Brokers() []*devcluster.Node { return c.brokers }
 func (c *cluster) EndpointCount() int          { return len(c.endpoints) }
 
 var emulations = map[target.Call]string{
-	target.CallFence:        target.FenceEmulation,
 	target.CallAllgather:    target.AllgatherEmulation,
 	target.CallCount:        "a listing of all keys",
 	target.CallRange:        "a page of keys and a read",
@@ -158,7 +157,8 @@ func (s session) Barrier(ctx context.Context, name string, rank, size int) (uint
 }
 
 func (s session) Fence(ctx context.Context, name string, rank, size int, operations []kv.Operation) (uint64, error) {
-	return target.EmulateFence(ctx, s, name, rank, size, operations)
+	token, err := s.inner.Fence(ctx, name, rank, size, operations...)
+	return token.Version, err
 }
 
 func (s session) Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {

@@ -1,0 +1,153 @@
+package clientcore
+
+import (
+	"context"
+	"errors"
+	"fmt"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// maxOperationOverheadBytes bounds the encoding of an operation apart from its key and value, and that of a commit's other fields.
+const maxOperationOverheadBytes = 48
+
+// errNotMerged means that no attempt is in the log, and that only an ordinary commit gets the outcome of the writes.
+var errNotMerged = fmt.Errorf("%w: the fence's writes were not merged", kv.ErrUnavailable)
+
+// Fence is a Commit and then a Barrier. While no attempt can be in the log, it sends both as one wire.Fence.
+type Fence struct {
+	Barrier *Barrier
+	Request wire.Fence
+	Reply   wire.FenceReply
+
+	// commit is nil once the writes have a result, and if there are none.
+	commit                        *Commit
+	isMergeable, areWritesApplied bool
+	// sinceVersion precedes Request.
+	sinceVersion uint64
+}
+
+// NewFence returns a call of client.Session.Fence.
+func (s *Session) NewFence(name string, rank, size int, operations []kv.Operation) (*Fence, error) {
+	barrier, err := s.NewBarrier(name, rank, size)
+	f := &Fence{Barrier: barrier}
+	if err != nil || len(operations) == 0 {
+		return f, err
+	}
+	if f.commit, err = s.NewCommit(kv.Txn{Operations: operations}); err != nil {
+		return f, err
+	}
+	bodyBytes := maxOperationOverheadBytes
+	for index := range operations {
+		bodyBytes += len(operations[index].Key) + len(operations[index].Value) + maxOperationOverheadBytes
+	}
+	f.commit.ignoresResults, f.isMergeable = true, bodyBytes <= wire.MaxPartBytes && barrier.resumption.Kind == 0
+	return f, nil
+}
+
+// GetCommit returns the commit of the writes, or nil if they need no further attempt.
+func (f *Fence) GetCommit() *Commit { return f.commit }
+
+// CanMerge reports whether the next attempt on connection is a wire.Fence.
+func (f *Fence) CanMerge(connection *Connection) bool {
+	return f.isMergeable && connection.mergerID != 0
+}
+
+// RunWrites continues until the writes have a result. sendCommit is Commit.SendAttempt or its equivalent. After a
+// success, the call continues with Barrier unless that is in PhaseEnded.
+func (f *Fence) RunWrites(ctx context.Context, sendCommit func(context.Context, *Connection, time.Duration) error) error {
+	if f.commit == nil {
+		return nil
+	}
+	result, err := f.commit.RunAttempts(ctx, func(ctx context.Context, connection *Connection, timeout time.Duration) error {
+		if f.CanMerge(connection) {
+			if err := f.sendAttempt(ctx, connection); !errors.Is(err, errNotMerged) {
+				return err
+			}
+		}
+		return sendCommit(ctx, connection, timeout)
+	})
+	return f.finishWrites(result, err)
+}
+
+func (f *Fence) sendAttempt(ctx context.Context, connection *Connection) error {
+	if _, err := f.commit.refreshLogIndex(ctx, connection); err != nil {
+		return err
+	}
+	if err := f.PrepareAttempt(ctx, connection); err != nil {
+		return err
+	}
+	return f.finishAttempt(connection, connection.RoundTrip(ctx, &f.Request, &f.Reply))
+}
+
+// PrepareAttempt sets Request for connection, for which CanMerge is true.
+func (f *Fence) PrepareAttempt(ctx context.Context, connection *Connection) error {
+	b, commit := f.Barrier, f.commit
+	// The ID names the broker, so each attempt takes a new one.
+	commit.bodyStore, commit.mergeGroup = 0, wire.ComputeMergeGroup(connection.mergerID, b.key.name)
+	err := commit.PrepareAttempt(ctx, connection, limitTimeout(ctx, b.session.Client.Now(), wire.MaxFenceTimeout))
+	commit.mergeGroup = 0
+	f.Request = wire.Fence{Commit: commit.Request, Name: b.key.name, Rank: uint32(b.key.rank), Size: b.arrival.Size, Ticket: b.round.ticket}
+	f.sinceVersion = max(connection.headVersion.Load(), b.session.version.Load())
+	return err
+}
+
+// FinishAttempt takes the result of a round trip of Request outside RunWrites, which continues the call unless the error is final.
+func (f *Fence) FinishAttempt(ctx context.Context, connection *Connection, err error) error {
+	if err = f.finishAttempt(connection, err); kv.IsRetryable(err) {
+		f.commit.RecordError(ctx, err)
+		return nil
+	}
+	return f.finishWrites(f.commit.BuildResult(ctx, err))
+}
+
+func (f *Fence) finishAttempt(connection *Connection, err error) error {
+	b, commit, reply := f.Barrier, f.commit, &f.Reply
+	if err == nil && reply.Result == kv.CodeUnavailable {
+		connection.RecordLogIndex(reply.LogIndex, commit.attemptStartTime)
+		f.isMergeable, commit.bodyStore = false, 0
+		return errNotMerged
+	}
+	commit.Reply = wire.CommitReply{Result: reply.Result, Version: reply.Version, LogIndex: reply.LogIndex}
+	if err = commit.FinishAttempt(connection, err); commit.IsUncertain() {
+		// The rank may have arrived too.
+		f.isMergeable = false
+		b.session.bindStore(connection.Store)
+		b.resumeRound(joinedRound{position: f.sinceVersion, ticket: b.round.ticket, isSince: true})
+	}
+	if err != nil || reply.Result != kv.CodeOK {
+		return err
+	}
+	raiseTo(&connection.headVersion, reply.Version)
+	b.Phase, b.round.position, b.wasSent, b.reply = PhaseArrival, reply.Round, true, reply.Arrival
+	if b.ApplyReply(connection) != nil {
+		if b.round, b.Err = b.session.recordRound(b.key, joinedRound{}, b.round); b.Err != nil {
+			b.Phase = PhaseEnded
+		}
+	}
+	return nil
+}
+
+func (f *Fence) finishWrites(_ CommitResult, err error) error {
+	if b := f.Barrier; err != nil && !errors.Is(err, kv.ErrOutcomeUnknown) && b.resumption.Ticket == f.Request.Ticket {
+		b.session.deleteRound(b.key, b.round) // A broker lets only the rank of an applied part arrive.
+	}
+	f.commit.Release()
+	f.commit, f.areWritesApplied, f.Request.Commit.Body = nil, err == nil, nil
+	return err
+}
+
+// BuildResult converts the result of Barrier, which followed a successful RunWrites.
+func (f *Fence) BuildResult(ctx context.Context, token kv.Token, err error) (kv.Token, error) {
+	switch {
+	case err == nil, !f.areWritesApplied:
+		return token, err
+	case kv.IsRetryable(err):
+		// A repeated call would write again.
+		f.Barrier.wasSent = true
+		err = f.Barrier.describeFailure(ctx, err)
+	}
+	return token, fmt.Errorf("%w; %w", err, kv.ErrWritesApplied)
+}

@@ -1,0 +1,141 @@
+package wire
+
+import (
+	"crypto/subtle"
+	"encoding/binary"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+)
+
+// A client commits and then passes a barrier with one request, as follows.
+//
+//  1. Build a CommitBody whose ID is from NewPartID, draw a ticket, and send Fence.
+//  2. The broker sends the bodies of one barrier and user as the parts of a merged commit. Its reply has the barrier's
+//     Round, with which the broker adds the ranks of the applied parts to its ArrivalSet.
+//  3. A FenceReply ends the call, or says whether a Commit of the same body or an Arrive continues it.
+//  4. After CodeOutcomeUnknown or a lost connection, send the same body as a Commit, to any broker.
+//     If that succeeds, pass the barrier with ResumeSince and the same ticket.
+//
+// The Round precedes the outcome of any such Commit, so a delayed Fence cannot count in a later round than its retry.
+
+const (
+	// MaxPartBytes bounds Fence.Body. A larger transaction gains nothing from merging.
+	MaxPartBytes = MaxSmallCommitBytes / 2
+	// MaxFenceTimeout bounds Fence.Timeout, so that a retry's commit is still within the deduplication window.
+	MaxFenceTimeout = 15 * time.Second
+
+	// operationMerged is the kind of the only operation of a merged commit. Its Key is the barrier's
+	// name, and its Value is the parts. The kind is invalid in a client's commit, and below feature level 7.
+	operationMerged kv.OperationKind = 31
+	// partFlag marks the CommitID.Sequence of a commit that may be a part.
+	partFlag = 1 << 63
+)
+
+// ComputeMergeGroup returns the group of the parts that the broker with mergerID receives for a barrier. It is FNV-1a with that offset basis.
+func ComputeMergeGroup(mergerID uint64, name string) uint64 {
+	for index := range len(name) {
+		mergerID = (mergerID ^ uint64(name[index])) * 0x100000001b3
+	}
+	return mergerID
+}
+
+// NewGroupID returns the ID of a merged commit of group, whose sequence is above zero.
+func NewGroupID(group, sequence uint64) CommitID {
+	id := CommitID{Sequence: sequence}
+	binary.LittleEndian.PutUint64(id.Client[:], group)
+	return id
+}
+
+// NewPartID turns a client's own ID into that of a part of group.
+func NewPartID(group uint64, own CommitID) CommitID {
+	id := NewGroupID(group, own.Sequence|partFlag)
+	subtle.XORBytes(id.Client[8:], own.Client[:8], own.Client[8:])
+	return id
+}
+
+// IsPart reports whether the ID is from NewPartID.
+func (id CommitID) IsPart() bool { return id.Sequence&partFlag != 0 }
+
+// GetGroup returns the argument of NewGroupID or NewPartID.
+func (id CommitID) GetGroup() uint64 { return binary.LittleEndian.Uint64(id.Client[:]) }
+
+// NewMergedTxn returns the transaction of a merged commit. parts holds each encoded CommitBody after its size as a varint.
+func NewMergedTxn(name string, parts []byte) kv.Txn {
+	return kv.Txn{Operations: []kv.Operation{{Kind: operationMerged, Key: name, Value: parts}}}
+}
+
+// IsMergedTxn reports whether txn is from NewMergedTxn.
+func IsMergedTxn(txn *kv.Txn) bool {
+	return len(txn.Operations) == 1 && txn.Operations[0].Kind == operationMerged
+}
+
+// MergedResult is the CommitReply.Results of a merged commit.
+type MergedResult struct {
+	// Round and LogTime are those of a ReadIndexReply that follows the parts.
+	Round   uint64
+	LogTime time.Duration
+	// SkippedIndexes lists the parts that were not applied, in order. A Commit of such a part gets its outcome.
+	SkippedIndexes []int64
+}
+
+// Pack returns the result's encoding.
+func (r MergedResult) Pack() kv.PackedResults {
+	return append(kv.PackedResults{int64(r.Round), int64(r.LogTime)}, r.SkippedIndexes...)
+}
+
+// UnpackMergedResult is the inverse of Pack.
+func UnpackMergedResult(packed kv.PackedResults) (result MergedResult, isValid bool) {
+	if len(packed) < 2 {
+		return result, false
+	}
+	return MergedResult{Round: uint64(packed[0]), LogTime: time.Duration(packed[1]), SkippedIndexes: packed[2:]}, true
+}
+
+// Fence is the first attempt of a Commit, and then an Arrive of one rank. It needs Welcome.MergerID.
+// An Error means what it does for a Commit, and a Withdraw what it does for either.
+type Fence struct {
+	Commit     Commit
+	Name       string
+	Rank, Size uint32
+	Ticket     uint64
+}
+
+// Type implements Message.
+func (*Fence) Type() Type { return TypeFence }
+
+// GetTimeout implements Request.
+func (m *Fence) GetTimeout() time.Duration { return min(m.Commit.Timeout, MaxFenceTimeout) }
+
+// Code implements Layout.
+func (m *Fence) Code(c *Codec) {
+	m.Commit.Code(c)
+	c.String(&m.Name)
+	Uint(c, &m.Rank)
+	Uint(c, &m.Size)
+	c.Uint64(&m.Ticket)
+}
+
+// FenceReply answers Fence.
+type FenceReply struct {
+	// Result is CodeOK if the body was applied at or before Version. CodeOutcomeUnknown is the refusal of Commit.MaxIndexAge,
+	// and CodeUnavailable means that the body was not applied as a part. The fields after LogIndex are zero for both.
+	Result            kv.Code
+	Version, LogIndex uint64
+	// Round is the Arrive.Round of Arrival. After BarrierTimedOut, which is the broker's answer to any error
+	// and to a long wait, the client continues with an Arrive.
+	Round   uint64
+	Arrival ArriveReply
+}
+
+// Type implements Message.
+func (*FenceReply) Type() Type { return TypeFenceReply }
+
+// Code implements Layout.
+func (m *FenceReply) Code(c *Codec) {
+	Uint(c, &m.Result)
+	c.Uint64(&m.Version)
+	c.Uint64(&m.LogIndex)
+	c.Uint64(&m.Round)
+	m.Arrival.Code(c)
+}

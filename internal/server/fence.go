@@ -1,0 +1,226 @@
+package server
+
+import (
+	"encoding/binary"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// maxMergedPartBytes keeps a merged commit small, with its barrier's name and its other fields.
+const maxMergedPartBytes = wire.MaxSmallCommitBytes - kv.MaxKeyBytes - 128
+
+// fence is a wire.Fence whose body is a part of a merged commit.
+type fence struct {
+	request *Request
+	arrive  wire.Arrive
+	ranks   [1]uint32
+	// bodyBytes is the part of the request's cost that ends with the merged commit.
+	bodyBytes int
+	// arrivalDeadline is when the client takes the arrival over. It then knows that its writes are applied.
+	arrivalDeadline time.Duration
+	// version is that of the merged commit.
+	version uint64
+}
+
+type fenceKey struct {
+	name string
+	user uint32
+}
+
+// fenceGroup collects the parts of one barrier and user. It sends them when they fill a merged commit, or when it has no open one.
+type fenceGroup struct {
+	key fenceKey
+	// parts holds the bodies of unsent.
+	parts     []byte
+	unsent    []*fence
+	openCount int
+	// isScheduled is set while the group is in fenceTable.scheduled.
+	isScheduled bool
+}
+
+// fenceTable merges the writes of fences, and passes their ranks to the arrivalSetTable. See wire.Fence.
+type fenceTable struct {
+	requests    *requestTable
+	commits     *committer
+	arrivalSets *arrivalSetTable
+	// mergerID is wire.Welcome.MergerID.
+	mergerID, lastSequence uint64
+	// origin has the requests of the merged commits, so that they are paced, timed and charged like those of a client.
+	origin    *connection
+	groups    map[fenceKey]*fenceGroup
+	scheduled []*fenceGroup
+	throttle  throttle
+	codec     wire.Codec
+}
+
+func newFenceTable(requests *requestTable, commits *committer, arrivalSets *arrivalSetTable) *fenceTable {
+	t := &fenceTable{
+		requests: requests, commits: commits, arrivalSets: arrivalSets, mergerID: arrivalSets.baseID | 1,
+		origin: &connection{share: &share{}}, groups: map[fenceKey]*fenceGroup{},
+	}
+	t.throttle.init(requests.loop, 0, func() {
+		scheduled := t.scheduled
+		t.scheduled = nil
+		for _, group := range scheduled {
+			group.isScheduled = false
+			t.sendParts(group)
+		}
+	})
+	return t
+}
+
+// reset follows the closing of all connections. No part of theirs may reach the next store.
+func (t *fenceTable) reset() {
+	for _, group := range t.groups {
+		for _, unsent := range group.unsent {
+			unsent.request.Release()
+		}
+		group.parts, group.unsent = nil, nil
+	}
+	for len(t.origin.requests) > 0 {
+		t.origin.requests[0].Fail(ErrWithdrawn)
+	}
+}
+
+func (t *fenceTable) serveFence(r *Request, message *wire.Fence) {
+	body := message.Commit.Body
+	if !r.proceed(kv.ValidateBarrier(message.Name, int(message.Rank), int(message.Size))) ||
+		!r.proceed(kv.CheckLimit("size of a fence's merged transaction in bytes", len(body), wire.MaxPartBytes)) {
+		return
+	}
+	recentIndex, err := wire.ValidateCommit(body)
+	switch head := t.requests.head; {
+	case !r.proceed(err):
+	case head.logIndex-min(recentIndex, head.logIndex) > message.Commit.MaxIndexAge && message.Commit.MaxIndexAge != 0:
+		r.reply(&wire.FenceReply{Result: kv.CodeOutcomeUnknown, LogIndex: head.logIndex})
+	case r.connection.account == nil:
+		t.addPart(r, message)
+	default:
+		t.authorizePart(r, message)
+	}
+}
+
+// authorizePart checks both the writes and the arrival. From then on only the state machine may refuse the writes.
+func (t *fenceTable) authorizePart(r *Request, message *wire.Fence) {
+	var body wire.CommitBody
+	if !r.proceed(t.codec.ParseImmutable(message.Commit.Body, &body)) {
+		return
+	}
+	t.commits.access.authorize(r, func(access kv.Access) error {
+		if err := access.CheckWrite(message.Name); err != nil {
+			return err
+		}
+		return access.CheckTxn(&body.Txn)
+	}, func() {
+		r.check = nil
+		t.addPart(r, message)
+	})
+}
+
+func (t *fenceTable) addPart(r *Request, message *wire.Fence) {
+	key, body := fenceKey{message.Name, r.GetRestrictedUser()}, message.Commit.Body
+	group := t.groups[key]
+	if group == nil {
+		group = &fenceGroup{key: key}
+		t.groups[key] = group
+	}
+	if len(group.parts)+binary.MaxVarintLen32+len(body) > maxMergedPartBytes {
+		t.sendParts(group)
+		t.groups[key] = group // A failure may have removed it.
+	}
+	added := &fence{request: r, ranks: [1]uint32{message.Rank}, bodyBytes: len(body), arrivalDeadline: r.deadline - message.GetTimeout()*3/5}
+	added.arrive = wire.Arrive{Name: group.key.name, Size: message.Size, Ranks: added.ranks[:], Ticket: message.Ticket}
+	r.retain()
+	group.parts, group.unsent = append(binary.AppendUvarint(group.parts, uint64(len(body))), body...), append(group.unsent, added)
+	t.scheduleIfIdle(group)
+}
+
+func (t *fenceTable) scheduleIfIdle(group *fenceGroup) {
+	if group.openCount == 0 && !group.isScheduled {
+		group.isScheduled, t.scheduled = true, append(t.scheduled, group)
+		t.throttle.trigger()
+	}
+}
+
+// sendParts starts the group's next merged commit, or removes the group if it has none.
+func (t *fenceTable) sendParts(group *fenceGroup) {
+	sent := group.unsent
+	if len(sent) == 0 {
+		if group.openCount == 0 {
+			delete(t.groups, group.key)
+		}
+		return
+	}
+	t.lastSequence++
+	body := wire.CommitBody{
+		ID: wire.NewGroupID(wire.ComputeMergeGroup(t.mergerID, group.key.name), t.lastSequence), RecentIndex: t.requests.head.logIndex,
+		Txn: wire.NewMergedTxn(group.key.name, group.parts), User: group.key.user,
+	}
+	message := &wire.Commit{Timeout: wire.MaxFenceTimeout, Body: t.codec.Append(make([]byte, 0, len(group.parts)+len(group.key.name)+64), &body)}
+	group.parts, group.unsent = group.parts[:0], nil
+	group.openCount++
+	r := t.requests.add(t.origin, t.lastSequence, message, len(message.Body))
+	r.convertReply = func(reply wire.Message) wire.Message {
+		group.openCount--
+		t.scheduleIfIdle(group)
+		t.finishParts(sent, reply)
+		return nil
+	}
+	t.commits.submitCommit(r, message)
+}
+
+// finishParts takes the wire.CommitReply or wire.Error of the merged commit of sent.
+func (t *fenceTable) finishParts(sent []*fence, message wire.Message) {
+	var result wire.MergedResult
+	reply, isApplied := message.(*wire.CommitReply)
+	if isApplied {
+		if result, isApplied = wire.UnpackMergedResult(reply.Results); isApplied {
+			t.arrivalSets.logTime = result.LogTime
+		} else {
+			// Feature level 6 refuses every merged commit.
+			message = &wire.FenceReply{Result: kv.CodeUnavailable, LogIndex: reply.LogIndex}
+		}
+	}
+	now := t.requests.loop.Now()
+	for index, part := range sent {
+		r := part.request
+		r.addCost(-part.bodyBytes)
+		switch {
+		case !isApplied:
+			r.reply(message)
+		case len(result.SkippedIndexes) > 0 && result.SkippedIndexes[0] == int64(index):
+			result.SkippedIndexes = result.SkippedIndexes[1:]
+			r.reply(&wire.FenceReply{Result: kv.CodeUnavailable, LogIndex: reply.LogIndex})
+		case !r.isFinished:
+			part.version, part.arrive.Round, part.arrive.Timeout = reply.Version, result.Round, part.arrivalDeadline-now
+			t.startArrival(part)
+		}
+		r.Release()
+	}
+}
+
+func (t *fenceTable) startArrival(part *fence) {
+	r := part.request
+	r.convertReply = part.buildReply
+	if account := r.connection.account; account != nil {
+		r.check = func(access kv.Access) error { return access.CheckWrite(part.arrive.Name) }
+		r.proceed(r.check(account.access))
+	}
+	if part.arrive.Timeout <= 0 {
+		r.reply(&wire.ArriveReply{Outcome: wire.BarrierTimedOut})
+	}
+	t.arrivalSets.serveArrive(r, &part.arrive)
+}
+
+// buildReply converts the wire.ArriveReply or wire.Error of an applied part's arrival. A wire.Error would deny the writes.
+func (f *fence) buildReply(message wire.Message) wire.Message {
+	reply := &wire.FenceReply{Version: f.version, LogIndex: f.request.table.head.logIndex, Round: f.arrive.Round}
+	if arrival, isOutcome := message.(*wire.ArriveReply); isOutcome {
+		reply.Arrival = *arrival
+	} else {
+		reply.Arrival.Outcome = wire.BarrierTimedOut
+	}
+	return reply
+}

@@ -1,0 +1,97 @@
+package statemachine
+
+import (
+	"encoding/binary"
+	"sort"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// A merged commit applies each part as a commit of its own, but adds one deduplication record for all of them: its
+// manifest. That has the group's ID with sequence 0, and the body hashes of the applied parts as its reply's Message.
+// A retry of a part is an ordinary commit, and searches the manifests of the group that its ID names.
+
+const (
+	// manifestBodyHash marks a manifest. hashCommitBody never returns it.
+	manifestBodyHash = 2
+	partHashBytes    = 8
+)
+
+// executeMergedCommit applies the parts of m.body. It skips a part that fails, or that a retry may have decided.
+func (m *Machine) executeMergedCommit() wire.CommitReply {
+	user, group, merged := m.body.User, m.body.ID.GetGroup(), &m.body.Txn.Operations[0]
+	// The ranks arrive without a user, so the policy must pass them here.
+	if user != 0 {
+		if err := m.policy.GetAccess(user).CheckWrite(merged.Key); err != nil {
+			return m.buildRefusal(err)
+		}
+	}
+	var result wire.MergedResult
+	var partHashes []byte
+	for index, rest := int64(0), merged.Value; len(rest) > 0; index++ {
+		var body []byte
+		body, rest, _ = splitSized(rest)
+		if bodyHash := m.hashCommitBody(body, 0); m.executePart(user, group, body, bodyHash) {
+			partHashes = binary.LittleEndian.AppendUint64(partHashes, bodyHash)
+		} else {
+			result.SkippedIndexes = append(result.SkippedIndexes, index)
+		}
+	}
+	if len(partHashes) > 0 {
+		reply := wire.CommitReply{Message: string(partHashes), Version: m.version, LogIndex: m.index}
+		m.commits.recordReply(commitRecord{id: wire.NewGroupID(group, 0), reply: reply, user: user, bodyHash: manifestBodyHash}, m.index)
+	}
+	result.Round, result.LogTime = m.barriers.chooseRound(merged.Key), m.getBarrierTime()
+	return wire.CommitReply{Version: m.version, Results: result.Pack()}
+}
+
+// executePart reports whether it applied body.
+func (m *Machine) executePart(user uint32, group uint64, body []byte, bodyHash uint64) bool {
+	part := &m.part
+	if m.codec.ParseImmutable(body, part) != nil || part.User != 0 || !part.ID.IsPart() || part.ID.GetGroup() != group ||
+		part.RecentIndex < m.commits.horizon || part.RecentIndex >= m.index {
+		return false
+	}
+	if part.RecentIndex < m.commits.lastPartIndex {
+		if _, isDecided := m.commits.findReply(&commitRecord{id: part.ID, user: user, bodyHash: bodyHash}); isDecided {
+			return false
+		}
+	}
+	return m.executeTxn(user, &part.Txn, body).Result == kv.CodeOK
+}
+
+// findMergedReply returns the reply for attempt if a merged commit has applied it after recentIndex.
+// Its Version is that of the merged commit's last part, and it has no Results.
+func (t *commitTable) findMergedReply(attempt *commitRecord, recentIndex uint64) (wire.CommitReply, bool) {
+	if !attempt.id.IsPart() {
+		return wire.CommitReply{}, false
+	}
+	id, partHash := wire.NewGroupID(attempt.id.GetGroup(), 0), string(binary.LittleEndian.AppendUint64(nil, attempt.bodyHash))
+	for manifest := range t.findRecords(id) {
+		if manifest.bodyHash != manifestBodyHash {
+			continue
+		}
+		if manifest.reply.LogIndex <= recentIndex {
+			break
+		}
+		if manifest.user != attempt.user && manifest.user != 0 && attempt.user != 0 {
+			continue
+		}
+		for hashes := manifest.reply.Message; len(hashes) >= partHashBytes; hashes = hashes[partHashBytes:] {
+			if hashes[:partHashBytes] == partHash[:partHashBytes] {
+				return wire.CommitReply{Version: manifest.reply.Version}, true
+			}
+		}
+	}
+	return wire.CommitReply{}, false
+}
+
+// findPosition returns a position that precedes every outcome with a version above version.
+func (s *barrierState) findPosition(version uint64) uint64 {
+	earlierCount := sort.Search(len(s.queue), func(index int) bool { return s.queue[index].version > version })
+	if earlierCount == 0 {
+		return 0 // An evicted outcome may be above version.
+	}
+	return s.queue[earlierCount-1].sequence
+}
