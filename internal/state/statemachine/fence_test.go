@@ -1,0 +1,109 @@
+package statemachine
+
+import (
+	"slices"
+	"testing"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+const testGroup = 77
+
+func (d *driver) buildPart(operations ...kv.Operation) []byte {
+	d.sequence++
+	id := wire.NewPartID(testGroup, wire.CommitID{Sequence: d.sequence})
+	return new(wire.Codec).Append(nil, &wire.CommitBody{ID: id, RecentIndex: d.index, Txn: kv.Txn{Operations: operations}})
+}
+
+// commitParts merges parts for the barrier "a/b".
+func (d *driver) commitParts(user uint32, parts ...[]byte) wire.CommitReply {
+	var joined []byte
+	for _, part := range parts {
+		joined = appendSized(joined, part)
+	}
+	d.sequence++
+	body := wire.CommitBody{ID: wire.NewGroupID(testGroup, d.sequence), RecentIndex: d.index, Txn: wire.NewMergedTxn("a/b", joined), User: user}
+	return d.commitBody(new(wire.Codec).Append(nil, &body))
+}
+
+func requireSkipped(t *testing.T, reply wire.CommitReply, expected ...int64) {
+	t.Helper()
+	if result, isValid := wire.UnpackMergedResult(reply.Results); !isValid || !slices.Equal(result.SkippedIndexes, expected) {
+		t.Fatalf("the merged commit got %+v, expected the skipped parts %v", reply, expected)
+	}
+}
+
+func TestPartAppliesOnceInEitherOrderWithItsRetry(t *testing.T) {
+	for _, isRestored := range []bool{false, true} {
+		d := newDriverAtLevel(LevelCapacity)
+		early, late := d.buildPart(buildAdd("a/sum", 1)), d.buildPart(buildAdd("a/sum", 10))
+		restore := func() {
+			if isRestored {
+				d.Machine = restoreState(t, d.State())
+			}
+		}
+		requireEqual(t, "result of the early retry", d.commitBody(early).Result, kv.CodeOK)
+		restore()
+		merged := d.commitParts(0, early, late)
+		requireSkipped(t, merged, 0)
+		requireSkipped(t, d.commitParts(0, d.buildPart(buildAdd("a/sum", 100))))
+		restore()
+		retry := d.commitBody(late)
+		requireEqual(t, "result of the late retry", retry.Result, kv.CodeOK)
+		requireEqual(t, "version of the late retry", retry.Version, merged.Version)
+		requireEqual(t, "sum", d.readValue("a/sum"), "111")
+	}
+}
+
+func TestMergedCommitAddsTwoRecords(t *testing.T) {
+	d := newDriverAtLevel(LevelCapacity)
+	var parts [][]byte
+	for range 500 {
+		parts = append(parts, d.buildPart(buildAdd("a/sum", 1)))
+	}
+	requireSkipped(t, d.commitParts(0, parts...))
+	requireEqual(t, "record count", d.commits.nextNumber-d.commits.firstNumber, 2)
+	requireEqual(t, "sum", d.readValue("a/sum"), "500")
+}
+
+func TestEvictedManifestMakesRetryUnknown(t *testing.T) {
+	d := newDriver(Limits{CommitRecordCount: 16})
+	d.applyBatch(0, AppendLevel(nil, LevelCapacity))
+	part := d.buildPart(buildAdd("a/sum", 1))
+	requireSkipped(t, d.commitParts(0, part))
+	for range 32 {
+		d.commitOperations(buildPut("other", ""))
+	}
+	requireEqual(t, "result of the retry", d.commitBody(part).Result, kv.CodeOutcomeUnknown)
+	requireSkipped(t, d.commitParts(0, part), 0)
+	requireEqual(t, "sum", d.readValue("a/sum"), "1")
+}
+
+func TestEachPartHasItsOwnGrantsAndQuota(t *testing.T) {
+	d := newDriverAtLevel(LevelCapacity)
+	d.changePolicy(buildGrant(7), buildQuota("a/", 500))
+	large := string(make([]byte, 1000))
+	parts := [][]byte{d.buildPart(buildPut("b/0", "")), d.buildPart(buildPut("a/1", "x")), d.buildPart(buildPut("a/2", large)), {0xff}}
+	requireEqual(t, "result without a grant of the barrier", d.commitParts(8, parts...).Result, kv.CodePermissionDenied)
+	requireSkipped(t, d.commitParts(7, parts...), 0, 2, 3)
+	requireEqual(t, "keys", slices.Equal(listKeys(d.State().Tree), []string{"a/1"}), true)
+}
+
+func TestLevel6RefusesMergedCommit(t *testing.T) {
+	d := newDriverAtLevel(LevelProvenance)
+	part := d.buildPart(buildAdd("a/sum", 1))
+	requireEqual(t, "message", d.commitParts(0, part).Message, "unknown operation kind 31")
+	requireEqual(t, "result of the part alone", d.commitBody(part).Result, kv.CodeOK)
+}
+
+func TestResumeSinceFindsOnlyLaterRounds(t *testing.T) {
+	d := newArrivalSetDriver(Limits{OutcomeCount: 4})
+	d.completeOtherBarriers(8)
+	call := wire.Resumption{Kind: wire.ResumeSince, Round: d.version, Ticket: 5}
+	d.requireResumption(t, call, d.readRound("b"), 0)
+	d.completeRound(5)
+	d.requireResumption(t, call, d.barriers.sequence-1, wire.BarrierReleased)
+	d.completeOtherBarriers(8)
+	d.requireResumption(t, call, 0, wire.BarrierForgotten)
+}
