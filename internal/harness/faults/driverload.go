@@ -82,6 +82,9 @@ func (s *driverSession) runProcess(command string, reportStart func(), run func(
 func (s *driverSession) runWorkload() error {
 	for s.failure == nil {
 		request := s.workload.Next(s.id)
+		if request.IsFence() {
+			request.Txn = kv.Txn{}
+		}
 		if request.Txn.Operations != nil && request.Txn.ValidateUpTo(kv.KnownKinds{NewestCondition: kv.ConditionUnchangedSince, NewestOperation: kv.OperationPutIfPresent}) != nil {
 			continue // The drivers lack the later kinds.
 		}

@@ -91,7 +91,7 @@ func DialLoad(ctx context.Context, config LoadConfig) (*Load, error) {
 		config: config, startTime: time.Now(),
 		workload: checker.NewWorkload(checker.WorkloadConfig{
 			Seed: config.Seed, Prefix: keyPrefix, Clock: config.Clock,
-			SessionCount: longSessionCount, OmitsLevel7Kinds: config.HasPreviousRelease,
+			SessionCount: longSessionCount, OmitsLevel7Kinds: config.HasPreviousRelease, HasFences: true,
 		}),
 	}
 	load.recorder = checker.NewRecorder(config.Clock, load.readTime)
