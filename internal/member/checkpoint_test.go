@@ -18,6 +18,15 @@ func (m *testMember) listCheckpointFiles() []string {
 	return slices.DeleteFunc(names, func(name string) bool { return !strings.HasPrefix(name, "checkpoint-") })
 }
 
+func (m *testMember) measureFiles(names []string) (totalBytes int64) {
+	for _, name := range names {
+		info, err := m.disk.Stat("/data/" + name)
+		m.cluster.requireNoError(err)
+		totalBytes += info.Size()
+	}
+	return totalBytes
+}
+
 func TestCheckpointsKeepUnchangedPartsAcrossRestart(t *testing.T) {
 	c := newTestCluster(t, 1, 1, 0)
 	c.checkpointLogBytes = 8 << 10
@@ -44,7 +53,10 @@ func TestCheckpointsKeepUnchangedPartsAcrossRestart(t *testing.T) {
 	}
 	names := sole.listCheckpointFiles()
 	newNames := slices.DeleteFunc(slices.Clone(names), func(name string) bool { return slices.Contains(firstNames, name) })
-	if len(newNames) > 4 || len(names) < 12 || len(names) > len(firstNames)+2 {
+	// Only the head, with its deduplication records, is larger than two ranges.
+	headIndex := slices.IndexFunc(newNames, func(name string) bool { return sole.measureFiles([]string{name}) > 2*c.checkpointLogBytes })
+	runBytes := sole.measureFiles(newNames) - sole.measureFiles(newNames[headIndex:][:1])
+	if runBytes > 2*c.checkpointLogBytes || len(names)-len(newNames) < 12 || len(names) > len(firstNames)+2 {
 		t.Fatalf("checkpoint files went from %q to %q: expected only the head and the parts with hot keys to change", firstNames, names)
 	}
 }

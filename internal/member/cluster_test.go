@@ -16,6 +16,7 @@ import (
 	"github.com/cockroachdb/pebble/v2/vfs"
 	"github.com/cockroachdb/pebble/v2/vfs/errorfs"
 
+	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/pinshare"
 	"holloway.example/rootcast/internal/member/recovery/rejoin"
 	"holloway.example/rootcast/internal/model/kv"
@@ -58,6 +59,7 @@ type testCluster struct {
 
 // testMember is a machine, and the Observer of its current process.
 type testMember struct {
+	memory        base.Memory
 	cluster       *testCluster
 	name          string
 	isLearner     bool
@@ -196,8 +198,8 @@ func (m *testMember) buildConfig() ReplicaConfig {
 		Name: m.name, StoreGeneration: m.fileGeneration, FS: errorfs.Wrap(m.disk, failWrites), DataDirectory: "/data",
 		WitnessFS: m.witness, WitnessDirectory: "/witness",
 		Random: rand.New(rand.NewPCG(c.world.Random.Uint64(), 0)), CheckpointLogBytes: c.checkpointLogBytes,
-		ReadWallClock: c.world.ReadWallClock,
-		OnFatal:       func(err error) { m.fatalErr = err },
+		ReadWallClock: c.world.ReadWallClock, Memory: m.memory,
+		OnFatal: func(err error) { m.fatalErr = err },
 		Logger: slog.New(slog.NewTextHandler(c.t.Output(), &slog.HandlerOptions{
 			ReplaceAttr: func(_ []string, attribute slog.Attr) slog.Attr {
 				if attribute.Key == slog.TimeKey {

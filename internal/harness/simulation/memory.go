@@ -1,6 +1,7 @@
 package simulation
 
 import (
+	"errors"
 	"io"
 	"slices"
 	"time"
@@ -26,6 +27,15 @@ type machineMemory struct {
 }
 
 func (m *machineMemory) GetLimit() kv.MemoryLimit { return m.limit }
+
+// CheckImport fails for half of the quotas, so that received checkpoints are also loaded from the disk.
+func (m *machineMemory) CheckImport() error {
+	if m.limit.QuotaBytes%2 == 0 {
+		return nil
+	}
+	m.schedule.countEvent("import refused for memory", true)
+	return errors.New("the simulated memory is full")
+}
 
 // AddExport aborts some exports during the faults.
 func (m *machineMemory) AddExport(abort func()) (remove func()) {

@@ -89,7 +89,8 @@ func TestSchedulesWithSlowMachines(t *testing.T) {
 }
 
 func TestSchedulesWithMemoryLimits(t *testing.T) {
-	checkSchedules(t, simulation.RunWithMemoryLimits, (*scheduleCount+4)/5, "call: commit, quota exceeded", "export aborted for memory", "checkpoint installed")
+	checkSchedules(t, simulation.RunWithMemoryLimits, (*scheduleCount+4)/5, "call: commit, quota exceeded", "export aborted for memory", "checkpoint installed",
+		"import refused for memory")
 }
 
 func TestMembershipChanges(t *testing.T) {

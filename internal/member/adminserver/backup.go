@@ -11,7 +11,6 @@ import (
 	"holloway.example/rootcast/internal/member/storage"
 	"holloway.example/rootcast/internal/model/admin"
 	"holloway.example/rootcast/internal/model/kv"
-	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
@@ -95,7 +94,7 @@ func (s *backupStream) advance() {
 func (s *backupStream) captureState(state *statemachine.State) {
 	s.Logger.Info("sending a backup", "administrator", s.call.peer.Name, "version", state.Version)
 	s.hasCaptured, s.dataBytes = true, int64(state.Tree.DataBytes())
-	s.cursor = checkpoint.NewPartCursor(&s.Config, state, func(tree.Hash) (bool, error) { return false, nil })
+	s.cursor = checkpoint.NewStateCursor(&s.Config, state)
 	s.state = state
 }
 

@@ -13,6 +13,7 @@ import (
 
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/member/treefiles"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
@@ -30,6 +31,12 @@ type ResultObserver interface {
 	ReportResults(commits []statemachine.CommitEvent)
 }
 
+// TreeHolder is what an Observer also implements if it retains the tree of its last update.
+type TreeHolder interface {
+	// ReleaseTree receives a reset to the state of an empty log, which must not be served. The next update is a reset too.
+	ReleaseTree(empty *statemachine.Update)
+}
+
 // Replicated is the result of applying the log up to the entry (index, term).
 type Replicated struct {
 	Machine     *statemachine.Machine
@@ -41,7 +48,9 @@ type Replicated struct {
 
 // Applier runs the state machine for an Pipeline, and gives the loop only immutable values.
 type Applier struct {
-	History       *statemachine.History
+	History *statemachine.History
+	// Layout is that of the last checkpoint that was loaded or written, or nil.
+	Layout        atomic.Pointer[treefiles.Layout]
 	logger        *slog.Logger
 	observers     []Observer
 	sharedMachine atomic.Pointer[statemachine.Machine]
@@ -116,6 +125,7 @@ func (a *Applier) GetMachine() *statemachine.Machine { return a.sharedMachine.Lo
 func (a *Applier) Replace(state Replicated) {
 	a.Replicated, a.samples = state, nil
 	a.sharedMachine.Store(state.Machine)
+	a.Layout.Store(nil)
 }
 
 // DescribeState returns the state as of the last update. No build may be running.
@@ -190,6 +200,17 @@ func (a *Applier) publishReset(now time.Duration) {
 	update := *a.Machine.Publish()
 	update.IsReset = true
 	a.publish(&update, now)
+}
+
+// releaseState is Clear that also makes the history and the observers release their trees.
+func (a *Applier) releaseState(now time.Duration) {
+	a.Clear()
+	a.History.Add(a.update, now)
+	for _, observer := range a.observers {
+		if holder, isHolder := observer.(TreeHolder); isHolder {
+			holder.ReleaseTree(a.update)
+		}
+	}
 }
 
 func (a *Applier) publish(update *statemachine.Update, now time.Duration) {

@@ -1,6 +1,7 @@
 package apply
 
 import (
+	"fmt"
 	"time"
 
 	"go.etcd.io/raft/v3/raftpb"
@@ -72,9 +73,14 @@ func (q *Queue) runExclusively(work func(a *Applier), done func()) {
 }
 
 // PublishReset gives the observers the whole state, after replacing it by replacement unless that is nil.
+// A replacement without a Machine stands for the store's checkpoint.
 func (q *Queue) PublishReset(replacement *Replicated, done func()) {
 	if replacement != nil {
 		q.Unapplied.takenIndex = replacement.Index
+		if replacement.Machine == nil {
+			q.reloadState(done)
+			return
+		}
 	}
 	now := q.Loop.Now()
 	q.runExclusively(func(a *Applier) {
@@ -83,6 +89,28 @@ func (q *Queue) PublishReset(replacement *Replicated, done func()) {
 		}
 		a.publishReset(now)
 	}, done)
+}
+
+// reloadState replaces the state by that of the store's checkpoint, without holding both. Raft continues, but nothing is served meanwhile.
+// No entry may be queued behind it, because a failure leaves the state of an empty log.
+func (q *Queue) reloadState(done func()) {
+	p, now := q.pipeline, q.Loop.Now()
+	p.Do(func() { p.Applier.releaseState(now) }, func() {
+		// Raft needs the other fields.
+		p.Applied.Snapshot.Tree, p.Applied.Snapshot.Version = p.Applier.update.Tree, 0
+	})
+	var err error
+	q.runExclusively(func(a *Applier) {
+		if err = a.loadCheckpoint(q.Store); err == nil {
+			a.publishReset(now)
+		}
+	}, func() {
+		if err != nil {
+			q.Suspend(fmt.Errorf("load the installed checkpoint: %w", err))
+			return
+		}
+		done()
+	})
 }
 
 // CaptureState passes the current replicated state to done, unless Raft stops first.

@@ -3,7 +3,6 @@ package apply
 import (
 	"errors"
 	"fmt"
-	"io"
 	"math"
 	"runtime/debug"
 	"sync"
@@ -13,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/member/treefiles"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
@@ -145,30 +145,11 @@ func (a *Applier) loadCheckpoint(store *storage.Store) (err error) {
 	if err != nil {
 		return fmt.Errorf("import checkpoint: %w", err)
 	}
-	importer := statemachine.NewImporter()
-	for {
-		record, err := reader.Next()
-		if errors.Is(err, io.EOF) {
-			break
-		} else if err != nil {
-			return fmt.Errorf("read checkpoint: %w", err)
-		}
-		if err := importer.Add(record); errors.Is(err, statemachine.ErrNewerFormat) {
-			return fmt.Errorf("import checkpoint: %w", err)
-		} else if err != nil {
-			return fmt.Errorf("import checkpoint: %w: %w", storage.ErrCorrupt, err)
-		}
-	}
-	imported, err := FinishImport(importer, reader.Info, members)
+	machine, layout, err := treefiles.Load(reader)
 	if err != nil {
-		return fmt.Errorf("import checkpoint: %w: %w", storage.ErrCorrupt, err)
+		return err
 	}
-	a.Replace(imported)
+	a.Replace(Replicated{Machine: machine, Index: reader.Info.Metadata.GetIndex(), Term: reader.Info.Metadata.GetTerm(), Members: members})
+	a.Layout.Store(layout)
 	return nil
-}
-
-// FinishImport returns the state of the checkpoint whose records importer has.
-func FinishImport(importer *statemachine.Importer, info storage.CheckpointInfo, members membership.Set) (Replicated, error) {
-	machine, err := importer.Finish()
-	return Replicated{Machine: machine, Index: info.Metadata.GetIndex(), Term: info.Metadata.GetTerm(), Members: members}, err
 }

@@ -28,11 +28,16 @@ type Receiver struct {
 	Current *Reception // nil unless a checkpoint is arriving
 	// queuedCount is the number of chunks that wait for the disk, including those of aborted receptions.
 	queuedCount int
+	// IsLoading is set while the state of an installed checkpoint is loaded from the disk.
+	IsLoading bool
 }
 
 // Reception is a checkpoint that arrives from the leader. It goes to a new file and
 // a new state machine, and Raft sees it only once it is complete, verified and
 // durable. Until the installation, the member's state is unchanged.
+//
+// If the new state machine does not fit beside the current one, the checkpoint goes only to the file. It is then
+// loaded and verified after the installation, as at a restart, in the memory that the previous state has freed.
 type Reception struct {
 	// Owned by the loop.
 	inbound      *peernet.Inbound
@@ -46,7 +51,7 @@ type Reception struct {
 	// Owned by the background worker until the last chunk is written.
 	info     storage.CheckpointInfo
 	writer   *storage.CheckpointWriter
-	importer *statemachine.Importer
+	importer *statemachine.Importer // nil once it has run out of memory
 	imported apply.Replicated
 	err      error
 }
@@ -63,6 +68,9 @@ func (r *Receiver) Start(inbound *peernet.Inbound, body []byte, raftID, term uin
 	}
 	if r.queuedCount > transferWindow {
 		return fmt.Errorf("the disk has not yet written %d chunks of earlier checkpoints", r.queuedCount)
+	}
+	if r.IsLoading {
+		return errors.New("the previous checkpoint is being loaded")
 	}
 	snapshot := message.GetSnapshot()
 	members, err := membership.Decode(snapshot.GetData())
@@ -98,7 +106,7 @@ func (r *Receiver) HandleChunk(inbound *peernet.Inbound, body []byte) error {
 	var err error
 	r.RunBackground(func() {
 		if received.err == nil {
-			received.err = received.writeChunk(r.Store, chunk)
+			received.err = received.writeChunk(r.Store, r.Config.Memory, chunk)
 		}
 		err = received.err
 	}, func() {
@@ -122,7 +130,7 @@ func (r *Receiver) HandleChunk(inbound *peernet.Inbound, body []byte) error {
 
 func (r *Reception) acknowledgeChunk() { r.inbound.Conn.Send([]byte{byte(peernet.FrameChunkReply)}) }
 
-func (r *Reception) writeChunk(store *storage.Store, chunk chunkMessage) (err error) {
+func (r *Reception) writeChunk(store *storage.Store, memory base.Memory, chunk chunkMessage) (err error) {
 	if r.writer == nil {
 		r.writer, err = store.NewCheckpoint(r.info)
 		if err != nil {
@@ -131,16 +139,24 @@ func (r *Reception) writeChunk(store *storage.Store, chunk chunkMessage) (err er
 		r.writer.BatchSyncs(receivedSyncBytes)
 	}
 	for _, record := range chunk.records {
-		if err := errors.Join(r.writer.Add(record), r.importer.Add(record)); err != nil {
+		if err = r.writer.Add(record); err == nil && r.importer != nil {
+			err = r.importer.Add(record)
+		}
+		if err != nil {
 			return err
 		}
+	}
+	if r.importer != nil && memory.CheckImport() != nil {
+		r.importer = nil
 	}
 	if !chunk.isLast {
 		return nil
 	}
-	r.imported, err = apply.FinishImport(r.importer, r.info, r.members)
-	if err != nil {
-		return err
+	r.imported = apply.Replicated{Index: r.info.Metadata.GetIndex(), Term: r.info.Metadata.GetTerm(), Members: r.members}
+	if r.importer != nil {
+		if r.imported.Machine, err = r.importer.Finish(); err != nil {
+			return err
+		}
 	}
 	return r.writer.Finish()
 }
@@ -163,7 +179,7 @@ func (r *Receiver) offerReception(received *Reception) {
 // IsCatchingUp reports whether a checkpoint is being installed, or arrives from leader.
 // A transfer from a former leader may have stalled permanently, so it does not count.
 func (r *Receiver) IsCatchingUp(leader *peernet.Peer) bool {
-	return r.Current != nil && (r.Current.isAccepted || r.Current.inbound.Peer == leader)
+	return r.IsLoading || r.Current != nil && (r.Current.isAccepted || r.Current.inbound.Peer == leader)
 }
 
 // IsWriting reports whether a chunk waits for the disk.
@@ -172,13 +188,19 @@ func (r *Receiver) IsWriting() bool { return r.queuedCount > 0 }
 // GetCheckpoint returns the checkpoint that Offer has accepted.
 func (r *Receiver) GetCheckpoint() *storage.CheckpointWriter { return r.Current.writer }
 
-// Finish returns the state of the checkpoint that the store has installed. acknowledge tells the leader that it is applied.
-func (r *Receiver) Finish() (imported *apply.Replicated, acknowledge func()) {
+// Finish returns the state of the checkpoint that the store has installed. Its Machine is nil if
+// it must be loaded from there. The caller calls onPublished once it is the member's state.
+func (r *Receiver) Finish() (imported *apply.Replicated, onPublished func()) {
 	received := r.Current
-	r.Current = nil
-	r.Logger.Info("installed a checkpoint", "index", received.imported.Index)
+	r.Current, r.IsLoading = nil, received.imported.Machine == nil
+	r.Logger.Info("installed a checkpoint", "index", received.imported.Index, "fits_beside_state", !r.IsLoading)
 	r.Counters.InstalledCheckpoints.Add(1)
-	return &received.imported, received.acknowledgeChunk
+	if !r.IsLoading {
+		return &received.imported, received.acknowledgeChunk
+	}
+	// A load can outlast the leader's timeout. The leader keeps the later log only for a transfer that has succeeded.
+	received.acknowledgeChunk()
+	return &received.imported, func() { r.IsLoading = false }
 }
 
 // Abort discards the checkpoint that is arriving on inbound, unless Raft depends on it.

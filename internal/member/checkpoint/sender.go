@@ -97,7 +97,7 @@ func (s *Sender) StartTransfer(peer *peernet.Peer, message *raftpb.Message) {
 		}
 		s.Logger.Info("sending a checkpoint", "peer", peer.Name, "index", captured.Index)
 		info := captured.DescribeCheckpoint()
-		t.Index, t.cursor = captured.Index, NewCursor(&s.Config, captured.State.Export)
+		t.Index, t.cursor = captured.Index, NewStateCursor(&s.Config, captured.State)
 		message.Snapshot = &raftpb.Snapshot{Metadata: info.Metadata, Data: info.Extra}
 		t.Link.Dial()
 		t.Link.Send(s.Network.Codec.EncodeRaft(peernet.FrameTransferStart, message, peernet.Freshness{}))

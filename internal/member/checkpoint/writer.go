@@ -5,26 +5,28 @@ import (
 	"fmt"
 	"slices"
 	"sync"
+	"sync/atomic"
 
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/member/treefiles"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
-// The checkpoint policy. journal/storage-engine.md has the measurements.
+// The checkpoint policy. journal/storage-engine.md and journal/checkpoint-runs.md have the measurements.
 const (
-	// partDivisor is the ratio of the data size to the size limit of a checkpoint's parts.
-	partDivisor = 64
-	// writeAmplification is the most data that a checkpoint writes for each byte of log that it replaces.
+	// writeAmplification is the most data that a checkpoint rewrites for each byte of log that it replaces.
 	writeAmplification = 4
 	// maxCheckpointSeconds raises the pace of a large checkpoint, which bounds the log that accumulates meanwhile.
 	maxCheckpointSeconds = 64
-	// checkpointStepBytes is written between two pauses. It is one synced block, so a log sync queues behind at most one.
+	// checkpointStepBytes is written and synced between two pauses, so a log sync queues behind at most one step.
 	checkpointStepBytes = 256 << 10
+	// urgentStepFactor enlarges the steps of a checkpoint that does not pause, whose speed the syncs would otherwise bound.
+	urgentStepFactor = 4
 	// largeLogFactor times CheckpointLogBytes is a log that replays in seconds. A
 	// large store lets it grow so far, however little of the data has changed.
 	largeLogFactor = 16
@@ -33,13 +35,13 @@ const (
 // CaptureFunc passes the current replicated state to done, unless Raft stops first.
 type CaptureFunc func(done func(apply.Captured))
 
-// Writer decides when to write a checkpoint. A checkpoint stores the tree in parts, and
-// writes only those that the previous one lacks. Some log before it is kept, so a
-// member that was briefly away needs no transfer.
+// Writer decides when to write a checkpoint, which package treefiles divides into files. Some log before
+// it is kept, so a member that was briefly away needs no transfer.
 type Writer struct {
 	*base.Instance
 	Applied *statemachine.Snapshot // read-only
 	Capture CaptureFunc
+	Layout  *atomic.Pointer[treefiles.Layout]
 	// FindTruncateIndex returns the index up to which the checkpoint at index lets the log be dropped.
 	// isDurable is false while the state is applied ahead of the log's sync.
 	FindTruncateIndex func(index uint64) (truncateIndex uint64, isDurable bool)
@@ -50,14 +52,19 @@ type Writer struct {
 	// isRequired is set from an abort for lack of memory until a checkpoint succeeds. A required checkpoint is not
 	// paced, and a shortage completes it while commits wait: the log is bounded even if no second tree fits.
 	isRequired bool
-	// changedBytes is the data that a checkpoint had to write when the log had measuredLogBytes.
-	changedBytes, measuredLogBytes int64
+	// rewrittenBytes is the data that a checkpoint had to rewrite when the log had measuredLogBytes.
+	rewrittenBytes, measuredLogBytes int64
 }
 
 // writeJob belongs to the background worker, once it has its state, except that a shortage of memory completes it from any goroutine.
 type writeJob struct {
 	info   storage.CheckpointInfo
 	cursor *Cursor
+	plan   *treefiles.Plan
+	// startLogBytes is the size of the log at the capture.
+	startLogBytes int64
+	// writtenBytes is the size of the records so far.
+	writtenBytes atomic.Int64
 
 	mutex  sync.Mutex
 	writer *storage.CheckpointWriter
@@ -73,17 +80,23 @@ func (j *writeJob) writeChunk(store *storage.Store, maxBytes int) (isLast bool, 
 		j.writer, j.err = store.NewCheckpoint(j.info)
 	}
 	if !j.isLast && j.err == nil {
-		if j.isLast, j.err = j.cursor.VisitChunk(maxBytes, j.writer.Add); j.isLast && j.err == nil {
+		j.writer.BatchSyncs(int64(max(maxBytes-checkpointStepBytes/2, 0)))
+		if j.isLast, j.err = j.cursor.VisitChunk(maxBytes, j.addRecord); j.isLast && j.err == nil {
 			j.err = j.writer.Finish()
 		}
 	}
 	return j.isLast, j.err
 }
 
+func (j *writeJob) addRecord(record []byte) error {
+	j.writtenBytes.Add(int64(len(record)))
+	return j.writer.Add(record)
+}
+
 // writeRemainder releases the snapshot. The worker's next writeChunk returns the result.
 func (j *writeJob) writeRemainder(store *storage.Store) {
 	for {
-		if isLast, err := j.writeChunk(store, checkpointStepBytes); isLast || err != nil {
+		if isLast, err := j.writeChunk(store, urgentStepFactor*checkpointStepBytes); isLast || err != nil {
 			j.cursor.abort()
 			return
 		}
@@ -103,24 +116,22 @@ func (j *writeJob) close() {
 // IsWriting reports whether a checkpoint is in progress.
 func (w *Writer) IsWriting() bool { return w.job != nil }
 
-// measureChangedBytes updates changedBytes, once for each CheckpointLogBytes of log.
-func (w *Writer) measureChangedBytes(logBytes int64) {
-	if logBytes >= w.measuredLogBytes && logBytes < w.measuredLogBytes+w.Config.CheckpointLogBytes {
-		return
-	}
-	w.changedBytes, w.measuredLogBytes = 0, logBytes
-	for _, part := range splitTree(&w.Config, w.Applied.Tree) {
-		if !w.Store.HasPart(part.computeID()) {
-			w.changedBytes += int64(part.measureDataBytes())
-		}
+func (w *Writer) planCheckpoint(snapshot *statemachine.Snapshot) *treefiles.Plan {
+	return treefiles.NewPlan(w.Layout.Load(), w.Store.ListPartBytes(), snapshot, uint64(w.Config.CheckpointLogBytes))
+}
+
+// measureRewrittenBytes updates rewrittenBytes, once for each CheckpointLogBytes of log.
+func (w *Writer) measureRewrittenBytes(logBytes int64) {
+	if logBytes < w.measuredLogBytes || logBytes >= w.measuredLogBytes+w.Config.CheckpointLogBytes {
+		w.rewrittenBytes, w.measuredLogBytes = w.planCheckpoint(w.Applied).RewrittenBytes, logBytes
 	}
 }
 
 // computeThreshold returns the log size that triggers a checkpoint. It
-// grows with the changed data, which bounds write amplification, and differs between members.
+// grows with the rewritten data, which bounds write amplification, and differs between members.
 func (w *Writer) computeThreshold() int64 {
 	leastBytes, dataBytes := w.Config.CheckpointLogBytes, int64(w.Applied.Tree.DataBytes())
-	threshold := max(leastBytes, min(dataBytes/2, largeLogFactor*leastBytes), w.changedBytes/writeAmplification)
+	threshold := max(leastBytes, min(dataBytes/2, largeLogFactor*leastBytes), w.rewrittenBytes/writeAmplification)
 	position := slices.IndexFunc(w.Config.Members, func(peer base.Peer) bool { return peer.Name == w.Config.Name })
 	return threshold + threshold*int64(position)/int64(4*len(w.Config.Members))
 }
@@ -131,7 +142,7 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 		return false
 	}
 	logBytes := w.Store.LogBytes()
-	w.measureChangedBytes(logBytes)
+	w.measureRewrittenBytes(logBytes)
 	threshold := w.computeThreshold()
 	// A checkpoint slows a member's syncs, which commits notice only if a majority is slow.
 	if isPeerWriting {
@@ -147,8 +158,10 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 		if w.job != job {
 			return
 		}
-		job.info = captured.DescribeCheckpoint()
-		job.cursor = NewPartCursor(&w.Config, captured.State, func(root tree.Hash) (bool, error) { return job.writer.StartPart(root) })
+		job.info, job.plan, job.startLogBytes = captured.DescribeCheckpoint(), w.planCheckpoint(&captured.State.Snapshot), w.Store.LogBytes()
+		job.cursor = newSweepCursor(&w.Config, captured.State, func(sweep *tree.Sweep, visit func(record []byte) error) error {
+			return job.plan.Export(sweep, job.writer.StartPart, visit)
+		})
 		if store := w.Store; w.isRequired {
 			job.cursor.replaceAbort(w.Config.Memory, func() { job.writeRemainder(store) })
 		}
@@ -157,8 +170,17 @@ func (w *Writer) StartIfDue(isPeerWriting bool, minIndex uint64) bool {
 	return true
 }
 
+// isUrgent reports whether the job must not pause: memory is short, or the next restart would have too much log to replay.
+// A job that writes writeAmplification times as fast as the log grows ends before the next one is due.
+func (w *Writer) isUrgent() bool {
+	return w.isRequired || w.job.writtenBytes.Load() < writeAmplification*(w.Store.LogBytes()-w.job.startLogBytes)
+}
+
 func (w *Writer) continueCheckpoint() {
 	job, chunkBytes, startTime := w.job, min(w.Config.GetChunkBytes(), checkpointStepBytes), w.Loop.Now()
+	if w.isUrgent() {
+		chunkBytes *= urgentStepFactor
+	}
 	var isLast bool
 	var err error
 	w.RunBackground(func() { isLast, err = job.writeChunk(w.Store, chunkBytes) }, func() {
@@ -167,10 +189,10 @@ func (w *Writer) continueCheckpoint() {
 			w.finishCheckpoint(err)
 		case isLast:
 			w.commitCheckpoint()
-		case w.isRequired, w.Store.LogBytes() >= 3*w.computeThreshold(): // The log has grown too far for pacing.
+		case w.isUrgent():
 			w.continueCheckpoint()
 		default:
-			interval := ComputeInterval(&w.Config, chunkBytes, w.changedBytes)
+			interval := ComputeInterval(&w.Config, chunkBytes, job.plan.RewrittenBytes)
 			w.timer.Reset(max(startTime+interval-w.Loop.Now(), 0))
 		}
 	})
@@ -198,8 +220,9 @@ func (w *Writer) finishCheckpoint(err error) {
 	if err == nil {
 		w.Counters.Checkpoints.Add(1)
 		w.Logger.Info("wrote a checkpoint", "index", w.job.info.Metadata.GetIndex(), "bytes", w.Store.CheckpointBytes(),
-			"changed_bytes", w.changedBytes)
-		w.changedBytes, w.measuredLogBytes, w.isRequired = 0, 0, false
+			"written_bytes", w.job.writtenBytes.Load())
+		w.Layout.Store(w.job.plan.Commit())
+		w.rewrittenBytes, w.measuredLogBytes, w.isRequired = 0, 0, false
 	} else if !errors.Is(err, storage.ErrStaleCheckpoint) {
 		w.Logger.Error("writing a checkpoint failed", "error", err)
 		w.RetryTick = w.TickCount + base.RetryTicks

@@ -2,6 +2,7 @@ package checkpoint
 
 import (
 	"log/slog"
+	"sync/atomic"
 	"testing"
 	"time"
 
@@ -11,6 +12,7 @@ import (
 	"holloway.example/rootcast/internal/member/apply"
 	"holloway.example/rootcast/internal/member/base"
 	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/member/treefiles"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/event/simulated"
 	"holloway.example/rootcast/internal/state/statemachine"
@@ -33,6 +35,7 @@ func newWriter(t *testing.T, memory base.Memory, isDurable *bool) (*Writer, *sim
 	base.MustSucceed(env.Config.Resolve())
 	return &Writer{
 		Instance: &base.Instance{Env: env, Store: store}, Applied: &machine.Publish().Snapshot,
+		Layout:            new(atomic.Pointer[treefiles.Layout]),
 		Capture:           func(done func(apply.Captured)) { done(apply.Captured{State: machine.State(), Index: 1, Term: 1}) },
 		FindTruncateIndex: func(index uint64) (uint64, bool) { return index, *isDurable },
 	}, world

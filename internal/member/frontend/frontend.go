@@ -43,6 +43,7 @@ type Frontend struct {
 
 var (
 	_ apply.ResultObserver  = (*Frontend)(nil)
+	_ apply.TreeHolder      = (*Frontend)(nil)
 	_ server.FetchForwarder = (*Frontend)(nil)
 	_ server.PinReleaser    = (*Frontend)(nil)
 )
@@ -81,6 +82,9 @@ func (c connection) HandlePartialFrame(byteCount, missingBytes int) {
 
 // Applied implements member.Observer.
 func (s *Frontend) Applied(update *statemachine.Update) { s.updates.add(update) }
+
+// ReleaseTree implements apply.TreeHolder.
+func (s *Frontend) ReleaseTree(empty *statemachine.Update) { s.updates.add(empty) }
 
 func (s *Frontend) handleUpdate(update *statemachine.Update) {
 	previousTree := s.applied.Tree

@@ -113,6 +113,7 @@ func (n *Node) createParts() {
 	n.Applies = apply.NewQueue(n.Instance, n.options.Disk.Pipeline, n.finishApply)
 	n.Checkpointer = checkpoint.Writer{
 		Instance: n.Instance, Applied: &n.applied.Snapshot, Capture: n.Applies.CaptureState, FindTruncateIndex: n.reporter.findTruncateIndex,
+		Layout: &n.options.Disk.Pipeline.Applier.Layout,
 	}
 	n.Sender = checkpoint.Sender{
 		Instance: n.Instance, Network: n.network, CongestionWindow: congestionWindow, Capture: n.Applies.CaptureState,

@@ -346,7 +346,7 @@ func (s *Supervisor) updateServing() {
 		if s.isCatchingUp && s.Node.HasAppliedTerm() && s.disk.Store.HasWitness() {
 			s.isCatchingUp = false
 		}
-		s.IsServing = !s.isCatchingUp && !s.needsStart()
+		s.IsServing = !s.isCatchingUp && !s.needsStart() && !s.Node.Receiver.IsLoading
 		if s.IsServing && s.Node.LeaderID != 0 {
 			s.announcer.servedStore = s.disk.Durable.Store
 		}

@@ -11,7 +11,8 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 )
 
-const maxCheckpointFileCount = 1 << 20
+// MaxCheckpointFileCount bounds the files of one checkpoint.
+const MaxCheckpointFileCount = 1 << 20
 
 // PartID identifies a run of records by its content. The zero PartID identifies none.
 type PartID = [32]byte
@@ -43,7 +44,7 @@ type checkpoint struct {
 
 // Code implements wire.Layout.
 func (k *checkpoint) Code(c *wire.Codec) {
-	wire.Slice(c, &k.Files, maxCheckpointFileCount, func(c *wire.Codec, file *checkpointFile) { file.Code(c) })
+	wire.Slice(c, &k.Files, MaxCheckpointFileCount, func(c *wire.Codec, file *checkpointFile) { file.Code(c) })
 	k.Info.Code(c)
 }
 
@@ -69,10 +70,14 @@ func (s *Store) CheckpointBytes() (size int64) {
 	return size
 }
 
-// HasPart reports whether the current checkpoint holds the part with id.
-func (s *Store) HasPart(id PartID) bool {
-	_, isStored := s.getCheckpoint().findPart(id)
-	return isStored
+// ListPartBytes returns the size of each part of the current checkpoint.
+func (s *Store) ListPartBytes() map[PartID]int64 {
+	partBytes := map[PartID]int64{}
+	for _, file := range s.getCheckpoint().Files {
+		partBytes[file.ID] = file.Bytes
+	}
+	delete(partBytes, PartID{})
+	return partBytes
 }
 
 func (s *Store) getCheckpoint() checkpoint {
@@ -85,10 +90,11 @@ func (s *Store) getCheckpoint() checkpoint {
 type CheckpointReader struct {
 	Info CheckpointInfo
 
-	store  *Store           // nil once closed
-	unread []checkpointFile // file and stream, if they are open, read the first
-	file   vfs.File
-	stream *StreamReader
+	directory *directory
+	store     *Store           // nil once closed, and in a detached part
+	unread    []checkpointFile // file and stream, if they are open, read the first
+	file      vfs.File
+	stream    *StreamReader
 }
 
 // OpenCheckpoint opens the current checkpoint, or returns ErrEmpty if there is none.
@@ -99,7 +105,7 @@ func (s *Store) OpenCheckpoint() (*CheckpointReader, error) {
 		return nil, fmt.Errorf("%w: %q has no checkpoint", ErrEmpty, s.directory.path)
 	}
 	s.readerCount++
-	return &CheckpointReader{Info: s.checkpoint.Info.buildInfo(), store: s, unread: s.checkpoint.Files}, nil
+	return &CheckpointReader{Info: s.checkpoint.Info.buildInfo(), directory: &s.directory, store: s, unread: s.checkpoint.Files}, nil
 }
 
 // Next is StreamReader.Next over all files, and also checks that each is the one that the manifest names.
@@ -108,7 +114,7 @@ func (r *CheckpointReader) Next() ([]byte, error) {
 		expected := &r.unread[0]
 		if r.stream == nil {
 			var err error
-			r.file, r.stream, err = r.store.directory.openStream(expected)
+			r.file, r.stream, err = r.directory.openStream(expected)
 			if err != nil {
 				return nil, err
 			}
@@ -127,6 +133,17 @@ func (r *CheckpointReader) Next() ([]byte, error) {
 		}
 	}
 	return nil, io.EOF
+}
+
+// DetachParts ends r with its current file, and returns a reader for each later one. Different goroutines may use
+// them until r is closed. Each must be closed too, once it has been read from.
+func (r *CheckpointReader) DetachParts() map[PartID]CheckpointReader {
+	parts := map[PartID]CheckpointReader{}
+	for index := 1; index < len(r.unread); index++ {
+		parts[r.unread[index].ID] = CheckpointReader{Info: r.Info, directory: r.directory, unread: r.unread[index:][:1]}
+	}
+	r.unread = r.unread[:min(len(r.unread), 1)]
+	return parts
 }
 
 // Close releases the checkpoint. Next must not be called after it.

@@ -45,8 +45,8 @@ func TestCheckpointWritesOnlyNewParts(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, commitParts(s, "head a d c"))
 	requireCheckpoint(t, s, options, "head a d c", 3, 5, 6, 7)
-	if !s.HasPart(sha256.Sum256([]byte("a"))) || s.HasPart(sha256.Sum256([]byte("b"))) || s.HasPart(PartID{}) {
-		t.Fatal("HasPart does not match the checkpoint's parts")
+	if partBytes := s.ListPartBytes(); partBytes[sha256.Sum256([]byte("a"))] == 0 || partBytes[sha256.Sum256([]byte("b"))]+partBytes[PartID{}] != 0 {
+		t.Fatal("ListPartBytes does not match the checkpoint's parts")
 	}
 }
 

@@ -116,8 +116,8 @@ func (w *CheckpointWriter) StartPart(id PartID) (isStored bool, err error) {
 	if w.failure == nil {
 		w.failure = w.finishFile()
 	}
-	if w.failure == nil && len(w.result.Files) == maxCheckpointFileCount {
-		w.failure = fmt.Errorf("checkpoint has more than %d files", maxCheckpointFileCount)
+	if w.failure == nil && len(w.result.Files) == MaxCheckpointFileCount {
+		w.failure = fmt.Errorf("checkpoint has more than %d files", MaxCheckpointFileCount)
 	}
 	if w.failure != nil {
 		return false, w.failure

@@ -151,7 +151,7 @@ func BenchmarkImport(b *testing.B) {
 	tree := getBenchmarkTree()
 	for b.Loop() {
 		importer := NewImporter(tree.Seed())
-		if err := tree.Export(importer.Add); err != nil {
+		if err := tree.NewSweep().Export(importer.Add); err != nil {
 			b.Fatal(err)
 		}
 		if imported, err := importer.Finish(); err != nil || imported.Root() != tree.Root() {

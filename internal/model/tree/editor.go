@@ -240,7 +240,8 @@ func applyBatch(base Tree, writes []write, deletedPrefixes *kv.PrefixSet) builtT
 		return builtTree{tree: base}
 	}
 	writes = sortWrites(writes)
-	return base.buildSuccessor(min((len(writes)+len(ranges))*typicalRetiredNodes, maxPooledNodes), func(b *builder) subtree {
+	deletions := encodeDeletions(ranges, writes)
+	built := base.buildSuccessor(min((len(writes)+len(ranges))*typicalRetiredNodes, maxPooledNodes), func(b *builder) subtree {
 		root := base.root
 		if len(ranges) > 0 {
 			root = b.fillEmpty(b.deleteRanges(root, ranges))
@@ -250,6 +251,8 @@ func applyBatch(base Tree, writes []write, deletedPrefixes *kv.PrefixSet) builtT
 		}
 		return b.applyWrites(root, writes, computeTaskWrites(len(writes)))
 	})
+	built.tree.logDeletions(deletions)
+	return built
 }
 
 func removeCanceled(writes []write, deletedPrefixes *kv.PrefixSet) []write {

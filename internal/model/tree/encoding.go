@@ -211,13 +211,17 @@ func decodePayload(payload []byte) kv.Item {
 	return kv.Item{Version: version, Size: uint32(size), Data: payload[versionBytes+sizeBytes:]}
 }
 
+func measureCommonPrefix(a, b []byte) (size int) {
+	for size < min(len(a), len(b)) && a[size] == b[size] {
+		size++
+	}
+	return size
+}
+
 // measureKeys returns the length of the records' common prefix, and the size of the header and keys.
 func measureKeys(records []record) (prefixBytes, size int) {
 	if len(records) > 0 {
-		first, last := records[0].key, records[len(records)-1].key
-		for prefixBytes < min(len(first), len(last)) && first[prefixBytes] == last[prefixBytes] {
-			prefixBytes++
-		}
+		prefixBytes = measureCommonPrefix(records[0].key, records[len(records)-1].key)
 	}
 	size = suffixTableOffset + computeTableBytes(len(records)) + prefixBytes
 	for index := range records {

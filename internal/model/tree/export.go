@@ -12,50 +12,6 @@ import (
 	"holloway.example/rootcast/internal/platform/slab"
 )
 
-// Export visits the leaves in key order, until visit returns an error. Before
-// each leaf it visits, for each of its chunked values, the chunks and then the
-// manifest. A node is valid only during its visit, which must not modify it.
-func (t Tree) Export(visit func(node []byte) error) error {
-	defer runtime.KeepAlive(t.handle)
-	if t.KeyCount() == 0 {
-		return nil
-	}
-	return exportNode(t.root.node, visit)
-}
-
-// Split returns subtrees whose exports concatenate to that of t. Each is a leaf, or
-// holds at most maxDataBytes. One that a write does not touch usually keeps its root.
-// Each keeps all of t in memory.
-func (t Tree) Split(maxDataBytes uint64) []Tree {
-	defer runtime.KeepAlive(t.handle)
-	if t.DataBytes() <= maxDataBytes || t.root.shape.level == 0 {
-		return []Tree{t}
-	}
-	var parts []Tree
-	for index := range t.root.node.count() {
-		part := t
-		part.root = t.root.node.getChild(index)
-		part.totals, part.footprint = part.root.node.encoding().totals(), *part.root.node.footprint()
-		parts = append(parts, part.Split(maxDataBytes)...)
-	}
-	return parts
-}
-
-func exportNode(n *node, visit func(node []byte) error) error {
-	for _, link := range n.links() {
-		if link == nil {
-			continue
-		}
-		if err := exportNode(link, visit); err != nil {
-			return err
-		}
-	}
-	if n.encoding().kind() == kindInner {
-		return nil
-	}
-	return visit(n.encoding())
-}
-
 const (
 	// segmentBytes is the size of the nodes that one goroutine of an Importer takes.
 	segmentBytes = 1 << 20
@@ -63,7 +19,7 @@ const (
 	importBufferBytes = segmentBytes + segmentBytes/4
 )
 
-// Importer rebuilds a tree from the nodes that Export visited. One goroutine owns
+// Importer rebuilds a tree from the nodes that Sweep.Export visited. One goroutine owns
 // it. Its workers end by themselves, so it may be abandoned at any time.
 type Importer struct {
 	seed uint64
@@ -138,7 +94,7 @@ func (i *Importer) Finish() (Tree, error) {
 	}
 	_ = i.workers.Wait() // The loop below reports the first error in the order of the input.
 	defer runtime.KeepAlive(i)
-	trees := make([]subtree, 0, len(i.segments))
+	trees := make([]Tree, 0, len(i.segments))
 	var lastKey []byte
 	for _, next := range i.segments {
 		if next.err != nil {
@@ -147,12 +103,9 @@ func (i *Importer) Finish() (Tree, error) {
 		if err := checkOrder(lastKey, next.tree.root.node.encoding()); err != nil {
 			return Tree{}, err
 		}
-		trees, lastKey = append(trees, next.tree.root), next.lastKey
+		trees, lastKey = append(trees, next.tree), next.lastKey
 	}
-	for _, next := range i.segments {
-		next.tree.handle.generation.isClaimed.Store(true)
-	}
-	return buildFirst(i.seed, func(b *builder) subtree { return b.concatenate(trees) }), nil
+	return Concatenate(i.seed, trees), nil
 }
 
 // checkOrder checks that the first key of e is above lastKey.
@@ -186,7 +139,7 @@ func (s *segment) importNodes(b *builder, nodes []encoding) subtree {
 	return b.concatenate(leaves)
 }
 
-// verifyImported is Verify for the nodes that Export can visit.
+// verifyImported is Verify for the nodes that Sweep.Export can visit.
 func verifyImported(e encoding) (Hash, error) {
 	hash, err := Verify(e)
 	switch {

@@ -16,7 +16,7 @@ import (
 // exportNodes finishes editor and returns copies of the nodes of its tree.
 func exportNodes(editor *Editor) (nodes [][]byte) {
 	tree, _ := editor.Finish()
-	_ = tree.Export(func(node []byte) error {
+	_ = tree.NewSweep().Export(func(node []byte) error {
 		nodes = append(nodes, slices.Clone(node))
 		return nil
 	})
@@ -103,39 +103,12 @@ func TestImportRejectsDamagedInput(t *testing.T) {
 func TestExportStopsAtError(t *testing.T) {
 	t.Parallel()
 	expected, visitCount := errors.New("disk is full"), 0
-	err := loadTree(1000).Export(func([]byte) error {
+	err := loadTree(1000).NewSweep().Export(func([]byte) error {
 		visitCount++
 		return expected
 	})
 	if !errors.Is(err, expected) || visitCount != 1 {
 		t.Errorf("Export returned error %v after %d visits, expected %v after 1", err, visitCount, expected)
-	}
-}
-
-func TestSplitCoversTreeAndIsolatesWrite(t *testing.T) {
-	const maxDataBytes = 20_000
-	editor := New(1).Edit()
-	for index := range 5000 {
-		editor.Put(fmt.Sprintf("key/%05d", index), make([]byte, 100), 1)
-	}
-	before, _ := editor.Finish()
-	editor.Put("key/02500", make([]byte, 100), 2)
-	after, _ := editor.Finish()
-
-	oldRoots, changedCount, importer := map[Hash]bool{}, 0, NewImporter(1)
-	for _, part := range before.Split(maxDataBytes) {
-		oldRoots[part.Root()] = true
-	}
-	for _, part := range after.Split(maxDataBytes) {
-		if err := part.Export(importer.Add); err != nil || part.DataBytes() > maxDataBytes {
-			t.Fatalf("a part has %d bytes, and its export returned %v", part.DataBytes(), err)
-		}
-		if !oldRoots[part.Root()] {
-			changedCount++
-		}
-	}
-	if imported, err := importer.Finish(); err != nil || imported.Root() != after.Root() || changedCount != 1 {
-		t.Fatalf("import returned %v, and %d parts changed: expected the same root and 1 part", err, changedCount)
 	}
 }
 

@@ -30,6 +30,10 @@ type generation struct {
 	base *handle
 	// isClaimed is set by the one build that takes over the nodes. Until then, releasing retires root.
 	isClaimed atomic.Bool
+	// deletions is shared by the lineage.
+	deletions *deletionLog
+	// sweeps is guarded by the reclaimer's releaseMutex. Each delays the release of the nodes that it has not passed.
+	sweeps []*sweepProgress
 
 	// The build that sets isClaimed also sets retired. From then on, the reclaimer owns the fields below.
 	previous *generation // in the lineage
@@ -67,7 +71,7 @@ func buildFirst(seed uint64, construct func(*builder) subtree) Tree {
 	root := b.fillEmpty(construct(b))
 	b.release()
 	first.retired.freeNodes(0, nil)
-	return newTree(seed, root, &generation{number: firstNumber})
+	return newTree(seed, root, &generation{number: firstNumber, deletions: new(deletionLog)})
 }
 
 // buildSuccessor returns the tree with the root that change derives from t's. nodeCount estimates how many nodes it retires.
@@ -87,12 +91,13 @@ func (t Tree) buildSuccessor(nodeCount int, change func(*builder) subtree) built
 		kept.nodes = slices.Clone(kept.nodes)
 	}
 	successor := &generation{number: next.number, base: t.handle}
-	// A part from Split has its generation's handle, but not all of its nodes.
-	if t.root.node == current.root && current.isClaimed.CompareAndSwap(false, true) {
-		successor.base, successor.previous = current.base, current
+	if current.isClaimed.CompareAndSwap(false, true) {
+		successor.base, successor.previous, successor.deletions = current.base, current, current.deletions
 		reclaimer.queueMutex.Lock()
 		current.retired = kept
 		reclaimer.queueMutex.Unlock()
+	} else {
+		successor.deletions = new(deletionLog)
 	}
 	return builtTree{newTree(t.seed, root, successor), next.replaced}
 }
@@ -131,16 +136,21 @@ func (g *generation) release() {
 	if !g.isClaimed.Load() {
 		g.retired.subtrees = append(g.retired.subtrees, g.root)
 	}
+	g.releaseNodes(g.retired)
+	g.retired, g.base, g.isReleased = retiredNodes{}, nil, true
+}
+
+// releaseNodes is release for some of the nodes that g has retired.
+func (g *generation) releaseNodes(nodes retiredNodes) {
 	for g.previous != nil && g.previous.isReleased {
 		g.previous = g.previous.previous
 	}
 	switch {
 	case g.previous != nil:
-		g.retired.freeNodes(g.previous.number, &g.previous.retired)
+		nodes.freeNodes(g.previous.number, &g.previous.retired)
 	case g.base != nil:
-		g.retired.freeNodes(g.base.generation.number, nil)
+		nodes.freeNodes(g.base.generation.number, nil)
 	default:
-		g.retired.freeNodes(0, nil)
+		nodes.freeNodes(0, nil)
 	}
-	g.retired, g.base, g.isReleased = retiredNodes{}, nil, true
 }

@@ -24,6 +24,8 @@ type generationQueue struct {
 	unreachable []*generation
 	// releaseMutex is held while generations are released.
 	releaseMutex sync.Mutex
+	// swept holds the unreachable generations that a Sweep still reads, oldest first. releaseMutex guards it.
+	swept []*generation
 }
 
 var reclaimer generationQueue
@@ -48,16 +50,28 @@ func (q *generationQueue) addUnreachable(g *generation) {
 	}
 }
 
+func (q *generationQueue) endSweep(progress *sweepProgress) {
+	progress.isUnreachable.Store(true)
+	time.AfterFunc(reclaimDelay, q.releaseUnreachable)
+}
+
 func (q *generationQueue) releaseUnreachable() {
 	q.releaseMutex.Lock()
 	defer q.releaseMutex.Unlock()
 	q.queueMutex.Lock()
-	generations := q.unreachable
-	q.unreachable = nil
+	generations := slices.Concat(q.unreachable, q.swept)
+	q.unreachable, q.swept = nil, nil
 	q.queueMutex.Unlock()
 	slices.SortFunc(generations, func(a, b *generation) int { return cmp.Compare(a.number, b.number) })
 	for _, g := range generations {
-		g.release()
+		if g.isSwept() {
+			q.swept = append(q.swept, g)
+		} else {
+			g.release()
+		}
+	}
+	for _, g := range slices.Backward(q.swept) {
+		g.releasePassedNodes()
 	}
 	slab.ReleaseExcess()
 }

@@ -24,13 +24,15 @@ const (
 // Block identifies an allocation. It has no pointer, so a list of them is never scanned.
 type Block struct{ slabIndex, slot uint32 }
 
+// slotBitmap has one bit for each slot of a slab.
+type slotBitmap [slabBytes / minBytes / 64]uint64
+
 // slab is a run of pages that holds blocks of one class. While it has a class, that class's mutex guards it.
 type slab struct {
-	memory []byte
-	index  uint32
-	class  *class
-	// freeSlots has one bit for each free slot.
-	freeSlots    [slabBytes / minBytes / 64]uint64
+	memory       []byte
+	index        uint32
+	class        *class
+	freeSlots    slotBitmap
 	freeCount    int
 	partialIndex int // in class.partial
 	// residentFreeCount is the number of free slots whose pages trimSlab has not tried to release.

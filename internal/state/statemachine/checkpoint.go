@@ -18,6 +18,8 @@ const (
 // ErrNewerFormat reports a checkpoint or a log that needs a later build.
 var ErrNewerFormat = errors.New("replicated state has a newer format")
 
+var errNoHeader = errors.New("checkpoint has no header record")
+
 // The first byte of an exported record. The values are part of the disk format.
 const (
 	recordHeader byte = iota + 1
@@ -74,7 +76,7 @@ func (s *State) Export(visit func(record []byte) error) error {
 	if err := s.ExportHead(visit); err != nil {
 		return err
 	}
-	return ExportTree(s.Tree, visit)
+	return ExportTree(s.Tree.NewSweep(), visit)
 }
 
 // ExportHead visits the first records of Export: those of all state but the tree.
@@ -113,10 +115,10 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	return err
 }
 
-// ExportTree visits the records of Export that follow the head, for a State's tree or for one part of its Split.
-func ExportTree(exported tree.Tree, visit func(record []byte) error) error {
+// ExportTree visits the records of Export that follow the head. sweep reads the State's tree.
+func ExportTree(sweep *tree.Sweep, visit func(record []byte) error) error {
 	var buffer []byte
-	return exported.Export(func(node []byte) error {
+	return sweep.Export(func(node []byte) error {
 		buffer = append(append(buffer[:0], recordNode), node...)
 		return visit(buffer)
 	})
@@ -217,11 +219,22 @@ func (i *Importer) addHeader(body []byte) error {
 // against the header. The machine's first Update is a reset.
 func (i *Importer) Finish() (*Machine, error) {
 	if i.machine == nil {
-		return nil, errors.New("checkpoint has no records")
+		return nil, errNoHeader
 	}
 	rebuilt, err := i.nodes.Finish()
 	if err != nil {
 		return nil, fmt.Errorf("checkpoint tree: %w", err)
+	}
+	return i.FinishWithTree(rebuilt)
+}
+
+// GetSeed returns the seed of the tree, once the header is added.
+func (i *Importer) GetSeed() uint64 { return i.header.summary.seed }
+
+// FinishWithTree is Finish for the records of ExportHead, whose tree the caller has rebuilt.
+func (i *Importer) FinishWithTree(rebuilt tree.Tree) (*Machine, error) {
+	if i.machine == nil {
+		return nil, errNoHeader
 	}
 	if rebuilt.Root() != i.header.summary.root {
 		return nil, fmt.Errorf("checkpoint root is %x, expected %x", rebuilt.Root(), i.header.summary.root)
