@@ -42,6 +42,8 @@ type Config struct {
 	CacheBytes int
 	// isCacheElastic is set for the default of a leaf, which grows and shrinks within the process's bound.
 	isCacheElastic bool
+	// spareCacheBytes is budget.Limits.SpareCacheBytes, or zero if the operator has set CacheBytes.
+	spareCacheBytes int
 	// AnnounceDelay delays unsolicited announcements, and LinkDelay all that
 	// parents send. They are for tests of lag.
 	AnnounceDelay, LinkDelay transport.Delay
@@ -82,6 +84,7 @@ type Broker struct {
 
 	nodes  *cache.Nodes
 	memory *budget.MemoryBudget
+	spare  spareMemory
 	// restoreTimer is set while the entry cache has minimalEntryCacheBytes.
 	restoreTimer event.Timer
 	// hasUncoveredEntries is set while the cache has entries that the parent's filter omits. They are valid until the head advances.
@@ -103,12 +106,13 @@ func New(loop event.Loop, config Config) *Broker {
 	})
 	parts.Entries = fetch.NewEntries(loop, b.server.Head, b.upstream, &b.counters)
 	parts.SetCache(entries)
-	parts.Nodes = fetch.NewNodes(loop, nodes, b.upstream, &b.counters)
+	parts.Nodes = fetch.NewNodes(loop, nodes, b.upstream, &b.counters, b.divideSpareBytes)
 	parts.Reader = fetch.NewReader(parts.Entries, b.server.Waiters, b.server.WideReads)
 	parts.forwarder = forwarder{upstream: b.upstream, getExpiry: config.GetExpiry}
 	parts.Puller = fetch.NewPuller(loop, b.server.Head, b.server.Waiters.GetLowestVersion, parts.sendPull)
 	parts.commitTable = commitTable{loop: loop, upstream: b.upstream, commits: map[xxh3.Uint128]*forwardedCommit{}}
 	parts.Runner = survey.Runner{Loop: loop, LoadTopology: config.LoadTopology, QueryStatus: parts.CollectStatus}
+	b.divideSpareBytes()
 	b.configureWindows()
 	return b
 }

@@ -6,13 +6,26 @@ import (
 
 	"holloway.example/rootcast/internal/broker/cache"
 	"holloway.example/rootcast/internal/platform/budget"
+	"holloway.example/rootcast/internal/platform/event"
 )
 
 const (
 	// minimalEntryCacheBytes is the entry cache's size until the memory budget has not needed its memory for entryCacheRestoreDelay.
 	minimalEntryCacheBytes = 2 << 20
 	entryCacheRestoreDelay = 5 * time.Second
+	// blockMemoryFactor covers the garbage of evicted blocks. At 1, a leaf that streams collects after every few.
+	blockMemoryFactor = 1.5
+	// blockIdleTimeout is how long, within a factor of two, an unused block keeps spare bytes.
+	blockIdleTimeout = 30 * time.Second
 )
+
+// spareMemory is the state of Config.spareCacheBytes.
+type spareMemory struct {
+	// takenBytes is the last argument of ShrinkSpareEntries.
+	takenBytes int
+	// releaseTimer is set while blocks use spare bytes.
+	releaseTimer event.Timer
+}
 
 // attachMemoryBudget sets b.memory to the configured memory budget, or else to a new one, and gives it the limits of the broker's role.
 func (b *Broker) attachMemoryBudget() {
@@ -25,7 +38,25 @@ func (b *Broker) attachMemoryBudget() {
 func (b *Broker) CountRequestBytes() int { return b.server.CountRequestBytes() }
 
 // ShrinkSpareEntries implements budget.Broker.
-func (b *Broker) ShrinkSpareEntries(byteCount int) { b.backend.Cache.Shrink(byteCount) }
+func (b *Broker) ShrinkSpareEntries(byteCount int) {
+	b.spare.takenBytes = byteCount
+	b.divideSpareBytes()
+}
+
+// divideSpareBytes gives the node cache's blocks what they use of the spare bytes, and the entry cache the rest.
+func (b *Broker) divideSpareBytes() {
+	b.nodes.SetSpareBytes(int(float64(max(b.config.spareCacheBytes-b.spare.takenBytes, 0)) / blockMemoryFactor))
+	borrowedBytes := b.nodes.GetBorrowedBytes()
+	b.backend.Cache.Shrink(b.spare.takenBytes + int(float64(borrowedBytes)*blockMemoryFactor))
+	if borrowedBytes > 0 && b.spare.releaseTimer == nil {
+		b.spare.releaseTimer = b.loop.NewTimer(func() {
+			b.spare.releaseTimer = nil
+			b.nodes.ReleaseIdleBlocks()
+			b.divideSpareBytes()
+		})
+		b.spare.releaseTimer.Reset(blockIdleTimeout)
+	}
+}
 
 // ShrinkCaches implements budget.Broker.
 func (b *Broker) ShrinkCaches(byteCount int) {

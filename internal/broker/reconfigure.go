@@ -17,7 +17,9 @@ func (c *Config) resolveDefaults() {
 	c.Server.Logger = cmp.Or(c.Server.Logger, slog.Default())
 	c.FilterAnnouncements = c.FilterAnnouncements && !c.Role.IsRelay()
 	c.isCacheElastic = !c.Role.IsRelay() && c.CacheBytes == 0
-	c.CacheBytes = cmp.Or(c.CacheBytes, budget.BrokerLimits(c.Role.IsRelay()).CacheBytes)
+	if limits := budget.BrokerLimits(c.Role.IsRelay()); c.CacheBytes == 0 {
+		c.CacheBytes, c.spareCacheBytes = limits.CacheBytes, limits.SpareCacheBytes
+	}
 	if !c.Role.IsRelay() {
 		c.Server.PendingBytes = cmp.Or(c.Server.PendingBytes, leafPendingBytes)
 	}
@@ -69,6 +71,7 @@ func (b *Broker) Reconfigure(config Config) {
 		nodes, entries := config.newCaches()
 		*b.nodes = *nodes
 		b.backend.SetCache(entries)
+		b.divideSpareBytes()
 		b.configureWindows()
 	}
 	b.upstream.Reconfigure(config.buildUpstreamConfig())
@@ -90,7 +93,7 @@ func (c *Config) newCaches() (*cache.Nodes, *cache.Entries) {
 	if c.Server.ReadPath != server.ReadPathTree && c.Server.ReadPath != server.ReadPathAudit {
 		nodeBytes = min(nodeBytes, max(c.CacheBytes/4, minNodeCacheBytes))
 		if c.isCacheElastic {
-			spareBytes = budget.BrokerLimits(c.Role.IsRelay()).SpareCacheBytes
+			spareBytes = c.spareCacheBytes
 		}
 	}
 	return cache.NewNodes(nodeBytes), cache.NewEntries(c.CacheBytes-nodeBytes, spareBytes)

@@ -57,6 +57,10 @@ type BrokerBackend interface {
 	ReadKeys(r *Request, keys [][]byte, items []kv.Item, missing []int, done func(*wire.ReadReply))
 	// FetchNodes obtains at least one of the missing nodes, so the caller walks again.
 	FetchNodes(version uint64, misses []Miss, readAheadBytes uint32, done func(error))
+	// PrefetchRange starts to fetch the nodes that a scan of the keys from start to end will need next. A nil end is no bound.
+	PrefetchRange(snapshot Snapshot, start, end []byte)
+	// FindFetchReply returns the parent's encoded reply to an equal request, if that was large and is cached. It never changes.
+	FindFetchReply(request *wire.Fetch) []byte
 	// OpenFallback returns the newest snapshot that can be fetched, if the head cannot be until a majority returns.
 	OpenFallback() (snapshot Snapshot, exists bool)
 	// SchedulePull is called when a request has entered the WaiterTable.

@@ -11,6 +11,9 @@ import (
 // comparisonTTL is how long a reply serves further watchers, and the retry of one whose attempt has timed out.
 const comparisonTTL = 2 * time.Second
 
+// entryOverheadBytes estimates the memory of a reply's entry besides its key and data.
+const entryOverheadBytes = 96
+
 // comparisonTable forwards a broker's Watch requests that no feed can answer. Equal requests share one
 // call and its reply, so each page of a large change is sent once on each link.
 type comparisonTable struct {

@@ -1,6 +1,8 @@
 package server
 
 import (
+	"math"
+
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
@@ -44,7 +46,7 @@ func (t *treeReader) forwardOrFail(r *Request, message *wire.Fetch, cause error)
 
 // AnswerForwardedFetch answers message from content, the tree at its version.
 func AnswerForwardedFetch(message *wire.Fetch, content tree.Tree) (ForwardedReply, error) {
-	nodes, _, err := collectNodes(message, func(locator wire.Locator) (tree.View, error) {
+	nodes, _, err := collectNodes(message, math.MaxInt, func(locator wire.Locator) (tree.View, error) {
 		return LocateNode(content, message.Version, locator)
 	})
 	return ForwardedReply{Pin: wire.PinReply{Root: wire.Root{Version: message.Version, Hash: content.Root()}}, Fetch: nodes}, err

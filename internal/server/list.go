@@ -12,11 +12,8 @@ import (
 const (
 	// maxPageBytes bounds a page, and so the time for which one listing occupies the loop.
 	maxPageBytes = 128 << 10
-	// A listing's read-ahead starts small, since most listings are, and grows with each miss.
+	// A listing's read-ahead starts small, since most listings are, and grows with each miss up to tree.SegmentBytes.
 	minReadAheadBytes = 16 << 10
-	maxReadAheadBytes = 256 << 10
-	// entryOverheadBytes estimates the memory of a page's entry besides its key and data.
-	entryOverheadBytes = 96
 	// maxSkippedKeys is how many keys of a component a one-level listing scans, for about the cost of the seek that it then makes.
 	maxSkippedKeys = 32
 	// maxRescanDepth is far above the depth of a tree whose keys were not chosen by their priorities.
@@ -32,8 +29,7 @@ type pageWalk struct {
 	snapshot Snapshot
 	retry    func(error)
 
-	reply     wire.ListReply
-	pageBytes int
+	reply wire.EncodedListReply
 	// chargedBytes is what the page has added to the cost of request.
 	chargedBytes int
 	// cursor is the least key that is not in the page yet.
@@ -43,6 +39,8 @@ type pageWalk struct {
 	// skipCount is how many more keys below cursor the scan may skip.
 	skipCount      int
 	readAheadBytes uint32
+	// prefetchCursor is the cursor at the last prefetch.
+	prefetchCursor []byte
 	// subtree is the node from which the scan starts, and subtreeEnd the snapshot's first key after it, or nil.
 	subtree    tree.Hash
 	subtreeEnd []byte
@@ -56,10 +54,12 @@ func (t *treeReader) serveList(r *Request, message *wire.List) {
 	t.openSnapshot(r, message.Freshness, func(snapshot Snapshot, retry func(error)) {
 		walk := &pageWalk{
 			trees: t, request: r, message: message, snapshot: snapshot, retry: retry, subtree: snapshot.Root.Hash,
-			reply: wire.ListReply{Version: snapshot.Root.Version}, cursor: message.Prefix, readAheadBytes: minReadAheadBytes,
+			reply: wire.EncodedListReply{Version: snapshot.Root.Version, Entries: t.listPage}, cursor: message.Prefix, readAheadBytes: minReadAheadBytes,
 		}
+		t.listPage = nil
 		if bytes.Compare(message.Start, message.Prefix) > 0 {
-			walk.cursor, walk.readAheadBytes = message.Start, maxReadAheadBytes
+			walk.cursor, walk.readAheadBytes = message.Start, tree.SegmentBytes
+			walk.prefetchSegments()
 		}
 		walk.step()
 	})
@@ -77,7 +77,7 @@ func (w *pageWalk) step() {
 		if !isComplete && bytes.HasPrefix(w.cursor, w.message.Prefix) {
 			if w.isOverdue() {
 				w.reply.Next = w.cursor
-				w.request.reply(&w.reply)
+				w.sendPage()
 				return
 			}
 			if miss.Depth > maxRescanDepth {
@@ -89,20 +89,38 @@ func (w *pageWalk) step() {
 			// The locator starts at the scan's root, so that read-ahead can pass the missing node's last key.
 			misses := []Miss{{miss.Hash, wire.Locator{Hash: w.subtree, Key: w.cursor}}}
 			readAheadBytes := w.readAheadBytes
-			w.readAheadBytes = min(4*readAheadBytes, maxReadAheadBytes)
+			w.readAheadBytes = min(4*readAheadBytes, tree.SegmentBytes)
 			// The partial page is kept during the fetch.
-			addedBytes := w.pageBytes + len(w.reply.Entries)*entryOverheadBytes - w.chargedBytes
+			addedBytes := cap(w.reply.Entries) - w.chargedBytes
 			w.chargedBytes += addedBytes
 			if w.request.raiseCost(addedBytes) {
+				if readAheadBytes == tree.SegmentBytes {
+					w.prefetchSegments()
+				}
 				w.trees.fetchNodes(w.request, w.reply.Version, misses, readAheadBytes, w.step, w.retry)
 			}
 			return
 		}
 		if !w.mustSeek {
-			w.request.reply(&w.reply)
+			w.sendPage()
 			return
 		}
 	}
+}
+
+// prefetchSegments streams the rest of a large recursive listing. A fetch at the cursor then joins that of its segment.
+// If the cursor has not moved since, as in a tiny cache, that fetch asks for the whole path itself.
+func (w *pageWalk) prefetchSegments() {
+	if w.trees.broker != nil && !w.message.OneLevel && w.message.MaxEntries == 0 && !bytes.Equal(w.cursor, w.prefetchCursor) {
+		w.prefetchCursor = w.cursor
+		w.trees.broker.PrefetchRange(w.snapshot, w.cursor, kv.PrefixEnd(w.message.Prefix))
+	}
+}
+
+// sendPage answers the request, and keeps the page's buffer for the next one.
+func (w *pageWalk) sendPage() {
+	w.request.reply(&w.reply)
+	w.trees.listPage = w.reply.Entries[:0]
 }
 
 // scanSubtree scans from cursor. After the last key of subtree, it continues from the snapshot's root.
@@ -126,7 +144,7 @@ func (w *pageWalk) scanSubtree() (tree.Miss, bool) {
 
 // isOverdue reports whether the page should end at cursor in place of another fetch. A timeout would discard its entries.
 func (w *pageWalk) isOverdue() bool {
-	return len(w.reply.Entries) > 0 && len(w.cursor) <= kv.MaxKeyBytes && w.request.deadline-w.trees.loop.TurnTime() < w.message.Timeout/2
+	return w.reply.EntryCount > 0 && len(w.cursor) <= kv.MaxKeyBytes && w.request.deadline-w.trees.loop.TurnTime() < w.message.Timeout/2
 }
 
 func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {
@@ -139,9 +157,8 @@ func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {
 		w.mustSeek = w.skipCount == 0
 		return !w.mustSeek
 	}
-	key = bytes.Clone(key)
-	if w.pageBytes >= maxPageBytes || len(w.reply.Entries) == min(int(cmp.Or(w.message.MaxEntries, wire.MaxPageEntries)), wire.MaxPageEntries) {
-		w.reply.Next = key
+	if len(w.reply.Entries) >= maxPageBytes || w.reply.EntryCount == min(int(cmp.Or(w.message.MaxEntries, wire.MaxPageEntries)), wire.MaxPageEntries) {
+		w.reply.Next = bytes.Clone(key)
 		return false
 	}
 	if separator := bytes.IndexByte(rest, '/'); w.message.OneLevel && separator >= 0 {
@@ -151,7 +168,6 @@ func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {
 	if w.message.KeysOnly {
 		item.Data = nil
 	}
-	w.reply.Entries = append(w.reply.Entries, wire.ListEntry{Key: key, Item: item})
-	w.pageBytes += len(key) + len(item.Data)
+	w.reply.AppendEntry(key, item)
 	return true
 }

@@ -1,6 +1,9 @@
 package server
 
 import (
+	"errors"
+	"math"
+
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
@@ -12,8 +15,9 @@ const maxFetchReplyBytes = 1 << 20
 // maxFetchPathBytes is the size at which a reply stops even within a path, so that it fits in a frame however deep the tree is.
 const maxFetchPathBytes = 32 << 20
 
-// maxSmallFetchBytes is the size above which a reply is background traffic.
-const maxSmallFetchBytes = 128 << 10
+// maxSmallReplyBytes is the size above which a reply is background traffic.
+// The segments of a listing are that above maxSmallSegmentBytes, because several are requested at once.
+const maxSmallReplyBytes, maxSmallSegmentBytes = 128 << 10, 16 << 10
 
 // maxUnretainedFetches is more than a request needs unless the cache evicts its nodes while it fetches others:
 // one for a manifest, one for its chunks, and one if it has joined a fetch of only some of them.
@@ -66,41 +70,63 @@ func (t *treeReader) serveFetch(r *Request, message *wire.Fetch) {
 	t.answerFetch(r, message, false)
 }
 
-// answerFetch drops a large reply that must wait, and collects its nodes again in a background task.
+// answerFetch sends a large reply only in a background task.
 func (t *treeReader) answerFetch(r *Request, message *wire.Fetch, isBackgroundTask bool) {
+	maxBytes := maxSmallReplyBytes
+	if isBackgroundTask {
+		maxBytes = math.MaxInt
+	} else if message.ReadAheadBytes >= tree.SegmentBytes {
+		maxBytes = maxSmallSegmentBytes
+	}
+	if t.broker != nil {
+		if encoding := t.broker.FindFetchReply(message); encoding != nil {
+			t.sendEncodedNodes(r, encoding, len(encoding) > maxBytes)
+			return
+		}
+	}
 	resume := func() { t.answerFetch(r, message, false) }
-	reply, misses, err := collectNodes(message, func(locator wire.Locator) (tree.View, error) {
+	reply, misses, err := collectNodes(message, maxBytes, func(locator wire.Locator) (tree.View, error) {
 		return t.openView(r, message.Version, locator)
 	})
 	switch {
 	case t.isBehind(message.Version, err):
 		t.waiters.WaitForVersion(r, message.Version, resume)
+	case errors.Is(err, errLargeReply):
+		t.background.Push(r.Postpone(func() { t.answerFetch(r, message, true) }))
 	case err != nil:
 		t.forwardOrFail(r, message, err)
 	case len(misses) > 0:
 		t.fetchViewNodes(r, message.Version, misses, message.ReadAheadBytes, resume)
-	case !isBackgroundTask && measureNodes(reply.Nodes) > maxSmallFetchBytes && t.background.IsContended():
-		t.background.Push(r.Postpone(func() { t.answerFetch(r, message, true) }))
 	default:
 		t.backend.CountFetch(len(reply.Nodes))
 		r.reply(&reply)
 	}
 }
 
-func measureNodes(nodes [][]byte) (byteCount int) {
-	for _, node := range nodes {
-		byteCount += len(node)
+// sendEncodedNodes answers r. The cache may evict encoding while a large reply waits, so r is charged for it.
+func (t *treeReader) sendEncodedNodes(r *Request, encoding []byte, isLarge bool) {
+	send := func() { r.reply(&wire.EncodedFetchReply{Encoding: encoding}) }
+	if !isLarge {
+		send()
+	} else if r.raiseCost(len(encoding)) {
+		t.background.Push(r.Postpone(send))
 	}
-	return byteCount
 }
 
-// collectNodes returns the reply to message, which is complete unless there are misses.
-func collectNodes(message *wire.Fetch, openView func(wire.Locator) (tree.View, error)) (reply wire.FetchReply, misses []Miss, err error) {
-	readAheadBytes := min(message.ReadAheadBytes, maxReadAheadBytes)
+var errLargeReply = errors.New("the reply exceeds maxBytes")
+
+// collectNodes returns the reply to message, which is complete unless there are misses. It stops with errLargeReply above maxBytes.
+func collectNodes(
+	message *wire.Fetch, maxBytes int, openView func(wire.Locator) (tree.View, error),
+) (reply wire.FetchReply, misses []Miss, err error) {
+	// A read-ahead of maxBytes already shows that the reply is large.
+	readAheadBytes := min(int(message.ReadAheadBytes), tree.SegmentBytes, maxBytes)
 	replyBytes, isIncluded := 0, map[tree.Hash]bool{}
 	include := func(hash tree.Hash, node []byte) {
 		if !isIncluded[hash] && len(reply.Nodes) < wire.MaxFetchNodes && replyBytes < maxFetchPathBytes {
-			isIncluded[hash] = true
+			if len(message.Locators) > 1 {
+				isIncluded[hash] = true
+			}
 			reply.Nodes = append(reply.Nodes, node)
 			replyBytes += len(node)
 		}
@@ -113,11 +139,14 @@ func collectNodes(message *wire.Fetch, openView func(wire.Locator) (tree.View, e
 		if err != nil {
 			return wire.FetchReply{}, nil, err
 		}
-		if miss, isComplete := view.Collect(locator.Key, int(readAheadBytes), include); !isComplete && replyBytes < maxFetchPathBytes {
+		if miss, isComplete := view.Collect(locator.Key, readAheadBytes, include); !isComplete && replyBytes < maxFetchPathBytes {
 			if readAheadBytes == 0 {
 				locator.Hash = miss.Hash
 			}
 			misses = append(misses, Miss{miss.Hash, locator})
+		}
+		if replyBytes > maxBytes {
+			return wire.FetchReply{}, nil, errLargeReply
 		}
 	}
 	return reply, misses, nil
@@ -150,7 +179,7 @@ func (t *treeReader) answerReadValue(r *Request, message *wire.ReadValue, isBack
 			misses[index] = Miss{hash, wire.Locator{Hash: hash, Key: message.Key}}
 		}
 		t.fetchViewNodes(r, message.Version, misses, 0, resume)
-	case !isBackgroundTask && len(data) > maxSmallFetchBytes && t.background.IsContended():
+	case !isBackgroundTask && len(data) > maxSmallReplyBytes:
 		t.valuePage = data
 		t.background.Push(r.Postpone(func() { t.answerReadValue(r, message, true) }))
 	default:

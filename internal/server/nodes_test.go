@@ -4,6 +4,8 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+	"math"
+	"slices"
 	"testing"
 
 	"holloway.example/rootcast/internal/model/tree"
@@ -40,10 +42,10 @@ func TestFetchReplyOfDeepPathFitsInFrame(t *testing.T) {
 	})
 	source.remainingCount = uint64(event.MaxFrameBytes/len(source.inner) + 1)
 
-	reply, misses, err := collectNodes(&wire.Fetch{Locators: []wire.Locator{{}}}, func(locator wire.Locator) (tree.View, error) {
+	reply, misses, err := collectNodes(&wire.Fetch{Locators: []wire.Locator{{}}}, math.MaxInt, func(locator wire.Locator) (tree.View, error) {
 		return tree.NewView(locator.Hash, &source), nil
 	})
-	if replyBytes := measureNodes(reply.Nodes); err != nil || len(misses) > 0 || replyBytes == 0 || replyBytes > event.MaxFrameBytes-1<<20 {
+	if replyBytes := len(slices.Concat(reply.Nodes...)); err != nil || len(misses) > 0 || replyBytes == 0 || replyBytes > event.MaxFrameBytes-1<<20 {
 		t.Errorf("the reply has %d bytes, %d misses and error %v, expected a part of the path that fits in a frame", replyBytes, len(misses), err)
 	}
 }

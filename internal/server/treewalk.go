@@ -22,7 +22,8 @@ type treeReader struct {
 	waiters    *WaiterTable
 	background *event.BackgroundQueue
 	pins       pinHolders
-	valuePage  []byte // scratch space
+	// valuePage and listPage are scratch space. A listing owns the latter until it has answered.
+	valuePage, listPage []byte
 }
 
 // walkFunc reads a snapshot. It calls retry with an error from the backend that stops it.

@@ -2,6 +2,8 @@ package fetch
 
 import (
 	"bytes"
+	"slices"
+	"time"
 
 	"holloway.example/rootcast/internal/broker/cache"
 	"holloway.example/rootcast/internal/broker/upstream"
@@ -9,7 +11,17 @@ import (
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/platform/flow"
 	"holloway.example/rootcast/internal/server"
+)
+
+const (
+	// minBlockBytes is the size above which a reply is cached as a block.
+	minBlockBytes = 16 << 10
+	// maxPrefetchBytes is how far ahead of a listing its segments are fetched. It is about 2 ms of a fast network.
+	maxPrefetchBytes = 2 << 20
+	// prefetchCapacityDivisor is how many listings can prefetch at once without evicting each other's segments.
+	prefetchCapacityDivisor = 16
 )
 
 // nodeFetch is a fetch in flight, with the walks that joined it.
@@ -28,12 +40,19 @@ type Nodes struct {
 	pins, transientPins pinTable
 	// pinCalls holds the callbacks of each open wire.Pin.
 	pinCalls map[wire.Pin][]func(server.Snapshot, error)
+	// prefetchBytes is the distance at which PrefetchRange stops.
+	prefetchBytes int
+	onFill        func()
+	// The remaining fields are scratch space.
+	codec      wire.Codec
+	identity   []byte
+	blockNodes []cache.BlockNode
 }
 
-// NewNodes returns a Nodes that fills nodes.
-func NewNodes(loop event.Loop, nodes *cache.Nodes, links *upstream.Upstream, counters *Counters) *Nodes {
+// NewNodes returns a Nodes that fills nodes, and calls onFill after each reply.
+func NewNodes(loop event.Loop, nodes *cache.Nodes, links *upstream.Upstream, counters *Counters, onFill func()) *Nodes {
 	return &Nodes{
-		loop: loop, nodes: nodes, upstream: links, counters: counters,
+		loop: loop, nodes: nodes, upstream: links, counters: counters, onFill: onFill,
 		fetches: map[tree.Hash]*nodeFetch{}, pins: pinTable{}, transientPins: pinTable{},
 		pinCalls: map[wire.Pin][]func(server.Snapshot, error){},
 	}
@@ -86,12 +105,16 @@ func (n *Nodes) FetchNodes(version uint64, misses []server.Miss, readAheadBytes 
 		owner.joined = append(owner.joined, done)
 		return
 	}
-	upstream.Call(n.upstream.GetBulkLink(), request, func(reply *wire.FetchReply, err error) {
+	startTime := n.loop.Now()
+	upstream.Call(n.upstream.GetBulkLink(), request, func(reply *wire.EncodedFetchReply, err error) {
 		for _, hash := range requested {
 			delete(n.fetches, hash)
 		}
 		if err == nil {
-			err = n.storeNodes(reply.Nodes, requested[0])
+			err = n.storeNodes(request, reply.Encoding, requested[0])
+		}
+		if readAheadBytes == tree.SegmentBytes {
+			n.adaptPrefetchDistance(n.loop.Now() - startTime)
 		}
 		err = n.classifyExpiry(version, err)
 		done(err)
@@ -103,20 +126,64 @@ func (n *Nodes) FetchNodes(version uint64, misses []server.Miss, readAheadBytes 
 			resume(err)
 		}
 		n.nodes.Trim()
+		n.onFill()
 	})
 }
 
-// storeNodes caches each node under the hash computed here, so a corrupt node can never be reached from a root.
-func (n *Nodes) storeNodes(nodes [][]byte, expected tree.Hash) error {
-	hasExpected := false
-	for _, node := range nodes {
-		if hash, err := tree.Verify(node); err == nil {
-			n.nodes.Add(hash, bytes.Clone(node))
-			hasExpected = hasExpected || hash == expected
+// PrefetchRange implements server.BrokerBackend.
+func (n *Nodes) PrefetchRange(snapshot server.Snapshot, start, end []byte) {
+	distanceBytes := min(n.prefetchBytes, n.nodes.GetBlockCapacity()/prefetchCapacityDivisor)
+	snapshot.View.FindMissingSegments(start, end, distanceBytes, func(segment tree.Segment) {
+		if n.fetches[segment.First] == nil {
+			// A scan that reaches the segment reports its error.
+			miss := server.Miss{Hash: segment.First, Locator: wire.Locator{Hash: segment.Root, Key: segment.Key}}
+			n.FetchNodes(snapshot.Root.Version, []server.Miss{miss}, tree.SegmentBytes, func(error) {})
 		}
+	})
+}
+
+// adaptPrefetchDistance keeps the time that other fetches wait behind segments near flow.QueueTime, at any rate of the link.
+func (n *Nodes) adaptPrefetchDistance(latency time.Duration) {
+	if latency > flow.QueueTime {
+		n.prefetchBytes /= 2
+	} else {
+		n.prefetchBytes = min(n.prefetchBytes+tree.SegmentBytes, maxPrefetchBytes)
 	}
-	if !hasExpected {
-		return kv.Errorf(kv.CodeUnavailable, "none of the %d nodes from the parent has the requested hash %x", len(nodes), expected)
+}
+
+// FindFetchReply implements server.BrokerBackend.
+func (n *Nodes) FindFetchReply(request *wire.Fetch) []byte {
+	return n.nodes.FindReply(n.identifyFetch(request))
+}
+
+// identifyFetch returns the fields of request that determine its reply. They are valid until the next call.
+func (n *Nodes) identifyFetch(request *wire.Fetch) []byte {
+	n.identity = n.codec.Append(n.identity[:0], &wire.Fetch{Locators: request.Locators, ReadAheadBytes: request.ReadAheadBytes})
+	return n.identity
+}
+
+// storeNodes caches each node under the hash computed here, so a corrupt node can never be reached from a root.
+func (n *Nodes) storeNodes(request *wire.Fetch, encoding []byte, expected tree.Hash) error {
+	isBlock, hasExpected := len(encoding) > minBlockBytes, false
+	n.blockNodes = n.blockNodes[:0]
+	err := wire.VisitFetchedNodes(encoding, func(start, end int) {
+		node := encoding[start:end]
+		hash, err := tree.Verify(node)
+		switch {
+		case err != nil:
+			return
+		case isBlock && !tree.IsSegmentParent(node): // which is needed for longer than its block
+			n.blockNodes = append(n.blockNodes, cache.BlockNode{Hash: hash, Start: uint32(start), End: uint32(end)})
+		default:
+			n.nodes.Add(hash, bytes.Clone(node))
+		}
+		hasExpected = hasExpected || hash == expected
+	})
+	if err != nil || !hasExpected {
+		return kv.Errorf(kv.CodeUnavailable, "the parent's reply of %d bytes has no node with the requested hash %x", len(encoding), expected)
+	}
+	if isBlock {
+		n.nodes.AddBlock(string(n.identifyFetch(request)), bytes.Clone(encoding), slices.Clone(n.blockNodes))
 	}
 	return nil
 }

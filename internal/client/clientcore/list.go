@@ -4,7 +4,6 @@ import (
 	"bytes"
 	"context"
 	"fmt"
-	"slices"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -15,14 +14,13 @@ const maxListPrefetchBytes = 8 << 20
 
 // listing is the state of one iteration.
 type listing struct {
-	session *Session
-	request wire.List
-	// The current page. items[index] is zero for an entry without a value to return.
-	entries  []kv.Entry
-	items    []kv.Item
+	session  *Session
+	request  wire.List
+	page     wire.EncodedListReply
 	snapshot kv.Token
-	// loadedCount is the number of the page's entries whose values were fetched.
-	loadedCount int
+	// chunkedItems holds the page's chunked items that were not yielded yet. loadedEntries has the values of the first of them.
+	chunkedItems  []wire.ListEntry
+	loadedEntries []kv.Entry
 }
 
 // ListPrefix yields the keys that start with prefix, in order and from one snapshot, which it returns.
@@ -50,7 +48,7 @@ func (s *Session) ListPrefix(
 		if err := l.readPage(ctx, required); err != nil {
 			return err
 		}
-		isComplete := len(l.request.Start) == 0 && !slices.ContainsFunc(l.items, kv.Item.IsChunked)
+		isComplete := len(l.request.Start) == 0 && len(l.chunkedItems) == 0
 		if !isComplete && required.Freshness.Mode != wire.ModeExact {
 			if unpin, err = s.startPin(ctx, l.snapshot); err != nil {
 				return err
@@ -82,69 +80,76 @@ func (s *Session) ListKeyPage(ctx context.Context, required Requirement, prefix,
 	if err := s.RunRead(ctx, required, func() error { return l.readPage(ctx, required) }); err != nil {
 		return nil, "", err
 	}
-	for _, entry := range l.entries {
-		keys = append(keys, entry.Key)
+	for key := range l.page.All() {
+		keys = append(keys, string(key))
 	}
 	return keys, string(l.request.Start), nil
 }
 
 // readPage reads the page at request.Start, and sets request.Start to the next page's.
 func (l *listing) readPage(ctx context.Context, required Requirement) (err error) {
-	var reply wire.ListReply
 	l.request.Freshness = required.Freshness
-	l.snapshot, err = l.session.sendRead(ctx, required, exchange{&l.request, &l.request.Timeout, &reply}, &reply.Version,
-		func() error { return validatePage(&l.request, &reply) })
-	if err != nil {
+	l.snapshot, err = l.session.sendRead(ctx, required, exchange{&l.request, &l.request.Timeout, &l.page}, &l.page.Version, l.inspectPage)
+	if err == nil {
+		l.request.Start = bytes.Clone(l.page.Next)
+	}
+	return err
+}
+
+// inspectPage validates page, and finds its chunked items.
+func (l *listing) inspectPage() error {
+	l.chunkedItems, l.loadedEntries = nil, nil
+	if err := validateNextKey(l.request.Start, l.page.Next); err != nil || l.request.KeysOnly {
 		return err
 	}
-	l.request.Start = bytes.Clone(reply.Next)
-	l.entries, l.items, l.loadedCount = l.entries[:0], l.items[:0], 0
-	for _, listed := range reply.Entries {
-		entry := newEntry(string(listed.Key), listed.Item, l.snapshot)
-		entry.Found, entry.IsPrefix = true, !listed.Item.Exists()
-		if l.request.KeysOnly {
-			entry.Value, listed.Item = nil, kv.Item{}
-		}
-		l.entries, l.items = append(l.entries, entry), append(l.items, listed.Item)
-	}
-	return nil
-}
-
-func validatePage(request *wire.List, reply *wire.ListReply) error {
-	if len(reply.Next) > 0 && bytes.Compare(reply.Next, request.Start) <= 0 {
-		return fmt.Errorf("%w: next page starts at %.64q, not after %.64q", wire.ErrMalformed, reply.Next, request.Start)
-	}
-	if request.KeysOnly {
-		return nil
-	}
-	for _, listed := range reply.Entries {
-		if err := validateItem(listed.Item); err != nil {
+	for key, item := range l.page.All() {
+		if err := validateItem(item); err != nil {
 			return err
 		}
+		if item.IsChunked() {
+			l.chunkedItems = append(l.chunkedItems, wire.ListEntry{Key: key, Item: item})
+		}
 	}
 	return nil
 }
 
-// loadValues fetches the page's next values, up to about maxListPrefetchBytes.
-func (l *listing) loadValues(ctx context.Context) error {
-	start := l.loadedCount
-	for valueBytes := 0; l.loadedCount < len(l.entries) && valueBytes < maxListPrefetchBytes; l.loadedCount++ {
-		valueBytes += int(l.items[l.loadedCount].Size)
+func validateNextKey(start, next []byte) error {
+	if len(next) > 0 && bytes.Compare(next, start) <= 0 {
+		return fmt.Errorf("%w: next page starts at %.64q, not after %.64q", wire.ErrMalformed, next, start)
 	}
-	return l.session.fetchChunkedValues(ctx, l.entries[start:l.loadedCount], l.items[start:l.loadedCount])
+	return nil
+}
+
+// loadValues fetches the values of the first chunkedItems, up to about maxListPrefetchBytes.
+func (l *listing) loadValues(ctx context.Context) error {
+	var items []kv.Item
+	for valueBytes := 0; len(items) < len(l.chunkedItems) && valueBytes < maxListPrefetchBytes; {
+		listed := l.chunkedItems[len(items)]
+		l.loadedEntries, items = append(l.loadedEntries, newEntry(string(listed.Key), listed.Item, l.snapshot)), append(items, listed.Item)
+		valueBytes += int(listed.Item.Size)
+	}
+	return l.session.fetchChunkedValues(ctx, l.loadedEntries, items)
 }
 
 func (l *listing) yieldPage(ctx context.Context, yield func(kv.Entry, error) bool) (isStopped bool, err error) {
-	for index := range l.entries {
-		if index == l.loadedCount {
-			if err := l.loadValues(ctx); err != nil {
-				return false, err
+	for key, item := range l.page.All() {
+		entry := kv.Entry{Key: string(key), Found: true, IsPrefix: !item.Exists(), ModifiedVersion: item.Version, Snapshot: l.snapshot}
+		switch {
+		case l.request.KeysOnly || entry.IsPrefix:
+		case !item.IsChunked():
+			entry.Value = item.Data
+		default:
+			if len(l.loadedEntries) == 0 {
+				if err := l.loadValues(ctx); err != nil {
+					return false, err
+				}
 			}
+			entry, l.loadedEntries[0] = l.loadedEntries[0], kv.Entry{}
+			l.chunkedItems, l.loadedEntries = l.chunkedItems[1:], l.loadedEntries[1:]
 		}
-		if !yield(l.entries[index], nil) {
+		if !yield(entry, nil) {
 			return true, nil
 		}
-		l.entries[index] = kv.Entry{}
 	}
 	return false, nil
 }

@@ -140,7 +140,12 @@ func validateChanges(request *wire.Watch, reply *wire.WatchReply) error {
 	if reply.Version < request.Since || request.Until != 0 && reply.Version != request.Until {
 		return fmt.Errorf("%w: the changes after version %d end at version %d", wire.ErrMalformed, request.Since, reply.Version)
 	}
-	return validatePage(&wire.List{Start: request.Start}, &reply.ListReply)
+	for _, listed := range reply.Entries {
+		if err := validateItem(listed.Item); err != nil {
+			return err
+		}
+	}
+	return validateNextKey(request.Start, reply.Next)
 }
 
 // compareState reads the target's whole state, and returns its differences from the consumer's, or a reset.
@@ -186,8 +191,8 @@ func (w *Watch) readState(ctx context.Context, required Requirement) (snapshot k
 		if err := l.readPage(ctx, required); err != nil {
 			return kv.Token{}, nil, err
 		}
-		for index, item := range l.items {
-			present = append(present, keyedItem{l.entries[index].Key, item})
+		for key, item := range l.page.All() {
+			present = append(present, keyedItem{string(key), item})
 		}
 		required = NewExactRequirement(l.snapshot)
 		if len(l.request.Start) == 0 {

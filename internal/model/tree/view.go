@@ -3,6 +3,7 @@ package tree
 import (
 	"bytes"
 	"fmt"
+	"math"
 	"runtime"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -154,17 +155,18 @@ func (s *scanner) scanLeaf(e encoding, start []byte) bool {
 // Collect visits the view's root and the nodes down to key's leaf, and then the
 // following nodes below the root, parents first, until it has visited
 // readAheadBytes more. Below a manifest those are its chunks; below a leaf there are none.
+// It then completes the subtrees of up to readAheadBytes that it has entered, within twice that many further bytes.
 //
 // Collect returns false only for a miss on the path to key. A miss ends the read-ahead silently.
 func (v View) Collect(key []byte, readAheadBytes int, visit func(hash Hash, node []byte)) (Miss, bool) {
 	defer runtime.KeepAlive(v.handle)
-	collect := collector{visit: visit, remainingBytes: readAheadBytes}
+	collect := collector{visit: visit, readAheadBytes: readAheadBytes, remainingBytes: readAheadBytes}
 	return collect.collectPath(v, key)
 }
 
 type collector struct {
-	visit          func(hash Hash, node []byte)
-	remainingBytes int
+	visit                          func(hash Hash, node []byte)
+	readAheadBytes, remainingBytes int
 }
 
 func (c *collector) collectPath(v View, key []byte) (Miss, bool) {
@@ -191,12 +193,16 @@ func (c *collector) readAhead(v View, e encoding, index int) {
 	if e.kind() == kindLeaf {
 		return
 	}
-	for ; index < e.count() && c.remainingBytes > 0; index++ {
+	minRemainingBytes := 0
+	if e.kind() == kindInner && e.estimateSubtreeBytes() <= c.readAheadBytes {
+		minRemainingBytes = -2 * c.readAheadBytes
+	}
+	for ; index < e.count() && c.remainingBytes > minRemainingBytes; index++ {
 		child := v
 		child.descend(e, index)
 		childEncoding := child.load()
 		if childEncoding == nil {
-			c.remainingBytes = 0
+			c.remainingBytes = math.MinInt
 			return
 		}
 		c.visit(child.root, child.detach(childEncoding))

@@ -7,8 +7,8 @@ type Limits struct {
 	// HeapBytes is the runtime's soft limit. The rest of the process's bound is for
 	// the executable's pages and for what is allocated during a collection.
 	HeapBytes int
-	// CacheBytes is the default size of both caches together. The entry
-	// cache also has SpareCacheBytes, while requests and buffers do not need them.
+	// CacheBytes is the default size of both caches together. They also have SpareCacheBytes, while
+	// requests and buffers do not need them: first for large transfers, and on a leaf the rest for entries.
 	CacheBytes, SpareCacheBytes int
 	// RequestBytes bounds a server's requests, watches, awaited keys and connections together.
 	RequestBytes int
@@ -29,7 +29,7 @@ func MemberLimits() Limits {
 func BrokerLimits(isRelay bool) Limits {
 	if isRelay {
 		return Limits{
-			HeapBytes: 900 << 20, CacheBytes: 256 << 20, RequestBytes: 256 << 20,
+			HeapBytes: 900 << 20, CacheBytes: 256 << 20, SpareCacheBytes: 600 << 20, RequestBytes: 256 << 20,
 			BufferBytes: 320 << 20, ForwardBytes: 128 << 20, OverloadBytes: math.MaxInt,
 		}
 	}

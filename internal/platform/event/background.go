@@ -3,34 +3,33 @@ package event
 import "time"
 
 const (
-	// A loop is contended while it gets a small request every contendedRequestInterval, over at least contentionInterval.
-	contendedRequestInterval = 10 * time.Millisecond
-	contentionInterval       = time.Second
-	// backgroundPauseFactor leaves the tasks a quarter of the loop's time.
-	backgroundPauseFactor = 3
-	// These bound one pause, and that pause times the number of queued tasks, so that no transfer times out.
-	maxBackgroundPause = 5 * time.Millisecond
-	maxTotalPause      = 250 * time.Millisecond
+	// foregroundFactor is how much longer than the tasks a saturated loop serves small requests.
+	foregroundFactor = 3
+	// maxTasksPerBatch bounds the tasks that follow a long batch, or a pause of the process.
+	maxTasksPerBatch = 8
 )
 
-// BackgroundQueue runs the steps of large transfers one at a time, with pauses in which the loop serves only small
-// requests. See journal/heavy-users.md.
+// BackgroundQueue runs the steps of large transfers in a loop's idle time: one in each batch that has no small request,
+// so a small request waits for at most one step. A loop that is never idle gives them a quarter of its time.
+// See journal/bulk-reads.md.
 //
-// Invariant: isActive is set from a Push until the pause after the last task has ended.
+// Invariant: isActive is set while a callback of the queue is posted or deferred.
 type BackgroundQueue struct {
 	loop     Loop
-	timer    Timer
 	tasks    []func()
 	isActive bool
-	// requestCount counts from intervalStart, and isContended describes the interval before that.
-	requestCount  int
-	intervalStart time.Duration
-	isContended   bool
+	// hasSmallRequest is set if the current batch has served one.
+	hasSmallRequest bool
+	// The last runCount tasks started at startTime. They took taskDuration each, until endTime. That includes writing their output.
+	runCount                         int
+	startTime, endTime, taskDuration time.Duration
+	// onBatchStart is startBatch, and onBatchEnd is runTasks.
+	onBatchStart, onBatchEnd func()
 }
 
 // PacedConn is a Conn whose large frames take time to receive.
 type PacedConn interface {
-	// PaceLargeInput makes the connection receive large frames in tasks of queue, while that is contended.
+	// PaceLargeInput makes the connection receive large frames in tasks of queue.
 	PaceLargeInput(queue *BackgroundQueue)
 }
 
@@ -42,44 +41,45 @@ type BlockedInputHandler interface {
 
 // NewBackgroundQueue returns an empty queue.
 func NewBackgroundQueue(loop Loop) *BackgroundQueue {
-	q := &BackgroundQueue{loop: loop, intervalStart: loop.Now()}
-	q.timer = loop.NewTimer(q.runTask)
+	q := &BackgroundQueue{loop: loop}
+	q.onBatchStart, q.onBatchEnd = q.startBatch, q.runTasks
 	return q
 }
 
 // CountSmallRequest records a request that large transfers must not delay. It reads no clock.
-func (q *BackgroundQueue) CountSmallRequest() { q.requestCount++ }
-
-// IsContended reports whether a step of a large transfer must go through Push.
-func (q *BackgroundQueue) IsContended() bool {
-	now := q.loop.Now()
-	if elapsed := now - q.intervalStart; elapsed >= contentionInterval {
-		q.isContended = int(elapsed/contendedRequestInterval) <= q.requestCount
-		q.requestCount, q.intervalStart = 0, now
-	}
-	return q.isContended
-}
+func (q *BackgroundQueue) CountSmallRequest() { q.hasSmallRequest = true }
 
 // Push runs task after the earlier ones. Callers bound the queue.
 func (q *BackgroundQueue) Push(task func()) {
 	q.tasks = append(q.tasks, task)
 	if !q.isActive {
-		q.isActive = true
-		q.timer.Reset(0)
+		q.isActive, q.endTime = true, q.loop.Now()
+		q.loop.Defer(q.onBatchEnd)
 	}
 }
 
-func (q *BackgroundQueue) runTask() {
-	if len(q.tasks) == 0 {
-		q.isActive = false
-		return
+func (q *BackgroundQueue) startBatch() {
+	if q.runCount > 0 {
+		q.endTime = q.loop.Now()
+		q.taskDuration, q.runCount = (q.endTime-q.startTime)/time.Duration(q.runCount), 0
 	}
-	task, startTime := q.tasks[0], q.loop.Now()
-	q.tasks[0], q.tasks = nil, q.tasks[1:]
-	task()
-	// The time until the next batch includes the writing of the task's output.
-	q.loop.Post(func() {
-		pause := backgroundPauseFactor * (q.loop.Now() - startTime)
-		q.timer.Reset(min(pause, maxBackgroundPause, maxTotalPause/time.Duration(1+len(q.tasks))))
-	})
+	q.hasSmallRequest, q.isActive = false, len(q.tasks) > 0
+	if q.isActive {
+		q.loop.Defer(q.onBatchEnd)
+	}
+}
+
+func (q *BackgroundQueue) runTasks() {
+	q.startTime = q.loop.Now()
+	dueCount := int((q.startTime - q.endTime) / max(foregroundFactor*q.taskDuration, 1))
+	if !q.hasSmallRequest || q.taskDuration == 0 {
+		dueCount = 1
+	}
+	q.runCount = min(dueCount, maxTasksPerBatch, len(q.tasks))
+	for range q.runCount {
+		task := q.tasks[0]
+		q.tasks[0], q.tasks = nil, q.tasks[1:]
+		task()
+	}
+	q.loop.Post(q.onBatchStart)
 }

@@ -9,42 +9,40 @@ import (
 	"holloway.example/rootcast/internal/platform/event/simulated"
 )
 
-func TestQueueIsContendedOnlyBesideSmallRequests(t *testing.T) {
-	world := simulated.NewWorld(1)
-	queue := event.NewBackgroundQueue(world.NewProcess(event.Peer{}).NewLoop())
-	for _, requestCount := range []int{0, 1000, 1, 1000, 0} {
-		for range requestCount {
-			queue.CountSmallRequest()
-		}
-		world.Run(time.Second)
-		if isContended := queue.IsContended(); isContended != (requestCount > 1) {
-			t.Errorf("IsContended is %t after %d requests in a second", isContended, requestCount)
-		}
-	}
-}
-
-func TestTasksRunInOrderWithBoundedPauses(t *testing.T) {
-	const taskDuration = time.Millisecond
+func TestTasksGetTheIdleTimeAndAtLeastAQuarter(t *testing.T) {
+	const taskCount, taskDuration = 200, time.Millisecond
 	for _, test := range []struct {
-		taskCount          int
+		name string
+		// Each batch serves small requests for requestDuration.
+		requestDuration    time.Duration
 		minShare, maxShare float64
-	}{{20, 0.2, 0.3}, {5000, 0.7, 1}} {
+	}{{"idle", 0, 0.9, 1}, {"short batches", taskDuration / 2, 0.18, 0.3}, {"long batches", 10 * taskDuration, 0.18, 0.3}} {
 		world := simulated.NewWorld(1)
 		process := world.NewProcess(event.Peer{})
 		loop := process.NewLoop()
 		queue, startTime := event.NewBackgroundQueue(loop), loop.Now()
 		var indexes []int
-		for index := range test.taskCount {
-			queue.Push(func() {
-				process.AdvanceClock(taskDuration)
-				indexes = append(indexes, index)
-			})
+		var serveRequests func()
+		serveRequests = func() {
+			process.AdvanceClock(test.requestDuration)
+			queue.CountSmallRequest()
+			loop.Defer(func() { loop.Post(serveRequests) })
 		}
-		if !world.RunUntil(time.Minute, func() bool { return len(indexes) == test.taskCount }) || !slices.IsSorted(indexes) {
-			t.Fatalf("of %d tasks, these ran: %v", test.taskCount, indexes)
+		loop.Post(func() {
+			for index := range taskCount {
+				queue.Push(func() {
+					process.AdvanceClock(taskDuration)
+					indexes = append(indexes, index)
+				})
+			}
+			if test.requestDuration > 0 {
+				serveRequests()
+			}
+		})
+		if !world.RunUntil(time.Minute, func() bool { return len(indexes) == taskCount }) || !slices.IsSorted(indexes) {
+			t.Fatalf("%s: these tasks ran: %v", test.name, indexes)
 		}
-		share := float64(test.taskCount) * float64(taskDuration) / float64(loop.Now()-startTime)
-		if share < test.minShare || share > test.maxShare {
+		if share := float64(taskCount*taskDuration) / float64(loop.Now()-startTime); share < test.minShare || share > test.maxShare {
 			t.Errorf("the tasks took %.2f of the time, expected %+v", share, test)
 		}
 	}

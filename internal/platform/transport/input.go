@@ -72,7 +72,7 @@ func (c *conn) PaceLargeInput(queue *event.BackgroundQueue) { c.input.background
 func (in *input) hasLargeFrame() bool { return wire.PeekTotalBytes(in.pending) > readBufferBytes }
 
 func (c *conn) readInput() {
-	if in := &c.input; in.background != nil && in.hasLargeFrame() && in.background.IsContended() {
+	if in := &c.input; in.background != nil && in.hasLargeFrame() {
 		in.background.Push(c.runTurns)
 	} else {
 		c.runTurns()
