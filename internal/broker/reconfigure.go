@@ -35,9 +35,9 @@ func (c *Config) buildUpstreamConfig() upstream.Config {
 
 var (
 	// The least windows of 64 relays together are about 15 ms of the leader's output at 200 MB/s.
-	relayWindowPolicy = flow.WindowPolicy{MinLimit: 32, Interval: 5 * time.Second}
-	// The least windows of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md.
-	leafWindowPolicy = flow.WindowPolicy{MinLimit: 24, Interval: 100 * time.Millisecond, CountsBursts: true}
+	relayWindowPolicy = flow.WindowPolicy{MinLimit: 32}
+	// The least windows of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md and journal/bursts.md.
+	leafWindowPolicy = flow.WindowPolicy{MinLimit: 24, AllowedDelay: 5 * time.Millisecond}
 )
 
 // configureWindows applies the broker's role. Requests in flight and queued ones stay.
@@ -50,7 +50,7 @@ func (b *Broker) configureWindows() {
 	commits := &b.backend.commitTable
 	commits.isPaced = isTopRelay || b.config.Role == role.TopLeaf
 	commits.window.SetPolicy(policy)
-	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), isTopRelay, policy)
+	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), commits.isPaced, policy)
 }
 
 // Reconfigure moves the broker to another position in the tree, and keeps its clients and its version.

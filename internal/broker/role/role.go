@@ -7,7 +7,7 @@ type Role uint8
 const (
 	// Leaf serves only local clients, and its parent is a relay.
 	Leaf Role = iota
-	// TopLeaf is a leaf whose parent is a member. It paces its commits. It may read from the leader, because
+	// TopLeaf is a leaf whose parent is a member. It paces its commits and fetches. It may read from the leader, because
 	// members without relays have few children, and a read from the leader is fresh soonest.
 	TopLeaf
 	// Relay has child brokers, and its parent is another relay.

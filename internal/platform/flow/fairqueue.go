@@ -8,16 +8,17 @@ const maxFairDepth = 6
 // FairQueue shares cost equally among users, and then at each level among the directories of a user's keys. So a job's
 // burst does not delay other jobs, wherever their prefixes diverge. The zero value is empty.
 //
-// Invariant: every class but the root holds an item, at some depth.
+// Invariant: every class but the root holds an item, at some depth. Every class that has a sibling is in classes.
 type FairQueue[Item any] struct {
-	root    queueClass[Item]
-	classes map[classKey[Item]]*queueClass[Item]
+	root      queueClass[Item]
+	classes   map[classKey[Item]]*queueClass[Item]
+	totalCost int
 }
 
 type classKey[Item any] struct {
 	parent *queueClass[Item]
 	// id is a user or a directory's fingerprint. It is zero for the child that holds a directory's own items.
-	id uint32
+	id uint64
 }
 
 // queueClass has either children or items.
@@ -28,6 +29,7 @@ type queueClass[Item any] struct {
 	items           []queuedItem[Item]
 	// owedTurns is the number of turns that the class skips for the cost of its last item.
 	owedTurns int
+	isIndexed bool // in FairQueue.classes
 }
 
 type queuedItem[Item any] struct {
@@ -40,9 +42,6 @@ func (q *FairQueue[Item]) IsEmpty() bool { return q.root.lastChild == nil }
 
 // Push adds an item that takes cost turns. Its Pop takes time in proportion to that.
 func (q *FairQueue[Item]) Push(user uint32, key []byte, cost int, item Item) {
-	if q.classes == nil {
-		q.classes = map[classKey[Item]]*queueClass[Item]{}
-	}
 	class, depth := q.openChild(&q.root, user), 0
 	for directoryFingerprint := range fingerprint.Hasher(0).HashDirectories(key) {
 		class = q.openChild(class, directoryFingerprint|1)
@@ -52,26 +51,44 @@ func (q *FairQueue[Item]) Push(user uint32, key []byte, cost int, item Item) {
 		}
 	}
 	class = q.openChild(class, 0)
+	q.totalCost += cost
 	class.items = append(class.items, queuedItem[Item]{item, cost})
 }
 
+// openChild does not use the map for an only child, which most levels of a burst's keys have.
 func (q *FairQueue[Item]) openChild(parent *queueClass[Item], id uint32) *queueClass[Item] {
-	key := classKey[Item]{parent, id}
-	child := q.classes[key]
-	if child == nil {
-		child = &queueClass[Item]{key: key}
-		child.next = child
-		if parent.lastChild != nil {
-			child.next, parent.lastChild.next = parent.lastChild.next, child
+	key, last := classKey[Item]{parent, uint64(id)}, parent.lastChild
+	if last != nil && last.key == key {
+		return last
+	}
+	if last != nil && last.next != last {
+		if child := q.classes[key]; child != nil {
+			return child
 		}
-		parent.lastChild, q.classes[key] = child, child
+	}
+	child := &queueClass[Item]{key: key}
+	child.next, parent.lastChild = child, child
+	if last != nil {
+		child.next, last.next = last.next, child
+		q.indexClass(last)
+		q.indexClass(child)
 	}
 	return child
+}
+
+func (q *FairQueue[Item]) indexClass(class *queueClass[Item]) {
+	if q.classes == nil {
+		q.classes = map[classKey[Item]]*queueClass[Item]{}
+	}
+	if !class.isIndexed {
+		q.classes[class.key], class.isIndexed = class, true
+	}
 }
 
 // Pop removes the next item of a queue that is not empty.
 func (q *FairQueue[Item]) Pop() Item {
 	popped := q.popBelow(&q.root)
+	q.totalCost -= popped.cost
 	if q.IsEmpty() {
 		q.classes = nil
 	}
@@ -94,7 +111,9 @@ func (q *FairQueue[Item]) popBelow(class *queueClass[Item]) (popped queuedItem[I
 		class.lastChild, child.owedTurns = child, popped.cost-1
 		return popped
 	}
-	delete(q.classes, child.key)
+	if child.isIndexed {
+		delete(q.classes, child.key)
+	}
 	class.lastChild.next = child.next
 	if class.lastChild == child {
 		class.lastChild = nil

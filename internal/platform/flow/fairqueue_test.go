@@ -41,3 +41,16 @@ func TestFairQueueSharesCostAmongUsersBeforeJobs(t *testing.T) {
 		t.Errorf("the users were served the costs %v, expected 100 each", servedCosts)
 	}
 }
+
+func BenchmarkFairQueueBurst(b *testing.B) {
+	keys := make([][]byte, 4096)
+	for rank := range keys {
+		keys[rank] = fmt.Appendf(nil, "cluster/jobs/user/large/%d/address", rank)
+	}
+	var queue FairQueue[int]
+	for index := 0; b.Loop(); index++ {
+		if queue.Push(0, keys[index%len(keys)], 1, index); index >= len(keys)/2 {
+			queue.Pop()
+		}
+	}
+}

@@ -1,12 +1,12 @@
 package flow
 
-import (
-	"slices"
-	"time"
-)
+import "time"
 
 // Whatever the latency, a window grows until it carries usualRateFactor times its usual rate.
 const usualRateFactor = 2
+
+// A queue of up to shortQueueFactor times the limit is no burst. Blocking callers that commit constantly form one.
+const shortQueueFactor = 2
 
 // A queue that lasts for maxBurstDuration is no burst.
 const maxBurstDuration = 2 * time.Second
@@ -14,44 +14,40 @@ const maxBurstDuration = 2 * time.Second
 // WindowPolicy holds the parameters of a Window.
 type WindowPolicy struct {
 	MinLimit int
-	// Interval is the period of the usual rate.
-	Interval time.Duration
-	// CountsBursts includes queued requests in the usual rate, so that a burst is held back only for a few intervals.
-	CountsBursts bool
+	// AllowedDelay is the latency that a burst may add to other requests, so that a member works in larger batches.
+	AllowedDelay time.Duration
 }
 
 // Window bounds the cost of the requests that a broker has in flight to a member. A burst then waits in the
 // broker, where other jobs' requests can pass it, and not in the member's socket buffers, where it also delays Raft.
 //
-// The limit doubles in each round trip while more than half of it is used and the latency is near the usual one,
-// and otherwise halves. So it does not bound throughput, whatever the round trip is. While it carries less than the usual
-// traffic needs, it ignores the latency, which other traffic may raise, and does not shrink. See journal/send-windows.md.
+// The limit grows in each round trip while more than half of it is used and the latency is within AllowedDelay of the usual one,
+// and otherwise shrinks. So it does not bound throughput, whatever the round trip is. While it carries less than the usual
+// traffic needs, it ignores the latency, which other traffic may raise, and does not shrink. See journal/send-windows.md and journal/bursts.md.
 //
 // Invariant: outside resumeRequests, Queue is empty unless the window is full or paused. SetPolicy precedes any other use.
 type Window struct {
 	Queue FairQueue[func()]
 
 	policy               WindowPolicy
-	limit, inFlight      int
+	limit                float64
+	inFlight             int
 	isResuming, isPaused bool
 	// usualLatency is of the requests that finish while none is queued.
 	usualLatency Median
 	// queueStartTime is when a request first finished and left others queued, or zero if the last one left none.
 	queueStartTime time.Duration
-	intervalStart  time.Duration
-	// usualCosts holds, for the last two complete intervals and the current one, the finished cost that counts toward the usual rate.
-	usualCosts [3]int
-	// burstCost finished in the current interval while requests were queued. It counts once that interval ends.
-	burstCost int
+	// usualRate is of the cost that finishes while the queue is short.
+	usualRate peakRate
 }
 
 // SetPolicy keeps the requests in flight and the queued ones.
 func (w *Window) SetPolicy(policy WindowPolicy) {
-	w.policy, w.limit = policy, max(w.limit, policy.MinLimit)
+	w.policy, w.limit = policy, max(w.limit, float64(policy.MinLimit))
 }
 
 // IsFull reports whether a new request must wait in Queue.
-func (w *Window) IsFull() bool { return w.inFlight >= w.limit || w.isPaused }
+func (w *Window) IsFull() bool { return float64(w.inFlight) >= w.limit || w.isPaused }
 
 // SetPaused makes the window full, or ends that.
 func (w *Window) SetPaused(isPaused bool) {
@@ -77,26 +73,27 @@ func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error
 }
 
 func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
-	if now-w.intervalStart >= w.policy.Interval {
-		w.intervalStart = now
-		w.usualCosts, w.burstCost = [3]int{w.usualCosts[1], w.usualCosts[2] + w.burstCost}, 0
-	}
 	// A lasting queue behind about the least limit means that the round trip has grown.
-	isStarved := w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration && w.limit < 2*w.policy.MinLimit
+	isStarved := w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration && w.limit < float64(2*w.policy.MinLimit)
 	if w.Queue.IsEmpty() || w.usualLatency.value == 0 || isStarved {
 		w.usualLatency.Observe(latency, now)
 	}
-	if w.Queue.IsEmpty() {
-		w.usualCosts[2] += cost
-	} else if w.policy.CountsBursts {
-		w.burstCost += cost
+	if w.usualRate.advance(now); float64(w.Queue.totalCost) <= shortQueueFactor*w.limit {
+		w.usualRate.cost += cost
 	}
-	isBelowUsualRate := time.Duration(w.limit)*w.policy.Interval < usualRateFactor*time.Duration(slices.Max(w.usualCosts[:]))*latency
-	if 2*w.inFlight > w.limit && (latency <= w.usualLatency.value*5/4 || isBelowUsualRate) {
-		w.limit += cost
-	} else if !isBelowUsualRate {
-		w.limit = max(w.policy.MinLimit, w.limit-(cost+1)/2)
+	isBelowUsualRate := w.limit < usualRateFactor*w.usualRate.getRate()*latency.Seconds()
+	// growth is the relative change of the limit in one round trip.
+	headroom := w.usualLatency.value*5/4 + w.policy.AllowedDelay - latency
+	growth := min(max(float64(headroom)/float64(2*w.policy.AllowedDelay+1), -0.5), 1)
+	switch isUsed := float64(2*w.inFlight) > w.limit; {
+	case isBelowUsualRate && isUsed:
+		growth = 1
+	case isBelowUsualRate:
+		growth = 0
+	case !isUsed:
+		growth = -0.5
 	}
+	w.limit = max(w.limit+growth*float64(cost), float64(w.policy.MinLimit))
 }
 
 // resumeRequests does not recurse when a resumed request fails at once.

@@ -5,50 +5,97 @@ import (
 	"time"
 )
 
-// A member answers in batches, and takes longer for a larger one. Each reply makes its caller commit again.
-func TestLeafWindowStopsQueuingSustainedLoad(t *testing.T) {
+// batchingMember answers all commits in flight together, and takes longer for more of them.
+type batchingMember struct {
+	window               Window
+	now, baseLatency     time.Duration
+	sentCount, doneCount int
+}
+
+const (
+	commitDuration   = 40 * time.Microsecond
+	testAllowedDelay = 8 * time.Millisecond
+)
+
+func newBatchingMember() *batchingMember {
+	m := &batchingMember{now: time.Hour, baseLatency: time.Millisecond}
+	m.window.SetPolicy(WindowPolicy{MinLimit: 24, AllowedDelay: testAllowedDelay})
+	return m
+}
+
+func (m *batchingMember) submitCommits(count int) {
+	send := func() { m.window.StartRequest(1) }
+	for range count {
+		if m.sentCount++; m.window.IsFull() {
+			m.window.Queue.Push(0, nil, 1, send)
+		} else {
+			send()
+		}
+	}
+}
+
+func (m *batchingMember) answerBatch() (latency time.Duration) {
+	start, batchSize := m.now, m.window.inFlight
+	m.now += m.baseLatency + time.Duration(batchSize)*commitDuration
+	m.doneCount += batchSize
+	for range batchSize {
+		m.window.FinishRequest(1, start, m.now, nil)
+	}
+	return m.now - start
+}
+
+func TestWindowBoundsLatencyOfLongBurstNearFullThroughput(t *testing.T) {
+	const commitCount = 200_000
+	m := newBatchingMember()
+	m.submitCommits(1)
+	usualLatency := m.answerBatch()
+	start := m.now
+	for m.submitCommits(commitCount); m.doneCount < m.sentCount; {
+		if latency, limit := m.answerBatch(), 2*usualLatency+testAllowedDelay; latency > limit {
+			t.Fatalf("the latency is %v after %v of the burst, expected at most %v", latency, m.now-start, limit)
+		}
+	}
+	if duration, limit := m.now-start, commitCount*commitDuration*6/5; duration > limit {
+		t.Errorf("the burst took %v, expected at most %v", duration, limit)
+	}
+}
+
+// Each reply makes its caller commit again.
+func TestWindowStopsQueuingSustainedLoad(t *testing.T) {
 	const callerCount = 256
-	policy := WindowPolicy{MinLimit: 24, Interval: 100 * time.Millisecond, CountsBursts: true}
-	var window Window
-	window.SetPolicy(policy)
-	var now time.Duration
-	queuedCount := 0
-	send := func() { window.inFlight++ }
-	submit := func(count int) {
-		for range count {
-			if window.IsFull() {
-				queuedCount++
-				window.Queue.Push(0, nil, 1, send)
-			} else {
-				send()
-			}
+	m := newBatchingMember()
+	for start := m.now; m.now < start+2*time.Second; m.answerBatch() {
+		m.submitCommits(callerCount - (m.sentCount - m.doneCount))
+		if elapsed := m.now - start; elapsed < 10*time.Millisecond && m.window.inFlight > callerCount/2 {
+			t.Fatalf("%d commits of a burst of %d are in flight, expected at most half", m.window.inFlight, callerCount)
+		} else if elapsed > time.Second && !m.window.Queue.IsEmpty() {
+			t.Fatalf("commits are queued after %v of constant load, with a limit of %.0f", elapsed, m.window.limit)
 		}
 	}
+}
+
+func TestWindowKeepsRateOfRecentLoadWhenLatencyRises(t *testing.T) {
+	const commitInterval = 200 * time.Microsecond
+	m := newBatchingMember()
+	start := m.now
 	runUntil := func(end time.Duration) {
-		for now < end {
-			start, batchSize := now, window.inFlight
-			now += time.Millisecond + time.Duration(batchSize)*40*time.Microsecond
-			for range batchSize {
-				window.FinishRequest(1, start, now, nil)
-			}
-			submit(batchSize)
+		for m.now < start+end {
+			m.submitCommits(int((m.now-start)/commitInterval) - m.sentCount)
+			m.answerBatch()
 		}
-	}
-	submit(callerCount)
-	if runUntil(policy.Interval / 2); window.inFlight > callerCount/2 {
-		t.Fatalf("%d commits of a burst of %d are in flight, expected at most half", window.inFlight, callerCount)
 	}
 	runUntil(time.Second)
-	queuedCount = 0
-	if runUntil(2 * time.Second); queuedCount > 0 {
-		t.Errorf("%d commits were queued after a second of constant load, with a limit of %d", queuedCount, window.limit)
+	m.baseLatency = 50 * time.Millisecond
+	runUntil(2 * time.Second)
+	if openCount := m.sentCount - m.doneCount; openCount > 0 {
+		t.Errorf("%d commits are queued behind a limit of %.0f, expected none", openCount, m.window.limit)
 	}
 }
 
 func TestWindowFollowsLongerRoundTripBehindLastingQueue(t *testing.T) {
 	const requestsPerMillisecond = 4
 	var window Window
-	window.SetPolicy(WindowPolicy{MinLimit: 32, Interval: 5 * time.Second})
+	window.SetPolicy(WindowPolicy{MinLimit: 32})
 	now := time.Hour
 	window.StartRequest(1)
 	window.FinishRequest(1, now-time.Millisecond, now, nil)
@@ -73,6 +120,6 @@ func TestWindowFollowsLongerRoundTripBehindLastingQueue(t *testing.T) {
 		}
 	}
 	if queuedCount := 5000*requestsPerMillisecond - sentCount; queuedCount > 30*requestsPerMillisecond {
-		t.Errorf("%d requests are queued behind a limit of %d, expected at most those of one round trip", queuedCount, window.limit)
+		t.Errorf("%d requests are queued behind a limit of %.0f, expected at most those of one round trip", queuedCount, window.limit)
 	}
 }
