@@ -28,7 +28,8 @@ type Client struct {
 	lifetime context.Context
 	cancel   context.CancelFunc
 	// barrierCount is the number of barrier calls that wait on the shared connections.
-	barrierCount atomic.Int32
+	barrierCount               atomic.Int32
+	commitLimiter, readLimiter callLimiter
 }
 
 // Dial connects to the first of endpoints that answers. An endpoint is the path
@@ -47,6 +48,7 @@ func DialAsUser(ctx context.Context, uid uint32, endpoints ...string) (*Client, 
 	client := &Client{core: clientcore.Client{
 		EndpointCount: len(endpoints), MaxIndexAge: retry.MaxIndexAge, FirstAttemptTimeout: retry.FirstAttemptTimeout, WatchPollTimeout: watchPollTimeout,
 	}}
+	client.commitLimiter.baseLimit, client.readLimiter.baseLimit = maxRunningCommits, maxRunningReadKeys
 	for index, path := range endpoints {
 		if path == "" || len(path) > maxSocketPathBytes {
 			return nil, kv.Errorf(kv.CodeInvalidArgument,

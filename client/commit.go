@@ -67,6 +67,14 @@ func (s *Session) Commit(ctx context.Context, txn Txn) (CommitResult, error) {
 		return CommitResult{}, err
 	}
 	defer commit.Release()
+	var firstKey string
+	if len(txn.Operations) > 0 {
+		firstKey = txn.Operations[0].Key
+	}
+	if err := s.client.commitLimiter.acquire(ctx, firstKey, 1); err != nil {
+		return CommitResult{}, err
+	}
+	defer s.client.commitLimiter.release(1)
 	return runCommit(ctx, commit)
 }
 

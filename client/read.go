@@ -11,6 +11,10 @@ func (s *Session) Get(ctx context.Context, key string, options ...ReadOption) (E
 	if err != nil {
 		return Entry{}, err
 	}
+	if err := s.client.readLimiter.acquire(ctx, key, 1); err != nil {
+		return Entry{}, err
+	}
+	defer s.client.readLimiter.release(1)
 	return s.core.ReadKey(ctx, required, key)
 }
 
@@ -20,6 +24,12 @@ func (s *Session) GetMany(ctx context.Context, keys []string, options ...ReadOpt
 	required, err := s.parseRequirement(options)
 	if err != nil {
 		return nil, err
+	}
+	if cost := min(len(keys), maxReadCost); cost > 0 {
+		if err := s.client.readLimiter.acquire(ctx, keys[0], cost); err != nil {
+			return nil, err
+		}
+		defer s.client.readLimiter.release(cost)
 	}
 	return s.core.ReadKeys(ctx, required, keys)
 }
