@@ -113,6 +113,10 @@ func (g *generator) runLargeJob(ctx context.Context, runAttempt func(job *largeJ
 		count := max(1, uint64(g.config.duration/exchangeInterval))
 		defer g.startProfiles(ctx, report.PhaseExchange, time.Duration(count)*exchangeGap)()
 		for sequence := range count {
+			g.beginPhase(ctx, report.Phase{Name: phaseBetweenExchanges})
+			if err := job.runOnServers(func(index int) error { return job.callServer(ctx, index, "CollectGarbage", struct{}{}, nil) }); err != nil {
+				return err
+			}
 			result, err := runAttempt(job, sequence)
 			if err != nil {
 				return err

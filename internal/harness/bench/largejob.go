@@ -16,6 +16,7 @@ import (
 	"time"
 
 	"golang.org/x/sync/errgroup"
+	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/harness/bench/ledger"
 	"holloway.example/rootcast/internal/harness/bench/report"
@@ -151,12 +152,12 @@ func (j *largeJob) startProcess(maxProcs int) error {
 		return err
 	}
 	command := exec.Command(executable, RankCommand)
-	command.Env, command.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", maxProcs)), j.generator.errorOutput
-	// The process sets the priority of its group. If the generator dies, it exits at the end of its standard input.
+	command.Env, command.Stderr = append(os.Environ(), fmt.Sprint("GOMAXPROCS=", maxProcs), "GODEBUG=gcshrinkstackoff=1"), j.generator.errorOutput
+	// If the generator dies, the process exits at the end of its standard input.
 	command.SysProcAttr = &syscall.SysProcAttr{Setpgid: true}
 	input, inputErr := command.StdinPipe()
 	output, outputErr := command.StdoutPipe()
-	if err := errors.Join(inputErr, outputErr, command.Start()); err != nil {
+	if err := errors.Join(inputErr, outputErr, startAtIdlePriority(command)); err != nil {
 		return err
 	}
 	j.generator.monitor.addProcess(report.RoleRanks, func() int { return command.Process.Pid })
@@ -167,6 +168,21 @@ func (j *largeJob) startProcess(maxProcs int) error {
 		_ = command.Wait()
 	})
 	return nil
+}
+
+// startAtIdlePriority keeps ranks, which have their own cores in a real cluster, from taking those of the store and the other jobs.
+// A niceness would not: the kernel then wakes other threads on busy cores while ranks have cores to themselves.
+func startAtIdlePriority(command *exec.Cmd) error {
+	result := make(chan error)
+	go func() {
+		runtime.LockOSThread() // The process inherits the policy of this thread, which ends with the goroutine.
+		if err := unix.SchedSetAttr(0, &unix.SchedAttr{Policy: unix.SCHED_IDLE, Nice: 19}, 0); err != nil {
+			result <- fmt.Errorf("set the scheduling policy SCHED_IDLE: %w", err)
+		} else {
+			result <- command.Start()
+		}
+	}()
+	return <-result
 }
 
 func (j *largeJob) stop() {

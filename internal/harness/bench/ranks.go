@@ -63,6 +63,8 @@ type exchange struct {
 	barrierName string
 	// fenceWrite is the ID of all writes in modeFence.
 	fenceWrite keyspace.WriteID
+	// pool, unless it is nil, has a goroutine for each caller.
+	pool *rankPool
 }
 
 // sortRanksByKey returns the ranks of a job in the order in which a listing has their keys.
@@ -88,7 +90,7 @@ func (e exchange) runCallers(r *request, sessions []*session) exchangeOutcome {
 		outcome.Written, outcome.Released = make([]uint64, len(sessions)), make([]uint64, len(sessions))
 	}
 	times := make([]report.Exchange, len(sessions))
-	outcome.Times.HasFailed = !r.runBurst(len(sessions), func(child *request, index int) bool {
+	outcome.Times.HasFailed = !e.pool.runBurst(r, len(sessions), func(child *request, index int) bool {
 		caller, participant, own := e.Callers[index], sessions[index], &times[index]
 		own.Started = time.Since(r.scheduled)
 		defer func() { own.Read = child.callStart.Sub(r.scheduled) }()

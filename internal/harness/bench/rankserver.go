@@ -8,6 +8,7 @@ import (
 	"net/rpc"
 	"os"
 	"os/signal"
+	"runtime"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -15,7 +16,6 @@ import (
 	"time"
 
 	"github.com/spf13/cobra"
-	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/harness/bench/keyspace"
 	"holloway.example/rootcast/internal/harness/bench/ledger"
@@ -28,8 +28,6 @@ import (
 const RankCommand = "serve-ranks"
 
 const (
-	// rankNiceness keeps ranks, which have their own cores in a real cluster, from taking those of the store and the other jobs.
-	rankNiceness = 10
 	// readsPerRank sizes the heap of a rank process, as an equivalent read rate.
 	readsPerRank = 8
 	// serverSequenceShift gives each RankServer of a generator its own range of write IDs.
@@ -68,6 +66,7 @@ type RankServer struct {
 	listedRanks []int
 	// sessions is parallel to plan.Callers.
 	sessions []*session
+	pool     *rankPool
 	// stepWaiters has the calls of StartStep, which cancelStep ends. Their errors are expected while isKilling is set.
 	stepWaiters sync.WaitGroup
 	cancelStep  context.CancelFunc
@@ -76,10 +75,6 @@ type RankServer struct {
 
 func (p *Program) newRankCommand() *cobra.Command {
 	return &cobra.Command{Use: RankCommand, Hidden: true, RunE: func(command *cobra.Command, _ []string) error {
-		// A priority belongs to a thread. The process group has only those of this process.
-		if err := unix.Setpriority(unix.PRIO_PGRP, os.Getpid(), rankNiceness); err != nil && !errors.Is(err, unix.EACCES) {
-			return fmt.Errorf("set the niceness to %d: %w", rankNiceness, err)
-		}
 		quit := make(chan os.Signal, 1)
 		signal.Notify(quit, syscall.SIGQUIT)
 		go func() {
@@ -101,6 +96,7 @@ func serveRanks(ctx context.Context, open target.Opener, errorOutput io.Writer, 
 	if ranks.generator == nil {
 		return nil
 	}
+	defer ranks.pool.close()
 	return ranks.killRanks()
 }
 
@@ -122,7 +118,14 @@ func (s *RankServer) Connect(setup *RankSetup, _ *struct{}) error {
 	if len(setup.Endpoints) > 0 {
 		context.AfterFunc(s.ctx, prepareHeap(float64(readsPerRank*len(s.plan.Callers))))
 	}
+	s.pool = newRankPool(g, len(s.plan.Callers))
 	return s.connectCallers()
+}
+
+// CollectGarbage precedes an exchange. The process of a real rank allocates too little in one to start a collection.
+func (s *RankServer) CollectGarbage(_ struct{}, _ *struct{}) error {
+	runtime.GC()
+	return nil
 }
 
 // connectCallers relies on the callers being on their endpoints in turn, as the sessions are.
@@ -172,7 +175,7 @@ func (s *RankServer) Exchange(arguments ExchangeRequest, reply *ExchangeReply) e
 	defer cancel()
 	r := g.newRequest(ctx, start, g.random.Uint64()+g.writeSequence.Load())
 	defer r.release()
-	reply.Outcome = exchange{exchangePlan: &s.plan, job: arguments.Job, listedRanks: s.listedRanks}.runCallers(r, s.sessions)
+	reply.Outcome = exchange{exchangePlan: &s.plan, job: arguments.Job, listedRanks: s.listedRanks, pool: s.pool}.runCallers(r, s.sessions)
 	reply.Elapsed = time.Since(start)
 	return nil
 }
