@@ -109,6 +109,7 @@ linters:
             - holloway.example/rootcast/internal/client/clientcore
             - holloway.example/rootcast/internal/node/credentials
             - holloway.example/rootcast/internal/platform/event$
+            - holloway.example/rootcast/internal/platform/flow
             - holloway.example/rootcast/internal/model/kv
             - holloway.example/rootcast/internal/platform/mutation
             - holloway.example/rootcast/internal/platform/prefetch

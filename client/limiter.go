@@ -13,7 +13,7 @@ import (
 const (
 	// maxRunningCommits and maxRunningReadKeys bound the blocking calls that a client has in flight. A read counts at most maxReadCost keys.
 	maxRunningCommits               = 512
-	maxRunningReadKeys, maxReadCost = 2048, 16
+	maxRunningReadKeys, maxReadCost = 1024, 16
 	// A limiter is stalled if it admits fewer than minAdmissionCount waiting calls in a stallInterval.
 	stallInterval     = 100 * time.Millisecond
 	minAdmissionCount = 16
