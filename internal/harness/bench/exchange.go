@@ -114,7 +114,7 @@ func (g *generator) runLargeJob(ctx context.Context, runAttempt func(job *largeJ
 		defer g.startProfiles(ctx, report.PhaseExchange, time.Duration(count)*exchangeGap)()
 		for sequence := range count {
 			g.beginPhase(ctx, report.Phase{Name: phaseBetweenExchanges})
-			if err := job.runOnServers(func(index int) error { return job.callServer(ctx, index, "CollectGarbage", struct{}{}, nil) }); err != nil {
+			if err := job.runOnServers(func(index int) error { return job.callServer(ctx, index, "PrepareExchange", struct{}{}, nil) }); err != nil {
 				return err
 			}
 			result, err := runAttempt(job, sequence)

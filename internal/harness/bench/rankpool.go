@@ -3,8 +3,11 @@ package bench
 import (
 	"math/rand/v2"
 	"runtime"
+	"slices"
 	"sync"
 	"sync/atomic"
+
+	"holloway.example/rootcast/internal/harness/bench/keyspace"
 )
 
 // rankStackBytes is about the deepest stack of a rank's calls.
@@ -27,6 +30,7 @@ func newRankPool(g *generator, rankCount int) *rankPool {
 		go func() {
 			var own request
 			own.initialize(g, rand.Uint32())
+			own.reserveRankBuffers()
 			growStack()
 			starting.Done()
 			for run := range start {
@@ -36,6 +40,14 @@ func newRankPool(g *generator, rankCount int) *rankPool {
 	}
 	starting.Wait()
 	return pool
+}
+
+// reserveRankBuffers grows the buffers for a rank's write and for its read of peers.
+func (r *request) reserveRankBuffers() {
+	r.keys = append(r.keys, newAttempt(0).Key(keyspace.RankLimit-1, keyspace.SlotAddress))
+	r.buildPuts(keyspace.LoadWriteID)
+	r.keys = slices.Repeat(r.keys, exchangePeerCount)
+	r.buildNames()
 }
 
 func (p *rankPool) close() {

@@ -65,8 +65,9 @@ type RankServer struct {
 	plan        exchangePlan
 	listedRanks []int
 	// sessions is parallel to plan.Callers.
-	sessions []*session
-	pool     *rankPool
+	sessions      []*session
+	pool          *rankPool
+	exchangeCount int
 	// stepWaiters has the calls of StartStep, which cancelStep ends. Their errors are expected while isKilling is set.
 	stepWaiters sync.WaitGroup
 	cancelStep  context.CancelFunc
@@ -115,15 +116,17 @@ func (s *RankServer) Connect(setup *RankSetup, _ *struct{}) error {
 	if s.plan.ReadsAll {
 		s.listedRanks = sortRanksByKey(s.plan.Size)
 	}
+	s.pool = newRankPool(g, len(s.plan.Callers))
 	if len(setup.Endpoints) > 0 {
 		context.AfterFunc(s.ctx, prepareHeap(float64(readsPerRank*len(s.plan.Callers))))
 	}
-	s.pool = newRankPool(g, len(s.plan.Callers))
 	return s.connectCallers()
 }
 
-// CollectGarbage precedes an exchange. The process of a real rank allocates too little in one to start a collection.
-func (s *RankServer) CollectGarbage(_ struct{}, _ *struct{}) error {
+// PrepareExchange keeps the ledger's growth and the collections out of the next exchange. The process of a real rank allocates too little to start one.
+func (s *RankServer) PrepareExchange(_ struct{}, _ *struct{}) error {
+	s.exchangeCount++
+	s.generator.ledger.Reserve(s.exchangeCount * min(s.plan.Size, (1+exchangePeerCount)*len(s.plan.Callers)))
 	runtime.GC()
 	return nil
 }
