@@ -5,11 +5,11 @@ import "time"
 // Whatever the latency, a window grows until it carries usualRateFactor times its usual rate.
 const usualRateFactor = 2
 
-// A queue of up to shortQueueFactor times the limit is no burst. Blocking callers that commit constantly form one.
+// A queue of up to shortQueueFactor times the least limit is no burst. Blocking callers that commit constantly form one.
 const shortQueueFactor = 2
 
-// A queue that lasts for maxBurstDuration is no burst.
-const maxBurstDuration = 2 * time.Second
+// A queue that lasts for maxBurstDuration is no burst. It may add lastingDelayFactor times the allowed delay, which gives the last fifth of the throughput.
+const maxBurstDuration, lastingDelayFactor = 2 * time.Second, 3
 
 // WindowPolicy holds the parameters of a Window.
 type WindowPolicy struct {
@@ -73,18 +73,22 @@ func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error
 }
 
 func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
+	allowedDelay, isLasting := w.policy.AllowedDelay, w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration
+	if isLasting {
+		allowedDelay *= lastingDelayFactor
+	}
 	// A lasting queue behind about the least limit means that the round trip has grown.
-	isStarved := w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration && w.limit < float64(2*w.policy.MinLimit)
+	isStarved := isLasting && w.limit < float64(2*w.policy.MinLimit)
 	if w.Queue.IsEmpty() || w.usualLatency.value == 0 || isStarved {
 		w.usualLatency.Observe(latency, now)
 	}
-	if w.usualRate.advance(now); float64(w.Queue.totalCost) <= shortQueueFactor*w.limit {
+	if w.usualRate.advance(now); w.Queue.totalCost <= shortQueueFactor*w.policy.MinLimit {
 		w.usualRate.cost += cost
 	}
 	isBelowUsualRate := w.limit < usualRateFactor*w.usualRate.getRate()*latency.Seconds()
 	// growth is the relative change of the limit in one round trip.
-	headroom := w.usualLatency.value*5/4 + w.policy.AllowedDelay - latency
-	growth := min(max(float64(headroom)/float64(2*w.policy.AllowedDelay+1), -0.5), 1)
+	headroom := w.usualLatency.value*5/4 + allowedDelay - latency
+	growth := min(max(float64(headroom)/float64(2*allowedDelay+1), -0.5), 1)
 	switch isUsed := float64(2*w.inFlight) > w.limit; {
 	case isBelowUsualRate && isUsed:
 		growth = 1

@@ -44,8 +44,8 @@ func (m *batchingMember) answerBatch() (latency time.Duration) {
 	return m.now - start
 }
 
-func TestWindowBoundsLatencyOfLongBurstNearFullThroughput(t *testing.T) {
-	const commitCount = 200_000
+func TestWindowBoundsLatencyOfBurstNearFullThroughput(t *testing.T) {
+	const commitCount = 40_000
 	m := newBatchingMember()
 	m.submitCommits(1)
 	usualLatency := m.answerBatch()
@@ -64,11 +64,11 @@ func TestWindowBoundsLatencyOfLongBurstNearFullThroughput(t *testing.T) {
 func TestWindowStopsQueuingSustainedLoad(t *testing.T) {
 	const callerCount = 256
 	m := newBatchingMember()
-	for start := m.now; m.now < start+2*time.Second; m.answerBatch() {
+	for start := m.now; m.now < start+2*maxBurstDuration; m.answerBatch() {
 		m.submitCommits(callerCount - (m.sentCount - m.doneCount))
 		if elapsed := m.now - start; elapsed < 10*time.Millisecond && m.window.inFlight > callerCount/2 {
 			t.Fatalf("%d commits of a burst of %d are in flight, expected at most half", m.window.inFlight, callerCount)
-		} else if elapsed > time.Second && !m.window.Queue.IsEmpty() {
+		} else if elapsed > maxBurstDuration+time.Second && !m.window.Queue.IsEmpty() {
 			t.Fatalf("commits are queued after %v of constant load, with a limit of %.0f", elapsed, m.window.limit)
 		}
 	}
