@@ -22,3 +22,35 @@ Other work shared the host and the disk, so one build took 1.3 s in one run and 
 A build costs 2.8 µs a key at 1,750 keys and at 7,500, so the large batches gained nothing.
 
 ## Changes
+
+Each row adds to the previous one. A run has two exchanges, and most rows have only one run, so only large differences mean anything.
+
+| Change | Exchange, s | Handoff p99, ms | Highest handoff in 100 ms of publishing; of reading, ms |
+|---|---|---|---|
+| None | 2.2; 1.3 on a quiet host | 216; 101 | 60 to 160; 90 to 170 |
+| A leaf's window allows 5 ms of delay, and applies to fetches | 2.8 | 179 | 40 to 60; 80 to 340 |
+| The generator's ranks exist beforehand, under `SCHED_IDLE` | 2.6 | 54 | |
+| The client limits its concurrent calls | 2.3; 1.4 on a quiet host | 69; 29 | 35 to 55; 30 to 55 on the quiet host |
+
+The third row changes the generator, and is no gain of the store.
+
+### The window
+
+The limit changes in proportion to the latency's distance from the usual one plus the allowed delay, so it settles where doubling and halving had oscillated.
+The price is throughput in a burst: about 190,000 commits/s at a latency of 7 ms, against 250,000 at 30 ms.
+
+- **The usual rate was a mean over 5 s.** When the disk stalled 2 s after the load began, it was too low, and ordinary commits queued for 1.3 s. It is now the peak of 250 ms.
+- **`saturate` fell from 281,000 to 212,000 commits/s,** because its 62 callers on each broker always form a queue. A short queue therefore counts toward the usual rate.
+- **"Short" first meant twice the limit.** The client's limit makes a burst look like 2,048 callers, so a window that once passed a third of that doubled until it held them all. It now means twice the least limit.
+- A closed loop with a longer queue cannot be told from a burst. After 2 s its allowed delay triples.
+
+### The limit in the client
+
+A node with thousands of ranks in one process, or a Redis gateway, has them all on a few connections. The options were:
+
+| Option | Result |
+|---|---|
+| The broker stops reading a connection | Not built. Renewals, keepalives and cached reads would wait behind the burst, and a waiting commit could end with an unknown outcome |
+| The broker sends credits | Not built. It needs a message in every client, and still an initial limit |
+| A slot expires after a fixed time | Not built. A time that is short enough for stalled calls admits a burst faster than members commit it |
+| A fixed limit with a fair queue, which doubles while calls stall | **Chosen.** A waiting call has no buffer and was certainly not sent. One client makes at most 512 commits in a round trip, and a pipeline has no limit |
