@@ -69,7 +69,7 @@ func (a *announcer) schedule(previousVersion uint64, changes *wire.Changes) {
 		return
 	}
 	a.changes.add(previousVersion, changes)
-	a.connections.filters.matchKeys(changes.Keys, len(a.changes.keys.data))
+	a.connections.filters.matchKeys(changes.Keys)
 	a.throttle.trigger()
 }
 
@@ -110,7 +110,7 @@ func (a *announcer) announce(c *connection) {
 	if c.isSubscribed {
 		announce.Changes = a.changes.getChanges(c.announcedVersion, a.head.Version())
 		if c.filter != nil && c.announcedVersion < a.head.Version() {
-			a.connections.filters.filterChanges(c, &announce.Changes, a.head.Version())
+			c.filter.filterChanges(&announce.Changes, a.head.Version())
 		}
 		c.announcedVersion = max(c.announcedVersion, a.head.Version())
 	}

@@ -16,38 +16,45 @@ const (
 	// maxFilterKeys is the count at which an eighth of all fingerprints pass. The
 	// subscriber then drops its entries, and the filter starts again.
 	maxFilterKeys = filterBitCount / 8
-	// matchBytes is the size of a word of a filterBank.
-	matchBytes = 8
+	// maxMatchBytes bounds the fingerprints that wait for one subscriber: its largest share of a full changeLog.
+	maxMatchBytes = maxChangeBytes / (filterBitCount / maxFilterKeys)
+	// maxReusedMatchBytes is the largest buffer of matches that a filter keeps after an announcement.
+	maxReusedMatchBytes = 32 << 10
+	filtersPerBank      = 64
 )
 
 // filterBank holds the filters of up to 64 subscribers, each as one bit of every word. So a changed key costs one
-// cache miss for all of them, when it is logged. See journal/fingerprint-filter.md.
+// cache miss for all of them, and then work only for those that match. See journal/fingerprint-filter.md.
 //
 // A key that is recorded later needs no match, because the reply that records it follows an announcement of all logged changes.
 type filterBank struct {
 	words *[filterBitCount]uint64
 	// usedMask has the bits of the filters, and dirtyMask also those that words may still have from released ones.
 	usedMask, dirtyMask uint64
-	// matches holds the words of the last keys of the changeLog. It lacks those that were logged before the bank existed.
-	matches fingerprintBuffer
+	filters             [filtersPerBank]*keyFilter // by bit
 }
 
 // keyFilter is a superset of the fingerprints of the entries that a subscriber holds.
 type keyFilter struct {
-	bank     *filterBank
+	table    *filterTable
+	bank     *filterBank // nil while the filter is empty
 	mask     uint64
 	keyCount int
+	// matches holds the fingerprints that have passed since the last announcement. It is incomplete past maxMatchBytes.
+	matches []byte
 }
 
 // filterTable holds the banks that have a filter. The zero value is empty.
 type filterTable struct {
 	banks []*filterBank
-	// The remaining fields are scratch space.
-	addedMatches, keptKeys []byte
+	words []uint64 // scratch space
 }
 
 // allocateFilter returns an empty filter.
-func (t *filterTable) allocateFilter() *keyFilter {
+func (t *filterTable) allocateFilter() *keyFilter { return &keyFilter{table: t} }
+
+// assignBit gives an empty filter a bit that is clear in every word of a bank.
+func (t *filterTable) assignBit(filter *keyFilter) {
 	index := slices.IndexFunc(t.banks, func(bank *filterBank) bool { return bank.usedMask != math.MaxUint64 })
 	if index < 0 {
 		index, t.banks = len(t.banks), append(t.banks, &filterBank{words: new([filterBitCount]uint64)})
@@ -61,62 +68,71 @@ func (t *filterTable) allocateFilter() *keyFilter {
 		}
 		bank.dirtyMask = bank.usedMask
 	}
-	mask := uint64(1) << bits.TrailingZeros64(^bank.dirtyMask)
-	bank.usedMask, bank.dirtyMask = bank.usedMask|mask, bank.dirtyMask|mask
-	return &keyFilter{bank: bank, mask: mask}
+	bit := bits.TrailingZeros64(^bank.dirtyMask)
+	filter.bank, filter.mask, bank.filters[bit] = bank, 1<<bit, filter
+	bank.usedMask, bank.dirtyMask = bank.usedMask|filter.mask, bank.dirtyMask|filter.mask
 }
 
-// releaseFilter does nothing with a nil filter.
+// releaseFilter empties filter, which may be nil.
 func (t *filterTable) releaseFilter(filter *keyFilter) {
-	if filter != nil {
+	if filter != nil && filter.bank != nil {
 		filter.bank.usedMask &^= filter.mask
+		filter.bank.filters[bits.TrailingZeros64(filter.mask)] = nil
 		t.banks = slices.DeleteFunc(t.banks, func(bank *filterBank) bool { return bank.usedMask == 0 })
+		*filter = keyFilter{table: t}
 	}
 }
 
-// matchKeys is called with the fingerprints of each changeLog.add, after which that log has loggedBytes of them.
-func (t *filterTable) matchKeys(added []byte, loggedBytes int) {
+// matchKeys adds each of the fingerprints to the matches of the filters that it passes.
+func (t *filterTable) matchKeys(fingerprints []byte) {
+	const groupBytes = 256 * wire.FingerprintBytes
 	for _, bank := range t.banks {
-		matches := t.addedMatches[:0]
-		for rest := added[max(len(added)-loggedBytes, 0):]; len(rest) >= wire.FingerprintBytes; rest = rest[wire.FingerprintBytes:] {
-			matches = binary.LittleEndian.AppendUint64(matches, bank.words[binary.LittleEndian.Uint32(rest)%filterBitCount])
+		for group := range slices.Chunk(fingerprints, groupBytes) {
+			// This loop has no branch on a word, so its cache misses overlap.
+			t.words = t.words[:0]
+			for rest := group; len(rest) >= wire.FingerprintBytes; rest = rest[wire.FingerprintBytes:] {
+				t.words = append(t.words, bank.words[binary.LittleEndian.Uint32(rest)%filterBitCount]&bank.usedMask)
+			}
+			for index, word := range t.words {
+				for ; word != 0; word &= word - 1 {
+					if filter := bank.filters[bits.TrailingZeros64(word)]; len(filter.matches) <= maxMatchBytes {
+						filter.matches = binary.LittleEndian.AppendUint32(filter.matches, binary.LittleEndian.Uint32(group[index*wire.FingerprintBytes:]))
+					}
+				}
+			}
 		}
-		bank.matches.appendBytes(matches)
-		bank.matches.dropBefore(bank.matches.getEndOffset() - min(len(bank.matches.data), loggedBytes/wire.FingerprintBytes*matchBytes))
-		t.addedMatches = matches
 	}
 }
 
-// filterChanges removes the keys that the subscriber does not hold from changes, which
-// are from changeLog.getChanges. The result is valid until the next call.
-func (t *filterTable) filterChanges(c *connection, changes *wire.Changes, headVersion uint64) {
-	if c.filter.keyCount > maxFilterKeys {
-		t.releaseFilter(c.filter)
-		c.filter, *changes = t.allocateFilter(), wire.Changes{From: headVersion}
+// filterChanges replaces the keys of changes, which are from changeLog.getChanges, with those that the
+// subscriber may hold. The result is valid until the next filterTable.matchKeys.
+func (f *keyFilter) filterChanges(changes *wire.Changes, headVersion uint64) {
+	if f.keyCount > maxFilterKeys || len(f.matches) > maxMatchBytes {
+		f.table.releaseFilter(f)
+		*changes = wire.Changes{From: headVersion}
 		return
 	}
-	keys, matches := changes.Keys, c.filter.bank.matches.data
-	keyCount := min(len(keys)/wire.FingerprintBytes, len(matches)/matchBytes)
-	keys, matches = keys[len(keys)-keyCount*wire.FingerprintBytes:], matches[len(matches)-keyCount*matchBytes:]
-	kept, mask := t.keptKeys[:0], c.filter.mask
-	for index := range keyCount {
-		if binary.LittleEndian.Uint64(matches[index*matchBytes:])&mask != 0 {
-			kept = append(kept, keys[index*wire.FingerprintBytes:][:wire.FingerprintBytes]...)
-		}
+	changes.Keys, f.matches = f.matches, f.matches[:0]
+	if cap(f.matches) > maxReusedMatchBytes {
+		f.matches = nil
 	}
-	changes.Keys, t.keptKeys = kept, kept
 }
 
 // recordKeys notes that the reply that was just sent can fill the subscriber's cache with keys.
 func (c *connection) recordKeys(store kv.StoreID, keys [][]byte) {
-	filter := c.filter
-	if filter == nil {
-		return
-	}
-	for _, key := range keys {
-		if word := &filter.bank.words[fingerprint.Hasher(store).HashKey(key)%filterBitCount]; *word&filter.mask == 0 {
-			*word |= filter.mask
-			filter.keyCount++
+	if c.filter != nil {
+		for _, key := range keys {
+			c.filter.addFingerprint(fingerprint.Hasher(store).HashKey(key))
 		}
+	}
+}
+
+func (f *keyFilter) addFingerprint(keyFingerprint uint32) {
+	if f.bank == nil {
+		f.table.assignBit(f)
+	}
+	if word := &f.bank.words[keyFingerprint%filterBitCount]; *word&f.mask == 0 {
+		*word |= f.mask
+		f.keyCount++
 	}
 }
