@@ -21,6 +21,7 @@ const (
 
 // announcer sends the head to subscribers when it changes, and to every broker as a heartbeat.
 type announcer struct {
+	loop           event.Loop
 	head           *Head
 	connections    *connectionSet
 	describeQuorum func() (age time.Duration, leader string)
@@ -35,7 +36,7 @@ type announcer struct {
 }
 
 func newAnnouncer(loop event.Loop, head *Head, connections *connectionSet, interval time.Duration, describeQuorum func() (time.Duration, string)) *announcer {
-	a := &announcer{head: head, connections: connections, describeQuorum: describeQuorum}
+	a := &announcer{loop: loop, head: head, connections: connections, describeQuorum: describeQuorum}
 	a.throttle.init(loop, interval, func() { a.broadcast(false) })
 	a.heartbeatTimer = loop.NewTimer(func() {
 		a.detectPause(loop.TurnTime())
@@ -68,7 +69,7 @@ func (a *announcer) schedule(previousVersion uint64, changes *wire.Changes) {
 		a.changes.reset()
 		return
 	}
-	a.changes.add(previousVersion, changes)
+	a.changes.add(previousVersion, changes, a.loop.TurnTime())
 	a.connections.filters.matchKeys(changes.Keys)
 	a.throttle.trigger()
 }

@@ -4,6 +4,7 @@ import (
 	"cmp"
 	"encoding/binary"
 	"slices"
+	"time"
 
 	"holloway.example/rootcast/internal/model/fingerprint"
 	"holloway.example/rootcast/internal/model/kv"
@@ -11,12 +12,16 @@ import (
 	"holloway.example/rootcast/internal/platform/mutation"
 )
 
-// maxChangeBytes bounds the fingerprints that a server keeps, and so the size of
-// an announcement. It is about a second of writes at peak.
-const maxChangeBytes = 512 << 10
-
-// maxChangeRecords bounds the versions at which a changeLog can start an announcement.
-const maxChangeRecords = 16 << 10
+const (
+	// A changeLog keeps the writes of changeRetention, so a subscriber's cache survives a pause of 3 s and the heartbeats around it.
+	changeRetention = 3*time.Second + 2*HeartbeatInterval
+	// It keeps older ones while it is within minChangeBytes and minChangeRecords.
+	minChangeBytes, minChangeRecords = 512 << 10, 16 << 10
+	// maxChangeBytes also bounds an announcement. It covers changeRetention at 600,000 keys a second.
+	maxChangeBytes, maxChangeRecords = 8 << 20, 256 << 10
+	// maxDescribedKeys bounds the hashing that one step of a member causes.
+	maxDescribedKeys = 128 << 10
+)
 
 // changeLog holds the fingerprints of recent writes, once for all subscribers. Each
 // subscriber has only a version as its cursor, which gives coalescing and replay after a reconnect.
@@ -31,6 +36,7 @@ type changeLog struct {
 type changeRecord struct {
 	from                       uint64
 	keyOffset, directoryOffset int
+	addTime                    time.Duration
 }
 
 // fingerprintBuffer is the retained suffix of a stream of bytes.
@@ -40,10 +46,10 @@ type fingerprintBuffer struct {
 	startOffset int
 }
 
-// appendBytes invalidates the results of getSuffix. It allocates only when the retained suffix has grown.
+// appendBytes invalidates the results of getSuffix. It allocates only when the retained suffix has grown, or has shrunk to a quarter.
 func (b *fingerprintBuffer) appendBytes(added []byte) {
 	if size := len(b.data) + len(added); size > cap(b.data) {
-		if size+size/8 > len(b.storage) {
+		if size+size/8 > len(b.storage) || len(b.storage) > max(4*size, minChangeBytes) {
 			b.storage = make([]byte, size+size/4)
 		}
 		b.data = b.storage[:copy(b.storage, b.data)]
@@ -62,19 +68,28 @@ func (b *fingerprintBuffer) dropBefore(offset int) {
 func (l *changeLog) reset() { *l = changeLog{} }
 
 // add records the step from the server's previous head to its new one.
-func (l *changeLog) add(previousVersion uint64, changes *wire.Changes) {
+func (l *changeLog) add(previousVersion uint64, changes *wire.Changes, now time.Duration) {
 	if changes.From > previousVersion || len(changes.Keys)+len(changes.Directories) > maxChangeBytes {
 		l.reset()
 		return
 	}
-	l.records = append(l.records, changeRecord{previousVersion, l.keys.getEndOffset(), l.directories.getEndOffset()})
+	l.records = append(l.records, changeRecord{previousVersion, l.keys.getEndOffset(), l.directories.getEndOffset(), now})
 	l.keys.appendBytes(changes.Keys)
 	l.directories.appendBytes(changes.Directories)
-	for len(l.records) > maxChangeRecords || len(l.keys.data)+len(l.directories.data) > maxChangeBytes {
+	for l.mustDropOldest(now) {
 		l.records = l.records[1:]
 		l.keys.dropBefore(l.records[0].keyOffset)
 		l.directories.dropBefore(l.records[0].directoryOffset)
 	}
+}
+
+// mustDropOldest is false if the only record is the one that was added at now.
+func (l *changeLog) mustDropOldest(now time.Duration) bool {
+	limitBytes, limitRecords := maxChangeBytes, maxChangeRecords
+	if now-l.records[0].addTime > changeRetention {
+		limitBytes, limitRecords = minChangeBytes, minChangeRecords
+	}
+	return len(l.records) > limitRecords || len(l.keys.data)+len(l.directories.data) > limitBytes
 }
 
 // getChanges returns the writes after version, up to the head. If the log starts
@@ -100,7 +115,7 @@ func (l *changeLog) getChanges(version, headVersion uint64) wire.Changes {
 // two versions. It reuses the memory of changes.
 func DescribeChanges(changes *wire.Changes, store kv.StoreID, from, to uint64, keys, prefixes []string) {
 	*changes = wire.Changes{From: from, Keys: changes.Keys[:0], Directories: changes.Directories[:0]}
-	if (len(keys)+len(prefixes))*wire.FingerprintBytes > maxChangeBytes {
+	if len(keys)+len(prefixes) > maxDescribedKeys {
 		changes.From = to
 		return
 	}
