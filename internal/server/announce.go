@@ -12,6 +12,9 @@ import (
 const (
 	// HeartbeatInterval is the longest time for which a server sends nothing to a broker.
 	HeartbeatInterval = 250 * time.Millisecond
+	// A child is idle once idleHeartbeatCount heartbeats have followed its last reply. Besides heartbeats, idle
+	// children get one announcement in idleAnnouncePeriod heartbeats, so they wake less than 5 times a second.
+	idleHeartbeatCount, idleAnnouncePeriod = 2, 8
 	// maxAnnounceBacklogBytes is the unwritten output past which a child is skipped.
 	// It then receives one coalesced announcement when it has caught up.
 	maxAnnounceBacklogBytes = 256 << 10
@@ -33,6 +36,8 @@ type announcer struct {
 	message        wire.Announce // scratch space
 	// heartbeatTime is when heartbeatTimer is due.
 	heartbeatTime, backlogEndTime time.Duration
+	// Idle children get the next new head at once if heartbeatCount has reached nextIdleAnnouncement.
+	heartbeatCount, nextIdleAnnouncement uint64
 }
 
 func newAnnouncer(loop event.Loop, head *Head, connections *connectionSet, interval time.Duration, describeQuorum func() (time.Duration, string)) *announcer {
@@ -41,6 +46,7 @@ func newAnnouncer(loop event.Loop, head *Head, connections *connectionSet, inter
 	a.heartbeatTimer = loop.NewTimer(func() {
 		a.detectPause(loop.TurnTime())
 		a.hasHeartbeats = false
+		a.heartbeatCount++
 		if a.broadcast(true) > 0 {
 			a.startHeartbeats(loop.TurnTime())
 		}
@@ -76,6 +82,10 @@ func (a *announcer) schedule(previousVersion uint64, changes *wire.Changes) {
 
 // broadcast returns the number of child brokers.
 func (a *announcer) broadcast(isHeartbeat bool) (brokerCount int) {
+	includesIdle := !isHeartbeat && a.heartbeatCount >= a.nextIdleAnnouncement
+	if includesIdle {
+		a.nextIdleAnnouncement = a.heartbeatCount + idleAnnouncePeriod
+	}
 	for _, c := range a.connections.open {
 		if !c.isWelcomed || !c.isBroker() {
 			continue
@@ -85,8 +95,8 @@ func (a *announcer) broadcast(isHeartbeat bool) (brokerCount int) {
 		case c.isStandby, c.conn.QueuedBytes() > maxAnnounceBacklogBytes:
 		case isHeartbeat:
 			a.announce(c)
-		default:
-			a.announceNewHead(c)
+		case includesIdle, a.heartbeatCount < c.idleHeartbeat:
+			a.sendNewHead(c)
 		}
 	}
 	return brokerCount
@@ -95,6 +105,11 @@ func (a *announcer) broadcast(isHeartbeat bool) (brokerCount int) {
 // announceNewHead brings a subscriber up to the head. It precedes every reply, so a
 // child has a version by the time that it reads a reply that names it.
 func (a *announcer) announceNewHead(c *connection) {
+	c.idleHeartbeat = a.heartbeatCount + idleHeartbeatCount
+	a.sendNewHead(c)
+}
+
+func (a *announcer) sendNewHead(c *connection) {
 	if c.isSubscribed && c.announcedVersion < a.head.Version() {
 		a.announce(c)
 	} else if !c.isSubscribed {

@@ -32,6 +32,8 @@ type connection struct {
 	hasPolicySubscription bool
 	isStandby             bool
 	sentPolicy            *kv.Policy
+	// idleHeartbeat is the announcer.heartbeatCount from which the child is idle.
+	idleHeartbeat uint64
 	// nextProgressTime is the earliest time for another wire.Progress.
 	nextProgressTime time.Duration
 

@@ -51,6 +51,7 @@ var (
 // updateLinks closes dead links, dials a candidate if one is due, and sets the timer for its next call.
 func (u *Upstream) updateLinks() {
 	now := u.loop.Now()
+	u.updateTime = now
 	pause := u.electionPause.measureRemaining(u.parent, u.leader, now)
 	if pause > 0 {
 		u.callbacks.SetCommitsPaused(true)
@@ -285,7 +286,9 @@ func (u *Upstream) handleAnnounce(l *Link, announce *wire.Announce, hasLeaderCha
 		u.recordQuorumTime()
 		u.announcements.receive(announce, l.policy, u.config.AnnounceDelay, u.config.Random)
 		u.standbys.checkSampledFetch(l)
-		if hasLeaderChanged || l.getHealth() != healthy {
+		// Heartbeats restart the timer before it is due, so that it never wakes an idle broker.
+		if hasLeaderChanged || l.getHealth() != healthy || l.lastHeard-u.updateTime >= server.HeartbeatInterval {
+			u.timer.Stop()
 			u.updateLinks()
 		}
 	case u.leader:

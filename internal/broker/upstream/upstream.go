@@ -135,6 +135,7 @@ type Upstream struct {
 	lastLeaderName, formerLeaderName string
 
 	timer         event.Timer
+	updateTime    time.Duration // of the last updateLinks
 	electionPause electionPause
 	lossReason    ParentChangeReason // of the last parent
 }
