@@ -4,6 +4,7 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 	"strings"
 
 	"github.com/spf13/cobra"
@@ -11,10 +12,13 @@ import (
 	"holloway.example/rootcast/internal/node/config"
 )
 
+const fanoutUsage = "most children of one relay (default: at least 64, and enough to keep all brokers within two hops)"
+
 func newInitCommand() *cobra.Command {
 	var directory, hostFile string
-	var members, hostLists []string
-	file := config.File{Format: config.Format, StoreID: config.NewStoreID().String(), Fanout: new(int)}
+	var members, hostLists, relayLists []string
+	var fanout int
+	file := config.File{Format: config.Format, StoreID: config.NewStoreID().String()}
 	command := &cobra.Command{
 		Use:   "init",
 		Short: "Create the cluster file and credentials of a new store",
@@ -35,10 +39,20 @@ admin.pem off the nodes.`,
 				}
 				file.Members = append(file.Members, config.Member{Name: name, Address: address})
 			}
-			var err error
-			file.Brokers, err = readBrokerRanges(hostLists, hostFile)
+			relays, err := parseHostLists("--dedicated-relays", relayLists)
 			if err != nil {
 				return err
+			}
+			for index := range relays {
+				relays[index].IsDedicated = true
+			}
+			brokers, err := readBrokerRanges(hostLists, hostFile)
+			if err != nil {
+				return err
+			}
+			file.Brokers = slices.Concat(relays, brokers)
+			if command.Flags().Changed("fanout") {
+				file.Fanout = &fanout
 			}
 			path := filepath.Join(directory, "cluster.toml")
 			cluster, err := config.Initialize(path, &file, config.IssueOptions{})
@@ -59,24 +73,30 @@ admin.pem off the nodes.`,
 	flags.StringSliceVar(&members, "member", nil, "a member, as `NAME=HOST:PORT`; give 3 or 5")
 	flags.StringArrayVar(&hostLists, "brokers", nil, "host names of brokers, as a `LIST` such as compute[01-64],login1 or sim[1-8]=HOST:PORT; repeatable")
 	flags.StringVar(&hostFile, "brokers-file", "", "`FILE` of further brokers, with one LIST a line")
-	flags.Var(newDecimalFlag(file.Fanout, config.DefaultFanout), "fanout", "most children of one relay")
+	flags.StringArrayVar(&relayLists, "dedicated-relays", nil, "`LIST` of further brokers, on machines without jobs, that relay for all others; repeatable")
+	flags.Var(newDecimalFlag(&fanout, 0), "fanout", fanoutUsage)
 	flags.StringVar(&file.Quota, "quota", "", "limit on the total `SIZE` of keys and values, such as 16GiB")
 	requireFlags(command, "dir", "member")
 	command.MarkFlagsOneRequired("brokers", "brokers-file")
 	return command
 }
 
-// readBrokerRanges returns the brokers of hostLists, and then those of hostFile if it is set.
-func readBrokerRanges(hostLists []string, hostFile string) (ranges []config.BrokerRange, err error) {
+func parseHostLists(flagName string, hostLists []string) (ranges []config.BrokerRange, err error) {
 	for _, hostList := range hostLists {
 		listed, err := config.ReadHostList(strings.NewReader(hostList))
 		if err != nil {
-			return nil, fmt.Errorf("--brokers: %w", err)
+			return nil, fmt.Errorf("%s: %w", flagName, err)
 		}
 		ranges = append(ranges, listed...)
 	}
-	if hostFile == "" && len(ranges) > 0 {
-		return ranges, nil
+	return ranges, nil
+}
+
+// readBrokerRanges returns the brokers of hostLists, and then those of hostFile if it is set.
+func readBrokerRanges(hostLists []string, hostFile string) ([]config.BrokerRange, error) {
+	ranges, err := parseHostLists("--brokers", hostLists)
+	if err != nil || hostFile == "" && len(ranges) > 0 {
+		return ranges, err
 	}
 	input, err := os.Open(hostFile)
 	if err != nil {

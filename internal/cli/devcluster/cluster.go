@@ -85,7 +85,7 @@ func Start(ctx context.Context, options Options) (*Cluster, error) {
 func (o *Options) resolveDefaults() (err error) {
 	o.MemberCount = cmp.Or(o.MemberCount, DefaultMemberCount)
 	o.BrokerCount = cmp.Or(o.BrokerCount, DefaultBrokerCount)
-	o.Fanout = cmp.Or(o.Fanout, config.DefaultFanout)
+	o.Fanout = cmp.Or(o.Fanout, config.ChooseFanout(o.BrokerCount))
 	if err := config.ValidateVoterCount(o.MemberCount); err != nil {
 		return err
 	}

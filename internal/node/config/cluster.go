@@ -37,6 +37,8 @@ type Broker struct {
 	Depth int
 	// IsRelay reports whether another broker lists this one as a parent.
 	IsRelay bool
+	// IsDedicated is BrokerRange.IsDedicated.
+	IsDedicated bool
 
 	group        string
 	parent       *Broker // nil at depth 1
@@ -80,7 +82,7 @@ func (f *File) Resolve() (*Cluster, error) {
 	if err := cluster.validateNodes(); err != nil {
 		return nil, err
 	}
-	cluster.buildTree(fanout)
+	cluster.buildTree(fanout, *cmp.Or(f.Fanout, new(MaxBrokerCount)))
 	return cluster, nil
 }
 
@@ -109,7 +111,7 @@ func (c *Cluster) addBrokers(brokerRange BrokerRange) error {
 			host, port = brokerRange.Host, port+index
 		}
 		address := net.JoinHostPort(host, strconv.Itoa(port))
-		c.Brokers = append(c.Brokers, Broker{Name: name, Address: address, group: brokerRange.Group})
+		c.Brokers = append(c.Brokers, Broker{Name: name, Address: address, IsDedicated: brokerRange.IsDedicated, group: brokerRange.Group})
 	}
 	return nil
 }

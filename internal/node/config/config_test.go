@@ -120,8 +120,9 @@ func TestEveryParentIsAListeningNodeOfLowerDepth(t *testing.T) {
 		var ranges []config.BrokerRange
 		for index := range rapid.IntRange(1, 8).Draw(t, "range count") {
 			ranges = append(ranges, config.BrokerRange{
-				Names: fmt.Sprintf("range%d-[1-%d]", index, rapid.IntRange(1, 40).Draw(t, "broker count")),
-				Group: rapid.SampledFrom([]string{"", "a", "b", "c"}).Draw(t, "group"),
+				Names:       fmt.Sprintf("range%d-[1-%d]", index, rapid.IntRange(1, 40).Draw(t, "broker count")),
+				Group:       rapid.SampledFrom([]string{"", "a", "b", "c"}).Draw(t, "group"),
+				IsDedicated: rapid.IntRange(0, 5).Draw(t, "dedicated if 5") == 5,
 			})
 		}
 		memberCount, fanout := rapid.SampledFrom([]int{1, 3, 5}).Draw(t, "member count"), rapid.IntRange(1, 9).Draw(t, "fanout")
@@ -132,7 +133,11 @@ func TestEveryParentIsAListeningNodeOfLowerDepth(t *testing.T) {
 		childCounts := map[string]int{}
 		for _, broker := range cluster.Brokers {
 			parents, seen := cluster.ListParents(&broker), map[string]bool{}
-			childCounts[parents[0].Name]++
+			if !broker.IsDedicated {
+				childCounts[parents[0].Name]++
+			} else if broker.Depth != 1 {
+				t.Fatalf("the dedicated relay %s has depth %d", broker.Name, broker.Depth)
+			}
 			for index, endpoint := range parents {
 				parent, err := cluster.FindBroker(endpoint.Name)
 				isMember := err != nil
@@ -144,7 +149,7 @@ func TestEveryParentIsAListeningNodeOfLowerDepth(t *testing.T) {
 			}
 		}
 		// The first broker of a group has children inside and outside its group.
-		if count := slices.Max(slices.Collect(maps.Values(childCounts))); count > 2*fanout {
+		if count := slices.Max(append(slices.Collect(maps.Values(childCounts)), 0)); count > 2*fanout {
 			t.Fatalf("a node has %d children at fanout %d", count, fanout)
 		}
 	})

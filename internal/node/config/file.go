@@ -56,6 +56,8 @@ type BrokerRange struct {
 	Port int    `toml:"port,omitzero"`
 	// Group puts the brokers of all ranges with this value in the subtree of the first one.
 	Group string `toml:"group,omitempty"`
+	// IsDedicated says that the machines run no jobs. The brokers are the relays of their group, or else of the whole tree.
+	IsDedicated bool `toml:"dedicated,omitempty"`
 }
 
 // NewStoreID returns a random, nonzero store ID.

@@ -4,15 +4,20 @@ import (
 	"fmt"
 	"os"
 	"path/filepath"
+	"slices"
 
 	"holloway.example/rootcast/internal/node/credentials"
 )
 
 // Initialize validates file and writes it to path, with a new certificate
 // authority and all credentials in CredentialsDirectory(path). It changes
-// nothing if file is invalid, or if path or that directory exists.
+// nothing if file is invalid, or if path or that directory exists. Without a fan-out or dedicated relays, it writes that of ChooseFanout.
 func Initialize(path string, file *File, options IssueOptions) (*Cluster, error) {
 	cluster, err := file.Resolve()
+	if err == nil && file.Fanout == nil && !slices.ContainsFunc(file.Brokers, func(brokers BrokerRange) bool { return brokers.IsDedicated }) {
+		file.Fanout = new(ChooseFanout(len(cluster.Brokers)))
+		cluster, err = file.Resolve()
+	}
 	if err != nil {
 		return nil, err
 	}

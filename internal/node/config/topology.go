@@ -5,31 +5,68 @@ import "holloway.example/rootcast/internal/platform/event"
 // maxFallbackRelays is the number of other relays that a broker tries before the members.
 const maxFallbackRelays = 2
 
-// buildTree assigns every broker a depth and a preferred parent. The ungrouped
-// brokers and the first broker of each group form a tree below the members. The
-// other brokers of a group form a tree below its first.
-func (c *Cluster) buildTree(fanout int) {
-	var topBrokers []*Broker
-	groups := make(map[string][]*Broker)
+// ChooseFanout returns the fan-out for a new cluster file: the least, from DefaultFanout on, that keeps brokerCount brokers within two hops.
+func ChooseFanout(brokerCount int) int {
+	fanout := DefaultFanout
+	for fanout+fanout*fanout < brokerCount {
+		fanout++
+	}
+	return fanout
+}
+
+// subtree lists the brokers that attach below roots.
+type subtree struct{ roots, brokers []*Broker }
+
+// splitGroups returns the subtree of the ungrouped brokers, and those of the groups. Dedicated relays are roots.
+// In a group without any, the first broker is the root, and is also one of the ungrouped brokers.
+func (c *Cluster) splitGroups() (ungrouped *subtree, groups []*subtree) {
+	ungrouped = new(subtree)
+	byName := map[string]*subtree{"": ungrouped}
 	for index := range c.Brokers {
 		broker := &c.Brokers[index]
-		if len(groups[broker.group]) == 0 {
-			topBrokers = append(topBrokers, broker)
+		if byName[broker.group] == nil {
+			groups = append(groups, new(subtree))
+			byName[broker.group] = groups[len(groups)-1]
 		}
-		if broker.group != "" {
-			groups[broker.group] = append(groups[broker.group], broker)
+		if group := byName[broker.group]; broker.IsDedicated {
+			group.roots = append(group.roots, broker)
 		}
 	}
-	firstLevel := topBrokers[:min(fanout, len(topBrokers))]
-	c.memberChildCount = len(firstLevel)
-	for index, broker := range firstLevel {
-		broker.Depth, broker.siblingIndex = 1, index
-	}
-	attachLevels(firstLevel, topBrokers[len(firstLevel):], fanout)
-	for _, broker := range topBrokers {
-		if group := groups[broker.group]; len(group) > 0 {
-			attachLevels(group[:1], group[1:], fanout)
+	for index := range c.Brokers {
+		broker := &c.Brokers[index]
+		switch group := byName[broker.group]; {
+		case broker.IsDedicated:
+		case group != ungrouped && len(group.roots) == 0:
+			group.roots, ungrouped.brokers = []*Broker{broker}, append(ungrouped.brokers, broker)
+		default:
+			group.brokers = append(group.brokers, broker)
 		}
+	}
+	return ungrouped, groups
+}
+
+// buildTree assigns every broker a depth and a preferred parent. Dedicated relays have up to dedicatedFanout children.
+// Nodes of different releases share a cluster file, so no release may change the tree of a file that an earlier one accepts.
+func (c *Cluster) buildTree(fanout, dedicatedFanout int) {
+	attachToMembers := func(broker *Broker) {
+		broker.Depth, broker.siblingIndex = 1, c.memberChildCount
+		c.memberChildCount++
+	}
+	for index := range c.Brokers {
+		if c.Brokers[index].IsDedicated {
+			attachToMembers(&c.Brokers[index])
+		}
+	}
+	ungrouped, groups := c.splitGroups()
+	if len(ungrouped.roots) == 0 {
+		rootCount := min(fanout, len(ungrouped.brokers))
+		ungrouped.roots, ungrouped.brokers = ungrouped.brokers[:rootCount], ungrouped.brokers[rootCount:]
+		for _, root := range ungrouped.roots {
+			attachToMembers(root)
+		}
+	}
+	for _, tree := range append([]*subtree{ungrouped}, groups...) {
+		attachLevels(tree.roots, tree.brokers, fanout, dedicatedFanout)
 	}
 	for index := range c.Brokers {
 		if broker := &c.Brokers[index]; broker.IsRelay {
@@ -44,11 +81,14 @@ func (c *Cluster) buildTree(fanout int) {
 
 // attachLevels attaches brokers below parents, one full level at a time. A level
 // is distributed evenly over the fewest relays that can hold it, and over at
-// least two if possible, so that a child has a relay to fall back on.
-func attachLevels(parents, brokers []*Broker, fanout int) {
+// least two if possible, so that a child has a relay to fall back on. It uses every dedicated relay.
+func attachLevels(parents, brokers []*Broker, fanout, dedicatedFanout int) {
 	for len(brokers) > 0 {
 		level := brokers[:min(len(parents)*fanout, len(brokers))]
 		relayCount := min(len(parents), max(2, (len(level)+fanout-1)/fanout))
+		if parents[0].IsDedicated {
+			level, relayCount = brokers[:min(len(parents)*dedicatedFanout, len(brokers))], len(parents)
+		}
 		for index, broker := range level {
 			parent := parents[index%relayCount]
 			broker.parent, broker.Depth, broker.siblingIndex = parent, parent.Depth+1, parent.childCount
@@ -92,6 +132,9 @@ func orderCandidates(count, preferred, rotation, limit int) []int {
 	}
 	return indexes
 }
+
+// CountChildren returns the number of brokers whose preferred parent is b.
+func (b *Broker) CountChildren() int { return b.childCount }
 
 // CountMemberChildren returns the number of brokers at depth 1.
 func (c *Cluster) CountMemberChildren() int { return c.memberChildCount }
