@@ -103,6 +103,7 @@ On SIGHUP it reloads the cluster file and its credentials.`,
 	command.Flags().DurationVar(&options.Gateway.Timeout, "resp-timeout", resp.DefaultTimeout, "`TIME` for which a Redis command waits and retries")
 	addDelayFlags(command, &options.Broker.AnnounceDelay, &options.Broker.LinkDelay)
 	addTuningFlags(command, &options.Broker)
+	command.Flags().Var(newDecimalFlag(&options.LoopCount, 0), "loops", "`COUNT` of a relay's event loops, each with its own caches (default 1, or one for every 128 children of a dedicated relay)")
 	configureNodeCommand(command, &options.Options, func(ctx context.Context) error { return node.RunBroker(ctx, options) })
 	return command
 }

@@ -2,6 +2,7 @@ package node
 
 import (
 	"context"
+	"fmt"
 	"log/slog"
 	"runtime/debug"
 
@@ -23,6 +24,8 @@ type BrokerOptions struct {
 	Gateway    resp.Options
 	// Broker holds the settings that do not come from the cluster file.
 	Broker broker.Config
+	// LoopCount is the number of a relay's loops. Zero selects the default, and a leaf ignores it.
+	LoopCount int
 }
 
 // brokerSettings is what a broker derives from the cluster file and its credentials.
@@ -30,7 +33,7 @@ type brokerSettings struct {
 	config      broker.Config
 	credentials *credentials.Credentials
 	depth       int
-	isRelay     bool
+	resources   brokerResources
 	// listenAddress is empty unless the broker is a relay.
 	listenAddress string
 }
@@ -39,26 +42,30 @@ type brokerSettings struct {
 type brokerProcess struct {
 	options       *BrokerOptions
 	authenticator *transport.Authenticator
-	loop          *transport.Loop
-	instance      *broker.Broker
-	listener      relayListener
+	// Each loop runs a broker of its own, with its own caches and links. Children are spread over all, and local clients use the first.
+	loops     []*transport.Loop
+	instances []*broker.Broker
+	listener  relayListener
 }
 
 // RunBroker runs a broker until ctx ends. It changes the limits of the process's Go runtime.
 func RunBroker(ctx context.Context, options BrokerOptions) error {
+	if options.LoopCount < 0 || options.LoopCount > maxRelayLoopCount {
+		return fmt.Errorf("--loops is %d: expected 1 to %d, or 0 for the default", options.LoopCount, maxRelayLoopCount)
+	}
 	if err := transport.CheckOwnUID(); err != nil {
 		return err
 	}
 	// Parsing a large cluster file collects garbage, which starts threads for every allowed CPU.
-	applyBrokerLimits(false, 0)
-	options.Broker.Random, options.Broker.Server.Group = newRandom(), new(server.Group)
+	brokerResources{loopCount: 1}.limitRuntime()
+	options.Broker.Server.Group = new(server.Group)
 	p := &brokerProcess{options: &options}
 	options.Broker.GetExpiry = func() kv.Expiry { return p.authenticator.GetExpiry() }
 	settings, err := options.loadSettings(false)
 	if err != nil || options.ShouldOnlyCheck {
 		return err
 	}
-	loopLimits := applyBrokerLimits(settings.isRelay, options.Broker.CacheBytes)
+	settings.resources.limitRuntime()
 	// An idle broker would otherwise keep the pages of the expanded cluster file.
 	debug.FreeOSMemory()
 	stopPprofServer, err := options.startPprofServer()
@@ -73,42 +80,71 @@ func RunBroker(ctx context.Context, options BrokerOptions) error {
 	defer metrics.close()
 
 	p.authenticator = transport.NewAuthenticator(settings.credentials, settings.depth)
-	p.loop, err = transport.NewLoop(p.authenticator, loopLimits)
-	if err != nil {
+	defer p.closeLoops()
+	if err := p.startLoops(settings); err != nil {
 		return err
 	}
-	defer p.loop.Close()
-	settings.config.Server.Memory = p.loop.GetMemoryBudget()
-	p.instance = broker.New(p.loop, settings.config)
-	p.loop.Post(p.instance.Start)
 	p.listener.listen = p.listenForChildren
 	if err := p.listener.bindAddress(settings.listenAddress); err != nil {
 		return err
 	}
 	defer p.listener.close()
-	localListener, err := transport.ListenUnix(options.SocketPath, p.listRoutes())
+	localListener, err := transport.ListenUnix(options.SocketPath, p.listRoutes()[:1])
 	if err != nil {
 		return err
 	}
 	defer localListener.Close()
 	gateway, err := resp.Listen(resp.Broker{
-		Endpoint: options.SocketPath, Cache: p.instance, Post: p.loop.PostAndRun, Memory: p.loop.GetMemoryBudget(),
+		Endpoint: options.SocketPath, Cache: p.instances[0], Post: p.loops[0].PostAndRun, Memory: p.loops[0].GetMemoryBudget(),
 	}, options.Gateway)
 	if err != nil {
 		return err
 	}
 	defer gateway.Close()
 	metrics.serveNode(&monitor.Node{
-		Name: options.Name, Loop: p.loop, Broker: p.instance, Servers: settings.config.Server.Group, GetExpiry: p.authenticator.GetExpiry,
+		Name: options.Name, Brokers: p.instances, Servers: settings.config.Server.Group, GetExpiry: p.authenticator.GetExpiry,
 	})
-	slog.Info("broker started", "socket", options.SocketPath, "is_relay", settings.config.Role.IsRelay())
+	slog.Info("broker started", "socket", options.SocketPath, "is_relay", settings.config.Role.IsRelay(), "loop_count", len(p.loops))
 	options.serveReloads(ctx, p.reload)
 	slog.Info("broker is stopping")
 	return nil
 }
 
-func (p *brokerProcess) listRoutes() []transport.Route {
-	return []transport.Route{{Loop: p.loop, Accept: p.instance.Accept}}
+func (p *brokerProcess) startLoops(settings *brokerSettings) error {
+	for range settings.resources.loopCount {
+		loop, err := transport.NewLoop(p.authenticator, settings.resources.getLoopLimits())
+		if err != nil {
+			return err
+		}
+		loop.SetWaitMode(settings.resources.getWaitMode())
+		config := settings.buildLoopConfig()
+		config.Server.Memory = loop.GetMemoryBudget()
+		p.loops, p.instances = append(p.loops, loop), append(p.instances, broker.New(loop, config))
+	}
+	for index, loop := range p.loops {
+		loop.Post(p.instances[index].Start)
+	}
+	return nil
+}
+
+func (p *brokerProcess) closeLoops() {
+	for _, loop := range p.loops {
+		loop.Close()
+	}
+}
+
+// buildLoopConfig assumes that the other children of the members have as many loops, each of which writes to the leader.
+func (s *brokerSettings) buildLoopConfig() broker.Config {
+	config := s.config
+	config.Random, config.MemberChildCount = newRandom(), config.MemberChildCount*s.resources.loopCount
+	return config
+}
+
+func (p *brokerProcess) listRoutes() (routes []transport.Route) {
+	for index, loop := range p.loops {
+		routes = append(routes, transport.Route{Loop: loop, Accept: p.instances[index].Accept})
+	}
+	return routes
 }
 
 func (p *brokerProcess) listenForChildren(address string) (*transport.Listener, error) {
@@ -120,12 +156,19 @@ func (p *brokerProcess) reload() (*credentials.Credentials, error) {
 	if err != nil {
 		return nil, err
 	}
-	loopLimits := applyBrokerLimits(settings.isRelay, p.options.Broker.CacheBytes)
+	if resources := &settings.resources; resources.loopCount != len(p.loops) {
+		slog.Warn("the number of loops changes only at the next start", "loop_count", len(p.loops), "next_loop_count", resources.loopCount)
+		resources.loopCount = len(p.loops)
+	}
+	settings.resources.limitRuntime()
 	p.authenticator.Update(settings.credentials, settings.depth)
-	p.loop.PostAndWait(func() {
-		p.loop.SetLimits(loopLimits)
-		p.instance.Reconfigure(settings.config)
-	})
+	for index, loop := range p.loops {
+		loop.SetWaitMode(settings.resources.getWaitMode())
+		loop.PostAndWait(func() {
+			loop.SetLimits(settings.resources.getLoopLimits())
+			p.instances[index].Reconfigure(settings.buildLoopConfig())
+		})
+	}
 	p.listener.moveToAddress(settings.listenAddress)
 	return settings.credentials, nil
 }
@@ -139,7 +182,7 @@ func (o *BrokerOptions) loadSettings(isReload bool) (*brokerSettings, error) {
 	if err != nil {
 		return nil, err
 	}
-	settings := &brokerSettings{config: o.BuildBrokerConfig(cluster, self), depth: self.Depth, isRelay: self.IsRelay}
+	settings := &brokerSettings{config: o.BuildBrokerConfig(cluster, self), depth: self.Depth, resources: o.planResources(self, defaultProcCount)}
 	if self.IsRelay {
 		settings.listenAddress = o.getListenAddress(self.Address)
 	}

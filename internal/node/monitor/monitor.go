@@ -42,9 +42,9 @@ const (
 // Node is what a monitor reports on.
 type Node struct {
 	Name string
-	// Loop owns Broker or Replica, exactly one of which is set.
+	// A broker sets Brokers, with one for each of its loops. A member sets Replica, which Loop owns.
+	Brokers []*broker.Broker
 	Loop    event.Loop
-	Broker  *broker.Broker
 	Replica *member.Replica
 	Servers *server.Group
 	// GetExpiry is called from any goroutine.
@@ -76,7 +76,7 @@ func Serve(listener net.Listener, node *Node) (stop func()) {
 // collectGarbageAfter keeps an idle broker small. Its untouched cache counts as live heap,
 // so the runtime would let 14 MiB of garbage from requests become resident before it collects.
 func (n *Node) collectGarbageAfter(handler http.Handler) http.Handler {
-	if n.Broker == nil {
+	if n.Replica != nil {
 		return handler
 	}
 	limiter := &rate.Sometimes{Interval: minCollectionInterval}
@@ -101,7 +101,7 @@ func (n *Node) newCheckHandler(check func(*nodeStats) error) http.HandlerFunc {
 	}
 }
 
-// nodeStats is the state of a node's loops. Exactly one of broker and member is set.
+// nodeStats is the state of a node's loops. Exactly one of broker, the sum over its loops, and member is set.
 type nodeStats struct {
 	servers []server.Stats
 	broker  *broker.Stats
@@ -111,27 +111,33 @@ type nodeStats struct {
 func (n *Node) collectStats(ctx context.Context) (*nodeStats, error) {
 	ctx, cancel := context.WithTimeout(ctx, loopTimeout)
 	defer cancel()
-	nodeResult, serverResults := make(chan *nodeStats, 1), make(chan server.Stats, n.Servers.Size())
-	n.Loop.Post(func() {
-		if n.Broker != nil {
-			nodeResult <- &nodeStats{broker: new(n.Broker.GetStats())}
-		} else {
-			nodeResult <- &nodeStats{member: new(n.Replica.GetStats())}
-		}
-	})
+	memberResult, brokerResults := make(chan member.Stats, 1), make(chan broker.Stats, len(n.Brokers))
+	serverResults := make(chan server.Stats, n.Servers.Size())
+	resultCount := len(n.Brokers) + n.Servers.Size()
+	if n.Replica != nil {
+		resultCount++
+		n.Loop.Post(func() { memberResult <- n.Replica.GetStats() })
+	}
+	for _, b := range n.Brokers {
+		b.PostStats(brokerResults)
+	}
 	n.Servers.VisitServers(func(s *server.Server) { serverResults <- s.GetStats() })
-	var stats *nodeStats
-	var servers []server.Stats
-	for stats == nil || len(servers) < n.Servers.Size() {
+	stats := new(nodeStats)
+	for range resultCount {
 		select {
-		case stats = <-nodeResult:
+		case memberStats := <-memberResult:
+			stats.member = &memberStats
+		case brokerStats := <-brokerResults:
+			if stats.broker != nil {
+				brokerStats.Add(stats.broker)
+			}
+			stats.broker = &brokerStats
 		case serverStats := <-serverResults:
-			servers = append(servers, serverStats)
+			stats.servers = append(stats.servers, serverStats)
 		case <-ctx.Done():
 			return nil, fmt.Errorf("an event loop did not answer within %s", loopTimeout)
 		}
 	}
-	stats.servers = servers
 	return stats, nil
 }
 

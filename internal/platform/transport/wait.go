@@ -18,7 +18,7 @@ type WaitMode int32
 const (
 	// WaitPark parks the goroutine in Go's network poller. With several Ps, each event then wakes a second thread.
 	WaitPark WaitMode = iota
-	// WaitBlock blocks the thread in the kernel, and keeps its P. Use it for one loop in minThreadProcCount Ps at most.
+	// WaitBlock blocks the thread in the kernel, and keeps its P. Leave at least two Ps to the other goroutines.
 	WaitBlock
 	// WaitPoll is WaitBlock that first polls for maxPollDuration, unless other threads need the core.
 	// It is for machines that run no jobs.
