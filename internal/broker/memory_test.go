@@ -66,7 +66,7 @@ func TestWatchesLeaveMemoryForReadsAndReleaseIt(t *testing.T) {
 	for index := range 100 {
 		lastID = c.sendWatch(fmt.Sprint("key", index), 0)
 	}
-	_ = c.expectError(lastID, kv.CodeOverloaded)
+	_ = c.expectError(lastID, kv.CodeQuotaExceeded)
 	c.expectValues(c.sendRead(atLeast(0), "other"), "")
 	w.Run(5 * time.Minute)
 	if c.expectValues(c.sendRead(atLeast(0), "later"), ""); getRetainedBytes() != idleBytes {
@@ -144,9 +144,11 @@ func TestEndedWatchesCountAgainstTheirUser(t *testing.T) {
 		w.Run(5 * time.Millisecond)
 	}
 	_ = c.expectError(c.lastID, kv.CodeOverloaded)
-	if retainedBytes := getRetainedBytes(); retainedBytes > 32<<10 {
-		t.Errorf("the user's ended watches retain %d bytes, expected at most half of 64 KiB", retainedBytes)
+	if retainedBytes := getRetainedBytes(); retainedBytes > 96<<10 {
+		t.Errorf("the user's ended watches retain %d bytes, expected 32 of the 128 KiB to remain free", retainedBytes)
 	}
+	other := w.connect("leaf")
+	other.expectChanges(other.sendWatch("a", member.write("a", "1")-1), "a=1")
 }
 
 func TestLargeCommitDoesNotBlockTheOtherRequestsOfItsUser(t *testing.T) {

@@ -102,7 +102,7 @@ func TestWatchesHaveTheirOwnBudget(t *testing.T) {
 	for index := range 200 {
 		lastID = c.sendWatch(fmt.Sprint("key", index), 0)
 	}
-	_ = c.expectError(lastID, kv.CodeOverloaded)
+	_ = c.expectError(lastID, kv.CodeQuotaExceeded)
 	c.expectValues(c.sendRead(atLeast(member.write("a", "1")), "a"), "1")
 	other := w.connect("leaf")
 	other.expectChanges(other.sendWatch("a", 0), "a=1")

@@ -20,6 +20,7 @@ type feed struct {
 	publishedVersion *uint64
 	target           kv.WatchTarget
 	opener           *share // is charged for the feed
+	memory           *memoryLedger
 	start, version   uint64
 	steps            []step // in version order
 	watchers         []*watcher
@@ -102,8 +103,17 @@ func (f *feed) restartIdleTimer() {
 	}
 }
 
+// becomeIdle follows the removal of the last watcher.
+func (f *feed) becomeIdle() {
+	f.memory.idleFeedBytes += f.getCost()
+	f.restartIdleTimer()
+}
+
 func (f *feed) addWatcher(w *watcher) {
 	w.request.enterStage(stageWrite)
+	if len(f.watchers) == 0 {
+		f.memory.idleFeedBytes -= f.getCost()
+	}
 	w.feed, w.index = f, len(f.watchers)
 	f.watchers = append(f.watchers, w)
 }
@@ -113,7 +123,7 @@ func (f *feed) removeWatcher(w *watcher) {
 	f.watchers, moved = swapRemove(f.watchers, w.index)
 	moved.index, w.feed = w.index, nil
 	if len(f.watchers) == 0 {
-		f.restartIdleTimer()
+		f.becomeIdle()
 	}
 }
 
@@ -124,7 +134,7 @@ func (f *feed) takeWatchers() []*watcher {
 	}
 	f.watchers = nil
 	if len(watchers) > 0 {
-		f.restartIdleTimer()
+		f.becomeIdle()
 	}
 	return watchers
 }

@@ -4,6 +4,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/budget"
+	"math"
 )
 
 // connectionOverheadBytes estimates the memory of a connection besides its buffers.
@@ -19,6 +20,8 @@ type memoryLedger struct {
 	// watchBytes is the cost of the watches and their feeds, and stepBytes that of the feeds' changes.
 	watchBytes, stepBytes         int
 	keyWaitBytes, connectionCount int
+	// idleFeedBytes is the part of watchBytes that no open watch needs. It is released within feedPollTimeout.
+	idleFeedBytes int
 	// comparisonBytes is the cost of the replies that a comparisonTable caches.
 	comparisonBytes int
 }
@@ -68,6 +71,11 @@ func (m *memoryLedger) countBytes() int {
 
 // checkCapacity returns an error unless a new request of holder fits.
 func (m *memoryLedger) checkCapacity(holder *share, messageType wire.Type, bodyBytes int) error {
+	if messageType == wire.TypeWatch {
+		if err := m.checkWatchLimit(holder, bodyBytes+requestOverheadBytes); err != nil {
+			return err
+		}
+	}
 	heldBytes := holder.pendingBytes
 	if messageType != wire.TypeCommit || bodyBytes <= wire.MaxSmallCommitBytes {
 		// One large commit can exceed a share, and must not block its holder's other requests.
@@ -83,13 +91,28 @@ func (m *memoryLedger) checkCapacity(holder *share, messageType wire.Type, bodyB
 	return m.checkMemory(holder, messageType, bodyBytes+requestOverheadBytes)
 }
 
+// checkWatchLimit counts only what lasts as long as clients keep watching. Its error is final, because a retry could wait without end.
+func (m *memoryLedger) checkWatchLimit(holder *share, addedBytes int) error {
+	totalBytes := m.watchBytes - m.idleFeedBytes + m.connectionCount*connectionOverheadBytes
+	if limit := min(m.limitBytes/8*7, m.memoryBudget.GetWatchLimit()); !isWithinShare(holder.watchBytes+addedBytes, totalBytes, limit) {
+		return kv.Errorf(kv.CodeQuotaExceeded, "too many watches: with the connections they take %d of a server's %d bytes, and "+
+			"this client's requests, which take %d, may not exceed what remains free", totalBytes, limit, holder.watchBytes)
+	}
+	return nil
+}
+
 // checkMemory applies the budget that all tables share to a request of holder that would retain addedBytes.
 // See journal/broker-memory.md.
 func (m *memoryLedger) checkMemory(holder *share, messageType wire.Type, addedBytes int) error {
-	heldBytes, totalBytes, limit := holder.pendingBytes-holder.largeCommitBytes, m.countBytes(), m.memoryBudget.GetRequestLimit()
+	heldBytes, totalBytes, limit := holder.pendingBytes-holder.largeCommitBytes, m.countBytes(), m.memoryBudget.GetRequestLimit(m.watchBytes)
 	if messageType == wire.TypeWatch || messageType == wire.TypeWaitKey {
-		// Watches and key waits are long-lived, so they leave an eighth of limit to reads and commits, even of their own connection.
-		heldBytes, limit = holder.measureLongLivedBytes(), limit-limit/8
+		heldBytes = holder.measureLongLivedBytes()
+		if messageType == wire.TypeWatch {
+			// Like checkWatchLimit, this counts a restricted user's watch and its feed as one.
+			heldBytes, limit = heldBytes/min(1+holder.accountConnectionCount, 2), m.memoryBudget.GetRequestLimit(math.MaxInt)
+		}
+		// Both are long-lived, so they leave an eighth of the usual limit to reads and commits, even of their own connection.
+		limit -= m.memoryBudget.GetRequestLimit(0) / 8
 	}
 	if !isWithinShare(heldBytes+addedBytes, totalBytes, limit) {
 		return kv.Errorf(kv.CodeOverloaded, "requests, watches and connections take %d of %d bytes, %d of them from this connection",

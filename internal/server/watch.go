@@ -171,7 +171,7 @@ func (t *watchTable) forward(w *watcher) {
 
 // openFeed starts a member's feed at its head, and a broker's at the version of its first request.
 func (t *watchTable) openFeed(message *wire.Watch, opener *share) *feed {
-	f := &feed{publishedVersion: &t.publishedVersion, target: message.Target, opener: opener}
+	f := &feed{publishedVersion: &t.publishedVersion, target: message.Target, opener: opener, memory: t.memory}
 	f.restart(message.Since)
 	if !t.pollsParent {
 		f.restart(t.head.Version())
@@ -183,7 +183,7 @@ func (t *watchTable) openFeed(message *wire.Watch, opener *share) *feed {
 	})
 	t.feeds[f.target] = f
 	t.orderedFeeds.ReplaceOrInsert(f.target, f)
-	t.memory.chargeFeed(opener, f.getCost())
+	f.charge(1)
 	if size := len(f.target.Key); f.target.IsPrefix {
 		t.prefixCounts[size]++
 		if t.prefixCounts[size] == 1 {
@@ -195,6 +195,12 @@ func (t *watchTable) openFeed(message *wire.Watch, opener *share) *feed {
 
 func (f *feed) getCost() int { return requestOverheadBytes + len(f.target.Key) }
 
+// charge adds the cost of a feed without watchers, times sign, to the totals.
+func (f *feed) charge(sign int) {
+	f.memory.chargeFeed(f.opener, sign*f.getCost())
+	f.memory.idleFeedBytes += sign * f.getCost()
+}
+
 // closeFeed leaves a feed charged while its request to the parent refers to it.
 func (t *watchTable) closeFeed(f *feed) {
 	f.isClosed, f.steps = true, nil
@@ -202,7 +208,7 @@ func (t *watchTable) closeFeed(f *feed) {
 	delete(t.feeds, f.target)
 	t.orderedFeeds.Delete(f.target)
 	if !f.isPolling {
-		t.memory.chargeFeed(f.opener, -f.getCost())
+		f.charge(-1)
 	}
 	if size := len(f.target.Key); f.target.IsPrefix {
 		t.prefixCounts[size]--
@@ -221,7 +227,7 @@ func (t *watchTable) pollParent(f *feed) {
 		f.isPolling = false
 		switch {
 		case f.isClosed:
-			t.memory.chargeFeed(f.opener, -f.getCost())
+			f.charge(-1)
 			return
 		case err != nil:
 			t.failFeed(f, since, err)

@@ -14,6 +14,8 @@ const (
 	spareShrinkFactor = 3
 	// maxCoveredDemandBytes is about what a leaf's node cache and buffers can release.
 	maxCoveredDemandBytes = 25 << 20
+	// Watches may add maxExtraWatchBytes to Limits.RequestBytes, out of the memory that the gateway leaves free.
+	maxExtraWatchBytes = 20 << 20
 )
 
 // Broker owns the requests and the caches. The byteCount of a method replaces that of its previous call.
@@ -69,11 +71,17 @@ func (a *MemoryBudget) SetLimits(limits Limits) { a.limits = limits }
 // GetDemandBytes returns the memory that cannot be evicted.
 func (a *MemoryBudget) GetDemandBytes() int { return a.requestBytes + a.gatewayBytes }
 
-// GetRequestLimit returns Limits.RequestBytes, less what the gateway holds above that amount, and at least a fifth of it.
+// GetRequestLimit returns Limits.RequestBytes, raised by up to maxExtraWatchBytes of watchBytes. With the gateway's memory it
+// is at most twice Limits.RequestBytes, but it is at least a fifth of that limit.
 // The gateway's blocked commands raise that minimum, because they hold both its memory and a request each.
-func (a *MemoryBudget) GetRequestLimit() int {
+func (a *MemoryBudget) GetRequestLimit(watchBytes int) int {
 	limit := a.limits.RequestBytes
-	return min(limit, max(limit/5+int(a.gateway.blockedCommandBytes.Load()), 2*limit-a.gatewayBytes))
+	return min(limit+min(watchBytes, maxExtraWatchBytes, limit), max(limit/5+int(a.gateway.blockedCommandBytes.Load()), 2*limit-a.gatewayBytes))
+}
+
+// GetWatchLimit returns the bound of open watches and connections. It leaves an eighth of the highest request limit to the rest.
+func (a *MemoryBudget) GetWatchLimit() int {
+	return (a.limits.RequestBytes + min(maxExtraWatchBytes, a.limits.RequestBytes)) / 8 * 7
 }
 
 // SetRequestBytes shrinks the caches before the requests grow to byteCount.

@@ -48,7 +48,7 @@ func TestEveryPartShrinksForTheGatewayAndRecovers(t *testing.T) {
 		a.AddGatewayBytes(test.gatewayMebibytes<<20 - a.GetGatewayBytes())
 		a.Rebalance(0)
 		limitBytes := a.SetBufferBytes(2 << 20)
-		actual := shares{a.GetRequestLimit() >> 20, limitBytes >> 20, parts.spareShrinkBytes >> 20, parts.cacheShrinkBytes >> 20, a.NeedsMinimalEntryCache()}
+		actual := shares{a.GetRequestLimit(0) >> 20, limitBytes >> 20, parts.spareShrinkBytes >> 20, parts.cacheShrinkBytes >> 20, a.NeedsMinimalEntryCache()}
 		if actual != test.expected {
 			t.Errorf("beside a gateway of %d MiB the shares are %+v, expected %+v", test.gatewayMebibytes, actual, test.expected)
 		}
