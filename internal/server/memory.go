@@ -1,10 +1,11 @@
 package server
 
 import (
+	"math"
+
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/budget"
-	"math"
 )
 
 // connectionOverheadBytes estimates the memory of a connection besides its buffers.

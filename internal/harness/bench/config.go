@@ -15,10 +15,10 @@ import (
 	"holloway.example/rootcast/internal/harness/bench/keyspace"
 	"holloway.example/rootcast/internal/harness/bench/report"
 	"holloway.example/rootcast/internal/harness/bench/target"
-	clusterconfig "holloway.example/rootcast/internal/node/config"
 )
 
 const (
+	minDefaultFanout = 64
 	// minSessionCount is the fewest sessions of one generator with which every workload can form its jobs.
 	minSessionCount = 20
 	maxRate         = 1e9
@@ -92,7 +92,7 @@ func (c *config) addFlags(flags *pflag.FlagSet, defaultTarget string) {
 
 	flags.IntVar(&c.MemberCount, "members", 0, "members (default: the scale's)")
 	flags.IntVar(&c.BrokerCount, "brokers", 0, "brokers (default: the scale's)")
-	flags.IntVar(&c.Fanout, "fanout", 0, "children of a relay (default: that of rootcast init, lowered if the workload needs relays and there would be none)")
+	flags.IntVar(&c.Fanout, "fanout", 0, "children of a relay (default: the square root of --brokers, and at least 64 unless the workload then lacks relays)")
 	flags.IntVar(&c.SessionCount, "sessions", 0, "sessions (default: the scale's)")
 	flags.IntVar(&c.connectionsPerBroker, "connections", 0, "connections to each broker, or 0 for one for each session (default: the scale's)")
 	flags.Float64Var(&c.OfferedCommitRate, "commit-rate", 0, "commits a second (default: the scale's)")
@@ -156,10 +156,10 @@ func (c *config) resolve(flags *pflag.FlagSet) error {
 		}
 	}
 	if !flags.Changed("fanout") {
-		c.Fanout = clusterconfig.ChooseFanout(c.BrokerCount)
-	}
-	if selected.needsRelays && !flags.Changed("fanout") && c.BrokerCount <= c.Fanout {
 		c.Fanout = int(math.Ceil(math.Sqrt(float64(c.BrokerCount))))
+		if !selected.needsRelays || c.BrokerCount > minDefaultFanout {
+			c.Fanout = max(c.Fanout, minDefaultFanout)
+		}
 	}
 	c.cluster.MemberCount, c.cluster.BrokerCount, c.cluster.Fanout = c.MemberCount, c.BrokerCount, c.Fanout
 	c.cluster.EnablePprof = c.profileDirectory != ""

@@ -181,11 +181,9 @@ func TestFullScaleTreeIsBalanced(t *testing.T) {
 	}
 }
 
-func TestGroupIsTheSubtreeOfItsFirstBroker(t *testing.T) {
-	cluster, err := newFile(3, 2,
-		config.BrokerRange{Names: "a[1-5]", Group: "a"}, config.BrokerRange{Names: "b[1-2]", Group: "b"},
-		config.BrokerRange{Names: "c[1-2]", Group: "c"}, config.BrokerRange{Names: "b3", Group: "b"},
-	).Resolve()
+func expectPreferredParents(t *testing.T, expected string, fanout int, brokers ...config.BrokerRange) {
+	t.Helper()
+	cluster, err := newFile(3, fanout, brokers...).Resolve()
 	if err != nil {
 		t.Fatal(err)
 	}
@@ -193,9 +191,15 @@ func TestGroupIsTheSubtreeOfItsFirstBroker(t *testing.T) {
 	for _, broker := range cluster.Brokers {
 		actual = append(actual, broker.Name+">"+cluster.ListParents(&broker)[0].Name)
 	}
-	if expected := "a1>kv0 a2>a1 a3>a1 a4>a2 a5>a3 b1>kv1 b2>b1 c1>a1 c2>c1 b3>b1"; strings.Join(actual, " ") != expected {
+	if strings.Join(actual, " ") != expected {
 		t.Errorf("parents = %q, expected %q", actual, expected)
 	}
+}
+
+func TestGroupIsTheSubtreeOfItsFirstBroker(t *testing.T) {
+	expectPreferredParents(t, "a1>kv0 a2>a1 a3>a1 a4>a2 a5>a3 b1>kv1 b2>b1 c1>a1 c2>c1 b3>b1", 2,
+		config.BrokerRange{Names: "a[1-5]", Group: "a"}, config.BrokerRange{Names: "b[1-2]", Group: "b"},
+		config.BrokerRange{Names: "c[1-2]", Group: "c"}, config.BrokerRange{Names: "b3", Group: "b"})
 }
 
 func TestInitializeNeverOverwrites(t *testing.T) {

@@ -3,7 +3,6 @@ package config_test
 import (
 	"maps"
 	"path/filepath"
-	"strings"
 	"testing"
 
 	"holloway.example/rootcast/internal/node/config"
@@ -43,20 +42,9 @@ func TestDepthsOfTwelveThousandBrokers(t *testing.T) {
 }
 
 func TestDedicatedRelaysServeTheirGroupOrAllOthers(t *testing.T) {
-	cluster, err := newFile(3, 4,
+	expectPreferredParents(t, "a1>ra1 a2>ra2 a3>ra1 b1>r1 b2>b1 c1>r2 c2>r3 ra1>kv0 ra2>kv1 r1>kv2 r2>kv0 r3>kv1", 4,
 		config.BrokerRange{Names: "a[1-3]", Group: "a"}, config.BrokerRange{Names: "b[1-2]", Group: "b"}, config.BrokerRange{Names: "c[1-2]"},
-		config.BrokerRange{Names: "ra[1-2]", Group: "a", IsDedicated: true}, config.BrokerRange{Names: "r[1-3]", IsDedicated: true},
-	).Resolve()
-	if err != nil {
-		t.Fatal(err)
-	}
-	var actual []string
-	for _, broker := range cluster.Brokers {
-		actual = append(actual, broker.Name+">"+cluster.ListParents(&broker)[0].Name)
-	}
-	if expected := "a1>ra1 a2>ra2 a3>ra1 b1>r1 b2>b1 c1>r2 c2>r3 ra1>kv0 ra2>kv1 r1>kv2 r2>kv0 r3>kv1"; strings.Join(actual, " ") != expected {
-		t.Errorf("parents = %q, expected %q", actual, expected)
-	}
+		config.BrokerRange{Names: "ra[1-2]", Group: "a", IsDedicated: true}, config.BrokerRange{Names: "r[1-3]", IsDedicated: true})
 }
 
 func TestInitializeWritesFanoutUnlessRelaysAreDedicated(t *testing.T) {
