@@ -174,6 +174,11 @@ func (u *Upstream) scheduleRebalance() {
 // election's backlog. A return to the former leader waits until rounds have measured that.
 func (u *Upstream) observeNewLeader() {
 	u.formerLeaderName, u.rebalanceCount = u.lastLeaderName, 0
+	for index, parent := range u.config.Parents {
+		if parent.Name == u.formerLeaderName && index != u.parent.parentIndex {
+			u.standbys.standbys[index].score = flow.UnmeasuredScore
+		}
+	}
 	if u.isReadingFromLeader() {
 		u.nextRebalance = 0
 	} else {

@@ -32,6 +32,8 @@ const (
 	decisiveLead = 16
 	// recentRounds selects the last four rounds.
 	recentRounds Score = 0b1111
+	// UnmeasuredScore is for a node that took part in no recent round. It passes IsNoWorse only after a series of timely answers.
+	UnmeasuredScore Score = 0b1111_1111 << 4
 )
 
 // StartRound adds a round without an answer.
