@@ -151,6 +151,11 @@ func (a *authorizer) enforcePolicy(previous *kv.Policy) {
 				r.Fail(a.describeGrantChange(c.account))
 			}
 		}
+		for _, waiting := range c.listArrivals() {
+			if c.account.access.CheckWrite(waiting.arrivalSet.key.name) != nil {
+				waiting.withdraw(a.describeGrantChange(c.account))
+			}
+		}
 	}
 }
 
@@ -159,11 +164,18 @@ func (a *authorizer) enforcePolicy(previous *kv.Policy) {
 func (a *authorizer) closeRevokedConnection(c *connection) {
 	var requestIDs []uint64
 	for _, r := range c.requests {
-		if r.check != nil && r.convertReply == nil { // not a forwarded commit or fence, whose outcome is unknown
+		if r.check != nil { // not a forwarded commit or fence, whose outcome is unknown
 			requestIDs = append(requestIDs, r.id)
 		}
 	}
 	reason := a.describeGrantChange(c.account)
+	for _, waiting := range c.listArrivals() {
+		if waiting.fenceVersion == 0 {
+			requestIDs = append(requestIDs, waiting.id)
+		} else {
+			waiting.fail(reason)
+		}
+	}
 	a.connections.remove(c)
 	a.refreshPolicy(a.loop.Now()+helloTimeout, func(err error) {
 		if denial := a.head.Policy.GetAccess(c.account.user).CheckAnyRead(); err == nil && denial != nil {

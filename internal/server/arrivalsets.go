@@ -30,33 +30,28 @@ const (
 	maxRefusedWithdrawalDuration = 2 * wire.MaxArrivalSetTTL
 )
 
-// arrival is a wire.Arrive that this server holds.
-type arrival struct {
-	request    *Request
-	message    *wire.Arrive
-	arrivalSet *arrivalSet
-	// firstCall is the number of the arrival set's first call that lists the arrival.
-	firstCall uint64
-	deadline  time.Duration
-}
-
 // arrivalSetTable turns the arrivals that this server receives into wire.ArrivalSets.
 type arrivalSetTable struct {
-	loop   event.Loop
-	arrive func(*wire.ArrivalSets, func(*wire.ArriveReply, error))
-	// forwarded merges the wire.ArrivalSets of child brokers.
-	forwarded merger[arrivalKey, wire.ArriveReply]
+	loop      event.Loop
+	head      *Head
+	memory    *memoryLedger
+	announcer *announcer
+	arrive    func(*wire.ArrivalSets, func(*wire.ArriveReply, error))
+	// forwarded merges the wire.ArrivalSets of child brokers, and forwardedAtOnce those of small barriers.
+	forwarded, forwardedAtOnce merger[arrivalKey, wire.ArriveReply]
 	// baseID is random, so that no two processes share a wire.ArrivalSet.ID.
 	baseID    uint64
 	lastEpoch uint64
 	// logTime is the last that a reply carried. It is not their maximum, which a late reply of another store could set.
-	logTime   time.Duration
-	byKey     map[arrivalKey]*arrivalSet
-	scheduled []*arrivalSet
-	throttle  throttle
+	logTime      time.Duration
+	byKey        map[arrivalKey]*arrivalSet
+	scheduled    []*arrivalSet
+	throttle     throttle
+	arrivalCount int
+	fenceReply   wire.FenceReply // scratch space
 }
 
-// hold keeps the store's callers of one wire.ArrivalSet.ID equal to the arrivals of one key whose callers still wait.
+// arrivalSet keeps the store's callers of one wire.ArrivalSet.ID equal to the arrivals of one key whose callers still wait.
 //
 // Invariant: when an arrival is removed, the epoch rises and the next call lists all other arrivals.
 type arrivalSet struct {
@@ -65,8 +60,8 @@ type arrivalSet struct {
 	epoch     uint64
 	arrivals  []*arrival
 	rankCount int // of arrivals
-	// firstRequest is retained for the life of the arrival set, so that its connection is charged for it.
-	firstRequest *Request
+	// opener is charged for the arrival set.
+	opener *share
 	// sentCount is the number of arrivals that the next call omits, unless needsRenewal is set.
 	sentCount                            int
 	isScheduled, needsRenewal, isRemoved bool
@@ -83,6 +78,9 @@ type arrivalSet struct {
 	lastListingCall uint64
 	timer           event.Timer
 	nextRenewalTime time.Duration
+	// callTimer, which is nil until it is needed, delays a scheduled call until nextCallTime.
+	callTimer              event.Timer
+	openTime, nextCallTime time.Duration
 	// callTimeout becomes slowArrivalSetCallTimeout once a call has failed later than the next renewal.
 	callTimeout time.Duration
 	// lastAnswerTime is when a call last ended.
@@ -93,13 +91,18 @@ type arrivalSet struct {
 	overloadStartTime time.Duration
 }
 
-func newArrivalSetTable(loop event.Loop, random *rand.Rand, arrive func(*wire.ArrivalSets, func(*wire.ArriveReply, error))) *arrivalSetTable {
-	t := &arrivalSetTable{loop: loop, arrive: arrive, byKey: map[arrivalKey]*arrivalSet{}, baseID: rand.Uint64()}
+func newArrivalSetTable(requests *requestTable, random *rand.Rand, arrive func(*wire.ArrivalSets, func(*wire.ArriveReply, error))) *arrivalSetTable {
+	loop := requests.loop
+	t := &arrivalSetTable{
+		loop: loop, head: requests.head, memory: requests.memory, announcer: requests.announcer,
+		arrive: arrive, byKey: map[arrivalKey]*arrivalSet{}, baseID: rand.Uint64(),
+	}
 	if random != nil {
 		t.baseID = random.Uint64()
 	}
 	t.forwarded.init(loop, arrivalInterval, t.forwardArrivalSets)
-	t.throttle.init(loop, arrivalInterval, func() {
+	t.forwardedAtOnce.init(loop, 0, t.forwardArrivalSets)
+	t.throttle.init(loop, 0, func() {
 		scheduled := t.scheduled
 		t.scheduled = nil
 		for _, h := range scheduled {
@@ -115,70 +118,27 @@ func newArrivalSetTable(loop event.Loop, random *rand.Rand, arrive func(*wire.Ar
 func (t *arrivalSetTable) reset() {
 	t.logTime = 0
 	t.forwarded.discard()
+	t.forwardedAtOnce.discard()
 	for _, h := range t.byKey {
 		h.remove()
 	}
 }
 
-func (t *arrivalSetTable) addArrival(r *Request, message *wire.Arrive) {
-	key, c := arrivalKey{message.Name, message.Round, message.Size}, r.connection
+// openArrivalSet returns the arrival set of key, which it creates if there is none.
+func (t *arrivalSetTable) openArrivalSet(key arrivalKey, opener *share) *arrivalSet {
 	h := t.byKey[key]
 	if h == nil {
+		now := t.loop.TurnTime()
 		h = &arrivalSet{
-			table: t, key: key, firstRequest: r, needsRenewal: true, callTimeout: arrivalSetCallTimeout,
-			lastAnswerTime: t.loop.Now(), lastFailureTime: math.MinInt64,
+			table: t, key: key, opener: opener, needsRenewal: true, callTimeout: arrivalSetCallTimeout,
+			openTime: now, lastAnswerTime: now, lastFailureTime: math.MinInt64,
 		}
 		h.timer = t.loop.NewTimer(h.scheduleRenewal)
 		h.raiseEpoch()
-		r.retain()
+		t.chargeShare(opener, arrivalSetBytes+len(key.name))
 		t.byKey[key] = h
 	}
-	added := &arrival{request: r, message: message, arrivalSet: h, firstCall: h.lastCall + 1, deadline: r.deadline - arrivalReplyMargin}
-	if r.messageType == wire.TypeFence {
-		now := t.loop.TurnTime()
-		if h.fenceDeadline <= now {
-			h.fenceDeadline = now + message.Timeout
-		}
-		added.deadline = min(now+message.Timeout, h.fenceDeadline)
-	}
-	if c.arrivals == nil {
-		c.arrivals = map[uint64]*arrival{}
-	}
-	if c.arrivalCounts == nil {
-		c.arrivalCounts = map[string]int{}
-	}
-	r.retain()
-	c.arrivals[r.id] = added
-	c.arrivalCounts[key.name]++
-	if check := r.check; check != nil {
-		r.check = func(access kv.Access) error {
-			h.scheduleRenewal() // withdraws the arrival if check fails it
-			return check(access)
-		}
-	}
-	h.arrivals, h.rankCount = append(h.arrivals, added), h.rankCount+len(message.Ranks)
-	h.isProvisional = h.isProvisional || message.IsProvisional
-	h.scheduleCall()
-}
-
-func (a *arrival) release() {
-	c, name := a.request.connection, a.arrivalSet.key.name
-	a.arrivalSet.rankCount -= len(a.message.Ranks)
-	delete(c.arrivals, a.request.id)
-	c.arrivalCounts[name]--
-	if c.arrivalCounts[name] == 0 {
-		delete(c.arrivalCounts, name)
-	}
-	a.request.Release()
-}
-
-// enforceDeadline answers the arrival if its timeout has passed, and reports whether it still counts.
-func (a *arrival) enforceDeadline(now time.Duration) bool {
-	r := a.request
-	if a.deadline <= now {
-		r.reply(&wire.ArriveReply{Outcome: wire.BarrierTimedOut, Version: r.table.head.Version(), Size: a.message.Size})
-	}
-	return !r.isFinished
+	return h
 }
 
 func (h *arrivalSet) raiseEpoch() {
@@ -187,11 +147,31 @@ func (h *arrivalSet) raiseEpoch() {
 }
 
 func (h *arrivalSet) scheduleCall() {
-	if !h.isScheduled {
-		h.isScheduled = true
-		h.table.scheduled = append(h.table.scheduled, h)
-		h.table.throttle.trigger()
+	if h.isScheduled {
+		return
 	}
+	h.isScheduled = true
+	delay := h.nextCallTime - h.table.loop.TurnTime()
+	if delay <= 0 {
+		h.enqueueCall()
+		return
+	}
+	if h.callTimer == nil {
+		h.callTimer = h.table.loop.NewTimer(h.enqueueCall)
+	}
+	h.callTimer.Reset(delay)
+}
+
+// enqueueCall makes the call at the end of the current batch of events.
+func (h *arrivalSet) enqueueCall() {
+	h.table.scheduled = append(h.table.scheduled, h)
+	h.table.throttle.trigger()
+}
+
+// computeCallInterval delays an arrival by a fraction of the time that the first one has waited. So ranks that arrive together
+// cost a few calls and no noticeable time, and the calls of a long round stay rare in proportion to the members' work for each.
+func (h *arrivalSet) computeCallInterval(now time.Duration) time.Duration {
+	return min(max((now-h.openTime)/4, minArrivalInterval), arrivalInterval+time.Duration(h.rankCount)*time.Microsecond)
 }
 
 // scheduleRenewal makes the next call withdraw the arrivals that have ended, and list all others.
@@ -200,20 +180,20 @@ func (h *arrivalSet) scheduleRenewal() {
 	h.scheduleCall()
 }
 
-// remove drops the arrival set, whose requests are all finished, without withdrawing anything.
+// remove drops the arrival set, whose arrivals are all finished, without withdrawing anything.
 func (h *arrivalSet) remove() {
 	for _, ended := range h.arrivals {
 		ended.release()
 	}
 	h.arrivals, h.isRemoved = nil, true
-	h.firstRequest.Release()
+	h.table.chargeShare(h.opener, -arrivalSetBytes-len(h.key.name))
 	h.timer.Stop()
 	delete(h.table.byKey, h.key)
 }
 
 func (h *arrivalSet) failArrivals(err error) {
 	for _, waiting := range h.arrivals {
-		waiting.request.Fail(err)
+		waiting.fail(err)
 	}
 }
 
@@ -252,13 +232,13 @@ func (h *arrivalSet) sendCall() {
 		h.earliestDeadline, h.latestDeadline = min(h.earliestDeadline, unsent.deadline), max(h.latestDeadline, unsent.deadline)
 		h.lastListingCall = call
 		// Only a call of one rank can be resumed, so further ranks need no second caller.
-		message.Callers = wire.AppendCallers(message.Callers, unsent.message.Ranks[0], unsent.message.Ticket)
-		for _, rank := range unsent.message.Ranks[1:] {
-			message.Callers = append(message.Callers, wire.NewCaller(rank, unsent.message.Ticket))
+		message.Callers = wire.AppendCallers(message.Callers, unsent.ranks[0], unsent.ticket)
+		for _, rank := range unsent.ranks[1:] {
+			message.Callers = append(message.Callers, wire.NewCaller(rank, unsent.ticket))
 		}
 	}
 	message.TTL, message.IsProvisional, message.IsConfirmed = min(h.latestDeadline-now, wire.MaxArrivalSetTTL), h.isProvisional, h.isChallenged
-	h.sentCount, h.isChallenged = len(h.arrivals), false
+	h.sentCount, h.isChallenged, h.nextCallTime = len(h.arrivals), false, now+h.computeCallInterval(now)
 	h.timer.Reset(max(min(h.nextRenewalTime, h.earliestDeadline)-now, 0))
 	h.table.arrive(h.key.buildMessage(h.callTimeout, message), func(reply *wire.ArriveReply, err error) {
 		h.lastAnswerTime = h.table.loop.Now()
@@ -281,7 +261,7 @@ func (h *arrivalSet) handleReply(call uint64, reply *wire.ArriveReply) {
 	case reply.Outcome == wire.BarrierReleased || reply.Outcome == wire.BarrierDeleted:
 		// The outcome depends only on the key, so it also answers the arrivals that call did not list.
 		for _, waiting := range h.arrivals {
-			waiting.request.reply(reply)
+			waiting.reply(reply)
 		}
 		h.remove()
 	case len(h.arrivals) == 0:
@@ -294,7 +274,7 @@ func (h *arrivalSet) handleReply(call uint64, reply *wire.ArriveReply) {
 	case reply.Outcome != wire.BarrierTimedOut:
 		for _, waiting := range h.arrivals {
 			if waiting.firstCall <= call {
-				waiting.request.reply(reply)
+				waiting.reply(reply)
 			}
 		}
 		h.scheduleRenewal()
@@ -321,9 +301,12 @@ func (h *arrivalSet) handleFailure(err error) {
 	h.timer.Reset(min(max(now-h.firstFailureTime, minArrivalSetRetryDelay), maxArrivalSetRetryDelay))
 }
 
-// arrivalInterval is the least time between forwarded batches of arrivals. It
-// bounds the requests that a large barrier keeps open upstream.
-const arrivalInterval = 2 * time.Millisecond
+// arrivalInterval is the least time between a relay's batches of arrivals. It bounds the requests that a large barrier
+// keeps open upstream. A barrier of up to maxSmallBarrierSize ranks has too few to be worth that delay.
+const (
+	arrivalInterval, minArrivalInterval = 2 * time.Millisecond, 100 * time.Microsecond
+	maxSmallBarrierSize                 = 256
+)
 
 // maxClientBarriers keeps one client to an eighth of the store's open rounds.
 const maxClientBarriers = 1 << 14
@@ -343,30 +326,6 @@ func (k arrivalKey) buildMessage(timeout time.Duration, arrivalSets ...wire.Arri
 	return &wire.ArrivalSets{Timeout: timeout, Name: k.name, Round: k.round, Size: k.size, ArrivalSets: arrivalSets}
 }
 
-func (t *arrivalSetTable) serveArrive(r *Request, message *wire.Arrive) {
-	c := r.connection
-	switch {
-	case !r.proceed(message.Validate()):
-	case c.arrivals[r.id] != nil:
-		r.Fail(kv.Errorf(kv.CodeInvalidArgument, "request ID %d belongs to an unanswered arrival", r.id))
-	case !c.isBroker() && c.arrivalCounts[message.Name] == 0 && len(c.arrivalCounts) >= maxClientBarriers:
-		r.Fail(kv.Errorf(kv.CodeOverloaded, "this connection already waits at %d barriers", maxClientBarriers))
-	case c.account != nil && len(message.Ranks) > 1:
-		r.Fail(kv.Errorf(kv.CodeTooLarge, "the arrival has %d ranks, and a user without full access may list 1", len(message.Ranks)))
-	case !r.proceed(kv.CheckLimit("rank count of the barrier at this server", t.countRanks(message)+len(message.Ranks), maxArrivalSetRanks)):
-	default:
-		t.addArrival(r, message)
-	}
-}
-
-// countRanks returns the ranks of the arrivals that share the arrival set of message.
-func (t *arrivalSetTable) countRanks(message *wire.Arrive) int {
-	if h := t.byKey[arrivalKey{message.Name, message.Round, message.Size}]; h != nil {
-		return h.rankCount
-	}
-	return 0
-}
-
 // serveArrivalSets keeps no state beyond the request, so a child may send its next one on any path.
 func (t *arrivalSetTable) serveArrivalSets(r *Request, message *wire.ArrivalSets) {
 	if !r.proceed(message.Validate()) {
@@ -376,11 +335,15 @@ func (t *arrivalSetTable) serveArrivalSets(r *Request, message *wire.ArrivalSets
 	for index := range message.ArrivalSets {
 		callerCount += len(message.ArrivalSets[index].Callers)
 	}
-	if group := t.forwarded.groups[key]; group != nil && group.callerCount+callerCount > maxArrivalSetRanks {
-		t.forwardArrivalSets(key, group)
-		t.forwarded.groups[key] = new(mergedGroup[wire.ArriveReply])
+	forwarded := &t.forwarded
+	if message.Size <= maxSmallBarrierSize {
+		forwarded = &t.forwardedAtOnce
 	}
-	group := t.forwarded.join(key, r.deadline, answer)
+	if group := forwarded.groups[key]; group != nil && group.callerCount+callerCount > maxArrivalSetRanks {
+		t.forwardArrivalSets(key, group)
+		forwarded.groups[key] = new(mergedGroup[wire.ArriveReply])
+	}
+	group := forwarded.join(key, r.deadline, answer)
 	group.arrivalSets, group.callerCount = append(group.arrivalSets, message.ArrivalSets...), group.callerCount+callerCount
 }
 

@@ -13,15 +13,11 @@ const maxMergedPartBytes = wire.MaxSmallCommitBytes - kv.MaxKeyBytes - 128
 
 // fence is a wire.Fence whose body is a part of a merged commit.
 type fence struct {
-	request *Request
-	arrive  wire.Arrive
-	ranks   [1]uint32
-	// bodyBytes is the part of the request's cost that ends with the merged commit.
-	bodyBytes int
+	request    *Request
+	rank, size uint32
+	ticket     uint64
 	// arrivalDeadline is when the client takes the arrival over. It then knows that its writes are applied.
 	arrivalDeadline time.Duration
-	// version is that of the merged commit.
-	version uint64
 }
 
 type fenceKey struct {
@@ -34,7 +30,7 @@ type fenceGroup struct {
 	key fenceKey
 	// parts holds the bodies of unsent.
 	parts     []byte
-	unsent    []*fence
+	unsent    []fence
 	openCount int
 	// isScheduled is set while the group is in fenceTable.scheduled.
 	isScheduled bool
@@ -47,7 +43,7 @@ type fenceTable struct {
 	arrivalSets *arrivalSetTable
 	// mergerID is wire.Welcome.MergerID.
 	mergerID, lastSequence uint64
-	// origin has the requests of the merged commits, so that they are paced, timed and charged like those of a client.
+	// origin has the requests of the merged commits, so that they are paced and timed like those of a client.
 	origin    *connection
 	groups    map[fenceKey]*fenceGroup
 	scheduled []*fenceGroup
@@ -130,8 +126,7 @@ func (t *fenceTable) addPart(r *Request, message *wire.Fence) {
 		t.sendParts(group)
 		t.groups[key] = group // A failure may have removed it.
 	}
-	added := &fence{request: r, ranks: [1]uint32{message.Rank}, bodyBytes: len(body), arrivalDeadline: r.deadline - message.GetTimeout()*3/5}
-	added.arrive = wire.Arrive{Name: group.key.name, Size: message.Size, Ranks: added.ranks[:], Ticket: message.Ticket}
+	added := fence{request: r, rank: message.Rank, size: message.Size, ticket: message.Ticket, arrivalDeadline: r.deadline - message.GetTimeout()*3/5}
 	r.retain()
 	group.parts, group.unsent = append(binary.AppendUvarint(group.parts, uint64(len(body))), body...), append(group.unsent, added)
 	t.scheduleIfIdle(group)
@@ -161,18 +156,17 @@ func (t *fenceTable) sendParts(group *fenceGroup) {
 	message := &wire.Commit{Timeout: wire.MaxFenceTimeout, Body: t.codec.Append(make([]byte, 0, len(group.parts)+len(group.key.name)+64), &body)}
 	group.parts, group.unsent = group.parts[:0], nil
 	group.openCount++
-	r := t.requests.add(t.origin, t.lastSequence, message, len(message.Body))
-	r.convertReply = func(reply wire.Message) wire.Message {
+	r := t.requests.add(t.origin, t.lastSequence, message, 0) // The parts are charged for the body.
+	r.receiveReply = func(reply wire.Message) {
 		group.openCount--
 		t.scheduleIfIdle(group)
-		t.finishParts(sent, reply)
-		return nil
+		t.finishParts(group.key.name, sent, reply)
 	}
 	t.commits.submitCommit(r, message)
 }
 
 // finishParts takes the wire.CommitReply or wire.Error of the merged commit of sent.
-func (t *fenceTable) finishParts(sent []*fence, message wire.Message) {
+func (t *fenceTable) finishParts(name string, sent []fence, message wire.Message) {
 	var result wire.MergedResult
 	reply, isApplied := message.(*wire.CommitReply)
 	if isApplied {
@@ -183,10 +177,8 @@ func (t *fenceTable) finishParts(sent []*fence, message wire.Message) {
 			message = &wire.FenceReply{Result: kv.CodeUnavailable, LogIndex: reply.LogIndex}
 		}
 	}
-	now := t.requests.loop.Now()
 	for index, part := range sent {
 		r := part.request
-		r.addCost(-part.bodyBytes)
 		switch {
 		case !isApplied:
 			r.reply(message)
@@ -194,33 +186,25 @@ func (t *fenceTable) finishParts(sent []*fence, message wire.Message) {
 			result.SkippedIndexes = result.SkippedIndexes[1:]
 			r.reply(&wire.FenceReply{Result: kv.CodeUnavailable, LogIndex: reply.LogIndex})
 		case !r.isFinished:
-			part.version, part.arrive.Round, part.arrive.Timeout = reply.Version, result.Round, part.arrivalDeadline-now
-			t.startArrival(part)
+			t.startArrival(part, &wire.Arrive{Name: name, Round: result.Round, Size: part.size, Ranks: []uint32{part.rank}, Ticket: part.ticket}, reply)
 		}
 		r.Release()
 	}
 }
 
-func (t *fenceTable) startArrival(part *fence) {
-	r := part.request
-	r.convertReply = part.buildReply
-	if account := r.connection.account; account != nil {
-		r.check = func(access kv.Access) error { return access.CheckWrite(part.arrive.Name) }
-		r.proceed(r.check(account.access))
+// startArrival leaves the arrival to the client if it cannot count here. The client's wire.Arrive then gets the error.
+func (t *fenceTable) startArrival(part fence, message *wire.Arrive, merged *wire.CommitReply) {
+	r, now := part.request, t.requests.loop.TurnTime()
+	account := r.connection.account
+	if part.arrivalDeadline <= now || account != nil && account.access.CheckWrite(message.Name) != nil || t.arrivalSets.checkArrival(r, message) != nil {
+		r.reply(&wire.FenceReply{
+			Version: merged.Version, LogIndex: merged.LogIndex, Round: message.Round, Arrival: wire.ArriveReply{Outcome: wire.BarrierTimedOut},
+		})
+		return
 	}
-	if part.arrive.Timeout <= 0 {
-		r.reply(&wire.ArriveReply{Outcome: wire.BarrierTimedOut})
+	added := t.arrivalSets.addArrival(r, message, part.arrivalDeadline)
+	if h := added.arrivalSet; h.fenceDeadline <= now {
+		h.fenceDeadline = added.deadline
 	}
-	t.arrivalSets.serveArrive(r, &part.arrive)
-}
-
-// buildReply converts the wire.ArriveReply or wire.Error of an applied part's arrival. A wire.Error would deny the writes.
-func (f *fence) buildReply(message wire.Message) wire.Message {
-	reply := &wire.FenceReply{Version: f.version, LogIndex: f.request.table.head.logIndex, Round: f.arrive.Round}
-	if arrival, isOutcome := message.(*wire.ArriveReply); isOutcome {
-		reply.Arrival = *arrival
-	} else {
-		reply.Arrival.Outcome = wire.BarrierTimedOut
-	}
-	return reply
+	added.fenceVersion, added.deadline = merged.Version, min(added.deadline, added.arrivalSet.fenceDeadline)
 }

@@ -14,8 +14,6 @@ const (
 	requestOverheadBytes = 512
 	// keyOverheadBytes covers a key's slice headers in the request and in its fetch, and its entry in the index of fetches.
 	keyOverheadBytes = 64
-	// arrivalReplyMargin lets the outcome of a round that times out reach an arrival before its own deadline.
-	arrivalReplyMargin = 2 * time.Second
 )
 
 // Request is an admitted request, and an element of a requestTable. Once it is finished, reply and Fail do nothing,
@@ -52,8 +50,8 @@ type Request struct {
 	check accessCheck
 	// withdraw is set while the backend's call of a large commit is open.
 	withdraw func()
-	// convertReply, if set, returns the message to send in place of the reply or error, or nil for none.
-	convertReply func(wire.Message) wire.Message
+	// receiveReply is set for a request of the server itself, and takes the reply or error in place of the connection.
+	receiveReply func(wire.Message)
 	// recycle, if set, is called when referenceCount has reached zero.
 	recycle func()
 
@@ -86,10 +84,9 @@ func (r *Request) reply(message wire.Message) {
 		return
 	}
 	r.finish()
-	if r.convertReply != nil {
-		message = r.convertReply(message)
-	}
-	if message != nil {
+	if r.receiveReply != nil {
+		r.receiveReply(message)
+	} else {
 		r.table.announcer.announceNewHead(r.connection)
 		r.connection.send(r.id, message)
 	}
@@ -179,9 +176,6 @@ func (t *requestTable) insert(r *Request, c *connection, id uint64, message wire
 	r.connection, r.id, r.messageType, r.deadline = c, id, message.Type(), now+max(message.GetTimeout(), time.Millisecond)
 	r.table, r.index, r.referenceCount = t, len(c.requests), 1
 	r.timing.kind, r.timing.stageStartTime = classifyRequest(message), now
-	if r.messageType == wire.TypeArrive {
-		r.deadline += arrivalReplyMargin
-	}
 	c.requests = append(c.requests, r)
 	r.addCost(messageBytes + requestOverheadBytes)
 	t.deadlines.add(r, uint64(r.deadline))

@@ -130,7 +130,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.reads.batch.init(loop, s.reads.answerReads)
 	s.keyWaits = &keyWaitTable{loop: loop, head: head, memory: s.memory, reads: s.reads, waitForKey: backend.WaitForKey, byKey: map[string]*keyWait{}}
 	s.commits = newCommitter(head, s.access, broker, backend.Commit)
-	s.arrivalSets = newArrivalSetTable(loop, options.Random, backend.Arrive)
+	s.arrivalSets = newArrivalSetTable(s.requests, options.Random, backend.Arrive)
 	s.fences = newFenceTable(s.requests, s.commits, s.arrivalSets)
 	s.renewals = newRenewalMerger(loop, backend.Renew)
 	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, broker != nil, backend.Watch)

@@ -51,7 +51,7 @@ type Stats struct {
 func (s *Server) GetStats() Stats {
 	stats := Stats{
 		Counters: s.counters, HasStore: s.Store() != 0, Version: s.Version(), UsageByUser: s.usage.copyTotals(),
-		PendingRequestCount: len(s.requests.deadlines.entries), PendingBytes: s.memory.pendingBytes,
+		PendingRequestCount: len(s.requests.deadlines.entries) + s.arrivalSets.arrivalCount, PendingBytes: s.memory.pendingBytes,
 		VersionWaiterCount: len(s.Waiters.lowest.entries), AwaitedKeyCount: len(s.keyWaits.byKey), WatchCount: len(s.watches.feeds),
 	}
 	stats.QuorumAge, _ = s.backend.DescribeQuorum()

@@ -1,7 +1,6 @@
 package server
 
 import (
-	"maps"
 	"slices"
 	"time"
 
@@ -23,7 +22,7 @@ var ErrRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit
 func (c *connection) handleWithdraw(id uint64) {
 	arriveReply := &wire.ArriveReply{Outcome: wire.BarrierTimedOut}
 	if waiting := c.arrivals[id]; waiting != nil {
-		waiting.request.reply(arriveReply)
+		waiting.reply(arriveReply)
 		waiting.arrivalSet.scheduleRenewal()
 		return
 	}
@@ -45,10 +44,8 @@ func (c *connection) handleWithdraw(id uint64) {
 // HandleBlockedInput implements event.BlockedInputHandler. The unread frames may withdraw any
 // arrival, so none counts until its caller has resumed it.
 func (h *connectionHandler) HandleBlockedInput() {
-	arrivals := h.connection.arrivals
-	for _, id := range slices.Sorted(maps.Keys(arrivals)) {
-		arrivals[id].request.Fail(kv.Errorf(kv.CodeUnavailable, "a large request on the arrival's connection waits for the broker's memory"))
-		arrivals[id].arrivalSet.scheduleRenewal()
+	for _, waiting := range h.connection.listArrivals() {
+		waiting.withdraw(kv.Errorf(kv.CodeUnavailable, "a large request on the arrival's connection waits for the broker's memory"))
 	}
 	for _, r := range slices.Clone(h.connection.requests) {
 		if r.messageType == wire.TypeFence {

@@ -125,13 +125,12 @@ func (r *round) mergeArrivalSet(received *wire.ArrivalSet, now, barrierTime time
 	if received.Epoch > stored.epoch || len(stored.callers) == 0 {
 		stored = arrivalSet{id: received.ID, epoch: received.Epoch, livenessTime: stored.livenessTime}
 	}
-	callers := slices.Concat(stored.callers, received.Callers)
+	callers := uniteCallers(stored.callers, received.Callers)
 	if len(callers) == 0 {
 		r.emptyArrivalSet(stored, now)
 		return
 	}
-	slices.Sort(callers)
-	stored.callers, stored.isProvisional, stored.isConfirmed = slices.Compact(callers), received.IsProvisional || needsChallenge, received.IsConfirmed
+	stored.callers, stored.isProvisional, stored.isConfirmed = callers, received.IsProvisional || needsChallenge, received.IsConfirmed
 	stored.deadline = max(stored.deadline, now+received.TTL)
 	switch {
 	case level.lacksBarrierTime(), received.LogTime > barrierTime: // A later time is another store's.
@@ -141,6 +140,23 @@ func (r *round) mergeArrivalSet(received *wire.ArrivalSet, now, barrierTime time
 		stored.livenessTime = max(stored.livenessTime, received.LogTime)
 	}
 	r.storeArrivalSet(stored)
+}
+
+// uniteCallers returns the sorted union, and modifies neither argument. Only added, which is usually short, needs sorting.
+func uniteCallers(sorted, added []wire.Caller) []wire.Caller {
+	union := make([]wire.Caller, 0, len(sorted)+len(added))
+	// The output never overtakes this tail of itself.
+	tail := union[len(sorted):cap(union)]
+	copy(tail, added)
+	slices.Sort(tail)
+	for _, caller := range slices.Compact(tail) {
+		index, isPresent := slices.BinarySearch(sorted, caller)
+		union, sorted = append(union, sorted[:index]...), sorted[index:]
+		if !isPresent {
+			union = append(union, caller)
+		}
+	}
+	return append(union, sorted...)
 }
 
 // emptyArrivalSet drops the callers of stored. They fix the round's size until the log time endTime.

@@ -1,0 +1,101 @@
+package server
+
+import (
+	"testing"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/platform/event"
+)
+
+// barrierHost answers lookups and merged commits at once, and holds the calls of arrival sets.
+type barrierHost struct {
+	*testHost
+	tasks       []func()
+	finishRound func(*wire.ArriveReply, error)
+	client      event.Handler
+	codec       wire.Codec
+	frame       []byte
+}
+
+func newBarrierHost(readClock func() time.Duration) *barrierHost {
+	h := &barrierHost{testHost: newTestHost(readClock, Options{})}
+	h.server = New(h, h, Options{})
+	h.server.SetStore(1, Snapshot{}, 1)
+	h.client = h.connectPeer(event.Peer{Role: event.RoleLocal})
+	return h
+}
+
+func (h *barrierHost) Defer(task func()) { h.tasks = append(h.tasks, task) }
+
+func (*barrierHost) ReadIndex(_ *wire.ReadIndex, done func(*wire.ReadIndexReply, error)) {
+	done(&wire.ReadIndexReply{}, nil)
+}
+
+func (*barrierHost) Commit(_ *wire.Commit, done func(*wire.CommitReply, error)) func() {
+	done(&wire.CommitReply{Version: 1, Results: wire.MergedResult{}.Pack()}, nil)
+	return nil
+}
+
+func (h *barrierHost) Arrive(_ *wire.ArrivalSets, done func(*wire.ArriveReply, error)) {
+	h.finishRound = done
+}
+
+func (h *barrierHost) sendRequest(rank uint32, message wire.Message) {
+	h.frame = h.codec.AppendFrame(h.frame[:0], uint64(rank)+1, message)
+	h.client.HandleFrame(h.frame)
+}
+
+// runRound calls arrive for each rank, with 64 ranks in each batch of events.
+func (h *barrierHost) runRound(size uint32, arrive func(rank uint32)) {
+	for rank := range size {
+		for arrive(rank); (rank%64 == 63 || rank == size-1) && len(h.tasks) > 0; h.tasks = h.tasks[1:] {
+			h.tasks[0]()
+		}
+	}
+}
+
+func newPartBody() []byte {
+	put := kv.Operation{Kind: kv.OperationPut, Key: "job/1/address", Value: make([]byte, 256)}
+	return new(wire.Codec).Append(nil, &wire.CommitBody{Txn: kv.Txn{Operations: []kv.Operation{put}}})
+}
+
+func TestWaitingRankIsChargedLittle(t *testing.T) {
+	const size = 1000
+	h, body := newBarrierHost(func() time.Duration { return 1 }), newPartBody()
+	h.runRound(size, func(rank uint32) {
+		h.sendRequest(rank, &wire.Fence{Commit: wire.Commit{Timeout: time.Second, Body: body}, Name: "b", Rank: rank, Size: size, Ticket: 1})
+	})
+	if count, pendingBytes := h.server.arrivalSets.arrivalCount, h.server.memory.pendingBytes; count != size || pendingBytes > 200*size {
+		t.Errorf("%d arrivals take %d bytes, expected %d arrivals of at most 200 bytes each", count, pendingBytes, size)
+	}
+	h.finishRound(&wire.ArriveReply{Outcome: wire.BarrierReleased}, nil)
+	if pendingBytes := h.server.memory.pendingBytes; pendingBytes != 0 || len(h.server.fences.groups) != 0 {
+		t.Errorf("%d bytes and %d groups remain after the release, expected none", pendingBytes, len(h.server.fences.groups))
+	}
+}
+
+// BenchmarkRank times a broker's own work for one rank of a round, without I/O.
+func BenchmarkRank(b *testing.B) {
+	const size = 4096
+	start, body := time.Now(), newPartBody()
+	h := newBarrierHost(func() time.Duration { return time.Since(start) })
+	for name, arrive := range map[string]func(uint32){
+		"barrier": func(rank uint32) {
+			h.sendRequest(rank, &wire.ReadIndex{Timeout: time.Second, Barrier: "b"})
+			h.sendRequest(rank, &wire.Arrive{Timeout: time.Second, Name: "b", Size: size, Ranks: []uint32{rank}, Ticket: 1})
+		},
+		"fence": func(rank uint32) {
+			h.sendRequest(rank, &wire.Fence{Commit: wire.Commit{Timeout: time.Second, Body: body}, Name: "b", Rank: rank, Size: size, Ticket: 1})
+		},
+	} {
+		b.Run(name, func(b *testing.B) {
+			for b.Loop() {
+				h.runRound(size, arrive)
+				h.finishRound(&wire.ArriveReply{Outcome: wire.BarrierReleased}, nil)
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*size), "ns/rank")
+		})
+	}
+}
