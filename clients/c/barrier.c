@@ -1,4 +1,4 @@
-// Barriers, by the steps of internal/model/wire/barrier.go.
+// Barriers and fences, by the steps of internal/model/wire/barrier.go and fence.go.
 #include "internal.h"
 
 #define MAX_TICKET ((INT64_C(1) << 40) - 1)
@@ -10,7 +10,7 @@
 #define QUERY_RETRY_DELAY (10 * MILLISECOND)
 
 // Evicting an unresolved round could count a retry in the wrong round, so a further one is refused.
-enum { MAX_UNRESOLVED_ROUNDS = 1 << 18, MAX_PRINTED_RANKS = 32, RESUME_ROUND = 1 };
+enum { MAX_UNRESOLVED_ROUNDS = 1 << 18, MAX_PRINTED_RANKS = 32, RESUME_ROUND = 1, RESUME_SINCE = 3 };
 
 // The values of wire.BarrierOutcome.
 enum { RELEASED = 1, TIMED_OUT, DELETED, FORGOTTEN, SIZE_MISMATCH };
@@ -20,8 +20,13 @@ struct barrier {
   struct call *call;
   rootcast_bytes name;
   int rank, size;
-  uint64_t position, ticket;
-  uint64_t outcome, round_size;
+  // ticket is zero until the session has the round, and position is then that of its struct round.
+  uint64_t position, ticket, new_ticket;
+  bool is_since;
+  uint64_t outcome, version, round_size;
+  // A wire.Fence followed since_version. If has_fence_reply is set, its writes were applied and it arrived at fence_position.
+  uint64_t since_version, fence_position;
+  bool has_fence_reply;
   int query_count;
   int64_t query_time;
   uint32_t missing_count, listed_count, missing_ranks[ROOTCAST_MAX_MISSING_RANKS];
@@ -48,28 +53,33 @@ static void load_round(struct barrier *barrier) {
   if (round) {
     barrier->position = round->position;
     barrier->ticket = round->ticket;
+    barrier->is_since = round->is_since;
   }
   pthread_mutex_unlock(&state_mutex);
 }
 
 // Joins the round at position, unless a concurrent call of the same rank has joined another since load_round.
-static rootcast_status keep_round(struct barrier *barrier, uint64_t position) {
+static rootcast_status keep_round(struct barrier *barrier, uint64_t position, bool is_since) {
   size_t index;
-  uint64_t ticket = barrier->ticket != 0 ? barrier->ticket : (uint64_t)draw_below(MAX_TICKET) + 1;
+  uint64_t ticket = barrier->ticket != 0 ? barrier->ticket : barrier->new_ticket;
   pthread_mutex_lock(&state_mutex);
   struct round **link = find_round(barrier, &index);
   if (!*link && index < MAX_UNRESOLVED_ROUNDS) {
     *link = allocate_zeroed(sizeof **link + barrier->name.size);
-    **link = (struct round){
-        .process = getpid(), .rank = barrier->rank, .position = position, .ticket = ticket, .name_size = barrier->name.size};
+    **link = (struct round){.process = getpid(), .rank = barrier->rank, .name_size = barrier->name.size};
     memcpy((*link)->name, barrier->name.data, barrier->name.size);
   }
   struct round *round = *link;
-  if (round) {
-    if (round->position == barrier->position && round->ticket == barrier->ticket) round->position = position;
-    barrier->position = round->position;
-    barrier->ticket = round->ticket;
+  if (round && (round->ticket == 0 || (round->position == barrier->position && round->ticket == barrier->ticket &&
+                                       round->is_since == barrier->is_since))) {
+    round->position = position;
+    round->ticket = ticket;
+    round->is_since = is_since;
   }
+  bool is_shared = round && !round->is_since && !is_since;
+  barrier->position = is_shared ? round->position : position;
+  barrier->ticket = is_shared ? round->ticket : ticket;
+  barrier->is_since = is_since;
   pthread_mutex_unlock(&state_mutex);
   return check_limit("count of the session's unresolved barrier rounds", index + 1, MAX_UNRESOLVED_ROUNDS);
 }
@@ -102,7 +112,7 @@ static rootcast_status confirm_barrier(struct barrier *barrier, uint64_t *positi
     append_bytes(frame, barrier->name);
     append_uint(frame, position == NULL);
     if (position && barrier->ticket != 0) {
-      append_uint(frame, RESUME_ROUND);
+      append_uint(frame, barrier->is_since ? RESUME_SINCE : RESUME_ROUND);
       append_uint(frame, barrier->position);
       append_uint(frame, barrier->rank);
       append_uint(frame, barrier->ticket);
@@ -135,6 +145,15 @@ static void query_missing_ranks(struct barrier *barrier, const struct connection
       ++barrier->query_count > 1 ? NEVER : barrier->call->deadline - LAST_QUERY_MARGIN - 2 * (read_clock() - start_time);
 }
 
+// Decodes a wire.ArriveReply.
+static void take_outcome(struct decoder *reply, struct barrier *barrier) {
+  barrier->outcome = take_uint(reply);
+  barrier->version = take_uint(reply);
+  barrier->round_size = take_uint(reply);
+  take_missing_ranks(reply, barrier);
+  require_valid(reply, barrier->outcome >= RELEASED && barrier->outcome <= SIZE_MISMATCH);
+}
+
 static void send_arrival(struct request *request, struct barrier *barrier) {
   request->timeout = MIN(MAX(barrier->call->deadline - request->start_time, MILLISECOND), MAX_ARRIVAL_TIMEOUT);
   struct buffer *frame = begin_frame(request, TYPE_ARRIVE, TYPE_ARRIVE_REPLY);
@@ -148,13 +167,8 @@ static void send_arrival(struct request *request, struct barrier *barrier) {
   if (!send_frame(request)) return;
   while (!await_reply(request, barrier->query_time)) query_missing_ranks(barrier, request->connection);
   if (request->status != ROOTCAST_OK) return;
-  struct decoder *reply = &request->reply;
-  barrier->outcome = take_uint(reply);
-  uint64_t version = take_uint(reply);
-  barrier->round_size = take_uint(reply);
-  take_missing_ranks(reply, barrier);
-  require_valid(reply, barrier->outcome >= RELEASED && barrier->outcome <= SIZE_MISMATCH);
-  if (accept_reply(request, version) && barrier->outcome == TIMED_OUT)
+  take_outcome(&request->reply, barrier);
+  if (accept_reply(request, barrier->version) && barrier->outcome == TIMED_OUT)
     request->status = set_error(ROOTCAST_NOT_FRESH, "the round is incomplete");
 }
 
@@ -170,6 +184,12 @@ static rootcast_status abort_barrier(const struct barrier *barrier, const char *
   return ROOTCAST_BARRIER_ABORTED;
 }
 
+static rootcast_status abort_wait(const struct barrier *barrier) {
+  abort_barrier(barrier, "timed out");
+  if (barrier->missing_count == 0) extend_error(", and the missing ranks are unknown: %s", barrier->call->last_message);
+  return ROOTCAST_BARRIER_ABORTED;
+}
+
 static rootcast_status resolve_round(const struct barrier *barrier) {
   forget_round(barrier);
   switch (barrier->outcome) {
@@ -182,8 +202,58 @@ static rootcast_status resolve_round(const struct barrier *barrier) {
   }
 }
 
-rootcast_status rootcast_barrier(rootcast_session *session, rootcast_bytes name, int rank, int size,
-                                 const rootcast_options *options, rootcast_token *token) {
+uint64_t compute_merge_group(const struct barrier *barrier, const struct connection *connection) {
+  uint64_t group = connection->merger_id;
+  if (group == 0 || barrier->ticket != 0) return 0;
+  for (size_t index = 0; index < barrier->name.size; index++)
+    group = (group ^ (unsigned char)barrier->name.data[index]) * UINT64_C(0x100000001b3);
+  return group;
+}
+
+void append_fence_arrival(struct buffer *frame, struct barrier *barrier, const struct connection *connection) {
+  barrier->since_version = MAX(connection->version, rootcast_get_token(barrier->call->session).version);
+  append_bytes(frame, barrier->name);
+  append_uint(frame, barrier->rank);
+  append_uint(frame, barrier->size);
+  append_uint(frame, barrier->new_ticket);
+}
+
+void take_fence_arrival(struct decoder *reply, struct barrier *barrier, bool is_applied) {
+  barrier->fence_position = take_uint(reply);
+  if (is_applied) take_outcome(reply, barrier);
+  barrier->has_fence_reply = is_applied;
+}
+
+void resume_fence_arrival(struct barrier *barrier) {
+  barrier->has_fence_reply = false;
+  keep_round(barrier, barrier->since_version, true); // pass_barrier reports a full list
+}
+
+// Continues until the round has an outcome. store is that of the fence's reply, if there is one.
+static rootcast_status pass_barrier(struct barrier *barrier, uint64_t store, rootcast_token *token) {
+  struct call *call = barrier->call;
+  struct request request = {.call = call, .token = {store, barrier->version}};
+  if (barrier->has_fence_reply && barrier->outcome != TIMED_OUT) {
+    RETURN_IF_ERROR(advance_session(call->session, request.token));
+  } else {
+    uint64_t position = barrier->fence_position;
+    if (!barrier->has_fence_reply) RETURN_IF_ERROR(confirm_barrier(barrier, &position));
+    call->session->is_established = true;
+    if (barrier->outcome == FORGOTTEN) return resolve_round(barrier);
+    RETURN_IF_ERROR(keep_round(barrier, position, false));
+    barrier->query_time = call->deadline - MIN((call->deadline - read_clock()) / 2, FIRST_QUERY_MARGIN);
+    while (start_attempt(&request)) send_arrival(&request, barrier);
+    if (rootcast_is_retryable(request.status)) return abort_wait(barrier);
+    RETURN_IF_ERROR(request.status);
+  }
+  RETURN_IF_ERROR(resolve_round(barrier));
+  if (token) *token = request.token;
+  return ROOTCAST_OK;
+}
+
+rootcast_status rootcast_fence(rootcast_session *session, rootcast_bytes name, int rank, int size,
+                               const rootcast_operation *operations, size_t operation_count, const rootcast_options *options,
+                               rootcast_token *token) {
   struct call call;
   RETURN_IF_ERROR(start_call(&call, session, options));
   RETURN_IF_ERROR(check_key("barrier name", name));
@@ -191,24 +261,25 @@ rootcast_status rootcast_barrier(rootcast_session *session, rootcast_bytes name,
     return set_error(ROOTCAST_INVALID_ARGUMENT, "barrier rank %d is not in the range [0, size %d)", rank, size);
   RETURN_IF_ERROR(check_limit("barrier size", size, MAX_BARRIER_SIZE));
 
-  struct barrier barrier = {.call = &call, .name = name, .rank = rank, .size = size};
-  uint64_t position = 0;
+  struct barrier barrier = {.call = &call, .name = name, .rank = rank, .size = size, .new_ticket = draw_below(MAX_TICKET) + 1};
   load_round(&barrier);
-  RETURN_IF_ERROR(confirm_barrier(&barrier, &position));
-  session->is_established = true;
-  if (barrier.outcome == FORGOTTEN) return resolve_round(&barrier);
-  RETURN_IF_ERROR(keep_round(&barrier, position));
+  if (operation_count == 0) return pass_barrier(&barrier, 0, token);
 
-  int64_t remaining = call.deadline - read_clock();
-  barrier.query_time = call.deadline - MIN(remaining / 2, FIRST_QUERY_MARGIN);
-  struct request request = {.call = &call};
-  while (start_attempt(&request)) send_arrival(&request, &barrier);
-  if (rootcast_is_retryable(request.status)) {
-    request.status = abort_barrier(&barrier, "timed out");
-    if (barrier.missing_count == 0) extend_error(", and the missing ranks are unknown: %s", call.last_message);
-  }
-  RETURN_IF_ERROR(request.status);
-  RETURN_IF_ERROR(resolve_round(&barrier));
-  if (token) *token = request.token;
-  return ROOTCAST_OK;
+  rootcast_token written = {0};
+  rootcast_txn txn = {.operations = operations, .operation_count = operation_count};
+  rootcast_status status = run_fence_commit(&call, txn, &barrier, &written);
+  // A broker lets only the rank of an applied part arrive.
+  if (status != ROOTCAST_OK && status != ROOTCAST_OUTCOME_UNKNOWN && barrier.ticket == barrier.new_ticket) forget_round(&barrier);
+  RETURN_IF_ERROR(status);
+  status = pass_barrier(&barrier, written.store, token);
+  if (status == ROOTCAST_OK) return status;
+  if (rootcast_is_retryable(status)) status = abort_wait(&barrier); // a repeated call would write again
+  extend_error("; the fence's writes were applied");
+  last_error.are_writes_applied = true;
+  return status;
+}
+
+rootcast_status rootcast_barrier(rootcast_session *session, rootcast_bytes name, int rank, int size,
+                                 const rootcast_options *options, rootcast_token *token) {
+  return rootcast_fence(session, name, rank, size, NULL, 0, options, token);
 }

@@ -55,6 +55,7 @@ static rootcast_status describe_call_end(const struct call *call) {
   if (call->is_canceled) return set_error(ROOTCAST_CANCELED, "should_cancel returned true");
   if (call->last_status == ROOTCAST_OK) return set_error(ROOTCAST_UNAVAILABLE, "the timeout passed before a request was sent");
   strcpy(last_error.message, call->last_message);
+  last_error.are_writes_applied = false;
   extend_error(" (the call's timeout passed)");
   return call->last_status;
 }
@@ -112,6 +113,12 @@ static bool acquire_connection(struct request *request) {
   return true;
 }
 
+int64_t limit_timeout(const struct request *request, int64_t timeout) {
+  int64_t remaining = request->call->deadline - request->start_time;
+  remaining -= MIN(remaining / 5, MAX_REPLY_MARGIN);
+  return MAX(MIN(timeout, remaining), MILLISECOND);
+}
+
 // Reports whether the connection serves the store of the call's tokens. Only then may versions be sent on it.
 static bool prepare_attempt(struct request *request) {
   struct call *call = request->call;
@@ -119,9 +126,7 @@ static bool prepare_attempt(struct request *request) {
   call->broker_version = connection->version;
   request->rejection_count = 0;
   request->start_time = read_clock();
-  int64_t remaining = call->deadline - request->start_time;
-  remaining -= MIN(remaining / 5, MAX_REPLY_MARGIN);
-  request->timeout = MAX(MIN(request->base_timeout + request->extra_timeout, remaining), MILLISECOND);
+  request->timeout = limit_timeout(request, request->base_timeout + request->extra_timeout);
   request->status = check_store(call->options.token, connection->store);
   if (request->status == ROOTCAST_OK) request->status = check_store(rootcast_get_token(call->session), connection->store);
   if (request->status != ROOTCAST_OK && !is_connection_open(connection))

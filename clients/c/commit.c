@@ -3,9 +3,16 @@
 
 #include "bindings.h"
 
+#include <endian.h>
+
 #define MAX_TTL_MS (INT64_C(49) * 24 * 3600 * 1000)
 #define MAX_REFUSAL_MARGIN (500 * MILLISECOND)
 #define MAX_REFUSAL_RESERVE (2 * SECOND)
+// See internal/model/wire/fence.go.
+#define MAX_FENCE_TIMEOUT (15 * SECOND)
+#define MAX_PART_BYTES (16 << 10)
+#define PART_FLAG (UINT64_C(1) << 63)
+#define MAX_OPERATION_OVERHEAD_BYTES 48
 
 enum { MAX_INDEX_AGE = 2048, REPORTS_SIZE_FLAG = 0x20, LIFETIME_FLAG = 0x40, NANOSECONDS_PER_BYTE = 250 };
 
@@ -18,6 +25,9 @@ struct commit {
   uint64_t body_store; // zero if the next attempt needs a new body
   bool is_uncertain, has_outcome;
   rootcast_status outcome;
+  // barrier is set for the writes of a fence, whose retry may get a reply without results.
+  struct barrier *barrier;
+  bool is_mergeable;
 };
 
 rootcast_status check_ttl(int64_t ttl_ms, int64_t min_ttl_ms) {
@@ -68,13 +78,14 @@ static rootcast_status check_txn(rootcast_txn txn) {
   return check_limit("commit size in bytes", measure_txn(txn), MAX_COMMIT_BYTES);
 }
 
-// Encodes a wire.CommitBody with a new, random ID.
-static void encode_body(struct buffer *body, rootcast_txn txn, uint64_t log_index) {
-  char id[16];
+// Encodes a wire.CommitBody with a new, random ID, which is a wire.NewPartID unless merge_group is zero.
+static void encode_body(struct buffer *body, rootcast_txn txn, uint64_t log_index, uint64_t merge_group) {
+  uint64_t id[2];
   fill_random(id, sizeof id);
+  if (merge_group != 0) id[0] = htole64(merge_group);
   body->size = 0;
   append_raw(body, id, sizeof id);
-  append_uint(body, 1); // ID.Sequence
+  append_uint(body, merge_group != 0 ? PART_FLAG : 1); // ID.Sequence
   append_uint(body, log_index);
   append_uint(body, txn.condition_count);
   for (size_t index = 0; index < txn.condition_count; index++) {
@@ -130,13 +141,22 @@ static rootcast_status explain_refusal(rootcast_status status) {
 static void handle_commit_reply(struct request *request, struct commit *commit) {
   struct decoder *reply = &request->reply;
   rootcast_status outcome = (rootcast_status)take_uint(reply);
-  rootcast_bytes message = take_bytes(reply);
-  uint64_t version = take_uint(reply), log_index = take_uint(reply), failed_condition = take_uint(reply);
-  if (outcome == ROOTCAST_OK) take_results(reply, commit);
+  bool is_fence = request->reply_type == TYPE_FENCE_REPLY;
+  rootcast_bytes message = is_fence ? rootcast_wrap_string("") : take_bytes(reply);
+  uint64_t version = take_uint(reply), log_index = take_uint(reply), failed_condition = is_fence ? 0 : take_uint(reply);
+  if (is_fence) take_fence_arrival(reply, commit->barrier, outcome == ROOTCAST_OK);
+  if (outcome == ROOTCAST_OK && !commit->barrier) take_results(reply, commit);
   require_valid(reply, outcome != ROOTCAST_CONDITION_FAILED || failed_condition < commit->txn.condition_count);
   if (!accept_reply(request, version)) return;
   request->connection->log_index = MAX(request->connection->log_index, log_index);
   request->connection->log_index_time = request->start_time;
+  if (is_fence && outcome == ROOTCAST_UNAVAILABLE) {
+    commit->is_mergeable = false;
+    commit->body_store = 0;
+    request->was_refused = true;
+    request->status = set_error(outcome, "the fence's writes were not merged");
+    return;
+  }
   if (outcome == ROOTCAST_OUTCOME_UNKNOWN && !commit->is_uncertain) {
     commit->body_store = 0;
     request->was_refused = true;
@@ -159,19 +179,24 @@ static void handle_commit_reply(struct request *request, struct commit *commit) 
 
 static void send_commit(struct request *request, struct commit *commit) {
   const struct connection *connection = request->connection;
-  if (connection->store != commit->body_store) {
+  uint64_t merge_group = commit->is_mergeable && !commit->is_uncertain ? compute_merge_group(commit->barrier, connection) : 0;
+  // The ID of a part names its broker, so each attempt takes a new one.
+  if (connection->store != commit->body_store || merge_group != 0) {
     if (commit->is_uncertain) {
       request->status = set_error(ROOTCAST_WRONG_STORE,
                                   "the commit was sent to store %016" PRIx64 ", and the broker now serves store %016" PRIx64,
                                   commit->body_store, connection->store);
       return;
     }
-    encode_body(&commit->body, commit->txn, connection->log_index);
+    encode_body(&commit->body, commit->txn, connection->log_index, merge_group);
     commit->body_store = connection->store;
   }
-  struct buffer *frame = begin_frame(request, TYPE_COMMIT, TYPE_COMMIT_REPLY);
+  if (merge_group != 0) request->timeout = limit_timeout(request, MAX_FENCE_TIMEOUT);
+  struct buffer *frame = merge_group != 0 ? begin_frame(request, TYPE_FENCE, TYPE_FENCE_REPLY)
+                                          : begin_frame(request, TYPE_COMMIT, TYPE_COMMIT_REPLY);
   append_bytes(frame, (rootcast_bytes){commit->body.data, commit->body.size});
   append_uint(frame, commit->is_uncertain ? 0 : MAX_INDEX_AGE);
+  if (merge_group != 0) append_fence_arrival(frame, commit->barrier, connection);
   if (exchange_frames(request)) handle_commit_reply(request, commit);
   if (request->status == ROOTCAST_OUTCOME_UNKNOWN) {
     // The broker lost track of this attempt. Sending the same body again finds the outcome.
@@ -179,13 +204,14 @@ static void send_commit(struct request *request, struct commit *commit) {
     request->was_refused = false;
   }
   if (request->was_sent && !request->was_refused) commit->is_uncertain = true;
+  if (merge_group != 0 && commit->is_uncertain && !commit->has_outcome) resume_fence_arrival(commit->barrier);
 }
 
-static rootcast_status run_attempts(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums, int64_t *results) {
+static rootcast_status run_attempts(struct call *call, struct commit commit, rootcast_token *token) {
+  rootcast_txn txn = commit.txn;
   for (size_t index = 0; index < txn.operation_count; index++) {
     if (txn.operations[index].lease_id != 0) RETURN_IF_ERROR(bind_lease_store(call->session, txn.operations[index].lease_id));
   }
-  struct commit commit = {.txn = txn, .sums = sums, .results = results};
   struct request request = {
       .call = call, .needs_log_index = true, .extra_timeout = (int64_t)measure_txn(txn) * NANOSECONDS_PER_BYTE};
   int64_t start_time = read_clock(), deadline = call->deadline;
@@ -199,6 +225,7 @@ static rootcast_status run_attempts(struct call *call, rootcast_txn txn, rootcas
       call->deadline -= MIN(2 * (now - request.start_time) + margin, MAX_REFUSAL_RESERVE);
     }
   }
+  call->deadline = deadline;
   free(commit.body.data);
   if (commit.has_outcome) {
     if (token && commit.outcome == ROOTCAST_OK) *token = request.token;
@@ -209,7 +236,14 @@ static rootcast_status run_attempts(struct call *call, rootcast_txn txn, rootcas
 }
 
 rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums) {
-  return run_attempts(call, txn, token, sums, NULL);
+  return run_attempts(call, (struct commit){.txn = txn, .sums = sums}, token);
+}
+
+rootcast_status run_fence_commit(struct call *call, rootcast_txn txn, struct barrier *barrier, rootcast_token *token) {
+  RETURN_IF_ERROR(check_txn(txn));
+  bool is_mergeable = measure_txn(txn) + (txn.operation_count + 1) * MAX_OPERATION_OVERHEAD_BYTES <= MAX_PART_BYTES;
+  return explain_refusal(
+      run_attempts(call, (struct commit){.txn = txn, .barrier = barrier, .is_mergeable = is_mergeable}, token));
 }
 
 static rootcast_status commit_txn(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
@@ -217,7 +251,7 @@ static rootcast_status commit_txn(rootcast_session *session, rootcast_txn txn, c
   struct call call;
   RETURN_IF_ERROR(start_call(&call, session, options));
   RETURN_IF_ERROR(check_txn(txn));
-  return explain_refusal(run_attempts(&call, txn, token, sums, results));
+  return explain_refusal(run_attempts(&call, (struct commit){.txn = txn, .sums = sums, .results = results}, token));
 }
 
 rootcast_status rootcast_commit(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,

@@ -219,7 +219,12 @@ static bool exchange_hello(struct request *request) {
   connection->log_index_time = read_clock();
   take_uint(reply);  // QuorumAge
   take_bytes(reply); // Leader
-  if (take_uint(reply) < OLDEST_REVISION) {
+  uint64_t revision = take_uint(reply);
+  if (reply->rest.size > 0) {
+    take_raw(reply, 3); // an empty Succession
+    connection->merger_id = take_uint(reply);
+  }
+  if (revision < OLDEST_REVISION) {
     fail_attempt(request, ROOTCAST_INVALID_ARGUMENT,
                  "the broker runs a release before 0.8.0: stop every member and broker, "
                  "install release 0.9.0 or later on all of them, and start them again");

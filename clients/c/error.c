@@ -45,6 +45,7 @@ rootcast_status set_error(rootcast_status status, const char *format, ...) {
   vsnprintf(message + size, sizeof message - size, format, arguments);
   va_end(arguments);
   strcpy(last_error.message, message);
+  last_error.are_writes_applied = false;
   return status;
 }
 

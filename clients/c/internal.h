@@ -68,6 +68,8 @@ typedef enum {
   TYPE_RENEW_REPLY,
   TYPE_WATCH,
   TYPE_WATCH_REPLY,
+  TYPE_FENCE = 40,
+  TYPE_FENCE_REPLY,
 } message_type;
 
 // system.c
@@ -140,6 +142,7 @@ struct connection {
   // store is zero if the broker has no root. The others are the highest that it has reported.
   uint64_t store, version, log_index;
   int64_t log_index_time; // of its report
+  uint64_t merger_id;     // zero if the broker takes no wire.Fence
   struct buffer output, input;
   size_t input_offset; // of the first frame that was not returned
 };
@@ -185,6 +188,7 @@ struct round {
   pid_t process;
   int rank;
   uint64_t position, ticket;
+  bool is_since; // position is the version of a wire.ResumeSince
   size_t name_size;
   char name[];
 };
@@ -254,6 +258,8 @@ void sleep_before_retry(struct call *call, int64_t *backoff);
 void record_failure(struct call *call, rootcast_status status);
 // Ends the previous attempt. Returns true with a connection to the session's store if another is due.
 bool start_attempt(struct request *request);
+// Shortens an attempt's timeout so that the broker's own error arrives before the call's deadline.
+int64_t limit_timeout(const struct request *request, int64_t timeout);
 // Follows the decoding of a reply. Reports whether it was valid, and then raises the session to version.
 bool accept_reply(struct request *request, uint64_t version);
 
@@ -277,6 +283,20 @@ void abandon_attempt(struct request *request, const char *reason);
 
 rootcast_status check_ttl(int64_t ttl_ms, int64_t min_ttl_ms);
 rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums);
+
+// barrier.c, for the writes of a fence.
+
+struct barrier;
+
+// Returns the wire.ComputeMergeGroup of the barrier, or zero if its arrival cannot travel with a commit on connection.
+uint64_t compute_merge_group(const struct barrier *barrier, const struct connection *connection);
+// These encode and decode what a wire.Fence and its reply add to a commit.
+void append_fence_arrival(struct buffer *frame, struct barrier *barrier, const struct connection *connection);
+void take_fence_arrival(struct decoder *reply, struct barrier *barrier, bool is_applied);
+// Follows a wire.Fence without an outcome, whose rank may have arrived.
+void resume_fence_arrival(struct barrier *barrier);
+// Commits txn, together with the arrival at barrier if that is possible. It is in commit.c.
+rootcast_status run_fence_commit(struct call *call, rootcast_txn txn, struct barrier *barrier, rootcast_token *token);
 
 // lease.c
 

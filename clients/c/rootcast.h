@@ -56,6 +56,8 @@ typedef struct {
   rootcast_token token;
   // For ROOTCAST_BARRIER_ABORTED: the number of missing ranks (0 if unknown), and the lowest listed_count of them.
   uint32_t missing_count, listed_count, missing_ranks[ROOTCAST_MAX_MISSING_RANKS];
+  // For rootcast_fence: its writes were applied, and its barrier then failed.
+  bool are_writes_applied;
 } rootcast_error;
 
 // Describes the failure of this thread's last call. The thread's next call overwrites it.
@@ -213,6 +215,12 @@ rootcast_status rootcast_list(rootcast_session *session, rootcast_bytes prefix, 
 // ends just as a call times out, the session's next call for name and rank gets that outcome.
 rootcast_status rootcast_barrier(rootcast_session *session, rootcast_bytes name, int rank, int size,
                                  const rootcast_options *options, rootcast_token *token);
+// Commits operations and then calls rootcast_barrier, normally in one request. The writes apply at most once. After a failure,
+// they were applied if the error has are_writes_applied, may have been for ROOTCAST_OUTCOME_UNKNOWN, and otherwise were not.
+// Another fence would write again, so rootcast_barrier is the call that resumes the round.
+rootcast_status rootcast_fence(rootcast_session *session, rootcast_bytes name, int rank, int size,
+                               const rootcast_operation *operations, size_t operation_count, const rootcast_options *options,
+                               rootcast_token *token);
 
 // Watches
 

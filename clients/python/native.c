@@ -44,9 +44,9 @@ static bool raise_error(rootcast_status status) {
   if (PyErr_Occurred()) return true;
   const rootcast_error *error = rootcast_get_error();
   // The details are copied before any Python code runs, which could make another call.
-  PyObject *details = Py_BuildValue("(iyn(KK)Iy#)", status, error->message, (Py_ssize_t)error->failed_condition,
+  PyObject *details = Py_BuildValue("(iyn(KK)Iy#i)", status, error->message, (Py_ssize_t)error->failed_condition,
                                     error->token.store, error->token.version, error->missing_count, error->missing_ranks,
-                                    (Py_ssize_t)(error->listed_count * sizeof(uint32_t)));
+                                    (Py_ssize_t)(error->listed_count * sizeof(uint32_t)), error->are_writes_applied);
   PyObject *module = details ? PyImport_ImportModule("rootcast._errors") : NULL;
   PyObject *exception = module ? PyObject_CallMethod(module, "build_error", "O", details) : NULL;
   if (exception) PyErr_SetObject((PyObject *)Py_TYPE(exception), exception);
@@ -287,13 +287,22 @@ DEFINE_FUNCTION(list_prefix) {
   return build_result(&result, build_entry);
 }
 
-DEFINE_FUNCTION(barrier) {
+DEFINE_FUNCTION(fence) {
   rootcast_bytes name;
   int rank, size;
-  rootcast_token token;
-  PARSE_CALL("O&ii", convert_key, &name, &rank, &size);
-  RAISE_IF_ERROR(rootcast_barrier(session, name, rank, size, &options, &token));
-  return build_token(token);
+  PyObject *operation_tuple;
+  PARSE_CALL("O&iiO!", convert_key, &name, &rank, &size, &PyTuple_Type, &operation_tuple);
+  size_t operation_count = PyTuple_Size(operation_tuple);
+  rootcast_operation *operations = PyMem_Calloc(operation_count, sizeof *operations);
+  bool is_valid = operations || PyErr_NoMemory();
+  for (size_t index = 0; is_valid && index < operation_count; index++)
+    is_valid = convert_operation(PyTuple_GetItem(operation_tuple, index), &operations[index]);
+  rootcast_token token = {0};
+  rootcast_status status = ROOTCAST_OK;
+  if (is_valid)
+    RUN_WITHOUT_GIL(status = rootcast_fence(session, name, rank, size, operations, operation_count, &options, &token));
+  PyMem_Free(operations);
+  return is_valid && !raise_error(status) ? build_token(token) : NULL;
 }
 
 DEFINE_FUNCTION(open_watch) {
@@ -356,7 +365,7 @@ DEFINE_FUNCTION(check_lease) {
 static PyMethodDef functions[] = {LIST_FUNCTION(dial),         LIST_FUNCTION(close_client), LIST_FUNCTION(new_session),
                                   LIST_FUNCTION(get_token),    LIST_FUNCTION(parse_token),  LIST_FUNCTION(observe),
                                   LIST_FUNCTION(commit),       LIST_FUNCTION(get),          LIST_FUNCTION(get_many),
-                                  LIST_FUNCTION(get_values),   LIST_FUNCTION(list_prefix),  LIST_FUNCTION(barrier),
+                                  LIST_FUNCTION(get_values),   LIST_FUNCTION(list_prefix),  LIST_FUNCTION(fence),
                                   LIST_FUNCTION(open_watch),   LIST_FUNCTION(read_watch),   LIST_FUNCTION(grant_lease),
                                   LIST_FUNCTION(resume_lease), LIST_FUNCTION(revoke_lease), LIST_FUNCTION(get_lease_id),
                                   LIST_FUNCTION(check_lease),  LIST_FUNCTION(delete_key),   {0}};

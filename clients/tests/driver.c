@@ -47,7 +47,7 @@ static void print_bytes(rootcast_bytes bytes) {
   }
 }
 
-static rootcast_status run_commit(const rootcast_options *options, struct response *response) {
+static rootcast_status run_commit(bool is_fence, const rootcast_options *options, struct response *response) {
   rootcast_condition conditions[MAX_ELEMENTS] = {0};
   rootcast_operation operations[MAX_ELEMENTS] = {0};
   size_t condition_count = take_count(), operation_count = take_count();
@@ -63,6 +63,11 @@ static rootcast_status run_commit(const rootcast_options *options, struct respon
     operations[index].value = take_bytes();
     operations[index].delta = (int64_t)take_number();
     operations[index].lease_id = take_number();
+  }
+  if (is_fence) {
+    rootcast_bytes name = take_bytes();
+    int rank = take_number(), size = take_number();
+    return rootcast_fence(session, name, rank, size, operations, operation_count, options, &response->result.snapshot);
   }
   rootcast_txn txn = {conditions, condition_count, operations, operation_count};
   int64_t results[MAX_ELEMENTS] = {0};
@@ -102,7 +107,7 @@ static rootcast_status run_request(struct response *response) {
   options.token.version = take_number();
   options.max_staleness_ms = take_number();
   rootcast_result *result = &response->result;
-  if (strcmp(kind, "commit") == 0) return run_commit(&options, response);
+  if (strstr("commit fence", kind)) return run_commit(strcmp(kind, "fence") == 0, &options, response);
   if (strcmp(kind, "observe") == 0) return rootcast_observe(session, options.token);
   if (strstr("read wait-key", kind)) return run_read(kind, &options, result);
   if (strstr("grant renew revoke", kind)) return run_lease_call(kind, &options, &result->snapshot);
@@ -123,6 +128,7 @@ static void print_response(rootcast_status status, struct response response) {
   const rootcast_result *result = &response.result;
   printf("%d", status);
   print_bytes(rootcast_wrap_string(status == ROOTCAST_OK ? "" : error->message));
+  printf(" %d", status != ROOTCAST_OK && error->are_writes_applied);
   printf(" %" PRIu64 " %" PRIu64 " %zu %d %zu %zu", result->snapshot.store, result->snapshot.version,
          has_failed_condition ? error->failed_condition : 0, result->is_reset, response.result_count, result->entry_count);
   for (size_t index = 0; index < response.result_count; index++) printf(" %" PRId64, response.results[index]);

@@ -16,11 +16,13 @@ class Response(NamedTuple):
     code: int = 0
     message: str = ""
     failed_condition: int = 0
+    are_writes_applied: bool = False
 
     def print_line(self) -> None:
         entries = [f"x{entry.key.hex()} x{entry.value.hex()} {entry.modified_version}" for entry in self.entries]
         numbers = *self.token, self.failed_condition, int(self.is_reset), len(self.results), len(entries), *self.results
-        print(self.code, "x" + self.message.encode().hex(), *numbers, *entries, flush=True)
+        message = "x" + self.message.encode().hex()
+        print(self.code, message, int(self.are_writes_applied), *numbers, *entries, flush=True)
 
 
 def build_freshness(mode: int, token: Token, staleness_ms: int) -> Freshness:
@@ -86,10 +88,13 @@ class Driver:
         mode, token = self.take_number(), Token(self.take_number(), self.take_number())
         freshness = build_freshness(mode, token, self.take_number())
         match kind:
-            case "commit":
+            case "commit" | "fence":
                 condition_count, operation_count = self.take_number(), self.take_number()
                 conditions = [self.take_condition() for _ in range(condition_count)]
                 operations = [self.take_operation() for _ in range(operation_count)]
+                if kind == "fence":
+                    name, rank, size = self.take_bytes(), self.take_number(), self.take_number()
+                    return Response(session.fence(name, rank, size, operations, timeout=timeout))
                 commit = session.commit(operations, conditions, timeout=timeout)
                 return Response(commit.token, results=[int(result) for result in commit.results if result is not None])
             case "observe":
@@ -126,7 +131,7 @@ def serve_requests() -> None:
         except rootcast.ConditionFailedError as error:
             response = Response(error.token, code=error.code, message=str(error), failed_condition=error.index)
         except rootcast.Error as error:
-            response = Response(code=error.code, message=str(error))
+            response = Response(code=error.code, message=str(error), are_writes_applied=error.are_writes_applied)
         response.print_line()
 
 

@@ -107,6 +107,32 @@ def test_barrier_errors(session: Session, peer: Session, prefix: str, key: str, 
         waiter.result()
 
 
+@pytest.mark.parametrize("value_size", [256, 100_000])
+def test_fence_rounds(cluster: Cluster, prefix: str, key: str, executor: Executor, value_size: int) -> None:
+    def run_rank(rank: int) -> list[Token]:
+        session, tokens = cluster.new_session(rank % 3), []
+        for round_number in range(5):
+            address = Operation.put(f"{prefix}{round_number}/{rank}", bytes(value_size))
+            tokens.append(session.fence(prefix + "fence", rank, 6, [address, Operation.add(key, 1)]))
+            assert len(session.list(f"{prefix}{round_number}/", keys_only=True)) == 6
+        return tokens
+
+    results = list(executor.map(run_rank, range(6)))
+    assert results == [sorted(set(results[0]))] * 6
+    assert cluster.new_session(0).get(key).value == b"30"
+
+
+def test_fence_error_says_whether_writes_applied(session: Session, prefix: str, key: str) -> None:
+    name, increment = prefix + "fence", Operation.add(key, 1)
+    with pytest.raises(rootcast.BarrierAbortedError, match="missing ranks: 1; the fence's writes were") as aborted:
+        session.fence(name, 0, 2, [increment], timeout=2)
+    assert aborted.value.are_writes_applied
+    with pytest.raises(InvalidArgumentError, match="not a decimal int64") as refused:
+        session.fence(name + "2", 0, 1, [Operation.put(key, b"text"), increment])
+    assert not refused.value.are_writes_applied
+    assert session.get(key).value == b"1"
+
+
 def test_watch(session: Session, peer: Session, prefix: str, key: str) -> None:
     token = session.put(key, b"first")
     watch = peer.watch_prefix(prefix)

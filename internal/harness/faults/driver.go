@@ -20,7 +20,7 @@ import (
 // Each is a line of decimal numbers and byte strings, which are "x" and hexadecimal digits:
 //
 //	request:  KIND TIMEOUT_MS FRESHNESS STORE VERSION STALENESS_MS, and the fields in encodeRequest
-//	response: CODE MESSAGE STORE VERSION FAILED_CONDITION IS_RESET RESULT_COUNT ENTRY_COUNT RESULT... (KEY VALUE VERSION)...
+//	response: CODE MESSAGE ARE_WRITES_APPLIED STORE VERSION FAILED_CONDITION IS_RESET RESULT_COUNT ENTRY_COUNT RESULT... (KEY VALUE VERSION)...
 //
 // The results are kv.PackedResults.
 type driver struct {
@@ -88,6 +88,10 @@ func encodeRequest(request checker.Request, timeout time.Duration) []byte {
 		kind, fields = "list", fmt.Appendf(nil, "x%x %d %d", request.Prefix, encodeBool(request.OneLevel), encodeBool(request.KeysOnly))
 	case checker.KindBarrier:
 		kind, fields = "barrier", fmt.Appendf(nil, "x%x %d %d", request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size)
+		if request.IsFence() {
+			_, txnFields := encodeTxn(request.Txn)
+			kind, fields = "fence", fmt.Appendf(txnFields, " %s", fields)
+		}
 	case checker.KindWatch:
 		freshness.Token = kv.Token{} // the watch keeps its own position
 		kind, fields = "watch", fmt.Appendf(nil, "x%x %d", request.Prefix+strings.Join(request.Keys, ""), encodeBool(request.Keys == nil))
@@ -132,7 +136,7 @@ func (d *driver) readResponse(operations []kv.Operation, timeout time.Duration) 
 	defer time.AfterFunc(timeout+defaultRecoveryTimeout, func() { _ = d.process.Process.Kill() }).Stop()
 	var message hexBytes
 	var resultCount, entryCount int
-	_, err = fmt.Fscan(d.output, &response.Code, &message, &response.Token.Store, &response.Token.Version,
+	_, err = fmt.Fscan(d.output, &response.Code, &message, &response.AreWritesApplied, &response.Token.Store, &response.Token.Version,
 		&response.FailedCondition, &isReset, &resultCount, &entryCount)
 	response.Error = string(message)
 	packed := make(kv.PackedResults, resultCount)

@@ -4,10 +4,12 @@ from ._token import Token
 
 
 class Error(Exception):
-    """The base class. After any error but OutcomeUnknownError, a write was not applied."""
+    """The base class. After any error but OutcomeUnknownError, a write was not applied, unless are_writes_applied."""
 
     code = -1
     """The value of rootcast_status in rootcast.h."""
+    are_writes_applied = False
+    """The writes of a fence were applied, and its barrier then failed."""
 
 
 class RetryableError(Error):
@@ -119,11 +121,17 @@ _CLASSES = {subclass.code: subclass for subclass in (*Error.__subclasses__(), *R
 
 
 def build_error(
-    code: int, message: bytes, index: int, token: tuple[int, int], missing_count: int, missing_ranks: bytes
+    code: int,
+    message: bytes,
+    index: int,
+    token: tuple[int, int],
+    missing_count: int,
+    missing_ranks: bytes,
+    are_writes_applied: int,
 ) -> Error:
     """Return the exception for a rootcast_error. The extension module calls this."""
     error = _CLASSES.get(code, Error)(message.decode(errors="backslashreplace"))
-    error.code = code
+    error.code, error.are_writes_applied = code, bool(are_writes_applied)
     if isinstance(error, NotFoundError | ConditionFailedError):
         error.token = Token(*token)
     if isinstance(error, ConditionFailedError):

@@ -154,10 +154,23 @@ class Session:
 
     def barrier(self, name: Key, rank: int, size: int, *, timeout: float | None = None) -> Token:
         """Wait for ranks 0 to size-1, or raise BarrierAbortedError. The token covers their earlier writes."""
+        return self.fence(name, rank, size, (), timeout=timeout)
+
+    def fence(
+        self, name: Key, rank: int, size: int, operations: Iterable[Operation], *, timeout: float | None = None
+    ) -> Token:
+        """Commit operations and then call barrier, normally in one request. The writes apply at most once.
+
+        See Error.are_writes_applied. Another fence would write again, so barrier is the call that resumes the round.
+        """
+        writes = _convert_elements(operations, Operation)
         rank, size = convert_integer("rank", rank, INT32_RANGE), convert_integer("size", size, INT32_RANGE)
         # A forked child has another native thread ID.
         key, seconds = (threading.get_native_id(), name, rank, size), self._select_timeout(timeout)
-        token = Token(*call_once(self._unreturned_releases, key, _native.barrier, self._handle, seconds, *key[1:]))
+        if writes and key in self._unreturned_releases:
+            self.commit(writes, timeout=seconds)
+        arguments = self._handle, seconds, name, rank, size, writes
+        token = Token(*call_once(self._unreturned_releases, key, _native.fence, *arguments))
         del self._unreturned_releases[key]
         return token
 
