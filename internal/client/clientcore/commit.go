@@ -233,6 +233,9 @@ func (c *Commit) checkReply(connection *Connection) error {
 	err := c.session.bindConnection(connection)
 	if err != nil {
 		c.uncertainty = cmp.Or(c.uncertainty, err) // ErrWrongStore would say that nothing was applied.
+	} else if reply.Result == kv.CodeOverloaded {
+		c.bodyStore, c.uncertainty = 0, nil // The refusal is recorded for all attempts, so only a new ID can succeed.
+		err = &kv.Error{Code: reply.Result, Message: reply.Message}
 	}
 	return err
 }

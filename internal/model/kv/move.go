@@ -12,7 +12,7 @@ const AllKeys = math.MaxInt32
 // Limits on the work that the moves, copies, range deletions and prefix conditions of one transaction cause.
 // The moved and copied keys also count against MaxCommitOperations and MaxCommitBytes, separately from the operations.
 const (
-	// MaxScannedKeys bounds the keys that its conditions visit, and separately those that its operations visit.
+	// MaxScannedKeys bounds the keys that they visit.
 	MaxScannedKeys = 1 << 20
 	// MaxResultNameBytes bounds the names in its results, which are the keys without their prefix.
 	MaxResultNameBytes = 16 << 10

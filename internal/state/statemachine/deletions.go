@@ -72,11 +72,15 @@ func (t *deletionTable) appendRecord(record deletion) {
 func (t *deletionTable) importLog(codec *wire.Codec, body []byte) error {
 	var decoded deletionLog
 	err := codec.Parse(body, &decoded)
+	t.restoreLog(&decoded)
+	return err
+}
+
+func (t *deletionTable) restoreLog(decoded *deletionLog) {
 	t.horizon = decoded.horizon
 	for _, record := range decoded.records {
 		t.appendRecord(record)
 	}
-	return err
 }
 
 func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64, level FeatureLevel) bool {

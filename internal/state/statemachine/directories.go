@@ -3,6 +3,9 @@ package statemachine
 import (
 	"slices"
 	"strings"
+	"time"
+
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 const (
@@ -16,7 +19,31 @@ const (
 //
 // It has a record with keyTag for each directory that encloses a deleted key or prefix, and one for each deleted prefix.
 // Only the newest record of a hash takes room for long, so the deletions in a busy directory do not move the horizon.
-type directoryTable struct{ deletionTable }
+type directoryTable struct {
+	deletionTable
+	// rangeWorkEnd is the log time until which range operations have used their share. It is stored with the table.
+	rangeWorkEnd time.Duration
+}
+
+// directoryLog is the replicated part of a directoryTable.
+type directoryLog struct {
+	deletionLog
+	rangeWorkEnd time.Duration
+}
+
+// Code implements wire.Layout.
+func (l *directoryLog) Code(c *wire.Codec) {
+	l.deletionLog.Code(c)
+	c.Int64((*int64)(&l.rangeWorkEnd))
+}
+
+func (t *directoryTable) importLog(codec *wire.Codec, body []byte) error {
+	var decoded directoryLog
+	err := codec.Parse(body, &decoded)
+	t.restoreLog(&decoded.deletionLog)
+	t.rangeWorkEnd = decoded.rangeWorkEnd
+	return err
+}
 
 // findRecordedDirectory returns the longest directory of at most maxDirectoryDepth components that is a prefix of name.
 func findRecordedDirectory(name string) string {

@@ -43,6 +43,7 @@ func (s *writeSet) evaluateOperations(editor *tree.Editor, operations []kv.Opera
 
 // replayOperations repeats on editor the operations of the commit that succeeded at version.
 func (s *writeSet) replayOperations(editor *tree.Editor, operations []kv.Operation, version uint64) {
+	s.budget = rangeBudget{}
 	s.evaluateOperations(editor, operations, version)
 	for index := range s.writes {
 		s.writes[index].applyTo(editor, version)

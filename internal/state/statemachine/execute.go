@@ -20,9 +20,10 @@ func (m *Machine) executeTxn(user uint32, txn *kv.Txn, body []byte) wire.CommitR
 	if err := m.authorizeTxn(user, txn); err != nil {
 		return m.buildRefusal(err)
 	}
-	scannedCount := 0
+	m.startRangeBudget()
+	defer m.chargeRangeWork()
 	for index := range txn.Conditions {
-		if isTrue, err := m.evaluateCondition(&txn.Conditions[index], &scannedCount); err != nil {
+		if isTrue, err := m.evaluateCondition(&txn.Conditions[index]); err != nil {
 			return m.buildRefusal(err)
 		} else if !isTrue {
 			return wire.CommitReply{Result: kv.CodeConditionFailed, Version: m.version, FailedCondition: uint32(index)}
@@ -33,7 +34,7 @@ func (m *Machine) executeTxn(user uint32, txn *kv.Txn, body []byte) wire.CommitR
 	}
 	set := &m.writeSet
 	set.evaluateOperations(m.keys.editor, txn.Operations, m.version+1)
-	if set.ranges.transferredBytes > 0 && set.err == nil {
+	if set.budget.used.byteCount > 0 && set.err == nil {
 		set.err = m.inheritLifetimes(user, set.writes)
 	}
 	if err := cmp.Or(m.checkAttachments(user, set.writes), set.err); err != nil {
@@ -74,9 +75,9 @@ func (m *Machine) commitWrites(writes []write, body []byte) {
 	}
 }
 
-func (m *Machine) evaluateCondition(condition *kv.Condition, scannedCount *int) (isTrue bool, err error) {
+func (m *Machine) evaluateCondition(condition *kv.Condition) (isTrue bool, err error) {
 	if condition.Kind == kv.ConditionPrefixUnchangedSince {
-		return m.isPrefixUnchanged(condition, scannedCount)
+		return m.isPrefixUnchanged(condition)
 	}
 	return m.evaluateKeyCondition(condition), nil
 }

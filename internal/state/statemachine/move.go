@@ -13,34 +13,28 @@ import (
 
 const writeIndexDegree = 16
 
-// rangeState is the part of a writeSet that only range operations use. Its counts depend on the
-// keys and the operations, and not on batching, so they may refuse a commit.
+// rangeState is the part of a writeSet that only range operations use.
 type rangeState struct {
 	// writtenKeys has the keys of the puts and appends among writes[:indexedCount].
 	writtenKeys  *btreemap.BTreeMap[string, struct{}]
 	indexedCount int
-
-	scannedCount                       int
-	transferredCount, transferredBytes int
 	// freeNameWords is the room for names in the results.
 	freeNameWords int
 }
 
 // evaluateTransfer adds the writes of a move or a copy. The put of a moved key directly follows its deletion.
 func (s *writeSet) evaluateTransfer(operation *kv.Operation) {
-	source, destination, counts := operation.Key, string(operation.Value), &s.ranges
-	limit := int(min(operation.Delta, int64(kv.MaxCommitOperations-counts.transferredCount+1)))
+	source, destination := operation.Key, string(operation.Value)
+	limit := int(min(operation.Delta, int64(s.budget.getLimit().keyCount-s.budget.used.keyCount+1)))
 	keys := s.listKeys(source, computePrefixEnd(source), limit)
-	if counts.transferredCount += len(keys); counts.transferredCount > kv.MaxCommitOperations && s.err == nil {
-		s.err = kv.Errorf(kv.CodeTooLarge, "with prefix %.128q the commit moves or copies more than the limit of %d keys", source, kv.MaxCommitOperations)
-	}
+	s.addWork(rangeWork{keyCount: len(keys)})
 	for index := 0; index < len(keys) && s.err == nil; index++ {
 		name := keys[index][len(source):]
 		s.err = s.transferKey(operation, keys[index], destination+name)
 		keys[index] = name
 	}
 	if s.err == nil {
-		counts.freeNameWords -= s.results.AppendTransfer(keys, counts.freeNameWords)
+		s.ranges.freeNameWords -= s.results.AppendTransfer(keys, s.ranges.freeNameWords)
 	}
 }
 
@@ -52,9 +46,8 @@ func (s *writeSet) transferKey(operation *kv.Operation, sourceKey, destinationKe
 	if replaced.exists && !operation.Kind.IsOverwriting() {
 		return kv.Errorf(kv.CodeKeyExists, "destination key %.256q exists, and the operation does not overwrite", destinationKey)
 	}
-	s.ranges.transferredBytes += len(destinationKey) + source.size
-	if s.ranges.transferredBytes > kv.MaxCommitBytes {
-		return kv.Errorf(kv.CodeTooLarge, "with key %.128q the commit moves or copies more than the limit of %d bytes", sourceKey, kv.MaxCommitBytes)
+	if err := s.budget.addWork(rangeWork{byteCount: len(destinationKey) + source.size}); err != nil {
+		return err
 	}
 	put := write{kind: writePut, key: destinationKey, value: s.readValue(sourceKey, source), lease: operation.Lease, ttl: operation.TTL}
 	if operation.Kind.IsMove() {
@@ -95,11 +88,7 @@ func (s *writeSet) readValue(key string, state keyState) []byte {
 func (s *writeSet) evaluateRangeDeletion(start, end string) {
 	for cursor := start; ; {
 		keys := s.listKeys(cursor, end, 2)
-		if len(keys) == 0 || s.err != nil {
-			return
-		}
-		if s.ranges.transferredCount++; s.ranges.transferredCount > kv.MaxCommitOperations {
-			s.err = kv.Errorf(kv.CodeTooLarge, "with the range from %.128q the commit has more than the limit of %d deletions", start, kv.MaxCommitOperations)
+		if len(keys) == 0 || !s.addWork(rangeWork{keyCount: 1}) {
 			return
 		}
 		prefix, isWithin := findPrefixWithin(keys[0], start, end)
@@ -136,7 +125,7 @@ func (s *writeSet) listKeys(start, end string, limit int) []string {
 	s.indexWrites()
 	unwrittenCount := len(keys)
 	for key := range s.ranges.writtenKeys.Ascend(btreemap.GE(start), btreemap.LT(end)) {
-		if len(keys)-unwrittenCount == limit || !s.countScannedKey() {
+		if len(keys)-unwrittenCount == limit || !s.addWork(rangeWork{scannedCount: 1}) {
 			break
 		}
 		if s.findState(key).exists {
@@ -158,15 +147,15 @@ func (s *writeSet) listUnwrittenKeys(start, end string, limit int) (keys []strin
 			} else if _, isWritten := s.written[key]; !isWritten {
 				keys = append(keys, strings.Clone(key))
 			}
-			return s.countScannedKey() && cursor == "" && len(keys) < limit
+			return s.addWork(rangeWork{scannedCount: 1}) && cursor == "" && len(keys) < limit
 		})
 	}
 	return keys
 }
 
-func (s *writeSet) countScannedKey() (isWithinLimit bool) {
-	if s.ranges.scannedCount++; s.ranges.scannedCount > kv.MaxScannedKeys && s.err == nil {
-		s.err = kv.Errorf(kv.CodeTooLarge, "the commit's moves, copies and range deletions visit more than the limit of %d keys", kv.MaxScannedKeys)
+func (s *writeSet) addWork(work rangeWork) (mayContinue bool) {
+	if s.err == nil {
+		s.err = s.budget.addWork(work)
 	}
 	return s.err == nil
 }
@@ -238,20 +227,15 @@ func (m *Machine) inheritStoredLifetime(user uint32, sourceKey string, moved *wr
 	return nil
 }
 
-// isPrefixUnchanged evaluates a kv.ConditionPrefixUnchangedSince. scannedCount is shared by the transaction's conditions.
-func (m *Machine) isPrefixUnchanged(condition *kv.Condition, scannedCount *int) (isUnchanged bool, err error) {
+// isPrefixUnchanged evaluates a kv.ConditionPrefixUnchangedSince.
+func (m *Machine) isPrefixUnchanged(condition *kv.Condition) (isUnchanged bool, err error) {
 	if m.directories.mayHaveDeletedUnder(condition.Key, condition.Version) {
 		return false, nil
 	}
 	isUnchanged = true
-	count := *scannedCount // Capturing the pointer would allocate for every commit.
 	m.keys.editor.Scan(condition.Key, computePrefixEnd(condition.Key), func(_ string, item kv.Item) bool {
-		count++
-		isUnchanged = item.Version <= condition.Version
-		return isUnchanged && count <= kv.MaxScannedKeys
+		isUnchanged, err = item.Version <= condition.Version, m.writeSet.budget.addWork(rangeWork{scannedCount: 1})
+		return isUnchanged && err == nil
 	})
-	if *scannedCount = count; count > kv.MaxScannedKeys {
-		return false, kv.Errorf(kv.CodeTooLarge, "with prefix %.128q the commit's conditions cover more than the limit of %d keys", condition.Key, kv.MaxScannedKeys)
-	}
-	return isUnchanged, nil
+	return isUnchanged, err
 }

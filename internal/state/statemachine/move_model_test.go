@@ -110,13 +110,13 @@ func TestRangeOperationsMatchModelInAnyBatches(t *testing.T) {
 				operations[index] = drawRangeOperation(t, lease)
 			}
 			body := eager.buildBody(operations...)
-			lazy.Apply(lazy.index+1, EncodeEntry(0, AppendCommit(nil, 1, body)))
+			lazy.Apply(lazy.index+1, EncodeEntry(time.Second, AppendCommit(nil, 1, body)))
 			if rapid.IntRange(0, 7).Draw(t, "publication") == 0 {
 				history.Add(lazy.Publish(), 0)
 			}
 			next := maps.Clone(current)
 			created, isApplied := next.applyOperations(operations, eager.version+1)
-			reply := eager.commitBody(body)
+			reply := eager.applyBatch(time.Second, AppendCommit(nil, 1, body)).Commits[0].Reply
 			if !isApplied {
 				requireEqual(t, "refusal", reply.Result, kv.CodeKeyExists)
 				continue

@@ -94,10 +94,25 @@ func TestRefusedMoveAppliesNothing(t *testing.T) {
 		"too many bytes":     {[]kv.Operation{buildCopy("large/", "c/"), buildCopy("large/", "d/")}, kv.CodeTooLarge},
 		"ended target lease": {[]kv.Operation{{Kind: kv.OperationMove, Key: "b/", Value: []byte("c/"), Delta: 1, Lease: 99}}, kv.CodeLeaseExpired},
 	} {
+		d.applyBatch(time.Minute, nil) // The previous case may have used the share of range work.
 		requireEqual(t, name, d.commitOperations(append([]kv.Operation{buildPut("first", "")}, test.operations...)...).Result, test.expected)
 		requireEqual(t, "root after "+name, d.State().Tree.Root(), before.Tree.Root())
 	}
+	d.applyBatch(time.Minute, nil)
 	requireEqual(t, "move of the most keys", d.commitOperations(buildMove("many/", "d/", kv.AllKeys)).Result, kv.CodeOK)
+}
+
+func TestLargeMovesGetOnlyTheirShareOfTime(t *testing.T) {
+	d := newDriverAtLevel(LevelCapacity)
+	d.putNumberedKeys("a/", 50_000, 0)
+	requireEqual(t, "first move", d.commitOperations(buildMove("a/", "b/", kv.AllKeys)).Result, kv.CodeOK)
+	d.Machine = restoreState(t, d.State())
+	requireEqual(t, "second move", d.commitOperations(buildMove("b/", "a/", kv.AllKeys)).Result, kv.CodeOverloaded)
+	requireEqual(t, "large condition", d.commitIfPrefixUnchanged("b/", d.version), kv.CodeOverloaded)
+	requireEqual(t, "small move", d.commitOperations(buildMove("b/", "c/", 100)).Result, kv.CodeOK)
+	requireEqual(t, "small condition", d.commitIfPrefixUnchanged("c/", d.version), kv.CodeOK)
+	d.applyBatch(time.Second, nil)
+	requireEqual(t, "later move", d.commitOperations(buildMove("b/", "a/", kv.AllKeys)).Result, kv.CodeOK)
 }
 
 func TestRangeOperationsNeedGrantsOnAllTheirKeys(t *testing.T) {

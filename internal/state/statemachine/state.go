@@ -25,7 +25,7 @@ type State struct {
 	barriers       barrierState
 	leases         leaseState
 	deletions      deletionLog
-	directories    deletionLog
+	directories    directoryLog
 	staged         stagedBatch
 	policyChecksum uint64
 	memoryLimit    kv.MemoryLimit
@@ -47,7 +47,7 @@ func (m *Machine) captureState() *State {
 		barriers:       m.barriers.captureState(),
 		leases:         m.leases.captureState(),
 		deletions:      m.deletions.deletionLog,
-		directories:    m.directories.deletionLog,
+		directories:    directoryLog{m.directories.deletionLog, m.directories.rangeWorkEnd},
 		staged:         m.staged,
 		memoryLimit:    m.keys.memoryLimit,
 		leaseBytes:     m.measureLeaseBytes(),
@@ -111,7 +111,7 @@ func (s *State) buildSummary() summary {
 		isolationChecksum = hashNumbers(s.deletions.horizon, s.deletions.checksum, s.staged.checksum)
 	}
 	if s.Level >= LevelCapacity {
-		isolationChecksum = hashNumbers(isolationChecksum, s.directories.horizon, s.directories.checksum)
+		isolationChecksum = hashNumbers(isolationChecksum, s.directories.horizon, s.directories.checksum, uint64(s.directories.rangeWorkEnd))
 	}
 	return summary{
 		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,

@@ -129,6 +129,8 @@ type writeSet struct {
 	// digits backs the values of adds.
 	digits []byte
 	ranges rangeState
+	// budget outlasts reset, because the commit's conditions use it first.
+	budget rangeBudget
 }
 
 // reset empties the set for about expectedCount writes over editor. It reuses all memory but that of results.
