@@ -1,6 +1,11 @@
 package client
 
-import "holloway.example/rootcast/internal/model/kv"
+import (
+	"context"
+	"iter"
+
+	"holloway.example/rootcast/internal/model/kv"
+)
 
 const (
 	// AllKeys is the limit of a move or a copy of a whole prefix.
@@ -36,6 +41,24 @@ func PutSequentialOperation(prefix string, value []byte) Operation {
 // It sorts after the keys of all earlier commits, and so can bound a range.
 func FormatSequentialKey(prefix string, version uint64) string {
 	return kv.FormatSequentialKey(prefix, version)
+}
+
+// FollowSequence yields the sequential keys under prefix that are above afterKey, in order, and then waits for new ones.
+// It misses only those that are deleted before it reads them. Unlike Watch it remembers no keys, so a consumer may
+// stall for any time, and resume in another process from its last key. It ends with an error when ctx ends or the store is replaced.
+func (s *Session) FollowSequence(ctx context.Context, prefix, afterKey string, options ...ReadOption) iter.Seq2[Entry, error] {
+	return func(yield func(Entry, error) bool) {
+		required, err := s.parseRequirement(options)
+		follower := s.core.NewSequenceFollower(prefix, afterKey, required)
+		for entries := []Entry(nil); err == nil; entries, err = follower.ReadEntries(ctx) {
+			for _, entry := range entries {
+				if !yield(entry, nil) {
+					return
+				}
+			}
+		}
+		yield(Entry{}, err)
+	}
 }
 
 // DeleteRangeOperation deletes the keys from start up to, but excluding, end. Its cost does not depend on their number.

@@ -76,10 +76,6 @@ var emulations = map[target.Call]string{
 	target.CallCount:        "a listing of all keys",
 	target.CallRange:        "a page of keys and a read",
 	target.CallReverseRange: "a listing of all keys and a read",
-	target.CallMoveFirst:    "a range and a conditional commit, repeated after each conflict",
-	target.CallMovePrefix:   "listings and conditional commits until the prefix is empty, which is not atomic",
-	target.CallEventLog:     "appends to a series of keys of 16 MiB",
-	target.CallLock:         "leased keys in the order of their versions, two listings, and a watch of the predecessor",
 }
 
 func (*cluster) DescribeEmulation(call target.Call) string { return emulations[call] }

@@ -1,0 +1,74 @@
+package clientcore
+
+import (
+	"context"
+	"errors"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// SequenceFollower is the position of one consumer of the sequential keys under a prefix. New keys sort after all earlier
+// ones, so the position is one key, and pages need no common snapshot.
+type SequenceFollower struct {
+	// watch has a snapshot while the consumer has all keys of that snapshot. Otherwise the follower reads pages.
+	watch   Watch
+	lastKey string
+}
+
+// NewSequenceFollower returns a follower of the keys above afterKey, from a snapshot that satisfies required.
+func (s *Session) NewSequenceFollower(prefix, afterKey string, required Requirement) *SequenceFollower {
+	return &SequenceFollower{watch: s.NewWatch(kv.WatchTarget{Key: prefix, IsPrefix: true}, required, kv.Token{}), lastKey: afterKey}
+}
+
+// ReadEntries returns the next entries in order. There are none if a poll timed out.
+func (f *SequenceFollower) ReadEntries(ctx context.Context) (entries []kv.Entry, err error) {
+	w := &f.watch
+	if err := errors.Join(w.target.Validate(), kv.CheckLimit("key size in bytes", len(f.lastKey), kv.MaxKeyBytes)); err != nil {
+		return nil, err
+	}
+	err = w.session.RunRead(ctx, w.required, func() error {
+		changes, isComplete, err := f.readChanges(ctx)
+		w.snapshot = kv.Token{}
+		if err != nil {
+			return err
+		}
+		var unread changeSet
+		unread.Snapshot = changes.Snapshot
+		for index, valueBytes := 0, 0; index < len(changes.Entries); index++ {
+			if valueBytes >= maxListPrefetchBytes {
+				isComplete = false
+				break
+			}
+			if entry, item := &changes.Entries[index], changes.items[index]; entry.Found && entry.Key > f.lastKey {
+				unread.addChange(entry.Key, item)
+				valueBytes += int(item.Size)
+			}
+		}
+		if err := w.session.fetchChunkedValues(ctx, unread.Entries, unread.items); err != nil {
+			return err
+		}
+		if entries = unread.Entries; len(entries) > 0 {
+			f.lastKey = entries[len(entries)-1].Key
+		}
+		w.required = Requirement{Freshness: wire.Freshness{Version: changes.Snapshot.Version}, Token: changes.Snapshot}
+		if isComplete {
+			w.snapshot = changes.Snapshot
+		}
+		return nil
+	})
+	return entries, err
+}
+
+// readChanges returns changes that include the next keys. isComplete means that their snapshot has no further key.
+func (f *SequenceFollower) readChanges(ctx context.Context) (changes *changeSet, isComplete bool, err error) {
+	w := &f.watch
+	if !w.snapshot.IsZero() {
+		if changes, err = w.pollChanges(ctx); !errors.Is(err, kv.ErrSnapshotExpired) {
+			return changes, true, err
+		}
+	}
+	page := listing{session: w.session, request: wire.List{Prefix: []byte(w.target.Key), Start: []byte(f.lastKey)}}
+	err = page.readPage(ctx, w.required)
+	return &changeSet{WatchBatch{Snapshot: page.snapshot, Entries: page.entries}, page.items}, len(page.request.Start) == 0, err
+}
