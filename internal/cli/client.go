@@ -35,8 +35,8 @@ type clientFlags struct {
 	sessionPath string
 	timeout     time.Duration
 	isJSON      bool
-	// leaseToken is the lease that the command names, if any. The session observes it.
-	leaseToken client.Token
+	// namedToken is the newest lease or snapshot that the command names, if any. The session observes it.
+	namedToken client.Token
 }
 
 func addClientFlags(command *cobra.Command, timeout time.Duration) *clientFlags {
@@ -165,7 +165,7 @@ func (f *clientFlags) runInSession(action func(ctx context.Context, current *inv
 	if err != nil {
 		return err
 	}
-	if token, err = token.Merge(f.leaseToken); err != nil {
+	if token, err = token.Merge(f.namedToken); err != nil {
 		return err
 	}
 	endpoints, err := f.resolveEndpoints()

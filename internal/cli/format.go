@@ -81,10 +81,11 @@ func quoteIfNeeded(text string) string {
 
 // resultJSON is the output of the commands that commit, and of barrier.
 type resultJSON struct {
-	Token           client.Token `json:"token"`
-	Sums            []int64      `json:"sums,omitempty"`
-	Applied         []bool       `json:"applied,omitempty"`
-	FailedCondition *int         `json:"failed_condition,omitempty"`
+	Token           client.Token  `json:"token"`
+	Sums            []int64       `json:"sums,omitempty"`
+	Applied         []bool        `json:"applied,omitempty"`
+	Created         []createdJSON `json:"created,omitempty"`
+	FailedCondition *int          `json:"failed_condition,omitempty"`
 }
 
 // printResult prints the token, or all of result with --json.

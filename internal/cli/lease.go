@@ -35,12 +35,21 @@ func formatLease(session *client.Session, lease *client.Lease) client.Token {
 }
 
 // parseLease also makes the command's session require the lease's store.
-func (f *clientFlags) parseLease(name, text string) (id client.LeaseID, err error) {
-	f.leaseToken, err = parseTokenSetting(name, text)
-	if err == nil && f.leaseToken.Version == 0 {
+func (f *clientFlags) parseLease(name, text string) (client.LeaseID, error) {
+	version, err := f.parseNamedToken(name, text)
+	if err == nil && version == 0 {
 		err = fmt.Errorf("%s %q names no lease", name, text)
 	}
-	return client.LeaseID(f.leaseToken.Version), err
+	return client.LeaseID(version), err
+}
+
+// parseNamedToken returns the version of a token, which the command's session will observe.
+func (f *clientFlags) parseNamedToken(name, text string) (version uint64, err error) {
+	token, err := parseTokenSetting(name, text)
+	if err == nil {
+		f.namedToken, err = f.namedToken.Merge(token)
+	}
+	return token.Version, err
 }
 
 func newLeaseGrantCommand() *cobra.Command {

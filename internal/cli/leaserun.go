@@ -11,6 +11,7 @@ import (
 
 	"github.com/spf13/cobra"
 
+	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/platform/proctree"
 )
 
@@ -29,31 +30,52 @@ that outlive PROGRAM are terminated before the lease is revoked. The lease lasts
 		Args:    requireArguments(1, math.MaxInt),
 	}
 	command.Flags().SetInterspersed(false)
-	flags := addClientFlags(command, defaultTimeout)
-	ttl := command.Flags().Duration("ttl", defaultLeaseTTL, "`time` without a renewal after which the program is terminated")
-	var gracePeriod time.Duration
-	addGracePeriodFlag(command, &gracePeriod)
+	runner := addProgramFlags(command)
 	command.RunE = func(_ *cobra.Command, argv []string) error {
-		// Signals stay caught until the lease is revoked and the session is saved.
-		stopCatching := func() {}
-		defer func() { stopCatching() }()
-		return flags.runInSession(func(ctx context.Context, current *invocation) error {
-			lease, err := grantProgramLease(ctx, current.session, *ttl)
-			if err != nil {
-				return err
-			}
-			environment := append(flags.buildEnvironment(), leaseVariable+"="+formatLease(current.session, lease.Lease).String())
-			var signals <-chan os.Signal
-			signals, stopCatching = catchJobSignals()
-			runErr := runWithLease(command, argv, environment, lease, gracePeriod, signals)
-			if err := revokeProgramLease(context.WithoutCancel(ctx), lease, flags.timeout, signals); err != nil {
-				// The program's status stands: a retryable one would make a script run it again.
-				command.PrintErrf("rootcast: lease %d was not revoked, and will expire: %v\n", lease.ID(), err)
-			}
-			return runErr
-		})
+		return runner.runProgram(argv, func(context.Context, *invocation, *client.Lease) ([]string, error) { return nil, nil })
 	}
 	return command
+}
+
+// programRunner holds the flags of a command that runs a program under a lease.
+type programRunner struct {
+	*clientFlags
+	ttl, gracePeriod time.Duration
+}
+
+func addProgramFlags(command *cobra.Command) *programRunner {
+	r := &programRunner{clientFlags: addClientFlags(command, defaultTimeout)}
+	command.Flags().DurationVar(&r.ttl, "ttl", defaultLeaseTTL, "`time` without a renewal after which the program is terminated")
+	addGracePeriodFlag(command, &r.gracePeriod)
+	return r
+}
+
+// runProgram grants a lease, and calls prepare, whose result it adds to the environment. It then runs argv, and revokes the lease.
+func (r *programRunner) runProgram(argv []string, prepare func(context.Context, *invocation, *client.Lease) ([]string, error)) error {
+	// Signals stay caught until the lease is revoked and the session is saved.
+	stopCatching := func() {}
+	defer func() { stopCatching() }()
+	return r.runInSession(func(ctx context.Context, current *invocation) error {
+		lease, err := grantProgramLease(ctx, current.session, r.ttl)
+		if err != nil {
+			return err
+		}
+		variables, runErr := prepare(ctx, current, lease.Lease)
+		if runErr == nil {
+			runErr = lease.takeOverRenewals(r.command.Context(), r.timeout)
+		}
+		var signals <-chan os.Signal
+		signals, stopCatching = catchJobSignals()
+		if runErr == nil {
+			variables = append(variables, leaseVariable+"="+formatLease(current.session, lease.Lease).String())
+			runErr = runWithLease(r.command, argv, append(r.buildEnvironment(), variables...), lease, r.gracePeriod, signals)
+		}
+		if err := revokeProgramLease(context.WithoutCancel(ctx), lease, r.timeout, signals); err != nil {
+			// The program's status stands: a retryable one would make a script run it again.
+			r.command.PrintErrf("rootcast: lease %d was not revoked, and will expire: %v\n", lease.ID(), err)
+		}
+		return runErr
+	})
 }
 
 // revokeProgramLease waits for at most timeout, and at most terminationTimeout after a stop signal.

@@ -18,7 +18,7 @@ const (
 	leaseMargin = terminationTimeout + 2*time.Second
 )
 
-// programLease is the lease of "lease run". Its own Lease is closed, since that would renew too late for deadline.
+// programLease is the lease of "lease run". Its own Lease is closed before the program starts, since that would renew too late for deadline.
 type programLease struct {
 	*client.Lease
 	session *client.Session
@@ -35,14 +35,19 @@ func grantProgramLease(ctx context.Context, session *client.Session, ttl time.Du
 	ttl = min(ttl, client.MaxTTL-leaseMargin)
 	lease := &programLease{session: session, ttl: ttl, deadline: time.Now().Add(ttl)}
 	var err error
-	if lease.Lease, err = session.GrantLease(ctx, ttl+leaseMargin); err != nil {
-		return nil, err
-	}
-	lease.Close()
-	if lease.getRenewalDelay() <= 0 {
-		err = lease.renewOnce(ctx)
-	}
+	lease.Lease, err = session.GrantLease(ctx, ttl+leaseMargin)
 	return lease, err
+}
+
+// takeOverRenewals closes the Lease, and makes deadline recent enough to start a program.
+func (l *programLease) takeOverRenewals(ctx context.Context, timeout time.Duration) error {
+	l.Close()
+	if l.getRenewalDelay() > 0 {
+		return nil
+	}
+	ctx, cancel := context.WithTimeout(ctx, timeout)
+	defer cancel()
+	return l.renewOnce(ctx)
 }
 
 // getRenewalDelay leaves two thirds of ttl for the retries of a renewal. The jitter spreads the renewals of a job's leases.

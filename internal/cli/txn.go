@@ -12,6 +12,7 @@ import (
 	"unicode/utf8"
 
 	"github.com/spf13/cobra"
+	"github.com/spf13/pflag"
 	unicodeencoding "golang.org/x/text/encoding/unicode"
 	"golang.org/x/text/transform"
 
@@ -25,8 +26,10 @@ const maxTxnLineBytes = 4*(client.MaxKeyBytes+client.MaxValueBytes) + 64
 // txnParameters maps each statement to its parameters.
 var txnParameters = map[string]string{
 	"if-absent": "KEY", "if-version": "KEY VERSION", "if-value": "KEY VALUE",
+	"if-unchanged-since": "KEY VERSION", "if-prefix-unchanged-since": "PREFIX VERSION",
 	"put": "KEY VALUE", "append": "KEY VALUE", "add": "KEY DELTA",
-	"put-if-absent": "KEY VALUE", "put-if-present": "KEY VALUE",
+	"put-if-absent": "KEY VALUE", "put-if-present": "KEY VALUE", "put-sequential": "PREFIX VALUE",
+	"move": "SOURCE DESTINATION", "copy": "SOURCE DESTINATION", "delete-range": "START END",
 	"delete": "KEY", "delete-prefix": "PREFIX", "delete-raw-prefix": "PREFIX",
 }
 
@@ -44,9 +47,14 @@ Each line is one statement. Blank lines and lines that start with # are ignored.
   if-version KEY VERSION     append KEY VALUE     delete-prefix PREFIX
   if-value KEY VALUE         add KEY DELTA        delete-raw-prefix PREFIX
 
-  put-if-absent KEY VALUE    put-if-present KEY VALUE
+  if-unchanged-since KEY VERSION               put-if-absent KEY VALUE
+  if-prefix-unchanged-since PREFIX VERSION     put-if-present KEY VALUE
+  move SOURCE DESTINATION                      put-sequential PREFIX VALUE
+  copy SOURCE DESTINATION                      delete-range START END
 
-The last two fail no transaction: each is applied or skipped, and --json tells which.
+A conditional put fails no transaction: it is applied or skipped, and --json tells which.
+A put, move or copy may end in --lease LEASE or --ttl DURATION, and a move or copy
+in --limit N and --overwrite. A VERSION may be a token.
 
 Put a field in double quotes if it is empty or contains spaces. Inside the quotes,
 escapes such as \" \\ \n \t and \xff apply.`,
@@ -65,7 +73,7 @@ escapes such as \" \\ \n \t and \xff apply.`,
 			return err
 		}
 		defer input.Close()
-		txn, err := parseTxn(input, *isForced)
+		txn, err := parseTxn(input, flags, *isForced)
 		if err != nil {
 			return err
 		}
@@ -77,13 +85,14 @@ escapes such as \" \\ \n \t and \xff apply.`,
 // txnParser accumulates statements, and stops at the limits of a commit so that its memory is bounded.
 type txnParser struct {
 	txn        client.Txn
+	flags      *clientFlags
 	fieldBytes int
 	isForced   bool
 	isUTF16    bool
 }
 
-func parseTxn(input io.Reader, isForced bool) (client.Txn, error) {
-	parser := txnParser{isForced: isForced}
+func parseTxn(input io.Reader, flags *clientFlags, isForced bool) (client.Txn, error) {
+	parser := txnParser{flags: flags, isForced: isForced}
 	buffered := bufio.NewReader(input)
 	start, err := buffered.Peek(1)
 	if errors.Is(err, io.EOF) {
@@ -141,7 +150,8 @@ func (p *txnParser) parseLine(line string) error {
 	if !isKnown {
 		return fmt.Errorf("unknown statement %.64q: see rootcast txn --help", fields[0])
 	}
-	if len(arguments) != len(strings.Fields(parameters)) {
+	parameterCount := len(strings.Fields(parameters))
+	if len(arguments) < parameterCount || len(arguments) > parameterCount && !strings.HasPrefix(arguments[parameterCount], "--") {
 		return fmt.Errorf("expected %s %s, got %d arguments: put a field in double quotes if it is empty or contains spaces",
 			statement, parameters, len(arguments))
 	}
@@ -153,47 +163,99 @@ func (p *txnParser) parseLine(line string) error {
 		p.fieldBytes += len(arguments[1])
 	}
 	return errors.Join(
-		p.addStatement(statement, arguments[0], arguments[len(arguments)-1]),
+		p.addStatement(statement, arguments[0], arguments[parameterCount-1], arguments[parameterCount:]),
 		kv.CheckLimit("commit size in bytes", p.fieldBytes, client.MaxCommitBytes),
 		kv.CheckLimit("count of conditions and operations", len(p.txn.Conditions)+len(p.txn.Operations), client.MaxCommitOperations),
 	)
 }
 
-func (p *txnParser) addStatement(statement, key, operand string) (err error) {
-	var condition client.Condition
-	var operation client.Operation
+func (p *txnParser) addStatement(statement, key, operand string, options []string) error {
+	if strings.HasPrefix(statement, "if-") {
+		condition, err := p.parseCondition(statement, key, operand)
+		if len(options) > 0 {
+			err = fmt.Errorf("%s takes no flags, got %.64q", statement, options[0])
+		}
+		p.txn.Conditions = append(p.txn.Conditions, condition)
+		return err
+	}
+	operation, err := p.parseOperation(statement, key, operand)
+	if err == nil && len(options) > 0 {
+		err = p.applyOptions(&operation, options)
+	}
+	p.txn.Operations = append(p.txn.Operations, operation)
+	return err
+}
+
+func (p *txnParser) parseCondition(statement, key, operand string) (client.Condition, error) {
 	switch statement {
 	case "if-absent":
-		condition = client.IfAbsent(key)
+		return client.IfAbsent(key), nil
 	case "if-value":
-		condition = client.IfValue(key, []byte(operand))
+		return client.IfValue(key, []byte(operand)), nil
+	}
+	version, err := strconv.ParseUint(operand, 10, 64)
+	if strings.Contains(operand, ".") {
+		version, err = p.flags.parseNamedToken("VERSION", operand)
+	} else if err != nil {
+		err = fmt.Errorf("version %.64q is not an unsigned decimal integer", operand)
+	}
+	switch statement {
 	case "if-version":
-		version, err := strconv.ParseUint(operand, 10, 64)
-		if err != nil {
-			return fmt.Errorf("version %.64q is not an unsigned decimal integer", operand)
-		}
-		condition = client.IfVersion(key, version)
-	case "put":
-		operation = client.PutOperation(key, []byte(operand))
-	case "put-if-absent":
-		operation = client.PutIfAbsentOperation(key, []byte(operand))
-	case "put-if-present":
-		operation = client.PutIfPresentOperation(key, []byte(operand))
-	case "append":
-		operation = client.AppendOperation(key, []byte(operand))
-	case "add":
-		operation, err = parseAddition(key, operand)
-	case "delete":
-		operation = client.DeleteOperation(key)
+		return client.IfVersion(key, version), err
+	case "if-unchanged-since":
+		return client.IfUnchangedSince(key, version), err
 	default:
-		operation, err = buildPrefixDeletion(key, statement == "delete-raw-prefix", p.isForced)
+		return client.IfPrefixUnchangedSince(key, version), err
 	}
-	if condition.Kind != 0 {
-		p.txn.Conditions = append(p.txn.Conditions, condition)
-	} else {
-		p.txn.Operations = append(p.txn.Operations, operation)
+}
+
+func (p *txnParser) parseOperation(statement, key, operand string) (client.Operation, error) {
+	switch statement {
+	case "put":
+		return client.PutOperation(key, []byte(operand)), nil
+	case "put-if-absent":
+		return client.PutIfAbsentOperation(key, []byte(operand)), nil
+	case "put-if-present":
+		return client.PutIfPresentOperation(key, []byte(operand)), nil
+	case "put-sequential":
+		return client.PutSequentialOperation(key, []byte(operand)), nil
+	case "append":
+		return client.AppendOperation(key, []byte(operand)), nil
+	case "add":
+		return parseAddition(key, operand)
+	case "move":
+		return client.MoveOperation(key, operand, client.AllKeys), nil
+	case "copy":
+		return client.CopyOperation(key, operand, client.AllKeys), nil
+	case "delete":
+		return client.DeleteOperation(key), nil
+	case "delete-range":
+		var err error
+		if component, _, _ := strings.Cut(key, "/"); !p.isForced && !strings.HasPrefix(operand, component+"/") {
+			err = fmt.Errorf("range from %.64q to %.64q is not within one directory: add --force to delete it", key, operand)
+		}
+		return client.DeleteRangeOperation(key, operand), err
+	default:
+		return buildPrefixDeletion(key, statement == "delete-raw-prefix", p.isForced)
 	}
-	return err
+}
+
+// applyOptions parses the flags that end a statement.
+func (p *txnParser) applyOptions(operation *client.Operation, options []string) error {
+	settings := pflag.NewFlagSet("", pflag.ContinueOnError)
+	settings.SetOutput(io.Discard)
+	applyLimit, applyLifetime := func(*client.Operation) {}, func(*client.Operation) error { return nil }
+	if operation.Kind.IsTransfer() {
+		applyLimit = addTransferFlags(settings)
+	}
+	if operation.Kind.IsTransfer() || operation.Kind.IsPut() {
+		applyLifetime = addLifetimeFlags(settings, p.flags)
+	}
+	if err := settings.Parse(options); err != nil || settings.NArg() > 0 {
+		return fmt.Errorf("flags %.64q are invalid for this statement: see rootcast txn --help", options[:min(len(options), 8)])
+	}
+	applyLimit(operation)
+	return applyLifetime(operation)
 }
 
 // splitFields splits a trimmed line at white space outside double quotes.

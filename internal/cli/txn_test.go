@@ -47,7 +47,7 @@ func TestParseTxnAcceptsFileVariants(t *testing.T) {
 		"no final newline":        strings.TrimSpace(sampleTxn),
 		"upper case":              strings.ReplaceAll(sampleTxn, "put ", "PUT\t"),
 	} {
-		if txn, err := parseTxn(strings.NewReader(text), false); err != nil || !reflect.DeepEqual(txn, expected) {
+		if txn, err := parseTxn(strings.NewReader(text), new(clientFlags), false); err != nil || !reflect.DeepEqual(txn, expected) {
 			t.Errorf("%s: got %+v, error %v", name, txn, err)
 		}
 	}
@@ -67,17 +67,21 @@ func TestParseTxnRejectsAmbiguousLines(t *testing.T) {
 		`put "" value`:              "key is empty",
 		"add key 1.5":               `delta "1.5"`,
 		"if-version key -1":         `version "-1"`,
+		"put key v --limit 1":       "invalid for this statement",
+		"if-absent key --ttl 1s":    "takes no flags",
+		"put key v --lease 7":       "malformed token",
+		"delete-range a/ b/":        "--force",
 		"delete-prefix job/1":       `does not end in "/"`,
 		"delete-prefix job/":        "--force",
 		"delete-raw-prefix j":       "--force",
 		"delete-prefix job//attic/": "empty component",
 	} {
-		_, err := parseTxn(strings.NewReader("\n"+line), false)
+		_, err := parseTxn(strings.NewReader("\n"+line), new(clientFlags), false)
 		if err == nil || !strings.Contains(err.Error(), expected) || !strings.Contains(err.Error(), "line 2") {
 			t.Errorf("line %q: error is %v, expected line 2 and %q", line, err, expected)
 		}
 	}
-	_, err := parseTxn(strings.NewReader(strings.Repeat("delete key\n", client.MaxCommitOperations+1)), false)
+	_, err := parseTxn(strings.NewReader(strings.Repeat("delete key\n", client.MaxCommitOperations+1)), new(clientFlags), false)
 	if !errors.Is(err, client.ErrTooLarge) {
 		t.Errorf("error is %v, expected ErrTooLarge", err)
 	}
@@ -86,12 +90,12 @@ func TestParseTxnRejectsAmbiguousLines(t *testing.T) {
 func TestParseTxnRejectsInvalidUTF16(t *testing.T) {
 	const validText = "\xff\xfep\x00u\x00t\x00 \x00k\x00 \x00v\x00"
 	for name, suffix := range map[string]string{"odd length": "7", "unpaired surrogate": "\x00\xd8x\x00"} {
-		if _, err := parseTxn(strings.NewReader(validText+suffix), false); err == nil || !strings.Contains(err.Error(), "UTF-16") {
+		if _, err := parseTxn(strings.NewReader(validText+suffix), new(clientFlags), false); err == nil || !strings.Contains(err.Error(), "UTF-16") {
 			t.Errorf("%s: error is %v, expected one that names UTF-16", name, err)
 		}
 	}
 	for _, text := range []string{validText, "put k \ufffd", `put k "\ufffd"`} {
-		if _, err := parseTxn(strings.NewReader(text), false); err != nil {
+		if _, err := parseTxn(strings.NewReader(text), new(clientFlags), false); err != nil {
 			t.Errorf("%q: %v", text, err)
 		}
 	}

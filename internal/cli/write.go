@@ -1,6 +1,7 @@
 package cli
 
 import (
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -36,42 +37,52 @@ func newPutCommand() *cobra.Command {
 broker, sees the commit. Put -- before a key or value that starts with a dash.`,
 		Example: `  token=$(rootcast put job/42/1/address/0 node7:5000)
   rootcast put job/42/1/state running job/42/1/size 64
-  rootcast put job/42/1/topology --file topology.bin`,
+  rootcast put job/42/1/topology --file topology.bin
+  key=$(rootcast put --sequential jobs/pending/ "./simulate --steps 9")`,
 		Args: requireArguments(1, math.MaxInt),
 	}
 	flags := addClientFlags(command, defaultTimeout)
 	path := command.Flags().String("file", "", fileFlagUsage)
-	resolveLifetime := addLifetimeFlags(flags)
+	isSequential := command.Flags().Bool("sequential", false, "put each VALUE at a new key under the prefix KEY, and print those keys")
+	applyLifetime := addLifetimeFlags(command.Flags(), flags)
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
-		newOperation, err := resolveLifetime()
-		if err != nil {
-			return err
+		newOperation := client.PutOperation
+		if *isSequential {
+			newOperation = client.PutSequentialOperation
 		}
 		operations, err := buildValueOperations(command, arguments, *path, newOperation)
+		for index := 0; index < len(operations) && err == nil; index++ {
+			err = applyLifetime(&operations[index])
+		}
 		if err != nil {
 			return err
 		}
-		return flags.commitAndPrint(client.Txn{Operations: operations})
+		if !*isSequential {
+			return flags.commitAndPrint(client.Txn{Operations: operations})
+		}
+		result, err := flags.commitTxn(client.Txn{Operations: operations})
+		if err != nil {
+			return err
+		}
+		return flags.printKeys(result)
 	}
 	return command
 }
 
-// addLifetimeFlags adds the flags of put that limit the life of keys. The result returns the constructor that they select.
-func addLifetimeFlags(flags *clientFlags) func() (func(key string, value []byte) client.Operation, error) {
-	settings := flags.command.Flags()
+// addLifetimeFlags adds the flags that limit the life of keys to settings. The result applies them to an operation.
+func addLifetimeFlags(settings *pflag.FlagSet, flags *clientFlags) func(*client.Operation) error {
 	leaseText := settings.String("lease", "", "delete the keys when this `lease` ends")
 	ttl := settings.Duration("ttl", 0, "delete the keys after this long, unless they are put again")
-	flags.command.MarkFlagsMutuallyExclusive("lease", "ttl")
-	return func() (func(string, []byte) client.Operation, error) {
+	return func(operation *client.Operation) (err error) {
 		switch {
+		case settings.Changed("lease") && settings.Changed("ttl"):
+			err = errors.New("--lease and --ttl exclude each other")
 		case settings.Changed("lease"):
-			id, err := flags.parseLease("--lease", *leaseText)
-			return func(key string, value []byte) client.Operation { return client.PutWithLeaseOperation(key, value, id) }, err
+			operation.Lease, err = flags.parseLease("--lease", *leaseText)
 		case settings.Changed("ttl"):
-			return func(key string, value []byte) client.Operation { return client.PutWithTTLOperation(key, value, *ttl) }, nil
-		default:
-			return client.PutOperation, nil
+			operation.TTL = cmp.Or(*ttl, kv.UnsetLifetime)
 		}
+		return err
 	}
 }
 
@@ -274,7 +285,11 @@ func (f *clientFlags) commitTxn(txn client.Txn) (client.CommitResult, error) {
 		return client.CommitResult{}, err
 	}
 	return queryInSession(f, func(ctx context.Context, current *invocation) (client.CommitResult, error) {
-		return current.session.Commit(ctx, txn)
+		result, err := current.session.Commit(ctx, txn)
+		if err != nil {
+			return result, err
+		}
+		return result, describeLateFailure(result.Token, "its keys were not listed", completeKeys(ctx, current.session, txn, result))
 	})
 }
 
@@ -286,5 +301,5 @@ func (f *clientFlags) commitAndPrint(txn client.Txn) error {
 	if err != nil {
 		return err
 	}
-	return f.printResult(resultJSON{Token: result.Token, Sums: result.Sums, Applied: kv.ListApplied(result.Results)})
+	return f.printResult(convertCommitResult(result))
 }
