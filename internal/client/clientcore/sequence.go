@@ -68,7 +68,13 @@ func (f *SequenceFollower) readChanges(ctx context.Context) (changes *changeSet,
 			return changes, true, err
 		}
 	}
-	page := listing{session: w.session, request: wire.List{Prefix: []byte(w.target.Key), Start: []byte(f.lastKey)}}
-	err = page.readPage(ctx, w.required)
-	return &changeSet{WatchBatch{Snapshot: page.snapshot, Entries: page.entries}, page.items}, len(page.request.Start) == 0, err
+	l := listing{session: w.session, request: wire.List{Prefix: []byte(w.target.Key), Start: []byte(f.lastKey)}}
+	if err := l.readPage(ctx, w.required); err != nil {
+		return nil, false, err
+	}
+	changes = &changeSet{WatchBatch: WatchBatch{Snapshot: l.snapshot}}
+	for key, item := range l.page.All() {
+		changes.addChange(string(key), item)
+	}
+	return changes, len(l.request.Start) == 0, nil
 }
