@@ -77,6 +77,8 @@ type PolicyFeatures struct {
 	HasLifetimes bool
 	// HasRootJobs records a job of user 0 as a grant, which no access check needs.
 	HasRootJobs bool
+	// ExtraBytes is added to MaxPolicyBytes.
+	ExtraBytes int
 }
 
 // ApplyChanges returns the policy after all of changes, at version, or an error.
@@ -101,7 +103,8 @@ func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, features P
 	}
 	limitBytes := maxEarlierPolicyBytes
 	if features.HasLifetimes {
-		limitBytes = MaxPolicyBytes
+		// ExtraBytes can fall below what the rules take, and they can then still be removed.
+		limitBytes = max(MaxPolicyBytes+features.ExtraBytes, p.ruleBytes)
 		next.startLifetimes(p, changes)
 		next.removeEndedQuotas(p, changes)
 	}

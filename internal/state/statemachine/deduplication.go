@@ -1,11 +1,13 @@
 package statemachine
 
 import (
+	"fmt"
 	"hash/maphash"
 	"iter"
 	"math/bits"
 	"slices"
 	"sort"
+	"time"
 	"unsafe"
 
 	"github.com/zeebo/xxh3"
@@ -22,12 +24,8 @@ const (
 	minSegmentCount   = 8
 )
 
-// Growth rebuilds the index on the apply path, at a page fault for each record. So the
-// index takes its final size after maxRebuiltRecords, and only a small store has a small one.
-const (
-	minIndexSize      = 64
-	maxRebuiltRecords = 2048
-)
+// deduplicationTime is how long a record may use the scaled limits. It is what the unscaled ones last at 40,000 commits a second.
+const deduplicationTime = 52 * time.Second
 
 // maxPrefetchedChains keeps the prefetched part of the index within a processor's first cache and its TLB.
 const maxPrefetchedChains = 32
@@ -68,8 +66,9 @@ func (r *commitRecord) Code(c *wire.Codec) {
 // so a copy of a segment is immutable.
 type segment struct {
 	data []byte
-	// lastIndex is the log index of the last record.
+	// lastIndex is the log index of the last record, and lastTime its log time, or zero below LevelCapacity.
 	lastIndex uint64
+	lastTime  time.Duration
 	// firstNumber is the number of the first record. Numbers are local to a process.
 	firstNumber uint64
 	count       uint64
@@ -80,9 +79,12 @@ type segment struct {
 func (s *segment) Code(c *wire.Codec) {
 	c.Uint64(&s.lastIndex)
 	c.Bytes(&s.data)
+	c.OptionalLogTime(&s.lastTime)
 }
 
-func (s *segment) computeChecksum() uint64 { return hashNumbers(s.recordsHash, s.lastIndex) }
+func (s *segment) computeChecksum() uint64 {
+	return hashNumbers(s.recordsHash+uint64(s.lastTime), s.lastIndex)
+}
 
 // commitLog is the replicated part of a commitTable. A copy is immutable: sealed
 // is appended to or replaced, and its elements never change.
@@ -100,24 +102,18 @@ type commitLog struct {
 // commitTable records the outcome of each commit, and evicts whole segments in log order.
 //
 // Invariant: every commit decided at a log index above horizon has a record.
-//
-// The index is a chained hash table whose chains run from newer records to older
-// ones. A lookup stops at the first evicted record, so eviction never touches the
-// index. Neither the records nor the index hold pointers.
 type commitTable struct {
 	commitLog
 	limits     Limits
 	totalBytes uint64
-	// The records numbered in [firstNumber, nextNumber) are present. Number 0 is never used.
-	firstNumber, nextNumber uint64
+	// These are set for each entry from LevelCapacity on. The scaled limits apply to the records within deduplicationTime of logTime.
+	logTime                  time.Duration
+	scaledCount, scaledBytes uint64
 	// lastPartIndex is at least the log index of every record whose ID is a part's. It only spares lookups, so it may differ between members.
 	lastPartIndex uint64
 
-	seed maphash.Seed
-	// heads maps a hash to the number of its newest record, and links is a ring by
-	// record number. Their common length is a power of two, at least the record count.
-	heads []uint64
-	links []link
+	seed  maphash.Seed
+	index commitIndex
 
 	codec   wire.Codec
 	record  commitRecord
@@ -125,21 +121,14 @@ type commitTable struct {
 	cursors []uint64 // reused by prefetchChains
 }
 
-type link struct {
-	previousNumber uint64
-	hash           uint32
-	offset         uint32
-}
-
 func newCommitTable(limits Limits) commitTable {
 	return commitTable{
 		commitLog: commitLog{active: segment{firstNumber: 1}},
-		limits:    limits, firstNumber: 1, nextNumber: 1, seed: maphash.MakeSeed(),
-		heads: make([]uint64, minIndexSize), links: make([]link, minIndexSize),
+		limits:    limits, seed: maphash.MakeSeed(), index: newCommitIndex(1, minIndexSize),
 	}
 }
 
-func (t *commitTable) hashID(id wire.CommitID) uint32 { return uint32(maphash.Comparable(t.seed, id)) }
+func (t *commitTable) hashID(id wire.CommitID) uint64 { return maphash.Comparable(t.seed, id) }
 
 // findReply returns the reply of the newest record that matches attempt.
 func (t *commitTable) findReply(attempt *commitRecord) (wire.CommitReply, bool) {
@@ -154,10 +143,10 @@ func (t *commitTable) findReply(attempt *commitRecord) (wire.CommitReply, bool) 
 // findRecords yields the records with id, the newest first.
 func (t *commitTable) findRecords(id wire.CommitID) iter.Seq[*commitRecord] {
 	return func(yield func(*commitRecord) bool) {
-		hash, mask := t.hashID(id), uint64(len(t.heads)-1)
-		for number := t.heads[uint64(hash)&mask]; number >= t.firstNumber; number = t.links[number&mask].previousNumber {
-			if candidate := t.links[number&mask]; candidate.hash == hash {
-				if record := t.readRecord(number, candidate.offset); record.id == id && !yield(record) {
+		hash := t.hashID(id)
+		for number := t.index.findNewest(hash); number != 0; number = t.index.findOlder(number) {
+			if t.index.locateLink(number).matchesHash(hash) {
+				if record := t.readRecord(number); record.id == id && !yield(record) {
 					return
 				}
 			}
@@ -168,34 +157,34 @@ func (t *commitTable) findRecords(id wire.CommitID) iter.Seq[*commitRecord] {
 // prefetchChains reads the parts of the index that the first maxPrefetchedChains commits in batch will need. Each pass advances
 // all chains by one link, so that their cache misses overlap. It has no other effect.
 func (t *commitTable) prefetchChains(batch []byte) {
-	cursors, mask := t.cursors[:0], uint64(len(t.heads)-1)
+	cursors := t.cursors[:0]
 	for next, rest, ok := splitCommand(batch); ok && len(cursors) < maxPrefetchedChains; next, rest, ok = splitCommand(rest) {
 		prefetch.Range(unsafe.SliceData(next.body), batchPrefetchBytes, min(len(next.body), batchPrefetchBytes))
 		// A wire.CommitBody starts with its ID.
 		var id wire.CommitID
 		if next.kind == commandCommit {
 			id.Sequence, _, _ = splitUvarint(next.body[copy(id.Client[:], next.body):])
-			cursors = append(cursors, uint64(t.hashID(id)))
+			cursors = append(cursors, t.hashID(id))
 		}
 	}
 	t.cursors = cursors
 	for index, hash := range cursors {
-		cursors[index] = t.heads[hash&mask]
+		cursors[index] = t.index.findNewest(hash)
 	}
 	for len(cursors) > 0 {
-		cursors = slices.DeleteFunc(cursors, func(number uint64) bool { return number < t.firstNumber })
+		cursors = slices.DeleteFunc(cursors, func(number uint64) bool { return number == 0 })
 		for index, number := range cursors {
-			cursors[index] = t.links[number&mask].previousNumber
+			cursors[index] = t.index.findOlder(number)
 		}
 	}
 }
 
-func (t *commitTable) readRecord(number uint64, offset uint32) *commitRecord {
+func (t *commitTable) readRecord(number uint64) *commitRecord {
 	holder := &t.active
 	if number < holder.firstNumber {
 		holder = &t.sealed[sort.Search(len(t.sealed), func(i int) bool { return t.sealed[i].firstNumber > number })-1]
 	}
-	encoded, _, _ := splitSized(holder.data[offset:])
+	encoded, _, _ := splitSized(holder.data[t.index.locateLink(number).getOffset():])
 	record := new(commitRecord)
 	if err := t.codec.Parse(encoded, record); err != nil {
 		panic("statemachine: a deduplication record changed in memory")
@@ -211,65 +200,71 @@ func (t *commitTable) recordReply(record commitRecord, logIndex uint64) {
 	}
 	t.record = record
 	t.encoded = t.codec.Append(t.encoded[:0], &t.record)
-	for len(t.sealed) > 0 && (t.nextNumber-t.firstNumber >= t.limits.CommitRecordCount ||
-		t.totalBytes+uint64(len(t.encoded)) > t.limits.CommitRecordBytes) {
-		t.evictSegment()
-	}
+	t.evictSegments(uint64(len(t.encoded)))
 	t.appendRecord(record.id, t.encoded)
-	t.active.lastIndex = logIndex
+	t.active.lastIndex, t.active.lastTime = logIndex, t.logTime
 	if record.id.IsPart() {
 		t.lastPartIndex = logIndex
 	}
 }
 
 func (t *commitTable) appendRecord(id wire.CommitID, encoded []byte) {
-	if t.nextNumber-t.firstNumber == uint64(len(t.links)) {
+	if headCount := len(t.index.heads); headCount <= maxRebuiltRecords && t.index.countRecords() == uint64(headCount) {
 		t.growIndex()
 	}
 	offset := len(t.active.data)
-	t.insertLink(t.nextNumber, link{hash: t.hashID(id), offset: uint32(offset)})
-	t.nextNumber++
+	t.index.addRecord(t.hashID(id), offset)
 	t.active.data = appendSized(t.active.data, encoded)
 	t.active.count++
 	t.active.recordsHash = xxh3.HashSeed(encoded, t.active.recordsHash)
 	t.totalBytes += uint64(len(t.active.data) - offset)
 }
 
-func (t *commitTable) insertLink(number uint64, inserted link) {
-	mask := uint64(len(t.heads) - 1)
-	head := &t.heads[uint64(inserted.hash)&mask]
-	inserted.previousNumber, *head = *head, number
-	t.links[number&mask] = inserted
-}
-
 func (t *commitTable) growIndex() {
-	old := t.links
-	recordCount := t.limits.CommitRecordCount
-	if len(old) < maxRebuiltRecords {
-		recordCount = min(recordCount, maxRebuiltRecords)
+	headCount := maxRebuiltRecords
+	if len(t.index.heads) == maxRebuiltRecords {
+		headCount = max(2*maxRebuiltRecords, headsPerRecord<<bits.Len64(t.limits.CommitRecordCount-1))
 	}
-	size := max(2*len(old), 1<<bits.Len64(recordCount-1))
-	t.heads, t.links = make([]uint64, size), make([]link, size)
-	for number := t.firstNumber; number < t.nextNumber; number++ {
-		t.insertLink(number, old[number&uint64(len(old)-1)])
+	grown := newCommitIndex(t.index.firstNumber, headCount)
+	for number := t.index.firstNumber; number < t.index.nextNumber; number++ {
+		grown.addRecord(t.hashID(t.readRecord(number).id), int(t.index.locateLink(number).getOffset()))
 	}
+	t.index = grown
 }
 
 func (t *commitTable) sealSegment() {
 	t.sealed = append(t.sealed, t.active)
 	t.sealedChecksum += t.active.computeChecksum()
 	size := min(len(t.active.data), maxSegmentBytes)
-	t.active = segment{firstNumber: t.nextNumber, data: make([]byte, 0, size+size/16)}
+	t.active = segment{firstNumber: t.index.nextNumber, data: make([]byte, 0, size+size/16)}
 }
 
-func (t *commitTable) evictSegment() {
-	oldest := t.sealed[0]
-	// Reslicing would keep the evicted data reachable.
-	t.sealed = slices.Clone(t.sealed[1:])
-	t.sealedChecksum -= oldest.computeChecksum()
-	t.totalBytes -= uint64(len(oldest.data))
-	t.firstNumber += oldest.count
-	t.horizon = oldest.lastIndex
+// evictSegments makes room for a record of addedBytes.
+func (t *commitTable) evictSegments(addedBytes uint64) {
+	evictedCount := 0
+	for ; evictedCount < len(t.sealed); evictedCount++ {
+		oldest, maxCount, maxBytes := &t.sealed[evictedCount], t.limits.CommitRecordCount, t.limits.CommitRecordBytes
+		if oldest.lastTime != 0 && t.logTime-oldest.lastTime < deduplicationTime {
+			maxCount, maxBytes = t.scaledCount, t.scaledBytes
+		}
+		if t.index.countRecords() < maxCount && t.totalBytes+addedBytes <= maxBytes {
+			break
+		}
+		t.sealedChecksum -= oldest.computeChecksum()
+		t.totalBytes -= uint64(len(oldest.data))
+		t.index.removeOldest(oldest.count)
+		t.horizon = oldest.lastIndex
+	}
+	if evictedCount > 0 {
+		// Reslicing would keep the evicted data reachable.
+		t.sealed = slices.Clone(t.sealed[evictedCount:])
+	}
+}
+
+// scaleCommitTable passes the table the log time and the limits for the next entry.
+func (m *Machine) scaleCommitTable() {
+	t := &m.commits
+	t.logTime, t.scaledCount, t.scaledBytes = m.logTime, m.scaleLimit(m.limits.CommitRecordCount), m.scaleLimit(m.limits.CommitRecordBytes)
 }
 
 // commitAuthor describes a successful commit.
@@ -280,8 +275,8 @@ type commitAuthor struct {
 
 // listAuthors returns the recorded commits that succeeded, in order of version.
 func (t *commitTable) listAuthors() (authors []commitAuthor) {
-	for number := t.firstNumber; number < t.nextNumber; number++ {
-		record := t.readRecord(number, t.links[number&uint64(len(t.links)-1)].offset)
+	for number := t.index.firstNumber; number < t.index.nextNumber; number++ {
+		record := t.readRecord(number)
 		if record.reply.Result == kv.CodeOK {
 			authors = append(authors, commitAuthor{record.reply.Version, record.user})
 		}
@@ -301,8 +296,12 @@ func (t *commitTable) importSegment(imported *segment) error {
 		if err := t.codec.Parse(encoded, &t.record); err != nil {
 			return err
 		}
+		if len(t.active.data) > maxSegmentBytes {
+			return fmt.Errorf("a record starts at offset %d of its segment, expected at most %d", len(t.active.data), maxSegmentBytes)
+		}
 		t.appendRecord(t.record.id, encoded)
 	}
+	t.active.lastTime = imported.lastTime
 	t.active.lastIndex, t.lastPartIndex = imported.lastIndex, max(t.lastPartIndex, imported.lastIndex)
 	return nil
 }

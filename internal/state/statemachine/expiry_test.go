@@ -24,31 +24,56 @@ func (d *driver) grantLeasesWithKeys(leaseCount int, ttl time.Duration) {
 	}
 }
 
-// BenchmarkMassExpiry ends 1,000,000 leases with a key each, in entries that are elapsed apart.
+func TestCommitsDoNotWorkOffAnExpiryBacklog(t *testing.T) {
+	const leaseCount, leasesPerStep = 2000, expiryStepCount / 2
+	d := newDriverAtLevel(LevelCapacity)
+	d.grantLeasesWithKeys(leaseCount, time.Second)
+	requireLeaseCount := func(subject string, update *Update, expectedCount int) {
+		t.Helper()
+		requireEqual(t, "lease count after "+subject, d.leases.leases.Len(), expectedCount)
+		requireEqual(t, "leader sees a backlog after "+subject, update.HasDeadline && update.NextDeadline == 0, expectedCount > 0)
+	}
+	buildCommit := func() []byte { return AppendCommit(nil, 1, d.buildBody(buildPut("other", "1"))) }
+	requireLeaseCount("the deadline", d.applyBatch(time.Second, buildCommit()), leaseCount-leasesPerStep)
+	d.Machine = restoreState(t, d.State())
+	requireLeaseCount("a commit", d.applyBatch(time.Millisecond, buildCommit()), leaseCount-leasesPerStep)
+	for expectedCount := leaseCount - 2*leasesPerStep; d.leases.leases.Len() > 0; expectedCount -= leasesPerStep {
+		requireLeaseCount("an entry without commands", d.applyBatch(0, nil), max(expectedCount, 0))
+	}
+	requireEqual(t, "key count", d.State().Tree.KeyCount(), 1)
+}
+
+func TestPutsWithATTLDoNotOutrunTheExpiry(t *testing.T) {
+	const keysPerEntry = 4 * expiryStepCount
+	d := newDriverAtLevel(LevelCapacity)
+	for entryIndex := range 20 {
+		var operations []kv.Operation
+		for index := range keysPerEntry {
+			operations = append(operations, buildLeasedPut(fmt.Sprint(entryIndex, "/", index), 0, time.Second))
+		}
+		update := d.applyBatch(time.Second, AppendCommit(nil, 1, d.buildBody(operations...)))
+		requireEqual(t, "key count", update.Tree.KeyCount(), keysPerEntry)
+	}
+}
+
+// BenchmarkMassExpiry ends 1,000,000 leases with a key each.
 func BenchmarkMassExpiry(b *testing.B) {
 	const leaseCount = 1_000_000
-	for _, elapsed := range []time.Duration{time.Millisecond} {
-		b.Run(fmt.Sprint("elapsed=", elapsed), func(b *testing.B) {
-			var executeTime, buildTime time.Duration
-			entryCount := 0
-			for range b.N {
-				b.StopTimer()
-				d := newDriverAtLevel(LevelCapacity)
-				d.grantLeasesWithKeys(leaseCount, 10*time.Second)
-				d.applyBatch(10*time.Second, nil)
-				b.StartTimer()
-				for ; d.State().Tree.KeyCount() > 0; entryCount++ {
-					startTime := time.Now()
-					d.Apply(d.index+1, EncodeEntry(elapsed, nil))
-					executeTime += time.Since(startTime)
-					startTime = time.Now()
-					d.Publish()
-					buildTime += time.Since(startTime)
-				}
-			}
-			b.ReportMetric(float64(executeTime)/float64(b.N*leaseCount), "execute-ns/lease")
-			b.ReportMetric(float64(buildTime)/float64(b.N*leaseCount), "build-ns/lease")
-			b.ReportMetric(float64(b.N*leaseCount)/float64(entryCount), "leases/entry")
-		})
+	var executeTime, buildTime time.Duration
+	for range b.N {
+		b.StopTimer()
+		d := newDriverAtLevel(LevelCapacity)
+		d.grantLeasesWithKeys(leaseCount, 10*time.Second)
+		b.StartTimer()
+		for d.State().Tree.KeyCount() > 0 {
+			startTime := time.Now()
+			d.Apply(d.index+1, EncodeEntry(10*time.Second, nil))
+			executeTime += time.Since(startTime)
+			startTime = time.Now()
+			d.Publish()
+			buildTime += time.Since(startTime)
+		}
 	}
+	b.ReportMetric(float64(executeTime)/float64(b.N*leaseCount), "execute-ns/lease")
+	b.ReportMetric(float64(buildTime)/float64(b.N*leaseCount), "build-ns/lease")
 }

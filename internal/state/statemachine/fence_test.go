@@ -63,7 +63,7 @@ func TestMergedCommitAddsTwoRecords(t *testing.T) {
 		parts = append(parts, d.buildPart(buildAdd("a/sum", 1)))
 	}
 	requireSkipped(t, d.commitParts(0, parts...))
-	requireEqual(t, "record count", d.commits.nextNumber-d.commits.firstNumber, 2)
+	requireEqual(t, "record count", d.commits.index.nextNumber-d.commits.index.firstNumber, 2)
 	requireEqual(t, "sum", d.readValue("a/sum"), "500")
 }
 

@@ -8,14 +8,9 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 )
 
-const (
-	// maxExpiryCount bounds the leases and keys after which an entry leaves the rest to later entries,
-	// so that the end of a large job does not stall commits. With one more lease, it is below kv.MaxCommitOperations.
-	maxExpiryCount = 4096
-	// maxUnloggedTime bounds the time between entries while a key has a TTL or a rank waits at
-	// a barrier. An election loses that time, and the key or the hold expires later by as much.
-	maxUnloggedTime = time.Second
-)
+// maxUnloggedTime bounds the time between entries while a key has a TTL or a rank waits at
+// a barrier. An election loses that time, and the key or the hold expires later by as much.
+const maxUnloggedTime = time.Second
 
 // RenewalEvent is the result of the renewal with Tag.
 type RenewalEvent struct {
@@ -96,7 +91,7 @@ func (m *Machine) checkAttachments(user uint32, writes []write) error {
 			return err
 		}
 	}
-	limitBytes, explanation := m.limits.LeasedKeyBytes, leaseLimitCause{}
+	limitBytes, explanation := m.scaleLimit(m.limits.LeasedKeyBytes), leaseLimitCause{}
 	if totalBytes > initialBytes {
 		limitBytes, explanation = m.limitByLeaseQuota(limitBytes, 1, m.measureLeaseBytes()-initialBytes)
 	}
@@ -154,26 +149,6 @@ func (m *Machine) updateAttachment(user uint32, applied *write) {
 		m.leases.attachKey(attachment{key: strings.Clone(applied.key), lease: applied.lease, writer: m.encodeWriter(user, applied.lease)})
 	case applied.ttl != 0:
 		m.leases.attachKey(attachment{key: strings.Clone(applied.key), deadline: m.logTime + applied.ttl, writer: m.encodeWriter(user, 0)})
-	}
-}
-
-// expireLeases ends the leases and keys whose deadline has passed, in one commit.
-func (m *Machine) expireLeases() {
-	var keys []string
-	count := 0
-	for ; count+len(keys) < maxExpiryCount; count++ {
-		id, key, isFound := m.leases.findDue(m.logTime)
-		if !isFound {
-			break
-		}
-		if keys = m.leases.removeLease(id, keys); id == 0 {
-			m.leases.detachKey(key)
-			keys = append(keys, key)
-		}
-	}
-	if count > 0 {
-		m.pending.ExpiredCount += count + len(keys)
-		m.commitDeletions(keys)
 	}
 }
 

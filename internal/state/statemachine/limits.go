@@ -6,13 +6,22 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 )
 
+// Limits on the deduplication records, leases and rules apply as they are up to a memory limit of unscaledMemoryBytes, and grow in
+// proportion above it. That is the replicated limit of the smallest voter, which a store has from LevelCapacity on.
+const (
+	unscaledMemoryBytes = 8 << 30
+	maxLimitScale       = 16
+	// maxPolicyScale is lower, because every broker holds all grants.
+	maxPolicyScale = 4
+)
+
 // Limits bounds the replicated state, and is itself replicated. A zero field
 // selects the default.
 type Limits struct {
 	// QuotaBytes bounds the keys and values. Past it, a commit that grows them is refused.
 	QuotaBytes uint64
 	// CommitRecordCount and CommitRecordBytes bound the deduplication records.
-	// Past either, the oldest are evicted.
+	// Past either, the oldest are evicted. The scaled limits apply only to records within deduplicationTime.
 	CommitRecordCount, CommitRecordBytes uint64
 	// OpenRoundCount and OpenRoundBytes bound the open barrier rounds, by the rules of hasCapacity. Past either,
 	// an arrival that would open one is refused with a retryable error.
@@ -25,8 +34,7 @@ type Limits struct {
 	LeaseCount, LeasedKeyBytes uint64
 }
 
-// DefaultLimits returns the limits of a new store. At 40,000 commits a second,
-// they deduplicate a commit for 52 seconds.
+// DefaultLimits returns the limits of a new store.
 func DefaultLimits() Limits { return Limits{}.fillDefaults() }
 
 func (l Limits) fillDefaults() Limits {
@@ -41,6 +49,13 @@ func (l Limits) fillDefaults() Limits {
 		LeaseCount:        cmp.Or(l.LeaseCount, 1<<20),
 		LeasedKeyBytes:    cmp.Or(l.LeasedKeyBytes, 512<<20),
 	}
+}
+
+// scaleLimit returns what limit becomes at the store's memory limit.
+func (m *Machine) scaleLimit(limit uint64) uint64 {
+	const stepCount = 16 // for each multiple of unscaledMemoryBytes
+	steps := min(max(m.keys.memoryLimit.Bytes/(unscaledMemoryBytes/stepCount), stepCount), maxLimitScale*stepCount)
+	return limit * steps / stepCount
 }
 
 // Code implements wire.Layout.

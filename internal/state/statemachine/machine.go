@@ -101,11 +101,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 		return
 	}
 	m.pending.entryBytes += uint64(len(data))
-	m.logTime += time.Duration(min(elapsed, uint64(maxLogTime-m.logTime)))
-	m.expireRounds()
-	m.expireLeases()
-	m.leases.sweepDetached(sweptKeysPerEntry)
-	m.applyCommands(batch)
+	m.applyEntry(time.Duration(min(elapsed, uint64(maxLogTime-m.logTime))), batch)
 }
 
 func (m *Machine) applyCommands(batch []byte) {

@@ -66,7 +66,7 @@ func (t *leaseTable) isForeign(id kv.LeaseID, user uint32) bool {
 // checkLeaseCount lets a user hold no more leases than remain free, so that it always leaves room for others.
 func (m *Machine) checkLeaseCount(user uint32) error {
 	count := uint64(m.leases.leases.Len())
-	limit, explanation := m.limitByLeaseQuota(m.limits.LeaseCount, leaseOverheadBytes, m.leases.summarizeAttachments().totalBytes)
+	limit, explanation := m.limitByLeaseQuota(m.scaleLimit(m.limits.LeaseCount), leaseOverheadBytes, m.leases.summarizeAttachments().totalBytes)
 	if count >= limit {
 		return kv.Errorf(kv.CodeQuotaExceeded, "the store has %d leases, and the limit is %d%s", count, limit, explanation)
 	}
