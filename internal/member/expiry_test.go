@@ -11,14 +11,18 @@ import (
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
-func TestLeaderHasOneUnappliedEntryDuringMassExpiry(t *testing.T) {
-	c := startTestCluster(t, 1, 3)
-	leader := c.waitForLeader()
-	body := wire.CommitBody{RecentIndex: leader.snapshot.Index}
-	for index := range 30_000 {
+func (m *testMember) proposeExpiringKeys(t *testing.T, keyCount int) {
+	body := wire.CommitBody{RecentIndex: m.snapshot.Index}
+	for index := range keyCount {
 		body.Txn.Operations = append(body.Txn.Operations, kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint("expiring/", index), TTL: time.Second})
 	}
-	leader.replica.Propose(statemachine.AppendCommit(nil, 0, new(wire.Codec).Append(nil, &body)), func(err error) { t.Error(err) })
+	m.replica.Propose(statemachine.AppendCommit(nil, 0, new(wire.Codec).Append(nil, &body)), func(err error) { t.Error(err) })
+}
+
+func TestLeaderHasOneUnappliedEntryDuringMassExpiry(t *testing.T) {
+	c, _ := startVotersAtLevel(t, 1, 3, statemachine.OldestServingLevel)
+	leader := c.waitForLeader()
+	leader.proposeExpiringKeys(t, 30_000)
 	applied, proposedCount := &leader.replica.pipeline.Applied, &leader.replica.Counters().ProposedEntries
 	isExpiring := func() bool { return applied.ExpiredCount >= raftnode.MinMassExpiryCount }
 	c.waitUntil("the expiry has started", isExpiring)
@@ -35,4 +39,29 @@ func TestLeaderHasOneUnappliedEntryDuringMassExpiry(t *testing.T) {
 	_, err := last.waitForResult()
 	c.requireNoError(err)
 	c.requireConvergence()
+}
+
+func TestLeaderPacesAMassExpiry(t *testing.T) {
+	const keyCount, workLatency = 30_000, 5 * time.Millisecond
+	measureExpiry := func(hasCommits bool) time.Duration {
+		c := startTestCluster(t, 1, 3)
+		leader := c.waitForLeader()
+		leader.proposeExpiringKeys(t, keyCount)
+		applied := &leader.replica.pipeline.Applied
+		c.waitUntil("the expiry has started", func() bool { return applied.ExpiredCount > 0 })
+		c.world.WorkLatency = func(string) time.Duration { return workLatency }
+		startTime := c.world.Now()
+		for ; applied.HasDeadline && c.world.Now()-startTime < time.Minute; c.world.Run(workLatency) {
+			if hasCommits {
+				leader.propose("other", nil)
+			}
+		}
+		elapsed := c.world.Now() - startTime
+		c.requireConvergence()
+		return elapsed
+	}
+	// One step for each tick would take 5.8 s.
+	if idle, busy := measureExpiry(false), measureExpiry(true); idle > 3*time.Second || busy < idle*3/2 || busy > 3*idle {
+		t.Errorf("the expiry took %s alone and %s beside commits, expected at most 3 s and about twice as long", idle, busy)
+	}
 }

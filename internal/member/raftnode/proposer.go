@@ -60,6 +60,7 @@ type proposer struct {
 	// isPacing is set from a busy entry until paceTimer expires.
 	isPacing  bool
 	paceTimer event.Timer
+	expiry    expiryPacer
 	// stampTime is when this leader stamped its last entry, or was elected.
 	stampTime time.Duration
 	// clockTime is the last result of readLogClock.
@@ -377,7 +378,9 @@ func (p *proposer) tick() {
 	p.forwarder.Tick()
 	// Log time advances only with entries, so an idle store needs an empty one to expire a barrier or a lease.
 	applied, now := p.applied, p.readLogClock()
-	if p.IsLeader() && applied.HasDeadline && now-p.stampTime >= applied.NextDeadline {
+	if p.hasExpiryBacklog() {
+		p.startExpiry()
+	} else if p.IsLeader() && applied.HasDeadline && now-p.stampTime >= applied.NextDeadline {
 		p.addEmptyBatch()
 	}
 }
