@@ -284,6 +284,6 @@ func (c *Commit) explainRefusal(err error) error {
 	if expected, _ := errors.AsType[*kv.Error](c.Body.Txn.ValidateUpTo(kv.KindsAtLevel6)); expected == nil || *expected != *refusal {
 		return err
 	}
-	return fmt.Errorf("%w: %w: a conditional or sequential put, a move, a copy, a range deletion or a prefix condition needs feature level 7 and a broker of release 0.9.0 or later: finish the upgrade",
+	return fmt.Errorf("%w: %w: a conditional or sequential put, a move, a copy, a range deletion, an allgather or a prefix condition needs feature level 7 and a broker of release 0.9.0 or later: finish the upgrade",
 		kv.ErrInvalidArgument, errors.ErrUnsupported)
 }

@@ -25,6 +25,8 @@ type Fence struct {
 	// commit is nil once the writes have a result, and if there are none.
 	commit                        *Commit
 	isMergeable, areWritesApplied bool
+	// isIdempotent is set if a repeated call may write again, so that no error needs to mention the writes.
+	isIdempotent bool
 	// sinceVersion precedes Request.
 	sinceVersion uint64
 }
@@ -32,9 +34,16 @@ type Fence struct {
 // NewFence returns a call of client.Session.Fence.
 func (s *Session) NewFence(name string, rank, size int, operations []kv.Operation) (*Fence, error) {
 	barrier, err := s.NewBarrier(name, rank, size)
-	f := &Fence{Barrier: barrier}
-	if err != nil || len(operations) == 0 {
-		return f, err
+	if err != nil {
+		return &Fence{Barrier: barrier}, err
+	}
+	return s.newFence(barrier, operations)
+}
+
+func (s *Session) newFence(barrier *Barrier, operations []kv.Operation) (f *Fence, err error) {
+	f = &Fence{Barrier: barrier}
+	if len(operations) == 0 {
+		return f, nil
 	}
 	if f.commit, err = s.NewCommit(kv.Txn{Operations: operations}); err != nil {
 		return f, err
@@ -142,7 +151,7 @@ func (f *Fence) finishWrites(_ CommitResult, err error) error {
 // BuildResult converts the result of Barrier, which followed a successful RunWrites.
 func (f *Fence) BuildResult(ctx context.Context, token kv.Token, err error) (kv.Token, error) {
 	switch {
-	case err == nil, !f.areWritesApplied:
+	case err == nil, !f.areWritesApplied, f.isIdempotent:
 		return token, err
 	case kv.IsRetryable(err):
 		// A repeated call would write again.

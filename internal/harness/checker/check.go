@@ -61,6 +61,7 @@ const (
 	RuleBarrierEarly      Rule = "barrier-early"      // a round completes only after every rank has called
 	RuleBarrierToken      Rule = "barrier-token"      // a round's version is above its participants' earlier writes
 	RuleBarrierWithdrawal Rule = "barrier-withdrawal" // on a healed store, a call that has failed soon stops counting
+	RuleAllgather         Rule = "allgather"          // the ranks of a round get the same values, each from one call of that round
 	RuleWatchOrder        Rule = "watch-order"        // a watch's batches are in version order
 	RuleLeaseEarly        Rule = "lease-early"        // a lease lasts for its TTL after a renewal was sent, unless it is revoked
 	RuleLeaseAtomic       Rule = "lease-atomic"       // a lease's keys are deleted in one commit
@@ -144,7 +145,8 @@ func Check(history History, deadlineSlack time.Duration) *Report {
 	c.checkResponses(deadlineSlack)
 	c.checkWatchOrder()
 	c.checkLeases()
-	barriers := groupBarriers(history.Operations)
+	barriers := groupBarriers(slices.DeleteFunc(slices.Clone(history.Operations), (*Operation).IsAllgather))
+	c.checkAllgathers()
 	c.checkBarriers(barriers, ComputeWithdrawalDelay(deadlineSlack))
 	if isValid {
 		c.orderCommits()

@@ -18,7 +18,7 @@ const (
 	KindRead    Kind = "read"     // Get or GetMany of Keys; an absent key is no error
 	KindWaitKey Kind = "wait-key" // WaitForKey(Keys[0])
 	KindList    Kind = "list"     // a whole List of Prefix
-	KindBarrier Kind = "barrier"  // Barrier(Barrier.Name, Barrier.Rank, Barrier.Size), or Fence with the operations of Txn
+	KindBarrier Kind = "barrier"  // Barrier(Barrier.Name, Barrier.Rank, Barrier.Size), Fence with the operations of Txn, or Allgather of Contribution
 	KindObserve Kind = "observe"  // Observe(Freshness.Token)
 	KindWatch   Kind = "watch"    // the next batch of a watch of Prefix or Keys[0], after Freshness.Token; see Mirror
 
@@ -68,6 +68,8 @@ type Request struct {
 	Freshness Freshness  `json:",omitzero"`
 	Barrier   Barrier    `json:",omitzero"`
 	Lease     kv.LeaseID `json:",omitzero"`
+	// Contribution is the value of an allgather, and is unique.
+	Contribution []byte `json:",omitzero"`
 	// IsFinal marks the listing that starts after every other operation has ended.
 	IsFinal bool `json:",omitzero"`
 }
@@ -89,6 +91,8 @@ type Response struct {
 	// Created has the keys that each sequential put, move and copy of a commit wrote.
 	Created         [][]string `json:",omitzero"`
 	FailedCondition int        `json:",omitzero"`
+	// Gathered is the result of an allgather. Token is then the session's.
+	Gathered [][]byte `json:",omitzero"`
 	// AreWritesApplied is set if a fence's error says so.
 	AreWritesApplied bool `json:",omitzero"`
 }

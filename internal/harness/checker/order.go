@@ -94,7 +94,7 @@ func (c *checker) checkOutcome(next *commit) {
 }
 
 // checkVersions checks that each version has exactly one owner. A version without
-// a known owner may be a barrier completion that no rank heard of, or the expiry of a lease.
+// a known owner may be a barrier completion that no rank heard of, the expiry of a lease, or a step of an allgather.
 func (c *checker) checkVersions(barriers []*barrierGroup) {
 	type claim struct {
 		version uint64
@@ -105,6 +105,7 @@ func (c *checker) checkVersions(barriers []*barrierGroup) {
 		claims = append(claims, claim{next.version, next.Operation})
 	}
 	leaseCommits, unobservedCount := c.listLeaseCommits()
+	unobservedCount += c.countAllgatherVersions()
 	for _, next := range leaseCommits {
 		claims = append(claims, claim{next.Token.Version, next})
 	}

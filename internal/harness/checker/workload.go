@@ -44,6 +44,8 @@ type WorkloadConfig struct {
 	OmitsLevel7Kinds bool
 	// HasFences turns half of the barrier calls, and some commits, into fences.
 	HasFences bool
+	// AllgatherGroups lists the groups of sessions, by even index, that call allgather instead of a barrier.
+	AllgatherGroups []int
 }
 
 // Workload generates requests that follow the package's convention, in every
@@ -114,6 +116,9 @@ func (w *Workload) Next(id SessionID) Request {
 	session.requestCount++
 	if group := int(id) / barrierSize; session.requestCount%barrierInterval == 0 && group%2 == 0 && (group+1)*barrierSize <= w.config.SessionCount {
 		barrier := Barrier{Name: w.formatBarrier(group), Rank: int(id) % barrierSize, Size: barrierSize}
+		if slices.Contains(w.config.AllgatherGroups, group) {
+			return w.drawAllgather(barrier, session.requestCount)
+		}
 		if w.config.HasFences && w.drawChance(2) {
 			return w.drawFence(barrier)
 		}

@@ -21,6 +21,11 @@ func executeRequest(ctx context.Context, session *client.Session, request checke
 		result, err = session.Commit(ctx, request.Txn)
 		response = checker.NewCommitResponse(result.Token, result.Results)
 	case checker.KindBarrier:
+		if request.IsAllgather() {
+			response.Gathered, err = session.Allgather(ctx, request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size, request.Contribution)
+			response.Token = session.Token()
+			break
+		}
 		response.Token, err = session.Fence(ctx, request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size, request.Txn.Operations...)
 	case checker.KindObserve:
 		err = session.Observe(request.Freshness.Token)

@@ -87,11 +87,17 @@ func DialLoad(ctx context.Context, config LoadConfig) (*Load, error) {
 	ctx, cancel := context.WithTimeout(ctx, config.RecoveryTimeout)
 	defer cancel()
 	longSessionCount := sessionCount + pipelinedSessionCount + driverSessionCount*len(config.Drivers)
+	// That group consists of blocking Go sessions.
+	allgatherGroups := []int{2}
+	if config.HasPreviousRelease {
+		allgatherGroups = nil
+	}
 	load := &Load{
 		config: config, startTime: time.Now(),
 		workload: checker.NewWorkload(checker.WorkloadConfig{
 			Seed: config.Seed, Prefix: keyPrefix, Clock: config.Clock,
 			SessionCount: longSessionCount, OmitsLevel7Kinds: config.HasPreviousRelease, HasFences: true,
+			AllgatherGroups: allgatherGroups,
 		}),
 	}
 	load.recorder = checker.NewRecorder(config.Clock, load.readTime)

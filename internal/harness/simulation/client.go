@@ -194,7 +194,7 @@ func (n *connection) RoundTrip(_ context.Context, request wire.Request, reply wi
 	c := n.client
 	switch request := request.(type) {
 	case *wire.List:
-		request.MaxEntries = c.maxPageEntries
+		c.isArriving, request.MaxEntries = false, c.maxPageEntries
 	case *wire.Arrive:
 		c.isArriving, request.IsProvisional = true, request.Ticket%provisionalRatio == 0
 	}

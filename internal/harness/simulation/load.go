@@ -14,6 +14,8 @@ const (
 	// sessionCount sessions last for the whole schedule, and the first three of them
 	// meet at barriers. One more client runs short sessions.
 	sessionCount = 6
+	// In one of allgatherScheduleRatio schedules, allgathers replace the barriers of several ranks.
+	allgatherScheduleRatio = 4
 	// healedCallTimeout is the deadline of a call that must succeed.
 	healedCallTimeout = 20 * time.Second
 	// minHealedCallCount is the number of calls that each client must complete after the faults.
@@ -42,7 +44,11 @@ type load struct {
 
 func (l *load) start(s *schedule) {
 	l.schedule, l.lastSession = s, sessionCount
-	l.workload = checker.NewWorkload(checker.WorkloadConfig{Seed: s.random.Uint64(), Prefix: "job/", SessionCount: sessionCount, HasFences: true})
+	config := checker.WorkloadConfig{Seed: s.random.Uint64(), Prefix: "job/", SessionCount: sessionCount, HasFences: true}
+	if config.Seed%allgatherScheduleRatio == 0 {
+		config.AllgatherGroups = []int{0}
+	}
+	l.workload = checker.NewWorkload(config)
 	l.recorder = checker.NewRecorder(0, s.world.Now)
 	l.healedCallCounts, l.runningCount = make([]int, sessionCount+1), sessionCount+1
 	for index := range sessionCount + 1 {

@@ -50,7 +50,7 @@ func (s *session) executeRequest(ctx context.Context, request *checker.Request) 
 		result, err = s.commitTxn(ctx, request.Txn)
 		response = checker.NewCommitResponse(result.Token, result.Results)
 	case checker.KindBarrier:
-		response.Token, err = s.runFence(ctx, request.Barrier, request.Txn.Operations)
+		response, err = s.waitAtBarrier(ctx, request)
 	default:
 		response, err = s.readEntries(ctx, request)
 	}
@@ -74,13 +74,24 @@ func (s *session) commitTxn(ctx context.Context, txn kv.Txn) (clientcore.CommitR
 	return result, err
 }
 
-// runFence is a barrier call if there are no operations.
-func (s *session) runFence(ctx context.Context, request checker.Barrier, operations []kv.Operation) (kv.Token, error) {
-	fence, err := s.NewFence(request.Name, request.Rank, request.Size, operations)
-	if err == nil {
-		err = fence.RunWrites(ctx, fence.GetCommit().SendAttempt)
+// waitAtBarrier calls Allgather, Fence or, without operations, Barrier.
+func (s *session) waitAtBarrier(ctx context.Context, request *checker.Request) (response checker.Response, err error) {
+	name, rank, size := request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size
+	if request.IsAllgather() {
+		response.Gathered, err = s.Allgather(ctx, name, rank, size, request.Contribution, s.runFence)
+		response.Token = s.Token()
+		s.client.schedule.countEvent("allgather", err == nil)
+		return response, err
 	}
-	if err != nil {
+	fence, err := s.NewFence(name, rank, size, request.Txn.Operations)
+	if err == nil {
+		response.Token, err = s.runFence(ctx, fence)
+	}
+	return response, err
+}
+
+func (s *session) runFence(ctx context.Context, fence *clientcore.Fence) (kv.Token, error) {
+	if err := fence.RunWrites(ctx, fence.GetCommit().SendAttempt); err != nil {
 		return kv.Token{}, err
 	}
 	barrier := fence.Barrier

@@ -76,6 +76,7 @@ const (
 	OperationMoveOverwriting               // a move that replaces existing keys instead of failing
 	OperationCopy                          // puts the first Delta keys under the prefix Key under the prefix Value too
 	OperationCopyOverwriting               // a copy that replaces existing keys instead of failing
+	OperationPutGathered                   // a put of a rank's value in an allgather, at a key from FormatGatherKey
 )
 
 // IsPut reports whether the kind is a put: plain, conditional or sequential.
@@ -107,7 +108,7 @@ type Operation struct {
 // The highest kinds that this release knows.
 const (
 	NewestConditionKind = ConditionPrefixUnchangedSince
-	NewestOperationKind = OperationCopyOverwriting
+	NewestOperationKind = OperationPutGathered
 )
 
 // KnownKinds is the highest kinds that a store or a broker accepts.
@@ -195,6 +196,8 @@ func ValidateOperation(o *Operation, operationCount int, newestKind OperationKin
 		err = o.validateSequentialPut()
 	case o.Kind == OperationDeleteRange:
 		err = o.validateRange()
+	case o.Kind == OperationPutGathered:
+		err = o.validateGatheredPut()
 	case o.Kind.IsTransfer():
 		err = o.validateTransfer()
 	}

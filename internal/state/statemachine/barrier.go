@@ -66,6 +66,7 @@ func (m *Machine) resolveArrival(kind commandKind, arrival *wire.ArrivalSets) (w
 		return wire.ArriveReply{}, err
 	}
 	open.prepareWrite(table.generation)
+	hadRanks := open.arrivedCount > 0
 	if kind == commandArrival && !open.hasArrivalSets() {
 		open.addRanks(m.arrive.Ranks)
 		open.deadline = max(open.deadline, m.logTime+m.arrive.Timeout)
@@ -74,6 +75,9 @@ func (m *Machine) resolveArrival(kind commandKind, arrival *wire.ArrivalSets) (w
 		for index := range arrival.ArrivalSets {
 			open.mergeArrivalSet(&arrival.ArrivalSets[index], m.logTime, m.getBarrierTime(), m.level)
 		}
+	}
+	if hadRanks && open.arrivedCount == 0 {
+		m.abandonGatheredValues(open.name)
 	}
 	return m.settleRound(open, arrival.ArrivalSets), nil
 }
@@ -86,8 +90,7 @@ func (m *Machine) settleRound(open round, arrivalSets []wire.ArrivalSet) (reply 
 		reply = wire.ArriveReply{Outcome: wire.BarrierChallenged, Version: m.version, Size: open.size}
 		m.pending.Barriers = append(m.pending.Barriers, BarrierEvent{Name: open.name, Reply: reply})
 	case isComplete:
-		m.version++
-		return m.endRound(open, wire.BarrierReleased)
+		return m.releaseRound(open)
 	case !slices.ContainsFunc(arrivalSets, func(applied wire.ArrivalSet) bool { return len(applied.Callers) > 0 }):
 		reply = wire.ArriveReply{Outcome: wire.BarrierTimedOut, Version: m.version, Size: open.size}
 	}

@@ -33,6 +33,8 @@ func (s *writeSet) evaluateOperations(editor *tree.Editor, operations []kv.Opera
 			put := convertPut(operation)
 			put.key = sequence.GenerateKey(operation.Key)
 			s.addBlindWrite(put)
+		case kv.OperationPutGathered:
+			s.addBlindWrite(write{kind: writePut, key: operation.Key, value: operation.Value, ttl: gatheredValueTTL})
 		case kv.OperationDeleteRange:
 			s.evaluateRangeDeletion(operation.Key, string(operation.Value))
 		case kv.OperationMove, kv.OperationMoveOverwriting, kv.OperationCopy, kv.OperationCopyOverwriting:

@@ -38,19 +38,21 @@ func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
 // expireLeases ends, in one commit, leases and keys whose deadline has passed. It stops once the deadlines and keys number maxCount.
 func (m *Machine) expireLeases(maxCount int) {
 	var keys []string
-	count := 0
+	count, extendedCount := 0, 0
 	for ; count+len(keys) < maxCount; count++ {
 		id, key, isFound := m.leases.findDue(m.logTime)
 		if !isFound {
 			break
 		}
-		if keys = m.leases.removeLease(id, keys); id == 0 {
+		if id == 0 && m.extendGatheredValue(key) {
+			extendedCount++
+		} else if keys = m.leases.removeLease(id, keys); id == 0 {
 			m.leases.detachKey(key)
 			keys = append(keys, key)
 		}
 	}
-	if count > 0 {
-		m.pending.ExpiredCount += count + len(keys)
+	if count > extendedCount {
+		m.pending.ExpiredCount += count - extendedCount + len(keys)
 		m.commitDeletions(keys)
 	}
 }

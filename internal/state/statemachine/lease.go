@@ -152,12 +152,18 @@ func (m *Machine) updateAttachment(user uint32, applied *write) {
 	}
 }
 
-// commitDeletions deletes detached keys at the next version. No quota is consulted.
+// commitDeletions deletes detached keys at the next version.
 func (m *Machine) commitDeletions(keys []string) {
-	var commit wire.CommitBody
+	var operations []kv.Operation
 	for _, key := range keys {
-		commit.Txn.Operations = append(commit.Txn.Operations, kv.Operation{Kind: kv.OperationDelete, Key: key})
+		operations = append(operations, kv.Operation{Kind: kv.OperationDelete, Key: key})
 	}
+	m.commitOwnOperations(operations)
+}
+
+// commitOwnOperations applies deletions that no client sent, at the next version. No quota is consulted.
+func (m *Machine) commitOwnOperations(operations []kv.Operation) {
+	commit := wire.CommitBody{Txn: kv.Txn{Operations: operations}}
 	body := m.codec.Append(nil, &commit)
 	m.writeSet.evaluateOperations(m.keys.editor, commit.Txn.Operations, m.version+1)
 	m.commitWrites(m.writeSet.writes, body)

@@ -1,0 +1,38 @@
+package client
+
+import (
+	"context"
+
+	"holloway.example/rootcast/internal/model/kv"
+)
+
+// Allgather returns the values that ranks 0 to size-1 passed in this round of name, in rank order. It is also a barrier:
+// the session then covers every participant's earlier writes. It leaves no keys, and each node receives the values once.
+//
+// Its rounds are separate from those of Barrier with the same name, and fail in the same ways. After an error, the session's
+// next call for name and rank resumes the round, and should pass the same value. The values of a completed round
+// last as long as a snapshot that nobody has pinned, so a call that resumes it much later fails with ErrSnapshotExpired.
+func (s *Session) Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {
+	return s.core.Allgather(ctx, name, rank, size, value, s.client.runFence)
+}
+
+// PrepareAllgather is PrepareBarrier for Allgather.
+func (s *Session) PrepareAllgather(ctx context.Context, name string, rank, size int) error {
+	if err := kv.ValidateAllgather(name, rank, size); err != nil {
+		return err
+	}
+	return s.PrepareBarrier(ctx, kv.FormatGatherBarrier(name), rank, size)
+}
+
+// Allgather starts session.Allgather, and passes its result to done. value must not change until then.
+// The call takes a goroutine, since each caller reads the values of all.
+func (p *Pipeline) Allgather(ctx context.Context, session *Session, name string, rank, size int, value []byte, done func([][]byte, error)) {
+	call := p.newCall(ctx)
+	p.runInBackground(func() func() {
+		values, err := session.Allgather(call.ctx, name, rank, size, value)
+		return func() {
+			p.releaseCall(call)
+			done(values, err)
+		}
+	})
+}
