@@ -71,6 +71,39 @@ func TestLeafKeepsAListingOnlyWhileItIsUsed(t *testing.T) {
 	}
 }
 
+func TestListedValuesAreFetchedInBatches(t *testing.T) {
+	const keyCount = 2000
+	w := newTestWorld(t)
+	var pairs []string
+	for index := range keyCount {
+		pairs = append(pairs, fmt.Sprintf("job/%04d", index), strings.Repeat(fmt.Sprintf("%4d", index), 1000))
+	}
+	version := w.startMember("member", 1).write(pairs...)
+	w.startBroker("relay", broker.Config{}, "member")
+	const delay = 50 * time.Millisecond
+	w.startBroker("leaf", broker.Config{LinkDelay: transport.Delay{Base: delay}}, "relay")
+	c, startTime := w.connect("leaf"), w.Now()
+	for request := (wire.List{Timeout: testTimeout, Freshness: atLeast(version)}); len(pairs) > 0; {
+		var page wire.ListReply
+		if err := c.receive(c.send(&request), &page); err != nil {
+			t.Fatal(err)
+		}
+		for _, entry := range page.Entries {
+			var value wire.ValueReply
+			err := c.receive(c.send(&wire.ReadValue{Timeout: testTimeout, Version: version, Key: entry.Key, Manifest: wire.Hash(entry.Item.Data)}), &value)
+			if err != nil || string(value.Data) != pairs[1] {
+				t.Fatalf("key %q has the value %.16q and the error %v", entry.Key, value.Data, err)
+			}
+			pairs = pairs[2:]
+		}
+		request.Start = page.Next
+	}
+	// Single fetches would take two round trips for each value.
+	if roundTripCount := (w.Now() - startTime) / delay; roundTripCount > keyCount/10 {
+		t.Errorf("%d values took %d round trips", keyCount, roundTripCount)
+	}
+}
+
 func TestListingKeepsSeveralSegmentsInFlight(t *testing.T) {
 	const keyCount, delay = 30_000, 10 * time.Millisecond
 	w := newTestWorld(t)

@@ -59,6 +59,10 @@ type BrokerBackend interface {
 	FetchNodes(version uint64, misses []Miss, readAheadBytes uint32, done func(error))
 	// PrefetchRange starts to fetch the nodes that a scan of the keys from start to end will need next. A nil end is no bound.
 	PrefetchRange(snapshot Snapshot, start, end []byte)
+	// PrefetchValues starts one fetch of the values with these manifests. None exceeds tree.SegmentBytes.
+	PrefetchValues(version uint64, manifests []wire.Locator)
+	// GetPrefetchDistance returns how many bytes may be fetched ahead of a listing, besides those that it needs now.
+	GetPrefetchDistance() int
 	// FindFetchReply returns the parent's encoded reply to an equal request, if that was large and is cached. It never changes.
 	FindFetchReply(request *wire.Fetch) []byte
 	// OpenFallback returns the newest snapshot that can be fetched, if the head cannot be until a majority returns.

@@ -39,6 +39,7 @@ type pageWalk struct {
 	// skipCount is how many more keys below cursor the scan may skip.
 	skipCount      int
 	readAheadBytes uint32
+	values         valuePrefetch
 	// prefetchCursor is the cursor at the last prefetch.
 	prefetchCursor []byte
 	// subtree is the node from which the scan starts, and subtreeEnd the snapshot's first key after it, or nil.
@@ -119,6 +120,7 @@ func (w *pageWalk) prefetchSegments() {
 
 // sendPage answers the request, and keeps the page's buffer for the next one.
 func (w *pageWalk) sendPage() {
+	w.values.startFetch(w.trees.broker, w.reply.Version)
 	w.request.reply(&w.reply)
 	w.trees.listPage = w.reply.Entries[:0]
 }
@@ -157,7 +159,8 @@ func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {
 		w.mustSeek = w.skipCount == 0
 		return !w.mustSeek
 	}
-	if len(w.reply.Entries) >= maxPageBytes || w.reply.EntryCount == min(int(cmp.Or(w.message.MaxEntries, wire.MaxPageEntries)), wire.MaxPageEntries) {
+	if len(w.reply.Entries) >= maxPageBytes || w.values.isFull ||
+		w.reply.EntryCount == min(int(cmp.Or(w.message.MaxEntries, wire.MaxPageEntries)), wire.MaxPageEntries) {
 		w.reply.Next = bytes.Clone(key)
 		return false
 	}
@@ -167,7 +170,32 @@ func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {
 	}
 	if w.message.KeysOnly {
 		item.Data = nil
+	} else if item.IsChunked() && item.Size <= tree.SegmentBytes && w.trees.broker != nil {
+		w.values.addValue(w.trees.broker, w.reply.Version, key, item)
 	}
 	w.reply.AppendEntry(key, item)
 	return true
+}
+
+// valuePrefetch fetches the small chunked values of a page in batches of about a segment, since the client asks for each separately.
+// A page ends with a batch, so all readers of a range have the same batches.
+type valuePrefetch struct {
+	manifests                []wire.Locator
+	batchBytes, fetchedBytes int
+	isFull                   bool
+}
+
+func (p *valuePrefetch) addValue(broker BrokerBackend, version uint64, key []byte, item kv.Item) {
+	p.manifests = append(p.manifests, wire.Locator{Hash: tree.Hash(item.Data), Key: bytes.Clone(key)})
+	if p.batchBytes += int(item.Size); p.batchBytes >= tree.SegmentBytes {
+		p.startFetch(broker, version)
+		p.isFull = p.fetchedBytes > broker.GetPrefetchDistance()
+	}
+}
+
+func (p *valuePrefetch) startFetch(broker BrokerBackend, version uint64) {
+	if len(p.manifests) > 0 {
+		broker.PrefetchValues(version, p.manifests)
+		p.manifests, p.batchBytes, p.fetchedBytes = p.manifests[:0], 0, p.fetchedBytes+p.batchBytes
+	}
 }

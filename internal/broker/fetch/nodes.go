@@ -132,14 +132,31 @@ func (n *Nodes) FetchNodes(version uint64, misses []server.Miss, readAheadBytes 
 
 // PrefetchRange implements server.BrokerBackend.
 func (n *Nodes) PrefetchRange(snapshot server.Snapshot, start, end []byte) {
-	distanceBytes := min(n.prefetchBytes, n.nodes.GetBlockCapacity()/prefetchCapacityDivisor)
-	snapshot.View.FindMissingSegments(start, end, distanceBytes, func(segment tree.Segment) {
+	snapshot.View.FindMissingSegments(start, end, n.GetPrefetchDistance(), func(segment tree.Segment) {
 		if n.fetches[segment.First] == nil {
 			// A scan that reaches the segment reports its error.
 			miss := server.Miss{Hash: segment.First, Locator: wire.Locator{Hash: segment.Root, Key: segment.Key}}
 			n.FetchNodes(snapshot.Root.Version, []server.Miss{miss}, tree.SegmentBytes, func(error) {})
 		}
 	})
+}
+
+// PrefetchValues implements server.BrokerBackend.
+func (n *Nodes) PrefetchValues(version uint64, manifests []wire.Locator) {
+	var misses []server.Miss
+	for _, manifest := range manifests {
+		if n.nodes.Node(manifest.Hash) == nil && n.fetches[manifest.Hash] == nil {
+			misses = append(misses, server.Miss{Hash: manifest.Hash, Locator: manifest})
+		}
+	}
+	if len(misses) > 0 {
+		n.FetchNodes(version, misses, tree.SegmentBytes, func(error) {})
+	}
+}
+
+// GetPrefetchDistance implements server.BrokerBackend.
+func (n *Nodes) GetPrefetchDistance() int {
+	return min(n.prefetchBytes, n.nodes.GetBlockCapacity()/prefetchCapacityDivisor)
 }
 
 // adaptPrefetchDistance keeps the time that other fetches wait behind segments near flow.QueueTime, at any rate of the link.
