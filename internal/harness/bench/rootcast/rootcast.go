@@ -72,7 +72,6 @@ func (c *cluster) Brokers() []*devcluster.Node { return c.brokers }
 func (c *cluster) EndpointCount() int          { return len(c.endpoints) }
 
 var emulations = map[target.Call]string{
-	target.CallAllgather:    target.AllgatherEmulation,
 	target.CallCount:        "a listing of all keys",
 	target.CallRange:        "a page of keys and a read",
 	target.CallReverseRange: "a listing of all keys and a read",
@@ -158,5 +157,5 @@ func (s session) Fence(ctx context.Context, name string, rank, size int, operati
 }
 
 func (s session) Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {
-	return target.EmulateAllgather(ctx, s, name, rank, size, value)
+	return s.inner.Allgather(ctx, name, rank, size, value)
 }
