@@ -1,4 +1,4 @@
-// Barriers and fences, by the steps of internal/model/wire/barrier.go and fence.go.
+// Barriers, fences and allgathers, by the steps of internal/model/wire/barrier.go, wire/fence.go and kv/gather.go.
 #include "internal.h"
 
 #define MAX_TICKET ((INT64_C(1) << 40) - 1)
@@ -12,13 +12,17 @@
 // Evicting an unresolved round could count a retry in the wrong round, so a further one is refused.
 enum { MAX_UNRESOLVED_ROUNDS = 1 << 18, MAX_PRINTED_RANKS = 32, RESUME_ROUND = 1, RESUME_SINCE = 3 };
 
+#define GATHER_SUFFIX "/.rootcast-allgather"
+// The key of an allgather's value ends with a separator and its wire.Caller.
+enum { PUT_GATHERED = 17, GATHER_KEY_SUFFIX_BYTES = 1 + 16, TICKET_BITS = 40 };
+
 // The values of wire.BarrierOutcome.
 enum { RELEASED = 1, TIMED_OUT, DELETED, FORGOTTEN, SIZE_MISMATCH };
 
 // One rank's wait for one round.
 struct barrier {
   struct call *call;
-  rootcast_bytes name;
+  rootcast_bytes name, printed_name;
   int rank, size;
   // ticket is zero until the session has the round, and position is then that of its struct round.
   uint64_t position, ticket, new_ticket;
@@ -176,7 +180,7 @@ static rootcast_status abort_barrier(const struct barrier *barrier, const char *
   last_error.missing_count = barrier->missing_count;
   last_error.listed_count = barrier->listed_count;
   memcpy(last_error.missing_ranks, barrier->missing_ranks, sizeof barrier->missing_ranks);
-  set_error(ROOTCAST_BARRIER_ABORTED, "barrier %s %s", quote_bytes(barrier->name).text, reason);
+  set_error(ROOTCAST_BARRIER_ABORTED, "barrier %s %s", quote_bytes(barrier->printed_name).text, reason);
   uint32_t printed_count = MIN(barrier->listed_count, MAX_PRINTED_RANKS);
   for (size_t index = 0; index < printed_count; index++)
     extend_error("%s %" PRIu32, index == 0 ? "; missing ranks:" : ",", barrier->missing_ranks[index]);
@@ -197,7 +201,7 @@ static rootcast_status resolve_round(const struct barrier *barrier) {
   case DELETED: return abort_barrier(barrier, "was deleted");
   case SIZE_MISMATCH:
     return set_error(ROOTCAST_INVALID_ARGUMENT, "barrier %s has size %" PRIu64 ", and rank %d arrived with size %d",
-                     quote_bytes(barrier->name).text, barrier->round_size, barrier->rank, barrier->size);
+                     quote_bytes(barrier->printed_name).text, barrier->round_size, barrier->rank, barrier->size);
   default: return abort_barrier(barrier, "has no record of the round any more");
   }
 }
@@ -251,27 +255,42 @@ static rootcast_status pass_barrier(struct barrier *barrier, uint64_t store, roo
   return ROOTCAST_OK;
 }
 
+static rootcast_status check_barrier(rootcast_bytes name, int rank, int size) {
+  RETURN_IF_ERROR(check_key("barrier name", name));
+  if (rank < 0 || rank >= size)
+    return set_error(ROOTCAST_INVALID_ARGUMENT, "barrier rank %d is not in the range [0, size %d)", rank, size);
+  return check_limit("barrier size", size, MAX_BARRIER_SIZE);
+}
+
+static void start_barrier(struct barrier *barrier, struct call *call, rootcast_bytes name, int rank, int size) {
+  *barrier = (struct barrier){
+      .call = call, .name = name, .printed_name = name, .rank = rank, .size = size, .new_ticket = draw_below(MAX_TICKET) + 1};
+  load_round(barrier);
+}
+
+static rootcast_status commit_before_barrier(struct barrier *barrier, rootcast_txn txn, rootcast_token *written) {
+  rootcast_status status = run_fence_commit(barrier->call, txn, barrier, written);
+  // A broker lets only the rank of an applied part arrive.
+  if (status != ROOTCAST_OK && status != ROOTCAST_OUTCOME_UNKNOWN && barrier->ticket == barrier->new_ticket)
+    forget_round(barrier);
+  return status;
+}
+
 rootcast_status rootcast_fence(rootcast_session *session, rootcast_bytes name, int rank, int size,
                                const rootcast_operation *operations, size_t operation_count, const rootcast_options *options,
                                rootcast_token *token) {
   struct call call;
   RETURN_IF_ERROR(start_call(&call, session, options));
-  RETURN_IF_ERROR(check_key("barrier name", name));
-  if (rank < 0 || rank >= size)
-    return set_error(ROOTCAST_INVALID_ARGUMENT, "barrier rank %d is not in the range [0, size %d)", rank, size);
-  RETURN_IF_ERROR(check_limit("barrier size", size, MAX_BARRIER_SIZE));
-
-  struct barrier barrier = {.call = &call, .name = name, .rank = rank, .size = size, .new_ticket = draw_below(MAX_TICKET) + 1};
-  load_round(&barrier);
+  RETURN_IF_ERROR(check_barrier(name, rank, size));
+  struct barrier barrier;
+  start_barrier(&barrier, &call, name, rank, size);
   if (operation_count == 0) return pass_barrier(&barrier, 0, token);
 
   rootcast_token written = {0};
   rootcast_txn txn = {.operations = operations, .operation_count = operation_count};
-  rootcast_status status = run_fence_commit(&call, txn, &barrier, &written);
-  // A broker lets only the rank of an applied part arrive.
-  if (status != ROOTCAST_OK && status != ROOTCAST_OUTCOME_UNKNOWN && barrier.ticket == barrier.new_ticket) forget_round(&barrier);
-  RETURN_IF_ERROR(status);
-  status = pass_barrier(&barrier, written.store, token);
+  RETURN_IF_ERROR(check_txn(txn));
+  RETURN_IF_ERROR(commit_before_barrier(&barrier, txn, &written));
+  rootcast_status status = pass_barrier(&barrier, written.store, token);
   if (status == ROOTCAST_OK) return status;
   if (rootcast_is_retryable(status)) status = abort_wait(&barrier); // a repeated call would write again
   extend_error("; the fence's writes were applied");
@@ -282,4 +301,76 @@ rootcast_status rootcast_fence(rootcast_session *session, rootcast_bytes name, i
 rootcast_status rootcast_barrier(rootcast_session *session, rootcast_bytes name, int rank, int size,
                                  const rootcast_options *options, rootcast_token *token) {
   return rootcast_fence(session, name, rank, size, NULL, 0, options, token);
+}
+
+// Puts value, unless an earlier call has counted, and waits for the round. key has the barrier's name, and space for the rest.
+static rootcast_status contribute_value(struct barrier *barrier, char *key, rootcast_bytes value, rootcast_token *token) {
+  uint64_t position, ticket = barrier->ticket != 0 ? barrier->ticket : barrier->new_ticket;
+  if (barrier->ticket != 0) RETURN_IF_ERROR(confirm_barrier(barrier, &position));
+  rootcast_token written = {0};
+  if (barrier->outcome == 0) {
+    snprintf(key + barrier->name.size, GATHER_KEY_SUFFIX_BYTES + 1, "/%016" PRIx64,
+             (uint64_t)barrier->rank << TICKET_BITS | ticket);
+    rootcast_operation put = {.kind = (rootcast_operation_kind)PUT_GATHERED,
+                              .key = {key, barrier->name.size + GATHER_KEY_SUFFIX_BYTES},
+                              .value = value};
+    rootcast_status status = commit_before_barrier(barrier, (rootcast_txn){.operations = &put, .operation_count = 1}, &written);
+    RETURN_IF_ERROR(status == ROOTCAST_OUTCOME_UNKNOWN ? abort_wait(barrier) : status);
+  }
+  return pass_barrier(barrier, written.store, token);
+}
+
+// Checks that items has the key of each rank, or none.
+static rootcast_status check_gathered_keys(const struct barrier *barrier, const struct items *items) {
+  bool is_valid = items->count == 0 || items->count == (size_t)barrier->size;
+  for (size_t rank = 0; is_valid && rank < items->count; rank++) {
+    rootcast_bytes key = items->elements[rank].entry.key;
+    is_valid = key.size == barrier->name.size + GATHER_KEY_SUFFIX_BYTES &&
+               strtoull(key.data + barrier->name.size + 1, NULL, 16) >> TICKET_BITS == rank;
+  }
+  if (is_valid) return ROOTCAST_OK;
+  return set_error(ROOTCAST_INVALID_ARGUMENT, "the keys below %s are reserved for allgather, and were modified",
+                   quote_bytes(barrier->name).text);
+}
+
+// Leaves result without entries if the store lost a value of the round. The name of barrier is followed by a separator.
+static rootcast_status read_gathered_values(struct barrier *barrier, rootcast_token token, rootcast_result *result) {
+  struct call *call = barrier->call;
+  struct freshness freshness = {MODE_EXACT, token.version, 0};
+  struct items items = {0};
+  rootcast_bytes prefix = {barrier->name.data, barrier->name.size + 1};
+  rootcast_status status = list_items(call, freshness, prefix, 0, &(struct cursor){0}, &items);
+  if (status == ROOTCAST_OK) status = check_gathered_keys(barrier, &items);
+  if (status == ROOTCAST_OK) status = fetch_chunked_values(call, &items);
+  if (status == ROOTCAST_SNAPSHOT_EXPIRED) extend_error("; the allgather completed too long ago for its values to be read");
+  // The rank has counted, so the next call must read this round's values instead of joining the next round.
+  if (rootcast_is_retryable(status) || status == ROOTCAST_CANCELED)
+    keep_round(barrier, barrier->has_fence_reply ? barrier->fence_position : barrier->position, false);
+  return finish_read(call, freshness, status, &items, result);
+}
+
+rootcast_status rootcast_allgather(rootcast_session *session, rootcast_bytes name, int rank, int size, rootcast_bytes value,
+                                   const rootcast_options *options, rootcast_result *result) {
+  struct call call;
+  RETURN_IF_ERROR(start_read(&call, session, options, result));
+  RETURN_IF_ERROR(check_barrier(name, rank, size));
+  RETURN_IF_ERROR(check_bytes("value", value, MAX_VALUE_BYTES));
+  size_t suffix_size = strlen(GATHER_SUFFIX);
+  RETURN_IF_ERROR(check_limit("allgather name size in bytes", name.size, MAX_KEY_BYTES - suffix_size - GATHER_KEY_SUFFIX_BYTES));
+  if (memmem(name.data, name.size, GATHER_SUFFIX, suffix_size))
+    return set_error(ROOTCAST_INVALID_ARGUMENT, "allgather name %s contains \"" GATHER_SUFFIX "\", which is reserved",
+                     quote_bytes(name).text);
+  char key[MAX_KEY_BYTES + 1];
+  memcpy(key, name.data, name.size);
+  memcpy(key + name.size, GATHER_SUFFIX "/", suffix_size + 1);
+  while (result->entry_count == 0) {
+    rootcast_free_result(result);
+    struct barrier barrier;
+    start_barrier(&barrier, &call, (rootcast_bytes){key, name.size + suffix_size}, rank, size);
+    barrier.printed_name = name;
+    rootcast_token token;
+    RETURN_IF_ERROR(contribute_value(&barrier, key, value, &token));
+    RETURN_IF_ERROR(read_gathered_values(&barrier, token, result));
+  }
+  return ROOTCAST_OK;
 }

@@ -55,7 +55,7 @@ static rootcast_status check_element(const char *name, int kind, int max_kind, r
   return check_bytes("value", value, MAX_VALUE_BYTES);
 }
 
-static rootcast_status check_txn(rootcast_txn txn) {
+rootcast_status check_txn(rootcast_txn txn) {
   if (txn.condition_count > 0) REQUIRE_POINTER(txn.conditions);
   if (txn.operation_count > 0) REQUIRE_POINTER(txn.operations);
   RETURN_IF_ERROR(
@@ -133,9 +133,11 @@ static bool has_error_suffix(const char *suffix) {
 static rootcast_status explain_refusal(rootcast_status status) {
   if (status != ROOTCAST_INVALID_ARGUMENT ||
       !(has_error_suffix("unknown operation kind 9") || has_error_suffix("unknown operation kind 10") ||
-        has_error_suffix("only a put takes one of them")))
+        has_error_suffix("unknown operation kind 17") || has_error_suffix("only a put takes one of them")))
     return status;
-  return set_error(status, "a conditional put needs feature level 7 and a broker of release 0.9.0 or later: finish the upgrade");
+  return set_error(
+      status,
+      "a conditional put or an allgather needs feature level 7 and a broker of release 0.9.0 or later: finish the upgrade");
 }
 
 static void handle_commit_reply(struct request *request, struct commit *commit) {
@@ -240,7 +242,6 @@ rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *
 }
 
 rootcast_status run_fence_commit(struct call *call, rootcast_txn txn, struct barrier *barrier, rootcast_token *token) {
-  RETURN_IF_ERROR(check_txn(txn));
   bool is_mergeable = measure_txn(txn) + (txn.operation_count + 1) * MAX_OPERATION_OVERHEAD_BYTES <= MAX_PART_BYTES;
   return explain_refusal(
       run_attempts(call, (struct commit){.txn = txn, .barrier = barrier, .is_mergeable = is_mergeable}, token));

@@ -282,6 +282,7 @@ void abandon_attempt(struct request *request, const char *reason);
 #define SINGLE_OPERATION(...) ((rootcast_txn){.operations = &(rootcast_operation){__VA_ARGS__}, .operation_count = 1})
 
 rootcast_status check_ttl(int64_t ttl_ms, int64_t min_ttl_ms);
+rootcast_status check_txn(rootcast_txn txn);
 rootcast_status run_commit(struct call *call, rootcast_txn txn, rootcast_token *token, int64_t *sums);
 
 // barrier.c, for the writes of a fence.
@@ -295,7 +296,7 @@ void append_fence_arrival(struct buffer *frame, struct barrier *barrier, const s
 void take_fence_arrival(struct decoder *reply, struct barrier *barrier, bool is_applied);
 // Follows a wire.Fence without an outcome, whose rank may have arrived.
 void resume_fence_arrival(struct barrier *barrier);
-// Commits txn, together with the arrival at barrier if that is possible. It is in commit.c.
+// Commits a valid txn, together with the arrival at barrier if that is possible. It is in commit.c.
 rootcast_status run_fence_commit(struct call *call, rootcast_txn txn, struct barrier *barrier, rootcast_token *token);
 
 // lease.c

@@ -221,6 +221,10 @@ rootcast_status rootcast_barrier(rootcast_session *session, rootcast_bytes name,
 rootcast_status rootcast_fence(rootcast_session *session, rootcast_bytes name, int rank, int size,
                                const rootcast_operation *operations, size_t operation_count, const rootcast_options *options,
                                rootcast_token *token);
+// Returns an entry with the value of each rank, in rank order. Their keys mean nothing. It is also a barrier, and leaves no keys.
+// After a failure, the session's next call for name and rank resumes the round, and should pass the same value.
+rootcast_status rootcast_allgather(rootcast_session *session, rootcast_bytes name, int rank, int size, rootcast_bytes value,
+                                   const rootcast_options *options, rootcast_result *result);
 
 // Watches
 

@@ -305,6 +305,15 @@ DEFINE_FUNCTION(fence) {
   return is_valid && !raise_error(status) ? build_token(token) : NULL;
 }
 
+DEFINE_FUNCTION(allgather) {
+  rootcast_bytes name, value;
+  int rank, size;
+  rootcast_result result;
+  PARSE_CALL("O&iiO&", convert_key, &name, &rank, &size, convert_key, &value);
+  RAISE_IF_ERROR(rootcast_allgather(session, name, rank, size, value, &options, &result));
+  return build_result(&result, build_value);
+}
+
 DEFINE_FUNCTION(open_watch) {
   rootcast_bytes key;
   int is_prefix;
@@ -362,13 +371,17 @@ DEFINE_FUNCTION(check_lease) {
 #define LIST_FUNCTION(name) \
   { #name, python_##name, METH_VARARGS, NULL }
 
-static PyMethodDef functions[] = {LIST_FUNCTION(dial),         LIST_FUNCTION(close_client), LIST_FUNCTION(new_session),
-                                  LIST_FUNCTION(get_token),    LIST_FUNCTION(parse_token),  LIST_FUNCTION(observe),
-                                  LIST_FUNCTION(commit),       LIST_FUNCTION(get),          LIST_FUNCTION(get_many),
-                                  LIST_FUNCTION(get_values),   LIST_FUNCTION(list_prefix),  LIST_FUNCTION(fence),
-                                  LIST_FUNCTION(open_watch),   LIST_FUNCTION(read_watch),   LIST_FUNCTION(grant_lease),
-                                  LIST_FUNCTION(resume_lease), LIST_FUNCTION(revoke_lease), LIST_FUNCTION(get_lease_id),
-                                  LIST_FUNCTION(check_lease),  LIST_FUNCTION(delete_key),   {0}};
+static PyMethodDef functions[] = {LIST_FUNCTION(dial),         LIST_FUNCTION(close_client),
+                                  LIST_FUNCTION(new_session),  LIST_FUNCTION(get_token),
+                                  LIST_FUNCTION(parse_token),  LIST_FUNCTION(observe),
+                                  LIST_FUNCTION(commit),       LIST_FUNCTION(get),
+                                  LIST_FUNCTION(get_many),     LIST_FUNCTION(get_values),
+                                  LIST_FUNCTION(list_prefix),  LIST_FUNCTION(fence),
+                                  LIST_FUNCTION(open_watch),   LIST_FUNCTION(read_watch),
+                                  LIST_FUNCTION(grant_lease),  LIST_FUNCTION(resume_lease),
+                                  LIST_FUNCTION(revoke_lease), LIST_FUNCTION(get_lease_id),
+                                  LIST_FUNCTION(check_lease),  LIST_FUNCTION(delete_key),
+                                  LIST_FUNCTION(allgather),    {0}};
 
 PyMODINIT_FUNC PyInit__native(void) {
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "rootcast._native", .m_methods = functions};

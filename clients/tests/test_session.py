@@ -133,6 +133,32 @@ def test_fence_error_says_whether_writes_applied(session: Session, prefix: str, 
     assert session.get(key).value == b"1"
 
 
+@pytest.mark.parametrize("repeat_count", [0, 50, 20_000])
+def test_allgather_rounds(cluster: Cluster, prefix: str, executor: Executor, repeat_count: int) -> None:
+    def run_rank(rank: int) -> None:
+        session = cluster.new_session(rank % 3)
+        for round_number in range(5):
+            expected = [b"%d.%d;" % (round_number, peer) * repeat_count for peer in range(6)]
+            assert session.allgather(prefix + "addresses", rank, 6, expected[rank]) == expected
+        assert session.list(prefix) == []
+
+    list(executor.map(run_rank, range(6)))
+
+
+def test_allgather_errors(session: Session, peer: Session, prefix: str, executor: Executor) -> None:
+    name = prefix + "addresses"
+    with pytest.raises(rootcast.BarrierAbortedError, match='addresses" timed out; missing ranks: 1'):
+        session.allgather(name, 0, 2, b"zero", timeout=2)
+    with pytest.raises(rootcast.TooLargeError, match="allgather name size"):
+        session.allgather("n" * 1024, 0, 1, b"")
+    with pytest.raises(rootcast.TooLargeError, match="value size"):
+        session.allgather(name, 0, 1, bytes(17 << 20))
+    with pytest.raises(InvalidArgumentError, match="reserved"):
+        session.allgather(name + "/.rootcast-allgather", 0, 1, b"")
+    waiter = executor.submit(session.allgather, name, 0, 2, b"zero")
+    assert peer.allgather(name, 1, 2, b"one") == waiter.result() == [b"zero", b"one"]
+
+
 def test_watch(session: Session, peer: Session, prefix: str, key: str) -> None:
     token = session.put(key, b"first")
     watch = peer.watch_prefix(prefix)

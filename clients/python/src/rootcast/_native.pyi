@@ -31,6 +31,9 @@ def list_prefix(
 def fence(
     session: SessionHandle, timeout: float, name: Key, rank: int, size: int, operations: tuple[Operation, ...], /
 ) -> _Token: ...
+def allgather(
+    session: SessionHandle, timeout: float, name: Key, rank: int, size: int, value: bytes, /
+) -> tuple[_Token, list[bytes], bool]: ...
 def open_watch(
     session: SessionHandle, timeout: float, freshness: Freshness, key: Key, is_prefix: bool, /
 ) -> WatchHandle: ...

@@ -24,6 +24,7 @@ from ._types import (
     convert_integer,
     convert_lease_id,
     convert_ttl,
+    convert_value,
 )
 from ._watch import Watch
 
@@ -54,6 +55,7 @@ class Session:
         self._handle = handle
         self._timeout = timeout
         self._unreturned_releases: dict[tuple[int, Key, int, int], tuple[int, int]] = {}
+        self._unreturned_gathers: dict[tuple[int, Key, int, int], tuple[object, builtins.list[bytes], bool]] = {}
 
     def _select_timeout(self, timeout: float | None) -> float:
         return self._timeout if timeout is None else timeout
@@ -173,6 +175,20 @@ class Session:
         token = Token(*call_once(self._unreturned_releases, key, _native.fence, *arguments))
         del self._unreturned_releases[key]
         return token
+
+    def allgather(
+        self, name: Key, rank: int, size: int, value: Value, *, timeout: float | None = None
+    ) -> builtins.list[bytes]:
+        """Return the values of ranks 0 to size-1, in rank order. It is also a barrier, and leaves no keys.
+
+        After an error, the next call for name and rank resumes the round, and should pass the same value.
+        """
+        rank, size = convert_integer("rank", rank, INT32_RANGE), convert_integer("size", size, INT32_RANGE)
+        key = threading.get_native_id(), name, rank, size
+        arguments = self._handle, self._select_timeout(timeout), name, rank, size, convert_value(value)
+        values = call_once(self._unreturned_gathers, key, _native.allgather, *arguments)[1]
+        del self._unreturned_gathers[key]
+        return values
 
     def watch(self, key: Key, freshness: Freshness = SESSION) -> Watch:
         """Yield the state of key, then its changes. With Freshness.exactly(token), yield only changes after token."""
