@@ -14,8 +14,8 @@ type Policy struct {
 	grantsByUser, grantsByPrefix *ruleTree[Grant]
 	// quotas has at most one for each prefix. Only members have them.
 	quotas *ruleTree[Quota]
-	// ruleBytes is what the rules count towards MaxPolicyBytes.
-	ruleBytes int
+	// grantBytes and quotaBytes are what the rules count towards MaxPolicyBytes.
+	grantBytes, quotaBytes int
 }
 
 // Grant lets a Unix user read the keys that start with Prefix, and write them if IsWritable.
@@ -47,10 +47,10 @@ func NewPolicy(version uint64, grants []Grant, quotas []Quota) *Policy {
 	slices.SortFunc(grants, func(a, b Grant) int { return a.getPrefixKey().compare(b.getPrefixKey()) })
 	p.grantsByPrefix = buildRuleTree(grants, Grant.getPrefixKey)
 	for _, grant := range grants {
-		p.ruleBytes += measureRule(grant.Prefix)
+		p.grantBytes += measureRule(grant.Prefix)
 	}
 	for _, quota := range quotas {
-		p.ruleBytes += measureRule(quota.Prefix)
+		p.quotaBytes += measureRule(quota.Prefix)
 	}
 	return p
 }
@@ -89,7 +89,7 @@ func (p *Policy) HasQuotas() bool { return p.quotas != nil }
 
 func (p *Policy) putGrant(grant Grant) {
 	if _, isReplaced := p.grantsByUser.find(grant.getUserKey()); !isReplaced {
-		p.ruleBytes += measureRule(grant.Prefix)
+		p.grantBytes += measureRule(grant.Prefix)
 	}
 	p.grantsByUser, p.grantsByPrefix = p.grantsByUser.put(grant.getUserKey(), grant), p.grantsByPrefix.put(grant.getPrefixKey(), grant)
 }
@@ -97,7 +97,7 @@ func (p *Policy) putGrant(grant Grant) {
 func (p *Policy) removeGrant(grant Grant) bool {
 	_, isFound := p.grantsByUser.find(grant.getUserKey())
 	if isFound {
-		p.ruleBytes -= measureRule(grant.Prefix)
+		p.grantBytes -= measureRule(grant.Prefix)
 		p.grantsByUser, p.grantsByPrefix = p.grantsByUser.remove(grant.getUserKey()), p.grantsByPrefix.remove(grant.getPrefixKey())
 	}
 	return isFound
@@ -105,14 +105,14 @@ func (p *Policy) removeGrant(grant Grant) bool {
 
 func (p *Policy) putQuota(quota Quota) {
 	p.removeQuota(quota)
-	p.ruleBytes += measureRule(quota.Prefix)
+	p.quotaBytes += measureRule(quota.Prefix)
 	p.quotas = p.quotas.put(quota.getKey(), quota)
 }
 
 func (p *Policy) removeQuota(quota Quota) bool {
 	_, isFound := p.quotas.find(quota.getKey())
 	if isFound {
-		p.ruleBytes -= measureRule(quota.Prefix)
+		p.quotaBytes -= measureRule(quota.Prefix)
 		p.quotas = p.quotas.remove(quota.getKey())
 	}
 	return isFound

@@ -1,8 +1,11 @@
 package kv
 
-import "fmt"
+import (
+	"cmp"
+	"fmt"
+)
 
-// Limits on a Policy. Every broker holds all grants.
+// Limits on a Policy. Every broker holds all grants, once for each of its links, so they cannot grow with the members' memory (journal/scaled-limits.md).
 const (
 	MaxPolicyBytes = 1 << 20
 	// maxEarlierPolicyBytes applies to a store whose rules have no lifetimes yet.
@@ -77,8 +80,8 @@ type PolicyFeatures struct {
 	HasLifetimes bool
 	// HasRootJobs records a job of user 0 as a grant, which no access check needs.
 	HasRootJobs bool
-	// ExtraBytes is added to MaxPolicyBytes.
-	ExtraBytes int
+	// HasSeparateLimits applies MaxPolicyBytes to the grants and to the quotas, and not to their sum.
+	HasSeparateLimits bool
 }
 
 // ApplyChanges returns the policy after all of changes, at version, or an error.
@@ -103,12 +106,15 @@ func (p *Policy) ApplyChanges(changes []PolicyChange, version uint64, features P
 	}
 	limitBytes := maxEarlierPolicyBytes
 	if features.HasLifetimes {
-		// ExtraBytes can fall below what the rules take, and they can then still be removed.
-		limitBytes = max(MaxPolicyBytes+features.ExtraBytes, p.ruleBytes)
+		limitBytes = MaxPolicyBytes
 		next.startLifetimes(p, changes)
 		next.removeEndedQuotas(p, changes)
 	}
-	if err := CheckLimit("size in bytes of the grants and quotas", next.ruleBytes, limitBytes); err != nil {
+	err := CheckLimit("size in bytes of the grants and quotas", next.grantBytes+next.quotaBytes, limitBytes)
+	if features.HasSeparateLimits {
+		err = cmp.Or(CheckLimit("size in bytes of the grants", next.grantBytes, limitBytes), CheckLimit("size in bytes of the quotas", next.quotaBytes, limitBytes))
+	}
+	if err != nil {
 		return nil, err
 	}
 	return next, nil

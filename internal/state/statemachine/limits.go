@@ -6,13 +6,11 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 )
 
-// Limits on the deduplication records, leases and rules apply as they are up to a memory limit of unscaledMemoryBytes, and grow in
+// Limits on the deduplication records and leases apply as they are up to a memory limit of unscaledMemoryBytes, and grow in
 // proportion above it. That is the replicated limit of the smallest voter, which a store has from LevelCapacity on.
 const (
 	unscaledMemoryBytes = 8 << 30
 	maxLimitScale       = 16
-	// maxPolicyScale is lower, because every broker holds all grants.
-	maxPolicyScale = 4
 )
 
 // Limits bounds the replicated state, and is itself replicated. A zero field

@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"fmt"
-	"strings"
 	"testing"
 	"time"
 
@@ -23,19 +22,28 @@ func TestLimitsGrowWithTheMemoryFromLevelCapacity(t *testing.T) {
 			}
 			return acceptedCount
 		}
-		changeGrant := func(kind kv.PolicyChangeKind, index int) wire.CommitReply {
-			// Each grant counts as 1 KiB.
-			change := kv.PolicyChange{Kind: kind, User: uint32(index + 1), Prefix: []byte(strings.Repeat("p", 1<<10-12))}
-			return d.applyBatch(0, AppendPolicyChanges(nil, 1, wire.PolicyChanges{change})).Commits[0].Reply
-		}
 		requireEqual(t, "lease count", countAccepted(func(int) wire.CommitReply {
 			return d.commitOperations(kv.Operation{Kind: kv.OperationGrantLease, TTL: time.Minute})
 		}), scale*unscaledCount)
 		requireEqual(t, "count of keys with a TTL", countAccepted(func(index int) wire.CommitReply {
 			return d.commitOperations(buildLeasedPut(fmt.Sprintf("key/%03d", index), 0, time.Minute))
 		}), scale*unscaledCount)
-		requireEqual(t, "grant count", countAccepted(func(index int) wire.CommitReply { return changeGrant(kv.ChangeGrantRead, index) }), scale*kv.MaxPolicyBytes>>10)
-		d.setMemoryBytes(unscaledMemoryBytes)
-		requireEqual(t, "revocation above a lowered limit", changeGrant(kv.ChangeRevoke, 0).Result, kv.CodeOK)
+	}
+}
+
+func TestGrantsAndQuotasHaveSeparateLimitsFromLevelCapacity(t *testing.T) {
+	const ruleBytes = 1 << 10
+	for level, expectedCount := range map[FeatureLevel]int{LevelProvenance: kv.MaxPolicyBytes / ruleBytes / 2, LevelCapacity: kv.MaxPolicyBytes / ruleBytes} {
+		d := newDriverAtLevel(level)
+		applyChange := func(kind kv.PolicyChangeKind, index int) kv.Code {
+			prefix := fmt.Sprintf("%0*d/", ruleBytes-13, index)
+			return d.applyBatch(0, AppendPolicyChanges(nil, 1, wire.PolicyChanges{{Kind: kind, User: 1, Prefix: []byte(prefix), Bytes: 1}})).Commits[0].Reply.Result
+		}
+		for index := range expectedCount {
+			requireEqual(t, "code of a job with a quota", applyChange(kv.ChangeStartJob, index), kv.CodeOK)
+		}
+		for _, kind := range []kv.PolicyChangeKind{kv.ChangeGrantRead, kv.ChangeSetQuota} {
+			requireEqual(t, "code of a rule past the limit", applyChange(kind, expectedCount), kv.CodeTooLarge)
+		}
 	}
 }

@@ -71,7 +71,6 @@ func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
 // executePolicyChanges takes a version, so that a server has the policy as soon as it has that version.
 func (m *Machine) executePolicyChanges(changes wire.PolicyChanges) wire.CommitReply {
 	features := m.level.getPolicyFeatures()
-	features.ExtraBytes = int(min(m.scaleLimit(kv.MaxPolicyBytes), maxPolicyScale*kv.MaxPolicyBytes) - kv.MaxPolicyBytes)
 	policy, err := m.policy.ApplyChanges(changes, m.version+1, features)
 	if err != nil {
 		return m.buildRefusal(err)

@@ -32,7 +32,7 @@ func (l FeatureLevel) abortsUngrantedRounds() bool        { return l < LevelFenc
 func (l FeatureLevel) lacksArrivalSetConfirmations() bool { return l < LevelFencing }
 
 func (l FeatureLevel) getPolicyFeatures() kv.PolicyFeatures {
-	return kv.PolicyFeatures{HasLifetimes: !l.lacksGrantLifetimes(), HasRootJobs: l >= LevelFencing}
+	return kv.PolicyFeatures{HasLifetimes: !l.lacksGrantLifetimes(), HasRootJobs: l >= LevelFencing, HasSeparateLimits: l >= LevelCapacity}
 }
 
 // Until LevelAccounting.
