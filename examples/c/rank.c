@@ -1,4 +1,4 @@
-// Each rank publishes its address, meets the others at a barrier, and lists all addresses.
+// Each rank publishes its address with a fence, which waits for the others, and lists all addresses.
 // Usage: ROOTCAST_ENDPOINT=SOCKET rank PREFIX RANK SIZE
 #include <rootcast.h>
 
@@ -22,12 +22,12 @@ int main(int argc, char **argv) {
   exit_on_error(rootcast_dial(NULL, NULL, &client));
   rootcast_session *session = rootcast_new_session(client);
 
-  char key[2048], address[64];
+  char key[2048], name[2048], address[64];
   snprintf(key, sizeof key, "%saddress/%d", prefix, rank);
   snprintf(address, sizeof address, "node%d:29500", rank);
-  exit_on_error(rootcast_put(session, rootcast_wrap_string(key), rootcast_wrap_string(address), NULL, NULL));
-  snprintf(key, sizeof key, "%spublished", prefix);
-  exit_on_error(rootcast_barrier(session, rootcast_wrap_string(key), rank, size, NULL, NULL));
+  snprintf(name, sizeof name, "%spublished", prefix);
+  rootcast_operation put = {.kind = ROOTCAST_PUT, .key = rootcast_wrap_string(key), .value = rootcast_wrap_string(address)};
+  exit_on_error(rootcast_fence(session, rootcast_wrap_string(name), rank, size, &put, 1, NULL, NULL));
 
   rootcast_result result;
   snprintf(key, sizeof key, "%saddress/", prefix);

@@ -11,6 +11,14 @@ module rootcast
     integer(c_size_t) :: size
   end type
 
+  integer(c_int), parameter :: rootcast_put = 1
+
+  type, bind(c) :: rootcast_operation
+    integer(c_int) :: kind
+    type(rootcast_bytes) :: key, value
+    integer(c_int64_t) :: delta = 0, lease_id = 0, ttl_ms = 0
+  end type
+
   type, bind(c) :: rootcast_entry
     type(rootcast_bytes) :: key, value
     integer(c_int64_t) :: modified_version
@@ -45,17 +53,13 @@ module rootcast
       type(c_ptr), value :: client
     end function
 
-    integer(c_int) function rootcast_put(session, key, value, options, token) bind(c)
-      import
-      type(c_ptr), value :: session, options, token
-      type(rootcast_bytes), value :: key, value
-    end function
-
-    integer(c_int) function rootcast_barrier(session, name, rank, size, options, token) bind(c)
+    integer(c_int) function rootcast_fence(session, name, rank, size, operations, operation_count, options, token) bind(c)
       import
       type(c_ptr), value :: session, options, token
       type(rootcast_bytes), value :: name
       integer(c_int), value :: rank, size
+      type(rootcast_operation), intent(in) :: operations(*)
+      integer(c_size_t), value :: operation_count
     end function
 
     integer(c_int) function rootcast_list(session, prefix, flags, options, result) bind(c)
@@ -101,9 +105,10 @@ end module
 program run_rank
   use rootcast
   implicit none
-  character(2048), target :: prefix, argument, key, address
+  character(2048), target :: prefix, argument, key, name, address
   integer :: rank, rank_count, entry_index
   type(c_ptr) :: client, session
+  type(rootcast_operation) :: puts(1)
   type(rootcast_result) :: listing
   type(rootcast_entry), pointer :: entries(:)
 
@@ -118,9 +123,9 @@ program run_rank
 
   write (key, '(a, "address/", i0)') trim(prefix), rank
   write (address, '("node", i0, ":29500")') rank
-  call exit_on_error(rootcast_put(session, wrap_text(key), wrap_text(address), c_null_ptr, c_null_ptr))
-  key = trim(prefix)//'published'
-  call exit_on_error(rootcast_barrier(session, wrap_text(key), rank, rank_count, c_null_ptr, c_null_ptr))
+  puts(1) = rootcast_operation(rootcast_put, wrap_text(key), wrap_text(address))
+  name = trim(prefix)//'published'
+  call exit_on_error(rootcast_fence(session, wrap_text(name), rank, rank_count, puts, 1_c_size_t, c_null_ptr, c_null_ptr))
 
   key = trim(prefix)//'address/'
   call exit_on_error(rootcast_list(session, wrap_text(key), 0, c_null_ptr, listing))

@@ -146,7 +146,7 @@ func (j demoJob) handOffToken(ctx context.Context) error {
 }
 
 func (j demoJob) exchangeAddresses(ctx context.Context) error {
-	j.output.Print("\n2. Publish addresses, meet at a barrier, read every peer's address")
+	j.output.Print("\n2. Publish addresses with a fence, and read every peer's address")
 	group, ctx := errgroup.WithContext(ctx)
 	for _, rank := range j.ranks {
 		group.Go(func() error { return j.runRank(ctx, rank) })
@@ -156,12 +156,9 @@ func (j demoJob) exchangeAddresses(ctx context.Context) error {
 
 func (j demoJob) runRank(ctx context.Context, rank demoRank) error {
 	startTime := time.Now()
-	token, err := rank.session.Put(ctx, rank.formatKey(), []byte(rank.formatAddress()))
+	address := client.PutOperation(rank.formatKey(), []byte(rank.formatAddress()))
+	token, err := rank.session.Fence(ctx, demoPrefix+"published", rank.index, len(j.ranks), address)
 	if err != nil {
-		return err
-	}
-	j.output.Printf("   %s  published %s at version %d", rank, rank.formatAddress(), token.Version)
-	if token, err = rank.session.Barrier(ctx, demoPrefix+"published", rank.index, len(j.ranks)); err != nil {
 		return err
 	}
 	var keys []string
@@ -177,7 +174,8 @@ func (j demoJob) runRank(ctx context.Context, rank demoRank) error {
 			return fmt.Errorf("%s read %q = %q at %s, expected %q", rank, entry.Key, entry.Value, entry.Snapshot, peer.formatAddress())
 		}
 	}
-	j.output.Printf("   %s  released at version %d, read all %d addresses (%s)", rank, token.Version, len(entries), formatElapsed(startTime))
+	j.output.Printf("   %s  published %s, released at version %d, read all %d addresses (%s)",
+		rank, rank.formatAddress(), token.Version, len(entries), formatElapsed(startTime))
 	return nil
 }
 

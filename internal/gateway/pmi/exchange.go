@@ -43,6 +43,8 @@ type rankEvent struct {
 	release         chan struct{}
 	// mayBeLate marks a PMIx fence without data. Open MPI can skip the fences of MPI_Init, and the first is then that of MPI_Finalize.
 	mayBeLate bool
+	// puts holds the data of a PMIx fence.
+	puts []client.Operation
 }
 
 func (l *launcher) putValue(key, value string) error {
@@ -150,10 +152,7 @@ func (l *launcher) completeRound(round int, first rankEvent) error {
 			return err
 		}
 	}
-	if err := l.commitPuts(round, isExit); err != nil {
-		return fmt.Errorf("commit the node's puts: %w", err)
-	}
-	if err := l.waitForNodes(ctx, "exchange"); err != nil || isExit {
+	if err := l.waitForNodes(ctx, "exchange", append(l.takePuts(round, isExit), first.puts...)...); err != nil || isExit {
 		return err
 	}
 	exitRound, _, err := l.readKey(l.formatName("exit"))
@@ -169,9 +168,8 @@ func (l *launcher) completeRound(round int, first rankEvent) error {
 	return nil
 }
 
-// commitPuts makes the node's one commit of a round, unless there is nothing to write.
-func (l *launcher) commitPuts(round int, isExit bool) error {
-	var puts []client.Operation
+// takePuts returns the node's writes of a round.
+func (l *launcher) takePuts(round int, isExit bool) (puts []client.Operation) {
 	l.exchange.mutex.Lock()
 	for key, value := range l.exchange.pendingPuts {
 		puts = append(puts, l.newPutOperation("kvs/"+key, []byte(value)))
@@ -183,10 +181,7 @@ func (l *launcher) commitPuts(round int, isExit bool) error {
 	} else {
 		l.exchange.isLatestBarrierEmpty.Store(len(puts) == 0)
 	}
-	if len(puts) == 0 {
-		return nil
-	}
-	return l.commitOperations(puts...)
+	return puts
 }
 
 func (l *launcher) newPutOperation(name string, value []byte) client.Operation {

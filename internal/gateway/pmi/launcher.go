@@ -270,9 +270,9 @@ func (l *launcher) revokeLease(lease *client.Lease) {
 	}
 }
 
-// waitForNodes arrives at a barrier whose ranks are the nodes.
-func (l *launcher) waitForNodes(ctx context.Context, name string) error {
-	_, err := l.session.Barrier(ctx, l.formatName(name), l.NodeIndex, l.Layout.nodeCount)
+// waitForNodes commits puts, and arrives at a barrier whose ranks are the nodes.
+func (l *launcher) waitForNodes(ctx context.Context, name string, puts ...client.Operation) error {
+	_, err := l.session.Fence(ctx, l.formatName(name), l.NodeIndex, l.Layout.nodeCount, puts...)
 	if aborted, ok := errors.AsType[*client.BarrierError](err); ok && aborted.MissingCount > 0 && errors.Is(err, context.DeadlineExceeded) {
 		return fmt.Errorf("%d of %d nodes did not reach barrier %q within %s; missing node indexes: %v",
 			aborted.MissingCount, l.Layout.nodeCount, aborted.Name, l.Timeout, aborted.Missing[:min(len(aborted.Missing), 32)])

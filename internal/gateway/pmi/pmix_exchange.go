@@ -68,10 +68,7 @@ func (s *pmixServer) runFence(f fence) (data []byte, err error) {
 		return nil, s.waitForFence(f)
 	}
 	prefix := fmt.Sprintf("fence/%s/%d/", f.groupName, f.sequence)
-	if err := s.commitOperations(s.newPutOperation(fmt.Sprint(prefix, s.NodeIndex), f.data)); err != nil {
-		return nil, fmt.Errorf("commit the node's PMIx data: %w", err)
-	}
-	if err := s.waitForFence(f); err != nil {
+	if err := s.waitForFence(f, s.newPutOperation(fmt.Sprint(prefix, s.NodeIndex), f.data)); err != nil {
 		return nil, err
 	}
 	ctx, cancel := s.newRequestContext()
@@ -85,12 +82,12 @@ func (s *pmixServer) runFence(f fence) (data []byte, err error) {
 	return data, nil
 }
 
-func (s *pmixServer) waitForFence(f fence) error {
+func (s *pmixServer) waitForFence(f fence, puts ...client.Operation) error {
 	if f.groupName == wholeJobGroup {
 		defer s.epoch.Add(1)
-		return s.enterBarrier(rankEvent{rank: s.firstRank, rankCount: s.rankCount, mayBeLate: len(f.data) == 0})
+		return s.enterBarrier(rankEvent{rank: s.firstRank, rankCount: s.rankCount, mayBeLate: len(f.data) == 0, puts: puts})
 	}
-	_, err := s.session.Barrier(s.job, s.formatName("fence/"+f.groupName), slices.Index(f.nodeIndexes, s.NodeIndex), len(f.nodeIndexes))
+	_, err := s.session.Fence(s.job, s.formatName("fence/"+f.groupName), slices.Index(f.nodeIndexes, s.NodeIndex), len(f.nodeIndexes), puts...)
 	return err
 }
 
