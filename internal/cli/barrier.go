@@ -6,6 +6,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"slices"
 
 	"github.com/spf13/cobra"
@@ -16,8 +17,9 @@ import (
 
 // abortedBarrierJSON is the output of an aborted barrier with --json.
 type abortedBarrierJSON struct {
-	MissingCount int   `json:"missing_count"`
-	MissingRanks []int `json:"missing_ranks"`
+	MissingCount     int   `json:"missing_count"`
+	MissingRanks     []int `json:"missing_ranks"`
+	AreWritesApplied bool  `json:"are_writes_applied,omitempty"`
 }
 
 func newBarrierCommand() *cobra.Command {
@@ -36,7 +38,38 @@ was killed while it printed, the status is 3 until --previous-output is given.`,
   rootcast list job/42/1/address/ --values --token "$token"`,
 		Args: requireArguments(1, 1),
 	}
+	return addBarrierAction(addClientFlags(command, defaultWaitTimeout), func([]string) ([]client.Operation, error) { return nil, nil })
+}
+
+func newFenceCommand() *cobra.Command {
+	command := &cobra.Command{
+		Use:   "fence NAME --rank R --size N [KEY VALUE ...]",
+		Short: "Write keys, wait until all ranks have arrived and print a token",
+		Long: `Write keys in one commit, and then wait like barrier. The token covers every
+participant's keys. A broker merges the commits of its ranks, so this is much
+cheaper than put and barrier, unless there is a session file.
+
+The keys were written if the error says so, may have been if the status is 3, and
+otherwise were not. Running fence again writes again; barrier only resumes the round.`,
+		Example: `  token=$(rootcast fence job/42/1/published --rank "$rank" --size 64 "job/42/1/address/$rank" "$HOSTNAME:5000")
+  rootcast list job/42/1/address/ --values --token "$token"`,
+		Args: requireArguments(1, math.MaxInt),
+	}
 	flags := addClientFlags(command, defaultWaitTimeout)
+	path := command.Flags().String("file", "", fileFlagUsage)
+	resolveLifetime := addLifetimeFlags(flags)
+	return addBarrierAction(flags, func(arguments []string) ([]client.Operation, error) {
+		newOperation, err := resolveLifetime()
+		if err != nil {
+			return nil, err
+		}
+		return buildValueOperations(command, arguments, *path, newOperation)
+	})
+}
+
+// addBarrierAction completes the command of flags. buildOperations converts the arguments after NAME.
+func addBarrierAction(flags *clientFlags, buildOperations func(arguments []string) ([]client.Operation, error)) *cobra.Command {
+	command := flags.command
 	// Strings, because the integer flags would read a zero-padded rank such as 010 as octal.
 	rankText := command.Flags().String("rank", "", "this process's `rank`, from 0 to size-1")
 	sizeText := command.Flags().String("size", "", "the `count` of ranks")
@@ -52,12 +85,16 @@ was killed while it printed, the status is 3 until --previous-output is given.`,
 		if err != nil {
 			return err
 		}
-		return flags.runBarrier(arguments[0], rank, size, *previousOutput)
+		operations, err := buildOperations(arguments[1:])
+		if err != nil {
+			return err
+		}
+		return flags.runFence(arguments[0], rank, size, operations, *previousOutput)
 	}
 	return command
 }
 
-func (f *clientFlags) runBarrier(name string, rank, size int, previousOutput string) error {
+func (f *clientFlags) runFence(name string, rank, size int, operations []client.Operation, previousOutput string) error {
 	if err := cmp.Or(kv.ValidateBarrier(name, rank, size), validateTimeout(f.timeout)); err != nil {
 		return err
 	}
@@ -66,6 +103,9 @@ func (f *clientFlags) runBarrier(name string, rank, size int, previousOutput str
 	}
 	var mark *outputMark
 	token, err := queryInSession(f, func(ctx context.Context, current *invocation) (client.Token, error) {
+		if current.file == nil {
+			return current.session.Fence(ctx, name, rank, size, operations...)
+		}
 		if err := current.session.PrepareBarrier(ctx, name, rank, size); err != nil {
 			return client.Token{}, err
 		}
@@ -73,7 +113,7 @@ func (f *clientFlags) runBarrier(name string, rank, size int, previousOutput str
 			return client.Token{}, err
 		}
 		mark = findOutputMark(current.file, name, rank)
-		token, err := current.session.Barrier(ctx, name, rank, size)
+		token, err := current.session.Fence(ctx, name, rank, size, operations...)
 		if err != nil || mark == nil {
 			return token, err
 		}
@@ -82,6 +122,7 @@ func (f *clientFlags) runBarrier(name string, rank, size int, previousOutput str
 	})
 	if aborted, ok := errors.AsType[*client.BarrierError](err); ok && f.isJSON {
 		result := abortedBarrierJSON{MissingCount: aborted.MissingCount, MissingRanks: append([]int{}, aborted.Missing...)}
+		result.AreWritesApplied = errors.Is(err, client.ErrWritesApplied)
 		return errors.Join(err, printJSONLine(f.command.OutOrStdout(), result))
 	}
 	if err != nil {
