@@ -6,7 +6,7 @@
 #include <stdio.h>
 #include <time.h>
 
-enum call_kind { GET, ADD, BARRIER };
+enum call_kind { GET, ADD, BARRIER, FENCE };
 
 static double read_seconds(void) {
   struct timespec now;
@@ -18,6 +18,8 @@ static rootcast_status make_call(rootcast_session *session, enum call_kind kind)
   rootcast_bytes key = rootcast_wrap_string("benchmark/calls/key");
   if (kind == ADD) return rootcast_add(session, key, 1, NULL, NULL);
   if (kind == BARRIER) return rootcast_barrier(session, key, 0, 1, NULL, NULL);
+  rootcast_operation increment = {.kind = ROOTCAST_ADD, .key = key, .delta = 1};
+  if (kind == FENCE) return rootcast_fence(session, key, 0, 1, &increment, 1, NULL, NULL);
   rootcast_result result;
   rootcast_status status = rootcast_get(session, key, NULL, &result);
   rootcast_free_result(&result);
@@ -28,7 +30,7 @@ int main(void) {
   rootcast_client *client;
   if (rootcast_dial(NULL, NULL, &client) != ROOTCAST_OK) errx(1, "%s", rootcast_get_error()->message);
   rootcast_session *session = rootcast_new_session(client);
-  for (enum call_kind kind = GET; kind <= BARRIER; kind++) {
+  for (enum call_kind kind = GET; kind <= FENCE; kind++) {
     double start_time = read_seconds(), call_count = 0;
     for (; read_seconds() - start_time < 1; call_count++) {
       if (make_call(session, kind) != ROOTCAST_OK) errx(1, "%s", rootcast_get_error()->message);

@@ -37,9 +37,14 @@ def time_call(make_call: Callable[[], object]) -> float:
 def compare_calls(cluster: Cluster) -> None:
     session = cluster.new_session(0)
     session.add(KEY, 1)
-    calls = lambda: session.get(KEY), lambda: session.add(KEY, 1), lambda: session.barrier(KEY, 0, 1)
+    calls = (
+        lambda: session.get(KEY),
+        lambda: session.add(KEY, 1),
+        lambda: session.barrier(KEY, 0, 1),
+        lambda: session.fence(KEY, 0, 1, [rootcast.Operation.add(KEY, 1)]),
+    )
     c_program = compile_program(Path(__file__).resolve().with_name("calls.c"), Path(cluster.directory))
-    row_format = "{:6} get {:6.1f} us, add {:6.0f} us, barrier {:6.0f} us"
+    row_format = "{:6} get {:6.1f} us, add {:6.0f} us, barrier {:6.0f} us, fence {:6.0f} us"
     for _ in range(RUN_COUNT):
         for language, program in [("Go", "calls-go"), ("C", str(c_program))]:
             with start_process(program, endpoint=cluster.endpoints[0]) as process:

@@ -1,4 +1,4 @@
-// Command calls-go prints the mean microseconds of a get, an add and a barrier, each repeated for a second. See ../run.py.
+// Command calls-go prints the mean microseconds of a get, an add, a barrier and a fence, each repeated for a second. See ../run.py.
 package main
 
 import (
@@ -32,6 +32,7 @@ func timeCalls() error {
 		func() { _, err = session.Get(ctx, key) },
 		func() { _, err = session.Commit(ctx, txn) },
 		func() { _, err = session.Barrier(ctx, key, 0, 1) },
+		func() { _, err = session.Fence(ctx, key, 0, 1, txn.Operations...) },
 	} {
 		startTime, callCount := time.Now(), 0.0
 		for ; time.Since(startTime) < time.Second; callCount++ {
