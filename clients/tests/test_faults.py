@@ -105,6 +105,16 @@ def test_retry_learns_outcome_of_missed_round(
         session.barrier(key, 0, 3, timeout=1)
 
 
+def test_fence_recovers_lost_release(cluster: Cluster, peer: Session, key: str, executor: Executor) -> None:
+    session = cluster.new_session(0, 1)
+    waiter = executor.submit(session.fence, key, 0, 3, [rootcast.Operation.add(key, 1)], timeout=60)
+    wait_until(lambda: is_rank_waiting(peer, key))
+    with cluster.pause_broker(0):
+        tokens = set(executor.map(lambda rank: peer.barrier(key, rank, 3), [1, 2]))
+        assert {waiter.result()} == tokens
+    assert peer.get(key).value == b"1"
+
+
 def test_keyboard_interrupt_withdraws_arrival(session: Session, peer: Session, key: str, executor: Executor) -> None:
     def interrupt_waiter(thread_id: int) -> None:
         wait_until(lambda: is_rank_waiting(peer, key))

@@ -57,13 +57,13 @@ otherwise were not. Running fence again writes again; barrier only resumes the r
 	}
 	flags := addClientFlags(command, defaultWaitTimeout)
 	path := command.Flags().String("file", "", fileFlagUsage)
-	resolveLifetime := addLifetimeFlags(flags)
+	applyLifetime := addLifetimeFlags(command.Flags(), flags)
 	return addBarrierAction(flags, func(arguments []string) ([]client.Operation, error) {
-		newOperation, err := resolveLifetime()
-		if err != nil {
-			return nil, err
+		operations, err := buildValueOperations(command, arguments, *path, client.PutOperation)
+		for index := 0; index < len(operations) && err == nil; index++ {
+			err = applyLifetime(&operations[index])
 		}
-		return buildValueOperations(command, arguments, *path, newOperation)
+		return operations, err
 	})
 }
 

@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"path/filepath"
 	"strconv"
 	"testing"
 	"time"
@@ -82,14 +83,40 @@ func TestCanceledFenceStopsCounting(t *testing.T) {
 }
 
 func TestFenceSurvivesItsBroker(t *testing.T) {
+	for name, isReleaseLost := range map[string]bool{"open round": false, "lost release": true} {
+		t.Run(name, func(t *testing.T) {
+			f := startFixture(t, describeSmallTree())
+			session := f.openSession(2, 1)
+			_, readOutput := f.driveCall(func(ctx context.Context) (client.Token, error) {
+				return session.Fence(ctx, "job/b", 0, 2, client.AddOperation("job/count", 1))
+			})()
+			f.waitForMissingRanks("job/b", 1)
+			if isReleaseLost {
+				requireNoError(t, f.getBroker(2).Pause())
+			} else {
+				requireNoError(t, f.getBroker(2).Kill())
+			}
+			token := f.arriveAsLastRank("job/b")
+			if isReleaseLost {
+				requireNoError(t, f.getBroker(2).Kill())
+			}
+			requireContains(t, readOutput(), token)
+			f.requireValue(session, "job/count", "1")
+		})
+	}
+}
+
+func TestFenceCommand(t *testing.T) {
 	f := startFixture(t, describeSmallTree())
-	session := f.openSession(2, 1)
-	_, readOutput := f.driveCall(func(ctx context.Context) (client.Token, error) {
-		return session.Fence(ctx, "job/b", 0, 2, client.AddOperation("job/count", 1))
-	})()
-	f.waitForMissingRanks("job/b", 1)
-	requireNoError(t, f.getBroker(2).Kill())
-	token := f.arriveAsLastRank("job/b")
-	requireContains(t, readOutput(), token)
-	f.requireValue(session, "job/count", "1")
+	startRank := func(rank string, arguments ...string) *program {
+		return f.startProgram(2, append([]string{"rootcast", "fence", "job/b", "--rank", rank, "--size", "2"}, arguments...)...)
+	}
+	startRank("0", "job/0").requireExit(2, "has no VALUE")
+	startRank("0", "job/0", "early", "--timeout", "2s").requireExit(2, "missing ranks: 1", "writes were applied")
+	first := startRank("0", "job/0", "a")
+	second := startRank("1", "job/1", "b", "--session", filepath.Join(t.TempDir(), "session"))
+	first.requireExit(0)
+	second.requireExit(0, first.getOutput())
+	f.requireValue(f.openSession(1), "job/0", "a")
+	f.requireValue(f.openSession(1), "job/1", "b")
 }
