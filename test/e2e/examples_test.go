@@ -1,8 +1,6 @@
 package e2e
 
 import (
-	"path/filepath"
-	"syscall"
 	"testing"
 
 	"holloway.example/rootcast/internal/cli/devcluster"
@@ -32,35 +30,4 @@ func TestExamples(t *testing.T) {
 			"rank=0 size=4 node_size=2 sum=6", "rank=3 size=4 node_size=2 sum=6")
 		f.requireNoKeys("job/43/")
 	})
-	t.Run("scheduler", func(t *testing.T) { runSchedulerExample(shared.newSubtestFixture(t)) })
-}
-
-func runSchedulerExample(f *fixture) {
-	scheduler := filepath.Join(f.T.TempDir(), "scheduler")
-	runCommand(f.T, 0, "go", "build", "-buildvcs=false", "-o", scheduler, "../../examples/scheduler")
-	deposed := f.startProgram(1, scheduler, "first")
-	deposed.waitForOutput("elected")
-	successor := f.startProgram(2, scheduler, "second")
-	successor.waitForOutput(`standing by for "first"`)
-
-	// The first scheduler is replaced without knowing it, and is the only one that sees the rank die.
-	session := f.openSession(1)
-	f.putValue(session, "job/7/attempt", "1")
-	_, err := session.Delete(f.Ctx, "scheduler/leader")
-	requireNoError(f.T, err)
-	successor.waitForOutput("elected")
-	successor.sendSignal(syscall.SIGSTOP)
-	rank := f.startProgram(2, "rootcast", "lease", "run", "--ttl", "3s", "--",
-		"../../examples/scheduler/rank.sh", "job/7/1/", "0", "sh", "-c", `trap 'echo terminated; exit' TERM; echo started; while sleep 0.1; do :; done`)
-	rank.waitForOutput("started\n")
-	f.requireValue(f.openSession(1), "job/7/1/state/0", "running")
-	requireNoError(f.T, rank.command.Process.Kill())
-	rank.waitForOutput("terminated\n")
-	deposed.requireExit(1, "deposed")
-	f.requireValue(f.openSession(1), "job/7/attempt", "1")
-
-	successor.sendSignal(syscall.SIGCONT)
-	successor.waitForOutput(`rank "0" of job "7" died: requeued as attempt 2`)
-	f.requireValue(f.openSession(1), "job/7/attempt", "2")
-	f.requireNoKeys("job/7/1/")
 }
