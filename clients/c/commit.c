@@ -21,6 +21,7 @@ enum { MAX_INDEX_AGE = 2048, REPORTS_SIZE_FLAG = 0x20, LIFETIME_FLAG = 0x40, NAN
 struct commit {
   rootcast_txn txn;
   int64_t *sums, *results; // the outputs of rootcast_commit and rootcast_commit_with_results
+  rootcast_result *keys;   // that of rootcast_commit_with_keys
   struct buffer body;
   uint64_t body_store; // zero if the next attempt needs a new body
   bool is_uncertain, has_outcome;
@@ -49,6 +50,8 @@ static bool is_conditional_put(rootcast_operation_kind kind) {
   return kind == ROOTCAST_PUT_IF_ABSENT || kind == ROOTCAST_PUT_IF_PRESENT;
 }
 
+static bool is_transfer(rootcast_operation_kind kind) { return kind >= ROOTCAST_MOVE && kind <= ROOTCAST_COPY_OVERWRITING; }
+
 static rootcast_status check_element(const char *name, int kind, int max_kind, rootcast_bytes key, rootcast_bytes value) {
   if (kind < 1 || kind > max_kind) return set_error(ROOTCAST_INVALID_ARGUMENT, "unknown %s kind %d", name, kind);
   RETURN_IF_ERROR(check_key("key", key));
@@ -62,14 +65,16 @@ rootcast_status check_txn(rootcast_txn txn) {
       check_limit("count of conditions and operations", txn.condition_count + txn.operation_count, MAX_COMMIT_OPERATIONS));
   for (size_t index = 0; index < txn.condition_count; index++) {
     const rootcast_condition *condition = &txn.conditions[index];
-    RETURN_IF_ERROR(check_element("condition", condition->kind, ROOTCAST_UNCHANGED_SINCE, condition->key, condition->value));
+    RETURN_IF_ERROR(
+        check_element("condition", condition->kind, ROOTCAST_PREFIX_UNCHANGED_SINCE, condition->key, condition->value));
   }
   for (size_t index = 0; index < txn.operation_count; index++) {
     const rootcast_operation *operation = &txn.operations[index];
-    int max_kind = is_conditional_put(operation->kind) ? ROOTCAST_PUT_IF_PRESENT : ROOTCAST_APPEND;
+    int max_kind = operation->kind >= ROOTCAST_PUT_IF_ABSENT ? ROOTCAST_COPY_OVERWRITING : ROOTCAST_APPEND;
     RETURN_IF_ERROR(check_element("operation", operation->kind, max_kind, operation->key, operation->value));
     if (operation->ttl_ms != 0) RETURN_IF_ERROR(check_ttl(operation->ttl_ms, 1));
-    int max_lifetime_count = operation->kind == ROOTCAST_PUT || is_conditional_put(operation->kind);
+    int max_lifetime_count = operation->kind == ROOTCAST_PUT ||
+                             (operation->kind >= ROOTCAST_PUT_IF_ABSENT && operation->kind != ROOTCAST_DELETE_RANGE);
     if ((operation->lease_id != 0) + (operation->ttl_ms != 0) > max_lifetime_count)
       return set_error(ROOTCAST_INVALID_ARGUMENT,
                        "write of key %s has lease %" PRIu64 " and TTL %" PRId64 " ms: only a put takes one of them",
@@ -110,34 +115,42 @@ static void encode_body(struct buffer *body, rootcast_txn txn, uint64_t log_inde
   }
 }
 
-static void take_results(struct decoder *reply, const struct commit *commit) {
+static void free_keys(const struct commit *commit) {
+  for (size_t index = 0; commit->keys && index < commit->txn.operation_count; index++) rootcast_free_result(&commit->keys[index]);
+}
+
+static void take_results(struct decoder *reply, const struct commit *commit, rootcast_token token) {
   uint64_t result_count = take_uint(reply), expected_count = 0, sum_count = 0;
+  free_keys(commit); // of an earlier reply that was not accepted
   for (size_t index = 0; index < commit->txn.operation_count; index++) {
-    rootcast_operation_kind kind = commit->txn.operations[index].kind;
-    bool has_sum = kind == ROOTCAST_ADD || kind & REPORTS_SIZE_FLAG, has_result = has_sum || is_conditional_put(kind);
-    int64_t result = has_result ? take_int(reply) : 0;
-    expected_count += has_result;
+    const rootcast_operation *operation = &commit->txn.operations[index];
+    rootcast_result *keys = commit->keys ? &commit->keys[index] : NULL;
+    if (keys) keys->snapshot = token;
+    bool has_sum = operation->kind == ROOTCAST_ADD || operation->kind & REPORTS_SIZE_FLAG;
+    int64_t result = 0;
+    if (is_transfer(operation->kind)) {
+      result = take_transfer(reply, operation->value, &expected_count, keys);
+    } else if (has_sum || is_conditional_put(operation->kind)) {
+      result = take_int(reply);
+      expected_count++;
+    }
     if (commit->results) commit->results[index] = result;
     if (commit->sums && has_sum) commit->sums[sum_count++] = result;
   }
+  if (commit->keys) generate_sequential_keys(commit->txn, commit->keys);
   require_valid(reply, result_count == expected_count);
 }
 
-static bool has_error_suffix(const char *suffix) {
-  size_t size = strlen(last_error.message), suffix_size = strlen(suffix);
-  return size >= suffix_size && strcmp(last_error.message + size - suffix_size, suffix) == 0;
-}
-
-// Replaces the error by which feature level 6, or a broker of release 0.8.0, refuses a conditional put. check_txn excludes
+// Replaces the error by which feature level 6, or a broker of release 0.8.0, refuses a later kind. check_txn excludes
 // the other causes of these texts.
 static rootcast_status explain_refusal(rootcast_status status) {
-  if (status != ROOTCAST_INVALID_ARGUMENT ||
-      !(has_error_suffix("unknown operation kind 9") || has_error_suffix("unknown operation kind 10") ||
-        has_error_suffix("unknown operation kind 17") || has_error_suffix("only a put takes one of them")))
-    return status;
-  return set_error(
-      status,
-      "a conditional put or an allgather needs feature level 7 and a broker of release 0.9.0 or later: finish the upgrade");
+  static const char suffix[] = "only a put takes one of them";
+  if (status != ROOTCAST_INVALID_ARGUMENT) return status;
+  const char *message = last_error.message, *match = strstr(message, suffix);
+  if (strstr(message, "invalid argument: unknown ") != message && !(match && strcmp(match, suffix) == 0)) return status;
+  return set_error(status,
+                   "a conditional or sequential put, a move, a copy, a range deletion, a prefix condition or an allgather needs "
+                   "feature level 7 and a broker of release 0.9.0 or later: finish the upgrade");
 }
 
 static void handle_commit_reply(struct request *request, struct commit *commit) {
@@ -147,7 +160,8 @@ static void handle_commit_reply(struct request *request, struct commit *commit) 
   rootcast_bytes message = is_fence ? rootcast_wrap_string("") : take_bytes(reply);
   uint64_t version = take_uint(reply), log_index = take_uint(reply), failed_condition = is_fence ? 0 : take_uint(reply);
   if (is_fence) take_fence_arrival(reply, commit->barrier, outcome == ROOTCAST_OK);
-  if (outcome == ROOTCAST_OK && !commit->barrier) take_results(reply, commit);
+  if (outcome == ROOTCAST_OK && !commit->barrier)
+    take_results(reply, commit, (rootcast_token){request->connection->store, version});
   require_valid(reply, outcome != ROOTCAST_CONDITION_FAILED || failed_condition < commit->txn.condition_count);
   if (!accept_reply(request, version)) return;
   request->connection->log_index = MAX(request->connection->log_index, log_index);
@@ -163,6 +177,14 @@ static void handle_commit_reply(struct request *request, struct commit *commit) 
     commit->body_store = 0;
     request->was_refused = true;
     request->status = set_error(ROOTCAST_UNAVAILABLE, "the commit's log index is too old for deduplication");
+    return;
+  }
+  if (outcome == ROOTCAST_OVERLOADED) {
+    // The refusal is recorded for all attempts, so only a new ID can succeed.
+    commit->body_store = 0;
+    commit->is_uncertain = false;
+    request->was_refused = true;
+    request->status = set_error(outcome, "%.*s", (int)message.size, message.data);
     return;
   }
   commit->has_outcome = true;
@@ -220,7 +242,8 @@ static rootcast_status run_attempts(struct call *call, struct commit commit, roo
   while (start_attempt(&request)) {
     call->deadline = deadline;
     send_commit(&request, &commit);
-    if (commit.body_store == 0) send_commit(&request, &commit); // the connection now has a recent log index
+    if (commit.body_store == 0 && request.status != ROOTCAST_OVERLOADED)
+      send_commit(&request, &commit); // the connection now has a recent log index
     if (!commit.is_uncertain) {
       // An attempt that the deadline interrupts turns "not applied" into "unknown". So the next one needs time to be refused.
       int64_t now = read_clock(), margin = MIN((now - start_time) / 2, MAX_REFUSAL_MARGIN);
@@ -229,6 +252,7 @@ static rootcast_status run_attempts(struct call *call, struct commit commit, roo
   }
   call->deadline = deadline;
   free(commit.body.data);
+  if (!commit.has_outcome || commit.outcome != ROOTCAST_OK) free_keys(&commit);
   if (commit.has_outcome) {
     if (token && commit.outcome == ROOTCAST_OK) *token = request.token;
     return commit.outcome;
@@ -248,21 +272,28 @@ rootcast_status run_fence_commit(struct call *call, rootcast_txn txn, struct bar
 }
 
 static rootcast_status commit_txn(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
-                                  rootcast_token *token, int64_t *sums, int64_t *results) {
+                                  rootcast_token *token, int64_t *sums, int64_t *results, rootcast_result *keys) {
   struct call call;
   RETURN_IF_ERROR(start_call(&call, session, options));
   RETURN_IF_ERROR(check_txn(txn));
-  return explain_refusal(run_attempts(&call, (struct commit){.txn = txn, .sums = sums, .results = results}, token));
+  return explain_refusal(run_attempts(&call, (struct commit){.txn = txn, .sums = sums, .results = results, .keys = keys}, token));
 }
 
 rootcast_status rootcast_commit(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
                                 rootcast_token *token, int64_t *sums) {
-  return commit_txn(session, txn, options, token, sums, NULL);
+  return commit_txn(session, txn, options, token, sums, NULL, NULL);
 }
 
 rootcast_status rootcast_commit_with_results(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
                                              rootcast_token *token, int64_t *results) {
-  return commit_txn(session, txn, options, token, NULL, results);
+  return commit_txn(session, txn, options, token, NULL, results, NULL);
+}
+
+rootcast_status rootcast_commit_with_keys(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
+                                          rootcast_token *token, int64_t *results, rootcast_result *keys) {
+  REQUIRE_POINTER(keys);
+  memset(keys, 0, txn.operation_count * sizeof *keys);
+  return commit_txn(session, txn, options, token, NULL, results, keys);
 }
 
 rootcast_status rootcast_put(rootcast_session *session, rootcast_bytes key, rootcast_bytes value, const rootcast_options *options,

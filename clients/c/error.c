@@ -28,12 +28,13 @@ static const char *get_status_name(rootcast_status status) {
                                            "quota exceeded",
                                            "permission denied",
                                            "invalid argument",
-                                           "lease expired"};
+                                           "lease expired",
+                                           "key exists"};
   switch (status) {
   case ROOTCAST_CANCELED: return "canceled";
   case ROOTCAST_CLOSED: return "closed";
   case ROOTCAST_LEASE_UNCONFIRMED: return "lease may have expired";
-  default: return status <= ROOTCAST_LEASE_EXPIRED ? wire_names[status] : "unknown error";
+  default: return status <= ROOTCAST_KEY_EXISTS ? wire_names[status] : "unknown error";
   }
 }
 

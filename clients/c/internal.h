@@ -299,7 +299,19 @@ void resume_fence_arrival(struct barrier *barrier);
 // Commits a valid txn, together with the arrival at barrier if that is possible. It is in commit.c.
 rootcast_status run_fence_commit(struct call *call, rootcast_txn txn, struct barrier *barrier, rootcast_token *token);
 
+// move.c
+
+enum { SEQUENCE_DIGITS = 20 };
+
+// Decodes the result of a move or a copy, and returns its count. keys may be NULL, and otherwise has only its snapshot set.
+int64_t take_transfer(struct decoder *reply, rootcast_bytes destination, uint64_t *integer_count, rootcast_result *keys);
+// Fills the element of keys of each sequential put, which has only its snapshot set.
+void generate_sequential_keys(rootcast_txn txn, rootcast_result *keys);
+
 // lease.c
+
+// Stops the renewals of a lease that may have a key which nobody can delete. last_error is the cause.
+void abandon_lease(rootcast_lease *lease);
 
 // Must succeed before session sends lease_id, which a forced recovery or a bootstrap reuses.
 rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id);
@@ -356,6 +368,9 @@ rootcast_status read_items(struct call *call, message_type type, struct freshnes
                            size_t key_count, struct items *items);
 
 // list.c
+
+// A flag of list_items: only the first two entries.
+enum { LIST_HEAD_ONLY = 4 };
 
 // The first key of a page. It is empty before the first page and after the last.
 struct cursor {

@@ -78,6 +78,15 @@ static void update_status(rootcast_lease *lease, rootcast_status status) {
   if (status != ROOTCAST_OK) strcpy(lease->message, last_error.message);
 }
 
+void abandon_lease(rootcast_lease *lease) {
+  pthread_mutex_lock(&state_mutex);
+  update_status(lease, set_error(ROOTCAST_LEASE_UNCONFIRMED,
+                                 "lease %" PRIu64 " is no longer renewed, so that its key of a lock expires: %s", lease->id,
+                                 last_error.message));
+  pthread_cond_signal(&lease->stop_condition);
+  pthread_mutex_unlock(&state_mutex);
+}
+
 static bool is_lease_stopped(void *lease) { return ((rootcast_lease *)lease)->is_stopped; }
 
 static void *run_renewals(void *argument) {

@@ -40,11 +40,11 @@ rootcast_status list_items(struct call *call, struct freshness freshness, rootca
       append_bytes(frame, (rootcast_bytes){cursor->data, cursor->size});
       append_uint(frame, (flags & ROOTCAST_ONE_LEVEL) != 0);
       append_uint(frame, !has_values);
-      append_uint(frame, 0); // MaxEntries
+      append_uint(frame, flags & LIST_HEAD_ONLY ? 2 : 0); // MaxEntries
       if (exchange_frames(&request)) accept_page(&request, has_values, cursor, items, NULL);
     }
     RETURN_IF_ERROR(request.status);
-  } while (cursor->size > 0);
+  } while (cursor->size > 0 && !(flags & LIST_HEAD_ONLY));
   return ROOTCAST_OK;
 }
 

@@ -36,6 +36,7 @@ typedef enum {
   ROOTCAST_PERMISSION_DENIED,
   ROOTCAST_INVALID_ARGUMENT,
   ROOTCAST_LEASE_EXPIRED,
+  ROOTCAST_KEY_EXISTS, // a destination key of a move or a copy
   ROOTCAST_CANCELED = 256,
   ROOTCAST_CLOSED,
   ROOTCAST_LEASE_UNCONFIRMED // no renewal succeeded for a whole TTL
@@ -124,7 +125,8 @@ typedef enum {
   ROOTCAST_VERSION_EQUALS = 1, // version 0 means absent
   ROOTCAST_VALUE_EQUALS,
   ROOTCAST_ABSENT,
-  ROOTCAST_UNCHANGED_SINCE
+  ROOTCAST_UNCHANGED_SINCE,
+  ROOTCAST_PREFIX_UNCHANGED_SINCE // key ends in "/"; needs feature level 7
 } rootcast_condition_kind;
 
 typedef struct {
@@ -142,14 +144,24 @@ typedef enum {
   ROOTCAST_APPEND,
   // Puts that are skipped unless the earlier operations leave the key absent, or present. They need feature level 7.
   ROOTCAST_PUT_IF_ABSENT = 9,
-  ROOTCAST_PUT_IF_PRESENT
+  ROOTCAST_PUT_IF_PRESENT,
+  // These need feature level 7 too. Their prefixes end in "/". See docs/queues.md.
+  ROOTCAST_PUT_SEQUENTIAL, // puts a new key under the prefix key; such keys sort in commit order
+  ROOTCAST_DELETE_RANGE,   // deletes from key up to, but excluding, value
+  // Each takes the first delta keys, or ROOTCAST_ALL_KEYS, from the prefix key to the prefix value.
+  ROOTCAST_MOVE,
+  ROOTCAST_MOVE_OVERWRITING,
+  ROOTCAST_COPY,
+  ROOTCAST_COPY_OVERWRITING
 } rootcast_operation_kind;
+
+#define ROOTCAST_ALL_KEYS INT32_MAX
 
 typedef struct {
   rootcast_operation_kind kind;
   rootcast_bytes key, value;
   int64_t delta;
-  // One of these, unless it is zero, limits the life of the key of a put.
+  // One of these, unless it is zero, limits the life of the key of a put, or of the new keys of a move or a copy.
   uint64_t lease_id;
   int64_t ttl_ms;
 } rootcast_operation;
@@ -165,7 +177,7 @@ typedef struct {
 rootcast_status rootcast_commit(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
                                 rootcast_token *token, int64_t *sums);
 // Like rootcast_commit, but results receives one element for each operation: the new value of a ROOTCAST_ADD,
-// 1 for a conditional put that was applied, and otherwise 0.
+// 1 for a conditional put that was applied, the number of moved or copied keys, and otherwise 0.
 rootcast_status rootcast_commit_with_results(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
                                              rootcast_token *token, int64_t *results);
 rootcast_status rootcast_put(rootcast_session *session, rootcast_bytes key, rootcast_bytes value, const rootcast_options *options,
@@ -208,6 +220,14 @@ rootcast_status rootcast_wait_for_key(rootcast_session *session, rootcast_bytes 
 // Returns all keys that start with prefix, in order and from one snapshot.
 rootcast_status rootcast_list(rootcast_session *session, rootcast_bytes prefix, unsigned flags, const rootcast_options *options,
                               rootcast_result *result);
+
+// Queues
+
+// Like rootcast_commit_with_results, but keys also receives one result for each operation, which the caller frees.
+// Its entries have no values, and name the new keys of a sequential put, a move or a copy. A commit returns 16 KiB of the
+// names of moved and copied keys, so a large move has only its first ones.
+rootcast_status rootcast_commit_with_keys(rootcast_session *session, rootcast_txn txn, const rootcast_options *options,
+                                          rootcast_token *token, int64_t *results, rootcast_result *keys);
 
 // Barriers
 
@@ -256,6 +276,23 @@ uint64_t rootcast_get_lease_id(const rootcast_lease *lease);
 rootcast_status rootcast_check_lease(rootcast_lease *lease);
 // Stops the renewals. The lease then expires, unless another process renews it.
 void rootcast_free_lease(rootcast_lease *lease);
+
+// Locks
+
+typedef struct {
+  // Higher for each later holder. It is the modified version of key, so ROOTCAST_VERSION_EQUALS can guard a commit.
+  uint64_t fencing_token;
+  size_t key_size;
+  char key[1024 + 1];
+} rootcast_held_lock;
+
+// Waits for the lock called name, which then lasts until rootcast_unlock or the end of lease. Contenders get it in order.
+// A failed call leaves the queue, which can take 2 s more. If it cannot, it stops the lease's renewals.
+rootcast_status rootcast_lock(rootcast_session *session, rootcast_bytes name, rootcast_lease *lease,
+                              const rootcast_options *options, rootcast_held_lock *lock);
+// After an error, repeat the call or end the lease.
+rootcast_status rootcast_unlock(rootcast_session *session, const rootcast_held_lock *lock, const rootcast_options *options,
+                                rootcast_token *token);
 
 #pragma GCC visibility pop
 #ifdef __cplusplus

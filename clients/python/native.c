@@ -209,7 +209,15 @@ DEFINE_FUNCTION(observe) {
   return raise_error(rootcast_observe(session, token)) ? NULL : Py_NewRef(Py_None);
 }
 
-static PyObject *build_operation_result(rootcast_operation_kind kind, int64_t result) {
+static PyObject *build_operation_result(rootcast_operation_kind kind, int64_t result, const rootcast_result *keys) {
+  if (kind == ROOTCAST_PUT_SEQUENTIAL) return build_bytes(keys->entries[0].key);
+  if (kind >= ROOTCAST_MOVE) {
+    PyObject *key_list = PyList_New(keys->entry_count);
+    for (size_t index = 0; key_list && index < keys->entry_count; index++) {
+      if (!set_item(key_list, index, build_bytes(keys->entries[index].key))) Py_CLEAR(key_list);
+    }
+    return key_list ? Py_BuildValue("LN", (long long)result, key_list) : NULL;
+  }
   if (kind == ROOTCAST_PUT_IF_ABSENT || kind == ROOTCAST_PUT_IF_PRESENT) return PyBool_FromLong(result != 0);
   return kind == ROOTCAST_ADD ? PyLong_FromLongLong(result) : Py_NewRef(Py_None);
 }
@@ -221,7 +229,8 @@ DEFINE_FUNCTION(commit) {
   rootcast_condition *conditions = PyMem_Calloc(condition_count, sizeof *conditions);
   rootcast_operation *operations = PyMem_Calloc(operation_count, sizeof *operations);
   int64_t *results = PyMem_Calloc(operation_count, sizeof *results);
-  bool is_valid = (conditions && operations && results) || PyErr_NoMemory();
+  rootcast_result *keys = PyMem_Calloc(operation_count, sizeof *keys);
+  bool is_valid = (conditions && operations && results && keys) || PyErr_NoMemory();
   for (size_t index = 0; is_valid && index < condition_count; index++)
     is_valid = convert_condition(PyTuple_GetItem(condition_tuple, index), &conditions[index]);
   for (size_t index = 0; is_valid && index < operation_count; index++)
@@ -229,15 +238,17 @@ DEFINE_FUNCTION(commit) {
   rootcast_txn txn = {conditions, condition_count, operations, operation_count};
   rootcast_token token = {0};
   rootcast_status status = ROOTCAST_OK;
-  if (is_valid) RUN_WITHOUT_GIL(status = rootcast_commit_with_results(session, txn, &options, &token, results));
+  if (is_valid) RUN_WITHOUT_GIL(status = rootcast_commit_with_keys(session, txn, &options, &token, results, keys));
   PyObject *result_list = is_valid && !raise_error(status) ? PyList_New(operation_count) : NULL;
   for (size_t index = 0; result_list && index < operation_count; index++) {
-    PyObject *result = build_operation_result(operations[index].kind, results[index]);
+    PyObject *result = build_operation_result(operations[index].kind, results[index], &keys[index]);
     if (!set_item(result_list, index, result)) Py_CLEAR(result_list);
   }
   PyMem_Free(conditions);
   PyMem_Free(operations);
   PyMem_Free(results);
+  for (size_t index = 0; keys && index < operation_count; index++) rootcast_free_result(&keys[index]);
+  PyMem_Free(keys);
   return result_list ? Py_BuildValue("(KK)N", token.store, token.version, result_list) : NULL;
 }
 
@@ -368,20 +379,43 @@ DEFINE_FUNCTION(check_lease) {
   return lease && !raise_error(rootcast_check_lease(lease)) ? Py_NewRef(Py_None) : NULL;
 }
 
+DEFINE_FUNCTION(lock) {
+  rootcast_bytes name;
+  PyObject *handle;
+  rootcast_held_lock lock;
+  PARSE_CALL("O&O", convert_key, &name, &handle);
+  rootcast_lease *lease = PyCapsule_GetPointer(handle, LEASE);
+  if (!lease) return NULL;
+  RAISE_IF_ERROR(rootcast_lock(session, name, lease, &options, &lock));
+  return Py_BuildValue("y#K", lock.key, (Py_ssize_t)lock.key_size, lock.fencing_token);
+}
+
 #define LIST_FUNCTION(name) \
   { #name, python_##name, METH_VARARGS, NULL }
 
-static PyMethodDef functions[] = {LIST_FUNCTION(dial),         LIST_FUNCTION(close_client),
-                                  LIST_FUNCTION(new_session),  LIST_FUNCTION(get_token),
-                                  LIST_FUNCTION(parse_token),  LIST_FUNCTION(observe),
-                                  LIST_FUNCTION(commit),       LIST_FUNCTION(get),
-                                  LIST_FUNCTION(get_many),     LIST_FUNCTION(get_values),
-                                  LIST_FUNCTION(list_prefix),  LIST_FUNCTION(fence),
-                                  LIST_FUNCTION(open_watch),   LIST_FUNCTION(read_watch),
-                                  LIST_FUNCTION(grant_lease),  LIST_FUNCTION(resume_lease),
-                                  LIST_FUNCTION(revoke_lease), LIST_FUNCTION(get_lease_id),
-                                  LIST_FUNCTION(check_lease),  LIST_FUNCTION(delete_key),
-                                  LIST_FUNCTION(allgather),    {0}};
+static PyMethodDef functions[] = {LIST_FUNCTION(dial),
+                                  LIST_FUNCTION(close_client),
+                                  LIST_FUNCTION(new_session),
+                                  LIST_FUNCTION(get_token),
+                                  LIST_FUNCTION(parse_token),
+                                  LIST_FUNCTION(observe),
+                                  LIST_FUNCTION(commit),
+                                  LIST_FUNCTION(get),
+                                  LIST_FUNCTION(get_many),
+                                  LIST_FUNCTION(get_values),
+                                  LIST_FUNCTION(list_prefix),
+                                  LIST_FUNCTION(fence),
+                                  LIST_FUNCTION(open_watch),
+                                  LIST_FUNCTION(read_watch),
+                                  LIST_FUNCTION(grant_lease),
+                                  LIST_FUNCTION(resume_lease),
+                                  LIST_FUNCTION(revoke_lease),
+                                  LIST_FUNCTION(get_lease_id),
+                                  LIST_FUNCTION(check_lease),
+                                  LIST_FUNCTION(delete_key),
+                                  LIST_FUNCTION(allgather),
+                                  LIST_FUNCTION(lock),
+                                  {0}};
 
 PyMODINIT_FUNC PyInit__native(void) {
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "rootcast._native", .m_methods = functions};

@@ -56,6 +56,42 @@ static void test_bad_input(void) {
   EXPECT(rootcast_get(session, key, NULL, &result) == ROOTCAST_NOT_FOUND && result.entries == NULL);
 }
 
+static void test_moves_and_locks(void) {
+  char source[256], destination[256];
+  snprintf(source, sizeof source, "%s/source/", key.data);
+  snprintf(destination, sizeof destination, "%s/destination/", key.data);
+  rootcast_operation operations[] = {{.kind = ROOTCAST_PUT_SEQUENTIAL, .key = rootcast_wrap_string(source)},
+                                     {.kind = ROOTCAST_COPY,
+                                      .key = rootcast_wrap_string(source),
+                                      .value = rootcast_wrap_string(destination),
+                                      .delta = ROOTCAST_ALL_KEYS}};
+  rootcast_txn txn = {.operations = operations, .operation_count = 2};
+  int64_t results[2];
+  rootcast_result keys[2];
+  EXPECT_INVALID(rootcast_commit_with_keys(session, txn, NULL, NULL, results, NULL), "keys is NULL");
+  EXPECT_OK(rootcast_commit_with_keys(session, txn, NULL, NULL, results, keys));
+  EXPECT(results[1] == 1 && keys[0].entry_count == 1 && keys[1].entry_count == 1);
+  EXPECT(strcmp(keys[0].entries[0].key.data + strlen(source), keys[1].entries[0].key.data + strlen(destination)) == 0);
+  rootcast_free_result(&keys[0]);
+  rootcast_free_result(&keys[1]);
+  EXPECT(rootcast_commit_with_keys(session, txn, NULL, NULL, NULL, keys) == ROOTCAST_KEY_EXISTS && keys[0].entries == NULL);
+  operations[1].kind = ROOTCAST_MOVE_OVERWRITING;
+  EXPECT_OK(rootcast_commit_with_results(session, txn, NULL, NULL, results));
+  EXPECT(results[1] == 2);
+
+  rootcast_lease *lease;
+  rootcast_held_lock first = {0}, second = {0};
+  EXPECT_OK(rootcast_grant_lease(session, 60000, NULL, &lease));
+  EXPECT_INVALID(rootcast_lock(session, key, NULL, NULL, &first), "lease is NULL");
+  EXPECT_OK(rootcast_lock(session, key, lease, NULL, &first));
+  EXPECT(rootcast_is_retryable(rootcast_lock(session, key, lease, &(rootcast_options){.timeout_ms = 100}, &second)));
+  EXPECT_OK(rootcast_unlock(session, &first, NULL, NULL));
+  EXPECT_OK(rootcast_lock(session, key, lease, NULL, &second));
+  EXPECT(second.fencing_token > first.fencing_token);
+  EXPECT_OK(rootcast_revoke_lease(session, rootcast_get_lease_id(lease), NULL, NULL));
+  rootcast_free_lease(lease);
+}
+
 static void test_tokens(void) {
   char text[ROOTCAST_TOKEN_BYTES];
   rootcast_token token = {UINT64_MAX, UINT64_MAX};
@@ -158,6 +194,7 @@ int main(int argc, char **argv) {
   session = rootcast_new_session(client);
   test_bad_input();
   test_tokens();
+  test_moves_and_locks();
   test_cancellation();
   test_threads();
   test_fork(inherited_socket_count);

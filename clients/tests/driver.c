@@ -71,10 +71,18 @@ static rootcast_status run_commit(bool is_fence, const rootcast_options *options
   }
   rootcast_txn txn = {conditions, condition_count, operations, operation_count};
   int64_t results[MAX_ELEMENTS] = {0};
-  rootcast_status status = rootcast_commit_with_results(session, txn, options, &response->result.snapshot, results);
+  rootcast_result keys[MAX_ELEMENTS], *created = &response->result;
+  rootcast_status status = rootcast_commit_with_keys(session, txn, options, &created->snapshot, results, keys);
   for (size_t index = 0; index < operation_count; index++) {
     rootcast_operation_kind kind = operations[index].kind;
-    if (kind == ROOTCAST_ADD || kind >= ROOTCAST_PUT_IF_ABSENT) response->results[response->result_count++] = results[index];
+    if (kind == ROOTCAST_ADD || kind == ROOTCAST_PUT_IF_ABSENT || kind == ROOTCAST_PUT_IF_PRESENT || kind >= ROOTCAST_MOVE)
+      response->results[response->result_count++] = results[index];
+    for (size_t key_index = 0; key_index < keys[index].entry_count; key_index++) {
+      created->entries = reallocarray(created->entries, created->entry_count + 1, sizeof *created->entries);
+      created->entries[created->entry_count++] = keys[index].entries[key_index];
+    }
+    keys[index].entry_count = 0;
+    rootcast_free_result(&keys[index]);
   }
   return status;
 }

@@ -5,7 +5,7 @@ from collections.abc import Iterator, Sequence
 from typing import NamedTuple
 
 import rootcast
-from rootcast import Condition, Entry, Freshness, Operation, Token
+from rootcast import Condition, Entry, Freshness, Operation, Token, Transfer
 
 
 class Response(NamedTuple):
@@ -23,6 +23,19 @@ class Response(NamedTuple):
         numbers = *self.token, self.failed_condition, int(self.is_reset), len(self.results), len(entries), *self.results
         message = "x" + self.message.encode().hex()
         print(self.code, message, int(self.are_writes_applied), *numbers, *entries, flush=True)
+
+
+def convert_commit(commit: rootcast.CommitResult) -> Response:
+    numbers, keys = [], []
+    for result in commit.results:
+        if isinstance(result, Transfer):
+            numbers.append(result.key_count)
+            keys += result.keys
+        elif isinstance(result, bytes):
+            keys.append(result)
+        elif result is not None:
+            numbers.append(int(result))
+    return Response(commit.token, [Entry(key, b"", 0, commit.token) for key in keys], results=numbers)
 
 
 def build_freshness(mode: int, token: Token, staleness_ms: int) -> Freshness:
@@ -54,6 +67,8 @@ class Driver:
             Condition.version_equals(key, version),
             Condition.value_equals(key, value),
             Condition.absent(key),
+            Condition.unchanged_since(key, version),
+            Condition.prefix_unchanged_since(key, version),
         ][kind - 1]
 
     def take_operation(self) -> Operation:
@@ -67,6 +82,12 @@ class Driver:
             6: Operation.append(key, value),
             9: Operation.put_if_absent(key, value),
             10: Operation.put_if_present(key, value),
+            11: Operation.put_sequential(key, value),
+            12: Operation.delete_range(key, value),
+            13: Operation.move(key, value, limit=delta),
+            14: Operation.move(key, value, limit=delta, overwrite=True),
+            15: Operation.copy(key, value, limit=delta),
+            16: Operation.copy(key, value, limit=delta, overwrite=True),
         }[kind]
 
     def read_entries(self, kind: str, freshness: Freshness, timeout: float) -> list[Entry]:
@@ -95,8 +116,7 @@ class Driver:
                 if kind == "fence":
                     name, rank, size = self.take_bytes(), self.take_number(), self.take_number()
                     return Response(session.fence(name, rank, size, operations, timeout=timeout))
-                commit = session.commit(operations, conditions, timeout=timeout)
-                return Response(commit.token, results=[int(result) for result in commit.results if result is not None])
+                return convert_commit(session.commit(operations, conditions, timeout=timeout))
             case "observe":
                 session.observe(str(token))
                 return Response()

@@ -22,7 +22,7 @@ import (
 //	request:  KIND TIMEOUT_MS FRESHNESS STORE VERSION STALENESS_MS, and the fields in encodeRequest
 //	response: CODE MESSAGE ARE_WRITES_APPLIED STORE VERSION FAILED_CONDITION IS_RESET RESULT_COUNT ENTRY_COUNT RESULT... (KEY VALUE VERSION)...
 //
-// The results are kv.PackedResults.
+// A commit has a result for each add, conditional put, move and copy, and its entries name the keys that it created.
 type driver struct {
 	process *exec.Cmd
 	input   io.WriteCloser
@@ -139,12 +139,10 @@ func (d *driver) readResponse(operations []kv.Operation, timeout time.Duration) 
 	_, err = fmt.Fscan(d.output, &response.Code, &message, &response.AreWritesApplied, &response.Token.Store, &response.Token.Version,
 		&response.FailedCondition, &isReset, &resultCount, &entryCount)
 	response.Error = string(message)
-	packed := make(kv.PackedResults, resultCount)
-	for index := 0; err == nil && index < len(packed); index++ {
-		_, err = fmt.Fscan(d.output, &packed[index])
+	results := make([]int64, resultCount)
+	for index := 0; err == nil && index < len(results); index++ {
+		_, err = fmt.Fscan(d.output, &results[index])
 	}
-	results, _ := packed.Unpack(operations, response.Token.Version) // The checker reports missing results.
-	response.Sums, response.Applied = kv.AppendSums(nil, results), kv.ListApplied(results)
 	for ; err == nil && entryCount > 0; entryCount-- {
 		var key, value hexBytes
 		var version uint64
@@ -152,5 +150,31 @@ func (d *driver) readResponse(operations []kv.Operation, timeout time.Duration) 
 		response.Entries = append(response.Entries,
 			kv.Entry{Key: string(key), Value: value, Found: version != 0, ModifiedVersion: version, Snapshot: response.Token})
 	}
+	assignResults(&response, operations, results)
 	return response, isReset, err
+}
+
+// assignResults replaces the entries of a commit's response by its results. The checker reports missing ones.
+func assignResults(response *checker.Response, operations []kv.Operation, results []int64) {
+	takeKeys := func(count int) {
+		var keys []string
+		for ; len(keys) < count && len(response.Entries) > 0; response.Entries = response.Entries[1:] {
+			keys = append(keys, response.Entries[0].Key)
+		}
+		response.Created = append(response.Created, keys)
+	}
+	for _, operation := range operations {
+		switch kind := operation.GetResultKind(); {
+		case kind == kv.ResultKey && len(response.Entries) > 0:
+			takeKeys(1)
+		case kind == kv.ResultNone || len(results) == 0:
+		case kind == kv.ResultTransfer:
+			takeKeys(int(results[0]))
+			results = results[1:]
+		case kind == kv.ResultIsApplied:
+			response.Applied, results = append(response.Applied, results[0] != 0), results[1:]
+		default:
+			response.Sums, results = append(response.Sums, results[0]), results[1:]
+		}
+	}
 }

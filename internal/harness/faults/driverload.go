@@ -81,14 +81,7 @@ func (s *driverSession) runProcess(command string, reportStart func(), run func(
 
 func (s *driverSession) runWorkload() error {
 	for s.failure == nil {
-		request := s.workload.Next(s.id)
-		if request.IsFence() { // The other ranks wait for it.
-			request.Txn.Operations = slices.DeleteFunc(request.Txn.Operations, func(operation kv.Operation) bool { return operation.Kind > kv.OperationPutIfPresent })
-		}
-		if request.Txn.Operations != nil && request.Txn.ValidateUpTo(kv.KnownKinds{NewestCondition: kv.ConditionUnchangedSince, NewestOperation: kv.OperationPutIfPresent}) != nil {
-			continue // The drivers lack the later kinds.
-		}
-		operation := s.beginCall(s.id, request, drawElement(s.random, callTimeouts))
+		operation := s.beginCall(s.id, s.workload.Next(s.id), drawElement(s.random, callTimeouts))
 		if operation == nil {
 			break
 		}

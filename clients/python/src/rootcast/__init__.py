@@ -10,6 +10,7 @@ from ._errors import (
     ConditionFailedError,
     Error,
     InvalidArgumentError,
+    KeyExistsError,
     LeaseExpiredError,
     LeaseUnconfirmedError,
     NotFoundError,
@@ -25,9 +26,10 @@ from ._errors import (
     WrongStoreError,
 )
 from ._lease import Lease
+from ._lock import Lock
 from ._session import Client, Session
 from ._token import Token
-from ._types import EVENTUAL, LATEST, SESSION, CommitResult, Condition, Entry, Freshness, Operation
+from ._types import EVENTUAL, LATEST, SESSION, CommitResult, Condition, Entry, Freshness, Operation, Transfer
 from ._watch import Watch, WatchBatch
 
 __all__ = [
@@ -44,9 +46,11 @@ __all__ = [
     "Error",
     "Freshness",
     "InvalidArgumentError",
+    "KeyExistsError",
     "Lease",
     "LeaseExpiredError",
     "LeaseUnconfirmedError",
+    "Lock",
     "NotFoundError",
     "NotFreshError",
     "Operation",
@@ -59,6 +63,7 @@ __all__ = [
     "SnapshotExpiredError",
     "Token",
     "TooLargeError",
+    "Transfer",
     "UnavailableError",
     "Watch",
     "WatchBatch",

@@ -105,6 +105,12 @@ class LeaseExpiredError(Error):
     code = 14
 
 
+class KeyExistsError(Error):
+    """A destination key of a move or a copy exists."""
+
+    code = 15
+
+
 class ClosedError(Error):
     """The client or lease was closed."""
 

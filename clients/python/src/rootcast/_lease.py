@@ -25,12 +25,15 @@ class Lease:
         if os.getpid() == self._process_id:
             self.revoke()
 
-    def check(self) -> None:
-        """Raise an Error unless the lease is being renewed and cannot have expired."""
+    def _get_handle(self) -> "_native.LeaseHandle":
         handle = self._handle
         if handle is None:
             raise ClosedError(f"lease {self.id} was closed")
-        _native.check_lease(handle)
+        return handle
+
+    def check(self) -> None:
+        """Raise an Error unless the lease is being renewed and cannot have expired."""
+        _native.check_lease(self._get_handle())
 
     def close(self) -> None:
         """Stop the renewals. The lease then expires, unless another process renews it."""

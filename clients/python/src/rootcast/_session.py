@@ -4,10 +4,11 @@ import builtins
 import os
 import threading
 from collections.abc import Iterable
-from typing import TypeVar
+from typing import TypeVar, cast
 
 from . import _native
 from ._lease import Lease
+from ._lock import Lock
 from ._results import call_once
 from ._token import Token
 from ._types import (
@@ -19,6 +20,7 @@ from ._types import (
     Freshness,
     Key,
     Operation,
+    Transfer,
     Value,
     build_entries,
     convert_integer,
@@ -80,7 +82,7 @@ class Session:
             _convert_elements(operations, Operation),
         )
         commit = CommitResult(Token(*token), [result for result in results if type(result) is int])
-        commit.results = results
+        commit.results = [Transfer(*result) if isinstance(result, tuple) else result for result in results]
         return commit
 
     def put(
@@ -114,6 +116,45 @@ class Session:
     def append(self, key: Key, value: Value, *, timeout: float | None = None) -> Token:
         """Commit one Operation.append."""
         return self.commit([Operation.append(key, value)], timeout=timeout).token
+
+    def put_sequential(
+        self,
+        prefix: Key,
+        value: Value,
+        *,
+        lease_id: int | None = None,
+        ttl: float | None = None,
+        timeout: float | None = None,
+    ) -> bytes:
+        """Commit one Operation.put_sequential, and return the new key."""
+        operation = Operation.put_sequential(prefix, value, lease_id=lease_id, ttl=ttl)
+        return cast(bytes, self.commit([operation], timeout=timeout).results[0])
+
+    def move(
+        self,
+        source: Key,
+        destination: Key,
+        *,
+        limit: int | None = None,
+        overwrite: bool = False,
+        timeout: float | None = None,
+    ) -> Transfer:
+        """Commit one Operation.move."""
+        operation = Operation.move(source, destination, limit=limit, overwrite=overwrite)
+        return cast(Transfer, self.commit([operation], timeout=timeout).results[0])
+
+    def copy(
+        self,
+        source: Key,
+        destination: Key,
+        *,
+        limit: int | None = None,
+        overwrite: bool = False,
+        timeout: float | None = None,
+    ) -> Transfer:
+        """Commit one Operation.copy."""
+        operation = Operation.copy(source, destination, limit=limit, overwrite=overwrite)
+        return cast(Transfer, self.commit([operation], timeout=timeout).results[0])
 
     def get(self, key: Key, freshness: Freshness = SESSION, *, timeout: float | None = None) -> Entry:
         """Read key, or raise NotFoundError."""
@@ -213,6 +254,13 @@ class Session:
         """End a lease, and delete its keys in one commit."""
         lease_id = convert_lease_id(lease_id)
         return Token(*_native.revoke_lease(self._handle, self._select_timeout(timeout), lease_id))
+
+    def lock(self, name: Key, lease: Lease, *, timeout: float | None = None) -> Lock:
+        """Wait for a lock, which lasts until it is unlocked or lease ends. Contenders get it in order."""
+        if not isinstance(lease, Lease):
+            raise TypeError(f"lease has type {type(lease)}: expected rootcast.Lease")
+        key, fencing_token = _native.lock(self._handle, self._select_timeout(timeout), name, lease._get_handle())
+        return Lock(key, fencing_token, lease, self.delete)
 
 
 class Client:

@@ -15,12 +15,19 @@ Value: TypeAlias = bytes | bytearray | memoryview
 INT32_RANGE = range(-(2**31), 2**31)
 _INT64_RANGE = range(-(2**63), 2**63)
 _UINT64_RANGE = range(2**64)
+_ALL_KEYS = 2**31 - 1
 
 
 def convert_value(value: Value) -> bytes:
     if not isinstance(value, Value):
         raise TypeError(f"value has type {type(value)}: expected bytes, bytearray or memoryview")
     return bytes(value)
+
+
+def _encode_key(key: Key) -> bytes:
+    if not isinstance(key, Key):
+        raise TypeError(f"key has type {type(key)}: expected str or bytes")
+    return key.encode() if isinstance(key, str) else key
 
 
 def convert_integer(name: str, value: int, valid_range: range) -> int:
@@ -82,7 +89,7 @@ EVENTUAL = Freshness(4)
 
 
 class Condition(NamedTuple):
-    """A predicate on one key, evaluated before a transaction's operations."""
+    """A predicate on one key or prefix, evaluated before a transaction's operations."""
 
     kind: int
     key: Key
@@ -106,6 +113,11 @@ class Condition(NamedTuple):
     def unchanged_since(key: Key, version: int) -> "Condition":
         """The key was neither written nor deleted after version."""
         return Condition(4, key, version=convert_integer("version", version, _UINT64_RANGE))
+
+    @staticmethod
+    def prefix_unchanged_since(prefix: Key, version: int) -> "Condition":
+        """No key under prefix, which must end in "/", was written or deleted after version."""
+        return Condition.unchanged_since(prefix, version)._replace(kind=5)
 
 
 class Operation(NamedTuple):
@@ -135,6 +147,50 @@ class Operation(NamedTuple):
         return Operation.put(key, value, lease_id=lease_id, ttl=ttl)._replace(kind=10)
 
     @staticmethod
+    def put_sequential(
+        prefix: Key, value: Value, *, lease_id: int | None = None, ttl: float | None = None
+    ) -> "Operation":
+        """Put a new key under prefix, which must end in "/". Such keys sort in commit order."""
+        return Operation.put(prefix, value, lease_id=lease_id, ttl=ttl)._replace(kind=11)
+
+    @staticmethod
+    def move(
+        source: Key,
+        destination: Key,
+        *,
+        limit: int | None = None,
+        overwrite: bool = False,
+        lease_id: int | None = None,
+        ttl: float | None = None,
+    ) -> "Operation":
+        """Move the first limit keys under source, or all, to destination. Both must end in "/".
+
+        An existing key raises KeyExistsError unless overwrite is set. A key keeps its lifetime unless one is given.
+        """
+        limit = _ALL_KEYS if limit is None else convert_integer("limit", limit, _INT64_RANGE)
+        operation = Operation.put(source, _encode_key(destination), lease_id=lease_id, ttl=ttl)
+        return operation._replace(kind=14 if overwrite else 13, delta=limit)
+
+    @staticmethod
+    def copy(
+        source: Key,
+        destination: Key,
+        *,
+        limit: int | None = None,
+        overwrite: bool = False,
+        lease_id: int | None = None,
+        ttl: float | None = None,
+    ) -> "Operation":
+        """Like move, but leave source unchanged. The copies are permanent unless a lifetime is given."""
+        operation = Operation.move(source, destination, limit=limit, lease_id=lease_id, ttl=ttl)
+        return operation._replace(kind=16 if overwrite else 15)
+
+    @staticmethod
+    def delete_range(start: Key, end: Key) -> "Operation":
+        """Delete the keys from start up to, but excluding, end."""
+        return Operation(12, start, _encode_key(end))
+
+    @staticmethod
     def delete(key: Key) -> "Operation":
         return Operation(2, key)
 
@@ -153,6 +209,13 @@ class Operation(NamedTuple):
         return Operation(6, key, convert_value(value))
 
 
+class Transfer(NamedTuple):
+    """The result of a move or a copy. keys has only the first new keys if a commit's names exceed 16 KiB."""
+
+    key_count: int
+    keys: list[bytes]
+
+
 class _CommitFields(NamedTuple):
     token: Token
     sums: list[int]
@@ -161,8 +224,8 @@ class _CommitFields(NamedTuple):
 class CommitResult(_CommitFields):
     """A commit's token, and the new value of each Operation.add, in order. It unpacks as these two."""
 
-    results: Sequence[int | bool | None] = ()
-    """For each operation: the sum of an add, whether a conditional put was applied, or None."""
+    results: Sequence[int | bool | bytes | Transfer | None] = ()
+    """For each operation: a sum, whether a conditional put was applied, a sequential key, a Transfer, or None."""
 
 
 class Entry(NamedTuple):

@@ -1,0 +1,35 @@
+"""Locks."""
+
+import os
+from collections.abc import Callable
+
+from ._lease import Lease
+from ._token import Token
+from ._types import Condition
+
+
+class Lock:
+    """A held lock. A with block unlocks it.
+
+    fencing_token is higher for each later holder. condition holds only while the lock does: guard commits with it.
+    """
+
+    def __init__(self, key: bytes, fencing_token: int, lease: Lease, delete_key: Callable[..., Token]) -> None:
+        self.key = key
+        self.fencing_token = fencing_token
+        self.condition = Condition.version_equals(key, fencing_token)
+        self._lease = lease  # Its garbage collection would stop the renewals.
+        self._delete_key = delete_key
+        self._process_id = os.getpid()
+
+    def __enter__(self) -> "Lock":
+        return self
+
+    def __exit__(self, *_: object) -> None:
+        # sys.exit in a forked child also leaves the block.
+        if os.getpid() == self._process_id:
+            self.unlock()
+
+    def unlock(self, *, timeout: float | None = None) -> Token:
+        """Release the lock. After an error, repeat the call or end the lease."""
+        return self._delete_key(self.key, timeout=timeout)
