@@ -108,6 +108,16 @@ def test_synchronize(connect_store: StoreFactory, executor: Executor) -> None:
 
 
 @pytest.mark.parametrize("connect_store", ["rootcast", "tcp"], indirect=True)
+def test_barrier_counts_in_its_key(connect_store: StoreFactory, executor: Executor) -> None:
+    stores: list[Any] = [connect_store(index) for index in range(3)]  # PyTorch's stub omits barrier.
+    list(executor.map(lambda store: store.barrier("b", 3), stores))
+    assert (stores[0].get("b"), stores[0].list_keys()) == (b"3", ["b"])
+    stores[0].delete_key("b")
+    with pytest.raises(dist.DistStoreError, match="timeout"):
+        stores[0].barrier("b", 3, timedelta(seconds=0.3))
+
+
+@pytest.mark.parametrize("connect_store", ["rootcast", "tcp"], indirect=True)
 def test_queues(connect_store: StoreFactory, executor: Executor) -> None:
     store = connect_store(0)
     with pytest.raises(dist.QueueEmptyError, match="empty"):

@@ -1,17 +1,21 @@
 """The queues of a torch.Store."""
 
+import contextlib
 import hashlib
 import time
 import uuid
+from typing import cast
 
-from ._errors import ConditionFailedError
+from ._errors import Error, KeyExistsError
 from ._session import Session
-from ._types import LATEST, Condition, Operation
+from ._types import Operation, Transfer
 
 # Follows a store's prefix in every key of its queues. No str encodes to this byte.
 QUEUE_MARKER = b"\xff"
 # A short timeout must not fail a request that is merely slower.
 MIN_REQUEST_SECONDS = 1.0
+# It sorts after every element.
+_SENTINEL_NAME = b"~"
 
 
 def get_remaining_seconds(deadline: float) -> float:
@@ -29,7 +33,7 @@ def parse_length(value: bytes | None) -> int:
 
 
 class Queue:
-    """One key for each element, ordered by modified version. A push has no condition, and fails no pop."""
+    """One sequential key for each element, and their number. No push or pop conflicts with another."""
 
     def __init__(self, session: Session, store_prefix: bytes, name: bytes) -> None:
         self._session = session
@@ -38,33 +42,38 @@ class Queue:
         self._element_prefix = self.length_key + b"/"
 
     def push_element(self, value: bytes, seconds: float) -> None:
-        key = self._element_prefix + uuid.uuid4().hex.encode()
-        self._session.commit([Operation.put(key, value), Operation.add(self.length_key, 1)], timeout=seconds)
+        operations = [Operation.put_sequential(self._element_prefix, value), Operation.add(self.length_key, 1)]
+        self._session.commit(operations, timeout=seconds)
 
     def pop_element(self, should_block: bool, seconds: float) -> bytes | None:
-        """Return None for an empty queue unless should_block. Raise TimeoutError if other consumers win for seconds."""
+        """Return None for an empty queue unless should_block. Raise TimeoutError if it stays empty for seconds."""
         deadline, request_seconds = time.monotonic() + seconds, max(seconds, MIN_REQUEST_SECONDS)
-        while True:
-            if entries := self._session.list(self._element_prefix, LATEST, keys_only=True, timeout=request_seconds):
-                oldest = min(entries, key=lambda entry: entry.modified_version)
-                [value] = self._session.get_values([oldest.key], timeout=request_seconds)
-                if value is not None and self._delete_element(oldest.key, oldest.modified_version, request_seconds):
-                    return value
-            elif should_block:
-                self._wait_for_element(deadline)
-                continue
-            else:
+        while (key := self._claim_element(request_seconds)) is None:
+            if not should_block:
                 return None
-            if time.monotonic() >= deadline:
-                raise TimeoutError(f"timeout after {seconds:g} s: other consumers took each element first")
+            self._wait_for_element(deadline)
+        value = self._session.get(key, timeout=request_seconds).value
+        # The element has left the queue, so an error here must not lose it. The key then goes with the store's prefix.
+        with contextlib.suppress(Error):
+            self._session.delete(key, timeout=request_seconds)
+        return value
 
-    def _delete_element(self, key: bytes, version: int, seconds: float) -> bool:
-        operations = [Operation.delete(key), Operation.add(self.length_key, -1)]
+    def _claim_element(self, seconds: float) -> bytes | None:
+        """Move the oldest element to a key of this call, and return that key, or None for an empty queue."""
+        destination = self.length_key + b"." + uuid.uuid4().hex.encode() + b"/"
+        # An empty queue must fail the commit, or its length would fall. The move then takes a sentinel, which collides.
+        sentinels = [self._element_prefix + _SENTINEL_NAME, destination + _SENTINEL_NAME]
+        operations = [
+            *(Operation.put(sentinel, b"") for sentinel in sentinels),
+            Operation.move(self._element_prefix, destination, limit=1),
+            *map(Operation.delete, sentinels),
+            Operation.add(self.length_key, -1),
+        ]
         try:
-            self._session.commit(operations, [Condition.version_equals(key, version)], timeout=seconds)
-        except ConditionFailedError:
-            return False
-        return True
+            commit = self._session.commit(operations, timeout=seconds)
+        except KeyExistsError:
+            return None
+        return cast(Transfer, commit.results[len(sentinels)]).keys[0]
 
     def _wait_for_element(self, deadline: float) -> None:
         watch = self._session.watch(self.length_key)

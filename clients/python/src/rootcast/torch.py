@@ -309,6 +309,27 @@ class Store(dist.Store):
         return parse_length(self._read_full_keys([self._get_queue(key).length_key], self._get_seconds())[0])
 
     @_translate_errors
+    def barrier(self, key: Key, world_size: int, timeout: timedelta | None = None) -> None:
+        """Add 1 to key, and wait until it is at least world_size, as a TCPStore does."""
+        seconds = self._get_seconds() if timeout is None else _convert_timeout(timeout)
+        deadline, request_seconds = time.monotonic() + seconds, max(seconds, MIN_REQUEST_SECONDS)
+        token, [count] = self._session.commit([Operation.add(self._encode_key(key), 1)], timeout=request_seconds)
+        # Watching the count would wake every rank for each arrival.
+        release_key = b"%s.%d" % (self._get_queue(key).length_key, world_size)
+        if count >= world_size:
+            self._session.put(release_key, b"", timeout=request_seconds)
+            return
+        watch = self._session.watch(release_key)
+        try:
+            while all(
+                entry.modified_version < token.version
+                for entry in watch.read_batch(get_remaining_seconds(deadline)).entries
+            ):
+                pass
+        except RetryableError as error:
+            raise dist.DistStoreError(f"barrier timeout after {seconds:g} s for key {key!r}: {error}") from error
+
+    @_translate_errors
     def _agree_on_group_prefix(self, rank: int, world_size: int) -> str:
         """Every default process group uses the same keys, so each needs a new prefix.
 
