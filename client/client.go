@@ -30,6 +30,7 @@ type Client struct {
 	// barrierCount is the number of barrier calls that wait on the shared connections.
 	barrierCount               atomic.Int32
 	commitLimiter, readLimiter callLimiter
+	renewals                   renewalSchedule
 }
 
 // Dial connects to the first of endpoints that answers. An endpoint is the path

@@ -4,7 +4,6 @@ import (
 	"context"
 	"errors"
 	"fmt"
-	"math"
 	"math/rand/v2"
 	"sync/atomic"
 	"time"
@@ -66,8 +65,8 @@ type Lease struct {
 	validUntil atomic.Pointer[time.Time]
 	lifetime   context.Context
 	end        context.CancelCauseFunc
-	// timer starts the next renewal. A parked goroutine for each lease would make every garbage collection scan its stack.
-	timer *time.Timer
+	// slot is that of the next renewal. The mutex of the client's renewalSchedule guards it.
+	slot renewalSlot
 }
 
 // GrantLease creates a lease that ends when it was not renewed for ttl, and starts to renew it.
@@ -114,9 +113,8 @@ func (s *Session) RevokeLease(ctx context.Context, id LeaseID) (Token, error) {
 func (s *Session) startLease(id LeaseID, ttl time.Duration, sentAt time.Time) *Lease {
 	lease := &Lease{session: s, id: id, ttl: ttl}
 	lease.lifetime, lease.end = context.WithCancelCause(s.client.lifetime)
-	lease.timer = time.AfterFunc(math.MaxInt64, lease.renewOnce)
 	lease.scheduleRenewal(sentAt)
-	context.AfterFunc(lease.lifetime, func() { lease.timer.Stop() })
+	context.AfterFunc(lease.lifetime, func() { s.client.renewals.removeLease(lease) })
 	return lease
 }
 
@@ -125,7 +123,7 @@ func (l *Lease) scheduleRenewal(sentAt time.Time) {
 	l.validUntil.Store(new(sentAt.Add(l.ttl)))
 	// The jitter spreads the renewals of leases that were granted together.
 	interval := l.ttl / renewalsPerTTL
-	l.timer.Reset(time.Until(sentAt.Add(interval - rand.N(interval/16))))
+	l.session.client.renewals.addLease(l, sentAt.Add(interval-rand.N(interval/16)))
 }
 
 // renewOnce retries until a renewal succeeds or the lease may have expired.

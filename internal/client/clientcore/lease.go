@@ -1,9 +1,13 @@
 package clientcore
 
 import (
+	"context"
+	"fmt"
 	"sync/atomic"
+	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
 )
 
 // grantHistory records the store in which a client's sessions were granted leases, or resumed them.
@@ -44,4 +48,40 @@ func (s *Session) bindLeaseStore(id kv.LeaseID) error {
 	}
 	s.bindStore(kv.StoreID(store))
 	return nil
+}
+
+// RenewLease returns the lease's TTL, and when the successful attempt was sent.
+func (s *Session) RenewLease(ctx context.Context, id kv.LeaseID) (ttl time.Duration, sentAt time.Time, err error) {
+	if err := s.bindLeaseStore(id); err != nil {
+		return 0, sentAt, err
+	}
+	reply, sentAt, err := s.RenewLeases(ctx, func() []kv.LeaseID { return []kv.LeaseID{id} })
+	if err != nil {
+		return 0, sentAt, err
+	}
+	if reply.TTLs[0] == 0 {
+		s.raiseToken(reply.Version, false)
+		return 0, sentAt, kv.Errorf(kv.CodeLeaseExpired, "lease %d does not exist at version %d", id, reply.Version)
+	}
+	return reply.TTLs[0], sentAt, nil
+}
+
+// RenewLeases renews up to wire.MaxRenewLeases leases of the store to which the session is bound. Each attempt calls listIDs.
+// sentAt is when the successful attempt was sent.
+func (s *Session) RenewLeases(ctx context.Context, listIDs func() []kv.LeaseID) (reply wire.RenewReply, sentAt time.Time, err error) {
+	err = s.runAttempts(ctx, func(connection *Connection, timeout time.Duration) error {
+		ids := listIDs()
+		if len(ids) == 0 {
+			return nil
+		}
+		sentAt = s.Client.Now()
+		if err := connection.RoundTrip(ctx, &wire.Renew{Timeout: timeout, Leases: ids}, &reply); err != nil {
+			return err
+		}
+		if len(reply.TTLs) != len(ids) {
+			return connection.rejectReply(fmt.Errorf("%w: renewal reply has %d TTLs, expected %d", wire.ErrMalformed, len(reply.TTLs), len(ids)))
+		}
+		return s.bindConnection(connection)
+	})
+	return reply, sentAt, err
 }

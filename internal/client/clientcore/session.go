@@ -3,7 +3,6 @@ package clientcore
 import (
 	"cmp"
 	"context"
-	"fmt"
 	"slices"
 	"sync"
 	"sync/atomic"
@@ -178,30 +177,4 @@ func (s *Session) runAttempts(ctx context.Context, attempt Attempt) error {
 		}
 		return attempt(connection, timeout)
 	})
-}
-
-// RenewLease returns the lease's TTL, and when the successful attempt was sent.
-func (s *Session) RenewLease(ctx context.Context, id kv.LeaseID) (ttl time.Duration, sentAt time.Time, err error) {
-	if err := s.bindLeaseStore(id); err != nil {
-		return 0, sentAt, err
-	}
-	var reply wire.RenewReply
-	err = s.runAttempts(ctx, func(connection *Connection, timeout time.Duration) error {
-		sentAt = s.Client.Now()
-		if err := connection.RoundTrip(ctx, &wire.Renew{Timeout: timeout, Leases: []kv.LeaseID{id}}, &reply); err != nil {
-			return err
-		}
-		if len(reply.TTLs) != 1 {
-			return connection.rejectReply(fmt.Errorf("%w: renewal reply has %d TTLs, expected 1", wire.ErrMalformed, len(reply.TTLs)))
-		}
-		return s.bindConnection(connection)
-	})
-	if err != nil {
-		return 0, sentAt, err
-	}
-	if reply.TTLs[0] == 0 {
-		s.raiseToken(reply.Version, false)
-		return 0, sentAt, kv.Errorf(kv.CodeLeaseExpired, "lease %d does not exist at version %d", id, reply.Version)
-	}
-	return reply.TTLs[0], sentAt, nil
 }

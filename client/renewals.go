@@ -1,0 +1,106 @@
+package client
+
+import (
+	"context"
+	"maps"
+	"slices"
+	"sync"
+	"time"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// renewalSlotWidth is how much earlier than due a lease may be renewed, so that it shares a request with others.
+const renewalSlotWidth = 10 * time.Millisecond
+
+// renewalSlot identifies leases that are renewed together. They have one TTL, so that their retries have about the same deadline.
+type renewalSlot struct {
+	store kv.StoreID
+	ttl   time.Duration
+	// dueTime is relative to renewalSchedule.origin.
+	dueTime time.Duration
+}
+
+type renewalGroup struct {
+	leases map[*Lease]struct{}
+	timer  *time.Timer
+}
+
+// renewalSchedule holds the leases of a client that wait for their next renewal. It is safe for concurrent use, and its zero value is empty.
+type renewalSchedule struct {
+	mutex  sync.Mutex
+	origin time.Time
+	groups map[renewalSlot]*renewalGroup
+}
+
+// addLease does nothing if lease has ended.
+func (s *renewalSchedule) addLease(lease *Lease, dueTime time.Time) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if lease.lifetime.Err() != nil {
+		return
+	}
+	if s.groups == nil {
+		s.origin, s.groups = time.Now(), map[renewalSlot]*renewalGroup{}
+	}
+	slot := renewalSlot{lease.session.Token().Store, lease.ttl, dueTime.Sub(s.origin).Truncate(renewalSlotWidth)}
+	group := s.groups[slot]
+	if group == nil {
+		group = &renewalGroup{leases: map[*Lease]struct{}{}}
+		group.timer = time.AfterFunc(time.Until(s.origin.Add(slot.dueTime)), func() {
+			for leases := range slices.Chunk(s.takeLeases(slot), wire.MaxRenewLeases) {
+				go renewTogether(leases)
+			}
+		})
+		s.groups[slot] = group
+	}
+	group.leases[lease], lease.slot = struct{}{}, slot
+}
+
+func (s *renewalSchedule) removeLease(lease *Lease) {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	if group := s.groups[lease.slot]; group != nil {
+		if delete(group.leases, lease); len(group.leases) == 0 {
+			group.timer.Stop()
+			delete(s.groups, lease.slot)
+		}
+	}
+}
+
+func (s *renewalSchedule) takeLeases(slot renewalSlot) []*Lease {
+	s.mutex.Lock()
+	defer s.mutex.Unlock()
+	group := s.groups[slot]
+	if group == nil {
+		return nil
+	}
+	delete(s.groups, slot)
+	return slices.Collect(maps.Keys(group.leases))
+}
+
+// renewTogether renews leases of one slot in one request. Each lease that this does not renew continues alone, and so gets its own error.
+func renewTogether(leases []*Lease) {
+	first := slices.MinFunc(leases, func(a, b *Lease) int { return a.validUntil.Load().Compare(*b.validUntil.Load()) })
+	if len(leases) == 1 {
+		first.renewOnce()
+		return
+	}
+	ctx, cancel := context.WithDeadline(first.session.client.lifetime, *first.validUntil.Load())
+	defer cancel()
+	reply, sentAt, err := first.session.core.RenewLeases(ctx, func() (ids []LeaseID) {
+		leases = slices.DeleteFunc(leases, func(lease *Lease) bool { return lease.lifetime.Err() != nil })
+		for _, lease := range leases {
+			ids = append(ids, lease.id)
+		}
+		return ids
+	})
+	for index, lease := range leases {
+		if err == nil && reply.TTLs[index] > 0 {
+			lease.scheduleRenewal(sentAt)
+		} else {
+			go lease.renewOnce()
+		}
+	}
+}
