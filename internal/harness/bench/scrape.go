@@ -19,6 +19,9 @@ import (
 	"holloway.example/rootcast/internal/platform/poll"
 )
 
+// scrapeSpacing separates the scrapes of different nodes. Together they would occupy all cores, and set the p99 (journal/wide-tail.md).
+const scrapeSpacing = 10 * time.Millisecond
+
 // scrapeClient ignores the environment's HTTP proxy.
 var scrapeClient = &http.Client{Transport: &http.Transport{DisableCompression: true}, Timeout: 5 * time.Second}
 
@@ -30,11 +33,12 @@ func (g *generator) listScrapedNodes() []*devcluster.Node {
 }
 
 // sampleNode returns the change of a node's metrics in each --metrics-interval, and up to the end of ctx.
-// The change that a failed scrape misses counts in the next sample.
-func (g *generator) sampleNode(ctx context.Context, address string) (samples []report.NodeSample) {
+// Each scrape is late by delay, which is below a second. The change that a failed scrape misses counts in the next sample.
+func (g *generator) sampleNode(ctx context.Context, address string, delay time.Duration) (samples []report.NodeSample) {
 	var previous *report.NodeSample
 	var warning sync.Once
 	for second := 0; ; second = g.waitForIntervalEnd(ctx, g.config.metricsInterval) {
+		_ = sleep(ctx, delay)
 		if current, err := scrapeMetrics(context.WithoutCancel(ctx), address); err != nil {
 			warning.Do(func() { g.logger.Warn("a scrape failed, so the timeline has a gap", "address", address, "error", err) })
 		} else {

@@ -34,7 +34,8 @@ func (g *generator) startTimeline(ctx context.Context) {
 	samplers.Go(func() { g.sampleSeconds(ctx, &timeline) })
 	samples := make([][]report.NodeSample, len(addresses))
 	for index, address := range addresses {
-		samplers.Go(func() { samples[index] = g.sampleNode(ctx, address) })
+		delay := time.Duration(index) * min(scrapeSpacing, time.Second/time.Duration(len(addresses)))
+		samplers.Go(func() { samples[index] = g.sampleNode(ctx, address, delay) })
 	}
 	g.stopTimeline = func() {
 		cancel()
