@@ -36,10 +36,11 @@ const (
 	maxPollDuration  = 200 * time.Microsecond
 	// A yield that lasts minDisplacement has run another thread.
 	minDisplacement = 50 * time.Microsecond
-	// Each displacement suspends polling for suspensionFactor times its duration, less a credit that builds up to maxPollCredit.
-	suspensionFactor = 50
-	maxPollCredit    = 20 * time.Millisecond
-	maxSuspension    = time.Second
+	// A displacement suspends polling in proportion to the square of its duration, because long ones set the tail latency.
+	// One of maxDisplacement or more does so for maxSuspension, less a credit that builds up to maxPollCredit.
+	maxDisplacement = time.Millisecond
+	maxPollCredit   = 20 * time.Millisecond
+	maxSuspension   = time.Second
 )
 
 // SetWaitMode takes effect within activityInterval. It is safe for concurrent use.
@@ -77,7 +78,8 @@ func (w *waiter) recordYield(start, end time.Duration) (wasDisplaced bool) {
 	if end-start < minDisplacement {
 		return false
 	}
-	w.pollResumeTime = max(w.pollResumeTime, end-maxPollCredit) + min(suspensionFactor*(end-start), maxSuspension)
+	fraction := min(float64(end-start)/float64(maxDisplacement), 1)
+	w.pollResumeTime = max(w.pollResumeTime, end-maxPollCredit) + time.Duration(fraction*fraction*float64(maxSuspension))
 	return true
 }
 
