@@ -50,6 +50,25 @@ They share the second half instead, and `slab` calls the governor from within th
 and aborts the newest export, until the nodes fit. A timer was not enough: only a collection frees nodes, and a replay or an import has no tick.
 The oldest export is aborted last, so that none starves.
 
+### From two copies to four thirds
+
+Both reasons for the second copy were later removed. An export frees the nodes that it has passed ([checkpoint-runs.md](checkpoint-runs.md)), and a reception needs no second tree.
+The spare is now a quarter of the nodes' budget, so 200M keys of 150 B need a limit of 58 GiB instead of 84. By the formula in that entry, a third of a tree covers an export during which
+each leaf is replaced 2.3 times. A transfer of 200M keys at 200 MB/s beside 160,000 scattered commits a second replaces each about once (calculated).
+The price is that a transfer or backup of a full store no longer completes under every load. Limits up to 3 GiB keep two copies.
+
+| Option for a reception | Result |
+|---|---|
+| Drop the own tree when the transfer starts | Rejected on paper. Each failed transfer would cost a reload, and a member could not lead meanwhile |
+| Share equal nodes with the own tree | Rejected on paper. After scattered writes few are equal, so it bounds nothing |
+| Always receive to the disk, and then load | One path, but every catch-up pays the load, and no checkpoint is verified before its installation |
+| **Import in memory until that exceeds the budget, and then continue on the disk only** | Chosen. Raft continues during the load, so the leader keeps the later log. A checkpoint that then fails to load is a corrupt disk, and the member recovers from its peers |
+
+The first version published the empty state to all observers, to make the frontends release their trees. The simulation reported a serving member with store 0.
+The member now stops serving for the load, and only the frontends are told.
+
+Free slots count as stranded beyond the same ratio. With the old ratio of two, deleting every other large value and refilling with another size would have needed 1.125 times the budget.
+
 ## A store above its quota
 
 A member under an `RLIMIT_DATA` of 1 GiB with 480,000 values of 1,000 B panicked after 12 to 28 s of scattered overwrites of the same size, and one of 3 GiB

@@ -40,7 +40,7 @@ type Options struct {
 
 // Governor applies the limit to the Go runtime, the slabs and the history. A process has one. It is safe for concurrent use.
 //
-// The quota leaves room for one more tree. Whatever else retains nodes is given up when they pass
+// The quota leaves spare room for nodes. Whatever retains old ones is given up when they pass
 // their budget: first garbage, then the history, and then the newest export.
 type Governor struct {
 	options Options
@@ -101,7 +101,7 @@ func (g *Governor) applyLimits(limits []limit) {
 	next := &assessment{selected: selected, budget: divideLimit(availableBytes - availableBytes%max(selected.totalBytes/64, 1))}
 	next.limit = kv.MemoryLimit{
 		Member: g.options.MemberName, Cause: selected.cause, Bytes: max(selected.totalBytes, 1),
-		QuotaBytes: next.computeQuota(slab.ReadUsage().StrandedBytes), LeaseQuotaBytes: next.leaseQuotaBytes,
+		QuotaBytes: next.computeQuota(slab.MeasureStrandedBytes(next.computeGrowthFactor())), LeaseQuotaBytes: next.leaseQuotaBytes,
 	}
 	if next.isFragmented() {
 		next.limit.Cause += ", partly lost to fragmentation, which a restart ends"
@@ -222,8 +222,8 @@ func (g *Governor) checkExhaustion(current *assessment) {
 	debug.FreeOSMemory()
 	if short, isShort := findShortLimit(exitSteps * current.stepBytes); isShort {
 		g.options.OnExhausted(fmt.Errorf("out of memory: the store's data has taken %d MiB so far, and %s. Nothing was lost: "+
-			"start the member with a higher limit. If the other members serve, you can instead start it with an empty data directory. "+
-			"That suffices if it was receiving a checkpoint, which needs room beside its own data; otherwise delete data first", occupiedBytes>>20,
+			"start the member with a higher limit. If the other members serve, you can instead delete data, "+
+			"and start it with an empty data directory", occupiedBytes>>20,
 			kv.MemoryLimit{Member: g.options.MemberName, Cause: short.cause, Bytes: short.totalBytes}))
 	}
 }

@@ -61,18 +61,21 @@ type Usage struct {
 	MappedBytes uint64
 	// OccupiedBytes is the size of the slabs that are not empty.
 	OccupiedBytes uint64
-	// StrandedBytes is the size of the free slots that even a second copy of every block would leave free.
-	// Blocks never move, and a slot serves only its class. It omits one slab of each class.
-	StrandedBytes uint64
+}
+
+// MeasureStrandedBytes returns the size of the free slots that would stay free if the blocks of each class grew by growthFactor.
+// Blocks never move, and a slot serves only its class. It omits one slab of each class.
+func MeasureStrandedBytes(growthFactor float64) (strandedBytes uint64) {
+	for _, c := range classes {
+		c.mutex.Lock()
+		strandedBytes += uint64(max((c.slabCount-1)*c.slotCount-int(growthFactor*float64(c.usedCount)), 0) * c.size)
+		c.mutex.Unlock()
+	}
+	return strandedBytes
 }
 
 // ReadUsage returns the current Usage.
 func ReadUsage() (usage Usage) {
-	for _, c := range classes {
-		c.mutex.Lock()
-		usage.StrandedBytes += uint64(max((c.slabCount-1)*c.slotCount-2*c.usedCount, 0) * c.size)
-		c.mutex.Unlock()
-	}
 	pool.mutex.Lock()
 	defer pool.mutex.Unlock()
 	usage.MappedBytes = uint64(pool.countSlabs()/slabsPerRegion*regionBytes + len(pool.mapped))

@@ -66,7 +66,7 @@ func TestScatteredFreesStopGrowthPastTheLimit(t *testing.T) {
 func TestStrandedBytesExcludeSlotsForACopy(t *testing.T) {
 	const size, count = 1024, 32 * slabBytes / 1024
 	for keepInterval, expectedBytes := range map[int]int{1: 0, 2: 0, 4: count * size / 2} {
-		initialBytes, blocks := int(ReadUsage().StrandedBytes), make([]Block, count)
+		initialBytes, blocks := int(MeasureStrandedBytes(2)), make([]Block, count)
 		for index := range blocks {
 			_, blocks[index] = allocateBlock(size)
 		}
@@ -75,7 +75,7 @@ func TestStrandedBytesExcludeSlotsForACopy(t *testing.T) {
 				Free(block)
 			}
 		}
-		if addedBytes := int(ReadUsage().StrandedBytes) - initialBytes; max(addedBytes-expectedBytes, expectedBytes-addedBytes) > 2*slabBytes {
+		if addedBytes := int(MeasureStrandedBytes(2)) - initialBytes; max(addedBytes-expectedBytes, expectedBytes-addedBytes) > 2*slabBytes {
 			t.Errorf("keeping one block in %d strands %d bytes, expected about %d", keepInterval, addedBytes, expectedBytes)
 		}
 		for index := 0; index < count; index += keepInterval {
