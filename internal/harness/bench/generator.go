@@ -57,6 +57,10 @@ var workloads = map[string]workload{
 	"cold":        {run: (*generator).runCold, needsRelays: true, flagDefaults: map[string]string{"warmup": "0s", "duration": "30s"}},
 	"restart-job": {run: (*generator).runRestartJob, hasLargeJob: true, exchangesAddresses: true},
 	"ensemble":    {run: (*generator).runEnsemble, exchangesAddresses: true, garbageFactor: 8},
+	"start-faults": {
+		run: (*generator).runStartFaults, hasLargeJob: true, exchangesAddresses: true, needsRelays: true, controlsProcesses: true,
+		phaseNames: startFaultNames,
+	},
 	"scheduler": {
 		run: (*generator).runScheduler, garbageFactor: 8,
 		phaseNames: listSchedulerPhaseNames(), flagDefaults: map[string]string{"duration": "10s", "warmup": "2s"},

@@ -217,6 +217,8 @@ type Phase struct {
 	IsBaseline bool
 	// Note describes what the phase did, such as the node that it slowed.
 	Note string
+	// FaultCostSeconds holds, for each fault of start-faults, the time that it added to an exchange or for which it interrupted the service.
+	FaultCostSeconds []float64
 	// SlowedTraffic, unless it is nil, has the requests of the sessions on a slowed node. Traffic has only their completion counts.
 	SlowedTraffic *Traffic
 	HeavyUser     HeavyUser
@@ -250,6 +252,7 @@ func (r *Report) findPhase(name string) *Phase {
 // add adds other's duration and measurements.
 func (p *Phase) add(other *Phase) {
 	p.Duration += other.Duration
+	p.FaultCostSeconds = append(p.FaultCostSeconds, other.FaultCostSeconds...)
 	p.HeavyUser.Rate += other.HeavyUser.Rate
 	p.HeavyUser.Unit = cmp.Or(p.HeavyUser.Unit, other.HeavyUser.Unit)
 	p.HeavyUser.CheckedCount += other.HeavyUser.CheckedCount

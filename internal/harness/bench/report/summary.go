@@ -69,6 +69,8 @@ type PhaseSummary struct {
 	Name string `json:"name"`
 	Figures
 	Note string `json:"note,omitempty"`
+	// FaultCostSeconds has one figure for each fault of the phase.
+	FaultCostSeconds []float64 `json:"fault_cost_s,omitempty"`
 	// The ratios are to the baseline phase, if the workload has one.
 	HandoffP50Ratio float64         `json:"handoff_p50_ratio,omitempty"`
 	HandoffP99Ratio float64         `json:"handoff_p99_ratio,omitempty"`
@@ -162,7 +164,7 @@ func (r *Report) Summarize() *Summary {
 }
 
 func (r *Report) summarizePhase(phase *Phase) PhaseSummary {
-	summary := PhaseSummary{Name: phase.Name, Figures: phase.ComputeFigures(), Note: phase.Note, HeavyUser: phase.HeavyUser}
+	summary := PhaseSummary{Name: phase.Name, Figures: phase.ComputeFigures(), Note: phase.Note, HeavyUser: phase.HeavyUser, FaultCostSeconds: phase.FaultCostSeconds}
 	if index := slices.IndexFunc(r.Phases, func(other *Phase) bool { return other.IsBaseline }); index >= 0 {
 		baseline := r.Phases[index].ComputeFigures()
 		summary.HandoffP50Ratio = divide(summary.HandoffP50, baseline.HandoffP50)

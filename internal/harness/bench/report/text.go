@@ -122,6 +122,9 @@ func (p PhaseSummary) formatRow() string {
 	if p.Note != "" {
 		details = append(details, p.Note)
 	}
+	for _, seconds := range p.FaultCostSeconds {
+		details = append(details, FormatFigure(seconds)+" s")
+	}
 	if p.OperationP50 != 0 {
 		details = append(details, p.formatOperations())
 	}
