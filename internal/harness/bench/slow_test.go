@@ -54,6 +54,17 @@ func TestColdRecordsATimelineOfTheNodes(t *testing.T) {
 	}
 }
 
+func TestStartFaultsMeasuresEachFault(t *testing.T) {
+	summary := runCorrectly(t, "--rootcast-binary", testcluster.BuildBinary(t), "--workload=start-faults",
+		"--brokers=6", "--sessions=40", "--rank-processes=0", "--duration=1s")
+	expectPhases(t, summary, "between_exchanges", "exchange", "leader_crash", "rack_restart", "brokers_restart", "cluster_restart")
+	for _, phase := range summary.Phases[2:] {
+		if len(phase.FaultCostSeconds) != 1 || phase.FaultCostSeconds[0] == report.Infinity {
+			t.Errorf("phase %s has the costs %v, expected one that is finite", phase.Name, phase.FaultCostSeconds)
+		}
+	}
+}
+
 func TestNoisySummariesMerge(t *testing.T) {
 	common := []string{startCluster(t), "--workload=noisy", "--sessions=40", "--generator-count=2", "--duration=200ms", "--heavy-connections=1"}
 	var paths [2]string
