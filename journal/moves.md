@@ -27,3 +27,62 @@ Only the chosen options were built, except where a figure is given.
 
 A move leaves its lease's key count unchanged, so it first counted nothing against the limit. But a leased put counts nothing either if its key had that lease
 before the commit. A move followed by a put of its source therefore grew a full lease by one key each time. Moved keys now count if the commit also has a leased put.
+
+## Small commits with much work
+
+A commit of 30 bytes can copy 100,000 keys, and it is neither staged nor paced. Pacing at a broker cannot bound that: the work is unknown until execution,
+and one batch can hold a thousand such commits. The state machine therefore charges estimated time against a quarter of log time, and refuses the excess as overloaded.
+The allowance is one replicated number, so one user can delay another's large moves, but not its other commits. A table by user would multiply the bound by the number of users.
+A newest version in each node would make the condition logarithmic, but would do nothing for copies.
+
+Eight loops of one user for 6 s, beside 250 puts a second, on 8 cores. One run, before the two changes below:
+
+| The user's commit | Its commits | The puts' p50, p90, p99 in ms |
+|---|---|---|
+| None | 0 | 0.9, 1.2, 3.0 |
+| Copy of 100,000 keys | 5 | 1.5, 149, 249 |
+| Condition on 100,000 keys | 303 | 3.8, 12, 34 |
+| 100,000 plain puts | 11 | 1.0, 11, 36 |
+
+The share holds, but one largest move still stalls other commits several times longer than the largest plain commit, because it reads each key.
+Reusing the scanned items and sizing the write set first, together, took a move of 100,000 keys from 350 to 235 ms, and a copy from 185 to 120 ms, on 2 cores with the tree's build.
+
+## Locks
+
+The least sequential key holds the lock, and each contender watches its predecessor. A new contender lists the queue once, which delays no handover. One that wakes reads two keys.
+A reverse range would make the first step logarithmic too. In Go, the commit that adds a key outlives the call's context: otherwise a timeout could leave a key
+of unknown name under a live lease, which would hold the lock forever. C has no background task, so it gives that commit 2 s, and then stops renewing the lease.
+
+## Logs
+
+A prefix watch misses no sequential key, but it remembers all of them, and after a stall of 10 s compares the whole prefix. `FollowSequence` pages from its last key instead, without a pin.
+
+## Results
+
+`run --scale local --workload scheduler --keys 100000 --warmup 1s --duration 3s` on a 32-core EPYC with other tenants, alternately with the emulations on 0.8.0's calls. No call failed.
+
+| | Emulated | Now | Goal |
+|---|---|---|---|
+| Claims/s of 200 workers, with the read of the value | 147, 234, 248 | 33,959, 37,620, 39,578 | 20,000 |
+| Archive, p99 ms | 14.2, 11.1, 9.9 | 3.5, 3.3, 3.2 | One commit |
+| Locks/s, 4 contenders | 361, 432, 449 | 443, 453, 490 | |
+| Locks/s, 1,000 contenders | 186, 272, 268 | 334, 352, 372 | Half of the above |
+
+With `--phases events --commit-rate 100000 --duration 60s`, both followers read all 6.1M events in each of three runs, one of them after stalling for the whole minute.
+Delivery p99 was 401, 85 and 36 ms, of which the generator's lateness was 385, 69 and 24.
+Claims are a closed loop of 5 ms. At 6 to 7 µs each, the executor's roofline is about 150,000 a second. A lock's handover is a commit, a watch's reply and a listing, in series.
+
+## PyTorch's queue
+
+A pop moves the head to a key of its own. The queue's length is a counter, which `check` reads in one snapshot with other keys, so a pop of an empty queue must not decrement it.
+No condition says "not empty". The pop therefore puts a sentinel last in the queue and another at its destination: the move collides exactly if the queue is empty.
+Decrementing in a second commit would leave the length wrong after a crash.
+
+| Seconds for 512 elements, on 2 cores | Before | Now |
+|---|---|---|
+| 1 consumer of a filled queue | 0.70, 0.53, 0.68 | 0.57, 0.73, 0.73 |
+| 64 consumers of a filled queue | 4.2, 3.9, 4.6 | 0.10, 0.15, 0.11 |
+| 1 consumer beside the producer | 0.77, 0.63, 0.77 | 0.71, 0.84, 0.77 |
+| 64 consumers beside the producer | 3.1, 3.0, 3.5 | 1.4, 1.8, 1.7 |
+
+A push still wakes every blocked consumer, which is the cost in the last row.

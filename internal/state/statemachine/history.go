@@ -263,7 +263,7 @@ func replayWrites(base windowEntry, version uint64) (tree.Tree, uint64) {
 			panic("statemachine: the data of an applied entry changed in memory")
 		}
 		set.replayOperations(editor, body.Txn.Operations, commit.version)
-		bodyBytes += uint64(len(commit.body))
+		bodyBytes += uint64(len(commit.body) + set.budget.used.byteCount) // Copies are not in the body.
 	}
 	computed, replacedBytes := editor.Finish()
 	// Deleted data is replaced, but is no part of the computed tree.

@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"bytes"
 	"slices"
 	"strings"
 
@@ -22,27 +23,37 @@ type rangeState struct {
 	freeNameWords int
 }
 
+// listedKey is a present key, and its state when it was listed.
+type listedKey struct {
+	key   string
+	state keyState
+}
+
 // evaluateTransfer adds the writes of a move or a copy. The put of a moved key directly follows its deletion.
 func (s *writeSet) evaluateTransfer(operation *kv.Operation) {
 	source, destination := operation.Key, string(operation.Value)
 	limit := int(min(operation.Delta, int64(s.budget.getLimit().keyCount-s.budget.used.keyCount+1)))
 	keys := s.listKeys(source, computePrefixEnd(source), limit)
 	s.addWork(rangeWork{keyCount: len(keys)})
+	names := make([]string, len(keys))
+	if len(keys) > maxReusedKeyCount && s.err == nil {
+		// measureNextWrite sizes its map by expectedCount.
+		s.writes, s.expectedCount = slices.Grow(s.writes, 2*len(keys)), s.expectedCount+2*len(keys)
+	}
 	for index := 0; index < len(keys) && s.err == nil; index++ {
-		name := keys[index][len(source):]
-		s.err = s.transferKey(operation, keys[index], destination+name)
-		keys[index] = name
+		names[index] = keys[index].key[len(source):]
+		s.err = s.transferKey(operation, keys[index].key, keys[index].state, destination+names[index])
 	}
 	if s.err == nil {
-		s.ranges.freeNameWords -= s.results.AppendTransfer(keys, s.ranges.freeNameWords)
+		s.ranges.freeNameWords -= s.results.AppendTransfer(names, s.ranges.freeNameWords)
 	}
 }
 
-func (s *writeSet) transferKey(operation *kv.Operation, sourceKey, destinationKey string) error {
+func (s *writeSet) transferKey(operation *kv.Operation, sourceKey string, source keyState, destinationKey string) error {
 	if len(destinationKey) > kv.MaxKeyBytes {
 		return kv.Errorf(kv.CodeTooLarge, "destination key of %.128q has %d bytes, and the limit is %d", sourceKey, len(destinationKey), kv.MaxKeyBytes)
 	}
-	source, replaced := s.readKey(sourceKey), s.readKey(destinationKey)
+	replaced := s.readKey(destinationKey)
 	if replaced.exists && !operation.Kind.IsOverwriting() {
 		return kv.Errorf(kv.CodeKeyExists, "destination key %.256q exists, and the operation does not overwrite", destinationKey)
 	}
@@ -91,13 +102,13 @@ func (s *writeSet) evaluateRangeDeletion(start, end string) {
 		if len(keys) == 0 || !s.addWork(rangeWork{keyCount: 1}) {
 			return
 		}
-		prefix, isWithin := findPrefixWithin(keys[0], start, end)
-		if isWithin && len(keys) == 2 && strings.HasPrefix(keys[1], prefix) {
+		prefix, isWithin := findPrefixWithin(keys[0].key, start, end)
+		if isWithin && len(keys) == 2 && strings.HasPrefix(keys[1].key, prefix) {
 			s.addBlindWrite(write{kind: writeDeletePrefix, origin: originRange, key: prefix})
 			cursor = computePrefixEnd(prefix)
 		} else {
-			s.addBlindWrite(write{kind: writeDelete, key: keys[0]})
-			cursor = keys[0] + "\x00"
+			s.addBlindWrite(write{kind: writeDelete, key: keys[0].key})
+			cursor = keys[0].key + "\x00"
 		}
 	}
 }
@@ -116,7 +127,7 @@ func findPrefixWithin(key, start, end string) (prefix string, isFound bool) {
 func computePrefixEnd(prefix string) string { return string(kv.PrefixEnd([]byte(prefix))) }
 
 // listKeys returns the first limit keys in [start, end) after the writes so far. The result is arbitrary if s.err is then set.
-func (s *writeSet) listKeys(start, end string, limit int) []string {
+func (s *writeSet) listKeys(start, end string, limit int) []listedKey {
 	s.measureWrites()
 	keys := s.listUnwrittenKeys(start, end, limit)
 	if len(s.writes) == 0 {
@@ -128,24 +139,24 @@ func (s *writeSet) listKeys(start, end string, limit int) []string {
 		if len(keys)-unwrittenCount == limit || !s.addWork(rangeWork{scannedCount: 1}) {
 			break
 		}
-		if s.findState(key).exists {
-			keys = append(keys, key)
+		if state := s.findState(key); state.exists {
+			keys = append(keys, listedKey{key, state})
 		}
 	}
-	slices.Sort(keys)
+	slices.SortFunc(keys, func(a, b listedKey) int { return strings.Compare(a.key, b.key) })
 	return keys[:min(len(keys), limit)]
 }
 
 // listUnwrittenKeys is listKeys for the editor's keys that no write has affected.
-func (s *writeSet) listUnwrittenKeys(start, end string, limit int) (keys []string) {
+func (s *writeSet) listUnwrittenKeys(start, end string, limit int) (keys []listedKey) {
 	for cursor := start; cursor != "" && cursor < end && s.err == nil; {
 		scanStart := cursor
 		cursor = ""
-		s.editor.Scan(scanStart, end, func(key string, _ kv.Item) bool {
+		s.editor.Scan(scanStart, end, func(key string, item kv.Item) bool {
 			if position := s.deletedPrefixes.FindPosition(key); position > 0 {
 				cursor = computePrefixEnd(s.writes[position-1].key)
 			} else if _, isWritten := s.written[key]; !isWritten {
-				keys = append(keys, strings.Clone(key))
+				keys = append(keys, listedKey{strings.Clone(key), keyState{exists: true, size: int(item.Size), data: bytes.Clone(item.Data)}})
 			}
 			return s.addWork(rangeWork{scannedCount: 1}) && cursor == "" && len(keys) < limit
 		})

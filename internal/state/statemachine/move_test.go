@@ -257,3 +257,17 @@ func BenchmarkClaims(b *testing.B) {
 		})
 	}
 }
+
+// BenchmarkLargeTransfers executes and publishes a commit of the most keys.
+func BenchmarkLargeTransfers(b *testing.B) {
+	for name, kind := range map[string]kv.OperationKind{"move": kv.OperationMove, "copy": kv.OperationCopyOverwriting} {
+		b.Run(name, func(b *testing.B) {
+			d := newDriverAtLevel(LevelCapacity)
+			d.putNumberedKeys("queue/pending/", kv.MaxCommitOperations, 0)
+			for source, destination := "queue/pending/", "queue/running/"; b.Loop(); source, destination = destination, source {
+				body := d.buildBody(kv.Operation{Kind: kind, Key: source, Value: []byte(destination), Delta: kv.AllKeys})
+				requireEqual(b, "result", d.applyBatch(time.Minute, AppendCommit(nil, 1, body)).Commits[0].Reply.Result, kv.CodeOK)
+			}
+		})
+	}
+}
