@@ -145,7 +145,7 @@ func (m *scriptedMember) CountFetch(nodeCount int) { m.fetchedNodeCount += nodeC
 
 func (m *scriptedMember) Pin(request wire.Pin, done func(server.Snapshot, error)) {
 	version := request.Version
-	if !request.IsTransient {
+	if !request.IsTransient && !request.IsReleased {
 		m.pinUsers = append(m.pinUsers, request.User)
 	}
 	if version < m.oldestVersion {

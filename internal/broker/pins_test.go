@@ -125,17 +125,14 @@ func TestClosedConnectionHoldsItsPinUntilItExpires(t *testing.T) {
 	}
 }
 
-func TestExactReadHoldsAPinOnlyIfItIsRepeated(t *testing.T) {
+func TestExactReadHoldsNoPin(t *testing.T) {
 	w, member, _ := startGrantedChain(t, broker.Config{})
-	c := w.connectUser()
-	exact := wire.Freshness{Mode: wire.ModeExact, Version: member.write("own/a", "1")}
-	for expectedCount := range 2 {
-		for range 2 {
-			c.expectValues(c.sendRead(exact, "own/a"), "1")
-		}
-		if len(member.pinUsers) != expectedCount {
-			t.Errorf("the member got %d ordinary pins, expected %d", len(member.pinUsers), expectedCount)
-		}
-		w.Run(2 * time.Second)
+	c, version := w.connectUser(), member.write("own/a", "1")
+	c.expectValues(c.sendRead(wire.Freshness{Mode: wire.ModeExact, Version: version}, "own/a"), "1")
+	if len(member.pinUsers) > 0 {
+		t.Errorf("the read holds pins of the users %v, expected none", member.pinUsers)
+	}
+	if err := c.pinVersion(version); err != nil || len(member.pinUsers) != 1 {
+		t.Errorf("a later Pin returned %v and holds pins of the users %v, expected no error and one pin", err, member.pinUsers)
 	}
 }

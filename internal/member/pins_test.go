@@ -159,3 +159,25 @@ func TestForwardedFetchDoesNotPromoteATransientPin(t *testing.T) {
 		}
 	}
 }
+
+func TestMembersShareTheVersionOfAFinishedRead(t *testing.T) {
+	c := startTestCluster(t, 1, 3)
+	holder := c.waitForLeader()
+	version := holder.put("key", []byte("old"))
+	holder.put("key", []byte("new"))
+	_, err := holder.replica.History().PinForRead(version, 1001, holder.loop.Now())
+	c.requireNoError(err)
+	c.world.Run(wire.PinDuration - time.Second)
+	for _, other := range c.listOthers(holder) {
+		if _, isRetained := other.replica.History().Lookup(version); !isRetained {
+			t.Errorf("a peer has not adopted version %d", version)
+		}
+		_, err := other.forwardFetch(&wire.Fetch{Version: version})
+		c.requireNoError(err)
+	}
+	for _, m := range c.members {
+		if pins := m.replica.History().ListPins(m.loop.Now()); len(pins) != 1 || pins[0].RequestedFor > 0 && !pins[0].IsReleased {
+			t.Errorf("a member reports the pins %v, expected one that no reader holds", pins)
+		}
+	}
+}

@@ -10,72 +10,37 @@ import (
 	"holloway.example/rootcast/internal/platform/event"
 )
 
-// A connection holds a pin from its wire.Pin until its wire.Unpin, or for wire.PinDuration. Closing it releases
-// nothing, because its readers may continue on another connection.
-//
-// An exact read has no end that a server sees, so it takes a transient pin. It holds the pin only if its client is
-// still reading that version after holdDelay. So no limit refuses an exact read, and finished ones take no share.
-const (
-	// maxClientPins keeps one client to half of the pins that every member keeps, so that it cannot evict the others'.
-	maxClientPins = 2048
-	// maxReadPins is the part of maxClientPins that exact reads may take.
-	maxReadPins = maxClientPins / 4
-	holdDelay   = time.Second
-)
+// maxClientPins keeps one client to half of the pins that every member keeps, so that it cannot evict the others'.
+const maxClientPins = 2048
 
 // PinReleaser is what a Backend also implements to release pins before they expire.
 type PinReleaser interface {
-	// Unpin makes transient what Pin has retained at version for this server.
+	// Unpin releases what Pin has retained at version for this server.
 	Unpin(version uint64)
 }
 
-// versionTimes maps versions to times. It belongs to the loop, and its zero value is empty.
-type versionTimes map[uint64]time.Duration
+// clientPins has, by version, when a client last renewed each pin that counts against its share. Its zero value is empty.
+type clientPins map[uint64]time.Duration
 
-// setTime reports false if version is new, and maxCount others have a time within wire.PinDuration of now.
-func (v *versionTimes) setTime(version uint64, now time.Duration, maxCount int) bool {
-	if _, isKnown := (*v)[version]; !isKnown && len(*v) >= maxCount {
-		maps.DeleteFunc(*v, func(_ uint64, setAt time.Duration) bool { return now-setAt >= wire.PinDuration })
-		if len(*v) >= maxCount {
-			return false
+// reservePin counts version against the share, until it is released or expires.
+func (p *clientPins) reservePin(version uint64, now time.Duration) error {
+	if _, isHeld := (*p)[version]; !isHeld && len(*p) >= maxClientPins {
+		maps.DeleteFunc(*p, func(_ uint64, renewedAt time.Duration) bool { return now-renewedAt >= wire.PinDuration })
+		if len(*p) >= maxClientPins {
+			return kv.Errorf(kv.CodeOverloaded, "this connection holds pins of %d versions: close snapshot handles and end listings", maxClientPins)
 		}
 	}
-	if *v == nil {
-		*v = versionTimes{}
+	if *p == nil {
+		*p = clientPins{}
 	}
-	(*v)[version] = now
-	return true
-}
-
-// clientPins is the part of a share that concerns pins.
-type clientPins struct {
-	// renewalTimes has the versions that count against the share.
-	renewalTimes versionTimes
-	// firstReadTimes and olderReadTimes have the first exact read of recent versions. The first replaces the second when it is full.
-	firstReadTimes, olderReadTimes versionTimes
-}
-
-// recordRead reports whether an exact read of version holds its pin.
-func (p *clientPins) recordRead(version uint64, now time.Duration) bool {
-	if _, isHeld := p.renewalTimes[version]; !isHeld {
-		firstTime, isKnown := p.firstReadTimes[version]
-		if !isKnown {
-			if firstTime, isKnown = p.olderReadTimes[version]; !isKnown {
-				firstTime = now
-			}
-			if p.firstReadTimes == nil || len(p.firstReadTimes) >= maxClientPins {
-				p.firstReadTimes, p.olderReadTimes = versionTimes{}, p.firstReadTimes
-			}
-			p.firstReadTimes[version] = firstTime
-		}
-		if now-firstTime < holdDelay {
-			return false
-		}
-	}
-	return p.renewalTimes.setTime(version, now, maxReadPins)
+	(*p)[version] = now
+	return nil
 }
 
 // pinHolders has, by version, when each connection last renewed its pin. It belongs to the loop.
+//
+// A connection holds a pin from its wire.Pin until its wire.Unpin, or for wire.PinDuration. Closing
+// it releases nothing, because its readers may continue on another connection.
 type pinHolders struct {
 	renewalTimes map[uint64]map[*connection]time.Duration
 	// expiryTimer is pending while renewalTimes is not empty.
@@ -122,7 +87,7 @@ func (h *pinHolders) removeHolder(c *connection, version uint64, now time.Durati
 		}
 		wasLast = false
 	}
-	delete(c.pins.renewalTimes, version)
+	delete(c.pins, version)
 	if wasLast {
 		delete(h.renewalTimes, version)
 	}
@@ -141,49 +106,45 @@ func (t *treeReader) handleUnpin(c *connection, codec *wire.Codec, body []byte) 
 }
 
 func (t *treeReader) servePin(r *Request, message *wire.Pin) {
-	switch c := r.connection; {
-	case c.isBroker() && message.User == kv.UnmappedUser:
+	c, pin := r.connection, *message
+	if !c.isBroker() {
+		pin.User = 0
+	} else if pin.User == kv.UnmappedUser {
 		// A relay of release 0.8.0 names this user for a child of 0.3.0, which would show the snapshot to later users of a prefix.
 		r.Fail(wire.NewOldReleaseError("a broker below the child"))
 		return
-	case c.isBroker():
-		r.forwardedUser = message.User
-	case !message.IsTransient && !c.pins.renewalTimes.setTime(message.Version, t.loop.Now(), maxClientPins):
-		r.Fail(kv.Errorf(kv.CodeOverloaded, "this connection holds pins of %d versions: close snapshot handles and end listings", maxClientPins))
-		return
 	}
-	t.openSnapshot(r, wire.Freshness{Mode: wire.ModeExact, Version: message.Version, IsTransient: message.IsTransient}, func(snapshot Snapshot, _ func(error)) {
-		r.reply(&wire.PinReply{Root: snapshot.Root})
+	pin.User = cmp.Or(r.GetRestrictedUser(), pin.User)
+	if !pin.IsTransient && !pin.IsReleased {
+		if !c.isBroker() && !r.proceed(c.pins.reservePin(pin.Version, t.loop.Now())) {
+			return
+		}
+		t.pins.addHolder(t.loop, c, pin.Version)
+	}
+	t.confirmer.resolveFreshness(r, wire.Freshness{Mode: wire.ModeExact, Version: pin.Version}, func() {
+		t.walkPinned(r, pin, func(snapshot Snapshot, _ func(error)) { r.reply(&wire.PinReply{Root: snapshot.Root}) })
 	})
 }
 
-// walkVersion pins the version of freshness, and calls walk with its snapshot.
+// walkVersion calls walk with the snapshot of an exact read. A server does not see
+// when a client's reads of a version end, so they hold no pin, and no limit refuses them.
 func (t *treeReader) walkVersion(r *Request, freshness wire.Freshness, walk walkFunc) {
-	c, isRead := r.connection, r.messageType != wire.TypePin
-	pin := wire.Pin{
-		Version: freshness.Version, User: cmp.Or(r.GetRestrictedUser(), r.forwardedUser),
-		IsTransient: freshness.IsTransient || isRead && !c.pins.recordRead(freshness.Version, t.loop.Now()),
-	}
-	if !pin.IsTransient {
-		t.pins.addHolder(t.loop, c, pin.Version)
-	}
-	var requestPin func()
-	requestPin = func() {
+	t.walkPinned(r, wire.Pin{Version: freshness.Version, User: r.GetRestrictedUser(), IsTransient: freshness.IsTransient, IsReleased: !freshness.IsTransient}, walk)
+}
+
+func (t *treeReader) walkPinned(r *Request, pin wire.Pin, walk walkFunc) {
+	t.waiters.WaitForVersion(r, pin.Version, func() {
 		r.enterStage(stagePin)
 		r.retain()
 		t.backend.Pin(pin, func(snapshot Snapshot, err error) {
 			r.Release()
 			switch {
 			case r.isFinished:
-			case err == nil:
-				walk(snapshot, r.Fail)
-			case isRead && !pin.IsTransient && kv.CodeOf(err) == kv.CodeOverloaded:
-				pin.IsTransient = true
-				requestPin()
-			default:
+			case err != nil:
 				t.forwardOrFail(r, &wire.Fetch{Version: pin.Version}, err)
+			default:
+				walk(snapshot, r.Fail)
 			}
 		})
-	}
-	t.waiters.WaitForVersion(r, pin.Version, requestPin)
+	})
 }

@@ -42,8 +42,6 @@ type Request struct {
 	// retention is set once nodeFetchCount has reached maxUnretainedFetches.
 	nodeFetchCount int
 	retention      *tree.Retention
-	// forwardedUser is wire.Pin.User of a child broker's request.
-	forwardedUser uint32
 	// watcher is set for a Watch.
 	watcher *watcher
 	// check is set once a restricted user's request was authorized, and is repeated when the policy changes.

@@ -21,6 +21,8 @@ const (
 type pinnedRoot struct {
 	root      wire.Root
 	renewedAt time.Duration
+	// heldUntil is when a request that holds the pin needs a renewal upstream.
+	heldUntil time.Duration
 	// parentNumber is upstream.LinkCounters.ParentConnections at the renewal.
 	parentNumber uint64
 }
@@ -31,11 +33,14 @@ type pinTable map[uint64]pinnedRoot
 // Pin implements server.Backend. Concurrent calls for one version, user and kind of pin share a request.
 func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 	now, version, pins := n.loop.Now(), requested.Version, n.pins
-	request := wire.Pin{Timeout: upstream.SharedRequestTimeout, Version: version, User: requested.User, IsTransient: requested.IsTransient}
+	request := requested
+	// A parent of release 0.8.0 keeps every pin until it expires.
+	request.Timeout, request.IsReleased = upstream.SharedRequestTimeout, requested.IsReleased && n.upstream.Parent().GetRevision() >= wire.RevisionCapacity
+	isHeld := !request.IsTransient && !request.IsReleased
 	if requested.IsTransient {
 		pins = n.transientPins
 	}
-	if pin, isKnown := pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval {
+	if pin, isKnown := pins[version]; isKnown && now-pin.renewedAt < pinReuseInterval && (!isHeld || now < pin.heldUntil) {
 		done(n.OpenSnapshot(pin.root), nil)
 		return
 	}
@@ -46,7 +51,11 @@ func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 	upstream.Call(n.upstream.Parent(), &request, func(reply *wire.PinReply, err error) {
 		var snapshot server.Snapshot
 		if err == nil {
-			pins.recordPin(pinnedRoot{reply.Root, now, n.upstream.GetCounters().ParentConnections})
+			pin := pinnedRoot{reply.Root, now, pins[version].heldUntil, n.upstream.GetCounters().ParentConnections}
+			if isHeld {
+				pin.heldUntil = now + pinReuseInterval
+			}
+			pins.recordPin(pin)
 			snapshot = n.OpenSnapshot(reply.Root)
 		}
 		callbacks := n.pinCalls[request]
@@ -61,7 +70,10 @@ func (n *Nodes) Pin(requested wire.Pin, done func(server.Snapshot, error)) {
 // Unpin implements server.PinReleaser. The pin at an earlier parent, or at one of release 0.8.0, lasts until it expires.
 func (n *Nodes) Unpin(version uint64) {
 	if parent := n.upstream.Parent(); parent.GetRevision() >= wire.RevisionCapacity {
-		delete(n.pins, version)
+		if pin, isKnown := n.pins[version]; isKnown {
+			pin.heldUntil = 0
+			n.pins[version] = pin
+		}
 		parent.SendUnpin(version)
 	}
 }

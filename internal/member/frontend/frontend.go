@@ -201,9 +201,12 @@ func (s *Frontend) Pin(request wire.Pin, done func(server.Snapshot, error)) {
 		err     error
 	)
 	version, history := request.Version, s.replica.History()
-	if request.IsTransient {
+	switch {
+	case request.IsTransient:
 		content, err = history.PinTransiently(version, s.loop.Now())
-	} else {
+	case request.IsReleased:
+		content, err = history.PinForRead(version, request.User, s.loop.Now())
+	default:
 		content, err = history.PinForHolder(version, s, request.User, s.loop.Now())
 	}
 	if err != nil {

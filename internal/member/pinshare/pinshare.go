@@ -68,15 +68,40 @@ type forwardedFetch struct {
 	done  func(*Reply, error)
 }
 
-// pinReport answers each ping on ChannelControl while the sender has pins.
-type pinReport struct{ pins []statemachine.PinStatus }
+// pinReport answers each ping on ChannelControl while the sender has pins. releasedPins needs statemachine.LevelCapacity.
+type pinReport struct{ pins, releasedPins []statemachine.PinStatus }
 
 // Code implements wire.Layout.
 func (m *pinReport) Code(c *wire.Codec) {
-	wire.Slice(c, &m.pins, maxReportedPins, func(c *wire.Codec, pin *statemachine.PinStatus) {
+	codePin := func(c *wire.Codec, pin *statemachine.PinStatus) {
 		c.Uint64(&pin.Version)
 		c.Duration(&pin.RequestedFor)
-	})
+	}
+	wire.Slice(c, &m.pins, maxReportedPins, codePin)
+	if c.HasTrailer(len(m.releasedPins) > 0) {
+		wire.Slice(c, &m.releasedPins, maxReportedPins, codePin)
+	}
+}
+
+// newPinReport reports a released pin as an ordinary one below statemachine.LevelCapacity.
+func newPinReport(pins []statemachine.PinStatus, level statemachine.FeatureLevel) *pinReport {
+	report := new(pinReport)
+	for _, pin := range pins {
+		if pin.IsReleased && level >= statemachine.LevelCapacity {
+			report.releasedPins = append(report.releasedPins, pin)
+		} else {
+			report.pins = append(report.pins, pin)
+		}
+	}
+	return report
+}
+
+// listPins returns the ordinary pins first, so that they are adopted first.
+func (m *pinReport) listPins() []statemachine.PinStatus {
+	for index := range m.releasedPins {
+		m.releasedPins[index].IsReleased = true
+	}
+	return slices.Concat(m.pins, m.releasedPins)
 }
 
 // snapshotFetch renews the pin of a version, and asks for its root and for any nodes.
@@ -131,15 +156,15 @@ func (s *Sharer) reportPins(inbound *peernet.Inbound) {
 	}
 	state.pingTime = now
 	if pins := s.History.ListPins(now); len(pins) > 0 {
-		inbound.Peer.Control.SendMessage(peernet.FramePins, &pinReport{pins})
+		inbound.Peer.Control.SendMessage(peernet.FramePins, newPinReport(pins, s.Applied.Level))
 	}
 }
 
 func (s *Sharer) handleReport(inbound *peernet.Inbound, report *pinReport) {
 	state, now := s.peers.Get(inbound.Peer), s.Loop.Now()
-	state.reported, state.reportTime = report.pins, now
+	state.reported, state.reportTime = report.listPins(), now
 	// Renewals do not wait for the worker, which a slow disk can stall.
-	if missing := s.History.ExtendPins(report.pins, now); len(missing) > 0 && !state.isAdopting {
+	if missing := s.History.ExtendPins(state.reported, now); len(missing) > 0 && !state.isAdopting {
 		state.isAdopting = true
 		s.BackgroundWorker.Do(func() { s.History.AdoptPins(missing, now) }, func() { state.isAdopting = false })
 	}

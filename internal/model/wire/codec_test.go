@@ -95,7 +95,7 @@ func TestLogTimesAreOptional(t *testing.T) {
 
 func TestPinFieldsAreOptional(t *testing.T) {
 	var codec Codec
-	for trailer, sample := range map[string]Pin{"": {}, "\x07": {User: 7}, "\x00\x01": {IsTransient: true}, "\x07\x01": {User: 7, IsTransient: true}} {
+	for trailer, sample := range map[string]Pin{"": {}, "\x07": {User: 7}, "\x00\x01": {IsTransient: true}, "\x07\x01": {User: 7, IsTransient: true}, "\x00\x02": {IsReleased: true}} {
 		encoded, decoded := codec.Append(nil, &sample), Pin{User: 1, IsTransient: true}
 		if err := codec.Parse(encoded, &decoded); err != nil || decoded != sample || string(encoded) != "\x00\x00"+trailer {
 			t.Errorf("%+v was encoded as %x and decoded as %+v, %v; expected the trailer %x", sample, encoded, decoded, err, trailer)

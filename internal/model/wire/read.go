@@ -236,6 +236,8 @@ type Pin struct {
 	// IsTransient asks for a pin that serves one read of a recent version. It counts against no share, and displaces
 	// no pin of another kind.
 	IsTransient bool
+	// IsReleased, from RevisionCapacity, has the effect of a Pin and its Unpin. An exact read takes such a pin.
+	IsReleased bool
 }
 
 // Type implements Message.
@@ -246,16 +248,16 @@ func (m *Pin) Code(c *Codec) {
 	c.Duration(&m.Timeout)
 	c.Uint64(&m.Version)
 	if c.isDecoding {
-		m.User, m.IsTransient = 0, false
+		m.User, m.IsTransient, m.IsReleased = 0, false, false
 	}
-	if !c.HasTrailer(m.User != 0 || m.IsTransient) {
+	if !c.HasTrailer(m.User != 0 || m.IsTransient || m.IsReleased) {
 		return
 	}
 	Uint(c, &m.User)
-	if c.HasTrailer(m.IsTransient) {
-		c.Bool(&m.IsTransient)
+	if c.HasTrailer(m.IsTransient || m.IsReleased) {
+		c.Flags(&m.IsTransient, &m.IsReleased)
 	}
-	if m.User == 0 && !m.IsTransient {
+	if m.User == 0 && !m.IsTransient && !m.IsReleased {
 		c.fail()
 	}
 }

@@ -132,7 +132,7 @@ func (h *History) evictOldestSnapshot() {
 
 // evictSnapshots visits the pins only if they may have passed their limit in bytes, so that their number adds little to an update.
 func (h *History) evictSnapshots(now time.Duration) {
-	for maxBytes := h.computeLimits().WindowBytes; len(h.window) > 1 && (h.windowBytes > maxBytes || now-h.window[0].supersededAt >= h.limits.Window); {
+	for len(h.window) > 1 && (h.windowBytes > h.computeLimits().WindowBytes || now-h.window[0].supersededAt >= h.limits.Window) {
 		h.evictOldestSnapshot()
 	}
 	if h.uncheckedBytes > h.computeLimits().PinBytes/pinCheckDivisor {
@@ -180,10 +180,18 @@ func (h *History) PinForHolder(version uint64, holder PinHolder, user uint32, no
 	if user != 0 {
 		expiry.owner, expiry.ownedUntil = user, end
 	}
+	expiry.reader, expiry.hasReader = user, true
 	return h.pinUntil(version, expiry, now)
 }
 
-// Unpin turns the request of holder into a transient one.
+// PinForRead has the effect of PinForHolder and Unpin, and no share refuses it.
+func (h *History) PinForRead(version uint64, user uint32, now time.Duration) (tree.Tree, error) {
+	expiry := pinExpiry{reader: user, hasReader: true}
+	expiry.extendReleased(now + wire.PinDuration)
+	return h.pinUntil(version, expiry, now)
+}
+
+// Unpin releases the request of holder. The pin becomes transient unless it has another, but the members still share it.
 func (h *History) Unpin(version uint64, holder PinHolder, now time.Duration) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
@@ -226,7 +234,7 @@ func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) 
 		index--
 	}
 	base, resetCount := h.window[index], h.resetCount
-	added := pin{version: version, tree: base.tree, generation: base.tree.Generation(), pinExpiry: expiry, replacedTotal: base.replacedTotal}
+	added := pin{version: version, tree: base.tree, generation: base.tree.Generation(), createdAt: now, pinExpiry: expiry, replacedTotal: base.replacedTotal}
 	if !isPublished {
 		h.mutex.Unlock()
 		added.tree, added.ownBytes = replayWrites(base, version)

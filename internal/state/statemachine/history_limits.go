@@ -11,6 +11,10 @@ const (
 	// A larger member keeps a pin for each memoryBytesPerPin. All of them must fit in a report to its peers.
 	maxPinCount       = 1 << 16
 	memoryBytesPerPin = 8 << 20
+	// The window may retain baseWindowBytes, a part of the store, and windowBytesPerVersion for each of its versions.
+	// So it grows with the rate of small commits, but a bulk load does not fill the member's memory with it.
+	baseWindowBytes       = 256 << 20
+	windowBytesPerVersion = 16 << 10
 	// basePinBytes is what pins may retain besides pinnedTreeCount copies of the store.
 	basePinBytes    = 1 << 30
 	pinnedTreeCount = 2
@@ -29,7 +33,7 @@ type HistoryLimits struct {
 	PinCount int
 }
 
-// getTransientPinCount returns the number of pins above which the transient ones are evicted.
+// getTransientPinCount returns how many of the pins may be transient.
 func (l HistoryLimits) getTransientPinCount() int { return min(l.PinCount, minPinCount) }
 
 // HistoryMemory describes the memory of a member.
@@ -46,11 +50,13 @@ var defaultHistoryMemory = HistoryMemory{LimitBytes: 4 << 30, NodeBytes: 1 << 62
 //
 // No memory is reserved for pins. They use what the newest tree and the window leave of NodeBytes, less a margin for garbage.
 func (h *History) computeLimits() HistoryLimits {
-	treeBytes, memory := h.window[len(h.window)-1].tree.Size().Footprint, h.memory
+	newest := &h.window[len(h.window)-1]
+	treeBytes, memory := newest.tree.Size().Footprint, h.memory
+	neededBytes := baseWindowBytes + treeBytes/16 + (newest.version-h.window[0].version)*windowBytesPerVersion
 	freeBytes := memory.NodeBytes - min(treeBytes+h.windowBytes, memory.NodeBytes)
 	return HistoryLimits{
 		Window:      h.limits.Window,
-		WindowBytes: cmp.Or(h.limits.WindowBytes, (memory.LimitBytes+treeBytes)/16),
+		WindowBytes: cmp.Or(h.limits.WindowBytes, min(neededBytes, (memory.LimitBytes+treeBytes)/16)),
 		PinBytes:    cmp.Or(h.limits.PinBytes, min(basePinBytes+pinnedTreeCount*treeBytes, max(freeBytes-freeBytes/8, memory.LimitBytes/16))),
 		PinCount:    cmp.Or(h.limits.PinCount, int(min(max(memory.LimitBytes/memoryBytesPerPin, minPinCount), maxPinCount))),
 	}

@@ -58,9 +58,9 @@ func TestAdoptedPinNeverDisplacesARequestedOne(t *testing.T) {
 	}
 	requirePinCode(t, history, 1, 0, kv.CodeOK)
 	history.AdoptPins(history.ExtendPins([]PinStatus{{Version: 2, RequestedFor: wire.PinDuration}}, time.Second), time.Second)
-	requireEqual(t, "pins after the adoption", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s} {2 0s}]")
+	requireEqual(t, "pins after the adoption", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s false} {2 0s false}]")
 	requirePinCode(t, history, 3, time.Second, kv.CodeOK)
-	requireEqual(t, "pins past PinCount", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s} {3 15s}]")
+	requireEqual(t, "pins past PinCount", fmt.Sprint(history.ListPins(time.Second)), "[{1 14s false} {3 15s false}]")
 }
 
 func TestResetDiscardsHistory(t *testing.T) {
@@ -269,7 +269,8 @@ func TestPinBecomesTransientWhenItsLastHolderEnds(t *testing.T) {
 		released = pinNewVersion("first")
 	}
 	history.Add(d.applyOperations(buildAdd("counter", 1)), 0)
-	requireEqual(t, "ordinary pins", history.ListPins(0), []PinStatus{{held, wire.PinDuration}})
+	requireEqual(t, "ordinary pins", slices.DeleteFunc(history.ListPins(0), func(p PinStatus) bool { return p.IsReleased }),
+		[]PinStatus{{held, wire.PinDuration, false}})
 	requireEqual(t, "last released version is retained", isRetained(history, released), true)
 }
 
@@ -277,7 +278,31 @@ func TestDefaultLimitsFollowTheMemory(t *testing.T) {
 	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{})
 	history.Add(d.Publish(), 0)
 	history.SetMemory(HistoryMemory{LimitBytes: 128 << 30, NodeBytes: 512 << 20})
-	requireEqual(t, "limits", history.computeLimits(), HistoryLimits{10 * time.Second, 8 << 30, 1 << 30, 16384})
+	requireEqual(t, "limits", history.computeLimits(), HistoryLimits{10 * time.Second, 256 << 20, 1 << 30, 16384})
+	history.Add(&Update{Snapshot: Snapshot{Version: 1 << 20, Tree: d.State().Tree}}, 0)
+	requireEqual(t, "window limit at a high rate", history.computeLimits().WindowBytes, 8<<30)
 	history.SetMemory(HistoryMemory{LimitBytes: 1 << 30, NodeBytes: 512 << 20})
-	requireEqual(t, "limits", history.computeLimits(), HistoryLimits{10 * time.Second, 64 << 20, 448 << 20, 4096})
+	requireEqual(t, "limits", history.computeLimits(), HistoryLimits{10 * time.Second, 64 << 20, 448<<20 - windowEntryBytes*7/8, 4096})
+}
+
+func TestFinishedReadsDisplaceOnlyThoseOfTheirUser(t *testing.T) {
+	const user, otherUser = 1001, 1002
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{WindowBytes: 1, PinCount: 8})
+	readVersion := func(version uint64, user uint32, now time.Duration) {
+		t.Helper()
+		_, err := history.PinForRead(version, user, now)
+		requireEqual(t, fmt.Sprint("code of PinForRead of version ", version), kv.CodeOf(err), kv.CodeOK)
+	}
+	readNewVersion := func(user uint32, now time.Duration) uint64 {
+		history.Add(d.applyOperations(buildAdd("counter", 1)), now)
+		readVersion(d.version, user, now)
+		return d.version
+	}
+	ofOtherUser, reused, readOnce := readNewVersion(otherUser, 0), readNewVersion(user, 0), readNewVersion(user, 0)
+	readVersion(reused, user, minReuseAge)
+	for range 100 {
+		readNewVersion(user, 2*minReuseAge)
+	}
+	requireEqual(t, "versions of the other user, read again and read once are retained",
+		[]bool{isRetained(history, ofOtherUser), isRetained(history, reused), isRetained(history, readOnce)}, []bool{true, true, false})
 }

@@ -18,6 +18,8 @@ const (
 	minShareDivisor = 64
 	// evictedShareDivisor sets the part of the transient pins that is evicted at once, so that each eviction serves many new pins.
 	evictedShareDivisor = 16
+	// A transient pin that is renewed minReuseAge after its creation has a reader that continues, and is evicted later.
+	minReuseAge = time.Second
 )
 
 type pin struct {
@@ -25,6 +27,7 @@ type pin struct {
 	tree    tree.Tree
 	// generation is that of the newest published tree up to version.
 	generation uint64
+	createdAt  time.Duration
 	pinExpiry
 	// replacedTotal is windowEntry.replacedTotal at version.
 	replacedTotal uint64
@@ -51,6 +54,12 @@ type pinExpiry struct {
 	keptUntil time.Duration
 	// Past both, the pin stays until transientUntil, and is evicted before all others.
 	transientUntil time.Duration
+	// The members share a transient pin until sharedUntil, which covers the released requests of
+	// all of them. releasedUntil covers those of this one. Neither exceeds transientUntil.
+	sharedUntil, releasedUntil time.Duration
+	// reader is the user of the requests, or kv.UnmappedUser for several. Each user's transient pins displace only its own.
+	reader    uint32
+	hasReader bool
 	// The pin counts against the share of the restricted user owner until ownedUntil.
 	owner      uint32
 	ownedUntil time.Duration
@@ -62,14 +71,25 @@ func (e *pinExpiry) extend(other pinExpiry) {
 	}
 	e.keptUntil, e.requestedUntil = max(e.keptUntil, other.keptUntil), max(e.requestedUntil, other.requestedUntil)
 	e.transientUntil = max(e.transientUntil, other.transientUntil)
+	e.sharedUntil, e.releasedUntil = max(e.sharedUntil, other.sharedUntil), max(e.releasedUntil, other.releasedUntil)
+	if !e.hasReader {
+		e.reader, e.hasReader = other.reader, other.hasReader
+	} else if other.hasReader && other.reader != e.reader {
+		e.reader = kv.UnmappedUser
+	}
 	// The first user that renews the pin after ownedUntil becomes its owner.
 	if other.owner != 0 && (other.owner == e.owner || e.ownedUntil <= other.ownedUntil-wire.PinDuration) {
 		e.owner, e.ownedUntil = other.owner, other.ownedUntil
 	}
 }
 
+func (e *pinExpiry) extendReleased(end time.Duration) {
+	e.extend(pinExpiry{transientUntil: end, sharedUntil: end, releasedUntil: end})
+}
+
 func (e *pinExpiry) releaseRequest(holder PinHolder, now time.Duration) {
-	e.transientUntil, e.requestedUntil = max(e.transientUntil, e.requestedUntil), 0
+	e.extendReleased(e.requestedUntil)
+	e.requestedUntil = 0
 	e.requests = slices.DeleteFunc(e.requests, func(request pinRequest) bool { return request.holder == holder })
 	for _, request := range e.requests {
 		e.requestedUntil = max(e.requestedUntil, request.expiresAt)
@@ -82,42 +102,63 @@ func (e *pinExpiry) releaseRequest(holder PinHolder, now time.Duration) {
 // getExpiry omits transient requests.
 func (e *pinExpiry) getExpiry() time.Duration { return max(e.requestedUntil, e.keptUntil) }
 
-// isTransient reports whether only transient requests keep the pin. Other members must not use such a pin:
-// their requests name no user, and would make it an ordinary pin outside every share.
+// isTransient reports whether only transient and released requests keep the pin.
 func (e *pinExpiry) isTransient(now time.Duration) bool {
 	return e.getExpiry() <= now && e.getExpiry() < e.transientUntil
 }
+
+// isReused reports whether this member's readers have returned to a transient pin.
+func (p *pin) isReused() bool { return p.releasedUntil-wire.PinDuration >= p.createdAt+minReuseAge }
 
 // PinStatus describes a pin to other members.
 type PinStatus struct {
 	Version uint64
 	// RequestedFor is how much longer this member's readers need the version. It is zero if the member only holds it.
 	RequestedFor time.Duration
+	// IsReleased means that their requests were released, so that an adopted pin is transient too.
+	IsReleased bool
 }
 
-// ListPins returns the pins that are not transient, in version order.
+func (s PinStatus) buildExpiry(now time.Duration) pinExpiry {
+	if s.IsReleased {
+		return pinExpiry{transientUntil: now + s.RequestedFor, sharedUntil: now + s.RequestedFor}
+	}
+	return pinExpiry{keptUntil: now + s.RequestedFor}
+}
+
+// ListPins returns the pins that the members share, in version order.
 func (h *History) ListPins(now time.Duration) []PinStatus {
 	h.mutex.RLock()
 	defer h.mutex.RUnlock()
 	listed := make([]PinStatus, 0, len(h.pins))
-	for _, p := range h.pins {
-		if !p.isTransient(now) {
-			listed = append(listed, PinStatus{p.version, max(p.requestedUntil-now, 0)})
+	for index := range h.pins {
+		switch p := &h.pins[index]; {
+		case p.requestedUntil <= now && p.releasedUntil > now:
+			listed = append(listed, PinStatus{p.version, p.releasedUntil - now, true})
+		case !p.isTransient(now) || p.sharedUntil > now:
+			listed = append(listed, PinStatus{p.version, max(p.requestedUntil-now, 0), false})
 		}
 	}
 	return listed
 }
 
-// PinForPeer is Pin for another member, whose copy of ListPins may be outdated. A transient pin gets kv.ErrSnapshotExpired.
+// PinForPeer is Pin for another member, whose copy of ListPins may be outdated. Its request names no user, so a transient
+// pin must not become an ordinary one outside every share. It stays transient, or gets kv.ErrSnapshotExpired if it is not shared.
 func (h *History) PinForPeer(version uint64, now time.Duration) (tree.Tree, error) {
 	h.mutex.RLock()
 	index, isPinned := h.pins.searchVersion(version)
 	isTransient := isPinned && h.pins[index].isTransient(now)
+	isShared := isPinned && h.pins[index].sharedUntil > now
 	h.mutex.RUnlock()
-	if isTransient {
+	switch {
+	case !isTransient:
+		return h.Pin(version, now)
+	case !isShared:
 		return tree.Tree{}, kv.Errorf(kv.CodeSnapshotExpired, "version %d has only a transient pin", version)
 	}
-	return h.Pin(version, now)
+	var expiry pinExpiry
+	expiry.extendReleased(now + wire.PinDuration)
+	return h.pinUntil(version, expiry, now)
 }
 
 // ExtendPins renews the pins that another member's readers need, and returns those that this member could add.
@@ -127,18 +168,16 @@ func (h *History) ExtendPins(reported []PinStatus, now time.Duration) (missing [
 	if len(h.window) == 0 {
 		return nil
 	}
-	freeCount := h.computeLimits().PinCount
-	for index := range h.pins {
-		if h.pins[index].getExpiry() > now {
-			freeCount--
-		}
-	}
+	limits, transientCount := h.computeLimits(), h.pins.countTransient(now)
+	freeCount := limits.PinCount - len(h.pins) + transientCount
+	freeTransientCount := min(limits.getTransientPinCount()-transientCount, limits.PinCount-len(h.pins))
 	for _, status := range reported {
 		switch index, isPinned := h.pins.searchVersion(status.Version); {
 		case status.RequestedFor == 0:
 		case isPinned:
-			h.pins[index].extend(pinExpiry{keptUntil: now + status.RequestedFor})
-		case status.Version >= h.window[0].version && len(missing) < freeCount:
+			h.pins[index].extend(status.buildExpiry(now))
+		case status.Version < h.window[0].version:
+		case status.IsReleased && len(missing) < freeTransientCount, !status.IsReleased && len(missing) < freeCount:
 			missing = append(missing, status)
 		}
 	}
@@ -149,7 +188,7 @@ func (h *History) ExtendPins(reported []PinStatus, now time.Duration) (missing [
 func (h *History) AdoptPins(missing []PinStatus, now time.Duration) {
 	for _, status := range missing {
 		// The next report repeats a version that is not applied yet, and requests for an expired one are forwarded.
-		_, _ = h.pinUntil(status.Version, pinExpiry{keptUntil: now + status.RequestedFor}, now)
+		_, _ = h.pinUntil(status.Version, status.buildExpiry(now), now)
 	}
 }
 
@@ -249,31 +288,62 @@ func (s *pinSet) removeExpired(now time.Duration) {
 // its limits. So a pin that was adopted never displaces one of this member's readers. oldest is the first entry of the window.
 func (s *pinSet) evictPins(now time.Duration, limits HistoryLimits, oldest *windowEntry) {
 	s.removeExpired(now)
-	if maxCount := limits.getTransientPinCount(); len(*s) > maxCount {
-		s.evictTransientPins(now, len(*s)-maxCount+maxCount/evictedShareDivisor)
+	maxCount := limits.getTransientPinCount()
+	if excessCount := max(s.countTransient(now)-maxCount, len(*s)-limits.PinCount); excessCount > 0 {
+		s.evictTransientPins(now, excessCount+maxCount/evictedShareDivisor, true)
 	}
 	for len(*s) > limits.PinCount || s.estimateBytes(oldest) > limits.PinBytes {
-		if s.evictTransientPins(now, 1+len(*s)/evictedShareDivisor) {
+		if s.evictTransientPins(now, 1+len(*s)/evictedShareDivisor, false) {
 			continue
 		}
 		victim := slices.MinFunc(*s, func(a, b pin) int {
-			return cmp.Or(cmp.Compare(max(a.requestedUntil, now), max(b.requestedUntil, now)), cmp.Compare(a.getExpiry(), b.getExpiry()))
+			return cmp.Or(cmp.Compare(max(a.requestedUntil, a.releasedUntil, now), max(b.requestedUntil, b.releasedUntil, now)),
+				cmp.Compare(a.getExpiry(), b.getExpiry()))
 		})
 		index, _ := s.searchVersion(victim.version)
 		*s = slices.Delete(*s, index, index+1)
 	}
 }
 
-// evictTransientPins removes the maxCount least recently used transient pins, and reports whether there were any.
-func (s *pinSet) evictTransientPins(now time.Duration, maxCount int) bool {
-	var candidates []*pin
+func (s *pinSet) countTransient(now time.Duration) (count int) {
 	for index := range *s {
-		if p := &(*s)[index]; p.isTransient(now) {
-			candidates = append(candidates, p)
+		if (*s)[index].isTransient(now) {
+			count++
 		}
 	}
-	slices.SortStableFunc(candidates, func(a, b *pin) int { return cmp.Compare(a.transientUntil, b.transientUntil) })
-	for _, victim := range candidates[:min(maxCount, len(candidates))] {
+	return count
+}
+
+// evictTransientPins removes up to maxCount transient pins, and reports whether there were any. It takes them from the
+// users who have the most. A user keeps its reused pins longest, and then those that it has used most recently.
+func (s *pinSet) evictTransientPins(now time.Duration, maxCount int, includesReused bool) bool {
+	type candidate struct {
+		*pin
+		// rank is the number of the user's pins that are kept in preference.
+		rank int
+	}
+	var candidates []candidate
+	for index := len(*s) - 1; index >= 0; index-- {
+		if p := &(*s)[index]; p.isTransient(now) && (includesReused || !p.isReused()) {
+			candidates = append(candidates, candidate{pin: p})
+		}
+	}
+	computePreference := func(c candidate) time.Duration {
+		if c.isReused() {
+			return c.releasedUntil + wire.PinDuration
+		}
+		return c.releasedUntil
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int {
+		return cmp.Or(cmp.Compare(computePreference(b), computePreference(a)), cmp.Compare(b.transientUntil, a.transientUntil))
+	})
+	userCounts := map[uint32]int{}
+	for index := range candidates {
+		candidates[index].rank = userCounts[candidates[index].reader]
+		userCounts[candidates[index].reader]++
+	}
+	slices.SortStableFunc(candidates, func(a, b candidate) int { return cmp.Compare(a.rank, b.rank) })
+	for _, victim := range candidates[max(len(candidates)-maxCount, 0):] {
 		victim.transientUntil = now
 	}
 	s.removeExpired(now)
