@@ -113,7 +113,7 @@ func Start(seed uint64, scale Scale, newLogger func(*simulated.World) *slog.Logg
 	c.logger = newLogger(c.World)
 	c.NetworkLatency = c.drawNetworkLatency
 	c.WorkLatency = func(string) time.Duration { return c.DrawDuration(50*time.Microsecond, 300*time.Microsecond) }
-	file := config.File{Format: config.Format, StoreID: "0000000000005eed"}
+	file := config.File{Format: config.Format, StoreID: "0000000000005eed", Fanout: new(max(scale.RelayCount, scale.LeavesPerRelay))}
 	for index := range scale.MemberCount {
 		name := fmt.Sprint("member", index)
 		file.Members = append(file.Members, config.Member{Name: name, Address: name + ":1"})
@@ -199,7 +199,7 @@ func (c *Cluster) startBrokers(topology *config.Cluster) {
 		if listed.IsRelay {
 			cacheBytes = c.scale.RelayCacheBytes
 		}
-		options := node.BrokerOptions{Broker: broker.Config{Random: c.newRandom(), CacheBytes: cmp.Or(cacheBytes, 1<<20)}}
+		options := node.BrokerOptions{Broker: broker.Config{Random: c.newRandom(), CacheBytes: cmp.Or(cacheBytes, 1<<20), FilterAnnouncements: true}}
 		brokerConfig := options.BuildBrokerConfig(topology, listed)
 		brokerConfig.Server.Logger, brokerConfig.OnReady = c.logger.With("node", n.Name), nil
 		for index, parent := range brokerConfig.Parents {
