@@ -11,5 +11,18 @@ would have found by itself. This is why polling inside the parked loop had gaine
 A busy loop can leave Go's poller and wait in a raw `ppoll`, which keeps its P. [wakeups.md](wakeups.md) shows that this is the worst design for an idle
 process, so the loop parks again when its rate of batches falls. On a machine without jobs it first polls for 200 µs.
 
-A shortage of cores is measured and not configured. The polling thread yields between attempts, and a yield that ran another thread suspends polling for 50 times
+A shortage of cores is measured and not configured. The polling thread yields between attempts, and a yield that ran another thread suspends polling, at first for 50 times
 its duration. A CPU quota lowers GOMAXPROCS, and below four Ps the loop always parks.
+
+## When to stop polling
+
+That rule was replaced. A dedicated relay with 108 children was measured on 8 cores that its leaves, a member and the generator also used ([relay-cost.md](relay-cost.md) has the method).
+
+| Rule | Machine | Handoff p99, ms | Without polling | Relay's cores, and without polling |
+|---|---|---|---|---|
+| 50 times the displacement | A | 10.2, 5.6, 7.2 | 4.7, 6.4, 2.6 | 0.47 to 0.76, and 0.29 to 0.34 |
+| The same, without the yield | A | 7.8, 8.6 | | 0.65 to 0.76 |
+| **The square: 1 s for 1 ms, and 2.5 ms for 50 µs** | B | 7.4, 7.1, 7.7 | 6.9, 6.4, 9.1 | 0.64 to 0.72, and 0.60 to 0.62 |
+
+The linear rule let the loop lose 2% of its time in whole time slices. With the square, that relay seldom polled even on all 32 cores of B, and its handoff p50 was the same 2.6 ms as without.
+The probable cause is that the kernel runs a child that was woken over loopback on the waker's core. So **polling has shown no gain for a relay,** and one on a machine of its own was not measured.
