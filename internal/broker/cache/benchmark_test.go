@@ -38,3 +38,23 @@ func BenchmarkReadThrough(b *testing.B) {
 	}
 	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchKeyCount), "ns/key")
 }
+
+// BenchmarkLookupAfterDeletion looks up the addresses of random ranks, which were cached before another job was deleted.
+func BenchmarkLookupAfterDeletion(b *testing.B) {
+	const rankCount, peerCount = 100_000, 16
+	entries, random := NewEntries(24<<20, 44<<20), rand.New(rand.NewPCG(1, 1))
+	pool := make([][]byte, rankCount)
+	for rank := range pool {
+		pool[rank] = fmt.Appendf(nil, "cluster/jobs/user/large/%d/address", rank)
+		entries.PutMissing(pool[rank:rank+1], []kv.Item{makeNumberedItem(rank+1, 256)})
+	}
+	entries.InvalidateDirectory(1)
+	keys, items := make([][]byte, peerCount), make([]kv.Item, peerCount)
+	for b.Loop() {
+		for index := range keys {
+			keys[index] = append(keys[index][:0], pool[random.IntN(rankCount)]...)
+		}
+		entries.Lookup(keys, items, nil)
+	}
+	b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*peerCount), "ns/key")
+}

@@ -34,28 +34,14 @@ const (
 // no directory of its key was deleted after it was appended.
 type entryRing struct {
 	recordLog
-	buckets []bucket
-	// deletions is indexed by the low bits of a directory's fingerprint.
-	deletions     []deletionSlot
-	lastDeletedAt uint64
-}
-
-// deletionSlot holds the values of entryRing.end at deletions of the directories that share it. One deletion
-// invalidates only its own directory. Two invalidate the older records of all, which is more than they must.
-type deletionSlot struct {
-	// newest is the tag and the position of the last deletion, and otherPosition that of the last one with another tag.
-	newest, otherPosition uint64
-}
-
-// getTag returns deletionSlot.newest for position 0.
-func getTag(directoryFingerprint uint32) uint64 {
-	return uint64(directoryFingerprint) << 32 &^ positionMask
+	buckets   []bucket
+	deletions deletionTable
 }
 
 // newEntryRing returns an empty ring, whose index suits a cache of indexedBytes.
 func newEntryRing(records recordLog, indexedBytes int) entryRing {
 	bucketCount := 1 << (bits.Len(uint(indexedBytes/bytesPerBucket)|1) - 1)
-	return entryRing{recordLog: records, buckets: make([]bucket, bucketCount), deletions: make([]deletionSlot, bucketCount)}
+	return entryRing{recordLog: records, buckets: make([]bucket, bucketCount), deletions: newDeletionTable(bucketCount)}
 }
 
 func (r *entryRing) getBucket(keyFingerprint uint32) *bucket {
@@ -75,18 +61,9 @@ func (r *entryRing) invalidateKey(keyFingerprint uint32) {
 
 // invalidateDirectory drops, in constant time, the entries under any directory with the given fingerprint.
 func (r *entryRing) invalidateDirectory(directoryFingerprint uint32) {
-	if r.isEmpty() {
-		return
+	if !r.isEmpty() {
+		r.deletions.recordDeletion(directoryFingerprint, r.end)
 	}
-	slot, tag := r.getDeletionSlot(directoryFingerprint), getTag(directoryFingerprint)
-	if slot.newest^tag > positionMask {
-		slot.otherPosition = slot.newest & positionMask
-	}
-	slot.newest, r.lastDeletedAt = tag|r.end, r.end
-}
-
-func (r *entryRing) getDeletionSlot(directoryFingerprint uint32) *deletionSlot {
-	return &r.deletions[int(directoryFingerprint)&(len(r.deletions)-1)]
 }
 
 // findPosition returns the position that the index has for a fingerprint, or 0.
@@ -119,7 +96,7 @@ func (r *entryRing) readItem(hasher fingerprint.Hasher, key []byte, position uin
 	record := r.getBytes(position)
 	dataOffset, size := measureRecord(record)
 	version := binary.LittleEndian.Uint64(record)
-	if !bytes.Equal(record[headerBytes:dataOffset], key) || (version != 0 && r.isDeleted(hasher, key, position)) {
+	if !bytes.Equal(record[headerBytes:dataOffset], key) || version != 0 && position < r.deletions.lastPosition && position < r.deletions.findLastDeletion(hasher, key, r.validFrom) {
 		return false
 	}
 	item.Version, item.Size, item.Data = version, binary.LittleEndian.Uint32(record[8:]), record[dataOffset:size]
@@ -139,19 +116,6 @@ func (r *entryRing) renewRecord(keyFingerprint uint32, position uint64) []byte {
 	copy(record, source)
 	r.setPosition(keyFingerprint, position)
 	return record[dataOffset:]
-}
-
-func (r *entryRing) isDeleted(hasher fingerprint.Hasher, key []byte, position uint64) bool {
-	if position >= r.lastDeletedAt {
-		return false
-	}
-	for directoryFingerprint := range hasher.HashDirectories(key) {
-		slot := r.getDeletionSlot(directoryFingerprint)
-		if deletedAt := slot.newest ^ getTag(directoryFingerprint); position < slot.otherPosition || deletedAt <= positionMask && position < deletedAt {
-			return true
-		}
-	}
-	return false
 }
 
 // putItem appends a copy of item, which replaces the entry of any key with the same fingerprint.
@@ -179,8 +143,7 @@ func (r *entryRing) setPosition(keyFingerprint uint32, position uint64) {
 func (r *entryRing) preventOverflow() {
 	if r.end+maxBatchBytes > positionMask {
 		clear(r.buckets)
-		clear(r.deletions)
-		r.lastDeletedAt = 0
+		r.deletions = newDeletionTable(len(r.buckets))
 		r.restart()
 	}
 }

@@ -18,17 +18,20 @@ func (h Hasher) HashKey(key []byte) uint32 { return uint32(xxh3.HashSeed(key, ui
 // HashString is HashKey for a string.
 func (h Hasher) HashString(key string) uint32 { return uint32(xxh3.HashStringSeed(key, uint64(h))) }
 
+// EnterDirectory returns the Hasher for the directories within the one called name, which has no "/". Its low 32 bits are that directory's fingerprint.
+func (h Hasher) EnterDirectory(name []byte) Hasher { return Hasher(xxh3.HashSeed(name, uint64(h))) }
+
 // HashDirectories yields the fingerprint of each prefix of key that ends in "/",
 // shortest first, in time linear in the size of key.
 func (h Hasher) HashDirectories(key []byte) iter.Seq[uint32] {
 	return func(yield func(uint32) bool) {
-		state, rest := uint64(h), key
+		state, rest := h, key
 		for {
 			separator := bytes.IndexByte(rest, '/')
 			if separator < 0 {
 				return
 			}
-			state, rest = xxh3.HashSeed(rest[:separator], state), rest[separator+1:]
+			state, rest = state.EnterDirectory(rest[:separator]), rest[separator+1:]
 			if !yield(uint32(state)) {
 				return
 			}
