@@ -3,7 +3,7 @@ package flow
 import "time"
 
 // A peakRate measures each rateInterval, and remembers it for one to two times ratePeriod.
-const rateInterval, ratePeriod = 250 * time.Millisecond, 5 * time.Second
+const rateInterval, ratePeriod = time.Second, 5 * time.Second
 
 // peakRate is the highest recent rate of a cost. The zero value has no cost.
 type peakRate struct {

@@ -11,6 +11,9 @@ const shortQueueFactor = 2
 // A queue that lasts for maxBurstDuration is no burst. It may add lastingDelayFactor times the allowed delay, which gives the last fifth of the throughput.
 const maxBurstDuration, lastingDelayFactor = 2 * time.Second, 3
 
+// Above its least limit a window samples the usual latency rarely. That would otherwise follow a burst whose requests arrive gradually.
+const loadedSampleDelay = 100 * time.Millisecond
+
 // WindowPolicy holds the parameters of a Window.
 type WindowPolicy struct {
 	MinLimit int
@@ -79,7 +82,8 @@ func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
 	}
 	// A lasting queue behind about the least limit means that the round trip has grown.
 	isStarved := isLasting && w.limit < float64(2*w.policy.MinLimit)
-	if w.Queue.IsEmpty() || w.usualLatency.value == 0 || isStarved {
+	isSampleDue := w.inFlight <= w.policy.MinLimit || now >= w.usualLatency.nextSampleTime+loadedSampleDelay
+	if w.usualLatency.value == 0 || isStarved || w.Queue.IsEmpty() && isSampleDue {
 		w.usualLatency.Observe(latency, now)
 	}
 	if w.usualRate.advance(now); w.Queue.totalCost <= shortQueueFactor*w.policy.MinLimit {

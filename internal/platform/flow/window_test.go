@@ -74,6 +74,21 @@ func TestWindowStopsQueuingSustainedLoad(t *testing.T) {
 	}
 }
 
+func TestWindowBoundsLatencyOfGradualBurst(t *testing.T) {
+	const rampDuration = 500 * time.Millisecond
+	m := newBatchingMember()
+	m.submitCommits(1)
+	usualLatency := m.answerBatch()
+	// The rate of arrivals rises to twice the member's.
+	for start := m.now; m.now < start+2*rampDuration; {
+		elapsed := min(m.now-start, rampDuration).Seconds()
+		m.submitCommits(max(int(elapsed*elapsed/rampDuration.Seconds()/commitDuration.Seconds())-m.sentCount, 1))
+		if latency, limit := m.answerBatch(), 3*usualLatency+testAllowedDelay; latency > limit {
+			t.Fatalf("the latency is %v after %v of the burst, expected at most %v", latency, m.now-start, limit)
+		}
+	}
+}
+
 func TestWindowKeepsRateOfRecentLoadWhenLatencyRises(t *testing.T) {
 	const commitInterval = 200 * time.Microsecond
 	m := newBatchingMember()
