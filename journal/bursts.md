@@ -39,10 +39,27 @@ The third row changes the generator, and is no gain of the store.
 The limit changes in proportion to the latency's distance from the usual one plus the allowed delay, so it settles where doubling and halving had oscillated.
 The price is throughput in a burst: about 190,000 commits/s at a latency of 7 ms, against 250,000 at 30 ms.
 
-- **The usual rate was a mean over 5 s.** When the disk stalled 2 s after the load began, it was too low, and ordinary commits queued for 1.3 s. It is now the peak of 250 ms.
+- **The usual rate was a mean over 5 s.** When the disk stalled 2 s after the load began, it was too low, and ordinary commits queued for 1.3 s. It is now the highest of recent seconds.
 - **`saturate` fell from 281,000 to 212,000 commits/s,** because its 62 callers on each broker always form a queue. A short queue therefore counts toward the usual rate.
 - **"Short" first meant twice the limit.** The client's limit makes a burst look like 2,048 callers, so a window that once passed a third of that doubled until it held them all. It now means twice the least limit.
+- **Ranks that started over 500 ms left the queue empty,** so the usual latency followed the burst by a third in each 100 ms, and a peak rate of 250 ms did too. Windows reached 500 to 700 commits at 18 ms.
+  A loaded window now samples its latency ten times less often, and the rate is that of a second.
 - A closed loop with a longer queue cannot be told from a burst. After 2 s its allowed delay triples.
+
+### Relays
+
+Real jobs have few ranks on a node, and relays between the nodes and the members. `go test ./internal/harness/loadsim -run '^$' -bench Exchange -benchtime 1x` simulates their reads,
+with followers that send 200 MB/s. The least fetch windows of 64 relays were 17 MB, which every other fetch waited for.
+
+| Least window, keys | Allowed delay, ms | 64 relays: read, s | Handoff p50, p99, ms | 4 relays of 62 leaves: read, s | Handoff p50, p99, ms |
+|---|---|---|---|---|---|
+| 1,024, as in 0.8.0 | 0 | 1.09 | 52, 67 | 1.12 | 55, 127 |
+| 256 | 0 | 1.09 | 20, 27 | 1.19 | 21, 120 |
+| **256** | **5** | 1.10 | 23, 35 | 1.17 | 26, 117 |
+| 128 | 5 | 1.09 | 23, 30 | 1.20 | 26, 121 |
+
+The last column still misses the goal. The likely cause, which was not traced, is the read of 4,000 keys on each leaf: a relay then sends 67 MB at once, which is 330 ms of its link.
+Fetching those in segments at each leaf would, by calculation, still leave 40 to 100 ms in flight, and makes every lone wide read slower. It was not built.
 
 ### The limit in the client
 

@@ -3,13 +3,11 @@ package broker
 import (
 	"cmp"
 	"log/slog"
-	"time"
 
 	"holloway.example/rootcast/internal/broker/cache"
 	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/broker/upstream"
 	"holloway.example/rootcast/internal/platform/budget"
-	"holloway.example/rootcast/internal/platform/flow"
 	"holloway.example/rootcast/internal/server"
 )
 
@@ -33,24 +31,25 @@ func (c *Config) buildUpstreamConfig() upstream.Config {
 	}
 }
 
-var (
-	// The least windows of 64 relays together are about 15 ms of the leader's output at 200 MB/s.
-	relayWindowPolicy = flow.WindowPolicy{MinLimit: 32}
-	// The least windows of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md and journal/bursts.md.
-	leafWindowPolicy = flow.WindowPolicy{MinLimit: 24, AllowedDelay: 5 * time.Millisecond}
+// The least send windows, in commits and in fetched keys for each of those. See journal/bursts.md.
+const (
+	// Those of 64 relays together are about 15 ms of the leader's output at 200 MB/s, and 5 ms of four followers' output.
+	relayCommitWindow, relayFetchRatio = 32, 8
+	// Those of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md.
+	leafCommitWindow, leafFetchRatio = 24, 32
 )
 
 // configureWindows applies the broker's role. Requests in flight and queued ones stay.
 func (b *Broker) configureWindows() {
-	policy, isTopRelay := leafWindowPolicy, b.config.Role == role.TopRelay
-	if isTopRelay {
-		policy = relayWindowPolicy
+	minLimit, fetchRatio := leafCommitWindow, leafFetchRatio
+	if b.config.Role == role.TopRelay {
+		minLimit, fetchRatio = relayCommitWindow, relayFetchRatio
 	}
-	policy.MinLimit = cmp.Or(b.config.MinCommitWindow, policy.MinLimit)
+	minLimit = cmp.Or(b.config.MinCommitWindow, minLimit)
 	commits := &b.backend.commitTable
-	commits.isPaced = isTopRelay || b.config.Role == role.TopLeaf
-	commits.window.SetPolicy(policy)
-	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), commits.isPaced, policy)
+	commits.isPaced = b.config.Role == role.TopRelay || b.config.Role == role.TopLeaf
+	commits.window.SetMinLimit(minLimit)
+	b.backend.ConfigureReads(cmp.Or(b.config.Server.PendingBytes, server.DefaultPendingBytes), commits.isPaced, minLimit*fetchRatio)
 }
 
 // Reconfigure moves the broker to another position in the tree, and keeps its clients and its version.

@@ -17,6 +17,9 @@ func fillFetchWindow(c *testClient) (lastID uint64) {
 	return lastID
 }
 
+// segmentTestWindow gives a fetch window of four segments.
+const segmentTestWindow = 128
+
 // writeWideKeys gives each of keyCount keys its own name as its value.
 func writeWideKeys(w *testWorld, member *scriptedMember, keyCount int) (keys []string) {
 	var pairs []string
@@ -31,7 +34,7 @@ func writeWideKeys(w *testWorld, member *scriptedMember, keyCount int) (keys []s
 
 func TestWideReadsPassABurstInSegmentsAndShareThem(t *testing.T) {
 	const keyCount, readerCount = 1000, 10
-	w, member, c := startPacedRelay(t)
+	w, member, c := startRelayWithWindow(t, segmentTestWindow)
 	keys, reader := writeWideKeys(w, member, keyCount), w.connect("relay")
 	lastID := fillFetchWindow(c)
 	w.Run(5 * time.Millisecond)
@@ -54,7 +57,7 @@ func TestWideReadsPassABurstInSegmentsAndShareThem(t *testing.T) {
 
 // Two segments in each round trip would need 20 round trips.
 func TestSegmentsAlsoUseTheFetchWindow(t *testing.T) {
-	w, member, c := startPacedRelay(t)
+	w, member, c := startRelayWithWindow(t, segmentTestWindow)
 	keys := writeWideKeys(w, member, kv.MaxReadKeys)
 	fillFetchWindow(c)
 	startTime := w.Now()

@@ -19,9 +19,13 @@ const (
 )
 
 func startPacedRelay(t *testing.T) (*testWorld, *scriptedMember, *testClient) {
+	return startRelayWithWindow(t, 0)
+}
+
+func startRelayWithWindow(t *testing.T, minCommitWindow int) (*testWorld, *scriptedMember, *testClient) {
 	w := newTestWorld(t)
 	member := w.startMember("member", 1)
-	w.startBroker("relay", broker.Config{Role: role.TopRelay, LinkDelay: transport.Delay{Base: windowTestDelay}}, "member")
+	w.startBroker("relay", broker.Config{Role: role.TopRelay, MinCommitWindow: minCommitWindow, LinkDelay: transport.Delay{Base: windowTestDelay}}, "member")
 	return w, member, w.connect("relay")
 }
 
@@ -32,15 +36,15 @@ func TestReadPassesAnotherJobsBurst(t *testing.T) {
 		c.sendRead(atLeast(0), fmt.Sprintf("jobs/large/%d/address", index))
 	}
 	otherID := c.sendRead(atLeast(0), "jobs/small/0/address")
-	if w.Run(windowTestDelay / 2); member.readKeyCount != 1024 {
-		t.Fatalf("%d keys were in flight, expected the least window of 1024", member.readKeyCount)
+	if w.Run(windowTestDelay / 2); member.readKeyCount != 256 {
+		t.Fatalf("%d keys were in flight, expected the least window of 256", member.readKeyCount)
 	}
 	if w.Run(2 * windowTestDelay); c.frames[otherID] == nil || c.frames[burstCount] != nil {
 		t.Fatal("the other job's read did not pass the burst in the second round trip")
 	}
-	// A window that doubles needs 5 round trips, and a fixed one 30.
-	if w.Run(4 * windowTestDelay); len(c.frames) != burstCount+1 {
-		t.Errorf("%d of %d reads were answered after 6 round trips", len(c.frames), burstCount+1)
+	// A window that doubles needs 7 round trips, and a fixed one 118.
+	if w.Run(6 * windowTestDelay); len(c.frames) != burstCount+1 {
+		t.Errorf("%d of %d reads were answered after 8 round trips", len(c.frames), burstCount+1)
 	}
 }
 

@@ -15,9 +15,6 @@ import (
 // likely to be written again before a fetch returns.
 const volatileInterval = 150 * time.Millisecond
 
-// fetchWindowRatio is the number of keys in the least fetch window, for each commit in the least commit window.
-const fetchWindowRatio = 32
-
 // maxPartialFetches bounds the fetches of a wide read that ask for only some of its keys.
 const maxPartialFetches = 3
 
@@ -67,11 +64,10 @@ func NewReader(entries *Entries, waiters *server.WaiterTable, wideReads *server.
 	}
 }
 
-// ConfigureReads keeps the reads in flight and the queued ones. policy is that of the broker's commit window.
-func (m *Reader) ConfigureReads(pendingBytes int, isPaced bool, policy flow.WindowPolicy) {
+// ConfigureReads keeps the reads in flight and the queued ones. minWindow is the least limit of the send window, in keys.
+func (m *Reader) ConfigureReads(pendingBytes int, isPaced bool, minWindow int) {
 	m.pendingBytes, m.isPaced = pendingBytes, isPaced
-	policy.MinLimit *= fetchWindowRatio
-	m.window.SetPolicy(policy)
+	m.window.SetMinLimit(minWindow)
 }
 
 // DropScratch releases the items of the last lookup.
@@ -93,6 +89,7 @@ func (m *Reader) isWide(keyCount int) bool {
 // waitForWindow queues r under user zero, because a relay does not know the user of a read.
 func (m *Reader) waitForWindow(r *server.Request, key []byte, cost int, resume func()) {
 	m.counters.PacedReads++
+	m.entries.upstream.Burst.CountKeys(cost, m.loop.TurnTime()) // A small window would hide the start of a burst.
 	m.window.Queue.Push(0, key, cost, r.Postpone(resume))
 }
 

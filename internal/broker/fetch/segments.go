@@ -8,7 +8,7 @@ import (
 )
 
 const (
-	// segmentKeys is a quarter of the least fetch window.
+	// segmentKeys is a relay's least fetch window.
 	segmentKeys = 256
 	// maxUnpacedSegments is the number of segments that may be in flight beyond the fetch window.
 	maxUnpacedSegments = 2

@@ -21,7 +21,7 @@ type BurstDetector struct {
 	burstEnd      time.Duration
 }
 
-// CountKeys records a fetch of keyCount keys.
+// CountKeys records that keyCount keys were fetched, or queued for a fetch. Both together stay below burstFactor.
 func (d *BurstDetector) CountKeys(keyCount int, now time.Duration) {
 	if d.intervalEnd == 0 {
 		d.intervalEnd = now + burstInterval

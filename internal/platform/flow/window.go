@@ -8,31 +8,27 @@ const usualRateFactor = 2
 // A queue of up to shortQueueFactor times the least limit is no burst. Blocking callers that commit constantly form one.
 const shortQueueFactor = 2
 
-// A queue that lasts for maxBurstDuration is no burst. It may add lastingDelayFactor times the allowed delay, which gives the last fifth of the throughput.
+// A queue that lasts for maxBurstDuration is no burst. It may add lastingDelayFactor times burstDelay, which gives the last fifth of the throughput.
 const maxBurstDuration, lastingDelayFactor = 2 * time.Second, 3
 
 // Above its least limit a window samples the usual latency rarely. That would otherwise follow a burst whose requests arrive gradually.
 const loadedSampleDelay = 100 * time.Millisecond
 
-// WindowPolicy holds the parameters of a Window.
-type WindowPolicy struct {
-	MinLimit int
-	// AllowedDelay is the latency that a burst may add to other requests, so that a member works in larger batches.
-	AllowedDelay time.Duration
-}
+// burstDelay is the latency that a burst may add to other requests, so that a member works in larger batches.
+const burstDelay = 5 * time.Millisecond
 
 // Window bounds the cost of the requests that a broker has in flight to a member. A burst then waits in the
 // broker, where other jobs' requests can pass it, and not in the member's socket buffers, where it also delays Raft.
 //
-// The limit grows in each round trip while more than half of it is used and the latency is within AllowedDelay of the usual one,
+// The limit grows in each round trip while more than half of it is used and the latency is within burstDelay of the usual one,
 // and otherwise shrinks. So it does not bound throughput, whatever the round trip is. While it carries less than the usual
 // traffic needs, it ignores the latency, which other traffic may raise, and does not shrink. See journal/send-windows.md and journal/bursts.md.
 //
-// Invariant: outside resumeRequests, Queue is empty unless the window is full or paused. SetPolicy precedes any other use.
+// Invariant: outside resumeRequests, Queue is empty unless the window is full or paused. SetMinLimit precedes any other use.
 type Window struct {
 	Queue FairQueue[func()]
 
-	policy               WindowPolicy
+	minLimit             int
 	limit                float64
 	inFlight             int
 	isResuming, isPaused bool
@@ -44,9 +40,9 @@ type Window struct {
 	usualRate peakRate
 }
 
-// SetPolicy keeps the requests in flight and the queued ones.
-func (w *Window) SetPolicy(policy WindowPolicy) {
-	w.policy, w.limit = policy, max(w.limit, float64(policy.MinLimit))
+// SetMinLimit keeps the requests in flight and the queued ones.
+func (w *Window) SetMinLimit(minLimit int) {
+	w.minLimit, w.limit = minLimit, max(w.limit, float64(minLimit))
 }
 
 // IsFull reports whether a new request must wait in Queue.
@@ -76,23 +72,23 @@ func (w *Window) FinishRequest(cost int, startTime, now time.Duration, err error
 }
 
 func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
-	allowedDelay, isLasting := w.policy.AllowedDelay, w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration
+	allowedDelay, isLasting := burstDelay, w.queueStartTime != 0 && now-w.queueStartTime >= maxBurstDuration
 	if isLasting {
 		allowedDelay *= lastingDelayFactor
 	}
 	// A lasting queue behind about the least limit means that the round trip has grown.
-	isStarved := isLasting && w.limit < float64(2*w.policy.MinLimit)
-	isSampleDue := w.inFlight <= w.policy.MinLimit || now >= w.usualLatency.nextSampleTime+loadedSampleDelay
+	isStarved := isLasting && w.limit < float64(2*w.minLimit)
+	isSampleDue := w.inFlight <= w.minLimit || now >= w.usualLatency.nextSampleTime+loadedSampleDelay
 	if w.usualLatency.value == 0 || isStarved || w.Queue.IsEmpty() && isSampleDue {
 		w.usualLatency.Observe(latency, now)
 	}
-	if w.usualRate.advance(now); w.Queue.totalCost <= shortQueueFactor*w.policy.MinLimit {
+	if w.usualRate.advance(now); w.Queue.totalCost <= shortQueueFactor*w.minLimit {
 		w.usualRate.cost += cost
 	}
 	isBelowUsualRate := w.limit < usualRateFactor*w.usualRate.getRate()*latency.Seconds()
 	// growth is the relative change of the limit in one round trip.
 	headroom := w.usualLatency.value*5/4 + allowedDelay - latency
-	growth := min(max(float64(headroom)/float64(2*allowedDelay+1), -0.5), 1)
+	growth := min(max(float64(headroom)/float64(2*allowedDelay), -0.5), 1)
 	switch isUsed := float64(2*w.inFlight) > w.limit; {
 	case isBelowUsualRate && isUsed:
 		growth = 1
@@ -101,7 +97,7 @@ func (w *Window) adaptLimit(cost int, latency, now time.Duration) {
 	case !isUsed:
 		growth = -0.5
 	}
-	w.limit = max(w.limit+growth*float64(cost), float64(w.policy.MinLimit))
+	w.limit = max(w.limit+growth*float64(cost), float64(w.minLimit))
 }
 
 // resumeRequests does not recurse when a resumed request fails at once.

@@ -12,14 +12,11 @@ type batchingMember struct {
 	sentCount, doneCount int
 }
 
-const (
-	commitDuration   = 40 * time.Microsecond
-	testAllowedDelay = 8 * time.Millisecond
-)
+const commitDuration = 40 * time.Microsecond
 
 func newBatchingMember() *batchingMember {
 	m := &batchingMember{now: time.Hour, baseLatency: time.Millisecond}
-	m.window.SetPolicy(WindowPolicy{MinLimit: 24, AllowedDelay: testAllowedDelay})
+	m.window.SetMinLimit(24)
 	return m
 }
 
@@ -51,7 +48,7 @@ func TestWindowBoundsLatencyOfBurstNearFullThroughput(t *testing.T) {
 	usualLatency := m.answerBatch()
 	start := m.now
 	for m.submitCommits(commitCount); m.doneCount < m.sentCount; {
-		if latency, limit := m.answerBatch(), 2*usualLatency+testAllowedDelay; latency > limit {
+		if latency, limit := m.answerBatch(), 2*usualLatency+burstDelay; latency > limit {
 			t.Fatalf("the latency is %v after %v of the burst, expected at most %v", latency, m.now-start, limit)
 		}
 	}
@@ -83,7 +80,7 @@ func TestWindowBoundsLatencyOfGradualBurst(t *testing.T) {
 	for start := m.now; m.now < start+2*rampDuration; {
 		elapsed := min(m.now-start, rampDuration).Seconds()
 		m.submitCommits(max(int(elapsed*elapsed/rampDuration.Seconds()/commitDuration.Seconds())-m.sentCount, 1))
-		if latency, limit := m.answerBatch(), 3*usualLatency+testAllowedDelay; latency > limit {
+		if latency, limit := m.answerBatch(), 3*usualLatency+burstDelay; latency > limit {
 			t.Fatalf("the latency is %v after %v of the burst, expected at most %v", latency, m.now-start, limit)
 		}
 	}
@@ -110,7 +107,7 @@ func TestWindowKeepsRateOfRecentLoadWhenLatencyRises(t *testing.T) {
 func TestWindowFollowsLongerRoundTripBehindLastingQueue(t *testing.T) {
 	const requestsPerMillisecond = 4
 	var window Window
-	window.SetPolicy(WindowPolicy{MinLimit: 32})
+	window.SetMinLimit(32)
 	now := time.Hour
 	window.StartRequest(1)
 	window.FinishRequest(1, now-time.Millisecond, now, nil)
