@@ -67,18 +67,18 @@ func (s *Session) Commit(ctx context.Context, txn Txn) (CommitResult, error) {
 		return CommitResult{}, err
 	}
 	defer commit.Release()
-	var firstKey string
-	if len(txn.Operations) > 0 {
-		firstKey = txn.Operations[0].Key
-	}
-	if err := s.client.commitLimiter.acquire(ctx, firstKey, 1); err != nil {
-		return CommitResult{}, err
-	}
-	defer s.client.commitLimiter.release(1)
-	return runCommit(ctx, commit)
+	return s.client.runCommit(ctx, commit)
 }
 
-func runCommit(ctx context.Context, commit *clientcore.Commit) (CommitResult, error) {
+func (c *Client) runCommit(ctx context.Context, commit *clientcore.Commit) (CommitResult, error) {
+	var firstKey string
+	if operations := commit.Body.Txn.Operations; len(operations) > 0 {
+		firstKey = operations[0].Key
+	}
+	if err := c.commitLimiter.acquire(ctx, firstKey, 1); err != nil {
+		return commit.BuildResult(ctx, err) // A pipeline may have sent an attempt.
+	}
+	defer c.commitLimiter.release(1)
 	return commit.RunAttempts(ctx, newCommitSender(commit))
 }
 

@@ -66,7 +66,7 @@ func (l *callLimiter) acquire(ctx context.Context, key string, cost int) error {
 	l.waitingCost, call.cost = l.waitingCost-call.cost, 0
 	l.mutex.Unlock()
 	l.release(cost)
-	return fmt.Errorf("%w: the request was not sent, because it waited behind the client's other calls (%w)", ErrUnavailable, ctx.Err())
+	return fmt.Errorf("%w: the attempt was not sent, because it waited behind the client's other calls (%w)", ErrUnavailable, ctx.Err())
 }
 
 func (l *callLimiter) release(cost int) {

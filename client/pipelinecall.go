@@ -78,7 +78,7 @@ func (p *Pipeline) GetMany(ctx context.Context, session *Session, keys []string,
 // Commit starts session.Commit, and passes its result to done.
 func (p *Pipeline) Commit(ctx context.Context, session *Session, txn Txn, done func(CommitResult, error)) {
 	call := p.newCall(ctx)
-	call.finishCommit = done
+	call.session, call.finishCommit = session, done
 	commit, err := session.core.NewCommit(txn)
 	if err != nil {
 		p.runInBackground(func() func() { return func() { p.completeCommit(call, CommitResult{}, err) } })
@@ -135,14 +135,14 @@ func (p *Pipeline) finishAttempt(call *pipelinedCall, connection *clientcore.Con
 
 func (p *Pipeline) continueRead(call *pipelinedCall) {
 	p.runInBackground(func() func() {
-		entries, err := call.session.core.ReadKeys(call.ctx, call.required, call.keys)
+		entries, err := call.session.readKeys(call.ctx, call.required, call.keys)
 		return func() { p.completeRead(call, entries, err) }
 	})
 }
 
 func (p *Pipeline) continueCommit(call *pipelinedCall) {
 	p.runInBackground(func() func() {
-		result, err := runCommit(call.ctx, call.commit)
+		result, err := call.session.client.runCommit(call.ctx, call.commit)
 		return func() { p.completeCommit(call, result, err) }
 	})
 }

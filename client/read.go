@@ -3,6 +3,8 @@ package client
 import (
 	"context"
 	"iter"
+
+	"holloway.example/rootcast/internal/client/clientcore"
 )
 
 // Get reads one key. For an absent key it returns ErrNotFound and an Entry whose Snapshot is set.
@@ -25,6 +27,10 @@ func (s *Session) GetMany(ctx context.Context, keys []string, options ...ReadOpt
 	if err != nil {
 		return nil, err
 	}
+	return s.readKeys(ctx, required, keys)
+}
+
+func (s *Session) readKeys(ctx context.Context, required clientcore.Requirement, keys []string) ([]Entry, error) {
 	if cost := min(len(keys), maxReadCost); cost > 0 {
 		if err := s.client.readLimiter.acquire(ctx, keys[0], cost); err != nil {
 			return nil, err
