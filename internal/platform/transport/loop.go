@@ -6,9 +6,11 @@ package transport
 
 import (
 	"context"
+	"math"
 	"sync"
 	"time"
 
+	"golang.org/x/sys/unix"
 	"golang.org/x/time/rate"
 
 	"holloway.example/rootcast/internal/platform/budget"
@@ -29,6 +31,7 @@ type Loop struct {
 	goroutines    sync.WaitGroup
 	lifetime      context.Context // canceled when the last batch has ended
 	wakers        sync.WaitGroup  // calls of Post and PostAndRun that are using poller
+	inline        inlineRunner
 
 	mutex   sync.Mutex
 	posted  []func()
@@ -92,13 +95,10 @@ func NewLoop(authenticator *Authenticator, limits Limits) (*Loop, error) {
 		inputBudget:   inputBudget{limitBytes: limits.inputBudgetBytes},
 	}
 	l.memory = budget.New(l)
+	l.inline.loop, l.inline.watchdog = l, time.AfterFunc(math.MaxInt64, l.inline.checkProgress)
 	l.goroutines.Go(func() {
 		defer cancel()
-		p.run(func() bool {
-			l.batchMutex.Lock()
-			defer l.batchMutex.Unlock()
-			return l.runBatch()
-		})
+		p.run(l.inline.runBatches)
 		l.releaseResources()
 	})
 	return l, nil
@@ -116,6 +116,7 @@ func (l *Loop) releaseResources() {
 	l.posted, l.isDone = nil, true
 	l.mutex.Unlock()
 	l.wakers.Wait()
+	l.inline.close()
 	for c := range l.conns {
 		c.release()
 	}
@@ -154,18 +155,29 @@ func (l *Loop) Post(callback func()) {
 // PostAndRun is Post for a goroutine that holds no lock and has nothing else to do. It runs
 // the batch itself if the loop is idle, which saves a wakeup (journal/member-commit-path.md).
 func (l *Loop) PostAndRun(callback func()) {
-	if !l.enqueueCallback(callback) {
-		return
+	if l.enqueueCallback(callback) {
+		l.runOrWake()
 	}
+}
+
+// runOrWake causes the batch that enqueueCallback has asked for.
+func (l *Loop) runOrWake() {
 	defer l.wakers.Done()
 	if l.poller.waiter.holdsThread.Load() || !l.batchMutex.TryLock() {
 		l.poller.wake()
 		return
 	}
+	l.runSharedBatch()
+}
+
+// runSharedBatch runs a batch off the loop's goroutine, unlocks batchMutex, and reports whether the loop is open.
+func (l *Loop) runSharedBatch() bool {
 	defer l.batchMutex.Unlock()
 	if l.isClosing || !l.runBatch() {
 		l.poller.wake() // Only the loop's goroutine can end the loop.
+		return false
 	}
+	return true
 }
 
 // enqueueCallback reports whether the caller must cause a batch, and then call wakers.Done.
@@ -207,6 +219,7 @@ func (l *Loop) runBatch() bool {
 			l.connsByFD[ready.Fd].recordReadiness(ready.Events)
 		}
 	}
+	l.inline.writes.finishWrite(new(unix.Timespec))
 	l.runPosted()
 	l.readable.drain((*conn).readInput)
 	l.timers.runExpired(l.runTurn)                     // after input, so that a paused process sees replies before their timeouts

@@ -50,6 +50,8 @@ func (l *Loop) SetWaitMode(mode WaitMode) { l.poller.waiter.mode.Store(int32(mod
 type waiter struct {
 	mode        atomic.Int32 // a WaitMode
 	holdsThread atomic.Bool  // the loop is busy, and does not park
+	// workTime is how long the loop's workers have run tasks of Worker.Do in this interval. Past half of it, they need the loop's P.
+	workTime atomic.Int64
 
 	intervalStart  time.Duration
 	batchCount     int
@@ -63,7 +65,8 @@ func (w *waiter) recordBatch(now time.Duration, countProcs func() int) bool {
 	w.batchCount++
 	if elapsed := now - w.intervalStart; elapsed >= activityInterval {
 		isBusy := w.batchCount >= minBusyBatchCount*int(elapsed/activityInterval)
-		w.holdsThread.Store(isBusy && w.getMode() != WaitPark && countProcs() >= minThreadProcCount)
+		needsProc := time.Duration(w.workTime.Swap(0)) > elapsed/2
+		w.holdsThread.Store(isBusy && !needsProc && w.getMode() != WaitPark && countProcs() >= minThreadProcCount)
 		w.intervalStart, w.batchCount = now, 0
 	}
 	return w.holdsThread.Load()
