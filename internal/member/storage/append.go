@@ -69,6 +69,10 @@ func (s *Store) appendToCurrentLog(state frameState, entries []*raftpb.Entry) er
 	if err == nil {
 		err = s.appendFrame(s.log, state, entries)
 	}
+	return s.recordWriteResult(err)
+}
+
+func (s *Store) recordWriteResult(err error) error {
 	if err != nil && s.witness.file == nil && !s.witness.wasMismatched {
 		// Open rewrites a frame whose sync has failed only if a witness shows that it was not acknowledged.
 		err = errors.Join(err, s.witness.revoke(s.log.state.Position))
@@ -79,16 +83,16 @@ func (s *Store) appendToCurrentLog(state frameState, entries []*raftpb.Entry) er
 // appendFrame writes one frame to log, in a new segment if it does not fit in the tail.
 func (s *Store) appendFrame(log *raftLog, state frameState, entries []*raftpb.Entry) error {
 	frame := encodeFrame(s.frameBuffer, state, entries)
-	if computeFrameEnd(log.tailOffset, frame)+maxSealBytes > log.tail.Bytes {
+	if !log.hasRoom(frame) {
 		if err := s.rotateSegment(log, computeFrameEnd(0, frame)+maxSealBytes); err != nil {
 			return err
 		}
 	}
-	paddingBytes := computeFrameEnd(log.tailOffset, frame) - log.tailOffset - int64(len(frame))
-	frame = append(frame, zeroPage[:paddingBytes]...)
+	frame = log.padFrame(frame)
 	if cap(frame) <= maxRetainedBufferBytes {
 		s.frameBuffer = frame
 	}
+	log.openDirectFile()
 	return s.writeFrame(log, frame)
 }
 
@@ -105,7 +109,7 @@ func (s *Store) rotateSegment(log *raftLog, requiredBytes int64) error {
 	return err
 }
 
-// writeFrame syncs frame at the end of log, then publishes it to readers and the witness.
+// writeFrame syncs frame at the end of log, and publishes it.
 func (s *Store) writeFrame(log *raftLog, frame []byte) error {
 	fillFrameHeader(frame, log.tail.getSalt(), log.state.Position)
 	if _, err := log.file.WriteAt(frame, log.tailOffset); err != nil {
@@ -116,6 +120,11 @@ func (s *Store) writeFrame(log *raftLog, frame []byte) error {
 			return err
 		}
 	}
+	return s.publishFrame(log, frame)
+}
+
+// publishFrame shows the durable frame to readers and the witness.
+func (s *Store) publishFrame(log *raftLog, frame []byte) error {
 	isCurrent := log == s.log // false while Install builds a log
 	s.mutex.Lock()
 	err := log.applyFrame(frame)

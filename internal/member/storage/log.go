@@ -2,6 +2,7 @@ package storage
 
 import (
 	"bytes"
+	"errors"
 	"slices"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
@@ -88,7 +89,9 @@ type raftLog struct {
 	baseIndex, baseTerm uint64
 	locations           []entryLocation
 
-	file vfs.File // the tail; owned by the writer
+	// Owned by the writer.
+	file   vfs.File // the tail
+	direct directFile
 
 	hasDroppedFrame bool // set by replayLog, and constant afterward
 }
@@ -175,4 +178,4 @@ func (l *raftLog) getTerm(index uint64) uint64 {
 	return l.getLocation(index).term
 }
 
-func (l *raftLog) closeFile() error { return closeOnce(&l.file) }
+func (l *raftLog) closeFile() error { return errors.Join(l.direct.close(), closeOnce(&l.file)) }

@@ -48,6 +48,16 @@ func computeFrameEnd(offset int64, frame []byte) int64 {
 	return (end + pageBytes - 1) / pageBytes * pageBytes
 }
 
+// hasRoom reports whether frame, its padding and a seal fit in the tail.
+func (l *raftLog) hasRoom(frame []byte) bool {
+	return computeFrameEnd(l.tailOffset, frame)+maxSealBytes <= l.tail.Bytes
+}
+
+// padFrame extends frame, which is the next one, to the end of its last page.
+func (l *raftLog) padFrame(frame []byte) []byte {
+	return append(frame, zeroPage[:computeFrameEnd(l.tailOffset, frame)-l.tailOffset-int64(len(frame))]...)
+}
+
 // isPadding reports whether rest, the remainder of a payload, has no further item. No item has length zero.
 func isPadding(rest []byte) bool {
 	return bytes.HasPrefix(zeroPage[:], rest[:min(len(rest), lengthBytes)])

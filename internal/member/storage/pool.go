@@ -164,5 +164,7 @@ func (p *segmentPool) writeZeros(name string, start, end int64) error {
 	if err != nil {
 		return err
 	}
-	return errors.Join(writeAndSync(file, zeroStep[:end-start], start), file.Close())
+	err = writeAndSync(file, zeroStep[:end-start], start)
+	evictPages(file)
+	return errors.Join(err, file.Close())
 }
