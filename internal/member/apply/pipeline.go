@@ -9,6 +9,9 @@ import (
 	"holloway.example/rootcast/internal/platform/event"
 )
 
+// maxInlineBytes of entries are applied on the loop's thread. More would delay replication by more than a worker's wakeups take.
+const maxInlineBytes = 8 << 10
+
 // Pipeline applies entries in two stages, which overlap: it executes the next entries, and answers their
 // commits, while it builds the tree of the previous ones. See journal/dense-tail.md.
 //
@@ -27,6 +30,7 @@ type Pipeline struct {
 	jobs                    []applyJob // not started
 	// executed and building hold the done callbacks of the jobs that wait for the next build and for the running one.
 	executed, building []func()
+	unbuiltBytes       int
 }
 
 // applyJob has entries, or work, or neither.
@@ -91,10 +95,15 @@ func (p *Pipeline) mustWaitForBuild(job *applyJob) bool {
 func (p *Pipeline) startJob(job applyJob) {
 	switch {
 	case job.work != nil:
-		p.runOnExecutor(job.work, job.done)
+		p.isExecuting = true
+		p.executor.Do(job.work, func() {
+			job.done()
+			p.finishExecution()
+		})
 	case len(job.entries) > 0:
-		p.executed = append(p.executed, job.done)
-		p.runOnExecutor(func() { p.Applier.executeEntries(job.entries) }, func() {})
+		p.isExecuting, p.executed = true, append(p.executed, job.done)
+		p.unbuiltBytes += base.MeasureEntries(job.entries)
+		p.runStage(p.executor, func() { p.Applier.executeEntries(job.entries) }, p.finishExecution)
 	case p.hasUnbuiltEntries():
 		p.executed = append(p.executed, job.done)
 	case p.isBuilding:
@@ -104,22 +113,26 @@ func (p *Pipeline) startJob(job applyJob) {
 	}
 }
 
-func (p *Pipeline) runOnExecutor(work, done func()) {
-	p.isExecuting = true
-	p.executor.Do(work, func() {
-		done()
-		p.isExecuting = false
-		p.startJobs()
-		p.OnExecuted()
-	})
+// runStage runs the execution or the build of the unbuilt entries. An execution may wait for the running build.
+func (p *Pipeline) runStage(worker event.Worker, work, done func()) {
+	if p.unbuiltBytes <= maxInlineBytes && !p.isBuilding {
+		event.DoInline(worker, work, done)
+	} else {
+		worker.Do(work, done)
+	}
+}
+
+func (p *Pipeline) finishExecution() {
+	p.isExecuting = false
+	p.startJobs()
+	p.OnExecuted()
 }
 
 func (p *Pipeline) startBuild() {
 	p.executor, p.builder = p.builder, p.executor
-	p.isBuilding, p.building, p.executed = true, p.executed, nil
 	build := p.Applier.startBuild(p.Loop.Now())
 	var applied State
-	p.builder.Do(func() { applied = build() }, func() {
+	p.runStage(p.builder, func() { applied = build() }, func() {
 		p.setApplied(applied)
 		for index := 0; index < len(p.building); index++ { //nolint:intrange // a callback may add another
 			p.building[index]()
@@ -127,6 +140,7 @@ func (p *Pipeline) startBuild() {
 		p.isBuilding, p.building = false, nil
 		p.startJobs()
 	})
+	p.isBuilding, p.building, p.executed, p.unbuiltBytes = true, p.executed, nil, 0
 }
 
 func (p *Pipeline) setApplied(applied State) {
