@@ -4,22 +4,13 @@ import (
 	"fmt"
 	"testing"
 	"time"
-
-	"holloway.example/rootcast/internal/member/raftnode"
 )
 
-func TestOnlyBusyEntriesArePaced(t *testing.T) {
+func TestCommitsWaitOnlyForTheWriteInProgress(t *testing.T) {
 	const step, stepCount = 100 * time.Microsecond, 200
-	for _, test := range []struct {
-		batchCount, valueBytes int
-		isPaced                bool
-	}{
-		{raftnode.BusyEntryBatches, raftnode.BusyEntryBytes / 2, true},
-		{raftnode.BusyEntryBatches, 1, false},
-		{1, raftnode.BusyEntryBytes, false},
-	} {
+	for _, writeDuration := range []time.Duration{time.Microsecond, 2 * time.Millisecond} {
 		c := newTestCluster(t, 1, 3, 0)
-		c.world.WorkLatency = func(string) time.Duration { return time.Microsecond }
+		c.world.WorkLatency = func(string) time.Duration { return writeDuration }
 		c.startAll()
 		c.requireConvergence()
 		leader := c.waitForLeader()
@@ -27,16 +18,17 @@ func TestOnlyBusyEntriesArePaced(t *testing.T) {
 		startCount := entries.Load()
 		var last *testProposal
 		for range stepCount {
-			for index := range test.batchCount {
-				last = leader.propose(fmt.Sprint("key", index), make([]byte, test.valueBytes))
+			for index := range 4 {
+				last = leader.propose(fmt.Sprint("key", index), make([]byte, 256))
 			}
 			c.world.Run(step)
 		}
 		_, err := last.waitForResult()
 		c.requireNoError(err)
-		entryCount, pacedCount := entries.Load()-startCount, uint64(stepCount*step/raftnode.BusyEntryInterval)+1
-		if test.isPaced && entryCount > pacedCount || !test.isPaced && entryCount < stepCount {
-			t.Errorf("%+v: %d steps made %d entries; pacing allows %d", test, stepCount, entryCount, pacedCount)
+		// A commit may end the wait before the leader's own write does.
+		entryCount, writeCount := entries.Load()-startCount, uint64(stepCount*step/max(step, writeDuration))
+		if entryCount < writeCount/2 || entryCount > 2*writeCount+2 {
+			t.Errorf("%d steps with writes of %v made %d entries, expected about %d", stepCount, writeDuration, entryCount, writeCount)
 		}
 	}
 }

@@ -9,10 +9,6 @@ import (
 	"holloway.example/rootcast/internal/platform/event"
 )
 
-// MaxHeldBytes of proposals do not wait for the sync in progress, so copying and sending
-// them overlaps it. Pacing still applies. See journal/build-cost.md.
-const MaxHeldBytes = 64 << 10
-
 // MaxConfirmations bounds the callers of ReadIndex that wait in each queue.
 const MaxConfirmations = 1 << 16
 
@@ -21,7 +17,7 @@ var ErrConfirmationLimit = kv.Errorf(kv.CodeOverloaded, "%d reads are already wa
 
 // Inbox passes requests from any goroutine to the loop, with one wakeup for all that arrive together.
 //
-// Invariant: if it is not empty, isDrainPosted or isPolled is set.
+// Invariant: if it is not empty, isDrainPosted is set.
 type Inbox struct {
 	Loop event.Loop
 	// Drain runs on Loop, and must call TakeRequests or RefuseRequests.
@@ -33,12 +29,20 @@ type Inbox struct {
 	arrivalTime   time.Duration // of the first proposal
 	confirmations []func(index uint64, err error)
 	isDrainPosted bool
-	// isPolled is set while the leader would hold new proposals, and will drain the inbox when that ends.
-	isPolled bool
 }
 
 // Propose queues batch, or calls refused on the loop.
 func (i *Inbox) Propose(batch []byte, refused func(error)) {
+	i.addBatch(batch, refused, i.unlock)
+}
+
+// ProposeOnLoop is Propose for a callback of Loop. It drains the inbox at once.
+func (i *Inbox) ProposeOnLoop(batch []byte, refused func(error)) {
+	i.addBatch(batch, refused, i.mutex.Unlock)
+	i.Drain()
+}
+
+func (i *Inbox) addBatch(batch []byte, refused func(error), unlock func()) {
 	proposed := newBatch(batch, refused)
 	err := kv.CheckLimit("batch size in bytes", len(batch), MaxBatchBytes)
 	i.mutex.Lock()
@@ -52,7 +56,7 @@ func (i *Inbox) Propose(batch []byte, refused func(error)) {
 		i.proposals = append(i.proposals, proposed)
 		i.proposalBytes += len(batch)
 	}
-	i.unlock()
+	unlock()
 	if err != nil {
 		i.Loop.Post(func() { refused(err) })
 	}
@@ -71,22 +75,14 @@ func (i *Inbox) ReadIndex(done func(index uint64, err error)) {
 	}
 }
 
-// unlock releases the inbox's mutex, and wakes the loop if a request must not wait for the next poll.
+// unlock releases the inbox's mutex, and wakes the loop for the first request.
 func (i *Inbox) unlock() {
-	mustPost := !i.isDrainPosted &&
-		(len(i.confirmations) > 0 || len(i.proposals) > 0 && (!i.isPolled || i.proposalBytes >= MaxHeldBytes))
+	mustPost := !i.isDrainPosted && len(i.confirmations)+len(i.proposals) > 0
 	i.isDrainPosted = i.isDrainPosted || mustPost
 	i.mutex.Unlock()
 	if mustPost {
 		i.Loop.Post(i.Drain)
 	}
-}
-
-// SetPolled says whether the loop will drain the inbox without a wakeup.
-func (i *Inbox) SetPolled(isPolled bool) {
-	i.mutex.Lock()
-	i.isPolled = isPolled
-	i.unlock()
 }
 
 // TakeRequests empties the inbox. arrivalTime is that of the first proposal.

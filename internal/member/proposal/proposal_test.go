@@ -15,7 +15,7 @@ import (
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
-func TestPolledInboxWakesLoopOnlyForConfirmations(t *testing.T) {
+func TestInboxWakesLoopOnceUnlessCalledOnIt(t *testing.T) {
 	world := simulated.NewWorld(1)
 	inbox := &Inbox{Loop: world.NewProcess(event.Peer{}).NewLoop()}
 	var requestCounts []int
@@ -23,14 +23,13 @@ func TestPolledInboxWakesLoopOnlyForConfirmations(t *testing.T) {
 		proposals, confirmations, _ := inbox.TakeRequests()
 		requestCounts = append(requestCounts, len(proposals)+len(confirmations))
 	}
-	inbox.SetPolled(true)
-	inbox.Propose([]byte("first"), nil)
+	inbox.ProposeOnLoop([]byte("first"), nil)
 	world.Run(time.Second)
 	inbox.ReadIndex(nil)
 	inbox.Propose([]byte("second"), nil)
 	world.Run(time.Second)
-	if !slices.Equal(requestCounts, []int{3}) {
-		t.Errorf("the drains took %v requests, expected one drain of 3", requestCounts)
+	if !slices.Equal(requestCounts, []int{1, 2}) {
+		t.Errorf("the drains took %v requests, expected 1 and 2", requestCounts)
 	}
 }
 

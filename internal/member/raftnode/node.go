@@ -129,7 +129,7 @@ func (n *Node) createParts() {
 		raftState: state, contacts: contacts, messages: &n.messages, unapplied: &n.Applies.Unapplied, forwarder: &n.Forwarder,
 		hasRecentWrite: n.appender.HasRecentWrite, mustPause: n.Changer.mustPauseProposals, drainReady: n.drainReady,
 		isCatchingUp: n.Receiver.IsCatchingUp, getTransfer: n.Sender.GetTransfer,
-		stager: proposal.Stager{Loop: n.Loop, CongestionWindow: congestionWindow}, paceTimer: n.Loop.NewTimer(n.proposer.finishPacing),
+		stager: proposal.Stager{Loop: n.Loop, CongestionWindow: congestionWindow},
 	}
 	firstID := n.Config.Random.Uint64() >> 1
 	n.confirmer = confirmer{raftState: state, answeredID: firstID, nextID: firstID}
@@ -150,7 +150,6 @@ func (n *Node) createParts() {
 func (n *Node) Stop() {
 	n.network.Consensus, n.IsStopped = nil, true
 	n.Counters.LossCount++
-	n.options.Inbox.SetPolled(false)
 	n.monitor.echoTimer.Stop()
 	n.proposer.refuseProposals(base.ErrStopped)
 	n.confirmer.failConfirmations(len(n.confirmer.waiters), base.ErrStopped)
@@ -220,7 +219,6 @@ func (n *Node) flush() {
 	}
 	n.messages.releaseAppends()
 	n.isFlushScheduled = false
-	n.options.Inbox.SetPolled(n.proposer.isBatching())
 	n.options.OnFlushed()
 }
 

@@ -14,19 +14,13 @@ import (
 	"holloway.example/rootcast/internal/member/proposal"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
-	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/flow"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
-// Each entry costs every member a sync, a tree build and several wakeups (journal/member-commit-path.md).
-// A busy entry has at least BusyEntryBatches and BusyEntryBytes, and the next follows after
-// BusyEntryInterval. A lightly loaded store or a sequential client therefore never waits.
-const (
-	BusyEntryBatches  = 4
-	BusyEntryBytes    = 8 << 10
-	BusyEntryInterval = time.Millisecond
-)
+// maxHeldBytes of proposals do not wait for the sync in progress, so copying and sending
+// them overlaps it. See journal/build-cost.md.
+const maxHeldBytes = 64 << 10
 
 // MinMassExpiryCount expiries in one update take longer to apply than an entry takes to commit.
 const MinMassExpiryCount = 1024
@@ -57,10 +51,7 @@ type proposer struct {
 	queueStartTime time.Duration
 	// scratch is reused by joinBatches.
 	scratch []byte
-	// isPacing is set from a busy entry until paceTimer expires.
-	isPacing  bool
-	paceTimer event.Timer
-	expiry    expiryPacer
+	expiry  expiryPacer
 	// stampTime is when this leader stamped its last entry, or was elected.
 	stampTime time.Duration
 	// clockTime is the last result of readLogClock.
@@ -144,16 +135,10 @@ func (p *proposer) flushProposals() {
 	}
 }
 
-func (p *proposer) finishPacing() {
-	p.isPacing = false
-	p.ScheduleFlush()
-}
-
-// isBatching reports whether the leader is pacing entries, or has uncommitted entries and a log
-// write that started in this tick. A flush follows whatever ends that.
-func (p *proposer) isBatching() bool {
-	isAwaitingSync := p.hasRecentWrite() && p.unapplied.HasUncommitted(p.HardState.GetCommit())
-	return p.IsLeader() && (isAwaitingSync || p.isPacing)
+// isAwaitingSync reports whether the leader has uncommitted entries, and a log write that started in this tick.
+// A flush follows whatever ends that.
+func (p *proposer) isAwaitingSync() bool {
+	return p.IsLeader() && p.hasRecentWrite() && p.unapplied.HasUncommitted(p.HardState.GetCommit())
 }
 
 // isAwaitingExpiry reports whether a mass expiry is in progress, and the leader has an unapplied entry. Each entry
@@ -164,11 +149,12 @@ func (p *proposer) isAwaitingExpiry() bool {
 		(commitIndex > applied.Snapshot.Index || p.unapplied.HasUncommitted(commitIndex))
 }
 
+// shouldHoldProposals is the only rule that delays a small commit to batch it.
 func (p *proposer) shouldHoldProposals() bool {
-	if p.IsLeader() && p.isPacing || p.isAwaitingExpiry() {
+	if p.isAwaitingExpiry() {
 		return proposal.MeasureBatches(p.queue) < base.MaxEntryBytes
 	}
-	return p.isBatching() && proposal.MeasureBatches(p.queue) < proposal.MaxHeldBytes
+	return p.isAwaitingSync() && proposal.MeasureBatches(p.queue) < maxHeldBytes
 }
 
 func (p *proposer) flushStaged(now time.Duration) {
@@ -224,10 +210,6 @@ func (p *proposer) proposeGroup(group []proposal.Batch) error {
 	p.stampTime = now
 	if reportsPause {
 		p.omittedTime = 0
-	}
-	if len(group) >= BusyEntryBatches && proposal.MeasureBatches(group) >= BusyEntryBytes {
-		p.isPacing = true
-		p.paceTimer.Reset(BusyEntryInterval)
 	}
 	p.Counters.ProposedEntries.Add(1)
 	for _, proposed := range group {
