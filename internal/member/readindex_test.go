@@ -19,7 +19,7 @@ func TestMisdirectedReadIndexClosesNoConnection(t *testing.T) {
 	toLeader := &followers[1].replica.network.FindID(leader.replica.supervisor.Node.RaftID).Control
 	connection := toLeader.Conn
 	followers[0].loop.Post(func() {
-		followers[0].replica.network.FindID(receiver.RaftID).Control.SendRaft(&raftpb.Message{
+		followers[0].replica.network.FindID(receiver.RaftID).Control.SendRaft(peernet.FrameRaft, &raftpb.Message{
 			Type: raftpb.MsgReadIndex.Enum(), From: new(sender.RaftID), To: new(receiver.RaftID), Entries: []*raftpb.Entry{{Data: []byte("request")}},
 		}, peernet.Freshness{})
 	})

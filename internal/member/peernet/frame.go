@@ -57,6 +57,7 @@ const (
 	FramePadding         // any bytes, which are ignored
 	FrameRateQuery       // no fields
 	FrameRateReply       // rateReply
+	FramePackedAppend    // raftMessage with a MsgApp, whose one entry has the data of statemachine.Packer
 )
 
 // NewFrameError returns the error for a frame that its connection must not carry.
@@ -163,7 +164,7 @@ func (f *Codec) EncodeRaft(kind FrameType, message *raftpb.Message, sender Fresh
 }
 
 // encodeAppendHead is EncodeRaft for a message with one entry, whose data it leaves out. That must end the frame.
-func (f *Codec) encodeAppendHead(message *raftpb.Message, sender Freshness) []byte {
+func (f *Codec) encodeAppendHead(kind FrameType, message *raftpb.Message, sender Freshness) []byte {
 	const messageEntriesField, entryDataField = 7, 4
 	entries := message.GetEntries()
 	entry, dataBytes := entries[0], len(entries[0].GetData())
@@ -178,7 +179,7 @@ func (f *Codec) encodeAppendHead(message *raftpb.Message, sender Freshness) []by
 	message.Entries = nil
 	head = marshalWithField(message, messageEntriesField, head)
 	message.Entries = entries
-	return append(binary.AppendUvarint(f.Encode(FrameRaft, &sender), uint64(len(head)+dataBytes)), head...)
+	return append(binary.AppendUvarint(f.Encode(kind, &sender), uint64(len(head)+dataBytes)), head...)
 }
 
 // releaseLargeBuffer drops a buffer that a connection may still share.

@@ -14,7 +14,7 @@ func TestAppendHeadAndDataDecodeAsTheMessage(t *testing.T) {
 	entry := &raftpb.Entry{Term: new(uint64(2)), Index: new(uint64(300)), Type: raftpb.EntryConfChange.Enum(), Data: make([]byte, base.MaxEntryBytes)}
 	message := &raftpb.Message{Type: raftpb.MsgApp.Enum(), Entries: []*raftpb.Entry{entry}, Commit: new(uint64(299))}
 	sender := Freshness{CommitIndex: 299}
-	decoded, decodedSender, err := codec.DecodeRaft(append(codec.encodeAppendHead(message, sender), entry.GetData()...)[1:])
+	decoded, decodedSender, err := codec.DecodeRaft(append(codec.encodeAppendHead(FrameRaft, message, sender), entry.GetData()...)[1:])
 	if err != nil || decodedSender != sender || !proto.Equal(decoded, message) {
 		t.Errorf("the decoded message differs from the original: sender %+v, error %v", decodedSender, err)
 	}

@@ -157,11 +157,11 @@ func (l *Link) HandleClose(err error) {
 }
 
 // SendRaft sends message on a connected link. It shares a large entry, which Raft puts in a message of its own.
-func (l *Link) SendRaft(message *raftpb.Message, sender Freshness) {
+func (l *Link) SendRaft(kind FrameType, message *raftpb.Message, sender Freshness) {
 	if entries := message.GetEntries(); len(entries) == 1 && len(entries[0].GetData()) > base.MaxCopiedBatchBytes {
-		l.SendShared(l.network.Codec.encodeAppendHead(message, sender), entries[0].GetData())
+		l.SendShared(l.network.Codec.encodeAppendHead(kind, message, sender), entries[0].GetData())
 	} else {
-		l.Send(l.network.Codec.EncodeRaft(FrameRaft, message, sender))
+		l.Send(l.network.Codec.EncodeRaft(kind, message, sender))
 	}
 }
 

@@ -62,8 +62,8 @@ func (n *Node) PrepareChange() bool {
 // HandleFrame implements peernet.Consensus.
 func (n *Node) HandleFrame(inbound *peernet.Inbound, kind peernet.FrameType, body []byte) error {
 	switch kind {
-	case peernet.FrameRaft:
-		return n.handleRaft(inbound, body)
+	case peernet.FrameRaft, peernet.FramePackedAppend:
+		return n.handleRaft(inbound, kind, body)
 	case peernet.FrameForward:
 		return n.proposer.handleForward(inbound.Peer, body)
 	case peernet.FrameForwardFragment:
@@ -97,8 +97,11 @@ func (n *Node) HandleFrame(inbound *peernet.Inbound, kind peernet.FrameType, bod
 	}
 }
 
-func (n *Node) handleRaft(inbound *peernet.Inbound, body []byte) error {
+func (n *Node) handleRaft(inbound *peernet.Inbound, frameType peernet.FrameType, body []byte) error {
 	message, sender, err := n.network.Codec.DecodeRaft(body)
+	if err == nil && frameType == peernet.FramePackedAppend {
+		err = unpackAppend(message)
+	}
 	if err != nil {
 		return err
 	}

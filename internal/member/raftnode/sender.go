@@ -16,6 +16,7 @@ type messageSender struct {
 	log              *raftlog.Log
 	startTransfer    func(peer *peernet.Peer, snapshot *raftpb.Message)
 	congestionWindow congestionWindowMeter
+	packer           appendPacker
 	peers            peernet.States[outboundState]
 }
 
@@ -63,7 +64,7 @@ func (m *messageSender) transmit(peer *peernet.Peer, message *raftpb.Message) {
 	}
 	if outbound.Conn != nil {
 		sender := peernet.Freshness{QuorumAge: m.Loop.Now() - m.network.QuorumTime, CommitIndex: m.HardState.GetCommit()}
-		outbound.SendRaft(message, sender)
+		m.packer.sendMessage(outbound, message, sender, m.applied.Snapshot.Level)
 	}
 }
 

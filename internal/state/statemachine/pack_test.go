@@ -1,0 +1,62 @@
+package statemachine
+
+import (
+	"bytes"
+	"fmt"
+	"math/rand/v2"
+	"testing"
+
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// buildJobEntry returns an entry with commits of eight clients, and the size of its keys and values.
+func buildJobEntry(commitCount int) (data []byte, payloadBytes int) {
+	source := rand.NewChaCha8([32]byte{})
+	var batch []byte
+	for index := range commitCount {
+		operation := kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprintf("job/%d/rank/%d/address", index%3, index), Value: make([]byte, 100)}
+		_, _ = source.Read(operation.Value)
+		body := wire.CommitBody{ID: wire.CommitID{Client: [16]byte{byte(index % 8), 1}, Sequence: uint64(index)}, RecentIndex: 1 << 20}
+		body.Txn.Operations = []kv.Operation{operation}
+		batch = AppendCommit(batch, 1<<62+uint64(index), new(wire.Codec).Append(nil, &body))
+		payloadBytes += len(operation.Key) + len(operation.Value)
+	}
+	return EncodeEntry(1, AppendPause(batch, 1)), payloadBytes
+}
+
+func TestPackingRemovesMostOverhead(t *testing.T) {
+	data, payloadBytes := buildJobEntry(200)
+	packed := new(Packer).PackEntry(data)
+	if unpacked, err := UnpackEntry(packed); err != nil || !bytes.Equal(unpacked, data) {
+		t.Fatalf("UnpackEntry returned other data, with error %v", err)
+	}
+	if overheadBytes := len(data) - payloadBytes; len(packed)-payloadBytes > overheadBytes/2 {
+		t.Errorf("packed %d bytes into %d, expected at most half of the %d bytes beside keys and values", len(data), len(packed), overheadBytes)
+	}
+}
+
+func TestPackingKeepsDamagedEntriesAndRefusesDamagedInput(t *testing.T) {
+	original, _ := buildJobEntry(20)
+	var packer Packer
+	random := rand.New(rand.NewPCG(1, 1))
+	damageBytes := func(input []byte) []byte {
+		damaged := bytes.Clone(input[:len(input)-random.IntN(2)*random.IntN(len(input))])
+		damaged[random.IntN(len(damaged))] = byte(random.Uint32())
+		return damaged
+	}
+	for iteration := range 20_000 {
+		data := damageBytes(original)
+		packed := packer.PackEntry(data)
+		if packed == nil {
+			continue
+		}
+		if unpacked, err := UnpackEntry(packed); err != nil || !bytes.Equal(unpacked, data) {
+			t.Fatalf("iteration %d: UnpackEntry returned other data, with error %v", iteration, err)
+		}
+		if _, err := UnpackEntry(packed[:random.IntN(len(packed))]); err == nil {
+			t.Fatalf("iteration %d: UnpackEntry accepted a truncated input", iteration)
+		}
+		_, _ = UnpackEntry(damageBytes(packed)) // It must not panic.
+	}
+}
