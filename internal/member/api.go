@@ -45,15 +45,6 @@ func (r *Replica) ForwardFetch(message *wire.Fetch, cause error, done func(*pins
 // before either happens, the outcome is unknown. Propose is safe from any goroutine.
 func (r *Replica) Propose(batch []byte, refused func(error)) { r.inbox.Propose(batch, refused) }
 
-// ProposeFrom is Propose for a callback of loop. On the Replica's own loop, the batch joins the flush that ends the current events.
-func (r *Replica) ProposeFrom(loop event.Loop, batch []byte, refused func(error)) {
-	if loop == r.env.Loop {
-		r.inbox.ProposeOnLoop(batch, refused)
-	} else {
-		r.inbox.Propose(batch, refused)
-	}
-}
-
 // ReadIndex calls done, on the Replica's loop, with a log index that covers every
 // commit acknowledged before the call, or with a retryable error after at most two
 // election timeouts. ReadIndex is safe from any goroutine.

@@ -134,22 +134,18 @@ func serveMember(ctx context.Context, options MemberOptions, settings *memberSet
 	}
 	governor.SetHistory(replica.History())
 	servers := new(server.Group)
-	serverOptions := server.Options{Group: servers, AnnounceInterval: options.AnnounceInterval}
-	raftLoop.SetWaitMode(transport.WaitPoll)
-	frontendRoutes, err := startFrontends(replica, serverOptions)
+	frontendRoutes, err := startFrontends(replica, server.Options{Group: servers, AnnounceInterval: options.AnnounceInterval})
 	for _, route := range frontendRoutes {
 		defer route.Loop.Close()
 	}
 	if err != nil {
 		return errors.Join(err, stopReplica(raftLoop, replica))
 	}
-	commitRoutes := []transport.Route{{Loop: raftLoop, Accept: frontend.New(raftLoop, replica, serverOptions, newRandom()).Accept}}
 	raftLoop.Post(replica.Start)
 	listener, err := transport.ListenTCP(settings.listenAddress, authenticator, map[event.Service][]transport.Route{
-		event.ServiceStore:  frontendRoutes,
-		event.ServiceCommit: commitRoutes,
-		event.ServicePeer:   {{Loop: raftLoop, Accept: replica.AcceptPeer}},
-		event.ServiceAdmin:  {{Loop: raftLoop, Accept: replica.AcceptAdmin}},
+		event.ServiceStore: frontendRoutes,
+		event.ServicePeer:  {{Loop: raftLoop, Accept: replica.AcceptPeer}},
+		event.ServiceAdmin: {{Loop: raftLoop, Accept: replica.AcceptAdmin}},
 	})
 	if err != nil {
 		return errors.Join(err, stopReplica(raftLoop, replica))

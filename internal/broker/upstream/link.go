@@ -136,7 +136,6 @@ func (d *dialer) dial(parentIndex int, kind linkKind) *Link {
 	if d.config.Role == role.TopRelay {
 		endpoint.WriteIntervalRoundTrips = writeIntervals[kind]
 	}
-	endpoint.CarriesCommits = kind == leaderLink
 	l := &Link{dialer: d, parentIndex: parentIndex, kind: kind, calls: map[uint64]pendingCall{}, policy: &kv.Policy{}}
 	l.lastUsed = d.loop.Now()
 	// An injected delay does not count as silence.

@@ -185,7 +185,6 @@ func (c *Cluster) startMembers(topology *config.Cluster) {
 			frontendLoop := n.Process.NewLoop()
 			frontendLoop.Listen(event.ServiceStore, frontend.New(frontendLoop, n.Replica, server.Options{Logger: replicaConfig.Logger}, c.newRandom()).Accept)
 		}
-		loop.Listen(event.ServiceCommit, frontend.New(loop, n.Replica, server.Options{Logger: replicaConfig.Logger}, c.newRandom()).Accept)
 		loop.Listen(event.ServicePeer, n.Replica.AcceptPeer)
 		loop.Post(n.Replica.Start)
 		c.Members = append(c.Members, n)

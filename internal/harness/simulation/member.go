@@ -157,10 +157,9 @@ func (m *memberNode) startProcess() {
 		replicaLoop.Post(func() { replica.Stop(func() {}) })
 	})
 	replica.Subscribe(m)
-	options := server.Options{Logger: config.Logger, AnnounceInterval: s.settings.AnnounceInterval}
-	m.loop.Listen(event.ServiceCommit, frontend.New(m.loop, replica, options, s.newRandom()).Accept)
 	for range s.settings.FrontendCount {
 		loop := process.NewLoop()
+		options := server.Options{Logger: config.Logger, AnnounceInterval: s.settings.AnnounceInterval}
 		loop.Listen(event.ServiceStore, frontend.New(loop, replica, options, s.newRandom()).Accept)
 	}
 	m.loop.Post(replica.Start)

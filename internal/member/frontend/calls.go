@@ -193,7 +193,7 @@ func (c *callTable) proposeBatch() {
 }
 
 func (c *callTable) proposeCommands(batch []byte, firstTag, lastTag uint64) {
-	c.replica.ProposeFrom(c.loop, batch, func(refusal error) {
+	c.replica.Propose(batch, func(refusal error) {
 		c.loop.Post(func() {
 			for tag := firstTag; tag <= lastTag; tag++ {
 				c.failProposal(tag, refusal, refusal)

@@ -33,16 +33,6 @@ type Inbox struct {
 
 // Propose queues batch, or calls refused on the loop.
 func (i *Inbox) Propose(batch []byte, refused func(error)) {
-	i.addBatch(batch, refused, i.unlock)
-}
-
-// ProposeOnLoop is Propose for a callback of Loop. It drains the inbox at once.
-func (i *Inbox) ProposeOnLoop(batch []byte, refused func(error)) {
-	i.addBatch(batch, refused, i.mutex.Unlock)
-	i.Drain()
-}
-
-func (i *Inbox) addBatch(batch []byte, refused func(error), unlock func()) {
 	proposed := newBatch(batch, refused)
 	err := kv.CheckLimit("batch size in bytes", len(batch), MaxBatchBytes)
 	i.mutex.Lock()
@@ -56,7 +46,7 @@ func (i *Inbox) addBatch(batch []byte, refused func(error), unlock func()) {
 		i.proposals = append(i.proposals, proposed)
 		i.proposalBytes += len(batch)
 	}
-	unlock()
+	i.unlock()
 	if err != nil {
 		i.Loop.Post(func() { refused(err) })
 	}

@@ -15,7 +15,7 @@ import (
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
-func TestInboxWakesLoopOnceUnlessCalledOnIt(t *testing.T) {
+func TestInboxWakesLoopOnceForRequestsThatArriveTogether(t *testing.T) {
 	world := simulated.NewWorld(1)
 	inbox := &Inbox{Loop: world.NewProcess(event.Peer{}).NewLoop()}
 	var requestCounts []int
@@ -23,7 +23,7 @@ func TestInboxWakesLoopOnceUnlessCalledOnIt(t *testing.T) {
 		proposals, confirmations, _ := inbox.TakeRequests()
 		requestCounts = append(requestCounts, len(proposals)+len(confirmations))
 	}
-	inbox.ProposeOnLoop([]byte("first"), nil)
+	inbox.Propose([]byte("first"), nil)
 	world.Run(time.Second)
 	inbox.ReadIndex(nil)
 	inbox.Propose([]byte("second"), nil)

@@ -64,8 +64,6 @@ const (
 	ServiceStore Service = "rootcast-store" // package wire; for clients and child brokers
 	ServicePeer  Service = "rootcast-peer"  // Raft and recovery; for members only
 	ServiceAdmin Service = "rootcast-admin" // package admin; for administrators and schedulers only
-	// ServiceCommit is ServiceStore on the loop that runs a member's Raft node. Endpoint.CarriesCommits selects it.
-	ServiceCommit Service = "rootcast-commit"
 )
 
 // Endpoint names the remote end of a connection.
@@ -76,8 +74,6 @@ type Endpoint struct {
 	Service Service
 	// IsRelay makes the remote certificate's required role RoleBroker instead of RoleMember.
 	IsRelay bool
-	// CarriesCommits selects ServiceCommit in place of Service, if the remote node has it.
-	CarriesCommits bool
 	// WriteIntervalRoundTrips, unless zero, is the least time between small writes, in round trips of the network.
 	// It trades latency under load for fewer packets at the remote end.
 	WriteIntervalRoundTrips int

@@ -133,9 +133,6 @@ func (a *Authenticator) newClientSession(endpoint event.Endpoint) (*tls.Config, 
 	settings := a.getSettings()
 	config := newTLSConfig(settings.credentials, endpoint.Service)
 	config.ServerName = endpoint.Name
-	if endpoint.CarriesCommits {
-		config.NextProtos = append(config.NextProtos, string(event.ServiceCommit))
-	}
 	if !endpoint.IsRelay {
 		return config, &session{authenticator: a, requiredRole: event.RoleMember}
 	}

@@ -66,7 +66,7 @@ func ListenTCP(address string, authenticator *Authenticator, routes map[event.Se
 		}
 		routeSets[service] = &routeSet{routes: serviceRoutes}
 	}
-	services := slices.Sorted(maps.Keys(routes)) // The order is the preference, so ServiceCommit wins over ServiceStore.
+	services := slices.Sorted(maps.Keys(routes))
 	listener, err := new(net.ListenConfig).Listen(context.Background(), "tcp", address)
 	if err != nil {
 		return nil, err

@@ -90,9 +90,6 @@ func (l *Loop) Dial(endpoint event.Endpoint, handler event.Handler) event.Conn {
 	}
 	local.transmit(0, func() {
 		targets := w.listeners[listenerKey{endpoint.Address, endpoint.Service}]
-		if preferred := w.listeners[listenerKey{endpoint.Address, event.ServiceCommit}]; endpoint.CarriesCommits && len(preferred) > 0 {
-			targets = preferred
-		}
 		if len(targets) == 0 || targets[0].loop.process.isDead {
 			remote.isClosed = true
 			remote.transmit(0, func() { local.fail(errRefused) })
