@@ -133,6 +133,7 @@ func serveMember(ctx context.Context, options MemberOptions, settings *memberSet
 		return err
 	}
 	governor.SetHistory(replica.History())
+	raftLoop.SetWaitMode(transport.WaitPoll)
 	servers := new(server.Group)
 	frontendRoutes, err := startFrontends(replica, server.Options{Group: servers, AnnounceInterval: options.AnnounceInterval})
 	for _, route := range frontendRoutes {
