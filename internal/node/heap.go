@@ -33,13 +33,24 @@ const (
 	maxExcessBytes  = 128 << 20
 	excessTickCount = 4
 
+	// A collection starts once a headroom is used, and minCollectionInterval has passed. Only slackFactor times the
+	// headroom starts one sooner. The runtime's own goal is that far away, so that it makes no goroutine of the commit path
+	// assist a collection. See journal/commit-path-owner.md.
+	minCollectionInterval = time.Second
+	slackFactor           = 4
+
 	heapTuneInterval = 250 * time.Millisecond
 )
 
-// computeGCPercent returns the GOGC value for a live heap of liveBytes.
+// computeGCPercent returns the headroom of a live heap of liveBytes, in percent.
 func computeGCPercent(liveBytes uint64) int {
 	percent := int(100 * minHeadroomBytes / max(liveBytes, minLiveBytes))
 	return max(minGCPercent, percent-percent%gcPercentStep)
+}
+
+// isCollectionDue reports whether allocatedBytes, in the time elapsed since the last collection, call for the next.
+func isCollectionDue(allocatedBytes, headroomBytes uint64, elapsed time.Duration) bool {
+	return allocatedBytes > headroomBytes && elapsed >= minCollectionInterval || allocatedBytes > slackFactor*headroomBytes
 }
 
 // excessTimer counts the consecutive ticks in which the heap had more than maxExcessBytes above its goal.
@@ -54,7 +65,7 @@ func (t *excessTimer) observeTick(residentBytes, goalBytes uint64) bool {
 	return *t == excessTickCount
 }
 
-// tuneHeap runs until ctx ends. It starts the collections that free tree nodes, returns what a burst left in the heap, and
+// tuneHeap runs until ctx ends. It starts the collections, returns what a burst left in the heap, and
 // adapts the GC percent to the live heap unless GOGC is set.
 func tuneHeap(ctx context.Context) {
 	ticker := time.NewTicker(heapTuneInterval)
@@ -64,22 +75,30 @@ func tuneHeap(ctx context.Context) {
 		{Name: "/memory/classes/heap/objects:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 	}
 	var excess excessTimer
+	var collectionTime time.Time
 	var previousCycles, collectedNodeTotal uint64
 	for gcPercent := 0; ctx.Err() == nil; <-ticker.C {
 		metrics.Read(samples)
 		liveBytes, cycleCount := samples[0].Value.Uint64(), samples[1].Value.Uint64()
 		if next := computeGCPercent(liveBytes); next != gcPercent && os.Getenv("GOGC") == "" {
 			gcPercent = next
-			debug.SetGCPercent(gcPercent)
+			debug.SetGCPercent(slackFactor * gcPercent)
 		}
-		switch nodes := slab.ReadStats(); {
+		nodes, elapsed, objectBytes := slab.ReadStats(), time.Since(collectionTime), samples[3].Value.Uint64()
+		headroomBytes := max(liveBytes, minLiveBytes) * uint64(gcPercent) / 100
+		switch {
 		case cycleCount != previousCycles:
-			collectedNodeTotal = nodes.AllocatedBytes
-		case nodes.AllocatedBytes-collectedNodeTotal > max(minNodeHeadroomBytes, nodes.LiveBytes/nodeHeadroomDivisor):
+			collectedNodeTotal, collectionTime = nodes.AllocatedBytes, time.Now()
+		case isCollectionDue(nodes.AllocatedBytes-collectedNodeTotal, max(minNodeHeadroomBytes, nodes.LiveBytes/nodeHeadroomDivisor), elapsed),
+			gcPercent > 0 && isCollectionDue(objectBytes-min(liveBytes, objectBytes), headroomBytes, elapsed):
 			runtime.GC()
 		}
 		previousCycles = cycleCount
-		if excess.observeTick(samples[3].Value.Uint64()+samples[4].Value.Uint64(), samples[2].Value.Uint64()) {
+		goalBytes := samples[2].Value.Uint64()
+		if gcPercent > 0 && elapsed > 2*minCollectionInterval { // The slack is unused.
+			goalBytes = min(goalBytes, liveBytes+headroomBytes)
+		}
+		if excess.observeTick(objectBytes+samples[4].Value.Uint64(), goalBytes) {
 			debug.FreeOSMemory()
 		}
 	}
