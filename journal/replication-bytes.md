@@ -70,3 +70,20 @@ The last four rows changed those values by hand, and had a warm-up of 1 s.
 
 Plain Raft, uncompressed. On a link of 10 Gbit/s it is as fast as the copies at the same window. The copies gain 1.3 s in the largest burst only on a link as slow as the
 test machines', and cost 485 lines, a further feedback loop and a slower catch-up. `6176ce8` is the place to start if a user has such a link.
+
+## Packed entries
+
+At 160,000 commits/s the leader's 1.9 kB for each commit are four copies of its entry. 1,500 entries of a real run of `jobs` at `dense`, with 187 commits each, had:
+
+| Bytes for each commit | Values | Keys | All else | Total |
+|---|---|---|---|---|
+| In the log | 354 | 61, of which 41 repeat the start of the previous key | 47 | 462 |
+| Packed | 354 | about 20 | about 37 | 411 |
+
+So the bound for any encoding is 23%, or 10% without touching keys, and the leader still sends 1.64 kB to four followers. The packer copies tags, client IDs and key prefixes from
+earlier in the same entry. It finds them by the layout of commits, and its output is a plain list of literals and copies, so the unpacker knows no layout and logs are unchanged.
+That run had 64 clients; with a client for each commit, 12 of the 51 saved bytes remain. Packing took 0.39 µs a commit and unpacking 0.24 µs, from cold memory on a busy machine, in one run.
+S2 above saved 9% at 0.9 µs.
+
+Not built: state that outlasts an entry, such as a table of client IDs for each link. It could save 12 bytes more, and a lost append would invalidate it.
+Only a path through a third machine can remove the copies of values, and replication must not wait for one.

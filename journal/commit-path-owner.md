@@ -1,0 +1,73 @@
+# One thread for the commit path
+
+## Problem
+
+A handoff took 3 ms where a C program that only forwards and syncs along the same path takes 1.1 ms, and three members used 4.5 cores for 10,000 commits/s.
+Each entry woke a log writer, an executor, a builder and several frontends on the leader, and Go's scheduler woke a second thread for most of them.
+
+## Method
+
+`rootcast-bench run --workload jobs --scale local --keys 200000 --read-rate 0 --warmup 2s --duration 4s`, on an otherwise idle virtual machine with 32 cores, where each member has 8 Ps
+and all share one disk. A temporary patch switched each change off, and stamped each handoff's stages. A cell lists all of its runs. "Dense" is
+`--scale dense --keys 2000000 --commit-rate 160000 --read-rate 100000 --warmup 3s --duration 6s`.
+
+## Design
+
+- **Inline tasks.** The loop's goroutine runs a worker's task between two batches, without the loop's lock. To its callers it is still a worker, so the simulation did not change.
+  A size cannot predict a task's cost: a small entry can end a million keys, and ext4 can make `io_submit` wait for its journal. So a watchdog continues the loop after 4 to 8 ms.
+- **Direct writes.** A frame of up to 256 KiB is one asynchronous write with `O_DIRECT`, `O_DSYNC` and `RWF_NOWAIT`. Anything else, a refusal included, takes the earlier path on the worker, with the same bytes.
+  Linux's native interface was chosen over io_uring, which container runtimes and hardened kernels often disable. The log is no longer in the page cache, so a lagging follower's entries come from the disk.
+- **Replies.** The thread that executed up to 16 commits runs the idle frontend's batch itself.
+- **Batching.** Only the leader's write in progress holds proposals. Pacing and the polled inbox are deleted.
+
+## First comparison
+
+Here the brokers' commit links were on the Raft loop ("member: serve the commit links on the Raft loop"). The floor was 1.10 ms blocking and 0.63 ms polling, and one sync took 0.19 ms.
+
+| | Handoff p50, ms | p99, ms | Members' cores | Mean log write, ms |
+|---|---|---|---|---|
+| Before | 3.44, 2.91 | 10.4, 6.1 | 4.7, 4.4 | 0.61, 0.50 |
+| All changes | 2.78, 2.70 | 6.8, 6.1 | 3.4, 3.2 | 0.41, 0.41 |
+| Without polling | 2.99, 2.96 | 7.0, 7.4 | 3.3, 3.3 | 0.44, 0.43 |
+| Parking in Go's poller | 3.47 | 7.5 | 3.6 | 0.50 |
+| Without direct writes | 3.57, 3.02 | 7.2, 6.6 | 3.6, 3.4 | 0.78, 0.70 |
+| Without inline applies | 3.17, 2.90 | 6.4, 5.9 | 4.3, 4.2 | 0.43, 0.38 |
+| Inline up to 32 KiB, not 8 | 2.98 | 6.8 | 3.3 | 0.43 |
+| Without pacing | 2.77 | 6.4 | 3.3 | 0.40 |
+| Proposing during the leader's write | 3.10, 3.07 | 7.3, 6.8 | 3.8, 3.8 | 0.43, 0.41 |
+| The read links on the Raft loop too | 3.74, 2.94 | 8.3, 7.3 | 2.7, 2.8 | 0.61, 0.41 |
+
+- Beside 28 spinning processes, p50 / p99 was 12.1 / 33 ms before, 11.1 / 26 ms with all changes, and 15.9 / 35 ms without direct writes.
+- At dense, p50 was 14.7 ms with pacing and 12.6 ms without, on the same cores. At 40,000 commits/s it was 3.5 and 3.4 ms, on 9.1 and 9.4 cores.
+- **`saturate` fell** from 245,000 to 180,000 commits/s at `local`, and from 440,000 to 323,000 at `dense`.
+- With the read links on the loop, 1M reads/s raised p50 from 3.4 to 7.7 ms.
+
+Wrong guess: that one thread for everything is fastest. A write to a socket that wakes a broker costs about 35 µs on this machine, so the thread was nearly full at 10,000 commits/s, and hardly ever polled.
+
+## Overlapping writes
+
+Threads that write 4 KiB with `O_DIRECT` and `O_DSYNC` to three files of one disk, as three members do:
+
+| Writes in flight for each file | 1 | 2 | 4 |
+|---|---|---|---|
+| Median write, ms | 0.26 | 0.36 | 0.48 |
+| The same, on a faster machine | 0.084 | 0.116 | 0.167 |
+
+By calculation, a second write in flight shortens the mean wait for a write from 0.13 to 0.09 ms, and lengthens the write by 0.10 ms. It would also need a new log format: replay tells a torn write from corruption,
+and the witness a crash from a rollback, by there being at most one unsynced frame. Overlapping only the network with the write, by proposing at once, lost as well (above). So it was not built.
+A disk of its own for each member may give another result.
+
+## The tail
+
+Means of the stages in ms, and the share of handoffs that met a collection in any member, or 5 ms with 2.5 times the median of proposed bytes.
+
+| | Total | To the log | Replication | Execution | Reply | Read | Collection | Burst |
+|---|---|---|---|---|---|---|---|---|
+| Median fifth | 2.8 | 0.88 | 0.74 | 0.13 | 0.44 | 0.61 | 0% | 4% |
+| Slowest 1% | 8.3 | 2.3 | 1.9 | 0.9 | 1.5 | 1.7 | 61% | 84% |
+| Dense, median fifth | 13.0 | 2.9 | 2.6 | 1.8 | 2.2 | 3.6 | 11% | 7% |
+| Dense, slowest 1% | 84 | 14 | 23 | 9.7 | 3.7 | 33 | 50% | 83% |
+| The same with `GOGC=400` | 45 | 12 | 12 | 5.3 | 4.3 | 12 | 62% | 67% |
+
+A member allocates about 2 kB for each commit, so at dense it collects about every 0.4 s. `GOGC=400` hardly changed the time in collections, which tree nodes also start, but p99 fell from 64 to 36 ms.
+The likely cause is that no goroutine has to assist a collection whose goal is far away. A member now starts its collections itself, at least a second apart, and keeps the runtime's goal four times as far.
