@@ -306,3 +306,28 @@ func TestFinishedReadsDisplaceOnlyThoseOfTheirUser(t *testing.T) {
 	requireEqual(t, "versions of the other user, read again and read once are retained",
 		[]bool{isRetained(history, ofOtherUser), isRetained(history, reused), isRetained(history, readOnce)}, []bool{true, true, false})
 }
+
+// BenchmarkFinishedReads adds a version and reads it, while the released pins are at their limit.
+func BenchmarkFinishedReads(b *testing.B) {
+	d, history := newDriver(Limits{}), NewHistory(HistoryLimits{})
+	var addTime, pinTime time.Duration
+	readNewVersion := func() {
+		update := d.applyOperations(buildAdd("counter", 1))
+		startTime := time.Now()
+		history.Add(update, 0)
+		addTime += time.Since(startTime)
+		startTime = time.Now()
+		if _, err := history.PinForRead(update.Version, 0, 0); err != nil {
+			b.Fatal(err)
+		}
+		pinTime += time.Since(startTime)
+	}
+	for range minPinCount {
+		readNewVersion()
+	}
+	for addTime, pinTime = 0, 0; b.Loop(); {
+		readNewVersion()
+	}
+	b.ReportMetric(float64(addTime)/float64(b.N), "add-ns/op")
+	b.ReportMetric(float64(pinTime)/float64(b.N), "pin-ns/op")
+}

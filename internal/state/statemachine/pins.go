@@ -239,34 +239,45 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 	if len(pins) == 0 {
 		return
 	}
-	// charges[i] applies to pins[i:], because a node that an older pin shares
-	// with previous is in every snapshot between them.
-	charges := make([]struct{ nodeBytes, valueBytes uint64 }, len(pins)+1)
-	findOldestHolder := func(nodes tree.NodeGroup) int {
-		return sort.Search(len(pins), func(i int) bool { return pins[i].generation >= nodes.Birth })
+	// A charge applies to the pins from its index on, because a node that an older pin shares with previous is in every snapshot between them.
+	type charge struct {
+		index     int
+		byteCount uint64
+	}
+	var charges []charge
+	addCharge := func(birth, byteCount uint64) {
+		index := sort.Search(len(pins), func(i int) bool { return pins[i].generation >= birth })
+		if last := len(charges) - 1; last >= 0 && charges[last].index == index {
+			charges[last].byteCount += byteCount
+		} else if index < len(pins) {
+			charges = append(charges, charge{index, byteCount})
+		}
 	}
 	keyCount := uint64(len(update.Keys))
 	sampledCount := min(keyCount, sampleCount)
 	for sample := range sampledCount {
 		key := []byte(update.Keys[(hashNumbers(update.Version)%keyCount+sample*keyCount/sampledCount)%keyCount])
 		previous.VisitPath(key, func(nodes tree.NodeGroup) {
-			charges[findOldestHolder(nodes)].nodeBytes += nodes.Bytes * keyCount / sampledCount
+			addCharge(nodes.Birth, nodes.Bytes*keyCount/sampledCount)
 		})
 	}
 	for _, nodes := range update.replaced.Values {
-		charges[findOldestHolder(nodes)].valueBytes += nodes.Bytes
+		addCharge(nodes.Birth, nodes.Bytes)
 	}
 	var prefixes kv.PrefixSet
 	for index, prefix := range update.Prefixes {
 		prefixes.Add(prefix, index+1)
 	}
-	previous.VisitDeletedNodes(&prefixes, pins[0].generation, func(nodes tree.NodeGroup) { charges[findOldestHolder(nodes)].nodeBytes += nodes.Bytes })
-	var nodeBytes, valueBytes uint64
-	for index := range pins {
-		nodeBytes += charges[index].nodeBytes
-		valueBytes += charges[index].valueBytes
-		// Keys share paths, so nodeBytes needs a cap.
-		pins[index].divergedBytes += min(nodeBytes+valueBytes, update.replaced.Bytes)
+	previous.VisitDeletedNodes(&prefixes, pins[0].generation, func(nodes tree.NodeGroup) { addCharge(nodes.Birth, nodes.Bytes) })
+	slices.SortFunc(charges, func(a, b charge) int { return cmp.Compare(a.index, b.index) })
+	charges = append(charges, charge{index: len(pins)})
+	var totalBytes uint64
+	for position, next := range charges[:len(charges)-1] {
+		totalBytes += next.byteCount
+		for index := next.index; index < charges[position+1].index; index++ {
+			// Keys share paths, so the sum needs a cap.
+			pins[index].divergedBytes += min(totalBytes, update.replaced.Bytes)
+		}
 	}
 }
 
