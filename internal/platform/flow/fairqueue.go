@@ -1,6 +1,9 @@
 package flow
 
-import "holloway.example/rootcast/internal/model/fingerprint"
+import (
+	"bytes"
+	"hash/fnv"
+)
 
 // maxFairDepth bounds the directory levels that a FairQueue distinguishes, and so its memory for each item.
 const maxFairDepth = 6
@@ -17,7 +20,7 @@ type FairQueue[Item any] struct {
 
 type classKey[Item any] struct {
 	parent *queueClass[Item]
-	// id is a user or a directory's fingerprint. It is zero for the child that holds a directory's own items.
+	// id is a user or the hash of a directory's name. It is zero for the child that holds a directory's own items.
 	id uint64
 }
 
@@ -42,13 +45,15 @@ func (q *FairQueue[Item]) IsEmpty() bool { return q.root.lastChild == nil }
 
 // Push adds an item that takes cost turns. Its Pop takes time in proportion to that.
 func (q *FairQueue[Item]) Push(user uint32, key []byte, cost int, item Item) {
-	class, depth := q.openChild(&q.root, user), 0
-	for directoryFingerprint := range fingerprint.Hasher(0).HashDirectories(key) {
-		class = q.openChild(class, directoryFingerprint|1)
-		depth++
-		if depth == maxFairDepth {
+	class := q.openChild(&q.root, uint64(user))
+	for range maxFairDepth {
+		name, rest, isDirectory := bytes.Cut(key, []byte("/"))
+		if !isDirectory {
 			break
 		}
+		hash := fnv.New64a() // The client imports this package, and links no hash from another module.
+		_, _ = hash.Write(name)
+		class, key = q.openChild(class, hash.Sum64()<<1|1), rest
 	}
 	class = q.openChild(class, 0)
 	q.totalCost += cost
@@ -56,8 +61,8 @@ func (q *FairQueue[Item]) Push(user uint32, key []byte, cost int, item Item) {
 }
 
 // openChild does not use the map for an only child, which most levels of a burst's keys have.
-func (q *FairQueue[Item]) openChild(parent *queueClass[Item], id uint32) *queueClass[Item] {
-	key, last := classKey[Item]{parent, uint64(id)}, parent.lastChild
+func (q *FairQueue[Item]) openChild(parent *queueClass[Item], id uint64) *queueClass[Item] {
+	key, last := classKey[Item]{parent, id}, parent.lastChild
 	if last != nil && last.key == key {
 		return last
 	}
