@@ -47,4 +47,4 @@ an add, both without building the tree. `Publish` without writes takes 1.6 µs.
 ## The quota must not depend on batching either
 The exact size of the store is known only when the tree is rebuilt, and members rebuild at different points. A cheap
 upper bound may therefore accept a commit, but only the exact size may refuse one. From feature level 5, a commit that would
-be refused gets [credit for its own prefix deletions](bug-shrinking-commit-exceeds-quota.md).
+be refused gets [credit for its own prefix deletions](bugs/shrinking-commit-exceeds-quota.md).

@@ -14,7 +14,7 @@ Stated in docs/mpi.md and docs/command-line.md. Its script is `broadcast-sigterm
 `siginfo` does not name a signal's other targets, schedulers signal processes one by one with any delay, and Linux keeps no record of a handled signal.
 [Stopping the tree](sigterm-to-a-stopped-tree.md) does not help, because the handler has run before the command acts.
 
-- [An idle process that detects the broadcast](bug-second-sigterm-kills-checkpoint-step.md) (c7f9981) left the processes that the sender omitted without any SIGTERM.
+- [An idle process that detects the broadcast](bugs/second-sigterm-kills-checkpoint-step.md) (c7f9981) left the processes that the sender omitted without any SIGTERM.
 - A prototype that signaled only direct children passed the case. But `trap : TERM; solve; save` then never saved, because the shell waits for `solve`.
 
 ## A pin that is renewed on a cut-off member expires on the others
@@ -26,7 +26,7 @@ The majority hears nothing from a member, whether it is cut off and renews a pin
 | Choice | Result |
 |---|---|
 | Keep every such version | Memory grows with an outage of any length |
-| A retryable error | [Built and undone](bug-partition-expires-pin-on-other-broker.md) (8ec402c): beside one hung member, a watch or a large read retried its expired version forever |
+| A retryable error | [Built and undone](bugs/partition-expires-pin-on-other-broker.md) (8ec402c): beside one hung member, a watch or a large read retried its expired version forever |
 | `ErrSnapshotExpired` (kept) | The reader starts again, and sees no wrong data |
 
 ## A hedged write can have an unknown outcome without a majority
@@ -37,4 +37,4 @@ One relay has refused the write, and the other has not. That one may be about to
 `ErrUnavailable` promises that no attempt is applied, so it would be a wrong answer in the second situation. `TestRefusalOfHedgedCommitAwaitsTheHedge` has a hedge that is applied after the first refusal.
 
 A longer wait for the second relay would lower the frequency, and delay every retry; a paused relay outlasts any wait. Without hedges, a write to a paused relay has an unknown outcome too.
-[The observed frequency](bug-hedged-write-unknown-without-majority.md) was 3 of 1,120 writes on an overloaded machine. Why those three had no second refusal was not traced, so some occurrences may be avoidable.
+[The observed frequency](bugs/hedged-write-unknown-without-majority.md) was 3 of 1,120 writes on an overloaded machine. Why those three had no second refusal was not traced, so some occurrences may be avoidable.

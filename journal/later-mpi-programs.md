@@ -3,7 +3,7 @@
 ## Problem
 
 Three hangs or unexplained failures had one cause: the programs of a job share its PMI state, and nothing ended one that could not start.
-See [direct modex](bug-open-mpi-4-second-program-fails.md), [a killed Open MPI program](bug-preemption-kills-program-and-next-hangs.md) and [a preemption in MPI_Init](bug-preemption-during-init-wait-hangs.md).
+See [direct modex](bugs/open-mpi-4-second-program-fails.md), [a killed Open MPI program](bugs/preemption-kills-program-and-next-hangs.md) and [a preemption in MPI_Init](bugs/preemption-during-init-wait-hangs.md).
 
 ## What now runs
 

@@ -8,17 +8,17 @@ comes from the code or the journal alone. Timings are from a machine with a load
 
 | Suspicion | Verdict |
 |---|---|
-| A million leaves overflow `shape.level` | Tried in the builder, and [fixed](bug-tree-level-overflows.md) |
-| A resumed leader with a live link to an omitted machine stops that machine's replacement | Tried, and [open](bug-omitted-majority-stops-forced-store.md) |
+| A million leaves overflow `shape.level` | Tried in the builder, and [fixed](bugs/tree-level-overflows.md) |
+| A resumed leader with a live link to an omitted machine stops that machine's replacement | Tried, and [open](bugs/omitted-majority-stops-forced-store.md) |
 | `force-recover` keeps failing with "needs no recovery", with one voter absent and one wiped | Tried in 8 variants, in a loop: only until the leader stepped down, which took at most 0.72 s and 37 attempts. The command then succeeded within 12 s in each |
 | `backup --data-dir` only warns about a directory that lacks writes | Read: true, and no bug. The backup is one snapshot with a correct token. A lagging member's directory lacks writes without any sign, so a refusal could promise nothing more. It would block the last resort after a torn write, and the backup of a replaced store |
-| A read error at start ends the member | Tried, and [fixed](bug-unreadable-file-stops-member.md) |
-| `backup` needs hard links | Tried, and [fixed](bug-backup-needs-hard-links.md) |
-| `IfUnchangedSince` on keys of slashes stalls others | Tried, and [fixed](bug-raw-prefix-deletion-fails-unrelated-condition.md), unless the user also deletes prefixes of many lengths |
-| One user fills the inspection slots | Read, and [fixed](bug-one-user-fills-inspection-queue.md) |
-| A barrier of 7.4 million callers breaks checkpoints; a relay merges holds without a bound | Read: fixed [earlier](bug-largest-barrier-breaks-checkpoint-transfer.md), [both](bug-oversized-arrival-drops-parent-link.md) |
+| A read error at start ends the member | Tried, and [fixed](bugs/unreadable-file-stops-member.md) |
+| `backup` needs hard links | Tried, and [fixed](bugs/backup-needs-hard-links.md) |
+| `IfUnchangedSince` on keys of slashes stalls others | Tried, and [fixed](bugs/raw-prefix-deletion-fails-unrelated-condition.md), unless the user also deletes prefixes of many lengths |
+| One user fills the inspection slots | Read, and [fixed](bugs/one-user-fills-inspection-queue.md) |
+| A barrier of 7.4 million callers breaks checkpoints; a relay merges holds without a bound | Read: fixed [earlier](bugs/largest-barrier-breaks-checkpoint-transfer.md), [both](bugs/oversized-arrival-drops-parent-link.md) |
 | Large values are fetched without a pin | Read: fixed earlier. `fetchChunkedValues` and `fetchRange` serve all four calls, and both pin a long transfer |
-| Ended watches fill a relay | [Fixed for leaves](bug-ended-watches-take-all-request-memory.md). Tried once with 7,000 open watches on each of 40 leaves: another user's 100 watches delivered. The relay's use of its budget was not measured |
+| Ended watches fill a relay | [Fixed for leaves](bugs/ended-watches-take-all-request-memory.md). Tried once with 7,000 open watches on each of 40 leaves: another user's 100 watches delivered. The relay's use of its budget was not measured |
 | The leader has no backpressure from its own apply | Tried in the simulated cluster, with the leader's apply worker stalled: of 1,500 commits of 200 KiB, it took 16 MiB. For small commits, Raft's limit of 56 MiB is released only after the apply (read). That leader kept leading for the 15 s of the trial |
 | A backup, a checkpoint and overwrites hold three trees | Not tried. It needs all data to be overwritten twice during a backup of about a minute |
 | Each renewal scans the keys that root attached | Tried with 65,000 keys: another client's slowest commit took 64 and 69 ms. Only root can attach such keys, and no promise is broken |
@@ -58,7 +58,7 @@ The MPI test that failed once on 2 cores was not tried again: its workload had b
 | Change | Verdict |
 |---|---|
 | Follow's terminator; `revoke` that finds no grant after an unknown outcome | The tests were wrong: an unknown outcome may be applied, also later. Two checks in [promise-check.md](promise-check.md) agree |
-| No promotion after an abandoned removal | The test was wrong to expect a removed member's disk to serve. But the sequence that it dropped had a bug: the abandoned removal could [apply after a later `member add`](bug-abandoned-removal-applies-after-member-add.md). That is fixed, with its own test |
+| No promotion after an abandoned removal | The test was wrong to expect a removed member's disk to serve. But the sequence that it dropped had a bug: the abandoned removal could [apply after a later `member add`](bugs/abandoned-removal-applies-after-member-add.md). That is fixed, with its own test |
 | The doubled quota | `exec` reserves about 1 KiB, which is documented, and the oversized value was doubled too |
 | A leaf returns to its relay after 18 minutes | A change of the product, which architecture.md states. The test still requires the move away within 1 s, and right answers in each phase |
 | `TestMutations` has five attempts | Each must fail with the planted bug's own rule, so a retry hides no bug of the product |
@@ -73,11 +73,11 @@ All were only read, unless the verdict says otherwise.
 | K11: `force-recover` cannot use a learner's log | It refuses, and the runbook's backup keeps those commits. The store ID changes either way |
 | K13, K32: a rebooted member waits; certified nodes are trusted | Limits by design, which consistency.md states beside K10 |
 | K20, K21, K42 to K45, K54: failed calls or stalls in single runs on starved machines | **Unexplained still.** Their logs or machines are gone. None recorded a wrong answer |
-| K22: calls past their deadlines | [Traced to the fault runner's load](bug-fault-runs-miss-deadlines.md) |
-| K23, K46: large operations are slow under overload, or delay others | No rates are promised. The parts that reproduced have their own files, such as [this one](bug-slow-reader-blocks-wide-reads.md). Recovery in 3.6 s was not measured again |
-| K31: a cut-off broker serves a revoked user; a restore brings grants back; a denial needs a reload; a failed epilog | Each needs information that the node cannot have, and each is documented. [A key wait that returned later data](bug-key-wait-returns-write-after-revoke.md) is fixed |
+| K22: calls past their deadlines | [Traced to the fault runner's load](bugs/fault-runs-miss-deadlines.md) |
+| K23, K46: large operations are slow under overload, or delay others | No rates are promised. The parts that reproduced have their own files, such as [this one](bugs/slow-reader-blocks-wide-reads.md). Recovery in 3.6 s was not measured again |
+| K31: a cut-off broker serves a revoked user; a restore brings grants back; a denial needs a reload; a failed epilog | Each needs information that the node cannot have, and each is documented. [A key wait that returned later data](bugs/key-wait-returns-write-after-revoke.md) is fixed |
 | K35: cycles with a broker of the first release; a skipped step of a CA rotation | A rolling upgrade starts from 0.3.0. A node that missed a step rejoins after `push` |
-| K36: a slow leader that never handed over | Seen with a variant that was not kept. [A related case](bug-leader-without-replication-keeps-leading.md) is fixed |
+| K36: a slow leader that never handed over | Seen with a variant that was not kept. [A related case](bugs/leader-without-replication-keeps-leading.md) is fixed |
 | K39: the window of deduplication | A later retry gets `ErrOutcomeUnknown`, and is not applied again. consistency.md now states the window |
 | K51: `status` without a leader, needless deletions of `WatchAfter`, `Follow` at a deletion, unknown missing ranks | Each is documented, and none misreports a snapshot |
 | K52: `malloc` aborts; watches wait; short TTLs | Documented. A lease that cannot be renewed is reported as unconfirmed before it can expire |
@@ -89,16 +89,16 @@ All were only read, unless the verdict says otherwise.
 A rank's script cannot run MPICH 4 twice, under `exec` or under MPICH's `mpiexec` (tried). Of the 17 differences between the documents and the requirements, most
 were unclear wording or a missing condition, and are corrected. These stay, and are documented: a write in flight at the loss of the majority has an unknown outcome;
 a barrier's timeout and an expired snapshot are final errors; a broker's memory bound is soft; and the resends of Redis clients
-[cannot be recognized](bug-redis-go-client-resend-applies-twice.md). operation-costs.md names the release of its figures.
+[cannot be recognized](bugs/redis-go-client-resend-applies-twice.md). operation-costs.md names the release of its figures.
 
 ## Leads of release 0.7.0
 
-- In 2 of 21 additions beside a running trial member, the joining member logged "store was replaced". [Fixed](bug-joining-member-believes-trial.md).
+- In 2 of 21 additions beside a running trial member, the joining member logged "store was replaced". [Fixed](bugs/joining-member-believes-trial.md).
 - `TestPromisesHoldWithAbandonedCommits` failed its `no-success` rule on four cores. No bug of the product: [the test was wrong](restored-test-checks.md#canceled-commits-that-had-to-succeed).
 - `TestFollowersCatchUpWithSpareBandwidth/1.2` misses its latency bound at seed 2, of seeds 1 to 6. No bug of the catch-up: the bound, 26.9 ms there, is within the noise of a link at 83% load.
   Without any pause, the handoff p99 of 15 periods was 22.8 to 36.7 ms, and 7 were above the bound. After the pause it was 23.2 to 36.2 ms, and 5 were. The test is unchanged, so any change of the traffic can fail it.
-- A signal left the temporary file of a backup: [fixed](bug-signal-leaves-temporary-backup.md).
-- `cert rotate-ca drop` once gave a scheduler's calls in flight an unknown outcome. That was a bug of 0.6.0, which [0.7.0 had already fixed](bug-scheduler-keeps-removed-members.md). It now has a test.
+- A signal left the temporary file of a backup: [fixed](bugs/signal-leaves-temporary-backup.md).
+- `cert rotate-ca drop` once gave a scheduler's calls in flight an unknown outcome. That was a bug of 0.6.0, which [0.7.0 had already fixed](bugs/scheduler-keeps-removed-members.md). It now has a test.
 
 ## Leads of release 0.8.0 that are no bugs
 
@@ -117,7 +117,7 @@ a barrier's timeout and an expired snapshot are final errors; a broker's memory 
 - One restricted user's thousands of concurrent commits and exact reads delayed another's put by up to 3.3 s, and 0.3 to 0.4 s at the median. With 0.7.0 and `ReadAt`, that was 5.1 s and about 0.1 s.
 - If every member's link carries 300 kB/s, a commit of 1.2 MB failed after 59 s, as leaders stepped down in turn. 0.7.0 does the same.
 - MPICH 5 ranks with a private `/dev/shm` may wait without a timeout for the next program after a crash (read only).
-- A saturated ioredis process lost a connection in 2 of 5 runs, against 0 of 5 with 0.7.0. That was before the [fix for evictions](bug-redis-eviction-loses-refusals.md).
+- A saturated ioredis process lost a connection in 2 of 5 runs, against 0 of 5 with 0.7.0. That was before the [fix for evictions](bugs/redis-eviction-loses-refusals.md).
 - No test covers the term check of `limitRecoveryFloor`. The model checker has a copy of it.
 
 ## Open leads of release 0.9.0

@@ -34,7 +34,7 @@ The guard is exact if the client had no unsent command when it read. That holds 
   Ending at a plain write was rejected: another task of that connection would run its `EXEC` unguarded.
 - **The output is shut down after the line,** so that a client which ignores it does not hang. Input is discarded, not closed: a client that is still sending would get EPIPE and resend.
 - **The end line resets the pipeline's trace.** A pool that closes with the line unread would otherwise count as abandoning a slow pipeline, and its retry would be refused for 11 s.
-- **Left:** a lone failure has no line. If ioredis sends a write before it reads that failure, and the broker crashes before it refuses the write, that is a [resend after a lost reply](bug-redis-resend-after-lost-reply.md).
+- **Left:** a lone failure has no line. If ioredis sends a write before it reads that failure, and the broker crashes before it refuses the write, that is a [resend after a lost reply](bugs/redis-resend-after-lost-reply.md).
 - **A stop** keeps its listener until the drain ends, so a dial waits in the backlog and does not use up go-redis's retries. It also sends a failure, which it used to hide by closing.
   It lets an open `WATCH` finish within the drain: ioredis sent the `EXEC` unguarded to the next broker, and lost 5 of 773 updates in three stops. A crash still does that, as a restart of any server does.
 

@@ -20,16 +20,16 @@ Models that read the tests changed since release 0.4.0 listed these. Each check 
 
 - The audit passes with the last bug alone, because `ROOTCAST.TOKEN` returns the broker's version, which covers the read. If that command returns the session's token instead, the audit fails with the bug and passes without it. A first version pipelined `GET` and the token, and caught neither bug.
 - The arrivals in a fixture of release 0.4.0 or later expire within 10 s. If the start takes over 5 s, the test accepts their absence. Older fixtures are always checked.
-- The original state of `TestVoterWithDiskOfEarlierRestoreDoesNotStopStore` cannot return: its "earlier" restore was the later one, which [must stop the old store](bug-restore-misses-machine-of-failed-successor.md).
+- The original state of `TestVoterWithDiskOfEarlierRestoreDoesNotStopStore` cannot return: its "earlier" restore was the later one, which [must stop the old store](bugs/restore-misses-machine-of-failed-successor.md).
 - Of the seeds 0 to 999 of `TestMembershipChanges`, 17 forced a recovery, and all passed. A change of timing can remove that coverage from the default 20, so `TestForcedRecoveryOfSoleVoter` runs seeds until one forces a recovery.
 
 ## Commits behind a burst
 
-Seeds 212 and 418 of `TestSchedulesWithBursts` failed [through the test's fault](bug-simulated-burst-outlasts-healing.md). With 32 deduplication records, a retry cannot learn its outcome, so the simulation gives a healed call a first attempt of 2 s. A commit behind the last burst can wait longer. Giving such a commit its whole timeout for the first attempt made both seeds pass. That was undone, because it changed a fault test's timing, and hid a reply delayed by over 2 s. Delaying `markHealed` would exempt some calls. **Seeds 212, 418 and 898 stay open.**
+Seeds 212 and 418 of `TestSchedulesWithBursts` failed [through the test's fault](bugs/simulated-burst-outlasts-healing.md). With 32 deduplication records, a retry cannot learn its outcome, so the simulation gives a healed call a first attempt of 2 s. A commit behind the last burst can wait longer. Giving such a commit its whole timeout for the first attempt made both seeds pass. That was undone, because it changed a fault test's timing, and hid a reply delayed by over 2 s. Delaying `markHealed` would exempt some calls. **Seeds 212, 418 and 898 stay open.**
 
 Of 0 to 999, only seed 898 failed both with and without that change. There a broker left its parent 0.1 s after the healing, for a lack of quorum that had just ended. That lost the replies to its open commits, and one retry was below the horizon. The error is correct, and only an exemption would accept it, so the check stays.
 
-These seeds have [moved since](bug-simulated-burst-outlasts-healing.md).
+These seeds have [moved since](bugs/simulated-burst-outlasts-healing.md).
 
 ## Canceled commits that had to succeed
 

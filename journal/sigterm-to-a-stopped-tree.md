@@ -4,7 +4,7 @@
 
 Each process of a preempted job must get one SIGTERM, and the steps that its handler starts must get none. The sender told the two apart from signal masks,
 `wchan`, exit statuses and creation times, while the tree kept forking. That was patched repeatedly (the `bug-*sigterm*` and `bug-sigwait-*` entries), and a worker that
-[changed its group](bug-group-change-misses-sigterm.md) at the wrong moment still ran until SIGKILL.
+[changed its group](bugs/group-change-misses-sigterm.md) at the wrong moment still ran until SIGKILL.
 
 ## Design
 
@@ -15,7 +15,7 @@ Stop the tree, signal it, and continue it. What exists during the stop is a work
 | The last scan begins after every process was seen stopped | See the trace below |
 | A child is stopped after its parent, and continued before it | A parent in `vfork` never stops, and a job-control shell sees its child stop |
 | A process that is stopped with SIGTERM blocked is resumed and stopped again, a bounded number of times | A shell that is stopped between its `sigprocmask` and its `fork` makes one more worker |
-| The supervisor of `lease run` leaves its caller's group, but not its session | A wrapper's exit orphans the group while it has stopped members, so [the kernel sends SIGHUP](bug-lease-run-stop-hangs-up-process-group.md) |
+| The supervisor of `lease run` leaves its caller's group, but not its session | A wrapper's exit orphans the group while it has stopped members, so [the kernel sends SIGHUP](bugs/lease-run-stop-hangs-up-process-group.md) |
 | In a session leader's group it still leaves the session | The program's exit would newly orphan that group, with the same result if any member is stopped |
 
 ## The first prototype's failure

@@ -4,7 +4,7 @@
 
 Six scenarios failed on links of 150 to 800 kB/s, or with syncs of 4.5 s. They had two causes. Queues were bounded in bytes: 2 MiB of fragments, or one forwarded
 frame of up to 32 MiB. And timeouts assumed a rate: 320 KiB/s for a ping, 10 s for a forward, 30 s for a chunk, 3 s for an arrival.
-Earlier fixes changed one timeout or made the leader step down, and [were](bug-slow-leader-link-keeps-leadership.md) [undone](bug-slow-leader-abandons-handover.md).
+Earlier fixes changed one timeout or made the leader step down, and [were](bugs/slow-leader-link-keeps-leadership.md) [undone](bugs/slow-leader-abandons-handover.md).
 
 ## Sizing fragments
 
@@ -31,14 +31,14 @@ Earlier fixes changed one timeout or made the leader step down, and [were](bug-s
 
 ## The slow leader
 
-With a short queue the handover succeeds, so it also succeeds where [all links are equally slow](bug-equal-slow-links-time-out-commit.md), and restarts the commit there.
+With a short queue the handover succeeds, so it also succeeds where [all links are equally slow](bugs/equal-slow-links-time-out-commit.md), and restarts the commit there.
 No echo can tell these cases apart, so the successor measures its own links with 32 KiB of padding, and must be four times faster.
 At 800 kB/s the slow leader leaves after about 6 s, most of which drain its last fast window. With 400 kB/s on every link, the leader stays, and 2 MB takes 5.15 s, against 5.09 s on release 0.8.0.
 
 ## Wrong guesses
 
 - **That a handover can start while the last fast window drains.** It was abandoned, and its backoff then kept the slow leader for 20 s. The leader now waits for that window.
-- **That a fast link makes a successor.** One with a [hung disk](bug-step-down-with-hung-successor-stops-writes.md) passed the measurement, and the handover refused the commit in progress. It must also acknowledge entries.
+- **That a fast link makes a successor.** One with a [hung disk](bugs/step-down-with-hung-successor-stops-writes.md) passed the measurement, and the handover refused the commit in progress. It must also acknowledge entries.
 - **Two fragments in a window.** With a round trip of 300 ms they used 52% of the link. A fragment is now 50 ms of the rate, however many fit.
 - **Acknowledgments as progress** (on paper). A connection that loses only its pongs would stay open with a full window. The dialer pings regardless, and a receiver of pings reports nothing.
 
