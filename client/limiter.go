@@ -3,6 +3,7 @@ package client
 import (
 	"context"
 	"fmt"
+	"runtime"
 	"sync"
 	"sync/atomic"
 	"time"
@@ -23,7 +24,7 @@ const (
 // hold each of them in place of its cache, and then refuse them. See journal/bursts.md.
 //
 // The running calls may all wait for a future version or for an election. So each stallInterval
-// without progress doubles the limit, until no call waits.
+// without progress doubles the limit, and each other one halves what was added.
 type callLimiter struct {
 	baseLimit int64
 	// demand is the cost of the running and the waiting calls. Calls take mutex only while it exceeds baseLimit.
@@ -102,10 +103,14 @@ func (l *callLimiter) startStallTimer() {
 }
 
 func (l *callLimiter) checkStall() {
+	// A timer overtakes the runnable goroutines. After a large barrier those are thousands, and the running calls wait behind them.
+	runtime.Gosched()
 	l.mutex.Lock()
 	defer l.mutex.Unlock()
 	if l.admissionCount < minAdmissionCount {
 		l.extraLimit = 2*max(l.baseLimit+l.extraLimit, l.demand.Load()-l.waitingCost) - l.baseLimit
+	} else {
+		l.extraLimit /= 2
 	}
 	l.admitCalls()
 	if !l.queue.IsEmpty() {

@@ -59,6 +59,29 @@ func TestStalledCallsDelayOthersOnlyBriefly(t *testing.T) {
 	})
 }
 
+func TestLimitReturnsAfterAStall(t *testing.T) {
+	synctest.Test(t, func(t *testing.T) {
+		const limit, latency = 64, 10 * time.Millisecond
+		limiter, stallEnd := callLimiter{baseLimit: limit}, time.Now().Add(3*stallInterval+latency)
+		var runningCount atomic.Int64
+		var calls sync.WaitGroup
+		for range 30_000 {
+			calls.Go(func() {
+				expectError(t, limiter.acquire(t.Context(), "key", 1), nil)
+				runningCount.Add(1)
+				time.Sleep(max(time.Until(stallEnd), latency))
+				runningCount.Add(-1)
+				limiter.release(1)
+			})
+		}
+		time.Sleep(time.Second + latency/2)
+		if count := runningCount.Load(); count < limit || count > 2*limit {
+			t.Errorf("%d calls are running after the stall, expected %d to %d", count, limit, 2*limit)
+		}
+		calls.Wait()
+	})
+}
+
 func TestCommitThatEndsWhileWaitingIsNotSent(t *testing.T) {
 	broker := startBroker(t, func(wire.Message) wire.Message { return &wire.CommitReply{Version: 4} })
 	session := dialSession(t, broker)

@@ -71,3 +71,37 @@ A node with thousands of ranks in one process, or a Redis gateway, has them all 
 | The broker sends credits | Not built. It needs a message in every client, and still an initial limit |
 | A slot expires after a fixed time | Not built. A time that is short enough for stalled calls admits a burst faster than members commit it |
 | A fixed limit with a fair queue, which doubles while calls stall | **Chosen.** A waiting call has no buffer and was certainly not sent. One client makes at most 512 commits in a round trip, and a pipeline has no limit |
+
+The first version doubled its limit until no call waited. When a barrier released 62,500 goroutines of one process, the timer overtook them and the running calls looked stalled.
+On 2 cores, the mean limit during the reads was then 55,000 keys. It is 6,000 now that the check yields to runnable goroutines first, and progress halves the addition.
+
+### Cheaper steps
+
+| Change | Effect |
+|---|---|
+| A cached entry's directories are checked with one hash and a bitmap | A hit after any deletion: 380, 380, 341 ns a key before, and 240, 243, 138 after. That check was 11% of a broker during the reads |
+| The fair queue keeps an only child out of its map | 700 to 480 ns for an item of a burst in one run each. Its hash then became FNV, because the client must not link xxh3: 700 ns in one run |
+
+A counter needed no change: 100,000 ranks add to one key in 0.38 and 0.42 s, where their puts take 0.55 s, and the other jobs' p99 is 26 ms.
+
+## Result
+
+An otherwise idle machine with 32 virtual AMD EPYC cores, `--keys 2000000 --warmup 2s`, three alternating runs. The newer build also has cheaper barriers and the members' new commit path, and lacks the last fix of the client's limit.
+Each build ran under its own generator.
+
+| | 0.8.0 | After | Goal |
+|---|---|---|---|
+| `exchange` at `dense`: median, s | 6.6, 5.6, 3.5 | 4.2, 3.5, 3.3 | 2.5 |
+| Other jobs' handoff p50, ms | 196, 139, 109 | 23, 23, 24 | |
+| Their p99, ms | 840, 479, 395 | 158, 129, 125 | 50 |
+| With `Fence`, the longer of two, s | | 3.0, 2.5, 2.3 | 1 |
+| 1M ranks on 16 brokers, s | Failed earlier | Failed at a timeout of 30 s; 26.7, 26.7 | |
+| Their other jobs' p99, ms | | 1,016, 395, 387 | |
+| `saturate` at `local`, commits/s | 152,000, 232,000, 236,000 | 202,000, 210,000, 215,000 | 300,000 |
+| Its reads/s | 1.18M, 2.05M, 2.25M | 2.02M, 2.15M, 2.19M | 1.8M |
+
+**The goals are missed there.** Half of the load on 16 Xeon cores of another machine gave 1.15 s and a p99 of 24 ms, and 500,000 ranks 7.7 s and 45 ms.
+On the larger machine the generator needed 3.4 times the cores for twice the load, and the store and the generator used 23 cores without the ranks. So cores are the likely limit, but those runs were not traced.
+
+A missing key costs about 0.7 µs in a broker, 0.2 in a member and 1.2 in a rank's process, of which a third is the generator's check. Its ten copies of 300 bytes need about 0.3 µs, and its cache misses 0.2.
+No function has more than 7% of any profile. In `saturate`, a blocking commit costs the client and the broker 12 µs each, a third to a half of it in system calls.
