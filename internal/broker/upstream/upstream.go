@@ -98,6 +98,7 @@ type Upstream struct {
 
 	*dialer
 	callbacks     Callbacks
+	offerLinks    map[int]*Link
 	background    *event.BackgroundQueue
 	standbys      *standbySet
 	announcements announcementQueue
