@@ -81,13 +81,20 @@ func (t *treeReader) answerFetch(r *Request, message *wire.Fetch, isBackgroundTa
 	} else if message.ReadAheadBytes >= tree.SegmentBytes {
 		maxBytes = maxSmallSegmentBytes
 	}
+	var encoding []byte
 	if t.broker != nil {
-		if encoding := t.broker.FindFetchReply(message); encoding != nil {
-			t.sendEncodedNodes(r, encoding, len(encoding) > maxBytes)
-			return
-		}
+		encoding = t.broker.FindFetchReply(message)
 	}
-	resume := func() { t.answerFetch(r, message, false) }
+	postpone := func() { t.background.Push(r.Postpone(func() { t.answerFetch(r, message, true) })) }
+	if len(encoding) > maxBytes {
+		postpone()
+		return
+	} else if encoding != nil {
+		r.reply(&wire.EncodedFetchReply{Encoding: encoding})
+		return
+	}
+	// After a second fetch the reply does not wait again, since a small cache may evict its nodes each time.
+	resume := func() { t.answerFetch(r, message, r.nodeFetchCount > 1) }
 	reply, misses, err := collectNodes(message, maxBytes, func(locator wire.Locator) (tree.View, error) {
 		return t.openView(r, message.Version, locator)
 	})
@@ -95,7 +102,7 @@ func (t *treeReader) answerFetch(r *Request, message *wire.Fetch, isBackgroundTa
 	case t.isBehind(message.Version, err):
 		t.waiters.WaitForVersion(r, message.Version, resume)
 	case errors.Is(err, errLargeReply):
-		t.background.Push(r.Postpone(func() { t.answerFetch(r, message, true) }))
+		postpone()
 	case err != nil:
 		t.forwardOrFail(r, message, err)
 	case len(misses) > 0:
@@ -103,16 +110,6 @@ func (t *treeReader) answerFetch(r *Request, message *wire.Fetch, isBackgroundTa
 	default:
 		t.backend.CountFetch(len(reply.Nodes))
 		r.reply(&reply)
-	}
-}
-
-// sendEncodedNodes answers r. The cache may evict encoding while a large reply waits, so r is charged for it.
-func (t *treeReader) sendEncodedNodes(r *Request, encoding []byte, isLarge bool) {
-	send := func() { r.reply(&wire.EncodedFetchReply{Encoding: encoding}) }
-	if !isLarge {
-		send()
-	} else if r.raiseCost(len(encoding)) {
-		t.background.Push(r.Postpone(send))
 	}
 }
 
