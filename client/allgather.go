@@ -1,10 +1,6 @@
 package client
 
-import (
-	"context"
-
-	"holloway.example/rootcast/internal/model/kv"
-)
+import "context"
 
 // Allgather returns the values that ranks 0 to size-1 passed in this round of name, in rank order. It is also a barrier:
 // the session then covers every participant's earlier writes. It leaves no keys, and each node receives the values once.
@@ -14,14 +10,6 @@ import (
 // last as long as a snapshot that nobody has pinned, so a call that resumes it much later fails with ErrSnapshotExpired.
 func (s *Session) Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {
 	return s.core.Allgather(ctx, name, rank, size, value, s.client.runFence)
-}
-
-// PrepareAllgather is PrepareBarrier for Allgather.
-func (s *Session) PrepareAllgather(ctx context.Context, name string, rank, size int) error {
-	if err := kv.ValidateAllgather(name, rank, size); err != nil {
-		return err
-	}
-	return s.PrepareBarrier(ctx, kv.FormatGatherBarrier(name), rank, size)
 }
 
 // Allgather starts session.Allgather, and passes its result to done. value must not change until then.

@@ -2,10 +2,10 @@ package cli
 
 import (
 	"bytes"
-	"cmp"
 	"context"
 	"errors"
 	"fmt"
+	"io"
 	"math"
 	"slices"
 
@@ -38,7 +38,10 @@ was killed while it printed, the status is 3 until --previous-output is given.`,
   rootcast list job/42/1/address/ --values --token "$token"`,
 		Args: requireArguments(1, 1),
 	}
-	return addBarrierAction(addClientFlags(command, defaultWaitTimeout), func([]string) ([]client.Operation, error) { return nil, nil })
+	flags := addClientFlags(command, defaultWaitTimeout)
+	return addBarrierAction(flags, func(arguments []string, rank, size int) (barrierCall, error) {
+		return flags.newFenceCall(arguments[0], rank, size, nil)
+	})
 }
 
 func newFenceCommand() *cobra.Command {
@@ -58,23 +61,42 @@ otherwise were not. Running fence again writes again; barrier only resumes the r
 	flags := addClientFlags(command, defaultWaitTimeout)
 	path := command.Flags().String("file", "", fileFlagUsage)
 	applyLifetime := addLifetimeFlags(command.Flags(), flags)
-	return addBarrierAction(flags, func(arguments []string) ([]client.Operation, error) {
-		operations, err := buildValueOperations(command, arguments, *path, client.PutOperation)
+	return addBarrierAction(flags, func(arguments []string, rank, size int) (barrierCall, error) {
+		operations, err := buildValueOperations(command, arguments[1:], *path, client.PutOperation)
 		for index := 0; index < len(operations) && err == nil; index++ {
 			err = applyLifetime(&operations[index])
 		}
-		return operations, err
+		if err != nil {
+			return barrierCall{}, err
+		}
+		return flags.newFenceCall(arguments[0], rank, size, operations)
 	})
 }
 
-// addBarrierAction completes the command of flags. buildOperations converts the arguments after NAME.
-func addBarrierAction(flags *clientFlags, buildOperations func(arguments []string) ([]client.Operation, error)) *cobra.Command {
+// barrierCall is the call of a command that waits at the barrier name. run also writes the command's output.
+type barrierCall struct {
+	name string
+	run  func(ctx context.Context, session *client.Session, output io.Writer) (client.Token, error)
+}
+
+func (f *clientFlags) newFenceCall(name string, rank, size int, operations []client.Operation) (barrierCall, error) {
+	return barrierCall{name, func(ctx context.Context, session *client.Session, output io.Writer) (client.Token, error) {
+		token, err := session.Fence(ctx, name, rank, size, operations...)
+		if err == nil {
+			err = f.writeResult(output, resultJSON{Token: token})
+		}
+		return token, err
+	}}, kv.ValidateBarrier(name, rank, size)
+}
+
+// addBarrierAction completes the command of flags. buildCall converts and validates its arguments.
+func addBarrierAction(flags *clientFlags, buildCall func(arguments []string, rank, size int) (barrierCall, error)) *cobra.Command {
 	command := flags.command
 	// Strings, because the integer flags would read a zero-padded rank such as 010 as octal.
 	rankText := command.Flags().String("rank", "", "this process's `rank`, from 0 to size-1")
 	sizeText := command.Flags().String("size", "", "the `count` of ranks")
 	previousOutput := command.Flags().String("previous-output", "",
-		"`outcome` of the output of a command that was killed while it printed: \"lost\" prints its token, and \"received\" joins the next round")
+		"`outcome` of the output of a command that was killed while it printed: \"lost\" prints it again, and \"received\" joins the next round")
 	requireFlags(command, "rank", "size")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
 		rank, err := parseCountFlag("--rank", *rankText)
@@ -85,26 +107,28 @@ func addBarrierAction(flags *clientFlags, buildOperations func(arguments []strin
 		if err != nil {
 			return err
 		}
-		operations, err := buildOperations(arguments[1:])
+		call, err := buildCall(arguments, rank, size)
 		if err != nil {
 			return err
 		}
-		return flags.runFence(arguments[0], rank, size, operations, *previousOutput)
+		return flags.runBarrierCall(call, rank, size, *previousOutput)
 	}
 	return command
 }
 
-func (f *clientFlags) runFence(name string, rank, size int, operations []client.Operation, previousOutput string) error {
-	if err := cmp.Or(kv.ValidateBarrier(name, rank, size), validateTimeout(f.timeout)); err != nil {
+func (f *clientFlags) runBarrierCall(call barrierCall, rank, size int, previousOutput string) error {
+	name := call.name
+	if err := validateTimeout(f.timeout); err != nil {
 		return err
 	}
 	if err := f.resolvePreviousOutput(name, rank, previousOutput); err != nil {
 		return err
 	}
 	var mark *outputMark
+	var output bytes.Buffer
 	token, err := queryInSession(f, func(ctx context.Context, current *invocation) (client.Token, error) {
 		if current.file == nil {
-			return current.session.Fence(ctx, name, rank, size, operations...)
+			return call.run(ctx, current.session, &output)
 		}
 		if err := current.session.PrepareBarrier(ctx, name, rank, size); err != nil {
 			return client.Token{}, err
@@ -113,7 +137,7 @@ func (f *clientFlags) runFence(name string, rank, size int, operations []client.
 			return client.Token{}, err
 		}
 		mark = findOutputMark(current.file, name, rank)
-		token, err := current.session.Fence(ctx, name, rank, size, operations...)
+		token, err := call.run(ctx, current.session, &output)
 		if err != nil || mark == nil {
 			return token, err
 		}
@@ -129,13 +153,12 @@ func (f *clientFlags) runFence(name string, rank, size int, operations []client.
 		return err
 	}
 	if mark == nil {
-		return f.printResult(resultJSON{Token: token})
+		return printSuccess(token, func() error {
+			_, err := output.WriteTo(f.command.OutOrStdout())
+			return err
+		})
 	}
-	var line bytes.Buffer
-	if err := f.writeResult(&line, resultJSON{Token: token}); err != nil {
-		return err
-	}
-	return mark.printAndRemoveRound(f.command.Context(), f.command.OutOrStdout(), line.Bytes(), token)
+	return mark.printAndRemoveRound(f.command.Context(), f.command.OutOrStdout(), output.Bytes(), token)
 }
 
 func (f *clientFlags) resolvePreviousOutput(name string, rank int, previousOutput string) error {

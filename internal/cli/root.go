@@ -57,7 +57,7 @@ func newRootCommand() *cobra.Command {
 	addCommandGroup(root, "Client commands, which use a broker's socket:",
 		newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand(), newTxnCommand(), newAddCommand(), newAppendCommand(),
 		newMoveCommand(), newCopyCommand(), newLockCommand(),
-		newBarrierCommand(), newFenceCommand(), newLeaseCommand(), newWatchCommand(), newStatusCommand(), newExecCommand())
+		newBarrierCommand(), newFenceCommand(), newAllgatherCommand(), newLeaseCommand(), newWatchCommand(), newStatusCommand(), newExecCommand())
 	addCommandGroup(root, "Commands that set up and run nodes:",
 		newDevCommand(), newDemoCommand(), newInitCommand(), newCertCommand(), newMemberCommand(), newBrokerCommand())
 	addCommandGroup(root, "Commands that use an administrator's certificate:",

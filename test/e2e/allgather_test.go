@@ -4,6 +4,7 @@ import (
 	"bytes"
 	"context"
 	"fmt"
+	"path/filepath"
 	"strings"
 	"testing"
 	"time"
@@ -109,4 +110,21 @@ func TestAllgatherRefusesBadInputAndSurvivesItsBroker(t *testing.T) {
 	requireNoError(t, err)
 	requireNoError(t, waiter.Wait())
 	requireContains(t, fmt.Sprintf("%s", values), "[zero one]")
+}
+
+func TestAllgatherCommand(t *testing.T) {
+	f := startFixture(t, describeSmallTree())
+	startRank := func(rank string, arguments ...string) *program {
+		return f.startProgram(2, append([]string{"rootcast", "allgather", "job/a", "--rank", rank, "--size", "3"}, arguments...)...)
+	}
+	sessionPath := filepath.Join(t.TempDir(), "session")
+	startRank("0").requireExit(2, "exactly one of VALUE and --file")
+	startRank("0", "a", "--timeout", "2s", "--session", sessionPath).requireExit(2, "missing ranks: 1, 2")
+	for _, value := range []string{"a", "b"} {
+		first, second, third := startRank("0", value, "--session", sessionPath), startRank("1", "two\nlines"), startRank("2", "\xff", "--json")
+		expected := value + "\n" + `"two\nlines"` + "\n" + `"\xff"` + "\n"
+		first.requireExit(0, expected)
+		second.requireExit(0, expected)
+		third.requireExit(0, `"entries":[{"value":"`+value+`"},{"value":"two\nlines"},{"value_base64":"/w=="}]`)
+	}
 }
