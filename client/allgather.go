@@ -24,8 +24,3 @@ func (p *Pipeline) Allgather(ctx context.Context, session *Session, name string,
 		}
 	})
 }
-
-// AllgatherByHash is an experimental Allgather whose values stay out of the log. It needs full access. See journal/allgather.md.
-func (s *Session) AllgatherByHash(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {
-	return s.core.AllgatherByHash(ctx, name, rank, size, value, s.client.runFence)
-}

@@ -79,8 +79,3 @@ func (f *forwarder) attachExpiry(status []byte) (_ []byte, err error) {
 	}
 	return json.Marshal(fields)
 }
-
-// ForwardOffer implements server.OfferForwarder.
-func (f *forwarder) ForwardOffer(message *wire.Offer, done func(*wire.ValueReply, error)) {
-	f.upstream.ForwardOffer(message, done)
-}

@@ -88,8 +88,6 @@ func (s *Server) dispatch(c *connection, messageType wire.Type, id uint64, body 
 		return startRequest(s, c, id, body, s.trees.serveReadValue)
 	case wire.TypePin:
 		return startRequest(s, c, id, body, s.trees.servePin)
-	case wire.TypeOffer:
-		return startRequest(s, c, id, body, s.trees.serveOffer)
 	case wire.TypeFetch:
 		return startRequest(s, c, id, body, s.trees.serveFetch)
 	case wire.TypeCommit:

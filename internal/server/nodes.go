@@ -50,9 +50,6 @@ func (t *treeReader) failAtVersion(r *Request, version uint64, err error) {
 
 // openView returns the subtree at locator, which reads through the request's retention if it has one.
 func (t *treeReader) openView(r *Request, version uint64, locator wire.Locator) (tree.View, error) {
-	if t.offers.Node(locator.Hash) != nil {
-		return tree.NewView(locator.Hash, t.offers), nil
-	}
 	view, err := t.backend.OpenView(version, locator)
 	if err == nil && r.retention != nil {
 		view = r.retention.Wrap(view)

@@ -122,7 +122,6 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.confirmer = newConfirmer(loop, head, backend.ReadIndex)
 	s.access = newAuthorizer(loop, head, s.connections, s.confirmer, options.OwnerUID)
 	s.trees = &treeReader{loop: loop, head: head, backend: backend, broker: broker, confirmer: s.confirmer, waiters: s.Waiters, background: s.Background}
-	s.trees.offers = &options.Group.offers
 	s.reads = &pointReader{
 		loop: loop, head: head, path: cmp.Or(options.ReadPath, ReadPathEntries), source: backend, broker: broker, requests: s.requests,
 		access: s.access, confirmer: s.confirmer, waiters: s.Waiters, wideReads: s.WideReads, trees: s.trees, background: s.Background,
@@ -203,7 +202,6 @@ func (s *Server) Reconfigure(options Options) {
 // value is empty. New adds to it, and it must not change once any of its servers has a connection.
 type Group struct {
 	servers []*Server
-	offers  offerTable
 }
 
 // Size returns the number of servers.

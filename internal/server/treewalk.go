@@ -21,7 +21,6 @@ type treeReader struct {
 	confirmer  *confirmer
 	waiters    *WaiterTable
 	background *event.BackgroundQueue
-	offers     *offerTable
 	pins       pinHolders
 	// valuePage and listPage are scratch space. A listing owns the latter until it has answered.
 	valuePage, listPage []byte

@@ -98,7 +98,6 @@ type Upstream struct {
 
 	*dialer
 	callbacks     Callbacks
-	offerLinks    map[int]*Link
 	background    *event.BackgroundQueue
 	standbys      *standbySet
 	announcements announcementQueue

@@ -157,8 +157,5 @@ func (s session) Fence(ctx context.Context, name string, rank, size int, operati
 }
 
 func (s session) Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {
-	if os.Getenv("ROOTCAST_BENCH_ALLGATHER_BY_HASH") != "" {
-		return s.inner.AllgatherByHash(ctx, name, rank, size, value)
-	}
 	return s.inner.Allgather(ctx, name, rank, size, value)
 }
