@@ -27,8 +27,8 @@ func (c *conn) growInput(capacity int) (isGrown bool) {
 	in := &c.input
 	if capacity <= maxPooledInputBytes {
 		in.pooled, _ = inputPool.Get().(*[]byte)
-		// The budgets count only capacity. Dialed connections are few, and the sizes of their replies vary.
-		if in.pooled == nil || cap(*in.pooled) < capacity || c.isAccepted && cap(*in.pooled) > capacity+capacity/4 {
+		// The budgets count only capacity.
+		if in.pooled == nil || cap(*in.pooled) < capacity || cap(*in.pooled) > capacity+capacity/4 {
 			in.pooled = new(make([]byte, capacity+capacity/16))
 		}
 		in.pending = append((*in.pooled)[:0:capacity], in.pending...)
