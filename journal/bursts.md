@@ -101,7 +101,20 @@ Each build ran under its own generator.
 | Its reads/s | 1.18M, 2.05M, 2.25M | 2.02M, 2.15M, 2.19M | 1.8M |
 
 **The goals are missed there.** Half of the load on 16 Xeon cores of another machine gave 1.15 s and a p99 of 24 ms, and 500,000 ranks 7.7 s and 45 ms.
-On the larger machine the generator needed 3.4 times the cores for twice the load, and the store and the generator used 23 cores without the ranks. So cores are the likely limit, but those runs were not traced.
+On the larger machine the generator needed 3.4 times the cores for twice the load, and the store and the generator used 23 cores without the ranks. Those runs were not traced, but three quarters of `dense` on the 16 Xeon cores behaved like them.
+There the other jobs alone used 12 cores, and the members' threads waited for a core as long as they ran. One run each:
+
+| Variant | Exchange, s | Handoff p99, ms | Mean of the longest broker batch in 100 ms of reading, ms |
+|---|---|---|---|
+| As it is | 4.5 | 101 | 18 |
+| Ranks at niceness 10 | 3.9 | 164 | 43 |
+| Fetches may add 20 ms, not 5 | 4.2 | 205 | 44 |
+
+So `SCHED_IDLE` trades the exchange's time for the others' latency once cores are short. On 2 saturated cores an exchange took 31 s at niceness 10, and timed out under it.
+
+With 62,500 ranks on each broker beside 210,000 reads/s, the brokers' one loop was the limit: 88% busy on average, a fifth of that in collections, with batches of 40 to 50 ms.
+The reads then made 37,000 ranks a second on 8 brokers, against 160,000 beside 125,000 reads/s, and did not end within 24 s. Neither the decay of the client's limit nor a larger delay changed that.
+The next things to try are more room between a full cache and a leaf's heap limit, now about 8 MB, and keeping a burst's keys, which are read once, from evicting the other jobs' entries.
 
 A missing key costs about 0.7 µs in a broker, 0.2 in a member and 1.2 in a rank's process, of which a third is the generator's check. Its ten copies of 300 bytes need about 0.3 µs, and its cache misses 0.2.
 No function has more than 7% of any profile. In `saturate`, a blocking commit costs the client and the broker 12 µs each, a third to a half of it in system calls.
