@@ -4,14 +4,11 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"math"
 	"strings"
 
 	"holloway.example/rootcast/internal/model/kv"
-	"holloway.example/rootcast/internal/model/wire"
 )
-
-// headPageKeyCount is the size of the first page of a lock's queue. A contender that wakes is at the head, and needs no more.
-const headPageKeyCount = 2
 
 // Lock is a held lock. It is safe for concurrent use.
 //
@@ -119,24 +116,28 @@ func (l *Lock) waitForTurn(ctx context.Context) error {
 	}
 }
 
-// findPredecessor returns the contender's key before l.key, or "". Pages may have different snapshots, since no earlier key can appear.
-func (l *Lock) findPredecessor(ctx context.Context) (predecessor string, err error) {
-	page := KeyPage{}
-	for pageKeyCount := headPageKeyCount; ; pageKeyCount = wire.MaxPageEntries {
-		if page, err = l.session.ListKeyPage(ctx, l.prefix, page.Next, pageKeyCount); err != nil {
-			return "", err
-		}
-		for _, key := range page.Keys {
-			if key == l.key {
-				return predecessor, nil
+// findPredecessor returns the contender's key before l.key, or "". The listing starts at l.key, so that one snapshot also shows that key.
+func (l *Lock) findPredecessor(ctx context.Context) (string, error) {
+	// A lock whose name extends this one has keys here too. Only those make the second listing necessary.
+	for limit := 2; ; limit = math.MaxInt {
+		entryCount := 0
+		for entry, err := range l.session.List(ctx, l.prefix, End(l.key+"\x00"), Reverse(), Limit(limit), OneLevel(), KeysOnly()) {
+			if err != nil {
+				return "", err
 			}
-			// A lock whose name extends this one has keys here too.
-			if len(key) == len(l.key) && strings.Trim(key[len(l.prefix):], "0123456789") == "" {
-				predecessor = key
+			if entryCount == 0 && entry.Key != l.key {
+				break
 			}
+			if entryCount > 0 && len(entry.Key) == len(l.key) && strings.Trim(entry.Key[len(l.prefix):], "0123456789") == "" {
+				return entry.Key, nil
+			}
+			entryCount++
 		}
-		if page.Next == "" || page.Next > l.key {
+		if entryCount == 0 {
 			return "", kv.Errorf(kv.CodeLeaseExpired, "key %.256q was deleted, or its lease ended, while it waited for its lock", l.key)
+		}
+		if entryCount < limit {
+			return "", nil
 		}
 	}
 }

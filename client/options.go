@@ -13,11 +13,14 @@ type ReadOption struct {
 	kind      clientcore.OptionKind
 	token     Token
 	staleness time.Duration
+	key       string
+	limit     int
 }
 
 const (
 	freshnessOptions = clientcore.OptionAtLeast | clientcore.OptionLatest | clientcore.OptionMaxStaleness | clientcore.OptionEventual
-	listingOptions   = clientcore.OptionOneLevel | clientcore.OptionKeysOnly
+	listingOptions   = clientcore.OptionOneLevel | clientcore.OptionKeysOnly |
+		clientcore.OptionStart | clientcore.OptionEnd | clientcore.OptionLimit | clientcore.OptionReverse
 )
 
 // AtLeast reads a snapshot at least as new as token and as the session. A
@@ -61,13 +64,22 @@ func mergeOptions(options []ReadOption, allowed clientcore.OptionKind) (merged c
 			if !merged.HasAny(clientcore.OptionMaxStaleness) || option.staleness < merged.Staleness {
 				merged.Staleness = option.staleness
 			}
+		case clientcore.OptionStart:
+			merged.Start = option.key
+		case clientcore.OptionEnd:
+			merged.End = option.key
+		case clientcore.OptionLimit:
+			if option.limit < 1 {
+				return merged, kv.Errorf(kv.CodeInvalidArgument, "limit is %d: expected at least 1", option.limit)
+			}
+			merged.Limit = option.limit
 		default:
 		}
 		merged.Kind |= option.kind
 	}
 	switch {
 	case merged.HasAny(listingOptions &^ allowed):
-		err = kv.Errorf(kv.CodeInvalidArgument, "the options OneLevel and KeysOnly apply only to List")
+		err = kv.Errorf(kv.CodeInvalidArgument, "the options OneLevel, KeysOnly, Start, End, Limit and Reverse apply only to List and Count")
 	case merged.HasAny(freshnessOptions &^ allowed):
 		err = kv.Errorf(kv.CodeInvalidArgument, "a Snapshot has an exact version and takes no freshness option")
 	case merged.HasAny(clientcore.OptionEventual) && merged.HasAny(freshnessOptions&^clientcore.OptionEventual):

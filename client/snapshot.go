@@ -82,7 +82,7 @@ func (s *Snapshot) GetMany(ctx context.Context, keys []string) ([]Entry, error) 
 	return s.session.ReadKeys(ctx, clientcore.NewExactRequirement(s.token), keys)
 }
 
-// List is Session.List at the snapshot's version. It takes only OneLevel and KeysOnly.
+// List is Session.List at the snapshot's version. It takes no freshness option.
 func (s *Snapshot) List(ctx context.Context, prefix string, options ...ReadOption) iter.Seq2[Entry, error] {
 	return func(yield func(Entry, error) bool) {
 		defer runtime.KeepAlive(s) // the pin must outlive a slow consumer

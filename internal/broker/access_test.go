@@ -78,6 +78,8 @@ func TestRequestsOutsideTheGrantsAreDenied(t *testing.T) {
 		"exact read":         &wire.Read{Timeout: testTimeout, Freshness: wire.Freshness{Mode: wire.ModeExact, Version: version}, Keys: [][]byte{secret}},
 		"key wait":           &wire.WaitKey{Timeout: testTimeout, Key: secret},
 		"listing of all":     &wire.List{Timeout: testTimeout, OneLevel: true, Start: []byte("own/")},
+		"count of all":       &wire.List{Timeout: testTimeout, Start: []byte("own/"), End: []byte("own0"), IsCount: true},
+		"reverse listing":    &wire.List{Timeout: testTimeout, End: []byte("own0"), IsReverse: true},
 		"listing of sibling": &wire.List{Timeout: testTimeout, Prefix: []byte("own")},
 		"key watch":          &wire.Watch{Timeout: testTimeout, Target: kv.WatchTarget{Key: "secret/a"}},
 		"watch of all":       &wire.Watch{Timeout: testTimeout, Target: kv.WatchTarget{IsPrefix: true}},

@@ -169,7 +169,12 @@ func (c *testClient) listKeys(message wire.List, afterPage func()) (keys []strin
 		if len(reply.Next) == 0 {
 			return keys
 		}
-		message.Start, message.Freshness = reply.Next, wire.Freshness{Mode: wire.ModeExact, Version: reply.Version}
+		message.Freshness = wire.Freshness{Mode: wire.ModeExact, Version: reply.Version}
+		if message.IsReverse {
+			message.End = reply.Next
+		} else {
+			message.Start = reply.Next
+		}
 	}
 }
 

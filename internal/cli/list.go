@@ -17,7 +17,9 @@ import (
 // listCommand holds the flags of list.
 type listCommand struct {
 	*clientFlags
-	includesValues, isOneLevel bool
+	includesValues, isOneLevel, isReverse, isCount bool
+	start, end                                     string
+	limit                                          int
 }
 
 func newListCommand() *cobra.Command {
@@ -25,21 +27,35 @@ func newListCommand() *cobra.Command {
 		Use:   "list PREFIX",
 		Short: "List the keys that start with a prefix",
 		Long: `List the keys that start with PREFIX, one a line, in byte order and from one
-snapshot. The prefix "" lists the whole store.
+snapshot. The prefix "" lists the whole store. --start and --end are whole keys,
+and select the same range with --reverse.
 
 A key or value that is not printable, or starts with a double quote, is printed
 in double quotes with escapes. --timeout limits each wait for the store, not the
 whole listing.`,
 		Example: `  rootcast list job/42/1/
   rootcast list job/42/1/address/ --values
-  rootcast list job/ --one-level`,
+  rootcast list job/ --one-level
+  rootcast list queue/ --reverse --limit 20
+  rootcast list queue/ --start queue/1000 --end queue/2000 --count`,
 		Args: requireArguments(1, 1),
 	}
 	list := &listCommand{clientFlags: addClientFlags(command, defaultTimeout)}
 	freshness := addFreshnessFlags(command)
 	command.Flags().BoolVar(&list.includesValues, "values", false, "print a tab and the value after each key")
 	command.Flags().BoolVar(&list.isOneLevel, "one-level", false, `print one name that ends in "/" for all the keys under it`)
+	command.Flags().StringVar(&list.start, "start", "", "omit the keys below `KEY`")
+	command.Flags().StringVar(&list.end, "end", "", "omit `KEY` and the keys above it")
+	command.Flags().Var(newDecimalFlag(&list.limit, 0), "limit", "stop after `N` keys")
+	command.Flags().BoolVar(&list.isReverse, "reverse", false, "list in descending order")
+	command.Flags().BoolVar(&list.isCount, "count", false, "print only the number of keys")
 	command.RunE = func(_ *cobra.Command, arguments []string) error {
+		if command.Flags().Changed("limit") && list.limit < 1 {
+			return newUsageError(command, fmt.Sprintf("--limit is %d: expected at least 1", list.limit))
+		}
+		if list.isCount && (list.includesValues || list.isOneLevel) {
+			return newUsageError(command, "--count excludes --values and --one-level")
+		}
 		choice, err := freshness.resolveChoice()
 		if err != nil {
 			return err
@@ -62,7 +78,7 @@ type listFunc func(context.Context, string, ...client.ReadOption) iter.Seq2[clie
 func (l *listCommand) listPrefix(ctx context.Context, output *bufio.Writer, current *invocation, choice snapshotChoice, prefix string) error {
 	// The token of current.session may be above the snapshot's, which an empty listing could then not report.
 	session, options := current.client.NewSession(), choice.options
-	listEntries, getToken := session.List, session.Token
+	listEntries, countKeys, getToken := session.List, session.Count, session.Token
 	if choice.exactToken.IsZero() {
 		// Only ctx has a deadline, at which the broker reports what the read was waiting for.
 		if _, err := current.session.GetMany(ctx, nil, options...); err != nil {
@@ -77,14 +93,28 @@ func (l *listCommand) listPrefix(ctx context.Context, output *bufio.Writer, curr
 			return err
 		}
 		defer snapshot.Close()
-		listEntries, getToken = snapshot.List, snapshot.Token
+		listEntries, countKeys, getToken = snapshot.List, snapshot.Count, snapshot.Token
 	}
-	return l.printListing(output, listEntries, prefix, options, func() error {
+	// The output may end the process with SIGPIPE, after it has revealed the snapshot, so this precedes it.
+	saveSnapshot := func() error {
 		if err := current.session.Restore(client.SessionState{Token: getToken()}); err != nil {
 			return err
 		}
-		// The output may end the process with SIGPIPE, after it has revealed the snapshot.
-		if err := current.saveSession(ctx); err != nil || !l.isJSON {
+		return current.saveSession(ctx)
+	}
+	options = l.appendOptions(options)
+	if l.isCount {
+		keyCount, err := countKeys(ctx, prefix, options...)
+		if err == nil {
+			err = saveSnapshot()
+		}
+		if err != nil {
+			return err
+		}
+		return l.printCount(output, keyCount, getToken())
+	}
+	return l.printListing(output, listEntries, prefix, options, func() error {
+		if err := saveSnapshot(); err != nil || !l.isJSON {
 			return err
 		}
 		_, err := fmt.Fprintf(output, `{"token":%q,"entries":[`, getToken())
@@ -92,15 +122,35 @@ func (l *listCommand) listPrefix(ctx context.Context, output *bufio.Writer, curr
 	})
 }
 
-// printListing streams the entries, and calls startOutput once their snapshot is known.
-// The timeout does not run while the consumer blocks the output.
-func (l *listCommand) printListing(output *bufio.Writer, listEntries listFunc, prefix string, options []client.ReadOption, startOutput func() error) error {
+func (l *listCommand) appendOptions(options []client.ReadOption) []client.ReadOption {
+	options = append(options, client.Start(l.start), client.End(l.end))
+	if l.limit > 0 {
+		options = append(options, client.Limit(l.limit))
+	}
+	if l.isReverse {
+		options = append(options, client.Reverse())
+	}
 	if l.isOneLevel {
 		options = append(options, client.OneLevel())
 	}
 	if !l.includesValues {
 		options = append(options, client.KeysOnly())
 	}
+	return options
+}
+
+func (l *listCommand) printCount(output *bufio.Writer, keyCount int, snapshot client.Token) (err error) {
+	if l.isJSON {
+		_, err = fmt.Fprintf(output, `{"token":%q,"count":%d}`+"\n", snapshot, keyCount)
+	} else {
+		_, err = fmt.Fprintln(output, keyCount)
+	}
+	return err
+}
+
+// printListing streams the entries, and calls startOutput once their snapshot is known.
+// The timeout does not run while the consumer blocks the output.
+func (l *listCommand) printListing(output *bufio.Writer, listEntries listFunc, prefix string, options []client.ReadOption, startOutput func() error) error {
 	ctx, cancel := context.WithCancel(l.command.Context())
 	defer cancel()
 	timer := time.AfterFunc(l.timeout, cancel)

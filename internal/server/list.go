@@ -14,6 +14,8 @@ const (
 	maxPageBytes = 128 << 10
 	// A listing's read-ahead starts small, since most listings are, and grows with each miss up to tree.SegmentBytes.
 	minReadAheadBytes = 16 << 10
+	// entryReadAheadBytes is about a leaf, which is the most that one entry needs.
+	entryReadAheadBytes = 2 << 10
 	// maxSkippedKeys is how many keys of a component a one-level listing scans, for about the cost of the seek that it then makes.
 	maxSkippedKeys = 32
 	// maxRescanDepth is far above the depth of a tree whose keys were not chosen by their priorities.
@@ -28,6 +30,8 @@ type pageWalk struct {
 	message  *wire.List
 	snapshot Snapshot
 	retry    func(error)
+	// end is the exclusive bound of the listing, or nil.
+	end []byte
 
 	reply wire.EncodedListReply
 	// chargedBytes is what the page has added to the cost of request.
@@ -39,7 +43,9 @@ type pageWalk struct {
 	// skipCount is how many more keys below cursor the scan may skip.
 	skipCount      int
 	readAheadBytes uint32
-	values         valuePrefetch
+	// readAheadCredit is the read-ahead that the entries since the last fetch justify in a one-level listing.
+	readAheadCredit int
+	values          valuePrefetch
 	// prefetchCursor is the cursor at the last prefetch.
 	prefetchCursor []byte
 	// subtree is the node from which the scan starts, and subtreeEnd the snapshot's first key after it, or nil.
@@ -48,22 +54,54 @@ type pageWalk struct {
 }
 
 func (t *treeReader) serveList(r *Request, message *wire.List) {
-	if !r.proceed(kv.CheckLimit("prefix size in bytes", len(message.Prefix), kv.MaxKeyBytes)) ||
-		!r.proceed(kv.CheckLimit("start key size in bytes", len(message.Start), kv.MaxKeyBytes)) {
+	if !r.proceed(message.Validate()) {
 		return
 	}
+	span := computeSpan(message)
 	t.openSnapshot(r, message.Freshness, func(snapshot Snapshot, retry func(error)) {
+		if message.IsCount {
+			t.countKeys(r, snapshot.Root.Version, tree.NewSpanCounter(snapshot.View, span), retry)
+			return
+		}
 		walk := &pageWalk{
-			trees: t, request: r, message: message, snapshot: snapshot, retry: retry, subtree: snapshot.Root.Hash,
-			reply: wire.EncodedListReply{Version: snapshot.Root.Version, Entries: t.listPage}, cursor: message.Prefix, readAheadBytes: minReadAheadBytes,
+			trees: t, request: r, message: message, snapshot: snapshot, retry: retry, subtree: snapshot.Root.Hash, cursor: span.Start, end: span.End,
+			reply: wire.EncodedListReply{Version: snapshot.Root.Version, Entries: t.listPage}, readAheadBytes: minReadAheadBytes,
 		}
 		t.listPage = nil
-		if bytes.Compare(message.Start, message.Prefix) > 0 {
-			walk.cursor, walk.readAheadBytes = message.Start, tree.SegmentBytes
+		if message.IsReverse {
+			walk.stepReverse(tree.NewReverseScanner(snapshot.View, span))
+			return
+		}
+		// These are the marks of a later page, and so of a large listing.
+		if message.Freshness.Mode == wire.ModeExact && bytes.Compare(message.Start, message.Prefix) > 0 {
+			walk.readAheadBytes = tree.SegmentBytes
 			walk.prefetchSegments()
 		}
 		walk.step()
 	})
+}
+
+func (w *pageWalk) isBelowEnd(key []byte) bool { return w.end == nil || bytes.Compare(key, w.end) < 0 }
+
+// takeReadAhead returns the read-ahead of the next fetch. It keeps the fetched bytes in proportion to the page's entries.
+func (w *pageWalk) takeReadAhead() uint32 {
+	readAheadBytes := int(w.readAheadBytes)
+	w.readAheadBytes = min(4*w.readAheadBytes, tree.SegmentBytes)
+	if w.message.OneLevel {
+		// The path itself supplies one entry, so a listing of large components fetches only paths.
+		readAheadBytes, w.readAheadCredit = min(w.readAheadCredit-entryReadAheadBytes, tree.SegmentBytes), 0
+	}
+	if w.message.MaxEntries > 0 {
+		readAheadBytes = min(readAheadBytes, (int(w.message.MaxEntries)-w.reply.EntryCount-1)*entryReadAheadBytes)
+	}
+	return uint32(max(readAheadBytes, 0))
+}
+
+// chargeBytes raises the cost of request to cover the retainedBytes that the walk keeps during a fetch. If it returns false, request has failed.
+func (w *pageWalk) chargeBytes(retainedBytes int) bool {
+	addedBytes := max(retainedBytes-w.chargedBytes, 0)
+	w.chargedBytes += addedBytes
+	return w.request.raiseCost(addedBytes)
 }
 
 func (w *pageWalk) step() {
@@ -75,8 +113,8 @@ func (w *pageWalk) step() {
 		} else if !isComplete {
 			w.cursor = bytes.Clone(miss.Key)
 		}
-		if !isComplete && bytes.HasPrefix(w.cursor, w.message.Prefix) {
-			if w.isOverdue() {
+		if !isComplete && w.isBelowEnd(w.cursor) {
+			if w.isOverdue() && len(w.cursor) <= kv.MaxKeyBytes {
 				w.reply.Next = w.cursor
 				w.sendPage()
 				return
@@ -89,12 +127,14 @@ func (w *pageWalk) step() {
 			}
 			// The locator starts at the scan's root, so that read-ahead can pass the missing node's last key.
 			misses := []Miss{{miss.Hash, wire.Locator{Hash: w.subtree, Key: w.cursor}}}
-			readAheadBytes := w.readAheadBytes
-			w.readAheadBytes = min(4*readAheadBytes, tree.SegmentBytes)
-			// The partial page is kept during the fetch.
-			addedBytes := cap(w.reply.Entries) - w.chargedBytes
-			w.chargedBytes += addedBytes
-			if w.request.raiseCost(addedBytes) {
+			readAheadBytes := w.takeReadAhead()
+			if w.reply.EntryCount == 0 {
+				// The first key may be in the next leaf, and an empty page cannot end before its timeout.
+				readAheadBytes = max(readAheadBytes, 2*entryReadAheadBytes)
+			} else if readAheadBytes == 0 {
+				misses[0].Locator.Hash = miss.Hash
+			}
+			if w.chargeBytes(cap(w.reply.Entries)) {
 				if readAheadBytes == tree.SegmentBytes {
 					w.prefetchSegments()
 				}
@@ -112,9 +152,10 @@ func (w *pageWalk) step() {
 // prefetchSegments streams the rest of a large recursive listing. A fetch at the cursor then joins that of its segment.
 // If the cursor has not moved since, as in a tiny cache, that fetch asks for the whole path itself.
 func (w *pageWalk) prefetchSegments() {
-	if w.trees.broker != nil && !w.message.OneLevel && w.message.MaxEntries == 0 && !bytes.Equal(w.cursor, w.prefetchCursor) {
+	isLarge := w.message.MaxEntries == 0 || w.message.MaxEntries > wire.MaxPageEntries
+	if w.trees.broker != nil && !w.message.OneLevel && isLarge && !bytes.Equal(w.cursor, w.prefetchCursor) {
 		w.prefetchCursor = w.cursor
-		w.trees.broker.PrefetchRange(w.snapshot, w.cursor, kv.PrefixEnd(w.message.Prefix))
+		w.trees.broker.PrefetchRange(w.snapshot, w.cursor, w.end)
 	}
 }
 
@@ -146,12 +187,11 @@ func (w *pageWalk) scanSubtree() (tree.Miss, bool) {
 
 // isOverdue reports whether the page should end at cursor in place of another fetch. A timeout would discard its entries.
 func (w *pageWalk) isOverdue() bool {
-	return w.reply.EntryCount > 0 && len(w.cursor) <= kv.MaxKeyBytes && w.request.deadline-w.trees.loop.TurnTime() < w.message.Timeout/2
+	return w.reply.EntryCount > 0 && w.request.deadline-w.trees.loop.TurnTime() < w.message.Timeout/2
 }
 
 func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {
-	rest, isInRange := bytes.CutPrefix(key, w.message.Prefix)
-	if !isInRange {
+	if !w.isBelowEnd(key) {
 		return false
 	}
 	if w.skipCount > 0 && bytes.Compare(key, w.cursor) < 0 {
@@ -159,14 +199,30 @@ func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {
 		w.mustSeek = w.skipCount == 0
 		return !w.mustSeek
 	}
-	if len(w.reply.Entries) >= maxPageBytes || w.values.isFull ||
-		w.reply.EntryCount == min(int(cmp.Or(w.message.MaxEntries, wire.MaxPageEntries)), wire.MaxPageEntries) {
+	if w.isPageFull() {
 		w.reply.Next = bytes.Clone(key)
 		return false
 	}
-	if separator := bytes.IndexByte(rest, '/'); w.message.OneLevel && separator >= 0 {
-		key, item = key[:len(w.message.Prefix)+separator+1], kv.Item{}
-		w.cursor, w.skipCount = kv.PrefixEnd(key), maxSkippedKeys
+	if name, isComponent := w.appendEntry(key, item); isComponent {
+		w.cursor, w.skipCount = kv.PrefixEnd(name), maxSkippedKeys
+	}
+	return true
+}
+
+func (w *pageWalk) isPageFull() bool {
+	return len(w.reply.Entries) >= maxPageBytes || w.values.isFull ||
+		w.reply.EntryCount == min(int(cmp.Or(w.message.MaxEntries, wire.MaxPageEntries)), wire.MaxPageEntries)
+}
+
+// appendEntry adds key to the page, or its component in a one-level listing, and returns the entry's name.
+func (w *pageWalk) appendEntry(key []byte, item kv.Item) (name []byte, isComponent bool) {
+	if w.message.OneLevel {
+		w.readAheadCredit += entryReadAheadBytes
+		if separator := bytes.IndexByte(key[len(w.message.Prefix):], '/'); separator >= 0 {
+			key, item, isComponent = key[:len(w.message.Prefix)+separator+1], kv.Item{}, true
+		} else {
+			w.readAheadCredit += entryReadAheadBytes // so that the read-ahead grows even with one key in each leaf
+		}
 	}
 	if w.message.KeysOnly {
 		item.Data = nil
@@ -174,7 +230,7 @@ func (w *pageWalk) visit(key []byte, item kv.Item) (shouldContinue bool) {
 		w.values.addValue(w.trees.broker, w.reply.Version, key, item)
 	}
 	w.reply.AppendEntry(key, item)
-	return true
+	return key, isComponent
 }
 
 // valuePrefetch fetches the small chunked values of a page in batches of about a segment, since the client asks for each separately.

@@ -12,7 +12,7 @@ import (
 )
 
 // OptionKind is a bit set of read options.
-type OptionKind uint8
+type OptionKind uint16
 
 // Each is the option of the same name in package client.
 const (
@@ -22,6 +22,10 @@ const (
 	OptionEventual
 	OptionOneLevel
 	OptionKeysOnly
+	OptionStart
+	OptionEnd
+	OptionLimit
+	OptionReverse
 )
 
 // ReadOptions is a combination of options. Token belongs to OptionAtLeast, and Staleness to OptionMaxStaleness.
@@ -29,6 +33,9 @@ type ReadOptions struct {
 	Kind      OptionKind
 	Token     kv.Token
 	Staleness time.Duration
+	// Start, End and Limit are zero without their options.
+	Start, End string
+	Limit      int
 }
 
 // HasAny reports whether one of kinds is set.

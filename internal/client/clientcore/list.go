@@ -2,8 +2,10 @@ package clientcore
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"fmt"
+	"math"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -12,15 +14,45 @@ import (
 // maxListPrefetchBytes bounds the chunked values that a listing fetches ahead of its consumer.
 const maxListPrefetchBytes = 8 << 20
 
+var errRangeUnsupported = kv.Errorf(kv.CodeInvalidArgument,
+	"a count, a reverse listing and an end key need a broker of release 0.9.0 or later: upgrade the broker to which this client connects")
+
 // listing is the state of one iteration.
 type listing struct {
 	session  *Session
 	request  wire.List
 	page     wire.EncodedListReply
 	snapshot kv.Token
+	// limit, unless it is zero, is how many more entries may be yielded.
+	limit int
 	// chunkedItems holds the page's chunked items that were not yielded yet. loadedEntries has the values of the first of them.
 	chunkedItems  []wire.ListEntry
 	loadedEntries []kv.Entry
+}
+
+func newListRequest(prefix string, options ReadOptions) wire.List {
+	return wire.List{
+		Prefix: []byte(prefix), Start: []byte(options.Start), End: []byte(options.End),
+		OneLevel: options.HasAny(OptionOneLevel), KeysOnly: options.HasAny(OptionKeysOnly), IsReverse: options.HasAny(OptionReverse),
+	}
+}
+
+// CountKeys returns the number of keys that ListPrefix would yield, and their snapshot.
+func (s *Session) CountKeys(ctx context.Context, required Requirement, prefix string, options ReadOptions) (int, kv.Token, error) {
+	request := newListRequest(prefix, options)
+	request.Freshness, request.IsCount = required.Freshness, true
+	if err := request.Validate(); err != nil {
+		return 0, kv.Token{}, err
+	}
+	var reply wire.CountReply
+	var snapshot kv.Token
+	if err := s.RunRead(ctx, required, func() (err error) {
+		snapshot, err = s.sendRead(ctx, required, exchange{&request, &request.Timeout, &reply}, &reply.Version, skipValidation)
+		return err
+	}); err != nil {
+		return 0, kv.Token{}, err
+	}
+	return int(min(reply.KeyCount, uint64(cmp.Or(options.Limit, math.MaxInt)))), snapshot, nil
 }
 
 // ListPrefix yields the keys that start with prefix, in order and from one snapshot, which it returns.
@@ -28,12 +60,10 @@ type listing struct {
 func (s *Session) ListPrefix(
 	ctx context.Context, required Requirement, prefix string, options ReadOptions, yield func(kv.Entry, error) bool,
 ) (kv.Token, error) {
-	if err := kv.CheckLimit("prefix size in bytes", len(prefix), kv.MaxKeyBytes); err != nil {
+	l := listing{session: s, request: newListRequest(prefix, options), limit: options.Limit}
+	if err := l.request.Validate(); err != nil {
 		return kv.Token{}, err
 	}
-	l := listing{session: s, request: wire.List{
-		Prefix: []byte(prefix), OneLevel: options.HasAny(OptionOneLevel), KeysOnly: options.HasAny(OptionKeysOnly),
-	}}
 	var unpin func()
 	releasePin := func() {
 		if unpin != nil {
@@ -44,11 +74,11 @@ func (s *Session) ListPrefix(
 	// The listing can restart until its first yield.
 	err := s.restartOnExpiry(ctx, required, func() (err error) {
 		releasePin()
-		l.request.Start = nil
+		l.request = newListRequest(prefix, options)
 		if err := l.readPage(ctx, required); err != nil {
 			return err
 		}
-		isComplete := len(l.request.Start) == 0 && len(l.chunkedItems) == 0
+		isComplete := (len(l.page.Next) == 0 || l.limit > 0 && l.page.EntryCount >= l.limit) && len(l.chunkedItems) == 0
 		if !isComplete && required.Freshness.Mode != wire.ModeExact {
 			if unpin, err = s.startPin(ctx, l.snapshot); err != nil {
 				return err
@@ -59,7 +89,7 @@ func (s *Session) ListPrefix(
 	snapshot := l.snapshot
 	for ; err == nil; err = l.readPage(ctx, NewExactRequirement(snapshot)) {
 		isStopped, err := l.yieldPage(ctx, yield)
-		if isStopped || err != nil || len(l.request.Start) == 0 {
+		if isStopped || err != nil || len(l.page.Next) == 0 {
 			return snapshot, s.finishRead(required, err)
 		}
 	}
@@ -86,11 +116,16 @@ func (s *Session) ListKeyPage(ctx context.Context, required Requirement, prefix,
 	return keys, string(l.request.Start), nil
 }
 
-// readPage reads the page at request.Start, and sets request.Start to the next page's.
+// readPage reads the page of request, and sets request.Start, or request.End in reverse, to the next page's.
 func (l *listing) readPage(ctx context.Context, required Requirement) (err error) {
 	l.request.Freshness = required.Freshness
+	if l.limit > 0 {
+		l.request.MaxEntries = uint32(min(l.limit, math.MaxInt32))
+	}
 	l.snapshot, err = l.session.sendRead(ctx, required, exchange{&l.request, &l.request.Timeout, &l.page}, &l.page.Version, l.inspectPage)
-	if err == nil {
+	if err == nil && l.request.IsReverse {
+		l.request.End = bytes.Clone(l.page.Next)
+	} else if err == nil {
 		l.request.Start = bytes.Clone(l.page.Next)
 	}
 	return err
@@ -99,7 +134,7 @@ func (l *listing) readPage(ctx context.Context, required Requirement) (err error
 // inspectPage validates page, and finds its chunked items.
 func (l *listing) inspectPage() error {
 	l.chunkedItems, l.loadedEntries = nil, nil
-	if err := validateNextKey(l.request.Start, l.page.Next); err != nil || l.request.KeysOnly {
+	if err := l.validateProgress(); err != nil || l.request.KeysOnly {
 		return err
 	}
 	for key, item := range l.page.All() {
@@ -109,6 +144,16 @@ func (l *listing) inspectPage() error {
 		if item.IsChunked() {
 			l.chunkedItems = append(l.chunkedItems, wire.ListEntry{Key: key, Item: item})
 		}
+	}
+	return nil
+}
+
+func (l *listing) validateProgress() error {
+	if !l.request.IsReverse {
+		return validateNextKey(l.request.Start, l.page.Next)
+	}
+	if len(l.request.End) > 0 && bytes.Compare(l.page.Next, l.request.End) >= 0 {
+		return fmt.Errorf("%w: next page ends at %.64q, not before %.64q", wire.ErrMalformed, l.page.Next, l.request.End)
 	}
 	return nil
 }
@@ -147,9 +192,10 @@ func (l *listing) yieldPage(ctx context.Context, yield func(kv.Entry, error) boo
 			entry, l.loadedEntries[0] = l.loadedEntries[0], kv.Entry{}
 			l.chunkedItems, l.loadedEntries = l.chunkedItems[1:], l.loadedEntries[1:]
 		}
-		if !yield(entry, nil) {
+		if !yield(entry, nil) || l.limit == 1 {
 			return true, nil
 		}
+		l.limit = max(l.limit-1, 0)
 	}
 	return false, nil
 }

@@ -153,6 +153,9 @@ func (s *Session) sendRequest(
 			return err
 		}
 		lastConnection, *e.timeout = connection, timeout
+		if list, isList := e.request.(*wire.List); isList && list.HasTrailer() && connection.Revision < wire.RevisionCapacity {
+			return errRangeUnsupported
+		}
 		if pin, isPin := e.request.(*wire.Pin); isPin {
 			s.Client.pins.recordRequest(connection, pin.Version)
 		}

@@ -152,6 +152,9 @@ func (s *scanner) scanLeaf(e encoding, start []byte) bool {
 	return true
 }
 
+// RootOnly is the read-ahead with which Collect visits only the view's root. Release 0.8.0 takes it as a size, and visits a superset.
+const RootOnly = 1
+
 // Collect visits the view's root and the nodes down to key's leaf, and then the
 // following nodes below the root, parents first, until it has visited
 // readAheadBytes more. Below a manifest those are its chunks; below a leaf there are none.
@@ -175,6 +178,9 @@ func (c *collector) collectPath(v View, key []byte) (Miss, bool) {
 		return Miss{Hash: v.root, Key: key}, false
 	}
 	c.visit(v.root, v.detach(e))
+	if c.readAheadBytes == RootOnly {
+		return Miss{}, true
+	}
 	nextIndex := 0
 	if e.kind() == kindInner {
 		index, child := e.findChild(key), v

@@ -27,6 +27,7 @@ func makeSamples() []Layout {
 		&ListReply{Version: 9, Entries: []ListEntry{{key, item}}, Next: key},
 		&ReadValue{Timeout: time.Second, Version: 9, Key: key, Manifest: Hash{2}, Offset: 1 << 20},
 		&ValueReply{Data: key},
+		&CountReply{Version: 7, KeyCount: 1 << 40},
 		&Pin{Timeout: time.Second, Version: 9},
 		&PinReply{Root: head.Root},
 		&Unpin{Version: 9},
@@ -89,6 +90,18 @@ func TestLogTimesAreOptional(t *testing.T) {
 			if err := codec.Parse(codec.Append(nil, sample), decoded); err != nil || !reflect.DeepEqual(decoded, sample) {
 				t.Errorf("%+v decoded as %+v, %v", sample, decoded, err)
 			}
+		}
+	}
+}
+
+func TestListRangeIsOptional(t *testing.T) {
+	var codec Codec
+	var decoded List
+	plain := string(codec.Append(nil, &List{}))
+	for trailer, sample := range map[string]List{"": {}, "\x01e\x00": {End: []byte("e")}, "\x00\x01": {IsReverse: true}, "\x00\x02": {IsCount: true}} {
+		encoded := codec.Append(nil, &sample)
+		if err := codec.Parse(encoded, &decoded); err != nil || string(encoded) != plain+trailer || string(codec.Append(nil, &decoded)) != plain+trailer {
+			t.Errorf("%+v is encoded as %q and decoded as %+v, %v", sample, encoded, decoded, err)
 		}
 	}
 }

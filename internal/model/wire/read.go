@@ -1,6 +1,7 @@
 package wire
 
 import (
+	"cmp"
 	"math"
 	"time"
 
@@ -141,6 +142,27 @@ type List struct {
 	KeysOnly bool
 	// MaxEntries, unless it is zero, bounds the page further.
 	MaxEntries uint32
+	// End, unless it is empty, is an exclusive bound. It and the fields below need RevisionCapacity.
+	End []byte
+	// IsReverse asks for descending order. Later pages use the previous page's Next as End.
+	IsReverse bool
+	// IsCount asks for a CountReply with the number of keys from Start to End.
+	IsCount bool
+}
+
+// MaxBoundBytes bounds List.Start and List.End. It admits the successor of the longest key.
+const MaxBoundBytes = kv.MaxKeyBytes + 1
+
+// HasTrailer reports whether m sets a field that needs RevisionCapacity.
+func (m *List) HasTrailer() bool { return len(m.End) > 0 || m.IsReverse || m.IsCount }
+
+// Validate checks the sizes and the combination of the fields.
+func (m *List) Validate() error {
+	if m.IsCount && m.OneLevel {
+		return kv.Errorf(kv.CodeInvalidArgument, "a count is of keys, and does not take the one-level option")
+	}
+	return cmp.Or(kv.CheckLimit("prefix size in bytes", len(m.Prefix), kv.MaxKeyBytes),
+		kv.CheckLimit("start key size in bytes", len(m.Start), MaxBoundBytes), kv.CheckLimit("end key size in bytes", len(m.End), MaxBoundBytes))
 }
 
 // Type implements Message.
@@ -155,6 +177,24 @@ func (m *List) Code(c *Codec) {
 	c.Bool(&m.OneLevel)
 	c.Bool(&m.KeysOnly)
 	Uint(c, &m.MaxEntries)
+	if c.HasTrailer(m.HasTrailer()) {
+		c.Bytes(&m.End)
+		c.Flags(&m.IsReverse, &m.IsCount)
+	} else if c.isDecoding {
+		m.End, m.IsReverse, m.IsCount = nil, false, false
+	}
+}
+
+// CountReply answers a List with IsCount.
+type CountReply struct{ Version, KeyCount uint64 }
+
+// Type implements Message.
+func (*CountReply) Type() Type { return TypeCountReply }
+
+// Code implements Layout.
+func (m *CountReply) Code(c *Codec) {
+	c.Uint64(&m.Version)
+	c.Uint64(&m.KeyCount)
 }
 
 // ListEntry is one key of a page. In a one-level listing, a zero Item marks a component.

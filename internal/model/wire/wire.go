@@ -68,6 +68,7 @@ const (
 	TypeUnpin
 	TypeFence
 	TypeFenceReply
+	TypeCountReply
 )
 
 // Message is the content of a frame.
