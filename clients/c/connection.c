@@ -220,6 +220,7 @@ static bool exchange_hello(struct request *request) {
   take_uint(reply);  // QuorumAge
   take_bytes(reply); // Leader
   uint64_t revision = take_uint(reply);
+  connection->supports_ranges = revision > OLDEST_REVISION;
   if (reply->rest.size > 0) {
     take_raw(reply, 3); // an empty Succession
     connection->merger_id = take_uint(reply);

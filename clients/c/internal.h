@@ -70,6 +70,7 @@ typedef enum {
   TYPE_WATCH_REPLY,
   TYPE_FENCE = 40,
   TYPE_FENCE_REPLY,
+  TYPE_COUNT_REPLY,
 } message_type;
 
 // system.c
@@ -142,6 +143,7 @@ struct connection {
   // store is zero if the broker has no root. The others are the highest that it has reported.
   uint64_t store, version, log_index;
   int64_t log_index_time; // of its report
+  bool supports_ranges;   // whether the broker takes the trailer of a wire.List
   uint64_t merger_id;     // zero if the broker takes no wire.Fence
   struct buffer output, input;
   size_t input_offset; // of the first frame that was not returned
@@ -369,13 +371,11 @@ rootcast_status read_items(struct call *call, message_type type, struct freshnes
 
 // list.c
 
-// A flag of list_items: only the first two entries.
-enum { LIST_HEAD_ONLY = 4 };
-
-// The first key of a page. It is empty before the first page and after the last.
+// The first key of a page, or its end in a reverse listing. It is empty before the first page and after the last.
 struct cursor {
   char data[MAX_KEY_BYTES + 1];
   size_t size;
+  bool is_reverse;
 };
 
 // Decodes and accepts a wire.ListReply, or a wire.WatchReply if watch_base is not NULL. A failure changes no output.

@@ -29,27 +29,26 @@ static bool is_contender_key(const struct contender *contender, rootcast_bytes k
 }
 
 // Sets predecessor, whose data the caller frees, to the key before the contender's. It stays empty for the holder.
+// The listing starts at the contender's key, so that one snapshot also shows that key.
 static rootcast_status find_predecessor(struct contender *contender, rootcast_bytes *predecessor) {
-  // A contender that wakes is at the head, so it needs only the first entries.
-  for (unsigned flags = ROOTCAST_KEYS_ONLY | LIST_HEAD_ONLY;; flags = ROOTCAST_KEYS_ONLY) {
-    struct items items = {0};
-    rootcast_status status;
-    do {
-      struct freshness freshness = select_freshness(contender->call.session, &contender->call.options);
-      status = list_items(&contender->call, freshness, contender->prefix, flags, &(struct cursor){0}, &items);
-    } while (should_restart(&contender->call, status, &items));
-    size_t index = 0;
-    rootcast_bytes last_key = {0};
-    for (; index < items.count && compare_bytes(items.elements[index].entry.key, contender->key) != 0; index++) {
-      if (is_contender_key(contender, items.elements[index].entry.key)) last_key = items.elements[index].entry.key;
+  char end[MAX_KEY_BYTES + 1];
+  *(char *)mempcpy(end, contender->key.data, contender->key.size) = 0;
+  // Only the keys of other locks make the second listing, which has no limit, necessary.
+  for (rootcast_range range = {.end = {end, contender->key.size + 1}, .limit = 2};; range.limit = 0) {
+    rootcast_options options = limit_options(contender, 1);
+    rootcast_result queue;
+    RETURN_IF_ERROR(rootcast_list_range(contender->call.session, contender->prefix, range,
+                                        ROOTCAST_REVERSE | ROOTCAST_ONE_LEVEL | ROOTCAST_KEYS_ONLY, &options, &queue));
+    bool is_present = queue.entry_count > 0 && compare_bytes(queue.entries[0].key, contender->key) == 0;
+    for (size_t index = 1; is_present && index < queue.entry_count && predecessor->size == 0; index++) {
+      if (is_contender_key(contender, queue.entries[index].key)) *predecessor = copy_bytes(queue.entries[index].key);
     }
-    bool is_present = status == ROOTCAST_OK && index < items.count;
-    if (is_present && last_key.size > 0) *predecessor = copy_bytes(last_key);
-    free_items(&items);
-    if (is_present || status != ROOTCAST_OK) return status;
-    if (!(flags & LIST_HEAD_ONLY))
+    bool is_complete = queue.entry_count != range.limit;
+    rootcast_free_result(&queue);
+    if (!is_present)
       return set_error(ROOTCAST_LEASE_EXPIRED, "key %s was deleted, or its lease ended, while it waited for its lock",
                        quote_bytes(contender->key).text);
+    if (predecessor->size > 0 || is_complete) return ROOTCAST_OK;
   }
 }
 

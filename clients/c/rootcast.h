@@ -206,7 +206,13 @@ typedef struct {
   bool is_reset; // in a watch: entries is the target's whole state
 } rootcast_result;
 
-enum { ROOTCAST_ONE_LEVEL = 1, ROOTCAST_KEYS_ONLY = 2 };
+enum { ROOTCAST_ONE_LEVEL = 1, ROOTCAST_KEYS_ONLY = 2, ROOTCAST_REVERSE = 4 };
+
+// Selects among the keys of a prefix. A zero field is no restriction.
+typedef struct {
+  rootcast_bytes start, end; // whole keys; end is excluded, also with ROOTCAST_REVERSE
+  uint64_t limit;            // of the number of entries
+} rootcast_range;
 
 void rootcast_free_result(rootcast_result *result);
 // Returns one entry, or ROOTCAST_NOT_FOUND.
@@ -220,6 +226,12 @@ rootcast_status rootcast_wait_for_key(rootcast_session *session, rootcast_bytes 
 // Returns all keys that start with prefix, in order and from one snapshot.
 rootcast_status rootcast_list(rootcast_session *session, rootcast_bytes prefix, unsigned flags, const rootcast_options *options,
                               rootcast_result *result);
+// Like rootcast_list, for the keys in range.
+rootcast_status rootcast_list_range(rootcast_session *session, rootcast_bytes prefix, rootcast_range range, unsigned flags,
+                                    const rootcast_options *options, rootcast_result *result);
+// Counts the keys that rootcast_list_range would return, in logarithmic time. snapshot may be NULL.
+rootcast_status rootcast_count(rootcast_session *session, rootcast_bytes prefix, rootcast_range range,
+                               const rootcast_options *options, uint64_t *key_count, rootcast_token *snapshot);
 
 // Queues
 

@@ -290,12 +290,24 @@ DEFINE_FUNCTION(get_values) { return read_keys(arguments, build_value); }
 
 DEFINE_FUNCTION(list_prefix) {
   rootcast_bytes prefix;
-  int is_one_level, is_keys_only;
+  rootcast_range range;
+  int is_one_level, is_keys_only, is_reverse;
   rootcast_result result;
-  PARSE_CALL("O&O&pp", convert_freshness, &options, convert_key, &prefix, &is_one_level, &is_keys_only);
-  RAISE_IF_ERROR(
-      rootcast_list(session, prefix, is_one_level * ROOTCAST_ONE_LEVEL | is_keys_only * ROOTCAST_KEYS_ONLY, &options, &result));
+  PARSE_CALL("O&O&(O&O&O&)ppp", convert_freshness, &options, convert_key, &prefix, convert_key, &range.start, convert_key,
+             &range.end, convert_uint64, &range.limit, &is_one_level, &is_keys_only, &is_reverse);
+  unsigned flags = is_one_level * ROOTCAST_ONE_LEVEL | is_keys_only * ROOTCAST_KEYS_ONLY | is_reverse * ROOTCAST_REVERSE;
+  RAISE_IF_ERROR(rootcast_list_range(session, prefix, range, flags, &options, &result));
   return build_result(&result, build_entry);
+}
+
+DEFINE_FUNCTION(count_keys) {
+  rootcast_bytes prefix;
+  rootcast_range range;
+  uint64_t key_count;
+  PARSE_CALL("O&O&(O&O&O&)", convert_freshness, &options, convert_key, &prefix, convert_key, &range.start, convert_key,
+             &range.end, convert_uint64, &range.limit);
+  RAISE_IF_ERROR(rootcast_count(session, prefix, range, &options, &key_count, NULL));
+  return PyLong_FromUnsignedLongLong(key_count);
 }
 
 DEFINE_FUNCTION(fence) {
@@ -393,29 +405,13 @@ DEFINE_FUNCTION(lock) {
 #define LIST_FUNCTION(name) \
   { #name, python_##name, METH_VARARGS, NULL }
 
-static PyMethodDef functions[] = {LIST_FUNCTION(dial),
-                                  LIST_FUNCTION(close_client),
-                                  LIST_FUNCTION(new_session),
-                                  LIST_FUNCTION(get_token),
-                                  LIST_FUNCTION(parse_token),
-                                  LIST_FUNCTION(observe),
-                                  LIST_FUNCTION(commit),
-                                  LIST_FUNCTION(get),
-                                  LIST_FUNCTION(get_many),
-                                  LIST_FUNCTION(get_values),
-                                  LIST_FUNCTION(list_prefix),
-                                  LIST_FUNCTION(fence),
-                                  LIST_FUNCTION(open_watch),
-                                  LIST_FUNCTION(read_watch),
-                                  LIST_FUNCTION(grant_lease),
-                                  LIST_FUNCTION(resume_lease),
-                                  LIST_FUNCTION(revoke_lease),
-                                  LIST_FUNCTION(get_lease_id),
-                                  LIST_FUNCTION(check_lease),
-                                  LIST_FUNCTION(delete_key),
-                                  LIST_FUNCTION(allgather),
-                                  LIST_FUNCTION(lock),
-                                  {0}};
+static PyMethodDef functions[] = {
+    LIST_FUNCTION(dial),         LIST_FUNCTION(close_client), LIST_FUNCTION(new_session),  LIST_FUNCTION(get_token),
+    LIST_FUNCTION(parse_token),  LIST_FUNCTION(observe),      LIST_FUNCTION(commit),       LIST_FUNCTION(get),
+    LIST_FUNCTION(get_many),     LIST_FUNCTION(get_values),   LIST_FUNCTION(list_prefix),  LIST_FUNCTION(count_keys),
+    LIST_FUNCTION(fence),        LIST_FUNCTION(open_watch),   LIST_FUNCTION(read_watch),   LIST_FUNCTION(grant_lease),
+    LIST_FUNCTION(resume_lease), LIST_FUNCTION(revoke_lease), LIST_FUNCTION(get_lease_id), LIST_FUNCTION(check_lease),
+    LIST_FUNCTION(delete_key),   LIST_FUNCTION(allgather),    LIST_FUNCTION(lock),         {0}};
 
 PyMODINIT_FUNC PyInit__native(void) {
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "rootcast._native", .m_methods = functions};

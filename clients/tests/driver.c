@@ -107,6 +107,19 @@ static rootcast_status run_lease_call(const char *kind, const rootcast_options *
   return status;
 }
 
+// A count is reported as the version of a single entry.
+static rootcast_status run_listing(rootcast_bytes prefix, unsigned flags, const rootcast_options *options,
+                                   rootcast_result *result) {
+  flags |= take_number() * ROOTCAST_KEYS_ONLY;
+  rootcast_range range = {.start = take_bytes()};
+  range.end = take_bytes();
+  range.limit = take_number();
+  flags |= take_number() * ROOTCAST_REVERSE;
+  if (!take_number()) return rootcast_list_range(session, prefix, range, flags, options, result);
+  *result = (rootcast_result){.entries = calloc(1, sizeof(rootcast_entry)), .entry_count = 1};
+  return rootcast_count(session, prefix, range, options, &result->entries[0].modified_version, &result->snapshot);
+}
+
 static rootcast_status run_request(struct response *response) {
   const char *kind = take_word();
   rootcast_options options = {.timeout_ms = take_number()};
@@ -121,8 +134,7 @@ static rootcast_status run_request(struct response *response) {
   if (strstr("grant renew revoke", kind)) return run_lease_call(kind, &options, &result->snapshot);
   rootcast_bytes key = take_bytes();
   int first = take_number();
-  if (strcmp(kind, "list") == 0)
-    return rootcast_list(session, key, first * ROOTCAST_ONE_LEVEL | take_number() * ROOTCAST_KEYS_ONLY, &options, result);
+  if (strcmp(kind, "list") == 0) return run_listing(key, first * ROOTCAST_ONE_LEVEL, &options, result);
   if (strcmp(kind, "barrier") == 0) return rootcast_barrier(session, key, first, take_number(), &options, &result->snapshot);
   if (!watch) rootcast_open_watch(session, key, first, &options, &watch);
   return rootcast_read_watch(watch, &options, result);

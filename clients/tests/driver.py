@@ -1,5 +1,6 @@
 """Runs one session for the fault runner. internal/harness/faults/driver.go describes the protocol."""
 
+import functools
 import sys
 from collections.abc import Iterator, Sequence
 from typing import NamedTuple
@@ -38,6 +39,9 @@ def convert_commit(commit: rootcast.CommitResult) -> Response:
     return Response(commit.token, [Entry(key, b"", 0, commit.token) for key in keys], results=numbers)
 
 
+EXACT_MODE = 5
+
+
 def build_freshness(mode: int, token: Token, staleness_ms: int) -> Freshness:
     return [
         rootcast.SESSION,
@@ -53,6 +57,7 @@ class Driver:
     def __init__(self) -> None:
         self.session = rootcast.Client().new_session()
         self.watch: rootcast.Watch | None = None
+        self.exact_token: Token | None = None
         self.words: Iterator[str] = iter(())
 
     def take_number(self) -> int:
@@ -93,7 +98,13 @@ class Driver:
     def read_entries(self, kind: str, freshness: Freshness, timeout: float) -> list[Entry]:
         if kind == "list":
             prefix, one_level, keys_only = self.take_bytes(), bool(self.take_number()), bool(self.take_number())
-            return self.session.list(prefix, freshness, one_level=one_level, keys_only=keys_only, timeout=timeout)
+            start, end, limit = self.take_bytes(), self.take_bytes(), self.take_number() or None
+            reverse, is_count = bool(self.take_number()), bool(self.take_number())
+            if is_count:  # which is reported as the version of a single entry
+                key_count = self.session.count(prefix, freshness, start=start, end=end, limit=limit, timeout=timeout)
+                return [Entry(b"", b"", key_count, self.exact_token or self.session.token)]
+            list_range = functools.partial(self.session.list, start=start, end=end, limit=limit, reverse=reverse)
+            return list_range(prefix, freshness, one_level=one_level, keys_only=keys_only, timeout=timeout)
         keys = [self.take_bytes() for _ in range(self.take_number())]
         if len(keys) != 1:
             return self.session.get_many(keys, freshness, timeout=timeout)
@@ -107,6 +118,7 @@ class Driver:
         self.words = iter(line.split())
         session, kind, timeout = self.session, next(self.words), self.take_number() / 1000
         mode, token = self.take_number(), Token(self.take_number(), self.take_number())
+        self.exact_token = token if mode == EXACT_MODE else None
         freshness = build_freshness(mode, token, self.take_number())
         match kind:
             case "commit" | "fence":

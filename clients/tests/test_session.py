@@ -297,3 +297,16 @@ def test_bad_endpoints(cluster: Cluster, monkeypatch: pytest.MonkeyPatch) -> Non
             rootcast.Client(endpoint)
     with pytest.raises(rootcast.UnavailableError, match=r"absent\.sock.*No such file"):
         rootcast.Client(Path(cluster.directory, "absent.sock"), timeout=0.3)
+
+
+def test_ranges_span_pages(session: Session, peer: Session, prefix: str) -> None:
+    keys = [f"{prefix}{index:05}".encode() for index in range(9000)]
+    session.commit(Operation.put(key, b"value") for key in keys)
+    assert peer.count(prefix) == 9000
+    assert peer.count(prefix, start=keys[10], end=keys[8000]) == 7990
+    assert peer.count(prefix, limit=3) == 3
+    assert [entry.key for entry in peer.list(prefix, start=keys[5], limit=5000)] == keys[5:5005]
+    assert [entry.key for entry in peer.list(prefix, start=keys[5], end=keys[8990], reverse=True)] == keys[8989:4:-1]
+    assert [(entry.key, entry.value) for entry in peer.list(prefix, reverse=True, limit=1)] == [(keys[-1], b"value")]
+    with pytest.raises(InvalidArgumentError, match="limit is 0"):
+        peer.list(prefix, limit=0)

@@ -26,8 +26,19 @@ def get_values(
     session: SessionHandle, timeout: float, freshness: Freshness, keys: tuple[Key, ...], /
 ) -> tuple[_Token, list[bytes | None], bool]: ...
 def list_prefix(
-    session: SessionHandle, timeout: float, freshness: Freshness, prefix: Key, one_level: bool, keys_only: bool, /
+    session: SessionHandle,
+    timeout: float,
+    freshness: Freshness,
+    prefix: Key,
+    key_range: tuple[Key, Key, int],
+    one_level: bool,
+    keys_only: bool,
+    reverse: bool,
+    /,
 ) -> Result: ...
+def count_keys(
+    session: SessionHandle, timeout: float, freshness: Freshness, prefix: Key, key_range: tuple[Key, Key, int], /
+) -> int: ...
 def fence(
     session: SessionHandle, timeout: float, name: Key, rank: int, size: int, operations: tuple[Operation, ...], /
 ) -> _Token: ...

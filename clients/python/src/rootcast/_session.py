@@ -41,6 +41,11 @@ def _convert_elements(elements: Iterable[_Element], expected_type: type[_Element
     return converted
 
 
+def _convert_range(start: Key | None, end: Key | None, limit: int | None) -> tuple[Key, Key, int]:
+    entry_limit = 0 if limit is None else convert_integer("limit", limit, range(1, 2**63))
+    return b"" if start is None else start, b"" if end is None else end, entry_limit
+
+
 def _convert_keys(keys: Iterable[Key]) -> tuple[Key, ...]:
     if isinstance(keys, Key):
         raise TypeError(f"keys is {keys!r}: expected a list of keys")
@@ -179,13 +184,36 @@ class Session:
         prefix: Key,
         freshness: Freshness = SESSION,
         *,
+        start: Key | None = None,
+        end: Key | None = None,
+        limit: int | None = None,
+        reverse: bool = False,
         one_level: bool = False,
         keys_only: bool = False,
         timeout: float | None = None,
     ) -> builtins.list[Entry]:
-        """Return the keys that start with prefix, in order and from one snapshot."""
-        timeout = self._select_timeout(timeout)
-        return build_entries(_native.list_prefix(self._handle, timeout, freshness, prefix, one_level, keys_only))
+        """Return the keys that start with prefix, in order and from one snapshot.
+
+        start and end are whole keys. end is excluded, also with reverse. limit bounds the number of entries.
+        """
+        timeout, key_range = self._select_timeout(timeout), _convert_range(start, end, limit)
+        return build_entries(
+            _native.list_prefix(self._handle, timeout, freshness, prefix, key_range, one_level, keys_only, reverse)
+        )
+
+    def count(
+        self,
+        prefix: Key,
+        freshness: Freshness = SESSION,
+        *,
+        start: Key | None = None,
+        end: Key | None = None,
+        limit: int | None = None,
+        timeout: float | None = None,
+    ) -> int:
+        """Return the number of keys that list would return, in logarithmic time."""
+        key_range = _convert_range(start, end, limit)
+        return _native.count_keys(self._handle, self._select_timeout(timeout), freshness, prefix, key_range)
 
     def wait_for_key(self, key: Key, freshness: Freshness = SESSION, *, timeout: float | None = None) -> Entry:
         """Read key once it is present."""
