@@ -24,12 +24,12 @@ const (
 // schedulerPhases is in the order of the run. Only claim changes the queue.
 var schedulerPhases = []struct {
 	name string
-	call target.Call
+	call target.Call // empty if no store emulates it
 	run  func(s *schedulerRun, ctx context.Context, description report.Phase) error
 }{
-	{"count", target.CallCount, (*schedulerRun).measureCounts},
-	{"newest", target.CallReverseRange, (*schedulerRun).measureNewest},
-	{"head", target.CallRange, (*schedulerRun).measureHead},
+	{"count", "", (*schedulerRun).measureCounts},
+	{"newest", "", (*schedulerRun).measureNewest},
+	{"head", "", (*schedulerRun).measureHead},
 	{"claim", target.CallMoveFirst, (*schedulerRun).measureClaims},
 	{"archive", target.CallMovePrefix, (*schedulerRun).measureArchives},
 	{"events", target.CallEventLog, (*schedulerRun).measureEvents},

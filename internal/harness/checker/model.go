@@ -150,6 +150,9 @@ func (m *model) appendEntries(entries []kv.Entry, request *Request) []kv.Entry {
 		return entries
 	}
 	for key, item := range m.scanPrefix(request.Prefix) {
+		if !request.Range.containsKey(key) {
+			continue
+		}
 		entry := kv.Entry{Key: key, Value: item.value, Found: true, ModifiedVersion: item.version}
 		if request.KeysOnly {
 			entry.Value = nil
@@ -161,5 +164,8 @@ func (m *model) appendEntries(entries []kv.Entry, request *Request) []kv.Entry {
 			entries = append(entries, entry)
 		}
 	}
-	return entries
+	if request.Range.IsReverse {
+		slices.Reverse(entries)
+	}
+	return entries[:min(len(entries), cmp.Or(request.Range.Limit, len(entries)))]
 }

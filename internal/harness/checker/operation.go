@@ -56,6 +56,15 @@ type Barrier struct {
 	Rank, Size int
 }
 
+// Range holds the options Start, End, Limit and Reverse of a listing. IsCount makes the call a Count.
+type Range struct {
+	Start, End         string `json:",omitzero"`
+	Limit              int    `json:",omitzero"`
+	IsReverse, IsCount bool   `json:",omitzero"`
+}
+
+func (r *Range) containsKey(key string) bool { return key >= r.Start && (r.End == "" || key < r.End) }
+
 // Request is what a client sent. Only the fields of its Kind are set. Keys must be
 // UTF-8 to survive JSON encoding.
 type Request struct {
@@ -65,6 +74,7 @@ type Request struct {
 	Prefix    string     `json:",omitzero"`
 	OneLevel  bool       `json:",omitzero"`
 	KeysOnly  bool       `json:",omitzero"`
+	Range     Range      `json:",omitzero"`
 	Freshness Freshness  `json:",omitzero"`
 	Barrier   Barrier    `json:",omitzero"`
 	Lease     kv.LeaseID `json:",omitzero"`
@@ -85,7 +95,9 @@ type Response struct {
 	Token kv.Token `json:",omitzero"`
 	// Entries has one element for each key of a read, or for each entry of a listing.
 	Entries []kv.Entry `json:",omitzero"`
-	Sums    []int64    `json:",omitzero"`
+	// KeyCount is the result of a count, which has no Entries.
+	KeyCount int     `json:",omitzero"`
+	Sums     []int64 `json:",omitzero"`
 	// Applied tells for each conditional put of a commit whether it applied.
 	Applied []bool `json:",omitzero"`
 	// Created has the keys that each sequential put, move and copy of a commit wrote.

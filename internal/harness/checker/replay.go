@@ -120,6 +120,12 @@ func (r *replay) checkObservation(seen observation) {
 
 func (r *replay) checkEntries(seen observation) {
 	r.expected = r.model.appendEntries(r.expected[:0], &seen.Request)
+	if seen.Range.IsCount {
+		if seen.KeyCount != len(r.expected) {
+			r.addViolation(RuleSnapshot, seen.Operation, "the count is %d, and version %d has %d", seen.KeyCount, seen.version, len(r.expected))
+		}
+		return
+	}
 	for index := range max(len(seen.Entries), len(r.expected)) {
 		if index >= min(len(seen.Entries), len(r.expected)) || !isSameEntry(&seen.Entries[index], &r.expected[index]) {
 			r.addViolation(RuleSnapshot, seen.Operation, "entry %d is %s, and version %d has %s",
@@ -137,6 +143,9 @@ func (r *replay) checkEntries(seen observation) {
 func (r *replay) resolveEmptyListings(next *Operation) {
 	r.emptyListings = slices.DeleteFunc(r.emptyListings, func(seen observation) bool {
 		for key := range r.model.scanPrefix(seen.Prefix) {
+			if !seen.Range.containsKey(key) {
+				continue
+			}
 			if seen.mayFollow(next) {
 				return false
 			}

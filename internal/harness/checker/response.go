@@ -48,7 +48,7 @@ func (c *checker) checkResponseForm(operation *Operation) {
 	if operation.hasSucceeded() || isConditionFailure {
 		c.report.SuccessCounts[operation.Kind]++
 		mayLackToken := operation.Kind == KindObserve || operation.Kind == KindRenew || operation.Kind == KindPlainRead ||
-			operation.Kind == KindList && len(operation.Entries) == 0
+			operation.Kind == KindList && len(operation.Entries) == 0 && !operation.Range.IsCount
 		if operation.Token.IsZero() && !mayLackToken {
 			c.addViolation(RuleInvalidHistory, operation, "the response has no token")
 		}

@@ -40,7 +40,7 @@ type WorkloadConfig struct {
 	// SessionCount is the number of sessions, whose IDs start at 0. Only they call
 	// barriers. Next also accepts higher IDs, for short-lived sessions.
 	SessionCount int
-	// OmitsLevel7Kinds is for a store or a broker that knows only kv.KindsAtLevel6.
+	// OmitsLevel7Kinds is for a store or a broker that knows only kv.KindsAtLevel6. It also omits ranges.
 	OmitsLevel7Kinds bool
 	// HasFences turns half of the barrier calls, and some commits, into fences.
 	HasFences bool
@@ -291,7 +291,23 @@ func (w *Workload) drawListing() Request {
 	case percent < 25:
 		request.Prefix = w.config.Prefix + "data/"
 	}
+	if !w.config.OmitsLevel7Kinds && w.drawChance(2) {
+		request.Range = w.drawRange()
+		// A public Count reports its snapshot only by raising the session's token, which an eventual read may not do.
+		request.Range.IsCount = !request.OneLevel && request.Freshness.Mode != ModeEventual && w.drawChance(2)
+	}
 	return request
+}
+
+func (w *Workload) drawRange() Range {
+	drawn := Range{IsReverse: w.drawChance(2), Limit: max(w.random.IntN(12)-5, 0)}
+	if w.drawChance(3) {
+		drawn.Start = w.drawDataKey()
+	}
+	if w.drawChance(3) {
+		drawn.End = w.drawDataKey()
+	}
+	return drawn
 }
 
 func (w *Workload) drawFreshness() Freshness {

@@ -5,6 +5,7 @@ import (
 	"fmt"
 	"math/rand/v2"
 	"reflect"
+	"slices"
 	"strings"
 	"testing"
 	"time"
@@ -199,12 +200,24 @@ func (s *simulation) readSnapshot(request *Request, version uint64) Response {
 		if request.Kind != KindList || !hasPrefix {
 			break
 		}
+		if string(key) < request.Range.Start || request.Range.End != "" && string(key) >= request.Range.End {
+			continue
+		}
 		component, _, isNested := strings.Cut(suffix, "/")
 		if name := request.Prefix + component + "/"; !request.OneLevel || !isNested {
 			entries = append(entries, readEntry(string(key)))
 		} else if len(entries) == 0 || entries[len(entries)-1].Key != name {
 			entries = append(entries, kv.Entry{Key: name, Found: true, IsPrefix: true, Snapshot: buildToken(version)})
 		}
+	}
+	if request.Range.IsReverse {
+		slices.Reverse(entries)
+	}
+	if limit := request.Range.Limit; limit > 0 && limit < len(entries) {
+		entries = entries[:limit]
+	}
+	if request.Range.IsCount {
+		return Response{Token: buildToken(version), KeyCount: len(entries)}
 	}
 	return NewReadResponse(entries)
 }

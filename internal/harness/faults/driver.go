@@ -63,6 +63,10 @@ func (d *driver) executeRequest(request checker.Request, timeout time.Duration) 
 		return response, false, err
 	}
 	response, isReset, err = d.readResponse(request.Txn.Operations, timeout)
+	if request.Range.IsCount && len(response.Entries) == 1 {
+		// A driver reports a count as the version of a single entry.
+		response.KeyCount, response.Entries = int(response.Entries[0].ModifiedVersion), nil
+	}
 	if request.Kind == checker.KindList {
 		for index := range response.Entries {
 			entry := &response.Entries[index]
@@ -86,6 +90,8 @@ func encodeRequest(request checker.Request, timeout time.Duration) []byte {
 		kind, fields = "renew", fmt.Append(nil, request.Lease)
 	case checker.KindList:
 		kind, fields = "list", fmt.Appendf(nil, "x%x %d %d", request.Prefix, encodeBool(request.OneLevel), encodeBool(request.KeysOnly))
+		span := request.Range
+		fields = fmt.Appendf(fields, " x%x x%x %d %d %d", span.Start, span.End, span.Limit, encodeBool(span.IsReverse), encodeBool(span.IsCount))
 	case checker.KindBarrier:
 		kind, fields = "barrier", fmt.Appendf(nil, "x%x %d %d", request.Barrier.Name, request.Barrier.Rank, request.Barrier.Size)
 		if request.IsFence() {

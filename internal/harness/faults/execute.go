@@ -30,6 +30,10 @@ func executeRequest(ctx context.Context, session *client.Session, request checke
 	case checker.KindObserve:
 		err = session.Observe(request.Freshness.Token)
 	default:
+		if request.Range.IsCount {
+			response, err = countKeys(ctx, session, request)
+			break
+		}
 		var entries []client.Entry
 		entries, err = readEntries(ctx, session, request)
 		response = checker.NewReadResponse(entries)
@@ -46,6 +50,20 @@ func applyError(response checker.Response, err error) checker.Response {
 		response.Token, response.FailedCondition = failure.Token, failure.Index
 	}
 	return response
+}
+
+func countKeys(ctx context.Context, session *client.Session, request checker.Request) (checker.Response, error) {
+	count, getToken := session.Count, session.Token
+	if request.Freshness.Mode == checker.ModeExact {
+		snapshot, err := session.SnapshotAt(ctx, request.Freshness.Token)
+		if err != nil {
+			return checker.Response{}, err
+		}
+		defer snapshot.Close()
+		count, getToken = snapshot.Count, snapshot.Token
+	}
+	keyCount, err := count(ctx, request.Prefix, buildReadOptions(request)...)
+	return checker.Response{KeyCount: keyCount, Token: getToken()}, err
 }
 
 func readEntries(ctx context.Context, session *client.Session, request checker.Request) ([]client.Entry, error) {
@@ -94,6 +112,15 @@ func buildReadOptions(request checker.Request) []client.ReadOption {
 	}
 	if request.KeysOnly {
 		options = append(options, client.KeysOnly())
+	}
+	if request.Range != (checker.Range{}) {
+		options = append(options, client.Start(request.Range.Start), client.End(request.Range.End))
+	}
+	if request.Range.Limit > 0 {
+		options = append(options, client.Limit(request.Range.Limit))
+	}
+	if request.Range.IsReverse {
+		options = append(options, client.Reverse())
 	}
 	return options
 }

@@ -2,6 +2,7 @@ package simulation
 
 import (
 	"bytes"
+	"cmp"
 	"context"
 	"errors"
 	"fmt"
@@ -55,7 +56,7 @@ type client struct {
 	// These describe the call in progress.
 	deadline   time.Duration
 	isArriving bool
-	// maxPageEntries replaces wire.List.MaxEntries, because the workload's listings would otherwise fit in one page.
+	// maxPageEntries caps wire.List.MaxEntries, because the workload's listings would otherwise fit in one page.
 	maxPageEntries uint32
 	// cancelsArrivals ends every wait at a barrier, as a canceled context would.
 	cancelsArrivals bool
@@ -194,7 +195,10 @@ func (n *connection) RoundTrip(_ context.Context, request wire.Request, reply wi
 	c := n.client
 	switch request := request.(type) {
 	case *wire.List:
-		c.isArriving, request.MaxEntries = false, c.maxPageEntries
+		c.isArriving = false
+		if c.maxPageEntries > 0 {
+			request.MaxEntries = min(cmp.Or(request.MaxEntries, c.maxPageEntries), c.maxPageEntries)
+		}
 	case *wire.Arrive:
 		c.isArriving, request.IsProvisional = true, request.Ticket%provisionalRatio == 0
 	}

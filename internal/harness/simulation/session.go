@@ -114,6 +114,10 @@ func (s *session) readEntries(ctx context.Context, request *checker.Request) (re
 	if request.KeysOnly {
 		options.Kind |= clientcore.OptionKeysOnly
 	}
+	if request.Range.IsReverse {
+		options.Kind |= clientcore.OptionReverse
+	}
+	options.Start, options.End, options.Limit = request.Range.Start, request.Range.End, request.Range.Limit
 	required := s.BuildRequirement(options)
 	if freshness.Mode == checker.ModeExact {
 		unpin, err := s.PinVersion(ctx, freshness.Token)
@@ -125,6 +129,9 @@ func (s *session) readEntries(ctx context.Context, request *checker.Request) (re
 	}
 	entries := make([]kv.Entry, len(request.Keys))
 	switch {
+	case request.Range.IsCount:
+		response.KeyCount, response.Token, err = s.CountKeys(ctx, required, request.Prefix, options)
+		return response, err
 	case request.Kind == checker.KindList:
 		response.Token, err = s.ListPrefix(ctx, required, request.Prefix, options, func(entry kv.Entry, _ error) bool {
 			response.Entries = append(response.Entries, entry)

@@ -71,13 +71,7 @@ func (c *cluster) Members() []*devcluster.Node { return c.members }
 func (c *cluster) Brokers() []*devcluster.Node { return c.brokers }
 func (c *cluster) EndpointCount() int          { return len(c.endpoints) }
 
-var emulations = map[target.Call]string{
-	target.CallCount:        "a listing of all keys",
-	target.CallRange:        "a page of keys and a read",
-	target.CallReverseRange: "a listing of all keys and a read",
-}
-
-func (*cluster) DescribeEmulation(call target.Call) string { return emulations[call] }
+func (*cluster) DescribeEmulation(target.Call) string { return "" }
 
 func (c *cluster) FetchStatus(ctx context.Context) (kv.Status, error) {
 	return c.statusClient.Status(ctx)

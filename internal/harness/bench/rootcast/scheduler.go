@@ -3,7 +3,6 @@ package rootcast
 import (
 	"context"
 	"iter"
-	"slices"
 	"strings"
 	"time"
 
@@ -14,48 +13,26 @@ import (
 
 const lockLeaseTTL = time.Minute
 
-// scheduler emulates counts and ranges as emulations describes.
 type scheduler struct{ session *client.Session }
 
 func (s session) OpenScheduler() target.Scheduler { return &scheduler{session: s.inner} }
 
-func (s *scheduler) Count(ctx context.Context, prefix string) (count int, err error) {
-	for _, err := range s.session.List(ctx, prefix, client.KeysOnly()) {
-		if err != nil {
-			return 0, err
-		}
-		count++
-	}
-	return count, nil
+func (s *scheduler) Count(ctx context.Context, prefix string) (int, error) {
+	return s.session.Count(ctx, prefix)
 }
 
-// ListRange repeats its two reads if a key is deleted between them.
-func (s *scheduler) ListRange(ctx context.Context, prefix string, limit int, isReverse bool) ([]kv.Entry, error) {
-	for {
-		keys, err := s.listKeys(ctx, prefix, limit, isReverse)
-		if err != nil || len(keys) == 0 {
-			return nil, err
-		}
-		entries, err := s.session.GetMany(ctx, keys)
-		if err != nil || !slices.ContainsFunc(entries, func(entry kv.Entry) bool { return !entry.Found }) {
-			return entries, err
-		}
+func (s *scheduler) ListRange(ctx context.Context, prefix string, limit int, isReverse bool) (entries []kv.Entry, _ error) {
+	options := []client.ReadOption{client.Limit(limit)}
+	if isReverse {
+		options = append(options, client.Reverse())
 	}
-}
-
-func (s *scheduler) listKeys(ctx context.Context, prefix string, limit int, isReverse bool) (keys []string, err error) {
-	if !isReverse {
-		page, err := s.session.ListKeyPage(ctx, prefix, "", limit)
-		return page.Keys, err
-	}
-	for entry, err := range s.session.List(ctx, prefix, client.KeysOnly()) {
+	for entry, err := range s.session.List(ctx, prefix, options...) {
 		if err != nil {
 			return nil, err
 		}
-		keys = append(keys[max(0, len(keys)+1-limit):], entry.Key)
+		entries = append(entries, entry)
 	}
-	slices.Reverse(keys)
-	return keys, nil
+	return entries, nil
 }
 
 func (s *scheduler) commitOperation(ctx context.Context, operation client.Operation) (client.OperationResult, uint64, error) {

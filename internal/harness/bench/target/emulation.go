@@ -12,15 +12,12 @@ type Call string
 
 // The calls that Cluster.DescribeEmulation takes.
 const (
-	CallFence        Call = "fence"
-	CallAllgather    Call = "allgather"
-	CallCount        Call = "count"
-	CallRange        Call = "range"
-	CallReverseRange Call = "reverse range"
-	CallMoveFirst    Call = "move of the first key"
-	CallMovePrefix   Call = "move of a prefix"
-	CallEventLog     Call = "event log"
-	CallLock         Call = "lock"
+	CallFence      Call = "fence"
+	CallAllgather  Call = "allgather"
+	CallMoveFirst  Call = "move of the first key"
+	CallMovePrefix Call = "move of a prefix"
+	CallEventLog   Call = "event log"
+	CallLock       Call = "lock"
 )
 
 // Descriptions of EmulateFence and EmulateAllgather.
