@@ -4,6 +4,7 @@ import (
 	"context"
 	"errors"
 	"fmt"
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -53,6 +54,10 @@ func (s *Session) newFence(barrier *Barrier, operations []kv.Operation) (f *Fenc
 		bodyBytes += len(operations[index].Key) + len(operations[index].Value) + maxOperationOverheadBytes
 	}
 	f.commit.ignoresResults, f.isMergeable = true, bodyBytes <= wire.MaxPartBytes && barrier.resumption.Kind == 0
+	if f.isMergeable {
+		// The ranks of a job all wait at once, so few get a buffer from the pool.
+		f.commit.Request.Body = slices.Grow(f.commit.Request.Body, bodyBytes)
+	}
 	return f, nil
 }
 
