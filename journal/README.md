@@ -9,6 +9,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Other jobs' latency while a large job starts](bursts.md)
 - [Barrier rounds](barrier-rounds.md)
 - [Arrivals that end with their callers](barrier-holds.md)
+- [Fence, and cheaper barriers](fence.md)
 - [Starting and ending jobs](jobs.md)
 - [The MPI launcher](pmi.md)
 - [PMIx for Open MPI](pmix.md)

@@ -72,7 +72,23 @@ Single runs of two exchanges of 200,000 ranks, on 16 cores of a busy machine, be
 The window looked like the limit, since brokers were 10% busy, but a larger one gained little and was dropped. The last rank starts 0.35 to 0.6 s late, and 13 of the 16 cores are busy.
 A member executes 200,000 parts in 0.08 s, and then spends 0.87 s of CPU, 0.46 s of them in series, on the tree: neighbouring keys arrive in different builds, so most puts hash a leaf.
 
-HEADLINE
+Three alternating runs on 32 virtual cores had a host that was short of CPU, so they bound nothing. In the first two pairs, the cores waited for the host for 40 to 45% of the time that they were runnable, and most runs hit their time limit.
+The third pair waited for 19 to 24%. All have 2M keys and the same generator, and no finished run had a violation or a failed call.
+
+| | 0.8.0, where a fence is a commit and a barrier | Now |
+|---|---|---|
+| `dense` at its full rates, third pair: released, read, in s | 4.4 and 4.7, 7.6 and 8.5 | 2.4 and 2.6, 3.9 and 4.8 |
+| Its other jobs' handoff p99, ms | 463 | 387 |
+| Read in the first two pairs, s | 10.0, 12.9 | 13.8, 22.0 |
+| 1M ranks on 64 brokers, second and third run: read, s | Not run | 19.5, 14.6; the last rank started after 2.7 and 3.7 |
+| `ensemble`, third pair: start p50 and p99, ms | 46, 125 | 569, 1,516, at only 1,594 jobs a second |
+| The same with fences | Not run | 21, 47 |
+
+So the goals of 1 s and 5 s were not reached. Why the starved runs were slower than those of 0.8.0 is unknown. A window of one merged commit makes the rate inversely proportional to the latency, which is the first suspect.
+The tree's 0.46 s for 200,000 keys, and the ranks' late start, leave almost nothing of 1 s.
+
+The result of `ensemble` did not recur on 2 cores with 16 brokers. At 100 jobs a second, the p50 was 26, 23 and 21 ms for 0.8.0, and 24, 22 and 19 ms now. With the former 2 ms between a broker's
+batches of arrivals it was 22, 19 and 17 ms, so forwarding at once costs a tenth on a busy machine. Overloaded, 0.8.0 completed 94 to 119 jobs a second, and the new nodes 93 to 142.
 
 ## Launchers and PyTorch
 
