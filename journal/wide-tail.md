@@ -19,3 +19,17 @@ So the whole machine stalled. A profile of all processes, cut into windows of 20
 
 **Since 0.4.0 the benchmark had scraped all members and relays at the same instant of each second.** It now spreads the scrapes, as Prometheus does. So most of the rise was the measurement's.
 With about 260 handoffs in a run, the table cannot rank what remains.
+
+## Half of `wide`
+
+2,000 brokers with a fan-out of 45, 1,000 commits/s and 50,000 keys, on 16 cores of a machine whose disk other work used. The runs alternated, for 10 s each.
+The second column also has the idle leaves of [relay-cost.md](relay-cost.md) and the members' new commit path, though with two Ps a member does not poll.
+
+| | 0.8.0 | Now |
+|---|---|---|
+| Handoff p99, ms | 41, 16.5, 13.6 | 9.7, 3.5, 22 |
+| Read p99, ms | 13.3, 3.2, 2.5 | 4.8, 1.7, 1.7 |
+| Brokers' cores | 3.3, 3.0, 3.0 | 2.6, 2.5, 2.5 |
+| Members' cores | 1.7, 1.9, 1.8 | 1.6, 1.6, 1.7 |
+
+In the last run only commits were slow, which suggests the shared disk. The full `wide` was not measured again, so its goals of 7 ms and 2 members' cores are not shown to be met.
