@@ -90,6 +90,14 @@ The tree's 0.46 s for 200,000 keys, and the ranks' late start, leave almost noth
 The result of `ensemble` did not recur on 2 cores with 16 brokers. At 100 jobs a second, the p50 was 26, 23 and 21 ms for 0.8.0, and 24, 22 and 19 ms now. With the former 2 ms between a broker's
 batches of arrivals it was 22, 19 and 17 ms, so forwarding at once costs a tenth on a busy machine. Overloaded, 0.8.0 completed 94 to 119 jobs a second, and the new nodes 93 to 142.
 
+Nor did it recur at 2,000 jobs a second on 16 cores, where the three are equal within the noise:
+
+| `ensemble`, three alternating runs of 4 s | Start p50, ms | Start p99, ms |
+|---|---|---|
+| 0.8.0 | 26, 23, 24 | 47, 73, 67 |
+| Now | 24, 24, 25 | 45, 71, 49 |
+| Now, with 2 ms between batches | 24, 25, 24 | 48, 102, 47 |
+
 ## Launchers and PyTorch
 
 `rootcast exec` makes one fence for each node. A fence for each rank would remove its buffer of puts, but would multiply the requests, and the launcher must collect its ranks
