@@ -38,6 +38,9 @@ A tenth of the target: 20M keys, 16,000 uniform commits a second, one member wit
 | Before | 6.8 s | Expired after 25 s | Failed after 8.4M | 5.1 GiB |
 | After | 10 s | Lasted 300 s | Complete in 57 s | 8.0 GiB |
 
+The full rate: 10M keys, 160,000 uniform commits a second, one member with a limit of 118 GiB, on eight cores. In one run, history lasted 10 s, a listing of
+all keys completed in 18 s, and a handle lasted the 25 s that it was held. The member's peak was 12.3 GiB. The full size was not run.
+
 The cost of a larger window, with 1M keys, three members with a limit of 39 GiB each, and a closed loop of commits on 16 cores. The runs alternated:
 
 | Window | History | Commits a second | p99 | Member's peak |
