@@ -44,3 +44,24 @@ If the writes during an export are λ times the number of leaves, the extra memo
 
 A checkpoint does not pause while it has written less than four times the log's growth since its start, and then syncs every 1 MiB instead of 256 KiB.
 That replaces the rule that ended the pauses at three times the threshold.
+
+## Results
+
+One member on a shared virtual machine, with fsync and TLS. Keys have 21 B and values 130 B, and 160,000 commits a second each put one uniformly random key, beside 100 handoffs a second.
+The member is then killed and restarted. *Before* is the parent of "checkpoint: store changes as runs, and receive without a second tree". The runs alternated, except the first pair.
+
+| Keys, time, cores | Version | Checkpoint MiB written | Lowest rate in a checkpoint | Handoff p99 of the median second, outside and in a checkpoint | Peak of the nodes, MiB | Peak log, MiB | Restart |
+|---|---|---|---|---|---|---|---|
+| 10M, 60 s, 16 | Before | 2,247 | 157,300/s | 11, 5 ms | 10,182 | 1,443 | 10.7 s |
+| | Runs | 1,128 | 158,900/s | 23, 21 ms | 8,385 | 849 | 6.9 s |
+| 5M, 40 s, 8 | Before | 2,338 | 158,300/s | 4, 8 ms | 7,949 | 731 | 6.4 s |
+| | Runs | 991 | 151,700/s | 68, 89 ms | 7,371 | 467 | 6.4 s |
+| | Before | 1,709 | 158,400/s | 19, 27 ms | 7,622 | 756 | 6.5 s |
+| | Runs | 1,025 | 159,500/s | 20, 34 ms | 7,322 | 443 | 4.5 s |
+
+- Other programs shared the disk and the host, so only the latencies within one row compare. The earlier version's fall to 108,000 commits a second did not occur with one member.
+- The history window holds most of the nodes: about 8,200 MiB outside checkpoints in the first pair, for a tree of 1,650 MiB. A checkpoint added 1.2 trees to that before, and adds at most 0.1 now.
+- These runs are too short for a range to be rewritten. `TestScatteredWritesCostLittleMoreThanTheirSize` bounds the steady state at 2.5 times the changes.
+- About half of what is now written is the head, whose deduplication records each checkpoint repeats. Storing their sealed segments as files of their own is the next step.
+- A small store loads more slowly than before: 2.3 s against 1.5 s for 5M keys, with three goroutines. The least data for each was then halved. `BenchmarkMergeRuns` takes 0.93 µs for each key
+  on one core, with changes of half the base. A third of that is SHA-256.

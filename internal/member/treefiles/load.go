@@ -15,7 +15,7 @@ import (
 )
 
 // minWorkerBytes is the least data for each goroutine of a load, which bounds their buffers in proportion to the data.
-const minWorkerBytes = 256 << 20
+const minWorkerBytes = 128 << 20
 
 // Load returns the machine of the checkpoint that reader has, and its layout, which is nil if the files hold the tree's nodes.
 // It verifies the root hash.

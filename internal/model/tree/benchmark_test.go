@@ -159,3 +159,25 @@ func BenchmarkImport(b *testing.B) {
 		}
 	}
 }
+
+// BenchmarkMergeRuns loads a base run and 24 runs of scattered changes, which add half its size.
+func BenchmarkMergeRuns(b *testing.B) {
+	const keyCount, changeRunCount = 500_000, 24
+	tree, random := loadTree(keyCount), rand.New(rand.NewPCG(1, 2))
+	runs, editor := []storedRun{exportRun(b, tree.NewSweep(), Span{}, new(Changes))}, tree.Edit()
+	for index := range uint64(changeRunCount) {
+		mark := tree.NewMark(keyCount + index)
+		for range keyCount / 2 / changeRunCount {
+			editor.Put(string(appendBenchmarkKey(nil, random.IntN(keyCount))), getBenchmarkValue(random), keyCount+index+1)
+		}
+		tree, _ = editor.Finish()
+		runs = append(runs, exportRun(b, tree.NewSweep(), Span{}, tree.FindChanges(mark)))
+	}
+	for b.Loop() {
+		if merged, err := MergeRuns(tree.Seed(), Span{}, openRuns(runs...)); err != nil || merged.Root() != tree.Root() {
+			b.Fatalf("MergeRuns returned root %x and error %v, expected root %x", merged.Root(), err, tree.Root())
+		}
+		Reclaim()
+	}
+	reportTimePerKey(b, keyCount)
+}
