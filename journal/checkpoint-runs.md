@@ -65,3 +65,15 @@ The member is then killed and restarted. *Before* is the parent of "checkpoint: 
 - About half of what is now written is the head, whose deduplication records each checkpoint repeats. Storing their sealed segments as files of their own is the next step.
 - A small store loads more slowly than before: 2.3 s against 1.5 s for 5M keys, with three goroutines. The least data for each was then halved. `BenchmarkMergeRuns` takes 0.93 µs for each key
   on one core, with changes of half the base. A third of that is SHA-256.
+
+### 200M keys
+
+One run of the same load for 150 s, with one member on an otherwise idle virtual machine of 32 cores and 128 GiB. The earlier version was not run at this size.
+
+| Figure | Result |
+|---|---|
+| Rate in the 58 s of checkpoints | 159,300/s; 129,900/s in the worst second. The slowest commit took 539 ms, for an unknown reason |
+| Handoff p99 of the median second, outside and in a checkpoint | 16.8, 20.9 ms |
+| Nodes | 32.1 GiB after the load. With 10 s of history, 41 to 42 GiB both in and outside checkpoints: at most 1.31 trees. 44.9 GiB resident |
+| Checkpoint bytes | 3.9 GiB, or 0.9 for each byte of log. No range was due yet: the steady state is about 1.7, against 4 before (both calculated) |
+| Restart | 30.5 s: 1.7 to verify the log, 15.0 to load 29.2 GiB, and 13.8 to replay 1.3 GiB. The host may have cached the files. Changes of half the base would add about 5 s (calculated) |
