@@ -245,6 +245,18 @@ var readCases = []ruleCase{
 	{"listing omits a key", []Rule{RuleSnapshot}, func(s *script) {
 		s.recordCall(0, Request{Kind: KindList, Prefix: "d/"}, buildReadResponse(2, buildEntry("d/x", "new", 2)))
 	}},
+	{"last key of a reverse listing", nil, func(s *script) {
+		s.recordCall(0, Request{Kind: KindList, Prefix: "d/", Range: Range{IsReverse: true, Limit: 1}}, buildReadResponse(2, buildEntry("d/y/z", "new", 2)))
+	}},
+	{"reverse listing starts at the first key", []Rule{RuleSnapshot}, func(s *script) {
+		s.recordCall(0, Request{Kind: KindList, Prefix: "d/", Range: Range{IsReverse: true, Limit: 1}}, buildReadResponse(2, buildEntry("d/x", "new", 2)))
+	}},
+	{"empty range", nil, func(s *script) {
+		s.recordCall(0, Request{Kind: KindList, Prefix: "d/", Range: Range{End: "d/x"}}, Response{})
+	}},
+	{"count includes the end key", []Rule{RuleSnapshot}, func(s *script) {
+		s.recordCall(0, Request{Kind: KindList, Prefix: "d/", Range: Range{End: "d/y/z", IsCount: true}}, Response{Token: buildToken(2), KeyCount: 2})
+	}},
 	{"empty eventual listing", nil, func(s *script) {
 		s.recordCall(0, Request{Kind: KindList, Prefix: "d/", Freshness: eventual}, Response{})
 	}},
