@@ -21,6 +21,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Tree nodes outside the Go heap](off-heap-tree.md)
 - [The write set, and the conditional put](write-set.md)
 - [Moves, sequential keys and prefix conditions](moves.md)
+- [Ranges and counts](ranges.md)
 - [Deduplication of commits](deduplication.md)
 - [Leases](leases.md)
 - [Watches](watches.md)
