@@ -34,3 +34,6 @@ The queue has 50M keys with values of 8 B. The directories are 200 of 2,000 keys
 
 Among 200,000 keys, a cold leaf and relay fetch 46 nodes for a count, 16 for the newest 20, 10 for one key, and 4 for each directory of a one-level listing.
 A cold one-level listing still takes a round trip for each large directory, and a large reverse listing has no prefetch of segments.
+
+One run of `--workload scheduler --scale local --keys 100000 --duration 3s`, with all nodes and the generator on 2 cores, missed 2 ms: the medians were 3.6 ms for a count,
+3.3 for the newest 20 and 2.7 for the head, from 9 to 25 samples each. The cause was not examined. Locks ran at 424 a second with 4 contenders, and 475 with 1,000.
