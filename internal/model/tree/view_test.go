@@ -61,7 +61,7 @@ func (s *partialSource) readValue(key []byte, item kv.Item, pieceBytes int) []by
 }
 
 func drawPartialSource(t *rapid.T, tree Tree) *partialSource {
-	return newPartialSource(t, tree, rapid.SampledFrom([]int{0, 1, 20_000}).Draw(t, "readAheadBytes"))
+	return newPartialSource(t, tree, rapid.SampledFrom([]int{0, RootOnly + 1, 20_000}).Draw(t, "readAheadBytes"))
 }
 
 func TestGetNeedsOneFetch(t *testing.T) {
