@@ -44,12 +44,3 @@ func DoWrite(worker Worker, task WriteTask, done func()) {
 		worker.Do(func() { task.FinishWrite(false) }, done)
 	}
 }
-
-// PostAndRun is Loop.Post for the work of a Worker that holds no lock. If loop is idle, the caller may run its next batch, which saves a wakeup.
-func PostAndRun(loop Loop, callback func()) {
-	if runner, isRunner := loop.(interface{ PostAndRun(callback func()) }); isRunner {
-		runner.PostAndRun(callback)
-	} else {
-		loop.Post(callback)
-	}
-}
