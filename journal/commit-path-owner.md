@@ -17,7 +17,7 @@ and all share one disk. A temporary patch switched each change off, and stamped 
   A size cannot predict a task's cost: a small entry can end a million keys, and ext4 can make `io_submit` wait for its journal. So a watchdog continues the loop after 4 to 8 ms.
 - **Direct writes.** A frame of up to 256 KiB is one asynchronous write with `O_DIRECT`, `O_DSYNC` and `RWF_NOWAIT`. Anything else, a refusal included, takes the earlier path on the worker, with the same bytes.
   Linux's native interface was chosen over io_uring, which container runtimes and hardened kernels often disable. The log is no longer in the page cache, so a lagging follower's entries come from the disk.
-- **Replies.** The thread that executed up to 16 commits runs the idle frontend's batch itself.
+- **Sockets.** The frontends keep their own loops. Two designs that moved their work to the Raft thread lost, below.
 - **Batching.** Only the leader's write in progress holds proposals. Pacing and the polled inbox are deleted.
 
 ## First comparison
@@ -70,4 +70,46 @@ Means of the stages in ms, and the share of handoffs that met a collection in an
 | The same with `GOGC=400` | 45 | 12 | 12 | 5.3 | 4.3 | 12 | 62% | 67% |
 
 A member allocates about 2 kB for each commit, so at dense it collects about every 0.4 s. `GOGC=400` hardly changed the time in collections, which tree nodes also start, but p99 fell from 64 to 36 ms.
-The likely cause is that no goroutine has to assist a collection whose goal is far away. A member now starts its collections itself, at least a second apart, and keeps the runtime's goal four times as far.
+The guess was that no goroutine has to assist a collection whose goal is far away. A member now starts its collections itself, at least a second apart, and keeps the runtime's goal four times as far.
+
+## Second comparison
+
+The commit links are back on the frontends. The floor was 0.89 ms blocking. **This session had no run of the earlier code**, because the wrong commit was chosen as its baseline, so its figures compare only with each other.
+
+| | Handoff p50, ms | p99, ms | Members' cores |
+|---|---|---|---|
+| The executing thread runs an idle frontend's batch for up to 16 replies ("member: apply small entries and send their replies on the Raft thread") | 3.07, 3.13, 2.67, 2.67, 2.51, 2.54 | 9.0, 6.7, 5.4, 5.6, 5.3, 5.5 | 3.4 to 3.9 |
+| That, without polling, beside the last two | 2.72 | 5.9 | 3.3 |
+| **Frontends send all replies**, beside the first two and the last two | 2.53, 2.38 | 5.3, 5.1 | 3.7, 3.5 |
+| Dense | **260**, 9.5, 9.9, 10.6, 8.2, 8.5 | **1,376**, 30, 32, 32, 29, 27 | 12.2 to 13.1 |
+| Dense, builds on at most 5 of 8 Ps | 9.7, 8.7 | 30, 26 | 13.2, 13.1 |
+| Dense with `GOGC=50`, which brings back the assists | 9.7 | 32 | 13.2 |
+
+- Sending replies from the Raft thread gained 0.04 ms on a machine with cheap wakeups, and loses here. It was removed.
+- The collapse was that machine's first dense run, and sustained only 126,000 commits/s. The first dense run of the first comparison, with the earlier code, had 90 / 680 ms.
+  Page faults on memory that the virtual machine had never used would explain both. Neither was traced.
+- The guess about assists was not confirmed. Handoffs of the slowest 1% that met a collection fell from 50% to 27%, and 85% met a burst. The followers' stalls of 64 to 128 ms were not isolated.
+- `saturate` made 187,000 to 224,000 commits/s at `local`, and 219,000, 283,000, 421,000 and 399,000 at `dense`, the first two in the machine's first minute.
+- A loop that keeps its P takes it from the builds. With 4 Ps a member, `saturate` at `dense` fell from 446,000 to 288,000 commits/s, in one pair. So a loop parks while its workers are busy for half of the time.
+  Three pairs on a busier machine then had 253,000, 283,000 and 284,000 before all changes, and 222,000, 278,000 and 276,000 after. With 8 Ps, one run without that rule made 400,000, so there it shows no gain.
+
+## Costs elsewhere
+
+Alternating runs on a busy machine, with replies still sent from the Raft thread. Pairs are p50 / p99 in ms.
+
+| | Before | After |
+|---|---|---|
+| 10,000 commits/s on 16 cores; floor 0.81 ms | 1.22 / 3.9, 1.18 / 3.9, 1.28 / 4.0 | 0.98 / **12.6**, 0.92 / **4.8**, 1.48 / **35** |
+| `dense` at 80,000 commits/s on 16 cores | 4.1 / 28, 3.9 / 23, 3.6 / 21 | 3.9 / 23, 4.0 / 32, 3.5 / 20 |
+| `failover` at `small` on 2 cores: recovery, ms | 77, 68 | **183, 124** |
+| `noisy` at `small`: `values`; `batches`; `scans`; `storm` | 5.8 / 16; 1.5 / 124; 1.5 / 4; 1.4 / 8 | 5.2 / 12; 1.4 / 88; 1.6 / 10; 1.3 / 10 |
+| `degraded` at `small`, 3 s each: the leader's delay; CPU; bandwidth | 1.8 / 42; 5.4 / 34; 224 / 350 | 4.8 / 47; 3.1 / 35; 119 / 295 |
+
+- The higher p99 appeared only where other processes shared the cores, and not on the idle machine. A poll that yields its core for a time slice is the suspect.
+- The slower recovery is probably the kernel's teardown of the asynchronous I/O context, for which a killed process waits before its sockets close. It was not traced.
+- A member's RSS rose by up to 12%.
+
+## Roofline
+
+The goals of 1.3 times the floor and of 5 / 15 ms at dense are missed. Of a median handoff's 2.8 ms, the read, the reply and the way to the leader take 1.5 ms, more than the whole goal, and are mostly outside the commit path.
+The members' 1.3 ms compare with about 0.45 ms for one contended write and two wakeups. At dense, building the tree costs each member 6.5 µs a commit, a third of it in SHA-256, and a follower publishes 3.4 ms after the commit.
