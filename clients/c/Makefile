@@ -8,10 +8,10 @@ CFLAGS ?= -O2 -g
 OBJCOPY ?= objcopy
 OBJECTS := $(patsubst %.c,$(BUILD_DIRECTORY)/%.o,$(wildcard *.c))
 
-.PHONY: all install
+.PHONY: all check install
 all: $(BUILD_DIRECTORY)/$(SONAME) $(BUILD_DIRECTORY)/librootcast.a
 
-$(BUILD_DIRECTORY)/%.o: %.c bindings.h internal.h rootcast.h
+$(BUILD_DIRECTORY)/%.o: %.c $(wildcard *.h)
 	@mkdir -p $(@D)
 	$(CC) -std=c11 -Wall -Wextra -fPIC -fvisibility=hidden -pthread $(CPPFLAGS) $(CFLAGS) -c -o $@ $<
 
@@ -23,6 +23,12 @@ $(BUILD_DIRECTORY)/librootcast.a: $(OBJECTS)
 	$(LD) -r -o $(@:.a=.o) $^
 	$(OBJCOPY) --localize-hidden $(@:.a=.o)
 	$(AR) rcs $@ $(@:.a=.o)
+
+# Compares the library's frames with those of the Go codec.
+check: $(OBJECTS)
+	$(CC) -std=c11 -Wall -Wextra -pthread -I. $(CFLAGS) $(LDFLAGS) -Wl,--wrap=clock_gettime,--wrap=getentropy \
+	  -o $(BUILD_DIRECTORY)/wire_test ../tests/wire_test.c $^
+	cd $(BUILD_DIRECTORY) && ./wire_test
 
 install: all
 	install -d $(DESTDIR)$(PREFIX)/include $(DESTDIR)$(LIBDIR)/pkgconfig

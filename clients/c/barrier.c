@@ -1,23 +1,9 @@
 // Barriers, fences and allgathers, by the steps of internal/model/wire/barrier.go, wire/fence.go and kv/gather.go.
 #include "internal.h"
 
-#define MAX_TICKET ((INT64_C(1) << 40) - 1)
-// A longer wait arrives again.
-#define MAX_ARRIVAL_TIMEOUT (30 * 24 * 3600 * SECOND)
-// A waiter asks for the missing ranks twice, at most these times before its deadline.
-#define FIRST_QUERY_MARGIN (4 * SECOND)
+// A waiter asks for the missing ranks twice: at most MAX_QUERY_MARGIN and this time before its deadline.
 #define LAST_QUERY_MARGIN (100 * MILLISECOND)
 #define QUERY_RETRY_DELAY (10 * MILLISECOND)
-
-// Evicting an unresolved round could count a retry in the wrong round, so a further one is refused.
-enum { MAX_UNRESOLVED_ROUNDS = 1 << 18, MAX_PRINTED_RANKS = 32, RESUME_ROUND = 1, RESUME_SINCE = 3 };
-
-#define GATHER_SUFFIX "/.rootcast-allgather"
-// The key of an allgather's value ends with a separator and its wire.Caller.
-enum { PUT_GATHERED = 17, GATHER_KEY_SUFFIX_BYTES = 1 + 16, TICKET_BITS = 40 };
-
-// The values of wire.BarrierOutcome.
-enum { RELEASED = 1, TIMED_OUT, DELETED, FORGOTTEN, SIZE_MISMATCH };
 
 // One rank's wait for one round.
 struct barrier {
@@ -112,7 +98,7 @@ static void take_missing_ranks(struct decoder *reply, struct barrier *barrier) {
 static rootcast_status confirm_barrier(struct barrier *barrier, uint64_t *position) {
   struct request request = {.call = barrier->call};
   while (start_attempt(&request)) {
-    struct buffer *frame = begin_frame(&request, TYPE_CONFIRM, TYPE_CONFIRM_REPLY);
+    struct buffer *frame = begin_frame(&request, TYPE_READ_INDEX, TYPE_READ_INDEX_REPLY);
     append_bytes(frame, barrier->name);
     append_uint(frame, position == NULL);
     if (position && barrier->ticket != 0) {
@@ -155,7 +141,7 @@ static void take_outcome(struct decoder *reply, struct barrier *barrier) {
   barrier->version = take_uint(reply);
   barrier->round_size = take_uint(reply);
   take_missing_ranks(reply, barrier);
-  require_valid(reply, barrier->outcome >= RELEASED && barrier->outcome <= SIZE_MISMATCH);
+  require_valid(reply, barrier->outcome >= BARRIER_RELEASED && barrier->outcome <= BARRIER_SIZE_MISMATCH);
 }
 
 static void send_arrival(struct request *request, struct barrier *barrier) {
@@ -172,7 +158,7 @@ static void send_arrival(struct request *request, struct barrier *barrier) {
   while (!await_reply(request, barrier->query_time)) query_missing_ranks(barrier, request->connection);
   if (request->status != ROOTCAST_OK) return;
   take_outcome(&request->reply, barrier);
-  if (accept_reply(request, barrier->version) && barrier->outcome == TIMED_OUT)
+  if (accept_reply(request, barrier->version) && barrier->outcome == BARRIER_TIMED_OUT)
     request->status = set_error(ROOTCAST_NOT_FRESH, "the round is incomplete");
 }
 
@@ -197,9 +183,9 @@ static rootcast_status abort_wait(const struct barrier *barrier) {
 static rootcast_status resolve_round(const struct barrier *barrier) {
   forget_round(barrier);
   switch (barrier->outcome) {
-  case RELEASED: return ROOTCAST_OK;
-  case DELETED: return abort_barrier(barrier, "was deleted");
-  case SIZE_MISMATCH:
+  case BARRIER_RELEASED: return ROOTCAST_OK;
+  case BARRIER_DELETED: return abort_barrier(barrier, "was deleted");
+  case BARRIER_SIZE_MISMATCH:
     return set_error(ROOTCAST_INVALID_ARGUMENT, "barrier %s has size %" PRIu64 ", and rank %d arrived with size %d",
                      quote_bytes(barrier->printed_name).text, barrier->round_size, barrier->rank, barrier->size);
   default: return abort_barrier(barrier, "has no record of the round any more");
@@ -237,15 +223,15 @@ void resume_fence_arrival(struct barrier *barrier) {
 static rootcast_status pass_barrier(struct barrier *barrier, uint64_t store, rootcast_token *token) {
   struct call *call = barrier->call;
   struct request request = {.call = call, .token = {store, barrier->version}};
-  if (barrier->has_fence_reply && barrier->outcome != TIMED_OUT) {
+  if (barrier->has_fence_reply && barrier->outcome != BARRIER_TIMED_OUT) {
     RETURN_IF_ERROR(advance_session(call->session, request.token));
   } else {
     uint64_t position = barrier->fence_position;
     if (!barrier->has_fence_reply) RETURN_IF_ERROR(confirm_barrier(barrier, &position));
     call->session->is_established = true;
-    if (barrier->outcome == FORGOTTEN) return resolve_round(barrier);
+    if (barrier->outcome == BARRIER_FORGOTTEN) return resolve_round(barrier);
     RETURN_IF_ERROR(keep_round(barrier, position, false));
-    barrier->query_time = call->deadline - MIN((call->deadline - read_clock()) / 2, FIRST_QUERY_MARGIN);
+    barrier->query_time = call->deadline - MIN((call->deadline - read_clock()) / 2, MAX_QUERY_MARGIN);
     while (start_attempt(&request)) send_arrival(&request, barrier);
     if (rootcast_is_retryable(request.status)) return abort_wait(barrier);
     RETURN_IF_ERROR(request.status);
@@ -311,7 +297,7 @@ static rootcast_status contribute_value(struct barrier *barrier, char *key, root
   if (barrier->outcome == 0) {
     snprintf(key + barrier->name.size, GATHER_KEY_SUFFIX_BYTES + 1, "/%016" PRIx64,
              (uint64_t)barrier->rank << TICKET_BITS | ticket);
-    rootcast_operation put = {.kind = (rootcast_operation_kind)PUT_GATHERED,
+    rootcast_operation put = {.kind = (rootcast_operation_kind)OPERATION_PUT_GATHERED,
                               .key = {key, barrier->name.size + GATHER_KEY_SUFFIX_BYTES},
                               .value = value};
     rootcast_status status = commit_before_barrier(barrier, (rootcast_txn){.operations = &put, .operation_count = 1}, &written);

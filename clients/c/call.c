@@ -3,16 +3,6 @@
 
 #include <poll.h>
 
-#define MIN_BACKOFF (2 * MILLISECOND)
-#define MAX_BACKOFF (200 * MILLISECOND)
-#define FIRST_ATTEMPT_TIMEOUT (2 * SECOND)
-#define MAX_ATTEMPT_TIMEOUT (16 * SECOND)
-#define HANDSHAKE_TIMEOUT (10 * SECOND)
-// See maxLogIndexTime in internal/client/clientcore.
-#define MAX_LOG_INDEX_TIME (5 * SECOND)
-// Bounds how long before a call's deadline a broker is asked to give up.
-#define MAX_REPLY_MARGIN (100 * MILLISECOND)
-
 rootcast_status start_call(struct call *call, rootcast_session *session, const rootcast_options *options) {
   *call = (struct call){.session = session};
   REQUIRE_POINTER(session);
@@ -28,13 +18,13 @@ bool has_call_ended(const struct call *call) {
 }
 
 static void check_cancellation(struct call *call) {
-  call->cancellation_check_time = read_clock() + TICK_INTERVAL;
+  call->cancellation_check_time = read_clock() + WATCHDOG_INTERVAL;
   if (!call->is_canceled && call->options.should_cancel) call->is_canceled = call->options.should_cancel(call->options.context);
 }
 
 void wait_for_events(struct call *call, int socket, short events, int64_t until) {
   int64_t now = read_clock();
-  if (call->cancellation_check_time == 0) call->cancellation_check_time = now + TICK_INTERVAL;
+  if (call->cancellation_check_time == 0) call->cancellation_check_time = now + WATCHDOG_INTERVAL;
   int64_t duration = MIN(until, call->deadline) - now;
   struct timespec timeout = convert_to_timespec(MAX(duration, 0));
   int interrupting_socket = call->interrupting_connection ? call->interrupting_connection->socket : -1;

@@ -5,16 +5,7 @@
 
 #include <endian.h>
 
-#define MAX_TTL_MS (INT64_C(49) * 24 * 3600 * 1000)
-#define MAX_REFUSAL_MARGIN (500 * MILLISECOND)
-#define MAX_REFUSAL_RESERVE (2 * SECOND)
-// See internal/model/wire/fence.go.
-#define MAX_FENCE_TIMEOUT (15 * SECOND)
-#define MAX_PART_BYTES (16 << 10)
-#define PART_FLAG (UINT64_C(1) << 63)
-#define MAX_OPERATION_OVERHEAD_BYTES 48
-
-enum { MAX_INDEX_AGE = 2048, REPORTS_SIZE_FLAG = 0x20, LIFETIME_FLAG = 0x40, NANOSECONDS_PER_BYTE = 250 };
+#define MAX_TTL_MS (MAX_TTL / MILLISECOND)
 
 // Once an attempt may be in the log, body never changes, it is sent to no other store,
 // and only a CommitReply, which is the recorded outcome of all attempts, is conclusive.
@@ -237,7 +228,7 @@ static rootcast_status run_attempts(struct call *call, struct commit commit, roo
     if (txn.operations[index].lease_id != 0) RETURN_IF_ERROR(bind_lease_store(call->session, txn.operations[index].lease_id));
   }
   struct request request = {
-      .call = call, .needs_log_index = true, .extra_timeout = (int64_t)measure_txn(txn) * NANOSECONDS_PER_BYTE};
+      .call = call, .needs_log_index = true, .extra_timeout = (int64_t)measure_txn(txn) * COMMIT_TIME_PER_BYTE};
   int64_t start_time = read_clock(), deadline = call->deadline;
   while (start_attempt(&request)) {
     call->deadline = deadline;

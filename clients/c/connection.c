@@ -8,19 +8,9 @@
 #include <sys/stat.h>
 
 // How long after a request's Timeout its reply is awaited.
-#define REPLY_GRACE (4 * TICK_INTERVAL)
+#define REPLY_GRACE (REPLY_MARGIN_TICKS * WATCHDOG_INTERVAL)
 
-enum {
-  PROTOCOL_VERSION = 1,
-  OLDEST_REVISION = 5, // of release 0.8.0
-  REVISION = 6,
-  HELLO_REVISION_FLAGS = 0xe8,
-  LENGTH_BYTES = 4,
-  MIN_READ_BYTES = 4096,
-  PROBE_ID = 1,
-  // This many silent ticks end an attempt that has a fallback. A probe is sent after the first.
-  MAX_SILENT_TICKS = 3,
-};
+enum { HELLO_REVISION_FLAGS = 0xe8, MIN_READ_BYTES = 4096, PROBE_ID = 1 };
 
 static void fail_attempt(struct request *request, rootcast_status status, const char *reason) {
   request->connection->is_reusable = false;
@@ -32,13 +22,13 @@ void abandon_attempt(struct request *request, const char *reason) { fail_attempt
 static void record_activity(struct request *request) {
   request->silent_tick_count = 0;
   request->activity_time = read_clock();
-  request->next_tick_time = request->activity_time + TICK_INTERVAL;
+  request->next_tick_time = request->activity_time + WATCHDOG_INTERVAL;
 }
 
 // Reports whether the broker has been silent across abandoned attempts, so that no call's timeout matters.
 static bool is_endpoint_silent(const struct endpoint *endpoint, int64_t now) {
   int64_t start_time = endpoint->silence_start_time;
-  return start_time != 0 && now - start_time >= MAX_SILENT_TICKS * TICK_INTERVAL;
+  return start_time != 0 && now - start_time >= MAX_SILENT_TICKS * WATCHDOG_INTERVAL;
 }
 
 // Abandons an attempt that waits for its broker. If that is silent, later calls start at the next endpoint.
@@ -53,10 +43,11 @@ static void abandon_wait(struct request *request, const char *reason) {
   abandon_attempt(request, reason);
 }
 
+// MAX_SILENT_TICKS end an attempt that has a fallback. A probe is sent after the first.
 // Counts ticks and not time, so that a pause of this process does not look like a silent broker.
 static bool check_liveness(struct request *request, int64_t now) {
   if (now < request->next_tick_time) return true;
-  request->next_tick_time = now + TICK_INTERVAL;
+  request->next_tick_time = now + WATCHDOG_INTERVAL;
   size_t endpoint_count = request->call->session->client->endpoint_count;
   if (endpoint_count == 1) return true;
   request->silent_tick_count++;

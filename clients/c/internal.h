@@ -3,6 +3,7 @@
 #define ROOTCAST_INTERNAL_H
 
 #define _GNU_SOURCE
+#include "constants.h"
 #include "rootcast.h"
 
 #include <inttypes.h>
@@ -18,7 +19,6 @@
 
 #define MILLISECOND INT64_C(1000000)
 #define SECOND (1000 * MILLISECOND)
-#define TICK_INTERVAL (400 * MILLISECOND)
 // Adding a time to NEVER does not overflow.
 #define NEVER (INT64_MAX / 2)
 
@@ -31,47 +31,6 @@
   do { \
     if (!(pointer)) return set_error(ROOTCAST_INVALID_ARGUMENT, #pointer " is NULL"); \
   } while (0)
-
-// The limits of internal/model/kv and internal/model/wire. The broker validates everything else.
-enum {
-  MAX_KEY_BYTES = 1 << 10,
-  MAX_INLINE_BYTES = 2 << 10,
-  MAX_VALUE_BYTES = 16 << 20,
-  MAX_COMMIT_BYTES = 32 << 20,
-  MAX_FRAME_BYTES = 36 << 20,
-  MAX_COMMIT_OPERATIONS = 100000,
-  MAX_READ_KEYS = 10000,
-  MAX_BARRIER_SIZE = 1 << 22,
-};
-
-// The values of wire.Type.
-typedef enum {
-  TYPE_HELLO = 1,
-  TYPE_WELCOME,
-  TYPE_ERROR,
-  TYPE_READ = 5,
-  TYPE_READ_REPLY,
-  TYPE_WAIT_KEY,
-  TYPE_LIST,
-  TYPE_LIST_REPLY,
-  TYPE_READ_VALUE,
-  TYPE_VALUE_REPLY,
-  TYPE_PIN,
-  TYPE_PIN_REPLY,
-  TYPE_COMMIT = 16,
-  TYPE_COMMIT_REPLY,
-  TYPE_CONFIRM,
-  TYPE_CONFIRM_REPLY,
-  TYPE_ARRIVE,
-  TYPE_ARRIVE_REPLY,
-  TYPE_RENEW = 24,
-  TYPE_RENEW_REPLY,
-  TYPE_WATCH,
-  TYPE_WATCH_REPLY,
-  TYPE_FENCE = 40,
-  TYPE_FENCE_REPLY,
-  TYPE_COUNT_REPLY,
-} message_type;
 
 // system.c
 
@@ -279,8 +238,6 @@ void abandon_attempt(struct request *request, const char *reason);
 
 // commit.c
 
-#define OPERATION_GRANT_LEASE ((rootcast_operation_kind)7)
-#define OPERATION_REVOKE_LEASE ((rootcast_operation_kind)8)
 #define SINGLE_OPERATION(...) ((rootcast_txn){.operations = &(rootcast_operation){__VA_ARGS__}, .operation_count = 1})
 
 rootcast_status check_ttl(int64_t ttl_ms, int64_t min_ttl_ms);
@@ -322,7 +279,7 @@ rootcast_status bind_lease_store(rootcast_session *session, uint64_t lease_id);
 
 // A wire.Freshness.
 struct freshness {
-  enum { MODE_AT_LEAST, MODE_LATEST, MODE_MAX_STALENESS, MODE_EXACT } mode;
+  freshness_mode mode;
   uint64_t version, staleness_ms;
 };
 
@@ -373,7 +330,7 @@ rootcast_status read_items(struct call *call, message_type type, struct freshnes
 
 // The first key of a page, or its end in a reverse listing. It is empty before the first page and after the last.
 struct cursor {
-  char data[MAX_KEY_BYTES + 1];
+  char data[MAX_BOUND_BYTES];
   size_t size;
   bool is_reverse;
 };

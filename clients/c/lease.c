@@ -3,9 +3,6 @@
 
 #include <signal.h>
 
-// Two thirds of the TTL remain for the retries of a renewal.
-enum { RENEWALS_PER_TTL = 3 };
-
 // The store expires a lease no sooner than ttl after a successful grant or renewal was sent.
 struct renewal {
   int64_t send_time, ttl;

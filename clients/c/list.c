@@ -84,8 +84,8 @@ rootcast_status list_items(struct call *call, struct freshness freshness, rootca
 // A bound may be the successor of the longest key.
 static rootcast_status check_range(rootcast_bytes prefix, rootcast_range range) {
   RETURN_IF_ERROR(check_bytes("prefix", prefix, MAX_KEY_BYTES));
-  RETURN_IF_ERROR(check_bytes("start key", range.start, MAX_KEY_BYTES + 1));
-  return check_bytes("end key", range.end, MAX_KEY_BYTES + 1);
+  RETURN_IF_ERROR(check_bytes("start key", range.start, MAX_BOUND_BYTES));
+  return check_bytes("end key", range.end, MAX_BOUND_BYTES);
 }
 
 rootcast_status rootcast_list_range(rootcast_session *session, rootcast_bytes prefix, rootcast_range range, unsigned flags,

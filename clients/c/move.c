@@ -3,8 +3,6 @@
 
 #include <endian.h>
 
-enum { NAME_SIZE_BITS = 16, WORD_BYTES = 8 };
-
 static rootcast_entry build_entry(rootcast_bytes prefix, rootcast_bytes name, uint64_t version) {
   char *key = allocate_zeroed(prefix.size + name.size + 1);
   memcpy(mempcpy(key, prefix.data, prefix.size), name.data, name.size);

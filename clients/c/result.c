@@ -1,10 +1,7 @@
 // The assembly of a read's result from items and their chunked values.
 #include "internal.h"
 
-// A transfer that lasts this long pins its snapshot, which members otherwise keep for a few seconds.
-#define PIN_INTERVAL SECOND
-
-enum { HASH_BYTES = 32, VALUE_PAGE_BYTES = 512 << 10 };
+enum { HASH_BYTES = 32 };
 
 void push_item(struct items *items, struct item item) {
   if (items->count == items->capacity) {
@@ -71,7 +68,7 @@ static rootcast_status fetch_value_page(struct call *call, uint64_t version, con
 }
 
 rootcast_status fetch_chunked_values(struct call *call, struct items *items) {
-  if (items->pin_time == 0) items->pin_time = read_clock() + PIN_INTERVAL;
+  if (items->pin_time == 0) items->pin_time = read_clock() + TRANSFER_PIN_DELAY;
   for (struct buffer *value = &items->partial_value; items->fetched_count < items->count; items->fetched_count++) {
     struct item *item = &items->elements[items->fetched_count];
     if (item->size <= MAX_INLINE_BYTES) continue;
@@ -79,7 +76,7 @@ rootcast_status fetch_chunked_values(struct call *call, struct items *items) {
     while (value->size < item->size) {
       if (read_clock() >= items->pin_time) {
         RETURN_IF_ERROR(pin_snapshot(call, items->snapshot.version));
-        items->pin_time = read_clock() + PIN_INTERVAL;
+        items->pin_time = read_clock() + TRANSFER_PIN_DELAY;
       }
       RETURN_IF_ERROR(fetch_value_page(call, items->snapshot.version, item, value));
     }

@@ -1,9 +1,6 @@
 // Watches. A watch advances only when a batch is complete, so a failed call loses no change.
 #include "internal.h"
 
-// About how often an idle watch repeats its request.
-#define POLL_TIMEOUT (30 * SECOND)
-
 // An incomplete batch. It outlives a timeout, so that short calls complete a long transfer.
 struct transfer {
   bool is_state, has_all_keys;
@@ -41,7 +38,8 @@ static rootcast_status poll_changes(struct call *call, const rootcast_watch *wat
   do {
     // The jitter spreads the requests of watches that started together.
     struct request request = {.call = call};
-    if (cursor->size == 0 && !watch->is_withholding) request.extra_timeout = POLL_TIMEOUT - draw_below(POLL_TIMEOUT / 2);
+    if (cursor->size == 0 && !watch->is_withholding)
+      request.extra_timeout = WATCH_POLL_TIMEOUT - draw_below(WATCH_POLL_TIMEOUT / 2);
     while (start_attempt(&request)) {
       struct buffer *frame = begin_frame(&request, TYPE_WATCH, TYPE_WATCH_REPLY);
       append_bytes(frame, watch->key);
