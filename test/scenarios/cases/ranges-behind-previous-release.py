@@ -1,4 +1,4 @@
-"""A new leaf serves ranges through a relay and a member of release 0.8.0. A broker of that release refuses them clearly."""
+"""A new leaf serves ranges through a relay and a member of release 0.8.0. A broker of that release refuses them."""
 
 import subprocess
 
