@@ -20,6 +20,8 @@ type listCommand struct {
 	includesValues, isOneLevel, isReverse, isCount bool
 	start, end                                     string
 	limit                                          int
+	// printRecord, unless it is nil, replaces the format of an entry.
+	printRecord func(client.Entry) error
 }
 
 func newListCommand() *cobra.Command {
@@ -180,6 +182,9 @@ func (l *listCommand) printListing(output *bufio.Writer, listEntries listFunc, p
 }
 
 func (l *listCommand) printEntry(output *bufio.Writer, entry client.Entry, isFirst bool) error {
+	if l.printRecord != nil {
+		return l.printRecord(entry)
+	}
 	if !l.isJSON {
 		line := quoteIfNeeded(entry.Key)
 		if l.includesValues && !entry.IsPrefix {

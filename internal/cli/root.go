@@ -56,7 +56,7 @@ func newRootCommand() *cobra.Command {
 	})
 	addCommandGroup(root, "Client commands, which use a broker's socket:",
 		newPutCommand(), newGetCommand(), newDeleteCommand(), newListCommand(), newTxnCommand(), newAddCommand(), newAppendCommand(),
-		newMoveCommand(), newCopyCommand(), newLockCommand(),
+		newMoveCommand(), newCopyCommand(), newLockCommand(), newExportCommand(), newImportCommand(),
 		newBarrierCommand(), newFenceCommand(), newAllgatherCommand(), newLeaseCommand(), newWatchCommand(), newStatusCommand(), newExecCommand())
 	addCommandGroup(root, "Commands that set up and run nodes:",
 		newDevCommand(), newDemoCommand(), newInitCommand(), newCertCommand(), newMemberCommand(), newBrokerCommand())

@@ -92,18 +92,11 @@ type txnParser struct {
 }
 
 func parseTxn(input io.Reader, flags *clientFlags, isForced bool) (client.Txn, error) {
-	parser := txnParser{flags: flags, isForced: isForced}
-	buffered := bufio.NewReader(input)
-	start, err := buffered.Peek(1)
-	if errors.Is(err, io.EOF) {
-		return client.Txn{}, nil
-	} else if err != nil {
+	scanner, isUTF16, err := newTextScanner(input, maxTxnLineBytes)
+	if err != nil {
 		return client.Txn{}, err
 	}
-	parser.isUTF16 = start[0] >= 0xfe // Both byte order marks start with a byte that UTF-8 never has.
-	scanner := bufio.NewScanner(transform.NewReader(buffered, unicodeencoding.BOMOverride(transform.Nop)))
-	scanner.Buffer(nil, maxTxnLineBytes)
-	scanner.Split(newLineSplitter())
+	parser := txnParser{flags: flags, isForced: isForced, isUTF16: isUTF16}
 	lineNumber := 1
 	for ; scanner.Scan(); lineNumber++ {
 		if err := parser.parseLine(strings.TrimSpace(scanner.Text())); err != nil {
@@ -114,6 +107,21 @@ func parseTxn(input io.Reader, flags *clientFlags, isForced bool) (client.Txn, e
 		return client.Txn{}, kv.Errorf(kv.CodeTooLarge, "transaction line %d exceeds the limit of %d bytes", lineNumber, maxTxnLineBytes)
 	}
 	return parser.txn, scanner.Err()
+}
+
+// newTextScanner returns a scanner of the lines of input, which is UTF-8, or UTF-16 with a byte order mark.
+func newTextScanner(input io.Reader, maxLineBytes int) (scanner *bufio.Scanner, isUTF16 bool, err error) {
+	buffered := bufio.NewReader(input)
+	start, err := buffered.Peek(1)
+	if errors.Is(err, io.EOF) {
+		return bufio.NewScanner(strings.NewReader("")), false, nil // A terminal would block another read.
+	} else if err != nil {
+		return nil, false, err
+	}
+	scanner = bufio.NewScanner(transform.NewReader(buffered, unicodeencoding.BOMOverride(transform.Nop)))
+	scanner.Buffer(nil, maxLineBytes)
+	scanner.Split(newLineSplitter())
+	return scanner, start[0] >= 0xfe, nil // Both byte order marks start with a byte that UTF-8 never has.
 }
 
 // newLineSplitter returns bufio.ScanLines, except that it does not search a long line again after each read.
