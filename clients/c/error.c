@@ -34,6 +34,7 @@ static const char *get_status_name(rootcast_status status) {
   case ROOTCAST_CANCELED: return "canceled";
   case ROOTCAST_CLOSED: return "closed";
   case ROOTCAST_LEASE_UNCONFIRMED: return "lease may have expired";
+  case ROOTCAST_VALUE_REPLACED: return "the followed value was replaced";
   default: return status <= ROOTCAST_KEY_EXISTS ? wire_names[status] : "unknown error";
   }
 }

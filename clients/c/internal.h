@@ -312,6 +312,10 @@ void truncate_items(struct items *items, size_t count);
 void free_items(struct items *items);
 void take_item(struct decoder *decoder, rootcast_bytes key, bool has_value, struct items *items);
 rootcast_status fetch_chunked_values(struct call *call, struct items *items);
+// Completes items->partial_value with the bytes of a chunked item from start on.
+rootcast_status fetch_value_suffix(struct call *call, struct items *items, const struct item *item, size_t start);
+// Fills the empty buffer hashes with the hash of each full chunk of item.
+rootcast_status fetch_chunk_hashes(struct call *call, uint64_t version, const struct item *item, struct buffer *hashes);
 // start_call for a read. It clears result.
 rootcast_status start_read(struct call *call, rootcast_session *session, const rootcast_options *options,
                            rootcast_result *result);
@@ -323,6 +327,7 @@ rootcast_status finish_read(struct call *call, struct freshness freshness, rootc
 
 // read.c
 
+rootcast_status report_absent_key(rootcast_bytes key, rootcast_token snapshot);
 rootcast_status read_items(struct call *call, message_type type, struct freshness freshness, const rootcast_bytes *keys,
                            size_t key_count, struct items *items);
 
@@ -340,5 +345,29 @@ bool accept_page(struct request *request, bool has_values, struct cursor *cursor
 // Continues from cursor. After a failure, cursor and items hold the received pages.
 rootcast_status list_items(struct call *call, struct freshness freshness, rootcast_bytes prefix, unsigned flags,
                            struct cursor *cursor, struct items *items);
+// list_items for the keys in range.
+rootcast_status list_pages(struct call *call, struct freshness freshness, rootcast_bytes prefix, rootcast_range range,
+                           unsigned flags, struct cursor *cursor, struct items *items);
+
+// watch.c, for followers too.
+
+// An incomplete batch. It outlives a timeout, so that short calls complete a long transfer.
+struct transfer {
+  bool is_state, has_all_keys;
+  bool is_truncated; // the snapshot may have keys after those of items
+  struct cursor cursor;
+  uint64_t base_version;
+  struct items items;
+};
+
+void reset_transfer(struct transfer *transfer);
+// Receives the pages of the changes after since_version. With should_wait, a request outlasts the usual attempt timeout.
+rootcast_status poll_changes(struct call *call, rootcast_bytes key, bool is_prefix, uint64_t since_version, bool should_wait,
+                             struct transfer *transfer);
+// Reports whether a transfer that ended with status has expired or is empty, and then resets it.
+bool should_poll_again(struct call *call, rootcast_status status, rootcast_bytes key, struct transfer *transfer);
+// finish_read for a transfer, which is kept if a later call can continue it.
+rootcast_status finish_transfer(struct call *call, struct freshness freshness, rootcast_status status, struct transfer *transfer,
+                                rootcast_result *result);
 
 #endif

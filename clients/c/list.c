@@ -55,8 +55,8 @@ static bool exchange_list(struct request *request, struct freshness freshness, r
   return exchange_frames(request);
 }
 
-static rootcast_status list_pages(struct call *call, struct freshness freshness, rootcast_bytes prefix, rootcast_range range,
-                                  unsigned flags, struct cursor *cursor, struct items *items) {
+rootcast_status list_pages(struct call *call, struct freshness freshness, rootcast_bytes prefix, rootcast_range range,
+                           unsigned flags, struct cursor *cursor, struct items *items) {
   cursor->is_reverse = flags & ROOTCAST_REVERSE;
   do {
     rootcast_range page = range;

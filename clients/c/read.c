@@ -36,13 +36,18 @@ static rootcast_status read_keys(rootcast_session *session, message_type type, c
   return finish_read(&call, freshness, status, &items, result);
 }
 
+rootcast_status report_absent_key(rootcast_bytes key, rootcast_token snapshot) {
+  last_error.token = snapshot;
+  return set_error(ROOTCAST_NOT_FOUND, "key %s at version %" PRIu64, quote_bytes(key).text, snapshot.version);
+}
+
 rootcast_status rootcast_get(rootcast_session *session, rootcast_bytes key, const rootcast_options *options,
                              rootcast_result *result) {
   RETURN_IF_ERROR(read_keys(session, TYPE_READ, &key, 1, options, result));
   if (result->entries[0].modified_version != 0) return ROOTCAST_OK;
-  last_error.token = result->snapshot;
+  rootcast_token snapshot = result->snapshot;
   rootcast_free_result(result);
-  return set_error(ROOTCAST_NOT_FOUND, "key %s at version %" PRIu64, quote_bytes(key).text, last_error.token.version);
+  return report_absent_key(key, snapshot);
 }
 
 rootcast_status rootcast_get_many(rootcast_session *session, const rootcast_bytes *keys, size_t key_count,

@@ -51,35 +51,53 @@ static rootcast_status pin_snapshot(struct call *call, uint64_t version) {
   return request.status;
 }
 
-static rootcast_status fetch_value_page(struct call *call, uint64_t version, const struct item *item, struct buffer *value) {
+// Appends the page at offset, which must have page_size bytes, to value.
+static rootcast_status fetch_value_page(struct call *call, uint64_t version, const struct item *item, size_t offset,
+                                        size_t page_size, struct buffer *value) {
   struct request request = {.call = call};
   while (start_attempt(&request)) {
     struct buffer *frame = begin_frame(&request, TYPE_READ_VALUE, TYPE_VALUE_REPLY);
     append_uint(frame, version);
     append_bytes(frame, item->entry.key);
     append_raw(frame, item->entry.value.data, HASH_BYTES);
-    append_uint(frame, value->size);
+    append_uint(frame, offset);
     if (!exchange_frames(&request)) continue;
     rootcast_bytes page = take_bytes(&request.reply);
-    require_valid(&request.reply, page.size == MIN(item->size - value->size, VALUE_PAGE_BYTES));
+    require_valid(&request.reply, page.size == page_size);
     if (accept_reply(&request, version)) append_raw(value, page.data, page.size);
   }
   return request.status;
 }
 
-rootcast_status fetch_chunked_values(struct call *call, struct items *items) {
+rootcast_status fetch_chunk_hashes(struct call *call, uint64_t version, const struct item *item, struct buffer *hashes) {
+  if (item->size < CHUNK_BYTES) return ROOTCAST_OK;
+  size_t manifest_size = MANIFEST_HEADER_BYTES + howmany(item->size, CHUNK_BYTES) * HASH_BYTES;
+  RETURN_IF_ERROR(fetch_value_page(call, version, item, MANIFEST_OFFSET, manifest_size, hashes));
+  hashes->size = item->size / CHUNK_BYTES * HASH_BYTES;
+  memmove(hashes->data, hashes->data + MANIFEST_HEADER_BYTES, hashes->size);
+  return ROOTCAST_OK;
+}
+
+rootcast_status fetch_value_suffix(struct call *call, struct items *items, const struct item *item, size_t start) {
   if (items->pin_time == 0) items->pin_time = read_clock() + TRANSFER_PIN_DELAY;
+  struct buffer *value = &items->partial_value;
+  reserve_capacity(value, item->size - start + 1);
+  for (size_t offset; (offset = start + value->size) < item->size;) {
+    if (read_clock() >= items->pin_time) {
+      RETURN_IF_ERROR(pin_snapshot(call, items->snapshot.version));
+      items->pin_time = read_clock() + TRANSFER_PIN_DELAY;
+    }
+    size_t page_size = MIN(item->size - offset, VALUE_PAGE_BYTES);
+    RETURN_IF_ERROR(fetch_value_page(call, items->snapshot.version, item, offset, page_size, value));
+  }
+  return ROOTCAST_OK;
+}
+
+rootcast_status fetch_chunked_values(struct call *call, struct items *items) {
   for (struct buffer *value = &items->partial_value; items->fetched_count < items->count; items->fetched_count++) {
     struct item *item = &items->elements[items->fetched_count];
     if (item->size <= MAX_INLINE_BYTES) continue;
-    reserve_capacity(value, item->size + 1);
-    while (value->size < item->size) {
-      if (read_clock() >= items->pin_time) {
-        RETURN_IF_ERROR(pin_snapshot(call, items->snapshot.version));
-        items->pin_time = read_clock() + TRANSFER_PIN_DELAY;
-      }
-      RETURN_IF_ERROR(fetch_value_page(call, items->snapshot.version, item, value));
-    }
+    RETURN_IF_ERROR(fetch_value_suffix(call, items, item, 0));
     value->data[value->size] = '\0';
     free((void *)item->entry.value.data);
     item->entry.value = (rootcast_bytes){value->data, value->size};

@@ -39,7 +39,8 @@ typedef enum {
   ROOTCAST_KEY_EXISTS, // a destination key of a move or a copy
   ROOTCAST_CANCELED = 256,
   ROOTCAST_CLOSED,
-  ROOTCAST_LEASE_UNCONFIRMED // no renewal succeeded for a whole TTL
+  ROOTCAST_LEASE_UNCONFIRMED, // no renewal succeeded for a whole TTL
+  ROOTCAST_VALUE_REPLACED     // a followed value no longer starts with the bytes before the follower's offset
 } rootcast_status;
 
 // Names a snapshot of one store. The zero token names none.
@@ -107,7 +108,7 @@ typedef struct rootcast_session rootcast_session;
 rootcast_status rootcast_dial(const char *endpoints, const rootcast_options *options, rootcast_client **client);
 // Makes current and later calls fail with ROOTCAST_CLOSED, or ROOTCAST_OUTCOME_UNKNOWN for a commit that was sent.
 void rootcast_close_client(rootcast_client *client);
-// Free watches and leases before their session, and sessions before their client.
+// Free watches, followers and leases before their session, and sessions before their client.
 void rootcast_free_client(rootcast_client *client);
 
 rootcast_session *rootcast_new_session(rootcast_client *client);
@@ -270,6 +271,24 @@ rootcast_status rootcast_open_watch(rootcast_session *session, rootcast_bytes ke
 // After a timeout, the next call continues an incomplete batch.
 rootcast_status rootcast_read_watch(rootcast_watch *watch, const rootcast_options *options, rootcast_result *result);
 void rootcast_free_watch(rootcast_watch *watch);
+
+// Followers. Their first snapshot is as fresh as options require, which must not be ROOTCAST_EXACT.
+
+typedef struct rootcast_follower rootcast_follower;
+
+// Follows an appended value. Each result has one entry, and their values together are the key's value in the last snapshot,
+// from offset on. offset refers to the value in the first snapshot. With offset 0, the follower waits for an absent key.
+// A read fails with ROOTCAST_NOT_FOUND once the key is deleted, and with ROOTCAST_VALUE_REPLACED if an earlier byte changes.
+rootcast_status rootcast_follow(rootcast_session *session, rootcast_bytes key, size_t offset, const rootcast_options *options,
+                                rootcast_follower **follower);
+// Follows the sequential keys under prefix that are above after_key, which may be empty, in order. It misses only those that
+// are deleted before it reads them, however long its consumer stalls.
+rootcast_status rootcast_follow_sequence(rootcast_session *session, rootcast_bytes prefix, rootcast_bytes after_key,
+                                         const rootcast_options *options, rootcast_follower **follower);
+// Waits for at least one entry. An error loses nothing, and after a timeout the next call continues an incomplete transfer.
+// One thread at a time may read a follower.
+rootcast_status rootcast_read_follower(rootcast_follower *follower, const rootcast_options *options, rootcast_result *result);
+void rootcast_free_follower(rootcast_follower *follower);
 
 // Leases. A forced recovery reuses IDs, so observe a token of the lease's store before you use an ID from another client.
 

@@ -1,14 +1,6 @@
 // Watches. A watch advances only when a batch is complete, so a failed call loses no change.
 #include "internal.h"
 
-// An incomplete batch. It outlives a timeout, so that short calls complete a long transfer.
-struct transfer {
-  bool is_state, has_all_keys;
-  struct cursor cursor;
-  uint64_t base_version;
-  struct items items;
-};
-
 struct rootcast_watch {
   rootcast_session *session;
   rootcast_bytes key;
@@ -27,23 +19,23 @@ struct rootcast_watch {
   struct items withheld;
 };
 
-static void reset_transfer(struct transfer *transfer) {
+void reset_transfer(struct transfer *transfer) {
   free_items(&transfer->items);
   *transfer = (struct transfer){0};
 }
 
-static rootcast_status poll_changes(struct call *call, const rootcast_watch *watch, struct transfer *transfer) {
+rootcast_status poll_changes(struct call *call, rootcast_bytes key, bool is_prefix, uint64_t since_version, bool should_wait,
+                             struct transfer *transfer) {
   struct cursor *cursor = &transfer->cursor;
-  if (cursor->size == 0) transfer->base_version = watch->snapshot.version;
+  if (cursor->size == 0) transfer->base_version = since_version;
   do {
     // The jitter spreads the requests of watches that started together.
     struct request request = {.call = call};
-    if (cursor->size == 0 && !watch->is_withholding)
-      request.extra_timeout = WATCH_POLL_TIMEOUT - draw_below(WATCH_POLL_TIMEOUT / 2);
+    if (cursor->size == 0 && should_wait) request.extra_timeout = WATCH_POLL_TIMEOUT - draw_below(WATCH_POLL_TIMEOUT / 2);
     while (start_attempt(&request)) {
       struct buffer *frame = begin_frame(&request, TYPE_WATCH, TYPE_WATCH_REPLY);
-      append_bytes(frame, watch->key);
-      append_uint(frame, watch->is_prefix);
+      append_bytes(frame, key);
+      append_uint(frame, is_prefix);
       append_uint(frame, transfer->base_version);
       append_uint(frame, transfer->items.snapshot.version); // Until
       append_bytes(frame, (rootcast_bytes){cursor->data, cursor->size});
@@ -52,6 +44,25 @@ static rootcast_status poll_changes(struct call *call, const rootcast_watch *wat
     RETURN_IF_ERROR(request.status);
   } while (cursor->size > 0);
   return ROOTCAST_OK;
+}
+
+bool should_poll_again(struct call *call, rootcast_status status, rootcast_bytes key, struct transfer *transfer) {
+  if (!should_restart(call, status, &transfer->items)) {
+    if (status != ROOTCAST_OK || transfer->items.count > 0) return false;
+    record_failure(call, set_error(ROOTCAST_NOT_FRESH, "%s has no change after version %" PRIu64, quote_bytes(key).text,
+                                   transfer->items.snapshot.version));
+  }
+  reset_transfer(transfer);
+  return true;
+}
+
+rootcast_status finish_transfer(struct call *call, struct freshness freshness, rootcast_status status, struct transfer *transfer,
+                                rootcast_result *result) {
+  struct items no_items = {0};
+  bool can_resume = rootcast_is_retryable(status) || status == ROOTCAST_CANCELED;
+  status = finish_read(call, freshness, status, can_resume ? &no_items : &transfer->items, result);
+  if (!can_resume) reset_transfer(transfer);
+  return status;
 }
 
 static int compare_items(const void *left, const void *right) {
@@ -118,7 +129,8 @@ static rootcast_status read_changed_keys(struct call *call, rootcast_watch *watc
   struct transfer *transfer = &watch->transfer;
   bool is_first = watch->snapshot.store == 0;
   if (!is_first && !transfer->is_state) {
-    rootcast_status status = poll_changes(call, watch, transfer);
+    rootcast_status status =
+        poll_changes(call, watch->key, watch->is_prefix, watch->snapshot.version, !watch->is_withholding, transfer);
     if (status != ROOTCAST_SNAPSHOT_EXPIRED) return status;
     reset_transfer(transfer);
   }
@@ -187,21 +199,10 @@ rootcast_status rootcast_read_watch(rootcast_watch *watch, const rootcast_option
   struct transfer *transfer = &watch->transfer;
   bool is_resumed = watch->is_withholding || (watch->snapshot.store == 0 && transfer->items.snapshot.store != 0);
   rootcast_status status;
-  for (;;) {
+  do {
     status = (is_resumed ? resume_first_batch : advance_watch)(&call, watch, first, &result->is_reset);
-    if (should_restart(&call, status, &transfer->items)) {
-      reset_transfer(transfer);
-      continue;
-    }
-    if (status != ROOTCAST_OK || result->is_reset || transfer->items.count > 0) break;
-    reset_transfer(transfer);
-    record_failure(&call, set_error(ROOTCAST_NOT_FRESH, "%s has no change after version %" PRIu64, quote_bytes(watch->key).text,
-                                    watch->snapshot.version));
-  }
-  struct items no_items = {0};
-  bool can_resume = rootcast_is_retryable(status) || status == ROOTCAST_CANCELED;
-  status = finish_read(&call, first, status, can_resume ? &no_items : &transfer->items, result);
-  if (!can_resume) reset_transfer(transfer);
+  } while (!(status == ROOTCAST_OK && result->is_reset) && should_poll_again(&call, status, watch->key, transfer));
+  status = finish_transfer(&call, first, status, transfer, result);
   watch->has_reader = false;
   return status;
 }

@@ -12,6 +12,7 @@
 #define CLIENT "rootcast_client"
 #define SESSION "rootcast_session"
 #define WATCH "rootcast_watch"
+#define FOLLOWER "rootcast_follower"
 #define LEASE "rootcast_lease"
 
 #define RUN_WITHOUT_GIL(statement) \
@@ -120,6 +121,7 @@ static void free_handle(PyObject *handle) {
   if (strcmp(name, CLIENT) == 0) rootcast_free_client(pointer);
   if (strcmp(name, SESSION) == 0) rootcast_free_session(pointer);
   if (strcmp(name, WATCH) == 0) rootcast_free_watch(pointer);
+  if (strcmp(name, FOLLOWER) == 0) rootcast_free_follower(pointer);
   if (strcmp(name, LEASE) == 0) RUN_WITHOUT_GIL(rootcast_free_lease(pointer));
   Py_XDECREF((PyObject *)PyCapsule_GetContext(handle));
 }
@@ -346,14 +348,32 @@ DEFINE_FUNCTION(open_watch) {
   return build_handle(watch, WATCH, PyTuple_GetItem(arguments, 0));
 }
 
-DEFINE_FUNCTION(read_watch) {
+DEFINE_FUNCTION(follow) {
+  rootcast_bytes key;
+  Py_ssize_t offset;
+  rootcast_follower *follower;
+  PARSE_CALL("O&O&n", convert_freshness, &options, convert_key, &key, &offset);
+  RAISE_IF_ERROR(rootcast_follow(session, key, offset, &options, &follower));
+  return build_handle(follower, FOLLOWER, PyTuple_GetItem(arguments, 0));
+}
+
+DEFINE_FUNCTION(follow_sequence) {
+  rootcast_bytes prefix, after_key;
+  rootcast_follower *follower;
+  PARSE_CALL("O&O&O&", convert_freshness, &options, convert_key, &prefix, convert_key, &after_key);
+  RAISE_IF_ERROR(rootcast_follow_sequence(session, prefix, after_key, &options, &follower));
+  return build_handle(follower, FOLLOWER, PyTuple_GetItem(arguments, 0));
+}
+
+DEFINE_FUNCTION(read_stream) {
   PyObject *handle;
   rootcast_options options = {0};
   rootcast_result result;
   if (!PyArg_ParseTuple(arguments, "OO&", &handle, convert_timeout, &options)) return NULL;
-  rootcast_watch *watch = PyCapsule_GetPointer(handle, WATCH);
-  if (!watch) return NULL;
-  RAISE_IF_ERROR(rootcast_read_watch(watch, &options, &result));
+  bool is_watch = PyCapsule_IsValid(handle, WATCH);
+  void *stream = PyCapsule_GetPointer(handle, is_watch ? WATCH : FOLLOWER);
+  if (!stream) return NULL;
+  RAISE_IF_ERROR(is_watch ? rootcast_read_watch(stream, &options, &result) : rootcast_read_follower(stream, &options, &result));
   return build_result(&result, build_entry);
 }
 
@@ -405,13 +425,32 @@ DEFINE_FUNCTION(lock) {
 #define LIST_FUNCTION(name) \
   { #name, python_##name, METH_VARARGS, NULL }
 
-static PyMethodDef functions[] = {
-    LIST_FUNCTION(dial),         LIST_FUNCTION(close_client), LIST_FUNCTION(new_session),  LIST_FUNCTION(get_token),
-    LIST_FUNCTION(parse_token),  LIST_FUNCTION(observe),      LIST_FUNCTION(commit),       LIST_FUNCTION(get),
-    LIST_FUNCTION(get_many),     LIST_FUNCTION(get_values),   LIST_FUNCTION(list_prefix),  LIST_FUNCTION(count_keys),
-    LIST_FUNCTION(fence),        LIST_FUNCTION(open_watch),   LIST_FUNCTION(read_watch),   LIST_FUNCTION(grant_lease),
-    LIST_FUNCTION(resume_lease), LIST_FUNCTION(revoke_lease), LIST_FUNCTION(get_lease_id), LIST_FUNCTION(check_lease),
-    LIST_FUNCTION(delete_key),   LIST_FUNCTION(allgather),    LIST_FUNCTION(lock),         {0}};
+static PyMethodDef functions[] = {LIST_FUNCTION(dial),
+                                  LIST_FUNCTION(close_client),
+                                  LIST_FUNCTION(new_session),
+                                  LIST_FUNCTION(get_token),
+                                  LIST_FUNCTION(parse_token),
+                                  LIST_FUNCTION(observe),
+                                  LIST_FUNCTION(commit),
+                                  LIST_FUNCTION(get),
+                                  LIST_FUNCTION(get_many),
+                                  LIST_FUNCTION(get_values),
+                                  LIST_FUNCTION(list_prefix),
+                                  LIST_FUNCTION(count_keys),
+                                  LIST_FUNCTION(fence),
+                                  LIST_FUNCTION(open_watch),
+                                  LIST_FUNCTION(read_stream),
+                                  LIST_FUNCTION(grant_lease),
+                                  LIST_FUNCTION(resume_lease),
+                                  LIST_FUNCTION(revoke_lease),
+                                  LIST_FUNCTION(get_lease_id),
+                                  LIST_FUNCTION(check_lease),
+                                  LIST_FUNCTION(delete_key),
+                                  LIST_FUNCTION(allgather),
+                                  LIST_FUNCTION(lock),
+                                  LIST_FUNCTION(follow),
+                                  LIST_FUNCTION(follow_sequence),
+                                  {0}};
 
 PyMODINIT_FUNC PyInit__native(void) {
   static PyModuleDef definition = {PyModuleDef_HEAD_INIT, .m_name = "rootcast._native", .m_methods = functions};

@@ -100,6 +100,38 @@ static void test_tokens(void) {
   EXPECT_INVALID(rootcast_parse_token("9f3a6c1e02b4d7a8.-1", &token), "malformed token");
 }
 
+static void test_followers(void) {
+  static char value[100000];
+  char name[1100];
+  rootcast_bytes prefix = {name, snprintf(name, sizeof name, "%s/followed/", key.data)};
+  rootcast_follower *follower;
+  rootcast_result result;
+  EXPECT_INVALID(rootcast_read_follower(NULL, NULL, &result), "follower is NULL");
+  EXPECT_OK(rootcast_put(session, prefix, (rootcast_bytes){0}, NULL, NULL));
+  EXPECT_OK(rootcast_follow(session, prefix, 0, NULL, &follower));
+  EXPECT(rootcast_read_follower(follower, &(rootcast_options){.timeout_ms = 50}, &result) != ROOTCAST_OK);
+  for (size_t size = 10; size <= sizeof value; size *= 10) {
+    EXPECT_OK(rootcast_put(session, prefix, (rootcast_bytes){value, size}, NULL, NULL));
+    EXPECT_OK(rootcast_read_follower(follower, NULL, &result));
+    EXPECT(result.entry_count == 1 && result.entries[0].value.size == (size == 10 ? size : size - size / 10));
+    rootcast_free_result(&result);
+  }
+  value[0] = 1;
+  EXPECT_OK(rootcast_put(session, prefix, (rootcast_bytes){value, sizeof value}, NULL, NULL));
+  EXPECT(rootcast_read_follower(follower, NULL, &result) == ROOTCAST_VALUE_REPLACED);
+  rootcast_free_follower(follower);
+
+  EXPECT_OK(rootcast_follow_sequence(session, prefix, prefix, NULL, &follower));
+  rootcast_operation put = {.kind = ROOTCAST_PUT_SEQUENTIAL, .key = prefix, .value = {value, sizeof value}};
+  for (int index = 0; index < 2; index++) {
+    EXPECT_OK(rootcast_commit(session, (rootcast_txn){.operations = &put, .operation_count = 1}, NULL, NULL, NULL));
+    EXPECT_OK(rootcast_read_follower(follower, NULL, &result));
+    EXPECT(result.entry_count == 1 && memcmp(result.entries[0].value.data, value, sizeof value) == 0);
+    rootcast_free_result(&result);
+  }
+  rootcast_free_follower(follower);
+}
+
 static bool cancel_call(void *call_count) { return ++*(int *)call_count > 0; }
 
 static void test_cancellation(void) {
@@ -195,6 +227,7 @@ int main(int argc, char **argv) {
   test_bad_input();
   test_tokens();
   test_moves_and_locks();
+  test_followers();
   test_cancellation();
   test_threads();
   test_fork(inherited_socket_count);

@@ -13,8 +13,9 @@ import (
 var scalarGroups = []struct{ packagePath, names string }{
 	{kvPackage, `MaxKeyBytes MaxInlineBytes MaxValueBytes MaxCommitBytes MaxCommitOperations MaxReadKeys MaxBarrierSize MaxTTL
 		ReportsSizeFlag gatherSuffix gatherKeySuffixBytes nameSizeBits wordBytes`},
-	{wirePackage, `ProtocolVersion OldestRevision Revision LengthBytes MaxBoundBytes ValuePageBytes lifetimeFlag
+	{wirePackage, `ProtocolVersion OldestRevision Revision LengthBytes MaxBoundBytes ValuePageBytes ManifestOffset lifetimeFlag
 		MaxPartBytes partFlag MaxFenceTimeout ticketBits`},
+	{valueHashPackage, "ChunkBytes ManifestHeaderBytes"},
 	{eventPackage, "MaxFrameBytes"},
 	{retryPackage, "minBackoff maxBackoff FirstAttemptTimeout maxAttemptTimeout MaxReplyMargin MaxIndexAge"},
 	{corePackage, `maxLogIndexTime commitTimePerByte maxRefusalMargin maxRefusalReserve maxOperationOverheadBytes

@@ -15,12 +15,13 @@ import (
 
 // The packages that define the constants, relative to the module.
 const (
-	kvPackage     = "internal/model/kv"
-	wirePackage   = "internal/model/wire"
-	eventPackage  = "internal/platform/event"
-	retryPackage  = "internal/client/retry"
-	corePackage   = "internal/client/clientcore"
-	clientPackage = "client"
+	kvPackage        = "internal/model/kv"
+	wirePackage      = "internal/model/wire"
+	valueHashPackage = "internal/model/tree/valuehash"
+	eventPackage     = "internal/platform/event"
+	retryPackage     = "internal/client/retry"
+	corePackage      = "internal/client/clientcore"
+	clientPackage    = "client"
 )
 
 // goSource evaluates the module's constants, including unexported ones. A failed lookup returns nothing and adds to err.

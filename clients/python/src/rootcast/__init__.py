@@ -23,6 +23,7 @@ from ._errors import (
     SnapshotExpiredError,
     TooLargeError,
     UnavailableError,
+    ValueReplacedError,
     WrongStoreError,
 )
 from ._lease import Lease
@@ -30,7 +31,7 @@ from ._lock import Lock
 from ._session import Client, Session
 from ._token import Token
 from ._types import EVENTUAL, LATEST, SESSION, CommitResult, Condition, Entry, Freshness, Operation, Transfer
-from ._watch import Watch, WatchBatch
+from ._watch import Follower, Watch, WatchBatch
 
 __all__ = [
     "EVENTUAL",
@@ -44,6 +45,7 @@ __all__ = [
     "ConditionFailedError",
     "Entry",
     "Error",
+    "Follower",
     "Freshness",
     "InvalidArgumentError",
     "KeyExistsError",
@@ -65,6 +67,7 @@ __all__ = [
     "TooLargeError",
     "Transfer",
     "UnavailableError",
+    "ValueReplacedError",
     "Watch",
     "WatchBatch",
     "WrongStoreError",

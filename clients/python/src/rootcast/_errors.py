@@ -123,7 +123,17 @@ class LeaseUnconfirmedError(Error):
     code = 258
 
 
-_CLASSES = {subclass.code: subclass for subclass in (*Error.__subclasses__(), *RetryableError.__subclasses__())}
+class ValueReplacedError(InvalidArgumentError):
+    """A followed value no longer starts with the bytes that were already followed."""
+
+    code = 259
+
+
+_CLASSES = {
+    subclass.code: subclass
+    for base in (Error, RetryableError, InvalidArgumentError)
+    for subclass in base.__subclasses__()
+}
 
 
 def build_error(

@@ -2,6 +2,7 @@
 
 import builtins
 import os
+import sys
 import threading
 from collections.abc import Iterable
 from typing import TypeVar, cast
@@ -28,7 +29,7 @@ from ._types import (
     convert_ttl,
     convert_value,
 )
-from ._watch import Watch
+from ._watch import Follower, Watch
 
 _Element = TypeVar("_Element")
 
@@ -266,6 +267,18 @@ class Session:
     def watch_prefix(self, prefix: Key, freshness: Freshness = SESSION) -> Watch:
         """Like watch, for the keys that start with prefix."""
         return Watch(_native.open_watch(self._handle, self._timeout, freshness, prefix, True))
+
+    def follow(self, key: Key, offset: int = 0, freshness: Freshness = SESSION) -> Follower:
+        """Yield the bytes of an appended value from offset on, then those of later appends. Offset 0 waits for the key.
+
+        The follower raises NotFoundError when key is deleted, and ValueReplacedError when an earlier byte changes.
+        """
+        offset = convert_integer("offset", offset, range(sys.maxsize))
+        return Follower(_native.follow(self._handle, self._timeout, freshness, key, offset))
+
+    def follow_sequence(self, prefix: Key, after_key: Key = b"", freshness: Freshness = SESSION) -> Follower:
+        """Yield the sequential keys under prefix that are above after_key, in order, and then wait for new ones."""
+        return Follower(_native.follow_sequence(self._handle, self._timeout, freshness, prefix, after_key))
 
     def grant_lease(self, ttl: float, *, timeout: float | None = None) -> Lease:
         """Create and renew a lease that ends when it was not renewed for ttl seconds."""
