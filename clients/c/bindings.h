@@ -9,4 +9,7 @@
 rootcast_status delete_and_report_size(rootcast_session *session, rootcast_bytes key, const rootcast_options *options,
                                        int64_t *size);
 
+// Unless it is -1, a waiting call of this thread runs should_cancel as soon as this descriptor is readable.
+extern _Thread_local int cancellation_descriptor;
+
 #endif

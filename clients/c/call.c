@@ -1,7 +1,11 @@
 // Deadlines, retries and failover, by the rules of internal/client/retry.
 #include "internal.h"
 
+#include "bindings.h"
+
 #include <poll.h>
+
+_Thread_local int cancellation_descriptor = -1;
 
 rootcast_status start_call(struct call *call, rootcast_session *session, const rootcast_options *options) {
   *call = (struct call){.session = session};
@@ -28,8 +32,12 @@ void wait_for_events(struct call *call, int socket, short events, int64_t until)
   int64_t duration = MIN(until, call->deadline) - now;
   struct timespec timeout = convert_to_timespec(MAX(duration, 0));
   int interrupting_socket = call->interrupting_connection ? call->interrupting_connection->socket : -1;
-  struct pollfd sockets[] = {{.fd = socket, .events = events}, {.fd = interrupting_socket, .events = POLLIN}};
-  if (ppoll(sockets, 2, &timeout, NULL) <= 0 || read_clock() >= call->cancellation_check_time) check_cancellation(call);
+  struct pollfd sockets[] = {{.fd = socket, .events = events},
+                             {.fd = interrupting_socket, .events = POLLIN},
+                             {.fd = call->has_cancellation_event ? -1 : cancellation_descriptor, .events = POLLIN}};
+  bool has_event = ppoll(sockets, 3, &timeout, NULL) > 0;
+  if (sockets[2].revents != 0) call->has_cancellation_event = true;
+  if (!has_event || sockets[2].revents != 0 || read_clock() >= call->cancellation_check_time) check_cancellation(call);
   if (sockets[1].revents != 0) call->is_interrupted = true;
 }
 

@@ -175,6 +175,8 @@ struct call {
   rootcast_options options;
   int64_t deadline, restart_backoff, cancellation_check_time;
   bool is_canceled;
+  // cancellation_descriptor stays readable, so a call that continues must not poll it again.
+  bool has_cancellation_event;
   // Input on this connection, unless it is NULL, sets is_interrupted, which ends the current request.
   const struct connection *interrupting_connection;
   bool is_interrupted;

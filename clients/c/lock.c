@@ -9,12 +9,19 @@ struct contender {
   rootcast_options options; // the caller's
   rootcast_lease *lease;
   rootcast_bytes prefix, key;
+  int64_t cancelable_time; // of the commit that adds the key
 };
 
 static bool should_stop_waiting(void *context) {
   const struct contender *contender = context;
   return rootcast_check_lease(contender->lease) != ROOTCAST_OK ||
          (contender->options.should_cancel && contender->options.should_cancel(contender->options.context));
+}
+
+// An interrupted commit has an unknown outcome, which costs the lease. So a cancellation first lets it finish.
+static bool should_stop_committing(void *context) {
+  const struct contender *contender = context;
+  return read_clock() >= contender->cancelable_time && should_stop_waiting(context);
 }
 
 static rootcast_options limit_options(const struct contender *contender, int64_t min_timeout_ms) {
@@ -105,6 +112,8 @@ rootcast_status rootcast_lock(rootcast_session *session, rootcast_bytes name, ro
 
   rootcast_txn txn = SINGLE_OPERATION(ROOTCAST_PUT_SEQUENTIAL, .key = contender.prefix, .lease_id = rootcast_get_lease_id(lease));
   rootcast_options committing = limit_options(&contender, MIN_COMMIT_TIMEOUT_MS);
+  committing.should_cancel = should_stop_committing;
+  contender.cancelable_time = read_clock() + MIN_COMMIT_TIMEOUT_MS * MILLISECOND;
   rootcast_result created;
   rootcast_status status = rootcast_commit_with_keys(session, txn, &committing, NULL, NULL, &created);
   if (status == ROOTCAST_OUTCOME_UNKNOWN) {

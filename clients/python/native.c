@@ -7,6 +7,7 @@
 
 #include "librootcast/bindings.h"
 
+#include <poll.h>
 #include <sys/syscall.h>
 
 #define CLIENT "rootcast_client"
@@ -38,6 +39,11 @@ static bool check_signals(void *Py_UNUSED(context)) {
   bool has_exception = PyErr_CheckSignals() != 0;
   PyGILState_Release(state);
   return has_exception;
+}
+
+static bool should_cancel_call(void *context) {
+  if (cancellation_descriptor < 0) return check_signals(context);
+  return poll(&(struct pollfd){.fd = cancellation_descriptor, .events = POLLIN}, 1, 0) > 0;
 }
 
 static bool raise_error(rootcast_status status) {
@@ -85,7 +91,7 @@ static int convert_timeout(PyObject *object, rootcast_options *options) {
     return false;
   }
   options->timeout_ms = milliseconds < 1e18 ? (int64_t)milliseconds + (milliseconds < 1) : ROOTCAST_NO_TIMEOUT;
-  options->should_cancel = check_signals;
+  options->should_cancel = should_cancel_call;
   return true;
 }
 
@@ -167,6 +173,10 @@ static PyObject *build_result(rootcast_result *result, PyObject *(*build_element
   rootcast_session *session; \
   rootcast_options options = {0}; \
   if (!PyArg_ParseTuple(arguments, "O&O&" format, convert_session, &session, convert_timeout, &options, __VA_ARGS__)) return NULL
+
+DEFINE_FUNCTION(set_cancellation_descriptor) {
+  return PyArg_ParseTuple(arguments, "i", &cancellation_descriptor) ? Py_NewRef(Py_None) : NULL;
+}
 
 DEFINE_FUNCTION(dial) {
   const char *endpoints;
@@ -450,6 +460,7 @@ static PyMethodDef functions[] = {LIST_FUNCTION(dial),
                                   LIST_FUNCTION(lock),
                                   LIST_FUNCTION(follow),
                                   LIST_FUNCTION(follow_sequence),
+                                  LIST_FUNCTION(set_cancellation_descriptor),
                                   {0}};
 
 PyMODINIT_FUNC PyInit__native(void) {

@@ -76,7 +76,7 @@ __all__ = [
 if not TYPE_CHECKING:
 
     def __getattr__(name: str) -> ModuleType:
-        """Import rootcast.torch on first use, because PyTorch is optional and slow to import."""
-        if name == "torch":
-            return importlib.import_module("rootcast.torch")
+        """Import a submodule on first use, because asyncio and PyTorch are slow to import, and PyTorch is optional."""
+        if name in ("asyncio", "torch"):
+            return importlib.import_module(f"rootcast.{name}")
         raise AttributeError(f"module 'rootcast' has no attribute {name!r}")

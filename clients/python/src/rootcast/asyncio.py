@@ -1,0 +1,266 @@
+"""The calls of rootcast.Session as coroutines. Start with (await connect()).new_session().
+
+A canceled call ends its request before it raises CancelledError. The outcome of a canceled write is unknown.
+"""
+
+import functools
+import math
+import os
+from collections.abc import AsyncIterator, Callable, Coroutine, Iterable
+from typing import Any, Concatenate, ParamSpec, TypeVar
+
+from . import _lease, _lock, _session, _watch
+from ._errors import Error, InvalidArgumentError
+from ._token import Token
+from ._types import SESSION, Entry, Freshness, Key, Operation, Value
+from ._watch import WatchBatch
+from ._workers import WorkerPool
+
+__all__ = ["Client", "Follower", "Lease", "Lock", "Session", "Watch", "connect"]
+
+_Parameters = ParamSpec("_Parameters")
+_Result = TypeVar("_Result")
+
+# Seconds for the release of a lock that was acquired as its task was canceled. A failed wait has the same limit.
+_UNLOCK_TIMEOUT = 2
+
+
+class _Stream(AsyncIterator[_Result]):
+    def __init__(self, stream: _watch.Stream[_Result], workers: WorkerPool) -> None:
+        self._stream = stream
+        self._workers = workers
+        self._has_reader = False
+
+    async def _read_element(self, timeout: float = math.inf) -> _Result:
+        if self._has_reader:
+            raise InvalidArgumentError("another task is reading the watch or follower")
+        self._has_reader = True
+        try:
+            # The stream keeps the result, so a cancellation cannot lose it.
+            if not self._stream._unreturned_results:
+                await self._workers.run_call(functools.partial(self._stream._fetch_result, timeout))
+            return next(self._stream)
+        finally:
+            self._has_reader = False
+
+    __anext__ = _read_element
+
+
+class Watch(_Stream[WatchBatch]):
+    """A rootcast.Watch for async for."""
+
+    async def read_batch(self, timeout: float = math.inf) -> WatchBatch:
+        """Wait for the next batch. A timeout or a cancellation loses no change."""
+        return await self._read_element(timeout)
+
+
+class Follower(_Stream[Entry]):
+    """A rootcast.Follower for async for."""
+
+    async def read_entry(self, timeout: float = math.inf) -> Entry:
+        """Wait for the next entry. A timeout or a cancellation loses none."""
+        return await self._read_element(timeout)
+
+
+class Lease:
+    """A rootcast.Lease, whose renewals do not depend on the event loop. An async with block revokes it."""
+
+    def __init__(self, lease: _lease.Lease, workers: WorkerPool) -> None:
+        self.id = lease.id
+        self._lease = lease
+        self._workers = workers
+
+    async def __aenter__(self) -> "Lease":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._workers.run_call(self._lease.__exit__, is_cancelable=False)
+
+    def check(self) -> None:
+        """Raise an Error unless the lease is being renewed and cannot have expired."""
+        self._lease.check()
+
+    async def close(self) -> None:
+        """Stop the renewals. The lease then expires, unless another process renews it."""
+        await self._workers.run_call(self._lease.close)
+
+    async def revoke(self) -> Token:
+        """End the lease, and delete its keys in one commit."""
+        return await self._workers.run_call(self._lease.revoke)
+
+
+class Lock:
+    """A held rootcast.Lock. An async with block unlocks it."""
+
+    def __init__(self, lock: _lock.Lock, workers: WorkerPool) -> None:
+        self.key = lock.key
+        self.fencing_token = lock.fencing_token
+        self.condition = lock.condition
+        self._lock = lock
+        self._workers = workers
+
+    async def __aenter__(self) -> "Lock":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        await self._workers.run_call(self._lock.__exit__, is_cancelable=False)
+
+    async def unlock(self, *, timeout: float | None = None) -> Token:
+        """Release the lock. After an error or a cancellation, repeat the call or end the lease."""
+        return await self._workers.run_call(functools.partial(self._lock.unlock, timeout=timeout))
+
+
+def _abandon_lock(lock: _lock.Lock) -> None:
+    """Release a lock that no task holds, or else let its lease expire."""
+    try:
+        lock.unlock(timeout=_UNLOCK_TIMEOUT)
+    except Error:
+        lock._lease.close()
+
+
+def _wrap_method(
+    method: Callable[Concatenate[_session.Session, _Parameters], _Result],
+) -> Callable[Concatenate["Session", _Parameters], Coroutine[Any, Any, _Result]]:
+    """Return the coroutine function for a method whose result a cancellation may discard."""
+
+    async def run_method(
+        session: "Session", /, *arguments: _Parameters.args, **keywords: _Parameters.kwargs
+    ) -> _Result:
+        return await session._workers.run_call(lambda: method(session._session, *arguments, **keywords))
+
+    functools.update_wrapper(run_method, method)
+    return run_method
+
+
+class Session:
+    """A rootcast.Session whose calls are coroutines. Tasks may share it."""
+
+    def __init__(self, session: _session.Session, workers: WorkerPool) -> None:
+        self._session = session
+        self._workers = workers
+        # The outcomes of rounds that completed as their tasks were canceled, by name, rank and size.
+        self._unreturned_releases: dict[tuple[Key, int, int], Token] = {}
+        self._unreturned_gathers: dict[tuple[Key, int, int], list[bytes]] = {}
+
+    @property
+    def token(self) -> Token:
+        """The newest snapshot that the session wrote, read or observed."""
+        return self._session.token
+
+    def observe(self, token: Token | str) -> None:
+        """Make later reads at least as new as token."""
+        self._session.observe(token)
+
+    async def barrier(self, name: Key, rank: int, size: int, *, timeout: float | None = None) -> Token:
+        """Like rootcast.Session.barrier. A cancellation withdraws the rank, and the next call resumes the round."""
+        return await self.fence(name, rank, size, (), timeout=timeout)
+
+    async def fence(
+        self, name: Key, rank: int, size: int, operations: Iterable[Operation], *, timeout: float | None = None
+    ) -> Token:
+        """Like rootcast.Session.fence. After a cancellation, the writes were applied once or not at all."""
+        key, writes = (name, rank, size), tuple(operations)
+        if writes and key in self._unreturned_releases:
+            await self.commit(writes, timeout=timeout)
+        fence = functools.partial(self._session.fence, name, rank, size, writes, timeout=timeout)
+        return await self._join_round(self._unreturned_releases, key, fence)
+
+    async def allgather(
+        self, name: Key, rank: int, size: int, value: Value, *, timeout: float | None = None
+    ) -> list[bytes]:
+        """Like rootcast.Session.allgather. A cancellation withdraws the rank, and the next call resumes the round."""
+        allgather = functools.partial(self._session.allgather, name, rank, size, value, timeout=timeout)
+        return await self._join_round(self._unreturned_gathers, (name, rank, size), allgather)
+
+    async def _join_round(
+        self, outcomes: dict[tuple[Key, int, int], _Result], key: tuple[Key, int, int], function: Callable[[], _Result]
+    ) -> _Result:
+        if key in outcomes:
+            return outcomes.pop(key)
+        return await self._workers.run_call(function, keep_result=functools.partial(outcomes.__setitem__, key))
+
+    def watch(self, key: Key, freshness: Freshness = SESSION) -> Watch:
+        """Like rootcast.Session.watch."""
+        return Watch(self._session.watch(key, freshness), self._workers)
+
+    def watch_prefix(self, prefix: Key, freshness: Freshness = SESSION) -> Watch:
+        """Like rootcast.Session.watch_prefix."""
+        return Watch(self._session.watch_prefix(prefix, freshness), self._workers)
+
+    def follow(self, key: Key, offset: int = 0, freshness: Freshness = SESSION) -> Follower:
+        """Like rootcast.Session.follow."""
+        return Follower(self._session.follow(key, offset, freshness), self._workers)
+
+    def follow_sequence(self, prefix: Key, after_key: Key = b"", freshness: Freshness = SESSION) -> Follower:
+        """Like rootcast.Session.follow_sequence."""
+        return Follower(self._session.follow_sequence(prefix, after_key, freshness), self._workers)
+
+    async def grant_lease(self, ttl: float, *, timeout: float | None = None) -> Lease:
+        """Like rootcast.Session.grant_lease. The lease of a canceled call has no keys, and expires."""
+        return await self._start_lease(functools.partial(self._session.grant_lease, ttl, timeout=timeout))
+
+    async def resume_lease(self, lease_id: int, *, timeout: float | None = None) -> Lease:
+        """Like rootcast.Session.resume_lease."""
+        return await self._start_lease(functools.partial(self._session.resume_lease, lease_id, timeout=timeout))
+
+    async def _start_lease(self, function: Callable[[], _lease.Lease]) -> Lease:
+        return Lease(await self._workers.run_call(function, keep_result=_lease.Lease.close), self._workers)
+
+    async def lock(self, name: Key, lease: Lease, *, timeout: float | None = None) -> Lock:
+        """Like rootcast.Session.lock. A canceled call leaves the queue, or else stops the renewals of lease."""
+        if not isinstance(lease, Lease):
+            raise TypeError(f"lease has type {type(lease)}: expected rootcast.asyncio.Lease")
+        unreturned_locks: list[_lock.Lock] = []
+        acquire = functools.partial(self._session.lock, name, lease._lease, timeout=timeout)
+        try:
+            return Lock(await self._workers.run_call(acquire, keep_result=unreturned_locks.append), self._workers)
+        finally:
+            for lock in unreturned_locks:
+                await self._workers.run_call(functools.partial(_abandon_lock, lock), is_cancelable=False)
+
+    commit = _wrap_method(_session.Session.commit)
+    put = _wrap_method(_session.Session.put)
+    delete = _wrap_method(_session.Session.delete)
+    delete_prefix = _wrap_method(_session.Session.delete_prefix)
+    add = _wrap_method(_session.Session.add)
+    append = _wrap_method(_session.Session.append)
+    put_sequential = _wrap_method(_session.Session.put_sequential)
+    move = _wrap_method(_session.Session.move)
+    copy = _wrap_method(_session.Session.copy)
+    revoke_lease = _wrap_method(_session.Session.revoke_lease)
+    get = _wrap_method(_session.Session.get)
+    get_many = _wrap_method(_session.Session.get_many)
+    get_values = _wrap_method(_session.Session.get_values)
+    count = _wrap_method(_session.Session.count)
+    wait_for_key = _wrap_method(_session.Session.wait_for_key)
+    wait_for_version = _wrap_method(_session.Session.wait_for_version)
+    list = _wrap_method(_session.Session.list)  # last, because it hides the built-in type from later annotations
+
+
+class Client:
+    """Connections to brokers. It is the result of connect, and an async with block closes it."""
+
+    def __init__(self, client: _session.Client, workers: WorkerPool) -> None:
+        self._client = client
+        self._workers = workers
+
+    async def __aenter__(self) -> "Client":
+        return self
+
+    async def __aexit__(self, *_: object) -> None:
+        self.close()
+
+    def new_session(self) -> Session:
+        """Return a session without a token, which reads at LATEST until it has one."""
+        return Session(self._client.new_session(), self._workers)
+
+    def close(self) -> None:
+        """Make current and later calls raise ClosedError, or OutcomeUnknownError for a commit that was sent."""
+        self._client.close()
+        self._workers.close()
+
+
+async def connect(endpoint: str | os.PathLike[str] | None = None, *, timeout: float = 60) -> Client:
+    """Return a connected client. The arguments are those of rootcast.Client."""
+    workers = WorkerPool()
+    return Client(await workers.run_call(functools.partial(_session.Client, endpoint, timeout=timeout)), workers)
