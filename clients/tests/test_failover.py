@@ -54,7 +54,7 @@ def test_busy_call_is_canceled(slow_cluster: Cluster, prefix: str) -> None:
     timer.start()
     try:
         with pytest.raises(KeyboardInterrupt):
-            session.list(prefix)
+            session.get_many(operation.key for operation in operations)
     finally:
         timer.cancel()
     assert time.monotonic() - start_time < 25
