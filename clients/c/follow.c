@@ -27,15 +27,19 @@ struct rootcast_follower {
 };
 
 // Fills the transfer with the changes after the follower's snapshot, or else sets is_state and reads the target.
-static rootcast_status read_changes(struct call *call, rootcast_follower *follower, struct freshness freshness) {
+static rootcast_status read_changes(struct call *call, rootcast_follower *follower, struct freshness first) {
   struct transfer *transfer = &follower->transfer;
   if (follower->is_current) {
-    rootcast_status status = poll_changes(call, follower->key, follower->is_sequence, follower->snapshot.version, true, transfer);
-    if (status != ROOTCAST_SNAPSHOT_EXPIRED) return status;
+    rootcast_status status = poll_page(call, follower->key, follower->is_sequence, follower->snapshot.version, true, transfer);
+    if (status != ROOTCAST_SNAPSHOT_EXPIRED && transfer->cursor.size == 0) return status;
+    // Further pages may hold every key of a trimmed range. A listing starts above those.
+    if (status == ROOTCAST_OK) follower->snapshot = transfer->items.snapshot;
     reset_transfer(transfer);
     follower->is_current = false;
   }
   transfer->is_state = true;
+  struct freshness freshness =
+      follower->snapshot.store == 0 ? first : (struct freshness){MODE_AT_LEAST, follower->snapshot.version, 0};
   if (!follower->is_sequence) return read_items(call, TYPE_READ, freshness, &follower->key, 1, &transfer->items);
   rootcast_range range = {.start = follower->last_key, .limit = MAX_SEQUENCE_KEYS};
   return list_pages(call, freshness, follower->key, range, 0, &transfer->cursor, &transfer->items);
@@ -132,8 +136,7 @@ static rootcast_status advance_value(struct call *call, rootcast_follower *follo
 static rootcast_status advance_follower(struct call *call, rootcast_follower *follower, struct freshness first) {
   struct transfer *transfer = &follower->transfer;
   if (!transfer->has_all_keys) {
-    struct freshness later = {MODE_AT_LEAST, follower->snapshot.version, 0};
-    RETURN_IF_ERROR(read_changes(call, follower, follower->snapshot.store == 0 ? first : later));
+    RETURN_IF_ERROR(read_changes(call, follower, first));
     if (follower->is_sequence) select_unread_keys(follower);
     transfer->has_all_keys = true;
   }

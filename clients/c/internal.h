@@ -363,9 +363,9 @@ struct transfer {
 };
 
 void reset_transfer(struct transfer *transfer);
-// Receives the pages of the changes after since_version. With should_wait, a request outlasts the usual attempt timeout.
-rootcast_status poll_changes(struct call *call, rootcast_bytes key, bool is_prefix, uint64_t since_version, bool should_wait,
-                             struct transfer *transfer);
+// Receives the next page of the changes after since_version. With should_wait, a request outlasts the usual attempt timeout.
+rootcast_status poll_page(struct call *call, rootcast_bytes key, bool is_prefix, uint64_t since_version, bool should_wait,
+                          struct transfer *transfer);
 // Reports whether a transfer that ended with status has expired or is empty, and then resets it.
 bool should_poll_again(struct call *call, rootcast_status status, rootcast_bytes key, struct transfer *transfer);
 // finish_read for a transfer, which is kept if a later call can continue it.

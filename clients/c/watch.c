@@ -24,26 +24,23 @@ void reset_transfer(struct transfer *transfer) {
   *transfer = (struct transfer){0};
 }
 
-rootcast_status poll_changes(struct call *call, rootcast_bytes key, bool is_prefix, uint64_t since_version, bool should_wait,
-                             struct transfer *transfer) {
+rootcast_status poll_page(struct call *call, rootcast_bytes key, bool is_prefix, uint64_t since_version, bool should_wait,
+                          struct transfer *transfer) {
   struct cursor *cursor = &transfer->cursor;
+  struct request request = {.call = call};
   if (cursor->size == 0) transfer->base_version = since_version;
-  do {
-    // The jitter spreads the requests of watches that started together.
-    struct request request = {.call = call};
-    if (cursor->size == 0 && should_wait) request.extra_timeout = WATCH_POLL_TIMEOUT - draw_below(WATCH_POLL_TIMEOUT / 2);
-    while (start_attempt(&request)) {
-      struct buffer *frame = begin_frame(&request, TYPE_WATCH, TYPE_WATCH_REPLY);
-      append_bytes(frame, key);
-      append_uint(frame, is_prefix);
-      append_uint(frame, transfer->base_version);
-      append_uint(frame, transfer->items.snapshot.version); // Until
-      append_bytes(frame, (rootcast_bytes){cursor->data, cursor->size});
-      if (exchange_frames(&request)) accept_page(&request, true, cursor, &transfer->items, &transfer->base_version);
-    }
-    RETURN_IF_ERROR(request.status);
-  } while (cursor->size > 0);
-  return ROOTCAST_OK;
+  // The jitter spreads the requests of watches that started together.
+  if (cursor->size == 0 && should_wait) request.extra_timeout = WATCH_POLL_TIMEOUT - draw_below(WATCH_POLL_TIMEOUT / 2);
+  while (start_attempt(&request)) {
+    struct buffer *frame = begin_frame(&request, TYPE_WATCH, TYPE_WATCH_REPLY);
+    append_bytes(frame, key);
+    append_uint(frame, is_prefix);
+    append_uint(frame, transfer->base_version);
+    append_uint(frame, transfer->items.snapshot.version); // Until
+    append_bytes(frame, (rootcast_bytes){cursor->data, cursor->size});
+    if (exchange_frames(&request)) accept_page(&request, true, cursor, &transfer->items, &transfer->base_version);
+  }
+  return request.status;
 }
 
 bool should_poll_again(struct call *call, rootcast_status status, rootcast_bytes key, struct transfer *transfer) {
@@ -129,8 +126,10 @@ static rootcast_status read_changed_keys(struct call *call, rootcast_watch *watc
   struct transfer *transfer = &watch->transfer;
   bool is_first = watch->snapshot.store == 0;
   if (!is_first && !transfer->is_state) {
-    rootcast_status status =
-        poll_changes(call, watch->key, watch->is_prefix, watch->snapshot.version, !watch->is_withholding, transfer);
+    rootcast_status status;
+    do {
+      status = poll_page(call, watch->key, watch->is_prefix, watch->snapshot.version, !watch->is_withholding, transfer);
+    } while (status == ROOTCAST_OK && transfer->cursor.size > 0);
     if (status != ROOTCAST_SNAPSHOT_EXPIRED) return status;
     reset_transfer(transfer);
   }

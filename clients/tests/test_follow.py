@@ -92,6 +92,15 @@ def test_follow_sequence_yields_each_key_in_order(session: Session, prefix: str)
     expect_entries(session.follow_sequence(prefix), backlog + later)
 
 
+def test_follow_sequence_continues_after_a_trim(session: Session, prefix: str) -> None:
+    session.commit([Operation.put_sequential(prefix, b"")] * 50_000)
+    last_key = session.put_sequential(prefix, b"processed")
+    follower = session.follow_sequence(prefix, last_key)
+    for trim in [], [Operation.delete_range(prefix, last_key)], []:
+        commit = session.commit([*trim, Operation.put_sequential(prefix, b"")])
+        assert follower.read_entry(60).key == commit.results[-1]
+
+
 def test_followers_survive_a_broker_restart(cluster: Cluster, session: Session, prefix: str, key: str) -> None:
     consumer = cluster.new_session(1)
     value_follower, sequence_follower = consumer.follow(key), consumer.follow_sequence(prefix + "log/")

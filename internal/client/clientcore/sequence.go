@@ -51,7 +51,7 @@ func (f *SequenceFollower) ReadEntries(ctx context.Context) (entries []kv.Entry,
 		if entries = unread.Entries; len(entries) > 0 {
 			f.lastKey = entries[len(entries)-1].Key
 		}
-		w.required = Requirement{Freshness: wire.Freshness{Version: changes.Snapshot.Version}, Token: changes.Snapshot}
+		f.requireSnapshot(changes.Snapshot)
 		if isComplete {
 			w.snapshot = changes.Snapshot
 		}
@@ -60,11 +60,22 @@ func (f *SequenceFollower) ReadEntries(ctx context.Context) (entries []kv.Entry,
 	return entries, err
 }
 
+// requireSnapshot makes later pages at least as new as snapshot.
+func (f *SequenceFollower) requireSnapshot(snapshot kv.Token) {
+	f.watch.required = Requirement{Freshness: wire.Freshness{Version: snapshot.Version}, Token: snapshot}
+}
+
 // readChanges returns changes that include the next keys. isComplete means that their snapshot has no further key.
 func (f *SequenceFollower) readChanges(ctx context.Context) (changes *changeSet, isComplete bool, err error) {
 	w := &f.watch
 	if !w.snapshot.IsZero() {
-		if changes, err = w.pollChanges(ctx); !errors.Is(err, kv.ErrSnapshotExpired) {
+		changes = new(changeSet)
+		request := wire.Watch{Target: w.target, Since: w.snapshot.Version}
+		switch err := w.pollPage(ctx, &request, changes); {
+		case err == nil && len(request.Start) > 0:
+			// Further pages may hold every key of a trimmed range. A listing starts above those.
+			f.requireSnapshot(changes.Snapshot)
+		case !errors.Is(err, kv.ErrSnapshotExpired):
 			return changes, true, err
 		}
 	}

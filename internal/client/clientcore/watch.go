@@ -112,28 +112,36 @@ func (w *Watch) pollChanges(ctx context.Context) (*changeSet, error) {
 	request := wire.Watch{Target: w.target, Since: w.snapshot.Version}
 	changes := new(changeSet)
 	for {
-		var reply wire.WatchReply
-		var extraTimeout time.Duration
-		if client := w.session.Client; request.Until == 0 {
-			// The jitter spreads the requests of watches that started together.
-			extraTimeout = client.drawDuration(client.WatchPollTimeout/2, client.WatchPollTimeout)
-		}
-		_, err := w.session.sendRequest(ctx, w.snapshot, extraTimeout, exchange{&request, &request.Timeout, &reply},
-			func() error { return validateChanges(&request, &reply) })
-		if err != nil {
+		if err := w.pollPage(ctx, &request, changes); err != nil {
 			return nil, err
 		}
-		changes.Snapshot = w.session.raiseToken(reply.Version, false)
-		for _, entry := range reply.Entries {
-			if key := string(entry.Key); w.isChange(key, entry.Item) {
-				changes.addChange(key, entry.Item)
-			}
-		}
-		request.Since, request.Until, request.Start = reply.Base, reply.Version, reply.Next
-		if len(reply.Next) == 0 {
+		if len(request.Start) == 0 {
 			return changes, nil
 		}
 	}
+}
+
+// pollPage adds one page to changes, and makes request ask for the next. request.Start is empty after the last.
+func (w *Watch) pollPage(ctx context.Context, request *wire.Watch, changes *changeSet) error {
+	var reply wire.WatchReply
+	var extraTimeout time.Duration
+	if client := w.session.Client; request.Until == 0 {
+		// The jitter spreads the requests of watches that started together.
+		extraTimeout = client.drawDuration(client.WatchPollTimeout/2, client.WatchPollTimeout)
+	}
+	_, err := w.session.sendRequest(ctx, w.snapshot, extraTimeout, exchange{request, &request.Timeout, &reply},
+		func() error { return validateChanges(request, &reply) })
+	if err != nil {
+		return err
+	}
+	changes.Snapshot = w.session.raiseToken(reply.Version, false)
+	for _, entry := range reply.Entries {
+		if key := string(entry.Key); w.isChange(key, entry.Item) {
+			changes.addChange(key, entry.Item)
+		}
+	}
+	request.Since, request.Until, request.Start = reply.Base, reply.Version, reply.Next
+	return nil
 }
 
 func validateChanges(request *wire.Watch, reply *wire.WatchReply) error {
