@@ -1,6 +1,9 @@
 package statemachine
 
-import "slices"
+import (
+	"iter"
+	"slices"
+)
 
 // Growth rebuilds the index on the apply path, at a page fault for each record. So the
 // index takes its final size after maxRebuiltRecords, and only a small store has a small one.
@@ -51,6 +54,17 @@ func (x *commitIndex) countRecords() uint64 { return x.nextNumber - x.firstNumbe
 
 func (x *commitIndex) locateLink(number uint64) *link {
 	return &x.pages[number/linksPerPage-x.firstNumber/linksPerPage][number%linksPerPage]
+}
+
+// findCandidates yields the numbers of the records that may have hash, the newest first.
+func (x *commitIndex) findCandidates(hash uint64) iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for number := x.findNewest(hash); number != 0; number = x.findOlder(number) {
+			if x.locateLink(number).matchesHash(hash) && !yield(number) {
+				return
+			}
+		}
+	}
 }
 
 // findNewest returns the number of the first record in the chain of hash, or 0.

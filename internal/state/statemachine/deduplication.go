@@ -3,7 +3,6 @@ package statemachine
 import (
 	"fmt"
 	"hash/maphash"
-	"iter"
 	"math/bits"
 	"slices"
 	"sort"
@@ -73,6 +72,8 @@ type segment struct {
 	firstNumber uint64
 	count       uint64
 	recordsHash uint64
+	// firstPartNumber and partCount are those of the manifests' parts in commitTable.parts.
+	firstPartNumber, partCount uint64
 }
 
 // Code implements wire.Layout, for the fields that cannot be derived.
@@ -114,6 +115,8 @@ type commitTable struct {
 
 	seed  maphash.Seed
 	index commitIndex
+	// parts has, for each part of a manifest, a link with that manifest's offset. It has no heads before the first.
+	parts commitIndex
 
 	codec   wire.Codec
 	record  commitRecord
@@ -123,8 +126,8 @@ type commitTable struct {
 
 func newCommitTable(limits Limits) commitTable {
 	return commitTable{
-		commitLog: commitLog{active: segment{firstNumber: 1}},
-		limits:    limits, seed: maphash.MakeSeed(), index: newCommitIndex(1, minIndexSize),
+		commitLog: commitLog{active: segment{firstNumber: 1, firstPartNumber: 1}},
+		limits:    limits, seed: maphash.MakeSeed(), index: newCommitIndex(1, minIndexSize), parts: newCommitIndex(1, 0),
 	}
 }
 
@@ -132,26 +135,12 @@ func (t *commitTable) hashID(id wire.CommitID) uint64 { return maphash.Comparabl
 
 // findReply returns the reply of the newest record that matches attempt.
 func (t *commitTable) findReply(attempt *commitRecord) (wire.CommitReply, bool) {
-	for record := range t.findRecords(attempt.id) {
-		if record.matchesAttempt(attempt) {
+	for number := range t.index.findCandidates(t.hashID(attempt.id)) {
+		if record := t.readRecord(number); record.matchesAttempt(attempt) {
 			return record.reply, true
 		}
 	}
 	return wire.CommitReply{}, false
-}
-
-// findRecords yields the records with id, the newest first.
-func (t *commitTable) findRecords(id wire.CommitID) iter.Seq[*commitRecord] {
-	return func(yield func(*commitRecord) bool) {
-		hash := t.hashID(id)
-		for number := t.index.findNewest(hash); number != 0; number = t.index.findOlder(number) {
-			if t.index.locateLink(number).matchesHash(hash) {
-				if record := t.readRecord(number); record.id == id && !yield(record) {
-					return
-				}
-			}
-		}
-	}
 }
 
 // prefetchChains reads the parts of the index that the first maxPrefetchedChains commits in batch will need. Each pass advances
@@ -180,11 +169,19 @@ func (t *commitTable) prefetchChains(batch []byte) {
 }
 
 func (t *commitTable) readRecord(number uint64) *commitRecord {
-	holder := &t.active
-	if number < holder.firstNumber {
-		holder = &t.sealed[sort.Search(len(t.sealed), func(i int) bool { return t.sealed[i].firstNumber > number })-1]
+	return t.parseRecord(t.findSegment(number, func(s *segment) uint64 { return s.firstNumber }), t.index.locateLink(number).getOffset())
+}
+
+// findSegment returns the last segment whose first number is at most number.
+func (t *commitTable) findSegment(number uint64, getFirstNumber func(*segment) uint64) *segment {
+	if number >= getFirstNumber(&t.active) {
+		return &t.active
 	}
-	encoded, _, _ := splitSized(holder.data[t.index.locateLink(number).getOffset():])
+	return &t.sealed[sort.Search(len(t.sealed), func(index int) bool { return getFirstNumber(&t.sealed[index]) > number })-1]
+}
+
+func (t *commitTable) parseRecord(holder *segment, offset uint32) *commitRecord {
+	encoded, _, _ := splitSized(holder.data[offset:])
 	record := new(commitRecord)
 	if err := t.codec.Parse(encoded, record); err != nil {
 		panic("statemachine: a deduplication record changed in memory")
@@ -201,19 +198,22 @@ func (t *commitTable) recordReply(record commitRecord, logIndex uint64) {
 	t.record = record
 	t.encoded = t.codec.Append(t.encoded[:0], &t.record)
 	t.evictSegments(uint64(len(t.encoded)))
-	t.appendRecord(record.id, t.encoded)
+	t.appendRecord(&t.record, t.encoded)
 	t.active.lastIndex, t.active.lastTime = logIndex, t.logTime
 	if record.id.IsPart() {
 		t.lastPartIndex = logIndex
 	}
 }
 
-func (t *commitTable) appendRecord(id wire.CommitID, encoded []byte) {
+func (t *commitTable) appendRecord(record *commitRecord, encoded []byte) {
 	if headCount := len(t.index.heads); headCount <= maxRebuiltRecords && t.index.countRecords() == uint64(headCount) {
 		t.growIndex()
 	}
 	offset := len(t.active.data)
-	t.index.addRecord(t.hashID(id), offset)
+	t.index.addRecord(t.hashID(record.id), offset)
+	if record.bodyHash == manifestBodyHash {
+		t.indexParts(record, offset)
+	}
 	t.active.data = appendSized(t.active.data, encoded)
 	t.active.count++
 	t.active.recordsHash = xxh3.HashSeed(encoded, t.active.recordsHash)
@@ -236,7 +236,7 @@ func (t *commitTable) sealSegment() {
 	t.sealed = append(t.sealed, t.active)
 	t.sealedChecksum += t.active.computeChecksum()
 	size := min(len(t.active.data), maxSegmentBytes)
-	t.active = segment{firstNumber: t.index.nextNumber, data: make([]byte, 0, size+size/16)}
+	t.active = segment{firstNumber: t.index.nextNumber, firstPartNumber: t.parts.nextNumber, data: make([]byte, 0, size+size/16)}
 }
 
 // evictSegments makes room for a record of addedBytes.
@@ -247,11 +247,12 @@ func (t *commitTable) evictSegments(addedBytes uint64) {
 		if oldest.lastTime != 0 && t.logTime-oldest.lastTime < deduplicationTime {
 			maxCount, maxBytes = t.scaledCount, t.scaledBytes
 		}
-		if t.index.countRecords() < maxCount && t.totalBytes+addedBytes <= maxBytes {
+		if t.index.countRecords() < maxCount && t.parts.countRecords() < maxPartCount && t.totalBytes+addedBytes <= maxBytes {
 			break
 		}
 		t.sealedChecksum -= oldest.computeChecksum()
-		t.totalBytes -= uint64(len(oldest.data))
+		t.totalBytes -= uint64(len(oldest.data)) + oldest.partCount*partLinkBytes
+		t.parts.removeOldest(oldest.partCount)
 		t.index.removeOldest(oldest.count)
 		t.horizon = oldest.lastIndex
 	}
@@ -299,7 +300,7 @@ func (t *commitTable) importSegment(imported *segment) error {
 		if len(t.active.data) > maxSegmentBytes {
 			return fmt.Errorf("a record starts at offset %d of its segment, expected at most %d", len(t.active.data), maxSegmentBytes)
 		}
-		t.appendRecord(t.record.id, encoded)
+		t.appendRecord(&t.record, encoded)
 	}
 	t.active.lastTime = imported.lastTime
 	t.active.lastIndex, t.lastPartIndex = imported.lastIndex, max(t.lastPartIndex, imported.lastIndex)

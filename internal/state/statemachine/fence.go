@@ -2,6 +2,9 @@ package statemachine
 
 import (
 	"encoding/binary"
+	"hash/maphash"
+	"iter"
+	"math/bits"
 	"sort"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -9,13 +12,18 @@ import (
 )
 
 // A merged commit applies each part as a commit of its own, but adds one deduplication record for all of them: its
-// manifest. That has the group's ID with sequence 0, and the body hashes of the applied parts as its reply's Message.
-// A retry of a part is an ordinary commit, and searches the manifests of the group that its ID names.
+// manifest. That has the body hashes of the applied parts as its reply's Message. A retry of a part is an ordinary
+// commit, and finds the manifest through commitTable.parts, an index that each member derives from the manifests.
 
 const (
 	// manifestBodyHash marks a manifest. hashCommitBody never returns it.
 	manifestBodyHash = 2
 	partHashBytes    = 8
+	// partLinkBytes is the memory of a part in commitTable.parts.
+	partLinkBytes = 8
+	// maxPartCount keeps the distances of commitTable.parts within a link.
+	maxPartCount     = 1 << (distanceBits - 1)
+	maxPartHeadCount = 1 << 20
 )
 
 // executeMergedCommit applies the parts of m.body. It skips a part that fails, or that a retry may have decided.
@@ -39,8 +47,9 @@ func (m *Machine) executeMergedCommit() wire.CommitReply {
 		}
 	}
 	if len(partHashes) > 0 {
+		// The version makes the ID unique, so that manifests form no chain in the index of records.
 		reply := wire.CommitReply{Message: string(partHashes), Version: m.version, LogIndex: m.index}
-		m.commits.recordReply(commitRecord{id: wire.NewGroupID(group, 0), reply: reply, user: user, bodyHash: manifestBodyHash}, m.index)
+		m.commits.recordReply(commitRecord{id: wire.NewGroupID(m.version, 0), reply: reply, user: user, bodyHash: manifestBodyHash}, m.index)
 	}
 	result.Round, result.LogTime = m.barriers.chooseRound(merged.Key), m.getBarrierTime()
 	return wire.CommitReply{Version: m.version, Results: result.Pack()}
@@ -64,27 +73,46 @@ func (m *Machine) executePart(user uint32, group uint64, body []byte, bodyHash u
 // findMergedReply returns the reply for attempt if a merged commit has applied it after recentIndex.
 // Its Version is that of the merged commit's last part, and it has no Results.
 func (t *commitTable) findMergedReply(attempt *commitRecord, recentIndex uint64) (wire.CommitReply, bool) {
-	if !attempt.id.IsPart() {
+	if !attempt.id.IsPart() || t.parts.countRecords() == 0 {
 		return wire.CommitReply{}, false
 	}
-	id, partHash := wire.NewGroupID(attempt.id.GetGroup(), 0), string(binary.LittleEndian.AppendUint64(nil, attempt.bodyHash))
-	for manifest := range t.findRecords(id) {
-		if manifest.bodyHash != manifestBodyHash {
-			continue
-		}
+	hash := maphash.Comparable(t.seed, attempt.bodyHash)
+	for number := range t.parts.findCandidates(hash) {
+		holder := t.findSegment(number, func(s *segment) uint64 { return s.firstPartNumber })
+		manifest := t.parseRecord(holder, t.parts.locateLink(number).getOffset())
 		if manifest.reply.LogIndex <= recentIndex {
 			break
 		}
 		if manifest.user != attempt.user && manifest.user != 0 && attempt.user != 0 {
 			continue
 		}
-		for hashes := manifest.reply.Message; len(hashes) >= partHashBytes; hashes = hashes[partHashBytes:] {
-			if hashes[:partHashBytes] == partHash[:partHashBytes] {
+		for partHash := range manifest.listPartHashes() {
+			if partHash == attempt.bodyHash {
 				return wire.CommitReply{Version: manifest.reply.Version}, true
 			}
 		}
 	}
 	return wire.CommitReply{}, false
+}
+
+func (r *commitRecord) listPartHashes() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for rest := r.reply.Message; len(rest) >= partHashBytes && yield(binary.LittleEndian.Uint64([]byte(rest[:partHashBytes]))); {
+			rest = rest[partHashBytes:]
+		}
+	}
+}
+
+// indexParts adds the parts of manifest, which is at offset in the active segment.
+func (t *commitTable) indexParts(manifest *commitRecord, offset int) {
+	if len(t.parts.heads) == 0 {
+		t.parts.heads = make([]uint32, min(1<<bits.Len64(t.limits.CommitRecordCount), maxPartHeadCount))
+	}
+	for partHash := range manifest.listPartHashes() {
+		t.parts.addRecord(maphash.Comparable(t.seed, partHash), offset)
+		t.active.partCount++
+		t.totalBytes += partLinkBytes
+	}
 }
 
 // findPosition returns a position that precedes every outcome with a version above version.

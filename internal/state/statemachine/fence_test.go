@@ -67,6 +67,48 @@ func TestMergedCommitAddsTwoRecords(t *testing.T) {
 	requireEqual(t, "sum", d.readValue("a/sum"), "500")
 }
 
+func TestRetriesFindTheirManifestsAcrossSegmentsAndEvictions(t *testing.T) {
+	d := newDriver(Limits{CommitRecordCount: 64})
+	d.applyBatch(0, AppendLevel(nil, LevelCapacity))
+	var parts [][]byte
+	var versions []uint64
+	for index := range 3000 {
+		first, second := d.buildPart(buildAdd("a/sum", 1)), d.buildPart(buildAdd("a/sum", 1))
+		version := d.commitParts(0, first, second).Version
+		parts, versions = append(parts, first, second), append(versions, version, version)
+		for range index % 7 * (index % 3) {
+			d.commitOperations(buildPut("other", ""))
+		}
+		if index%100 == 0 {
+			totalBytes := d.commits.totalBytes
+			d.Machine = restoreState(t, d.State())
+			requireEqual(t, "restored size", d.commits.totalBytes, totalBytes)
+		}
+		for retried := max(len(parts)-6, 0); retried < len(parts); retried++ {
+			requireEqual(t, "version of a retry", d.commitBody(parts[retried]).Version, versions[retried])
+		}
+	}
+	requireEqual(t, "sum", d.readValue("a/sum"), "6000")
+	requireEqual(t, "whether evicted parts left the index", d.commits.parts.countRecords() <= 64, true)
+}
+
+// BenchmarkOldestPartRetry repeats the first of a million parts of one broker and barrier.
+func BenchmarkOldestPartRetry(b *testing.B) {
+	d := newDriverAtLevel(LevelCapacity)
+	oldest := d.buildPart(buildPut("a/0", ""))
+	d.commitParts(0, oldest)
+	parts := make([][]byte, 100)
+	for range 10_000 {
+		for index := range parts {
+			parts[index] = d.buildPart(buildPut("a/0", ""))
+		}
+		d.commitParts(0, parts...)
+	}
+	for b.Loop() {
+		d.commitBody(oldest)
+	}
+}
+
 func TestEvictedManifestMakesRetryUnknown(t *testing.T) {
 	d := newDriver(Limits{CommitRecordCount: 16})
 	d.applyBatch(0, AppendLevel(nil, LevelCapacity))
