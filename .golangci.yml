@@ -100,6 +100,15 @@ linters:
             - holloway.example/rootcast/internal/platform/prefetch
             - holloway.example/rootcast/internal/model/tree
             - holloway.example/rootcast/internal/model/wire
+        # Only statemachine joins the subjects of the replicated state.
+        state-subjects:
+          list-mode: lax
+          files: ["**/internal/state/**", "!**/internal/state/statemachine/*.go", "!$test"]
+          deny:
+            - {pkg: holloway.example/rootcast/internal/state, desc: "a subject may use only package replicated, and the write sets of txn"}
+          allow:
+            - holloway.example/rootcast/internal/state/replicated
+            - holloway.example/rootcast/internal/state/txn
         network:
           list-mode: lax
           files: ["**/internal/{platform/transport,node/config,client/clientcore}/*.go", "${config-path}/client/*.go", "!$test"]
@@ -336,3 +345,4 @@ linters:
           files: ["$all", "!$test"]
           deny:
             - {pkg: holloway.example/rootcast/internal/harness/testcluster, desc: only tests may import it}
+            - {pkg: holloway.example/rootcast/internal/state/statetest, desc: only tests may import it}

@@ -34,7 +34,7 @@ func (m *Machine) parseArrival(next command) (*wire.ArrivalSets, error) {
 	if next.kind == commandArrival {
 		return m.parseOldArrival(next.body)
 	}
-	if m.level.lacksArrivalSets() || m.codec.Parse(next.body, &m.arrivalSets) != nil || m.level.lacksBarrierTime() && m.arrivalSets.HasLogTimes() {
+	if m.level.LacksArrivalSets() || m.codec.Parse(next.body, &m.arrivalSets) != nil || m.level.LacksBarrierTime() && m.arrivalSets.HasLogTimes() {
 		return nil, wire.ErrMalformed
 	}
 	return &m.arrivalSets, m.arrivalSets.Validate()
@@ -158,7 +158,7 @@ func (m *Machine) addRoundDeadline(update *Update) {
 // without its last "/", so a nonzero user ends only the rounds at which it may arrive.
 func (m *Machine) abortRounds(prefix string, user uint32) {
 	for _, open := range m.barriers.listRoundsWithin(prefix) {
-		if user == 0 || m.level.abortsUngrantedRounds() || m.policy.GetAccess(user).CheckWrite(open.name) == nil {
+		if user == 0 || m.level.AbortsUngrantedRounds() || m.policy.GetAccess(user).CheckWrite(open.name) == nil {
 			m.endRound(open, wire.BarrierDeleted)
 		}
 	}

@@ -9,6 +9,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 const (
@@ -47,7 +48,7 @@ func (h *arrivalSet) computeChecksum() uint64 {
 	if h.isConfirmed {
 		flags |= 2
 	}
-	return hashNumbers(h.id, h.epoch, uint64(h.deadline), uint64(h.livenessTime)<<2|flags)
+	return replicated.HashNumbers(h.id, h.epoch, uint64(h.deadline), uint64(h.livenessTime)<<2|flags)
 }
 
 type arrivalSetDeadline struct {
@@ -120,7 +121,7 @@ func (r *round) mergeArrivalSet(received *wire.ArrivalSet, now, barrierTime time
 		return
 	}
 	// A message that revives an expired arrival set may be older than its broker's death, and so may those behind it.
-	needsChallenge := !level.trustsDelayedArrivalSets() && exists && received.Epoch == stored.epoch &&
+	needsChallenge := !level.TrustsDelayedArrivalSets() && exists && received.Epoch == stored.epoch &&
 		!received.IsConfirmed && (len(stored.callers) == 0 || stored.isProvisional)
 	if received.Epoch > stored.epoch || len(stored.callers) == 0 {
 		stored = arrivalSet{id: received.ID, epoch: received.Epoch, livenessTime: stored.livenessTime}
@@ -133,7 +134,7 @@ func (r *round) mergeArrivalSet(received *wire.ArrivalSet, now, barrierTime time
 	stored.callers, stored.isProvisional, stored.isConfirmed = callers, received.IsProvisional || needsChallenge, received.IsConfirmed
 	stored.deadline = max(stored.deadline, now+received.TTL)
 	switch {
-	case level.lacksBarrierTime(), received.LogTime > barrierTime: // A later time is another store's.
+	case level.LacksBarrierTime(), received.LogTime > barrierTime: // A later time is another store's.
 	case level == LevelProvenance && received.LogTime == 0 && received.IsConfirmed:
 		stored.livenessTime = barrierTime // A node of release 0.6.0 or earlier is on the path.
 	default:
@@ -199,7 +200,7 @@ func (r *round) updateDeadline() {
 }
 
 func (r *round) countCaller(arrivalSetID uint64, caller wire.Caller) {
-	r.arrivalSets.checksum += hashNumbers(arrivalSetID, uint64(caller))
+	r.arrivalSets.checksum += replicated.HashNumbers(arrivalSetID, uint64(caller))
 	r.arrivalSets.byteCount += callerBytes
 	if rank := caller.Rank(); r.hasRank(rank) {
 		r.arrivalSets.duplicateCounts[rank]++
@@ -210,7 +211,7 @@ func (r *round) countCaller(arrivalSetID uint64, caller wire.Caller) {
 }
 
 func (r *round) uncountCaller(arrivalSetID uint64, caller wire.Caller) {
-	r.arrivalSets.checksum -= hashNumbers(arrivalSetID, uint64(caller))
+	r.arrivalSets.checksum -= replicated.HashNumbers(arrivalSetID, uint64(caller))
 	r.arrivalSets.byteCount -= callerBytes
 	switch rank := caller.Rank(); r.arrivalSets.duplicateCounts[rank] {
 	case 0:
@@ -245,7 +246,7 @@ func (r *round) expireArrivalSets(now time.Duration) bool {
 // wire.MaxArrivalSetTTL of barrierTime. No delay on its path therefore extends an arrival.
 func (r *round) challengeArrivalSets(now, barrierTime, confirmationDeadline time.Duration, level FeatureLevel) bool {
 	isStale := func(stored arrivalSet) bool {
-		return !level.lacksBarrierTime() && stored.livenessTime+wire.MaxArrivalSetTTL <= barrierTime
+		return !level.LacksBarrierTime() && stored.livenessTime+wire.MaxArrivalSetTTL <= barrierTime
 	}
 	provisional := slices.DeleteFunc(r.listArrivalSets(), func(stored arrivalSet) bool {
 		return !stored.isProvisional && (now >= confirmationDeadline && !isStale(stored) || len(stored.callers) == 0)
@@ -255,7 +256,7 @@ func (r *round) challengeArrivalSets(now, barrierTime, confirmationDeadline time
 	}
 	for _, stored := range provisional {
 		endTime := now
-		if !level.lacksBarrierTime() {
+		if !level.LacksBarrierTime() {
 			endTime = min(stored.deadline, now+wire.MaxArrivalSetTTL)
 		}
 		r.emptyArrivalSet(stored, endTime)
@@ -275,7 +276,7 @@ func (r *round) isSizeFixed(now time.Duration) bool {
 // requireArrivalSetConfirmations makes each arrival set with callers provisional until its broker sends it again. It follows a period in which
 // no withdrawal could be logged: one without a leader, or below LevelIsolation. A caller that left then cannot complete a round.
 func (m *Machine) requireArrivalSetConfirmations() {
-	if m.level.lacksArrivalSetConfirmations() {
+	if m.level.LacksArrivalSetConfirmations() {
 		return
 	}
 	for _, open := range m.barriers.listRoundsWithin("") {
@@ -298,9 +299,9 @@ func (m *Machine) requireArrivalSetConfirmations() {
 // applied, before their withdrawals, so no arrival set completes a round without a challenge until those have expired.
 // A store whose log time is zero has not served a barrier yet.
 func (m *Machine) startConfirmationPeriod(omittedTime time.Duration) {
-	if !m.level.trustsDelayedArrivalSets() && m.logTime > 0 {
+	if !m.level.TrustsDelayedArrivalSets() && m.logTime > 0 {
 		m.barriers.confirmationDeadline = m.logTime + wire.MaxArrivalSetTTL
-		if !m.level.lacksBarrierTime() {
+		if !m.level.LacksBarrierTime() {
 			m.barriers.omittedTime += omittedTime
 		}
 	}
@@ -309,7 +310,7 @@ func (m *Machine) startConfirmationPeriod(omittedTime time.Duration) {
 // applyPause counts a pause of unknown duration as wire.MaxArrivalSetTTL, which outdates every arrival set.
 func (m *Machine) applyPause(body []byte) {
 	omittedTime := wire.MaxArrivalSetTTL
-	if nanoseconds, _, ok := splitUvarint(body); ok && nanoseconds < uint64(omittedTime) {
+	if nanoseconds, _, ok := replicated.SplitUvarint(body); ok && nanoseconds < uint64(omittedTime) {
 		omittedTime = time.Duration(nanoseconds)
 	}
 	m.startConfirmationPeriod(omittedTime)

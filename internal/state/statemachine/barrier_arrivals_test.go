@@ -11,6 +11,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 func newArrivalSetDriver(limits Limits) *driver {
@@ -254,7 +255,7 @@ func BenchmarkLargeBarrier(b *testing.B) {
 	d, arrivalSets := newArrivalSetDriver(Limits{}), make([]wire.ArrivalSet, brokerCount)
 	for rank := range uint32(brokerCount * ranksPerBroker) {
 		next := &arrivalSets[rank/ranksPerBroker]
-		next.ID, next.TTL = hashNumbers(uint64(rank)), wire.MaxArrivalSetTTL
+		next.ID, next.TTL = replicated.HashNumbers(uint64(rank)), wire.MaxArrivalSetTTL
 		next.Callers = append(next.Callers, wire.NewCaller(rank, next.ID))
 	}
 	for b.Loop() {

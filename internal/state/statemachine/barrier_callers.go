@@ -8,6 +8,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // recentOutcomeCount is how many outcomes of a name wire.ResumeRecent searches for a ticket's first wire.Caller alone, which
@@ -68,7 +69,7 @@ func (r *round) listCallers() []wire.Caller {
 // recordRoundCallers follows the recordOutcome of open, which has holds.
 func (m *Machine) recordRoundCallers(open round) {
 	record := callerRecord{sequence: m.barriers.sequence, callers: open.listCallers()}
-	if !m.level.lacksArrivalSetConfirmations() {
+	if !m.level.LacksArrivalSetConfirmations() {
 		m.barriers.markUnrecordedOutcomes()
 		if !slices.ContainsFunc(open.listArrivalSets(), func(stored arrivalSet) bool { return stored.isProvisional }) {
 			record.callers = slices.Concat(record.callers, []wire.Caller{noProvisionalArrivalSets})
@@ -78,11 +79,11 @@ func (m *Machine) recordRoundCallers(open round) {
 	m.barriers.evictCallers()
 }
 
-// recordCallers adds a complete record, whose sequence number is above all others.
+// replicated.RecordCallers adds a complete record, whose sequence number is above all others.
 func (t *barrierTable) recordCallers(record callerRecord) {
-	record.checksum = hashNumbers(record.sequence)
+	record.checksum = replicated.HashNumbers(record.sequence)
 	for _, caller := range record.callers {
-		record.checksum += hashNumbers(record.sequence, uint64(caller))
+		record.checksum += replicated.HashNumbers(record.sequence, uint64(caller))
 	}
 	t.callers.ReplaceOrInsert(record.sequence, record)
 	t.callerIndex.addRecord(t.callers, record)

@@ -5,6 +5,7 @@ import (
 	"testing"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // requireResumption checks the Round and the Outcome with which the barrier "b" answers call.
@@ -39,7 +40,7 @@ func TestResumedCallIsFoundAfterItsSavedRound(t *testing.T) {
 func TestCallIDIsFoundInEveryRecordedRound(t *testing.T) {
 	const roundCount, evictedCount = 3*filterRecordCount + 10, filterRecordCount + 5
 	d := newArrivalSetDriver(Limits{OutcomeCount: roundCount - evictedCount})
-	buildTicket := func(round uint64) uint64 { return hashNumbers(round) | 1<<63 }
+	buildTicket := func(round uint64) uint64 { return replicated.HashNumbers(round) | 1<<63 }
 	for round := range uint64(roundCount) {
 		d.completeRound(buildTicket(round))
 	}

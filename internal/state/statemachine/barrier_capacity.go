@@ -18,7 +18,7 @@ type roundUsage struct{ count, byteCount uint64 }
 // findRoundOwner returns the user of the innermost read-write grant of name or, if several users have that grant, a hash
 // of its prefix. An arrival set merges callers, so it has no user. The result is 0 without such a grant, and below LevelAccounting.
 func (m *Machine) findRoundOwner(name string) uint64 {
-	if m.level.lacksUserShares() {
+	if m.level.LacksUserShares() {
 		return 0
 	}
 	var innermost kv.Grant

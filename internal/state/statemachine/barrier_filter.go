@@ -8,6 +8,7 @@ import (
 	"github.com/RaduBerinde/btreemap"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 const (
@@ -51,7 +52,7 @@ func (x *callerIndex) addRecord(records *btreemap.BTreeMap[uint64, callerRecord]
 	filter := callerFilter{start: x.end, end: newest.sequence, words: make([]uint64, x.callerCount/callersPerFilterWord+1)}
 	for _, record := range records.Ascend(btreemap.GT(x.end), btreemap.Max[uint64]()) {
 		for _, caller := range record.callers {
-			word, mask := filter.locateBits(hashNumbers(uint64(caller)))
+			word, mask := filter.locateBits(replicated.HashNumbers(uint64(caller)))
 			*word |= mask
 		}
 	}
@@ -79,7 +80,7 @@ func (s *barrierState) findTicket(name string, position uint64, callers []wire.C
 		}
 		return nil
 	}
-	hash := hashNumbers(uint64(callers[0]))
+	hash := replicated.HashNumbers(uint64(callers[0]))
 	for _, filter := range s.callerIndex.listFilters(first.sequence) {
 		if word, mask := filter.locateBits(hash); *word&mask == mask {
 			if ended := searchRange(filter.start, filter.end); ended != nil {

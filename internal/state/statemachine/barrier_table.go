@@ -11,6 +11,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // btreeDegree is small because each Publish makes the next writes copy their paths.
@@ -139,7 +140,7 @@ func (t *barrierTable) unindexRound(old round) {
 	t.checksum -= old.computeChecksum()
 }
 
-// recordOutcome gives ended the next sequence number, and evicts the oldest outcomes past the limits.
+// replicated.RecordOutcome gives ended the next sequence number, and evicts the oldest outcomes past the limits.
 func (t *barrierTable) recordOutcome(ended outcome) {
 	t.sequence++
 	ended.sequence = t.sequence
@@ -159,7 +160,7 @@ func (t *barrierTable) recordOutcome(ended outcome) {
 // maxChunkCallers keeps a record of callers far below the largest frame.
 const maxChunkCallers = 1 << 16
 
-// callerChunk is leading callers of the next recordCallers or recordArrivalSet, from LevelAccounting on.
+// callerChunk is leading callers of the next replicated.RecordCallers or replicated.RecordArrivalSet, from LevelAccounting on.
 type callerChunk []wire.Caller
 
 // Code implements wire.Layout.
@@ -170,43 +171,43 @@ func (k *callerChunk) Code(c *wire.Codec) {
 func (s *barrierState) exportRecords(level FeatureLevel, emitRecord func(kind byte, value wire.Layout)) {
 	emitChunks := func(callers []wire.Caller) (rest []wire.Caller) {
 		for ; level >= LevelAccounting && len(callers) > maxChunkCallers; callers = callers[maxChunkCallers:] {
-			emitRecord(recordCallerChunk, new(callerChunk(callers[:maxChunkCallers])))
+			emitRecord(replicated.RecordCallerChunk, new(callerChunk(callers[:maxChunkCallers])))
 		}
 		return callers
 	}
 	for _, ended := range s.queue {
-		emitRecord(recordOutcome, ended)
+		emitRecord(replicated.RecordOutcome, ended)
 	}
 	for _, record := range s.callers.Ascend(btreemap.Min[uint64](), btreemap.Max[uint64]()) {
 		record.callers = emitChunks(record.callers)
-		emitRecord(recordCallers, &record)
+		emitRecord(replicated.RecordCallers, &record)
 	}
 	for _, open := range s.rounds.Ascend(btreemap.Min[string](), btreemap.Max[string]()) {
 		if !open.hasArrivalSets() {
-			emitRecord(recordRound, &open)
+			emitRecord(replicated.RecordRound, &open)
 			continue
 		}
 		for _, stored := range open.listArrivalSets() {
 			stored.callers = emitChunks(stored.callers)
-			emitRecord(recordArrivalSet, &arrivalSetRecord{open.roundIdentity, stored, open.owner})
+			emitRecord(replicated.RecordArrivalSet, &arrivalSetRecord{open.roundIdentity, stored, open.owner})
 		}
 	}
 }
 
 func (t *barrierTable) importRecord(codec *wire.Codec, kind byte, body []byte, leadingCallers []wire.Caller) (err error) {
 	switch kind {
-	case recordOutcome:
+	case replicated.RecordOutcome:
 		var decoded outcome
 		if err = codec.Parse(body, &decoded); err == nil {
 			t.recordOutcome(decoded)
 		}
-	case recordCallers:
+	case replicated.RecordCallers:
 		var decoded callerRecord
 		if err = codec.Parse(body, &decoded); err == nil {
 			decoded.callers = slices.Concat(leadingCallers, decoded.callers)
 			t.recordCallers(decoded)
 		}
-	case recordArrivalSet:
+	case replicated.RecordArrivalSet:
 		var decoded arrivalSetRecord
 		if err = codec.Parse(body, &decoded); err == nil {
 			decoded.arrivalSet.callers = slices.Concat(leadingCallers, decoded.arrivalSet.callers)

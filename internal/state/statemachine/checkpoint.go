@@ -7,6 +7,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // The version of the exported records is one above the feature level, so a build refuses what it could not apply.
@@ -19,25 +20,6 @@ const (
 var ErrNewerFormat = errors.New("replicated state has a newer format")
 
 var errNoHeader = errors.New("checkpoint has no header record")
-
-// The first byte of an exported record. The values are part of the disk format.
-const (
-	recordHeader byte = iota + 1
-	recordSegment
-	recordOutcome
-	recordRound
-	recordNode
-	recordLease
-	recordAttachment
-	recordPolicy
-	recordDeletions
-	recordStaged
-	recordArrivalSet
-	recordCallers
-	recordCallerChunk
-	recordJobs
-	recordDirectories
-)
 
 // header is the first record. format is its first field in every version.
 type header struct {
@@ -92,24 +74,24 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 			err = visit(buffer)
 		}
 	}
-	emitRecord(recordHeader, &header{format: uint64(s.Level) + 1, summary: s.buildSummary(), digest: s.Digest})
+	emitRecord(replicated.RecordHeader, &header{format: uint64(s.Level) + 1, summary: s.buildSummary(), digest: s.Digest})
 	if s.Level >= LevelAdministration {
-		emitRecord(recordPolicy, wire.NewPolicy(s.Policy))
+		emitRecord(replicated.RecordPolicy, wire.NewPolicy(s.Policy))
 	}
 	if s.Level >= LevelIsolation {
-		emitRecord(recordDeletions, &s.deletions)
-		emitRecord(recordStaged, s.staged.buildRecord())
+		s.keys.ExportDeletions(emitRecord)
+		emitRecord(replicated.RecordStaged, s.staged.buildRecord())
 	}
 	if s.Level >= LevelAccounting {
-		emitRecord(recordJobs, &s.commits.jobs)
+		emitRecord(replicated.RecordJobs, &s.commits.jobs)
 	}
 	if s.Level >= LevelCapacity {
-		emitRecord(recordDirectories, &s.directories)
+		s.keys.ExportDirectories(emitRecord)
 	}
 	for index := range s.commits.sealed {
-		emitRecord(recordSegment, &s.commits.sealed[index])
+		emitRecord(replicated.RecordSegment, &s.commits.sealed[index])
 	}
-	emitRecord(recordSegment, &s.commits.active)
+	emitRecord(replicated.RecordSegment, &s.commits.active)
 	s.barriers.exportRecords(s.Level, emitRecord)
 	s.leases.exportRecords(emitRecord)
 	return err
@@ -119,7 +101,7 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 func ExportTree(sweep *tree.Sweep, visit func(record []byte) error) error {
 	var buffer []byte
 	return sweep.Export(func(node []byte) error {
-		buffer = append(append(buffer[:0], recordNode), node...)
+		buffer = append(append(buffer[:0], replicated.RecordNode), node...)
 		return visit(buffer)
 	})
 }
@@ -151,43 +133,41 @@ func (i *Importer) Add(record []byte) error {
 }
 
 func (i *Importer) addRecord(kind byte, body []byte) error {
-	if (kind == recordHeader) != (i.machine == nil) {
+	if (kind == replicated.RecordHeader) != (i.machine == nil) {
 		return errors.New("expected exactly one header, as the first record")
 	}
 	switch kind {
-	case recordHeader:
+	case replicated.RecordHeader:
 		return i.addHeader(body)
-	case recordSegment:
+	case replicated.RecordSegment:
 		var decoded segment
 		if err := i.codec.Parse(body, &decoded); err != nil {
 			return err
 		}
 		return i.machine.commits.importSegment(&decoded)
-	case recordCallerChunk:
+	case replicated.RecordCallerChunk:
 		var decoded callerChunk
 		err := i.codec.Parse(body, &decoded)
 		i.leadingCallers = append(i.leadingCallers, decoded...)
 		return err
-	case recordOutcome, recordRound, recordArrivalSet, recordCallers:
+	case replicated.RecordOutcome, replicated.RecordRound, replicated.RecordArrivalSet, replicated.RecordCallers:
 		leadingCallers := i.leadingCallers
 		i.leadingCallers = nil
 		return i.machine.barriers.importRecord(&i.codec, kind, body, leadingCallers)
-	case recordLease, recordAttachment:
+	case replicated.RecordLease, replicated.RecordAttachment:
 		return i.machine.leases.importRecord(&i.codec, kind, body)
-	case recordPolicy:
+	case replicated.RecordPolicy:
 		var decoded wire.Policy
 		err := i.codec.Parse(body, &decoded)
 		i.machine.setPolicy(kv.NewPolicy(decoded.Version, decoded.Grants, decoded.Quotas))
 		return err
-	case recordDeletions:
-		return i.machine.deletions.importLog(&i.codec, body)
-	case recordDirectories:
-		return i.machine.directories.importLog(&i.codec, body)
-	case recordJobs:
+	case replicated.RecordDeletions, replicated.RecordDirectories:
+		return i.machine.keys.ImportRecord(&i.codec, kind, body)
+	case replicated.RecordJobs:
 		return i.machine.commits.jobs.importRecord(&i.codec, body)
-	case recordStaged:
+	case replicated.RecordStaged:
 		return i.machine.staged.importRecord(&i.codec, body)
-	case recordNode:
+	case replicated.RecordNode:
 		return i.nodes.Add(body)
 	default:
 		return errors.New("unknown kind")
@@ -195,7 +175,7 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 }
 
 func (i *Importer) addHeader(body []byte) error {
-	if format, _, _ := splitUvarint(body); format < oldestFormat {
+	if format, _, _ := replicated.SplitUvarint(body); format < oldestFormat {
 		return fmt.Errorf("format is %d, and this build reads formats %d to %d", format, oldestFormat, newestFormat)
 	} else if err := checkLevel(format - 1); err != nil {
 		return err
@@ -210,7 +190,7 @@ func (i *Importer) addHeader(body []byte) error {
 	m.commits.horizon = scalars.commitHorizon
 	m.barriers.horizon, m.barriers.sequence = scalars.roundHorizon, scalars.roundHorizon
 	m.barriers.confirmationDeadline, m.startedStore = scalars.confirmationDeadline, scalars.startedStore
-	m.barriers.omittedTime, m.keys.memoryLimit = scalars.omittedTime, kv.MemoryLimit(scalars.memoryLimit)
+	m.barriers.omittedTime, m.keys.MemoryLimit = scalars.omittedTime, kv.MemoryLimit(scalars.memoryLimit)
 	i.machine, i.nodes = m, tree.NewImporter(scalars.seed)
 	return nil
 }

@@ -14,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/prefetch"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // A segment is sealed at these sizes, or at an eighth of the table's limits if that is less.
@@ -84,7 +85,7 @@ func (s *segment) Code(c *wire.Codec) {
 }
 
 func (s *segment) computeChecksum() uint64 {
-	return hashNumbers(s.recordsHash+uint64(s.lastTime), s.lastIndex)
+	return replicated.HashNumbers(s.recordsHash+uint64(s.lastTime), s.lastIndex)
 }
 
 // commitLog is the replicated part of a commitTable. A copy is immutable: sealed
@@ -152,7 +153,7 @@ func (t *commitTable) prefetchChains(batch []byte) {
 		// A wire.CommitBody starts with its ID.
 		var id wire.CommitID
 		if next.kind == commandCommit {
-			id.Sequence, _, _ = splitUvarint(next.body[copy(id.Client[:], next.body):])
+			id.Sequence, _, _ = replicated.SplitUvarint(next.body[copy(id.Client[:], next.body):])
 			cursors = append(cursors, t.hashID(id))
 		}
 	}
@@ -181,7 +182,7 @@ func (t *commitTable) findSegment(number uint64, getFirstNumber func(*segment) u
 }
 
 func (t *commitTable) parseRecord(holder *segment, offset uint32) *commitRecord {
-	encoded, _, _ := splitSized(holder.data[offset:])
+	encoded, _, _ := replicated.SplitSized(holder.data[offset:])
 	record := new(commitRecord)
 	if err := t.codec.Parse(encoded, record); err != nil {
 		panic("statemachine: a deduplication record changed in memory")
@@ -214,7 +215,7 @@ func (t *commitTable) appendRecord(record *commitRecord, encoded []byte) {
 	if record.bodyHash == manifestBodyHash {
 		t.indexParts(record, offset)
 	}
-	t.active.data = appendSized(t.active.data, encoded)
+	t.active.data = replicated.AppendSized(t.active.data, encoded)
 	t.active.count++
 	t.active.recordsHash = xxh3.HashSeed(encoded, t.active.recordsHash)
 	t.totalBytes += uint64(len(t.active.data) - offset)
@@ -292,7 +293,7 @@ func (t *commitTable) importSegment(imported *segment) error {
 	}
 	for rest := imported.data; len(rest) > 0; {
 		var encoded []byte
-		encoded, rest, _ = splitSized(rest)
+		encoded, rest, _ = replicated.SplitSized(rest)
 		t.record = commitRecord{}
 		if err := t.codec.Parse(encoded, &t.record); err != nil {
 			return err

@@ -9,6 +9,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 func (d *driver) setMemoryBytes(limitBytes uint64) {
@@ -21,7 +22,7 @@ func TestIndexFindsEveryPresentRecord(t *testing.T) {
 	// The heads' numbers wrap around during the test.
 	index, numbers := newCommitIndex(math.MaxUint32-5*linksPerPage, 256), map[uint64][]uint64{}
 	for range 10 * linksPerPage {
-		hash := hashNumbers(random.Uint64N(hashCount))
+		hash := replicated.HashNumbers(random.Uint64N(hashCount))
 		numbers[hash] = slices.Insert(numbers[hash], 0, index.nextNumber)
 		index.addRecord(hash, maxSegmentBytes)
 		if index.countRecords() == presentCount {

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 func (d *driver) commitIfUnchanged(key string, version uint64) kv.Code {
@@ -19,7 +20,7 @@ func (d *driver) commitIfUnchanged(key string, version uint64) kv.Code {
 func TestUnchangedSinceSeesKeyThatWasCreatedAndDeleted(t *testing.T) {
 	const key = "job/1/lock"
 	var manyDeletions []kv.Operation
-	for index := range maxDeletionCount {
+	for index := range txn.MaxDeletionCount {
 		manyDeletions = append(manyDeletions, kv.Operation{Kind: kv.OperationDelete, Key: fmt.Sprint("other/", index)})
 	}
 	create, remove := buildPut(key, ""), kv.Operation{Kind: kv.OperationDelete, Key: key}

@@ -5,6 +5,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // entryFormat is the first byte of an entry. The elapsed nanoseconds follow as a
@@ -54,7 +55,7 @@ func AppendPause(batch []byte, omittedTime time.Duration) []byte {
 
 func appendCommand(batch []byte, c command) []byte {
 	batch = binary.AppendUvarint(append(batch, byte(c.kind)), c.tag)
-	return appendSized(batch, c.body)
+	return replicated.AppendSized(batch, c.body)
 }
 
 // EncodeEntry returns the data of a Raft entry. elapsed advances log time before
@@ -69,7 +70,7 @@ func splitEntry(data []byte) (elapsedNanoseconds uint64, batch []byte, ok bool) 
 	if len(data) == 0 || data[0] != entryFormat {
 		return 0, nil, false
 	}
-	return splitUvarint(data[1:])
+	return replicated.SplitUvarint(data[1:])
 }
 
 func splitCommand(batch []byte) (c command, rest []byte, ok bool) {
@@ -77,29 +78,9 @@ func splitCommand(batch []byte) (c command, rest []byte, ok bool) {
 		return command{}, nil, false
 	}
 	c.kind = commandKind(batch[0])
-	c.tag, rest, ok = splitUvarint(batch[1:])
+	c.tag, rest, ok = replicated.SplitUvarint(batch[1:])
 	if ok {
-		c.body, rest, ok = splitSized(rest)
+		c.body, rest, ok = replicated.SplitSized(rest)
 	}
 	return c, rest, ok
-}
-
-func appendSized(buffer, field []byte) []byte {
-	return append(binary.AppendUvarint(buffer, uint64(len(field))), field...)
-}
-
-func splitSized(input []byte) (field, rest []byte, ok bool) {
-	size, rest, ok := splitUvarint(input)
-	if !ok || size > uint64(len(rest)) {
-		return nil, nil, false
-	}
-	return rest[:size:size], rest[size:], true
-}
-
-func splitUvarint(input []byte) (value uint64, rest []byte, ok bool) {
-	value, size := binary.Uvarint(input)
-	if size <= 0 {
-		return 0, nil, false
-	}
-	return value, input[size:], true
 }

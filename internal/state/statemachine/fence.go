@@ -9,6 +9,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // A merged commit applies each part as a commit of its own, but adds one deduplication record for all of them: its
@@ -39,7 +40,7 @@ func (m *Machine) executeMergedCommit() wire.CommitReply {
 	var partHashes []byte
 	for index, rest := int64(0), merged.Value; len(rest) > 0; index++ {
 		var body []byte
-		body, rest, _ = splitSized(rest)
+		body, rest, _ = replicated.SplitSized(rest)
 		if bodyHash := m.hashCommitBody(body, 0); m.executePart(user, group, body, bodyHash) {
 			partHashes = binary.LittleEndian.AppendUint64(partHashes, bodyHash)
 		} else {

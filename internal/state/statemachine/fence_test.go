@@ -6,6 +6,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 const testGroup = 77
@@ -20,7 +21,7 @@ func (d *driver) buildPart(operations ...kv.Operation) []byte {
 func (d *driver) commitParts(user uint32, parts ...[]byte) wire.CommitReply {
 	var joined []byte
 	for _, part := range parts {
-		joined = appendSized(joined, part)
+		joined = replicated.AppendSized(joined, part)
 	}
 	d.sequence++
 	body := wire.CommitBody{ID: wire.NewGroupID(testGroup, d.sequence), RecentIndex: d.index, Txn: wire.NewMergedTxn("a/b", joined), User: user}

@@ -7,16 +7,14 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 // The values of an allgather (see kv/gather.go) are keys with a TTL, which is extended while their rank waits.
 // No result depends on these durations: a value that expires too early costs its ranks another round.
-const (
-	// gatheredValueTTL covers the time from a put until its arrival.
-	gatheredValueTTL = 15 * time.Second
-	// abandonedValueTTL applies once no rank waits. It covers a caller that moves its arrival.
-	abandonedValueTTL = 500 * time.Millisecond
-)
+
+// abandonedValueTTL replaces txn.GatheredValueTTL once no rank waits. It covers a caller that moves its arrival.
+const abandonedValueTTL = 500 * time.Millisecond
 
 // scanGatheredValues yields the attachments below barrier in key order, which takes no access to the tree. The loop's body may change them.
 func (m *Machine) scanGatheredValues(barrier string) iter.Seq[attachment] {
@@ -100,7 +98,7 @@ func (m *Machine) extendGatheredValue(key string) bool {
 		return false
 	}
 	value, _ := m.leases.attachments.findAttachment(key)
-	m.setKeyDeadline(value, m.logTime+gatheredValueTTL)
+	m.setKeyDeadline(value, m.logTime+txn.GatheredValueTTL)
 	return true
 }
 

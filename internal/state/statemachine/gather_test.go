@@ -6,6 +6,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 var testGatherBarrier = kv.FormatGatherBarrier("job/1/addresses")
@@ -73,7 +74,7 @@ func TestReleasedVersionHasOnlyTheValuesOfItsCallers(t *testing.T) {
 func TestRoundWithALostValueHasNoValues(t *testing.T) {
 	d := newGatherDriver(t)
 	d.putValue(1, 5, "one")
-	d.applyBatch(gatheredValueTTL, nil)
+	d.applyBatch(txn.GatheredValueTTL, nil)
 	d.requireKeyCount(0)
 	d.putValue(1, 4, "stale")
 	d.putValue(0, 5, "zero")
@@ -99,7 +100,7 @@ func TestValueLastsWhileItsRankWaits(t *testing.T) {
 			d.arrive(0, 2, 0)
 			d.applyBatch(abandonedValueTTL, nil)
 		} else {
-			d.applyBatch(gatheredValueTTL, nil)
+			d.applyBatch(txn.GatheredValueTTL, nil)
 		}
 		d.requireKeyCount(0)
 	}

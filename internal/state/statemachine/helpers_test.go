@@ -2,26 +2,20 @@ package statemachine
 
 import (
 	"bytes"
-	"reflect"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/statetest"
 )
 
 const testStore kv.StoreID = 0xabc
 
-// reporter is the part of testing.T that rapid.T also has.
-type reporter interface {
-	Helper()
-	Fatalf(format string, arguments ...any)
-}
+type reporter = statetest.Reporter
 
 func requireEqual[T any](t reporter, subject string, actual, expected T) {
 	t.Helper()
-	if !reflect.DeepEqual(actual, expected) {
-		t.Fatalf("%s is %+v, expected %+v", subject, actual, expected)
-	}
+	statetest.RequireEqual(t, subject, actual, expected)
 }
 
 func buildPut(key, value string) kv.Operation {

@@ -9,6 +9,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 // pinCheckDivisor sets the part of HistoryLimits.PinBytes that updates may replace between two comparisons of the pins with it.
@@ -260,7 +261,7 @@ func replayWrites(base windowEntry, version uint64) (tree.Tree, uint64) {
 		codec     wire.Codec
 		body      wire.CommitBody
 		bodyBytes uint64
-		set       writeSet
+		set       txn.WriteSet
 	)
 	editor := base.tree.Edit()
 	for _, commit := range base.successorWrites {
@@ -270,8 +271,8 @@ func replayWrites(base windowEntry, version uint64) (tree.Tree, uint64) {
 		if err := codec.Parse(commit.body, &body); err != nil {
 			panic("statemachine: the data of an applied entry changed in memory")
 		}
-		set.replayOperations(editor, body.Txn.Operations, commit.version)
-		bodyBytes += uint64(len(commit.body) + set.budget.used.byteCount) // Copies are not in the body.
+		transferredBytes := set.ReplayOperations(editor, body.Txn.Operations, commit.version)
+		bodyBytes += uint64(len(commit.body) + transferredBytes) // Copies are not in the body.
 	}
 	computed, replacedBytes := editor.Finish()
 	// Deleted data is replaced, but is no part of the computed tree.

@@ -10,6 +10,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 const (
@@ -58,7 +59,7 @@ func (r *jobRecord) Code(c *wire.Codec) {
 }
 
 func (r *jobRecord) computeChecksum() uint64 {
-	return hashNumbers(r.time.TermIndex, uint64(r.time.Nanoseconds), uint64(r.kind), xxh3.HashString(r.prefix))
+	return replicated.HashNumbers(r.time.TermIndex, uint64(r.time.Nanoseconds), uint64(r.kind), xxh3.HashString(r.prefix))
 }
 
 // jobLog holds the recent starts and ends of jobs, so that a delayed command cannot undo a later one.
@@ -78,7 +79,7 @@ func (l *jobLog) Code(c *wire.Codec) {
 }
 
 func (l *jobLog) computeChecksum() uint64 {
-	return hashNumbers(l.horizon.TermIndex, uint64(l.horizon.Nanoseconds), l.recordsChecksum)
+	return replicated.HashNumbers(l.horizon.TermIndex, uint64(l.horizon.Nanoseconds), l.recordsChecksum)
 }
 
 func (l *jobLog) importRecord(codec *wire.Codec, body []byte) error {
@@ -118,7 +119,7 @@ func (l *jobLog) appendRecord(added jobRecord) {
 }
 
 func (l *jobLog) evictRecords(level FeatureLevel) {
-	for len(l.records) > maxJobRecordCount && (level.boundsJobLogByCount() || l.byteCount > maxJobLogBytes) {
+	for len(l.records) > maxJobRecordCount && (level.BoundsJobLogByCount() || l.byteCount > maxJobLogBytes) {
 		oldest := l.records[0]
 		if oldest.time.isAfter(l.horizon) {
 			l.horizon = oldest.time

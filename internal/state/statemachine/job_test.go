@@ -53,7 +53,7 @@ func TestEndedJobsLeaveNoState(t *testing.T) {
 	d.applyBatch(0, nil)
 	requireEqual(t, "policy", *d.policy, kv.Policy{Version: d.version})
 	for name, size := range map[string]int{
-		"data bytes": int(d.State().Tree.DataBytes()), "quota usages": len(d.keys.ledger.usages), "rules checksum": int(d.rulesChecksum),
+		"data bytes": int(d.State().Tree.DataBytes()), "quota usages": d.keys.CountQuotaUsages(), "rules checksum": int(d.rulesChecksum),
 		"rounds": d.barriers.rounds.Len(), "round deadlines": d.barriers.deadlines.Len(), "attachment bytes": int(d.leases.summarizeAttachments().totalBytes),
 		"leases": len(d.leases.live), "lease deadlines": d.leases.expiries.Len(), "leased keys": d.leases.leasedKeys.Len(), "lease users": len(d.leases.userCounts),
 	} {

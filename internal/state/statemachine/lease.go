@@ -6,6 +6,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 // maxUnloggedTime bounds the time between entries while a key has a TTL or a rank waits at
@@ -26,7 +27,7 @@ func AppendRenewal(batch []byte, tag uint64, renew *wire.Renew) []byte {
 
 func (m *Machine) applyRenewal(tag uint64, body []byte) {
 	var renew wire.Renew
-	if m.codec.Parse(body, &renew) != nil || len(renew.Users) > 0 && m.level.lacksUsers() {
+	if m.codec.Parse(body, &renew) != nil || len(renew.Users) > 0 && m.level.LacksUsers() {
 		return
 	}
 	ttls := make([]time.Duration, len(renew.Leases))
@@ -54,40 +55,40 @@ func (m *Machine) executeLeaseOperation(user uint32, operation *kv.Operation) wi
 
 // checkAttachments returns an error if a put names a lease that has ended, or would pass a limit.
 // It gives no credit for the keys that the transaction detaches.
-func (m *Machine) checkAttachments(user uint32, writes []write) error {
+func (m *Machine) checkAttachments(user uint32, writes []txn.Write) error {
 	var addedCounts map[kv.LeaseID]int
 	isCounted := map[leasedKey]bool{}
 	initialBytes := m.leases.summarizeAttachments().totalBytes
 	totalBytes := initialBytes
 	for index := range writes {
 		next := &writes[index]
-		if next.keepsLifetime {
-			if err := m.checkTTLWriter(user, next.key); err != nil {
+		if next.KeepsLifetime {
+			if err := m.checkTTLWriter(user, next.Key); err != nil {
 				return err
 			}
 		}
-		put := leasedKey{next.lease, next.key}
-		if !next.hasLifetime() || isCounted[put] {
+		put := leasedKey{next.Lease, next.Key}
+		if !next.HasLifetime() || isCounted[put] {
 			continue
 		}
-		if !m.level.countsRepeatedPuts() {
+		if !m.level.CountsRepeatedPuts() {
 			isCounted[put] = true
 		}
-		previous, isAttached := m.leases.attachments.findAttachment(next.key)
+		previous, isAttached := m.leases.attachments.findAttachment(next.Key)
 		if !isAttached {
-			totalBytes += measureAttachment(next.key)
+			totalBytes += measureAttachment(next.Key)
 		}
-		if next.lease == 0 || next.lease == previous.lease || next.origin == originMove {
+		if next.Lease == 0 || next.Lease == previous.lease || next.Origin == txn.OriginMove {
 			continue
 		}
-		if _, ok := m.leases.live[next.lease]; !ok {
-			return kv.Errorf(kv.CodeLeaseExpired, "lease %d of key %q does not exist at version %d", next.lease, next.key, m.version)
+		if _, ok := m.leases.live[next.Lease]; !ok {
+			return kv.Errorf(kv.CodeLeaseExpired, "lease %d of key %q does not exist at version %d", next.Lease, next.Key, m.version)
 		}
 		if addedCounts == nil {
 			addedCounts = map[kv.LeaseID]int{}
 		}
-		addedCounts[next.lease]++
-		if err := m.leases.checkKeyCount(next.lease, addedCounts[next.lease]); err != nil {
+		addedCounts[next.Lease]++
+		if err := m.leases.checkKeyCount(next.Lease, addedCounts[next.Lease]); err != nil {
 			return err
 		}
 	}
@@ -102,7 +103,7 @@ func (m *Machine) checkAttachments(user uint32, writes []write) error {
 		return kv.Errorf(kv.CodeQuotaExceeded, "keys with a lease or a TTL would take %d bytes, and the limit is %d%s", totalBytes, limitBytes, explanation)
 	}
 	// No grant has more than is free while the table is at most half full.
-	if freeBytes := limitBytes - totalBytes; !m.level.lacksUserShares() && user != 0 && totalBytes > freeBytes {
+	if freeBytes := limitBytes - totalBytes; !m.level.LacksUserShares() && user != 0 && totalBytes > freeBytes {
 		return m.checkAttachmentShares(user, writes, freeBytes)
 	}
 	return nil
@@ -110,11 +111,11 @@ func (m *Machine) checkAttachments(user uint32, writes []write) error {
 
 // checkAttachmentShares lets the keys with a lifetime under one grant take no more than
 // freeBytes, which remain after writes, so that a job always leaves room for others.
-func (m *Machine) checkAttachmentShares(user uint32, writes []write, freeBytes uint64) error {
+func (m *Machine) checkAttachmentShares(user uint32, writes []txn.Write, freeBytes uint64) error {
 	access, grantBytes, isCounted := m.policy.GetAccess(user), map[string]uint64{}, map[string]bool{}
 	for index := range writes {
-		key := writes[index].key
-		if !writes[index].hasLifetime() || isCounted[key] {
+		key := writes[index].Key
+		if !writes[index].HasLifetime() || isCounted[key] {
 			continue
 		}
 		isCounted[key] = true
@@ -135,20 +136,20 @@ func (m *Machine) checkAttachmentShares(user uint32, writes []write, freeBytes u
 
 // updateAttachment follows an applied write. An add or an append keeps the key's
 // lease or deadline, unless the user who set that has lost its grant.
-func (m *Machine) updateAttachment(user uint32, applied *write) {
+func (m *Machine) updateAttachment(user uint32, applied *txn.Write) {
 	switch {
 	case m.leases.attachments.root == nil:
-	case applied.kind == writeDeletePrefix:
-		m.leases.detachPrefix(applied.key)
-	case !applied.keepsLifetime || m.mustRemoveLifetime(user, applied.key):
-		m.leases.detachKey(applied.key)
+	case applied.Kind == txn.WriteDeletePrefix:
+		m.leases.detachPrefix(applied.Key)
+	case !applied.KeepsLifetime || m.mustRemoveLifetime(user, applied.Key):
+		m.leases.detachKey(applied.Key)
 	}
-	// applied.key aliases the log entry, which an attachment must not retain.
+	// applied.Key aliases the log entry, which an attachment must not retain.
 	switch {
-	case applied.lease != 0:
-		m.leases.attachKey(attachment{key: strings.Clone(applied.key), lease: applied.lease, writer: m.encodeWriter(user, applied.lease)})
-	case applied.ttl != 0:
-		m.leases.attachKey(attachment{key: strings.Clone(applied.key), deadline: m.logTime + applied.ttl, writer: m.encodeWriter(user, 0)})
+	case applied.Lease != 0:
+		m.leases.attachKey(attachment{key: strings.Clone(applied.Key), lease: applied.Lease, writer: m.encodeWriter(user, applied.Lease)})
+	case applied.TTL != 0:
+		m.leases.attachKey(attachment{key: strings.Clone(applied.Key), deadline: m.logTime + applied.TTL, writer: m.encodeWriter(user, 0)})
 	}
 }
 
@@ -165,9 +166,9 @@ func (m *Machine) commitDeletions(keys []string) {
 func (m *Machine) commitOwnOperations(operations []kv.Operation) {
 	commit := wire.CommitBody{Txn: kv.Txn{Operations: operations}}
 	body := m.codec.Append(nil, &commit)
-	m.writeSet.evaluateOperations(m.keys.editor, commit.Txn.Operations, m.version+1)
-	m.commitWrites(m.writeSet.writes, body)
-	m.keys.ledger.epoch++
+	set := m.keys.EvaluateOperations(commit.Txn.Operations, m.version+1)
+	m.keys.SkipQuotas()
+	m.commitWrites(set.Writes, body)
 	m.pending.entryBytes += uint64(len(body))
 }
 

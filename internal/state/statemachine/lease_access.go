@@ -24,7 +24,7 @@ const fullAccessWriter = kv.UnmappedUser
 // encodeWriter returns the attachment.writer of a put by user. Zero stands
 // for the user of the lease, or for full access if id is zero.
 func (m *Machine) encodeWriter(user uint32, id kv.LeaseID) uint32 {
-	if m.level.lacksGrantLifetimes() || user == m.leases.live[id].user {
+	if m.level.LacksGrantLifetimes() || user == m.leases.live[id].user {
 		return 0
 	}
 	return cmp.Or(user, fullAccessWriter)
@@ -40,13 +40,13 @@ func (m *Machine) getUnknownWriter(id kv.LeaseID) uint32 {
 // or left at zero cannot be told from a record. A TTL keeps its writer only if it provably follows the rise to LevelIsolation.
 func (m *Machine) forgetTTLWriters() {
 	// The horizon is at least the version of that rise, and each recorded deletion follows it.
-	horizon := m.deletions.horizon
+	horizon := m.keys.GetDeletionHorizon()
 	if m.policy.Version == 0 || horizon == 0 {
 		return
 	}
 	attachments := &m.leases.attachments
 	attachments.root = attachments.setWriters(attachments.root, func(attached *attachment) uint32 {
-		if attached.lease != 0 || m.deletions.mayHaveDeleted(attached.key, horizon, m.level) {
+		if attached.lease != 0 || m.keys.MayHaveDeleted(attached.key, horizon, m.level) {
 			return attached.writer
 		}
 		return m.getUnknownWriter(0)
@@ -56,7 +56,7 @@ func (m *Machine) forgetTTLWriters() {
 // checkTTLWriter refuses an add or append if it is unknown whether that must keep or remove the key's TTL.
 // LevelProvenance exempts full access.
 func (m *Machine) checkTTLWriter(user uint32, key string) error {
-	if m.level.guessesTTLWriters() || m.level == LevelProvenance && user == 0 {
+	if m.level.GuessesTTLWriters() || m.level == LevelProvenance && user == 0 {
 		return nil
 	}
 	if attached, _ := m.leases.attachments.findAttachment(key); attached.lease != 0 || attached.writer != m.getUnknownWriter(0) {
@@ -76,7 +76,7 @@ func (m *Machine) hasLostGrant(user uint32, key string) bool {
 
 // hasRevokedWriter reports whether attached is known to be from a user who may no longer write its key.
 func (m *Machine) hasRevokedWriter(attached attachment) bool {
-	return !m.level.lacksGrantLifetimes() && attached.writer != fullAccessWriter && attached.writer != m.getUnknownWriter(attached.lease) &&
+	return !m.level.LacksGrantLifetimes() && attached.writer != fullAccessWriter && attached.writer != m.getUnknownWriter(attached.lease) &&
 		m.hasLostGrant(cmp.Or(attached.writer, m.leases.live[attached.lease].user), attached.key)
 }
 
@@ -97,7 +97,7 @@ func (m *Machine) hasRevokedLifetime(key string) bool {
 // authorizeLeasedKeys checks that user may still write every key that it attached to its
 // lease, or splits off the others. It takes one seek for each grant that holds such keys, however many they are.
 func (m *Machine) authorizeLeasedKeys(user uint32, id kv.LeaseID) error {
-	if m.level.lacksGrantLifetimes() || m.leases.live[id].keyCount == 0 {
+	if m.level.LacksGrantLifetimes() || m.leases.live[id].keyCount == 0 {
 		return nil
 	}
 	access := m.policy.GetAccess(user)
@@ -116,7 +116,7 @@ func (m *Machine) authorizeLeasedKeys(user uint32, id kv.LeaseID) error {
 		case !m.leases.isAttached(leased):
 			m.leases.removeLeasedKey(leased)
 		case !m.hasRevokedLifetime(leased.key):
-		case !m.level.refusesPartlyRevokedLease() && m.hasWritableKey(access, id):
+		case !m.level.RefusesPartlyRevokedLease() && m.hasWritableKey(access, id):
 			m.splitOffRevokedKeys(user, id)
 			return nil
 		default:

@@ -2,11 +2,13 @@ package statemachine
 
 import (
 	"fmt"
+	"slices"
 	"testing"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 func buildChange(kind kv.PolicyChangeKind, user uint32, prefix string) kv.PolicyChange {
@@ -207,9 +209,8 @@ func TestOnlyTheDerivedTreeSeedProvesThatWritersWereRecorded(t *testing.T) {
 		d := newDriverAtLevel(LevelProvenance)
 		d.changePolicy(buildChange(kv.ChangeGrantWrite, 1, "a/"))
 		d.commitAs(1, kv.Operation{Kind: kv.OperationPut, Key: "a/counter", Value: []byte("1"), TTL: time.Minute})
-		for range maxDeletionCount + 1 {
-			d.recordPrefixDeletion("b/")
-		}
+		d.keys.EvaluateOperations(slices.Repeat([]kv.Operation{buildPrefixDeletion("b/")}, txn.MaxDeletionCount+1), d.version)
+		d.keys.ApplyWrites(d.version, d.level)
 		snapshot := &d.State().Snapshot
 		d.applyBatch(0, snapshot.AppendRise(nil, LevelCapacity, snapshot.Tree.Seed()+seedOffset))
 		requireEqual(t, "add", d.commitAs(1, buildAdd("a/counter", 1)).Result, expected)

@@ -10,6 +10,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // attachmentOverheadBytes estimates the memory of an attachment besides its key.
@@ -42,7 +43,7 @@ type lease struct {
 }
 
 func (l lease) computeChecksum(id kv.LeaseID, renewedAt time.Duration) uint64 {
-	return hashNumbers(uint64(id), uint64(l.ttl), uint64(renewedAt)) * (2*uint64(l.user) + 1)
+	return replicated.HashNumbers(uint64(id), uint64(l.ttl), uint64(renewedAt)) * (2*uint64(l.user) + 1)
 }
 
 // liveLease is a lease with the fields that only the machine needs.
@@ -74,7 +75,7 @@ func (a *attachment) Code(c *wire.Codec) {
 }
 
 func (a *attachment) computeChecksum() uint64 {
-	return hashNumbers(xxh3.HashString(a.key), uint64(a.lease), uint64(a.deadline), uint64(a.writer))
+	return replicated.HashNumbers(xxh3.HashString(a.key), uint64(a.lease), uint64(a.deadline), uint64(a.writer))
 }
 
 func measureAttachment(key string) uint64 { return uint64(attachmentOverheadBytes + len(key)) }
@@ -116,9 +117,9 @@ type leaseState struct {
 
 func (s *leaseState) exportRecords(emitRecord func(kind byte, value wire.Layout)) {
 	for id, granted := range s.leases.Ascend(btreemap.Min[kv.LeaseID](), btreemap.Max[kv.LeaseID]()) {
-		emitRecord(recordLease, &leaseRecord{id, granted.ttl, s.renewals.getTime(granted.slot), granted.user})
+		emitRecord(replicated.RecordLease, &leaseRecord{id, granted.ttl, s.renewals.getTime(granted.slot), granted.user})
 	}
-	s.attachmentRoot.visitAll(func(attached *attachment) { emitRecord(recordAttachment, attached) })
+	s.attachmentRoot.visitAll(func(attached *attachment) { emitRecord(replicated.RecordAttachment, attached) })
 }
 
 // leaseTable holds the leases and the keys whose life is limited.
@@ -342,7 +343,7 @@ func (t *leaseTable) adjustKeyCount(id kv.LeaseID, delta int) {
 
 // importRecord adds a record of exportRecords. The header's checksum detects a missing or repeated one.
 func (t *leaseTable) importRecord(codec *wire.Codec, kind byte, body []byte) error {
-	if kind == recordLease {
+	if kind == replicated.RecordLease {
 		var decoded leaseRecord
 		err := codec.Parse(body, &decoded)
 		t.addLease(decoded)

@@ -4,33 +4,24 @@ import (
 	"bytes"
 	"encoding/binary"
 	"fmt"
+
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
-// FeatureLevel selects the rules by which the log is applied. It is replicated and only rises,
-// so members of different releases agree on every entry.
-type FeatureLevel uint32
+// FeatureLevel selects the rules by which the log is applied.
+type FeatureLevel = replicated.Level
 
-// The feature levels.
+// The feature levels. Package replicated describes them.
 const (
-	// LevelInitial is the level of a store that has no record of one.
-	LevelInitial FeatureLevel = iota + 1
-	// LevelAdministration adds grants, quotas and membership changes.
-	LevelAdministration
-	// LevelIsolation keeps jobs apart: arrivals end with their callers, and access ends with its grant.
-	LevelIsolation
-	// LevelFencing rejects superseded requests, and keeps log writes off the pages of earlier frames.
-	LevelFencing
-	// LevelAccounting applies an administrator's command at most once, and limits each user's share of the shared tables.
-	LevelAccounting
-	// LevelProvenance records where state came from, so that outdated state has no effect.
-	LevelProvenance
-	// LevelCapacity adds conditional puts, bounds the store by its members' memory, and distrusts the writers of older TTLs.
-	LevelCapacity
-
-	// OldestServingLevel is that of release 0.8.0. The lower levels only replay what earlier releases have logged.
-	OldestServingLevel = LevelProvenance
-	// NewestLevel is the highest level that this build applies.
-	NewestLevel = LevelCapacity
+	LevelInitial        = replicated.LevelInitial
+	LevelAdministration = replicated.LevelAdministration
+	LevelIsolation      = replicated.LevelIsolation
+	LevelFencing        = replicated.LevelFencing
+	LevelAccounting     = replicated.LevelAccounting
+	LevelProvenance     = replicated.LevelProvenance
+	LevelCapacity       = replicated.LevelCapacity
+	OldestServingLevel  = replicated.OldestServingLevel
+	NewestLevel         = replicated.NewestLevel
 )
 
 // hasRecordedWriters may follow the level in a commandLevel. See AppendRise.
@@ -60,16 +51,14 @@ func checkLevel(level uint64) error {
 }
 
 func (m *Machine) applyLevel(body []byte) {
-	level, proof, _ := splitUvarint(body)
+	level, proof, _ := replicated.SplitUvarint(body)
 	m.err = checkLevel(level)
 	if m.err == nil && FeatureLevel(level) > m.level {
 		previous := m.level
 		m.level, m.levelIndex = FeatureLevel(level), m.index
+		m.keys.RaiseLevel(previous, m.level, m.version)
 		m.convertOldState(previous)
 		m.requireArrivalSetConfirmations()
-		if previous < LevelCapacity && m.level >= LevelCapacity {
-			m.directories.horizon = m.version
-		}
 		if previous < LevelCapacity && m.level >= LevelCapacity && !bytes.Equal(proof, []byte{hasRecordedWriters}) {
 			m.forgetTTLWriters()
 		}

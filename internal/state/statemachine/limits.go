@@ -52,7 +52,7 @@ func (l Limits) fillDefaults() Limits {
 // scaleLimit returns what limit becomes at the store's memory limit.
 func (m *Machine) scaleLimit(limit uint64) uint64 {
 	const stepCount = 16 // for each multiple of unscaledMemoryBytes
-	steps := min(max(m.keys.memoryLimit.Bytes/(unscaledMemoryBytes/stepCount), stepCount), maxLimitScale*stepCount)
+	steps := min(max(m.keys.MemoryLimit.Bytes/(unscaledMemoryBytes/stepCount), stepCount), maxLimitScale*stepCount)
 	return limit * steps / stepCount
 }
 

@@ -16,6 +16,7 @@ import (
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/mutation"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 // maxLogTime is where log time saturates, so that no deadline overflows.
@@ -34,14 +35,12 @@ type Machine struct {
 	index    uint64
 	version  uint64
 	logTime  time.Duration
-	keys     keyspace
+	keys     txn.Keyspace
 	commits  commitTable
 	barriers barrierTable
 	leases   leaseTable
 
-	deletions   deletionTable
-	directories directoryTable
-	staged      stagedBatch
+	staged stagedBatch
 
 	level          FeatureLevel
 	levelIndex     uint64
@@ -59,7 +58,6 @@ type Machine struct {
 	body, part  wire.CommitBody
 	arrive      wire.Arrive
 	arrivalSets wire.ArrivalSets
-	writeSet    writeSet
 }
 
 // New returns an empty store at index 0, version 0 and LevelInitial. seed selects the tree's node boundaries.
@@ -73,8 +71,8 @@ func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
 }
 
 func (m *Machine) start(base tree.Tree) {
-	m.keys = keyspace{editor: base.Edit(), quotaBytes: m.limits.QuotaBytes, memoryLimit: m.keys.memoryLimit}
-	m.keys.ledger = quotaLedger{policy: m.policy, usages: map[string]*quotaUsage{}}
+	m.keys.QuotaBytes = m.limits.QuotaBytes
+	m.keys.Start(base, m.policy)
 	m.pending = &Update{PreviousVersion: m.version, IsReset: true}
 	m.publishState(m.captureState(), base)
 }
@@ -206,7 +204,7 @@ func (m *Machine) StartPublish() (finish func() *Update) {
 		Commits:         make([]CommitEvent, 0, len(update.Commits)*5/4),
 		writes:          make([]appliedCommit, 0, len(update.writes)),
 	}
-	build := m.keys.editor.Seal(func(built tree.Tree, replaced tree.Replacement) {
+	build := m.keys.GetEditor().Seal(func(built tree.Tree, replaced tree.Replacement) {
 		m.publishState(state, built)
 		update.Snapshot, update.replaced = state.Snapshot, replaced
 	})

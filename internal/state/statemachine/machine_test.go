@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 func TestRefusedCommitAppliesNothing(t *testing.T) {
@@ -125,7 +126,7 @@ func BenchmarkApply(b *testing.B) {
 				d.Publish()
 				var batch []byte
 				for index := range commitsPerEntry {
-					key := "job/" + strconv.FormatUint(hashNumbers(uint64(count+index))%100_000, 10)
+					key := "job/" + strconv.FormatUint(replicated.HashNumbers(uint64(count+index))%100_000, 10)
 					batch = AppendCommit(batch, 1, d.buildBody(kv.Operation{Kind: kind, Key: key, Value: []byte(value)}))
 				}
 				entry := EncodeEntry(0, batch)

@@ -2,7 +2,6 @@ package statemachine
 
 import (
 	"holloway.example/rootcast/internal/model/kv"
-	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 )
 
@@ -30,25 +29,8 @@ func AppendMemoryLimit(batch []byte, limit kv.MemoryLimit) []byte {
 func (m *Machine) applyMemoryLimit(body []byte) {
 	var record memoryLimitRecord
 	if m.level >= LevelCapacity && m.codec.Parse(body, &record) == nil {
-		m.keys.memoryLimit = kv.MemoryLimit(record)
+		m.keys.MemoryLimit = kv.MemoryLimit(record)
 	}
-}
-
-func (k *keyspace) fitsMemoryQuota(size tree.Size, growthBytes int64) bool {
-	return !k.memoryLimit.IsSet() || uint64(int64(size.Footprint)+growthBytes) <= k.memoryLimit.QuotaBytes
-}
-
-// checkMemoryQuota decides a commit by its exact growth. One that does not grow the store passes, however full that is.
-func (k *keyspace) checkMemoryQuota(total *growthTotal, isStepwise bool) error {
-	growthBytes, needsCheck := total.net.footprint, total.net.footprint > 0
-	if isStepwise && total.hasPeak {
-		growthBytes, needsCheck = max(growthBytes, total.peak.footprint), true
-	}
-	if !needsCheck || k.fitsMemoryQuota(k.editor.SizeBound(), growthBytes) || k.fitsMemoryQuota(k.editor.Size(), growthBytes) {
-		return nil
-	}
-	return kv.Errorf(kv.CodeQuotaExceeded, "the commit adds %d bytes to the store's %d in memory, and the quota is %d, because %s",
-		growthBytes, k.editor.Size().Footprint, k.memoryLimit.QuotaBytes, k.memoryLimit)
 }
 
 func (m *Machine) measureLeaseBytes() uint64 {
@@ -58,7 +40,7 @@ func (m *Machine) measureLeaseBytes() uint64 {
 // limitByLeaseQuota lowers maxCount to the number of units of unitBytes that fit in the lease quota beside otherBytes.
 // If it does, explanation is the end of a refusal's message.
 func (m *Machine) limitByLeaseQuota(maxCount, unitBytes, otherBytes uint64) (_ uint64, explanation leaseLimitCause) {
-	limit := &m.keys.memoryLimit
+	limit := &m.keys.MemoryLimit
 	if count := (limit.LeaseQuotaBytes - min(otherBytes, limit.LeaseQuotaBytes)) / unitBytes; limit.IsSet() && count < maxCount {
 		return count, leaseLimitCause{limit}
 	}

@@ -11,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 const expectedMemoryCause = `because member "kv2" has a memory limit of 3072 MiB (cgroup)`
@@ -59,14 +60,10 @@ func TestMemoryQuotaRefusesExactlyTheGrowthPastIt(t *testing.T) {
 				quotaBytes = rapid.Uint64Range(0, 20_000).Draw(t, "quota")
 				applyBatch(buildMemoryLimit(quotaBytes, 0))
 			}
-			txn, before := rapid.SliceOfN(operations, 1, 4).Draw(t, "operations"), published.State().Tree
-			var set writeSet
+			request, before := rapid.SliceOfN(operations, 1, 4).Draw(t, "operations"), published.State().Tree
 			editor := before.Edit()
-			set.evaluateOperations(editor, txn, 1)
-			for index := range set.writes {
-				set.writes[index].applyTo(editor, 1)
-			}
-			reply := applyBatch(AppendCommit(nil, 1, published.buildBody(txn...))).Commits[0].Reply
+			new(txn.WriteSet).ReplayOperations(editor, request, 1)
+			reply := applyBatch(AppendCommit(nil, 1, published.buildBody(request...))).Commits[0].Reply
 			if afterBytes := editor.Size().Footprint; afterBytes > max(quotaBytes, before.Size().Footprint) {
 				requireMemoryRefusal(t, reply)
 			} else {

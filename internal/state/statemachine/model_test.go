@@ -115,7 +115,7 @@ func (keys modelKeys) applyOperation(operation kv.Operation, reply *wire.CommitR
 		sum := new(big.Int)
 		if _, ok := sum.SetString(item.value, 10); !exists {
 			sum.SetInt64(0)
-		} else if !ok || !sum.IsInt64() || len(item.value) > maxIntegerBytes {
+		} else if !ok || !sum.IsInt64() || len(item.value) > len("-9223372036854775808") {
 			return false
 		}
 		sum.Add(sum, big.NewInt(operation.Delta))

@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 func buildMove(source, destination string, limit int64) kv.Operation {
@@ -201,7 +202,7 @@ func TestPrefixConditionSurvivesDeletionsElsewhere(t *testing.T) {
 	d.commitOperations(kv.Operation{Kind: kv.OperationDelete, Key: "job/2/k"})
 	deleteKeys := func(format string) {
 		var batch []byte
-		for index := range maxDirectoryRecords + 1 {
+		for index := range txn.MaxDirectoryRecords + 1 {
 			batch = AppendCommit(batch, 1, d.buildBody(kv.Operation{Kind: kv.OperationDelete, Key: fmt.Sprintf(format, index)}))
 		}
 		d.applyBatch(0, batch)
@@ -217,7 +218,7 @@ func TestPrefixConditionSurvivesDeletionsElsewhere(t *testing.T) {
 
 func TestPrefixConditionSeesExpiriesDeepKeysAndEarlierLevels(t *testing.T) {
 	d := newDriverAtLevel(LevelProvenance)
-	deep := strings.Repeat("d/", maxDirectoryDepth+3)
+	deep := strings.Repeat("d/", txn.MaxDirectoryDepth+3)
 	since := d.commitOperations(buildPut("old/k", "")).Version
 	d.commitOperations(buildPrefixDeletion("old/"))
 	d.applyBatch(0, AppendLevel(nil, LevelCapacity))

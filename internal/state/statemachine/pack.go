@@ -5,6 +5,7 @@ import (
 	"errors"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // A packed entry is the form in which the leader sends an entry. Logs hold the original. See journal/replication-bytes.md.
@@ -94,7 +95,7 @@ func (p *Packer) packClientID(start int) {
 }
 
 func (p *Packer) appendLiterals(end int) {
-	p.packed = appendSized(p.packed, p.data[p.literalStart:end])
+	p.packed = replicated.AppendSized(p.packed, p.data[p.literalStart:end])
 }
 
 func (p *Packer) appendCopy(source copySource, start, length int) {
@@ -104,14 +105,14 @@ func (p *Packer) appendCopy(source copySource, start, length int) {
 
 // UnpackEntry returns the data from which PackEntry made packed.
 func UnpackEntry(packed []byte) ([]byte, error) {
-	size, packed, ok := splitUvarint(packed)
+	size, packed, ok := replicated.SplitUvarint(packed)
 	if !ok || size > maxPackedEntryBytes {
 		return nil, errMalformedPacking
 	}
 	data := make([]byte, 0, size)
 	var copyStarts [sourceDistance]int
 	for {
-		literals, rest, ok := splitSized(packed)
+		literals, rest, ok := replicated.SplitSized(packed)
 		if !ok || len(literals) > int(size)-len(data) {
 			return nil, errMalformedPacking
 		}
@@ -119,12 +120,12 @@ func UnpackEntry(packed []byte) ([]byte, error) {
 			return data, nil
 		}
 		var field, start uint64
-		field, packed, ok = splitUvarint(rest)
+		field, packed, ok = replicated.SplitUvarint(rest)
 		length, source := field>>sourceBits, copySource(field%(1<<sourceBits))
 		if ok && source < sourceDistance {
 			start, copyStarts[source] = uint64(copyStarts[source]), len(data)
 		} else if ok {
-			start, packed, ok = splitUvarint(packed)
+			start, packed, ok = replicated.SplitUvarint(packed)
 			start = uint64(len(data)) - start
 		}
 		if written := uint64(len(data)); !ok || start > written || length > min(written-start, size-written) {

@@ -9,6 +9,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 const (
@@ -256,7 +257,7 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 	keyCount := uint64(len(update.Keys))
 	sampledCount := min(keyCount, sampleCount)
 	for sample := range sampledCount {
-		key := []byte(update.Keys[(hashNumbers(update.Version)%keyCount+sample*keyCount/sampledCount)%keyCount])
+		key := []byte(update.Keys[(replicated.HashNumbers(update.Version)%keyCount+sample*keyCount/sampledCount)%keyCount])
 		previous.VisitPath(key, func(nodes tree.NodeGroup) {
 			addCharge(nodes.Birth, nodes.Bytes*keyCount/sampledCount)
 		})

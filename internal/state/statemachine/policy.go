@@ -5,6 +5,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // AppendPolicyChanges appends changes that apply together to batch. Their outcome is a CommitEvent with tag.
@@ -57,7 +58,7 @@ func (m *Machine) applyIdentifiedChanges(body []byte) wire.CommitReply {
 }
 
 func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
-	if m.level.lacksUsers() {
+	if m.level.LacksUsers() {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument,
 			"the store has feature level %d, and a policy needs level %d: upgrade every member first", m.level, LevelAdministration))
 	}
@@ -70,14 +71,14 @@ func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
 
 // executePolicyChanges takes a version, so that a server has the policy as soon as it has that version.
 func (m *Machine) executePolicyChanges(changes wire.PolicyChanges) wire.CommitReply {
-	features := m.level.getPolicyFeatures()
+	features := m.level.GetPolicyFeatures()
 	policy, err := m.policy.ApplyChanges(changes, m.version+1, features)
 	if err != nil {
 		return m.buildRefusal(err)
 	}
 	for _, change := range changes {
 		if change.Kind == kv.ChangeSetStoreQuota {
-			m.limits.QuotaBytes, m.keys.quotaBytes = change.Bytes, change.Bytes
+			m.limits.QuotaBytes, m.keys.QuotaBytes = change.Bytes, change.Bytes
 		}
 	}
 	m.setPolicy(policy)
@@ -94,9 +95,9 @@ func (m *Machine) setPolicy(policy *kv.Policy) {
 	removedQuotas, addedQuotas := m.policy.DiffQuotas(policy)
 	m.rulesChecksum += sumRuleChecksums(grants.Added, addedQuotas) - sumRuleChecksums(grants.Removed, removedQuotas)
 	m.policy = policy
-	m.keys.ledger.setPolicy(policy, removedQuotas)
+	m.keys.SetPolicy(policy, removedQuotas)
 	if m.level >= LevelIsolation {
-		m.policyChecksum = hashNumbers(policy.Version, m.rulesChecksum)
+		m.policyChecksum = replicated.HashNumbers(policy.Version, m.rulesChecksum)
 	} else {
 		m.policyChecksum = xxh3.Hash(m.codec.Append(nil, wire.NewPolicy(policy)))
 	}
@@ -110,10 +111,10 @@ func sumRuleChecksums(grants []kv.Grant, quotas []kv.Quota) (sum uint64) {
 		return xxh3.HashString(prefix)
 	}
 	for _, grant := range grants {
-		sum += hashNumbers(hashPrefix(grant.Prefix, grant.IsWritable), uint64(grant.User), grant.StartVersion)
+		sum += replicated.HashNumbers(hashPrefix(grant.Prefix, grant.IsWritable), uint64(grant.User), grant.StartVersion)
 	}
 	for _, quota := range quotas {
-		sum += hashNumbers(hashPrefix(quota.Prefix, quota.EndsWithGrants), quota.Bytes)
+		sum += replicated.HashNumbers(hashPrefix(quota.Prefix, quota.EndsWithGrants), quota.Bytes)
 	}
 	return sum
 }

@@ -13,6 +13,8 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 func newAdministeredDriver(limits Limits) *driver {
@@ -77,7 +79,7 @@ func TestPolicyTakesAVersionAndSurvivesACheckpoint(t *testing.T) {
 	reply := d.changePolicy(buildGrant(1), buildQuota("a/", 8), kv.PolicyChange{Kind: kv.ChangeSetStoreQuota, Bytes: 12})
 	requireEqual(t, "reply", reply, wire.CommitReply{Version: 1})
 	records := exportRecords(t, d.State())
-	if _, err := importRecords(slices.DeleteFunc(records, func(record []byte) bool { return record[0] == recordPolicy })); err == nil {
+	if _, err := importRecords(slices.DeleteFunc(records, func(record []byte) bool { return record[0] == replicated.RecordPolicy })); err == nil {
 		t.Error("a checkpoint without its policy was imported")
 	}
 	for _, current := range []*driver{{Machine: restoreState(t, d.State())}, d} {
@@ -212,8 +214,8 @@ func checkQuotasAgainstModel(t *testing.T, level FeatureLevel) {
 		kinds = append(kinds, kv.OperationPutIfAbsent, kv.OperationPutIfPresent)
 	}
 	rapid.Check(t, func(t *rapid.T) {
-		// The larger unit leaves more headroom than minBlindHeadroomBytes.
-		unitBytes := rapid.SampledFrom([]int{1, 1, minBlindHeadroomBytes / 8}).Draw(t, "unit")
+		// The larger unit leaves more headroom than txn.MinBlindHeadroomBytes.
+		unitBytes := rapid.SampledFrom([]int{1, 1, txn.MinBlindHeadroomBytes / 8}).Draw(t, "unit")
 		eager, lazy, model := newDriverAtLevel(level), newDriverAtLevel(level), quotaModel{map[string]int{}, map[string]int{}, level >= LevelAccounting}
 		for range 40 {
 			var batch []byte

@@ -8,6 +8,7 @@ import (
 	"github.com/zeebo/xxh3"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // barrierOverheadBytes estimates the memory of a round or an outcome, apart from its name and ranks.
@@ -30,7 +31,7 @@ func (r *roundIdentity) Code(c *wire.Codec) {
 }
 
 func (r *roundIdentity) computeChecksum() uint64 {
-	return hashNumbers(xxh3.HashString(r.name), uint64(r.size), r.floor)
+	return replicated.HashNumbers(xxh3.HashString(r.name), uint64(r.size), r.floor)
 }
 
 func (r *roundIdentity) measureBitset() int { return (int(r.size) + 7) / 8 }
@@ -59,7 +60,7 @@ func (r *round) Code(c *wire.Codec) {
 }
 
 func (r *round) computeChecksum() uint64 {
-	return hashNumbers(r.roundIdentity.computeChecksum(), uint64(r.deadline), r.ranksChecksum+r.arrivalSets.checksum+r.owner)
+	return replicated.HashNumbers(r.roundIdentity.computeChecksum(), uint64(r.deadline), r.ranksChecksum+r.arrivalSets.checksum+r.owner)
 }
 
 // measureOpenBytes omits the first hold and caller, whose memory Limits.OpenRoundCount bounds.
@@ -121,7 +122,7 @@ func (o *outcome) Code(c *wire.Codec) {
 }
 
 func (o *outcome) computeChecksum() uint64 {
-	return hashNumbers(o.roundIdentity.computeChecksum(), uint64(o.kind), o.version, o.sequence)
+	return replicated.HashNumbers(o.roundIdentity.computeChecksum(), uint64(o.kind), o.version, o.sequence)
 }
 
 func (o *outcome) measureBytes() uint64 { return uint64(barrierOverheadBytes + len(o.name)) }

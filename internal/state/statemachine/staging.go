@@ -11,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/mutation"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 const copyStepBytes = 256 << 10
@@ -80,9 +81,9 @@ func FindFirstCommit(batch []byte) (body []byte, soleTag uint64) {
 }
 
 func (m *Machine) applyFragment(body []byte) {
-	start, body, hasStart := splitUvarint(body)
-	totalBytes, fragment, hasTotal := splitUvarint(body)
-	if m.level.lacksFragments() || !hasStart || !hasTotal || totalBytes > event.MaxFrameBytes {
+	start, body, hasStart := replicated.SplitUvarint(body)
+	totalBytes, fragment, hasTotal := replicated.SplitUvarint(body)
+	if m.level.LacksFragments() || !hasStart || !hasTotal || totalBytes > event.MaxFrameBytes {
 		return
 	}
 	if start == 0 {
@@ -98,9 +99,9 @@ func (m *Machine) applyFragment(body []byte) {
 		m.staged = stagedBatch{}
 		// The update retains batch, and not the entries of its earlier fragments.
 		m.pending.entryBytes += start
-		m.keys.editor.SetChunkHashes(assembled.chunkHashes)
+		m.keys.GetEditor().SetChunkHashes(assembled.chunkHashes)
 		m.applyCommands(assembled.data)
-		m.keys.editor.SetChunkHashes(nil)
+		m.keys.GetEditor().SetChunkHashes(nil)
 	} else {
 		m.pending.entryBytes -= uint64(len(fragment))
 	}

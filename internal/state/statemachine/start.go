@@ -4,6 +4,7 @@ import (
 	"encoding/binary"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // AppendStart appends a command that starts the versions of the store first.Store at first.Version, unless the log has a higher one.
@@ -15,9 +16,9 @@ func AppendStart(batch []byte, first kv.Token) []byte {
 
 // applyStart must not read m.store, because a forced recovery replays the commands of earlier stores under its new ID.
 func (m *Machine) applyStart(body []byte) {
-	store, rest, _ := splitUvarint(body)
-	firstVersion, _, ok := splitUvarint(rest)
-	if !ok || m.level.lacksStartCommand() || kv.StoreID(store) == m.startedStore {
+	store, rest, _ := replicated.SplitUvarint(body)
+	firstVersion, _, ok := replicated.SplitUvarint(rest)
+	if !ok || m.level.LacksStartCommand() || kv.StoreID(store) == m.startedStore {
 		return
 	}
 	m.startedStore = kv.StoreID(store)
@@ -28,5 +29,5 @@ func (m *Machine) applyStart(body []byte) {
 
 // AcceptsStart reports whether an AppendStart of the snapshot's store would take effect.
 func (s *Snapshot) AcceptsStart() bool {
-	return !s.Level.lacksStartCommand() && s.startedStore != s.Store
+	return !s.Level.LacksStartCommand() && s.startedStore != s.Store
 }

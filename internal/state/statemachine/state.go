@@ -5,11 +5,11 @@ import (
 	"encoding/binary"
 	"time"
 
-	"github.com/zeebo/xxh3"
-
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
+	"holloway.example/rootcast/internal/state/txn"
 )
 
 // State is all replicated state after one Raft entry. It is immutable, and shares
@@ -24,8 +24,7 @@ type State struct {
 	commits        commitLog
 	barriers       barrierState
 	leases         leaseState
-	deletions      deletionLog
-	directories    directoryLog
+	keys           txn.State
 	staged         stagedBatch
 	policyChecksum uint64
 	memoryLimit    kv.MemoryLimit
@@ -46,10 +45,9 @@ func (m *Machine) captureState() *State {
 		commits:        m.commits.commitLog,
 		barriers:       m.barriers.captureState(),
 		leases:         m.leases.captureState(),
-		deletions:      m.deletions.deletionLog,
-		directories:    directoryLog{m.directories.deletionLog, m.directories.rangeWorkEnd},
+		keys:           m.keys.CaptureState(),
 		staged:         m.staged,
-		memoryLimit:    m.keys.memoryLimit,
+		memoryLimit:    m.keys.MemoryLimit,
 		leaseBytes:     m.measureLeaseBytes(),
 	}
 }
@@ -103,26 +101,20 @@ func (s *summary) Code(c *wire.Codec) {
 }
 
 func (s *State) buildSummary() summary {
-	var isolationChecksum, jobsChecksum uint64
+	var jobsChecksum uint64
 	if s.Level >= LevelAccounting {
 		jobsChecksum = s.commits.jobs.computeChecksum()
-	}
-	if s.Level >= LevelIsolation {
-		isolationChecksum = hashNumbers(s.deletions.horizon, s.deletions.checksum, s.staged.checksum)
-	}
-	if s.Level >= LevelCapacity {
-		isolationChecksum = hashNumbers(isolationChecksum, s.directories.horizon, s.directories.checksum, uint64(s.directories.rangeWorkEnd))
 	}
 	return summary{
 		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,
 		logTime: s.logTime, limits: s.Limits, root: s.Tree.Root(),
 		commitHorizon:    s.commits.horizon,
-		commitsChecksum:  hashNumbers(s.commits.sealedChecksum, s.commits.active.computeChecksum()),
+		commitsChecksum:  replicated.HashNumbers(s.commits.sealedChecksum, s.commits.active.computeChecksum()),
 		roundHorizon:     s.barriers.horizon,
 		barriersChecksum: s.barriers.checksum,
 		leasesExtendedAt: s.leases.extendedAt,
 		leasesChecksum:   s.leases.checksum,
-		extension:        s.buildLevelSummary(), isolationChecksum: isolationChecksum,
+		extension:        s.buildLevelSummary(), isolationChecksum: s.keys.ComputeChecksum(s.Level, s.staged.checksum),
 		confirmationDeadline: s.barriers.confirmationDeadline, jobsChecksum: jobsChecksum, startedStore: s.startedStore,
 		omittedTime: s.barriers.omittedTime, memoryLimit: memoryLimitRecord(s.memoryLimit),
 	}
@@ -149,12 +141,4 @@ func (s *State) computeDigest() Digest {
 		encoded = binary.AppendVarint(encoded, int64(summary.omittedTime))
 	}
 	return sha256.Sum256(encoded)
-}
-
-func hashNumbers(numbers ...uint64) uint64 {
-	encoded := make([]byte, 0, 32)
-	for _, number := range numbers {
-		encoded = binary.LittleEndian.AppendUint64(encoded, number)
-	}
-	return xxh3.Hash(encoded)
 }

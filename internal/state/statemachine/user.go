@@ -15,7 +15,7 @@ import (
 // parseCommit fills m.body.
 func (m *Machine) parseCommit(body []byte) error {
 	err := m.codec.ParseImmutable(body, &m.body)
-	if err == nil && m.body.User != 0 && m.level.lacksUsers() {
+	if err == nil && m.body.User != 0 && m.level.LacksUsers() {
 		return wire.ErrMalformed
 	}
 	return err
@@ -24,7 +24,7 @@ func (m *Machine) parseCommit(body []byte) error {
 // hashCommitBody returns a nonzero hash of body without the user that ends it, or zero below LevelAccounting.
 // The hash has 56 bits, so that it takes at most 8 bytes of a record.
 func (m *Machine) hashCommitBody(body []byte, user uint32) uint64 {
-	if m.level.lacksBodyHashes() {
+	if m.level.LacksBodyHashes() {
 		return 0
 	}
 	if user != 0 {

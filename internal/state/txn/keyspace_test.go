@@ -1,4 +1,4 @@
-package statemachine
+package txn
 
 import (
 	"slices"
@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
+	"holloway.example/rootcast/internal/state/statetest"
 )
 
 func TestMergedAppendsWriteTheSameTree(t *testing.T) {
@@ -24,13 +25,13 @@ func TestMergedAppendsWriteTheSameTree(t *testing.T) {
 		}), 1, 60).Draw(t, "operations")
 		separate, merged := tree.New(1).Edit(), tree.New(1).Edit()
 		for single := range slices.Chunk(operations, 1) {
-			new(writeSet).replayOperations(separate, single, 1)
+			new(WriteSet).ReplayOperations(separate, single, 1)
 			separate.Finish()
 		}
-		new(writeSet).replayOperations(merged, operations, 1)
+		new(WriteSet).ReplayOperations(merged, operations, 1)
 		expected, _ := separate.Finish()
 		actual, _ := merged.Finish()
-		requireEqual(t, "root", actual.Root(), expected.Root())
-		requireEqual(t, "log entry", string(entry), "0123456789")
+		statetest.RequireEqual(t, "root", actual.Root(), expected.Root())
+		statetest.RequireEqual(t, "log entry", string(entry), "0123456789")
 	})
 }

@@ -1,7 +1,8 @@
-package statemachine
+package txn
 
 import (
 	"strconv"
+	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
@@ -10,9 +11,12 @@ import (
 // maxIntegerBytes is the length of the longest decimal int64, sign included.
 const maxIntegerBytes = 20
 
+// GatheredValueTTL is the first TTL of an allgather's value. It covers the time from the put until its arrival.
+const GatheredValueTTL = 15 * time.Second
+
 // evaluateOperations replaces the set by the writes and results of valid operations on the keys of editor, for a commit with version.
-// They depend on nothing else, so History can repeat a commit from its body.
-func (s *writeSet) evaluateOperations(editor *tree.Editor, operations []kv.Operation, version uint64) {
+// They depend on nothing else, so package history can repeat a commit from its body.
+func (s *WriteSet) evaluateOperations(editor *tree.Editor, operations []kv.Operation, version uint64) {
 	s.reset(editor, len(operations))
 	sequence := kv.SequentialKeys{Version: version}
 	for index := range operations {
@@ -24,17 +28,17 @@ func (s *writeSet) evaluateOperations(editor *tree.Editor, operations []kv.Opera
 		case kv.OperationDelete:
 			s.evaluateDelete(operation)
 		case kv.OperationDeletePrefix, kv.OperationDeleteRawPrefix:
-			s.addBlindWrite(write{kind: writeDeletePrefix, key: operation.Key})
+			s.addBlindWrite(Write{Kind: WriteDeletePrefix, Key: operation.Key})
 		case kv.OperationAdd:
 			s.evaluateAdd(operation)
 		case kv.OperationAppend:
 			s.evaluateAppend(operation)
 		case kv.OperationPutSequential:
 			put := convertPut(operation)
-			put.key = sequence.GenerateKey(operation.Key)
+			put.Key = sequence.GenerateKey(operation.Key)
 			s.addBlindWrite(put)
 		case kv.OperationPutGathered:
-			s.addBlindWrite(write{kind: writePut, key: operation.Key, value: operation.Value, ttl: gatheredValueTTL})
+			s.addBlindWrite(Write{Kind: WritePut, Key: operation.Key, value: operation.Value, TTL: GatheredValueTTL})
 		case kv.OperationDeleteRange:
 			s.evaluateRangeDeletion(operation.Key, string(operation.Value))
 		case kv.OperationMove, kv.OperationMoveOverwriting, kv.OperationCopy, kv.OperationCopyOverwriting:
@@ -43,70 +47,71 @@ func (s *writeSet) evaluateOperations(editor *tree.Editor, operations []kv.Opera
 	}
 }
 
-// replayOperations repeats on editor the operations of the commit that succeeded at version.
-func (s *writeSet) replayOperations(editor *tree.Editor, operations []kv.Operation, version uint64) {
+// ReplayOperations repeats on editor the operations of the commit that succeeded at version. It returns the size of what they moved or copied.
+func (s *WriteSet) ReplayOperations(editor *tree.Editor, operations []kv.Operation, version uint64) (transferredBytes int) {
 	s.budget = rangeBudget{}
 	s.evaluateOperations(editor, operations, version)
-	for index := range s.writes {
-		s.writes[index].applyTo(editor, version)
+	for index := range s.Writes {
+		s.Writes[index].applyTo(editor, version)
 	}
+	return s.budget.used.byteCount
 }
 
-func convertPut(put *kv.Operation) write {
-	return write{kind: writePut, key: put.Key, value: put.Value, lease: put.Lease, ttl: put.TTL}
+func convertPut(put *kv.Operation) Write {
+	return Write{Kind: WritePut, Key: put.Key, value: put.Value, Lease: put.Lease, TTL: put.TTL}
 }
 
-func (s *writeSet) evaluateConditionalPut(operation *kv.Operation) {
+func (s *WriteSet) evaluateConditionalPut(operation *kv.Operation) {
 	before := s.readKey(operation.Key)
 	isApplied := before.exists == (operation.Kind == kv.OperationPutIfPresent)
-	s.results.Append(kv.Result{Kind: kv.ResultIsApplied, IsApplied: isApplied})
+	s.Results.Append(kv.Result{Kind: kv.ResultIsApplied, IsApplied: isApplied})
 	if isApplied {
 		s.addWrite(convertPut(operation), before)
 	}
 }
 
-func (s *writeSet) evaluateDelete(operation *kv.Operation) {
+func (s *WriteSet) evaluateDelete(operation *kv.Operation) {
 	if !operation.ReportsSize {
-		s.addBlindWrite(write{kind: writeDelete, key: operation.Key})
+		s.addBlindWrite(Write{Kind: WriteDelete, Key: operation.Key})
 		return
 	}
 	before := s.readKey(operation.Key)
 	s.reportSize(before)
-	s.addWrite(write{kind: writeDelete, key: operation.Key, wasAbsent: !before.exists}, before)
+	s.addWrite(Write{Kind: WriteDelete, Key: operation.Key, wasAbsent: !before.exists}, before)
 }
 
-func (s *writeSet) evaluateAdd(operation *kv.Operation) {
+func (s *WriteSet) evaluateAdd(operation *kv.Operation) {
 	before := s.readKey(operation.Key)
 	var sum int64
-	if s.err == nil {
-		sum, s.err = addDelta(before, operation)
+	if s.Err == nil {
+		sum, s.Err = addDelta(before, operation)
 	}
-	s.results.Append(kv.Result{Kind: kv.ResultSum, Sum: sum})
+	s.Results.Append(kv.Result{Kind: kv.ResultSum, Sum: sum})
 	start := len(s.digits)
 	s.digits = strconv.AppendInt(s.digits, sum, 10)
-	s.addWrite(write{kind: writePut, key: operation.Key, value: s.digits[start:], keepsLifetime: true}, before)
+	s.addWrite(Write{Kind: WritePut, Key: operation.Key, value: s.digits[start:], KeepsLifetime: true}, before)
 }
 
-func (s *writeSet) evaluateAppend(operation *kv.Operation) {
+func (s *WriteSet) evaluateAppend(operation *kv.Operation) {
 	before := s.readKey(operation.Key)
 	if operation.ReportsSize {
 		s.reportSize(before)
 	}
-	if s.err == nil {
-		s.err = kv.CheckLimit("value size in bytes after the append", before.size+len(operation.Value), kv.MaxValueBytes)
+	if s.Err == nil {
+		s.Err = kv.CheckLimit("value size in bytes after the append", before.size+len(operation.Value), kv.MaxValueBytes)
 	}
 	basePosition := int32(before.position)
 	if !before.exists {
 		basePosition = -1
 	}
-	s.addWrite(write{kind: writeAppend, key: operation.Key, value: operation.Value, keepsLifetime: true, basePosition: basePosition}, before)
+	s.addWrite(Write{Kind: WriteAppend, Key: operation.Key, value: operation.Value, KeepsLifetime: true, basePosition: basePosition}, before)
 }
 
-func (s *writeSet) reportSize(before keyState) {
+func (s *WriteSet) reportSize(before keyState) {
 	if !before.exists {
 		before.size = kv.AbsentSize
 	}
-	s.results.Append(kv.Result{Kind: kv.ResultPreviousSize, PreviousSize: before.size})
+	s.Results.Append(kv.Result{Kind: kv.ResultPreviousSize, PreviousSize: before.size})
 }
 
 func addDelta(before keyState, operation *kv.Operation) (int64, error) {

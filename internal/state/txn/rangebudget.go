@@ -1,4 +1,4 @@
-package statemachine
+package txn
 
 import (
 	"time"
@@ -62,15 +62,16 @@ func (b *rangeBudget) addWork(work rangeWork) error {
 	}
 }
 
-func (m *Machine) startRangeBudget() {
-	m.writeSet.budget = rangeBudget{isThrottled: m.directories.rangeWorkEnd > m.logTime+rangeWorkShare*maxRangeBurst}
+// StartCommit sets the range budget of a commit at logTime.
+func (k *Keyspace) StartCommit(logTime time.Duration) {
+	k.writeSet.budget = rangeBudget{isThrottled: k.directories.rangeWorkEnd > logTime+rangeWorkShare*maxRangeBurst}
 }
 
-// chargeRangeWork follows each commit, since a refused one has done its work too.
-func (m *Machine) chargeRangeWork() {
-	if budget := &m.writeSet.budget; !budget.isThrottled && !budget.used.fitsWithin(freeRangeWork) {
+// EndCommit charges the range work of each started commit, since a refused one has done its work too.
+func (k *Keyspace) EndCommit(logTime time.Duration) {
+	if budget := &k.writeSet.budget; !budget.isThrottled && !budget.used.fitsWithin(freeRangeWork) {
 		used := budget.used
 		work := time.Duration(used.scannedCount)*timePerScannedKey + time.Duration(used.keyCount)*timePerWrittenKey + time.Duration(used.byteCount)*timePerByte
-		m.directories.rangeWorkEnd = max(m.directories.rangeWorkEnd, m.logTime) + rangeWorkShare*work
+		k.directories.rangeWorkEnd = max(k.directories.rangeWorkEnd, logTime) + rangeWorkShare*work
 	}
 }

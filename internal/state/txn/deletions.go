@@ -1,13 +1,14 @@
-package statemachine
+package txn
 
 import (
 	"github.com/zeebo/xxh3"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
-// maxDeletionCount bounds the deletions that kv.ConditionUnchangedSince can see.
-const maxDeletionCount = 1 << 16
+// MaxDeletionCount bounds the deletions that kv.ConditionUnchangedSince can see.
+const MaxDeletionCount = 1 << 16
 
 // The high bits of a record's hash are a tag: the length of a deleted prefix, or keyTag.
 // A lookup therefore hashes only those prefixes of its key whose length a newer deletion had.
@@ -34,7 +35,7 @@ type deletionLog struct {
 // Code implements wire.Layout.
 func (l *deletionLog) Code(c *wire.Codec) {
 	c.Uint64(&l.horizon)
-	wire.Slice(c, &l.records, maxDirectoryRecords, func(c *wire.Codec, record *deletion) {
+	wire.Slice(c, &l.records, MaxDirectoryRecords, func(c *wire.Codec, record *deletion) {
 		c.Uint64(&record.hash)
 		c.Uint64(&record.version)
 	})
@@ -49,10 +50,10 @@ type deletionTable struct {
 }
 
 func (t *deletionTable) addRecord(record deletion) {
-	if len(t.records) == maxDeletionCount {
+	if len(t.records) == MaxDeletionCount {
 		oldest := t.records[0]
 		t.records, t.horizon = t.records[1:], oldest.version
-		t.checksum -= hashNumbers(oldest.hash, oldest.version)
+		t.checksum -= replicated.HashNumbers(oldest.hash, oldest.version)
 		if t.newestVersions[oldest.hash] == oldest.version {
 			delete(t.newestVersions, oldest.hash)
 		}
@@ -65,7 +66,7 @@ func (t *deletionTable) appendRecord(record deletion) {
 		t.newestVersions = map[uint64]uint64{}
 	}
 	t.records = append(t.records, record)
-	t.checksum += hashNumbers(record.hash, record.version)
+	t.checksum += replicated.HashNumbers(record.hash, record.version)
 	t.newestVersions[record.hash], t.tagVersions[record.hash>>tagShift] = record.version, record.version
 }
 
@@ -83,8 +84,8 @@ func (t *deletionTable) restoreLog(decoded *deletionLog) {
 	}
 }
 
-func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64, level FeatureLevel) bool {
-	if level.lacksDeletionTags() {
+func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64, level replicated.Level) bool {
+	if level.LacksDeletionTags() {
 		return t.mayHaveDeletedUntagged(key, afterVersion)
 	}
 	for length := range len(key) + 1 {
@@ -95,26 +96,38 @@ func (t *deletionTable) mayHaveDeleted(key string, afterVersion uint64, level Fe
 	return max(t.horizon, t.newestVersions[hashWithTag(key, keyTag)]) > afterVersion
 }
 
-// recordKeyDeletion records a deletion at m.version.
-func (m *Machine) recordKeyDeletion(key string) {
-	if m.level.lacksDeletionTags() {
-		m.recordUntaggedDeletion(key, keySeed)
-	} else {
-		m.deletions.addRecord(deletion{hashWithTag(key, keyTag), m.version})
+// recordDeletion records the deletion of a key or a prefix at version.
+func (k *Keyspace) recordDeletion(name string, isPrefix bool, version uint64, level replicated.Level) {
+	switch {
+	case level.LacksDeletionLog():
+	case level.LacksDeletionTags():
+		k.deletions.recordUntaggedDeletion(name, isPrefix, version)
+	case isPrefix:
+		k.deletions.addRecord(deletion{hashWithTag(name, len(name)), version})
+	default:
+		k.deletions.addRecord(deletion{hashWithTag(name, keyTag), version})
 	}
-	if m.level >= LevelCapacity {
-		m.directories.recordDeletion(key, false, m.version)
+	if level >= replicated.LevelCapacity {
+		k.directories.recordDeletion(name, isPrefix, version)
 	}
 }
 
-// recordPrefixDeletion records a deletion at m.version.
-func (m *Machine) recordPrefixDeletion(prefix string) {
-	if m.level.lacksDeletionTags() {
-		m.recordUntaggedDeletion(prefix, directorySeed)
-	} else {
-		m.deletions.addRecord(deletion{hashWithTag(prefix, len(prefix)), m.version})
+// GetDeletionHorizon returns the version after which every deletion has a record.
+func (k *Keyspace) GetDeletionHorizon() uint64 { return k.deletions.horizon }
+
+// MayHaveDeleted returns false only if no deletion after afterVersion covered key.
+func (k *Keyspace) MayHaveDeleted(key string, afterVersion uint64, level replicated.Level) bool {
+	return k.deletions.mayHaveDeleted(key, afterVersion, level)
+}
+
+// RaiseLevel follows the rise from the level previous to level, at version.
+func (k *Keyspace) RaiseLevel(previous, level replicated.Level, version uint64) {
+	if previous.LacksDeletionLog() {
+		k.deletions.horizon = version
+	} else if previous.LacksDeletionTags() && !level.LacksDeletionTags() {
+		k.deletions.discardRecords()
 	}
-	if m.level >= LevelCapacity {
-		m.directories.recordDeletion(prefix, true, m.version)
+	if previous < replicated.LevelCapacity && level >= replicated.LevelCapacity {
+		k.directories.horizon = version
 	}
 }

@@ -1,4 +1,4 @@
-package statemachine
+package txn
 
 import (
 	"maps"
@@ -9,60 +9,64 @@ import (
 	"holloway.example/rootcast/internal/model/tree"
 )
 
-// maxReusedKeyCount is the size up to which a writeSet reuses its map. Clearing a larger one would slow every later commit.
+// maxReusedKeyCount is the size up to which a WriteSet reuses its map. Clearing a larger one would slow every later commit.
 const maxReusedKeyCount = 8
 
-type writeKind uint8
+// WriteKind is the way in which a Write changes the tree.
+type WriteKind uint8
 
+// The kinds of Write.
 const (
-	writePut writeKind = iota
-	writeAppend
-	writeDelete
-	writeDeletePrefix
+	WritePut WriteKind = iota
+	WriteAppend
+	WriteDelete
+	WriteDeletePrefix
 )
 
-// writeOrigin marks the writes whose side effects differ from those of the plain operation.
-type writeOrigin uint8
+// WriteOrigin marks the writes whose side effects differ from those of the plain operation.
+type WriteOrigin uint8
 
+// The origins of a Write.
 const (
-	originOperation writeOrigin = iota
-	// originMove is a put that takes the lifetime of the key that the previous write deletes. It adds no key to that lease.
-	originMove
-	// originRange is a prefix deletion that covers a part of a range. It aborts no barrier.
-	originRange
+	OriginOperation WriteOrigin = iota
+	// OriginMove is a put that takes the lifetime of the key that the previous write deletes. It adds no key to that lease.
+	OriginMove
+	// OriginRange is a prefix deletion that covers a part of a range. It aborts no barrier.
+	OriginRange
 )
 
-// write is a change of the tree that cannot fail. key and value may alias a log entry.
-type write struct {
-	kind writeKind
-	// keepsLifetime is set if the write updates a value, whose lease or deadline then stays.
-	keepsLifetime bool
+// Write is a change of the tree that cannot fail. Key and value may alias a log entry.
+type Write struct {
+	Kind WriteKind
+	// KeepsLifetime is set if the write updates a value, whose lease or deadline then stays.
+	KeepsLifetime bool
 	// wasAbsent is set if a deletion has told its client that the key was absent. It then counts as no change of the key.
 	wasAbsent bool
-	origin    writeOrigin
+	Origin    WriteOrigin
 	// basePosition is the keyState.position of the value that an append extends, or -1 if the key is absent.
 	basePosition int32
-	key          string
+	Key          string
 	value        []byte
-	// lease or ttl, unless it is zero, is the key's new lifetime.
-	lease kv.LeaseID
-	ttl   time.Duration
+	// Lease or TTL, unless it is zero, is the key's new lifetime.
+	Lease kv.LeaseID
+	TTL   time.Duration
 	// growth is exact once the write is measured, and until then an upper bound. It is zero for a prefix.
 	growth growth
 }
 
-func (w *write) hasLifetime() bool { return w.lease != 0 || w.ttl != 0 }
+// HasLifetime reports whether the write gives its key a lease or a TTL.
+func (w *Write) HasLifetime() bool { return w.Lease != 0 || w.TTL != 0 }
 
-func (w *write) applyTo(editor *tree.Editor, version uint64) {
-	switch w.kind {
-	case writePut:
-		editor.Put(w.key, w.value, version)
-	case writeAppend:
-		editor.Append(w.key, w.value, version)
-	case writeDelete:
-		editor.Delete(w.key)
-	case writeDeletePrefix:
-		editor.DeletePrefix(w.key)
+func (w *Write) applyTo(editor *tree.Editor, version uint64) {
+	switch w.Kind {
+	case WritePut:
+		editor.Put(w.Key, w.value, version)
+	case WriteAppend:
+		editor.Append(w.Key, w.value, version)
+	case WriteDelete:
+		editor.Delete(w.Key)
+	case WriteDeletePrefix:
+		editor.DeletePrefix(w.Key)
 	}
 }
 
@@ -107,18 +111,18 @@ func (s *keyState) measure(key string) growth {
 	return measureEntry(key, s.size)
 }
 
-// writeSet is the whole effect of one transaction, which is known before the tree changes: an editor cannot roll back.
+// WriteSet is the whole effect of one transaction, which is known before the tree changes: an editor cannot roll back.
 // Quotas, leases, deletion records and watches read the writes, and know no kind of operation.
 //
 // Writes are measured lazily, so that a transaction of puts and deletions that is far from every quota reads no key.
 //
-// Invariant: written and deletedPrefixes describe writes[:measuredCount], and editor has none of writes.
-type writeSet struct {
-	// writes apply in order, and may repeat a key.
-	writes  []write
-	results kv.PackedResults
-	// err is the first failure of an operation. The later operations still have writes, for the checks that take precedence.
-	err error
+// Invariant: written and deletedPrefixes describe Writes[:measuredCount], and editor has none of Writes.
+type WriteSet struct {
+	// Writes apply in order, and may repeat a key.
+	Writes  []Write
+	Results kv.PackedResults
+	// Err is the first failure of an operation. The later operations still have writes, for the checks that take precedence.
+	Err error
 
 	editor        *tree.Editor
 	expectedCount int
@@ -133,10 +137,13 @@ type writeSet struct {
 	budget rangeBudget
 }
 
+// HasTransfers reports whether a move or a copy has added writes.
+func (s *WriteSet) HasTransfers() bool { return s.budget.used.byteCount > 0 }
+
 // reset empties the set for about expectedCount writes over editor. It reuses all memory but that of results.
-func (s *writeSet) reset(editor *tree.Editor, expectedCount int) {
-	clear(s.writes)
-	s.writes, s.results, s.err, s.editor = slices.Grow(s.writes[:0], expectedCount), nil, nil, editor
+func (s *WriteSet) reset(editor *tree.Editor, expectedCount int) {
+	clear(s.Writes)
+	s.Writes, s.Results, s.Err, s.editor = slices.Grow(s.Writes[:0], expectedCount), nil, nil, editor
 	if s.measuredCount > 0 {
 		if max(len(s.written), s.expectedCount) > maxReusedKeyCount {
 			s.written = nil
@@ -148,54 +155,54 @@ func (s *writeSet) reset(editor *tree.Editor, expectedCount int) {
 }
 
 // addBlindWrite adds a put or a deletion without reading its key.
-func (s *writeSet) addBlindWrite(added write) {
-	if added.kind == writePut {
-		added.growth = measureEntry(added.key, len(added.value))
+func (s *WriteSet) addBlindWrite(added Write) {
+	if added.Kind == WritePut {
+		added.growth = measureEntry(added.Key, len(added.value))
 	}
-	s.writes = append(s.writes, added)
+	s.Writes = append(s.Writes, added)
 }
 
 // addWrite adds a write of a key for which readKey has just returned before.
-func (s *writeSet) addWrite(added write, before keyState) {
-	s.writes = append(s.writes, added)
+func (s *WriteSet) addWrite(added Write, before keyState) {
+	s.Writes = append(s.Writes, added)
 	s.measureNextWrite(before)
 }
 
 // readKey returns the state of key after the writes so far.
-func (s *writeSet) readKey(key string) keyState {
+func (s *WriteSet) readKey(key string) keyState {
 	s.measureWrites()
 	return s.findState(key)
 }
 
 // measureWrites makes the growth of every write exact.
-func (s *writeSet) measureWrites() {
-	for s.measuredCount < len(s.writes) {
-		if next := &s.writes[s.measuredCount]; next.kind == writeDeletePrefix {
+func (s *WriteSet) measureWrites() {
+	for s.measuredCount < len(s.Writes) {
+		if next := &s.Writes[s.measuredCount]; next.Kind == WriteDeletePrefix {
 			s.measuredCount++
-			s.deletedPrefixes.Add(next.key, s.measuredCount)
+			s.deletedPrefixes.Add(next.Key, s.measuredCount)
 		} else {
-			s.measureNextWrite(s.findState(next.key))
+			s.measureNextWrite(s.findState(next.Key))
 		}
 	}
 }
 
-func (s *writeSet) measureNextWrite(before keyState) {
-	next := &s.writes[s.measuredCount]
+func (s *WriteSet) measureNextWrite(before keyState) {
+	next := &s.Writes[s.measuredCount]
 	s.measuredCount++
-	after := keyState{exists: next.kind != writeDelete, size: len(next.value), data: next.value, position: s.measuredCount}
-	if next.kind == writeAppend {
+	after := keyState{exists: next.Kind != WriteDelete, size: len(next.value), data: next.value, position: s.measuredCount}
+	if next.Kind == WriteAppend {
 		if after.size += before.size; after.size <= maxIntegerBytes {
 			after.data = slices.Concat(before.data, next.value)
 		}
 	}
-	next.growth = after.measure(next.key).subtract(before.measure(next.key))
+	next.growth = after.measure(next.Key).subtract(before.measure(next.Key))
 	if s.written == nil || len(s.written) == 0 && s.expectedCount > maxReusedKeyCount {
 		s.written = make(map[string]keyState, s.expectedCount)
 	}
-	s.written[next.key] = after
+	s.written[next.Key] = after
 }
 
-func (s *writeSet) findState(key string) keyState {
+func (s *WriteSet) findState(key string) keyState {
 	state, isWritten := s.written[key]
 	if s.deletedPrefixes.FindPosition(key) > state.position {
 		return keyState{}
@@ -209,7 +216,7 @@ func (s *writeSet) findState(key string) keyState {
 
 // measureNetGrowth passes the exact growth of a measured set to visit in disjoint parts: first each outermost
 // deleted prefix, then each written key. It rebuilds the tree.
-func (s *writeSet) measureNetGrowth(visit func(name string, isPrefix bool, part growth)) {
+func (s *WriteSet) measureNetGrowth(visit func(name string, isPrefix bool, part growth)) {
 	for prefix := range s.deletedPrefixes.Outermost() {
 		visit(prefix, true, growth{}.subtract(measurePrefix(s.editor, prefix)))
 	}

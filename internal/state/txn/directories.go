@@ -1,4 +1,4 @@
-package statemachine
+package txn
 
 import (
 	"slices"
@@ -6,16 +6,17 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 const (
-	// maxDirectoryRecords bounds a directoryTable. Compaction keeps half as many distinct records.
-	maxDirectoryRecords = 2 * maxDeletionCount
-	// maxDirectoryDepth bounds the records of one deletion. A deeper directory counts as its ancestor at this depth.
-	maxDirectoryDepth = 12
+	// MaxDirectoryRecords bounds a directoryTable. Compaction keeps half as many distinct records.
+	MaxDirectoryRecords = 2 * MaxDeletionCount
+	// MaxDirectoryDepth bounds the records of one deletion. A deeper directory counts as its ancestor at this depth.
+	MaxDirectoryDepth = 12
 )
 
-// directoryTable tells whether a key under a directory may have been deleted after a version. It is empty below LevelCapacity.
+// directoryTable tells whether a key under a directory may have been deleted after a version. It is empty below replicated.LevelCapacity.
 //
 // It has a record with keyTag for each directory that encloses a deleted key or prefix, and one for each deleted prefix.
 // Only the newest record of a hash takes room for long, so the deletions in a busy directory do not move the horizon.
@@ -45,10 +46,10 @@ func (t *directoryTable) importLog(codec *wire.Codec, body []byte) error {
 	return err
 }
 
-// findRecordedDirectory returns the longest directory of at most maxDirectoryDepth components that is a prefix of name.
+// findRecordedDirectory returns the longest directory of at most MaxDirectoryDepth components that is a prefix of name.
 func findRecordedDirectory(name string) string {
 	size := 0
-	for range maxDirectoryDepth {
+	for range MaxDirectoryDepth {
 		size += strings.IndexByte(name[size:], '/') + 1
 	}
 	return name[:size]
@@ -69,7 +70,7 @@ func (t *directoryTable) addDistinctRecord(record deletion) {
 	if t.newestVersions[record.hash] == record.version {
 		return
 	}
-	if len(t.records) == maxDirectoryRecords {
+	if len(t.records) == MaxDirectoryRecords {
 		t.compactRecords()
 	}
 	t.appendRecord(record)
@@ -79,7 +80,7 @@ func (t *directoryTable) addDistinctRecord(record deletion) {
 func (t *directoryTable) compactRecords() {
 	// Published states share t.records.
 	kept := slices.DeleteFunc(slices.Clone(t.records), func(record deletion) bool { return t.newestVersions[record.hash] != record.version })
-	if excess := len(kept) - maxDirectoryRecords/2; excess > 0 {
+	if excess := len(kept) - MaxDirectoryRecords/2; excess > 0 {
 		for _, record := range kept[:excess] {
 			delete(t.newestVersions, record.hash)
 		}
@@ -87,11 +88,11 @@ func (t *directoryTable) compactRecords() {
 	}
 	t.records, t.checksum = kept, 0
 	for _, record := range kept {
-		t.checksum += hashNumbers(record.hash, record.version)
+		t.checksum += replicated.HashNumbers(record.hash, record.version)
 	}
 }
 
 func (t *directoryTable) mayHaveDeletedUnder(directory string, afterVersion uint64) bool {
 	// A deleted prefix that is longer than the recorded directory has a record there too.
-	return t.mayHaveDeleted(findRecordedDirectory(directory), afterVersion, LevelCapacity)
+	return t.mayHaveDeleted(findRecordedDirectory(directory), afterVersion, replicated.LevelCapacity)
 }

@@ -1,4 +1,4 @@
-package statemachine
+package txn
 
 import (
 	"math"
@@ -9,9 +9,9 @@ import (
 )
 
 const (
-	// minBlindHeadroomBytes is the free quota below which an exact usage is kept exact, at a lookup for
+	// MinBlindHeadroomBytes is the free quota below which an exact usage is kept exact, at a lookup for
 	// each write. A prefix that is almost full would otherwise be measured again for each commit.
-	minBlindHeadroomBytes = 1 << 20
+	MinBlindHeadroomBytes = 1 << 20
 	unmeasuredBytes       = math.MaxInt64 / 2
 )
 
@@ -115,15 +115,15 @@ func (l *quotaLedger) endCommit(isApplied bool) {
 }
 
 // tryBlindWrites charges unmeasured writes as if every key were new, and reports whether that fits.
-func (l *quotaLedger) tryBlindWrites(writes []write) bool {
+func (l *quotaLedger) tryBlindWrites(writes []Write) bool {
 	if !l.policy.HasQuotas() {
 		return true
 	}
 	for index := range writes {
-		l.addGrowth(writes[index].key, writes[index].growth)
+		l.addGrowth(writes[index].Key, writes[index].growth)
 	}
 	needsMeasurement := slices.ContainsFunc(l.touched, func(usage *quotaUsage) bool {
-		return !usage.fitsQuota(usage.total.net.dataBytes) || l.isExact(usage) && !usage.fitsQuota(minBlindHeadroomBytes)
+		return !usage.fitsQuota(usage.total.net.dataBytes) || l.isExact(usage) && !usage.fitsQuota(MinBlindHeadroomBytes)
 	})
 	if !needsMeasurement {
 		for _, usage := range l.touched {

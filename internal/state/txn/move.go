@@ -1,0 +1,184 @@
+package txn
+
+import (
+	"bytes"
+	"slices"
+	"strings"
+
+	"github.com/RaduBerinde/btreemap"
+
+	"holloway.example/rootcast/internal/model/kv"
+)
+
+// This file evaluates the operations that read a range of keys. See journal/moves.md.
+
+const writeIndexDegree = 16
+
+// rangeState is the part of a WriteSet that only range operations use.
+type rangeState struct {
+	// writtenKeys has the keys of the puts and appends among writes[:indexedCount].
+	writtenKeys  *btreemap.BTreeMap[string, struct{}]
+	indexedCount int
+	// freeNameWords is the room for names in the results.
+	freeNameWords int
+}
+
+// listedKey is a present key, and its state when it was listed.
+type listedKey struct {
+	key   string
+	state keyState
+}
+
+// evaluateTransfer adds the writes of a move or a copy. The put of a moved key directly follows its deletion.
+func (s *WriteSet) evaluateTransfer(operation *kv.Operation) {
+	source, destination := operation.Key, string(operation.Value)
+	limit := int(min(operation.Delta, int64(s.budget.getLimit().keyCount-s.budget.used.keyCount+1)))
+	keys := s.listKeys(source, computePrefixEnd(source), limit)
+	s.addWork(rangeWork{keyCount: len(keys)})
+	names := make([]string, len(keys))
+	if len(keys) > maxReusedKeyCount && s.Err == nil {
+		// measureNextWrite sizes its map by expectedCount.
+		s.Writes, s.expectedCount = slices.Grow(s.Writes, 2*len(keys)), s.expectedCount+2*len(keys)
+	}
+	for index := 0; index < len(keys) && s.Err == nil; index++ {
+		names[index] = keys[index].key[len(source):]
+		s.Err = s.transferKey(operation, keys[index].key, keys[index].state, destination+names[index])
+	}
+	if s.Err == nil {
+		s.ranges.freeNameWords -= s.Results.AppendTransfer(names, s.ranges.freeNameWords)
+	}
+}
+
+func (s *WriteSet) transferKey(operation *kv.Operation, sourceKey string, source keyState, destinationKey string) error {
+	if len(destinationKey) > kv.MaxKeyBytes {
+		return kv.Errorf(kv.CodeTooLarge, "destination key of %.128q has %d bytes, and the limit is %d", sourceKey, len(destinationKey), kv.MaxKeyBytes)
+	}
+	replaced := s.readKey(destinationKey)
+	if replaced.exists && !operation.Kind.IsOverwriting() {
+		return kv.Errorf(kv.CodeKeyExists, "destination key %.256q exists, and the operation does not overwrite", destinationKey)
+	}
+	if err := s.budget.addWork(rangeWork{byteCount: len(destinationKey) + source.size}); err != nil {
+		return err
+	}
+	put := Write{Kind: WritePut, Key: destinationKey, value: s.readValue(sourceKey, source), Lease: operation.Lease, TTL: operation.TTL}
+	if operation.Kind.IsMove() {
+		s.addWrite(Write{Kind: WriteDelete, Key: sourceKey}, source)
+		if !operation.HasLifetime() {
+			put.Origin = OriginMove
+		}
+	}
+	s.addWrite(put, replaced)
+	return nil
+}
+
+// readValue returns the whole value of a present key, for which readKey has returned state.
+func (s *WriteSet) readValue(key string, state keyState) []byte {
+	if state.size == len(state.data) && state.size <= kv.MaxInlineBytes {
+		return state.data
+	}
+	var parts [][]byte
+	position := state.position
+	for ; position > 0 && s.Writes[position-1].Kind == WriteAppend; position = int(s.Writes[position-1].basePosition) {
+		parts = append(parts, s.Writes[position-1].value)
+	}
+	if position > 0 {
+		parts = append(parts, s.Writes[position-1].value)
+	} else if position == 0 {
+		stored, _ := s.editor.Value(key)
+		parts = append(parts, stored)
+	}
+	if len(parts) == 1 {
+		return parts[0]
+	}
+	slices.Reverse(parts)
+	return slices.Concat(parts...)
+}
+
+// evaluateRangeDeletion covers the keys of a range with the fewest prefixes that lie within it. So the
+// number of writes follows the size of the bounds, and not the number of keys.
+func (s *WriteSet) evaluateRangeDeletion(start, end string) {
+	for cursor := start; ; {
+		keys := s.listKeys(cursor, end, 2)
+		if len(keys) == 0 || !s.addWork(rangeWork{keyCount: 1}) {
+			return
+		}
+		prefix, isWithin := findPrefixWithin(keys[0].key, start, end)
+		if isWithin && len(keys) == 2 && strings.HasPrefix(keys[1].key, prefix) {
+			s.addBlindWrite(Write{Kind: WriteDeletePrefix, Origin: OriginRange, Key: prefix})
+			cursor = computePrefixEnd(prefix)
+		} else {
+			s.addBlindWrite(Write{Kind: WriteDelete, Key: keys[0].key})
+			cursor = keys[0].key + "\x00"
+		}
+	}
+}
+
+// findPrefixWithin returns the shortest prefix of key, which is in [start, end), whose keys are all in that range.
+func findPrefixWithin(key, start, end string) (prefix string, isFound bool) {
+	for size := 1; size <= len(key); size++ {
+		if prefix := key[:size]; prefix >= start && !strings.HasPrefix(end, prefix) {
+			return prefix, true
+		}
+	}
+	return "", false
+}
+
+// computePrefixEnd is kv.PrefixEnd for a prefix that has a byte below 0xff.
+func computePrefixEnd(prefix string) string { return string(kv.PrefixEnd([]byte(prefix))) }
+
+// listKeys returns the first limit keys in [start, end) after the writes so far. The result is arbitrary if s.Err is then set.
+func (s *WriteSet) listKeys(start, end string, limit int) []listedKey {
+	s.measureWrites()
+	keys := s.listUnwrittenKeys(start, end, limit)
+	if len(s.Writes) == 0 {
+		return keys
+	}
+	s.indexWrites()
+	unwrittenCount := len(keys)
+	for key := range s.ranges.writtenKeys.Ascend(btreemap.GE(start), btreemap.LT(end)) {
+		if len(keys)-unwrittenCount == limit || !s.addWork(rangeWork{scannedCount: 1}) {
+			break
+		}
+		if state := s.findState(key); state.exists {
+			keys = append(keys, listedKey{key, state})
+		}
+	}
+	slices.SortFunc(keys, func(a, b listedKey) int { return strings.Compare(a.key, b.key) })
+	return keys[:min(len(keys), limit)]
+}
+
+// listUnwrittenKeys is listKeys for the editor's keys that no write has affected.
+func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []listedKey) {
+	for cursor := start; cursor != "" && cursor < end && s.Err == nil; {
+		scanStart := cursor
+		cursor = ""
+		s.editor.Scan(scanStart, end, func(key string, item kv.Item) bool {
+			if position := s.deletedPrefixes.FindPosition(key); position > 0 {
+				cursor = computePrefixEnd(s.Writes[position-1].Key)
+			} else if _, isWritten := s.written[key]; !isWritten {
+				keys = append(keys, listedKey{strings.Clone(key), keyState{exists: true, size: int(item.Size), data: bytes.Clone(item.Data)}})
+			}
+			return s.addWork(rangeWork{scannedCount: 1}) && cursor == "" && len(keys) < limit
+		})
+	}
+	return keys
+}
+
+func (s *WriteSet) addWork(work rangeWork) (mayContinue bool) {
+	if s.Err == nil {
+		s.Err = s.budget.addWork(work)
+	}
+	return s.Err == nil
+}
+
+func (s *WriteSet) indexWrites() {
+	ranges := &s.ranges
+	if ranges.writtenKeys == nil {
+		ranges.writtenKeys = btreemap.New[string, struct{}](writeIndexDegree, strings.Compare)
+	}
+	for ; ranges.indexedCount < len(s.Writes); ranges.indexedCount++ {
+		if next := &s.Writes[ranges.indexedCount]; next.Kind == WritePut || next.Kind == WriteAppend {
+			ranges.writtenKeys.ReplaceOrInsert(next.Key, struct{}{})
+		}
+	}
+}
