@@ -16,3 +16,10 @@ type Context struct {
 	Level   Level
 	Policy  *kv.Policy
 }
+
+// MaxUnloggedTime bounds the time between entries while a key has a TTL or a rank waits at
+// a barrier. An election loses that time, and the key or the arrival expires later by as much.
+const MaxUnloggedTime = time.Second
+
+// BTreeDegree is small because each Publish makes the next writes copy their paths.
+const BTreeDegree = 8

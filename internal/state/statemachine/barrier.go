@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // applyArrival applies a commandArrival or a commandArrivalSets, and returns its own event, without its tag.
@@ -150,7 +151,7 @@ func (m *Machine) addRoundDeadline(update *Update) {
 		update.NextDeadline, update.HasDeadline = key.deadline-m.logTime, true
 	}
 	if m.barriers.deadlines.Len() > m.barriers.emptyRounds.Len() {
-		update.NextDeadline = min(update.NextDeadline, maxUnloggedTime)
+		update.NextDeadline = min(update.NextDeadline, replicated.MaxUnloggedTime)
 	}
 }
 

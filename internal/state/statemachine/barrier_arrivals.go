@@ -86,8 +86,8 @@ func (r *round) enableArrivalSets() {
 		return
 	}
 	r.arrivalSets = roundArrivals{
-		byID:            btreemap.NewWithFreeList(btreeDegree, cmp.Compare[uint64], arrivalSetFreeList),
-		deadlines:       btreemap.NewWithFreeList(btreeDegree, compareArrivalSetDeadlines, arrivalSetDeadlineFreeList),
+		byID:            btreemap.NewWithFreeList(replicated.BTreeDegree, cmp.Compare[uint64], arrivalSetFreeList),
+		deadlines:       btreemap.NewWithFreeList(replicated.BTreeDegree, compareArrivalSetDeadlines, arrivalSetDeadlineFreeList),
 		duplicateCounts: map[uint32]int{},
 	}
 	if r.arrivedCount > 0 {

@@ -91,7 +91,7 @@ func TestArrivalSetsJoinRoundOfLowerLevel(t *testing.T) {
 func TestIdleLeaderLogsTimeWhileRankWaits(t *testing.T) {
 	d := newArrivalSetDriver(Limits{})
 	d.sendArrivalSet("b", 2, buildArrivalSet(1, 1, 0))
-	requireEqual(t, "NextDeadline with a caller", d.applyBatch(0, nil).NextDeadline, maxUnloggedTime)
+	requireEqual(t, "NextDeadline with a caller", d.applyBatch(0, nil).NextDeadline, replicated.MaxUnloggedTime)
 	d.sendArrivalSet("b", 2, buildArrivalSet(1, 2))
 	requireEqual(t, "NextDeadline without callers", d.applyBatch(0, nil).NextDeadline, emptyArrivalSetTTL)
 }

@@ -14,9 +14,6 @@ import (
 	"holloway.example/rootcast/internal/state/replicated"
 )
 
-// btreeDegree is small because each Publish makes the next writes copy their paths.
-const btreeDegree = 8
-
 type outcomeKey struct {
 	name     string
 	sequence uint64
@@ -96,14 +93,14 @@ type barrierTable struct {
 func newBarrierTable(limits Limits) barrierTable {
 	return barrierTable{
 		barrierState: barrierState{
-			rounds:   btreemap.New[string, round](btreeDegree, strings.Compare),
-			outcomes: btreemap.New[outcomeKey, *outcome](btreeDegree, compareOutcomeKeys),
-			callers:  btreemap.New[uint64, callerRecord](btreeDegree, cmp.Compare[uint64]),
+			rounds:   btreemap.New[string, round](replicated.BTreeDegree, strings.Compare),
+			outcomes: btreemap.New[outcomeKey, *outcome](replicated.BTreeDegree, compareOutcomeKeys),
+			callers:  btreemap.New[uint64, callerRecord](replicated.BTreeDegree, cmp.Compare[uint64]),
 		},
 		limits:      limits,
 		usages:      map[uint64]roundUsage{},
-		deadlines:   btreemap.New[deadlineKey, struct{}](btreeDegree, compareDeadlineKeys),
-		emptyRounds: btreemap.New[deadlineKey, struct{}](btreeDegree, compareDeadlineKeys),
+		deadlines:   btreemap.New[deadlineKey, struct{}](replicated.BTreeDegree, compareDeadlineKeys),
+		emptyRounds: btreemap.New[deadlineKey, struct{}](replicated.BTreeDegree, compareDeadlineKeys),
 	}
 }
 

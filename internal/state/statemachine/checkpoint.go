@@ -93,7 +93,7 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	}
 	emitRecord(replicated.RecordSegment, &s.commits.active)
 	s.barriers.exportRecords(s.Level, emitRecord)
-	s.leases.exportRecords(emitRecord)
+	s.leases.ExportRecords(emitRecord)
 	return err
 }
 
@@ -155,7 +155,7 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 		i.leadingCallers = nil
 		return i.machine.barriers.importRecord(&i.codec, kind, body, leadingCallers)
 	case replicated.RecordLease, replicated.RecordAttachment:
-		return i.machine.leases.importRecord(&i.codec, kind, body)
+		return i.machine.leases.ImportRecord(&i.codec, kind, body)
 	case replicated.RecordPolicy:
 		var decoded wire.Policy
 		err := i.codec.Parse(body, &decoded)
@@ -186,7 +186,8 @@ func (i *Importer) addHeader(body []byte) error {
 	scalars := &i.header.summary
 	m := New(scalars.store, scalars.seed, scalars.limits)
 	m.index, m.version, m.logTime = scalars.index, scalars.version, scalars.logTime
-	m.leases.extendedAt, m.level = scalars.leasesExtendedAt, FeatureLevel(i.header.format-1)
+	m.leases.ExtendAll(scalars.leasesExtendedAt)
+	m.level = FeatureLevel(i.header.format - 1)
 	m.commits.horizon = scalars.commitHorizon
 	m.barriers.horizon, m.barriers.sequence = scalars.roundHorizon, scalars.roundHorizon
 	m.barriers.confirmationDeadline, m.startedStore = scalars.confirmationDeadline, scalars.startedStore

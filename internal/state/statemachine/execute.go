@@ -34,19 +34,18 @@ func (m *Machine) executeTxn(user uint32, request *kv.Txn, body []byte) wire.Com
 	}
 	set := m.keys.EvaluateOperations(request.Operations, m.version+1)
 	if set.HasTransfers() && set.Err == nil {
-		set.Err = m.inheritLifetimes(user, set.Writes)
+		set.Err = m.leases.InheritLifetimes(m.getContext(), user, set.Writes)
 	}
-	if err := cmp.Or(m.checkAttachments(user, set.Writes), set.Err); err != nil {
+	if err := cmp.Or(m.leases.CheckWrites(m.getContext(), user, set.Writes), set.Err); err != nil {
 		return m.buildRefusal(err)
 	}
 	if err := m.keys.ChargeQuotas(m.level, request.ChecksQuotasStepwise); err != nil {
 		return m.buildRefusal(err)
 	}
 	m.commitWrites(set.Writes, body)
+	m.leases.ApplyWrites(m.getContext(), user, set.Writes)
 	for index := range set.Writes {
-		applied := &set.Writes[index]
-		m.updateAttachment(user, applied)
-		if applied.Kind == txn.WriteDeletePrefix && applied.Origin != txn.OriginRange {
+		if applied := &set.Writes[index]; applied.Kind == txn.WriteDeletePrefix && applied.Origin != txn.OriginRange {
 			m.abortRounds(applied.Key, user)
 		}
 	}

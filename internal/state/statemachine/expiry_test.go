@@ -30,14 +30,14 @@ func TestCommitsDoNotWorkOffAnExpiryBacklog(t *testing.T) {
 	d.grantLeasesWithKeys(leaseCount, time.Second)
 	requireLeaseCount := func(subject string, update *Update, expectedCount int) {
 		t.Helper()
-		requireEqual(t, "lease count after "+subject, d.leases.leases.Len(), expectedCount)
+		requireEqual(t, "lease count after "+subject, d.leases.GetUsage().LeaseCount, expectedCount)
 		requireEqual(t, "leader sees a backlog after "+subject, update.HasDeadline && update.NextDeadline == 0, expectedCount > 0)
 	}
 	buildCommit := func() []byte { return AppendCommit(nil, 1, d.buildBody(buildPut("other", "1"))) }
 	requireLeaseCount("the deadline", d.applyBatch(time.Second, buildCommit()), leaseCount-leasesPerStep)
 	d.Machine = restoreState(t, d.State())
 	requireLeaseCount("a commit", d.applyBatch(time.Millisecond, buildCommit()), leaseCount-leasesPerStep)
-	for expectedCount := leaseCount - 2*leasesPerStep; d.leases.leases.Len() > 0; expectedCount -= leasesPerStep {
+	for expectedCount := leaseCount - 2*leasesPerStep; d.leases.GetUsage().LeaseCount > 0; expectedCount -= leasesPerStep {
 		requireLeaseCount("an entry without commands", d.applyBatch(0, nil), max(expectedCount, 0))
 	}
 	requireEqual(t, "key count", d.State().Tree.KeyCount(), 1)

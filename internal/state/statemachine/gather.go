@@ -1,8 +1,6 @@
 package statemachine
 
 import (
-	"iter"
-	"strings"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
@@ -16,25 +14,9 @@ import (
 // abandonedValueTTL replaces txn.GatheredValueTTL once no rank waits. It covers a caller that moves its arrival.
 const abandonedValueTTL = 500 * time.Millisecond
 
-// scanGatheredValues yields the attachments below barrier in key order, which takes no access to the tree. The loop's body may change them.
-func (m *Machine) scanGatheredValues(barrier string) iter.Seq[attachment] {
-	return func(yield func(attachment) bool) {
-		if m.level < LevelCapacity || !kv.IsGatherBarrier(barrier) {
-			return
-		}
-		prefix := barrier + "/"
-		for n := m.leases.attachments.root.findCeiling(prefix); n != nil && strings.HasPrefix(n.key, prefix); {
-			if !yield(n.attachment) {
-				return
-			}
-			n = m.leases.attachments.root.findCeiling(n.key + "\x00")
-		}
-	}
-}
-
 // releaseRound completes open at a version of its own. If it is an allgather, only that version has exactly its callers' values.
 func (m *Machine) releaseRound(open round) wire.ArriveReply {
-	hasValues := m.selectGatheredValues(&open)
+	hasValues := m.isGatherBarrier(open.name) && m.selectGatheredValues(&open)
 	m.version++
 	reply := m.endRound(open, wire.BarrierReleased)
 	if hasValues {
@@ -48,14 +30,15 @@ func (m *Machine) selectGatheredValues(open *round) (hasValues bool) {
 	var callers callerRecord
 	var otherKeys []string
 	nextRank := uint32(0)
-	for value := range m.scanGatheredValues(open.name) {
+	// The values all have a TTL, so listing them takes no access to the tree.
+	for key := range m.leases.ScanKeys(open.name + "/") {
 		if callers.callers == nil && open.hasArrivalSets() {
 			callers.callers = open.listCallers()
 		}
-		if _, caller, isValid := kv.ParseGatherKey(value.key); isValid && wire.Caller(caller).Rank() == nextRank && callers.hasCallers(wire.Caller(caller)) {
+		if _, caller, isValid := kv.ParseGatherKey(key); isValid && wire.Caller(caller).Rank() == nextRank && callers.hasCallers(wire.Caller(caller)) {
 			nextRank++
 		} else {
-			otherKeys = append(otherKeys, value.key)
+			otherKeys = append(otherKeys, key)
 		}
 	}
 	switch isComplete := nextRank == open.size; {
@@ -63,7 +46,7 @@ func (m *Machine) selectGatheredValues(open *round) (hasValues bool) {
 		return true
 	case isComplete && len(otherKeys) <= kv.MaxCommitOperations:
 		for _, key := range otherKeys {
-			m.leases.detachKey(key)
+			m.leases.DetachKey(key)
 		}
 		m.commitDeletions(otherKeys)
 		return true
@@ -73,37 +56,31 @@ func (m *Machine) selectGatheredValues(open *round) (hasValues bool) {
 	return false
 }
 
-func (m *Machine) deleteGatheredValues(barrier string) {
-	m.leases.detachPrefix(barrier + "/")
-	m.commitOwnOperations([]kv.Operation{{Kind: kv.OperationDeleteRawPrefix, Key: barrier + "/"}})
+func (m *Machine) deleteGatheredValues(name string) {
+	m.leases.DetachPrefix(name + "/")
+	m.commitOwnOperations([]kv.Operation{{Kind: kv.OperationDeleteRawPrefix, Key: name + "/"}})
+}
+
+func (m *Machine) isGatherBarrier(name string) bool {
+	return m.level >= LevelCapacity && kv.IsGatherBarrier(name)
 }
 
 // abandonGatheredValues follows the withdrawal of a round's last rank.
-func (m *Machine) abandonGatheredValues(barrier string) {
-	for value := range m.scanGatheredValues(barrier) {
-		if deadline := m.logTime + abandonedValueTTL; value.lease == 0 && value.deadline > deadline {
-			m.setKeyDeadline(value, deadline)
-		}
+func (m *Machine) abandonGatheredValues(name string) {
+	if m.isGatherBarrier(name) {
+		m.leases.LimitDeadlines(name+"/", m.logTime+abandonedValueTTL)
 	}
 }
 
-// extendGatheredValue reports whether key, whose TTL has ended, is the value of a rank that waits. It then stays.
-func (m *Machine) extendGatheredValue(key string) bool {
-	barrier, caller, isValid := kv.ParseGatherKey(key)
+// extendGatheredValue returns a new deadline if key, whose TTL has ended, is the value of a rank that waits, and otherwise zero.
+func (m *Machine) extendGatheredValue(key string) time.Duration {
+	name, caller, isValid := kv.ParseGatherKey(key)
 	if !isValid || m.level < LevelCapacity {
-		return false
+		return 0
 	}
-	open, isOpen := m.barriers.findRound(barrier)
+	open, isOpen := m.barriers.findRound(name)
 	if rank := wire.Caller(caller).Rank(); !isOpen || rank >= open.size || !open.hasRank(rank) {
-		return false
+		return 0
 	}
-	value, _ := m.leases.attachments.findAttachment(key)
-	m.setKeyDeadline(value, m.logTime+txn.GatheredValueTTL)
-	return true
-}
-
-func (m *Machine) setKeyDeadline(value attachment, deadline time.Duration) {
-	m.leases.detachKey(value.key)
-	value.deadline = deadline
-	m.leases.attachKey(value)
+	return m.logTime + txn.GatheredValueTTL
 }

@@ -19,20 +19,6 @@ func (s *State) InspectPrefix(prefix string, user uint32) (kv.Inspection, error)
 			result.Barriers = append(result.Barriers, kv.OpenBarrier{Name: open.name, Size: open.size, MissingCount: missing.Count, MissingRanks: missing.Ranks})
 		}
 	}
-	keyCounts := map[kv.LeaseID]uint32{}
-	s.leases.attachmentRoot.visitLeased(prefix, func(attached *attachment) bool {
-		if keyCounts[attached.lease] == 0 && len(result.Leases) < kv.MaxInspectedLeases {
-			result.Leases = append(result.Leases, kv.LeaseSummary{ID: attached.lease, FirstKey: attached.key})
-		}
-		keyCounts[attached.lease]++
-		return true
-	})
-	result.LeaseCount = uint32(len(keyCounts))
-	for index := range result.Leases {
-		summary := &result.Leases[index]
-		_, granted, _ := s.leases.leases.Get(summary.ID)
-		summary.User, summary.TTL, summary.KeyCount = granted.user, granted.ttl, keyCounts[summary.ID]
-		summary.RenewalAge = s.logTime - s.leases.renewals.getTime(granted.slot)
-	}
+	s.leases.Inspect(prefix, s.logTime, &result)
 	return result, nil
 }

@@ -2,11 +2,13 @@ package statemachine
 
 import (
 	"fmt"
+	"math/rand/v2"
 	"slices"
 	"testing"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/state/lease"
 )
 
 // attachKeys puts keyCount keys under prefix with a new lease, and returns it.
@@ -20,23 +22,6 @@ func (d *driver) attachKeys(prefix string, keyCount int) kv.LeaseID {
 	return id
 }
 
-func TestRefusalsOfFullLeaseDoNotScanItAgain(t *testing.T) {
-	d := newDriverAtLevel(LevelAccounting)
-	id := d.attachKeys("full/", kv.MaxLeaseKeys)
-	d.attachKeys("ended/0/", kv.MaxLeaseKeys)
-	d.attachKeys("ended/1/", 1024)
-	d.commitOperations(buildPrefixDeletion("full/00000"), buildPrefixDeletion("ended/"))
-	put := kv.Operation{Kind: kv.OperationPut, Key: "first", Lease: id}
-	requireEqual(t, "put that replaces the deleted key", d.commitOperations(put).Result, kv.CodeOK)
-	// A scan would remove this element, which has no attachment.
-	marker := leasedKey{id, "marker"}
-	d.leases.leasedKeys.ReplaceOrInsert(marker, struct{}{})
-	put.Key = "second"
-	requireEqual(t, "put to the full lease", d.commitOperations(put).Result, kv.CodeTooLarge)
-	requireEqual(t, "presence of detached keys", len(d.leases.detached) > 0, true)
-	requireEqual(t, "presence of the marker", d.leases.leasedKeys.Has(marker), true)
-}
-
 func TestRepeatedPutCountsOnceForItsLease(t *testing.T) {
 	for level, expected := range map[FeatureLevel]kv.Code{LevelFencing: kv.CodeTooLarge, LevelAccounting: kv.CodeOK} {
 		d := newDriverAtLevel(level)
@@ -47,7 +32,7 @@ func TestRepeatedPutCountsOnceForItsLease(t *testing.T) {
 
 func TestJobLeavesRoomForExpiringKeysOfOthers(t *testing.T) {
 	const keyCount = 32 // of the limit, of which restricted users have three quarters
-	d := newDriver(Limits{LeasedKeyBytes: keyCount * measureAttachment("a/00")})
+	d := newDriver(Limits{LeasedKeyBytes: keyCount * lease.MeasureAttachment("a/00")})
 	d.applyBatch(0, AppendLevel(nil, LevelAccounting))
 	d.changePolicy(buildGrant(1), buildChange(kv.ChangeGrantWrite, 1, "b/"), buildChange(kv.ChangeGrantWrite, 2, "c/"))
 	fillPrefix := func(user uint32, prefix string) (count int) {
@@ -58,4 +43,52 @@ func TestJobLeavesRoomForExpiringKeysOfOthers(t *testing.T) {
 	}
 	requireEqual(t, "key counts", []int{fillPrefix(1, "b/"), fillPrefix(2, "c/"), fillPrefix(1, "a/")}, []int{12, 6, 3})
 	requireEqual(t, "key count of a job above its share that only replaces keys", fillPrefix(1, "b/"), 12)
+}
+
+func TestDeletedPrefixFreesTheKeysOfItsLeaseAtOnce(t *testing.T) {
+	d := newDriver(Limits{})
+	id := d.grantLease(time.Hour)
+	buildPuts := func(prefix string, count int) (operations []kv.Operation) {
+		for index := range count {
+			operations = append(operations, buildLeasedPut(fmt.Sprint(prefix, index), id, 0))
+		}
+		return operations
+	}
+	d.commitOperations(slices.Concat(buildPuts("a/", 1000), buildPuts("b/", kv.MaxLeaseKeys-1000))...)
+	d.commitOperations(buildPrefixDeletion("a/"))
+	requireEqual(t, "result of 1001 keys", d.commitOperations(buildPuts("c/", 1001)...).Result, kv.CodeTooLarge)
+	requireEqual(t, "result of 1000 keys", d.commitOperations(buildPuts("c/", 1000)...).Result, kv.CodeOK)
+}
+
+// BenchmarkLimitedPuts overwrites random keys among a million with a lease or a TTL, in batches of 64 commits.
+func BenchmarkLimitedPuts(b *testing.B) {
+	const keyCount, batchSize = 1 << 20, 64
+	for _, name := range []string{"ttl", "lease"} {
+		b.Run(name, func(b *testing.B) {
+			d := newDriver(Limits{})
+			var leases []kv.LeaseID
+			for range 64 {
+				leases = append(leases, d.grantLease(time.Hour))
+			}
+			applyPuts := func(drawIndex func(offset int) int) {
+				var batch []byte
+				for offset := range batchSize {
+					index := drawIndex(offset)
+					put := buildLeasedPut(fmt.Sprintf("job/%d/alive/%d", index/4096, index), leases[index/4096%len(leases)], 0)
+					if name == "ttl" {
+						put.Lease, put.TTL = 0, time.Hour
+					}
+					batch = AppendCommit(batch, 0, d.buildBody(put))
+				}
+				d.applyBatch(time.Microsecond, batch)
+			}
+			for start := 0; start < keyCount; start += batchSize {
+				applyPuts(func(offset int) int { return start + offset })
+			}
+			for b.Loop() {
+				applyPuts(func(int) int { return rand.IntN(keyCount) })
+			}
+			b.ReportMetric(float64(b.Elapsed().Nanoseconds())/float64(b.N*batchSize), "ns/commit")
+		})
+	}
 }

@@ -14,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/lease"
 )
 
 func buildLeasedPut(key string, id kv.LeaseID, ttl time.Duration) kv.Operation {
@@ -51,7 +52,7 @@ func TestLeaseExpiresInOneCommit(t *testing.T) {
 }
 
 func TestLeaseLimits(t *testing.T) {
-	d := newDriver(Limits{LeaseCount: 1, LeasedKeyBytes: measureAttachment("a")})
+	d := newDriver(Limits{LeaseCount: 1, LeasedKeyBytes: lease.MeasureAttachment("a")})
 	id := d.grantLease(time.Second)
 	requireEqual(t, "second grant", d.commitOperations(kv.Operation{Kind: kv.OperationGrantLease, TTL: time.Second}).Result, kv.CodeQuotaExceeded)
 	for range 2 {
@@ -76,7 +77,7 @@ func TestExpiryOfManyKeysIsSpreadOverEntries(t *testing.T) {
 	for index := range kv.MaxLeaseKeys + 1 {
 		leased = append(leased, buildLeasedPut(fmt.Sprint("leased/", index), id, 0))
 	}
-	for index := range maxExpiryCount {
+	for index := range lease.MaxExpiryCount {
 		expiring = append(expiring, buildLeasedPut(fmt.Sprint("expiring/", index), 0, time.Second))
 	}
 	requireEqual(t, "put past the lease's limit", d.commitOperations(leased...).Result, kv.CodeTooLarge)
@@ -87,19 +88,25 @@ func TestExpiryOfManyKeysIsSpreadOverEntries(t *testing.T) {
 			break
 		}
 	}
-	requireEqual(t, "key counts", keyCounts, []uint64{kv.MaxLeaseKeys + maxExpiryCount/2, kv.MaxLeaseKeys, 0})
+	requireEqual(t, "key counts", keyCounts, []uint64{kv.MaxLeaseKeys + lease.MaxExpiryCount/2, kv.MaxLeaseKeys, 0})
+}
+
+// modelLifetime is the lease of a key, or its deadline.
+type modelLifetime struct {
+	lease    kv.LeaseID
+	deadline time.Duration
 }
 
 // leaseModel is a naive twin of the lease table.
 type leaseModel struct {
 	now             time.Duration
 	ttls, deadlines map[kv.LeaseID]time.Duration
-	keys            map[string]attachment
+	keys            map[string]modelLifetime
 }
 
 func (m *leaseModel) endLease(id kv.LeaseID) {
 	delete(m.deadlines, id)
-	maps.DeleteFunc(m.keys, func(_ string, attached attachment) bool { return attached.lease == id })
+	maps.DeleteFunc(m.keys, func(_ string, attached modelLifetime) bool { return attached.lease == id })
 }
 
 func (m *leaseModel) advanceTime(elapsed time.Duration) {
@@ -109,7 +116,9 @@ func (m *leaseModel) advanceTime(elapsed time.Duration) {
 			m.endLease(id)
 		}
 	}
-	maps.DeleteFunc(m.keys, func(_ string, attached attachment) bool { return attached.deadline != 0 && attached.deadline <= m.now })
+	maps.DeleteFunc(m.keys, func(_ string, attached modelLifetime) bool {
+		return attached.deadline != 0 && attached.deadline <= m.now
+	})
 }
 
 func (m *leaseModel) renewLease(id kv.LeaseID) {
@@ -125,15 +134,15 @@ func (m *leaseModel) applyOperation(operation kv.Operation, version uint64) {
 	case kv.OperationRevokeLease:
 		m.endLease(operation.Lease)
 	case kv.OperationAdd:
-		m.keys[operation.Key] = attachment{lease: m.keys[operation.Key].lease, deadline: m.keys[operation.Key].deadline}
+		m.keys[operation.Key] = modelLifetime{lease: m.keys[operation.Key].lease, deadline: m.keys[operation.Key].deadline}
 	case kv.OperationPut:
 		if operation.TTL != 0 {
-			m.keys[operation.Key] = attachment{deadline: m.now + operation.TTL}
+			m.keys[operation.Key] = modelLifetime{deadline: m.now + operation.TTL}
 		} else if operation.Lease == 0 || m.deadlines[operation.Lease] != 0 {
-			m.keys[operation.Key] = attachment{lease: operation.Lease}
+			m.keys[operation.Key] = modelLifetime{lease: operation.Lease}
 		}
 	default:
-		maps.DeleteFunc(m.keys, func(key string, _ attachment) bool { return strings.HasPrefix(key, operation.Key) })
+		maps.DeleteFunc(m.keys, func(key string, _ modelLifetime) bool { return strings.HasPrefix(key, operation.Key) })
 	}
 }
 
@@ -175,12 +184,12 @@ func TestLeasesMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		d, twin, history := newDriver(Limits{}), New(testStore, 1, Limits{}), NewHistory(HistoryLimits{})
 		history.Add(twin.Publish(), 0)
-		model := leaseModel{ttls: map[kv.LeaseID]time.Duration{}, deadlines: map[kv.LeaseID]time.Duration{}, keys: map[string]attachment{}}
+		model := leaseModel{ttls: map[kv.LeaseID]time.Duration{}, deadlines: map[kv.LeaseID]time.Duration{}, keys: map[string]modelLifetime{}}
 		var unpublished []*State
 		for range 60 {
 			entry := model.drawEntry(t, d)
 			requireEqual(t, "keys", listKeys(d.State().Tree), slices.Sorted(maps.Keys(model.keys)))
-			requireEqual(t, "lease count", d.leases.leases.Len(), len(model.deadlines))
+			requireEqual(t, "lease count", d.leases.GetUsage().LeaseCount, len(model.deadlines))
 			twin.Apply(d.index, entry)
 			if unpublished = append(unpublished, d.State()); rapid.IntRange(0, 3).Draw(t, "batching") != 0 {
 				continue

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/lease"
 )
 
 // Limits on the deduplication records and leases apply as they are up to a memory limit of unscaledMemoryBytes, and grow in
@@ -54,6 +55,12 @@ func (m *Machine) scaleLimit(limit uint64) uint64 {
 	const stepCount = 16 // for each multiple of unscaledMemoryBytes
 	steps := min(max(m.keys.MemoryLimit.Bytes/(unscaledMemoryBytes/stepCount), stepCount), maxLimitScale*stepCount)
 	return limit * steps / stepCount
+}
+
+func (m *Machine) setLeaseLimits() {
+	m.leases.SetLimits(lease.Limits{
+		LeaseCount: m.scaleLimit(m.limits.LeaseCount), LeasedKeyBytes: m.scaleLimit(m.limits.LeasedKeyBytes), Memory: m.keys.MemoryLimit,
+	})
 }
 
 // Code implements wire.Layout.

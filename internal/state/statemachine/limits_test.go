@@ -7,11 +7,12 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/lease"
 )
 
 func TestLimitsGrowWithTheMemoryFromLevelCapacity(t *testing.T) {
 	const unscaledCount = 8
-	limits := Limits{LeaseCount: unscaledCount, LeasedKeyBytes: unscaledCount * measureAttachment("key/000")}
+	limits := Limits{LeaseCount: unscaledCount, LeasedKeyBytes: unscaledCount * lease.MeasureAttachment("key/000")}
 	for level, scale := range map[FeatureLevel]int{LevelProvenance: 1, LevelCapacity: 3} {
 		d := newDriver(limits)
 		d.applyBatch(0, AppendLevel(nil, level))

@@ -16,6 +16,8 @@ import (
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/mutation"
+	"holloway.example/rootcast/internal/state/lease"
+	"holloway.example/rootcast/internal/state/replicated"
 	"holloway.example/rootcast/internal/state/txn"
 )
 
@@ -38,7 +40,7 @@ type Machine struct {
 	keys     txn.Keyspace
 	commits  commitTable
 	barriers barrierTable
-	leases   leaseTable
+	leases   lease.Table
 
 	staged stagedBatch
 
@@ -64,7 +66,7 @@ type Machine struct {
 func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
 	limits = limits.fillDefaults()
 	m := &Machine{store: store, limits: limits, commits: newCommitTable(limits), barriers: newBarrierTable(limits)}
-	m.leases, m.level, m.policy = newLeaseTable(), LevelInitial, &kv.Policy{}
+	m.leases, m.level, m.policy = lease.NewTable(), LevelInitial, &kv.Policy{}
 	m.setPolicy(m.policy)
 	m.start(tree.New(seed))
 	return m
@@ -72,9 +74,14 @@ func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
 
 func (m *Machine) start(base tree.Tree) {
 	m.keys.QuotaBytes = m.limits.QuotaBytes
+	m.setLeaseLimits()
 	m.keys.Start(base, m.policy)
 	m.pending = &Update{PreviousVersion: m.version, IsReset: true}
 	m.publishState(m.captureState(), base)
+}
+
+func (m *Machine) getContext() replicated.Context {
+	return replicated.Context{Version: m.version, LogTime: m.logTime, Level: m.level, Policy: m.policy}
 }
 
 // Apply applies the Raft entry at index. It retains data, which must not change.
@@ -86,7 +93,7 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	}
 	m.index = index
 	if len(data) == 0 {
-		m.leases.extendedAt = m.logTime
+		m.leases.ExtendAll(m.logTime)
 		m.staged = stagedBatch{}
 		m.requireArrivalSetConfirmations()
 		m.startConfirmationPeriod(wire.MaxArrivalSetTTL)
@@ -196,7 +203,7 @@ func (m *Machine) Publish() *Update { return m.StartPublish()() }
 func (m *Machine) StartPublish() (finish func() *Update) {
 	update, state := m.pending, m.captureState()
 	m.addRoundDeadline(update)
-	m.addLeaseDeadline(update)
+	m.addDeadline(m.leases.FindNextDeadline(m.logTime))
 	// Consecutive batches have similar sizes, so this avoids most regrowth.
 	m.pending = &Update{
 		PreviousVersion: m.version,

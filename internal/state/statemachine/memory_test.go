@@ -11,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/lease"
 	"holloway.example/rootcast/internal/state/txn"
 )
 
@@ -87,7 +88,7 @@ func TestLeasesAndTTLsShareTheLeaseQuota(t *testing.T) {
 	buildTimedPut := func(index int) kv.Operation {
 		return kv.Operation{Kind: kv.OperationPut, Key: fmt.Sprint(index), TTL: time.Hour}
 	}
-	grant, usedBytes := kv.Operation{Kind: kv.OperationGrantLease, TTL: time.Hour}, leaseOverheadBytes+2*measureAttachment("1")
+	grant, usedBytes := kv.Operation{Kind: kv.OperationGrantLease, TTL: time.Hour}, lease.OverheadBytes+2*lease.MeasureAttachment("1")
 	d.applyBatch(0, buildMemoryLimit(1<<20, usedBytes))
 	requireEqual(t, "result of a grant", d.commitOperations(grant).Result, kv.CodeOK)
 	requireEqual(t, "result of two TTLs", d.commitOperations(buildTimedPut(1), buildTimedPut(2)).Result, kv.CodeOK)

@@ -8,6 +8,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/lease"
 	"holloway.example/rootcast/internal/state/replicated"
 	"holloway.example/rootcast/internal/state/txn"
 )
@@ -23,7 +24,7 @@ type State struct {
 	logTime        time.Duration
 	commits        commitLog
 	barriers       barrierState
-	leases         leaseState
+	leases         lease.State
 	keys           txn.State
 	staged         stagedBatch
 	policyChecksum uint64
@@ -44,11 +45,11 @@ func (m *Machine) captureState() *State {
 		logTime:        m.logTime,
 		commits:        m.commits.commitLog,
 		barriers:       m.barriers.captureState(),
-		leases:         m.leases.captureState(),
+		leases:         m.leases.CaptureState(),
 		keys:           m.keys.CaptureState(),
 		staged:         m.staged,
 		memoryLimit:    m.keys.MemoryLimit,
-		leaseBytes:     m.measureLeaseBytes(),
+		leaseBytes:     m.leases.MeasureBytes(),
 	}
 }
 
@@ -112,8 +113,8 @@ func (s *State) buildSummary() summary {
 		commitsChecksum:  replicated.HashNumbers(s.commits.sealedChecksum, s.commits.active.computeChecksum()),
 		roundHorizon:     s.barriers.horizon,
 		barriersChecksum: s.barriers.checksum,
-		leasesExtendedAt: s.leases.extendedAt,
-		leasesChecksum:   s.leases.checksum,
+		leasesExtendedAt: s.leases.ExtendedAt,
+		leasesChecksum:   s.leases.Checksum,
 		extension:        s.buildLevelSummary(), isolationChecksum: s.keys.ComputeChecksum(s.Level, s.staged.checksum),
 		confirmationDeadline: s.barriers.confirmationDeadline, jobsChecksum: jobsChecksum, startedStore: s.startedStore,
 		omittedTime: s.barriers.omittedTime, memoryLimit: memoryLimitRecord(s.memoryLimit),

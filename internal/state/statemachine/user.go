@@ -34,8 +34,7 @@ func (m *Machine) hashCommitBody(body []byte, user uint32) uint64 {
 	return xxh3.Hash(body)>>8 | 1
 }
 
-// authorizeTxn checks user's grants, and that it granted every existing lease that txn names.
-// A revocation deletes the lease's keys, so it needs a grant for each.
+// authorizeTxn checks user's grants, and its access to the leases that txn names.
 func (m *Machine) authorizeTxn(user uint32, txn *kv.Txn) error {
 	if user == 0 {
 		return nil
@@ -43,44 +42,5 @@ func (m *Machine) authorizeTxn(user uint32, txn *kv.Txn) error {
 	if err := m.policy.GetAccess(user).CheckTxn(txn); err != nil {
 		return err
 	}
-	for index := range txn.Operations {
-		if id := txn.Operations[index].Lease; id != 0 && m.leases.isForeign(id, user) {
-			return kv.Errorf(kv.CodePermissionDenied, "lease %d does not belong to user %d", id, user)
-		}
-	}
-	if first := &txn.Operations[0]; first.Kind == kv.OperationRevokeLease {
-		return m.authorizeLeasedKeys(user, first.Lease)
-	}
-	return nil
-}
-
-func (m *Machine) mayRenew(user uint32, id kv.LeaseID) bool {
-	return user == 0 || !m.leases.isForeign(id, user) && m.policy.GetAccess(user).CheckAnyWrite() == nil && m.authorizeLeasedKeys(user, id) == nil
-}
-
-func (t *leaseTable) isForeign(id kv.LeaseID, user uint32) bool {
-	granted, exists := t.live[id]
-	return exists && granted.user != user
-}
-
-// checkLeaseCount lets a user hold no more leases than remain free, so that it always leaves room for others.
-func (m *Machine) checkLeaseCount(user uint32) error {
-	count := uint64(m.leases.leases.Len())
-	limit, explanation := m.limitByLeaseQuota(m.scaleLimit(m.limits.LeaseCount), leaseOverheadBytes, m.leases.summarizeAttachments().totalBytes)
-	if count >= limit {
-		return kv.Errorf(kv.CodeQuotaExceeded, "the store has %d leases, and the limit is %d%s", count, limit, explanation)
-	}
-	if userCount := m.leases.userCounts[user]; userCount >= limit-count {
-		return kv.Errorf(kv.CodeQuotaExceeded, "user %d has %d leases, and only %d of the store's %d are free", user, userCount, limit-count, limit)
-	}
-	return nil
-}
-
-// adjustUserCount follows the addition or removal of one of user's leases.
-func (t *leaseTable) adjustUserCount(user uint32, delta int) {
-	if count := t.userCounts[user] + uint64(delta); user == 0 || count == 0 {
-		delete(t.userCounts, user)
-	} else {
-		t.userCounts[user] = count
-	}
+	return m.leases.AuthorizeOperations(m.getContext(), user, txn.Operations)
 }

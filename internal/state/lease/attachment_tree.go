@@ -1,4 +1,4 @@
-package statemachine
+package lease
 
 import (
 	"math"
@@ -50,9 +50,9 @@ func (n *attachmentNode) getSummary() attachmentSummary {
 
 func (n *attachmentNode) summarizeAttachment() attachmentSummary {
 	if n.lease != 0 {
-		return attachmentSummary{n.checksum, measureAttachment(n.key), 1, noDeadline}
+		return attachmentSummary{n.checksum, MeasureAttachment(n.key), 1, noDeadline}
 	}
-	return attachmentSummary{n.checksum, measureAttachment(n.key), 0, n.deadline}
+	return attachmentSummary{n.checksum, MeasureAttachment(n.key), 0, n.deadline}
 }
 
 // findCeiling returns the node with the least key that is not below key.
@@ -226,4 +226,17 @@ func (t *attachmentTree) removePrefix(prefix string) *attachmentNode {
 	removed, right := t.split(rest, func(key string) bool { return strings.HasPrefix(key, prefix) })
 	t.root = t.join(left, right)
 	return removed
+}
+
+// visitLeased visits in key order the attachments under prefix that have a lease, until visit returns false.
+func (n *attachmentNode) visitLeased(prefix string, visit func(*attachment) bool) bool {
+	switch {
+	case n.getSummary().leasedCount == 0:
+		return true
+	case n.key < prefix:
+		return n.right.visitLeased(prefix, visit)
+	case !strings.HasPrefix(n.key, prefix):
+		return n.left.visitLeased(prefix, visit)
+	}
+	return n.left.visitLeased(prefix, visit) && (n.lease == 0 || visit(&n.attachment)) && n.right.visitLeased(prefix, visit)
 }

@@ -1,4 +1,4 @@
-package statemachine
+package lease
 
 import (
 	"cmp"
@@ -13,10 +13,10 @@ import (
 	"holloway.example/rootcast/internal/state/replicated"
 )
 
-// attachmentOverheadBytes estimates the memory of an attachment besides its key.
-const attachmentOverheadBytes = 128
+// AttachmentOverheadBytes estimates the memory of an attachment besides its key.
+const AttachmentOverheadBytes = 128
 
-// sweptKeysPerEntry is how many keys of deleted prefixes each log entry removes from leaseTable.leasedKeys.
+// sweptKeysPerEntry is how many keys of deleted prefixes each log entry removes from Table.leasedKeys.
 const sweptKeysPerEntry = 64
 
 // leaseRecord is the replicated state of a lease.
@@ -49,11 +49,11 @@ func (l lease) computeChecksum(id kv.LeaseID, renewedAt time.Duration) uint64 {
 // liveLease is a lease with the fields that only the machine needs.
 type liveLease struct {
 	lease
-	// keyCount counts the lease's elements of leaseTable.leasedKeys, stale ones included.
+	// keyCount counts the lease's elements of Table.leasedKeys, stale ones included.
 	keyCount int
-	// indexedDeadline is the lease's key in leaseTable.expiries.
+	// indexedDeadline is the lease's key in Table.expiries.
 	indexedDeadline time.Duration
-	// exactGeneration is the leaseTable.detachGeneration at which keyCount was last made exact.
+	// exactGeneration is the Table.detachGeneration at which keyCount was last made exact.
 	exactGeneration uint64
 }
 
@@ -78,7 +78,8 @@ func (a *attachment) computeChecksum() uint64 {
 	return replicated.HashNumbers(xxh3.HashString(a.key), uint64(a.lease), uint64(a.deadline), uint64(a.writer))
 }
 
-func measureAttachment(key string) uint64 { return uint64(attachmentOverheadBytes + len(key)) }
+// MeasureAttachment estimates the memory that a lease or a TTL adds to key.
+func MeasureAttachment(key string) uint64 { return uint64(AttachmentOverheadBytes + len(key)) }
 
 type expiry struct {
 	deadline time.Duration
@@ -101,33 +102,39 @@ func compareLeasedKeys(a, b leasedKey) int {
 	return strings.Compare(a.key, b.key)
 }
 
-// leaseState is the replicated part of a leaseTable.
+// State is the replicated part of a Table. It is immutable.
 //
 // Invariant: the key of every attachment is present, and its lease, if any, is in leases.
-type leaseState struct {
-	leases *btreemap.BTreeMap[kv.LeaseID, lease]
-	// attachmentRoot and renewals are set only in a captured state.
+type State struct {
+	// ExtendedAt is the log time of the last ExtendAll.
+	ExtendedAt time.Duration
+	// Checksum is the sum of the checksums of the leases and the attachments.
+	Checksum uint64
+
+	leases         *btreemap.BTreeMap[kv.LeaseID, lease]
 	attachmentRoot *attachmentNode
 	renewals       renewalPages
-	// extendedAt is the log time of the last election, which counts as a renewal of every lease.
-	extendedAt time.Duration
-	// checksum is the sum of the checksums of the leases, and in a captured state also of the attachments.
-	checksum uint64
 }
 
-func (s *leaseState) exportRecords(emitRecord func(kind byte, value wire.Layout)) {
+// ExportRecords emits a record for each lease and each attachment.
+func (s *State) ExportRecords(emitRecord replicated.EmitFunc) {
 	for id, granted := range s.leases.Ascend(btreemap.Min[kv.LeaseID](), btreemap.Max[kv.LeaseID]()) {
 		emitRecord(replicated.RecordLease, &leaseRecord{id, granted.ttl, s.renewals.getTime(granted.slot), granted.user})
 	}
 	s.attachmentRoot.visitAll(func(attached *attachment) { emitRecord(replicated.RecordAttachment, attached) })
 }
 
-// leaseTable holds the leases and the keys whose life is limited.
+// Table holds the leases and the keys whose life is limited.
 //
 // Renewals are by far the most frequent change, so one modifies no tree. A lease's key in
 // expiries is therefore only a lower bound, which is corrected when log time reaches it.
-type leaseTable struct {
-	leaseState
+type Table struct {
+	limits Limits
+	leases *btreemap.BTreeMap[kv.LeaseID, lease]
+	// extendedAt is the log time of the last election, which counts as a renewal of every lease.
+	extendedAt time.Duration
+	// checksum is the sum of the checksums of the leases.
+	checksum    uint64
 	attachments attachmentTree
 	live        map[kv.LeaseID]liveLease
 	slots       renewalSlots
@@ -141,35 +148,36 @@ type leaseTable struct {
 	detached   []*attachmentNode
 	// detachGeneration counts the prefix deletions that removed a leased key.
 	detachGeneration uint64
-	// captured is the result of the last captureState, and isChanged is set by a later change of leases.
-	captured  leaseState
+	// captured is the result of the last CaptureState, and isChanged is set by a later change of leases.
+	captured  State
 	isChanged bool
 }
 
-func newLeaseTable() leaseTable {
-	return leaseTable{
-		leaseState: leaseState{leases: btreemap.New[kv.LeaseID, lease](btreeDegree, cmp.Compare)},
-		expiries:   btreemap.New[expiry, struct{}](btreeDegree, compareExpiries),
-		leasedKeys: btreemap.New[leasedKey, struct{}](btreeDegree, compareLeasedKeys),
+// NewTable returns an empty table.
+func NewTable() Table {
+	return Table{
+		leases:     btreemap.New[kv.LeaseID, lease](replicated.BTreeDegree, cmp.Compare),
+		expiries:   btreemap.New[expiry, struct{}](replicated.BTreeDegree, compareExpiries),
+		leasedKeys: btreemap.New[leasedKey, struct{}](replicated.BTreeDegree, compareLeasedKeys),
 		live:       map[kv.LeaseID]liveLease{},
 		userCounts: map[uint32]uint64{},
 		isChanged:  true,
 	}
 }
 
-// captureState returns an immutable copy in constant time.
-func (t *leaseTable) captureState() leaseState {
+// CaptureState returns an immutable copy in constant time.
+func (t *Table) CaptureState() State {
 	if t.isChanged {
 		t.captured.leases, t.isChanged = t.leases.Clone(), false
 	}
 	t.captured.attachmentRoot, t.captured.renewals = t.attachments.captureRoot(), t.slots.capturePages()
-	t.captured.extendedAt, t.captured.checksum = t.extendedAt, t.checksum+t.summarizeAttachments().checksum
+	t.captured.ExtendedAt, t.captured.Checksum = t.extendedAt, t.checksum+t.summarizeAttachments().checksum
 	return t.captured
 }
 
-func (t *leaseTable) summarizeAttachments() attachmentSummary { return t.attachments.root.getSummary() }
+func (t *Table) summarizeAttachments() attachmentSummary { return t.attachments.root.getSummary() }
 
-func (t *leaseTable) addLease(record leaseRecord) {
+func (t *Table) addLease(record leaseRecord) {
 	added := liveLease{lease: lease{ttl: record.ttl, slot: t.slots.allocateSlot(), user: record.user}, indexedDeadline: record.renewedAt + record.ttl}
 	t.slots.setTime(added.slot, record.renewedAt)
 	t.live[record.id] = added
@@ -181,7 +189,7 @@ func (t *leaseTable) addLease(record leaseRecord) {
 }
 
 // renewLease returns the lease's TTL, or zero if it does not exist.
-func (t *leaseTable) renewLease(id kv.LeaseID, now time.Duration) time.Duration {
+func (t *Table) renewLease(id kv.LeaseID, now time.Duration) time.Duration {
 	renewed, ok := t.live[id]
 	if ok {
 		t.checksum += renewed.computeChecksum(id, now) - renewed.computeChecksum(id, t.slots.pages.getTime(renewed.slot))
@@ -190,12 +198,12 @@ func (t *leaseTable) renewLease(id kv.LeaseID, now time.Duration) time.Duration 
 	return renewed.ttl
 }
 
-func (t *leaseTable) computeDeadline(granted lease) time.Duration {
+func (t *Table) computeDeadline(granted lease) time.Duration {
 	return max(t.slots.pages.getTime(granted.slot), t.extendedAt) + granted.ttl
 }
 
 // findDue returns the lease or else the key with the earliest deadline, if that has passed. A key precedes a lease with the same deadline.
-func (t *leaseTable) findDue(now time.Duration) (id kv.LeaseID, key string, isFound bool) {
+func (t *Table) findDue(now time.Duration) (id kv.LeaseID, key string, isFound bool) {
 	for keyDeadline := t.summarizeAttachments().minDeadline; ; {
 		due, _, hasLease := t.expiries.Min()
 		if keyDeadline <= now && (!hasLease || keyDeadline <= due.deadline) {
@@ -216,7 +224,7 @@ func (t *leaseTable) findDue(now time.Duration) (id kv.LeaseID, key string, isFo
 }
 
 // removeLeaseRecord removes an existing lease. The caller detaches its keys.
-func (t *leaseTable) removeLeaseRecord(id kv.LeaseID) {
+func (t *Table) removeLeaseRecord(id kv.LeaseID) {
 	old := t.live[id]
 	delete(t.live, id)
 	t.adjustUserCount(old.user, -1)
@@ -228,7 +236,7 @@ func (t *leaseTable) removeLeaseRecord(id kv.LeaseID) {
 }
 
 // removeLease removes a lease if it exists, and appends its keys to keys.
-func (t *leaseTable) removeLease(id kv.LeaseID, keys []string) []string {
+func (t *Table) removeLease(id kv.LeaseID, keys []string) []string {
 	if _, exists := t.live[id]; !exists {
 		return keys
 	}
@@ -243,26 +251,26 @@ func (t *leaseTable) removeLease(id kv.LeaseID, keys []string) []string {
 	return keys
 }
 
-func (t *leaseTable) listLeasedKeys(id kv.LeaseID) (keys []leasedKey) {
+func (t *Table) listLeasedKeys(id kv.LeaseID) (keys []leasedKey) {
 	for leased := range t.leasedKeys.Ascend(btreemap.GE(leasedKey{lease: id}), btreemap.LT(leasedKey{lease: id + 1})) {
 		keys = append(keys, leased)
 	}
 	return keys
 }
 
-func (t *leaseTable) isAttached(leased leasedKey) bool {
+func (t *Table) isAttached(leased leasedKey) bool {
 	attached, _ := t.attachments.findAttachment(leased.key)
 	return attached.lease == leased.lease
 }
 
-func (t *leaseTable) removeLeasedKey(leased leasedKey) {
+func (t *Table) removeLeasedKey(leased leasedKey) {
 	if _, _, isRemoved := t.leasedKeys.Delete(leased); isRemoved {
 		t.adjustKeyCount(leased.lease, -1)
 	}
 }
 
 // attachKey adds the attachment of a key that has none.
-func (t *leaseTable) attachKey(attached attachment) {
+func (t *Table) attachKey(attached attachment) {
 	// So detached and attachments together never hold more keys than attachments may.
 	t.sweepDetached(1)
 	t.attachments.insert(attached)
@@ -274,7 +282,8 @@ func (t *leaseTable) attachKey(attached attachment) {
 	}
 }
 
-func (t *leaseTable) detachKey(key string) {
+// DetachKey removes the lease or the TTL of key, if it has one.
+func (t *Table) DetachKey(key string) {
 	if old, isAttached := t.attachments.findAttachment(key); isAttached {
 		t.attachments.remove(key)
 		if old.lease != 0 {
@@ -283,22 +292,22 @@ func (t *leaseTable) detachKey(key string) {
 	}
 }
 
-// detachPrefix takes logarithmic time, and leaves the keys' elements of leasedKeys to sweepDetached.
-func (t *leaseTable) detachPrefix(prefix string) {
+// DetachPrefix is DetachKey for the keys under prefix. It takes logarithmic time, and leaves the keys' elements of leasedKeys to sweepDetached.
+func (t *Table) DetachPrefix(prefix string) {
 	if removed := t.attachments.removePrefix(prefix); removed.getSummary().leasedCount > 0 {
 		t.detachGeneration++
 		t.addDetached(removed)
 	}
 }
 
-func (t *leaseTable) addDetached(subtree *attachmentNode) {
+func (t *Table) addDetached(subtree *attachmentNode) {
 	if subtree.getSummary().leasedCount > 0 {
 		t.detached = append(t.detached, subtree)
 	}
 }
 
 // sweepDetached removes up to keyCount stale elements of leasedKeys.
-func (t *leaseTable) sweepDetached(keyCount int) {
+func (t *Table) sweepDetached(keyCount int) {
 	for ; keyCount > 0 && len(t.detached) > 0; keyCount-- {
 		last := len(t.detached) - 1
 		n := t.detached[last]
@@ -312,7 +321,7 @@ func (t *leaseTable) sweepDetached(keyCount int) {
 }
 
 // checkKeyCount checks that an existing lease has room for addedCount more keys. A refusal rests on the exact count.
-func (t *leaseTable) checkKeyCount(id kv.LeaseID, addedCount int) error {
+func (t *Table) checkKeyCount(id kv.LeaseID, addedCount int) error {
 	if owner := t.live[id]; owner.keyCount+addedCount > kv.MaxLeaseKeys && owner.exactGeneration != t.detachGeneration {
 		t.removeStaleKeys(id)
 	}
@@ -321,7 +330,7 @@ func (t *leaseTable) checkKeyCount(id kv.LeaseID, addedCount int) error {
 
 // removeStaleKeys makes the lease's keyCount exact. It scans the lease only after it has
 // swept as many detached keys, so its cost is amortized against the puts of those.
-func (t *leaseTable) removeStaleKeys(id kv.LeaseID) {
+func (t *Table) removeStaleKeys(id kv.LeaseID) {
 	if t.sweepDetached(kv.MaxLeaseKeys); len(t.detached) > 0 {
 		for _, leased := range t.listLeasedKeys(id) {
 			if !t.isAttached(leased) {
@@ -334,15 +343,15 @@ func (t *leaseTable) removeStaleKeys(id kv.LeaseID) {
 	t.live[id] = owner
 }
 
-func (t *leaseTable) adjustKeyCount(id kv.LeaseID, delta int) {
+func (t *Table) adjustKeyCount(id kv.LeaseID, delta int) {
 	if owner, ok := t.live[id]; ok {
 		owner.keyCount += delta
 		t.live[id] = owner
 	}
 }
 
-// importRecord adds a record of exportRecords. The header's checksum detects a missing or repeated one.
-func (t *leaseTable) importRecord(codec *wire.Codec, kind byte, body []byte) error {
+// ImportRecord adds a record of ExportRecords. The header's checksum detects a missing or repeated one.
+func (t *Table) ImportRecord(codec *wire.Codec, kind byte, body []byte) error {
 	if kind == replicated.RecordLease {
 		var decoded leaseRecord
 		err := codec.Parse(body, &decoded)
@@ -353,4 +362,18 @@ func (t *leaseTable) importRecord(codec *wire.Codec, kind byte, body []byte) err
 	err := codec.Parse(body, &decoded)
 	t.attachKey(decoded)
 	return err
+}
+
+func (t *Table) isForeign(id kv.LeaseID, user uint32) bool {
+	granted, exists := t.live[id]
+	return exists && granted.user != user
+}
+
+// adjustUserCount follows the addition or removal of one of user's leases.
+func (t *Table) adjustUserCount(user uint32, delta int) {
+	if count := t.userCounts[user] + uint64(delta); user == 0 || count == 0 {
+		delete(t.userCounts, user)
+	} else {
+		t.userCounts[user] = count
+	}
 }

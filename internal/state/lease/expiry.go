@@ -1,0 +1,80 @@
+package lease
+
+import (
+	"iter"
+	"strings"
+	"time"
+
+	"holloway.example/rootcast/internal/state/replicated"
+)
+
+// MaxExpiryCount bounds the deadlines and keys of one expiry. With one more lease, it is below kv.MaxCommitOperations.
+const MaxExpiryCount = 4096
+
+// FindNextDeadline returns a lower bound on the log time at which a lease or a key expires.
+func (t *Table) FindNextDeadline(now time.Duration) (deadline time.Duration, isFound bool) {
+	deadline = t.summarizeAttachments().minDeadline
+	if deadline != noDeadline {
+		deadline = min(deadline, now+replicated.MaxUnloggedTime)
+	}
+	if next, _, ok := t.expiries.Min(); ok {
+		deadline = min(deadline, next.deadline)
+	}
+	return deadline, deadline != noDeadline
+}
+
+// HasDueDeadline reports whether a lease or a key had expired at the log time now.
+func (t *Table) HasDueDeadline(now time.Duration) bool {
+	_, _, isFound := t.findDue(now)
+	return isFound
+}
+
+// Expire ends the leases and TTLs whose deadline has passed, until the deadlines and keys number maxCount. The caller must delete keys.
+// extendKey returns a later deadline for a key whose TTL has ended, or zero.
+func (t *Table) Expire(now time.Duration, maxCount int, extendKey func(key string) time.Duration) (keys []string, endedCount int) {
+	for count := 0; count+len(keys) < maxCount; count++ {
+		id, key, isFound := t.findDue(now)
+		if !isFound {
+			break
+		}
+		if id != 0 {
+			keys = t.removeLease(id, keys)
+		} else if deadline := extendKey(key); deadline != 0 {
+			attached, _ := t.attachments.findAttachment(key)
+			t.setDeadline(attached, deadline)
+			continue
+		} else {
+			t.DetachKey(key)
+			keys = append(keys, key)
+		}
+		endedCount++
+	}
+	return keys, endedCount
+}
+
+// Sweep does one log entry's share of the cleanup after prefix deletions.
+func (t *Table) Sweep() { t.sweepDetached(sweptKeysPerEntry) }
+
+// ScanKeys yields in order the keys under prefix that have a lease or a TTL.
+func (t *Table) ScanKeys(prefix string) iter.Seq[string] {
+	return func(yield func(string) bool) {
+		for n := t.attachments.root.findCeiling(prefix); n != nil && strings.HasPrefix(n.key, prefix) && yield(n.key); {
+			n = t.attachments.root.findCeiling(n.key + "\x00")
+		}
+	}
+}
+
+// LimitDeadlines makes the keys with a TTL under prefix expire no later than deadline.
+func (t *Table) LimitDeadlines(prefix string, deadline time.Duration) {
+	for key := range t.ScanKeys(prefix) {
+		if attached, _ := t.attachments.findAttachment(key); attached.lease == 0 && attached.deadline > deadline {
+			t.setDeadline(attached, deadline)
+		}
+	}
+}
+
+func (t *Table) setDeadline(attached attachment, deadline time.Duration) {
+	t.DetachKey(attached.key)
+	attached.deadline = deadline
+	t.attachKey(attached)
+}
