@@ -2,6 +2,7 @@ package statemachine
 
 import (
 	"cmp"
+	"fmt"
 	"maps"
 	"slices"
 	"testing"
@@ -11,6 +12,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/barrier"
 	"holloway.example/rootcast/internal/state/replicated"
 )
 
@@ -73,8 +75,8 @@ func TestArrivalSetsMatchModel(t *testing.T) {
 			}
 		}
 		d.applyBatch(wire.MaxArrivalSetTTL, nil)
-		requireEqual(t, "HasDeadline", d.applyBatch(emptyArrivalSetTTL, nil).HasDeadline, false)
-		requireEqual(t, "bytes of open rounds", d.barriers.roundBytes, 0)
+		requireEqual(t, "HasDeadline", d.applyBatch(barrier.EmptyArrivalSetTTL, nil).HasDeadline, false)
+		requireEqual(t, "bytes of open rounds", d.barriers.GetUsage().RoundBytes, 0)
 	})
 }
 
@@ -93,7 +95,7 @@ func TestIdleLeaderLogsTimeWhileRankWaits(t *testing.T) {
 	d.sendArrivalSet("b", 2, buildArrivalSet(1, 1, 0))
 	requireEqual(t, "NextDeadline with a caller", d.applyBatch(0, nil).NextDeadline, replicated.MaxUnloggedTime)
 	d.sendArrivalSet("b", 2, buildArrivalSet(1, 2))
-	requireEqual(t, "NextDeadline without callers", d.applyBatch(0, nil).NextDeadline, emptyArrivalSetTTL)
+	requireEqual(t, "NextDeadline without callers", d.applyBatch(0, nil).NextDeadline, barrier.EmptyArrivalSetTTL)
 }
 
 func TestOnlyResentArrivalSetCompletesRoundAfterInterruption(t *testing.T) {
@@ -264,4 +266,23 @@ func BenchmarkLargeBarrier(b *testing.B) {
 		}
 	}
 	requireEqual(b, "completed round count", d.version, uint64(b.N))
+}
+
+func TestRoundOfLowerLevelIsNotMistakenForEvictedOne(t *testing.T) {
+	d, call := newDriver(Limits{OutcomeBytes: 1200}), wire.Resumption{Kind: wire.ResumeRound, Ticket: 7}
+	d.sendArrival("b", 0, 1, 0)
+	d.applyBatch(0, AppendLevel(nil, LevelFencing))
+	d.completeRound(1)
+	d.Machine = restoreState(t, d.State())
+	d.requireResumption(t, call, 0, wire.BarrierReleased)
+
+	var ranks []uint32
+	for rank := range uint32(100) {
+		ranks = append(ranks, rank)
+	}
+	for index := range 2 {
+		d.sendArrivalSet(fmt.Sprint(index), 100, buildArrivalSet(1, 1, ranks...))
+	}
+	call.Round = 1
+	d.requireResumption(t, call, 1, wire.BarrierForgotten)
 }

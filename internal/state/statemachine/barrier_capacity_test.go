@@ -6,6 +6,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/barrier"
 )
 
 func TestUserLeavesRoomForBarriersOfOthers(t *testing.T) {
@@ -27,20 +28,20 @@ func TestUserLeavesRoomForBarriersOfOthers(t *testing.T) {
 				requireEqual(t, "outcome of "+barrierName, d.sendArrivalSet(barrierName, 2, buildArrivalSet(2, 1, 1)).Reply.Outcome, wire.BarrierReleased)
 			}
 			d.commitOperations(buildPrefixDeletion("job/"))
-			requireEqual(t, "count of owners after the deletion", len(d.barriers.usages), 0)
+			requireEqual(t, "count of owners after the deletion", d.barriers.GetUsage().OwnerCount, 0)
 		})
 	}
 }
 
 func TestCheckpointRecordsOfLargeBarriersAreBounded(t *testing.T) {
-	d, ranks := newDriverAtLevel(LevelAccounting), make([]uint32, 2*maxChunkCallers+1)
+	d, ranks := newDriverAtLevel(LevelAccounting), make([]uint32, 2*barrier.MaxChunkCallers+1)
 	for index := range ranks {
 		ranks[index] = uint32(index)
 	}
 	requireEqual(t, "outcome", d.sendArrivalSet("ended", uint32(len(ranks)), buildArrivalSet(1, 1, ranks...)).Reply.Outcome, wire.BarrierReleased)
 	requireEqual(t, "IsPending", d.sendArrivalSet("open", kv.MaxBarrierSize, buildArrivalSet(1, 1, ranks...)).IsPending, true)
 	for _, record := range exportRecords(t, d.State()) {
-		if limitBytes := maxChunkCallers*9 + 128; len(record) > limitBytes {
+		if limitBytes := barrier.MaxChunkCallers*9 + 128; len(record) > limitBytes {
 			t.Errorf("a record of kind %d has %d bytes, expected at most %d", record[0], len(record), limitBytes)
 		}
 	}

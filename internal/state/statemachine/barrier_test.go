@@ -8,6 +8,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/barrier"
 )
 
 func (d *driver) completeOtherBarriers(count int) {
@@ -111,7 +112,7 @@ func TestArrivalIsRefused(t *testing.T) {
 
 func TestLargeRoundsLeaveRoomForSmallerOnes(t *testing.T) {
 	const largeSize = 80_000
-	d := newDriver(Limits{OpenRoundBytes: 8 * (barrierOverheadBytes + 1 + largeSize/8)})
+	d := newDriver(Limits{OpenRoundBytes: 8 * (barrier.OverheadBytes + 1 + largeSize/8)})
 	for _, name := range "abcdefgh" {
 		d.sendArrival(string(name), 0, largeSize, 0)
 	}

@@ -40,7 +40,7 @@ func (h *header) Code(c *wire.Codec) {
 		c.Uint64(&h.summary.isolationChecksum)
 	}
 	if h.format > uint64(LevelAccounting) {
-		c.Int64((*int64)(&h.summary.confirmationDeadline))
+		c.Int64((*int64)(&h.summary.barriers.ConfirmationDeadline))
 		c.Uint64(&h.summary.jobsChecksum)
 		wire.Uint(c, &h.summary.startedStore)
 	}
@@ -48,7 +48,7 @@ func (h *header) Code(c *wire.Codec) {
 		h.summary.memoryLimit.Code(c)
 	}
 	if h.format > uint64(LevelProvenance) {
-		c.OptionalLogTime(&h.summary.omittedTime)
+		c.OptionalLogTime(&h.summary.barriers.OmittedTime)
 	}
 }
 
@@ -92,7 +92,7 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 		emitRecord(replicated.RecordSegment, &s.commits.sealed[index])
 	}
 	emitRecord(replicated.RecordSegment, &s.commits.active)
-	s.barriers.exportRecords(s.Level, emitRecord)
+	s.barriers.ExportRecords(s.Level, emitRecord)
 	s.leases.ExportRecords(emitRecord)
 	return err
 }
@@ -114,8 +114,6 @@ type Importer struct {
 	// machine and nodes are nil until the header is added.
 	machine *Machine
 	nodes   *tree.Importer
-	// leadingCallers holds the callerChunk records that the next record completes.
-	leadingCallers []wire.Caller
 }
 
 // NewImporter returns an Importer that has no records.
@@ -145,15 +143,8 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 			return err
 		}
 		return i.machine.commits.importSegment(&decoded)
-	case replicated.RecordCallerChunk:
-		var decoded callerChunk
-		err := i.codec.Parse(body, &decoded)
-		i.leadingCallers = append(i.leadingCallers, decoded...)
-		return err
-	case replicated.RecordOutcome, replicated.RecordRound, replicated.RecordArrivalSet, replicated.RecordCallers:
-		leadingCallers := i.leadingCallers
-		i.leadingCallers = nil
-		return i.machine.barriers.importRecord(&i.codec, kind, body, leadingCallers)
+	case replicated.RecordOutcome, replicated.RecordRound, replicated.RecordArrivalSet, replicated.RecordCallers, replicated.RecordCallerChunk:
+		return i.machine.barriers.ImportRecord(&i.codec, kind, body)
 	case replicated.RecordLease, replicated.RecordAttachment:
 		return i.machine.leases.ImportRecord(&i.codec, kind, body)
 	case replicated.RecordPolicy:
@@ -189,9 +180,8 @@ func (i *Importer) addHeader(body []byte) error {
 	m.leases.ExtendAll(scalars.leasesExtendedAt)
 	m.level = FeatureLevel(i.header.format - 1)
 	m.commits.horizon = scalars.commitHorizon
-	m.barriers.horizon, m.barriers.sequence = scalars.roundHorizon, scalars.roundHorizon
-	m.barriers.confirmationDeadline, m.startedStore = scalars.confirmationDeadline, scalars.startedStore
-	m.barriers.omittedTime, m.keys.MemoryLimit = scalars.omittedTime, kv.MemoryLimit(scalars.memoryLimit)
+	m.barriers.ImportSummary(scalars.barriers)
+	m.startedStore, m.keys.MemoryLimit = scalars.startedStore, kv.MemoryLimit(scalars.memoryLimit)
 	i.machine, i.nodes = m, tree.NewImporter(scalars.seed)
 	return nil
 }

@@ -17,7 +17,7 @@ const expiryStepCount = 512
 func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
 	previousTime := m.logTime
 	m.logTime += elapsed
-	m.expireRounds()
+	m.pending.Barriers = m.barriers.ExpireRounds(m.getContext(), m.pending.Barriers)
 	isPaced := m.level >= LevelCapacity
 	if isPaced {
 		m.scaleCommitTable()

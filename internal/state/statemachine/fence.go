@@ -5,7 +5,6 @@ import (
 	"hash/maphash"
 	"iter"
 	"math/bits"
-	"sort"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -52,7 +51,7 @@ func (m *Machine) executeMergedCommit() wire.CommitReply {
 		reply := wire.CommitReply{Message: string(partHashes), Version: m.version, LogIndex: m.index}
 		m.commits.recordReply(commitRecord{id: wire.NewGroupID(m.version, 0), reply: reply, user: user, bodyHash: manifestBodyHash}, m.index)
 	}
-	result.Round, result.LogTime = m.barriers.chooseRound(merged.Key), m.getBarrierTime()
+	result.Round, result.LogTime = m.barriers.ChooseRound(merged.Key), m.barriers.GetTime(m.logTime)
 	return wire.CommitReply{Version: m.version, Results: result.Pack()}
 }
 
@@ -114,13 +113,4 @@ func (t *commitTable) indexParts(manifest *commitRecord, offset int) {
 		t.active.partCount++
 		t.totalBytes += partLinkBytes
 	}
-}
-
-// findPosition returns a position that precedes every outcome with a version above version.
-func (s *barrierState) findPosition(version uint64) uint64 {
-	earlierCount := sort.Search(len(s.queue), func(index int) bool { return s.queue[index].version > version })
-	if earlierCount == 0 {
-		return 0 // An evicted outcome may be above version.
-	}
-	return s.queue[earlierCount-1].sequence
 }

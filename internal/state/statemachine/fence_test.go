@@ -1,6 +1,7 @@
 package statemachine
 
 import (
+	"fmt"
 	"slices"
 	"testing"
 
@@ -146,7 +147,19 @@ func TestResumeSinceFindsOnlyLaterRounds(t *testing.T) {
 	call := wire.Resumption{Kind: wire.ResumeSince, Round: d.version, Ticket: 5}
 	d.requireResumption(t, call, d.readRound("b"), 0)
 	d.completeRound(5)
-	d.requireResumption(t, call, d.barriers.sequence-1, wire.BarrierReleased)
+	d.requireResumption(t, call, d.barriers.GetSequence()-1, wire.BarrierReleased)
 	d.completeOtherBarriers(8)
 	d.requireResumption(t, call, 0, wire.BarrierForgotten)
+}
+
+// requireResumption checks the Round and the Outcome with which the barrier "b" answers call.
+func (d *driver) requireResumption(t *testing.T, call wire.Resumption, expectedRound uint64, expectedKind wire.BarrierOutcome) {
+	t.Helper()
+	round, kind := d.ResumeBarrier("b", call)
+	requireEqual(t, fmt.Sprintf("round and outcome of %+v", call), []any{round, kind}, []any{expectedRound, expectedKind})
+}
+
+// completeRound passes the barrier "b" of size 1 with ticket.
+func (d *driver) completeRound(ticket uint64) {
+	d.sendArrivalSet("b", 1, wire.ArrivalSet{ID: 1, TTL: wire.MaxArrivalSetTTL, Callers: wire.AppendCallers(nil, 0, ticket)})
 }

@@ -1,10 +1,12 @@
 package statemachine
 
 import (
+	"slices"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/barrier"
 	"holloway.example/rootcast/internal/state/txn"
 )
 
@@ -15,33 +17,35 @@ import (
 const abandonedValueTTL = 500 * time.Millisecond
 
 // releaseRound completes open at a version of its own. If it is an allgather, only that version has exactly its callers' values.
-func (m *Machine) releaseRound(open round) wire.ArriveReply {
-	hasValues := m.isGatherBarrier(open.name) && m.selectGatheredValues(&open)
+func (m *Machine) releaseRound(name string, open *barrier.Round) wire.ArriveReply {
+	hasValues := m.isGatherBarrier(name) && m.selectGatheredValues(name, open)
 	m.version++
-	reply := m.endRound(open, wire.BarrierReleased)
+	event := m.barriers.Release(m.getContext(), open)
+	m.pending.Barriers = append(m.pending.Barriers, event)
 	if hasValues {
-		m.deleteGatheredValues(open.name)
+		m.deleteGatheredValues(name)
 	}
-	return reply
+	return event.Reply
 }
 
 // selectGatheredValues keeps one value for each rank, of a caller that counts, and reports true. If a rank has none, it keeps no value.
-func (m *Machine) selectGatheredValues(open *round) (hasValues bool) {
-	var callers callerRecord
+func (m *Machine) selectGatheredValues(name string, open *barrier.Round) (hasValues bool) {
+	var callers []wire.Caller
 	var otherKeys []string
 	nextRank := uint32(0)
 	// The values all have a TTL, so listing them takes no access to the tree.
-	for key := range m.leases.ScanKeys(open.name + "/") {
-		if callers.callers == nil && open.hasArrivalSets() {
-			callers.callers = open.listCallers()
+	for key := range m.leases.ScanKeys(name + "/") {
+		if callers == nil {
+			callers = open.ListCallers()
 		}
-		if _, caller, isValid := kv.ParseGatherKey(key); isValid && wire.Caller(caller).Rank() == nextRank && callers.hasCallers(wire.Caller(caller)) {
+		_, caller, isValid := kv.ParseGatherKey(key)
+		if _, isCounted := slices.BinarySearch(callers, wire.Caller(caller)); isValid && isCounted && wire.Caller(caller).Rank() == nextRank {
 			nextRank++
 		} else {
 			otherKeys = append(otherKeys, key)
 		}
 	}
-	switch isComplete := nextRank == open.size; {
+	switch isComplete := nextRank == open.GetSize(); {
 	case isComplete && len(otherKeys) == 0:
 		return true
 	case isComplete && len(otherKeys) <= kv.MaxCommitOperations:
@@ -51,7 +55,7 @@ func (m *Machine) selectGatheredValues(open *round) (hasValues bool) {
 		m.commitDeletions(otherKeys)
 		return true
 	case nextRank > 0 || len(otherKeys) > 0:
-		m.deleteGatheredValues(open.name)
+		m.deleteGatheredValues(name)
 	}
 	return false
 }
@@ -75,11 +79,7 @@ func (m *Machine) abandonGatheredValues(name string) {
 // extendGatheredValue returns a new deadline if key, whose TTL has ended, is the value of a rank that waits, and otherwise zero.
 func (m *Machine) extendGatheredValue(key string) time.Duration {
 	name, caller, isValid := kv.ParseGatherKey(key)
-	if !isValid || m.level < LevelCapacity {
-		return 0
-	}
-	open, isOpen := m.barriers.findRound(name)
-	if rank := wire.Caller(caller).Rank(); !isOpen || rank >= open.size || !open.hasRank(rank) {
+	if !isValid || m.level < LevelCapacity || !m.barriers.IsWaiting(name, wire.Caller(caller).Rank()) {
 		return 0
 	}
 	return m.logTime + txn.GatheredValueTTL

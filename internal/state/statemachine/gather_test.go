@@ -29,7 +29,7 @@ func (d *gatherDriver) putValue(rank uint32, ticket uint64, value string) kv.Cod
 
 // arrive withdraws rank if ticket is zero. If that completes the round, it returns the values at its version.
 func (d *gatherDriver) arrive(rank uint32, epoch, ticket uint64) (values []string, isReleased bool) {
-	sent := wire.ArrivalSet{ID: 1 + uint64(rank), Epoch: epoch, TTL: wire.MaxArrivalSetTTL, LogTime: d.getBarrierTime()}
+	sent := wire.ArrivalSet{ID: 1 + uint64(rank), Epoch: epoch, TTL: wire.MaxArrivalSetTTL, LogTime: d.barriers.GetTime(d.logTime)}
 	if ticket != 0 {
 		sent.Callers = []wire.Caller{wire.NewCaller(rank, ticket)}
 	}

@@ -9,16 +9,7 @@ func (s *State) InspectPrefix(prefix string, user uint32) (kv.Inspection, error)
 		return kv.Inspection{}, err
 	}
 	result := kv.Inspection{Token: kv.Token{Store: s.Store, Version: s.Version}}
-	for _, open := range s.barriers.listRoundsWithin(prefix) {
-		if open.arrivedCount == 0 || user != 0 && access.CheckRead(open.name) != nil {
-			continue
-		}
-		result.BarrierCount++
-		if len(result.Barriers) < kv.MaxInspectedBarriers {
-			missing := open.listMissing()
-			result.Barriers = append(result.Barriers, kv.OpenBarrier{Name: open.name, Size: open.size, MissingCount: missing.Count, MissingRanks: missing.Ranks})
-		}
-	}
+	s.barriers.Inspect(prefix, func(name string) bool { return user == 0 || access.CheckRead(name) == nil }, &result)
 	s.leases.Inspect(prefix, s.logTime, &result)
 	return result, nil
 }

@@ -54,7 +54,7 @@ func TestEndedJobsLeaveNoState(t *testing.T) {
 	requireEqual(t, "policy", *d.policy, kv.Policy{Version: d.version})
 	for name, size := range map[string]int{
 		"data bytes": int(d.State().Tree.DataBytes()), "quota usages": d.keys.CountQuotaUsages(), "rules checksum": int(d.rulesChecksum),
-		"rounds": d.barriers.rounds.Len(), "round deadlines": d.barriers.deadlines.Len(), "attachment bytes": int(d.leases.GetUsage().KeyBytes),
+		"rounds": d.barriers.GetUsage().RoundCount, "round deadlines": d.barriers.GetUsage().DeadlineCount, "attachment bytes": int(d.leases.GetUsage().KeyBytes),
 		"leases": d.leases.GetUsage().LeaseCount, "lease deadlines": d.leases.GetUsage().DeadlineCount, "leased keys": d.leases.GetUsage().LeasedKeyCount, "lease users": d.leases.GetUsage().UserCount,
 	} {
 		requireEqual(t, name, size, 0)

@@ -58,7 +58,7 @@ func (m *Machine) applyLevel(body []byte) {
 		m.level, m.levelIndex = FeatureLevel(level), m.index
 		m.keys.RaiseLevel(previous, m.level, m.version)
 		m.convertOldState(previous)
-		m.requireArrivalSetConfirmations()
+		m.barriers.RequireConfirmations(m.level)
 		if previous < LevelCapacity && m.level >= LevelCapacity && !bytes.Equal(proof, []byte{hasRecordedWriters}) {
 			m.forgetTTLWriters()
 		}

@@ -16,6 +16,7 @@ import (
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/mutation"
+	"holloway.example/rootcast/internal/state/barrier"
 	"holloway.example/rootcast/internal/state/lease"
 	"holloway.example/rootcast/internal/state/replicated"
 	"holloway.example/rootcast/internal/state/txn"
@@ -39,7 +40,7 @@ type Machine struct {
 	logTime  time.Duration
 	keys     txn.Keyspace
 	commits  commitTable
-	barriers barrierTable
+	barriers barrier.Table
 	leases   lease.Table
 
 	staged stagedBatch
@@ -65,7 +66,10 @@ type Machine struct {
 // New returns an empty store at index 0, version 0 and LevelInitial. seed selects the tree's node boundaries.
 func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
 	limits = limits.fillDefaults()
-	m := &Machine{store: store, limits: limits, commits: newCommitTable(limits), barriers: newBarrierTable(limits)}
+	m := &Machine{store: store, limits: limits, commits: newCommitTable(limits)}
+	m.barriers = barrier.NewTable(barrier.Limits{
+		OpenRoundCount: limits.OpenRoundCount, OpenRoundBytes: limits.OpenRoundBytes, OutcomeCount: limits.OutcomeCount, OutcomeBytes: limits.OutcomeBytes,
+	})
 	m.leases, m.level, m.policy = lease.NewTable(), LevelInitial, &kv.Policy{}
 	m.setPolicy(m.policy)
 	m.start(tree.New(seed))
@@ -95,8 +99,8 @@ func (m *Machine) Apply(index uint64, data []byte) {
 	if len(data) == 0 {
 		m.leases.ExtendAll(m.logTime)
 		m.staged = stagedBatch{}
-		m.requireArrivalSetConfirmations()
-		m.startConfirmationPeriod(wire.MaxArrivalSetTTL)
+		m.barriers.RequireConfirmations(m.level)
+		m.barriers.StartConfirmationPeriod(m.getContext(), wire.MaxArrivalSetTTL)
 	}
 	if len(data) > 0 && data[0] > entryFormat {
 		m.err = fmt.Errorf("%w: log entry %d has format %d, and this build reads format %d", ErrNewerFormat, index, data[0], entryFormat)
@@ -202,7 +206,7 @@ func (m *Machine) Publish() *Update { return m.StartPublish()() }
 // finish has returned. finish builds the tree, and may run on any goroutine while further entries are applied.
 func (m *Machine) StartPublish() (finish func() *Update) {
 	update, state := m.pending, m.captureState()
-	m.addRoundDeadline(update)
+	m.addDeadline(m.barriers.FindNextDeadline(m.logTime))
 	m.addDeadline(m.leases.FindNextDeadline(m.logTime))
 	// Consecutive batches have similar sizes, so this avoids most regrowth.
 	m.pending = &Update{
@@ -243,16 +247,4 @@ func (m *Machine) SetStoreID(store kv.StoreID) {
 	state := *m.State()
 	state.Store = store
 	m.publishState(&state, state.Tree)
-}
-
-// DescribeBarrier returns the wire.Arrive.Round for a call that starts now and,
-// if listMissing, the ranks that the open round of name lacks.
-func (m *Machine) DescribeBarrier(name string, listMissing bool) (round uint64, missing wire.Missing) {
-	barriers := &m.State().barriers
-	if listMissing {
-		if open, ok := barriers.findRound(name); ok {
-			missing = open.listMissing()
-		}
-	}
-	return barriers.chooseRound(name), missing
 }

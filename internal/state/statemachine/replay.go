@@ -5,8 +5,8 @@ import (
 	"slices"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/barrier"
 	"holloway.example/rootcast/internal/state/lease"
-	"holloway.example/rootcast/internal/state/replicated"
 )
 
 // This file has rules of the levels below OldestServingLevel. They only replay old logs, and must never change.
@@ -38,17 +38,5 @@ func (m *Machine) parseOldArrival(body []byte) (*wire.ArrivalSets, error) {
 	if err := m.codec.Parse(body, arrive); err != nil {
 		return nil, err
 	}
-	arrivalSets := []wire.ArrivalSet{{TTL: arrive.Timeout, Callers: convertRanks(arrive.Ranks)}}
-	return &wire.ArrivalSets{Name: arrive.Name, Round: arrive.Round, Size: arrive.Size, ArrivalSets: arrivalSets}, arrive.Validate()
-}
-
-// addRanks is for a round without arrival sets.
-func (r *round) addRanks(ranks []uint32) {
-	for _, rank := range ranks {
-		if !r.hasRank(rank) {
-			r.toggleRank(rank)
-			r.arrivedCount++
-			r.ranksChecksum += replicated.HashNumbers(uint64(rank))
-		}
-	}
+	return barrier.ConvertOldArrival(arrive), arrive.Validate()
 }

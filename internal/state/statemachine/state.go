@@ -8,6 +8,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/barrier"
 	"holloway.example/rootcast/internal/state/lease"
 	"holloway.example/rootcast/internal/state/replicated"
 	"holloway.example/rootcast/internal/state/txn"
@@ -23,7 +24,7 @@ type State struct {
 
 	logTime        time.Duration
 	commits        commitLog
-	barriers       barrierState
+	barriers       barrier.State
 	leases         lease.State
 	keys           txn.State
 	staged         stagedBatch
@@ -37,14 +38,14 @@ func (m *Machine) captureState() *State {
 	return &State{
 		Snapshot: Snapshot{
 			Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.policy,
-			StagedBytes: m.staged.size, startedStore: m.startedStore, BarrierTime: m.getBarrierTime(),
+			StagedBytes: m.staged.size, startedStore: m.startedStore, BarrierTime: m.barriers.GetTime(m.logTime),
 		},
 		policyChecksum: m.policyChecksum,
 		Limits:         m.limits,
 		LevelIndex:     m.levelIndex,
 		logTime:        m.logTime,
 		commits:        m.commits.commitLog,
-		barriers:       m.barriers.captureState(),
+		barriers:       m.barriers.CaptureState(),
 		leases:         m.leases.CaptureState(),
 		keys:           m.keys.CaptureState(),
 		staged:         m.staged,
@@ -67,18 +68,16 @@ type summary struct {
 	limits                         Limits
 	root                           tree.Hash
 	commitHorizon, commitsChecksum uint64
-	roundHorizon, barriersChecksum uint64
-	leasesExtendedAt               time.Duration
-	leasesChecksum                 uint64
+	// Of barriers, ConfirmationDeadline is encoded from LevelAccounting on, and OmittedTime comes last, unless it is zero.
+	barriers         barrier.Summary
+	leasesExtendedAt time.Duration
+	leasesChecksum   uint64
 	// isolationChecksum covers both tables of deletions and the staged batch. It follows extension from LevelIsolation on.
 	isolationChecksum uint64
 	// These follow isolationChecksum from LevelAccounting on.
-	confirmationDeadline time.Duration
-	jobsChecksum         uint64
-	startedStore         kv.StoreID
-	// omittedTime follows those unless it is zero, as it is below LevelProvenance.
-	omittedTime time.Duration
-	// memoryLimit precedes omittedTime from LevelCapacity on.
+	jobsChecksum uint64
+	startedStore kv.StoreID
+	// memoryLimit follows those from LevelCapacity on.
 	memoryLimit memoryLimitRecord
 	// extension is not part of Code, because LevelInitial has none.
 	extension levelSummary
@@ -95,8 +94,8 @@ func (s *summary) Code(c *wire.Codec) {
 	c.Array(s.root[:])
 	c.Uint64(&s.commitHorizon)
 	c.Uint64(&s.commitsChecksum)
-	c.Uint64(&s.roundHorizon)
-	c.Uint64(&s.barriersChecksum)
+	c.Uint64(&s.barriers.Horizon)
+	c.Uint64(&s.barriers.Checksum)
 	c.Int64((*int64)(&s.leasesExtendedAt))
 	c.Uint64(&s.leasesChecksum)
 }
@@ -111,13 +110,12 @@ func (s *State) buildSummary() summary {
 		logTime: s.logTime, limits: s.Limits, root: s.Tree.Root(),
 		commitHorizon:    s.commits.horizon,
 		commitsChecksum:  replicated.HashNumbers(s.commits.sealedChecksum, s.commits.active.computeChecksum()),
-		roundHorizon:     s.barriers.horizon,
-		barriersChecksum: s.barriers.checksum,
+		barriers:         s.barriers.GetSummary(),
 		leasesExtendedAt: s.leases.ExtendedAt,
 		leasesChecksum:   s.leases.Checksum,
 		extension:        s.buildLevelSummary(), isolationChecksum: s.keys.ComputeChecksum(s.Level, s.staged.checksum),
-		confirmationDeadline: s.barriers.confirmationDeadline, jobsChecksum: jobsChecksum, startedStore: s.startedStore,
-		omittedTime: s.barriers.omittedTime, memoryLimit: memoryLimitRecord(s.memoryLimit),
+		jobsChecksum: jobsChecksum, startedStore: s.startedStore,
+		memoryLimit: memoryLimitRecord(s.memoryLimit),
 	}
 }
 
@@ -132,14 +130,14 @@ func (s *State) computeDigest() Digest {
 		encoded = binary.AppendUvarint(encoded, summary.isolationChecksum)
 	}
 	if s.Level >= LevelAccounting {
-		encoded = binary.AppendUvarint(binary.AppendVarint(encoded, int64(summary.confirmationDeadline)), summary.jobsChecksum)
+		encoded = binary.AppendUvarint(binary.AppendVarint(encoded, int64(summary.barriers.ConfirmationDeadline)), summary.jobsChecksum)
 		encoded = binary.AppendUvarint(encoded, uint64(summary.startedStore))
 	}
 	if s.Level >= LevelCapacity {
 		encoded = codec.Append(encoded, &summary.memoryLimit)
 	}
-	if summary.omittedTime != 0 {
-		encoded = binary.AppendVarint(encoded, int64(summary.omittedTime))
+	if summary.barriers.OmittedTime != 0 {
+		encoded = binary.AppendVarint(encoded, int64(summary.barriers.OmittedTime))
 	}
 	return sha256.Sum256(encoded)
 }

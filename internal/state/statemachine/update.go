@@ -6,6 +6,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/barrier"
 )
 
 // Digest summarizes all replicated state. It detects divergence and corruption, not forgery.
@@ -64,18 +65,8 @@ type CommitEvent struct {
 	Reply wire.CommitReply
 }
 
-// BarrierEvent is the result of the arrival with Tag. If Tag is 0, it is the end
-// of the open round of Name, and Reply answers every arrival that is pending in it.
-type BarrierEvent struct {
-	Tag  uint64
-	Name string
-	// IsPending means that the arrival joined the open round, and has no Reply yet.
-	IsPending bool
-	Reply     wire.ArriveReply
-	// Err means that the arrival did not count, and has no Reply. It matches
-	// kv.ErrOverloaded, kv.ErrInvalidArgument or kv.ErrTooLarge.
-	Err error
-}
+// BarrierEvent is the result of an arrival, or the end of a round.
+type BarrierEvent = barrier.Event
 
 // appliedCommit is what History needs to repeat a successful commit.
 type appliedCommit struct {

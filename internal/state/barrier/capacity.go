@@ -1,4 +1,4 @@
-package statemachine
+package barrier
 
 import (
 	"slices"
@@ -7,7 +7,22 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/replicated"
 )
+
+// Limits bounds a Table. See statemachine.Limits.
+type Limits struct{ OpenRoundCount, OpenRoundBytes, OutcomeCount, OutcomeBytes uint64 }
+
+// Usage describes the open rounds of a Table.
+type Usage struct {
+	RoundCount, DeadlineCount, OwnerCount int
+	RoundBytes                            uint64
+}
+
+// GetUsage takes constant time.
+func (t *Table) GetUsage() Usage {
+	return Usage{t.rounds.Len(), t.deadlines.Len(), len(t.usages), t.roundBytes}
+}
 
 // totalRoundBytesFactor times Limits.OpenRoundBytes bounds the rounds of all owners.
 const totalRoundBytesFactor = 4
@@ -17,12 +32,12 @@ type roundUsage struct{ count, byteCount uint64 }
 
 // findRoundOwner returns the user of the innermost read-write grant of name or, if several users have that grant, a hash
 // of its prefix. An arrival set merges callers, so it has no user. The result is 0 without such a grant, and below LevelAccounting.
-func (m *Machine) findRoundOwner(name string) uint64 {
-	if m.level.LacksUserShares() {
+func findRoundOwner(context replicated.Context, name string) uint64 {
+	if context.Level.LacksUserShares() {
 		return 0
 	}
 	var innermost kv.Grant
-	for grant := range m.policy.FindEnclosingGrants(name) {
+	for grant := range context.Policy.FindEnclosingGrants(name) {
 		switch {
 		case !grant.IsWritable:
 		case !innermost.IsWritable:
@@ -37,7 +52,7 @@ func (m *Machine) findRoundOwner(name string) uint64 {
 }
 
 // adjustUsage follows the addition (1) or the removal (-1) of open.
-func (t *barrierTable) adjustUsage(open *round, delta int) {
+func (t *Table) adjustUsage(open *Round, delta int) {
 	usage, deltaBytes := t.usages[open.owner], uint64(delta)*open.measureOpenBytes()
 	usage.count += uint64(delta)
 	usage.byteCount += deltaBytes
@@ -48,7 +63,7 @@ func (t *barrierTable) adjustUsage(open *round, delta int) {
 }
 
 // reserveCapacity frees the capacity to apply holds to target, by evicting other rounds that have no ranks.
-func (t *barrierTable) reserveCapacity(target round, arrivalSets []wire.ArrivalSet) error {
+func (t *Table) reserveCapacity(target Round, arrivalSets []wire.ArrivalSet) error {
 	for !t.hasCapacity(target, arrivalSets) {
 		oldest, _, isFound := t.emptyRounds.Min()
 		if oldest.name == target.name {
@@ -69,7 +84,7 @@ func (t *barrierTable) reserveCapacity(target round, arrivalSets []wire.ArrivalS
 //
 // An owner has no more bytes than remain free of the total, and a nonzero one no more rounds, so it always leaves room for others.
 // Below LevelAccounting, every round has owner 0, for which the rule on the total changes nothing.
-func (t *barrierTable) hasCapacity(target round, arrivalSets []wire.ArrivalSet) bool {
+func (t *Table) hasCapacity(target Round, arrivalSets []wire.ArrivalSet) bool {
 	usage := t.usages[target.owner]
 	hasShare := func(addedBytes uint64) bool {
 		return (t.roundBytes+usage.byteCount+addedBytes)/totalRoundBytesFactor <= t.limits.OpenRoundBytes

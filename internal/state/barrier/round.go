@@ -1,4 +1,4 @@
-package statemachine
+package barrier
 
 import (
 	"math/bits"
@@ -11,8 +11,8 @@ import (
 	"holloway.example/rootcast/internal/state/replicated"
 )
 
-// barrierOverheadBytes estimates the memory of a round or an outcome, apart from its name and ranks.
-const barrierOverheadBytes = 160
+// OverheadBytes estimates the memory of a round or an outcome, apart from its name and ranks.
+const OverheadBytes = 160
 
 // roundIdentity is what a round keeps after it ends.
 type roundIdentity struct {
@@ -36,9 +36,9 @@ func (r *roundIdentity) computeChecksum() uint64 {
 
 func (r *roundIdentity) measureBitset() int { return (int(r.size) + 7) / 8 }
 
-// round is an open round. Published states share its bitset, which is therefore
+// Round is an open round. Published states share its bitset, which is therefore
 // copied before the first write of each generation.
-type round struct {
+type Round struct {
 	roundIdentity
 	// deadline is the earliest deadline of its arrival sets or, without holds, the latest of its arrivals, in log time.
 	deadline     time.Duration
@@ -53,27 +53,30 @@ type round struct {
 }
 
 // Code implements wire.Layout, for the fields that cannot be derived.
-func (r *round) Code(c *wire.Codec) {
+func (r *Round) Code(c *wire.Codec) {
 	r.roundIdentity.Code(c)
 	c.Int64((*int64)(&r.deadline))
 	c.Bytes(&r.bitset)
 }
 
-func (r *round) computeChecksum() uint64 {
+func (r *Round) computeChecksum() uint64 {
 	return replicated.HashNumbers(r.roundIdentity.computeChecksum(), uint64(r.deadline), r.ranksChecksum+r.arrivalSets.checksum+r.owner)
 }
 
 // measureOpenBytes omits the first hold and caller, whose memory Limits.OpenRoundCount bounds.
-func (r *round) measureOpenBytes() uint64 {
+func (r *Round) measureOpenBytes() uint64 {
 	addedBytes := r.arrivalSets.byteCount - min(r.arrivalSets.byteCount, arrivalSetBytes+callerBytes)
-	return uint64(barrierOverheadBytes+len(r.name)+r.measureBitset()) + addedBytes
+	return uint64(OverheadBytes+len(r.name)+r.measureBitset()) + addedBytes
 }
 
-func (r *round) hasRank(rank uint32) bool { return r.bitset[rank/8]&(1<<(rank%8)) != 0 }
+// GetSize returns the number of ranks that complete the round.
+func (r *Round) GetSize() uint32 { return r.size }
 
-func (r *round) toggleRank(rank uint32) { r.bitset[rank/8] ^= 1 << (rank % 8) }
+func (r *Round) hasRank(rank uint32) bool { return r.bitset[rank/8]&(1<<(rank%8)) != 0 }
 
-func (r *round) listRanks() (ranks []uint32) {
+func (r *Round) toggleRank(rank uint32) { r.bitset[rank/8] ^= 1 << (rank % 8) }
+
+func (r *Round) listRanks() (ranks []uint32) {
 	for rank := range r.size {
 		if r.hasRank(rank) {
 			ranks = append(ranks, rank)
@@ -83,7 +86,7 @@ func (r *round) listRanks() (ranks []uint32) {
 }
 
 // prepareWrite must precede any change of the ranks or the arrival sets.
-func (r *round) prepareWrite(generation uint64) {
+func (r *Round) prepareWrite(generation uint64) {
 	if r.generation != generation {
 		r.generation, r.bitset = generation, slices.Clone(r.bitset)
 		if r.hasArrivalSets() {
@@ -95,7 +98,7 @@ func (r *round) prepareWrite(generation uint64) {
 	}
 }
 
-func (r *round) listMissing() wire.Missing {
+func (r *Round) listMissing() wire.Missing {
 	missing := wire.Missing{Count: r.size - r.arrivedCount}
 	listedCount := int(min(missing.Count, wire.MaxMissingRanks))
 	for index := 0; len(missing.Ranks) < listedCount; index++ {
@@ -125,7 +128,7 @@ func (o *outcome) computeChecksum() uint64 {
 	return replicated.HashNumbers(o.roundIdentity.computeChecksum(), uint64(o.kind), o.version, o.sequence)
 }
 
-func (o *outcome) measureBytes() uint64 { return uint64(barrierOverheadBytes + len(o.name)) }
+func (o *outcome) measureBytes() uint64 { return uint64(OverheadBytes + len(o.name)) }
 
 func (o *outcome) buildReply() wire.ArriveReply {
 	return wire.ArriveReply{Outcome: o.kind, Version: o.version, Size: o.size}

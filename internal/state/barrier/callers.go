@@ -1,9 +1,10 @@
-package statemachine
+package barrier
 
 import (
 	"iter"
 	"math"
 	"slices"
+	"sort"
 
 	"github.com/RaduBerinde/btreemap"
 
@@ -54,8 +55,11 @@ func (r *callerRecord) mayHaveUnresumableCall(rank uint32) bool {
 	return index < len(r.callers) && r.callers[index].Rank() == rank
 }
 
-// listCallers returns the sorted callers of all arrival sets, in linear time if each arrival set has consecutive ranks.
-func (r *round) listCallers() []wire.Caller {
+// ListCallers returns the sorted callers of all arrival sets, in linear time if each arrival set has consecutive ranks.
+func (r *Round) ListCallers() []wire.Caller {
+	if !r.hasArrivalSets() {
+		return nil
+	}
 	var lists [][]wire.Caller
 	for _, stored := range r.listArrivalSets() {
 		lists = append(lists, stored.callers)
@@ -67,20 +71,20 @@ func (r *round) listCallers() []wire.Caller {
 }
 
 // recordRoundCallers follows the recordOutcome of open, which has holds.
-func (m *Machine) recordRoundCallers(open round) {
-	record := callerRecord{sequence: m.barriers.sequence, callers: open.listCallers()}
-	if !m.level.LacksArrivalSetConfirmations() {
-		m.barriers.markUnrecordedOutcomes()
+func (t *Table) recordRoundCallers(level replicated.Level, open Round) {
+	record := callerRecord{sequence: t.sequence, callers: open.ListCallers()}
+	if !level.LacksArrivalSetConfirmations() {
+		t.markUnrecordedOutcomes()
 		if !slices.ContainsFunc(open.listArrivalSets(), func(stored arrivalSet) bool { return stored.isProvisional }) {
 			record.callers = slices.Concat(record.callers, []wire.Caller{noProvisionalArrivalSets})
 		}
 	}
-	m.barriers.recordCallers(record)
-	m.barriers.evictCallers()
+	t.recordCallers(record)
+	t.evictCallers()
 }
 
 // replicated.RecordCallers adds a complete record, whose sequence number is above all others.
-func (t *barrierTable) recordCallers(record callerRecord) {
+func (t *Table) recordCallers(record callerRecord) {
 	record.checksum = replicated.HashNumbers(record.sequence)
 	for _, caller := range record.callers {
 		record.checksum += replicated.HashNumbers(record.sequence, uint64(caller))
@@ -93,14 +97,14 @@ func (t *barrierTable) recordCallers(record callerRecord) {
 
 // markUnrecordedOutcomes precedes recordCallers. If the first record follows outcomes without one, it adds an empty
 // record with sequence number 0. Until the first eviction, isEvicted is then false for those outcomes.
-func (t *barrierTable) markUnrecordedOutcomes() {
+func (t *Table) markUnrecordedOutcomes() {
 	if t.callers.Len() == 0 && len(t.queue) > 1 {
 		t.recordCallers(callerRecord{})
 	}
 }
 
 // evictCallers keeps the newest record, by which isEvicted tells an evicted record from one that never existed.
-func (t *barrierTable) evictCallers() {
+func (t *Table) evictCallers() {
 	for t.callers.Len() > 1 && (t.callerRecordBytes > t.limits.OutcomeBytes || t.hasRecordOfEvictedOutcome()) {
 		_, oldest, _ := t.callers.DeleteMin()
 		t.callerRecordBytes -= oldest.measureBytes()
@@ -108,7 +112,7 @@ func (t *barrierTable) evictCallers() {
 	}
 }
 
-func (s *barrierState) hasRecordOfEvictedOutcome() bool {
+func (s *State) hasRecordOfEvictedOutcome() bool {
 	for sequence := range s.callers.Ascend(btreemap.GT[uint64](0), btreemap.Max[uint64]()) {
 		return sequence <= s.horizon
 	}
@@ -116,41 +120,40 @@ func (s *barrierState) hasRecordOfEvictedOutcome() bool {
 }
 
 // isEvicted reports whether ended may have had a caller record that was evicted.
-func (s *barrierState) isEvicted(ended *outcome) bool {
+func (s *State) isEvicted(ended *outcome) bool {
 	oldestSequence, _, _ := s.callers.Min()
 	return ended.sequence < oldestSequence
 }
 
-// ResumeBarrier returns the Round and Outcome of the wire.ReadIndexReply for call. It is safe from any goroutine.
-func (m *Machine) ResumeBarrier(name string, call wire.Resumption) (uint64, wire.BarrierOutcome) {
-	barriers := &m.State().barriers
+// Resume returns the Round and Outcome of the wire.ReadIndexReply for call.
+func (s *State) Resume(name string, call wire.Resumption) (uint64, wire.BarrierOutcome) {
 	if call.Kind == wire.ResumeSince {
-		call.Round = barriers.findPosition(call.Round)
+		call.Round = s.findPosition(call.Round)
 	}
 	var counted *outcome
 	switch {
 	case call.Kind == wire.ResumeRecent && call.Ticket == 0:
-		counted = barriers.findUnreceivedOutcome(name, call)
+		counted = s.findUnreceivedOutcome(name, call)
 	case call.Kind == wire.ResumeRecent:
-		counted = barriers.findIdentifiedCall(name, call)
+		counted = s.findIdentifiedCall(name, call)
 	case call.Ticket != 0:
 		// The call may have moved to a later round after its caller saved call.Round.
-		counted = barriers.findTicket(name, call.Round, []wire.Caller{wire.NewCaller(call.Rank, call.Ticket)})
+		counted = s.findTicket(name, call.Round, []wire.Caller{wire.NewCaller(call.Rank, call.Ticket)})
 	}
 	if counted != nil {
 		return counted.sequence - 1, counted.kind
 	}
 	if call.Kind != wire.ResumeRecent {
-		if kind := barriers.resumeWithoutTicket(name, call); kind != 0 {
+		if kind := s.resumeWithoutTicket(name, call); kind != 0 {
 			return call.Round, kind
 		}
 	}
-	return barriers.chooseRound(name), 0
+	return s.ChooseRound(name), 0
 }
 
 // resumeWithoutTicket returns the outcome of call.Round for a call whose ticket is in no
 // record: zero if it did not count, and wire.BarrierForgotten if that is unknown.
-func (s *barrierState) resumeWithoutTicket(name string, call wire.Resumption) wire.BarrierOutcome {
+func (s *State) resumeWithoutTicket(name string, call wire.Resumption) wire.BarrierOutcome {
 	ended, hasEnded := s.findOutcome(name, call.Round)
 	if !hasEnded {
 		if open, isOpen := s.findRound(name); call.Round < s.findFloor(name) && (!isOpen || call.Round < open.floor) {
@@ -169,13 +172,13 @@ func (s *barrierState) resumeWithoutTicket(name string, call wire.Resumption) wi
 	return 0
 }
 
-func (s *barrierState) descendOutcomes(name string) iter.Seq2[outcomeKey, *outcome] {
+func (s *State) descendOutcomes(name string) iter.Seq2[outcomeKey, *outcome] {
 	return s.outcomes.Descend(btreemap.LE(outcomeKey{name, math.MaxUint64}), btreemap.GE(outcomeKey{name, 0}))
 }
 
 // findIdentifiedCall returns the outcome in which call.Ticket counted, or nil. Such a call may be a
 // first attempt, so a caller without a ticket never matches it.
-func (s *barrierState) findIdentifiedCall(name string, call wire.Resumption) *outcome {
+func (s *State) findIdentifiedCall(name string, call wire.Resumption) *outcome {
 	callers, searchedCount := wire.AppendCallers(nil, call.Rank, call.Ticket), 0
 	for _, ended := range s.descendOutcomes(name) {
 		if _, record, _ := s.callers.Get(ended.sequence); record.hasCallers(callers[0]) {
@@ -194,7 +197,7 @@ func (s *barrierState) findIdentifiedCall(name string, call wire.Resumption) *ou
 
 // findUnreceivedOutcome returns the newest outcome after the one that the caller got last
 // in which call.Rank may have counted with a call that cannot be resumed, or nil.
-func (s *barrierState) findUnreceivedOutcome(name string, call wire.Resumption) *outcome {
+func (s *State) findUnreceivedOutcome(name string, call wire.Resumption) *outcome {
 	for _, ended := range s.descendOutcomes(name) {
 		if ended.floor < call.Round {
 			break
@@ -207,4 +210,13 @@ func (s *barrierState) findUnreceivedOutcome(name string, call wire.Resumption) 
 		}
 	}
 	return nil
+}
+
+// findPosition returns a position that precedes every outcome with a version above version.
+func (s *State) findPosition(version uint64) uint64 {
+	earlierCount := sort.Search(len(s.queue), func(index int) bool { return s.queue[index].version > version })
+	if earlierCount == 0 {
+		return 0 // An evicted outcome may be above version.
+	}
+	return s.queue[earlierCount-1].sequence
 }

@@ -1,4 +1,4 @@
-package statemachine
+package barrier
 
 import (
 	"cmp"
@@ -67,7 +67,7 @@ func (x *callerIndex) listFilters(sequence uint64) []callerFilter {
 }
 
 // findTicket returns the first outcome of name above position that lists all of callers, or nil.
-func (s *barrierState) findTicket(name string, position uint64, callers []wire.Caller) *outcome {
+func (s *State) findTicket(name string, position uint64, callers []wire.Caller) *outcome {
 	first, hasOutcome := s.findOutcome(name, position)
 	if !hasOutcome {
 		return nil

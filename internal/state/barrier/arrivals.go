@@ -1,4 +1,4 @@
-package statemachine
+package barrier
 
 import (
 	"cmp"
@@ -13,14 +13,14 @@ import (
 )
 
 const (
-	// emptyArrivalSetTTL is how long an arrival set without callers is kept. It rejects delayed arrival sets of lower epochs,
+	// EmptyArrivalSetTTL is how long an arrival set without callers is kept. It rejects delayed arrival sets of lower epochs,
 	// and keeps its round's floor for callers that return after an outage.
-	emptyArrivalSetTTL = 30 * time.Minute
+	EmptyArrivalSetTTL = 30 * time.Minute
 	// These estimate the memory of an arrival set and of a caller.
 	arrivalSetBytes, callerBytes = 96, 8
 )
 
-// hold is the merged state of the wire.ArrivalSet messages of one ID.
+// arrivalSet is the merged state of the wire.ArrivalSet messages of one ID.
 type arrivalSet struct {
 	id, epoch                  uint64
 	deadline                   time.Duration // in log time
@@ -78,10 +78,10 @@ var (
 )
 
 // hasArrivalSets is false for a round whose ranks all came from commandArrival.
-func (r *round) hasArrivalSets() bool { return r.arrivalSets.byID != nil }
+func (r *Round) hasArrivalSets() bool { return r.arrivalSets.byID != nil }
 
 // enableArrivalSets moves the ranks of a round without arrival sets to the arrival set with ID 0.
-func (r *round) enableArrivalSets() {
+func (r *Round) enableArrivalSets() {
 	if r.hasArrivalSets() {
 		return
 	}
@@ -107,7 +107,7 @@ func convertRanks(ranks []uint32) []wire.Caller {
 	return callers
 }
 
-func (r *round) listArrivalSets() []arrivalSet {
+func (r *Round) listArrivalSets() []arrivalSet {
 	arrivalSets := make([]arrivalSet, 0, r.arrivalSets.byID.Len())
 	for _, stored := range r.arrivalSets.byID.Ascend(btreemap.Min[uint64](), btreemap.Max[uint64]()) {
 		arrivalSets = append(arrivalSets, stored)
@@ -115,7 +115,7 @@ func (r *round) listArrivalSets() []arrivalSet {
 	return arrivalSets
 }
 
-func (r *round) mergeArrivalSet(received *wire.ArrivalSet, now, barrierTime time.Duration, level FeatureLevel) {
+func (r *Round) mergeArrivalSet(received *wire.ArrivalSet, now, barrierTime time.Duration, level replicated.Level) {
 	_, stored, exists := r.arrivalSets.byID.Get(received.ID)
 	if received.Epoch < stored.epoch {
 		return
@@ -135,7 +135,7 @@ func (r *round) mergeArrivalSet(received *wire.ArrivalSet, now, barrierTime time
 	stored.deadline = max(stored.deadline, now+received.TTL)
 	switch {
 	case level.LacksBarrierTime(), received.LogTime > barrierTime: // A later time is another store's.
-	case level == LevelProvenance && received.LogTime == 0 && received.IsConfirmed:
+	case level == replicated.LevelProvenance && received.LogTime == 0 && received.IsConfirmed:
 		stored.livenessTime = barrierTime // A node of release 0.6.0 or earlier is on the path.
 	default:
 		stored.livenessTime = max(stored.livenessTime, received.LogTime)
@@ -161,11 +161,11 @@ func uniteCallers(sorted, added []wire.Caller) []wire.Caller {
 }
 
 // emptyArrivalSet drops the callers of stored. They fix the round's size until the log time endTime.
-func (r *round) emptyArrivalSet(stored arrivalSet, endTime time.Duration) {
-	r.storeArrivalSet(arrivalSet{id: stored.id, epoch: stored.epoch, deadline: endTime + emptyArrivalSetTTL})
+func (r *Round) emptyArrivalSet(stored arrivalSet, endTime time.Duration) {
+	r.storeArrivalSet(arrivalSet{id: stored.id, epoch: stored.epoch, deadline: endTime + EmptyArrivalSetTTL})
 }
 
-func (r *round) storeArrivalSet(next arrivalSet) {
+func (r *Round) storeArrivalSet(next arrivalSet) {
 	_, previous, isReplaced := r.arrivalSets.byID.ReplaceOrInsert(next.id, next)
 	if isReplaced {
 		r.unindexArrivalSet(previous)
@@ -188,18 +188,18 @@ func (r *round) storeArrivalSet(next arrivalSet) {
 	r.updateDeadline()
 }
 
-func (r *round) unindexArrivalSet(previous arrivalSet) {
+func (r *Round) unindexArrivalSet(previous arrivalSet) {
 	r.arrivalSets.deadlines.Delete(arrivalSetDeadline{previous.deadline, previous.id})
 	r.arrivalSets.checksum -= previous.computeChecksum()
 	r.arrivalSets.byteCount -= arrivalSetBytes
 }
 
-func (r *round) updateDeadline() {
+func (r *Round) updateDeadline() {
 	earliest, _, _ := r.arrivalSets.deadlines.Min()
 	r.deadline = earliest.deadline
 }
 
-func (r *round) countCaller(arrivalSetID uint64, caller wire.Caller) {
+func (r *Round) countCaller(arrivalSetID uint64, caller wire.Caller) {
 	r.arrivalSets.checksum += replicated.HashNumbers(arrivalSetID, uint64(caller))
 	r.arrivalSets.byteCount += callerBytes
 	if rank := caller.Rank(); r.hasRank(rank) {
@@ -210,7 +210,7 @@ func (r *round) countCaller(arrivalSetID uint64, caller wire.Caller) {
 	}
 }
 
-func (r *round) uncountCaller(arrivalSetID uint64, caller wire.Caller) {
+func (r *Round) uncountCaller(arrivalSetID uint64, caller wire.Caller) {
 	r.arrivalSets.checksum -= replicated.HashNumbers(arrivalSetID, uint64(caller))
 	r.arrivalSets.byteCount -= callerBytes
 	switch rank := caller.Rank(); r.arrivalSets.duplicateCounts[rank] {
@@ -225,7 +225,7 @@ func (r *round) uncountCaller(arrivalSetID uint64, caller wire.Caller) {
 }
 
 // expireArrivalSets empties the arrival sets that are due, deletes those that were empty, and reports whether any remains.
-func (r *round) expireArrivalSets(now time.Duration) bool {
+func (r *Round) expireArrivalSets(now time.Duration) bool {
 	for r.arrivalSets.byID.Len() > 0 && r.deadline <= now {
 		earliest, _, _ := r.arrivalSets.deadlines.Min()
 		if _, due, _ := r.arrivalSets.byID.Get(earliest.id); len(due.callers) > 0 {
@@ -244,7 +244,7 @@ func (r *round) expireArrivalSets(now time.Duration) bool {
 //
 // An arrival set is provisional and not confirmed unless its broker is known to have sent it within
 // wire.MaxArrivalSetTTL of barrierTime. No delay on its path therefore extends an arrival.
-func (r *round) challengeArrivalSets(now, barrierTime, confirmationDeadline time.Duration, level FeatureLevel) bool {
+func (r *Round) challengeArrivalSets(now, barrierTime, confirmationDeadline time.Duration, level replicated.Level) bool {
 	isStale := func(stored arrivalSet) bool {
 		return !level.LacksBarrierTime() && stored.livenessTime+wire.MaxArrivalSetTTL <= barrierTime
 	}
@@ -265,25 +265,25 @@ func (r *round) challengeArrivalSets(now, barrierTime, confirmationDeadline time
 }
 
 // isSizeFixed reports whether the round has a rank, or a challenged hold that has neither expired nor been withdrawn.
-func (r *round) isSizeFixed(now time.Duration) bool {
+func (r *Round) isSizeFixed(now time.Duration) bool {
 	if r.arrivedCount > 0 || !r.hasArrivalSets() {
 		return r.arrivedCount > 0
 	}
 	latest, _, _ := r.arrivalSets.deadlines.Max()
-	return now < latest.deadline-emptyArrivalSetTTL
+	return now < latest.deadline-EmptyArrivalSetTTL
 }
 
-// requireArrivalSetConfirmations makes each arrival set with callers provisional until its broker sends it again. It follows a period in which
+// RequireConfirmations makes each arrival set with callers provisional until its broker sends it again. It follows a period in which
 // no withdrawal could be logged: one without a leader, or below LevelIsolation. A caller that left then cannot complete a round.
-func (m *Machine) requireArrivalSetConfirmations() {
-	if m.level.LacksArrivalSetConfirmations() {
+func (t *Table) RequireConfirmations(level replicated.Level) {
+	if level.LacksArrivalSetConfirmations() {
 		return
 	}
-	for _, open := range m.barriers.listRoundsWithin("") {
+	for _, open := range t.listRoundsWithin("") {
 		if open.arrivedCount == 0 {
 			continue
 		}
-		open.prepareWrite(m.barriers.generation)
+		open.prepareWrite(t.generation)
 		open.enableArrivalSets()
 		for _, stored := range open.listArrivalSets() {
 			if len(stored.callers) > 0 {
@@ -291,63 +291,21 @@ func (m *Machine) requireArrivalSetConfirmations() {
 				open.storeArrivalSet(stored)
 			}
 		}
-		m.barriers.storeRound(open)
+		t.storeRound(open)
 	}
 }
 
-// startConfirmationPeriod follows an election or a pause of the leader. ArrivalSets that were sent during it may still be
+// StartConfirmationPeriod follows an election or a pause of the leader. ArrivalSets that were sent during it may still be
 // applied, before their withdrawals, so no arrival set completes a round without a challenge until those have expired.
 // A store whose log time is zero has not served a barrier yet.
-func (m *Machine) startConfirmationPeriod(omittedTime time.Duration) {
-	if !m.level.TrustsDelayedArrivalSets() && m.logTime > 0 {
-		m.barriers.confirmationDeadline = m.logTime + wire.MaxArrivalSetTTL
-		if !m.level.LacksBarrierTime() {
-			m.barriers.omittedTime += omittedTime
+func (t *Table) StartConfirmationPeriod(context replicated.Context, omittedTime time.Duration) {
+	if !context.Level.TrustsDelayedArrivalSets() && context.LogTime > 0 {
+		t.confirmationDeadline = context.LogTime + wire.MaxArrivalSetTTL
+		if !context.Level.LacksBarrierTime() {
+			t.omittedTime += omittedTime
 		}
 	}
 }
 
-// applyPause counts a pause of unknown duration as wire.MaxArrivalSetTTL, which outdates every arrival set.
-func (m *Machine) applyPause(body []byte) {
-	omittedTime := wire.MaxArrivalSetTTL
-	if nanoseconds, _, ok := replicated.SplitUvarint(body); ok && nanoseconds < uint64(omittedTime) {
-		omittedTime = time.Duration(nanoseconds)
-	}
-	m.startConfirmationPeriod(omittedTime)
-}
-
-// getBarrierTime returns the clock that dates holds. Unlike log time, it counts pauses and elections, in which callers can die.
-func (m *Machine) getBarrierTime() time.Duration { return m.logTime + m.barriers.omittedTime }
-
-// arrivalSetRecord is an arrival set in a checkpoint. A round with arrival sets has no record of its own.
-type arrivalSetRecord struct {
-	round      roundIdentity
-	arrivalSet arrivalSet
-	owner      uint64
-}
-
-// Code implements wire.Layout.
-func (h *arrivalSetRecord) Code(c *wire.Codec) {
-	h.round.Code(c)
-	h.arrivalSet.Code(c)
-	if c.HasTrailer(h.owner != 0 || h.arrivalSet.livenessTime != 0) {
-		c.Uint64(&h.owner)
-	}
-	c.OptionalLogTime(&h.arrivalSet.livenessTime)
-}
-
-func (t *barrierTable) importArrivalSet(decoded arrivalSetRecord) error {
-	open, isOpen := t.findRound(decoded.round.name)
-	if !isOpen {
-		open.roundIdentity, open.owner = decoded.round, decoded.owner
-	}
-	message := wire.ArrivalSets{Name: open.name, Size: open.size, ArrivalSets: []wire.ArrivalSet{{Callers: decoded.arrivalSet.callers}}}
-	if message.Validate() != nil || !slices.IsSorted(decoded.arrivalSet.callers) || open.roundIdentity != decoded.round {
-		return wire.ErrMalformed
-	}
-	open.prepareWrite(t.generation)
-	open.enableArrivalSets()
-	open.storeArrivalSet(decoded.arrivalSet)
-	t.storeRound(open)
-	return nil
-}
+// GetTime returns the barrier time at logTime: the clock that dates arrival sets. It also counts pauses and elections, in which callers can die.
+func (s *State) GetTime(logTime time.Duration) time.Duration { return logTime + s.omittedTime }

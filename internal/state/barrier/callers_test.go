@@ -1,7 +1,6 @@
-package statemachine
+package barrier
 
 import (
-	"fmt"
 	"testing"
 
 	"holloway.example/rootcast/internal/model/wire"
@@ -11,7 +10,7 @@ import (
 // requireResumption checks the Round and the Outcome with which the barrier "b" answers call.
 func (d *driver) requireResumption(t *testing.T, call wire.Resumption, expectedRound uint64, expectedKind wire.BarrierOutcome) {
 	t.Helper()
-	if round, kind := d.ResumeBarrier("b", call); round != expectedRound || kind != expectedKind {
+	if round, kind := d.Resume("b", call); round != expectedRound || kind != expectedKind {
 		t.Fatalf("resumption %+v got round %d and outcome %d, expected %d and %d", call, round, kind, expectedRound, expectedKind)
 	}
 }
@@ -22,14 +21,14 @@ func (d *driver) completeRound(ticket uint64) {
 }
 
 func TestNewCallIDDoesNotMatchCallerWithoutTicket(t *testing.T) {
-	d := newArrivalSetDriver(Limits{})
+	d := newDriver(replicated.LevelIsolation, Limits{})
 	d.completeRound(0)
 	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent, Ticket: 7}, 1, 0)
 	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRound, Ticket: 7}, 0, wire.BarrierReleased)
 }
 
 func TestResumedCallIsFoundAfterItsSavedRound(t *testing.T) {
-	d := newArrivalSetDriver(Limits{})
+	d := newDriver(replicated.LevelIsolation, Limits{})
 	for ticket := range uint64(5) {
 		d.completeRound(ticket + 1)
 	}
@@ -39,7 +38,7 @@ func TestResumedCallIsFoundAfterItsSavedRound(t *testing.T) {
 
 func TestCallIDIsFoundInEveryRecordedRound(t *testing.T) {
 	const roundCount, evictedCount = 3*filterRecordCount + 10, filterRecordCount + 5
-	d := newArrivalSetDriver(Limits{OutcomeCount: roundCount - evictedCount})
+	d := newDriver(replicated.LevelIsolation, Limits{OutcomeCount: roundCount - evictedCount})
 	buildTicket := func(round uint64) uint64 { return replicated.HashNumbers(round) | 1<<63 }
 	for round := range uint64(roundCount) {
 		d.completeRound(buildTicket(round))
@@ -53,37 +52,18 @@ func TestCallIDIsFoundInEveryRecordedRound(t *testing.T) {
 				d.requireResumption(t, call, roundCount, 0)
 			}
 		}
-		d.Machine = restoreState(t, d.State())
+		d.restoreTable(t)
 	}
-}
-
-func TestRoundOfLowerLevelIsNotMistakenForEvictedOne(t *testing.T) {
-	d, call := newDriver(Limits{OutcomeBytes: 1200}), wire.Resumption{Kind: wire.ResumeRound, Ticket: 7}
-	d.sendArrival("b", 0, 1, 0)
-	d.applyBatch(0, AppendLevel(nil, LevelFencing))
-	d.completeRound(1)
-	d.Machine = restoreState(t, d.State())
-	d.requireResumption(t, call, 0, wire.BarrierReleased)
-
-	var ranks []uint32
-	for rank := range uint32(100) {
-		ranks = append(ranks, rank)
-	}
-	for index := range 2 {
-		d.sendArrivalSet(fmt.Sprint(index), 100, buildArrivalSet(1, 1, ranks...))
-	}
-	call.Round = 1
-	d.requireResumption(t, call, 1, wire.BarrierForgotten)
 }
 
 func TestCallWithoutTicketFindsOnlyUnreceivedOutcomesOfItsRank(t *testing.T) {
-	d := newArrivalSetDriver(Limits{})
+	d := newDriver(replicated.LevelIsolation, Limits{})
 	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent}, 0, 0)
 	d.completeRound(1)
 	d.completeRound(2)
 	for range recentOutcomeCount {
-		d.sendArrivalSet("b", 3, buildArrivalSet(1, 1, 2))
-		d.commitOperations(buildPrefixDeletion("b"))
+		d.sendArrivalSet("b", 3, buildArrivalSet(2))
+		d.AbortRounds(d.context, "b", 0, nil)
 	}
 	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent}, 1, wire.BarrierReleased)
 	d.requireResumption(t, wire.Resumption{Kind: wire.ResumeRecent, Round: 1}, 1, wire.BarrierReleased)
@@ -93,13 +73,12 @@ func TestCallWithoutTicketFindsOnlyUnreceivedOutcomesOfItsRank(t *testing.T) {
 }
 
 func TestCallWithoutTicketIgnoresRoundsOfResumableCalls(t *testing.T) {
-	d, call := newDriver(Limits{}), wire.Resumption{Kind: wire.ResumeRecent}
-	d.applyBatch(0, AppendLevel(nil, LevelFencing))
+	d, call := newDriver(replicated.LevelFencing, Limits{}), wire.Resumption{Kind: wire.ResumeRecent}
 	d.completeRound(1)
 	d.requireResumption(t, call, 1, 0)
 	d.completeRound(0)
 	d.requireResumption(t, call, 1, wire.BarrierReleased)
-	provisional := buildArrivalSet(1, 1, 0)
+	provisional := buildArrivalSet(0)
 	provisional.IsProvisional, provisional.IsConfirmed = true, true
 	d.sendArrivalSet("b", 1, provisional)
 	d.completeRound(2)
