@@ -76,14 +76,14 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	}
 	emitRecord(replicated.RecordHeader, &header{format: uint64(s.Level) + 1, summary: s.buildSummary(), digest: s.Digest})
 	if s.Level >= LevelAdministration {
-		emitRecord(replicated.RecordPolicy, wire.NewPolicy(s.Policy))
+		s.rules.ExportRecord(emitRecord)
 	}
 	if s.Level >= LevelIsolation {
 		s.keys.ExportDeletions(emitRecord)
 		emitRecord(replicated.RecordStaged, s.staged.buildRecord())
 	}
 	if s.Level >= LevelAccounting {
-		emitRecord(replicated.RecordJobs, &s.commits.jobs)
+		emitRecord(replicated.RecordJobs, &s.jobs)
 	}
 	if s.Level >= LevelCapacity {
 		s.keys.ExportDirectories(emitRecord)
@@ -148,14 +148,11 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 	case replicated.RecordLease, replicated.RecordAttachment:
 		return i.machine.leases.ImportRecord(&i.codec, kind, body)
 	case replicated.RecordPolicy:
-		var decoded wire.Policy
-		err := i.codec.Parse(body, &decoded)
-		i.machine.setPolicy(kv.NewPolicy(decoded.Version, decoded.Grants, decoded.Quotas))
-		return err
+		return i.machine.rules.ImportRecord(&i.codec, body, i.machine.level)
 	case replicated.RecordDeletions, replicated.RecordDirectories:
 		return i.machine.keys.ImportRecord(&i.codec, kind, body)
 	case replicated.RecordJobs:
-		return i.machine.commits.jobs.importRecord(&i.codec, body)
+		return i.machine.jobs.ImportRecord(&i.codec, body)
 	case replicated.RecordStaged:
 		return i.machine.staged.importRecord(&i.codec, body)
 	case replicated.RecordNode:

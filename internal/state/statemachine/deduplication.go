@@ -97,8 +97,6 @@ type commitLog struct {
 	horizon uint64
 	// sealedChecksum is the sum of the sealed segments' checksums.
 	sealedChecksum uint64
-	// jobs orders the policy changes that have a record.
-	jobs jobLog
 }
 
 // commitTable records the outcome of each commit, and evicts whole segments in log order.

@@ -31,7 +31,7 @@ func (m *Machine) executeMergedCommit() wire.CommitReply {
 	user, group, merged := m.body.User, m.body.ID.GetGroup(), &m.body.Txn.Operations[0]
 	// The ranks arrive without a user, so the policy must pass them here.
 	if user != 0 {
-		if err := m.policy.GetAccess(user).CheckWrite(merged.Key); err != nil {
+		if err := m.rules.GetPolicy().GetAccess(user).CheckWrite(merged.Key); err != nil {
 			return m.buildRefusal(err)
 		}
 	}

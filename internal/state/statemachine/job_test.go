@@ -10,6 +10,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/policy"
 )
 
 var turnoverJobCount = flag.Int("job-count", 2000, "number of jobs in TestEndedJobsLeaveNoState")
@@ -51,9 +52,9 @@ func TestEndedJobsLeaveNoState(t *testing.T) {
 		}
 	}
 	d.applyBatch(0, nil)
-	requireEqual(t, "policy", *d.policy, kv.Policy{Version: d.version})
+	requireEqual(t, "policy", *d.rules.GetPolicy(), kv.Policy{Version: d.version})
 	for name, size := range map[string]int{
-		"data bytes": int(d.State().Tree.DataBytes()), "quota usages": d.keys.CountQuotaUsages(), "rules checksum": int(d.rulesChecksum),
+		"data bytes": int(d.State().Tree.DataBytes()), "quota usages": d.keys.CountQuotaUsages(), "rules checksum": int(d.rules.GetRulesChecksum()),
 		"rounds": d.barriers.GetUsage().RoundCount, "round deadlines": d.barriers.GetUsage().DeadlineCount, "attachment bytes": int(d.leases.GetUsage().KeyBytes),
 		"leases": d.leases.GetUsage().LeaseCount, "lease deadlines": d.leases.GetUsage().DeadlineCount, "leased keys": d.leases.GetUsage().LeasedKeyCount, "lease users": d.leases.GetUsage().UserCount,
 	} {
@@ -68,9 +69,9 @@ func TestJobChangesAreIdempotentAndSpareOtherJobs(t *testing.T) {
 	d.applyBatch(0, AppendLevel(nil, LevelIsolation))
 	restoreState(t, d.State())
 	d.applyJobStart(1, "job/10/")
-	before := d.policy
+	before := d.rules.GetPolicy()
 	d.applyJobStart(1, "job/1/")
-	started := d.rulesChecksum
+	started := d.rules.GetRulesChecksum()
 	own, shared := d.putLeasedKeys(t, 1, "job/1/a", "job/1/b", "job/10/deleted/a"), d.putLeasedKeys(t, 1, "job/1/c", "job/10/c")
 	d.commitOperations(buildPrefixDeletion("job/10/deleted/"))
 	d.sendArrival("job/1/ready", 0, 4, 0, 2)
@@ -78,7 +79,7 @@ func TestJobChangesAreIdempotentAndSpareOtherJobs(t *testing.T) {
 	requireEqual(t, "repeated start", d.applyJobStart(1, "job/1/"), kv.CodeOK)
 	requireEqual(t, "start for another user", d.applyJobStart(2, "job/1/"), kv.CodeConditionFailed)
 	requireEqual(t, "end of a raw prefix", d.applyJobEnd("job/1"), kv.CodeInvalidArgument)
-	requireEqual(t, "rules checksum", d.rulesChecksum, started)
+	requireEqual(t, "rules checksum", d.rules.GetRulesChecksum(), started)
 
 	d.applyBatch(time.Second, nil)
 	inspection, _ := d.State().InspectPrefix("job/1/", 1)
@@ -91,7 +92,7 @@ func TestJobChangesAreIdempotentAndSpareOtherJobs(t *testing.T) {
 		requireEqual(t, "end", d.applyJobEnd("job/1/"), kv.CodeOK)
 		expected := *before
 		expected.Version = d.version
-		requireEqual(t, "policy", *d.policy, expected)
+		requireEqual(t, "policy", *d.rules.GetPolicy(), expected)
 		requireEqual(t, "TTLs", []time.Duration{d.renewAs(1, own), d.renewAs(1, shared)}, []time.Duration{0, 24 * time.Hour})
 		requireEqual(t, "data bytes", d.State().Tree.DataBytes(), uint64(len("job/10/c")))
 		inspection, _ = d.State().InspectPrefix("job/", 0)
@@ -129,22 +130,22 @@ func TestJobCommandDoesNotUndoALaterOne(t *testing.T) {
 		prefix   string
 		expected kv.Code
 	}{
-		{CommandTime{2, 5}, kv.ChangeStartJob, "job/1/1/", kv.CodeOK},
-		{CommandTime{1, 9}, kv.ChangeEndJob, "job/1/", kv.CodeConditionFailed},
-		{CommandTime{2, 4}, kv.ChangeEndJob, "job/1/", kv.CodeConditionFailed},
-		{CommandTime{2, 4}, kv.ChangeEndJob, "job/1/0/", kv.CodeOK},
-		{CommandTime{2, 8}, kv.ChangeEndJob, "job/1/", kv.CodeOK},
-		{CommandTime{2, 7}, kv.ChangeEndJob, "job/1/", kv.CodeOK},
-		{CommandTime{2, 6}, kv.ChangeStartJob, "job/1/2/", kv.CodeConditionFailed},
+		{CommandTime{TermIndex: 2, Nanoseconds: 5}, kv.ChangeStartJob, "job/1/1/", kv.CodeOK},
+		{CommandTime{TermIndex: 1, Nanoseconds: 9}, kv.ChangeEndJob, "job/1/", kv.CodeConditionFailed},
+		{CommandTime{TermIndex: 2, Nanoseconds: 4}, kv.ChangeEndJob, "job/1/", kv.CodeConditionFailed},
+		{CommandTime{TermIndex: 2, Nanoseconds: 4}, kv.ChangeEndJob, "job/1/0/", kv.CodeOK},
+		{CommandTime{TermIndex: 2, Nanoseconds: 8}, kv.ChangeEndJob, "job/1/", kv.CodeOK},
+		{CommandTime{TermIndex: 2, Nanoseconds: 7}, kv.ChangeEndJob, "job/1/", kv.CodeOK},
+		{CommandTime{TermIndex: 2, Nanoseconds: 6}, kv.ChangeStartJob, "job/1/2/", kv.CodeConditionFailed},
 	} {
 		requireEqual(t, fmt.Sprint("result of ", step), d.applyTimedJobChange(step.time, step.kind, step.prefix), step.expected)
 		d.Machine = restoreState(t, d.State())
 	}
-	for range maxJobRecordCount {
-		d.applyTimedJobChange(CommandTime{3, 0}, kv.ChangeEndJob, "job/2/")
+	for range policy.MaxJobRecordCount {
+		d.applyTimedJobChange(CommandTime{TermIndex: 3, Nanoseconds: 0}, kv.ChangeEndJob, "job/2/")
 	}
 	d.Machine = restoreState(t, d.State())
-	requireEqual(t, "result after the eviction", d.applyTimedJobChange(CommandTime{2, 6}, kv.ChangeStartJob, "job/1/2/"), kv.CodeSnapshotExpired)
+	requireEqual(t, "result after the eviction", d.applyTimedJobChange(CommandTime{TermIndex: 2, Nanoseconds: 6}, kv.ChangeStartJob, "job/1/2/"), kv.CodeSnapshotExpired)
 }
 
 func TestDelayedJobCommandOutlastsReplacementOfAllJobs(t *testing.T) {
@@ -152,20 +153,20 @@ func TestDelayedJobCommandOutlastsReplacementOfAllJobs(t *testing.T) {
 	d := newDriverAtLevel(LevelProvenance)
 	for index := range jobCount {
 		for _, kind := range []kv.PolicyChangeKind{kv.ChangeStartJob, kv.ChangeEndJob} {
-			d.applyTimedJobChange(CommandTime{2, int64(index)}, kind, fmt.Sprintf("job/%d/0/", index))
+			d.applyTimedJobChange(CommandTime{TermIndex: 2, Nanoseconds: int64(index)}, kind, fmt.Sprintf("job/%d/0/", index))
 		}
 	}
 	d.Machine = restoreState(t, d.State())
-	delayed := CommandTime{1, 0}
+	delayed := CommandTime{TermIndex: 1, Nanoseconds: 0}
 	requireEqual(t, "unrelated end", d.applyTimedJobChange(delayed, kv.ChangeEndJob, "job/a/"), kv.CodeOK)
 	requireEqual(t, "unrelated start", d.applyTimedJobChange(delayed, kv.ChangeStartJob, "job/b/"), kv.CodeOK)
 	requireEqual(t, "conflicting end", d.applyTimedJobChange(delayed, kv.ChangeEndJob, "job/0/"), kv.CodeConditionFailed)
 
-	for index := range maxJobRecordCount {
-		d.applyTimedJobChange(CommandTime{3, 0}, kv.ChangeEndJob, fmt.Sprintf("job/%01000d/", index))
+	for index := range policy.MaxJobRecordCount {
+		d.applyTimedJobChange(CommandTime{TermIndex: 3, Nanoseconds: 0}, kv.ChangeEndJob, fmt.Sprintf("job/%01000d/", index))
 	}
-	byteCount := d.commits.jobs.byteCount
+	byteCount := d.jobs.GetByteCount()
 	d.Machine = restoreState(t, d.State())
-	requireEqual(t, "restored size", d.commits.jobs.byteCount, min(byteCount, maxJobLogBytes))
+	requireEqual(t, "restored size", d.jobs.GetByteCount(), min(byteCount, policy.MaxJobLogBytes))
 	requireEqual(t, "end after the eviction", d.applyTimedJobChange(delayed, kv.ChangeEndJob, "job/0/"), kv.CodeSnapshotExpired)
 }

@@ -67,7 +67,7 @@ func (m *Machine) commitOwnOperations(operations []kv.Operation) {
 func (m *Machine) forgetTTLWriters() {
 	// The horizon is at least the version of that rise, and each recorded deletion follows it.
 	horizon := m.keys.GetDeletionHorizon()
-	if m.policy.Version == 0 || horizon == 0 {
+	if m.rules.GetPolicy().Version == 0 || horizon == 0 {
 		return
 	}
 	m.leases.ForgetTTLWriters(func(key string) bool { return m.keys.MayHaveDeleted(key, horizon, m.level) })

@@ -18,6 +18,7 @@ import (
 	"holloway.example/rootcast/internal/platform/mutation"
 	"holloway.example/rootcast/internal/state/barrier"
 	"holloway.example/rootcast/internal/state/lease"
+	"holloway.example/rootcast/internal/state/policy"
 	"holloway.example/rootcast/internal/state/replicated"
 	"holloway.example/rootcast/internal/state/txn"
 )
@@ -45,13 +46,12 @@ type Machine struct {
 
 	staged stagedBatch
 
-	level          FeatureLevel
-	levelIndex     uint64
-	startedStore   kv.StoreID
-	policy         *kv.Policy
-	policyChecksum uint64
-	rulesChecksum  uint64 // the sum over the grants and quotas of policy
-	err            error
+	level        FeatureLevel
+	levelIndex   uint64
+	startedStore kv.StoreID
+	rules        policy.Rules
+	jobs         policy.JobLog
+	err          error
 
 	pending   *Update
 	published atomic.Pointer[State]
@@ -70,8 +70,7 @@ func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
 	m.barriers = barrier.NewTable(barrier.Limits{
 		OpenRoundCount: limits.OpenRoundCount, OpenRoundBytes: limits.OpenRoundBytes, OutcomeCount: limits.OutcomeCount, OutcomeBytes: limits.OutcomeBytes,
 	})
-	m.leases, m.level, m.policy = lease.NewTable(), LevelInitial, &kv.Policy{}
-	m.setPolicy(m.policy)
+	m.leases, m.level, m.rules = lease.NewTable(), LevelInitial, policy.NewRules()
 	m.start(tree.New(seed))
 	return m
 }
@@ -79,13 +78,13 @@ func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
 func (m *Machine) start(base tree.Tree) {
 	m.keys.QuotaBytes = m.limits.QuotaBytes
 	m.setLeaseLimits()
-	m.keys.Start(base, m.policy)
+	m.keys.Start(base, m.rules.GetPolicy())
 	m.pending = &Update{PreviousVersion: m.version, IsReset: true}
 	m.publishState(m.captureState(), base)
 }
 
 func (m *Machine) getContext() replicated.Context {
-	return replicated.Context{Version: m.version, LogTime: m.logTime, Level: m.level, Policy: m.policy}
+	return replicated.Context{Version: m.version, LogTime: m.logTime, Level: m.level, Policy: m.rules.GetPolicy()}
 }
 
 // Apply applies the Raft entry at index. It retains data, which must not change.

@@ -132,7 +132,7 @@ func TestRangeOperationsNeedGrantsOnAllTheirKeys(t *testing.T) {
 		expected := map[bool]kv.Code{true: kv.CodeOK, false: kv.CodePermissionDenied}[test.isAllowed]
 		requireEqual(t, fmt.Sprintf("%+v", test.operation), d.commitAs(1, test.operation).Result, expected)
 	}
-	access := d.policy.GetAccess(1)
+	access := d.rules.GetPolicy().GetAccess(1)
 	for prefix, expected := range map[string]kv.Code{"b/": kv.CodeOK, "c/": kv.CodePermissionDenied} {
 		txn := kv.Txn{Conditions: []kv.Condition{{Kind: kv.ConditionPrefixUnchangedSince, Key: prefix, Version: d.version}}}
 		requireEqual(t, "condition on "+prefix, kv.CodeOf(access.CheckTxn(&txn)), expected)

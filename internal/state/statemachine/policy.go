@@ -1,11 +1,9 @@
 package statemachine
 
 import (
-	"github.com/zeebo/xxh3"
-
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
-	"holloway.example/rootcast/internal/state/replicated"
+	"holloway.example/rootcast/internal/state/policy"
 )
 
 // AppendPolicyChanges appends changes that apply together to batch. Their outcome is a CommitEvent with tag.
@@ -13,6 +11,9 @@ func AppendPolicyChanges(batch []byte, tag uint64, changes wire.PolicyChanges) [
 	var codec wire.Codec
 	return appendCommand(batch, command{kind: commandPolicy, tag: tag, body: codec.Append(nil, &changes)})
 }
+
+// CommandTime is when an administrator's command first reached a leader.
+type CommandTime = policy.CommandTime
 
 // IdentifiedChanges is policy changes that apply at most once, however often they are proposed.
 type IdentifiedChanges struct {
@@ -72,7 +73,7 @@ func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {
 // executePolicyChanges takes a version, so that a server has the policy as soon as it has that version.
 func (m *Machine) executePolicyChanges(changes wire.PolicyChanges) wire.CommitReply {
 	features := m.level.GetPolicyFeatures()
-	policy, err := m.policy.ApplyChanges(changes, m.version+1, features)
+	changed, err := m.rules.GetPolicy().ApplyChanges(changes, m.version+1, features)
 	if err != nil {
 		return m.buildRefusal(err)
 	}
@@ -81,42 +82,12 @@ func (m *Machine) executePolicyChanges(changes wire.PolicyChanges) wire.CommitRe
 			m.limits.QuotaBytes, m.keys.QuotaBytes = change.Bytes, change.Bytes
 		}
 	}
-	m.setPolicy(policy)
+	m.keys.SetPolicy(changed, m.rules.Replace(changed, m.level))
 	if changes[0].Kind == kv.ChangeEndJob {
 		return m.deleteJob(string(changes[0].Prefix))
 	}
 	m.version++
 	return wire.CommitReply{Version: m.version}
-}
-
-// setPolicy takes time in proportion to the changed rules, from LevelIsolation on.
-func (m *Machine) setPolicy(policy *kv.Policy) {
-	grants := m.policy.DiffGrants(policy)
-	removedQuotas, addedQuotas := m.policy.DiffQuotas(policy)
-	m.rulesChecksum += sumRuleChecksums(grants.Added, addedQuotas) - sumRuleChecksums(grants.Removed, removedQuotas)
-	m.policy = policy
-	m.keys.SetPolicy(policy, removedQuotas)
-	if m.level >= LevelIsolation {
-		m.policyChecksum = replicated.HashNumbers(policy.Version, m.rulesChecksum)
-	} else {
-		m.policyChecksum = xxh3.Hash(m.codec.Append(nil, wire.NewPolicy(policy)))
-	}
-}
-
-func sumRuleChecksums(grants []kv.Grant, quotas []kv.Quota) (sum uint64) {
-	hashPrefix := func(prefix string, isFlagSet bool) uint64 {
-		if isFlagSet {
-			return ^xxh3.HashString(prefix)
-		}
-		return xxh3.HashString(prefix)
-	}
-	for _, grant := range grants {
-		sum += replicated.HashNumbers(hashPrefix(grant.Prefix, grant.IsWritable), uint64(grant.User), grant.StartVersion)
-	}
-	for _, quota := range quotas {
-		sum += replicated.HashNumbers(hashPrefix(quota.Prefix, quota.EndsWithGrants), quota.Bytes)
-	}
-	return sum
 }
 
 // levelSummary extends the summary from LevelAdministration on.
@@ -135,5 +106,5 @@ func (s *State) buildLevelSummary() levelSummary {
 	if s.Level == LevelInitial {
 		return levelSummary{}
 	}
-	return levelSummary{s.Level, s.policyChecksum}
+	return levelSummary{s.Level, s.rules.GetChecksum()}
 }

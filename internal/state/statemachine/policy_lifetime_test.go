@@ -23,7 +23,7 @@ func TestEndedJobsLeaveNoPolicy(t *testing.T) {
 		requireEqual(t, "grant of "+prefix, d.startJob(1, prefix), kv.CodeOK)
 		d.changePolicy(buildChange([]kv.PolicyChangeKind{kv.ChangeRevoke, kv.ChangeRevokeUser}[job%2], 1, prefix))
 	}
-	requireEqual(t, "policy", *d.policy, kv.Policy{Version: d.version})
+	requireEqual(t, "policy", *d.rules.GetPolicy(), kv.Policy{Version: d.version})
 }
 
 func TestOnlyQuotaOfAGrantEndsWithTheLastGrant(t *testing.T) {
@@ -39,7 +39,7 @@ func TestOnlyQuotaOfAGrantEndsWithTheLastGrant(t *testing.T) {
 	requireEqual(t, "put of the remaining user", d.commitAs(2, buildPut("job/1/part/a", "")).Result, kv.CodeQuotaExceeded)
 	d.Machine = restoreState(t, d.State())
 	d.changePolicy(buildChange(kv.ChangeRevoke, 2, "job/1/part/"))
-	requireEqual(t, "quotas", slices.Collect(d.policy.FindQuotasWithin("")), []kv.Quota{{Prefix: "earlier/", Bytes: 1 << 30}, {Prefix: "job/", Bytes: 1 << 30}})
+	requireEqual(t, "quotas", slices.Collect(d.rules.GetPolicy().FindQuotasWithin("")), []kv.Quota{{Prefix: "earlier/", Bytes: 1 << 30}, {Prefix: "job/", Bytes: 1 << 30}})
 }
 
 func TestGrantStartsWhenItsUserGainsAccess(t *testing.T) {
@@ -49,7 +49,7 @@ func TestGrantStartsWhenItsUserGainsAccess(t *testing.T) {
 	d.changePolicy(buildChange(kv.ChangeGrantWrite, 1, "a/inner/"))
 	d.changePolicy(buildChange(kv.ChangeRevoke, 1, "a/"))
 	second := d.changePolicy(buildGrant(1)).Version
-	access := restoreState(t, d.State()).policy.GetAccess(1)
+	access := restoreState(t, d.State()).rules.GetPolicy().GetAccess(1)
 	for key, expected := range map[string]uint64{"a/inner/key": first, "a/key": second} {
 		requireEqual(t, "start version of "+key, access.FindStartVersion([]byte(key)), expected)
 	}
@@ -77,7 +77,7 @@ func BenchmarkJobTurnover(b *testing.B) {
 				user, prefix := describeJob(job)
 				d.changePolicy(buildChange(kv.ChangeRevoke, user, prefix))
 			}
-			requireEqual(b, "quota count", len(slices.Collect(d.policy.FindQuotasWithin(""))), runningCount)
+			requireEqual(b, "quota count", len(slices.Collect(d.rules.GetPolicy().FindQuotasWithin(""))), runningCount)
 		})
 	}
 }

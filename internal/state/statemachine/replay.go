@@ -13,8 +13,8 @@ import (
 
 // convertOldState follows the rise from the level previous.
 func (m *Machine) convertOldState(previous FeatureLevel) {
-	m.setPolicy(m.policy) // Its checksum depends on the level.
-	if previous.LacksGrantLifetimes() && m.level >= LevelAccounting && m.policy.Version != 0 {
+	m.rules.Replace(m.rules.GetPolicy(), m.level) // Its checksum depends on the level.
+	if previous.LacksGrantLifetimes() && m.level >= LevelAccounting && m.rules.GetPolicy().Version != 0 {
 		authors := m.commits.listAuthors()
 		m.leases.InferWriters(m.getContext(), func(key string) lease.LastWrite {
 			last := lease.LastWrite{Version: m.keys.GetEditor().Item(key).Version}

@@ -10,6 +10,7 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/barrier"
 	"holloway.example/rootcast/internal/state/lease"
+	"holloway.example/rootcast/internal/state/policy"
 	"holloway.example/rootcast/internal/state/replicated"
 	"holloway.example/rootcast/internal/state/txn"
 )
@@ -22,35 +23,37 @@ type State struct {
 	// LevelIndex is the log index that raised the feature level, or zero if that precedes the import. It is not replicated.
 	LevelIndex uint64
 
-	logTime        time.Duration
-	commits        commitLog
-	barriers       barrier.State
-	leases         lease.State
-	keys           txn.State
-	staged         stagedBatch
-	policyChecksum uint64
-	memoryLimit    kv.MemoryLimit
-	leaseBytes     uint64
+	logTime     time.Duration
+	commits     commitLog
+	barriers    barrier.State
+	leases      lease.State
+	keys        txn.State
+	staged      stagedBatch
+	rules       policy.Rules
+	jobs        policy.JobLog
+	memoryLimit kv.MemoryLimit
+	leaseBytes  uint64
 }
 
 // captureState returns a State that lacks its tree. publishState completes it.
 func (m *Machine) captureState() *State {
 	return &State{
 		Snapshot: Snapshot{
-			Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.policy,
+			Store: m.store, Index: m.index, Version: m.version, Level: m.level, Policy: m.rules.GetPolicy(),
 			StagedBytes: m.staged.size, startedStore: m.startedStore, BarrierTime: m.barriers.GetTime(m.logTime),
 		},
-		policyChecksum: m.policyChecksum,
-		Limits:         m.limits,
-		LevelIndex:     m.levelIndex,
-		logTime:        m.logTime,
-		commits:        m.commits.commitLog,
-		barriers:       m.barriers.CaptureState(),
-		leases:         m.leases.CaptureState(),
-		keys:           m.keys.CaptureState(),
-		staged:         m.staged,
-		memoryLimit:    m.keys.MemoryLimit,
-		leaseBytes:     m.leases.MeasureBytes(),
+		rules:       m.rules,
+		jobs:        m.jobs,
+		Limits:      m.limits,
+		LevelIndex:  m.levelIndex,
+		logTime:     m.logTime,
+		commits:     m.commits.commitLog,
+		barriers:    m.barriers.CaptureState(),
+		leases:      m.leases.CaptureState(),
+		keys:        m.keys.CaptureState(),
+		staged:      m.staged,
+		memoryLimit: m.keys.MemoryLimit,
+		leaseBytes:  m.leases.MeasureBytes(),
 	}
 }
 
@@ -103,7 +106,7 @@ func (s *summary) Code(c *wire.Codec) {
 func (s *State) buildSummary() summary {
 	var jobsChecksum uint64
 	if s.Level >= LevelAccounting {
-		jobsChecksum = s.commits.jobs.computeChecksum()
+		jobsChecksum = s.jobs.ComputeChecksum()
 	}
 	return summary{
 		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,

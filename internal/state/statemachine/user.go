@@ -39,7 +39,7 @@ func (m *Machine) authorizeTxn(user uint32, txn *kv.Txn) error {
 	if user == 0 {
 		return nil
 	}
-	if err := m.policy.GetAccess(user).CheckTxn(txn); err != nil {
+	if err := m.rules.GetPolicy().GetAccess(user).CheckTxn(txn); err != nil {
 		return err
 	}
 	return m.leases.AuthorizeOperations(m.getContext(), user, txn.Operations)
