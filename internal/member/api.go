@@ -8,6 +8,7 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/histogram"
+	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
@@ -62,7 +63,7 @@ func (r *Replica) Withdraw(tag uint64) {
 }
 
 // History returns the recent snapshots. It is safe from any goroutine.
-func (r *Replica) History() *statemachine.History { return r.applier.History }
+func (r *Replica) History() *history.History { return r.applier.History }
 
 // GetState returns the state as of the last update or later. It is safe from any goroutine.
 func (r *Replica) GetState() *statemachine.State { return r.applier.GetMachine().State() }

@@ -14,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/member/membership"
 	"holloway.example/rootcast/internal/member/storage"
 	"holloway.example/rootcast/internal/member/treefiles"
+	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
@@ -48,7 +49,7 @@ type Replicated struct {
 
 // Applier runs the state machine for an Pipeline, and gives the loop only immutable values.
 type Applier struct {
-	History *statemachine.History
+	History *history.History
 	// Layout is that of the last checkpoint that was loaded or written, or nil.
 	Layout        atomic.Pointer[treefiles.Layout]
 	logger        *slog.Logger
@@ -110,7 +111,7 @@ type IndexedDigest struct {
 
 // NewApplier returns an Applier with the state of an empty log.
 func NewApplier(logger *slog.Logger) *Applier {
-	a := &Applier{logger: logger, History: statemachine.NewHistory(statemachine.HistoryLimits{})}
+	a := &Applier{logger: logger, History: history.New(history.Limits{})}
 	a.Clear()
 	return a
 }
@@ -205,7 +206,7 @@ func (a *Applier) publishReset(now time.Duration) {
 // releaseState is Clear that also makes the history and the observers release their trees.
 func (a *Applier) releaseState(now time.Duration) {
 	a.Clear()
-	a.History.Add(a.update, now)
+	a.History.Add(a.update.GetHistoryUpdate(), now)
 	for _, observer := range a.observers {
 		if holder, isHolder := observer.(TreeHolder); isHolder {
 			holder.ReleaseTree(a.update)
@@ -215,7 +216,7 @@ func (a *Applier) releaseState(now time.Duration) {
 
 func (a *Applier) publish(update *statemachine.Update, now time.Duration) {
 	a.update = update
-	a.History.Add(update, now)
+	a.History.Add(update.GetHistoryUpdate(), now)
 	for _, observer := range a.observers {
 		observer.Applied(update)
 	}

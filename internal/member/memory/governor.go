@@ -13,7 +13,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/platform/slab"
-	"holloway.example/rootcast/internal/state/statemachine"
+	"holloway.example/rootcast/internal/state/history"
 )
 
 // refreshInterval separates the readings of the limits, which can change while the member runs.
@@ -47,7 +47,7 @@ type Governor struct {
 	// maxHeapBytes is GOMEMLIMIT.
 	maxHeapBytes uint64
 	current      atomic.Pointer[assessment]
-	history      atomic.Pointer[statemachine.History]
+	history      atomic.Pointer[history.History]
 
 	// checkedBytes is the size of the slabs at the last check for exhaustion. It belongs to relieveShortage.
 	checkedBytes uint64
@@ -114,8 +114,8 @@ func (g *Governor) applyLimits(limits []limit) {
 	}
 	g.limitHeap(next)
 	slab.SetLimit(&slab.Limit{Bytes: next.nodeBytes + next.stepBytes, StepBytes: next.stepBytes, OnExceeded: g.relieveShortage})
-	if history := g.history.Load(); history != nil {
-		history.SetMemory(next.describeHistoryMemory())
+	if snapshots := g.history.Load(); snapshots != nil {
+		snapshots.SetMemory(next.describeHistoryMemory())
 	}
 }
 
@@ -137,10 +137,10 @@ func (g *Governor) limitHeap(current *assessment) {
 }
 
 // SetHistory names the history to bound, once the store is open.
-func (g *Governor) SetHistory(history *statemachine.History) {
+func (g *Governor) SetHistory(snapshots *history.History) {
 	current := g.current.Load()
-	history.SetMemory(current.describeHistoryMemory())
-	g.history.Store(history)
+	snapshots.SetMemory(current.describeHistoryMemory())
+	g.history.Store(snapshots)
 	g.limitHeap(current)
 }
 
@@ -192,8 +192,8 @@ func (g *Governor) relieveShortage() {
 	if current.fitsAfterCollection() {
 		return
 	}
-	if history := g.history.Load(); history != nil &&
-		(history.ReleaseWindow() && current.fitsAfterCollection() || history.ReleaseSnapshots() && current.fitsAfterCollection()) {
+	if snapshots := g.history.Load(); snapshots != nil &&
+		(snapshots.ReleaseWindow() && current.fitsAfterCollection() || snapshots.ReleaseSnapshots() && current.fitsAfterCollection()) {
 		return
 	}
 	// The oldest export continues while it can, so that exports do not starve each other.

@@ -10,7 +10,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/platform/slab"
-	"holloway.example/rootcast/internal/state/statemachine"
+	"holloway.example/rootcast/internal/state/history"
 )
 
 // newGovernor changes the settings of the process until the test ends.
@@ -38,8 +38,8 @@ func overwriteTree(editor *tree.Editor, footprint, version uint64) (built tree.T
 }
 
 func TestShortageReleasesHistoryAndThenAllButTheOldestExport(t *testing.T) {
-	g, editor, history := newGovernor(t, true), tree.New(1).Edit(), statemachine.NewHistory(statemachine.HistoryLimits{})
-	g.SetHistory(history)
+	g, editor, snapshots := newGovernor(t, true), tree.New(1).Edit(), history.New(history.Limits{})
+	g.SetHistory(snapshots)
 	current := g.current.Load()
 	var exported [3]tree.Tree
 	var abortedIndexes []int
@@ -48,8 +48,8 @@ func TestShortageReleasesHistoryAndThenAllButTheOldestExport(t *testing.T) {
 		exported[index] = overwriteTree(editor, current.limit.QuotaBytes, version)
 		g.AddExport(func() { exported[index], abortedIndexes = tree.Tree{}, append(abortedIndexes, index) })
 		if index == 0 {
-			history.Add(&statemachine.Update{Snapshot: statemachine.Snapshot{Version: version, Tree: exported[0]}}, 0)
-			if _, err := history.Pin(version, 0); err != nil {
+			snapshots.Add(&history.Update{Version: version, Tree: exported[0]}, 0)
+			if _, err := snapshots.Pin(version, 0); err != nil {
 				t.Fatal(err)
 			}
 		}
@@ -57,7 +57,7 @@ func TestShortageReleasesHistoryAndThenAllButTheOldestExport(t *testing.T) {
 	if occupiedBytes := slab.ReadUsage().OccupiedBytes; occupiedBytes > current.nodeBytes+2*current.stepBytes {
 		t.Errorf("%d bytes are occupied, and the budget is %d", occupiedBytes, current.nodeBytes)
 	}
-	if pins := history.ListPins(0); !slices.Equal(abortedIndexes, []int{1}) || len(pins) != 0 {
+	if pins := snapshots.ListPins(0); !slices.Equal(abortedIndexes, []int{1}) || len(pins) != 0 {
 		t.Errorf("exports %v were aborted and pins %v remain, expected only export 1 and no pin", abortedIndexes, pins)
 	}
 }

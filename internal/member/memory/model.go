@@ -2,7 +2,7 @@
 // governor.go enforces the division. Package statemachine refuses growth past the quotas. See journal/memory-limit.md.
 package memory
 
-import "holloway.example/rootcast/internal/state/statemachine"
+import "holloway.example/rootcast/internal/state/history"
 
 const (
 	// The quota leaves nodeBytes/spareDivisor for what a checkpoint, a transfer or a backup retains while commits replace it.
@@ -38,8 +38,8 @@ func divideLimit(limitBytes uint64) budget {
 	return b
 }
 
-func (b budget) describeHistoryMemory() statemachine.HistoryMemory {
-	return statemachine.HistoryMemory{LimitBytes: b.limitBytes, NodeBytes: b.nodeBytes}
+func (b budget) describeHistoryMemory() history.Memory {
+	return history.Memory{LimitBytes: b.limitBytes, NodeBytes: b.nodeBytes}
 }
 
 // computeGrowthFactor returns the ratio of nodeBytes to the quota, which is between 4/3 and 2.

@@ -14,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/event"
+	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/statemachine"
 )
 
@@ -41,7 +42,7 @@ type AnswerFunc func(message *wire.Fetch, content tree.Tree) (Reply, error)
 type Sharer struct {
 	*base.Env
 	Network   *peernet.Network
-	History   *statemachine.History
+	History   *history.History
 	Applied   *statemachine.Snapshot // read-only
 	IsServing func() bool
 	Answer    AnswerFunc
@@ -52,7 +53,7 @@ type Sharer struct {
 
 // peerPins is what a member knows of a peer's pins. It belongs to the loop.
 type peerPins struct {
-	reported   []statemachine.PinStatus
+	reported   []history.PinStatus
 	reportTime time.Duration
 	// pingTime is that of the last ping on ChannelControl, or zero. reportDeadline follows the first ping, and each that ended a silence.
 	pingTime, reportDeadline time.Duration
@@ -69,11 +70,11 @@ type forwardedFetch struct {
 }
 
 // pinReport answers each ping on ChannelControl while the sender has pins. releasedPins needs statemachine.LevelCapacity.
-type pinReport struct{ pins, releasedPins []statemachine.PinStatus }
+type pinReport struct{ pins, releasedPins []history.PinStatus }
 
 // Code implements wire.Layout.
 func (m *pinReport) Code(c *wire.Codec) {
-	codePin := func(c *wire.Codec, pin *statemachine.PinStatus) {
+	codePin := func(c *wire.Codec, pin *history.PinStatus) {
 		c.Uint64(&pin.Version)
 		c.Duration(&pin.RequestedFor)
 	}
@@ -84,7 +85,7 @@ func (m *pinReport) Code(c *wire.Codec) {
 }
 
 // newPinReport reports a released pin as an ordinary one below statemachine.LevelCapacity.
-func newPinReport(pins []statemachine.PinStatus, level statemachine.FeatureLevel) *pinReport {
+func newPinReport(pins []history.PinStatus, level statemachine.FeatureLevel) *pinReport {
 	report := new(pinReport)
 	for _, pin := range pins {
 		if pin.IsReleased && level >= statemachine.LevelCapacity {
@@ -97,7 +98,7 @@ func newPinReport(pins []statemachine.PinStatus, level statemachine.FeatureLevel
 }
 
 // listPins returns the ordinary pins first, so that they are adopted first.
-func (m *pinReport) listPins() []statemachine.PinStatus {
+func (m *pinReport) listPins() []history.PinStatus {
 	for index := range m.releasedPins {
 		m.releasedPins[index].IsReleased = true
 	}
@@ -215,8 +216,8 @@ func (s *Sharer) classifyExpiry(message *wire.Fetch, cause error) error {
 	return cause
 }
 
-func matchPinVersion(version uint64) func(statemachine.PinStatus) bool {
-	return func(pin statemachine.PinStatus) bool { return pin.Version == version }
+func matchPinVersion(version uint64) func(history.PinStatus) bool {
+	return func(pin history.PinStatus) bool { return pin.Version == version }
 }
 
 // findPinHolder returns the peer that has reported version most recently, or nil. A silent peer counts for

@@ -6,6 +6,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/txn"
 )
 
@@ -14,12 +15,12 @@ var testGatherBarrier = kv.FormatGatherBarrier("job/1/addresses")
 // gatherDriver runs allgathers of two ranks, each on its own broker.
 type gatherDriver struct {
 	*driver
-	t       *testing.T
-	history *History
+	t         *testing.T
+	snapshots *history.History
 }
 
 func newGatherDriver(t *testing.T) *gatherDriver {
-	return &gatherDriver{driver: newDriverAtLevel(LevelCapacity), t: t, history: NewHistory(HistoryLimits{})}
+	return &gatherDriver{driver: newDriverAtLevel(LevelCapacity), t: t, snapshots: history.New(history.Limits{})}
 }
 
 func (d *gatherDriver) putValue(rank uint32, ticket uint64, value string) kv.Code {
@@ -33,16 +34,16 @@ func (d *gatherDriver) arrive(rank uint32, epoch, ticket uint64) (values []strin
 	if ticket != 0 {
 		sent.Callers = []wire.Caller{wire.NewCaller(rank, ticket)}
 	}
-	d.history.Add(d.applyBatch(0, nil), 0)
+	d.snapshots.Add(d.applyBatch(0, nil).GetHistoryUpdate(), 0)
 	update := d.applyBatch(0, AppendArrivalSets(nil, 1, &wire.ArrivalSets{
 		Name: testGatherBarrier, Round: d.readRound(testGatherBarrier), Size: 2, ArrivalSets: []wire.ArrivalSet{sent},
 	}))
-	d.history.Add(update, 0)
+	d.snapshots.Add(update.GetHistoryUpdate(), 0)
 	reply := update.Barriers[len(update.Barriers)-1].Reply
 	if reply.Outcome != wire.BarrierReleased {
 		return nil, false
 	}
-	content, err := d.history.Pin(reply.Version, 0)
+	content, err := d.snapshots.Pin(reply.Version, 0)
 	requireEqual(d.t, "error of the pin", err, nil)
 	content.View().Scan(nil, func(_ []byte, item kv.Item) bool {
 		values = append(values, string(item.Data))

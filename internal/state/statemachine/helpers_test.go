@@ -18,17 +18,7 @@ func requireEqual[T any](t reporter, subject string, actual, expected T) {
 	statetest.RequireEqual(t, subject, actual, expected)
 }
 
-func buildPut(key, value string) kv.Operation {
-	return kv.Operation{Kind: kv.OperationPut, Key: key, Value: []byte(value)}
-}
-
-func buildAdd(key string, delta int64) kv.Operation {
-	return kv.Operation{Kind: kv.OperationAdd, Key: key, Delta: delta}
-}
-
-func buildPrefixDeletion(prefix string) kv.Operation {
-	return kv.Operation{Kind: kv.OperationDeleteRawPrefix, Key: prefix}
-}
+var buildPut, buildAdd, buildPrefixDeletion = statetest.BuildPut, statetest.BuildAdd, statetest.BuildPrefixDeletion
 
 func encodeBody(sequence, recentIndex uint64, txn kv.Txn) []byte {
 	var codec wire.Codec

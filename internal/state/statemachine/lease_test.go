@@ -14,6 +14,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/lease"
 )
 
@@ -182,8 +183,8 @@ func (m *leaseModel) drawEntry(t *rapid.T, d *driver) []byte {
 // TestLeasesMatchModel also runs a second machine that batches differently and restarts from checkpoints.
 func TestLeasesMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		d, twin, history := newDriver(Limits{}), New(testStore, 1, Limits{}), NewHistory(HistoryLimits{})
-		history.Add(twin.Publish(), 0)
+		d, twin, snapshots := newDriver(Limits{}), New(testStore, 1, Limits{}), history.New(history.Limits{})
+		snapshots.Add(twin.Publish().GetHistoryUpdate(), 0)
 		model := leaseModel{ttls: map[kv.LeaseID]time.Duration{}, deadlines: map[kv.LeaseID]time.Duration{}, keys: map[string]modelLifetime{}}
 		var unpublished []*State
 		for range 60 {
@@ -194,16 +195,16 @@ func TestLeasesMatchModel(t *testing.T) {
 			if unpublished = append(unpublished, d.State()); rapid.IntRange(0, 3).Draw(t, "batching") != 0 {
 				continue
 			}
-			history.Add(twin.Publish(), 0)
+			snapshots.Add(twin.Publish().GetHistoryUpdate(), 0)
 			requireEqual(t, "digest", twin.State().Digest, d.State().Digest)
 			for _, state := range unpublished {
-				pinned, err := history.Pin(state.Version, 0)
+				pinned, err := snapshots.Pin(state.Version, 0)
 				requireEqual(t, "pin error", err, nil)
 				requireEqual(t, "pinned root", pinned.Root(), state.Tree.Root())
 			}
 			restoreState(t, unpublished[0])
 			twin, unpublished = restoreState(t, twin.State()), nil
-			history.Add(twin.Publish(), 0)
+			snapshots.Add(twin.Publish().GetHistoryUpdate(), 0)
 		}
 	})
 }

@@ -17,6 +17,7 @@ import (
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/mutation"
 	"holloway.example/rootcast/internal/state/barrier"
+	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/lease"
 	"holloway.example/rootcast/internal/state/policy"
 	"holloway.example/rootcast/internal/state/replicated"
@@ -212,7 +213,7 @@ func (m *Machine) StartPublish() (finish func() *Update) {
 		PreviousVersion: m.version,
 		Keys:            make([]string, 0, len(update.Keys)*5/4),
 		Commits:         make([]CommitEvent, 0, len(update.Commits)*5/4),
-		writes:          make([]appliedCommit, 0, len(update.writes)),
+		writes:          make([]history.Commit, 0, len(update.writes)),
 	}
 	build := m.keys.GetEditor().Seal(func(built tree.Tree, replaced tree.Replacement) {
 		m.publishState(state, built)

@@ -11,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/lease"
 	"holloway.example/rootcast/internal/state/txn"
 )
@@ -112,29 +113,29 @@ func TestDigestCoversTheMemoryLimit(t *testing.T) {
 }
 
 func TestHistoryStaysWithinTheMembersMemory(t *testing.T) {
-	d, history := newDriverAtLevel(LevelCapacity), NewHistory(HistoryLimits{})
+	d, snapshots := newDriverAtLevel(LevelCapacity), history.New(history.Limits{})
 	overwriteValue := func(filler string) uint64 {
 		update := d.applyOperations(buildPut("k", strings.Repeat(filler, 1<<20)))
-		history.Add(update, 0)
+		snapshots.Add(update.GetHistoryUpdate(), 0)
 		return update.Version
 	}
 	pinned, recent := overwriteValue("a"), overwriteValue("b")
-	if _, err := history.Pin(pinned, 0); err != nil {
+	if _, err := snapshots.Pin(pinned, 0); err != nil {
 		t.Fatal(err)
 	}
 	newest := overwriteValue("c")
 	listRetained := func() (versions []uint64) {
-		history.Expire(0)
+		snapshots.Expire(0)
 		for _, version := range []uint64{pinned, recent, newest} {
-			if _, isRetained := history.Lookup(version); isRetained {
+			if _, isRetained := snapshots.Lookup(version); isRetained {
 				versions = append(versions, version)
 			}
 		}
 		return versions
 	}
 	requireEqual(t, "versions by default", listRetained(), []uint64{pinned, recent, newest})
-	history.SetMemory(HistoryMemory{LimitBytes: 16 << 10, NodeBytes: 1 << 30})
+	snapshots.SetMemory(history.Memory{LimitBytes: 16 << 10, NodeBytes: 1 << 30})
 	requireEqual(t, "versions with a small window", listRetained(), []uint64{pinned, newest})
-	history.SetMemory(HistoryMemory{LimitBytes: 16 << 10, NodeBytes: 1 << 10})
+	snapshots.SetMemory(history.Memory{LimitBytes: 16 << 10, NodeBytes: 1 << 10})
 	requireEqual(t, "versions with little memory for pins", listRetained(), []uint64{newest})
 }

@@ -15,6 +15,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/history"
 )
 
 func isPrefixDeletion(kind kv.OperationKind) bool {
@@ -288,19 +289,19 @@ func TestMachineAndHistoryMatchModel(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
 		quotaBytes := rapid.SampledFrom([]uint64{20, 3100, 1 << 30}).Draw(t, "quota")
 		s := drawScenario(t, quotaBytes)
-		machine, history := New(testStore, 1, Limits{QuotaBytes: quotaBytes}), NewHistory(HistoryLimits{})
-		history.Add(machine.Publish(), 0)
+		machine, snapshots := New(testStore, 1, Limits{QuotaBytes: quotaBytes}), history.New(history.Limits{})
+		snapshots.Add(machine.Publish().GetHistoryUpdate(), 0)
 		for index, entry := range s.entries {
 			machine.Apply(uint64(index+1), entry)
 			if index == len(s.entries)-1 || rapid.Bool().Draw(t, "publish") {
 				update := machine.Publish()
 				s.checkUpdate(t, update)
-				history.Add(update, 0)
+				snapshots.Add(update.GetHistoryUpdate(), 0)
 			}
 		}
 		requireEqual(t, "count of commands without an event", len(s.commitReplies)+len(s.arrivalReplies), 0)
 		for version, expected := range s.model.snapshots {
-			pinned, err := history.Pin(uint64(version), 0)
+			pinned, err := snapshots.Pin(uint64(version), 0)
 			requireEqual(t, "error of Pin", err, nil)
 			requireEqual(t, "pinned keys", readKeys(pinned), expected)
 		}

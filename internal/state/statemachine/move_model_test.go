@@ -13,6 +13,7 @@ import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/history"
 )
 
 type leasedItem struct {
@@ -99,10 +100,10 @@ func drawRangeOperation(t *rapid.T, lease kv.LeaseID) kv.Operation {
 // TestRangeOperationsMatchModelInAnyBatches compares a machine that publishes each commit with one that publishes once.
 func TestRangeOperationsMatchModelInAnyBatches(t *testing.T) {
 	rapid.Check(t, func(t *rapid.T) {
-		eager, lazy, history := newDriverAtLevel(LevelCapacity), newDriverAtLevel(LevelCapacity), NewHistory(HistoryLimits{})
+		eager, lazy, window := newDriverAtLevel(LevelCapacity), newDriverAtLevel(LevelCapacity), history.New(history.Limits{})
 		lease := eager.grantLease(time.Minute)
 		lazy.grantLease(time.Minute)
-		history.Add(lazy.Publish(), 0)
+		window.Add(lazy.Publish().GetHistoryUpdate(), 0)
 		current, snapshots := rangeModel{}, map[uint64]rangeModel{eager.version: {}}
 		for range rapid.IntRange(1, 25).Draw(t, "commit count") {
 			operations := make([]kv.Operation, rapid.IntRange(1, 8).Draw(t, "operation count"))
@@ -112,7 +113,7 @@ func TestRangeOperationsMatchModelInAnyBatches(t *testing.T) {
 			body := eager.buildBody(operations...)
 			lazy.Apply(lazy.index+1, EncodeEntry(time.Second, AppendCommit(nil, 1, body)))
 			if rapid.IntRange(0, 7).Draw(t, "publication") == 0 {
-				history.Add(lazy.Publish(), 0)
+				window.Add(lazy.Publish().GetHistoryUpdate(), 0)
 			}
 			next := maps.Clone(current)
 			created, isApplied := next.applyOperations(operations, eager.version+1)
@@ -124,10 +125,10 @@ func TestRangeOperationsMatchModelInAnyBatches(t *testing.T) {
 			requireCreatedKeys(t, operations, reply, created)
 			current, snapshots[reply.Version] = next, next
 		}
-		history.Add(lazy.Publish(), 0)
+		window.Add(lazy.Publish().GetHistoryUpdate(), 0)
 		requireEqual(t, "digest", lazy.State().Digest, eager.State().Digest)
 		for version, expected := range snapshots {
-			pinned, err := history.Pin(version, 0)
+			pinned, err := window.Pin(version, 0)
 			requireEqual(t, "pin error", err, nil)
 			requireContent(t, fmt.Sprint("version ", version), pinned, expected)
 		}

@@ -16,6 +16,7 @@ import (
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/history"
 )
 
 // This file compiles unchanged in release 0.8.0, which produced the golden digests. A change
@@ -127,7 +128,7 @@ func (g *logGenerator) drawCommand(tag uint64) []byte {
 }
 
 // hashUpdate covers the state, the replies, what watches see, and the unpublished versions.
-func hashUpdate(t *testing.T, output hash.Hash, history *History, update *Update, codeCounts map[kv.Code]int) {
+func hashUpdate(t *testing.T, output hash.Hash, snapshots *history.History, update *Update, codeCounts map[kv.Code]int) {
 	fmt.Fprintf(output, "%x %q %q %d", update.Digest, update.Keys, update.Prefixes, update.ExpiredCount)
 	var codec wire.Codec
 	for _, event := range update.Commits {
@@ -137,9 +138,9 @@ func hashUpdate(t *testing.T, output hash.Hash, history *History, update *Update
 	for _, event := range update.Barriers {
 		fmt.Fprintln(output, event.Tag, event.Name, event.Reply.Outcome, event.Reply.Version)
 	}
-	history.Add(update, 0)
+	snapshots.Add(update.GetHistoryUpdate(), 0)
 	for version := update.PreviousVersion + 1; version < update.Version && !update.IsReset; version++ {
-		pinned, err := history.Pin(version, 0)
+		pinned, err := snapshots.Pin(version, 0)
 		requireEqual(t, "error of Pin", err, nil)
 		fmt.Fprintf(output, "%x", pinned.Root())
 	}
@@ -156,7 +157,7 @@ func replayRandomLog(t *testing.T, level FeatureLevel, seed uint64, codeCounts m
 	if seed%2 == 1 {
 		firstLevel = LevelInitial + FeatureLevel(g.IntN(int(level)))
 	}
-	output, history := sha256.New(), NewHistory(HistoryLimits{})
+	output, snapshots := sha256.New(), history.New(history.Limits{})
 	for index := uint64(1); index <= replayEntryCount; index++ {
 		var batch []byte
 		switch index {
@@ -170,7 +171,7 @@ func replayRandomLog(t *testing.T, level FeatureLevel, seed uint64, codeCounts m
 		}
 		g.machine.Apply(index, EncodeEntry(time.Duration(g.IntN(400))*time.Millisecond, batch))
 		if index == replayEntryCount || g.drawOneIn(3) {
-			hashUpdate(t, output, history, g.machine.Publish(), codeCounts)
+			hashUpdate(t, output, snapshots, g.machine.Publish(), codeCounts)
 			if g.drawOneIn(10) {
 				g.machine = restoreState(t, g.machine.State())
 			}

@@ -7,6 +7,7 @@ import (
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/barrier"
+	"holloway.example/rootcast/internal/state/history"
 )
 
 // Digest summarizes all replicated state. It detects divergence and corruption, not forgery.
@@ -52,11 +53,19 @@ type Update struct {
 	// of a store's first version. Events and keys before it may have been skipped.
 	IsReset bool
 
-	writes []appliedCommit
+	writes []history.Commit
 	// entryBytes is the size of the entries that writes refers to.
 	entryBytes uint64
 	// replaced describes the previous tree's nodes that Tree does not share.
 	replaced tree.Replacement
+}
+
+// GetHistoryUpdate returns the part of u that a history.History records.
+func (u *Update) GetHistoryUpdate() *history.Update {
+	return &history.Update{
+		Store: u.Store, PreviousVersion: u.PreviousVersion, Version: u.Version, Tree: u.Tree, IsReset: u.IsReset,
+		Keys: u.Keys, Prefixes: u.Prefixes, Commits: u.writes, EntryBytes: u.entryBytes, Replaced: u.replaced,
+	}
 }
 
 // CommitEvent is the result of one attempt of a commit.
@@ -67,12 +76,6 @@ type CommitEvent struct {
 
 // BarrierEvent is the result of an arrival, or the end of a round.
 type BarrierEvent = barrier.Event
-
-// appliedCommit is what History needs to repeat a successful commit.
-type appliedCommit struct {
-	version uint64
-	body    []byte
-}
 
 // CountPendingWrites returns the number of keys and prefixes that were written since the last Publish, with repetitions.
 func (m *Machine) CountPendingWrites() int { return len(m.pending.Keys) + len(m.pending.Prefixes) }

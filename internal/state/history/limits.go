@@ -1,4 +1,4 @@
-package statemachine
+package history
 
 import (
 	"cmp"
@@ -6,7 +6,7 @@ import (
 )
 
 const (
-	// minPinCount is the default HistoryLimits.PinCount of the smallest member, and the most transient pins of any.
+	// minPinCount is the default Limits.PinCount of the smallest member, and the most transient pins of any.
 	minPinCount = 4096
 	// A larger member keeps a pin for each memoryBytesPerPin. All of them must fit in a report to its peers.
 	maxPinCount       = 1 << 16
@@ -20,9 +20,9 @@ const (
 	pinnedTreeCount = 2
 )
 
-// HistoryLimits bounds the old snapshots of one member. A zero field selects
-// the default, which follows the size of the store and HistoryMemory. See journal/history-budget.md.
-type HistoryLimits struct {
+// Limits bounds the old snapshots of one member. A zero field selects
+// the default, which follows the size of the store and Memory. See journal/history-budget.md.
+type Limits struct {
 	// Window is how long a snapshot stays after it was superseded. The default is 10 s.
 	Window time.Duration
 	// WindowBytes bounds the memory that only the window retains. Past it, the oldest snapshots leave early.
@@ -34,27 +34,27 @@ type HistoryLimits struct {
 }
 
 // getTransientPinCount returns how many of the pins may be transient.
-func (l HistoryLimits) getTransientPinCount() int { return min(l.PinCount, minPinCount) }
+func (l Limits) getTransientPinCount() int { return min(l.PinCount, minPinCount) }
 
-// HistoryMemory describes the memory of a member.
-type HistoryMemory struct {
+// Memory describes the memory of a member.
+type Memory struct {
 	LimitBytes uint64
 	// NodeBytes is the part of LimitBytes that is for the nodes of all trees.
 	NodeBytes uint64
 }
 
-// defaultHistoryMemory is for a process that does not know its limit.
-var defaultHistoryMemory = HistoryMemory{LimitBytes: 4 << 30, NodeBytes: 1 << 62}
+// defaultMemory is for a process that does not know its limit.
+var defaultMemory = Memory{LimitBytes: 4 << 30, NodeBytes: 1 << 62}
 
 // computeLimits returns h.limits with its defaults. The window must not be empty.
 //
 // No memory is reserved for pins. They use what the newest tree and the window leave of NodeBytes, less a margin for garbage.
-func (h *History) computeLimits() HistoryLimits {
+func (h *History) computeLimits() Limits {
 	newest := &h.window[len(h.window)-1]
 	treeBytes, memory := newest.tree.Size().Footprint, h.memory
 	neededBytes := baseWindowBytes + treeBytes/16 + (newest.version-h.window[0].version)*windowBytesPerVersion
 	freeBytes := memory.NodeBytes - min(treeBytes+h.windowBytes, memory.NodeBytes)
-	return HistoryLimits{
+	return Limits{
 		Window:      h.limits.Window,
 		WindowBytes: cmp.Or(h.limits.WindowBytes, min(neededBytes, (memory.LimitBytes+treeBytes)/16)),
 		PinBytes:    cmp.Or(h.limits.PinBytes, min(basePinBytes+pinnedTreeCount*treeBytes, max(freeBytes-freeBytes/8, memory.LimitBytes/16))),

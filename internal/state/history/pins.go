@@ -1,4 +1,4 @@
-package statemachine
+package history
 
 import (
 	"cmp"
@@ -15,7 +15,7 @@ import (
 const (
 	// sampleCount is how many of an update's keys estimate what the pins retain.
 	sampleCount = 4
-	// minShareDivisor sets the part of HistoryLimits.PinCount that a restricted user gets even if no pin is free.
+	// minShareDivisor sets the part of Limits.PinCount that a restricted user gets even if no pin is free.
 	minShareDivisor = 64
 	// evictedShareDivisor sets the part of the transient pins that is evicted at once, so that each eviction serves many new pins.
 	evictedShareDivisor = 16
@@ -262,7 +262,7 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 			addCharge(nodes.Birth, nodes.Bytes*keyCount/sampledCount)
 		})
 	}
-	for _, nodes := range update.replaced.Values {
+	for _, nodes := range update.Replaced.Values {
 		addCharge(nodes.Birth, nodes.Bytes)
 	}
 	var prefixes kv.PrefixSet
@@ -277,7 +277,7 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 		totalBytes += next.byteCount
 		for index := next.index; index < charges[position+1].index; index++ {
 			// Keys share paths, so the sum needs a cap.
-			pins[index].divergedBytes += min(totalBytes, update.replaced.Bytes)
+			pins[index].divergedBytes += min(totalBytes, update.Replaced.Bytes)
 		}
 	}
 }
@@ -298,7 +298,7 @@ func (s *pinSet) removeExpired(now time.Duration) {
 
 // evictPins removes the expired pins, and then the least recently requested or renewed ones until the set is within
 // its limits. So a pin that was adopted never displaces one of this member's readers. oldest is the first entry of the window.
-func (s *pinSet) evictPins(now time.Duration, limits HistoryLimits, oldest *windowEntry) {
+func (s *pinSet) evictPins(now time.Duration, limits Limits, oldest *windowEntry) {
 	s.removeExpired(now)
 	maxCount := limits.getTransientPinCount()
 	if excessCount := max(s.countTransient(now)-maxCount, len(*s)-limits.PinCount); excessCount > 0 {

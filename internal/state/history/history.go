@@ -1,4 +1,4 @@
-package statemachine
+package history
 
 import (
 	"cmp"
@@ -12,7 +12,7 @@ import (
 	"holloway.example/rootcast/internal/state/txn"
 )
 
-// pinCheckDivisor sets the part of HistoryLimits.PinBytes that updates may replace between two comparisons of the pins with it.
+// pinCheckDivisor sets the part of Limits.PinBytes that updates may replace between two comparisons of the pins with it.
 const pinCheckDivisor = 64
 
 // Estimates of the memory that History's own records take.
@@ -30,7 +30,7 @@ type windowEntry struct {
 
 	supersededAt time.Duration
 	// successorWrites leads from this snapshot to the next, through the unpublished versions.
-	successorWrites []appliedCommit
+	successorWrites []Commit
 	retainedBytes   uint64
 }
 
@@ -40,10 +40,10 @@ type windowEntry struct {
 // Invariant: window is in version order, and every version from its first to its
 // last can be computed from it. The last never expires.
 type History struct {
-	limits HistoryLimits
+	limits Limits
 
 	mutex       sync.RWMutex
-	memory      HistoryMemory
+	memory      Memory
 	store       kv.StoreID
 	window      []windowEntry
 	windowBytes uint64
@@ -54,14 +54,14 @@ type History struct {
 	resetCount uint64
 }
 
-// NewHistory returns a History that has no snapshot.
-func NewHistory(limits HistoryLimits) *History {
+// New returns a History that has no snapshot.
+func New(limits Limits) *History {
 	limits.Window = cmp.Or(limits.Window, 10*time.Second)
-	return &History{limits: limits, memory: defaultHistoryMemory}
+	return &History{limits: limits, memory: defaultMemory}
 }
 
 // SetMemory changes the default limits, from the next Add or Expire on.
-func (h *History) SetMemory(memory HistoryMemory) {
+func (h *History) SetMemory(memory Memory) {
 	h.mutex.Lock()
 	defer h.mutex.Unlock()
 	h.memory = memory
@@ -103,13 +103,13 @@ func (h *History) Add(update *Update, now time.Duration) {
 		h.evictPins(now)
 	case update.Version != update.PreviousVersion:
 		previous := &h.window[len(h.window)-1]
-		previous.supersededAt, previous.successorWrites = now, update.writes
-		previous.retainedBytes = windowEntryBytes + update.replaced.Bytes + update.entryBytes +
-			appliedCommitBytes*uint64(cap(update.writes))
+		previous.supersededAt, previous.successorWrites = now, update.Commits
+		previous.retainedBytes = windowEntryBytes + update.Replaced.Bytes + update.EntryBytes +
+			appliedCommitBytes*uint64(cap(update.Commits))
 		h.windowBytes += previous.retainedBytes
 		h.uncheckedBytes += previous.retainedBytes
 		h.pins.chargeUpdate(previous.tree, update)
-		added.replacedTotal = previous.replacedTotal + update.replaced.Bytes
+		added.replacedTotal = previous.replacedTotal + update.Replaced.Bytes
 		h.window = append(h.window, added)
 	}
 	h.evictSnapshots(now)
@@ -265,14 +265,14 @@ func replayWrites(base windowEntry, version uint64) (tree.Tree, uint64) {
 	)
 	editor := base.tree.Edit()
 	for _, commit := range base.successorWrites {
-		if commit.version > version {
+		if commit.Version > version {
 			break
 		}
-		if err := codec.Parse(commit.body, &body); err != nil {
+		if err := codec.Parse(commit.Body, &body); err != nil {
 			panic("statemachine: the data of an applied entry changed in memory")
 		}
-		transferredBytes := set.ReplayOperations(editor, body.Txn.Operations, commit.version)
-		bodyBytes += uint64(len(commit.body) + transferredBytes) // Copies are not in the body.
+		transferredBytes := set.ReplayOperations(editor, body.Txn.Operations, commit.Version)
+		bodyBytes += uint64(len(commit.Body) + transferredBytes) // Copies are not in the body.
 	}
 	computed, replacedBytes := editor.Finish()
 	// Deleted data is replaced, but is no part of the computed tree.

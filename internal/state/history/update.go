@@ -1,0 +1,30 @@
+// Package history keeps a member's recent and pinned snapshots, and computes the versions between
+// those that were published. Nothing in it is replicated by the log.
+package history
+
+import (
+	"holloway.example/rootcast/internal/model/kv"
+	"holloway.example/rootcast/internal/model/tree"
+)
+
+// Update is the step from one published snapshot to the next. It is immutable.
+type Update struct {
+	Store                    kv.StoreID
+	PreviousVersion, Version uint64
+	Tree                     tree.Tree
+	// IsReset means that Commits may not lead from the previous tree to Tree.
+	IsReset bool
+	// Keys and Prefixes were written or deleted since PreviousVersion. They may repeat.
+	Keys, Prefixes []string
+	Commits        []Commit
+	// EntryBytes is the size of the log entries that Commits refers to.
+	EntryBytes uint64
+	// Replaced describes the previous tree's nodes that Tree does not share.
+	Replaced tree.Replacement
+}
+
+// Commit is what History needs to repeat a successful commit. Body is an encoded wire.CommitBody.
+type Commit struct {
+	Version uint64
+	Body    []byte
+}
