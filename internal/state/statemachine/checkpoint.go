@@ -88,10 +88,7 @@ func (s *State) ExportHead(visit func(record []byte) error) error {
 	if s.Level >= LevelCapacity {
 		s.keys.ExportDirectories(emitRecord)
 	}
-	for index := range s.commits.sealed {
-		emitRecord(replicated.RecordSegment, &s.commits.sealed[index])
-	}
-	emitRecord(replicated.RecordSegment, &s.commits.active)
+	s.commits.ExportRecords(emitRecord)
 	s.barriers.ExportRecords(s.Level, emitRecord)
 	s.leases.ExportRecords(emitRecord)
 	return err
@@ -138,11 +135,7 @@ func (i *Importer) addRecord(kind byte, body []byte) error {
 	case replicated.RecordHeader:
 		return i.addHeader(body)
 	case replicated.RecordSegment:
-		var decoded segment
-		if err := i.codec.Parse(body, &decoded); err != nil {
-			return err
-		}
-		return i.machine.commits.importSegment(&decoded)
+		return i.machine.commits.ImportRecord(&i.codec, body)
 	case replicated.RecordOutcome, replicated.RecordRound, replicated.RecordArrivalSet, replicated.RecordCallers, replicated.RecordCallerChunk:
 		return i.machine.barriers.ImportRecord(&i.codec, kind, body)
 	case replicated.RecordLease, replicated.RecordAttachment:
@@ -176,7 +169,7 @@ func (i *Importer) addHeader(body []byte) error {
 	m.index, m.version, m.logTime = scalars.index, scalars.version, scalars.logTime
 	m.leases.ExtendAll(scalars.leasesExtendedAt)
 	m.level = FeatureLevel(i.header.format - 1)
-	m.commits.horizon = scalars.commitHorizon
+	m.commits.ImportHorizon(scalars.commitHorizon)
 	m.barriers.ImportSummary(scalars.barriers)
 	m.startedStore, m.keys.MemoryLimit = scalars.startedStore, kv.MemoryLimit(scalars.memoryLimit)
 	i.machine, i.nodes = m, tree.NewImporter(scalars.seed)

@@ -3,42 +3,15 @@ package statemachine
 import (
 	"fmt"
 	"math"
-	"math/rand/v2"
-	"slices"
 	"testing"
 	"time"
 
 	"holloway.example/rootcast/internal/model/kv"
-	"holloway.example/rootcast/internal/state/replicated"
+	"holloway.example/rootcast/internal/state/dedup"
 )
 
 func (d *driver) setMemoryBytes(limitBytes uint64) {
 	d.applyBatch(0, AppendMemoryLimit(nil, kv.MemoryLimit{Member: "kv1", Bytes: limitBytes, QuotaBytes: limitBytes, LeaseQuotaBytes: limitBytes}))
-}
-
-func TestIndexFindsEveryPresentRecord(t *testing.T) {
-	const presentCount, hashCount = 3 * linksPerPage, 1000
-	random := rand.New(rand.NewPCG(1, 1))
-	// The heads' numbers wrap around during the test.
-	index, numbers := newCommitIndex(math.MaxUint32-5*linksPerPage, 256), map[uint64][]uint64{}
-	for range 10 * linksPerPage {
-		hash := replicated.HashNumbers(random.Uint64N(hashCount))
-		numbers[hash] = slices.Insert(numbers[hash], 0, index.nextNumber)
-		index.addRecord(hash, maxSegmentBytes)
-		if index.countRecords() == presentCount {
-			index.removeOldest(1 + random.Uint64N(presentCount))
-		}
-		var found []uint64
-		for number := index.findNewest(hash); number != 0; number = index.findOlder(number) {
-			if link := index.locateLink(number); link.matchesHash(hash) && link.getOffset() == maxSegmentBytes {
-				found = append(found, number)
-			}
-		}
-		numbers[hash] = slices.DeleteFunc(numbers[hash], func(number uint64) bool { return number < index.firstNumber })
-		if !slices.Equal(found, numbers[hash]) {
-			t.Fatalf("hash %x has the records %v, expected %v", hash, found, numbers[hash])
-		}
-	}
 }
 
 func TestDeduplicationFollowsTheRateAndTheMemory(t *testing.T) {
@@ -52,7 +25,7 @@ func TestDeduplicationFollowsTheRateAndTheMemory(t *testing.T) {
 		{LevelProvenance, 64 << 30, 200 * time.Millisecond, recordCount},
 		{LevelCapacity, 8 << 30, 200 * time.Millisecond, recordCount},
 		{LevelCapacity, 16 << 30, 200 * time.Millisecond, 2 * recordCount},
-		{LevelCapacity, 64 << 30, 200 * time.Millisecond, int(deduplicationTime / (200 * time.Millisecond))},
+		{LevelCapacity, 64 << 30, 200 * time.Millisecond, int(dedup.RetentionTime / (200 * time.Millisecond))},
 		{LevelCapacity, 64 << 30, time.Minute, recordCount},
 	}
 	for _, test := range tests {
@@ -78,7 +51,7 @@ func TestDeduplicationFollowsTheRateAndTheMemory(t *testing.T) {
 				}
 			}
 			requireEqual(t, "counter", d.readValue("counter"), "1000")
-			if segmentSize := recordCount/minSegmentCount + 1; math.Abs(float64(retriableCount-test.expectedRetriableCount)) > float64(segmentSize) {
+			if segmentSize := recordCount/dedup.MinSegmentCount + 1; math.Abs(float64(retriableCount-test.expectedRetriableCount)) > float64(segmentSize) {
 				t.Errorf("%d commits can be retried, expected %d within %d", retriableCount, test.expectedRetriableCount, segmentSize)
 			}
 		})
@@ -103,9 +76,9 @@ func BenchmarkDeduplication(b *testing.B) {
 	for b.Loop() {
 		applyEntry()
 	}
-	index := &d.commits.index
+	usage := d.commits.GetUsage()
 	b.ReportMetric(float64(b.Elapsed())/float64(b.N*commitsPerEntry), "ns/commit")
-	b.ReportMetric(float64(index.countRecords())/commitsPerEntry/entriesPerSecond, "window-s")
-	b.ReportMetric(float64(d.commits.totalBytes)/float64(index.countRecords()), "record-B")
-	b.ReportMetric(float64(4*len(index.heads)+8*linksPerPage*len(index.pages))/float64(index.countRecords()), "index-B")
+	b.ReportMetric(float64(usage.RecordCount)/commitsPerEntry/entriesPerSecond, "window-s")
+	b.ReportMetric(float64(usage.RecordBytes)/float64(usage.RecordCount), "record-B")
+	b.ReportMetric(float64(usage.IndexBytes)/float64(usage.RecordCount), "index-B")
 }

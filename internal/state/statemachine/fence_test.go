@@ -65,7 +65,7 @@ func TestMergedCommitAddsTwoRecords(t *testing.T) {
 		parts = append(parts, d.buildPart(buildAdd("a/sum", 1)))
 	}
 	requireSkipped(t, d.commitParts(0, parts...))
-	requireEqual(t, "record count", d.commits.index.nextNumber-d.commits.index.firstNumber, 2)
+	requireEqual(t, "record count", d.commits.GetUsage().RecordCount, 2)
 	requireEqual(t, "sum", d.readValue("a/sum"), "500")
 }
 
@@ -82,16 +82,16 @@ func TestRetriesFindTheirManifestsAcrossSegmentsAndEvictions(t *testing.T) {
 			d.commitOperations(buildPut("other", ""))
 		}
 		if index%100 == 0 {
-			totalBytes := d.commits.totalBytes
+			totalBytes := d.commits.GetUsage().RecordBytes
 			d.Machine = restoreState(t, d.State())
-			requireEqual(t, "restored size", d.commits.totalBytes, totalBytes)
+			requireEqual(t, "restored size", d.commits.GetUsage().RecordBytes, totalBytes)
 		}
 		for retried := max(len(parts)-6, 0); retried < len(parts); retried++ {
 			requireEqual(t, "version of a retry", d.commitBody(parts[retried]).Version, versions[retried])
 		}
 	}
 	requireEqual(t, "sum", d.readValue("a/sum"), "6000")
-	requireEqual(t, "whether evicted parts left the index", d.commits.parts.countRecords() <= 64, true)
+	requireEqual(t, "whether evicted parts left the index", d.commits.GetUsage().PartCount <= 64, true)
 }
 
 // BenchmarkOldestPartRetry repeats the first of a million parts of one broker and barrier.

@@ -4,6 +4,7 @@ import (
 	"cmp"
 
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/dedup"
 	"holloway.example/rootcast/internal/state/lease"
 )
 
@@ -20,7 +21,7 @@ type Limits struct {
 	// QuotaBytes bounds the keys and values. Past it, a commit that grows them is refused.
 	QuotaBytes uint64
 	// CommitRecordCount and CommitRecordBytes bound the deduplication records.
-	// Past either, the oldest are evicted. The scaled limits apply only to records within deduplicationTime.
+	// Past either, the oldest are evicted. The scaled limits apply only to records within dedup.RetentionTime.
 	CommitRecordCount, CommitRecordBytes uint64
 	// OpenRoundCount and OpenRoundBytes bound the open barrier rounds, by the rules of hasCapacity. Past either,
 	// an arrival that would open one is refused with a retryable error.
@@ -74,4 +75,9 @@ func (l *Limits) Code(c *wire.Codec) {
 	c.Uint64(&l.OutcomeBytes)
 	c.Uint64(&l.LeaseCount)
 	c.Uint64(&l.LeasedKeyBytes)
+}
+
+// scaleCommitTable passes the table the log time and the limits for the next entry.
+func (m *Machine) scaleCommitTable() {
+	m.commits.ScaleLimits(m.logTime, dedup.Limits{RecordCount: m.scaleLimit(m.limits.CommitRecordCount), RecordBytes: m.scaleLimit(m.limits.CommitRecordBytes)})
 }

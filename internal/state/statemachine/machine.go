@@ -1,5 +1,5 @@
-// Package statemachine turns the Raft log into numbered snapshots: transactions,
-// deduplication, barriers and leases. It performs no I/O and reads no clock.
+// Package statemachine turns the Raft log into numbered snapshots. It orders the effects of each entry on
+// the packages txn, dedup, barrier, lease and policy, which hold the state. It performs no I/O and reads no clock.
 //
 // Each successful commit, completed barrier round, expiry and policy change takes the next version.
 // Failed commits, duplicates and renewals take none.
@@ -11,12 +11,15 @@ import (
 	"slices"
 	"sync/atomic"
 	"time"
+	"unsafe"
 
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/platform/mutation"
+	"holloway.example/rootcast/internal/platform/prefetch"
 	"holloway.example/rootcast/internal/state/barrier"
+	"holloway.example/rootcast/internal/state/dedup"
 	"holloway.example/rootcast/internal/state/history"
 	"holloway.example/rootcast/internal/state/lease"
 	"holloway.example/rootcast/internal/state/policy"
@@ -26,6 +29,12 @@ import (
 
 // maxLogTime is where log time saturates, so that no deadline overflows.
 const maxLogTime = math.MaxInt64 / 2
+
+// maxPrefetchedChains keeps the prefetched part of the deduplication index within a processor's first cache and its TLB.
+const maxPrefetchedChains = 32
+
+// batchPrefetchBytes is how far prefetchCommits loads a batch ahead of its parsing. Another core wrote it.
+const batchPrefetchBytes = 2 << 10
 
 // Machine is the replicated state machine.
 //
@@ -41,7 +50,7 @@ type Machine struct {
 	version  uint64
 	logTime  time.Duration
 	keys     txn.Keyspace
-	commits  commitTable
+	commits  dedup.Table
 	barriers barrier.Table
 	leases   lease.Table
 
@@ -67,7 +76,7 @@ type Machine struct {
 // New returns an empty store at index 0, version 0 and LevelInitial. seed selects the tree's node boundaries.
 func New(store kv.StoreID, seed uint64, limits Limits) *Machine {
 	limits = limits.fillDefaults()
-	m := &Machine{store: store, limits: limits, commits: newCommitTable(limits)}
+	m := &Machine{store: store, limits: limits, commits: dedup.NewTable(dedup.Limits{RecordCount: limits.CommitRecordCount, RecordBytes: limits.CommitRecordBytes})}
 	m.barriers = barrier.NewTable(barrier.Limits{
 		OpenRoundCount: limits.OpenRoundCount, OpenRoundBytes: limits.OpenRoundBytes, OutcomeCount: limits.OutcomeCount, OutcomeBytes: limits.OutcomeBytes,
 	})
@@ -121,7 +130,7 @@ func (m *Machine) applyCommands(batch []byte) {
 		}
 		if next.kind == commandCommit {
 			if commitCount%maxPrefetchedChains == 0 {
-				m.commits.prefetchChains(batch)
+				m.prefetchCommits(batch)
 			}
 			commitCount++
 		}
@@ -156,26 +165,39 @@ func (m *Machine) applyCommands(batch []byte) {
 	}
 }
 
+// prefetchCommits prepares the deduplication of the first maxPrefetchedChains commits in batch. It has no other effect.
+func (m *Machine) prefetchCommits(batch []byte) {
+	commitCount := 0
+	for next, rest, ok := splitCommand(batch); ok && commitCount < maxPrefetchedChains; next, rest, ok = splitCommand(rest) {
+		prefetch.Range(unsafe.SliceData(next.body), batchPrefetchBytes, min(len(next.body), batchPrefetchBytes))
+		if next.kind == commandCommit {
+			m.commits.AddPrefetch(next.body)
+			commitCount++
+		}
+	}
+	m.commits.PrefetchChains()
+}
+
 // applyCommit decides an attempt. The first attempt's outcome is recorded, failures
 // included, so that a later attempt cannot succeed after a client saw a refusal.
 func (m *Machine) applyCommit(body []byte) wire.CommitReply {
 	if err := m.parseCommit(body); err != nil {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument, "commit body of %d bytes: %v", len(body), err))
 	}
-	attempt := commitRecord{id: m.body.ID, user: m.body.User, bodyHash: m.hashCommitBody(body, m.body.User)}
-	if reply, ok := m.commits.findReply(&attempt); ok && !mutation.Enabled(mutation.SkipDeduplication) {
+	attempt := dedup.Attempt{ID: m.body.ID, User: m.body.User, BodyHash: dedup.HashBody(body, m.body.User, m.level)}
+	if reply, ok := m.commits.FindReply(&attempt); ok && !mutation.Enabled(mutation.SkipDeduplication) {
 		return reply
 	}
-	if reply, ok := m.commits.findMergedReply(&attempt, m.body.RecentIndex); ok && !mutation.Enabled(mutation.SkipDeduplication) {
+	if reply, ok := m.commits.FindMergedReply(&attempt, m.body.RecentIndex); ok && !mutation.Enabled(mutation.SkipDeduplication) {
 		return reply
 	}
-	if m.body.RecentIndex < m.commits.horizon {
+	if m.body.RecentIndex < m.commits.GetHorizon() {
 		return m.buildRefusal(kv.Errorf(kv.CodeOutcomeUnknown,
-			"the commit's recent log index %d is below the deduplication horizon %d", m.body.RecentIndex, m.commits.horizon))
+			"the commit's recent log index %d is below the deduplication horizon %d", m.body.RecentIndex, m.commits.GetHorizon()))
 	}
-	attempt.reply = m.executeCommit(body)
-	m.commits.recordReply(attempt, m.index)
-	return attempt.reply
+	reply := m.executeCommit(body)
+	m.commits.RecordReply(attempt, reply, m.index)
+	return reply
 }
 
 func (m *Machine) executeCommit(body []byte) wire.CommitReply {

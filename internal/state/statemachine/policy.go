@@ -3,6 +3,7 @@ package statemachine
 import (
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
+	"holloway.example/rootcast/internal/state/dedup"
 	"holloway.example/rootcast/internal/state/policy"
 )
 
@@ -44,18 +45,18 @@ func (m *Machine) applyIdentifiedChanges(body []byte) wire.CommitReply {
 	if err := m.codec.Parse(body, &identified); err != nil {
 		return m.buildRefusal(kv.Errorf(kv.CodeInvalidArgument, "policy changes of %d bytes: %v", len(body), err))
 	}
-	attempt := commitRecord{id: wire.CommitID{Client: identified.ID}, bodyHash: m.hashCommitBody(body, 0)}
-	if reply, isRecorded := m.commits.findReply(&attempt); isRecorded {
+	attempt := dedup.Attempt{ID: wire.CommitID{Client: identified.ID}, BodyHash: dedup.HashBody(body, 0, m.level)}
+	if reply, isRecorded := m.commits.FindReply(&attempt); isRecorded {
 		return reply
 	}
 	// A restore can lower the log index.
-	if identified.RecentIndex < m.commits.horizon || identified.RecentIndex >= m.index {
+	if identified.RecentIndex < m.commits.GetHorizon() || identified.RecentIndex >= m.index {
 		return m.buildRefusal(kv.Errorf(kv.CodeSnapshotExpired, "the request's recent log index %d is outside the deduplicated range [%d, %d)",
-			identified.RecentIndex, m.commits.horizon, m.index))
+			identified.RecentIndex, m.commits.GetHorizon(), m.index))
 	}
-	attempt.reply = m.executeInOrder(&identified)
-	m.commits.recordReply(attempt, m.index)
-	return attempt.reply
+	reply := m.executeInOrder(&identified)
+	m.commits.RecordReply(attempt, reply, m.index)
+	return reply
 }
 
 func (m *Machine) applyPolicyChanges(body []byte) wire.CommitReply {

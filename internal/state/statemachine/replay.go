@@ -1,9 +1,6 @@
 package statemachine
 
 import (
-	"cmp"
-	"slices"
-
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/barrier"
 	"holloway.example/rootcast/internal/state/lease"
@@ -15,12 +12,10 @@ import (
 func (m *Machine) convertOldState(previous FeatureLevel) {
 	m.rules.Replace(m.rules.GetPolicy(), m.level) // Its checksum depends on the level.
 	if previous.LacksGrantLifetimes() && m.level >= LevelAccounting && m.rules.GetPolicy().Version != 0 {
-		authors := m.commits.listAuthors()
+		findAuthor := m.commits.BuildAuthorFinder()
 		m.leases.InferWriters(m.getContext(), func(key string) lease.LastWrite {
 			last := lease.LastWrite{Version: m.keys.GetEditor().Item(key).Version}
-			if index, isFound := slices.BinarySearchFunc(authors, last.Version, func(author commitAuthor, target uint64) int { return cmp.Compare(author.version, target) }); isFound {
-				last.User, last.HasRecord = authors[index].user, true
-			}
+			last.User, last.HasRecord = findAuthor(last.Version)
 			return last
 		})
 	}

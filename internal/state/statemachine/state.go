@@ -9,9 +9,9 @@ import (
 	"holloway.example/rootcast/internal/model/tree"
 	"holloway.example/rootcast/internal/model/wire"
 	"holloway.example/rootcast/internal/state/barrier"
+	"holloway.example/rootcast/internal/state/dedup"
 	"holloway.example/rootcast/internal/state/lease"
 	"holloway.example/rootcast/internal/state/policy"
-	"holloway.example/rootcast/internal/state/replicated"
 	"holloway.example/rootcast/internal/state/txn"
 )
 
@@ -24,7 +24,7 @@ type State struct {
 	LevelIndex uint64
 
 	logTime     time.Duration
-	commits     commitLog
+	commits     dedup.State
 	barriers    barrier.State
 	leases      lease.State
 	keys        txn.State
@@ -47,7 +47,7 @@ func (m *Machine) captureState() *State {
 		Limits:      m.limits,
 		LevelIndex:  m.levelIndex,
 		logTime:     m.logTime,
-		commits:     m.commits.commitLog,
+		commits:     m.commits.CaptureState(),
 		barriers:    m.barriers.CaptureState(),
 		leases:      m.leases.CaptureState(),
 		keys:        m.keys.CaptureState(),
@@ -111,8 +111,8 @@ func (s *State) buildSummary() summary {
 	return summary{
 		store: s.Store, seed: s.Tree.Seed(), index: s.Index, version: s.Version,
 		logTime: s.logTime, limits: s.Limits, root: s.Tree.Root(),
-		commitHorizon:    s.commits.horizon,
-		commitsChecksum:  replicated.HashNumbers(s.commits.sealedChecksum, s.commits.active.computeChecksum()),
+		commitHorizon:    s.commits.GetHorizon(),
+		commitsChecksum:  s.commits.ComputeChecksum(),
 		barriers:         s.barriers.GetSummary(),
 		leasesExtendedAt: s.leases.ExtendedAt,
 		leasesChecksum:   s.leases.Checksum,

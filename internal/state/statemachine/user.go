@@ -1,10 +1,6 @@
 package statemachine
 
 import (
-	"encoding/binary"
-
-	"github.com/zeebo/xxh3"
-
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 )
@@ -19,19 +15,6 @@ func (m *Machine) parseCommit(body []byte) error {
 		return wire.ErrMalformed
 	}
 	return err
-}
-
-// hashCommitBody returns a nonzero hash of body without the user that ends it, or zero below LevelAccounting.
-// The hash has 56 bits, so that it takes at most 8 bytes of a record.
-func (m *Machine) hashCommitBody(body []byte, user uint32) uint64 {
-	if m.level.LacksBodyHashes() {
-		return 0
-	}
-	if user != 0 {
-		var encoded [binary.MaxVarintLen32]byte
-		body = body[:len(body)-binary.PutUvarint(encoded[:], uint64(user))]
-	}
-	return xxh3.Hash(body)>>8 | 1
 }
 
 // authorizeTxn checks user's grants, and its access to the leases that txn names.

@@ -1,4 +1,4 @@
-package statemachine
+package dedup
 
 import (
 	"iter"
@@ -17,7 +17,7 @@ const (
 // The fields of a link, from its lowest bit: the offset, the distance, and a tag.
 const (
 	offsetBits   = 19 // holds maxSegmentBytes
-	distanceBits = 27 // holds the default Limits.CommitRecordCount times maxLimitScale
+	distanceBits = 27 // holds the default statemachine.Limits.CommitRecordCount times maxLimitScale
 	tagBits      = 64 - offsetBits - distanceBits
 )
 
@@ -32,7 +32,7 @@ func (l link) getDistance() uint64 { return uint64(l>>offsetBits) & (1<<distance
 
 func (l link) matchesHash(hash uint64) bool { return (uint64(l)^hash)>>(64-tagBits) == 0 }
 
-// commitIndex finds the records of a commitTable by a hash. It takes 8 bytes for each, beside the heads, and holds no pointer to one.
+// commitIndex finds the records of a Table by a hash. It takes 8 bytes for each, beside the heads, and holds no pointer to one.
 //
 // It is a chained hash table whose chains run from newer records to older ones. A lookup
 // stops at the first evicted record, so eviction only drops pages, and growth only adds them.

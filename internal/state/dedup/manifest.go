@@ -1,0 +1,95 @@
+package dedup
+
+import (
+	"encoding/binary"
+	"hash/maphash"
+	"iter"
+	"math/bits"
+
+	"holloway.example/rootcast/internal/model/wire"
+)
+
+// A merged commit applies each part as a commit of its own, but adds one deduplication record for all of them: its
+// manifest. That has the body hashes of the applied parts as its reply's Message. A retry of a part is an ordinary
+// commit, and finds the manifest through Table.parts, an index that each member derives from the manifests.
+
+const (
+	// manifestBodyHash marks a manifest. HashBody never returns it.
+	manifestBodyHash = 2
+	partHashBytes    = 8
+	// partLinkBytes is the memory of a part in Table.parts.
+	partLinkBytes = 8
+	// maxPartCount keeps the distances of Table.parts within a link.
+	maxPartCount     = 1 << (distanceBits - 1)
+	maxPartHeadCount = 1 << 20
+)
+
+// Manifest lists the applied parts of a merged commit. The zero value has none.
+type Manifest struct{ partHashes []byte }
+
+// AddPart adds the part whose Attempt has bodyHash.
+func (m *Manifest) AddPart(bodyHash uint64) {
+	m.partHashes = binary.LittleEndian.AppendUint64(m.partHashes, bodyHash)
+}
+
+// RecordManifest records the parts of user, if there are any. The last has version.
+func (t *Table) RecordManifest(manifest Manifest, user uint32, version, logIndex uint64) {
+	if len(manifest.partHashes) > 0 {
+		// The version makes the ID unique, so that manifests form no chain in the index of records.
+		reply := wire.CommitReply{Message: string(manifest.partHashes), Version: version, LogIndex: logIndex}
+		t.RecordReply(Attempt{ID: wire.NewGroupID(version, 0), User: user, BodyHash: manifestBodyHash}, reply, logIndex)
+	}
+}
+
+// IsPartDecided reports whether a retry of part, as an ordinary commit, has a record. recentIndex is the part's.
+func (t *Table) IsPartDecided(part *Attempt, recentIndex uint64) (isDecided bool) {
+	if recentIndex < t.lastPartIndex {
+		_, isDecided = t.FindReply(part)
+	}
+	return isDecided
+}
+
+// FindMergedReply returns the reply for attempt if a merged commit has applied it after recentIndex.
+// Its Version is that of the merged commit's last part, and it has no Results.
+func (t *Table) FindMergedReply(attempt *Attempt, recentIndex uint64) (wire.CommitReply, bool) {
+	if !attempt.ID.IsPart() || t.parts.countRecords() == 0 {
+		return wire.CommitReply{}, false
+	}
+	hash := maphash.Comparable(t.seed, attempt.BodyHash)
+	for number := range t.parts.findCandidates(hash) {
+		holder := t.findSegment(number, func(s *segment) uint64 { return s.firstPartNumber })
+		manifest := t.parseRecord(holder, t.parts.locateLink(number).getOffset())
+		if manifest.reply.LogIndex <= recentIndex {
+			break
+		}
+		if manifest.User != attempt.User && manifest.User != 0 && attempt.User != 0 {
+			continue
+		}
+		for partHash := range manifest.listPartHashes() {
+			if partHash == attempt.BodyHash {
+				return wire.CommitReply{Version: manifest.reply.Version}, true
+			}
+		}
+	}
+	return wire.CommitReply{}, false
+}
+
+func (r *commitRecord) listPartHashes() iter.Seq[uint64] {
+	return func(yield func(uint64) bool) {
+		for rest := r.reply.Message; len(rest) >= partHashBytes && yield(binary.LittleEndian.Uint64([]byte(rest[:partHashBytes]))); {
+			rest = rest[partHashBytes:]
+		}
+	}
+}
+
+// indexParts adds the parts of manifest, which is at offset in the active segment.
+func (t *Table) indexParts(manifest *commitRecord, offset int) {
+	if len(t.parts.heads) == 0 {
+		t.parts.heads = make([]uint32, min(1<<bits.Len64(t.limits.RecordCount), maxPartHeadCount))
+	}
+	for partHash := range manifest.listPartHashes() {
+		t.parts.addRecord(maphash.Comparable(t.seed, partHash), offset)
+		t.active.partCount++
+		t.totalBytes += partLinkBytes
+	}
+}
