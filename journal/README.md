@@ -20,6 +20,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Hash tree: node boundaries, memory layout and node size](hash-tree.md)
 - [Tree nodes outside the Go heap](off-heap-tree.md)
 - [The write set, and the conditional put](write-set.md)
+- [One package for each subject of the replicated state](state-packages.md)
+- [The C client's constants come from the Go source](generated-client-constants.md)
 - [Moves, sequential keys and prefix conditions](moves.md)
 - [Ranges and counts](ranges.md)
 - [Deduplication of commits](deduplication.md)

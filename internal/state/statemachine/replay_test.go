@@ -19,7 +19,7 @@ import (
 	"holloway.example/rootcast/internal/state/history"
 )
 
-// This file compiles unchanged in release 0.8.0, which produced the golden digests. A change
+// Release 0.8.0 produced the golden digests with this file, in which only the names of the history differed. A change
 // of the generator needs new ones from that release, never from the code under test.
 const (
 	goldenReplayPath = "testdata/replay-0.8.0.txt"
