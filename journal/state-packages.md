@@ -51,3 +51,7 @@ Alternating runs on two cores of a busy machine, so the times show only that the
 | `LargeBarrier` | 41.0, 41.0 ms | 38.5, 40.5 ms | 16,312, 16,312 |
 | `Claims/batch=20000` | 7,597, 8,586 ns | 8,773, 8,229 ns | 27, 27 |
 | `Renewal` | 406, 402, 370, 435, 474 µs | 568, 414, 418, 440 µs | 508, 508 |
+
+One of those logs wrote a checkpoint that could not be imported, before and after the split. Its memory limit had fallen, which
+lowered the limit on keys with a lifetime below their size. Every commit was then refused, even the deletion at the end of a job,
+whose leases were already removed. The limit now refuses only growth. That changed 24 digests of level 7, and none of a lower level.

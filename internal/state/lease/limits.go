@@ -108,11 +108,12 @@ func (t *Table) CheckWrites(context replicated.Context, user uint32, writes []tx
 			return err
 		}
 	}
-	limitBytes, explanation := t.limits.LeasedKeyBytes, leaseLimitCause{}
-	if totalBytes > initialBytes {
-		limitBytes, explanation = t.limitByLeaseQuota(limitBytes, 1, t.MeasureBytes()-initialBytes)
+	// The limit falls with the store's memory limit, so the table may already exceed it.
+	if totalBytes == initialBytes {
+		return nil
 	}
-	if user != 0 && totalBytes > initialBytes {
+	limitBytes, explanation := t.limitByLeaseQuota(t.limits.LeasedKeyBytes, 1, t.MeasureBytes()-initialBytes)
+	if user != 0 {
 		limitBytes -= limitBytes / 4 // reserved for users with full access
 	}
 	if totalBytes > limitBytes {

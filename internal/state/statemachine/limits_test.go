@@ -48,3 +48,18 @@ func TestGrantsAndQuotasHaveSeparateLimitsFromLevelCapacity(t *testing.T) {
 		}
 	}
 }
+
+func TestLowerMemoryLimitRefusesOnlyNewLifetimes(t *testing.T) {
+	d := newDriver(Limits{LeasedKeyBytes: lease.MeasureAttachment("job/a")})
+	d.applyBatch(0, AppendLevel(nil, LevelCapacity))
+	d.setMemoryBytes(8 * unscaledMemoryBytes)
+	id := d.grantLease(time.Hour)
+	requireEqual(t, "leased puts", d.commitOperations(buildLeasedPut("job/a", id, 0), buildLeasedPut("job/b", id, 0)).Result, kv.CodeOK)
+	d.setMemoryBytes(unscaledMemoryBytes)
+	requireEqual(t, "new leased key", d.commitOperations(buildLeasedPut("job/c", id, 0)).Result, kv.CodeQuotaExceeded)
+	requireEqual(t, "put without a lifetime", d.commitOperations(buildPut("other", "")).Result, kv.CodeOK)
+	requireEqual(t, "overwrite of a leased key", d.commitOperations(buildLeasedPut("job/a", id, 0)).Result, kv.CodeOK)
+	requireEqual(t, "end of the job", d.applyJobEnd("job/"), kv.CodeOK)
+	requireEqual(t, "bytes of leased keys", d.leases.GetUsage().KeyBytes, 0)
+	restoreState(t, d.State())
+}
