@@ -193,6 +193,22 @@ def test_wait_polls_one_key_at_its_broker(cluster: Cluster, prefix: str, monkeyp
     assert sum(key_counts) <= 200
 
 
+def test_next_pop_returns_unread_element(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
+    store = Store(prefix, cluster.endpoints[0])
+    for value in ("first", "second"):
+        store.queue_push("work", value)
+
+    def fail_get(*arguments: Any, **keywords: Any) -> None:
+        raise rootcast.UnavailableError("the broker does not answer")
+
+    with monkeypatch.context() as patch:
+        patch.setattr(store._session, "get", fail_get)
+        with pytest.raises(dist.DistStoreError, match="next queue_pop returns it") as raised:
+            store.queue_pop("work")
+    assert isinstance(raised.value.__cause__, rootcast.OutcomeUnknownError)
+    assert [store.queue_pop("work", block=False) for _ in range(2)] == [b"first", b"second"]
+
+
 def test_pushes_do_not_fail_pop(cluster: Cluster, prefix: str, monkeypatch: pytest.MonkeyPatch) -> None:
     producer, consumer = Store(prefix, cluster.endpoints[0]), Store(prefix, cluster.endpoints[1])
     producer.queue_push("work", "first")

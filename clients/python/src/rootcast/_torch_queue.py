@@ -3,10 +3,10 @@
 import contextlib
 import hashlib
 import time
-import uuid
+from collections import deque
 from typing import cast
 
-from ._errors import Error, KeyExistsError
+from ._errors import Error, KeyExistsError, OutcomeUnknownError
 from ._session import Session
 from ._types import Operation, Transfer
 
@@ -39,33 +39,46 @@ class Queue:
         self._session = session
         # With a digest of fixed size, any name fits, and no queue's keys start with another's prefix.
         self.length_key = store_prefix + QUEUE_MARKER + hashlib.blake2b(name, digest_size=16).hexdigest().encode()
-        self._element_prefix = self.length_key + b"/"
+        # The prefixes have one length, so that a pop fits in a full quota. Sequential names never repeat.
+        self._element_prefix, self._claimed_prefix = self.length_key + b"/q/", self.length_key + b"/c/"
 
     def push_element(self, value: bytes, seconds: float) -> None:
         operations = [Operation.put_sequential(self._element_prefix, value), Operation.add(self.length_key, 1)]
         self._session.commit(operations, timeout=seconds)
 
-    def pop_element(self, should_block: bool, seconds: float) -> bytes | None:
-        """Return None for an empty queue unless should_block. Raise TimeoutError if it stays empty for seconds."""
+    def pop_element(self, should_block: bool, seconds: float, unread_keys: deque[bytes]) -> bytes | None:
+        """Return None for an empty queue unless should_block. Raise TimeoutError if it stays empty for seconds.
+
+        unread_keys has the elements that the caller's earlier pops have claimed and failed to read. They come first.
+        """
         deadline, request_seconds = time.monotonic() + seconds, max(seconds, MIN_REQUEST_SECONDS)
-        while (key := self._claim_element(request_seconds)) is None:
+        key = None
+        with contextlib.suppress(IndexError):
+            key = unread_keys.popleft()
+        while key is None and (key := self._claim_element(request_seconds)) is None:
             if not should_block:
                 return None
             self._wait_for_element(deadline)
-        value = self._session.get(key, timeout=request_seconds).value
+        try:
+            value = self._session.get(key, timeout=request_seconds).value
+        except BaseException as error:
+            unread_keys.append(key)
+            if isinstance(error, Error):
+                message = f"the element was removed but not read, and this Store's next queue_pop returns it: {error}"
+                raise OutcomeUnknownError(message) from error
+            raise
         # The element has left the queue, so an error here must not lose it. The key then goes with the store's prefix.
         with contextlib.suppress(Error):
             self._session.delete(key, timeout=request_seconds)
         return value
 
     def _claim_element(self, seconds: float) -> bytes | None:
-        """Move the oldest element to a key of this call, and return that key, or None for an empty queue."""
-        destination = self.length_key + b"." + uuid.uuid4().hex.encode() + b"/"
+        """Move the oldest element out of the queue, and return its new key, or None for an empty queue."""
         # An empty queue must fail the commit, or its length would fall. The move then takes a sentinel, which collides.
-        sentinels = [self._element_prefix + _SENTINEL_NAME, destination + _SENTINEL_NAME]
+        sentinels = [self._element_prefix + _SENTINEL_NAME, self._claimed_prefix + _SENTINEL_NAME]
         operations = [
             *(Operation.put(sentinel, b"") for sentinel in sentinels),
-            Operation.move(self._element_prefix, destination, limit=1),
+            Operation.move(self._element_prefix, self._claimed_prefix, limit=1),
             *map(Operation.delete, sentinels),
             Operation.add(self.length_key, -1),
         ]

@@ -4,6 +4,7 @@ import functools
 import math
 import os
 import time
+from collections import deque
 from collections.abc import Callable, Iterable, Iterator, Sequence
 from datetime import timedelta
 from typing import ParamSpec, TypeVar
@@ -94,6 +95,7 @@ class Store(dist.Store):
             endpoint = os.environ.get("ROOTCAST_ENDPOINT")
         self._client = endpoint if isinstance(endpoint, Client) else _get_shared_client(endpoint, self._get_seconds())
         self._session = self._client.new_session()
+        self._unread_keys_by_queue: dict[bytes, deque[bytes]] = {}
         _stores.append(self)
 
     def _get_timeout(self) -> timedelta:
@@ -296,8 +298,10 @@ class Store(dist.Store):
 
     @_translate_errors
     def queue_pop(self, key: Key, block: bool = True) -> bytes:
+        queue = self._get_queue(key)
+        unread_keys = self._unread_keys_by_queue.setdefault(queue.length_key, deque())
         try:
-            element = self._get_queue(key).pop_element(block, self._get_seconds())
+            element = queue.pop_element(block, self._get_seconds(), unread_keys)
         except TimeoutError as error:
             raise dist.DistStoreError(f"queue {key!r} under prefix {self.prefix!r}: {error}") from error
         if element is None:
