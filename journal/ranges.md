@@ -7,7 +7,7 @@ fetched the whole subtree, because its read-ahead grew to a segment although eac
 
 - **Count.** A subtree's totals are in its own header, and not in its parent's. So a broker fetches the paths to both bounds, and then the roots of the
   subtrees between them. A fetch always returned a whole path, which would make that quadratic in the depth, so a read-ahead of 1 now means the node alone.
-  Release 0.8.0 reads that as a size and returns a superset, so old relays and members need no negotiation.
+  Release 0.8.0 reads that as a size and returns a superset, so a child needs no negotiation. A parent does: see bugs/count-through-old-relay-hangs.md.
   Not built: totals in the parent, which change every root hash, and counting on a member, which no broker could cache or verify.
 - **Reverse.** `Collect` reads ahead only in ascending order. The reverse scanner instead names the preceding siblings, by their mean size. It retains its path, so a small cache cannot undo progress.
 - **One level.** Each entry earns a leaf of read-ahead, and the path supplies the first. Large directories then cost a path each, and small ones still stream.
