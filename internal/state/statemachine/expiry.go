@@ -32,7 +32,10 @@ func (m *Machine) applyEntry(elapsed time.Duration, batch []byte) {
 	m.applyCommands(batch)
 	// So no rate of grants and puts outruns the expiry. A key with a TTL counts twice there: as a deadline and as a key.
 	if leaseBytes := m.leases.MeasureBytes(); isPaced && m.err == nil && leaseBytes > previousBytes {
-		m.expireLeases(int(min(2*(leaseBytes-previousBytes)/lease.AttachmentOverheadBytes, lease.MaxExpiryCount)))
+		credit := int(2 * (leaseBytes - previousBytes) / lease.AttachmentOverheadBytes)
+		for ; credit > 0 && m.leases.HasDueDeadline(m.logTime); credit -= lease.MaxExpiryCount {
+			m.expireLeases(min(credit, lease.MaxExpiryCount))
+		}
 	}
 }
 

@@ -44,7 +44,7 @@ func TestCommitsDoNotWorkOffAnExpiryBacklog(t *testing.T) {
 }
 
 func TestPutsWithATTLDoNotOutrunTheExpiry(t *testing.T) {
-	const keysPerEntry = 4 * expiryStepCount
+	const keysPerEntry = 20 * expiryStepCount
 	d := newDriverAtLevel(LevelCapacity)
 	for entryIndex := range 20 {
 		var operations []kv.Operation
