@@ -7,7 +7,7 @@ import "context"
 //
 // Its rounds are separate from those of Barrier with the same name, and fail in the same ways. After an error, the session's
 // next call for name and rank resumes the round, and should pass the same value. The values of a completed round
-// last as long as a snapshot that nobody has pinned, so a call that resumes it much later fails with ErrSnapshotExpired.
+// last for 10 s, and then while ranks read them, so a call that resumes it much later fails with ErrSnapshotExpired.
 func (s *Session) Allgather(ctx context.Context, name string, rank, size int, value []byte) ([][]byte, error) {
 	return s.core.Allgather(ctx, name, rank, size, value, s.client.runFence)
 }

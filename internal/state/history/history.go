@@ -32,6 +32,10 @@ type windowEntry struct {
 	// successorWrites leads from this snapshot to the next, through the unpublished versions.
 	successorWrites []Commit
 	retainedBytes   uint64
+	// writeBytes is the part of retainedBytes that successorWrites takes.
+	writeBytes uint64
+	// isProtected is the successor's Update.IsProtected.
+	isProtected bool
 }
 
 // History keeps recent and pinned snapshots. It is safe for concurrent use.
@@ -50,6 +54,8 @@ type History struct {
 	pins        pinSet
 	// uncheckedBytes is what updates and new pins have added since the pins were last compared with their limits.
 	uncheckedBytes uint64
+	// maxPinnedTreeBytes is the size of the largest pinned tree at that comparison.
+	maxPinnedTreeBytes uint64
 	// resetCount tells a Pin that its computed tree belongs to a discarded history.
 	resetCount uint64
 }
@@ -73,7 +79,7 @@ func (h *History) ReleaseWindow() bool {
 	defer h.mutex.Unlock()
 	hadSnapshots := len(h.window) > 1
 	for len(h.window) > 1 {
-		h.evictOldestSnapshot()
+		h.evictOldestSnapshot(h.window[0].supersededAt)
 	}
 	return hadSnapshots
 }
@@ -104,8 +110,8 @@ func (h *History) Add(update *Update, now time.Duration) {
 	case update.Version != update.PreviousVersion:
 		previous := &h.window[len(h.window)-1]
 		previous.supersededAt, previous.successorWrites = now, update.Commits
-		previous.retainedBytes = windowEntryBytes + update.Replaced.Bytes + update.EntryBytes +
-			appliedCommitBytes*uint64(cap(update.Commits))
+		previous.writeBytes, previous.isProtected = update.EntryBytes+appliedCommitBytes*uint64(cap(update.Commits)), update.IsProtected
+		previous.retainedBytes = windowEntryBytes + update.Replaced.Bytes + previous.writeBytes
 		h.windowBytes += previous.retainedBytes
 		h.uncheckedBytes += previous.retainedBytes
 		h.pins.chargeUpdate(previous.tree, update)
@@ -125,7 +131,14 @@ func (h *History) Expire(now time.Duration) {
 	}
 }
 
-func (h *History) evictOldestSnapshot() {
+// evictOldestSnapshot turns a protected snapshot into a pin for the rest of its Limits.Window.
+func (h *History) evictOldestSnapshot(now time.Duration) {
+	if oldest := &h.window[0]; oldest.isProtected && now < oldest.supersededAt+h.limits.Window {
+		h.pins.insertPin(h.buildPin(oldest, pinExpiry{keptUntil: oldest.supersededAt + h.limits.Window}, now))
+		index, _ := h.pins.searchVersion(oldest.version)
+		h.pins[index].successorWrites = oldest.successorWrites
+		h.pins[index].ownBytes += oldest.writeBytes
+	}
 	h.windowBytes -= h.window[0].retainedBytes
 	h.window[0] = windowEntry{}
 	h.window = h.window[1:]
@@ -134,7 +147,7 @@ func (h *History) evictOldestSnapshot() {
 // evictSnapshots visits the pins only if they may have passed their limit in bytes, so that their number adds little to an update.
 func (h *History) evictSnapshots(now time.Duration) {
 	for len(h.window) > 1 && (h.windowBytes > h.computeLimits().WindowBytes || now-h.window[0].supersededAt >= h.limits.Window) {
-		h.evictOldestSnapshot()
+		h.evictOldestSnapshot(now)
 	}
 	if h.uncheckedBytes > h.computeLimits().PinBytes/pinCheckDivisor {
 		h.evictPins(now)
@@ -143,6 +156,8 @@ func (h *History) evictSnapshots(now time.Duration) {
 
 func (h *History) evictPins(now time.Duration) {
 	h.uncheckedBytes = 0
+	h.pins.removeExpired(now)
+	h.maxPinnedTreeBytes = h.pins.measureLargestTree()
 	h.pins.evictPins(now, h.computeLimits(), &h.window[0])
 }
 
@@ -224,19 +239,12 @@ func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) 
 		h.pins[pinIndex].extend(expiry)
 		return h.pins[pinIndex].tree, nil
 	}
-	index, isPublished := h.searchWindow(version)
-	switch {
-	case index == len(h.window):
-		return tree.Tree{}, kv.Errorf(kv.CodeNotFresh, "version %d is above the member's newest snapshot", version)
-	case index == 0 && !isPublished:
-		return tree.Tree{}, kv.Errorf(kv.CodeSnapshotExpired,
-			"version %d has left the history window, which starts at version %d", version, h.window[0].version)
-	case !isPublished:
-		index--
+	base, err := h.findBase(version)
+	if err != nil {
+		return tree.Tree{}, err
 	}
-	base, resetCount := h.window[index], h.resetCount
-	added := pin{version: version, tree: base.tree, generation: base.tree.Generation(), createdAt: now, pinExpiry: expiry, replacedTotal: base.replacedTotal}
-	if !isPublished {
+	added, resetCount := h.buildPin(&base, expiry, now), h.resetCount
+	if added.version = version; version != base.version {
 		h.mutex.Unlock()
 		added.tree, added.ownBytes = replayWrites(base, version)
 		h.mutex.Lock()
@@ -244,8 +252,7 @@ func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) 
 	if h.resetCount != resetCount {
 		return tree.Tree{}, kv.Errorf(kv.CodeSnapshotExpired, "version %d was discarded when the member replaced its state", version)
 	}
-	// The updates since version were not sampled for this pin, so it is charged for all of them.
-	added.divergedBytes = h.window[len(h.window)-1].replacedTotal - base.replacedTotal
+	added.divergedBytes = h.measureReplacedSince(&base)
 	h.uncheckedBytes += added.ownBytes
 	h.pins.insertPin(added)
 	if len(h.pins) > h.computeLimits().getTransientPinCount() {
@@ -253,6 +260,35 @@ func (h *History) pinUntil(version uint64, expiry pinExpiry, now time.Duration) 
 	}
 	h.evictSnapshots(now)
 	return added.tree, nil
+}
+
+// findBase returns the snapshot at version, or else the one whose successorWrites lead to it.
+func (h *History) findBase(version uint64) (windowEntry, error) {
+	switch index, isPublished := h.searchWindow(version); {
+	case index == len(h.window):
+		return windowEntry{}, kv.Errorf(kv.CodeNotFresh, "version %d is above the member's newest snapshot", version)
+	case isPublished:
+		return h.window[index], nil
+	case index > 0:
+		return h.window[index-1], nil
+	}
+	if p := h.pins.findBase(version); p != nil {
+		return windowEntry{version: p.version, tree: p.tree, replacedTotal: p.replacedTotal, successorWrites: p.successorWrites}, nil
+	}
+	return windowEntry{}, kv.Errorf(kv.CodeSnapshotExpired,
+		"version %d has left the history window, which starts at version %d", version, h.window[0].version)
+}
+
+func (h *History) buildPin(base *windowEntry, expiry pinExpiry, now time.Duration) pin {
+	return pin{
+		version: base.version, tree: base.tree, generation: base.tree.Generation(), createdAt: now, pinExpiry: expiry,
+		replacedTotal: base.replacedTotal, divergedBytes: h.measureReplacedSince(base),
+	}
+}
+
+// measureReplacedSince returns the divergedBytes of a new pin. The updates since base were not sampled for it, so all of them count.
+func (h *History) measureReplacedSince(base *windowEntry) uint64 {
+	return h.window[len(h.window)-1].replacedTotal - base.replacedTotal
 }
 
 // replayWrites returns the tree at an unpublished version after base, and about how many node bytes are its own.

@@ -52,6 +52,32 @@ func TestPinLastsUntilItIsNotRenewed(t *testing.T) {
 	statetest.RequireEqual(t, "expired pin is retained", isRetained(history, 1), false)
 }
 
+func TestProtectedVersionsOutlastWindowBytes(t *testing.T) {
+	d, history := newDriver(), New(Limits{WindowBytes: 1})
+	history.Add(d.applyOperations(buildPut("a", "1")), 0)
+	update := d.applyCommits([]kv.Operation{buildPut("b/1", "2")}, []kv.Operation{buildPut("b/2", "3")}, []kv.Operation{buildPrefixDeletion("b/")})
+	update.IsProtected = true
+	history.Add(update, 0)
+	history.Add(d.applyCommits([]kv.Operation{buildPut("a", "5")}, []kv.Operation{buildPut("a", "6")}), 0)
+	history.Expire(9 * time.Second)
+	content, err := history.Pin(3, 9*time.Second)
+	statetest.RequireEqual(t, "error of the pin", err, nil)
+	statetest.RequireEqual(t, "key count", content.KeyCount(), 3)
+	requirePinCode(t, history, 5, 9*time.Second, kv.CodeSnapshotExpired)
+	history.Expire(10 * time.Second)
+	requirePinCode(t, history, 2, 10*time.Second, kv.CodeSnapshotExpired)
+}
+
+func TestDeletionDoesNotLowerThePinBytes(t *testing.T) {
+	d, history := newDriver(), New(Limits{})
+	history.Add(d.applyOperations(buildPut("a/1", strings.Repeat("v", 1<<20))), 0)
+	requirePinCode(t, history, 1, 0, kv.CodeOK)
+	expectedBytes := history.computeLimits().PinBytes
+	history.Add(d.applyOperations(buildPrefixDeletion("a/")), 0)
+	history.Expire(0)
+	statetest.RequireEqual(t, "PinBytes", history.computeLimits().PinBytes, expectedBytes)
+}
+
 func TestAdoptedPinNeverDisplacesARequestedOne(t *testing.T) {
 	d, history := newDriver(), New(Limits{PinCount: 2})
 	for range 4 {

@@ -15,7 +15,8 @@ const (
 	// So it grows with the rate of small commits, but a bulk load does not fill the member's memory with it.
 	baseWindowBytes       = 256 << 20
 	windowBytesPerVersion = 16 << 10
-	// basePinBytes is what pins may retain besides pinnedTreeCount copies of the store.
+	// basePinBytes is what pins may retain besides pinnedTreeCount copies of the store. A deletion does not
+	// lower that bound while an earlier version is pinned, because it would evict the pins that it has just charged.
 	basePinBytes    = 1 << 30
 	pinnedTreeCount = 2
 )
@@ -57,7 +58,7 @@ func (h *History) computeLimits() Limits {
 	return Limits{
 		Window:      h.limits.Window,
 		WindowBytes: cmp.Or(h.limits.WindowBytes, min(neededBytes, (memory.LimitBytes+treeBytes)/16)),
-		PinBytes:    cmp.Or(h.limits.PinBytes, min(basePinBytes+pinnedTreeCount*treeBytes, max(freeBytes-freeBytes/8, memory.LimitBytes/16))),
+		PinBytes:    cmp.Or(h.limits.PinBytes, min(basePinBytes+pinnedTreeCount*max(treeBytes, h.maxPinnedTreeBytes), max(freeBytes-freeBytes/8, memory.LimitBytes/16))),
 		PinCount:    cmp.Or(h.limits.PinCount, int(min(max(memory.LimitBytes/memoryBytesPerPin, minPinCount), maxPinCount))),
 	}
 }

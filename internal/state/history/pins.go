@@ -36,6 +36,8 @@ type pin struct {
 	ownBytes uint64
 	// divergedBytes estimates the size of its nodes that the newest tree does not share.
 	divergedBytes uint64
+	// successorWrites is set for a protected snapshot that left the window early. ownBytes includes it.
+	successorWrites []Commit
 }
 
 // PinHolder identifies a caller that releases its pins. It must be comparable.
@@ -206,6 +208,24 @@ func (s *pinSet) searchVersion(version uint64) (int, bool) {
 	return index, index < len(*s) && (*s)[index].version == version
 }
 
+// findBase returns the pin whose successorWrites lead to version, or nil.
+func (s *pinSet) findBase(version uint64) *pin {
+	index, _ := s.searchVersion(version)
+	for index--; index >= 0; index-- {
+		if p := &(*s)[index]; len(p.successorWrites) > 0 && version <= p.successorWrites[len(p.successorWrites)-1].Version {
+			return p
+		}
+	}
+	return nil
+}
+
+func (s *pinSet) measureLargestTree() (maxBytes uint64) {
+	for index := range *s {
+		maxBytes = max(maxBytes, (*s)[index].tree.Size().Footprint)
+	}
+	return maxBytes
+}
+
 func (s *pinSet) insertPin(added pin) {
 	if index, ok := s.searchVersion(added.version); ok {
 		(*s)[index].extend(added.pinExpiry)
@@ -286,7 +306,8 @@ func (s *pinSet) chargeUpdate(previous tree.Tree, update *Update) {
 func (s *pinSet) chargeWholeTrees() (replacedTotal uint64) {
 	for index := range *s {
 		p := &(*s)[index]
-		p.generation, p.divergedBytes = 0, p.tree.Size().Footprint
+		// The versions that successorWrites lead to may be above the new state.
+		p.generation, p.divergedBytes, p.successorWrites = 0, p.tree.Size().Footprint, nil
 		replacedTotal = max(replacedTotal, p.replacedTotal+p.divergedBytes)
 	}
 	return replacedTotal
@@ -296,10 +317,9 @@ func (s *pinSet) removeExpired(now time.Duration) {
 	*s = slices.DeleteFunc(*s, func(p pin) bool { return max(p.getExpiry(), p.transientUntil) <= now })
 }
 
-// evictPins removes the expired pins, and then the least recently requested or renewed ones until the set is within
+// evictPins follows removeExpired. It removes the least recently requested or renewed ones until the set is within
 // its limits. So a pin that was adopted never displaces one of this member's readers. oldest is the first entry of the window.
 func (s *pinSet) evictPins(now time.Duration, limits Limits, oldest *windowEntry) {
-	s.removeExpired(now)
 	maxCount := limits.getTransientPinCount()
 	if excessCount := max(s.countTransient(now)-maxCount, len(*s)-limits.PinCount); excessCount > 0 {
 		s.evictTransientPins(now, excessCount+maxCount/evictedShareDivisor, true)

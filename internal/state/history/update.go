@@ -14,6 +14,9 @@ type Update struct {
 	Tree                     tree.Tree
 	// IsReset means that Commits may not lead from the previous tree to Tree.
 	IsReset bool
+	// IsProtected keeps the versions since PreviousVersion for the whole Limits.Window, even past Limits.WindowBytes.
+	// They then count against the limits of the pins.
+	IsProtected bool
 	// Keys and Prefixes were written or deleted since PreviousVersion. They may repeat.
 	Keys, Prefixes []string
 	Commits        []Commit

@@ -23,6 +23,7 @@ func (m *Machine) releaseRound(name string, open *barrier.Round) wire.ArriveRepl
 	event := m.barriers.Release(m.getContext(), open)
 	m.pending.Barriers = append(m.pending.Barriers, event)
 	if hasValues {
+		m.pending.hasGatheredValues = true
 		m.deleteGatheredValues(name)
 	}
 	return event.Reply

@@ -12,7 +12,7 @@ import (
 
 var testGatherBarrier = kv.FormatGatherBarrier("job/1/addresses")
 
-// gatherDriver runs allgathers of two ranks, each on its own broker.
+// gatherDriver runs allgathers of two ranks, each on its own broker. Its window holds only the newest snapshot.
 type gatherDriver struct {
 	*driver
 	t         *testing.T
@@ -20,7 +20,7 @@ type gatherDriver struct {
 }
 
 func newGatherDriver(t *testing.T) *gatherDriver {
-	return &gatherDriver{driver: newDriverAtLevel(LevelCapacity), t: t, snapshots: history.New(history.Limits{})}
+	return &gatherDriver{driver: newDriverAtLevel(LevelCapacity), t: t, snapshots: history.New(history.Limits{WindowBytes: 1})}
 }
 
 func (d *gatherDriver) putValue(rank uint32, ticket uint64, value string) kv.Code {

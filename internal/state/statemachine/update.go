@@ -58,13 +58,15 @@ type Update struct {
 	entryBytes uint64
 	// replaced describes the previous tree's nodes that Tree does not share.
 	replaced tree.Replacement
+	// hasGatheredValues is set if a version since PreviousVersion has the only copy of an allgather's values.
+	hasGatheredValues bool
 }
 
 // GetHistoryUpdate returns the part of u that a history.History records.
 func (u *Update) GetHistoryUpdate() *history.Update {
 	return &history.Update{
 		Store: u.Store, PreviousVersion: u.PreviousVersion, Version: u.Version, Tree: u.Tree, IsReset: u.IsReset,
-		Keys: u.Keys, Prefixes: u.Prefixes, Commits: u.writes, EntryBytes: u.entryBytes, Replaced: u.replaced,
+		Keys: u.Keys, Prefixes: u.Prefixes, Commits: u.writes, EntryBytes: u.entryBytes, Replaced: u.replaced, IsProtected: u.hasGatheredValues,
 	}
 }
 
