@@ -11,45 +11,19 @@ import uuid
 from collections.abc import Callable
 from concurrent.futures import ThreadPoolExecutor
 from datetime import timedelta
-from pathlib import Path
+from typing import TypeVar
 
 import torch.distributed as dist
 from torch.distributed.elastic.utils.store import barrier, synchronize
 
 import rootcast.torch
-from cluster import Cluster, compile_program, read_output, start_process
+from calls import compare_calls
+from cluster import Cluster
 
-RUN_COUNT = 3
-KEY = "benchmark/calls/key"
 TIMEOUT = timedelta(seconds=600)
 
 Pattern = Callable[[dist.Store, int, int], None]
-
-
-def time_call(make_call: Callable[[], object]) -> float:
-    start_time, call_count = time.monotonic(), 0
-    while time.monotonic() - start_time < 1:
-        make_call()
-        call_count += 1
-    return (time.monotonic() - start_time) * 1e6 / call_count
-
-
-def compare_calls(cluster: Cluster) -> None:
-    session = cluster.new_session(0)
-    session.add(KEY, 1)
-    calls = (
-        lambda: session.get(KEY),
-        lambda: session.add(KEY, 1),
-        lambda: session.barrier(KEY, 0, 1),
-        lambda: session.fence(KEY, 0, 1, [rootcast.Operation.add(KEY, 1)]),
-    )
-    c_program = compile_program(Path(__file__).resolve().with_name("calls.c"), Path(cluster.directory))
-    row_format = "{:6} get {:6.1f} us, add {:6.0f} us, barrier {:6.0f} us, fence {:6.0f} us"
-    for _ in range(RUN_COUNT):
-        for language, program in [("Go", "calls-go"), ("C", str(c_program))]:
-            with start_process(program, endpoint=cluster.endpoints[0]) as process:
-                print(row_format.format(language, *map(float, read_output(process).split())))
-        print(row_format.format("Python", *map(time_call, calls)), flush=True)
+Connection = TypeVar("Connection")
 
 
 def broadcast_id(store: dist.Store, rank: int, size: int) -> None:
@@ -72,7 +46,10 @@ def list_addresses(size: int) -> list[bytes]:
 
 
 def time_rendezvous(
-    connect_store: Callable[[int], dist.Store], pattern: Pattern, size: int, process_count: int
+    connect_store: Callable[[int], Connection],
+    pattern: Callable[[Connection, int, int], None],
+    size: int,
+    process_count: int,
 ) -> float:
     """Return the seconds from the first connect to the last return. Each rank has a thread and a connection."""
     context = multiprocessing.get_context("fork")
@@ -127,11 +104,39 @@ def compare_rendezvous(cluster: Cluster, pattern: Pattern, size: int, process_co
     )
 
 
+def compare_allgather(cluster: Cluster, size: int, process_count: int) -> None:
+    """Every rank gets the 64 bytes of all ranks: by allgather, by a listing, and from one appended value."""
+    prefix = f"job/{uuid.uuid4().hex[:8]}/"
+    expected = list_addresses(size)
+
+    def connect_session(process_index: int) -> rootcast.Session:
+        return cluster.new_session(process_index % len(cluster.endpoints))
+
+    def call_allgather(session: rootcast.Session, rank: int, size: int) -> None:
+        assert session.allgather(prefix + "allgather", rank, size, expected[rank]) == expected
+
+    def put_and_list(session: rootcast.Session, rank: int, size: int) -> None:
+        session.put(f"{prefix}address/{rank:08}", expected[rank])
+        session.barrier(prefix + "listed", rank, size)
+        assert [entry.value for entry in session.list(prefix + "address/")] == expected
+
+    def append_and_get(session: rootcast.Session, rank: int, size: int) -> None:
+        session.append(prefix + "addresses", expected[rank])
+        session.barrier(prefix + "appended", rank, size)
+        assert len(session.get(prefix + "addresses").value) == size * len(expected[0])
+
+    for pattern in call_allgather, put_and_list, append_and_get:
+        seconds = time_rendezvous(connect_session, pattern, size, process_count)
+        print(f"{pattern.__name__}, {size} ranks: {seconds:.3f} s", flush=True)
+    cluster.new_session(0).delete_prefix(prefix)
+
+
 def run_benchmark() -> None:
     patterns = {"broadcast": broadcast_id, "gather": gather_addresses}
     parser = argparse.ArgumentParser(description=__doc__)
-    parser.add_argument("names", nargs="+", choices=["calls", *patterns])
+    parser.add_argument("names", nargs="+", choices=["calls", "allgather", *patterns])
     parser.add_argument("--ranks", nargs="+", type=int, default=[64, 1024, 4096])
+    parser.add_argument("--runs", type=int, default=3)
     parser.add_argument("--brokers", type=int, default=8)
     parser.add_argument("--processes", type=int, default=64, help="number of processes that share the ranks")
     arguments = parser.parse_args()
@@ -139,10 +144,14 @@ def run_benchmark() -> None:
     with Cluster(f"--brokers={arguments.brokers}") as cluster:
         for name in arguments.names:
             if name == "calls":
-                compare_calls(cluster)
+                compare_calls(cluster, arguments.runs)
                 continue
-            for size in sorted(arguments.ranks * RUN_COUNT):
-                compare_rendezvous(cluster, patterns[name], size, min(arguments.processes, size))
+            for size in sorted(arguments.ranks * arguments.runs):
+                process_count = min(arguments.processes, size)
+                if name == "allgather":
+                    compare_allgather(cluster, size, process_count)
+                else:
+                    compare_rendezvous(cluster, patterns[name], size, process_count)
 
 
 if __name__ == "__main__":
