@@ -110,8 +110,9 @@ static rootcast_status load_suffix(struct call *call, rootcast_follower *followe
   if (suffix_size == 0) {
     truncate_items(items, 0);
   } else {
-    free((void *)item->entry.value.data);
-    item->entry.value = copy_bytes((rootcast_bytes){bytes->data + bytes->size - suffix_size, suffix_size});
+    rootcast_bytes suffix = {bytes->data + bytes->size - suffix_size, suffix_size};
+    free_entry(item->entry);
+    item->entry = copy_entry(follower->key, suffix, follower->modified_version);
   }
   return ROOTCAST_OK;
 }

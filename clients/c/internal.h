@@ -309,6 +309,8 @@ struct items {
 };
 
 void push_item(struct items *items, struct item item);
+// Makes one allocation for the key and the value. Every entry of a result has that layout.
+rootcast_entry copy_entry(rootcast_bytes key, rootcast_bytes value, uint64_t version);
 void free_entry(rootcast_entry entry);
 void truncate_items(struct items *items, size_t count);
 void free_items(struct items *items);

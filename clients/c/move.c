@@ -4,9 +4,9 @@
 #include <endian.h>
 
 static rootcast_entry build_entry(rootcast_bytes prefix, rootcast_bytes name, uint64_t version) {
-  char *key = allocate_zeroed(prefix.size + name.size + 1);
+  char *value = allocate_zeroed(1 + prefix.size + name.size + 1), *key = value + 1; // the layout of copy_entry
   memcpy(mempcpy(key, prefix.data, prefix.size), name.data, name.size);
-  return (rootcast_entry){{key, prefix.size + name.size}, copy_bytes(rootcast_wrap_string("")), version};
+  return (rootcast_entry){{key, prefix.size + name.size}, {value, 0}, version};
 }
 
 int64_t take_transfer(struct decoder *reply, rootcast_bytes destination, uint64_t *integer_count, rootcast_result *keys) {

@@ -11,10 +11,21 @@ void push_item(struct items *items, struct item item) {
   items->elements[items->count++] = item;
 }
 
-void free_entry(rootcast_entry entry) {
-  free((void *)entry.key.data);
-  free((void *)entry.value.data);
+// Returns an entry that owns memory, which starts with the value and has space for the key after it.
+static rootcast_entry place_key(char *memory, size_t value_size, rootcast_bytes key, uint64_t version) {
+  char *key_data = memory + value_size + 1;
+  if (key.size > 0) memcpy(key_data, key.data, key.size);
+  memory[value_size] = key_data[key.size] = '\0';
+  return (rootcast_entry){{key_data, key.size}, {memory, value_size}, version};
 }
+
+rootcast_entry copy_entry(rootcast_bytes key, rootcast_bytes value, uint64_t version) {
+  char *memory = resize_memory(NULL, value.size + 1 + key.size + 1);
+  if (value.size > 0) memcpy(memory, value.data, value.size);
+  return place_key(memory, value.size, key, version);
+}
+
+void free_entry(rootcast_entry entry) { free((void *)entry.value.data); }
 
 void truncate_items(struct items *items, size_t count) {
   while (items->count > count) free_entry(items->elements[--items->count].entry);
@@ -39,7 +50,7 @@ void take_item(struct decoder *decoder, rootcast_bytes key, bool has_value, stru
   rootcast_bytes data = take_bytes(decoder);
   if (!has_value) size = data.size = 0;
   require_valid(decoder, size <= MAX_VALUE_BYTES && data.size == (size > MAX_INLINE_BYTES ? HASH_BYTES : size));
-  push_item(items, (struct item){{copy_bytes(key), copy_bytes(data), version}, size});
+  push_item(items, (struct item){copy_entry(key, data, version), size});
 }
 
 static rootcast_status pin_snapshot(struct call *call, uint64_t version) {
@@ -81,7 +92,7 @@ rootcast_status fetch_chunk_hashes(struct call *call, uint64_t version, const st
 rootcast_status fetch_value_suffix(struct call *call, struct items *items, const struct item *item, size_t start) {
   if (items->pin_time == 0) items->pin_time = read_clock() + TRANSFER_PIN_DELAY;
   struct buffer *value = &items->partial_value;
-  reserve_capacity(value, item->size - start + 1);
+  reserve_capacity(value, item->size - start + 1 + item->entry.key.size + 1); // for place_key
   for (size_t offset; (offset = start + value->size) < item->size;) {
     if (read_clock() >= items->pin_time) {
       RETURN_IF_ERROR(pin_snapshot(call, items->snapshot.version));
@@ -98,9 +109,9 @@ rootcast_status fetch_chunked_values(struct call *call, struct items *items) {
     struct item *item = &items->elements[items->fetched_count];
     if (item->size <= MAX_INLINE_BYTES) continue;
     RETURN_IF_ERROR(fetch_value_suffix(call, items, item, 0));
-    value->data[value->size] = '\0';
-    free((void *)item->entry.value.data);
-    item->entry.value = (rootcast_bytes){value->data, value->size};
+    rootcast_entry fetched = place_key(value->data, value->size, item->entry.key, item->entry.modified_version);
+    free_entry(item->entry);
+    item->entry = fetched;
     *value = (struct buffer){0};
   }
   return ROOTCAST_OK;

@@ -81,7 +81,7 @@ static rootcast_status read_state(struct call *call, const rootcast_watch *watch
   for (size_t index = 0; index < watch->known.count; index++) {
     const struct item *known = &watch->known.elements[index];
     if (find_version(&(struct items){.elements = state->elements, .count = present_count}, known) != 0) continue;
-    push_item(state, (struct item){.entry = {copy_bytes(known->entry.key), copy_bytes((rootcast_bytes){0}), 0}});
+    push_item(state, (struct item){.entry = copy_entry(known->entry.key, (rootcast_bytes){0}, 0)});
   }
   if (state->count > present_count) qsort(state->elements, state->count, sizeof *state->elements, compare_items);
   return ROOTCAST_OK;
@@ -112,8 +112,7 @@ static void merge_changes(struct items *known, const struct items *changes, bool
     }
     uint64_t version = change->entry.modified_version;
     if (version == 0) continue;
-    rootcast_entry entry = {.key = copy_bytes(change->entry.key), .modified_version = version};
-    if (has_values) entry.value = copy_bytes(change->entry.value);
+    rootcast_entry entry = copy_entry(change->entry.key, has_values ? change->entry.value : (rootcast_bytes){0}, version);
     push_item(&merged, (struct item){.entry = entry});
   }
   while (known_index < known->count) push_item(&merged, known->elements[known_index++]);

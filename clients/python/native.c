@@ -144,25 +144,40 @@ static bool set_item(PyObject *list, size_t index, PyObject *item) { return item
 
 static PyObject *build_bytes(rootcast_bytes bytes) { return PyBytes_FromStringAndSize(bytes.data, bytes.size); }
 
-static PyObject *build_entry(const rootcast_entry *entry) {
-  return Py_BuildValue("NNK", build_bytes(entry->key), build_bytes(entry->value), entry->modified_version);
+static PyObject *build_key(const rootcast_entry *entry) { return build_bytes(entry->key); }
+
+static PyObject *build_value(const rootcast_entry *entry) { return build_bytes(entry->value); }
+
+static PyObject *build_version(const rootcast_entry *entry) { return PyLong_FromUnsignedLongLong(entry->modified_version); }
+
+static PyObject *build_optional_value(const rootcast_entry *entry) {
+  return entry->modified_version != 0 ? build_value(entry) : Py_NewRef(Py_None);
 }
 
-static PyObject *build_value(const rootcast_entry *entry) {
-  return entry->modified_version != 0 ? build_bytes(entry->value) : Py_NewRef(Py_None);
-}
-
-// Converts and frees result.
-static PyObject *build_result(rootcast_result *result, PyObject *(*build_element)(const rootcast_entry *)) {
+static PyObject *build_column(const rootcast_result *result, PyObject *(*build_element)(const rootcast_entry *)) {
   PyObject *elements = PyList_New(result->entry_count);
   for (size_t index = 0; elements && index < result->entry_count; index++) {
     if (!set_item(elements, index, build_element(&result->entries[index]))) Py_CLEAR(elements);
   }
-  PyObject *converted = elements ? Py_BuildValue("(KK)NO", result->snapshot.store, result->snapshot.version, elements,
-                                                 result->is_reset ? Py_True : Py_False)
-                                 : NULL;
+  return elements;
+}
+
+// Converts and frees result. It has a list for each field, because a tuple for each entry would cost more than the call.
+static PyObject *build_result(rootcast_result *result) {
+  PyObject *keys = build_column(result, build_key);
+  PyObject *values = keys ? build_column(result, build_value) : NULL;
+  PyObject *versions = values ? build_column(result, build_version) : NULL;
+  PyObject *converted = Py_BuildValue("(KK)(NNN)O", result->snapshot.store, result->snapshot.version, keys, values, versions,
+                                      result->is_reset ? Py_True : Py_False);
   rootcast_free_result(result);
   return converted;
+}
+
+// Converts the values of result, and frees it.
+static PyObject *build_values(rootcast_result *result) {
+  PyObject *values = build_column(result, build_optional_value);
+  rootcast_free_result(result);
+  return values;
 }
 
 // Functions
@@ -224,10 +239,7 @@ DEFINE_FUNCTION(observe) {
 static PyObject *build_operation_result(rootcast_operation_kind kind, int64_t result, const rootcast_result *keys) {
   if (kind == ROOTCAST_PUT_SEQUENTIAL) return build_bytes(keys->entries[0].key);
   if (kind >= ROOTCAST_MOVE) {
-    PyObject *key_list = PyList_New(keys->entry_count);
-    for (size_t index = 0; key_list && index < keys->entry_count; index++) {
-      if (!set_item(key_list, index, build_bytes(keys->entries[index].key))) Py_CLEAR(key_list);
-    }
+    PyObject *key_list = build_column(keys, build_key);
     return key_list ? Py_BuildValue("LN", (long long)result, key_list) : NULL;
   }
   if (kind == ROOTCAST_PUT_IF_ABSENT || kind == ROOTCAST_PUT_IF_PRESENT) return PyBool_FromLong(result != 0);
@@ -278,10 +290,10 @@ DEFINE_FUNCTION(get) {
   rootcast_result result = {0};
   PARSE_CALL("O&O&p", convert_freshness, &options, convert_key, &key, &should_wait);
   RAISE_IF_ERROR((should_wait ? rootcast_wait_for_key : rootcast_get)(session, key, &options, &result));
-  return build_result(&result, build_entry);
+  return build_result(&result);
 }
 
-static PyObject *read_keys(PyObject *arguments, PyObject *(*build_element)(const rootcast_entry *)) {
+static PyObject *read_keys(PyObject *arguments, PyObject *(*convert_result)(rootcast_result *)) {
   PyObject *key_tuple;
   PARSE_CALL("O&O!", convert_freshness, &options, &PyTuple_Type, &key_tuple);
   size_t key_count = PyTuple_Size(key_tuple);
@@ -293,12 +305,12 @@ static PyObject *read_keys(PyObject *arguments, PyObject *(*build_element)(const
   rootcast_status status = ROOTCAST_OK;
   if (is_valid) RUN_WITHOUT_GIL(status = rootcast_get_many(session, keys, key_count, &options, &result));
   PyMem_Free(keys);
-  return is_valid && !raise_error(status) ? build_result(&result, build_element) : NULL;
+  return is_valid && !raise_error(status) ? convert_result(&result) : NULL;
 }
 
-DEFINE_FUNCTION(get_many) { return read_keys(arguments, build_entry); }
+DEFINE_FUNCTION(get_many) { return read_keys(arguments, build_result); }
 
-DEFINE_FUNCTION(get_values) { return read_keys(arguments, build_value); }
+DEFINE_FUNCTION(get_values) { return read_keys(arguments, build_values); }
 
 DEFINE_FUNCTION(list_prefix) {
   rootcast_bytes prefix;
@@ -309,7 +321,7 @@ DEFINE_FUNCTION(list_prefix) {
              &range.end, convert_uint64, &range.limit, &is_one_level, &is_keys_only, &is_reverse);
   unsigned flags = is_one_level * ROOTCAST_ONE_LEVEL | is_keys_only * ROOTCAST_KEYS_ONLY | is_reverse * ROOTCAST_REVERSE;
   RAISE_IF_ERROR(rootcast_list_range(session, prefix, range, flags, &options, &result));
-  return build_result(&result, build_entry);
+  return build_result(&result);
 }
 
 DEFINE_FUNCTION(count_keys) {
@@ -346,7 +358,7 @@ DEFINE_FUNCTION(allgather) {
   rootcast_result result;
   PARSE_CALL("O&iiO&", convert_key, &name, &rank, &size, convert_key, &value);
   RAISE_IF_ERROR(rootcast_allgather(session, name, rank, size, value, &options, &result));
-  return build_result(&result, build_value);
+  return build_values(&result);
 }
 
 DEFINE_FUNCTION(open_watch) {
@@ -384,7 +396,7 @@ DEFINE_FUNCTION(read_stream) {
   void *stream = PyCapsule_GetPointer(handle, is_watch ? WATCH : FOLLOWER);
   if (!stream) return NULL;
   RAISE_IF_ERROR(is_watch ? rootcast_read_watch(stream, &options, &result) : rootcast_read_follower(stream, &options, &result));
-  return build_result(&result, build_entry);
+  return build_result(&result);
 }
 
 DEFINE_FUNCTION(grant_lease) {

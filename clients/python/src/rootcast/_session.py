@@ -63,7 +63,7 @@ class Session:
         self._handle = handle
         self._timeout = timeout
         self._unreturned_releases: dict[tuple[int, Key, int, int], tuple[int, int]] = {}
-        self._unreturned_gathers: dict[tuple[int, Key, int, int], tuple[object, builtins.list[bytes], bool]] = {}
+        self._unreturned_gathers: dict[tuple[int, Key, int, int], builtins.list[bytes]] = {}
 
     def _select_timeout(self, timeout: float | None) -> float:
         return self._timeout if timeout is None else timeout
@@ -178,7 +178,7 @@ class Session:
         self, keys: Iterable[Key], freshness: Freshness = SESSION, *, timeout: float | None = None
     ) -> builtins.list[bytes | None]:
         """Like get_many, but faster: return only each value, or None for an absent key."""
-        return _native.get_values(self._handle, self._select_timeout(timeout), freshness, _convert_keys(keys))[1]
+        return _native.get_values(self._handle, self._select_timeout(timeout), freshness, _convert_keys(keys))
 
     def list(
         self,
@@ -256,7 +256,7 @@ class Session:
         rank, size = convert_integer("rank", rank, INT32_RANGE), convert_integer("size", size, INT32_RANGE)
         key = threading.get_native_id(), name, rank, size
         arguments = self._handle, self._select_timeout(timeout), name, rank, size, convert_value(value)
-        values = call_once(self._unreturned_gathers, key, _native.allgather, *arguments)[1]
+        values = call_once(self._unreturned_gathers, key, _native.allgather, *arguments)
         del self._unreturned_gathers[key]
         return values
 

@@ -1,5 +1,6 @@
 """The arguments and results of calls. The numbers of modes and kinds are those of rootcast.h."""
 
+import itertools
 import math
 import operator
 from collections.abc import Sequence
@@ -243,5 +244,6 @@ class Entry(NamedTuple):
 
 
 def build_entries(result: "_native.Result") -> list[Entry]:
-    snapshot = Token(*result[0])
-    return [Entry(key, value, version, snapshot) for key, value, version in result[1]]
+    # Entry(...) would run a Python function for each entry.
+    fields = zip(*result[1], itertools.repeat(Token(*result[0])), strict=False)
+    return list(map(tuple.__new__, itertools.repeat(Entry), fields))

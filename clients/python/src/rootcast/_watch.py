@@ -71,7 +71,7 @@ class Follower(Stream[Entry]):
     """Yields the parts of an appended value, or sequential keys, without a gap or a repetition, across reconnects."""
 
     def _build_element(self, result: "_native.Result", index: int) -> tuple[Entry, bool]:
-        snapshot, entries, _ = result
-        return Entry(*entries[index], Token(*snapshot)), index + 1 == len(entries)
+        snapshot, (keys, values, versions), _ = result
+        return Entry(keys[index], values[index], versions[index], Token(*snapshot)), index + 1 == len(keys)
 
     read_entry = Stream[Entry]._read_element
