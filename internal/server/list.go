@@ -105,11 +105,6 @@ func (w *pageWalk) chargeBytes(retainedBytes int) bool {
 }
 
 func (w *pageWalk) step() {
-	if page := w.trees.pages.findPage(w.snapshot.Root, w.message); page != nil {
-		w.request.reply(page)
-		w.trees.listPage = w.reply.Entries[:0]
-		return
-	}
 	for {
 		w.mustSeek = false
 		miss, isComplete := w.scanSubtree()
@@ -167,7 +162,6 @@ func (w *pageWalk) prefetchSegments() {
 // sendPage answers the request, and keeps the page's buffer for the next one.
 func (w *pageWalk) sendPage() {
 	w.values.startFetch(w.trees.broker, w.reply.Version)
-	w.trees.pages.recordPage(w.snapshot.Root, w.message, &w.reply)
 	w.request.reply(&w.reply)
 	w.trees.listPage = w.reply.Entries[:0]
 }

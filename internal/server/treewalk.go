@@ -22,7 +22,6 @@ type treeReader struct {
 	waiters    *WaiterTable
 	background *event.BackgroundQueue
 	pins       pinHolders
-	pages      pageCache
 	// valuePage and listPage are scratch space. A listing owns the latter until it has answered.
 	valuePage, listPage []byte
 }
