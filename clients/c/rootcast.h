@@ -319,6 +319,7 @@ typedef struct {
 
 // Waits for the lock called name, which then lasts until rootcast_unlock or the end of lease. Contenders get it in order.
 // A failed call leaves the queue, which can take 2 s more. If it cannot, it stops the lease's renewals.
+// should_cancel does not interrupt the first 2 s of the commit that joins the queue.
 rootcast_status rootcast_lock(rootcast_session *session, rootcast_bytes name, rootcast_lease *lease,
                               const rootcast_options *options, rootcast_held_lock *lock);
 // After an error, repeat the call or end the lease.
