@@ -220,6 +220,10 @@ func (j *largeJob) callServer(ctx context.Context, index int, method string, arg
 func (j *largeJob) exchangeAddresses(ctx context.Context, start time.Time, arguments ExchangeRequest) (times report.Exchange, err error) {
 	replies := make([]ExchangeReply, len(j.servers))
 	err = j.runOnServers(func(index int) error {
+		arguments := arguments
+		if index == 1 { // Server 0 may be in the generator's process, which has its own profile.
+			arguments.ProfilePath = j.generator.getProfilePath(report.PhaseExchange, "ranks")
+		}
 		if err := j.callServer(ctx, index, "Exchange", arguments, &replies[index]); err != nil {
 			return err
 		}

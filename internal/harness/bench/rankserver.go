@@ -158,6 +158,8 @@ type ExchangeRequest struct {
 	Job keyspace.Job
 	// IsRestart first replaces all connections and sessions.
 	IsRestart bool
+	// ProfilePath, unless it is empty, receives a CPU profile of the exchange.
+	ProfilePath string
 }
 
 // ExchangeReply is the reply of RankServer.Exchange. Its times run from the arrival of the request.
@@ -169,6 +171,11 @@ type ExchangeReply struct {
 // Exchange returns when all callers have finished their reads.
 func (s *RankServer) Exchange(arguments ExchangeRequest, reply *ExchangeReply) error {
 	g, start := s.generator, time.Now()
+	if arguments.ProfilePath != "" {
+		ctx, stopProfile := context.WithCancel(s.ctx)
+		defer stopProfile()
+		go g.saveProfile(arguments.ProfilePath, func(output io.Writer) error { return writeOwnProfile(ctx, g.config.timeout, output) })
+	}
 	if arguments.IsRestart {
 		if err := errors.Join(s.killRanks(), s.connectCallers()); err != nil {
 			return err
