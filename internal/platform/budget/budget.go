@@ -53,6 +53,8 @@ type MemoryBudget struct {
 	gatewayBytes, largeCommandBytes int
 	// measuredLimitBytes is the limit of the buffers that the last MeasureHeap found.
 	measuredLimitBytes int
+	// heldBytes is the sum of demand and buffers at the last SetBufferBytes, and grownBytes that of its increases since the last MeasureHeap.
+	heldBytes, grownBytes int
 
 	gateway gatewayTotals
 }
@@ -109,6 +111,10 @@ func (a *MemoryBudget) SetBufferBytes(byteCount int) (limitBytes int) {
 		a.shrinkSpareEntries()
 	}
 	limits, demandBytes := &a.limits, a.GetDemandBytes()
+	a.grownBytes += max(byteCount+demandBytes-a.heldBytes, 0)
+	if a.heldBytes = byteCount + demandBytes; a.grownBytes > measurementStepBytes {
+		a.MeasureHeap(byteCount, 0)
+	}
 	// The gateway's large command is no overload, because it still needs a buffer.
 	excessBytes := max(demandBytes-a.largeCommandBytes, limits.OverloadBytes) - limits.OverloadBytes
 	return min(max(limits.BufferBytes-demandBytes, limits.ForwardBytes-excessBytes, limits.ForwardBytes/4), a.measuredLimitBytes)

@@ -3,6 +3,7 @@ package budget
 import (
 	"math"
 	"runtime"
+	"runtime/debug"
 	"runtime/metrics"
 	"time"
 )
@@ -10,6 +11,8 @@ import (
 const (
 	// minMeasuredBytes is the sum of demand and buffers from which MeasureHeap reads the runtime's statistics.
 	minMeasuredBytes = 12 << 20
+	// measurementStepBytes of new requests and buffers cause a MeasureHeap. Small allocations alone can outrun the collector.
+	measurementStepBytes = 1 << 20
 	// minBufferBytes of input and output remain whatever MeasureHeap finds.
 	minBufferBytes = 4 << 20
 	// maxUncollectedBytes is the largest allocation that no collection precedes.
@@ -33,29 +36,42 @@ func (a *MemoryBudget) NeedsCollection(byteCount int) bool {
 // MeasureHeap checks the estimates, which omit stacks and fragmentation, when the loop holds bufferBytes and allocationBytes
 // are about to be allocated. Until the next call, what is still too much after a collection comes off the limit of the buffers.
 func (a *MemoryBudget) MeasureHeap(bufferBytes, allocationBytes int) {
-	a.measuredLimitBytes = math.MaxInt
+	a.measuredLimitBytes, a.grownBytes = math.MaxInt, 0
 	if !a.limits.MeasuresHeap || bufferBytes+a.GetDemandBytes() < minMeasuredBytes {
 		return
 	}
-	if excessBytes := measureExcessMemory() + allocationBytes; excessBytes > 0 {
+	if excessBytes := measureExcessMemory(allocationBytes); excessBytes > 0 {
 		a.measuredLimitBytes = max(bufferBytes-excessBytes, minBufferBytes)
 	}
 }
 
-// measureExcessMemory returns by how much the memory in use exceeds the soft limit plus toleratedBytes.
-// It collects if the process is past the runtime's soft limit, which the runtime itself gives up when collecting takes
-// half of the CPU time. It is safe for concurrent use.
-func measureExcessMemory() int {
-	usedBytes, garbageBytes, limitBytes := readHeap()
-	if usedBytes > limitBytes && garbageBytes > minGarbageBytes {
+// measureExcessMemory returns by how much the memory in use, with allocationBytes more, exceeds the soft limit plus toleratedBytes.
+// Past its soft limit, the runtime collects and returns free pages, but it gives up both when collecting takes
+// half of the CPU time. So this function does them. It is safe for concurrent use.
+func measureExcessMemory(allocationBytes int) int {
+	heap := readHeap()
+	if heap.usedBytes > heap.limitBytes && heap.garbageBytes > minGarbageBytes {
 		runtime.GC()
-		usedBytes, _, _ = readHeap()
+		heap = readHeap()
 	}
-	return usedBytes - max(limitBytes, leafHeapBytes) - toleratedBytes
+	maxUsedBytes := max(heap.limitBytes, leafHeapBytes) + toleratedBytes - allocationBytes
+	// A large allocation needs contiguous pages, so it may use none of the free ones.
+	if heap.freeBytes > minGarbageBytes && heap.usedBytes+heap.freeBytes > maxUsedBytes {
+		debug.FreeOSMemory()
+		heap = readHeap()
+	}
+	return heap.usedBytes - maxUsedBytes
 }
 
-// readHeap returns the runtime's memory in use, how much of it was allocated since the last collection, and its soft limit.
-func readHeap() (usedBytes, garbageBytes, limitBytes int) {
+// heapState describes the runtime's memory.
+type heapState struct {
+	// garbageBytes of usedBytes were allocated since the last collection. freeBytes are resident and unused.
+	usedBytes, garbageBytes, freeBytes int
+	// limitBytes is the soft limit.
+	limitBytes int
+}
+
+func readHeap() heapState {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
 		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
@@ -63,13 +79,13 @@ func readHeap() (usedBytes, garbageBytes, limitBytes int) {
 	metrics.Read(samples)
 	get := func(index int) int { return int(samples[index].Value.Uint64()) }
 	// Without a limit, the runtime reports the largest integer.
-	return get(0) - get(1) - get(2), max(get(4)-get(5), 0), min(get(3), math.MaxInt/2)
+	return heapState{usedBytes: get(0) - get(1) - get(2), garbageBytes: max(get(4)-get(5), 0), freeBytes: get(2), limitBytes: min(get(3), math.MaxInt/2)}
 }
 
 // WaitForMemory reports at once whether the process has memory for more work. If it has none, it
 // returns false after a delay and a collection, which finds what was released meanwhile.
 func WaitForMemory() (isAvailable bool) {
-	if measureExcessMemory() <= 0 {
+	if measureExcessMemory(0) <= 0 {
 		return true
 	}
 	time.Sleep(memoryPollInterval)
