@@ -8,6 +8,7 @@ import (
 	"sync/atomic"
 	"time"
 
+	"holloway.example/rootcast/internal/client/clientcore"
 	"holloway.example/rootcast/internal/platform/flow"
 )
 
@@ -46,7 +47,7 @@ type waitingCall struct {
 
 // acquire returns once a call of cost may start, which the caller must then release. key selects its share of the queue.
 func (l *callLimiter) acquire(ctx context.Context, key string, cost int) error {
-	if l.demand.Add(int64(cost)) <= l.baseLimit {
+	if l.demand.Add(int64(cost)) <= l.baseLimit || !clientcore.HasCallLimit(ctx) {
 		return nil
 	}
 	call := &waitingCall{cost: int64(cost), admitted: make(chan struct{})}

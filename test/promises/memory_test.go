@@ -17,6 +17,7 @@ import (
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/client/clientcore"
 	"holloway.example/rootcast/internal/harness/testcluster"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
@@ -38,18 +39,24 @@ type overload struct {
 	broker  *devcluster.Node
 	keys    [][]byte
 	callers sync.WaitGroup
+	// hasCallLimit keeps the Go client's limit on concurrent calls for the greedy loads.
+	hasCallLimit bool
 	// Of the flooding connections and the Redis clients.
 	sequence, successCount, refusalCount, logIndex atomic.Uint64
 }
 
 // startGreedyLoads gives each load a connection of its own.
 func (o *overload) startGreedyLoads(loads ...greedyLoad) {
+	ctx := o.ctx
+	if !o.hasCallLimit {
+		ctx = clientcore.WithoutCallLimit(ctx)
+	}
 	for _, load := range loads {
 		session := testcluster.Dial(o.T, o.broker).NewSession()
 		for range load.callerCount {
 			o.callers.Go(func() {
 				for o.ctx.Err() == nil {
-					if load.sendRequest(o.ctx, session, int64(o.sequence.Add(1))) != nil {
+					if load.sendRequest(ctx, session, int64(o.sequence.Add(1))) != nil {
 						poll.Sleep(o.ctx, 10*pollInterval)
 					}
 				}
@@ -189,6 +196,8 @@ func listOverloads() map[string][]func(*overload) {
 		"miss flood":                          {missFlood},
 		"all":                                 {largest, stalled, startReads, startCommits, commitFlood, missFlood, (*overload).startPartialRequests},
 	}
+	// Fewer waiting requests leave the caches and the buffers more memory.
+	overloads["all within the call limit"] = slices.Insert(slices.Clone(overloads["all"]), 0, func(o *overload) { o.hasCallLimit = true })
 	for name, start := range listRedisOverloads() {
 		overloads["redis "+name] = []func(*overload){start}
 		overloads["redis all"] = append(overloads["redis all"], start)

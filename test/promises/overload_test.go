@@ -13,6 +13,7 @@ import (
 
 	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/cli/devcluster"
+	"holloway.example/rootcast/internal/client/clientcore"
 	"holloway.example/rootcast/internal/platform/poll"
 )
 
@@ -149,7 +150,7 @@ func (f *fixture) runGreedyLoad(load greedyLoad) {
 	greedy, other := f.openSession(), f.openSession()
 	operations, _ := buildPuts("wide/", 10_000, make([]byte, 2000))
 	f.CommitOperations(greedy, operations...)
-	ctx, cancel := context.WithTimeout(f.Ctx, greedyDuration)
+	ctx, cancel := context.WithTimeout(clientcore.WithoutCallLimit(f.Ctx), greedyDuration)
 	defer cancel()
 	var callers sync.WaitGroup
 	var sequence, successCount atomic.Int64
