@@ -36,8 +36,6 @@ type Config struct {
 	Role            role.Role
 	// MemberChildCount is the number of brokers that send commits to the leader, and so share its packet rate.
 	MemberChildCount int
-	// DescendantCount of the cluster's BrokerCount brokers send their requests through this one.
-	DescendantCount, BrokerCount int
 	// MinCommitWindow scales the least limits of both send windows. Zero selects the default, and a small value exercises their queues.
 	MinCommitWindow int
 	// CacheBytes bounds the entry cache and the node cache together. Zero selects the default.

@@ -35,8 +35,6 @@ func (c *Config) buildUpstreamConfig() upstream.Config {
 const (
 	// Those of 64 relays together are about 15 ms of the leader's output at 200 MB/s, and 5 ms of four followers' output.
 	relayCommitWindow, relayFetchRatio = 32, 8
-	// totalRelayCommitWindow is that of those 64 relays.
-	totalRelayCommitWindow = 64 * relayCommitWindow
 	// Those of 16 leaves together are about 2 ms of a member's work. See journal/dense-tail.md.
 	leafCommitWindow, leafFetchRatio = 24, 32
 )
@@ -45,9 +43,7 @@ const (
 func (b *Broker) configureWindows() {
 	minLimit, fetchRatio := leafCommitWindow, leafFetchRatio
 	if b.config.Role == role.TopRelay {
-		// While the members are busy every window is at its least limit, which therefore decides each subtree's throughput.
-		share := totalRelayCommitWindow * b.config.DescendantCount / max(b.config.BrokerCount, 1)
-		minLimit, fetchRatio = max(relayCommitWindow, min(share, leafCommitWindow*b.config.DescendantCount)), relayFetchRatio
+		minLimit, fetchRatio = relayCommitWindow, relayFetchRatio
 	}
 	minLimit = cmp.Or(b.config.MinCommitWindow, minLimit)
 	commits := &b.backend.commitTable
@@ -75,8 +71,8 @@ func (b *Broker) Reconfigure(config Config) {
 		*b.nodes = *nodes
 		b.backend.SetCache(entries)
 		b.divideSpareBytes()
+		b.configureWindows()
 	}
-	b.configureWindows()
 	b.upstream.Reconfigure(config.buildUpstreamConfig())
 }
 

@@ -137,7 +137,6 @@ func (p *brokerProcess) closeLoops() {
 func (s *brokerSettings) buildLoopConfig() broker.Config {
 	config := s.config
 	config.Random, config.MemberChildCount = newRandom(), config.MemberChildCount*s.resources.loopCount
-	config.DescendantCount /= s.resources.loopCount
 	return config
 }
 

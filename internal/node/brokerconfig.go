@@ -21,7 +21,6 @@ func (o *BrokerOptions) BuildBrokerConfig(cluster *config.Cluster, self *config.
 	config := o.Broker
 	config.Parents, config.Role = parents, role.Select(self.IsRelay, self.Depth)
 	config.MemberChildCount, config.StoreGeneration = cluster.CountMemberChildren(), cluster.StoreGeneration
-	config.DescendantCount, config.BrokerCount = self.CountDescendants(), len(cluster.Brokers)
 	// Filtering moves work to the parent, which a member has no cores for.
 	config.FilterAnnouncements = config.FilterAnnouncements && self.Depth > 1
 	config.Server.OwnerUID, config.Server.AnnounceInterval = uint32(os.Geteuid()), o.AnnounceInterval

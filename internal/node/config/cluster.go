@@ -40,11 +40,11 @@ type Broker struct {
 	// IsDedicated is BrokerRange.IsDedicated.
 	IsDedicated bool
 
-	group                       string
-	parent                      *Broker // nil at depth 1
-	siblingIndex                int     // among the children of parent, or among the brokers at depth 1
-	childCount, descendantCount int
-	relayIndex                  int // in Cluster.relaysByDepth[Depth]
+	group        string
+	parent       *Broker // nil at depth 1
+	siblingIndex int     // among the children of parent, or among the brokers at depth 1
+	childCount   int
+	relayIndex   int // in Cluster.relaysByDepth[Depth]
 }
 
 // Resolve validates the file and computes the broker tree.

@@ -94,9 +94,6 @@ func attachLevels(parents, brokers []*Broker, fanout, dedicatedFanout int) {
 			broker.parent, broker.Depth, broker.siblingIndex = parent, parent.Depth+1, parent.childCount
 			parent.IsRelay = true
 			parent.childCount++
-			for ancestor := parent; ancestor != nil; ancestor = ancestor.parent {
-				ancestor.descendantCount++
-			}
 		}
 		parents, brokers = level, brokers[len(level):]
 	}
@@ -138,9 +135,6 @@ func orderCandidates(count, preferred, rotation, limit int) []int {
 
 // CountChildren returns the number of brokers whose preferred parent is b.
 func (b *Broker) CountChildren() int { return b.childCount }
-
-// CountDescendants returns the number of brokers whose preferred path leads through b.
-func (b *Broker) CountDescendants() int { return b.descendantCount }
 
 // CountMemberChildren returns the number of brokers at depth 1.
 func (c *Cluster) CountMemberChildren() int { return c.memberChildCount }
