@@ -9,8 +9,6 @@ import (
 )
 
 const (
-	// minMeasuredBytes is the sum of demand and buffers from which MeasureHeap reads the runtime's statistics.
-	minMeasuredBytes = 12 << 20
 	// measurementStepBytes of new requests and buffers cause a MeasureHeap. Small allocations alone can outrun the collector.
 	measurementStepBytes = 1 << 20
 	// minBufferBytes of input and output remain whatever MeasureHeap finds.
@@ -37,7 +35,7 @@ func (a *MemoryBudget) NeedsCollection(byteCount int) bool {
 // are about to be allocated. Until the next call, what is still too much after a collection comes off the limit of the buffers.
 func (a *MemoryBudget) MeasureHeap(bufferBytes, allocationBytes int) {
 	a.measuredLimitBytes, a.grownBytes = math.MaxInt, 0
-	if !a.limits.MeasuresHeap || bufferBytes+a.GetDemandBytes() < minMeasuredBytes {
+	if !a.limits.MeasuresHeap {
 		return
 	}
 	if excessBytes := measureExcessMemory(allocationBytes); excessBytes > 0 {
