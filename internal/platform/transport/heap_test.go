@@ -11,7 +11,7 @@ import (
 )
 
 func TestLiveMemoryPastTheLimitShedsLoad(t *testing.T) {
-	const toleratedBytes, minMeasuredBytes = 6 << 20, 12 << 20
+	const toleratedBytes, outputBytes = 6 << 20, 12 << 20
 	limits := budget.BrokerLimits(false)
 	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(limits.HeapBytes)))
 	live := make([]byte, limits.HeapBytes+toleratedBytes)
@@ -20,7 +20,7 @@ func TestLiveMemoryPastTheLimitShedsLoad(t *testing.T) {
 	}
 	loop, stalled := startLeafLoop(t, limits), newRecorder()
 	dialStream(t, "unix", startUnixListener(t, Route{loop, func(accepted event.Conn, _ event.Peer) event.Handler {
-		accepted.Send(make([]byte, minMeasuredBytes))
+		accepted.Send(make([]byte, outputBytes))
 		accepted.PrepareSend(event.MaxCopiedFrameBytes + 1)
 		return stalled
 	}}))
@@ -33,6 +33,24 @@ func TestLiveMemoryPastTheLimitShedsLoad(t *testing.T) {
 	if !budget.WaitForMemory() {
 		t.Error("WaitForMemory returned false twice after the memory was released")
 	}
+}
+
+func TestSmallFramesAloneCauseAMeasurement(t *testing.T) {
+	const frameBytes, frameCount = 64 << 10, 128
+	limits := budget.BrokerLimits(false)
+	defer debug.SetMemoryLimit(debug.SetMemoryLimit(int64(limits.HeapBytes)))
+	live := make([]byte, limits.HeapBytes+8<<20)
+	loop, stalled := startLeafLoop(t, limits), newRecorder()
+	dialStream(t, "unix", startUnixListener(t, Route{loop, func(accepted event.Conn, _ event.Peer) event.Handler {
+		for range frameCount {
+			accepted.Send(live[:frameBytes])
+		}
+		return stalled
+	}}))
+	if err := receiveValue(t, stalled.errors); !errors.Is(err, ErrBufferOverflow) {
+		t.Errorf("the stalled connection closed with %v, expected %v", err, ErrBufferOverflow)
+	}
+	runtime.KeepAlive(live)
 }
 
 // shrinkRecorder is a budget.Broker that records the largest argument of ShrinkSpareEntries.
