@@ -12,6 +12,8 @@ import (
 const (
 	// maxPageBytes bounds a page, and so the time for which one listing occupies the loop.
 	maxPageBytes = 128 << 10
+	// maxEntryOverheadBytes bounds the encoding of an entry apart from its key and data.
+	maxEntryOverheadBytes = 32
 	// A listing's read-ahead starts small, since most listings are, and grows with each miss up to tree.SegmentBytes.
 	minReadAheadBytes = 16 << 10
 	// entryReadAheadBytes is about a leaf, which is the most that one entry needs.
@@ -229,8 +231,17 @@ func (w *pageWalk) appendEntry(key []byte, item kv.Item) (name []byte, isCompone
 	} else if item.IsChunked() && item.Size <= tree.SegmentBytes && w.trees.broker != nil {
 		w.values.addValue(w.trees.broker, w.reply.Version, key, item)
 	}
+	w.reservePage(len(key) + len(item.Data) + maxEntryOverheadBytes)
 	w.reply.AppendEntry(key, item)
 	return key, isComponent
+}
+
+// reservePage quadruples a full buffer, up to the largest page. The small steps of append would leave four times a page as garbage.
+func (w *pageWalk) reservePage(addedBytes int) {
+	if entries := w.reply.Entries; len(entries)+addedBytes > cap(entries) {
+		capacity := min(4*(len(entries)+addedBytes), maxPageBytes+kv.MaxKeyBytes+kv.MaxInlineBytes+maxEntryOverheadBytes)
+		w.reply.Entries = append(make([]byte, 0, capacity), entries...)
+	}
 }
 
 // valuePrefetch fetches the small chunked values of a page in batches of about a segment, since the client asks for each separately.
