@@ -5,6 +5,7 @@ import (
 	"runtime"
 	"runtime/debug"
 	"runtime/metrics"
+	"sync/atomic"
 	"time"
 )
 
@@ -48,11 +49,14 @@ func (a *MemoryBudget) MeasureHeap(bufferBytes, allocationBytes int) {
 // half of the CPU time. So this function does them. It is safe for concurrent use.
 func measureExcessMemory(allocationBytes int) int {
 	heap := readHeap()
-	if heap.usedBytes > heap.limitBytes && heap.garbageBytes > minGarbageBytes {
+	maxUsedBytes := max(heap.limitBytes, leafHeapBytes) + toleratedBytes - allocationBytes
+	// A concurrent collection counts all that was allocated during it as live, so garbageBytes can be zero however fast garbage grows.
+	mayHideGarbage := heap.usedBytes > maxUsedBytes+allocationBytes && heap.allocatedBytes-collectedAllocationBytes.Load() > minGarbageBytes
+	if heap.usedBytes > heap.limitBytes && heap.garbageBytes > minGarbageBytes || mayHideGarbage {
 		runtime.GC()
 		heap = readHeap()
+		collectedAllocationBytes.Store(heap.allocatedBytes)
 	}
-	maxUsedBytes := max(heap.limitBytes, leafHeapBytes) + toleratedBytes - allocationBytes
 	// A large allocation needs contiguous pages, so it may use none of the free ones.
 	if heap.freeBytes > minGarbageBytes && heap.usedBytes+heap.freeBytes > maxUsedBytes {
 		debug.FreeOSMemory()
@@ -61,23 +65,31 @@ func measureExcessMemory(allocationBytes int) int {
 	return heap.usedBytes - maxUsedBytes
 }
 
+// collectedAllocationBytes is heapState.allocatedBytes at the last collection of measureExcessMemory.
+var collectedAllocationBytes atomic.Int64
+
 // heapState describes the runtime's memory.
 type heapState struct {
 	// garbageBytes of usedBytes were allocated since the last collection. freeBytes are resident and unused.
 	usedBytes, garbageBytes, freeBytes int
 	// limitBytes is the soft limit.
 	limitBytes int
+	// allocatedBytes is the total since the process started.
+	allocatedBytes int64
 }
 
 func readHeap() heapState {
 	samples := []metrics.Sample{
 		{Name: "/memory/classes/total:bytes"}, {Name: "/memory/classes/heap/released:bytes"}, {Name: "/memory/classes/heap/free:bytes"},
-		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"},
+		{Name: "/gc/gomemlimit:bytes"}, {Name: "/memory/classes/heap/objects:bytes"}, {Name: "/gc/heap/live:bytes"}, {Name: "/gc/heap/allocs:bytes"},
 	}
 	metrics.Read(samples)
 	get := func(index int) int { return int(samples[index].Value.Uint64()) }
 	// Without a limit, the runtime reports the largest integer.
-	return heapState{usedBytes: get(0) - get(1) - get(2), garbageBytes: max(get(4)-get(5), 0), freeBytes: get(2), limitBytes: min(get(3), math.MaxInt/2)}
+	return heapState{
+		usedBytes: get(0) - get(1) - get(2), garbageBytes: max(get(4)-get(5), 0), freeBytes: get(2),
+		limitBytes: min(get(3), math.MaxInt/2), allocatedBytes: int64(samples[6].Value.Uint64()),
+	}
 }
 
 // WaitForMemory reports at once whether the process has memory for more work. If it has none, it
