@@ -10,6 +10,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Barrier rounds](barrier-rounds.md)
 - [Arrivals that end with their callers](barrier-holds.md)
 - [Fence, and cheaper barriers](fence.md)
+- [Where an address exchange spends its cores](exchange-cpu.md)
 - [Starting and ending jobs](jobs.md)
 - [The MPI launcher](pmi.md)
 - [PMIx for Open MPI](pmix.md)

@@ -135,6 +135,21 @@ A relay peaked at 810 MiB in its 21 cases. With `GOMEMLIMIT=off` the leaf reache
 - Shedding at 96 MiB was rejected: that load alone has 102 MiB in use.
 - Wrong guess: that free pages which the runtime had not returned made the peaks. Most samples at a peak had none.
 
+## Garbage between two measurements
+
+Once the Go client limited its concurrent calls, the leaf passed 128 MiB under all native loads in 3 of 14 runs. Fewer waiting requests leave the buffers and caches
+at their full sizes, so the heap stays at its limit. A trace at each new peak showed the rest. Two cores of a busy machine, alternately with and without the client's limit:
+
+| Each step on top of the previous | Peak RSS of the leaf, MiB |
+|---|---|
+| 1. Each MiB of new buffers and requests causes a measurement, which only large allocations and the gateway did. Free pages are returned before they would pass the limit | 116 to 127 in 28 runs |
+| 2. The measurement also runs while the totals are low, as they are just after connections were closed | 118 to 134 in 12 runs, three past the bound |
+| 3. A listing's page grows in steps of four. A collection is forced by the bytes allocated since the last forced one | 114 to 118 in 14 runs |
+
+- One fetched segment resumed 64 listings in one callback, and `append` left about 6 MiB of garbage for each MiB of their pages.
+- All of that was allocated during a concurrent collection, which counts it as live. So the measurement saw no garbage, and closed connections without freeing anything.
+- Wrong guess: that step 1 was the fix. Its 28 runs passed by chance.
+
 ## Not solved
 
 - The margin is 8 MiB, from measurements and not from a proof. Nothing sheds the 16,384 native connections that a leaf accepts.

@@ -30,7 +30,8 @@ The client cannot know which merged commit had its part, and may retry through a
 | A record for each part | 1M ranks evict half of the window of all other jobs |
 | One record, and an index entry for each part | The same work and half the memory |
 | Records by barrier name | A retry scans those of all 12,000 nodes: about 1 ms each (calculated), and a rack has 5,000 ranks |
-| Records by broker and name, which the part's ID contains | Chosen. A retry scans one node's hashes, and is an ordinary commit on any path |
+| Records by broker and name, which the part's ID contains | Chosen first. A retry scans one node's hashes, and is an ordinary commit on any path |
+| One record, and an index of its parts that each member derives | Replaced that, whose scan had no bound. `BenchmarkOldestPartRetry`, behind 1M parts: 11 ms before, 3 µs now. A part takes 16 bytes, not 8 |
 
 The opposite order, in which the retry applies first, needs a lookup for each part. It is skipped unless some part's retry was recorded after the part's log index.
 Without either lookup, 400 schedules of the simulation fail. They pass without the ticket's resumption, so end-to-end tests lose a release on purpose.
