@@ -103,6 +103,26 @@ func TestRefusedMoveAppliesNothing(t *testing.T) {
 	requireEqual(t, "move of the most keys", d.commitOperations(buildMove("many/", "d/", kv.AllKeys)).Result, kv.CodeOK)
 }
 
+func TestManyMovesOfOneSourceVisitEachKeyOnce(t *testing.T) {
+	const keyCount = 20_000
+	for _, storedCount := range []int{0, keyCount / 2, keyCount} {
+		d := newDriverAtLevel(LevelCapacity)
+		d.putNumberedKeys("pending/", max(storedCount, 1), 0)
+		var operations []kv.Operation
+		var expectedKeys []string
+		for index := storedCount; index < keyCount; index++ {
+			operations = append(operations, buildPut(fmt.Sprintf("pending/%06d", index), ""))
+		}
+		for index := range keyCount {
+			destination := fmt.Sprintf("running/%06d/", index)
+			operations = append(operations, buildMove("pending/", destination, 1))
+			expectedKeys = append(expectedKeys, fmt.Sprintf("%s%06d", destination, index))
+		}
+		requireEqual(t, "refusal", d.commitOperations(operations...).Message, "")
+		requireEqual(t, "keys", listKeys(d.State().Tree), expectedKeys)
+	}
+}
+
 func TestLargeMovesGetOnlyTheirShareOfTime(t *testing.T) {
 	d := newDriverAtLevel(LevelCapacity)
 	d.putNumberedKeys("a/", 50_000, 0)

@@ -16,9 +16,11 @@ const writeIndexDegree = 16
 
 // rangeState is the part of a WriteSet that only range operations use.
 type rangeState struct {
-	// writtenKeys has the keys of the puts and appends among writes[:indexedCount].
+	// writtenKeys has the keys of the puts and appends among writes[:indexedCount], less those that a listing found deleted.
 	writtenKeys  *btreemap.BTreeMap[string, struct{}]
 	indexedCount int
+	// scanStarts maps the start of a listing to a key up to which writes have affected all of the editor's keys.
+	scanStarts map[string]string
 	// freeNameWords is the room for names in the results.
 	freeNameWords int
 }
@@ -135,13 +137,19 @@ func (s *WriteSet) listKeys(start, end string, limit int) []listedKey {
 	}
 	s.indexWrites()
 	unwrittenCount := len(keys)
+	var deletedKeys []string
 	for key := range s.ranges.writtenKeys.Ascend(btreemap.GE(start), btreemap.LT(end)) {
 		if len(keys)-unwrittenCount == limit || !s.addWork(rangeWork{scannedCount: 1}) {
 			break
 		}
 		if state := s.findState(key); state.exists {
 			keys = append(keys, listedKey{key, state})
+		} else {
+			deletedKeys = append(deletedKeys, key)
 		}
+	}
+	for _, key := range deletedKeys {
+		s.ranges.writtenKeys.Delete(key)
 	}
 	slices.SortFunc(keys, func(a, b listedKey) int { return strings.Compare(a.key, b.key) })
 	return keys[:min(len(keys), limit)]
@@ -149,7 +157,7 @@ func (s *WriteSet) listKeys(start, end string, limit int) []listedKey {
 
 // listUnwrittenKeys is listKeys for the editor's keys that no write has affected.
 func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []listedKey) {
-	for cursor := start; cursor != "" && cursor < end && s.Err == nil; {
+	for cursor := max(start, s.ranges.scanStarts[start]); cursor != "" && cursor < end && s.Err == nil; {
 		scanStart := cursor
 		cursor = ""
 		s.editor.Scan(scanStart, end, func(key string, item kv.Item) bool {
@@ -157,6 +165,12 @@ func (s *WriteSet) listUnwrittenKeys(start, end string, limit int) (keys []liste
 				cursor = computePrefixEnd(s.Writes[position-1].Key)
 			} else if _, isWritten := s.written[key]; !isWritten {
 				keys = append(keys, listedKey{strings.Clone(key), keyState{exists: true, size: int(item.Size), data: bytes.Clone(item.Data)}})
+			}
+			if len(keys) == 0 {
+				if s.ranges.scanStarts == nil {
+					s.ranges.scanStarts = map[string]string{}
+				}
+				s.ranges.scanStarts[start] = max(cursor, key+"\x00")
 			}
 			return s.addWork(rangeWork{scannedCount: 1}) && cursor == "" && len(keys) < limit
 		})
