@@ -11,7 +11,6 @@ import (
 
 	"github.com/spf13/cobra"
 
-	"holloway.example/rootcast/client"
 	"holloway.example/rootcast/internal/platform/proctree"
 )
 
@@ -32,7 +31,7 @@ that outlive PROGRAM are terminated before the lease is revoked. The lease lasts
 	command.Flags().SetInterspersed(false)
 	runner := addProgramFlags(command)
 	command.RunE = func(_ *cobra.Command, argv []string) error {
-		return runner.runProgram(argv, func(context.Context, *invocation, *client.Lease) ([]string, error) { return nil, nil })
+		return runner.runProgram(argv, func(context.Context, *invocation, *programLease) ([]string, error) { return nil, nil })
 	}
 	return command
 }
@@ -51,7 +50,7 @@ func addProgramFlags(command *cobra.Command) *programRunner {
 }
 
 // runProgram grants a lease, and calls prepare, whose result it adds to the environment. It then runs argv, and revokes the lease.
-func (r *programRunner) runProgram(argv []string, prepare func(context.Context, *invocation, *client.Lease) ([]string, error)) error {
+func (r *programRunner) runProgram(argv []string, prepare func(context.Context, *invocation, *programLease) ([]string, error)) error {
 	// Signals stay caught until the lease is revoked and the session is saved.
 	stopCatching := func() {}
 	defer func() { stopCatching() }()
@@ -60,7 +59,7 @@ func (r *programRunner) runProgram(argv []string, prepare func(context.Context, 
 		if err != nil {
 			return err
 		}
-		variables, runErr := prepare(ctx, current, lease.Lease)
+		variables, runErr := prepare(ctx, current, lease)
 		if runErr == nil {
 			runErr = lease.takeOverRenewals(r.command.Context(), r.timeout)
 		}

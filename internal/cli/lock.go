@@ -2,6 +2,7 @@ package cli
 
 import (
 	"context"
+	"errors"
 	"fmt"
 	"math"
 	"os"
@@ -34,11 +35,11 @@ version of the key ` + lockKeyVariable + `, which exists while the lock is held.
 		if command.ArgsLenAtDash() != 1 {
 			return newUsageError(command, "expected one NAME, and then -- before PROGRAM")
 		}
-		return runner.runProgram(arguments[1:], func(ctx context.Context, current *invocation, lease *client.Lease) ([]string, error) {
+		return runner.runProgram(arguments[1:], func(ctx context.Context, current *invocation, lease *programLease) ([]string, error) {
 			if !command.Flags().Changed("timeout") {
 				ctx = command.Context()
 			}
-			lock, err := current.session.Lock(ctx, arguments[0], lease)
+			lock, err := acquireLock(ctx, arguments[0], lease)
 			if err != nil {
 				return nil, err
 			}
@@ -51,4 +52,21 @@ version of the key ` + lockKeyVariable + `, which exists while the lock is held.
 		})
 	}
 	return command
+}
+
+// acquireLock waits until ctx ends. No program runs yet, so it replaces a lease that may have expired, and enqueues again.
+func acquireLock(ctx context.Context, name string, lease *programLease) (*client.Lock, error) {
+	for {
+		lock, err := lease.session.Lock(ctx, name, lease.Lease)
+		if !errors.Is(err, client.ErrLeaseUnconfirmed) {
+			return lock, err
+		}
+		// After an unknown outcome the Lease is still the unconfirmed one, so the next iteration repeats this.
+		switch err := lease.replaceLease(ctx); {
+		case ctx.Err() != nil:
+			return nil, fmt.Errorf("%w: lock %.128q was not acquired: %w", client.ErrNotFresh, name, ctx.Err())
+		case err != nil && !errors.Is(err, client.ErrOutcomeUnknown):
+			return nil, err
+		}
+	}
 }

@@ -39,6 +39,18 @@ func grantProgramLease(ctx context.Context, session *client.Session, ttl time.Du
 	return lease, err
 }
 
+// replaceLease revokes the Lease, and grants another. It leaves l unchanged after an error.
+func (l *programLease) replaceLease(ctx context.Context) error {
+	if _, err := l.Revoke(ctx); err != nil {
+		return err
+	}
+	granted, err := grantProgramLease(ctx, l.session, l.ttl)
+	if err == nil {
+		*l = *granted
+	}
+	return err
+}
+
 // takeOverRenewals closes the Lease, and makes deadline recent enough to start a program.
 func (l *programLease) takeOverRenewals(ctx context.Context, timeout time.Duration) error {
 	l.Close()
