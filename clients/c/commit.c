@@ -174,6 +174,7 @@ static void handle_commit_reply(struct request *request, struct commit *commit) 
     // The refusal is recorded for all attempts, so only a new ID can succeed.
     commit->body_store = 0;
     commit->is_uncertain = false;
+    request->call->last_status = ROOTCAST_OK; // An earlier attempt's error may say that the outcome is unknown.
     request->was_refused = true;
     request->status = set_error(outcome, "%.*s", (int)message.size, message.data);
     return;

@@ -3,11 +3,14 @@
 import _thread
 import contextlib
 import signal
+import socket
 import threading
 import time
+from concurrent.futures import Executor
 from pathlib import Path
 
 import pytest
+from go_constants import CODES
 
 import rootcast
 from cluster import Cluster, wait_until
@@ -58,3 +61,34 @@ def test_busy_call_is_canceled(slow_cluster: Cluster, prefix: str) -> None:
     finally:
         timer.cancel()
     assert time.monotonic() - start_time < 25
+
+
+def test_refusal_at_deadline_replaces_unknown_outcome(
+    cluster: Cluster, key: str, tmp_path: Path, executor: Executor
+) -> None:
+    """A scripted broker loses track of the first attempt, and refuses the second too late for a third."""
+    type_error, type_commit_reply, path = 3, 17, str(tmp_path / "s")
+    replies = [
+        (0.0, type_error, bytes([CODES["OutcomeUnknown"], 15]) + b"outcome unknown"),
+        (1.2, type_commit_reply, bytes([CODES["Overloaded"], 9]) + b"throttled" + bytes([1, 1, 0, 0])),
+    ]
+
+    def receive_frame(source: socket.socket) -> bytes:
+        length = source.recv(4, socket.MSG_WAITALL)
+        return length + source.recv(int.from_bytes(length, "little"), socket.MSG_WAITALL)
+
+    def serve_connection() -> None:
+        with listener.accept()[0] as accepted, socket.socket(socket.AF_UNIX) as broker:
+            broker.connect(cluster.endpoints[0])
+            broker.sendall(receive_frame(accepted))
+            accepted.sendall(receive_frame(broker))
+            for delay, reply_type, body in replies:
+                frame = bytes([reply_type, receive_frame(accepted)[5]]) + body  # The request's ID has one byte.
+                time.sleep(delay)
+                accepted.sendall(len(frame).to_bytes(4, "little") + frame)
+
+    with socket.create_server(path, family=socket.AF_UNIX) as listener:
+        listener.settimeout(10)
+        executor.submit(serve_connection)
+        with pytest.raises(rootcast.OverloadedError, match="throttled"):
+            rootcast.Client(path).new_session().put(key, b"", timeout=3)
