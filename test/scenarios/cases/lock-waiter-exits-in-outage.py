@@ -1,7 +1,6 @@
-"""`rootcast lock` without --timeout waits through an outage of the members. The argument "short" selects the control."""
+"""`rootcast lock` without --timeout waits through an outage of the members."""
 
 import signal
-import sys
 import time
 
 from launcher import Cluster, wait_until
@@ -13,7 +12,7 @@ with Cluster("--members", "3", "--brokers", "1") as cluster:
     waiter = cluster.start_client(0, "lock", "locks/backup", "--", "true")
     assert wait_until(lambda: cluster.require_success(0, "list", "locks/", "--count") == "2", 10)
     cluster.signal_nodes(signal.SIGSTOP, *cluster.members[:2])
-    time.sleep(3 if "short" in sys.argv else 19)
+    time.sleep(19)  # The lease lasts 17 s.
     cluster.signal_nodes(signal.SIGCONT, *cluster.members[:2])
     cluster.require_success(0, "delete", holder_key)
     message = waiter.communicate(timeout=60)[1]
