@@ -110,7 +110,8 @@ func (c *connection) RoundTrip(ctx context.Context, request wire.Request, reply 
 	}
 	c.awaitCall(ctx, call)
 	if call.err != nil {
-		if wire.IsWithdrawable(request) {
+		// An older broker would scan its requests for each canceled watch, and end none.
+		if wire.IsWithdrawable(request) && (request.Type() != wire.TypeWatch || c.Revision >= wire.RevisionCapacity) {
 			c.sendOneWay(call.id, &wire.Withdraw{}) // The request's reply is still due, so there is a reader.
 		}
 		return c.NewNoReplyError(call.err)

@@ -94,6 +94,26 @@ func TestUnansweredRequestIsSentAgain(t *testing.T) {
 	expectEqual(t, "token", token, newToken(9))
 }
 
+func TestCanceledWatchIsWithdrawn(t *testing.T) {
+	t.Parallel()
+	ctx, cancel := context.WithCancel(newContext(t, testTimeout))
+	defer cancel()
+	broker := startBroker(t, func(request wire.Message) wire.Message {
+		if request.Type() == wire.TypeWatch || request.Type() == wire.TypeWithdraw {
+			cancel()
+			return nil
+		}
+		return echoKeys(request)
+	})
+	session := dialSession(t, broker)
+	for _, err := range session.WatchAfter(ctx, WatchKey("key"), newToken(3)) {
+		expectError(t, err, context.Canceled)
+	}
+	_, err := session.Get(newContext(t, testTimeout), "key") // The broker handles it after the Withdraw.
+	expectError(t, err, nil)
+	expectEqual(t, "withdrawal count", len(getRequests[*wire.Withdraw](broker)), 1)
+}
+
 func TestFullSocketBlocksNoCaller(t *testing.T) {
 	t.Parallel()
 	session := dialSession(t, startPausedBroker(t))

@@ -35,7 +35,7 @@ func (m *scriptedMember) setGrants(grants ...kv.Grant) {
 func (w *testWorld) dialAs(uid, actingUser uint32) (*testClient, error) {
 	w.t.Helper()
 	c := w.dial("leaf", event.Peer{Role: event.RoleLocal, UID: uid})
-	c.conn.Send(c.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion, User: actingUser}))
+	c.conn.Send(c.codec.AppendFrame(nil, wire.Revision, &wire.Hello{Protocol: wire.ProtocolVersion, User: actingUser}))
 	return c, c.receive(0, &c.welcome)
 }
 

@@ -47,6 +47,17 @@ func (f *forwarder) Watch(message *wire.Watch, done func(*wire.WatchReply, error
 	}
 }
 
+// PollChanges implements server.BrokerBackend.
+func (f *forwarder) PollChanges(message *wire.Watch, done func(*wire.WatchReply, error)) (withdraw func()) {
+	link := f.upstream.Parent()
+	upstream.Call(link, message, done)
+	if link.GetRevision() < wire.RevisionCapacity {
+		return func() {}
+	}
+	callID := link.GetLastCallID()
+	return func() { link.WithdrawCall(callID) }
+}
+
 // Renew implements server.Backend.
 func (f *forwarder) Renew(message *wire.Renew, done func(*wire.RenewReply, error)) {
 	upstream.Call(f.upstream.Parent(), message, done)

@@ -216,8 +216,13 @@ type testClient struct {
 
 func (w *testWorld) connect(address string) *testClient {
 	w.t.Helper()
+	return w.connectAtRevision(address, wire.Revision)
+}
+
+func (w *testWorld) connectAtRevision(address string, revision uint64) *testClient {
+	w.t.Helper()
 	c := w.dial(address, event.Peer{Role: event.RoleLocal, Name: "client"})
-	c.conn.Send(c.codec.AppendFrame(nil, 0, &wire.Hello{Protocol: wire.ProtocolVersion}))
+	c.conn.Send(c.codec.AppendFrame(nil, revision, &wire.Hello{Protocol: wire.ProtocolVersion}))
 	if err := c.receive(0, &c.welcome); err != nil {
 		w.t.Fatalf("connecting to %s: %v", address, err)
 	}

@@ -6,6 +6,7 @@ import (
 	"time"
 
 	"holloway.example/rootcast/internal/broker"
+	"holloway.example/rootcast/internal/broker/role"
 	"holloway.example/rootcast/internal/model/kv"
 	"holloway.example/rootcast/internal/model/wire"
 )
@@ -37,5 +38,69 @@ func TestLeafServesTwentyThousandWatchesAndRefusesThoseAboveItsLimit(t *testing.
 		c.expectValues(c.sendRead(atLeast(0), "own/other"), "")
 		member.write(formatKey(servedCount-1), "new")
 		c.expectChanges(ids[servedCount-1], formatKey(servedCount-1)+"=new")
+	}
+}
+
+func TestWithdrawnWatchesDoNotCountAgainstTheLimit(t *testing.T) {
+	const roundCount, watchCount = 8, 4_000
+	w := newTestWorld(t)
+	version := w.startMember("member", 1).write("other", "")
+	w.startBroker("leaf", broker.Config{}, "member")
+	c := w.connect("leaf")
+	for round := range roundCount {
+		var ids []uint64
+		for index := range watchCount {
+			ids = append(ids, c.send(&wire.Watch{Timeout: time.Minute, Since: version, Target: kv.WatchTarget{Key: fmt.Sprint(round, "/", index)}}))
+		}
+		w.Run(100 * time.Millisecond)
+		if len(c.frames) != 0 {
+			t.Fatalf("%d watches of round %d were refused, expected none", len(c.frames), round)
+		}
+		for _, id := range ids {
+			c.conn.Send(c.codec.AppendFrame(nil, id, &wire.Withdraw{}))
+		}
+		w.Run(100 * time.Millisecond)
+		if len(c.frames) != watchCount {
+			t.Fatalf("%d withdrawn watches were answered, expected %d", len(c.frames), watchCount)
+		}
+		clear(c.frames)
+		w.Run(time.Second)
+	}
+}
+
+func TestAbandonedWatchesCauseNoFinalError(t *testing.T) {
+	w := newTestWorld(t)
+	version := w.startMember("member", 1).write("other", "")
+	w.startBroker("leaf", broker.Config{}, "member")
+	for _, c := range []*testClient{w.connectAtRevision("leaf", wire.OldestRevision), w.connectAtRevision("leaf", wire.OldestRevision)} {
+		for index := range 30_000 {
+			c.send(&wire.Watch{Timeout: time.Minute, Since: version, Target: kv.WatchTarget{Key: fmt.Sprint(index)}})
+		}
+		_ = c.expectError(c.lastID, kv.CodeOverloaded)
+	}
+	c := w.connect("leaf")
+	for index := range 20_000 {
+		c.send(&wire.Watch{Timeout: time.Minute, Since: version, Target: kv.WatchTarget{Key: fmt.Sprint("new/", index)}})
+	}
+	_ = c.expectError(c.lastID, kv.CodeOverloaded)
+}
+
+func TestWithdrawnWatchIsReleasedAtEveryHop(t *testing.T) {
+	w := newTestWorld(t)
+	member := w.startMember("member", 1)
+	version := member.write("other", "")
+	w.startBroker("relay", broker.Config{Role: role.Relay}, "member")
+	w.startBroker("leaf", broker.Config{}, "relay")
+	c := w.connect("leaf")
+	w.Run(time.Second)
+	idleBytes := member.server.CountRequestBytes()
+	id := c.send(&wire.Watch{Timeout: time.Minute, Since: version, Target: kv.WatchTarget{Key: "key"}})
+	if w.Run(time.Second); member.server.CountRequestBytes() <= idleBytes {
+		t.Fatal("the watch did not reach the member")
+	}
+	c.conn.Send(c.codec.AppendFrame(nil, id, &wire.Withdraw{}))
+	w.Run(16 * time.Second) // Each of the three feeds has an idle timeout of 5 s.
+	if retainedBytes := member.server.CountRequestBytes(); retainedBytes != idleBytes {
+		t.Errorf("the member retains %d bytes, expected %d", retainedBytes, idleBytes)
 	}
 }

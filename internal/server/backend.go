@@ -67,6 +67,8 @@ type BrokerBackend interface {
 	FindFetchReply(request *wire.Fetch) []byte
 	// OpenFallback returns the newest snapshot that can be fetched, if the head cannot be until a majority returns.
 	OpenFallback() (snapshot Snapshot, exists bool)
+	// PollChanges is Watch for a feed. While done is due, withdraw asks the parent to answer at once.
+	PollChanges(message *wire.Watch, done func(*wire.WatchReply, error)) (withdraw func())
 	// SchedulePull is called when a request has entered the WaiterTable.
 	SchedulePull()
 	// PaceCommit calls forward, now or later, or fails r. It must copy message.Body to keep it.

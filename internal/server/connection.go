@@ -39,6 +39,7 @@ type connection struct {
 
 	requests []*Request          // unanswered
 	arrivals map[uint64]*arrival // by request ID
+	watchers map[uint64]*watcher // by request ID
 	*share
 	// account is nil unless the user is restricted. helloTimer then runs until the Welcome.
 	account    *account

@@ -134,7 +134,7 @@ func startRequest[M any, P interface {
 	wire.Request
 }](s *Server, c *connection, id uint64, body []byte, serve func(*Request, P),
 ) error {
-	if err := s.memory.checkCapacity(c.share, P(nil).Type(), len(body)); err != nil {
+	if err := s.memory.checkCapacity(c, P(nil).Type(), len(body)); err != nil {
 		c.send(id, wire.NewError(err))
 		return nil
 	}

@@ -25,8 +25,11 @@ type feed struct {
 	steps            []step // in version order
 	watchers         []*watcher
 	idleTimer        event.Timer
-	isPolling        bool // a request to the parent is open
+	isPolling        bool   // a request to the parent is open
+	withdrawPoll     func() // is valid while isPolling is set
 	isClosed         bool
+	// openWatchCount is the number of watchers whose connections withdraw watches.
+	openWatchCount int
 	// touchedKeys is scratch space for PublishChanges.
 	touchedKeys []string
 }
@@ -103,17 +106,20 @@ func (f *feed) restartIdleTimer() {
 	}
 }
 
-// becomeIdle follows the removal of the last watcher.
-func (f *feed) becomeIdle() {
-	f.memory.idleFeedBytes += f.getCost()
-	f.restartIdleTimer()
+// countOpenWatch follows the addition of w if sign is 1, and its removal if sign is -1.
+func (f *feed) countOpenWatch(w *watcher, sign int) {
+	if !w.request.connection.withdrawsWatches() {
+		return
+	}
+	wasOpen := f.openWatchCount > 0
+	if f.openWatchCount += sign; wasOpen != (f.openWatchCount > 0) {
+		f.memory.openWatchBytes += sign * f.getCost()
+	}
 }
 
 func (f *feed) addWatcher(w *watcher) {
 	w.request.enterStage(stageWrite)
-	if len(f.watchers) == 0 {
-		f.memory.idleFeedBytes -= f.getCost()
-	}
+	f.countOpenWatch(w, 1)
 	w.feed, w.index = f, len(f.watchers)
 	f.watchers = append(f.watchers, w)
 }
@@ -122,8 +128,9 @@ func (f *feed) removeWatcher(w *watcher) {
 	var moved *watcher
 	f.watchers, moved = swapRemove(f.watchers, w.index)
 	moved.index, w.feed = w.index, nil
+	f.countOpenWatch(w, -1)
 	if len(f.watchers) == 0 {
-		f.becomeIdle()
+		f.restartIdleTimer()
 	}
 }
 
@@ -131,10 +138,11 @@ func (f *feed) takeWatchers() []*watcher {
 	watchers := f.watchers
 	for _, w := range watchers {
 		w.feed = nil
+		f.countOpenWatch(w, -1)
 	}
 	f.watchers = nil
 	if len(watchers) > 0 {
-		f.becomeIdle()
+		f.restartIdleTimer()
 	}
 	return watchers
 }

@@ -21,8 +21,8 @@ type memoryLedger struct {
 	// watchBytes is the cost of the watches and their feeds, and stepBytes that of the feeds' changes.
 	watchBytes, stepBytes         int
 	keyWaitBytes, connectionCount int
-	// idleFeedBytes is the part of watchBytes that no open watch needs. It is released within feedPollTimeout.
-	idleFeedBytes int
+	// openWatchBytes is the part of watchBytes that is known to have callers. See withdrawsWatches.
+	openWatchBytes int
 	// comparisonBytes is the cost of the replies that a comparisonTable caches.
 	comparisonBytes int
 }
@@ -70,9 +70,10 @@ func (m *memoryLedger) countBytes() int {
 	return m.pendingBytes - m.commitBodyBytes + m.watchBytes + m.stepBytes + m.comparisonBytes + m.keyWaitBytes + m.connectionCount*connectionOverheadBytes
 }
 
-// checkCapacity returns an error unless a new request of holder fits.
-func (m *memoryLedger) checkCapacity(holder *share, messageType wire.Type, bodyBytes int) error {
-	if messageType == wire.TypeWatch {
+// checkCapacity returns an error unless a new request of c fits.
+func (m *memoryLedger) checkCapacity(c *connection, messageType wire.Type, bodyBytes int) error {
+	holder := c.share
+	if messageType == wire.TypeWatch && c.withdrawsWatches() {
 		if err := m.checkWatchLimit(holder, bodyBytes+requestOverheadBytes); err != nil {
 			return err
 		}
@@ -94,7 +95,7 @@ func (m *memoryLedger) checkCapacity(holder *share, messageType wire.Type, bodyB
 
 // checkWatchLimit counts only what lasts as long as clients keep watching. Its error is final, because a retry could wait without end.
 func (m *memoryLedger) checkWatchLimit(holder *share, addedBytes int) error {
-	totalBytes := m.watchBytes - m.idleFeedBytes + m.connectionCount*connectionOverheadBytes
+	totalBytes := m.openWatchBytes + m.connectionCount*connectionOverheadBytes
 	if limit := min(m.limitBytes/8*7, m.memoryBudget.GetWatchLimit()); !isWithinShare(holder.watchBytes+addedBytes, totalBytes, limit) {
 		return kv.Errorf(kv.CodeQuotaExceeded, "too many watches: with the connections they take %d of a server's %d bytes, and "+
 			"this client's requests, which take %d, may not exceed what remains free", totalBytes, limit, holder.watchBytes)

@@ -219,7 +219,7 @@ func (p *pointReader) admitRead(received *receivedRead, items []kv.Item, missing
 	for _, key := range message.Keys {
 		keyBytes += len(key)
 	}
-	if err := p.requests.memory.checkCapacity(c.share, wire.TypeRead, max(keyBytes, received.sharedBytes)); err != nil {
+	if err := p.requests.memory.checkCapacity(c, wire.TypeRead, max(keyBytes, received.sharedBytes)); err != nil {
 		c.send(received.id, wire.NewError(err))
 		return
 	}

@@ -195,11 +195,16 @@ func (t *requestTable) expireRequests() {
 			t.armTimer(r.deadline, now)
 			return
 		}
-		if r.watcher != nil && r.watcher.feed != nil {
-			r.watcher.reportProgress()
-		} else {
-			r.Fail(r.describeTimeout())
-		}
+		r.expire()
+	}
+}
+
+// expire answers the request as at its deadline.
+func (r *Request) expire() {
+	if r.watcher != nil && r.watcher.feed != nil {
+		r.watcher.reportProgress()
+	} else {
+		r.Fail(r.describeTimeout())
 	}
 }
 

@@ -133,7 +133,7 @@ func New(loop event.Loop, backend Backend, options Options) *Server {
 	s.arrivalSets = newArrivalSetTable(s.requests, options.Random, backend.Arrive)
 	s.fences = newFenceTable(s.requests, s.commits, s.arrivalSets)
 	s.renewals = newRenewalMerger(loop, backend.Renew)
-	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, broker != nil, backend.Watch)
+	s.watches = newWatchTable(loop, head, s.memory, s.Waiters, broker, backend.Watch)
 	s.surveys = &surveyTable{loop: loop, head: head, connections: s.connections}
 	return s
 }

@@ -36,6 +36,7 @@ type watchTable struct {
 	watch   func(*wire.Watch, func(*wire.WatchReply, error))
 	// pollsParent is set on a broker. A member's feeds get their steps from PublishChanges.
 	pollsParent bool
+	broker      BrokerBackend
 	comparisons *comparisonTable
 
 	feeds map[kv.WatchTarget]*feed
@@ -78,12 +79,13 @@ func compareTargets(a, b kv.WatchTarget) int {
 	}
 }
 
-func newWatchTable(loop event.Loop, head *Head, memory *memoryLedger, waiters *WaiterTable, pollsParent bool,
+func newWatchTable(loop event.Loop, head *Head, memory *memoryLedger, waiters *WaiterTable, broker BrokerBackend,
 	watch func(*wire.Watch, func(*wire.WatchReply, error)),
 ) *watchTable {
 	return &watchTable{
-		loop: loop, head: head, memory: memory, waiters: waiters, watch: watch, pollsParent: pollsParent, comparisons: newComparisonTable(loop, memory, watch),
-		feeds: map[kv.WatchTarget]*feed{}, prefixCounts: map[int]int{},
+		loop: loop, head: head, memory: memory, waiters: waiters, watch: watch, pollsParent: broker != nil, broker: broker,
+		comparisons: newComparisonTable(loop, memory, watch),
+		feeds:       map[kv.WatchTarget]*feed{}, prefixCounts: map[int]int{},
 		orderedFeeds: btreemap.New[kv.WatchTarget, *feed](feedIndexDegree, compareTargets),
 	}
 }
@@ -120,14 +122,27 @@ func (t *watchTable) serveWatch(r *Request, message *wire.Watch) {
 	r.addCost(-w.cost)
 	t.memory.watchBytes += w.cost
 	c.watchBytes += w.cost
-	r.watcher = w
+	if c.withdrawsWatches() {
+		t.memory.openWatchBytes += w.cost
+	}
+	if c.watchers == nil {
+		c.watchers = map[uint64]*watcher{}
+	}
+	r.watcher, c.watchers[r.id] = w, w
 	t.waiters.WaitForVersion(r, max(message.Since, message.Until), func() { t.dispatch(w) })
 }
 
 // release is called when the request finishes.
 func (w *watcher) release() {
-	w.request.table.memory.watchBytes -= w.cost
-	w.request.connection.watchBytes -= w.cost
+	c, memory := w.request.connection, w.request.table.memory
+	memory.watchBytes -= w.cost
+	c.watchBytes -= w.cost
+	if c.withdrawsWatches() {
+		memory.openWatchBytes -= w.cost
+	}
+	if delete(c.watchers, w.request.id); len(c.watchers) == 0 {
+		c.watchers = nil // A map does not shrink.
+	}
 	if w.feed != nil {
 		w.feed.removeWatcher(w)
 	}
@@ -195,11 +210,8 @@ func (t *watchTable) openFeed(message *wire.Watch, opener *share) *feed {
 
 func (f *feed) getCost() int { return requestOverheadBytes + len(f.target.Key) }
 
-// charge adds the cost of a feed without watchers, times sign, to the totals.
-func (f *feed) charge(sign int) {
-	f.memory.chargeFeed(f.opener, sign*f.getCost())
-	f.memory.idleFeedBytes += sign * f.getCost()
-}
+// charge adds the cost of a feed, times sign, to the totals.
+func (f *feed) charge(sign int) { f.memory.chargeFeed(f.opener, sign*f.getCost()) }
 
 // closeFeed leaves a feed charged while its request to the parent refers to it.
 func (t *watchTable) closeFeed(f *feed) {
@@ -207,7 +219,9 @@ func (t *watchTable) closeFeed(f *feed) {
 	f.idleTimer.Stop()
 	delete(t.feeds, f.target)
 	t.orderedFeeds.Delete(f.target)
-	if !f.isPolling {
+	if f.isPolling {
+		f.withdrawPoll()
+	} else {
 		f.charge(-1)
 	}
 	if size := len(f.target.Key); f.target.IsPrefix {
@@ -223,7 +237,7 @@ func (t *watchTable) pollParent(f *feed) {
 	since := f.version
 	message := &wire.Watch{Timeout: feedPollTimeout, Target: f.target, Since: since}
 	f.isPolling = true
-	t.watch(message, func(reply *wire.WatchReply, err error) {
+	f.withdrawPoll = t.broker.PollChanges(message, func(reply *wire.WatchReply, err error) {
 		f.isPolling = false
 		switch {
 		case f.isClosed:

@@ -18,12 +18,16 @@ var ErrWithdrawn = kv.Errorf(kv.CodeOutcomeUnknown, "the commit was withdrawn, a
 // ErrRetried ends the call of a commit whose next attempt has taken it over.
 var ErrRetried = kv.Errorf(kv.CodeOutcomeUnknown, "another attempt of the commit now waits for its outcome")
 
-// handleWithdraw ends the Arrive, Commit or Fence with id, unless it was answered.
+// handleWithdraw ends the Arrive, Commit, Fence or Watch with id, unless it was answered.
 func (c *connection) handleWithdraw(id uint64) {
 	arriveReply := &wire.ArriveReply{Outcome: wire.BarrierTimedOut}
 	if waiting := c.arrivals[id]; waiting != nil {
 		waiting.reply(arriveReply)
 		waiting.arrivalSet.scheduleRenewal()
+		return
+	}
+	if w := c.watchers[id]; w != nil {
+		w.request.expire()
 		return
 	}
 	for _, r := range c.requests {
@@ -35,10 +39,18 @@ func (c *connection) handleWithdraw(id uint64) {
 			r.reply(arriveReply)
 		case wire.TypeCommit, wire.TypeFence:
 			r.Fail(ErrWithdrawn)
+		case wire.TypeWatch: // It waits for its authorization.
+			r.expire()
 		default:
 		}
 		return
 	}
+}
+
+// withdrawsWatches reports whether each unanswered Watch of the connection has a caller. A client of
+// release 0.8.0 abandons its requests, and a broker's feed polls for feedIdleTimeout after its last watcher.
+func (c *connection) withdrawsWatches() bool {
+	return !c.isBroker() && c.revision >= wire.RevisionCapacity
 }
 
 // HandleBlockedInput implements event.BlockedInputHandler. The unread frames may withdraw any

@@ -181,8 +181,9 @@ func (m *Arrive) Validate() error {
 	return kv.ValidateBarrier(m.Name, int(slices.Max(m.Ranks)), int(m.Size))
 }
 
-// Withdraw has the request ID of an Arrive, a Commit or a Fence, and no reply of its own. An unanswered Arrive gets BarrierTimedOut.
+// Withdraw has the request ID of an Arrive, a Commit, a Fence or a Watch, and no reply of its own. An unanswered Arrive gets BarrierTimedOut.
 // An unanswered Commit gets CodeOutcomeUnknown, and a large one is dropped if it is in no log.
+// An unanswered Watch is answered as at its timeout. A server below RevisionCapacity ignores its Withdraw.
 type Withdraw struct{}
 
 // Type implements Message.
@@ -194,7 +195,8 @@ func (*Withdraw) Code(*Codec) {}
 // IsWithdrawable reports whether a caller that abandons request should send a Withdraw.
 func IsWithdrawable(request Message) bool {
 	commit, isCommit := request.(*Commit)
-	return isCommit && len(commit.Body) > MaxSmallCommitBytes || request.Type() == TypeArrive || request.Type() == TypeFence
+	return isCommit && len(commit.Body) > MaxSmallCommitBytes || request.Type() == TypeArrive || request.Type() == TypeFence ||
+		request.Type() == TypeWatch
 }
 
 // BarrierOutcome says how a round ended for an arrival. The values are part of the wire and disk formats.
