@@ -233,6 +233,7 @@ linters:
           files: ["**/internal/node/*.go", "!$test"]
           deny: *module
           allow:
+            - holloway.example/rootcast/internal/platform/poll
             - holloway.example/rootcast/internal/platform/budget
             - holloway.example/rootcast/internal/broker
             - holloway.example/rootcast/internal/node/config

@@ -1,6 +1,7 @@
 package node
 
 import (
+	"context"
 	"io"
 	"log/slog"
 
@@ -11,6 +12,7 @@ import (
 
 // BackUpDataDirectory writes a backup of a stopped member's data directory, and returns its token.
 func BackUpDataDirectory(directory string, output io.Writer) (kv.Token, error) {
+	waitForPredecessor(context.Background(), directory)
 	state, err := member.ReadDataDirectory(newDataFS(), directory, slog.Default())
 	if err != nil {
 		return kv.Token{}, err

@@ -75,6 +75,7 @@ func BootstrapMember(options MemberOptions) error {
 	replicaConfig.TreeSeed = loaded.DeriveTreeSeed(cluster.StoreID)
 	limits := statemachine.DefaultLimits()
 	limits.QuotaBytes = cmp.Or(cluster.QuotaBytes, limits.QuotaBytes)
+	waitForPredecessor(context.Background(), options.DataDirectory)
 	return member.Bootstrap(replicaConfig, cluster.StoreID, limits)
 }
 
@@ -85,6 +86,7 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 	if err != nil || options.ShouldOnlyCheck {
 		return err
 	}
+	waitForPredecessor(ctx, options.DataDirectory)
 	result := make(chan error, 1)
 	governor, err := memory.StartGovernor(ctx, memory.Options{
 		MemberName: options.Name, LimitBytes: options.MemoryLimitBytes, LocalMemberCount: countLocalMembers(settings.cluster.Members, options.Name),

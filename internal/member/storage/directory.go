@@ -227,3 +227,18 @@ func closeOnce(file *vfs.File) error {
 	}
 	return closed.Close()
 }
+
+// CheckUnlocked returns ErrLocked if another process has the directory at path open, and otherwise nil. It creates no file.
+func CheckUnlocked(fileSystem vfs.FS, path string) error {
+	d := directory{fs: fileSystem, path: path}
+	if _, err := fileSystem.Stat(d.join(lockName)); err != nil {
+		return nil
+	}
+	lock, _, err := d.acquireLock()
+	if errors.Is(err, ErrLocked) {
+		return err
+	} else if err == nil {
+		_ = lock.Close()
+	}
+	return nil
+}

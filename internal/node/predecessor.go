@@ -1,0 +1,20 @@
+package node
+
+import (
+	"context"
+	"time"
+
+	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/platform/poll"
+)
+
+const maxExitDuration, lockPollInterval = 2 * time.Second, 5 * time.Millisecond
+
+// waitForPredecessor waits while a member that was just killed may still hold directory and its ports.
+// The kernel releases those only after the process's memory and its context for asynchronous I/O.
+func waitForPredecessor(ctx context.Context, directory string) {
+	ctx, cancel := context.WithTimeout(ctx, maxExitDuration)
+	defer cancel()
+	// Opening the directory reports a lock that remains.
+	_ = poll.Until(ctx, lockPollInterval, func() error { return storage.CheckUnlocked(newDataFS(), directory) })
+}
