@@ -68,12 +68,8 @@ func (r brokerResources) getLoopLimits() transport.Limits {
 
 // getWaitMode must follow limitRuntime. A loop that waits on its thread keeps its P, so at least two others must remain.
 func (r brokerResources) getWaitMode() transport.WaitMode {
-	switch {
-	case !r.isRelay || r.loopCount+2 > runtime.GOMAXPROCS(0):
-		return transport.WaitPark
-	case r.isDedicated:
+	if r.isRelay && r.isDedicated && r.loopCount+2 <= runtime.GOMAXPROCS(0) {
 		return transport.WaitPoll
-	default:
-		return transport.WaitBlock
 	}
+	return transport.WaitPark
 }

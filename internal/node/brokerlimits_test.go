@@ -19,7 +19,7 @@ func TestOnlyDedicatedRelayPollsAndHasSeveralLoops(t *testing.T) {
 		expectedMode                         transport.WaitMode
 	}{
 		{"leaf1", true, 400, 8, 3, 1, transport.WaitPark},
-		{"relay", false, 400, 8, 0, 1, transport.WaitBlock},
+		{"relay", false, 400, 8, 0, 1, transport.WaitPark},
 		{"relay", false, 400, 8, 7, 7, transport.WaitPark},
 		{"relay", true, 128, 8, 0, 1, transport.WaitPoll},
 		{"relay", true, 400, 8, 0, 4, transport.WaitPoll},

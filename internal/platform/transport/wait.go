@@ -18,10 +18,8 @@ type WaitMode int32
 const (
 	// WaitPark parks the goroutine in Go's network poller. With several Ps, each event then wakes a second thread.
 	WaitPark WaitMode = iota
-	// WaitBlock blocks the thread in the kernel, and keeps its P. Leave at least two Ps to the other goroutines.
-	WaitBlock
-	// WaitPoll is WaitBlock that first polls for maxPollDuration, unless other threads need the core.
-	// It is for machines that run no jobs.
+	// WaitPoll polls for maxPollDuration, unless other threads need the core, and then blocks the thread in the kernel.
+	// It keeps its P, so leave at least two to the other goroutines. It is for machines that run no jobs.
 	WaitPoll
 )
 

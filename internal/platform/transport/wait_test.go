@@ -13,7 +13,7 @@ func TestOnlyBusyLoopWithEnoughProcsHoldsThread(t *testing.T) {
 		procCount     int
 		expected      bool
 	}{
-		"busy":    {WaitBlock, 500 * time.Microsecond, 4, true},
+		"busy":    {WaitPoll, 500 * time.Microsecond, 4, true},
 		"idle":    {WaitPoll, 5 * time.Millisecond, 4, false},
 		"few Ps":  {WaitPoll, 500 * time.Microsecond, 3, false},
 		"parking": {WaitPark, 500 * time.Microsecond, 4, false},
@@ -35,8 +35,8 @@ func TestOnlyBusyLoopWithEnoughProcsHoldsThread(t *testing.T) {
 
 func TestDisplacementSuspendsPolling(t *testing.T) {
 	var w waiter
-	if w.mode.Store(int32(WaitBlock)); w.mayPoll(time.Minute) {
-		t.Fatal("WaitBlock polls")
+	if w.mode.Store(int32(WaitPark)); w.mayPoll(time.Minute) {
+		t.Fatal("WaitPark polls")
 	}
 	w.mode.Store(int32(WaitPoll))
 	now := time.Minute
@@ -54,8 +54,8 @@ func TestDisplacementSuspendsPolling(t *testing.T) {
 func TestLoopAlternatesBetweenThreadAndParking(t *testing.T) {
 	defer runtime.GOMAXPROCS(runtime.GOMAXPROCS(minThreadProcCount))
 	loop := startLoop(t, nil, DefaultLimits())
-	for _, mode := range []WaitMode{WaitPoll, WaitBlock} {
-		loop.SetWaitMode(mode)
+	loop.SetWaitMode(WaitPoll)
+	for range 2 {
 		for !loop.poller.waiter.holdsThread.Load() {
 			loop.PostAndWait(func() {})
 		}
