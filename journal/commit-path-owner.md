@@ -113,3 +113,23 @@ Alternating runs on a busy machine, with replies still sent from the Raft thread
 
 The goals of 1.3 times the floor and of 5 / 15 ms at dense are missed. Of a median handoff's 2.8 ms, the read, the reply and the way to the leader take 1.5 ms, more than the whole goal, and are mostly outside the commit path.
 The members' 1.3 ms compare with about 0.45 ms for one contended write and two wakeups. At dense, building the tree costs each member 6.5 µs a commit, a third of it in SHA-256, and a follower publishes 3.4 ms after the commit.
+
+## The causes of the costs
+
+"Before" is the nodes of `f9caa01` on 32 cores, and of about that commit on 16. The host of the 32 cores was somewhat short of CPU.
+
+| `saturate` at `local` for 3 s, thousands of commits/s | 32 cores | 16 cores |
+|---|---|---|
+| Before | 216, 224 | 171, 212 |
+| After | 185, 148, 207 | 157, 207 |
+| With pacing again | 180, 193 | 154, 193 |
+| Without the brokers' commit window | 199, 211 | 177, 225 |
+| Without packed entries | 212 | |
+
+- **Throughput.** The commit window explains most of the loss, and pacing none. The history and the heap tuning were not varied. System calls are 25% of a member's CPU time and 44% of the generator's.
+- **The tail on shared cores** did not recur. On 16 cores, p50 / p99 was 1.08 / 4.9, 1.18 / 11.4 and 1.37 / 6.6 ms before, and 0.86 / 4.2, 0.86 / 3.0 and 1.07 / 4.6 ms after.
+  On 32 cores beside 20 spinning processes, p99 was 12.1 and 11.8 ms before, and 11.4 and 14.0 ms after.
+- **Failover.** A killed process keeps its descriptors open until the kernel has torn down its asynchronous I/O context. In a C program that took 60 to 104 ms, against 0.1 ms without a context or with io_uring.
+  It delays only the detection of a process's death, and is still there. Direct writes on the disk worker avoid it, but on 16 cores they raised p50 by 0.02 to 0.37 ms and p99 to 8.4, 13.2 and 9.3 ms.
+  A blocking write on the Raft thread raised p50 by 0.55 to 1.2 ms. io_uring was not tried: its teardown does not wait, so a late write would have to be kept from a restarted member's log.
+- **The collapse at dense** recurred, at 100,000 commits/s, and again in a new virtual machine's first run. All three collapses were first runs, one with the earlier code. Of the median 388 ms, 272 were before the log. Page faults remain a guess.

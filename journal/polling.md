@@ -26,3 +26,21 @@ That rule was replaced. A dedicated relay with 108 children was measured on 8 co
 
 The linear rule let the loop lose 2% of its time in whole time slices. With the square, that relay seldom polled even on all 32 cores of B, and its handoff p50 was the same 2.6 ms as without.
 The probable cause is that the kernel runs a child that was woken over loopback on the waker's core. So **polling has shown no gain for a relay,** and one on a machine of its own was not measured.
+
+## Blocking without polling
+
+A relay that is not dedicated used to block on its thread without polling. It now parks. These are handoff p50 / p99 in ms, by the method of
+[commit-path-owner.md](commit-path-owner.md), on 32 cores with a floor of 0.82 ms. The variants ran in a fixed order, so a drift of the machine is not excluded.
+
+| Relays | Members' Raft loop | Runs |
+|---|---|---|
+| Block | Polls | 3.54 / 7.0, 3.01 / 12.5 |
+| **Park** | Polls | 2.83 / 5.9, 2.77 / 6.2 |
+| Poll | Polls | 2.78 / 6.5, 2.73 / 6.0 |
+| Block | Parks | 3.60 / 8.7, 3.26 / 6.7 |
+| Poll, without the yield | Polls, and so do the frontends, on 4 more Ps: 6.1 cores, not 3.7 | 2.51 / 7.5, 2.32 / 7.6 |
+
+A Raft loop that only blocked also had a higher p50 and p99 than one that parked, in four of four pairs on shared cores. The cause was not traced. Two further rules were not kept:
+
+- Polling only while `/proc/stat` shows half of the allowed CPUs idle, sampled twice a second. On 32 and 16 cores, p99 was 23, 28, 8.6, 9.4 and 9.0 ms with it, and 7.0, 12.5, 4.2, 3.0 and 4.6 ms without.
+- Parking while polling is suspended. Three pairs on a busy machine showed no gain: p50 was 4.3, 5.0 and 2.2 ms with it, and 1.6, 4.2 and 2.5 ms without.
