@@ -11,6 +11,7 @@ import (
 	"holloway.example/rootcast/internal/member/datadir"
 	"holloway.example/rootcast/internal/member/recovery/rejoin"
 	"holloway.example/rootcast/internal/member/storage"
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/mutation"
 )
 
@@ -110,7 +111,8 @@ func (a *Appender) StartWrite() {
 			finish()
 			finish = func() {}
 		}
-		a.writeLog(func() error { return a.Store.Append(hardState, entries) }, finish)
+		task := &appendTask{PendingAppend: storage.PendingAppend{Store: a.Store, HardState: hardState, Entries: entries}}
+		event.DoWrite(a.DiskWorker, task, a.trackWrite(&task.result, finish))
 	default:
 		a.callbacks.Deliver(messages)
 	}
@@ -118,30 +120,50 @@ func (a *Appender) StartWrite() {
 
 // writeLog runs write, which must store a.hardState, on the disk worker.
 func (a *Appender) writeLog(write func() error, done func()) {
+	var result writeResult
+	a.DiskWorker.Do(func() { result.record(a.Store, write()) }, a.trackWrite(&result, done))
+}
+
+// writeResult is what the disk holds after a write.
+type writeResult struct {
+	disk rejoin.Disk
+	err  error
+}
+
+func (r *writeResult) record(store *storage.Store, err error) {
+	if r.err = err; err == nil {
+		r.disk, r.err = datadir.Describe(store)
+	}
+}
+
+// appendTask implements event.WriteTask.
+type appendTask struct {
+	storage.PendingAppend
+	result writeResult
+}
+
+func (t *appendTask) FinishWrite(isDurable bool) { t.result.record(t.Store, t.Finish(isDurable)) }
+
+// trackWrite marks the start of a write that stores a.hardState. finishWrite must follow result.record.
+func (a *Appender) trackWrite(result *writeResult, done func()) (finishWrite func()) {
 	a.IsWriting, a.ticks, a.written = true, 0, a.hardState
 	startTime := a.Loop.Now()
-	var disk rejoin.Disk
-	var err error
-	a.DiskWorker.Do(func() {
-		if err = write(); err == nil {
-			disk, err = datadir.Describe(a.Store)
-		}
-	}, func() {
+	return func() {
 		if a.IsStopped {
 			return
 		}
-		if err != nil {
-			a.Suspend(fmt.Errorf("write log: %w", err))
+		if result.err != nil {
+			a.Suspend(fmt.Errorf("write log: %w", result.err))
 			return
 		}
-		*a.durable = disk
+		*a.durable = result.disk
 		a.Counters.LogSyncs.Add(1)
 		a.Counters.LogSyncDurations.Observe(a.Loop.Now() - startTime)
 		a.IsWriting, a.ticks = false, 0
 		done()
 		a.prepareSegment()
 		a.ScheduleFlush()
-	})
+	}
 }
 
 func (a *Appender) finishAppend(entries []*raftpb.Entry, messages []*raftpb.Message) {

@@ -69,6 +69,10 @@ func (s *Store) appendToCurrentLog(state frameState, entries []*raftpb.Entry) er
 	if err == nil {
 		err = s.appendFrame(s.log, state, entries)
 	}
+	return s.recordWriteResult(err)
+}
+
+func (s *Store) recordWriteResult(err error) error {
 	if err != nil && s.witness.file == nil && !s.witness.wasMismatched {
 		// Open rewrites a frame whose sync has failed only if a witness shows that it was not acknowledged.
 		err = errors.Join(err, s.witness.revoke(s.log.state.Position))
@@ -88,6 +92,7 @@ func (s *Store) appendFrame(log *raftLog, state frameState, entries []*raftpb.En
 	if cap(frame) <= maxRetainedBufferBytes {
 		s.frameBuffer = frame
 	}
+	log.openDirectFile()
 	return s.writeFrame(log, frame)
 }
 
@@ -107,9 +112,6 @@ func (s *Store) rotateSegment(log *raftLog, requiredBytes int64) error {
 // writeFrame syncs frame at the end of log, and publishes it.
 func (s *Store) writeFrame(log *raftLog, frame []byte) error {
 	fillFrameHeader(frame, log.tail.getSalt(), log.state.Position)
-	if s.writeDirectly(log, frame) {
-		return s.publishFrame(log, frame)
-	}
 	if _, err := log.file.WriteAt(frame, log.tailOffset); err != nil {
 		return err
 	}

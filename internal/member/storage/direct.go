@@ -5,12 +5,14 @@ import (
 	"unsafe"
 
 	"github.com/cockroachdb/pebble/v2/vfs"
+	"go.etcd.io/raft/v3/raftpb"
 	"golang.org/x/sys/unix"
 
+	"holloway.example/rootcast/internal/platform/event"
 	"holloway.example/rootcast/internal/platform/mutation"
 )
 
-// maxDirectBytes bounds a direct write. A larger frame goes through the page cache, from which a lagging follower then reads it.
+// maxDirectBytes bounds the entries that PrepareWrite copies and hashes, so that it takes about 0.1 ms at most.
 const maxDirectBytes = 256 << 10
 
 // directFile is a second descriptor of the log's tail, whose writes bypass the page cache and are durable when they complete.
@@ -38,25 +40,54 @@ func (l *raftLog) openDirectFile() {
 	l.direct = directFile{wasTried: true, isOpen: err == nil, descriptor: descriptor}
 }
 
-// evictPages drops the clean pages of file from the page cache. A direct write would otherwise have to invalidate them.
+// evictPages drops the clean pages of file from the page cache. The kernel refuses an asynchronous write over a cached page.
 func evictPages(file vfs.File) {
 	if descriptor := file.Fd(); descriptor != vfs.InvalidFd {
 		_ = unix.Fadvise(int(descriptor), 0, 0, unix.FADV_DONTNEED) // Advice may be refused.
 	}
 }
 
-// writeDirectly reports whether one direct write has made frame durable at the end of log.
-// Otherwise any part of frame may have reached the file, and the caller repeats the write to find the error.
-func (s *Store) writeDirectly(log *raftLog, frame []byte) bool {
-	log.openDirectFile()
-	if !log.direct.isOpen || isFaultInjected() || len(frame) > maxDirectBytes || len(frame)%pageBytes != 0 || log.tailOffset%pageBytes != 0 {
-		return false
+// PendingAppend is Store.Append in two steps, between which the caller may perform the write without blocking.
+type PendingAppend struct {
+	Store     *Store
+	HardState *raftpb.HardState
+	Entries   []*raftpb.Entry
+	frame     []byte
+}
+
+// PrepareWrite encodes the frame, without I/O. It reports false unless one small direct write makes the append durable.
+func (p *PendingAppend) PrepareWrite() (event.DirectWrite, bool) {
+	s := p.Store
+	s.mutex.Lock()
+	log, next, failure, checkpointIndex := s.log, s.hardState.applyUpdate(p.HardState), s.failure, s.checkpoint.Info.Index
+	s.mutex.Unlock()
+	frameBytes := maxSealBytes
+	for _, entry := range p.Entries {
+		frameBytes += maxEntryHeaderBytes + len(entry.GetData())
+	}
+	if failure != nil || !log.direct.isOpen || isFaultInjected() || frameBytes > maxDirectBytes || len(p.Entries) == 0 ||
+		s.selectFormatVersion() != log.version || log.tailOffset%pageBytes != 0 ||
+		validateEntries(p.Entries, checkpointIndex, log.state.LastIndex) != nil {
+		return event.DirectWrite{}, false
 	}
 	if s.directBuffer == nil {
 		s.directBuffer = allocatePages(maxDirectBytes)
 	}
-	writtenBytes, err := unix.Pwrite(log.direct.descriptor, s.directBuffer[:copy(s.directBuffer, frame)], log.tailOffset)
-	return err == nil && writtenBytes == len(frame)
+	frame := encodeFrame(s.directBuffer, frameState{HardState: next}, p.Entries)
+	if !log.hasRoom(frame) {
+		return event.DirectWrite{}, false
+	}
+	p.frame = log.padFrame(frame)
+	fillFrameHeader(p.frame, log.tail.getSalt(), log.state.Position)
+	return event.DirectWrite{Descriptor: log.direct.descriptor, Data: p.frame, Offset: log.tailOffset}, true
+}
+
+// Finish returns the result of the append. Unless the write of PrepareWrite isDurable, it blocks, and writes the same bytes through the page cache.
+func (p *PendingAppend) Finish(isDurable bool) error {
+	if !isDurable {
+		return p.Store.Append(p.HardState, p.Entries)
+	}
+	return p.Store.recordWriteResult(p.Store.publishFrame(p.Store.log, p.frame))
 }
 
 // isFaultInjected reports whether a fault test needs writes to pass through the vfs.File.

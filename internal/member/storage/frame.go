@@ -14,6 +14,8 @@ const (
 	frameHeaderBytes = 48
 	// maxSealBytes bounds a seal frame: a header and a frameState without an identity.
 	maxSealBytes = 128
+	// maxEntryHeaderBytes bounds the encoding of a logEntry apart from its data.
+	maxEntryHeaderBytes = 48
 )
 
 // frameHeader precedes the payload of a frame, which is all that one sync writes.

@@ -77,7 +77,7 @@ func (i *Identity) Code(c *wire.Codec) {
 //   - A witness, if there is one, is at most one sync behind the log, and is
 //     current whenever a writer method has returned nil.
 //
-// Append, Sync, SetIdentity, Install, CreateWitness, RevokeWitness and Close are
+// Append, a PendingAppend, Sync, SetIdentity, Install, CreateWitness, RevokeWitness and Close are
 // the writer methods: only one may run at a time. All other methods are safe
 // from any goroutine. After an I/O error in a writer method or in
 // CommitCheckpoint the state on disk is unknown, so every later write fails

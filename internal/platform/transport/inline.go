@@ -27,20 +27,24 @@ type inlineRunner struct {
 	// takeovers counts the watchdog's calls that use the poller.
 	takeovers sync.WaitGroup
 
-	mutex sync.Mutex
-	tasks []inlineTask
+	mutex  sync.Mutex
+	tasks  []inlineTask
+	writes asyncWriter
 	// startCount counts the tasks that have started, and checkedCount is its value at the watchdog's last check.
 	startCount, checkedCount uint64
 	isRunning, isWatched     bool
 }
 
-// offerTask reports whether the loop's goroutine will run task. A batch on another goroutine would have to wake it, which saves nothing.
+// offerTask reports whether the loop's goroutine will run task. A batch on another goroutine must wake it, which pays only for a write.
 func (r *inlineRunner) offerTask(task inlineTask) bool {
-	if !r.isOwnBatch {
-		return false
-	}
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
+	if !r.isOwnBatch {
+		if task.write == nil || r.isRunning {
+			return false
+		}
+		r.loop.poller.wake()
+	}
 	r.tasks = append(r.tasks, task)
 	return true
 }
@@ -54,27 +58,36 @@ func (r *inlineRunner) runBatches() bool {
 	r.isOwnBatch = false
 	l.batchMutex.Unlock()
 	for task, isTaken := r.startTask(); isTaken; task, isTaken = r.startTask() {
-		task.work()
-		task.worker.finishInline(task.workerTask)
+		r.runTask(task)
 	}
 	return isOpen
 }
 
-// startTask ends the previous task, and takes the next.
+// startTask ends the previous task, and takes the next. Writes go first, since the disk then works in parallel.
 func (r *inlineRunner) startTask() (task inlineTask, isTaken bool) {
 	r.mutex.Lock()
 	defer r.mutex.Unlock()
 	if r.isRunning = len(r.tasks) > 0; !r.isRunning {
 		return task, false
 	}
-	task = r.tasks[0]
-	r.tasks = slices.Delete(r.tasks, 0, 1)
+	index := max(slices.IndexFunc(r.tasks, func(task inlineTask) bool { return task.write != nil }), 0)
+	task = r.tasks[index]
+	r.tasks = slices.Delete(r.tasks, index, index+1)
 	r.startCount++
 	if !r.isWatched {
 		r.isWatched = true
 		r.watchdog.Reset(inlineCheckInterval)
 	}
 	return task, true
+}
+
+func (r *inlineRunner) runTask(task inlineTask) {
+	if task.write == nil {
+		task.work()
+		task.worker.finishInline(task.workerTask)
+	} else if write, isDirect := task.write.PrepareWrite(); !isDirect || !r.writes.submitWrite(task, write, r.loop.poller) {
+		task.worker.resumeTask(task.workerTask)
+	}
 }
 
 // checkProgress is the watchdog.
@@ -119,4 +132,5 @@ func (r *inlineRunner) isRunningTask(startCount uint64) bool {
 func (r *inlineRunner) close() {
 	r.watchdog.Stop()
 	r.takeovers.Wait()
+	r.writes.close()
 }

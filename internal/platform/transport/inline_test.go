@@ -1,9 +1,14 @@
 package transport
 
 import (
+	"bytes"
+	"os"
+	"path/filepath"
 	"slices"
 	"testing"
 	"time"
+
+	"golang.org/x/sys/unix"
 
 	"holloway.example/rootcast/internal/platform/event"
 )
@@ -26,11 +31,39 @@ func TestLoopContinuesWhileInlineTaskBlocks(t *testing.T) {
 	}
 }
 
+// fileWrite records the results that FinishWrite receives.
+type fileWrite struct {
+	event.DirectWrite
+	onFinish func(isDurable bool)
+}
+
+func (w *fileWrite) PrepareWrite() (event.DirectWrite, bool) { return w.DirectWrite, w.Data != nil }
+func (w *fileWrite) FinishWrite(isDurable bool)              { w.onFinish(isDurable) }
+
+// createDirectFile returns a file of pageCount allocated pages that are not cached, and one aligned page.
+func createDirectFile(t *testing.T, pageCount int) (path string, descriptor int, page []byte) {
+	path = filepath.Join(t.TempDir(), "log")
+	descriptor, err := unix.Open(path, unix.O_CREAT|unix.O_WRONLY|unix.O_DIRECT|unix.O_DSYNC, 0o600)
+	if err != nil {
+		t.Skipf("the temporary directory has no direct I/O: %v", err)
+	}
+	page, err = unix.Mmap(-1, 0, os.Getpagesize(), unix.PROT_READ|unix.PROT_WRITE, unix.MAP_PRIVATE|unix.MAP_ANON)
+	requireNoError(t, err)
+	t.Cleanup(func() { _, _ = unix.Close(descriptor), unix.Munmap(page) })
+	for range pageCount {
+		_, err = unix.Write(descriptor, page)
+		requireNoError(t, err)
+	}
+	copy(page, bytes.Repeat([]byte{1}, len(page)))
+	return path, descriptor, page
+}
+
 func TestTasksOfAllKindsRunInOrder(t *testing.T) {
 	const taskCount, kindCount = 600, 5
+	path, descriptor, page := createDirectFile(t, taskCount)
 	loop := startLoop(t, nil, DefaultLimits())
 	var worker event.Worker
-	var worked, finished []int
+	var worked, finished, durable []int
 	isFinished, nextIndex := make(chan struct{}), 0
 	var submitTask func()
 	submitTask = func() {
@@ -46,9 +79,23 @@ func TestTasksOfAllKindsRunInOrder(t *testing.T) {
 				loop.NewTimer(func() { submitTask(); submitTask(); submitTask() }).Reset(time.Millisecond)
 			}
 		}
-		if index%kindCount < 3 {
+		write := &fileWrite{event.DirectWrite{Descriptor: descriptor, Data: page, Offset: int64(index * len(page))}, func(isDurable bool) {
+			if work(); isDurable {
+				durable = append(durable, index)
+			}
+		}}
+		switch index % kindCount {
+		case 0:
+			event.DoWrite(worker, write, done)
+		case 1:
+			write.Offset++ // The kernel refuses an unaligned write.
+			event.DoWrite(worker, write, done)
+		case 2:
+			write.Data = nil
+			event.DoWrite(worker, write, done)
+		case 3:
 			event.DoInline(worker, work, done)
-		} else {
+		default:
 			worker.Do(work, done)
 		}
 	}
@@ -61,5 +108,29 @@ func TestTasksOfAllKindsRunInOrder(t *testing.T) {
 	receiveValue(t, isFinished)
 	if len(worked) != taskCount || !slices.IsSorted(worked) || !slices.Equal(worked, finished) {
 		t.Errorf("the tasks ran in the order %v, and finished in the order %v", worked, finished)
+	}
+	content, err := os.ReadFile(path)
+	requireNoError(t, err)
+	for _, index := range durable {
+		if index%kindCount != 0 || !bytes.HasPrefix(content[index*len(page):], page) {
+			t.Errorf("task %d was reported as durable, and the file lacks its page", index)
+		}
+	}
+	t.Logf("%d writes were asynchronous", len(durable))
+}
+
+func TestCloseWaitsForAsynchronousWrite(t *testing.T) {
+	_, descriptor, page := createDirectFile(t, 1)
+	loop := startLoop(t, nil, DefaultLimits())
+	var order []string
+	loop.PostAndWait(func() {
+		worker := loop.NewWorker()
+		write := &fileWrite{event.DirectWrite{Descriptor: descriptor, Data: page}, func(bool) { order = append(order, "write") }}
+		event.DoWrite(worker, write, nil)
+		worker.Do(func() { order = append(order, "work") }, nil)
+		loop.isClosing = true
+	})
+	if loop.Close(); !slices.Equal(order, []string{"write", "work"}) {
+		t.Errorf("Close returned after %q, expected the write and then the work", order)
 	}
 }

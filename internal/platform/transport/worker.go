@@ -17,8 +17,10 @@ type worker struct {
 	isBusy bool
 }
 
+// workerTask has work or write.
 type workerTask struct {
 	work, done func()
+	write      event.WriteTask
 	isShort    bool
 }
 
@@ -33,6 +35,10 @@ func (w *worker) Do(work, done func()) { w.submitTask(workerTask{work: work, don
 
 func (w *worker) DoInline(work, done func()) {
 	w.submitTask(workerTask{work: work, done: done, isShort: true})
+}
+
+func (w *worker) DoWrite(task event.WriteTask, done func()) {
+	w.submitTask(workerTask{write: task, done: done, isShort: true})
 }
 
 func (w *worker) submitTask(task workerTask) {
@@ -89,9 +95,14 @@ func (w *worker) runTasks() {
 }
 
 func (w *worker) runTask(task workerTask) {
-	start := readMonotonicTime()
-	task.work()
-	if !task.isShort {
+	switch {
+	case task.write != nil:
+		task.write.FinishWrite(false)
+	case task.isShort:
+		task.work()
+	default:
+		start := readMonotonicTime()
+		task.work()
 		w.loop.poller.waiter.workTime.Add(int64(readMonotonicTime() - start))
 	}
 }
