@@ -130,6 +130,6 @@ The members' 1.3 ms compare with about 0.45 ms for one contended write and two w
 - **The tail on shared cores** did not recur. On 16 cores, p50 / p99 was 1.08 / 4.9, 1.18 / 11.4 and 1.37 / 6.6 ms before, and 0.86 / 4.2, 0.86 / 3.0 and 1.07 / 4.6 ms after.
   On 32 cores beside 20 spinning processes, p99 was 12.1 and 11.8 ms before, and 11.4 and 14.0 ms after.
 - **Failover.** A killed process keeps its descriptors open until the kernel has torn down its asynchronous I/O context. In a C program that took 60 to 104 ms, against 0.1 ms without a context or with io_uring.
-  It delays only the detection of a process's death, and is still there. Direct writes on the disk worker avoid it, but on 16 cores they raised p50 by 0.02 to 0.37 ms and p99 to 8.4, 13.2 and 9.3 ms.
+  It delays only the detection of a process's death, and is still there. Direct writes on the disk worker ("storage: write small frames directly on the disk worker") avoid it, but on 16 cores they raised p50 by 0.02 to 0.37 ms and p99 to 8.4, 13.2 and 9.3 ms.
   A blocking write on the Raft thread raised p50 by 0.55 to 1.2 ms. io_uring was not tried: its teardown does not wait, so a late write would have to be kept from a restarted member's log.
 - **The collapse at dense** recurred, at 100,000 commits/s, and again in a new virtual machine's first run. All three collapses were first runs, one with the earlier code. Of the median 388 ms, 272 were before the log. Page faults remain a guess.
