@@ -57,6 +57,9 @@ func (s *Session) runGatherRound(ctx context.Context, name string, rank, size in
 	if kv.IsRetryable(err) {
 		// The rank has counted, so the next call must read this round's values instead of joining the next round.
 		barrier.resumeRound(barrier.round)
+	} else if err == nil && values == nil {
+		// The repetition keeps the ticket, so that a process that restores the state from before this round finds it too.
+		barrier.resumeRound(joinedRound{position: token.Version, ticket: barrier.round.ticket, isSince: true})
 	}
 	return values, err
 }
