@@ -6,11 +6,14 @@ Each entry records one decision: the problem, the options with their numbers, an
 ## Job start
 
 - [The address exchange of one very large job](exchange.md)
+- [Where an address exchange spends its cores](exchange-cpu.md)
 - [Other jobs' latency while a large job starts](bursts.md)
+- [Fence, and cheaper barriers](fence.md)
+- [Allgather](allgather.md)
+- [Bulk reads down the tree](bulk-reads.md)
 - [Barrier rounds](barrier-rounds.md)
 - [Arrivals that end with their callers](barrier-holds.md)
-- [Fence, and cheaper barriers](fence.md)
-- [Where an address exchange spends its cores](exchange-cpu.md)
+- [Failures during a job's start](start-faults.md)
 - [Starting and ending jobs](jobs.md)
 - [The MPI launcher](pmi.md)
 - [PMIx for Open MPI](pmix.md)
@@ -21,17 +24,17 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Hash tree: node boundaries, memory layout and node size](hash-tree.md)
 - [Tree nodes outside the Go heap](off-heap-tree.md)
 - [The write set, and the conditional put](write-set.md)
-- [One package for each subject of the replicated state](state-packages.md)
-- [The C client's constants come from the Go source](generated-client-constants.md)
 - [Moves, sequential keys and prefix conditions](moves.md)
 - [Ranges and counts](ranges.md)
 - [Deduplication of commits](deduplication.md)
 - [Leases](leases.md)
+- [A million leases that expire together](mass-expiry.md)
 - [Watches](watches.md)
 - [Noticing that a followed value was replaced](follow-replacement.md)
 - [What a pinned snapshot costs](snapshot-pins.md)
 - [Pins that survive a change of parent](shared-pins.md)
 - [Releasing pins](pin-release.md)
+- [History and pins under load](history-budget.md)
 - [Limits for 160,000 commits a second](scaled-limits.md)
 - [Feature levels, grants and quotas](users-and-quotas.md)
 - [Access begins and ends with its grant](grant-lifetimes.md)
@@ -102,6 +105,8 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Client retries, failover and the send path](client-retries.md)
 - [CPU cost of the client](client-speed.md)
 - [C and Python clients](c-and-python-clients.md)
+- [Export, followers and asyncio, and the cost of large results](client-features.md)
+- [The C client's constants come from the Go source](generated-client-constants.md)
 - [The Redis gateway](redis-gateway.md)
 - [Right results with a Redis client's defaults](redis-defaults.md)
 - [`SET` with `NX`, `XX` or `GET` cannot starve](redis-conditional-set.md)
@@ -118,6 +123,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [Launching many nodes on one machine](dev-cluster.md)
 - [Splitting the member](member-structure.md)
 - [The structure of the server and the broker](server-structure.md)
+- [One package for each subject of the replicated state](state-packages.md)
 - [What we take from Flux](flux.md)
 
 ## Testing
@@ -140,6 +146,7 @@ Each entry records one decision: the problem, the options with their numbers, an
 - [The load generator](load-generator.md)
 - [Baseline](baseline.md)
 - [Repairing the generator, and the baselines of 0.8.0](baselines-0.8.0.md)
+- [The job start, the commit path and the brokers together, against 0.8.0](job-start-figures.md)
 - [Operation costs of release 0.2.0](operation-costs-0.2.0.md)
 - [Operations at their limits](slow-corners.md)
 - [Release 0.3.0 on one machine](performance-0.3.0.md)
