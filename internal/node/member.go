@@ -87,6 +87,7 @@ func RunMember(ctx context.Context, options MemberOptions) error {
 		return err
 	}
 	waitForPredecessor(ctx, options.DataDirectory)
+	waitForAddress(ctx, settings.listenAddress)
 	result := make(chan error, 1)
 	governor, err := memory.StartGovernor(ctx, memory.Options{
 		MemberName: options.Name, LimitBytes: options.MemoryLimitBytes, LocalMemberCount: countLocalMembers(settings.cluster.Members, options.Name),

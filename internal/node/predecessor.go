@@ -2,6 +2,9 @@ package node
 
 import (
 	"context"
+	"errors"
+	"net"
+	"syscall"
 	"time"
 
 	"holloway.example/rootcast/internal/member/storage"
@@ -17,4 +20,20 @@ func waitForPredecessor(ctx context.Context, directory string) {
 	defer cancel()
 	// Opening the directory reports a lock that remains.
 	_ = poll.Until(ctx, lockPollInterval, func() error { return storage.CheckUnlocked(newDataFS(), directory) })
+}
+
+// waitForAddress waits while such a member may still listen on address. Its lock shows nothing once its directory is replaced.
+func waitForAddress(ctx context.Context, address string) {
+	ctx, cancel := context.WithTimeout(ctx, maxExitDuration)
+	defer cancel()
+	// The member's own listener reports any error that remains.
+	_ = poll.Until(ctx, lockPollInterval, func() error {
+		listener, err := net.Listen("tcp", address)
+		if errors.Is(err, syscall.EADDRINUSE) {
+			return err
+		} else if err == nil {
+			_ = listener.Close()
+		}
+		return nil
+	})
 }
