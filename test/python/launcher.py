@@ -4,6 +4,7 @@ import contextlib
 import json
 import os
 import random
+import selectors
 import shutil
 import signal
 import socket
@@ -55,6 +56,17 @@ def get_thread_states(pid: int) -> set[str]:
             with contextlib.suppress(FileNotFoundError, ProcessLookupError):
                 states.add((thread_directory / "stat").read_text().rpartition(")")[2].split()[0])
     return states - {"Z", "X"}
+
+
+def wait_for_exit(pid: int, timeout_seconds: float) -> bool:
+    """Return whether the last thread of a process exits within timeout_seconds. It need not be a child."""
+    try:
+        descriptor = os.pidfd_open(pid)
+    except ProcessLookupError:
+        return True
+    with open(descriptor, "rb") as process, selectors.DefaultSelector() as selector:
+        selector.register(process, selectors.EVENT_READ)
+        return bool(selector.select(timeout_seconds))
 
 
 def allocate_address() -> str:
@@ -167,7 +179,7 @@ class Cluster(contextlib.ExitStack):
     def kill_nodes(self, *nodes: Node) -> None:
         """Return once the nodes have exited, and so have released their locks and sockets."""
         self.signal_nodes(signal.SIGKILL, *nodes)
-        assert wait_until(lambda: not any(get_thread_states(node["pid"]) for node in nodes), 60), "a node did not exit"
+        assert all(wait_for_exit(node["pid"], 60) for node in nodes), "a node did not exit"
 
     def start_nodes(self, *nodes: Node, flags: Sequence[str] = (), stderr: int | IO[Any] | None = None) -> None:
         """Start each node with the current executable, and with its own or else the current cluster_file."""

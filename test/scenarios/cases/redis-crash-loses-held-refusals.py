@@ -9,7 +9,7 @@ import signal
 import sys
 import time
 
-from launcher import Cluster, get_thread_states, wait_until
+from launcher import Cluster, wait_for_exit, wait_until
 from lib.scenario import RedisConnection, check_condition, exit_with_result
 
 WRITE_COUNT = 100 if "--control" in sys.argv else 200
@@ -22,7 +22,7 @@ with Cluster("--members", "1", "--brokers", "1") as cluster:
     connection.socket.sendall(b"".join(commands))
     time.sleep(2)
     os.kill(broker["pid"], signal.SIGKILL)
-    wait_until(lambda: not get_thread_states(broker["pid"]), 10)
+    wait_for_exit(broker["pid"], 10)
     cluster.start_nodes(broker)
     wait_until(lambda: os.path.exists(broker["resp_socket"]), 10)
     cluster.require_success(0, "list", "job/1/")

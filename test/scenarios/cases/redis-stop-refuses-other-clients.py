@@ -11,7 +11,7 @@ import sys
 import tempfile
 import time
 
-from launcher import Cluster, get_thread_states, wait_until
+from launcher import Cluster, wait_for_exit
 from lib.programs import build_go_program
 from lib.scenario import RedisConnection, check_condition, exit_with_result
 
@@ -26,7 +26,7 @@ with tempfile.TemporaryDirectory() as directory, Cluster("--members", "1", "--br
     time.sleep(0.5)
     start_time = time.monotonic()
     os.kill(broker["pid"], signal.SIGTERM)
-    wait_until(lambda: not get_thread_states(broker["pid"]), 15)
+    wait_for_exit(broker["pid"], 15)
     stop_seconds = time.monotonic() - start_time
     cluster.start_nodes(broker)
     cluster.run_client(0, "barrier", "job/1/start", "--rank", "1", "--size", "2", timeout="5s")
