@@ -206,6 +206,7 @@ void append_fence_arrival(struct buffer *frame, struct barrier *barrier, const s
   append_uint(frame, barrier->rank);
   append_uint(frame, barrier->size);
   append_uint(frame, barrier->new_ticket);
+  append_uint(frame, barrier->since_version);
 }
 
 void take_fence_arrival(struct decoder *reply, struct barrier *barrier, bool is_applied) {

@@ -16,6 +16,11 @@ import rootcast
 from cluster import Cluster, wait_until
 
 
+def receive_frame(source: socket.socket) -> bytes:
+    length = source.recv(4, socket.MSG_WAITALL)
+    return length + source.recv(int.from_bytes(length, "little"), socket.MSG_WAITALL)
+
+
 @pytest.mark.parametrize("timeout", [0.3, 1])
 def test_short_calls_leave_paused_broker(cluster: Cluster, key: str, timeout: float) -> None:
     session = cluster.new_session(0, 1)
@@ -73,10 +78,6 @@ def test_refusal_at_deadline_replaces_unknown_outcome(
         (1.2, type_commit_reply, bytes([CODES["Overloaded"], 9]) + b"throttled" + bytes([1, 1, 0, 0])),
     ]
 
-    def receive_frame(source: socket.socket) -> bytes:
-        length = source.recv(4, socket.MSG_WAITALL)
-        return length + source.recv(int.from_bytes(length, "little"), socket.MSG_WAITALL)
-
     def serve_connection() -> None:
         with listener.accept()[0] as accepted, socket.socket(socket.AF_UNIX) as broker:
             broker.connect(cluster.endpoints[0])
@@ -92,3 +93,34 @@ def test_refusal_at_deadline_replaces_unknown_outcome(
         executor.submit(serve_connection)
         with pytest.raises(rootcast.OverloadedError, match="throttled"):
             rootcast.Client(path).new_session().put(key, b"", timeout=3)
+
+
+def test_delayed_fence_does_not_count_in_next_round(
+    cluster: Cluster, peer: rootcast.Session, key: str, executor: Executor, tmp_path: Path
+) -> None:
+    """The fence's request reaches its broker after the round has completed through another broker."""
+    type_fence, path = 40, str(tmp_path / "s")
+
+    def forward_until_fence() -> bytes:
+        with listener, listener.accept()[0] as accepted:
+            while (request := receive_frame(accepted))[4] != type_fence:
+                broker.sendall(request)
+                accepted.sendall(receive_frame(broker))
+            while accepted.recv(4096):
+                pass
+            return request
+
+    with socket.create_server(path, family=socket.AF_UNIX) as listener, socket.socket(socket.AF_UNIX) as broker:
+        broker.connect(cluster.endpoints[0])
+        fence = executor.submit(forward_until_fence)
+        with rootcast.Client(f"{path},{cluster.endpoints[1]}") as client:
+            session = client.new_session()
+            with pytest.raises(rootcast.OutcomeUnknownError):
+                session.fence(key, 0, 2, [rootcast.Operation.add(key, 1)], timeout=1)
+            waiter = executor.submit(peer.barrier, key, 1, 2)
+            assert session.barrier(key, 0, 2) == waiter.result()
+
+        broker.sendall(fence.result())
+        peer.wait_for_key(key)
+        with pytest.raises(rootcast.BarrierAbortedError, match="timed out"):
+            peer.barrier(key, 1, 2, timeout=1)

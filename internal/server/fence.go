@@ -16,6 +16,8 @@ type fence struct {
 	request    *Request
 	rank, size uint32
 	ticket     uint64
+	// sinceVersion is wire.Fence.SinceVersion.
+	sinceVersion uint64
 	// arrivalDeadline is when the client takes the arrival over. It then knows that its writes are applied.
 	arrivalDeadline time.Duration
 }
@@ -126,7 +128,10 @@ func (t *fenceTable) addPart(r *Request, message *wire.Fence) {
 		t.sendParts(group)
 		t.groups[key] = group // A failure may have removed it.
 	}
-	added := fence{request: r, rank: message.Rank, size: message.Size, ticket: message.Ticket, arrivalDeadline: r.deadline - message.GetTimeout()*3/5}
+	added := fence{
+		request: r, rank: message.Rank, size: message.Size, ticket: message.Ticket, sinceVersion: message.SinceVersion,
+		arrivalDeadline: r.deadline - message.GetTimeout()*3/5,
+	}
 	r.retain()
 	group.parts, group.unsent = append(binary.AppendUvarint(group.parts, uint64(len(body))), body...), append(group.unsent, added)
 	t.scheduleIfIdle(group)
@@ -185,6 +190,9 @@ func (t *fenceTable) finishParts(name string, sent []fence, message wire.Message
 		case len(result.SkippedIndexes) > 0 && result.SkippedIndexes[0] == int64(index):
 			result.SkippedIndexes = result.SkippedIndexes[1:]
 			r.reply(&wire.FenceReply{Result: kv.CodeUnavailable, LogIndex: reply.LogIndex})
+		case part.sinceVersion < result.LastEndVersion:
+			// The call may have ended with that round, so only its client can arrive in this one.
+			replyWithoutArrival(r, result.Round, reply)
 		case !r.isFinished:
 			t.startArrival(part, &wire.Arrive{Name: name, Round: result.Round, Size: part.size, Ranks: []uint32{part.rank}, Ticket: part.ticket}, reply)
 		}
@@ -192,14 +200,17 @@ func (t *fenceTable) finishParts(name string, sent []fence, message wire.Message
 	}
 }
 
+// replyWithoutArrival tells the client that its writes were applied, and that it must arrive at round itself.
+func replyWithoutArrival(r *Request, round uint64, merged *wire.CommitReply) {
+	r.reply(&wire.FenceReply{Version: merged.Version, LogIndex: merged.LogIndex, Round: round, Arrival: wire.ArriveReply{Outcome: wire.BarrierTimedOut}})
+}
+
 // startArrival leaves the arrival to the client if it cannot count here. The client's wire.Arrive then gets the error.
 func (t *fenceTable) startArrival(part fence, message *wire.Arrive, merged *wire.CommitReply) {
 	r, now := part.request, t.requests.loop.TurnTime()
 	account := r.connection.account
 	if part.arrivalDeadline <= now || account != nil && account.access.CheckWrite(message.Name) != nil || t.arrivalSets.checkArrival(r, message) != nil {
-		r.reply(&wire.FenceReply{
-			Version: merged.Version, LogIndex: merged.LogIndex, Round: message.Round, Arrival: wire.ArriveReply{Outcome: wire.BarrierTimedOut},
-		})
+		replyWithoutArrival(r, message.Round, merged)
 		return
 	}
 	added := t.arrivalSets.addArrival(r, message, part.arrivalDeadline)

@@ -28,8 +28,6 @@ type Fence struct {
 	isMergeable, areWritesApplied bool
 	// isIdempotent is set if a repeated call may write again, so that no error needs to mention the writes.
 	isIdempotent bool
-	// sinceVersion precedes Request.
-	sinceVersion uint64
 }
 
 // NewFence returns a call of client.Session.Fence.
@@ -103,8 +101,10 @@ func (f *Fence) PrepareAttempt(ctx context.Context, connection *Connection) erro
 	commit.bodyStore, commit.mergeGroup = 0, wire.ComputeMergeGroup(connection.mergerID, b.key.name)
 	err := commit.PrepareAttempt(ctx, connection, limitTimeout(ctx, b.session.Client.Now(), wire.MaxFenceTimeout))
 	commit.mergeGroup = 0
-	f.Request = wire.Fence{Commit: commit.Request, Name: b.key.name, Rank: uint32(b.key.rank), Size: b.arrival.Size, Ticket: b.round.ticket}
-	f.sinceVersion = max(connection.headVersion.Load(), b.session.version.Load())
+	f.Request = wire.Fence{
+		Commit: commit.Request, Name: b.key.name, Rank: uint32(b.key.rank), Size: b.arrival.Size, Ticket: b.round.ticket,
+		SinceVersion: max(connection.headVersion.Load(), b.session.version.Load()),
+	}
 	return err
 }
 
@@ -129,7 +129,7 @@ func (f *Fence) finishAttempt(connection *Connection, err error) error {
 		// The rank may have arrived too.
 		f.isMergeable = false
 		b.session.bindStore(connection.Store)
-		b.resumeRound(joinedRound{position: f.sinceVersion, ticket: b.round.ticket, isSince: true})
+		b.resumeRound(joinedRound{position: f.Request.SinceVersion, ticket: b.round.ticket, isSince: true})
 	}
 	if err != nil || reply.Result != kv.CodeOK {
 		return err

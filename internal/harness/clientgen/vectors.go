@@ -96,7 +96,7 @@ func listWriteVectors() []vector {
 			&wire.ArriveReply{Outcome: wire.BarrierDeleted, Version: 302, Size: 500, Missing: wire.Missing{Count: 3, Ranks: []uint32{7, 400}}},
 		},
 		{
-			&wire.Fence{Commit: part, Name: "fence", Rank: 1, Size: 2, Ticket: 1},
+			&wire.Fence{Commit: part, Name: "fence", Rank: 1, Size: 2, Ticket: 1, SinceVersion: 302},
 			&wire.FenceReply{Version: 303, LogIndex: logIndex, Round: 3072, Arrival: wire.ArriveReply{Outcome: wire.BarrierReleased, Version: 304, Size: 2}},
 		},
 		{&wire.Renew{Timeout: attemptTimeout, Leases: []kv.LeaseID{275}}, &wire.RenewReply{Version: 304, TTLs: []time.Duration{time.Hour}}},

@@ -17,7 +17,8 @@ import (
 //  4. After CodeOutcomeUnknown or a lost connection, send the same body as a Commit, to any broker.
 //     If that succeeds, pass the barrier with ResumeSince and the same ticket.
 //
-// The Round precedes the outcome of any such Commit, so a delayed Fence cannot count in a later round than its retry.
+// A Fence may be delayed beyond the end of its call. So the broker adds its rank only if no round of the barrier has
+// ended after Fence.SinceVersion: the Round is then the one that a ReadIndex would have returned at the start of the call.
 
 const (
 	// MaxPartBytes bounds Fence.Body. A larger transaction gains nothing from merging.
@@ -75,21 +76,23 @@ type MergedResult struct {
 	// Round and LogTime are those of a ReadIndexReply that follows the parts.
 	Round   uint64
 	LogTime time.Duration
+	// LastEndVersion is at least the version at which the barrier's previous round was released or deleted.
+	LastEndVersion uint64
 	// SkippedIndexes lists the parts that were not applied, in order. A Commit of such a part gets its outcome.
 	SkippedIndexes []int64
 }
 
 // Pack returns the result's encoding.
 func (r MergedResult) Pack() kv.PackedResults {
-	return append(kv.PackedResults{int64(r.Round), int64(r.LogTime)}, r.SkippedIndexes...)
+	return append(kv.PackedResults{int64(r.Round), int64(r.LogTime), int64(r.LastEndVersion)}, r.SkippedIndexes...)
 }
 
 // UnpackMergedResult is the inverse of Pack.
 func UnpackMergedResult(packed kv.PackedResults) (result MergedResult, isValid bool) {
-	if len(packed) < 2 {
+	if len(packed) < 3 {
 		return result, false
 	}
-	return MergedResult{Round: uint64(packed[0]), LogTime: time.Duration(packed[1]), SkippedIndexes: packed[2:]}, true
+	return MergedResult{Round: uint64(packed[0]), LogTime: time.Duration(packed[1]), LastEndVersion: uint64(packed[2]), SkippedIndexes: packed[3:]}, true
 }
 
 // Fence is the first attempt of a Commit, and then an Arrive of one rank. It needs Welcome.MergerID.
@@ -99,6 +102,8 @@ type Fence struct {
 	Name       string
 	Rank, Size uint32
 	Ticket     uint64
+	// SinceVersion is a version that the client knew before it sent the request.
+	SinceVersion uint64
 }
 
 // Type implements Message.
@@ -114,6 +119,7 @@ func (m *Fence) Code(c *Codec) {
 	Uint(c, &m.Rank)
 	Uint(c, &m.Size)
 	c.Uint64(&m.Ticket)
+	c.Uint64(&m.SinceVersion)
 }
 
 // FenceReply answers Fence.
@@ -122,8 +128,8 @@ type FenceReply struct {
 	// and CodeUnavailable means that the body was not applied as a part. The fields after LogIndex are zero for both.
 	Result            kv.Code
 	Version, LogIndex uint64
-	// Round is the Arrive.Round of Arrival. After BarrierTimedOut, which is the broker's answer to any error
-	// and to a long wait, the client continues with an Arrive.
+	// Round is the Arrive.Round of Arrival. After BarrierTimedOut, which is the broker's answer to any error, to a long
+	// wait and to a SinceVersion below MergedResult.LastEndVersion, the client continues with an Arrive.
 	Round   uint64
 	Arrival ArriveReply
 }

@@ -72,6 +72,20 @@ func (s *State) findFloor(name string) uint64 {
 	return s.horizon
 }
 
+// FindLastEndVersion returns an upper bound on the version of the last outcome of name. It is exact if that outcome is recorded.
+func (s *State) FindLastEndVersion(name string) uint64 {
+	for _, ended := range s.descendOutcomes(name) {
+		return ended.version
+	}
+	switch {
+	case s.horizon == 0:
+		return 0
+	case len(s.queue) == 0:
+		return math.MaxUint64
+	}
+	return s.queue[0].version // No evicted outcome is newer.
+}
+
 // GetSequence returns the number of the newest outcome.
 func (s *State) GetSequence() uint64 { return s.sequence }
 

@@ -29,6 +29,7 @@ func (m *Machine) executeMergedCommit() wire.CommitReply {
 	}
 	m.commits.RecordManifest(manifest, user, m.version, m.index)
 	result.Round, result.LogTime = m.barriers.ChooseRound(merged.Key), m.barriers.GetTime(m.logTime)
+	result.LastEndVersion = m.barriers.FindLastEndVersion(merged.Key)
 	return wire.CommitReply{Version: m.version, Results: result.Pack()}
 }
 

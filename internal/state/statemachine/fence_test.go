@@ -152,6 +152,23 @@ func TestResumeSinceFindsOnlyLaterRounds(t *testing.T) {
 	d.requireResumption(t, call, 0, wire.BarrierForgotten)
 }
 
+func TestMergedResultBoundsVersionOfLastRound(t *testing.T) {
+	d := newDriver(Limits{OutcomeCount: 4})
+	d.applyBatch(0, AppendLevel(nil, LevelCapacity))
+	readLastEndVersion := func() uint64 {
+		result, _ := wire.UnpackMergedResult(d.commitParts(0, d.buildPart(buildPut("a/0", ""))).Results)
+		return result.LastEndVersion
+	}
+	d.completeOtherBarriers(2)
+	requireEqual(t, "version before the first round", readLastEndVersion(), 0)
+	d.sendArrivalSet("a/b", 1, wire.ArrivalSet{ID: 1, TTL: wire.MaxArrivalSetTTL, Callers: wire.AppendCallers(nil, 0, 5)})
+	releaseVersion := d.version
+	d.completeOtherBarriers(2)
+	requireEqual(t, "version of a recorded round", readLastEndVersion(), releaseVersion)
+	d.completeOtherBarriers(8)
+	requireEqual(t, "version of the oldest record, after an eviction", readLastEndVersion(), d.version-4)
+}
+
 // requireResumption checks the Round and the Outcome with which the barrier "b" answers call.
 func (d *driver) requireResumption(t *testing.T, call wire.Resumption, expectedRound uint64, expectedKind wire.BarrierOutcome) {
 	t.Helper()
